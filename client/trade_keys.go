@@ -88,7 +88,10 @@ func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCou
 	if err != nil {
 		return nil, err
 	}
-	height, err := t.getControlsHeight(ctx)
+	if err := t.checkControls(ctx); err != nil {
+		return nil, err
+	}
+	height, err := t.getUndisputedHeight(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -169,12 +172,15 @@ func (t *Trader) selectTradeKeyLane(key ledger.Address, defaultLane uint8) uint8
 // ErrUnusedAccount if it has set the switch of a trade-only key's own address, which protects no order, and an
 // *UnconfirmedError if no node says whether that applies.
 func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.TransactionLookup, error) {
-	height, err := t.getControlsHeight(ctx)
-	if err != nil {
+	if err := t.checkControls(ctx); err != nil {
 		return nil, err
 	}
 	var schedule protocol.ScheduleCancelAll
 	if blockCount > 0 {
+		height, err := t.GetCurrentHeight(ctx)
+		if err != nil {
+			return nil, err
+		}
 		schedule.Height = height + uint64(blockCount) + 1
 	}
 	defer t.endPreflightReuse()
@@ -223,14 +229,6 @@ func (t *Trader) executeDelegable(ctx context.Context, operation protocol.Operat
 		err = t.explainUnusedAccount(ctx, err)
 	}
 	return outcome, err
-}
-
-// getControlsHeight returns the current height, or an error if the rules in force lack this file's operations.
-func (t *Trader) getControlsHeight(ctx context.Context) (uint64, error) {
-	if err := t.checkControls(ctx); err != nil {
-		return 0, err
-	}
-	return t.GetCurrentHeight(ctx)
 }
 
 // checkControls returns an error if the rules in force lack this file's operations.

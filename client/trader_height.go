@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,8 +16,19 @@ import (
 const heightMarginBlocks = 20
 
 // GetCurrentHeight returns the head of a live and current node, and waits for up to a minute for one. Use it to
-// compute a height such as Order.ExpiryHeight. With several nodes, it compares that head with theirs.
+// compute a height such as Order.ExpiryHeight. Two nodes that agree on another head override it.
 func (t *Trader) GetCurrentHeight(ctx context.Context) (uint64, error) {
+	height, err := t.getUndisputedHeight(ctx)
+	if errors.Is(err, errDisputedHeight) {
+		return height, nil // One faulty node must not stop orders or the renewal of a dead-man switch.
+	}
+	return height, err
+}
+
+var errDisputedHeight = errors.New("the current height is unknown")
+
+// getUndisputedHeight is GetCurrentHeight with the error of compareWithHeads.
+func (t *Trader) getUndisputedHeight(ctx context.Context) (uint64, error) {
 	current, err := t.readPreflight(ctx, preflightRequest{needsCurrent: true})
 	if err != nil {
 		return 0, err
@@ -28,7 +40,7 @@ func (t *Trader) GetCurrentHeight(ctx context.Context) (uint64, error) {
 }
 
 // compareWithHeads returns height, unless the first two current nodes that agree with each other contradict it. It then returns
-// their head. If no two agree, it fails for a height that is far above a current node's head, since either may be false.
+// their head. If no two agree, and a current node is far below height, it returns height and errDisputedHeight.
 func (t *Trader) compareWithHeads(height uint64) (uint64, error) {
 	nodeCount := min(len(t.client.nodes.urls), probedNodesMax)
 	if nodeCount == 1 {
@@ -47,7 +59,8 @@ func (t *Trader) compareWithHeads(height uint64) (uint64, error) {
 	var heads []uint64
 	for range nodeCount {
 		status := <-statuses
-		if !isCurrent(status) {
+		isOtherExchange := !status.GenesisHash.IsZero() && status.GenesisHash != t.network.GenesisHash
+		if !isCurrent(status) || isOtherExchange {
 			continue
 		}
 		for _, head := range heads {
@@ -61,8 +74,8 @@ func (t *Trader) compareWithHeads(height uint64) (uint64, error) {
 		heads = append(heads, status.Height)
 	}
 	if lowest := slices.Min(append(heads, height)); !isNear(lowest, height) {
-		return 0, fmt.Errorf("the current height is unknown: one node reports block %d, and another block %d; "+
-			"list a third node, or only one that you trust", height, lowest)
+		return height, fmt.Errorf("%w: one node reports block %d, and another block %d; "+
+			"list a third node, or only one that you trust", errDisputedHeight, height, lowest)
 	}
 	return height, nil
 }

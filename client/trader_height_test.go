@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestOneNodeCannotFalsifyTheCurrentHeight(t *testing.T) {
@@ -29,12 +32,37 @@ func TestOneNodeCannotFalsifyTheCurrentHeight(t *testing.T) {
 		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 			f.reportHeads(test.heads)
 			startTime := time.Now()
-			height, err := f.GetCurrentHeight(t.Context())
+			height, err := f.getUndisputedHeight(t.Context())
+			if errors.Is(err, errDisputedHeight) {
+				height = 0
+			}
 			if height != test.expectedHeight || (err != nil) != (height == 0) || time.Since(startTime) != test.expectedDelay {
-				t.Errorf("%+v: GetCurrentHeight returned %d, %v after %s", test, height, err, time.Since(startTime))
+				t.Errorf("%+v: getUndisputedHeight returned %d, %v after %s", test, height, err, time.Since(startTime))
 			}
 		})
 	}
+}
+
+func TestOneDisputingNodeStopsAGrantButNoSwitch(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		f.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
+		f.reportHeads([3]uint64{100, 75, 0})
+		require.Value(f.CancelAllAfter(t.Context(), 10))
+		require.Value(f.CancelAllAfter(t.Context(), 0))
+		f.base.produceBlocks(1)
+		require.Equal(t, protocol.WrapOperations(protocol.ScheduleCancelAll{Height: 111}), f.base.executed[0].Operations)
+		_, err := f.GrantTradeKey(t.Context(), newTestKey(1).Address(), 10)
+		require.ErrorContains(t, err, errDisputedHeight.Error())
+	})
+}
+
+func TestHeadsOfAnotherExchangeAreIgnored(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.reportedResources = func(*http.Request) any {
+			return api.Status{State: api.StateLive, GenesisHash: ledger.Hash{1}}
+		}
+		require.Equal(t, 100, require.Value(f.compareWithHeads(100)))
+	})
 }
 
 func TestOverstatedHeightIsNotRevisedToTheSameNodesHead(t *testing.T) {

@@ -8,11 +8,11 @@ and `cancel-after 200` then set the switch to block 1,000,233.
 **Cause:** `GetCurrentHeight` returned the height of one preflight.
 
 **Fix:** `compareWithHeads` asks the first eight nodes, and the first two that agree confirm or replace the height. If no two agree and one is over 20 blocks lower,
-the call fails. The same commands now give blocks 1,029 and 233.
+a grant fails. The same commands now give blocks 1,029 and 233.
 
 **Cost:** One status request to each of those nodes for every call. While fewer than two answer, a silent one delays the call by 1.5 s.
 
 **Still open:** One node can shift the height by 20 blocks. If no other node answers, its height is believed, because a bot must be able to renew its switch through the last
-node. Without two that agree, a height that is too low is also believed, which ends a grant or a switch's period early.
+node. For a switch or an order, that also holds if only one other answers (CLIENT-95). Without two that agree, a height that is too low is also believed, which ends a grant or a switch's period early.
 
 **Tests:** `TestOneNodeCannotFalsifyTheCurrentHeight` fails without the fix. `TestFalseHeightIsRefusedWhileOtherNodesAreSilent` is the expected failure.
