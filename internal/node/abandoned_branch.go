@@ -12,6 +12,10 @@ import (
 
 var errAbandonedBlock = errors.New("the ledger no longer has its block")
 
+func (p *process) getHeadsFile() witness.File {
+	return witness.File{DataDirectory: p.Config.DataDirectory, ChainID: p.genesis.ChainID, ProducerKey: p.genesis.ProducerKey}
+}
+
 func (p *process) isCheckpointAbandoned(ctx context.Context, final protocol.Checkpoint) (bool, error) {
 	return p.ledger.IsBlockAbandoned(ctx, p.genesis.Custody.Address, ledger.BlockRef{Height: final.Height, Hash: final.BlockHash})
 }

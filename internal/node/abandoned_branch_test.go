@@ -138,3 +138,13 @@ func TestNodeHaltedOnAnAbandonedBranchDeliversNoBlocks(t *testing.T) {
 	config.SendMessage(delivery.Message{})
 	require.Equal(t, 1, environment.messageCount.Load())
 }
+
+func TestFollowerOfARestartedNodeGetsThePreviousHead(t *testing.T) {
+	network, configs := startNetwork(t, 1), make(chan ledgerclient.FollowerConfig, 1)
+	node := network.nodes[0]
+	network.produceCertifiedSnapshot(node)
+	node.stop()
+	node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) { configs <- *config }}
+	node.start()
+	require.Equal(t, true, (<-configs).PreviousHead.Height >= snapshotIntervalBlocks)
+}

@@ -28,6 +28,7 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		Logger:               r.Logger,
 		ChainID:              r.genesis.ChainID,
 		Keys:                 shardKeys,
+		PreviousHead:         r.getHeadsFile().LoadHead(),
 		CheckIdentity:        func(info *ledger.Info) error { return CompareIdentity(r.genesis, info) },
 		GetView:              r.getDeliveryView,
 		HandleBlock:          r.handleBlock,

@@ -128,8 +128,7 @@ func (n *node) createParts() error {
 		}
 		headEndpoints = append(headEndpoints, endpoint.ShowHeads)
 	}
-	headsFile := witness.File{DataDirectory: n.Config.DataDirectory, ChainID: n.genesis.ChainID, ProducerKey: n.genesis.ProducerKey}
-	n.witness = witness.Open(headsFile, n.addBranchCheck(witness.CombineEndpoints(headEndpoints...)), n.Logger)
+	n.witness = witness.Open(n.getHeadsFile(), n.addBranchCheck(witness.CombineEndpoints(headEndpoints...)), n.Logger)
 	n.metrics.registry.MustRegister(stateCollector{n})
 	n.server, err = n.createServer()
 	return err

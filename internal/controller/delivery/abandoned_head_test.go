@@ -55,3 +55,25 @@ func TestHeadIsNotAnnouncedAfterALowerAndNewerLedgerHead(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotIsAbandonedIfALowerLedgerHeadIsNewerThanThePreviousHead(t *testing.T) {
+	ledgerHead := ledger.Block{Header: ledger.Header{Height: 50, TimestampMs: 5_000}}
+	for name, test := range map[string]struct {
+		previousHead ledger.Header
+		isAbandoned  bool
+	}{
+		"recovered ledger": {ledger.Header{Height: 100, TimestampMs: 4_999}, true},
+		"lagging mirror":   {ledger.Header{Height: 110, TimestampMs: 5_000}, false},
+		"fetched snapshot": {ledger.Header{Height: 40, TimestampMs: 4_000}, false},
+		"first run":        {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newTestNetwork(t, 1).nodes[0].config
+			config.PreviousHead = test.previousHead
+			engine := New(config, View{Final: ledger.BlockRef{Height: 100, Hash: ledger.Hash{1}}})
+			engine.HandleLedgerHead(ledger.CutSignedHeader(ledgerHead.Sign(replaytest.ChainID, replaytest.ProducerKey())))
+			report := engine.TakeOutput().Report
+			require.Equal(t, test.isAbandoned, report != nil && report.IsHeadAbandoned)
+		})
+	}
+}

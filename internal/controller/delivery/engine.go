@@ -19,6 +19,8 @@ type Config struct {
 	Verifier Verifier
 	// Keys are the node's signing keys, whose shards it forwards.
 	Keys []ledger.PublicKey
+	// PreviousHead, unless zero, is the highest block that an earlier run of the node applied.
+	PreviousHead ledger.Header
 }
 
 // View is what an Engine needs from the replayed state. It is immutable.

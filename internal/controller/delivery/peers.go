@@ -67,13 +67,17 @@ type announcer struct {
 // HandleLedgerHead takes the signed head of a ledger endpoint. One that is below the own final block, but newer than the
 // own head, proves that the ledger has abandoned the own branch. A starting peer could not tell that yet.
 func (e *Engine) HandleLedgerHead(signedHead []byte) {
-	head := e.store.findChainEntry(e.store.headHeight)
-	if head == nil || head.hash == e.announcer.abandonedHash {
+	// A snapshot has no timestamp, but is no newer than the head of the run that saved it.
+	head, hash := e.config.PreviousHead, e.store.chain[e.store.headHeight]
+	if stored := e.store.findChainEntry(e.store.headHeight); stored != nil {
+		head = stored.Header
+	}
+	if head.Height < e.store.headHeight || hash == e.announcer.abandonedHash {
 		return
 	}
 	header, err := e.config.Verifier.VerifyHeader(signedHead)
 	if err == nil && header.Height < e.store.finalHeight && header.TimestampMs > head.TimestampMs {
-		e.announcer.abandonedHash, e.announcer.isOutdated = head.hash, true
+		e.announcer.abandonedHash, e.announcer.isOutdated = hash, true
 	}
 }
 

@@ -24,6 +24,8 @@ type FollowerConfig struct {
 	Verifier *replay.Verifier
 	// Keys are the signing keys whose shards the node forwards. Without any, it follows whole blocks.
 	Keys []*ledger.PrivateKey
+	// PreviousHead is delivery.Config.PreviousHead.
+	PreviousHead ledger.Header
 	// ProbeInterval is the time between two queries for an endpoint's head.
 	ProbeInterval time.Duration
 	Logger        *slog.Logger
@@ -90,7 +92,7 @@ type Follower struct {
 
 // NewFollower returns a Follower that Run starts.
 func NewFollower(client *Client, config FollowerConfig) *Follower {
-	engineConfig := delivery.Config{ChainID: config.ChainID, Verifier: config.Verifier}
+	engineConfig := delivery.Config{ChainID: config.ChainID, Verifier: config.Verifier, PreviousHead: config.PreviousHead}
 	for _, key := range config.Keys {
 		engineConfig.Keys = append(engineConfig.Keys, key.PublicKey())
 	}

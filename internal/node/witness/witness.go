@@ -56,6 +56,14 @@ func (f File) Load() *Heads {
 	return &loaded
 }
 
+// LoadHead returns the last header of Load, or the zero value.
+func (f File) LoadHead() (head ledger.Header) {
+	if heads := f.Load(); heads != nil {
+		head, _ = ledger.DecodeHeader(heads.Headers[len(heads.Headers)-1]) // Load has verified it.
+	}
+	return head
+}
+
 func (f File) saveHeads(heads *Heads) error {
 	encoded, _ := json.Marshal(heads) // No field can fail to encode.
 	return fileio.Save(filepath.Join(f.DataDirectory, fileName), encoded, 0o644)
