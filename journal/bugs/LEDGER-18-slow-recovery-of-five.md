@@ -9,4 +9,6 @@ ledger served after 22 s. With replicas 0 and 1 recovered it took 1 s.
 
 **Cost.** Up to three more small requests at such a start.
 
+**Remaining delay.** An attempt waits for every answer. So if four empty replicas start before the one with the ledger, all serve after 10 to 15 s, and after over 30 s with c6e7c95 (2 of 2 runs each).
+
 **Tests.** `TestEmptyReplicaAsksAllOthersAtOnce`, and `ledger18_slow_recovery.py` (in commit e4885ee) on real processes.

@@ -96,12 +96,7 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	if err := r.checkRecovery(tip, forks, options); err != nil {
 		return Recovery{}, err
 	}
-	if !options.AbandonsLostBlocks {
-		if err := r.directory.makeLossesConditional(tip.getHead().Height); err != nil {
-			return Recovery{}, err
-		}
-	}
-	term, err := r.confirmLog(log, options)
+	term, err := r.confirmLog(log, tip.getHead().Height, options)
 	if err == nil && (options.AcceptsLoss || options.AbandonsLostBlocks) {
 		err = r.directory.addAcceptedLosses(loss)
 	}
@@ -189,13 +184,18 @@ func (r *replica) checkNodeBlock(tip chainTip, loggedForks []ledgerapi.Fork, blo
 	return fmt.Errorf("%w: a node has another block %d, with hash %s", errLostBlocks, block.Height, block.Hash)
 }
 
-func (r *replica) confirmLog(log *store.RaftLog, options RecoverOptions) (term uint64, err error) {
+func (r *replica) confirmLog(log *store.RaftLog, headHeight uint64, options RecoverOptions) (term uint64, err error) {
 	config := consensus.Config{ReplicaCount: max(1, log.State.ReplicaCount), Log: log, StateMachine: stateMachine{r}}
 	if options.ReplicaIndex != nil {
 		config.Index = *options.ReplicaIndex
 	}
 	if config.Index < 0 || config.Index >= config.ReplicaCount || (options.ReplicaIndex == nil && config.ReplicaCount > 1) {
 		return 0, fmt.Errorf("the directory's replica count is %d; pass its --replica-index, 0 to %d", config.ReplicaCount, config.ReplicaCount-1)
+	}
+	if !options.AbandonsLostBlocks {
+		if err := r.directory.makeLossesConditional(headHeight); err != nil {
+			return 0, err
+		}
 	}
 	if options.DiscardsWatermark || options.AbandonsLostBlocks {
 		if err := r.discardWatermark(config.Index, config.ReplicaCount); err != nil {
