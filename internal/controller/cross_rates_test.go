@@ -271,6 +271,14 @@ func TestRestoreGivesThePricesOfARestart(t *testing.T) {
 			n.produceBlocks(35)
 			n.restartFromSnapshot(loadRates(), len(n.blocks)-5)
 		}, 1_000},
+		"a configured price follows its quotes after the reset begins": {func(n *soleSigner, loadRates func() controller.SampledCrossRates) {
+			n.configurePrice(replaytest.KALCoin, 4_000)
+			n.produceBlocks(60)
+			n.replaceQuotes(replaytest.KALCoin, 1_990, 2_000)
+			n.produceBlocks(5)
+			n.restartFromSnapshot(loadRates(), len(n.blocks)-3)
+			n.configurePrice(replaytest.KALCoin, 2_000)
+		}, 500},
 		"a price was configured and removed after the backup": {func(n *soleSigner, loadRates func() controller.SampledCrossRates) {
 			n.configurePrice(replaytest.KALUSD, 700)
 			n.produceBlocks(10)
@@ -338,4 +346,36 @@ func TestRestoreDiscardsTheReferencePricesOfAnEarlierReset(t *testing.T) {
 	n.requireIdleUSDPrice(700)
 	n.restartFromSnapshot(backup, len(n.blocks)-3)
 	n.requireIdleUSDPrice(700)
+}
+
+// TestPriceThatIsClearedDuringARestartMovesAsWithoutOne is an expected failure: CORE-97.
+func TestPriceThatIsClearedDuringARestartMovesAsWithoutOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		sourcePrice, bidPrice, askPrice, expectedPrice uint64
+	}{
+		"source price below its bid": {3_000, 4_000, 0, 1_000},
+		"source price above its ask": {5_000, 0, 4_000, 1_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			computeClearedPrice := func(hasRestart bool) uint64 {
+				n := startSoleSigner(t)
+				n.replaceQuotes(replaytest.KALCoin, test.bidPrice, test.askPrice)
+				n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: test.sourcePrice, replaytest.KALUSD: 1_000})
+				n.produceBlocks(50)
+				saved := n.GetCrossRates()
+				n.configurePrice(replaytest.KALCoin, test.sourcePrice)
+				if hasRestart {
+					n.restartFromSnapshot(saved, len(n.blocks)-5)
+				}
+				n.produceBlocks(2 * pricefeed.WindowBlocks)
+				return n.Chain().State().Signers().Prices()[replaytest.KALUSD]
+			}
+			require.Equal(t, test.expectedPrice, computeClearedPrice(false))
+			price := computeClearedPrice(true)
+			if price == test.expectedPrice {
+				t.Fatal("the restart did not change the price, but CORE-97 is marked as expected to fail")
+			}
+			t.Logf("KAL/USD is %d with a restart, and %d without", price, test.expectedPrice)
+		})
+	}
 }

@@ -13,3 +13,6 @@
 | An ask holds the price for 60 blocks | 1.000 | 0.700 |
 | An ask holds the price for 35 blocks, of which a snapshot skips 30 | 1.000 | 0.700 |
 | A price is configured and removed within 20 blocks | 0.700 | 1.000 |
+| The quotes of KAL/COIN halve 2 blocks before the snapshot, and its configured price follows after the start | 0.500 | 1.000 |
+
+The last case is a cost of CORE-86's wait: the reset cannot tell it from a price that has long been configured outside its quotes.
