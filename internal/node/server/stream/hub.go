@@ -2,6 +2,7 @@ package stream
 
 import (
 	"container/list"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,8 @@ type Hub struct {
 	mutex    sync.Mutex
 	renderer render.Renderer
 	window   window
+	// replacedFinalHeights holds the final height at which each recent block was replaced.
+	replacedFinalHeights map[ledger.BlockRef]uint64
 	// restored is closed when the running restoreWindow ends. It is nil if none runs.
 	restored           chan struct{}
 	restoreFailureTime time.Time
@@ -103,6 +106,7 @@ func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *
 		sharedValues:  make(map[*channel]struct{}),
 		accountValues: make(map[ledger.Address][]*channel),
 
+		replacedFinalHeights: make(map[ledger.BlockRef]uint64),
 		sharedValuesOutdated: wait.NewSignal(),
 		sharedValueAdded:     wait.NewSignal(),
 		accountValueOutdated: wait.NewSignal(),
@@ -157,7 +161,9 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 		return
 	}
 	if known, _ := h.window.findRef(parent.Height); known == parent && parent.Height >= h.renderer.FinalHeight {
+		maps.DeleteFunc(h.replacedFinalHeights, func(replaced ledger.BlockRef, _ uint64) bool { return replaced.Height < h.window.base.Height })
 		for _, replaced := range h.window.getBlocksAbove(parent.Height) {
+			h.replacedFinalHeights[replaced.getRef()] = h.renderer.FinalHeight
 			h.outdateParties(replaced)
 		}
 		for _, channel := range h.channels {

@@ -98,7 +98,8 @@ func (h *Hub) findStart(seen *ledger.BlockRef) (ledger.BlockRef, error) {
 	start, found := h.window.findRef(seen.Height)
 	if found && start != *seen {
 		// The client's block existed, so its ancestor at the finality depth is on every branch.
-		start, found = h.window.findRef(max(ledger.ComputeFinalHeight(seen.Height), h.startHeight))
+		// So is the one that was final when the block was replaced, which is higher after a split.
+		start, found = h.window.findRef(max(ledger.ComputeFinalHeight(seen.Height), h.replacedFinalHeights[*seen], h.startHeight))
 	}
 	if !found {
 		return head, render.NewError(api.CodeCursorExpired,
