@@ -123,8 +123,14 @@ func (c *checker) checkMinorityControl(authority *ledger.Authority) {
 	}) {
 		limitPercent = safePercent
 	}
+	// A suspended key's weight is rounded up, by less than 1. That can lift a coalition of exactly safeUnsuspendedPercent.
+	var roundingMax uint64
+	if c.coalition.percentMax == safeUnsuspendedPercent {
+		active := c.getRegistry().Active()
+		roundingMax = uint64(len(active.ListKeyHolders()) - len(active.Members))
+	}
 	weight := authority.SumWeight(c.findSigners(authority, c.coalition.hasMember))
-	if c.coalition.percentMax <= limitPercent && weight >= authority.Threshold {
+	if c.coalition.percentMax <= limitPercent && weight >= authority.Threshold+roundingMax {
 		c.reportBrokenGuarantee(violationMinorityControl,
 			"a coalition that started with at most %d%% has weight %d, and the ledger's threshold is %d",
 			c.coalition.percentMax, weight, authority.Threshold)
