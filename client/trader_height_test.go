@@ -82,6 +82,25 @@ func TestFalseHeightIsRefusedWhileOtherNodesAreSilent(t *testing.T) {
 	})
 }
 
+// TestOneNodeCannotFalsifyTheBlockInterval is an expected failure: CLIENT-110. The CLI converts a time with this interval.
+func TestOneNodeCannotFalsifyTheBlockInterval(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		falseNetwork := *f.Network()
+		falseNetwork.BlockIntervalMs = 2
+		f.reportedResources = func(request *http.Request) any {
+			if request.URL.Host == "0" && request.URL.Path == "/v1/network" {
+				return &falseNetwork
+			}
+			return nil
+		}
+		trader := require.Value(f.newClient().NewTrader(t.Context(), newTestKey(0), TraderOptions{}))
+		defer trader.Close()
+		if intervalMs := trader.Network().BlockIntervalMs; intervalMs != 2 {
+			t.Fatalf("BlockIntervalMs is %d, but CLIENT-110 is marked as expected to fail", intervalMs)
+		}
+	})
+}
+
 // reportHeads sets the height in each node's status and preflight. A node with head 0 does not answer.
 func (f *traderFixture) reportHeads(heads [3]uint64) {
 	f.alterResource = func(request *http.Request, resource any) any {
