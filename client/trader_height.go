@@ -18,11 +18,26 @@ const heightMarginBlocks = 20
 // GetCurrentHeight returns the head of a live and current node, and waits for up to a minute for one. Use it to
 // compute a height such as Order.ExpiryHeight. Two nodes that agree on another head override it.
 func (t *Trader) GetCurrentHeight(ctx context.Context) (uint64, error) {
+	startTime := time.Now()
 	height, err := t.getUndisputedHeight(ctx)
 	if errors.Is(err, errDisputedHeight) {
-		return height, nil // One faulty node must not stop orders or the renewal of a dead-man switch.
+		err = nil // One faulty node must not stop orders or the renewal of a dead-man switch.
+	}
+	if err == nil && time.Since(startTime) >= candidateProbeTimeout {
+		height = t.refreshHeight(ctx, height)
 	}
 	return height, err
+}
+
+// refreshHeight raises height by at most heightMarginBlocks to a new preflight's height. It returns height if that read fails.
+func (t *Trader) refreshHeight(ctx context.Context, height uint64) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, candidateProbeTimeout)
+	defer cancel()
+	current, err := t.readPreflight(ctx, preflightRequest{needsCurrent: true})
+	if err != nil {
+		return height
+	}
+	return min(max(height, current.Height), height+heightMarginBlocks)
 }
 
 var errDisputedHeight = errors.New("the current height is unknown")
@@ -52,15 +67,14 @@ func (t *Trader) compareWithHeads(height uint64) (uint64, error) {
 		go func() {
 			ctx, cancel := context.WithTimeout(t.sender.lifetime, candidateProbeTimeout)
 			defer cancel()
-			statuses <- t.client.fetchNodeStatus(ctx, index)
+			statuses <- t.fetchSameChainStatus(ctx, index)
 		}()
 	}
 	isNear := func(left, right uint64) bool { return max(left, right)-min(left, right) <= heightMarginBlocks }
 	var heads []uint64
 	for range nodeCount {
 		status := <-statuses
-		isOtherExchange := !status.GenesisHash.IsZero() && status.GenesisHash != t.network.GenesisHash
-		if !isCurrent(status) || isOtherExchange {
+		if !isCurrent(status) {
 			continue
 		}
 		for _, head := range heads {
@@ -78,6 +92,21 @@ func (t *Trader) compareWithHeads(height uint64) (uint64, error) {
 			"list a third node, or only one that you trust", errDisputedHeight, height, lowest)
 	}
 	return height, nil
+}
+
+// fetchSameChainStatus is fetchNodeStatus with a zero status for a node of another chain. The chain id decides, because
+// t.network.GenesisHash is one node's claim, whereas a false chain id invalidates every signature.
+func (t *Trader) fetchSameChainStatus(ctx context.Context, index int64) *api.Status {
+	status := t.client.fetchNodeStatus(ctx, index)
+	if status.GenesisHash.IsZero() || status.GenesisHash == t.network.GenesisHash {
+		return status
+	}
+	var network api.Network
+	err := t.client.roundTrip(ctx, index, call{method: http.MethodGet, target: "/v1/network", response: &network})
+	if err != nil || network.ChainID != t.network.ChainID {
+		return new(api.Status)
+	}
+	return status
 }
 
 // fetchNodeStatus returns a zero status if the node with that index fails.

@@ -65,6 +65,51 @@ func TestHeadsOfAnotherExchangeAreIgnored(t *testing.T) {
 	})
 }
 
+func TestFalseGenesisHashDoesNotExcludeNodesOfTheSameChain(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.network.GenesisHash = ledger.Hash{2}
+		f.reportedResources = func(request *http.Request) any {
+			if request.URL.Path != statusPath {
+				return nil
+			}
+			return api.Status{State: api.StateLive, AsOf: api.AsOf{Height: 100}, GenesisHash: ledger.Hash{1}}
+		}
+		require.Equal(t, 100, require.Value(f.compareWithHeads(1_000_000)))
+	})
+}
+
+func TestCurrentHeightIncludesBlocksOfTheWaitForSilentNodes(t *testing.T) {
+	// A laterHead of 0 means that the first node becomes silent too.
+	for laterHead, expectedHeight := range map[uint64]uint64{107: 107, 1_000_000: 100 + heightMarginBlocks, 50: 100, 0: 100} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			f.reportHeads([3]uint64{100, 0, 0})
+			reportFirstHead := f.alterResource
+			f.reportHeads([3]uint64{laterHead, 0, 0})
+			reportLaterHead, startTime := f.alterResource, time.Now()
+			f.alterResource = func(request *http.Request, resource any) any {
+				if time.Since(startTime) < candidateProbeTimeout {
+					return reportFirstHead(request, resource)
+				}
+				return reportLaterHead(request, resource)
+			}
+			require.Equal(t, expectedHeight, require.Value(f.GetCurrentHeight(t.Context())))
+			time.Sleep(time.Minute) // The probes of watchNode outlast the call, and must time out before the synctest bubble ends.
+		})
+	}
+}
+
+// TestSilentNodesDoNotDelayTheCurrentHeight is an expected failure: CLIENT-112.
+func TestSilentNodesDoNotDelayTheCurrentHeight(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.reportHeads([3]uint64{100, 0, 0})
+		startTime := time.Now()
+		require.Value(f.GetCurrentHeight(t.Context()))
+		if delay := time.Since(startTime); delay != candidateProbeTimeout {
+			t.Fatalf("GetCurrentHeight took %s, but CLIENT-112 is marked as expected to fail", delay)
+		}
+	})
+}
+
 func TestOverstatedHeightIsNotRevisedToTheSameNodesHead(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 		f.reportHeads([3]uint64{999_900, 100, 101})

@@ -12,7 +12,7 @@ a grant fails. The same commands now give blocks 1,029 and 233.
 
 **Cost:** One status request to each of those nodes for every call. While fewer than two answer, a silent one delays the call by 1.5 s.
 
-**Still open:** One node can shift the height by 20 blocks. If no other node answers, its height is believed, because a bot must be able to renew its switch through the last
+**Still open:** One node can shift the height by 20 blocks, or by 40 if it answers slowly (CLIENT-112). If no other node answers, its height is believed, because a bot must be able to renew its switch through the last
 node. For a switch or an order, that also holds if only one other answers (CLIENT-95). Without two that agree, a height that is too low is also believed, which ends a grant or a switch's period early.
 
 **Tests:** `TestOneNodeCannotFalsifyTheCurrentHeight` fails without the fix. `TestFalseHeightIsRefusedWhileOtherNodesAreSilent` is the expected failure.
