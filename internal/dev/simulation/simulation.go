@@ -31,6 +31,7 @@ const (
 	toleratedFaultBlocks = 25
 	unlimitedFaultBlocks = 70
 	recoveryBlocks       = 8
+	blockApplyMs         = 1
 	// drainBlocksMax is several times what the largest backlog of a run needs.
 	drainBlocksMax = 60
 )
@@ -161,7 +162,9 @@ func (s *simulation) runPhases() {
 	s.runBlocks(unlimitedFaultBlocks, s.drawFaultMix())
 	s.hasFaults = false
 	s.repairEverything()
-	s.runBlocks(recoveryBlocks, func() {})
+	// A repaired node may have to replay the whole chain, which an upgrade's notice makes long.
+	replayBlocks := s.ledger.Head().Height * blockApplyMs / blockIntervalMs
+	s.runBlocks(max(recoveryBlocks, int(replayBlocks)+2), func() {})
 	for blockCount := 0; blockCount < drainBlocksMax && !s.checker.isDrained() && !s.isAborted; blockCount++ {
 		s.runBlockInterval()
 	}

@@ -1,0 +1,10 @@
+# NODE-110: a simulated run ended before a repaired node could replay the chain
+
+**Found** by seed 6999 at d3c300f. Node 1 ended as syncing at block 28,750 of 28,880.
+
+**Cause.** The last repair emptied that node. A simulated block takes 1 ms to apply, and the node advanced by 3,000 blocks in every interval.
+The fixed 8 blocks after the repair are too few for a chain that holds an upgrade's day of notice. No node code is at fault.
+
+**Fix.** That phase lasts at least as long as a replay, rounded up, and one more block. It is unchanged below 21,000 blocks.
+
+**Test.** `kaldera simulate --seed 6999` fails without the fix.
