@@ -7,5 +7,6 @@ Other goroutines waited for that mutex. Such a wait stops a bubble's clock, so t
 A loop that only started and closed three replicas hung in this way once in about 2,500 runs.
 
 **Fix.** The tests' pipes have a send buffer. The loop then passed 1,950 runs, which is too few to confirm the fix; the evidence is the goroutine dump.
+`make test-go` also allows a package 30 minutes instead of 10, because two packages took 6 on a slow host. That would not have ended this hang.
 
 **Test.** `TestBothEndsOfAPipeWriteBeforeEitherReads` fails with the unbuffered pipe.
