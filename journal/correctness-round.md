@@ -24,7 +24,7 @@ Nearly every group of fixes that went to a new tester came back with a regressio
 | The page's order list of WEB-62 | WEB-65 |
 | The mirror's comparison of LEDGER-68 | LEDGER-85 |
 | The watermark search of LEDGER-72 | LEDGER-86, then 91 and 92 |
-| The reset of CORE-65 and CORE-86 | CORE-85, 96 and part of 95 |
+| The reset of CORE-65 and CORE-86 | CORE-85, 96, 111 and part of 95 |
 | The branch fetch of NODE-85 | NODE-98 |
 | The height check of CLIENT-91 | CLIENT-95, then 111 and 112 |
 | WEB-87, 90 and 99 | WEB-88, 100 and 101 |
@@ -37,7 +37,7 @@ The head check began as a list of cases in which the leader must wait, and each 
 |---|---|---|
 | 10,000 simulation seeds | 0ec5444 | Seed 8458 failed, through the audit's own error (CORE-34). It passes since e6aee2d. The others were not repeated. |
 | 6,763 simulation seeds, stopped early | 1789679 | Seed 1437 failed (NODE-67). |
-| Simulation seeds 1 to 7,500 | d3c300f | Seeds 6019 and 6999 failed, through errors of the simulation (CORE-110, NODE-110). |
+| Simulation seeds 1 to 8,500 | d3c300f | Seeds 6019 and 6999 failed, through errors of the simulation (CORE-110, NODE-110). Seed 7778 fails (NODE-111). |
 | Eight recorded load runs with 304 faults, 373 forks and 100,048 Go calls, and probes of other promises | 4ae1d09 | Of 136 promises, 119 held, many only in part. Five were broken (OPS-80, WEB-86, WEB-87), and three unresolved (A7, later API-85; A8; C3). G1, L5, L17, N10, N12, N15, O2, O5 and O14 were not exercised. |
 | The promise check, with 10 nodes and 150 traders | 60f5c95 | 31 of 31. Two earlier runs on four shared cores missed one payout block under the filler, unexplained. |
 | Eight recorded load runs with 323 faults, 703 forks and 20,521 payments | 2fe7246 | No payment was lost or repeated. Deadlines of A8 and L9 were missed while the host took up to half of the processor time. Not every report on A2 and C3 was traced. |
@@ -52,5 +52,5 @@ The head check began as a list of cases in which the leader must wait, and each 
 | The promise check's `ledger-failover` | 10 s more after a declared reboot, or a majority's long outage | The head check |
 | `TestTradersLoseNoCallWhenAGatewayDiesAmidForks` | Three gateways instead of two | A payment needs a second node (KNOWN-13). |
 | `TestBackfillIsPaced` | It applies after a peer's first fast copy, which another test bounds. | NODE-25 |
-| The simulation's bound of 70% | One unit for each suspended key | CORE-110 |
+| The simulation's bound of 70% | At most one unit for each suspended key | CORE-110 |
 | The simulation's last phase | 11 blocks instead of 8 after a day of notice | NODE-110 |

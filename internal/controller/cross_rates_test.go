@@ -379,3 +379,32 @@ func TestPriceThatIsClearedDuringARestartMovesAsWithoutOne(t *testing.T) {
 		})
 	}
 }
+
+// This is the expected failure of CORE-111.
+func TestLongDowntimeDuringAResetKeepsTheCrossRate(t *testing.T) {
+	isRateKept := func(isResetPending bool) bool {
+		n := startSoleSigner(t)
+		n.configurePrice(replaytest.KALCoin, 4_000)
+		n.restartNode(controller.SampledCrossRates{}, 0)
+		if !isResetPending {
+			n.produceBlocks(30)
+		}
+		saved := n.GetCrossRates()
+		require.Equal(t, isResetPending, saved.Rates[replaytest.KALUSD].IsResetPending)
+		// Until the restart, n stands for the other signers.
+		n.produceBlocks(30)
+		n.configurePrice(replaytest.KALCoin, 2_000)
+		n.replaceQuotes(replaytest.KALCoin, 0, 2_100)
+		n.produceBlocks(220)
+		saved.Height = n.GetCrossRates().Height // Otherwise their reports would make saved an outdated backup.
+		n.restartFromSnapshot(saved, 0)
+		n.produceBlocks(60)
+		rate := n.GetCrossRates().Rates[replaytest.KALUSD]
+		t.Logf("isResetPending %t gives %+v", isResetPending, rate)
+		return 4*rate.Price == rate.SourcePrice
+	}
+	require.Equal(t, true, isRateKept(false))
+	if isRateKept(true) {
+		t.Fatal("the rate was kept, but CORE-111 is marked as expected to fail")
+	}
+}

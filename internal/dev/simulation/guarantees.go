@@ -125,9 +125,12 @@ func (c *checker) checkMinorityControl(authority *ledger.Authority) {
 	}
 	// A suspended key's weight is rounded up, by less than 1. That can lift a coalition of exactly safeUnsuspendedPercent.
 	var roundingMax uint64
-	if c.coalition.percentMax == safeUnsuspendedPercent {
-		active := c.getRegistry().Active()
-		roundingMax = uint64(len(active.ListKeyHolders()) - len(active.Members))
+	if active := c.getRegistry().Active(); c.coalition.percentMax == safeUnsuspendedPercent && len(active.ListKeyHolders()) > len(active.Members) {
+		computeShare := func(weight uint64) uint64 { return weight * safeUnsuspendedPercent / 100 }
+		roundingMax = computeShare(active.Elected().TotalWeight) - computeShare(active.TotalWeight)
+		for _, owner := range active.Suspended {
+			roundingMax -= computeShare(active.Elected().GetWeight(owner))
+		}
 	}
 	weight := authority.SumWeight(c.findSigners(authority, c.coalition.hasMember))
 	if c.coalition.percentMax <= limitPercent && weight >= authority.Threshold+roundingMax {
