@@ -73,6 +73,8 @@ test("pages on both branches of a split call neither fill final, and then agree 
   for (const viewer of apps) await viewer.selectOption("Fills");
   const countFills = async (url: string): Promise<number> =>
     (await (await fetch(`${url}/v1/accounts/${key.address}/fills`)).json()).items.length;
+  const fetchStateHash = async (url: string): Promise<string> =>
+    (await (await fetch(`${url}/v1/status`)).json()).state_hash;
   await app.findField("Time in force").selectOption("IOC");
   // The branches order two takers of one ask at random, so the test repeats until they differ.
   for (let [amount, finalCount, isReversed] = [1, 0, false]; !isReversed; amount++) {
@@ -83,6 +85,8 @@ test("pages on both branches of a split call neither fill final, and then agree 
     await devnet.submitOrder(competitor, "ASH/COIN", { side: "buy", type: "market", amount: quantity });
     await devnet.startSplit(2);
     await devnet.produceBlocks(2);
+    // A node on the competing branch changes to the lower one as soon as a peer has supplied it.
+    await expect.poll(async () => new Set(await Promise.all(urls.map(fetchStateHash))).size).toBe(1);
     const branchCounts = await Promise.all(urls.map(countFills));
     for (const [index, viewer] of apps.entries()) {
       const provisionalRows = Array(branchCounts[index] - finalCount).fill(expect.stringMatching(/not yet final$/));
