@@ -46,7 +46,11 @@ func (s *claimSet) discardOutdated(admission claim) {
 
 // isPayment reports whether e deposits, withdraws or transfers, or decides whether such a transaction executes.
 func isPayment(e *entry) bool {
-	return e.decidesPayment || slices.ContainsFunc(e.transaction.Operations, func(operation ledger.Operation) bool {
+	return e.decidesPayment || hasPayment(e.transaction.Operations)
+}
+
+func hasPayment(operations []ledger.Operation) bool {
+	return slices.ContainsFunc(operations, func(operation ledger.Operation) bool {
 		switch decoded, _ := protocol.DecodeOperation(operation.Data); decoded.(type) {
 		case protocol.Withdraw, protocol.TransferToken:
 			return true

@@ -33,6 +33,7 @@ func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address
 		return nil, fmt.Errorf("options.Confirmation is %d, expected ConfirmFinal, ConfirmIncluded or ConfirmSubmitted", options.Confirmation)
 	}
 	t := &Trader{client: c, keyAddress: keyAddress, options: options, observedHeight: c.heightMin, preflightsByMarket: map[string]preflight{}}
+	t.voters = make([]voter, len(c.nodes.urls))
 	nodes := t.getRetryingClient()
 	var err error
 	t.network, err = nodes.GetNetwork(ctx)
@@ -62,7 +63,10 @@ func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 	if !account.Exists {
 		return t.newUnknownAccountError()
 	}
-	if account.Height, err = t.compareWithHeads(account.Height); err != nil {
+	// A cancellation, a revocation or a switch must be possible through the last node.
+	needsSecondNode := !api.IsUrgent(request.Operations) || hasPayment(request.Operations)
+	query := clockQuery{claim: t.newClaim(account.Height), needsSecondNode: needsSecondNode, readsLedger: true}
+	if account.Height, err = t.resolveClock(ctx, query); err != nil {
 		return err
 	}
 	transaction := ledger.Transaction{

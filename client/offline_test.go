@@ -176,6 +176,9 @@ func TestOneNodeCannotExtendTheExpiryOfAnUnsignedTransaction(t *testing.T) {
 			if request.URL.Host == "0" && request.URL.Path == formatLedgerAccountPath(f.key.Address()) {
 				return api.LedgerAccount{Height: 1_000_000, Exists: true}
 			}
+			if request.URL.Path == formatLedgerAccountPath(f.key.Address()) {
+				return api.LedgerAccount{Height: 3, Exists: true}
+			}
 			if request.URL.Host == "0" && request.URL.Path == statusPath {
 				return api.Status{State: api.StateLive, AsOf: api.AsOf{Height: 999_900}}
 			}

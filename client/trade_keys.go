@@ -91,7 +91,7 @@ func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCou
 	if err := t.checkControls(ctx); err != nil {
 		return nil, err
 	}
-	height, err := t.getUndisputedHeight(ctx)
+	height, err := t.getDeadlineHeight(ctx, true)
 	if err != nil {
 		return nil, err
 	}
@@ -247,11 +247,13 @@ func (t *Trader) getRulesVersion(ctx context.Context, sufficientVersion uint64) 
 	if err != nil || version >= sufficientVersion {
 		return version, err
 	}
-	height, err := t.GetCurrentHeight(ctx)
+	height, err := t.getClaimedHeight(ctx)
 	if err != nil {
 		return 0, err
 	}
-	network, err := t.getRetryingClient().WithMinHeight(height).GetNetwork(ctx)
+	nodes := t.getRetryingClient()
+	nodes.heightMin = height // Unlike WithMinHeight, this lets reviseHeight lower a false height.
+	network, err := nodes.GetNetwork(ctx)
 	if err != nil {
 		return 0, err
 	}

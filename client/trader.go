@@ -46,6 +46,8 @@ type Trader struct {
 	preflightReads singleflight.Group
 	// isKnownUsed is set once a node has denied that ErrUnusedAccount applies.
 	isKnownUsed atomic.Bool
+	// voters has an element for each node.
+	voters []voter
 
 	mutex sync.Mutex
 	// observedHeight is the newest block that an outcome has reflected.

@@ -41,7 +41,7 @@ unit of a coin to create one, or the minimum withdrawal if all your coins are on
 		if err != nil {
 			return nil, err
 		}
-		blockCount, err := parsePeriod(*period, trader.Network().BlockIntervalMs)
+		blockCount, err := parsePeriod(*period, func() (uint64, error) { return trader.GetBlockIntervalMs(ctx, true) })
 		if err != nil {
 			return nil, fmt.Errorf("--expires-in: %w", err)
 		}
@@ -115,7 +115,7 @@ PERIOD is ` + periodSyntax + ".",
 		if arguments[0] == "off" {
 			return trader.CancelAllAfter(ctx, 0)
 		}
-		blockCount, err := parsePeriod(arguments[0], trader.Network().BlockIntervalMs)
+		blockCount, err := parsePeriod(arguments[0], func() (uint64, error) { return trader.GetBlockIntervalMs(ctx, false) })
 		if err != nil {
 			return nil, err
 		}

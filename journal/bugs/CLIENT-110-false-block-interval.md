@@ -6,6 +6,6 @@
 
 **Cause:** `parsePeriod` and `computeHeightAfter` divide by one node's interval. A period in blocks does not use it.
 
-**Fix:** None was tried. The clients would have to compare the interval with other nodes.
+**Fix:** The CLI calls `GetBlockIntervalMs`, which applies CLIENT-91's rule, with its cost and limit. The script's switch and grant then had 293 and 295 blocks left.
 
-**Tests:** `TestOneNodeCannotFalsifyTheBlockInterval` and "expected failure CLIENT-110" in `trading.test.ts` are the expected failures.
+**Tests:** `TestDeadlinesWithEveryCombinationOfNodes` fails without the fix. "expected failure CLIENT-110" in `trading.test.ts` is TypeScript's expected failure.

@@ -8,4 +8,4 @@
 
 **Fix:** A node with another hash counts if it has the chain id for which the client signs. That costs one more request to such a node.
 
-**Test:** `TestFalseGenesisHashDoesNotExcludeNodesOfTheSameChain` fails without the fix.
+**Test:** The lying nodes of `TestDeadlinesWithEveryCombinationOfNodes` report a false genesis hash.

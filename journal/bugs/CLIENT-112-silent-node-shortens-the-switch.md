@@ -6,8 +6,10 @@
 
 **Cause:** `compareWithHeads` waits 1.5 s for the silent node, and the period counted from the height before that wait.
 
-**Fix:** After 1.5 s, `GetCurrentHeight` reads the height again and adopts up to 20 more blocks. That read is not compared, so a slow lying node can now add 40 blocks instead of 20.
+**Fix:** Under CLIENT-91's rule, a renewal waits only for nodes that could override the selected one, so never for the second of two. Each reading advances by its age, so no wait shortens the period.
+The script's renewals take 0.6 s and leave 18 blocks.
 
-**Still open:** The renewal is still delayed by 1.5 s. A shorter wait, for a slow node, is still taken from the period.
+**Cost:** With three or more nodes of which no two agree, silent ones delay a `Trader`'s first renewal, and so each CLI command, by 1.5 s, and later renewals by 0.1 s.
+A client cannot tell a silent node from a slow one without waiting, and a liar would otherwise win by answering first.
 
-**Tests:** `TestCurrentHeightIncludesBlocksOfTheWaitForSilentNodes` fails without the fix. `TestSilentNodesDoNotDelayTheCurrentHeight` is the expected failure.
+**Test:** `TestDeadlinesWithEveryCombinationOfNodes` fails without the fix.

@@ -7,12 +7,27 @@ and `cancel-after 200` then set the switch to block 1,000,233.
 
 **Cause:** `GetCurrentHeight` returned the height of one preflight.
 
-**Fix:** `compareWithHeads` asks the first eight nodes, and the first two that agree confirm or replace the height. If no two agree and one is over 20 blocks lower,
-a grant fails. The same commands now give blocks 1,029 and 233.
+**Fix:** Three partial fixes caused CLIENT-95, 111 and 112. One rule replaces them, for heights and block intervals: `decideClock` and `surveyNodes`.
+Each current node of the signed chain id has one vote. Two votes within 3 blocks, or the median of three, confirm a value. A reading advances by its age.
+With one liar, a confirmed height is then at least one honest node's head, and at most 3 blocks above one's.
 
-**Cost:** One status request to each of those nodes for every call. While fewer than two answer, a silent one delays the call by 1.5 s.
+| Nodes | Switch, order's expiry, file that only cancels or revokes | Grant, any other file |
+|---|---|---|
+| One listed, apart from other chains | Its value | Its value |
+| Two honest ones answer | Within 3 blocks of an honest head | Confirmed |
+| Fewer answer, or two disagree | The selected node's value | Fails after 30 s |
 
-**Still open:** One node can shift the height by 20 blocks, or by 40 if it answers slowly (CLIENT-112). If no other node answers, its height is believed, because a bot must be able to renew its switch through the last
-node. For a switch or an order, that also holds if only one other answers (CLIENT-95). Without two that agree, a height that is too low is also believed, which ends a grant or a switch's period early.
+A file's votes are the ledger's head as each node reads it, so halted nodes still serve a wallet transfer.
+A node that has lost the ledger still votes for 5 s, until it is stale. One without a known interval does not vote on it. One that was silent counts for a switch only within 0.1 s, until it has answered once.
 
-**Tests:** `TestOneNodeCannotFalsifyTheCurrentHeight` fails without the fix. `TestFalseHeightIsRefusedWhileOtherNodesAreSilent` is the expected failure.
+**Cost:** One status request to each of up to eight nodes for every call, and one network request a minute. With several nodes, a grant or a file needs a second one, as a payment does.
+
+**Still open, and why no client can tell:** Let node A report height a while the true height is b, and let every other node be silent, or one of them report b.
+The client receives the same bytes if the true height is a and the other node lies. It must renew the switch through an honest last node, so it signs from a in both cases.
+The lower value is not safer: it lets an unselected node cancel all orders. An earlier confirmed height does not decide either, because the ledger may have stopped, or restarted with another interval.
+
+A client that had the producer's key from the genesis could refuse an overstated height, and so would the ledger if the transaction were anchored to that block. Neither was built.
+Neither covers an understated height or a false interval, and a refused anchor blocks the lane of the trader's cancels until a no-op replaces it.
+
+**Tests:** `TestDeadlinesWithEveryCombinationOfNodes` runs every use with up to four nodes of ten kinds, and fails without the fix. The scripts of CLIENT-92, 95, 111 and 112 pass.
+`TestSwitchIgnoresTheFalseHeightOfTheLastNode` is the expected failure.

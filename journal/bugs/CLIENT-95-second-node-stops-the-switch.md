@@ -9,4 +9,4 @@
 **Fix:** Nodes with another genesis are ignored, and turning the switch off needs no height. One disputing node now stops only a grant and an unsigned file.
 Two nodes cannot show which one lies, and a refused renewal cancels all orders.
 
-**Tests:** `TestOneDisputingNodeStopsAGrantButNoSwitch` and `TestHeadsOfAnotherExchangeAreIgnored` fail without the fix.
+**Tests:** `TestOneDisputingNodeStopsAGrantButNoSwitch` fails without the fix. `TestDeadlinesWithEveryCombinationOfNodes` covers nodes of another chain.
