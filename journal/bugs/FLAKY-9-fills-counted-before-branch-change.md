@@ -4,4 +4,7 @@
 
 **Cause.** Since the fix of NODE-85, a node on the competing branch changes to the lower one within the block. The test counted each node's fills once, possibly before that.
 
-**Fix.** It first requires that all nodes have one state hash. Its other assertions are unchanged, and it still repeats until the ledger reverses a result that the pages showed.
+**First fix.** It required that all nodes have one state hash. That weakened the test: no page was on the competing branch any more.
+
+**Fix.** Two gateways, which have no peers, keep their branches, and the test requires pages on both. An operation that is anchored to the losing branch makes them differ
+without chance: its pages must remove a fill in one split, and add one in the next. A fill in a split's first block differs only through the ledger's shuffle, so that case repeats until it does, as before.

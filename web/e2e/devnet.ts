@@ -6,9 +6,21 @@ import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
-import { buildOrder, generateKey, type OrderArguments, PrivateKey, TradingClient, type wire } from "@kaldera/client";
+import {
+  buildOrder,
+  generateKey,
+  type Operation,
+  type OrderArguments,
+  parseAddress,
+  PrivateKey,
+  TradingClient,
+  type wire,
+  wrapOperation,
+} from "@kaldera/client";
 import { afterAll, beforeAll, expect, vi } from "vitest";
-import { computeDigest, encodeUint } from "../client/src/ledger/codec.js";
+import { computeDigest, encodeBytes, encodeUint } from "../client/src/ledger/codec.js";
+import { computeTransactionId, KIND_DATA } from "../client/src/ledger/transaction.js";
+import { LANE_DATA } from "../client/src/protocol/operation.js";
 
 const EXECUTABLE = join(import.meta.dirname, "../../bin/kaldera");
 
@@ -99,6 +111,15 @@ export class Devnet {
     node.pid = this.#spawnCommand("node", "run", `--dir=${node.directory}`);
   }
 
+  /** Returns the URL of a new gateway once it is live. */
+  async startGateway(): Promise<string> {
+    const host = `127.0.0.1:${await findFreePort()}`;
+    const paths = [`--dir=${join(this.directory, host)}`, `--genesis=${join(this.directory, "genesis.json")}`];
+    this.#spawnCommand("gateway", ...paths, `--ledger=${this.manifest.ledger_url}`, `--listen=${host}`);
+    await vi.waitUntil(() => isReachable(`http://${host}/readyz/api`), WAIT_OPTIONS);
+    return `http://${host}`;
+  }
+
   /** Produces a block with a timestamp of at least timestampMsMin, and waits until every live node has applied it. */
   async produceBlock(timestampMsMin = 0): Promise<void> {
     await this.#callAdmin(`step?timestamp_ms_min=${timestampMsMin}`, {});
@@ -115,7 +136,10 @@ export class Devnet {
     await this.#waitForNodes();
   }
 
-  /** The next depth blocks grow two branches, each of which half of the nodes see. The block after them decides. */
+  /**
+   * The next depth blocks grow two branches, which the ledger assigns to its block streams in turn. Signers change to
+   * the lower branch through their peers, and a gateway keeps its own. The block after them replaces the lower branch.
+   */
   startSplit(depth: number): Promise<void> {
     return this.#callAdmin("split", { depth });
   }
@@ -156,6 +180,27 @@ export class Devnet {
     const order = buildOrder((await client.loadNetwork()).catalog.getMarket(symbol), request);
     const submission = await client.submitOperations({ kind: "place_order", order });
     await submission.waitForValue(() => submission.progress.stage === "mempool" || undefined);
+  }
+
+  /** Submits operation in a transaction that is valid only in descendants of the ledger's head. */
+  async submitAnchoredOperation(key: PrivateKey, operation: Operation): Promise<void> {
+    const { api } = this.createClient(key);
+    const { chain_id: chainId, head } = await (await fetch(`${this.manifest.ledger_url}/v1/info`)).json();
+    const account = await api.getLedgerAccount(key.address, { fresh: true });
+    const { payload } = wrapOperation(operation) as { payload: Uint8Array };
+    const [expiryHeight, hasAnchor, operationCount, formatVersion, signatureCount] = [0, 1, 1, 1, 1];
+    const sequence = account.pending_sequences[LANE_DATA];
+    const body = Buffer.concat([
+      parseAddress(key.address),
+      ...[LANE_DATA, sequence, account.authority_version, expiryHeight, hasAnchor, head.height].map(encodeUint),
+      Buffer.from(head.hash, "hex"),
+      Uint8Array.of(operationCount, KIND_DATA),
+      encodeBytes(payload),
+    ]);
+    const signature = await key.signDigest(computeTransactionId(chainId, body));
+    const parts = [encodeUint(formatVersion), encodeBytes(chainId), body, encodeUint(signatureCount), key.publicKey];
+    const { results } = await api.submitTransactions([Buffer.concat([...parts, signature]).toString("base64")]);
+    expect(results).toMatchObject([{ code: "accepted" }]);
   }
 
   /** Returns the key of a trader to whom genesis allocates coins and tokens, as workload.DeriveKey does. */

@@ -1,3 +1,4 @@
+import { buildOrder, type Operation } from "@kaldera/client";
 import { expect, test } from "vitest";
 import { openPage, openPageWithKey } from "./browser.js";
 import { registerDevnet } from "./devnet.js";
@@ -61,32 +62,58 @@ test("a final notice has the average price of the final block although the page 
 });
 
 test("pages on both branches of a split call neither fill final, and then agree with the ledger", async () => {
-  const maker = devnet.createClient(devnet.deriveTraderKey(1));
-  const [{ key, client }, { client: competitor }] = [
-    await devnet.createFundedAccount(),
-    await devnet.createFundedAccount(),
-  ];
+  const makerKey = devnet.deriveTraderKey(1);
+  const maker = devnet.createClient(makerKey);
+  const market = (await maker.loadNetwork()).catalog.getMarket("ASH/COIN");
+  const { key, client } = await devnet.createFundedAccount();
   const app = await openPageWithKey(`${devnet.nodeUrl}/#/trade/ASH-COIN`, key);
-  const urls = devnet.manifest.nodes.map((node) => node.api_url);
-  const apps = [app];
-  for (const url of urls.slice(1)) apps.push(await openPage(`${url}/#/lookup/${key.address}`));
-  for (const viewer of apps) await viewer.selectOption("Fills");
+  await app.selectOption("Fills");
+  await app.findField("Time in force").selectOption("IOC");
+  const [urls, apps] = [[devnet.nodeUrl], [app]];
+  const addViewer = async (url: string): Promise<void> => {
+    const viewer = await openPage(`${url}/#/lookup/${key.address}`);
+    await viewer.selectOption("Fills");
+    urls.push(url);
+    apps.push(viewer);
+  };
+  const signerUrls = devnet.manifest.nodes.map((node) => node.api_url);
+  for (const url of [...signerUrls.slice(1), await devnet.startGateway(), await devnet.startGateway()]) {
+    await addViewer(url);
+  }
   const countFills = async (url: string): Promise<number> =>
     (await (await fetch(`${url}/v1/accounts/${key.address}/fills`)).json()).items.length;
-  const fetchStateHash = async (url: string): Promise<string> =>
-    (await (await fetch(`${url}/v1/status`)).json()).state_hash;
-  await app.findField("Time in force").selectOption("IOC");
-  // The branches order two takers of one ask at random, so the test repeats until they differ.
-  for (let [amount, finalCount, isReversed] = [1, 0, false]; !isReversed; amount++) {
-    const [quantity, title] = [(1 + amount / 1000).toFixed(3), `Buy ${(1 + amount / 1000).toFixed(3)} ASH`];
-    await devnet.stepUntilSettled(maker.createOrder("ASH/COIN", "limit", "sell", quantity, "1"));
-    await app.submitOrder("Buy ASH", { Price: "1", Amount: quantity });
-    await app.waitForSubmission(title);
-    await devnet.submitOrder(competitor, "ASH/COIN", { side: "buy", type: "market", amount: quantity });
+  const countBranches = async (nodeUrls: string[]): Promise<number> => {
+    const fetchBlockHash = async (url: string): Promise<string> =>
+      (await (await fetch(`${url}/v1/accounts/${key.address}/fills`)).json()).block_hash;
+    return new Set(await Promise.all(nodeUrls.map(fetchBlockHash))).size;
+  };
+  let [splitCount, finalCount] = [0, 0];
+
+  /** Lets the page's bid meet an operation of the maker in a split. Returns whether the branches differ in its fill. */
+  const runSplit = async (kind: "anchored ask" | "anchored cancel" | "cancel"): Promise<boolean> => {
+    const quantity = (1 + ++splitCount / 1000).toFixed(3);
+    const title = `Buy ${quantity} ASH`;
+    const order = buildOrder(market, { side: "sell", type: "limit", amount: quantity, price: "1" });
+    const ask: Operation = { kind: "place_order", order };
+    const cancel: Operation = { kind: "cancel_all", market: market.id };
+    if (kind !== "anchored ask") await devnet.stepUntilSettled((await maker.submitOperations(ask)).waitUntilFinal());
     await devnet.startSplit(2);
-    await devnet.produceBlocks(2);
-    // A node on the competing branch changes to the lower one as soon as a peer has supplied it.
-    await expect.poll(async () => new Set(await Promise.all(urls.map(fetchStateHash))).size).toBe(1);
+    if (kind === "cancel") {
+      const submission = await maker.submitOperations(cancel);
+      await submission.waitForValue(() => submission.progress.stage === "mempool" || undefined);
+    } else {
+      await devnet.produceBlock();
+      await devnet.submitAnchoredOperation(makerKey, kind === "anchored ask" ? ask : cancel);
+    }
+    await app.submitOrder("Buy ASH", { Price: "1", Amount: quantity });
+    await app
+      .findActivity(title)
+      .filter({ hasText: /^In the mempool/ })
+      .waitFor();
+    await devnet.produceBlocks(kind === "cancel" ? 2 : 1);
+    await expect.poll(() => countBranches(signerUrls)).toBe(1);
+    // The first two gateways share a branch only if a block stream has reconnected.
+    while ((await countBranches(urls)) === 1) await addViewer(await devnet.startGateway());
     const branchCounts = await Promise.all(urls.map(countFills));
     for (const [index, viewer] of apps.entries()) {
       const provisionalRows = Array(branchCounts[index] - finalCount).fill(expect.stringMatching(/not yet final$/));
@@ -102,8 +129,9 @@ test("pages on both branches of a split call neither fill final, and then agree 
     };
     await waitForNotice("Included, not yet final", branchCounts[0] > finalCount);
 
-    await devnet.produceBlock();
+    await devnet.produceBlocks(kind === "cancel" ? 1 : 2);
     const hasWon = (await client.fetchMyTrades()).length > finalCount;
+    if (kind !== "cancel") expect(hasWon).toBe(kind === "anchored cancel");
     await waitForNotice("Final", hasWon);
     finalCount += Number(hasWon);
     for (const viewer of apps) {
@@ -111,6 +139,12 @@ test("pages on both branches of a split call neither fill final, and then agree 
         .poll(() => viewer.readRows("Fills"))
         .toEqual(Array(finalCount).fill(expect.stringMatching(/Filled$/)));
     }
-    isReversed = branchCounts.some((count) => count !== finalCount);
-  }
+    return branchCounts.includes(finalCount) && branchCounts.some((count) => count !== finalCount);
+  };
+
+  // Only the losing branch has an anchored operation, so its pages must first remove a fill, and then add one.
+  expect(await runSplit("anchored ask")).toBe(true);
+  expect(await runSplit("anchored cancel")).toBe(true);
+  // The first block of a split becomes final with the rollback. Only the ledger's shuffle can change its result.
+  while (!(await runSplit("cancel")));
 });
