@@ -371,6 +371,8 @@ test("balances that the node is late in reading are marked until their next snap
     isDelayed = state === "visible";
     await devnet.stepUntilSettled(client.deposit("COIN", "1", null, { allowStalled: true }));
     await app.page.getByText("This data may be outdated.").first().waitFor({ state });
+    const walletPanel = app.page.locator("section[aria-label='Ledger wallet']");
+    await walletPanel.getByText("This data may be outdated.").waitFor({ state });
   }
 });
 

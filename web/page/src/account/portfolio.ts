@@ -20,7 +20,7 @@ export function useHoldings(address: string | undefined): Query<Holdings> {
 
 /** Reads the wallet only while the node cannot supply it from its own blocks, and in each block if it awaits a transfer. */
 export function useWallet(address: string | undefined, awaitsTransfer: boolean): Query<Wallet | undefined> {
-  const portfolio = usePortfolio(address).data;
+  const { data: portfolio, error } = usePortfolio(address);
   const readAddress = !isCurrent.value || (portfolio && !portfolio.wallet) ? address : undefined;
   const query = useQuery(
     async () => (readAddress ? client.api.getLedgerAccount(readAddress) : undefined),
@@ -29,7 +29,7 @@ export function useWallet(address: string | undefined, awaitsTransfer: boolean):
       ? { account: readAddress, intervalBlocks: awaitsTransfer ? 0 : BACKGROUND_SCHEDULE.intervalBlocks }
       : {},
   );
-  return readAddress || !address ? query : { data: portfolio?.wallet && { ...portfolio.wallet, address } };
+  return readAddress || !address ? query : { data: portfolio?.wallet && { ...portfolio.wallet, address }, error };
 }
 
 export function findAvailable(holdings: Holdings | undefined, asset: string): string | undefined {
