@@ -6,10 +6,20 @@
 
 **Cause:** The expiry counted from that one answer.
 
-**Fix:** A height that is over 50 blocks above the last confirmed one is compared with the first three nodes' heads, and two current ones override it. The script now gives 199 blocks.
+**First fix:** A height over 50 blocks above the last confirmed one was compared with three heads. That left 70 blocks, a minute without checks after each undecided one, WEB-110 and CLIENT-110.
+Two nodes of another chain could also outvote the right one.
 
-**Cost:** Three status reads before the first signature and then once in 50 blocks. A silent node among the three delays that signature by 0.5 s.
+**Fix:** `ChainClock` replaces it, and applies the rule of [CLIENT-91](CLIENT-91-false-height-postpones-controls.md) to every deadline. The script gives 199 blocks.
+On real nodes, a switch of 301 blocks had 299 or 300 left at its inclusion, with a lying, foreign, dead or paused node, and with two paused ones.
 
-**Limit:** One node can still add up to 70 blocks. With fewer than three nodes listed, or for a minute after a check that no two nodes decided, its height is believed: a cancel must not wait for other nodes.
+It differs from Go in two ways. A grant waits 3 s for a second node, because later cancels are signed after it (C10). Expiries reuse a result for 50 blocks while the height is plausible.
+An unconfirmed result is reused for 5 s, doubling to 50 blocks, since otherwise each order in an overload would start a survey.
 
-**Test:** "with the heads ..., expiries count from block ..." in `false-height.test.ts`, which fails without the fix. The two tests "WEB-85: if ..." there are expected failures for the limit.
+The page reads only the node that supplies its code (W1), so it has nothing to compare.
+
+**Cost:** Two requests to each of up to eight nodes for each switch, grant and file, and otherwise once in 50 blocks. With one of two nodes down, a grant and most files are refused.
+
+**Still open:** If fewer than two other nodes answer in time, the selected node is believed for a switch or an expiry, also while that result is reused. Two nodes cannot show which one lies.
+Taking the lower height, or refusing, would let the second node fire the switch or stop every cancel (CLIENT-95). During reuse, one node can shorten an expiry by 53 blocks, or extend it as much if the ledger stalls.
+
+**Tests:** `chain-clock.test.ts` crosses five kinds of deadline with lies, lags, silence and foreign nodes. 29 of its tests fail without the fix. "expected failure WEB-85" there shows the open case.

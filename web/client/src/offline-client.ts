@@ -28,12 +28,17 @@ export class OfflineClient extends AccountClient {
   async buildTransactionFile(...operations: Operation[]): Promise<string> {
     const { custody_address, catalog } = await this.api.getNetwork();
     const account = await fetchSenderAccount(this.api, this.address, true);
-    const encoded = encodeUnsignedTransaction((await this.loadNetwork()).chainId, {
+    const { chainId } = await this.loadNetwork();
+    const claim = { height: account.height, intervalMs: 0 };
+    const { height } = operations.every(isProtective)
+      ? await this.api.clock.correctClock(chainId, claim)
+      : await this.api.clock.confirmClock(chainId, claim, ["height"]);
+    const encoded = encodeUnsignedTransaction(chainId, {
       sender: this.address,
       lane: LANE_DATA,
       sequence: account.pending_sequences[LANE_DATA],
       authorityVersion: account.authority_version,
-      expiryHeight: account.height + EXPIRY_BLOCKS,
+      expiryHeight: height + EXPIRY_BLOCKS,
       operations: operations.map(wrapOperation),
     });
     return JSON.stringify({ version: FILE_VERSION, transaction: base64.encode(encoded), custody_address, catalog });
@@ -69,6 +74,12 @@ export class OfflineClient extends AccountClient {
     if (submission.unconfirmedCause) throw new OutcomeUnknown(submission);
     return submission;
   }
+}
+
+/** Reports whether operation must stay possible through the last node that answers. */
+function isProtective(operation: Operation): boolean {
+  if (operation.kind === "delegated") return isProtective(operation.operation);
+  return ["cancel_order", "cancel_all", "schedule_cancel_all", "revoke_trade_key"].includes(operation.kind);
 }
 
 /** The ledger checks the chain id, the sizes and the signature. */

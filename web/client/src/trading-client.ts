@@ -17,6 +17,7 @@ import {
   PermissionDenied,
 } from "./errors.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
+import type { Clock } from "./node/chain-clock.js";
 import type { Submission } from "./node/submission.js";
 import { type Decimal, parseAmount } from "./protocol/amount.js";
 import type { Catalog } from "./protocol/catalog.js";
@@ -146,9 +147,11 @@ export class TradingClient extends SigningClient {
   async cancelAllOrdersAfter(timeoutMs: number, params?: NoParams): Promise<Finality> {
     parseParams(params);
     requireInteger("timeoutMs", timeoutMs, 0);
-    return this.#executeOperation(async () => {
+    return this.#executeOperation(async ({ chainId }) => {
       const network = await this.#fetchControlsNetwork(timeoutMs > 0);
-      return { kind: "schedule_cancel_all", height: timeoutMs === 0 ? 0 : computeHeightAfter(network, timeoutMs) + 1 };
+      if (timeoutMs === 0) return { kind: "schedule_cancel_all", height: 0 };
+      const clock = await this.api.clock.correctClock(chainId, extractClock(network));
+      return { kind: "schedule_cancel_all", height: computeHeightAfter(clock, timeoutMs) + 1 };
     }, extractInclusion);
   }
 
@@ -160,7 +163,9 @@ export class TradingClient extends SigningClient {
   async grantTradeKey(key: string, durationMs: number): Promise<Finality> {
     this.requireOwnKey();
     requireInteger("durationMs", durationMs, 1);
-    const submission = await this.#signTradeKeyGrant(key, true, (network) => computeHeightAfter(network, durationMs));
+    const submission = await this.#signTradeKeyGrant(key, true, async (network, chainId) =>
+      computeHeightAfter(await this.api.clock.confirmClock(chainId, extractClock(network)), durationMs),
+    );
     return this.#waitForResult(submission, (_outcome, lookup) => {
       const withdrawal = lookup.operations.find(({ kind }) => kind === "withdraw");
       if (withdrawal?.status === "rejected" && lookup.inclusion?.final) {
@@ -240,13 +245,14 @@ export class TradingClient extends SigningClient {
   #signTradeKeyGrant(
     key: string,
     needsHeight: boolean,
-    computeExpiryHeight: (network: wire.Network) => number,
+    computeExpiryHeight: (network: wire.Network, chainId: string) => number | Promise<number>,
   ): Promise<Submission> {
     if (key.toLowerCase() === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
-    return this.submitTransaction(async () => {
+    return this.submitTransaction(async ({ chainId }) => {
       const network = await this.#fetchControlsNetwork(needsHeight);
       validateRecipient(network.custody_address, key);
-      const operations = [wrapOperation({ kind: "grant_trade_key", key, expiryHeight: computeExpiryHeight(network) })];
+      const expiryHeight = await computeExpiryHeight(network, chainId);
+      const operations = [wrapOperation({ kind: "grant_trade_key", key, expiryHeight })];
       if (!(await this.api.getLedgerAccount(key)).exists) operations.push(await this.#buildAccountCreation(key));
       return { operations };
     });
@@ -271,7 +277,7 @@ export class TradingClient extends SigningClient {
     if (version < CONTROLS_RULES_VERSION) {
       throw new NotSupported(`rules version ${version} has no trade-only keys and no dead-man switch`);
     }
-    return needsHeight ? { ...network, height: await this.api.heightCheck.limitHeight(network.height) } : network;
+    return network;
   }
 
   /** Returns the operation that sends a coin to address, from this account's wallet or else from the exchange. */
@@ -378,7 +384,11 @@ function requireMarket(market: string, order?: wire.Order): void {
   }
 }
 
-function computeHeightAfter({ height, block_interval_ms: intervalMs }: wire.Network, durationMs: number): number {
+function extractClock({ height, block_interval_ms: intervalMs }: wire.Network): Clock {
+  return { height, intervalMs };
+}
+
+function computeHeightAfter({ height, intervalMs }: Clock, durationMs: number): number {
   if (intervalMs === 0) {
     throw new NotSupported("the ledger has no fixed block interval; pass a height to submitOperations instead");
   }

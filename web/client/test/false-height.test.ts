@@ -1,8 +1,7 @@
-import { afterEach, beforeAll, describe, expect, test, vi } from "vitest";
+import { afterEach, expect, test, vi } from "vitest";
 import { NetworkError } from "../src/errors.js";
 import { NodeApi } from "../src/node/api.js";
 import { NodePool } from "../src/node/pool.js";
-import { fetchSenderAccount } from "../src/node/sender.js";
 
 afterEach(() => vi.unstubAllGlobals());
 
@@ -62,51 +61,4 @@ test("a read is repeated once, at the confirmed height, while a stream raises he
   });
   await expect(api.getBalances("address")).resolves.toMatchObject({ height: 100 });
   expect(readHeights).toEqual([1e9, 100]);
-});
-
-test.each([
-  [[1e6, 100, 101], 101, 6],
-  [[100, 1, 100], 100, 3],
-  [[100, undefined, 1], 100, 3],
-  [[100, 1], 100, 0],
-])(
-  "with the heads %j, expiries count from block %i, after %i status requests",
-  async (heads, expected, expectedCount) => {
-    let statusCount = 0;
-    vi.stubGlobal("fetch", async (target: string): Promise<Response> => {
-      const { host, pathname } = new URL(target);
-      if (pathname === "/v1/status") statusCount++;
-      return Response.json({ state: "live", exists: true, height: heads[Number(host.slice(1))] });
-    });
-    const api = new NodeApi(new NodePool({ urls: heads.map((_, index) => `http://n${index}`) }));
-    for (let index = 0; index < 2; index++)
-      expect((await fetchSenderAccount(api, "address", false)).height).toBe(expected);
-    expect(statusCount).toBe(expectedCount);
-  },
-);
-
-describe.each([
-  ["two nodes are listed", 2, false],
-  ["the other nodes did not answer the previous check", 3, true],
-])("WEB-85: if %s", (_, nodeCount, missesFirstCheck) => {
-  let height: number;
-
-  // An error in this hook cannot count as the expected failure.
-  beforeAll(async () => {
-    let isSilent = missesFirstCheck;
-    vi.stubGlobal("fetch", async (target: string): Promise<Response> => {
-      const isLying = new URL(target).host === "n0";
-      if (isSilent && !isLying) throw new Error("connection refused");
-      return Response.json({ state: "live", exists: true, height: isLying ? 1e6 : 100 });
-    });
-    const urls = Array.from({ length: nodeCount }, (_, index) => `http://n${index}`);
-    const api = new NodeApi(new NodePool({ urls }));
-    await fetchSenderAccount(api, "address", false);
-    isSilent = false;
-    ({ height } = await fetchSenderAccount(api, "address", false));
-  });
-
-  test.fails("one node's false height does not postpone the expiry", () => {
-    expect(height).toBe(100);
-  });
 });

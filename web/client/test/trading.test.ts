@@ -238,24 +238,6 @@ test.each([{ state: "syncing" }, { state: "halted" }, { state: "live", stale: tr
   },
 );
 
-// Expected failures: each asserts the wrong height, so that a fix or a setup error fails it. The correct height is 121.
-test.each([
-  ["CLIENT-110", { block_interval_ms: 30 }, 2101],
-  ["WEB-110", { height: 45 }, 66],
-])("expected failure %s: one of three nodes reports %j and moves the switch", async (id, falseFields, wrongHeight) => {
-  const outcomes = [{ inclusion: { final: true }, operations: [success] }];
-  const nodes = await Promise.all(
-    [100, 100, 100].map((height) => startIncludingNode(outcomes, undefined, { state: "live", height })),
-  );
-  for (const node of nodes) Object.assign(node.network, CONTROLS_NETWORK);
-  Object.assign(nodes[0].network, falseFields);
-  const beforeSubmit = vi.fn();
-  await createClient(nodes, { beforeSubmit }).cancelAllOrdersAfter(60_000);
-  expect(readPayload(beforeSubmit.mock.calls[0][0]), `${id} is marked as expected to fail`).toEqual(
-    encodeOperation({ kind: "schedule_cancel_all", height: wrongHeight }),
-  );
-});
-
 test("one of three nodes cannot postpone a dead-man switch", async () => {
   const outcomes = [{ inclusion: { final: true }, operations: [success] }];
   const nodes = await Promise.all(

@@ -64,6 +64,7 @@ test.each<[string, () => object]>([
   const ledger = new FakeLedger();
   const first = await startFakeNode((_url, body) => (body ? answerSubmission() : ledger.getLedgerAccount("")));
   const second = await startFakeNode(async function* (_url, body) {
+    if (!body) return;
     for await (const update of ledger.submitAndWait((body as { transactions: string[] }).transactions)) {
       yield update;
       ledger.produceBlocks(1);
@@ -72,7 +73,7 @@ test.each<[string, () => object]>([
   const submission = await createClient([first, second]).submitOperations({ kind: "cancel_order", id: 1n });
   expect(await submission.waitUntilFinal()).toBe(1);
   expect(ledger.listExecutedIds()).toEqual([submission.id]);
-  expect(second.requests).toHaveLength(1);
+  expect(second.requests.filter(({ pathname }) => pathname !== "/v1/status")).toHaveLength(1);
 });
 
 test("a node's pause_orders fails an order without a failover", async () => {
@@ -103,5 +104,5 @@ test("a node's pause_orders fails an order without a failover", async () => {
     },
   });
   await expect(submission).rejects.toMatchObject({ code: "overloaded" });
-  expect(second.requests).toHaveLength(0);
+  expect(second.requests.filter(({ pathname }) => pathname !== "/v1/status")).toHaveLength(0);
 });

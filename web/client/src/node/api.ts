@@ -1,6 +1,6 @@
 import { ExchangeError } from "../errors.js";
 import type * as wire from "../wire/index.js";
-import { HeightCheck } from "./height-check.js";
+import { ChainClock } from "./chain-clock.js";
 import { isBehind, type NodePool } from "./pool.js";
 
 /** The number of transactions that one submission may hold. */
@@ -46,12 +46,12 @@ export interface AccountLists {
 export class NodeApi {
   /** Reads of the exchange's state and history reflect at least this block, whichever node answers. */
   heightMin = 0;
-  readonly heightCheck: HeightCheck;
+  readonly clock: ChainClock;
   readonly #pool: NodePool;
 
   constructor(pool: NodePool) {
     this.#pool = pool;
-    this.heightCheck = new HeightCheck(pool);
+    this.clock = new ChainClock(pool);
   }
 
   getStatus(): Promise<wire.Status> {

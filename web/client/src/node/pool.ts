@@ -85,6 +85,11 @@ export class NodePool {
     return this.#urls;
   }
 
+  /** PoolOptions.custodyAddress in lower case. */
+  get custodyAddress(): string | undefined {
+    return this.#custodyAddress;
+  }
+
   get currentUrl(): string {
     return this.#currentUrl;
   }

@@ -20,7 +20,7 @@ const NONCE_BYTES = 7;
 /** A longer run of unused sequence numbers comes from a node's false answer. The transactions behind it expire. */
 const GAP_LENGTH_MAX = 1000;
 
-type AccountReader = Pick<NodeApi, "getLedgerAccount"> & Partial<Pick<NodeApi, "heightCheck">>;
+type AccountReader = Pick<NodeApi, "getLedgerAccount"> & Partial<Pick<NodeApi, "clock">>;
 
 /** The ledger and the exchange for which a transaction is signed. */
 export interface SigningTarget {
@@ -211,7 +211,8 @@ export class TransactionSender implements LaneFiller {
       const failureCount = this.#failureCount;
       const account = await fetchSenderAccount(this.api, this.signer.address, this.#needsFreshAccount);
       if (failureCount === this.#failureCount) this.#needsFreshAccount = false;
-      return { account, failureCount };
+      const height = await this.api.clock?.correctHeight((await this.options.loadTarget()).chainId, account.height);
+      return { account: { ...account, height: height ?? account.height }, failureCount };
     });
   }
 
@@ -270,9 +271,7 @@ export async function fetchSenderAccount(
   isFresh: boolean,
 ): Promise<wire.LedgerAccount> {
   const account = await api.getLedgerAccount(sender, { fresh: isFresh });
-  if (account.exists) {
-    return { ...account, height: (await api.heightCheck?.limitHeight(account.height)) ?? account.height };
-  }
+  if (account.exists) return account;
   if (!isFresh) return fetchSenderAccount(api, sender, true);
   const message =
     `${sender} has no ledger account, which it needs to send any operation; its exchange balances are ` +
