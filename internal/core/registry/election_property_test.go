@@ -84,11 +84,12 @@ func (m *electionModel) checkRunningWeight(set *Set) {
 		operator, found := m.FindOperator(node.owner)
 		isUnnoticed := found && (m.height-operator.HeartbeatHeight < confirmationBlocks || m.GetHealth(operator) == Lagging)
 		if (!node.isDown && !node.hasWrongHash) || isUnnoticed {
-			weight += set.GetWeight(node.owner)
+			weight += set.GetKeyWeight(node.owner)
 		}
 	}
 	if weight < set.Authority.Threshold {
-		m.random.Fatalf("block %d elects a set whose running nodes lack the threshold", m.height)
+		m.random.Fatalf("block %d elects a set whose running nodes have weight %d of the threshold %d, with %d suspended signers",
+			m.height, weight, set.Authority.Threshold, len(set.Suspended))
 	}
 }
 
