@@ -55,6 +55,7 @@ const (
 	kindPriceFeed         = 34
 	kindAnnounceSupport   = 35
 	kindPostSignatures    = 36
+	kindSetCrossRates     = 37
 )
 
 // EncodeOperation returns the payload of the ledger data operation that carries operation.
@@ -88,10 +89,13 @@ func readOperation(reader *codec.Reader) Operation {
 	if kind == kindDelegated {
 		return Delegated{Account: readAddress(reader), Operation: readFields(reader, reader.ReadUint8())}
 	}
+	if kind == kindSetCrossRates { // Within Delegated it stays malformed, as in the releases that lack it.
+		return SetCrossRates{Rates: ReadCrossRates(reader)}
+	}
 	return readFields(reader, kind)
 }
 
-// readFields reads an operation of any kind but Delegated, which therefore cannot nest.
+// readFields reads an operation of any kind but Delegated and SetCrossRates, which therefore cannot nest.
 func readFields(reader *codec.Reader, kind uint8) Operation {
 	switch kind {
 	case kindPlaceOrder:

@@ -26,6 +26,10 @@ func listSampleOperations() []protocol.Operation {
 		protocol.Vote{Parameter: protocol.BondMin, Value: 14, ActivationHeight: 15},
 		protocol.Heartbeat{FinalHeight: 16, StateHash: ledger.Hash{17}},
 		protocol.SetEndpoint{Endpoint: "localhost:18"}, protocol.PriceFeed{Prices: []uint64{19, 0}},
+		protocol.SetCrossRates{Rates: []protocol.CrossRate{{}, {
+			PricePair: protocol.PricePair{Price: 1, SourcePrice: 2}, Quoted: protocol.PricePair{Price: 3, SourcePrice: 4},
+			BidPrice: 5, AskPrice: 6, IsConfigured: true,
+		}}},
 	}
 }
 

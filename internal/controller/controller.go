@@ -79,9 +79,8 @@ type Controller struct {
 
 	// unsampledBlock is the head block until the price feed has it, or nil.
 	unsampledBlock *event.Block
-	// crossRatesHeight is the final height when the controller was last Live, also before a restart.
-	crossRatesHeight uint64
-	crossRatesCheck  crossRatesCheck
+	// reportedCrossRates is nil until the first price report.
+	reportedCrossRates *SampledCrossRates
 	// priceStepHeight is the head at which the price feed's latest step is due.
 	priceStepHeight uint64
 	// hasHeadExecutedBatch is set if the last applied block executed a batch of custody.
@@ -106,11 +105,7 @@ func New(config Config, chain *replay.Chain) *Controller {
 		config: config,
 		state:  Syncing,
 		pool:   cosign.NewPool(config.Genesis.ChainID, config.Keys),
-		feed:   pricefeed.New(&config.Genesis.Catalog, config.CrossRates.Rates),
 		peers:  peerSet{byKey: map[ledger.PublicKey]*peer{}},
-
-		crossRatesHeight: config.CrossRates.Height,
-		crossRatesCheck:  newCrossRatesCheck(config.CrossRates),
 	}
 	// Nodes connect in much the same order, so each starts its round robins at an index of its own.
 	if len(config.Keys) > 0 {
@@ -129,7 +124,7 @@ func (c *Controller) ReplaceChain(chain *replay.Chain) {
 	c.nonFinalBlocks = replay.FinalityQueue{}
 	c.excusedHeight = chain.Head().Height
 	c.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
-	c.feed = pricefeed.New(&c.config.Genesis.Catalog, c.feed.CrossRates())
+	c.feed = pricefeed.New(&c.config.Genesis.Catalog)
 	c.unsampledBlock = nil
 	c.sources = map[ledger.PublicKey]deliverySource{}
 	c.updateSources()

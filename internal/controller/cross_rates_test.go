@@ -23,8 +23,13 @@ type soleSigner struct {
 }
 
 func startSoleSigner(t *testing.T) *soleSigner {
+	return startVersionedSigner(t, protocol.SupportedRulesVersion)
+}
+
+func startVersionedSigner(t *testing.T, rulesVersion uint64) *soleSigner {
 	genesis := replaytest.NewGenesis(2, 1) // The smaller bond is the collateral.
 	genesis.Operators[1].Bond /= 4
+	genesis.Parameters[protocol.RulesVersion], genesis.Parameters[protocol.NoticeBlocks] = rulesVersion, pricefeed.WindowBlocks
 	genesis.Parameters[protocol.BondMin], genesis.Parameters[protocol.WeightMax] = 1, replaytest.Bond
 	n := &soleSigner{scriptedNode: scriptedNode{t: t, genesis: genesis, producer: replaytest.NewProducer(genesis)}}
 	n.restartNode(controller.SampledCrossRates{}, 0)
@@ -33,6 +38,13 @@ func startSoleSigner(t *testing.T) *soleSigner {
 	}
 	n.produceBlocks(1)
 	return n
+}
+
+// runWithVersions3And4 runs test with the cross rates in the node's file, and on the chain.
+func runWithVersions3And4(t *testing.T, test func(t *testing.T, rulesVersion uint64)) {
+	for _, rulesVersion := range []uint64{3, 4} {
+		t.Run(fmt.Sprint("version ", rulesVersion), func(t *testing.T) { test(t, rulesVersion) })
+	}
 }
 
 // restartNode produces downtimeBlocks without the node, which then replays the whole chain.
@@ -75,60 +87,66 @@ func (n *soleSigner) requireIdleUSDPrice(expected uint64) {
 }
 
 func TestRestoreFromBeforeAChangeOfACrossRateMovesNoPrice(t *testing.T) {
-	const noBackup = -1
-	for _, backupBlocks := range []int{noBackup, 0, 14, 20} {
-		for _, downtimeBlocks := range []int{1, 20, 60} {
-			t.Run(fmt.Sprintf("backup after %d blocks, downtime of %d", backupBlocks, downtimeBlocks), func(t *testing.T) {
-				n := startSoleSigner(t)
-				n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
-				n.replaceQuotes(replaytest.KALUSD, 690, 700)
-				var backup controller.SampledCrossRates
-				for blockCount := range 32 {
-					if blockCount == backupBlocks {
-						backup = n.GetCrossRates()
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		const noBackup = -1
+		for _, backupBlocks := range []int{noBackup, 0, 14, 20} {
+			for _, downtimeBlocks := range []int{1, 20, 60} {
+				t.Run(fmt.Sprintf("backup after %d blocks, downtime of %d", backupBlocks, downtimeBlocks), func(t *testing.T) {
+					n := startVersionedSigner(t, rulesVersion)
+					n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
+					n.replaceQuotes(replaytest.KALUSD, 690, 700)
+					var backup controller.SampledCrossRates
+					for blockCount := range 32 {
+						if blockCount == backupBlocks {
+							backup = n.GetCrossRates()
+						}
+						n.produceBlocks(1)
 					}
-					n.produceBlocks(1)
-				}
-				n.requireUSDPrice(700)
-				n.replaceQuotes(replaytest.KALUSD, 0, 0)
-				n.produceBlocks(2)
-				n.restartNode(backup, downtimeBlocks)
-				n.requireIdleUSDPrice(700)
-			})
+					n.requireUSDPrice(700)
+					n.replaceQuotes(replaytest.KALUSD, 0, 0)
+					n.produceBlocks(2)
+					n.restartNode(backup, downtimeBlocks)
+					n.requireIdleUSDPrice(700)
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestRestoreAfterAGapInTheQuotesKeepsACorrectCrossRate(t *testing.T) {
-	for _, blocksAfterGap := range []int{0, 10} {
-		n := startSoleSigner(t)
-		n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
-		n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
-		n.produceBlocks(14)
-		backup := n.GetCrossRates()
-		n.produceBlocks(100)
-		n.replaceQuotes(replaytest.KALCoin, 0, 0)
-		n.produceBlocks(4)
-		n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
-		n.produceBlocks(blocksAfterGap)
-		n.restartNode(backup, 0)
-		n.requireUSDPrice(1_050)
-		n.requireIdleUSDPrice(1_000)
-	}
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, blocksAfterGap := range []int{0, 10} {
+			n := startVersionedSigner(t, rulesVersion)
+			n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
+			n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
+			n.produceBlocks(14)
+			backup := n.GetCrossRates()
+			n.produceBlocks(100)
+			n.replaceQuotes(replaytest.KALCoin, 0, 0)
+			n.produceBlocks(4)
+			n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
+			n.produceBlocks(blocksAfterGap)
+			n.restartNode(backup, 0)
+			n.requireUSDPrice(1_050)
+			n.requireIdleUSDPrice(1_000)
+		}
+	})
 }
 
 func TestRestartOrRecentBackupKeepsTheCrossRateOfAPriceThatAnAskHolds(t *testing.T) {
-	for _, backupAgeBlocks := range []int{0, 30} {
-		n := startSoleSigner(t)
-		n.replaceQuotes(replaytest.KALCoin, 4_000, 4_010)
-		n.replaceQuotes(replaytest.KALUSD, 0, 970)
-		n.produceBlocks(pricefeed.WindowBlocks)
-		backup := n.GetCrossRates()
-		n.produceBlocks(backupAgeBlocks)
-		n.restartNode(backup, 60)
-		n.requireUSDPrice(970)
-		n.requireIdleUSDPrice(1_000)
-	}
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, backupAgeBlocks := range []int{0, 30} {
+			n := startVersionedSigner(t, rulesVersion)
+			n.replaceQuotes(replaytest.KALCoin, 4_000, 4_010)
+			n.replaceQuotes(replaytest.KALUSD, 0, 970)
+			n.produceBlocks(pricefeed.WindowBlocks)
+			backup := n.GetCrossRates()
+			n.produceBlocks(backupAgeBlocks)
+			n.restartNode(backup, 60)
+			n.requireUSDPrice(970)
+			n.requireIdleUSDPrice(1_000)
+		}
+	})
 }
 
 // restartFromSnapshot is restartNode without downtime, and without a replay of the blocks up to snapshotHeight.
@@ -154,89 +172,99 @@ func (n *soleSigner) configurePrice(market protocol.MarketID, price uint64) {
 }
 
 func TestRecentBackupKeepsItsCrossRateIfASnapshotSkipsFewBlocks(t *testing.T) {
-	for _, skippedCount := range []int{1, 10, 15} {
-		n := startSoleSigner(t)
-		n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
-		n.replaceQuotes(replaytest.KALUSD, 0, 970)
-		n.produceBlocks(pricefeed.WindowBlocks)
-		backup, backupHeight := n.GetCrossRates(), len(n.blocks)
-		n.produceBlocks(15)
-		n.restartFromSnapshot(backup, backupHeight+skippedCount)
-		n.requireUSDPrice(970)
-		n.requireIdleUSDPrice(1_000)
-	}
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, skippedCount := range []int{1, 10, 15} {
+			n := startVersionedSigner(t, rulesVersion)
+			n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
+			n.replaceQuotes(replaytest.KALUSD, 0, 970)
+			n.produceBlocks(pricefeed.WindowBlocks)
+			backup, backupHeight := n.GetCrossRates(), len(n.blocks)
+			n.produceBlocks(15)
+			n.restartFromSnapshot(backup, backupHeight+skippedCount)
+			n.requireUSDPrice(970)
+			n.requireIdleUSDPrice(1_000)
+		}
+	})
 }
 
 func TestCrossRateThatChangedInBlocksThatASnapshotSkipsIsReset(t *testing.T) {
-	const quotedBlocks = pricefeed.WindowBlocks/2 + 2 // A quote does not stand in the block that places it.
-	for backupBlocks := range quotedBlocks {
-		n := startSoleSigner(t)
-		n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
-		n.replaceQuotes(replaytest.KALUSD, 690, 700)
-		n.produceBlocks(backupBlocks)
-		backup := n.GetCrossRates()
-		n.produceBlocks(quotedBlocks - backupBlocks)
-		snapshotHeight := len(n.blocks)
-		n.replaceQuotes(replaytest.KALUSD, 0, 0)
-		n.produceBlocks(12)
-		n.requireUSDPrice(700)
-		n.restartFromSnapshot(backup, snapshotHeight)
-		n.requireIdleUSDPrice(700)
-	}
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		const quotedBlocks = pricefeed.WindowBlocks/2 + 2 // A quote does not stand in the block that places it.
+		for backupBlocks := range quotedBlocks {
+			n := startVersionedSigner(t, rulesVersion)
+			n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
+			n.replaceQuotes(replaytest.KALUSD, 690, 700)
+			n.produceBlocks(backupBlocks)
+			backup := n.GetCrossRates()
+			n.produceBlocks(quotedBlocks - backupBlocks)
+			snapshotHeight := len(n.blocks)
+			n.replaceQuotes(replaytest.KALUSD, 0, 0)
+			n.produceBlocks(12)
+			n.requireUSDPrice(700)
+			n.restartFromSnapshot(backup, snapshotHeight)
+			n.requireIdleUSDPrice(700)
+		}
+	})
 }
 
 func TestPriceStaysIfItsConfigurationEndsDuringARestart(t *testing.T) {
-	for _, blocksAfterChange := range []int{2, 8, 30} {
-		n := startSoleSigner(t)
-		n.configurePrice(replaytest.KALUSD, 1_000)
-		n.produceBlocks(45)
-		n.configurePrice(replaytest.KALUSD, 700)
-		n.produceBlocks(blocksAfterChange)
-		n.requireUSDPrice(700)
-		n.configuredPrices = nil
-		n.restartNode(n.GetCrossRates(), 0)
-		n.requireIdleUSDPrice(700)
-	}
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, blocksAfterChange := range []int{2, 8, 30} {
+			n := startVersionedSigner(t, rulesVersion)
+			n.configurePrice(replaytest.KALUSD, 1_000)
+			n.produceBlocks(45)
+			n.configurePrice(replaytest.KALUSD, 700)
+			n.produceBlocks(blocksAfterChange)
+			n.requireUSDPrice(700)
+			n.configuredPrices = nil
+			n.restartNode(n.GetCrossRates(), 0)
+			n.requireIdleUSDPrice(700)
+		}
+	})
 }
 
 func TestRestoreKeepsACrossRateThatABidAndAConfiguredSourcePriceHide(t *testing.T) {
-	n := startSoleSigner(t)
-	n.configurePrice(replaytest.KALCoin, 4_000)
-	n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
-	n.produceBlocks(14)
-	backup := n.GetCrossRates()
-	n.produceBlocks(100)
-	n.restartNode(backup, 0)
-	n.requireUSDPrice(1_050)
-	n.requireIdleUSDPrice(1_000)
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		n := startVersionedSigner(t, rulesVersion)
+		n.configurePrice(replaytest.KALCoin, 4_000)
+		n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
+		n.produceBlocks(14)
+		backup := n.GetCrossRates()
+		n.produceBlocks(100)
+		n.restartNode(backup, 0)
+		n.requireUSDPrice(1_050)
+		n.requireIdleUSDPrice(1_000)
+	})
 }
 
 func TestResetMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes(t *testing.T) {
-	for _, test := range []struct {
-		market                    protocol.MarketID
-		price, bidPrice, askPrice uint64
-	}{
-		{replaytest.KALCoin, 3_000, 4_000, 4_010},
-		{replaytest.KALCoin, 5_000, 3_990, 4_000},
-		{replaytest.KALUSD, 1_000, 0, 700},
-		{replaytest.KALUSD, 1_000, 1_020, 0},
-	} {
-		for _, replayedCount := range []int{0, 3, 60} {
-			t.Run(fmt.Sprint(test, replayedCount), func(t *testing.T) {
-				n := startSoleSigner(t)
-				n.replaceQuotes(test.market, test.bidPrice, test.askPrice)
-				n.configurePrice(test.market, test.price)
-				n.produceBlocks(100)
-				expected := n.Chain().State().Signers().Prices()
-				n.restartFromSnapshot(controller.SampledCrossRates{}, len(n.blocks)-replayedCount)
-				n.produceBlocks(2 * pricefeed.WindowBlocks)
-				require.Equal(t, expected, n.Chain().State().Signers().Prices())
-			})
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, test := range []struct {
+			market                    protocol.MarketID
+			price, bidPrice, askPrice uint64
+		}{
+			{replaytest.KALCoin, 3_000, 4_000, 4_010},
+			{replaytest.KALCoin, 5_000, 3_990, 4_000},
+			{replaytest.KALUSD, 1_000, 0, 700},
+			{replaytest.KALUSD, 1_000, 1_020, 0},
+		} {
+			for _, replayedCount := range []int{0, 3, 60} {
+				t.Run(fmt.Sprint(test, replayedCount), func(t *testing.T) {
+					n := startVersionedSigner(t, rulesVersion)
+					n.replaceQuotes(test.market, test.bidPrice, test.askPrice)
+					n.configurePrice(test.market, test.price)
+					n.produceBlocks(100)
+					expected := n.Chain().State().Signers().Prices()
+					n.restartFromSnapshot(controller.SampledCrossRates{}, len(n.blocks)-replayedCount)
+					n.produceBlocks(2 * pricefeed.WindowBlocks)
+					require.Equal(t, expected, n.Chain().State().Signers().Prices())
+				})
+			}
 		}
-	}
+	})
 }
 
-// TestRestoreGivesThePricesOfARestart is an expected failure: CORE-95. Each case runs twice with equal quotes.
+// Each case runs twice with equal quotes.
 func TestRestoreGivesThePricesOfARestart(t *testing.T) {
 	for name, test := range map[string]struct {
 		// runScenario follows the backup, and restarts the node with the result of loadRates.
@@ -304,107 +332,152 @@ func TestRestoreGivesThePricesOfARestart(t *testing.T) {
 				return n.Chain().State().Signers().Prices()[replaytest.KALUSD]
 			}
 			require.Equal(t, test.expectedPrice, computeIdlePrice(false))
-			restoredPrice := computeIdlePrice(true)
-			if restoredPrice == test.expectedPrice {
-				t.Fatal("the restore gave the price of a restart, but CORE-95 is marked as expected to fail")
-			}
-			t.Logf("KAL/USD is %d after a restore, and %d after a restart", restoredPrice, test.expectedPrice)
+			require.Equal(t, test.expectedPrice, computeIdlePrice(true))
 		})
 	}
 }
 
 func TestIdlePriceFollowsAConfiguredSourcePriceThatChangesDuringAReset(t *testing.T) {
-	for _, isLaunch := range []bool{true, false} {
-		for _, restartsAgain := range []bool{false, true} {
-			t.Run(fmt.Sprintf("launch %t, second restart %t", isLaunch, restartsAgain), func(t *testing.T) {
-				n, snapshotHeight := startSoleSigner(t), 0
-				n.configurePrice(replaytest.KALCoin, 4_000)
-				if !isLaunch {
-					n.produceBlocks(50)
-					snapshotHeight = len(n.blocks) - 3
-				}
-				n.restartFromSnapshot(controller.SampledCrossRates{}, snapshotHeight)
-				n.configurePrice(replaytest.KALCoin, 2_000)
-				n.produceBlocks(10)
-				if restartsAgain {
-					n.restartFromSnapshot(n.GetCrossRates(), len(n.blocks))
-				}
-				n.requireIdleUSDPrice(500)
-			})
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, isLaunch := range []bool{true, false} {
+			for _, restartsAgain := range []bool{false, true} {
+				t.Run(fmt.Sprintf("launch %t, second restart %t", isLaunch, restartsAgain), func(t *testing.T) {
+					n, snapshotHeight := startVersionedSigner(t, rulesVersion), 0
+					n.configurePrice(replaytest.KALCoin, 4_000)
+					if !isLaunch {
+						n.produceBlocks(50)
+						snapshotHeight = len(n.blocks) - 3
+					}
+					n.restartFromSnapshot(controller.SampledCrossRates{}, snapshotHeight)
+					n.configurePrice(replaytest.KALCoin, 2_000)
+					n.produceBlocks(10)
+					if restartsAgain {
+						n.restartFromSnapshot(n.GetCrossRates(), len(n.blocks))
+					}
+					n.requireIdleUSDPrice(500)
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestRestoreDiscardsTheReferencePricesOfAnEarlierReset(t *testing.T) {
-	n := startSoleSigner(t)
-	n.configurePrice(replaytest.KALCoin, 4_000)
-	n.restartNode(controller.SampledCrossRates{}, 0)
-	backup := n.GetCrossRates()
-	require.Equal(t, true, backup.Rates[replaytest.KALUSD].IsResetPending)
-	n.replaceQuotes(replaytest.KALUSD, 690, 700)
-	n.produceBlocks(pricefeed.WindowBlocks)
-	n.requireIdleUSDPrice(700)
-	n.restartFromSnapshot(backup, len(n.blocks)-3)
-	n.requireIdleUSDPrice(700)
-}
-
-// TestPriceThatIsClearedDuringARestartMovesAsWithoutOne is an expected failure: CORE-97.
-func TestPriceThatIsClearedDuringARestartMovesAsWithoutOne(t *testing.T) {
-	for name, test := range map[string]struct {
-		sourcePrice, bidPrice, askPrice, expectedPrice uint64
-	}{
-		"source price below its bid": {3_000, 4_000, 0, 1_000},
-		"source price above its ask": {5_000, 0, 4_000, 1_000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			computeClearedPrice := func(hasRestart bool) uint64 {
-				n := startSoleSigner(t)
-				n.replaceQuotes(replaytest.KALCoin, test.bidPrice, test.askPrice)
-				n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: test.sourcePrice, replaytest.KALUSD: 1_000})
-				n.produceBlocks(50)
-				saved := n.GetCrossRates()
-				n.configurePrice(replaytest.KALCoin, test.sourcePrice)
-				if hasRestart {
-					n.restartFromSnapshot(saved, len(n.blocks)-5)
-				}
-				n.produceBlocks(2 * pricefeed.WindowBlocks)
-				return n.Chain().State().Signers().Prices()[replaytest.KALUSD]
-			}
-			require.Equal(t, test.expectedPrice, computeClearedPrice(false))
-			price := computeClearedPrice(true)
-			if price == test.expectedPrice {
-				t.Fatal("the restart did not change the price, but CORE-97 is marked as expected to fail")
-			}
-			t.Logf("KAL/USD is %d with a restart, and %d without", price, test.expectedPrice)
-		})
-	}
-}
-
-// This is the expected failure of CORE-111.
-func TestLongDowntimeDuringAResetKeepsTheCrossRate(t *testing.T) {
-	isRateKept := func(isResetPending bool) bool {
-		n := startSoleSigner(t)
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		n := startVersionedSigner(t, rulesVersion)
 		n.configurePrice(replaytest.KALCoin, 4_000)
 		n.restartNode(controller.SampledCrossRates{}, 0)
-		if !isResetPending {
-			n.produceBlocks(30)
+		backup := n.GetCrossRates()
+		n.replaceQuotes(replaytest.KALUSD, 690, 700)
+		n.produceBlocks(pricefeed.WindowBlocks)
+		n.requireIdleUSDPrice(700)
+		n.restartFromSnapshot(backup, len(n.blocks)-3)
+		n.requireIdleUSDPrice(700)
+	})
+}
+
+func TestPriceThatIsClearedDuringARestartMovesAsWithoutOne(t *testing.T) {
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for name, test := range map[string]struct {
+			sourcePrice, bidPrice, askPrice, expectedPrice uint64
+		}{
+			"source price below its bid": {3_000, 4_000, 0, 1_000},
+			"source price above its ask": {5_000, 0, 4_000, 1_000},
+		} {
+			t.Run(name, func(t *testing.T) {
+				computeClearedPrice := func(hasRestart bool) uint64 {
+					n := startVersionedSigner(t, rulesVersion)
+					n.replaceQuotes(replaytest.KALCoin, test.bidPrice, test.askPrice)
+					n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: test.sourcePrice, replaytest.KALUSD: 1_000})
+					n.produceBlocks(50)
+					saved := n.GetCrossRates()
+					n.configurePrice(replaytest.KALCoin, test.sourcePrice)
+					if hasRestart {
+						n.restartFromSnapshot(saved, len(n.blocks)-5)
+					}
+					n.produceBlocks(2 * pricefeed.WindowBlocks)
+					return n.Chain().State().Signers().Prices()[replaytest.KALUSD]
+				}
+				require.Equal(t, test.expectedPrice, computeClearedPrice(false))
+				require.Equal(t, test.expectedPrice, computeClearedPrice(true))
+			})
 		}
-		saved := n.GetCrossRates()
-		require.Equal(t, isResetPending, saved.Rates[replaytest.KALUSD].IsResetPending)
-		// Until the restart, n stands for the other signers.
-		n.produceBlocks(30)
-		n.configurePrice(replaytest.KALCoin, 2_000)
-		n.replaceQuotes(replaytest.KALCoin, 0, 2_100)
-		n.produceBlocks(220)
-		saved.Height = n.GetCrossRates().Height // Otherwise their reports would make saved an outdated backup.
-		n.restartFromSnapshot(saved, 0)
-		n.produceBlocks(60)
-		rate := n.GetCrossRates().Rates[replaytest.KALUSD]
-		t.Logf("isResetPending %t gives %+v", isResetPending, rate)
-		return 4*rate.Price == rate.SourcePrice
+	})
+}
+
+func TestLongDowntimeAfterALaunchKeepsTheCrossRate(t *testing.T) {
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, blocksBeforeStop := range []int{0, 30} {
+			n := startVersionedSigner(t, rulesVersion)
+			n.configurePrice(replaytest.KALCoin, 4_000)
+			n.restartNode(controller.SampledCrossRates{}, 0)
+			n.produceBlocks(blocksBeforeStop)
+			saved := n.GetCrossRates()
+			// Until the restart, n stands for the other signers.
+			n.produceBlocks(30)
+			n.configurePrice(replaytest.KALCoin, 2_000)
+			n.replaceQuotes(replaytest.KALCoin, 0, 2_100)
+			n.produceBlocks(220)
+			saved.Height = n.GetCrossRates().Height // Otherwise their reports would make saved an outdated backup.
+			n.restartFromSnapshot(saved, 0)
+			n.requireIdleUSDPrice(500)
+		}
+	})
+}
+
+func TestClearedPriceIgnoresAnEarlierChangeOfTheConfiguredSourcePrice(t *testing.T) {
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, hasRestart := range []bool{false, true} {
+			n := startVersionedSigner(t, rulesVersion)
+			n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: 4_000, replaytest.KALUSD: 1_000})
+			n.produceBlocks(50)
+			n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: 2_000, replaytest.KALUSD: 1_000})
+			n.produceBlocks(8)
+			n.configurePrice(replaytest.KALCoin, 2_000)
+			if hasRestart {
+				n.restartFromSnapshot(n.GetCrossRates(), len(n.blocks)-5)
+			}
+			n.requireIdleUSDPrice(1_000)
+		}
+	})
+}
+
+func TestActivationOfVersion4PutsTheCrossRatesOnTheChain(t *testing.T) {
+	const activationHeight = 3 * pricefeed.WindowBlocks
+	n := startVersionedSigner(t, 3)
+	n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
+	n.replaceQuotes(replaytest.KALUSD, 790, 800)
+	for _, operator := range n.genesis.Operators {
+		vote := protocol.Vote{Parameter: protocol.RulesVersion, Value: 4, ActivationHeight: activationHeight}
+		n.mempool = append(n.mempool, n.producer.NewOperations(operator.Owner, vote))
 	}
-	require.Equal(t, true, isRateKept(false))
-	if isRateKept(true) {
-		t.Fatal("the rate was kept, but CORE-111 is marked as expected to fail")
+	n.produceBlocks(pricefeed.WindowBlocks)
+	n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
+	n.replaceQuotes(replaytest.KALUSD, 0, 700)
+	n.produceBlocks(activationHeight)
+	require.Equal(t, 4, n.Chain().State().Signers().Parameters()[protocol.RulesVersion])
+	n.restartFromSnapshot(controller.SampledCrossRates{}, len(n.blocks))
+	n.requireUSDPrice(700)
+	n.replaceQuotes(replaytest.KALUSD, 0, 0)
+	require.Equal(t, 800, n.produceUntilStable()[replaytest.KALUSD])
+}
+
+// This is the expected failure of CORE-95.
+func TestLostCrossRatesAreExpectedToChangeAPriceUnderVersion3(t *testing.T) {
+	computeIdlePrice := func(isFileLost bool) uint64 {
+		n := startVersionedSigner(t, 3)
+		n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
+		n.replaceQuotes(replaytest.KALUSD, 0, 700)
+		n.produceBlocks(60)
+		saved := n.GetCrossRates()
+		if isFileLost {
+			saved = controller.SampledCrossRates{}
+		}
+		n.restartNode(saved, 0)
+		n.replaceQuotes(replaytest.KALUSD, 0, 0)
+		return n.produceUntilStable()[replaytest.KALUSD]
+	}
+	require.Equal(t, 1_000, computeIdlePrice(false))
+	if computeIdlePrice(true) == 1_000 {
+		t.Fatal("the lost file changed no price, but CORE-95 is marked as expected to fail under rules version 3")
 	}
 }

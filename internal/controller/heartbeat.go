@@ -86,11 +86,9 @@ func (c *Controller) submitHeartbeat(account *ledger.Account) {
 		return
 	}
 	final := c.chain.Final()
-	operations := []protocol.Operation{
-		protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash},
-		protocol.PriceFeed{Prices: c.computePrices(operator)},
-		protocol.AnnounceSupport{RulesVersion: protocol.SupportedRulesVersion},
-	}
+	operations := []protocol.Operation{protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}}
+	operations = append(operations, c.buildPriceReport(operator)...)
+	operations = append(operations, protocol.AnnounceSupport{RulesVersion: protocol.SupportedRulesVersion})
 	if c.config.Endpoint != "" && c.config.Endpoint != operator.Endpoint {
 		operations = append(operations, protocol.SetEndpoint{Endpoint: c.config.Endpoint})
 	}

@@ -137,7 +137,7 @@ func TestUnansweredHeartbeatIsNotStartedAgain(t *testing.T) {
 }
 
 func TestHeartbeatCarriesOnlyAConfiguredEndpointThatDiffers(t *testing.T) {
-	for endpoint, operationCount := range map[string]int{"": 3, "node.example:1": 3, "node.example:99": 4} {
+	for endpoint, operationCount := range map[string]int{"": 4, "node.example:1": 4, "node.example:99": 5} {
 		n := newSyncingNode(t)
 		n.Controller = controller.New(controller.Config{Genesis: n.genesis, Keys: []*ledger.PrivateKey{replaytest.SigningKey(0)}, Endpoint: endpoint}, n.Chain())
 		n.applyBlock()

@@ -11,20 +11,15 @@ import (
 func (c *Controller) updateFeed() {
 	block := c.unsampledBlock
 	c.unsampledBlock = nil
-	if block != nil {
-		c.checkCrossRates(block)
+	if block == nil || (c.state != Live && block.Height+pricefeed.WindowBlocks <= c.ledgerHeight) {
+		return
 	}
-	if block != nil && (c.state == Live || block.Height+pricefeed.WindowBlocks > c.ledgerHeight) {
-		c.feed.AddBlock(block, c.chain.State(), c.heartbeat.priceOverrides)
-		if c.feed.IsStepDue(block.Exposure.Prices, c.heartbeat.priceOverrides) {
+	c.feed.AddBlock(block, c.chain.State())
+	if operator, _ := c.findOwnOperator(); operator != nil {
+		rates := c.computeCrossRates(operator)
+		if c.feed.IsStepDue(&rates, block.Exposure.Prices, c.heartbeat.priceOverrides) {
 			c.priceStepHeight = block.Height + 1
 		}
-	}
-	// While Syncing, a later block can hold a heartbeat from before the restart, which must be compared with the saved height.
-	if c.state == Live {
-		c.feed.ApplyConfiguration(c.getRegistry().Prices(), c.heartbeat.priceOverrides)
-		c.finishCrossRatesCheck()
-		c.crossRatesHeight = c.chain.Final().Height
 	}
 }
 
@@ -33,13 +28,19 @@ func (c *Controller) isPriceStepUnreported() bool {
 	return c.heartbeat.attemptHeight < c.priceStepHeight && c.priceStepHeight <= c.chain.Head().Height
 }
 
-func (c *Controller) computePrices(operator *registry.Operator) []uint64 {
+func (c *Controller) buildPriceReport(operator *registry.Operator) []protocol.Operation {
 	c.updateFeed() // The feed's step bounds end at its latest sample.
-	prices := c.feed.ComputePrices(c.getRegistry().Prices(), operator.FeedHeight)
+	rates := c.computeCrossRates(operator)
+	c.reportedCrossRates = &SampledCrossRates{Height: c.chain.Final().Height, Rates: rates}
+	prices := c.feed.ComputePrices(&rates, c.getRegistry().Prices(), operator.FeedHeight)
 	for market := range prices {
 		if price, found := c.heartbeat.priceOverrides[protocol.MarketID(market)]; found {
 			prices[market] = price
 		}
 	}
-	return prices
+	report := []protocol.Operation{protocol.PriceFeed{Prices: prices}}
+	if c.getRegistry().RecordsCrossRates() {
+		report = append(report, protocol.SetCrossRates{Rates: rates[:len(prices)]})
+	}
+	return report
 }

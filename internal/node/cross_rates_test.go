@@ -15,16 +15,19 @@ import (
 )
 
 func TestCrossRatesSurviveARestart(t *testing.T) {
-	network := startNetwork(t, 1)
+	network := newNetwork(t, 1)
+	network.genesis.Parameters[protocol.RulesVersion] = 3 // Later versions read the rates from the chain.
+	network.saveGenesis()
+	network.startNodes()
 	node := network.nodes[0]
 	reader := process{Options: Options{Config: node.config, Logger: node.logger}, genesisHash: network.genesis.ComputeHash()}
-	runUntilSaved := func() pricefeed.CrossRate {
+	runUntilSaved := func() protocol.PricePair {
 		node.start()
 		network.waitForAgreement(node)
 		network.produceBlocks(2)
 		network.waitForAgreement(node)
 		node.stop()
-		return reader.loadCrossRates().Rates[replaytest.KALUSD]
+		return reader.loadCrossRates().Rates[replaytest.KALUSD].PricePair
 	}
 	halveUSDPrice := func() {
 		network.produceBlocks(1) // Includes the node's last report.
@@ -35,7 +38,7 @@ func TestCrossRatesSurviveARestart(t *testing.T) {
 		headHeight := network.getAccount(network.genesis.Custody.Address).Height
 		return protocol.Heartbeat{FinalHeight: ledger.ComputeFinalHeight(headHeight), StateHash: ledger.Hash{1}}
 	}
-	genesisRate := pricefeed.CrossRate{Price: 1_000, SourcePrice: 4_000}
+	genesisRate := protocol.PricePair{Price: 1_000, SourcePrice: 4_000}
 	require.Equal(t, genesisRate, runUntilSaved())
 	halveUSDPrice()
 	require.Equal(t, genesisRate, runUntilSaved())
@@ -43,7 +46,7 @@ func TestCrossRatesSurviveARestart(t *testing.T) {
 	halveUSDPrice()
 	path := filepath.Join(node.config.DataDirectory, crossRatesFileName)
 	backup := require.Value(os.ReadFile(path))
-	referenceRate := pricefeed.CrossRate{Price: 500, SourcePrice: 4_000}
+	referenceRate := protocol.PricePair{Price: 500, SourcePrice: 4_000}
 	require.NoError(t, os.WriteFile(path, []byte("{"), 0o600))
 	require.Equal(t, referenceRate, runUntilSaved())
 
@@ -62,7 +65,7 @@ func TestCrossRatesSurviveARestart(t *testing.T) {
 	network.includeOperations(replaytest.SigningKey(0), newHeartbeat(),
 		protocol.PriceFeed{Prices: []uint64{4_000, 400, 0, 0, 0, 0}})
 	network.produceBlocks(2)
-	require.Equal(t, pricefeed.CrossRate{Price: 400, SourcePrice: 4_000}, runUntilSaved())
+	require.Equal(t, protocol.PricePair{Price: 400, SourcePrice: 4_000}, runUntilSaved())
 }
 
 func TestCrossRatesAreSavedWithEachPriceReport(t *testing.T) {

@@ -7,3 +7,5 @@
   would either drift or ignore a real fall meanwhile.
 - **Cost:** A node that restarts again before the price returns forgets the older rate.
 - **Test:** `TestRepeatedQuoteInAConfiguredMarketMovesTheIdleOneOnce` restarts the feed in each round.
+
+The design in [cross-rates.md](../cross-rates.md) has since replaced this fix.

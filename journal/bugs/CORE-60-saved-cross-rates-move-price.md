@@ -10,3 +10,5 @@
 - **Limit:** A node that was down during a change of a rate keeps the older one. Such nodes are no quorum, because the change needed one.
 - **Other files:** The audit's `--state` has a checksum and is bound to its genesis. The operators' other files are their own input.
 - **Tests:** `TestCrossRatesSurviveARestart` and `TestResetKeepsTheCrossRateOfAPriceThatABidHolds`.
+
+The design in [cross-rates.md](../cross-rates.md) has since replaced this fix.

@@ -21,3 +21,5 @@
   A price that was both configured and removed in the 41 blocks after the backup is not seen.
 - **Tests:** `TestRestoreFromBeforeAChangeOfACrossRateMovesNoPrice`, `TestCrossRatesAreSavedWithEachPriceReport`, and `TestRestartOrRecentBackupKeepsTheCrossRateOfAPriceThatAnAskHolds` for what must stay.
 - **Open:** [CORE-95](CORE-95-restore-changes-idle-price.md) has the cases in which a restore still changes a price.
+
+The design in [cross-rates.md](../cross-rates.md) has since replaced this fix.

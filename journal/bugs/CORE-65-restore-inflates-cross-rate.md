@@ -10,3 +10,5 @@ One block that lacked the bid or the source's ask overwrote the rate permanently
 The reset then stays pending, also in the file, and the feed moves neither price meanwhile.
 
 **Tests.** `TestRestoreAfterAGapInTheQuotesKeepsACorrectCrossRate` and `TestResetAfterASnapshotLoadWaitsForAMajorityOfTheWindow`.
+
+The design in [cross-rates.md](../cross-rates.md) has since replaced this fix.

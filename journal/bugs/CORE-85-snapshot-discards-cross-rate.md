@@ -7,3 +7,5 @@
 - **Limit:** If that sum exceeds 20, the rate is reset, at the cost that [CORE-64](CORE-64-restored-cross-rates.md) states.
 - **Tests:** `TestRecentBackupKeepsItsCrossRateIfASnapshotSkipsFewBlocks`, and `TestCrossRateThatChangedInBlocksThatASnapshotSkipsIsReset` for what must stay.
 - **Open:** [CORE-95](CORE-95-restore-changes-idle-price.md) has the cases in which a restore still changes a price.
+
+The design in [cross-rates.md](../cross-rates.md) has since replaced this fix.

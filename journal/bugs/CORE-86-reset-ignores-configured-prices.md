@@ -9,3 +9,5 @@
 - **Limit:** A price URL that has not answered when the reset is decided counts as no configured price.
 - **Tests:** `TestRestoreKeepsACrossRateThatABidAndAConfiguredSourcePriceHide` and `TestResetMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes`.
 - **Open:** [CORE-95](CORE-95-restore-changes-idle-price.md) has the cases in which a restore still changes a price.
+
+The design in [cross-rates.md](../cross-rates.md) has since replaced this fix.

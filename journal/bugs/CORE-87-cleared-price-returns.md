@@ -5,3 +5,5 @@
 - **Cause:** The configuration ended at the first replayed block, whose reference price was 41 blocks old.
 - **Fix:** `ApplyConfiguration` runs only while the node is Live, with the current reference prices.
 - **Test:** `TestPriceStaysIfItsConfigurationEndsDuringARestart`.
+
+The design in [cross-rates.md](../cross-rates.md) has since replaced this fix.

@@ -3,8 +3,8 @@
 - **Found by:** a model that tested the limits of [CORE-64](CORE-64-restored-cross-rates.md), CORE-85 and CORE-86 on a controller with a stepped ledger. It was not run on real processes.
 - **How it showed:** With equal quotes, KAL/USD ended at another price after a restore than after a restart (G5). The table has the prices 410 blocks after that market's quotes left.
 - **Cause:** A cross rate outlasts the feed's window, and is not on the chain. A restored node estimates it from the current prices and quotes, which can be equal under different rates.
-- **Fix:** None. The last three fixes of that estimate are CORE-64, CORE-85 and CORE-86. An exact one needs the rates on the chain, because no replay shows past configured prices.
-- **Test:** `TestRestoreGivesThePricesOfARestart` is an expected failure.
+- **Fix:** Rules version 4 has the rates [on the chain](../cross-rates.md).
+- **Tests:** `TestRestoreGivesThePricesOfARestart` has the table's cases, and `TestRestartsChangeNoPrice` random ones.
 
 | After the backup | Restart | Restore |
 |---|---|---|
@@ -15,4 +15,10 @@
 | A price is configured and removed within 20 blocks | 0.700 | 1.000 |
 | The quotes of KAL/COIN halve 2 blocks before the snapshot, and its configured price follows after the start | 0.500 | 1.000 |
 
-The last case is a cost of CORE-86's wait: the reset cannot tell it from a price that has long been configured outside its quotes.
+## No fix exists under rules versions 1 to 3
+
+Take two chains with a KAL/COIN bid at 4 and a KAL/USD ask at 0.7. On the first, narrow quotes set the rate to 0.7 long ago. On the second, only that ask ever stood.
+Both have the same books, reference prices and reports in every recent block. Once the ask leaves, a running signer reports 0.7 on the first and rises to 1.0 on the second.
+A signer with only a snapshot and those blocks has the same input on both, and those versions' state cannot change.
+
+`TestLostCrossRatesAreExpectedToChangeAPriceUnderVersion3` is the expected failure.

@@ -6,3 +6,5 @@
 - **Fix:** The reset uses the reference prices from the start of that wait, and the file holds them meanwhile. The tester's three cases pass.
 - **Cost:** An earlier build discards a file that was saved during that wait.
 - **Tests:** `TestIdlePriceFollowsAConfiguredSourcePriceThatChangesDuringAReset`, and `TestRestoreDiscardsTheReferencePricesOfAnEarlierReset` for what must stay.
+
+The design in [cross-rates.md](../cross-rates.md) has since replaced this fix.

@@ -2,8 +2,11 @@ package pricefeed
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -119,7 +122,7 @@ func TestRestartWhileABidHoldsAPriceChangesNothing(t *testing.T) {
 	n.replaceQuotes(kalCoin, 2_990, 3_000)
 	n.replaceQuotes(kalUSD, 1_000, 0)
 	n.produceBlocks(convergenceBlocks)
-	n.feed = New(n.feed.catalog, n.feed.CrossRates())
+	n.feed = New(n.feed.catalog)
 	for range WindowBlocks {
 		n.produceBlocks(1)
 		n.expectPrices(3_000, 1_000)
@@ -150,7 +153,7 @@ func TestPriceStaysWhenItIsNoLongerConfiguredBesideAThinSourceMarket(t *testing.
 		n.produceBlocks(WindowBlocks)
 		n.configuredPrices = nil
 		if coinQuotes.low == 0 {
-			n.feed = New(n.feed.catalog, n.feed.CrossRates())
+			n.feed = New(n.feed.catalog)
 		}
 		n.produceBlocks(convergenceBlocks)
 		n.expectPrices(4_000, 500)
@@ -168,7 +171,7 @@ func TestRepeatedQuoteInAConfiguredMarketMovesTheIdleOneOnce(t *testing.T) {
 			n.produceBlocks(2 * WindowBlocks)
 			n.expectPrices(expected, 1_000)
 			// A restarted node samples blocks before its price URL has answered.
-			n.feed, n.configuredPrices = New(n.feed.catalog, n.feed.CrossRates()), nil
+			n.feed, n.configuredPrices = New(n.feed.catalog), nil
 			n.produceBlocks(2)
 			n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
 		}
@@ -183,12 +186,74 @@ func TestIdleSourceMarketFollowsTheQuotesOfAConfiguredMarket(t *testing.T) {
 	n.expectPrices(2_000, 500)
 }
 
+func (n *testNetwork) computeUSDReport(index int) uint64 {
+	operator, rates := n.computeCrossRates(index)
+	return n.feed.ComputePrices(&rates, n.head.Exposure.Prices, operator.FeedHeight)[kalUSD]
+}
+
+func TestSignerAdoptsACrossRateThatChangedDuringItsDowntime(t *testing.T) {
+	for _, blocksBeforeStop := range []int{0, WindowBlocks} {
+		n := startFundedNetwork(t)
+		n.produceBlocks(blocksBeforeStop)
+		n.isDown = map[int]bool{7: true, 8: true, 9: true}
+		n.replaceQuotes(kalCoin, 3_990, 4_010)
+		n.replaceQuotes(kalUSD, 690, 700)
+		n.produceBlocks(WindowBlocks)
+		n.replaceQuotes(kalUSD, 0, 0)
+		n.produceBlocks(2 * WindowBlocks)
+		for index := range operatorCount {
+			require.Equal(t, 700, n.computeUSDReport(index))
+		}
+	}
+}
+
+func TestPriceStaysIfSignersClearItOneAtATime(t *testing.T) {
+	for _, price := range []uint64{700, 1_400} {
+		n := startFundedNetwork(t)
+		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: price}
+		n.produceBlocks(stepBlocks)
+		for n.unconfiguredCount = 1; n.unconfiguredCount <= operatorCount; n.unconfiguredCount++ {
+			n.produceBlocks(WindowBlocks)
+			n.expectPrices(4_000, price)
+		}
+	}
+}
+
+func TestFalseCrossRatesOfLessThanAQuorumChangeNoOtherReport(t *testing.T) {
+	for _, pair := range []protocol.PricePair{{}, {Price: 1, SourcePrice: math.MaxUint64}, {Price: math.MaxUint64, SourcePrice: 1}} {
+		n := startFundedNetwork(t)
+		n.produceBlocks(WindowBlocks)
+		n.isDown = map[int]bool{}
+		falseRates := slices.Repeat([]protocol.CrossRate{{PricePair: pair, Quoted: pair}}, len(n.feed.catalog.Markets))
+		for index := 4; index < operatorCount; index++ {
+			n.isDown[index] = true
+			sender := n.chain.Genesis().Operators[index].SigningKey.Address()
+			n.pending = append(n.pending, n.NewOperations(sender, protocol.SetCrossRates{Rates: falseRates}))
+		}
+		n.produceBlocks(1)
+		require.Equal(t, 0, len(n.head.Rejections))
+		require.Equal(t, 1_000, n.computeUSDReport(0))
+	}
+}
+
+// restoreRates gives every operator an outdated rate of price to 4,000 for KAL/USD.
+func (n *testNetwork) restoreRates(price uint64) {
+	pair := protocol.PricePair{Price: price, SourcePrice: 4_000}
+	for index := range operatorCount {
+		saved := CrossRates{kalUSD: {PricePair: pair, Quoted: pair}}
+		n.localRates[index] = saved
+		_, continued := n.computeCrossRates(index)
+		n.feed.DiscardImplausibleRates(&saved, &continued, n.head.Exposure.Prices, false)
+		n.localRates[index] = saved
+	}
+}
+
 func TestResetKeepsTheCrossRateOfAPriceThatABidHolds(t *testing.T) {
-	n := startFundedNetwork(t)
+	n := startVersionedNetwork(t, 3)
 	n.replaceQuotes(kalCoin, 2_990, 3_000)
 	n.replaceQuotes(kalUSD, 1_000, 0)
 	n.produceBlocks(convergenceBlocks)
-	n.feed.ResetCrossRates(MarketFlags{})
+	n.restoreRates(1_000)
 	n.replaceQuotes(kalUSD, 0, 0)
 	n.produceBlocks(WindowBlocks)
 	n.expectPrices(3_000, 750)
@@ -202,33 +267,13 @@ func TestResetOfAnOutdatedCrossRateMovesNoPrice(t *testing.T) {
 		"bid at the price":    {outdatedPrice: 700, bidPrice: 1_000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startFundedNetwork(t)
+			n := startVersionedNetwork(t, 3)
 			n.replaceQuotes(kalUSD, test.bidPrice, test.askPrice)
 			n.produceBlocks(WindowBlocks)
-			n.feed.crossRates[kalUSD].Price = test.outdatedPrice
-			n.feed.ResetCrossRates(MarketFlags{})
+			n.restoreRates(test.outdatedPrice)
 			n.replaceQuotes(kalUSD, 0, 0)
 			n.produceBlocks(WindowBlocks)
 			n.expectPrices(4_000, 1_000)
 		})
-	}
-}
-
-func TestResetAfterASnapshotLoadWaitsForAMajorityOfTheWindow(t *testing.T) {
-	for expected, bidPrice := range map[uint64]uint64{750: 1_000, 1_000: 900} {
-		n := startFundedNetwork(t)
-		n.feed = New(n.feed.catalog, CrossRates{kalUSD: {Price: 750, SourcePrice: 4_000}})
-		n.produceBlocks(3)
-		n.feed.ResetCrossRates(MarketFlags{})
-		n.feed = New(n.feed.catalog, n.feed.CrossRates())
-		n.replaceQuotes(kalCoin, 0, 4_000)
-		n.replaceQuotes(kalUSD, bidPrice, 0)
-		for range WindowBlocks {
-			n.produceBlocks(1)
-			n.expectPrices(4_000, 1_000)
-		}
-		n.replaceQuotes(kalUSD, 0, 0)
-		n.produceBlocks(WindowBlocks)
-		n.expectPrices(4_000, expected)
 	}
 }

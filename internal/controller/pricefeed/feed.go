@@ -34,16 +34,17 @@ var unbounded = priceRange{low: 0, high: math.MaxUint64}
 
 func (r priceRange) clampPrice(price uint64) uint64 { return min(max(price, r.low), r.high) }
 
-type marketPrices = [protocol.MarketsMax]uint64
+type (
+	marketPrices  = [protocol.MarketsMax]uint64
+	marketSpreads = [protocol.MarketsMax]priceRange
+)
 
 // sample describes one block.
 type sample struct {
 	height          uint64
 	referencePrices marketPrices
 	// spreads holds each market's standing bid and ask prices.
-	spreads [protocol.MarketsMax]priceRange
-	// narrowSpreads holds the evidence for the cross rates; see selectNarrowSpread.
-	narrowSpreads [protocol.MarketsMax]priceRange
+	spreads marketSpreads
 	sampleV2
 }
 
@@ -56,41 +57,23 @@ type Feed struct {
 	// window is indexed by height modulo its length, so a fork's blocks replace the orphaned ones.
 	window [WindowBlocks]sample
 	// height is that of the latest block.
-	height     uint64
-	changes    blockChanges
-	crossRates CrossRates
-	// interruptedRates holds each rate that the end of a configured price has replaced, until that price returns.
-	interruptedRates CrossRates
-	// configuredPrices is the latest argument of AddBlock or ApplyConfiguration.
-	configuredPrices map[protocol.MarketID]uint64
+	height  uint64
+	changes blockChanges
 }
 
-// New returns a feed with an empty window. It takes each unknown rate of crossRates from the reference prices of its first block.
-func New(catalog *protocol.Catalog, crossRates CrossRates) *Feed {
-	return &Feed{catalog: catalog, crossRates: crossRates}
-}
+// New returns a feed with an empty window.
+func New(catalog *protocol.Catalog) *Feed { return &Feed{catalog: catalog} }
 
-// AddBlock samples block, which must be the latest block of state. configuredPrices holds the prices that the
-// node reports instead of the feed's.
-func (f *Feed) AddBlock(block *event.Block, state *exchange.State, configuredPrices map[protocol.MarketID]uint64) {
-	added := f.measureSample(block, state, configuredPrices)
-	f.window[block.Height%WindowBlocks] = added
-	f.height, f.configuredPrices = block.Height, configuredPrices
-	f.updateCrossRates(&added.referencePrices)
-	f.resolvePendingResets(&added.referencePrices)
-}
-
-func (f *Feed) measureSample(block *event.Block, state *exchange.State, configuredPrices map[protocol.MarketID]uint64) sample {
+// AddBlock samples block, which must be the latest block of state.
+func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
 	f.changes.loadBlock(adaptBlockV2(block, state))
 	added := sample{height: block.Height, referencePrices: block.Exposure.Prices}
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
 		added.spreads[market] = f.measureSpread(block, state, market)
 	}
 	added.markObstructionsV2(block, state)
-	for market := range protocol.MarketID(len(f.catalog.Markets)) {
-		added.narrowSpreads[market] = selectNarrowSpread(added.spreads[market], configuredPrices[market])
-	}
-	return added
+	f.window[block.Height%WindowBlocks] = added
+	f.height = block.Height
 }
 
 func (f *Feed) measureSpread(block *event.Block, state *exchange.State, market protocol.MarketID) priceRange {
@@ -127,19 +110,20 @@ func (f *Feed) computeScale(asset protocol.AssetID) uint64 {
 	return protocol.ComputeScale(f.catalog.Assets[asset].Decimals)
 }
 
-// ComputePrices returns one price for each market, given the current reference prices and the block of the node's previous report.
+// ComputePrices returns one price for each market, given the result of ComputeCrossRates, the current reference prices and
+// the block of the node's previous report.
 //
 // Each token has one value: its source market's reference price, clamped to the quotes of all its markets. No other
 // reference price enters that value, so markets cannot copy each other in a cycle, even if the nodes' cross rates differ.
-func (f *Feed) ComputePrices(references marketPrices, reportHeight uint64) []uint64 {
-	return f.computeBoundedPrices(references, reportHeight, stepBlocks)
+func (f *Feed) ComputePrices(rates *CrossRates, references marketPrices, reportHeight uint64) []uint64 {
+	return f.computeBoundedPrices(rates, references, reportHeight, stepBlocks)
 }
 
 // IsStepDue reports whether a price is bounded by a sample that no longer counts once the next block is added. Every node
 // then reports at that height. Reports at their staggered heights would delay each step by part of a heartbeat interval.
-func (f *Feed) IsStepDue(references marketPrices, configuredPrices map[protocol.MarketID]uint64) bool {
-	nextPrices := f.computeBoundedPrices(references, f.height, stepBlocks-1)
-	for market, price := range f.ComputePrices(references, f.height) {
+func (f *Feed) IsStepDue(rates *CrossRates, references marketPrices, configuredPrices map[protocol.MarketID]uint64) bool {
+	nextPrices := f.computeBoundedPrices(rates, references, f.height, stepBlocks-1)
+	for market, price := range f.ComputePrices(rates, references, f.height) {
 		if _, isConfigured := configuredPrices[protocol.MarketID(market)]; !isConfigured && price != nextPrices[market] {
 			return true
 		}
@@ -148,11 +132,15 @@ func (f *Feed) IsStepDue(references marketPrices, configuredPrices map[protocol.
 }
 
 // computeBoundedPrices is ComputePrices with the step bounds of the last blockCount blocks.
-func (f *Feed) computeBoundedPrices(references marketPrices, reportHeight, blockCount uint64) []uint64 {
-	sourcePrices := f.computeSourcePrices(references)
+func (f *Feed) computeBoundedPrices(rates *CrossRates, references marketPrices, reportHeight, blockCount uint64) []uint64 {
+	var spreads marketSpreads
+	for market := range f.catalog.Markets {
+		spreads[market] = f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[market] })
+	}
+	sourcePrices := f.computeSourcePrices(rates, references, &spreads)
 	prices := make([]uint64, len(f.catalog.Markets))
 	for market := range prices {
-		price := f.getCrossRate(market, &references).convertFromSource(sourcePrices[f.findSourceMarket(market)])
+		price := f.selectRatio(rates, market, &references).convertFromSource(sourcePrices[f.findSourceMarket(market)])
 		// A block that was not added may have had the quotes that hold this price away from the token's value.
 		unchanged := priceRange{low: references[market], high: references[market]}
 		spread := f.computeMedianSpread(unchanged, func(s *sample) priceRange { return s.spreads[market] })
@@ -163,13 +151,12 @@ func (f *Feed) computeBoundedPrices(references marketPrices, reportHeight, block
 }
 
 // computeSourcePrices returns the value of each token, at the index of its source market.
-func (f *Feed) computeSourcePrices(references marketPrices) marketPrices {
+func (f *Feed) computeSourcePrices(rates *CrossRates, references marketPrices, spreads *marketSpreads) marketPrices {
 	sourcePrices := references
 	// In this order a source market's own quotes come last, and prevail.
 	for market := range slices.Backward(f.catalog.Markets) {
-		spread := f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[market] })
 		source := f.findSourceMarket(market)
-		sourcePrices[source] = f.getCrossRate(market, &references).convertToSource(spread).clampPrice(sourcePrices[source])
+		sourcePrices[source] = f.selectRatio(rates, market, &references).convertToSource(spreads[market]).clampPrice(sourcePrices[source])
 	}
 	return sourcePrices
 }

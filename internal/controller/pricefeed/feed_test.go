@@ -125,7 +125,7 @@ func TestRestartedFeedNeedsAMajorityOfTheWindow(t *testing.T) {
 	n.produceBlocks(100)
 	n.replaceQuotes(kalCoin, 0, 3_000)
 	n.produceBlocks(1)
-	n.feed = New(n.feed.catalog, n.feed.CrossRates())
+	n.feed = New(n.feed.catalog)
 	n.produceBlocks(WindowBlocks/2 + 1)
 	n.expectPrices(4_000, 1_000)
 	n.produceBlocks(stepBlocks)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -33,8 +34,12 @@ type testNetwork struct {
 	pending     []ledger.IncludedTransaction
 	lastOrderID uint64
 	isStepDue   bool
-	// configuredPrices overrides the feed in every operator's report.
-	configuredPrices map[protocol.MarketID]uint64
+	// configuredPrices overrides the feed in the reports of all operators but the last unconfiguredCount.
+	configuredPrices  map[protocol.MarketID]uint64
+	unconfiguredCount int
+	// isDown and localRates are indexed by operator.
+	isDown     map[int]bool
+	localRates map[int]CrossRates
 }
 
 func startNetwork(t testing.TB, genesis *protocol.Genesis) *testNetwork {
@@ -42,7 +47,7 @@ func startNetwork(t testing.TB, genesis *protocol.Genesis) *testNetwork {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &testNetwork{TB: t, Producer: replaytest.NewProducer(genesis), chain: chain, feed: New(&genesis.Catalog, CrossRates{})}
+	return &testNetwork{TB: t, Producer: replaytest.NewProducer(genesis), chain: chain, feed: New(&genesis.Catalog), localRates: map[int]CrossRates{}}
 }
 
 func startFundedNetwork(t testing.TB) *testNetwork {
@@ -90,28 +95,45 @@ func (n *testNetwork) produceBlocks(count int) {
 	for range count {
 		operators, final := n.chain.Genesis().Operators, n.chain.Final()
 		for index := range operators {
-			if index%stepBlocks != int(n.Height()%stepBlocks) && !n.isStepDue {
+			if n.isDown[index] || (index%stepBlocks != int(n.Height()%stepBlocks) && !n.isStepDue) {
 				continue
 			}
-			operator, _ := n.chain.State().Signers().FindOperatorByKey(operators[index].SigningKey)
-			prices := n.feed.ComputePrices(n.chain.State().GetExposure().Prices, operator.FeedHeight)
-			for market, price := range n.configuredPrices {
+			operator, rates := n.computeCrossRates(index)
+			prices := n.feed.ComputePrices(&rates, n.chain.State().GetExposure().Prices, operator.FeedHeight)
+			for market, price := range n.getConfiguredPrices(index) {
 				prices[market] = price
 			}
-			n.pending = append(n.pending, n.NewOperations(operators[index].SigningKey.Address(),
-				protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash},
-				protocol.PriceFeed{Prices: prices}))
+			operations := []protocol.Operation{protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}, protocol.PriceFeed{Prices: prices}}
+			if n.chain.State().Signers().RecordsCrossRates() {
+				operations = append(operations, protocol.SetCrossRates{Rates: rates[:len(prices)]})
+			} else {
+				n.localRates[index] = rates
+			}
+			n.pending = append(n.pending, n.NewOperations(operators[index].SigningKey.Address(), operations...))
 		}
-		n.isStepDue = n.feed.IsStepDue(n.chain.State().GetExposure().Prices, n.configuredPrices)
+		_, rates := n.computeCrossRates(0)
+		n.isStepDue = n.feed.IsStepDue(&rates, n.chain.State().GetExposure().Prices, n.configuredPrices)
 		var err error
 		n.head, err = n.chain.Apply(n.Produce(n.pending...))
 		if err != nil {
 			n.Fatal(err)
 		}
 		n.pending = nil
-		n.feed.AddBlock(n.head, n.chain.State(), n.configuredPrices)
-		n.feed.ApplyConfiguration(n.head.Exposure.Prices, n.configuredPrices)
+		n.feed.AddBlock(n.head, n.chain.State())
 	}
+}
+
+func (n *testNetwork) getConfiguredPrices(index int) map[protocol.MarketID]uint64 {
+	if index >= len(n.chain.Genesis().Operators)-n.unconfiguredCount {
+		return nil
+	}
+	return n.configuredPrices
+}
+
+func (n *testNetwork) computeCrossRates(index int) (*registry.Operator, CrossRates) {
+	signers := n.chain.State().Signers()
+	operator, _ := signers.FindOperatorByKey(n.chain.Genesis().Operators[index].SigningKey)
+	return operator, n.feed.ComputeCrossRates(signers, operator, n.localRates[index], n.getConfiguredPrices(index))
 }
 
 func (n *testNetwork) getBondPrices() [2]uint64 { return [2]uint64(n.head.Exposure.Prices[:2]) }

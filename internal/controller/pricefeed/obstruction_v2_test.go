@@ -14,7 +14,7 @@ func (n *testNetwork) produceObstructedBlocks(market protocol.MarketID, count in
 	for range count {
 		n.produceBlocks(1)
 		n.head.HasDeferredCancels[market] = true
-		n.feed.AddBlock(n.head, n.chain.State(), n.configuredPrices)
+		n.feed.AddBlock(n.head, n.chain.State())
 	}
 }
 
@@ -43,7 +43,7 @@ func TestFeedAbstainsOnlyIfObstructedBlocksCouldDecideAFall(t *testing.T) {
 		n.replaceQuotes(kalCoin, 0, test.askPrice)
 		n.produceObstructedBlocks(kalCoin, test.obstructedCount)
 		n.produceBlocks(test.quotedCount)
-		if price := n.feed.ComputePrices(n.head.Exposure.Prices, 0)[kalCoin]; price != test.expectedPrice {
+		if price := n.feed.ComputePrices(new(CrossRates), n.head.Exposure.Prices, 0)[kalCoin]; price != test.expectedPrice {
 			t.Errorf("%+v: the feed reports %d", test, price)
 		}
 	}
@@ -106,7 +106,7 @@ func TestFeedStopsAbstainingAtTheActivationOfVersion3(t *testing.T) {
 			n.NewOperations(operator.Owner, protocol.Vote{Parameter: protocol.RulesVersion, Value: 3, ActivationHeight: 2 * WindowBlocks}))
 	}
 	n.produceObstructedBlocks(kalCoin, 2*WindowBlocks-1)
-	require.Equal(t, 0, n.feed.ComputePrices(n.head.Exposure.Prices, 0)[kalCoin])
+	require.Equal(t, 0, n.feed.ComputePrices(new(CrossRates), n.head.Exposure.Prices, 0)[kalCoin])
 	n.produceBlocks(1)
-	require.Equal(t, 4_000, n.feed.ComputePrices(n.head.Exposure.Prices, 0)[kalCoin])
+	require.Equal(t, 4_000, n.feed.ComputePrices(new(CrossRates), n.head.Exposure.Prices, 0)[kalCoin])
 }

@@ -123,12 +123,12 @@ func BenchmarkLargeBlock(b *testing.B) {
 	}
 	b.Run("AddBlock", func(b *testing.B) {
 		for b.Loop() {
-			n.feed.AddBlock(n.head, n.chain.State(), n.configuredPrices)
+			n.feed.AddBlock(n.head, n.chain.State())
 		}
 	})
 	b.Run("ComputePrices", func(b *testing.B) {
 		for b.Loop() {
-			n.feed.ComputePrices(n.head.Exposure.Prices, 0)
+			n.feed.ComputePrices(new(CrossRates), n.head.Exposure.Prices, 0)
 		}
 	})
 }

@@ -62,7 +62,7 @@ func (currentRules) appendOperatorExtension(buffer []byte, o *Operator) []byte {
 	for _, replaced := range o.replacedKeys {
 		buffer = appendFields(append(append(buffer, replaced.key[:]...), byte(replaced.ReportedHealth)), replaced.listIntegerFields())
 	}
-	return buffer
+	return protocol.AppendCrossRates(buffer, o.CrossRates)
 }
 
 func (currentRules) readOperatorExtension(reader *codec.Reader, o *Operator) {
@@ -74,6 +74,7 @@ func (currentRules) readOperatorExtension(reader *codec.Reader, o *Operator) {
 		readFields(reader, replaced.listIntegerFields())
 		o.replacedKeys = append(o.replacedKeys, replaced)
 	}
+	o.CrossRates = protocol.ReadCrossRates(reader)
 }
 
 func (k *replacedKey) listIntegerFields() []*uint64 {

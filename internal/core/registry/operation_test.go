@@ -211,3 +211,18 @@ func TestOwnerKeyCannotAnnounceSupport(t *testing.T) {
 		require.Equal(t, 0, n.getOperator(n.nodes[0]).SupportedRulesVersion)
 	})
 }
+
+func TestOnlyVersion4StoresCrossRates(t *testing.T) {
+	operation := protocol.SetCrossRates{Rates: []protocol.CrossRate{5: {BidPrice: 7, IsConfigured: true}}}
+	for version := uint64(1); version <= 3; version++ {
+		n := newNetworkWith(t, repeatBond(1, testBond), parameterValues{protocol.RulesVersion: version})
+		n.expectReason(n.nodes[0].key.Address(), operation, protocol.ReasonMalformedOperation)
+	}
+	n := newNetwork(t, 1)
+	n.expectReason(n.nodes[0].owner, operation, protocol.ReasonNotOperator)
+	n.expectReason(n.nodes[0].key.Address(), protocol.SetCrossRates{}, protocol.ReasonUnknownMarket)
+	n.mustApply(n.nodes[0].key.Address(), operation)
+	n.advanceBlocks(1)
+	n.restoreSnapshot()
+	require.Equal(t, operation.Rates, n.getOperator(n.nodes[0]).CrossRates)
+}

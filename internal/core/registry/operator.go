@@ -47,6 +47,8 @@ type Operator struct {
 	// Feed holds the prices reported in block FeedHeight, indexed by MarketID.
 	Feed       []uint64
 	FeedHeight uint64
+	// CrossRates holds the content of the last SetCrossRates.
+	CrossRates []protocol.CrossRate
 	// Votes holds at most one open vote for each parameter.
 	Votes []OpenVote[protocol.Vote]
 	// MarketVotes holds at most one open vote for each subject of a market.

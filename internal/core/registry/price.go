@@ -24,7 +24,7 @@ func (r *Registry) applyPriceFeed(operator *Operator, feed protocol.PriceFeed) p
 // A rise raises the limit, so it goes only as far as the price that a whole quorum reaches.
 func (currentRules) updatePrices(r *Registry) {
 	feeds := r.collectFreshFeeds()
-	quorum := min(protocol.MulDivFloor(r.Elected().TotalWeight, 2, 3)+1, r.active.Authority.Threshold)
+	quorum := r.computePriceQuorum()
 	prices := make([]weightedValue, 0, protocol.SignersMax)
 	r.isPriceStale = false
 	for index, market := range r.catalog.Markets {
@@ -44,6 +44,10 @@ func (currentRules) updatePrices(r *Registry) {
 			r.isPriceStale = true
 		}
 	}
+}
+
+func (r *Registry) computePriceQuorum() uint64 {
+	return min(protocol.MulDivFloor(r.Elected().TotalWeight, 2, 3)+1, r.active.Authority.Threshold)
 }
 
 // isGenesisPriceFresh treats the genesis prices as a feed of the start block.

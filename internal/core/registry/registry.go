@@ -165,6 +165,10 @@ func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, ba
 		if sender != operator.Owner {
 			return r.applyHeartbeat(operator, operator.SigningKey, operation)
 		}
+	case protocol.SetCrossRates:
+		if sender != operator.Owner {
+			return r.applySetCrossRates(operator, operation)
+		}
 	case protocol.AnnounceSupport:
 		if sender != operator.Owner {
 			r.modifyOperator(operator).SupportedRulesVersion = operation.RulesVersion

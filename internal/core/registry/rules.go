@@ -20,6 +20,7 @@ type rules interface {
 	canActivateVersion(r *Registry, version uint64) bool
 	canFreeze() bool
 	recordsPosts() bool
+	recordsCrossRates() bool
 	// newSealRequest returns a request with the fields that differ between versions.
 	newSealRequest(r *Registry) payout.SealRequest
 	// updateSettlementCounters runs at the end of a block, and listSettlementCounters returns the counters that are state.
@@ -111,7 +112,10 @@ func (currentRules) initialize(r *Registry) {
 	r.shortfallBlocks = 0
 }
 
-func (currentRules) validateOperation(_ *Registry, _ ledger.Address, operation protocol.Operation) protocol.Reason {
+func (currentRules) validateOperation(r *Registry, _ ledger.Address, operation protocol.Operation) protocol.Reason {
+	if _, setsRates := operation.(protocol.SetCrossRates); setsRates && !r.RecordsCrossRates() {
+		return protocol.ReasonMalformedOperation
+	}
 	if _, lacksAmount := operation.(protocol.Approve); lacksAmount {
 		return protocol.ReasonInvalidAmount
 	}

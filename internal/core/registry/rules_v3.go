@@ -44,6 +44,8 @@ func (rulesV3) listSettlementCounters(r *Registry) []*uint64 {
 
 func (rulesV3) canPostponeCandidates() bool { return false }
 
+func (rulesV3) recordsCrossRates() bool { return false }
+
 func (rulesV3) expireWithheldBond(*Registry, *Operator) {}
 
 func (rulesV3) retainsSuspendedKeys() bool { return false }

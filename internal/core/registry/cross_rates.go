@@ -1,0 +1,39 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// RecordsCrossRates reports whether the current rules accept protocol.SetCrossRates.
+func (r *Registry) RecordsCrossRates() bool { return r.getRules().recordsCrossRates() }
+
+func (currentRules) recordsCrossRates() bool { return true }
+
+func (r *Registry) applySetCrossRates(operator *Operator, operation protocol.SetCrossRates) protocol.Reason {
+	if len(operation.Rates) != len(r.catalog.Markets) {
+		return protocol.ReasonUnknownMarket
+	}
+	r.modifyOperator(operator).CrossRates = slices.Clone(operation.Rates)
+	return protocol.ReasonNone
+}
+
+// CrossRateReport holds an elected signer's weight and its cross rates, which the caller must only read.
+type CrossRateReport struct {
+	Rates  []protocol.CrossRate
+	Weight uint64
+}
+
+// ListCrossRateReports returns the reports of the elected signers whose feed was fresh at height or later, and the weight that
+// sets a price.
+func (r *Registry) ListCrossRateReports(height uint64) (reports []CrossRateReport, quorum uint64) {
+	elected, freshBlocks := r.Elected(), r.computeFreshBlocks()
+	for _, operator := range r.operators {
+		weight := elected.GetWeight(operator.Owner)
+		if weight > 0 && len(operator.CrossRates) == len(r.catalog.Markets) && operator.FeedHeight+freshBlocks > height {
+			reports = append(reports, CrossRateReport{operator.CrossRates, weight})
+		}
+	}
+	return reports, r.computePriceQuorum()
+}
