@@ -10,6 +10,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [weight-cap.md](weight-cap.md): why the weight cap does not follow the median bond
 - [ballots.md](ballots.md): expiry of ballots, each parameter's vote rule, and the quorum for a price rise
 - [price-feed.md](price-feed.md): a default feed that resists the exchange's own traders
+- [cross-rates.md](cross-rates.md): the state of that feed on the chain, so that a restart changes no price
 - [hidden-price-fall.md](hidden-price-fall.md): asks that hid a price fall from the default feed
 - [membership-gaps.md](membership-gaps.md): `bond_min`, expulsions, posted signatures and halt votes
 - [launch.md](launch.md): launching without shared keys, and the export after a theft
