@@ -11,6 +11,8 @@ import (
 type block struct {
 	*history.Records
 	renderer render.Renderer
+	// startHeight is that of the genesis.
+	startHeight uint64
 	// updates holds the encoded update by topic name, or nil if the block does not change the topic.
 	updates map[string][]byte
 	// accounts is nil until an account topic needs it.
@@ -21,6 +23,17 @@ type block struct {
 
 func (b *block) getRef() ledger.BlockRef {
 	return ledger.BlockRef{Height: b.Block.Height, Hash: b.Block.BlockHash}
+}
+
+// getResumedUpdate is getUpdate for a client that knows finalHeight, which the update's cursor must keep.
+func (b *block) getResumedUpdate(t topic, finalHeight uint64) []byte {
+	update := b.getUpdate(t)
+	if update == nil || finalHeight <= b.renderer.FinalHeight {
+		return update
+	}
+	uncached := *b
+	uncached.renderer.FinalHeight, uncached.updates = finalHeight, make(map[string][]byte)
+	return uncached.getUpdate(t)
 }
 
 // getUpdate returns the update of a topic other than a book, or nil if there is none.
@@ -45,7 +58,7 @@ func (b *block) getUpdate(t topic) []byte {
 			return nil
 		}
 	}
-	message := t.newMessage(api.MessageUpdate, b.getRef(), b.renderer.FinalHeight)
+	message := t.newResumableMessage(api.MessageUpdate, cursor{b.getRef(), b.renderer.FinalHeight}, b.startHeight)
 	message.Block, message.Trades, message.Account = content.Block, content.Trades, content.Account
 	b.updates[t.name] = encodeMessage(message)
 	return b.updates[t.name]

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"container/list"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,8 +37,6 @@ type Hub struct {
 	mutex    sync.Mutex
 	renderer render.Renderer
 	window   window
-	// replacedFinalHeights holds the final height at which each recent block was replaced.
-	replacedFinalHeights map[ledger.BlockRef]uint64
 	// restored is closed when the running restoreWindow ends. It is nil if none runs.
 	restored           chan struct{}
 	restoreFailureTime time.Time
@@ -106,7 +103,6 @@ func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *
 		sharedValues:  make(map[*channel]struct{}),
 		accountValues: make(map[ledger.Address][]*channel),
 
-		replacedFinalHeights: make(map[ledger.BlockRef]uint64),
 		sharedValuesOutdated: wait.NewSignal(),
 		sharedValueAdded:     wait.NewSignal(),
 		accountValueOutdated: wait.NewSignal(),
@@ -121,7 +117,7 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 	defer func() { h.isPublishingBlock = false }()
 	h.rewindTo(ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent})
 	h.renderer.FinalHeight = max(h.renderer.FinalHeight, ledger.ComputeFinalHeight(records.Block.Height))
-	head := &block{Records: records, renderer: h.renderer, updates: make(map[string][]byte), visitParties: visitParties}
+	head := &block{Records: records, renderer: h.renderer, startHeight: h.startHeight, updates: make(map[string][]byte), visitParties: visitParties}
 	h.window.addBlock(head)
 	for _, channels := range h.accountValues {
 		for _, c := range channels {
@@ -146,8 +142,7 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 			h.broadcastMessage(channel, head.getUpdate(channel.topic))
 		}
 		if channel.idleBlockCount >= progressIntervalBlocks && !h.isAheadOfWindow(channel) {
-			h.broadcastMessage(channel,
-				encodeMessage(channel.newMessage(api.MessageProgress, head.getRef(), h.renderer.FinalHeight)))
+			h.broadcastMessage(channel, h.encodePosition(channel.topic, api.MessageProgress, head.getRef()))
 		}
 	}
 	h.sharedValuesOutdated.Send()
@@ -161,16 +156,14 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 		return
 	}
 	if known, _ := h.window.findRef(parent.Height); known == parent && parent.Height >= h.renderer.FinalHeight {
-		maps.DeleteFunc(h.replacedFinalHeights, func(replaced ledger.BlockRef, _ uint64) bool { return replaced.Height < h.window.base.Height })
 		for _, replaced := range h.window.getBlocksAbove(parent.Height) {
-			h.replacedFinalHeights[replaced.getRef()] = h.renderer.FinalHeight
 			h.outdateParties(replaced)
 		}
 		for _, channel := range h.channels {
 			if channel.isValue() || h.isAheadOfWindow(channel) {
 				continue
 			}
-			h.broadcastMessage(channel, encodeMessage(channel.newMessage(api.MessageRollback, parent, h.renderer.FinalHeight)))
+			h.broadcastMessage(channel, h.encodePosition(channel.topic, api.MessageRollback, parent))
 			channel.book = nil
 		}
 		return

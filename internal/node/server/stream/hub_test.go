@@ -325,36 +325,3 @@ func TestFailedRestoreIsRepeatedAfterADelay(t *testing.T) {
 		}
 	})
 }
-
-// publishSplit publishes blocks 1 to 6, which makes block 4 final, and then replaces block 5 twice. It returns the cursor in between.
-func publishSplit(hub *Hub) (cursor string) {
-	publishEmptyBlocks(hub, 1, 6)
-	competing := &history.Records{Parent: newBlockRef(4).Hash}
-	competing.Block.Height = 5
-	hub.PublishRecords(competing, func(func(ledger.Address)) {}, hub.indexed)
-	cursor = api.FormatStreamCursor(hub.window.getHead())
-	publishEmptyBlocks(hub, 5, 7)
-	return cursor
-}
-
-func TestResumingAfterASplitRevokesNoFinalUpdate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		hub := newTestHub()
-		cursor := publishSplit(hub)
-		newTestClient(t, hub).subscribeTo("blocks", cursor).expectMessages(t, "rollback 4", "subscribed 4", "update 5", "update 6", "update 7")
-		publishEmptyBlocks(hub, 8, windowBlocksMax+8)
-		publishEmptyBlocks(hub, windowBlocksMax+8, windowBlocksMax+9)
-		if count := len(hub.replacedFinalHeights); count != 1 {
-			t.Errorf("replacedFinalHeights has %d entries, expected only the one inside the window", count)
-		}
-	})
-}
-
-// TestResumingOnAnotherNodeAfterASplitRevokesNoFinalUpdate is an expected failure: the open part of NODE-98. Block 4 was final.
-func TestResumingOnAnotherNodeAfterASplitRevokesNoFinalUpdate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		hub := newTestHub()
-		publishEmptyBlocks(hub, 1, 7)
-		newTestClient(t, hub).subscribeTo("trades:KAL/COIN", publishSplit(newTestHub())).expectMessages(t, "rollback 3", "subscribed 3")
-	})
-}

@@ -19,7 +19,7 @@ type Replayer func(parentHeight, lastHeight uint64, handle func(*history.Records
 
 // waitForPast lets a cursor resume from below the snapshot at which the node started. Such a cursor
 // starts a replay that extends the window backwards; nodes that restart together would all refuse it otherwise.
-func (h *Hub) waitForPast(ctx context.Context, seen ledger.BlockRef) error {
+func (h *Hub) waitForPast(ctx context.Context, seen cursor) error {
 	ctx, cancel := context.WithTimeout(ctx, cursorTimeout)
 	defer cancel()
 	// A running replay may be that of a later cursor.
@@ -34,16 +34,16 @@ func (h *Hub) waitForPast(ctx context.Context, seen ledger.BlockRef) error {
 }
 
 // startRestore returns nil unless a replay can make the window reach seen.
-func (h *Hub) startRestore(seen ledger.BlockRef) <-chan struct{} {
+func (h *Hub) startRestore(seen cursor) <-chan struct{} {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	headHeight := h.window.getHead().Height
-	if _, err := h.findStart(&seen); err == nil || seen.Height > headHeight || seen.Height+windowBlocksMax < headHeight {
+	if _, err := h.findStart(&seen); err == nil || h.isBehind(seen) || seen.Height+windowBlocksMax < headHeight {
 		return nil
 	}
 	if h.restored == nil && h.window.followsGap && h.window.base.Height > h.startHeight && time.Since(h.restoreFailureTime) >= restoreRetryDelay {
 		h.restored = make(chan struct{})
-		go h.restoreWindow(max(ledger.ComputeFinalHeight(min(seen.Height, h.window.base.Height)), h.startHeight), h.window.base.Height)
+		go h.restoreWindow(h.computeFinalHeight(min(seen.Height, h.window.base.Height)), h.window.base.Height)
 	}
 	return h.restored
 }
@@ -54,9 +54,9 @@ func (h *Hub) restoreWindow(parentHeight, baseHeight uint64) {
 		if len(past.blocks) == 0 {
 			past.base = ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent}
 		}
-		finalHeight := max(ledger.ComputeFinalHeight(records.Block.Height), h.startHeight)
+		finalHeight := h.computeFinalHeight(records.Block.Height)
 		renderer := render.Renderer{Catalog: h.catalog, ChainID: h.renderer.ChainID, FinalHeight: finalHeight}
-		past.addBlock(&block{Records: records, renderer: renderer, updates: make(map[string][]byte)})
+		past.addBlock(&block{Records: records, renderer: renderer, startHeight: h.startHeight, updates: make(map[string][]byte)})
 	})
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -16,18 +16,18 @@ const (
 	cursorTimeout = 5 * time.Second
 )
 
-// subscribe adds a subscription that starts after cursor or, if cursor is empty, after the head.
-func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor string) error {
+// subscribe adds a subscription that starts after cursorText or, if that is empty, after the head.
+func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursorText string) error {
 	if t.Prefix == api.TopicTransactionPrefix {
 		return h.subscribeToTransaction(ctx, s, t)
 	}
-	var seen *ledger.BlockRef
-	if cursor != "" && t.Prefix != api.TopicBookPrefix && !t.isValue() {
-		parsed, err := api.ParseStreamCursor(cursor)
+	var seen *cursor
+	if cursorText != "" && t.Prefix != api.TopicBookPrefix && !t.isValue() {
+		parsed, err := h.parseCursor(cursorText)
 		if err != nil {
 			return err
 		}
-		h.waitForHeight(ctx, parsed.Height)
+		h.waitForCursor(ctx, parsed)
 		if err := h.waitForPast(ctx, parsed); err != nil {
 			return err
 		}
@@ -42,15 +42,18 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursor stri
 	if err != nil {
 		return err
 	}
-	// A later final height would vouch for updates that a rollback revokes, here or at the next resumption.
-	finalHeight := min(h.renderer.FinalHeight, ledger.ComputeFinalHeight(start.Height))
-	if seen != nil && *seen != start {
-		// The rollback comes first, so that the client's cursor never moves before it has undone the updates.
-		h.queueMessage(s, encodeMessage(t.newMessage(api.MessageRollback, start, finalHeight)))
+	// The cached updates that follow have the final heights of their own time, so a later one would not last.
+	position := cursor{start, min(h.renderer.FinalHeight, ledger.ComputeFinalHeight(start.Height))}
+	if seen != nil {
+		position.finalHeight = max(position.finalHeight, seen.finalHeight)
+		if seen.BlockRef != start {
+			// The rollback comes first, so that the client's cursor never moves before it has undone the updates.
+			h.queueMessage(s, encodeMessage(t.newResumableMessage(api.MessageRollback, position, h.startHeight)))
+		}
 	}
-	h.queueMessage(s, encodeMessage(t.newMessage(api.MessageSubscribed, start, finalHeight)))
+	h.queueMessage(s, encodeMessage(t.newResumableMessage(api.MessageSubscribed, position, h.startHeight)))
 	for _, missed := range h.window.getBlocksAbove(start.Height) {
-		if update := missed.getUpdate(t); update != nil {
+		if update := missed.getResumedUpdate(t, position.finalHeight); update != nil {
 			h.queueMessage(s, update)
 		}
 	}
@@ -67,14 +70,19 @@ func (h *Hub) prepareSubscription(s *subscriber, t topic) error {
 	return nil
 }
 
-func (h *Hub) waitForHeight(ctx context.Context, height uint64) {
+// isBehind reports whether the hub lacks the height of seen, or could still replace a block that seen knows as final.
+func (h *Hub) isBehind(seen cursor) bool {
+	return seen.Height > h.window.getHead().Height || seen.finalHeight > max(h.renderer.FinalHeight, h.startHeight)
+}
+
+func (h *Hub) waitForCursor(ctx context.Context, seen cursor) {
 	ctx, cancel := context.WithTimeout(ctx, cursorTimeout)
 	defer cancel()
 	for {
 		h.mutex.Lock()
-		head, advanced := h.window.getHead(), h.advanced
+		isBehind, advanced := h.isBehind(seen), h.advanced
 		h.mutex.Unlock()
-		if head.Height >= height {
+		if !isBehind {
 			return
 		}
 		select {
@@ -86,20 +94,21 @@ func (h *Hub) waitForHeight(ctx context.Context, height uint64) {
 }
 
 // findStart returns the newest block that is certainly both on this node's chain and on that of seen.
-func (h *Hub) findStart(seen *ledger.BlockRef) (ledger.BlockRef, error) {
+func (h *Hub) findStart(seen *cursor) (ledger.BlockRef, error) {
 	head := h.window.getHead()
 	if seen == nil {
 		return head, nil
 	}
-	if seen.Height > head.Height {
+	if h.isBehind(*seen) {
 		return head, render.NewError(api.CodeBehind,
-			"the cursor is at block %d and this node at block %d; retry or use another node", seen.Height, head.Height)
+			"the cursor is at block %d and this node at block %d; retry or use another node",
+			max(seen.Height, seen.finalHeight+ledger.FinalityDepth), head.Height)
 	}
 	start, found := h.window.findRef(seen.Height)
-	if found && start != *seen {
-		// The client's block existed, so its ancestor at the finality depth is on every branch.
-		// So is the one that was final when the block was replaced, which is higher after a split.
-		start, found = h.window.findRef(max(ledger.ComputeFinalHeight(seen.Height), h.replacedFinalHeights[*seen], h.startHeight))
+	if found && start != seen.BlockRef {
+		start, found = h.window.findRef(seen.finalHeight)
+		// No fork replaces a final block, so such a cursor is from another chain.
+		found = found && (seen.finalHeight < seen.Height || seen.Height == h.startHeight)
 	}
 	if !found {
 		return head, render.NewError(api.CodeCursorExpired,
@@ -193,7 +202,7 @@ func (h *Hub) unsubscribe(s *subscriber, t topic) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.removeSubscription(s, t.name)
-	h.queueMessage(s, encodeMessage(t.newMessage(api.MessageUnsubscribed, h.window.getHead(), h.renderer.FinalHeight)))
+	h.queueMessage(s, h.encodePosition(t, api.MessageUnsubscribed, h.window.getHead()))
 }
 
 func (h *Hub) removeSubscriber(s *subscriber) {
