@@ -46,7 +46,7 @@ func (e *Engine) requestChain() {
 		return
 	}
 	if !isAnswered {
-		state.chainSource.failureCount++
+		e.recordTimeout(state.chainSource)
 		state.chainHeight = 0
 	}
 	sources := e.listSources(func(source *peer) bool {

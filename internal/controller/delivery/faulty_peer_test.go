@@ -172,3 +172,27 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestFormerlyBannedSourceIsAskedOnceThePreferredOneFailsTwice(t *testing.T) {
+	for name, sizeBytes := range map[string]int{"whole block": 0, "shards": largeBytes} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, 3)
+			n.nodes[0].banPeer(n.nodes[0].peersByKey[n.nodes[2].key])
+			n.setLinks(n.nodes[2:3], true)
+			n.nodes[1].filterMessage = withholdData
+			n.produceBlock(sizeBytes, n.nodes[1:])
+			n.requireDelivery(4*testTimeoutMs, n.nodes)
+			n.produceBlock(sizeBytes, n.nodes[1:])
+			n.requireDelivery(4*testTimeoutMs, n.nodes)
+		})
+	}
+}
+
+func TestWithholdingSourceAmongTwoDelaysShardsByLessThanAnInterval(t *testing.T) {
+	n := newTestNetwork(t, 3)
+	n.nodes[1].filterMessage = withholdData
+	for range 3 {
+		n.produceBlock(largeBytes, n.nodes[1:])
+		n.requireDelivery(4*testTimeoutMs, n.nodes)
+	}
+}

@@ -18,6 +18,8 @@ type peer struct {
 	key ledger.PublicKey
 	// failureCount counts the requests that the peer did not answer in time. Others are asked first.
 	failureCount uint64
+	// firstFailureAtMs is the time of the first of those failures since the own head changed, unless it precedes that change.
+	firstFailureAtMs uint64
 	// hasWithheld is set, until the own stream works, once the peer has announced a block and not supplied it.
 	hasWithheld bool
 	connection
@@ -144,6 +146,20 @@ func (e *Engine) banPeer(banned *peer) {
 	banned.isBanned, banned.download = true, download{}
 	banned.failureCount += banFailureCount
 	e.counters.BannedPeers++
+}
+
+// recordTimeout counts a request that failed has not answered. A peer that fails in two rounds at the same head moves
+// behind all others, whose old failures would otherwise keep them from being asked for as many rounds.
+func (e *Engine) recordTimeout(failed *peer) {
+	if failed.firstFailureAtMs <= e.repair.headAtMs {
+		failed.firstFailureAtMs = e.nowMs
+	}
+	if e.nowMs >= failed.firstFailureAtMs+e.view.TimeoutMs {
+		for _, other := range e.peers {
+			failed.failureCount = max(failed.failureCount, other.failureCount)
+		}
+	}
+	failed.failureCount++
 }
 
 func (e *Engine) receiveStatus(from *peer, received *status) error {

@@ -41,6 +41,8 @@ type shardRepair struct {
 	fetch *Fetch
 	// havePeersFailed is set once a round has not completed the block.
 	havePeersFailed bool
+	// timedOutKeys holds the peers that have not supplied their part of a round.
+	timedOutKeys []ledger.PublicKey
 }
 
 type sentRequest struct {
@@ -93,7 +95,7 @@ func (e *Engine) repairShards(of *coding) {
 		of.requests = nil
 	}
 	if len(of.requests) > 0 && isStalled && e.checkDeadline(of.requestedAtMs+e.view.TimeoutMs) {
-		of.expireRequests()
+		e.expireRequests(of)
 	}
 	if len(of.requests) == 0 {
 		peerIndexes := indexes
@@ -132,14 +134,19 @@ func (e *Engine) listMissingIndexes(of *coding) (unexpected, expected []int) {
 	return unexpected, expected
 }
 
-func (c *coding) expireRequests() {
-	for _, request := range c.requests {
-		if c.lacksAny(request.indexes) {
-			request.to.failureCount++
+func (e *Engine) expireRequests(of *coding) {
+	for _, request := range of.requests {
+		if of.lacksAny(request.indexes) {
+			e.recordTimeout(request.to)
+			if !of.hasTimedOut(request.to) {
+				of.timedOutKeys = append(of.timedOutKeys, request.to.key)
+			}
 		}
 	}
-	c.requests, c.havePeersFailed = nil, true
+	of.requests, of.havePeersFailed = nil, true
 }
+
+func (c *coding) hasTimedOut(holder *peer) bool { return slices.Contains(c.timedOutKeys, holder.key) }
 
 // receiveRefusal lets the ledger serve the block at once. The round ends as usual, so a refusal causes no further request to a peer.
 func (e *Engine) receiveRefusal(from *peer, refusal *shardRefusal) {
@@ -156,6 +163,10 @@ func (e *Engine) requestShards(of *coding, indexes []int) {
 		isInRange := source.status.oldestHeight <= of.entry.Height && of.entry.Height <= source.signedHeight
 		return isInRange && !source.status.lacksBlock(of.entry) && !source.status.lacksShards
 	})
+	// Among few holders, one that withholds would otherwise get a part of every round.
+	if responsive := slices.DeleteFunc(slices.Clone(holders), of.hasTimedOut); len(responsive) > 0 {
+		holders = responsive
+	}
 	holders = holders[:min(len(holders), len(indexes), repairPeersMax)]
 	for rank, holder := range holders {
 		assigned := indexes[rank*len(indexes)/len(holders) : (rank+1)*len(indexes)/len(holders)]

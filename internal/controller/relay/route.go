@@ -23,7 +23,14 @@ func (r *Relay) IsRoute(key ledger.PublicKey) bool {
 // AbandonSource makes the node prefer other peers to its source, which may be dropping its transactions.
 func (r *Relay) AbandonSource() {
 	if r.source != nil {
-		r.source.failureCount++
+		// The old failures of another peer would otherwise make the node return to this one as many times.
+		failureCount := r.source.failureCount + 1
+		for _, route := range r.routes {
+			if other := r.findConnectedPeer(route.Key); other != nil {
+				failureCount = max(failureCount, other.failureCount)
+			}
+		}
+		r.source.failureCount = failureCount
 	}
 	r.source = nil
 }

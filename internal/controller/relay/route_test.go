@@ -68,3 +68,18 @@ func TestForwardedCallAlsoReachesTheSourceBesideAFailedPeerThatClaimsToBeNearer(
 	}
 	require.Equal(t, []ledger.PublicKey{n.second.key, n.first.key}, recipients)
 }
+
+func TestSourceIsLeftAfterTwoFailuresDespiteTheOldFailuresOfAnotherRoute(t *testing.T) {
+	n := newTestNetwork(t)
+	n.local.setDirectRoutes(n.second.key)
+	for range 100 {
+		n.advanceTime(1)
+		n.local.AbandonSource()
+	}
+	n.local.setDirectRoutes(n.first.key, n.second.key)
+	for range 2 {
+		n.advanceTime(1)
+		n.local.AbandonSource()
+	}
+	n.requireCallCounts(1, 0, 1)
+}
