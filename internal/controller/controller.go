@@ -181,20 +181,22 @@ type routeProgress struct {
 	nextQueryAtMs uint64
 	// reportedHeight, unless nil, is the lowest answer. Every true one is at least the ledger's height at the node's start.
 	reportedHeight *uint64
+	// hasAnswerWithoutHeight is set once a route of an earlier release has answered.
+	hasAnswerWithoutHeight bool
 }
 
-// ObserveCurrentBlock reports a block that the ledger has produced since the node's start.
+// ObserveCurrentBlock reports a block that the node's clock dates after its start.
 func (c *Controller) ObserveCurrentBlock() { c.routeProgress.hasCurrentBlock = true }
 
 // hasCurrentRoute reports whether ledgerHeight is the ledger's present height. A peer stays live while it is cut off
-// from the ledger, and while it catches up afterwards. So unless ObserveCurrentBlock was called, which a wrong clock
-// prevents, ledgerHeight must rise, reach the height that the routes report, and stop rising.
+// from the ledger, and while it catches up afterwards. So ledgerHeight must reach the height that the routes report.
+// Unless ObserveCurrentBlock was called, which a wrong clock prevents, it must also rise and stop rising.
 func (c *Controller) hasCurrentRoute() bool {
 	if !c.hasLiveRoute() {
 		return false
 	}
 	progress := &c.routeProgress
-	if progress.hasCurrentBlock {
+	if progress.hasCurrentBlock && c.checkReportedHeight() {
 		return true
 	}
 	progress.initialHeight = cmp.Or(progress.initialHeight, c.ledgerHeight)
@@ -217,9 +219,14 @@ func (c *Controller) checkReportedHeight() (isReached bool) {
 	if progress.reportedHeight != nil && c.ledgerHeight >= *progress.reportedHeight {
 		return true
 	}
+	if progress.reportedHeight == nil && progress.hasAnswerWithoutHeight && progress.hasCurrentBlock {
+		return true
+	}
 	if c.nowMs >= progress.nextQueryAtMs {
 		routeCount := c.relay.QueryRoutes(c.config.Genesis.Custody.Address, func(custody *ledger.Account) {
-			if progress.reportedHeight == nil || custody.Height < *progress.reportedHeight {
+			if custody.Height == 0 {
+				progress.hasAnswerWithoutHeight = true
+			} else if progress.reportedHeight == nil || custody.Height < *progress.reportedHeight {
 				progress.reportedHeight = new(custody.Height)
 			}
 		})

@@ -253,7 +253,7 @@ func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
 	}{
 		"the ledger is ahead":     {func(height uint64) *ledger.Account { return &ledger.Account{Height: 20 + height/2} }, 22},
 		"the route is current":    {func(height uint64) *ledger.Account { return &ledger.Account{Height: height} }, 5},
-		"the reply has no height": {func(uint64) *ledger.Account { return new(ledger.Account) }, 5},
+		"the reply has no height": {func(uint64) *ledger.Account { return new(ledger.Account) }, 6 + 100*3_000/stepMs},
 		"the first height is false": {func(height uint64) *ledger.Account {
 			return &ledger.Account{Height: map[bool]uint64{true: 1 << 60, false: height}[height == 5]}
 		}, 6},
@@ -273,7 +273,7 @@ func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
 	}
 }
 
-// TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock is an expected failure: the open part of NODE-66.
+// The case with isOpenBug is an expected failure: the open part of NODE-66.
 func TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock(t *testing.T) {
 	const ledgerHeight, idleMs = 20, 2_250
 	for name, test := range map[string]struct {
@@ -281,8 +281,9 @@ func TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock(t *testin
 		hasSlowClock, isOpenBug bool
 	}{
 		"control":                              {ledgerHeight, false, false},
-		"an earlier release reports no height": {0, false, true},
-		"an old block seems current":           {ledgerHeight, true, true},
+		"an earlier release reports no height": {0, false, false},
+		"an old block seems current":           {ledgerHeight, true, false},
+		"both":                                 {0, true, true},
 	} {
 		n, relayBlockAt := newNodeBesideALiveRoute(t)
 		n.HandlePeerConnect(getSignerKey(1))
@@ -295,6 +296,15 @@ func TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock(t *testin
 			t.Errorf("%s: isLive is %t at height %d of %d, but NODE-66 is marked with isOpenBug %t",
 				name, isLive, n.Chain().Head().Height, ledgerHeight, test.isOpenBug)
 		}
+	}
+}
+
+func TestCurrentBlockDecidesTheStartHeightAtTheFirstAnswer(t *testing.T) {
+	for _, reportedHeight := range []uint64{0, 4} {
+		n, _ := newNodeBesideALiveRoute(t)
+		n.HandlePeerConnect(getSignerKey(1))
+		n.ObserveCurrentBlock()
+		require.Equal(t, controller.Live, n.queryRouteAt(1, 1, &ledger.Account{Height: reportedHeight}))
 	}
 }
 
