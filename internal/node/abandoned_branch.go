@@ -20,9 +20,11 @@ func (p *process) isCheckpointAbandoned(ctx context.Context, final protocol.Chec
 	return p.ledger.IsBlockAbandoned(ctx, p.genesis.Custody.Address, ledger.BlockRef{Height: final.Height, Hash: final.BlockHash})
 }
 
-// checkSnapshotBranch accepts checkpoint if no endpoint answers, because a node without a ledger link needs snapshots too.
-func (p *process) checkSnapshotBranch(ctx context.Context, checkpoint protocol.Checkpoint) error {
-	if isAbandoned, _ := p.isCheckpointAbandoned(ctx, checkpoint); isAbandoned {
+// checkSnapshotBranch compares checkpoint with the ledger. A node without a ledger link needs snapshots too, and can only
+// compare the height with that of its current peers.
+func (r *recovery) checkSnapshotBranch(ctx context.Context, checkpoint protocol.Checkpoint) error {
+	isAbandoned, err := r.isCheckpointAbandoned(ctx, checkpoint)
+	if isAbandoned || (err != nil && checkpoint.Height > r.status.GetStatus().LedgerHeight) {
 		return errAbandonedBlock
 	}
 	return nil
@@ -42,5 +44,16 @@ func (n *node) addBranchCheck(showHeads witness.ShowFunc) witness.ShowFunc {
 			}
 		}
 		return verdict
+	}
+}
+
+// queryLeaderHead lets current peers count at once, also behind a mirror that lags. After a failure they count from the next block.
+func (n *node) queryLeaderHead(ctx context.Context) {
+	custody, err := n.ledger.GetAccountHedged(ctx, n.genesis.Custody.Address)
+	if err == nil { // Only a query by height names the block's hash.
+		custody, err = n.ledger.GetAccountAt(ctx, n.genesis.Custody.Address, custody.Height)
+	}
+	if err == nil {
+		n.steps.follower.HandleLeaderHead(ledger.BlockRef{Height: custody.Height, Hash: custody.BlockHash})
 	}
 }

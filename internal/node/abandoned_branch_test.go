@@ -2,16 +2,20 @@ package node
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/dev/fault"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -38,12 +42,12 @@ func restartOnAbandonedBranch(t *testing.T, handleHeads http.HandlerFunc) *testN
 	return node
 }
 
-// TestNodeOnAnAbandonedBranchIsStaleBeforeItsBranchCheckEnds is an expected failure: NODE-96.
 func TestNodeOnAnAbandonedBranchIsStaleBeforeItsBranchCheckEnds(t *testing.T) {
 	node := restartOnAbandonedBranch(t, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
-	waittest.WaitUntil(t, "the node is live and not stale, because NODE-96 is marked as expected to fail", func() bool {
+	waittest.WaitUntil(t, "the node is live and has the ledger's answer", func() bool {
 		status := node.getStatus()
-		return status.State == api.StateLive && !status.Stale && status.Height >= snapshotIntervalBlocks
+		require.Equal(t, false, status.State == api.StateLive && !status.Stale)
+		return strings.Contains(status.Detail, "no ledger endpoint has this node's final block")
 	})
 }
 
@@ -56,6 +60,46 @@ func TestNodeOnAnAbandonedBranchIsStale(t *testing.T) {
 	require.Equal(t, api.StateLive, status.State)
 	statusCode, _ := node.getResponse("/readyz/api")
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+}
+
+func TestEmptiedNodeThatStartsBeforeTheRecoveredLedgerIgnoresAPeerOnTheAbandonedBranch(t *testing.T) {
+	abandoned, recovered := startNetwork(t, 2), newNetwork(t, 2)
+	abandoned.requestWithdrawal()
+	abandoned.produceBlocks(20)
+	abandoned.waitForAgreement(abandoned.nodes...)
+	recovered.produceBlocks(3)
+	node := abandoned.nodes[1]
+	node.stop()
+	node.config.DataDirectory, node.config.Ledger.URLs = t.TempDir(), []string{recovered.ledger.URL}
+	node.setFaults(fault.Settings{LedgerDisconnected: true})
+	node.start()
+	node.waitForMetric("kaldera_peers_connected", 1)
+	node.setFaults(fault.Settings{})
+	recovered.waitForAgreement(node)
+	require.Equal(t, node.getStatus().Height, node.getStatus().LedgerHeight)
+}
+
+func TestNodeBehindALaggingMirrorFollowsAPeerAtTheLeadersHeadBeforeTheNextBlock(t *testing.T) {
+	network := startNetwork(t, 2)
+	oldInfo := require.Value(json.Marshal(require.Value(network.ledger.Client.GetInfo(t.Context()))))
+	network.produceBlocks(10)
+	network.waitForAgreement(network.nodes...)
+	leader := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(network.ledger.URL)))
+	routes := http.NewServeMux()
+	routes.HandleFunc("/v1/info", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = writer.Write(oldInfo)
+	})
+	for _, pattern := range []string{"/v1/details", "/v1/accounts/", fmt.Sprint("/v1/blocks/", network.genesis.Start.Height)} {
+		routes.Handle(pattern, leader)
+	}
+	mirror := httptest.NewServer(routes)
+	t.Cleanup(mirror.Close)
+	node := network.nodes[1]
+	node.stop()
+	node.config.DataDirectory, node.config.Ledger.URLs = t.TempDir(), []string{mirror.URL}
+	node.start()
+	network.waitForAgreement(network.nodes...)
 }
 
 func TestSnapshotOfAnAbandonedBranchIsRefused(t *testing.T) {
@@ -76,6 +120,31 @@ func TestSnapshotOfAnAbandonedBranchIsRefused(t *testing.T) {
 		return node.getMetric("kaldera_snapshot_fetch_failures_total") > 0 || node.getMetric("kaldera_snapshots_fetched_total") > 0
 	})
 	require.Equal(t, 0, node.getMetric("kaldera_snapshots_fetched_total"))
+}
+
+// The case with isOpenBug is an expected failure: the open part of NODE-82.
+func TestNodeWithoutALedgerLinkRefusesTheSnapshotOfAnAbandonedBranch(t *testing.T) {
+	abandoned := startNetwork(t, 2)
+	abandoned.produceCertifiedSnapshot(abandoned.nodes...)
+	abandoned.waitForAgreement(abandoned.nodes...)
+	require.NoError(t, abandoned.ledger.Close())
+	node := abandoned.nodes[1]
+	for recoveredHeight, isOpenBug := range map[uint64]bool{snapshotIntervalBlocks - 1: false, 10 * snapshotIntervalBlocks: true} {
+		node.stop()
+		node.config.DataDirectory = t.TempDir()
+		node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
+			getView := config.GetView
+			config.GetView = func() delivery.View {
+				config.HandleHead(recoveredHeight) // A peer on the recovered branch would report that.
+				return getView()
+			}
+		}}
+		node.start()
+		waittest.WaitUntil(t, "the snapshot is refused or fetched", func() bool {
+			return node.getMetric("kaldera_snapshot_fetch_failures_total") > 0 || node.getMetric("kaldera_snapshots_fetched_total") > 0
+		})
+		require.Equal(t, isOpenBug, node.getMetric("kaldera_snapshots_fetched_total") > 0)
+	}
 }
 
 func TestBlockIsAbandonedOnlyIfNoEndpointConfirmsIt(t *testing.T) {

@@ -110,6 +110,7 @@ func (n *node) createParts() error {
 	}
 	n.steps.follower = n.steps.createFollower(verifier)
 	n.status.isLedgerUnreachable = n.steps.follower.IsLedgerUnreachable
+	n.status.isBlockConfirmed = n.steps.follower.IsBlockConfirmed
 	n.status.getDeliveryDelay = n.steps.follower.GetExcessiveDelay
 	n.status.publishInitialStatus()
 	n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger)
@@ -177,5 +178,6 @@ func (n *node) startParts(peerListener net.Listener) error {
 		return err
 	}
 	n.startTask(n.steps.follower.MonitorEndpoints)
+	n.startTask(n.queryLeaderHead)
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 type statusPublisher struct {
 	*process
 	isLedgerUnreachable func() bool
+	isBlockConfirmed    func(ledger.BlockRef) bool
 	getDeliveryDelay    func() time.Duration
 	// hasFrozenState is set, before the first step, if the chain is the one that was saved with savedHalt.
 	hasFrozenState bool
@@ -172,6 +173,7 @@ func (p *statusPublisher) publishPeers(source *controller.Controller) {
 func (p *statusPublisher) GetStatus() server.NodeStatus {
 	status := *p.status.Load()
 	status.IsLedgerUnreachable = p.isLedgerUnreachable()
+	status.IsFinalUnconfirmed = !p.isBlockConfirmed(ledger.BlockRef{Height: status.Final.Height, Hash: status.Final.BlockHash})
 	if delay, settlement := p.getDeliveryDelay(), &status.Settlement; delay > 0 && status.State == api.StateLive {
 		settlement.DeliveryLate = true
 		settlement.Detail = strings.TrimPrefix(fmt.Sprintf("%s; block delivery to this node takes %.1f s", settlement.Detail, delay.Seconds()), "; ")

@@ -7,5 +7,5 @@
   The 409 alone does not suffice, because it may concern an earlier run's heads. The answers are unsigned, so they halt nothing. The tester's case passes.
 - **Cost:** Two account queries a second for each endpoint, while the ledger answers 409.
 - **Not covered:** A running node shows its heads only after 6 s without a block. The clients' warning says that later blocks may exist.
-- **Open:** [NODE-96](NODE-96-live-before-branch-check.md).
+- **Later:** [NODE-96](NODE-96-live-before-branch-check.md) made the node stale before this check too.
 - **Tests:** `TestNodeOnAnAbandonedBranchIsStale` and `TestBlockIsAbandonedOnlyIfNoEndpointConfirmsIt`.

@@ -7,9 +7,14 @@
   An emptied node then reached the recovered branch in 6 of 6 starts, and a restarted one in 2 of 2.
 - **Rejected:** Using the unsigned answers of NODE-80 for that, because a mirror could then silence the nodes behind it.
 - **Cost:** One signature check for each probe of an endpoint that is below the node's final block.
-- **Open:** A peer gets no such proof if it has no ledger link until the ledger has regained its height. Stop it, or empty its `data/`.
-  A model that tested this fix found that no proof exists before the recovered ledger's first block either. Three emptied nodes that started then replayed the abandoned blocks and paid nothing;
-  `node82_start_before_first_block.py` is that expected failure.
+- **Second fix:** A peer has no such proof without a ledger link, or before the recovered ledger's first block. So the starting node decides too: an abandoned branch never grows,
+  and a peer's head counts only once it has risen, is dated within this run, or is the head that the ledger's leader names. That also excludes a branch that is dated in the future.
+  Without a ledger link, it refuses a snapshot above the heads that count. With `--moved-ledger`, 3 of 3 starts failed at 4f5887f, and none with the fix.
+- **Its cost:** A node that starts without a ledger link begins to catch up at the next block, up to one interval later. Two account queries at each start.
+- **Open:** Without a ledger link, a node cannot tell the branch of a snapshot below the present height. By reading, blocks from a peer of 4d932fe need no confirmation,
+  and a majority that has no proof and still attests the abandoned branch halts the node once the ledger reaches that height.
 - **Failed:** Letting the starting node ignore a peer's head that is higher but older than an endpoint's signed head. With `--moved-ledger`, 2 of 3 starts still stayed `syncing`.
   By reading, a peer's status can precede the endpoint's answer, and neither the follower's nor the controller's ledger height can fall.
-- **Tests:** `TestHeadIsNotAnnouncedAfterALowerAndNewerLedgerHead` and `node82_peers_on_abandoned_branch.py`, whose `--moved-ledger` shows the open part.
+- **Tests:** `TestHeadIsNotAnnouncedAfterALowerAndNewerLedgerHead`, `TestPeerHeadCountsOnlyOnceItsBranchIsShownToBeCurrent`,
+  `TestEmptiedNodeThatStartsBeforeTheRecoveredLedgerIgnoresAPeerOnTheAbandonedBranch`, `TestNodeBehindALaggingMirrorFollowsAPeerAtTheLeadersHeadBeforeTheNextBlock` and both `node82_*.py`.
+  One case of `TestNodeWithoutALedgerLinkRefusesTheSnapshotOfAnAbandonedBranch` is an expected failure. The scripted blocks of package `ledgerclient` are now dated at their test's start.

@@ -21,6 +21,8 @@ type Config struct {
 	Keys []ledger.PublicKey
 	// PreviousHead, unless zero, is the highest block that an earlier run of the node applied.
 	PreviousHead ledger.Header
+	// StartUnixMs is the wall clock at time 0 of AdvanceTime. If it is 0, a peer's head needs no confirmation.
+	StartUnixMs uint64
 }
 
 // View is what an Engine needs from the replayed state. It is immutable.

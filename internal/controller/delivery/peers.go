@@ -13,7 +13,7 @@ const announcementsPerTimeoutMax = 16
 // banFailureCount keeps a banned peer that reconnects behind those that were merely slow.
 const banFailureCount = 1 << 20
 
-// peer is a connected operator, or a disconnected source that has failed.
+// peer is a connected operator, or a disconnected source that has failed or has a confirmation to keep.
 type peer struct {
 	key ledger.PublicKey
 	// failureCount counts the requests that the peer did not answer in time. Others are asked first.
@@ -22,6 +22,7 @@ type peer struct {
 	firstFailureAtMs uint64
 	// hasWithheld is set, until the own stream works, once the peer has announced a block and not supplied it.
 	hasWithheld bool
+	confirmation
 	connection
 }
 
@@ -64,6 +65,8 @@ type announcer struct {
 	verifiedHeight uint64
 	// abandonedHash is a head that HandleLedgerHead has refuted. It is not announced.
 	abandonedHash ledger.Hash
+	// leaderHead is the argument of HandleLeaderHead.
+	leaderHead ledger.BlockRef
 }
 
 // HandleLedgerHead takes the signed head of a ledger endpoint. One that is below the own final block, but newer than the
@@ -90,7 +93,7 @@ func (e *Engine) SetConnected(key ledger.PublicKey, isConnected bool) {
 	changed.connection = connection{connectionID: e.announcer.lastConnectionID}
 	e.peers = slices.DeleteFunc(e.peers, func(known *peer) bool { return known == changed })
 	delete(e.peersByKey, key)
-	if isConnected || (changed.failureCount > 0 && e.isElected(changed)) {
+	if isConnected || ((changed.failureCount > 0 || changed.hasAnnounced) && e.isElected(changed)) {
 		e.peersByKey[key] = changed
 	}
 	if isConnected {
@@ -176,7 +179,7 @@ func (e *Engine) receiveStatus(from *peer, received *status) error {
 		from.connectionID = e.announcer.lastConnectionID
 	}
 	from.status, from.signedHeight, from.isIdle = *received, 0, false
-	if len(received.signedHead) == 0 || from.isBanned {
+	if !e.updateConfirmation(from) || len(received.signedHead) == 0 || from.isBanned {
 		return nil
 	}
 	header, err := ledger.DecodeHeader(received.signedHead)

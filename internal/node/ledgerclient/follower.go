@@ -64,6 +64,7 @@ type Follower struct {
 	headKnown chan struct{}
 	// lastAnswerTime is when a probe or the stream last showed the ledger's height.
 	lastAnswerTime atomic.Pointer[time.Time]
+	shown          shownHeads
 	// fetchOffset is the distance from the active endpoint to the one that gets the next fetch.
 	fetchOffset atomic.Int32
 	// publishedDelay is a copy of delay that a status reads without the mutex.
@@ -93,14 +94,17 @@ type Follower struct {
 // NewFollower returns a Follower that Run starts.
 func NewFollower(client *Client, config FollowerConfig) *Follower {
 	engineConfig := delivery.Config{ChainID: config.ChainID, Verifier: config.Verifier, PreviousHead: config.PreviousHead}
+	startTime := time.Now()
+	engineConfig.StartUnixMs = uint64(startTime.UnixMilli())
 	for _, key := range config.Keys {
 		engineConfig.Keys = append(engineConfig.Keys, key.PublicKey())
 	}
 	f := &Follower{
-		client: client, config: config, startTime: time.Now(), headKnown: make(chan struct{}),
+		client: client, config: config, startTime: startTime, headKnown: make(chan struct{}),
 		blockSignal: wait.NewSignal(), heightSignal: wait.NewSignal(), fetchSignal: wait.NewSignal(), reportSignal: wait.NewSignal(),
 		engine: delivery.New(engineConfig, delivery.View{}), endSession: func() {}, endStream: func(error) {},
 	}
+	f.shown.heads = make([]shownHead, len(client.endpoints))
 	f.wakeTimer = time.AfterFunc(time.Hour, func() { f.runStep(func() {}) })
 	f.wakeTimer.Stop()
 	f.publishedDelay.Store(new(delayTracker))
@@ -190,6 +194,11 @@ func (f *Follower) SetPeerConnected(key ledger.PublicKey, isConnected bool) {
 // SetPeerConnectedV2 reports that a connection to a peer with protocol version 2 has opened.
 func (f *Follower) SetPeerConnectedV2(key ledger.PublicKey) {
 	f.runStep(func() { f.engine.SetConnectedV2(key) })
+}
+
+// HandleLeaderHead reports a head that a query of the ledger's leader has named.
+func (f *Follower) HandleLeaderHead(head ledger.BlockRef) {
+	f.runStep(func() { f.engine.HandleLeaderHead(head) })
 }
 
 // HandleChunkV2 processes a peer's answer to SendRequestV2.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
@@ -66,9 +67,14 @@ func (f *Follower) probeInitialHead(ctx context.Context) {
 
 // queryHeadHeight returns endpoint's height. A height above every known one needs a signed header.
 func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Client) (uint64, error) {
+	requestTime := time.Now()
 	info, err := endpoint.GetInfo(ctx)
 	if err == nil && f.config.CheckIdentity != nil {
 		err = f.config.CheckIdentity(&info)
+	}
+	if index, found := ctx.Value(endpointIndexKey{}).(int); found && err == nil {
+		header, _ := ledger.DecodeHeader(info.SignedHead) // An earlier release sends none.
+		f.shown.recordHead(index, shownHead{BlockRef: info.Head, parent: header.Parent}, requestTime)
 	}
 	if err == nil && info.Head.Height < f.GetHeights().Final {
 		f.runStep(func() { f.engine.HandleLedgerHead(info.SignedHead) })

@@ -38,8 +38,9 @@ func buildScriptedChain() (blocks []scriptedBlock) {
 		owners.Keys = append(owners.Keys, ledger.WeightedKey{Key: key, Weight: 1})
 	}
 	var hash ledger.Hash
+	bubbleStartTime := time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 	for height := range uint64(6) {
-		block := ledger.Block{Header: ledger.Header{Height: height, Parent: hash}}
+		block := ledger.Block{Header: ledger.Header{Height: height, Parent: hash, TimestampMs: uint64(bubbleStartTime.UnixMilli())}}
 		encoded := block.Sign(testChainID, producerKey)
 		hash = block.ComputeHash(testChainID)
 		blocks = append(blocks, scriptedBlock{require.Value(shard.EncodeBlock(testChainID, producerKey, encoded, owners)), hash, encoded})

@@ -50,6 +50,8 @@ type NodeStatus struct {
 	IsLedgerUnreachable bool
 	// IsBranchAbandoned is set while the ledger says that it lacks the block of Final.
 	IsBranchAbandoned bool
+	// IsFinalUnconfirmed is set while no ledger endpoint has reached the block of Final.
+	IsFinalUnconfirmed bool
 	// isCatchingUp is the result of UpdateCatchingUp.
 	isCatchingUp bool
 	// hasResumed is set from a pause of the process until the node has compared its height with the ledger's.
@@ -89,6 +91,8 @@ func (s *NodeStatus) describeStaleness() string {
 		return fmt.Sprintf("the ledger no longer has this node's final block %d", s.Final.Height)
 	case s.IsLedgerUnreachable:
 		return "no ledger endpoint answers, so later blocks may exist"
+	case s.IsFinalUnconfirmed:
+		return fmt.Sprintf("no ledger endpoint has this node's final block %d", s.Final.Height)
 	case s.isStarved:
 		return "the node lacks processor time, so its history and streams wait"
 	case s.hasResumed:

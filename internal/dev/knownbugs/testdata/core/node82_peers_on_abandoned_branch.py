@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 
-from script_support import BINARY, IS_CONTROL, enter_namespaces, exit_with_verdict, log_event, run_command
+from script_support import BINARY, IS_CONTROL, enter_namespaces, exit_with_verdict, log_event, run_command, wait_until
 
 enter_namespaces()
 from cluster import Cluster
@@ -22,6 +22,15 @@ cluster = Cluster(block_interval="100ms", parameters=["snapshot_interval_blocks=
 
 def start_ledger(block_interval: str) -> None:
     cluster.start_command("ledger", BINARY, "ledger", "run", "--dir", "ledger", "--listen", cluster.ledger_url[7:], "--block-interval", block_interval)
+
+
+def get_ledger_height() -> int:
+    return int(cluster.get_ledger_json("/v1/info").get("head", {}).get("height", 0))
+
+
+def wait_for_outcome(height_min: int) -> None:
+    """Returns once node 0 has halted, or is live at height_min or above, or after 60 s."""
+    wait_until(lambda: (status := cluster.get_status()).get("state") == "halted" or (status.get("state") == "live" and status["height"] >= height_min), 60, 0.5)
 
 
 # These 6 MB make a replay from the genesis take longer than a snapshot's download, as on any older chain.
@@ -46,7 +55,8 @@ if "--moved-ledger" in sys.argv:
     with open(cluster.join_path("node0", "node.toml"), "w") as file:
         file.write(settings.replace(previous_url, cluster.ledger_url))
 start_ledger("1s")
-time.sleep(12)
+recovered_height = wait_until(get_ledger_height, 60)
+assert recovered_height and wait_until(lambda: get_ledger_height() >= recovered_height + 2, 60), "the recovered ledger produced no 2 blocks"
 if IS_CONTROL:
     for index in (1, 2, 3):
         cluster.stop_process(f"node{index}")
@@ -58,10 +68,10 @@ for _ in range(3):
     shutil.rmtree(cluster.join_path("node0", "data"))
     os.remove(cluster.join_path("node0.log"))
     cluster.start_node(0)
-    time.sleep(15)
+    wait_for_outcome(get_ledger_height() + 15)
     status = cluster.get_status()
     balance = cluster.run_cli_unchecked("balance", "--key", "trader0.key", "--node", cluster.node_urls[0]).stdout if status["state"] != "syncing" else ""
     log_event(f"the ledger is at {cluster.get_ledger_json('/v1/info')['head']['height']}; the wiped node is {status['state']} at {status['height']},",
               f"stale={status.get('stale', False)}", status.get("detail", ""), balance.splitlines()[2:3])
-    failure_count += status["state"] != "live" or "877.000" in balance
+    failure_count += status["state"] != "live" or status["ledger_height"] > get_ledger_height() or "877.000" in balance
 exit_with_verdict(failure_count > 0, f"{failure_count} of 3 starts with an empty data/ did not reach the recovered branch")

@@ -9,8 +9,9 @@ import shutil
 import signal
 import sys
 import time
+from functools import partial
 
-from script_support import BINARY, IS_CONTROL, enter_namespaces, exit_with_verdict, log_event, run_command
+from script_support import BINARY, IS_CONTROL, enter_namespaces, exit_with_verdict, fetch_bytes, log_event, run_command, wait_until
 
 enter_namespaces()
 from cluster import Cluster
@@ -24,6 +25,10 @@ trader_flags = ["--key", "trader0.key", "--node", cluster.node_urls[0]]
 
 def start_ledger(block_interval: str) -> None:
     cluster.start_command("ledger", BINARY, "ledger", "run", "--dir", "ledger", "--listen", cluster.ledger_url[7:], "--block-interval", block_interval)
+
+
+def has_all_peers(node_url: str) -> bool:
+    return b"\nkaldera_peers_connected 3\n" in fetch_bytes(node_url + "/metrics", 10)[1]
 
 
 cluster.send_command("trader0", "deposit", 100, "COIN")
@@ -47,9 +52,13 @@ if "--nodes-first" not in sys.argv:
 for index in range(3):
     cluster.start_node(index)
 if "--nodes-first" in sys.argv:
-    time.sleep(5)
+    for url in cluster.node_urls[:3]:
+        assert wait_until(partial(has_all_peers, url), 60, 0.5), f"{url} did not connect to all peers"
+    wait_until(lambda: cluster.get_status().get("height") == cluster.get_status(3).get("height"), 5)  # A correct node never gets there.
     start_ledger("3s")
-time.sleep(15)
+wait_until(lambda: all(cluster.get_status(index).get("state") == "live" for index in range(3)), 60, 0.5)
+start_head = cluster.get_ledger_json("/v1/info").get("head")
+assert wait_until(lambda: cluster.get_ledger_json("/v1/info").get("head") not in (None, start_head), 60), "the recovered ledger produced no block"
 result = cluster.run_cli_unchecked("withdraw", 10, "COIN", *trader_flags, "--timeout", "25s")
 log_event(result.stdout + result.stderr[-300:])
 log_event(cluster.run_cli_unchecked("balance", *trader_flags).stdout.splitlines()[:3], "ledger:", cluster.get_ledger_json("/v1/info")["head"]["height"])
