@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -177,6 +178,20 @@ func TestFollowerReturnsToThePreferredEndpointSoonAfterBriefCongestion(t *testin
 		require.Equal(t, 0, client.activeIndex.Load())
 		require.Equal(t, 2, client.StreamFailures.Load())
 	})
+}
+
+func TestProbeDuringASwitchDoesNotReturnToTheFailedEndpoint(t *testing.T) {
+	for range 2000 {
+		follower := NewFollower(&Client{endpoints: make([]ledgerapi.Client, 2)}, FollowerConfig{})
+		var switching sync.WaitGroup
+		switching.Go(func() { follower.abandonEndpoint(0) })
+		for follower.client.StreamFailures.Load() == 0 {
+			follower.considerFailback(0, 0)
+			runtime.Gosched()
+		}
+		switching.Wait()
+		require.Equal(t, 1, follower.client.activeIndex.Load())
+	}
 }
 
 // shardEndpoint streams only manifests, and takes shardDelay for each requested shard.

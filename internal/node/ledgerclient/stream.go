@@ -109,11 +109,11 @@ func (f *Follower) offerUpdate(ctx context.Context, endpointIndex int, update sh
 // abandonEndpoint activates the endpoint after index, unless another is active already. The order is
 // fixed, so no claim of a lying endpoint can keep an honest one from its turn.
 func (f *Follower) abandonEndpoint(index int) {
+	f.mutex.Lock() // considerFailback must not see the switch without its failure.
+	defer f.mutex.Unlock()
 	if f.client.activeIndex.CompareAndSwap(int32(index), int32((index+1)%len(f.client.endpoints))) {
 		f.client.StreamFailures.Add(1)
 		f.fetchOffset.Store(0)
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
 		f.failback.RecordFailure(time.Now())
 	}
 }
