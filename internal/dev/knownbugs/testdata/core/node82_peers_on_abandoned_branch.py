@@ -55,7 +55,7 @@ if "--moved-ledger" in sys.argv:
     with open(cluster.join_path("node0", "node.toml"), "w") as file:
         file.write(settings.replace(previous_url, cluster.ledger_url))
 start_ledger("1s")
-recovered_height = wait_until(get_ledger_height, 60)
+recovered_height = wait_until(get_ledger_height, 60) or 0
 assert recovered_height and wait_until(lambda: get_ledger_height() >= recovered_height + 2, 60), "the recovered ledger produced no 2 blocks"
 if IS_CONTROL:
     for index in (1, 2, 3):
