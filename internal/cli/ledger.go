@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,6 +46,22 @@ func addForkModeFlag(command *cobra.Command, name string, mode *ledgerapi.ForkMo
 		cobra.FixedCompletions(modes, cobra.ShellCompDirectiveNoFileComp)))
 }
 
+// connectLedgerAdmin skips the silent URLs at the start of urls, because an admin call is never repeated. It asks for the
+// replica's status, which, unlike the query of launch.ConnectLedger, is also answered while nodes can show their heads.
+func connectLedgerAdmin(ctx context.Context, urls []string) (*ledgerhttp.Client, error) {
+	const probeTimeout = 5 * time.Second
+	ledgerClient, err := ledgerhttp.NewFailoverClient(urls...)
+	for index := 1; err == nil && index < len(urls); index++ {
+		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		_, probeErr := ledgerClient.GetReplicaStatus(probeContext) // A timeout activates the next URL.
+		cancel()
+		if !errors.Is(probeErr, context.DeadlineExceeded) {
+			break
+		}
+	}
+	return ledgerClient, err
+}
+
 func newLedgerStepCommand() *cobra.Command {
 	var ledgerURLs []string
 	var blockCount int
@@ -55,7 +74,7 @@ func newLedgerStepCommand() *cobra.Command {
 			if blockCount < 1 {
 				return fmt.Errorf("--count is %d, expected at least 1", blockCount)
 			}
-			ledgerClient, err := ledgerhttp.NewFailoverClient(ledgerURLs...)
+			ledgerClient, err := connectLedgerAdmin(command.Context(), ledgerURLs)
 			if err != nil {
 				return err
 			}
@@ -85,7 +104,7 @@ func newLedgerForkCommand() *cobra.Command {
 		Example: "  kaldera ledger fork --depth 2 --mode drop",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			ledgerClient, err := ledgerhttp.NewFailoverClient(ledgerURLs...)
+			ledgerClient, err := connectLedgerAdmin(command.Context(), ledgerURLs)
 			if err != nil {
 				return err
 			}

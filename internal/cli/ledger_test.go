@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -94,6 +95,20 @@ func TestLedgerCommandsCreateRunMirrorAndControlALedger(t *testing.T) {
 	if details, err := mirror.GetDetails(t.Context()); !slices.Equal(details.PriorityAccounts, []ledger.Address{custody}) {
 		t.Errorf("priority accounts are %v (error: %v), expected %s", details.PriorityAccounts, err, custody)
 	}
+}
+
+func TestLedgerStepAndForkSkipASilentURL(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	expectCommandOutput(t, 0, "Created ledger", "ledger", "init", "--dir", directory, "--faucet")
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	urls := "http://" + silent.Addr().String() + "," + startLedgerCommand(t, "ledger", "run", "--dir", directory, "--manual")
+	expectCommandOutput(t, 0, "block 1 ", "ledger", "step", "--ledger", urls)
+	expectCommandOutput(t, 0, "blocks 1 to 2", "ledger", "fork", "--ledger", urls)
 }
 
 func TestLedgerInitNamesTheInvalidFlag(t *testing.T) {

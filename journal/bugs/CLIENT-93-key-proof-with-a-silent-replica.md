@@ -6,6 +6,6 @@
 
 **Cause:** The failover client has one timeout for all URLs of a request, and the command made one request.
 
-**Fix:** `launch.ConnectLedger` leaves a silent URL after 5 s. The command that creates the holders' ledger accounts uses it too. `ledger step` and `ledger fork` are unchanged.
+**Fix:** `launch.ConnectLedger` leaves a silent URL after 5 s. The command that creates the holders' ledger accounts uses it too. `ledger step` and `ledger fork` had the same bug, and first ask for a replica's status with that timeout.
 
-**Test:** `TestKeyProofUsesTheNextLedgerURLIfTheFirstIsUnavailable` now includes a silent URL, and fails without the fix.
+**Test:** `TestKeyProofUsesTheNextLedgerURLIfTheFirstIsUnavailable` now includes a silent URL, and fails without the fix. `TestLedgerStepAndForkSkipASilentURL` covers the two others.
