@@ -69,3 +69,53 @@ func TestPayoutPrecedesAFillerThatExcludesTraders(t *testing.T) {
 	f.ProduceBlock(0)
 	require.Equal(t, []uint64{1, 0}, []uint64{f.countExecuted(0), f.countExecuted(1)})
 }
+
+// produceCongestedBlocks calls prepareBlock before each of blockCount blocks, in which the trader's share by balance is about
+// shareBytes. The filler's older accounts take the rest.
+func produceCongestedBlocks(shareBytes uint64, blockCount int, prepareBlock func(blockIndex int, submit func(uint8, []ledger.Operation))) ledger.Account {
+	const richIndex, smallAccountCount, blockBytes = 1, 200, 512 << 10
+	balances := slices.Concat([]uint64{0, blockBytes * 3 / 4 * coinUnits / shareBytes}, make([]uint64, smallAccountCount), []uint64{coinUnits})
+	f, traderIndex := newUnsignedFixture(balances, ledgersim.Options{BlockBytesMax: blockBytes}), len(balances)-1
+	for blockIndex := range blockCount {
+		for index := richIndex; index < traderIndex; index++ {
+			pendingCount := uint64(12)
+			if index == richIndex {
+				pendingCount = blockBytes / ledger.OperationBytesMin
+			}
+			account := f.GetAccount(f.addresses[index])
+			for sequence := account.PendingSequences[0]; sequence < account.Sequences[0]+pendingCount; sequence++ {
+				f.SubmitTrusted(f.newTransaction(index, sequence, newFiller(1)))
+			}
+		}
+		prepareBlock(blockIndex, func(lane uint8, operations []ledger.Operation) {
+			transaction := f.newTransaction(traderIndex, f.GetAccount(f.addresses[traderIndex]).PendingSequences[lane], operations)
+			transaction.Transaction.Lane = lane
+			f.SubmitTrusted(transaction)
+		})
+		f.ProduceBlock(0)
+	}
+	return f.GetAccount(f.addresses[traderIndex])
+}
+
+func TestSkippedTransactionDoesNotUseTheShareOfAnotherLane(t *testing.T) {
+	t.Parallel()
+	trader := produceCongestedBlocks(1_000, 4, func(_ int, submit func(uint8, []ledger.Operation)) {
+		submit(0, newTransfers(1, recipient, 1))
+		submit(1, newFiller(30))
+		submit(1, newFiller(30))
+	})
+	require.Equal(t, []uint64{0, 8}, trader.Sequences[:2])
+}
+
+func TestBusyLaneDoesNotExcludeALargerTransactionOfItsSender(t *testing.T) {
+	t.Parallel()
+	trader := produceCongestedBlocks(1_800, 4, func(blockIndex int, submit func(uint8, []ledger.Operation)) {
+		if blockIndex == 0 {
+			submit(0, newTransfers(1, recipient, 1))
+		}
+		for range 40 {
+			submit(1, newFiller(30))
+		}
+	})
+	require.Equal(t, 1, trader.Sequences[0])
+}

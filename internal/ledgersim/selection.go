@@ -14,6 +14,9 @@ const (
 	blockFractionDivisor = 8
 	// smallShareBytes holds a few cancels or withdrawals.
 	smallShareBytes = 512
+	// In one block of arrivalOrderInterval, a sender's oldest transactions may use nearly its whole share. Otherwise its
+	// busy lane could exclude a larger transaction of another lane for ever.
+	arrivalOrderInterval = 4
 )
 
 // capacity is an amount of a block's two scarce resources.
@@ -63,7 +66,11 @@ func (l *Ledger) selectEntries() []*entry {
 		if !l.hasPriorityAccount {
 			s.selectEarliestTransfers()
 		}
-		s.selectByBalanceAndAge(l.options.BlockBytesMax / ledger.TransfersPerBlockMax)
+		laneUseMax := math.MaxInt32
+		if (l.Head().Height+1)%arrivalOrderInterval == 0 {
+			laneUseMax = smallShareBytes
+		}
+		s.selectByBalanceAndAge(l.options.BlockBytesMax/ledger.TransfersPerBlockMax, laneUseMax)
 	}
 	var entries []*entry
 	for _, index := range slices.Concat(s.priority, s.ordinary) {
@@ -103,30 +110,40 @@ func (s *selection) selectEarliestTransfers() {
 
 // selectByBalanceAndAge fills a congested block. Accounts are free, so equal shares would reward whoever creates
 // the most. Dividing coins among accounts gains no share by balance, and a new account gains none by age.
-func (s *selection) selectByBalanceAndAge(bytesPerTransfer int) {
+// Below laneUseMax, a sender's lanes get equal parts of its share, so a skipped lane does not use it up. The rest goes in arrival order.
+func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 	eighthBytes := s.remaining.bytes / blockFractionDivisor
 	withheld := capacity{2 * eighthBytes, 2 * s.remaining.transfers / blockFractionDivisor}
+	isSelected := func(index uint32) bool { return s.items[index].isSelected }
+	unselected := slices.DeleteFunc(slices.Clone(s.ordinary), isSelected)
+	computeUse := func(item *scheduleItem) int { return max(item.size.bytes, item.size.transfers*bytesPerTransfer) }
+	laneUses := make([]uint32, len(s.items))
+	chargeOrder := sortByRank(unselected, func(index uint32) uint32 {
+		item := &s.items[index]
+		laneUses[index] = uint32(min(int(max(laneUses[item.lanePredecessor], laneUses[item.authorityChange]))+computeUse(item), laneUseMax))
+		return laneUses[index]
+	})
 	uses := make([]int, len(s.senders))
-	byBalance := s.sortUnselected(func(item *scheduleItem) uint32 {
-		uses[item.sender] += max(item.size.bytes, item.size.transfers*bytesPerTransfer)
+	byBalance := sortByRank(chargeOrder, func(index uint32) uint32 {
+		item := &s.items[index]
+		uses[item.sender] += computeUse(item)
 		// Positive floats sort like their bits. Adding a half keeps the ratio of an empty account finite.
 		return math.Float32bits(float32(uses[item.sender]) / (float32(s.senders[item.sender].weight) + 0.5))
 	})
 	s.selectInOrder(byBalance, unlimitedShare, withheld)
 
-	byAge := s.sortUnselected(func(item *scheduleItem) uint32 { return uint32(s.senders[item.sender].accountIndex) })
+	unselected = slices.DeleteFunc(unselected, isSelected)
+	byAge := sortByRank(unselected, func(index uint32) uint32 { return uint32(s.senders[s.items[index].sender].accountIndex) })
 	s.selectInOrder(byAge, smallShare, capacity{bytes: eighthBytes})
 	s.selectInOrder(byAge, unlimitedShare, capacity{})
 }
 
-// sortUnselected returns the ordinary items that are not selected, by ascending rank and then in arrival order.
-// It calls computeRank once for each, in arrival order.
-func (s *selection) sortUnselected(computeRank func(*scheduleItem) uint32) []uint32 {
-	keys := make([]uint64, 0, len(s.ordinary))
-	for _, index := range s.ordinary {
-		if item := &s.items[index]; !item.isSelected {
-			keys = append(keys, uint64(computeRank(item))<<32|uint64(index))
-		}
+// sortByRank returns the indexes of items by ascending rank, and then in arrival order. It calls computeRank once for each,
+// in the order of indexes.
+func sortByRank(indexes []uint32, computeRank func(index uint32) uint32) []uint32 {
+	keys := make([]uint64, len(indexes))
+	for position, index := range indexes {
+		keys[position] = uint64(computeRank(index))<<32 | uint64(index)
 	}
 	slices.Sort(keys)
 	order := make([]uint32, len(keys))
