@@ -23,7 +23,8 @@ type Header struct {
 	// TimestampMs is the producer's clock in Unix milliseconds. It never decreases along a chain.
 	TimestampMs uint64
 	// Branch counts the forks before this block. It makes a replacement differ from the block that
-	// it replaces even when both hold the same transactions.
+	// it replaces even when both hold the same transactions. After a recovery with a clock ahead, it
+	// continues from a higher multiple of 2^32.
 	Branch uint64
 	// BodyHash is the SHA-256 of the encoded transactions and their signers.
 	BodyHash Hash

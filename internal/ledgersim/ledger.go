@@ -50,6 +50,7 @@ type Ledger struct {
 	reserveHolders     reserveHolders
 	hasPriorityAccount bool
 	split              split
+	branchMin          uint64
 	// scheduleGeneration numbers the schedules, so that the senders' cursors need no clearing.
 	scheduleGeneration uint64
 }

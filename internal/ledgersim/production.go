@@ -9,6 +9,9 @@ func (l *Ledger) ProduceBlock(timestampMs uint64) *Block {
 	return l.produceBlock(timestampMs, l.getHeadBlock().Branch)
 }
 
+// SetBranchMin sets the least ledger.Header.Branch of the blocks that l produces.
+func (l *Ledger) SetBranchMin(branchMin uint64) { l.branchMin = branchMin }
+
 func (l *Ledger) produceBlock(timestampMs, branch uint64) *Block {
 	parent := l.getHeadBlock()
 	record := &undoRecord{entries: l.selectEntries(), accountCountBefore: len(l.state.accounts)}
@@ -19,7 +22,7 @@ func (l *Ledger) produceBlock(timestampMs, branch uint64) *Block {
 		Height:      parent.Height + 1,
 		Parent:      parent.Hash,
 		TimestampMs: max(timestampMs, parent.TimestampMs),
-		Branch:      branch,
+		Branch:      max(branch, l.branchMin),
 	}
 	block := signBlock(l.state.chainID, l.producer, header, record.entries)
 	l.appendBlock(block, record)

@@ -13,12 +13,13 @@ taken within them. A final withdrawal was replaced although four nodes showed th
 its loss becomes conditional: nodes can object during the 10 s before the first block. The cost is that after a reboot of all replicas before that block,
 a node on the abandoned branch stops the ledger, and the operator repeats `--abandon-lost-blocks`.
 
-**Still open** where a watermark confirms such a directory: the ledger moved before its first block, and the former machine starts with the watermark that the manual says to delete.
-By reading, a confirmed replica that stopped before that block also passes its unconditional record to restored ones.
+**A watermark can confirm such a directory:** the ledger moved before its first block, and the former machine starts with the watermark that the manual says to delete.
+That replaced a final block with one and with three replicas. Nothing on that machine tells it from a correct clock and an operator who abandoned exactly the shown blocks.
+So the headers must differ. A leader that dates a block within a known loss's bound raises its branch number to the next multiple of 2^32, which the loss records.
+The loss then does not cover that header. Both cases now stop with `lost-heads.json`. With correct clocks no header changes.
 
-Once the recovery's date has passed, no rule at the start can fix that. In a second history the clock was correct, and the operator abandoned exactly the shown blocks.
-The directory, the watermark, the time and the headers are equal in both, but one must stop and the other must not. Only the kept branch's headers could differ.
-They have no free field, and dating them after the recovery would stop the ledger's time for as long as the clock was ahead.
+The cost is that a second recovery from a backup before the first records the same number. A node with the first one's blocks can then stop it before its first block,
+and the operator repeats `--abandon-lost-blocks`. A ledger that runs from a directory without the record marks nothing; step 1 of a recovery forbids starting one.
 
-**Tests.** `TestRecoveryWithAClockAheadAcceptsNoLaterLoss`, `TestBackupOfARecoveryWithAClockAheadAcceptsNoLaterLoss` and `TestNodeCanStopReplicasThatWereRestoredToARecoveryWithAClockAhead`.
-`TestExpectedFailureFormerMachineOfARecoveryWithAClockAheadAcceptsNoLaterLoss` shows the open case.
+**Tests.** `TestRecoveryWithAClockAheadAcceptsNoLaterLoss`, `TestBackupOfARecoveryWithAClockAheadAcceptsNoLaterLoss`, `TestNodeCanStopReplicasThatWereRestoredToARecoveryWithAClockAhead`
+and `TestFormerMachineOfARecoveryWithAClockAheadAcceptsNoLaterLoss`.

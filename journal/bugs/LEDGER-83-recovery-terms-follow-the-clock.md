@@ -9,9 +9,15 @@ It won an election, and both others exited with their directories intact (2 of 2
 **Fix.** Before it joins, a replica asks a leader whose term is below that of its own last entry for a barrier. Within one history no such leader can commit,
 because a majority has voted in the greater term. So if the barrier commits, the replica exits before it sends any Raft message. That can delay a start by up to 2 s.
 
-**Still open** if the kept branch has no leader that can commit. No rule can then choose the right branch. Let replicas 1 and 2 run branch X with clocks that read 13:00,
-and replicas 0 and 1 run branch Y with clocks that read 12:00, each from the same backups. At 14:00, replicas 0 and 2 meet while 1 is silent.
-Their states are the same whether X came first with clocks ahead, or last with correct ones. One of them exits, the other has no majority, and both directories stay intact.
+**Without a leader** both others still exited, as when all three started within a second. A replica now waits if its majority would need a replica whose published entry its log lacks,
+or if a confirmed majority has published blocks in terms that a recovery separates from its own. The others then elect a leader, and it exits.
+Two such replicas alone both wait, where one had exited: their states are the same whichever recovery came last, and neither had a majority.
 
-**Tests.** `TestReplicaOfAnEarlierRecoveryWithAClockAheadExitsBesideALeader`. `TestExpectedFailureReplicaOfAnEarlierRecoveryWithAClockAheadExits` shows the open case,
-and `TestReplicaOfAnEarlierRecoveryExits` is its control.
+**Still open,** with every directory intact, in two cases.
+
+- The first recovery's blocks are dated after the second recovery. The replica then stops the leader (LEDGER-120). No safe rule can continue: the states are the same if all clocks were correct,
+  that branch came last, and the two others have returned to former machines. Its final blocks must then not be replaced.
+- The replica has kept its watermark, which has later incarnations of the two others. By reading, they then wait for another recovery if they start beside it. That check also guards former machines, and no change to it was tried.
+
+**Tests.** `TestReplicaOfAnEarlierRecoveryWithAClockAheadExitsBesideALeader`, `TestReplicaOfAnEarlierRecoveryExits` and `TestReplicaWaitsWhileItsMajorityWouldNeedAnotherBranch`.
+`TestExpectedFailureReplicaOfAnEarlierRecoveryWithBlocksDatedAheadStopsNoLeader` shows the first open case.

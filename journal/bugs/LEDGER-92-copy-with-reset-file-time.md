@@ -6,6 +6,11 @@ No data is lost, and `--discard-watermark` recovers it.
 
 **Cause.** An instance id of c6e7c95 is dated by its file's modification time. With a time after the original's head, the copy counts as its successor.
 
-**Open.** No fix was tried: that release stored no other date, and without one the protection of LEDGER-72 would miss a backup at another path.
+**Fix.** Only a recovery renews the id, so the instance is older than every block that follows the last recovery. If the id and `producer.key` are both dated after the oldest such block
+in the Raft log, `ledger recover` gives the id that block's time. The tester's script passes, and so do those of LEDGER-72 and LEDGER-86.
+The rule assumes that an interrupted `--discard-watermark` of c6e7c95 was repeated with that flag.
 
-**Test.** `TestExpectedFailureRecoveryIgnoresACopyWithAResetFileTime`, which includes the control.
+**Still open** if all those blocks follow the original's head: the log keeps 256 entries, and another recovery starts the count again. No safe rule can accept that original.
+The files are the same if the copy was recovered after that head and has replaced the original, which is the loss of LEDGER-72.
+
+**Tests.** `TestRecoveryIgnoresACopyWithAResetFileTime`. `TestExpectedFailureRecoveryIgnoresACopyWithAResetFileTimeAndOnlyLaterBlocks` shows the open case.

@@ -53,7 +53,10 @@ func (r remoteReplicas) ExchangeIncarnations(ctx context.Context) error {
 	if err := r.storage.CheckIncarnation(announced, statuses); err != nil {
 		return errors.Join(err, queryErr)
 	}
-	return r.checkLeaderTerm(ctx, statuses)
+	if err := r.checkLeaderTerm(ctx, statuses); err != nil {
+		return err
+	}
+	return r.storage.CheckSharedHistory(statuses)
 }
 
 // checkLeaderTerm returns an error if a leader still commits in a term below that of this replica's last entry. Raft rules that out,

@@ -155,6 +155,7 @@ func TestBackupFromBeforeADiscardedWatermarkIsComparedWithTheNewOne(t *testing.T
 			_, err := service.Recover(backup, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, AcceptsLoss: true})
 			require.ErrorContains(t, err, "has published Raft entry")
 			_, err = service.Open(t.Context(), backup, config)
+			require.ErrorContains(t, err, "the directory is old or damaged")
 			require.ErrorContains(t, err, "would replace final blocks")
 		}
 		produceBlock(restored)

@@ -22,6 +22,8 @@ const (
 	acceptedLossesPath     = "/replica/accepted-losses"
 	acceptedLossesTimeout  = time.Second
 	acceptedLossesInterval = 5 * time.Second
+	// recoveryBranchStep exceeds the number of forks between two recoveries.
+	recoveryBranchStep = 1 << 32
 )
 
 // acceptedLoss is an operator's decision to continue without the blocks that a recovered directory lacks. Their headers
@@ -38,6 +40,25 @@ type acceptedLoss struct {
 	IsUnconditional bool `json:"is_unconditional"`
 	// WasInFuture is set in a second record of the same loss, by a replica that ran before TimestampMsMax.
 	WasInFuture bool `json:"was_in_future,omitempty"`
+	// KeptBranchMin is the least branch number of a block that follows the recovery and is nevertheless dated within
+	// TimestampMsMax, because the recovery's clock was ahead. So the signed header itself shows that it was not abandoned.
+	KeptBranchMin uint64 `json:"kept_branch_min,omitempty"`
+}
+
+// computeBranchMin returns the least branch number with which none of losses covers a block with timestampMs.
+func computeBranchMin(losses []acceptedLoss, timestampMs uint64) (branchMin uint64) {
+	for _, loss := range losses {
+		if timestampMs <= loss.TimestampMsMax {
+			branchMin = max(branchMin, loss.KeptBranchMin)
+		}
+	}
+	return branchMin
+}
+
+// selectKeptBranchMin returns a KeptBranchMin above knownBranch and those of the directory's earlier recoveries.
+func (d *dataDirectory) selectKeptBranchMin(knownBranch uint64) uint64 {
+	losses, _ := d.loadAcceptedLosses() // addAcceptedLosses reports an unreadable file.
+	return (max(knownBranch, computeBranchMin(losses, 0))/recoveryBranchStep + 1) * recoveryBranchStep
 }
 
 func (d *dataDirectory) loadAcceptedLosses() (losses []acceptedLoss, _ error) {
@@ -153,6 +174,10 @@ func (r *replica) copyAllAcceptedLosses() error {
 // That bound is useless if it is or was in the future, and the first block after the recovery replaces it.
 func (r *replica) mayFollowLoss(head ledger.Header, loss acceptedLoss) bool {
 	tip := r.feed.getTip()
+	// After a later block, the code below decides. A recovery from the same backup can have the same KeptBranchMin.
+	if loss.KeptBranchMin > 0 && head.Branch >= loss.KeptBranchMin && tip.getHead().TimestampMs <= loss.TimestampMsMax {
+		return true
+	}
 	isBoundPast := !loss.WasInFuture && loss.TimestampMsMax <= uint64(r.limitTime(r.group.GetAgreedTime()).UnixMilli())
 	if isBoundPast || head.Height <= loss.ProvenHeight || tip.getHead().Height <= loss.HeadHeight {
 		return false

@@ -186,7 +186,7 @@ func (f *forwarder) serveForwarded(writer http.ResponseWriter, request *http.Req
 	defer release()
 	response := bufferResponse(f.leaderRoutes, request.WithContext(ctx))
 	err = f.replica.egress.ReserveBytes(ctx, selectRequestClass(request), headerBytesTypical+response.Len())
-	if err != nil || leadership.Lifetime.Err() != nil {
+	if err != nil || leadership.Lifetime.Err() != nil || f.replica.group.Lifetime().Err() != nil {
 		writeError(writer, replication.ErrLeadershipEnded)
 		return
 	}

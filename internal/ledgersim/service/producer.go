@@ -47,6 +47,7 @@ func startProducer(opened *replica) *Producer {
 	opened.group.Start(forReplicas)
 	if opened.peers.CountReplicas() > 1 {
 		p.tasks.Go(opened.followAcceptedLosses)
+		p.tasks.Go(opened.reportOwnHeads)
 	}
 	return p
 }

@@ -83,6 +83,7 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 		return Recovery{}, err
 	}
 	loss := acceptedLoss{TimestampMsMax: uint64(time.Now().UnixMilli()), HeadHeight: tip.getHead().Height, IsUnconditional: options.AbandonsLostBlocks}
+	loss.KeptBranchMin = r.directory.selectKeptBranchMin(tip.getHead().Branch)
 	lost, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Recovery{}, err
@@ -92,6 +93,7 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	} else if headers, err := lost.Verify(r.genesis.ChainID, r.genesis.ProducerKey); err == nil {
 		proven := headers[len(headers)-1]
 		loss.TimestampMsMax, loss.ProvenHeight = max(loss.TimestampMsMax, proven.TimestampMs), proven.Height
+		loss.KeptBranchMin = max(loss.KeptBranchMin, r.directory.selectKeptBranchMin(proven.Branch))
 	}
 	if err := r.checkRecovery(tip, forks, options); err != nil {
 		return Recovery{}, err
@@ -191,6 +193,9 @@ func (r *replica) confirmLog(log *store.RaftLog, headHeight uint64, options Reco
 	}
 	if config.Index < 0 || config.Index >= config.ReplicaCount || (options.ReplicaIndex == nil && config.ReplicaCount > 1) {
 		return 0, fmt.Errorf("the directory's replica count is %d; pass its --replica-index, 0 to %d", config.ReplicaCount, config.ReplicaCount-1)
+	}
+	if err := r.directory.restoreInstanceTime(log); err != nil {
+		return 0, err
 	}
 	if !options.AbandonsLostBlocks {
 		if err := r.directory.makeLossesConditional(headHeight); err != nil {

@@ -62,7 +62,9 @@ func TestExpectedFailureRecoveryIgnoresAnOlderWatermarkOfAnotherLedger(t *testin
 	expectWrongRefusal(t, "LEDGER-91", directory, config.WatermarkDirectory)
 }
 
-func TestExpectedFailureRecoveryIgnoresACopyWithAResetFileTime(t *testing.T) {
+// runCopyBesideOriginal runs a copy with an id of release c6e7c95 beside its original. The returned function sets the copy's
+// file times, and recovers and runs it with a new watermark directory.
+func runCopyBesideOriginal(t *testing.T) (original string, recoverCopyAfterReboot func(fileTime time.Time) (watermarkDirectory string)) {
 	t.Parallel()
 	original, config := initProductionLedger(t)
 	copied := copyDirectory(t, original)
@@ -78,14 +80,27 @@ func TestExpectedFailureRecoveryIgnoresACopyWithAResetFileTime(t *testing.T) {
 	})
 	extendRecoveredLedger(t, copied, t.TempDir(), 10)
 	server := ledgertest.Open(t, original, config)
-	require.Value(server.Step())
+	require.Value(server.StepAtTime(time.Now().Add(time.Millisecond)))
 	require.NoError(t, server.Close())
-	recoverCopyAfterReboot := func(fileTime time.Time) (watermarkDirectory string) {
+	return original, func(fileTime time.Time) (watermarkDirectory string) {
 		watermarkDirectory = t.TempDir()
-		require.NoError(t, os.Chtimes(instancePath, fileTime, fileTime))
+		for _, path := range require.Value(filepath.Glob(filepath.Join(copied, "*"))) {
+			require.NoError(t, os.Chtimes(path, fileTime, fileTime))
+		}
 		extendRecoveredLedger(t, copied, watermarkDirectory, 1)
 		return watermarkDirectory
 	}
+}
+
+func TestRecoveryIgnoresACopyWithAResetFileTime(t *testing.T) {
+	original, recoverCopyAfterReboot := runCopyBesideOriginal(t)
+	_, err := service.Recover(original, service.RecoverOptions{WatermarkDirectory: recoverCopyAfterReboot(time.Now().Add(time.Hour))})
+	require.NoError(t, err)
+}
+
+// LEDGER-92 is open if every logged block since the copy's last recovery follows the original's head, as in a successor.
+func TestExpectedFailureRecoveryIgnoresACopyWithAResetFileTimeAndOnlyLaterBlocks(t *testing.T) {
+	original, recoverCopyAfterReboot := runCopyBesideOriginal(t)
 	require.Value(service.Recover(original, service.RecoverOptions{WatermarkDirectory: recoverCopyAfterReboot(time.Now().Add(-time.Hour))}))
 	expectWrongRefusal(t, "LEDGER-92", original, recoverCopyAfterReboot(time.Now().Add(time.Hour)))
 }

@@ -9,17 +9,14 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// findExitingReplica recovers a ledger twice from one set of backups, first with a clock that differs by clockOffset. Replica 2
-// then starts on the first recovery's branch, beside replica 0 on the second's. It returns the index of the one that exits.
-// With hasLeader, replicas 0 and 1 have elected a leader by then.
-func findExitingReplica(t *testing.T, clockOffset time.Duration, hasLeader bool) int {
-	if !hasLeader { // The leader must answer replica 2 within a wall-clock timeout.
-		t.Parallel()
-	}
-	f := startReplicasSerially(t, 3, service.Config{IsManual: true})
+// recoverTwice recovers a ledger twice from one set of backups, first with a clock that differs by clockOffset. It leaves replica 2
+// stopped on the first recovery's branch, whose blocks are dated blockTimeOffset ahead, and the others on the second's.
+func recoverTwice(t *testing.T, clockOffset, blockTimeOffset time.Duration) *replicaFixture {
+	f := startReplicas(t, 3, service.Config{IsManual: true})
 	recoverReplicas := func() {
 		for index, directory := range f.Directories {
 			require.Value(service.Recover(directory, service.RecoverOptions{
@@ -27,66 +24,86 @@ func findExitingReplica(t *testing.T, clockOffset time.Duration, hasLeader bool)
 			}))
 		}
 	}
-	produceBlocks := func(indexes ...int) {
-		f.useReplica(f.WaitForLeader(indexes...))
-		f.produceBlocks(4)
-		for _, index := range indexes {
-			require.Value(f.Servers[index].Client.ListForks(t.Context())) // It waits until the replica has the blocks.
-		}
-		f.Stop(indexes...)
-	}
-	produceBlocks(f.indexes...)
+	f.extendAndStop(f.indexes...)
 	backups, firstTime := []string{copyDirectory(t, f.Directories[0]), copyDirectory(t, f.Directories[1])}, time.Now().Add(clockOffset)
 	synctest.Test(t, func(*testing.T) {
 		time.Sleep(time.Until(firstTime.Round(0)))
 		recoverReplicas()
 	})
 	f.Start(f.indexes...)
-	produceBlocks(f.indexes...)
+	f.waitForRoles()
+	require.Value(f.StepAtTime(time.Now().Add(blockTimeOffset)))
+	f.extendAndStop(f.indexes...)
 	copy(f.Directories, backups)
 	recoverReplicas()
 	f.Start(0, 1)
-	produceBlocks(0, 1)
+	f.extendAndStop(0, 1)
+	return f
+}
 
-	if hasLeader {
-		f.Start(0, 1)
-		f.WaitForLeader(0, 1)
-		f.Start(2)
-	} else {
-		f.Start(0, 2)
-	}
-	exitedIndexes := make(chan int, 2)
-	for _, index := range []int{0, 2} {
+// waitForExit returns the first of the replicas at indexes that fails, and its error.
+func (f *replicaFixture) waitForExit(indexes ...int) (int, error) {
+	exitedIndexes, results := make(chan int, len(indexes)), make([]error, len(f.Servers))
+	for _, index := range indexes {
 		server := f.Servers[index]
 		go func() {
-			if server.Run(t.Context()) != nil {
+			if results[index] = server.Run(f.t.Context()); results[index] != nil {
 				exitedIndexes <- index
 			}
 		}()
 	}
 	select {
 	case index := <-exitedIndexes:
-		return index
+		return index, results[index]
 	case <-time.After(hangTimeout):
-		t.Fatalf("no replica exited within %s", hangTimeout)
-		return -1
+		f.t.Fatalf("no replica exited within %s", hangTimeout)
+		return -1, nil
 	}
 }
 
-func TestReplicaOfAnEarlierRecoveryExits(t *testing.T) {
-	require.Equal(t, 2, findExitingReplica(t, -time.Hour, false))
+func (f *replicaFixture) expectDivergence(expectedIndex int) {
+	f.t.Helper()
+	index, err := f.waitForExit(f.indexes...)
+	require.Equal(f.t, expectedIndex, index)
+	require.ErrorContains(f.t, err, "lacks this directory's published Raft entry")
 }
 
 func TestReplicaOfAnEarlierRecoveryWithAClockAheadExitsBesideALeader(t *testing.T) {
-	require.Equal(t, 2, findExitingReplica(t, time.Hour, true))
+	f := recoverTwice(t, time.Hour, 0)
+	f.Start(0, 1)
+	f.WaitForLeader(0, 1)
+	f.Start(2)
+	f.expectDivergence(2)
 }
 
-// LEDGER-83 is open without a leader: the abandoned branch has the greater term, so it wins the election.
-func TestExpectedFailureReplicaOfAnEarlierRecoveryWithAClockAheadExits(t *testing.T) {
-	if findExitingReplica(t, time.Hour, false) == 2 {
-		t.Fatal("LEDGER-83 no longer shows; make this a regression test, and remove its row from README.md")
+// Two replicas have the same states with either clockOffset, so neither may exit before the third has started.
+func TestReplicaOfAnEarlierRecoveryExits(t *testing.T) {
+	t.Parallel()
+	for _, clockOffset := range []time.Duration{-time.Hour, time.Hour} {
+		t.Run(clockOffset.String(), func(t *testing.T) {
+			f := recoverTwice(t, clockOffset, 0)
+			f.Start(0, 2)
+			f.expectNoService(0, 2)
+			f.Start(1)
+			f.expectDivergence(2)
+			f.Stop(2)
+			require.Equal(t, false, f.hasLostHeads())
+			f.extendAndStop(0, 1)
+		})
 	}
-	t.Log("expected failure LEDGER-83: the replica with the kept branch exited")
+}
+
+// LEDGER-83 is open if the abandoned blocks are dated after the second recovery, like blocks that a later rollback has lost.
+func TestExpectedFailureReplicaOfAnEarlierRecoveryWithBlocksDatedAheadStopsNoLeader(t *testing.T) {
+	f := recoverTwice(t, time.Hour, 2*time.Hour)
+	f.Reboot(2)
+	f.Start(0, 1)
+	f.WaitForLeader(0, 1)
+	f.Start(2)
+	t.Log("if no replica exits, LEDGER-83 no longer shows; make this a regression test, and remove its row from README.md")
+	_, err := f.waitForExit(0, 1)
+	require.ErrorContains(t, err, "lacks published blocks")
+	t.Log("expected failure LEDGER-83: the leader of the kept branch exited")
 }
 
 // showLostHeads recovers a ledger with a clock that is ahead, and runs a copy of it on another machine. It then calls prepareStart
@@ -118,12 +135,24 @@ func TestBackupOfARecoveryWithAClockAheadAcceptsNoLaterLoss(t *testing.T) {
 	}), "lacks published blocks")
 }
 
-// LEDGER-81 is open on a former machine, whose watermark still confirms the recovered directory.
-func TestExpectedFailureFormerMachineOfARecoveryWithAClockAheadAcceptsNoLaterLoss(t *testing.T) {
-	if err := showLostHeads(t, func(string, *service.Config) {}); err != nil {
-		t.Fatalf("LEDGER-81 no longer shows (%v); make this a regression test, and remove its row from README.md", err)
-	}
-	t.Log("expected failure LEDGER-81: the lost blocks' headers did not stop the ledger")
+func TestFormerMachineOfARecoveryWithAClockAheadAcceptsNoLaterLoss(t *testing.T) {
+	require.ErrorContains(t, showLostHeads(t, func(string, *service.Config) {}), "lacks published blocks")
+	require.ErrorContains(t, showLostHeads(t, func(string, *service.Config) { time.Sleep(2 * time.Hour) }), "lacks published blocks")
+}
+
+func TestSecondRecoveryAbandonsTheBlocksAfterARecoveryWithAClockAhead(t *testing.T) {
+	require.NoError(t, showLostHeads(t, func(directory string, config *service.Config) {
+		require.Value(service.Recover(directory, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, AbandonsLostBlocks: true}))
+	}))
+}
+
+func TestRecoveryWithACorrectClockKeepsTheBranchNumber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, config := initProductionLedger(t)
+		require.Value(service.Recover(directory, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, AbandonsLostBlocks: true}))
+		heads := require.Value(runTimedLedger(t, directory, config, service.HeadCheckDuration+3*time.Second, ledgerapi.SignedHeads{}))
+		require.Equal(t, 0, require.Value(ledger.DecodeHeader(heads.Headers[2])).Branch)
+	})
 }
 
 func TestNodeCanStopReplicasThatWereRestoredToARecoveryWithAClockAhead(t *testing.T) {

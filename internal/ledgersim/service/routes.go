@@ -9,7 +9,10 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 )
 
-const submissionPath = "/v1/transactions"
+const (
+	submissionPath = "/v1/transactions"
+	headsPath      = "/v1/heads"
+)
 
 // The patterns of the public routes that only the leader answers.
 const (
@@ -18,7 +21,7 @@ const (
 	transactionPattern = "GET /v1/transactions/{id}"
 	statsPattern       = "GET /v1/stats"
 	submissionPattern  = "POST " + submissionPath
-	headsPattern       = "POST /v1/heads"
+	headsPattern       = "POST " + headsPath
 	faucetPattern      = "POST /v1/faucet"
 )
 

@@ -46,9 +46,12 @@ func (r *replica) getHeads(request *http.Request) (heads ledgerapi.SignedHeads, 
 	if err != nil {
 		return heads, err
 	}
-	lastHeight = min(lastHeight, tip.getHead().Height)
+	return r.feed.loadHeads(tip, min(lastHeight, tip.getHead().Height))
+}
+
+func (f *feed) loadHeads(tip chainTip, lastHeight uint64) (heads ledgerapi.SignedHeads, _ error) {
 	for height := ledger.ComputeFinalHeight(lastHeight); height <= lastHeight; height++ {
-		encoded, err := r.feed.loadBlock(tip, height)
+		encoded, err := f.loadBlock(tip, height)
 		if err != nil {
 			return heads, err
 		}
@@ -75,6 +78,9 @@ func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
 	loss := r.feed.checkHeads(r.feed.getTip(), headers)
 	if !errors.Is(loss, errLostBlocks) {
 		return none, loss
+	}
+	if leadership, _ := r.group.GetLeadership(); leadership != nil {
+		r.beginHeadCheck(leadership) // A replica that exits does not repeat a request that preceded the check.
 	}
 	if isAccepted, err := r.isLossAccepted(headers[len(headers)-1]); !isAccepted {
 		encoded, _ := json.Marshal(heads) // No field can fail to encode.

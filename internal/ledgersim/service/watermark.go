@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -48,6 +49,35 @@ func (d *dataDirectory) loadInstanceTime() (timeMs uint64, _ error) {
 		}
 	}
 	return timeMs, err
+}
+
+// restoreInstanceTime corrects the time of instanceFileName in a directory that was copied without its file times. Only a recovery
+// renews the id, so the instance began before every block in log that follows the last recovery.
+func (d *dataDirectory) restoreInstanceTime(log *store.RaftLog) error {
+	entries, err := log.ListEntriesAfter(log.State.Compacted.Index)
+	for _, entry := range entries {
+		if term := entry.GetTerm(); len(entry.Data) == 0 || term < consensus.RecoveryTermIncrement || term+consensus.RecoveryTermIncrement <= log.State.Term {
+			continue
+		}
+		logged, err := decodeCommand(entry.Data)
+		if err != nil {
+			return err
+		}
+		if len(logged.Branch) == 0 {
+			continue
+		}
+		header, err := ledger.DecodeHeader(logged.Branch[len(logged.Branch)-1]) // A fork's other blocks keep earlier timestamps.
+		blockTime := time.UnixMilli(int64(header.TimestampMs))
+		isNewer := func(name string) bool {
+			info, err := os.Stat(d.joinPath(name))
+			return err == nil && info.ModTime().After(blockTime)
+		}
+		if err != nil || !isNewer(ProducerKeyFileName) || !isNewer(instanceFileName) {
+			return err
+		}
+		return os.Chtimes(d.joinPath(instanceFileName), time.Time{}, blockTime)
+	}
+	return err
 }
 
 // locateWatermark names the file after the ledger and the replica's index, and not after the directory's path.

@@ -11,8 +11,8 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 )
 
-// recoveryTermIncrement exceeds the number of elections that a recovered directory can plausibly have missed.
-const recoveryTermIncrement = 1000
+// RecoveryTermIncrement exceeds the number of elections that a recovered directory can plausibly have missed.
+const RecoveryTermIncrement = 1000
 
 // ErrNotJoined is wrapped by the errors after which Join is called again.
 var ErrNotJoined = errors.New("the replica cannot take part yet")
@@ -157,6 +157,6 @@ func (s *Storage) Recover(timeMs uint64) (term uint64, err error) {
 	s.config.Log.State.HasHadLeader = false
 	s.raiseNextIncarnation(timeMs)
 	// Without timeMs, two recoveries from one backup would create different entries with equal indexes and terms.
-	term = max(status.Term+recoveryTermIncrement, timeMs)
+	term = max(status.Term+RecoveryTermIncrement, timeMs)
 	return term, s.confirmDirectory(confirmation{votedTerm: term, awaitsHeads: true})
 }

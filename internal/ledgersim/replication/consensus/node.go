@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -126,10 +127,13 @@ func (n *Node) Step(message *raftpb.Message) error {
 	return nil
 }
 
+// ErrDiverged is wrapped by the result of NewDivergenceError.
+var ErrDiverged = errors.New("the replicas' logs have diverged")
+
 // NewDivergenceError returns the error that stops a replica whose entry at position is not in the log of the leader at leaderIndex.
 func NewDivergenceError(leaderIndex int, position store.Position) error {
-	return fmt.Errorf("the leader, replica %d, lacks this directory's published Raft entry %d of term %d; recover all replicas from "+
-		"the newest directory, or start this one with producer.key alone if its blocks were abandoned", leaderIndex, position.Index, position.Term)
+	return fmt.Errorf("%w: the leader, replica %d, lacks this directory's published Raft entry %d of term %d; recover all replicas from "+
+		"the newest directory, or start this one with producer.key alone if its blocks were abandoned", ErrDiverged, leaderIndex, position.Index, position.Term)
 }
 
 // contradictsEntry reports whether message proves that its sender's log lacks the entry at applied. The terms in a log never decrease.

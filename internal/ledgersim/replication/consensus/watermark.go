@@ -34,6 +34,8 @@ type WatermarkStore interface {
 func (w Watermark) checkDirectory(log *store.RaftLog, applied store.Position) error {
 	state := log.State
 	switch {
+	case w.ReplicaCount != state.ReplicaCount && w.Committed.Compare(selectNewer(applied, log.GetLastPosition())) > 0:
+		return fmt.Errorf("the directory is old or damaged: it lacks the published Raft entry %d of term %d", w.Committed.Index, w.Committed.Term)
 	case w.ReplicaCount != state.ReplicaCount:
 		return errors.New("this machine has no watermark of the replica, as after a reboot, a move or an upgrade")
 	case state.Term < w.Term || (state.Term == w.Term && w.Vote != 0 && state.Vote != w.Vote):

@@ -1,0 +1,72 @@
+package service
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+const (
+	ownHeadsRetryDelay = 500 * time.Millisecond
+	// ownHeadsTimeout covers the first commit of a leader whose first message has revealed the divergence.
+	ownHeadsTimeout = 5 * time.Second
+)
+
+// reportOwnHeads lets a replica stop a leader that lacks its blocks, as a node can. Such a replica never joins that leader:
+// it waits for a copy that is refused, or exits with consensus.ErrDiverged. reportOwnHeads returns after the group has stopped.
+func (r *replica) reportOwnHeads() {
+	lifetime := r.group.Lifetime()
+	for wait.Sleep(lifetime, ownHeadsRetryDelay) {
+		if leadership, _ := r.group.GetLeadership(); leadership != nil {
+			break
+		}
+		r.showOwnHeads(lifetime)
+	}
+	<-lifetime.Done()
+	if errors.Is(context.Cause(lifetime), consensus.ErrDiverged) {
+		r.showOwnHeads(context.Background())
+		r.peers.Close()
+	}
+}
+
+// showOwnHeads sends the newest signed headers to every other replica, until a leader has checked them or ownHeadsTimeout passes.
+func (r *replica) showOwnHeads(ctx context.Context) {
+	tip := r.feed.getTip()
+	heads, err := r.feed.loadHeads(tip, tip.getHead().Height)
+	if err != nil {
+		r.config.Logger.Warn("cannot load the signed heads for the leader", "error", err)
+		return
+	}
+	body, _ := json.Marshal(heads) // No field can fail to encode.
+	ctx, cancel := context.WithTimeout(ctx, ownHeadsTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, index := range r.peers.ListOtherIndexes() {
+		requests.Go(func() {
+			defer cancel()
+			for !r.sendHeads(ctx, index, body) {
+				if !wait.Sleep(ctx, ownHeadsRetryDelay) {
+					return
+				}
+			}
+		})
+	}
+	requests.Wait()
+}
+
+// sendHeads reports whether the replica at index leads and has checked the ledgerapi.SignedHeads in body.
+func (r *replica) sendHeads(ctx context.Context, index int, body []byte) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.peers.GetURL(index).String()+headsPath, bytes.NewReader(body))
+	if err != nil {
+		return false
+	}
+	response, err := fetchResponse(r.peers, request)
+	return err == nil && (response.statusCode == http.StatusOK || response.statusCode == http.StatusConflict)
+}

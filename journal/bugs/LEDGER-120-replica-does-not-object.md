@@ -1,0 +1,13 @@
+# LEDGER-120: a final block was replaced while a running replica had it
+
+**Found** by the model that reviewed the argument of LEDGER-83. Two of three replicas started from old directories, on their former machines or after `ledger recover --without-nodes`.
+The third started during their leader's 10 s wait, with the newer blocks. It exited, or retried a refused copy if it had rebooted, and the leader replaced its final blocks (G8; 4 of 4 variants, without nodes).
+
+**Cause.** Only nodes showed their signed heads to a leader.
+
+**Fix.** A replica shows its own until it first has a leader, and before it exits because its log has diverged. The leader's accepted losses decide, as for a node.
+All four variants then stop with `lost-heads.json`, in two runs each. After `--abandon-lost-blocks` the ledger continues.
+
+**Cost.** A replica that returns with blocks that nobody has abandoned now stops the ledger. Its own exit can take 5 s longer.
+
+**Test.** `TestReplicaStopsALeaderThatLacksItsFinalBlocks`.
