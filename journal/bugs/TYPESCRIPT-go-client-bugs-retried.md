@@ -38,3 +38,20 @@ A dismissed closure that was not final hid the other branch's closures up to its
 | API-62 | Reading | A transaction has one deposit. |
 | API-63 | Reading | The client leaves such a node after 9 s, which is `next_update_ms` and 1 s. It follows a shorter interval without a change. |
 | API-64 | A fake node | A stream keeps its cursor after `behind` (`stream.test.ts`). The page uses no cursor. |
+
+## The remaining bugs
+
+| Bug | Tried on | In TypeScript and the page |
+|---|---|---|
+| CLIENT-17 | Real nodes | A file behind a pending competitor threw `OutcomeUnknown`, and failed only after that one had executed. |
+| CLIENT-31 | Real nodes, and reading | A refunded deposit and its `waitUntilFinal` returned. The refund was not late, but every request asks for finality. |
+| CLIENT-81 | Real nodes | `createOrders` returned one rejection beside one open order. |
+| CLIENT-87 | Real nodes | The switch of an unfunded key threw `PermissionDenied`. A raw one has the rejection in its outcome. |
+| CLIENT-90 | Real nodes | A cancel-all without orders succeeded, also as a raw operation. |
+| LEADS-14 | Real nodes | The operation of the page's Change dialog repriced a remainder below the minimum. `editOrder` keeps no remainder. |
+| CLIENT-86, API-85 | Real nodes | WEB-123 |
+| CLIENT-85, 91, 92, 95, 110 to 112 | Real and fake nodes | WEB-85, WEB-102 |
+| API-21 | A fake node | WEB-124 |
+| CLIENT-16, 19, 22, 94, RECORD-4, 12 | Reading | A call without a result throws, and stage `unknown` ends no CCXT call. A second node confirms a payment's no-op. WEB-97 covers the switch. |
+| CLIENT-12, 23, 88, 89, 93, LEADS-4, RECORD-5, 11 | Reading | There is no command line, settlement, key proof, key lock, queue of unsigned orders or `ConfirmSubmitted`. |
+| API-1 to 13, 20, 22, 23, RECORD-2, 3, 7 | Reading | The cause and the fix are in the node. |

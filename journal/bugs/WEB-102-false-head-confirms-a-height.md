@@ -9,3 +9,5 @@
 **Fix:** As in Go, it prefers a head that a second node has nearly reached. Without one, it still returns the highest.
 
 **Test:** "with the heads ..., an overstated height is revised" in `web/client/test/false-height.test.ts`, which fails without the fix.
+
+On real nodes, a proxy added 1,000,000 to the height of the balances and 999,900 to the status. Later reads succeeded at the true height.

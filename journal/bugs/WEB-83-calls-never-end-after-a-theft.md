@@ -11,3 +11,4 @@
 **Cost:** One status read in 5 s while updates are stale, and one for each update after a theft. The client still follows the transaction until `close`.
 
 **Test:** The end of "after an unsealed custody transfer the page shows the halt and offers no deposit, and calls end" in `web/e2e/faults.test.ts`.
+"a call ends as unconfirmed if its ... nodes have halted on a theft" in `failover.test.ts` fails once the tracker's check is removed.

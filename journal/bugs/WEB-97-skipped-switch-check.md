@@ -11,3 +11,5 @@
 **Cost:** Until one read has succeeded, an overload also gives that error to an account's own key, unless it passes `account`.
 
 **Test:** "a dead-man switch whose usage read is refused as overloaded ..." and "the client's waitUntilFinal reports an unused address's switch ..." in `web/client/test/trading.test.ts`. Both fail without the fix.
+
+On real nodes, a proxy that declined the usage read gave that `KalderaError`, and a late `waitUntilFinal` threw `PermissionDenied`.

@@ -45,6 +45,7 @@ import type { AccountLists, AccountQuery } from "./node/api.js";
 import { CONFIRMATION_TIMEOUT_MS } from "./node/confirmation.js";
 import { isOwnSwitch } from "./node/reported-results.js";
 import { retryDeclinedRead } from "./node/retry.js";
+import { EXPIRY_BLOCKS } from "./node/sender.js";
 import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
 import { decodeRecordContent } from "./node/record.js";
@@ -64,6 +65,8 @@ const USAGE_RETRY_TIMEOUT_MS = 1500;
 
 /** A quiet topic has a message every 4 blocks, unless a proxy does not forward WebSockets. */
 const ACCOUNT_MESSAGE_TIMEOUT_MS = 15_000;
+/** A withdrawal that a fork has dropped is included again, or finally expired, within this many blocks. */
+const MISSING_PAYOUT_BLOCKS_MAX = EXPIRY_BLOCKS + FINALITY_DEPTH;
 
 export interface AccountClientOptions extends PublicClientOptions {
   address: string;
@@ -137,8 +140,11 @@ export class AccountClient extends PublicClient {
     const { signal, onProgress } = parseParams(options, ["signal", "onProgress"]);
     const period = { from_ms: parseInteger("since", since, 0), to_ms: parseInteger("until", until, 0) };
     for (;;) {
-      signal?.throwIfAborted();
-      const response = await this.api.getStatement(this.address, period);
+      // A node reserves its next replay only for a client that retries.
+      const response = await this.retryDeclinedRead(() => {
+        signal?.throwIfAborted();
+        return this.api.getStatement(this.address, period);
+      });
       if (typeof response === "string") return response;
       onProgress?.(response);
     }
@@ -238,7 +244,7 @@ export class AccountClient extends PublicClient {
 
   /**
    * Resolves once a final block has paid the payout with the given id. It keeps waiting while a fork has dropped it,
-   * and throws once a final block has rejected its withdrawal.
+   * and throws once a final block has rejected its withdrawal, or that withdrawal must have expired.
    */
   async waitForWithdrawal(id: string, options?: WithdrawalWaitOptions): Promise<Transaction> {
     const { signal, onWarning } = parseParams(options, ["signal", "onWarning"]);
@@ -249,11 +255,19 @@ export class AccountClient extends PublicClient {
       if (warning && warning !== previousWarning) onWarning?.(warning);
       previousWarning = warning;
     };
+    let missingSinceHeight: number | undefined;
     const paid = await this.retryUntilDefined(async () => {
       const payout = (await this.api.findPayout(id))?.payout;
       if (payout?.payment?.final) return payout;
       if (payout?.cause.transaction_id) return this.#waitForFinalPayment(payout, stopSignal, reportWarning);
-      if (!payout) await this.checkMissingPayout(id, stopSignal);
+      const height = payout ? undefined : await this.checkMissingPayout(id, stopSignal);
+      missingSinceHeight = height === undefined ? undefined : (missingSinceHeight ?? height);
+      if (height !== undefined && height - (missingSinceHeight ?? height) >= MISSING_PAYOUT_BLOCKS_MAX) {
+        this.pool.reportFailure(this.pool.currentUrl);
+        throw new KalderaError(
+          `the node has known neither payout ${id} nor its rejection for ${MISSING_PAYOUT_BLOCKS_MAX} blocks; it may have pruned either, so wait again on the next node or resume the withdrawal's record`,
+        );
+      }
       // A limit refund has no transaction to wait for, and neither has a payout that a fork dropped.
       if (onWarning && !payout?.payment) reportWarning(await this.fetchSettlementWarning());
       await this.#waitForAccountMessage(stopSignal);
@@ -390,8 +404,8 @@ export class AccountClient extends PublicClient {
     throw new KalderaError(`transaction ${id} has executed, but ${message}`);
   }
 
-  /** Throws if the payout with this id, which the node does not know, will never exist. */
-  protected async checkMissingPayout(id: string, signal: AbortSignal): Promise<void> {
+  /** Throws if the payout with this id, which the node does not know, will never exist. Returns the head of a current node. */
+  protected async checkMissingPayout(id: string, signal: AbortSignal): Promise<number | undefined> {
     const { chainId } = await this.loadNetwork();
     const findRejection = ({ items }: wire.Page<wire.Rejection>): wire.Rejection | undefined =>
       items.find(
@@ -399,8 +413,9 @@ export class AccountClient extends PublicClient {
           final && transactionId && computePayoutId(chainId, transactionId, index) === id,
       );
     const limit = 1000;
-    const rejection = findRejection(await this.api.listAccountRecords(this.address, "rejections", { limit }));
-    if (!rejection) return;
+    const page = await this.api.listAccountRecords(this.address, "rejections", { limit });
+    const rejection = findRejection(page);
+    if (!rejection) return page.stale ? undefined : page.height;
     await this.#confirmStatement(`withdrawal ${id} as rejected`, signal, async (url) =>
       Boolean(
         findRejection(await this.pool.getFromNode(url, `/v1/accounts/${this.address}/rejections?limit=${limit}`)),

@@ -261,10 +261,15 @@ export class PublicClient {
     ...extra: never[]
   ): AsyncGenerator<OrderBook, void> {
     const market = await this.loadMarketRules(symbol);
-    let levels: wire.Levels = { bids: [], asks: [] };
+    let levels: wire.Levels | undefined;
+    let wasStale: boolean | undefined;
     for await (const message of this.stream.followTopic(`book:${market.symbol}`, parseWatchOptions(options, extra))) {
-      if (!message.book) continue;
-      levels = message.type === "snapshot" ? message.book : applyBookUpdate(levels, message.book, market.coin.decimals);
+      const { type, book, stale } = message;
+      // A snapshot follows both.
+      if (type === "subscribed" || type === "rollback") levels = undefined;
+      if (book) levels = type === "snapshot" ? book : levels && applyBookUpdate(levels, book, market.coin.decimals);
+      if (!levels || (!book && stale === wasStale)) continue;
+      wasStale = stale;
       yield convertBook(market.symbol, levels, message);
     }
   }

@@ -97,9 +97,9 @@ export class SigningClient extends AccountClient {
     await Promise.all(waits);
   }
 
-  protected override async checkMissingPayout(id: string, signal: AbortSignal): Promise<void> {
+  protected override async checkMissingPayout(id: string, signal: AbortSignal): Promise<number | undefined> {
     this.#results.checkPayout(id);
-    await super.checkMissingPayout(id, signal);
+    return super.checkMissingPayout(id, signal);
   }
 
   /** Ends a call that does not wait for a block. waitUntilFinal reports a later failure of its transaction. */

@@ -266,6 +266,11 @@ test("nodes that answer only their status correct an expiry, unless they have an
   }
 });
 
+test("a switch takes the interval from the second node if the first does not know it", async () => {
+  const fixture = new ClockFixture([{ fields: { block_interval_ms: 0 } }, { delayMs: 10 }]);
+  expect(await fixture.measureDeadline("switch")).toEqual({ offset: 0, durationMs: 10 });
+});
+
 // It asserts the wrong deadline, so that a fix or a setup error fails it.
 test.each<Use>(["expiry", "switch"])(
   "expected failure WEB-85: the first of two nodes postpones the %s",

@@ -1,6 +1,6 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { BadRequest, ClientClosed, computePayoutId, generateKey, NetworkError, PublicClient } from "../src/index.js";
-import { CHAIN_ID } from "./fake-ledger.js";
+import { CHAIN_ID, FakeLedger } from "./fake-ledger.js";
 import { createClient, createErrorBody, type RequestHandler, startFakeNode } from "./fake-node.js";
 import { Fixture } from "./submission-fixture.js";
 
@@ -234,6 +234,7 @@ test("a stream does not probe a node that pushes a live status with each block",
   const messages = createClient(nodes).stream.followTopic("status");
   let message = messages.next();
   const { sendMessage } = await nodes[0].receiveStreamRequest(true);
+  sendRequest.mockClear(); // The node is checked once before the subscription.
   for (const [height, stale] of [false, false, false, true].entries()) {
     expect(sendRequest).not.toHaveBeenCalled();
     sendMessage("snapshot", height, { status: { state: "live", stale } });
@@ -242,4 +243,91 @@ test("a stream does not probe a node that pushes a live status with each block",
     vi.advanceTimersByTime(3000);
   }
   expect(sendRequest).toHaveBeenCalledOnce();
+});
+
+test("fetchStatement repeats a request that a busy node declines", async () => {
+  const node = await startFakeNode(() =>
+    node.requests.length < 3 ? createErrorBody(503, "overloaded") : { height: 1 },
+  );
+  const controller = new AbortController();
+  const options = {
+    signal: controller.signal,
+    onProgress: () => controller.abort(new Error("the replay has started")),
+  };
+  await expect(createClient([node]).fetchStatement(0, 1, options)).rejects.toThrow("the replay has started");
+});
+
+test("waitForWithdrawal ends, and leaves its node, once that node has known no such payout for 202 blocks", async () => {
+  let height = 1000;
+  const first = await startFakeNode(({ pathname }) => {
+    if (!pathname.endsWith("/rejections")) return createErrorBody(404, "not_found");
+    return height > 2000 ? createErrorBody(400, "endless_wait") : { items: [], height: (height += 101) };
+  });
+  const second = await startFakeNode();
+  const client = createClient([first, second]);
+  void (async () => {
+    for (;;) (await first.receiveStreamRequest()).sendMessage("progress", height);
+  })();
+  await expect(client.waitForWithdrawal("aa")).rejects.toMatchObject({ name: "KalderaError" });
+  await client.api.getLimit();
+  expect([height, second.requests.at(-1)?.pathname]).toEqual([1303, "/v1/limit"]);
+});
+
+test.each([
+  [["retained", "pruned"], "KalderaError"],
+  [["pruned", "retained"], "KalderaError"],
+  [["retained", "pruned", "pruned"], "KalderaError"],
+  [["retained", "pruned", "retained"], "rejected"],
+  [["pruned", "retained", "retained"], "rejected"],
+  [["retained", "pruned", "down"], "pending"],
+  [["retained before its expiry", "pruned"], "pending"],
+  [["retained", "pruned in another block"], "pending"],
+])("a resumed payment whose rejection is %j on the nodes ends as %s", async (states, expected) => {
+  const { record } = await new Fixture().signPayment();
+  const controller = new AbortController();
+  let requestCount = 0;
+  const nodes = states.map((state) =>
+    startFakeNode(({ pathname }, body) => {
+      if (pathname === "/v1/status") return {};
+      if (++requestCount > 60) controller.abort({ name: "pending" });
+      const isRetained = state.startsWith("retained");
+      if (state === "down" || !(isRetained || body)) return createErrorBody(503, "history_unavailable");
+      const outcome = {
+        height: state.endsWith("expiry") ? 7 : 900,
+        inclusion: { height: state.endsWith("block") ? 6 : 5, final: true },
+        operations: isRetained ? [{ status: "rejected" }] : [],
+        history: { retained_from: isRetained ? 0 : 500 },
+      };
+      return (async function* () {
+        yield { height: 900, transactions: [{ id: record.id, stage: "final", done: true, outcome }] };
+      })();
+    }),
+  );
+  const submission = createClient(await Promise.all(nodes)).resumeSubmission(record);
+  const result = await submission.waitUntilPaid(controller).then(
+    ({ operations }) => operations[0]?.status,
+    (error: Error) => error.name,
+  );
+  expect(result).toBe(expected);
+});
+
+test.each([1, 3])("a call ends as unconfirmed if its %i nodes have halted on a theft", async (nodeCount) => {
+  const handleRequest: RequestHandler = ({ pathname }, body) => {
+    if (pathname === "/v1/status") return { state: "halted", stale: true, halt: { transaction_id: "aa" } };
+    if (!body) return new FakeLedger().getLedgerAccount("");
+    // This ends a call that would repeat its submission for ever.
+    if (++submissionCount > 200) client.close();
+    return (async function* () {
+      yield { height: 5, stale: true };
+    })();
+  };
+  let submissionCount = 0;
+  const client = createClient(await Promise.all(Array.from({ length: nodeCount }, () => startFakeNode(handleRequest))));
+  for (const call of [
+    () => client.withdraw("COIN", "5"),
+    () => client.cancelAllOrders(),
+    () => client.waitUntilFinal(),
+  ]) {
+    await expect(call()).rejects.toMatchObject({ name: "OutcomeUnknown" });
+  }
 });

@@ -1,6 +1,6 @@
 import { once } from "node:events";
-import { expect, test } from "vitest";
-import { createClient, createErrorBody, type ReceivedRequest, startFakeNode } from "./fake-node.js";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { createClient, createErrorBody, CUSTODY_ADDRESS, type ReceivedRequest, startFakeNode } from "./fake-node.js";
 
 const trade = { id: "1", market: "KAL/COIN", timestamp_ms: 0, price: "4.000", quantity: "1.00" };
 
@@ -205,4 +205,45 @@ test("a reader that falls behind gets the buffered events and then an error", as
   await expect(readAll()).rejects.toThrow(/4096 unread messages/);
   expect(heights.length).toBeGreaterThan(4000);
   expect(heights).toEqual(heights.map((_, index) => index + 1));
+});
+
+test("a stream subscribes on no node that contradicts custodyAddress, also if an earlier check has passed", async () => {
+  const nodes = [await startFakeNode(), await startFakeNode()];
+  const client = createClient(nodes, { custodyAddress: CUSTODY_ADDRESS });
+  await client.loadNetwork();
+  nodes[0].network.custody_address = "other";
+  const result = readNext(client.watchBlocks());
+  const requests = nodes.map(async (node, index) => ({ index, ...(await node.receiveStreamRequest()) }));
+  const { index, socket } = await Promise.race(requests);
+  expect(index).toBe(1);
+  nodes[1].network.custody_address = "other";
+  socket.terminate();
+  await expect(result).rejects.toMatchObject({ name: "BadRequest" });
+});
+
+test("a stream subscribes on no stale node while another is current", async () => {
+  const nodes = [await startFakeNode(), await startFakeNode()];
+  // These answers cannot miss the timeout of a probe.
+  const spy = vi
+    .spyOn(globalThis, "fetch")
+    .mockImplementation(async (url) =>
+      Response.json({ state: "live", stale: String(url).startsWith(`${nodes[0].url}/`) }),
+    );
+  onTestFinished(() => spy.mockRestore());
+  void createClient(nodes).watchBlocks().next();
+  expect(await Promise.race(nodes.map((node, index) => node.receiveStreamRequest().then(() => index)))).toBe(1);
+});
+
+test("a book is stale for as long as its node is", async () => {
+  const nodes = [await startFakeNode(() => ({ state: "live", stale: true })), await startFakeNode()];
+  const books = createClient(nodes).watchOrderBook("KAL/COIN");
+  const first = readNext(books);
+  const { sendMessage } = await nodes[0].receiveStreamRequest();
+  sendMessage("snapshot", 5, { topic: "status", status: { state: "live", stale: true } });
+  sendMessage("snapshot", 5, { book: { bids: [], asks: [["2.000", "1.00"]] } });
+  expect(await first).toMatchObject({ nonce: 5, stale: true });
+  sendMessage("snapshot", 30, { topic: "status", status: { state: "live" } });
+  sendMessage("progress", 30);
+  const { asks, nonce, stale } = await readNext(books);
+  expect([asks, nonce, stale]).toEqual([[["2.000", "1.00"]], 30, undefined]);
 });

@@ -172,6 +172,8 @@ function isConfirmed(decision: ClockDecision, fields: (keyof Clock)[]): boolean 
 
 /** Reports whether pendingCount more answers cannot overrule the fields of decision, which takes two votes. */
 function isDecided(decision: ClockDecision, fields: (keyof Clock)[], pendingCount: number): boolean {
+  // One vote suffices to supply an unknown interval.
+  if (fields.includes("intervalMs") && decision.intervalMs.value === 0) return false;
   return fields.every((field) => decision[field].isConfirmed || decision[field].dissentCount + pendingCount < 2);
 }
 

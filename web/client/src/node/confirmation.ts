@@ -46,6 +46,34 @@ export async function confirmClaim(
   return result;
 }
 
+/** Reports whether every node other than claim.url states the final block of claim, and has pruned its outcome. */
+export async function isPrunedElsewhere(
+  pool: Pick<NodePool, "closeSignal" | "readUpdates" | "urls">,
+  { id, encoded, expiryHeight }: SubmissionRecord,
+  claim: OutcomeClaim,
+): Promise<boolean> {
+  // No honest node prunes a recent transaction.
+  if (claim.outcome.height <= expiryHeight) return false;
+  const hasPruned = async (url: string): Promise<boolean> => {
+    const deadlineMs = Date.now() + ATTEMPT_DURATION_MS;
+    const body = { transactions: [encoded], until: "final" };
+    for await (const update of pool.readUpdates(url, "/v1/submissions", pool.closeSignal, body)) {
+      const outcome = update.transactions?.find((candidate) => candidate.id === id)?.outcome;
+      if (outcome) return isPrunedOutcome(outcome) && outcome.inclusion?.height === claim.outcome.inclusion?.height;
+      if (Date.now() >= deadlineMs) break;
+    }
+    return false;
+  };
+  for (const url of pool.urls) {
+    if (url !== claim.url && !(await hasPruned(url).catch(() => false))) return false;
+  }
+  return true;
+}
+
+function isPrunedOutcome({ inclusion, operations, history }: wire.TransactionLookup): boolean {
+  return inclusion?.final === true && operations.length === 0 && inclusion.height < history.retained_from;
+}
+
 /** Reports whether progress states the same results as claim, at the same stage or a later one. */
 export function supportsClaim(
   { stage, outcome }: { stage: string; outcome?: wire.TransactionLookup },

@@ -231,6 +231,26 @@ export class NodePool {
     signal.addEventListener("abort", () => clearTimeout(timer));
   }
 
+  /**
+   * Reports whether a stream may subscribe on its new connection to url. A node is unavailable if its custody address
+   * is unknown, or if it is not current and a live node has replaced it.
+   */
+  async checkStreamNode(url: string): Promise<"usable" | "unavailable" | "other_exchange"> {
+    if (this.#custodyAddress !== undefined) {
+      // The node may have restarted with another exchange since its last check.
+      this.#verifiedUrls.delete(url);
+      try {
+        await this.#verifyNode(url, AbortSignal.timeout(this.#timeoutMs));
+      } catch (error) {
+        return error instanceof CustodyMismatch ? "other_exchange" : "unavailable";
+      }
+    }
+    const replacement = this.nodeCount === 1 || (await probeNode(url)) ? undefined : await this.#findLiveNode(url);
+    if (replacement === undefined) return "usable";
+    if (this.#currentUrl === url) this.#currentUrl = replacement;
+    return "unavailable";
+  }
+
   close(): void {
     this.#closeController.abort(new ClientClosed("the client is closed"));
   }

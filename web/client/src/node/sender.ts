@@ -13,7 +13,7 @@ import { SEQUENCE_TAKEN_CODES, type TrackOptions } from "./tracked-transaction.j
 import { type LaneFiller, type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./tracker.js";
 
 /** A transaction expires after this many blocks, so that an outage cannot execute it hours later. */
-const EXPIRY_BLOCKS = 200;
+export const EXPIRY_BLOCKS = 200;
 /** The ledger allows 2,048, and one is the nonce. */
 const OPERATIONS_MAX = 2047;
 const NONCE_BYTES = 7;

@@ -1,5 +1,5 @@
 import { WebSocket } from "isows";
-import { ExchangeError } from "../errors.js";
+import { BadRequest, ExchangeError } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { isRetryableStatus, type NodePool } from "./pool.js";
 import { isSelectable } from "./status.js";
@@ -13,6 +13,9 @@ const CONNECT_DURATION_MS_MAX = 30_000;
 /** A live node sends its status with each 3-second block, so it is never probed. */
 const PROBE_INTERVAL_MS = 3500;
 
+/** With several nodes, stale is set while the last status of the sending node is not current. */
+export type MarkedMessage = wire.StreamMessage & { stale?: boolean };
+
 export interface Subscription {
   readonly topic: string;
   /** Whether a reconnection continues after the last message. Otherwise it starts at the node's head. */
@@ -21,7 +24,7 @@ export interface Subscription {
   cursor?: string;
   /** The number of nodes in a row that refused cursor as expired. The connection maintains it. */
   expiredCount?: number;
-  handleMessage(message: wire.StreamMessage): void;
+  handleMessage(message: MarkedMessage): void;
   /** Called once if the subscription ends for any cause but unsubscribing. */
   handleError(error: Error): void;
 }
@@ -31,7 +34,11 @@ export class StreamConnection {
   readonly #subscriptions = new Map<string, Subscription>();
   /** Topics whose messages may still be in flight after an unsubscribe request. */
   readonly #closingTopics = new Set<string>();
+  /** The nodes that have contradicted the option custodyAddress since a node was last usable. */
+  readonly #refusedUrls = new Set<string>();
   #socket: WebSocket | undefined;
+  /** No request is sent to an unchecked node. */
+  #nodeState: "unchecked" | "current" | "stale" = "unchecked";
   /** The idle timeout while there is a socket, and the reconnection delay while there is none. */
   #timer: ReturnType<typeof setTimeout> | undefined;
   /** Aborts when the socket closes, which ends the probes of its node. */
@@ -96,12 +103,7 @@ export class StreamConnection {
       this.pool.watchNode(url, PROBE_INTERVAL_MS, this.#watchController.signal, reconnect);
     };
     postponeProbe();
-    socket.onopen = () => {
-      this.#subscriptions.forEach((subscription) => this.#sendSubscribe(subscription));
-      if (this.pool.nodeCount > 1 && !this.#subscriptions.has("status")) {
-        this.#sendRequest({ type: "subscribe", topic: "status" });
-      }
-    };
+    socket.onopen = () => void this.#checkAndSubscribe(socket, url);
     socket.onclose = reconnect;
     // A close event follows each error, but Node.js throws an error event that has no listener.
     socket.onerror = () => undefined;
@@ -121,7 +123,25 @@ export class StreamConnection {
     };
   }
 
+  async #checkAndSubscribe(socket: WebSocket, url: string): Promise<void> {
+    const result = await this.pool.checkStreamNode(url);
+    if (this.#socket !== socket) return;
+    if (result === "other_exchange" && this.#refusedUrls.add(url).size === this.pool.nodeCount) {
+      this.#refusedUrls.clear();
+      return this.failSubscriptions(new BadRequest("every node reports another custody address than custodyAddress"));
+    }
+    if (result !== "usable") return this.#scheduleReconnect(url);
+    this.#refusedUrls.clear();
+    this.#nodeState = "current";
+    // The status is first, so that it can mark the other topics' snapshots.
+    if (this.pool.nodeCount > 1 && !this.#subscriptions.has("status")) {
+      this.#sendRequest({ type: "subscribe", topic: "status" });
+    }
+    this.#subscriptions.forEach((subscription) => this.#sendSubscribe(subscription));
+  }
+
   #dispatchMessage(message: wire.StreamMessage, url: string): void {
+    if (message.status) this.#nodeState = isSelectable(message.status) ? "current" : "stale";
     if (message.type === "unsubscribed") this.#closingTopics.delete(message.topic);
     const isLive = message.status ? isSelectable(message.status) : ["update", "progress"].includes(message.type);
     if (isLive && this.#subscriptions.has(message.topic)) this.#failureCount = 0;
@@ -141,7 +161,9 @@ export class StreamConnection {
     }
     subscription.expiredCount = 0;
     if (subscription.resumes) subscription.cursor = message.cursor;
-    subscription.handleMessage(message);
+    subscription.handleMessage(
+      this.#nodeState === "stale" && this.pool.nodeCount > 1 ? { ...message, stale: true } : message,
+    );
   }
 
   /** Ends a subscription whose cursor current nodes contradict, because they would never reach it. */
@@ -171,6 +193,7 @@ export class StreamConnection {
     clearTimeout(this.#timer);
     this.#watchController?.abort();
     this.#closingTopics.clear();
+    this.#nodeState = "unchecked";
     this.#openTimeMs = 0;
     if (!this.#socket) return;
     this.#socket.onopen = this.#socket.onclose = this.#socket.onmessage = null;
@@ -195,9 +218,9 @@ export class StreamConnection {
     this.#sendRequest({ type: "subscribe", topic, cursor });
   }
 
-  /** Returns false if the socket is not open. Opening it subscribes to every topic. */
+  /** Returns false unless the socket is open and its node is checked. The check subscribes to every topic. */
   #sendRequest(request: wire.StreamRequest): boolean {
-    if (this.#socket?.readyState !== WebSocket.OPEN) return false;
+    if (this.#nodeState === "unchecked" || this.#socket?.readyState !== WebSocket.OPEN) return false;
     this.#socket.send(JSON.stringify(request));
     return true;
   }

@@ -1,7 +1,6 @@
 import { KalderaError } from "../errors.js";
-import type * as wire from "../wire/index.js";
 import type { NodePool } from "./pool.js";
-import { StreamConnection, type Subscription } from "./stream-connection.js";
+import { type MarkedMessage, StreamConnection, type Subscription } from "./stream-connection.js";
 
 const DEFAULT_IDLE_TIMEOUT_MS = 60_000;
 const BUFFERED_MESSAGES_MAX = 4096;
@@ -35,25 +34,25 @@ export class NodeStream {
   }
 
   /** Yields a topic's messages with no gap or duplicate across reconnections, or throws cursor_expired. */
-  resumeTopic(topic: string, options: ResumeOptions = {}): AsyncGenerator<wire.StreamMessage, void> {
+  resumeTopic(topic: string, options: ResumeOptions = {}): AsyncGenerator<MarkedMessage, void> {
     return this.#readMessages({ topic, resumes: true, cursor: options.cursor }, options.signal);
   }
 
   /** Yields a topic's messages from the head. Each reconnection skips to the head with a subscribed message. */
-  followTopic(topic: string, options: WatchOptions = {}): AsyncGenerator<wire.StreamMessage, void> {
+  followTopic(topic: string, options: WatchOptions = {}): AsyncGenerator<MarkedMessage, void> {
     return this.#readMessages({ topic, resumes: false }, options.signal);
   }
 
   async *#readMessages(
     position: Pick<Subscription, "topic" | "resumes" | "cursor">,
     signal?: AbortSignal,
-  ): AsyncGenerator<wire.StreamMessage, void> {
+  ): AsyncGenerator<MarkedMessage, void> {
     this.pool.closeSignal.throwIfAborted();
     const connection = this.#findConnection(position.topic);
-    const buffer: (wire.StreamMessage | Error)[] = [];
+    const buffer: (MarkedMessage | Error)[] = [];
     let resolveWait = (): void => undefined;
     const wakeReader = (): void => resolveWait();
-    const enqueueItem = (item: wire.StreamMessage | Error): void => {
+    const enqueueItem = (item: MarkedMessage | Error): void => {
       if (buffer.push(item) === BUFFERED_MESSAGES_MAX) {
         connection.removeSubscription(subscription);
         const cause = `topic ${position.topic} has ${BUFFERED_MESSAGES_MAX} unread messages`;

@@ -1,7 +1,7 @@
 import { ExchangeError, getErrorMessage, KalderaError, NetworkError, TransactionFailed } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { SUBMIT_TRANSACTIONS_MAX } from "./api.js";
-import { confirmClaim, supportsClaim } from "./confirmation.js";
+import { confirmClaim, isPrunedElsewhere, supportsClaim } from "./confirmation.js";
 import { acquireConnectionSlot } from "./connection-slot.js";
 import { OrderPause } from "./order-pause.js";
 import type { NodePool } from "./pool.js";
@@ -287,8 +287,19 @@ export class SubmissionTracker {
     while (transaction.claim && this.#isTracked(transaction)) {
       const checked = transaction.claim;
       const result = await confirmClaim(this.pool, transaction.submission.record, checked);
+      // A deposit is never sent without a check of the exchange.
+      const isUnconfirmable =
+        result !== "confirmed" &&
+        checked.stage === "final" &&
+        !transaction.isDeposit &&
+        (await isPrunedElsewhere(this.pool, transaction.submission.record, checked));
       const claim = transaction.claim as typeof checked | undefined;
       if (!claim || !this.#isTracked(transaction)) break;
+      if (isUnconfirmable && !transaction.submission.progress.outcome) {
+        const message = `transaction ${transaction.submission.id} is in a final block, but all nodes except one have pruned its outcome; that node says: ${checked.outcome.summary}`;
+        this.#endTracking(transaction, new KalderaError(message));
+        break;
+      }
       if (result === "confirmed" && supportsClaim(claim, checked)) {
         [roundCount, disputeCount] = [0, 0];
         transaction.acceptClaim(checked);
