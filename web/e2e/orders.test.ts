@@ -1,6 +1,6 @@
 import { buildOrder, type OrderArguments, type TradingClient } from "@kaldera/client";
 import { expect, test } from "vitest";
-import { openPage, openPageWithKey, type TradingPage } from "./browser.js";
+import { openPage, openPageWithKey, TradingPage } from "./browser.js";
 import { buildAsks, registerDevnet } from "./devnet.js";
 
 const devnet = registerDevnet();
@@ -77,6 +77,25 @@ test("crossing an own order needs a confirmation, and cancels that order", async
   await app.findButton("Buy 3.000 KAL at 4.000 COIN").click();
   await app.selectOption("Closed orders");
   await devnet.stepUntilSettled(app.waitForText("Cancelled: crossed your own order"));
+});
+
+test("crossing an own order that no block holds yet needs a confirmation, also in another tab", async () => {
+  const { key } = await devnet.createFundedAccount();
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/trade/KAL-COIN`, key);
+  const sender = devnet.createClient(devnet.deriveTraderKey(2));
+  await devnet.stepUntilSettled(sender.transfer("KAL", "10", sender.address, key.address));
+  const otherTab = new TradingPage(await app.page.context().newPage());
+  await otherTab.page.goto(app.page.url());
+  await otherTab.selectOption("Sell");
+  await otherTab.fillFields({ Price: "1", Amount: "3" });
+  await app.submitOrder("Buy KAL", { Price: "1", Amount: "5" });
+  await app.waitForSubmission("Buy 5.000");
+  await otherTab.waitForText("may cross 1 pending order of your own");
+  await app.selectOption("Sell");
+  await app.submitOrder("Sell KAL", { Price: "1", Amount: "3" });
+  expect(await app.readDialog()).toContain("may cross 1 pending order of your own");
+  await devnet.stepUntilSettled(devnet.createClient(key).cancelAllOrders());
+  await devnet.stepUntilSettled(otherTab.page.getByText("of your own").waitFor({ state: "detached" }));
 });
 
 test("changing a price keeps only the remainder, and partial fills show their average price and fee", async () => {

@@ -25,16 +25,21 @@ test("a cancel is signed after one account read while superseded records keep fa
   expect([(await cancel).record.sequence, statuses]).toEqual([10, ["failed"]]);
 });
 
-test("a cancel does not share the status 502 of a superseded record", async () => {
+test.each([
+  ["a cancel", "order"],
+  ["a cancel", "cancel"],
+  ["an order", "order"],
+  ["an order", "cancel"],
+])("%s does not share the status 502 of a superseded %s", async (newKind, supersededKind) => {
   const { record } = await new Fixture().signTransaction();
   const fixture = new Fixture();
   fixture.ledger.addForeignTransaction(0);
   fixture.gateways.unansweredTransactions.add(record.encoded);
-  const resumed = fixture.resumeRecord(record);
+  const resumed = fixture.resumeRecord(record, { isUrgent: supersededKind === "cancel" });
   await fixture.advanceBlocks(4);
-  const cancel = await fixture.sendTransaction(true);
+  const sent = await fixture.sendTransaction(newKind === "a cancel");
   await fixture.advanceBlocks(3);
-  expect([cancel.state.status, resumed.state.status]).toEqual(["final", "pending"]);
+  expect([sent.state.status, resumed.state.status]).toEqual(["final", "pending"]);
   fixture.gateways.unansweredTransactions.clear();
   await fixture.advanceBlocks(1);
   expect(resumed.state.status).toBe("failed");

@@ -58,8 +58,8 @@ export class Fixture {
     return submission;
   }
 
-  resumeRecord(record: SubmissionRecord): Submission {
-    return this.#sender.trackRecord(record);
+  resumeRecord(record: SubmissionRecord, options?: { isUrgent: boolean }): Submission {
+    return this.#sender.trackRecord(record, options);
   }
 
   async advanceBlocks(count: number): Promise<void> {

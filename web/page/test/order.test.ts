@@ -19,6 +19,7 @@ const context: PreviewContext = {
     ],
   },
   ownOrders: [],
+  pendingOrders: [],
   benchmarks: [],
   isComplete: true,
   available: 1_000_000n,
@@ -151,3 +152,17 @@ test("grouping rounds asks up and bids down, and marks the account's share", () 
   ]);
   expect(groupLevels(context.book.bids, "buy", 1000n, [])).toMatchObject([{ price: 3000n }]);
 });
+
+test.each([
+  ["sell", "3950", [], 1],
+  ["sell", "3955", [], 0],
+  ["buy", "3950", [], 0],
+  ["sell", "3950", [{ id: "1", side: "sell", price: "6.000" }], 1],
+] as const)(
+  "a bid at 3.95 beside a pending %s at %s and the orders %j has %i risks",
+  (side, price, orders, riskCount) => {
+    const pendingOrders = [{ account: "", market: 0, id: "1", side, price }];
+    const changes = { pendingOrders, ownOrders: [...orders] as wire.Order[] };
+    expect(parseInput({ priceText: "3.95", amountText: "1" }, changes).risks).toHaveLength(riskCount);
+  },
+);

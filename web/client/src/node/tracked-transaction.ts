@@ -50,6 +50,7 @@ export interface TrackOptions {
 export class TrackedTransaction {
   readonly submission: Submission;
   readonly startMs = Date.now();
+  readonly isNew: boolean;
   readonly isUrgent: boolean;
   readonly isOrder: boolean;
   readonly isDeposit: boolean;
@@ -96,6 +97,7 @@ export class TrackedTransaction {
     const content = decodeRecordContent(record);
     this.submission = new Submission(record);
     this.isUrgent = isUrgent ?? content.isUrgent;
+    this.isNew = isNew;
     this.isOrder = isOrder;
     this.isDeposit = content.isDeposit;
     this.mayBeHeld = this.needsExchangeCheck = !isNew;

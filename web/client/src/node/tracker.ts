@@ -414,10 +414,13 @@ function splitDeferredBatch(batch: TrackedTransaction[]): TrackedTransaction[][]
 
 /**
  * A node that lacks old blocks fails a whole request until the ledger has answered for each consumed sequence number,
- * but it delivers the transactions. So the retry of such transactions does not share a request with the urgent ones.
+ * but it delivers the transactions. Resumed records are the likeliest cause, so their retry shares no request with a
+ * new transaction. The retry of an order shares none with an urgent transaction.
  */
 function splitUnansweredBatch(batch: TrackedTransaction[]): TrackedTransaction[][] {
-  const unanswered = batch.filter(({ isUrgent, wasLedgerUnavailable }) => wasLedgerUnavailable && !isUrgent);
-  if (unanswered.length === 0 || !batch.some(({ isUrgent }) => isUrgent)) return [batch];
-  return [unanswered, batch.filter((transaction) => !unanswered.includes(transaction))];
+  const getGroup = ({ isNew, isUrgent, wasLedgerUnavailable }: TrackedTransaction): string =>
+    [isNew || !wasLedgerUnavailable, isUrgent || !wasLedgerUnavailable].join();
+  return [...new Set(batch.map(getGroup))].map((group) =>
+    batch.filter((transaction) => getGroup(transaction) === group),
+  );
 }

@@ -1,6 +1,13 @@
 // The user's transactions, from signing until they and their payouts are final.
 
-import { parseAddress, type Submission, type SubmissionRecord, type TradingClient, type wire } from "@kaldera/client";
+import {
+  type OrderFields,
+  parseAddress,
+  type Submission,
+  type SubmissionRecord,
+  type TradingClient,
+  type wire,
+} from "@kaldera/client";
 import { signal } from "@preact/signals";
 import { decodeUnits, formatError } from "../format";
 import { getTradedAccount, requestUnlock } from "../keys/session";
@@ -18,19 +25,27 @@ export interface Activity extends Progress {
   wasRolledBack?: boolean;
 }
 
+/** A new or repriced order that can rest in the book. id and price are decimal integers, because JSON has no bigint. */
+export type PendingOrder = Pick<OrderFields, "market" | "side"> & { account: string; id: string; price: string };
+
 interface StoredActivity {
   title: string;
   address: string;
   record: SubmissionRecord;
+  order?: PendingOrder;
 }
 
 export const activities = signal<Activity[]>([]);
 let nextActivityId = 0;
+/** Increases when another tab changes the storage. */
+const storageRevision = signal(0);
+addEventListener("storage", () => storageRevision.value++);
 
 /** Unlocks the key, submits a transaction and shows its progress. Resolves to whether it was submitted. */
 export async function submitActivity(
   title: string,
   submit: (trader: TradingClient) => Promise<Submission>,
+  order?: OrderFields,
 ): Promise<boolean> {
   const address = await requestUnlock();
   if (address === undefined) return false;
@@ -40,7 +55,7 @@ export async function submitActivity(
     // The record is stored first, so that a tab that closes while it sends still leaves a trace.
     const submission = await submitWithKey(address, submit, (record) => {
       transactionId = record.id;
-      saveActivity({ title, address, record });
+      saveActivity({ title, address, record, order: order && convertPendingOrder(getTradedAccount(address), order) });
     });
     followSubmission(id, address, submission);
     return true;
@@ -79,6 +94,24 @@ export function isAwaitingBlock(title: string): boolean {
 export function isInProgress(title: string): boolean {
   const isShown = activities.value.some((activity) => activity.title === title && !isFinished(activity));
   return isShown || loadActivities().some((activity) => activity.title === title);
+}
+
+/** Returns the orders of account in all tabs' unfinished transactions, except those that a block has rejected or closed. */
+export function listPendingOrders(account: string | undefined, market: number): PendingOrder[] {
+  void storageRevision.value; // The read subscribes the caller.
+  const closed = activities.value.filter(({ outcome }) => outcome && outcome.order?.status !== "open");
+  return loadActivities().flatMap(({ order, record }) => {
+    const isClosed = closed.some(({ transactionId }) => transactionId === record.id);
+    return order && order.account === account && order.market === market && !isClosed ? [order] : [];
+  });
+}
+
+function convertPendingOrder(
+  account: string,
+  { id, market, side, price, timeInForce }: OrderFields,
+): PendingOrder | undefined {
+  if (timeInForce === "IOC" || timeInForce === "FOK") return undefined;
+  return { account, market, side, id: String(id), price: String(price) };
 }
 
 function followSubmission(id: number, keyAddress: string, submission: Submission): void {
@@ -131,6 +164,7 @@ function loadActivities(): StoredActivity[] {
     try {
       const activity = JSON.parse(text) as StoredActivity;
       parseAddress(activity.address);
+      if (!/^\d+$/.test(activity.order?.price ?? "")) delete activity.order;
       return storageKey === formatStorageKey(activity.record.id) && activity.record.encoded ? [activity] : [];
     } catch (error) {
       console.warn(`the stored transaction ${storageKey} is unreadable`, error);

@@ -11,10 +11,10 @@ export function useActivitySubmitter(formName: string, onSubmitted: () => void):
   const isSubmitting = getRetainedSignal(`submitting ${formName}`, false);
   return {
     isSubmitting: isSubmitting.value,
-    submitTransaction: (title, submit) => {
+    submitTransaction: (...parameters) => {
       if (isSubmitting.value) return;
       isSubmitting.value = true;
-      void submitActivity(title, submit).then((wasSubmitted) => {
+      void submitActivity(...parameters).then((wasSubmitted) => {
         if (wasSubmitted) onSubmitted();
         isSubmitting.value = false;
       });

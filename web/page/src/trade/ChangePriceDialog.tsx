@@ -61,8 +61,10 @@ export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialog
       // Another client may have set a height that a number cannot hold. No chain reaches either.
       expiryHeight: Math.min(order.expiry_height ?? 0, Number.MAX_SAFE_INTEGER),
     };
-    void submitActivity(`Change order ${id} to ${formatUnits(price, market.coin)}`, (trader) =>
-      trader.submitOperations({ kind: "replace_order", id, order: replacement }),
+    void submitActivity(
+      `Change order ${id} to ${formatUnits(price, market.coin)}`,
+      (trader) => trader.submitOperations({ kind: "replace_order", id, order: replacement }),
+      replacement,
     );
   }
 

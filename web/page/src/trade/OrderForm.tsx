@@ -58,10 +58,14 @@ export function OrderForm({ data, holdings, input, updateInput }: OrderFormProps
   const section = { input, parsed, context, updateInput };
   const refusal = findRefusal(market, parsed);
   const submitDraft = ({ title, order, lifetimeBlocks }: OrderDraft): void =>
-    submitTransaction(title, async (trader) => {
-      const expiryHeight = lifetimeBlocks ? (await fetchCurrentHeight()) + lifetimeBlocks : 0;
-      return trader.submitOperations({ kind: "place_order", order: { ...order, expiryHeight } });
-    });
+    submitTransaction(
+      title,
+      async (trader) => {
+        const expiryHeight = lifetimeBlocks ? (await fetchCurrentHeight()) + lifetimeBlocks : 0;
+        return trader.submitOperations({ kind: "place_order", order: { ...order, expiryHeight } });
+      },
+      order,
+    );
 
   function submitForm(event: SubmitEvent): void {
     event.preventDefault();

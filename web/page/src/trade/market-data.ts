@@ -2,6 +2,7 @@ import { applyBookUpdate, type MarketRules, type wire } from "@kaldera/client";
 import { useMemo } from "preact/hooks";
 import { usePortfolio } from "../account/portfolio";
 import { decodeUnits } from "../format";
+import { listPendingOrders, type PendingOrder } from "../state/activity";
 import { client, getCatalog, getNetwork, isCurrent, markets } from "../state/node";
 import { type Query, useQuery } from "../state/query";
 import { type TopicSource, useTopic } from "../state/topic";
@@ -24,6 +25,7 @@ export interface MarketData {
   /** A side with depthMax levels may have more. */
   book: Query<wire.Levels & { depthMax: number }>;
   /** The open orders of the account. They are incomplete if the page has a next_cursor. */
+  pendingOrders: PendingOrder[];
   ownOrders: Query<OrderPage>;
   overview: Query<wire.Overview>;
 }
@@ -52,11 +54,11 @@ export function useMarketData(
   const ownOrders = useOwnOrders(address, symbol);
   const [levels, depthMax] = allLevels.data ? [allLevels.data, BOOK_DEPTH] : [bestLevels.data, STREAM_DEPTH];
   const book = { data: levels && { ...levels, depthMax }, error: allLevels.error ?? bestLevels.error };
-  return { market, book, ownOrders, overview };
+  return { market, book, ownOrders, overview, pendingOrders: listPendingOrders(address, market.id) };
 }
 
 export function buildPreviewContext(
-  { market, book, ownOrders, overview }: MarketData,
+  { market, book, ownOrders, overview, pendingOrders }: MarketData,
   available?: string,
 ): PreviewContext {
   const getParameter = (name: string): bigint => BigInt(getNetwork().parameters[name] ?? 0);
@@ -66,6 +68,7 @@ export function buildPreviewContext(
     market,
     book: book.data ?? { bids: [], asks: [] },
     ownOrders: ownOrders.data?.items ?? [],
+    pendingOrders,
     benchmarks: listBenchmarks(overview.data?.trades ?? [], getBlockTimeMs(overview.data), referencePrice),
     isComplete:
       isLoaded && isCurrent.value && !ownOrders.data?.next_cursor && overview.data?.history?.complete !== false,

@@ -3,6 +3,7 @@
 import { BASIS_POINTS_PER_UNIT, computeOrderValue, computeScale, divideCeil } from "@kaldera/client";
 import type { MarketRules, OrderFields, Side, TimeInForce, wire } from "@kaldera/client";
 import { decodeUnits } from "../format";
+import type { PendingOrder } from "../state/activity";
 
 export type OrderTerms = Pick<OrderFields, "side" | "type" | "timeInForce" | "price" | "quantity">;
 
@@ -17,6 +18,8 @@ export interface PreviewContext {
   book: wire.Levels;
   /** The account's open orders in the market. The book includes them. */
   ownOrders: wire.Order[];
+  /** The account's orders in the market whose transactions are not final. ownOrders may have some of them. */
+  pendingOrders: PendingOrder[];
   benchmarks: Benchmark[];
   /** Whether book, ownOrders and benchmarks are loaded and current. */
   isComplete: boolean;
@@ -181,7 +184,7 @@ function listOppositeLevels(side: Side, book: wire.Levels): Level[] {
   return levels.map(([price, quantity]) => ({ price: decodeUnits(price), quantity: decodeUnits(quantity) }));
 }
 
-function acceptsPrice(side: Side, limitPrice: bigint, price: bigint): boolean {
+export function acceptsPrice(side: Side, limitPrice: bigint, price: bigint): boolean {
   return side === "buy" ? price <= limitPrice : price >= limitPrice;
 }
 

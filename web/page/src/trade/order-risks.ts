@@ -2,7 +2,7 @@
 
 import type { wire } from "@kaldera/client";
 import { computePercentage, decodeUnits, formatCount, formatUnits, UNIT_DURATIONS_MS } from "../format";
-import type { Benchmark, OrderPreview, OrderTerms, PreviewContext } from "./order-preview";
+import { acceptsPrice, type Benchmark, type OrderPreview, type OrderTerms, type PreviewContext } from "./order-preview";
 
 /** A price needs a confirmation if it is worse than a benchmark by more than this. */
 const LOSS_PERCENT_MAX = 5n;
@@ -32,7 +32,11 @@ export function listBenchmarks(
 
 /** Returns one sentence for each risk. */
 export function listRisks(order: OrderKind, preview: OrderPreview, context: PreviewContext): string[] {
-  const risks = [describePriceDistance(order, preview, context), describeSelfTrade(preview, context)];
+  const risks = [
+    describePriceDistance(order, preview, context),
+    describeSelfTrade(preview, context),
+    describePendingSelfTrade(order, preview, context),
+  ];
   if (!context.isComplete) {
     risks.push("The page lacks the current book, trades or your orders, so it cannot fully check this order.");
   }
@@ -65,4 +69,19 @@ function describeSelfTrade({ crossedOrders }: OrderPreview, { market }: PreviewC
   const quantity = crossedOrders.reduce((sum, order) => sum + decodeUnits(order.remaining), 0n);
   const orders = `${formatCount(crossedOrders.length, "order")} of your own, for ${formatUnits(quantity, market.token)}`;
   return `This order crosses ${orders}. The exchange cancels each one that it reaches, instead of trading with it.`;
+}
+
+/** The book lacks a pending order, so only the limit shows whether the new order can reach it. */
+function describePendingSelfTrade(
+  { side }: OrderKind,
+  { limitPrice }: OrderPreview,
+  { ownOrders, pendingOrders }: PreviewContext,
+): string | undefined {
+  const { length } = pendingOrders.filter((pending) => {
+    const price = BigInt(pending.price);
+    const isInBook = ownOrders.some((own) => own.id === pending.id && decodeUnits(own.price) === price);
+    return pending.side !== side && acceptsPrice(side, limitPrice, price) && !isInBook;
+  });
+  if (length === 0) return undefined;
+  return `This order may cross ${formatCount(length, "pending order")} of your own. The exchange cancels each one that it reaches.`;
 }
