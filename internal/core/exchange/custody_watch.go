@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
@@ -35,9 +36,10 @@ func (w *CustodyWatch) ObserveFinalBlock(block *ledger.Block) (executed []*payou
 			continue
 		}
 		id := transaction.ComputeID(w.state.chainID)
-		if len(w.outstanding) > 0 && w.outstanding[0].ID == id {
-			executed = append(executed, w.outstanding[0])
-			w.outstanding = w.outstanding[1:]
+		// A theft can take the sequence number of the oldest batch, and leave the later ones valid.
+		if batchIndex := slices.IndexFunc(w.outstanding, func(batch *payout.Batch) bool { return batch.ID == id }); batchIndex >= 0 {
+			executed = append(executed, w.outstanding[batchIndex])
+			w.outstanding = slices.Concat(w.outstanding[:batchIndex], w.outstanding[batchIndex+1:])
 			continue
 		}
 		if w.FirstUnsealed == nil {

@@ -44,12 +44,12 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 	return summary, checkTokensConserved(halted, genesis)
 }
 
-// newSuccessorGenesis returns the frozen catalog, prices and parameters under the newest rules, since earlier rules have known faults.
+// newSuccessorGenesis returns the frozen catalog and parameters, the median prices, and the newest rules, since earlier rules have known faults.
 func newSuccessorGenesis(frozen *frozenExchange) *protocol.Genesis {
 	registry := frozen.chain.State().Signers()
 	genesis := &protocol.Genesis{Catalog: registry.BuildCatalog(), Parameters: registry.Parameters()}
 	for index := range genesis.Markets {
-		genesis.Markets[index].InitialPrice = registry.Prices()[index]
+		genesis.Markets[index].InitialPrice = frozen.prices.computeMedian(index)
 	}
 	// Before version 3, the default of orders_max exceeded what a node can apply within a block interval.
 	if parameters := &genesis.Parameters; parameters[protocol.RulesVersion] < 3 {

@@ -24,6 +24,10 @@ type frozenExchange struct {
 	// refer to the thieves' own list of keys, and name nobody.
 	thieves             []ledger.Address
 	isAuthorityReplaced bool
+	// lateBatches holds the sealed batches that executed although the frozen state lists them as outstanding.
+	lateBatches []*payout.Batch
+	// prices ends with the last block before the exchange froze.
+	prices *priceHistory
 	// stolenCoins holds what each address has of the unsealed payments. Every transfer moves such coins first.
 	stolenCoins balanceSheet
 	// Since the exchange froze, each address has sent custody the stolen coins of recycledDeposits and the other coins of lateDeposits.
@@ -41,7 +45,7 @@ func newFrozenExchange(genesis *protocol.Genesis) (*frozenExchange, error) {
 		return nil, err
 	}
 	return &frozenExchange{
-		chain: chain, head: genesis.Start,
+		chain: chain, head: genesis.Start, prices: newPriceHistory(&genesis.Catalog),
 		lateDeposits: newBalanceSheet(&genesis.Catalog), unsealedPayments: newBalanceSheet(&genesis.Catalog),
 		stolenCoins: newBalanceSheet(&genesis.Catalog), recycledDeposits: newBalanceSheet(&genesis.Catalog),
 	}, nil
@@ -70,26 +74,33 @@ func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
 		if !errors.Is(err, replay.ErrUpgradeRequired) {
 			if err == nil && events.Theft != nil {
 				f.recordTransfers(block, events.Executed)
+			} else if err == nil {
+				f.prices.addPrices(f.chain.State().Signers().Prices())
 			}
 			return err
 		}
 		f.watch = f.chain.State().WatchCustody()
 	}
-	executed := f.watch.ObserveFinalBlock(block)
-	for _, batch := range executed {
-		f.chain.State().Payouts().MatchExecuted(batch.ID) // The chain is the export's own and applies no further block.
-	}
-	f.recordTransfers(block, executed)
+	f.watch.ObserveFinalBlock(block)
+	f.recordTransfers(block, nil)
 	return nil
 }
 
+// recordTransfers takes the batches of block that the state has marked as paid in executed.
 func (f *frozenExchange) recordTransfers(block *ledger.Block, executed []*payout.Batch) {
 	genesis := f.chain.Genesis()
 	for index := range block.Transactions {
 		transaction := &block.Transactions[index]
 		if transaction.Sender == genesis.Custody.Address {
 			id := transaction.ComputeID(genesis.ChainID)
-			if slices.ContainsFunc(executed, func(batch *payout.Batch) bool { return batch.ID == id }) {
+			hasID := func(batch *payout.Batch) bool { return batch.ID == id }
+			if slices.ContainsFunc(executed, hasID) {
+				continue
+			}
+			// Honest signers sign every sealed batch, also one behind the sequence number that a theft takes.
+			outstanding := f.chain.State().Payouts().Outstanding()
+			if batchIndex := slices.IndexFunc(outstanding, hasID); batchIndex >= 0 {
+				f.lateBatches = append(f.lateBatches, outstanding[batchIndex])
 				continue
 			}
 			f.recordThieves(transaction)
@@ -150,6 +161,11 @@ func (f *frozenExchange) sumHoldings() balanceSheet {
 	}
 	for unpaid := range state.Payouts().All() {
 		holdings[unpaid.Asset].add(unpaid.Owner, unpaid.Amount)
+	}
+	for _, batch := range f.lateBatches {
+		for _, paid := range batch.Payouts {
+			holdings[paid.Asset].subtract(paid.Owner, paid.Amount)
+		}
 	}
 	registry, signerWeights := state.Signers(), amounts{}
 	undistributedFees := registry.UnclaimedFees()

@@ -17,7 +17,7 @@ type RestitutionReport struct {
 	TheftTransactionID ledger.Hash      `json:"theft_transaction_id"`
 	Thieves            []ledger.Address `json:"thieves"`
 	Coins              []CoinReport     `json:"coins"`
-	// LostValue is the value of the lost coins at the frozen reference prices. It and ForfeitedBonds
+	// LostValue is the value of the lost coins at the successor's initial prices. It and ForfeitedBonds
 	// are amounts of the bond asset.
 	LostValue        string `json:"lost_value"`
 	ForfeitedBonds   string `json:"forfeited_bonds"`
@@ -46,8 +46,10 @@ type CoinReport struct {
 // The thieves can make later deposits themselves at no cost, so that tranche ranks last, is capped,
 // and has no share in the surplus.
 type restitution struct {
-	state   *exchange.State
-	theft   *event.Theft
+	state *exchange.State
+	theft *event.Theft
+	// markets has the successor's initial prices, which value the claims.
+	markets []protocol.Market
 	thieves []ledger.Address
 	// thiefAddresses has the thieves and the addresses of their signing keys.
 	thiefAddresses []ledger.Address
@@ -73,7 +75,7 @@ const (
 func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successor *protocol.Genesis) *restitution {
 	r := &restitution{
 		state: frozen.chain.State(), theft: frozen.getTheft(), thieves: frozen.thieves, balances: frozen.sumHoldings(),
-		priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
+		markets: successor.Markets, priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
 	}
 	r.thiefAddresses = slices.Concat(r.thieves, r.listThiefSigningAddresses())
 	var coins []protocol.AssetID
@@ -169,10 +171,10 @@ func (r *restitution) restoreCoins(coin protocol.AssetID, claims [trancheCount]a
 	r.balances[coin] = balances
 }
 
-// getBondPrice returns the frozen reference price of the bond asset in coin.
+// getBondPrice returns the successor's initial price of the bond asset in coin.
 func (r *restitution) getBondPrice(coin protocol.AssetID) *big.Int {
 	market, _ := r.state.Catalog().FindPair(r.state.Catalog().BondAsset, coin) // Catalog.Validate requires this market.
-	return new(big.Int).SetUint64(r.state.Signers().Prices()[market])
+	return new(big.Int).SetUint64(r.markets[market].InitialPrice)
 }
 
 // computeUnitValue returns the value of one base unit of coin.
@@ -195,10 +197,27 @@ func (r *restitution) distributeForfeitedBonds(successorBonds amounts) {
 	surplus := r.forfeitedBonds - min(r.forfeitedBonds, r.sumValues(r.lossValues[frozenTranche]))
 	r.compensation = r.lossValues[lateTranche].distribute(min(surplus, r.sumValues(r.lossValues[lateTranche])))
 	// The first group that has a member takes all the rest, so that no token disappears.
-	for _, group := range []weights{r.lossValues[frozenTranche], r.claimValues, successorBonds.toWeights()} {
+	for _, group := range []weights{r.computeFirstClaimShares(r.forfeitedBonds - r.compensation.sum()), successorBonds.toWeights()} {
 		r.compensation.addAll(group.distribute(r.forfeitedBonds - r.compensation.sum()))
 	}
 	r.balances[r.state.Catalog().BondAsset].addAll(r.compensation)
+}
+
+// computeFirstClaimShares returns the proportions in which the first claims divide amount of the bond asset: each gets its loss, and
+// a part of the rest by its whole value. Dividing both at once rounds each share only once.
+func (r *restitution) computeFirstClaimShares(amount uint64) weights {
+	losses, surplus := r.lossValues[frozenTranche], new(big.Int).SetUint64(amount)
+	if surplus.Sub(surplus.Mul(surplus, r.priceProduct), losses.sum()).Sign() <= 0 {
+		return losses
+	}
+	shares, claimTotal := weights{}, r.claimValues.sum()
+	for owner, claim := range r.claimValues {
+		shares.add(owner, 1, new(big.Int).Mul(claim, surplus))
+	}
+	for owner, loss := range losses {
+		shares.add(owner, 1, new(big.Int).Mul(loss, claimTotal))
+	}
+	return shares
 }
 
 // debitBonds takes the bond of each of successors from its balance, since an export creates no tokens.

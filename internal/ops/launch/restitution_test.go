@@ -67,7 +67,7 @@ func (f *theftFixture) newTheft(recipient ledger.Address, amount uint64) ledger.
 // export checks that every token is conserved and that coin balances equal the coins paid in.
 func (f *theftFixture) export(coinsPaidIn uint64) *restitution {
 	f.t.Helper()
-	successor := &protocol.Genesis{Catalog: f.genesis.Catalog, Custody: protocol.Custody{Address: successorCustody},
+	successor := &protocol.Genesis{Catalog: newSuccessorGenesis(f.frozen).Catalog, Custody: protocol.Custody{Address: successorCustody},
 		Operators: []protocol.GenesisOperator{{Owner: honestOwner, Bond: 4_000_000}}}
 	paidIn := newBalanceSheet(&f.genesis.Catalog)
 	paidIn[replaytest.Coin].add(insurer, coinsPaidIn)
@@ -101,7 +101,8 @@ func TestClaimsCoverOrdersPayoutsAndFees(t *testing.T) {
 	result := f.export(1_000_000)
 	require.Equal(t, amounts{alice: 600_000, bob: 299_200, honestOwner: 200, insurer: 100_600},
 		result.balances[replaytest.Coin])
-	require.Equal(t, amounts{carol: forfeitedBonds}, result.compensation)
+	// Carol gets her loss of 25.15 KAL, and the claims of 250 KAL divide the rest.
+	require.Equal(t, amounts{alice: 8_984_910, bob: 4_480_476, carol: 25_150 + 1_506_469, honestOwner: 2_995}, result.compensation)
 	require.Equal(t, initialTokens-100_000, result.balances[replaytest.KAL][bob])
 
 	// With Carol's USD the losses are worth 250 KAL, so each KAL lost is compensated by 60.
@@ -286,4 +287,68 @@ func TestTheftDuringASuspensionForfeitsTheBondsOfItsSigners(t *testing.T) {
 	for _, member := range members {
 		require.Equal(t, !slices.Contains(expected, member.Owner), result.balances[replaytest.KAL][member.Owner] == replaytest.Bond)
 	}
+}
+
+func TestSealedBatchBehindATheftIsPaidAndForfeitsNoBond(t *testing.T) {
+	for _, isInTheftBlock := range []bool{false, true} {
+		f := newTheftFixture(t)
+		f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 1_000_000, ""))
+		for _, amount := range []uint64{10_000, 20_000} {
+			f.applyBlock(f.NewOperations(alice, protocol.Withdraw{Amount: amount, To: bob}))
+		}
+		sealed := replaytest.IncludeBatch(f.frozen.chain.State().Payouts().Outstanding()[1])
+		for index := range f.genesis.Operators {
+			sealed.Signers.Add(index)
+		}
+		theft := f.newTheft(thiefRecipient, 500_000)
+		watch := f.frozen.chain.State().WatchCustody()
+		watch.ObserveFinalBlock(&ledger.Block{Transactions: []ledger.IncludedTransaction{theft, sealed}})
+		require.Equal(t, 500_000, watch.UnsealedAmounts[replaytest.Coin])
+		if isInTheftBlock {
+			f.applyBlock(theft, sealed)
+		} else {
+			f.applyBlock(theft)
+			f.applyBlock(sealed)
+		}
+		result := f.export(0)
+		require.Equal(t, forfeitedBonds, result.forfeitedBonds)
+		require.Equal(t, "980.000", result.coins[0].Owed)
+	}
+}
+
+func TestPricesThatThievesReportDoNotValueTheClaims(t *testing.T) {
+	f := newTheftFixture(t)
+	transactions := []ledger.IncludedTransaction{f.NewDeposit(alice, replaytest.Coin, 4*forfeitedBonds, "")}
+	for _, operator := range f.genesis.Operators[1:] {
+		transactions = append(transactions, f.NewOperations(operator.Owner, protocol.PriceFeed{Prices: []uint64{1_000_000_000, 1, 0, 0, 0, 0}}))
+	}
+	f.applyBlock(transactions...)
+	for range 50 {
+		f.applyBlock()
+	}
+	require.Equal(t, 1, f.frozen.chain.State().Signers().Prices()[replaytest.KALUSD])
+	f.applyBlock(f.newTheft(thiefRecipient, 4*forfeitedBonds), f.NewDeposit(thiefDepositor, replaytest.USD, 15_000, ""))
+	require.Equal(t, amounts{alice: forfeitedBonds}, f.export(0).compensation)
+}
+
+func TestPriceCountsOnceItHasStoodForADay(t *testing.T) {
+	history := newPriceHistory(&replaytest.NewGenesis(4, 3).Catalog)
+	previousPrice := uint64(4_000)
+	for _, price := range []uint64{2_000, 9_000, 1_000} {
+		for range priceHistoryBlocks / 2 {
+			history.addPrices([protocol.MarketsMax]uint64{replaytest.KALCoin: price})
+		}
+		require.Equal(t, previousPrice, history.computeMedian(int(replaytest.KALCoin)))
+		history.addPrices([protocol.MarketsMax]uint64{replaytest.KALCoin: price})
+		require.Equal(t, price, history.computeMedian(int(replaytest.KALCoin)))
+		previousPrice = price
+	}
+}
+
+func TestCoveredFirstClaimsShareTheSurplus(t *testing.T) {
+	f := newTheftFixture(t)
+	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 3_996_000, ""), f.NewDeposit(bob, replaytest.USD, 1_000, ""))
+	f.applyBlock(f.newTheft(thiefRecipient, 1))
+	// Bob's loss is 1 KAL, and he has a thousandth of the first claims.
+	require.Equal(t, amounts{alice: 999 * 14_999, bob: 1_000 + 14_999}, f.export(3_996_000).compensation)
 }
