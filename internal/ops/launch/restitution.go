@@ -221,17 +221,19 @@ func (r *restitution) computeFirstClaimShares(amount uint64) weights {
 }
 
 // debitBonds takes the bond of each of successors from its balance, since an export creates no tokens.
+// Compensation does not count: a deposit just before the irreversible handover can reduce it.
 func (r *restitution) debitBonds(successors []protocol.GenesisOperator) error {
 	catalog := r.state.Catalog()
 	for _, operator := range successors {
 		if slices.Contains(r.thiefAddresses, operator.Owner) || slices.Contains(r.thiefAddresses, operator.SigningKey.Address()) {
 			return fmt.Errorf("the owner or the signing key of the entry of %s took part in the theft", operator.Owner)
 		}
-		if shortfall := r.balances[catalog.BondAsset].subtract(operator.Owner, operator.Bond); shortfall > 0 {
-			return fmt.Errorf("the entry of %s bonds %s %s, but that address owns only %s", operator.Owner,
+		if owned := r.balances[catalog.BondAsset][operator.Owner] - r.compensation[operator.Owner]; owned < operator.Bond {
+			return fmt.Errorf("the entry of %s bonds %s %s, but that address owns only %s without its share of the forfeited bonds", operator.Owner,
 				catalog.FormatAmount(catalog.BondAsset, operator.Bond), catalog.Assets[catalog.BondAsset].Symbol,
-				catalog.FormatAmount(catalog.BondAsset, operator.Bond-shortfall))
+				catalog.FormatAmount(catalog.BondAsset, owned))
 		}
+		r.balances[catalog.BondAsset].subtract(operator.Owner, operator.Bond)
 	}
 	return nil
 }

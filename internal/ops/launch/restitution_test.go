@@ -352,3 +352,14 @@ func TestCoveredFirstClaimsShareTheSurplus(t *testing.T) {
 	// Bob's loss is 1 KAL, and he has a thousandth of the first claims.
 	require.Equal(t, amounts{alice: 999 * 14_999, bob: 1_000 + 14_999}, f.export(3_996_000).compensation)
 }
+
+func TestLateDepositCannotInvalidateAnAcceptedEntry(t *testing.T) {
+	f := newTheftFixture(t)
+	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 400_000, ""))
+	f.applyBlock(f.newTheft(thiefRecipient, 1))
+	for range 2 {
+		require.NoError(t, f.export(0).debitBonds([]protocol.GenesisOperator{{Owner: alice, Bond: initialTokens}}))
+		require.ErrorContains(t, f.export(0).debitBonds([]protocol.GenesisOperator{{Owner: alice, Bond: initialTokens + forfeitedBonds}}), "owns only")
+		f.applyBlock(f.NewDeposit(thiefDepositor, replaytest.Coin, 400_000, ""))
+	}
+}
