@@ -9,7 +9,7 @@
 | An order of the evicting block halved or doubled that rank | Fixed: only the worst best price at the block's transaction boundaries counts |
 | Bids below a market's best twelfth can be displaced with capital and no fee | Open |
 | Anyone could make a FOK order fail by exhausting a block's failed visits | Fixed: rules version 4 counts only the account's own failures |
-| The same flood keeps a displacement from skipping aged bids | Open |
+| The same flood keeps a displacement from skipping aged bids | Fixed: rules version 4 then uses an index of the newer bids |
 
 - **Cause of the wrong ranks:** `computeEvictionBase` read the book after the block, which does not show whether anyone could take a quote.
 - **Not built:** Ignoring every order of the evicting block. A maker who requotes in each block would have no ask that counts, just when the reference price lags a fall.
@@ -21,8 +21,12 @@
 **Displacement below the twelfth** (`known22_free_displacement.py`). A real bidder of another market sends the same operations. [displacement.md](../displacement.md) has the options that failed.
 A build in which no bid displaces another market's near bids passed the script. But a full limit then kept all 300 test bids out of an empty market, so it was dropped.
 
-A displacement's skips still spend the block's failed visits, so a flood can refuse a small market's bid in that block (`known22_skipped_bids.py`).
-1,200 displacing bids of 1 COIN suffice. Skipping without visits needs an index of the newer bids and prefix sums of the aged ones, which was not built.
+## Skipped bids after a flood
+
+- **Cause:** Each skip of an aged bid spent the block's failed visits. 1,200 displacing bids of 1 COIN exhausted them, and a small market's next bid was refused.
+- **Fix:** Such a displacement continues with a heap of the market's newer bids, built once in a block. It needs no prefix sums, because it assumes that every aged bid is below them.
+- **Cost:** In such a block the newer bids keep a twelfth of their own. `BenchmarkDisplacementFlood`, with 87,381 bids, takes 0.29 s with 20,000 displacements, and took 0.30 s with 52 (three iterations each).
+- **Tests:** `TestOtherAccountsSkipsKeepNoBidFromItsMarketsShare`, which runs both versions, and `TestIndexOfRecentBidsDisplacesTheSameBidsAsAScan`. The test of the shared budget now runs version 3.
 
 ## FOK orders after a flood
 

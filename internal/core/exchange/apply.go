@@ -30,6 +30,7 @@ type executor struct {
 	standingHeld coinAmounts
 	// agedBids rested during the whole previous block, so any of its transactions could have taken them.
 	agedBids       bidCohort
+	recentBids     recentBidIndex
 	standingQuotes standingQuotes
 	// isMatchingStopped is set while custody is frozen.
 	isMatchingStopped bool

@@ -110,32 +110,47 @@ func (d *displacement) fitsWithStandingBids(market protocol.MarketID, amount uin
 // The aged bids alone keep valueMin too. Otherwise higher bids that rest only across a
 // block boundary, where nobody can take them, could supply valueMin and expose every other bid.
 func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin uint64) {
+	var skippedAgedAmount uint64
 	for slot := d.cursors[market]; slot != book.NoSlot; slot = d.cursors[market] {
 		order := d.book.Get(slot)
 		if order.Price >= priceEnd || d.isSufficient() || d.computeMarketValue(market, 0) < valueMin {
 			return
 		}
 		_, amount := d.computeOrderHold(order)
-		switch quantity := d.computeDisplacedQuantity(order, valueMin); quantity {
-		case 0:
-			if d.skippedCount == d.failedVisits.countAvailable() {
+		switch quantity := d.computeDisplacedQuantity(order, valueMin); {
+		case quantity > 0:
+			if !d.tryAddBid(slot, quantity) {
 				return
 			}
-			d.skippedCount++
-		case order.Remaining:
-			isReserved := d.bookRules.reserveDisplacement(order)
-			if !isReserved {
-				return
+		case d.skippedCount == d.failedVisits.countAvailable():
+			if d.indexesRecentBids { // Only the last step skips, and it has no priceEnd.
+				d.addRecentBids(market, valueMin, skippedAgedAmount)
 			}
-			d.slots = append(d.slots, slot)
-			d.recordRelease(order, quantity)
+			return
 		default:
-			d.reductions = append(d.reductions, bidReduction{slot, quantity})
-			d.recordRelease(order, quantity)
+			d.skippedCount++
+			if d.agedBids.containsOrder(order) {
+				skippedAgedAmount += amount
+			}
 		}
 		d.marketAmounts[market] -= min(d.marketAmounts[market], amount)
 		d.cursors[market] = d.book.FindNextBetter(slot)
 	}
+}
+
+// tryAddBid closes or reduces the bid in slot by quantity, and reports whether the block allows that.
+func (d *displacement) tryAddBid(slot book.Slot, quantity uint64) bool {
+	bid := d.book.Get(slot)
+	switch {
+	case quantity != bid.Remaining:
+		d.reductions = append(d.reductions, bidReduction{slot, quantity})
+	case d.bookRules.reserveDisplacement(bid):
+		d.slots = append(d.slots, slot)
+	default:
+		return false
+	}
+	d.recordRelease(bid, quantity)
+	return true
 }
 
 func (d *displacement) recordRelease(bid *book.Order, quantity uint64) {

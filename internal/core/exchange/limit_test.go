@@ -227,7 +227,9 @@ func TestClearingTheBestTwelfthTakesHigherBidsThatRestForAWholeBlock(t *testing.
 
 func TestBidsOfOneBlockDisplaceUntilSkippedBidsExhaustTheVisitBudget(t *testing.T) {
 	const agedCount, bidCount = 4_096, 300
-	network := newTestNetwork(t, setCollateral(newFundedGenesis(6, newNumberedAddress), 60_000*unit))
+	genesis := setCollateral(newFundedGenesis(6, newNumberedAddress), 60_000*unit)
+	genesis.Parameters[protocol.RulesVersion] = 3
+	network := newTestNetwork(t, genesis)
 	repeatBid := func(trader, count int, market protocol.MarketID) []ledger.IncludedTransaction {
 		return network.repeatOperations(newNumberedAddress(trader), count, func(id uint64) protocol.Operation {
 			return protocol.PlaceOrder{ID: id, Market: market, Price: unit, Quantity: unit}

@@ -221,6 +221,7 @@ func (x *executor) restRemainder(order *book.Order) protocol.Reason {
 	}
 	x.accounts.holdFunds(order.Account, asset, amount)
 	x.book.Insert(order)
+	x.indexRecentOrder(order)
 	return protocol.ReasonNone
 }
 

@@ -36,6 +36,8 @@ type addedInV4 struct {
 	creditOpensAccount bool
 	// fillOrKillIgnoresSharedBudget: failedVisits does not limit the resting orders that a FOK order may reach.
 	fillOrKillIgnoresSharedBudget bool
+	// indexesRecentBids: a displacement that failedVisits cannot pay for continues with addRecentBids.
+	indexesRecentBids bool
 }
 
 // bookRules lists the methods of executor that an earlier rules version overrides. Call them through
@@ -77,7 +79,7 @@ func (x *executor) selectRules(operationCount int) {
 	default:
 		x.addedInV4 = addedInV4{
 			reducesCrossingBids: true, fillsLowerStanding: true, countsRotationRefunds: true, replaceKeepsPrice: true,
-			replaceKeepsSmallRemainder: true, creditOpensAccount: true, fillOrKillIgnoresSharedBudget: true,
+			replaceKeepsSmallRemainder: true, creditOpensAccount: true, fillOrKillIgnoresSharedBudget: true, indexesRecentBids: true,
 		}
 	}
 	if x.undo.summary.isVersion2() && !x.isVersion2() {
