@@ -12,7 +12,7 @@ compares every account and bid, so the cost follows the traffic and not the size
 (1,000,000 deposits and resting bids) takes 7.0 to 7.6 s on 2 cores of a virtual machine, replay included.
 
 Bonds and fee claims have no events. Whatever else changes in an operator's balance is booked against one pool, which must equal
-all bonds and unclaimed fees. That checks conservation, but not how fees are divided between operators.
+all bonds and unclaimed fees. That checks conservation. A second check bounds each operator's new fees by its weight's share of the pool.
 
 ## The refund deadline
 

@@ -112,11 +112,12 @@ func (a *Auditor) applyVerifiedBlock(verified *replay.VerifiedBlock) error {
 	if expected := a.getHead().Height + 1; header.Height != expected {
 		return fmt.Errorf("the audit received block %d, expected final block %d", header.Height, expected)
 	}
+	parent := a.getRegistry()
 	events, err := a.chain.ApplyVerified(verified)
 	if err != nil {
 		return fmt.Errorf("audit block %d: %w", header.Height, err)
 	}
-	a.auditEvents(events)
+	a.auditEvents(events, parent)
 	return nil
 }
 
@@ -128,7 +129,7 @@ func (a *Auditor) recordBlockSize(encodedBytes int) {
 	}
 }
 
-func (a *Auditor) auditEvents(events *event.Block) {
+func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 	a.startBlock(events.Checkpoint)
 	a.recordBlockSize(len(events.Source.Encode()))
 	a.auditTransactions(events)
@@ -138,6 +139,7 @@ func (a *Auditor) auditEvents(events *event.Block) {
 		a.checkTrades(events.Trades)
 		a.Balances.applyTrades(events.Trades)
 		a.Balances.applyAccountFees(events.AccountFees)
+		a.checkFeeShares(parent)
 		a.checkChangedBalances()
 		a.checkConservation(&events.Exposure)
 		a.deleteFormerOperators()

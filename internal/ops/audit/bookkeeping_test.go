@@ -137,3 +137,18 @@ func TestReplacementBlockIsRefused(t *testing.T) {
 		t.Error("the audit accepted a second block 1")
 	}
 }
+
+func TestFeesOfAnotherOperatorAreReported(t *testing.T) {
+	f := newFixture(t)
+	f.produceBlock(
+		f.NewOperations(bob, protocol.PlaceOrder{Market: replaytest.KALUSD, Side: protocol.Sell, Price: 1_000, Quantity: 500_000}),
+		f.NewDeposit(alice, replaytest.USD, 900_000, "buy 500 KAL @ 1"))
+	f.produceEmptyBlocks(18)
+	f.modifyEvents = func(*event.Block) { // Block 20 distributes the fees.
+		operators := f.getRegistry().Operators()
+		operators[0].Fees[replaytest.KAL]++
+		operators[1].Fees[replaytest.KAL]--
+	}
+	f.produceBlock()
+	f.expectViolations(Conditions{}, "P3 received fees of 0.251 KAL, expected a share of at most 0.250 KAL")
+}

@@ -52,6 +52,7 @@ func (f *fixture) produceBlock(transactions ...ledger.IncludedTransaction) {
 		final := f.findBlock(ledger.ComputeFinalHeight(f.Height() - f.lagBlocks)).Checkpoint
 		transactions = append(transactions, f.NewHeartbeats(final)[f.silentNodeCount:]...)
 	}
+	parent := f.getRegistry()
 	events, err := f.chain.Apply(f.Produce(transactions...))
 	if err != nil {
 		f.t.Fatal(err)
@@ -60,7 +61,7 @@ func (f *fixture) produceBlock(transactions ...ledger.IncludedTransaction) {
 		f.modifyEvents(events)
 		f.modifyEvents = nil
 	}
-	f.auditEvents(events)
+	f.auditEvents(events, parent)
 	if f.afterBlock != nil {
 		f.afterBlock(f)
 	}
