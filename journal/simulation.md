@@ -106,7 +106,7 @@ members leave and so raise the median.
 Seeds 1,200 to 4,994 passed at `3cda3f5`: 391,262 blocks, 14,497 with a suspension, 284 upgrades, 3,932 false snapshots refused. 1,200 seeds
 take 67, 64 and 63 s on 16 cores at `ad455d8`. Nodes share one verification of each block, and only custody's transactions are verified by the ledger.
 
-A set of fewer than ten equal signers cannot suspend anyone, so only the larger and the unequal seeds exercise suspension. The coalition reports no false prices.
+A set of fewer than ten equal signers cannot suspend anyone, so only the larger and the unequal seeds exercise suspension.
 
 ## Five failures in 10,008 seeds
 

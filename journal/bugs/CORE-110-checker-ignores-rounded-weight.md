@@ -8,4 +8,4 @@ The checker also applies a bound of 70% while no honest signer is suspended, and
 
 **Fix.** For a coalition of 70% only, the checker allows the units that this rounding adds, at most one for each suspended key. The rules are unchanged.
 
-**Test.** `kaldera simulate --seed 6019` fails without the fix.
+**Test.** `TestMinorityCheckAllowsExactlyTheRoundingOfASuspendedKey` fails without the fix.

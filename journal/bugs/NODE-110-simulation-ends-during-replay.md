@@ -8,4 +8,4 @@ The fixed 8 blocks after the repair are too few for a chain that holds an upgrad
 **Fix.** That phase lasts at least as long as a replay, rounded up, and one more block. It is unchanged below 21,000 blocks.
 On a longer chain, nodes that replay nothing also get the extra time. A model that did not write the change found the node live 200 ms after the old deadline.
 
-**Test.** `kaldera simulate --seed 6999` fails without the fix.
+**Test.** `TestRecoveryPhaseOutlastsAReplayFromTheGenesis` fails without the fix.

@@ -190,7 +190,7 @@ func (p *process) scheduleNextBlock() {
 		return
 	}
 	p.nextBlock, p.delayedUntilMs = block, p.nowMs+p.node.blockDelayMs
-	p.scheduleAt(p.delayedUntilMs+blockApplyMs, func() {
+	p.scheduleAt(p.delayedUntilMs+p.blockApplyMs, func() {
 		p.handleInput(func() {
 			if p.nextBlock == block { // Otherwise the chain has been replaced.
 				p.nextBlock = nil

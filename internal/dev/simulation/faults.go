@@ -123,6 +123,8 @@ func (s *simulation) injectToleratedFault() {
 func (s *simulation) drawFaultMix() func() {
 	var mix []fault
 	switch {
+	case s.options.LosesKeys:
+		mix = slices.Concat(nodeFaultKinds, otherFaultKinds, keyLosses)
 	case !s.coalition.exists():
 		mix = slices.Concat(nodeFaultKinds, otherFaultKinds, traderAttacks, membershipChanges)
 	case s.drawPercent(50):
@@ -250,7 +252,7 @@ func (s *simulation) replaceKey(n *node) {
 	line := workload.Line{Block: s.ledger.Head().Height + 1, Op: workload.OpReplaceKey, Node: n.index}
 	s.addOperatorLine(line)
 	hasSpareWeight := s.network.Exchange.Parameters[protocol.SignersMin] >= signersMinForLostKey &&
-		!s.hasSkewedBonds && !s.coalition.exists()
+		!s.hasSkewedBonds && !s.coalition.exists() && !s.options.LosesKeys
 	if hasSpareWeight && !s.hasLostKey && s.drawPercent(50) {
 		s.logEvent("lost_key (node %d)", n.index)
 		s.result.Counts["fault_lost_key"]++

@@ -21,6 +21,7 @@ const (
 	violationUnknownRules     = "violation_G2_unknown_rules"
 	violationLostCollateral   = "violation_G3_lost_collateral"
 	violationFreezableCustody = "violation_P6_freezable_custody"
+	violationFrozenCustody    = "violation_P6_frozen_custody"
 	violationMovedPrice       = "violation_G5_moved_price"
 )
 
@@ -64,6 +65,9 @@ func (c *checker) checkGuarantees(changedAccounts []ledger.Account) {
 	}
 	c.checkMinorityControl(current.authority)
 	c.checkDefaultPrices()
+	if c.options.LosesKeys {
+		c.checkExistingKeys(current.authority)
+	}
 	if before, after := previous.getRulesVersion(), current.getRulesVersion(); before != after {
 		c.result.Counts[fmt.Sprintf("upgrades_from_%d_to_%d", before, after)] = 1
 	}

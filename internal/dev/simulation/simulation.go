@@ -31,7 +31,6 @@ const (
 	toleratedFaultBlocks = 25
 	unlimitedFaultBlocks = 70
 	recoveryBlocks       = 8
-	blockApplyMs         = 1
 	// drainBlocksMax is several times what the largest backlog of a run needs.
 	drainBlocksMax = 60
 )
@@ -45,6 +44,8 @@ type Options struct {
 	RulesVersion uint64
 	// CoalitionPercent, unless 0, gives every run a coalition with at most that share of the weight.
 	CoalitionPercent uint64
+	// LosesKeys replaces the attacks and the changes of members by losses of up to 30% of the signing keys.
+	LosesKeys bool
 	// Log, unless nil, receives a line for every block and fault.
 	Log io.Writer
 }
@@ -78,7 +79,9 @@ type simulation struct {
 	// lossPercent of the peer messages, ledger requests and ledger replies are lost.
 	lossPercent int
 	hasLostKey  bool
-	coalition   coalition
+	// blockApplyMs is the time in which a node applies one block.
+	blockApplyMs uint64
+	coalition    coalition
 	// nodeCountMax is the length to which nodes can grow.
 	nodeCountMax   int
 	hasSkewedBonds bool
@@ -92,8 +95,7 @@ type simulation struct {
 
 // Run simulates the network that seed selects. A panic in any component is a violation.
 func Run(seed uint64, options Options) (result Result) {
-	result = Result{Seed: seed, Counts: map[string]uint64{}}
-	s := &simulation{options: options, random: rand.New(rand.NewPCG(seed, 0)), trace: sha256.New(), result: &result}
+	s := newSimulation(seed, options, &result)
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.reportViolation("panic: %v\n%s", cause, debug.Stack())
@@ -108,8 +110,14 @@ func Run(seed uint64, options Options) (result Result) {
 	return result
 }
 
+func newSimulation(seed uint64, options Options, result *Result) *simulation {
+	*result = Result{Seed: seed, Counts: map[string]uint64{}}
+	return &simulation{options: options, random: rand.New(rand.NewPCG(seed, 0)), trace: sha256.New(), result: result, blockApplyMs: 1}
+}
+
 func (s *simulation) buildNetwork(seed uint64) (err error) {
-	s.isUpgrading = s.options.RulesVersion == 0 && s.options.CoalitionPercent == 0 && (s.drawPercent(8) || s.visitsEveryVersion())
+	s.isUpgrading = s.options.RulesVersion == 0 && s.options.CoalitionPercent == 0 && !s.options.LosesKeys &&
+		(s.drawPercent(8) || s.visitsEveryVersion())
 	genesis := s.drawGenesis()
 	s.waitForFinality = s.drawPercent(5)
 	s.network, err = workload.NewNetwork(genesis, seed)
@@ -140,7 +148,7 @@ func (s *simulation) startNodes(signerCount int) {
 		s.addNode()
 	}
 	startsWithoutGuarantees := s.isUpgrading && s.network.Exchange.Parameters[protocol.RulesVersion] == 1
-	if s.options.CoalitionPercent != 0 || (!startsWithoutGuarantees && s.drawPercent(50)) {
+	if s.options.CoalitionPercent != 0 || (!startsWithoutGuarantees && !s.options.LosesKeys && s.drawPercent(50)) {
 		s.drawCoalition(cmp.Or(s.options.CoalitionPercent, drawElement[uint64](s, 35, safePercent, safePercent, safeUnsuspendedPercent, 90)))
 	}
 	if !s.coalition.exists() {
@@ -161,9 +169,13 @@ func (s *simulation) runPhases() {
 	s.hasFaults = true
 	s.runBlocks(unlimitedFaultBlocks, s.drawFaultMix())
 	s.hasFaults = false
+	s.runRecoveryPhase()
+}
+
+func (s *simulation) runRecoveryPhase() {
 	s.repairEverything()
 	// A repaired node may have to replay the whole chain, which an upgrade's notice makes long.
-	replayBlocks := s.ledger.Head().Height * blockApplyMs / blockIntervalMs
+	replayBlocks := s.ledger.Head().Height * s.blockApplyMs / blockIntervalMs
 	s.runBlocks(max(recoveryBlocks, int(replayBlocks)+2), func() {})
 	for blockCount := 0; blockCount < drainBlocksMax && !s.checker.isDrained() && !s.isAborted; blockCount++ {
 		s.runBlockInterval()
