@@ -103,7 +103,7 @@ func TestClaimsCoverOrdersPayoutsAndFees(t *testing.T) {
 		result.balances[replaytest.Coin])
 	// Carol gets her loss of 25.15 KAL, and the claims of 250 KAL divide the rest.
 	require.Equal(t, amounts{alice: 8_984_910, bob: 4_480_476, carol: 25_150 + 1_506_469, honestOwner: 2_995}, result.compensation)
-	require.Equal(t, initialTokens-100_000, result.balances[replaytest.KAL][bob])
+	require.Equal(t, initialTokens-100_000+4_480_476, result.balances[replaytest.KAL][bob])
 
 	// With Carol's USD the losses are worth 250 KAL, so each KAL lost is compensated by 60.
 	result = f.export(0)
