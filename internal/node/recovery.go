@@ -5,8 +5,8 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
-	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/node/snapshot"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
@@ -62,10 +62,11 @@ func (r *recovery) isVerifyingSnapshot() bool {
 
 // verifySkippedBlocks continues from the node's own replay if that contradicts a fetched snapshot. The
 // transaction that published the false checkpoint is then a theft, at which the controller halts.
-func (r *recovery) verifySkippedBlocks(ctx context.Context, shareBlock func(context.Context, *event.Block) bool) {
+func (r *recovery) verifySkippedBlocks(ctx context.Context, apiServer *server.Server) {
 	chain := r.checkpoints.store.VerifySkippedBlocks(ctx, snapshot.VerificationConfig{
 		FollowBlocks: r.ledger.FollowBlocks,
-		ShareBlock:   shareBlock,
+		ShareBlock:   apiServer.AddReplayedBlock,
+		RunReplay:    apiServer.RunVerification,
 		IsBehind: func() bool {
 			status := r.status.GetStatus()
 			return status.State != api.StateLive || status.Head.Height < status.LedgerHeight

@@ -32,6 +32,8 @@ type Replayer struct {
 	Logger *slog.Logger
 	// ObserveHead, unless nil, is called with each block while it is the head of Chain, final or not.
 	ObserveHead func(*event.Block)
+	// ReleasesChain makes Run clear Chain as soon as the replay ends, even if its handler still waits.
+	ReleasesChain bool
 
 	nonFinal replay.FinalityQueue
 }
@@ -51,6 +53,9 @@ func (r *Replayer) Run(ctx context.Context, handle func(*event.Block) error) err
 				}
 			}
 			return nil
+		}
+		if r.ReleasesChain {
+			defer func() { r.Chain = nil }()
 		}
 		return panics.Catch(func() error { return r.ApplyBlocks(ctx, pushBlocks) })
 	}

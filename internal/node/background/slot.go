@@ -11,10 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
-const (
-	preemptionPollInterval = 100 * time.Millisecond
-	urgentWaitTimeout      = 3 * time.Second
-)
+const preemptionPollInterval = 100 * time.Millisecond
 
 // ErrPreempted is the result of a replay that a Slot has refused or cancelled.
 var ErrPreempted = errors.New("another replay has precedence")
@@ -51,9 +48,9 @@ func (s *Slot) RunLowPriorityReplay(ctx context.Context, replay func(context.Con
 	return s.runAndRelease(ctx, func() bool { return s.isPreempted() || s.waitingCount.Load() > 0 }, replay)
 }
 
-// RunUrgentReplay preempts the slot's other replays, and calls replay once they have ended, or after urgentWaitTimeout.
+// RunUrgentReplay preempts the slot's other replays, and calls replay once they have ended, or after timeout.
 // Later ones wait for it. It ignores isReserved.
-func (s *Slot) RunUrgentReplay(replay func()) {
+func (s *Slot) RunUrgentReplay(timeout time.Duration, replay func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	acquired := make(chan struct{})
@@ -69,7 +66,7 @@ func (s *Slot) RunUrgentReplay(replay func()) {
 	}()
 	select {
 	case <-acquired:
-	case <-time.After(urgentWaitTimeout):
+	case <-time.After(timeout):
 	}
 	replay()
 }

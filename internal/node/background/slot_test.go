@@ -12,6 +12,8 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
+const urgentWaitTimeout = 3 * time.Second
+
 func TestOrdinaryReplaysRunInTurnWithoutPreemption(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slot, start, results := background.NewSlot(nil), time.Now(), make(chan error)
@@ -45,7 +47,7 @@ func TestUrgentReplayPreemptsOthersAndWaitsForThemOnlyUntilItsTimeout(t *testing
 				results <- slot.RunReplay(t.Context(), func(context.Context) error { return nil })
 			}()
 			synctest.Wait()
-			slot.RunUrgentReplay(func() {
+			slot.RunUrgentReplay(urgentWaitTimeout, func() {
 				require.Equal(t, expectedDelay, time.Since(startTime))
 				time.Sleep(time.Hour)
 				require.Equal(t, true, len(results) < 2)

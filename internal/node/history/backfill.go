@@ -67,10 +67,14 @@ func (w *writer) fillGaps(ctx context.Context, firstHeight uint64) {
 		if err != nil {
 			return err
 		}
-		replayer := background.Replayer{Chain: chain, FollowBlocks: w.options.FollowBlocks, Gate: w.options.Gate, Logger: w.options.Logger}
+		replayer := background.Replayer{
+			Chain: chain, ReleasesChain: true, FollowBlocks: w.options.FollowBlocks, Gate: w.options.Gate, Logger: w.options.Logger,
+		}
+		var lastHeight uint64
 		err = replayer.Run(replayCtx, func(block *event.Block) error {
 			w.restoreBlock(ctx, block) // With replayCtx, a preemption during a full disk would count as a database failure.
 			if gaps := w.findGaps(w.recent.Load()); len(gaps) == 0 || gaps[len(gaps)-1].To <= block.Height {
+				lastHeight = block.Height
 				return errBackfillComplete
 			}
 			return nil
@@ -78,7 +82,7 @@ func (w *writer) fillGaps(ctx context.Context, firstHeight uint64) {
 		if !errors.Is(err, errBackfillComplete) {
 			return err
 		}
-		w.options.Logger.Info("history backfill is complete", "height", chain.Final().Height)
+		w.options.Logger.Info("history backfill is complete", "height", lastHeight)
 		return nil
 	})
 	if err != nil && ctx.Err() == nil && !errors.Is(err, background.ErrPreempted) {

@@ -2,20 +2,26 @@ package history
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func TestDamagedDatabaseIsRebuilt(t *testing.T) {
@@ -193,6 +199,47 @@ func checkFullDisk(t *testing.T, openOnFullDisk func(path string) (*os.File, err
 	h.stop()
 	h.startStore()
 	h.publishBlocks(3)
+	h.expectCompleteHistory()
+}
+
+func TestPreemptedBackfillReleasesItsStateWhileTheDiskIsFull(t *testing.T) {
+	h := newHarness(t, 8)
+	var isFull atomic.Bool
+	var failureCount atomic.Int32
+	h.options.openFile = func(path string, flags int, permissions os.FileMode) (*os.File, error) {
+		if isFull.Load() {
+			failureCount.Add(1)
+			return nil, syscall.ENOSPC
+		}
+		return os.OpenFile(path, flags, permissions)
+	}
+	firstChain, loadChain := make(chan weak.Pointer[replay.Chain], 1), h.options.LoadChain
+	h.options.LoadChain = func(ctx context.Context, heightMax uint64) (*replay.Chain, error) {
+		chain, err := loadChain(ctx, heightMax)
+		if h.backfillCount.Load() == 1 {
+			firstChain <- weak.Make(chain)
+		}
+		return chain, err
+	}
+	h.options.ReplaySlot = background.NewSlot(nil)
+	h.backfillMutex.Lock()
+	h.startStore()
+	h.skipBlocks(20)
+	h.publishBlocks(5)
+	waittest.WaitUntil(t, "the final block is saved", func() bool {
+		return h.store.manifest.Load().saved.contains(ledger.ComputeFinalHeight(h.Height()))
+	})
+	isFull.Store(true)
+	h.backfillMutex.Unlock()
+	waittest.WaitUntil(t, "the backfill waits for disk space", func() bool { return failureCount.Load() > 0 })
+	chain := <-firstChain
+	h.options.ReplaySlot.RunUrgentReplay(0, func() {
+		waittest.WaitUntil(t, "the backfill's chain is collected", func() bool {
+			runtime.GC()
+			return chain.Value() == nil
+		})
+	})
+	isFull.Store(false)
 	h.expectCompleteHistory()
 }
 

@@ -15,6 +15,9 @@ const (
 	// restoredBlocksMax and restoreTimeout bound the replay that lets streams resume from before a restart.
 	restoredBlocksMax = 4096
 	restoreTimeout    = time.Minute
+	// These bound its wait for the replays that it cancels. A verification may be loading or saving a state.
+	verificationEndTimeout = 30 * time.Second
+	replayEndTimeout       = 3 * time.Second
 	// outagePollInterval is how often that replay checks for an outage of the ledger.
 	outagePollInterval = 250 * time.Millisecond
 )
@@ -25,6 +28,11 @@ func (s *Server) newReplayer(heightMax uint64) (*background.Replayer, error) {
 	return &background.Replayer{
 		Chain: chain, FollowBlocks: s.options.Ledger.FollowBlocks, Gate: s.options.Gate, Logger: s.options.Logger,
 	}, err
+}
+
+// RunVerification implements snapshot.VerificationConfig.RunReplay. Only replayRecords preempts it.
+func (s *Server) RunVerification(ctx context.Context, replay func(context.Context) error) error {
+	return s.verificationSlot.RunReplay(ctx, replay)
 }
 
 // replayRecords implements stream.Replayer.
@@ -41,7 +49,9 @@ func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*his
 	// A replay above restoredBlocksMax must not preempt another.
 	for lastHeight-s.options.Backend.FindSnapshotHeight(parentHeight) <= restoredBlocksMax {
 		var hasOutage bool
-		s.replaySlot.RunUrgentReplay(func() { hasOutage = s.replayUntilOutage(parentHeight, lastHeight, handleOnce) })
+		s.verificationSlot.RunUrgentReplay(verificationEndTimeout, func() {
+			s.replaySlot.RunUrgentReplay(replayEndTimeout, func() { hasOutage = s.replayUntilOutage(parentHeight, lastHeight, handleOnce) })
+		})
 		if !hasOutage {
 			return
 		}

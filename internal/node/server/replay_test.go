@@ -64,19 +64,28 @@ func TestStreamRestoreWaitsForNoOtherReplay(t *testing.T) {
 	n.requireStreamRestore()
 }
 
-// TestStreamRestoreHoldsNoThirdCopyOfTheState is an expected failure: the open part of NODE-15.
 func TestStreamRestoreHoldsNoThirdCopyOfTheState(t *testing.T) {
-	n := newTestNode(t, historytest.NewNetwork(t))
-	for range 20 {
-		n.ApplyBlock()
-	}
-	n.options.IsVerifyingSnapshot = func() bool { return true }
-	n.startServer()
-	hasReplayed := false
-	n.server.replayRecords(0, 10, func(*history.Records) { hasReplayed = true })
-	if !hasReplayed {
-		t.Fatal("no restore ran beside the verification, but NODE-15 is marked as expected to fail")
-	}
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		started, results := make(chan struct{}), make(chan error, 1)
+		var hasEnded atomic.Bool
+		go func() {
+			results <- n.server.RunVerification(t.Context(), func(ctx context.Context) error {
+				close(started)
+				<-ctx.Done()
+				time.Sleep(2 * replayEndTimeout) // It is loading a large state.
+				hasEnded.Store(true)
+				return ctx.Err()
+			})
+		}()
+		<-started
+		hasReplayedAlone := false
+		n.server.replayRecords(0, 1, func(*history.Records) { hasReplayedAlone = hasEnded.Load() })
+		require.Equal(t, true, hasReplayedAlone)
+		require.ErrorContains(t, <-results, "precedence")
+	})
 }
 
 func TestStreamRestorePreemptsABackfillWhichThenStartsAgain(t *testing.T) {

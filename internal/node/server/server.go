@@ -106,6 +106,8 @@ type Server struct {
 	gateway     *gateway.Gateway
 	ledgerProxy *ledgerProxy
 	replaySlot  *background.Slot
+	// verificationSlot is separate, because a backfill that waits for disk space keeps replaySlot.
+	verificationSlot *background.Slot
 	// workers bounds the costly reads that run at once. Lookups of transactions have lookupWorkers, so that
 	// readers of lists do not delay a confirmation.
 	workers, lookupWorkers *semaphore.Weighted
@@ -139,17 +141,18 @@ func New(options Options) (*Server, error) {
 	}
 	workerCount := int64(max(1, runtime.GOMAXPROCS(0)/2))
 	s := &Server{
-		starvedRate:   rate.NewLimiter(starvedRequestsPerSecondMax, costMax),
-		replaySlot:    background.NewSlot(options.IsVerifyingSnapshot),
-		resumed:       wait.NewSignal(),
-		options:       options,
-		genesisHash:   options.Genesis.ComputeHash(),
-		limits:        newClientLimits(options),
-		mux:           http.NewServeMux(),
-		workers:       semaphore.NewWeighted(workerCount),
-		lookupWorkers: semaphore.NewWeighted(workerCount),
-		gateway:       gateway.New(options.Genesis, options.Ledger, options.Logger),
-		ledgerProxy:   newLedgerProxy(options.IsGateway, options.Logger),
+		starvedRate:      rate.NewLimiter(starvedRequestsPerSecondMax, costMax),
+		replaySlot:       background.NewSlot(options.IsVerifyingSnapshot),
+		verificationSlot: background.NewSlot(nil),
+		resumed:          wait.NewSignal(),
+		options:          options,
+		genesisHash:      options.Genesis.ComputeHash(),
+		limits:           newClientLimits(options),
+		mux:              http.NewServeMux(),
+		workers:          semaphore.NewWeighted(workerCount),
+		lookupWorkers:    semaphore.NewWeighted(workerCount),
+		gateway:          gateway.New(options.Genesis, options.Ledger, options.Logger),
+		ledgerProxy:      newLedgerProxy(options.IsGateway, options.Logger),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if options.getInputDelay == nil {

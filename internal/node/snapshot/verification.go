@@ -30,6 +30,8 @@ type VerificationConfig struct {
 	IsBehind func() bool
 	// ShareBlock takes each final block of the replay, until it returns false. It may be nil.
 	ShareBlock func(context.Context, *event.Block) bool
+	// RunReplay is background.Slot.RunReplay. After a preemption, the replay continues from its saved progress.
+	RunReplay func(context.Context, func(context.Context) error) error
 }
 
 // VerifySkippedBlocks replays the blocks that fetched snapshots skip, until ctx ends. If the replay contradicts a
@@ -71,7 +73,18 @@ type verifier struct {
 func (v *verifier) replayWithRetries(ctx context.Context, height uint64) bool {
 	var delay time.Duration
 	for wait.Sleep(ctx, delay) && v.waitForSettlement(ctx) {
-		err := v.replayUntilFinal(ctx, height)
+		var err error
+		slotErr := v.RunReplay(ctx, func(ctx context.Context) error {
+			if err = v.replayUntilFinal(ctx, height); ctx.Err() == nil || errors.Is(err, errReplayFinished) {
+				return nil
+			}
+			v.replayer = nil
+			return ctx.Err()
+		})
+		if slotErr != nil {
+			delay = replayBackoffInitial
+			continue
+		}
 		if errors.Is(err, errReplayFinished) {
 			return true
 		}
@@ -103,7 +116,7 @@ func (v *verifier) replayUntilFinal(ctx context.Context, height uint64) error {
 	}
 	return v.replayer.ApplyBlocks(ctx, func(finalized []*event.Block) error {
 		for _, block := range finalized {
-			if v.ShareBlock != nil && !v.ShareBlock(ctx, block) {
+			if v.ShareBlock != nil && !v.ShareBlock(ctx, block) && ctx.Err() == nil {
 				v.ShareBlock = nil
 			}
 		}

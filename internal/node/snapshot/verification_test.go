@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -20,6 +22,7 @@ type testMirror struct {
 	blocks      [][]byte
 	fromHeights []uint64
 	isBehind    bool
+	slot        *background.Slot
 	shareBlock  func(context.Context, *event.Block) bool
 }
 
@@ -39,7 +42,7 @@ func (n *testNode) verifyAfterRestart(mirror *testMirror, blockCount time.Durati
 	*n = *openNode(n.t, n.store.directory)
 	ctx, cancel := context.WithTimeout(n.t.Context(), blockCount*time.Minute+time.Second)
 	defer cancel()
-	return n.store.VerifySkippedBlocks(ctx, VerificationConfig{mirror.followBlocks, func() bool { return mirror.isBehind }, mirror.shareBlock})
+	return n.store.VerifySkippedBlocks(ctx, VerificationConfig{mirror.followBlocks, func() bool { return mirror.isBehind }, mirror.shareBlock, cmp.Or(mirror.slot, background.NewSlot(nil)).RunReplay})
 }
 
 // skipBlocks returns a node that replayed up to a snapshot of height 10, and then fetched one of height 30.
@@ -113,4 +116,16 @@ func TestDamagedSnapshotHeaderIsNoTargetOfTheVerification(t *testing.T) {
 		}
 		require.Equal(t, 0, node.store.CountUnverifiedBlocks())
 	})
+}
+
+func TestPreemptedVerificationContinuesFromItsSavedProgressToTheSameVerdict(t *testing.T) {
+	for depositAmount, isContradicted := range map[uint64]bool{1: false, 2: true} {
+		synctest.Test(t, func(t *testing.T) {
+			node, mirror := skipBlocks(t, depositAmount), &testMirror{blocks: produceSettledBlocks(34, 34, 1), slot: background.NewSlot(nil)}
+			time.AfterFunc(7*time.Minute+time.Second, func() { mirror.slot.RunUrgentReplay(time.Hour, func() { time.Sleep(time.Minute) }) })
+			require.Equal(t, isContradicted, node.verifyAfterRestart(mirror, 40) != nil)
+			require.Equal(t, []uint64{11, 16}, mirror.fromHeights)
+			require.Equal(t, isContradicted, node.store.CountUnverifiedBlocks() > 0)
+		})
+	}
 }

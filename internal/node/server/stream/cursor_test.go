@@ -119,3 +119,24 @@ func TestFinalCursorOfAnotherChainHasExpired(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedRestoreDelaysOnlyCursorsThatAreAsOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const snapshotHeight = 20
+		hub, replayCount := newTestHub(), 0
+		hub.replay = func(parentHeight, lastHeight uint64, handle func(*history.Records)) {
+			replayCount++
+			for height := uint64(snapshotHeight + 1); parentHeight >= snapshotHeight && height <= lastHeight; height++ {
+				records := &history.Records{Parent: newBlockRef(height - 1).Hash}
+				records.Block.Height, records.Block.BlockHash = height, newBlockRef(height).Hash
+				handle(records)
+			}
+		}
+		publishEmptyBlocks(hub, 50, 52)
+		for range 2 {
+			newTestClient(t, hub).subscribeTo("trades:KAL/COIN", api.FormatStreamCursor(newBlockRef(10))).expectMessages(t, api.CodeCursorExpired)
+		}
+		newTestClient(t, hub).subscribeTo("trades:KAL/COIN", api.FormatStreamCursor(newBlockRef(30))).expectMessages(t, "subscribed 30")
+		require.Equal(t, 2, replayCount)
+	})
+}

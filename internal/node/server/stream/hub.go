@@ -40,6 +40,8 @@ type Hub struct {
 	// restored is closed when the running restoreWindow ends. It is nil if none runs.
 	restored           chan struct{}
 	restoreFailureTime time.Time
+	// restoreFailureHeight is the parentHeight of the restoreWindow that failed then.
+	restoreFailureHeight uint64
 	// advanced is closed and replaced after each block.
 	advanced chan struct{}
 	// indexed is closed once a ValueReader sees the window's head.

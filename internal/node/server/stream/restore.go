@@ -10,7 +10,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// restoreRetryDelay follows a replay that did not extend the window to its cursor.
+// restoreRetryDelay follows a replay that did not extend the window to its cursor. It does not apply to later cursors,
+// which may have a later snapshot.
 const restoreRetryDelay = 30 * time.Second
 
 // Replayer calls handle with the records of each block up to lastHeight, starting at or below parentHeight+1.
@@ -41,9 +42,11 @@ func (h *Hub) startRestore(seen cursor) <-chan struct{} {
 	if _, err := h.findStart(&seen); err == nil || h.isBehind(seen) || seen.Height+windowBlocksMax < headHeight {
 		return nil
 	}
-	if h.restored == nil && h.window.followsGap && h.window.base.Height > h.startHeight && time.Since(h.restoreFailureTime) >= restoreRetryDelay {
+	parentHeight := h.computeFinalHeight(min(seen.Height, h.window.base.Height))
+	isDue := parentHeight > h.restoreFailureHeight || time.Since(h.restoreFailureTime) >= restoreRetryDelay
+	if h.restored == nil && h.window.followsGap && h.window.base.Height > h.startHeight && isDue {
 		h.restored = make(chan struct{})
-		go h.restoreWindow(h.computeFinalHeight(min(seen.Height, h.window.base.Height)), h.window.base.Height)
+		go h.restoreWindow(parentHeight, h.window.base.Height)
 	}
 	return h.restored
 }
@@ -67,7 +70,7 @@ func (h *Hub) restoreWindow(parentHeight, baseHeight uint64) {
 		h.window = past
 	}
 	if h.window.base.Height > parentHeight {
-		h.restoreFailureTime = time.Now()
+		h.restoreFailureTime, h.restoreFailureHeight = time.Now(), parentHeight
 	}
 	close(h.restored)
 	h.restored = nil
