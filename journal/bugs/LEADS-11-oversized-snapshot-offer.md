@@ -13,3 +13,4 @@
 The tester's script for the signer waits until the node rejects the false snapshot, which it now never fetches, so it ends with a set-up error.
 A variant instead waited until the node signed, and 40 s more. With c6e7c95 the node fetched the 500 MiB and reached 4,102 MiB. With 2fe7246 it read the
 false offer twice, fetched nothing, and peaked at 47 MiB.
+After the fix of NODE-82, the same variant peaked at 57 MiB. A gateway with only the false source rejected its snapshot at 603 MiB.

@@ -9,3 +9,4 @@
 - **Rejected:** Repeating without that query, as a relayed node does, would add a copy of each post for every congested block.
 - **Cost:** One account query for each block while a post is pending, and none if another post is due anyway.
 - **Test:** `TestPostThatTheNextBlockLacksIsRepeatedUnlessTheMempoolHoldsIt`. The seed passes.
+- **On real processes:** Without peer links, an endpoint accepted and dropped the first posts of three of four signers. Each of three payouts took 5 blocks with c6e7c95, and 3 with the fix.
