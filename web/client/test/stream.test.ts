@@ -239,11 +239,14 @@ test("a book is stale for as long as its node is", async () => {
   const books = createClient(nodes).watchOrderBook("KAL/COIN");
   const first = readNext(books);
   const { sendMessage } = await nodes[0].receiveStreamRequest();
-  sendMessage("snapshot", 5, { topic: "status", status: { state: "live", stale: true } });
+  // A node can send the book before the status.
   sendMessage("snapshot", 5, { book: { bids: [], asks: [["2.000", "1.00"]] } });
   expect(await first).toMatchObject({ nonce: 5, stale: true });
   sendMessage("snapshot", 30, { topic: "status", status: { state: "live" } });
   sendMessage("progress", 30);
   const { asks, nonce, stale } = await readNext(books);
   expect([asks, nonce, stale]).toEqual([[["2.000", "1.00"]], 30, undefined]);
+  sendMessage("snapshot", 30, { topic: "status", status: { state: "live", stale: true } });
+  sendMessage("progress", 34);
+  expect(await readNext(books)).toMatchObject({ nonce: 34, stale: true });
 });

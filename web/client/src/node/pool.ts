@@ -235,7 +235,7 @@ export class NodePool {
    * Reports whether a stream may subscribe on its new connection to url. A node is unavailable if its custody address
    * is unknown, or if it is not current and a live node has replaced it.
    */
-  async checkStreamNode(url: string): Promise<"usable" | "unavailable" | "other_exchange"> {
+  async checkStreamNode(url: string): Promise<"current" | "stale" | "unavailable" | "other_exchange"> {
     if (this.#custodyAddress !== undefined) {
       // The node may have restarted with another exchange since its last check.
       this.#verifiedUrls.delete(url);
@@ -245,8 +245,9 @@ export class NodePool {
         return error instanceof CustodyMismatch ? "other_exchange" : "unavailable";
       }
     }
-    const replacement = this.nodeCount === 1 || (await probeNode(url)) ? undefined : await this.#findLiveNode(url);
-    if (replacement === undefined) return "usable";
+    if (this.nodeCount === 1 || (await probeNode(url))) return "current";
+    const replacement = await this.#findLiveNode(url);
+    if (replacement === undefined) return "stale";
     if (this.#currentUrl === url) this.#currentUrl = replacement;
     return "unavailable";
   }

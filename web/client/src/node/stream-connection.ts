@@ -130,10 +130,9 @@ export class StreamConnection {
       this.#refusedUrls.clear();
       return this.failSubscriptions(new BadRequest("every node reports another custody address than custodyAddress"));
     }
-    if (result !== "usable") return this.#scheduleReconnect(url);
+    if (result !== "current" && result !== "stale") return this.#scheduleReconnect(url);
     this.#refusedUrls.clear();
-    this.#nodeState = "current";
-    // The status is first, so that it can mark the other topics' snapshots.
+    this.#nodeState = result;
     if (this.pool.nodeCount > 1 && !this.#subscriptions.has("status")) {
       this.#sendRequest({ type: "subscribe", topic: "status" });
     }
