@@ -43,6 +43,7 @@ import {
 import { parseAddress } from "./ledger/address.js";
 import type { AccountLists, AccountQuery } from "./node/api.js";
 import { CONFIRMATION_TIMEOUT_MS } from "./node/confirmation.js";
+import { ignoreHistoryUnavailable } from "./node/pool.js";
 import { isOwnSwitch } from "./node/reported-results.js";
 import { retryDeclinedRead } from "./node/retry.js";
 import { EXPIRY_BLOCKS } from "./node/sender.js";
@@ -257,7 +258,7 @@ export class AccountClient extends PublicClient {
     };
     let missingSinceHeight: number | undefined;
     const paid = await this.retryUntilDefined(async () => {
-      const payout = (await this.api.findPayout(id))?.payout;
+      const payout = (await this.api.findPayout(id).catch(ignoreHistoryUnavailable))?.payout;
       if (payout?.payment?.final) return payout;
       if (payout?.cause.transaction_id) return this.#waitForFinalPayment(payout, stopSignal, reportWarning);
       const height = payout ? undefined : await this.checkMissingPayout(id, stopSignal);
@@ -404,7 +405,7 @@ export class AccountClient extends PublicClient {
     throw new KalderaError(`transaction ${id} has executed, but ${message}`);
   }
 
-  /** Throws if the payout with this id, which the node does not know, will never exist. Returns the head of a current node. */
+  /** Throws if the payout with this id, which the node does not know, will never exist. Returns the head of a node that lacks no block. */
   protected async checkMissingPayout(id: string, signal: AbortSignal): Promise<number | undefined> {
     const { chainId } = await this.loadNetwork();
     const findRejection = ({ items }: wire.Page<wire.Rejection>): wire.Rejection | undefined =>
@@ -415,7 +416,7 @@ export class AccountClient extends PublicClient {
     const limit = 1000;
     const page = await this.api.listAccountRecords(this.address, "rejections", { limit });
     const rejection = findRejection(page);
-    if (!rejection) return page.stale ? undefined : page.height;
+    if (!rejection) return page.stale || page.history?.complete === false ? undefined : page.height;
     await this.#confirmStatement(`withdrawal ${id} as rejected`, signal, async (url) =>
       Boolean(
         findRejection(await this.pool.getFromNode(url, `/v1/accounts/${this.address}/rejections?limit=${limit}`)),

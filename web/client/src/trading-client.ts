@@ -18,6 +18,7 @@ import {
 } from "./errors.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
 import type { Clock } from "./node/chain-clock.js";
+import { ignoreHistoryUnavailable } from "./node/pool.js";
 import type { Submission } from "./node/submission.js";
 import { type Decimal, parseAmount } from "./protocol/amount.js";
 import type { Catalog } from "./protocol/catalog.js";
@@ -111,7 +112,7 @@ export class TradingClient extends SigningClient {
       const market = await this.resolveSymbol(symbol);
       if (market) {
         const lookup = await this.retryDeclinedRead(() =>
-          this.api.findOrder(this.address, parseOrderId(id).toString()),
+          this.api.findOrder(this.address, parseOrderId(id).toString()).catch(ignoreHistoryUnavailable),
         );
         requireMarket(market, lookup?.order);
       }

@@ -331,3 +331,31 @@ test.each([1, 3])("a call ends as unconfirmed if its %i nodes have halted on a t
     await expect(call()).rejects.toMatchObject({ name: "OutcomeUnknown" });
   }
 });
+
+test("a lookup leaves a stale node that lacks the record", async () => {
+  const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (target) => {
+    const { host, pathname } = new URL(String(target));
+    if (pathname === "/v1/status") return Response.json({ state: "live", stale: host === "a" });
+    return host === "a"
+      ? Response.json(createErrorBody(404, "not_found"), { status: 404 })
+      : Response.json({ height: 7 });
+  });
+  onTestFinished(() => spy.mockRestore());
+  const { api } = new PublicClient({ urls: ["http://a", "http://b"] });
+  expect(await api.findOrder("address", "7")).toEqual({ height: 7 });
+});
+
+test("a node that cannot rule out a record stops neither a cancel nor the search for a rejection", async () => {
+  const rejection = { final: true, transaction_id: "ab".repeat(32), operation_index: 0, reason: {} };
+  const node = await startFakeNode(({ pathname }) => {
+    if (pathname.startsWith("/v1/ledger/")) return new FakeLedger().getLedgerAccount("");
+    if (pathname.endsWith("/rejections")) return { items: [rejection] };
+    return node.requests.length > 20
+      ? createErrorBody(400, "endless_wait")
+      : createErrorBody(503, "history_unavailable");
+  });
+  const client = createClient([node], { beforeSubmit: () => Promise.reject(new Error("it is signed")) });
+  await expect(client.cancelOrder("7", "KAL/COIN")).rejects.toThrow("it is signed");
+  const id = computePayoutId(CHAIN_ID, rejection.transaction_id, 0);
+  await expect(client.waitForWithdrawal(id)).rejects.toMatchObject({ name: "OperationRejected" });
+});

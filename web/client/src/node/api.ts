@@ -182,13 +182,17 @@ export class NodeApi {
     }
   }
 
-  async #find<T>(path: string, query?: object): Promise<T | undefined> {
+  /** A stale node of an earlier release answers not_found for a record of a block that it lacks. */
+  async #find<T>(path: string, query?: object, isRetry = false): Promise<T | undefined> {
+    const url = this.#pool.currentUrl;
     try {
       return await this.#read<T>(path, query);
     } catch (error) {
-      if (error instanceof ExchangeError && error.code === "not_found") return undefined;
-      throw error;
+      if (!(error instanceof ExchangeError && error.code === "not_found")) throw error;
     }
+    if (isRetry) return undefined;
+    await this.#pool.leaveStaleNode(this.#pool.currentUrl);
+    return this.#pool.currentUrl === url ? undefined : this.#find(path, query, true);
   }
 }
 

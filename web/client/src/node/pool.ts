@@ -57,6 +57,11 @@ export function isHistoryUnavailable(error: unknown): boolean {
   return hasRefusalCode(error, "history_unavailable");
 }
 
+/** For a lookup whose caller treats a record that no node can rule out like an absent one. */
+export function ignoreHistoryUnavailable(error: unknown): undefined {
+  if (!isHistoryUnavailable(error)) throw error;
+}
+
 function hasRefusalCode(error: unknown, code: string): boolean {
   return error instanceof NetworkError && error.cause instanceof ExchangeError && error.cause.code === code;
 }
@@ -231,10 +236,7 @@ export class NodePool {
     signal.addEventListener("abort", () => clearTimeout(timer));
   }
 
-  /**
-   * Reports whether a stream may subscribe on its new connection to url. A node is unavailable if its custody address
-   * is unknown, or if it is not current and a live node has replaced it.
-   */
+  /** Like leaveStaleNode, after a new check of the custody address, for a stream that has connected to url. */
   async checkStreamNode(url: string): Promise<"current" | "stale" | "unavailable" | "other_exchange"> {
     if (this.#custodyAddress !== undefined) {
       // The node may have restarted with another exchange since its last check.
@@ -245,6 +247,11 @@ export class NodePool {
         return error instanceof CustodyMismatch ? "other_exchange" : "unavailable";
       }
     }
+    return this.leaveStaleNode(url);
+  }
+
+  /** Probes the node at url. It is unavailable if it is not current and a live node has replaced it. */
+  async leaveStaleNode(url: string): Promise<"current" | "stale" | "unavailable"> {
     if (this.nodeCount === 1 || (await probeNode(url))) return "current";
     const replacement = await this.#findLiveNode(url);
     if (replacement === undefined) return "stale";
