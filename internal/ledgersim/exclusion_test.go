@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -118,4 +119,44 @@ func TestBusyLaneDoesNotExcludeALargerTransactionOfItsSender(t *testing.T) {
 		}
 	})
 	require.Equal(t, 1, trader.Sequences[0])
+}
+
+// countBlocksUntilDeposit returns the blocks that the deposit of a trader with 1 coin takes while payouts leave 100 slots in
+// each, or 0 if it is excluded. With movesCoins, the filler's coins pass to another account in each block.
+func countBlocksUntilDeposit(fillerCoins uint64, smallAccountCount int, movesCoins bool) int {
+	const blockCount = 10
+	balances := slices.Concat([]uint64{coinUnits * coinUnits}, slices.Repeat([]uint64{1}, smallAccountCount),
+		[]uint64{coinUnits, fillerCoins * coinUnits}, make([]uint64, blockCount))
+	f, traderIndex := newUnsignedFixture(balances, ledgersim.Options{}), smallAccountCount+1
+	f.submitNext(traderIndex, newTransfers(1, recipient, coinUnits))
+	for blockIndex, richIndex := 0, traderIndex+1; blockIndex < blockCount; blockIndex++ {
+		f.submitNext(0, newTransfers(400, recipient, 1))
+		for index := 1; index < traderIndex; index++ {
+			f.submitNext(index, newTransfers(1, f.addresses[index], 1))
+		}
+		senderIndex := richIndex
+		if movesCoins {
+			richIndex++
+			f.submitNext(senderIndex, newTransfers(1, f.addresses[richIndex], f.GetAccount(f.addresses[senderIndex]).Balances[ledgertest.Coin]-74))
+		} else {
+			f.submitNext(senderIndex, newTransfers(1, f.addresses[senderIndex], 1))
+		}
+		for range 74 {
+			f.submitNext(senderIndex, newTransfers(1, f.addresses[senderIndex], 1))
+		}
+		if f.ProduceBlock(0); f.countExecuted(traderIndex) == 1 {
+			return blockIndex + 1
+		}
+	}
+	return 0
+}
+
+func TestPayoutsDoNotLowerWhatAFillerNeedsToExcludeADeposit(t *testing.T) {
+	t.Parallel()
+	for _, movesCoins := range []bool{false, true} {
+		require.Equal(t, 2, countBlocksUntilDeposit(80, 200, movesCoins))
+		require.Equal(t, 5, countBlocksUntilDeposit(374, 200, movesCoins))
+		require.Equal(t, 5, countBlocksUntilDeposit(500_000, 124, movesCoins))
+		require.Equal(t, 0, countBlocksUntilDeposit(376, 125, movesCoins))
+	}
 }

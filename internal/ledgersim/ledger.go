@@ -51,6 +51,7 @@ type Ledger struct {
 	hasPriorityAccount bool
 	split              split
 	branchMin          uint64
+	slotRound          slotRound
 	// scheduleGeneration numbers the schedules, so that the senders' cursors need no clearing.
 	scheduleGeneration uint64
 }

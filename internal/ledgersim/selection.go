@@ -47,18 +47,23 @@ type selection struct {
 	remaining capacity
 	// remainingKeys is the number of keys by which the block may still enlarge authorities.
 	remainingKeys int
+	state         *state
+	round         *slotRound
 }
 
 // selectEntries returns the transactions of the next block: those of priority accounts, then the others,
 // each in arrival order.
 func (l *Ledger) selectEntries() []*entry {
 	s := selection{
-		schedule:  l.buildSchedule(),
+		schedule: l.buildSchedule(), state: l.state, round: &l.slotRound,
 		remaining: capacity{l.options.BlockBytesMax - binary.MaxVarintLen32, ledger.TransfersPerBlockMax},
 	}
 	s.selectInOrder(s.priority, unlimitedShare, capacity{})
 	isUncongested := s.remaining.canHold(s.ordinarySize)
 	l.limitAddedKeys(&s, isUncongested)
+	if isUncongested || s.remaining.transfers == ledger.TransfersPerBlockMax {
+		l.slotRound = slotRound{}
+	}
 	if isUncongested {
 		s.selectInOrder(s.ordinary, unlimitedShare, capacity{})
 	} else {
@@ -123,19 +128,42 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 		laneUses[index] = uint32(min(int(max(laneUses[item.lanePredecessor], laneUses[item.authorityChange]))+computeUse(item), laneUseMax))
 		return laneUses[index]
 	})
-	uses := make([]int, len(s.senders))
+	uses, ranks, slotCount := make([]int, len(s.senders)), make([]uint32, len(s.items)), s.remaining.transfers
 	byBalance := sortByRank(chargeOrder, func(index uint32) uint32 {
 		item := &s.items[index]
 		uses[item.sender] += computeUse(item)
+		use := float32(uses[item.sender])
+		if item.size.transfers > 0 {
+			use += float32(s.round.balanceSlots[item.entry.Sender] * float64(bytesPerTransfer))
+		}
 		// Positive floats sort like their bits. Adding a half keeps the ratio of an empty account finite.
-		return math.Float32bits(float32(uses[item.sender]) / (float32(s.senders[item.sender].weight) + 0.5))
+		ranks[index] = max(math.Float32bits(use/(float32(s.senders[item.sender].weight)+0.5)), ranks[item.lanePredecessor], ranks[item.authorityChange])
+		return ranks[index]
 	})
 	s.selectInOrder(byBalance, unlimitedShare, withheld)
+	wonByBalance := s.listSelectedTransfers(unselected)
 
 	unselected = slices.DeleteFunc(unselected, isSelected)
 	byAge := sortByRank(unselected, func(index uint32) uint32 { return uint32(s.senders[s.items[index].sender].accountIndex) })
+	hasUsedSlot := func(index uint32) bool {
+		return s.items[index].size.transfers > 0 && s.round.hasAgeSlot[s.items[index].entry.Sender]
+	}
+	if len(s.round.hasAgeSlot) > 0 {
+		s.selectInOrder(slices.DeleteFunc(slices.Clone(byAge), hasUsedSlot), smallShare, capacity{bytes: eighthBytes})
+	}
 	s.selectInOrder(byAge, smallShare, capacity{bytes: eighthBytes})
 	s.selectInOrder(byAge, unlimitedShare, capacity{})
+	s.round.recordSelection(s.state, slotCount, wonByBalance, s.listSelectedTransfers(unselected))
+}
+
+// listSelectedTransfers returns the entries of the selected items at indexes that have transfers.
+func (s *selection) listSelectedTransfers(indexes []uint32) (entries []*entry) {
+	for _, index := range indexes {
+		if item := &s.items[index]; item.isSelected && item.size.transfers > 0 {
+			entries = append(entries, item.entry)
+		}
+	}
+	return entries
 }
 
 // sortByRank returns the indexes of items by ascending rank, and then in arrival order. It calls computeRank once for each,

@@ -59,13 +59,16 @@ func (s *state) ensureAccount(address ledger.Address) int {
 // computeWeight returns the sum of an account's balances in thousandths of a coin. The ledger knows no prices, so all
 // coins count alike. The cap lets the weights of a mempool's senders be added without overflow.
 func (s *state) computeWeight(accountIndex int) uint64 {
-	const weightDecimals, coinWeightMax = 3, 1 << 38
 	var weight uint64
 	for coinIndex, coin := range s.coins {
-		balance := float64(s.accounts[accountIndex].balances[coinIndex])
-		weight += uint64(min(balance*math.Pow10(weightDecimals-int(coin.Decimals)), coinWeightMax))
+		weight += computeCoinWeight(coin, s.accounts[accountIndex].balances[coinIndex])
 	}
 	return weight
+}
+
+func computeCoinWeight(coin ledger.Coin, amount uint64) uint64 {
+	const weightDecimals, coinWeightMax = 3, 1 << 38
+	return uint64(min(float64(amount)*math.Pow10(weightDecimals-int(coin.Decimals)), coinWeightMax))
 }
 
 // executeEntry applies a transaction whose sequence number, authority and funds have been checked.

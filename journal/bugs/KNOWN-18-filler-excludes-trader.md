@@ -14,6 +14,8 @@
 | Waiting time | The mempool holds 16 MiB, which is about 700 blocks of transfers. The filler's own backlog is the oldest, so every trader would wait behind it, also those who are included at once today. |
 | A share by balance that accumulates | It would turn the exclusion of a deposit into a delay in proportion to the filler's coins. But the filler can accumulate too, and then exceed the multiples of L5 in single blocks. A filler that can exclude a cancel can also evict it from the mempool, where nothing accumulates. |
 
-These are arguments, and none of the alternatives was built. Only a fee makes a filler's cost grow with the time of the exclusion, and that is a feature.
+**Failed attempt.** The last one was built: a transaction's rank by balance was divided by the blocks that it had waited. The script's transfer then took 2 blocks.
+But a filler with only 100 times the trader's coins, and a backlog of 30,000 transfers, then delayed a new one to 22 blocks, from 1 (one run each). That breaks L5.
+The other rows are arguments. Only a fee makes a filler's cost grow with the time of the exclusion, and that is a feature.
 
 **Tests.** The script is an expected failure. `TestFillerNeedsBothCoinsAndOlderAccountsToExcludeATrader` pins the multiples.

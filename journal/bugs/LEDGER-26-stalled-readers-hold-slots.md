@@ -11,4 +11,8 @@ Equal turns were not enough: with stalled readers at 80 addresses, a mirror was 
 it by 5 blocks, after which it caught up. Without a credential, no order can tell them apart. The fix of KNOWN-17 stays, because
 the older bug delayed every signer whatever the operator did, and this one ends with the documented `--listed-client`.
 
+**Failed attempt.** A build released a slot as soon as `TCP_INFO` showed a closed receive window. The script's mirror was then 0 blocks behind, instead of 5.
+With readers that drop the packets instead, it was 5 behind again (one run each). Those look like the full queue for which the slots exist.
+By reading, a proxy closes its window whenever its own link is full, so the change would also undo KNOWN-17's fix behind nginx.
+
 **Tests.** `TestClientsTakeTurnsAtTheSlots` and `TestFastReaderPrecedesStalledReadersAtManyAddresses`. `ledger26_reader_bursts_delay_mirror.py` is an expected failure.

@@ -17,7 +17,7 @@ Two such replicas alone both wait, where one had exited: their states are the sa
 
 - The first recovery's blocks are dated after the second recovery. The replica then stops the leader (LEDGER-120). No safe rule can continue: the states are the same if all clocks were correct,
   that branch came last, and the two others have returned to former machines. Its final blocks must then not be replaced.
-- The replica has kept its watermark, which has later incarnations of the two others. By reading, they then wait for another recovery if they start beside it. That check also guards former machines, and no change to it was tried.
+- The replica has kept its watermark, which has later incarnations of the two others. They then wait for another recovery if they start beside it. That check also guards former machines, and no change to it was tried.
 
 **Tests.** `TestReplicaOfAnEarlierRecoveryWithAClockAheadExitsBesideALeader`, `TestReplicaOfAnEarlierRecoveryExits` and `TestReplicaWaitsWhileItsMajorityWouldNeedAnotherBranch`.
-`TestExpectedFailureReplicaOfAnEarlierRecoveryWithBlocksDatedAheadStopsNoLeader` shows the first open case.
+`TestExpectedFailureReplicaOfAnEarlierRecoveryWithBlocksDatedAheadStopsNoLeader` and `TestExpectedFailureWatermarkOfAnEarlierRecoveryRevokesNoConfirmation` show the open cases.

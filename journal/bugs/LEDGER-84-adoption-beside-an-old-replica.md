@@ -11,3 +11,4 @@ and the old one stopped before the next entry. The steps of LEDGER-60 then repla
 Rolling upgrades from c6e7c95 needed no operator: three replicas with one down, and three or five with a reboot of each.
 
 **Tests.** `TestAdoptionNeedsAMajorityThatStoresTheNewIncarnation`. `TestExpectedFailureRebootedMajorityJoinsBesideAnOlderRelease` shows the cost, as a case of KNOWN-21.
+On real processes at 5e2efed, the moved and the rebooted replica wait beside one of c6e7c95, and name it as the reason.

@@ -6,6 +6,11 @@
 **Cause.** Such a watermark names no ledger, so a recovery matches it by its path alone.
 
 **Open.** Its file name is a hash of an instance id that an older backup lacks. So neither name nor content tells it from that backup's successor, and ignoring it would bring back the loss of LEDGER-72.
-Comparing the file's time with the head's would make that protection depend on two machines' clocks, and was not tried.
+
+**Failed attempt.** A successor has been recovered, so its term is at least 1,000. A build that ignored such watermarks with lower terms passed the tester's script.
+But it also accepted an old backup of c6e7c95 with one damaged character in its `instance` file (NODE-60), and replaced final block 4. Without the change, that backup is refused (one run each).
+
+**No safe fix exists.** In both cases the directory has a well-formed random id that does not hash to the watermark's name, and paths, terms and indexes can be equal.
+Times do not separate them either: the moved ledger may have stopped before the other one, as a backup does.
 
 **Test.** `TestExpectedFailureRecoveryIgnoresAnOlderWatermarkOfAnotherLedger`.

@@ -19,3 +19,5 @@ or none at c6e7c95. The limit is 9 s. Each cell is the longest time without a bl
 | One append connection; the other follower is then killed | 71 s, and a serving follower was 6 blocks behind | 3 s |
 | Both append connections | 33 s | 4 s |
 | The control connection, as a control | 3 s | 3 s |
+
+At 5e2efed, the first two rows took 3 s and 5 s.

@@ -15,3 +15,7 @@ instead, and caused OPS-33. Its lower threshold of 250,000 for accounts without 
 which is 100 minutes, and the replica's peak memory rose from 184 to 726 MiB. A cap would let a stranger lock new traders out for good. So would a
 price that rises with the count, because coins can be passed on and used again. An empty account cannot be deleted, since its sequence numbers prevent
 replays. A bound needs a fee or a locked reserve, which is a feature.
+
+**Failed attempt.** A prototype kept the accounts and their index in mapped files, which the kernel can evict. At 3,300,000 accounts, anonymous memory was 436 MiB instead of 2,389,
+beside 660 MiB of file pages. It still grew by 94 bytes for each account, presumably because a snapshot is encoded and stored as one buffer. So that is no bound.
+One also needs streamed snapshots and authorities on disk. That is possible without a rule change, and was not built.

@@ -41,6 +41,18 @@ func TestWatermarkDirectoryThatOthersCanWriteIsRefused(t *testing.T) {
 	require.ErrorContains(t, file.SaveWatermark(consensus.Watermark{}), "must not be writable by everyone")
 }
 
+func TestWatermarkDirectoryOfAnotherUserIsRefused(t *testing.T) {
+	directory := "/"
+	if os.Getuid() == 0 {
+		directory = t.TempDir()
+		if err := os.Chown(directory, 1, 1); err != nil {
+			t.Skipf("this user namespace maps no other user: %v", err)
+		}
+	}
+	_, err := require.Value(NewWatermarkFile(directory, "replica", ".")).LoadWatermark()
+	require.ErrorContains(t, err, "must belong to user")
+}
+
 func TestUnusableWatermarkPathIsAnError(t *testing.T) {
 	file := require.Value(NewWatermarkFile(t.TempDir(), "replica", "."))
 	require.NoError(t, os.Mkdir(file.Path+".pending"+watermarkSuffix, 0o700))

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,17 +10,19 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // recoverTwice recovers a ledger twice from one set of backups, first with a clock that differs by clockOffset. It leaves replica 2
 // stopped on the first recovery's branch, whose blocks are dated blockTimeOffset ahead, and the others on the second's.
-func recoverTwice(t *testing.T, clockOffset, blockTimeOffset time.Duration) *replicaFixture {
+// The second recovery includes the replicas at secondIndexes.
+func recoverTwice(t *testing.T, clockOffset, blockTimeOffset time.Duration, secondIndexes []int) *replicaFixture {
 	f := startReplicas(t, 3, service.Config{IsManual: true})
-	recoverReplicas := func() {
-		for index, directory := range f.Directories {
-			require.Value(service.Recover(directory, service.RecoverOptions{
+	recoverReplicas := func(indexes []int) {
+		for _, index := range indexes {
+			require.Value(service.Recover(f.Directories[index], service.RecoverOptions{
 				ReplicaIndex: &index, WatermarkDirectory: f.WatermarkDirectories[index], AbandonsLostBlocks: true,
 			}))
 		}
@@ -28,14 +31,14 @@ func recoverTwice(t *testing.T, clockOffset, blockTimeOffset time.Duration) *rep
 	backups, firstTime := []string{copyDirectory(t, f.Directories[0]), copyDirectory(t, f.Directories[1])}, time.Now().Add(clockOffset)
 	synctest.Test(t, func(*testing.T) {
 		time.Sleep(time.Until(firstTime.Round(0)))
-		recoverReplicas()
+		recoverReplicas(f.indexes)
 	})
 	f.Start(f.indexes...)
 	f.waitForRoles()
 	require.Value(f.StepAtTime(time.Now().Add(blockTimeOffset)))
 	f.extendAndStop(f.indexes...)
 	copy(f.Directories, backups)
-	recoverReplicas()
+	recoverReplicas(secondIndexes)
 	f.Start(0, 1)
 	f.extendAndStop(0, 1)
 	return f
@@ -69,7 +72,7 @@ func (f *replicaFixture) expectDivergence(expectedIndex int) {
 }
 
 func TestReplicaOfAnEarlierRecoveryWithAClockAheadExitsBesideALeader(t *testing.T) {
-	f := recoverTwice(t, time.Hour, 0)
+	f := recoverTwice(t, time.Hour, 0, []int{0, 1, 2})
 	f.Start(0, 1)
 	f.WaitForLeader(0, 1)
 	f.Start(2)
@@ -81,7 +84,7 @@ func TestReplicaOfAnEarlierRecoveryExits(t *testing.T) {
 	t.Parallel()
 	for _, clockOffset := range []time.Duration{-time.Hour, time.Hour} {
 		t.Run(clockOffset.String(), func(t *testing.T) {
-			f := recoverTwice(t, clockOffset, 0)
+			f := recoverTwice(t, clockOffset, 0, []int{0, 1, 2})
 			f.Start(0, 2)
 			f.expectNoService(0, 2)
 			f.Start(1)
@@ -95,7 +98,7 @@ func TestReplicaOfAnEarlierRecoveryExits(t *testing.T) {
 
 // LEDGER-83 is open if the abandoned blocks are dated after the second recovery, like blocks that a later rollback has lost.
 func TestExpectedFailureReplicaOfAnEarlierRecoveryWithBlocksDatedAheadStopsNoLeader(t *testing.T) {
-	f := recoverTwice(t, time.Hour, 2*time.Hour)
+	f := recoverTwice(t, time.Hour, 2*time.Hour, []int{0, 1, 2})
 	f.Reboot(2)
 	f.Start(0, 1)
 	f.WaitForLeader(0, 1)
@@ -104,6 +107,18 @@ func TestExpectedFailureReplicaOfAnEarlierRecoveryWithBlocksDatedAheadStopsNoLea
 	_, err := f.waitForExit(0, 1)
 	require.ErrorContains(t, err, "lacks published blocks")
 	t.Log("expected failure LEDGER-83: the leader of the kept branch exited")
+}
+
+// LEDGER-83 is open if replica 2 has kept its watermark, whose incarnations of the others follow the second recovery's.
+func TestExpectedFailureWatermarkOfAnEarlierRecoveryRevokesNoConfirmation(t *testing.T) {
+	f := recoverTwice(t, time.Hour, 0, []int{0, 1})
+	f.Start(0, 2)
+	t.Log("if replica 0 stays confirmed, LEDGER-83 no longer shows; make this a regression test, and update its row in README.md")
+	path := require.Value(filepath.Glob(filepath.Join(f.WatermarkDirectories[0], "*-0.watermark")))[0]
+	waittest.WaitUntil(t, "replica 0 has lost its confirmation", func() bool {
+		return bytes.Contains(require.Value(os.ReadFile(path)), []byte(`"replica_count":0`))
+	})
+	t.Log("expected failure LEDGER-83: the recovered replica needs another confirmation")
 }
 
 // showLostHeads recovers a ledger with a clock that is ahead, and runs a copy of it on another machine. It then calls prepareStart
