@@ -10,3 +10,6 @@
 - **Test:** `TestVersion3NodeWithoutItsElectedKeySendsHeartbeatsWhileCustodyPaysLate`.
 - **Open:** `ops30_suspended_lost_key.py` shows the limit with a suspended seat, and passes under version 4. The node cannot know that the payouts of the next 25 blocks will need
   no further suspension, and one heartbeat makes the lost key look healthy for that long. A pause of the withdrawals ends the wait.
+- **Failed attempt:** Sending the heartbeat for a suspended seat too, whenever the head has executed a batch. The script then passed in 2 of 2 runs.
+  But if the slow signer has 9.6% and the stopped one 20%, the rules then suspended the slow signer. Custody paid 4 COIN, and was still stalled 73 blocks later, with 67% signing.
+  Without the attempt it paid 247 COIN and kept paying (one run each).

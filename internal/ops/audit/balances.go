@@ -14,6 +14,8 @@ type traderAccount struct {
 	// Totals is kept modulo 2^64, so the order of a block's entries does not matter and an overdraft
 	// shows as a value above protocol.AmountMax.
 	Totals amounts
+	// WithdrawalEnds holds, by lane, the position after the account's last withdrawal. It outlasts the payouts' records.
+	WithdrawalEnds map[uint8]lanePosition
 }
 
 // balanceSheet is the audit's own account of who owns what.

@@ -152,3 +152,15 @@ func TestFeesOfAnotherOperatorAreReported(t *testing.T) {
 	f.produceBlock()
 	f.expectViolations(Conditions{}, "P3 received fees of 0.251 KAL, expected a share of at most 0.250 KAL")
 }
+
+func TestWithdrawalThatIsRepeatedAfterACompactionIsReported(t *testing.T) {
+	f := newFixture(t)
+	request := protocol.Withdraw{Asset: replaytest.USD, Amount: 2_000, To: alice}
+	withdrawals := f.NewOperations(alice, request, request)
+	f.produceBlock(f.NewDeposit(alice, replaytest.USD, 10_000, ""), withdrawals)
+	f.drainBatches()
+	f.expectViolations(Conditions{})
+	f.Payouts.deleteRecordsUpTo(f.Height())
+	f.produceBlock(withdrawals)
+	f.expectViolations(Conditions{}, "P6 already used")
+}

@@ -87,6 +87,7 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 	sender := source.transaction.Sender
 	switch operation := operation.(type) {
 	case protocol.Withdraw:
+		a.checkWithdrawalOrder(source)
 		a.Balances.debitAccount(sender, operation.Asset, operation.Amount)
 		a.addPayout(PayoutRecord{
 			ID: a.computePayoutID(source), Kind: protocol.Withdrawal,
@@ -105,6 +106,28 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 		a.auditHeartbeat(sender, operation)
 	default:
 		a.Governance.applyOperation(a.getHead().Height, sender, operation)
+	}
+}
+
+// lanePosition orders the operations of one lane of an account.
+type lanePosition struct {
+	Sequence       uint64
+	OperationIndex int
+}
+
+// checkWithdrawalOrder finds a repeated withdrawal whose first record has been compacted. addPayout finds the others.
+func (a *Auditor) checkWithdrawalOrder(source *operationContext) {
+	transaction := source.transaction
+	account := a.Balances.ensureAccount(transaction.Sender)
+	if account.WithdrawalEnds == nil {
+		account.WithdrawalEnds = map[uint8]lanePosition{}
+	}
+	end := account.WithdrawalEnds[transaction.Lane]
+	if cmp.Or(cmp.Compare(transaction.Sequence, end.Sequence), cmp.Compare(source.operationIndex, end.OperationIndex)) >= 0 {
+		account.WithdrawalEnds[transaction.Lane] = lanePosition{transaction.Sequence, source.operationIndex + 1}
+	} else if a.Payouts.byID[a.computePayoutID(source)] == nil {
+		a.addViolation(getPromise(protocol.Withdrawal), "a withdrawal of %s has sequence %d of lane %d, which was already used",
+			transaction.Sender, transaction.Sequence, transaction.Lane)
 	}
 }
 
