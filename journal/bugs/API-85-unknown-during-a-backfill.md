@@ -8,9 +8,8 @@
 
 **Fix:** Before a first line says `unknown`, a backfilling node asks the ledger. It answers `history_unavailable` if a block up to its head has the transaction,
 or if the ledger gives no answer within 0.5 s. That costs one ledger query for each such wait.
-A node that has pruned asks too, and gives that answer for a pruned block.
+A node that has pruned does the same.
 
-**Open:** If the ledger does not answer, a pruned outcome is still `unknown`. Refusing then would end new waits on every old node during each election of the ledger.
-`TestWaitForAPrunedOutcomeIsNotUnknownWithoutTheLedger` is the expected failure.
+**Cost:** While the ledger is silent, as in an election, such a node refuses a new wait by id for a transaction that it does not hold. Open waits and submissions continue.
 
-**Test:** `TestWaitReportsUnknownDuringABackfillOnlyIfNoMissingBlockHasTheTransaction`.
+**Tests:** `TestWaitReportsUnknownDuringABackfillOnlyIfNoMissingBlockHasTheTransaction` and `TestWaitForAPrunedOutcomeIsNotUnknownWithoutTheLedger` fail without the fix.

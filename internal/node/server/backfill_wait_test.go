@@ -93,10 +93,9 @@ func TestWaitForAPrunedOutcomeIsNotUnknown(t *testing.T) {
 	require.Equal(t, api.StageUnknown, stage)
 }
 
-// TestWaitForAPrunedOutcomeIsNotUnknownWithoutTheLedger is an expected failure: the open part of API-85.
 func TestWaitForAPrunedOutcomeIsNotUnknownWithoutTheLedger(t *testing.T) {
 	n := startPrunedNodeWithStatuses(t, nil)
-	if stage, err := n.waitForFirstUpdate(t, computeID(n.Events[0].Source.Transactions[0])); stage != api.StageUnknown {
-		t.Fatalf("the wait reported stage %q and error %v, but API-85 is marked as expected to fail", stage, err)
-	}
+	stage, err := n.waitForFirstUpdate(t, computeID(n.Events[0].Source.Transactions[0]))
+	require.Equal(t, "", stage)
+	require.Equal(t, true, hasCode(err, api.CodeHistoryUnavailable))
 }

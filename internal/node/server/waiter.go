@@ -272,8 +272,7 @@ func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 	return summary, nil
 }
 
-// checkAbsence returns an error if a block outside coverage includes the transaction id. During a backfill it also does so
-// if the ledger does not answer. Every old node has pruned, and its waits must outlast an election of the ledger.
+// checkAbsence returns nil only if the ledger excludes that a block outside coverage includes the transaction id.
 func (w *waiter) checkAbsence(ctx context.Context, id ledger.Hash, coverage api.Coverage) error {
 	ctx, cancel := context.WithTimeout(ctx, firstUpdateDelay)
 	defer cancel()
@@ -285,6 +284,9 @@ func (w *waiter) checkAbsence(ctx context.Context, id ledger.Hash, coverage api.
 			"transaction %s is in block %d, but this node has deleted its outcome; use another node", id, status.IncludedHeight)
 	case !coverage.Complete && (isIncluded || err != nil):
 		return newAbsenceError("transaction "+id.String(), api.Lookup{History: coverage})
+	case err != nil:
+		return render.NewError(api.CodeHistoryUnavailable, "transaction %s is in no block from %d on, and the ledger has not answered "+
+			"whether an older one has it; retry or use another node", id, coverage.RetainedFrom)
 	default:
 		return nil
 	}
