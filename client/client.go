@@ -122,6 +122,18 @@ func readState[T any](ctx context.Context, c *Client, path string, query url.Val
 	return response, err
 }
 
+// readRecord is readState for one record. A not_found does not say whether its node is stale, so the status decides whether to ask another.
+func readRecord[T any](ctx context.Context, c *Client, path string) (*T, error) {
+	index := c.nodes.currentIndex.Load()
+	response, err := readState[T](ctx, c, path, url.Values{})
+	if IsNotFound(err) && len(c.nodes.urls) > 1 {
+		if _, statusErr := c.SelectLiveNode(ctx); statusErr == nil && c.nodes.currentIndex.Load() != index {
+			return readState[T](ctx, c, path, url.Values{})
+		}
+	}
+	return response, err
+}
+
 func readTarget[T any](ctx context.Context, c *Client, target string) (*T, error) {
 	return readPreferred(ctx, c, target, func(response *T) bool { return !getAsOf(response).Stale })
 }

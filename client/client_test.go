@@ -126,6 +126,10 @@ func TestCollectPagesFollowsShortPagesUpToTheLimit(t *testing.T) {
 func TestSubscribeMovesOnFromANodeThatIsBehindAndEndsOnARefusal(t *testing.T) {
 	answerWith := func(messages ...api.StreamMessage) http.HandlerFunc {
 		return func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == statusPath {
+				_ = json.NewEncoder(writer).Encode(api.Status{State: api.StateLive})
+				return
+			}
 			connection, err := websocket.Accept(writer, request, nil)
 			if err != nil {
 				t.Error(err)

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func respondNever(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
@@ -59,5 +62,68 @@ func TestStreamLeavesAStaleNodeThatStillAdvances(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 9, message.Height)
 		break
+	}
+}
+
+func TestLookupLeavesAStaleNodeThatLacksTheRecord(t *testing.T) {
+	for name, lookUp := range map[string]func(*Client) error{
+		"order":    func(c *Client) error { _, err := c.LookupOrder(t.Context(), ledger.Address{1}, 7); return err },
+		"payout":   func(c *Client) error { _, err := c.LookupPayout(t.Context(), protocol.PayoutID{1}); return err },
+		"operator": func(c *Client) error { _, err := c.LookupOperator(t.Context(), ledger.Address{1}); return err },
+		"block":    func(c *Client) error { _, err := c.GetBlock(t.Context(), 9); return err },
+	} {
+		for _, isStale := range []bool{false, true} {
+			err := lookUp(startNodes(t, func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == statusPath {
+					fmt.Fprintf(writer, `{"state":"live","stale":%t}`, isStale)
+				} else {
+					http.Error(writer, `{"code":"not_found"}`, http.StatusNotFound)
+				}
+			}, respondWith(new(atomic.Int64), 200, `{"state":"live"}`)))
+			if IsNotFound(err) == isStale || (isStale && err != nil) {
+				t.Errorf("%s with isStale=%t: the error is %v", name, isStale, err)
+			}
+		}
+	}
+}
+
+func TestStreamYieldsNoOutdatedSnapshotOfAStaleNode(t *testing.T) {
+	// Each request after a connection, or after a stale status, gets the next of heads. The last one remains.
+	newNode := func(heads ...api.AsOf) http.HandlerFunc {
+		var headIndex atomic.Int64
+		return func(writer http.ResponseWriter, request *http.Request) {
+			head := heads[min(int(headIndex.Load()), len(heads)-1)]
+			if head.Stale || request.URL.Path != statusPath {
+				headIndex.Add(1)
+			}
+			if request.URL.Path == statusPath {
+				fmt.Fprintf(writer, `{"state":"live","stale":%t,"height":%d}`, head.Stale, head.Height)
+			} else if connection, err := websocket.Accept(writer, request, nil); err == nil {
+				_ = wsjson.Write(request.Context(), connection, api.StreamMessage{Type: api.MessageSnapshot, Height: head.Height})
+				_ = connection.Close(websocket.StatusGoingAway, "")
+			}
+		}
+	}
+	outdated := api.AsOf{Height: 5, Stale: true}
+	for name, test := range map[string]struct {
+		nodes           []http.HandlerFunc
+		expectedHeights []uint64
+	}{
+		"first connection": {[]http.HandlerFunc{newNode(outdated), newNode(api.AsOf{Height: 9})}, []uint64{9}},
+		"failover":         {[]http.HandlerFunc{newNode(api.AsOf{Height: 8}), newNode(outdated), newNode(api.AsOf{Height: 9})}, []uint64{8, 9}},
+		"restart":          {[]http.HandlerFunc{newNode(api.AsOf{Height: 8}, outdated, api.AsOf{Height: 9})}, []uint64{8, 9}},
+		"all stale":        {[]http.HandlerFunc{newNode(outdated), newNode(outdated)}, []uint64{5, 5}},
+		"false height":     {[]http.HandlerFunc{newNode(api.AsOf{Height: 1000}), newNode(api.AsOf{Height: 9})}, []uint64{1000, 9}},
+	} {
+		var heights []uint64
+		for message, err := range startNodes(t, test.nodes...).Subscribe(t.Context(), Subscription{}) {
+			require.NoError(t, err)
+			if heights = append(heights, message.Height); len(heights) == len(test.expectedHeights) {
+				break
+			}
+		}
+		if !slices.Equal(heights, test.expectedHeights) {
+			t.Errorf("%s: the snapshots have the heights %v, expected %v", name, heights, test.expectedHeights)
+		}
 	}
 }

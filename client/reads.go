@@ -31,7 +31,7 @@ func (c *Client) GetNetwork(ctx context.Context) (*api.Network, error) {
 
 // GetBlock returns the block at height and the state hash after it.
 func (c *Client) GetBlock(ctx context.Context, height uint64) (*api.Block, error) {
-	return readState[api.Block](ctx, c, fmt.Sprint("/v1/blocks/", height), url.Values{})
+	return readRecord[api.Block](ctx, c, fmt.Sprint("/v1/blocks/", height))
 }
 
 // ListMarkets returns every market.
@@ -135,7 +135,7 @@ func (c *Client) ListRejections(
 
 // LookupOrder returns owner's newest order with the given id, open or closed.
 func (c *Client) LookupOrder(ctx context.Context, owner ledger.Address, id uint64) (*api.OrderLookup, error) {
-	return readState[api.OrderLookup](ctx, c, formatAccountPath(owner, fmt.Sprint("orders/", id)), url.Values{})
+	return readRecord[api.OrderLookup](ctx, c, formatAccountPath(owner, fmt.Sprint("orders/", id)))
 }
 
 // LookupTransaction returns what a ledger transaction did on the exchange. That a node does not know a transaction
@@ -152,7 +152,7 @@ func (c *Client) LookupTransaction(ctx context.Context, id ledger.Hash) (*api.Tr
 
 // LookupPayout returns the state of a withdrawal or a refund.
 func (c *Client) LookupPayout(ctx context.Context, id protocol.PayoutID) (*api.PayoutLookup, error) {
-	return readState[api.PayoutLookup](ctx, c, "/v1/payouts/"+id.String(), url.Values{})
+	return readRecord[api.PayoutLookup](ctx, c, "/v1/payouts/"+id.String())
 }
 
 // GetLimit returns the collateral limit and the funds that it secures.
@@ -172,7 +172,7 @@ func (c *Client) GetSigners(ctx context.Context) (*api.Signers, error) {
 
 // LookupOperator returns the operator whose owner key or signing key has the given address.
 func (c *Client) LookupOperator(ctx context.Context, address ledger.Address) (*api.OperatorLookup, error) {
-	return readState[api.OperatorLookup](ctx, c, "/v1/operators/"+address.String(), url.Values{})
+	return readRecord[api.OperatorLookup](ctx, c, "/v1/operators/"+address.String())
 }
 
 func formatMarketPath(market, resource string) string {

@@ -50,11 +50,12 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 		for _, subscription := range subscriptions {
 			cursors[normalizeTopic(subscription.Topic)] = subscription.Cursor
 		}
-		refusalCount := 0
+		refusalCount, yieldedHeight := 0, uint64(0)
 		for delay := reconnectDelayInitial; ; delay = backoff.ComputeNext(delay, reconnectDelayInitial, reconnectDelayMax) {
 			index := c.nodes.currentIndex.Load()
 			subscribedCount := 0
-			err := c.streamFromNode(ctx, index, cursors, func(message *api.StreamMessage) bool {
+			err := c.streamFromNode(ctx, index, cursors, yieldedHeight, func(message *api.StreamMessage) bool {
+				yieldedHeight = max(yieldedHeight, message.Height)
 				if message.Type == api.MessageSubscribed {
 					subscribedCount++
 				}
@@ -105,11 +106,14 @@ func (c *Client) checkCursorHeights(ctx context.Context, cursors map[string]stri
 
 // streamFromNode passes one connection's messages to handle and advances cursors.
 func (c *Client) streamFromNode(
-	ctx context.Context, index int64, cursors map[string]string, handle func(*api.StreamMessage) bool,
+	ctx context.Context, index int64, cursors map[string]string, yieldedHeight uint64, handle func(*api.StreamMessage) bool,
 ) error {
 	var health streamHealth
 	ctx, cancel := c.watchNode(ctx, index, streamProbeInterval, health.isLive)
 	defer cancel()
+	if c.isOutdatedSource(ctx, index, yieldedHeight) {
+		return errStale
+	}
 	connection, err := c.dialStream(ctx, c.nodes.urls[index])
 	if err != nil {
 		return err
@@ -163,6 +167,28 @@ func (c *Client) streamFromNode(
 		if !handle(message) {
 			return errConsumerStopped
 		}
+	}
+}
+
+// isOutdatedSource reports whether the node at index is not current, and is below yieldedHeight or has a current replacement.
+// A snapshot ignores the cursor and is never marked as stale, so it would silently replace a newer value.
+func (c *Client) isOutdatedSource(ctx context.Context, index int64, yieldedHeight uint64) bool {
+	if yieldedHeight == 0 && len(c.nodes.urls) == 1 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
+	defer cancel()
+	switch status := c.fetchNodeStatus(ctx, index); {
+	case status.State == "" || isSelectable(status):
+		return false
+	case status.Height < yieldedHeight:
+		return true
+	default:
+		replacementIndex, found := c.findReplacement(context.WithoutCancel(ctx), index, false)
+		if found {
+			c.nodes.currentIndex.CompareAndSwap(index, replacementIndex)
+		}
+		return found
 	}
 }
 

@@ -40,6 +40,14 @@ func newAbsenceError(subject string, lookup api.Lookup) error {
 	}
 }
 
+// newLocalAbsenceError is newAbsenceError for an absence that the ledger has not confirmed. A 404 cannot be marked as stale.
+func newLocalAbsenceError(subject string, lookup api.Lookup) error {
+	if lookup.Stale {
+		return render.NewError(api.CodeBehind, "%s was not found as of block %d, but this node is stale; retry or use another node", subject, lookup.Height)
+	}
+	return newAbsenceError(subject, lookup)
+}
+
 type orderInput struct {
 	HeightInput
 	AddressInput
@@ -78,7 +86,7 @@ func (s *Server) getOrderFromHistory(sender client, input *orderInput) (api.Orde
 		r.sender = &sender
 		order, found := r.findLastOrder(input.Address, input.ID)
 		if !found {
-			return lookup, newAbsenceError(fmt.Sprintf("order %d of %s", input.ID, input.Address), lookup.Lookup)
+			return lookup, newLocalAbsenceError(fmt.Sprintf("order %d of %s", input.ID, input.Address), lookup.Lookup)
 		}
 		lookup.Order = r.renderOrder(order, input.DetailsInput)
 		lookup.Refund = r.findRefund(&lookup.Order)
@@ -98,7 +106,7 @@ func (s *Server) getPayout(_ context.Context, input *payoutInput) (api.PayoutLoo
 		lookup := api.PayoutLookup{Lookup: api.Lookup{AsOf: r.asOf, History: r.view.GetCoverage(history.ClassFunds)}}
 		found := r.findPayout(input.ID)
 		if found == nil {
-			return lookup, newAbsenceError("payout "+input.ID.String(), lookup.Lookup)
+			return lookup, newLocalAbsenceError("payout "+input.ID.String(), lookup.Lookup)
 		}
 		lookup.Payout, lookup.Summary = *found, render.SummarizePayout(*found)
 		lookup.Eviction = r.findEviction(found)

@@ -216,3 +216,21 @@ func TestBatchLookupSelectsOnePayout(t *testing.T) {
 	outcomes := getJSON[api.TransactionLookup](n, "/v1/transactions/%s?payout_id=%s", batch.ID, batch.Payouts[2].ID).Operations
 	require.Equal(t, []any{1, 2, batch.Payouts[2].ID}, []any{len(outcomes), outcomes[0].Index, outcomes[0].Payout.ID})
 }
+
+func TestStaleNodeReportsNoOrderOrPayoutAsAbsent(t *testing.T) {
+	n := startTestNode(t)
+	n.publishBlock()
+	n.waitForCompleteHistory()
+	paths := []string{"/v1/accounts/" + ledger.Address{1}.String() + "/orders/7", "/v1/payouts/" + protocol.PayoutID{1}.String()}
+	for _, path := range paths {
+		n.expectError(path, http.StatusNotFound, api.CodeNotFound, "does not exist")
+	}
+	stale := n.GetStatus()
+	stale.IsLedgerUnreachable = true
+	n.status.Store(&stale)
+	for _, path := range paths {
+		n.expectError(path, http.StatusServiceUnavailable, api.CodeBehind, "is stale")
+	}
+	// The ledger confirms the absence of a transaction.
+	n.expectError("/v1/transactions/"+ledger.Hash{1}.String(), http.StatusNotFound, api.CodeNotFound, "does not exist")
+}
