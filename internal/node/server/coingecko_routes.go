@@ -88,6 +88,12 @@ func (s *Server) getCoinGeckoBook(_ context.Context, input *coinGeckoBookInput) 
 	})
 }
 
+// The pages of one search for trades stay within costMax.
+const (
+	costTradesPage     = 10
+	tradesPageCountMax = 16
+)
+
 type coinGeckoTradesInput struct {
 	HeightInput
 	TickerID  string `query:"ticker_id" required:"true" example:"KAL_COIN"`
@@ -101,22 +107,18 @@ func (i *coinGeckoTradesInput) getExtraCost() int {
 	return cmp.Or(i.Limit, coinGeckoTradesMax) / itemsPerCost
 }
 
-func (s *Server) listCoinGeckoTrades(_ context.Context, input *coinGeckoTradesInput) (api.CoinGeckoTrades, error) {
+func (s *Server) listCoinGeckoTrades(ctx context.Context, input *coinGeckoTradesInput) (api.CoinGeckoTrades, error) {
 	market, err := s.parseMarket(input.TickerID)
 	if err != nil {
 		return api.CoinGeckoTrades{}, err
 	}
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.CoinGeckoTrades, error) {
-		query := history.PageQuery{Before: history.Newest, CountMax: cmp.Or(input.Limit, coinGeckoTradesMax)}
-		if input.EndTime > 0 {
-			query.Before = history.Position{Height: r.view.FindFirstHeightAt(history.ClassTrades, (input.EndTime+1)*msPerSecond)}
+		records, err := input.findTrades(r, getClient(ctx), market, tradesPageCountMax)
+		if err != nil {
+			return api.CoinGeckoTrades{}, err
 		}
-		page := r.view.ListTrades(market, query, func(trade *history.Trade) bool {
-			return trade.TimestampMs >= input.StartTime*msPerSecond &&
-				(input.Type == "" || input.Type == trade.TakerSide.String())
-		})
 		bySide := [2][]api.CoinGeckoTrade{{}, {}}
-		for _, record := range page.Records {
+		for _, record := range records {
 			trade := r.RenderTrade(record)
 			bySide[record.TakerSide] = append(bySide[record.TakerSide], api.CoinGeckoTrade{
 				TradeID: trade.ID, Price: trade.Price, BaseVolume: trade.Quantity, TargetVolume: trade.Value,
@@ -130,4 +132,30 @@ func (s *Server) listCoinGeckoTrades(_ context.Context, input *coinGeckoTradesIn
 			Sell:    bySide[protocol.Sell],
 		}, nil
 	})
+}
+
+// findTrades returns the newest trades that match i. The route has no cursor, so it is an error if pageCountMax pages leave the list short.
+func (i *coinGeckoTradesInput) findTrades(r *historyReader, sender client, market protocol.MarketID, pageCountMax int) (trades []history.Trade, err error) {
+	query := history.PageQuery{Before: history.Newest, CountMax: cmp.Or(i.Limit, coinGeckoTradesMax)}
+	if i.EndTime > 0 {
+		query.Before = history.Position{Height: r.view.FindFirstHeightAt(history.ClassTrades, (i.EndTime+1)*msPerSecond)}
+	}
+	for pageCount := 1; err == nil; pageCount++ {
+		var oldestMs uint64
+		page := r.view.ListTrades(market, query, func(trade *history.Trade) bool {
+			oldestMs = trade.TimestampMs
+			return trade.TimestampMs >= i.StartTime*msPerSecond && (i.Type == "" || i.Type == trade.TakerSide.String())
+		})
+		trades, query.CountMax = append(trades, page.Records...), query.CountMax-len(page.Records)
+		if page.Next == nil || query.CountMax == 0 || oldestMs < i.StartTime*msPerSecond {
+			return trades, nil
+		}
+		if pageCount == pageCountMax {
+			return nil, render.NewError(api.CodeTooLarge, "the search for query.type %q found %d trades and stopped at the time %d; "+
+				"lower query.limit, or narrow query.start_time and query.end_time", i.Type, len(trades), oldestMs/msPerSecond)
+		}
+		query.Advance(*page.Next)
+		err = r.server.limits.chargeClient(sender, costTradesPage)
+	}
+	return nil, err
 }

@@ -37,8 +37,8 @@ func (s *Server) servePage(writer http.ResponseWriter, request *http.Request) er
 		header.Set("Content-Type", "text/plain; charset=utf-8")
 		fmt.Fprint(writer, pageNotBuiltText)
 	default:
-		return render.NewError(api.CodeNotFound,
-			"no route matches %.16s %.200q; /openapi.json lists the routes", request.Method, request.URL.Path)
+		// The path may start with a token of the client's node URL, and clients print this text.
+		return render.NewError(api.CodeNotFound, "no route matches %.16s and this path; /openapi.json lists the routes", request.Method)
 	}
 	return nil
 }

@@ -142,8 +142,9 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 		case <-replay.finished:
 			encoded, err = replay.result, replay.err
 			work.releaseReplay(replay)
-			// A replay that started before min_height may end before blocks that are final by then.
-			needsReplay = replay.period.anchor.Block.Height < input.MinHeight && replay.period.ToMs < period.ToMs
+			// A replay that started before min_height, or before the end of the period, may lack blocks that are final by then.
+			needsReplay = (replay.period.anchor.Block.Height < input.MinHeight && replay.period.ToMs < period.ToMs) ||
+				(period.hasEnded && !replay.period.hasEnded)
 		case <-timeout:
 			httpserve.WriteJSON(writer, http.StatusAccepted,
 				api.StatementProgress{ReplayedHeight: replay.height.Load(), FinalHeight: replay.period.finalHeight})
@@ -168,6 +169,8 @@ type statementPeriod struct {
 	statement.Request
 	finalHeight uint64
 	anchor      statement.Anchor
+	// hasEnded is set if the requested end has passed.
+	hasEnded bool
 }
 
 func (i *statementInput) getRequest() statement.Request {
@@ -201,7 +204,7 @@ func (i *statementInput) resolvePeriod(r *historyReader) (statementPeriod, error
 		return period, render.NewError(api.CodeBehind, "this node's final blocks end at the time %d, so it may lack some up to query.to_ms %d; "+
 			"retry, use another node or choose an earlier period", final.TimestampMs, i.ToMs)
 	}
-	period.ToMs = min(i.ToMs, final.TimestampMs)
+	period.ToMs, period.hasEnded = min(i.ToMs, final.TimestampMs), isClosed || i.ToMs < nowMs
 	period.anchor.Block = ledger.BlockRef{Height: r.asOf.Height, Hash: r.asOf.BlockHash}
 	r.readState(func(state *exchange.State) { period.anchor.Totals = state.GetAccount(i.Address).SumBalances() })
 	return period, nil

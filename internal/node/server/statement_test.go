@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -204,4 +205,33 @@ func TestStatementThatADiskFaultPreventsIsUnavailable(t *testing.T) {
 	broken := &Server{options: Options{Genesis: n.options.Genesis, Backend: unreadableBackend{}, Ledger: n.ledger}}
 	_, err := broken.replayStatement(t.Context(), period, nil)
 	require.Equal(t, true, hasCode(convertStatementError(err), api.CodeHistoryUnavailable))
+}
+
+func TestStatementOfAnEndedPeriodIsNotAReplayFromBeforeItsEnd(t *testing.T) {
+	source := startTestNode(t)
+	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
+	var nowMs atomic.Int64
+	n := startPrunedNode(t, source.Network, func(options *Options) {
+		withShortWaitTimeout(options)
+		options.getTime = func() time.Time { return time.UnixMilli(nowMs.Load()) }
+	})
+	deposit := n.NewDeposit(buyer, replaytest.Coin, 777_000, "")
+	endMs := n.publishBlock(deposit).Source.TimestampMs
+	nowMs.Store(int64(endMs))
+	n.waitForCompleteHistory()
+	pollStatement := func(statusCode int) (response testResponse) {
+		getJSON[api.Page[api.Ticker]](n, "/v1/tickers?min_height=%d", n.getHeadRef().Height)
+		waittest.WaitUntil(t, "the statement has the expected status", func() bool {
+			response = n.sendRequest(http.MethodGet, fmt.Sprintf("/v1/accounts/%s/statement?to_ms=%d", buyer, endMs), "")
+			return response.statusCode == statusCode
+		})
+		return response
+	}
+	n.backfillMutex.Lock()
+	pollStatement(http.StatusAccepted)
+	for range ledger.FinalityDepth {
+		nowMs.Store(int64(n.publishBlock().Source.TimestampMs))
+	}
+	n.backfillMutex.Unlock()
+	require.Equal(t, true, strings.Contains(string(pollStatement(http.StatusOK).body), computeID(deposit).String()))
 }

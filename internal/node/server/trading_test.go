@@ -3,11 +3,15 @@ package server
 import (
 	"math"
 	"math/rand/v2"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -175,4 +179,45 @@ func TestCursorsVisitEveryItemOnce(t *testing.T) {
 	expectPagesToEqualWholeList[api.Payout](n, "/v1/accounts/%s/payouts?", buyer)
 	expectPagesToEqualWholeList[api.TokenTransfer](n, "/v1/accounts/%s/transfers?", buyer)
 	expectPagesToEqualWholeList[api.Rejection](n, "/v1/accounts/%s/rejections?", buyer)
+}
+
+func TestCoinGeckoTradesOfOneSideAreCompleteOrRefused(t *testing.T) {
+	n := startTestNode(t)
+	trade := n.publishTrade()
+	maker, taker := seller, buyer
+	// The buyer needs tokens for its fees.
+	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 250_000, ""),
+		n.NewOperations(buyer, newOrder(3, protocol.Buy, 4_000, 50_000)), n.NewOperations(seller, newOrder(3, protocol.Sell, 4_000, 50_000)))
+	// Each round has more trades of the other side than one page scans.
+	for round := range uint64(2) {
+		for block := range uint64(17) {
+			maker, taker = taker, maker
+			transactions := []ledger.IncludedTransaction{n.NewDeposit(maker, replaytest.Coin, 400_000, "")}
+			for index := range uint64(300) {
+				id := 10 + (round*17+block)*300 + index
+				transactions = append(transactions,
+					n.NewOperations(maker, newOrder(id, protocol.Buy, 4_000, 300)), n.NewOperations(taker, newOrder(id, protocol.Sell, 4_000, 300)))
+			}
+			require.Equal(t, 300, len(n.publishBlock(transactions...).Trades))
+		}
+		input := &coinGeckoTradesInput{Type: "buy"}
+		trades, err := readHistory(n.server, n.getHeadRef().Height, func(r *historyReader) ([]history.Trade, error) {
+			return input.findTrades(r, getClient(newClientContext(t, "client")), 0, 2)
+		})
+		if round > 0 {
+			require.Equal(t, true, hasCode(err, api.CodeTooLarge))
+			break
+		}
+		require.NoError(t, err)
+		require.Equal(t, 1, len(trades))
+	}
+	buys := getJSON[api.CoinGeckoTrades](n, "/v1/coingecko/historical_trades?ticker_id=KAL_COIN&type=buy").Buy
+	require.Equal(t, 1, len(buys))
+	require.Equal(t, trade.ID, buys[0].TradeID)
+}
+
+func TestUnknownRouteDoesNotEchoItsPath(t *testing.T) {
+	response := startTestNode(t).sendRequest(http.MethodGet, "/secret-token/v1/status", "")
+	require.Equal(t, http.StatusNotFound, response.statusCode)
+	require.Equal(t, false, strings.Contains(string(response.body), "secret-token"))
 }
