@@ -1,7 +1,10 @@
 package traderload
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -114,4 +117,22 @@ func TestTradersLoseNoCallWhenAGatewayDiesAmidForks(t *testing.T) {
 	require.Equal(t, nil, report.Violations)
 	require.Equal(t, steppedTraderCount*steppedRoundCount, report.CheckedCount)
 	waittest.WaitUntil(t, "a page has received a stream message", func() bool { return load.counters.pages.copyReport().MessageCount > 0 })
+}
+
+func TestFaultStartsOnlyOnceTheWorkersHaveConnected(t *testing.T) {
+	network := devnettest.StartWithGenesis(t, require.Value(NewGenesis(steppedTraderCount, 2)))
+	// The program false is a worker that never connects.
+	for executable, isFaultExpected := range map[string]bool{"false": false, require.Value(os.Executable()): true} {
+		config := Config{
+			Load: Load{TraderCount: steppedTraderCount, Seed: network.Network.Seed, OrderRate: 1, Duration: time.Minute}, ShardCount: 1, CallTimeout: time.Hour,
+			Executable: executable, Gateways: []Gateway{{URL: network.Nodes()[0].URL}}, LedgerURLs: []string{network.LedgerURL()},
+		}
+		hasFaultStarted := false
+		_, err := Run(t.Context(), config, Hooks{ReportPhase: func(string) {}, runDuringLoad: func(context.Context, time.Time) error {
+			hasFaultStarted = true
+			return errors.New("the fault ends the worker process")
+		}})
+		require.ErrorContains(t, err, "worker process")
+		require.Equal(t, isFaultExpected, hasFaultStarted)
+	}
 }

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/gob"
-	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -32,7 +32,7 @@ const (
 type Hooks struct {
 	// ReportPhase describes each phase as it starts.
 	ReportPhase func(description string)
-	// runDuringLoad gets the start time of the load. Its error fails the run.
+	// runDuringLoad gets the start time of the load, once all traders have connected. Its error fails the run.
 	runDuringLoad func(ctx context.Context, startTime time.Time) error
 }
 
@@ -60,13 +60,23 @@ func Run(ctx context.Context, config Config, hooks Hooks) (*Report, error) {
 	waitForChain := startChainReplay(ctx, base, genesis, config, start.Head.Height)
 	outputs := make([]workerOutput, config.ProcessCount)
 	group, groupCtx := errgroup.WithContext(ctx)
+	connected := make(chan struct{}, len(outputs))
 	for index := range outputs {
 		input := workerInput{Config: config, StartHeight: start.Head.Height}
 		input.Config.ShardIndex, input.Config.ShardCount = config.ShardIndex+index*config.ShardCount, config.ShardCount*len(outputs)
-		group.Go(func() error { return runWorkerProcess(groupCtx, &input, &outputs[index]) })
+		group.Go(func() error { return runWorkerProcess(groupCtx, &input, &outputs[index], connected) })
 	}
 	if hooks.runDuringLoad != nil {
-		group.Go(func() error { return hooks.runDuringLoad(groupCtx, config.StartTime) })
+		group.Go(func() error {
+			for range outputs {
+				select {
+				case <-connected:
+				case <-groupCtx.Done():
+					return groupCtx.Err()
+				}
+			}
+			return hooks.runDuringLoad(groupCtx, config.StartTime)
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -120,20 +130,27 @@ func (c *Config) computeProcessCount() int {
 	return min(1+int(uint64(connectionCount)/limit.Cur), c.TraderCount/c.ShardCount)
 }
 
-func runWorkerProcess(ctx context.Context, input *workerInput, output *workerOutput) error {
+func runWorkerProcess(ctx context.Context, input *workerInput, output *workerOutput, connected chan<- struct{}) error {
 	command := exec.CommandContext(ctx, input.Config.Executable, WorkerArguments...)
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/input.Config.ProcessCount)))
-	var stdout, stderr bytes.Buffer
-	command.Stdout, command.Stderr = &stdout, &stderr
-	stdin, err := command.StdinPipe()
-	if err == nil {
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	stdin, stdinErr := command.StdinPipe()
+	stdout, err := command.StdoutPipe()
+	if err = cmp.Or(stdinErr, err); err == nil {
 		err = command.Start()
 	}
 	if err == nil {
-		err = errors.Join(gob.NewEncoder(stdin).Encode(input), command.Wait())
+		encodeErr, decoder := gob.NewEncoder(stdin).Encode(input), gob.NewDecoder(stdout)
+		if err = decoder.Decode(new(int)); err == nil {
+			connected <- struct{}{}
+			err = decoder.Decode(output)
+		}
+		_, _ = io.Copy(io.Discard, stdout) // A worker cannot exit while its output is unread.
+		err = cmp.Or(command.Wait(), encodeErr, err)
 	}
 	if err != nil {
 		return fmt.Errorf("worker process: %w: %.2000s", cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(stderr.Bytes()))
 	}
-	return gob.NewDecoder(&stdout).Decode(output)
+	return nil
 }

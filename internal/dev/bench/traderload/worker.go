@@ -38,6 +38,7 @@ const (
 var WorkerArguments = []string{"bench", "traders-worker"}
 
 // workerInput and workerOutput are the standard input and output of a worker process, in gob encoding.
+// Before its workerOutput, a worker writes the number of its traders once they have connected.
 type workerInput struct {
 	Config      Config
 	StartHeight uint64
@@ -79,11 +80,15 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := w.connectTraders(ctx); err != nil {
 		return err
 	}
+	encoder := gob.NewEncoder(output)
+	if err := encoder.Encode(len(w.tradersByIndex)); err != nil {
+		return err
+	}
 	result := w.runCalls(ctx, arrivals)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return gob.NewEncoder(output).Encode(result)
+	return encoder.Encode(result)
 }
 
 func computeConnectDuration(traderCount int) time.Duration {
