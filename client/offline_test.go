@@ -217,7 +217,6 @@ func TestSettlementReadsAPrunedOutcomeFromOtherNodes(t *testing.T) {
 	}
 }
 
-// TestTransferIsSettledThroughAnOldHaltedNode is an expected failure: CLIENT-89.
 func TestTransferIsSettledThroughAnOldHaltedNode(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionIncluded, IncludedHeight: 1, Final: true},
@@ -227,12 +226,16 @@ func TestTransferIsSettledThroughAnOldHaltedNode(t *testing.T) {
 			if request.URL.Host != "0" && strings.HasPrefix(request.URL.Path, transactionsPath) {
 				return api.TransactionLookup{Status: api.TransactionPending}
 			}
+			if request.URL.Path == statusPath {
+				return api.Status{State: api.StateHalted, Halt: &api.Halt{TransactionID: ledger.Hash{1}}}
+			}
 			return getUpgradedResource(request)
 		}
 		_, err := f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, Sender: f.key.Address()})
-		if err == nil {
-			t.Fatal("the transfer was settled, but CLIENT-89 is marked as expected to fail")
-		}
+		// One node must not call an unexecuted withdrawal a wallet transfer.
 		require.ErrorContains(t, err, errNoSecondNode.Error())
+		outcome, err := f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, Sender: f.key.Address(), IsWalletTransfer: true})
+		require.NoError(t, err)
+		require.Equal(t, &api.Inclusion{Height: 1, Final: true}, outcome.Inclusion)
 	})
 }

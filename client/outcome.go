@@ -72,12 +72,14 @@ type UnconfirmedError struct {
 	Sender   ledger.Address
 	Lane     uint8
 	Sequence uint64
-	Cause    error
+	// IsWalletTransfer is set if the transaction does not concern the exchange, so that its inclusion is its success.
+	IsWalletTransfer bool
+	Cause            error
 }
 
 func (e *entry) newUnconfirmedError(cause error) *UnconfirmedError {
 	return &UnconfirmedError{
-		TransactionID: e.submission.id, ChainID: e.chainID,
+		TransactionID: e.submission.id, ChainID: e.chainID, IsWalletTransfer: !e.queueTime.IsZero() && e.exchange == nil,
 		Sender: e.transaction.Sender, Lane: e.transaction.Lane, Sequence: e.transaction.Sequence, Cause: cause,
 	}
 }
@@ -132,6 +134,8 @@ func (t *Trader) newDelivery(options sendOptions) nodeDelivery {
 	return nodeDelivery{sendOptions: options, confirmation: t.options.Confirmation, caller: callerWaiting, changed: wait.NewSignal()}
 }
 
+const walletTransferSummary = "The coins were transferred on the ledger."
+
 // waitForOutcome returns a copy of the outcome, which the caller may modify while the delivery goes on.
 func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.TransactionLookup, error) {
 	settled, err := t.waitUntilSettled(ctx, sent)
@@ -151,7 +155,7 @@ func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.Transact
 		return nil, err
 	}
 	if outcome.Inclusion != nil && sent.exchange == nil {
-		outcome.Summary = "The coins were transferred on the ledger."
+		outcome.Summary = walletTransferSummary
 	}
 	if sent.checkOutcome == nil || outcome.Inclusion == nil {
 		return &outcome, findRejection(&outcome)

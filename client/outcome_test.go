@@ -410,3 +410,16 @@ func TestRejectedCallWhoseRefundIsLateAwaitsItsFinality(t *testing.T) {
 		require.ErrorContains(t, getError(), "was rejected")
 	})
 }
+
+func TestRejectedSwitchOfAnotherProcessReportsItsUnusedAccount(t *testing.T) {
+	for _, isUnused := range []bool{false, true} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			f.reportedResources = func(*http.Request) any { return api.Controls{IsUnused: isUnused} }
+			err := f.checkExternalOutcome(t.Context(), ledger.Address{1}, &api.TransactionLookup{Operations: []api.OperationOutcome{
+				{Kind: "schedule_cancel_all", Status: api.OperationRejected, Reason: &api.Reason{Code: "insufficient_balance"}},
+			}})
+			_, isRejected := errors.AsType[*RejectedError](err)
+			require.Equal(t, []bool{true, isUnused}, []bool{isRejected, errors.Is(err, ErrUnusedAccount)})
+		})
+	}
+}

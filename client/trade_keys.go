@@ -25,7 +25,7 @@ var ErrTradeOnlyKey = errors.New("a trade-only key can only place, replace and c
 var ErrUnusedAccount = errors.New("the key's own address has never had an order")
 
 // errUncheckedSwitch is the cause of an *UnconfirmedError for a switch whose check got no answer.
-var errUncheckedSwitch = errors.New("the switch is set, but no node says whether its address is the trading account")
+var errUncheckedSwitch = errors.New("the change of the switch has executed, but no node says whether its address is the trading account")
 
 // switchCheckRetryBudget is short, because longer retries could delay the next renewal of the switch.
 const switchCheckRetryBudget = 1500 * time.Millisecond
@@ -199,15 +199,19 @@ func (t *Trader) getSwitchCheckClient() *Client {
 	return view
 }
 
-// checkSwitchInOutcome makes the check of CancelAllAfter for a transaction of sender that another call built.
+// checkSwitchInOutcome returns the rejection in outcome, and makes the check of CancelAllAfter, for a transaction of sender that another call built.
 func (t *Trader) checkSwitchInOutcome(ctx context.Context, sender ledger.Address, outcome *api.TransactionLookup) error {
+	rejection := findRejection(outcome)
 	if !slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
 		return operation.Kind == "schedule_cancel_all" && operation.Account.IsZero()
 	}) {
-		return nil
+		return rejection
 	}
 	isUnused, readErr := isAddressUnused(ctx, t.getSwitchCheckClient(), sender)
-	return newUnusedSwitchError(sender, isUnused, readErr)
+	if rejection != nil && isUnused {
+		return fmt.Errorf("%w; %w", rejection, ErrUnusedAccount)
+	}
+	return cmp.Or(rejection, newUnusedSwitchError(sender, isUnused, readErr))
 }
 
 // newUnusedSwitchError returns nil only if isUnused and readErr, the results of isAddressUnused, show that address is in use.

@@ -181,10 +181,8 @@ func acceptEmptyCancelAll(outcome *api.TransactionLookup, account ledger.Address
 func (t *Trader) checkExternalOutcome(ctx context.Context, sender ledger.Address, outcome *api.TransactionLookup) error {
 	rejection := findRejection(outcome)
 	switch {
-	case rejection == nil:
-		return t.checkSwitchInOutcome(ctx, sender, outcome)
 	case !isEmptyCancelAll(outcome):
-		return rejection
+		return t.checkSwitchInOutcome(ctx, sender, outcome)
 	case !outcome.Operations[0].Account.IsZero():
 		return acceptEmptyCancelAll(outcome, outcome.Operations[0].Account, false)
 	}

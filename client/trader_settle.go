@@ -54,7 +54,7 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 	status, err := readConfirmed(ctx, t.Client(), ledgerPath, describeInclusion)
 	if err != nil || !status.Final || status.IncludedHeight == 0 {
 		consumeSequence := t.consumeSequence
-		if node, err := nodes.SelectLiveNode(ctx); err == nil && node.State == api.StateHalted {
+		if isHalted(ctx, nodes) {
 			consumeSequence = t.consumeSequenceOnLedger
 		}
 		if consumeErr := consumeSequence(ctx, unconfirmed); consumeErr == nil {
@@ -69,13 +69,30 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 		return nil, err
 	}
 	target := transactionsPath + "/" + unconfirmed.TransactionID.String()
+	// A halted node of c6e7c95 or earlier reports a later block's transaction as pending for ever.
+	isInclusionSufficient := unconfirmed.IsWalletTransfer && isHalted(ctx, nodes)
+	if isInclusionSufficient {
+		nodes = t.Client()
+	}
 	outcome, err := readConfirmed(ctx, nodes, target, func(outcome *api.TransactionLookup) (string, bool) {
 		return fmt.Sprint(findRejection(outcome) == nil, len(outcome.Operations), len(outcome.WalletTransfers)), ConfirmFinal.isReachedBy(outcome.Inclusion)
 	})
+	if err != nil && isInclusionSufficient {
+		return &api.TransactionLookup{
+			Lookup: api.Lookup{Summary: walletTransferSummary}, ID: unconfirmed.TransactionID, Status: api.TransactionIncluded,
+			Sender: unconfirmed.Sender, Operations: []api.OperationOutcome{},
+			Inclusion: &api.Inclusion{Height: status.IncludedHeight, Final: true, TransactionID: unconfirmed.TransactionID},
+		}, nil
+	}
 	if err == nil && len(outcome.Operations)+len(outcome.WalletTransfers) == 0 {
 		return nil, newNoResultError(outcome.Inclusion)
 	}
 	return outcome, err
+}
+
+func isHalted(ctx context.Context, nodes *Client) bool {
+	status, err := nodes.SelectLiveNode(ctx)
+	return err == nil && status.State == api.StateHalted
 }
 
 func describeInclusion(status *api.LedgerTransaction) (result string, isDecided bool) {

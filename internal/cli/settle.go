@@ -25,8 +25,13 @@ func isDecided(err error) bool {
 
 // computeSettleChecksum binds the arguments of tx settle to each other and to the chain. No node can, because none may know
 // the transaction, and a no-op on another chain or with another sequence number would prove nothing about it.
+// The checksum also carries IsWalletTransfer, which has no flag.
 func computeSettleChecksum(unconfirmed *client.UnconfirmedError) string {
-	digest := sha256.Sum256(fmt.Appendln(nil, unconfirmed.ChainID, unconfirmed.TransactionID, unconfirmed.Sender, unconfirmed.Lane, unconfirmed.Sequence))
+	encoded := fmt.Appendln(nil, unconfirmed.ChainID, unconfirmed.TransactionID, unconfirmed.Sender, unconfirmed.Lane, unconfirmed.Sequence)
+	if unconfirmed.IsWalletTransfer {
+		encoded = append(encoded, "wallet transfer"...)
+	}
+	digest := sha256.Sum256(encoded)
 	return fmt.Sprintf("%x", digest[:4])
 }
 
@@ -78,6 +83,7 @@ Every other failure has the code unconfirmed.`,
 		}
 		defer trader.Close()
 		unconfirmed.ChainID = trader.Network().ChainID
+		unconfirmed.IsWalletTransfer = *checksum != computeSettleChecksum(&unconfirmed)
 		if *checksum != computeSettleChecksum(&unconfirmed) {
 			return fmt.Errorf("--checksum does not match TRANSACTION_ID, --from, --lane, --sequence and the node's chain %q; "+
 				"copy the arguments from the hint, and add the --node of the unconfirmed command", unconfirmed.ChainID)
