@@ -159,7 +159,7 @@ func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTran
 	err = t.checkAdmissible(transaction, account)
 	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused {
 		return &UnconfirmedError{
-			TransactionID: signed.ComputeID(), ChainID: signed.ChainID,
+			TransactionID: signed.ComputeID(), ChainID: signed.ChainID, IsWalletTransfer: !concernsExchange(t.network, transaction.Operations),
 			Sender: transaction.Sender, Lane: transaction.Lane, Sequence: transaction.Sequence,
 			Cause: fmt.Errorf("this call did not send it, but an earlier copy can execute once this cause ends: %s", refusal.Error()),
 		}

@@ -7,7 +7,7 @@ When the node could not read its history, an ordinary account got `unused_accoun
 
 **Cause:** `newUnusedSwitchError` took `history_unavailable` for an unused address, and any other failed read for one in use.
 
-**Fix:** The read is repeated for 1.5 s. Without an answer the call ends as unconfirmed, and says that the switch is set. Settling it repeats the check.
+**Fix:** The read is repeated for 1.5 s. Without an answer the call ends as unconfirmed, and says that the change has executed. It at first said "the switch is set" also after `cancel-after off`. Settling it repeats the check.
 
 **Cost:** Until one read of a Trader has succeeded, an overload also gives that error to an account's own key, unless it names its account.
 

@@ -9,4 +9,6 @@ The test's ledger also produced a block every 200 ms. 14ae5588 had removed the t
 **Fix.** The test is removed again. `TestTradersLoseNoCallWhenAGatewayDiesAmidForks` has the same fault on a manually stepped ledger, and accepts no error.
 `TestBenchTradersChecksEveryCallOfItsWorkerProcess` covers the command, and passed with the same pause.
 
-**Cost.** No test runs the command's own network of three replicas. Its fault can still precede a late worker, which ends the benchmark with an error.
+**Cost.** No test runs the command's own network of three replicas.
+
+**The command.** Its fault now waits until every worker has reported that its traders are connected. `TestFaultStartsOnlyOnceTheWorkersHaveConnected` fails without that.

@@ -43,7 +43,7 @@ func newAbsenceError(subject string, lookup api.Lookup) error {
 // newLocalAbsenceError is newAbsenceError for an absence that the ledger has not confirmed. A 404 cannot be marked as stale.
 func newLocalAbsenceError(subject string, lookup api.Lookup) error {
 	if lookup.Stale {
-		return render.NewError(api.CodeBehind, "%s was not found as of block %d, but this node is stale; retry or use another node", subject, lookup.Height)
+		return render.NewError(api.CodeHistoryUnavailable, "%s was not found as of block %d, but this node is stale; retry or use another node", subject, lookup.Height)
 	}
 	return newAbsenceError(subject, lookup)
 }

@@ -229,7 +229,7 @@ func TestStaleNodeReportsNoOrderOrPayoutAsAbsent(t *testing.T) {
 	stale.IsLedgerUnreachable = true
 	n.status.Store(&stale)
 	for _, path := range paths {
-		n.expectError(path, http.StatusServiceUnavailable, api.CodeBehind, "is stale")
+		n.expectError(path, http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "is stale")
 	}
 	// The ledger confirms the absence of a transaction.
 	n.expectError("/v1/transactions/"+ledger.Hash{1}.String(), http.StatusNotFound, api.CodeNotFound, "does not exist")

@@ -220,7 +220,7 @@ func TestStatementOfAnEndedPeriodIsNotAReplayFromBeforeItsEnd(t *testing.T) {
 	nowMs.Store(int64(endMs))
 	n.waitForCompleteHistory()
 	pollStatement := func(statusCode int) (response testResponse) {
-		getJSON[api.Page[api.Ticker]](n, "/v1/tickers?min_height=%d", n.getHeadRef().Height)
+		waittest.WaitUntil(t, "the history has the head", func() bool { return n.server.getHistoryHeight() == n.getHeadRef().Height })
 		waittest.WaitUntil(t, "the statement has the expected status", func() bool {
 			response = n.sendRequest(http.MethodGet, fmt.Sprintf("/v1/accounts/%s/statement?to_ms=%d", buyer, endMs), "")
 			return response.statusCode == statusCode

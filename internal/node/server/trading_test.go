@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -200,6 +201,7 @@ func TestCoinGeckoTradesOfOneSideAreCompleteOrRefused(t *testing.T) {
 			}
 			require.Equal(t, 300, len(n.publishBlock(transactions...).Trades))
 		}
+		waittest.WaitUntil(t, "the history has the head", func() bool { return n.server.getHistoryHeight() == n.getHeadRef().Height })
 		input := &coinGeckoTradesInput{Type: "buy"}
 		trades, err := readHistory(n.server, n.getHeadRef().Height, func(r *historyReader) ([]history.Trade, error) {
 			return input.findTrades(r, getClient(newClientContext(t, "client")), 0, 2)
