@@ -78,4 +78,22 @@ func (p *pool) recordStatus(queried *entry, status ledgerapi.TransactionStatus, 
 	}
 }
 
+// absentIDCountMax is the size at which a block ends a generation of absentIDs early. It bounds the work of updateAbsentIDs.
+const absentIDCountMax = 4096
+
+// updateAbsentIDs removes the ids that a new block may include. The others stay, because a request fails until all of its
+// transactions have an answer at once, and the queries for them can take many blocks.
+func (p *pool) updateAbsentIDs(hasSkippedBlocks bool) {
+	if len(p.absentIDs[0]) >= absentIDCountMax {
+		p.rotateAbsentIDs()
+	}
+	for _, ids := range p.absentIDs {
+		for id := range ids {
+			if hasSkippedBlocks || p.findHeight(id) != 0 {
+				delete(ids, id)
+			}
+		}
+	}
+}
+
 func (p *pool) rotateAbsentIDs() { p.absentIDs = [2]map[ledger.Hash]bool{{}, p.absentIDs[0]} }

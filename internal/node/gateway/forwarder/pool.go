@@ -65,7 +65,7 @@ type pool struct {
 	entriesByID map[ledger.Hash]*entry
 	// refusals holds by id the refusals of authentic entries since the last block, and in the block before.
 	refusals [2]map[ledger.Hash]State
-	// absentIDs holds the ids that a status query has found in no block since the last block, and in the block before.
+	// absentIDs holds the ids that a status query has found in no block, in this expiryInterval and in the one before.
 	absentIDs [2]map[ledger.Hash]bool
 	// admittedSlots counts the held entries that have wasAdmitted set.
 	admittedSlots map[slot]int

@@ -106,9 +106,9 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 	if height > p.headHeight+1 {
 		firstUncertainHeight = ledger.ComputeFinalHeight(p.headHeight) + 1
 	}
+	p.updateAbsentIDs(height > p.headHeight+1)
 	p.headHeight, p.overdueBytes = height, 0
 	p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
-	p.rotateAbsentIDs()
 	clear(p.laneHeads)
 	clear(p.freeSequences)
 	for _, held := range p.entries {
