@@ -35,8 +35,12 @@ func newMarketsCommand() *cobra.Command {
 			api.AsOf
 			Markets []api.Market          `json:"markets"`
 			Tickers map[string]api.Ticker `json:"tickers"`
-		}{markets.AsOf, markets.Items, tickersByMarket}
-		return printResult(command, result, func(output io.Writer) { printMarkets(output, markets.Items, tickersByMarket) })
+			History *api.Coverage         `json:"history,omitempty"`
+		}{markets.AsOf, markets.Items, tickersByMarket, tickers.History}
+		return printResult(command, result, func(output io.Writer) {
+			printMarkets(output, markets.Items, tickersByMarket)
+			printCoverage(output, tickers.History)
+		})
 	})
 }
 

@@ -218,3 +218,16 @@ func TestSubmittedOrSettledCancelAllWithoutOrdersAgreesWithTheOnlineCommand(t *t
 	s.requireOutput(0, "cancel --all --key $NEW_KEY", "")
 	requireOfflineResult(0, "cancel --all", "No order was open in account "+tradeKey)
 }
+
+func TestMarketsOfABackfillingNodeAreMarked(t *testing.T) {
+	for _, isComplete := range []bool{false, true} {
+		node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"history":{"complete":%t}}`, isComplete)
+		}))
+		defer node.Close()
+		_, stdout, _ := runLine("markets --node " + node.URL)
+		require.Equal(t, !isComplete, strings.Contains(stdout, "backfilling"))
+		_, stdout, _ = runLine("markets --json --node " + node.URL)
+		require.Equal(t, true, strings.Contains(strings.ReplaceAll(stdout, " ", ""), fmt.Sprintf(`"complete":%t`, isComplete)))
+	}
+}

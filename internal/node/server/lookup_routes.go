@@ -89,6 +89,9 @@ func (s *Server) getOrderFromHistory(sender client, input *orderInput) (api.Orde
 			return lookup, newLocalAbsenceError(fmt.Sprintf("order %d of %s", input.ID, input.Address), lookup.Lookup)
 		}
 		lookup.Order = r.renderOrder(order, input.DetailsInput)
+		if lookup.Order.Status != api.OrderOpen && hasGapAbove(lookup.History, order.Height) {
+			return lookup, newAbsenceError(fmt.Sprintf("the newest order %d of %s", input.ID, input.Address), lookup.Lookup)
+		}
 		lookup.Refund = r.findRefund(&lookup.Order)
 		lookup.Eviction = r.findEviction(lookup.Refund)
 		lookup.Summary = render.SummarizeOrder(lookup.Order, lookup.Refund)
@@ -249,4 +252,9 @@ func (s *Server) completeWalletTransfer(ctx context.Context, lookup *api.Transac
 		lookup.Inclusion = &api.Inclusion{Height: height, TimestampMs: block.TimestampMs, Final: true, TransactionID: lookup.ID}
 		return nil
 	})
+}
+
+// hasGapAbove reports whether a block above height remains to be backfilled.
+func hasGapAbove(coverage api.Coverage, height uint64) bool {
+	return slices.ContainsFunc(coverage.Missing, func(missing api.HeightRange) bool { return missing.To > height })
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -233,4 +235,42 @@ func TestStaleNodeReportsNoOrderOrPayoutAsAbsent(t *testing.T) {
 	}
 	// The ledger confirms the absence of a transaction.
 	n.expectError("/v1/transactions/"+ledger.Hash{1}.String(), http.StatusNotFound, api.CodeNotFound, "does not exist")
+}
+
+func TestBackfillingNodeReportsNoClosedOrderThatAMissingBlockMaySupersede(t *testing.T) {
+	source := startTestNode(t)
+	source.publishBlock(source.NewOperations(seller, newOrder(7, protocol.Sell, 4_100, 1_000), protocol.CancelOrder{ID: 7}))
+	for range 10 {
+		source.publishBlock()
+	}
+	n := newTestNode(t, source.Network)
+	n.options.Ledger = truncatedLedger{n.ledger, 8}
+	n.startServer()
+	n.publishBlock(n.NewOperations(seller, newOrder(8, protocol.Sell, 4_100, 1_000), protocol.CancelOrder{ID: 8}, newOrder(9, protocol.Sell, 4_100, 1_000)))
+	path := "/v1/accounts/" + seller.String() + "/orders/"
+	require.Equal(t, api.OrderCancelled, getJSON[api.OrderLookup](n, "%s8", path).Order.Status)
+	require.Equal(t, api.OrderOpen, getJSON[api.OrderLookup](n, "%s9?details=true", path).Order.Status)
+	waittest.WaitUntil(t, "the backfill has restored order 7", func() bool {
+		n.publishBlock()
+		return len(getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders?status=closed", seller).Items) == 2
+	})
+	n.expectError(path+"7", http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "backfilling")
+}
+
+// truncatedLedger streams no block above lastHeight.
+type truncatedLedger struct {
+	Ledger
+	lastHeight uint64
+}
+
+func (l truncatedLedger) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
+	height := fromHeight
+	_ = l.Ledger.FollowBlocks(ctx, fromHeight, func(update ledger.BlockUpdate) error { // Only ctx ends the stream.
+		if height++; height > l.lastHeight+1 {
+			return context.Canceled
+		}
+		return handle(update)
+	})
+	<-ctx.Done()
+	return ctx.Err()
 }
