@@ -19,7 +19,7 @@ These verdicts come from reading, except the first two.
 
 | Loosening | Why the old check was wrong |
 |---|---|
-| 200 seeds for a planted bug, not 20 | The test claims that CI's simulation finds the bug, and CI runs 200. The first seed for `rotation_before_refunds` is 89. |
+| 200 seeds for a planted bug, not 20 | The test claims that CI's simulation finds the bug, and CI runs 200. The first seed for `rotation_before_refunds` was 89, and is 176 since the cross rates are on the chain. |
 | A gateway's loss amid forks has one replica, and the own network of `bench traders` no test | The old test depends on the machine's speed. It was restored and removed again ([FLAKY-7](FLAKY-7-fault-precedes-connection.md)), so this gap remains. |
 | Two planted replication bugs run without the check of progress | They must still lose a block. A stall that ends the run first would not show that. |
 | 99% of a fixed rate under three times the load | That rate no longer exists. Its successor requires 90% of the capacity at loads of 1.2, 3 and 10. The real throughput is KNOWN-26. |

@@ -2,10 +2,7 @@
 
 package simulation
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
 func TestVersion3FreezeIsFoundWithNothingPlanted(t *testing.T) {
 	searchSeeds(t, Options{RulesVersion: 3}, violationFreezableCustody)
@@ -19,11 +16,6 @@ func TestLostKeysFreezeNoCurrentVersionWithNothingPlanted(t *testing.T) {
 	t.Parallel()
 	summary := requireValue(RunSeeds(t.Context(), 1, max(*seedCount, 40), Options{NodeCount: 14, LosesKeys: true}, func(Result) {}))
 	for _, failure := range summary.Failures {
-		// CORE-120 is a race, so every change of the nodes' timing moves it to other seeds.
-		if len(failure.Violations) == 1 && strings.HasSuffix(failure.Violations[0], "a threshold can use the relay") {
-			t.Logf("seed %d shows the expected failure of CORE-120: %s", failure.Seed, failure.Violations[0])
-			continue
-		}
 		t.Errorf("seed %d: %q", failure.Seed, failure.Violations)
 	}
 	for _, name := range []string{"fault_lost_key", "blocks_with_suspension", "rotations"} {

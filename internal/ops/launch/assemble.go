@@ -42,6 +42,9 @@ func Assemble(
 ) (*Summary, error) {
 	genesis := &protocol.Genesis{Catalog: catalog, Parameters: protocol.NewDefaultParameters()}
 	return options.completeGenesis(ctx, genesis, func(_ uint64, balances balanceSheet) (balanceSheet, error) {
+		if accountsMax := genesis.Parameters[protocol.AccountsMax]; uint64(len(tokens)) > accountsMax {
+			return nil, fmt.Errorf("the allocations have %d holders, more than accounts_max %d, which no vote can raise", len(tokens), accountsMax)
+		}
 		for _, allocation := range tokens {
 			for asset, amount := range allocation.Balances {
 				balances[asset].add(allocation.Owner, amount)

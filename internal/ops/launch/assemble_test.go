@@ -194,8 +194,14 @@ func TestRepeatedCreateAccountsAwaitsThePaymentsOfAnInterruptedRun(t *testing.T)
 func TestInvalidInputsAndDryRunsSendNothing(t *testing.T) {
 	f := newLaunchFixture(t)
 	for expected, corrupt := range map[string]func(){
-		"expected 25 (signers_min)":            func() { f.options.Parameters = nil },
-		"rules_version is 1000":                func() { f.options.Parameters[protocol.RulesVersion] = 1_000 },
+		"expected 25 (signers_min)": func() { f.options.Parameters = nil },
+		"rules_version is 1000":     func() { f.options.Parameters[protocol.RulesVersion] = 1_000 },
+		"more than accounts_max": func() {
+			f.options.Parameters[protocol.AccountsMax] = 100
+			for index := range byte(100) {
+				f.tokens = append(f.tokens, protocol.Allocation{Owner: ledger.Address{9, index}, Balances: f.tokens[0].Balances})
+			}
+		},
 		"already in use":                       func() { f.options.Entries[1] = f.options.Entries[0] },
 		"both have endpoint":                   func() { f.options.Entries[1].Endpoint = f.options.Entries[0].Endpoint },
 		"is for custody account":               func() { f.options.Entries[1].Custody = alice },
