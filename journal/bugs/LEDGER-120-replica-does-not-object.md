@@ -8,6 +8,9 @@ The third started during their leader's 10 s wait, with the newer blocks. It exi
 **Fix.** A replica shows its own until it first has a leader, and before it exits because its log has diverged. The leader's accepted losses decide, as for a node.
 All four variants then stop with `lost-heads.json`, in two runs each. After `--abandon-lost-blocks` the ledger continues.
 
+A model that tested the fix found that a replica followed such a leader, and showed nothing, if both branches had equal terms (6 of 6 runs).
+It now continues until a leader has checked its heads. No Go test covers that case. By reading, it remains if the replica fails to apply a block within its first 500 ms.
+
 **Cost.** A replica that returns with blocks that nobody has abandoned now stops the ledger. Its own exit can take 5 s longer.
 
 **Test.** `TestReplicaStopsALeaderThatLacksItsFinalBlocks`.

@@ -21,5 +21,8 @@ The loss then does not cover that header. Both cases now stop with `lost-heads.j
 The cost is that a second recovery from a backup before the first records the same number. A node with the first one's blocks can then stop it before its first block,
 and the operator repeats `--abandon-lost-blocks`. A ledger that runs from a directory without the record marks nothing; step 1 of a recovery forbids starting one.
 
+A model that tested this fix found that it read `accepted-losses.json` before each block, so a leader with a hung file system kept leading.
+The losses are now in memory (`TestBlockProductionDoesNotReadTheAcceptedLosses`).
+
 **Tests.** `TestRecoveryWithAClockAheadAcceptsNoLaterLoss`, `TestBackupOfARecoveryWithAClockAheadAcceptsNoLaterLoss`, `TestNodeCanStopReplicasThatWereRestoredToARecoveryWithAClockAhead`
 and `TestFormerMachineOfARecoveryWithAClockAheadAcceptsNoLaterLoss`.

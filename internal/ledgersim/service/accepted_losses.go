@@ -84,6 +84,7 @@ func (d *dataDirectory) addAcceptedLosses(added ...acceptedLoss) error {
 }
 
 func (d *dataDirectory) saveAcceptedLosses(losses []acceptedLoss) error {
+	d.cachedLosses.Store(&losses)
 	encoded, _ := json.Marshal(losses) // No field can fail to encode.
 	return d.saveFile(acceptedLossesFileName, encoded)
 }

@@ -83,14 +83,13 @@ func (b *blockProducer) extendChain(
 	produce func(current *ledgersim.Ledger, timestampMs uint64) (ledgersim.Extension, error),
 ) (extension ledgersim.Extension, err error) {
 	var cutTime time.Time
-	losses, _ := b.replica.directory.loadAcceptedLosses() // An unreadable file accepts no loss.
 	err = b.proposeUpdate(func(current *ledgersim.Ledger) (_ store.Update, err error) {
 		// Encoding a snapshot holds the mutex. Before a block, that postpones the block; after
 		// one, it would delay the admission of the transactions that answer the block.
 		b.replica.snapshots.saveIfDue(current)
 		cutTime = time.Now()
 		timestampMs := uint64(b.replica.computeBlockTime().UnixMilli())
-		current.SetBranchMin(computeBranchMin(losses, timestampMs))
+		current.SetBranchMin(computeBranchMin(*b.replica.directory.cachedLosses.Load(), timestampMs))
 		extension, err = produce(current, timestampMs)
 		return store.Update{Extension: extension}, err
 	})

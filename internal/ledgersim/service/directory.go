@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -76,6 +77,8 @@ type dataDirectory struct {
 	chain *store.Chain
 	// lossesMutex serializes the changes of acceptedLossesFileName.
 	lossesMutex sync.Mutex
+	// cachedLosses is that file's content, for block production. No timeout would end a leader's hung read.
+	cachedLosses atomic.Pointer[[]acceptedLoss]
 }
 
 // IsInitialized reports whether directory holds a ledger or a mirror.

@@ -43,6 +43,8 @@ func startProducer(opened *replica) *Producer {
 	}
 	forClients, forReplicas := p.newHandlers()
 	p.handler = forClients
+	losses, _ := opened.directory.loadAcceptedLosses() // An unreadable file accepts no loss.
+	opened.directory.cachedLosses.Store(&losses)
 	opened.markFutureLosses(opened.group.GetAgreedTime())
 	opened.group.Start(forReplicas)
 	if opened.peers.CountReplicas() > 1 {

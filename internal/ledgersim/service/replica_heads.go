@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
@@ -19,15 +20,16 @@ const (
 	ownHeadsTimeout = 5 * time.Second
 )
 
-// reportOwnHeads lets a replica stop a leader that lacks its blocks, as a node can. Such a replica never joins that leader:
-// it waits for a copy that is refused, or exits with consensus.ErrDiverged. reportOwnHeads returns after the group has stopped.
+// reportOwnHeads lets a replica stop a leader that lacks its blocks, as a node can. Such a replica usually
+// waits for a copy that is refused, or exits with consensus.ErrDiverged. reportOwnHeads returns after the group has stopped.
 func (r *replica) reportOwnHeads() {
 	lifetime := r.group.Lifetime()
 	for wait.Sleep(lifetime, ownHeadsRetryDelay) {
-		if leadership, _ := r.group.GetLeadership(); leadership != nil {
+		// Following a leader proves nothing, because two branches can have equal terms.
+		leadership, _ := r.group.GetLeadership()
+		if isChecked := (leadership != nil && leadership.IsLocal) || r.showOwnHeads(lifetime); isChecked && leadership != nil {
 			break
 		}
-		r.showOwnHeads(lifetime)
 	}
 	<-lifetime.Done()
 	if errors.Is(context.Cause(lifetime), consensus.ErrDiverged) {
@@ -37,17 +39,18 @@ func (r *replica) reportOwnHeads() {
 }
 
 // showOwnHeads sends the newest signed headers to every other replica, until a leader has checked them or ownHeadsTimeout passes.
-func (r *replica) showOwnHeads(ctx context.Context) {
+func (r *replica) showOwnHeads(ctx context.Context) (isChecked bool) {
 	tip := r.feed.getTip()
 	heads, err := r.feed.loadHeads(tip, tip.getHead().Height)
 	if err != nil {
 		r.config.Logger.Warn("cannot load the signed heads for the leader", "error", err)
-		return
+		return false
 	}
 	body, _ := json.Marshal(heads) // No field can fail to encode.
 	ctx, cancel := context.WithTimeout(ctx, ownHeadsTimeout)
 	defer cancel()
 	var requests sync.WaitGroup
+	var hasVerdict atomic.Bool
 	for _, index := range r.peers.ListOtherIndexes() {
 		requests.Go(func() {
 			defer cancel()
@@ -56,9 +59,11 @@ func (r *replica) showOwnHeads(ctx context.Context) {
 					return
 				}
 			}
+			hasVerdict.Store(true)
 		})
 	}
 	requests.Wait()
+	return hasVerdict.Load()
 }
 
 // sendHeads reports whether the replica at index leads and has checked the ledgerapi.SignedHeads in body.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
@@ -59,4 +60,14 @@ func TestReplicaStopsALeaderThatLacksItsFinalBlocks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBlockProductionDoesNotReadTheAcceptedLosses(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, service.Config{EnableAdmin: true})
+	path := filepath.Join(f.directory, "accepted-losses.json")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	_, err := f.Client.Step(t.Context())
+	require.NoError(t, require.Value(os.OpenFile(path, os.O_RDWR, 0)).Close()) // It ends a blocked read.
+	require.NoError(t, err)
 }
