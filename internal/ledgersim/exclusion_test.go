@@ -160,3 +160,24 @@ func TestPayoutsDoNotLowerWhatAFillerNeedsToExcludeADeposit(t *testing.T) {
 		require.Equal(t, 0, countBlocksUntilDeposit(376, 125, movesCoins))
 	}
 }
+
+// LEDGER-122 is open for coins that custody returns, because they have lost their count of slots.
+func TestExpectedFailureRefundsDoNotLowerWhatAFillerNeeds(t *testing.T) {
+	t.Parallel()
+	const depositUnits, traderIndex = 80 * coinUnits, 128
+	f := newUnsignedFixture(slices.Concat([]uint64{coinUnits * coinUnits, depositUnits + 74, 74}, slices.Repeat([]uint64{1}, 125), []uint64{coinUnits}), ledgersim.Options{})
+	f.submitNext(traderIndex, newTransfers(1, recipient, coinUnits))
+	for blockIndex := range 10 {
+		richIndex := 1 + blockIndex%2
+		f.submitNext(0, slices.Concat(newTransfers(399, recipient, 1), newTransfers(1, f.addresses[3-richIndex], depositUnits)))
+		for index := 3; index < traderIndex; index++ {
+			f.submitNext(index, newTransfers(1, f.addresses[index], 1))
+		}
+		f.submitNext(richIndex, slices.Concat(newTransfers(74, f.addresses[richIndex], 1), newTransfers(1, f.addresses[0], depositUnits)))
+		f.ProduceBlock(0)
+	}
+	if f.countPendingOf(traderIndex) != 1 {
+		t.Fatal("LEDGER-122 no longer shows; make this a regression test, and remove its row from README.md")
+	}
+	t.Log("expected failure LEDGER-122: 161 times the trader's coins exclude its deposit")
+}
