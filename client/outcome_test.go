@@ -372,6 +372,12 @@ func TestSwitchIsUnconfirmedUntilANodeAnswersItsCheck(t *testing.T) {
 		require.Equal(t, true, isUnconfirmed)
 		_, err := f.SettleTransaction(t.Context(), unconfirmed)
 		requireUnconfirmed(t, err)
+		getError = f.startCall(func() (*api.TransactionLookup, error) { return f.CancelAllAfter(t.Context(), 0) })
+		f.base.produceBlocks(finalBlocks + 3)
+		requireUnconfirmed(t, getError())
+		if message := getError().Error(); !strings.Contains(message, "has executed") || strings.Contains(message, "is set") {
+			t.Errorf("the error for blockCount 0 is %q, expected an executed change and no claim that the switch is set", message)
+		}
 		refusalsLeft = len(f.nodes)
 		require.Value(f.SettleTransaction(t.Context(), unconfirmed))
 	})

@@ -86,6 +86,9 @@ func newOrdersCommand() *cobra.Command {
 				fmt.Fprintln(output, "More orders follow; raise --limit to list them.")
 			}
 			printCoverage(output, orders.History)
+			if filter.IsClosed {
+				printPruning(output, orders.History)
+			}
 		})
 	})
 }
@@ -111,5 +114,18 @@ func formatStatus(status string, reason *api.Reason) string {
 func printCoverage(output io.Writer, coverage *api.Coverage) {
 	if coverage != nil && !coverage.Complete {
 		fmt.Fprintln(output, "This node is still backfilling its history, so older records may be missing.")
+	}
+}
+
+// printPruning prints one notice for the latest block that retention has deleted from any of coverages.
+func printPruning(output io.Writer, coverages ...*api.Coverage) {
+	var retainedFrom uint64
+	for _, coverage := range coverages {
+		if coverage != nil && coverage.Pruned {
+			retainedFrom = max(retainedFrom, coverage.RetainedFrom)
+		}
+	}
+	if retainedFrom > 0 {
+		fmt.Fprintf(output, "This node has pruned its history, so records before block %d may be missing.\n", retainedFrom)
 	}
 }

@@ -145,6 +145,8 @@ func (r *lookupRunner) showAccount(arguments []string) error {
 		printSection(output, "Token transfers", statement.TokenTransfers, printTokenTransfers)
 		printSection(output, "Rejected operations", statement.Rejections, printRejections)
 		printCoverage(output, statement.Deposits.History)
+		printPruning(output, statement.Fills.History, statement.Deposits.History, statement.Payouts.History,
+			statement.TokenTransfers.History, statement.Rejections.History)
 	})
 }
 

@@ -117,6 +117,7 @@ func newTradesCommand() *cobra.Command {
 				}
 			})
 			printCoverage(output, trades.History)
+			printPruning(output, trades.History)
 		})
 	})
 }

@@ -1,6 +1,15 @@
 package cli_test
 
-import "testing"
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+)
 
 func TestStatementAndReservesDescribeDeposit(t *testing.T) {
 	s := startTraderSession(t)
@@ -12,4 +21,38 @@ func TestStatementAndReservesDescribeDeposit(t *testing.T) {
 	s.requireOutput(1, "statement --from 2020-01-02 --to 2020-01-01", "a later end")
 	s.requireOutput(1, "statement --from 01/02/2020 --to 2020-03-01", "expected a date such as")
 	s.requireOutput(0, "reserves", `COIN +80.000 +80.000 +0.000.*worth 20.000 KAL.*covers 100.00%`)
+}
+
+func TestStatementOfAnOpenPeriodRequiresTheCurrentHeight(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/status" {
+			fmt.Fprint(writer, `{"state":"live","height":70}`)
+			return
+		}
+		writer.Header().Set("Content-Type", "text/csv")
+		fmt.Fprintf(writer, "time,height,%s\n", request.URL.Query().Get("min_height"))
+	}))
+	defer node.Close()
+	for end, expected := range map[string]string{"2999-12-31": "time,height,70\n", "2020-01-02": "time,height,\n"} {
+		_, stdout, _ := runLine(fmt.Sprintf("statement %s --from 2020-01-01 --to %s --node %s", ledger.Address{1}, end, node.URL))
+		require.Equal(t, expected, stdout)
+	}
+}
+
+func TestListsOfAPrunedNodeAreMarked(t *testing.T) {
+	address := ledger.Address{1}.String()
+	for _, isPruned := range []bool{false, true} {
+		node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			// Deposits have a longer retention than fills.
+			fmt.Fprintf(writer, `{"state":"live","history":{"complete":true,"pruned":%t,"retained_from":40}}`,
+				isPruned && !strings.HasSuffix(request.URL.Path, "/deposits"))
+		}))
+		defer node.Close()
+		for _, command := range []string{"trades KAL/COIN", "orders --closed " + address, "lookup " + address} {
+			_, stdout, stderr := runLine(command + " --node " + node.URL)
+			if strings.Contains(stdout, "before block 40") != isPruned {
+				t.Errorf("%s printed %q and %q with pruned=%t", command, stdout, stderr, isPruned)
+			}
+		}
+	}
 }

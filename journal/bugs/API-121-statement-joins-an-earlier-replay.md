@@ -10,4 +10,4 @@
 
 **Cost:** A second replay.
 
-**Test:** `TestStatementOfAnEndedPeriodIsNotAReplayFromBeforeItsEnd` fails without the node's fix.
+**Test:** `TestStatementOfAnEndedPeriodIsNotAReplayFromBeforeItsEnd` fails without the node's fix, and `TestStatementOfAnOpenPeriodRequiresTheCurrentHeight` without the CLI's.
