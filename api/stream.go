@@ -86,6 +86,8 @@ type StreamMessage struct {
 	Cursor      string `json:"cursor,omitempty"`
 	Height      uint64 `json:"height"`
 	FinalHeight uint64 `json:"final_height"`
+	// Stale is set by client.Subscribe while the last status of the sending node is not current.
+	Stale bool `json:"-"`
 
 	Block *Block `json:"block,omitempty"`
 	// Book holds, in an update, only the changed levels. A quantity of zero removes a level.

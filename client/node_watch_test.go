@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -124,6 +125,65 @@ func TestStreamYieldsNoOutdatedSnapshotOfAStaleNode(t *testing.T) {
 		}
 		if !slices.Equal(heights, test.expectedHeights) {
 			t.Errorf("%s: the snapshots have the heights %v, expected %v", name, heights, test.expectedHeights)
+		}
+	}
+}
+
+// newStreamNode answers each connection with messages, and each status request with the result of isStale.
+func newStreamNode(isStale func() bool, messages ...api.StreamMessage) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == statusPath {
+			fmt.Fprintf(writer, `{"state":"live","stale":%t}`, isStale())
+		} else if connection, err := websocket.Accept(writer, request, nil); err == nil {
+			for _, message := range messages {
+				_ = wsjson.Write(request.Context(), connection, message)
+			}
+			_ = connection.Close(websocket.StatusGoingAway, "")
+		}
+	}
+}
+
+func TestStreamMarksMessagesWhileItsOnlyNodeIsStale(t *testing.T) {
+	newStatus := func(isStale bool) api.StreamMessage {
+		return api.StreamMessage{Topic: api.TopicStatus, Status: &api.Status{State: api.StateLive, AsOf: api.AsOf{Stale: isStale}}}
+	}
+	book := api.StreamMessage{Type: api.MessageSnapshot}
+	node := newStreamNode(func() bool { return true }, book, newStatus(false), book, newStatus(true), book)
+	var marks []bool
+	for message, err := range startNodes(t, node).Subscribe(t.Context(), Subscription{}) {
+		require.NoError(t, err)
+		if marks = append(marks, message.Stale); len(marks) == 3 {
+			break
+		}
+	}
+	require.Equal(t, [3]bool{true, false, true}, [3]bool(marks))
+}
+
+func TestStreamTriesEveryNodeBeforeItRepeatsOne(t *testing.T) {
+	for _, refusal := range []*api.Error{
+		{Status: http.StatusGone, Code: api.CodeCursorExpired}, {Status: http.StatusServiceUnavailable, Code: api.CodeOverloaded},
+	} {
+		snapshot := api.StreamMessage{Type: api.MessageSnapshot, Height: 9}
+		var probeCount atomic.Int64
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		nodes := startNodes(t,
+			newStreamNode(func() bool { return false }, api.StreamMessage{Error: refusal}),
+			newStreamNode(func() bool {
+				if probeCount.Add(1) > 4 {
+					cancel()
+				}
+				return true
+			}),
+			func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != statusPath { // No probe selects this node.
+					newStreamNode(nil, snapshot)(writer, request)
+				}
+			})
+		for message, err := range nodes.Subscribe(ctx, Subscription{}) {
+			require.NoError(t, err)
+			require.Equal(t, snapshot.Height, message.Height)
+			break
 		}
 	}
 }

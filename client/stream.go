@@ -27,6 +27,8 @@ const (
 	reconnectDelayInitial = 50 * time.Millisecond
 	topicRetryDelay       = time.Second
 	reconnectDelayMax     = 3 * time.Second
+	// streamTopicCountMax is a node's limit for one connection.
+	streamTopicCountMax = 32
 )
 
 var errConsumerStopped = errors.New("consumer stopped the iteration")
@@ -39,7 +41,8 @@ type Subscription struct {
 }
 
 // Subscribe streams the messages of subscriptions. When a connection fails it resumes each topic
-// after its last message, on the next node, so no update is lost or repeated.
+// after its last message, on the next node, so no update is lost or repeated. The messages of a node that is not
+// current have Stale set.
 //
 // The iteration ends with an error: the cause of ctx's end, or an *api.Error for a topic that a
 // node refuses. A node that has just loaded a snapshot cannot resume older cursors, so the error is
@@ -50,9 +53,9 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 		for _, subscription := range subscriptions {
 			cursors[normalizeTopic(subscription.Topic)] = subscription.Cursor
 		}
-		refusalCount, yieldedHeight := 0, uint64(0)
+		rotation, yieldedHeight := streamRotation{isTried: make([]bool, len(c.nodes.urls))}, uint64(0)
 		for delay := reconnectDelayInitial; ; delay = backoff.ComputeNext(delay, reconnectDelayInitial, reconnectDelayMax) {
-			index := c.nodes.currentIndex.Load()
+			index := rotation.selectNode(c.nodes.currentIndex.Load())
 			subscribedCount := 0
 			err := c.streamFromNode(ctx, index, cursors, yieldedHeight, func(message *api.StreamMessage) bool {
 				yieldedHeight = max(yieldedHeight, message.Height)
@@ -65,14 +68,14 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 				return
 			}
 			if subscribedCount == len(cursors) {
-				refusalCount, delay = 0, reconnectDelayInitial
+				rotation.resetAttempts()
+				delay = reconnectDelayInitial
 			}
 			if hasErrorCode(err, api.CodeBehind) && len(c.nodes.urls) > 1 {
 				err = cmp.Or(c.checkCursorHeights(ctx, cursors), err)
 			}
 			isNodeSpecific := hasErrorCode(err, api.CodeCursorExpired) || hasErrorCode(err, api.CodeUpgradeRequired)
-			if isNodeSpecific && refusalCount+1 < len(c.nodes.urls) {
-				refusalCount++
+			if isNodeSpecific && rotation.recordRefusal(index) {
 				err = nil
 			} else if isNodeFailure(err) {
 				wait.Sleep(ctx, max(delay, getRetryAfter(err)))
@@ -85,6 +88,38 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 			c.nodes.skipNode(index, nil)
 		}
 	}
+}
+
+// streamRotation makes a stream try every node before it repeats one. The pool alone may return to a live node that refuses the stream.
+type streamRotation struct {
+	isTried []bool
+	// attemptCount counts the connections since the last success, or from the first refusal on.
+	attemptCount int
+	hasRefusal   bool
+}
+
+func (r *streamRotation) resetAttempts() { r.attemptCount, r.hasRefusal = 0, false }
+
+// selectNode returns the first node from index on that this round has not tried.
+func (r *streamRotation) selectNode(index int64) int64 {
+	if r.attemptCount%len(r.isTried) == 0 {
+		clear(r.isTried)
+	}
+	for r.isTried[index] {
+		index = (index + 1) % int64(len(r.isTried))
+	}
+	r.isTried[index] = true
+	r.attemptCount++
+	return index
+}
+
+// recordRefusal reports whether a node remains untried since the first refusal.
+func (r *streamRotation) recordRefusal(index int64) (hasUntriedNode bool) {
+	if !r.hasRefusal {
+		r.attemptCount, r.hasRefusal = 0, true
+		r.selectNode(index)
+	}
+	return r.attemptCount < len(r.isTried)
 }
 
 // checkCursorHeights returns api.CodeCursorExpired if current nodes contradict a cursor, which they would never reach.
@@ -111,8 +146,12 @@ func (c *Client) streamFromNode(
 	var health streamHealth
 	ctx, cancel := c.watchNode(ctx, index, streamProbeInterval, health.isLive)
 	defer cancel()
-	if c.isOutdatedSource(ctx, index, yieldedHeight) {
-		return errStale
+	statusCtx, cancelStatus := context.WithTimeout(ctx, nodeRequestTimeout)
+	status := c.fetchNodeStatus(statusCtx, index)
+	cancelStatus()
+	health.isStale.Store(status.State != "" && !isSelectable(status))
+	if health.isStale.Load() && (status.Height < yieldedHeight || c.selectReplacement(ctx, index)) {
+		return errStale // A snapshot ignores the cursor, so it would replace a newer value.
 	}
 	connection, err := c.dialStream(ctx, c.nodes.urls[index])
 	if err != nil {
@@ -122,11 +161,11 @@ func (c *Client) streamFromNode(
 	health.connection = connection
 	go func() {
 		defer cancel()
-		c.waitForStall(ctx, index, connection)
+		c.waitForStall(ctx, index, &health)
 	}()
 	topics := slices.Collect(maps.Keys(cursors))
 	_, yieldsStatus := cursors[api.TopicStatus]
-	if !yieldsStatus && len(c.nodes.urls) > 1 {
+	if !yieldsStatus && len(topics) < streamTopicCountMax {
 		topics = append(topics, api.TopicStatus)
 	}
 	for _, topic := range topics {
@@ -143,7 +182,9 @@ func (c *Client) streamFromNode(
 		}
 		if message.Status != nil {
 			health.isSelectable.Store(isSelectable(message.Status))
+			health.isStale.Store(!isSelectable(message.Status))
 		}
+		message.Stale = health.isStale.Load()
 		if message.Error != nil && message.Error.Code == api.CodeRateLimited && slices.Contains(topics, message.Topic) {
 			// A new connection would pay for every topic again, and so never pass the limit.
 			request := api.StreamRequest{Type: api.RequestSubscribe, Topic: message.Topic, Cursor: cursors[message.Topic]}
@@ -170,26 +211,13 @@ func (c *Client) streamFromNode(
 	}
 }
 
-// isOutdatedSource reports whether the node at index is not current, and is below yieldedHeight or has a current replacement.
-// A snapshot ignores the cursor and is never marked as stale, so it would silently replace a newer value.
-func (c *Client) isOutdatedSource(ctx context.Context, index int64, yieldedHeight uint64) bool {
-	if yieldedHeight == 0 && len(c.nodes.urls) == 1 {
-		return false
+// selectReplacement reports whether it has found a current node to replace the node at index.
+func (c *Client) selectReplacement(ctx context.Context, index int64) bool {
+	replacementIndex, found := c.findReplacement(context.WithoutCancel(ctx), index, false)
+	if found {
+		c.nodes.currentIndex.CompareAndSwap(index, replacementIndex)
 	}
-	ctx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
-	defer cancel()
-	switch status := c.fetchNodeStatus(ctx, index); {
-	case status.State == "" || isSelectable(status):
-		return false
-	case status.Height < yieldedHeight:
-		return true
-	default:
-		replacementIndex, found := c.findReplacement(context.WithoutCancel(ctx), index, false)
-		if found {
-			c.nodes.currentIndex.CompareAndSwap(index, replacementIndex)
-		}
-		return found
-	}
+	return found
 }
 
 // streamHealth replaces the HTTP probes of a stream's node by the status topic and pings.
@@ -197,6 +225,8 @@ type streamHealth struct {
 	// connection is set before isSelectable.
 	connection   *websocket.Conn
 	isSelectable atomic.Bool
+	// isStale follows the last status from any source, and isSelectable only the status topic.
+	isStale atomic.Bool
 }
 
 func (h *streamHealth) isLive(ctx context.Context) bool {
@@ -226,7 +256,7 @@ func (c *Client) dialStream(ctx context.Context, nodeURL string) (*websocket.Con
 
 // waitForStall returns when the connection is dead or the node applies no blocks. A node that is paused,
 // halted or cut off from the ledger never closes its connections.
-func (c *Client) waitForStall(ctx context.Context, index int64, connection *websocket.Conn) {
+func (c *Client) waitForStall(ctx context.Context, index int64, health *streamHealth) {
 	var previous *api.Status
 	for sleep(ctx, healthCheckInterval) == nil {
 		status, err := c.getNodeStatus(ctx, index)
@@ -235,9 +265,10 @@ func (c *Client) waitForStall(ctx context.Context, index int64, connection *webs
 				return
 			}
 			previous = status
+			health.isStale.Store(!isSelectable(status))
 		}
 		pingCtx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
-		err = connection.Ping(pingCtx)
+		err = health.connection.Ping(pingCtx)
 		cancel()
 		if err != nil {
 			return

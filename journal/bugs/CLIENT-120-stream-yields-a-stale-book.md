@@ -9,6 +9,6 @@
 **Fix:** It reads the status first. It skips a node that is not current if another is, or if that node is below a height that the stream has yielded.
 A current node is never skipped, so a false height cannot block a stream.
 
-**Cost:** One status request for each connection, except a single node's first.
+**Cost:** One status request for each connection.
 
 **Test:** `TestStreamYieldsNoOutdatedSnapshotOfAStaleNode` fails without the fix.

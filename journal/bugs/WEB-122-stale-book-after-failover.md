@@ -7,7 +7,7 @@
 **Cause:** A connection subscribed before it knew its node's status.
 
 **Fix:** With several nodes, it first probes the node, and leaves it for a current one. If there is none, the probe and then the status topic mark each book as `stale`. A first attempt used only the topic, but a real node sent the book first. The TypeScript part of the tester's script passes.
-A node that lags by up to three blocks is not stale, and a stream of a single node has no mark.
+A node that lags by up to three blocks is not stale. CLIENT-130 covers a single node.
 
 **Cost:** One status request before each connection subscribes, or up to 1 s if the node is not current.
 

@@ -25,6 +25,7 @@ test.each<[string, (subscription: ReceivedRequest) => void]>([
   injectFault(first);
   const second = await nodes[1].receiveStreamRequest();
   expect(second.request).toEqual({ type: "subscribe", topic: "trades:KAL/COIN", cursor: "8:hash" });
+  second.sendMessage("snapshot", 8, { topic: "status", status: { state: "live" } });
   second.sendMessage("rollback", 7);
   expect(await readNext(events)).toEqual({ type: "rollback", items: [], height: 7, finalHeight: 5, cursor: "7:hash" });
 });
@@ -234,19 +235,44 @@ test("a stream subscribes on no stale node while another is current", async () =
   expect(await Promise.race(nodes.map((node, index) => node.receiveStreamRequest().then(() => index)))).toBe(1);
 });
 
-test("a book is stale for as long as its node is", async () => {
+test.each([1, 2])("with %i listed nodes, a book is stale for as long as its node is", async (nodeCount) => {
   const nodes = [await startFakeNode(() => ({ state: "live", stale: true })), await startFakeNode()];
-  const books = createClient(nodes).watchOrderBook("KAL/COIN");
+  const books = createClient(nodes.slice(0, nodeCount)).watchOrderBook("KAL/COIN");
   const first = readNext(books);
+  const status = await nodes[0].receiveStreamRequest(true);
   const { sendMessage } = await nodes[0].receiveStreamRequest();
   // A node can send the book before the status.
   sendMessage("snapshot", 5, { book: { bids: [], asks: [["2.000", "1.00"]] } });
   expect(await first).toMatchObject({ nonce: 5, stale: true });
-  sendMessage("snapshot", 30, { topic: "status", status: { state: "live" } });
   sendMessage("progress", 30);
+  status.sendMessage("snapshot", 30, { status: { state: "live" } });
   const { asks, nonce, stale } = await readNext(books);
   expect([asks, nonce, stale]).toEqual([[["2.000", "1.00"]], 30, undefined]);
-  sendMessage("snapshot", 30, { topic: "status", status: { state: "live", stale: true } });
-  sendMessage("progress", 34);
-  expect(await readNext(books)).toMatchObject({ nonce: 34, stale: true });
+  status.sendMessage("snapshot", 30, { status: { state: "live", stale: true } });
+  expect(await readNext(books)).toMatchObject({ nonce: 30, stale: true });
 });
+
+test("an event of the only node is stale if that node is", async () => {
+  const node = await startFakeNode(() => ({ state: "live", stale: true }));
+  const first = readNext(createClient([node]).watchTrades("KAL/COIN"));
+  (await node.receiveStreamRequest()).sendMessage("update", 8, { trades: [trade] });
+  expect(await first).toMatchObject({ height: 8, stale: true });
+});
+
+test.each([createErrorBody(410, "cursor_expired"), createErrorBody(503, "overloaded")])(
+  "after $code from a live node, a stream passes a stale node and reaches the third",
+  async (error) => {
+    const nodes = [await startFakeNode(), await startFakeNode(), await startFakeNode()];
+    // The first node is the only replacement that a probe finds, until the stream has left the second.
+    const probeCounts = [0, 0, 0];
+    const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (url) => {
+      const index = nodes.findIndex((node) => String(url).startsWith(`${node.url}/`));
+      probeCounts[index]++;
+      return Response.json({ state: "live", stale: index > 0 && probeCounts[index] <= probeCounts[1] });
+    });
+    onTestFinished(() => spy.mockRestore());
+    void createClient(nodes).watchBlocks({ cursor: "1:hash" }).next();
+    (await nodes[0].receiveStreamRequest()).sendMessage("error", 0, { error });
+    expect(await Promise.race(nodes.map((node, index) => node.receiveStreamRequest().then(() => index)))).toBe(2);
+  },
+);

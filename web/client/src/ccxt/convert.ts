@@ -184,13 +184,13 @@ export function convertTokenTransfer(transfer: wire.TokenTransfer): ccxt.Transfe
 
 /** Converts a topic's messages to events. A message without data becomes an empty update, which carries the cursor. */
 export async function* convertMessages<T>(
-  messages: AsyncIterable<wire.StreamMessage>,
+  messages: AsyncIterable<wire.StreamMessage & Heights>,
   extractItems: (message: wire.StreamMessage) => T[] | undefined,
 ): AsyncGenerator<ccxt.StreamEvent<T>, void> {
   for await (const message of messages) {
     const { height, final_height: finalHeight, cursor = "" } = message;
     const type = message.type === "rollback" ? "rollback" : "update";
-    yield { type, items: extractItems(message) ?? [], height, finalHeight, cursor };
+    yield { type, items: extractItems(message) ?? [], height, finalHeight, cursor, ...convertFreshness([message]) };
   }
 }
 

@@ -215,7 +215,7 @@ export interface LedgerEntry extends Timestamped, Finality {
 }
 
 /** One event of a resumable stream. */
-export interface StreamEvent<T> {
+export interface StreamEvent<T> extends Freshness {
   /** An update holds the items of block height, possibly none. A rollback revokes every item above height. */
   type: "update" | "rollback";
   items: T[];

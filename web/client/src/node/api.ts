@@ -191,7 +191,7 @@ export class NodeApi {
       if (!(error instanceof ExchangeError && error.code === "not_found")) throw error;
     }
     if (isRetry) return undefined;
-    await this.#pool.leaveStaleNode(this.#pool.currentUrl);
+    if (this.#pool.nodeCount > 1) await this.#pool.leaveStaleNode(this.#pool.currentUrl);
     return this.#pool.currentUrl === url ? undefined : this.#find(path, query, true);
   }
 }

@@ -237,7 +237,10 @@ export class NodePool {
   }
 
   /** Like leaveStaleNode, after a new check of the custody address, for a stream that has connected to url. */
-  async checkStreamNode(url: string): Promise<"current" | "stale" | "unavailable" | "other_exchange"> {
+  async checkStreamNode(
+    url: string,
+    needsProbe: boolean,
+  ): Promise<"current" | "stale" | "unavailable" | "other_exchange"> {
     if (this.#custodyAddress !== undefined) {
       // The node may have restarted with another exchange since its last check.
       this.#verifiedUrls.delete(url);
@@ -247,12 +250,12 @@ export class NodePool {
         return error instanceof CustodyMismatch ? "other_exchange" : "unavailable";
       }
     }
-    return this.leaveStaleNode(url);
+    return needsProbe ? this.leaveStaleNode(url) : "current";
   }
 
   /** Probes the node at url. It is unavailable if it is not current and a live node has replaced it. */
   async leaveStaleNode(url: string): Promise<"current" | "stale" | "unavailable"> {
-    if (this.nodeCount === 1 || (await probeNode(url))) return "current";
+    if (await probeNode(url)) return "current";
     const replacement = await this.#findLiveNode(url);
     if (replacement === undefined) return "stale";
     if (this.#currentUrl === url) this.#currentUrl = replacement;

@@ -13,7 +13,7 @@ const CONNECT_DURATION_MS_MAX = 30_000;
 /** A live node sends its status with each 3-second block, so it is never probed. */
 const PROBE_INTERVAL_MS = 3500;
 
-/** With several nodes, stale is set while the last status of the sending node is not current. */
+/** stale is set while the last status of the sending node is not current. */
 export type MarkedMessage = wire.StreamMessage & { stale?: boolean };
 
 export interface Subscription {
@@ -22,8 +22,8 @@ export interface Subscription {
   readonly resumes: boolean;
   /** The position to resume after. The connection advances it. */
   cursor?: string;
-  /** The number of nodes in a row that refused cursor as expired. The connection maintains it. */
-  expiredCount?: number;
+  /** Once a node has refused cursor as expired, that node and those tried since. The connection maintains it. */
+  cursorTriedUrls?: Set<string>;
   handleMessage(message: MarkedMessage): void;
   /** Called once if the subscription ends for any cause but unsubscribing. */
   handleError(error: Error): void;
@@ -36,6 +36,10 @@ export class StreamConnection {
   readonly #closingTopics = new Set<string>();
   /** The nodes that have contradicted the option custodyAddress since a node was last usable. */
   readonly #refusedUrls = new Set<string>();
+  /** The nodes tried since a topic last advanced. The pool alone may return to a live node that refuses streams. */
+  readonly #triedUrls = new Set<string>();
+  /** For each topic that does not resume, a progress message at its last position on this socket. */
+  readonly #progressMessages = new Map<string, wire.StreamMessage>();
   #socket: WebSocket | undefined;
   /** No request is sent to an unchecked node. */
   #nodeState: "unchecked" | "current" | "stale" = "unchecked";
@@ -65,6 +69,7 @@ export class StreamConnection {
   addSubscription(subscription: Subscription): void {
     this.#subscriptions.set(subscription.topic, subscription);
     if (this.#subscriptions.size === 1) {
+      this.#triedUrls.clear();
       this.#openSocket();
     } else {
       this.#sendSubscribe(subscription);
@@ -87,11 +92,21 @@ export class StreamConnection {
 
   #deleteTopic(topic: string): void {
     this.#subscriptions.delete(topic);
+    this.#progressMessages.delete(topic);
     if (this.#subscriptions.size === 0) this.#closeSocket();
   }
 
+  #selectUrl(): string {
+    const { currentUrl, urls } = this.pool;
+    if (this.#triedUrls.size === urls.length) this.#triedUrls.clear();
+    const url = [currentUrl, ...urls].find((candidate) => !this.#triedUrls.has(candidate)) ?? currentUrl;
+    this.#triedUrls.add(url);
+    this.#subscriptions.forEach(({ cursorTriedUrls }) => cursorTriedUrls?.add(url));
+    return url;
+  }
+
   #openSocket(): void {
-    const url = this.pool.currentUrl;
+    const url = this.#selectUrl();
     const socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/stream`);
     const reconnect = (): void => this.#scheduleReconnect(url);
     this.#socket = socket;
@@ -117,14 +132,18 @@ export class StreamConnection {
       }
       if (message?.error?.code === "behind") void this.#checkCursorHeight(message.topic);
       if (!message || (message.error && isRetryableStatus(message.error.status))) return reconnect();
-      this.#setTimer(reconnect, this.idleTimeoutMs);
-      if (message.status && isSelectable(message.status)) postponeProbe();
+      const isCurrentStatus = message.status && isSelectable(message.status);
+      // One URL may be a load balancer, so the connection's own status topic must not keep it on a stalled node.
+      if (isCurrentStatus || this.#subscriptions.has(message.topic)) this.#setTimer(reconnect, this.idleTimeoutMs);
+      if (isCurrentStatus) postponeProbe();
       this.#dispatchMessage(message, url);
     };
   }
 
   async #checkAndSubscribe(socket: WebSocket, url: string): Promise<void> {
-    const result = await this.pool.checkStreamNode(url);
+    // A reader of the only node's status, such as each web page, needs no request for it.
+    const needsProbe = this.pool.nodeCount > 1 || !this.#subscriptions.has("status");
+    const result = await this.pool.checkStreamNode(url, needsProbe);
     if (this.#socket !== socket) return;
     if (result === "other_exchange" && this.#refusedUrls.add(url).size === this.pool.nodeCount) {
       this.#refusedUrls.clear();
@@ -133,36 +152,51 @@ export class StreamConnection {
     if (result !== "current" && result !== "stale") return this.#scheduleReconnect(url);
     this.#refusedUrls.clear();
     this.#nodeState = result;
-    if (this.pool.nodeCount > 1 && !this.#subscriptions.has("status")) {
-      this.#sendRequest({ type: "subscribe", topic: "status" });
-    }
+    if (!this.#subscriptions.has("status")) this.#sendRequest({ type: "subscribe", topic: "status" });
     this.#subscriptions.forEach((subscription) => this.#sendSubscribe(subscription));
   }
 
   #dispatchMessage(message: wire.StreamMessage, url: string): void {
-    if (message.status) this.#nodeState = isSelectable(message.status) ? "current" : "stale";
+    if (message.status) this.#updateNodeState(isSelectable(message.status) ? "current" : "stale");
     if (message.type === "unsubscribed") this.#closingTopics.delete(message.topic);
     const isLive = message.status ? isSelectable(message.status) : ["update", "progress"].includes(message.type);
-    if (isLive && this.#subscriptions.has(message.topic)) this.#failureCount = 0;
+    if (isLive && this.#subscriptions.has(message.topic)) {
+      this.#failureCount = 0;
+      if (![...this.#subscriptions.values()].some(({ cursorTriedUrls }) => cursorTriedUrls)) this.#triedUrls.clear();
+    }
     const subscription = this.#subscriptions.get(message.topic);
     if (!subscription) return;
     if (message.error?.code === "cursor_expired") {
       // A node that skips blocks ends all its subscriptions, also those that need no continuity.
       if (!subscription.resumes) return this.#sendSubscribe(subscription);
       // A node that has just loaded a snapshot refuses a cursor that the others can resume.
-      subscription.expiredCount = (subscription.expiredCount ?? 0) + 1;
-      if (subscription.expiredCount < this.pool.nodeCount) return this.#scheduleReconnect(url);
+      subscription.cursorTriedUrls ??= new Set([url]);
+      if (subscription.cursorTriedUrls.size < this.pool.nodeCount) return this.#scheduleReconnect(url);
     }
     if (message.error) {
       this.#deleteTopic(message.topic);
       subscription.handleError(new ExchangeError(message.error.detail, message.error.status, message.error.code));
       return;
     }
-    subscription.expiredCount = 0;
-    if (subscription.resumes) subscription.cursor = message.cursor;
-    subscription.handleMessage(
-      this.#nodeState === "stale" && this.pool.nodeCount > 1 ? { ...message, stale: true } : message,
-    );
+    subscription.cursorTriedUrls = undefined;
+    const { topic, cursor, height, final_height } = message;
+    if (subscription.resumes) subscription.cursor = cursor;
+    else if (topic !== "status") {
+      this.#progressMessages.set(topic, { type: "progress", topic, cursor, height, final_height });
+    }
+    this.#deliverMessage(message);
+  }
+
+  /** A stale node may send nothing more, so a change of state itself notifies the readers that hold a value. */
+  #updateNodeState(state: "current" | "stale"): void {
+    if (state === this.#nodeState) return;
+    this.#nodeState = state;
+    this.#progressMessages.forEach((message) => this.#deliverMessage(message));
+  }
+
+  #deliverMessage(message: wire.StreamMessage): void {
+    const marked = this.#nodeState === "stale" ? { ...message, stale: true } : message;
+    this.#subscriptions.get(message.topic)?.handleMessage(marked);
   }
 
   /** Ends a subscription whose cursor current nodes contradict, because they would never reach it. */
