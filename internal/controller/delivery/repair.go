@@ -41,7 +41,7 @@ type shardRepair struct {
 	fetch *Fetch
 	// havePeersFailed is set once a round has not completed the block.
 	havePeersFailed bool
-	// timedOutKeys holds the peers that have not supplied their part of a round.
+	// timedOutKeys holds the peers that have not supplied their own shards, or their part of a round, within a timeout.
 	timedOutKeys []ledger.PublicKey
 }
 
@@ -97,6 +97,12 @@ func (e *Engine) repairShards(of *coding) {
 	if len(of.requests) > 0 && isStalled && e.checkDeadline(of.requestedAtMs+e.view.TimeoutMs) {
 		e.expireRequests(of)
 	}
+	if isStalled {
+		e.recordOverdueOwners(of, expected)
+		if of.awaitsOnlyTimedOutPeers() && len(slices.DeleteFunc(e.listHolders(of), of.hasTimedOut)) > 0 {
+			of.requests = nil
+		}
+	}
 	if len(of.requests) == 0 {
 		peerIndexes := indexes
 		if of.fetch != nil { // Shards that differ from the ledger's add to them.
@@ -104,7 +110,7 @@ func (e *Engine) repairShards(of *coding) {
 		}
 		e.requestShards(of, peerIndexes[:count])
 	}
-	needsLedger := len(of.requests) == 0 || of.havePeersFailed || e.fallback.isActive
+	needsLedger := of.awaitsOnlyTimedOutPeers() || of.havePeersFailed || e.fallback.isActive
 	if needsLedger && of.isOnLedger && of.fetch == nil && e.checkDeadline(e.repair.nextFetchAtMs) {
 		e.counters.LedgerRequests++
 		block := ledger.BlockRef{Height: of.entry.Height, Hash: of.entry.hash}
@@ -146,6 +152,27 @@ func (e *Engine) expireRequests(of *coding) {
 	of.requests, of.havePeersFailed = nil, true
 }
 
+// recordOverdueOwners keeps the owners of expectedIndexes from costing a second timeout as holders of the block.
+func (e *Engine) recordOverdueOwners(of *coding, expectedIndexes []int) {
+	if 2*len(expectedIndexes) >= len(of.shards) { // With so many overdue shards, the node's own link is the likelier cause.
+		return
+	}
+	isOverdue := make(map[shard.OwnerID]bool, len(expectedIndexes))
+	for _, index := range expectedIndexes {
+		isOverdue[of.manifest.GetOwner(index)] = true
+	}
+	for _, owner := range e.peers {
+		if slices.ContainsFunc(e.view.Sources[owner.key], func(id shard.OwnerID) bool { return isOverdue[id] }) && !of.hasTimedOut(owner) {
+			of.timedOutKeys = append(of.timedOutKeys, owner.key)
+		}
+	}
+}
+
+// awaitsOnlyTimedOutPeers is also true without any request.
+func (c *coding) awaitsOnlyTimedOutPeers() bool {
+	return !slices.ContainsFunc(c.requests, func(request sentRequest) bool { return !c.hasTimedOut(request.to) })
+}
+
 func (c *coding) hasTimedOut(holder *peer) bool { return slices.Contains(c.timedOutKeys, holder.key) }
 
 // receiveRefusal lets the ledger serve the block at once. The round ends as usual, so a refusal causes no further request to a peer.
@@ -157,12 +184,17 @@ func (e *Engine) receiveRefusal(from *peer, refusal *shardRefusal) {
 	}
 }
 
-// requestShards divides indexes among the sources that have the block, if there are any.
-func (e *Engine) requestShards(of *coding, indexes []int) {
-	holders := e.listSources(func(source *peer) bool {
+// listHolders returns the sources that can serve the shards of the block.
+func (e *Engine) listHolders(of *coding) []*peer {
+	return e.listSources(func(source *peer) bool {
 		isInRange := source.status.oldestHeight <= of.entry.Height && of.entry.Height <= source.signedHeight
 		return isInRange && !source.status.lacksBlock(of.entry) && !source.status.lacksShards
 	})
+}
+
+// requestShards divides indexes among the sources that have the block, if there are any.
+func (e *Engine) requestShards(of *coding, indexes []int) {
+	holders := e.listHolders(of)
 	// Among few holders, one that withholds would otherwise get a part of every round.
 	if responsive := slices.DeleteFunc(slices.Clone(holders), of.hasTimedOut); len(responsive) > 0 {
 		holders = responsive
