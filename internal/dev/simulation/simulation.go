@@ -165,6 +165,7 @@ func (s *simulation) runPhases() {
 	if s.isUpgrading {
 		s.prepareUpgrade()
 	}
+	s.scheduleRareFaults()
 	s.runBlocks(toleratedFaultBlocks, s.injectToleratedFault)
 	s.hasFaults = true
 	s.runBlocks(unlimitedFaultBlocks, s.drawFaultMix())
