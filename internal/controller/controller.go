@@ -181,8 +181,6 @@ type routeProgress struct {
 	nextQueryAtMs uint64
 	// reportedHeight, unless nil, is the lowest answer. Every true one is at least the ledger's height at the node's start.
 	reportedHeight *uint64
-	// hasAnswerWithoutHeight is set once a route of an earlier release has answered.
-	hasAnswerWithoutHeight bool
 }
 
 // ObserveCurrentBlock reports a block that the node's clock dates after its start.
@@ -212,22 +210,18 @@ func (c *Controller) hasCurrentRoute() bool {
 	return c.nowMs >= currentAtMs
 }
 
-// checkReportedHeight reports whether ledgerHeight has reached the height of an account query through the elected routes,
+// checkReportedHeight reports whether ledgerHeight has reached the height that the ledger reports through the elected routes,
 // or there is no such route. Until then it repeats the query. An answer cannot be verified, so it only delays the start.
 func (c *Controller) checkReportedHeight() (isReached bool) {
 	progress := &c.routeProgress
 	if progress.reportedHeight != nil && c.ledgerHeight >= *progress.reportedHeight {
 		return true
 	}
-	if progress.reportedHeight == nil && progress.hasAnswerWithoutHeight && progress.hasCurrentBlock {
-		return true
-	}
 	if c.nowMs >= progress.nextQueryAtMs {
-		routeCount := c.relay.QueryRoutes(c.config.Genesis.Custody.Address, func(custody *ledger.Account) {
-			if custody.Height == 0 {
-				progress.hasAnswerWithoutHeight = true
-			} else if progress.reportedHeight == nil || custody.Height < *progress.reportedHeight {
-				progress.reportedHeight = new(custody.Height)
+		query := relay.HeightQuery{ChainID: c.config.Genesis.ChainID, Custody: c.config.Genesis.Custody.Address, SignedHeight: c.ledgerHeight}
+		routeCount := c.relay.QueryLedgerHeight(query, func(height uint64) {
+			if progress.reportedHeight == nil || height < *progress.reportedHeight {
+				progress.reportedHeight = &height
 			}
 		})
 		if routeCount > 0 {

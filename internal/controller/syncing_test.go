@@ -225,23 +225,40 @@ func TestRouteThatIsNeverIdleDecidesTheStartHeightAfterADeadline(t *testing.T) {
 	n.requireState(controller.Live)
 }
 
-// queryRouteAt passes the node's relayed calls to a live peer with the key keyIndex, whose ledger answers with account, and
-// passes the replies back. It returns the node's state.
-func (n *scriptedNode) queryRouteAt(nowMs uint64, keyIndex int, account *ledger.Account) controller.State {
+// queryRouteAt passes the node's relayed calls to a live peer with the key keyIndex, whose ledger answers with account and
+// refuses submissions as at ledgerHeight, and passes the replies back. It returns the node's state.
+func (n *scriptedNode) queryRouteAt(nowMs uint64, keyIndex int, account *ledger.Account, ledgerHeight uint64) controller.State {
 	route := newLiveNode(n.t, keyIndex)
 	route.HandlePeerConnect(getSignerKey(0))
 	n.AdvanceTime(nowMs)
-	for _, request := range n.TakeOutput().RelayMessages {
-		require.NoError(n.t, route.HandleRelayMessage(getSignerKey(0), request.Payload))
-	}
-	for _, address := range route.TakeOutput().AccountQueries {
-		route.HandleAccount(address, account)
-	}
-	for _, reply := range route.TakeOutput().RelayMessages {
-		require.NoError(n.t, n.HandleRelayMessage(getSignerKey(keyIndex), reply.Payload))
+	for range 2 { // An answer without a height causes a second call.
+		for _, request := range n.TakeOutput().RelayMessages {
+			require.NoError(n.t, route.HandleRelayMessage(getSignerKey(0), request.Payload))
+		}
+		output := route.TakeOutput()
+		for _, address := range output.AccountQueries {
+			route.HandleAccount(address, account)
+		}
+		for _, submission := range output.Submissions {
+			route.HandleSubmitResults(submission, refuseTransactions(submission.Transactions, ledgerHeight))
+		}
+		for _, reply := range route.TakeOutput().RelayMessages {
+			require.NoError(n.t, n.HandleRelayMessage(getSignerKey(keyIndex), reply.Payload))
+		}
 	}
 	n.runAt(nowMs)
 	return n.GetStatus().State
+}
+
+func refuseTransactions(transactions []*ledger.SignedTransaction, ledgerHeight uint64) []ledger.SubmitResult {
+	results := make([]ledger.SubmitResult, len(transactions))
+	for index, signed := range transactions {
+		results[index].Code = ledger.SubmitUnknownAnchor
+		if signed.Transaction.ExpiryHeight <= ledgerHeight {
+			results[index].Code = ledger.SubmitExpired
+		}
+	}
+	return results
 }
 
 func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
@@ -264,7 +281,7 @@ func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
 			n.HandlePeerConnect(getSignerKey(1))
 			for nowMs := uint64(0); n.Chain().Head().Height <= test.expectedHeight; nowMs += stepMs {
 				relayBlockAt(nowMs)
-				if n.queryRouteAt(nowMs+stepMs, 1, test.getAccount(n.Chain().Head().Height)) == controller.Live {
+				if n.queryRouteAt(nowMs+stepMs, 1, test.getAccount(n.Chain().Head().Height), 1<<60) == controller.Live {
 					break
 				}
 			}
@@ -273,29 +290,31 @@ func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
 	}
 }
 
-// The case with isOpenBug is an expected failure: the open part of NODE-66.
 func TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock(t *testing.T) {
-	const ledgerHeight, idleMs = 20, 2_250
-	for name, test := range map[string]struct {
-		reportedHeight          uint64
-		hasSlowClock, isOpenBug bool
-	}{
-		"control":                              {ledgerHeight, false, false},
-		"an earlier release reports no height": {0, false, false},
-		"an old block seems current":           {ledgerHeight, true, false},
-		"both":                                 {0, true, true},
+	const idleMs = 2_250
+	for name, test := range map[string]struct{ omitsHeight, hasSlowClock bool }{
+		"control":                              {false, false},
+		"an earlier release reports no height": {true, false},
+		"an old block seems current":           {false, true},
+		"both":                                 {true, true},
 	} {
-		n, relayBlockAt := newNodeBesideALiveRoute(t)
-		n.HandlePeerConnect(getSignerKey(1))
-		relayBlockAt(0)
-		if test.hasSlowClock {
-			n.ObserveCurrentBlock()
-		}
-		isLive := n.queryRouteAt(idleMs, 1, &ledger.Account{Height: test.reportedHeight}) == controller.Live
-		if isLive != test.isOpenBug {
-			t.Errorf("%s: isLive is %t at height %d of %d, but NODE-66 is marked with isOpenBug %t",
-				name, isLive, n.Chain().Head().Height, ledgerHeight, test.isOpenBug)
-		}
+		t.Run(name, func(t *testing.T) {
+			const ledgerHeight = 20
+			n, relayBlockAt := newNodeBesideALiveRoute(t)
+			n.HandlePeerConnect(getSignerKey(1))
+			account := &ledger.Account{Height: ledgerHeight}
+			if test.omitsHeight {
+				account.Height = 0
+			}
+			for nowMs := uint64(0); n.Chain().Head().Height < ledgerHeight; nowMs += idleMs {
+				relayBlockAt(nowMs)
+				if test.hasSlowClock {
+					n.ObserveCurrentBlock()
+				}
+				isLive := n.queryRouteAt(nowMs+idleMs, 1, account, ledgerHeight) == controller.Live
+				require.Equal(t, n.Chain().Head().Height == ledgerHeight, isLive)
+			}
+		})
 	}
 }
 
@@ -304,7 +323,7 @@ func TestCurrentBlockDecidesTheStartHeightAtTheFirstAnswer(t *testing.T) {
 		n, _ := newNodeBesideALiveRoute(t)
 		n.HandlePeerConnect(getSignerKey(1))
 		n.ObserveCurrentBlock()
-		require.Equal(t, controller.Live, n.queryRouteAt(1, 1, &ledger.Account{Height: reportedHeight}))
+		require.Equal(t, controller.Live, n.queryRouteAt(1, 1, &ledger.Account{Height: reportedHeight}, 4))
 	}
 }
 

@@ -188,21 +188,6 @@ func (r *Relay) SubmitThroughUnelectedPeers(address ledger.Address, signTransact
 	}
 }
 
-// QueryRoutes asks the next elected routes for the account at address, and returns their number. handleAccount
-// receives each answer.
-func (r *Relay) QueryRoutes(address ledger.Address, handleAccount func(*ledger.Account)) (routeCount int) {
-	routes := r.selectPeers(fallbackPeerCount, func(candidate *peer) bool { return r.host.IsElected(candidate.key) && r.IsRoute(candidate.key) })
-	for _, recipient := range routes {
-		call := r.addCall(Request{Address: address}, func(reply Reply) {
-			if reply.Account != nil {
-				handleAccount(reply.Account)
-			}
-		})
-		r.relayCall(call, 1, recipient)
-	}
-	return len(routes)
-}
-
 func (r *Relay) receiveReply(from *peer, reply *callReply) {
 	for _, call := range r.calls {
 		if call.id == reply.id && call.removeVia(from) && (len(call.via) == 0 || call.isAnsweredBy(reply.Reply)) {

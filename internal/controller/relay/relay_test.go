@@ -229,12 +229,14 @@ func TestReplyHasTheHeightUnlessThePeerRefusesIt(t *testing.T) {
 	n.local.unelectedKey = n.second.key
 	var heights []uint64
 	n.first.DisableReplyHeights(n.local.key)
-	for index := range 2 {
-		require.Equal(t, 1, n.local.QueryRoutes(n.custody, func(account *ledger.Account) { heights = append(heights, account.Height) }))
+	for _, index := range []int{0, 2} {
+		query := HeightQuery{ChainID: "test", Custody: n.custody, SignedHeight: 1}
+		require.Equal(t, 1, n.local.QueryLedgerHeight(query, func(height uint64) { heights = append(heights, height) }))
 		n.advanceTime(2)
 		n.first.directCalls[index].HandleDirectReply(Reply{Account: &ledger.Account{Height: 7}})
 		n.advanceTime(2)
 		n.first.SetConnected(n.local.key, true)
 	}
-	require.Equal(t, []uint64{0, 7}, heights)
+	require.Equal(t, probeCount, len(n.first.directCalls[1].Transactions)) // The first reply had no height.
+	require.Equal(t, []uint64{7}, heights)
 }
