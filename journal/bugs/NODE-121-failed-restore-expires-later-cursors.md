@@ -5,5 +5,5 @@
 - **Cause:** The delay after a failed restore applied to all cursors.
 - **Fix:** It applies only to cursors that are at least as old as the failed one.
 - **Cost:** While restores fail, each later cursor can start one more.
-- **Unchanged:** A node replays at most 4,096 blocks for a cursor.
+- **Unchanged:** A node replays at most 4,096 blocks for a cursor, as [api.md](../../docs/api.md) now says.
 - **Test:** `TestFailedRestoreDelaysOnlyCursorsThatAreAsOld`.
