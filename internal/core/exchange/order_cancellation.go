@@ -73,10 +73,14 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 	if order.Market == replaced.Market && order.Side == replaced.Side {
 		exemptions = x.inheritTerms(order, replaced)
 	}
-	return x.runAtomically(func() protocol.Reason {
+	reason := x.runAtomically(func() protocol.Reason {
 		x.closeOrder(slot, protocol.ReasonReplaced)
 		return x.placeOrder(order, exemptions)
 	})
+	if reason != protocol.ReasonNone && !x.agedBids.containsOrder(x.book.Get(slot)) {
+		x.indexRecentOrder(x.book.Get(slot))
+	}
+	return reason
 }
 
 // inheritTerms fills in the price and the quantity that order keeps of replaced, which has the same market and side.

@@ -44,14 +44,14 @@ func (x *executor) newRecentBid(slot book.Slot) recentBid {
 	return recentBid{price: bid.Price, sequence: bid.Sequence, slot: slot}
 }
 
-// indexRecentOrder must follow each insertion of order into the book.
+// indexRecentOrder must follow each insertion of order into the book, including a rollback's.
 func (x *executor) indexRecentOrder(order *book.Order) {
 	if bids := x.recentBids.heaps[order.Market]; bids != nil && order.Side == protocol.Buy {
 		heap.Push(bids, x.newRecentBid(x.book.Find(order.Account, order.ID)))
 	}
 }
 
-// loadRecentBids returns a heap with every bid of market that is not aged, and possibly outdated entries. An operation may call it once.
+// loadRecentBids returns a heap with every bid of market that is not aged, and possibly outdated or duplicate entries. An operation may call it once.
 func (x *executor) loadRecentBids(market protocol.MarketID) *recentBidHeap {
 	for _, entry := range x.recentBids.popped {
 		if x.newRecentBid(entry.slot) == entry {
@@ -79,6 +79,9 @@ func (d *displacement) addRecentBids(market protocol.MarketID, valueMin, skipped
 	bids, cursor := d.loadRecentBids(market), d.newRecentBid(d.cursors[market])
 	for bids.Len() > 0 && !d.isSufficient() {
 		entry := heap.Pop(bids).(recentBid)
+		for bids.Len() > 0 && bids.bids[0] == entry {
+			heap.Pop(bids)
+		}
 		d.recentBids.popped = append(d.recentBids.popped, entry)
 		if d.newRecentBid(entry.slot) != entry || entry.tradesAfter(cursor) {
 			continue

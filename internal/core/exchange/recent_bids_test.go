@@ -86,3 +86,41 @@ func BenchmarkDisplacementFlood(b *testing.B) {
 		b.ReportMetric(float64(countClosed(network.applyUnchecked(flood...), protocol.ReasonDisplaced)), "displaced")
 	}
 }
+
+func TestFailedReplacementKeepsItsBidInTheIndexOfRecentBids(t *testing.T) {
+	listDisplaced := func(replacementCount int) (ids []uint64) {
+		network := newTestNetwork(t, setCollateral(newFundedGenesis(10, newNumberedAddress), 12_000*unit))
+		for index, bid := range []protocol.PlaceOrder{
+			{ID: 1, Market: replaytest.KALCoin, Price: 4 * unit, Quantity: 2_300 * unit},
+			{ID: 1, Market: replaytest.ORECoin, Price: 2 * unit, Quantity: 4_600 * unit},
+			{ID: 1, Market: replaytest.OREUSD, Price: unit / 2, Quantity: 4_600 * unit},
+			{ID: 1, Market: replaytest.ASHCoin, Price: unit, Quantity: 9_200 * unit},
+		} {
+			network.applyUnchecked(network.NewOperations(newNumberedAddress(6+index), bid))
+		}
+		network.applyUnchecked(network.newUnitBids(4, 1_000, replaytest.KALUSD, unit)...)
+		lotSize := network.chain.Genesis().Markets[replaytest.KALUSD].LotSize
+		network.applyUnchecked(network.NewOperations(newNumberedAddress(3),
+			protocol.PlaceOrder{ID: 1, Market: replaytest.KALUSD, Price: 2 * unit, Quantity: 2 * unit},
+			protocol.PlaceOrder{ID: 2, Market: replaytest.KALUSD, Price: 1_796 * unit * unit / lotSize, Quantity: lotSize}))
+		network.chain.State().SetWorkLimits(0)
+		// Without bid 1 nothing can be displaced, because KAL/USD exceeds its share by less than the one lot of bid 2.
+		bid := protocol.PlaceOrder{ID: 10_000, Market: replaytest.ASHUSD, Price: unit, Quantity: 900 * unit}
+		var transactions []ledger.IncludedTransaction
+		for range replacementCount {
+			transactions = append(transactions, network.NewOperations(newNumberedAddress(3), protocol.ReplaceOrder{ID: 1, Order: bid}))
+		}
+		bid.Quantity = 4 * unit
+		block := network.applyUnchecked(append(transactions, network.NewOperations(newNumberedAddress(5), bid))...)
+		require.Equal(t, replacementCount, len(block.Rejections))
+		for _, order := range block.Orders {
+			if order.Reason == protocol.ReasonDisplaced {
+				ids = append(ids, order.ID)
+			}
+		}
+		return ids
+	}
+	for replacementCount := range 4 {
+		require.Equal(t, []uint64{1}, listDisplaced(replacementCount))
+	}
+}
