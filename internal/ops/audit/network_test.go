@@ -191,3 +191,16 @@ func TestReportOmitsTheCredentialsOfNodeURLs(t *testing.T) {
 	expectViolations(t, report, "P5 node "+nodeURL+" (URL 1) serves state hash")
 	require.Equal(t, len(nodeURLs), len(report.Evidence.P5.UnavailableNodes))
 }
+
+func TestNodeWithFinalBlocksThatTheLedgerLacksIsListed(t *testing.T) {
+	network := startTestNetwork(t, true)
+	attestation := protocol.SignCheckpoint(network.genesis.ChainID, network.checkpoint, replaytest.SigningKey(0))
+	nodeURL := serveResponses(t, map[string]any{
+		"/v1/status":       api.Status{AsOf: api.AsOf{FinalHeight: 50}},
+		"/v1/attestations": api.Page[protocol.Attestation]{Items: []protocol.Attestation{attestation}},
+	})
+	nodeURLs := []string{nodeURL, network.startNode(t, 1, network.checkpoint)}
+	report := require.Value(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, NodeURLs: nodeURLs}))
+	expected := map[string]string{nodeURL: "its final height 50 exceeds the ledger's height 4"}
+	require.Equal(t, expected, report.Evidence.P5.UnavailableNodes)
+}

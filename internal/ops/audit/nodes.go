@@ -140,7 +140,20 @@ func (n *networkAudit) fetchHashes(ctx context.Context, nodeURL string) (publish
 			published.blocks[height] = block.Checkpoint
 		}
 	}
-	return published, err
+	return published, errors.Join(n.checkLedgerHeight(ctx, status.FinalHeight), err)
+}
+
+// checkLedgerHeight fails if the ledger lacks the block at nodeFinalHeight, even after the node has reported it. That alone
+// proves no violation, because LedgerURL may name a lagging mirror.
+func (n *networkAudit) checkLedgerHeight(ctx context.Context, nodeFinalHeight uint64) error {
+	if nodeFinalHeight <= n.details.Head.Height {
+		return nil
+	}
+	details, err := n.ledger.GetDetails(ctx)
+	if err == nil && details.Head.Height < nodeFinalHeight {
+		return fmt.Errorf("its final height %d exceeds the ledger's height %d", nodeFinalHeight, details.Head.Height)
+	}
+	return err
 }
 
 // fetchAttestations returns a node's latest attestations below endHeight.

@@ -109,6 +109,9 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 	}
 	genesis.Markets = slices.Clone(genesis.Markets)
 	for market, price := range prices {
+		if price == 0 {
+			return fmt.Errorf("price of %s is 0, but an initial price must be positive", genesis.FormatMarket(market))
+		}
 		genesis.Markets[market].InitialPrice = price
 	}
 	if err := applyEntries(genesis, o.Entries); err != nil {

@@ -208,6 +208,7 @@ func TestInvalidInputsAndDryRunsSendNothing(t *testing.T) {
 		`is for chain "other"`:                 func() { f.options.Entries[1].ChainID = "other" },
 		"bond_min":                             func() { f.options.Entries[1].Bond = "1" },
 		`market "KAL/EUR" is unknown`:          func() { f.options.Prices = map[string]string{"KAL/EUR": "1"} },
+		"price of KAL/COIN is 0":               func() { f.options.Prices = map[string]string{"KAL/COIN": "0"} },
 		`ledger's coin "USD"`:                  func() { f.catalog.Assets[1].Symbol = "EUR" },
 		"no coin USD with 2 decimals":          func() { f.catalog.Assets[1].Decimals = 2 },
 		"the custody address":                  func() { f.tokens[0].Owner = custodyKey.Address() },
