@@ -13,13 +13,15 @@ type PricePair struct {
 type CrossRate struct {
 	// PricePair is the rate while the market has no configured price.
 	PricePair
-	// Quoted is the rate that quotes last set. It applies while the market has a configured price.
+	// Quoted is the rate while IsConfigured or IsClearing, when only quotes change it. Otherwise it equals PricePair.
 	Quoted PricePair `json:"quoted"`
 	// BidPrice and AskPrice are the market's median quotes. 0 is an absent quote.
 	BidPrice uint64 `json:"bid_price"`
 	AskPrice uint64 `json:"ask_price"`
 	// IsConfigured is set if the report has a configured price for the market.
 	IsConfigured bool `json:"is_configured"`
+	// IsClearing follows IsConfigured until the reference prices have reached PricePair. At most one of the two is set.
+	IsClearing bool `json:"is_clearing,omitempty"`
 }
 
 // SetCrossRates (sent by a signing key, from rules version 4) stores the operator's cross rates, indexed by MarketID.
@@ -34,6 +36,23 @@ func (r *CrossRate) listPrices() [6]*uint64 {
 	return [...]*uint64{&r.Price, &r.SourcePrice, &r.Quoted.Price, &r.Quoted.SourcePrice, &r.BidPrice, &r.AskPrice}
 }
 
+const (
+	crossRateUnconfigured = iota
+	crossRateConfigured
+	crossRateClearing
+)
+
+func (r *CrossRate) encodeState() uint8 {
+	switch {
+	case r.IsConfigured:
+		return crossRateConfigured
+	case r.IsClearing:
+		return crossRateClearing
+	default:
+		return crossRateUnconfigured
+	}
+}
+
 // AppendCrossRates appends the encoding of rates to buffer.
 func AppendCrossRates(buffer []byte, rates []CrossRate) []byte {
 	buffer = codec.AppendCount(buffer, len(rates))
@@ -41,7 +60,7 @@ func AppendCrossRates(buffer []byte, rates []CrossRate) []byte {
 		for _, price := range rate.listPrices() {
 			buffer = codec.AppendUint(buffer, *price)
 		}
-		buffer = codec.AppendBool(buffer, rate.IsConfigured)
+		buffer = append(buffer, rate.encodeState())
 	}
 	return buffer
 }
@@ -53,7 +72,11 @@ func ReadCrossRates(reader *codec.Reader) (rates []CrossRate) {
 		for _, price := range rate.listPrices() {
 			*price = reader.ReadUint()
 		}
-		rate.IsConfigured = reader.ReadBool()
+		state := reader.ReadUint8()
+		if state > crossRateClearing {
+			reader.Failf("cross rate has state %d, the maximum is %d", state, crossRateClearing)
+		}
+		rate.IsConfigured, rate.IsClearing = state == crossRateConfigured, state == crossRateClearing
 		rates = append(rates, rate)
 	}
 	return rates

@@ -29,7 +29,7 @@ func listSampleOperations() []protocol.Operation {
 		protocol.SetCrossRates{Rates: []protocol.CrossRate{{}, {
 			PricePair: protocol.PricePair{Price: 1, SourcePrice: 2}, Quoted: protocol.PricePair{Price: 3, SourcePrice: 4},
 			BidPrice: 5, AskPrice: 6, IsConfigured: true,
-		}}},
+		}, {IsClearing: true}}},
 	}
 }
 

@@ -9,11 +9,12 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-var priceSeedCount = flag.Uint64("price-seeds", 12, "the number of seeds of TestRestartsChangeNoPrice")
+var priceSeedCount = flag.Uint64("price-seeds", 12, "the number of seeds of each property test of the prices")
 
 // produceUntilStable returns the reference prices once they have been constant for a window and two reports.
 func (n *soleSigner) produceUntilStable() [protocol.MarketsMax]uint64 {
@@ -88,5 +89,99 @@ func newRandomPriceChange(t *testing.T, random *rand.Rand, genesis *protocol.Gen
 		t.Logf("the configured prices at height %d are %v", len(n.blocks), prices)
 		n.configuredPrices = prices
 		n.SetPrices(prices)
+	}
+}
+
+// configureUSDPrice clears the configured price of KAL/USD if price is 0.
+func (n *soleSigner) configureUSDPrice(price uint64) {
+	n.configuredPrices = nil
+	if price != 0 {
+		n.configuredPrices = map[protocol.MarketID]uint64{replaytest.KALUSD: price}
+	}
+	n.SetPrices(n.configuredPrices)
+}
+
+// drawDistantQuote returns a bid or an ask that is several steps from reference. The other price is 0.
+func drawDistantQuote(random *rand.Rand, reference uint64) (bidPrice, askPrice uint64) {
+	if random.IntN(2) == 0 {
+		return reference * (103 + random.Uint64N(10)) / 100, 0
+	}
+	return 0, reference * (12 + random.Uint64N(40)) / 100
+}
+
+// TestClearingAPriceChangesNoPrice clears KAL/USD while prices step toward a quote, which may leave before they reach it.
+// A second exchange clears it only once the prices are stable.
+func TestClearingAPriceChangesNoPrice(t *testing.T) {
+	for seed := range *priceSeedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			early, late := startSoleSigner(t), startSoleSigner(t)
+			usdPrice, market := 800+random.Uint64N(300), protocol.MarketID(random.IntN(2))
+			bidPrice, askPrice := drawDistantQuote(random, early.genesis.Markets[market].InitialPrice)
+			blocksBeforeClear, blocksAfterClear := 22+random.IntN(15), random.IntN(1+random.IntN(100))
+			for _, n := range []*soleSigner{early, late} {
+				n.configureUSDPrice(usdPrice)
+				n.produceBlocks(pricefeed.WindowBlocks)
+				n.replaceQuotes(market, bidPrice, askPrice)
+				n.produceBlocks(blocksBeforeClear)
+			}
+			early.configureUSDPrice(0)
+			// Any change causes an immediate report, so this one keeps the steps of both exchanges in the same blocks.
+			late.SetPrices(map[protocol.MarketID]uint64{replaytest.KALUSD: usdPrice, replaytest.ASHUSD: late.genesis.Markets[replaytest.ASHUSD].InitialPrice})
+			for _, n := range []*soleSigner{early, late} {
+				n.produceBlocks(blocksAfterClear)
+				n.replaceQuotes(market, 0, 0)
+				n.produceBlocks(pricefeed.WindowBlocks/2 + 1)
+			}
+			prices := early.Chain().State().Signers().Prices()
+			require.Equal(t, prices, early.produceUntilStable())
+			if market == replaytest.KALUSD { // Its own quote may have moved the cleared price.
+				late.configureUSDPrice(prices[market])
+			}
+			require.Equal(t, prices, late.produceUntilStable())
+			late.configureUSDPrice(0)
+			require.Equal(t, prices, late.produceUntilStable())
+			requireEqualRates(t, early, late)
+		})
+	}
+}
+
+// requireEqualRates compares the prices to which a bid in KAL/USD raises KAL/COIN.
+func requireEqualRates(t *testing.T, expected, actual *soleSigner) {
+	t.Helper()
+	bidPrice := expected.Chain().State().Signers().Prices()[replaytest.KALUSD] * 105 / 100
+	expected.replaceQuotes(replaytest.KALUSD, bidPrice, 0)
+	actual.replaceQuotes(replaytest.KALUSD, bidPrice, 0)
+	require.Equal(t, expected.produceUntilStable()[replaytest.KALCoin], actual.produceUntilStable()[replaytest.KALCoin])
+}
+
+// TestSettingAPriceChangesNoOtherPrice gives two exchanges the same random history. One then configures KAL/USD,
+// before or while KAL/COIN follows a quote of that market.
+func TestSettingAPriceChangesNoOtherPrice(t *testing.T) {
+	for seed := range *priceSeedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 2))
+			unconfigured, configured := startSoleSigner(t), startSoleSigner(t)
+			var changes []func(*soleSigner)
+			for range 4 {
+				changes = append(changes, newRandomPriceChange(t, random, configured.genesis))
+			}
+			changes = append(changes, func(n *soleSigner) { n.configureUSDPrice(0) }, func(n *soleSigner) { n.replaceQuotes(replaytest.KALCoin, 0, 0) })
+			bidPrice, askPrice := drawDistantQuote(random, 1_000)
+			delayBlocks := random.IntN(50)
+			for _, n := range []*soleSigner{unconfigured, configured} {
+				for _, applyChange := range changes {
+					applyChange(n)
+					n.produceUntilStable()
+				}
+				n.replaceQuotes(replaytest.KALUSD, bidPrice, askPrice)
+				n.produceBlocks(delayBlocks)
+			}
+			configured.configureUSDPrice(800 + random.Uint64N(300))
+			require.Equal(t, unconfigured.produceUntilStable()[replaytest.KALCoin], configured.produceUntilStable()[replaytest.KALCoin])
+			requireEqualRates(t, unconfigured, configured)
+		})
 	}
 }

@@ -51,7 +51,7 @@ func compareRatios(a, b ratio) int {
 // does not enter it: paired with a value that one quote has moved, it would let each repetition of that quote move the value again.
 func (f *Feed) selectRatio(rates *CrossRates, market int, references *marketPrices) ratio {
 	selected := ratio(rates[market].PricePair)
-	if rates[market].IsConfigured {
+	if rates[market].IsConfigured || rates[market].IsClearing {
 		selected = ratio(rates[market].Quoted)
 	}
 	if selected.isKnown() {
@@ -73,7 +73,7 @@ func (f *Feed) ComputeCrossRates(
 	rates, references := localRates, signers.Prices()
 	copy(rates[:], operator.CrossRates)
 	reports, quorum := signers.ListCrossRateReports(operator.FeedHeight)
-	spreads := rates.listSpreads()
+	previous, spreads := rates, rates.listSpreads()
 	for market := range f.catalog.Markets {
 		rate := &rates[market]
 		// The last report stands in for the blocks that were not added.
@@ -98,13 +98,41 @@ func (f *Feed) ComputeCrossRates(
 	sourcePrices := f.computeSourcePrices(&rates, references, spreads)
 	for market := range f.catalog.Markets {
 		rate, isConfigured := &rates[market], configuredPrices[protocol.MarketID(market)] != 0
-		// This rate keeps the price where it is once it ceases to be configured.
-		if source := f.findSourceMarket(market); market != source && (isConfigured || rate.IsConfigured) {
-			rate.PricePair = protocol.PricePair{Price: spreads[market].clampPrice(references[market]), SourcePrice: sourcePrices[source]}
+		if source := f.findSourceMarket(market); market != source {
+			current := protocol.PricePair{Price: references[market], SourcePrice: references[source]}
+			target := protocol.PricePair{Price: spreads[market].clampPrice(references[market]), SourcePrice: sourcePrices[source]}
+			if configuredPrices[protocol.MarketID(source)] != 0 {
+				current.SourcePrice = target.SourcePrice // A configured price takes no steps.
+			}
+			applyConfiguration(rate, isConfigured, previous[market].PricePair, current, target)
 		}
 		rate.IsConfigured = isConfigured
 	}
 	return rates
+}
+
+// applyConfiguration ensures that setting or clearing a price moves no other. Setting it keeps the rate that applies. Clearing it
+// replaces that rate only once the reference prices, current, have completed the steps toward target that were due at that time.
+func applyConfiguration(rate *protocol.CrossRate, isConfigured bool, previousTarget, current, target protocol.PricePair) {
+	switch {
+	case isConfigured || rate.IsConfigured:
+		rate.PricePair = target
+		rate.IsClearing = !isConfigured && target != current
+	case rate.IsClearing:
+		// The remaining distance only shrinks, so that neither a trend nor a trader can prolong this state.
+		rate.PricePair = protocol.PricePair{
+			Price:       clampBetween(target.Price, current.Price, previousTarget.Price),
+			SourcePrice: clampBetween(target.SourcePrice, current.SourcePrice, previousTarget.SourcePrice),
+		}
+		rate.IsClearing = rate.PricePair != current
+	}
+	if !isConfigured && !rate.IsClearing {
+		rate.Quoted = rate.PricePair
+	}
+}
+
+func clampBetween(price, firstBound, secondBound uint64) uint64 {
+	return priceRange{low: min(firstBound, secondBound), high: max(firstBound, secondBound)}.clampPrice(price)
 }
 
 // clampToQuorum raises pair to the highest rate that a quorum reaches, and lowers it to the lowest that a quorum does not exceed.

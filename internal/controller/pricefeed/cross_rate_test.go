@@ -277,3 +277,37 @@ func TestResetOfAnOutdatedCrossRateMovesNoPrice(t *testing.T) {
 		})
 	}
 }
+
+func TestPriceThatIsClearedDuringATrendFollowsIt(t *testing.T) {
+	n := startFundedNetwork(t)
+	n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
+	for askPrice := uint64(4_000); askPrice > 2_000; askPrice -= 10 {
+		if askPrice == 3_500 {
+			n.configuredPrices = nil
+		}
+		n.replaceQuotes(kalCoin, 0, askPrice)
+		n.produceBlocks(1)
+	}
+	// KAL/COIN has fallen by 40% since, of which two reports' worth precedes the new rate.
+	if prices := n.getBondPrices(); prices[kalUSD] > 650 {
+		t.Fatalf("the reference prices are %v, expected KAL/USD at 650 or less", prices)
+	}
+}
+
+func TestPriceStaysIfStaggeredSignersClearItDuringSteps(t *testing.T) {
+	for _, quotes := range []priceRange{{low: 5_000}, {high: 500}} {
+		for blocksBeforeClear := 22; blocksBeforeClear < 40; blocksBeforeClear += 6 {
+			n := startFundedNetwork(t)
+			n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
+			n.replaceQuotes(kalCoin, quotes.low, quotes.high)
+			n.produceBlocks(blocksBeforeClear)
+			for n.unconfiguredCount < operatorCount {
+				n.unconfiguredCount++
+				n.produceBlocks(1)
+			}
+			n.replaceQuotes(kalCoin, 0, 0)
+			n.produceBlocks(2 * WindowBlocks)
+			require.Equal(t, 1_000, n.getBondPrices()[kalUSD])
+		}
+	}
+}

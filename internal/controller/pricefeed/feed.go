@@ -141,6 +141,9 @@ func (f *Feed) computeBoundedPrices(rates *CrossRates, references marketPrices, 
 	prices := make([]uint64, len(f.catalog.Markets))
 	for market := range prices {
 		price := f.selectRatio(rates, market, &references).convertFromSource(sourcePrices[f.findSourceMarket(market)])
+		if rates[market].IsClearing {
+			price = references[market]
+		}
 		// A block that was not added may have had the quotes that hold this price away from the token's value.
 		unchanged := priceRange{low: references[market], high: references[market]}
 		spread := f.computeMedianSpread(unchanged, func(s *sample) priceRange { return s.spreads[market] })
