@@ -95,12 +95,20 @@ func (f *Feed) ComputeCrossRates(
 			rate.PricePair, rate.Quoted = quoted, quoted
 		}
 	}
-	sourcePrices := f.computeSourcePrices(&rates, references, spreads)
+	// Other signers adopt a configured market's rate, so that must match the prices of this report, which references may not have yet.
+	reported := references
+	for market, price := range configuredPrices {
+		reported[market] = cmp.Or(price, references[market])
+	}
 	for market := range f.catalog.Markets {
 		rate, isConfigured := &rates[market], configuredPrices[protocol.MarketID(market)] != 0
 		if source := f.findSourceMarket(market); market != source {
 			current := protocol.PricePair{Price: references[market], SourcePrice: references[source]}
-			target := protocol.PricePair{Price: spreads[market].clampPrice(references[market]), SourcePrice: sourcePrices[source]}
+			prices := references
+			if isConfigured {
+				prices = reported
+			}
+			target := protocol.PricePair{Price: spreads[market].clampPrice(prices[market]), SourcePrice: f.computeSourcePrices(&rates, prices, spreads)[source]}
 			if configuredPrices[protocol.MarketID(source)] != 0 {
 				current.SourcePrice = target.SourcePrice // A configured price takes no steps.
 			}

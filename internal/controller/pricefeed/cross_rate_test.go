@@ -311,3 +311,26 @@ func TestPriceStaysIfStaggeredSignersClearItDuringSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestPriceStaysIfSignersClearItBeforeTheirSecondReport(t *testing.T) {
+	for _, prices := range []map[protocol.MarketID]uint64{{kalUSD: 1_400}, {kalUSD: 700}, {kalCoin: 2_000, kalUSD: 700}} {
+		n := startFundedNetwork(t)
+		n.configuredPrices, n.isStepDue = prices, true
+		n.produceBlocks(1)
+		expected := n.getBondPrices()
+		require.Equal(t, prices[kalUSD], expected[kalUSD])
+		n.isDown = map[int]bool{}
+		for index := range operatorCount {
+			n.isDown[index] = true
+		}
+		for n.unconfiguredCount = 1; n.unconfiguredCount <= operatorCount; n.unconfiguredCount++ {
+			n.isDown[operatorCount-n.unconfiguredCount] = false
+			for range 2 {
+				n.isStepDue = true
+				n.produceBlocks(1)
+			}
+		}
+		n.produceBlocks(WindowBlocks)
+		require.Equal(t, expected, n.getBondPrices())
+	}
+}
