@@ -58,6 +58,12 @@ func (t *Trader) GetCurrentHeight(ctx context.Context) (uint64, error) {
 // GetBlockIntervalMs returns the block interval, or 0 if the ledger has none. Two nodes that agree override the one in Network.
 // With needsSecondNode and several nodes, it returns ErrUnavailable unless two agree within 30 s.
 func (t *Trader) GetBlockIntervalMs(ctx context.Context, needsSecondNode bool) (uint64, error) {
+	if needsSecondNode && len(t.client.nodes.urls) > 1 {
+		// Halted nodes do not vote, so the survey would report a halt as a lack of nodes.
+		if _, err := t.getClaimedHeight(ctx); err != nil {
+			return 0, err
+		}
+	}
 	return t.resolveClock(ctx, clockQuery{claim: t.newClaim(t.network.Height), isInterval: true, needsSecondNode: needsSecondNode})
 }
 

@@ -272,3 +272,12 @@ func TestSwitchIgnoresTheFalseHeightOfTheLastNode(t *testing.T) {
 		}
 	})
 }
+
+// TestLaggingVotesShortenNoPeriod is an expected failure: CLIENT-135.
+func TestLaggingVotesShortenNoPeriod(t *testing.T) {
+	now := time.Now()
+	current, lagging := clockReading{24, clockIntervalMs, now}, clockReading{19, clockIntervalMs, now}
+	if height, _ := decideClock(current, []clockReading{current, lagging, lagging}, now); height.value+heightToleranceBlocks >= current.height {
+		t.Fatalf("decideClock returned block %d, but CLIENT-135 is marked as expected to fail", height.value)
+	}
+}

@@ -65,6 +65,8 @@ type readPolicy struct {
 	shedsLoad bool
 	// refusesStale makes a stale answer a failure of its node, and needsRoute a not_found.
 	refusesStale, needsRoute bool
+	// checksAbsence makes a read accept not_found only from a current node, or from all nodes.
+	checksAbsence bool
 }
 
 // New returns a client of the nodes at nodeURLs, in order of preference. It performs no I/O.
@@ -124,14 +126,9 @@ func readState[T any](ctx context.Context, c *Client, path string, query url.Val
 
 // readRecord is readState for one record. A not_found does not say whether its node is stale, so the status decides whether to ask another.
 func readRecord[T any](ctx context.Context, c *Client, path string) (*T, error) {
-	index := c.nodes.currentIndex.Load()
-	response, err := readState[T](ctx, c, path, url.Values{})
-	if IsNotFound(err) && len(c.nodes.urls) > 1 {
-		if _, statusErr := c.SelectLiveNode(ctx); statusErr == nil && c.nodes.currentIndex.Load() != index {
-			return readState[T](ctx, c, path, url.Values{})
-		}
-	}
-	return response, err
+	view := *c
+	view.checksAbsence = len(c.nodes.urls) > 1
+	return readState[T](ctx, &view, path, url.Values{})
 }
 
 func readTarget[T any](ctx context.Context, c *Client, target string) (*T, error) {

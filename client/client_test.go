@@ -231,6 +231,9 @@ func TestCollectPagesTakesOpenOrdersFromOneBlock(t *testing.T) {
 func TestSubscribeRepeatsARateLimitedTopicOnItsConnection(t *testing.T) {
 	var connectionCount atomic.Int64
 	nodes := startNodes(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == statusPath {
+			return
+		}
 		connection := require.Value(websocket.Accept(writer, request, nil))
 		defer connection.CloseNow()
 		var subscription api.StreamRequest

@@ -99,9 +99,16 @@ func isCurrent(status *api.Status) bool { return status.State == api.StateLive &
 func readPreferred[T any](ctx context.Context, c *Client, target string, isPreferred func(*T) bool) (*T, error) {
 	var fallback *T
 	var fallbackIndex int64
+	absentIndexes := map[int64]bool{}
 	response, err := tryEachNode(ctx, c, func(index int64) (*T, error) {
 		response := new(T)
 		err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: response})
+		if c.checksAbsence && IsNotFound(err) && c.failsProbe(ctx, index) {
+			if absentIndexes[index] = true; len(absentIndexes) < len(c.nodes.urls) {
+				c.nodes.skipNode(index, errStale)
+				return nil, errStale
+			}
+		}
 		if err != nil || isPreferred(response) {
 			return response, err
 		}
@@ -119,6 +126,11 @@ func readPreferred[T any](ctx context.Context, c *Client, target string, isPrefe
 		return fallback, nil
 	}
 	return response, err
+}
+
+func (c *Client) failsProbe(ctx context.Context, index int64) bool {
+	err := c.probeNode(ctx, index, nodeRequestTimeout)
+	return err != nil && isNodeFailure(err)
 }
 
 // getAsOf returns the zero value for a response that names no block.

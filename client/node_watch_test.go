@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -86,6 +87,25 @@ func TestLookupLeavesAStaleNodeThatLacksTheRecord(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLookupAcceptsAStaleAbsenceOnlyFromAllNodes(t *testing.T) {
+	staleNode := func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == statusPath {
+			fmt.Fprint(writer, `{"state":"live","stale":true}`)
+		} else {
+			http.Error(writer, `{"code":"not_found"}`, http.StatusNotFound)
+		}
+	}
+	lookUpOrder := func(nodes ...http.HandlerFunc) error {
+		_, err := startNodes(t, nodes...).LookupOrder(t.Context(), ledger.Address{1}, 7)
+		return err
+	}
+	holdingNode := respondWith(new(atomic.Int64), 200, `{"state":"live","stale":true,"height":9}`)
+	require.NoError(t, lookUpOrder(holdingNode, staleNode))
+	require.NoError(t, lookUpOrder(staleNode, holdingNode))
+	require.Equal(t, true, errors.Is(lookUpOrder(respondWith(new(atomic.Int64), 503, `{"code":"overloaded"}`), staleNode), ErrUnavailable))
+	require.Equal(t, true, IsNotFound(lookUpOrder(staleNode, staleNode)))
 }
 
 func TestStreamYieldsNoOutdatedSnapshotOfAStaleNode(t *testing.T) {

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -110,6 +111,24 @@ func (f *traderFixture) reportTheft() {
 		}
 		return resource
 	}
+}
+
+func TestConfirmedBlockIntervalReportsAHalt(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.alterResource = func(_ *http.Request, resource any) any {
+			switch response := resource.(type) {
+			case api.Status:
+				return api.Status{State: api.StateHalted}
+			case api.Preflight:
+				response.State = api.StateHalted
+				return response
+			}
+			return resource
+		}
+		if _, err := f.GetBlockIntervalMs(t.Context(), true); err == nil || !strings.Contains(err.Error(), "is halted") {
+			t.Errorf("the error is %v, expected a report of the halt", err)
+		}
+	})
 }
 
 func TestFarPriceIsJudgedByCurrentPrices(t *testing.T) {

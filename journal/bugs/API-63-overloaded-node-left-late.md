@@ -18,4 +18,7 @@ and a timeout of 30 s. Three gateways and a busy loop shared one core. The gener
 The runs alternated, with 1,500 orders and cancels and 400 withdrawals a second for 25 s. Three gateways and eight busy loops shared one core, and the generator ran out of sockets in every run.
 That excludes no harm, so it was dropped too.
 
+**A load for the next attempt:** `bench traders` with 1,000 traders and 40 withdrawals a second had three gateways on one core, and the rest on two others. With 550 calls a second and 26 busy loops beside the gateways, no call failed.
+With 1,000 and 30, 15,275 of 25,831 failed and the generator ran out of sockets. A valid comparison needs a load between these.
+
 **Test:** `known26_slow_refusals.py --withdrawal`, an expected failure.

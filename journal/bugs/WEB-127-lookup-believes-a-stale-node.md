@@ -7,7 +7,7 @@
 
 **Cause:** A 404 has no `stale` field. The cancel's check of the market, and `waitForWithdrawal`, went on only after a 404.
 
-**Fix:** After a 404, the client probes the node, and repeats the lookup if it has left it. That also covers nodes of earlier releases. The two calls take `history_unavailable` like a 404, since neither reports an absence.
+**Fix:** After a 404, the client probes the node, and asks another unless it is current (CLIENT-133). The two calls take `history_unavailable` like a 404, since neither reports an absence.
 
 **Cost:** With several nodes, one status request for each 404.
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -32,6 +34,22 @@ func (s *Server) getLedgerSettings(ctx context.Context) (ledgerapi.Details, erro
 	// Thousands of clients may ask a node that has just started.
 	details, err, _ := s.ledgerDetailsCall.Do("", func() (any, error) { return s.getLedgerDetails(context.WithoutCancel(ctx)) })
 	return details.(ledgerapi.Details), err
+}
+
+const ledgerSettingsRefreshInterval = 3 * time.Second
+
+// refreshLedgerSettings runs until ctx ends. The ledger may restart with another block interval, from which clients compute deadlines.
+func (s *Server) refreshLedgerSettings(ctx context.Context) {
+	for wait.Sleep(ctx, ledgerSettingsRefreshInterval) {
+		if s.ledgerDetails.Load() == nil {
+			continue
+		}
+		requestCtx, cancel := context.WithTimeout(ctx, ledgerSettingsRefreshInterval)
+		if details, err := s.options.Ledger.GetDetails(requestCtx); err == nil {
+			s.ledgerDetails.Store(&details)
+		}
+		cancel()
+	}
 }
 
 func (s *Server) getLedgerDetails(ctx context.Context) (ledgerapi.Details, error) {

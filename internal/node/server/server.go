@@ -194,6 +194,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 		}
 	})
 	group.Go(func() { s.confirmHeights(ctx) })
+	group.Go(func() { s.refreshLedgerSettings(ctx) })
 	group.Go(func() { s.history.Run(ctx) })
 	group.Go(func() { s.gateway.Run(ctx) })
 	group.Go(func() { s.publishValues(ctx, s.hub.PublishSharedValues) })

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -78,6 +79,12 @@ func (l refusingLedger) GetDetails(context.Context) (ledgerapi.Details, error) {
 
 func (l refusingLedger) RequestFunds(context.Context, ledger.Address) (ledger.SubmitResult, error) {
 	return ledger.SubmitResult{}, &ledgerhttp.StatusError{StatusCode: l.statusCode}
+}
+
+func TestNetworkFollowsAChangedBlockInterval(t *testing.T) {
+	n := startTestNode(t, func(options *Options) { options.Ledger = refusingLedger{options.Ledger, 0, true} })
+	n.server.ledgerDetails.Store(&ledgerapi.Details{Info: ledger.Info{BlockIntervalMs: 3000}})
+	waittest.WaitUntil(t, "the node reports the ledger's interval", func() bool { return getJSON[api.Network](n, "/v1/network").BlockIntervalMs == 0 })
 }
 
 func TestLedgersFailureIsNeitherAnAnswerNorCached(t *testing.T) {

@@ -158,6 +158,7 @@ test.each([1, 2])(
     onTestFinished(() => void vi.useRealTimers());
     const nodes = [0, 1, 2].map((index) =>
       startFakeNode(({ pathname }) => {
+        if (pathname === "/v1/status") return { state: "live" };
         if (!pathname.endsWith("/rejections")) return index < count ? createErrorBody(404, "not_found") : { payout };
         vi.advanceTimersByTime(5000);
         return { items: index < count ? [rejection] : [] };
@@ -260,6 +261,7 @@ test("fetchStatement repeats a request that a busy node declines", async () => {
 test("waitForWithdrawal ends, and leaves its node, once that node has known no such payout for 202 blocks", async () => {
   let height = 1000;
   const first = await startFakeNode(({ pathname }) => {
+    if (pathname === "/v1/status") return { state: "live" };
     if (!pathname.endsWith("/rejections")) return createErrorBody(404, "not_found");
     return height > 2000 ? createErrorBody(400, "endless_wait") : { items: [], height: (height += 101) };
   });
@@ -343,6 +345,23 @@ test("a lookup leaves a stale node that lacks the record", async () => {
   onTestFinished(() => spy.mockRestore());
   const { api } = new PublicClient({ urls: ["http://a", "http://b"] });
   expect(await api.findOrder("address", "7")).toEqual({ height: 7 });
+});
+
+test("a lookup accepts a stale absence only from all nodes", async () => {
+  const record = { state: "live", stale: true, height: 7 };
+  const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (target) => {
+    const { host, pathname } = new URL(String(target));
+    if (pathname === "/v1/status" || host === "holding") return Response.json(record);
+    const error = host === "overloaded" ? createErrorBody(503, "overloaded") : createErrorBody(404, "not_found");
+    return Response.json(error, { status: error.status });
+  });
+  onTestFinished(() => spy.mockRestore());
+  const findOrder = (...hosts: string[]): Promise<unknown> =>
+    new PublicClient({ urls: hosts.map((host) => `http://${host}`) }).api.findOrder("address", "7");
+  expect(await findOrder("holding", "a")).toEqual(record);
+  expect(await findOrder("a", "holding")).toEqual(record);
+  await expect(findOrder("overloaded", "a")).rejects.toMatchObject({ cause: { code: "history_unavailable" } });
+  expect(await findOrder("a", "b")).toBeUndefined();
 });
 
 test("a node that cannot rule out a record stops neither a cancel nor the search for a rejection", async () => {

@@ -1,7 +1,6 @@
-import { ExchangeError } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { ChainClock } from "./chain-clock.js";
-import { isBehind, type NodePool } from "./pool.js";
+import { isBehind, isNotFound, type NodePool } from "./pool.js";
 
 /** The number of transactions that one submission may hold. */
 export const SUBMIT_TRANSACTIONS_MAX = 100;
@@ -162,11 +161,11 @@ export class NodeApi {
     return this.#pool.post("/v1/ledger/faucet", { address });
   }
 
-  async #read<T>(path: string, query: object = {}, timeoutMs?: number): Promise<T> {
+  async #read<T>(path: string, query: object = {}, timeoutMs?: number, checksAbsence = false): Promise<T> {
     const readAtHeight = (height: number): Promise<T> => {
       const entries = Object.entries({ ...query, min_height: height }).filter(([, value]) => value !== undefined);
       const search = new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
-      return this.#pool.get<T>(`${path}?${search.toString()}`, timeoutMs);
+      return this.#pool.get<T>(`${path}?${search.toString()}`, timeoutMs, checksAbsence);
     };
     const { heightMin } = this;
     try {
@@ -182,17 +181,13 @@ export class NodeApi {
     }
   }
 
-  /** A stale node of an earlier release answers not_found for a record of a block that it lacks. */
-  async #find<T>(path: string, query?: object, isRetry = false): Promise<T | undefined> {
-    const url = this.#pool.currentUrl;
+  async #find<T>(path: string, query?: object): Promise<T | undefined> {
     try {
-      return await this.#read<T>(path, query);
+      return await this.#read<T>(path, query, undefined, true);
     } catch (error) {
-      if (!(error instanceof ExchangeError && error.code === "not_found")) throw error;
+      if (isNotFound(error)) return undefined;
+      throw error;
     }
-    if (isRetry) return undefined;
-    if (this.#pool.nodeCount > 1) await this.#pool.leaveStaleNode(this.#pool.currentUrl);
-    return this.#pool.currentUrl === url ? undefined : this.#find(path, query, true);
   }
 }
 

@@ -18,6 +18,8 @@ const DEFAULT_TIMEOUT_MS = 8000;
 // requests, so the pool leaves a silent node early only for one that has answered the same probe.
 const REQUEST_PROBE_INTERVAL_MS = 400;
 const PROBE_TIMEOUT_MS = 500;
+/** A node that has just answered over a slow link must not count as stale. */
+const ABSENCE_PROBE_TIMEOUT_MS = 3000;
 const PROBED_NODES_MAX = 8;
 /** A node sends the first update of a submission within a second. */
 const FIRST_UPDATE_PROBE_INTERVAL_MS = 1500;
@@ -115,8 +117,12 @@ export class NodePool {
     }
   }
 
-  /** Tries each node at most once. Returns a stale response only if no node gives a current one. */
-  async get<T>(path: string, timeoutMs?: number): Promise<T> {
+  /**
+   * Tries each node at most once. Returns a stale response only if no node gives a current one. With checksAbsence, it
+   * accepts not_found only from a current node or from all nodes, since stale nodes of earlier releases answer it too.
+   */
+  async get<T>(path: string, timeoutMs?: number, checksAbsence = false): Promise<T> {
+    let absenceCount = 0;
     const failures: NetworkError[] = [];
     let staleResponse: T | undefined;
     for (const url of this.#iterateNodes()) {
@@ -126,6 +132,13 @@ export class NodePool {
         staleResponse ??= response;
         this.reportFailure(url);
       } catch (error) {
+        if (checksAbsence && isNotFound(error) && ++absenceCount < this.nodeCount) {
+          if (await probeNode(url, ABSENCE_PROBE_TIMEOUT_MS)) throw error;
+          this.reportFailure(url);
+          const cause = new ExchangeError("it lacks the record, but is not current", 503, "history_unavailable");
+          failures.push(new NetworkError(`${url}: ${cause.message}`, { cause }));
+          continue;
+        }
         if (!(error instanceof NetworkError)) throw error;
         failures.push(error);
       }
@@ -250,11 +263,11 @@ export class NodePool {
         return error instanceof CustodyMismatch ? "other_exchange" : "unavailable";
       }
     }
-    return needsProbe ? this.leaveStaleNode(url) : "current";
+    return needsProbe ? this.#leaveStaleNode(url) : "current";
   }
 
   /** Probes the node at url. It is unavailable if it is not current and a live node has replaced it. */
-  async leaveStaleNode(url: string): Promise<"current" | "stale" | "unavailable"> {
+  async #leaveStaleNode(url: string): Promise<"current" | "stale" | "unavailable"> {
     if (await probeNode(url)) return "current";
     const replacement = await this.#findLiveNode(url);
     if (replacement === undefined) return "stale";
@@ -345,9 +358,9 @@ function rejectOtherExchange(failures: unknown[]): void {
 }
 
 /** Reports whether the node at url answers within PROBE_TIMEOUT_MS with a status that isSelectable. */
-async function probeNode(url: string): Promise<boolean> {
+async function probeNode(url: string, timeoutMs = PROBE_TIMEOUT_MS): Promise<boolean> {
   try {
-    const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
+    const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(timeoutMs) });
     // A node that limits this client's rate is running, and a request that it has admitted will complete.
     return isSelectable((await response.json()) as wire.Status) || response.status === 429;
   } catch {
@@ -387,4 +400,8 @@ function convertFailure(url: string, error: unknown): Error {
 
 function buildPost(body: object): RequestInit {
   return { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) };
+}
+
+export function isNotFound(error: unknown): boolean {
+  return error instanceof ExchangeError && error.code === "not_found";
 }
