@@ -6,8 +6,8 @@
 
 **Cause:** The replay that restores the blocks before the snapshot reached its timeout during the outage, and counted as failed.
 
-**Fix:** An outage ends the replay, which starts again afterwards. The cursor gets `behind` meanwhile. A node that gets its blocks from peers still gives up after a minute.
+**Fix:** An outage ends the replay, which starts again afterwards. The cursor gets `behind` meanwhile. NODE-130 extends that to a node that gets its blocks from peers.
 
 **Cost:** The snapshot is loaded again after each outage.
 
-**Tests:** `TestStreamRestoreOutlastsALedgerOutageUnlessPeersSupplyTheBlocks`, which fails without the fix.
+**Tests:** `TestStreamRestoreOutlastsALedgerOutageAlsoIfPeersSupplyTheBlocks`, which fails without the fix.

@@ -13,6 +13,9 @@
 - **Its cost:** A node that starts without a ledger link begins to catch up at the next block, up to one interval later. Two account queries at each start.
 - **Open:** Without a ledger link, a node cannot tell the branch of a snapshot below the present height. By reading, blocks from a peer of 4d932fe need no confirmation,
   and a majority that has no proof and still attests the abandoned branch halts the node once the ledger reaches that height.
+- **Also open:** A peer that catches up on the abandoned branch rises, and so counts as confirmed. A model showed that on real processes in 5 of 5 runs, in which the emptied signers
+  followed it and paid nothing. `TestPeerThatCatchesUpOnAnAbandonedBranchIsNotConfirmed` is its expected failure. There was no time for a fix. By reading, requiring a rise above
+  every announced head would strand a node with a wrong clock on the lower, recovered branch.
 - **Not tried:** Refusing, without a ledger link, the snapshot of a peer whose head is unconfirmed. A snapshot source is only an endpoint or a URL, and confirmation belongs to a
   connected key. Requiring it would also refuse seeds and `snapshot.urls`, and exempting those would leave the bug open for them.
 - **Failed:** Letting the starting node ignore a peer's head that is higher but older than an endpoint's signed head. With `--moved-ledger`, 2 of 3 starts still stayed `syncing`.

@@ -54,3 +54,20 @@ func TestPeerHeadCountsOnlyOnceItsBranchIsShownToBeCurrent(t *testing.T) {
 		})
 	}
 }
+
+// The case with isOpenBug is an expected failure: an open part of NODE-82.
+func TestPeerThatCatchesUpOnAnAbandonedBranchIsNotConfirmed(t *testing.T) {
+	const abandonedHeight = 150
+	for firstHeight, isOpenBug := range map[uint64]bool{abandonedHeight: false, abandonedHeight - 20: true} {
+		n := newTestNetwork(t, 3)
+		n.nodes[0].config.StartUnixMs = 1_000_000
+		announceHeight := func(peerIndex int, height uint64) {
+			signed := (&ledger.Block{Header: ledger.Header{Height: height, TimestampMs: height}}).Sign(replaytest.ChainID, replaytest.ProducerKey())
+			n.receiveMessages(peerIndex, &status{signedHead: ledger.CutSignedHeader(signed)})
+		}
+		announceHeight(1, abandonedHeight)
+		announceHeight(2, firstHeight)
+		announceHeight(2, abandonedHeight)
+		require.Equal(t, isOpenBug, n.nodes[0].GetHeights().Signed > 0)
+	}
+}

@@ -45,7 +45,7 @@ func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*his
 			handle(history.ExtractRecords(s.options.Genesis, block))
 		}
 	}
-	// No cursor ages during an outage, so the replay starts again after it. It holds no state meanwhile.
+	// An outage must not expire a recent cursor, so the replay starts again after it. It holds no state meanwhile.
 	// A replay above restoredBlocksMax must not preempt another.
 	for lastHeight-s.options.Backend.FindSnapshotHeight(parentHeight) <= restoredBlocksMax {
 		var hasOutage bool
@@ -63,12 +63,10 @@ func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*his
 	}
 }
 
-var errLedgerOutage = errors.New("neither the ledger nor a peer supplies blocks")
+var errLedgerOutage = errors.New("no ledger endpoint answers")
 
-func (s *Server) hasLedgerOutage() bool {
-	status := s.getNodeStatus()
-	return status.IsLedgerUnreachable && !status.IsRelayed
-}
+// hasLedgerOutage ignores the peers, because a replay reads only from the ledger.
+func (s *Server) hasLedgerOutage() bool { return s.getNodeStatus().IsLedgerUnreachable }
 
 // replayUntilOutage reports whether an outage of the ledger ended the replay.
 func (s *Server) replayUntilOutage(parentHeight, lastHeight uint64, handle func(*event.Block)) bool {

@@ -166,8 +166,8 @@ func TestStatementReplayYieldsToABackfill(t *testing.T) {
 	require.Equal(t, false, stalling.hasOverlap.Load())
 }
 
-func TestStreamRestoreOutlastsALedgerOutageUnlessPeersSupplyTheBlocks(t *testing.T) {
-	for isRelayed, expectedHeight := range map[bool]uint64{false: 1, true: 0} {
+func TestStreamRestoreOutlastsALedgerOutageAlsoIfPeersSupplyTheBlocks(t *testing.T) {
+	for _, isRelayed := range []bool{false, true} {
 		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 			for range ledger.FinalityDepth {
 				n.publishSigned()
@@ -179,7 +179,7 @@ func TestStreamRestoreOutlastsALedgerOutageUnlessPeersSupplyTheBlocks(t *testing
 			defer time.AfterFunc(10*restoreTimeout, func() { n.status.Store(&NodeStatus{State: api.StateLive}) }).Stop()
 			var lastHeight uint64
 			n.server.replayRecords(0, 1, func(records *history.Records) { lastHeight = records.Block.Height })
-			require.Equal(t, expectedHeight, lastHeight)
+			require.Equal(t, 1, lastHeight)
 		})
 	}
 }
