@@ -83,6 +83,7 @@ func (l *Ledger) selectEntries() []*entry {
 			entries = append(entries, s.items[index].entry)
 		}
 	}
+	l.slotRound.recordRecipients(l.state, entries)
 	return entries
 }
 
@@ -132,12 +133,13 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 	byBalance := sortByRank(chargeOrder, func(index uint32) uint32 {
 		item := &s.items[index]
 		uses[item.sender] += computeUse(item)
-		use := float32(uses[item.sender])
+		use, weight := float32(uses[item.sender]), s.senders[item.sender].weight
 		if item.size.transfers > 0 {
 			use += float32(s.round.balanceSlots[item.entry.Sender] * float64(bytesPerTransfer))
+			weight = s.round.limitWeight(item.entry.Sender, weight)
 		}
 		// Positive floats sort like their bits. Adding a half keeps the ratio of an empty account finite.
-		ranks[index] = max(math.Float32bits(use/(float32(s.senders[item.sender].weight)+0.5)), ranks[item.lanePredecessor], ranks[item.authorityChange])
+		ranks[index] = max(math.Float32bits(use/(float32(weight)+0.5)), ranks[item.lanePredecessor], ranks[item.authorityChange])
 		return ranks[index]
 	})
 	s.selectInOrder(byBalance, unlimitedShare, withheld)
@@ -153,7 +155,7 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 	}
 	s.selectInOrder(byAge, smallShare, capacity{bytes: eighthBytes})
 	s.selectInOrder(byAge, unlimitedShare, capacity{})
-	s.round.recordSelection(s.state, slotCount, wonByBalance, s.listSelectedTransfers(unselected))
+	s.round.recordSelection(slotCount, wonByBalance, s.listSelectedTransfers(unselected))
 }
 
 // listSelectedTransfers returns the entries of the selected items at indexes that have transfers.
