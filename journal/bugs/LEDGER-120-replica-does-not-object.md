@@ -9,8 +9,10 @@ The third started during their leader's 10 s wait, with the newer blocks. It exi
 All four variants then stop with `lost-heads.json`, in two runs each. After `--abandon-lost-blocks` the ledger continues.
 
 A model that tested the fix found that a replica followed such a leader, and showed nothing, if both branches had equal terms (6 of 6 runs).
-It now continues until a leader has checked its heads. No Go test covers that case. By reading, it remains if the replica fails to apply a block within its first 500 ms.
+It now continues until a leader has checked its heads. It also shows them if it cannot replay a block, which can precede its first request at every start.
+That block stays in its Raft log. `ledger recover` had reported it as the head, and all replicas then exited. It now refuses until `raft/` is deleted.
 
 **Cost.** A replica that returns with blocks that nobody has abandoned now stops the ledger. Its own exit can take 5 s longer.
 
-**Test.** `TestReplicaStopsALeaderThatLacksItsFinalBlocks`.
+**Tests.** `TestReplicaStopsALeaderThatLacksItsFinalBlocks`, `TestFollowerStopsALeaderOfAnEqualTermThatLacksItsFinalBlocks`,
+`TestReplicaThatCannotReplayABlockStopsALeaderOfAnEqualTerm` and `TestRecoveryRefusesLoggedBlocksOfAnotherBranch`.

@@ -131,6 +131,10 @@ func (r *replica) loadLoggedTip(log *store.RaftLog) (_ chainTip, forks []ledgera
 			}
 		}
 		if len(branch) > 0 {
+			if !slices.ContainsFunc(tip, func(block *ledgersim.Block) bool { return block.Hash == branch[0].Parent }) {
+				return nil, nil, fmt.Errorf("block %d in Raft entry %d belongs to another branch than the directory's chain; to keep that chain, "+
+					"delete raft/ and recover without --replica-index", branch[0].Height, entry.GetIndex())
+			}
 			tip = slices.Concat(tip[:branch[0].Height-tip[0].Height], branch) // The store lacks these blocks, so all are kept.
 		}
 		if logged.Fork != nil {

@@ -21,7 +21,7 @@ const (
 )
 
 // reportOwnHeads lets a replica stop a leader that lacks its blocks, as a node can. Such a replica usually
-// waits for a copy that is refused, or exits with consensus.ErrDiverged. reportOwnHeads returns after the group has stopped.
+// waits for a copy that is refused, or exits with consensus.ErrDiverged or errReplayFailed. reportOwnHeads returns after the group has stopped.
 func (r *replica) reportOwnHeads() {
 	lifetime := r.group.Lifetime()
 	for wait.Sleep(lifetime, ownHeadsRetryDelay) {
@@ -32,7 +32,7 @@ func (r *replica) reportOwnHeads() {
 		}
 	}
 	<-lifetime.Done()
-	if errors.Is(context.Cause(lifetime), consensus.ErrDiverged) {
+	if cause := context.Cause(lifetime); errors.Is(cause, consensus.ErrDiverged) || errors.Is(cause, errReplayFailed) {
 		r.showOwnHeads(context.Background())
 		r.peers.Close()
 	}

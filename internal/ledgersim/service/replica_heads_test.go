@@ -62,6 +62,66 @@ func TestReplicaStopsALeaderThatLacksItsFinalBlocks(t *testing.T) {
 	}
 }
 
+// startBranchWithEqualTerm leaves replica 2 stopped with four blocks that replicas 0 and 1 lack. Their leader has the term of those blocks.
+func startBranchWithEqualTerm(t *testing.T) *replicaFixture {
+	f := startReplicas(t, 3, service.Config{})
+	f.extendAndStop(f.indexes...)
+	backups, watermarkBackups := slices.Clone(f.Directories), slices.Clone(f.WatermarkDirectories)
+	startFromBackups := func(indexes ...int) (term uint64) {
+		for _, index := range indexes {
+			f.Directories[index], f.WatermarkDirectories[index] = copyDirectory(t, backups[index]), copyDirectory(t, watermarkBackups[index])
+		}
+		f.Start(indexes...)
+		f.useReplica(f.WaitForLeader(indexes...))
+		return require.Value(f.Client.GetReplicaStatus(t.Context())).Term
+	}
+	for { // A split vote increases the term of one branch.
+		lostTerm := startFromBackups(f.indexes...)
+		f.extendAndStop(2, 0, 1) // Replica 2 stops before another election can begin.
+		if startFromBackups(0, 1) == lostTerm {
+			return f
+		}
+		f.Stop(0, 1)
+	}
+}
+
+func TestFollowerStopsALeaderOfAnEqualTermThatLacksItsFinalBlocks(t *testing.T) {
+	f := startBranchWithEqualTerm(t)
+	f.Start(2)
+	waittest.WaitUntil(t, "the leader has stored lost-heads.json", f.hasLostHeads)
+}
+
+func TestReplicaThatCannotReplayABlockStopsALeaderOfAnEqualTerm(t *testing.T) {
+	f := startBranchWithEqualTerm(t)
+	f.produceBlocks(8)
+	waittest.WaitUntil(t, "the leader has stored lost-heads.json", func() bool {
+		f.Start(2) // The request at an exit has a timeout, so the replica is restarted as by systemd.
+		_, _ = f.waitForExit(f.indexes...)
+		f.Stop(2)
+		return f.hasLostHeads()
+	})
+}
+
+func TestRecoveryRefusesLoggedBlocksOfAnotherBranch(t *testing.T) {
+	f := startBranchWithEqualTerm(t)
+	f.produceBlocks(8)
+	f.Stop(0, 1)
+	logDirectory := filepath.Join(f.Directories[2], "raft")
+	require.NoError(t, os.RemoveAll(logDirectory))
+	require.NoError(t, os.CopyFS(logDirectory, os.DirFS(filepath.Join(f.Directories[0], "raft"))))
+	f.Reboot(f.indexes...)
+	_, err := f.recoverReplica(2)
+	require.ErrorContains(t, err, "belongs to another branch")
+	require.NoError(t, os.RemoveAll(logDirectory))
+	recovery := require.Value(service.Recover(f.Directories[2], service.RecoverOptions{WatermarkDirectory: f.WatermarkDirectories[2]}))
+	require.Equal(t, 8, recovery.Head.Height)
+	f.ReplaceDisk(0)
+	f.ReplaceDisk(1)
+	f.Start(2, 0, 1)
+	f.waitForRoles()
+	f.expectHead(recovery.Head, f.indexes...)
+}
+
 func TestBlockProductionDoesNotReadTheAcceptedLosses(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 2, service.Config{EnableAdmin: true})

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 )
+
+// errReplayFailed is the only sign of a divergence if both branches have equal terms.
+var errReplayFailed = errors.New("cannot replay the leader's block")
 
 // stateMachine is a replica in the role of a replication.StateMachine.
 type stateMachine struct{ *replica }
@@ -34,7 +38,7 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 		err := m.feed.publishExtension(ledgersim.Extension{Branch: branch, CompetingBranch: competing}, m.timings, func() error {
 			update, err := m.replayCommand(decoded)
 			if err != nil {
-				return err
+				return fmt.Errorf("%w: %w", errReplayFailed, err)
 			}
 			return m.saveUpdate(update, position)
 		})
