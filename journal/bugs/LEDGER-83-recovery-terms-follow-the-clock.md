@@ -17,7 +17,10 @@ Two such replicas alone both wait, where one had exited: their states are the sa
 
 - The first recovery's blocks are dated after the second recovery. The replica then stops the leader (LEDGER-120). No safe rule can continue: the states are the same if all clocks were correct,
   that branch came last, and the two others have returned to former machines. Its final blocks must then not be replaced.
-- The replica has kept its watermark, which has later incarnations of the two others. They then wait for another recovery if they start beside it. That check also guards former machines, and no change to it was tried.
+- The replica has kept its watermark, which has later incarnations of the two others. They then wait for another recovery if they start beside it.
+  An attempt ignored incarnations more than a minute ahead of the local clock, and was discarded as unsafe. If the recovery with the clock ahead came last, two replicas
+  on former machines then elected a leader and replaced final blocks, although one had met the third (`TestWatermarkOfALaterRecoveryWithAClockAheadRevokesAFormerMachine`).
+  By reading, ignoring a replica whose blocks were abandoned is unsafe too: it may be the only witness of a later move in a majority.
 
 **Tests.** `TestReplicaOfAnEarlierRecoveryWithAClockAheadExitsBesideALeader`, `TestReplicaOfAnEarlierRecoveryExits` and `TestReplicaWaitsWhileItsMajorityWouldNeedAnotherBranch`.
 `TestExpectedFailureReplicaOfAnEarlierRecoveryWithBlocksDatedAheadStopsNoLeader` and `TestExpectedFailureWatermarkOfAnEarlierRecoveryRevokesNoConfirmation` show the open cases.

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -54,6 +56,19 @@ func TestSingleReplicaHasNoElectionTimeoutAndStopsAtAFailedWrite(t *testing.T) {
 		time.AfterFunc(2*electionWaitTimeout, func() { group.Start(nil) })
 		_, err := group.WaitForLeadership(t.Context())
 		require.ErrorContains(t, err, "the ledger has stopped: short write")
+	})
+}
+
+func TestSessionDiscardsTheMessagesThatPrecedeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := openSingleGroup(t, new(faultyWatermarks))
+		for range 2 { // Each contradicts the applied entry, so it would stop the replica.
+			group.inbox <- &raftpb.Message{Type: new(raftpb.MsgApp), From: new(uint64(2)), Term: new(uint64(9)), Index: new(uint64(1)), LogTerm: new(uint64(9))}
+		}
+		group.Start(nil)
+		synctest.Wait()
+		require.NoError(t, context.Cause(group.Lifetime()))
+		require.Equal(t, 2, require.Value(group.WaitForLeadership(t.Context())).Term)
 	})
 }
 

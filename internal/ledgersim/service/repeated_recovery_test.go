@@ -2,8 +2,10 @@ package service_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,11 +116,39 @@ func TestExpectedFailureWatermarkOfAnEarlierRecoveryRevokesNoConfirmation(t *tes
 	f := recoverTwice(t, time.Hour, 0, []int{0, 1})
 	f.Start(0, 2)
 	t.Log("if replica 0 stays confirmed, LEDGER-83 no longer shows; make this a regression test, and update its row in README.md")
-	path := require.Value(filepath.Glob(filepath.Join(f.WatermarkDirectories[0], "*-0.watermark")))[0]
-	waittest.WaitUntil(t, "replica 0 has lost its confirmation", func() bool {
+	f.waitForRevocation(0)
+	t.Log("expected failure LEDGER-83: the recovered replica needs another confirmation")
+}
+
+// Replica 0 receives the same incarnations from the future as in LEDGER-83, but here they belong to the later recovery.
+func TestWatermarkOfALaterRecoveryWithAClockAheadRevokesAFormerMachine(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.extendAndStop(f.indexes...)
+	backups, formerWatermarks := []string{copyDirectory(t, f.Directories[0]), copyDirectory(t, f.Directories[1])}, slices.Clone(f.WatermarkDirectories[:2])
+	f.Reboot(f.indexes...)
+	recoveryTime := time.Now().Add(time.Hour).Round(0)
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(recoveryTime))
+		for _, index := range f.indexes {
+			require.Value(f.recoverReplica(index))
+		}
+	})
+	f.Start(f.indexes...)
+	f.extendAndStop(f.indexes...)
+	copy(f.Directories, backups)
+	copy(f.WatermarkDirectories, formerWatermarks)
+	f.Start(0, 2)
+	f.waitForRevocation(0)
+	f.Stop(2)
+	f.Start(1)
+	f.expectNoService(0, 1)
+}
+
+func (f *replicaFixture) waitForRevocation(index int) {
+	path := require.Value(filepath.Glob(filepath.Join(f.WatermarkDirectories[index], fmt.Sprintf("*-%d.watermark", index))))[0]
+	waittest.WaitUntil(f.t, fmt.Sprintf("replica %d has lost its confirmation", index), func() bool {
 		return bytes.Contains(require.Value(os.ReadFile(path)), []byte(`"replica_count":0`))
 	})
-	t.Log("expected failure LEDGER-83: the recovered replica needs another confirmation")
 }
 
 // showLostHeads recovers a ledger with a clock that is ahead, and runs a copy of it on another machine. It then calls prepareStart

@@ -83,3 +83,14 @@ func TestFollowerAcknowledgesNothingToALeaderThatLacksItsAppliedEntry(t *testing
 		require.Equal(t, 0, len(n.sent))
 	}
 }
+
+func TestLeaderThatStepsDownRejoinsWithoutACopy(t *testing.T) {
+	n := newDrivenNode(t)
+	n.winElection()
+	rejoin, found := errors.AsType[*consensus.RejoinError](n.StepDown(4))
+	require.Equal(t, true, found)
+	expected := n.storage.GetStatus()
+	n.stored.copied = store.Position{Index: 900, Term: 4}
+	require.NoError(t, n.storage.Join(t.Context(), nil, rejoin))
+	require.Equal(t, expected, n.storage.GetStatus())
+}
