@@ -35,6 +35,9 @@ func (r *replica) reportOwnHeads() {
 	if cause := context.Cause(lifetime); errors.Is(cause, consensus.ErrDiverged) || errors.Is(cause, errReplayFailed) {
 		r.showOwnHeads(context.Background())
 		r.peers.Close()
+	} else if errors.Is(cause, errLostBlocks) && r.peers.CountReplicas() > 3 {
+		r.broadcastLostHeads()
+		r.peers.Close()
 	}
 }
 
@@ -54,7 +57,7 @@ func (r *replica) showOwnHeads(ctx context.Context) (isChecked bool) {
 	for _, index := range r.peers.ListOtherIndexes() {
 		requests.Go(func() {
 			defer cancel()
-			for !r.sendHeads(ctx, index, body) {
+			for !r.sendHeads(ctx, index, headsPath, body) {
 				if !wait.Sleep(ctx, ownHeadsRetryDelay) {
 					return
 				}
@@ -66,9 +69,9 @@ func (r *replica) showOwnHeads(ctx context.Context) (isChecked bool) {
 	return hasVerdict.Load()
 }
 
-// sendHeads reports whether the replica at index leads and has checked the ledgerapi.SignedHeads in body.
-func (r *replica) sendHeads(ctx context.Context, index int, body []byte) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.peers.GetURL(index).String()+headsPath, bytes.NewReader(body))
+// sendHeads reports whether the replica at index has checked the ledgerapi.SignedHeads in body. At headsPath, only a leader does.
+func (r *replica) sendHeads(ctx context.Context, index int, path string, body []byte) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.peers.GetURL(index).String()+path, bytes.NewReader(body))
 	if err != nil {
 		return false
 	}

@@ -62,6 +62,30 @@ func TestReplicaStopsALeaderThatLacksItsFinalBlocks(t *testing.T) {
 	}
 }
 
+func TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers(t *testing.T) {
+	f := startReplicas(t, 5, service.Config{})
+	f.extendAndStop(f.indexes...)
+	backups := []string{copyDirectory(t, f.Directories[0]), copyDirectory(t, f.Directories[1]), copyDirectory(t, f.Directories[2])}
+	f.Start(f.indexes...)
+	f.waitForRoles()
+	f.produceBlocks(4)
+	lost := f.fetchHeads(6, 7, 8)
+	f.Stop(f.indexes...)
+	copy(f.Directories, backups)
+	f.Reboot(0, 1, 2)
+	for index := range backups {
+		require.Value(f.recoverReplica(index))
+	}
+	f.Start(0, 1, 2)
+	f.useReplica(f.WaitForLeader(0, 1, 2))
+	require.Equal(t, true, f.Client.ShowHeads(t.Context(), lost) != nil)
+	for index, directory := range backups {
+		_, err := f.waitForExit(index)
+		require.ErrorContains(t, err, "lacks published blocks")
+		require.Equal(t, lost, require.Value(service.LoadSignedHeads(filepath.Join(directory, "lost-heads.json"))))
+	}
+}
+
 // startBranchWithEqualTerm leaves replica 2 stopped with four blocks that replicas 0 and 1 lack. Their leader has the term of those blocks.
 func startBranchWithEqualTerm(t *testing.T) *replicaFixture {
 	f := startReplicas(t, 3, service.Config{})

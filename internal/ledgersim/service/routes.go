@@ -56,6 +56,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	})
 	replicaRoutes.Handle(filesCopyPath, handleJSON(p.replica.getConstantFiles))
 	replicaRoutes.Handle(acceptedLossesPath, handleJSON(p.replica.listAcceptedLosses))
+	replicaRoutes.Handle(lostHeadsPath, handleJSON(p.replica.postLostHeads))
 	replicaRoutes.Handle("/", leader.acceptForwarded())
 	clientGuard := guard{
 		limits: p.replica.config.Limits, requests: p.requests, egress: p.replica.egress, ingress: leader.uploads,

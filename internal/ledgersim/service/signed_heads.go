@@ -1,7 +1,6 @@
 package service
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -82,9 +81,6 @@ func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
 	if leadership, _ := r.group.GetLeadership(); leadership != nil {
 		r.beginHeadCheck(leadership) // A replica that exits does not repeat a request that preceded the check.
 	}
-	if isAccepted, err := r.isLossAccepted(headers[len(headers)-1]); !isAccepted {
-		encoded, _ := json.Marshal(heads) // No field can fail to encode.
-		r.group.Fail(errors.Join(loss, err, r.directory.saveFile(lostHeadsFileName, encoded)))
-	}
+	r.failUnlessLossAccepted(loss, heads, headers[len(headers)-1])
 	return none, &statusError{loss, http.StatusConflict}
 }

@@ -1,0 +1,58 @@
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const lostHeadsPath = "/replica/lost-heads"
+
+// failUnlessLossAccepted stops the replica, also across restarts, with the error loss. last is the last verified header of heads.
+func (r *replica) failUnlessLossAccepted(loss error, heads ledgerapi.SignedHeads, last ledger.Header) {
+	if isAccepted, err := r.isLossAccepted(last); !isAccepted {
+		encoded, _ := json.Marshal(heads) // No field can fail to encode.
+		r.group.Fail(errors.Join(loss, err, r.directory.saveFile(lostHeadsFileName, encoded)))
+	}
+}
+
+// broadcastLostHeads sends the stored proof once to every other replica. Of five replicas, a majority would otherwise
+// remain after the exits of the leader and of the replica that showed the proof.
+func (r *replica) broadcastLostHeads() {
+	heads, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName))
+	if err != nil {
+		r.config.Logger.Warn("cannot send the lost heads to the other replicas", "error", err)
+		return
+	}
+	body, _ := json.Marshal(heads) // No field can fail to encode.
+	ctx, cancel := context.WithTimeout(context.Background(), ownHeadsTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, index := range r.peers.ListOtherIndexes() {
+		requests.Go(func() { r.sendHeads(ctx, index, lostHeadsPath, body) })
+	}
+	requests.Wait()
+}
+
+// postLostHeads handles broadcastLostHeads. Only a leader can compare the heads with a current chain, and one has done so.
+func (r *replica) postLostHeads(request *http.Request) (none struct{}, err error) {
+	heads, err := decodeJSONRequest[ledgerapi.SignedHeads](request)
+	if err != nil {
+		return none, err
+	}
+	headers, err := heads.Verify(r.genesis.ChainID, r.genesis.ProducerKey)
+	if err != nil {
+		return none, newBadRequest(err)
+	}
+	// A replica that has those blocks may be the one to recover from.
+	if loss := r.feed.checkHeads(r.feed.getTip(), headers); errors.Is(loss, errLostBlocks) {
+		r.failUnlessLossAccepted(fmt.Errorf("the leader has exited: %w", loss), heads, headers[len(headers)-1])
+	}
+	return none, nil
+}
