@@ -87,6 +87,8 @@ test("pages on both branches of a split call neither fill final, and then agree 
       (await (await fetch(`${url}/v1/accounts/${key.address}/fills`)).json()).block_hash;
     return new Set(await Promise.all(nodeUrls.map(fetchBlockHash))).size;
   };
+  const fetchStateHash = async (url: string): Promise<string> =>
+    (await (await fetch(`${url}/v1/status`)).json()).state_hash;
   let [splitCount, finalCount] = [0, 0];
 
   /** Lets the page's bid meet an operation of the maker in a split. Returns whether the branches differ in its fill. */
@@ -112,6 +114,7 @@ test("pages on both branches of a split call neither fill final, and then agree 
       .waitFor();
     await devnet.produceBlocks(kind === "cancel" ? 2 : 1);
     await expect.poll(() => countBranches(signerUrls)).toBe(1);
+    await expect.poll(async () => new Set(await Promise.all(signerUrls.map(fetchStateHash))).size).toBe(1);
     // The first two gateways share a branch only if a block stream has reconnected.
     while ((await countBranches(urls)) === 1) await addViewer(await devnet.startGateway());
     const branchCounts = await Promise.all(urls.map(countFills));
