@@ -13,7 +13,7 @@ A model compared each place that a tester had named with the code, the tests and
 | API-11 | The metric, `findProgressInHistory` | Both read the corrected coverage. Neither has its own test. |
 | LEADS-1 | `ConfirmSubmitted`, the market maker's `cancelQuotes` | `TestWaitAllFinalReportsARejectionAfterConfirmSubmitted`. `cancelQuotes` returns a late failure of its cancel-all. |
 | LEADS-3 | A timeout names the withdrawal | The grant is one transaction. |
-| LEADS-7 | A revoked or expired grant | Unchanged, because no state remembers it. |
+| LEADS-7 | A revoked or expired grant | See [CLIENT-140](CLIENT-140-expired-key-cancels-nothing.md). |
 | RECORD-2 | A postponed outcome | `advanceHead` resets every unsent stage. |
 | RECORD-6 | Grants and revocations | Both read a live and current node. |
 | RECORD-6 | `GetGovernance` | It first reads the signers, which a syncing node refuses. A restart between its two reads was not tried. |

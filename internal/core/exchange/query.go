@@ -98,10 +98,10 @@ func (s *State) GetControls(owner ledger.Address) Controls {
 	return controls
 }
 
-// HasGrantTo reports whether key may trade in the next block for one of accountCount accounts, from the one at
-// firstIndex in the order of creation.
+// HasGrantTo reports whether one of accountCount accounts, from the one at firstIndex in the order of creation, stores a
+// grant to key. That includes an expired grant, which the account's next grant or revocation deletes.
 func (s *State) HasGrantTo(key ledger.Address, firstIndex, accountCount int) bool {
-	isMatch := func(granted TradeKey) bool { return granted.Key == key && granted.ExpiryHeight > s.checkpoint.Height }
+	isMatch := func(granted TradeKey) bool { return granted.Key == key }
 	for index := firstIndex; index < min(firstIndex+accountCount, s.controls.records.Len()); index++ {
 		if record := s.controls.findRecord(book.AccountID(index)); record != nil && slices.ContainsFunc(record.TradeKeys, isMatch) {
 			return true

@@ -77,7 +77,7 @@ func TestCheckpointHeightsAreTheMultiplesOfEitherInterval(t *testing.T) {
 	}
 }
 
-func TestGrantIsFoundOnlyInItsAccountsRangeAndUntilItExpires(t *testing.T) {
+func TestGrantIsFoundOnlyInItsAccountsRangeAndUntilItIsDeleted(t *testing.T) {
 	network, key := newTestNetwork(t, replaytest.NewGenesis(4, 3)), ledger.Address{7}
 	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: 2}
 	network.applyBlock(network.NewOperations(bob, grant))
@@ -91,5 +91,7 @@ func TestGrantIsFoundOnlyInItsAccountsRangeAndUntilItExpires(t *testing.T) {
 	require.Equal(t, 1, matchCount)
 	require.Equal(t, false, state.HasGrantTo(alice, 0, state.CountAccounts()))
 	network.applyBlock()
+	require.Equal(t, true, state.HasGrantTo(key, 0, state.CountAccounts()))
+	network.applyBlock(network.NewOperations(bob, protocol.GrantTradeKey{Key: alice, ExpiryHeight: 9}))
 	require.Equal(t, false, state.HasGrantTo(key, 0, state.CountAccounts()))
 }

@@ -249,6 +249,45 @@ func TestRejectedOrderIsNoUseOfATradeKey(t *testing.T) {
 	require.Equal(t, true, getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", key).IsUnused)
 }
 
+func TestExpiredTradeKeyIsUnusedUntilItHasAnOrder(t *testing.T) {
+	n, key, ordinaryAccount := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
+	getControls := func(address ledger.Address) api.Controls {
+		n.waitForCompleteHistory()
+		return getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", address)
+	}
+	n.publishBlock(n.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: n.Height() + 2}),
+		n.NewDeposit(key, replaytest.Coin, 50000, ""), n.NewDeposit(ordinaryAccount, replaytest.Coin, 5000, ""))
+	require.Equal(t, 1, len(getControls(seller).TradeKeys))
+	n.publishBlock()
+	n.publishBlock(n.NewOperations(seller, protocol.ScheduleCancelAll{}))
+	require.Equal(t, 0, len(getControls(seller).TradeKeys))
+	require.Equal(t, true, getControls(key).IsUnused)
+	require.Equal(t, false, getControls(ordinaryAccount).IsUnused)
+	n.publishBlock(n.NewOperations(key, newOrder(1, protocol.Buy, 4000, 1000)))
+	n.publishBlock(n.NewOperations(key, protocol.CancelAll{Market: protocol.AllMarkets}))
+	require.Equal(t, false, getControls(key).IsUnused)
+}
+
+// Expected failure (CLIENT-140): a revocation deletes a grant from the state, and a later grant deletes the expired ones.
+func TestTradeKeyWithADeletedGrantIsUnused(t *testing.T) {
+	n, expiredKey, revokedKey := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
+	isUnused := func(address ledger.Address) bool {
+		n.waitForCompleteHistory()
+		return getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", address).IsUnused
+	}
+	n.publishBlock(n.NewDeposit(expiredKey, replaytest.Coin, 5000, ""), n.NewDeposit(revokedKey, replaytest.Coin, 5000, ""),
+		n.NewOperations(seller, protocol.GrantTradeKey{Key: expiredKey, ExpiryHeight: n.Height() + 2}, protocol.GrantTradeKey{Key: revokedKey, ExpiryHeight: 90}))
+	require.Equal(t, true, isUnused(expiredKey) && isUnused(revokedKey))
+	n.publishBlock()
+	n.publishBlock(n.NewOperations(seller, protocol.RevokeTradeKey{Key: revokedKey}))
+	for _, key := range []ledger.Address{expiredKey, revokedKey} {
+		if isUnused(key) {
+			t.Fatalf("is_unused is true for %s: CLIENT-140 is fixed, so make this a regression test and update the README", key)
+		}
+		t.Logf("expected failure (CLIENT-140): is_unused is false for %s", key)
+	}
+}
+
 func TestBackfillingNodeMarksOrderDetailsAndCallsNoKeyUnused(t *testing.T) {
 	source, key := startTestNode(t), replaytest.TraderAddress(2)
 	source.publishBlock(source.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}), source.NewDeposit(key, replaytest.Coin, 5000, ""),
