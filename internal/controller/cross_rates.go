@@ -4,6 +4,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // SampledCrossRates holds the cross rates of the node's last report, and its final height at that time. They are read only
@@ -11,6 +12,17 @@ import (
 type SampledCrossRates struct {
 	Height uint64               `json:"height"`
 	Rates  pricefeed.CrossRates `json:"rates"`
+	// Unverified is indexed by market, and empty once the feed's window is full.
+	Unverified [protocol.MarketsMax]UnverifiedCrossRate `json:"unverified,omitzero"`
+}
+
+// UnverifiedCrossRate is a backup's rate that did not reproduce ReferencePrice while the feed's window lacked samples, as after
+// a snapshot load. An estimate applies instead until the samples show the quotes that hold ReferencePrice away from Rate.
+type UnverifiedCrossRate struct {
+	Rate           protocol.PricePair `json:"rate"`
+	ReferencePrice uint64             `json:"reference_price"`
+	// IsRecent is the argument of DiscardImplausibleRates.
+	IsRecent bool `json:"is_recent"`
 }
 
 // GetCrossRates returns the value for Config.CrossRates after a restart.
@@ -22,13 +34,48 @@ func (c *Controller) GetCrossRates() SampledCrossRates {
 }
 
 // computeCrossRates checks Config.CrossRates if operator has reported prices since, as before a restore from a backup.
-func (c *Controller) computeCrossRates(operator *registry.Operator) pricefeed.CrossRates {
+func (c *Controller) computeCrossRates(operator *registry.Operator) SampledCrossRates {
 	local, signers := c.GetCrossRates(), c.getRegistry()
 	if reportedHeight := computeReportedFinalHeight(operator); c.reportedCrossRates == nil && reportedHeight > local.Height {
-		continued := c.feed.ComputeCrossRates(signers, operator, local.Rates, c.heartbeat.priceOverrides)
-		c.feed.DiscardImplausibleRates(&local.Rates, &continued, signers.Prices(), reportedHeight <= local.Height+pricefeed.WindowBlocks)
+		saved, isRecent := local.Rates, reportedHeight <= local.Height+pricefeed.WindowBlocks
+		local = SampledCrossRates{Rates: c.filterPlausibleRates(operator, saved, isRecent)}
+		for market, rate := range saved {
+			if rate.Quoted != local.Rates[market].Quoted && !rate.IsConfigured && !rate.IsClearing {
+				local.Unverified[market] = UnverifiedCrossRate{Rate: rate.Quoted, ReferencePrice: signers.Prices()[market], IsRecent: isRecent}
+			}
+		}
+	} else {
+		c.recheckUnverifiedRates(operator, &local)
 	}
-	return c.feed.ComputeCrossRates(signers, operator, local.Rates, c.heartbeat.priceOverrides)
+	local.Height, local.Rates = c.chain.Final().Height, c.feed.ComputeCrossRates(signers, operator, local.Rates, c.heartbeat.priceOverrides)
+	if c.feed.IsWindowFull() || signers.RecordsCrossRates() {
+		clear(local.Unverified[:])
+	}
+	return local
+}
+
+// recheckUnverifiedRates moves each rate of local.Unverified that has become plausible to local.Rates. It drops a rate
+// whose market has a configured price or a new reference price, because the quotes are then no evidence for the restore.
+func (c *Controller) recheckUnverifiedRates(operator *registry.Operator, local *SampledCrossRates) {
+	references := c.getRegistry().Prices()
+	for market, unverified := range local.Unverified {
+		if unverified.ReferencePrice == 0 || unverified.ReferencePrice != references[market] || local.Rates[market].IsConfigured {
+			local.Unverified[market] = UnverifiedCrossRate{}
+			continue
+		}
+		candidate := local.Rates
+		candidate[market].PricePair, candidate[market].Quoted = unverified.Rate, unverified.Rate
+		if c.filterPlausibleRates(operator, candidate, unverified.IsRecent)[market] == candidate[market] {
+			local.Rates, local.Unverified[market] = candidate, UnverifiedCrossRate{}
+		}
+	}
+}
+
+func (c *Controller) filterPlausibleRates(operator *registry.Operator, rates pricefeed.CrossRates, isRecent bool) pricefeed.CrossRates {
+	signers := c.getRegistry()
+	continued := c.feed.ComputeCrossRates(signers, operator, rates, c.heartbeat.priceOverrides)
+	c.feed.DiscardImplausibleRates(&rates, &continued, signers.Prices(), isRecent)
+	return rates
 }
 
 // computeReportedFinalHeight returns operator's final height when it computed its latest prices on the chain, or 0.

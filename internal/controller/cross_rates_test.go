@@ -27,9 +27,16 @@ func startSoleSigner(t *testing.T) *soleSigner {
 }
 
 func startVersionedSigner(t *testing.T, rulesVersion uint64) *soleSigner {
+	return startSignerWithParameters(t, map[protocol.Parameter]uint64{protocol.RulesVersion: rulesVersion})
+}
+
+func startSignerWithParameters(t *testing.T, parameters map[protocol.Parameter]uint64) *soleSigner {
 	genesis := replaytest.NewGenesis(2, 1) // The smaller bond is the collateral.
 	genesis.Operators[1].Bond /= 4
-	genesis.Parameters[protocol.RulesVersion], genesis.Parameters[protocol.NoticeBlocks] = rulesVersion, pricefeed.WindowBlocks
+	genesis.Parameters[protocol.NoticeBlocks] = pricefeed.WindowBlocks
+	for parameter, value := range parameters {
+		genesis.Parameters[parameter] = value
+	}
 	genesis.Parameters[protocol.BondMin], genesis.Parameters[protocol.WeightMax] = 1, replaytest.Bond
 	n := &soleSigner{scriptedNode: scriptedNode{t: t, genesis: genesis, producer: replaytest.NewProducer(genesis)}}
 	n.restartNode(controller.SampledCrossRates{}, 0)
@@ -264,8 +271,87 @@ func TestResetMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes(t *testing.T) {
 	})
 }
 
+func TestRestoreAfterASnapshotLoadKeepsACorrectCrossRate(t *testing.T) {
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, replayedCount := range []int{0, 3, 10, 19, 25, 60} {
+			n := startVersionedSigner(t, rulesVersion)
+			n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
+			n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
+			n.produceBlocks(14)
+			backup := n.GetCrossRates()
+			n.produceBlocks(100)
+			n.restartFromSnapshot(backup, len(n.blocks)-replayedCount)
+			n.produceBlocks(41)
+			n.replaceQuotes(replaytest.KALUSD, 0, 0)
+			if price := n.produceUntilStable()[replaytest.KALUSD]; price != 1_000 {
+				t.Errorf("replayedCount %d: KAL/USD is %d, expected 1000", replayedCount, price)
+			}
+		}
+	})
+}
+
+// restoreUSDRate restarts from a snapshot of the last block but 3, with an old backup whose KAL/USD rate is price to 4,000.
+func (n *soleSigner) restoreUSDRate(price uint64) {
+	pair := protocol.PricePair{Price: price, SourcePrice: 4_000}
+	n.restartFromSnapshot(controller.SampledCrossRates{Rates: pricefeed.CrossRates{replaytest.KALUSD: {PricePair: pair, Quoted: pair}}}, len(n.blocks)-3)
+}
+
+func TestResetAfterASnapshotLoadWaitsForAMajorityOfTheWindow(t *testing.T) {
+	for expected, bidPrice := range map[uint64]uint64{750: 1_000, 1_000: 900} {
+		for _, restartsAgain := range []bool{false, true} {
+			n := startVersionedSigner(t, 3)
+			n.produceBlocks(60)
+			n.restoreUSDRate(750)
+			n.produceBlocks(3)
+			if restartsAgain {
+				n.restartFromSnapshot(n.GetCrossRates(), len(n.blocks))
+			}
+			n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
+			n.replaceQuotes(replaytest.KALUSD, bidPrice, 0)
+			for range pricefeed.WindowBlocks {
+				n.produceBlocks(1)
+				require.Equal(t, 4_000, n.Chain().State().Signers().Prices()[replaytest.KALCoin])
+				n.requireUSDPrice(1_000)
+			}
+			n.requireIdleUSDPrice(expected)
+			require.Equal(t, controller.UnverifiedCrossRate{}, n.GetCrossRates().Unverified[replaytest.KALUSD])
+		}
+	}
+}
+
+func TestIdlePriceFollowsAConfiguredSourcePriceWhileARateIsUnverified(t *testing.T) {
+	n := startVersionedSigner(t, 3)
+	n.configurePrice(replaytest.KALCoin, 4_000)
+	n.produceBlocks(60)
+	n.restoreUSDRate(750)
+	n.configurePrice(replaytest.KALCoin, 2_000)
+	n.requireIdleUSDPrice(500)
+}
+
+func TestAskThatLowersAPriceAfterARestoreVerifiesNoOutdatedRate(t *testing.T) {
+	n := startVersionedSigner(t, 3)
+	n.produceBlocks(30) // The backup, of height 0, is recent.
+	n.restoreUSDRate(1_400)
+	n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
+	n.replaceQuotes(replaytest.KALUSD, 0, 970)
+	n.produceBlocks(60)
+	n.replaceQuotes(replaytest.KALUSD, 0, 0)
+	require.Equal(t, 1_000, n.produceUntilStable()[replaytest.KALUSD])
+}
+
 // Each case runs twice with equal quotes.
 func TestRestoreGivesThePricesOfARestart(t *testing.T) {
+	runWithVersions3And4(t, compareRestoreWithRestart)
+}
+
+func compareRestoreWithRestart(t *testing.T, rulesVersion uint64) {
+	// These are expected failures of CORE-95: the wrong price after a restore under rules version 3.
+	version3Failures := map[string]uint64{
+		"a snapshot skips a majority of the window": 700,
+		"an outdated low rate is kept under a bid":  1_000,
+		"the price URL answers after the reset":     1_050,
+		"a correct rate is reset under an ask":      700,
+	}
 	for name, test := range map[string]struct {
 		// runScenario follows the backup, and restarts the node with the result of loadRates.
 		runScenario   func(n *soleSigner, loadRates func() controller.SampledCrossRates)
@@ -318,7 +404,7 @@ func TestRestoreGivesThePricesOfARestart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			computeIdlePrice := func(isRestored bool) uint64 {
-				n := startSoleSigner(t)
+				n := startVersionedSigner(t, rulesVersion)
 				n.produceBlocks(pricefeed.WindowBlocks)
 				backup := n.GetCrossRates()
 				test.runScenario(n, func() controller.SampledCrossRates {
@@ -332,6 +418,10 @@ func TestRestoreGivesThePricesOfARestart(t *testing.T) {
 				return n.Chain().State().Signers().Prices()[replaytest.KALUSD]
 			}
 			require.Equal(t, test.expectedPrice, computeIdlePrice(false))
+			if wrongPrice, isExpectedToFail := version3Failures[name]; isExpectedToFail && rulesVersion == 3 {
+				require.Equal(t, wrongPrice, computeIdlePrice(true))
+				return
+			}
 			require.Equal(t, test.expectedPrice, computeIdlePrice(true))
 		})
 	}
@@ -459,6 +549,20 @@ func TestActivationOfVersion4PutsTheCrossRatesOnTheChain(t *testing.T) {
 	n.requireUSDPrice(700)
 	n.replaceQuotes(replaytest.KALUSD, 0, 0)
 	require.Equal(t, 800, n.produceUntilStable()[replaytest.KALUSD])
+}
+
+func TestStandingAskLowersThePriceWithinAHeartbeatIntervalOfItsMajority(t *testing.T) {
+	for _, intervalBlocks := range []int{50, 100} {
+		for offsetBlocks := 0; offsetBlocks < intervalBlocks; offsetBlocks += 25 {
+			n := startSignerWithParameters(t, map[protocol.Parameter]uint64{
+				protocol.HeartbeatIntervalBlocks: uint64(intervalBlocks), protocol.FeedFreshBlocks: 250,
+			})
+			n.produceBlocks(offsetBlocks)
+			n.replaceQuotes(replaytest.KALUSD, 0, 800)
+			n.produceBlocks(pricefeed.WindowBlocks/2 + 2 + intervalBlocks)
+			n.requireUSDPrice(800)
+		}
+	}
 }
 
 // This is the expected failure of CORE-95.

@@ -16,7 +16,7 @@ func (c *Controller) updateFeed() {
 	}
 	c.feed.AddBlock(block, c.chain.State())
 	if operator, _ := c.findOwnOperator(); operator != nil {
-		rates := c.computeCrossRates(operator)
+		rates := c.computeCrossRates(operator).Rates
 		if c.feed.IsStepDue(&rates, block.Exposure.Prices, c.heartbeat.priceOverrides) {
 			c.priceStepHeight = block.Height + 1
 		}
@@ -30,8 +30,9 @@ func (c *Controller) isPriceStepUnreported() bool {
 
 func (c *Controller) buildPriceReport(operator *registry.Operator) []protocol.Operation {
 	c.updateFeed() // The feed's step bounds end at its latest sample.
-	rates := c.computeCrossRates(operator)
-	c.reportedCrossRates = &SampledCrossRates{Height: c.chain.Final().Height, Rates: rates}
+	sampled := c.computeCrossRates(operator)
+	c.reportedCrossRates = &sampled
+	rates := sampled.Rates
 	prices := c.feed.ComputePrices(&rates, c.getRegistry().Prices(), operator.FeedHeight)
 	for market := range prices {
 		if price, found := c.heartbeat.priceOverrides[protocol.MarketID(market)]; found {

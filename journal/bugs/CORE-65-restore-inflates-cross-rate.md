@@ -11,4 +11,4 @@ The reset then stays pending, also in the file, and the feed moves neither price
 
 **Tests.** `TestRestoreAfterAGapInTheQuotesKeepsACorrectCrossRate` and `TestResetAfterASnapshotLoadWaitsForAMajorityOfTheWindow`.
 
-The design in [cross-rates.md](../cross-rates.md) has since replaced this fix.
+The design in [cross-rates.md](../cross-rates.md) has since replaced this fix. Under rules version 3, that caused [CORE-140](CORE-140-snapshot-load-discards-restored-rate.md).

@@ -118,18 +118,20 @@ func TestPriceStaysWhenItIsNoLongerConfigured(t *testing.T) {
 }
 
 func TestRestartWhileABidHoldsAPriceChangesNothing(t *testing.T) {
-	n := startFundedNetwork(t)
-	n.replaceQuotes(kalCoin, 2_990, 3_000)
-	n.replaceQuotes(kalUSD, 1_000, 0)
-	n.produceBlocks(convergenceBlocks)
-	n.feed = New(n.feed.catalog)
-	for range WindowBlocks {
-		n.produceBlocks(1)
-		n.expectPrices(3_000, 1_000)
-	}
-	n.replaceQuotes(kalUSD, 0, 0)
-	n.produceBlocks(WindowBlocks)
-	n.expectPrices(3_000, 750)
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		n := startVersionedNetwork(t, rulesVersion)
+		n.replaceQuotes(kalCoin, 2_990, 3_000)
+		n.replaceQuotes(kalUSD, 1_000, 0)
+		n.produceBlocks(convergenceBlocks)
+		n.feed = New(n.feed.catalog)
+		for range WindowBlocks {
+			n.produceBlocks(1)
+			n.expectPrices(3_000, 1_000)
+		}
+		n.replaceQuotes(kalUSD, 0, 0)
+		n.produceBlocks(WindowBlocks)
+		n.expectPrices(3_000, 750)
+	})
 }
 
 func TestConfiguredPriceOutsideTheQuotesDoesNotChangeTheCrossRate(t *testing.T) {
@@ -146,36 +148,40 @@ func TestConfiguredPriceOutsideTheQuotesDoesNotChangeTheCrossRate(t *testing.T) 
 }
 
 func TestPriceStaysWhenItIsNoLongerConfiguredBesideAThinSourceMarket(t *testing.T) {
-	for _, coinQuotes := range []priceRange{{low: 3_990}, {}} {
-		n := startFundedNetwork(t)
-		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
-		n.replaceQuotes(kalCoin, coinQuotes.low, coinQuotes.high)
-		n.produceBlocks(WindowBlocks)
-		n.configuredPrices = nil
-		if coinQuotes.low == 0 {
-			n.feed = New(n.feed.catalog)
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for _, coinQuotes := range []priceRange{{low: 3_990}, {}} {
+			n := startVersionedNetwork(t, rulesVersion)
+			n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
+			n.replaceQuotes(kalCoin, coinQuotes.low, coinQuotes.high)
+			n.produceBlocks(WindowBlocks)
+			n.configuredPrices = nil
+			if coinQuotes.low == 0 {
+				n.feed = New(n.feed.catalog)
+			}
+			n.produceBlocks(convergenceBlocks)
+			n.expectPrices(4_000, 500)
 		}
-		n.produceBlocks(convergenceBlocks)
-		n.expectPrices(4_000, 500)
-	}
+	})
 }
 
 func TestRepeatedQuoteInAConfiguredMarketMovesTheIdleOneOnce(t *testing.T) {
-	for expected, quotes := range map[uint64]priceRange{2_800: {high: 700}, 4_200: {low: 1_050}} {
-		n := startFundedNetwork(t)
-		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
-		for range 3 {
-			n.replaceQuotes(kalUSD, quotes.low, quotes.high)
-			n.produceBlocks(convergenceBlocks)
-			n.replaceQuotes(kalUSD, 0, 0)
-			n.produceBlocks(2 * WindowBlocks)
-			n.expectPrices(expected, 1_000)
-			// A restarted node samples blocks before its price URL has answered.
-			n.feed, n.configuredPrices = New(n.feed.catalog), nil
-			n.produceBlocks(2)
+	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+		for expected, quotes := range map[uint64]priceRange{2_800: {high: 700}, 4_200: {low: 1_050}} {
+			n := startVersionedNetwork(t, rulesVersion)
 			n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
+			for range 3 {
+				n.replaceQuotes(kalUSD, quotes.low, quotes.high)
+				n.produceBlocks(convergenceBlocks)
+				n.replaceQuotes(kalUSD, 0, 0)
+				n.produceBlocks(2 * WindowBlocks)
+				n.expectPrices(expected, 1_000)
+				// A restarted node samples blocks before its price URL has answered.
+				n.feed, n.configuredPrices = New(n.feed.catalog), nil
+				n.produceBlocks(2)
+				n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
+			}
 		}
-	}
+	})
 }
 
 func TestIdleSourceMarketFollowsTheQuotesOfAConfiguredMarket(t *testing.T) {

@@ -180,6 +180,11 @@ func (f *Feed) iterateSamples(blockCount uint64) iter.Seq[*sample] {
 	}
 }
 
+// IsWindowFull reports whether the feed has sampled each of the last WindowBlocks blocks that exist.
+func (f *Feed) IsWindowFull() bool {
+	return f.height > 0 && uint64(len(slices.Collect(f.iterateSamples(WindowBlocks)))) == min(f.height, WindowBlocks)
+}
+
 // computeMedianSpread counts missingSpread for each block of the window that was not added.
 func (f *Feed) computeMedianSpread(missingSpread priceRange, getSpread func(*sample) priceRange) priceRange {
 	var bids, asks []uint64

@@ -67,6 +67,12 @@ func startVersionedNetwork(t testing.TB, rulesVersion uint64) *testNetwork {
 	return n
 }
 
+// runWithVersions3And4 runs test with the cross rates in localRates, and on the chain.
+func runWithVersions3And4(t *testing.T, test func(t *testing.T, rulesVersion uint64)) {
+	t.Run("version 3", func(t *testing.T) { test(t, 3) })
+	t.Run("version 4", func(t *testing.T) { test(t, 4) })
+}
+
 // sendTransaction uses several transactions only if operations do not fit in one.
 func (n *testNetwork) sendTransaction(trader int, operations ...protocol.Operation) {
 	for chunk := range slices.Chunk(operations, ledger.OperationsMax) {
