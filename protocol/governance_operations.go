@@ -47,7 +47,7 @@ func NewHaltVote(market MarketID, isHalted bool, activationHeight uint64) Market
 func (o MarketVote) IsHaltVote() bool { return o.Rules == MarketRules{IsHalted: o.Rules.IsHalted} }
 
 // AnnounceSupport (sent by a signing key) reports the newest rules version that the node implements.
-// Rules version 1 rejects it without effect.
+// RulesVersion 0 withholds support for a scheduled version. Rules version 1 rejects it without effect.
 type AnnounceSupport struct{ RulesVersion uint64 }
 
 func (o ApproveBond) appendTo(buffer []byte) []byte {

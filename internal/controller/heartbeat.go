@@ -22,6 +22,8 @@ type heartbeatSender struct {
 	isUnconfirmed bool
 	// isUrgent asks for an attempt ahead of the schedule.
 	isUrgent bool
+	// announcedVersion is the rules version of the last attempt.
+	announcedVersion uint64
 }
 
 // SetPrices overrides the default feed in the given markets; a price of 0 abstains. A change is
@@ -62,7 +64,8 @@ func (c *Controller) startHeartbeat() {
 		}
 	}
 	isScheduled := c.computeHeartbeatPeriod(key, c.ledgerHeight) > c.computeHeartbeatPeriod(key, sender.attemptHeight)
-	if isScheduled || sender.isUrgent || key != sender.key || c.getRegistry().AwaitsConfirmation() || c.isPriceStepUnreported() {
+	isOutdated := key != sender.key || sender.announcedVersion != c.getRegistry().SelectAnnouncedVersion()
+	if isScheduled || sender.isUrgent || isOutdated || c.getRegistry().AwaitsConfirmation() || c.isPriceStepUnreported() {
 		*sender = heartbeatSender{priceOverrides: sender.priceOverrides, key: key, attemptHeight: c.ledgerHeight, isInProgress: true}
 		c.queryAccount(key.Address(), c.submitHeartbeat)
 	}
@@ -88,7 +91,8 @@ func (c *Controller) submitHeartbeat(account *ledger.Account) {
 	final := c.chain.Final()
 	operations := []protocol.Operation{protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}}
 	operations = append(operations, c.buildPriceReport(operator)...)
-	operations = append(operations, protocol.AnnounceSupport{RulesVersion: protocol.SupportedRulesVersion})
+	c.heartbeat.announcedVersion = c.getRegistry().SelectAnnouncedVersion()
+	operations = append(operations, protocol.AnnounceSupport{RulesVersion: c.heartbeat.announcedVersion})
 	if c.config.Endpoint != "" && c.config.Endpoint != operator.Endpoint {
 		operations = append(operations, protocol.SetEndpoint{Endpoint: c.config.Endpoint})
 	}

@@ -4,6 +4,9 @@
 - **How it showed:** One of 8 upgraded nodes of 10 had been silent for 80 blocks. The version activated, the two old nodes halted, and payouts stopped.
 - **Cause:** An announcement of any age counted.
 - **Fix:** Rules version 4 and `operator vote` count only supporters that are not silent.
-- **Cost:** None. Version 3's rule still decides the activation of version 4.
+- **Cost:** None under version 4. Under versions 2 and 3, one more heartbeat for each change of the announcement.
 - **Test:** `TestSilentSupportersActivateNoVersion` and `TestRulesVoteCountsLiveSupportersInTheActiveSetToo`.
-- **Open under version 3:** In `custody6_dead_supporters.py`, version 4 activates although 2 of its 4 supporters are silent.
+- **Fix under versions 2 and 3:** Their rule cannot change. In the last live window before an activation, a node announces 0 while version 4's count of live supporters lacks the margin, so the vote lapses.
+  The count includes live nodes that announce 0, so they resume once the margin returns. `TestUpgradeFromAnOldVersionNeedsLiveSupporters` and `custody6_dead_supporters.py` show it.
+- **Rejected:** announcing the active version. Withholding nodes would look like old ones, so a brief shortfall would cancel the upgrade.
+- **Limits:** The ledger must include the changed announcements before the activation. So a supporter that restores the margin only in the last block is too late, unlike under version 4.

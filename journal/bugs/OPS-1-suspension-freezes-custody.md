@@ -12,3 +12,5 @@
   Also `TestThresholdOfTheElectedWeightSignsWhoeverIsSuspended`, `TestActivationReturnsSuspendedKeysToTheAuthority` and `TestTheftDuringASuspensionNamesTheOwnersOfItsKeys`.
 - **Rejected:** fresher evidence leaves CUSTODY-7. With their whole weight, suspended keys would let a coalition gain by having its own members suspended.
 - **Open under version 3:** `ops1_suspension_freezes_custody.py` freezes custody with 72.1% of the keys left, and passes under version 4. Version 3 cannot change, because old chains must replay.
+- **Mitigation under version 3:** A running network can vote `suspension_basis_points` to 0, with `notice_blocks` of notice; a model that reviewed the fix saw the fault sequence pay with that value.
+  Nobody is suspended then, so payouts wait whenever 30% of the weight is slow or down. The bug stays a known issue.

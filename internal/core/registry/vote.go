@@ -159,8 +159,12 @@ func (r *Registry) activateMarketChanges() {
 
 // canActivateVersion requires live supporters with the threshold plus the margin in every set that has yet to sign.
 func (currentRules) canActivateVersion(r *Registry, version uint64) bool {
+	return r.hasLiveSupport(func(announced uint64) bool { return announced >= version })
+}
+
+func (r *Registry) hasLiveSupport(isSupport func(announcedVersion uint64) bool) bool {
 	return r.hasMarginInEverySet(func(operator *Operator, set *Set) bool {
-		return operator.SupportedRulesVersion >= version && r.GetKeyHealth(operator.GetSeatRecord(set)) != Silent
+		return isSupport(operator.SupportedRulesVersion) && r.GetKeyHealth(operator.GetSeatRecord(set)) != Silent
 	})
 }
 

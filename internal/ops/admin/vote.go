@@ -97,7 +97,8 @@ func (g *Governance) checkSupportAmong(version uint64, isMember func(*api.Operat
 	})
 	if supporting < required {
 		return fmt.Errorf("the vote is premature: nodes with weight %s have announced rules version %d, and %s is required; "+
-			"silent nodes do not count, and a node that is not upgraded itself sees no announcements",
+			"silent nodes do not count, nodes announce 0 shortly before an activation that lacks live support, "+
+			"and a node that is not upgraded itself sees no announcements",
 			g.formatWeight(supporting), version, g.formatWeight(required))
 	}
 	return nil
