@@ -31,6 +31,28 @@ func TestOldBlockAfterAnOutageLeavesTheLedgerUnreachableUntilAProbeShowsItsHeigh
 	})
 }
 
+// CLIENT-135: a lagging mirror streams old blocks while the probes that it forwards time out.
+func TestOnlyARecentBlockOrAProbeKeepsTheLedgerReachableForAGateway(t *testing.T) {
+	const blockAgeMax = silentProbesMax * time.Second
+	for _, blockAge := range []time.Duration{blockAgeMax, blockAgeMax + time.Millisecond} {
+		for _, hasFailingProbes := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScriptedFollower(senderKey, 1)
+				endpoint := s.endpoints[0]
+				s.config.Keys, s.client.endpoints[0] = nil, wholeBlockEndpoint{endpoint}
+				s.startTasks(t)
+				advanceClock(1500 * time.Millisecond)
+				endpoint.isDown.Store(hasFailingProbes)
+				advanceClock(blockAge - time.Since(s.startTime))
+				endpoint.streamBlocks(1)
+				advanceClock(3 * time.Second)
+				require.Equal(t, 1, s.consumedHeight.Load())
+				require.Equal(t, hasFailingProbes && blockAge > blockAgeMax, s.IsLedgerUnreachable())
+			})
+		}
+	}
+}
+
 type wholeBlockEndpoint struct{ *scriptedEndpoint }
 
 func (e wholeBlockEndpoint) FollowBlocks(ctx context.Context, height uint64, handle func(ledger.BlockUpdate) error) error {

@@ -94,7 +94,7 @@ func (f *Follower) offerUpdate(ctx context.Context, endpointIndex int, update sh
 		switch {
 		case err == nil:
 			// After an outage the stream starts with old blocks, so only a probe shows the ledger's height.
-			if !f.IsLedgerUnreachable() {
+			if !f.IsLedgerUnreachable() && !f.isUpdateOutdated(update) {
 				f.recordAnswer()
 			}
 			return nil
@@ -104,6 +104,16 @@ func (f *Follower) offerUpdate(ctx context.Context, endpointIndex int, update sh
 			return ctx.Err()
 		}
 	}
+}
+
+// isUpdateOutdated reports whether update is a block that is older than silentProbesMax probe intervals, as those of a lagging
+// mirror are. It is false for a node with config.Keys, which also learns the ledger's height from its peers.
+func (f *Follower) isUpdateOutdated(update shard.Update) bool {
+	if len(f.config.Keys) > 0 {
+		return false
+	}
+	header, err := ledger.DecodeHeader(update.Block)
+	return err == nil && time.Since(time.UnixMilli(int64(header.TimestampMs))) > silentProbesMax*f.config.ProbeInterval
 }
 
 // abandonEndpoint activates the endpoint after index, unless another is active already. The order is
