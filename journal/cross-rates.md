@@ -35,6 +35,24 @@ The pending reset, its saved references, the replay's check of a backup and the 
 
 **Cost.** One more operation in each heartbeat, about 70 bytes for six markets. The state hashes of the unreleased version 4 changed.
 
+## Long heartbeat intervals miss short quotes
+
+A quote that stands for 22 blocks is the median for only about 21, and the first step waits for a scheduled report.
+One signer on a stepped ledger got an ask at each offset of its interval, under rules version 4:
+
+| `heartbeat_interval_blocks` | Offsets at which a 22-block ask moved nothing | Most blocks until a lasting ask set the price |
+|---|---|---|
+| 10, the default | 0 of 10 | 32 |
+| 20 | 0 of 20 | 42 |
+| 50 | 29 of 50 | 72 |
+| 100 | 79 of 100 | 122 |
+
+**This is not a bug.** X18 and the manual make 21 blocks necessary for a move or a new rate, not sufficient. G5 has no deadline, and a missed quote can no longer be traded at the next report.
+Only a genesis can choose such an interval, because no vote raises it above that value.
+`TestStandingAskLowersThePriceWithinAHeartbeatIntervalOfItsMajority` checks the bound of 22 blocks and one interval.
+
+A report as soon as the feed differs from the last one would remove the delay, at the cost of more heartbeats. It was not built.
+
 ## What remains
 
 - **Blocks that a snapshot skips are no evidence.** A restarted signer follows a quote up to 21 blocks later. If a quorum restarts at once, a quote that leaves in that time moves nothing.
