@@ -131,14 +131,15 @@ func (r *replica) copyAcceptedLosses(ctx context.Context, index int) error {
 }
 
 // isLossAccepted reports whether an operator of any replica has abandoned the branch that ends with head.
-func (r *replica) isLossAccepted(head ledger.Header) (bool, error) {
+// An objection counts if objectionTime is within the headCheck, however long the other replicas take to answer.
+func (r *replica) isLossAccepted(head ledger.Header, objectionTime time.Time) (bool, error) {
 	check := r.headCheck.Load()
 	coversHead := func(losses []acceptedLoss) bool {
 		return slices.ContainsFunc(losses, func(loss acceptedLoss) bool {
 			marked := loss
 			marked.WasInFuture = true
 			loss.WasInFuture = slices.Contains(losses, marked)
-			isChecking := check != nil && check.headTimestampMs <= loss.TimestampMsMax && time.Now().Before(check.endTime)
+			isChecking := check != nil && check.headTimestampMs <= loss.TimestampMsMax && objectionTime.Before(check.endTime)
 			return head.TimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || !isChecking) && !r.mayFollowLoss(head, loss)
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
@@ -80,6 +81,15 @@ func (p *Producer) ExtendHeadCheck(duration time.Duration) {
 		extended.endTime = check.endTime.Add(duration)
 		p.replica.headCheck.Store(&extended)
 	}
+}
+
+// DecideLostHeads completes the handling of heads that arrived at objectionTime.
+func (p *Producer) DecideLostHeads(heads ledgerapi.SignedHeads, objectionTime time.Time) error {
+	headers, err := heads.Verify(p.replica.genesis.ChainID, p.replica.genesis.ProducerKey)
+	if err == nil {
+		p.replica.failUnlessLossAccepted(errLostBlocks, heads, headers[len(headers)-1], objectionTime)
+	}
+	return err
 }
 
 func (p *Producer) BuildChainCopyPath() string { return p.replica.buildChainCopyPath() }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -15,8 +16,8 @@ import (
 const lostHeadsPath = "/replica/lost-heads"
 
 // failUnlessLossAccepted stops the replica, also across restarts, with the error loss. last is the last verified header of heads.
-func (r *replica) failUnlessLossAccepted(loss error, heads ledgerapi.SignedHeads, last ledger.Header) {
-	if isAccepted, err := r.isLossAccepted(last); !isAccepted {
+func (r *replica) failUnlessLossAccepted(loss error, heads ledgerapi.SignedHeads, last ledger.Header, objectionTime time.Time) {
+	if isAccepted, err := r.isLossAccepted(last, objectionTime); !isAccepted {
 		encoded, _ := json.Marshal(heads) // No field can fail to encode.
 		r.group.Fail(errors.Join(loss, err, r.directory.saveFile(lostHeadsFileName, encoded)))
 	}
@@ -52,7 +53,9 @@ func (r *replica) postLostHeads(request *http.Request) (none struct{}, err error
 	}
 	// A replica that has those blocks may be the one to recover from.
 	if loss := r.feed.checkHeads(r.feed.getTip(), headers); errors.Is(loss, errLostBlocks) {
-		r.failUnlessLossAccepted(fmt.Errorf("the leader has exited: %w", loss), heads, headers[len(headers)-1])
+		// The leader may have needed this long to decide and to send the heads.
+		objectionTime := time.Now().Add(-acceptedLossesTimeout - ownHeadsTimeout)
+		r.failUnlessLossAccepted(fmt.Errorf("the leader has exited: %w", loss), heads, headers[len(headers)-1], objectionTime)
 	}
 	return none, nil
 }

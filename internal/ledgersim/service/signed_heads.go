@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
@@ -81,6 +82,6 @@ func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
 	if leadership, _ := r.group.GetLeadership(); leadership != nil {
 		r.beginHeadCheck(leadership) // A replica that exits does not repeat a request that preceded the check.
 	}
-	r.failUnlessLossAccepted(loss, heads, headers[len(headers)-1])
+	r.failUnlessLossAccepted(loss, heads, headers[len(headers)-1], time.Now())
 	return none, &statusError{loss, http.StatusConflict}
 }
