@@ -10,3 +10,4 @@
   The count includes live nodes that announce 0, so they resume once the margin returns. `TestUpgradeFromAnOldVersionNeedsLiveSupporters` and `custody6_dead_supporters.py` show it.
 - **Rejected:** announcing the active version. Withholding nodes would look like old ones, so a brief shortfall would cancel the upgrade.
 - **Limits:** The ledger must include the changed announcements before the activation. So a supporter that restores the margin only in the last block is too late, unlike under version 4.
+- **Short intervals:** A model that tested the fix found it one block late with `heartbeat_interval_blocks` 2 or 3. It now looks at least two blocks ahead (`TestUpgradeWithoutLiveSupportLapsesAtEveryHeartbeatInterval`).

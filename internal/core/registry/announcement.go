@@ -20,9 +20,9 @@ func (r *Registry) SelectAnnouncedVersion() uint64 {
 		if !isUpgrade || change.ActivationHeight > r.height+r.computeLiveWindow() {
 			continue
 		}
-		// The announcement must be included before the activation, so silence is evaluated half an interval ahead.
+		// The announcement must be included before the activation, so silence is evaluated half an interval, and at least two blocks, ahead.
 		projected := *r
-		projected.height = min(change.ActivationHeight, r.height+r.parameters[protocol.HeartbeatIntervalBlocks]/2)
+		projected.height = min(change.ActivationHeight, r.height+max(2, r.parameters[protocol.HeartbeatIntervalBlocks]/2))
 		if !projected.hasLiveSupport(func(announced uint64) bool { return announced >= change.Value || announced == withheldRulesVersion }) {
 			return withheldRulesVersion
 		}
