@@ -147,6 +147,17 @@ func TestClearingAPriceChangesNoPrice(t *testing.T) {
 	}
 }
 
+func TestClearingAPriceBesideAConfiguredSourceChangesNoPrice(t *testing.T) {
+	n := startSoleSigner(t)
+	n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: 4_000, replaytest.KALUSD: 1_000})
+	expected := n.produceUntilStable()
+	n.replaceQuotes(replaytest.KALCoin, 0, 3_000)
+	n.produceBlocks(pricefeed.WindowBlocks)
+	n.replaceQuotes(replaytest.KALCoin, 0, 0)
+	n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: 4_000})
+	require.Equal(t, expected, n.produceUntilStable())
+}
+
 // requireEqualRates compares the prices to which a bid in KAL/USD raises KAL/COIN.
 func requireEqualRates(t *testing.T, expected, actual *soleSigner) {
 	t.Helper()

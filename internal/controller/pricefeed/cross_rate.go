@@ -110,7 +110,7 @@ func (f *Feed) ComputeCrossRates(
 			}
 			target := protocol.PricePair{Price: spreads[market].clampPrice(prices[market]), SourcePrice: f.computeSourcePrices(&rates, prices, spreads)[source]}
 			if configuredPrices[protocol.MarketID(source)] != 0 {
-				current.SourcePrice = target.SourcePrice // A configured price takes no steps.
+				current.SourcePrice = reported[source] // A configured price takes no steps.
 			}
 			applyConfiguration(rate, isConfigured, previous[market].PricePair, current, target)
 		}
