@@ -30,7 +30,7 @@ Nearly every group of fixes that went to a new tester came back with a regressio
 | WEB-87, 90 and 99 | WEB-88, 100 and 101 |
 | The ledger lookup of API-61 | API-125 |
 | The branch number of LEDGER-81 | A leader with a hung file system kept leading. |
-| The cross rates on the chain of CORE-95 | Version 3 discarded a correct rate. A deleted test had covered it. |
+| The cross rates on the chain of CORE-95 | CORE-140. A deleted test had covered it. |
 | The nodes' vote on the height of CLIENT-91 | API-130, CLIENT-134 and 135 |
 | The export's prices of OPS-121 | OPS-130 |
 
@@ -51,6 +51,7 @@ The head check began as a list of cases in which the leader must wait, and each 
 | The same on eight cores of its own | 4f5887f | Passed. All 882 withdrawals took 1 block. |
 | Seven upgrades from c6e7c95 under load, for a suspended signer and a fork across the activation | 4f5887f | All 4,318 withdrawals were paid once. |
 | Eight recorded load runs with 197 faults, 217 forks and 44,526 Go calls, and probes of other promises | 4f5887f | L4 and L5 were broken (LEDGER-121, 122), as were G5, G8 and X11 by known issues. The other promises held, some only in part. No run had over 10 signers. |
+| The promise check | 227cf1c | 31 of 31 |
 | `make test` on 2 cores | Before 7cf6921 | Passed in 22 minutes, with compilation |
 
 ## Checks that are looser than at c6e7c95
