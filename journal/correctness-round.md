@@ -52,6 +52,7 @@ The head check began as a list of cases in which the leader must wait, and each 
 | Seven upgrades from c6e7c95 under load, for a suspended signer and a fork across the activation | 4f5887f | All 4,318 withdrawals were paid once. |
 | Eight recorded load runs with 197 faults, 217 forks and 44,526 Go calls, and probes of other promises | 4f5887f | L4 and L5 were broken (LEDGER-121, 122), as were G5, G8 and X11 by known issues. The other promises held, some only in part. No run had over 10 signers. |
 | The promise check | 227cf1c | 31 of 31 |
+| 10,000 simulation seeds | 4a42f33 | Seed 4680 fails (NODE-150). |
 | `make test` on 2 cores | Before 7cf6921 | Passed in 22 minutes, with compilation |
 
 ## Checks that are looser than at c6e7c95

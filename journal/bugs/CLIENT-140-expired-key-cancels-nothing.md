@@ -18,3 +18,5 @@ a new account. `TestTradeKeyWithADeletedGrantIsUnused` is the expected failure.
 - Rejected, by reading: treating every address without an accepted order as unused. A funded account that cancels all orders or sets its switch
   before its first order would get an error, and so would an account whose orders are pruned from the history.
 - Not tried: an index of grants by key in the history. It changes the stored format.
+
+**Lead:** A model that tested the fix saw once that anyone's expired grant gives a funded account without orders the same error.
