@@ -149,6 +149,7 @@ func (c *Controller) collectPostedSignatures(block *ledger.Block) {
 			}
 		}
 	}
+	c.pool.RetryFailedPosters()
 	// A signature that protects its signer from suspension must be usable, also if its block precedes this node's
 	// snapshot or the batch's signing height.
 	for signature := range c.getRegistry().ValidPosts {

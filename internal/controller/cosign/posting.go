@@ -1,6 +1,8 @@
 package cosign
 
 import (
+	"maps"
+
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -161,6 +163,16 @@ func (p *Pool) AddPostedSignature(signer ledger.PublicKey, posted protocol.Poste
 		entry.post = post{state: postIncluded, height: height}
 	default:
 		entry.post = post{} // The block holds another signature from this key, so the valid one is still needed.
+	}
+}
+
+// RetryFailedPosters lets each signer whose post was invalid cause another verification. It follows the AddPostedSignature
+// calls of each block. A recovery round does not suffice, because a block without room for the batch opens none.
+func (p *Pool) RetryFailedPosters() {
+	for _, entry := range p.entries {
+		failedCount := len(entry.failedSenders)
+		maps.DeleteFunc(entry.failedSenders, func(from *sender, _ bool) bool { return from.route == onLedger })
+		entry.hasNewSignatures = entry.hasNewSignatures || len(entry.failedSenders) < failedCount
 	}
 }
 
