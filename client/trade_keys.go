@@ -27,12 +27,12 @@ var ErrUnusedAccount = errors.New("the key's own address has never had an order"
 // errUncheckedSwitch is the cause of an *UnconfirmedError for a switch whose check got no answer.
 var errUncheckedSwitch = errors.New("the change of the switch has executed, but no node says whether its address is the trading account")
 
-// switchCheckRetryBudget is short, because longer retries could delay the next renewal of the switch.
+// switchCheckRetryBudget is short, because longer retries could delay the next renewal of the switch, or a rejection.
 const switchCheckRetryBudget = 1500 * time.Millisecond
 
 // explainUnusedAccount adds ErrUnusedAccount to the failure of an order, a cancel or the dead-man switch, if it applies.
 func (t *Trader) explainUnusedAccount(ctx context.Context, failure error) error {
-	if isUnused, _ := t.isAccountUnused(ctx, t.getRetryingClient()); isUnused { // If the read fails, failure is still true.
+	if isUnused, _ := t.isAccountUnused(ctx, t.getSwitchCheckClient()); isUnused { // If the read fails, failure is still true.
 		return fmt.Errorf("%w; %w", failure, ErrUnusedAccount)
 	}
 	return failure

@@ -24,6 +24,8 @@ type Block struct {
 	OperatorChanges []OperatorChange
 	Rejections      []Rejection
 	Queued          []QueuedPayout
+	// DeletedGrantKeys lists the trade keys whose grant the block deleted from the state: revoked ones, and expired ones.
+	DeletedGrantKeys []ledger.Address
 	// Sealed lists the batches that this block sealed, and Executed those that it included.
 	Sealed   []*payout.Batch
 	Executed []*payout.Batch

@@ -59,7 +59,7 @@ func (x *executor) grantTradeKey(grant TradeKey) protocol.Reason {
 	if len(record.TradeKeys) > protocol.TradeKeysMax {
 		return protocol.ReasonTradeKeysFull
 	}
-	x.controls.set(x.sender.account, record)
+	x.storeTradeKeys(record.TradeKeys)
 	return protocol.ReasonNone
 }
 
@@ -67,10 +67,20 @@ func (x *executor) revokeTradeKey(key ledger.Address) protocol.Reason {
 	if !x.hasTradeKey(x.sender.account, key) {
 		return protocol.ReasonUnknownTradeKey
 	}
-	record := x.controls.get(x.sender.account)
-	record.TradeKeys = x.listOtherKeys(record.TradeKeys, key)
-	x.controls.set(x.sender.account, record)
+	x.storeTradeKeys(x.listOtherKeys(x.controls.get(x.sender.account).TradeKeys, key))
 	return protocol.ReasonNone
+}
+
+// storeTradeKeys replaces the sender's grants, and reports those that keys lacks.
+func (x *executor) storeTradeKeys(keys []TradeKey) {
+	record := x.controls.get(x.sender.account)
+	for _, previous := range record.TradeKeys {
+		if !slices.ContainsFunc(keys, func(kept TradeKey) bool { return kept.Key == previous.Key }) {
+			x.events.DeletedGrantKeys = append(x.events.DeletedGrantKeys, previous.Key)
+		}
+	}
+	record.TradeKeys = keys
+	x.controls.set(x.sender.account, record)
 }
 
 // listOtherKeys returns a copy of keys without excluded and without the expired ones.

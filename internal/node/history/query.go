@@ -215,3 +215,9 @@ func (v *View) HasAcceptedClosedOrder(owner ledger.Address) bool {
 	page := listPage(v, tableOrdersByOwner, owner[:], PageQuery{Before: Newest, CountMax: 1}, func(order *Order) bool { return !order.IsRejected })
 	return len(page.Records) > 0
 }
+
+// HasDeletedGrant reports whether a block deleted a grant to key from the state. Releases up to c6e7c95 stored no such record.
+func (v *View) HasDeletedGrant(key ledger.Address) bool {
+	_, found := findFirst[Origin](v, span{table: tableDeletedGrantsByKey, subject: key[:], upper: Newest})
+	return found
+}

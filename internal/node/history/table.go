@@ -20,7 +20,7 @@ type Class uint8
 // The retention classes.
 const (
 	ClassBlocks Class = iota
-	// ClassFunds holds deposits, payouts, token transfers and their transactions.
+	// ClassFunds holds deposits, payouts, token transfers and their transactions, and the deleted grants.
 	ClassFunds
 	// ClassTrades holds trades and fills.
 	ClassTrades
@@ -52,6 +52,7 @@ const (
 	tableFundsTransactionsByID table = 0x15
 	tableQueuedByRecipient     table = 0x16
 	tableAdjustmentsByOwner    table = 0x17
+	tableDeletedGrantsByKey    table = 0x18
 	tableTradesByMarket        table = 0x20
 	tableFillsByOwner          table = 0x21
 	tableOrdersByOwner         table = 0x30

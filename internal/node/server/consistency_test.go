@@ -268,24 +268,64 @@ func TestExpiredTradeKeyIsUnusedUntilItHasAnOrder(t *testing.T) {
 	require.Equal(t, false, getControls(key).IsUnused)
 }
 
-// Expected failure (CLIENT-140): a revocation deletes a grant from the state, and a later grant deletes the expired ones.
+func (n *testNode) isAddressUnused(address ledger.Address) bool {
+	n.waitForCompleteHistory()
+	return getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", address).IsUnused
+}
+
+// A revocation deletes its grant from the state, and both a grant and a revocation delete the expired ones.
 func TestTradeKeyWithADeletedGrantIsUnused(t *testing.T) {
-	n, expiredKey, revokedKey := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
-	isUnused := func(address ledger.Address) bool {
-		n.waitForCompleteHistory()
-		return getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", address).IsUnused
-	}
-	n.publishBlock(n.NewDeposit(expiredKey, replaytest.Coin, 5000, ""), n.NewDeposit(revokedKey, replaytest.Coin, 5000, ""),
-		n.NewOperations(seller, protocol.GrantTradeKey{Key: expiredKey, ExpiryHeight: n.Height() + 2}, protocol.GrantTradeKey{Key: revokedKey, ExpiryHeight: 90}))
-	require.Equal(t, true, isUnused(expiredKey) && isUnused(revokedKey))
-	n.publishBlock()
-	n.publishBlock(n.NewOperations(seller, protocol.RevokeTradeKey{Key: revokedKey}))
-	for _, key := range []ledger.Address{expiredKey, revokedKey} {
-		if isUnused(key) {
-			t.Fatalf("is_unused is true for %s: CLIENT-140 is fixed, so make this a regression test and update the README", key)
+	expiredKey, otherKey, ordinaryAccount := replaytest.TraderAddress(2), replaytest.TraderAddress(3), replaytest.TraderAddress(4)
+	otherGrant := protocol.GrantTradeKey{Key: otherKey, ExpiryHeight: 90}
+	for _, deletion := range []protocol.Operation{otherGrant, protocol.RevokeTradeKey{Key: otherKey}} {
+		n := startTestNode(t)
+		n.publishBlock(n.NewDeposit(expiredKey, replaytest.Coin, 50000, ""), n.NewDeposit(otherKey, replaytest.Coin, 5000, ""),
+			n.NewDeposit(ordinaryAccount, replaytest.Coin, 5000, ""),
+			n.NewOperations(seller, protocol.GrantTradeKey{Key: expiredKey, ExpiryHeight: n.Height() + 2}, otherGrant))
+		n.publishBlock()
+		n.publishBlock(n.NewOperations(seller, deletion, protocol.RevokeTradeKey{Key: ordinaryAccount}))
+		for range ledger.FinalityDepth + 2 {
+			require.Equal(t, []bool{true, true, false},
+				[]bool{n.isAddressUnused(expiredKey), n.isAddressUnused(otherKey), n.isAddressUnused(ordinaryAccount)})
+			n.publishBlock()
 		}
-		t.Logf("expected failure (CLIENT-140): is_unused is false for %s", key)
+		n.publishBlock(n.NewOperations(expiredKey, newOrder(1, protocol.Buy, 4000, 1000), protocol.CancelOrder{ID: 1}))
+		require.Equal(t, false, n.isAddressUnused(expiredKey))
 	}
+}
+
+func TestRevokedTradeKeyIsUnusedOnlyAfterTheBackfill(t *testing.T) {
+	source, key := startTestNode(t), replaytest.TraderAddress(2)
+	source.publishBlock(source.NewDeposit(key, replaytest.Coin, 5000, ""),
+		source.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}, protocol.RevokeTradeKey{Key: key}))
+	for range 10 {
+		source.publishBlock()
+	}
+	n := newTestNode(t, source.Network)
+	func() {
+		n.backfillMutex.Lock()
+		defer n.backfillMutex.Unlock()
+		n.startServer()
+		n.publishBlock()
+		n.expectError("/v1/accounts/"+key.String()+"/controls?usage=true", http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "")
+	}()
+	for range ledger.FinalityDepth { // The backfill takes only final blocks.
+		n.publishBlock()
+	}
+	require.Equal(t, true, n.isAddressUnused(key))
+}
+
+// Expected failure (CLIENT-140): an earlier release stored no record of the deletion, and pruning removes one.
+func TestTradeKeyIsUnusedWithoutARecordOfItsDeletedGrant(t *testing.T) {
+	n, key := startTestNode(t), replaytest.TraderAddress(2)
+	block := n.ApplyBlock(n.NewDeposit(key, replaytest.Coin, 5000, ""),
+		n.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}, protocol.RevokeTradeKey{Key: key}))
+	block.DeletedGrantKeys = nil
+	n.server.PublishBlock(block)
+	if n.isAddressUnused(key) {
+		t.Fatalf("is_unused is true for %s: CLIENT-140 is fixed, so make this a regression test and update the README", key)
+	}
+	t.Logf("expected failure (CLIENT-140): is_unused is false for %s", key)
 }
 
 func TestBackfillingNodeMarksOrderDetailsAndCallsNoKeyUnused(t *testing.T) {

@@ -47,13 +47,14 @@ func (s *Server) getControls(_ context.Context, input *controlsInput) (api.Contr
 				return false, newBehindError(asOf.Height, r.asOf.Height)
 			}
 			// Anyone can grant any address, so a grant does not count against one that trades for itself.
-			if r.view.HasAcceptedClosedOrder(input.Address) || !r.isTradeKey(input.Address) {
+			if r.view.HasAcceptedClosedOrder(input.Address) {
 				return false, nil
 			}
-			if coverage := r.view.GetCoverage(history.ClassOrders); !coverage.Complete {
+			// A gap can hide an order or a deleted grant, so it leaves both answers open.
+			if coverage := r.view.GetCoverage(history.ClassFunds, history.ClassOrders); !coverage.Complete {
 				return false, newAbsenceError("an order of "+input.Address.String(), api.Lookup{AsOf: r.asOf, History: coverage})
 			}
-			return true, nil
+			return r.view.HasDeletedGrant(input.Address) || r.isTradeKey(input.Address), nil
 		})
 	}
 	return response, err
