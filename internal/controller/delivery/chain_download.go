@@ -101,7 +101,7 @@ func (e *Engine) evictPartialBlocks() {
 		if len(source.partial) == 0 {
 			continue
 		}
-		header, _ := decodeHeader(shard.Update{Block: source.partial}) // A malformed header has height 0.
+		header, _ := DecodeUpdateHeader(shard.Update{Block: source.partial}) // A malformed header has height 0.
 		stored := e.store.findEntry(header.Height, header.ComputeHash(e.config.ChainID))
 		if header.Height <= e.store.finalHeight || header.Height > e.store.heightMax || (stored != nil && stored.encoded != nil) {
 			source.partial = nil

@@ -8,8 +8,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
-// decodeHeader returns the unverified header of update's block.
-func decodeHeader(update shard.Update) (ledger.Header, error) {
+// DecodeUpdateHeader returns the unverified header of update's block.
+func DecodeUpdateHeader(update shard.Update) (ledger.Header, error) {
 	if update.Manifest != nil {
 		return ledger.DecodeHeader(update.Manifest.SignedHeader)
 	}
@@ -29,7 +29,7 @@ func countDataBytes(update shard.Update) uint64 {
 // addUpdate verifies and stores update. It drops a duplicate, or data outside the stored heights, before any
 // cryptography but the header's hash. It returns an error for data that the producer did not sign.
 func (e *Engine) addUpdate(update shard.Update, isFromLedger bool) error {
-	header, err := decodeHeader(update)
+	header, err := DecodeUpdateHeader(update)
 	if err != nil || header.Height < e.store.oldestHeight || header.Height > e.store.heightMax {
 		return err
 	}

@@ -32,7 +32,7 @@ type conflict struct {
 // HandleStreamUpdate processes the next update of the ledger's stream. Any error but ErrHeightNotOpen means
 // that the endpoint is faulty.
 func (e *Engine) HandleStreamUpdate(update shard.Update) error {
-	header, err := decodeHeader(update)
+	header, err := DecodeUpdateHeader(update)
 	if err != nil {
 		return err
 	}

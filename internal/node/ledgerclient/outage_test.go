@@ -103,3 +103,22 @@ func TestEndpointWithAnOldHeadDoesNotDecideTheStartHeight(t *testing.T) {
 		require.Equal(t, 5, <-startHeights)
 	})
 }
+
+// NODE-180: a node with a signing key may have no peers, or only peers behind the same mirror.
+func TestOldBlockOrManifestDoesNotKeepTheLedgerReachableForANodeWithKeys(t *testing.T) {
+	const blockAgeMax = silentProbesMax * time.Second
+	for _, update := range []shard.Update{{Block: scriptedChain[1].encoded}, {Manifest: scriptedChain[1].Manifest}} {
+		for _, blockAge := range []time.Duration{blockAgeMax, blockAgeMax + time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				s := startScriptedFollower(t, senderKey, 1)
+				s.endpoints[0].fetchShards = serveShards(scriptedChain[1].Set, 0)
+				advanceClock(1500 * time.Millisecond)
+				s.endpoints[0].isDown.Store(true)
+				advanceClock(blockAge - time.Since(s.startTime))
+				require.NoError(t, s.offerUpdate(t.Context(), 0, update))
+				advanceClock(3 * time.Second)
+				require.Equal(t, blockAge > blockAgeMax, s.IsLedgerUnreachable())
+			})
+		}
+	}
+}

@@ -106,13 +106,9 @@ func (f *Follower) offerUpdate(ctx context.Context, endpointIndex int, update sh
 	}
 }
 
-// isUpdateOutdated reports whether update is a block that is older than silentProbesMax probe intervals, as those of a lagging
-// mirror are. It is false for a node with config.Keys, which also learns the ledger's height from its peers.
+// isUpdateOutdated reports whether update's block is older than silentProbesMax probe intervals, as those of a lagging mirror are.
 func (f *Follower) isUpdateOutdated(update shard.Update) bool {
-	if len(f.config.Keys) > 0 {
-		return false
-	}
-	header, err := ledger.DecodeHeader(update.Block)
+	header, err := delivery.DecodeUpdateHeader(update)
 	return err == nil && time.Since(time.UnixMilli(int64(header.TimestampMs))) > silentProbesMax*f.config.ProbeInterval
 }
 
