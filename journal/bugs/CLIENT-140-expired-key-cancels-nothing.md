@@ -32,4 +32,4 @@ is the expected failure.
 - Rejected, by reading: a new format version or retention class. Either makes every stored history incomplete until it is replayed from the genesis.
 - Not tried: a scan of the stored transactions at the first start. They are pruned sooner than the funds, and do not show the deletion of an expired grant.
 
-**Lead:** A model that tested the fix saw once that anyone's expired grant gives a funded account without orders the same error.
+Anyone's grant gives a funded account without orders the same error: see [NODE-181](NODE-181-foreign-grant-makes-an-account-unused.md).

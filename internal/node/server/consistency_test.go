@@ -328,6 +328,18 @@ func TestTradeKeyIsUnusedWithoutARecordOfItsDeletedGrant(t *testing.T) {
 	t.Logf("expected failure (CLIENT-140): is_unused is false for %s", key)
 }
 
+// Expected failure (NODE-181): a grant needs no consent, so the address looks like a trade-only key.
+func TestForeignGrantDoesNotMakeAnAccountUnused(t *testing.T) {
+	n, account := startTestNode(t), replaytest.TraderAddress(2)
+	n.publishBlock(n.NewDeposit(account, replaytest.Coin, 5000, ""))
+	require.Equal(t, false, n.isAddressUnused(account))
+	n.publishBlock(n.NewOperations(seller, protocol.GrantTradeKey{Key: account, ExpiryHeight: 90}))
+	if !n.isAddressUnused(account) {
+		t.Fatalf("is_unused is false for %s: NODE-181 is fixed, so make this a regression test and update the README", account)
+	}
+	t.Logf("expected failure (NODE-181): is_unused is true for %s", account)
+}
+
 func TestBackfillingNodeMarksOrderDetailsAndCallsNoKeyUnused(t *testing.T) {
 	source, key := startTestNode(t), replaytest.TraderAddress(2)
 	source.publishBlock(source.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}), source.NewDeposit(key, replaytest.Coin, 5000, ""),

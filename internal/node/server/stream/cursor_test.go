@@ -111,6 +111,25 @@ func TestResumingAfterASplitRevokesNoFinalUpdate(t *testing.T) {
 	})
 }
 
+// Expected failure (NODE-98): a cursor that a client makes from an HTTP response has no leading zeros, and a node of an earlier
+// release ignores them.
+func TestCursorWithoutLeadingZerosRevokesNoFinalUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newHubInSplit(splitHead{'a', 6})
+		live := newTestClient(t, hub).subscribeTo("blocks", "")
+		publishEmptyBlocks(hub, 5, 5)
+		update := live.decodeMessages(t)[2]
+		cursor := api.FormatStreamCursor(require.Value(api.ParseStreamCursor(update.Cursor)))
+		rollback := newTestClient(t, newHubInSplit(splitHead{'a', 7})).subscribeTo("blocks", cursor).decodeMessages(t)[0]
+		require.Equal(t, api.MessageRollback, rollback.Type)
+		if rollback.Height >= update.FinalHeight {
+			t.Fatalf("the rollback to block %d keeps final block %d: NODE-98 is fixed, so make this a regression test and update the README",
+				rollback.Height, update.FinalHeight)
+		}
+		t.Logf("expected failure (NODE-98): the rollback to block %d revokes final block %d", rollback.Height, update.FinalHeight)
+	})
+}
+
 func TestFinalCursorOfAnotherChainHasExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, zeros := range []string{"00", "0000000000"} {
