@@ -3,7 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 
+	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/internal/node/witness"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -20,14 +23,31 @@ func (p *process) isCheckpointAbandoned(ctx context.Context, final protocol.Chec
 	return p.ledger.IsBlockAbandoned(ctx, p.genesis.Custody.Address, ledger.BlockRef{Height: final.Height, Hash: final.BlockHash})
 }
 
+// snapshotBranchCheck keeps one fetch from loading a snapshot of an abandoned branch.
+type snapshotBranchCheck struct {
+	*recovery
+	// lacksLedgerAnswer is the result of the last checkSnapshotBranch, which precedes each download of a state.
+	lacksLedgerAnswer atomic.Bool
+}
+
 // checkSnapshotBranch compares checkpoint with the ledger. A node without a ledger link needs snapshots too, and can only
-// compare the height with that of its current peers.
-func (r *recovery) checkSnapshotBranch(ctx context.Context, checkpoint protocol.Checkpoint) error {
-	isAbandoned, err := r.isCheckpointAbandoned(ctx, checkpoint)
-	if isAbandoned || (err != nil && checkpoint.Height > r.status.GetStatus().LedgerHeight) {
+// compare the height with that of its current peers, and restrict the sources to those.
+func (c *snapshotBranchCheck) checkSnapshotBranch(ctx context.Context, checkpoint protocol.Checkpoint) error {
+	isAbandoned, err := c.isCheckpointAbandoned(ctx, checkpoint)
+	c.lacksLedgerAnswer.Store(err != nil)
+	if isAbandoned || (err != nil && checkpoint.Height > c.status.GetStatus().LedgerHeight) {
 		return errAbandonedBlock
 	}
 	return nil
+}
+
+// openOperatorStream opens a stream to an endpoint that the chain lists. Without the ledger's answer, the node there must be
+// a peer that follows the present chain.
+func (c *snapshotBranchCheck) openOperatorStream(ctx context.Context, endpoint string) (net.Conn, error) {
+	if c.lacksLedgerAnswer.Load() {
+		ctx = peer.WithStreamFilter(ctx, c.steps.follower.IsPeerConfirmed)
+	}
+	return c.steps.transport.OpenStream(ctx, endpoint)
 }
 
 // addBranchCheck compares the node's final block with the ledger whenever showHeads reports a loss. That report alone does

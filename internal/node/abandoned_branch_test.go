@@ -129,21 +129,31 @@ func TestNodeWithoutALedgerLinkRefusesTheSnapshotOfAnAbandonedBranch(t *testing.
 	abandoned.waitForAgreement(abandoned.nodes...)
 	require.NoError(t, abandoned.ledger.Close())
 	node := abandoned.nodes[1]
-	for recoveredHeight, isOpenBug := range map[uint64]bool{snapshotIntervalBlocks - 1: false, 10 * snapshotIntervalBlocks: true} {
+	seeds := []string{abandoned.nodes[0].config.Peer.GetEndpoint()}
+	for _, test := range []struct {
+		recoveredHeight uint64
+		seeds           []string
+		isOpenBug       bool
+	}{
+		{snapshotIntervalBlocks - 1, seeds, false},
+		{10 * snapshotIntervalBlocks, nil, false},
+		{10 * snapshotIntervalBlocks, seeds, true},
+	} {
 		node.stop()
-		node.config.DataDirectory = t.TempDir()
+		node.config.DataDirectory, node.config.Peer.Seeds = t.TempDir(), test.seeds
 		node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
 			getView := config.GetView
 			config.GetView = func() delivery.View {
-				config.HandleHead(recoveredHeight) // A peer on the recovered branch would report that.
+				config.HandleHead(test.recoveredHeight) // A peer on the recovered branch would report that.
 				return getView()
 			}
 		}}
 		node.start()
 		waittest.WaitUntil(t, "the snapshot is refused or fetched", func() bool {
-			return node.getMetric("kaldera_snapshot_fetch_failures_total") > 0 || node.getMetric("kaldera_snapshots_fetched_total") > 0
+			// An attempt asks the peer as an operator and as a seed, so a third failure shows that both have failed.
+			return node.getMetric("kaldera_snapshot_fetch_failures_total") > 2 || node.getMetric("kaldera_snapshots_fetched_total") > 0
 		})
-		require.Equal(t, isOpenBug, node.getMetric("kaldera_snapshots_fetched_total") > 0)
+		require.Equal(t, test.isOpenBug, node.getMetric("kaldera_snapshots_fetched_total") > 0)
 	}
 }
 

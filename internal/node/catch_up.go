@@ -54,9 +54,10 @@ func (r *recovery) isFarBehind(status controller.Status) bool {
 }
 
 func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) error {
+	branchCheck := &snapshotBranchCheck{recovery: r}
 	chain, err := r.checkpoints.snapshots.FetchChain(ctx, snapshot.FetchRequest{
-		Sources:      r.drawSnapshotSources(httpClient),
-		CheckBranch:  r.checkSnapshotBranch,
+		Sources:      r.drawSnapshotSources(httpClient, branchCheck),
+		CheckBranch:  branchCheck.checkSnapshotBranch,
 		RestoreLock:  &r.steps.catchUpMutex,
 		GetHeightMin: func() uint64 { return r.status.GetStatus().Head.Height + snapshotGainBlocksMin },
 	})
@@ -67,12 +68,16 @@ func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) e
 	return nil
 }
 
-func (r *recovery) drawSnapshotSources(httpClient *http.Client) (sources []snapshot.Source) {
+func (r *recovery) drawSnapshotSources(httpClient *http.Client, branchCheck *snapshotBranchCheck) (sources []snapshot.Source) {
 	var endpoints []string
 	r.steps.chain.ReadChain(func(chain *replay.Chain) { endpoints = listElectedEndpoints(chain.State().Signers()) })
 	endpoints = slices.DeleteFunc(endpoints, func(endpoint string) bool { return endpoint == r.Config.Peer.GetEndpoint() })
 	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
-	for _, endpoint := range append(endpoints[:min(len(endpoints), snapshotPeersPerAttempt)], r.Config.Peer.Seeds...) {
+	for _, endpoint := range endpoints[:min(len(endpoints), snapshotPeersPerAttempt)] {
+		sources = append(sources, snapshot.NewPeerSource(endpoint, branchCheck.openOperatorStream))
+	}
+	// A seed may be an operator that the node's old chain lacks, and that is therefore no peer.
+	for _, endpoint := range r.Config.Peer.Seeds {
 		sources = append(sources, snapshot.NewPeerSource(endpoint, r.steps.transport.OpenStream))
 	}
 	for _, nodeURL := range r.Config.Snapshot.URLs {

@@ -11,15 +11,19 @@
   and a peer's head counts only once it has risen, is dated within this run, or is the head that the ledger's leader names. That also excludes a branch that is dated in the future.
   Without a ledger link, it refuses a snapshot above the heads that count. With `--moved-ledger`, 3 of 3 starts failed at 4f5887f, and none with the fix.
 - **Its cost:** A node that starts without a ledger link begins to catch up at the next block, up to one interval later. Two account queries at each start.
-- **Open:** Without a ledger link, a node cannot tell the branch of a snapshot below the present height. By reading, blocks from a peer of 4d932fe need no confirmation,
+- **Third fix:** A peer that caught up on the abandoned branch rose, and so counted as confirmed. A model showed that on real processes in 5 of 5 runs, in which the emptied signers
+  followed it and paid nothing. The rise exists only for wrong clocks. So a head that is dated before the node's start must now rise twice in a row at no more than twice the pace of
+  its timestamps. A head that is dated later counts at its first rise, as before. With a paused peer that resumed after two emptied signers had started,
+  those followed it before the fix, and reached the recovered branch with it (one run each).
+- **Fourth fix:** Without the ledger's answer, the download of a snapshot from an operator's endpoint needs the key of a confirmed peer, which the stream's handshake proves.
+- **Their cost:** Without a ledger link, a node waits for a peer that has caught up, and for up to three blocks if its clock is fast. If it cannot dial a confirmed peer and has no seed or URL, it replays.
+- **Open:** A seed or a URL can still supply a snapshot below the present height. They exist for a node whose chain lists no reachable operator, so they may be no peers.
+  By reading, a peer that catches up is still confirmed if it is about as slow as the ledger, or if the branch is dated in the future. Blocks from a peer of 4d932fe need no confirmation,
   and a majority that has no proof and still attests the abandoned branch halts the node once the ledger reaches that height.
-- **Also open:** A peer that catches up on the abandoned branch rises, and so counts as confirmed. A model showed that on real processes in 5 of 5 runs, in which the emptied signers
-  followed it and paid nothing. `TestPeerThatCatchesUpOnAnAbandonedBranchIsNotConfirmed` is its expected failure. There was no time for a fix. By reading, requiring a rise above
-  every announced head would strand a node with a wrong clock on the lower, recovered branch.
-- **Not tried:** Refusing, without a ledger link, the snapshot of a peer whose head is unconfirmed. A snapshot source is only an endpoint or a URL, and confirmation belongs to a
-  connected key. Requiring it would also refuse seeds and `snapshot.urls`, and exempting those would leave the bug open for them.
+- **Rejected, by reading:** Requiring a rise above every announced head, which would strand a node with a wrong clock on the lower, recovered branch.
 - **Failed:** Letting the starting node ignore a peer's head that is higher but older than an endpoint's signed head. With `--moved-ledger`, 2 of 3 starts still stayed `syncing`.
   By reading, a peer's status can precede the endpoint's answer, and neither the follower's nor the controller's ledger height can fall.
 - **Tests:** `TestHeadIsNotAnnouncedAfterALowerAndNewerLedgerHead`, `TestPeerHeadCountsOnlyOnceItsBranchIsShownToBeCurrent`,
   `TestEmptiedNodeThatStartsBeforeTheRecoveredLedgerIgnoresAPeerOnTheAbandonedBranch`, `TestNodeBehindALaggingMirrorFollowsAPeerAtTheLeadersHeadBeforeTheNextBlock` and both `node82_*.py`.
+  `TestOldHeadIsConfirmedOnlyIfItRisesAtThePaceOfItsTimestamps` replaces the case in which any rise confirmed an old head.
   One case of `TestNodeWithoutALedgerLinkRefusesTheSnapshotOfAnAbandonedBranch` is an expected failure. The scripted blocks of package `ledgerclient` are now dated at their test's start.

@@ -201,6 +201,13 @@ func (f *Follower) HandleLeaderHead(head ledger.BlockRef) {
 	f.runStep(func() { f.engine.HandleLeaderHead(head) })
 }
 
+// IsPeerConfirmed is delivery.Engine.IsPeerConfirmed.
+func (f *Follower) IsPeerConfirmed(key ledger.PublicKey) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.engine.IsPeerConfirmed(key)
+}
+
 // HandleChunkV2 processes a peer's answer to SendRequestV2.
 func (f *Follower) HandleChunkV2(from ledger.PublicKey, chunk delivery.ChunkV2) {
 	f.runStep(func() { f.engine.HandleChunkV2(from, chunk) })
