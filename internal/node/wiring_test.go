@@ -41,6 +41,7 @@ func TestNodeThatFellBehindIsStillStaleTwoBlocksFromTheHead(t *testing.T) {
 	node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
 		handleBlock := config.HandleBlock
 		config.HandleBlock = func(ctx context.Context, block *replay.VerifiedBlock, headHeight uint64) error {
+			config.HandleHead(headHeight) // The follower leaves a height that precedes the block to handleBlock.
 			select {
 			case <-permits:
 				return handleBlock(ctx, block, headHeight)
