@@ -33,8 +33,9 @@ lint-scripts:
 
 test: test-go test-web
 
+# A parallel test runs up to five replicas, whose timeouts expire if every CPU has a test of every package.
 test-go:
-	go test -race -timeout 30m ./...
+	cpu_count=$$(nproc); go test -race -timeout 30m -p $$((cpu_count / 5 + 2)) -parallel $$((cpu_count < 4 ? cpu_count : 4)) ./...
 
 test-web: $(WEB_DEPENDENCIES)
 	$(NPM) test
