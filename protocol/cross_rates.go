@@ -25,7 +25,7 @@ type CrossRate struct {
 }
 
 // SetCrossRates (sent by a signing key, from rules version 4) stores the operator's cross rates, indexed by MarketID.
-// No rule reads them. They let a node without local data continue its price feed.
+// No rule reads them. They let a node without local data continue its price feed. Earlier versions reject the operation, so a node reads it from its block.
 type SetCrossRates struct{ Rates []CrossRate }
 
 func (o SetCrossRates) appendTo(buffer []byte) []byte {

@@ -42,6 +42,7 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	c.interval.addTimestamp(block.Source.TimestampMs)
 	c.updateMissedBlocks(block, startsBranch)
 	c.collectPostedSignatures(block.Source)
+	c.recordLastReport(block.Source)
 	c.scheduleMempoolCheck()
 	// A controller that is catching up applies many old blocks at once. Acting on one of them for each new
 	// ledger block keeps its traffic at the usual rate.

@@ -81,6 +81,7 @@ type Controller struct {
 	unsampledBlock *event.Block
 	// reportedCrossRates is nil until the first price report.
 	reportedCrossRates *SampledCrossRates
+	lastReport         lastReport
 	// priceStepHeight is the head at which the price feed's latest step is due.
 	priceStepHeight uint64
 	// hasHeadExecutedBatch is set if the last applied block executed a batch of custody.

@@ -33,19 +33,23 @@ func (c *Controller) GetCrossRates() SampledCrossRates {
 	return c.config.CrossRates
 }
 
-// computeCrossRates checks Config.CrossRates if operator has reported prices since, as before a restore from a backup.
+// computeCrossRates replaces an outdated Config.CrossRates with the rates of operator's last report. Without those, it keeps the plausible ones.
 func (c *Controller) computeCrossRates(operator *registry.Operator) SampledCrossRates {
 	local, signers := c.GetCrossRates(), c.getRegistry()
-	if reportedHeight := computeReportedFinalHeight(operator); c.reportedCrossRates == nil && reportedHeight > local.Height {
-		saved, isRecent := local.Rates, reportedHeight <= local.Height+pricefeed.WindowBlocks
+	switch {
+	case !c.lacksLastCrossRates(operator):
+		c.recheckUnverifiedRates(operator, &local)
+	case c.lastReport.feedHeight == operator.FeedHeight && c.lastReport.rates != nil:
+		local = SampledCrossRates{}
+		copy(local.Rates[:], c.lastReport.rates)
+	default:
+		saved, isRecent := local.Rates, computeReportedFinalHeight(operator) <= local.Height+pricefeed.WindowBlocks
 		local = SampledCrossRates{Rates: c.filterPlausibleRates(operator, saved, isRecent)}
 		for market, rate := range saved {
 			if rate.Quoted != local.Rates[market].Quoted && !rate.IsConfigured && !rate.IsClearing {
 				local.Unverified[market] = UnverifiedCrossRate{Rate: rate.Quoted, ReferencePrice: signers.Prices()[market], IsRecent: isRecent}
 			}
 		}
-	} else {
-		c.recheckUnverifiedRates(operator, &local)
 	}
 	local.Height, local.Rates = c.chain.Final().Height, c.feed.ComputeCrossRates(signers, operator, local.Rates, c.heartbeat.priceOverrides)
 	if c.feed.IsWindowFull() || signers.RecordsCrossRates() {

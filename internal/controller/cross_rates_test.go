@@ -16,7 +16,6 @@ import (
 // soleSigner is a node whose reports alone set the reference prices, initially 4,000 for KAL/COIN and 1,000 for KAL/USD.
 type soleSigner struct {
 	scriptedNode
-	blocks      [][]byte
 	lastOrderID uint64
 	// configuredPrices applies from the next restart.
 	configuredPrices map[protocol.MarketID]uint64
@@ -31,6 +30,10 @@ func startVersionedSigner(t *testing.T, rulesVersion uint64) *soleSigner {
 }
 
 func startSignerWithParameters(t *testing.T, parameters map[protocol.Parameter]uint64) *soleSigner {
+	return startSigner(t, parameters, false)
+}
+
+func startSigner(t *testing.T, parameters map[protocol.Parameter]uint64, omitsCrossRates bool) *soleSigner {
 	genesis := replaytest.NewGenesis(2, 1) // The smaller bond is the collateral.
 	genesis.Operators[1].Bond /= 4
 	genesis.Parameters[protocol.NoticeBlocks] = pricefeed.WindowBlocks
@@ -38,7 +41,7 @@ func startSignerWithParameters(t *testing.T, parameters map[protocol.Parameter]u
 		genesis.Parameters[parameter] = value
 	}
 	genesis.Parameters[protocol.BondMin], genesis.Parameters[protocol.WeightMax] = 1, replaytest.Bond
-	n := &soleSigner{scriptedNode: scriptedNode{t: t, genesis: genesis, producer: replaytest.NewProducer(genesis)}}
+	n := &soleSigner{scriptedNode: scriptedNode{t: t, genesis: genesis, producer: replaytest.NewProducer(genesis), omitsCrossRates: omitsCrossRates}}
 	n.restartNode(controller.SampledCrossRates{}, 0)
 	for _, coin := range []protocol.AssetID{replaytest.Coin, replaytest.USD} {
 		n.mempool = append(n.mempool, n.producer.NewDeposit(replaytest.TraderAddress(0), coin, 1_000_000_000, ""))
@@ -47,10 +50,22 @@ func startSignerWithParameters(t *testing.T, parameters map[protocol.Parameter]u
 	return n
 }
 
-// runWithVersions3And4 runs test with the cross rates in the node's file, and on the chain.
-func runWithVersions3And4(t *testing.T, test func(t *testing.T, rulesVersion uint64)) {
-	for _, rulesVersion := range []uint64{3, 4} {
-		t.Run(fmt.Sprint("version ", rulesVersion), func(t *testing.T) { test(t, rulesVersion) })
+type signerSetup struct {
+	rulesVersion    uint64
+	omitsCrossRates bool
+}
+
+// estimatingSetup has the cross rates only in the node's file, so a restored node must estimate them.
+var estimatingSetup = signerSetup{rulesVersion: 3, omitsCrossRates: true}
+
+func (s signerSetup) startSigner(t *testing.T) *soleSigner {
+	return startSigner(t, map[protocol.Parameter]uint64{protocol.RulesVersion: s.rulesVersion}, s.omitsCrossRates)
+}
+
+// runWithVersions3And4 runs test with the cross rates only in the node's file, also in the blocks, and in the state.
+func runWithVersions3And4(t *testing.T, test func(t *testing.T, setup signerSetup)) {
+	for _, setup := range []signerSetup{estimatingSetup, {rulesVersion: 3}, {rulesVersion: 4}} {
+		t.Run(fmt.Sprintf("%+v", setup), func(t *testing.T) { test(t, setup) })
 	}
 }
 
@@ -94,12 +109,12 @@ func (n *soleSigner) requireIdleUSDPrice(expected uint64) {
 }
 
 func TestRestoreFromBeforeAChangeOfACrossRateMovesNoPrice(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		const noBackup = -1
 		for _, backupBlocks := range []int{noBackup, 0, 14, 20} {
 			for _, downtimeBlocks := range []int{1, 20, 60} {
 				t.Run(fmt.Sprintf("backup after %d blocks, downtime of %d", backupBlocks, downtimeBlocks), func(t *testing.T) {
-					n := startVersionedSigner(t, rulesVersion)
+					n := setup.startSigner(t)
 					n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
 					n.replaceQuotes(replaytest.KALUSD, 690, 700)
 					var backup controller.SampledCrossRates
@@ -121,9 +136,9 @@ func TestRestoreFromBeforeAChangeOfACrossRateMovesNoPrice(t *testing.T) {
 }
 
 func TestRestoreAfterAGapInTheQuotesKeepsACorrectCrossRate(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for _, blocksAfterGap := range []int{0, 10} {
-			n := startVersionedSigner(t, rulesVersion)
+			n := setup.startSigner(t)
 			n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
 			n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
 			n.produceBlocks(14)
@@ -141,9 +156,9 @@ func TestRestoreAfterAGapInTheQuotesKeepsACorrectCrossRate(t *testing.T) {
 }
 
 func TestRestartOrRecentBackupKeepsTheCrossRateOfAPriceThatAnAskHolds(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for _, backupAgeBlocks := range []int{0, 30} {
-			n := startVersionedSigner(t, rulesVersion)
+			n := setup.startSigner(t)
 			n.replaceQuotes(replaytest.KALCoin, 4_000, 4_010)
 			n.replaceQuotes(replaytest.KALUSD, 0, 970)
 			n.produceBlocks(pricefeed.WindowBlocks)
@@ -179,9 +194,9 @@ func (n *soleSigner) configurePrice(market protocol.MarketID, price uint64) {
 }
 
 func TestRecentBackupKeepsItsCrossRateIfASnapshotSkipsFewBlocks(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for _, skippedCount := range []int{1, 10, 15} {
-			n := startVersionedSigner(t, rulesVersion)
+			n := setup.startSigner(t)
 			n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
 			n.replaceQuotes(replaytest.KALUSD, 0, 970)
 			n.produceBlocks(pricefeed.WindowBlocks)
@@ -195,10 +210,10 @@ func TestRecentBackupKeepsItsCrossRateIfASnapshotSkipsFewBlocks(t *testing.T) {
 }
 
 func TestCrossRateThatChangedInBlocksThatASnapshotSkipsIsReset(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		const quotedBlocks = pricefeed.WindowBlocks/2 + 2 // A quote does not stand in the block that places it.
 		for backupBlocks := range quotedBlocks {
-			n := startVersionedSigner(t, rulesVersion)
+			n := setup.startSigner(t)
 			n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
 			n.replaceQuotes(replaytest.KALUSD, 690, 700)
 			n.produceBlocks(backupBlocks)
@@ -215,9 +230,9 @@ func TestCrossRateThatChangedInBlocksThatASnapshotSkipsIsReset(t *testing.T) {
 }
 
 func TestPriceStaysIfItsConfigurationEndsDuringARestart(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for _, blocksAfterChange := range []int{2, 8, 30} {
-			n := startVersionedSigner(t, rulesVersion)
+			n := setup.startSigner(t)
 			n.configurePrice(replaytest.KALUSD, 1_000)
 			n.produceBlocks(45)
 			n.configurePrice(replaytest.KALUSD, 700)
@@ -231,8 +246,8 @@ func TestPriceStaysIfItsConfigurationEndsDuringARestart(t *testing.T) {
 }
 
 func TestRestoreKeepsACrossRateThatABidAndAConfiguredSourcePriceHide(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
-		n := startVersionedSigner(t, rulesVersion)
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
+		n := setup.startSigner(t)
 		n.configurePrice(replaytest.KALCoin, 4_000)
 		n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
 		n.produceBlocks(14)
@@ -245,7 +260,7 @@ func TestRestoreKeepsACrossRateThatABidAndAConfiguredSourcePriceHide(t *testing.
 }
 
 func TestResetMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for _, test := range []struct {
 			market                    protocol.MarketID
 			price, bidPrice, askPrice uint64
@@ -257,7 +272,7 @@ func TestResetMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes(t *testing.T) {
 		} {
 			for _, replayedCount := range []int{0, 3, 60} {
 				t.Run(fmt.Sprint(test, replayedCount), func(t *testing.T) {
-					n := startVersionedSigner(t, rulesVersion)
+					n := setup.startSigner(t)
 					n.replaceQuotes(test.market, test.bidPrice, test.askPrice)
 					n.configurePrice(test.market, test.price)
 					n.produceBlocks(100)
@@ -272,9 +287,9 @@ func TestResetMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes(t *testing.T) {
 }
 
 func TestRestoreAfterASnapshotLoadKeepsACorrectCrossRate(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for _, replayedCount := range []int{0, 3, 10, 19, 25, 60} {
-			n := startVersionedSigner(t, rulesVersion)
+			n := setup.startSigner(t)
 			n.replaceQuotes(replaytest.KALCoin, 0, 4_000)
 			n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
 			n.produceBlocks(14)
@@ -299,7 +314,7 @@ func (n *soleSigner) restoreUSDRate(price uint64) {
 func TestResetAfterASnapshotLoadWaitsForAMajorityOfTheWindow(t *testing.T) {
 	for expected, bidPrice := range map[uint64]uint64{750: 1_000, 1_000: 900} {
 		for _, restartsAgain := range []bool{false, true} {
-			n := startVersionedSigner(t, 3)
+			n := estimatingSetup.startSigner(t)
 			n.produceBlocks(60)
 			n.restoreUSDRate(750)
 			n.produceBlocks(3)
@@ -320,7 +335,7 @@ func TestResetAfterASnapshotLoadWaitsForAMajorityOfTheWindow(t *testing.T) {
 }
 
 func TestIdlePriceFollowsAConfiguredSourcePriceWhileARateIsUnverified(t *testing.T) {
-	n := startVersionedSigner(t, 3)
+	n := estimatingSetup.startSigner(t)
 	n.configurePrice(replaytest.KALCoin, 4_000)
 	n.produceBlocks(60)
 	n.restoreUSDRate(750)
@@ -329,7 +344,7 @@ func TestIdlePriceFollowsAConfiguredSourcePriceWhileARateIsUnverified(t *testing
 }
 
 func TestAskThatLowersAPriceAfterARestoreVerifiesNoOutdatedRate(t *testing.T) {
-	n := startVersionedSigner(t, 3)
+	n := estimatingSetup.startSigner(t)
 	n.produceBlocks(30) // The backup, of height 0, is recent.
 	n.restoreUSDRate(1_400)
 	n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
@@ -344,9 +359,9 @@ func TestRestoreGivesThePricesOfARestart(t *testing.T) {
 	runWithVersions3And4(t, compareRestoreWithRestart)
 }
 
-func compareRestoreWithRestart(t *testing.T, rulesVersion uint64) {
-	// These are expected failures of CORE-95: the wrong price after a restore under rules version 3.
-	version3Failures := map[string]uint64{
+func compareRestoreWithRestart(t *testing.T, setup signerSetup) {
+	// These are expected failures of CORE-95: the wrong price after a restore that must estimate the rates.
+	estimateFailures := map[string]uint64{
 		"a snapshot skips a majority of the window": 700,
 		"an outdated low rate is kept under a bid":  1_000,
 		"the price URL answers after the reset":     1_050,
@@ -404,7 +419,7 @@ func compareRestoreWithRestart(t *testing.T, rulesVersion uint64) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			computeIdlePrice := func(isRestored bool) uint64 {
-				n := startVersionedSigner(t, rulesVersion)
+				n := setup.startSigner(t)
 				n.produceBlocks(pricefeed.WindowBlocks)
 				backup := n.GetCrossRates()
 				test.runScenario(n, func() controller.SampledCrossRates {
@@ -418,7 +433,7 @@ func compareRestoreWithRestart(t *testing.T, rulesVersion uint64) {
 				return n.Chain().State().Signers().Prices()[replaytest.KALUSD]
 			}
 			require.Equal(t, test.expectedPrice, computeIdlePrice(false))
-			if wrongPrice, isExpectedToFail := version3Failures[name]; isExpectedToFail && rulesVersion == 3 {
+			if wrongPrice, isExpectedToFail := estimateFailures[name]; isExpectedToFail && setup == estimatingSetup {
 				require.Equal(t, wrongPrice, computeIdlePrice(true))
 				return
 			}
@@ -428,11 +443,11 @@ func compareRestoreWithRestart(t *testing.T, rulesVersion uint64) {
 }
 
 func TestIdlePriceFollowsAConfiguredSourcePriceThatChangesDuringAReset(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for _, isLaunch := range []bool{true, false} {
 			for _, restartsAgain := range []bool{false, true} {
 				t.Run(fmt.Sprintf("launch %t, second restart %t", isLaunch, restartsAgain), func(t *testing.T) {
-					n, snapshotHeight := startVersionedSigner(t, rulesVersion), 0
+					n, snapshotHeight := setup.startSigner(t), 0
 					n.configurePrice(replaytest.KALCoin, 4_000)
 					if !isLaunch {
 						n.produceBlocks(50)
@@ -452,8 +467,8 @@ func TestIdlePriceFollowsAConfiguredSourcePriceThatChangesDuringAReset(t *testin
 }
 
 func TestRestoreDiscardsTheReferencePricesOfAnEarlierReset(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
-		n := startVersionedSigner(t, rulesVersion)
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
+		n := setup.startSigner(t)
 		n.configurePrice(replaytest.KALCoin, 4_000)
 		n.restartNode(controller.SampledCrossRates{}, 0)
 		backup := n.GetCrossRates()
@@ -466,7 +481,7 @@ func TestRestoreDiscardsTheReferencePricesOfAnEarlierReset(t *testing.T) {
 }
 
 func TestPriceThatIsClearedDuringARestartMovesAsWithoutOne(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for name, test := range map[string]struct {
 			sourcePrice, bidPrice, askPrice, expectedPrice uint64
 		}{
@@ -475,7 +490,7 @@ func TestPriceThatIsClearedDuringARestartMovesAsWithoutOne(t *testing.T) {
 		} {
 			t.Run(name, func(t *testing.T) {
 				computeClearedPrice := func(hasRestart bool) uint64 {
-					n := startVersionedSigner(t, rulesVersion)
+					n := setup.startSigner(t)
 					n.replaceQuotes(replaytest.KALCoin, test.bidPrice, test.askPrice)
 					n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: test.sourcePrice, replaytest.KALUSD: 1_000})
 					n.produceBlocks(50)
@@ -495,9 +510,9 @@ func TestPriceThatIsClearedDuringARestartMovesAsWithoutOne(t *testing.T) {
 }
 
 func TestLongDowntimeAfterALaunchKeepsTheCrossRate(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for _, blocksBeforeStop := range []int{0, 30} {
-			n := startVersionedSigner(t, rulesVersion)
+			n := setup.startSigner(t)
 			n.configurePrice(replaytest.KALCoin, 4_000)
 			n.restartNode(controller.SampledCrossRates{}, 0)
 			n.produceBlocks(blocksBeforeStop)
@@ -515,9 +530,9 @@ func TestLongDowntimeAfterALaunchKeepsTheCrossRate(t *testing.T) {
 }
 
 func TestClearedPriceIgnoresAnEarlierChangeOfTheConfiguredSourcePrice(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
+	runWithVersions3And4(t, func(t *testing.T, setup signerSetup) {
 		for _, hasRestart := range []bool{false, true} {
-			n := startVersionedSigner(t, rulesVersion)
+			n := setup.startSigner(t)
 			n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: 4_000, replaytest.KALUSD: 1_000})
 			n.produceBlocks(50)
 			n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: 2_000, replaytest.KALUSD: 1_000})
@@ -562,26 +577,5 @@ func TestStandingAskLowersThePriceWithinAHeartbeatIntervalOfItsMajority(t *testi
 			n.produceBlocks(pricefeed.WindowBlocks/2 + 2 + intervalBlocks)
 			n.requireUSDPrice(800)
 		}
-	}
-}
-
-// This is the expected failure of CORE-95.
-func TestLostCrossRatesAreExpectedToChangeAPriceUnderVersion3(t *testing.T) {
-	computeIdlePrice := func(isFileLost bool) uint64 {
-		n := startVersionedSigner(t, 3)
-		n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
-		n.replaceQuotes(replaytest.KALUSD, 0, 700)
-		n.produceBlocks(60)
-		saved := n.GetCrossRates()
-		if isFileLost {
-			saved = controller.SampledCrossRates{}
-		}
-		n.restartNode(saved, 0)
-		n.replaceQuotes(replaytest.KALUSD, 0, 0)
-		return n.produceUntilStable()[replaytest.KALUSD]
-	}
-	require.Equal(t, 1_000, computeIdlePrice(false))
-	if computeIdlePrice(true) == 1_000 {
-		t.Fatal("the lost file changed no price, but CORE-95 is marked as expected to fail under rules version 3")
 	}
 }

@@ -54,7 +54,7 @@ func (c *Controller) startHeartbeat() {
 		return
 	}
 	operator, key := c.findOwnOperator()
-	if operator == nil || c.isHeartbeatDeferred(operator) {
+	if operator == nil || c.isHeartbeatDeferred(operator) || c.queryLastReport(operator) {
 		return
 	}
 	if sender.isUnconfirmed && c.chain.Final().Height > sender.attemptHeight {
@@ -108,6 +108,7 @@ func (c *Controller) finishHeartbeat(isAccepted bool) {
 		c.counters.HeartbeatsSent++
 	} else {
 		c.counters.HeartbeatsRefused++
+		c.resetFailedReportQuery()
 		c.retryHeartbeat()
 	}
 }

@@ -18,6 +18,8 @@ type Output struct {
 	Submissions []Submission
 	// AccountQueries are calls of ledger.Client.GetAccount. Each needs exactly one call of HandleAccount.
 	AccountQueries []ledger.Address
+	// ReportQueryHeight, unless 0, is a call of ledger.Client.GetBlock. It needs exactly one call of HandleReportBlock.
+	ReportQueryHeight uint64
 	// Finalized lists the newly final blocks in ascending order.
 	Finalized []protocol.Checkpoint
 	// ReplayRequired asks for ReplaceChain with a trusted chain below GetMismatchHeight.

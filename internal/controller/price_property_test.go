@@ -34,11 +34,17 @@ func (n *soleSigner) produceUntilStable() [protocol.MarketsMax]uint64 {
 // TestRestartsChangeNoPrice gives two exchanges the same random changes of quotes and configured prices. The signer of one also
 // restarts before, with or after each change, from a snapshot of any age, and with a current, outdated or lost file.
 func TestRestartsChangeNoPrice(t *testing.T) {
+	for _, rulesVersion := range []uint64{3, protocol.SupportedRulesVersion} {
+		t.Run(fmt.Sprint("version ", rulesVersion), func(t *testing.T) { checkRestartsChangeNoPrice(t, rulesVersion) })
+	}
+}
+
+func checkRestartsChangeNoPrice(t *testing.T, rulesVersion uint64) {
 	for seed := range *priceSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
-			running, restarted := startSoleSigner(t), startSoleSigner(t)
+			running, restarted := startVersionedSigner(t, rulesVersion), startVersionedSigner(t, rulesVersion)
 			files := []controller.SampledCrossRates{{}}
 			restartNode := func() {
 				files = append(files, restarted.GetCrossRates())

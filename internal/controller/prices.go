@@ -39,9 +39,6 @@ func (c *Controller) buildPriceReport(operator *registry.Operator) []protocol.Op
 			prices[market] = price
 		}
 	}
-	report := []protocol.Operation{protocol.PriceFeed{Prices: prices}}
-	if c.getRegistry().RecordsCrossRates() {
-		report = append(report, protocol.SetCrossRates{Rates: rates[:len(prices)]})
-	}
-	return report
+	// Rules versions 1 to 3 reject only the second operation, which stays in the block for recordLastReport.
+	return []protocol.Operation{protocol.PriceFeed{Prices: prices}, protocol.SetCrossRates{Rates: rates[:len(prices)]}}
 }

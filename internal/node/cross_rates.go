@@ -5,14 +5,18 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -56,6 +60,28 @@ func (p *process) loadCrossRates() controller.SampledCrossRates {
 		return controller.SampledCrossRates{}
 	}
 	return file.SampledCrossRates
+}
+
+// queryReportBlock answers Output.ReportQueryHeight. The first heartbeat waits for it, so a silent endpoint must not hold it up.
+func (r *stepRunner) queryReportBlock(ctx context.Context, verifier *replay.Verifier, height uint64) {
+	block, err := ledgerclient.CallHedged(ctx, r.ledger, func(ctx context.Context, endpoint ledgerapi.Client) (*ledger.Block, error) {
+		encoded, err := endpoint.GetBlock(ctx, height)
+		if err != nil {
+			return nil, err
+		}
+		verified, err := verifier.VerifyBlock(encoded)
+		if err != nil {
+			return nil, err
+		}
+		if verified.Source().Height != height {
+			return nil, fmt.Errorf("requested block %d, received block %d", height, verified.Source().Height)
+		}
+		return verified.Source(), nil
+	})
+	if err != nil && ctx.Err() == nil {
+		r.Logger.Warn("cannot read the cross rates of the last price report", "height", height, "error", err)
+	}
+	r.runStep(func() { r.controller.HandleReportBlock(block) })
 }
 
 // persistCrossRates saves the rates with each price report and after each change. It returns when ctx ends, after a last save.

@@ -77,3 +77,27 @@ func TestCrossRatesAreSavedWithEachPriceReport(t *testing.T) {
 	network.produceBlocks(2 * int(network.genesis.Parameters[protocol.HeartbeatIntervalBlocks]))
 	waittest.WaitUntil(t, "the unchanged rates are saved again", func() bool { return reader.loadCrossRates().Height > 0 })
 }
+
+func TestCrossRatesAreReadFromAReportThatPrecedesTheSnapshot(t *testing.T) {
+	network := newNetwork(t, 4)
+	network.genesis.Parameters[protocol.RulesVersion] = 3
+	network.saveGenesis()
+	running, expected := network.nodes[:3], protocol.PricePair{Price: 900, SourcePrice: 4_000}
+	rates := make([]protocol.CrossRate, len(network.genesis.Markets))
+	rates[replaytest.KALUSD] = protocol.CrossRate{PricePair: expected, Quoted: expected}
+	network.includeOperations(replaytest.SigningKey(3), protocol.PriceFeed{Prices: make([]uint64, len(rates))}, protocol.SetCrossRates{Rates: rates})
+	for _, node := range running {
+		node.start()
+	}
+	network.produceCertifiedSnapshot(running...)
+
+	// Node 0 restarts from its snapshot as operator 3.
+	node := running[0]
+	node.stop()
+	require.NoError(t, os.Remove(filepath.Join(node.config.DataDirectory, crossRatesFileName)))
+	node.config.KeyFile = network.nodes[3].config.KeyFile
+	node.start()
+	reader := process{Options: Options{Config: node.config, Logger: node.logger}, genesisHash: network.genesis.ComputeHash()}
+	waittest.WaitUntil(t, "the rates are saved", func() bool { return reader.loadCrossRates().Rates != pricefeed.CrossRates{} })
+	require.Equal(t, expected, reader.loadCrossRates().Rates[replaytest.KALUSD].PricePair)
+}

@@ -119,6 +119,10 @@ func (r *stepRunner) dispatchOutput(output controller.Output) {
 	for _, address := range output.AccountQueries {
 		r.startTask(func(ctx context.Context) { r.queryAccount(ctx, address) })
 	}
+	if height := output.ReportQueryHeight; height != 0 {
+		verifier := r.controller.Chain().Verifier()
+		r.startTask(func(ctx context.Context) { r.queryReportBlock(ctx, verifier, height) })
+	}
 	if output.HasPriceReport {
 		r.priceReportSignal.Send()
 	}
