@@ -191,6 +191,39 @@ func TestRepeatedCreateAccountsAwaitsThePaymentsOfAnInterruptedRun(t *testing.T)
 	require.Equal(t, 3, require.Value(f.Client.GetAccount(t.Context(), carol)).Balances["COIN"])
 }
 
+func TestRepeatedCreateAccountsPaysNoHolderOfATransferInTransit(t *testing.T) {
+	for _, isExecuted := range []bool{false, true} {
+		f := newLaunchFixture(t)
+		f.tokens[0].Owner = carol
+		genesis := require.Value(f.assemble()).Genesis
+		f.options.FundingKey = replaytest.TraderKey(1)
+
+		var hasArrived, isDone atomic.Bool
+		f.options.ReportProgress = func(string) { // The first call is between the listing and the submission.
+			if !hasArrived.Load() {
+				f.submitPayment(bob, carol, f.options.FundingKey)
+				if isExecuted {
+					require.Value(f.Step())
+				}
+				hasArrived.Store(true)
+			}
+		}
+		var err error
+		go func() {
+			defer isDone.Store(true)
+			_, err = CreateHolderAccounts(t.Context(), &f.options, genesis)
+		}()
+		waittest.WaitUntil(t, "CreateHolderAccounts returns", func() bool {
+			if hasArrived.Load() {
+				require.Value(f.Step())
+			}
+			return isDone.Load()
+		})
+		require.NoError(t, err)
+		require.Equal(t, 3, require.Value(f.Client.GetAccount(t.Context(), carol)).Balances["COIN"])
+	}
+}
+
 func TestInvalidInputsAndDryRunsSendNothing(t *testing.T) {
 	f := newLaunchFixture(t)
 	for expected, corrupt := range map[string]func(){

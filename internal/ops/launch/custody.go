@@ -105,7 +105,7 @@ func (o *Options) handOverCustody(
 	startHeight := custody.Height
 	if handover != nil {
 		o.ReportProgress(fmt.Sprintf("handing custody account %s to %d operators", custody.Address, len(genesis.Operators)))
-		startHeight, err = o.sendUntilFinal(ctx, *handover)
+		startHeight, err = o.sendUntilFinal(ctx, nil, *handover)
 		if err != nil {
 			return ledger.BlockRef{}, fmt.Errorf("hand over custody: %w", err)
 		}
@@ -145,13 +145,16 @@ func (o *Options) planHandover(genesis *protocol.Genesis, custody *ledger.Accoun
 	}, nil
 }
 
-// sendUntilFinal returns the block that holds the last of requests.
-func (o *Options) sendUntilFinal(ctx context.Context, requests ...client.Request) (height uint64, err error) {
+// sendUntilFinal returns the block that holds the last of requests. account, unless nil, supplies their first sequence number.
+func (o *Options) sendUntilFinal(ctx context.Context, account *ledger.Account, requests ...client.Request) (height uint64, err error) {
 	sender, err := client.NewSender(ctx, o.Ledger, client.SenderOptions{})
 	if err != nil {
 		return 0, err
 	}
 	defer sender.Close()
+	if account != nil {
+		sender.SetAccount(*account)
+	}
 	submissions, err := sender.Send(ctx, requests...)
 	if err != nil {
 		return 0, err

@@ -22,6 +22,8 @@ const (
 	// accountsPerRound bounds the transfers that wait in the mempool. They fill 20 blocks.
 	accountsPerRound   = 10_000
 	concurrentReadsMax = 16
+	// fundingAttemptsMax bounds the attempts while other transactions of the funding key take the sequence numbers.
+	fundingAttemptsMax = 10
 )
 
 // HolderAccounts is the result of CreateHolderAccounts.
@@ -44,18 +46,14 @@ func CreateHolderAccounts(ctx context.Context, options *Options, genesis *protoc
 		for index, allocation := range allocations {
 			owners[index] = allocation.Owner
 		}
-		missing, err := options.listMissingAccounts(ctx, owners)
+		missingCount, err := options.createMissingAccounts(ctx, genesis, owners)
+		result.MissingCount += missingCount
 		if err != nil {
-			return result, err
-		}
-		result.MissingCount += len(missing)
-		if options.IsDryRun {
-			continue
-		}
-		if err := options.createAccounts(ctx, genesis, missing); err != nil {
 			return result, fmt.Errorf("after %d new accounts: %w", result.CreatedCount, err)
 		}
-		result.CreatedCount += len(missing)
+		if !options.IsDryRun {
+			result.CreatedCount += missingCount
+		}
 	}
 	return result, nil
 }
@@ -70,36 +68,57 @@ func listOperatorAddresses(genesis *protocol.Genesis) []ledger.Address {
 }
 
 func (o *Options) createOperatorAccounts(ctx context.Context, genesis *protocol.Genesis) error {
-	missing, err := o.listMissingAccounts(ctx, listOperatorAddresses(genesis))
-	if err != nil {
-		return err
-	}
-	return o.createAccounts(ctx, genesis, missing)
+	_, err := o.createMissingAccounts(ctx, genesis, listOperatorAddresses(genesis))
+	return err
 }
 
-// waitForPendingFunding returns once the transfers that FundingKey has in the mempool have executed or left it.
+// createMissingAccounts returns how many of addresses had no account, and creates those unless IsDryRun is set.
+//
+// A transaction of an interrupted run can reach the ledger at any time. So the transfers take the sequence numbers
+// from before the listing: only one of two transactions that pay the same addresses can execute.
+func (o *Options) createMissingAccounts(ctx context.Context, genesis *protocol.Genesis, addresses []ledger.Address) (missingCount int, err error) {
+	for attempt := 1; ; attempt++ {
+		funder, err := o.waitForPendingFunding(ctx)
+		if err != nil {
+			return missingCount, err
+		}
+		missing, err := o.listMissingAccounts(ctx, addresses)
+		missingCount = max(missingCount, len(missing))
+		if err != nil || o.IsDryRun {
+			return missingCount, err
+		}
+		funder.PendingSequences = funder.Sequences
+		if err := o.createAccounts(ctx, genesis, missing, funder); !isSequenceTaken(err) || attempt == fundingAttemptsMax {
+			return missingCount, err
+		}
+	}
+}
+
+func isSequenceTaken(err error) bool {
+	refused, isRefused := errors.AsType[*client.RefusedError](err)
+	return isRefused && (refused.Code == ledger.SubmitSequenceConsumed || refused.Code == ledger.SubmitSequenceConflict)
+}
+
+// waitForPendingFunding returns FundingKey's account once the transfers that it has in the mempool have executed or left it.
 // They may come from an interrupted run, and create accounts that still look missing.
-func (o *Options) waitForPendingFunding(ctx context.Context) error {
+func (o *Options) waitForPendingFunding(ctx context.Context) (ledger.Account, error) {
 	for pendingSequence := uint64(math.MaxUint64); o.FundingKey != nil; {
 		funder, err := o.Ledger.GetAccount(ctx, o.FundingKey.Address())
 		pendingSequence = min(pendingSequence, funder.PendingSequences[protocol.LaneTransfer])
 		sequence := funder.Sequences[protocol.LaneTransfer]
 		if err != nil || sequence >= pendingSequence {
-			return err
+			return funder, err
 		}
 		o.ReportProgress(fmt.Sprintf("waiting for %d earlier transactions of the funding key", pendingSequence-sequence))
 		nextHeight := funder.Height + 1
 		if err := ledger.FollowBlockRange(ctx, o.Ledger, nextHeight, nextHeight, func(*ledger.Header, []byte) error { return nil }); err != nil {
-			return err
+			return funder, err
 		}
 	}
-	return nil
+	return ledger.Account{}, nil
 }
 
 func (o *Options) listMissingAccounts(ctx context.Context, addresses []ledger.Address) (missing []ledger.Address, err error) {
-	if err := o.waitForPendingFunding(ctx); err != nil {
-		return nil, err
-	}
 	exists := make([]bool, len(addresses))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentReadsMax)
@@ -121,8 +140,8 @@ func (o *Options) listMissingAccounts(ctx context.Context, addresses []ledger.Ad
 	return missing, nil
 }
 
-// createAccounts pays one base unit to each of missing, and waits until that is final.
-func (o *Options) createAccounts(ctx context.Context, genesis *protocol.Genesis, missing []ledger.Address) error {
+// createAccounts pays one base unit to each of missing, from the sequence numbers of funder on, and waits until that is final.
+func (o *Options) createAccounts(ctx context.Context, genesis *protocol.Genesis, missing []ledger.Address, funder ledger.Account) error {
 	if len(missing) == 0 {
 		return nil
 	}
@@ -139,7 +158,7 @@ func (o *Options) createAccounts(ctx context.Context, genesis *protocol.Genesis,
 	for chunk := range slices.Chunk(transfers, transfersPerTransaction) {
 		requests = append(requests, client.NewTransferRequest(o.FundingKey, chunk...))
 	}
-	_, err = o.sendUntilFinal(ctx, requests...)
+	_, err = o.sendUntilFinal(ctx, &funder, requests...)
 	return err
 }
 
