@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -16,36 +15,6 @@ const (
 	busyBlockCountMin   = 4
 	busyPaymentCountMin = 400
 )
-
-// findActivationHeights counts the genesis operators' votes on the ledger, so that no node decides which checks apply.
-func (c *checker) findActivationHeights() map[uint64]uint64 {
-	heights := map[uint64]uint64{}
-	activateVersion := func(version, height uint64) {
-		for ; version > 0; version-- {
-			if previous, found := heights[version]; !found || height < previous {
-				heights[version] = height
-			}
-		}
-	}
-	activateVersion(c.Genesis.Parameters[protocol.RulesVersion], 0)
-	bonds, ballots := map[ledger.Address]uint64{}, map[protocol.Vote]map[ledger.Address]uint64{}
-	for _, operator := range c.Genesis.Operators {
-		bonds[operator.Owner] = operator.Bond
-	}
-	for final, vote := range decodeOperations[protocol.Vote](c) {
-		if vote.Parameter != protocol.RulesVersion || vote.Value > protocol.SupportedRulesVersion || vote.ActivationHeight > c.lastHeight {
-			continue
-		}
-		if ballots[vote] == nil {
-			ballots[vote] = map[ledger.Address]uint64{}
-		}
-		ballots[vote][final.Sender] = bonds[final.Sender]
-		if sumWeights(slices.Collect(maps.Values(ballots[vote]))) >= c.Authority.Threshold {
-			activateVersion(vote.Value, vote.ActivationHeight)
-		}
-	}
-	return heights
-}
 
 func (c *checker) getRulesVersion(height uint64) (newest uint64) {
 	for version, activationHeight := range c.activationHeights {
