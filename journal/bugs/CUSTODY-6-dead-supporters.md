@@ -10,4 +10,6 @@
   The count includes live nodes that announce 0, so they resume once the margin returns. `TestUpgradeFromAnOldVersionNeedsLiveSupporters` and `custody6_dead_supporters.py` show it.
 - **Rejected:** announcing the active version. Withholding nodes would look like old ones, so a brief shortfall would cancel the upgrade.
 - **Limits:** The ledger must include the changed announcements before the activation. So a supporter that restores the margin only in the last block is too late, unlike under version 4.
+  `late_withholding_test.go` has an expected failure for each of the two. The frozen rule reads only the last included announcements, so a node can only choose which way an exclusion fails.
+  Announcing 0 until the last blocks would make any exclusion or restart there cancel a healthy upgrade, and hide the support from `operator vote`. That was not built.
 - **Short intervals:** A model that tested the fix found it one block late with `heartbeat_interval_blocks` 2 or 3. It now looks at least two blocks ahead (`TestUpgradeWithoutLiveSupportLapsesAtEveryHeartbeatInterval`).
