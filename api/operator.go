@@ -68,10 +68,10 @@ type Operator struct {
 	ApprovalHeight        uint64         `json:"approval_height,omitempty" doc:"The block in which its last approval passed."`
 	AbsentBlocks          uint64         `json:"absent_blocks" doc:"How long it has not been healthy."`
 	ReturnHeight          uint64         `json:"return_height,omitempty" doc:"The end of a suspended signer's cooldown."`
-	SupportedRulesVersion uint64         `json:"supported_rules_version" doc:"What its node announced last; 0 if unknown."`
+	SupportedRulesVersion uint64         `json:"supported_rules_version" doc:"What its node announced last; 0 if unknown, or while it withholds its support."`
 	MarketVotes           []MarketChange `json:"market_votes"`
 
-	SeatedKey ledger.PublicKey `json:"seated_key,omitzero" doc:"The key that has the seat. It differs from signing_key during a replacement."`
+	SeatedKey ledger.PublicKey `json:"seated_key,omitzero" doc:"It equals signing_key unless another key has the seat, or gets it by a sealed rotation."`
 }
 
 // OperatorLookup is one operator.

@@ -51,6 +51,18 @@ func (r *Registry) listSeatedKeys(owner ledger.Address) (keys []ledger.PublicKey
 	return slices.Compact(keys)
 }
 
+// FindSeatedKey returns a key other than operator's current one that has its seat, or will get it by an outstanding rotation.
+// Without such a key, it returns the key in the active set, which is zero if operator has no seat there.
+func (r *Registry) FindSeatedKey(operator *Operator) ledger.PublicKey {
+	for _, key := range r.listSeatedKeys(operator.Owner) {
+		if key != operator.SigningKey {
+			return key
+		}
+	}
+	seated, _ := r.Elected().FindMember(operator.Owner)
+	return seated.SigningKey
+}
+
 // switchHeartbeatRecord keeps the record of operator's current key, and restores that of key if the owner returns to it.
 func (currentRules) switchHeartbeatRecord(r *Registry, operator *Operator, key ledger.PublicKey) {
 	previous, next := replacedKey{operator.SigningKey, operator.HeartbeatRecord}, HeartbeatRecord{HeartbeatHeight: r.height}

@@ -175,7 +175,7 @@ func (d *Diagnosis) examineKey(address ledger.Address, hasLedgerAccount bool) {
 			"Set key_file in node.toml to the new key, list the old one in previous_key_files and restart the node.")
 	}
 	if seatedKey := d.Operator.SeatedKey; !seatedKey.IsZero() && seatedKey != d.Operator.SigningKey {
-		d.addFinding("key_not_seated", fmt.Sprintf("The previous signing key %s still has the seat.", seatedKey),
+		d.addFinding("key_not_seated", fmt.Sprintf("The previous signing key %s still has the seat, or a sealed rotation gives it the seat.", seatedKey),
 			"Keep that key, unless it is lost, in previous_key_files until `kaldera operator status --until signer` returns.")
 	}
 	if !hasLedgerAccount && !d.Operator.SigningKey.IsZero() {

@@ -56,8 +56,7 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 		SupportedRulesVersion: operator.SupportedRulesVersion,
 		MarketVotes:           r.renderMarketVotes(signers, registry.ListVotes(operator.MarketVotes)),
 	}
-	seated, _ := signers.Elected().FindMember(operator.Owner)
-	rendered.SeatedKey = seated.SigningKey
+	rendered.SeatedKey = signers.FindSeatedKey(operator)
 	if signers.IsSuspended(operator.Owner) {
 		rendered.ReturnHeight = operator.CooldownEndHeight
 	}

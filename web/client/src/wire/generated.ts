@@ -606,12 +606,12 @@ export interface components {
       owner: string;
       /** @description The end of a suspended signer's cooldown. */
       return_height?: number;
-      /** @description The key that has the seat. It differs from signing_key during a replacement. */
+      /** @description It equals signing_key unless another key has the seat, or gets it by a sealed rotation. */
       seated_key?: string;
       signing_key?: string;
       /** @description Why the operator is or is not elected. */
       standing: components["schemas"]["Reason"];
-      /** @description What its node announced last; 0 if unknown. */
+      /** @description What its node announced last; 0 if unknown, or while it withholds its support. */
       supported_rules_version: number;
       /** @description The open votes. Each expires a day after it was cast. */
       votes: components["schemas"]["ParameterChange"][];
