@@ -334,10 +334,13 @@ test.each([1, 3])("a call ends as unconfirmed if its %i nodes have halted on a t
   }
 });
 
-test("a lookup leaves a stale node that lacks the record", async () => {
+test.each([200, 429])("a lookup leaves a stale node that lacks the record, whose status has code %i", async (code) => {
   const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (target) => {
     const { host, pathname } = new URL(String(target));
-    if (pathname === "/v1/status") return Response.json({ state: "live", stale: host === "a" });
+    if (pathname === "/v1/status") {
+      if (code === 429) return Response.json(createErrorBody(code, "rate_limited"), { status: code });
+      return Response.json({ state: "live", stale: host === "a" });
+    }
     return host === "a"
       ? Response.json(createErrorBody(404, "not_found"), { status: 404 })
       : Response.json({ height: 7 });

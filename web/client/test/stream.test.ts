@@ -1,6 +1,13 @@
 import { once } from "node:events";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { createClient, createErrorBody, CUSTODY_ADDRESS, type ReceivedRequest, startFakeNode } from "./fake-node.js";
+import {
+  createClient,
+  createErrorBody,
+  CUSTODY_ADDRESS,
+  type FakeNode,
+  type ReceivedRequest,
+  startFakeNode,
+} from "./fake-node.js";
 
 const trade = { id: "1", market: "KAL/COIN", timestamp_ms: 0, price: "4.000", quantity: "1.00" };
 
@@ -276,3 +283,54 @@ test.each([createErrorBody(410, "cursor_expired"), createErrorBody(503, "overloa
     expect(await Promise.race(nodes.map((node, index) => node.receiveStreamRequest().then(() => index)))).toBe(2);
   },
 );
+
+/** Answers the status requests of the first node with status 429, without a socket that could miss a probe's timeout. */
+function limitStatusRate(nodes: FakeNode[], otherStatus: object = { state: "live" }): void {
+  const fetchFromNode = fetch;
+  const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (url, init) => {
+    if (!String(url).endsWith("/v1/status")) return fetchFromNode(url, init);
+    if (!String(url).startsWith(`${nodes[0].url}/`)) return Response.json(otherStatus);
+    return Response.json(createErrorBody(429, "rate_limited"), { status: 429 });
+  });
+  onTestFinished(() => spy.mockRestore());
+}
+
+test.each([1, 2])("with %i listed nodes, a book is stale until a rate-limited node sends its status", async (count) => {
+  const nodes = [await startFakeNode(), await startFakeNode()];
+  limitStatusRate(nodes, { state: "live", stale: true });
+  const books = createClient(nodes.slice(0, count)).watchOrderBook("KAL/COIN");
+  const first = readNext(books);
+  const status = await nodes[0].receiveStreamRequest(true);
+  (await nodes[0].receiveStreamRequest()).sendMessage("snapshot", 5, { book: { bids: [], asks: [] } });
+  expect(await first).toMatchObject({ nonce: 5, stale: true });
+  status.sendMessage("snapshot", 5, { status: { state: "live" } });
+  expect((await readNext(books)).stale).toBeUndefined();
+});
+
+test("a stream subscribes on no node that rate limits its status while another is current", async () => {
+  const nodes = [await startFakeNode(), await startFakeNode()];
+  limitStatusRate(nodes);
+  void createClient(nodes).watchBlocks().next();
+  expect(await Promise.race(nodes.map((node, index) => node.receiveStreamRequest().then(() => index)))).toBe(1);
+});
+
+test.each(["reconnection", "cursor_expired"])("a book from before a %s is not yielded as current", async (cause) => {
+  const node = await startFakeNode(() => ({ state: "live", stale: true }));
+  const books = createClient([node]).watchOrderBook("KAL/COIN");
+  const first = readNext(books);
+  let status = await node.receiveStreamRequest(true);
+  const { sendMessage, socket } = await node.receiveStreamRequest();
+  sendMessage("snapshot", 5, { book: { bids: [], asks: [["2.000", "1.00"]] } });
+  expect(await first).toMatchObject({ nonce: 5, stale: true });
+  if (cause === "reconnection") {
+    socket.terminate();
+    status = await node.receiveStreamRequest(true);
+  } else {
+    sendMessage("error", 0, { error: createErrorBody(410, cause) });
+  }
+  const repeated = await node.receiveStreamRequest();
+  status.sendMessage("snapshot", 30, { status: { state: "live" } });
+  repeated.sendMessage("subscribed", 30);
+  repeated.sendMessage("snapshot", 30, { book: { bids: [], asks: [] } });
+  expect(await readNext(books)).toMatchObject({ nonce: 30, asks: [] });
+});

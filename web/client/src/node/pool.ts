@@ -133,9 +133,9 @@ export class NodePool {
         this.reportFailure(url);
       } catch (error) {
         if (checksAbsence && isNotFound(error) && ++absenceCount < this.nodeCount) {
-          if (await probeNode(url, ABSENCE_PROBE_TIMEOUT_MS)) throw error;
+          if (isCurrent(await probeNode(url, ABSENCE_PROBE_TIMEOUT_MS))) throw error;
           this.reportFailure(url);
-          const cause = new ExchangeError("it lacks the record, but is not current", 503, "history_unavailable");
+          const cause = new ExchangeError("it lacks the record, but may be outdated", 503, "history_unavailable");
           failures.push(new NetworkError(`${url}: ${cause.message}`, { cause }));
           continue;
         }
@@ -236,7 +236,8 @@ export class NodePool {
   watchNode(url: string, intervalMs: number, signal: AbortSignal, onReplaced: () => void): void {
     if (this.nodeCount === 1) return;
     const checkNode = async (): Promise<void> => {
-      const replacement = (await probeNode(url)) || signal.aborted ? undefined : await this.#findLiveNode(url);
+      const keepsNode = isServing(await probeNode(url)) || signal.aborted;
+      const replacement = keepsNode ? undefined : await this.#findNode(url, isServing);
       if (signal.aborted) return;
       if (replacement === undefined) {
         timer = setTimeout(() => void checkNode(), intervalMs);
@@ -266,10 +267,10 @@ export class NodePool {
     return needsProbe ? this.#leaveStaleNode(url) : "current";
   }
 
-  /** Probes the node at url. It is unavailable if it is not current and a live node has replaced it. */
+  /** Probes the node at url. Unless it shows that it is current, it is unavailable if another does, and else stale. */
   async #leaveStaleNode(url: string): Promise<"current" | "stale" | "unavailable"> {
-    if (await probeNode(url)) return "current";
-    const replacement = await this.#findLiveNode(url);
+    if (isCurrent(await probeNode(url))) return "current";
+    const replacement = await this.#findNode(url, isCurrent);
     if (replacement === undefined) return "stale";
     if (this.#currentUrl === url) this.#currentUrl = replacement;
     return "unavailable";
@@ -324,11 +325,11 @@ export class NodePool {
     return convertFailure(url, error);
   }
 
-  /** Probes other nodes concurrently, and resolves to the first that is live. */
-  #findLiveNode(excludedUrl: string): Promise<string | undefined> {
+  /** Probes other nodes concurrently, and resolves to the first whose result isAccepted. */
+  #findNode(excludedUrl: string, isAccepted: (result: ProbeResult) => boolean): Promise<string | undefined> {
     const candidates = this.#listFromCurrent().filter((url) => url !== excludedUrl);
     const probes = candidates.slice(0, PROBED_NODES_MAX).map(async (url) => {
-      if (await probeNode(url)) return url;
+      if (isAccepted(await probeNode(url))) return url;
       throw new NetworkError("the node is not live");
     });
     return Promise.any(probes).catch(() => undefined);
@@ -357,15 +358,26 @@ function rejectOtherExchange(failures: unknown[]): void {
   }
 }
 
-/** Reports whether the node at url answers within PROBE_TIMEOUT_MS with a status that isSelectable. */
-async function probeNode(url: string, timeoutMs = PROBE_TIMEOUT_MS): Promise<boolean> {
+type ProbeResult = "current" | "rate_limited" | "unavailable";
+
+/** A node is current if it answers within timeoutMs with a status that isSelectable. */
+async function probeNode(url: string, timeoutMs = PROBE_TIMEOUT_MS): Promise<ProbeResult> {
   try {
     const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(timeoutMs) });
-    // A node that limits this client's rate is running, and a request that it has admitted will complete.
-    return isSelectable((await response.json()) as wire.Status) || response.status === 429;
+    if (isSelectable((await response.json()) as wire.Status)) return "current";
+    return response.status === 429 ? "rate_limited" : "unavailable";
   } catch {
-    return false;
+    return "unavailable";
   }
+}
+
+function isCurrent(result: ProbeResult): boolean {
+  return result === "current";
+}
+
+/** A node that limits this client's rate may be stale, but it is running and completes the requests that it has admitted. */
+function isServing(result: ProbeResult): boolean {
+  return result !== "unavailable";
 }
 
 /** The error omits url, which may hold a credential. */

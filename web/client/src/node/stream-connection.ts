@@ -167,6 +167,7 @@ export class StreamConnection {
     const subscription = this.#subscriptions.get(message.topic);
     if (!subscription) return;
     if (message.error?.code === "cursor_expired") {
+      this.#progressMessages.delete(message.topic);
       // A node that skips blocks ends all its subscriptions, also those that need no continuity.
       if (!subscription.resumes) return this.#sendSubscribe(subscription);
       // A node that has just loaded a snapshot refuses a cursor that the others can resume.
@@ -226,6 +227,7 @@ export class StreamConnection {
     clearTimeout(this.#timer);
     this.#watchController?.abort();
     this.#closingTopics.clear();
+    this.#progressMessages.clear();
     this.#nodeState = "unchecked";
     this.#openTimeMs = 0;
     if (!this.#socket) return;
