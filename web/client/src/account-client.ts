@@ -154,9 +154,16 @@ export class AccountClient extends PublicClient {
   async fetchOrder(id: string, symbol?: Optional<string>, params?: NoParams): Promise<Order> {
     parseParams(params);
     const matchesMarket = await this.#createMarketFilter(symbol);
-    const lookup = await this.api.findOrder(this.address, parseOrderId(id).toString());
+    const orderId = parseOrderId(id).toString();
+    const retained = await this.api.findOrder(this.address, orderId);
+    const { lookup, retainedFrom } = retained
+      ? { lookup: retained }
+      : await this.api.findPrunedOrder(this.address, orderId);
     if (!lookup || !matchesMarket(lookup.order)) {
-      throw new OrderNotFound(`account ${this.address} has no order with id ${id} in ${symbol ?? "any market"}`);
+      const scope = !lookup && retainedFrom ? ` since block ${retainedFrom}; earlier records are pruned` : "";
+      throw new OrderNotFound(
+        `account ${this.address} has no order with id ${id} in ${symbol ?? "any market"}${scope}`,
+      );
     }
     const market = await this.loadMarketRules(lookup.order.market);
     return { ...convertOrder(lookup.order, lookup), ...(await sumFills(lookup, market, this.#createFetcher("fills"))) };

@@ -381,3 +381,26 @@ test("a node that cannot rule out a record stops neither a cancel nor the search
   const id = computePayoutId(CHAIN_ID, rejection.transaction_id, 0);
   await expect(client.waitForWithdrawal(id)).rejects.toMatchObject({ name: "OperationRejected" });
 });
+
+test.each([
+  [true, {}, { status: "canceled" }],
+  [true, { stale: true }, { name: "OrderNotFound", message: expect.stringContaining("since block 50") }],
+  [true, createErrorBody(404, "not_found"), { name: "OrderNotFound", message: expect.stringContaining("pruned") }],
+  [false, {}, { name: "OrderNotFound" }],
+])(
+  "fetchOrder of an order that the first node lacks, pruned: %s, while the second adds %j",
+  async (pruned, fields, expected) => {
+    const order = { id: "7", market: "KAL/COIN", status: "cancelled", quantity: "1.00", filled: "0.00" };
+    const first = await startFakeNode(({ pathname }) =>
+      pathname === "/v1/status"
+        ? { state: "live", history: { pruned, retained_from: 50 } }
+        : createErrorBody(404, "not_found"),
+    );
+    const second = await startFakeNode(() => ({ order, ...fields }));
+    expect(
+      await createClient([first, second])
+        .fetchOrder("7")
+        .catch((error: unknown) => error),
+    ).toMatchObject(expected);
+  },
+);

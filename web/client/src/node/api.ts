@@ -1,3 +1,4 @@
+import { NetworkError } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { ChainClock } from "./chain-clock.js";
 import { isBehind, isNotFound, type NodePool } from "./pool.js";
@@ -111,6 +112,24 @@ export class NodeApi {
 
   findOrder(address: string, id: string, query?: Pick<AccountQuery, "details">): Promise<wire.OrderLookup | undefined> {
     return this.#find(formatPath("accounts", address, "orders", id), query);
+  }
+
+  /**
+   * For an order that findOrder has not found. If the selected node has pruned its history, this asks every other one.
+   * retainedFrom is then the first block that the absence covers.
+   */
+  async findPrunedOrder(address: string, id: string): Promise<{ lookup?: wire.OrderLookup; retainedFrom?: number }> {
+    const status = await this.getStatus().catch(() => undefined);
+    if (status && !status.history?.pruned) return {};
+    const path = `${formatPath("accounts", address, "orders", id)}?min_height=${this.heightMin}`;
+    const otherUrls = this.#pool.urls.filter((url) => url !== this.#pool.currentUrl);
+    const lookups = otherUrls.map(async (url) => {
+      const lookup = await this.#pool.getFromNode<wire.OrderLookup>(url, path);
+      // A stale node may show a closed order as open.
+      if (lookup.stale) throw new NetworkError("the node is stale");
+      return lookup;
+    });
+    return { lookup: await Promise.any(lookups).catch(() => undefined), retainedFrom: status?.history.retained_from };
   }
 
   /** With payoutId, it lists only the operation that queued or paid that payout. */
