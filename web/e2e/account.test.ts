@@ -150,6 +150,21 @@ test("the dead-man switch can be turned off, and says so when it has cancelled o
   await app.waitForText(/1 order cancelled in KAL\/COIN.* dead-man switch was not renewed/);
 });
 
+test("a period in minutes is converted with the block interval at the time of signing", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const app = await openPage(`${devnet.nodeUrl}/#/account`);
+  await app.reloadWithBlockInterval(3_600_000);
+  await app.importKey(key);
+  await app.fillFields({ Timeout: "60" });
+  await app.findButton("Review switch").click();
+  await app.reportBlockInterval(60_000);
+  const { height } = await client.api.getStatus();
+  await app.findButton("Set the switch").click();
+  await app.findActivity("Set the dead-man switch").getByText("Waiting for a block").waitFor();
+  await devnet.produceBlock();
+  await expect.poll(async () => (await client.fetchControls()).cancel_all_height).toBe(height + 61);
+});
+
 test("a received payment in a large batch leads to that payout alone", async () => {
   const { client } = await devnet.createFundedAccount();
   const recipients = Array.from({ length: 30 }, () => generateKey().address);

@@ -116,11 +116,16 @@ export class TradingPage {
     return this.waitForSubmission(title);
   }
 
-  /** Reloads the page, which then schedules its reads as if the manually stepped ledger had this block interval. */
-  async reloadWithBlockInterval(intervalMs: number): Promise<void> {
+  /** Makes the page's later reads of the network report this block interval for the manually stepped ledger. */
+  async reportBlockInterval(intervalMs: number): Promise<void> {
     await this.page.route("**/v1/network", async (route) => {
       await route.fulfill({ json: { ...(await (await route.fetch()).json()), block_interval_ms: intervalMs } });
     });
+  }
+
+  /** Reloads the page, which then schedules its reads as if the ledger had this block interval. */
+  async reloadWithBlockInterval(intervalMs: number): Promise<void> {
+    await this.reportBlockInterval(intervalMs);
     await this.page.reload();
   }
 

@@ -9,7 +9,7 @@ import { QueryResult } from "../components/QueryResult";
 import { SignButton } from "../components/SignButton";
 import { FutureBlock } from "../components/Text";
 import { submitActivity } from "../state/activity";
-import { client, fetchCurrentHeight, getNetwork } from "../state/node";
+import { client, getNetwork } from "../state/node";
 import type { Query } from "../state/query";
 import { DurationFields, useDuration } from "./DurationFields";
 
@@ -18,7 +18,7 @@ export function DeadManSwitchPanel({ query }: { query: Query<wire.Portfolio> }):
   const [isReviewing, setIsReviewing] = useState(false);
   const scheduledHeight = query.data?.cancel_all_height;
   // The switch triggers before the operations of its block.
-  const computeHeight = (height = getNetwork().height): number => height + (timeout.blockCount.value ?? 0) + 1;
+  const computeHeight = (endHeight = getNetwork().height + (timeout.blockCount.value ?? 0)): number => endHeight + 1;
 
   function openReview(event: SubmitEvent): void {
     event.preventDefault();
@@ -35,7 +35,7 @@ export function DeadManSwitchPanel({ query }: { query: Query<wire.Portfolio> }):
       }
       return trader.submitOperations({
         kind: "schedule_cancel_all",
-        height: computeHeight(await fetchCurrentHeight()),
+        height: computeHeight(await timeout.fetchEndHeight()),
       });
     });
 

@@ -13,7 +13,7 @@ import { type Column, Table } from "../components/Table";
 import { FutureBlock, LookupLink } from "../components/Text";
 import { abbreviateId } from "../format";
 import { downloadKeyFile } from "../keys/key-file";
-import { fetchCurrentHeight, getNetwork } from "../state/node";
+import { getNetwork } from "../state/node";
 import type { Query } from "../state/query";
 import { useRetainedState } from "../state/retained";
 import { useActivitySubmitter } from "../state/submitter";
@@ -115,7 +115,7 @@ function GrantForm({ address }: { address: string }): VNode {
           confirmLabel="Let this key trade"
           onConfirm={() =>
             submitTransaction(`Let ${abbreviateId(key)} trade`, async (trader) =>
-              trader.submitTradeKeyGrant(key, (await fetchCurrentHeight()) + (validity.blockCount.value ?? 0)),
+              trader.submitTradeKeyGrant(key, await validity.fetchEndHeight()),
             )
           }
           onClose={() => setIsReviewing(false)}
