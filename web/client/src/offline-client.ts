@@ -5,6 +5,7 @@ import { parseAddress } from "./ledger/address.js";
 import { ByteReader, isEqualBytes } from "./ledger/codec.js";
 import { encodeUnsignedTransaction } from "./ledger/transaction.js";
 import { readEnvelope, type TransactionSummary } from "./ledger/transaction-reader.js";
+import type { AnchoredClock } from "./node/chain-clock.js";
 import { fetchSenderAccount, waitUntilSent } from "./node/sender.js";
 import type { Submission } from "./node/submission.js";
 import { LANE_DATA, type Operation, wrapOperation } from "./protocol/operation.js";
@@ -26,19 +27,21 @@ export class OfflineClient extends AccountClient {
 
   /** Returns the text of an unsigned transaction file. */
   async buildTransactionFile(...operations: Operation[]): Promise<string> {
-    const { custody_address, catalog } = await this.api.getNetwork();
+    const { custody_address, catalog, start_height } = await this.api.getNetwork();
     const account = await fetchSenderAccount(this.api, this.address, true);
     const { chainId } = await this.loadNetwork();
     const claim = { height: account.height, intervalMs: 0 };
-    const { height } = operations.every(isProtective)
-      ? await this.api.clock.correctClock(chainId, claim)
-      : await this.api.clock.confirmClock(chainId, claim, ["height"]);
+    const target = { chainId, address: this.address, startHeight: start_height };
+    const { height, anchor }: AnchoredClock = operations.every(isProtective)
+      ? await this.api.clock.correctClock(target, claim)
+      : await this.api.clock.confirmClock(target, claim, ["height"]);
     const encoded = encodeUnsignedTransaction(chainId, {
       sender: this.address,
       lane: LANE_DATA,
       sequence: account.pending_sequences[LANE_DATA],
       authorityVersion: account.authority_version,
       expiryHeight: height + EXPIRY_BLOCKS,
+      anchor,
       operations: operations.map(wrapOperation),
     });
     return JSON.stringify({ version: FILE_VERSION, transaction: base64.encode(encoded), custody_address, catalog });

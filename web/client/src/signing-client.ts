@@ -138,7 +138,7 @@ export class SigningClient extends AccountClient {
 
   /** Like buildAndSubmit, for operations of the ledger. */
   protected submitTransaction(
-    build: Builder<Pick<TransactionRequest, "operations" | "isUrgent" | "isOrder" | "requiresLane">>,
+    build: Builder<Pick<TransactionRequest, "operations" | "anchor" | "isUrgent" | "isOrder" | "requiresLane">>,
   ): Promise<Submission> {
     const request = this.#loadNetworkWithRetry().then(async (network) => {
       const content = await build(network);

@@ -16,8 +16,8 @@ import {
   OrderNotFound,
   PermissionDenied,
 } from "./errors.js";
-import type { LedgerOperation } from "./ledger/transaction.js";
-import type { Clock } from "./node/chain-clock.js";
+import type { Anchor, LedgerOperation } from "./ledger/transaction.js";
+import type { Clock, CorrectedClock } from "./node/chain-clock.js";
 import { ignoreHistoryUnavailable } from "./node/pool.js";
 import type { Submission } from "./node/submission.js";
 import { type Decimal, parseAmount } from "./protocol/amount.js";
@@ -148,12 +148,19 @@ export class TradingClient extends SigningClient {
   async cancelAllOrdersAfter(timeoutMs: number, params?: NoParams): Promise<Finality> {
     parseParams(params);
     requireInteger("timeoutMs", timeoutMs, 0);
-    return this.#executeOperation(async ({ chainId }) => {
+    let clock: CorrectedClock | undefined;
+    const inclusion = await this.#executeOperation(async ({ chainId }) => {
+      const requestMs = performance.now();
       const network = await this.#fetchControlsNetwork(timeoutMs > 0);
       if (timeoutMs === 0) return { kind: "schedule_cancel_all", height: 0 };
-      const clock = await this.api.clock.correctClock(chainId, extractClock(network));
+      clock = await this.api.clock.correctClock({ chainId, address: this.address }, extractClock(network), requestMs);
       return { kind: "schedule_cancel_all", height: computeHeightAfter(clock, timeoutMs) + 1 };
     }, extractInclusion);
+    const field = clock?.findDispute();
+    if (!field) return inclusion;
+    throw new KalderaError(
+      `the switch is set, but may fire early or late: a node disputes its ${field} of ${clock?.[field]}, and no second node confirms it; list a third node in urls`,
+    );
   }
 
   /**
@@ -164,9 +171,11 @@ export class TradingClient extends SigningClient {
   async grantTradeKey(key: string, durationMs: number): Promise<Finality> {
     this.requireOwnKey();
     requireInteger("durationMs", durationMs, 1);
-    const submission = await this.#signTradeKeyGrant(key, true, async (network, chainId) =>
-      computeHeightAfter(await this.api.clock.confirmClock(chainId, extractClock(network)), durationMs),
-    );
+    const submission = await this.#signTradeKeyGrant(key, true, async (network, chainId) => {
+      const target = { chainId, address: this.address, startHeight: network.start_height };
+      const clock = await this.api.clock.confirmClock(target, extractClock(network));
+      return { expiryHeight: computeHeightAfter(clock, durationMs), anchor: clock.anchor };
+    });
     return this.#waitForResult(submission, (_outcome, lookup) => {
       const withdrawal = lookup.operations.find(({ kind }) => kind === "withdraw");
       if (withdrawal?.status === "rejected" && lookup.inclusion?.final) {
@@ -180,7 +189,7 @@ export class TradingClient extends SigningClient {
   async submitTradeKeyGrant(key: string, expiryHeight: number): Promise<Submission> {
     this.requireOwnKey();
     requireInteger("expiryHeight", expiryHeight, 1);
-    return this.waitUntilSent(await this.#signTradeKeyGrant(key, false, () => expiryHeight));
+    return this.waitUntilSent(await this.#signTradeKeyGrant(key, false, () => ({ expiryHeight })));
   }
 
   /** Ends the grant to the key with the given address. The account's open orders stay. */
@@ -246,16 +255,16 @@ export class TradingClient extends SigningClient {
   #signTradeKeyGrant(
     key: string,
     needsHeight: boolean,
-    computeExpiryHeight: (network: wire.Network, chainId: string) => number | Promise<number>,
+    computeExpiry: (network: wire.Network, chainId: string) => GrantExpiry | Promise<GrantExpiry>,
   ): Promise<Submission> {
     if (key.toLowerCase() === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
     return this.submitTransaction(async ({ chainId }) => {
       const network = await this.#fetchControlsNetwork(needsHeight);
       validateRecipient(network.custody_address, key);
-      const expiryHeight = await computeExpiryHeight(network, chainId);
+      const { expiryHeight, anchor } = await computeExpiry(network, chainId);
       const operations = [wrapOperation({ kind: "grant_trade_key", key, expiryHeight })];
       if (!(await this.api.getLedgerAccount(key)).exists) operations.push(await this.#buildAccountCreation(key));
-      return { operations };
+      return { operations, anchor };
     });
   }
 
@@ -362,6 +371,11 @@ export class TradingClient extends SigningClient {
         : extractOrder(outcome, lookup),
     );
   }
+}
+
+interface GrantExpiry {
+  expiryHeight: number;
+  anchor?: Anchor;
 }
 
 function parseOrder(catalog: Catalog, order: OrderArguments, defaultId?: string): OrderFields {

@@ -1,8 +1,8 @@
-import { base64 } from "@scure/base";
+import { base64, hex } from "@scure/base";
 import fc from "fast-check";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { NetworkError, OfflineClient, type Operation, PrivateKey, TradingClient } from "../src/index.js";
-import { ByteReader } from "../src/ledger/codec.js";
+import { ByteReader, encodeUint } from "../src/ledger/codec.js";
 import { readEnvelope } from "../src/ledger/transaction-reader.js";
 import { waitForDelay } from "../src/node/retry.js";
 import { encodeOperation } from "../src/protocol/operation.js";
@@ -11,6 +11,7 @@ import { CATALOG, CUSTODY_ADDRESS, MARKET } from "./fake-node.js";
 
 const HEAD = 1000;
 const INTERVAL_MS = 200;
+const BLOCK_HASH = "ab".repeat(32);
 const PERIOD_BLOCKS = 300;
 const signer = new PrivateKey(new Uint8Array(32));
 
@@ -19,6 +20,9 @@ interface NodeBehavior {
   heightOffset?: number;
   /** Overrides heightOffset in /v1/status. */
   statusOffset?: number;
+  /** Overrides heightOffset in a fresh read of a ledger account. */
+  ledgerOffset?: number;
+  refusesLedger?: boolean;
   /** Replaces fields of every answer. */
   fields?: object;
   delayMs?: number;
@@ -54,6 +58,8 @@ afterEach(() => vi.useRealTimers().unstubAllGlobals());
 /** Clients of nodes without sockets, on a chain that grows with the fake time. Node 0 is the selected one. */
 class ClockFixture {
   statusCount = 0;
+  /** The last measured transaction. */
+  envelope: (ReturnType<typeof readEnvelope> & { hex: string }) | undefined;
   readonly client: TradingClient;
   readonly #offlineClient: OfflineClient;
   readonly #startMs = Date.now();
@@ -61,6 +67,7 @@ class ClockFixture {
   constructor(
     readonly nodes: NodeBehavior[],
     custodyAddress?: string,
+    readonly intervalMs = INTERVAL_MS,
   ) {
     vi.stubGlobal("fetch", (target: string, { signal }: { signal: AbortSignal }) =>
       this.#answerRequest(new URL(target), signal),
@@ -87,14 +94,15 @@ class ClockFixture {
   }
 
   #getHead(): number {
-    return HEAD + Math.floor((Date.now() - this.#startMs) / INTERVAL_MS);
+    return HEAD + Math.floor((Date.now() - this.#startMs) / this.intervalMs);
   }
 
   /** Returns the deadline in the encoded transaction, minus the period that the call asked for. */
   async #computeStartHeight(use: Use): Promise<number> {
     const decodeEnvelope = (encoded: unknown) => {
       if (typeof encoded !== "string") throw encoded;
-      return readEnvelope(new ByteReader(base64.decode(encoded)));
+      const bytes = base64.decode(encoded);
+      return (this.envelope = { ...readEnvelope(new ByteReader(bytes)), hex: hex.encode(bytes) });
     };
     const cancel: Operation = { kind: "cancel_all", market: 0 };
     const key = new PrivateKey(new Uint8Array(32).fill(2)).address;
@@ -105,8 +113,8 @@ class ClockFixture {
     }
     const calls = {
       expiry: () => this.client.submitOperations(cancel),
-      switch: () => this.client.cancelAllOrdersAfter(PERIOD_BLOCKS * INTERVAL_MS),
-      grant: () => this.client.grantTradeKey(key, PERIOD_BLOCKS * INTERVAL_MS),
+      switch: () => this.client.cancelAllOrdersAfter(PERIOD_BLOCKS * this.intervalMs),
+      grant: () => this.client.grantTradeKey(key, PERIOD_BLOCKS * this.intervalMs),
     };
     const { expiryHeight, operations } = decodeEnvelope(await calls[use]().catch((encoded: unknown) => encoded));
     if (use === "expiry") return expiryHeight - 200;
@@ -117,10 +125,12 @@ class ClockFixture {
     return new ByteReader(field).readNumber() - PERIOD_BLOCKS - Number(use === "switch");
   }
 
-  async #answerRequest({ host, pathname }: URL, signal: AbortSignal): Promise<object> {
+  async #answerRequest({ host, pathname, searchParams }: URL, signal: AbortSignal): Promise<object> {
     const {
       heightOffset = 0,
       statusOffset = heightOffset,
+      ledgerOffset = heightOffset,
+      refusesLedger,
       fields,
       delayMs,
       isDown,
@@ -130,15 +140,22 @@ class ClockFixture {
     if (delayMs) await waitForDelay(delayMs, signal);
     signal.throwIfAborted();
     if (isDown || (refusesNetwork && pathname === "/v1/network")) throw new Error("connection refused");
+    const isFresh = searchParams.has("fresh");
+    if (isFresh && refusesLedger) throw new Error("the ledger is unavailable");
     const body = {
       ...{ chain_id: CHAIN_ID, genesis_hash: "genesis", custody_address: CUSTODY_ADDRESS, catalog: CATALOG },
-      ...{ state: "live", items: [MARKET], parameters: { rules_version: "3" }, block_interval_ms: INTERVAL_MS },
+      ...{ state: "live", items: [MARKET], parameters: { rules_version: "3" }, block_interval_ms: this.intervalMs },
+      ...{ final: true, block_hash: BLOCK_HASH },
       ...{ exists: true, authority_version: 0, sequences: [0, 0, 0, 0], pending_sequences: [0, 0, 0, 0] },
-      height: this.#getHead() + (pathname === "/v1/status" ? statusOffset : heightOffset),
+      height: this.#getHead() + (pathname === "/v1/status" ? statusOffset : isFresh ? ledgerOffset : heightOffset),
       ...fields,
     };
     return { ok: true, headers: new Headers(), json: async () => body };
   }
+}
+
+function encodeAnchor(height: number): string {
+  return `01${hex.encode(encodeUint(height))}${BLOCK_HASH}`;
 }
 
 function isStrict(use: Use): boolean {
@@ -194,15 +211,34 @@ describe.each(USES)("the deadline of a %s", (use) => {
     await expectDeadline([{}, other, other], { offset: 0, durationMs: 0 }, CUSTODY_ADDRESS);
   });
 
-  test(`is ${isStrict(use) ? "refused" : "the selected node's"} if no second node confirms it`, async () => {
-    for (const second of [...ABSTAINERS, { heightOffset: 1e6 }, { heightOffset: -25 }]) {
+  test(`is ${isStrict(use) ? "refused" : "the selected node's"} if the second node contradicts it`, async () => {
+    for (const second of [{ heightOffset: 1e6 }, { heightOffset: -25 }]) {
       await expectDeadline([{}, second], isStrict(use) ? { offset: "refused" } : { offset: 0, durationMs: 0 });
+    }
+  });
+
+  test(`is the selected node's, ${isStrict(use) ? "with" : "without"} an anchor, if the second node has no vote`, async () => {
+    for (const second of ABSTAINERS) {
+      const fixture = new ClockFixture([{}, second], undefined, 3000);
+      const durationMs = isStrict(use) && second === SILENT ? 500 : 0;
+      expect(await fixture.measureDeadline(use)).toEqual({ offset: 0, durationMs });
+      expect(fixture.envelope?.hex.includes(encodeAnchor(HEAD - 2))).toBe(isStrict(use));
+    }
+  });
+
+  test("is exact, without an anchor, if the second node is outdated but reaches the ledger", async () => {
+    for (const fields of [{ state: "halted" }, { state: "syncing" }, { stale: true }]) {
+      const fixture = new ClockFixture([{}, { heightOffset: -60, ledgerOffset: 0, fields }]);
+      expect(await fixture.measureDeadline(use)).toEqual({ offset: 0, durationMs: 0 });
+      expect(fixture.envelope?.hex).not.toContain(BLOCK_HASH);
     }
   });
 
   test("is not shortened by the bounded wait for two silent nodes", async () => {
     const durationMs = isStrict(use) ? 3000 : use === "expiry" ? 500 : 1500;
-    await expectDeadline([{}, SILENT, SILENT], { offset: isStrict(use) ? "refused" : 0, durationMs });
+    // An anchored deadline counts from the anchor. A grant has no confirmed interval.
+    const offset = use === "grant" ? "refused" : isStrict(use) ? -durationMs / INTERVAL_MS : 0;
+    await expectDeadline([{}, SILENT, SILENT], { offset, durationMs });
   });
 
   test("needs no survey of a single node", async () => {
@@ -268,13 +304,83 @@ test("nodes that answer only their status correct an expiry, unless they have an
 
 test("a switch takes the interval from the second node if the first does not know it", async () => {
   const fixture = new ClockFixture([{ fields: { block_interval_ms: 0 } }, { delayMs: 10 }]);
-  expect(await fixture.measureDeadline("switch")).toEqual({ offset: 0, durationMs: 10 });
+  expect(await fixture.measureDeadline("switch")).toEqual({ offset: 0, durationMs: 20 });
+});
+
+test.each<Use>(["switch", "grant"])("two lagging nodes that are not stale do not shorten a %s", async (use) => {
+  for (const ledgerRead of [{ ledgerOffset: 0 }, { refusesLedger: true }]) {
+    const lagging = { heightOffset: -5, ...ledgerRead };
+    expect(await new ClockFixture([{}, lagging, lagging], undefined, 3000).measureDeadline(use)).toMatchObject({
+      offset: 0,
+    });
+  }
+});
+
+test.each([1e6, -500])(
+  "a grant from the only answering node, which adds %i blocks, cannot execute",
+  async (heightOffset) => {
+    const fixture = new ClockFixture([{ heightOffset }, { isDown: true }], undefined, 3000);
+    await fixture.measureDeadline("grant");
+    expect(fixture.envelope?.hex).toContain(encodeAnchor(HEAD + heightOffset - 2));
+    expect(fixture.envelope?.expiryHeight).toBe(HEAD + heightOffset + 200);
+  },
+);
+
+test.each([
+  [HEAD - 1, HEAD - 1],
+  [HEAD + 5, HEAD],
+])("with the start height %i, a grant is anchored to block %i", async (start_height, expected) => {
+  const fixture = new ClockFixture([{ fields: { start_height } }, { isDown: true }], undefined, 3000);
+  await fixture.measureDeadline("grant");
+  expect(fixture.envelope?.hex).toContain(encodeAnchor(expected));
+});
+
+test.each([{ final: false }, { block_hash: "00".repeat(32) }, { block_hash: "ab" }])(
+  "a grant is refused if its anchor has %j",
+  async (fields) => {
+    const fixture = new ClockFixture([{ fields }, { isDown: true }], undefined, 3000);
+    expect(await fixture.measureDeadline("grant")).toMatchObject({ offset: "refused" });
+  },
+);
+
+test("a grant accepts one node's interval only if it is the last confirmed one, or else the standard", async () => {
+  for (const second of ABSTAINERS) {
+    expect(await new ClockFixture([{}, second]).measureDeadline("grant")).toMatchObject({ offset: "refused" });
+  }
+  const fixture = new ClockFixture([{}, {}]);
+  await fixture.measureDeadline("grant");
+  fixture.nodes[1] = { isDown: true };
+  expect(await fixture.measureDeadline("grant")).toEqual({ offset: 0, durationMs: 0 });
+  fixture.nodes[0] = { fields: { block_interval_ms: 3000 } };
+  expect(await fixture.measureDeadline("grant")).toMatchObject({ offset: "refused" });
+});
+
+test.each<[NodeBehavior[], string | undefined]>([
+  [[{ heightOffset: 1e6 }, { delayMs: 50 }], "height"],
+  [[{ heightOffset: -55 }, { delayMs: 50 }], "height"],
+  [[{ fields: { block_interval_ms: 2 } }, { delayMs: 50 }], "intervalMs"],
+  [[{ heightOffset: 1e6 }, { delayMs: 900 }, { delayMs: 900 }], "height"],
+  [[{}, { heightOffset: 1e6 }, { delayMs: 900 }], undefined],
+  [[{}, { heightOffset: -3, delayMs: 900 }], undefined],
+  [[{ delayMs: 1000 }, {}], undefined],
+  ...[...ABSTAINERS, FOREIGN].map((second): [NodeBehavior[], undefined] => [[{}, second], undefined]),
+])("with the nodes %j, a switch that is set reports a dispute of: %s", async (nodes, field) => {
+  const { client } = new ClockFixture(nodes);
+  const internals = client as unknown as Record<"buildAndSubmit" | "waitForOutcomes", (argument: never) => unknown>;
+  vi.spyOn(internals, "buildAndSubmit").mockImplementation((build: (network: object) => unknown) =>
+    build({ chainId: CHAIN_ID }),
+  );
+  vi.spyOn(internals, "waitForOutcomes").mockImplementation(() => waitForDelay(2000).then(() => [{ height: HEAD }]));
+  const result = client.cancelAllOrdersAfter(60_000).catch((error: Error) => `${error.name}: ${error.message}`);
+  await vi.advanceTimersByTimeAsync(10_000);
+  const message = expect.stringMatching(`^KalderaError: the switch is set, .* disputes its ${field} `);
+  expect(await result).toEqual(field ? message : { height: HEAD });
 });
 
 // It asserts the wrong deadline, so that a fix or a setup error fails it.
-test.each<Use>(["expiry", "switch"])(
-  "expected failure WEB-85: the first of two nodes postpones the %s",
-  async (use) => {
-    expect(await new ClockFixture([{ heightOffset: 1e6 }, {}]).measureDeadline(use)).toMatchObject({ offset: 1e6 });
-  },
-);
+test.each<[Use, NodeBehavior]>([
+  ["expiry", {}],
+  ["switch", { isDown: true }],
+])("expected failure WEB-85: the first of two nodes postpones the %s if the second has %j", async (use, second) => {
+  expect(await new ClockFixture([{ heightOffset: 1e6 }, second]).measureDeadline(use)).toMatchObject({ offset: 1e6 });
+});

@@ -226,7 +226,10 @@ test.each([{ state: "syncing" }, { state: "halted" }, { state: "live", stale: tr
   async (status) => {
     const outcomes = [{ inclusion: { final: true }, operations: [success] }];
     const nodes = await Promise.all(
-      [status, { state: "live" }].map((body) => startIncludingNode(outcomes, undefined, body)),
+      [
+        { ...status, height: 0 },
+        { state: "live", height: CONTROLS_NETWORK.height },
+      ].map((body) => startIncludingNode(outcomes, undefined, body)),
     );
     Object.assign(nodes[0].network, CONTROLS_NETWORK, { height: 0 });
     Object.assign(nodes[1].network, CONTROLS_NETWORK);
@@ -237,19 +240,6 @@ test.each([{ state: "syncing" }, { state: "halted" }, { state: "live", stale: tr
     );
   },
 );
-
-test("one of three nodes cannot postpone a dead-man switch", async () => {
-  const outcomes = [{ inclusion: { final: true }, operations: [success] }];
-  const nodes = await Promise.all(
-    [100, 100, 100].map((height) => startIncludingNode(outcomes, undefined, { state: "live", height })),
-  );
-  Object.assign(nodes[0].network, CONTROLS_NETWORK, { height: 1e6 });
-  const beforeSubmit = vi.fn();
-  await createClient(nodes, { beforeSubmit }).cancelAllOrdersAfter(60_000);
-  expect(readPayload(beforeSubmit.mock.calls[0][0])).toEqual(
-    encodeOperation({ kind: "schedule_cancel_all", height: 121 }),
-  );
-});
 
 test.each<Call>([
   (client) => client.cancelAllOrdersAfter(60_000),

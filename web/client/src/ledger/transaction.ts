@@ -8,11 +8,19 @@ const FORMAT_VERSION = 1;
 export const KIND_TRANSFER = 1;
 export const KIND_DATA = 2;
 const NO_ANCHOR = 0;
+const HAS_ANCHOR = 1;
 const MEMO_BYTES_MAX = 2048;
 
 /** An operation of the base ledger. The amount of a transfer is in base units. */
 export type LedgerOperation =
   { kind: "transfer"; to: string; coin: string; amount: bigint; memo: string } | { kind: "data"; payload: Uint8Array };
+
+/** A block that must be on the chain for a transaction to be valid. */
+export interface Anchor {
+  height: number;
+  /** In hexadecimal. */
+  hash: string;
+}
 
 /** An atomic list of operations by one account. */
 export interface LedgerTransaction {
@@ -24,6 +32,7 @@ export interface LedgerTransaction {
   authorityVersion: number;
   /** The last height that may include the transaction; 0 never expires. */
   expiryHeight: number;
+  anchor?: Anchor;
   operations: LedgerOperation[];
 }
 
@@ -67,10 +76,15 @@ function encodeTransaction(transaction: LedgerTransaction): Uint8Array {
     encodeUint(transaction.sequence),
     encodeUint(transaction.authorityVersion),
     encodeUint(transaction.expiryHeight),
-    Uint8Array.of(NO_ANCHOR),
+    encodeAnchor(transaction.anchor),
     encodeUint(transaction.operations.length),
     ...transaction.operations.map(encodeLedgerOperation),
   );
+}
+
+function encodeAnchor(anchor?: Anchor): Uint8Array {
+  if (!anchor) return Uint8Array.of(NO_ANCHOR);
+  return concatBytes(Uint8Array.of(HAS_ANCHOR), encodeUint(anchor.height), hex.decode(anchor.hash));
 }
 
 function encodeLedgerOperation(operation: LedgerOperation): Uint8Array {

@@ -1,14 +1,17 @@
-import { NetworkError } from "../errors.js";
+import { getErrorMessage, NetworkError } from "../errors.js";
+import type { Anchor } from "../ledger/transaction.js";
 import type * as wire from "../wire/index.js";
 import {
   type ClockDecision,
   type ClockReading,
   decideClock,
   extrapolateHeight,
+  findDispute,
   HEIGHT_TOLERANCE_BLOCKS,
 } from "./clock-decision.js";
 import type { NodePool } from "./pool.js";
 import { waitForDelay } from "./retry.js";
+import { FINALITY_DEPTH } from "./tracked-transaction.js";
 
 const SURVEYED_NODES_MAX = 8;
 /** It is short because later calls, including cancels, are signed after a grant that waits. */
@@ -21,9 +24,27 @@ const EXPIRY_WAIT_MS = 500;
 const REUSE_BLOCKS_MAX = 50;
 const REUSE_MS_MAX = 150_000;
 const UNCONFIRMED_REUSE_MS = 5000;
+/** The production ledger's interval. With shorter blocks, a node that is not yet stale can lag beyond the tolerance. */
+const STANDARD_INTERVAL_MS = 3000;
 
 /** The height and the block interval from which a deadline is computed. An intervalMs of 0 is unknown. */
 export type Clock = Pick<ClockReading, "height" | "intervalMs">;
+
+export interface AnchoredClock extends Clock {
+  /** Set if height is unconfirmed. The transaction must carry it. */
+  anchor?: Anchor;
+}
+
+export interface CorrectedClock extends Clock {
+  /** Names an unconfirmed value that the votes so far, including late ones, contradict. */
+  findDispute: () => keyof Clock | undefined;
+}
+
+export interface ClockTarget {
+  chainId: string;
+  /** If set, a node that may lag votes with the ledger's head, which it reads with this account. */
+  address?: string;
+}
 
 interface SurveyResult extends ClockReading {
   /** For how long after receiptMs expiries may reuse it. */
@@ -36,34 +57,61 @@ export class ChainClock {
   /** By URL, the genesis hash of each node that has reported the client's chain. */
   readonly #genesisHashes = new Map<string, string | undefined>();
   #lastResult: SurveyResult | undefined;
+  /** The only interval that a grant accepts from one node: the last confirmed one, or else the standard. */
+  #expectedIntervalMs = STANDARD_INTERVAL_MS;
 
-  constructor(private readonly pool: Pick<NodePool, "closeSignal" | "custodyAddress" | "urls">) {
+  constructor(private readonly pool: Pick<NodePool, "closeSignal" | "custodyAddress" | "get" | "urls">) {
     pool.closeSignal.addEventListener("abort", () => this.#probes.forEach((probe) => probe.abort()));
   }
 
-  /** Returns a clock that no single node can have falsified. Without one, it throws a NetworkError. */
+  /**
+   * Returns a clock that no single node can have falsified. If no other node confirms or contradicts claim.height, the
+   * result has an anchor, with which the ledger checks it. Otherwise it throws a NetworkError.
+   */
   async confirmClock(
-    chainId: string,
+    target: ClockTarget & { startHeight: number },
     claim: Clock,
     fields: (keyof Clock)[] = ["height", "intervalMs"],
-  ): Promise<Clock> {
+  ): Promise<AnchoredClock> {
     const reading = createReading(claim);
-    for (let waitMs = SURVEY_TIMEOUT_MS; waitMs > 0;) {
-      const decision = await this.#surveyNodes(chainId, reading, waitMs, (next) => isConfirmed(next, fields));
+    const isExpected = (intervalMs: number): boolean =>
+      !fields.includes("intervalMs") || intervalMs === this.#expectedIntervalMs;
+    // The only other node can at most turn an anchored signature into a refusal.
+    let waitMs = this.pool.urls.length === 2 && isExpected(reading.intervalMs) ? EXPIRY_WAIT_MS : SURVEY_TIMEOUT_MS;
+    while (waitMs > 0) {
+      const decision = await this.#surveyNodes(target, reading, waitMs, (next) => isConfirmed(next, fields));
+      const { height, intervalMs } = decision;
       if (isConfirmed(decision, fields)) return convertDecision(decision);
+      const isUndisputed = fields.every((field) => decision[field].dissentCount === 0);
+      if (isUndisputed && (intervalMs.isConfirmed || isExpected(intervalMs.value))) {
+        if (height.isConfirmed) return convertDecision(decision);
+        return {
+          height: reading.height,
+          intervalMs: intervalMs.value,
+          anchor: await this.#fetchAnchor(reading.height, target.startHeight),
+        };
+      }
       waitMs = reading.receiptMs + SURVEY_TIMEOUT_MS - SURVEY_RETRY_DELAY_MS - performance.now();
       if (waitMs > 0) await waitForDelay(SURVEY_RETRY_DELAY_MS, this.pool.closeSignal);
     }
     throw new NetworkError(
-      `no two current nodes agree on ${fields.join(" and ")}, so nothing was signed; list another node in urls, or only one that you trust`,
+      `no two nodes agree on ${fields.join(" and ")}, so nothing was signed; list another node in urls, or only one that you trust`,
     );
   }
 
-  /** Returns claim unless other nodes outvote it, because a dead-man switch that is not renewed cancels all orders. */
-  async correctClock(chainId: string, claim: Clock): Promise<Clock> {
+  /**
+   * Returns claim unless other nodes outvote it, because a dead-man switch that is not renewed cancels all orders.
+   * requestMs is the value of performance.now() before claim was requested.
+   */
+  async correctClock(target: ClockTarget, claim: Clock, requestMs = performance.now()): Promise<CorrectedClock> {
     const isSettled = (decision: ClockDecision, pendingCount: number): boolean =>
       isDecided(decision, ["height", "intervalMs"], pendingCount);
-    return convertDecision(await this.#surveyNodes(chainId, createReading(claim), SWITCH_WAIT_MS, isSettled));
+    const reading = createReading(claim);
+    const decision = await this.#surveyNodes(target, reading, SWITCH_WAIT_MS, isSettled);
+    return {
+      ...convertDecision(decision),
+      findDispute: () => findDispute(decision, { ...reading, receiptMs: requestMs }, decision.votes),
+    };
   }
 
   /** Like correctClock, for a transaction's expiry. A height that continues a recent result needs no request. */
@@ -73,7 +121,25 @@ export class ChainClock {
     if (previous && !hasExpired(previous)) return claim.height;
     const isSettled = (decision: ClockDecision, pendingCount: number): boolean =>
       isDecided(decision, ["height"], pendingCount);
-    return (await this.#surveyNodes(chainId, claim, EXPIRY_WAIT_MS, isSettled)).height.value;
+    return (await this.#surveyNodes({ chainId }, claim, EXPIRY_WAIT_MS, isSettled)).height.value;
+  }
+
+  /** Returns the last final block of a chain whose head is at headHeight. The ledger has none above its true head. */
+  async #fetchAnchor(headHeight: number, startHeight: number): Promise<Anchor> {
+    // The exchange's start block is final, and a node has no earlier one.
+    const height = Math.min(headHeight, Math.max(headHeight - FINALITY_DEPTH, parseCount(startHeight)));
+    try {
+      const { final, block_hash: hash } = await this.pool.get<wire.Block>(
+        `/v1/blocks/${height}?min_height=${headHeight}`,
+      );
+      // The ledger ignores an anchor whose hash is zero.
+      if (!final || !/^(?!0+$)[0-9a-f]{64}$/.test(hash)) throw new Error("it is not a final block");
+      return { height, hash };
+    } catch (error) {
+      this.pool.closeSignal.throwIfAborted();
+      const message = `no second node confirms height ${headHeight}, and block ${height} is unavailable, so nothing was signed`;
+      throw new NetworkError(`${message}: ${getErrorMessage(error)}`);
+    }
   }
 
   /** Returns the last survey's result if the chain can have grown from it to claim.height. */
@@ -90,29 +156,30 @@ export class ChainClock {
     this.#lastResult = { ...reading, lifetimeMs: Math.min(lifetimeMs, lifetimeMsMax) };
   }
 
-  /** Resolves to the decision once isSettled returns true, all nodes have answered, or waitMs has passed. */
+  /** Resolves to the decision once isSettled returns true, all nodes have answered, or waitMs has passed. Late answers join its votes. */
   async #surveyNodes(
-    chainId: string,
+    target: ClockTarget,
     claim: ClockReading,
     waitMs: number,
     isSettled: (decision: ClockDecision, pendingCount: number) => boolean,
-  ): Promise<ClockDecision> {
+  ): Promise<ClockDecision & { votes: ClockReading[] }> {
     this.pool.closeSignal.throwIfAborted();
     const urls = this.pool.urls.slice(0, SURVEYED_NODES_MAX);
     const votes: ClockReading[] = [];
     let [listedCount, pendingCount] = [this.pool.urls.length, urls.length];
-    const computeDecision = (): ClockDecision => {
+    const computeDecision = (): ClockDecision & { votes: ClockReading[] } => {
       const decision = decideClock(claim, votes, performance.now());
       if (listedCount <= 1) decision.height.isConfirmed = decision.intervalMs.isConfirmed = true;
-      return decision;
+      return { ...decision, votes };
     };
     if (urls.length === 1) return computeDecision();
     const controller = new AbortController();
     for (const url of urls) {
-      void this.#fetchVote(url, chainId).then((vote) => {
+      void this.#fetchVote(url, target, claim.height).then((vote) => {
         if (vote === "foreign") listedCount--;
         else if (vote) votes.push(vote);
         const decision = computeDecision();
+        if (decision.intervalMs.isConfirmed) this.#expectedIntervalMs = decision.intervalMs.value;
         // An answer that is too late for this signature still corrects the next expiry.
         if (decision.height.isConfirmed) this.#saveResult(decision, Infinity);
         if (isSettled(decision, --pendingCount) || pendingCount === 0) controller.abort();
@@ -127,8 +194,12 @@ export class ChainClock {
     return decision;
   }
 
-  /** Returns undefined unless the node is live and current. It bypasses the pool, whose selection it must not change. */
-  async #fetchVote(url: string, chainId: string): Promise<ClockReading | "foreign" | undefined> {
+  /** Returns undefined if the node does not know the head. It bypasses the pool, whose selection it must not change. */
+  async #fetchVote(
+    url: string,
+    { chainId, address }: ClockTarget,
+    claimedHeight: number,
+  ): Promise<ClockReading | "foreign" | undefined> {
     const controller = new AbortController();
     const timer = setTimeout(() => controller.abort(), SURVEY_TIMEOUT_MS);
     this.#probes.add(controller);
@@ -138,27 +209,43 @@ export class ChainClock {
       if (!response.ok) throw new Error(`${path} has status ${response.status}`);
       return { ...body, receiptMs: performance.now() };
     };
-    const [status, network] = await Promise.all([
-      fetchBody<wire.Status>("/v1/status").catch(() => undefined),
-      fetchBody<wire.Network>("/v1/network").catch(() => undefined),
-    ]);
-    clearTimeout(timer);
-    this.#probes.delete(controller);
-    if (network) {
-      const { custodyAddress = network.custody_address } = this.pool;
-      if (network.chain_id !== chainId || network.custody_address !== custodyAddress) return "foreign";
-      this.#genesisHashes.set(url, network.genesis_hash);
+    try {
+      const [status, network] = await Promise.all([
+        fetchBody<wire.Status>("/v1/status").catch(() => undefined),
+        fetchBody<wire.Network>("/v1/network").catch(() => undefined),
+      ]);
+      if (network) {
+        const { custodyAddress = network.custody_address } = this.pool;
+        if (network.chain_id !== chainId || network.custody_address !== custodyAddress) return "foreign";
+        this.#genesisHashes.set(url, network.genesis_hash);
+      }
+      // An overloaded node may answer only the status.
+      if (!status || ![...this.#genesisHashes.values()].includes(status.genesis_hash)) return undefined;
+      const intervalMs = network?.block_interval_ms ?? 0;
+      const isCurrent = status.state === "live" && !status.stale;
+      const isBelowClaim = status.height + HEIGHT_TOLERANCE_BLOCKS < claimedHeight;
+      const mayLag = (intervalMs > 0 && intervalMs < STANDARD_INTERVAL_MS) || isBelowClaim;
+      let head: Omit<ClockReading, "intervalMs"> | undefined = isCurrent ? status : undefined;
+      if (address !== undefined && (!isCurrent || mayLag)) {
+        head = await fetchBody<wire.LedgerAccount>(`/v1/ledger/accounts/${address}?fresh=true`).catch(() => undefined);
+      }
+      if (!head || !Number.isSafeInteger(head.height)) return undefined;
+      // An outdated node whose ledger endpoint has no later block either may be cut off together with that endpoint.
+      if (!isCurrent && head.height <= status.height) return undefined;
+      return createReading({ height: head.height, intervalMs }, head.receiptMs);
+    } finally {
+      clearTimeout(timer);
+      this.#probes.delete(controller);
     }
-    if (status?.state !== "live" || status.stale || !Number.isSafeInteger(status.height)) return undefined;
-    // An overloaded node may answer only the status.
-    if (![...this.#genesisHashes.values()].includes(status.genesis_hash)) return undefined;
-    return createReading({ height: status.height, intervalMs: network?.block_interval_ms ?? 0 }, status.receiptMs);
   }
 }
 
 /** A node can send any JSON value, so anything but a positive integer becomes 0. */
+function parseCount(value: number): number {
+  return Number.isSafeInteger(value) && value > 0 ? value : 0;
+}
+
 function createReading({ height, intervalMs }: Clock, receiptMs = performance.now()): ClockReading {
-  const parseCount = (value: number): number => (Number.isSafeInteger(value) && value > 0 ? value : 0);
   return { height: parseCount(height), intervalMs: parseCount(intervalMs), receiptMs };
 }
 

@@ -57,6 +57,29 @@ export function decideClock(claim: ClockReading, votes: ClockReading[], nowMs: n
   return { height, intervalMs };
 }
 
+/**
+ * Names an unconfirmed value of decision that a vote contradicts and fewer than two support. claim.receiptMs is the
+ * time of the claim's request, so that a slow answer is no dispute.
+ */
+export function findDispute(
+  decision: ClockDecision,
+  claim: ClockReading,
+  votes: ClockReading[],
+): keyof ClockDecision | undefined {
+  const isDisputed = (value: ClockValue, agreements: boolean[]): boolean =>
+    !value.isConfirmed && agreements.includes(false) && agreements.filter(Boolean).length < 2;
+  const heightAgreements = votes.map(({ height, intervalMs, receiptMs }) => {
+    // The extrapolation rounds down.
+    const heightMax = intervalMs > 0 ? extrapolateHeight(claim, receiptMs, intervalMs) + 1 : Infinity;
+    return height >= claim.height - HEIGHT_TOLERANCE_BLOCKS && height <= heightMax + HEIGHT_TOLERANCE_BLOCKS;
+  });
+  if (isDisputed(decision.height, heightAgreements)) return "height";
+  const intervalAgreements = votes
+    .filter(({ intervalMs }) => intervalMs > 0)
+    .map(({ intervalMs }) => intervalMs === decision.intervalMs.value);
+  return isDisputed(decision.intervalMs, intervalAgreements) ? "intervalMs" : undefined;
+}
+
 /** Confirms the higher of two votes that differ by at most tolerance, or else the median of at least three. */
 function decideValue(claim: number, votes: number[], tolerance: number): ClockValue {
   const descending = [...votes].sort((left, right) => right - left);

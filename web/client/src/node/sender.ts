@@ -2,14 +2,14 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { BadRequest, TransactionFailed } from "../errors.js";
 import type { Signer } from "../ledger/key.js";
-import { type LedgerOperation, signTransaction } from "../ledger/transaction.js";
+import { type Anchor, type LedgerOperation, signTransaction } from "../ledger/transaction.js";
 import { decodeTradeKey, wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
 import type { NodeApi } from "./api.js";
 import { decodeRecordContent, validateRecord } from "./record.js";
 import { retryDeclinedRead, type RetryPolicy } from "./retry.js";
 import type { Submission, SubmissionRecord } from "./submission.js";
-import { SEQUENCE_TAKEN_CODES, type TrackOptions } from "./tracked-transaction.js";
+import { FINALITY_DEPTH, SEQUENCE_TAKEN_CODES, type TrackOptions } from "./tracked-transaction.js";
 import { type LaneFiller, type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./tracker.js";
 
 /** A transaction expires after this many blocks, so that an outage cannot execute it hours later. */
@@ -31,6 +31,8 @@ export interface SigningTarget {
 export interface TransactionRequest extends SigningTarget {
   lane: number;
   operations: LedgerOperation[];
+  /** The last final block at an unconfirmed height, from which a deadline in operations counts. */
+  anchor?: Anchor;
   /** Whether nodes serve the transaction before orders under overload. */
   isUrgent?: boolean;
   /** Whether it only places and replaces orders, which fail instead of waiting while a node pauses them. */
@@ -217,17 +219,19 @@ export class TransactionSender implements LaneFiller {
   }
 
   async #signAndTrack(
-    { chainId, custodyAddress, lane, operations, isUrgent, isOrder }: TransactionRequest,
+    { chainId, custodyAddress, lane, operations, anchor, isUrgent, isOrder }: TransactionRequest,
     account: wire.LedgerAccount,
     sequence: number,
   ): Promise<Submission> {
-    const expiryHeight = account.height + EXPIRY_BLOCKS;
+    // The anchor excludes an overstated height, and an expiry from that same height bounds an understated one.
+    const expiryHeight = (anchor ? anchor.height + FINALITY_DEPTH : account.height) + EXPIRY_BLOCKS;
     const transaction = {
       sender: this.signer.address,
       lane,
       sequence,
       authorityVersion: account.authority_version,
       expiryHeight,
+      anchor,
       operations: [...operations, generateNonce()],
     };
     const { id, encoded } = await signTransaction(chainId, transaction, this.signer);
