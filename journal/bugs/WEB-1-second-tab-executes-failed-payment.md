@@ -22,4 +22,4 @@ both tabs got status 503, ended the hold, and repeated the transfer only after "
 | 40 s after the transfer | 200 KAL received | 100 KAL received |
 | At "Not executed", without a second tab | 100 KAL received | Not run |
 
-Another model repeated the first row with its own variant: c6e7c95 paid 200 KAL, and 4f5887f paid 100 KAL.
+Another model repeated the first row with its own variant: c6e7c95 paid 200 KAL, and 4f5887f paid 100 KAL. A third got that row's result on b2e4ccc.

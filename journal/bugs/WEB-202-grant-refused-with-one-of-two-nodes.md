@@ -11,9 +11,11 @@ The ledger then refuses an overstated height, and the grant's transaction expire
 
 TypeScript does not anchor with one listed node, because its periods are times and that node could falsify the interval instead.
 An outdated node votes only with a height above its own. Without that condition, a property test combined an understating liar and a node that was cut off together with its ledger endpoint.
+Two first versions failed on real nodes: release 4d932fe refuses `fresh=true` and has no genesis in its status, and a chain of under two blocks needs its start block as the anchor.
 
 **Cost:** A third request to a node that may lag, and one for the anchor. A grant waits 0.5 s for a silent second node.
 A grant is still refused without a second vote if the interval is neither the last confirmed one nor, for a new client, 3 s. No anchor proves an interval (CLIENT-110).
+A grant that must create the key's account is a payment, so without a second node it executes and throws `OutcomeUnknown`.
 
 **Tests:** "with an anchor, if the second node has no vote", "if the second node is outdated but reaches the ledger" and "two lagging nodes that are not stale" in `chain-clock.test.ts` fail without the fix.
 The tests that expected the refusal now expect the anchor. A test in `trading.test.ts` that repeated one of these cases against a real 1.5 s timeout was removed.

@@ -23,6 +23,8 @@ interface NodeBehavior {
   /** Overrides heightOffset in a fresh read of a ledger account. */
   ledgerOffset?: number;
   refusesLedger?: boolean;
+  /** Like release 4d932fe, it has no genesis_hash in its status, and every read of an account is fresh. */
+  isOldRelease?: boolean;
   /** Replaces fields of every answer. */
   fields?: object;
   delayMs?: number;
@@ -131,6 +133,7 @@ class ClockFixture {
       statusOffset = heightOffset,
       ledgerOffset = heightOffset,
       refusesLedger,
+      isOldRelease,
       fields,
       delayMs,
       isDown,
@@ -140,7 +143,8 @@ class ClockFixture {
     if (delayMs) await waitForDelay(delayMs, signal);
     signal.throwIfAborted();
     if (isDown || (refusesNetwork && pathname === "/v1/network")) throw new Error("connection refused");
-    const isFresh = searchParams.has("fresh");
+    if (isOldRelease && searchParams.has("fresh")) throw new Error("query parameter fresh is unknown");
+    const isFresh = isOldRelease ? pathname.startsWith("/v1/ledger/") : searchParams.has("fresh");
     if (isFresh && refusesLedger) throw new Error("the ledger is unavailable");
     const body = {
       ...{ chain_id: CHAIN_ID, genesis_hash: "genesis", custody_address: CUSTODY_ADDRESS, catalog: CATALOG },
@@ -148,6 +152,7 @@ class ClockFixture {
       ...{ final: true, block_hash: BLOCK_HASH },
       ...{ exists: true, authority_version: 0, sequences: [0, 0, 0, 0], pending_sequences: [0, 0, 0, 0] },
       height: this.#getHead() + (pathname === "/v1/status" ? statusOffset : isFresh ? ledgerOffset : heightOffset),
+      ...(isOldRelease && pathname === "/v1/status" && { genesis_hash: undefined }),
       ...fields,
     };
     return { ok: true, headers: new Headers(), json: async () => body };
@@ -227,8 +232,9 @@ describe.each(USES)("the deadline of a %s", (use) => {
   });
 
   test("is exact, without an anchor, if the second node is outdated but reaches the ledger", async () => {
-    for (const fields of [{ state: "halted" }, { state: "syncing" }, { stale: true }]) {
-      const fixture = new ClockFixture([{}, { heightOffset: -60, ledgerOffset: 0, fields }]);
+    const states = [{ state: "halted" }, { state: "syncing" }, { stale: true }].map((fields) => ({ fields }));
+    for (const second of [...states, { isOldRelease: true }, { ...states[0], isOldRelease: true }]) {
+      const fixture = new ClockFixture([{}, { heightOffset: -60, ledgerOffset: 0, ...second }]);
       expect(await fixture.measureDeadline(use)).toEqual({ offset: 0, durationMs: 0 });
       expect(fixture.envelope?.hex).not.toContain(BLOCK_HASH);
     }

@@ -219,15 +219,19 @@ export class ChainClock {
         if (network.chain_id !== chainId || network.custody_address !== custodyAddress) return "foreign";
         this.#genesisHashes.set(url, network.genesis_hash);
       }
-      // An overloaded node may answer only the status.
-      if (!status || ![...this.#genesisHashes.values()].includes(status.genesis_hash)) return undefined;
+      if (!status) return undefined;
+      // An overloaded node may answer only the status. The status of release 4d932fe names no genesis.
+      const isOnChain = [...this.#genesisHashes.values()].includes(status.genesis_hash);
+      if (!isOnChain && !network) return undefined;
       const intervalMs = network?.block_interval_ms ?? 0;
       const isCurrent = status.state === "live" && !status.stale;
       const isBelowClaim = status.height + HEIGHT_TOLERANCE_BLOCKS < claimedHeight;
-      const mayLag = (intervalMs > 0 && intervalMs < STANDARD_INTERVAL_MS) || isBelowClaim;
-      let head: Omit<ClockReading, "intervalMs"> | undefined = isCurrent ? status : undefined;
+      const mayLag = !isOnChain || (intervalMs > 0 && intervalMs < STANDARD_INTERVAL_MS) || isBelowClaim;
+      let head: Omit<ClockReading, "intervalMs"> | undefined = isCurrent && isOnChain ? status : undefined;
       if (address !== undefined && (!isCurrent || mayLag)) {
-        head = await fetchBody<wire.LedgerAccount>(`/v1/ledger/accounts/${address}?fresh=true`).catch(() => undefined);
+        // That release refuses the parameter, and always asks the ledger.
+        const path = `/v1/ledger/accounts/${address}${isOnChain ? "?fresh=true" : ""}`;
+        head = await fetchBody<wire.LedgerAccount>(path).catch(() => undefined);
       }
       if (!head || !Number.isSafeInteger(head.height)) return undefined;
       // An outdated node whose ledger endpoint has no later block either may be cut off together with that endpoint.
