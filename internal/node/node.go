@@ -20,6 +20,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/node/witness"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
@@ -123,11 +124,14 @@ func (n *node) createParts() error {
 	}
 	var headEndpoints []witness.ShowFunc
 	for _, url := range n.Config.Ledger.URLs {
-		endpoint, err := ledgerhttp.NewClient(url)
+		endpoint, err := ledgerhttp.NewSigningClient(url, n.genesis.ChainID)
 		if err != nil {
 			return err
 		}
-		headEndpoints = append(headEndpoints, endpoint.ShowHeads)
+		headEndpoints = append(headEndpoints, func(ctx context.Context, heads ledgerapi.SignedHeads) error {
+			// A restored ledger waits for the heads of each signer.
+			return endpoint.ShowHeads(ledgerhttp.WithSigningKeys(ctx, n.keys), heads)
+		})
 	}
 	n.witness = witness.Open(n.getHeadsFile(), n.addBranchCheck(witness.CombineEndpoints(headEndpoints...)), n.Logger)
 	n.metrics.registry.MustRegister(stateCollector{n})

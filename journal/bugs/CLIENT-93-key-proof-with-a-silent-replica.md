@@ -8,4 +8,4 @@
 
 **Fix:** `launch.ConnectLedger` leaves a silent URL after 5 s. The command that creates the holders' ledger accounts uses it too. `ledger step` and `ledger fork` had the same bug, and first ask for a replica's status with that timeout.
 
-**Test:** `TestKeyProofUsesTheNextLedgerURLIfTheFirstIsUnavailable` now includes a silent URL, and fails without the fix. `TestLedgerStepAndForkSkipASilentURL` covers the two others.
+**Test:** `TestKeyProofUsesTheNextLedgerURLIfTheFirstIsUnavailable` now includes a silent URL, and fails without the fix. `TestLedgerStepAndForkSkipASilentURL` covers the two others, and fails at `ledger step` without the fix.

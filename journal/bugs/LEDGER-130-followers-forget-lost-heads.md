@@ -10,6 +10,6 @@ The block was then kept in 2 of 2 runs.
 
 **Cost.** That exit can take 5 s longer, and more directories need `ledger recover`. The replicas have a new route, which earlier releases lack.
 
-**Limit.** The proof is sent once. By reading, three outdated replicas that all miss it can still continue, as in KNOWN-4.
+**Still open.** The proof is sent once, because L11 requires the exit. Three outdated replicas that all miss it continue if nobody else objects, as in KNOWN-4.
 
-**Test.** `TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers`.
+**Tests.** `TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers`. `TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock` shows the open case.

@@ -16,11 +16,15 @@ const (
 	// HeadCheckDuration is the time that nodes get to show their signed heads. A node does so every second, once it has
 	// had no block for 7 s.
 	HeadCheckDuration = 10 * time.Second
+	// SignerHeadsTimeout bounds a check that also waits for the heads of every signer, some of which may never return.
+	SignerHeadsTimeout = time.Minute
+	// headCheckPollInterval is the time between two calls of isHeadCheckRunning after HeadCheckDuration.
+	headCheckPollInterval = 50 * time.Millisecond
 	// headCheckQueryTimeout adds no time to a failover, although the lost leader does not answer.
 	headCheckQueryTimeout = ResubmissionDelay
 )
 
-var errHeadCheck = errors.New("the ledger has resumed, and answers no query for up to 10 s, in which nodes can show newer blocks; retry")
+var errHeadCheck = errors.New("the ledger has resumed, and answers no query for up to 60 s, in which nodes can show newer blocks; retry")
 
 // headCheck is the period at the start of a term in which no replica publishes a block. It has a length only if the chain
 // may have continued without these disks. One node can then stop the leader before it replaces or contradicts a final block.
@@ -28,7 +32,9 @@ type headCheck struct {
 	term            uint64
 	headHash        ledger.Hash
 	headTimestampMs uint64
-	endTime         time.Time
+	// endTime is the earliest end. Missing signers and undecided heads in responses postpone the end.
+	endTime   time.Time
+	responses *headResponses
 }
 
 // beginHeadCheck returns the check of the term of leadership. Only the first call in a term begins it.
@@ -45,14 +51,37 @@ func (r *replica) beginHeadCheck(leadership *replication.Leadership) *headCheck 
 	// A devnet recovers a single replica with the heads of all its nodes.
 	isDevelopment := r.directory.hasEntry(developmentFileName)
 	isExempt := isDevelopment && (head.Height == 0 || r.peers.CountReplicas() == 1)
-	if (!isDevelopment && r.isHeadStale(head.TimestampMs)) || (!isExempt && r.group.QueryAwaitsHeads(ctx)) {
-		r.config.Logger.Info("the next block waits, so that nodes can show newer blocks", "height", head.Height, "delay", HeadCheckDuration)
+	mayBeRestored := !isExempt && r.group.QueryAwaitsHeads(ctx)
+	var awaited signerSet
+	if mayBeRestored && !isDevelopment { // A devnet starts its nodes after its ledger.
+		var err error
+		if awaited, err = r.signers.loadSigners(head.Height); err != nil {
+			r.config.Logger.Error("cannot load the keys of the signers whose heads are awaited", "height", head.Height, "error", err)
+		}
+	}
+	check.responses = newHeadResponses(awaited.keys)
+	if mayBeRestored || (!isDevelopment && r.isHeadStale(head.TimestampMs)) {
+		r.config.Logger.Info("the next block waits, so that nodes can show newer blocks", "height", head.Height, "delay", HeadCheckDuration,
+			"awaited_signer_count", len(awaited.keys))
 		check.endTime = time.Now().Add(HeadCheckDuration)
 	}
 	if leadership.Lifetime.Err() == nil { // Otherwise the query may be incomplete.
 		r.headCheck.Store(check)
 	}
 	return check
+}
+
+// waitForHeadCheck reports whether check has ended while leadership lasts, and no heads have stopped the replica.
+func (r *replica) waitForHeadCheck(ctx context.Context, leadership *replication.Leadership, check *headCheck) (hasPassed bool) {
+	for r.isHeadCheckRunning(check) {
+		if !wait.Sleep(ctx, headCheckPollInterval) || leadership.Lifetime.Err() != nil {
+			return false
+		}
+	}
+	if missing := check.responses.listMissingSigners(); len(missing) > 0 && r.feed.getTip().getHead().Hash == check.headHash {
+		r.config.Logger.Warn("continuing without the heads of some signers", "keys", missing)
+	}
+	return leadership.Lifetime.Err() == nil && r.group.Lifetime().Err() == nil
 }
 
 // isHeadStale reports whether other processes have had the time to finalize a successor of the head, which takes three blocks.
@@ -70,7 +99,7 @@ func (r *replica) isChainWithheld(leadership *replication.Leadership) bool {
 	}
 	check, head := r.beginHeadCheck(leadership), r.feed.getTip().getHead()
 	// Another head shows that the leader's check has ended.
-	isChecking := time.Now().Before(check.endTime) && head.Hash == check.headHash && head.Height > 0
+	isChecking := head.Hash == check.headHash && head.Height > 0 && r.isHeadCheckRunning(check)
 	return isChecking || leadership.Lifetime.Err() != nil
 }
 

@@ -22,9 +22,10 @@ func (b *blockProducer) Run(ctx context.Context) error {
 	dueTime := startTime.Add(interval)
 	for {
 		var due <-chan time.Time
+		var check *headCheck
 		leadership, changed := b.replica.group.GetLeadership()
 		if leadership != nil {
-			check := b.replica.beginHeadCheck(leadership)
+			check = b.replica.beginHeadCheck(leadership)
 			if leadership.IsLocal && !b.replica.config.IsManual {
 				due = time.After(max(time.Until(dueTime), time.Until(check.endTime)))
 			}
@@ -39,6 +40,9 @@ func (b *blockProducer) Run(ctx context.Context) error {
 			headAge := time.Since(time.UnixMilli(int64(b.replica.feed.getTip().getHead().TimestampMs)))
 			dueTime = time.Now().Add(min(max(interval-headAge, ResubmissionDelay, time.Until(dueTime)), interval))
 		case <-due:
+			if !b.replica.waitForHeadCheck(ctx, leadership, check) {
+				continue
+			}
 			if err := b.produceTimedBlock(startTime); err != nil && !isLeadershipError(err) && !errors.Is(err, errPanic) {
 				return err
 			}

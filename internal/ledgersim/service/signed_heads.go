@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
@@ -75,13 +74,24 @@ func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
 	if err := r.waitUntilCurrent(request.Context()); err != nil {
 		return none, err
 	}
-	loss := r.feed.checkHeads(r.feed.getTip(), headers)
-	if !errors.Is(loss, errLostBlocks) {
-		return none, loss
-	}
+	return none, r.decideHeads(heads, headers, getClient(request).key)
+}
+
+// decideHeads compares the verified headers of heads, which the client with clientKey has shown, with the leader's chain.
+func (r *replica) decideHeads(heads ledgerapi.SignedHeads, headers []ledger.Header, clientKey string) error {
+	check := &headCheck{responses: newHeadResponses(nil)} // A proof also counts if the leadership has just ended.
 	if leadership, _ := r.group.GetLeadership(); leadership != nil {
-		r.beginHeadCheck(leadership) // A replica that exits does not repeat a request that preceded the check.
+		check = r.beginHeadCheck(leadership) // A replica that exits does not repeat a request that preceded the check.
 	}
-	r.failUnlessLossAccepted(loss, heads, headers[len(headers)-1], time.Now())
-	return none, &statusError{loss, http.StatusConflict}
+	arrivalTime, endDecision := r.beginDecision(check)
+	defer endDecision()
+	verdict := r.feed.checkHeads(r.feed.getTip(), headers)
+	if errors.Is(verdict, errLostBlocks) {
+		r.failUnlessLossAccepted(verdict, heads, headers[len(headers)-1], arrivalTime)
+		verdict = &statusError{verdict, http.StatusConflict}
+	} else if verdict != nil {
+		return verdict
+	}
+	check.responses.recordSigner(clientKey)
+	return verdict
 }

@@ -3,16 +3,21 @@
 
 Every replica is restored from a backup and rebooted, while one of four signers keeps running.
 --former-machine returns the replicas to the machines of the backups instead, whose watermarks match them. --single runs one replica.
+--late pauses that signer until 30 s after the replicas' start.
 --control stops that signer too, so it shows that the script detects a replacement.
 """
 import os
 import signal
 import sys
+import time
 
 from ledger_harness import Cluster, fetch_block_hash, fetch_json
 from script_support import IS_CONTROL, exit_with_verdict, wait_until
 
-OBSERVATION_SECONDS = 60
+# A missing signer delays the first block by 60 s.
+OBSERVATION_SECONDS = 120
+PAUSE_SECONDS = 30
+IS_LATE = "--late" in sys.argv and not IS_CONTROL
 RETURNS_TO_FORMER_MACHINE = "--former-machine" in sys.argv
 indexes = range(1 if "--single" in sys.argv else 3)
 cluster = Cluster(len(indexes), ["--block-interval", "500ms"])
@@ -36,6 +41,8 @@ assert wait_until(lambda: fetch_json(cluster.node_urls[0] + "/v1/status").get("f
 original = wait_until(lambda: fetch_block_hash(cluster.urls[0], height), 30)
 for node_index in range(0 if IS_CONTROL else 1, 4):
     cluster.stop_process(f"node{node_index}", signal.SIGKILL)
+if IS_LATE:
+    cluster.processes["node0"].send_signal(signal.SIGSTOP)
 for index in indexes:
     cluster.stop_replica(index, signal.SIGKILL)
 for index in indexes:
@@ -45,6 +52,9 @@ if len(indexes) == 1 and not RETURNS_TO_FORMER_MACHINE:
     cluster.run_cli("ledger", "recover", "--dir", "ledger0", "--watermark-dir", "watermark0", "--without-nodes")
 for index in indexes:
     cluster.start_replica(index, f"former_watermark{index}" if RETURNS_TO_FORMER_MACHINE else None)
+if IS_LATE:
+    time.sleep(PAUSE_SECONDS)
+    cluster.processes["node0"].send_signal(signal.SIGCONT)
 
 
 def count_stopped_replicas() -> int:

@@ -1,0 +1,220 @@
+package service_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+// restoredLedger is a single replica with two signers and a block interval of 1 s. It must be used in a synctest bubble.
+type restoredLedger struct {
+	*service.Producer
+	directory  string
+	signerKeys []*ledger.PrivateKey
+	// keptHeads end at the head, block 3. lostHeads end at block 8.
+	keptHeads, lostHeads ledgerapi.SignedHeads
+}
+
+// startRestoredLedger recovers a backup after a reboot, and runs it until the test ends.
+func startRestoredLedger(t *testing.T, options service.RecoverOptions) *restoredLedger {
+	genesis, keys := ledgertest.NewGenesis(2)
+	genesis.TimestampMs, genesis.Accounts[0].Authority = uint64(time.Now().UnixMilli()), ledgertest.NewAuthority(1, keys...)
+	original, config := t.TempDir(), service.Config{BlockInterval: time.Second, WatermarkDirectory: t.TempDir()}
+	require.NoError(t, service.Init(original, genesis,
+		service.InitOptions{ProducerKey: ledgertest.NewProducerKey(), WatermarkDirectory: config.WatermarkDirectory}))
+	restored := &restoredLedger{signerKeys: keys}
+	restored.keptHeads = require.Value(runTimedLedger(t, original, config, 3*time.Second, ledgerapi.SignedHeads{}))
+	restored.directory = copyDirectory(t, original)
+	restored.lostHeads = require.Value(runTimedLedger(t, original, config, 5*time.Second, ledgerapi.SignedHeads{}))
+
+	config.WatermarkDirectory = t.TempDir()
+	options.WatermarkDirectory = config.WatermarkDirectory
+	require.Value(service.Recover(restored.directory, options))
+	restored.Producer = require.Value(service.Open(t.Context(), restored.directory, config))
+	var running sync.WaitGroup
+	running.Go(func() { _ = restored.Run(t.Context()) }) // hasLostHeads reports an exit.
+	t.Cleanup(func() {
+		running.Wait()
+		require.NoError(t, restored.Close())
+	})
+	synctest.Wait()
+	return restored
+}
+
+// newHeadsRequest returns a request with a credential of keys, if there are any.
+func newHeadsRequest(heads ledgerapi.SignedHeads, keys ...*ledger.PrivateKey) *http.Request {
+	request := newLocalRequest("POST /v1/heads", string(require.Value(json.Marshal(heads))))
+	if len(keys) > 0 {
+		line := ledgerapi.RequestLine{ChainID: ledgertest.ChainID, Method: request.Method, URI: request.URL.Path, BodyBytes: request.ContentLength}
+		request.Header.Set(ledgerapi.CredentialHeader, ledgerapi.SignCredential(time.Now(), line, keys).Encode())
+	}
+	return request
+}
+
+func (l *restoredLedger) showHeads(heads ledgerapi.SignedHeads, keys ...*ledger.PrivateKey) (statusCode int) {
+	return recordResponse(l.Handler(), newHeadsRequest(heads, keys...)).Code
+}
+
+func (l *restoredLedger) hasNewBlock() bool {
+	synctest.Wait()
+	return recordResponse(l.Handler(), newLocalRequest("GET /v1/blocks/4", "")).Code == http.StatusOK
+}
+
+func (l *restoredLedger) hasLostHeads() bool {
+	_, err := os.Stat(filepath.Join(l.directory, "lost-heads.json"))
+	return err == nil
+}
+
+func TestLastSignerStopsARestoredLedgerAfterTheHeadCheckDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		restored := startRestoredLedger(t, service.RecoverOptions{})
+		require.Equal(t, http.StatusOK, restored.showHeads(restored.keptHeads, restored.signerKeys[0]))
+		require.Equal(t, http.StatusOK, restored.showHeads(restored.keptHeads))
+		require.Equal(t, http.StatusOK, restored.showHeads(restored.keptHeads, ledgertest.NewKey(2)))
+		time.Sleep(service.SignerHeadsTimeout - time.Second)
+		require.Equal(t, false, restored.hasNewBlock())
+		restored.showHeads(restored.lostHeads, restored.signerKeys[1])
+		require.Equal(t, true, restored.hasLostHeads())
+	})
+}
+
+func TestRestoredLedgerResumesWithEverySignerOrAtTheTimeout(t *testing.T) {
+	const margin, lateDelay = 100 * time.Millisecond, 2 * service.HeadCheckDuration
+	for name, test := range map[string]struct {
+		options service.RecoverOptions
+		// signerCount signers show their heads after showDelay.
+		signerCount              int
+		showDelay, expectedDelay time.Duration
+	}{
+		"punctual signers": {signerCount: 2, expectedDelay: service.HeadCheckDuration},
+		"late signers":     {signerCount: 2, showDelay: lateDelay, expectedDelay: lateDelay},
+		"missing signer":   {signerCount: 1, expectedDelay: service.SignerHeadsTimeout},
+		"accepted loss":    {options: service.RecoverOptions{AcceptsLoss: true}, expectedDelay: service.HeadCheckDuration},
+		"abandoned blocks": {options: service.RecoverOptions{AbandonsLostBlocks: true}, expectedDelay: service.HeadCheckDuration},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				restored := startRestoredLedger(t, test.options)
+				time.AfterFunc(test.showDelay, func() {
+					for _, key := range restored.signerKeys[:test.signerCount] {
+						restored.showHeads(restored.keptHeads, key)
+					}
+				})
+				time.Sleep(test.expectedDelay - margin)
+				require.Equal(t, false, restored.hasNewBlock())
+				time.Sleep(2 * margin)
+				require.Equal(t, true, restored.hasNewBlock())
+			})
+		})
+	}
+}
+
+func TestRebootedReplicasWithholdTheirChainUntilTheSignersHaveShownTheirHeads(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{BlockInterval: time.Hour})
+	f.waitForRoles()
+	f.produceBlocks(3)
+	heads := f.fetchHeads(1, 2, 3)
+	f.Stop(f.indexes...)
+	f.Reboot(f.indexes...)
+	for _, directory := range f.Directories {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "development")))
+	}
+	f.Start(f.indexes...)
+	_, followers := f.waitForRoles()
+	for _, server := range f.Servers {
+		require.Equal(t, true, server.BeginHeadCheck(t.Context()))
+		server.SetHeadCheckEnd(time.Now())
+		expectWithheldChain(t, server)
+	}
+	require.Equal(t, false, f.MayProduceBlock())
+	require.NoError(t, f.Servers[followers[0]].Client.ShowHeads(ledgerhttp.WithSigningKeys(t.Context(), f.keys[:1]), heads))
+	require.Equal(t, true, f.MayProduceBlock())
+}
+
+func TestLeaderProducesNoBlockWhileItDecidesOnHeadsFromTheHeadCheck(t *testing.T) {
+	t.Parallel()
+	f, backup := newBackedUpFixture(t)
+	lostHeads := f.fetchHeads(5, 6, 7)
+	f.directory = backup
+	require.NoError(t, f.recoverDirectory(service.RecoverOptions{AbandonsLostBlocks: true}))
+	f.restartServer()
+	f.BeginHeadCheck(t.Context())
+	path := filepath.Join(backup, "accepted-losses.json")
+	losses := require.Value(os.ReadFile(path))
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+
+	for _, isWithinCheck := range []bool{true, false} {
+		if isWithinCheck {
+			f.SetHeadCheckEnd(time.Now().Add(time.Hour))
+		}
+		results := make(chan error, 1)
+		go func() { results <- f.Client.ShowHeads(t.Context(), lostHeads) }()
+		pipe := require.Value(os.OpenFile(path, os.O_WRONLY, 0)) // It returns once the decision reads the file.
+		f.SetHeadCheckEnd(time.Now().Add(-time.Hour))
+		mayProduceBlock := f.MayProduceBlock()
+		require.Value(pipe.Write(losses))
+		require.NoError(t, pipe.Close())
+		expectStatusCode(t, <-results, http.StatusConflict)
+		require.Equal(t, !isWithinCheck, mayProduceBlock)
+		require.Equal(t, true, f.MayProduceBlock())
+	}
+}
+
+func TestFollowerAllowsForTheLeadersDecisionOnLostHeads(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{5 * time.Second: true, 7 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			restored := startRestoredLedger(t, service.RecoverOptions{AcceptsLoss: true})
+			restored.SetHeadCheckEnd(time.Now().Add(-delay))
+			require.NoError(t, restored.PostLostHeads(newHeadsRequest(restored.lostHeads)))
+			require.Equal(t, expected, restored.hasLostHeads())
+		})
+	}
+}
+
+// LEDGER-130 is open if no follower receives the proof, because a leader that has exited shows it to nobody.
+func TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock(t *testing.T) {
+	f := startReplicas(t, 5, service.Config{})
+	f.extendAndStop(f.indexes...)
+	var backups []string
+	for _, directory := range f.Directories[:4] {
+		backups = append(backups, copyDirectory(t, directory))
+	}
+	f.Start(f.indexes...)
+	f.waitForRoles()
+	f.produceBlocks(4)
+	lostHeads := f.fetchHeads(6, 7, 8)
+	f.Stop(f.indexes...)
+	copy(f.Directories, backups)
+	f.Reboot(0, 1, 2, 3)
+	for index := range backups {
+		require.Value(f.recoverReplica(index))
+	}
+	f.Start(0, 1, 2)
+	leader := f.WaitForLeader(0, 1, 2)
+	followers := []int{(leader + 1) % 3, (leader + 2) % 3}
+	f.Stop(followers...)
+	require.NoError(t, f.Servers[leader].DecideLostHeads(lostHeads, time.Now()))
+	f.Stop(leader)
+	require.Equal(t, true, f.hasLostHeads())
+
+	remaining := []int{followers[0], followers[1], 3}
+	f.Start(remaining...)
+	t.Log("if no block follows, LEDGER-130 no longer shows; make this a regression test, and remove its row from README.md")
+	f.useReplica(f.WaitForLeader(remaining...))
+	require.Equal(t, 5, f.produceBlocks(1).Height)
+	t.Log("expected failure LEDGER-130: final block 5 was replaced")
+}
