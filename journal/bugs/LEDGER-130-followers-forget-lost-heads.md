@@ -5,11 +5,11 @@ The fifth showed its newer blocks, and it and the leader exited. The fourth then
 
 **Cause.** Only the leader stored the proof. Unlike a node, a replica that has exited does not show it to the next leader.
 
-**Fix.** With more than three replicas, one that exits with `lost-heads.json` sends it to the others. Each that lacks those blocks, and has not accepted the loss, stores it and exits too.
+**Fix.** A replica that exits with `lost-heads.json` sends it to the others. Each that lacks those blocks, and has not accepted the loss, stores it and exits too.
 The block was then kept in 2 of 2 runs.
 
 **Cost.** That exit can take 5 s longer, and more directories need `ledger recover`. The replicas have a new route, which earlier releases lack.
 
-**Still open.** The proof is sent once, because L11 requires the exit. Three outdated replicas that all miss it continue if nobody else objects, as in KNOWN-4.
+**Still open.** The proof is sent once, because L11 requires the exit. An outdated majority that misses it continues if nobody else objects, as in KNOWN-4.
 
 **Tests.** `TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers`. `TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock` shows the open case.

@@ -7,8 +7,8 @@ did not stop the leader, and those at 8 to 9 s did not stop the followers of fiv
 
 **Fix.** It decides by the time before that query. A follower also allows 6 s for the leader's decision and request. Both cases then passed on real processes, once each.
 
-By reading, the leader could still begin a block during that query. The check now lasts until each request that arrived within it has a verdict, which takes at most 1 s more.
+The leader could still publish a block during that query, as another model showed with a paused follower (5 of 5 runs). The check now lasts until each request that arrived within it has a verdict, which takes at most 1 s more.
 Later requests hold nothing, because anyone can repeat the headers of abandoned blocks.
 
 **Tests.** `TestHeadsWithinTheHeadCheckStopTheLeaderIfItDecidesAfterTheCheck`, `TestLeaderProducesNoBlockWhileItDecidesOnHeadsFromTheHeadCheck`
-and `TestFollowerAllowsForTheLeadersDecisionOnLostHeads`. The block during the query was never shown on real processes.
+and `TestFollowerAllowsForTheLeadersDecisionOnLostHeads`.

@@ -184,37 +184,3 @@ func TestFollowerAllowsForTheLeadersDecisionOnLostHeads(t *testing.T) {
 		})
 	}
 }
-
-// LEDGER-130 is open if no follower receives the proof, because a leader that has exited shows it to nobody.
-func TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock(t *testing.T) {
-	f := startReplicas(t, 5, service.Config{})
-	f.extendAndStop(f.indexes...)
-	var backups []string
-	for _, directory := range f.Directories[:4] {
-		backups = append(backups, copyDirectory(t, directory))
-	}
-	f.Start(f.indexes...)
-	f.waitForRoles()
-	f.produceBlocks(4)
-	lostHeads := f.fetchHeads(6, 7, 8)
-	f.Stop(f.indexes...)
-	copy(f.Directories, backups)
-	f.Reboot(0, 1, 2, 3)
-	for index := range backups {
-		require.Value(f.recoverReplica(index))
-	}
-	f.Start(0, 1, 2)
-	leader := f.WaitForLeader(0, 1, 2)
-	followers := []int{(leader + 1) % 3, (leader + 2) % 3}
-	f.Stop(followers...)
-	require.NoError(t, f.Servers[leader].DecideLostHeads(lostHeads, time.Now()))
-	f.Stop(leader)
-	require.Equal(t, true, f.hasLostHeads())
-
-	remaining := []int{followers[0], followers[1], 3}
-	f.Start(remaining...)
-	t.Log("if no block follows, LEDGER-130 no longer shows; make this a regression test, and remove its row from README.md")
-	f.useReplica(f.WaitForLeader(remaining...))
-	require.Equal(t, 5, f.produceBlocks(1).Height)
-	t.Log("expected failure LEDGER-130: final block 5 was replaced")
-}

@@ -23,8 +23,8 @@ func (r *replica) failUnlessLossAccepted(loss error, heads ledgerapi.SignedHeads
 	}
 }
 
-// broadcastLostHeads sends the stored proof once to every other replica. Of five replicas, a majority would otherwise
-// remain after the exits of the leader and of the replica that showed the proof.
+// broadcastLostHeads sends the stored proof once to every other replica. A majority would otherwise remain, and whoever
+// showed the proof may never reach its next leader.
 func (r *replica) broadcastLostHeads() {
 	heads, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName))
 	if err != nil {

@@ -35,7 +35,7 @@ func (r *replica) reportOwnHeads() {
 	if cause := context.Cause(lifetime); errors.Is(cause, consensus.ErrDiverged) || errors.Is(cause, errReplayFailed) {
 		r.showOwnHeads(context.Background())
 		r.peers.Close()
-	} else if errors.Is(cause, errLostBlocks) && r.peers.CountReplicas() > 3 {
+	} else if errors.Is(cause, errLostBlocks) {
 		r.broadcastLostHeads()
 		r.peers.Close()
 	}

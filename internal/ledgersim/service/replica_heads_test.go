@@ -7,10 +7,12 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // extendAndStop adds four blocks on the running replicas at indexes, and stops them.
@@ -62,14 +64,15 @@ func TestReplicaStopsALeaderThatLacksItsFinalBlocks(t *testing.T) {
 	}
 }
 
-func TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers(t *testing.T) {
-	f := startReplicas(t, 5, service.Config{})
+// startOutdatedReplicas recovers and starts replicas 0 to 2 from backups at block 4. It returns their leader, and the heads of lost block 8.
+func startOutdatedReplicas(t *testing.T, replicaCount int) (_ *replicaFixture, leader int, lost ledgerapi.SignedHeads) {
+	f := startReplicas(t, replicaCount, service.Config{})
 	f.extendAndStop(f.indexes...)
 	backups := []string{copyDirectory(t, f.Directories[0]), copyDirectory(t, f.Directories[1]), copyDirectory(t, f.Directories[2])}
 	f.Start(f.indexes...)
 	f.waitForRoles()
 	f.produceBlocks(4)
-	lost := f.fetchHeads(6, 7, 8)
+	lost = f.fetchHeads(6, 7, 8)
 	f.Stop(f.indexes...)
 	copy(f.Directories, backups)
 	f.Reboot(0, 1, 2)
@@ -77,13 +80,43 @@ func TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers(t *testing.T) {
 		require.Value(f.recoverReplica(index))
 	}
 	f.Start(0, 1, 2)
-	f.useReplica(f.WaitForLeader(0, 1, 2))
+	leader = f.WaitForLeader(0, 1, 2)
+	f.useReplica(leader)
+	return f, leader, lost
+}
+
+func TestLeaderOfThreeReplicasPassesLostHeadsToItsFollowers(t *testing.T) {
+	expectLostHeadsOnFollowers(t, 3)
+}
+
+func TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers(t *testing.T) {
+	expectLostHeadsOnFollowers(t, 5)
+}
+
+func expectLostHeadsOnFollowers(t *testing.T, replicaCount int) {
+	f, _, lost := startOutdatedReplicas(t, replicaCount)
 	require.Equal(t, true, f.Client.ShowHeads(t.Context(), lost) != nil)
-	for index, directory := range backups {
+	for index, directory := range f.Directories[:3] {
 		_, err := f.waitForExit(index)
 		require.ErrorContains(t, err, "lacks published blocks")
 		require.Equal(t, lost, require.Value(service.LoadSignedHeads(filepath.Join(directory, "lost-heads.json"))))
 	}
+}
+
+// LEDGER-130 is open if no follower receives the proof, because a leader that has exited shows it to nobody.
+func TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock(t *testing.T) {
+	f, leader, lost := startOutdatedReplicas(t, 3)
+	followers := []int{(leader + 1) % 3, (leader + 2) % 3}
+	f.Stop(followers...)
+	require.NoError(t, f.DecideLostHeads(lost, time.Now()))
+	f.Stop(leader)
+	require.Equal(t, true, f.hasLostHeads())
+
+	f.Start(followers...)
+	t.Log("if no block follows, LEDGER-130 no longer shows; make this a regression test, and remove its row from README.md")
+	f.useReplica(f.WaitForLeader(followers...))
+	require.Equal(t, 5, f.produceBlocks(1).Height)
+	t.Log("expected failure LEDGER-130: final block 5 was replaced")
 }
 
 // startBranchWithEqualTerm leaves replica 2 stopped with four blocks that replicas 0 and 1 lack. Their leader has the term of those blocks.
