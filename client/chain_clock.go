@@ -8,6 +8,9 @@ import (
 // heightToleranceBlocks is the lag above which an honest node marks its answers as stale.
 const heightToleranceBlocks = 3
 
+// standardIntervalMs is the block interval for which the exchange is designed.
+const standardIntervalMs = 3000
+
 // clockReading is one node's head and block interval. An intervalMs of 0 is unknown.
 type clockReading struct {
 	height, intervalMs uint64
@@ -21,6 +24,22 @@ func (r clockReading) computeHeight(now time.Time, intervalMs uint64) uint64 {
 		height += uint64(now.Sub(r.receiptTime).Milliseconds()) / intervalMs
 	}
 	return height
+}
+
+// hasShortBlocks reports whether a node that is not stale can lag by more than heightToleranceBlocks. A node behind a
+// lagging mirror becomes stale after a number of seconds, not of blocks.
+func (r clockReading) hasShortBlocks() bool {
+	return r.intervalMs != 0 && r.intervalMs < standardIntervalMs
+}
+
+// contradictsHeight reports whether no delay explains the difference between r and height, which was requested after startTime
+// and received before r was requested.
+func (r clockReading) contradictsHeight(height uint64, startTime time.Time) bool {
+	if r.height <= height {
+		return height-r.height > heightToleranceBlocks
+	}
+	// A ledger without an interval can produce any number of blocks meanwhile.
+	return r.intervalMs != 0 && r.height-height > heightToleranceBlocks+1+uint64(r.receiptTime.Sub(startTime).Milliseconds())/r.intervalMs
 }
 
 // clockValue is a height or a block interval. It is confirmed if no single node can have falsified it.

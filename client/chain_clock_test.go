@@ -32,6 +32,9 @@ const (
 	slowClock clockNode = "slow"
 	// laggingClock lacks heightToleranceBlocks blocks, and is not stale.
 	laggingClock clockNode = "lagging"
+	// mirroredClock lacks more blocks, is not yet stale, and gets no answer from the ledger in time.
+	mirroredClock clockNode = "mirrored"
+	// staleClock and haltedClock can read the ledger.
 	staleClock   clockNode = "stale"
 	haltedClock  clockNode = "halted"
 	silentClock  clockNode = "silent"
@@ -71,6 +74,10 @@ func (n clockNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, errConnection
 	case laggingClock:
 		status.Height -= heightToleranceBlocks
+	case mirroredClock:
+		if status.Height -= 10; request.URL.Query().Has("fresh") {
+			return nil, errConnection
+		}
 	case staleClock:
 		status.Height, status.Stale = 500, true
 	case haltedClock:
@@ -84,6 +91,9 @@ func (n clockNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	default:
 	}
 	network.AsOf, network.GenesisHash, network.CustodyAddress = status.AsOf, status.GenesisHash, ledger.Address{9}
+	if path.Dir(request.URL.Path) == "/v1/blocks" {
+		return newJSONResponse(http.StatusOK, api.Block{Checkpoint: protocol.Checkpoint{BlockHash: ledger.Hash{4}}, Final: true})
+	}
 	switch path.Base(request.URL.Path) {
 	case "status":
 		return newJSONResponse(http.StatusOK, status)
@@ -145,7 +155,7 @@ func getUnsignedTransaction(_ *api.TransactionLookup, err error) (*ledger.Transa
 
 func TestDeadlinesWithEveryCombinationOfNodes(t *testing.T) {
 	for _, list := range listClockCombinations() {
-		honestCount := countClockNodes(list, currentClock, slowClock, laggingClock)
+		honestCount := countClockNodes(list, currentClock, slowClock, laggingClock, staleClock, haltedClock)
 		isFirstHonest := countClockNodes(list[:1], postponingClock, hasteningClock) == 0
 		isAlone := countClockNodes(list, foreignClock) == len(list)-1
 		runWithClockNodes(t, clockNodeURLs[:len(list)], func(index int) clockNode { return list[index] }, func(t *testing.T, trader *Trader, nodes clockNodes) {
@@ -156,12 +166,29 @@ func TestDeadlinesWithEveryCombinationOfNodes(t *testing.T) {
 					t.Errorf("%v: the %s counts from block %d at block %d", list, use, height, nodes.getTrueHeight())
 				}
 			}
-			// checkConfirmation reports whether a call that needs a second node must have used true values.
-			checkConfirmation := func(use string, voterCount int, err error) bool {
-				if isExpected := voterCount > 1 || isAlone; isExpected != (err == nil) || (err != nil && !errors.Is(err, ErrUnavailable)) {
+			// checkError reports whether a call has succeeded.
+			checkError := func(use string, isSuccessExpected bool, err error) bool {
+				if isSuccessExpected != (err == nil) || (err != nil && !errors.Is(err, ErrUnavailable)) {
 					t.Errorf("%v: the %s returned the error %v", list, use, err)
 				}
-				return err == nil && (isFirstHonest || !isAlone)
+				return err == nil
+			}
+			// checkDeadline checks a transaction that needs a second node or an anchor.
+			checkDeadline := func(use string, transaction *ledger.Transaction, err error, startHeight uint64, getHeight func() uint64) {
+				isDisputed := honestCount == 1 && countClockNodes(list, postponingClock, hasteningClock) == 1
+				switch {
+				case isDisputed && errors.Is(err, ErrUnavailable): // It succeeds only if the ledger's progress ends the dispute.
+				case !checkError(use, true, err):
+				case honestCount < 2 && !isAlone && (transaction.Anchor.Hash.IsZero() || transaction.Anchor.Height+ledger.FinalityDepth < getHeight()):
+					t.Errorf("%v: the %s counts from block %d with the anchor %v", list, use, getHeight(), transaction.Anchor)
+				case honestCount > 1 && !transaction.Anchor.Hash.IsZero():
+					t.Errorf("%v: the confirmed %s has an anchor", list, use)
+				case isDisputed && !isFirstHonest:
+					// The liar can stay within the tolerance of the honest vote.
+					checkHeight(use, max(getHeight()-heightToleranceBlocks, min(getHeight(), startHeight)), startHeight)
+				case honestCount > 0:
+					checkHeight(use, getHeight(), startHeight)
+				}
 			}
 
 			// The first call waits only for two silent nodes, or for one and a vote against the claim. The second waits for none.
@@ -183,19 +210,19 @@ func TestDeadlinesWithEveryCombinationOfNodes(t *testing.T) {
 			if intervalMs := require.Value(trader.GetBlockIntervalMs(t.Context(), false)); intervalMs != clockIntervalMs && (isFirstHonest || honestCount > 1) {
 				t.Errorf("%v: the interval of a switch is %d ms", list, intervalMs)
 			}
-			if intervalMs, err := trader.GetBlockIntervalMs(t.Context(), true); checkConfirmation("interval", honestCount, err) && intervalMs != clockIntervalMs {
+			intervalMs, err := trader.GetBlockIntervalMs(t.Context(), true)
+			if checkError("interval", honestCount > 1 || isAlone, err) && honestCount > 0 && intervalMs != clockIntervalMs {
 				t.Errorf("%v: the interval of a grant is %d ms", list, intervalMs)
 			}
 
 			startHeight := nodes.getTrueHeight()
-			if grant, err := getUnsignedTransaction(trader.GrantTradeKey(t.Context(), ledger.Address{2}, 10)); checkConfirmation("grant", honestCount, err) {
-				checkHeight("grant", require.Value(protocol.DecodeOperation(grant.Operations[0].Data)).(protocol.GrantTradeKey).ExpiryHeight-10, startHeight)
-			}
+			grant, err := getUnsignedTransaction(trader.GrantTradeKey(t.Context(), ledger.Address{2}, 10))
+			checkDeadline("grant", grant, err, startHeight, func() uint64 {
+				return require.Value(protocol.DecodeOperation(grant.Operations[0].Data)).(protocol.GrantTradeKey).ExpiryHeight - 10
+			})
 			startHeight = nodes.getTrueHeight()
 			withdrawal, err := getUnsignedTransaction(trader.Execute(t.Context(), protocol.Withdraw{Amount: 1}))
-			if checkConfirmation("file", honestCount+countClockNodes(list, staleClock, haltedClock), err) {
-				checkHeight("file", withdrawal.ExpiryHeight-OfflineExpiryBlocks, startHeight)
-			}
+			checkDeadline("file", withdrawal, err, startHeight, func() uint64 { return withdrawal.ExpiryHeight - OfflineExpiryBlocks })
 			require.Value(getUnsignedTransaction(trader.CancelAllAfter(t.Context(), 10)))
 			require.Value(getUnsignedTransaction(trader.Execute(t.Context(), protocol.CancelAll{})))
 		})
@@ -273,11 +300,23 @@ func TestSwitchIgnoresTheFalseHeightOfTheLastNode(t *testing.T) {
 	})
 }
 
-// TestLaggingVotesShortenNoPeriod is an expected failure: CLIENT-135.
+// CLIENT-135: gateways behind a lagging mirror agree on an old head.
 func TestLaggingVotesShortenNoPeriod(t *testing.T) {
-	now := time.Now()
-	current, lagging := clockReading{24, clockIntervalMs, now}, clockReading{19, clockIntervalMs, now}
-	if height, _ := decideClock(current, []clockReading{current, lagging, lagging}, now); height.value+heightToleranceBlocks >= current.height {
-		t.Fatalf("decideClock returned block %d, but CLIENT-135 is marked as expected to fail", height.value)
+	for _, list := range [][]clockNode{{currentClock, mirroredClock, mirroredClock}, {mirroredClock, mirroredClock, slowClock, slowClock}} {
+		runWithClockNodes(t, clockNodeURLs[:len(list)], func(index int) clockNode { return list[index] }, func(t *testing.T, trader *Trader, nodes clockNodes) {
+			startHeight := nodes.getTrueHeight()
+			if height := require.Value(trader.GetCurrentHeight(t.Context())); height < startHeight {
+				t.Errorf("%v: the height is %d, expected at least %d", list, height, startHeight)
+			}
+		})
 	}
+}
+
+// TestLagOfTheOnlyNodeShortensNoPeriod is an expected failure: the open part of CLIENT-135.
+func TestLagOfTheOnlyNodeShortensNoPeriod(t *testing.T) {
+	runWithClockNodes(t, clockNodeURLs[:1], func(int) clockNode { return mirroredClock }, func(t *testing.T, trader *Trader, nodes clockNodes) {
+		if height, err := trader.GetCurrentHeight(t.Context()); err != nil || height+heightToleranceBlocks >= nodes.getTrueHeight() {
+			t.Fatalf("GetCurrentHeight returned %d, %v, but CLIENT-135 is marked as expected to fail", height, err)
+		}
+	})
 }

@@ -184,7 +184,16 @@ func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior)
 				account.PendingSequences[lane] += 2
 			}
 		}
-		return &api.LedgerAccount{Exists: account.Exists, Sequences: account.Sequences, PendingSequences: account.PendingSequences}
+		return &api.LedgerAccount{Exists: account.Exists, Height: account.Height, Sequences: account.Sequences, PendingSequences: account.PendingSequences}
+	}
+	if path.Dir(request.URL.Path) == "/v1/blocks" {
+		m.base.mutex.Lock()
+		defer m.base.mutex.Unlock()
+		block := api.Block{Checkpoint: protocol.Checkpoint{BlockHash: ledger.Hash{1}}, Final: true} // A node invents a block that it lacks.
+		if stored, found := m.base.simulator.GetBlock(require.Value(strconv.ParseUint(path.Base(request.URL.Path), 10, 64))); found {
+			block.BlockHash = stored.Hash
+		}
+		return block
 	}
 	switch path.Base(request.URL.Path) {
 	case lostTransactionID.String():

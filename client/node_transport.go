@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -99,6 +100,8 @@ type sendOptions struct {
 	checkOutcome func(*api.TransactionLookup) error
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
 	precondition func(*tracker) error
+	// anchor, unless it is zero, is the transaction's anchor.
+	anchor ledger.BlockRef
 }
 
 func (t *nodeTransport) submitEntries(ctx context.Context, entries []*entry) {

@@ -41,6 +41,7 @@ func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address
 		return nil, err
 	}
 	t.referenceHeight, t.referenceTime = t.network.Height, time.Now()
+	t.claimedIntervalMs.Store(t.network.BlockIntervalMs)
 	info := ledger.Info{ChainID: t.network.ChainID, BlockIntervalMs: t.network.BlockIntervalMs}
 	t.sender, err = newSender(ctx, nodes.NewRelay(t.network), info, options.SenderOptions)
 	if err != nil {
@@ -54,8 +55,9 @@ func (t *Trader) readFreshAccount(ctx context.Context, address ledger.Address) (
 	return t.getRetryingClient().readLedgerAccount(ctx, address, true)
 }
 
-// requestSignature returns the *SignatureRequiredError of request, or the error that prevents building it.
-func (t *Trader) requestSignature(ctx context.Context, request Request) error {
+// requestSignature returns the *SignatureRequiredError of request, or the error that prevents building it. anchor may be zero.
+func (t *Trader) requestSignature(ctx context.Context, request Request, anchor ledger.BlockRef) error {
+	startTime := time.Now()
 	account, err := t.readFreshAccount(ctx, t.keyAddress)
 	if err != nil {
 		return err
@@ -64,14 +66,17 @@ func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 		return t.newUnknownAccountError()
 	}
 	// A cancellation, a revocation or a switch must be possible through the last node.
-	needsSecondNode := !api.IsUrgent(request.Operations) || hasPayment(request.Operations)
-	query := clockQuery{claim: t.newClaim(account.Height), needsSecondNode: needsSecondNode, readsLedger: true}
-	if account.Height, err = t.resolveClock(ctx, query); err != nil {
+	needsEvidence := !api.IsUrgent(request.Operations) || hasPayment(request.Operations)
+	height, err := t.resolveClock(ctx, clockQuery{claim: t.newClaim(account.Height), startTime: startTime, needsEvidence: needsEvidence})
+	if err != nil {
 		return err
+	}
+	if anchor.Hash.IsZero() || height.anchor.Height > anchor.Height { // The higher block proves both heights.
+		anchor = height.anchor
 	}
 	transaction := ledger.Transaction{
 		Sender: t.keyAddress, Lane: request.Lane, Sequence: account.PendingSequences[request.Lane],
-		AuthorityVersion: account.AuthorityVersion, ExpiryHeight: account.Height + OfflineExpiryBlocks,
+		AuthorityVersion: account.AuthorityVersion, ExpiryHeight: height.value + OfflineExpiryBlocks, Anchor: anchor,
 		Operations: request.Operations,
 	}
 	return &SignatureRequiredError{File: &TransactionFile{

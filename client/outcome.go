@@ -92,7 +92,7 @@ func (e *UnconfirmedError) Unwrap() error { return e.Cause }
 
 func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendOptions) (*api.TransactionLookup, error) {
 	if t.key == nil {
-		return nil, t.requestSignature(ctx, request)
+		return nil, t.requestSignature(ctx, request, options.anchor)
 	}
 	var entries []*entry
 	if options.canShed {
@@ -160,7 +160,7 @@ func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.Transact
 	if sent.checkOutcome == nil || outcome.Inclusion == nil {
 		return &outcome, findRejection(&outcome)
 	}
-	if err = sent.checkOutcome(&outcome); errors.Is(err, errUncheckedSwitch) {
+	if err = sent.checkOutcome(&outcome); errors.Is(err, errUncheckedSwitch) || errors.Is(err, errDisputedSwitch) {
 		return nil, sent.newUnconfirmedError(err)
 	}
 	return &outcome, err

@@ -90,7 +90,8 @@ func (s *Sender) applyRefusal(e *entry, refused *RefusedError, headHeight uint64
 		} else {
 			s.tracker.fail(e, e.newUnconfirmedError(cause))
 		}
-	case isKeyShared || slices.Contains(chainCodes, refused.Code):
+	// The height of a false anchor may never become final, so only a no-op frees its lane.
+	case slices.Contains(chainCodes, refused.Code) && (refused.Code != ledger.SubmitUnknownAnchor || e.key == nil), isKeyShared:
 	case e.key == nil || refused.Code == ledger.SubmitUnknownAccount:
 		s.tracker.fail(e, e.newUnconfirmedError(fmt.Errorf("%s; a copy of it can execute once that cause ends", refused.Error())))
 	case !e.isDisplaced || headHeight != e.fillerHeight:

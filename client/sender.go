@@ -86,7 +86,7 @@ type Sender struct {
 	options       SenderOptions
 	blockInterval time.Duration
 	transport     transport
-	// salt is the ExpiryHeight of every transaction. Without it, equal requests that two processes
+	// salt is the ExpiryHeight of every transaction without an anchor. Without it, equal requests that two processes
 	// send with one key would share an id, and both would take one execution for their own.
 	salt     uint64
 	capacity *semaphore.Weighted
@@ -224,6 +224,9 @@ func (s *Sender) sendRequests(ctx context.Context, delivery nodeDelivery, reques
 	entries, err := s.trackEntries(ctx, addresses, delivery.precondition, func(t *tracker, index int) *entry {
 		added := t.addRequest(addresses[index], requests[index], s.salt)
 		added.nodeDelivery = delivery
+		if anchor := delivery.anchor; !anchor.Hash.IsZero() {
+			added.transaction.Anchor, added.transaction.ExpiryHeight = anchor, anchor.Height+ledger.FinalityDepth+anchoredExpiryBlocks
+		}
 		return added
 	})
 	if err == nil {

@@ -53,5 +53,6 @@ func (s *Sender) fillLane(ctx context.Context, blocked *entry, firstSequence uin
 func (s *Sender) signFiller(blocked *entry, sequence uint64) *ledger.SignedTransaction {
 	filler := blocked.transaction
 	filler.Sequence, filler.Operations = sequence, protocol.WrapOperations(protocol.NoOp{})
+	filler.Anchor, filler.ExpiryHeight = ledger.BlockRef{}, s.salt // Those of blocked may be the cause of its refusal.
 	return ledger.SignTransaction(s.chainID, filler, blocked.key)
 }

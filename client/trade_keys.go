@@ -27,6 +27,10 @@ var ErrUnusedAccount = errors.New("the key's own address has never had an order"
 // errUncheckedSwitch is the cause of an *UnconfirmedError for a switch whose check got no answer.
 var errUncheckedSwitch = errors.New("the change of the switch has executed, but no node says whether its address is the trading account")
 
+// errDisputedSwitch is the cause of an *UnconfirmedError for a switch whose period may be wrong.
+var errDisputedSwitch = errors.New("the switch is set, but the nodes disagree on the height or the block interval from which its period was " +
+	"computed; list a third node, or only one that you trust")
+
 // switchCheckRetryBudget is short, because longer retries could delay the next renewal of the switch, or a rejection.
 const switchCheckRetryBudget = 1500 * time.Millisecond
 
@@ -91,7 +95,7 @@ func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCou
 	if err := t.checkControls(ctx); err != nil {
 		return nil, err
 	}
-	height, err := t.getDeadlineHeight(ctx, true)
+	height, err := t.resolveHeight(ctx, true)
 	if err != nil {
 		return nil, err
 	}
@@ -99,8 +103,10 @@ func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCou
 	if len(creation) > 0 && creation[0].Transfer != nil {
 		lane = protocol.LaneTransfer // A transfer may wait for the ledger's transfer cap, and must not delay the owner's cancels.
 	}
-	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: height + uint64(blockCount)}
-	return t.ExecuteRequest(ctx, t.selectTradeKeyLane(key, lane), append(protocol.WrapOperations(grant), creation...)...)
+	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: height.value + uint64(blockCount)}
+	request := Request{Key: t.key, Lane: t.selectTradeKeyLane(key, lane), Operations: append(protocol.WrapOperations(grant), creation...)}
+	defer t.endPreflightReuse()
+	return t.executeOnExchange(ctx, request, sendOptions{anchor: height.anchor})
 }
 
 // buildAccountCreation returns the operation that creates the ledger account of address, or nothing if it exists.
@@ -170,18 +176,19 @@ func (t *Trader) selectTradeKeyLane(key ledger.Address, defaultLane uint8) uint8
 // CancelAllAfter sets the dead-man switch: unless it is set again, the exchange cancels all of the account's
 // orders once blockCount more blocks have passed. A blockCount of 0 turns the switch off. It returns
 // ErrUnusedAccount if it has set the switch of a trade-only key's own address, which protects no order, and an
-// *UnconfirmedError if no node says whether that applies.
+// *UnconfirmedError if no node says whether that applies, or if the switch is set from a value that a node disputes.
 func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.TransactionLookup, error) {
 	if err := t.checkControls(ctx); err != nil {
 		return nil, err
 	}
 	var schedule protocol.ScheduleCancelAll
+	var height, interval *survey
 	if blockCount > 0 {
-		height, err := t.GetCurrentHeight(ctx)
-		if err != nil {
+		var err error
+		if height, err = t.resolveHeight(ctx, false); err != nil {
 			return nil, err
 		}
-		schedule.Height = height + uint64(blockCount) + 1
+		schedule.Height, interval = height.value+uint64(blockCount)+1, t.intervalSurvey.Swap(nil)
 	}
 	defer t.endPreflightReuse()
 	return t.executeOperations(ctx, sendOptions{checkOutcome: func(outcome *api.TransactionLookup) error {
@@ -189,6 +196,9 @@ func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.Tr
 			return t.explainUnusedAccount(ctx, rejection)
 		}
 		isUnused, readErr := t.isAccountUnused(ctx, t.getSwitchCheckClient())
+		if !isUnused && (height.isDisputed() || interval.isDisputed()) {
+			return errDisputedSwitch
+		}
 		return newUnusedSwitchError(t.Address(), isUnused, readErr)
 	}}, schedule)
 }

@@ -48,6 +48,10 @@ type Trader struct {
 	isKnownUsed atomic.Bool
 	// voters has an element for each node.
 	voters []voter
+	// claimedIntervalMs is the last block interval that the selected node has reported, and confirmedIntervalMs the last that two have.
+	claimedIntervalMs, confirmedIntervalMs atomic.Uint64
+	// intervalSurvey is the source of the last result of GetBlockIntervalMs, until CancelAllAfter takes it.
+	intervalSurvey atomic.Pointer[survey]
 
 	mutex sync.Mutex
 	// observedHeight is the newest block that an outcome has reflected.

@@ -20,7 +20,7 @@ func TestOneDisputingNodeStopsAGrantButNoSwitch(t *testing.T) {
 		// The wait for the silent node lasts one block.
 		require.Equal(t, protocol.WrapOperations(protocol.ScheduleCancelAll{Height: 112}), f.base.executed[0].Operations)
 		_, err := f.GrantTradeKey(t.Context(), newTestKey(1).Address(), 10)
-		require.ErrorContains(t, err, errNoSecondNode.Error())
+		require.ErrorContains(t, err, "another answer contradicts it")
 	})
 }
 
@@ -31,7 +31,7 @@ func TestOverstatedHeightIsNotRevisedToTheSameNodesHead(t *testing.T) {
 	})
 }
 
-// reportHeads sets the height in each node's status and preflight. A node with head 0 does not answer.
+// reportHeads sets the height in each node's status, preflight and ledger accounts. A node with head 0 does not answer.
 func (f *traderFixture) reportHeads(heads [3]uint64) {
 	f.alterResource = func(request *http.Request, resource any) any {
 		head := heads[require.Value(strconv.Atoi(request.URL.Host))]
@@ -44,6 +44,9 @@ func (f *traderFixture) reportHeads(heads [3]uint64) {
 			resource.Height = head
 			return resource
 		case api.Preflight:
+			resource.Height = head
+			return resource
+		case *api.LedgerAccount:
 			resource.Height = head
 			return resource
 		default:
