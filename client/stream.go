@@ -42,7 +42,7 @@ type Subscription struct {
 
 // Subscribe streams the messages of subscriptions. When a connection fails it resumes each topic
 // after its last message, on the next node, so no update is lost or repeated. The messages of a node that is not
-// current have Stale set.
+// known to be current have Stale set.
 //
 // The iteration ends with an error: the cause of ctx's end, or an *api.Error for a topic that a
 // node refuses. A node that has just loaded a snapshot cannot resume older cursors, so the error is
@@ -149,8 +149,10 @@ func (c *Client) streamFromNode(
 	statusCtx, cancelStatus := context.WithTimeout(ctx, nodeRequestTimeout)
 	status := c.fetchNodeStatus(statusCtx, index)
 	cancelStatus()
-	health.isStale.Store(status.State != "" && !isSelectable(status))
-	if health.isStale.Load() && (status.Height < yieldedHeight || c.selectReplacement(ctx, index)) {
+	// A node whose status request has failed, as above its rate limit, counts as stale until it reports a status.
+	isStatusKnown := status.State != ""
+	health.isStale.Store(!isSelectable(status))
+	if isStatusKnown && health.isStale.Load() && (status.Height < yieldedHeight || c.selectReplacement(ctx, index)) {
 		return errStale // A snapshot ignores the cursor, so it would replace a newer value.
 	}
 	connection, err := c.dialStream(ctx, c.nodes.urls[index])
@@ -167,6 +169,9 @@ func (c *Client) streamFromNode(
 	_, yieldsStatus := cursors[api.TopicStatus]
 	if !yieldsStatus && len(topics) < streamTopicCountMax {
 		topics = append(topics, api.TopicStatus)
+	}
+	if statusIndex := slices.Index(topics, api.TopicStatus); statusIndex > 0 && !isStatusKnown {
+		topics[0], topics[statusIndex] = topics[statusIndex], topics[0] // Its answer should precede the snapshots.
 	}
 	for _, topic := range topics {
 		request := api.StreamRequest{Type: api.RequestSubscribe, Topic: topic, Cursor: cursors[topic]}

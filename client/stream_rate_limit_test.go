@@ -8,19 +8,23 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
-// This is the expected failure of CLIENT-150: Stale must be true.
-func TestExpectedFailureStreamMarksAStaleNodeWhoseStatusIsRateLimited(t *testing.T) {
-	staleNode := newStreamNode(func() bool { return true }, api.StreamMessage{Type: api.MessageSnapshot})
+// CLIENT-150: the 429 counted as a current status.
+func TestStreamIsMarkedStaleUntilARateLimitedNodeReportsItsStatus(t *testing.T) {
+	book := api.StreamMessage{Type: api.MessageSnapshot}
+	streamNode := newStreamNode(nil, book, api.StreamMessage{Topic: api.TopicStatus, Status: &api.Status{State: api.StateLive}}, book)
 	nodes := startNodes(t, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == statusPath {
 			writer.WriteHeader(http.StatusTooManyRequests)
 			return
 		}
-		staleNode(writer, request)
+		streamNode(writer, request)
 	})
+	var marks []bool
 	for message, err := range nodes.Subscribe(t.Context(), Subscription{}) {
 		require.NoError(t, err)
-		require.Equal(t, false, message.Stale)
-		break
+		if marks = append(marks, message.Stale); len(marks) == 2 {
+			break
+		}
 	}
+	require.Equal(t, []bool{true, false}, marks)
 }
