@@ -23,20 +23,19 @@ func TestStatementAndReservesDescribeDeposit(t *testing.T) {
 	s.requireOutput(0, "reserves", `COIN +80.000 +80.000 +0.000.*worth 20.000 KAL.*covers 100.00%`)
 }
 
-func TestStatementOfAnOpenPeriodRequiresTheCurrentHeight(t *testing.T) {
+// CLIENT-191: no honest node reaches a min_height that one node has overstated.
+func TestStatementDependsOnNoHeightOfOneNode(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/status" {
-			fmt.Fprint(writer, `{"state":"live","height":70}`)
+			fmt.Fprint(writer, `{"state":"live","height":1000070}`)
 			return
 		}
 		writer.Header().Set("Content-Type", "text/csv")
 		fmt.Fprintf(writer, "time,height,%s\n", request.URL.Query().Get("min_height"))
 	}))
 	defer node.Close()
-	for end, expected := range map[string]string{"2999-12-31": "time,height,70\n", "2020-01-02": "time,height,\n"} {
-		_, stdout, _ := runLine(fmt.Sprintf("statement %s --from 2020-01-01 --to %s --node %s", ledger.Address{1}, end, node.URL))
-		require.Equal(t, expected, stdout)
-	}
+	_, stdout, _ := runLine(fmt.Sprintf("statement %s --from 2020-01-01 --to 2999-12-31 --node %s", ledger.Address{1}, node.URL))
+	require.Equal(t, "time,height,\n", stdout)
 }
 
 func TestListsOfAPrunedNodeAreMarked(t *testing.T) {

@@ -35,9 +35,6 @@ ends just before --to. If the node has pruned the period, it replays the ledger,
 		if err != nil {
 			return err
 		}
-		if status, err := nodes.SelectLiveNode(command.Context()); err == nil && status.State == api.StateLive && end.After(time.Now()) {
-			nodes = nodes.WithMinHeight(status.Height) // An earlier command's replay may lack blocks that are final by now.
-		}
 		encoded, err := nodes.ExportStatement(command.Context(), address, *start, *end, func(progress api.StatementProgress) {
 			printNotice(command, "The node has replayed block %d of at most %d", progress.ReplayedHeight, progress.FinalHeight)
 		})

@@ -6,8 +6,11 @@
 
 **Cause:** A request joined any replay of the same period, and only `min_height` discarded its result (API-8).
 
-**Fix:** Once the period has ended, the node discards a replay that started earlier. For a period that has not ended, the CLI sends the node's height as `min_height`.
+**Fix:** The node adds the blocks that became final since the replay's start from its history, and checks that the balances reconcile. That covers every client.
+If it has pruned those too, it repeats the replay for a period that has ended since, and otherwise answers with the replay's last block, which the closing rows name.
 
-**Cost:** A second replay.
+**Failed attempt:** The CLI sent the node's height as `min_height`. A tester found that TypeScript still lacked the deposit, and CLIENT-191.
 
-**Test:** `TestStatementOfAnEndedPeriodIsNotAReplayFromBeforeItsEnd` fails without the node's fix, and `TestStatementOfAnOpenPeriodRequiresTheCurrentHeight` without the CLI's.
+**Cost:** A read of the history after a replay.
+
+**Tests:** `TestStatementOfAnEndedPeriodIsNotAReplayFromBeforeItsEnd` and `TestStatementOfAnOpenPeriodHasTheBlocksAfterTheStartOfItsReplay` fail without the fix. The tester's TypeScript script passes.

@@ -11,3 +11,4 @@
 **Cost:** A replica of an earlier release names no hash, so the race remains until it is upgraded.
 
 **Tests:** `TestReservesRefuseTheBalanceOfAnotherBranch`. A later check removed the fix and saw the failure.
+A gateway that read only a follower replica gave 961 exact answers, and no other, during 30 forks that dropped transactions.

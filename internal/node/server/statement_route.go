@@ -81,7 +81,7 @@ type statementReplay struct {
 	period    statementPeriod
 	// finished is closed once result and err are set.
 	finished chan struct{}
-	result   []byte
+	result   *statement.Statement
 	err      error
 }
 
@@ -131,7 +131,7 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 	if err != nil {
 		return err
 	}
-	encoded, err := s.readStatement(ctx, work, period)
+	encoded, err := s.readStatement(ctx, work, period, nil)
 	timeout := time.After(s.options.waitTimeout)
 	for needsReplay := errors.Is(err, statement.ErrPruned); needsReplay; {
 		replay, startErr := s.joinReplay(work, getClient(ctx).key, input.getRequest(), period)
@@ -140,11 +140,17 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 		}
 		select {
 		case <-replay.finished:
-			encoded, err = replay.result, replay.err
+			var isCurrent bool
+			if err = replay.err; err == nil {
+				// The replay stays available for the client's retry.
+				if encoded, isCurrent, err = s.completeReplay(ctx, work, replay, period); err != nil && !errors.Is(err, statement.ErrTooLarge) {
+					return err
+				}
+			}
 			work.releaseReplay(replay)
 			// A replay that started before min_height, or before the end of the period, may lack blocks that are final by then.
-			needsReplay = (replay.period.anchor.Block.Height < input.MinHeight && replay.period.ToMs < period.ToMs) ||
-				(period.hasEnded && !replay.period.hasEnded)
+			needsReplay = !isCurrent && ((replay.period.anchor.Block.Height < input.MinHeight && replay.period.ToMs < period.ToMs) ||
+				(period.hasEnded && !replay.period.hasEnded))
 		case <-timeout:
 			httpserve.WriteJSON(writer, http.StatusAccepted,
 				api.StatementProgress{ReplayedHeight: replay.height.Load(), FinalHeight: replay.period.finalHeight})
@@ -210,7 +216,22 @@ func (i *statementInput) resolvePeriod(r *historyReader) (statementPeriod, error
 	return period, nil
 }
 
-func (s *Server) readStatement(ctx context.Context, work *statements, period statementPeriod) ([]byte, error) {
+// completeReplay encodes the result of replay, and adds from the history the blocks of period that have become final since its
+// start. isCurrent is false if it has added none, as when retention is shorter than the replay.
+func (s *Server) completeReplay(
+	ctx context.Context, work *statements, replay *statementReplay, period statementPeriod,
+) (encoded []byte, isCurrent bool, err error) {
+	if !replay.period.hasEnded && period.finalHeight > replay.period.finalHeight {
+		period.FromMs = replay.period.ToMs
+		if encoded, err = s.readStatement(ctx, work, period, replay.result); !errors.Is(err, statement.ErrPruned) {
+			return encoded, true, err
+		}
+	}
+	return replay.result.EncodeCSV(&s.options.Genesis.Catalog), false, nil
+}
+
+// readStatement reads period from the history. Unless earlier is nil, the result is earlier extended by period.
+func (s *Server) readStatement(ctx context.Context, work *statements, period statementPeriod, earlier *statement.Statement) ([]byte, error) {
 	waitCtx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
 	defer cancel()
 	if work.reading.Acquire(waitCtx, 1) != nil {
@@ -218,6 +239,9 @@ func (s *Server) readStatement(ctx context.Context, work *statements, period sta
 	}
 	defer work.reading.Release(1)
 	result, err := statement.ReadHistory(ctx, s.history, s.options.Gate, s.options.Genesis, period.Request, period.anchor)
+	if err == nil && earlier != nil {
+		result, err = earlier.Extend(result)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -265,14 +289,10 @@ func (w *statements) releaseReplay(finished *statementReplay) {
 	}
 }
 
-func (s *Server) replayStatement(ctx context.Context, period statementPeriod, observeHeight func(uint64)) ([]byte, error) {
+func (s *Server) replayStatement(ctx context.Context, period statementPeriod, observeHeight func(uint64)) (*statement.Statement, error) {
 	replayer, err := s.newReplayer(s.options.Genesis.Start.Height)
 	if err != nil {
 		return nil, render.NewError(api.CodeHistoryUnavailable, "this node cannot start a replay; retry or use another node")
 	}
-	result, err := statement.Replay(ctx, replayer, period.Request, period.finalHeight, observeHeight)
-	if err != nil {
-		return nil, err
-	}
-	return result.EncodeCSV(&s.options.Genesis.Catalog), nil
+	return statement.Replay(ctx, replayer, period.Request, period.finalHeight, observeHeight)
 }

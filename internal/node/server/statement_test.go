@@ -197,7 +197,7 @@ func TestStatementThatADiskFaultPreventsIsUnavailable(t *testing.T) {
 			}
 			return nil
 		}))
-		_, err := n.server.readStatement(t.Context(), &statements{reading: semaphore.NewWeighted(1)}, period)
+		_, err := n.server.readStatement(t.Context(), &statements{reading: semaphore.NewWeighted(1)}, period, nil)
 		require.Equal(t, true, err == nil || hasCode(convertStatementError(err), api.CodeHistoryUnavailable))
 		return err != nil
 	})
@@ -234,4 +234,31 @@ func TestStatementOfAnEndedPeriodIsNotAReplayFromBeforeItsEnd(t *testing.T) {
 	}
 	n.backfillMutex.Unlock()
 	require.Equal(t, true, strings.Contains(string(pollStatement(http.StatusOK).body), computeID(deposit).String()))
+}
+
+// API-121: a request without min_height joins the replay of an earlier client.
+func TestStatementOfAnOpenPeriodHasTheBlocksAfterTheStartOfItsReplay(t *testing.T) {
+	source := startTestNode(t)
+	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
+	n := startPrunedNode(t, source.Network, withShortWaitTimeout)
+	n.waitForCompleteHistory()
+	pollStatement := func(statusCode int) (response testResponse) {
+		waittest.WaitUntil(t, "the history has the head", func() bool { return n.server.getHistoryHeight() == n.getHeadRef().Height })
+		waittest.WaitUntil(t, "the statement has the expected status", func() bool {
+			response = n.sendRequest(http.MethodGet, fmt.Sprintf("/v1/accounts/%s/statement", buyer), "")
+			return response.statusCode == statusCode
+		})
+		return response
+	}
+	n.backfillMutex.Lock()
+	pollStatement(http.StatusAccepted)
+	deposit := n.NewDeposit(buyer, replaytest.Coin, 777_000, "")
+	n.publishBlock(deposit)
+	for range ledger.FinalityDepth {
+		n.publishBlock()
+	}
+	n.backfillMutex.Unlock()
+	extended := string(pollStatement(http.StatusOK).body)
+	require.Equal(t, true, strings.Contains(extended, computeID(deposit).String()))
+	require.Equal(t, string(pollStatement(http.StatusOK).body), extended) // This one is a whole replay.
 }

@@ -76,6 +76,26 @@ func ReadHistory(
 	return s, nil
 }
 
+// Extend returns a copy of s that ends where tail ends. tail must start at or before the end of s.
+func (s *Statement) Extend(tail *Statement) (*Statement, error) {
+	extended := *s
+	extended.ToMs, extended.closingHeight, extended.movements = tail.ToMs, tail.closingHeight, slices.Clip(s.movements)
+	for _, moved := range tail.movements {
+		if moved.Height > s.closingHeight {
+			extended.closing[moved.asset] += moved.getChange()
+			extended.movements = append(extended.movements, moved)
+		}
+	}
+	switch {
+	case tail.openingHeight > s.closingHeight || tail.closingHeight < s.closingHeight || extended.closing != tail.closing:
+		return nil, ErrUnavailable
+	case len(extended.movements) > MovementsMax:
+		return nil, ErrTooLarge
+	default:
+		return &extended, nil
+	}
+}
+
 func (s *Statement) checkCoverage(view *history.View, anchor ledger.BlockRef) error {
 	coverage := view.GetCoverage(history.ClassFunds, history.ClassTrades)
 	block, _ := view.FindBlock(anchor.Height)
