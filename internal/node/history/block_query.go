@@ -76,6 +76,10 @@ func (v *View) FindPlacementBlock(sequence uint64) (Block, bool) {
 		block, _ := v.FindBlock(height)
 		return block.OrderCount >= sequence
 	})
-	// If a missing block may have accepted the order, the search ends at the first of its gap.
-	return v.FindBlock(max(height, v.options.Genesis.Start.Height+1))
+	height = max(height, v.options.Genesis.Start.Height+1)
+	// If a missing block may have accepted the order, the search ends at the first of its gap. ClassBlocks may still hold that one.
+	if len(v.listHeights(ClassBlocks, height, height+1)) == 0 {
+		return Block{}, false
+	}
+	return v.FindBlock(height)
 }

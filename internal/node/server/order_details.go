@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -66,16 +67,19 @@ func (r *historyReader) renderOpenOrderDetails(order exchange.Order) api.Order {
 	return r.renderOrder(render.ConvertOpenOrder(order), DetailsInput{Details: true})
 }
 
-// findLastFill returns nil if order has no fill, or if history lacks its fills.
+// findLastFill returns nil if order has no fill, or if history lacks its fills or a block that may hold a later one.
 func (r *historyReader) findLastFill(order history.Order) *api.Inclusion {
 	if order.Quantity == order.Remaining {
 		return nil
 	}
 	newest := history.PageQuery{Before: history.Position{Height: cmp.Or(order.Height, r.asOf.Height) + 1}, CountMax: 1}
-	if fills := r.view.ListOrderFills(order.Owner, order.Sequence, newest).Records; len(fills) > 0 {
-		return new(r.RenderInclusion(fills[0].Origin))
+	fills := r.view.ListOrderFills(order.Owner, order.Sequence, newest).Records
+	if len(fills) == 0 || slices.ContainsFunc(r.view.GetCoverage(history.ClassTrades).Missing, func(missing api.HeightRange) bool {
+		return missing.To > fills[0].Height && max(missing.From, fills[0].Height+1) < newest.Before.Height
+	}) {
+		return nil
 	}
-	return nil
+	return new(r.RenderInclusion(fills[0].Origin))
 }
 
 // findEviction returns the limit before and after the block that caused a limit refund, and nil for any other payout.
