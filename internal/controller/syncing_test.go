@@ -215,6 +215,18 @@ func TestLiveRouteThatIsCutOffOrCatchingUpDecidesNoStartHeight(t *testing.T) {
 	n.requireState(controller.Live)
 }
 
+// Expected failure (NODE-183): the estimated interval is 3 s, as it is without usable timestamps, and blocks arrive every second.
+func TestNodeWithATooLongIntervalEstimateSignsWithinAMinute(t *testing.T) {
+	n, relayBlockAt := newNodeBesideALiveRoute(t)
+	for second := range uint64(60) {
+		relayBlockAt(1_000 * (second + 1))
+	}
+	if state := n.GetStatus().State; state != controller.Syncing {
+		t.Fatalf("the state is %v: NODE-183 is fixed, so make this a regression test and update the README", state)
+	}
+	t.Log("expected failure (NODE-183): the node is still syncing")
+}
+
 func TestRouteThatIsNeverIdleDecidesTheStartHeightAfterADeadline(t *testing.T) {
 	n, relayBlockAt := newNodeBesideALiveRoute(t)
 	relayBlockAt(1)

@@ -15,6 +15,8 @@
   followed it and paid nothing. The rise exists only for wrong clocks. So a head that is dated before the node's start must now rise twice in a row at no more than twice the pace of
   its timestamps. A head that is dated later counts at its first rise, as before. With a paused peer that resumed after two emptied signers had started,
   those followed it before the fix, and reached the recovered branch with it (one run each).
+- **Its regression:** A model found that the first version required a later timestamp. After the ledger's clock had stepped back, restarted signers without a ledger link confirmed no peer.
+  An equal timestamp now counts (`TestOldHeadThatRisesWithoutANewTimestampIsConfirmed`), so a peer that catches up on such abandoned blocks is confirmed too.
 - **Fourth fix:** Without the ledger's answer, the download of a snapshot from an operator's endpoint needs the key of a confirmed peer, which the stream's handshake proves.
 - **Their cost:** Without a ledger link, a node waits for a peer that has caught up, and for up to three blocks if its clock is fast. If it cannot dial a confirmed peer and has no seed or URL, it replays.
 - **Open:** A seed or a URL can still supply a snapshot below the present height. They exist for a node whose chain lists no reachable operator, so they may be no peers.

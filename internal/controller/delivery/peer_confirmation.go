@@ -58,7 +58,7 @@ func (e *Engine) updateConfirmation(from *peer) bool {
 	switch {
 	case previous.hasAnnounced && next.announcedHeight == previous.announcedHeight:
 		next.announcedAtMs, next.pacedRiseCount = previous.announcedAtMs, previous.pacedRiseCount
-	case hasRisen && next.announcedTimestampMs > previous.announcedTimestampMs &&
+	case hasRisen && err == nil && next.announcedTimestampMs >= previous.announcedTimestampMs && // A producer whose clock steps back repeats one.
 		next.announcedTimestampMs-previous.announcedTimestampMs <= paceFactorMax*(e.nowMs-previous.announcedAtMs):
 		next.pacedRiseCount = previous.pacedRiseCount + 1
 	}

@@ -87,3 +87,21 @@ func TestOldHeadIsConfirmedOnlyIfItRisesAtThePaceOfItsTimestamps(t *testing.T) {
 		})
 	}
 }
+
+// The producer repeats its timestamp after its clock has stepped back.
+func TestOldHeadThatRisesWithoutANewTimestampIsConfirmed(t *testing.T) {
+	for _, hasHeader := range []bool{false, true} {
+		n := newTestNetwork(t, 2)
+		node := n.nodes[0]
+		node.config.StartUnixMs = 1_000_000
+		for height := uint64(130); height <= 130+pacedRisesMin; height++ {
+			head := status{finalHeight: height, heightMax: height}
+			if block := (ledger.Block{Header: ledger.Header{Height: height, TimestampMs: 500_000}}); hasHeader {
+				head.signedHead = ledger.CutSignedHeader(block.Sign(replaytest.ChainID, replaytest.ProducerKey()))
+			}
+			node.AdvanceTime(node.nowMs + 3_000)
+			require.NoError(t, node.HandleMessage(n.nodes[1].key, head.appendTo(nil)))
+		}
+		require.Equal(t, hasHeader, node.IsPeerConfirmed(n.nodes[1].key))
+	}
+}
