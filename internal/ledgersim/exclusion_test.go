@@ -121,6 +121,41 @@ func TestBusyLaneDoesNotExcludeALargerTransactionOfItsSender(t *testing.T) {
 	require.Equal(t, 1, trader.Sequences[0])
 }
 
+// LEDGER-210: the bounds for a deposit also hold for a trader that sends orders in its other lanes.
+func TestOrdersOfItsSenderDoNotLowerWhatAFillerNeedsToExcludeADeposit(t *testing.T) {
+	t.Parallel()
+	const smallAccountCount, orderCount = 125, 60
+	for _, test := range []struct {
+		fillerCoins                           uint64
+		olderAccountCount, expectedBlockCount int
+	}{{500_000, 124, 1}, {374, 125, 4}, {376, 125, 0}} {
+		traderIndex := test.olderAccountCount + 1
+		balances := slices.Concat([]uint64{0}, slices.Repeat([]uint64{1}, smallAccountCount), []uint64{test.fillerCoins * coinUnits})
+		f, richIndex := newUnsignedFixture(slices.Insert(balances, traderIndex, coinUnits), ledgersim.Options{}), len(balances)
+		f.submitNext(traderIndex, newTransfers(1, recipient, 1))
+		blockCount := 0
+		for blockIndex := 0; blockIndex < 4 && blockCount == 0; blockIndex++ {
+			for index := range uint64(orderCount * (ledger.LaneCount - 1)) {
+				order := f.newTransaction(traderIndex, uint64(blockIndex)*orderCount+index%orderCount, newFiller(30))
+				order.Transaction.Lane = uint8(1 + index/orderCount)
+				f.SubmitTrusted(order)
+			}
+			for index := 1; index < richIndex; index++ {
+				if index != traderIndex {
+					f.submitNext(index, newTransfers(1, f.addresses[index], 1))
+				}
+			}
+			for range 375 {
+				f.submitNext(richIndex, newTransfers(1, f.addresses[richIndex], 1))
+			}
+			if f.ProduceBlock(0); f.GetAccount(f.addresses[traderIndex]).Sequences[0] == 1 {
+				blockCount = blockIndex + 1
+			}
+		}
+		require.Equal(t, test.expectedBlockCount, blockCount)
+	}
+}
+
 // countBlocksUntilDeposit returns the blocks that the deposit of a trader with 1 coin takes while payouts leave 100 slots in
 // each, or 0 if it is excluded. With movesCoins, the filler's coins pass to another account in each block.
 func countBlocksUntilDeposit(fillerCoins uint64, smallAccountCount int, movesCoins bool) int {

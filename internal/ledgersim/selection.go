@@ -122,20 +122,23 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 	withheld := capacity{2 * eighthBytes, 2 * s.remaining.transfers / blockFractionDivisor}
 	isSelected := func(index uint32) bool { return s.items[index].isSelected }
 	unselected := slices.DeleteFunc(slices.Clone(s.ordinary), isSelected)
-	computeUse := func(item *scheduleItem) int { return max(item.size.bytes, item.size.transfers*bytesPerTransfer) }
+	computeUse := func(size capacity) int { return max(size.bytes, size.transfers*bytesPerTransfer) }
 	laneUses := make([]uint32, len(s.items))
 	chargeOrder := sortByRank(unselected, func(index uint32) uint32 {
 		item := &s.items[index]
-		laneUses[index] = uint32(min(int(max(laneUses[item.lanePredecessor], laneUses[item.authorityChange]))+computeUse(item), laneUseMax))
+		laneUses[index] = uint32(min(int(max(laneUses[item.lanePredecessor], laneUses[item.authorityChange]))+computeUse(item.size), laneUseMax))
 		return laneUses[index]
 	})
 	uses, ranks, slotCount := make([]int, len(s.senders)), make([]uint32, len(s.items)), s.remaining.transfers
+	totals := make([]capacity, len(s.senders))
 	byBalance := sortByRank(chargeOrder, func(index uint32) uint32 {
 		item := &s.items[index]
-		uses[item.sender] += computeUse(item)
+		uses[item.sender] += computeUse(item.size)
+		totals[item.sender] = totals[item.sender].add(item.size)
 		use, weight := float32(uses[item.sender]), s.senders[item.sender].weight
 		if item.size.transfers > 0 {
-			use += float32(s.round.balanceSlots[item.entry.Sender] * float64(bytesPerTransfer))
+			// Only the larger of the two totals counts, so the sender's orders do not use up its share of the slots.
+			use = float32(computeUse(totals[item.sender])) + float32(s.round.balanceSlots[item.entry.Sender]*float64(bytesPerTransfer))
 			weight = s.round.limitWeight(item.entry.Sender, weight)
 		}
 		// Positive floats sort like their bits. Adding a half keeps the ratio of an empty account finite.
@@ -146,6 +149,12 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 	wonByBalance := s.listSelectedTransfers(unselected)
 
 	unselected = slices.DeleteFunc(unselected, isSelected)
+	for _, index := range unselected {
+		// The bytes that a sender has won by balance must not cost it the slot by age.
+		if item := &s.items[index]; item.size.transfers > 0 && s.senders[item.sender].selected.transfers == 0 {
+			s.senders[item.sender].selected.bytes = 0
+		}
+	}
 	byAge := sortByRank(unselected, func(index uint32) uint32 { return uint32(s.senders[s.items[index].sender].accountIndex) })
 	hasUsedSlot := func(index uint32) bool {
 		return s.items[index].size.transfers > 0 && s.round.hasAgeSlot[s.items[index].entry.Sender]
