@@ -67,6 +67,8 @@ type readPolicy struct {
 	refusesStale, needsRoute bool
 	// checksAbsence makes a read accept not_found only from a current node, or from all nodes.
 	checksAbsence bool
+	// checksPruning makes a read ask the other nodes after a not_found from one that has pruned its history.
+	checksPruning bool
 }
 
 // New returns a client of the nodes at nodeURLs, in order of preference. It performs no I/O.

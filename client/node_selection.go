@@ -109,6 +109,11 @@ func readPreferred[T any](ctx context.Context, c *Client, target string, isPrefe
 				return nil, errStale
 			}
 		}
+		if c.checksPruning && IsNotFound(err) {
+			if retained := findRetainedRecord[T](ctx, c, index, target); retained != nil {
+				return retained, nil
+			}
+		}
 		if err != nil || isPreferred(response) {
 			return response, err
 		}

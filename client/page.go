@@ -13,7 +13,7 @@ import (
 const (
 	pageSizeMax     = 1000
 	listRestartsMax = 2
-	// ancestorBlocksMax is the number of blocks that may arrive during one page of open orders.
+	// ancestorBlocksMax is the number of blocks that may arrive between a page and its ancestor.
 	ancestorBlocksMax = 100
 )
 
@@ -24,7 +24,7 @@ type PageRequest struct {
 	Limit int
 	// Cursor is the NextCursor of the previous page.
 	Cursor string
-	// ancestor, unless zero, is a block that must be on the chain of a page of orders.
+	// ancestor, unless zero, is a block that must be on the chain of the page.
 	ancestor ledger.BlockRef
 }
 
@@ -45,7 +45,8 @@ func setQuery[T comparable](query url.Values, name string, value T) url.Values {
 // The result has the block of its first page, and is stale or incomplete if any page is. A replacement moves an open order
 // to the first page, so that list starts again if a block arrives between two pages. If that keeps happening, the result
 // is stale: it has every open order, but may have some that have since traded or closed. If more orders have moved than
-// one page holds, or a fork replaces the block of a page, it returns ErrUnavailable.
+// one page holds, or a fork replaces the block of a page, it returns ErrUnavailable. So does a history list if a fork
+// replaces its first block while the cursor is among records that are not final.
 func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T], error)) (*api.Page[T], error) {
 	if itemCountMax < 1 {
 		return nil, fmt.Errorf("the item limit is %d, expected at least 1", itemCountMax)
@@ -56,7 +57,7 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 	var newestCursor string
 	for len(collected.Items) < itemCountMax {
 		page, err := list(PageRequest{
-			Limit: min(itemCountMax-len(collected.Items), pageSizeMax), Cursor: collected.NextCursor,
+			Limit: min(itemCountMax-len(collected.Items), pageSizeMax), Cursor: collected.NextCursor, ancestor: getRequiredAncestor(collected),
 		})
 		switch {
 		case err != nil:
@@ -95,6 +96,50 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 	return collected, nil
 }
 
+// getRequiredAncestor returns page's block if page ends with a history record that is not final, and otherwise zero.
+// A cursor is an index in a block, so after a fork the next page would repeat some records and omit others.
+func getRequiredAncestor[T any](page *api.Page[T]) ledger.BlockRef {
+	if len(page.Items) == 0 || getRecordHeight(page.Items[len(page.Items)-1]) <= page.FinalHeight {
+		return ledger.BlockRef{}
+	}
+	return getBlockRef(page.AsOf)
+}
+
+// getRecordHeight returns the height by which a history list sorts item, or 0 for an item of another list.
+func getRecordHeight(item any) uint64 {
+	switch record := item.(type) {
+	case api.Trade:
+		return record.Height
+	case api.Fill:
+		return record.Height
+	case api.Deposit:
+		return record.Height
+	case api.TokenTransfer:
+		return record.Height
+	case api.Rejection:
+		return record.Height
+	case api.Payout:
+		return record.Cause.Height
+	case api.Order:
+		if record.Closed != nil {
+			return record.Closed.Height
+		}
+	}
+	return 0
+}
+
+// readPage is readState for a page whose chain must contain ancestor, unless that is zero.
+func readPage[T any](ctx context.Context, c *Client, path string, query url.Values, ancestor ledger.BlockRef) (*api.Page[T], error) {
+	page, err := readState[api.Page[T]](ctx, c, path, query)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkAncestor(ctx, ancestor, getBlockRef(page.AsOf)); err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
 // requireOneChain makes the block of each page the ancestor of the next request. Along one chain an open order moves only
 // toward the first page. A fork, or a failover to a node that lags, can move it back behind a cursor.
 func requireOneChain[T any](list func(PageRequest) (*api.Page[T], error)) func(PageRequest) (*api.Page[T], error) {
@@ -126,7 +171,7 @@ func (c *Client) checkAncestor(ctx context.Context, ancestor, block ledger.Block
 		return slices.ContainsFunc(recent.Items, func(listed api.Block) bool { return listed.BlockHash == expected.Hash })
 	}
 	if ancestor.Height >= block.Height || !isListed(ancestor) || !isListed(block) {
-		return errListChanges
+		return fmt.Errorf("%w: a fork or a lagging node has changed the list between two pages; read it again", ErrUnavailable)
 	}
 	return nil
 }

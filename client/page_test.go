@@ -25,16 +25,20 @@ func newNamedCheckpoint(blockName string) protocol.Checkpoint {
 	return checkpoint
 }
 
+func newBlockListResponse(headName string) (*http.Response, error) {
+	var blocks api.Page[api.Block]
+	for name := headName; name != ""; name = name[:len(name)-1] {
+		blocks.Items = append(blocks.Items, api.Block{Checkpoint: newNamedCheckpoint(name)})
+	}
+	return newJSONResponse(http.StatusOK, blocks)
+}
+
 // collectOrdersFrom answers each request for orders from the next of states, with at most three items.
 func collectOrdersFrom(t *testing.T, states []orderListState) (*api.Page[api.Order], error) {
 	var state orderListState
 	nodes := require.Value(New("http://0")).WithHTTPClient(&http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
 		if request.URL.Path == "/v1/blocks" {
-			var blocks api.Page[api.Block]
-			for name := state.blockName; name != ""; name = name[:len(name)-1] {
-				blocks.Items = append(blocks.Items, api.Block{Checkpoint: newNamedCheckpoint(name)})
-			}
-			return newJSONResponse(http.StatusOK, blocks)
+			return newBlockListResponse(state.blockName)
 		}
 		if len(states) > 0 {
 			state, states = states[0], states[1:]
@@ -77,6 +81,35 @@ func TestCollectPagesMergesOnlyPagesOfOneChain(t *testing.T) {
 	for cause, blockName := range map[string]string{"fork": "aaaabb", "lagging node": "aaaa"} {
 		if collected, err := collectUntil(orderListState{blockName, []uint64{1, 0, 3, 4, 5}}); !errors.Is(err, ErrUnavailable) {
 			t.Errorf("after a %s, CollectPages returned %v, %v, expected ErrUnavailable", cause, collected, err)
+		}
+	}
+}
+
+// CLIENT-212: the first page reflects block "aaaa" and ends with a trade of lastHeight.
+func TestCollectPagesContinuesARecordThatIsNotFinalOnlyOnItsChain(t *testing.T) {
+	for _, test := range []struct {
+		lastHeight    uint64
+		nextBlockName string
+		isAvailable   bool
+	}{{3, "aaaa", true}, {3, "aaaaa", true}, {3, "aabbb", false}, {3, "aa", false}, {2, "aabbb", true}} {
+		nodes := require.Value(New("http://0")).WithHTTPClient(&http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Path == "/v1/blocks" {
+				return newBlockListResponse(test.nextBlockName)
+			}
+			head, nextCursor := newNamedCheckpoint("aaaa"), "1"
+			if request.FormValue("cursor") != "" {
+				head, nextCursor = newNamedCheckpoint(test.nextBlockName), ""
+			}
+			return newJSONResponse(http.StatusOK, api.Page[api.Trade]{
+				AsOf:  api.AsOf{Height: head.Height, BlockHash: head.BlockHash, FinalHeight: ledger.ComputeFinalHeight(head.Height)},
+				Items: []api.Trade{{Inclusion: api.Inclusion{Height: test.lastHeight}}}, NextCursor: nextCursor,
+			})
+		})})
+		_, err := CollectPages(10, func(page PageRequest) (*api.Page[api.Trade], error) {
+			return nodes.ListTrades(t.Context(), "KAL/COIN", page)
+		})
+		if (err == nil) != test.isAvailable || errors.Is(err, ErrUnavailable) == test.isAvailable {
+			t.Errorf("with %+v, CollectPages returned the error %v", test, err)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (c *Client) GetBook(ctx context.Context, market string, depth int) (*api.Bo
 
 // ListTrades returns a market's trades, newest first.
 func (c *Client) ListTrades(ctx context.Context, market string, page PageRequest) (*api.Page[api.Trade], error) {
-	return readState[api.Page[api.Trade]](ctx, c, formatMarketPath(market, "trades"), page.encodeQuery())
+	return readPage[api.Trade](ctx, c, formatMarketPath(market, "trades"), page.encodeQuery(), page.ancestor)
 }
 
 // ListCandles returns a market's candles of an interval such as "5m", newest first.
@@ -94,54 +94,51 @@ func (c *Client) ListOrders(
 	if filter.IsClosed {
 		query.Set("status", "closed")
 	}
-	orders, err := readState[api.Page[api.Order]](ctx, c, formatAccountPath(owner, "orders"), query)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.checkAncestor(ctx, page.ancestor, getBlockRef(orders.AsOf)); err != nil {
-		return nil, err
-	}
-	return orders, nil
+	return readPage[api.Order](ctx, c, formatAccountPath(owner, "orders"), query, page.ancestor)
 }
 
 // ListFills returns owner's side of its trades, newest first.
 func (c *Client) ListFills(ctx context.Context, owner ledger.Address, page PageRequest) (*api.Page[api.Fill], error) {
-	return readState[api.Page[api.Fill]](ctx, c, formatAccountPath(owner, "fills"), page.encodeQuery())
+	return readPage[api.Fill](ctx, c, formatAccountPath(owner, "fills"), page.encodeQuery(), page.ancestor)
 }
 
 // ListDeposits returns owner's deposits, newest first.
 func (c *Client) ListDeposits(ctx context.Context, owner ledger.Address, page PageRequest) (*api.Page[api.Deposit], error) {
-	return readState[api.Page[api.Deposit]](ctx, c, formatAccountPath(owner, "deposits"), page.encodeQuery())
+	return readPage[api.Deposit](ctx, c, formatAccountPath(owner, "deposits"), page.encodeQuery(), page.ancestor)
 }
 
 // ListPayouts returns owner's withdrawals and refunds, newest first.
 func (c *Client) ListPayouts(ctx context.Context, owner ledger.Address, page PageRequest) (*api.Page[api.Payout], error) {
-	return readState[api.Page[api.Payout]](ctx, c, formatAccountPath(owner, "payouts"), page.encodeQuery())
+	return readPage[api.Payout](ctx, c, formatAccountPath(owner, "payouts"), page.encodeQuery(), page.ancestor)
 }
 
 // ListTokenTransfers returns the token transfers from and to owner, newest first.
 func (c *Client) ListTokenTransfers(
 	ctx context.Context, owner ledger.Address, page PageRequest,
 ) (*api.Page[api.TokenTransfer], error) {
-	return readState[api.Page[api.TokenTransfer]](ctx, c, formatAccountPath(owner, "transfers"), page.encodeQuery())
+	return readPage[api.TokenTransfer](ctx, c, formatAccountPath(owner, "transfers"), page.encodeQuery(), page.ancestor)
 }
 
 // ListRejections returns owner's rejected operations, newest first.
 func (c *Client) ListRejections(
 	ctx context.Context, owner ledger.Address, page PageRequest,
 ) (*api.Page[api.Rejection], error) {
-	return readState[api.Page[api.Rejection]](ctx, c, formatAccountPath(owner, "rejections"), page.encodeQuery())
+	return readPage[api.Rejection](ctx, c, formatAccountPath(owner, "rejections"), page.encodeQuery(), page.ancestor)
 }
 
 // LookupOrder returns owner's newest order with the given id, open or closed.
 func (c *Client) LookupOrder(ctx context.Context, owner ledger.Address, id uint64) (*api.OrderLookup, error) {
+	return c.getPruningCheckClient().readOrder(ctx, owner, id)
+}
+
+func (c *Client) readOrder(ctx context.Context, owner ledger.Address, id uint64) (*api.OrderLookup, error) {
 	return readRecord[api.OrderLookup](ctx, c, formatAccountPath(owner, fmt.Sprint("orders/", id)))
 }
 
 // LookupTransaction returns what a ledger transaction did on the exchange. That a node does not know a transaction
 // does not prove that it will never execute. So one that a Trader of c has left unconfirmed counts as pending until it fails.
 func (c *Client) LookupTransaction(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
-	lookup, err := readState[api.TransactionLookup](ctx, c, transactionsPath+"/"+id.String(), url.Values{})
+	lookup, err := readState[api.TransactionLookup](ctx, c.getPruningCheckClient(), transactionsPath+"/"+id.String(), url.Values{})
 	if submission, found := c.nodes.unconfirmed.Get(id); found && IsNotFound(err) {
 		if _, isRefused := errors.AsType[*RefusedError](submission.Err()); !isRefused && !errors.Is(submission.Err(), ErrOverloaded) {
 			return newPendingOutcome(api.TransactionProgress{ID: id}, api.AsOf{Stale: true}), nil
@@ -152,7 +149,7 @@ func (c *Client) LookupTransaction(ctx context.Context, id ledger.Hash) (*api.Tr
 
 // LookupPayout returns the state of a withdrawal or a refund.
 func (c *Client) LookupPayout(ctx context.Context, id protocol.PayoutID) (*api.PayoutLookup, error) {
-	return readRecord[api.PayoutLookup](ctx, c, "/v1/payouts/"+id.String())
+	return readRecord[api.PayoutLookup](ctx, c.getPruningCheckClient(), "/v1/payouts/"+id.String())
 }
 
 // GetLimit returns the collateral limit and the funds that it secures.

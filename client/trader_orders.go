@@ -202,6 +202,9 @@ func (t *Trader) ListTakerFills(ctx context.Context, outcome *api.TransactionLoo
 			return nil, err
 		}
 		request, hasMore = PageRequest{Limit: pageSizeMax, Cursor: page.NextCursor}, page.NextCursor != ""
+		if outcome.Inclusion.Height > page.FinalHeight {
+			request.ancestor = getRequiredAncestor(page)
+		}
 		for _, fill := range page.Items {
 			if fill.TransactionID == outcome.ID {
 				fills = append(fills, fill)
@@ -214,7 +217,7 @@ func (t *Trader) ListTakerFills(ctx context.Context, outcome *api.TransactionLoo
 }
 
 func (t *Trader) getOpenOrder(ctx context.Context, nodes *Client, id uint64) (*api.Order, error) {
-	lookup, err := nodes.LookupOrder(ctx, t.Address(), id)
+	lookup, err := nodes.readOrder(ctx, t.Address(), id) // No node prunes an open order.
 	if err != nil {
 		return nil, err
 	}

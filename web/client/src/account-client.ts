@@ -183,11 +183,7 @@ export class AccountClient extends PublicClient {
     const countMax = parseInteger("limit", limit, 1) ?? Infinity;
     const fetchPage = this.#createFetcher("orders", { status: "open", market: await this.resolveSymbol(symbol) });
     const orders = new Map<string, Order>();
-    const pages = await collectOpenOrderPages(
-      fetchPage,
-      (heightMin, count) => this.pool.get(`/v1/blocks?limit=${count}&min_height=${heightMin}`),
-      countMax,
-    );
+    const pages = await collectOpenOrderPages(fetchPage, this.fetchBlocks, countMax);
     for (const page of pages) {
       for (const order of page.items) if (!orders.has(order.id)) orders.set(order.id, convertOrder(order, page));
     }

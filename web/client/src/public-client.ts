@@ -20,7 +20,7 @@ import {
   convertTrade,
   convertTradingFee,
 } from "./ccxt/convert.js";
-import { collectHistory, type HistorySource } from "./ccxt/paging.js";
+import { type BlockFetcher, collectHistory, createChainFetcher, type HistorySource } from "./ccxt/paging.js";
 import { roundToStep } from "./ccxt/precision.js";
 import type {
   ExchangeStatus,
@@ -387,14 +387,18 @@ export class PublicClient {
     }
   }
 
+  protected readonly fetchBlocks: BlockFetcher = (heightMin, count) =>
+    this.pool.get(`/v1/blocks?limit=${count}&min_height=${heightMin}`);
+
   protected async fetchHistory<T>(source: HistorySource<T>, range: HistoryRange): Promise<MarkedList<T>> {
     if ((range.until ?? Infinity) < (range.since ?? 0)) return [];
     // to_ms only saves pages: collectHistory applies until itself.
     const to_ms = range.until === undefined ? undefined : range.until + 1;
     for (let attemptCount = 1; ; attemptCount++) {
       const url = this.pool.currentUrl;
+      const fetchPage = createChainFetcher(source, this.fetchBlocks);
       try {
-        return await collectHistory({ ...source, fetchPage: (query) => source.fetchPage({ ...query, to_ms }) }, range);
+        return await collectHistory({ ...source, fetchPage: (query) => fetchPage({ ...query, to_ms }) }, range);
       } catch (error) {
         if (!(error instanceof HistoryIncomplete)) throw error;
         this.pool.reportFailure(url);

@@ -66,3 +66,19 @@ test("without a fork, a list across blocks has every open order and is marked as
   const orders = await (await createChainClient(() => undefined, 1)).fetchOpenOrders();
   expect([orders.length, orders.stale]).toEqual([ORDER_COUNT, true]);
 });
+
+test.each([
+  { lastHeight: 9, chain: ["11", "10"], isAvailable: true },
+  { lastHeight: 9, chain: ["11", "fork 10"], isAvailable: false },
+  { lastHeight: 8, chain: ["11", "fork 10"], isAvailable: true },
+])("a history list continues a record that is not final only on its chain: %j", async (testCase) => {
+  const node = await startFakeNode(({ pathname, searchParams }) => {
+    if (pathname === "/v1/blocks") return { items: testCase.chain.map((block_hash) => ({ block_hash })) };
+    const items = [{ height: testCase.lastHeight, timestamp_ms: 1, market: "KAL/COIN" }];
+    if (searchParams.has("cursor")) return { height: 11, final_height: 9, block_hash: "11", items };
+    return { height: 10, final_height: 8, block_hash: "10", items, next_cursor: "next" };
+  });
+  const trades = createClient([node]).fetchTrades("KAL/COIN");
+  if (testCase.isAvailable) expect(await trades).toHaveLength(2);
+  else await expect(trades).rejects.toThrow("a fork");
+});

@@ -84,8 +84,27 @@ async function requireOneChain(pages: wire.AsOf[], fetchBlocks: BlockFetcher): P
   const count = Math.min(heightMax - Math.min(...heights) + LATER_BLOCKS_MAX, PAGE_ITEMS_MAX);
   const hashes = new Set((await fetchBlocks(heightMax, count)).items.map((block) => block.block_hash));
   if (pages.some((page, index) => !hashes.has(page.block_hash) || page.height < (heights[index - 1] ?? 0))) {
-    throw new NetworkError("a fork or a lagging node may have hidden open orders between two pages; retry");
+    throw new NetworkError("a fork or a lagging node may have hidden records between two pages; retry");
   }
+}
+
+/**
+ * Returns source's fetcher for one pass. A cursor is an index in a block, so after a fork the next page would repeat
+ * some records and omit others. While the cursor is not final, a page must therefore continue the first page's chain.
+ */
+export function createChainFetcher<T>(source: HistorySource<T>, fetchBlocks: BlockFetcher): PageFetcher<T> {
+  let first: wire.AsOf | undefined;
+  let cursorHeight = 0;
+  return async (query) => {
+    const page = await source.fetchPage(query);
+    first ??= page;
+    if (cursorHeight > first.final_height && page.block_hash !== first.block_hash) {
+      await requireOneChain([first, page], fetchBlocks);
+    }
+    const lastItem = page.items.at(-1);
+    if (lastItem !== undefined) cursorHeight = source.locateItem(lastItem).height;
+    return page;
+  };
 }
 
 async function collectPages<T>(

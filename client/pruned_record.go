@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// retainedRecordTimeout bounds the delay that a silent node adds to the lookup of an absent record.
+const retainedRecordTimeout = 3 * time.Second
+
+// getPruningCheckClient returns a view of c for the lookup of a record that a node may have pruned.
+func (c *Client) getPruningCheckClient() *Client {
+	view := *c
+	view.checksPruning = len(c.nodes.urls) > 1
+	return &view
+}
+
+// findRetainedRecord follows a not_found from the node at absentIndex. If that node has pruned its history, it asks the
+// others for target, and returns the first answer that is not stale, or nil. It does not change the selected node.
+func findRetainedRecord[T any](ctx context.Context, c *Client, absentIndex int64, target string) *T {
+	ctx, cancel := context.WithTimeout(ctx, retainedRecordTimeout)
+	defer cancel()
+	if !c.fetchNodeStatus(ctx, absentIndex).History.Pruned {
+		return nil
+	}
+	records := make(chan *T, len(c.nodes.urls)-1)
+	for offset := range int64(cap(records)) {
+		go func() {
+			index, record := (absentIndex+1+offset)%int64(len(c.nodes.urls)), new(T)
+			if c.roundTrip(ctx, index, call{method: http.MethodGet, target: target, response: record}) != nil || getAsOf(record).Stale {
+				record = nil
+			}
+			records <- record
+		}()
+	}
+	for range cap(records) {
+		if record := <-records; record != nil {
+			return record
+		}
+	}
+	return nil
+}
