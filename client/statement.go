@@ -52,7 +52,7 @@ type Statement struct {
 	Rejections     *api.Page[api.Rejection]     `json:"rejections"`
 }
 
-// GetStatement returns owner's holdings and the first itemCountMax items of each of its lists.
+// GetStatement returns owner's holdings and the first itemCountMax items of each of its lists. It is stale if any of them is.
 func (c *Client) GetStatement(ctx context.Context, owner ledger.Address, itemCountMax int) (*Statement, error) {
 	holdings, err := c.GetHoldings(ctx, owner)
 	if err != nil {
@@ -69,5 +69,6 @@ func (c *Client) GetStatement(ctx context.Context, owner ledger.Address, itemCou
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	s.Stale = s.Stale || s.OpenOrders.Stale || s.Fills.Stale || s.Deposits.Stale || s.Payouts.Stale || s.TokenTransfers.Stale || s.Rejections.Stale
 	return s, nil
 }

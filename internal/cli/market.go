@@ -27,6 +27,7 @@ func newMarketsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		markets.Stale = markets.Stale || tickers.Stale
 		tickersByMarket := map[string]api.Ticker{}
 		for _, ticker := range tickers.Items {
 			tickersByMarket[ticker.Market] = ticker

@@ -148,6 +148,18 @@ func TestStaleAnswerIsPrintedWithAWarning(t *testing.T) {
 	}
 }
 
+// CLIENT-211: only the response for stalePath is stale.
+func TestAnswerOfSeveralReadsIsStaleIfOneOfThemIs(t *testing.T) {
+	for stalePath, line := range map[string]string{"/tickers": "markets", "/fills": "lookup " + ledger.Address{1}.String()} {
+		node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			fmt.Fprintf(writer, `{"stale":%t}`, strings.HasSuffix(request.URL.Path, stalePath))
+		}))
+		defer node.Close()
+		exitCode, _, stderr := runLine(line + " --node " + node.URL)
+		require.Equal(t, []any{line, 0, true}, []any{line, exitCode, strings.Contains(stderr, "stale")})
+	}
+}
+
 func TestSettleOnAnotherChainDecidesNothing(t *testing.T) {
 	s := startTraderSession(t)
 	unconfirmed := &client.UnconfirmedError{ChainID: "other", TransactionID: ledger.Hash{1}, Sender: s.Network.Network.TraderKey(0).Address()}
