@@ -1,4 +1,4 @@
-# CLIENT-212: A fork between two history pages repeated and omitted records
+# CLIENT-212: A fork between two history pages repeated and omitted records (partly fixed)
 
 **Found by:** A model that tested the clients suspected it, and two others reproduced it.
 
@@ -11,6 +11,9 @@ and TypeScript's history methods throw `NetworkError`. A failover to a node that
 
 **Cost:** One list of blocks for each such page, and an error where a fork or a failover meets one.
 
-**Not covered:** A caller that passes cursors itself must compare the blocks, as `docs/api.md` says. TypeScript's `fetchOrder` sums the fills of several pages without this check. It reports a cost only if they add up to the filled quantity.
+**Still open:** A caller that passes cursors itself, such as the page, gets no error. A block hash in the cursor would let the node refuse it. That was not built:
+nodes of earlier releases refuse a longer cursor, and the page keeps its cursors and would have to drop them after such a refusal.
+TypeScript's `fetchOrder` sums the fills of several pages without this check. It reports a cost only if they add up to the filled quantity.
 
 **Tests:** `TestCollectPagesContinuesARecordThatIsNotFinalOnlyOnItsChain`, and "a history list continues a record that is not final only on its chain" in `moving-pages.test.ts`, fail without the fix.
+`TestHistoryCursorOfAReplacedBlockRepeatsNoRecord` is the expected failure.
