@@ -10,7 +10,7 @@ A model repeated the journal's unexplained failures on at most eight cores, whic
 | A 5-block withdrawal in consecutive splits | `split-forks`, 10 nodes, 1 s, without the paused leader | No violation. At most 3 blocks, and 1 outside forks. |
 | The same with a paused leader, and the missing record of an abandoned split | 10 nodes, three replicas, 2 s; the leader paused in the second block of four splits of depth 2 | **Reproduced** in 2 of 2 runs: withdrawals took up to 4 blocks, the abandoned splits left no fork record, and the audit named `missing_signatures`. One signer without a fault was suspended, presumably because it followed the other branch for two blocks. No violation. With the pauses outside the splits: at most 3 blocks, 1 outside forks, and no suspension. See [NODE-85](NODE-85-abandoned-split-suspends-signer.md). |
 | `lagging-nodes` on two cores | 100 nodes, 2 cores, 1 s | **Reproduced:** 8 withdrawals took 2 blocks with 29 slow nodes, from 16. The audit named `lag` and `block_delivery`. Blocks were 1,277 ms apart, so the cores were saturated. The other expectations passed. `--lockstep` was not run. |
-| `faulty-signers` with seed 6031 had a `failed_fetch_node_count` of 0 | The same, 10 nodes, 1 s | It passed in one run. One emptied node tried both false sources first, and the other an honest one. By reading, equal offers are tried in their order of arrival, so with 2 false sources of 8, about half of the runs try none. The expectation is then wrong, not the node. It is unchanged: `partition` does not block snapshot streams, so no existing fault forces the order. |
+| `faulty-signers` with seed 6031 had a `failed_fetch_node_count` of 0 | The same, 10 nodes, 1 s | It passed in one run. One emptied node tried both false sources first, and the other an honest one. By reading, equal offers are tried in their order of arrival, so with 2 false sources of 8, about half of the runs try none. The expectation is then wrong, not the node. Now every source is false until 2 blocks after the restart, and the expectations are unchanged. With seed 6031, both emptied nodes rejected over 25 offers and then fetched one. |
 | A paused node apparently signed | `crash-recovery`, 10 nodes, 1 s | No violation. |
 | A devnet started with a peer missing, or without an election | 12 starts with 10 nodes | Each reached block 5. |
 | The relay's fuzz target failed at its deadline | `FuzzHandleMessage`, 3 runs of 20 s | All passed. |

@@ -1,6 +1,10 @@
 package scenario
 
-import "github.com/kaldera-market/kaldera/internal/dev/workload"
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+)
 
 // recoverySnapshotBlocks makes nodes write several snapshots during a short scenario.
 const recoverySnapshotBlocks = 20
@@ -82,6 +86,10 @@ func addFaultySigners(b *builder) {
 	// Another group needs snapshots while the first serves bad ones. It is too slow to catch up by replay.
 	const wipe, recovered = 7 + 2*phaseBlocks, 3*phaseBlocks + 3
 	victims := b.selectGroup(1)
+	// Equal offers are tried in their order of arrival, so a failed fetch is certain only while every source is bad.
+	others := slices.DeleteFunc(slices.Clone(b.nodes), func(node int) bool { return slices.Contains(group, node) || slices.Contains(victims, node) })
+	b.addControl(wipe-1, workload.OpMisbehave, workload.Control{Nodes: others, Mode: modeBadSnapshots})
+	b.addFault(wipe+3, workload.OpMisbehave, others...)
 	b.addFault(wipe, workload.OpWipe, victims...)
 	b.addSlowNodes(wipe, victims, slowDelayMs)
 	b.addFault(wipe+1, workload.OpRestart, victims...)
