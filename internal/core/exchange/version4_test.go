@@ -167,6 +167,24 @@ func TestQuotesOfAHaltedMarketDoNotRankItsBidsForEviction(t *testing.T) {
 	})
 }
 
+// The bids are those of TestQuotesOfAHaltedMarketDoNotRankItsBidsForEviction.
+func TestQuotesDoNotRankBidsForEvictionWhileCustodyIsFrozen(t *testing.T) {
+	compareVersions(t, newNumberedAddress(0), newNumberedAddress(1), func(t *testing.T, genesis *protocol.Genesis) ledger.Address {
+		const freezeBlocks = 100
+		genesis.Parameters[protocol.FreezeBlocks] = freezeBlocks
+		network, withdrawer := newTestNetwork(t, genesis), newNumberedAddress(3)
+		network.applyAccepted(network.NewOperations(withdrawer, protocol.Withdraw{Amount: unit, To: withdrawer}),
+			network.newBid(0, replaytest.OREUSD, 500, 15_000*unit), network.newBid(2, replaytest.OREUSD, unit, unit),
+			network.newBid(1, replaytest.ASHUSD, 200, 15_000*unit))
+		for range freezeBlocks {
+			network.applyAccepted()
+		}
+		block := network.applyUnchecked(network.newPriceFeeds(replaytest.KALUSD, 400)...)
+		require.Equal(t, 1, len(block.Queued))
+		return block.Queued[0].Owner
+	})
+}
+
 // Trader 0 bids at the reference price in ORE/USD, and trader 1 20% below it in ASH/USD. Trader 2 bids twice the price of ORE.
 func TestOnlyQuotesThatStoodThroughoutTheBlockRankBidsForEviction(t *testing.T) {
 	bid := protocol.PlaceOrder{ID: 1, Market: replaytest.OREUSD, Price: unit, Quantity: unit}
