@@ -308,7 +308,12 @@ func (t *Trader) fetchVote(ctx context.Context, index int64, query clockQuery) (
 		return reading, false
 	}
 	var account api.LedgerAccount
-	if readNode(formatLedgerAccountPath(t.keyAddress)+"?fresh=true", &account) != nil {
+	accountPath := formatLedgerAccountPath(t.keyAddress)
+	err := readNode(accountPath+"?fresh=true", &account)
+	if hasErrorCode(err, api.CodeInvalidRequest) { // A node of 4d932fe lacks the parameter, and always asks the ledger.
+		err = readNode(accountPath, &account)
+	}
+	if err != nil {
 		return nil, false
 	}
 	reading.height, reading.receiptTime = account.Height, time.Now()

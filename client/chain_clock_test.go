@@ -81,7 +81,9 @@ func (n clockNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	case staleClock:
 		status.Height, status.Stale = 500, true
 	case haltedClock:
-		status.Height, status.State = 500, api.StateHalted
+		if status.Height, status.State = 500, api.StateHalted; request.URL.Query().Has("fresh") { // It runs release 4d932fe.
+			return newJSONResponse(http.StatusBadRequest, api.Error{Code: api.CodeInvalidRequest})
+		}
 	case foreignClock:
 		status.Height, ledgerHeight, status.GenesisHash, network.ChainID, network.BlockIntervalMs = 7, 7, ledger.Hash{2}, "other", 50
 	case postponingClock:

@@ -55,6 +55,9 @@ type ListInput struct {
 
 func (l *ListInput) isAscending() bool { return l.Sort == "oldest" }
 
+// getMinHeight includes the cursor's block, because a node that lacks it would skip the rest of its records.
+func (l *ListInput) getMinHeight() uint64 { return max(l.MinHeight, l.Cursor.key) }
+
 // buildQuery returns the query for records of class.
 func (l *ListInput) buildQuery(view *history.View, class history.Class) history.PageQuery {
 	query := history.PageQuery{Before: history.Newest, IsAscending: l.isAscending(), CountMax: l.Limit}

@@ -139,7 +139,7 @@ func listHistory[T, R any](
 	s *Server, input *ListInput, class history.Class, convert func(render.Renderer, T) R,
 	list func(*history.View, history.PageQuery) history.Page[T],
 ) (api.Page[R], error) {
-	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[R], error) {
+	return readHistory(s, input.getMinHeight(), func(r *historyReader) (api.Page[R], error) {
 		page := list(r.view, input.buildQuery(r.view, class))
 		items := render.MapList(page.Records, func(record T) R { return convert(r.Renderer, record) })
 		return newHistoryPage(r, class, items, page.Next), nil

@@ -75,7 +75,8 @@ func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, erro
 	if err != nil {
 		return nil, err
 	}
-	network, err := nodes.GetNetwork(ctx)
+	// A node that has restarted since would answer with the genesis parameters.
+	network, err := nodes.WithMinHeight(signers.Height).GetNetwork(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,23 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+)
+
+// CLIENT-193: a node that lacked the cursor's block skipped the rest of its records.
+func TestHistoryListNeedsTheBlockOfItsCursor(t *testing.T) {
+	n := startTestNode(t, withShortWaitTimeout)
+	height := n.publishBlock().Height
+	account := fmt.Sprint("/v1/accounts/", buyer)
+	for _, list := range []string{"/v1/blocks?", account + "/transfers?", account + "/payouts?", account + "/orders?status=closed&"} {
+		waittest.WaitUntil(t, "a cursor in the head block is served", func() bool {
+			return n.sendRequest(http.MethodGet, fmt.Sprintf("%scursor=%d.5", list, height), "").statusCode == http.StatusOK
+		})
+		n.expectError(fmt.Sprintf("%scursor=%d.5", list, height+1), http.StatusServiceUnavailable, api.CodeBehind, "")
+	}
+}
