@@ -211,6 +211,9 @@ func (t *Trader) ListTakerFills(ctx context.Context, outcome *api.TransactionLoo
 			}
 			hasMore = hasMore && fill.Height >= outcome.Inclusion.Height
 		}
+		if page.History != nil && !page.History.HasHeight(outcome.Inclusion.Height) {
+			return nil, fmt.Errorf("%w: the selected node has pruned or not yet backfilled the fills of block %d", ErrUnavailable, outcome.Inclusion.Height)
+		}
 	}
 	slices.Reverse(fills)
 	return fills, nil
