@@ -63,6 +63,12 @@ No survivor showed a bug in production code. One showed a redundant check of ver
 A wrong guess: the message of 2d72a92 says that no test covered the hashing of controls and fee remainders. Those mutants were only
 undecided. Applied together, they fail `TestStateHashCoversEveryBitOfASnapshot`, which lay beyond the budget. Undecided is not survived.
 
+## Displacement and eviction under version 4
+
+A later run of `-match 'evict|displace'` with the exchange's own tests killed 192 of 221 mutants. Four of the other 29 then got a test:
+a reduced bid's standing amount, the lots above a market's share, the earlier bids of the new bid's market, and the ranking while custody is frozen.
+By reading, none showed a bug. The remaining 25 are capacity hints, early exits, boundaries and ties, and the amounts of skipped bids. The other open mutants of the core did not run again.
+
 ## Version 1
 
 Hand-written tests of version 1 would pin today's code, not the release. `generator_v1_test.go` instead produces 48 chains of 300

@@ -142,6 +142,23 @@ func TestServedBlockHashesAreComparedWithoutAttestations(t *testing.T) {
 	}
 }
 
+func TestNodeOfAnotherExchangeIsOnlyListed(t *testing.T) {
+	network := startTestNetwork(t, true)
+	wrong := network.checkpoint
+	wrong.StateHash[0] ^= 1
+	var nodeURLs []string
+	for _, genesisHash := range []ledger.Hash{network.genesis.ComputeHash(), {1}} {
+		nodeURLs = append(nodeURLs, serveResponses(t, map[string]any{
+			"/v1/status":   api.Status{AsOf: api.AsOf{FinalHeight: 1}, GenesisHash: genesisHash},
+			"/v1/blocks/1": api.Block{Checkpoint: wrong, Final: true},
+		}))
+	}
+	report := require.Value(AuditNetwork(t.Context(), Network{LedgerURL: network.server.URL, NodeURLs: nodeURLs}))
+	expectViolations(t, report, "P5 node "+nodeURLs[0]+" serves state hash")
+	require.Equal(t, 1, report.Evidence.P5.ServedBlockCount)
+	require.Equal(t, true, strings.Contains(report.Evidence.P5.UnavailableNodes[nodeURLs[1]], "belongs to the exchange with genesis hash"))
+}
+
 func TestGenesisThatDoesNotMatchTheLedgerIsReported(t *testing.T) {
 	network := startTestNetwork(t, false)
 	audited := Network{LedgerURL: network.server.URL, Genesis: network.genesis}

@@ -128,6 +128,10 @@ func (n *networkAudit) fetchHashes(ctx context.Context, nodeURL string) (publish
 	if err != nil {
 		return published, err
 	}
+	// A successor exchange has the same ledger and can have the same keys, so its hashes would count as violations.
+	if expected := n.Genesis.ComputeHash(); !status.GenesisHash.IsZero() && status.GenesisHash != expected {
+		return published, fmt.Errorf("it belongs to the exchange with genesis hash %s, expected %s", status.GenesisHash, expected)
+	}
 	lastHeight := min(n.getFinalHeight(), status.FinalHeight)
 	published.attestations, err = fetchAttestations(ctx, node, lastHeight+1)
 	for height := lastHeight; height > n.Genesis.Start.Height && lastHeight-height < blocksPerNodeMax; height-- {
