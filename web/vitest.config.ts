@@ -8,7 +8,8 @@ export default defineConfig({
   ssr: { resolve: { conditions: ["kaldera-source", ...defaultServerConditions] } },
   test: {
     projects: [
-      { extends: true, test: { name: "unit", include: ["{client,page}/test/*.test.ts"], testTimeout: 30_000 } },
+      // The timeout only guards against a hang. On a busy machine, a property test computes for over 20 s.
+      { extends: true, test: { name: "unit", include: ["{client,page}/test/*.test.ts"], testTimeout: 180_000 } },
       { extends: true, test: { name: "bench", include: ["e2e/*.bench.ts"], testTimeout: 600_000 } },
       {
         extends: true,

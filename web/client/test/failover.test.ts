@@ -1,7 +1,14 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { BadRequest, ClientClosed, computePayoutId, generateKey, NetworkError, PublicClient } from "../src/index.js";
 import { CHAIN_ID, FakeLedger } from "./fake-ledger.js";
-import { createClient, createErrorBody, type RequestHandler, startFakeNode } from "./fake-node.js";
+import {
+  controlLongTimeouts,
+  createClient,
+  createErrorBody,
+  LONG_TIMEOUT_MS,
+  type RequestHandler,
+  startFakeNode,
+} from "./fake-node.js";
 import { Fixture } from "./submission-fixture.js";
 
 test.each<[string, RequestHandler]>([
@@ -10,9 +17,19 @@ test.each<[string, RequestHandler]>([
   ["limits the rate", () => createErrorBody(429, "rate_limited")],
   ["is behind a misconfigured proxy", () => ({ status: 404 })],
   ["never answers", () => new Promise(() => undefined)],
-])("reads move to the next node, and stay there, if the first %s", async (_description, handleRequest) => {
-  const nodes = [await startFakeNode(handleRequest), await startFakeNode(() => ({ height: 7 }))];
-  const { api } = createClient(nodes, { timeoutMs: 3000 });
+])("reads move to the next node, and stay there, if the first %s", async (description, handleRequest) => {
+  const expireTimeouts = controlLongTimeouts();
+  const nodes = [
+    await startFakeNode((url, body) => {
+      if (description === "never answers" && url.pathname === "/v1/limit") expireTimeouts();
+      return handleRequest(url, body);
+    }),
+    // No probe may end a slow read: either both nodes pass it, or neither does.
+    await startFakeNode(({ pathname }) =>
+      pathname !== "/v1/status" ? { height: 7 } : description === "limits the rate" ? { state: "live" } : {},
+    ),
+  ];
+  const { api } = createClient(nodes, { timeoutMs: LONG_TIMEOUT_MS });
   expect([await api.getLimit(), await api.getLimit()]).toEqual([{ height: 7 }, { height: 7 }]);
   const readCounts = nodes.map(({ requests }) => requests.filter(({ pathname }) => pathname === "/v1/limit").length);
   expect(readCounts).toEqual([1, 2]);
@@ -27,7 +44,7 @@ test("a stale response is returned, with its flag, if no node has a current one"
 test("an invalid request is not repeated on another node", async () => {
   const nodes = [await startFakeNode(() => createErrorBody(400, "invalid_request")), await startFakeNode()];
   await expect(createClient(nodes).api.getLimit()).rejects.toMatchObject({ status: 400, code: "invalid_request" });
-  expect(nodes[1].requests).toEqual([]);
+  expect(nodes[1].requests.map(({ pathname }) => pathname)).not.toContain("/v1/limit");
 });
 
 test("if every node fails, the error has the cause of each", async () => {
@@ -265,14 +282,15 @@ test("waitForWithdrawal ends, and leaves its node, once that node has known no s
     if (!pathname.endsWith("/rejections")) return createErrorBody(404, "not_found");
     return height > 2000 ? createErrorBody(400, "endless_wait") : { items: [], height: (height += 101) };
   });
-  const second = await startFakeNode();
+  const second = await startFakeNode(() => ({ state: "live" }));
   const client = createClient([first, second]);
   void (async () => {
     for (;;) (await first.receiveStreamRequest()).sendMessage("progress", height);
   })();
   await expect(client.waitForWithdrawal("aa")).rejects.toMatchObject({ name: "KalderaError" });
   await client.api.getLimit();
-  expect([height, second.requests.at(-1)?.pathname]).toEqual([1303, "/v1/limit"]);
+  const reads = second.requests.filter(({ pathname }) => pathname !== "/v1/status");
+  expect([height, reads.at(-1)?.pathname]).toEqual([1303, "/v1/limit"]);
 });
 
 test.each([
@@ -396,7 +414,9 @@ test.each([
         ? { state: "live", history: { pruned, retained_from: 50 } }
         : createErrorBody(404, "not_found"),
     );
-    const second = await startFakeNode(() => ({ order, ...fields }));
+    const second = await startFakeNode(({ pathname }) =>
+      pathname === "/v1/status" ? { state: "live" } : { order, ...fields },
+    );
     expect(
       await createClient([first, second])
         .fetchOrder("7")

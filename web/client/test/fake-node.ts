@@ -1,8 +1,8 @@
 import { on, once } from "node:events";
-import { createServer } from "node:http";
+import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
-import { onTestFinished } from "vitest";
+import { onTestFinished, vi } from "vitest";
 import { type WebSocket, WebSocketServer } from "ws";
 import { PrivateKey, TradingClient, type TradingClientOptions, type wire } from "../src/index.js";
 import { CHAIN_ID } from "./fake-ledger.js";
@@ -57,42 +57,73 @@ export function createErrorBody(status: number, code: string): wire.Error {
   return { status, code, title: "Error", detail: `detail of ${code}` };
 }
 
+/** By origin, the function with which each running node answers a request. */
+const responders = new Map<string, (url: URL) => Promise<object>>();
+const fetchThroughSocket = fetch;
+
+// A probe times out after 0.5 s, which a socket can miss on a busy machine. So a status request calls its node directly.
+globalThis.fetch = async (target, init) => {
+  const url = new URL(String(target));
+  const respond = url.pathname === "/v1/status" && responders.get(url.origin);
+  if (!respond) return fetchThroughSocket(target, init);
+  init?.signal?.throwIfAborted();
+  const body = await new Promise<object>((resolve, reject) => {
+    init?.signal?.addEventListener("abort", () => reject(init.signal?.reason));
+    respond(url).then(resolve, reject);
+  });
+  return Response.json(body, { status: getHttpStatus(body) });
+};
+
+function getHttpStatus(body: object): number {
+  return "status" in body && typeof body.status === "number" ? body.status : 200;
+}
+
+/** A timeout that no test reaches in real time. */
+export const LONG_TIMEOUT_MS = 3_600_000;
+
+/** Returns a function that ends each pending timeout of LONG_TIMEOUT_MS. Timers also follow the real time. */
+export function controlLongTimeouts(): () => void {
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout"], shouldAdvanceTime: true });
+  onTestFinished(() => void vi.useRealTimers());
+  return () => void vi.advanceTimersByTime(LONG_TIMEOUT_MS);
+}
+
 /** Starts an HTTP and WebSocket server on loopback for the duration of the test. */
 export async function startFakeNode(handleRequest: RequestHandler = () => ({})): Promise<FakeNode> {
   const requests: URL[] = [];
   const market = { ...MARKET };
   const network = { chain_id: CHAIN_ID, custody_address: CUSTODY_ADDRESS, catalog: CATALOG };
   let requestCount = 0;
-  const server = createServer(async (request, response) => {
-    const url = new URL(request.url ?? "", "http://localhost");
-    let body: object = network;
+  const buildBody = async (url: URL, request?: IncomingMessage): Promise<object> => {
     requestCount++;
-    if (url.pathname === "/v1/markets") {
-      body = { items: [market] };
-    } else if (url.pathname !== "/v1/network") {
-      requests.push(url);
-      body = await handleRequest(url, request.method === "POST" ? await json(request) : undefined);
-    }
+    if (url.pathname === "/v1/markets") return { items: [market] };
+    if (url.pathname === "/v1/network") return network;
+    requests.push(url);
+    return handleRequest(url, request?.method === "POST" ? await json(request) : undefined);
+  };
+  const server = createServer(async (request, response) => {
+    const body = await buildBody(new URL(request.url ?? "", "http://localhost"), request);
     if (Symbol.asyncIterator in body) {
       for await (const line of body as AsyncIterable<unknown>) response.write(`${JSON.stringify(line)}\n`);
       response.end();
       return;
     }
-    response
-      .writeHead("status" in body && typeof body.status === "number" ? body.status : 200)
-      .end(JSON.stringify(body));
+    response.writeHead(getHttpStatus(body)).end(JSON.stringify(body));
   });
   const streamServer = new WebSocketServer({ server }).on("connection", (socket) =>
     socket.on("message", (data) => server.emit("stream-request", JSON.parse(String(data)), socket)),
   );
   const streamRequests = on(server, "stream-request");
   await once(server.listen(0, "127.0.0.1"), "listening");
+  const origin = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  responders.set(origin, buildBody);
   onTestFinished(() => {
+    responders.delete(origin);
     for (const socket of streamServer.clients) socket.terminate();
     server.close().closeAllConnections();
   });
   return {
-    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    url: origin,
     requests,
     market,
     network,

@@ -1,10 +1,12 @@
 import { once } from "node:events";
 import { expect, onTestFinished, test, vi } from "vitest";
 import {
+  controlLongTimeouts,
   createClient,
   createErrorBody,
   CUSTODY_ADDRESS,
   type FakeNode,
+  LONG_TIMEOUT_MS,
   type ReceivedRequest,
   startFakeNode,
 } from "./fake-node.js";
@@ -21,15 +23,17 @@ test.each<[string, (subscription: ReceivedRequest) => void]>([
   ["skips blocks", ({ sendMessage }) => sendMessage("error", 0, { error: createErrorBody(410, "cursor_expired") })],
   ["sends text that is not JSON", ({ socket }) => socket.send("<html>")],
   ["becomes silent", () => undefined],
-])("a stream resumes from its cursor on the next node if the first %s", async (_description, injectFault) => {
+])("a stream resumes from its cursor on the next node if the first %s", async (description, injectFault) => {
+  const expireTimeouts = controlLongTimeouts();
   const nodes = [await startFakeNode(), await startFakeNode()];
-  const events = createClient(nodes, { streamIdleTimeoutMs: 3000 }).watchTrades("kal/coin");
+  const events = createClient(nodes, { streamIdleTimeoutMs: LONG_TIMEOUT_MS }).watchTrades("kal/coin");
   const firstEvent = readNext(events);
   const first = await nodes[0].receiveStreamRequest();
   first.sendMessage("update", 8, { trades: [trade] });
   expect(await firstEvent).toMatchObject({ type: "update", height: 8, items: [{ id: "1", amount: "1.00" }] });
 
   injectFault(first);
+  if (description === "becomes silent") expireTimeouts();
   const second = await nodes[1].receiveStreamRequest();
   expect(second.request).toEqual({ type: "subscribe", topic: "trades:KAL/COIN", cursor: "8:hash" });
   second.sendMessage("snapshot", 8, { topic: "status", status: { state: "live" } });
