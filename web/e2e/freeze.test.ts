@@ -5,7 +5,10 @@ import { buildAsks, registerDevnet } from "./devnet.js";
 // Each of 12 signers has less than the 10% of the weight that may be suspended.
 const devnet = registerDevnet(12);
 
-test("the page shows a suspended signer, and offers no trade once custody is frozen", async () => {
+// The freeze takes 1,200 blocks, each with its own timeout. Their total duration depends on the machine's speed.
+const FREEZE_TEST_OPTIONS = { timeout: 1_200_000 };
+
+test("the page shows a suspended signer, and offers no trade once custody is frozen", FREEZE_TEST_OPTIONS, async () => {
   const { key, client } = await devnet.createFundedAccount();
   const maker = devnet.createClient(devnet.deriveTraderKey(0));
   await devnet.stepUntilSettled(maker.createOrders(buildAsks("KAL/COIN", 1, 4)));
