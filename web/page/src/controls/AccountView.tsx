@@ -45,7 +45,7 @@ function AccountPanels({ address }: { address: string }): VNode {
       </div>
       <div class="stack">
         <TradeKeysPanel address={address} query={controls} />
-        <DeadManSwitchPanel query={controls} />
+        <DeadManSwitchPanel address={address} query={controls} />
       </div>
     </div>
   );

@@ -2,6 +2,7 @@ import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { ConfirmDialog } from "../components/ConfirmDialog";
+import { Checkbox } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { OperationButton } from "../components/OperationButton";
 import { Panel } from "../components/Panel";
@@ -11,11 +12,17 @@ import { FutureBlock } from "../components/Text";
 import { submitActivity } from "../state/activity";
 import { client, getNetwork } from "../state/node";
 import type { Query } from "../state/query";
+import { useRetainedFields } from "../state/retained";
 import { DurationFields, useDuration } from "./DurationFields";
 
-export function DeadManSwitchPanel({ query }: { query: Query<wire.Portfolio> }): VNode {
+export function DeadManSwitchPanel({ address, query }: { address: string; query: Query<wire.Portfolio> }): VNode {
   const timeout = useDuration("dead-man switch form", { text: "60", unit: "minute" });
   const [isReviewing, setIsReviewing] = useState(false);
+  // Anyone can grant an address, so only its owner can tell an account without orders from a trade-only key.
+  const [account, updateAccount] = useRetainedFields(`dead-man switch of ${address}`, {
+    isUnused: false,
+    isConfirmed: false,
+  });
   const scheduledHeight = query.data?.cancel_all_height;
   // The switch triggers before the operations of its block.
   const computeHeight = (endHeight = getNetwork().height + (timeout.blockCount.value ?? 0)): number => endHeight + 1;
@@ -28,9 +35,11 @@ export function DeadManSwitchPanel({ query }: { query: Query<wire.Portfolio> }):
   const scheduleCancel = (): void =>
     void submitActivity("Set the dead-man switch", async (trader) => {
       // The page always passes the option account, so the client does not make this check.
-      if (!query.data?.open_order_count && (await client.api.getControls(trader.address, { usage: true })).is_unused) {
+      const needsCheck = !query.data?.open_order_count && !(account.isConfirmed && trader.address === address);
+      if (needsCheck && (await client.api.getControls(trader.address, { usage: true })).is_unused) {
+        updateAccount({ isUnused: true });
         throw new Error(
-          "the switch would protect no order: this address has never held funds, or is a trade-only key that was added without its account",
+          "the switch would protect no order: this address has never held funds, or is a trade-only key that was added without its account; if it is your trading account, confirm that in the form",
         );
       }
       return trader.submitOperations({
@@ -65,6 +74,13 @@ export function DeadManSwitchPanel({ query }: { query: Query<wire.Portfolio> }):
           }
         </QueryResult>
         <DurationFields label="Timeout" duration={timeout} />
+        {account.isUnused && (
+          <Checkbox
+            label="This address is my trading account, not a trade-only key"
+            isChecked={account.isConfirmed}
+            onChange={(isConfirmed) => updateAccount({ isConfirmed })}
+          />
+        )}
         <SignButton
           isDelegable
           label={scheduledHeight ? "Review renewal" : "Review switch"}
