@@ -7,6 +7,6 @@
   A valid grant did that in c6e7c95 too. The fixes of CLIENT-140 extend it to expired and revoked grants, so one account can now mark any number of addresses until the history prunes the records.
 - **Rejected, by reading:** Counting only a key that has sent a delegated operation. A bot that has lacked `--account` from its start has sent none, and would be told that no order is open
   while its account's orders are. The false error is the safer of the two, and naming the account avoids it.
-- **The page:** After that refusal, its form offers a confirmation that the address is the trading account, which skips the check as `--account` does. "another account's grant does not keep the owner" in `web/e2e/account.test.ts` shows it.
+- **The page:** After that refusal, or if a backfilling node cannot answer, its form offers a confirmation that the address is the trading account, which skips the check as `--account` does. "another account's grant does not keep the owner" in `web/e2e/account.test.ts` shows it.
 - **Not tried:** A key's consent to its grant, which changes the protocol.
 - **Test:** `TestForeignGrantDoesNotMakeAnAccountUnused`, an expected failure.

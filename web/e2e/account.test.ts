@@ -122,24 +122,31 @@ test("the page sets no dead-man switch for a trade-only key that names no accoun
   expect((await client.fetchControls()).cancel_all_height).toBeUndefined();
 });
 
-test("another account's grant does not keep the owner from setting and renewing the dead-man switch", async () => {
-  const [other, { key, client }] = [await devnet.createFundedAccount(), await devnet.createFundedAccount()];
-  await other.client.submitTradeKeyGrant(key.address, 1_000_000);
-  await devnet.stepUntilSettled(other.client.waitUntilFinal());
-  const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
-  await app.findButton("Review switch").click();
-  await app.findButton("Set the switch").click();
-  await app.findField("This address is my trading account, not a trade-only key").check();
-  for (const [buttonName, blockCount] of [
-    ["Review switch", 1000],
-    ["Review renewal", 2000],
-  ] as const) {
-    await app.fillFields({ Timeout: String(blockCount) });
-    await app.findButton(buttonName).click();
+test.each(["another account's grant", "a backfill"])(
+  "%s does not keep the owner from setting and renewing the dead-man switch",
+  async (cause) => {
+    const [other, { key, client }] = [await devnet.createFundedAccount(), await devnet.createFundedAccount()];
+    await other.client.submitTradeKeyGrant(key.address, 1_000_000);
+    await devnet.stepUntilSettled(other.client.waitUntilFinal());
+    const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
+    if (cause === "a backfill") {
+      const json = { status: 503, code: "history_unavailable", detail: "this node is still backfilling its history" };
+      await app.page.route(/usage=true/, (route) => route.fulfill({ status: 503, json }));
+    }
+    await app.findButton("Review switch").click();
     await app.findButton("Set the switch").click();
-    await devnet.stepUntil(async () => ((await client.fetchControls()).cancel_all_height ?? 0) > blockCount);
-  }
-});
+    await app.findField("This address is my trading account, not a trade-only key").check();
+    for (const [buttonName, blockCount] of [
+      ["Review switch", 1000],
+      ["Review renewal", 2000],
+    ] as const) {
+      await app.fillFields({ Timeout: String(blockCount) });
+      await app.findButton(buttonName).click();
+      await app.findButton("Set the switch").click();
+      await devnet.stepUntil(async () => ((await client.fetchControls()).cancel_all_height ?? 0) > blockCount);
+    }
+  },
+);
 
 test("the dead-man switch can be turned off, and says so when it has cancelled orders", async () => {
   const { key, client } = await devnet.createFundedAccount();

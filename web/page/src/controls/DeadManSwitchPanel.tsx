@@ -20,7 +20,7 @@ export function DeadManSwitchPanel({ address, query }: { address: string; query:
   const [isReviewing, setIsReviewing] = useState(false);
   // Anyone can grant an address, so only its owner can tell an account without orders from a trade-only key.
   const [account, updateAccount] = useRetainedFields(`dead-man switch of ${address}`, {
-    isUnused: false,
+    needsConfirmation: false,
     isConfirmed: false,
   });
   const scheduledHeight = query.data?.cancel_all_height;
@@ -36,11 +36,10 @@ export function DeadManSwitchPanel({ address, query }: { address: string; query:
     void submitActivity("Set the dead-man switch", async (trader) => {
       // The page always passes the option account, so the client does not make this check.
       const needsCheck = !query.data?.open_order_count && !(account.isConfirmed && trader.address === address);
-      if (needsCheck && (await client.api.getControls(trader.address, { usage: true })).is_unused) {
-        updateAccount({ isUnused: true });
-        throw new Error(
-          "the switch would protect no order: this address has never held funds, or is a trade-only key that was added without its account; if it is your trading account, confirm that in the form",
-        );
+      const doubt = needsCheck && (await findAccountDoubt(trader.address));
+      if (doubt) {
+        updateAccount({ needsConfirmation: true });
+        throw new Error(`${doubt}; if it is your trading account, confirm that in the form`);
       }
       return trader.submitOperations({
         kind: "schedule_cancel_all",
@@ -74,7 +73,7 @@ export function DeadManSwitchPanel({ address, query }: { address: string; query:
           }
         </QueryResult>
         <DurationFields label="Timeout" duration={timeout} />
-        {account.isUnused && (
+        {account.needsConfirmation && (
           <Checkbox
             label="This address is my trading account, not a trade-only key"
             isChecked={account.isConfirmed}
@@ -105,4 +104,14 @@ export function DeadManSwitchPanel({ address, query }: { address: string; query:
       )}
     </Panel>
   );
+}
+
+/** Says why address may not be a trading account. A node that is backfilling its history cannot tell. */
+async function findAccountDoubt(address: string): Promise<string | undefined> {
+  try {
+    if (!(await client.api.getControls(address, { usage: true })).is_unused) return undefined;
+    return "the switch would protect no order: this address has never held funds, or is a trade-only key that was added without its account";
+  } catch {
+    return "the node does not say whether this address is a trade-only key that was added without its account";
+  }
 }
