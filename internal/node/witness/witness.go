@@ -136,7 +136,8 @@ func (w *Witness) ObserveBlock(block *ledger.Block) {
 func (w *Witness) Run(ctx context.Context) {
 	saved, idlePollCount := w.previous, 0
 	for isRunning := true; isRunning; idlePollCount++ {
-		if w.previous != nil && w.obtainVerdict(ctx, w.previous) {
+		// A restored ledger stops waiting for a signer at its first verdict, so that must be on the newest heads.
+		if w.previous != nil && (saved == w.previous || w.obtainVerdict(ctx, saved)) && w.obtainVerdict(ctx, w.previous) {
 			w.previous = nil
 		}
 		if saved != nil && idlePollCount > idlePollsMin {

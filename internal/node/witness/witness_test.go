@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,6 +59,36 @@ func TestHeadsAreShownOnlyAfterARestartOrWhileNoBlockArrives(t *testing.T) {
 	require.Equal(t, [][]uint64{{3, 4, 5}, {3, 4, 5}}, runNode(t, file, 1, 0))
 	require.Equal(t, []uint64{3, 4, 5}, listHeights(file.Load().SignedHeads))
 	require.Equal(t, []uint64{1, 2}, runNode(t, newFile(t), 2, 8*time.Second)[0])
+}
+
+// LEDGER-172: the node starts without its ledger link, and applies newer blocks from its peers.
+func TestFirstVerdictAfterAnOutageIsOnTheNewestHeads(t *testing.T) {
+	file := newFile(t)
+	runNode(t, file, 3, 0)
+	for failureCount := range 2 { // The link returns before either request of a poll.
+		synctest.Test(t, func(t *testing.T) {
+			var shownHeights []uint64
+			previous := file.LoadHead()
+			linkTime := time.Now().Add(2500 * time.Millisecond)
+			running := witness.Open(file, func(_ context.Context, heads ledgerapi.SignedHeads) error {
+				if time.Now().Before(linkTime) {
+					return errors.ErrUnsupported
+				}
+				if failureCount--; failureCount >= 0 {
+					return errors.ErrUnsupported
+				}
+				shownHeights = append(shownHeights, slices.Max(listHeights(heads)))
+				return nil
+			}, slog.New(slog.DiscardHandler))
+			block := ledger.Block{Header: ledger.Header{Height: previous.Height + 10}}
+			block.Sign(file.ChainID, producerKey)
+			running.ObserveBlock(&block)
+			ctx, cancel := context.WithTimeout(t.Context(), 5500*time.Millisecond)
+			defer cancel()
+			running.Run(ctx)
+			require.Equal(t, []uint64{block.Height, previous.Height}, shownHeights)
+		})
+	}
 }
 
 func FuzzLoad(f *testing.F) {
