@@ -65,6 +65,7 @@ type Follower struct {
 	// lastAnswerTime is when a probe or the stream last showed the ledger's height.
 	lastAnswerTime atomic.Pointer[time.Time]
 	shown          shownHeads
+	streamLag      streamLag
 	// fetchOffset is the distance from the active endpoint to the one that gets the next fetch.
 	fetchOffset atomic.Int32
 	// publishedDelay is a copy of delay that a status reads without the mutex.

@@ -122,3 +122,36 @@ func TestOldBlockOrManifestDoesNotKeepTheLedgerReachableForANodeWithKeys(t *test
 		}
 	}
 }
+
+// NODE-184: the probes fail from block 3 on, and the ledger's clock is ahead of the node's.
+func TestLagOfAStreamIsDetectedWhileTheLedgersClockIsAhead(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Block 1 arrives at 0.5 s and the others at intervals of 4 s. timestampsSeconds counts from the node's start.
+		timestampsSeconds   []int
+		expectedUnreachable bool
+	}{
+		"no lag":                        {[]int{60, 64, 68, 72, 76}, false},
+		"a lag of 5 s":                  {[]int{60, 64, 65, 67, 71}, false},
+		"a growing lag":                 {[]int{60, 64, 65, 66, 67}, true},
+		"the ledger's clock steps back": {[]int{60, 50, 54, 58, 62}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, parent := startScriptedFollower(t, senderKey, 1), scriptedChain[0].hash
+				endpoint := s.endpoints[0]
+				advanceClock(500 * time.Millisecond)
+				for index, seconds := range test.timestampsSeconds {
+					timestamp := s.startTime.Add(time.Duration(seconds) * time.Second)
+					block := ledger.Block{Header: ledger.Header{Height: uint64(index + 1), Parent: parent, TimestampMs: uint64(timestamp.UnixMilli())}}
+					endpoint.isDown.Store(block.Height >= 3)
+					endpoint.headHeight.Store(block.Height)
+					require.NoError(t, s.offerUpdate(t.Context(), 0, shard.Update{Block: block.Sign(testChainID, producerKey)}))
+					parent = block.ComputeHash(testChainID)
+					advanceClock(4 * time.Second)
+				}
+				require.Equal(t, 5, s.consumedHeight.Load())
+				require.Equal(t, test.expectedUnreachable, s.IsLedgerUnreachable())
+			})
+		})
+	}
+}

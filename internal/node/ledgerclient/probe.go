@@ -112,6 +112,9 @@ func (f *Follower) probeEndpoint(ctx context.Context, index int) {
 			f.config.HandleHead(height)
 		}
 		f.recordAnswer()
+		if heights := f.GetHeights(); height == heights.Stream && heights.Stream >= heights.Signed {
+			f.streamLag.confirmLastBlock(silentProbesMax * f.config.ProbeInterval)
+		}
 		f.considerFailback(index, height)
 	}
 }

@@ -94,7 +94,7 @@ func (f *Follower) offerUpdate(ctx context.Context, endpointIndex int, update sh
 		switch {
 		case err == nil:
 			// After an outage the stream starts with old blocks, so only a probe shows the ledger's height.
-			if !f.IsLedgerUnreachable() && !f.isUpdateOutdated(update) {
+			if isOutdated := f.recordUpdateAge(update); !isOutdated && !f.IsLedgerUnreachable() {
 				f.recordAnswer()
 			}
 			return nil
@@ -106,10 +106,15 @@ func (f *Follower) offerUpdate(ctx context.Context, endpointIndex int, update sh
 	}
 }
 
-// isUpdateOutdated reports whether update's block is older than silentProbesMax probe intervals, as those of a lagging mirror are.
-func (f *Follower) isUpdateOutdated(update shard.Update) bool {
+// recordUpdateAge reports whether update's block is older than silentProbesMax probe intervals, as those of a lagging mirror are.
+// The node's clock understates that age while the ledger's is ahead of it, so the lag behind earlier blocks counts too.
+func (f *Follower) recordUpdateAge(update shard.Update) (isOutdated bool) {
 	header, err := delivery.DecodeUpdateHeader(update)
-	return err == nil && time.Since(time.UnixMilli(int64(header.TimestampMs))) > silentProbesMax*f.config.ProbeInterval
+	if err != nil {
+		return false
+	}
+	ageMax, lagMs := silentProbesMax*f.config.ProbeInterval, f.streamLag.recordBlock(header.TimestampMs, time.Since(f.startTime))
+	return lagMs > ageMax.Milliseconds() || time.Since(time.UnixMilli(int64(header.TimestampMs))) > ageMax
 }
 
 // abandonEndpoint activates the endpoint after index, unless another is active already. The order is
