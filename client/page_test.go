@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"testing"
@@ -112,4 +113,13 @@ func TestCollectPagesContinuesARecordThatIsNotFinalOnlyOnItsChain(t *testing.T) 
 			t.Errorf("with %+v, CollectPages returned the error %v", test, err)
 		}
 	}
+}
+
+func TestCursorOfAReplacedBlockIsErrUnavailable(t *testing.T) {
+	nodes := startNodes(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusGone)
+		fmt.Fprint(writer, `{"code":"cursor_expired"}`)
+	})
+	_, err := nodes.ListFills(t.Context(), ledger.Address{1}, PageRequest{Cursor: "9.1.0000000000000000"})
+	require.Equal(t, true, errors.Is(err, ErrUnavailable) && hasErrorCode(err, api.CodeCursorExpired))
 }

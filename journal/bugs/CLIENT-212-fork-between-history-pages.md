@@ -1,4 +1,4 @@
-# CLIENT-212: A fork between two history pages repeated and omitted records (partly fixed)
+# CLIENT-212: A fork between two history pages repeated and omitted records
 
 **Found by:** A model that tested the clients suspected it, and two others reproduced it.
 
@@ -9,11 +9,9 @@
 **Fix:** While the last record is above the first page's final height, a page of another block must descend from the first page's block. Otherwise `CollectPages` and `ListTakerFills` return `ErrUnavailable`,
 and TypeScript's history methods throw `NetworkError`. A failover to a node that lags has the same result.
 
-**Cost:** One list of blocks for each such page, and an error where a fork or a failover meets one.
+For a caller that passes cursors itself, a cursor into a block that is not final carries 8 bytes of that block's hash, and a node with another block answers 410 `cursor_expired`. The page then returns to the last page whose cursor holds.
 
-**Still open:** A caller that passes cursors itself, such as the page, gets no error. A block hash in the cursor would let the node refuse it. That was not built:
-nodes of earlier releases refuse a longer cursor, and the page keeps its cursors and would have to drop them after such a refusal.
-TypeScript's `fetchOrder` sums the fills of several pages without this check. It reports a cost only if they add up to the filled quantity.
+**Cost:** One list of blocks for each such page, and an error where a fork or a failover meets one. A node of an earlier release answers 400 to such a cursor, and its own cursors have no hash.
 
 **Tests:** `TestCollectPagesContinuesARecordThatIsNotFinalOnlyOnItsChain`, and "a history list continues a record that is not final only on its chain" in `moving-pages.test.ts`, fail without the fix.
-`TestHistoryCursorOfAReplacedBlockRepeatsNoRecord` is the expected failure.
+So does `TestHistoryCursorOfAReplacedBlockRepeatsNoRecord`.

@@ -74,7 +74,7 @@ func (s *Server) listOrders(ctx context.Context, input *ordersInput) (api.Page[a
 	if input.Status == api.OrderOpen {
 		return s.listOpenOrders(getClient(ctx), input, market)
 	}
-	return readHistory(s, input.getMinHeight(), func(r *historyReader) (api.Page[api.Order], error) {
+	return readHistoryPage(s, &input.ListInput, func(r *historyReader) (api.Page[api.Order], error) {
 		r.sender = new(getClient(ctx))
 		page := r.view.ListClosedOrders(input.Address, market, input.buildQuery(r.view, history.ClassOrders))
 		items := render.MapList(page.Records, func(order history.Order) api.Order { return r.renderOrder(order, input.DetailsInput) })
@@ -160,7 +160,7 @@ type payoutsInput struct {
 }
 
 func (s *Server) listPayouts(_ context.Context, input *payoutsInput) (api.Page[api.Payout], error) {
-	return readHistory(s, input.getMinHeight(), func(r *historyReader) (api.Page[api.Payout], error) {
+	return readHistoryPage(s, &input.ListInput, func(r *historyReader) (api.Page[api.Payout], error) {
 		list := r.view.ListQueuedPayouts
 		if input.Role == "recipient" {
 			list = r.view.ListReceivedPayouts

@@ -2,13 +2,16 @@ package server
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// Expected failure (CLIENT-212): a history cursor names no block hash. The two nodes hold the two branches of a fork.
+// CLIENT-212: a history cursor named no block hash. The two nodes hold the two branches of a fork.
 func TestHistoryCursorOfAReplacedBlockRepeatsNoRecord(t *testing.T) {
 	startBranch := func(firstAmount, secondAmount uint64) *testNode {
 		n := startTestNode(t)
@@ -16,11 +19,14 @@ func TestHistoryCursorOfAReplacedBlockRepeatsNoRecord(t *testing.T) {
 		return n
 	}
 	path := "/v1/accounts/" + buyer.String() + "/deposits?limit=1"
-	first := getJSON[api.Page[api.Deposit]](startBranch(9000, 5000), "%s", path)
-	n := startBranch(5000, 9000)
-	second := decodeResponse[api.Page[api.Deposit]](n, n.sendRequest(http.MethodGet, path+"&cursor="+first.NextCursor, ""), http.StatusOK)
-	if second.Items[0].Amount != first.Items[0].Amount {
-		t.Fatal("the second page repeats no deposit: CLIENT-212 is fixed, so make this a regression test and update the README")
+	original, replacement := startBranch(9000, 5000), startBranch(5000, 9000)
+	cursor := getJSON[api.Page[api.Deposit]](original, "%s", path).NextCursor
+	replacement.expectError(path+"&cursor="+cursor, http.StatusGone, api.CodeCursorExpired, "another branch")
+
+	for range ledger.FinalityDepth {
+		original.publishBlock()
 	}
-	t.Logf("expected failure (CLIENT-212): both pages list the deposit of %s", first.Items[0].Amount)
+	require.Equal(t, "9.000", getJSON[api.Page[api.Deposit]](original, "%s&cursor=%s", path, cursor).Items[0].Amount)
+	// A node of an earlier release must accept the cursor of a final block.
+	require.Equal(t, 1, strings.Count(getJSON[api.Page[api.Deposit]](original, "%s", path).NextCursor, "."))
 }

@@ -129,9 +129,35 @@ func (r *historyReader) getIncompleteCoverage() *api.Coverage {
 func newHistoryPage[T any](r *historyReader, class history.Class, items []T, next *history.Position) api.Page[T] {
 	page := api.Page[T]{AsOf: r.asOf, Items: items, History: new(r.view.GetCoverage(class))}
 	if next != nil {
-		page.NextCursor = formatCursor(next.Height, next.Index)
+		page.NextCursor = r.formatHistoryCursor(*next)
 	}
 	return page
+}
+
+// formatHistoryCursor names the block of position unless it is final. Nodes of c6e7c95 and earlier accept only the form without it.
+func (r *historyReader) formatHistoryCursor(position history.Position) string {
+	cursor := formatCursor(position.Height, position.Index)
+	if position.Height > r.asOf.FinalHeight {
+		if block, found := r.view.FindBlock(position.Height); found {
+			cursor += "." + formatBranch(block.BlockHash)
+		}
+	}
+	return cursor
+}
+
+// readHistoryPage is readHistory on a chain that has the block of input.Cursor. On any other, the page would repeat or omit records.
+// The coverage of the page reports a block that the history lacks.
+func readHistoryPage[T any](s *Server, input *ListInput, read func(*historyReader) (api.Page[T], error)) (api.Page[T], error) {
+	cursor := input.Cursor
+	return readHistory(s, max(input.MinHeight, cursor.key), func(r *historyReader) (api.Page[T], error) {
+		if cursor.branch != "" {
+			if block, found := r.view.FindBlock(cursor.key); found && formatBranch(block.BlockHash) != cursor.branch {
+				return api.Page[T]{}, render.NewError(api.CodeCursorExpired,
+					"the cursor is in block %d of another branch, as after a fork; read the list again without a cursor", cursor.key)
+			}
+		}
+		return read(r)
+	})
 }
 
 // listHistory answers with one page of records of class.
@@ -139,7 +165,7 @@ func listHistory[T, R any](
 	s *Server, input *ListInput, class history.Class, convert func(render.Renderer, T) R,
 	list func(*history.View, history.PageQuery) history.Page[T],
 ) (api.Page[R], error) {
-	return readHistory(s, input.getMinHeight(), func(r *historyReader) (api.Page[R], error) {
+	return readHistoryPage(s, input, func(r *historyReader) (api.Page[R], error) {
 		page := list(r.view, input.buildQuery(r.view, class))
 		items := render.MapList(page.Records, func(record T) R { return convert(r.Renderer, record) })
 		return newHistoryPage(r, class, items, page.Next), nil

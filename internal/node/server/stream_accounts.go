@@ -72,26 +72,26 @@ func (r *historyReader) readAccountHistory(owner ledger.Address, list string) *a
 	switch list {
 	case api.ListOrders:
 		renderDetails := func(order history.Order) api.Order { return r.renderOrder(order, DetailsInput{Details: true}) }
-		result.Orders, class = renderPage(result, r.view.ListClosedOrders(owner, protocol.AllMarkets, query), renderDetails), history.ClassOrders
+		result.Orders, class = renderPage(r, result, r.view.ListClosedOrders(owner, protocol.AllMarkets, query), renderDetails), history.ClassOrders
 	case api.ListFills:
-		result.Fills, class = renderPage(result, r.view.ListFills(owner, protocol.AllMarkets, query), r.RenderFill), history.ClassTrades
+		result.Fills, class = renderPage(r, result, r.view.ListFills(owner, protocol.AllMarkets, query), r.RenderFill), history.ClassTrades
 	case api.ListDeposits:
-		result.Deposits = renderPage(result, r.view.ListDeposits(owner, query), r.RenderDeposit)
+		result.Deposits = renderPage(r, result, r.view.ListDeposits(owner, query), r.RenderDeposit)
 	case api.ListTokenTransfers:
-		result.TokenTransfers = renderPage(result, r.view.ListTokenTransfers(owner, query), r.RenderTokenTransfer)
+		result.TokenTransfers = renderPage(r, result, r.view.ListTokenTransfers(owner, query), r.RenderTokenTransfer)
 	case api.ListPayouts:
-		result.Payouts = renderPage(result, r.view.ListQueuedPayouts(owner, query), r.resolveQueuedPayout)
+		result.Payouts = renderPage(r, result, r.view.ListQueuedPayouts(owner, query), r.resolveQueuedPayout)
 	case api.ListRejections:
-		result.Rejections, class = renderPage(result, r.view.ListRejections(owner, query), r.RenderRejection), history.ClassOrders
+		result.Rejections, class = renderPage(r, result, r.view.ListRejections(owner, query), r.RenderRejection), history.ClassOrders
 	}
 	result.Coverage = r.view.GetCoverage(class)
 	return result
 }
 
 // renderPage converts the records of page, and stores its cursor in result.
-func renderPage[T, R any](result *api.AccountHistory, page history.Page[T], convert func(T) R) []R {
+func renderPage[T, R any](r *historyReader, result *api.AccountHistory, page history.Page[T], convert func(T) R) []R {
 	if page.Next != nil {
-		result.NextCursor = formatCursor(page.Next.Height, page.Next.Index)
+		result.NextCursor = r.formatHistoryCursor(*page.Next)
 	}
 	return render.MapList(page.Records, convert)
 }

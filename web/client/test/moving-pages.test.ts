@@ -82,3 +82,11 @@ test.each([
   if (testCase.isAvailable) expect(await trades).toHaveLength(2);
   else await expect(trades).rejects.toThrow("a fork");
 });
+
+test("a history cursor whose block a fork has replaced is a NetworkError", async () => {
+  const node = await startFakeNode(({ searchParams }) => {
+    if (searchParams.has("cursor")) return { status: 410, code: "cursor_expired", detail: "another branch" };
+    return { height: 10, items: [{ height: 9, timestamp_ms: 1, market: "KAL/COIN" }], next_cursor: "next" };
+  });
+  await expect(createClient([node]).fetchTrades("KAL/COIN")).rejects.toThrow(NetworkError);
+});

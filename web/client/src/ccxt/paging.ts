@@ -1,4 +1,4 @@
-import { BadRequest, HistoryIncomplete, NetworkError } from "../errors.js";
+import { BadRequest, ExchangeError, HistoryIncomplete, NetworkError } from "../errors.js";
 import type { PageQuery } from "../node/api.js";
 import type * as wire from "../wire/index.js";
 import type { HistoryRange } from "./arguments.js";
@@ -31,7 +31,10 @@ export async function* iteratePages<T>(
 ): AsyncGenerator<wire.Page<T>> {
   let query: PageQuery = { limit: Math.min(firstPageSize, PAGE_ITEMS_MAX) };
   for (let pageCount = 0; pageCount < PAGES_MAX; pageCount++) {
-    const page = await fetchPage(query);
+    const page = await fetchPage(query).catch((error: unknown) => {
+      const isReplaced = error instanceof ExchangeError && error.code === "cursor_expired";
+      throw isReplaced ? new NetworkError("a fork changed the list between two of its pages; retry") : error;
+    });
     yield page;
     if (!page.next_cursor) return;
     query = { limit: PAGE_ITEMS_MAX, cursor: page.next_cursor };

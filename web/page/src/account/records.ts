@@ -1,6 +1,6 @@
 // One page of an account's list. The stream supplies the first page of each list without a filter.
 
-import type { AccountLists, AccountQuery, wire } from "@kaldera/client";
+import { type AccountLists, type AccountQuery, ExchangeError, type wire } from "@kaldera/client";
 import { useMemo } from "preact/hooks";
 import { client } from "../state/node";
 import { FOREGROUND_SCHEDULE, type Query, useQuery } from "../state/query";
@@ -39,13 +39,19 @@ export function useRecords<List extends keyof AccountLists>(
   return { data: { items, next_cursor: portfolio.next_cursor, total_count: portfolio.open_order_count }, error };
 }
 
-function loadPage<List extends keyof AccountLists>(
+/** The page of a cursor whose block a fork has replaced is empty, so that the table returns to the previous one. */
+export async function loadPage<List extends keyof AccountLists>(
   address: string,
   list: List,
   query: AccountQuery,
 ): Promise<RecordPage<AccountLists[List]>> {
   const details = list === "orders" || undefined;
-  return client.api.listAccountRecords(address, list, { ...query, details, limit: PAGE_SIZE });
+  try {
+    return await client.api.listAccountRecords(address, list, { ...query, details, limit: PAGE_SIZE });
+  } catch (error) {
+    if (error instanceof ExchangeError && error.code === "cursor_expired") return { items: [] };
+    throw error;
+  }
 }
 
 function createHistorySource<List extends keyof AccountLists>(
