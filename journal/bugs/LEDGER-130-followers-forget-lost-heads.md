@@ -10,6 +10,14 @@ The block was then kept in 2 of 2 runs.
 
 **Cost.** That exit can take 5 s longer, and more directories need `ledger recover`. The replicas have a new route, which earlier releases lack.
 
-**Still open.** The proof is sent once, because L11 requires the exit. An outdated majority that misses it continues if nobody else objects, as in KNOWN-4.
+**Second fix.** The proof was sent only once. Now each refused start of that directory shows it to the present leader for up to 5 s, as a node would.
+A supervisor's restarts thus reach a new leader before its first block. Followers do not get it, because by then one may only lag behind a recovered chain.
+Such a start fails up to 5 s later, and holds no lock meanwhile. In one run each, `ledger130_refused_start.py` failed before this fix and passes with it.
+It fails without the restarts, and a majority that has abandoned the blocks continues despite them.
 
-**Tests.** `TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers`. `TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock` shows the open case.
+**Still open.** A majority continues if no message of the former leader and no other objection reaches it, as in KNOWN-4. No fix can cover that case:
+those followers have the same disks and messages as the followers of an honest leader that has died, and L7 requires those to continue.
+
+**Rejected, by reading.** Delaying the exit until every replica has the proof. With one dead replica the leader would never exit (L11).
+
+**Tests.** `TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers` and `TestRefusedStartShowsTheLostHeadsToTheNewLeader`. `TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock` shows the open case.

@@ -71,23 +71,29 @@ func (s *ReplicaSet) ReplaceDisk(index int) {
 func (s *ReplicaSet) Start(indexes ...int) {
 	s.isClockStopped.Store(false)
 	for _, index := range indexes {
-		config := s.config
-		config.WatermarkDirectory = s.WatermarkDirectories[index]
-		config.Membership = replication.Membership{
-			Addresses: s.addresses, Index: index, Listener: require.Value(net.Listen("tcp", "127.0.0.1:0")),
-			Ticks: s.startTicker(),
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return s.dialReplica(ctx, index, slices.Index(s.addresses, address))
-			},
-			WithPingTimeout: func(ctx context.Context, toIndex int, timeout time.Duration) (context.Context, context.CancelFunc) {
-				return s.withPingTimeout(ctx, index, toIndex, timeout)
-			},
-		}
-		config.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("replica", index)
+		config := s.CreateConfig(index)
+		config.Membership.Listener, config.Membership.Ticks = require.Value(net.Listen("tcp", "127.0.0.1:0")), s.startTicker()
 		s.Servers[index] = Open(s.t, s.Directories[index], config)
 		s.listenAddresses[index].Store(new(config.Membership.Listener.Addr().String()))
 		s.t.Cleanup(func() { s.listenAddresses[index].Store(nil) })
 	}
+}
+
+// CreateConfig returns the configuration of the replica at index, without a listener and a ticker.
+func (s *ReplicaSet) CreateConfig(index int) service.Config {
+	config := s.config
+	config.WatermarkDirectory = s.WatermarkDirectories[index]
+	config.Membership = replication.Membership{
+		Addresses: s.addresses, Index: index,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return s.dialReplica(ctx, index, slices.Index(s.addresses, address))
+		},
+		WithPingTimeout: func(ctx context.Context, toIndex int, timeout time.Duration) (context.Context, context.CancelFunc) {
+			return s.withPingTimeout(ctx, index, toIndex, timeout)
+		},
+	}
+	config.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("replica", index)
+	return config
 }
 
 func (s *ReplicaSet) startTicker() <-chan time.Time {

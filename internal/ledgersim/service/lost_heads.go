@@ -41,6 +41,18 @@ func (r *replica) broadcastLostHeads() {
 	requests.Wait()
 }
 
+// showLostHeads shows the stored proof to the present leader, whose majority may have missed broadcastLostHeads.
+// No follower gets it at lostHeadsPath, because by now one may only lag behind a recovered chain.
+func (r *replica) showLostHeads(ctx context.Context) {
+	defer r.peers.Close()
+	heads, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName))
+	if err != nil {
+		r.config.Logger.Warn("cannot show the lost heads to the leader", "error", err)
+		return
+	}
+	r.showHeadsToLeader(ctx, heads)
+}
+
 // postLostHeads handles broadcastLostHeads. Only a leader can compare the heads with a current chain, and one has done so.
 func (r *replica) postLostHeads(request *http.Request) (none struct{}, err error) {
 	heads, err := decodeJSONRequest[ledgerapi.SignedHeads](request)

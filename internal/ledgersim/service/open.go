@@ -63,7 +63,11 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		err = opened.openOrReplace(raftDirectoryName, opened.openGroup)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), data.Close())
+		err = errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), data.Close())
+		if errors.Is(err, errLostBlocks) && !isSingle {
+			opened.showLostHeads(ctx)
+		}
+		return nil, err
 	}
 	context.AfterFunc(opened.chainLifetime, func() { opened.group.Fail(context.Cause(opened.chainLifetime)) })
 	return startProducer(opened), nil

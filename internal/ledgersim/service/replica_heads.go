@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -41,7 +42,7 @@ func (r *replica) reportOwnHeads() {
 	}
 }
 
-// showOwnHeads sends the newest signed headers to every other replica, until a leader has checked them or ownHeadsTimeout passes.
+// showOwnHeads is showHeadsToLeader for the newest signed headers.
 func (r *replica) showOwnHeads(ctx context.Context) (isChecked bool) {
 	tip := r.feed.getTip()
 	heads, err := r.feed.loadHeads(tip, tip.getHead().Height)
@@ -49,6 +50,11 @@ func (r *replica) showOwnHeads(ctx context.Context) (isChecked bool) {
 		r.config.Logger.Warn("cannot load the signed heads for the leader", "error", err)
 		return false
 	}
+	return r.showHeadsToLeader(ctx, heads)
+}
+
+// showHeadsToLeader sends heads to every other replica, until a leader has checked them or ownHeadsTimeout passes.
+func (r *replica) showHeadsToLeader(ctx context.Context, heads ledgerapi.SignedHeads) (isChecked bool) {
 	body, _ := json.Marshal(heads) // No field can fail to encode.
 	ctx, cancel := context.WithTimeout(ctx, ownHeadsTimeout)
 	defer cancel()

@@ -103,8 +103,8 @@ func expectLostHeadsOnFollowers(t *testing.T, replicaCount int) {
 	}
 }
 
-// LEDGER-130 is open if no follower receives the proof, because a leader that has exited shows it to nobody.
-func TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock(t *testing.T) {
+// startFollowersThatMissedLostHeads returns three outdated replicas, of which only the stopped formerLeader has lost-heads.json.
+func startFollowersThatMissedLostHeads(t *testing.T) (_ *replicaFixture, formerLeader, newLeader int) {
 	f, leader, lost := startOutdatedReplicas(t, 3)
 	followers := []int{(leader + 1) % 3, (leader + 2) % 3}
 	f.Stop(followers...)
@@ -113,8 +113,27 @@ func TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock(t *testing.T
 	require.Equal(t, true, f.hasLostHeads())
 
 	f.Start(followers...)
+	return f, leader, f.WaitForLeader(followers...)
+}
+
+func TestRefusedStartShowsTheLostHeadsToTheNewLeader(t *testing.T) {
+	f, formerLeader, newLeader := startFollowersThatMissedLostHeads(t)
+	waittest.WaitUntil(t, "the new leader has stored lost-heads.json", func() bool {
+		// The request has a timeout, so the start is repeated as by systemd.
+		_, err := service.Open(t.Context(), f.Directories[formerLeader], f.CreateConfig(formerLeader))
+		require.ErrorContains(t, err, "as lost-heads.json proves")
+		_, err = os.Stat(filepath.Join(f.Directories[newLeader], "lost-heads.json"))
+		return err == nil
+	})
+	_, err := f.waitForExit(newLeader)
+	require.ErrorContains(t, err, "lacks published blocks")
+}
+
+// LEDGER-130 is open if no follower receives the proof, and the leader that has exited is not started again.
+func TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock(t *testing.T) {
+	f, _, newLeader := startFollowersThatMissedLostHeads(t)
 	t.Log("if no block follows, LEDGER-130 no longer shows; make this a regression test, and remove its row from README.md")
-	f.useReplica(f.WaitForLeader(followers...))
+	f.useReplica(newLeader)
 	require.Equal(t, 5, f.produceBlocks(1).Height)
 	t.Log("expected failure LEDGER-130: final block 5 was replaced")
 }
