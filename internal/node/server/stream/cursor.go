@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"maps"
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -20,6 +21,14 @@ type cursor struct {
 // computeFinalHeight returns the height that is final on every branch once a block at height exists.
 func (h *Hub) computeFinalHeight(height uint64) uint64 {
 	return max(ledger.ComputeFinalHeight(height), h.startHeight)
+}
+
+// recordFinalHeight keeps the final height at head for a cursor that a client makes from an HTTP response, which has no leading zeros.
+func (h *Hub) recordFinalHeight(head ledger.BlockRef) {
+	maps.DeleteFunc(h.finalHeights, func(block ledger.BlockRef, _ uint64) bool { return block.Height+windowBlocksMax < head.Height })
+	if h.renderer.FinalHeight > h.computeFinalHeight(head.Height) {
+		h.finalHeights[head] = h.renderer.FinalHeight
+	}
 }
 
 func (h *Hub) parseCursor(text string) (cursor, error) {

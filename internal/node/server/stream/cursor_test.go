@@ -111,7 +111,22 @@ func TestResumingAfterASplitRevokesNoFinalUpdate(t *testing.T) {
 	})
 }
 
-// Expected failure (NODE-98): a cursor that a client makes from an HTTP response has no leading zeros, and a node of an earlier
+// A cursor that a client makes from an HTTP response has no leading zeros.
+func TestNodeThatAppliedTheCursorsBlockRevokesNoFinalUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newHubInSplit(splitHead{'a', 6}, splitHead{'b', 5}, splitHead{'a', 7})
+		cursor := api.FormatStreamCursor(ledger.BlockRef{Height: 5, Hash: ledger.Hash{'b', 5}})
+		client := newTestClient(t, hub).subscribeTo("blocks", cursor)
+		for _, message := range client.decodeMessages(t) {
+			require.Equal(t, true, message.FinalHeight >= 4)
+		}
+		client.expectMessages(t, "rollback 4", "subscribed 4", "update 5", "update 6", "update 7")
+		publishEmptyBlocks(hub, 5+windowBlocksMax+1, 5+windowBlocksMax+1)
+		require.Equal(t, 0, len(hub.finalHeights))
+	})
+}
+
+// Expected failure (NODE-98): the node has not applied the block of a cursor without leading zeros. A node of an earlier
 // release ignores them.
 func TestCursorWithoutLeadingZerosRevokesNoFinalUpdate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

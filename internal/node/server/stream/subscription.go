@@ -38,6 +38,9 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursorText 
 	if err := h.prepareSubscription(s, t); err != nil {
 		return err
 	}
+	if seen != nil {
+		seen.finalHeight = max(seen.finalHeight, h.finalHeights[seen.BlockRef])
+	}
 	start, err := h.findStart(seen)
 	if err != nil {
 		return err
