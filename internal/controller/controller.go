@@ -205,7 +205,12 @@ func (c *Controller) hasCurrentRoute() bool {
 	progress.deadlineMs = cmp.Or(progress.deadlineMs, c.nowMs+c.interval.computeShareMs(routeCatchUpPercentMax))
 	currentAtMs := progress.deadlineMs
 	if c.checkReportedHeight() {
-		currentAtMs = min(currentAtMs, c.ledgerHeightAtMs+c.interval.computeShareMs(routeIdlePercent))
+		idleMs := c.interval.computeShareMs(routeIdlePercent)
+		// The ledger may be faster than the estimate. Without a reported height, only idleMs excludes a route that catches up.
+		if progress.reportedHeight != nil && c.interval.hasConstantTimestamps() {
+			idleMs = intervalMsMin * routeIdlePercent / 100
+		}
+		currentAtMs = min(currentAtMs, c.ledgerHeightAtMs+idleMs)
 	}
 	c.scheduleWake(currentAtMs)
 	return c.nowMs >= currentAtMs

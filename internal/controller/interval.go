@@ -21,6 +21,8 @@ type intervalEstimator struct {
 	gapsMs []uint64
 	// medianMs is 0 until the first gap.
 	medianMs uint64
+	// repeatCount counts the latest blocks that have their predecessor's timestamp.
+	repeatCount int
 }
 
 // addTimestamp ignores the blocks of a fork, which share one timestamp.
@@ -29,8 +31,16 @@ func (e *intervalEstimator) addTimestamp(timestampMs uint64) {
 		e.gapsMs = append(e.gapsMs[max(0, len(e.gapsMs)+1-intervalSampleMax):], timestampMs-e.lastTimestampMs)
 		e.medianMs = slices.Sorted(slices.Values(e.gapsMs))[len(e.gapsMs)/2]
 	}
+	e.repeatCount++
+	if timestampMs != e.lastTimestampMs {
+		e.repeatCount = 0
+	}
 	e.lastTimestampMs = timestampMs
 }
+
+// hasConstantTimestamps reports whether more blocks repeat a timestamp than a fork explains, as after the ledger's clock has
+// stepped back. The estimate then says nothing about the present interval.
+func (e *intervalEstimator) hasConstantTimestamps() bool { return e.repeatCount >= intervalSampleMax }
 
 func (e *intervalEstimator) computeShareMs(percent uint64) uint64 {
 	intervalMs := min(max(cmp.Or(e.medianMs, intervalMsDefault), intervalMsMin), intervalMsMax)

@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -215,7 +216,36 @@ func TestLiveRouteThatIsCutOffOrCatchingUpDecidesNoStartHeight(t *testing.T) {
 	n.requireState(controller.Live)
 }
 
+// NODE-183: the estimated interval is 3 s, and blocks with one timestamp arrive every second, from height 5 on.
+func TestNodeSignsAtTheReportedHeightWhileTimestampsRepeat(t *testing.T) {
+	const heightMax = 40
+	for name, test := range map[string]struct {
+		account        *ledger.Account
+		expectedHeight uint64
+	}{
+		"the route is current":    {&ledger.Account{Height: 5}, 12},
+		"the route catches up":    {&ledger.Account{Height: 30}, 30},
+		"the reply has no height": {new(ledger.Account), heightMax},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := newNodeBesideALiveRoute(t)
+			n.HandlePeerConnect(getSignerKey(1))
+			for nowMs := uint64(0); n.Chain().Head().Height < heightMax; nowMs += 1_000 {
+				head := n.Chain().Head()
+				block := ledger.Block{Header: ledger.Header{Height: head.Height + 1, Parent: head.BlockHash, TimestampMs: 1_800_000_015_000}}
+				n.HandleDeliveryReport(delivery.Report{Routes: []delivery.Route{{Key: getSignerKey(1)}}, RouteHeight: block.Height})
+				require.NoError(t, n.applyEncoded(block.Sign(n.genesis.ChainID, replaytest.ProducerKey())))
+				if n.queryRouteAt(nowMs+1_000, 1, test.account, 1<<60) == controller.Live {
+					break
+				}
+			}
+			require.Equal(t, test.expectedHeight, n.Chain().Head().Height)
+		})
+	}
+}
+
 // Expected failure (NODE-183): the estimated interval is 3 s, as it is without usable timestamps, and blocks arrive every second.
+// No elected route reports the ledger's height.
 func TestNodeWithATooLongIntervalEstimateSignsWithinAMinute(t *testing.T) {
 	n, relayBlockAt := newNodeBesideALiveRoute(t)
 	for second := range uint64(60) {
