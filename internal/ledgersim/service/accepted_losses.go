@@ -105,6 +105,21 @@ func (d *dataDirectory) makeLossesConditional(headHeight uint64) error {
 	return d.saveAcceptedLosses(losses)
 }
 
+// removeLossesOfOtherHeads removes each loss that was accepted for another height than head's, and that head does not follow.
+// A replica also copies the loss that it objects to, and a recovery from its chain reverses that decision.
+func (d *dataDirectory) removeLossesOfOtherHeads(head ledger.Header) error {
+	d.lossesMutex.Lock()
+	defer d.lossesMutex.Unlock()
+	stored, _ := d.loadAcceptedLosses() // An unreadable file accepts no loss.
+	losses := slices.DeleteFunc(slices.Clone(stored), func(loss acceptedLoss) bool {
+		return head.Height != loss.HeadHeight && head.TimestampMs <= loss.TimestampMsMax && head.Branch < loss.KeptBranchMin
+	})
+	if len(losses) == len(stored) {
+		return nil
+	}
+	return d.saveAcceptedLosses(losses)
+}
+
 // markFutureLosses records which losses have a bound after now. Blocks of the kept branch can have timestamps within such a bound.
 func (r *replica) markFutureLosses(now time.Time) {
 	losses, err := r.directory.loadAcceptedLosses()

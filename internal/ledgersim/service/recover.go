@@ -98,7 +98,7 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	if err := r.checkRecovery(tip, forks, options); err != nil {
 		return Recovery{}, err
 	}
-	term, err := r.confirmLog(log, tip.getHead().Height, options)
+	term, err := r.confirmLog(log, tip.getHead().Header, options)
 	if err == nil && (options.AcceptsLoss || options.AbandonsLostBlocks) {
 		err = r.directory.addAcceptedLosses(loss)
 	}
@@ -190,7 +190,7 @@ func (r *replica) checkNodeBlock(tip chainTip, loggedForks []ledgerapi.Fork, blo
 	return fmt.Errorf("%w: a node has another block %d, with hash %s", errLostBlocks, block.Height, block.Hash)
 }
 
-func (r *replica) confirmLog(log *store.RaftLog, headHeight uint64, options RecoverOptions) (term uint64, err error) {
+func (r *replica) confirmLog(log *store.RaftLog, head ledger.Header, options RecoverOptions) (term uint64, err error) {
 	config := consensus.Config{ReplicaCount: max(1, log.State.ReplicaCount), Log: log, StateMachine: stateMachine{r}}
 	if options.ReplicaIndex != nil {
 		config.Index = *options.ReplicaIndex
@@ -202,7 +202,7 @@ func (r *replica) confirmLog(log *store.RaftLog, headHeight uint64, options Reco
 		return 0, err
 	}
 	if !options.AbandonsLostBlocks {
-		if err := r.directory.makeLossesConditional(headHeight); err != nil {
+		if err := errors.Join(r.directory.removeLossesOfOtherHeads(head), r.directory.makeLossesConditional(head.Height)); err != nil {
 			return 0, err
 		}
 	}

@@ -275,8 +275,8 @@ func TestLossThatALaggingReplicaAcceptedStillLetsNodesObject(t *testing.T) {
 		lost := require.Value(runTimedLedger(t, directory, config, 5*time.Second, ledgerapi.SignedHeads{}))
 		options := service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, DiscardsWatermark: true, AcceptsLoss: true}
 		require.Value(service.Recover(backups[0], options))
-		require.NoError(t, os.Rename(filepath.Join(backups[0], "accepted-losses.json"), filepath.Join(backups[1], "accepted-losses.json")))
 		require.Value(service.Recover(backups[1], options))
+		require.NoError(t, os.Rename(filepath.Join(backups[0], "accepted-losses.json"), filepath.Join(backups[1], "accepted-losses.json")))
 		_, err := runTimedLedger(t, backups[1], config, time.Second, lost)
 		require.ErrorContains(t, err, "lacks published blocks")
 	})

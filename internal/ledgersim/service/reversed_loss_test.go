@@ -1,0 +1,63 @@
+package service_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// LEDGER-230: the recovered directory has copied a loss from the replica at acceptingIndex, and a signer objects after 25 s.
+func TestRecoveryKeepsACopiedLossOnlyAtItsHeight(t *testing.T) {
+	for name, test := range map[string]struct {
+		acceptingIndex, recoveredIndex int
+		options                        service.RecoverOptions
+		expectsExit                    bool
+	}{
+		"higher chain":                  {0, 1, service.RecoverOptions{AcceptsLoss: true}, true},
+		"higher chain after abandoning": {0, 1, service.RecoverOptions{AbandonsLostBlocks: true}, true},
+		"lower chain":                   {1, 0, service.RecoverOptions{AcceptsLoss: true}, true},
+		"same chain":                    {0, 0, service.RecoverOptions{AcceptsLoss: true}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				directory, config := initProductionLedger(t)
+				var backups []string
+				for range 2 {
+					require.Value(runTimedLedger(t, directory, config, 2*time.Second, ledgerapi.SignedHeads{}))
+					backups = append(backups, copyDirectory(t, directory))
+				}
+				lost := require.Value(runTimedLedger(t, directory, config, 5*time.Second, ledgerapi.SignedHeads{}))
+				accepting, recovered := copyDirectory(t, backups[test.acceptingIndex]), backups[test.recoveredIndex]
+				test.options.WatermarkDirectory, config.WatermarkDirectory = t.TempDir(), t.TempDir()
+				require.Value(service.Recover(accepting, test.options))
+				require.NoError(t, os.Rename(filepath.Join(accepting, "accepted-losses.json"), filepath.Join(recovered, "accepted-losses.json")))
+				require.Value(service.Recover(recovered, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}))
+				_, err := runTimedLedger(t, recovered, config, 25*time.Second, lost)
+				if test.expectsExit {
+					require.ErrorContains(t, err, "lacks published blocks")
+				} else {
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
+}
+
+func TestRecoveryKeepsALossThatABlockFollows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, config := initProductionLedger(t)
+		backup := copyDirectory(t, directory)
+		lost := require.Value(runTimedLedger(t, directory, config, 5*time.Second, ledgerapi.SignedHeads{}))
+		config.WatermarkDirectory = t.TempDir()
+		require.Value(service.Recover(backup, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, AcceptsLoss: true}))
+		require.Value(runTimedLedger(t, backup, config, service.HeadCheckDuration+2*time.Second, ledgerapi.SignedHeads{}))
+		require.Value(service.Recover(backup, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}))
+		require.Value(runTimedLedger(t, backup, config, time.Second, lost))
+	})
+}
