@@ -56,24 +56,33 @@ func newPrefixAppender(prefixes *[]netip.Prefix) func(text string) error {
 // runService serves until the command's context ends, and then closes running.
 func (f *ledgerServerFlags) runService(command *cobra.Command, running ledgerService, logger *slog.Logger) error {
 	defer ignoreBrokenPipes()()
-	connectionsMax, _, err := replication.DivideConnectionCapacity()
+	serve, err := f.openListener(logger)
 	if err != nil {
 		return errors.Join(err, running.Close())
 	}
+	group, ctx := errgroup.WithContext(command.Context())
+	group.Go(func() error { return serve(ctx, running.Handler()) })
+	group.Go(func() error { return running.Run(ctx) })
+	return errors.Join(group.Wait(), running.Close())
+}
+
+// openListener binds listenAddress. The result serves a handler until its context ends, and then releases the address.
+func (f *ledgerServerFlags) openListener(logger *slog.Logger) (serve func(context.Context, http.Handler) error, _ error) {
+	connectionsMax, _, err := replication.DivideConnectionCapacity()
+	if err != nil {
+		return nil, err
+	}
 	listener, err := net.Listen("tcp", f.listenAddress)
 	if err != nil {
-		return errors.Join(fmt.Errorf("%w; choose another address with --listen", err), running.Close())
+		return nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	if err := tcpsocket.SelectCongestionControl(listener); err != nil {
 		logger.Warn("selecting BBR failed, so large blocks will be slow on long paths; set net.ipv4.tcp_congestion_control=bbr", "error", err)
 	}
 	logger.Info("serving the ledger", "url", "http://"+listener.Addr().String(), "directory", f.directory)
-	group, ctx := errgroup.WithContext(command.Context())
-	group.Go(func() error {
-		return httpserve.ServeWithLimit(ctx, listener, running.Handler(), connectionsMax, httpserve.GetNoLimit)
-	})
-	group.Go(func() error { return running.Run(ctx) })
-	return errors.Join(group.Wait(), running.Close())
+	return func(ctx context.Context, handler http.Handler) error {
+		return httpserve.ServeWithLimit(ctx, listener, handler, connectionsMax, httpserve.GetNoLimit)
+	}, nil
 }
 
 func newLedgerRunCommand() *cobra.Command {
@@ -156,6 +165,16 @@ func newLedgerMirrorCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			err := service.WaitForUpstream(command.Context(), server.directory, settings, func(ctx context.Context, handler http.Handler) error {
+				serve, err := server.openListener(settings.Logger)
+				if err != nil {
+					return err
+				}
+				return serve(ctx, handler)
+			})
+			if err != nil {
+				return err
+			}
 			mirror, err := service.OpenMirror(command.Context(), server.directory, settings)
 			if err != nil {
 				return err

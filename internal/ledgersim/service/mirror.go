@@ -61,7 +61,23 @@ type Mirror struct {
 }
 
 // OpenMirror locks directory and loads its blocks. A new directory needs a reachable upstream.
-func OpenMirror(ctx context.Context, directory string, config MirrorConfig) (mirror *Mirror, err error) {
+func OpenMirror(ctx context.Context, directory string, config MirrorConfig) (*Mirror, error) {
+	mirror, err := newMirror(config)
+	if err != nil {
+		return nil, err
+	}
+	mirror.directory, err = openDataDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := mirror.loadContents(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the mirror in %s: %w", directory, err), mirror.directory.Close())
+	}
+	return mirror, nil
+}
+
+// newMirror returns a Mirror without a directory.
+func newMirror(config MirrorConfig) (mirror *Mirror, err error) {
 	if err := config.Limits.applyDefaults(); err != nil {
 		return nil, err
 	}
@@ -72,13 +88,6 @@ func OpenMirror(ctx context.Context, directory string, config MirrorConfig) (mir
 	mirror.upstream, err = ledgerhttp.NewFailoverClient(config.UpstreamURLs...)
 	if err != nil {
 		return nil, err
-	}
-	mirror.directory, err = openDataDirectory(directory)
-	if err != nil {
-		return nil, err
-	}
-	if err := mirror.loadContents(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the mirror in %s: %w", directory, err), mirror.directory.Close())
 	}
 	return mirror, nil
 }
@@ -148,7 +157,19 @@ func (m *Mirror) Handler() http.Handler {
 	})
 	routes.Handle("GET /v1/timings", handleCostlyJSON(semaphore.NewWeighted(1), m.timings.listTimings))
 	routes.Handle("/v1/admin/", newRefusalHandler(http.StatusNotFound, "a mirror has no admin API; use the producer's URL"))
-	proxy := &httputil.ReverseProxy{
+	proxy := m.newUpstreamProxy()
+	routes.Handle("/v1/", proxy)
+	slots := newLeaderSlots()
+	leaderProxy := slots.limitProxy(proxy)
+	routes.Handle(headsPattern, slots.limitProxy(m.newHeadsProxy(proxy)))
+	for _, pattern := range []string{accountPattern, sequencesPattern, transactionPattern, statsPattern, submissionPattern, faucetPattern} {
+		routes.Handle(pattern, leaderProxy)
+	}
+	return m.guardRoutes(routes, scheduler)
+}
+
+func (m *Mirror) newUpstreamProxy() *httputil.ReverseProxy {
+	return &httputil.ReverseProxy{
 		Transport: m.upstream.NewProxyTransport(func(request *http.Request) bool {
 			return request.Method == http.MethodGet || request.URL.Path == submissionPath
 		}),
@@ -161,13 +182,9 @@ func (m *Mirror) Handler() http.Handler {
 			writeError(writer, &statusError{cause, http.StatusBadGateway})
 		},
 	}
-	routes.Handle("/v1/", proxy)
-	slots := newLeaderSlots()
-	leaderProxy := slots.limitProxy(proxy)
-	routes.Handle(headsPattern, slots.limitProxy(m.newHeadsProxy(proxy)))
-	for _, pattern := range []string{accountPattern, sequencesPattern, transactionPattern, statsPattern, submissionPattern, faucetPattern} {
-		routes.Handle(pattern, leaderProxy)
-	}
+}
+
+func (m *Mirror) guardRoutes(routes http.Handler, scheduler *egress.Scheduler) http.Handler {
 	credentials := newCredentialChecker(func() []ledger.PublicKey { return *m.signerKeys.Load() })
 	credentials.chainID = m.genesis.ChainID
 	return guard{limits: m.config.Limits, requests: m.requests, egress: scheduler, credentials: credentials}.wrapRoutes(routes)

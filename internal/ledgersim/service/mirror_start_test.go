@@ -1,0 +1,56 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+)
+
+// LEDGER-231: one upstream refuses queries, as in a head check, and the other serves no ledger.
+func TestNewMirrorForwardsHeadsWhileItsUpstreamWithholdsTheGenesis(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, service.Config{})
+	f.produceBlocks(3)
+	heads := f.fetchHeads(1, 2, 3)
+	var isPublished atomic.Bool
+	upstream := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet && !isPublished.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		f.Handler().ServeHTTP(writer, request)
+	}))
+	defer upstream.Close()
+	other := httptest.NewServer(http.NotFoundHandler())
+	defer other.Close()
+
+	directory, config := t.TempDir(), service.MirrorConfig{UpstreamURLs: []string{upstream.URL, other.URL}}
+	var headsStatusCode, queryStatusCode int
+	require.NoError(t, service.WaitForUpstream(t.Context(), directory, config, func(ctx context.Context, handler http.Handler) error {
+		headsStatusCode = recordResponse(handler, newHeadsRequest(heads, f.keys[0])).Code
+		queryStatusCode = recordResponse(handler, newLocalRequest("GET /v1/info", "")).Code
+		isPublished.Store(true)
+		<-ctx.Done()
+		return nil
+	}))
+	require.Equal(t, http.StatusOK, headsStatusCode)
+	require.Equal(t, http.StatusServiceUnavailable, queryStatusCode)
+	require.NoError(t, require.Value(service.OpenMirror(t.Context(), directory, config)).Close())
+
+	refuseToServe := func(context.Context, http.Handler) error { return errors.ErrUnsupported }
+	require.NoError(t, service.WaitForUpstream(t.Context(), t.TempDir(), config, refuseToServe))
+	isPublished.Store(false)
+	require.NoError(t, service.WaitForUpstream(t.Context(), directory, config, refuseToServe))
+	require.NoError(t, service.WaitForUpstream(t.Context(), t.TempDir(), service.MirrorConfig{UpstreamURLs: []string{other.URL}}, refuseToServe))
+
+	aborting := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer aborting.Close()
+	err := service.WaitForUpstream(t.Context(), t.TempDir(), service.MirrorConfig{UpstreamURLs: []string{aborting.URL}}, refuseToServe)
+	require.Equal(t, true, errors.Is(err, errors.ErrUnsupported))
+}
