@@ -106,13 +106,15 @@ func (d *dataDirectory) makeLossesConditional(headHeight uint64) error {
 }
 
 // removeLossesOfOtherHeads removes each loss that was accepted for another height than head's, and that head does not follow.
-// A replica also copies the loss that it objects to, and a recovery from its chain reverses that decision.
-func (d *dataDirectory) removeLossesOfOtherHeads(head ledger.Header) error {
+// A replica also copies the loss that it objects to, and resuming from its chain reverses that decision.
+// Unless includesLog is set, the Raft log may extend head, so a loss at a greater height stays.
+func (d *dataDirectory) removeLossesOfOtherHeads(head ledger.Header, includesLog bool) error {
 	d.lossesMutex.Lock()
 	defer d.lossesMutex.Unlock()
 	stored, _ := d.loadAcceptedLosses() // An unreadable file accepts no loss.
 	losses := slices.DeleteFunc(slices.Clone(stored), func(loss acceptedLoss) bool {
-		return head.Height != loss.HeadHeight && head.TimestampMs <= loss.TimestampMsMax && head.Branch < loss.KeptBranchMin
+		isOtherHead := head.Height > loss.HeadHeight || (includesLog && head.Height < loss.HeadHeight)
+		return isOtherHead && head.TimestampMs <= loss.TimestampMsMax && head.Branch < loss.KeptBranchMin
 	})
 	if len(losses) == len(stored) {
 		return nil

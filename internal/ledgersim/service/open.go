@@ -139,7 +139,8 @@ func (r *replica) openGroup() error {
 	if err != nil || r.group.IsConfirmed() {
 		return err
 	}
-	if err := r.directory.makeLossesConditional(r.feed.getTip().getHead().Height); err != nil {
+	head := r.feed.getTip().getHead().Header
+	if err := errors.Join(r.directory.removeLossesOfOtherHeads(head, false), r.directory.makeLossesConditional(head.Height)); err != nil {
 		return errors.Join(err, r.group.Close())
 	}
 	return nil

@@ -202,7 +202,7 @@ func (r *replica) confirmLog(log *store.RaftLog, head ledger.Header, options Rec
 		return 0, err
 	}
 	if !options.AbandonsLostBlocks {
-		if err := errors.Join(r.directory.removeLossesOfOtherHeads(head), r.directory.makeLossesConditional(head.Height)); err != nil {
+		if err := errors.Join(r.directory.removeLossesOfOtherHeads(head, true), r.directory.makeLossesConditional(head.Height)); err != nil {
 			return 0, err
 		}
 	}

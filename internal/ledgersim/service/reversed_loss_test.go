@@ -3,6 +3,7 @@ package service_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,4 +61,15 @@ func TestRecoveryKeepsALossThatABlockFollows(t *testing.T) {
 		require.Value(service.Recover(backup, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory}))
 		require.Value(runTimedLedger(t, backup, config, time.Second, lost))
 	})
+}
+
+func TestUnconfirmedStartRemovesOnlyALossBelowItsHead(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{IsManual: true})
+	f.extendAndStop(f.indexes...)
+	higher := `{"timestamp_ms_max":9000000000000,"head_height":1000,"is_unconditional":false,"was_in_future":true,"kept_branch_min":4294967296}`
+	path := filepath.Join(f.Directories[0], "accepted-losses.json")
+	require.NoError(t, os.WriteFile(path, []byte("["+strings.Replace(higher, ":1000", ":0", 1)+","+higher+"]"), 0o600))
+	f.Reboot(0)
+	f.Start(0)
+	require.Equal(t, "["+higher+"]", string(require.Value(os.ReadFile(path))))
 }
