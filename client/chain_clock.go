@@ -26,10 +26,17 @@ func (r clockReading) computeHeight(now time.Time, intervalMs uint64) uint64 {
 	return height
 }
 
-// hasShortBlocks reports whether a node that is not stale can lag by more than heightToleranceBlocks. A node behind a
-// lagging mirror becomes stale after a number of seconds, not of blocks.
-func (r clockReading) hasShortBlocks() bool {
-	return r.intervalMs != 0 && r.intervalMs < standardIntervalMs
+// currentLagMsMax is how far a node behind a lagging mirror can fall behind before it is stale.
+const currentLagMsMax = 10_000
+
+// needsLedgerHead reports whether r, the head of a current node, may confirm or contradict claimedHeight only because that node lags.
+// A difference that no lag explains counts without the ledger, which may be electing a leader.
+func (r clockReading) needsLedgerHead(claimedHeight uint64) bool {
+	if r.intervalMs == 0 || r.height > min(claimedHeight, saltHeightMin)+heightToleranceBlocks {
+		return false
+	}
+	lagBlocks := claimedHeight - min(r.height, claimedHeight)
+	return lagBlocks <= heightToleranceBlocks+currentLagMsMax/r.intervalMs && (r.intervalMs < standardIntervalMs || lagBlocks > heightToleranceBlocks)
 }
 
 // contradictsHeight reports whether no delay explains the difference between r and height, which was requested after startTime

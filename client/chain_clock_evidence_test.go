@@ -158,3 +158,19 @@ func TestRunningTraderFollowsAChangedBlockInterval(t *testing.T) {
 		})
 	}
 }
+
+// CLIENT-195: current nodes lost their votes while the ledger answered no query.
+func TestCurrentNodesOutvoteAFalseHeightWithoutTheLedger(t *testing.T) {
+	for _, falseHeight := range []uint64{1, 1_000_000} {
+		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+			f.reportHeads([3]uint64{falseHeight, 100, 100})
+			f.reportedResources = func(request *http.Request) any {
+				if request.URL.Query().Has("fresh") {
+					return api.Error{Status: http.StatusBadGateway, Code: api.CodeLedgerUnavailable}
+				}
+				return nil
+			}
+			require.Equal(t, 100, require.Value(f.GetCurrentHeight(t.Context())))
+		})
+	}
+}

@@ -47,6 +47,24 @@ type survey struct {
 	anchor  ledger.BlockRef
 	votes   []clockReading
 	results <-chan voteResult
+	// pendingCount is the number of results that are not yet in votes.
+	pendingCount int
+}
+
+// receiveVote waits for one result, which its probe's timeout bounds.
+func (s *survey) receiveVote() {
+	s.pendingCount--
+	if result := <-s.results; result.reading != nil {
+		s.votes = append(s.votes, *result.reading)
+	}
+}
+
+// waitForVotes returns s once it is confirmed or every node has answered or failed. s may be nil.
+func (s *survey) waitForVotes() *survey {
+	for s != nil && !s.isConfirmed && s.pendingCount > 0 {
+		s.receiveVote()
+	}
+	return s
 }
 
 // isDisputed reports whether s is unconfirmed, and one of the votes so far contradicts its value while fewer than two support it.
@@ -56,9 +74,7 @@ func (s *survey) isDisputed() bool {
 		return false
 	}
 	for len(s.results) > 0 {
-		if result := <-s.results; result.reading != nil {
-			s.votes = append(s.votes, *result.reading)
-		}
+		s.receiveVote()
 	}
 	supportCount, dissentCount := 0, 0
 	for _, vote := range s.votes {
@@ -243,7 +259,9 @@ func (t *Trader) surveyNodes(ctx context.Context, query clockQuery, timeout time
 			if t.sender.lifetime.Err() != nil {
 				return nil, ErrClosed
 			}
-			return &survey{clockQuery: query, clockValue: decision, hasOneVoter: voterCount <= 1, votes: votes, results: results}, nil
+			return &survey{
+				clockQuery: query, clockValue: decision, hasOneVoter: voterCount <= 1, votes: votes, results: results, pendingCount: pendingCount,
+			}, nil
 		}
 		select {
 		case result := <-results:
@@ -304,7 +322,7 @@ func (t *Trader) fetchVote(ctx context.Context, index int64, query clockQuery) (
 	}
 	reading.intervalMs = network.BlockIntervalMs
 	// The node's own head saves a request to the ledger's leader. A node without the ledger may have an old interval.
-	if isCurrent(&status) && (query.isInterval || (!reading.hasShortBlocks() && status.Height+heightToleranceBlocks >= query.claim.height)) {
+	if isCurrent(&status) && (query.isInterval || !reading.needsLedgerHead(query.claim.height)) {
 		return reading, false
 	}
 	var account api.LedgerAccount

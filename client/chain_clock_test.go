@@ -225,7 +225,13 @@ func TestDeadlinesWithEveryCombinationOfNodes(t *testing.T) {
 			startHeight = nodes.getTrueHeight()
 			withdrawal, err := getUnsignedTransaction(trader.Execute(t.Context(), protocol.Withdraw{Amount: 1}))
 			checkDeadline("file", withdrawal, err, startHeight, func() uint64 { return withdrawal.ExpiryHeight - OfflineExpiryBlocks })
-			require.Value(getUnsignedTransaction(trader.CancelAllAfter(t.Context(), 10)))
+			// Only a dispute prevents the file of a switch, and two nodes that differ by 15 blocks are one.
+			_, err = getUnsignedTransaction(trader.CancelAllAfter(t.Context(), 10))
+			hasOneOfEach := honestCount == 1 && countClockNodes(list, postponingClock, hasteningClock) == 1
+			if !hasOneOfEach || !isFirstHonest {
+				checkError("switch file", !hasOneOfEach, err)
+			}
+			require.Value(getUnsignedTransaction(trader.CancelAllAfter(t.Context(), 0)))
 			require.Value(getUnsignedTransaction(trader.Execute(t.Context(), protocol.CancelAll{})))
 		})
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"time"
+
+	"github.com/kaldera-market/kaldera/api"
 )
 
 // retainedRecordTimeout bounds the delay that a silent node adds to the lookup of an absent record.
@@ -17,18 +19,21 @@ func (c *Client) getPruningCheckClient() *Client {
 }
 
 // findRetainedRecord follows a not_found from the node at absentIndex. If that node has pruned its history, it asks the
-// others for target, and returns the first answer that is not stale, or nil. It does not change the selected node.
+// others for target, and returns the first answer that is not stale and lies in the pruned blocks, or nil.
+// It does not change the selected node.
 func findRetainedRecord[T any](ctx context.Context, c *Client, absentIndex int64, target string) *T {
 	ctx, cancel := context.WithTimeout(ctx, retainedRecordTimeout)
 	defer cancel()
-	if !c.fetchNodeStatus(ctx, absentIndex).History.Pruned {
+	coverage := c.fetchNodeStatus(ctx, absentIndex).History
+	if !coverage.Pruned {
 		return nil
 	}
 	records := make(chan *T, len(c.nodes.urls)-1)
 	for offset := range int64(cap(records)) {
 		go func() {
 			index, record := (absentIndex+1+offset)%int64(len(c.nodes.urls)), new(T)
-			if c.roundTrip(ctx, index, call{method: http.MethodGet, target: target, response: record}) != nil || getAsOf(record).Stale {
+			if c.roundTrip(ctx, index, call{method: http.MethodGet, target: target, response: record}) != nil ||
+				getAsOf(record).Stale || !isRecordBelow(record, coverage.RetainedFrom) {
 				record = nil
 			}
 			records <- record
@@ -40,4 +45,18 @@ func findRetainedRecord[T any](ctx context.Context, c *Client, absentIndex int64
 		}
 	}
 	return nil
+}
+
+// isRecordBelow reports whether lookup describes only blocks below height. The selected node has denied any other record.
+func isRecordBelow(lookup any, height uint64) bool {
+	switch record := lookup.(type) {
+	case *api.TransactionLookup:
+		return record.Inclusion != nil && record.Inclusion.Height < height
+	case *api.OrderLookup:
+		return record.Order.Closed != nil && record.Order.Closed.Height < height
+	case *api.PayoutLookup:
+		return record.Payout.Cause.Height < height && (record.Payout.Payment == nil || record.Payout.Payment.Height < height)
+	default:
+		return false
+	}
 }

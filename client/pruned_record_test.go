@@ -19,11 +19,14 @@ func TestLookupAsksTheOtherNodesOnlyIfItsNodeHasPrunedRecords(t *testing.T) {
 			<-request.Context().Done()
 			return nil, request.Context().Err()
 		case request.URL.Path == statusPath:
-			return newJSONResponse(http.StatusOK, api.Status{State: api.StateLive, History: api.Coverage{Pruned: host == "pruned"}})
+			return newJSONResponse(http.StatusOK, api.Status{State: api.StateLive, History: api.Coverage{Pruned: host == "pruned", RetainedFrom: 10}})
 		case host == "pruned" || host == "unpruned":
 			return newJSONResponse(http.StatusNotFound, api.Error{Code: api.CodeNotFound})
 		default:
-			return newJSONResponse(http.StatusOK, api.AsOf{Stale: host == "stale"})
+			block := map[string]any{"height": map[string]int{"inventing": 10}[host]}
+			return newJSONResponse(http.StatusOK, map[string]any{
+				"stale": host == "stale", "inclusion": block, "order": map[string]any{"closed": block}, "payout": map[string]any{"cause": block},
+			})
 		}
 	})
 	for _, test := range []struct {
@@ -33,6 +36,7 @@ func TestLookupAsksTheOtherNodesOnlyIfItsNodeHasPrunedRecords(t *testing.T) {
 		{[]string{"http://pruned", "http://retaining"}, true},
 		{[]string{"http://pruned", "http://silent", "http://stale", "http://pruned", "http://retaining"}, true},
 		{[]string{"http://pruned", "http://silent", "http://stale", "http://pruned"}, false},
+		{[]string{"http://pruned", "http://inventing"}, false}, // CLIENT-196: the first node retains the block of that record.
 		{[]string{"http://unpruned", "http://retaining"}, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -190,6 +190,11 @@ func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.Tr
 		}
 		schedule.Height, interval = height.value+uint64(blockCount)+1, t.intervalSurvey.Swap(nil)
 	}
+	// A file has no outcome with which to report a dispute.
+	if t.key == nil && (height.waitForVotes().isDisputed() || interval.waitForVotes().isDisputed()) {
+		return nil, fmt.Errorf("%w to confirm the switch's period: the nodes disagree on the height or the block interval; "+
+			"list a third node, or only one that you trust", ErrUnavailable)
+	}
 	defer t.endPreflightReuse()
 	return t.executeOperations(ctx, sendOptions{checkOutcome: func(outcome *api.TransactionLookup) error {
 		if rejection := findRejection(outcome); rejection != nil {

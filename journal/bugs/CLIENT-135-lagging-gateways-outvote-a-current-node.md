@@ -9,8 +9,8 @@ TypeScript does the same. It is a regression of CLIENT-91's fix, which lowered t
 
 **Fix:** For a gateway, a block whose timestamp is over 5 s old is no answer. Answered probes still count, so a wrong clock alone makes no gateway stale. Mirrors and signers are unchanged.
 
-That leaves a gateway current for 5 s after a block that was up to 5 s old, which exceeds 3 blocks if they take under 3 s. On such a ledger, and whenever a node's head is over 3 blocks
-below the selected one's, a node therefore votes with the head that it reads from the ledger's leader. Behind a lagging mirror that read is late, so the node does not vote.
+That leaves a gateway current for 5 s after a block that was up to 5 s old, which exceeds 3 blocks if they take under 3 s. If such a lag could decide its vote
+(CLIENT-195), a node therefore votes with the head that it reads from the ledger's leader. Behind a lagging mirror that read is late, so the node does not vote.
 
 **Cost:** A gateway whose clock is over 5 s fast is stale while its probes fail, even if its stream works. With blocks under 3 s, each vote costs a request to the leader, and two lagging gateways delay a first renewal by 1.5 s.
 

@@ -18,7 +18,7 @@ With one liar, a confirmed height is then at least one honest node's head, and a
 | One of several answers | Its value | Its value | [Anchored](CLIENT-190-grant-needs-a-second-node.md) |
 | One is listed | Its value | Its value | A grant that is sent is anchored. Otherwise its value |
 
-A switch never waits for the second of two nodes. It examines the votes that have arrived with its outcome. `GetBlockIntervalMs` reads the interval at each call, so a running `Trader` follows a change.
+A switch never waits for the second of two nodes. It examines the votes that have arrived with its outcome. An unsigned switch waits for them, and is refused if they dispute it. `GetBlockIntervalMs` reads the interval at each call, so a running `Trader` follows a change.
 A node that has lost the ledger can still vote for 5 s, until it is stale. One without a known interval does not vote on it. One that was silent counts for a switch only within 0.1 s, until it has answered once.
 
 **Cost:** One status request to each of up to eight nodes for every call, and one network request a minute. One of two nodes can make each renewal end as unconfirmed, although it executes.

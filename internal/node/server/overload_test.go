@@ -89,7 +89,7 @@ func TestServerOutlivesPanicsOfItsReplays(t *testing.T) {
 	require.Equal(t, api.CodeCursorExpired, stream.readMessage().Error.Code)
 
 	period := statementPeriod{}
-	statementReplay := require.Value(n.server.joinReplay(new(statements), "client", period.Request, period))
+	statementReplay := require.Value(n.server.joinReplay(new(statements), "client", period.Request, period, false))
 	<-statementReplay.finished
 	require.ErrorContains(t, statementReplay.err, "faulty replay")
 

@@ -79,6 +79,8 @@ type statementReplay struct {
 	pollTimer *time.Timer
 	height    atomic.Uint64
 	period    statementPeriod
+	// isRepeat is set if the result of a replay of the same request was outdated.
+	isRepeat bool
 	// finished is closed once result and err are set.
 	finished chan struct{}
 	result   *statement.Statement
@@ -133,8 +135,8 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 	}
 	encoded, err := s.readStatement(ctx, work, period, nil)
 	timeout := time.After(s.options.waitTimeout)
-	for needsReplay := errors.Is(err, statement.ErrPruned); needsReplay; {
-		replay, startErr := s.joinReplay(work, getClient(ctx).key, input.getRequest(), period)
+	for needsReplay, isRepeat := errors.Is(err, statement.ErrPruned), false; needsReplay; isRepeat = true {
+		replay, startErr := s.joinReplay(work, getClient(ctx).key, input.getRequest(), period, isRepeat)
 		if startErr != nil {
 			return startErr
 		}
@@ -149,8 +151,9 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 			}
 			work.releaseReplay(replay)
 			// A replay that started before min_height, or before the end of the period, may lack blocks that are final by then.
-			needsReplay = !isCurrent && ((replay.period.anchor.Block.Height < input.MinHeight && replay.period.ToMs < period.ToMs) ||
-				(period.hasEnded && !replay.period.hasEnded))
+			// So may one that started for another client. Only one repetition covers that, because retention may be shorter than any replay.
+			mayPrecedeClient := replay.period.anchor.Block.Height < input.MinHeight || (!replay.isRepeat && !replay.period.hasEnded && err == nil)
+			needsReplay = !isCurrent && ((mayPrecedeClient && replay.period.ToMs < period.ToMs) || (period.hasEnded && !replay.period.hasEnded))
 		case <-timeout:
 			httpserve.WriteJSON(writer, http.StatusAccepted,
 				api.StatementProgress{ReplayedHeight: replay.height.Load(), FinalHeight: replay.period.finalHeight})
@@ -248,19 +251,21 @@ func (s *Server) readStatement(ctx context.Context, work *statements, period sta
 	return result.EncodeCSV(&s.options.Genesis.Catalog), nil
 }
 
-// joinReplay returns the replay for request, and starts it if none runs and the client is next.
-func (s *Server) joinReplay(work *statements, clientKey string, request statement.Request, period statementPeriod) (*statementReplay, error) {
+// joinReplay returns the replay for request, and starts it if none runs and the client is next. A repetition keeps its turn.
+func (s *Server) joinReplay(
+	work *statements, clientKey string, request statement.Request, period statementPeriod, isRepeat bool,
+) (*statementReplay, error) {
 	work.mutex.Lock()
 	defer work.mutex.Unlock()
 	isJoining := work.replay != nil && work.replay.request == request
-	if !isJoining && !work.admitReplay(clientKey) {
+	if !isJoining && (!isRepeat || work.replay != nil) && !work.admitReplay(clientKey) {
 		return nil, render.NewError(api.CodeOverloaded,
 			"this period needs a replay of the ledger, and this node is running another; retry or use another node")
 	}
 	if work.replay == nil {
 		ctx, cancel := context.WithCancel(s.lifetime)
 		replay := &statementReplay{
-			request: request, period: period, finished: make(chan struct{}),
+			request: request, period: period, isRepeat: isRepeat, finished: make(chan struct{}),
 			pollTimer: time.AfterFunc(replayPollTimeout, cancel),
 		}
 		work.replay = replay

@@ -238,6 +238,11 @@ func TestStatementOfAnEndedPeriodIsNotAReplayFromBeforeItsEnd(t *testing.T) {
 
 // API-121: a request without min_height joins the replay of an earlier client.
 func TestStatementOfAnOpenPeriodHasTheBlocksAfterTheStartOfItsReplay(t *testing.T) {
+	t.Run("retained", func(t *testing.T) { checkStatementAfterLateDeposit(t, false) })
+	t.Run("pruned", func(t *testing.T) { checkStatementAfterLateDeposit(t, true) })
+}
+
+func checkStatementAfterLateDeposit(t *testing.T, prunesDeposit bool) {
 	source := startTestNode(t)
 	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
 	n := startPrunedNode(t, source.Network, withShortWaitTimeout)
@@ -253,9 +258,13 @@ func TestStatementOfAnOpenPeriodHasTheBlocksAfterTheStartOfItsReplay(t *testing.
 	n.backfillMutex.Lock()
 	pollStatement(http.StatusAccepted)
 	deposit := n.NewDeposit(buyer, replaytest.Coin, 777_000, "")
-	n.publishBlock(deposit)
+	depositHeight := n.publishBlock(deposit).Height
 	for range ledger.FinalityDepth {
 		n.publishBlock()
+	}
+	if prunesDeposit {
+		n.publishRandomBlocks(rand.New(rand.NewPCG(7, 0)), 100)
+		waittest.WaitUntil(t, "the deposit is pruned", func() bool { return n.server.history.GetCoverage().RetainedFrom > depositHeight })
 	}
 	n.backfillMutex.Unlock()
 	extended := string(pollStatement(http.StatusOK).body)

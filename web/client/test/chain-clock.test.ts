@@ -365,7 +365,7 @@ test.each<[NodeBehavior[], string | undefined]>([
   [[{ heightOffset: 1e6 }, { delayMs: 50 }], "height"],
   [[{ heightOffset: -55 }, { delayMs: 50 }], "height"],
   [[{ fields: { block_interval_ms: 2 } }, { delayMs: 50 }], "intervalMs"],
-  [[{ heightOffset: 1e6 }, { delayMs: 900 }, { delayMs: 900 }], "height"],
+  [[{ heightOffset: 1e6 }, { delayMs: 1800 }, { delayMs: 1800 }], "height"],
   [[{}, { heightOffset: 1e6 }, { delayMs: 900 }], undefined],
   [[{}, { heightOffset: -3, delayMs: 900 }], undefined],
   [[{ delayMs: 1000 }, {}], undefined],
@@ -381,6 +381,12 @@ test.each<[NodeBehavior[], string | undefined]>([
   await vi.advanceTimersByTimeAsync(10_000);
   const message = expect.stringMatching(`^KalderaError: the switch is set, .* disputes its ${field} `);
   expect(await result).toEqual(field ? message : { height: HEAD });
+});
+
+// CLIENT-195
+test.each([1e6, -55])("current nodes that cannot read the ledger outvote the offset %d", async (heightOffset) => {
+  const fixture = new ClockFixture([{ heightOffset }, { refusesLedger: true }, { refusesLedger: true }]);
+  expect(await fixture.measureDeadline("switch")).toMatchObject({ offset: 0 });
 });
 
 // It asserts the wrong deadline, so that a fix or a setup error fails it.

@@ -402,13 +402,15 @@ test("a node that cannot rule out a record stops neither a cancel nor the search
 
 test.each([
   [true, {}, { status: "canceled" }],
+  [true, { order: { closed: { height: 50 } } }, { name: "OrderNotFound" }], // CLIENT-196
   [true, { stale: true }, { name: "OrderNotFound", message: expect.stringContaining("since block 50") }],
   [true, createErrorBody(404, "not_found"), { name: "OrderNotFound", message: expect.stringContaining("pruned") }],
   [false, {}, { name: "OrderNotFound" }],
 ])(
   "fetchOrder of an order that the first node lacks, pruned: %s, while the second adds %j",
   async (pruned, fields, expected) => {
-    const order = { id: "7", market: "KAL/COIN", status: "cancelled", quantity: "1.00", filled: "0.00" };
+    const closed = { height: 49, timestamp_ms: 1 };
+    const order = { id: "7", market: "KAL/COIN", status: "cancelled", quantity: "1.00", filled: "0.00", closed };
     const first = await startFakeNode(({ pathname }) =>
       pathname === "/v1/status"
         ? { state: "live", history: { pruned, retained_from: 50 } }

@@ -127,6 +127,8 @@ export class NodeApi {
       const lookup = await this.#pool.getFromNode<wire.OrderLookup>(url, path);
       // A stale node may show a closed order as open.
       if (lookup.stale) throw new NetworkError("the node is stale");
+      const isPruned = (lookup.order.closed?.height ?? Infinity) < (status?.history.retained_from ?? Infinity);
+      if (!isPruned) throw new NetworkError("the selected node would have this order");
       return lookup;
     });
     return { lookup: await Promise.any(lookups).catch(() => undefined), retainedFrom: status?.history.retained_from };

@@ -26,6 +26,8 @@ const REUSE_MS_MAX = 150_000;
 const UNCONFIRMED_REUSE_MS = 5000;
 /** The production ledger's interval. With shorter blocks, a node that is not yet stale can lag beyond the tolerance. */
 const STANDARD_INTERVAL_MS = 3000;
+/** How far a node behind a lagging mirror can fall behind before it is stale. */
+const CURRENT_LAG_MS_MAX = 10_000;
 
 /** The height and the block interval from which a deadline is computed. An intervalMs of 0 is unknown. */
 export type Clock = Pick<ClockReading, "height" | "intervalMs">;
@@ -226,7 +228,13 @@ export class ChainClock {
       const intervalMs = network?.block_interval_ms ?? 0;
       const isCurrent = status.state === "live" && !status.stale;
       const isBelowClaim = status.height + HEIGHT_TOLERANCE_BLOCKS < claimedHeight;
-      const mayLag = !isOnChain || (intervalMs > 0 && intervalMs < STANDARD_INTERVAL_MS) || isBelowClaim;
+      // A difference that no lag explains counts without the ledger, which may be electing a leader.
+      const lagBlocks = claimedHeight - status.height;
+      const isWithinLag =
+        intervalMs > 0 &&
+        lagBlocks >= -HEIGHT_TOLERANCE_BLOCKS &&
+        lagBlocks <= HEIGHT_TOLERANCE_BLOCKS + CURRENT_LAG_MS_MAX / intervalMs;
+      const mayLag = !isOnChain || (isWithinLag && (intervalMs < STANDARD_INTERVAL_MS || isBelowClaim));
       let head: Omit<ClockReading, "intervalMs"> | undefined = isCurrent && isOnChain ? status : undefined;
       if (address !== undefined && (!isCurrent || mayLag)) {
         // That release refuses the parameter, and always asks the ledger.
