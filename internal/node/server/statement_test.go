@@ -264,7 +264,10 @@ func checkStatementAfterLateDeposit(t *testing.T, prunesDeposit bool) {
 	}
 	if prunesDeposit {
 		n.publishRandomBlocks(rand.New(rand.NewPCG(7, 0)), 100)
-		waittest.WaitUntil(t, "the deposit is pruned", func() bool { return n.server.history.GetCoverage().RetainedFrom > depositHeight })
+		waittest.WaitUntil(t, "the deposit is pruned", func() (isPruned bool) {
+			err := n.server.history.Read(func(view *history.View) { isPruned = view.GetCoverage(history.ClassFunds).RetainedFrom > depositHeight })
+			return err == nil && isPruned
+		})
 	}
 	n.backfillMutex.Unlock()
 	extended := string(pollStatement(http.StatusOK).body)
