@@ -32,10 +32,13 @@ const currentLagMsMax = 10_000
 // needsLedgerHead reports whether r, the head of a current node, may confirm or contradict claimedHeight only because that node lags.
 // A difference that no lag explains counts without the ledger, which may be electing a leader.
 func (r clockReading) needsLedgerHead(claimedHeight uint64) bool {
-	if r.intervalMs == 0 || r.height > min(claimedHeight, saltHeightMin)+heightToleranceBlocks {
+	if r.height > min(claimedHeight, saltHeightMin)+heightToleranceBlocks {
 		return false
 	}
 	lagBlocks := claimedHeight - min(r.height, claimedHeight)
+	if r.intervalMs == 0 { // A node behind a lagging mirror may fail to read the interval.
+		return lagBlocks > heightToleranceBlocks
+	}
 	return lagBlocks <= heightToleranceBlocks+currentLagMsMax/r.intervalMs && (r.intervalMs < standardIntervalMs || lagBlocks > heightToleranceBlocks)
 }
 

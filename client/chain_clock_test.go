@@ -75,6 +75,9 @@ func (n clockNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	case laggingClock:
 		status.Height -= heightToleranceBlocks
 	case mirroredClock:
+		if request.URL.Host != "0" {
+			network.BlockIntervalMs = 0 // It has not read the interval in time either.
+		}
 		if status.Height -= 10; request.URL.Query().Has("fresh") {
 			return nil, errConnection
 		}

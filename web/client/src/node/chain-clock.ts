@@ -229,12 +229,12 @@ export class ChainClock {
       const isCurrent = status.state === "live" && !status.stale;
       const isBelowClaim = status.height + HEIGHT_TOLERANCE_BLOCKS < claimedHeight;
       // A difference that no lag explains counts without the ledger, which may be electing a leader.
+      // An unknown interval, 0, bounds no lag.
       const lagBlocks = claimedHeight - status.height;
       const isWithinLag =
-        intervalMs > 0 &&
-        lagBlocks >= -HEIGHT_TOLERANCE_BLOCKS &&
-        lagBlocks <= HEIGHT_TOLERANCE_BLOCKS + CURRENT_LAG_MS_MAX / intervalMs;
-      const mayLag = !isOnChain || (isWithinLag && (intervalMs < STANDARD_INTERVAL_MS || isBelowClaim));
+        lagBlocks >= -HEIGHT_TOLERANCE_BLOCKS && lagBlocks <= HEIGHT_TOLERANCE_BLOCKS + CURRENT_LAG_MS_MAX / intervalMs;
+      const mayLag =
+        !isOnChain || (isWithinLag && ((intervalMs > 0 && intervalMs < STANDARD_INTERVAL_MS) || isBelowClaim));
       let head: Omit<ClockReading, "intervalMs"> | undefined = isCurrent && isOnChain ? status : undefined;
       if (address !== undefined && (!isCurrent || mayLag)) {
         // That release refuses the parameter, and always asks the ledger.
