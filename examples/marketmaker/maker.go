@@ -72,11 +72,15 @@ func (m *maker) updateQuotes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	operations, err := m.planRenewal(controls, func() (uint64, error) { return m.trader.GetCurrentHeight(ctx) })
+	if err != nil {
+		return err
+	}
 	updates, err := m.listUpdates(ctx, nodes)
 	if err != nil {
 		return err
 	}
-	operations := append(m.planRenewal(controls), updates...)
+	operations = append(operations, updates...)
 	if len(operations) == 0 {
 		return nil
 	}

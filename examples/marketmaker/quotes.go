@@ -101,9 +101,14 @@ func (q *quoter) planUpdates(open *api.Page[api.Order], fairPrice, tickSize uint
 }
 
 // planRenewal returns the operation that sets the dead-man switch, unless over half of its period remains.
-func (q *quoter) planRenewal(controls *api.Controls) []protocol.Operation {
+// controls.Height is one node's claim, so the period counts from getHeight, which compares the nodes.
+func (q *quoter) planRenewal(controls *api.Controls, getHeight func() (uint64, error)) ([]protocol.Operation, error) {
 	if q.cancelAfterBlocks == 0 || controls.CancelAllHeight > controls.Height+q.cancelAfterBlocks/2 {
-		return nil
+		return nil, nil
 	}
-	return []protocol.Operation{protocol.ScheduleCancelAll{Height: controls.Height + q.cancelAfterBlocks}}
+	height, err := getHeight()
+	if err != nil {
+		return nil, err
+	}
+	return []protocol.Operation{protocol.ScheduleCancelAll{Height: height + q.cancelAfterBlocks}}, nil
 }
