@@ -231,9 +231,7 @@ func TestDeadlinesWithEveryCombinationOfNodes(t *testing.T) {
 			// Only a dispute prevents the file of a switch, and two nodes that differ by 15 blocks are one.
 			_, err = getUnsignedTransaction(trader.CancelAllAfter(t.Context(), 10))
 			hasOneOfEach := honestCount == 1 && countClockNodes(list, postponingClock, hasteningClock) == 1
-			if !hasOneOfEach || !isFirstHonest {
-				checkError("switch file", !hasOneOfEach, err)
-			}
+			checkError("switch file", !hasOneOfEach || (isFirstHonest && err == nil), err)
 			require.Value(getUnsignedTransaction(trader.CancelAllAfter(t.Context(), 0)))
 			require.Value(getUnsignedTransaction(trader.Execute(t.Context(), protocol.CancelAll{})))
 		})

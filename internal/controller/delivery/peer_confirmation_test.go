@@ -58,6 +58,23 @@ func TestPeerHeadCountsOnlyOnceItsBranchIsShownToBeCurrent(t *testing.T) {
 	}
 }
 
+// The agreement of two peers shows no more than one peer's head does.
+func TestPeerThatCatchesUpOnAnAbandonedBranchIsNotConfirmed(t *testing.T) {
+	const abandonedHeight = 150
+	for _, firstHeight := range []uint64{abandonedHeight, abandonedHeight - 20} {
+		n := newTestNetwork(t, 3)
+		n.nodes[0].config.StartUnixMs = 1_000_000
+		announceHeight := func(peerIndex int, height uint64) {
+			signed := (&ledger.Block{Header: ledger.Header{Height: height, TimestampMs: height}}).Sign(replaytest.ChainID, replaytest.ProducerKey())
+			n.receiveMessages(peerIndex, &status{signedHead: ledger.CutSignedHeader(signed)})
+		}
+		announceHeight(1, abandonedHeight)
+		announceHeight(2, firstHeight)
+		announceHeight(2, abandonedHeight)
+		require.Equal(t, 0, n.nodes[0].GetHeights().Signed)
+	}
+}
+
 // All heads precede the node's start: the peer catches up, or the node's clock is fast.
 func TestOldHeadIsConfirmedOnlyIfItRisesAtThePaceOfItsTimestamps(t *testing.T) {
 	const intervalMs = 3_000

@@ -383,6 +383,11 @@ test.each<[NodeBehavior[], string | undefined]>([
   expect(await result).toEqual(field ? message : { height: HEAD });
 });
 
+test("two nodes that answer after 900 ms outvote the first node's height for a switch", async () => {
+  const fixture = new ClockFixture([{ heightOffset: 1e6 }, { delayMs: 900 }, { delayMs: 900 }], undefined, 3000);
+  expect(await fixture.measureDeadline("switch")).toMatchObject({ offset: 0 });
+});
+
 // CLIENT-195
 test.each([1e6, -55])("current nodes that cannot read the ledger outvote the offset %d", async (heightOffset) => {
   const fixture = new ClockFixture([{ heightOffset }, { refusesLedger: true }, { refusesLedger: true }]);

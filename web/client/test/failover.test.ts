@@ -44,7 +44,7 @@ test("a stale response is returned, with its flag, if no node has a current one"
 test("an invalid request is not repeated on another node", async () => {
   const nodes = [await startFakeNode(() => createErrorBody(400, "invalid_request")), await startFakeNode()];
   await expect(createClient(nodes).api.getLimit()).rejects.toMatchObject({ status: 400, code: "invalid_request" });
-  expect(nodes[1].requests.map(({ pathname }) => pathname)).not.toContain("/v1/limit");
+  expect(nodes[1].requests.filter(({ pathname }) => pathname !== "/v1/status")).toEqual([]);
 });
 
 test("if every node fails, the error has the cause of each", async () => {
@@ -221,7 +221,7 @@ test("a read leaves paused nodes for a live one without waiting for its timeout"
   const startPausedNode = () => startFakeNode(() => new Promise(() => undefined));
   const nodes = [await startPausedNode(), await startPausedNode(), await startFakeNode(() => ({ state: "live" }))];
   expect(await createClient(nodes, { timeoutMs: 3_600_000 }).api.getLimit()).toEqual({ state: "live" });
-  expect(nodes[1].requests.map(({ pathname }) => pathname)).not.toContain("/v1/limit");
+  expect(nodes[1].requests.filter(({ pathname }) => pathname !== "/v1/status")).toEqual([]);
 });
 
 test("a slow read stays with a node that answers its probes", async () => {
