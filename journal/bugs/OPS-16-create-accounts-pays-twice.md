@@ -8,6 +8,13 @@
 
 **Fix.** Before it lists missing accounts, a launch command waits for the funding key's pending transfers. That costs the blocks that they need.
 That wait cannot see a transfer in transit, which was paid again if it arrived between the listing and the submission. So the transfers now take the sequence numbers from before the listing.
-Both runs then pay the same holders under each number, and only one transaction executes. After such a refusal the command lists again, up to 10 times.
+Only one transaction executes under each number. After such a refusal the command lists again, up to 10 times in a row without a new account.
 
-**Test.** `TestRepeatedCreateAccountsAwaitsThePaymentsOfAnInterruptedRun` and `TestRepeatedCreateAccountsPaysNoHolderOfATransferInTransit` failed before their fixes.
+A second model showed that another transfer of the funding key shifted the second run's transactions against the first's, so 5 holders were still paid twice.
+The command now sends each transaction once the ledger has the previous one. At most one is then in transit, and none follows a refusal.
+
+**Cost.** Two round trips for every 5 holders. By calculation, the command fills the blocks only up to a round-trip time of 15 ms.
+A transaction in transit still pays its one base unit to a holder whose account somebody else has created since.
+
+**Test.** `TestRepeatedCreateAccountsAwaitsThePaymentsOfAnInterruptedRun`, `TestRepeatedCreateAccountsPaysNoHolderOfATransferInTransit` and
+`TestRepeatedCreateAccountsPaysNoHolderTwiceAfterAnotherTransferOfTheFundingKey` failed before their fixes.

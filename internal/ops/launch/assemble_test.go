@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -267,5 +269,63 @@ func TestInvalidInputsAndDryRunsSendNothing(t *testing.T) {
 	}
 	if custody, err := f.Client.GetAccount(t.Context(), custodyKey.Address()); err != nil || custody.Exists {
 		t.Fatalf("the custody account is %+v, %v; expected none", custody, err)
+	}
+}
+
+// interruptingLedger withholds the first submission from the ledger, and cancels its sender.
+type interruptingLedger struct {
+	ledgerapi.Client
+	cancel   context.CancelFunc
+	withheld chan []*ledger.SignedTransaction
+}
+
+func (l *interruptingLedger) SubmitTransactions(_ context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	select {
+	case l.withheld <- transactions:
+	default:
+	}
+	l.cancel()
+	return nil, context.Canceled
+}
+
+func TestRepeatedCreateAccountsPaysNoHolderTwiceAfterAnotherTransferOfTheFundingKey(t *testing.T) {
+	f := newLaunchFixture(t)
+	for index := range byte(3 * transfersPerTransaction) {
+		f.tokens = append(f.tokens, protocol.Allocation{Owner: ledger.Address{9, index}, Balances: f.tokens[0].Balances})
+	}
+	genesis := require.Value(f.assemble()).Genesis
+	f.options.FundingKey = replaytest.TraderKey(1)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	firstRun, withheld := f.options, make(chan []*ledger.SignedTransaction, 1)
+	firstRun.Ledger = &interruptingLedger{Client: f.Client, cancel: cancel, withheld: withheld}
+	_, err := CreateHolderAccounts(ctx, &firstRun, genesis)
+	require.Equal(t, true, err != nil)
+	f.submitPayment(bob, alice, f.options.FundingKey)
+	require.Value(f.Step())
+
+	var hasArrived, isDone atomic.Bool
+	f.options.ReportProgress = func(string) { // The first call is between the listing and the submission.
+		if !hasArrived.Load() {
+			if _, err := f.Client.SubmitTransactions(t.Context(), <-withheld...); err != nil {
+				t.Error(err)
+			}
+			hasArrived.Store(true)
+		}
+	}
+	go func() {
+		defer isDone.Store(true)
+		_, err = CreateHolderAccounts(t.Context(), &f.options, genesis)
+	}()
+	waittest.WaitUntil(t, "CreateHolderAccounts returns", func() bool {
+		if hasArrived.Load() {
+			require.Value(f.Step())
+		}
+		return isDone.Load()
+	})
+	require.NoError(t, err)
+	for _, allocation := range f.tokens[1:] {
+		require.Equal(t, 1, require.Value(f.Client.GetAccount(t.Context(), allocation.Owner)).Balances["COIN"])
 	}
 }

@@ -155,7 +155,7 @@ func (o *Options) sendUntilFinal(ctx context.Context, account *ledger.Account, r
 	if account != nil {
 		sender.SetAccount(*account)
 	}
-	submissions, err := sender.Send(ctx, requests...)
+	submissions, err := o.sendSequentially(ctx, sender, requests)
 	if err != nil {
 		return 0, err
 	}
@@ -166,6 +166,25 @@ func (o *Options) sendUntilFinal(ctx context.Context, account *ledger.Account, r
 		}
 	}
 	return height, nil
+}
+
+// sendSequentially sends each of requests once the ledger has the previous one. So an interruption leaves at most one
+// transaction in transit, and none follows a transaction whose sequence number another has taken.
+func (o *Options) sendSequentially(ctx context.Context, sender *client.Sender, requests []client.Request) ([]*client.Submission, error) {
+	var submissions []*client.Submission
+	for _, request := range requests {
+		sent, err := sender.Send(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if status, err := o.Ledger.GetTransactionStatus(ctx, sent[0].ID()); err != nil || status.State == ledgerapi.StateUnknown {
+			if _, err := sent[0].WaitIncluded(ctx); err != nil {
+				return nil, err
+			}
+		}
+		submissions = append(submissions, sent[0])
+	}
+	return submissions, nil
 }
 
 func (o *Options) waitFinalBlock(ctx context.Context, chainID ledger.ChainID, height uint64) (ledger.BlockRef, error) {

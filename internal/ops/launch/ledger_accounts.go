@@ -22,7 +22,7 @@ const (
 	// accountsPerRound bounds the transfers that wait in the mempool. They fill 20 blocks.
 	accountsPerRound   = 10_000
 	concurrentReadsMax = 16
-	// fundingAttemptsMax bounds the attempts while other transactions of the funding key take the sequence numbers.
+	// fundingAttemptsMax bounds the consecutive attempts that create no account while other transactions of the funding key take the sequence numbers.
 	fundingAttemptsMax = 10
 )
 
@@ -77,7 +77,7 @@ func (o *Options) createOperatorAccounts(ctx context.Context, genesis *protocol.
 // A transaction of an interrupted run can reach the ledger at any time. So the transfers take the sequence numbers
 // from before the listing: only one of two transactions that pay the same addresses can execute.
 func (o *Options) createMissingAccounts(ctx context.Context, genesis *protocol.Genesis, addresses []ledger.Address) (missingCount int, err error) {
-	for attempt := 1; ; attempt++ {
+	for attempt, lastMissingCount := 1, 0; ; attempt++ {
 		funder, err := o.waitForPendingFunding(ctx)
 		if err != nil {
 			return missingCount, err
@@ -87,6 +87,10 @@ func (o *Options) createMissingAccounts(ctx context.Context, genesis *protocol.G
 		if err != nil || o.IsDryRun {
 			return missingCount, err
 		}
+		if len(missing) < lastMissingCount {
+			attempt = 1
+		}
+		lastMissingCount = len(missing)
 		funder.PendingSequences = funder.Sequences
 		if err := o.createAccounts(ctx, genesis, missing, funder); !isSequenceTaken(err) || attempt == fundingAttemptsMax {
 			return missingCount, err
