@@ -56,6 +56,6 @@ A report as soon as the feed differs from the last one would remove the delay, a
 ## What remains
 
 - **Blocks that a snapshot skips are no evidence.** A restarted signer follows a quote up to 21 blocks later. If a quorum restarts at once, a quote that leaves in that time moves nothing.
-- **Rules versions 1 to 3** have no such record, so a node reads its last report from the block; see [CORE-95](bugs/CORE-95-restore-changes-idle-price.md).
+- **Rules versions 1 to 3** have no such record, so a node reads the reports from the blocks; see [CORE-95](bugs/CORE-95-restore-changes-idle-price.md) and [CORE-162](bugs/CORE-162-returning-signer-resumes-old-rate.md).
 - **Prices still depend on earlier quotes.** Empty books before and after a real fall are equal quotes. A feed that gave them equal prices would return to the
   genesis price, and so raise the limit without a bid.

@@ -42,20 +42,29 @@ func (c *Controller) computeCrossRates(operator *registry.Operator) SampledCross
 	case c.lastReport.feedHeight == operator.FeedHeight && c.lastReport.rates != nil:
 		local = SampledCrossRates{}
 		copy(local.Rates[:], c.lastReport.rates)
-	default:
-		saved, isRecent := local.Rates, computeReportedFinalHeight(operator) <= local.Height+pricefeed.WindowBlocks
-		local = SampledCrossRates{Rates: c.filterPlausibleRates(operator, saved, isRecent)}
-		for market, rate := range saved {
-			if rate.Quoted != local.Rates[market].Quoted && !rate.IsConfigured && !rate.IsClearing {
-				local.Unverified[market] = UnverifiedCrossRate{Rate: rate.Quoted, ReferencePrice: signers.Prices()[market], IsRecent: isRecent}
-			}
+		// A quorum that kept reporting during the node's downtime may have changed a rate.
+		if signers.HasFeedQuorumAfter(operator.FeedHeight + signers.Parameters()[protocol.HeartbeatIntervalBlocks]) {
+			local = c.checkOutdatedRates(operator, local.Rates, true)
 		}
+	default:
+		local = c.checkOutdatedRates(operator, local.Rates, computeReportedFinalHeight(operator) <= local.Height+pricefeed.WindowBlocks)
 	}
 	local.Height, local.Rates = c.chain.Final().Height, c.feed.ComputeCrossRates(signers, operator, local.Rates, c.heartbeat.priceOverrides)
 	if c.feed.IsWindowFull() || signers.RecordsCrossRates() {
 		clear(local.Unverified[:])
 	}
 	return local
+}
+
+// checkOutdatedRates returns the plausible rates of saved, and the others as unverified.
+func (c *Controller) checkOutdatedRates(operator *registry.Operator, saved pricefeed.CrossRates, isRecent bool) SampledCrossRates {
+	checked, references := SampledCrossRates{Rates: c.filterPlausibleRates(operator, saved, isRecent)}, c.getRegistry().Prices()
+	for market, rate := range saved {
+		if rate.Quoted != checked.Rates[market].Quoted && !rate.IsConfigured && !rate.IsClearing {
+			checked.Unverified[market] = UnverifiedCrossRate{Rate: rate.Quoted, ReferencePrice: references[market], IsRecent: isRecent}
+		}
+	}
+	return checked
 }
 
 // recheckUnverifiedRates moves each rate of local.Unverified that has become plausible to local.Rates. It drops a rate

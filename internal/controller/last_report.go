@@ -1,12 +1,14 @@
 package controller
 
 import (
-	"slices"
-
+	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
+
+// reportQueriesMax is the number of failed queries after which a heartbeat no longer waits for the block of the last report.
+const reportQueriesMax = 3
 
 // lastReport is the operator's last price report before this controller's first. Rules versions 1 to 3 reject its
 // cross rates, so only the block at feedHeight has them.
@@ -15,6 +17,9 @@ type lastReport struct {
 	// rates is nil if the block was unavailable, or has no rates from a key of this node.
 	rates             []protocol.CrossRate
 	isQueryInProgress bool
+	failedQueryCount  int
+	// retryHeight is the first ledger height at which a failed query is repeated.
+	retryHeight uint64
 }
 
 // lacksLastCrossRates reports whether neither the state nor Config.CrossRates has the rates of operator's last report,
@@ -28,13 +33,18 @@ func (c *Controller) lacksLastCrossRates(operator *registry.Operator) bool {
 	return computeReportedFinalHeight(operator) > saved.Height || *saved == SampledCrossRates{}
 }
 
-// queryLastReport requests the block of operator's last report unless the replay has shown it. The result is true until the answer arrives.
-func (c *Controller) queryLastReport(operator *registry.Operator) (isInProgress bool) {
-	if !c.lastReport.isQueryInProgress && c.lacksLastCrossRates(operator) && c.lastReport.feedHeight != operator.FeedHeight {
-		c.lastReport = lastReport{feedHeight: operator.FeedHeight, isQueryInProgress: true}
+// queryLastReport requests the block of operator's last report unless the replay has shown it. The result is true until
+// the block arrives or reportQueriesMax queries have failed.
+func (c *Controller) queryLastReport(operator *registry.Operator) (isPending bool) {
+	report := &c.lastReport
+	if report.isQueryInProgress || !c.lacksLastCrossRates(operator) || report.feedHeight == operator.FeedHeight {
+		return report.isQueryInProgress
+	}
+	if c.ledgerHeight >= report.retryHeight {
+		report.feedHeight, report.rates, report.isQueryInProgress = operator.FeedHeight, nil, true
 		c.output.ReportQueryHeight = operator.FeedHeight
 	}
-	return c.lastReport.isQueryInProgress
+	return true
 }
 
 // HandleReportBlock reports the ledger's answer to Output.ReportQueryHeight. The producer must have signed block, which is nil if there was no answer.
@@ -42,6 +52,12 @@ func (c *Controller) HandleReportBlock(block *ledger.Block) {
 	c.lastReport.isQueryInProgress = false
 	if block != nil {
 		c.recordLastReport(block)
+		return
+	}
+	c.lastReport.failedQueryCount++
+	if c.lastReport.failedQueryCount < reportQueriesMax {
+		c.lastReport.retryHeight = c.ledgerHeight + 1
+		c.resetFailedReportQuery()
 	}
 }
 
@@ -56,28 +72,12 @@ func (c *Controller) recordLastReport(block *ledger.Block) {
 		address := key.Address()
 		for index := range block.Transactions {
 			if transaction := &block.Transactions[index]; transaction.Sender == address {
-				if rates := findReportedRates(transaction.Operations, operator.Feed); rates != nil {
+				if rates := pricefeed.FindReportedRates(transaction.Operations, operator.Feed); rates != nil {
 					c.lastReport.rates = rates
 				}
 			}
 		}
 	}
-}
-
-// findReportedRates returns the cross rates that follow a price feed of prices in operations, or nil.
-func findReportedRates(operations []ledger.Operation, prices []uint64) []protocol.CrossRate {
-	hasPrices := false
-	for _, operation := range operations {
-		switch decoded, _ := protocol.DecodeOperation(operation.Data); decoded := decoded.(type) {
-		case protocol.PriceFeed:
-			hasPrices = slices.Equal(decoded.Prices, prices)
-		case protocol.SetCrossRates:
-			if hasPrices && len(decoded.Rates) == len(prices) {
-				return decoded.Rates
-			}
-		}
-	}
-	return nil
 }
 
 // resetFailedReportQuery makes the next heartbeat attempt repeat a query that returned no rates.

@@ -63,8 +63,19 @@ func TestReportQueryIsRepeatedAfterALedgerOutage(t *testing.T) {
 	n := startSignerBelowItsRate(t, 3)
 	n.areQueriesLost, n.areReportQueriesLost = true, true
 	n.restartFromSnapshot(controller.SampledCrossRates{}, len(n.blocks))
+	n.produceBlocks(4)
 	n.areQueriesLost, n.areReportQueriesLost = false, false
 	require.Equal(t, 1_000, n.computeIdleUSDPrice())
+}
+
+func TestTwoFailedReportQueriesChangeNoPrice(t *testing.T) {
+	n := startSignerBelowItsRate(t, 3)
+	n.areReportQueriesLost = true
+	n.restartFromSnapshot(controller.SampledCrossRates{}, len(n.blocks))
+	n.produceBlocks(1)
+	n.areReportQueriesLost = false
+	require.Equal(t, 1_000, n.computeIdleUSDPrice())
+	require.Equal(t, 3, n.reportQueryCount)
 }
 
 func TestCrossRatesOfAnotherSenderOrReportAreIgnored(t *testing.T) {
@@ -96,8 +107,18 @@ func TestFirstHeartbeatWaitsForTheReportBlock(t *testing.T) {
 	require.Equal(t, operator.FeedHeight, n.TakeOutput().ReportQueryHeight)
 	output := n.TakeOutput()
 	require.Equal(t, []int{0, 0}, []int{int(output.ReportQueryHeight), len(output.AccountQueries)})
-	n.HandleReportBlock(nil)
+	n.HandleReportBlock(require.Value(ledger.DecodeBlock(n.blocks[operator.FeedHeight-1])))
 	require.Equal(t, 1, len(n.TakeOutput().AccountQueries))
+}
+
+func TestFirstHeartbeatWaitsTwoBlocksForAnUnavailableReportBlock(t *testing.T) {
+	n := startSignerBelowItsRate(t, 3)
+	n.areReportQueriesLost, n.mempool = true, nil
+	n.restartFromSnapshot(controller.SampledCrossRates{}, len(n.blocks))
+	for _, expectedHeartbeatCount := range []int{0, 1} {
+		n.produceBlocks(1)
+		require.Equal(t, expectedHeartbeatCount, len(n.mempool))
+	}
 }
 
 // This is the expected failure of CORE-95.

@@ -11,7 +11,11 @@ import (
 func (c *Controller) updateFeed() {
 	block := c.unsampledBlock
 	c.unsampledBlock = nil
-	if block == nil || (c.state != Live && block.Height+pricefeed.WindowBlocks <= c.ledgerHeight) {
+	if block == nil {
+		return
+	}
+	c.feed.RecordRejectedReports(block.Source, c.getRegistry())
+	if c.state != Live && block.Height+pricefeed.WindowBlocks <= c.ledgerHeight {
 		return
 	}
 	c.feed.AddBlock(block, c.chain.State())

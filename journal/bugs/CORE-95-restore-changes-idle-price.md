@@ -28,7 +28,8 @@ Those versions' state cannot change, so only the blocks can tell the two apart.
   On real processes, `core95_lost_cross_rates.py` ended at 0.95 with b2e4ccc, and ends at 1.0.
 - **Failed attempt:** Comparing only heights failed 2 of 200 seeds, because a report in the first blocks has the final height 0, like an absent file.
 - **Cost:** Until version 4 activates, each heartbeat has about 70 more bytes and shows a rejection. The first heartbeat of such a node waits for the block,
-  for 5 s and 0.25 s for each further endpoint if all are silent.
-- **Open:** The node still estimates the rates if it does not replay that block and no ledger serves it, or if it lacks the key that sent the report.
+  for 5 s and 0.25 s for each further endpoint if all are silent, in each of three queries.
+- **Regression:** [CORE-162](CORE-162-returning-signer-resumes-old-rate.md).
+- **Open:** The node still estimates the rates if it does not replay that block and three queries for it fail, or if it lacks the key that sent the report.
   Peers pass on only the blocks after a node's head. `TestLostCrossRatesAreExpectedToChangeAPriceWithoutTheReportBlock` is the expected failure,
   as are the table's first four rows with `estimatingSetup`.

@@ -72,7 +72,7 @@ func (f *Feed) ComputeCrossRates(
 ) CrossRates {
 	rates, references := localRates, signers.Prices()
 	copy(rates[:], operator.CrossRates)
-	reports, quorum := signers.ListCrossRateReports(operator.FeedHeight)
+	reports, quorum := signers.ListCrossRateReports(operator.FeedHeight, f.getReportedRates)
 	previous, spreads := rates, rates.listSpreads()
 	for market := range f.catalog.Markets {
 		rate := &rates[market]

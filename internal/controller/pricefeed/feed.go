@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -59,10 +60,14 @@ type Feed struct {
 	// height is that of the latest block.
 	height  uint64
 	changes blockChanges
+	// rejectedReports is indexed by owner.
+	rejectedReports map[ledger.Address]rejectedReport
 }
 
 // New returns a feed with an empty window.
-func New(catalog *protocol.Catalog) *Feed { return &Feed{catalog: catalog} }
+func New(catalog *protocol.Catalog) *Feed {
+	return &Feed{catalog: catalog, rejectedReports: map[ledger.Address]rejectedReport{}}
+}
 
 // AddBlock samples block, which must be the latest block of state.
 func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {

@@ -26,14 +26,27 @@ type CrossRateReport struct {
 }
 
 // ListCrossRateReports returns the reports of the elected signers whose feed was fresh at height or later, and the weight that
-// sets a price.
-func (r *Registry) ListCrossRateReports(height uint64) (reports []CrossRateReport, quorum uint64) {
+// sets a price. getRates returns the rates of an operator's last report, or nil.
+func (r *Registry) ListCrossRateReports(
+	height uint64, getRates func(*Operator) []protocol.CrossRate,
+) (reports []CrossRateReport, quorum uint64) {
 	elected, freshBlocks := r.Elected(), r.computeFreshBlocks()
 	for _, operator := range r.operators {
-		weight := elected.GetWeight(operator.Owner)
-		if weight > 0 && len(operator.CrossRates) == len(r.catalog.Markets) && operator.FeedHeight+freshBlocks > height {
-			reports = append(reports, CrossRateReport{operator.CrossRates, weight})
+		weight, rates := elected.GetWeight(operator.Owner), getRates(operator)
+		if weight > 0 && len(rates) == len(r.catalog.Markets) && operator.FeedHeight+freshBlocks > height {
+			reports = append(reports, CrossRateReport{rates, weight})
 		}
 	}
 	return reports, r.computePriceQuorum()
+}
+
+// HasFeedQuorumAfter reports whether the weight that sets a price has reported in blocks after height.
+func (r *Registry) HasFeedQuorumAfter(height uint64) bool {
+	elected, weight := r.Elected(), uint64(0)
+	for _, operator := range r.operators {
+		if operator.FeedHeight > height {
+			weight += elected.GetWeight(operator.Owner)
+		}
+	}
+	return weight >= r.computePriceQuorum()
 }

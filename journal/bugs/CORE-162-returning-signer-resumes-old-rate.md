@@ -1,0 +1,13 @@
+# CORE-162: a returning signer resumed a cross rate that had changed during its downtime
+
+- **Found by:** a model that tested the fix of [CORE-95](CORE-95-restore-changes-idle-price.md) on real processes. With an empty disk it is a regression of that fix, d521a260. With a current file, b2e4ccc has it too.
+- **How it showed:** Under rules version 3, one of four signers was down while narrow quotes moved KAL/USD from 1.00 to 1.06. It returned with the old rate, and another signer stopped.
+  An ask at 1.00 stood and left, and the price was still 1.00 after 200 blocks (G5).
+- **Cause:** The node trusted its last report at any age. It adopted a quorum's rate only from the state, which has none before version 4.
+- **Fix:** The feed reads each elected signer's rejected rates from the applied blocks, so `clampToQuorum` works under every version.
+  Those may lack a quorum. So if a quorum has reported over a heartbeat interval after the node's last report, the rates from that block must also reproduce the reference prices, like a recent backup.
+- **Related:** By reading, the tester saw that one failed query for that block made the estimate permanent. The node now tries at three ledger heights, and a quorum's rate replaces an estimate.
+- **Cost:** Until version 4 activates, one more pass over each block's transactions, beside the feed's sampling. A node without its file and without a ledger link sends its first heartbeat two blocks later.
+- **Tests:** `TestSignerAdoptsACrossRateThatChangedDuringItsDowntime`, `TestLastReportBeforeADowntimeIsCheckedIfNoQuorumSendsCrossRates` and `TestTwoFailedReportQueriesChangeNoPrice` each fail without their part.
+  The tester's script ends at 1.06, with an empty disk and with the file.
+- **Open:** [CORE-163](CORE-163-saved-rate-outlasts-downtime.md).
