@@ -156,6 +156,43 @@ func TestOrdersOfItsSenderDoNotLowerWhatAFillerNeedsToExcludeADeposit(t *testing
 	}
 }
 
+// isDepositIncludedBesideOrders reports whether 8 blocks include the deposit of a trader with 1 coin and busyLaneCount lanes
+// of orders, beside 250 payouts a block and a filler with 250 coins.
+func isDepositIncludedBesideOrders(busyLaneCount uint64) bool {
+	const smallAccountCount, richIndex, traderIndex, orderCount = 125, 126, 127, 10
+	balances := slices.Concat([]uint64{coinUnits}, slices.Repeat([]uint64{1}, smallAccountCount), []uint64{250 * coinUnits, coinUnits})
+	f := newUnsignedFixture(balances, ledgersim.Options{})
+	for range 3 { // The congestion starts in a fourth block.
+		f.ProduceBlock(0)
+	}
+	f.submitNext(traderIndex, newTransfers(1, recipient, 1))
+	for blockIndex := range uint64(8) {
+		for index := range orderCount * busyLaneCount {
+			order := f.newTransaction(traderIndex, blockIndex*orderCount+index%orderCount, newPayloads(18, 40))
+			order.Transaction.Lane = uint8(1 + index/orderCount)
+			f.SubmitTrusted(order)
+		}
+		f.submitNext(0, newTransfers(250, f.addresses[0], 1))
+		for range 188 {
+			f.submitNext(richIndex, newTransfers(1, f.addresses[richIndex], 1))
+		}
+		for index := 1; index <= smallAccountCount; index++ {
+			f.submitNext(index, newTransfers(1, f.addresses[index], 1))
+		}
+		f.ProduceBlock(0)
+	}
+	return f.countExecuted(traderIndex) == 1
+}
+
+// This is the expected failure of LEDGER-164.
+func TestOrdersInTwoLanesAreExpectedToLowerWhatAFillerNeedsToExcludeADeposit(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, true, isDepositIncludedBesideOrders(1))
+	if isDepositIncludedBesideOrders(2) {
+		t.Fatal("a block included the deposit, but LEDGER-164 is marked as expected to fail")
+	}
+}
+
 // countBlocksUntilDeposit returns the blocks that the deposit of a trader with 1 coin takes while payouts leave 100 slots in
 // each, or 0 if it is excluded. With movesCoins, the filler's coins pass to another account in each block.
 func countBlocksUntilDeposit(fillerCoins uint64, smallAccountCount int, movesCoins bool) int {

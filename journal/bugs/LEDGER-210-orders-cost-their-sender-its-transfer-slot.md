@@ -11,3 +11,5 @@ A filler's bytes and slots each stay within its share in step 2, and each accoun
 **Cost.** Two sums for each sender and one more pass over the unselected transactions, only in a congested block. Beside several busy lanes, a deposit can wait for the fourth block (LEDGER-121).
 
 **Test.** `TestOrdersOfItsSenderDoNotLowerWhatAFillerNeedsToExcludeADeposit` fails without either half of the fix.
+
+**Open.** [LEDGER-164](LEDGER-164-busy-lanes-exclude-deposit.md).
