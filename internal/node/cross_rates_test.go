@@ -82,7 +82,8 @@ func TestCrossRatesAreReadFromAReportThatPrecedesTheSnapshot(t *testing.T) {
 	network := newNetwork(t, 4)
 	network.genesis.Parameters[protocol.RulesVersion] = 3
 	network.saveGenesis()
-	running, expected := network.nodes[:3], protocol.PricePair{Price: 900, SourcePrice: 4_000}
+	// The ratio is that of the other signers, whose rate would replace any other. Their reports and an estimate have 1,000 to 4,000.
+	running, expected := network.nodes[:3], protocol.PricePair{Price: 500, SourcePrice: 2_000}
 	rates := make([]protocol.CrossRate, len(network.genesis.Markets))
 	rates[replaytest.KALUSD] = protocol.CrossRate{PricePair: expected, Quoted: expected}
 	network.includeOperations(replaytest.SigningKey(3), protocol.PriceFeed{Prices: make([]uint64, len(rates))}, protocol.SetCrossRates{Rates: rates})

@@ -10,4 +10,5 @@
 - **Cost:** Until version 4 activates, one more pass over each block's transactions, beside the feed's sampling. A node without its file and without a ledger link sends its first heartbeat two blocks later.
 - **Tests:** `TestSignerAdoptsACrossRateThatChangedDuringItsDowntime`, `TestLastReportBeforeADowntimeIsCheckedIfNoQuorumSendsCrossRates` and `TestTwoFailedReportQueriesChangeNoPrice` each fail without their part.
   The tester's script ends at 1.06, with an empty disk and with the file.
+  `TestCrossRatesAreReadFromAReportThatPrecedesTheSnapshot` expected a rate that a quorum contradicts. It now expects another price pair of the same ratio, and still fails without the block.
 - **Open:** [CORE-163](CORE-163-saved-rate-outlasts-downtime.md).
