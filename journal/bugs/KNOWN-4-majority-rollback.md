@@ -26,5 +26,4 @@ The wait for signers has `TestLastSignerStopsARestoredLedgerAfterTheHeadCheckDur
 **Other options.** The bug remains if no node reaches the ledger in that time: restored disks equal an honest earlier state. Requiring a node's answer would keep a ledger without running nodes from resuming after a power loss.
 A threshold of signers would end the wait sooner, but the one that knows the block may be outside it. An old head alone still gives 10 s, or one dead signer would add a minute to every short outage.
 
-The keys of an abandoned custody account are awaited too, so after a relaunch each reboot can take the whole 60 s. With a second priority account whose only key ran no node, blocks resumed after 62.9 s,
-against 13.0 s before it had an authority (one run each, without a real relaunch). That stays: the ledger does not know which account is abandoned, and a wrong guess would skip signers that know a lost block.
+The keys of an abandoned custody account are awaited too: see [LEDGER-232](LEDGER-232-reboot-awaits-abandoned-keys.md).

@@ -1,4 +1,4 @@
-# LEDGER-230: a rejected loss stayed in force
+# LEDGER-230: a rejected loss stayed in force (partly fixed)
 
 **Found** by a tester (a model), in 4 of 4 runs on real processes. Replicas 1 and 2 were recovered from old backups with `--discard-watermark`. Replica 0 returned with a newer backup and stopped them.
 The operator followed the runbook, and recovered replica 0 without accepting a loss. That ledger awaited no signer, replaced final blocks, and answered 409 to a signer that showed them after 25 s.
@@ -15,4 +15,13 @@ An unconfirmed start does the same for a loss below its head. It keeps a higher 
 
 **Other options.** A replica could refuse to copy a loss that its chain contradicts. But a leader that is two blocks ahead of the replica on which the operator accepted the loss needs that copy (LEDGER-65).
 
-**Limits.** The record has no block hash, so it stays if another branch is recovered at exactly its height. It also returns if the operator departs from the runbook, and starts one of the outdated directories that has it.
+**Second fix.** Two cases remained, which a model found by reading. The loss stayed if another branch was recovered at exactly its height, and returned from an outdated directory that was started against the runbook.
+The record now has the head's hash. A conditional loss ends the wait for signers only at that head, and an objection counts during the whole wait.
+On real processes with two outdated directories, a final block was replaced before this fix. With it, a signer stopped all three replicas after 25 s (one run each).
+`TestRecoveryRemovesALossOfAnotherBranchAtItsHeight` and `TestLossOfAnotherHeadDoesNotEndTheWaitForSigners` fail without it.
+
+**Its cost.** If the leader's head is not one at which a conditional loss was accepted, the first block can wait 60 s instead of 10 s, and nodes can object for as long.
+
+**Open.** An outdated directory still brings back a loss from `--abandon-lost-blocks`, which ignores every objection. `TestExpectedFailureAbandonmentFromAnOutdatedDirectoryLetsASignerObject` shows it.
+LEDGER-65 needs such a copy to count at any head. A record of withdrawals was not built: every replica would have to copy it, and it could undo an abandonment that the operators still intend.
+After the wait, a conditional loss that has returned also answers a late node with 409, where the ledger would exit. By reading, a record that an earlier release wrote or copied has no hash, and is compared by height alone.

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -33,6 +34,8 @@ type acceptedLoss struct {
 	TimestampMsMax uint64 `json:"timestamp_ms_max"`
 	// HeadHeight is the height of the recovered head.
 	HeadHeight uint64 `json:"head_height"`
+	// HeadHash is its hash, or zero if an earlier release wrote or copied the record.
+	HeadHash ledger.Hash `json:"head_hash,omitzero"`
 	// ProvenHeight is that of the last header in lostHeadsFileName, or 0.
 	ProvenHeight uint64 `json:"proven_height,omitempty"`
 	// IsUnconditional is clear if a node may still object, during a headCheck whose head precedes the recovery.
@@ -43,6 +46,11 @@ type acceptedLoss struct {
 	// KeptBranchMin is the least branch number of a block that follows the recovery and is nevertheless dated within
 	// TimestampMsMax, because the recovery's clock was ahead. So the signed header itself shows that it was not abandoned.
 	KeptBranchMin uint64 `json:"kept_branch_min,omitempty"`
+}
+
+// matchesHead reports whether the loss was accepted for head.
+func (l acceptedLoss) matchesHead(head ledger.BlockRef) bool {
+	return l.HeadHeight == head.Height && (l.HeadHash.IsZero() || l.HeadHash == head.Hash)
 }
 
 // computeBranchMin returns the least branch number with which none of losses covers a block with timestampMs.
@@ -105,15 +113,15 @@ func (d *dataDirectory) makeLossesConditional(headHeight uint64) error {
 	return d.saveAcceptedLosses(losses)
 }
 
-// removeLossesOfOtherHeads removes each loss that was accepted for another height than head's, and that head does not follow.
+// removeLossesOfOtherHeads removes each loss that was accepted for another block than head, and that head does not follow.
 // A replica also copies the loss that it objects to, and resuming from its chain reverses that decision.
 // Unless includesLog is set, the Raft log may extend head, so a loss at a greater height stays.
-func (d *dataDirectory) removeLossesOfOtherHeads(head ledger.Header, includesLog bool) error {
+func (d *dataDirectory) removeLossesOfOtherHeads(head *ledgersim.Block, includesLog bool) error {
 	d.lossesMutex.Lock()
 	defer d.lossesMutex.Unlock()
 	stored, _ := d.loadAcceptedLosses() // An unreadable file accepts no loss.
 	losses := slices.DeleteFunc(slices.Clone(stored), func(loss acceptedLoss) bool {
-		isOtherHead := head.Height > loss.HeadHeight || (includesLog && head.Height < loss.HeadHeight)
+		isOtherHead := !loss.matchesHead(head.Ref()) && (includesLog || head.Height >= loss.HeadHeight)
 		return isOtherHead && head.TimestampMs <= loss.TimestampMsMax && head.Branch < loss.KeptBranchMin
 	})
 	if len(losses) == len(stored) {
@@ -156,7 +164,7 @@ func (r *replica) isLossAccepted(head ledger.Header, objectionTime time.Time) (b
 			marked := loss
 			marked.WasInFuture = true
 			loss.WasInFuture = slices.Contains(losses, marked)
-			isChecking := check != nil && check.headTimestampMs <= loss.TimestampMsMax && objectionTime.Before(check.endTime)
+			isChecking := check != nil && check.headTimestampMs <= loss.TimestampMsMax && r.isWithinHeadCheck(check, objectionTime)
 			return head.TimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || !isChecking) && !r.mayFollowLoss(head, loss)
 		})
 	}

@@ -63,13 +63,24 @@ func (r *replica) isHeadCheckRunning(check *headCheck) bool {
 	return r.isAwaitingHeads(check, time.Now()) || check.responses.undecidedCount > 0
 }
 
+// isWithinHeadCheck reports whether heads that arrived at arrivalTime count for check.
+func (r *replica) isWithinHeadCheck(check *headCheck, arrivalTime time.Time) bool {
+	check.responses.mutex.Lock()
+	defer check.responses.mutex.Unlock()
+	return r.isAwaitingHeads(check, arrivalTime)
+}
+
 // isAwaitingHeads needs check.responses.mutex.
 func (r *replica) isAwaitingHeads(check *headCheck, now time.Time) bool {
 	if now.Before(check.endTime) {
 		return true
 	}
 	// An operator who has accepted the loss of the head's successors has chosen to continue without some nodes.
-	followsHead := func(loss acceptedLoss) bool { return check.headTimestampMs <= loss.TimestampMsMax }
+	// A conditional loss of another head may be one that a replica has rejected, and that an outdated directory supplies again.
+	head := r.feed.getTip().getHead()
+	followsHead := func(loss acceptedLoss) bool {
+		return check.headTimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || loss.matchesHead(head.Ref()))
+	}
 	return len(check.responses.missingSigners) > 0 && now.Before(check.endTime.Add(SignerHeadsTimeout-HeadCheckDuration)) &&
-		r.feed.getTip().getHead().Hash == check.headHash && !slices.ContainsFunc(*r.directory.cachedLosses.Load(), followsHead)
+		head.Hash == check.headHash && !slices.ContainsFunc(*r.directory.cachedLosses.Load(), followsHead)
 }

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -22,36 +23,57 @@ import (
 // restoredLedger is a single replica with two signers and a block interval of 1 s. It must be used in a synctest bubble.
 type restoredLedger struct {
 	*service.Producer
-	directory  string
-	signerKeys []*ledger.PrivateKey
+	directory string
+	// initialDirectory is a backup of block 0.
+	initialDirectory string
+	config           service.Config
+	signerKeys       []*ledger.PrivateKey
 	// keptHeads end at the head, block 3. lostHeads end at block 8.
 	keptHeads, lostHeads ledgerapi.SignedHeads
 }
 
 // startRestoredLedger recovers a backup after a reboot, and runs it until the test ends.
 func startRestoredLedger(t *testing.T, options service.RecoverOptions) *restoredLedger {
+	restored := createRestoredLedger(t)
+	restored.recoverBackup(t, options)
+	restored.startProducer(t)
+	return restored
+}
+
+// createRestoredLedger returns a backup that is not recovered yet. Each of otherSigners controls a further priority account.
+func createRestoredLedger(t *testing.T, otherSigners ...*ledger.PrivateKey) *restoredLedger {
 	genesis, keys := ledgertest.NewGenesis(2)
 	genesis.TimestampMs, genesis.Accounts[0].Authority = uint64(time.Now().UnixMilli()), ledgertest.NewAuthority(1, keys...)
+	for _, key := range otherSigners {
+		genesis.Accounts = append(genesis.Accounts,
+			ledgersim.GenesisAccount{Address: key.Address(), Balances: []uint64{1}, IsPriority: true, Authority: ledgertest.NewAuthority(1, key)})
+	}
 	original, config := t.TempDir(), service.Config{BlockInterval: time.Second, WatermarkDirectory: t.TempDir()}
 	require.NoError(t, service.Init(original, genesis,
 		service.InitOptions{ProducerKey: ledgertest.NewProducerKey(), WatermarkDirectory: config.WatermarkDirectory}))
-	restored := &restoredLedger{signerKeys: keys}
+	restored := &restoredLedger{signerKeys: keys, initialDirectory: copyDirectory(t, original), config: config}
 	restored.keptHeads = require.Value(runTimedLedger(t, original, config, 3*time.Second, ledgerapi.SignedHeads{}))
 	restored.directory = copyDirectory(t, original)
 	restored.lostHeads = require.Value(runTimedLedger(t, original, config, 5*time.Second, ledgerapi.SignedHeads{}))
+	return restored
+}
 
-	config.WatermarkDirectory = t.TempDir()
-	options.WatermarkDirectory = config.WatermarkDirectory
-	require.Value(service.Recover(restored.directory, options))
-	restored.Producer = require.Value(service.Open(t.Context(), restored.directory, config))
+// recoverBackup recovers l.directory after a reboot.
+func (l *restoredLedger) recoverBackup(t *testing.T, options service.RecoverOptions) service.Recovery {
+	l.config.WatermarkDirectory = t.TempDir()
+	options.WatermarkDirectory = l.config.WatermarkDirectory
+	return require.Value(service.Recover(l.directory, options))
+}
+
+func (l *restoredLedger) startProducer(t *testing.T) {
+	l.Producer = require.Value(service.Open(t.Context(), l.directory, l.config))
 	var running sync.WaitGroup
-	running.Go(func() { _ = restored.Run(t.Context()) }) // hasLostHeads reports an exit.
+	running.Go(func() { _ = l.Run(t.Context()) }) // hasLostHeads reports an exit.
 	t.Cleanup(func() {
 		running.Wait()
-		require.NoError(t, restored.Close())
+		require.NoError(t, l.Close())
 	})
 	synctest.Wait()
-	return restored
 }
 
 // newHeadsRequest returns a request with a credential of keys, if there are any.
@@ -120,6 +142,25 @@ func TestRestoredLedgerResumesWithEverySignerOrAtTheTimeout(t *testing.T) {
 			})
 		})
 	}
+}
+
+// LEDGER-232: the second priority account stands for the custody account before a relaunch, whose keys run no node.
+func TestExpectedFailureRebootAwaitsNoKeyOfAnAbandonedPriorityAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		restored := createRestoredLedger(t, ledgertest.NewKey(2))
+		restored.recoverBackup(t, service.RecoverOptions{})
+		restored.startProducer(t)
+		for _, key := range restored.signerKeys {
+			require.Equal(t, http.StatusOK, restored.showHeads(restored.keptHeads, key))
+		}
+		time.Sleep(service.SignerHeadsTimeout - time.Second)
+		if restored.hasNewBlock() {
+			t.Fatal("LEDGER-232 no longer shows; make this a regression test, and remove its row from README.md")
+		}
+		time.Sleep(2 * time.Second)
+		require.Equal(t, true, restored.hasNewBlock())
+		t.Log("expected failure LEDGER-232: blocks resumed only after SignerHeadsTimeout")
+	})
 }
 
 func TestRebootedReplicasWithholdTheirChainUntilTheSignersHaveShownTheirHeads(t *testing.T) {

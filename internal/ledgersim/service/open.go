@@ -139,7 +139,7 @@ func (r *replica) openGroup() error {
 	if err != nil || r.group.IsConfirmed() {
 		return err
 	}
-	head := r.feed.getTip().getHead().Header
+	head := r.feed.getTip().getHead()
 	if err := errors.Join(r.directory.removeLossesOfOtherHeads(head, false), r.directory.makeLossesConditional(head.Height)); err != nil {
 		return errors.Join(err, r.group.Close())
 	}

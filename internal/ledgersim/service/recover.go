@@ -83,7 +83,7 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 		return Recovery{}, err
 	}
 	loss := acceptedLoss{TimestampMsMax: uint64(time.Now().UnixMilli()), HeadHeight: tip.getHead().Height, IsUnconditional: options.AbandonsLostBlocks}
-	loss.KeptBranchMin = r.directory.selectKeptBranchMin(tip.getHead().Branch)
+	loss.HeadHash, loss.KeptBranchMin = tip.getHead().Hash, r.directory.selectKeptBranchMin(tip.getHead().Branch)
 	lost, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Recovery{}, err
@@ -98,7 +98,7 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	if err := r.checkRecovery(tip, forks, options); err != nil {
 		return Recovery{}, err
 	}
-	term, err := r.confirmLog(log, tip.getHead().Header, options)
+	term, err := r.confirmLog(log, tip.getHead(), options)
 	if err == nil && (options.AcceptsLoss || options.AbandonsLostBlocks) {
 		err = r.directory.addAcceptedLosses(loss)
 	}
@@ -190,7 +190,7 @@ func (r *replica) checkNodeBlock(tip chainTip, loggedForks []ledgerapi.Fork, blo
 	return fmt.Errorf("%w: a node has another block %d, with hash %s", errLostBlocks, block.Height, block.Hash)
 }
 
-func (r *replica) confirmLog(log *store.RaftLog, head ledger.Header, options RecoverOptions) (term uint64, err error) {
+func (r *replica) confirmLog(log *store.RaftLog, head *ledgersim.Block, options RecoverOptions) (term uint64, err error) {
 	config := consensus.Config{ReplicaCount: max(1, log.State.ReplicaCount), Log: log, StateMachine: stateMachine{r}}
 	if options.ReplicaIndex != nil {
 		config.Index = *options.ReplicaIndex

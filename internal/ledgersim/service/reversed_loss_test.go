@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -72,4 +73,82 @@ func TestUnconfirmedStartRemovesOnlyALossBelowItsHead(t *testing.T) {
 	f.Reboot(0)
 	f.Start(0)
 	require.Equal(t, "["+higher+"]", string(require.Value(os.ReadFile(path))))
+}
+
+// acceptLossOnOtherHead returns the path of a loss that was accepted at block 0, or at block 3 of another branch if isSameHeight is set.
+func (l *restoredLedger) acceptLossOnOtherHead(t *testing.T, options service.RecoverOptions, isSameHeight bool) string {
+	other, expectedHeight := &restoredLedger{directory: l.initialDirectory, config: l.config}, uint64(0)
+	if isSameHeight {
+		other.recoverBackup(t, service.RecoverOptions{})
+		other.config.IsManual, expectedHeight = true, 3
+		producer := require.Value(service.Open(t.Context(), other.directory, other.config))
+		for range expectedHeight {
+			require.Value(producer.Step())
+		}
+		require.NoError(t, producer.Close())
+	}
+	require.Equal(t, expectedHeight, other.recoverBackup(t, options).Head.Height)
+	return filepath.Join(other.directory, "accepted-losses.json")
+}
+
+// copyLoss stores the file at path as copyAcceptedLosses would.
+func (l *restoredLedger) copyLoss(t *testing.T, path string) {
+	require.NoError(t, os.Rename(path, filepath.Join(l.directory, "accepted-losses.json")))
+}
+
+// showLostHeadsAfter starts the ledger, and reports whether a signer stops it after delay.
+func (l *restoredLedger) showLostHeadsAfter(t *testing.T, delay time.Duration) (hasStopped bool) {
+	l.startProducer(t)
+	time.Sleep(delay)
+	require.Equal(t, http.StatusConflict, l.showHeads(l.lostHeads, l.signerKeys[0]))
+	return l.hasLostHeads()
+}
+
+func TestRecoveryRemovesALossOfAnotherBranchAtItsHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		restored := createRestoredLedger(t)
+		restored.copyLoss(t, restored.acceptLossOnOtherHead(t, service.RecoverOptions{AcceptsLoss: true}, true))
+		restored.recoverBackup(t, service.RecoverOptions{})
+		require.Equal(t, true, restored.showLostHeadsAfter(t, service.SignerHeadsTimeout+time.Second))
+	})
+}
+
+// The loss arrives after the recovery, as it does from a replica that was started with an outdated directory.
+func TestLossOfAnotherHeadDoesNotEndTheWaitForSigners(t *testing.T) {
+	for _, isSameHeight := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			restored := createRestoredLedger(t)
+			path := restored.acceptLossOnOtherHead(t, service.RecoverOptions{AcceptsLoss: true}, isSameHeight)
+			restored.recoverBackup(t, service.RecoverOptions{})
+			restored.copyLoss(t, path)
+			require.Equal(t, true, restored.showLostHeadsAfter(t, service.SignerHeadsTimeout-time.Second))
+		})
+	}
+}
+
+func TestLossOfAnotherHeadAppliesAfterTheWaitForSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		restored := createRestoredLedger(t)
+		path := restored.acceptLossOnOtherHead(t, service.RecoverOptions{AcceptsLoss: true}, false)
+		restored.recoverBackup(t, service.RecoverOptions{})
+		restored.copyLoss(t, path)
+		require.Equal(t, false, restored.showLostHeadsAfter(t, service.SignerHeadsTimeout+time.Second))
+		require.Equal(t, true, restored.hasNewBlock())
+	})
+}
+
+// LEDGER-230 is open if the outdated directory was recovered with --abandon-lost-blocks.
+func TestExpectedFailureAbandonmentFromAnOutdatedDirectoryLetsASignerObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		restored := createRestoredLedger(t)
+		path := restored.acceptLossOnOtherHead(t, service.RecoverOptions{AbandonsLostBlocks: true}, false)
+		restored.recoverBackup(t, service.RecoverOptions{})
+		restored.copyLoss(t, path)
+		if restored.showLostHeadsAfter(t, time.Second) {
+			t.Fatal("LEDGER-230 no longer shows; make this a regression test, and remove its row from README.md")
+		}
+		time.Sleep(service.HeadCheckDuration)
+		require.Equal(t, true, restored.hasNewBlock())
+		t.Log("expected failure LEDGER-230: final block 4 was replaced")
+	})
 }
