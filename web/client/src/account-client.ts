@@ -20,7 +20,14 @@ import {
 } from "./ccxt/convert.js";
 import { sumFills } from "./ccxt/execution.js";
 import { listDepositEntries, listFillEntries, listPayoutEntries, listTransferEntries } from "./ccxt/ledger-entries.js";
-import { applyLimit, collectOpenOrderPages, type HistorySource, markHistory, type PageFetcher } from "./ccxt/paging.js";
+import {
+  applyLimit,
+  collectOpenOrderPages,
+  createChainFetcher,
+  type HistorySource,
+  markHistory,
+  type PageFetcher,
+} from "./ccxt/paging.js";
 import type {
   Balances,
   DepositAddress,
@@ -166,7 +173,9 @@ export class AccountClient extends PublicClient {
       );
     }
     const market = await this.loadMarketRules(lookup.order.market);
-    return { ...convertOrder(lookup.order, lookup), ...(await sumFills(lookup, market, this.#createFetcher("fills"))) };
+    const fetchPage = this.#createFetcher("fills");
+    const fetchFills = createChainFetcher({ fetchPage, locateItem: (fill) => fill }, this.fetchBlocks);
+    return { ...convertOrder(lookup.order, lookup), ...(await sumFills(lookup, market, fetchFills)) };
   }
 
   /** Returns open orders newest first, all of them by default. */

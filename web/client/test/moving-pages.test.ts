@@ -90,3 +90,19 @@ test("a history cursor whose block a fork has replaced is a NetworkError", async
   });
   await expect(createClient([node]).fetchTrades("KAL/COIN")).rejects.toThrow(NetworkError);
 });
+
+test.each([
+  { chain: ["11", "10"], expected: { cost: "2.000" } },
+  { chain: ["11", "fork 10"], expected: { name: "NetworkError" } },
+])("fetchOrder sums fills that are not final only on one chain: $chain", async ({ chain, expected }) => {
+  const order = { id: "7", market: "KAL/COIN", side: "buy", status: "open", quantity: "3.00", filled: "2.00" };
+  const items = [{ height: 9, order_id: "7", quantity: "1.00", value: "1.000", fee: "0.00" }];
+  const node = await startFakeNode(({ pathname, searchParams }) => {
+    if (pathname === "/v1/blocks") return { items: chain.map((block_hash) => ({ block_hash })) };
+    if (!pathname.endsWith("/fills")) return { height: 10, order: { ...order, remaining: "1.00" } };
+    if (searchParams.has("cursor")) return { height: 11, final_height: 9, block_hash: "11", items };
+    return { height: 10, final_height: 8, block_hash: "10", items, next_cursor: "next" };
+  });
+  const client = createClient([node]);
+  expect(await client.fetchOrder("7").catch((error: unknown) => error)).toMatchObject(expected);
+});
