@@ -113,6 +113,16 @@ func TestOnlyTheStandardIntervalOfAGrantNeedsNoSecondNode(t *testing.T) {
 	}
 }
 
+// CLIENT-190 is open for a period that is given as a time.
+func TestExpectedFailureNewClientConvertsAGrantPeriodWithoutItsSecondNode(t *testing.T) {
+	runWithOneAnsweringNode(t, func(t *testing.T, f *traderFixture) {
+		f.reportIntervals(map[string]uint64{"0": 1000})
+		if _, err := f.GetBlockIntervalMs(t.Context(), true); !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("GetBlockIntervalMs returned the error %v, but CLIENT-190 is marked as expected to fail", err)
+		}
+	})
+}
+
 // CLIENT-91: one of two nodes moved the switch, and the call succeeded.
 func TestDisputedSwitchIsSetAndReportedAsUnconfirmed(t *testing.T) {
 	for _, test := range []struct {
@@ -159,18 +169,33 @@ func TestRunningTraderFollowsAChangedBlockInterval(t *testing.T) {
 	}
 }
 
+// getHeightWithoutTheLedger returns the current height if the selected node reports falseHeight, and two others report 100.
+func (f *traderFixture) getHeightWithoutTheLedger(falseHeight uint64) uint64 {
+	f.reportHeads([3]uint64{falseHeight, 100, 100})
+	f.reportedResources = func(request *http.Request) any {
+		if request.URL.Query().Has("fresh") {
+			return api.Error{Status: http.StatusBadGateway, Code: api.CodeLedgerUnavailable}
+		}
+		return nil
+	}
+	return require.Value(f.GetCurrentHeight(f.t.Context()))
+}
+
 // CLIENT-195: current nodes lost their votes while the ledger answered no query.
 func TestCurrentNodesOutvoteAFalseHeightWithoutTheLedger(t *testing.T) {
 	for _, falseHeight := range []uint64{1, 1_000_000} {
 		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-			f.reportHeads([3]uint64{falseHeight, 100, 100})
-			f.reportedResources = func(request *http.Request) any {
-				if request.URL.Query().Has("fresh") {
-					return api.Error{Status: http.StatusBadGateway, Code: api.CodeLedgerUnavailable}
-				}
-				return nil
-			}
-			require.Equal(t, 100, require.Value(f.GetCurrentHeight(t.Context())))
+			require.Equal(t, 100, f.getHeightWithoutTheLedger(falseHeight))
 		})
 	}
+}
+
+// CLIENT-91 is open if a lag of 10 s explains the difference between the heights.
+func TestExpectedFailureCurrentNodesOutvoteASlightlyFalseHeightWithoutTheLedger(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		const falseHeight = 100 + heightToleranceBlocks + 2
+		if height := f.getHeightWithoutTheLedger(falseHeight); height != falseHeight {
+			t.Fatalf("GetCurrentHeight returned %d, but CLIENT-91 is marked as expected to fail", height)
+		}
+	})
 }

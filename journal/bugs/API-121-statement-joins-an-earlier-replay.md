@@ -8,7 +8,9 @@
 
 **Fix:** The node adds the blocks that became final since the replay's start from its history, and checks that the balances reconcile. That covers every client.
 If it has pruned those too, it repeats the replay once, which a tester's find required. More repetitions would never end on a node whose retention is shorter than a replay.
-A client that joins that repetition late can still get its last block, which the closing rows name.
+
+**Open:** A client that joins that repetition late can still get its last block, which the closing rows name. A node of an earlier release has the whole bug.
+`TestExpectedFailureStatementOfARepeatedReplayHasALaterPrunedDeposit` shows the first case.
 
 **Failed attempt:** The CLI sent the node's height as `min_height`. A tester found that TypeScript still lacked the deposit, and CLIENT-191.
 

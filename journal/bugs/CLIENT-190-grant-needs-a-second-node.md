@@ -15,8 +15,11 @@
 
 An anchor proves no block interval. An unconfirmed one counts for a grant only if it equals the last confirmed one, or else 3 s.
 
-**Cost:** One more request for such a grant, which fails if no block includes it within 200. On a ledger with another interval, a new client that reaches one of several nodes must give the period in blocks.
+**Cost:** One more request for such a grant, which fails if no block includes it within 200.
 A grant that creates the key's account is a payment. It executes, but ends as unconfirmed after 30 s without a second live node, as in LEADS-2's script.
+
+**Open:** On a ledger with another interval, a new client that reaches one of several nodes must give the period in blocks.
+`TestExpectedFailureNewClientConvertsAGrantPeriodWithoutItsSecondNode` shows it.
 
 **Tests:** `TestGrantThroughTheLastNodeSurvivesAFork`, the two tests `TestLedgerRefusesAGrant...` and `TestDeadlinesWithEveryCombinationOfNodes` fail without the fix.
 On real processes, a grant with one of two nodes down took 0.9 s, and the ledger refused one from a height that was 1,000,000 too high. The CLIs of 4d932fe and c6e7c95 sign an anchored file.

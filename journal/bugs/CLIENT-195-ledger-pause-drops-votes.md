@@ -9,5 +9,6 @@
 **Fix:** In both clients it votes with its own head if no lag of 10 s explains the difference.
 
 **Cost:** While the ledger answers no query, the selected node can still postpone a deadline by 3 blocks and 10 s. Counting those votes would bring back CLIENT-135.
+That is an open part of CLIENT-91, which `TestExpectedFailureCurrentNodesOutvoteASlightlyFalseHeightWithoutTheLedger` shows.
 
 **Test:** `TestCurrentNodesOutvoteAFalseHeightWithoutTheLedger` fails without the fix.

@@ -1,4 +1,4 @@
-# CLIENT-89: A halted node of c6e7c95 cannot confirm a settlement (open)
+# CLIENT-89: A halted node of c6e7c95 could not confirm a settlement
 
 **Found by:** A model that tested the fixes of `tx settle`.
 
@@ -6,7 +6,7 @@
 
 **Cause:** Two nodes must report the outcome, and the old halted node reports the transaction as pending for ever.
 
-**Fix:** None was built. Both nodes confirm the inclusion, but the client knows only the id. If one node's lookup sufficed, that node could call an unexecuted withdrawal a wallet transfer.
-Listing only upgraded nodes avoids the bug.
+**Fix:** Since 56a48a15, if the exchange has halted and the caller knows that the transaction is a wallet transfer, two nodes only need to confirm its final inclusion.
+Any other transaction still needs two outcomes, or one node could call an unexecuted withdrawal a wallet transfer.
 
-**Test:** `TestTransferIsSettledThroughAnOldHaltedNode`, an expected failure.
+**Test:** `TestTransferIsSettledThroughAnOldHaltedNode`.

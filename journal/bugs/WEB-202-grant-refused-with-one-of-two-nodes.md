@@ -14,8 +14,10 @@ An outdated node votes only with a height above its own. Without that condition,
 Two first versions failed on real nodes: release 4d932fe refuses `fresh=true` and has no genesis in its status, and a chain of under two blocks needs its start block as the anchor.
 
 **Cost:** A third request to a node that may lag, and one for the anchor. A grant waits 0.5 s for a silent second node.
-A grant is still refused without a second vote if the interval is neither the last confirmed one nor, for a new client, 3 s. No anchor proves an interval (CLIENT-110).
 A grant that must create the key's account is a payment, so without a second node it executes and throws `OutcomeUnknown`.
+
+**Open:** A grant is still refused without a second vote if the interval is neither the last confirmed one nor, for a new client, 3 s. No anchor proves an interval (CLIENT-110).
+"expected failure WEB-202" in `chain-clock.test.ts` shows it.
 
 **Tests:** "with an anchor, if the second node has no vote", "if the second node is outdated but reaches the ledger" and "two lagging nodes that are not stale" in `chain-clock.test.ts` fail without the fix.
 The tests that expected the refusal now expect the anchor. A test in `trading.test.ts` that repeated one of these cases against a real 1.5 s timeout was removed.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -263,14 +265,46 @@ func checkStatementAfterLateDeposit(t *testing.T, prunesDeposit bool) {
 		n.publishBlock()
 	}
 	if prunesDeposit {
-		n.publishRandomBlocks(rand.New(rand.NewPCG(7, 0)), 100)
-		waittest.WaitUntil(t, "the deposit is pruned", func() (isPruned bool) {
-			err := n.server.history.Read(func(view *history.View) { isPruned = view.GetCoverage(history.ClassFunds).RetainedFrom > depositHeight })
-			return err == nil && isPruned
-		})
+		n.pruneDeposit(t, depositHeight)
 	}
 	n.backfillMutex.Unlock()
 	extended := string(pollStatement(http.StatusOK).body)
 	require.Equal(t, true, strings.Contains(extended, computeID(deposit).String()))
 	require.Equal(t, string(pollStatement(http.StatusOK).body), extended) // This one is a whole replay.
+}
+
+// pruneDeposit publishes blocks until the history has pruned the funds of depositHeight.
+func (n *testNode) pruneDeposit(t *testing.T, depositHeight uint64) {
+	n.publishRandomBlocks(rand.New(rand.NewPCG(7, 0)), 100)
+	waittest.WaitUntil(t, "the deposit is pruned", func() (isPruned bool) {
+		err := n.server.history.Read(func(view *history.View) { isPruned = view.GetCoverage(history.ClassFunds).RetainedFrom > depositHeight })
+		return err == nil && isPruned
+	})
+}
+
+// API-121 is open for a client that joins a repeated replay after the history has pruned a later block.
+func TestExpectedFailureStatementOfARepeatedReplayHasALaterPrunedDeposit(t *testing.T) {
+	source := startTestNode(t)
+	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
+	n := startPrunedNode(t, source.Network, func(*Options) {})
+	n.waitForCompleteHistory()
+	input := &statementInput{AddressInput: AddressInput{buyer}, TimeInput: TimeInput{ToMs: timeMsMax}}
+	work := &statements{reading: semaphore.NewWeighted(1), downloads: httpserve.NewBudget(statementBytesMax)}
+	period := require.Value(readHistory(n.server, 0, input.resolvePeriod))
+	repetition := require.Value(n.server.joinReplay(work, "earlier client", input.getRequest(), period, true))
+	repetition.pollTimer.Stop() // The earlier client keeps polling.
+	<-repetition.finished
+	require.NoError(t, repetition.err)
+
+	deposit := n.NewDeposit(buyer, replaytest.Coin, 777_000, "")
+	n.pruneDeposit(t, n.publishBlock(deposit).Height)
+	response := httptest.NewRecorder()
+	waittest.WaitUntil(t, "the statement is served", func() bool {
+		return n.server.serveStatement(newClientContext(t, "later client"), response, work, input) == nil
+	})
+	require.Equal(t, http.StatusOK, response.Code)
+	if strings.Contains(response.Body.String(), computeID(deposit).String()) {
+		t.Fatal("the statement has the deposit, but API-121 is marked as expected to fail")
+	}
+	require.Equal(t, string(repetition.result.EncodeCSV(&n.options.Genesis.Catalog)), response.Body.String())
 }

@@ -349,10 +349,13 @@ test.each([{ final: false }, { block_hash: "00".repeat(32) }, { block_hash: "ab"
   },
 );
 
-test("a grant accepts one node's interval only if it is the last confirmed one, or else the standard", async () => {
+test("expected failure WEB-202: a new client grants no key without its second node unless blocks take 3 s", async () => {
   for (const second of ABSTAINERS) {
     expect(await new ClockFixture([{}, second]).measureDeadline("grant")).toMatchObject({ offset: "refused" });
   }
+});
+
+test("a grant accepts one node's interval only if it is the last confirmed one, or else the standard", async () => {
   const fixture = new ClockFixture([{}, {}]);
   await fixture.measureDeadline("grant");
   fixture.nodes[1] = { isDown: true };
