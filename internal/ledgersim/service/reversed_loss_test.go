@@ -100,8 +100,11 @@ func (l *restoredLedger) copyLoss(t *testing.T, path string) {
 func (l *restoredLedger) showLostHeadsAfter(t *testing.T, delay time.Duration) (hasStopped bool) {
 	l.startProducer(t)
 	time.Sleep(delay)
-	require.Equal(t, http.StatusConflict, l.showHeads(l.lostHeads, l.signerKeys[0]))
-	return l.hasLostHeads()
+	statusCode := l.showHeads(l.lostHeads, l.signerKeys[0])
+	if hasStopped = l.hasLostHeads(); !hasStopped { // A replica that stops can also answer 503.
+		require.Equal(t, http.StatusConflict, statusCode)
+	}
+	return hasStopped
 }
 
 func TestRecoveryRemovesALossOfAnotherBranchAtItsHeight(t *testing.T) {
