@@ -329,3 +329,13 @@ func TestLagOfTheOnlyNodeShortensNoPeriod(t *testing.T) {
 		}
 	})
 }
+
+// TestHonestLagDisputesNoSwitch is an expected failure: CLIENT-252.
+func TestHonestLagDisputesNoSwitch(t *testing.T) {
+	list := []clockNode{mirroredClock, currentClock}
+	runWithClockNodes(t, clockNodeURLs[:2], func(index int) clockNode { return list[index] }, func(t *testing.T, trader *Trader, _ clockNodes) {
+		if _, err := getUnsignedTransaction(trader.CancelAllAfter(t.Context(), 3000)); !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("CancelAllAfter returned %v, but CLIENT-252 is marked as expected to fail", err)
+		}
+	})
+}

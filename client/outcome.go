@@ -160,7 +160,7 @@ func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.Transact
 	if sent.checkOutcome == nil || outcome.Inclusion == nil {
 		return &outcome, findRejection(&outcome)
 	}
-	if err = sent.checkOutcome(&outcome); errors.Is(err, errUncheckedSwitch) || errors.Is(err, errDisputedSwitch) {
+	if err = sent.checkOutcome(&outcome); errors.Is(err, errUncheckedSwitch) || errors.Is(err, ErrDisputedSwitch) {
 		return nil, sent.newUnconfirmedError(err)
 	}
 	return &outcome, err

@@ -27,8 +27,8 @@ var ErrUnusedAccount = errors.New("the key's own address has never had an order"
 // errUncheckedSwitch is the cause of an *UnconfirmedError for a switch whose check got no answer.
 var errUncheckedSwitch = errors.New("the change of the switch has executed, but no node says whether its address is the trading account")
 
-// errDisputedSwitch is the cause of an *UnconfirmedError for a switch whose period may be wrong.
-var errDisputedSwitch = errors.New("the switch is set, but the nodes disagree on the height or the block interval from which its period was " +
+// ErrDisputedSwitch is the cause of an *UnconfirmedError for a switch whose period may be wrong.
+var ErrDisputedSwitch = errors.New("the switch is set, but the nodes disagree on the height or the block interval from which its period was " +
 	"computed; list a third node, or only one that you trust")
 
 // switchCheckRetryBudget is short, because longer retries could delay the next renewal of the switch, or a rejection.
@@ -202,7 +202,7 @@ func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.Tr
 		}
 		isUnused, readErr := t.isAccountUnused(ctx, t.getSwitchCheckClient())
 		if !isUnused && (height.isDisputed() || interval.isDisputed()) {
-			return errDisputedSwitch
+			return ErrDisputedSwitch
 		}
 		return newUnusedSwitchError(t.Address(), isUnused, readErr)
 	}}, schedule)

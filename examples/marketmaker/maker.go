@@ -24,17 +24,18 @@ type maker struct {
 	logger *slog.Logger
 	// height is the newest block that the maker has seen. No read may be older, even after a failover.
 	height uint64
+	clock  renewalClock
 }
 
 func newMaker(trader *client.Trader, settings strategy, logger *slog.Logger) (*maker, error) {
 	quoter, err := newQuoter(&trader.Network().Catalog, settings)
-	return &maker{quoter: quoter, trader: trader, logger: logger}, err
+	return &maker{quoter: quoter, trader: trader, logger: logger, clock: renewalClock{getComparedHeight: trader.GetCurrentHeight}}, err
 }
 
 // quoteUntilDone quotes until ctx ends, and then cancels the account's orders in the market.
 func (m *maker) quoteUntilDone(ctx context.Context) error {
 	// Setting the switch first also stops a maker whose key has no grant.
-	if err := m.setSwitch(ctx, m.cancelAfterBlocks); err != nil {
+	if err := m.startSwitch(ctx); err != nil {
 		return err
 	}
 	var err error
@@ -72,10 +73,7 @@ func (m *maker) updateQuotes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	operations, err := m.planRenewal(controls, func() (uint64, error) { return m.trader.GetCurrentHeight(ctx) })
-	if err != nil {
-		return err
-	}
+	operations := m.planRenewal(controls, func() uint64 { return m.clock.getHeight(ctx, controls.Height) })
 	updates, err := m.listUpdates(ctx, nodes)
 	if err != nil {
 		return err
@@ -124,6 +122,25 @@ func (m *maker) getFairPrice(ctx context.Context, nodes *client.Client) (uint64,
 		return 0, err
 	}
 	return m.catalog.ParseAmount(m.catalog.Markets[m.marketID].Coin, limit.Prices[m.market])
+}
+
+// startSwitch initializes m.clock and sets the switch. A dispute is only logged, because honest nodes can cause one.
+func (m *maker) startSwitch(ctx context.Context) error {
+	if m.cancelAfterBlocks == 0 {
+		return nil
+	}
+	err := m.clock.compareNodes(ctx)
+	if err != nil {
+		return err
+	}
+	if m.clock.intervalMs, err = m.trader.GetBlockIntervalMs(ctx, false); err != nil {
+		return err
+	}
+	if err = m.setSwitch(ctx, m.cancelAfterBlocks); errors.Is(err, client.ErrDisputedSwitch) {
+		m.logger.Warn("the switch's period may be wrong", "error", err)
+		return nil
+	}
+	return err
 }
 
 // setSwitch leaves the account's dead-man switch alone if the maker runs without one.

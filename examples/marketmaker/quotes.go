@@ -102,13 +102,9 @@ func (q *quoter) planUpdates(open *api.Page[api.Order], fairPrice, tickSize uint
 
 // planRenewal returns the operation that sets the dead-man switch, unless over half of its period remains.
 // controls.Height is one node's claim, so the period counts from getHeight, which compares the nodes.
-func (q *quoter) planRenewal(controls *api.Controls, getHeight func() (uint64, error)) ([]protocol.Operation, error) {
+func (q *quoter) planRenewal(controls *api.Controls, getHeight func() uint64) []protocol.Operation {
 	if q.cancelAfterBlocks == 0 || controls.CancelAllHeight > controls.Height+q.cancelAfterBlocks/2 {
-		return nil, nil
+		return nil
 	}
-	height, err := getHeight()
-	if err != nil {
-		return nil, err
-	}
-	return []protocol.Operation{protocol.ScheduleCancelAll{Height: height + q.cancelAfterBlocks}}, nil
+	return []protocol.Operation{protocol.ScheduleCancelAll{Height: getHeight() + q.cancelAfterBlocks}}
 }

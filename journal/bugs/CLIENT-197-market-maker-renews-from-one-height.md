@@ -6,6 +6,6 @@
 
 **Fix:** It counts from `Trader.GetCurrentHeight`. As with an order's expiry, a dispute between two nodes is not reported.
 
-**Cost:** One comparison for each renewal, which waits while no node is current.
+**Cost:** One comparison for each renewal, which [CLIENT-250](CLIENT-250-market-maker-waits-for-a-current-node.md) bounds.
 
 **Test:** `TestRenewalCountsFromTheComparedHeight` fails without the fix.
