@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -55,7 +54,7 @@ func (n *pipeNetwork) dialBuffered(ctx context.Context, network, address string)
 }
 
 func TestBothEndsOfAPipeWriteBeforeEitherReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		listener := &pipeListener{connections: make(chan net.Conn, 1)}
 		network := &pipeNetwork{listeners: map[string]*pipeListener{"replica": listener}}
 		ends := []net.Conn{require.Value(network.dialBuffered(t.Context(), "tcp", "replica")), require.Value(listener.Accept())}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -39,7 +38,7 @@ func TestInboundBurstCausesNoElection(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		for _, test := range []struct{ hitsLeader, hitsFollowers bool }{{true, false}, {false, true}, {true, true}} {
 			t.Run(fmt.Sprintf("%d replicas %+v", replicaCount, test), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				runInBubble(t, func(t *testing.T) {
 					leadership, leader, followers := startEmulatedNetwork(t, replicaCount).getRoles()
 					if test.hitsLeader {
 						startBursts(duration, leader)
@@ -57,7 +56,7 @@ func TestInboundBurstCausesNoElection(t *testing.T) {
 }
 
 func TestInboundBurstCausesNoElectionWithoutUDP(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		network := startEmulatedNetwork(t, 3)
 		network.isTCPOnly.Store(true)
 		time.Sleep(3 * echoTimeout)
@@ -78,7 +77,7 @@ func TestPathWithLateOrLostEchoesIsNotClear(t *testing.T) {
 		"rare losses": {19, 100, 0, true}, "losses": {7, 100, 0, false}, "a queue": {100, 5, 0, false}, "silence": {100, 100, echoAgeMax, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
 				var echoes echoRecord
 				for index := uint64(1); index <= 2*probeWindow; index++ {
 					roundTrip := time.Second
@@ -114,7 +113,7 @@ func TestKeepalivesDelayNoFailover(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
 				_, leader, followers := startEmulatedNetwork(t, 3).getRoles()
 				injectFault(leader)
 				time.Sleep(failoverTimeout)
@@ -135,7 +134,7 @@ func deliverHeartbeats(key datagramKey, sequence uint64, leadership *Leadership,
 
 func TestOnlyFreshAuthenticDatagramsPreventAnElection(t *testing.T) {
 	for _, test := range []struct{ isReplayed, isForged bool }{{}, {isReplayed: true}, {isForged: true}} {
-		synctest.Test(t, func(t *testing.T) {
+		runInBubble(t, func(t *testing.T) {
 			leadership, leader, followers := startEmulatedNetwork(t, 3).getRoles()
 			leader.stallConnections(time.Hour)
 			key, sequence := leader.group.Peers.datagramKey, uint64(1)
@@ -155,7 +154,7 @@ func TestOnlyFreshAuthenticDatagramsPreventAnElection(t *testing.T) {
 
 // A replica that has restarted cannot tell recorded datagrams from fresh ones.
 func TestDatagramsKeepAnUnreachableLeaderOnlyForTheLongestCongestion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		leadership, leader, followers := startEmulatedNetwork(t, 3).getRoles()
 		leader.stallConnections(time.Hour)
 		for sequence := range uint64((congestionDurationMax + congestionHoldTime + failoverTimeout) / TickInterval) {
@@ -189,7 +188,7 @@ func FuzzDecodeDatagram(f *testing.F) {
 }
 
 func TestKeepalivesConfirmNoRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		_, leader, _ := startEmulatedNetwork(t, 3).getRoles()
 		startBursts(time.Hour, leader)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*electionTimeout)

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
@@ -22,14 +21,14 @@ import (
 func TestHealthyReplicasKeepTheirTermAndConnections(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("%d replicas", replicaCount), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { checkStableLeadership(t, replicaCount) })
+			runInBubble(t, func(t *testing.T) { checkStableLeadership(t, replicaCount) })
 		})
 	}
 }
 
 // A ReplicaSet disables the timeout of a ping on a link that is not cut, so its tests cannot show a false one.
 func TestPongsThatAreLateByLessThanThreeSecondsCloseNoConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		network := &pipeNetwork{listeners: map[string]*pipeListener{}}
 		link := startGroups(t, network, 3)[0].links[1]
 		time.Sleep(2 * electionWaitTimeout)
@@ -76,7 +75,7 @@ func checkStableLeadership(t *testing.T, replicaCount int) {
 }
 
 func TestLeaderWithAWrongClockAndNoSamplesAsksBeforeItDatesABlock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		group := startGroups(t, &pipeNetwork{listeners: map[string]*pipeListener{}}, 3)[0]
 		time.Sleep(clockSampleInterval * 3 / 2)
 		require.Equal(t, 2, group.clock.countPeerSamples())

@@ -48,7 +48,7 @@ func (*faultyWatermarks) LoadWatermark() (consensus.Watermark, error) {
 func (w *faultyWatermarks) SaveWatermark(consensus.Watermark) error { return w.err }
 
 func TestSingleReplicaHasNoElectionTimeoutAndStopsAtAFailedWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		watermarks := new(faultyWatermarks)
 		group := openSingleGroup(t, watermarks)
 		require.Equal(t, 1, group.GetAppliedIndex())
@@ -60,7 +60,7 @@ func TestSingleReplicaHasNoElectionTimeoutAndStopsAtAFailedWrite(t *testing.T) {
 }
 
 func TestSessionDiscardsTheMessagesThatPrecedeIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		group := openSingleGroup(t, new(faultyWatermarks))
 		for range 2 { // Each contradicts the applied entry, so it would stop the replica.
 			group.inbox <- &raftpb.Message{Type: new(raftpb.MsgApp), From: new(uint64(2)), Term: new(uint64(9)), Index: new(uint64(1)), LogTerm: new(uint64(9))}
@@ -73,7 +73,7 @@ func TestSessionDiscardsTheMessagesThatPrecedeIt(t *testing.T) {
 }
 
 func TestFailedWriteOfAnEntryStopsTheReplicaAndCommitsNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		watermarks := new(faultyWatermarks)
 		group := openSingleGroup(t, watermarks)
 		group.Start(nil)
@@ -88,7 +88,7 @@ func TestFailedWriteOfAnEntryStopsTheReplicaAndCommitsNothing(t *testing.T) {
 }
 
 func TestCommitReportsAnApplicationThatBeganBeforeTheLeadershipEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		group := openSingleGroup(t, new(faultyWatermarks))
 		group.Start(nil)
 		leadership := require.Value(group.WaitForLeadership(t.Context()))
@@ -101,7 +101,7 @@ func TestCommitReportsAnApplicationThatBeganBeforeTheLeadershipEnded(t *testing.
 }
 
 func TestLeaderWithoutAMajorityConfirmsNoReadAndThenRefusesAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		leader, followers := electLeader(t)
 		leadership := require.Value(leader.WaitForLeadership(t.Context()))
 		require.NoError(t, leader.ConfirmRead(leadership.Lifetime, 0))
@@ -123,7 +123,7 @@ func TestLeaderWithoutAMajorityConfirmsNoReadAndThenRefusesAtOnce(t *testing.T) 
 }
 
 func TestFollowerAbandonsALeaderWhoseConnectionClosesWithinOneTick(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		leader, followers := electLeader(t)
 		leadership := require.Value(followers[0].WaitForLeadership(t.Context()))
 		leader.Fail(io.EOF)
@@ -134,7 +134,7 @@ func TestFollowerAbandonsALeaderWhoseConnectionClosesWithinOneTick(t *testing.T)
 }
 
 func TestBarrierAndTailRoutesReturnTheirEntriesOrAnError(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		leader, followers := electLeader(t)
 		remote, previous := remoteReplicas{followers[0]}, leader.storage.GetStatus().Last
 		_, err := remote.CommitBarrier(t.Context(), followers[1].Peers.Index)
@@ -148,7 +148,7 @@ func TestBarrierAndTailRoutesReturnTheirEntriesOrAnError(t *testing.T) {
 }
 
 func TestClocksAreSampledPeriodically(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		leader, _ := electLeader(t)
 		for _, index := range leader.Peers.ListOtherIndexes() {
 			leader.clock.recordPeerTime(index, wrongTime.UnixMilli(), 0)

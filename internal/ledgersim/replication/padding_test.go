@@ -2,7 +2,6 @@ package replication
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -10,7 +9,7 @@ import (
 )
 
 func TestConnectionFromDialContextGetsNoPadding(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		n := startEmulatedNetworkWithDelay(t, 3, paddingRoundTripThreshold)
 		time.Sleep(paddingDelay)
 		for _, r := range n.replicas {

@@ -3,7 +3,6 @@ package replication
 import (
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
@@ -61,7 +60,7 @@ func TestReplicaWhoseDiskHangsStopsServing(t *testing.T) {
 }
 
 func TestSilentlyLostAppendConnectionsAreReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		n := startEmulatedNetwork(t, 3)
 		leadership, leader, _ := n.getRoles()
 		n.dropsLargeSegments.Store(true)

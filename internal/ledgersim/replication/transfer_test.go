@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/coder/websocket"
@@ -32,7 +31,7 @@ func measureReplication(t *testing.T, leadership *Leadership, leader *emulatedRe
 
 func TestLargeEntryReachesAllFollowersInTheTimeOfOneCopy(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
-		synctest.Test(t, func(t *testing.T) {
+		runInBubble(t, func(t *testing.T) {
 			leadership, leader, followers := startEmulatedNetwork(t, replicaCount).getRoles()
 			if copyCount := measureReplication(t, leadership, leader, followers, 2+replicaCount/2); copyCount < 0.5 || copyCount > 1 {
 				t.Errorf("%d replicas took the time of %.2f copies, expected 0.5 to 1", replicaCount, copyCount)
@@ -44,7 +43,7 @@ func TestLargeEntryReachesAllFollowersInTheTimeOfOneCopy(t *testing.T) {
 func TestUndetectedFailureOfAFollowerOrItsLinkCostsAtMostOneMoreCopy(t *testing.T) {
 	for failedIndex := range 3 {
 		t.Run(fmt.Sprint(failedIndex), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
 				leadership, leader, followers := startEmulatedNetwork(t, 3).getRoles()
 				for index, follower := range followers {
 					follower.isCutFrom[followers[1-index].group.Peers.Index].Store(true)

@@ -48,7 +48,7 @@ func TestDatagramIsBoundToItsContentAndToTheProducerKey(t *testing.T) {
 }
 
 func TestOnlyADatagramFromAnotherReplicaToThisOneIsAKeepalive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		socket := &emulatedReplica{network: &emulatedNetwork{t: t}, datagrams: make(chan []byte)}
 		socket.stallConnections(0)
 		group := &Group{receiver: newReceiver(newConnectedLinks(), nil), keepalives: make(chan *raftpb.Message, 9)}
@@ -63,7 +63,7 @@ func TestOnlyADatagramFromAnotherReplicaToThisOneIsAKeepalive(t *testing.T) {
 }
 
 func TestSilenceIsThatOfTheLastReplicaOfAMajority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		group := &Group{links: newConnectedLinks()}
 		group.Peers = &Peers{Membership: Membership{Addresses: make([]string, replicaCountMax)}}
 		for index, silence := range []time.Duration{4, 3, 1, 2} {
@@ -111,7 +111,7 @@ func TestChunkFollowsTheConnectedReplicasInTheOrderOfTheirDistance(t *testing.T)
 }
 
 func TestOneFollowerForwardsALargeEntryToTheOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		leadership, leader, followers := startEmulatedNetwork(t, 3).getRoles()
 		countSentBytes := func() int64 { return followers[0].sentBytes.Swap(0) + followers[1].sentBytes.Swap(0) }
 		countSentBytes()
@@ -135,7 +135,7 @@ func TestOnlyAnAcknowledgementOfItsLastEntryEndsATransfer(t *testing.T) {
 }
 
 func TestOnlyARecentRepetitionOfTheSameEntriesIsSkipped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		write := skipRepetitions(func(context.Context, *websocket.Conn, *raftpb.Message) error { return io.EOF })
 		isWritten := func(term, index uint64, entryCount int) bool {
 			return write(t.Context(), nil, &raftpb.Message{Term: &term, Index: &index, Entries: make([]*raftpb.Entry, entryCount)}) != nil
@@ -147,7 +147,7 @@ func TestOnlyARecentRepetitionOfTheSameEntriesIsSkipped(t *testing.T) {
 }
 
 func TestReplicaOfTheEarlierReleaseIsUnderstoodAndGetsPlainAppends(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		network, addresses := &pipeNetwork{listeners: map[string]*pipeListener{}}, []string{"own.invalid:1", "earlier.invalid:1", "silent.invalid:1"}
 		// The server's shutdown polls a timer, and the bubble's clock stops when this function returns.
 		var server sync.WaitGroup
@@ -190,7 +190,7 @@ func TestReplicaOfTheEarlierReleaseIsUnderstoodAndGetsPlainAppends(t *testing.T)
 }
 
 func TestOnlyTheLeaderAnswersAndOnlyAFollowersKeepalive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		leadership, leader, followers := startEmulatedNetwork(t, 3).getRoles()
 		stopped := followers[0].group
 		stopped.Fail(io.EOF)
@@ -206,7 +206,7 @@ func TestOnlyTheLeaderAnswersAndOnlyAFollowersKeepalive(t *testing.T) {
 }
 
 func TestMalformedFrameEndsItsConnectionAndFreesItsQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		leader, followers := electLeader(t)
 		connection := require.Value(followers[0].links[leader.Peers.Index].dialConnection(t.Context(), framedProtocol))
 		closed := connection.CloseRead(t.Context())
@@ -239,7 +239,7 @@ func TestOpenReportsItsFirstFailure(t *testing.T) {
 }
 
 func TestCongestionEndsAlthoughTheFloodContinues(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		leadership, leader, _ := startEmulatedNetwork(t, 3).getRoles()
 		startBursts(time.Hour, leader)
 		time.Sleep(congestionDurationMax + congestionHoldTime + 2*electionTimeout)
