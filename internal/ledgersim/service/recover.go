@@ -202,7 +202,7 @@ func (r *replica) confirmLog(log *store.RaftLog, head *ledgersim.Block, options 
 		return 0, err
 	}
 	if !options.AbandonsLostBlocks {
-		if err := errors.Join(r.directory.removeLossesOfOtherHeads(head, true), r.directory.makeLossesConditional(head.Height)); err != nil {
+		if err := r.directory.makeLossesConditional(head.Height); err != nil {
 			return 0, err
 		}
 	}
@@ -215,6 +215,12 @@ func (r *replica) confirmLog(log *store.RaftLog, head *ledgersim.Block, options 
 		return 0, err
 	}
 	storage, err := consensus.OpenStorage(config)
+	if err == nil {
+		err = storage.CheckRecoverable()
+	}
+	if err == nil && !options.AbandonsLostBlocks {
+		err = r.directory.removeLossesOfOtherHeads(head, true)
+	}
 	if err != nil {
 		return 0, err
 	}

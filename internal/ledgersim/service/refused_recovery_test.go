@@ -24,6 +24,22 @@ func TestRecoveryWithAnInvalidReplicaIndexChangesNoAcceptedLoss(t *testing.T) {
 	require.Equal(t, expected, string(require.Value(os.ReadFile(path))))
 }
 
+// LEDGER-242: the backup has copied a loss at a height that it lacks.
+func TestRecoveryThatTheWatermarkRefusesRemovesNoAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	directory, config := initProductionLedger(t)
+	backup := copyDirectory(t, directory)
+	server := ledgertest.Open(t, directory, config)
+	require.Value(server.Step())
+	require.NoError(t, server.Close())
+	const expected = `[{"timestamp_ms_max":9000000000000,"head_height":1,"is_unconditional":false,"kept_branch_min":4294967296}]`
+	path := filepath.Join(backup, "accepted-losses.json")
+	require.NoError(t, os.WriteFile(path, []byte(expected), 0o600))
+	_, err := service.Recover(backup, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory})
+	require.ErrorContains(t, err, "has published Raft entry")
+	require.Equal(t, expected, string(require.Value(os.ReadFile(path))))
+}
+
 // extendRecoveredLedger recovers a single replica, and produces blockCount blocks.
 func extendRecoveredLedger(t *testing.T, directory, watermarkDirectory string, blockCount int) {
 	require.Value(service.Recover(directory, service.RecoverOptions{WatermarkDirectory: watermarkDirectory}))

@@ -147,13 +147,19 @@ func checkAdoption(newest, other Status) error {
 	return nil
 }
 
+// CheckRecoverable returns the reason for which Recover refuses the directory, or nil.
+func (s *Storage) CheckRecoverable() error {
+	status := s.GetStatus()
+	return checkAdoption(status, status)
+}
+
 // Recover confirms a stopped replica on an operator's authority, and lets empty replicas adopt its log.
 // It begins a new incarnation of at least timeMs, and returns the new term.
 func (s *Storage) Recover(timeMs uint64) (term uint64, err error) {
-	status := s.GetStatus()
-	if err := checkAdoption(status, status); err != nil {
+	if err := s.CheckRecoverable(); err != nil {
 		return 0, err
 	}
+	status := s.GetStatus()
 	s.config.Log.State.HasHadLeader = false
 	s.raiseNextIncarnation(timeMs)
 	// Without timeMs, two recoveries from one backup would create different entries with equal indexes and terms.
