@@ -56,7 +56,7 @@ func newPrefixAppender(prefixes *[]netip.Prefix) func(text string) error {
 // runService serves until the command's context ends, and then closes running.
 func (f *ledgerServerFlags) runService(command *cobra.Command, running ledgerService, logger *slog.Logger) error {
 	defer ignoreBrokenPipes()()
-	serve, err := f.openListener(logger)
+	serve, err := f.openListener(logger, "serving the ledger")
 	if err != nil {
 		return errors.Join(err, running.Close())
 	}
@@ -67,7 +67,7 @@ func (f *ledgerServerFlags) runService(command *cobra.Command, running ledgerSer
 }
 
 // openListener binds listenAddress. The result serves a handler until its context ends, and then releases the address.
-func (f *ledgerServerFlags) openListener(logger *slog.Logger) (serve func(context.Context, http.Handler) error, _ error) {
+func (f *ledgerServerFlags) openListener(logger *slog.Logger, message string) (serve func(context.Context, http.Handler) error, _ error) {
 	connectionsMax, _, err := replication.DivideConnectionCapacity()
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func (f *ledgerServerFlags) openListener(logger *slog.Logger) (serve func(contex
 	if err := tcpsocket.SelectCongestionControl(listener); err != nil {
 		logger.Warn("selecting BBR failed, so large blocks will be slow on long paths; set net.ipv4.tcp_congestion_control=bbr", "error", err)
 	}
-	logger.Info("serving the ledger", "url", "http://"+listener.Addr().String(), "directory", f.directory)
+	logger.Info(message, "url", "http://"+listener.Addr().String(), "directory", f.directory)
 	return func(ctx context.Context, handler http.Handler) error {
 		return httpserve.ServeWithLimit(ctx, listener, handler, connectionsMax, httpserve.GetNoLimit)
 	}, nil
@@ -166,7 +166,7 @@ func newLedgerMirrorCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			err := service.WaitForUpstream(command.Context(), server.directory, settings, func(ctx context.Context, handler http.Handler) error {
-				serve, err := server.openListener(settings.Logger)
+				serve, err := server.openListener(settings.Logger, "forwarding heads")
 				if err != nil {
 					return err
 				}

@@ -102,3 +102,9 @@ func (p *Producer) RequestChainCopy(path string) int {
 }
 
 func (m *Mirror) SetSignerKeys(keys ...ledger.PublicKey) { m.signerKeys.Store(&keys) }
+
+// WithSilenceTimeout replaces the time after which a new mirror counts an upstream as silent.
+func (c MirrorConfig) WithSilenceTimeout(timeout time.Duration) MirrorConfig {
+	c.silenceTimeout = timeout
+	return c
+}

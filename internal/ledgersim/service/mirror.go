@@ -35,6 +35,8 @@ type MirrorConfig struct {
 	Limits      Limits
 	// Logger is optional.
 	Logger *slog.Logger
+	// silenceTimeout replaces defaultSilenceTimeout in tests.
+	silenceTimeout time.Duration
 }
 
 // Mirror keeps a verified copy of a ledger's blocks, serves them, and forwards all other requests.
@@ -82,6 +84,7 @@ func newMirror(config MirrorConfig) (mirror *Mirror, err error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.silenceTimeout = cmp.Or(config.silenceTimeout, defaultSilenceTimeout)
 	mirror = &Mirror{config: config, requests: newRequestTracker(), timings: newBlockTimings(time.Now), headSignal: wait.NewSignal()}
 	mirror.signerKeys.Store(new([]ledger.PublicKey))
 	mirror.markUnreachable()
@@ -95,6 +98,7 @@ func newMirror(config MirrorConfig) (mirror *Mirror, err error) {
 func (m *Mirror) loadContents(ctx context.Context) (err error) {
 	isNew := !IsInitialized(m.directory.path)
 	if isNew {
+		m.activateResponsiveUpstream(ctx)
 		m.genesis, err = m.upstream.GetDetails(ctx)
 	} else {
 		m.genesis, err = m.directory.loadGenesis(true)

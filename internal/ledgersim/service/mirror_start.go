@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
@@ -18,9 +19,11 @@ const (
 	// upstreamProbeTimeout exceeds the time for which a replica without a leader holds a request.
 	upstreamProbeTimeout  = 10 * time.Second
 	upstreamProbeInterval = 500 * time.Millisecond
+	// defaultSilenceTimeout bounds the time for which a silent upstream keeps a new mirror's port closed. It is a small part of a headCheck.
+	defaultSilenceTimeout = time.Second
 )
 
-// WaitForUpstream precedes OpenMirror. If directory is new, it waits while the upstreams are down or in a headCheck.
+// WaitForUpstream precedes OpenMirror. If directory is new, it waits while the upstreams are down, silent or in a headCheck.
 // Meanwhile it calls serve, until that call's context ends, with a handler that forwards only the heads that the check awaits.
 func WaitForUpstream(ctx context.Context, directory string, config MirrorConfig, serve func(context.Context, http.Handler) error) error {
 	mirror, err := newMirror(config)
@@ -32,7 +35,7 @@ func WaitForUpstream(ctx context.Context, directory string, config MirrorConfig,
 		upstream, _ := ledgerhttp.NewClient(url) // newMirror has validated it.
 		upstreams = append(upstreams, upstream)
 	}
-	outage := probeUpstreams(ctx, upstreams)
+	outage := probeUpstreams(ctx, upstreams, mirror.config.silenceTimeout)
 	if outage == nil {
 		return nil
 	}
@@ -48,7 +51,7 @@ func WaitForUpstream(ctx context.Context, directory string, config MirrorConfig,
 		return serve(waitContext, mirror.guardRoutes(routes, egress.NewScheduler(false)))
 	})
 	for outage != nil && wait.Sleep(waitContext, upstreamProbeInterval) {
-		outage = probeUpstreams(waitContext, upstreams)
+		outage = probeUpstreams(waitContext, upstreams, upstreamProbeTimeout)
 	}
 	cancel()
 	return serving.Wait()
@@ -56,8 +59,8 @@ func WaitForUpstream(ctx context.Context, directory string, config MirrorConfig,
 
 // probeUpstreams returns the errors of the upstreams that are unreachable or unavailable, unless another serves the ledger's details.
 // OpenMirror reports any other error.
-func probeUpstreams(ctx context.Context, upstreams []*ledgerhttp.Client) (outage error) {
-	ctx, cancel := context.WithTimeout(ctx, upstreamProbeTimeout)
+func probeUpstreams(ctx context.Context, upstreams []*ledgerhttp.Client, timeout time.Duration) (outage error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	results := make(chan error, len(upstreams))
 	for _, upstream := range upstreams {
@@ -77,4 +80,22 @@ func probeUpstreams(ctx context.Context, upstreams []*ledgerhttp.Client) (outage
 		}
 	}
 	return outage
+}
+
+// activateResponsiveUpstream selects the first upstream that serves block 0, if there is one. A request to a silent upstream
+// uses up its whole timeout, and tries no other. The second pass is for slow links.
+func (m *Mirror) activateResponsiveUpstream(ctx context.Context) {
+	if len(m.config.UpstreamURLs) == 1 {
+		return
+	}
+	for _, timeout := range []time.Duration{m.config.silenceTimeout, upstreamProbeTimeout} {
+		for index := range m.config.UpstreamURLs {
+			probeCtx, cancel := context.WithTimeout(ctx, timeout)
+			isActive := m.upstream.ActivateURL(probeCtx, index, 0, func(ledger.Info) bool { return true })
+			cancel()
+			if isActive {
+				return
+			}
+		}
+	}
 }

@@ -31,7 +31,7 @@ type runningMirror struct {
 
 func (f *fixture) startMirror(directory string, upstreamURLs ...string) *runningMirror {
 	ctx, cancel := context.WithCancel(f.t.Context())
-	mirror := require.Value(service.OpenMirror(ctx, directory, service.MirrorConfig{UpstreamURLs: upstreamURLs}))
+	mirror := require.Value(service.OpenMirror(ctx, directory, service.MirrorConfig{UpstreamURLs: upstreamURLs}.WithSilenceTimeout(hangTimeout)))
 	server, runErrors := httptest.NewServer(mirror.Handler()), make(chan error, 1)
 	go func() { runErrors <- mirror.Run(ctx) }()
 	stop := sync.OnceFunc(func() {
