@@ -33,6 +33,14 @@ Nearly every group of fixes that went to a new tester came back with a regressio
 | The cross rates on the chain of CORE-95 | CORE-140. A deleted test had covered it. |
 | The nodes' vote on the height of CLIENT-91 | API-130, CLIENT-134 and 135 |
 | The export's prices of OPS-121 | OPS-130 |
+| The second node's height of CLIENT-91 | CLIENT-190 and WEB-202, then CLIENT-195 and 252 |
+| The unused keys of CLIENT-140 | NODE-181, which c6e7c95 had only for a valid grant |
+| The statement's height of API-121 | CLIENT-191 |
+| The pruned lookups of CLIENT-210 and WEB-204 | CLIENT-196 |
+| The maker's renewal of CLIENT-197 | CLIENT-250 |
+| The peer's confirmation of NODE-82 | NODE-183 |
+| The wait for every signer of KNOWN-4 | LEDGER-232 |
+| The last report's rates of CORE-95 | CORE-162 |
 
 The head check began as a list of cases in which the leader must wait, and each added case left another out. The head's age now decides it in every term.
 
@@ -53,6 +61,9 @@ The head check began as a list of cases in which the leader must wait, and each 
 | Eight recorded load runs with 197 faults, 217 forks and 44,526 Go calls, and probes of other promises | 4f5887f | L4 and L5 were broken (LEDGER-121, 122), as were G5, G8 and X11 by known issues. The other promises held, some only in part. No run had over 10 signers. |
 | The promise check | 227cf1c | 31 of 31 |
 | 10,000 simulation seeds | 4a42f33 | Seed 4680 fails (NODE-150). |
+| Nine recorded load runs with 7 to 25 signers, 538 faults, 876 forks and 148,920 Go calls, and probes of other promises | b2e4ccc | No payment was lost or repeated. Of 136 promises, 103 held, many only in part, and 30 were not exercised. A1, A4 and N14 were broken (NODE-182, CLIENT-193, 194, 212). A run that saturated its four cores missed deadlines of A8, C3 and L7, and other runs missed three; none was traced. |
+| 620 seeds under rules version 3 | ce7df25 | 56 fail, and 47 at b2e4ccc, all through OPS-1. |
+| `check-upgrade` from 4d932fe with 5 nodes, as one of three networks on three cores | After d521a26 | A withdrawal took 3 blocks after the activation of version 4. It passed alone, and was not traced. |
 | `make test` on 2 cores | Before 7cf6921 | Passed in 22 minutes, with compilation |
 
 ## Checks that are looser than at c6e7c95
@@ -68,10 +79,15 @@ The head check began as a list of cases in which the leader must wait, and each 
 | The election's property test | It counts the weight of suspended keys. | FLAKY-120 |
 | `TestReplicaOfAnEarlierRecoveryExits` | Two diverged replicas both wait for the third, where one exited. | LEDGER-83 |
 | The scripts of NODE-82 | They wait up to 60 s for each condition, instead of sleeping for 15 s. | They depended on the machine's speed. |
+| `TestDeadlinesWithEveryCombinationOfNodes` | A grant without a second node's confirmation may succeed if it is anchored. | CLIENT-190 |
+| The timeouts of the TypeScript tests | 180 s instead of 30 s, and 1,200 s instead of 180 s for the page's 1,200 blocks | They only end a hang, and expired on a busy machine. |
+| The scenario `faulty-signers` | Every source is false for 2 blocks. | Its expectation depended on the order of arrival. |
 
 ## Fixes that nobody has tried
 
 A model reviewed the arguments that an open loss or wrong answer has no fix. Those of KNOWN-25 and KNOWN-13 held.
 
-- KNOWN-4's covers only the loss of every witness. A leader could wait for the head of every signer, with a longer timeout. That would delay the restart that L10 promises.
-- For CLIENT-91 and WEB-85, a client could set a disputed switch and report it as unconfirmed, or anchor it to the claimed block.
+- NODE-181 and the rest of CLIENT-140 need a key's consent to its grant, which changes the protocol.
+- The rest of LEDGER-130 needs something that restarts a replica, and `deploy/` has no unit for the ledger.
+- Nobody built a fix for the open parts of API-121, LEDGER-230 and NODE-98, or for LEDGER-92, 164 and 232.
+- A total bound on the ledger's accounts (PEERS-7) is possible, but not small.
