@@ -89,5 +89,5 @@ A model reviewed the arguments that an open loss or wrong answer has no fix. Tho
 
 - NODE-181 and the rest of CLIENT-140 need a key's consent to its grant, which changes the protocol.
 - The rest of LEDGER-130 needs something that restarts a replica, and `deploy/` has no unit for the ledger.
-- Nobody built a fix for the open parts of API-121, LEDGER-230 and NODE-98, or for LEDGER-92, 164 and 232.
+- One attempt at the open part of [LEDGER-230](bugs/LEDGER-230-rejected-loss-stays-in-force.md) failed, and one fixed the rest of API-121. Nobody built a fix for the open part of NODE-98, or for LEDGER-92, 164 and 232.
 - A total bound on the ledger's accounts (PEERS-7) is possible, but not small.

@@ -23,5 +23,18 @@ On real processes with two outdated directories, a final block was replaced befo
 **Its cost.** If the leader's head is not one at which a conditional loss was accepted, the first block can wait 60 s instead of 10 s, and nodes can object for as long.
 
 **Open.** An outdated directory still brings back a loss from `--abandon-lost-blocks`, which ignores every objection. `TestExpectedFailureAbandonmentFromAnOutdatedDirectoryLetsASignerObject` shows it.
-LEDGER-65 needs such a copy to count at any head. A record of withdrawals was not built: every replica would have to copy it, and it could undo an abandonment that the operators still intend.
+LEDGER-65 needs such a copy to count at any head.
 After the wait, a conditional loss that has returned also answers a late node with 409, where the ledger would exit. By reading, a record that an earlier release wrote or copied has no hash, and is compared by height alone.
+
+**Failed attempt.** Each recovery without `--abandon-lost-blocks` added its head and time to `accepted-losses.json`, which replicas already copy. At that head, an earlier abandonment of another head counted as conditional.
+On real processes, replicas 1 and 2 abandoned blocks from old backups, and replica 0 was then recovered from a newer one. A signer with later final blocks started 20 s after the election. Each case ran once.
+
+| Start | Result |
+|---|---|
+| All three together, without the change | A final block was replaced. |
+| All three together, with two outdated directories or one | The signer stopped all three. |
+| The two outdated directories first | They elected a leader, replica 0 exited because the logs had diverged, and a final block was replaced. |
+
+The expected failure's case passed once it merged the two files, as a copy does. The tester's scripts for a rejected loss and for recoveries at different heights passed.
+But `TestRecoveryWithAClockAheadAcceptsNoLaterLoss` failed and ended the package's run: headers of blocks that had been abandoned for good stopped the ledger again.
+The change was dropped. That regression may be repairable, but an outdated majority can decide before it has seen the record. The file also grew with every recovery.

@@ -87,6 +87,11 @@ type statementReplay struct {
 	err      error
 }
 
+// lacksBlocks reports whether period has final blocks after the last one of the replay.
+func (r *statementReplay) lacksBlocks(period statementPeriod) bool {
+	return !r.period.hasEnded && period.finalHeight > r.period.finalHeight
+}
+
 type statementInput struct {
 	HeightInput
 	AddressInput
@@ -154,6 +159,11 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 			// So may one that started for another client. Only one repetition covers that, because retention may be shorter than any replay.
 			mayPrecedeClient := replay.period.anchor.Block.Height < input.MinHeight || (!replay.isRepeat && !replay.period.hasEnded && err == nil)
 			needsReplay = !isCurrent && ((mayPrecedeClient && replay.period.ToMs < period.ToMs) || (period.hasEnded && !replay.period.hasEnded))
+			// Clients retry a 503, which would start the replays again without end.
+			if err == nil && !needsReplay && !isCurrent && replay.lacksBlocks(period) {
+				return render.NewError(api.CodeInvalidRequest, "query.to_ms is %d, which has not passed, and this node has pruned blocks "+
+					"that became final during its replay; choose a period that has ended, or use a node with a longer history", input.ToMs)
+			}
 		case <-timeout:
 			httpserve.WriteJSON(writer, http.StatusAccepted,
 				api.StatementProgress{ReplayedHeight: replay.height.Load(), FinalHeight: replay.period.finalHeight})
@@ -224,7 +234,7 @@ func (i *statementInput) resolvePeriod(r *historyReader) (statementPeriod, error
 func (s *Server) completeReplay(
 	ctx context.Context, work *statements, replay *statementReplay, period statementPeriod,
 ) (encoded []byte, isCurrent bool, err error) {
-	if !replay.period.hasEnded && period.finalHeight > replay.period.finalHeight {
+	if replay.lacksBlocks(period) {
 		period.FromMs = replay.period.ToMs
 		if encoded, err = s.readStatement(ctx, work, period, replay.result); !errors.Is(err, statement.ErrPruned) {
 			return encoded, true, err

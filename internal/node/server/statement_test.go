@@ -282,8 +282,8 @@ func (n *testNode) pruneDeposit(t *testing.T, depositHeight uint64) {
 	})
 }
 
-// API-121 is open for a client that joins a repeated replay after the history has pruned a later block.
-func TestExpectedFailureStatementOfARepeatedReplayHasALaterPrunedDeposit(t *testing.T) {
+// API-121: a client joins a repeated replay after the history has pruned a later block.
+func TestStatementOfARepeatedReplayIsRefusedAfterAPrunedDeposit(t *testing.T) {
 	source := startTestNode(t)
 	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
 	n := startPrunedNode(t, source.Network, func(*Options) {})
@@ -298,13 +298,16 @@ func TestExpectedFailureStatementOfARepeatedReplayHasALaterPrunedDeposit(t *test
 
 	deposit := n.NewDeposit(buyer, replaytest.Coin, 777_000, "")
 	n.pruneDeposit(t, n.publishBlock(deposit).Height)
-	response := httptest.NewRecorder()
-	waittest.WaitUntil(t, "the statement is served", func() bool {
-		return n.server.serveStatement(newClientContext(t, "later client"), response, work, input) == nil
-	})
-	require.Equal(t, http.StatusOK, response.Code)
-	if strings.Contains(response.Body.String(), computeID(deposit).String()) {
-		t.Fatal("the statement has the deposit, but API-121 is marked as expected to fail")
+	var response *httptest.ResponseRecorder
+	pollStatement := func() (err error) {
+		waittest.WaitUntil(t, "the statement is served or invalid", func() bool {
+			response = httptest.NewRecorder()
+			err = n.server.serveStatement(newClientContext(t, "later client"), response, work, input)
+			return (err == nil && response.Code == http.StatusOK) || hasCode(err, api.CodeInvalidRequest)
+		})
+		return err
 	}
-	require.Equal(t, string(repetition.result.EncodeCSV(&n.options.Genesis.Catalog)), response.Body.String())
+	require.ErrorContains(t, pollStatement(), "has pruned blocks")
+	require.NoError(t, pollStatement()) // This one is a new replay.
+	require.Equal(t, true, strings.Contains(response.Body.String(), computeID(deposit).String()))
 }
