@@ -36,16 +36,14 @@ func (c *Controller) GetCrossRates() SampledCrossRates {
 // computeCrossRates replaces an outdated Config.CrossRates with the rates of operator's last report. Without those, it keeps the plausible ones.
 func (c *Controller) computeCrossRates(operator *registry.Operator) SampledCrossRates {
 	local, signers := c.GetCrossRates(), c.getRegistry()
+	// A quorum that kept reporting during the node's downtime may have changed a rate of its last report.
+	hasMissedReports := signers.HasFeedQuorumAfter(operator.FeedHeight + signers.Parameters()[protocol.HeartbeatIntervalBlocks])
 	switch {
 	case !c.lacksLastCrossRates(operator):
 		c.recheckUnverifiedRates(operator, &local)
-	case c.lastReport.feedHeight == operator.FeedHeight && c.lastReport.rates != nil:
+	case c.lastReport.feedHeight == operator.FeedHeight && c.lastReport.rates != nil && !hasMissedReports:
 		local = SampledCrossRates{}
 		copy(local.Rates[:], c.lastReport.rates)
-		// A quorum that kept reporting during the node's downtime may have changed a rate.
-		if signers.HasFeedQuorumAfter(operator.FeedHeight + signers.Parameters()[protocol.HeartbeatIntervalBlocks]) {
-			local = c.checkOutdatedRates(operator, local.Rates, true)
-		}
 	default:
 		local = c.checkOutdatedRates(operator, local.Rates, computeReportedFinalHeight(operator) <= local.Height+pricefeed.WindowBlocks)
 	}

@@ -75,6 +75,26 @@ func TestLastReportBeforeADowntimeIsCheckedIfNoQuorumSendsCrossRates(t *testing.
 	require.Equal(t, 800, computeRateAfterDowntime(t, estimatingSetup, false, false))
 }
 
+func TestLastReportBeforeADowntimeIsIgnoredIfABidHoldsThePrice(t *testing.T) {
+	n := estimatingSetup.startSigner(t)
+	n.produceBlocks(5)
+	n.startMinoritySigner(controller.SampledCrossRates{})
+	n.replaceQuotes(replaytest.KALCoin, 3_990, 4_000)
+	n.replaceQuotes(replaytest.KALUSD, 1_060, 1_070)
+	n.produceBlocks(3 * pricefeed.WindowBlocks)
+	n.replaceQuotes(replaytest.KALUSD, 1_060, 0)
+	n.produceBlocks(pricefeed.WindowBlocks)
+	n.requireUSDPrice(1_060)
+	minority := n.startMinoritySigner(controller.SampledCrossRates{})
+	for range 2 * pricefeed.WindowBlocks {
+		n.produceBlocks(1)
+		require.NoError(t, minority.applyEncoded(n.blocks[len(n.blocks)-1]))
+		n.collectSubmissions(minority)
+	}
+	rate := minority.GetCrossRates().Rates[replaytest.KALUSD]
+	require.Equal(t, 1_060, protocol.MulDivFloor(4_000, rate.Price, rate.SourcePrice))
+}
+
 // This is the expected failure of CORE-163.
 func TestSavedCrossRateIsExpectedToOutlastADowntimeIfNoQuorumSendsCrossRates(t *testing.T) {
 	if computeRateAfterDowntime(t, estimatingSetup, true, false) == 800 {

@@ -5,7 +5,9 @@
   An ask at 1.00 stood and left, and the price was still 1.00 after 200 blocks (G5).
 - **Cause:** The node trusted its last report at any age. It adopted a quorum's rate only from the state, which has none before version 4.
 - **Fix:** The feed reads each elected signer's rejected rates from the applied blocks, so `clampToQuorum` works under every version.
-  Those may lack a quorum. So if a quorum has reported over a heartbeat interval after the node's last report, the rates from that block must also reproduce the reference prices, like a recent backup.
+  Those may lack a quorum. So if a quorum has reported over a heartbeat interval after the node's last report, it ignores the rates from that block, and estimates them as b2e4ccc did.
+- **Failed attempt:** a6875fd0 kept those rates if they reproduced the reference prices. A second model showed that a bid at the reference price makes every lower rate pass that check.
+  `TestLastReportBeforeADowntimeIsIgnoredIfABidHoldsThePrice` has that case.
 - **Related:** By reading, the tester saw that one failed query for that block made the estimate permanent. The node now tries at three ledger heights, and a quorum's rate replaces an estimate.
 - **Cost:** Until version 4 activates, one more pass over each block's transactions, beside the feed's sampling. A node without its file and without a ledger link sends its first heartbeat two blocks later.
 - **Tests:** `TestSignerAdoptsACrossRateThatChangedDuringItsDowntime`, `TestLastReportBeforeADowntimeIsCheckedIfNoQuorumSendsCrossRates` and `TestTwoFailedReportQueriesChangeNoPrice` each fail without their part.

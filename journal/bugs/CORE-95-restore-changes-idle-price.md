@@ -31,5 +31,6 @@ Those versions' state cannot change, so only the blocks can tell the two apart.
   for 5 s and 0.25 s for each further endpoint if all are silent, in each of three queries.
 - **Regression:** [CORE-162](CORE-162-returning-signer-resumes-old-rate.md).
 - **Open:** The node still estimates the rates if it does not replay that block and three queries for it fail, or if it lacks the key that sent the report.
+  It also estimates them if a quorum kept reporting during its downtime, until it sees a quorum's rates.
   Peers pass on only the blocks after a node's head. `TestLostCrossRatesAreExpectedToChangeAPriceWithoutTheReportBlock` is the expected failure,
   as are the table's first four rows with `estimatingSetup`.
