@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/ops/launch"
 )
@@ -36,6 +38,9 @@ coin to each holder that lacks one, at up to 500 a block. It can be repeated aft
 			}
 			options.ReportProgress = func(step string) { printNotice(command, "%s", step) }
 			result, err := launch.CreateHolderAccounts(command.Context(), &options, genesis)
+			if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
+				return addHint(err, "earlier transfers may have created accounts; repeat the command, which pays only the remaining holders")
+			}
 			if err != nil {
 				return err
 			}

@@ -13,7 +13,11 @@ Only one transaction executes under each number. After such a refusal the comman
 A second model showed that another transfer of the funding key shifted the second run's transactions against the first's, so 5 holders were still paid twice.
 The command now sends each transaction once the ledger has the previous one. At most one is then in transit, and none follows a refusal.
 
-**Cost.** Two round trips for every 5 holders. By calculation, the command fills the blocks only up to a round-trip time of 15 ms.
+A third model showed a regression of 4ca7b2a0: one transfer of the funding key during each listing made all 10 attempts fail. The error could also deny that accounts had been created.
+After a refusal the command now lists and pays a quarter as many holders, at least 80, and doubles that number after a success. The error has no count, and its hint says that accounts may exist.
+`TestCreateAccountsCompletesIfTheFundingKeySendsATransferDuringEachFullListing` covers the listing.
+
+**Cost.** Each batch waits for finality. A transfer during each of 10 consecutive listings still ends the command, which can be repeated. Two round trips for every 5 holders. By calculation, the command fills the blocks only up to a round-trip time of 15 ms.
 A transaction in transit still pays its one base unit to a holder whose account somebody else has created since.
 
 **Test.** `TestRepeatedCreateAccountsAwaitsThePaymentsOfAnInterruptedRun`, `TestRepeatedCreateAccountsPaysNoHolderOfATransferInTransit` and

@@ -24,6 +24,8 @@ const (
 	concurrentReadsMax = 16
 	// fundingAttemptsMax bounds the consecutive attempts that create no account while other transactions of the funding key take the sequence numbers.
 	fundingAttemptsMax = 10
+	// batchSizeMin is the lower bound of the addresses that an attempt lists after a refusal.
+	batchSizeMin = 5 * concurrentReadsMax
 )
 
 // HolderAccounts is the result of CreateHolderAccounts.
@@ -49,7 +51,7 @@ func CreateHolderAccounts(ctx context.Context, options *Options, genesis *protoc
 		missingCount, err := options.createMissingAccounts(ctx, genesis, owners)
 		result.MissingCount += missingCount
 		if err != nil {
-			return result, fmt.Errorf("after %d new accounts: %w", result.CreatedCount, err)
+			return result, err
 		}
 		if !options.IsDryRun {
 			result.CreatedCount += missingCount
@@ -77,25 +79,33 @@ func (o *Options) createOperatorAccounts(ctx context.Context, genesis *protocol.
 // A transaction of an interrupted run can reach the ledger at any time. So the transfers take the sequence numbers
 // from before the listing: only one of two transactions that pay the same addresses can execute.
 func (o *Options) createMissingAccounts(ctx context.Context, genesis *protocol.Genesis, addresses []ledger.Address) (missingCount int, err error) {
-	for attempt, lastMissingCount := 1, 0; ; attempt++ {
+	for attempt, batchSize := 1, len(addresses); len(addresses) > 0; attempt++ {
 		funder, err := o.waitForPendingFunding(ctx)
 		if err != nil {
 			return missingCount, err
 		}
-		missing, err := o.listMissingAccounts(ctx, addresses)
-		missingCount = max(missingCount, len(missing))
+		batch := addresses[:min(batchSize, len(addresses))]
+		missing, err := o.listMissingAccounts(ctx, batch)
+		missingCount = max(missingCount, len(missing)) // The first batch has all addresses.
 		if err != nil || o.IsDryRun {
 			return missingCount, err
 		}
-		if len(missing) < lastMissingCount {
+		if len(missing) < len(batch) {
 			attempt = 1
 		}
-		lastMissingCount = len(missing)
+		addresses = addresses[len(batch):]
 		funder.PendingSequences = funder.Sequences
-		if err := o.createAccounts(ctx, genesis, missing, funder); !isSequenceTaken(err) || attempt == fundingAttemptsMax {
+		switch err := o.createAccounts(ctx, genesis, missing, funder); {
+		case err == nil:
+			attempt, batchSize = 0, 2*batchSize
+		case isSequenceTaken(err) && attempt < fundingAttemptsMax:
+			// A shorter listing leaves less time for another transaction to take the sequence number.
+			addresses, batchSize = slices.Concat(missing, addresses), max(len(batch)/4, batchSizeMin)
+		default:
 			return missingCount, err
 		}
 	}
+	return missingCount, nil
 }
 
 func isSequenceTaken(err error) bool {
