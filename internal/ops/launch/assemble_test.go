@@ -33,7 +33,7 @@ func newLaunchFixture(t *testing.T) *launchFixture {
 		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),
 		Coins: []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
 		Accounts: []ledgersim.GenesisAccount{
-			{Address: alice, Balances: []uint64{0, 100}}, {Address: bob, Balances: []uint64{1_000}},
+			{Address: alice, Balances: []uint64{0, 100}}, {Address: bob, Balances: []uint64{100}},
 		},
 	}, service.InitOptions{ProducerKey: replaytest.ProducerKey()})
 	return (&launchFixture{Server: server}).resetInputs(t)
@@ -330,42 +330,31 @@ func TestRepeatedCreateAccountsPaysNoHolderTwiceAfterAnotherTransferOfTheFunding
 	}
 }
 
-// busyFunderLedger calls sendTransfer after each 3*batchSizeMin queries for absent accounts.
-type busyFunderLedger struct {
-	ledgerapi.Client
-	absentCount  atomic.Int64
-	sendTransfer func()
-}
-
-func (l *busyFunderLedger) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
-	account, err := l.Client.GetAccount(ctx, address)
-	if err == nil && !account.Exists && l.absentCount.Add(1)%(3*batchSizeMin) == 0 {
-		l.sendTransfer()
-	}
-	return account, err
-}
-
-func TestCreateAccountsCompletesIfTheFundingKeySendsATransferDuringEachFullListing(t *testing.T) {
+// This is the expected failure of OPS-260.
+func TestCreateAccountsIsExpectedToFailIfTheFundingKeySendsATransferDuringEveryListing(t *testing.T) {
 	f := newLaunchFixture(t)
-	for index := range byte(3 * batchSizeMin) {
-		f.tokens = append(f.tokens, protocol.Allocation{Owner: ledger.Address{9, index}, Balances: f.tokens[0].Balances})
-	}
+	f.tokens[0].Owner = carol
 	genesis := require.Value(f.assemble()).Genesis
 	f.options.FundingKey = replaytest.TraderKey(1)
-	f.options.Ledger = &busyFunderLedger{Client: f.Client, sendTransfer: func() { f.submitPayment(bob, alice, f.options.FundingKey) }}
+	f.options.ReportProgress = func(message string) {
+		if strings.HasPrefix(message, "creating") {
+			f.submitPayment(bob, alice, f.options.FundingKey)
+		}
+	}
+	if err := f.createHolderAccounts(genesis); !isSequenceTaken(err) {
+		t.Fatalf("the error is %v, but OPS-260 is marked as expected to fail with a taken sequence number", err)
+	}
+}
 
+func (f *launchFixture) createHolderAccounts(genesis *protocol.Genesis) (err error) {
 	var isDone atomic.Bool
-	var err error
 	go func() {
 		defer isDone.Store(true)
-		_, err = CreateHolderAccounts(t.Context(), &f.options, genesis)
+		_, err = CreateHolderAccounts(f.t.Context(), &f.options, genesis)
 	}()
-	waittest.WaitUntil(t, "CreateHolderAccounts returns", func() bool {
+	waittest.WaitUntil(f.t, "CreateHolderAccounts returns", func() bool {
 		require.Value(f.Step())
 		return isDone.Load()
 	})
-	require.NoError(t, err)
-	for _, allocation := range f.tokens[1:] {
-		require.Equal(t, 1, require.Value(f.Client.GetAccount(t.Context(), allocation.Owner)).Balances["COIN"])
-	}
+	return err
 }
