@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -325,6 +326,24 @@ func TestRepeatedCreateAccountsPaysNoHolderTwiceAfterAnotherTransferOfTheFunding
 		return isDone.Load()
 	})
 	require.NoError(t, err)
+	for _, allocation := range f.tokens[1:] {
+		require.Equal(t, 1, require.Value(f.Client.GetAccount(t.Context(), allocation.Owner)).Balances["COIN"])
+	}
+}
+
+func TestCreateAccountsListsFewerHoldersIfTheFundingKeySendsATransferDuringEachLongListing(t *testing.T) {
+	f := newLaunchFixture(t)
+	for index := range byte(batchSizeMin + 1) {
+		f.tokens = append(f.tokens, protocol.Allocation{Owner: ledger.Address{9, index}, Balances: f.tokens[0].Balances})
+	}
+	genesis := require.Value(f.assemble()).Genesis
+	f.options.FundingKey = replaytest.TraderKey(1)
+	f.options.ReportProgress = func(message string) {
+		if strings.HasPrefix(message, fmt.Sprintf("creating %d ", batchSizeMin+1)) {
+			f.submitPayment(bob, alice, f.options.FundingKey)
+		}
+	}
+	require.NoError(t, f.createHolderAccounts(genesis))
 	for _, allocation := range f.tokens[1:] {
 		require.Equal(t, 1, require.Value(f.Client.GetAccount(t.Context(), allocation.Owner)).Balances["COIN"])
 	}
