@@ -40,7 +40,8 @@ Nearly every group of fixes that went to a new tester came back with a regressio
 | The maker's renewal of CLIENT-197 | CLIENT-250 |
 | The peer's confirmation of NODE-82 | NODE-183 |
 | The wait for every signer of KNOWN-4 | LEDGER-232 |
-| The last report's rates of CORE-95 | CORE-162 |
+| The last report's rates of CORE-95 | CORE-162, twice |
+| The pinned sequence number of OPS-16 | OPS-260 |
 
 The head check began as a list of cases in which the leader must wait, and each added case left another out. The head's age now decides it in every term.
 
@@ -64,6 +65,8 @@ The head check began as a list of cases in which the leader must wait, and each 
 | Nine recorded load runs with 7 to 25 signers, 538 faults, 876 forks and 148,920 Go calls, and probes of other promises | b2e4ccc | No payment was lost or repeated. Of 136 promises, 103 held, many only in part, and 30 were not exercised. A1, A4 and N14 were broken (NODE-182, CLIENT-193, 194, 212). A run that saturated its four cores missed deadlines of A8, C3 and L7, and other runs missed three; none was traced. |
 | 620 seeds under rules version 3 | ce7df25 | 56 fail, and 47 at b2e4ccc, all through OPS-1. |
 | `check-upgrade` from 4d932fe with 5 nodes, as one of three networks on three cores | After d521a26 | A withdrawal took 3 blocks after the activation of version 4. It passed alone, and was not traced. |
+| `scenario verify` with 80 nodes | 486b166 | Passed. 20,000 refunds took 40 blocks. |
+| A recovery of three replicas at different heights with `--discard-watermark` | b92433e | In one of seven runs, on an overloaded machine, a node that started 5 s after the leader did not stop the ledger. It may have missed the 10 s of KNOWN-4; no logs were kept. |
 | `make test` on 2 cores | Before 7cf6921 | Passed in 22 minutes, with compilation |
 
 ## Checks that are looser than at c6e7c95
