@@ -67,6 +67,8 @@ The head check began as a list of cases in which the leader must wait, and each 
 | `check-upgrade` from 4d932fe with 5 nodes, as one of three networks on three cores | After d521a26 | A withdrawal took 3 blocks after the activation of version 4. It passed alone, and was not traced. |
 | `scenario verify` with 80 nodes | 486b166 | Passed. 20,000 refunds took 40 blocks. |
 | A recovery of three replicas at different heights with `--discard-watermark` | b92433e | In one of seven runs, on an overloaded machine, a node that started 5 s after the leader did not stop the ledger. It may have missed the 10 s of KNOWN-4; no logs were kept. |
+| The promise check, with 14 nodes on four cores | fa4c12d | 30 of 31. One block under the filler paid nothing. Full blocks took 1.2 to 1.6 s to reach a node, at an interval of 1 s. |
+| A recorded load with disk faults | fa4c12d | No payment was lost or repeated. It found LEDGER-270, during which a fault of a second replica stopped blocks for 7.4 s. One withdrawal ended as unconfirmed, because no second gateway answered. |
 | `make test` on 2 cores | Before 7cf6921 | Passed in 22 minutes, with compilation |
 
 ## Checks that are looser than at c6e7c95
@@ -92,5 +94,5 @@ A model reviewed the arguments that an open loss or wrong answer has no fix. Tho
 
 - NODE-181 and the rest of CLIENT-140 need a key's consent to its grant, which changes the protocol.
 - The rest of LEDGER-130 needs something that restarts a replica, and `deploy/` has no unit for the ledger.
-- One attempt at the open part of [LEDGER-230](bugs/LEDGER-230-rejected-loss-stays-in-force.md) failed, and one fixed the rest of API-121. Nobody built a fix for the open part of NODE-98, or for LEDGER-92, 164 and 232.
+- One attempt at the open part of [LEDGER-230](bugs/LEDGER-230-rejected-loss-stays-in-force.md) failed, and one fixed the rest of API-121. Nobody built a fix for the open part of NODE-98, or for LEDGER-92, 164, 232 and 270.
 - A total bound on the ledger's accounts (PEERS-7) is possible, but not small.
