@@ -81,6 +81,8 @@ func TestCrossRatesAreSavedWithEachPriceReport(t *testing.T) {
 func TestCrossRatesAreReadFromAReportThatPrecedesTheSnapshot(t *testing.T) {
 	network := newNetwork(t, 4)
 	network.genesis.Parameters[protocol.RulesVersion] = 3
+	// The snapshot is within one heartbeat interval of the report, so the operator misses no report of a quorum.
+	network.genesis.Parameters[protocol.HeartbeatIntervalBlocks] = 2 * snapshotIntervalBlocks
 	network.saveGenesis()
 	// The ratio is that of the other signers, whose rate would replace any other. Their reports and an estimate have 1,000 to 4,000.
 	running, expected := network.nodes[:3], protocol.PricePair{Price: 500, SourcePrice: 2_000}

@@ -14,3 +14,6 @@
   The tester's script ends at 1.06, with an empty disk and with the file.
   `TestCrossRatesAreReadFromAReportThatPrecedesTheSnapshot` expected a rate that a quorum contradicts. It now expects another price pair of the same ratio, and still fails without the block.
 - **Open:** [CORE-163](CORE-163-saved-rate-outlasts-downtime.md).
+
+In `TestCrossRatesAreReadFromAReportThatPrecedesTheSnapshot` a quorum kept reporting after the report, so 544e1d7 made it fail. Its heartbeat interval now exceeds the snapshot's height.
+Its assertion is unchanged, and it still fails if the report's rates are ignored.
