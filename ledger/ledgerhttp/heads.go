@@ -12,8 +12,8 @@ func (c *Client) GetHeads(ctx context.Context, height uint64) (ledgerapi.SignedH
 	return getJSON[ledgerapi.SignedHeads](ctx, c, fmt.Sprint("/v1/heads?height=", height))
 }
 
-// ShowHeads has the leader compare heads with its chain. If they prove that the ledger has lost a published
-// block, the error has status 409 or the connection ends. The leader then stops, unless an operator has accepted the loss.
+// ShowHeads has the ledger compare heads with its chain. If they prove that it lacks a published block, the error
+// has status 409, and they block the proposal in progress.
 func (c *Client) ShowHeads(ctx context.Context, heads ledgerapi.SignedHeads) error {
 	_, err := postJSON[struct{}](ctx, c, "/v1/heads", heads)
 	return err
