@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/mirror"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
@@ -33,11 +35,11 @@ type ledgerServerFlags struct {
 	listenAddress string
 }
 
-func (f *ledgerServerFlags) addTo(command *cobra.Command, limits *service.Limits, defaultAddress string) {
+func (f *ledgerServerFlags) addTo(command *cobra.Command, limits *httpapi.Limits, defaultAddress string) {
 	addLedgerDirectoryFlag(command, &f.directory)
 	flags := command.Flags()
 	flags.StringVar(&f.listenAddress, "listen", defaultAddress, "`host:port` of the HTTP API")
-	flags.IntVar(&limits.RequestsPerSecond, "rate-limit", service.DefaultRequestsPerSecond,
+	flags.IntVar(&limits.RequestsPerSecond, "rate-limit", httpapi.DefaultRequestsPerSecond,
 		"requests a second for each client address")
 	flags.Func("trusted-proxy", "`CIDR` of mirrors or proxies whose X-Forwarded-For names the client (repeatable)",
 		newPrefixAppender(&limits.TrustedProxies))
@@ -157,7 +159,7 @@ func bindReplicaAddress(command *cobra.Command, membership *replication.Membersh
 
 func newLedgerMirrorCommand() *cobra.Command {
 	var server ledgerServerFlags
-	var settings service.MirrorConfig
+	var settings mirror.Config
 	command := &cobra.Command{
 		Use:     "mirror",
 		Short:   "Verify and serve a ledger's blocks, and forward submissions and queries to it",
@@ -165,7 +167,7 @@ func newLedgerMirrorCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			err := service.WaitForUpstream(command.Context(), server.directory, settings, func(ctx context.Context, handler http.Handler) error {
+			err := mirror.WaitForUpstream(command.Context(), server.directory, settings, func(ctx context.Context, handler http.Handler) error {
 				serve, err := server.openListener(settings.Logger, "forwarding heads")
 				if err != nil {
 					return err
@@ -175,11 +177,11 @@ func newLedgerMirrorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			mirror, err := service.OpenMirror(command.Context(), server.directory, settings)
+			running, err := mirror.Open(command.Context(), server.directory, settings)
 			if err != nil {
 				return err
 			}
-			return server.runService(command, mirror, settings.Logger)
+			return server.runService(command, running, settings.Logger)
 		},
 	}
 	server.addTo(command, &settings.Limits, "127.0.0.1:8601")

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
@@ -100,7 +100,7 @@ func (c *Cluster) StartLedger(ctx context.Context) error {
 	// An empty replica copies from a running one, so it starts last.
 	for _, isInitialized := range []bool{true, false} {
 		for _, replica := range c.replicas {
-			if replica.process.isRunning() || service.IsInitialized(replica.directory) != isInitialized {
+			if replica.process.isRunning() || datadir.IsInitialized(replica.directory) != isInitialized {
 				continue
 			}
 			if err := c.startReplica(ctx, replica); err != nil {
@@ -116,7 +116,7 @@ func (c *Cluster) startReplica(ctx context.Context, replica *ledgerReplica) (err
 	if len(c.replicas) > 1 {
 		name = fmt.Sprint("ledger replica ", replica.index)
 	}
-	keyPath := filepath.Join(replica.directory, service.ProducerKeyFileName)
+	keyPath := filepath.Join(replica.directory, datadir.ProducerKeyFileName)
 	if _, err := os.Stat(keyPath); errors.Is(err, fs.ErrNotExist) {
 		if err := keyfile.Save(keyPath, c.Network.Producer); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/node/witness"
 )
@@ -12,7 +13,7 @@ import (
 // replica or a destroyed one. Every process is stopped, and the nodes' files show how far it has published. They
 // replace the watermark, so that a copy of the whole network resumes too.
 func (c *Cluster) recoverLedger() error {
-	used := slices.DeleteFunc(slices.Clone(c.replicas), func(replica *ledgerReplica) bool { return !service.IsInitialized(replica.directory) })
+	used := slices.DeleteFunc(slices.Clone(c.replicas), func(replica *ledgerReplica) bool { return !datadir.IsInitialized(replica.directory) })
 	if len(c.replicas) > 1 && len(used) == len(c.replicas) {
 		return nil
 	}

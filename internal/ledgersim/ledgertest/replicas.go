@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -62,9 +63,9 @@ func NewReplicaSet(t testing.TB, directory string, count int, config service.Con
 
 // ReplaceDisk gives a stopped replica a directory that holds only the producer key.
 func (s *ReplicaSet) ReplaceDisk(index int) {
-	key := require.Value(keyfile.Load(filepath.Join(s.Directories[index], service.ProducerKeyFileName)))
+	key := require.Value(keyfile.Load(filepath.Join(s.Directories[index], datadir.ProducerKeyFileName)))
 	s.Directories[index] = s.t.TempDir()
-	require.NoError(s.t, keyfile.Save(filepath.Join(s.Directories[index], service.ProducerKeyFileName), key))
+	require.NoError(s.t, keyfile.Save(filepath.Join(s.Directories[index], datadir.ProducerKeyFileName), key))
 }
 
 // Start starts the given replicas and does not wait for them.

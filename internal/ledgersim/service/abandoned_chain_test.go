@@ -11,56 +11,17 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-func TestMirrorServesNoBlockWhileItsUpstreamHasAnotherChain(t *testing.T) {
-	t.Parallel()
-	abandoned, current, directory := newFixture(t, 2, service.Config{}), newFixture(t, 2, service.Config{}), t.TempDir()
-	abandoned.submitTransactions(abandoned.Client, abandoned.signPayments(1)...)
-	current.produceBlocks(6)
-	mirror := abandoned.startMirror(directory, abandoned.URL)
-	mirror.waitForBlock(abandoned.produceBlocks(4).Height)
-	mirror.stop()
-	handler := current.startMirror(directory, current.URL).mirror.Handler()
-	waittest.WaitUntil(t, "the mirror refuses block 1", func() bool {
-		return recordResponse(handler, newLocalRequest("GET /v1/blocks/1", "")).Code == http.StatusServiceUnavailable
-	})
-}
-
-func TestMirrorServesItsBlocksAfterAnUpstreamSendsAnOutdatedBlock(t *testing.T) {
-	t.Parallel()
-	f, directory := newFixture(t, 2, service.Config{EnableAdmin: true}), t.TempDir()
-	f.produceBlocks(4)
-	ancestor, orphan := require.Value(f.Client.GetBlock(t.Context(), 1)), require.Value(f.Client.GetBlock(t.Context(), 3))
-	require.Value(f.Fork(2, ledgerapi.ForkReorder))
-	mirror := f.startMirror(directory, f.URL)
-	mirror.waitForBlock(5)
-	mirror.stop()
-	blocks := make(chan []byte)
-	laggingURL := f.startFaultyUpstream(map[string]http.HandlerFunc{"/v1/blocks": func(writer http.ResponseWriter, request *http.Request) {
-		select {
-		case encoded := <-blocks:
-			// A mirror reports its upstream's height before it has applied the fork.
-			_ = ledgerapi.WriteFrame(writer, ledger.BlockUpdate{HeadHeight: 5, Encoded: encoded})
-		case <-request.Context().Done():
-		}
-	}})
-	handler := f.startMirror(directory, laggingURL).mirror.Handler()
-	for _, encoded := range [][]byte{orphan, ancestor} {
-		blocks <- encoded
-		blocks <- encoded // The mirror reconnects only after it has handled the block.
-		require.Equal(t, http.StatusOK, recordResponse(handler, newLocalRequest("GET /v1/blocks/1", "")).Code)
-	}
-}
-
 func TestKeepaliveDuringAHeadCheckConfirmsOnlyAKnownBlock(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{BlockInterval: time.Hour})
 	f.waitForRoles()
-	head := f.produceBlocks(3)
+	head := f.ProduceBlocks(3)
 	f.Stop(f.indexes...)
 	f.Reboot(f.indexes[1:]...)
 	f.Start(f.indexes...)
@@ -93,11 +54,11 @@ func TestEveryReplicaStoresAnAcceptedLoss(t *testing.T) {
 
 func TestReplicaWithAnAbandonedHeadGetsNoCopy(t *testing.T) {
 	t.Parallel()
-	abandoned, current := newFixture(t, 2, service.Config{}), newFixture(t, 2, service.Config{EnableAdmin: true})
-	abandoned.submitTransactions(abandoned.Client, abandoned.signPayments(1)...)
-	abandoned.produceBlocks(1)
+	abandoned, current := servicetest.NewFixture(t, 2, service.Config{}), servicetest.NewFixture(t, 2, service.Config{EnableAdmin: true})
+	abandoned.SubmitTransactions(abandoned.Client, abandoned.SignPayments(1)...)
+	abandoned.ProduceBlocks(1)
 	require.Equal(t, http.StatusNotFound, current.RequestChainCopy(abandoned.BuildChainCopyPath()))
-	current.produceBlocks(2)
+	current.ProduceBlocks(2)
 	require.Equal(t, http.StatusConflict, current.RequestChainCopy(abandoned.BuildChainCopyPath()))
 
 	path := current.BuildChainCopyPath()
@@ -108,10 +69,10 @@ func TestReplicaWithAnAbandonedHeadGetsNoCopy(t *testing.T) {
 
 func TestReplicaWithAnAbandonedBlockBelowAForkGetsNoCopy(t *testing.T) {
 	t.Parallel()
-	abandoned, current := newFixture(t, 2, service.Config{}), newFixture(t, 2, service.Config{EnableAdmin: true})
-	abandoned.submitTransactions(abandoned.Client, abandoned.signPayments(1)...)
-	abandoned.produceBlocks(2)
-	current.produceBlocks(2)
+	abandoned, current := servicetest.NewFixture(t, 2, service.Config{}), servicetest.NewFixture(t, 2, service.Config{EnableAdmin: true})
+	abandoned.SubmitTransactions(abandoned.Client, abandoned.SignPayments(1)...)
+	abandoned.ProduceBlocks(2)
+	current.ProduceBlocks(2)
 	var earlierPaths []string
 	for _, depth := range []int{1, 1, 2, 2} {
 		earlierPaths = append(earlierPaths, current.BuildChainCopyPath())
@@ -125,11 +86,11 @@ func TestReplicaWithAnAbandonedBlockBelowAForkGetsNoCopy(t *testing.T) {
 
 func TestReplicaWithAnAbandonedForkGetsNoCopy(t *testing.T) {
 	t.Parallel()
-	abandoned, current := newFixture(t, 2, service.Config{EnableAdmin: true}), newFixture(t, 2, service.Config{})
-	abandoned.submitTransactions(abandoned.Client, abandoned.signPayments(1)...)
-	abandoned.produceBlocks(1)
+	abandoned, current := servicetest.NewFixture(t, 2, service.Config{EnableAdmin: true}), servicetest.NewFixture(t, 2, service.Config{})
+	abandoned.SubmitTransactions(abandoned.Client, abandoned.SignPayments(1)...)
+	abandoned.ProduceBlocks(1)
 	require.Value(abandoned.Fork(1, ledgerapi.ForkDrop))
-	current.produceBlocks(4)
+	current.ProduceBlocks(4)
 	require.Equal(t, http.StatusConflict, current.RequestChainCopy(abandoned.BuildChainCopyPath()))
 }
 
@@ -170,7 +131,7 @@ func TestCopyWithADiscardedWatermarkRunsBesideItsOriginal(t *testing.T) {
 	original := ledgertest.Open(t, directory, config)
 	require.Value(original.Step())
 	require.Value(service.Recover(copied, service.RecoverOptions{WatermarkDirectory: config.WatermarkDirectory, DiscardsWatermark: true}))
-	require.Value(original.StepAtTime(time.Now().Add(time.Millisecond)))
+	require.Value(original.StepAtTime(uint64(time.Now().Add(time.Millisecond).UnixMilli())))
 	require.NoError(t, original.Close())
 	for _, restarted := range []string{copied, directory, copied, directory} {
 		server := ledgertest.Open(t, restarted, config)

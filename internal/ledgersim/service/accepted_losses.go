@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -36,7 +37,7 @@ type acceptedLoss struct {
 	HeadHeight uint64 `json:"head_height"`
 	// HeadHash is its hash, or zero if an earlier release wrote or copied the record.
 	HeadHash ledger.Hash `json:"head_hash,omitzero"`
-	// ProvenHeight is that of the last header in lostHeadsFileName, or 0.
+	// ProvenHeight is that of the last header in datadir.LostHeadsFileName, or 0.
 	ProvenHeight uint64 `json:"proven_height,omitempty"`
 	// IsUnconditional is clear if a node may still object, during a headCheck whose head precedes the recovery.
 	// Replicas can be recovered at different heights, so HeadHeight does not identify that check.
@@ -64,23 +65,23 @@ func computeBranchMin(losses []acceptedLoss, timestampMs uint64) (branchMin uint
 }
 
 // selectKeptBranchMin returns a KeptBranchMin above knownBranch and those of the directory's earlier recoveries.
-func (d *dataDirectory) selectKeptBranchMin(knownBranch uint64) uint64 {
+func (d *replicaDirectory) selectKeptBranchMin(knownBranch uint64) uint64 {
 	losses, _ := d.loadAcceptedLosses() // addAcceptedLosses reports an unreadable file.
 	return (max(knownBranch, computeBranchMin(losses, 0))/recoveryBranchStep + 1) * recoveryBranchStep
 }
 
-func (d *dataDirectory) loadAcceptedLosses() (losses []acceptedLoss, _ error) {
-	encoded, err := os.ReadFile(d.joinPath(acceptedLossesFileName))
+func (d *replicaDirectory) loadAcceptedLosses() (losses []acceptedLoss, _ error) {
+	encoded, err := os.ReadFile(d.JoinPath(datadir.AcceptedLossesFileName))
 	if err == nil {
 		err = json.Unmarshal(encoded, &losses)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("load %s: %w", acceptedLossesFileName, err)
+		return nil, fmt.Errorf("load %s: %w", datadir.AcceptedLossesFileName, err)
 	}
 	return losses, nil
 }
 
-func (d *dataDirectory) addAcceptedLosses(added ...acceptedLoss) error {
+func (d *replicaDirectory) addAcceptedLosses(added ...acceptedLoss) error {
 	d.lossesMutex.Lock()
 	defer d.lossesMutex.Unlock()
 	losses, err := d.loadAcceptedLosses()
@@ -91,15 +92,15 @@ func (d *dataDirectory) addAcceptedLosses(added ...acceptedLoss) error {
 	return d.saveAcceptedLosses(append(losses, added...))
 }
 
-func (d *dataDirectory) saveAcceptedLosses(losses []acceptedLoss) error {
+func (d *replicaDirectory) saveAcceptedLosses(losses []acceptedLoss) error {
 	d.cachedLosses.Store(&losses)
 	encoded, _ := json.Marshal(losses) // No field can fail to encode.
-	return d.saveFile(acceptedLossesFileName, encoded)
+	return d.SaveFile(datadir.AcceptedLossesFileName, encoded)
 }
 
 // makeLossesConditional lets nodes object again to each loss that no block up to headHeight follows. It precedes the confirmation
 // of a directory that may be a backup: without such a block, only the recovery's clock separates abandoned blocks from later ones.
-func (d *dataDirectory) makeLossesConditional(headHeight uint64) error {
+func (d *replicaDirectory) makeLossesConditional(headHeight uint64) error {
 	d.lossesMutex.Lock()
 	defer d.lossesMutex.Unlock()
 	stored, _ := d.loadAcceptedLosses() // An unreadable file accepts no loss.
@@ -116,7 +117,7 @@ func (d *dataDirectory) makeLossesConditional(headHeight uint64) error {
 // removeLossesOfOtherHeads removes each loss that was accepted for another block than head, and that head does not follow.
 // A replica also copies the loss that it objects to, and resuming from its chain reverses that decision.
 // Unless includesLog is set, the Raft log may extend head, so a loss at a greater height stays.
-func (d *dataDirectory) removeLossesOfOtherHeads(head *ledgersim.Block, includesLog bool) error {
+func (d *replicaDirectory) removeLossesOfOtherHeads(head *ledgersim.Block, includesLog bool) error {
 	d.lossesMutex.Lock()
 	defer d.lossesMutex.Unlock()
 	stored, _ := d.loadAcceptedLosses() // An unreadable file accepts no loss.
@@ -200,15 +201,15 @@ func (r *replica) copyAllAcceptedLosses() error {
 // mayFollowLoss reports whether head may have been signed after the recovery, although it is within loss.TimestampMsMax.
 // That bound is useless if it is or was in the future, and the first block after the recovery replaces it.
 func (r *replica) mayFollowLoss(head ledger.Header, loss acceptedLoss) bool {
-	tip := r.feed.getTip()
+	tip := r.feed.GetTip()
 	// After a later block, the code below decides. A recovery from the same backup can have the same KeptBranchMin.
-	if loss.KeptBranchMin > 0 && head.Branch >= loss.KeptBranchMin && tip.getHead().TimestampMs <= loss.TimestampMsMax {
+	if loss.KeptBranchMin > 0 && head.Branch >= loss.KeptBranchMin && tip.GetHead().TimestampMs <= loss.TimestampMsMax {
 		return true
 	}
 	isBoundPast := !loss.WasInFuture && loss.TimestampMsMax <= uint64(r.limitTime(r.group.GetAgreedTime()).UnixMilli())
-	if isBoundPast || head.Height <= loss.ProvenHeight || tip.getHead().Height <= loss.HeadHeight {
+	if isBoundPast || head.Height <= loss.ProvenHeight || tip.GetHead().Height <= loss.HeadHeight {
 		return false
 	}
-	first, err := r.feed.loadHeader(tip, loss.HeadHeight+1)
+	first, err := r.feed.LoadHeader(tip, loss.HeadHeight+1)
 	return err != nil || head.TimestampMs >= first.TimestampMs
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -19,13 +20,13 @@ type adminRoutes struct{ blocks *blockProducer }
 
 func (a adminRoutes) newHandler() http.Handler {
 	if !a.blocks.replica.config.EnableAdmin {
-		return newRefusalHandler(http.StatusNotFound, "the admin API is disabled; run the ledger with --admin or --manual")
+		return httpapi.NewRefusalHandler(http.StatusNotFound, "the admin API is disabled; run the ledger with --admin or --manual")
 	}
 	routes := http.NewServeMux()
-	routes.Handle("POST /v1/admin/step", handleJSON(a.postStep))
-	routes.Handle("POST /v1/admin/fork", handleJSON(a.postFork))
-	routes.Handle("POST /v1/admin/split", handleJSON(a.postSplit))
-	routes.Handle("POST /v1/admin/hold", handleJSON(a.postHold))
+	routes.Handle("POST /v1/admin/step", httpapi.HandleJSON(a.postStep))
+	routes.Handle("POST /v1/admin/fork", httpapi.HandleJSON(a.postFork))
+	routes.Handle("POST /v1/admin/split", httpapi.HandleJSON(a.postSplit))
+	routes.Handle("POST /v1/admin/hold", httpapi.HandleJSON(a.postHold))
 	return routes
 }
 
@@ -45,23 +46,23 @@ func requireLocalAdmin(next http.Handler) http.HandlerFunc {
 }
 
 func (a adminRoutes) postStep(request *http.Request) (ledger.BlockRef, error) {
-	timestampMsMin, err := parseUintParameter("timestamp_ms_min", request.URL.Query().Get("timestamp_ms_min"), 0)
+	timestampMsMin, err := httpapi.ParseUintParameter("timestamp_ms_min", request.URL.Query().Get("timestamp_ms_min"), 0)
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
 	if timestampMsMin > 0 && !a.blocks.replica.config.IsManual {
 		// Timestamps never decrease, so a future one would stop the ledger's clock until then.
-		return ledger.BlockRef{}, newStatusError(http.StatusBadRequest, "timestamp_ms_min needs a ledger with --manual")
+		return ledger.BlockRef{}, httpapi.NewStatusError(http.StatusBadRequest, "timestamp_ms_min needs a ledger with --manual")
 	}
 	if timestampMsMax := uint64(time.Now().Add(timestampLeadMax).UnixMilli()); timestampMsMin > timestampMsMax {
-		return ledger.BlockRef{}, newStatusError(http.StatusBadRequest,
+		return ledger.BlockRef{}, httpapi.NewStatusError(http.StatusBadRequest,
 			"timestamp_ms_min is %d, the maximum is %d, which is %s ahead", timestampMsMin, timestampMsMax, timestampLeadMax)
 	}
-	return a.blocks.stepAtTime(timestampMsMin)
+	return a.blocks.StepAtTime(timestampMsMin)
 }
 
 func (a adminRoutes) postFork(request *http.Request) (ledgerapi.Fork, error) {
-	body, err := decodeJSONRequest[ledgerapi.ForkRequest](request)
+	body, err := httpapi.DecodeJSONRequest[ledgerapi.ForkRequest](request)
 	if err != nil {
 		return ledgerapi.Fork{}, err
 	}
@@ -69,7 +70,7 @@ func (a adminRoutes) postFork(request *http.Request) (ledgerapi.Fork, error) {
 }
 
 func (a adminRoutes) postSplit(request *http.Request) (struct{}, error) {
-	body, err := decodeJSONRequest[ledgerapi.SplitRequest](request)
+	body, err := httpapi.DecodeJSONRequest[ledgerapi.SplitRequest](request)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -77,7 +78,7 @@ func (a adminRoutes) postSplit(request *http.Request) (struct{}, error) {
 }
 
 func (a adminRoutes) postHold(request *http.Request) (struct{}, error) {
-	body, err := decodeJSONRequest[ledgerapi.HoldRequest](request)
+	body, err := httpapi.DecodeJSONRequest[ledgerapi.HoldRequest](request)
 	if err != nil {
 		return struct{}{}, err
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -33,20 +34,20 @@ const candidateBytesMax = 160 << 20
 // admission takes submitted transactions into the leader's mempool. It is safe for concurrent use.
 type admission struct {
 	replica         *replica
-	candidateMemory classBudgets
+	candidateMemory httpapi.ClassBudgets
 	verifier        *verifier
 }
 
 func newAdmission(local *replica) *admission {
 	return &admission{
-		replica: local, candidateMemory: newClassBudgets(candidateBytesMax), verifier: newVerifier(),
+		replica: local, candidateMemory: httpapi.NewClassBudgets(candidateBytesMax), verifier: newVerifier(),
 	}
 }
 
 func (a *admission) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
-		writeError(writer, newBadRequest(fmt.Errorf("read the request body: %w", err)))
+		httpapi.WriteError(writer, httpapi.NewBadRequest(fmt.Errorf("read the request body: %w", err)))
 		return
 	}
 	transactions, err := ledgerapi.SplitSubmission(body)
@@ -55,23 +56,23 @@ func (a *admission) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		err = fmt.Errorf("submission has %d transactions in %d bytes, but a signature alone takes %d", len(transactions), len(body), signatureBytes)
 	}
 	if err != nil {
-		writeError(writer, newBadRequest(err))
+		httpapi.WriteError(writer, httpapi.NewBadRequest(err))
 		return
 	}
-	results, err := a.submitEncoded(request.Context(), getClient(request), transactions)
+	results, err := a.submitEncoded(request.Context(), httpapi.GetClient(request), transactions)
 	encodeResults := ledgerapi.EncodeResults
 	if request.URL.Query().Get("results") == ledgerapi.CompactResults {
 		encodeResults = ledgerapi.EncodeCompactResults
 	}
-	writeBytes(writer, encodeResults(results), err)
+	httpapi.WriteBytes(writer, encodeResults(results), err)
 }
 
 // submitEncoded offers a client's encoded signed transactions to the mempool in order. It holds the
 // mutex only to screen and to admit them.
-func (a *admission) submitEncoded(ctx context.Context, client clientIdentity, transactions [][]byte) ([]ledger.SubmitResult, error) {
+func (a *admission) submitEncoded(ctx context.Context, client httpapi.ClientIdentity, transactions [][]byte) ([]ledger.SubmitResult, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	memory := a.candidateMemory[client.class].Reserve(client.key, 0, func() { cancel(httpserve.ErrEvicted) })
+	memory := a.candidateMemory[client.Class].Reserve(client.Key, 0, func() { cancel(httpserve.ErrEvicted) })
 	defer memory.Release()
 	candidates, memoryBytes := make([]ledgersim.Candidate, len(transactions)), 0
 	for index, encoded := range transactions {
@@ -80,7 +81,7 @@ func (a *admission) submitEncoded(ctx context.Context, client clientIdentity, tr
 		memoryBytes += candidates[index].GetMemoryBytes()
 		memory.Resize(memoryBytes)
 		if ctx.Err() != nil {
-			return nil, &statusError{context.Cause(ctx), http.StatusServiceUnavailable}
+			return nil, httpapi.WithStatus(context.Cause(ctx), http.StatusServiceUnavailable)
 		}
 	}
 	_, uncommittedAtScreening, err := readLedger(&a.replica.state, func(current *ledgersim.Ledger) struct{} {
@@ -92,9 +93,9 @@ func (a *admission) submitEncoded(ctx context.Context, client clientIdentity, tr
 	}
 	ledgersim.VerifyPriorityCandidates(candidates)
 	if err := a.verifier.verifyCandidates(ctx, candidates); err != nil {
-		return nil, &statusError{err, http.StatusServiceUnavailable}
+		return nil, httpapi.WithStatus(err, http.StatusServiceUnavailable)
 	}
-	ledgersim.ResolveAnchors(candidates, a.replica.feed.getTip()[0].Height, a.replica.findFinalHash)
+	ledgersim.ResolveAnchors(candidates, a.replica.feed.GetTip()[0].Height, a.replica.findFinalHash)
 	results, uncommitted, err := readLedger(&a.replica.state, func(current *ledgersim.Ledger) []ledger.SubmitResult {
 		return current.AdmitCandidates(candidates)
 	})

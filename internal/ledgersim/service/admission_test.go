@@ -10,14 +10,15 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 func TestLargeSubmissionKeepsItsOrderAndItsResultsAligned(t *testing.T) {
-	f := newFixture(t, 8, service.Config{})
-	senders := f.keys[1:]
+	f := servicetest.NewFixture(t, 8, service.Config{})
+	senders := f.Keys[1:]
 	var valid []*ledger.SignedTransaction
 	for index := range ledgerapi.SubmissionTransactionsMax + 10 {
 		valid = append(valid, ledgertest.SignOperations(senders[index%len(senders)], 0,
@@ -37,7 +38,7 @@ func TestLargeSubmissionKeepsItsOrderAndItsResultsAligned(t *testing.T) {
 			t.Fatalf("result %d is %+v, expected code %s", index, result, expected)
 		}
 	}
-	block := require.Value(ledger.DecodeBlock(require.Value(f.Client.GetBlock(t.Context(), f.produceBlocks(1).Height))))
+	block := require.Value(ledger.DecodeBlock(require.Value(f.Client.GetBlock(t.Context(), f.ProduceBlocks(1).Height))))
 	isSame := func(included ledger.IncludedTransaction, signed *ledger.SignedTransaction) bool {
 		return included.ComputeID(ledgertest.ChainID) == signed.ComputeID()
 	}
@@ -47,11 +48,11 @@ func TestLargeSubmissionKeepsItsOrderAndItsResultsAligned(t *testing.T) {
 }
 
 func TestConcurrentDuplicatesAreAdmittedAndTimedOnce(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
+	f := servicetest.NewFixture(t, 2, service.Config{})
 	transaction := ledger.Transaction{
-		Sender: f.keys[0].Address(), Anchor: f.produceBlocks(1), Operations: ledgertest.NewTransfers(50, recipient, 1),
+		Sender: f.Keys[0].Address(), Anchor: f.ProduceBlocks(1), Operations: ledgertest.NewTransfers(50, servicetest.Recipient, 1),
 	}
-	batch := ledger.SignTransaction(ledgertest.ChainID, transaction, f.keys[0])
+	batch := ledger.SignTransaction(ledgertest.ChainID, transaction, f.Keys[0])
 	var submitters sync.WaitGroup
 	for range 100 {
 		submitters.Go(func() { require.Value(f.Client.SubmitTransactions(t.Context(), batch)) })
@@ -65,17 +66,17 @@ func TestConcurrentDuplicatesAreAdmittedAndTimedOnce(t *testing.T) {
 }
 
 func TestFaucetPaysByTransferUntilItsRateLimit(t *testing.T) {
-	f := newFixture(t, 2, service.Config{FaucetAmount: 2})
+	f := servicetest.NewFixture(t, 2, service.Config{FaucetAmount: 2})
 	for range 5 {
-		if result := require.Value(f.Client.RequestFunds(t.Context(), recipient)); result.Code != ledger.SubmitAccepted {
+		if result := require.Value(f.Client.RequestFunds(t.Context(), servicetest.Recipient)); result.Code != ledger.SubmitAccepted {
 			t.Fatalf("result is %+v", result)
 		}
 	}
-	_, err := f.Client.RequestFunds(t.Context(), recipient)
-	expectStatusCode(t, err, http.StatusTooManyRequests)
-	f.produceBlocks(1)
+	_, err := f.Client.RequestFunds(t.Context(), servicetest.Recipient)
+	servicetest.ExpectStatusCode(t, err, http.StatusTooManyRequests)
+	f.ProduceBlocks(1)
 	for address, expected := range map[ledger.Address]uint64{
-		recipient: 10_000, f.keys[1].Address(): ledgertest.InitialBalance - 10_000,
+		servicetest.Recipient: 10_000, f.Keys[1].Address(): ledgertest.InitialBalance - 10_000,
 	} {
 		if actual := require.Value(f.Client.GetAccount(t.Context(), address)).Balances[ledgertest.Coin]; actual != expected {
 			t.Errorf("balance of %s is %d, expected %d", address, actual, expected)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -19,7 +20,7 @@ const benchmarkAccountCount = 1_000_000
 
 // loadGenerator signs single-operation transactions of a million accounts.
 type loadGenerator struct {
-	*fixture
+	*servicetest.Fixture
 	drawSender func() uint64
 	sequences  []uint64
 }
@@ -31,7 +32,7 @@ func newLoadGenerator(b *testing.B, isUniform bool) *loadGenerator {
 	if isUniform {
 		drawSender = func() uint64 { return random.Uint64N(benchmarkAccountCount) }
 	}
-	return &loadGenerator{newFixture(b, 1+benchmarkAccountCount, service.Config{}),
+	return &loadGenerator{servicetest.NewFixture(b, 1+benchmarkAccountCount, service.Config{}),
 		drawSender, make([]uint64, benchmarkAccountCount)}
 }
 
@@ -39,7 +40,7 @@ func (g *loadGenerator) signTransactions(count int) []*ledger.SignedTransaction 
 	transactions := make([]*ledger.SignedTransaction, count)
 	for index := range transactions {
 		sender := g.drawSender()
-		transactions[index] = ledgertest.SignOperations(g.keys[1+sender], 1, g.sequences[sender],
+		transactions[index] = ledgertest.SignOperations(g.Keys[1+sender], 1, g.sequences[sender],
 			ledgertest.NewData("an order of 20 bytes"))
 		g.sequences[sender]++
 	}
@@ -88,8 +89,8 @@ func BenchmarkBlock(b *testing.B) {
 				for b.Loop() {
 					transactions := generator.signTransactions(transactionCount)
 					delivered.Add(100)
-					timer.timeStage("admit", func() { generator.submitTransactions(generator.Client, transactions...) })
-					timer.timeStage("produce", func() { generator.produceBlocks(1) })
+					timer.timeStage("admit", func() { generator.SubmitTransactions(generator.Client, transactions...) })
+					timer.timeStage("produce", func() { generator.ProduceBlocks(1) })
 					timer.timeStage("deliver", delivered.Wait)
 					timer.timeStage("index",
 						func() { require.Value(generator.Client.GetTransactionStatus(b.Context(), ledger.Hash{})) })
@@ -104,20 +105,20 @@ func BenchmarkBlock(b *testing.B) {
 // submits 30,000 transactions, and then that of a duplicate.
 func BenchmarkCustodyBatch(b *testing.B) {
 	generator, timer := newLoadGenerator(b, false), stageTimer{}
-	custody, signers := generator.keys[0], generator.keys[1:101]
+	custody, signers := generator.Keys[0], generator.Keys[1:101]
 	handover := []ledger.Operation{{Authority: ledgertest.NewAuthority(71, signers...)}}
-	generator.submitTransactions(generator.Client, ledgertest.SignOperations(custody, 0, 0, handover))
+	generator.SubmitTransactions(generator.Client, ledgertest.SignOperations(custody, 0, 0, handover))
 	transaction := ledger.Transaction{
-		Sender: custody.Address(), AuthorityVersion: 1, Operations: ledgertest.NewTransfers(500, recipient, 1),
+		Sender: custody.Address(), AuthorityVersion: 1, Operations: ledgertest.NewTransfers(500, servicetest.Recipient, 1),
 	}
 	for b.Loop() {
-		transaction.Anchor, transaction.Sequence = generator.produceBlocks(1), transaction.Sequence+1
+		transaction.Anchor, transaction.Sequence = generator.ProduceBlocks(1), transaction.Sequence+1
 		batch := ledger.SignTransaction(ledgertest.ChainID, transaction, signers[:71]...)
 		load := generator.signTransactions(30_000)
 		var loading sync.WaitGroup
 		loading.Go(func() { require.Value(generator.Client.SubmitTransactions(b.Context(), load...)) })
 		time.Sleep(20*time.Millisecond + rand.N(50*time.Millisecond))
-		timer.timeStage("first", func() { generator.submitTransactions(generator.Client, batch) })
+		timer.timeStage("first", func() { generator.SubmitTransactions(generator.Client, batch) })
 		loading.Wait()
 		timer.timeStage("duplicate", func() { require.Value(generator.Client.SubmitTransactions(b.Context(), batch)) })
 	}
@@ -130,11 +131,11 @@ func BenchmarkRecovery(b *testing.B) {
 	generator, timer := newLoadGenerator(b, false), stageTimer{}
 	for b.Loop() {
 		for range 2 {
-			generator.submitTransactions(generator.Client, generator.signTransactions(150_000)...)
-			generator.produceBlocks(1)
+			generator.SubmitTransactions(generator.Client, generator.signTransactions(150_000)...)
+			generator.ProduceBlocks(1)
 		}
 		timer.timeStage("fork", func() { require.Value(generator.Fork(2, ledgerapi.ForkReorder)) })
-		timer.timeStage("restart", generator.restartServer)
+		timer.timeStage("restart", generator.RestartServer)
 	}
 	timer.reportStages(b)
 }

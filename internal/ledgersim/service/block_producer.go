@@ -9,6 +9,8 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -20,17 +22,17 @@ import (
 type blockProducer struct{ replica *replica }
 
 // Step produces one block and returns it once a majority has synced it and it is published.
-func (b *blockProducer) Step() (ledger.BlockRef, error) { return b.stepAtTime(0) }
+func (b *blockProducer) Step() (ledger.BlockRef, error) { return b.StepAtTime(0) }
 
-// stepAtTime is Step with a timestamp of at least timestampMsMin, so that a test can cross midnight.
-func (b *blockProducer) stepAtTime(timestampMsMin uint64) (ledger.BlockRef, error) {
+// StepAtTime is Step with a timestamp of at least timestampMsMin, so that a test can cross midnight.
+func (b *blockProducer) StepAtTime(timestampMsMin uint64) (ledger.BlockRef, error) {
 	extension, err := b.extendChain(func(current *ledgersim.Ledger, timestampMs uint64) (ledgersim.Extension, error) {
 		return current.ExtendChain(max(timestampMs, timestampMsMin)), nil
 	})
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	return chainTip(extension.Branch).getHead().Ref(), nil
+	return feed.Tip(extension.Branch).GetHead().Ref(), nil
 }
 
 // Fork replaces the top depth blocks by a branch of depth+1, atomically on disk and for subscribers.
@@ -47,7 +49,7 @@ func (b *blockProducer) Fork(depth int, mode ledgerapi.ForkMode) (ledgerapi.Fork
 func forkLedger(current *ledgersim.Ledger, depth int, mode ledgerapi.ForkMode, timestampMs uint64) (ledgersim.Extension, error) {
 	fork, branch, err := current.Fork(depth, mode, timestampMs)
 	if err != nil {
-		return ledgersim.Extension{}, newBadRequest(err)
+		return ledgersim.Extension{}, httpapi.NewBadRequest(err)
 	}
 	return ledgersim.Extension{Branch: branch, Fork: &fork}, nil
 }
@@ -60,10 +62,10 @@ func (b *blockProducer) StartSplit(depth int) error {
 	}
 	return b.replica.state.changeChain(func() error {
 		if !isLeading(leadership) {
-			return errNotLeader
+			return httpapi.ErrNotLeader
 		}
 		if err := b.replica.state.ledger.StartSplit(depth); err != nil {
-			return newBadRequest(err)
+			return httpapi.NewBadRequest(err)
 		}
 		return nil
 	})
@@ -73,7 +75,7 @@ func (b *blockProducer) StartSplit(depth int) error {
 func (b *blockProducer) SetHold(address ledger.Address, isHeld bool) error {
 	return b.proposeUpdate(func(current *ledgersim.Ledger) (store.Update, error) {
 		if err := current.SetHold(address, isHeld); err != nil {
-			return store.Update{}, newBadRequest(err)
+			return store.Update{}, httpapi.NewBadRequest(err)
 		}
 		return store.Update{Holds: current.Holds()}, nil
 	})
@@ -112,7 +114,7 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 	}
 	buildAsLeader := func(current *ledgersim.Ledger) (store.Update, error) {
 		if !isLeading(leadership) {
-			return store.Update{}, errNotLeader
+			return store.Update{}, httpapi.ErrNotLeader
 		}
 		return build(current)
 	}
@@ -121,12 +123,12 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 			// The block's copies have the link to themselves, except for the signers that still lack the block before it.
 			defer b.replica.egress.SuspendBelow(egress.ClassSigner)()
 		}
-		b.replica.timings.recordBranch(update.Branch, ledgerapi.StageBuilt)
+		b.replica.timings.RecordBranch(update.Branch, ledgerapi.StageBuilt)
 		var encoding sync.WaitGroup
 		defer encoding.Wait()
 		// The shards are then ready to leave with the commit. The owners of a fork's blocks are not stored yet.
 		if len(update.Branch) == 1 {
-			encoding.Go(func() { b.replica.encoder.getEncodings(update.Branch[0], false).getShards() })
+			encoding.Go(func() { b.replica.encoder.GetEncodings(update.Branch[0], false).GetShards() })
 		}
 		return b.replica.commitUpdate(leadership, update)
 	}

@@ -38,7 +38,7 @@ func (r *replica) computeBlockTime() time.Time {
 
 // checkClock reports whether a timed block may be produced, by a schedule that began at startTime. A genesis may have any age.
 func (r *replica) checkClock(startTime time.Time) (isUsable bool) {
-	head := r.feed.getTip().getHead()
+	head := r.feed.GetTip().GetHead()
 	headAge := r.group.GetAgreedTime().Sub(time.UnixMilli(int64(head.TimestampMs)))
 	if r.peers.CountReplicas() > 1 || head.Height == 0 || headAge < uncheckedHeadAgeMax || time.Since(startTime) > clockCheckTimeout {
 		return true

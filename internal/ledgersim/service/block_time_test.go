@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -34,11 +35,11 @@ func TestSingleReplicaThatStartsAYearAheadWaitsForTheSignersTime(t *testing.T) {
 				schedule.Go(func() { _ = producer.Run(ctx) })
 				time.Sleep(interval / 2)
 				for pollCount := range 10 {
-					request, line := newLocalRequest("GET "+path, ""), ledgerapi.RequestLine{Method: http.MethodGet, URI: path}
+					request, line := servicetest.NewLocalRequest("GET "+path, ""), ledgerapi.RequestLine{Method: http.MethodGet, URI: path}
 					if hasSigner && pollCount >= 2 {
 						request.Header.Set(ledgerapi.CredentialHeader, ledgerapi.SignCredential(time.Now().Add(-clockLead), line, keys).Encode())
 					}
-					if response := recordResponse(producer.Handler(), request); response.Code == http.StatusOK {
+					if response := servicetest.RecordResponse(producer.Handler(), request); response.Code == http.StatusOK {
 						return time.UnixMilli(int64(require.Value(ledger.DecodeHeader(response.Body.Bytes())).TimestampMs))
 					}
 					time.Sleep(interval)

@@ -4,30 +4,24 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
-	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// The values that a zero field of Config or Limits stands for.
+// The values that a zero field of Config or httpapi.Limits stands for.
 const (
 	DefaultBlockInterval = 3 * time.Second
 	DefaultFaucetAmount  = 1_000
-	// DefaultRequestsPerSecond admits 100 nodes and a load generator that share one address.
-	DefaultRequestsPerSecond = 20_000
 )
 
 const (
 	faucetAmountMax = 1_000_000_000
-	burstSeconds    = 5
 	// blockCapBytesMin leaves room for the largest transaction beside a full batch.
 	blockCapBytesMin = 2 * ledger.TransactionBytesMax
-	// submissionBytesPerRequest sets a client's rate of submitted bytes from its rate of requests.
-	submissionBytesPerRequest = 4 << 10
 	// uploadBytesPerBlockByte lets submissions fill every block: with its signature, a transaction of one
 	// operation is about 3.3 times as large as in a block. With the defaults it admits 45 Mbit/s.
 	uploadBytesPerBlockByte = 4
@@ -55,7 +49,7 @@ type Config struct {
 	EnableAdmin bool
 	// FaucetAmount is the number of whole units of each coin in one faucet transfer.
 	FaucetAmount uint64
-	Limits       Limits
+	Limits       httpapi.Limits
 	// Membership names the replicas; by default this is the only one.
 	Membership replication.Membership
 	// WatermarkDirectory must be cleared by a reboot; default replication.GetDefaultWatermarkDirectory.
@@ -64,16 +58,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Limits bounds what one client may ask of a server.
-type Limits struct {
-	RequestsPerSecond int
-	// TrustedProxies lists the mirrors and reverse proxies whose X-Forwarded-For names the client.
-	TrustedProxies []netip.Prefix
-	// ListedClients lists the mirrors, gateways and old signers that go before other clients on the link.
-	ListedClients []netip.Prefix
-}
-
-// applyDefaults fills the zero fields of c and validates it.
+// ApplyDefaults fills the zero fields of c and validates it.
 func (c *Config) applyDefaults() error {
 	c.BlockInterval = cmp.Or(c.BlockInterval, DefaultBlockInterval)
 	c.BlockBytesMax = cmp.Or(c.BlockBytesMax, ledger.DefaultBlockBytesMax)
@@ -90,16 +75,7 @@ func (c *Config) applyDefaults() error {
 	case c.FaucetAmount > faucetAmountMax:
 		return fmt.Errorf("faucet amount is %d, the maximum is %d", c.FaucetAmount, faucetAmountMax)
 	}
-	return cmp.Or(c.ForkMode.Validate(), c.Membership.Validate(), c.Limits.applyDefaults())
-}
-
-func (l *Limits) applyDefaults() error {
-	const requestsPerSecondMax = 1_000_000_000
-	l.RequestsPerSecond = cmp.Or(l.RequestsPerSecond, DefaultRequestsPerSecond)
-	if l.RequestsPerSecond < 0 || l.RequestsPerSecond > requestsPerSecondMax {
-		return fmt.Errorf("rate limit is %d requests a second, expected 1 to %d", l.RequestsPerSecond, requestsPerSecondMax)
-	}
-	return nil
+	return cmp.Or(c.ForkMode.Validate(), c.Membership.Validate(), c.Limits.ApplyDefaults())
 }
 
 // computePacingRateMin returns the bytes that a replica's link must be able to send in a second.
@@ -111,15 +87,4 @@ func (c *Config) computePacingRateMin() float64 {
 // computeUploadRate returns the bytes of submissions that the leader receives in a second.
 func (c *Config) computeUploadRate() int {
 	return max(uploadBytesPerSecondMin, int(uploadBytesPerBlockByte*float64(c.BlockBytesMax)/c.BlockInterval.Seconds()))
-}
-
-func (l *Limits) newRequestLimiter() *httpserve.RateLimiter {
-	return httpserve.NewRateLimiter(float64(l.RequestsPerSecond), burstSeconds*l.RequestsPerSecond)
-}
-
-// newSubmissionLimiter counts bytes, which bound the signatures to verify as well as the memory.
-func (l *Limits) newSubmissionLimiter() *httpserve.RateLimiter {
-	bytesPerSecond := submissionBytesPerRequest * l.RequestsPerSecond
-	burstBytes := max(burstSeconds*bytesPerSecond, ledgerapi.SubmissionBytesMax)
-	return httpserve.NewRateLimiter(float64(bytesPerSecond), burstBytes)
 }

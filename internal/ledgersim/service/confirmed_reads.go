@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 )
 
@@ -27,7 +28,7 @@ func (r *replica) confirmReads(next http.Handler) http.HandlerFunc {
 			err = r.checkChainPublished()
 		}
 		if err != nil {
-			writeError(writer, &statusError{err, http.StatusServiceUnavailable})
+			httpapi.WriteError(writer, httpapi.WithStatus(err, http.StatusServiceUnavailable))
 			return
 		}
 		next.ServeHTTP(writer, request)
@@ -39,5 +40,5 @@ func (r *replica) waitUntilCurrent(ctx context.Context) error {
 	if err := r.group.ConfirmRead(ctx, 0); err != nil {
 		return err
 	}
-	return r.feed.waitUntilStored(ctx) // ConfirmRead does not wait on a single replica.
+	return r.feed.WaitUntilStored(ctx) // ConfirmRead does not wait on a single replica.
 }

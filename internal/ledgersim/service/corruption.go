@@ -8,13 +8,14 @@ import (
 	"os"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/keyfile"
 )
 
 // corruptionMarkerPath tells the next start about damage in a part of the chain that a start does not read.
-const corruptionMarkerPath = chainDirectoryName + "/corrupt"
+const corruptionMarkerPath = datadir.ChainDirectoryName + "/corrupt"
 
 var errMarkedCorrupt = errors.New("an earlier run found corrupt data, which " + corruptionMarkerPath + " describes")
 
@@ -23,7 +24,7 @@ func (r *replica) newCorruptionHandler() func(error) {
 	lifetime, cancel := context.WithCancelCause(context.Background())
 	r.chainLifetime = lifetime
 	return func(err error) {
-		cancel(errors.Join(err, r.directory.saveFile(corruptionMarkerPath, fmt.Appendln(nil, err))))
+		cancel(errors.Join(err, r.directory.SaveFile(corruptionMarkerPath, fmt.Appendln(nil, err))))
 	}
 }
 
@@ -31,7 +32,7 @@ func (r *replica) newCorruptionHandler() func(error) {
 // it and calls open again, so that the others supply its contents. A single replica has no other copy, and fails.
 func (r *replica) openOrReplace(name string, open func() error) error {
 	err := open()
-	if r.peers.CountReplicas() == 1 || (!store.IsCorruption(err) && !errors.Is(err, errMarkedCorrupt) && !errors.Is(err, errDamagedManifest)) {
+	if r.peers.CountReplicas() == 1 || (!store.IsCorruption(err) && !errors.Is(err, errMarkedCorrupt) && !errors.Is(err, datadir.ErrDamagedManifest)) {
 		return err
 	}
 	if err := r.renameCorrupt(name, err); err != nil {
@@ -40,12 +41,12 @@ func (r *replica) openOrReplace(name string, open func() error) error {
 	return open()
 }
 
-// hasDamagedFiles reports whether the faucet's key or the attachment is missing or malformed, or acceptedLossesFileName is malformed.
+// hasDamagedFiles reports whether the faucet's key or the attachment is missing or malformed, or datadir.AcceptedLossesFileName is malformed.
 // An error of access or of the key's mode is no damage: all replicas may have it, and the operator can correct it.
 func (r *replica) hasDamagedFiles() bool {
-	loaded, err := loadManifest(r.directory.path, false)
+	loaded, err := datadir.LoadManifest(r.directory.Path, false)
 	if err == nil && loaded.Genesis.HasFaucet {
-		path := r.directory.joinPath(faucetKeyFileName)
+		path := r.directory.JoinPath(datadir.FaucetKeyFileName)
 		info, statErr := os.Stat(path)
 		isPrivate := statErr == nil && info.Mode().Perm()&0o077 == 0
 		if _, err := keyfile.Load(path); errors.Is(err, fs.ErrNotExist) || (isPrivate && isContentError(err)) {
@@ -53,7 +54,7 @@ func (r *replica) hasDamagedFiles() bool {
 		}
 	}
 	if err == nil && loaded.Genesis.HasAttachment {
-		if _, err := r.directory.loadAttachment(); errors.Is(err, errDamagedAttachment) {
+		if _, err := r.directory.LoadAttachment(); errors.Is(err, datadir.ErrDamagedAttachment) {
 			return true
 		}
 	}
@@ -68,29 +69,29 @@ func isContentError(err error) bool {
 
 // renameCorruptFiles renames the unreadable files that a copy of another replica's directory would not overwrite.
 func (r *replica) renameCorruptFiles() (err error) {
-	if _, cause := keyfile.Load(r.directory.joinPath(faucetKeyFileName)); cause != nil && r.directory.hasEntry(faucetKeyFileName) {
-		err = r.renameCorrupt(faucetKeyFileName, cause)
+	if _, cause := keyfile.Load(r.directory.JoinPath(datadir.FaucetKeyFileName)); cause != nil && r.directory.HasEntry(datadir.FaucetKeyFileName) {
+		err = r.renameCorrupt(datadir.FaucetKeyFileName, cause)
 	}
 	if _, cause := r.directory.loadAcceptedLosses(); cause != nil {
-		err = errors.Join(err, r.renameCorrupt(acceptedLossesFileName, cause))
+		err = errors.Join(err, r.renameCorrupt(datadir.AcceptedLossesFileName, cause))
 	}
 	return err
 }
 
 func (r *replica) renameCorrupt(name string, cause error) error {
-	path := r.directory.joinPath(name)
+	path := r.directory.JoinPath(name)
 	renamedPath := fmt.Sprint(path, ".corrupt-", time.Now().UnixMilli())
 	r.config.Logger.Error("replacing corrupt data; delete the renamed copy once this replica serves", "renamed_path", renamedPath, "error", cause)
-	return errors.Join(os.Rename(path, renamedPath), fileio.SyncDirectory(r.directory.path))
+	return errors.Join(os.Rename(path, renamedPath), fileio.SyncDirectory(r.directory.Path))
 }
 
 // clearCorruptionMarker removes the marker, if there is one, once the whole chain is readable again.
-func (d *dataDirectory) clearCorruptionMarker() error {
-	if !d.hasEntry(corruptionMarkerPath) {
+func (d *replicaDirectory) clearCorruptionMarker() error {
+	if !d.HasEntry(corruptionMarkerPath) {
 		return nil
 	}
-	if err := d.chain.VerifyRecords(); err != nil {
+	if err := d.Chain.VerifyRecords(); err != nil {
 		return fmt.Errorf("%w; restore the damaged file, or use a copy of an undamaged directory: %w", errMarkedCorrupt, err)
 	}
-	return os.Remove(d.joinPath(corruptionMarkerPath))
+	return os.Remove(d.JoinPath(corruptionMarkerPath))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -20,40 +21,40 @@ func TestIndexWithAFlippedBitInAnyFileIsRebuilt(t *testing.T) {
 	for _, pattern := range []string{"*.sst", "MANIFEST-*", "OPTIONS-*", "*.log"} {
 		for _, offsetPercent := range []int{2, 50, 98} {
 			t.Run(fmt.Sprint(pattern, offsetPercent), func(t *testing.T) {
-				f := newFixture(t, 2, service.Config{})
-				payments := f.signPayments(2)
+				f := servicetest.NewFixture(t, 2, service.Config{})
+				payments := f.SignPayments(2)
 				for index, payment := range payments {
-					f.restartServer() // Opening the index moves its log into a table.
-					f.submitTransactions(f.Client, payment)
-					f.produceBlocks(5)
-					f.expectStatus(payment, ledgerapi.StateFinal, uint64(1+5*index))
+					f.RestartServer() // Opening the index moves its log into a table.
+					f.SubmitTransactions(f.Client, payment)
+					f.ProduceBlocks(5)
+					f.ExpectStatus(payment, ledgerapi.StateFinal, uint64(1+5*index))
 				}
 				require.NoError(t, f.Close())
-				path := slices.Max(require.Value(filepath.Glob(filepath.Join(f.directory, "index", pattern))))
+				path := slices.Max(require.Value(filepath.Glob(filepath.Join(f.Directory, "index", pattern))))
 				content := require.Value(os.ReadFile(path))
 				content[len(content)*offsetPercent/100] ^= 1
 				require.NoError(t, os.WriteFile(path, content, 0o600))
 
-				f.restartServer()
+				f.RestartServer()
 				waittest.WaitUntil(t, "the index answers", func() bool {
 					_, err := f.Client.GetTransactionStatus(t.Context(), payments[0].ComputeID())
 					return err == nil
 				})
-				f.expectStatus(payments[0], ledgerapi.StateFinal, 1)
+				f.ExpectStatus(payments[0], ledgerapi.StateFinal, 1)
 			})
 		}
 	}
 }
 
 func TestManifestMayHaveAByteOrderMarkButNoMissingField(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	path := filepath.Join(f.directory, "ledger.json")
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	path := filepath.Join(f.Directory, "ledger.json")
 	text := "\uFEFF" + string(require.Value(os.ReadFile(path)))
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	f.restartServer()
+	f.RestartServer()
 	require.NoError(t, f.Close())
 	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(text, `"has_faucet": true,`, "", 1)), 0o600))
-	_, err := service.Open(t.Context(), f.directory, f.config)
+	_, err := service.Open(t.Context(), f.Directory, f.Config)
 	require.ErrorContains(t, err, "has_faucet")
 }
 
@@ -76,18 +77,18 @@ func flipLastBit(content []byte) []byte {
 }
 
 func TestIndexWithoutItsManifestMarkerIsRebuilt(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	payment := f.signPayments(1)[0]
-	f.submitTransactions(f.Client, payment)
-	f.produceBlocks(5)
-	f.expectStatus(payment, ledgerapi.StateFinal, 1)
-	f.restartServer()
-	f.produceBlocks(5)
-	f.expectStatus(payment, ledgerapi.StateFinal, 1)
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	payment := f.SignPayments(1)[0]
+	f.SubmitTransactions(f.Client, payment)
+	f.ProduceBlocks(5)
+	f.ExpectStatus(payment, ledgerapi.StateFinal, 1)
+	f.RestartServer()
+	f.ProduceBlocks(5)
+	f.ExpectStatus(payment, ledgerapi.StateFinal, 1)
 	require.NoError(t, f.Close())
-	damageFiles(t, filepath.Join(f.directory, "index", "marker.manifest.*"), nil)
-	f.restartServer()
-	f.expectStatus(payment, ledgerapi.StateFinal, 1)
+	damageFiles(t, filepath.Join(f.Directory, "index", "marker.manifest.*"), nil)
+	f.RestartServer()
+	f.ExpectStatus(payment, ledgerapi.StateFinal, 1)
 }
 
 func TestCorruptReplicaRejoinsAHealthyMajority(t *testing.T) {
@@ -105,14 +106,14 @@ func TestCorruptReplicaRejoinsAHealthyMajority(t *testing.T) {
 			f.Stop(damaged)
 			f.Start(damaged) // Opening a database moves its log into a table.
 			f.waitForRoles()
-			f.produceBlocks(5)
-			expected := f.fetchHeads(0, 1, 2, 3, 4, 5, 6)
+			f.ProduceBlocks(5)
+			expected := f.FetchHeads(0, 1, 2, 3, 4, 5, 6)
 			f.Stop(damaged)
 			damageFiles(t, filepath.Join(f.Directories[damaged], name), change)
 			f.Start(damaged)
 			f.waitForRoles()
 			f.useReplica(damaged)
-			require.Equal(t, expected, f.fetchHeads(0, 1, 2, 3, 4, 5, 6))
+			require.Equal(t, expected, f.FetchHeads(0, 1, 2, 3, 4, 5, 6))
 		})
 	}
 }
@@ -138,15 +139,15 @@ func TestDamagedManifestIsCopiedFromAnotherReplica(t *testing.T) {
 }
 
 func TestManifestOfAnEarlierReleaseGetsAChecksumThatStopsASingleReplica(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	path := filepath.Join(f.directory, "ledger.json")
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	path := filepath.Join(f.Directory, "ledger.json")
 	damageFiles(t, path, func(content []byte) []byte {
 		return regexp.MustCompile(`,\s*"checksum": "\w+"`).ReplaceAll(content, nil)
 	})
-	f.restartServer()
+	f.RestartServer()
 	require.NoError(t, f.Close())
 	damageFiles(t, path, misspellCoin)
-	_, err := service.Open(t.Context(), f.directory, f.config)
+	_, err := service.Open(t.Context(), f.Directory, f.Config)
 	require.ErrorContains(t, err, "checksum")
 }
 
@@ -183,31 +184,31 @@ func TestReplicaReplacesItsOnlyDamagedFile(t *testing.T) {
 func TestDamagedInstanceFileHidesNoWatermark(t *testing.T) {
 	for _, change := range []func([]byte) []byte{flipLastBit, nil} {
 		f, backup := newBackedUpFixture(t)
-		damageFiles(t, filepath.Join(f.directory, "instance"), change)
-		f.restartServer()
-		f.produceBlocks(1)
-		f.directory = backup
+		damageFiles(t, filepath.Join(f.Directory, "instance"), change)
+		f.RestartServer()
+		f.ProduceBlocks(1)
+		f.Directory = backup
 		damageFiles(t, filepath.Join(backup, "instance"), change)
-		require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{}), "has published")
+		require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{}), "has published")
 	}
 }
 
 func TestManifestOfAnEarlierReleaseAdoptsTheInstanceFile(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	f.produceBlocks(1)
-	damageFiles(t, filepath.Join(f.directory, "ledger.json"), func(content []byte) []byte {
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	f.ProduceBlocks(1)
+	damageFiles(t, filepath.Join(f.Directory, "ledger.json"), func(content []byte) []byte {
 		return regexp.MustCompile(`,\s*"(instance_id|\w*checksum)": "[^"]*"`).ReplaceAll(content, nil)
 	})
-	f.restartServer()
-	damageFiles(t, filepath.Join(f.directory, "instance"), flipLastBit)
-	f.restartServer()
+	f.RestartServer()
+	damageFiles(t, filepath.Join(f.Directory, "instance"), flipLastBit)
+	f.RestartServer()
 	require.Equal(t, "attached", string(require.Value(f.Client.GetAttachment(t.Context()))))
 }
 
 func TestDamagedAttachmentIsNotServed(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	damageFiles(t, filepath.Join(f.directory, "attachment"), flipLastBit)
-	f.restartServer()
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	damageFiles(t, filepath.Join(f.Directory, "attachment"), flipLastBit)
+	f.RestartServer()
 	_, err := f.Client.GetAttachment(t.Context())
 	require.ErrorContains(t, err, "damaged")
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -22,19 +23,19 @@ type faucet struct{ *replica }
 
 func (f faucet) newHandler() http.Handler {
 	if f.faucetKey == nil {
-		return newRefusalHandler(http.StatusNotFound, "this ledger has no faucet")
+		return httpapi.NewRefusalHandler(http.StatusNotFound, "this ledger has no faucet")
 	}
 	clients := httpserve.NewRateLimiter(faucetClientRatePerSecond, faucetClientBurst, f.config.Limits.TrustedProxies...)
 	recipients := httpserve.NewRateLimiter(faucetRecipientRatePerSecond, faucetRecipientBurst)
-	return clients.Wrap(handleJSON(func(request *http.Request) (result ledger.SubmitResult, err error) {
-		body, err := decodeJSONRequest[ledgerapi.FaucetRequest](request)
+	return clients.Wrap(httpapi.HandleJSON(func(request *http.Request) (result ledger.SubmitResult, err error) {
+		body, err := httpapi.DecodeJSONRequest[ledgerapi.FaucetRequest](request)
 		switch {
 		case err != nil:
 			return result, err
 		case body.Address.IsZero():
-			return result, newStatusError(http.StatusBadRequest, "address is missing")
+			return result, httpapi.NewStatusError(http.StatusBadRequest, "address is missing")
 		case !recipients.Allow(string(body.Address[:]), 1):
-			return result, newStatusError(http.StatusTooManyRequests, "the faucet has just paid %s; retry in a minute",
+			return result, httpapi.NewStatusError(http.StatusTooManyRequests, "the faucet has just paid %s; retry in a minute",
 				body.Address)
 		}
 		err = f.state.useLedger(func() error {

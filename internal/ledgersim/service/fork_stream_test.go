@@ -9,17 +9,18 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 func TestReplacementArrivesAsADifferenceAndItsShardsFollowTheNewHead(t *testing.T) {
-	f := newFixture(t, 3, service.Config{})
-	signers := f.rotateCustody()
-	f.produceBlocks(1)
-	f.submitLargeTransaction(0)
-	height := f.produceBlocks(1).Height
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	signers := rotateCustody(f)
+	f.ProduceBlocks(1)
+	f.SubmitLargeTransaction(0)
+	height := f.ProduceBlocks(1).Height
 	orphan := require.Value(f.Client.GetBlock(t.Context(), height))
 	// The signer owns two shards of each large block.
 	var updates []shard.Update

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ingress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -25,16 +25,7 @@ const (
 	uploadRateHeader    = "Kaldera-Upload-Rate"
 )
 
-const (
-	// A request is repeated for forwardingTimeout, which covers the detection of a lost leader and an election.
-	forwardingTimeout    = 5 * time.Second
-	forwardingRetryDelay = 250 * time.Millisecond
-	headerBytesTypical   = 256
-)
-
-// errLeaderLost is the cause with which a follower ends its requests when its Leadership ends, and a mirror when it
-// fails over. Either expects to serve again shortly.
-var errLeaderLost = fmt.Errorf("%w", replication.ErrLeadershipEnded)
+const forwardingRetryDelay = 250 * time.Millisecond
 
 // forwarder connects a replica's clients with the leader. It is safe for concurrent use.
 type forwarder struct {
@@ -44,13 +35,13 @@ type forwarder struct {
 	// uploads admits this replica's share, which the leader's uploadShares assigns.
 	uploads      *ingress.Queue
 	uploadShares *ingress.Shares
-	slots        leaderSlots
+	slots        httpapi.LeaderSlots
 }
 
 func newForwarder(local *replica, leaderRoutes http.Handler) *forwarder {
 	bytesPerSecond := local.config.computeUploadRate()
 	return &forwarder{
-		replica: local, leaderRoutes: leaderRoutes, slots: newLeaderSlots(),
+		replica: local, leaderRoutes: leaderRoutes, slots: httpapi.NewLeaderSlots(),
 		uploads: ingress.NewQueue(bytesPerSecond), uploadShares: ingress.NewShares(bytesPerSecond, local.peers.CountReplicas()),
 	}
 }
@@ -61,7 +52,7 @@ func (f *forwarder) requireLeadership(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		leadership, err := f.replica.group.WaitForLeadership(request.Context())
 		if err != nil {
-			writeError(writer, &statusError{err, http.StatusServiceUnavailable})
+			httpapi.WriteError(writer, httpapi.WithStatus(err, http.StatusServiceUnavailable))
 			return
 		}
 		ctx, release := limitToLeadership(request.Context(), leadership)
@@ -72,7 +63,7 @@ func (f *forwarder) requireLeadership(next http.Handler) http.HandlerFunc {
 
 // limitToLeadership returns a context that also ends with leadership.
 func limitToLeadership(ctx context.Context, leadership *replication.Leadership) (_ context.Context, release func()) {
-	cause := errLeaderLost
+	cause := httpapi.ErrLeaderLost
 	if leadership.IsLocal {
 		cause = replication.ErrLeadershipEnded
 	}
@@ -88,24 +79,24 @@ func limitToLeadership(ctx context.Context, leadership *replication.Leadership) 
 // change of leader interrupts, so that an election is a short wait for the client.
 func (f *forwarder) serveAtLeader(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body) // The guard has buffered it.
-	isIdempotent := request.Method == http.MethodGet || request.URL.Path == submissionPath
-	for deadline := time.Now().Add(forwardingTimeout); ; {
+	isIdempotent := request.Method == http.MethodGet || request.URL.Path == httpapi.SubmissionPath
+	for deadline := time.Now().Add(httpapi.ForwardingTimeout); ; {
 		leadership, err := f.replica.group.WaitForLeadership(request.Context())
 		if err != nil {
-			writeError(writer, &statusError{err, http.StatusServiceUnavailable})
+			httpapi.WriteError(writer, httpapi.WithStatus(err, http.StatusServiceUnavailable))
 			return
 		}
 		// Any other request is sent only once, so it waits until a remote leader is known to be alive.
 		isSent := isIdempotent || leadership.IsLocal || f.confirmLeader(request.Context(), leadership) == nil
 		if isSent {
-			call := func() (*bufferedResponse, error) { return f.callLeader(leadership, request, body) }
-			if response, err := f.slots.callWithSlot(request, getClient(request).class == egress.ClassSigner, call); err == nil {
-				response.copyTo(writer)
+			call := func() (*httpapi.BufferedResponse, error) { return f.callLeader(leadership, request, body) }
+			if response, err := f.slots.CallWithSlot(request, httpapi.GetClient(request).Class == egress.ClassSigner, call); err == nil {
+				response.CopyTo(writer)
 				return
 			}
 		}
 		if (isSent && !isIdempotent) || time.Now().After(deadline) || request.Context().Err() != nil {
-			writeError(writer, replication.ErrLeadershipEnded)
+			httpapi.WriteError(writer, replication.ErrLeadershipEnded)
 			return
 		}
 		wait.Sleep(leadership.Lifetime, forwardingRetryDelay)
@@ -118,7 +109,7 @@ func (f *forwarder) confirmLeader(ctx context.Context, leadership *replication.L
 	return f.replica.group.ConfirmRead(ctx, 0)
 }
 
-func (f *forwarder) callLeader(leadership *replication.Leadership, request *http.Request, body []byte) (*bufferedResponse, error) {
+func (f *forwarder) callLeader(leadership *replication.Leadership, request *http.Request, body []byte) (*httpapi.BufferedResponse, error) {
 	if err := context.Cause(leadership.Lifetime); err != nil {
 		return nil, err // It ended while the request waited for a slot.
 	}
@@ -130,20 +121,20 @@ func (f *forwarder) callLeader(leadership *replication.Leadership, request *http
 	request = request.WithContext(ctx)
 	f.uploads.SetRate(f.uploadShares.RecordUpload(f.replica.peers.Index, len(body)))
 	request.Body = io.NopCloser(bytes.NewReader(body))
-	response := bufferResponse(f.leaderRoutes, request)
+	response := httpapi.BufferResponse(f.leaderRoutes, request)
 	// If the leadership has ended, no block will come from this mempool.
 	return response, context.Cause(leadership.Lifetime)
 }
 
 // forwardRequest returns once this replica has every block that the response reflects, so that a client of one
 // replica reads its own writes.
-func (f *forwarder) forwardRequest(leadership *replication.Leadership, request *http.Request, body []byte) (*bufferedResponse, error) {
-	ctx, releaseDelay := delayCancellation(request.Context())
+func (f *forwarder) forwardRequest(leadership *replication.Leadership, request *http.Request, body []byte) (*httpapi.BufferedResponse, error) {
+	ctx, releaseDelay := httpapi.DelayCancellation(request.Context())
 	defer releaseDelay()
 	ctx, release := limitToLeadership(ctx, leadership)
 	defer release()
 	peers := f.replica.peers
-	if err := f.replica.egress.ReserveBytes(ctx, selectRequestClass(request), headerBytesTypical+len(body)); err != nil {
+	if err := f.replica.egress.ReserveBytes(ctx, httpapi.SelectRequestClass(request), httpapi.HeaderBytesTypical+len(body)); err != nil {
 		return nil, err
 	}
 	forwarded, err := http.NewRequestWithContext(ctx, request.Method, peers.GetURL(leadership.LeaderIndex).String()+request.URL.RequestURI(),
@@ -156,20 +147,20 @@ func (f *forwarder) forwardRequest(leadership *replication.Leadership, request *
 	}
 	forwarded.Header.Set(clientAddressHeader, request.RemoteAddr)
 	forwarded.Header.Set(replicaIndexHeader, strconv.Itoa(peers.Index))
-	response, err := fetchResponse(peers, forwarded)
+	response, err := httpapi.FetchResponse(peers, forwarded)
 	// A replica that no longer leads, or is closing, assigns no rate.
-	if err != nil || (response.statusCode == http.StatusServiceUnavailable && response.header.Get(uploadRateHeader) == "") {
-		return nil, cmp.Or(err, errNotLeader)
+	if err != nil || (response.StatusCode == http.StatusServiceUnavailable && response.Header().Get(uploadRateHeader) == "") {
+		return nil, cmp.Or(err, httpapi.ErrNotLeader)
 	}
-	if bytesPerSecond := response.takeUintHeader(uploadRateHeader); bytesPerSecond > 0 {
+	if bytesPerSecond := response.TakeUintHeader(uploadRateHeader); bytesPerSecond > 0 {
 		f.uploads.SetRate(int(bytesPerSecond))
 	}
-	return response, f.replica.group.WaitUntilApplied(ctx, response.takeUintHeader(appliedIndexHeader))
+	return response, f.replica.group.WaitUntilApplied(ctx, response.TakeUintHeader(appliedIndexHeader))
 }
 
 // acceptForwarded returns the other end of forwardRequest, which serves the client as if it had connected directly.
 func (f *forwarder) acceptForwarded() http.HandlerFunc {
-	serveIdentified := withClient(http.HandlerFunc(f.serveForwarded), f.replica.config.Limits, f.replica.credentials)
+	serveIdentified := httpapi.WithClient(http.HandlerFunc(f.serveForwarded), f.replica.config.Limits, f.replica.credentials)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		request.RemoteAddr = request.Header.Get(clientAddressHeader)
 		serveIdentified(writer, request)
@@ -179,24 +170,24 @@ func (f *forwarder) acceptForwarded() http.HandlerFunc {
 func (f *forwarder) serveForwarded(writer http.ResponseWriter, request *http.Request) {
 	leadership, err := f.replica.group.WaitForLeadership(request.Context())
 	if err != nil || !leadership.IsLocal {
-		writeError(writer, errNotLeader)
+		httpapi.WriteError(writer, httpapi.ErrNotLeader)
 		return
 	}
 	ctx, release := limitToLeadership(request.Context(), leadership)
 	defer release()
-	response := bufferResponse(f.leaderRoutes, request.WithContext(ctx))
-	err = f.replica.egress.ReserveBytes(ctx, selectRequestClass(request), headerBytesTypical+response.Len())
+	response := httpapi.BufferResponse(f.leaderRoutes, request.WithContext(ctx))
+	err = f.replica.egress.ReserveBytes(ctx, httpapi.SelectRequestClass(request), httpapi.HeaderBytesTypical+response.Len())
 	if err != nil || leadership.Lifetime.Err() != nil || f.replica.group.Lifetime().Err() != nil {
-		writeError(writer, replication.ErrLeadershipEnded)
+		httpapi.WriteError(writer, replication.ErrLeadershipEnded)
 		return
 	}
 	// The results of a submission name no block, and need not wait for one.
-	if request.URL.Path != submissionPath {
-		response.header.Set(appliedIndexHeader, strconv.FormatUint(f.replica.group.GetAppliedIndex(), 10))
+	if request.URL.Path != httpapi.SubmissionPath {
+		response.Header().Set(appliedIndexHeader, strconv.FormatUint(f.replica.group.GetAppliedIndex(), 10))
 	}
 	// A replica of an earlier release names no index.
 	if index, err := strconv.Atoi(request.Header.Get(replicaIndexHeader)); err == nil {
-		response.header.Set(uploadRateHeader, strconv.Itoa(f.uploadShares.RecordUpload(index, int(request.ContentLength))))
+		response.Header().Set(uploadRateHeader, strconv.Itoa(f.uploadShares.RecordUpload(index, int(request.ContentLength))))
 	}
-	response.copyTo(writer)
+	response.CopyTo(writer)
 }

@@ -5,8 +5,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
@@ -19,28 +21,28 @@ func TestFollowerForwardsABurstOfQueriesOnABoundedNumberOfConnections(t *testing
 	var successCount atomic.Int64
 	for range 2 * replication.ForwardedRequestsMax {
 		queries.Go(func() {
-			if _, err := f.Client.GetAccount(t.Context(), recipient); err == nil { // A slow machine refuses some.
+			if _, err := f.Client.GetAccount(t.Context(), servicetest.Recipient); err == nil { // A slow machine refuses some.
 				successCount.Add(1)
 			}
 		})
 	}
 	queries.Wait()
 	const dialCountMax = replication.ForwardedRequestsMax + 96 // Raft dials too.
-	if successCount.Load() < service.QuerySlotCount || f.DialCount.Load() > dialCountMax {
+	if successCount.Load() < httpapi.QuerySlotCount || f.DialCount.Load() > dialCountMax {
 		t.Errorf("%d queries succeeded with %d dials, expected at least %d with at most %d",
-			successCount.Load(), f.DialCount.Load(), service.QuerySlotCount, dialCountMax)
+			successCount.Load(), f.DialCount.Load(), httpapi.QuerySlotCount, dialCountMax)
 	}
 }
 
 func TestEveryReplicaServesTheCommittedAccountWithoutTheMempool(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	f.waitForRoles()
-	payments := f.signPayments(2)
-	f.submitTransactions(f.Client, payments[0])
-	head := f.produceBlocks(1)
-	f.submitTransactions(f.Client, payments[1])
+	payments := f.SignPayments(2)
+	f.SubmitTransactions(f.Client, payments[0])
+	head := f.ProduceBlocks(1)
+	f.SubmitTransactions(f.Client, payments[1])
 	for _, server := range f.Servers {
-		expected := require.Value(server.Client.GetAccount(t.Context(), f.keys[0].Address()))
+		expected := require.Value(server.Client.GetAccount(t.Context(), f.Keys[0].Address()))
 		require.Equal(t, []uint64{head.Height, 1, 2}, []uint64{expected.Height, expected.Sequences[0], expected.PendingSequences[0]})
 		expected.PendingSequences = expected.Sequences
 		require.Equal(t, expected, require.Value(server.Client.GetCommittedAccount(t.Context(), expected.Address)))

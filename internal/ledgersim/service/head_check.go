@@ -2,11 +2,10 @@ package service
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -23,8 +22,6 @@ const (
 	// headCheckQueryTimeout adds no time to a failover, although the lost leader does not answer.
 	headCheckQueryTimeout = ResubmissionDelay
 )
-
-var errHeadCheck = errors.New("the ledger has resumed, and answers no query for up to 60 s, in which nodes can show newer blocks; retry")
 
 // headCheck is the period at the start of a term in which no replica publishes a block. It has a length only if the chain
 // may have continued without these disks. One node can then stop the leader before it replaces or contradicts a final block.
@@ -44,12 +41,12 @@ func (r *replica) beginHeadCheck(leadership *replication.Leadership) *headCheck 
 	if check := r.headCheck.Load(); check != nil && check.term == leadership.Term {
 		return check
 	}
-	head := r.feed.getTip().getHead()
+	head := r.feed.GetTip().GetHead()
 	check := &headCheck{term: leadership.Term, headHash: head.Hash, headTimestampMs: head.TimestampMs}
 	ctx, cancel := context.WithTimeout(leadership.Lifetime, headCheckQueryTimeout)
 	defer cancel()
 	// A devnet recovers a single replica with the heads of all its nodes.
-	isDevelopment := r.directory.hasEntry(developmentFileName)
+	isDevelopment := r.directory.HasEntry(datadir.DevelopmentFileName)
 	isExempt := isDevelopment && (head.Height == 0 || r.peers.CountReplicas() == 1)
 	mayBeRestored := !isExempt && r.group.QueryAwaitsHeads(ctx)
 	var awaited signerSet
@@ -78,7 +75,7 @@ func (r *replica) waitForHeadCheck(ctx context.Context, leadership *replication.
 			return false
 		}
 	}
-	if missing := check.responses.listMissingSigners(); len(missing) > 0 && r.feed.getTip().getHead().Hash == check.headHash {
+	if missing := check.responses.listMissingSigners(); len(missing) > 0 && r.feed.GetTip().GetHead().Hash == check.headHash {
 		r.config.Logger.Warn("continuing without the heads of some signers", "keys", missing)
 	}
 	return leadership.Lifetime.Err() == nil && r.group.Lifetime().Err() == nil
@@ -97,7 +94,7 @@ func (r *replica) isChainWithheld(leadership *replication.Leadership) bool {
 	if r.config.IsManual || r.peers.CountReplicas() == 1 {
 		return false
 	}
-	check, head := r.beginHeadCheck(leadership), r.feed.getTip().getHead()
+	check, head := r.beginHeadCheck(leadership), r.feed.GetTip().GetHead()
 	// Another head shows that the leader's check has ended.
 	isChecking := head.Hash == check.headHash && head.Height > 0 && r.isHeadCheckRunning(check)
 	return isChecking || leadership.Lifetime.Err() != nil
@@ -112,7 +109,7 @@ func (r *replica) checkChainPublished() error {
 	if leadership == nil || leadership.Lifetime.Err() != nil {
 		return replication.ErrLeadershipEnded
 	}
-	return errHeadCheck
+	return blockserver.ErrHeadCheck
 }
 
 // confirmChainPublished is checkChainPublished for a request that has waited. The replica may have been paused meanwhile,
@@ -122,29 +119,4 @@ func (r *replica) confirmChainPublished(ctx context.Context) error {
 		return err
 	}
 	return r.checkChainPublished()
-}
-
-// waitUntilPublished sends only keepalives during a headCheck. A refusal would move the subscriber to other replicas,
-// and a silent one would hold it beyond the first block.
-func (r blockRoutes) waitUntilPublished(ctx context.Context, afterHash ledger.Hash, sendUpdate func(ledger.BlockUpdate) error) error {
-	const pollInterval, pollsPerKeepalive = 50 * time.Millisecond, 10
-	for pollCount := 0; r.checkPublished != nil; pollCount++ {
-		if err := r.checkPublished(ctx); !errors.Is(err, errHeadCheck) {
-			return err
-		}
-		if pollCount%pollsPerKeepalive == 0 {
-			// A keepalive with the subscriber's height would tell it that its block afterHash is on this chain.
-			var keepalive ledger.BlockUpdate
-			if tip := r.feed.getTip(); slices.ContainsFunc(tip, func(block *ledgersim.Block) bool { return block.Hash == afterHash }) {
-				keepalive.HeadHeight = tip.getHead().Height
-			}
-			if err := sendUpdate(keepalive); err != nil {
-				return err
-			}
-		}
-		if !wait.Sleep(ctx, pollInterval) {
-			return context.Cause(ctx)
-		}
-	}
-	return nil
 }

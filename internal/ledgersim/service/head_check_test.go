@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -33,7 +34,7 @@ func TestHeadAgeAtTheStartOfATermDecidesTheHeadCheck(t *testing.T) {
 			config.BlockInterval = test.blockInterval
 			producer := require.Value(service.Open(t.Context(), directory, config))
 			defer func() { require.NoError(t, producer.Close()) }()
-			require.Value(producer.StepAtTime(time.Now().Add(max(0, -test.headAge))))
+			require.Value(producer.StepAtTime(uint64(time.Now().Add(max(0, -test.headAge)).UnixMilli())))
 			time.Sleep(max(0, test.headAge)) // The process is older than the head, like one that was cut off.
 			if actual := producer.BeginHeadCheck(t.Context()); actual != test.expected {
 				t.Errorf("block interval %s, head age %s: the check waits: %t, expected %t", test.blockInterval, test.headAge, actual, test.expected)
@@ -47,8 +48,8 @@ func TestNoReplicaAnswersAQueryDuringAHeadCheck(t *testing.T) {
 		t.Run(fmt.Sprint(replicaCount, " replicas"), func(t *testing.T) {
 			f := startReplicas(t, replicaCount, service.Config{BlockInterval: time.Hour})
 			f.waitForRoles()
-			f.produceBlocks(3)
-			heads := f.fetchHeads(1, 2, 3)
+			f.ProduceBlocks(3)
+			heads := f.FetchHeads(1, 2, 3)
 			f.Stop(f.indexes...)
 			f.Reboot(f.indexes[1:]...)
 			f.Start(f.indexes...)
@@ -64,7 +65,7 @@ func TestNoReplicaAnswersAQueryDuringAHeadCheck(t *testing.T) {
 				streams = append(streams, openWithheldStream(t, server))
 			}
 
-			head := f.produceBlocks(1)
+			head := f.ProduceBlocks(1)
 			for _, stream := range streams {
 				for hasBlock := false; !hasBlock; {
 					hasBlock = len(require.Value(ledgerapi.DecodeFrame(stream)).Payload) > 0
@@ -82,7 +83,7 @@ func TestNoReplicaAnswersAQueryDuringAHeadCheck(t *testing.T) {
 func TestPausedReplicaStreamsNoBlockWhenItsHeadCheckExpires(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{BlockInterval: time.Hour})
 	f.waitForRoles()
-	f.produceBlocks(3)
+	f.ProduceBlocks(3)
 	f.Stop(f.indexes...)
 	f.Reboot(f.indexes[1:]...)
 	f.Start(f.indexes...)
@@ -104,7 +105,7 @@ func TestPausedReplicaStreamsNoBlockWhenItsHeadCheckExpires(t *testing.T) {
 // openWithheldStream returns the frames from block 3, after two keepalives. The ledger's client would hide those.
 func openWithheldStream(t *testing.T, server *ledgertest.Server) io.Reader {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), servicetest.HangTimeout)
 	t.Cleanup(cancel)
 	request := require.Value(http.NewRequestWithContext(ctx, http.MethodGet, server.URL+"/v1/blocks?from=3", nil))
 	response, err := http.DefaultClient.Do(request)
@@ -121,15 +122,15 @@ func expectWithheldChain(t *testing.T, server *ledgertest.Server) {
 	t.Helper()
 	require.Equal(t, false, require.Value(server.Client.GetReplicaStatus(t.Context())).IsServing)
 	for _, path := range []string{"/v1/blocks/3", "/v1/details", "/v1/stats"} {
-		if actual := recordResponse(server.Handler(), newLocalRequest("GET "+path, "")).Code; actual != http.StatusServiceUnavailable {
+		if actual := servicetest.RecordResponse(server.Handler(), servicetest.NewLocalRequest("GET "+path, "")).Code; actual != http.StatusServiceUnavailable {
 			t.Fatalf("GET %s has status %d, expected %d", path, actual, http.StatusServiceUnavailable)
 		}
 	}
 }
 
 func TestMirrorShowsHeadsToAnUpstreamThatIsNotActive(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	f.produceBlocks(3)
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	f.ProduceBlocks(3)
 	refusing := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/heads" {
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -138,7 +139,7 @@ func TestMirrorShowsHeadsToAnUpstreamThatIsNotActive(t *testing.T) {
 		f.Handler().ServeHTTP(writer, request)
 	}))
 	t.Cleanup(refusing.Close)
-	mirror := f.startMirror(t.TempDir(), refusing.URL, f.URL)
-	mirror.waitForBlock(3)
-	require.NoError(t, mirror.client.ShowHeads(t.Context(), f.fetchHeads(1, 2, 3)))
+	running := f.StartMirror(t.TempDir(), refusing.URL, f.URL)
+	running.WaitForBlock(3)
+	require.NoError(t, running.Client.ShowHeads(t.Context(), f.FetchHeads(1, 2, 3)))
 }

@@ -13,7 +13,7 @@ import (
 // It is safe for concurrent use.
 type headResponses struct {
 	mutex sync.Mutex
-	// missingSigners holds the clientIdentity.key of each awaited signer that has not shown its heads.
+	// missingSigners holds the httpapi.ClientIdentity.key of each awaited signer that has not shown its heads.
 	missingSigners map[string]bool
 	// undecidedCount counts the requests that arrived during the check and have no verdict yet.
 	undecidedCount int
@@ -77,7 +77,7 @@ func (r *replica) isAwaitingHeads(check *headCheck, now time.Time) bool {
 	}
 	// An operator who has accepted the loss of the head's successors has chosen to continue without some nodes.
 	// A conditional loss of another head may be one that a replica has rejected, and that an outdated directory supplies again.
-	head := r.feed.getTip().getHead()
+	head := r.feed.GetTip().GetHead()
 	followsHead := func(loss acceptedLoss) bool {
 		return check.headTimestampMs <= loss.TimestampMsMax && (loss.IsUnconditional || loss.matchesHead(head.Ref()))
 	}

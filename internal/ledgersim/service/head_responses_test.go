@@ -1,7 +1,6 @@
 package service_test
 
 import (
-	"encoding/json"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -76,23 +76,13 @@ func (l *restoredLedger) startProducer(t *testing.T) {
 	synctest.Wait()
 }
 
-// newHeadsRequest returns a request with a credential of keys, if there are any.
-func newHeadsRequest(heads ledgerapi.SignedHeads, keys ...*ledger.PrivateKey) *http.Request {
-	request := newLocalRequest("POST /v1/heads", string(require.Value(json.Marshal(heads))))
-	if len(keys) > 0 {
-		line := ledgerapi.RequestLine{ChainID: ledgertest.ChainID, Method: request.Method, URI: request.URL.Path, BodyBytes: request.ContentLength}
-		request.Header.Set(ledgerapi.CredentialHeader, ledgerapi.SignCredential(time.Now(), line, keys).Encode())
-	}
-	return request
-}
-
 func (l *restoredLedger) showHeads(heads ledgerapi.SignedHeads, keys ...*ledger.PrivateKey) (statusCode int) {
-	return recordResponse(l.Handler(), newHeadsRequest(heads, keys...)).Code
+	return servicetest.RecordResponse(l.Handler(), servicetest.NewHeadsRequest(heads, keys...)).Code
 }
 
 func (l *restoredLedger) hasNewBlock() bool {
 	synctest.Wait()
-	return recordResponse(l.Handler(), newLocalRequest("GET /v1/blocks/4", "")).Code == http.StatusOK
+	return servicetest.RecordResponse(l.Handler(), servicetest.NewLocalRequest("GET /v1/blocks/4", "")).Code == http.StatusOK
 }
 
 func (l *restoredLedger) hasLostHeads() bool {
@@ -166,8 +156,8 @@ func TestExpectedFailureRebootAwaitsNoKeyOfAnAbandonedPriorityAccount(t *testing
 func TestRebootedReplicasWithholdTheirChainUntilTheSignersHaveShownTheirHeads(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{BlockInterval: time.Hour})
 	f.waitForRoles()
-	f.produceBlocks(3)
-	heads := f.fetchHeads(1, 2, 3)
+	f.ProduceBlocks(3)
+	heads := f.FetchHeads(1, 2, 3)
 	f.Stop(f.indexes...)
 	f.Reboot(f.indexes...)
 	for _, directory := range f.Directories {
@@ -181,17 +171,17 @@ func TestRebootedReplicasWithholdTheirChainUntilTheSignersHaveShownTheirHeads(t 
 		expectWithheldChain(t, server)
 	}
 	require.Equal(t, false, f.MayProduceBlock())
-	require.NoError(t, f.Servers[followers[0]].Client.ShowHeads(ledgerhttp.WithSigningKeys(t.Context(), f.keys[:1]), heads))
+	require.NoError(t, f.Servers[followers[0]].Client.ShowHeads(ledgerhttp.WithSigningKeys(t.Context(), f.Keys[:1]), heads))
 	require.Equal(t, true, f.MayProduceBlock())
 }
 
 func TestLeaderProducesNoBlockWhileItDecidesOnHeadsFromTheHeadCheck(t *testing.T) {
 	t.Parallel()
 	f, backup := newBackedUpFixture(t)
-	lostHeads := f.fetchHeads(5, 6, 7)
-	f.directory = backup
-	require.NoError(t, f.recoverDirectory(service.RecoverOptions{AbandonsLostBlocks: true}))
-	f.restartServer()
+	lostHeads := f.FetchHeads(5, 6, 7)
+	f.Directory = backup
+	require.NoError(t, recoverDirectory(f, service.RecoverOptions{AbandonsLostBlocks: true}))
+	f.RestartServer()
 	f.BeginHeadCheck(t.Context())
 	path := filepath.Join(backup, "accepted-losses.json")
 	losses := require.Value(os.ReadFile(path))
@@ -209,7 +199,7 @@ func TestLeaderProducesNoBlockWhileItDecidesOnHeadsFromTheHeadCheck(t *testing.T
 		mayProduceBlock := f.MayProduceBlock()
 		require.Value(pipe.Write(losses))
 		require.NoError(t, pipe.Close())
-		expectStatusCode(t, <-results, http.StatusConflict)
+		servicetest.ExpectStatusCode(t, <-results, http.StatusConflict)
 		require.Equal(t, !isWithinCheck, mayProduceBlock)
 		require.Equal(t, true, f.MayProduceBlock())
 	}
@@ -220,7 +210,7 @@ func TestFollowerAllowsForTheLeadersDecisionOnLostHeads(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			restored := startRestoredLedger(t, service.RecoverOptions{AcceptsLoss: true})
 			restored.SetHeadCheckEnd(time.Now().Add(-delay))
-			require.NoError(t, restored.PostLostHeads(newHeadsRequest(restored.lostHeads)))
+			require.NoError(t, restored.PostLostHeads(servicetest.NewHeadsRequest(restored.lostHeads)))
 			require.Equal(t, expected, restored.hasLostHeads())
 		})
 	}

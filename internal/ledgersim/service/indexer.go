@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -24,15 +26,15 @@ const (
 	// While the index lacks over indexLagBlocksMax blocks, at most rebuildWaitersMax requests wait for it, because each
 	// may hold one of the query slots.
 	indexLagBlocksMax = 8
-	rebuildWaitersMax = querySlotCount / 4
+	rebuildWaitersMax = httpapi.QuerySlotCount / 4
 )
 
 // indexer keeps a store.Index up to date as one more subscriber of the feed, so that indexing never
 // delays a block. It rebuilds an index that fails.
 type indexer struct {
-	feed      *feed
+	feed      *feed.Feed
 	directory string
-	// index is nil while none is open. feed.commitMutex guards the field.
+	// index is nil while none is open. feed.CommitMutex guards the field.
 	index *store.Index
 	// indexedHeight is the height of the last indexed block. It falls during a fork or a rebuild.
 	indexedHeight      wait.Value[uint64]
@@ -41,7 +43,7 @@ type indexer struct {
 	stopped            chan struct{}
 }
 
-func startIndexer(directory string, blocks *feed, logger *slog.Logger) *indexer {
+func startIndexer(directory string, blocks *feed.Feed, logger *slog.Logger) *indexer {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &indexer{feed: blocks, directory: directory, cancel: cancel, stopped: make(chan struct{})}
 	started.indexedHeight.Store(0)
@@ -74,7 +76,7 @@ func (i *indexer) maintainIndex(ctx context.Context, logger *slog.Logger) {
 func (i *indexer) runIndex(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	index, err := store.OpenIndex(vfs.Default, i.directory, i.feed.chain, i.feed.chainID, cancel)
+	index, err := store.OpenIndex(vfs.Default, i.directory, i.feed.Chain, i.feed.ChainID, cancel)
 	if err != nil {
 		return err
 	}
@@ -86,8 +88,8 @@ func (i *indexer) runIndex(ctx context.Context) error {
 }
 
 func (i *indexer) setIndex(index *store.Index) {
-	i.feed.commitMutex.Lock()
-	defer i.feed.commitMutex.Unlock()
+	i.feed.CommitMutex.Lock()
+	defer i.feed.CommitMutex.Unlock()
 	i.index = index
 	i.indexedHeight.Store(0)
 }
@@ -98,7 +100,7 @@ func (i *indexer) indexBlocks(ctx context.Context) error {
 		return err
 	}
 	fromHeight := ledger.ComputeFinalHeight(lastHeight) + 1
-	return i.feed.followBlocks(ctx, i.feed.tip.Load, i.feed.loadBlock, fromHeight, ledger.Hash{}, func(update ledger.BlockUpdate) error {
+	return i.feed.FollowBlocks(ctx, i.feed.StoredTip.Load, i.feed.LoadBlock, fromHeight, ledger.Hash{}, func(update ledger.BlockUpdate) error {
 		if update.Encoded == nil {
 			return nil
 		}
@@ -119,19 +121,19 @@ func (i *indexer) readIndex(ctx context.Context, read func(index *store.Index, f
 	ctx, cancel := context.WithTimeout(ctx, indexWaitTimeout)
 	defer cancel()
 	isRebuildWaiter := false
-	for head := i.feed.getTip().getHead(); ; {
-		i.feed.commitMutex.RLock()
+	for head := i.feed.GetTip().GetHead(); ; {
+		i.feed.CommitMutex.RLock()
 		// A fork invalidates indexed records, so the wait extends to its branch.
-		if newHead := i.feed.getTip().getHead(); newHead.Branch != head.Branch {
+		if newHead := i.feed.GetTip().GetHead(); newHead.Branch != head.Branch {
 			head = newHead
 		}
 		indexedHeight, advanced := i.indexedHeight.Load()
 		if i.index != nil && indexedHeight >= head.Height {
-			defer i.feed.commitMutex.RUnlock()
+			defer i.feed.CommitMutex.RUnlock()
 			return read(i.index, ledger.ComputeFinalHeight(head.Height))
 		}
 		isRebuilding := i.index == nil || indexedHeight+indexLagBlocksMax < head.Height
-		i.feed.commitMutex.RUnlock()
+		i.feed.CommitMutex.RUnlock()
 		if isRebuilding && !isRebuildWaiter {
 			isRebuildWaiter = true
 			defer i.rebuildWaiterCount.Add(-1)
@@ -142,7 +144,7 @@ func (i *indexer) readIndex(ctx context.Context, read func(index *store.Index, f
 		select {
 		case <-advanced:
 		case <-ctx.Done():
-			return newStatusError(http.StatusServiceUnavailable, "the index is at block %d of %d; retry later",
+			return httpapi.NewStatusError(http.StatusServiceUnavailable, "the index is at block %d of %d; retry later",
 				indexedHeight, head.Height)
 		}
 	}
@@ -152,7 +154,7 @@ func (i *indexer) readIndex(ctx context.Context, read func(index *store.Index, f
 func (i *indexer) requireIndex(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if err := i.readIndex(request.Context(), func(*store.Index, uint64) error { return nil }); err != nil {
-			writeError(writer, err)
+			httpapi.WriteError(writer, err)
 			return
 		}
 		next.ServeHTTP(writer, request)

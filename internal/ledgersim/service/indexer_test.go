@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -25,20 +28,20 @@ func TestFewLookupsWaitForARebuildAndHoldNoSlotOfTheCostlyQueries(t *testing.T) 
 	}{
 		"closed index": {nil, 0, rebuildWaitersMax},
 		"rebuild":      {new(store.Index), headHeight - indexLagBlocksMax - 1, rebuildWaitersMax},
-		"ordinary lag": {new(store.Index), headHeight - indexLagBlocksMax, querySlotCount},
+		"ordinary lag": {new(store.Index), headHeight - indexLagBlocksMax, httpapi.QuerySlotCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				lagging, head := &indexer{feed: new(feed), index: test.index}, new(ledgersim.Block)
+				lagging, head := &indexer{feed: new(feed.Feed), index: test.index}, new(ledgersim.Block)
 				head.Height = headHeight
-				lagging.feed.tip.Store(chainTip{head})
+				lagging.feed.StoredTip.Store(feed.Tip{head})
 				lagging.indexedHeight.Store(test.indexedHeight)
 				costlySlots := semaphore.NewWeighted(1)
-				routes := newChainRoutes(blockRoutes{}, queryRoutes{new(replica), lagging}, costlySlots)
+				routes := newChainRoutes(blockserver.Routes{}, queryRoutes{new(replica), lagging}, costlySlots)
 				path := "/v1/accounts/" + ledger.Address{1}.String() + "/transfers"
 				for range 2 {
 					var refusalCount atomic.Int64
-					for range querySlotCount {
+					for range httpapi.QuerySlotCount {
 						go func() {
 							response := httptest.NewRecorder()
 							routes.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
@@ -48,12 +51,12 @@ func TestFewLookupsWaitForARebuildAndHoldNoSlotOfTheCostlyQueries(t *testing.T) 
 						}()
 					}
 					synctest.Wait()
-					require.Equal(t, test.expectedWaiterCount, querySlotCount-refusalCount.Load())
+					require.Equal(t, test.expectedWaiterCount, httpapi.QuerySlotCount-refusalCount.Load())
 					require.Equal(t, true, costlySlots.TryAcquire(1))
 					costlySlots.Release(1)
 					time.Sleep(indexWaitTimeout)
 					synctest.Wait()
-					require.Equal(t, querySlotCount, refusalCount.Load())
+					require.Equal(t, httpapi.QuerySlotCount, refusalCount.Load())
 				}
 			})
 		})

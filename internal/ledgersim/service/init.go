@@ -5,8 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
-	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
-	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -34,59 +33,40 @@ func Init(directory string, genesis *ledgersim.Genesis, options InitOptions) (er
 	if err != nil {
 		return err
 	}
-	data, err := openDataDirectory(directory)
+	opened, err := datadir.Open(directory)
 	if err != nil {
 		return err
 	}
+	data := &replicaDirectory{Directory: opened}
 	defer func() { err = errors.Join(err, data.Close()) }()
-	if err := data.checkUnused(); err != nil {
+	if err := data.CheckUnused(); err != nil {
 		return err
 	}
 	if err := errors.Join(data.saveOptions(options), data.renewInstanceID()); err != nil {
 		return err
 	}
 	block, _ := initial.GetBlock(0)
-	if err := data.saveGenesisBlock(block); err != nil {
+	if err := data.SaveGenesisBlock(block); err != nil {
 		return err
 	}
-	if err := data.chain.SaveSnapshot(initial.EncodeSnapshot()); err != nil {
+	if err := data.Chain.SaveSnapshot(initial.EncodeSnapshot()); err != nil {
 		return err
 	}
 	if err := data.permitFirstStart(options.WatermarkDirectory, block.Hash); err != nil {
 		return err
 	}
-	return data.saveManifest(describeGenesis(genesis, block.Ref(), options), false)
+	return data.SaveManifest(describeGenesis(genesis, block.Ref(), options), false)
 }
 
-func (d *dataDirectory) saveGenesisBlock(block *ledgersim.Block) error {
-	return d.chain.SaveUpdate(store.Update{Extension: ledgersim.Extension{Branch: []*ledgersim.Block{block}}})
-}
-
-// checkUnused returns an error unless the directory is new or an interrupted initialization left it.
-func (d *dataDirectory) checkUnused() error {
-	if headHeight, _ := d.chain.LoadHeadHeight(); headHeight > 0 || IsInitialized(d.path) {
-		return fmt.Errorf("directory %s already holds a ledger; run it or choose another directory", d.path)
-	}
-	return nil
-}
-
-func (d *dataDirectory) saveOptions(options InitOptions) error {
-	err := d.saveKey(ProducerKeyFileName, options.ProducerKey)
+func (d *replicaDirectory) saveOptions(options InitOptions) error {
+	err := d.SaveKey(datadir.ProducerKeyFileName, options.ProducerKey)
 	if err == nil && options.FaucetKey != nil {
-		err = d.saveKey(faucetKeyFileName, options.FaucetKey)
+		err = d.SaveKey(datadir.FaucetKeyFileName, options.FaucetKey)
 	}
 	if err == nil && len(options.Attachment) > 0 {
-		err = d.saveFile(attachmentFileName, options.Attachment)
+		err = d.SaveFile(datadir.AttachmentFileName, options.Attachment)
 	}
 	return err
-}
-
-// saveKey accepts a file that already holds key, so that an interrupted Init can be repeated.
-func (d *dataDirectory) saveKey(name string, key *ledger.PrivateKey) error {
-	if saved, err := keyfile.Load(d.joinPath(name)); err == nil && saved.PublicKey() == key.PublicKey() {
-		return nil
-	}
-	return keyfile.Save(d.joinPath(name), key)
 }
 
 func describeGenesis(genesis *ledgersim.Genesis, block ledger.BlockRef, options InitOptions) ledgerapi.Details {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -14,11 +15,11 @@ import (
 )
 
 func TestStreamOmitsAKnownBlockUnlessAForkReplacesIt(t *testing.T) {
-	skipStep := func(*fixture) {}
-	produceBlock := func(f *fixture) { f.produceBlocks(1) }
-	replaceHead := func(f *fixture) { require.Value(f.Fork(1, ledgerapi.ForkReorder)) }
+	skipStep := func(*servicetest.Fixture) {}
+	produceBlock := func(f *servicetest.Fixture) { f.ProduceBlocks(1) }
+	replaceHead := func(f *servicetest.Fixture) { require.Value(f.Fork(1, ledgerapi.ForkReorder)) }
 	for name, test := range map[string]struct {
-		beforeConnect, afterResume func(*fixture)
+		beforeConnect, afterResume func(*servicetest.Fixture)
 		expectedHeight             uint64
 	}{
 		"block before the stream": {produceBlock, skipStep, 7},
@@ -27,8 +28,8 @@ func TestStreamOmitsAKnownBlockUnlessAForkReplacesIt(t *testing.T) {
 		"fork during the stream":  {skipStep, replaceHead, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 2, service.Config{})
-			ctx := ledgerhttp.WithKnownBlock(t.Context(), f.produceBlocks(6), func() { test.afterResume(f) })
+			f := servicetest.NewFixture(t, 2, service.Config{})
+			ctx := ledgerhttp.WithKnownBlock(t.Context(), f.ProduceBlocks(6), func() { test.afterResume(f) })
 			test.beforeConnect(f)
 			require.Equal(t, test.expectedHeight, readFirstHeight(ctx, t, f.Client, 5))
 		})

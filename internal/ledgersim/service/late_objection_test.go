@@ -16,8 +16,8 @@ func TestHeadsWithinTheHeadCheckStopTheLeaderIfItDecidesAfterTheCheck(t *testing
 	backups := []string{copyDirectory(t, f.Directories[0]), copyDirectory(t, f.Directories[1]), copyDirectory(t, f.Directories[2])}
 	f.Start(f.indexes...)
 	f.waitForRoles()
-	f.produceBlocks(4)
-	lostHeads := f.fetchHeads(6, 7, 8)
+	f.ProduceBlocks(4)
+	lostHeads := f.FetchHeads(6, 7, 8)
 	f.Stop(f.indexes...)
 	copy(f.Directories, backups)
 	f.Reboot(f.indexes...)

@@ -6,13 +6,11 @@ import (
 	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 )
 
-var (
-	errClosed = errors.New("the ledger is closed")
-	errPanic  = errors.New("internal error in the ledger")
-)
+var errPanic = errors.New("internal error in the ledger")
 
 // ledgerState guards the ledger in memory. It is safe for concurrent use.
 type ledgerState struct {
@@ -46,7 +44,7 @@ func (s *ledgerState) callWithRecovery(use func() error) (err error) {
 // Close waits for the change in progress and makes every later call fail.
 func (s *ledgerState) Close() {
 	_ = s.changeChain(func() error { // After a failure, every call fails already.
-		s.failure = errClosed
+		s.failure = httpapi.ErrClosed
 		return nil
 	})
 }

@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -19,14 +22,14 @@ const lostHeadsPath = "/replica/lost-heads"
 func (r *replica) failUnlessLossAccepted(loss error, heads ledgerapi.SignedHeads, last ledger.Header, objectionTime time.Time) {
 	if isAccepted, err := r.isLossAccepted(last, objectionTime); !isAccepted {
 		encoded, _ := json.Marshal(heads) // No field can fail to encode.
-		r.group.Fail(errors.Join(loss, err, r.directory.saveFile(lostHeadsFileName, encoded)))
+		r.group.Fail(errors.Join(loss, err, r.directory.SaveFile(datadir.LostHeadsFileName, encoded)))
 	}
 }
 
 // broadcastLostHeads sends the stored proof once to every other replica. A majority would otherwise remain, and whoever
 // showed the proof may never reach its next leader.
 func (r *replica) broadcastLostHeads() {
-	heads, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName))
+	heads, err := LoadSignedHeads(r.directory.JoinPath(datadir.LostHeadsFileName))
 	if err != nil {
 		r.config.Logger.Warn("cannot send the lost heads to the other replicas", "error", err)
 		return
@@ -45,7 +48,7 @@ func (r *replica) broadcastLostHeads() {
 // No follower gets it at lostHeadsPath, because by now one may only lag behind a recovered chain.
 func (r *replica) showLostHeads(ctx context.Context) {
 	defer r.peers.Close()
-	heads, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName))
+	heads, err := LoadSignedHeads(r.directory.JoinPath(datadir.LostHeadsFileName))
 	if err != nil {
 		r.config.Logger.Warn("cannot show the lost heads to the leader", "error", err)
 		return
@@ -55,16 +58,16 @@ func (r *replica) showLostHeads(ctx context.Context) {
 
 // postLostHeads handles broadcastLostHeads. Only a leader can compare the heads with a current chain, and one has done so.
 func (r *replica) postLostHeads(request *http.Request) (none struct{}, err error) {
-	heads, err := decodeJSONRequest[ledgerapi.SignedHeads](request)
+	heads, err := httpapi.DecodeJSONRequest[ledgerapi.SignedHeads](request)
 	if err != nil {
 		return none, err
 	}
 	headers, err := heads.Verify(r.genesis.ChainID, r.genesis.ProducerKey)
 	if err != nil {
-		return none, newBadRequest(err)
+		return none, httpapi.NewBadRequest(err)
 	}
 	// A replica that has those blocks may be the one to recover from.
-	if loss := r.feed.checkHeads(r.feed.getTip(), headers); errors.Is(loss, errLostBlocks) {
+	if loss := r.feed.CheckHeads(r.feed.GetTip(), headers); errors.Is(loss, feed.ErrLostBlocks) {
 		// The leader may have needed this long to decide and to send the heads.
 		objectionTime := time.Now().Add(-acceptedLossesTimeout - ownHeadsTimeout)
 		r.failUnlessLossAccepted(fmt.Errorf("the leader has exited: %w", loss), heads, headers[len(headers)-1], objectionTime)

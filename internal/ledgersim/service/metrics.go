@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -39,9 +39,9 @@ func (r *replica) newMetricsHandler() http.Handler {
 		}
 		return 0
 	})
-	addGauge("height", "The height of this replica's head.", nil, func() float64 { return float64(r.feed.getTip().getHead().Height) })
+	addGauge("height", "The height of this replica's head.", nil, func() float64 { return float64(r.feed.GetTip().GetHead().Height) })
 	addGauge("head_age_seconds", "This machine's time less the head's timestamp.", nil, func() float64 {
-		return time.Since(time.UnixMilli(int64(r.feed.getTip().getHead().TimestampMs))).Seconds()
+		return time.Since(time.UnixMilli(int64(r.feed.GetTip().GetHead().TimestampMs))).Seconds()
 	})
 	addGauge("clock_offset_seconds", "This machine's time less the time that it would give a block.", nil,
 		func() float64 { return time.Since(r.limitTime(r.group.GetAgreedTime())).Seconds() })
@@ -51,24 +51,7 @@ func (r *replica) newMetricsHandler() http.Handler {
 	}
 	for _, stage := range ledgerapi.ListBlockStages() {
 		addGauge("block_stage_seconds", "The time from the timestamp of the head's parent to stage, or 0.", prometheus.Labels{"stage": string(stage)},
-			func() float64 { return r.timings.getStageDelay(r.feed.getTip().getHead().Parent, stage).Seconds() })
+			func() float64 { return r.timings.GetStageDelay(r.feed.GetTip().GetHead().Parent, stage).Seconds() })
 	}
-	return serializeHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-}
-
-// serializeHandler runs handler for one request at a time, so that scrapes use at most one core. A client that does not
-// read its response delays no other.
-func serializeHandler(handler http.Handler) http.HandlerFunc {
-	slot := semaphore.NewWeighted(1)
-	computeResponse := func(request *http.Request) *bufferedResponse {
-		defer slot.Release(1)
-		return bufferResponse(handler, request)
-	}
-	return func(writer http.ResponseWriter, request *http.Request) {
-		if err := slot.Acquire(request.Context(), 1); err != nil {
-			writeError(writer, &statusError{err, http.StatusServiceUnavailable})
-			return
-		}
-		computeResponse(request).copyTo(writer)
-	}
+	return httpapi.SerializeHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 }

@@ -9,7 +9,11 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/keyfile"
@@ -24,47 +28,47 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	}
 	isSingle := config.Membership.CountReplicas() == 1
 	checkManifest := func() (err error) {
-		if isSingle || IsInitialized(directory) {
-			_, err = loadManifest(directory, false)
+		if isSingle || datadir.IsInitialized(directory) {
+			_, err = datadir.LoadManifest(directory, false)
 		}
 		return err
 	}
-	if err := checkManifest(); err != nil && (isSingle || !errors.Is(err, errDamagedManifest)) {
+	if err := checkManifest(); err != nil && (isSingle || !errors.Is(err, datadir.ErrDamagedManifest)) {
 		return nil, err
 	}
-	producerKey, err := keyfile.Load(filepath.Join(directory, ProducerKeyFileName))
+	producerKey, err := keyfile.Load(filepath.Join(directory, datadir.ProducerKeyFileName))
 	if err != nil {
-		return nil, fmt.Errorf("every replica needs a copy of the ledger's %s: %w", ProducerKeyFileName, err)
+		return nil, fmt.Errorf("every replica needs a copy of the ledger's %s: %w", datadir.ProducerKeyFileName, err)
 	}
 	peers, err := replication.NewPeers(config.Membership, producerKey)
 	if err != nil {
 		return nil, err
 	}
-	data, err := lockDataDirectory(directory)
+	data, err := datadir.Lock(directory)
 	if err != nil {
 		return nil, err
 	}
 	opened := &replica{
-		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: data,
+		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: &replicaDirectory{Directory: data},
 	}
 	opened.egress, opened.signers = egress.NewReplicaScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
 	if peers.CountReplicas() > 1 {
 		opened.egress.StartPacing(config.computePacingRateMin())
 	}
 	opened.state.reportPanic = opened.reportPanic
-	opened.credentials = newCredentialChecker(opened.signers.listCurrent)
-	opened.timings = newBlockTimings(func() time.Time { return opened.limitTime(opened.group.GetAgreedTime()) })
-	opened.encoder = newBlockEncoder(opened.signers.encodeShards, opened.timings, config.Logger)
-	err = opened.openOrReplace(manifestFileName, checkManifest)
+	opened.credentials = httpapi.NewCredentialChecker(opened.signers.listCurrent)
+	opened.timings = feed.NewTimings(func() time.Time { return opened.limitTime(opened.group.GetAgreedTime()) })
+	opened.encoder = blockserver.NewEncoder(opened.signers.encodeShards, opened.timings, config.Logger)
+	err = opened.openOrReplace(datadir.ManifestFileName, checkManifest)
 	if err == nil {
-		err = opened.openOrReplace(chainDirectoryName, func() error { return opened.openChain(ctx) })
+		err = opened.openOrReplace(datadir.ChainDirectoryName, func() error { return opened.openChain(ctx) })
 	}
 	if err == nil {
-		err = opened.openOrReplace(raftDirectoryName, opened.openGroup)
+		err = opened.openOrReplace(datadir.RaftDirectoryName, opened.openGroup)
 	}
 	if err != nil {
 		err = errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), data.Close())
-		if errors.Is(err, errLostBlocks) && !isSingle {
+		if errors.Is(err, feed.ErrLostBlocks) && !isSingle {
 			opened.showLostHeads(ctx)
 		}
 		return nil, err
@@ -73,45 +77,45 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	return startProducer(opened), nil
 }
 
-// openChain loads the chain, which it first copies if it is absent. After an error the chain is closed.
+// OpenChain loads the chain, which it first copies if it is absent. After an error the chain is closed.
 func (r *replica) openChain(ctx context.Context) error {
 	isReplicated := r.peers.CountReplicas() > 1
-	if isReplicated && r.directory.hasEntry(corruptionMarkerPath) {
+	if isReplicated && r.directory.HasEntry(corruptionMarkerPath) {
 		return errMarkedCorrupt
 	}
-	if err := r.directory.openChain(r.newCorruptionHandler()); err != nil {
+	if err := r.directory.OpenChain(r.newCorruptionHandler()); err != nil {
 		return err
 	}
-	r.snapshots = snapshotWriter{chain: r.directory.chain, logger: r.config.Logger}
-	_, err := r.directory.chain.LoadHeadHeight()
-	if !IsInitialized(r.directory.path) || (isReplicated && (errors.Is(err, store.ErrNotFound) || r.hasDamagedFiles())) {
+	r.snapshots = snapshotWriter{chain: r.directory.Chain, logger: r.config.Logger}
+	_, err := r.directory.Chain.LoadHeadHeight()
+	if !datadir.IsInitialized(r.directory.Path) || (isReplicated && (errors.Is(err, store.ErrNotFound) || r.hasDamagedFiles())) {
 		err = r.copyDirectory(ctx)
 	}
 	if err == nil {
 		err = r.loadContents()
 	}
 	if err = cmp.Or(context.Cause(r.chainLifetime), err); err != nil {
-		err, r.directory.chain = errors.Join(err, r.directory.closeChain()), nil
+		err, r.directory.Chain = errors.Join(err, r.directory.CloseChain()), nil
 	}
 	return err
 }
 
 func (r *replica) loadContents() (err error) {
-	r.genesis, err = r.directory.loadGenesis(false)
+	r.genesis, err = r.directory.LoadGenesis(false)
 	if err != nil {
 		return err
 	}
 	if actual := r.producerKey.PublicKey(); actual != r.genesis.ProducerKey {
-		return fmt.Errorf("%s holds key %s, expected %s", ProducerKeyFileName, actual, r.genesis.ProducerKey)
+		return fmt.Errorf("%s holds key %s, expected %s", datadir.ProducerKeyFileName, actual, r.genesis.ProducerKey)
 	}
-	r.credentials.chainID = r.genesis.ChainID
+	r.credentials.ChainID = r.genesis.ChainID
 	if r.genesis.HasFaucet {
-		r.faucetKey, err = keyfile.Load(r.directory.joinPath(faucetKeyFileName))
+		r.faucetKey, err = keyfile.Load(r.directory.JoinPath(datadir.FaucetKeyFileName))
 		if err != nil {
 			return err
 		}
 	}
-	r.feed, err = loadFeed(r.directory.chain, r.genesis.ChainID)
+	r.feed, err = feed.Load(r.directory.Chain, r.genesis.ChainID)
 	if err != nil {
 		return err
 	}
@@ -119,8 +123,8 @@ func (r *replica) loadContents() (err error) {
 }
 
 func (r *replica) openGroup() error {
-	if r.directory.hasEntry(lostHeadsFileName) {
-		return fmt.Errorf("%w, as %s proves; restore a newer directory, or run kaldera ledger recover --abandon-lost-blocks", errLostBlocks, lostHeadsFileName)
+	if r.directory.HasEntry(datadir.LostHeadsFileName) {
+		return fmt.Errorf("%w, as %s proves; restore a newer directory, or run kaldera ledger recover --abandon-lost-blocks", feed.ErrLostBlocks, datadir.LostHeadsFileName)
 	}
 	watermark, err := r.locateWatermark(r.peers.Index)
 	if err != nil {
@@ -132,14 +136,14 @@ func (r *replica) openGroup() error {
 	}
 	watermark.RemoveOrphans()
 	r.group, err = replication.Open(replication.Config{
-		Directory: r.directory.joinPath(raftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
+		Directory: r.directory.JoinPath(datadir.RaftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
 		Watermarks: watermark, IsFirstStart: isFirstStart,
 		Egress: r.egress, SaturationBytesPerSecond: saturationShare * r.config.computePacingRateMin(), Logger: r.config.Logger,
 	})
 	if err != nil || r.group.IsConfirmed() {
 		return err
 	}
-	head := r.feed.getTip().getHead()
+	head := r.feed.GetTip().GetHead()
 	if err := errors.Join(r.directory.removeLossesOfOtherHeads(head, false), r.directory.makeLossesConditional(head.Height)); err != nil {
 		return errors.Join(err, r.group.Close())
 	}
@@ -148,7 +152,7 @@ func (r *replica) openGroup() error {
 
 // recoverLedger replays the blocks after the snapshot, which also rebuilds the undo records.
 func (r *replica) recoverLedger() error {
-	chain := r.directory.chain
+	chain := r.directory.Chain
 	snapshot, err := chain.LoadSnapshot()
 	if err != nil {
 		return err
@@ -158,7 +162,7 @@ func (r *replica) recoverLedger() error {
 	if err != nil {
 		return err
 	}
-	for height := r.state.ledger.Head().Height + 1; height <= r.feed.getTip().getHead().Height; height++ {
+	for height := r.state.ledger.Head().Height + 1; height <= r.feed.GetTip().GetHead().Height; height++ {
 		encoded, err := chain.LoadBlock(height)
 		if err != nil {
 			return err
@@ -174,7 +178,7 @@ func (r *replica) recoverLedger() error {
 }
 
 func (r *replica) findFinalHash(height uint64) (ledger.Hash, bool) {
-	header, err := r.directory.chain.LoadHeader(height)
+	header, err := r.directory.Chain.LoadHeader(height)
 	if err != nil {
 		r.config.Logger.Error("cannot check an anchor", "error", err)
 		return ledger.Hash{}, false

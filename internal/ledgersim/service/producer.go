@@ -4,6 +4,9 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 )
 
 // Producer is one replica of a ledger with its HTTP API. It is safe for concurrent use. Step, Fork, StartSplit
@@ -12,7 +15,7 @@ type Producer struct {
 	*blockProducer
 	replica   *replica
 	indexer   *indexer
-	requests  *requestTracker
+	requests  *httpapi.RequestTracker
 	handler   http.Handler
 	closeOnce sync.Once
 	tasks     sync.WaitGroup
@@ -38,8 +41,8 @@ func (p *Producer) Close() (err error) {
 // startProducer starts the indexer, the HTTP APIs and the replication of opened.
 func startProducer(opened *replica) *Producer {
 	p := &Producer{
-		blockProducer: &blockProducer{opened}, replica: opened, requests: newRequestTracker(),
-		indexer: startIndexer(opened.directory.joinPath(indexDirectoryName), opened.feed, opened.config.Logger),
+		blockProducer: &blockProducer{opened}, replica: opened, requests: httpapi.NewRequestTracker(),
+		indexer: startIndexer(opened.directory.JoinPath(datadir.IndexDirectoryName), opened.feed, opened.config.Logger),
 	}
 	forClients, forReplicas := p.newHandlers()
 	p.handler = forClients

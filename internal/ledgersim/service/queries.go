@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -29,7 +30,7 @@ func (q queryRoutes) getInfo(request *http.Request) (ledger.Info, error) {
 
 func (q queryRoutes) getDetails(*http.Request) (ledgerapi.Details, error) {
 	details := q.genesis
-	head := q.feed.getStreamTips()[0].getHead()
+	head := q.feed.GetStreamTips()[0].GetHead()
 	details.Head = head.Ref()
 	details.SignedHead = ledger.CutSignedHeader(head.Encoded)
 	details.BlockIntervalMs, details.HasAdmin = uint64(q.config.BlockInterval.Milliseconds()), q.config.EnableAdmin
@@ -39,14 +40,14 @@ func (q queryRoutes) getDetails(*http.Request) (ledgerapi.Details, error) {
 func parseAddressParameter(request *http.Request) (ledger.Address, error) {
 	address, err := ledger.ParseAddress(request.PathValue("address"))
 	if err != nil {
-		return address, newBadRequest(err)
+		return address, httpapi.NewBadRequest(err)
 	}
 	return address, nil
 }
 
 // isStored reports whether update is nil, or a block that the store has already although its commit has not returned.
 func (q queryRoutes) isStored(update *uncommittedUpdate) bool {
-	return update == nil || slices.Contains(update.Branch, q.feed.getTip().getHead())
+	return update == nil || slices.Contains(update.Branch, q.feed.GetTip().GetHead())
 }
 
 func (q queryRoutes) getAccount(request *http.Request) (ledger.Account, error) {
@@ -71,13 +72,13 @@ func (q queryRoutes) getCommittedAccount(request *http.Request) (ledger.Account,
 func (q queryRoutes) listSequences(request *http.Request) ([]ledgerapi.AccountSequences, error) {
 	texts := request.URL.Query()["address"]
 	if len(texts) == 0 || len(texts) > ledgerapi.SequenceAddressesMax {
-		return nil, newStatusError(http.StatusBadRequest, "address occurs %d times, expected 1 to %d", len(texts), ledgerapi.SequenceAddressesMax)
+		return nil, httpapi.NewStatusError(http.StatusBadRequest, "address occurs %d times, expected 1 to %d", len(texts), ledgerapi.SequenceAddressesMax)
 	}
 	addresses := make([]ledger.Address, len(texts))
 	for index, text := range texts {
 		var err error
 		if addresses[index], err = ledger.ParseAddress(text); err != nil {
-			return nil, newBadRequest(err)
+			return nil, httpapi.NewBadRequest(err)
 		}
 	}
 	accounts, err := q.readAccounts(request.Context(), addresses)
@@ -111,30 +112,30 @@ func (q queryRoutes) readAccounts(ctx context.Context, addresses []ledger.Addres
 
 func (q queryRoutes) getAccountAt(request *http.Request) (ledger.Account, error) {
 	address, addressErr := parseAddressParameter(request)
-	height, heightErr := parseUintParameter("height", request.PathValue("height"), 0)
+	height, heightErr := httpapi.ParseUintParameter("height", request.PathValue("height"), 0)
 	if err := cmp.Or(addressErr, heightErr); err != nil {
 		return ledger.Account{}, err
 	}
-	q.feed.commitMutex.RLock()
-	defer q.feed.commitMutex.RUnlock()
-	account, err := q.directory.chain.LoadAccountAt(address, height)
+	q.feed.CommitMutex.RLock()
+	defer q.feed.CommitMutex.RUnlock()
+	account, err := q.directory.Chain.LoadAccountAt(address, height)
 	if err != nil {
 		return account, err
 	}
-	header, err := q.directory.chain.LoadHeader(height)
+	header, err := q.directory.Chain.LoadHeader(height)
 	account.BlockHash = header.ComputeHash(q.genesis.ChainID)
 	return account, err
 }
 
 func (q queryRoutes) listTransfers(request *http.Request) (page ledgerapi.TransferPage, err error) {
 	address, addressErr := parseAddressParameter(request)
-	endPosition, cursorErr := parseUintParameter("cursor", request.URL.Query().Get("cursor"), math.MaxUint64)
-	limit, limitErr := parseUintParameter("limit", request.URL.Query().Get("limit"), 0)
+	endPosition, cursorErr := httpapi.ParseUintParameter("cursor", request.URL.Query().Get("cursor"), math.MaxUint64)
+	limit, limitErr := httpapi.ParseUintParameter("limit", request.URL.Query().Get("limit"), 0)
 	if err := cmp.Or(addressErr, cursorErr, limitErr); err != nil {
 		return page, err
 	}
 	if limit > ledgerapi.PageLengthMax {
-		return page, newStatusError(http.StatusBadRequest, "limit is %d, the maximum is %d", limit, ledgerapi.PageLengthMax)
+		return page, httpapi.NewStatusError(http.StatusBadRequest, "limit is %d, the maximum is %d", limit, ledgerapi.PageLengthMax)
 	}
 	err = q.indexer.readIndex(request.Context(), func(index *store.Index, finalHeight uint64) (err error) {
 		page, err = index.LoadTransfers(address, endPosition, int(cmp.Or(limit, defaultTransferPageLength)))
@@ -151,7 +152,7 @@ func (q queryRoutes) listTransfers(request *http.Request) (page ledgerapi.Transf
 func (q queryRoutes) getTransactionStatus(request *http.Request) (ledgerapi.TransactionStatus, error) {
 	status := ledgerapi.TransactionStatus{State: ledgerapi.StatePending}
 	if err := ledger.DecodeHex("transaction id", status.ID[:], []byte(request.PathValue("id"))); err != nil {
-		return status, newBadRequest(err)
+		return status, httpapi.NewBadRequest(err)
 	}
 	isPending, uncommitted, err := readLedger(&q.state, func(current *ledgersim.Ledger) bool { return current.IsPending(status.ID) })
 	if isPending || err != nil || (!q.isStored(uncommitted) && uncommitted.includesTransaction(q.genesis.ChainID, status.ID)) {
@@ -173,13 +174,13 @@ func (q queryRoutes) getTransactionStatus(request *http.Request) (ledgerapi.Tran
 }
 
 func (q queryRoutes) listForks(request *http.Request) ([]ledgerapi.Fork, error) {
-	fromHeight, err := parseUintParameter("from", request.URL.Query().Get("from"), 0)
+	fromHeight, err := httpapi.ParseUintParameter("from", request.URL.Query().Get("from"), 0)
 	if err != nil {
 		return nil, err
 	}
-	q.feed.commitMutex.RLock()
-	defer q.feed.commitMutex.RUnlock()
-	return q.directory.chain.LoadForks(fromHeight, ledgerapi.PageLengthMax)
+	q.feed.CommitMutex.RLock()
+	defer q.feed.CommitMutex.RUnlock()
+	return q.directory.Chain.LoadForks(fromHeight, ledgerapi.PageLengthMax)
 }
 
 func (q queryRoutes) listHolds(request *http.Request) ([]ledgerapi.Hold, error) {
@@ -192,7 +193,7 @@ func (q queryRoutes) listHolds(request *http.Request) ([]ledgerapi.Hold, error) 
 
 func (q queryRoutes) getReplicaStatus(*http.Request) (ledgerapi.ReplicaStatus, error) {
 	status := ledgerapi.ReplicaStatus{
-		Index: q.peers.Index, ReplicaCount: q.peers.CountReplicas(), Height: q.feed.getTip().getHead().Height,
+		Index: q.peers.Index, ReplicaCount: q.peers.CountReplicas(), Height: q.feed.GetTip().GetHead().Height,
 		StartTimeMs: q.startTime.UnixMilli(),
 	}
 	if leadership, _ := q.group.GetLeadership(); leadership != nil {
@@ -205,7 +206,7 @@ func (q queryRoutes) getReplicaStatus(*http.Request) (ledgerapi.ReplicaStatus, e
 
 func (q queryRoutes) getStats(*http.Request) (ledgerapi.Stats, error) {
 	stats := q.stats.computeStats()
-	stats.Height = q.feed.getTip().getHead().Height
+	stats.Height = q.feed.GetTip().GetHead().Height
 	err := q.state.useLedger(func() error {
 		stats.PendingCount, stats.PendingBytes = q.state.ledger.CountPending(), q.state.ledger.CountPendingBytes()
 		return nil
@@ -218,11 +219,11 @@ func (q queryRoutes) serveAttachment(writer http.ResponseWriter, _ *http.Request
 		httpserve.WriteError(writer, http.StatusNotFound, "this ledger has no attachment")
 		return
 	}
-	attachment, err := q.directory.loadAttachment()
+	attachment, err := q.directory.LoadAttachment()
 	if err != nil {
-		writeError(writer, err)
+		httpapi.WriteError(writer, err)
 		return
 	}
-	setBinaryContentType(writer)
+	httpapi.SetBinaryContentType(writer)
 	_, _ = writer.Write(attachment) // It fails only if the client is gone.
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -17,8 +18,8 @@ import (
 )
 
 func TestDetailsDescribeTheGenesis(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	head, custody := f.produceBlocks(1), f.keys[0].Address()
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	head, custody := f.ProduceBlocks(1), f.Keys[0].Address()
 	details := require.Value(f.Client.GetDetails(t.Context()))
 	if details.Head != head || details.BlockIntervalMs != 3000 || !details.HasFaucet || details.HasAdmin ||
 		!slices.Equal(details.PriorityAccounts, []ledger.Address{custody}) || details.GenesisAuthorities[custody] == nil {
@@ -30,28 +31,28 @@ func TestDetailsDescribeTheGenesis(t *testing.T) {
 }
 
 func TestTransactionStatusAdvancesAndSurvivesIndexLoss(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	payment := f.signPayments(1)[0]
-	f.expectStatus(payment, ledgerapi.StateUnknown, 0)
-	f.submitTransactions(f.Client, payment)
-	f.expectStatus(payment, ledgerapi.StatePending, 0)
-	f.produceBlocks(2)
-	f.expectStatus(payment, ledgerapi.StateIncluded, 1)
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	payment := f.SignPayments(1)[0]
+	f.ExpectStatus(payment, ledgerapi.StateUnknown, 0)
+	f.SubmitTransactions(f.Client, payment)
+	f.ExpectStatus(payment, ledgerapi.StatePending, 0)
+	f.ProduceBlocks(2)
+	f.ExpectStatus(payment, ledgerapi.StateIncluded, 1)
 	require.Value(f.Fork(2, ledgerapi.ForkReorder))
-	f.expectStatus(payment, ledgerapi.StateFinal, 1)
+	f.ExpectStatus(payment, ledgerapi.StateFinal, 1)
 
-	require.NoError(f.t, errors.Join(f.Close(), os.RemoveAll(filepath.Join(f.directory, "index"))))
-	f.restartServer()
-	f.expectStatus(payment, ledgerapi.StateFinal, 1)
+	require.NoError(f.T, errors.Join(f.Close(), os.RemoveAll(filepath.Join(f.Directory, "index"))))
+	f.RestartServer()
+	f.ExpectStatus(payment, ledgerapi.StateFinal, 1)
 }
 
 func TestForkRemovesOrphanFromEveryQuery(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	custody := f.keys[0].Address()
-	operations := append(ledgertest.NewTransfers(1, recipient, 5),
-		ledger.Operation{Authority: ledgertest.NewAuthority(2, f.keys...)})
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	custody := f.Keys[0].Address()
+	operations := append(ledgertest.NewTransfers(1, servicetest.Recipient, 5),
+		ledger.Operation{Authority: ledgertest.NewAuthority(2, f.Keys...)})
 	orphan := ledger.SignTransaction(ledgertest.ChainID,
-		ledger.Transaction{Sender: custody, Anchor: f.produceBlocks(1), Operations: operations}, f.keys[0])
+		ledger.Transaction{Sender: custody, Anchor: f.ProduceBlocks(1), Operations: operations}, f.Keys[0])
 	expectCustodyAt := func(height, spent, threshold uint64) {
 		t.Helper()
 		account := require.Value(f.Client.GetAccountAt(t.Context(), custody, height))
@@ -62,19 +63,19 @@ func TestForkRemovesOrphanFromEveryQuery(t *testing.T) {
 			t.Errorf("custody at height %d is %+v, expected %d spent and threshold %d", height, account, spent, threshold)
 		}
 	}
-	f.submitTransactions(f.Client, orphan)
-	f.produceBlocks(1)
-	f.expectStatus(orphan, ledgerapi.StateIncluded, 2)
+	f.SubmitTransactions(f.Client, orphan)
+	f.ProduceBlocks(1)
+	f.ExpectStatus(orphan, ledgerapi.StateIncluded, 2)
 	expectCustodyAt(1, 0, 1)
 	expectCustodyAt(2, 5, 2)
 
 	require.Value(f.Fork(2, ledgerapi.ForkReorder))
-	f.expectStatus(orphan, ledgerapi.StateUnknown, 0)
+	f.ExpectStatus(orphan, ledgerapi.StateUnknown, 0)
 	expectCustodyAt(2, 0, 1)
-	if page := require.Value(f.Client.ListTransfers(t.Context(), recipient, "", 0)); len(page.Transfers) != 0 {
+	if page := require.Value(f.Client.ListTransfers(t.Context(), servicetest.Recipient, "", 0)); len(page.Transfers) != 0 {
 		t.Errorf("the recipient still has transfers %+v", page.Transfers)
 	}
-	if require.Value(f.Client.GetAccount(t.Context(), recipient)).Exists {
+	if require.Value(f.Client.GetAccount(t.Context(), servicetest.Recipient)).Exists {
 		t.Error("the recipient's account still exists")
 	}
 	if _, err := f.Client.GetAccountAt(t.Context(), custody, 4); !errors.Is(err, ledgerhttp.ErrNotFound) {
@@ -83,13 +84,13 @@ func TestForkRemovesOrphanFromEveryQuery(t *testing.T) {
 }
 
 func TestTransferPagesListEachTransferOnceNewestFirst(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	payments := f.signPayments(12)
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	payments := f.SignPayments(12)
 	for block := range slices.Chunk(payments, 3) {
-		f.submitTransactions(f.Client, block...)
-		f.produceBlocks(1)
+		f.SubmitTransactions(f.Client, block...)
+		f.ProduceBlocks(1)
 	}
-	for _, address := range []ledger.Address{f.keys[0].Address(), recipient} {
+	for _, address := range []ledger.Address{f.Keys[0].Address(), servicetest.Recipient} {
 		var transfers []ledgerapi.Transfer
 		var page ledgerapi.TransferPage
 		for range 3 {
@@ -110,11 +111,11 @@ func TestTransferPagesListEachTransferOnceNewestFirst(t *testing.T) {
 }
 
 func TestReplicaStatusHasTheTimeOfTheLastStart(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
+	f := servicetest.NewFixture(t, 2, service.Config{})
 	earliestMs := time.Now().UnixMilli()
-	f.restartServer()
+	f.RestartServer()
 	latestMs := time.Now().UnixMilli()
-	f.produceBlocks(1)
+	f.ProduceBlocks(1)
 	if actual := require.Value(f.Client.GetReplicaStatus(t.Context())).StartTimeMs; actual < earliestMs || actual > latestMs {
 		t.Errorf("StartTimeMs is %d, expected %d to %d", actual, earliestMs, latestMs)
 	}

@@ -14,7 +14,7 @@ func TestRebootWhileAReplicaIsDownStopsThreeReplicasButNotFive(t *testing.T) {
 			const downIndex, rebootedIndex = 0, 1
 			f := startReplicas(t, replicaCount, service.Config{})
 			f.waitForRoles()
-			f.produceBlocks(3)
+			f.ProduceBlocks(3)
 			f.Stop(downIndex, rebootedIndex)
 			f.Reboot(rebootedIndex)
 			f.Start(rebootedIndex)
@@ -25,7 +25,7 @@ func TestRebootWhileAReplicaIsDownStopsThreeReplicasButNotFive(t *testing.T) {
 				running = f.indexes
 			}
 			f.useReplica(f.WaitForLeader(running...))
-			require.Equal(t, 4, f.produceBlocks(1).Height)
+			require.Equal(t, 4, f.ProduceBlocks(1).Height)
 		})
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -55,25 +57,26 @@ type Recovery struct {
 // The caller guarantees that all replicas are stopped, and that the absent ones return only with empty directories.
 func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	r := &replica{config: Config{WatermarkDirectory: options.WatermarkDirectory}}
-	loaded, err := loadManifest(directory, false)
+	loaded, err := datadir.LoadManifest(directory, false)
 	if err != nil {
 		return Recovery{}, err
 	}
 	r.genesis = loaded.Genesis
-	if r.directory, err = lockDataDirectory(directory); err != nil {
+	r.directory = new(replicaDirectory)
+	if r.directory.Directory, err = datadir.Lock(directory); err != nil {
 		return Recovery{}, err
 	}
 	defer func() { err = errors.Join(err, r.directory.Close()) }()
-	if err := r.directory.openChain(func(error) {}); err != nil { // The failed read returns the error.
+	if err := r.directory.OpenChain(func(error) {}); err != nil { // The failed read returns the error.
 		return Recovery{}, err
 	}
 	if err := r.directory.clearCorruptionMarker(); err != nil {
 		return Recovery{}, err
 	}
-	if r.feed, err = loadFeed(r.directory.chain, r.genesis.ChainID); err != nil {
+	if r.feed, err = feed.Load(r.directory.Chain, r.genesis.ChainID); err != nil {
 		return Recovery{}, err
 	}
-	log, err := store.OpenRaftLog(vfs.Default, r.directory.joinPath(raftDirectoryName))
+	log, err := store.OpenRaftLog(vfs.Default, r.directory.JoinPath(datadir.RaftDirectoryName))
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -82,9 +85,9 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	if err != nil {
 		return Recovery{}, err
 	}
-	loss := acceptedLoss{TimestampMsMax: uint64(time.Now().UnixMilli()), HeadHeight: tip.getHead().Height, IsUnconditional: options.AbandonsLostBlocks}
-	loss.HeadHash, loss.KeptBranchMin = tip.getHead().Hash, r.directory.selectKeptBranchMin(tip.getHead().Branch)
-	lost, err := LoadSignedHeads(r.directory.joinPath(lostHeadsFileName))
+	loss := acceptedLoss{TimestampMsMax: uint64(time.Now().UnixMilli()), HeadHeight: tip.GetHead().Height, IsUnconditional: options.AbandonsLostBlocks}
+	loss.HeadHash, loss.KeptBranchMin = tip.GetHead().Hash, r.directory.selectKeptBranchMin(tip.GetHead().Branch)
+	lost, err := LoadSignedHeads(r.directory.JoinPath(datadir.LostHeadsFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Recovery{}, err
 	}
@@ -98,20 +101,20 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	if err := r.checkRecovery(tip, forks, options); err != nil {
 		return Recovery{}, err
 	}
-	term, err := r.confirmLog(log, tip.getHead(), options)
+	term, err := r.confirmLog(log, tip.GetHead(), options)
 	if err == nil && (options.AcceptsLoss || options.AbandonsLostBlocks) {
 		err = r.directory.addAcceptedLosses(loss)
 	}
 	if err != nil {
 		return Recovery{}, err
 	}
-	return Recovery{Head: tip.getHead().Ref(), Term: term}, os.RemoveAll(r.directory.joinPath(lostHeadsFileName))
+	return Recovery{Head: tip.GetHead().Ref(), Term: term}, os.RemoveAll(r.directory.JoinPath(datadir.LostHeadsFileName))
 }
 
 // loadLoggedTip returns the tip that the chain has once the rest of log is applied, and the forks in that rest.
-func (r *replica) loadLoggedTip(log *store.RaftLog) (_ chainTip, forks []ledgerapi.Fork, _ error) {
-	tip := r.feed.getTip()
-	applied, err := r.directory.chain.LoadPosition()
+func (r *replica) loadLoggedTip(log *store.RaftLog) (_ feed.Tip, forks []ledgerapi.Fork, _ error) {
+	tip := r.feed.GetTip()
+	applied, err := r.directory.Chain.LoadPosition()
 	if err != nil || !log.HasEntry(applied) {
 		return tip, nil, err
 	}
@@ -144,15 +147,15 @@ func (r *replica) loadLoggedTip(log *store.RaftLog) (_ chainTip, forks []ledgera
 	return tip, forks, err
 }
 
-func (r *replica) checkRecovery(tip chainTip, loggedForks []ledgerapi.Fork, options RecoverOptions) error {
-	if height := tip.getHead().Height; height < options.HeightMin {
-		return fmt.Errorf("%w: a node has block %d, and the chain ends at %d", errLostBlocks, options.HeightMin, height)
+func (r *replica) checkRecovery(tip feed.Tip, loggedForks []ledgerapi.Fork, options RecoverOptions) error {
+	if height := tip.GetHead().Height; height < options.HeightMin {
+		return fmt.Errorf("%w: a node has block %d, and the chain ends at %d", feed.ErrLostBlocks, options.HeightMin, height)
 	}
 	blocks := slices.Clone(options.NodeBlocks)
 	for _, heads := range options.Heads {
 		headers, err := heads.Verify(r.genesis.ChainID, r.genesis.ProducerKey)
 		if err == nil {
-			err = r.feed.checkHeads(tip, headers)
+			err = r.feed.CheckHeads(tip, headers)
 		}
 		if err != nil {
 			return err
@@ -171,12 +174,12 @@ func (r *replica) checkRecovery(tip chainTip, loggedForks []ledgerapi.Fork, opti
 }
 
 // checkNodeBlock requires that block is on the chain that ends with tip, or that a fork or a split explains the difference.
-func (r *replica) checkNodeBlock(tip chainTip, loggedForks []ledgerapi.Fork, block NodeBlock) error {
-	own, err := r.feed.loadHeader(tip, block.Height)
+func (r *replica) checkNodeBlock(tip feed.Tip, loggedForks []ledgerapi.Fork, block NodeBlock) error {
+	own, err := r.feed.LoadHeader(tip, block.Height)
 	if err != nil || own.ComputeHash(r.genesis.ChainID) == block.Hash {
 		return err
 	}
-	forks, err := r.directory.chain.LoadForks(block.HeadHeight+1, ledger.FinalityDepth)
+	forks, err := r.directory.Chain.LoadForks(block.HeadHeight+1, ledger.FinalityDepth)
 	if err != nil {
 		return err
 	}
@@ -187,7 +190,7 @@ func (r *replica) checkNodeBlock(tip chainTip, loggedForks []ledgerapi.Fork, blo
 	if block.Height+ledger.FinalityDepth > block.HeadHeight && (isOrphaned || own.TimestampMs == block.TimestampMs) {
 		return nil
 	}
-	return fmt.Errorf("%w: a node has another block %d, with hash %s", errLostBlocks, block.Height, block.Hash)
+	return fmt.Errorf("%w: a node has another block %d, with hash %s", feed.ErrLostBlocks, block.Height, block.Hash)
 }
 
 func (r *replica) confirmLog(log *store.RaftLog, head *ledgersim.Block, options RecoverOptions) (term uint64, err error) {

@@ -96,7 +96,7 @@ func runCopyBesideOriginal(t *testing.T) (original string, recoverCopyAfterReboo
 	})
 	extendRecoveredLedger(t, copied, t.TempDir(), 10)
 	server := ledgertest.Open(t, original, config)
-	require.Value(server.StepAtTime(time.Now().Add(time.Millisecond)))
+	require.Value(server.StepAtTime(uint64(time.Now().Add(time.Millisecond).UnixMilli())))
 	require.NoError(t, server.Close())
 	return original, func(fileTime time.Time) (watermarkDirectory string) {
 		watermarkDirectory = t.TempDir()

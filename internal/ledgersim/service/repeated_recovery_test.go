@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -37,7 +38,7 @@ func recoverTwice(t *testing.T, clockOffset, blockTimeOffset time.Duration, seco
 	})
 	f.Start(f.indexes...)
 	f.waitForRoles()
-	require.Value(f.StepAtTime(time.Now().Add(blockTimeOffset)))
+	require.Value(f.StepAtTime(uint64(time.Now().Add(blockTimeOffset).UnixMilli())))
 	f.extendAndStop(f.indexes...)
 	copy(f.Directories, backups)
 	recoverReplicas(secondIndexes)
@@ -52,7 +53,7 @@ func (f *replicaFixture) waitForExit(indexes ...int) (int, error) {
 	for _, index := range indexes {
 		server := f.Servers[index]
 		go func() {
-			if results[index] = server.Run(f.t.Context()); results[index] != nil {
+			if results[index] = server.Run(f.T.Context()); results[index] != nil {
 				exitedIndexes <- index
 			}
 		}()
@@ -60,17 +61,17 @@ func (f *replicaFixture) waitForExit(indexes ...int) (int, error) {
 	select {
 	case index := <-exitedIndexes:
 		return index, results[index]
-	case <-time.After(hangTimeout):
-		f.t.Fatalf("no replica exited within %s", hangTimeout)
+	case <-time.After(servicetest.HangTimeout):
+		f.T.Fatalf("no replica exited within %s", servicetest.HangTimeout)
 		return -1, nil
 	}
 }
 
 func (f *replicaFixture) expectDivergence(expectedIndex int) {
-	f.t.Helper()
+	f.T.Helper()
 	index, err := f.waitForExit(f.indexes...)
-	require.Equal(f.t, expectedIndex, index)
-	require.ErrorContains(f.t, err, "lacks this directory's published Raft entry")
+	require.Equal(f.T, expectedIndex, index)
+	require.ErrorContains(f.T, err, "lacks this directory's published Raft entry")
 }
 
 func TestReplicaOfAnEarlierRecoveryWithAClockAheadExitsBesideALeader(t *testing.T) {
@@ -146,7 +147,7 @@ func TestWatermarkOfALaterRecoveryWithAClockAheadRevokesAFormerMachine(t *testin
 
 func (f *replicaFixture) waitForRevocation(index int) {
 	path := require.Value(filepath.Glob(filepath.Join(f.WatermarkDirectories[index], fmt.Sprintf("*-%d.watermark", index))))[0]
-	waittest.WaitUntil(f.t, fmt.Sprintf("replica %d has lost its confirmation", index), func() bool {
+	waittest.WaitUntil(f.T, fmt.Sprintf("replica %d has lost its confirmation", index), func() bool {
 		return bytes.Contains(require.Value(os.ReadFile(path)), []byte(`"replica_count":0`))
 	})
 }
@@ -203,7 +204,7 @@ func TestRecoveryWithACorrectClockKeepsTheBranchNumber(t *testing.T) {
 func TestNodeCanStopReplicasThatWereRestoredToARecoveryWithAClockAhead(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{BlockInterval: time.Hour})
 	f.waitForRoles()
-	f.produceBlocks(1)
+	f.ProduceBlocks(1)
 	for _, server := range f.Servers {
 		require.Value(server.Client.ListForks(t.Context())) // It waits until the replica has the block.
 	}
@@ -222,8 +223,8 @@ func TestNodeCanStopReplicasThatWereRestoredToARecoveryWithAClockAhead(t *testin
 	f.Start(f.indexes...)
 	f.waitForRoles()
 	require.Equal(t, true, f.BeginHeadCheck(t.Context()))
-	f.produceBlocks(3)
-	lost := f.fetchHeads(2, 3, 4)
+	f.ProduceBlocks(3)
+	lost := f.FetchHeads(2, 3, 4)
 	f.Stop(f.indexes...)
 	f.Reboot(f.indexes...)
 	copy(f.Directories, backups)

@@ -2,25 +2,20 @@ package service
 
 import (
 	"context"
-	"errors"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
-
-var errNotLeader = errors.New("this replica is not the leader; retry")
-
-// isLeadershipError reports whether err is cured by an election or by asking another replica.
-func isLeadershipError(err error) bool {
-	return errors.Is(err, errNotLeader) || errors.Is(err, replication.ErrNoLeader) ||
-		errors.Is(err, replication.ErrLeadershipEnded)
-}
 
 // replica is one Raft member's copy of the ledger, on disk and in memory. It makes no blocks and serves no client.
 type replica struct {
@@ -29,15 +24,15 @@ type replica struct {
 	genesis     ledgerapi.Details
 	producerKey *ledger.PrivateKey
 	faucetKey   *ledger.PrivateKey
-	directory   *dataDirectory
-	feed        *feed
+	directory   *replicaDirectory
+	feed        *feed.Feed
 	peers       *replication.Peers
 	group       *replication.Group
 	egress      *egress.Scheduler
-	timings     *blockTimings
+	timings     *feed.Timings
 	signers     *signerKeys
-	credentials *credentialChecker
-	encoder     *blockEncoder
+	credentials *httpapi.CredentialChecker
+	encoder     *blockserver.Encoder
 	stats       statsRecorder
 	state       ledgerState
 	// chainLifetime ends when a read of the stored chain finds corrupt data.
@@ -47,6 +42,15 @@ type replica struct {
 	headCheckMutex sync.Mutex
 	// snapshots is guarded by state.chainMutex.
 	snapshots snapshotWriter
+}
+
+// replicaDirectory adds the files that only a replica has.
+type replicaDirectory struct {
+	*datadir.Directory
+	// lossesMutex serializes the changes of datadir.AcceptedLossesFileName.
+	lossesMutex sync.Mutex
+	// cachedLosses is that file's content, for block production. No timeout would end a leader's hung read.
+	cachedLosses atomic.Pointer[[]acceptedLoss]
 }
 
 // reportPanic ends a local Leadership, and with it every replica's block streams, so that the senders resubmit.

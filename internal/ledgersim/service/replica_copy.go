@@ -9,10 +9,13 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -30,7 +33,7 @@ const (
 )
 
 // copyHeadFormat holds the height, branch and hash of a block. A replica that requests a copy sends one for each block
-// of its chainTip, or none if it is empty or of an earlier release.
+// of its feed.Tip, or none if it is empty or of an earlier release.
 const copyHeadFormat = "%d-%d-%s"
 
 // constantFiles is what Init wrote beside the chain and the producer key.
@@ -98,47 +101,47 @@ func (r *replica) copyDirectoryFrom(ctx context.Context, index int, files consta
 	if len(files.FaucetSeed) == len(ledger.Seed{}) {
 		options.FaucetKey = ledger.NewPrivateKey(ledger.Seed(files.FaucetSeed))
 	}
-	if err := errors.Join(r.directory.saveOptions(options), r.directory.saveFile(instanceFileName, files.InstanceID)); err != nil {
+	if err := errors.Join(r.directory.saveOptions(options), r.directory.SaveFile(datadir.InstanceFileName, files.InstanceID)); err != nil {
 		return err
 	}
 	if files.IsDevelopment {
-		err = r.directory.saveFile(developmentFileName, nil)
+		err = r.directory.SaveFile(datadir.DevelopmentFileName, nil)
 	}
 	if err := errors.Join(err, r.copyAcceptedLosses(ctx, index)); err != nil {
 		return err
 	}
 	// A chain that exists already may be ahead of the other replica's, and catches up like any other.
-	_, err = r.directory.chain.LoadHeadHeight()
+	_, err = r.directory.Chain.LoadHeadHeight()
 	if errors.Is(err, store.ErrNotFound) {
-		err = r.peers.Fetch(ctx, index, chainCopyPath, r.directory.chain.Import)
+		err = r.peers.Fetch(ctx, index, chainCopyPath, r.directory.Chain.Import)
 	}
 	if err != nil {
 		return err
 	}
-	return r.directory.saveManifest(files.Genesis, false)
+	return r.directory.SaveManifest(files.Genesis, false)
 }
 
 func (r *replica) getConstantFiles(*http.Request) (files constantFiles, err error) {
-	files.Genesis, files.IsDevelopment = r.genesis, r.directory.hasEntry(developmentFileName)
+	files.Genesis, files.IsDevelopment = r.genesis, r.directory.HasEntry(datadir.DevelopmentFileName)
 	if r.faucetKey != nil {
 		seed := r.faucetKey.Seed()
 		files.FaucetSeed = seed[:]
 	}
 	files.InstanceID, err = r.directory.loadInstanceID()
 	if err == nil && r.genesis.HasAttachment {
-		files.Attachment, err = r.directory.loadAttachment()
+		files.Attachment, err = r.directory.LoadAttachment()
 	}
 	return files, err
 }
 
 // serveChainCopy exports the chain from a height on, if the requester's block below it is on this chain.
-func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Request, group *replication.Group) {
-	fromHeight, err := parseUintParameter("from", request.URL.Query().Get("from"), 0)
+func (r *replica) serveChainCopy(writer http.ResponseWriter, request *http.Request, downloads *httpserve.Budget) {
+	fromHeight, err := httpapi.ParseUintParameter("from", request.URL.Query().Get("from"), 0)
 	if err == nil && fromHeight > 0 {
 		var parent ledger.Header
-		parent, err = r.feed.chain.LoadHeader(fromHeight - 1)
-		if err == nil && parent.ComputeHash(r.feed.chainID).String() != request.URL.Query().Get("parent") {
-			err = newStatusError(http.StatusConflict, "the replicas have different final blocks at height %d, "+
+		parent, err = r.feed.Chain.LoadHeader(fromHeight - 1)
+		if err == nil && parent.ComputeHash(r.feed.ChainID).String() != request.URL.Query().Get("parent") {
+			err = httpapi.NewStatusError(http.StatusConflict, "the replicas have different final blocks at height %d, "+
 				"so one directory belongs to another ledger", parent.Height)
 		}
 	}
@@ -148,26 +151,26 @@ func (r blockRoutes) serveChainCopy(writer http.ResponseWriter, request *http.Re
 		}
 	}
 	if err != nil {
-		writeError(writer, err)
+		httpapi.WriteError(writer, err)
 		return
 	}
 	// After a failure the export lacks its last record, so the requester discards it.
-	_ = r.downloads[egress.ClassListed].WriteDownload(writer, "", 0, func(output io.Writer) error {
-		return r.feed.chain.Export(chainCopyWriter{output, http.NewResponseController(writer).Flush, r.egress, group.GetLeadership}, fromHeight)
+	_ = downloads.WriteDownload(writer, "", 0, func(output io.Writer) error {
+		return r.feed.Chain.Export(chainCopyWriter{output, http.NewResponseController(writer).Flush, r.egress, r.group.GetLeadership}, fromHeight)
 	})
 }
 
 // checkCopyHead refuses a requester whose block was abandoned by a recovery. A fork raises the branch number of a height, and
 // a recovery reuses the numbers. So the requester's records of that block, or of an orphan that it replaced, would be valid after the copy.
-func (r blockRoutes) checkCopyHead(head string) error {
+func (r *replica) checkCopyHead(head string) error {
 	var height, branch uint64
 	var hash string
 	if _, err := fmt.Sscanf(head, copyHeadFormat, &height, &branch, &hash); err != nil {
-		return newBadRequest(err)
+		return httpapi.NewBadRequest(err)
 	}
-	own, err := r.feed.chain.LoadHeader(height)
-	if err == nil && own.Branch <= branch && own.ComputeHash(r.feed.chainID).String() != hash {
-		return newStatusError(http.StatusConflict, "the replicas have different blocks at height %d without a fork; "+
+	own, err := r.feed.Chain.LoadHeader(height)
+	if err == nil && own.Branch <= branch && own.ComputeHash(r.feed.ChainID).String() != hash {
+		return httpapi.NewStatusError(http.StatusConflict, "the replicas have different blocks at height %d without a fork; "+
 			"start the one whose blocks were abandoned with producer.key alone", height)
 	}
 	return err

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -36,7 +38,7 @@ func (r *replica) reportOwnHeads() {
 	if cause := context.Cause(lifetime); errors.Is(cause, consensus.ErrDiverged) || errors.Is(cause, errReplayFailed) {
 		r.showOwnHeads(context.Background())
 		r.peers.Close()
-	} else if errors.Is(cause, errLostBlocks) {
+	} else if errors.Is(cause, feed.ErrLostBlocks) {
 		r.broadcastLostHeads()
 		r.peers.Close()
 	}
@@ -44,8 +46,8 @@ func (r *replica) reportOwnHeads() {
 
 // showOwnHeads is showHeadsToLeader for the newest signed headers.
 func (r *replica) showOwnHeads(ctx context.Context) (isChecked bool) {
-	tip := r.feed.getTip()
-	heads, err := r.feed.loadHeads(tip, tip.getHead().Height)
+	tip := r.feed.GetTip()
+	heads, err := r.feed.LoadHeads(tip, tip.GetHead().Height)
 	if err != nil {
 		r.config.Logger.Warn("cannot load the signed heads for the leader", "error", err)
 		return false
@@ -63,7 +65,7 @@ func (r *replica) showHeadsToLeader(ctx context.Context, heads ledgerapi.SignedH
 	for _, index := range r.peers.ListOtherIndexes() {
 		requests.Go(func() {
 			defer cancel()
-			for !r.sendHeads(ctx, index, headsPath, body) {
+			for !r.sendHeads(ctx, index, httpapi.HeadsPath, body) {
 				if !wait.Sleep(ctx, ownHeadsRetryDelay) {
 					return
 				}
@@ -75,12 +77,12 @@ func (r *replica) showHeadsToLeader(ctx context.Context, heads ledgerapi.SignedH
 	return hasVerdict.Load()
 }
 
-// sendHeads reports whether the replica at index has checked the ledgerapi.SignedHeads in body. At headsPath, only a leader does.
+// sendHeads reports whether the replica at index has checked the ledgerapi.SignedHeads in body. At httpapi.HeadsPath, only a leader does.
 func (r *replica) sendHeads(ctx context.Context, index int, path string, body []byte) bool {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.peers.GetURL(index).String()+path, bytes.NewReader(body))
 	if err != nil {
 		return false
 	}
-	response, err := fetchResponse(r.peers, request)
-	return err == nil && (response.statusCode == http.StatusOK || response.statusCode == http.StatusConflict)
+	response, err := httpapi.FetchResponse(r.peers, request)
+	return err == nil && (response.StatusCode == http.StatusOK || response.StatusCode == http.StatusConflict)
 }

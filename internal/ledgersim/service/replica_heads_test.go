@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -18,9 +19,9 @@ import (
 // extendAndStop adds four blocks on the running replicas at indexes, and stops them.
 func (f *replicaFixture) extendAndStop(indexes ...int) {
 	f.useReplica(f.WaitForLeader(indexes...))
-	f.produceBlocks(4)
+	f.ProduceBlocks(4)
 	for _, index := range indexes {
-		require.Value(f.Servers[index].Client.ListForks(f.t.Context())) // It waits until the replica has the blocks.
+		require.Value(f.Servers[index].Client.ListForks(f.T.Context())) // It waits until the replica has the blocks.
 	}
 	f.Stop(indexes...)
 }
@@ -71,8 +72,8 @@ func startOutdatedReplicas(t *testing.T, replicaCount int) (_ *replicaFixture, l
 	backups := []string{copyDirectory(t, f.Directories[0]), copyDirectory(t, f.Directories[1]), copyDirectory(t, f.Directories[2])}
 	f.Start(f.indexes...)
 	f.waitForRoles()
-	f.produceBlocks(4)
-	lost = f.fetchHeads(6, 7, 8)
+	f.ProduceBlocks(4)
+	lost = f.FetchHeads(6, 7, 8)
 	f.Stop(f.indexes...)
 	copy(f.Directories, backups)
 	f.Reboot(0, 1, 2)
@@ -134,7 +135,7 @@ func TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock(t *testing.T
 	f, _, newLeader := startFollowersThatMissedLostHeads(t)
 	t.Log("if no block follows, LEDGER-130 no longer shows; make this a regression test, and remove its row from README.md")
 	f.useReplica(newLeader)
-	require.Equal(t, 5, f.produceBlocks(1).Height)
+	require.Equal(t, 5, f.ProduceBlocks(1).Height)
 	t.Log("expected failure LEDGER-130: final block 5 was replaced")
 }
 
@@ -169,7 +170,7 @@ func TestFollowerStopsALeaderOfAnEqualTermThatLacksItsFinalBlocks(t *testing.T) 
 
 func TestReplicaThatCannotReplayABlockStopsALeaderOfAnEqualTerm(t *testing.T) {
 	f := startBranchWithEqualTerm(t)
-	f.produceBlocks(8)
+	f.ProduceBlocks(8)
 	waittest.WaitUntil(t, "the leader has stored lost-heads.json", func() bool {
 		f.Start(2) // The request at an exit has a timeout, so the replica is restarted as by systemd.
 		_, _ = f.waitForExit(f.indexes...)
@@ -180,7 +181,7 @@ func TestReplicaThatCannotReplayABlockStopsALeaderOfAnEqualTerm(t *testing.T) {
 
 func TestRecoveryRefusesLoggedBlocksOfAnotherBranch(t *testing.T) {
 	f := startBranchWithEqualTerm(t)
-	f.produceBlocks(8)
+	f.ProduceBlocks(8)
 	f.Stop(0, 1)
 	logDirectory := filepath.Join(f.Directories[2], "raft")
 	require.NoError(t, os.RemoveAll(logDirectory))
@@ -200,8 +201,8 @@ func TestRecoveryRefusesLoggedBlocksOfAnotherBranch(t *testing.T) {
 
 func TestBlockProductionDoesNotReadTheAcceptedLosses(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 2, service.Config{EnableAdmin: true})
-	path := filepath.Join(f.directory, "accepted-losses.json")
+	f := servicetest.NewFixture(t, 2, service.Config{EnableAdmin: true})
+	path := filepath.Join(f.Directory, "accepted-losses.json")
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
 	_, err := f.Client.Step(t.Context())
 	require.NoError(t, require.Value(os.OpenFile(path, os.O_RDWR, 0)).Close()) // It ends a blocked read.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -19,7 +20,7 @@ import (
 
 // replicaFixture is a replicated ledger. The Server of its fixture is the one that useReplica selected.
 type replicaFixture struct {
-	*fixture
+	*servicetest.Fixture
 	*ledgertest.ReplicaSet
 	indexes []int
 }
@@ -33,9 +34,9 @@ func startReplicas(t *testing.T, count int, config service.Config) *replicaFixtu
 // election must not compete with the replicas of all parallel tests.
 func startReplicasSerially(t *testing.T, count int, config service.Config) *replicaFixture {
 	config.EnableAdmin, config.IsManual = true, config.BlockInterval == 0
-	single := newFixture(t, 3, config)
+	single := servicetest.NewFixture(t, 3, config)
 	require.NoError(t, single.Close())
-	f := &replicaFixture{single, ledgertest.NewReplicaSet(t, single.directory, count, config), []int{0, 1, 2, 3, 4}[:count]}
+	f := &replicaFixture{single, ledgertest.NewReplicaSet(t, single.Directory, count, config), []int{0, 1, 2, 3, 4}[:count]}
 	f.Start(f.indexes...)
 	return f
 }
@@ -50,18 +51,18 @@ func (f *replicaFixture) waitForRoles() (leader int, followers []int) {
 }
 
 func (f *replicaFixture) expectHead(expected ledger.BlockRef, indexes ...int) {
-	f.t.Helper()
+	f.T.Helper()
 	for _, index := range indexes {
-		require.Equal(f.t, expected, require.Value(f.Servers[index].Client.GetInfo(f.t.Context())).Head)
+		require.Equal(f.T, expected, require.Value(f.Servers[index].Client.GetInfo(f.T.Context())).Head)
 	}
 }
 
 // expectNoService also covers an election, because a request waits for one.
 func (f *replicaFixture) expectNoService(indexes ...int) {
-	f.t.Helper()
+	f.T.Helper()
 	for _, index := range indexes {
-		_, err := f.Servers[index].Client.GetInfo(f.t.Context())
-		expectStatusCode(f.t, err, http.StatusServiceUnavailable)
+		_, err := f.Servers[index].Client.GetInfo(f.T.Context())
+		servicetest.ExpectStatusCode(f.T, err, http.StatusServiceUnavailable)
 	}
 }
 
@@ -83,18 +84,18 @@ func TestFollowerServesEveryCallAndReadsItsOwnWrites(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	_, followers := f.waitForRoles()
 	f.useReplica(followers[0])
-	payment := f.signPayments(1)[0]
-	f.submitTransactions(f.Client, payment)
+	payment := f.SignPayments(1)[0]
+	f.SubmitTransactions(f.Client, payment)
 	require.NoError(t, f.Client.SetHold(t.Context(), payment.Transaction.Sender, true))
 	f.expectHead(require.Value(f.Client.Step(t.Context())), followers[0])
-	f.expectStatus(payment, ledgerapi.StatePending, 0)
+	f.ExpectStatus(payment, ledgerapi.StatePending, 0)
 	require.NoError(t, f.Client.SetHold(t.Context(), payment.Transaction.Sender, false))
-	require.Equal(t, ledger.SubmitAccepted, require.Value(f.Client.RequestFunds(t.Context(), recipient)).Code)
+	require.Equal(t, ledger.SubmitAccepted, require.Value(f.Client.RequestFunds(t.Context(), servicetest.Recipient)).Code)
 	fork := require.Value(f.Client.Fork(t.Context(), 1, ledgerapi.ForkReorder))
 	require.Equal(t, []ledgerapi.Fork{fork}, require.Value(f.Client.ListForks(t.Context())))
 	require.Equal(t, 1, len(require.Value(f.Client.ListHolds(t.Context()))))
 	require.Equal(t, 1, require.Value(f.Client.GetAccountAt(t.Context(), payment.Transaction.Sender, 2)).Sequences[0])
-	require.Equal(t, 2, len(require.Value(f.Client.ListTransfers(t.Context(), recipient, "", 0)).Transfers))
+	require.Equal(t, 2, len(require.Value(f.Client.ListTransfers(t.Context(), servicetest.Recipient, "", 0)).Transfers))
 	require.Equal(t, "attached", string(require.Value(f.Servers[2].Client.GetAttachment(t.Context()))))
 	for _, path := range []string{"/replica/files", "/raft/status", "/v1/admin/../../replica/files", "/v1/admin/%2e%2e/%2e%2e/replica/files"} {
 		response := require.Value(http.Get(f.URL + path)) //nolint:bodyclose // The next line closes it.
@@ -107,19 +108,19 @@ func TestDestroyedLeadersAreReplacedAndNothingPublishedIsLost(t *testing.T) {
 	for _, count := range []int{3, 5} {
 		t.Run(fmt.Sprint(count, " replicas"), func(t *testing.T) {
 			f := startReplicas(t, count, service.Config{})
-			for round, payment := range f.signPayments(2) {
+			for round, payment := range f.SignPayments(2) {
 				leader, followers := f.waitForRoles()
-				f.submitTransactions(f.Client, payment)
-				published := f.produceBlocks(3)
+				f.SubmitTransactions(f.Client, payment)
+				published := f.ProduceBlocks(3)
 				survivors := followers[:count/2+1]
 				destroyed := append([]int{leader}, followers[count/2+1:]...)
-				stream := subscribeToBlocks(t, f.Servers[survivors[0]].Client, 0)
-				<-stream.updates
+				stream := servicetest.SubscribeToBlocks(t, f.Servers[survivors[0]].Client, 0)
+				<-stream.Updates
 				f.Stop(destroyed...)
 				f.useReplica(f.WaitForLeader(survivors...))
 				f.expectHead(published, survivors...)
-				head := f.produceBlocks(1)
-				for update := range stream.updates {
+				head := f.ProduceBlocks(1)
+				for update := range stream.Updates {
 					if update.HeadHeight > published.Height {
 						t.Fatal("a stream outlived the leader, so its subscriber would not resubmit")
 					}
@@ -130,7 +131,7 @@ func TestDestroyedLeadersAreReplacedAndNothingPublishedIsLost(t *testing.T) {
 				f.Start(destroyed...)
 				f.waitForRoles()
 				f.expectHead(head, f.indexes...)
-				page := require.Value(f.Servers[leader].Client.ListTransfers(t.Context(), recipient, "", 0))
+				page := require.Value(f.Servers[leader].Client.ListTransfers(t.Context(), servicetest.Recipient, "", 0))
 				require.Equal(t, round+1, len(page.Transfers))
 			}
 		})
@@ -140,24 +141,24 @@ func TestDestroyedLeadersAreReplacedAndNothingPublishedIsLost(t *testing.T) {
 func TestIsolatedLeaderPublishesNothingAndDiscardsItsBlock(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	leader, followers := f.waitForRoles()
-	f.produceBlocks(1)
-	stream := subscribeToBlocks(t, f.Client, 1)
-	stream.expectBlocks(0, 1, 1)
-	f.submitTransactions(f.Client, f.signPayments(1)...)
+	f.ProduceBlocks(1)
+	stream := servicetest.SubscribeToBlocks(t, f.Client, 1)
+	stream.ExpectBlocks(0, 1, 1)
+	f.SubmitTransactions(f.Client, f.SignPayments(1)...)
 	f.SetIsolated(leader, true)
 	_, err := f.Client.Step(t.Context())
-	expectStatusCode(t, err, http.StatusServiceUnavailable)
-	for range stream.updates {
+	servicetest.ExpectStatusCode(t, err, http.StatusServiceUnavailable)
+	for range stream.Updates {
 		t.Error("the isolated leader published a block")
 	}
 	f.expectNoService(leader)
 
 	f.useReplica(f.WaitForLeader(followers...))
-	head := f.produceBlocks(4)
+	head := f.ProduceBlocks(4)
 	f.SetIsolated(leader, false)
 	f.waitForRoles()
 	f.expectHead(head, f.indexes...)
-	custody := require.Value(f.Servers[leader].Client.GetAccountAt(t.Context(), f.keys[0].Address(), head.Height))
+	custody := require.Value(f.Servers[leader].Client.GetAccountAt(t.Context(), f.Keys[0].Address(), head.Height))
 	require.Equal(t, 0, custody.Sequences[0])
 }
 
@@ -174,7 +175,7 @@ func TestReplicaWithAnEmptyOrOldDiskDoesNotElectALaggingOne(t *testing.T) {
 
 			f.Stop(lagging)
 			f.useReplica(f.WaitForLeader(leader, replaced))
-			published := f.produceBlocks(5)
+			published := f.ProduceBlocks(5)
 			f.Stop(leader, replaced)
 			f.Directories[replaced] = backup
 			if disk == "empty" {
@@ -193,7 +194,7 @@ func TestReplicaWithAnEmptyOrOldDiskDoesNotElectALaggingOne(t *testing.T) {
 func TestRestartedMajorityResumesWithoutTheThirdReplica(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	_, followers := f.waitForRoles()
-	published := f.produceBlocks(3)
+	published := f.ProduceBlocks(3)
 	f.Stop(f.indexes...)
 	f.Start(followers...)
 	f.WaitForLeader(followers...)
@@ -203,7 +204,7 @@ func TestRestartedMajorityResumesWithoutTheThirdReplica(t *testing.T) {
 func TestMovedDirectoriesResumeTogetherButNeverAlone(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	f.waitForRoles()
-	published := f.produceBlocks(3)
+	published := f.ProduceBlocks(3)
 	f.Stop(f.indexes...)
 	for index, directory := range f.Directories {
 		f.Directories[index] = copyDirectory(t, directory)
@@ -218,7 +219,7 @@ func TestMovedDirectoriesResumeTogetherButNeverAlone(t *testing.T) {
 func TestLostMajorityResumesOnlyAfterTheSurvivorIsRecovered(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	survivor, lost := f.waitForRoles()
-	published := f.produceBlocks(3)
+	published := f.ProduceBlocks(3)
 	f.Stop(f.indexes...)
 	f.ReplaceDisk(lost[0])
 	f.ReplaceDisk(lost[1])
@@ -250,37 +251,37 @@ func checkFollowerCopiesTheChain(t *testing.T, waitsForTimeout bool) {
 		waittest.WaitUntil(t, "the isolated follower stops serving", func() bool { return !getStatus().IsServing })
 	}
 	f.useReplica(f.WaitForLeader(leader, followers[1]))
-	f.submitTransactions(f.Client, f.signPayments(1)...)
+	f.SubmitTransactions(f.Client, f.SignPayments(1)...)
 	require.Value(f.Fork(1, ledgerapi.ForkReorder))
-	published := f.produceBlocks(270)
+	published := f.ProduceBlocks(270)
 	f.SetIsolated(isolated, false)
 	waittest.WaitUntil(t, "the follower has the leader's head", func() bool { return getStatus().Height == published.Height })
 	f.waitForRoles()
 	f.expectHead(published, isolated)
 	f.useReplica(isolated)
 	f.expectHead(require.Value(f.Client.Step(t.Context())), isolated)
-	subscribeToBlocks(t, f.Client, 1).expectBlocks(1, 273, 1, 2, 3)
-	require.Equal(t, 1, len(require.Value(f.Client.ListTransfers(t.Context(), recipient, "", 0)).Transfers))
+	servicetest.SubscribeToBlocks(t, f.Client, 1).ExpectBlocks(1, 273, 1, 2, 3)
+	require.Equal(t, 1, len(require.Value(f.Client.ListTransfers(t.Context(), servicetest.Recipient, "", 0)).Transfers))
 }
 
 func TestSplitShowsEachBranchToHalfOfAFollowersStreams(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	_, followers := f.waitForRoles()
 	f.useReplica(followers[0])
-	var streams [2]*subscription
+	var streams [2]*servicetest.Subscription
 	for index := range streams {
-		streams[index] = subscribeToBlocks(t, f.Client, 0)
-		streams[index].expectBlocks(0, 0, 0)
+		streams[index] = servicetest.SubscribeToBlocks(t, f.Client, 0)
+		streams[index].ExpectBlocks(0, 0, 0)
 	}
 	require.NoError(t, f.Client.StartSplit(t.Context(), 2))
 	for range 2 {
 		height := require.Value(f.Client.Step(t.Context())).Height
-		streams[0].expectBlocks(0, height, height)
-		streams[1].expectBlocks(1, height, height)
+		streams[0].ExpectBlocks(0, height, height)
+		streams[1].ExpectBlocks(1, height, height)
 	}
 	require.Value(f.Client.Step(t.Context()))
-	streams[0].expectBlocks(1, 3, 1, 2, 3)
-	streams[1].expectBlocks(1, 3, 3)
+	streams[0].ExpectBlocks(1, 3, 1, 2, 3)
+	streams[1].ExpectBlocks(1, 3, 3)
 }
 
 // testdata/v1 was written by release 979d1d4: a faucet payment, 3 blocks and a fork of depth 1.

@@ -17,125 +17,119 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-func (f *fixture) fetchHeads(heights ...uint64) (heads ledgerapi.SignedHeads) {
-	for _, height := range heights {
-		heads.Headers = append(heads.Headers, ledger.CutSignedHeader(require.Value(f.Client.GetBlock(f.t.Context(), height))))
-	}
-	return heads
-}
-
 // newBackedUpFixture returns a ledger at block 7, and a copy of its directory at block 2.
-func newBackedUpFixture(t *testing.T) (f *fixture, backup string) {
-	f = newFixture(t, 2, service.Config{WatermarkDirectory: t.TempDir()})
-	f.produceBlocks(2)
+func newBackedUpFixture(t *testing.T) (f *servicetest.Fixture, backup string) {
+	f = servicetest.NewFixture(t, 2, service.Config{WatermarkDirectory: t.TempDir()})
+	f.ProduceBlocks(2)
 	require.NoError(t, f.Close())
-	backup = copyDirectory(t, f.directory)
-	f.restartServer()
-	f.submitTransactions(f.Client, f.signPayments(1)...)
-	f.produceBlocks(5)
+	backup = copyDirectory(t, f.Directory)
+	f.RestartServer()
+	f.SubmitTransactions(f.Client, f.SignPayments(1)...)
+	f.ProduceBlocks(5)
 	return f, backup
 }
 
-func (f *fixture) expectOpenError(expected string) {
-	f.t.Helper()
-	require.NoError(f.t, f.Close())
-	_, err := service.Open(f.t.Context(), f.directory, f.config)
-	require.ErrorContains(f.t, err, expected)
+func expectOpenError(f *servicetest.Fixture, expected string) {
+	f.T.Helper()
+	require.NoError(f.T, f.Close())
+	_, err := service.Open(f.T.Context(), f.Directory, f.Config)
+	require.ErrorContains(f.T, err, expected)
 }
 
-func (f *fixture) recoverDirectory(options service.RecoverOptions) error {
-	require.NoError(f.t, f.Close())
-	options.WatermarkDirectory = f.config.WatermarkDirectory
-	_, err := service.Recover(f.directory, options)
+func recoverDirectory(f *servicetest.Fixture, options service.RecoverOptions) error {
+	require.NoError(f.T, f.Close())
+	options.WatermarkDirectory = f.Config.WatermarkDirectory
+	_, err := service.Recover(f.Directory, options)
 	return err
 }
 
 func TestSingleReplicaRefusesAnOldCopyAndNeedsRecoveryAfterAReboot(t *testing.T) {
 	f, backup := newBackedUpFixture(t)
-	newest, withHeads := f.directory, service.RecoverOptions{Heads: []ledgerapi.SignedHeads{f.fetchHeads(5, 6, 7)}}
-	f.directory = backup
-	f.expectOpenError("the directory is old or damaged")
-	require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{}), "has published Raft entry")
+	newest, withHeads := f.Directory, service.RecoverOptions{Heads: []ledgerapi.SignedHeads{f.FetchHeads(5, 6, 7)}}
+	f.Directory = backup
+	expectOpenError(f, "the directory is old or damaged")
+	require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{}), "has published Raft entry")
 
-	f.config.WatermarkDirectory = t.TempDir()
-	f.expectOpenError("kaldera ledger recover")
-	require.ErrorContains(t, f.recoverDirectory(withHeads), "block 7 is signed, and the chain ends at 2")
-	require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{HeightMin: 3}), "a node has block 3")
-	f.directory = newest
-	f.expectOpenError("kaldera ledger recover")
-	require.NoError(t, f.recoverDirectory(withHeads))
-	f.restartServer()
-	require.Equal(t, 8, f.produceBlocks(1).Height)
+	f.Config.WatermarkDirectory = t.TempDir()
+	expectOpenError(f, "kaldera ledger recover")
+	require.ErrorContains(t, recoverDirectory(f, withHeads), "block 7 is signed, and the chain ends at 2")
+	require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{HeightMin: 3}), "a node has block 3")
+	f.Directory = newest
+	expectOpenError(f, "kaldera ledger recover")
+	require.NoError(t, recoverDirectory(f, withHeads))
+	f.RestartServer()
+	require.Equal(t, 8, f.ProduceBlocks(1).Height)
 }
 
 func TestTruncatedChainIsRestoredFromTheRaftLog(t *testing.T) {
 	for _, isRebooted := range []bool{false, true} {
 		f, _ := newBackedUpFixture(t)
-		heads := f.fetchHeads(5, 6, 7)
+		heads := f.FetchHeads(5, 6, 7)
 		require.NoError(t, f.Close())
-		require.NoError(t, os.Truncate(slices.Max(require.Value(filepath.Glob(filepath.Join(f.directory, "chain", "*.log")))), 100))
+		require.NoError(t, os.Truncate(slices.Max(require.Value(filepath.Glob(filepath.Join(f.Directory, "chain", "*.log")))), 100))
 		if isRebooted {
-			f.config.WatermarkDirectory = t.TempDir()
-			require.NoError(t, f.recoverDirectory(service.RecoverOptions{Heads: []ledgerapi.SignedHeads{heads}}))
+			f.Config.WatermarkDirectory = t.TempDir()
+			require.NoError(t, recoverDirectory(f, service.RecoverOptions{Heads: []ledgerapi.SignedHeads{heads}}))
 		}
-		f.restartServer()
-		require.Equal(t, heads, f.fetchHeads(5, 6, 7))
+		f.RestartServer()
+		require.Equal(t, heads, f.FetchHeads(5, 6, 7))
 	}
 }
 
 func TestLeaderStopsWhenShownThatItLostBlocks(t *testing.T) {
 	for expected, newBlockCount := range map[string]int{"block 7 is signed": 0, "another block 5 is signed and final": 9} {
 		f, backup := newBackedUpFixture(t)
-		heads := f.fetchHeads(5, 6, 7)
-		f.directory = backup
-		require.NoError(t, f.recoverDirectory(service.RecoverOptions{DiscardsWatermark: true}))
-		f.restartServer()
-		f.produceBlocks(newBlockCount)
+		heads := f.FetchHeads(5, 6, 7)
+		f.Directory = backup
+		require.NoError(t, recoverDirectory(f, service.RecoverOptions{DiscardsWatermark: true}))
+		f.RestartServer()
+		f.ProduceBlocks(newBlockCount)
 		if f.Client.ShowHeads(t.Context(), heads) == nil {
 			t.Fatal("the leader accepted the heads")
 		}
 		require.ErrorContains(t, f.Run(t.Context()), expected)
-		f.expectOpenError("lost-heads.json")
-		require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{}), expected)
+		expectOpenError(f, "lost-heads.json")
+		require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{}), expected)
 	}
 }
 
 func TestOrphanedForgedAndUnlinkedHeadsDoNotStopTheLeader(t *testing.T) {
 	f, _ := newBackedUpFixture(t)
-	orphaned, forged := f.fetchHeads(5, 6, 7), f.fetchHeads(7)
+	orphaned, forged := f.FetchHeads(5, 6, 7), f.FetchHeads(7)
 	require.Value(f.Fork(2, ledgerapi.ForkReorder))
 	for offset := range orphaned.Headers {
 		require.NoError(t, f.Client.ShowHeads(t.Context(), ledgerapi.SignedHeads{Headers: orphaned.Headers[offset:]}))
 	}
 	forged.Headers[0][1] += 50
-	unlinked := ledgerapi.SignedHeads{Headers: slices.Concat(orphaned.Headers[1:], f.fetchHeads(8).Headers)}
-	for _, invalid := range []ledgerapi.SignedHeads{forged, unlinked, {}, f.fetchHeads(1, 2, 3, 4)} {
-		expectStatusCode(t, f.Client.ShowHeads(t.Context(), invalid), http.StatusBadRequest)
+	unlinked := ledgerapi.SignedHeads{Headers: slices.Concat(orphaned.Headers[1:], f.FetchHeads(8).Headers)}
+	for _, invalid := range []ledgerapi.SignedHeads{forged, unlinked, {}, f.FetchHeads(1, 2, 3, 4)} {
+		servicetest.ExpectStatusCode(t, f.Client.ShowHeads(t.Context(), invalid), http.StatusBadRequest)
 	}
-	require.Equal(t, 9, f.produceBlocks(1).Height)
+	require.Equal(t, 9, f.ProduceBlocks(1).Height)
 }
 
 func TestStreamedBlockThatIsNotStoredYetCausesNoStopAndNoStaleAnswer(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	blocks, resumeStorage := subscribeToBlocks(t, f.Client, 1), f.PauseStorage()
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	blocks, resumeStorage := servicetest.SubscribeToBlocks(t, f.Client, 1), f.PauseStorage()
 	var requests sync.WaitGroup
-	requests.Go(func() { f.produceBlocks(1) })
-	heads := ledgerapi.SignedHeads{Headers: [][]byte{ledger.CutSignedHeader((<-blocks.updates).Encoded)}}
+	requests.Go(func() { f.ProduceBlocks(1) })
+	heads := ledgerapi.SignedHeads{Headers: [][]byte{ledger.CutSignedHeader((<-blocks.Updates).Encoded)}}
 	info, infoErr := f.Client.GetInfo(t.Context())
 	var account ledger.Account
 	var headsErr, accountErr error
 	requests.Go(func() { headsErr = f.Client.ShowHeads(t.Context(), heads) })
-	requests.Go(func() { account, accountErr = f.Client.GetAccount(t.Context(), recipient) })
+	requests.Go(func() { account, accountErr = f.Client.GetAccount(t.Context(), servicetest.Recipient) })
 	time.AfterFunc(100*time.Millisecond, resumeStorage) // The expected answers do not depend on this delay.
 	requests.Wait()
 	require.NoError(t, errors.Join(infoErr, headsErr, accountErr))
-	require.Equal(t, []uint64{1, 1, 2}, []uint64{info.Head.Height, account.Height, f.produceBlocks(1).Height})
+	require.Equal(t, []uint64{1, 1, 2}, []uint64{info.Head.Height, account.Height, f.ProduceBlocks(1).Height})
 }
 
 func TestTwoRestoredBackupsAndALaggingReplicaSignNoSecondHistory(t *testing.T) {
@@ -145,7 +139,7 @@ func TestTwoRestoredBackupsAndALaggingReplicaSignNoSecondHistory(t *testing.T) {
 	newest, backups := f.Directories[0], []string{copyDirectory(t, f.Directories[0]), copyDirectory(t, f.Directories[1])}
 	f.Start(0, 1)
 	f.useReplica(f.WaitForLeader(0, 1))
-	published := f.produceBlocks(5)
+	published := f.ProduceBlocks(5)
 	f.Stop(0, 1)
 	copy(f.Directories, backups)
 	f.Start(f.indexes...)
@@ -161,8 +155,8 @@ func TestTwoRestoredBackupsAndALaggingReplicaSignNoSecondHistory(t *testing.T) {
 func TestRebootedReplicasResumeTogetherOrAfterRecovery(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	f.waitForRoles()
-	published := f.produceBlocks(3)
-	heads := f.fetchHeads(1, 2, 3)
+	published := f.ProduceBlocks(3)
+	heads := f.FetchHeads(1, 2, 3)
 	f.Stop(f.indexes...)
 	f.Reboot(f.indexes...)
 	f.Start(f.indexes...)
@@ -188,19 +182,19 @@ func TestLeaderThatCannotReachAMajorityAnswersNoRead(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	leader, _ := f.waitForRoles()
 	f.SetIsolated(leader, true)
-	_, err := f.Client.GetAccount(t.Context(), recipient)
-	expectStatusCode(t, err, http.StatusServiceUnavailable)
+	_, err := f.Client.GetAccount(t.Context(), servicetest.Recipient)
+	servicetest.ExpectStatusCode(t, err, http.StatusServiceUnavailable)
 }
 
 func TestUnrepeatableRequestWaitsForTheSuccessorOfASilentLeader(t *testing.T) {
 	f := startReplicasSerially(t, 3, service.Config{})
 	leader, followers := f.waitForRoles()
 	f.SetIsolated(leader, true)
-	require.Equal(t, ledger.SubmitAccepted, require.Value(f.Servers[followers[0]].Client.RequestFunds(t.Context(), recipient)).Code)
+	require.Equal(t, ledger.SubmitAccepted, require.Value(f.Servers[followers[0]].Client.RequestFunds(t.Context(), servicetest.Recipient)).Code)
 }
 
 func TestStepFarIntoTheFutureIsRefused(t *testing.T) {
-	f := newFixture(t, 2, service.Config{IsManual: true, EnableAdmin: true})
+	f := servicetest.NewFixture(t, 2, service.Config{IsManual: true, EnableAdmin: true})
 	url := fmt.Sprint(f.URL, "/v1/admin/step?timestamp_ms_min=", time.Now().AddDate(1, 0, 0).UnixMilli())
 	response := require.Value(http.Post(url, "application/json", bytes.NewBufferString("{}"))) //nolint:bodyclose // The next line closes it.
 	require.NoError(t, response.Body.Close())

@@ -16,9 +16,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/keyfile"
@@ -58,7 +60,7 @@ func TestReplicaOnItsFormerMachineDoesNotElectALaggingOne(t *testing.T) {
 	f.waitForRoles()
 	f.Stop(lagging)
 	f.useReplica(f.WaitForLeader(lost, moved))
-	published := f.produceBlocks(5)
+	published := f.ProduceBlocks(5)
 	f.Stop(lost, moved)
 	f.Directories[moved], f.WatermarkDirectories[moved] = formerDirectory, formerWatermarks
 	f.Start(moved, lagging)
@@ -72,7 +74,7 @@ func TestReplicaOnItsFormerMachineDoesNotElectALaggingOne(t *testing.T) {
 func TestLeaderWaitsForHeadsOnlyAfterAMajorityHasRebooted(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	f.waitForRoles()
-	f.produceBlocks(3)
+	f.ProduceBlocks(3)
 	for _, rebooted := range [][]int{{0, 1}, nil} {
 		f.Stop(f.indexes...)
 		f.Reboot(rebooted...)
@@ -80,7 +82,7 @@ func TestLeaderWaitsForHeadsOnlyAfterAMajorityHasRebooted(t *testing.T) {
 		f.waitForRoles()
 		require.Equal(t, true, f.QueryAwaitsHeads(t.Context()))
 	}
-	f.produceBlocks(1)
+	f.ProduceBlocks(1)
 	for _, server := range f.Servers {
 		require.Value(server.Client.ListForks(t.Context())) // It waits until the replica has the block.
 	}
@@ -104,15 +106,15 @@ func runTimedLedger(
 	go func() { results <- producer.Run(ctx) }()
 	time.Sleep(duration + time.Millisecond)
 	for height := 0; ; height++ {
-		response := recordResponse(producer.Handler(), newLocalRequest(fmt.Sprint("GET /v1/blocks/", height), ""))
+		response := servicetest.RecordResponse(producer.Handler(), servicetest.NewLocalRequest(fmt.Sprint("GET /v1/blocks/", height), ""))
 		if response.Code != http.StatusOK {
 			break
 		}
 		heads.Headers = append(heads.Headers[max(0, len(heads.Headers)-2):], ledger.CutSignedHeader(response.Body.Bytes()))
 	}
 	if len(shown.Headers) > 0 {
-		request := newLocalRequest("POST /v1/heads", string(require.Value(json.Marshal(shown))))
-		require.Equal(t, true, recordResponse(producer.Handler(), request).Code >= http.StatusConflict)
+		request := servicetest.NewLocalRequest("POST /v1/heads", string(require.Value(json.Marshal(shown))))
+		require.Equal(t, true, servicetest.RecordResponse(producer.Handler(), request).Code >= http.StatusConflict)
 	}
 	synctest.Wait()
 	cancel()
@@ -148,8 +150,8 @@ func TestLeaderLearnsOfALossThatAnotherReplicasOperatorAccepted(t *testing.T) {
 	backup := copyDirectory(t, f.Directories[0])
 	f.Start(f.indexes...)
 	f.waitForRoles()
-	f.produceBlocks(3)
-	lost := f.fetchHeads(1, 2, 3)
+	f.ProduceBlocks(3)
+	lost := f.FetchHeads(1, 2, 3)
 	f.Stop(f.indexes...)
 	f.Reboot(f.indexes...)
 	f.Directories[0] = backup
@@ -159,29 +161,29 @@ func TestLeaderLearnsOfALossThatAnotherReplicasOperatorAccepted(t *testing.T) {
 	f.Start(f.indexes...)
 	leader, _ := f.waitForRoles()
 	require.NoError(t, os.Remove(filepath.Join(f.Directories[leader], "accepted-losses.json")))
-	expectStatusCode(t, f.Client.ShowHeads(t.Context(), lost), http.StatusConflict)
-	require.Equal(t, 1, f.produceBlocks(1).Height)
+	servicetest.ExpectStatusCode(t, f.Client.ShowHeads(t.Context(), lost), http.StatusConflict)
+	require.Equal(t, 1, f.ProduceBlocks(1).Height)
 }
 
 func TestRecoveryAcceptsADifferentBlockOnlyAfterAFork(t *testing.T) {
 	f, backup := newBackedUpFixture(t)
-	orphaned, published := f.fetchHeads(5, 6, 7), f.fetchHeads(1, 2, 3)
+	orphaned, published := f.FetchHeads(5, 6, 7), f.FetchHeads(1, 2, 3)
 	header := require.Value(ledger.DecodeHeader(published.Headers[2]))
 	require.Value(f.Fork(2, ledgerapi.ForkReorder))
-	require.NoError(t, f.recoverDirectory(service.RecoverOptions{Heads: []ledgerapi.SignedHeads{orphaned}}))
+	require.NoError(t, recoverDirectory(f, service.RecoverOptions{Heads: []ledgerapi.SignedHeads{orphaned}}))
 
 	reported := service.NodeBlock{BlockRef: ledger.BlockRef{Height: 3, Hash: header.ComputeHash(ledgertest.ChainID)}, TimestampMs: header.TimestampMs, HeadHeight: 3}
 	for _, isForked := range []bool{false, true} {
-		f.directory = copyDirectory(t, backup)
-		require.NoError(t, f.recoverDirectory(service.RecoverOptions{DiscardsWatermark: true}))
-		f.restartServer()
+		f.Directory = copyDirectory(t, backup)
+		require.NoError(t, recoverDirectory(f, service.RecoverOptions{DiscardsWatermark: true}))
+		f.RestartServer()
 		if isForked {
 			require.Value(f.Fork(1, ledgerapi.ForkReorder))
 		} else {
-			f.produceBlocks(1)
+			f.ProduceBlocks(1)
 		}
-		require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{Heads: []ledgerapi.SignedHeads{published}}), "a node has another block")
-		require.ErrorContains(t, f.recoverDirectory(service.RecoverOptions{NodeBlocks: []service.NodeBlock{reported}}), "a node has another block 3")
+		require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{Heads: []ledgerapi.SignedHeads{published}}), "a node has another block")
+		require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{NodeBlocks: []service.NodeBlock{reported}}), "a node has another block 3")
 	}
 }
 
@@ -196,7 +198,7 @@ func TestRefusedStartDoesNotRevokeTheNextOne(t *testing.T) {
 			f.waitForRoles()
 			f.Stop(2)
 			f.useReplica(f.WaitForLeader(0, 1))
-			published := f.produceBlocks(3)
+			published := f.ProduceBlocks(3)
 			f.Stop(0)
 			directory, watermarkDirectory := f.Directories[0], f.WatermarkDirectories[0]
 			if hasOldDirectory {
@@ -224,7 +226,7 @@ func TestRecoveryOutranksTheWatermarkOnAnotherMachine(t *testing.T) {
 	f.Reboot(0)
 	f.Start(0)
 	f.waitForRoles()
-	published := f.produceBlocks(1)
+	published := f.ProduceBlocks(1)
 	f.Stop(f.indexes...)
 	f.WatermarkDirectories[0] = formerWatermarks
 	for index := range 2 {
@@ -236,30 +238,30 @@ func TestRecoveryOutranksTheWatermarkOnAnotherMachine(t *testing.T) {
 }
 
 func TestRecoveryRefusesAChainThatIsMarkedCorruptUntilItIsRepaired(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
+	f := servicetest.NewFixture(t, 2, service.Config{})
 	// Random bytes are stored uncompressed, and fill several of a table's blocks. Only VerifyRecords reads an old ledger block.
 	payloads, random := make([][4096]byte, 8), rand.NewChaCha8([32]byte{})
 	for index := range payloads {
 		require.Value(random.Read(payloads[index][:]))
-		f.submitTransactions(f.Client, ledgertest.SignOperations(f.keys[0], 0, uint64(index), ledgertest.NewData(string(payloads[index][:]))))
-		f.produceBlocks(1)
+		f.SubmitTransactions(f.Client, ledgertest.SignOperations(f.Keys[0], 0, uint64(index), ledgertest.NewData(string(payloads[index][:]))))
+		f.ProduceBlocks(1)
 	}
-	f.produceBlocks(5)
-	require.NoError(t, f.recoverDirectory(service.RecoverOptions{})) // Opening a database moves its log into a table.
+	f.ProduceBlocks(5)
+	require.NoError(t, recoverDirectory(f, service.RecoverOptions{})) // Opening a database moves its log into a table.
 	replaceBytes := func(previous, next []byte) {
-		damageFiles(t, filepath.Join(f.directory, "chain", "*.sst"), func(content []byte) []byte { return bytes.ReplaceAll(content, previous, next) })
+		damageFiles(t, filepath.Join(f.Directory, "chain", "*.sst"), func(content []byte) []byte { return bytes.ReplaceAll(content, previous, next) })
 	}
 	intact := payloads[3][2000:2032]
 	damaged := flipLastBit(bytes.Clone(intact))
 	replaceBytes(intact, damaged)
-	markerPath := filepath.Join(f.directory, "chain", "corrupt")
+	markerPath := filepath.Join(f.Directory, "chain", "corrupt")
 	require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
-	err := f.recoverDirectory(service.RecoverOptions{})
+	err := recoverDirectory(f, service.RecoverOptions{})
 	require.ErrorContains(t, err, "chain/corrupt")
 	require.Equal(t, true, store.IsCorruption(err))
 
 	replaceBytes(damaged, intact)
-	require.NoError(t, f.recoverDirectory(service.RecoverOptions{}))
+	require.NoError(t, recoverDirectory(f, service.RecoverOptions{}))
 	_, err = os.Stat(markerPath)
 	require.Equal(t, true, os.IsNotExist(err))
 }
@@ -285,17 +287,17 @@ func TestLossThatALaggingReplicaAcceptedStillLetsNodesObject(t *testing.T) {
 func TestIndexOfAbandonedBlocksIsRebuilt(t *testing.T) {
 	for _, replacedCount := range []int{0, 6} {
 		f, backup := newBackedUpFixture(t)
-		payment, abandonedIndex := f.signPayments(1)[0], filepath.Join(f.directory, "index")
-		f.expectStatus(payment, ledgerapi.StateFinal, 3)
-		f.directory = backup
-		require.NoError(t, f.recoverDirectory(service.RecoverOptions{AbandonsLostBlocks: true}))
-		f.restartServer()
-		f.produceBlocks(replacedCount)
+		payment, abandonedIndex := f.SignPayments(1)[0], filepath.Join(f.Directory, "index")
+		f.ExpectStatus(payment, ledgerapi.StateFinal, 3)
+		f.Directory = backup
+		require.NoError(t, recoverDirectory(f, service.RecoverOptions{AbandonsLostBlocks: true}))
+		f.RestartServer()
+		f.ProduceBlocks(replacedCount)
 		require.NoError(t, f.Close())
 		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(backup, "index")), os.Rename(abandonedIndex, filepath.Join(backup, "index"))))
-		f.restartServer()
-		f.produceBlocks(6)
-		f.expectStatus(payment, ledgerapi.StateUnknown, 0)
+		f.RestartServer()
+		f.ProduceBlocks(6)
+		f.ExpectStatus(payment, ledgerapi.StateUnknown, 0)
 	}
 }
 
@@ -352,7 +354,7 @@ func TestRecoveryWithAClockAheadAcceptsNoLaterLoss(t *testing.T) {
 func TestEmptyReplicaAsksAllOthersAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
-		require.NoError(t, keyfile.Save(filepath.Join(directory, service.ProducerKeyFileName), ledgertest.NewProducerKey()))
+		require.NoError(t, keyfile.Save(filepath.Join(directory, datadir.ProducerKeyFileName), ledgertest.NewProducerKey()))
 		ctx, cancel := context.WithCancel(t.Context())
 		var dialCount atomic.Int64
 		membership := replication.Membership{

@@ -3,31 +3,18 @@ package service_test
 import (
 	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// newLocalRequest returns a request from loopback. target is a method, a space and a path.
-func newLocalRequest(target, body string) *http.Request {
-	method, path, _ := strings.Cut(target, " ")
-	request := httptest.NewRequest(method, path, strings.NewReader(body))
-	request.RemoteAddr = "127.0.0.1:1"
-	return request
-}
-
-func recordResponse(handler http.Handler, request *http.Request) *httptest.ResponseRecorder {
-	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, request)
-	return recorder
-}
-
 func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
-	handler, account := newFixture(t, 2, service.Config{EnableAdmin: true}).Handler(), "/v1/accounts/"+recipient.String()
+	handler, account := servicetest.NewFixture(t, 2, service.Config{EnableAdmin: true}).Handler(), "/v1/accounts/"+servicetest.Recipient.String()
 	for _, test := range []struct {
 		target, body string
 		statusCode   int
@@ -60,7 +47,7 @@ func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
 		{"POST /v1/admin/fork", `{"height":1}`, 400, "unknown field"},
 		{"POST /v1/admin/hold", `{"is_held":true}`, 400, "does not exist"},
 	} {
-		response := recordResponse(handler, newLocalRequest(test.target, test.body))
+		response := servicetest.RecordResponse(handler, servicetest.NewLocalRequest(test.target, test.body))
 		if response.Code != test.statusCode || !strings.Contains(response.Body.String(), test.message) {
 			t.Errorf("%s: response is %d %s, expected %d with %q",
 				test.target, response.Code, response.Body, test.statusCode, test.message)
@@ -69,17 +56,17 @@ func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
 }
 
 func TestAdminCallsNeedTheFlagAndADirectLocalClient(t *testing.T) {
-	_, err := newFixture(t, 2, service.Config{}).Client.Step(t.Context())
-	expectStatusCode(t, err, http.StatusNotFound)
-	handler := newFixture(t, 2, service.Config{EnableAdmin: true}).Handler()
+	_, err := servicetest.NewFixture(t, 2, service.Config{}).Client.Step(t.Context())
+	servicetest.ExpectStatusCode(t, err, http.StatusNotFound)
+	handler := servicetest.NewFixture(t, 2, service.Config{EnableAdmin: true}).Handler()
 	for name, modify := range map[string]func(*http.Request){
 		"remote":       func(request *http.Request) { request.RemoteAddr = "192.0.2.1:1" },
 		"proxied":      func(request *http.Request) { request.Header.Set("X-Forwarded-For", "192.0.2.1") },
 		"cross-origin": func(request *http.Request) { request.Header.Set("Sec-Fetch-Site", "cross-site") },
 	} {
-		request := newLocalRequest("POST /v1/admin/step", "")
+		request := servicetest.NewLocalRequest("POST /v1/admin/step", "")
 		modify(request)
-		if recordResponse(handler, request).Code != http.StatusForbidden {
+		if servicetest.RecordResponse(handler, request).Code != http.StatusForbidden {
 			t.Errorf("a %s request was not refused", name)
 		}
 	}
@@ -87,9 +74,9 @@ func TestAdminCallsNeedTheFlagAndADirectLocalClient(t *testing.T) {
 
 func TestRateLimitsCountRequestsAndSubmittedBytes(t *testing.T) {
 	countAdmitted := func(target, body string) (count int) {
-		f := newFixture(t, 2, service.Config{Limits: service.Limits{RequestsPerSecond: 1}})
+		f := servicetest.NewFixture(t, 2, service.Config{Limits: httpapi.Limits{RequestsPerSecond: 1}})
 		handler := f.Handler()
-		for count < 1000 && recordResponse(handler, newLocalRequest(target, body)).Code != http.StatusTooManyRequests {
+		for count < 1000 && servicetest.RecordResponse(handler, servicetest.NewLocalRequest(target, body)).Code != http.StatusTooManyRequests {
 			count++
 		}
 		return count
@@ -103,15 +90,15 @@ func TestRateLimitsCountRequestsAndSubmittedBytes(t *testing.T) {
 }
 
 func FuzzRequestBodies(f *testing.F) {
-	server := newFixture(f, 2, service.Config{EnableAdmin: true})
+	server := servicetest.NewFixture(f, 2, service.Config{EnableAdmin: true})
 	handler := server.Handler()
 	paths := []string{"transactions", "faucet", "admin/fork", "admin/hold", "admin/step", "heads"}
-	f.Add(uint8(0), ledgerapi.AppendToSubmission(nil, server.signPayments(1)[0].Encode()))
-	f.Add(uint8(1), []byte(`{"address":"`+recipient.String()+`"}`))
+	f.Add(uint8(0), ledgerapi.AppendToSubmission(nil, server.SignPayments(1)[0].Encode()))
+	f.Add(uint8(1), []byte(`{"address":"`+servicetest.Recipient.String()+`"}`))
 	f.Add(uint8(2), []byte(`{"depth":1,"mode":"drop"}`))
-	f.Add(uint8(5), require.Value(json.Marshal(server.fetchHeads(0))))
+	f.Add(uint8(5), require.Value(json.Marshal(server.FetchHeads(0))))
 	f.Fuzz(func(t *testing.T, pathIndex uint8, body []byte) {
-		response := recordResponse(handler, newLocalRequest("POST /v1/"+paths[int(pathIndex)%len(paths)], string(body)))
+		response := servicetest.RecordResponse(handler, servicetest.NewLocalRequest("POST /v1/"+paths[int(pathIndex)%len(paths)], string(body)))
 		if response.Code >= http.StatusInternalServerError {
 			t.Errorf("response is %d %s", response.Code, response.Body)
 		}
@@ -119,14 +106,14 @@ func FuzzRequestBodies(f *testing.F) {
 }
 
 func FuzzBlockQuery(f *testing.F) {
-	server := newFixture(f, 3, service.Config{})
-	server.submitLargeTransaction(0)
-	f.Add("format=shards&index=0&index=99&hash=" + server.produceBlocks(1).Hash.String())
+	server := servicetest.NewFixture(f, 3, service.Config{})
+	server.SubmitLargeTransaction(0)
+	f.Add("format=shards&index=0&index=99&hash=" + server.ProduceBlocks(1).Hash.String())
 	f.Add("format=compressed")
 	f.Fuzz(func(t *testing.T, query string) {
-		request := newLocalRequest("GET /v1/blocks/1", "")
+		request := servicetest.NewLocalRequest("GET /v1/blocks/1", "")
 		request.URL.RawQuery = query
-		if response := recordResponse(server.Handler(), request); response.Code >= http.StatusInternalServerError {
+		if response := servicetest.RecordResponse(server.Handler(), request); response.Code >= http.StatusInternalServerError {
 			t.Errorf("response is %d %s", response.Code, response.Body)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -37,13 +38,13 @@ func (b *blockProducer) Run(ctx context.Context) error {
 			return context.Cause(b.replica.group.Lifetime())
 		case <-changed:
 			// The head's timestamp is from another machine's clock, so the delay is bounded both ways.
-			headAge := time.Since(time.UnixMilli(int64(b.replica.feed.getTip().getHead().TimestampMs)))
+			headAge := time.Since(time.UnixMilli(int64(b.replica.feed.GetTip().GetHead().TimestampMs)))
 			dueTime = time.Now().Add(min(max(interval-headAge, ResubmissionDelay, time.Until(dueTime)), interval))
 		case <-due:
 			if !b.replica.waitForHeadCheck(ctx, leadership, check) {
 				continue
 			}
-			if err := b.produceTimedBlock(startTime); err != nil && !isLeadershipError(err) && !errors.Is(err, errPanic) {
+			if err := b.produceTimedBlock(startTime); err != nil && !httpapi.IsLeadershipError(err) && !errors.Is(err, errPanic) {
 				return err
 			}
 			// The transactions that answer a block get a part of the interval even after a slow commit.

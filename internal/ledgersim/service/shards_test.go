@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
@@ -23,27 +23,17 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
-// submitLargeTransaction submits 96 KiB, of which half is incompressible, as account 2's transaction at sequence.
-func (f *fixture) submitLargeTransaction(sequence uint64) {
-	random, operations := rand.NewChaCha8([32]byte{byte(sequence)}), make([]ledger.Operation, 24)
-	for index := range operations {
-		operations[index].Data = make([]byte, ledger.DataBytesMax)
-		require.Value(random.Read(operations[index].Data[:ledger.DataBytesMax/2]))
-	}
-	f.submitTransactions(f.Client, ledgertest.SignOperations(f.keys[2], 0, sequence, operations))
-}
-
 // rotateCustody makes four new keys control account 0 from the next block on.
-func (f *fixture) rotateCustody() []*ledger.PrivateKey {
+func rotateCustody(f *servicetest.Fixture) []*ledger.PrivateKey {
 	signers := []*ledger.PrivateKey{ledgertest.NewKey(10), ledgertest.NewKey(11), ledgertest.NewKey(12), ledgertest.NewKey(13)}
-	f.submitTransactions(f.Client, ledgertest.SignOperations(f.keys[0], 0, 0, []ledger.Operation{{Authority: ledgertest.NewAuthority(3, signers...)}}))
+	f.SubmitTransactions(f.Client, ledgertest.SignOperations(f.Keys[0], 0, 0, []ledger.Operation{{Authority: ledgertest.NewAuthority(3, signers...)}}))
 	return signers
 }
 
 // readShardStream returns the first updateCount updates of key's stream.
 func readShardStream(t *testing.T, client *ledgerhttp.Client, fromHeight uint64, key *ledger.PrivateKey, updateCount int) (updates []shard.Update) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), servicetest.HangTimeout)
 	defer cancel()
 	err := client.FollowShards(ctx, fromHeight, []*ledger.PrivateKey{key}, func(update shard.Update) error {
 		if updates = append(updates, update); len(updates) == updateCount {
@@ -80,21 +70,21 @@ func fetchShards(ctx context.Context, client *ledgerhttp.Client, block ledger.Bl
 func TestShardsOfAnyReplicaOrMirrorCombineIntoTheBlock(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	_, followers := f.waitForRoles()
-	signers := f.rotateCustody()
-	f.produceBlocks(1)
-	f.submitLargeTransaction(0)
-	head := f.produceBlocks(1)
+	signers := rotateCustody(f.Fixture)
+	f.ProduceBlocks(1)
+	f.SubmitLargeTransaction(0)
+	head := f.ProduceBlocks(1)
 	expected := require.Value(f.Client.GetBlock(t.Context(), head.Height))
-	mirror := f.startMirror(t.TempDir(), f.URL)
-	mirror.waitForBlock(head.Height)
+	running := f.StartMirror(t.TempDir(), f.URL)
+	running.WaitForBlock(head.Height)
 	fromLeader := readShardStream(t, f.Client, head.Height, signers[0], 1)[0]
-	for _, client := range []*ledgerhttp.Client{f.Servers[followers[0]].Client, mirror.client} {
+	for _, client := range []*ledgerhttp.Client{f.Servers[followers[0]].Client, running.Client} {
 		updates := append(readShardStream(t, client, head.Height, signers[1], 2), readShardStream(t, client, head.Height, signers[2], 1)...)
 		require.Equal(t, fromLeader.Manifest.ListOwnedIndexes(signers[1].PublicKey()), []int{updates[0].Shard.Index, updates[1].Shard.Index})
 		require.Equal(t, true, bytes.Equal(expected, assembleBlock(t, append(updates, fromLeader)...)))
 	}
 
-	f.produceBlocks(5)
+	f.ProduceBlocks(5)
 	require.Equal(t, true, bytes.Equal(expected, readShardStream(t, f.Client, head.Height, signers[0], 1)[0].Block))
 	require.Equal(t, true, bytes.Equal(expected, require.Value(fetchShards(t.Context(), f.Client, head))[0].Block))
 	repaired := require.Value(fetchShards(t.Context(), f.Client, head, 7, 1, 4, 2))
@@ -104,21 +94,21 @@ func TestShardsOfAnyReplicaOrMirrorCombineIntoTheBlock(t *testing.T) {
 }
 
 func TestShardOwnersAreTheKeysAtTheParentBlock(t *testing.T) {
-	f := newFixture(t, 3, service.Config{})
-	signers := f.rotateCustody()
-	f.submitLargeTransaction(0)
-	update := readShardStream(t, f.Client, f.produceBlocks(1).Height, signers[0], 1)[0]
-	require.Equal(t, []shard.OwnerID{shard.ComputeOwnerID(f.keys[0].PublicKey())}, update.Manifest.Owners)
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	signers := rotateCustody(f)
+	f.SubmitLargeTransaction(0)
+	update := readShardStream(t, f.Client, f.ProduceBlocks(1).Height, signers[0], 1)[0]
+	require.Equal(t, []shard.OwnerID{shard.ComputeOwnerID(f.Keys[0].PublicKey())}, update.Manifest.Owners)
 	require.Equal(t, nil, update.Shard)
 }
 
 func TestOwnerReceivesItsShardsOfBothBranchesOfASplit(t *testing.T) {
-	f := newFixture(t, 3, service.Config{})
-	signers := f.rotateCustody()
-	f.produceBlocks(1)
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	signers := rotateCustody(f)
+	f.ProduceBlocks(1)
 	require.NoError(t, f.StartSplit(1))
-	f.submitLargeTransaction(0)
-	height := f.produceBlocks(1).Height
+	f.SubmitLargeTransaction(0)
+	height := f.ProduceBlocks(1).Height
 	// Consecutive streams follow different branches, and each sends its own branch first.
 	first, second := readShardStream(t, f.Client, height, signers[0], 4), readShardStream(t, f.Client, height, signers[1], 4)
 	branches := map[uint64]bool{}
@@ -132,10 +122,10 @@ func TestOwnerReceivesItsShardsOfBothBranchesOfASplit(t *testing.T) {
 }
 
 func TestOnlyAClientThatAsksReceivesCompressedBlocks(t *testing.T) {
-	f := newFixture(t, 3, service.Config{})
-	f.submitLargeTransaction(0)
-	f.produceBlocks(1)
-	expected := recordResponse(f.Handler(), newLocalRequest("GET /v1/blocks/1", "")).Body.Bytes()
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	f.SubmitLargeTransaction(0)
+	f.ProduceBlocks(1)
+	expected := servicetest.RecordResponse(f.Handler(), servicetest.NewLocalRequest("GET /v1/blocks/1", "")).Body.Bytes()
 	require.Value(ledger.DecodeBlock(expected))
 	for query, expectedKind := range map[string]ledgerapi.FrameKind{"": ledgerapi.FrameBlock, "&format=compressed": ledgerapi.FrameCompressedBlock} {
 		stream := require.Value(httpclient.OpenURL(t.Context(), http.DefaultClient, f.URL+"/v1/blocks?from=1"+query))
@@ -147,27 +137,27 @@ func TestOnlyAClientThatAsksReceivesCompressedBlocks(t *testing.T) {
 }
 
 func TestTimingsNameTheStagesOfALargeBlock(t *testing.T) {
-	f := newFixture(t, 3, service.Config{})
-	f.submitLargeTransaction(0)
-	batch := ledger.Transaction{Sender: f.keys[0].Address(), Anchor: f.produceBlocks(1), Operations: ledgertest.NewData("")}
-	f.submitTransactions(f.Client, ledger.SignTransaction(ledgertest.ChainID, batch, f.keys[0]))
-	readShardStream(t, f.Client, 1, f.keys[0], 1)
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	f.SubmitLargeTransaction(0)
+	batch := ledger.Transaction{Sender: f.Keys[0].Address(), Anchor: f.ProduceBlocks(1), Operations: ledgertest.NewData("")}
+	f.SubmitTransactions(f.Client, ledger.SignTransaction(ledgertest.ChainID, batch, f.Keys[0]))
+	readShardStream(t, f.Client, 1, f.Keys[0], 1)
 	expected := []ledgerapi.BlockStage{
 		ledgerapi.StageBatchAdmitted, ledgerapi.StageBuilt, ledgerapi.StagePublished, ledgerapi.StageSentToSigners, ledgerapi.StageShardsEncoded,
 		ledgerapi.StageStored,
 	}
 	waittest.WaitUntil(t, "block 1 has the expected stages", func() bool {
 		var timings []ledgerapi.BlockTiming
-		require.NoError(t, json.NewDecoder(recordResponse(f.Handler(), newLocalRequest("GET /v1/timings", "")).Body).Decode(&timings))
+		require.NoError(t, json.NewDecoder(servicetest.RecordResponse(f.Handler(), servicetest.NewLocalRequest("GET /v1/timings", "")).Body).Decode(&timings))
 		return slices.Equal(expected, slices.Sorted(maps.Keys(timings[0].StagesMs)))
 	})
 }
 
 func TestUnlistedClientsLoadOneOldBlockAtATimeAndDelayNoSigner(t *testing.T) {
-	f := newFixture(t, 3, service.Config{})
-	f.submitLargeTransaction(0)
-	old := f.produceBlocks(1)
-	head := f.produceBlocks(ledger.FinalityDepth + 1)
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	f.SubmitLargeTransaction(0)
+	old := f.ProduceBlocks(1)
+	head := f.ProduceBlocks(ledger.FinalityDepth + 1)
 	var unlistedErr, signerErr, headErr error
 	hookEnded := make(chan struct{})
 	f.CallBeforeShardEncoding(func() {
@@ -175,7 +165,7 @@ func TestUnlistedClientsLoadOneOldBlockAtATimeAndDelayNoSigner(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
 		_, unlistedErr = f.Client.GetBlock(ctx, 0)
-		_, signerErr = f.Client.GetBlock(ledgerhttp.WithSigningKeys(t.Context(), f.keys[:1]), old.Height)
+		_, signerErr = f.Client.GetBlock(ledgerhttp.WithSigningKeys(t.Context(), f.Keys[:1]), old.Height)
 		_, headErr = f.Client.GetBlock(t.Context(), head.Height)
 	})
 	require.Value(fetchShards(t.Context(), f.Client, old, 0))

@@ -30,7 +30,7 @@ type signerSet struct {
 
 // listCurrent returns the keys after the head and after its parent, which own the head's shards.
 func (k *signerKeys) listCurrent() []ledger.PublicKey {
-	head := k.replica.feed.getTip().getHead()
+	head := k.replica.feed.GetTip().GetHead()
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.headHash != head.Hash {
@@ -44,12 +44,12 @@ func (k *signerKeys) listCurrent() []ledger.PublicKey {
 	return k.current.keys
 }
 
-// estimateTime returns the time by the newest authority of which a threshold has sent credentials.
+// EstimateTime returns the time by the newest authority of which a threshold has sent credentials.
 func (k *signerKeys) estimateTime() (_ time.Time, found bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for _, authority := range slices.Backward(k.current.authorities) { // Each credential has updated them.
-		if estimate, found := k.replica.credentials.estimateTime(authority); found {
+		if estimate, found := k.replica.credentials.EstimateTime(authority); found {
 			return estimate, true
 		}
 	}
@@ -60,7 +60,7 @@ func (k *signerKeys) estimateTime() (_ time.Time, found bool) {
 func (k *signerKeys) loadSigners(heights ...uint64) (loaded signerSet, _ error) {
 	for _, address := range k.replica.genesis.PriorityAccounts {
 		for _, height := range heights {
-			account, err := k.replica.directory.chain.LoadAccountAt(address, height)
+			account, err := k.replica.directory.Chain.LoadAccountAt(address, height)
 			if errors.Is(err, store.ErrNotFound) {
 				continue // The account has no explicit authority yet.
 			} else if err != nil {
@@ -77,7 +77,7 @@ func (k *signerKeys) loadSigners(heights ...uint64) (loaded signerSet, _ error) 
 	return loaded, nil
 }
 
-// encodeShards returns the shards of block, or nil if no key could own them.
+// EncodeShards returns the shards of block, or nil if no key could own them.
 func (k *signerKeys) encodeShards(block *ledgersim.Block) (*shard.Set, error) {
 	signers, err := k.loadSigners(block.Height - 1)
 	keys := signers.keys

@@ -18,12 +18,12 @@ var errReplayFailed = errors.New("cannot replay the leader's block")
 // stateMachine is a replica in the role of a replication.StateMachine.
 type stateMachine struct{ *replica }
 
-func (m stateMachine) LoadPosition() (store.Position, error) { return m.directory.chain.LoadPosition() }
+func (m stateMachine) LoadPosition() (store.Position, error) { return m.directory.Chain.LoadPosition() }
 
 func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) error {
 	if len(encoded) == 0 {
 		// This must not take chainMutex, which a block that waits for its turn to commit may hold.
-		return m.directory.chain.SaveUpdate(store.Update{Position: position})
+		return m.directory.Chain.SaveUpdate(store.Update{Position: position})
 	}
 	decoded, err := decodeCommand(encoded)
 	if err != nil {
@@ -35,7 +35,7 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 		return err
 	}
 	return m.state.changeChain(func() error {
-		err := m.feed.publishExtension(ledgersim.Extension{Branch: branch, CompetingBranch: competing}, m.timings, func() error {
+		err := m.feed.PublishExtension(ledgersim.Extension{Branch: branch, CompetingBranch: competing}, m.timings, func() error {
 			update, err := m.replayCommand(decoded)
 			if err != nil {
 				return fmt.Errorf("%w: %w", errReplayFailed, err)
@@ -75,10 +75,10 @@ func (m stateMachine) replayCommand(replayed command) (update store.Update, err 
 func (m stateMachine) CopyState(ctx context.Context, index int) error {
 	return m.state.changeChain(func() error {
 		m.snapshots.waitUntilSaved()
-		if err := m.peers.Fetch(ctx, index, m.buildChainCopyPath(), m.directory.chain.Import); err != nil {
+		if err := m.peers.Fetch(ctx, index, m.buildChainCopyPath(), m.directory.Chain.Import); err != nil {
 			return err
 		}
-		m.state.failure = m.feed.reloadTip()
+		m.state.failure = m.feed.ReloadTip()
 		if m.state.failure == nil {
 			m.state.failure = m.recoverLedger()
 		}
@@ -87,7 +87,7 @@ func (m stateMachine) CopyState(ctx context.Context, index int) error {
 }
 
 func (r *replica) buildChainCopyPath() string {
-	tip := r.feed.getTip()
+	tip := r.feed.GetTip()
 	path := fmt.Appendf(nil, "%s?from=%d&parent=%s", chainCopyPath, tip[0].Height+1, tip[0].Hash)
 	for _, block := range slices.Backward(tip) {
 		path = fmt.Appendf(path, "&head="+copyHeadFormat, block.Height, block.Branch, block.Hash)
@@ -101,15 +101,15 @@ func (r *replica) commitUpdate(leadership *replication.Leadership, update store.
 		Branch: listEncodings(update.Branch), CompetingBranch: listEncodings(update.CompetingBranch), Fork: update.Fork, Holds: update.Holds,
 	})
 	return r.group.Commit(leadership, encoded, func(position store.Position) error {
-		return r.feed.publishExtension(update.Extension, r.timings, func() error { return r.saveUpdate(update, position) })
+		return r.feed.PublishExtension(update.Extension, r.timings, func() error { return r.saveUpdate(update, position) })
 	})
 }
 
-// saveUpdate syncs a committed update, while state.chainMutex is held.
+// SaveUpdate syncs a committed update, while state.chainMutex is held.
 func (r *replica) saveUpdate(update store.Update, position store.Position) error {
 	update.Position = position
 	for _, block := range update.Branch {
 		r.snapshots.countBlock(block.Encoded)
 	}
-	return r.feed.saveUpdate(update)
+	return r.feed.SaveUpdate(update)
 }

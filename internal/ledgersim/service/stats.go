@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/util/percentile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -48,7 +49,7 @@ func (s *statsRecorder) recordProduction(duration time.Duration) {
 	s.production.addSample(duration)
 }
 
-func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results []ledger.SubmitResult, timings *blockTimings) {
+func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results []ledger.SubmitResult, timings *feed.Timings) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.submitCounts == nil {
@@ -59,7 +60,7 @@ func (s *statsRecorder) recordResults(candidates []ledgersim.Candidate, results 
 		if !candidates[index].IsPriority() || result.Code != ledger.SubmitAccepted {
 			continue
 		}
-		if elapsed, found := timings.recordAdmission(candidates[index].Anchor().Hash); found {
+		if elapsed, found := timings.RecordAdmission(candidates[index].Anchor().Hash); found {
 			s.anchorToAdmission.addSample(elapsed)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -18,14 +19,14 @@ import (
 
 // followChain reads a stream that starts at block 0 until lastHeight and returns that block's hash.
 // Each block must extend the chain so far, or replace blocks that are not final.
-func (s *subscription) followChain(lastHeight uint64) ledger.Hash {
-	s.t.Helper()
+func followChain(s *servicetest.Subscription, lastHeight uint64) ledger.Hash {
+	s.T.Helper()
 	var hashes []ledger.Hash
 	var finalHeight uint64
-	for update := range s.updates {
+	for update := range s.Updates {
 		block := require.Value(ledger.DecodeBlock(update.Encoded))
 		if len(hashes) > 0 && (block.Height <= finalHeight || block.Parent != hashes[block.Height-1]) {
-			s.t.Fatalf("block %d replaces final block %d or does not follow its parent", block.Height, finalHeight)
+			s.T.Fatalf("block %d replaces final block %d or does not follow its parent", block.Height, finalHeight)
 		}
 		hashes = append(hashes[:block.Height], block.ComputeHash(ledgertest.ChainID))
 		finalHeight = max(finalHeight, ledger.ComputeFinalHeight(block.Height))
@@ -33,55 +34,55 @@ func (s *subscription) followChain(lastHeight uint64) ledger.Hash {
 			return hashes[lastHeight]
 		}
 	}
-	s.t.Fatalf("the stream ended after %d blocks", len(hashes))
+	s.T.Fatalf("the stream ended after %d blocks", len(hashes))
 	return ledger.Hash{}
 }
 
 func TestStreamContinuesFromFirstReplacedHeight(t *testing.T) {
-	f := newFixture(t, 2, service.Config{EnableAdmin: true})
-	f.produceBlocks(6)
-	current, future := subscribeToBlocks(t, f.Client, 2), subscribeToBlocks(t, f.Client, 9)
-	current.expectBlocks(0, 6, 2, 3, 4, 5, 6)
+	f := servicetest.NewFixture(t, 2, service.Config{EnableAdmin: true})
+	f.ProduceBlocks(6)
+	current, future := servicetest.SubscribeToBlocks(t, f.Client, 2), servicetest.SubscribeToBlocks(t, f.Client, 9)
+	current.ExpectBlocks(0, 6, 2, 3, 4, 5, 6)
 	require.Value(f.Client.Fork(t.Context(), 2, ledgerapi.ForkReorder))
-	current.expectBlocks(1, 7, 5, 6, 7)
+	current.ExpectBlocks(1, 7, 5, 6, 7)
 	require.Value(f.Client.Step(t.Context()))
-	current.expectBlocks(1, 8, 8)
-	f.produceBlocks(1)
-	future.expectBlocks(1, 9, 9)
+	current.ExpectBlocks(1, 8, 8)
+	f.ProduceBlocks(1)
+	future.ExpectBlocks(1, 9, 9)
 	if _, err := f.Client.GetBlock(t.Context(), 10); !errors.Is(err, ledgerhttp.ErrNotFound) {
 		t.Errorf("error for a future block is %v, expected ErrNotFound", err)
 	}
 }
 
 func TestStalledSubscriberDelaysNoBlockAndLosesNone(t *testing.T) {
-	f := newFixture(t, 2, service.Config{})
-	stalled := subscribeToBlocks(t, f.Client, 0)
+	f := servicetest.NewFixture(t, 2, service.Config{})
+	stalled := servicetest.SubscribeToBlocks(t, f.Client, 0)
 	// Together the blocks exceed the socket buffers, so the server's write to the subscriber stalls.
 	operations := slices.Repeat(ledgertest.NewData(strings.Repeat("x", ledger.DataBytesMax)), 60)
 	for sequence := range uint64(48) {
-		f.submitTransactions(f.Client, ledgertest.SignOperations(f.keys[1], 0, sequence, operations))
-		f.produceBlocks(1)
+		f.SubmitTransactions(f.Client, ledgertest.SignOperations(f.Keys[1], 0, sequence, operations))
+		f.ProduceBlocks(1)
 		if sequence%4 == 3 {
 			require.Value(f.Fork(2, ledgerapi.ForkReorder))
 		}
 	}
-	if head := f.produceBlocks(1); stalled.followChain(head.Height) != head.Hash {
+	if head := f.ProduceBlocks(1); followChain(stalled, head.Height) != head.Hash {
 		t.Error("the subscriber ended on another branch")
 	}
 }
 
 func TestTimedProductionForksAtRandom(t *testing.T) {
-	f := newFixture(t, 2, service.Config{BlockInterval: time.Millisecond, ForkProbability: 0.5})
-	mirror := f.startMirror(t.TempDir(), f.URL)
-	mirror.waitForBlock(0)
-	direct, mirrored := subscribeToBlocks(t, f.Client, 0), subscribeToBlocks(t, mirror.client, 0)
+	f := servicetest.NewFixture(t, 2, service.Config{BlockInterval: time.Millisecond, ForkProbability: 0.5})
+	running := f.StartMirror(t.TempDir(), f.URL)
+	running.WaitForBlock(0)
+	direct, mirrored := servicetest.SubscribeToBlocks(t, f.Client, 0), servicetest.SubscribeToBlocks(t, running.Client, 0)
 	ctx, cancel := context.WithCancel(t.Context())
 	runErrors := make(chan error)
 	go func() { runErrors <- f.Run(ctx) }()
-	mirrored.followChain(100)
-	direct.followChain(100)
+	followChain(mirrored, 100)
+	followChain(direct, 100)
 	cancel()
-	require.NoError(f.t, <-runErrors)
+	require.NoError(f.T, <-runErrors)
 	countsByDepth := map[int]int{}
 	for _, fork := range require.Value(f.Client.ListForks(t.Context())) {
 		if fork.TipHeight <= 100 {

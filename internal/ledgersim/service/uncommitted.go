@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -33,7 +34,7 @@ func (u *uncommittedUpdate) waitForCommit(ctx context.Context) error {
 	case <-u.ended:
 		return u.commitErr
 	case <-ctx.Done():
-		return &statusError{context.Cause(ctx), http.StatusServiceUnavailable}
+		return httpapi.WithStatus(context.Cause(ctx), http.StatusServiceUnavailable)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
@@ -17,43 +18,43 @@ import (
 
 // renewInstanceID tells this ledger from others with the same genesis, such as two runs of one scenario.
 // The id ends with its time.
-func (d *dataDirectory) renewInstanceID() error {
+func (d *replicaDirectory) renewInstanceID() error {
 	id := fmt.Appendln(nil, rand.Text(), time.Now().UnixMilli())
-	if err := d.saveFile(instanceFileName, id); err != nil || !IsInitialized(d.path) {
+	if err := d.SaveFile(datadir.InstanceFileName, id); err != nil || !datadir.IsInitialized(d.Path) {
 		return err
 	}
-	loaded, err := loadManifest(d.path, false)
+	loaded, err := datadir.LoadManifest(d.Path, false)
 	if err != nil || loaded.InstanceID == nil {
 		return err
 	}
 	loaded.InstanceID = id
-	return d.writeManifest(loaded)
+	return d.WriteManifest(loaded)
 }
 
 // loadInstanceID returns an empty id for a ledger that was initialized before instance ids existed.
-func (d *dataDirectory) loadInstanceID() ([]byte, error) {
-	if IsInitialized(d.path) {
-		if loaded, err := loadManifest(d.path, false); err != nil || loaded.InstanceID != nil {
+func (d *replicaDirectory) loadInstanceID() ([]byte, error) {
+	if datadir.IsInitialized(d.Path) {
+		if loaded, err := datadir.LoadManifest(d.Path, false); err != nil || loaded.InstanceID != nil {
 			return loaded.InstanceID, err
 		}
 	}
-	return d.readOptionalFile(instanceFileName)
+	return d.ReadOptionalFile(datadir.InstanceFileName)
 }
 
 // loadInstanceTime returns the time of renewInstanceID, or 0 if it is unknown. An id of release c6e7c95 has only its file's time.
-func (d *dataDirectory) loadInstanceTime() (timeMs uint64, _ error) {
+func (d *replicaDirectory) loadInstanceTime() (timeMs uint64, _ error) {
 	id, err := d.loadInstanceID()
 	if _, scanErr := fmt.Sscan(string(id), new(string), &timeMs); scanErr != nil && len(id) > 0 {
-		if info, statErr := os.Stat(d.joinPath(instanceFileName)); statErr == nil {
+		if info, statErr := os.Stat(d.JoinPath(datadir.InstanceFileName)); statErr == nil {
 			timeMs = uint64(info.ModTime().UnixMilli())
 		}
 	}
 	return timeMs, err
 }
 
-// restoreInstanceTime corrects the time of instanceFileName in a directory that was copied without its file times. Only a recovery
+// restoreInstanceTime corrects the time of datadir.InstanceFileName in a directory that was copied without its file times. Only a recovery
 // renews the id, so the instance began before every block in log that follows the last recovery.
-func (d *dataDirectory) restoreInstanceTime(log *store.RaftLog) error {
+func (d *replicaDirectory) restoreInstanceTime(log *store.RaftLog) error {
 	entries, err := log.ListEntriesAfter(log.State.Compacted.Index)
 	for _, entry := range entries {
 		if term := entry.GetTerm(); len(entry.Data) == 0 || term < consensus.RecoveryTermIncrement || term+consensus.RecoveryTermIncrement <= log.State.Term {
@@ -69,13 +70,13 @@ func (d *dataDirectory) restoreInstanceTime(log *store.RaftLog) error {
 		header, err := ledger.DecodeHeader(logged.Branch[len(logged.Branch)-1]) // A fork's other blocks keep earlier timestamps.
 		blockTime := time.UnixMilli(int64(header.TimestampMs))
 		isNewer := func(name string) bool {
-			info, err := os.Stat(d.joinPath(name))
+			info, err := os.Stat(d.JoinPath(name))
 			return err == nil && info.ModTime().After(blockTime)
 		}
-		if err != nil || !isNewer(ProducerKeyFileName) || !isNewer(instanceFileName) {
+		if err != nil || !isNewer(datadir.ProducerKeyFileName) || !isNewer(datadir.InstanceFileName) {
 			return err
 		}
-		return os.Chtimes(d.joinPath(instanceFileName), time.Time{}, blockTime)
+		return os.Chtimes(d.JoinPath(datadir.InstanceFileName), time.Time{}, blockTime)
 	}
 	return err
 }
@@ -84,11 +85,11 @@ func (d *dataDirectory) restoreInstanceTime(log *store.RaftLog) error {
 // So every copy of the directory on this machine is compared with the same watermark.
 func (r *replica) locateWatermark(replicaIndex int) (*replication.WatermarkFile, error) {
 	watermark, err := r.directory.locateWatermark(r.config.WatermarkDirectory, r.genesis.Head.Hash, strconv.Itoa(replicaIndex))
-	if err != nil || r.directory.hasEntry(developmentFileName) { // The instances of a development ledger are independent.
+	if err != nil || r.directory.HasEntry(datadir.DevelopmentFileName) { // The instances of a development ledger are independent.
 		return watermark, err
 	}
 	watermark.Lineage = replication.Lineage{
-		ReplicaID: fmt.Sprintf("%s-%d", r.genesis.Head.Hash, replicaIndex), HeadTimestampMs: r.feed.getTip().getHead().TimestampMs,
+		ReplicaID: fmt.Sprintf("%s-%d", r.genesis.Head.Hash, replicaIndex), HeadTimestampMs: r.feed.GetTip().GetHead().TimestampMs,
 	}
 	watermark.Lineage.InstanceTimeMs, err = r.directory.loadInstanceTime()
 	return watermark, err
@@ -103,13 +104,13 @@ func (r *replica) locateRecoveredWatermark(replicaIndex int) (*replication.Water
 	return watermark, err
 }
 
-func (d *dataDirectory) locateWatermark(watermarkDirectory string, genesisHash ledger.Hash, suffix string) (*replication.WatermarkFile, error) {
+func (d *replicaDirectory) locateWatermark(watermarkDirectory string, genesisHash ledger.Hash, suffix string) (*replication.WatermarkFile, error) {
 	id, err := d.loadInstanceID()
 	if err != nil {
 		return nil, err
 	}
 	name := fmt.Sprintf("%.16x-%s", sha256.Sum256(append(id, genesisHash[:]...)), suffix)
-	return replication.NewWatermarkFile(cmp.Or(watermarkDirectory, replication.GetDefaultWatermarkDirectory()), name, d.path)
+	return replication.NewWatermarkFile(cmp.Or(watermarkDirectory, replication.GetDefaultWatermarkDirectory()), name, d.Path)
 }
 
 // initialSuffix names the watermark that Init writes and the first start removes. Only it tells a new directory from
@@ -117,9 +118,9 @@ func (d *dataDirectory) locateWatermark(watermarkDirectory string, genesisHash l
 const initialSuffix = "initial"
 
 // permitFirstStart writes the initial watermark, or marks a development ledger if watermarkDirectory is empty.
-func (d *dataDirectory) permitFirstStart(watermarkDirectory string, genesisHash ledger.Hash) error {
+func (d *replicaDirectory) permitFirstStart(watermarkDirectory string, genesisHash ledger.Hash) error {
 	if watermarkDirectory == "" {
-		return d.saveFile(developmentFileName, nil)
+		return d.SaveFile(datadir.DevelopmentFileName, nil)
 	}
 	initial, err := d.locateWatermark(watermarkDirectory, genesisHash, initialSuffix)
 	if err != nil {
@@ -130,7 +131,7 @@ func (d *dataDirectory) permitFirstStart(watermarkDirectory string, genesisHash 
 
 // claimFirstStart removes the initial watermark, and reports whether the ledger has never been run.
 func (r *replica) claimFirstStart() (bool, error) {
-	isPermitted := r.directory.hasEntry(developmentFileName)
+	isPermitted := r.directory.HasEntry(datadir.DevelopmentFileName)
 	for _, watermarkDirectory := range []string{r.config.WatermarkDirectory, replication.GetDefaultWatermarkDirectory()} {
 		initial, err := r.directory.locateWatermark(watermarkDirectory, r.genesis.Head.Hash, initialSuffix)
 		if err != nil {
@@ -138,7 +139,7 @@ func (r *replica) claimFirstStart() (bool, error) {
 		}
 		isPermitted = os.Remove(initial.Path) == nil || isPermitted
 	}
-	return isPermitted && r.feed.getTip().getHead().Height == 0 && !r.directory.hasEntry(raftDirectoryName), nil
+	return isPermitted && r.feed.GetTip().GetHead().Height == 0 && !r.directory.HasEntry(datadir.RaftDirectoryName), nil
 }
 
 // discardWatermark also makes a single replica a new instance, so that a copy can run beside its original.

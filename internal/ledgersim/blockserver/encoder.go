@@ -1,0 +1,80 @@
+package blockserver
+
+import (
+	"log/slog"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+const (
+	// recentEncodingCount covers both branches of a split, and the block that is being committed.
+	recentEncodingCount = 2 * (ledger.FinalityDepth + 2)
+	// oldEncodingCount lets the signers that catch up together share the work. An entry takes at most four
+	// times the size of its block.
+	oldEncodingCount = 24
+	// compressionBytesMin is the size below which a block fits a few packets anyway.
+	compressionBytesMin = 4 << 10
+)
+
+// Encodings holds the wire forms of one block. The first caller that needs one computes it.
+type Encodings struct {
+	getCompressed func() ledgerapi.Frame
+	// GetShards returns nil if the block travels whole.
+	GetShards func() *shard.Set
+	// difference is the result of forkStream.computeDifference in the first stream that needed it.
+	differenceOnce sync.Once
+	difference     []byte
+}
+
+// Encoder caches Encodings. Old blocks have their own cache, so that downloads of them
+// cannot evict a current block. It is safe for concurrent use.
+type Encoder struct {
+	EncodeShards func(*ledgersim.Block) (*shard.Set, error)
+	timings      *feed.Timings
+	logger       *slog.Logger
+	recent, old  *lru.Cache[ledger.Hash, *Encodings]
+}
+
+// NewEncoder returns an Encoder with empty caches.
+func NewEncoder(encodeShards func(*ledgersim.Block) (*shard.Set, error), timings *feed.Timings, logger *slog.Logger) *Encoder {
+	encoder := &Encoder{EncodeShards: encodeShards, timings: timings, logger: logger}
+	encoder.recent, _ = lru.New[ledger.Hash, *Encodings](recentEncodingCount) // It fails only for a size below 1.
+	encoder.old, _ = lru.New[ledger.Hash, *Encodings](oldEncodingCount)
+	return encoder
+}
+
+// GetEncodings returns the cached wire forms of block. isOld selects the cache of final blocks.
+func (e *Encoder) GetEncodings(block *ledgersim.Block, isOld bool) *Encodings {
+	cache := e.recent
+	if isOld {
+		cache = e.old
+	}
+	created := &Encodings{
+		getCompressed: sync.OnceValue(func() ledgerapi.Frame { return ledgerapi.CompressBlock(block.Encoded) }),
+		GetShards: sync.OnceValue(func() *shard.Set {
+			if len(block.Encoded) < shard.BlockBytesMin {
+				return nil
+			}
+			set, err := e.EncodeShards(block)
+			if err != nil {
+				e.logger.Warn("sending a block whole, because its shards are unavailable", "height", block.Height, "error", err)
+				return nil
+			}
+			if !isOld {
+				e.timings.RecordStage(block.Hash, ledgerapi.StageShardsEncoded)
+			}
+			return set
+		}),
+	}
+	if cached, found, _ := cache.PeekOrAdd(block.Hash, created); found {
+		return cached
+	}
+	return created
+}

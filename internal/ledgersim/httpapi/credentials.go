@@ -1,0 +1,100 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const (
+	// usedCredentialsMax of a signer's requests may overtake an earlier one.
+	usedCredentialsMax = 64
+	// recordedSignersMax exceeds the keys of several authorities.
+	recordedSignersMax = 1024
+)
+
+// CredentialChecker accepts each credential of a signer once, and so learns the signers' clocks. It is safe for concurrent use.
+type CredentialChecker struct {
+	listSignerKeys func() []ledger.PublicKey
+	// ChainID is set before the first request.
+	ChainID ledger.ChainID
+
+	mutex   sync.Mutex
+	records *simplelru.LRU[ledger.PublicKey, signerRecord]
+}
+
+type signerRecord struct {
+	// usedTimesNs holds the times of the newest accepted credentials, in ascending order.
+	usedTimesNs []uint64
+	// signedTime is the latest time that the key has signed. That credential arrived at arrivalTime.
+	signedTime, arrivalTime time.Time
+}
+
+// NewCredentialChecker accepts the keys that listSignerKeys returns at the time of a request.
+func NewCredentialChecker(listSignerKeys func() []ledger.PublicKey) *CredentialChecker {
+	records, _ := simplelru.NewLRU[ledger.PublicKey, signerRecord](recordedSignersMax, nil) // It fails only for a size below 1.
+	return &CredentialChecker{listSignerKeys: listSignerKeys, records: records}
+}
+
+// acceptCredential returns the signer that made request. It verifies the signature of at most one key.
+func (c *CredentialChecker) acceptCredential(credential ledgerapi.Credential, request *http.Request) (_ ledger.PublicKey, isAccepted bool) {
+	signerKeys := c.listSignerKeys()
+	index := slices.IndexFunc(credential.Signatures, func(proof ledger.KeySignature) bool { return slices.Contains(signerKeys, proof.Key) })
+	if index < 0 {
+		return ledger.PublicKey{}, false
+	}
+	proof := credential.Signatures[index]
+	isSignedFor := func(chainID ledger.ChainID) bool {
+		line := ledgerapi.RequestLine{ChainID: chainID, Method: request.Method, URI: request.URL.RequestURI(), BodyBytes: request.ContentLength}
+		return proof.Key.Verify(credential.ComputeDigest(line), proof.Signature)
+	}
+	return proof.Key, (isSignedFor(c.ChainID) || isSignedFor("")) && c.recordUse(proof.Key, credential)
+}
+
+func (c *CredentialChecker) recordUse(key ledger.PublicKey, credential ledgerapi.Credential) (isAccepted bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record, _ := c.records.Get(key)
+	if credential.GetTime().After(record.signedTime) {
+		record.signedTime, record.arrivalTime = credential.GetTime(), time.Now()
+	}
+	index, isUsed := slices.BinarySearch(record.usedTimesNs, credential.UnixNanoseconds)
+	isAccepted = credential.IsCurrent(time.Now()) && !isUsed && (index > 0 || len(record.usedTimesNs) < usedCredentialsMax)
+	if isAccepted {
+		extended := slices.Insert(record.usedTimesNs, index, credential.UnixNanoseconds)
+		record.usedTimesNs = extended[max(0, len(extended)-usedCredentialsMax):]
+	}
+	c.records.Add(key, record)
+	return isAccepted
+}
+
+// EstimateTime returns the earliest time that the clocks of a threshold of authority have not passed. So fewer signers
+// cannot hold it back.
+func (c *CredentialChecker) EstimateTime(authority *ledger.Authority) (_ time.Time, found bool) {
+	type clock struct {
+		time   time.Time
+		weight uint64
+	}
+	var clocks []clock
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, member := range authority.Keys {
+		if record, found := c.records.Peek(member.Key); found {
+			clocks = append(clocks, clock{record.signedTime.Add(time.Since(record.arrivalTime)), member.Weight})
+		}
+	}
+	slices.SortFunc(clocks, func(a, b clock) int { return a.time.Compare(b.time) })
+	var weight uint64
+	for _, signer := range clocks {
+		if weight += signer.weight; weight >= authority.Threshold {
+			return signer.time, true
+		}
+	}
+	return time.Time{}, false
+}

@@ -1,0 +1,79 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+const (
+	headsPollInterval = time.Second
+	headsPollTimeout  = 5 * time.Second
+)
+
+// pollHeads compares the mirror's chain with the ledger's signed headers whenever no stream confirms it, until ctx ends. A stream
+// has no block from a ledger below the mirror's final height, or from a contradicted mirror. Every mirror forwards this query.
+func (m *Mirror) pollHeads(ctx context.Context, url string) {
+	// A failed query of m.upstream would interrupt its stream.
+	upstream, _ := ledgerhttp.NewClient(url) // Open has validated it.
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = headsPollInterval {
+		confirmationCount := m.confirmationCount.Load()
+		if connection, _ := m.connection.Load(); connection.Err() == nil || m.isContradicted.Load() {
+			continue
+		}
+		queryCtx, cancel := context.WithTimeout(ctx, headsPollTimeout)
+		heads, err := upstream.GetHeads(queryCtx, m.feed.GetTip().GetHead().Height)
+		cancel()
+		if err != nil {
+			continue
+		}
+		if headers, err := heads.Verify(m.genesis.ChainID, m.genesis.ProducerKey); err == nil && m.contradictsChain(headers...) {
+			m.recordContradiction(confirmationCount)
+		}
+	}
+}
+
+// contradictsChain reports whether verified, linked headers prove that a recovery abandoned either them or the mirror's blocks.
+// An upstream that has missed a fork has orphans, but forks and splits keep every final block, and the timestamp of each height.
+func (m *Mirror) contradictsChain(headers ...ledger.Header) bool {
+	tip := m.feed.GetTip()
+	if headers[len(headers)-1].Height > tip.GetHead().Height {
+		return false
+	}
+	return errors.Is(m.feed.CheckHeads(tip, headers), feed.ErrLostBlocks) || slices.ContainsFunc(headers, func(header ledger.Header) bool {
+		own, err := m.feed.LoadHeader(tip, header.Height)
+		return err == nil && own.TimestampMs != header.TimestampMs
+	})
+}
+
+// recordContradiction makes the mirror refuse its blocks, also after a restart, unless a stream has confirmed its chain since
+// m.confirmationCount had the given value. That stream would not confirm it again.
+func (m *Mirror) recordContradiction(confirmationCount uint64) {
+	m.contradictionMutex.Lock()
+	defer m.contradictionMutex.Unlock()
+	if m.confirmationCount.Load() != confirmationCount || m.isContradicted.Swap(true) {
+		return
+	}
+	m.config.Logger.Error("refusing all block requests", "error", errors.Join(errOtherChain, m.directory.SaveFile(datadir.ContradictionFileName, nil)))
+}
+
+// confirmChain makes the mirror serve its blocks, and streams until connection ends.
+func (m *Mirror) confirmChain(connection context.Context) {
+	m.contradictionMutex.Lock()
+	defer m.contradictionMutex.Unlock()
+	if m.isContradicted.Swap(false) {
+		if err := os.RemoveAll(m.directory.JoinPath(datadir.ContradictionFileName)); err != nil {
+			m.config.Logger.Warn("after a restart, the mirror will refuse block requests until it reaches an upstream", "error", err)
+		}
+	}
+	m.connection.Store(connection)
+	m.confirmationCount.Add(1) // pollHeads reads the two in the opposite order.
+}

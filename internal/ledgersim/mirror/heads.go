@@ -1,0 +1,53 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+// headsHopCountMax bounds the copies of a request among mirrors that list each other.
+const headsHopCountMax = 4
+
+// newHeadsProxy sends a node's heads to all upstreams at once, and answers with the first verdict. The active upstream of proxy
+// may be a silent one for most of a headCheck.
+func (m *Mirror) newHeadsProxy(proxy *httputil.ReverseProxy) http.HandlerFunc {
+	var proxies []*httputil.ReverseProxy
+	for _, url := range m.config.UpstreamURLs {
+		upstream, _ := ledgerhttp.NewClient(url) // Open has validated it.
+		proxies = append(proxies, &httputil.ReverseProxy{
+			Transport: upstream.NewProxyTransport(func(*http.Request) bool { return false }), Rewrite: proxy.Rewrite, ErrorHandler: proxy.ErrorHandler,
+		})
+	}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if hops := strings.Join(request.Header["X-Forwarded-For"], ","); strings.Count(hops, ",")+1 >= headsHopCountMax {
+			proxy.ServeHTTP(writer, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body) // The guard has buffered it.
+		// With the values of a server's context, a ReverseProxy panics at a truncated response, and nothing recovers in these goroutines.
+		ctx, cancel := context.WithTimeout(context.Background(), httpapi.ForwardingTimeout)
+		defer cancel()
+		defer context.AfterFunc(request.Context(), cancel)()
+		responses := make(chan *httpapi.BufferedResponse, len(proxies))
+		for _, upstream := range proxies {
+			forwarded := request.Clone(ctx)
+			forwarded.Body = io.NopCloser(bytes.NewReader(body))
+			go func() { responses <- httpapi.BufferResponse(upstream, forwarded) }()
+		}
+		var response *httpapi.BufferedResponse
+		for range proxies {
+			response = <-responses
+			if code := response.StatusCode; code == http.StatusOK || code == http.StatusConflict || code == http.StatusBadRequest {
+				break
+			}
+		}
+		response.CopyTo(writer)
+	}
+}

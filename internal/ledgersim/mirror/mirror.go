@@ -1,0 +1,216 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+var errUpstreamUnreachable = errors.New("this mirror cannot reach the ledger that it follows; use another endpoint")
+
+var errOtherChain = errors.New("the upstream's chain differs from this mirror's; if the ledger has abandoned blocks, empty the mirror's directory")
+
+// Config holds the settings of a Mirror.
+type Config struct {
+	// UpstreamURLs lists replicas or other mirrors, which are used in turn as they fail. The first is preferred.
+	UpstreamURLs []string
+	// ProducerKey, if set, must be the key that signs the blocks. Otherwise the mirror keeps the
+	// key that the upstream names on the first run.
+	ProducerKey ledger.PublicKey
+	Limits      httpapi.Limits
+	// Logger is optional.
+	Logger *slog.Logger
+	// SilenceTimeout is the time after which a new mirror counts an upstream as silent; default 1 s.
+	SilenceTimeout time.Duration
+}
+
+// Mirror keeps a verified copy of a ledger's blocks, serves them, and forwards all other requests.
+type Mirror struct {
+	config    Config
+	upstream  *ledgerhttp.Client
+	genesis   ledgerapi.Details
+	directory *datadir.Directory
+	feed      *feed.Feed
+	requests  *httpapi.RequestTracker
+	timings   *feed.Timings
+	// connection ends when the mirror stops receiving the upstream's blocks. If its cause is httpapi.ErrLeaderLost, the mirror
+	// is making its first attempt to reconnect.
+	connection    wait.Value[context.Context]
+	frameProgress ledgerhttp.FrameProgress
+	// isContradicted is set from a signed header that no fork explains until an upstream confirms the mirror's chain.
+	// contradictionMutex serializes its changes with those of datadir.ContradictionFileName, and with a confirmation.
+	isContradicted     atomic.Bool
+	contradictionMutex sync.Mutex
+	confirmationCount  atomic.Uint64
+	// signerKeys are the keys of the priority accounts. headSignal makes refreshSignerKeys read them again.
+	signerKeys atomic.Pointer[[]ledger.PublicKey]
+	headSignal wait.Signal
+}
+
+// Open locks directory and loads its blocks. A new directory needs a reachable upstream.
+func Open(ctx context.Context, directory string, config Config) (*Mirror, error) {
+	mirror, err := newMirror(config)
+	if err != nil {
+		return nil, err
+	}
+	mirror.directory, err = datadir.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := mirror.loadContents(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the mirror in %s: %w", directory, err), mirror.directory.Close())
+	}
+	return mirror, nil
+}
+
+// newMirror returns a Mirror without a directory.
+func newMirror(config Config) (mirror *Mirror, err error) {
+	if err := config.Limits.ApplyDefaults(); err != nil {
+		return nil, err
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, defaultSilenceTimeout)
+	mirror = &Mirror{config: config, requests: httpapi.NewRequestTracker(), timings: feed.NewTimings(time.Now), headSignal: wait.NewSignal()}
+	mirror.signerKeys.Store(new([]ledger.PublicKey))
+	mirror.markUnreachable()
+	mirror.upstream, err = ledgerhttp.NewFailoverClient(config.UpstreamURLs...)
+	if err != nil {
+		return nil, err
+	}
+	return mirror, nil
+}
+
+func (m *Mirror) loadContents(ctx context.Context) (err error) {
+	isNew := !datadir.IsInitialized(m.directory.Path)
+	if isNew {
+		m.activateResponsiveUpstream(ctx)
+		m.genesis, err = m.upstream.GetDetails(ctx)
+	} else {
+		m.genesis, err = m.directory.LoadGenesis(true)
+	}
+	if err != nil {
+		return err
+	}
+	if expected := m.config.ProducerKey; !expected.IsZero() && m.genesis.ProducerKey != expected {
+		return fmt.Errorf("the ledger's producer key is %s, expected %s", m.genesis.ProducerKey, expected)
+	}
+	if isNew {
+		if err := m.saveGenesis(ctx); err != nil {
+			return err
+		}
+	}
+	m.isContradicted.Store(m.directory.HasEntry(datadir.ContradictionFileName))
+	m.feed, err = feed.Load(m.directory.Chain, m.genesis.ChainID)
+	return err
+}
+
+func (m *Mirror) saveGenesis(ctx context.Context) error {
+	if err := m.directory.CheckUnused(); err != nil {
+		return err
+	}
+	encoded, err := m.upstream.GetBlock(ctx, 0)
+	if err != nil {
+		return err
+	}
+	block, err := m.verifyBlock(encoded)
+	if err != nil {
+		return err
+	}
+	if block.Height != 0 {
+		return fmt.Errorf("the upstream returned block %d, expected block 0", block.Height)
+	}
+	if err := m.directory.SaveGenesisBlock(block); err != nil {
+		return err
+	}
+	m.genesis.Head = block.Ref()
+	return m.directory.SaveManifest(m.genesis, true)
+}
+
+// Close ends the requests in progress and releases the directory. Run must have returned.
+func (m *Mirror) Close() error {
+	m.requests.Close()
+	return m.directory.Close()
+}
+
+// Handler returns the same HTTP API as a Producer's, without the admin calls.
+func (m *Mirror) Handler() http.Handler {
+	routes, scheduler := http.NewServeMux(), egress.NewScheduler(false)
+	blocks := blockserver.NewRoutes(m.feed, blockserver.NewEncoder(m.rebuildShards, m.timings, m.config.Logger), scheduler)
+	routes.HandleFunc("GET /v1/blocks", m.requireUpstream(blocks.ServeStream))
+	routes.HandleFunc("GET /v1/blocks/{height}", func(writer http.ResponseWriter, request *http.Request) {
+		if m.isContradicted.Load() {
+			httpapi.WriteError(writer, httpapi.WithStatus(errOtherChain, http.StatusServiceUnavailable))
+			return
+		}
+		blocks.ServeBlock(writer, request)
+	})
+	routes.Handle("GET /v1/timings", httpapi.HandleCostlyJSON(semaphore.NewWeighted(1), m.timings.ListTimings))
+	routes.Handle("/v1/admin/", httpapi.NewRefusalHandler(http.StatusNotFound, "a mirror has no admin API; use the producer's URL"))
+	proxy := m.newUpstreamProxy()
+	routes.Handle("/v1/", proxy)
+	slots := httpapi.NewLeaderSlots()
+	leaderProxy := slots.LimitProxy(proxy)
+	routes.Handle(httpapi.HeadsPattern, slots.LimitProxy(m.newHeadsProxy(proxy)))
+	for _, pattern := range []string{httpapi.AccountPattern, httpapi.SequencesPattern, httpapi.TransactionPattern, httpapi.StatsPattern, httpapi.SubmissionPattern, httpapi.FaucetPattern} {
+		routes.Handle(pattern, leaderProxy)
+	}
+	return m.guardRoutes(routes, scheduler)
+}
+
+func (m *Mirror) newUpstreamProxy() *httputil.ReverseProxy {
+	return &httputil.ReverseProxy{
+		Transport: m.upstream.NewProxyTransport(func(request *http.Request) bool {
+			return request.Method == http.MethodGet || request.URL.Path == httpapi.SubmissionPath
+		}),
+		Rewrite: func(forwarded *httputil.ProxyRequest) {
+			forwarded.Out.Header["X-Forwarded-For"] = append([]string{}, forwarded.In.Header["X-Forwarded-For"]...)
+			forwarded.SetXForwarded()
+		},
+		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, _ error) {
+			cause := cmp.Or(context.Cause(request.Context()), errUpstreamUnreachable)
+			httpapi.WriteError(writer, httpapi.WithStatus(cause, http.StatusBadGateway))
+		},
+	}
+}
+
+func (m *Mirror) guardRoutes(routes http.Handler, scheduler *egress.Scheduler) http.Handler {
+	credentials := httpapi.NewCredentialChecker(func() []ledger.PublicKey { return *m.signerKeys.Load() })
+	credentials.ChainID = m.genesis.ChainID
+	return httpapi.RequestLimiter{Limits: m.config.Limits, Requests: m.requests, Egress: scheduler, Credentials: credentials}.WrapRoutes(routes)
+}
+
+// requireUpstream serves subscribers only while the upstream's blocks arrive. Keepalives from a mirror
+// that is cut off would keep them from moving to an endpoint that works. During a failover they wait, because
+// they would overload the replica to which they moved.
+func (m *Mirror) requireUpstream(serveStream http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		connection, replaced := m.connection.Load()
+		if errors.Is(context.Cause(connection), httpapi.ErrLeaderLost) {
+			select {
+			case <-replaced:
+				connection, _ = m.connection.Load()
+			case <-request.Context().Done():
+			}
+		}
+		httpapi.ServeDuring(connection, serveStream, writer, request)
+	}
+}

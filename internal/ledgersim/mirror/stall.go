@@ -1,0 +1,44 @@
+package mirror
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	stallCheckInterval = time.Second
+	// stallChecksMax checks in a row must show another upstream ahead of a stream that delivers nothing.
+	stallChecksMax = 3
+	// frameProgressBytesMin is the growth of a frame between two checks that counts as delivery.
+	frameProgressBytesMin = 4 << 10
+)
+
+// detectStalls moves to the upstream at index while that has a signed block that the mirror's stream withholds.
+func (m *Mirror) detectStalls(ctx context.Context, index int) {
+	var height uint64
+	var frameBytes int64
+	for checkCount := 0; wait.Sleep(ctx, stallCheckInterval); {
+		previousHeight, previousBytes := height, frameBytes
+		height, frameBytes = m.feed.GetTip().GetHead().Height, m.frameProgress.GetReceivedBytes()
+		if index == m.upstream.GetActiveIndex() || height != previousHeight || frameBytes >= previousBytes+frameProgressBytesMin {
+			checkCount = 0
+			continue
+		}
+		probeCtx, cancel := context.WithTimeout(ctx, failbackProbeTimeout)
+		hasMoved := m.upstream.ActivateURL(probeCtx, index, height+1, func(info ledger.Info) bool {
+			header, err := ledger.VerifyHeader(info.SignedHead, m.genesis.ChainID, m.genesis.ProducerKey)
+			if err == nil && header.Height > m.feed.GetTip().GetHead().Height {
+				checkCount++
+			}
+			return checkCount >= stallChecksMax
+		})
+		cancel()
+		if hasMoved {
+			checkCount = 0
+			m.config.Logger.Warn("the upstream's block stream stalled; moving to an upstream that is ahead", "height", height)
+		}
+	}
+}
