@@ -10,14 +10,20 @@ import (
 	"github.com/kaldera-market/kaldera/codec"
 )
 
-// WeightedKey is one key of an Authority.
+// ownersMarker is no valid threshold. It starts the encoding of an authority with owners.
+const ownersMarker = 0
+
+// WeightedKey is one seat of an Authority.
 type WeightedKey struct {
 	Key    PublicKey `json:"key"`
 	Weight uint64    `json:"weight"`
+	// Owner, unless zero, is the account that can name a substitute for Key. See SetSubstituteKey.
+	Owner Address `json:"owner,omitzero"`
 }
 
 // Authority says who may sign for an account: any keys whose weights sum to at least Threshold.
 // Keys are in ascending order, so a set of keys has one representation and a key counts once.
+// Either no key has an owner, or each has its own.
 type Authority struct {
 	Threshold uint64        `json:"threshold"`
 	Keys      []WeightedKey `json:"keys"`
@@ -29,7 +35,12 @@ func (a *Authority) Validate() error {
 		return fmt.Errorf("authority has %d keys, expected 1 to %d", len(a.Keys), AuthorityKeysMax)
 	}
 	var totalWeight, carry uint64
+	isOwner := map[Address]bool{}
 	for index, key := range a.Keys {
+		if key.Owner.IsZero() == a.HasOwners() || isOwner[key.Owner] {
+			return fmt.Errorf("authority key %s has owner %s, expected distinct owners for all keys or for none", key.Key, key.Owner)
+		}
+		isOwner[key.Owner] = a.HasOwners()
 		if index > 0 && a.Keys[index-1].Key.Compare(key.Key) >= 0 {
 			return fmt.Errorf("authority key %s is duplicated or not in ascending order", key.Key)
 		}
@@ -47,7 +58,10 @@ func (a *Authority) Validate() error {
 	return nil
 }
 
-// Equal reports whether both authorities are nil or have the same keys, weights and threshold.
+// HasOwners reports whether a is not nil and its seats name owners.
+func (a *Authority) HasOwners() bool { return a != nil && len(a.Keys) > 0 && !a.Keys[0].Owner.IsZero() }
+
+// Equal reports whether both authorities are nil or have the same keys, weights, owners and threshold.
 func (a *Authority) Equal(other *Authority) bool {
 	if a == nil || other == nil {
 		return a == other
@@ -84,10 +98,16 @@ func (a *Authority) SumWeight(signers SignerBitmap) uint64 {
 
 // AppendTo appends the encoding of a to buffer.
 func (a *Authority) AppendTo(buffer []byte) []byte {
+	if a.HasOwners() {
+		buffer = codec.AppendUint(buffer, ownersMarker)
+	}
 	buffer = codec.AppendUint(buffer, a.Threshold)
 	buffer = codec.AppendCount(buffer, len(a.Keys))
 	for _, key := range a.Keys {
 		buffer = codec.AppendUint(append(buffer, key.Key[:]...), key.Weight)
+		if a.HasOwners() {
+			buffer = append(buffer, key.Owner[:]...)
+		}
 	}
 	return buffer
 }
@@ -95,10 +115,20 @@ func (a *Authority) AppendTo(buffer []byte) []byte {
 // ReadAuthority reads the result of AppendTo. The caller validates it.
 func ReadAuthority(reader *codec.Reader) *Authority {
 	authority := &Authority{Threshold: reader.ReadUint()}
+	hasOwners := authority.Threshold == ownersMarker
+	if hasOwners {
+		authority.Threshold = reader.ReadUint()
+	}
 	authority.Keys = make([]WeightedKey, reader.ReadCount("authority keys", AuthorityKeysMax))
 	for index := range authority.Keys {
 		reader.ReadFixed(authority.Keys[index].Key[:])
 		authority.Keys[index].Weight = reader.ReadUint()
+		if hasOwners {
+			reader.ReadFixed(authority.Keys[index].Owner[:])
+		}
+	}
+	if hasOwners && !authority.HasOwners() {
+		reader.Failf("authority has a threshold of 0, or its first key has no owner")
 	}
 	return authority
 }

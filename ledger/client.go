@@ -61,6 +61,8 @@ type Account struct {
 	AuthorityVersion uint64            `json:"authority_version"`
 	// Authority is nil while the key that the address derives from controls the account.
 	Authority *Authority `json:"authority,omitempty"`
+	// Substitutes holds the substitute keys of Authority's seats.
+	Substitutes Substitutes `json:"substitutes,omitempty"`
 }
 
 // BlockUpdate is one block from FollowBlocks.

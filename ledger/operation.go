@@ -10,6 +10,7 @@ const (
 	KindTransfer OperationKind = iota + 1
 	KindData
 	KindSetAuthority
+	KindSetSubstituteKey
 )
 
 // Transfer moves Amount base units of Coin from the transaction's sender to To.
@@ -20,12 +21,13 @@ type Transfer struct {
 	Memo   string
 }
 
-// Operation is a transfer if Transfer is set, a change of the sender's authority if Authority is
-// set, and otherwise a data operation, whose payload the ledger orders but does not interpret.
+// Operation is a transfer if Transfer is set, a change of the sender's authority if Authority is set, a change of its
+// substitute key if Substitute is set, and otherwise a data operation, whose payload the ledger orders but does not interpret.
 type Operation struct {
-	Transfer  *Transfer
-	Authority *Authority
-	Data      []byte
+	Transfer   *Transfer
+	Authority  *Authority
+	Substitute *SetSubstituteKey
+	Data       []byte
 }
 
 // Kind returns which operation o is.
@@ -35,6 +37,8 @@ func (o *Operation) Kind() OperationKind {
 		return KindTransfer
 	case o.Authority != nil:
 		return KindSetAuthority
+	case o.Substitute != nil:
+		return KindSetSubstituteKey
 	default:
 		return KindData
 	}
@@ -50,6 +54,8 @@ func (o *Operation) appendTo(buffer []byte) []byte {
 		return codec.AppendBytes(buffer, o.Transfer.Memo)
 	case KindSetAuthority:
 		return o.Authority.AppendTo(buffer)
+	case KindSetSubstituteKey:
+		return o.Substitute.appendTo(buffer)
 	default:
 		return codec.AppendBytes(buffer, o.Data)
 	}
@@ -65,6 +71,8 @@ func (o *Operation) readFrom(reader *codec.Reader) {
 		o.Transfer.Memo = reader.ReadString("memo", MemoBytesMax)
 	case KindSetAuthority:
 		o.Authority = ReadAuthority(reader)
+	case KindSetSubstituteKey:
+		o.Substitute = readSetSubstituteKey(reader)
 	case KindData:
 		o.Data = reader.ReadBytes("data", DataBytesMax)
 	default:

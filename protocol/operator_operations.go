@@ -57,16 +57,12 @@ type PriceFeed struct{ Prices []uint64 }
 
 // NewSetSigningKey returns the operation by which owner registers signingKey.
 func NewSetSigningKey(chainID ledger.ChainID, owner ledger.Address, signingKey *ledger.PrivateKey) SetSigningKey {
-	return SetSigningKey{Key: signingKey.PublicKey(), Proof: signingKey.Sign(computeKeyProofDigest(chainID, owner))}
+	return SetSigningKey{Key: signingKey.PublicKey(), Proof: signingKey.Sign(ledger.ComputeKeyProofDigest(chainID, owner))}
 }
 
 // VerifyProof reports whether the holder of o.Key agreed to sign for owner.
 func (o SetSigningKey) VerifyProof(chainID ledger.ChainID, owner ledger.Address) bool {
-	return o.Key.Verify(computeKeyProofDigest(chainID, owner), o.Proof)
-}
-
-func computeKeyProofDigest(chainID ledger.ChainID, owner ledger.Address) ledger.Hash {
-	return ledger.ComputeDigest("kaldera/signing-key", chainID, owner[:])
+	return o.Key.Verify(ledger.ComputeKeyProofDigest(chainID, owner), o.Proof)
 }
 
 func (o Bond) appendTo(buffer []byte) []byte {

@@ -1,6 +1,8 @@
 package ledgersim
 
 import (
+	"cmp"
+
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -20,13 +22,22 @@ var alreadyPending = &refusal{code: ledger.SubmitAlreadyPending}
 func (l *Ledger) ScreenCandidates(candidates []Candidate) {
 	for index := range candidates {
 		if candidate := &candidates[index]; candidate.refusal == nil {
-			candidate.refusal = l.screenEntry(candidate.entry)
+			candidate.refusal = l.screenCandidate(candidate.entry)
 			candidate.isPriority = candidate.refusal == nil && l.state.accounts[candidate.entry.senderIndex].isPriority
 			if candidate.isPriority {
-				candidate.priorityProof = l.state.accounts[candidate.entry.senderIndex].findOwnSignature(candidate.signatures)
+				candidate.priorityProof = l.state.findOwnSignature(&l.state.accounts[candidate.entry.senderIndex], candidate.signatures)
 			}
 		}
 	}
+}
+
+// screenCandidate is screenEntry, except that it passes a duplicate whose signatures the pending transaction may need.
+func (l *Ledger) screenCandidate(offered *entry) *refusal {
+	if pending := l.getMempool().byID[offered.id]; pending != nil && pending.needsSubstitutes() {
+		offered.senderIndex = pending.senderIndex
+		return nil
+	}
+	return l.screenEntry(offered)
 }
 
 // AdmitCandidates adds verified candidates to the mempool in order and returns one result for each.
@@ -48,8 +59,11 @@ func (l *Ledger) admitCandidate(candidate *Candidate) (refused *refusal) {
 		panic("ledgersim: AdmitCandidates was called before VerifyCandidates")
 	}
 	offered := candidate.entry
-	if refused := l.screenEntry(offered); refused != nil {
+	if refused := l.screenCandidate(offered); refused != nil {
 		return refused
+	}
+	if pending := l.getMempool().byID[offered.id]; pending != nil {
+		return cmp.Or(pending.matchSigners(l.state, candidate.signatures), alreadyPending)
 	}
 	if refused := l.checkStoredAnchor(offered); refused != nil {
 		return refused
@@ -59,8 +73,7 @@ func (l *Ledger) admitCandidate(candidate *Candidate) (refused *refusal) {
 	if refused != nil {
 		return refused
 	}
-	offered.Signers, refused = matchSigners(offered.Sender, offered.authority, candidate.signatures)
-	if refused != nil {
+	if refused := offered.matchSigners(l.state, candidate.signatures); refused != nil {
 		return refused
 	}
 	if refused := l.checkAccountCapacity(offered, sender); refused != nil {
@@ -143,9 +156,10 @@ func (l *Ledger) resolveAuthority(offered *entry, sender *pendingSender) (*ledge
 	return change.nextAuthority, nil
 }
 
+// hasValidAuthority reports whether pending's signatures still count in the next block. It updates pending.Signers.
 func (l *Ledger) hasValidAuthority(pending *entry, sender *pendingSender) bool {
 	authority, refused := l.resolveAuthority(pending, sender)
-	return refused == nil && pending.isSignedUnder(authority)
+	return refused == nil && pending.isSignedUnder(authority) && pending.updateSigners(l.state)
 }
 
 // checkAccountCapacity bounds one account's part of the mempool. The next transaction of a lane is exempt, because

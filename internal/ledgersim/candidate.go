@@ -23,11 +23,12 @@ func newRefusal(code ledger.SubmitCode, format string, arguments ...any) *refusa
 // The first and third need no Ledger and take nearly all the time, so a server runs them in parallel
 // outside its lock. Each stage skips the candidates that an earlier one refused.
 type Candidate struct {
+	chainID    ledger.ChainID
 	entry      *entry
 	signatures []ledger.KeySignature
 	isVerified bool
 	isPriority bool
-	// priorityProof, in a priority candidate, is a signature whose key is in the sender's current authority.
+	// priorityProof, in a priority candidate, is a signature that counts in the sender's current authority.
 	priorityProof *ledger.KeySignature
 	refusal       *refusal
 }
@@ -42,7 +43,7 @@ func DecodeCandidate(chainID ledger.ChainID, coins []ledger.Coin, encoded []byte
 	decoded, err := newEntry(signed.ChainID, coins, &signed.Transaction)
 	// Data payloads alias encoded, which keeps its signatures in memory.
 	decoded.memoryBytes += len(signed.Signatures) * (len(ledger.PublicKey{}) + len(ledger.Signature{}))
-	candidate := Candidate{entry: decoded, signatures: signed.Signatures}
+	candidate := Candidate{chainID: chainID, entry: decoded, signatures: signed.Signatures}
 	switch {
 	case signed.ChainID != chainID:
 		candidate.refusal = newRefusal(ledger.SubmitWrongChain, "chain id is %q, expected %q", signed.ChainID, chainID)
@@ -56,6 +57,9 @@ func DecodeCandidate(chainID ledger.ChainID, coins []ledger.Coin, encoded []byte
 func (c *Candidate) CountUnverifiedSignatures() int {
 	if c.refusal != nil || c.isVerified {
 		return 0
+	}
+	if c.entry.nextSubstitute != nil {
+		return len(c.signatures) + 1 // The key proof.
 	}
 	return len(c.signatures)
 }

@@ -30,6 +30,12 @@ type entry struct {
 	spends *amounts
 	// nextAuthority is the operand of the set_authority operation, if there is one.
 	nextAuthority *ledger.Authority
+	// nextSubstitute is the operand of the set_substitute_key operation, if there is one.
+	nextSubstitute *ledger.SetSubstituteKey
+	// substituteChanges is set when the entry executes.
+	substituteChanges []substituteChange
+	// substituted is nil unless the mempool has seen the signature of a substitute.
+	substituted *substituteSignatures
 	// authority is the one that Signers indexes. It is nil for the key that the sender's address derives from.
 	authority   *ledger.Authority
 	senderIndex int
@@ -63,8 +69,8 @@ func newEntry(chainID ledger.ChainID, coins []ledger.Coin, transaction *ledger.T
 		switch operation.Kind() {
 		case ledger.KindTransfer:
 			err = created.addTransfer(coins, operation.Transfer)
-		case ledger.KindSetAuthority:
-			err = created.setNextAuthority(operation.Authority)
+		case ledger.KindSetAuthority, ledger.KindSetSubstituteKey:
+			err = created.setKeyChange(operation)
 		}
 		if err != nil {
 			return created, fmt.Errorf("operation %d: %w", index, err)
@@ -97,12 +103,15 @@ func (e *entry) addTransfer(coins []ledger.Coin, transfer *ledger.Transfer) erro
 	return nil
 }
 
-func (e *entry) setNextAuthority(authority *ledger.Authority) error {
-	if e.nextAuthority != nil {
-		return errors.New("a transaction may hold only one set_authority")
+func (e *entry) setKeyChange(operation ledger.Operation) error {
+	if e.nextAuthority != nil || e.nextSubstitute != nil {
+		return errors.New("a transaction may hold only one set_authority or set_substitute_key")
 	}
-	e.nextAuthority = authority
-	return validateAuthority(authority)
+	e.nextAuthority, e.nextSubstitute = operation.Authority, operation.Substitute
+	if e.nextAuthority == nil {
+		return nil
+	}
+	return validateAuthority(e.nextAuthority)
 }
 
 // computeMempoolBytes returns what e counts toward the mempool's capacity. That is its size in a block,

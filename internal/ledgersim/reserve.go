@@ -38,20 +38,33 @@ func (h *reserveHolders) addKeysOf(current *state, controlledIndex int, authorit
 	}
 }
 
-// listReserveAccounts returns two sets of account indexes: those of the current keys, and those of the former ones.
+// listReserveAccounts returns two sets of account indexes. The first has the current keys and their substitutes.
+// The second has the former keys, and the owners, who need the ledger to name a substitute.
 func (l *Ledger) listReserveAccounts() []map[int]bool {
-	current, former := map[int]bool{}, map[int]bool{}
-	for _, holder := range l.reserveHolders {
-		accountIndex, exists := l.state.indexes[holder.address]
-		if !exists {
-			continue
-		}
-		controlled := &l.state.accounts[holder.controlledIndex]
-		if _, isCurrent := findKeyIndex(controlled.address, controlled.authority, holder.key); isCurrent {
-			current[accountIndex] = true
-		} else {
-			former[accountIndex] = true
+	current, others := map[int]bool{}, map[int]bool{}
+	addAccount := func(group map[int]bool, address ledger.Address) {
+		if accountIndex, exists := l.state.indexes[address]; exists {
+			group[accountIndex] = true
 		}
 	}
-	return []map[int]bool{current, former}
+	isListed := map[int]bool{}
+	for _, holder := range l.reserveHolders {
+		controlled := &l.state.accounts[holder.controlledIndex]
+		if _, isCurrent := findSeat(controlled.address, controlled.authority, nil, holder.key); isCurrent {
+			addAccount(current, holder.address)
+		} else {
+			addAccount(others, holder.address)
+		}
+		if isListed[holder.controlledIndex] || !controlled.authority.HasOwners() {
+			continue
+		}
+		isListed[holder.controlledIndex] = true
+		for _, key := range l.state.listSubstitutes(controlled.address, controlled.authority) {
+			addAccount(current, key.Address())
+		}
+		for _, seat := range controlled.authority.Keys {
+			addAccount(others, seat.Owner)
+		}
+	}
+	return []map[int]bool{current, others}
 }

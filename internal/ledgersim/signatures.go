@@ -2,6 +2,7 @@ package ledgersim
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -17,8 +18,8 @@ func VerifyCandidates(candidates []Candidate) {
 	for index := range candidates {
 		candidate := &candidates[index]
 		for signatureIndex := range candidate.CountUnverifiedSignatures() {
-			signature := &candidate.signatures[signatureIndex]
-			verifier.Add(signature.Key[:], candidate.entry.id[:], signature.Signature[:])
+			signature, digest := candidate.getSignature(signatureIndex)
+			verifier.Add(signature.Key[:], digest[:], signature.Signature[:])
 		}
 	}
 	// The random coefficients of the batch equation do not affect the outcome.
@@ -26,14 +27,21 @@ func VerifyCandidates(candidates []Candidate) {
 	for index := range candidates {
 		candidate := &candidates[index]
 		count := candidate.CountUnverifiedSignatures()
-		for signatureIndex, signature := range candidate.signatures[:count] {
-			if !isValid[signatureIndex] {
-				candidate.refusal = newRefusal(ledger.SubmitUnauthorized, "signature of key %s is invalid", signature.Key)
-				break
-			}
+		if invalidIndex := slices.Index(isValid[:count], false); invalidIndex >= 0 {
+			signature, _ := candidate.getSignature(invalidIndex)
+			candidate.refusal = newRefusal(ledger.SubmitUnauthorized, "signature of key %s is invalid", signature.Key)
 		}
 		candidate.isVerified, isValid = true, isValid[count:]
 	}
+}
+
+// getSignature returns one of the signatures that CountUnverifiedSignatures counts, and the digest that it signs.
+func (c *Candidate) getSignature(index int) (*ledger.KeySignature, *ledger.Hash) {
+	if index < len(c.signatures) {
+		return &c.signatures[index], &c.entry.id
+	}
+	digest := ledger.ComputeKeyProofDigest(c.chainID, c.entry.Sender)
+	return &ledger.KeySignature{Key: c.entry.nextSubstitute.Key, Signature: c.entry.nextSubstitute.Proof}, &digest
 }
 
 // VerifyPriorityCandidates is VerifyCandidates for those that a key of a priority account has signed,
@@ -53,22 +61,23 @@ func VerifyPriorityCandidates(candidates []Candidate) {
 	}
 }
 
-// findOwnSignature returns the first of signatures whose key is in a's authority, or nil.
-func (a *account) findOwnSignature(signatures []ledger.KeySignature) *ledger.KeySignature {
+// findOwnSignature returns the first of signatures that counts for a seat of sender's authority, or nil.
+func (s *state) findOwnSignature(sender *account, signatures []ledger.KeySignature) *ledger.KeySignature {
+	substitutes := s.listSubstitutes(sender.address, sender.authority)
 	for index := range signatures {
-		if _, found := findKeyIndex(a.address, a.authority, signatures[index].Key); found {
+		if _, found := findSeat(sender.address, sender.authority, substitutes, signatures[index].Key); found {
 			return &signatures[index]
 		}
 	}
 	return nil
 }
 
-// findKeyIndex looks key up in authority. A nil authority stands for the one key that sender derives from.
-func findKeyIndex(sender ledger.Address, authority *ledger.Authority, key ledger.PublicKey) (index int, found bool) {
+// findSeat is ledger.Authority.FindSeat. A nil authority stands for the one key that sender derives from.
+func findSeat(sender ledger.Address, authority *ledger.Authority, substitutes ledger.Substitutes, key ledger.PublicKey) (index int, found bool) {
 	if authority == nil {
 		return 0, key.Address() == sender
 	}
-	return authority.FindKey(key)
+	return authority.FindSeat(key, substitutes)
 }
 
 // validateAuthority also rejects a threshold that only keys which can never sign would reach.
@@ -92,25 +101,40 @@ func validateAuthority(authority *ledger.Authority) error {
 	return nil
 }
 
-// matchSigners returns the keys of authority that made signatures, if they reach its threshold.
-func matchSigners(
-	sender ledger.Address, authority *ledger.Authority, signatures []ledger.KeySignature,
-) (ledger.SignerBitmap, *refusal) {
-	var signers ledger.SignerBitmap
+// matchSigners adds the seats of e.authority for which signatures count to e's signers, and checks the threshold.
+//
+// An authority with owners ignores unknown keys. So an owner that changes its substitute removes only its own weight.
+func (e *entry) matchSigners(current *state, signatures []ledger.KeySignature) *refusal {
 	if len(signatures) == 0 {
-		return signers, newRefusal(ledger.SubmitUnauthorized, "transaction has no signatures")
+		return newRefusal(ledger.SubmitUnauthorized, "transaction has no signatures")
 	}
+	substitutes := current.listSubstitutes(e.Sender, e.authority)
 	for _, signature := range signatures {
-		keyIndex, found := findKeyIndex(sender, authority, signature.Key)
-		if !found {
-			return signers, newRefusal(ledger.SubmitUnauthorized, "key %s is not in the authority of %s",
-				signature.Key, sender)
+		index, found := findSeat(e.Sender, e.authority, substitutes, signature.Key)
+		switch {
+		case found:
+			e.addSigner(index, signature.Key)
+		case !e.authority.HasOwners():
+			return newRefusal(ledger.SubmitUnauthorized, "key %s is not in the authority of %s", signature.Key, e.Sender)
 		}
-		signers.Add(keyIndex)
 	}
-	if authority != nil && authority.SumWeight(signers) < authority.Threshold {
-		return signers, newRefusal(ledger.SubmitUnauthorized,
-			"signatures have weight %d, the threshold is %d", authority.SumWeight(signers), authority.Threshold)
+	if e.authority != nil && e.authority.SumWeight(e.Signers) < e.authority.Threshold {
+		return newRefusal(ledger.SubmitUnauthorized,
+			"signatures have weight %d, the threshold is %d", e.authority.SumWeight(e.Signers), e.authority.Threshold)
 	}
-	return signers, nil
+	return nil
+}
+
+// addSigner records that key, the own key of the seat at index or its substitute, has signed.
+func (e *entry) addSigner(index int, key ledger.PublicKey) {
+	if e.authority != nil && key != e.authority.Keys[index].Key {
+		if e.substituted == nil {
+			e.substituted = &substituteSignatures{seatKeys: e.Signers, keys: map[int]ledger.PublicKey{}}
+			e.memoryBytes += substituteSignatureBytes * len(e.authority.Keys)
+		}
+		e.substituted.keys[index] = key
+	} else if e.substituted != nil {
+		e.substituted.seatKeys.Add(index)
+	}
+	e.Signers.Add(index)
 }

@@ -92,7 +92,7 @@ func (s *state) appendTo(buffer []byte) []byte {
 			buffer = stored.authority.AppendTo(buffer)
 		}
 	}
-	return buffer
+	return s.appendSubstitutes(buffer)
 }
 
 func readState(reader *codec.Reader) *state {
@@ -119,5 +119,6 @@ func readState(reader *codec.Reader) *state {
 			stored.authority = ledger.ReadAuthority(reader)
 		}
 	}
+	decoded.readSubstitutes(reader)
 	return decoded
 }

@@ -27,16 +27,19 @@ type state struct {
 	coins    []ledger.Coin
 	accounts []account
 	indexes  map[ledger.Address]int
+	// substitutes holds each owner's substitute key.
+	substitutes map[ledger.Address]substitute
 	// additionalKeyCount sums countAdditionalKeys over the accounts.
 	additionalKeyCount int
 }
 
 func newState(chainID ledger.ChainID, coins []ledger.Coin, accountCapacity int) *state {
 	return &state{
-		chainID:  chainID,
-		coins:    coins,
-		accounts: make([]account, 0, accountCapacity),
-		indexes:  make(map[ledger.Address]int, accountCapacity),
+		chainID:     chainID,
+		coins:       coins,
+		accounts:    make([]account, 0, accountCapacity),
+		indexes:     make(map[ledger.Address]int, accountCapacity),
+		substitutes: map[ledger.Address]substitute{},
 	}
 }
 
@@ -80,6 +83,7 @@ func (s *state) executeEntry(executed *entry) {
 	}
 	sender := &s.accounts[executed.senderIndex]
 	sender.sequences[executed.Lane]++
+	s.updateSubstitutes(executed)
 	if executed.nextAuthority != nil {
 		s.setAuthority(sender, executed.nextAuthority, executed.AuthorityVersion+1)
 	}
@@ -90,6 +94,7 @@ func (s *state) revertBlock(record *undoRecord) {
 	for _, executed := range slices.Backward(record.entries) {
 		sender := &s.accounts[executed.senderIndex]
 		sender.sequences[executed.Lane]--
+		s.revertSubstitutes(executed)
 		s.setAuthority(sender, executed.authority, executed.AuthorityVersion)
 		for _, operation := range slices.Backward(executed.Operations) {
 			if transfer := operation.Transfer; transfer != nil {
@@ -132,6 +137,7 @@ func (s *state) describeAccount(address ledger.Address, height uint64) ledger.Ac
 		PendingSequences: stored.sequences,
 		AuthorityVersion: stored.authorityVersion,
 		Authority:        stored.authority,
+		Substitutes:      s.listSubstitutes(address, stored.authority),
 	}
 }
 
@@ -148,6 +154,13 @@ func (s *state) describeAuthorityAccounts(entries []*entry, height uint64) []led
 	for _, executed := range entries {
 		if executed.authority != nil || executed.nextAuthority != nil {
 			addAccount(executed.senderIndex)
+		}
+		for _, change := range executed.substituteChanges {
+			for _, address := range []ledger.Address{change.previous.account, change.next.account} {
+				if index, exists := s.indexes[address]; exists {
+					addAccount(index)
+				}
+			}
 		}
 		if executed.transferCount == 0 {
 			continue
