@@ -21,6 +21,7 @@ type Status struct {
 	AsOf
 	StateHash     ledger.Hash      `json:"state_hash"`
 	GenesisHash   ledger.Hash      `json:"genesis_hash,omitzero"`
+	NetworkID     ledger.Hash      `json:"network_id,omitzero"`
 	LedgerHeight  uint64           `json:"ledger_height" doc:"The ledger's head, as last reported to this node."`
 	SigningKey    ledger.PublicKey `json:"signing_key,omitzero"`
 	Signing       bool             `json:"signing" doc:"Whether the node signs batches now."`
@@ -52,6 +53,8 @@ type Halt struct {
 // Network holds what a client needs to build transactions. It is available in every state.
 type Network struct {
 	AsOf
+	NetworkID       ledger.Hash    `json:"network_id" doc:"Compare it with the id from a trusted source before a payment."`
+	Descriptor      []byte         `json:"descriptor" doc:"The bytes whose hash is network_id: chain id, producer key, custody address and genesis catalog."`
 	ChainID         ledger.ChainID `json:"chain_id"`
 	GenesisHash     ledger.Hash    `json:"genesis_hash"`
 	StartHeight     uint64         `json:"start_height"`

@@ -16,40 +16,6 @@ const (
 	concurrentHashBytesMin = 64 << 10
 )
 
-// Header is the part of a block that its hash covers directly.
-type Header struct {
-	Height uint64
-	Parent Hash
-	// TimestampMs is the producer's clock in Unix milliseconds. It never decreases along a chain.
-	TimestampMs uint64
-	// Branch counts the forks before this block. It makes a replacement differ from the block that
-	// it replaces even when both hold the same transactions. After a recovery with a clock ahead, it
-	// continues from a higher multiple of 2^32.
-	Branch uint64
-	// BodyHash is the SHA-256 of the encoded transactions and their signers.
-	BodyHash Hash
-}
-
-// ComputeHash returns the block hash, which the producer signs.
-func (h *Header) ComputeHash(chainID ChainID) Hash {
-	return ComputeDigest("ledger/block", chainID, h.appendTo(make([]byte, 0, 128)))
-}
-
-func (h *Header) appendTo(buffer []byte) []byte {
-	buffer = append(codec.AppendUint(append(buffer, FormatVersion), h.Height), h.Parent[:]...)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, h.TimestampMs), h.Branch)
-	return append(buffer, h.BodyHash[:]...)
-}
-
-func (h *Header) readFrom(reader *codec.Reader) {
-	reader.ReadVersion("block", FormatVersion)
-	h.Height = reader.ReadUint()
-	reader.ReadFixed(h.Parent[:])
-	h.TimestampMs = reader.ReadUint()
-	h.Branch = reader.ReadUint()
-	reader.ReadFixed(h.BodyHash[:])
-}
-
 // IncludedTransaction is an executed transaction. The ledger has verified its signatures, so the
 // block records only which keys of the sender's authority signed.
 type IncludedTransaction struct {
@@ -76,7 +42,7 @@ func (b *Block) CountOperations() int {
 // Sign sets BodyHash and Signature and returns the wire form of b.
 func (b *Block) Sign(chainID ChainID, producer *PrivateKey) []byte {
 	body := b.encodeBody()
-	b.BodyHash = sha256.Sum256(body)
+	b.BodyHash = b.hashBody(body)
 	b.Signature = producer.Sign(b.ComputeHash(chainID))
 	return b.encodeWithBody(body)
 }
@@ -85,61 +51,39 @@ func (b *Block) Sign(chainID ChainID, producer *PrivateKey) []byte {
 func (b *Block) Encode() []byte { return b.encodeWithBody(b.encodeBody()) }
 
 func (b *Block) encodeWithBody(body []byte) []byte {
-	buffer := b.appendTo(make([]byte, 0, 192+len(body)))
+	buffer := b.appendTo(make([]byte, 0, SignedHeaderBytesMax+len(body)))
 	return codec.AppendBytes(append(buffer, b.Signature[:]...), body)
 }
 
 func (b *Block) encodeBody() []byte {
 	body := codec.AppendCount(make([]byte, 0, 64*len(b.Transactions)+1), len(b.Transactions))
+	var transaction []byte
 	for index := range b.Transactions {
 		included := &b.Transactions[index]
-		body = included.Signers.appendTo(included.AppendTo(body))
+		if b.Version() == Version1 {
+			body = included.AppendTo(body)
+		} else {
+			transaction = included.AppendTo(transaction[:0])
+			body = codec.AppendBytes(body, transaction)
+		}
+		body = included.Signers.appendTo(body)
 	}
 	return body
 }
 
-// DecodeHeader decodes the header at the start of an encoded block and ignores the rest.
-func DecodeHeader(encoded []byte) (Header, error) {
-	var header Header
-	reader := codec.NewReader(encoded)
-	header.readFrom(reader)
-	if reader.Err() != nil {
-		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
+func (h *Header) hashBody(body []byte) Hash {
+	if h.Version() == Version1 {
+		return sha256.Sum256(body)
 	}
-	return header, nil
-}
-
-// SignedHeaderBytesMax covers the header and the signature at the start of an encoded block.
-const SignedHeaderBytesMax = 192
-
-// CutSignedHeader returns a short prefix of an encoded block that VerifyHeader accepts.
-func CutSignedHeader(encoded []byte) []byte { return encoded[:min(len(encoded), SignedHeaderBytesMax)] }
-
-// VerifyHeader is DecodeHeader, and also checks that producer signed the header.
-func VerifyHeader(encoded []byte, chainID ChainID, producer SignatureChecker) (Header, error) {
-	var block Block
-	reader := codec.NewReader(encoded)
-	block.readFrom(reader)
-	reader.ReadFixed(block.Signature[:])
-	if reader.Err() != nil {
-		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
-	}
-	if !producer.Verify(block.ComputeHash(chainID), block.Signature) {
-		return Header{}, fmt.Errorf("block %d is not signed by producer %s of chain %q", block.Height, producer, chainID)
-	}
-	return block.Header, nil
+	return ComputeMerkleRoot(newBodyTree(body).leafHashes)
 }
 
 // DecodeBlock decodes a block and checks its body against BodyHash. The caller checks Parent and
 // Signature. Data payloads alias encoded.
 func DecodeBlock(encoded []byte) (*Block, error) {
-	block := new(Block)
-	reader := codec.NewReader(encoded)
-	block.readFrom(reader)
-	reader.ReadFixed(block.Signature[:])
-	body := reader.ReadBytes("block body", BlockBytesMax)
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("decode block: %w", err)
+	block, body, err := splitBlock(encoded)
+	if err != nil {
+		return nil, err
 	}
 	if err := block.decodeBody(body); err != nil {
 		return nil, fmt.Errorf("decode body of block %d: %w", block.Height, err)
@@ -147,10 +91,23 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 	return block, nil
 }
 
+// splitBlock returns a block without its transactions, and its encoded body.
+func splitBlock(encoded []byte) (*Block, []byte, error) {
+	block := new(Block)
+	reader := codec.NewReader(encoded)
+	block.readFrom(reader)
+	reader.ReadFixed(block.Signature[:])
+	body := reader.ReadBytes("block body", BlockBytesMax)
+	if err := reader.Finish(); err != nil {
+		return nil, nil, fmt.Errorf("decode block: %w", err)
+	}
+	return block, body, nil
+}
+
 func (b *Block) decodeBody(body []byte) error {
 	var actual Hash
 	var hashing sync.WaitGroup
-	if hashBody := func() { actual = sha256.Sum256(body) }; len(body) >= concurrentHashBytesMin {
+	if hashBody := func() { actual = b.hashBody(body) }; len(body) >= concurrentHashBytesMin {
 		hashing.Go(hashBody)
 	} else {
 		hashBody()
@@ -158,9 +115,13 @@ func (b *Block) decodeBody(body []byte) error {
 	err := b.decodeTransactions(body)
 	hashing.Wait()
 	if actual != b.BodyHash {
-		return fmt.Errorf("%w: body has hash %s, but the header names %s", codec.ErrMalformed, actual, b.BodyHash)
+		return newBodyHashError(actual, b.BodyHash)
 	}
 	return err
+}
+
+func newBodyHashError(actual, expected Hash) error {
+	return fmt.Errorf("%w: body has hash %s, but the header names %s", codec.ErrMalformed, actual, expected)
 }
 
 func (b *Block) decodeTransactions(body []byte) error {
@@ -170,12 +131,34 @@ func (b *Block) decodeTransactions(body []byte) error {
 	arena := operationArena{chunkLength: min(count, operationChunkLengthMax)}
 	operationCount := 0
 	for index := 0; index < count && reader.Err() == nil; index++ {
-		b.Transactions[index].readFrom(reader, &arena)
-		b.Transactions[index].Signers.readFrom(reader)
-		operationCount += len(b.Transactions[index].Operations)
+		included := &b.Transactions[index]
+		if b.Version() == Version1 {
+			included.readFromBodyV1(reader, &arena)
+		} else {
+			included.readFromBodyV2(reader, &arena)
+		}
+		operationCount += len(included.Operations)
 		if operationCount > OperationsPerBlockMax {
 			reader.Failf("block has more than %d operations", OperationsPerBlockMax)
 		}
 	}
 	return reader.Finish()
+}
+
+func (t *IncludedTransaction) readFromBodyV1(reader *codec.Reader, arena *operationArena) {
+	t.readFrom(reader, arena)
+	if t.RequiresHeaderV2() {
+		reader.Failf("transaction requires header version %d, but the block has version %d", Version2, Version1)
+	}
+	t.Signers.readFrom(reader)
+}
+
+func (t *IncludedTransaction) readFromBodyV2(reader *codec.Reader, arena *operationArena) {
+	size := reader.ReadCount("transaction", TransactionBytesMax)
+	lengthBefore := reader.Len()
+	t.readFrom(reader, arena)
+	if actual := lengthBefore - reader.Len(); actual != size {
+		reader.Failf("transaction has %d bytes, but its length prefix is %d", actual, size)
+	}
+	t.Signers.readFrom(reader)
 }

@@ -2,8 +2,8 @@ package ledger
 
 // Consensus rules that every ledger user may rely on.
 const (
-	// FormatVersion is the first byte of an encoded block or signed transaction.
-	FormatVersion = 1
+	// DefaultIntervalMs is the default time between blocks, and the Header.IntervalMs of a ledger that is stepped manually.
+	DefaultIntervalMs = 3000
 	// FinalityDepth is the number of descendants that make a block final.
 	FinalityDepth = 2
 	// TransfersPerBlockMax caps the transfer operations in one block, and so in one transaction.

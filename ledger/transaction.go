@@ -6,6 +6,12 @@ import (
 	"github.com/kaldera-market/kaldera/codec"
 )
 
+// The bits of a transaction's flags. Version 1 has only the first.
+const (
+	flagAnchor = 1 << iota
+	flagExpiryTime
+)
+
 // BlockRef names one block.
 type BlockRef struct {
 	Height uint64 `json:"height"`
@@ -23,6 +29,9 @@ type Transaction struct {
 	AuthorityVersion uint64
 	// ExpiryHeight is the last height that may include the transaction; 0 never expires.
 	ExpiryHeight uint64
+	// ExpiryTimeMs is the last timestamp of a block that may include the transaction; 0 never expires.
+	// Any other value makes the transaction one of version 2.
+	ExpiryTimeMs uint64
 	// Anchor, unless its hash is zero, restricts the transaction to descendants of that block.
 	Anchor     BlockRef
 	Operations []Operation
@@ -30,7 +39,30 @@ type Transaction struct {
 
 // ComputeID returns the digest that identifies t on chainID and that its signers sign.
 func (t *Transaction) ComputeID(chainID ChainID) Hash {
-	return ComputeDigest("ledger/transaction", chainID, t.AppendTo(make([]byte, 0, 192)))
+	return ComputeTransactionID(chainID, t.AppendTo(make([]byte, 0, 192)))
+}
+
+// ComputeTransactionID is Transaction.ComputeID for the result of Transaction.AppendTo.
+func ComputeTransactionID(chainID ChainID, encoded []byte) Hash {
+	return ComputeDigest("ledger/transaction", chainID, encoded)
+}
+
+// Version returns the first byte of t's signed form.
+func (t *Transaction) Version() uint8 {
+	if t.ExpiryTimeMs == 0 {
+		return Version1
+	}
+	return Version2
+}
+
+// RequiresHeaderV2 reports whether t is invalid in a block of header version 1, whose readers may not be able to decode it.
+func (t *Transaction) RequiresHeaderV2() bool {
+	for index := range t.Operations {
+		if t.Operations[index].requiresHeaderV2() {
+			return true
+		}
+	}
+	return t.Version() == Version2
 }
 
 // CountTransfers returns how much of a block's transfer cap t uses.
@@ -50,9 +82,15 @@ func (t *Transaction) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, t.Sequence)
 	buffer = codec.AppendUint(buffer, t.AuthorityVersion)
 	buffer = codec.AppendUint(buffer, t.ExpiryHeight)
-	buffer = codec.AppendBool(buffer, !t.Anchor.Hash.IsZero())
+	flagsIndex := len(buffer)
+	buffer = append(buffer, 0)
 	if !t.Anchor.Hash.IsZero() {
+		buffer[flagsIndex] |= flagAnchor
 		buffer = append(codec.AppendUint(buffer, t.Anchor.Height), t.Anchor.Hash[:]...)
+	}
+	if t.ExpiryTimeMs != 0 {
+		buffer[flagsIndex] |= flagExpiryTime
+		buffer = codec.AppendUint(buffer, t.ExpiryTimeMs)
 	}
 	buffer = codec.AppendCount(buffer, len(t.Operations))
 	for index := range t.Operations {
@@ -71,13 +109,7 @@ func (t *Transaction) readFrom(reader *codec.Reader, arena *operationArena) {
 	t.Sequence = reader.ReadUint()
 	t.AuthorityVersion = reader.ReadUint()
 	t.ExpiryHeight = reader.ReadUint()
-	if reader.ReadBool() {
-		t.Anchor.Height = reader.ReadUint()
-		reader.ReadFixed(t.Anchor.Hash[:])
-		if t.Anchor.Hash.IsZero() {
-			reader.Failf("anchor hash is zero")
-		}
-	}
+	t.readOptionalFields(reader)
 	t.Operations = arena.allocate(reader.ReadCount("operations", OperationsMax))
 	if len(t.Operations) == 0 {
 		reader.Failf("transaction has no operations")
@@ -88,6 +120,35 @@ func (t *Transaction) readFrom(reader *codec.Reader, arena *operationArena) {
 	if size := lengthBefore - reader.Len(); size > TransactionBytesMax {
 		reader.Failf("transaction has %d bytes, the maximum is %d", size, TransactionBytesMax)
 	}
+}
+
+func (t *Transaction) readOptionalFields(reader *codec.Reader) {
+	flags := reader.ReadUint8()
+	if flags > flagAnchor|flagExpiryTime {
+		reader.Failf("transaction flags are %d, the maximum is %d", flags, flagAnchor|flagExpiryTime)
+	}
+	if flags&flagAnchor != 0 {
+		t.Anchor.Height = reader.ReadUint()
+		reader.ReadFixed(t.Anchor.Hash[:])
+		if t.Anchor.Hash.IsZero() {
+			reader.Failf("anchor hash is zero")
+		}
+	}
+	if flags&flagExpiryTime != 0 {
+		if t.ExpiryTimeMs = reader.ReadUint(); t.ExpiryTimeMs == 0 {
+			reader.Failf("expiry_time_ms is 0")
+		}
+	}
+}
+
+// DecodeTransaction decodes the result of Transaction.AppendTo. Data payloads alias encoded.
+func DecodeTransaction(encoded []byte) (*Transaction, error) {
+	transaction, reader := new(Transaction), codec.NewReader(encoded)
+	transaction.readFrom(reader, &operationArena{})
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode transaction: %w", err)
+	}
+	return transaction, nil
 }
 
 // KeySignature is a signature together with the key that made it.
@@ -118,7 +179,7 @@ func (s *SignedTransaction) ComputeID() Hash { return s.Transaction.ComputeID(s.
 
 // Encode returns the wire form of s.
 func (s *SignedTransaction) Encode() []byte {
-	buffer := codec.AppendBytes(append(make([]byte, 0, 256), FormatVersion), s.ChainID)
+	buffer := codec.AppendBytes(append(make([]byte, 0, 256), s.Transaction.Version()), s.ChainID)
 	buffer = codec.AppendCount(s.Transaction.AppendTo(buffer), len(s.Signatures))
 	for _, signature := range s.Signatures {
 		buffer = append(append(buffer, signature.Key[:]...), signature.Signature[:]...)
@@ -130,9 +191,12 @@ func (s *SignedTransaction) Encode() []byte {
 // Data payloads alias encoded.
 func DecodeSignedTransaction(encoded []byte) (*SignedTransaction, error) {
 	reader := codec.NewReader(encoded)
-	reader.ReadVersion("transaction", FormatVersion)
+	version := readVersion(reader, "transaction")
 	signed := &SignedTransaction{ChainID: ChainID(reader.ReadString("chain id", ChainIDBytesMax))}
 	signed.Transaction.readFrom(reader, &operationArena{})
+	if expected := signed.Transaction.Version(); version != expected {
+		reader.Failf("transaction has version %d, but its fields are those of version %d", version, expected)
+	}
 	signed.Signatures = make([]KeySignature, reader.ReadCount("signatures", AuthorityKeysMax))
 	for index := range signed.Signatures {
 		reader.ReadFixed(signed.Signatures[index].Key[:])

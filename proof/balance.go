@@ -77,11 +77,10 @@ func (v *Verifier) checkStateHash(claim *api.BalanceProof) error {
 		return err
 	}
 	checkpoint := claim.Checkpoint
-	genesisHash := v.getGenesisHash()
 	fields := [][]byte{
-		genesisHash[:], codec.AppendUint(nil, checkpoint.Height), checkpoint.BlockHash[:], claim.Scalars, accountsRoot[:],
+		v.network.GenesisHash[:], codec.AppendUint(nil, checkpoint.Height), checkpoint.BlockHash[:], claim.Scalars, accountsRoot[:],
 	}
-	actual := ledger.ComputeDigest(protocol.StateDigestKind, v.genesis.ChainID, append(fields, claim.TrailingFields...)...)
+	actual := ledger.ComputeDigest(protocol.StateDigestKind, v.network.ChainID, append(fields, claim.TrailingFields...)...)
 	if actual != checkpoint.StateHash {
 		return fmt.Errorf("the path leads to state hash %s, expected %s: it is altered or of another genesis",
 			actual, checkpoint.StateHash)
@@ -96,12 +95,12 @@ func (v *Verifier) decodeBalances(owner ledger.Address, leaves [][]byte) ([]api.
 		return nil, fmt.Errorf("no leaf belongs to %s", owner)
 	}
 	reader := codec.NewReader(leaves[index][len(owner):])
-	available := make([]uint64, len(v.genesis.Assets))
+	available := make([]uint64, len(v.network.Catalog.Assets))
 	for asset := range available {
 		available[asset] = reader.ReadUint()
 	}
 	var balances []api.Balance
-	for index, asset := range v.genesis.Assets {
+	for index, asset := range v.network.Catalog.Assets {
 		held := reader.ReadUint()
 		balances = append(balances, api.Balance{
 			Asset:     asset.Symbol,

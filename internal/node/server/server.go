@@ -94,6 +94,9 @@ type Options struct {
 type Server struct {
 	options     Options
 	genesisHash ledger.Hash
+	// descriptor is the encoded protocol.Network whose hash is networkID.
+	descriptor  []byte
+	networkID   ledger.Hash
 	history     *history.Store
 	hub         *stream.Hub
 	limits      *clientLimits
@@ -140,13 +143,16 @@ func New(options Options) (*Server, error) {
 		options.getTime = time.Now
 	}
 	workerCount := int64(max(1, runtime.GOMAXPROCS(0)/2))
+	network := options.Genesis.DescribeNetwork()
 	s := &Server{
 		starvedRate:      rate.NewLimiter(starvedRequestsPerSecondMax, costMax),
 		replaySlot:       background.NewSlot(options.IsVerifyingSnapshot),
 		verificationSlot: background.NewSlot(nil),
 		resumed:          wait.NewSignal(),
 		options:          options,
-		genesisHash:      options.Genesis.ComputeHash(),
+		genesisHash:      network.GenesisHash,
+		descriptor:       network.Encode(),
+		networkID:        network.ComputeID(),
 		limits:           newClientLimits(options),
 		mux:              http.NewServeMux(),
 		workers:          semaphore.NewWeighted(workerCount),

@@ -530,6 +530,8 @@ export interface components {
       catalog: components["schemas"]["Catalog"];
       chain_id: string;
       custody_address: string;
+      /** @description The bytes whose hash is network_id: chain id, producer key, custody address and genesis catalog. */
+      descriptor: string;
       /** @description Whether the block at height is final. */
       final: boolean;
       /** @description No fork can change a block at or below this height. */
@@ -538,6 +540,8 @@ export interface components {
       has_faucet: boolean;
       /** @description The last block that this response reflects. */
       height: number;
+      /** @description Compare it with the id from a trusted source before a payment. */
+      network_id: string;
       /** @description The current integer value of each parameter, by name. */
       parameters: {
         [key: string]: string;
@@ -1270,6 +1274,7 @@ export interface components {
       history_height: number;
       /** @description The ledger's head, as last reported to this node. */
       ledger_height: number;
+      network_id?: string;
       peer_count: number;
       /** @description Absent without an open proposal, and unless the node is live. */
       proposals?: components["schemas"]["ProposalSummary"];

@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/codec"
+)
+
+// The versions of a header, and of a signed transaction. Each is the first byte of the encoding.
+const (
+	Version1 uint8 = 1
+	Version2 uint8 = 2
+)
+
+// SignedHeaderBytesMax covers the header and the signature at the start of an encoded block.
+const SignedHeaderBytesMax = 192
+
+// Header is the part of a block that its hash covers directly.
+type Header struct {
+	Height uint64
+	Parent Hash
+	// TimestampMs is the producer's clock in Unix milliseconds. It never decreases along a chain.
+	TimestampMs uint64
+	// Branch makes a replacement differ from the block that it replaces even when both hold the same
+	// transactions. Its upper 32 bits are the epoch, and its lower bits count forks.
+	Branch uint64
+	// IntervalMs is the time between blocks for which the producer is configured. It is 0 exactly in version 1.
+	IntervalMs uint64
+	// BodyHash is the Merkle root of the body's leaves. In version 1 it is the SHA-256 of the whole body.
+	BodyHash Hash
+}
+
+// Version returns the version of h's encoding and of its block's body. It never decreases along a chain.
+func (h *Header) Version() uint8 {
+	if h.IntervalMs == 0 {
+		return Version1
+	}
+	return Version2
+}
+
+// ComputeHash returns the block hash, which the producer signs.
+func (h *Header) ComputeHash(chainID ChainID) Hash {
+	return ComputeDigest("ledger/block", chainID, h.appendTo(make([]byte, 0, 128)))
+}
+
+func (h *Header) appendTo(buffer []byte) []byte {
+	buffer = append(codec.AppendUint(append(buffer, h.Version()), h.Height), h.Parent[:]...)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, h.TimestampMs), h.Branch)
+	if h.Version() == Version2 {
+		buffer = codec.AppendUint(buffer, h.IntervalMs)
+	}
+	return append(buffer, h.BodyHash[:]...)
+}
+
+func (h *Header) readFrom(reader *codec.Reader) {
+	version := readVersion(reader, "block")
+	h.Height = reader.ReadUint()
+	reader.ReadFixed(h.Parent[:])
+	h.TimestampMs = reader.ReadUint()
+	h.Branch = reader.ReadUint()
+	if version == Version2 {
+		if h.IntervalMs = reader.ReadUint(); h.IntervalMs == 0 {
+			reader.Failf("interval_ms is 0")
+		}
+	}
+	reader.ReadFixed(h.BodyHash[:])
+}
+
+func readVersion(reader *codec.Reader, format string) uint8 {
+	version := reader.ReadUint8()
+	if version != Version1 && version != Version2 {
+		reader.Failf("%s format version %d is not supported, expected %d or %d", format, version, Version1, Version2)
+	}
+	return version
+}
+
+// DecodeHeader decodes the header at the start of an encoded block and ignores the rest.
+func DecodeHeader(encoded []byte) (Header, error) {
+	var header Header
+	reader := codec.NewReader(encoded)
+	header.readFrom(reader)
+	if reader.Err() != nil {
+		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
+	}
+	return header, nil
+}
+
+// EncodeHeader returns the start of b's wire form that VerifyHeader reads: the header and its signature.
+func (b *Block) EncodeHeader() []byte { return append(b.appendTo(nil), b.Signature[:]...) }
+
+// CutSignedHeader returns a short prefix of an encoded block that VerifyHeader accepts.
+func CutSignedHeader(encoded []byte) []byte { return encoded[:min(len(encoded), SignedHeaderBytesMax)] }
+
+// VerifyHeader is DecodeHeader, and also checks that producer signed the header.
+func VerifyHeader(encoded []byte, chainID ChainID, producer SignatureChecker) (Header, error) {
+	var block Block
+	reader := codec.NewReader(encoded)
+	block.readFrom(reader)
+	reader.ReadFixed(block.Signature[:])
+	if reader.Err() != nil {
+		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
+	}
+	if !producer.Verify(block.ComputeHash(chainID), block.Signature) {
+		return Header{}, fmt.Errorf("block %d is not signed by producer %s of chain %q", block.Height, producer, chainID)
+	}
+	return block.Header, nil
+}

@@ -1,0 +1,79 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Every error of a Verifier wraps one of these.
+var (
+	// ErrInvalid means that the input does not prove its claim.
+	ErrInvalid = errors.New("invalid proof")
+	// ErrStale means that the input proves a state that is not recent.
+	ErrStale = errors.New("stale proof")
+)
+
+// Verifier verifies proofs about one network. It is safe for concurrent use.
+type Verifier struct {
+	network *protocol.Network
+}
+
+// NewVerifier returns the Verifier of a valid genesis, which must come from a trusted source.
+func NewVerifier(genesis *protocol.Genesis) *Verifier {
+	return &Verifier{network: genesis.DescribeNetwork()}
+}
+
+// OpenNetwork returns the Verifier of the network with networkID, which must come from a trusted source.
+// descriptor is that of any node's api.Network.
+func OpenNetwork(networkID ledger.Hash, descriptor []byte) (*Verifier, error) {
+	network, err := protocol.DecodeNetwork(descriptor)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if actual := network.ComputeID(); actual != networkID {
+		return nil, fmt.Errorf("%w: the descriptor is that of network %s, expected %s", ErrInvalid, actual, networkID)
+	}
+	return &Verifier{network: network}, nil
+}
+
+// Network returns the verified chain id, custody address and catalog. The caller must not modify it.
+func (v *Verifier) Network() *protocol.Network { return v.network }
+
+// VerifyHead returns the header of a block that the ledger's producer signed. The block may be old, or an orphan.
+func (v *Verifier) VerifyHead(signedHeader []byte) (ledger.Header, error) {
+	header, err := v.verifyHeader(signedHeader)
+	if err != nil {
+		return ledger.Header{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return header, nil
+}
+
+func (v *Verifier) verifyHeader(signedHeader []byte) (ledger.Header, error) {
+	header, err := ledger.VerifyHeader(signedHeader, v.network.ChainID, v.network.ProducerKey)
+	if err != nil {
+		return ledger.Header{}, err
+	}
+	if expected := len((&ledger.Block{Header: header}).EncodeHeader()); len(signedHeader) != expected {
+		return ledger.Header{}, fmt.Errorf("the signed header of block %d has %d bytes, expected %d", header.Height, len(signedHeader), expected)
+	}
+	return header, nil
+}
+
+// verifyDescendants checks that each of signedHeaders is the child of the previous block, starting from parent.
+// No fork replaces a block with ledger.FinalityDepth descendants.
+func (v *Verifier) verifyDescendants(parent ledger.Header, signedHeaders [][]byte) error {
+	for _, encoded := range signedHeaders {
+		header, err := v.verifyHeader(encoded)
+		if err != nil {
+			return err
+		}
+		if header.Parent != parent.ComputeHash(v.network.ChainID) {
+			return fmt.Errorf("block %d is not the child of block %d, which may be orphaned", header.Height, parent.Height)
+		}
+		parent = header
+	}
+	return nil
+}
