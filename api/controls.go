@@ -8,7 +8,7 @@ type Controls struct {
 	Address         ledger.Address `json:"address"`
 	TradeKeys       []TradeKey     `json:"trade_keys" doc:"The grants that have not expired."`
 	CancelAllHeight uint64         `json:"cancel_all_height,omitempty" doc:"The block that cancels all orders, if one is scheduled."`
-	IsUnused        bool           `json:"is_unused,omitempty" doc:"With usage=true: the address has never held funds, or it is a trade-only key with no accepted order of its own in the retained history."`
+	IsUnused        bool           `json:"is_unused,omitempty" doc:"With usage=true: the exchange has no account with this address, because it has never held funds."`
 }
 
 // TradeKey is a key that may place and cancel an account's orders.

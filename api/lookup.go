@@ -50,21 +50,29 @@ const (
 	OperationRejected = "rejected"
 )
 
+// The values of OperationOutcome.Kind that concern all orders of an account.
+const (
+	KindCancelAll         = "cancel_all"
+	KindScheduleCancelAll = "schedule_cancel_all"
+)
+
 // OperationOutcome is the result of one operation, with the current state of what it created.
 // Operations that do not concern the exchange, such as transfers between wallets, have none.
 type OperationOutcome struct {
 	Index int `json:"index"`
 	// Kind is deposit, payout, rotation, malformed, or the operation's name in snake case: place_order,
 	// cancel_order, cancel_all, replace_order, withdraw, transfer_token, bond, vote and so on.
-	Kind          string         `json:"kind" example:"place_order"`
-	Account       ledger.Address `json:"account,omitzero" doc:"The account that a trade-only key named."`
-	Status        string         `json:"status" enum:"applied,rejected"`
-	Reason        *Reason        `json:"reason,omitempty"`
-	Summary       string         `json:"summary"`
-	Deposit       *Deposit       `json:"deposit,omitempty"`
-	Order         *Order         `json:"order,omitempty"`
-	TokenTransfer *TokenTransfer `json:"token_transfer,omitempty"`
-	Payout        *Payout        `json:"payout,omitempty"`
+	Kind            string         `json:"kind" example:"place_order"`
+	Account         ledger.Address `json:"account,omitzero" doc:"The account that a trade-only key named. Always set for cancel_all and schedule_cancel_all."`
+	Status          string         `json:"status" enum:"applied,rejected"`
+	Reason          *Reason        `json:"reason,omitempty"`
+	Summary         string         `json:"summary"`
+	Deposit         *Deposit       `json:"deposit,omitempty"`
+	Order           *Order         `json:"order,omitempty"`
+	TokenTransfer   *TokenTransfer `json:"token_transfer,omitempty"`
+	Payout          *Payout        `json:"payout,omitempty"`
+	OrderCount      *int           `json:"order_count,omitempty" doc:"The orders that a cancel_all cancelled, or the account's open orders after a schedule_cancel_all. 0 if either was rejected."`
+	IsUnusedAccount bool           `json:"is_unused_account,omitempty" doc:"A cancel_all or a schedule_cancel_all was rejected, and account has never held funds on the exchange."`
 }
 
 // Rejection is an operation that had no effect.

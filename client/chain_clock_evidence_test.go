@@ -18,7 +18,6 @@ func runWithOneAnsweringNode(t *testing.T, test func(*testing.T, *traderFixture)
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 		f.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
 		f.setBehaviors(honest, refusesConnections, refusesConnections)
-		f.isKnownUsed.Store(true)
 		f.base.produceBlocks(10)
 		test(t, f)
 	})

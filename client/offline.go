@@ -125,7 +125,7 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 		}
 	}
 	options := sendOptions{ignoresUnknownOrder: true, checkOutcome: func(outcome *api.TransactionLookup) error {
-		return t.checkExternalOutcome(ctx, signed.Transaction.Sender, outcome)
+		return interpretOutcome(signed.Transaction.Sender, outcome)
 	}}
 	sent, err := t.sender.sendSigned(ctx, t.newDelivery(options), signed)
 	if err != nil {

@@ -160,7 +160,7 @@ func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.Transact
 	if sent.checkOutcome == nil || outcome.Inclusion == nil {
 		return &outcome, findRejection(&outcome)
 	}
-	if err = sent.checkOutcome(&outcome); errors.Is(err, errUncheckedSwitch) || errors.Is(err, ErrDisputedSwitch) {
+	if err = sent.checkOutcome(&outcome); errors.Is(err, ErrDisputedSwitch) {
 		return nil, sent.newUnconfirmedError(err)
 	}
 	return &outcome, err
@@ -181,7 +181,7 @@ func newNoResultError(inclusion *api.Inclusion) error {
 
 // findFailure returns the error that outcome means for the call that sent e, or nil.
 func (e *entry) findFailure(outcome *api.TransactionLookup) error {
-	if e.ignoresUnknownOrder && isEmptyCancelAll(outcome) {
+	if e.ignoresUnknownOrder && isEmptyCancelAll(outcome) && !outcome.Operations[0].IsUnusedAccount {
 		return nil
 	}
 	return cmp.Or(e.checkExecuted(outcome), findRejection(outcome))

@@ -333,56 +333,6 @@ func TestDroppedTransactionIsNotSubmitted(t *testing.T) {
 	})
 }
 
-func TestSwitchOfAKeyThatABackfillingNodeCannotClearIsNoSuccess(t *testing.T) {
-	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-		f.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
-		f.client.httpClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
-			if request.URL.Query().Has("usage") {
-				return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeHistoryUnavailable})
-			}
-			return f.RoundTrip(request)
-		})}
-		getError := f.startCall(func() (*api.TransactionLookup, error) { return f.CancelAllAfter(t.Context(), 10) })
-		f.base.produceBlocks(finalBlocks)
-		time.Sleep(switchCheckRetryBudget)
-		requireUnconfirmed(t, getError())
-		require.Equal(t, true, errors.Is(getError(), errUncheckedSwitch))
-	})
-}
-
-func TestSwitchIsUnconfirmedUntilANodeAnswersItsCheck(t *testing.T) {
-	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-		f.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
-		operations := []api.OperationOutcome{{Kind: "schedule_cancel_all", Status: api.OperationApplied}}
-		f.reportLedgerTransactions(api.LedgerTransaction{Status: api.TransactionIncluded, IncludedHeight: 1, Final: true},
-			api.TransactionLookup{Inclusion: &api.Inclusion{Height: 1, Final: true}, Operations: operations})
-		refusalsLeft := 1000
-		f.client.httpClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
-			if !request.URL.Query().Has("usage") {
-				return f.RoundTrip(request)
-			}
-			if refusalsLeft--; refusalsLeft >= 0 {
-				return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded})
-			}
-			return newJSONResponse(http.StatusOK, api.Controls{})
-		})}
-		getError := f.startCall(func() (*api.TransactionLookup, error) { return f.CancelAllAfter(t.Context(), 10) })
-		f.base.produceBlocks(finalBlocks + 3)
-		unconfirmed, isUnconfirmed := errors.AsType[*UnconfirmedError](getError())
-		require.Equal(t, true, isUnconfirmed)
-		_, err := f.SettleTransaction(t.Context(), unconfirmed)
-		requireUnconfirmed(t, err)
-		getError = f.startCall(func() (*api.TransactionLookup, error) { return f.CancelAllAfter(t.Context(), 0) })
-		f.base.produceBlocks(finalBlocks + 3)
-		requireUnconfirmed(t, getError())
-		if message := getError().Error(); !strings.Contains(message, "has executed") || strings.Contains(message, "is set") {
-			t.Errorf("the error for blockCount 0 is %q, expected an executed change and no claim that the switch is set", message)
-		}
-		refusalsLeft = len(f.nodes)
-		require.Value(f.SettleTransaction(t.Context(), unconfirmed))
-	})
-}
-
 func TestWaitAllFinalReportsARejectionAfterConfirmSubmitted(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(reportsRejections, reportsRejections, reportsRejections)
@@ -415,17 +365,4 @@ func TestRejectedCallWhoseRefundIsLateAwaitsItsFinality(t *testing.T) {
 		s.takeRequest(0).reportProgress(5, newRefunded(api.StageFinal))
 		require.ErrorContains(t, getError(), "was rejected")
 	})
-}
-
-func TestRejectedSwitchOfAnotherProcessReportsItsUnusedAccount(t *testing.T) {
-	for _, isUnused := range []bool{false, true} {
-		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-			f.reportedResources = func(*http.Request) any { return api.Controls{IsUnused: isUnused} }
-			err := f.checkExternalOutcome(t.Context(), ledger.Address{1}, &api.TransactionLookup{Operations: []api.OperationOutcome{
-				{Kind: "schedule_cancel_all", Status: api.OperationRejected, Reason: &api.Reason{Code: "insufficient_balance"}},
-			}})
-			_, isRejected := errors.AsType[*RejectedError](err)
-			require.Equal(t, []bool{true, isUnused}, []bool{isRejected, errors.Is(err, ErrUnusedAccount)})
-		})
-	}
 }

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
-	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -20,43 +18,13 @@ const controlsRulesVersion = 2
 // ErrTradeOnlyKey means that a Trader with TraderOptions.Account was asked for more than a trade-only key may do.
 var ErrTradeOnlyKey = errors.New("a trade-only key can only place, replace and cancel orders")
 
-// ErrUnusedAccount means that an operation concerned an address that has never held funds on the exchange, or
-// that is a trade-only key with no order of its own. The usual cause is a trade-only key without TraderOptions.Account.
-var ErrUnusedAccount = errors.New("the key's own address has never had an order")
-
-// errUncheckedSwitch is the cause of an *UnconfirmedError for a switch whose check got no answer.
-var errUncheckedSwitch = errors.New("the change of the switch has executed, but no node says whether its address is the trading account")
+// ErrUnusedAccount means that a cancel-all or a dead-man switch concerned an address that has never held funds on the
+// exchange. The usual cause is a trade-only key without TraderOptions.Account.
+var ErrUnusedAccount = errors.New("the address has never held funds on the exchange")
 
 // ErrDisputedSwitch is the cause of an *UnconfirmedError for a switch whose period may be wrong.
 var ErrDisputedSwitch = errors.New("the switch is set, but the nodes disagree on the height or the block interval from which its period was " +
 	"computed; list a third node, or only one that you trust")
-
-// switchCheckRetryBudget is short, because longer retries could delay the next renewal of the switch, or a rejection.
-const switchCheckRetryBudget = 1500 * time.Millisecond
-
-// explainUnusedAccount adds ErrUnusedAccount to the failure of an order, a cancel or the dead-man switch, if it applies.
-func (t *Trader) explainUnusedAccount(ctx context.Context, failure error) error {
-	if isUnused, _ := t.isAccountUnused(ctx, t.getSwitchCheckClient()); isUnused { // If the read fails, failure is still true.
-		return fmt.Errorf("%w; %w", failure, ErrUnusedAccount)
-	}
-	return failure
-}
-
-func (t *Trader) isAccountUnused(ctx context.Context, nodes *Client) (bool, error) {
-	if !t.options.Account.IsZero() || t.isKnownUsed.Load() {
-		return false, nil
-	}
-	isUnused, err := isAddressUnused(ctx, nodes, t.keyAddress)
-	if err == nil {
-		t.isKnownUsed.Store(!isUnused)
-	}
-	return isUnused, err
-}
-
-func isAddressUnused(ctx context.Context, nodes *Client, address ledger.Address) (bool, error) {
-	controls, err := readState[api.Controls](ctx, nodes, formatAccountPath(address, "controls"), url.Values{"usage": {"true"}})
-	return err == nil && controls.IsUnused, err
-}
 
 func (t *Trader) isDelegated() bool { return t.Address() != t.keyAddress }
 
@@ -197,57 +165,11 @@ func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.Tr
 	}
 	defer t.endPreflightReuse()
 	return t.executeOperations(ctx, sendOptions{checkOutcome: func(outcome *api.TransactionLookup) error {
-		if rejection := findRejection(outcome); rejection != nil {
-			return t.explainUnusedAccount(ctx, rejection)
+		if rejection := interpretOutcome(t.keyAddress, outcome); rejection != nil || !(height.isDisputed() || interval.isDisputed()) {
+			return rejection
 		}
-		isUnused, readErr := t.isAccountUnused(ctx, t.getSwitchCheckClient())
-		if !isUnused && (height.isDisputed() || interval.isDisputed()) {
-			return ErrDisputedSwitch
-		}
-		return newUnusedSwitchError(t.Address(), isUnused, readErr)
+		return ErrDisputedSwitch
 	}}, schedule)
-}
-
-func (t *Trader) getSwitchCheckClient() *Client {
-	view := t.Client()
-	view.retryBudget = switchCheckRetryBudget
-	return view
-}
-
-// checkSwitchInOutcome returns the rejection in outcome, and makes the check of CancelAllAfter, for a transaction of sender that another call built.
-func (t *Trader) checkSwitchInOutcome(ctx context.Context, sender ledger.Address, outcome *api.TransactionLookup) error {
-	rejection := findRejection(outcome)
-	if !slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
-		return operation.Kind == "schedule_cancel_all" && operation.Account.IsZero()
-	}) {
-		return rejection
-	}
-	isUnused, readErr := isAddressUnused(ctx, t.getSwitchCheckClient(), sender)
-	if rejection != nil && isUnused {
-		return fmt.Errorf("%w; %w", rejection, ErrUnusedAccount)
-	}
-	return cmp.Or(rejection, newUnusedSwitchError(sender, isUnused, readErr))
-}
-
-// newUnusedSwitchError returns nil only if isUnused and readErr, the results of isAddressUnused, show that address is in use.
-func newUnusedSwitchError(address ledger.Address, isUnused bool, readErr error) error {
-	switch {
-	case isUnused:
-		return fmt.Errorf("the switch of %s protects no order: %w", address, ErrUnusedAccount)
-	case readErr != nil:
-		return fmt.Errorf("%w: %s", errUncheckedSwitch, readErr.Error())
-	default:
-		return nil
-	}
-}
-
-// executeDelegable is Execute for an unchecked operation that a trade-only key may send.
-func (t *Trader) executeDelegable(ctx context.Context, operation protocol.Operation) (*api.TransactionLookup, error) {
-	outcome, err := t.Execute(ctx, operation)
-	if _, isRejected := errors.AsType[*RejectedError](err); isRejected {
-		err = t.explainUnusedAccount(ctx, err)
-	}
-	return outcome, err
 }
 
 // checkControls returns an error if the rules in force lack this file's operations.

@@ -44,8 +44,6 @@ type Trader struct {
 	network        *api.Network
 	options        TraderOptions
 	preflightReads singleflight.Group
-	// isKnownUsed is set once a node has denied that ErrUnusedAccount applies.
-	isKnownUsed atomic.Bool
 	// voters has an element for each node.
 	voters []voter
 	// claimedIntervalMs is the last block interval that the selected node has reported, and confirmedIntervalMs the last that two have.

@@ -51,9 +51,6 @@ type OrderChange struct {
 func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionLookup, error) {
 	order.ID = cmp.Or(order.ID, generatedOrderIDMin+rand.Uint64N(9*generatedOrderIDMin))
 	operation, err := t.buildOrder(ctx, order, newOrder)
-	if _, isShort := errors.AsType[*InsufficientFundsError](err); isShort {
-		err = t.explainUnusedAccount(ctx, err)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +138,7 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 // CancelOrder cancels an order. It makes no check first, so it also cancels an order that is still
 // in the ledger's mempool.
 func (t *Trader) CancelOrder(ctx context.Context, id uint64) (*api.TransactionLookup, error) {
-	return t.executeDelegable(ctx, protocol.CancelOrder{ID: id})
+	return t.Execute(ctx, protocol.CancelOrder{ID: id})
 }
 
 // CancelAll cancels the open orders in market, or in all markets if market is empty. The exchange
@@ -155,42 +152,26 @@ func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.Tra
 			return nil, err
 		}
 	}
-	outcome, err = t.executeOperations(ctx, sendOptions{ignoresUnknownOrder: true}, operation)
-	if isUnknownOrder(err) {
-		isUnused, readErr := t.isAccountUnused(ctx, t.getRetryingClient())
-		if readErr != nil {
-			return outcome, fmt.Errorf("no order of %s was cancelled; check whether it is a trade-only key: %w", t.Address(), readErr)
-		}
-		err = acceptEmptyCancelAll(outcome, t.Address(), isUnused)
-	}
-	return outcome, err
+	return t.executeOperations(ctx, sendOptions{ignoresUnknownOrder: true, checkOutcome: func(outcome *api.TransactionLookup) error {
+		return interpretOutcome(t.keyAddress, outcome)
+	}}, operation)
 }
 
-// acceptEmptyCancelAll rewrites the summaries of outcome as a success, unless account is unused.
-func acceptEmptyCancelAll(outcome *api.TransactionLookup, account ledger.Address, isUnused bool) error {
-	if isUnused {
-		return fmt.Errorf("no order was cancelled: %w", ErrUnusedAccount)
+// interpretOutcome returns the error of outcome, a transaction of sender. A cancel-all that found no order is none, and
+// its summary then says so.
+func interpretOutcome(sender ledger.Address, outcome *api.TransactionLookup) error {
+	rejection := findRejection(outcome)
+	for _, operation := range outcome.Operations {
+		if operation.IsUnusedAccount {
+			return fmt.Errorf("%w; account %s: %w", rejection, operation.Account, ErrUnusedAccount)
+		}
 	}
-	outcome.Summary = fmt.Sprintf("No order was open in account %s.", account)
+	if !isEmptyCancelAll(outcome) {
+		return rejection
+	}
+	outcome.Summary = fmt.Sprintf("No order was open in account %s.", cmp.Or(outcome.Operations[0].Account, sender))
 	outcome.Operations[0].Summary = outcome.Summary
 	return nil
-}
-
-// checkExternalOutcome returns the error of outcome for a transaction of sender that another call built. It agrees with
-// CancelAll and CancelAllAfter.
-func (t *Trader) checkExternalOutcome(ctx context.Context, sender ledger.Address, outcome *api.TransactionLookup) error {
-	rejection := findRejection(outcome)
-	switch {
-	case !isEmptyCancelAll(outcome):
-		return t.checkSwitchInOutcome(ctx, sender, outcome)
-	case !outcome.Operations[0].Account.IsZero():
-		return acceptEmptyCancelAll(outcome, outcome.Operations[0].Account, false)
-	}
-	isUnused, readErr := isAddressUnused(ctx, t.getRetryingClient(), sender)
-	if readErr != nil {
-		return fmt.Errorf("%w; check whether %s is a trade-only key: %s", rejection, sender, readErr.Error())
-	}
-	return acceptEmptyCancelAll(outcome, sender, isUnused)
 }
 
 // ListTakerFills returns the trades that the orders of outcome made on arrival, in execution order.

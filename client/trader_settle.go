@@ -33,12 +33,7 @@ func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *Unconfirmed
 		return nil, &RefusedError{Code: ledger.SubmitSequenceConsumed, Message: message}
 	}
 	outcome.Height = t.observeHeight(ctx, outcome.Height)
-	if err = t.checkExternalOutcome(ctx, unconfirmed.Sender, outcome); errors.Is(err, errUncheckedSwitch) {
-		unchecked := *unconfirmed
-		unchecked.Cause = err
-		return nil, &unchecked
-	}
-	return outcome, err
+	return outcome, interpretOutcome(unconfirmed.Sender, outcome)
 }
 
 // findFinalOutcome returns no outcome if the transaction can never execute.

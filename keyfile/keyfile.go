@@ -1,6 +1,7 @@
 package keyfile
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
@@ -15,8 +16,10 @@ import (
 )
 
 const (
-	formatVersion = 1
-	fileBytesMax  = 4096
+	// ownerKeyVersion is the format of a key that acts for its own address, and tradeKeyVersion that of a trade-only key.
+	ownerKeyVersion = 1
+	tradeKeyVersion = 2
+	fileBytesMax    = 4096
 )
 
 // keyFile is the JSON form. Address detects a corrupted Seed.
@@ -24,6 +27,7 @@ type keyFile struct {
 	Version int            `json:"version"`
 	Address ledger.Address `json:"address"`
 	Seed    string         `json:"seed"`
+	Account ledger.Address `json:"account,omitzero"`
 }
 
 // Generate returns a new random key.
@@ -35,6 +39,18 @@ func Generate() *ledger.PrivateKey {
 
 // Save writes key to a new file with mode 0600 and syncs it. It never overwrites a file.
 func Save(path string, key *ledger.PrivateKey) error {
+	return saveFile(path, key, keyFile{Version: ownerKeyVersion})
+}
+
+// SaveTradeKey is Save for a trade-only key, whose file names the account for which it acts.
+func SaveTradeKey(path string, key *ledger.PrivateKey, account ledger.Address) error {
+	if account.IsZero() || account == key.Address() {
+		return fmt.Errorf("save key: account %s is the zero address or that of the key", account)
+	}
+	return saveFile(path, key, keyFile{Version: tradeKeyVersion, Account: account})
+}
+
+func saveFile(path string, key *ledger.PrivateKey, contents keyFile) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return fmt.Errorf("save key: %w", err)
 	}
@@ -48,9 +64,8 @@ func Save(path string, key *ledger.PrivateKey) error {
 		return fmt.Errorf("save key: %w", err)
 	}
 	seed := key.Seed()
-	err = json.NewEncoder(file).Encode(keyFile{
-		Version: formatVersion, Address: key.Address(), Seed: hex.EncodeToString(seed[:]),
-	})
+	contents.Address, contents.Seed = key.Address(), hex.EncodeToString(seed[:])
+	err = json.NewEncoder(file).Encode(contents)
 	err = errors.Join(err, file.Sync(), file.Close(), directory.Sync())
 	if err != nil {
 		return fmt.Errorf("save key: %w", errors.Join(err, os.Remove(path)))
@@ -58,55 +73,91 @@ func Save(path string, key *ledger.PrivateKey) error {
 	return nil
 }
 
-// Load reads a key file. It refuses a file that other users can access.
+// Load reads the file of a key that acts for its own address. It refuses a file that other users can access, and that of
+// a trade-only key, whose account the caller would lose.
 func Load(path string) (*ledger.PrivateKey, error) {
+	key, account, err := LoadWithAccount(path, ledger.Address{})
+	if err == nil && !account.IsZero() {
+		return nil, fmt.Errorf("key file %s: %w of account %s", path, ErrTradeKey, account)
+	}
+	return key, err
+}
+
+// ErrTradeKey means that Load was given the file of a trade-only key, which only LoadWithAccount reads.
+var ErrTradeKey = errors.New("it holds a trade-only key")
+
+// LoadWithAccount reads any key file, and returns the value for TraderOptions.Account: the account that the file names, or else
+// expectedAccount. That may be zero, and must not contradict the file.
+func LoadWithAccount(path string, expectedAccount ledger.Address) (*ledger.PrivateKey, ledger.Address, error) {
+	file, err := openPrivateFile(path)
+	if err != nil {
+		return nil, ledger.Address{}, err
+	}
+	defer file.Close()
+	key, account, err := decodeKey(file)
+	if err == nil && !account.IsZero() && !expectedAccount.IsZero() && account != expectedAccount {
+		err = fmt.Errorf("its key trades for account %s, not for %s", account, expectedAccount)
+	}
+	if err != nil {
+		return nil, ledger.Address{}, fmt.Errorf("key file %s: %w", path, err)
+	}
+	return key, cmp.Or(account, expectedAccount), nil
+}
+
+func openPrivateFile(path string) (*os.File, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("load key: %w", err)
 	}
-	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, fmt.Errorf("load key: %w", err)
+		return nil, fmt.Errorf("load key: %w", errors.Join(err, file.Close()))
 	}
 	if mode := info.Mode(); mode.IsRegular() && mode.Perm()&0o077 != 0 {
-		return nil, fmt.Errorf("key file %s has mode %04o, which other users can access; run chmod 600 on it",
-			path, mode.Perm())
+		return nil, errors.Join(fmt.Errorf("key file %s has mode %04o, which other users can access; run chmod 600 on it",
+			path, mode.Perm()), file.Close())
 	}
-	key, err := decodeKey(file)
-	if err != nil {
-		return nil, fmt.Errorf("key file %s: %w", path, err)
-	}
-	return key, nil
+	return file, nil
 }
 
-func decodeKey(input io.Reader) (*ledger.PrivateKey, error) {
+func decodeKey(input io.Reader) (key *ledger.PrivateKey, account ledger.Address, err error) {
 	text, err := fileio.ReadBoundedText(input, fileBytesMax)
 	if err != nil {
-		return nil, err
+		return nil, account, err
 	}
-	// An unknown field, such as a label, cannot change the key, and must not lock its owner out.
-	var contents keyFile
+	// An unknown field, such as a label, cannot change the key, and must not lock its owner out. In version 1, account is one.
+	var contents struct {
+		keyFile
+		Account json.RawMessage `json:"account"`
+	}
 	if err := json.Unmarshal(text, &contents); err != nil {
-		return nil, err
+		return nil, account, err
 	}
+	if contents.Version == tradeKeyVersion && (json.Unmarshal(contents.Account, &account) != nil || account.IsZero() || account == contents.Address) {
+		return nil, account, errors.New(`field "account" is missing, invalid or the address of the key`)
+	}
+	key, err = contents.deriveKey()
+	return key, account, err
+}
+
+func (f *keyFile) deriveKey() (*ledger.PrivateKey, error) {
 	switch {
-	case contents.Version == 0:
+	case f.Version == 0:
 		return nil, errors.New(`field "version" is missing`)
-	case contents.Version != formatVersion:
-		return nil, fmt.Errorf("version %d is not supported, expected %d", contents.Version, formatVersion)
-	case contents.Address.IsZero():
+	case f.Version != ownerKeyVersion && f.Version != tradeKeyVersion:
+		return nil, fmt.Errorf("version %d is not supported, expected %d or %d", f.Version, ownerKeyVersion, tradeKeyVersion)
+	case f.Address.IsZero():
 		return nil, errors.New(`field "address" is missing`)
-	case contents.Seed == "":
+	case f.Seed == "":
 		return nil, errors.New(`field "seed" is missing`)
 	}
 	var seed ledger.Seed
-	if err := ledger.DecodeHex("seed", seed[:], []byte(contents.Seed)); err != nil {
+	if err := ledger.DecodeHex("seed", seed[:], []byte(f.Seed)); err != nil {
 		return nil, err
 	}
 	key := ledger.NewPrivateKey(seed)
-	if key.Address() != contents.Address {
-		return nil, fmt.Errorf("seed does not derive address %s; the file is corrupted", contents.Address)
+	if key.Address() != f.Address {
+		return nil, fmt.Errorf("seed does not derive address %s; the file is corrupted", f.Address)
 	}
 	return key, nil
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -44,15 +45,17 @@ func TestDecodeKeyNamesTheCause(t *testing.T) {
 		"\ufeff" + valid + "\r\n": "<nil>",
 		"\xfe\xff\x00" + strings.Join(strings.Split(valid, ""), "\x00"): "<nil>",
 		valid + valid: "after top-level value",
-		valid + strings.Repeat(" ", fileBytesMax):     "more than 4096 bytes",
-		strings.Replace(valid, "version", "other", 1): `"version" is missing`,
-		strings.Replace(valid, "address", "other", 1): `"address" is missing`,
-		strings.Replace(valid, "seed", "other", 1):    `"seed" is missing`,
-		formatKeyFile(2, strings.Repeat("0", 64)):     "version 2",
-		formatKeyFile(1, strings.Repeat("1", 64)):     "corrupted",
-		formatKeyFile(1, "00"):                        "seed has 2 characters",
+		valid + strings.Repeat(" ", fileBytesMax):               "more than 4096 bytes",
+		strings.Replace(valid, "version", "other", 1):           `"version" is missing`,
+		strings.Replace(valid, "address", "other", 1):           `"address" is missing`,
+		strings.Replace(valid, "seed", "other", 1):              `"seed" is missing`,
+		formatKeyFile(3, strings.Repeat("0", 64)):               "version 3",
+		formatKeyFile(2, strings.Repeat("0", 64)):               `"account" is missing`,
+		strings.Replace(valid, "{", `{"account":"savings",`, 1): "<nil>",
+		formatKeyFile(1, strings.Repeat("1", 64)):               "corrupted",
+		formatKeyFile(1, "00"):                                  "seed has 2 characters",
 	} {
-		if _, err := decodeKey(strings.NewReader(contents)); !strings.Contains(fmt.Sprint(err), expected) {
+		if _, _, err := decodeKey(strings.NewReader(contents)); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("decodeKey(%s) returned %v, expected %q", contents, err, expected)
 		}
 	}
@@ -61,9 +64,51 @@ func TestDecodeKeyNamesTheCause(t *testing.T) {
 func FuzzDecodeKey(f *testing.F) {
 	f.Add([]byte(formatKeyFile(1, strings.Repeat("0", 64))))
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		if key, err := decodeKey(bytes.NewReader(contents)); err == nil &&
+		if key, _, err := decodeKey(bytes.NewReader(contents)); err == nil &&
 			!key.PublicKey().Verify(ledger.Hash{}, key.Sign(ledger.Hash{})) {
 			t.Fatalf("the key of %q makes invalid signatures", contents)
+		}
+	})
+}
+
+func TestTradeKeyFileNamesItsAccount(t *testing.T) {
+	tradePath, ownerPath := filepath.Join(t.TempDir(), "bot.key"), filepath.Join(t.TempDir(), "owner.key")
+	key, account, other := Generate(), ledger.Address{1}, ledger.Address{2}
+	require.NoError(t, errors.Join(SaveTradeKey(tradePath, key, account), Save(ownerPath, key)))
+	for _, test := range []struct {
+		path               string
+		explicit, expected ledger.Address
+	}{{tradePath, ledger.Address{}, account}, {tradePath, account, account}, {ownerPath, other, other}, {path: ownerPath}} {
+		loaded, loadedAccount, err := LoadWithAccount(test.path, test.explicit)
+		require.NoError(t, err)
+		require.Equal(t, []ledger.Address{key.Address(), test.expected}, []ledger.Address{loaded.Address(), loadedAccount})
+	}
+	_, _, err := LoadWithAccount(tradePath, other)
+	require.ErrorContains(t, err, fmt.Sprintf("trades for account %s, not for %s", account, other))
+	_, err = Load(tradePath)
+	require.ErrorContains(t, err, "trade-only key of account "+account.String())
+}
+
+// grantIDVector is shared with the TypeScript client.
+const grantIDVector = "kaltrade16s9ryp9ntedz7nmqyjnryd5a33vz92ma6mkqj0fgp2fak0gquh6wl5fq8p56zzpptfzpk8"
+
+func TestGrantIDNamesBothAddressesAndDetectsTypos(t *testing.T) {
+	id := require.Value(ParseGrantID(grantIDVector))
+	require.Equal(t, []string{"kal16s9ryp9ntedz7nmqyjnryd5a33vz92maqdh0ju", "kal16mkqj0fgp2fak0gquh6wl5fq8p56zzpp8g8fzw"},
+		[]string{id.Key.String(), id.Account.String()})
+	for index := range grantIDVector {
+		_, err := ParseGrantID(grantIDVector[:index] + "c" + grantIDVector[index+1:])
+		require.ErrorContains(t, err, "checksum")
+	}
+	_, err := ParseGrantID(GrantID{id.Key, id.Key}.String())
+	require.ErrorContains(t, err, "same address twice")
+}
+
+func FuzzParseGrantID(f *testing.F) {
+	f.Add(grantIDVector)
+	f.Fuzz(func(t *testing.T, text string) {
+		if id, err := ParseGrantID(text); err == nil {
+			require.Equal(t, strings.ToLower(text), id.String())
 		}
 	})
 }

@@ -1,8 +1,9 @@
 // Command marketmaker quotes both sides of one market around its reference price. It uses only the
 // public packages, and keeps quoting through forks and while any one of its nodes is live.
 //
-//	kaldera trade-key grant MAKER_KEY_ADDRESS --expires-in 30d
-//	marketmaker -key maker.key -account ADDRESS -nodes https://node-a.example,https://node-b.example
+//	kaldera trade-key new --key maker.key --account ADDRESS
+//	kaldera trade-key grant GRANT_ID --expires-in 30d
+//	marketmaker -key maker.key -nodes https://node-a.example,https://node-b.example
 //
 // The reference price follows the quotes with a lag of a minute or more, so quotes around it lose money in a
 // real move. For real funds, replace maker.getFairPrice by your own source.
@@ -29,7 +30,7 @@ func main() {
 	var settings strategy
 	keyPath := flag.String("key", "maker.key", "key file")
 	var account ledger.Address
-	flag.Func("account", "`address` that granted -key as a trade-only key (default: the key's own)", func(text string) error {
+	flag.Func("account", "`address` that granted -key as a trade-only key (default: the one that its file names)", func(text string) error {
 		return account.UnmarshalText([]byte(text))
 	})
 	nodeURLs := flag.String("nodes", client.DefaultNodeURL, "comma-separated API URLs of nodes")
@@ -48,7 +49,7 @@ func main() {
 func run(keyPath string, account ledger.Address, nodeURLs []string, settings strategy) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	key, err := keyfile.Load(keyPath)
+	key, account, err := keyfile.LoadWithAccount(keyPath, account)
 	if err != nil {
 		return err
 	}

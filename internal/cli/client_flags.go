@@ -37,19 +37,29 @@ func (f *keyFlag) register(command *cobra.Command) {
 }
 
 func (f *keyFlag) registerAccount(command *cobra.Command) {
-	addAddressFlag(command, &f.account, "account", "act for the account with this `address`, of which --key is a trade-only key")
+	addAddressFlag(command, &f.account, "account", "act for the account with this `address`, which granted --key (default: the one that its file names)")
 }
 
+// loadKey reads a key that acts for its own address.
 func (f *keyFlag) loadKey() (*ledger.PrivateKey, error) {
 	key, err := keyfile.Load(f.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, addHint(err,
-			"create a key with `kaldera key new`, or name an existing one with --key or "+keyFileVariable)
-	}
-	return key, err
+	return key, addMissingKeyHint(err)
 }
 
-// resolveAddress returns the address that the optional argument or --account names, or else the key's.
+// loadKeyWithAccount reads any key. The account is zero unless the file or --account names one.
+func (f *keyFlag) loadKeyWithAccount() (*ledger.PrivateKey, ledger.Address, error) {
+	key, account, err := keyfile.LoadWithAccount(f.path, f.account)
+	return key, account, addMissingKeyHint(err)
+}
+
+func addMissingKeyHint(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return addHint(err, "create a key with `kaldera key new`, or name an existing one with --key or "+keyFileVariable)
+	}
+	return err
+}
+
+// resolveAddress returns the address that the optional argument or --account names, or else the key's account.
 func (f *keyFlag) resolveAddress(arguments []string) (ledger.Address, error) {
 	if len(arguments) > 0 {
 		return ledger.ParseAddress(arguments[0])
@@ -57,11 +67,11 @@ func (f *keyFlag) resolveAddress(arguments []string) (ledger.Address, error) {
 	if !f.account.IsZero() {
 		return f.account, nil
 	}
-	key, err := f.loadKey()
+	key, account, err := f.loadKeyWithAccount()
 	if err != nil {
 		return ledger.Address{}, err
 	}
-	return key.Address(), nil
+	return cmp.Or(account, key.Address()), nil
 }
 
 // runWithClient adds the --node flag to command and makes run its action.

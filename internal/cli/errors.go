@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/ops/admin"
 	"github.com/kaldera-market/kaldera/internal/ops/launch"
+	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -49,9 +49,6 @@ type errorReport struct {
 func printError(command *cobra.Command, err error) {
 	report := classifyError(err)
 	report.Message = err.Error()
-	if errors.Is(err, client.ErrUnusedAccount) && report.Hint != unusedAccountHint {
-		report.Hint = strings.TrimPrefix(report.Hint+"; "+unusedAccountHint, "; ")
-	}
 	if hinted, hasHint := errors.AsType[*hintedError](err); hasHint {
 		report.Hint = hinted.hint
 	}
@@ -74,7 +71,7 @@ func classifyError(err error) errorReport {
 			"the transaction may still execute; before you repeat the command, run `kaldera %s` with the same --key and --node", formatSettleArguments(cause))}
 	}
 	if cause, found := errors.AsType[*client.RejectedError](err); found {
-		if cause.Kind == "schedule_cancel_all" && errors.Is(err, client.ErrUnusedAccount) {
+		if errors.Is(err, client.ErrUnusedAccount) {
 			return errorReport{Code: unusedAccountCode, TransactionID: cause.TransactionID, Hint: unusedAccountHint}
 		}
 		return errorReport{
@@ -108,7 +105,7 @@ var sentinelErrors = []struct {
 	{client.ErrSettlementStalled, "settlement_stalled", "you may be unable to withdraw; wait, or add --" + allowStalledFlag},
 	{client.ErrMarketHalted, protocol.ReasonMarketHalted.String(), haltedMarketHint},
 	{client.ErrTradeOnlyKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
-	{client.ErrUnusedAccount, unusedAccountCode, unusedAccountHint},
+	{keyfile.ErrTradeKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
 	{client.ErrOtherExchange, "other_exchange", "nothing was sent; build a new file with --unsigned"},
 	{client.ErrAlreadySubmitted, "already_submitted", "do not build a new file; `kaldera lookup ID` shows its outcome"},
 	{client.ErrOverloaded, api.CodeOverloaded, "repeat the command in a few seconds; cancels and withdrawals still work"},

@@ -29,12 +29,10 @@ Back it up: whoever has the file controls the funds, and nothing can replace it.
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			key := keyfile.Generate()
-			if err := keyfile.Save(flag.path, key); errors.Is(err, fs.ErrExist) {
-				return addHint(err, "`kaldera key show` prints the existing key's address; for another key, add --key FILE")
-			} else if err != nil {
-				return err
+			if err := keyfile.Save(flag.path, key); err != nil {
+				return addExistingKeyHint(err)
 			}
-			return printKey(command, flag.path, key)
+			return printKey(command, flag.path, key, ledger.Address{})
 		},
 	}
 	flag.register(command)
@@ -43,32 +41,59 @@ Back it up: whoever has the file controls the funds, and nothing can replace it.
 
 func newKeyShowCommand() *cobra.Command {
 	var flag keyFlag
-	var isAddressOnly bool
+	var isAddressOnly, isGrantIDOnly bool
 	command := &cobra.Command{
 		Use:     "show",
 		Short:   "Print a key's address and public key",
 		Example: "  kaldera key show\n  kaldera transfer 5 KAL $(kaldera key show --key other.key --address)",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			key, err := flag.loadKey()
+			key, account, err := flag.loadKeyWithAccount()
 			if err != nil {
 				return err
+			}
+			if isGrantIDOnly {
+				return printGrantID(command, flag.path, keyfile.GrantID{Key: key.Address(), Account: account})
 			}
 			if isAddressOnly {
 				result := map[string]ledger.Address{"address": key.Address()}
 				return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, key.Address()) })
 			}
-			return printKey(command, flag.path, key)
+			return printKey(command, flag.path, key, account)
 		},
 	}
 	flag.register(command)
 	command.Flags().BoolVar(&isAddressOnly, "address", false, "print only the address")
+	command.Flags().BoolVar(&isGrantIDOnly, "grant-id", false, "print only the grant id of a trade-only key")
+	command.MarkFlagsMutuallyExclusive("address", "grant-id")
 	return command
 }
 
-func printKey(command *cobra.Command, path string, key *ledger.PrivateKey) error {
+func addExistingKeyHint(err error) error {
+	if errors.Is(err, fs.ErrExist) {
+		return addHint(err, "`kaldera key show` prints the existing key's address; for another key, add --key FILE")
+	}
+	return err
+}
+
+// printKey prints the account and the grant id too, unless account is zero.
+func printKey(command *cobra.Command, path string, key *ledger.PrivateKey, account ledger.Address) error {
 	result := map[string]any{"address": key.Address(), "public_key": key.PublicKey(), "key_file": path}
+	grantID := keyfile.GrantID{Key: key.Address(), Account: account}
+	if !account.IsZero() {
+		result["account"], result["grant_id"] = account, grantID.String()
+	}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Address     %s\nPublic key  %s\nKey file    %s\n", key.Address(), key.PublicKey(), path)
+		if !account.IsZero() {
+			fmt.Fprintf(output, "Trades for  %s\nGrant id    %s\n", account, grantID)
+		}
 	})
+}
+
+func printGrantID(command *cobra.Command, path string, id keyfile.GrantID) error {
+	if id.Account.IsZero() {
+		return fmt.Errorf("key file %s names no account; `kaldera trade-key new` creates one that does", path)
+	}
+	return printResult(command, map[string]string{"grant_id": id.String()}, func(output io.Writer) { fmt.Fprintln(output, id) })
 }

@@ -77,7 +77,7 @@ func newSignTransactionCommand() *cobra.Command {
 	var flag keyFlag
 	flag.register(command)
 	return runWithTransactionFile(command, func(path string, file *client.TransactionFile) error {
-		key, err := flag.loadKey()
+		key, _, err := flag.loadKeyWithAccount()
 		if err != nil {
 			return err
 		}

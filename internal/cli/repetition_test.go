@@ -176,18 +176,15 @@ func TestSettledBondWithARejectedKeyIsPartiallyExecuted(t *testing.T) {
 	s.requireOutput(1, cli.FormatSettleArguments(unconfirmed), "do not repeat the bond")
 }
 
-func TestSubmittedOrSettledSwitchOfATradeKeyIsNoSuccess(t *testing.T) {
+func TestSubmittedOrSettledSwitchNamesItsAccount(t *testing.T) {
 	s := startTraderSession(t)
 	t.Chdir(t.TempDir())
 	tradeKey := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
 	s.requireOutput(0, "trade-key grant --expires-in 1000000 "+tradeKey, "")
 	s.requireOutput(0, "transfer 1 KAL "+tradeKey, "")
-	for sequence, test := range []struct {
-		flags, pattern string
-		exitCode       int
-	}{
-		{"", "protects no order.*add --account", 1},
-		{" --account " + s.Network.Network.TraderKey(0).Address().String(), "final", 0},
+	owner := s.Network.Network.TraderKey(0).Address().String()
+	for sequence, test := range []struct{ flags, pattern string }{
+		{"", "covers 0 orders of account " + tradeKey}, {" --account " + owner, "covers 0 orders of account " + owner},
 	} {
 		path := fmt.Sprint(sequence, ".json")
 		unconfirmed := &client.UnconfirmedError{
@@ -196,8 +193,8 @@ func TestSubmittedOrSettledSwitchOfATradeKeyIsNoSuccess(t *testing.T) {
 		id := s.requireOutput(0, "cancel-after 10000 --unsigned "+path+" --from "+tradeKey+test.flags, `Transaction +(\w+)`)[1]
 		require.NoError(t, unconfirmed.TransactionID.UnmarshalText([]byte(id)))
 		s.requireOutput(0, "tx sign --key $NEW_KEY "+path, "")
-		s.requireOutput(test.exitCode, "tx submit "+path, test.pattern)
-		s.requireOutput(test.exitCode, cli.FormatSettleArguments(unconfirmed)+" --key $NEW_KEY", test.pattern)
+		s.requireOutput(0, "tx submit "+path, test.pattern)
+		s.requireOutput(0, cli.FormatSettleArguments(unconfirmed)+" --key $NEW_KEY", test.pattern)
 	}
 }
 
@@ -207,7 +204,6 @@ func TestSubmittedOrSettledCancelAllWithoutOrdersAgreesWithTheOnlineCommand(t *t
 	tradeKey := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
 	owner := s.Network.Network.TraderKey(0).Address().String()
 	s.requireOutput(0, "trade-key grant --expires-in 1000000 "+tradeKey, "")
-	s.requireOutput(0, "transfer 10 KAL "+tradeKey, "")
 	fileCount := 0
 	requireOfflineResult := func(exitCode int, command, pattern string) {
 		t.Helper()
@@ -224,10 +220,9 @@ func TestSubmittedOrSettledCancelAllWithoutOrdersAgreesWithTheOnlineCommand(t *t
 		s.requireOutput(exitCode, cli.FormatSettleArguments(unconfirmed)+" --key $NEW_KEY", pattern)
 	}
 	requireOfflineResult(0, "cancel --all --account "+owner, "No order was open in account "+owner)
-	requireOfflineResult(1, "cancel --all", "no order was cancelled.*add --account")
+	requireOfflineResult(1, "cancel --all", "never held funds.*add --account")
 	requireOfflineResult(1, "cancel 7 --account "+owner, "unknown_order")
-	s.requireOutput(0, "order sell 10 KAL/COIN --price 4 --allow-far-price --key $NEW_KEY", "")
-	s.requireOutput(0, "cancel --all --key $NEW_KEY", "")
+	s.requireOutput(0, "transfer 10 KAL "+tradeKey, "")
 	requireOfflineResult(0, "cancel --all", "No order was open in account "+tradeKey)
 }
 

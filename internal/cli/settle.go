@@ -20,7 +20,7 @@ const settlesAnnotation = "settles"
 func isDecided(err error) bool {
 	_, isRefused := errors.AsType[*client.RefusedError](err)
 	_, isRejected := errors.AsType[*client.RejectedError](err)
-	return isRefused || isRejected || errors.Is(err, launch.ErrBondedWithoutKey) || errors.Is(err, client.ErrUnusedAccount)
+	return isRefused || isRejected || errors.Is(err, launch.ErrBondedWithoutKey)
 }
 
 // computeSettleChecksum binds the arguments of tx settle to each other and to the chain. No node can, because none may know
@@ -73,7 +73,7 @@ Every other failure has the code unconfirmed.`,
 			return fmt.Errorf("--lane is %d, expected less than %d", *lane, ledger.LaneCount)
 		}
 		unconfirmed.Lane = uint8(*lane)
-		privateKey, err := key.loadKey()
+		privateKey, _, err := key.loadKeyWithAccount()
 		if err != nil {
 			return err
 		}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -16,28 +18,65 @@ func newTradeKeyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "trade-key",
 		Short: "Let another key trade for your account",
-		Long: `A trade-only key places, replaces and cancels your orders, with --account. It cannot withdraw or
+		Long: `A trade-only key places, replaces and cancels your orders. It cannot withdraw or
 transfer. A thief can still lose your balance by trading with it, so keep only working capital there.`,
-		Example: `  kaldera trade-key grant BOT_ADDRESS --expires-in 30d
-  kaldera order buy 10 KAL/COIN --price 3.9 --key bot.key --account YOUR_ADDRESS`,
+		Example: `  kaldera trade-key new --key bot.key --account YOUR_ADDRESS
+  kaldera trade-key grant GRANT_ID --expires-in 30d
+  kaldera order buy 10 KAL/COIN --price 3.9 --key bot.key`,
 	}
-	command.AddCommand(newGrantTradeKeyCommand(), newRevokeTradeKeyCommand(), newListTradeKeysCommand())
+	command.AddCommand(newCreateTradeKeyCommand(), newGrantTradeKeyCommand(), newRevokeTradeKeyCommand(), newListTradeKeysCommand())
 	return command
+}
+
+func newCreateTradeKeyCommand() *cobra.Command {
+	var path string
+	var account ledger.Address
+	command := &cobra.Command{
+		Use:   "new --key FILE --account ADDRESS",
+		Short: "Create the file of a trade-only key",
+		Long: `Create a key file that names the account for which it trades, and print its grant id. The key
+works once the account's owner has passed that id to trade-key grant.`,
+		Example: "  kaldera trade-key new --key bot.key --account $(kaldera key show --address)",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			key := keyfile.Generate()
+			if err := keyfile.SaveTradeKey(path, key, account); err != nil {
+				return addExistingKeyHint(err)
+			}
+			return printKey(command, path, key, account)
+		},
+	}
+	command.Flags().StringVar(&path, "key", "", "new key `file`")
+	addAddressFlag(command, &account, "account", "`address` of the account for which the key trades")
+	requireFlags(command, "key", "account")
+	return command
+}
+
+// parseTradeKey returns the key that text names: an address, or a grant id for the account of owner.
+func parseTradeKey(text string, owner *client.Trader) (ledger.Address, error) {
+	if !strings.HasPrefix(strings.ToLower(text), keyfile.GrantIDPrefix) {
+		return ledger.ParseAddress(text)
+	}
+	id, err := keyfile.ParseGrantID(text)
+	if err == nil && id.Account != owner.Address() {
+		err = fmt.Errorf("the grant id is for account %s, but this is account %s; nothing was sent", id.Account, owner.Address())
+	}
+	return id.Key, err
 }
 
 func newGrantTradeKeyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "grant ADDRESS --expires-in PERIOD",
+		Use:   "grant (GRANT_ID | ADDRESS) --expires-in PERIOD",
 		Short: "Grant a trade-only key, or change its expiry",
-		Long: `Let the key with ADDRESS trade for your account. If it has no ledger account, you pay it one base
+		Long: `Let a key trade for your account. If it has no ledger account, you pay it one base
 unit of a coin to create one, or the minimum withdrawal if all your coins are on the exchange.`,
-		Example: "  kaldera trade-key grant $(kaldera key show --key bot.key --address) --expires-in 30d",
+		Example: "  kaldera trade-key grant $(kaldera key show --key bot.key --grant-id) --expires-in 30d",
 		Args:    cobra.ExactArgs(1),
 	}
 	period := command.Flags().String("expires-in", "", "`period` of the grant: "+periodSyntax)
 	requireFlags(command, "expires-in")
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
-		key, err := ledger.ParseAddress(arguments[0])
+		key, err := parseTradeKey(arguments[0], trader)
 		if err != nil {
 			return nil, err
 		}
@@ -51,14 +90,14 @@ unit of a coin to create one, or the minimum withdrawal if all your coins are on
 
 func newRevokeTradeKeyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "revoke ADDRESS",
+		Use:     "revoke (GRANT_ID | ADDRESS)",
 		Short:   "Revoke a trade-only key; its orders stay open",
 		Example: "  kaldera trade-key revoke BOT_ADDRESS\n  kaldera cancel --all",
 		Args:    cobra.ExactArgs(1),
 	}
 	addAnnotation(command, urgentAnnotation)
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
-		key, err := ledger.ParseAddress(arguments[0])
+		key, err := parseTradeKey(arguments[0], trader)
 		if err != nil {
 			return nil, err
 		}

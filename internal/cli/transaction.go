@@ -142,10 +142,11 @@ func addAnnotation(command *cobra.Command, name string) *cobra.Command {
 func (f *keyFlag) connectTrader(
 	ctx context.Context, command *cobra.Command, nodes *client.Client, keyLock *flock.Flock, options client.TraderOptions,
 ) (*client.Trader, error) {
-	key, err := f.loadKey()
+	key, account, err := f.loadKeyWithAccount()
 	if err != nil {
 		return nil, err
 	}
+	options.Account = account
 	if err := lockKeyFile(ctx, command, keyLock); err != nil {
 		return nil, fmt.Errorf("lock key file %s: %w", f.path, err)
 	}

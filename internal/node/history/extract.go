@@ -193,6 +193,8 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 			}
 			if order := getNumbered(e.Orders, effect.orderNumber); order != nil {
 				operation.HasOrder, operation.OrderID, operation.OrderSequence = true, order.ID, order.Sequence
+			} else {
+				operation.CancelledCount = int(effect.cancelledCount)
 			}
 			if isBatch && operation.Kind == ledger.KindTransfer {
 				operation.Payout, paid = &paid[0], paid[1:]
@@ -216,6 +218,7 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 // operationEffect names the events of one ledger operation by index plus one; 0 stands for none.
 type operationEffect struct {
 	orderNumber, depositNumber, payoutNumber int32
+	cancelledCount                           int32
 	reason                                   protocol.Reason
 }
 
@@ -249,6 +252,8 @@ func (e extractor) indexEffects() [][]operationEffect {
 	for index := range e.Orders {
 		if order := &e.Orders[index]; order.IsNew || (order.Reason == protocol.ReasonCancelled && e.isOnlyOrderOfCause(index)) {
 			getEffect(order.Cause).orderNumber = int32(index + 1)
+		} else if order.Reason == protocol.ReasonCancelled {
+			getEffect(order.Cause).cancelledCount++
 		}
 	}
 	for index, deposit := range e.Deposits {

@@ -35,9 +35,6 @@ func (b *indexBuilder) indexBlock(e extractor, records *Records) *indexedBlock {
 	b.addTrading(records)
 	b.addFunds(records)
 	b.addTransactions(e, records)
-	for index, key := range e.DeletedGrantKeys {
-		b.addEntry(tableDeletedGrantsByKey, key[:], records.getPosition(index), new(e.getOrigin(event.NoCause)))
-	}
 	block := &indexedBlock{Block: records.Block, parent: records.Parent, candles: summarizeTrades(records.Trades)}
 	for class := range classCount {
 		b.addEntry(class.getCommitTable(), subject, Position{Height: e.Height}, &commit{block.TimestampMs})

@@ -209,15 +209,3 @@ func (v *View) FindClosedOrder(owner ledger.Address, id, sequence, placedHeight 
 	v.orderCursors[search] = orderCursor{end, sequence}
 	return order, found
 }
-
-// HasAcceptedClosedOrder reports whether one of owner's last scannedRecordsMax closed orders was not rejected.
-func (v *View) HasAcceptedClosedOrder(owner ledger.Address) bool {
-	page := listPage(v, tableOrdersByOwner, owner[:], PageQuery{Before: Newest, CountMax: 1}, func(order *Order) bool { return !order.IsRejected })
-	return len(page.Records) > 0
-}
-
-// HasDeletedGrant reports whether a block deleted a grant to key from the state. Releases up to c6e7c95 stored no such record.
-func (v *View) HasDeletedGrant(key ledger.Address) bool {
-	_, found := findFirst[Origin](v, span{table: tableDeletedGrantsByKey, subject: key[:], upper: Newest})
-	return found
-}

@@ -38,7 +38,6 @@ func TestOrdersWithOneIDAreFoundInOneScan(t *testing.T) {
 			}
 		}
 		require.Equal(t, []int{101, 99}, []int{foundCount, view.skippedOrderCount})
-		require.Equal(t, []bool{true, false}, []bool{view.HasAcceptedClosedOrder(owner), view.HasAcceptedClosedOrder(unfunded)})
 	})
 	require.ErrorContains(t, h.store.Read(func(view *View) {
 		view.skippedOrderCount = skippedOrdersMax

@@ -274,17 +274,40 @@ type Operation struct {
 	HasOrder      bool
 	OrderID       uint64
 	OrderSequence uint64
-	Deposit       *Deposit
+	// CancelledCount is the number of orders that the operation cancelled, if that exceeds one. Releases up to 5461ec3 stored none.
+	CancelledCount int
+	Deposit        *Deposit
 	// Payout is the payout that the operation queued or, in a custody transaction, paid.
 	Payout *Payout
 }
 
+// The order tag says what a stored Operation holds about orders.
+const (
+	orderTagNone uint8 = iota
+	orderTagOne
+	orderTagCount
+)
+
 func (o *Operation) codeFields(c *coder) {
 	c.codeCounts(&o.Index)
 	o.Request.codeFields(c)
-	c.codeBool(&o.HasOrder)
+	var tag uint8
 	if o.HasOrder {
+		tag = orderTagOne
+	} else if o.CancelledCount > 0 {
+		tag = orderTagCount
+	}
+	switch c.codeUint8s(&tag); tag {
+	case orderTagNone:
+	case orderTagOne:
+		if c.reader != nil {
+			o.HasOrder = true
+		}
 		c.codeUints(&o.OrderID, &o.OrderSequence)
+	case orderTagCount:
+		c.codeCounts(&o.CancelledCount)
+	default:
+		c.reader.Failf("order tag is %d, expected at most %d", tag, orderTagCount)
 	}
 	codeOptional(c, &o.Deposit)
 	codeOptional(c, &o.Payout)

@@ -20,7 +20,7 @@ type Class uint8
 // The retention classes.
 const (
 	ClassBlocks Class = iota
-	// ClassFunds holds deposits, payouts, token transfers and their transactions, and the deleted grants.
+	// ClassFunds holds deposits, payouts, token transfers and their transactions.
 	ClassFunds
 	// ClassTrades holds trades and fills.
 	ClassTrades
@@ -42,6 +42,7 @@ func (c Class) getCommitTable() table { return table(c<<4 | 0xf) }
 // table is a list of records for each subject. Its high four bits are its Class.
 type table uint8
 
+// Stored histories may hold a table 0x18, which nothing reads.
 const (
 	tableBlocks                table = 0x00
 	tableDepositsByOwner       table = 0x10
@@ -52,7 +53,6 @@ const (
 	tableFundsTransactionsByID table = 0x15
 	tableQueuedByRecipient     table = 0x16
 	tableAdjustmentsByOwner    table = 0x17
-	tableDeletedGrantsByKey    table = 0x18
 	tableTradesByMarket        table = 0x20
 	tableFillsByOwner          table = 0x21
 	tableOrdersByOwner         table = 0x30

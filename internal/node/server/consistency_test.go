@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -241,106 +242,52 @@ func TestHistoryOfAnotherBranchGivesNoInclusion(t *testing.T) {
 	})
 }
 
-func TestRejectedOrderIsNoUseOfATradeKey(t *testing.T) {
-	n, key := startTestNode(t), replaytest.TraderAddress(2)
-	n.publishBlock(n.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}), n.NewDeposit(key, replaytest.Coin, 5000, ""),
-		n.NewOperations(key, newOrder(1, protocol.Buy, 4000, 0)))
-	n.waitForCompleteHistory()
-	require.Equal(t, true, getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", key).IsUnused)
-}
-
-func TestExpiredTradeKeyIsUnusedUntilItHasAnOrder(t *testing.T) {
-	n, key, ordinaryAccount := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
-	getControls := func(address ledger.Address) api.Controls {
-		n.waitForCompleteHistory()
-		return getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", address)
+// CLIENT-140 and NODE-181: no grant, whether valid, revoked or foreign, changes what a node says about an address.
+func TestCancelAllAndSwitchNameTheirAccountAndOrderCount(t *testing.T) {
+	n, fundedKey, unfundedKey := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
+	n.publishBlock(n.NewDeposit(fundedKey, replaytest.Coin, 5000, ""), n.NewOperations(seller,
+		protocol.GrantTradeKey{Key: fundedKey, ExpiryHeight: 90}, protocol.GrantTradeKey{Key: unfundedKey, ExpiryHeight: 90},
+		protocol.CancelAll{Market: protocol.AllMarkets}))
+	cancelAll, arm := protocol.CancelAll{Market: protocol.AllMarkets}, protocol.ScheduleCancelAll{Height: 80}
+	delegate := func(operation protocol.Operation) protocol.Operation {
+		return protocol.Delegated{Account: seller, Operation: operation}
 	}
-	n.publishBlock(n.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: n.Height() + 2}),
-		n.NewDeposit(key, replaytest.Coin, 50000, ""), n.NewDeposit(ordinaryAccount, replaytest.Coin, 5000, ""))
-	require.Equal(t, 1, len(getControls(seller).TradeKeys))
-	n.publishBlock()
-	n.publishBlock(n.NewOperations(seller, protocol.ScheduleCancelAll{}))
-	require.Equal(t, 0, len(getControls(seller).TradeKeys))
-	require.Equal(t, true, getControls(key).IsUnused)
-	require.Equal(t, false, getControls(ordinaryAccount).IsUnused)
-	n.publishBlock(n.NewOperations(key, newOrder(1, protocol.Buy, 4000, 1000)))
-	n.publishBlock(n.NewOperations(key, protocol.CancelAll{Market: protocol.AllMarkets}))
-	require.Equal(t, false, getControls(key).IsUnused)
-}
-
-func (n *testNode) isAddressUnused(address ledger.Address) bool {
-	n.waitForCompleteHistory()
-	return getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", address).IsUnused
-}
-
-// A revocation deletes its grant from the state, and both a grant and a revocation delete the expired ones.
-func TestTradeKeyWithADeletedGrantIsUnused(t *testing.T) {
-	expiredKey, otherKey, ordinaryAccount := replaytest.TraderAddress(2), replaytest.TraderAddress(3), replaytest.TraderAddress(4)
-	otherGrant := protocol.GrantTradeKey{Key: otherKey, ExpiryHeight: 90}
-	for _, deletion := range []protocol.Operation{otherGrant, protocol.RevokeTradeKey{Key: otherKey}} {
-		n := startTestNode(t)
-		n.publishBlock(n.NewDeposit(expiredKey, replaytest.Coin, 50000, ""), n.NewDeposit(otherKey, replaytest.Coin, 5000, ""),
-			n.NewDeposit(ordinaryAccount, replaytest.Coin, 5000, ""),
-			n.NewOperations(seller, protocol.GrantTradeKey{Key: expiredKey, ExpiryHeight: n.Height() + 2}, otherGrant))
-		n.publishBlock()
-		n.publishBlock(n.NewOperations(seller, deletion, protocol.RevokeTradeKey{Key: ordinaryAccount}))
-		for range ledger.FinalityDepth + 2 {
-			require.Equal(t, []bool{true, true, false},
-				[]bool{n.isAddressUnused(expiredKey), n.isAddressUnused(otherKey), n.isAddressUnused(ordinaryAccount)})
-			n.publishBlock()
+	type coverage struct {
+		Account    ledger.Address
+		OrderCount int
+		IsUnused   bool
+	}
+	for _, step := range []struct {
+		sender           ledger.Address
+		placedOrderCount int
+		operation        protocol.Operation
+		expected         coverage
+	}{
+		{fundedKey, 3, cancelAll, coverage{fundedKey, 0, false}},
+		{fundedKey, 0, arm, coverage{fundedKey, 0, false}},
+		{unfundedKey, 0, cancelAll, coverage{unfundedKey, 0, true}},
+		{unfundedKey, 0, arm, coverage{unfundedKey, 0, true}},
+		{unfundedKey, 0, delegate(arm), coverage{seller, 3, false}},
+		{fundedKey, 0, delegate(cancelAll), coverage{seller, 3, false}},
+		{seller, 1, cancelAll, coverage{seller, 1, false}},
+	} {
+		for index := range step.placedOrderCount {
+			n.publishBlock(n.NewOperations(seller, newOrder(uint64(100+index), protocol.Sell, 4100, 1000)))
 		}
-		n.publishBlock(n.NewOperations(expiredKey, newOrder(1, protocol.Buy, 4000, 1000), protocol.CancelOrder{ID: 1}))
-		require.Equal(t, false, n.isAddressUnused(expiredKey))
+		transaction := n.NewOperations(step.sender, step.operation)
+		n.publishBlock(transaction)
+		n.waitForCompleteHistory()
+		outcome := getJSON[api.TransactionLookup](n, "/v1/transactions/%s", computeID(transaction)).Operations[0]
+		require.Equal(t, step.expected, coverage{outcome.Account, *outcome.OrderCount, outcome.IsUnusedAccount})
+		if !strings.Contains(outcome.Summary, fmt.Sprintf("covers %d order", step.expected.OrderCount)) ||
+			!strings.Contains(outcome.Summary, step.expected.Account.String()) {
+			t.Errorf("summary is %q, expected it to name %+v", outcome.Summary, step.expected)
+		}
+		require.Equal(t, step.expected.IsUnused, getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", step.expected.Account).IsUnused)
 	}
 }
 
-func TestRevokedTradeKeyIsUnusedOnlyAfterTheBackfill(t *testing.T) {
-	source, key := startTestNode(t), replaytest.TraderAddress(2)
-	source.publishBlock(source.NewDeposit(key, replaytest.Coin, 5000, ""),
-		source.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}, protocol.RevokeTradeKey{Key: key}))
-	for range 10 {
-		source.publishBlock()
-	}
-	n := newTestNode(t, source.Network)
-	func() {
-		n.backfillMutex.Lock()
-		defer n.backfillMutex.Unlock()
-		n.startServer()
-		n.publishBlock()
-		n.expectError("/v1/accounts/"+key.String()+"/controls?usage=true", http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "")
-	}()
-	for range ledger.FinalityDepth { // The backfill takes only final blocks.
-		n.publishBlock()
-	}
-	require.Equal(t, true, n.isAddressUnused(key))
-}
-
-// Expected failure (CLIENT-140): an earlier release stored no record of the deletion, and pruning removes one.
-func TestTradeKeyIsUnusedWithoutARecordOfItsDeletedGrant(t *testing.T) {
-	n, key := startTestNode(t), replaytest.TraderAddress(2)
-	block := n.ApplyBlock(n.NewDeposit(key, replaytest.Coin, 5000, ""),
-		n.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}, protocol.RevokeTradeKey{Key: key}))
-	block.DeletedGrantKeys = nil
-	n.server.PublishBlock(block)
-	if n.isAddressUnused(key) {
-		t.Fatalf("is_unused is true for %s: CLIENT-140 is fixed, so make this a regression test and update the README", key)
-	}
-	t.Logf("expected failure (CLIENT-140): is_unused is false for %s", key)
-}
-
-// Expected failure (NODE-181): a grant needs no consent, so the address looks like a trade-only key.
-func TestForeignGrantDoesNotMakeAnAccountUnused(t *testing.T) {
-	n, account := startTestNode(t), replaytest.TraderAddress(2)
-	n.publishBlock(n.NewDeposit(account, replaytest.Coin, 5000, ""))
-	require.Equal(t, false, n.isAddressUnused(account))
-	n.publishBlock(n.NewOperations(seller, protocol.GrantTradeKey{Key: account, ExpiryHeight: 90}))
-	if !n.isAddressUnused(account) {
-		t.Fatalf("is_unused is false for %s: NODE-181 is fixed, so make this a regression test and update the README", account)
-	}
-	t.Logf("expected failure (NODE-181): is_unused is true for %s", account)
-}
-
-func TestBackfillingNodeMarksOrderDetailsAndCallsNoKeyUnused(t *testing.T) {
+func TestBackfillingNodeMarksOrderDetails(t *testing.T) {
 	source, key := startTestNode(t), replaytest.TraderAddress(2)
 	source.publishBlock(source.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}), source.NewDeposit(key, replaytest.Coin, 5000, ""),
 		source.NewOperations(key, newOrder(1, protocol.Buy, 4000, 1000), protocol.CancelOrder{ID: 1}))
@@ -353,7 +300,6 @@ func TestBackfillingNodeMarksOrderDetailsAndCallsNoKeyUnused(t *testing.T) {
 	n.startServer()
 	n.publishBlock()
 	require.Equal(t, true, getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders?details=true", seller).History != nil)
-	n.expectError("/v1/accounts/"+key.String()+"/controls?usage=true", http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "")
 }
 
 // blockLedger has one block, whose transactions are final.

@@ -127,9 +127,26 @@ func (r Renderer) SummarizeOutcome(outcome api.OperationOutcome, operation proto
 		sentences = append(sentences, SummarizePayout(*outcome.Payout))
 	}
 	if len(sentences) == 0 {
-		return r.describeApplied(outcome.Kind, operation)
+		sentences = append(sentences, r.describeApplied(outcome.Kind, operation))
+	}
+	if coverage := describeCoverage(outcome); coverage != "" {
+		sentences = append(sentences, coverage)
 	}
 	return strings.Join(sentences, " ")
+}
+
+// describeCoverage names the account of a cancel-all or a dead-man switch, and the number of orders that it covers.
+func describeCoverage(outcome api.OperationOutcome) string {
+	switch {
+	case outcome.Kind != api.KindCancelAll && outcome.Kind != api.KindScheduleCancelAll:
+		return ""
+	case outcome.OrderCount == nil:
+		return fmt.Sprintf("The account is %s.", outcome.Account)
+	case *outcome.OrderCount == 1:
+		return fmt.Sprintf("This covers 1 order of account %s.", outcome.Account)
+	default:
+		return fmt.Sprintf("This covers %d orders of account %s.", *outcome.OrderCount, outcome.Account)
+	}
 }
 
 // describeApplied describes an applied operation that created no order, transfer or payout.

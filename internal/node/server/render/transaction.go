@@ -14,20 +14,31 @@ import (
 // created for account. Either may be nil.
 type EffectResolver func(index int, account ledger.Address) (*api.Order, *api.Payout)
 
+// AccountUsage is what the exchange currently holds for an address.
+type AccountUsage struct {
+	Exists         bool
+	OpenOrderCount int
+}
+
+// UsageResolver returns the AccountUsage of account, or nil while the node has no state.
+type UsageResolver func(account ledger.Address) *AccountUsage
+
 // RenderTransaction completes lookup, whose ID is set, with an included transaction.
-func (r Renderer) RenderTransaction(lookup *api.TransactionLookup, transaction *history.Transaction, resolveEffect EffectResolver) {
+func (r Renderer) RenderTransaction(
+	lookup *api.TransactionLookup, transaction *history.Transaction, resolveUsage UsageResolver, resolveEffect EffectResolver,
+) {
 	lookup.Status, lookup.Sender = api.TransactionIncluded, transaction.Sender
 	lookup.Inclusion = new(r.RenderInclusion(transaction.GetOrigin(lookup.ID, 0)))
 	lookup.Operations = make([]api.OperationOutcome, len(transaction.Operations))
 	for index := range transaction.Operations {
-		lookup.Operations[index] = r.renderOperation(lookup.ID, transaction, index, resolveEffect)
+		lookup.Operations[index] = r.renderOperation(lookup.ID, transaction, index, resolveUsage, resolveEffect)
 	}
 	lookup.WalletTransfers = MapList(transaction.WalletTransfers, r.RenderWalletTransfer)
 	lookup.Summary = SummarizeTransaction(*lookup)
 }
 
 func (r Renderer) renderOperation(
-	id ledger.Hash, transaction *history.Transaction, index int, resolveEffect EffectResolver,
+	id ledger.Hash, transaction *history.Transaction, index int, resolveUsage UsageResolver, resolveEffect EffectResolver,
 ) api.OperationOutcome {
 	operation := &transaction.Operations[index]
 	origin := transaction.GetOrigin(id, operation.Index)
@@ -53,6 +64,29 @@ func (r Renderer) renderOperation(
 	if operation.Deposit != nil {
 		outcome.Deposit = new(r.RenderDeposit(*operation.Deposit))
 	}
+	if outcome.Kind == api.KindCancelAll || outcome.Kind == api.KindScheduleCancelAll {
+		outcome.Account = account
+		setOrderCount(&outcome, operation, resolveUsage)
+	}
 	outcome.Summary = r.SummarizeOutcome(outcome, decoded)
 	return outcome
+}
+
+// setOrderCount says how many orders a cancel-all or a dead-man switch covers, so that its sender notices a wrong account.
+func setOrderCount(outcome *api.OperationOutcome, operation *history.Operation, resolveUsage UsageResolver) {
+	isRejected := outcome.Status == api.OperationRejected
+	if outcome.Kind == api.KindCancelAll && !isRejected {
+		if operation.HasOrder || operation.CancelledCount > 0 {
+			outcome.OrderCount = new(max(1, operation.CancelledCount))
+		}
+		return
+	}
+	if isRejected {
+		outcome.OrderCount = new(0)
+	}
+	if usage := resolveUsage(outcome.Account); usage != nil && isRejected {
+		outcome.IsUnusedAccount = !usage.Exists
+	} else if usage != nil {
+		outcome.OrderCount = &usage.OpenOrderCount
+	}
 }

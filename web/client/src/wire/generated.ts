@@ -263,7 +263,7 @@ export interface components {
       final_height: number;
       /** @description The last block that this response reflects. */
       height: number;
-      /** @description With usage=true: the address has never held funds, or it is a trade-only key with no accepted order of its own in the retained history. */
+      /** @description With usage=true: the exchange has no account with this address, because it has never held funds. */
       is_unused?: boolean;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
@@ -551,13 +551,17 @@ export interface components {
       start_height: number;
     };
     OperationOutcome: {
-      /** @description The account that a trade-only key named. */
+      /** @description The account that a trade-only key named. Always set for cancel_all and schedule_cancel_all. */
       account?: string;
       deposit?: components["schemas"]["Deposit"];
       index: number;
+      /** @description A cancel_all or a schedule_cancel_all was rejected, and account has never held funds on the exchange. */
+      is_unused_account?: boolean;
       /** @example place_order */
       kind: string;
       order?: components["schemas"]["Order"];
+      /** @description The orders that a cancel_all cancelled, or the account's open orders after a schedule_cancel_all. 0 if either was rejected. */
+      order_count?: number;
       payout?: components["schemas"]["Payout"];
       reason?: components["schemas"]["Reason"];
       /** @enum {string} */
