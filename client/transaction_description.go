@@ -13,13 +13,15 @@ import (
 // called a deposit, and the text that depends on the file's catalog is marked as unverified.
 func (f *TransactionFile) DescribeOperations() []string {
 	lines := make([]string, len(f.Transaction.Operations))
+	id := f.ComputeID()
 	for index, operation := range f.Transaction.Operations {
-		lines[index] = f.describeLedgerOperation(operation)
+		lines[index] = f.describeLedgerOperation(operation, protocol.ComputePayoutID(f.ChainID, id, index))
 	}
 	return lines
 }
 
-func (f *TransactionFile) describeLedgerOperation(operation ledger.Operation) string {
+// describeLedgerOperation takes the id of the payout that operation causes if it is a withdrawal.
+func (f *TransactionFile) describeLedgerOperation(operation ledger.Operation, payoutID protocol.PayoutID) string {
 	switch operation.Kind() {
 	case ledger.KindTransfer:
 		return f.describeTransfer(operation.Transfer)
@@ -29,6 +31,10 @@ func (f *TransactionFile) describeLedgerOperation(operation ledger.Operation) st
 	decoded, err := protocol.DecodeOperation(operation.Data)
 	if err != nil {
 		return fmt.Sprintf("UNKNOWN OPERATION %x (%v)", operation.Data, err)
+	}
+	if withdrawal, isWithdrawal := decoded.(protocol.Withdraw); isWithdrawal {
+		withdrawal.Memo = protocol.PayoutMemo{Kind: protocol.Withdrawal, ID: payoutID, Text: withdrawal.Memo}.String()
+		decoded = withdrawal
 	}
 	return f.describeOperation(decoded)
 }

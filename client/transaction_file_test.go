@@ -36,7 +36,8 @@ func TestTransactionFileDescribesWhatIsSigned(t *testing.T) {
 	require.NoError(t, file.VerifyExchange("test", ledger.Address{}, new(protocol.NewDefaultCatalog())))
 	lines := file.DescribeOperations()
 	for index, expected := range []string{
-		"Withdraw 2.500 USD (2500 base units) to " + ledger.Address{1}.String() + ` with memo "a\n2. b"`,
+		"Withdraw 2.500 USD (2500 base units) to " + ledger.Address{1}.String() + ` with memo "kaldera:withdrawal:` +
+			protocol.ComputePayoutID("test", file.ComputeID(), 0).String() + ` a\n2. b"`,
 		"Vote to set bond_min to 0.005 KAL (5 base units) from block 9", "unknown market",
 		"KAL/COIN halted with tick 0.001 COIN (1 base units), lot 0.020 KAL (20 base units) and minimum 0.300 COIN",
 		"UNKNOWN OPERATION ff",

@@ -63,8 +63,12 @@ func newWithdrawCommand() *cobra.Command {
 	}
 	var recipient ledger.Address
 	addAddressFlag(command, &recipient, "to", "ledger `address` to pay (default: your own)")
-	memo := command.Flags().String("memo", "", "text for the recipient, added to the transfer's memo")
+	memo := command.Flags().String("memo", "", "text for the recipient, who gets the memo 'kaldera:withdrawal:ID TEXT'")
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
+		if *memo != "" {
+			fmt.Fprintf(command.ErrOrStderr(), "The recipient will get the memo %q, with the payout id in place of ID.\n",
+				"kaldera:withdrawal:ID "+*memo)
+		}
 		return trader.Withdraw(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, recipient, *memo)
 	})
 }

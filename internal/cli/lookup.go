@@ -171,6 +171,9 @@ func printFills(output io.Writer, fills []api.Fill) {
 func printDeposits(output io.Writer, deposits []api.Deposit) {
 	printTable(output, "TIME\tBLOCK\tAMOUNT\tSTATUS\tTRANSACTION", deposits, func(deposit api.Deposit) []any {
 		status := formatStatus(deposit.Status, deposit.Reason)
+		if deposit.Status == api.DepositCredited && deposit.Beneficiary != deposit.From {
+			status += fmt.Sprintf(" to %s from %s", deposit.Beneficiary, deposit.From)
+		}
 		return []any{formatTimeAndBlock(deposit.Inclusion), deposit.Amount + " " + deposit.Asset, status, deposit.TransactionID}
 	})
 }

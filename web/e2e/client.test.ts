@@ -133,7 +133,7 @@ test("deposits, withdrawals and transfers have CCXT's structures", async () => {
   await devnet.stepUntil(async () => (await client.fetchWithdrawals())[0].status === "ok");
 
   expect(await client.fetchWithdrawals("USD")).toMatchObject([
-    { id, txid: expect.any(String), address: recipient, tag: "invoice 7" },
+    { id, txid: expect.any(String), address: recipient, tag: `kaldera:withdrawal:${id} invoice 7` },
   ]);
   expect(await client.fetchDeposits("USD")).toMatchObject([
     { amount: "7.000", addressFrom: sponsor.address, status: "ok" },

@@ -28,6 +28,7 @@ import {
   markHistory,
   type PageFetcher,
 } from "./ccxt/paging.js";
+import { convertRejection } from "./ccxt/rejection.js";
 import type {
   Balances,
   DepositAddress,
@@ -39,10 +40,10 @@ import type {
   Transaction,
 } from "./ccxt/structures.js";
 import {
+  BadRequest,
   getErrorMessage,
   KalderaError,
   NotSupported,
-  OperationRejected,
   OrderNotFound,
   PermissionDenied,
   TransactionFailed,
@@ -196,7 +197,8 @@ export class AccountClient extends PublicClient {
     for (const page of pages) {
       for (const order of page.items) if (!orders.has(order.id)) orders.set(order.id, convertOrder(order, page));
     }
-    return markList([...orders.values()].slice(0, countMax), ...pages);
+    const truncated = orders.size > countMax || (orders.size === countMax && Boolean(pages.at(-1)?.next_cursor));
+    return markList([...orders.values()].slice(0, countMax), { truncated }, ...pages);
   }
 
   /** Returns filled orders by closing time. */
@@ -229,12 +231,15 @@ export class AccountClient extends PublicClient {
     return { currency: asset.symbol, network: chainId, address: custodyAddress, tag: `deposit ${this.address}` };
   }
 
+  /** Returns the deposits that credited this account, and its own that custody refunded. */
   async fetchDeposits(code?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<Transaction>> {
     const { custody_address: custodyAddress } = await this.api.getNetwork();
+    const matchesAsset = await this.#createAssetFilter(code);
     const source: HistorySource<wire.Deposit> = {
       fetchPage: this.#createFetcher("deposits"),
       locateItem: (deposit) => deposit,
-      matchesItem: await this.#createAssetFilter(code),
+      matchesItem: (deposit) =>
+        matchesAsset(deposit) && this.address === (deposit.status === "credited" ? deposit.beneficiary : deposit.from),
     };
     return convertList(await this.fetchHistory(source, parseHistoryRange(selection)), (deposit) =>
       convertDeposit(deposit, custodyAddress),
@@ -260,6 +265,7 @@ export class AccountClient extends PublicClient {
    * and throws once a final block has rejected its withdrawal, or that withdrawal must have expired.
    */
   async waitForWithdrawal(id: string, options?: WithdrawalWaitOptions): Promise<Transaction> {
+    if (typeof id !== "string") throw new BadRequest(`id has type ${typeof id}, expected a string`);
     const { signal, onWarning } = parseParams(options, ["signal", "onWarning"]);
     const { custodyAddress } = await this.loadNetwork();
     const stopSignal = AbortSignal.any([this.pool.closeSignal, ...(signal ? [signal] : [])]);
@@ -321,12 +327,9 @@ export class AccountClient extends PublicClient {
     ]);
     const entries = lists.flat().sort((left, right) => left.height - right.height);
     const getTimestamp = ({ timestamp }: LedgerEntry): number => timestamp;
-    return markHistory(
-      applyLimit(entries, getTimestamp, range),
-      getTimestamp,
-      range,
-      markList([], { stale }, ...lists),
-    );
+    const selected = applyLimit(entries, getTimestamp, range);
+    const marks = markList([], { stale, truncated: selected.length < entries.length }, ...lists);
+    return markHistory(selected, getTimestamp, range, marks);
   }
 
   /** Yields the balances at first, and after every block, fork and reconnection that may have changed them. */
@@ -434,8 +437,8 @@ export class AccountClient extends PublicClient {
         findRejection(await this.pool.getFromNode(url, `/v1/accounts/${this.address}/rejections?limit=${limit}`)),
       ),
     );
-    const { reason, transaction_id: transactionId } = rejection;
-    throw new OperationRejected(`withdrawal ${id} was rejected: ${reason.explanation}`, reason.code, transactionId);
+    const summary = `withdrawal ${id} was rejected: ${rejection.reason.explanation}`;
+    throw convertRejection({ kind: "withdraw", reason: rejection.reason, summary }, rejection.transaction_id);
   }
 
   /** It never throws, because its callers have a result to return. */

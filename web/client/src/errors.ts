@@ -12,6 +12,8 @@ export { KalderaError as BaseError };
 /** The client, a node, the ledger or the exchange refused a call, and would refuse it again. */
 export class ExchangeError extends KalderaError {
   override name = "ExchangeError";
+  /** The transaction whose operation the exchange rejected. It is absent if nothing was sent. */
+  transactionId?: string;
 
   constructor(
     message: string,
@@ -48,6 +50,22 @@ export class OrderNotFound extends InvalidOrder {
   override name = "OrderNotFound";
 }
 
+/** An open order of the account has the same id. */
+export class DuplicateOrderId extends InvalidOrder {
+  override name = "DuplicateOrderId";
+}
+
+/** A post-only order would have traded. */
+export class OrderImmediatelyFillable extends InvalidOrder {
+  override name = "OrderImmediatelyFillable";
+}
+
+/** The book cannot fill a fill-or-kill or market order. */
+export class OrderNotFillable extends InvalidOrder {
+  override name = "OrderNotFillable";
+}
+
+/** The signer failed, or returned something other than a signature. Nothing was submitted. */
 export class AuthenticationError extends ExchangeError {
   override name = "AuthenticationError";
 }
@@ -72,13 +90,9 @@ export class TransactionFailed extends ExchangeError {
 }
 
 abstract class Rejection extends ExchangeError {
-  constructor(
-    message: string,
-    code: string,
-    /** Absent if the client foresaw the rejection and sent nothing. */
-    readonly transactionId?: string,
-  ) {
+  constructor(message: string, code: string, transactionId?: string) {
     super(message, 0, code);
+    this.transactionId = transactionId;
   }
 }
 
@@ -143,6 +157,19 @@ export class NetworkError extends OperationFailed {
 /** The node lacks blocks that the list needs. The next call goes to another node. */
 export class HistoryIncomplete extends NetworkError {
   override name = "HistoryIncomplete";
+}
+
+/** Returns the error for a node's refusal that a retry would not change. */
+export function convertRefusal({
+  detail,
+  status,
+  code,
+}: {
+  detail: string;
+  status: number;
+  code: string;
+}): ExchangeError {
+  return new (["invalid_request", "too_large"].includes(code) ? BadRequest : ExchangeError)(detail, status, code);
 }
 
 /** A node's response is unusable. */

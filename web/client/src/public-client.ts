@@ -1,11 +1,14 @@
 import type { HistoryArguments, HistoryRange, NoParams, Optional } from "./ccxt/arguments.js";
 import {
+  isPresent,
   parseDuration,
   parseHistoryRange,
   parseInteger,
   parseParams,
   parseResumeOptions,
+  parseTimeframe,
   parseWatchOptions,
+  requireList,
 } from "./ccxt/arguments.js";
 import { applyBookUpdate } from "./ccxt/book.js";
 import { listCapabilities } from "./ccxt/capabilities.js";
@@ -35,11 +38,11 @@ import type {
 } from "./ccxt/structures.js";
 import {
   BadRequest,
+  BadResponse,
   ExchangeError,
   HistoryIncomplete,
   ignoreNetworkError,
   InvalidOrder,
-  KalderaError,
   NetworkError,
 } from "./errors.js";
 import { NodeApi } from "./node/api.js";
@@ -153,7 +156,7 @@ export class PublicClient {
 
   async fetchTradingFee(symbol: string, params?: NoParams): Promise<TradingFee> {
     const fee = (await this.fetchTradingFees(params))[(await this.loadMarketRules(symbol)).symbol];
-    if (!fee) throw new KalderaError(`the node returned no market ${symbol}`);
+    if (!fee) throw new BadResponse(`the node returned no market ${symbol}`);
     return fee;
   }
 
@@ -188,7 +191,9 @@ export class PublicClient {
   async fetchTickers(symbols?: Optional<string[]>, params?: NoParams): Promise<Record<string, Ticker>> {
     parseParams(params);
     const { catalog } = await this.loadNetwork();
-    const markets = symbols?.map((symbol) => catalog.getMarket(symbol)) ?? catalog.markets;
+    const markets = isPresent(symbols)
+      ? requireList("symbols", symbols).map((symbol) => catalog.getMarket(symbol))
+      : catalog.markets;
     const tickers: Record<string, Ticker> = {};
     const page = await this.api.listTickers();
     for (const ticker of page.items) {
@@ -200,7 +205,7 @@ export class PublicClient {
 
   async fetchTicker(symbol: string, params?: NoParams): Promise<Ticker> {
     const [ticker] = Object.values(await this.fetchTickers([symbol], params));
-    if (!ticker) throw new KalderaError(`the node returned no ticker for market ${symbol}`);
+    if (!ticker) throw new BadResponse(`the node returned no ticker for market ${symbol}`);
     return ticker;
   }
 
@@ -225,11 +230,10 @@ export class PublicClient {
     timeframe?: Optional<wire.CandleInterval>,
     ...selection: HistoryArguments
   ): Promise<MarkedList<OHLCV>> {
-    const range = parseHistoryRange(selection);
+    const [interval, range] = [parseTimeframe(timeframe), parseHistoryRange(selection)];
     const market = await this.loadMarketRules(symbol);
     const source: HistorySource<wire.Candle> = {
-      fetchPage: (query) =>
-        this.api.listCandles(market.symbol, { ...query, interval: timeframe ?? "1m", from_ms: range.since }),
+      fetchPage: (query) => this.api.listCandles(market.symbol, { ...query, interval, from_ms: range.since }),
       // A candle names no block, so it may depend on any missing one.
       locateItem: (candle) => ({ height: 0, timestamp_ms: candle.open_time_ms }),
     };

@@ -1,7 +1,16 @@
 import type { DepositParams } from "./account-client.js";
 import type { NoParams, Optional, OrderParams, WithdrawParams } from "./ccxt/arguments.js";
-import { parseOrderParams, parseParams, parseWithdrawalTag, requireInteger } from "./ccxt/arguments.js";
+import {
+  parseOrderParams,
+  parseParams,
+  parseWithdrawalTag,
+  requireInteger,
+  requireList,
+  requireObject,
+} from "./ccxt/arguments.js";
 import { convertDeposit, convertOrder, convertPayout, convertTokenTransfer } from "./ccxt/convert.js";
+import { buildReplacement, parseEdit } from "./ccxt/edit.js";
+import { convertRejection } from "./ccxt/rejection.js";
 import type { Finality, Order, RejectedOrder, Transaction, TransferEntry } from "./ccxt/structures.js";
 import {
   BadRequest,
@@ -16,12 +25,13 @@ import {
   OrderNotFound,
   PermissionDenied,
 } from "./errors.js";
+import { parseAddress } from "./ledger/address.js";
 import type { Anchor, LedgerOperation } from "./ledger/transaction.js";
 import type { Clock, CorrectedClock } from "./node/chain-clock.js";
 import { ignoreHistoryUnavailable } from "./node/pool.js";
 import type { Submission } from "./node/submission.js";
 import { type Decimal, parseAmount } from "./protocol/amount.js";
-import type { Catalog } from "./protocol/catalog.js";
+import type { Catalog, MarketRules } from "./protocol/catalog.js";
 import {
   ALL_MARKETS,
   type Operation,
@@ -87,21 +97,25 @@ export class TradingClient extends SigningClient {
     return this.#waitForBatch(submission, ids);
   }
 
-  /** Atomically cancels order id and places a new one, which keeps the id unless params has another. */
+  /**
+   * Changes the terms that are present, and keeps the others. amount includes what the order has filled. With another
+   * clientOrderId, a new order for amount replaces it. symbol and side must be the order's.
+   */
   async editOrder(
     id: string,
     symbol: string,
     type: OrderType,
     side: Side,
-    amount: Decimal,
+    amount?: Optional<Decimal>,
     price?: Optional<Decimal>,
     params?: Optional<OrderParams>,
   ): Promise<Order> {
-    return this.#executeOperation(async () => {
-      const order = await this.#applyMarketRules((catalog) =>
-        parseOrder(catalog, { symbol, type, side, amount, price, params }, id),
+    return this.#executeOperation(async ({ catalog }) => {
+      const edit = await this.#applyMarketRules(() =>
+        parseEdit(getOpenMarket(catalog, symbol), id, { type, side, amount, price, params }),
       );
-      return { kind: "replace_order", id: parseOrderId(id), order };
+      const lookup = await this.retryDeclinedRead(() => this.api.findOrder(this.address, edit.id.toString()));
+      return buildReplacement(catalog.getMarket(symbol), edit, lookup?.order);
     }, extractOrder);
   }
 
@@ -194,6 +208,7 @@ export class TradingClient extends SigningClient {
 
   /** Ends the grant to the key with the given address. The account's open orders stay. */
   async revokeTradeKey(key: string): Promise<Finality> {
+    parseAddress(key);
     return this.#executeOperation(async () => {
       await this.#fetchControlsNetwork(false);
       return { kind: "revoke_trade_key", key };
@@ -213,8 +228,8 @@ export class TradingClient extends SigningClient {
   }
 
   /**
-   * Resolves when the payout is queued; waitForWithdrawal waits for its payment. The tag follows the payout id in
-   * the memo of the ledger transfer.
+   * Resolves when the payout is queued; waitForWithdrawal waits for its payment. The recipient gets the memo
+   * "kaldera:withdrawal:ID TAG", which is the tag of the result.
    */
   async withdraw(
     code: string,
@@ -257,6 +272,7 @@ export class TradingClient extends SigningClient {
     needsHeight: boolean,
     computeExpiry: (network: wire.Network, chainId: string) => GrantExpiry | Promise<GrantExpiry>,
   ): Promise<Submission> {
+    parseAddress(key);
     if (key.toLowerCase() === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
     return this.submitTransaction(async ({ chainId }) => {
       const network = await this.#fetchControlsNetwork(needsHeight);
@@ -378,18 +394,17 @@ interface GrantExpiry {
   anchor?: Anchor;
 }
 
-function parseOrder(catalog: Catalog, order: OrderArguments, defaultId?: string): OrderFields {
-  const { symbol, type, side, amount, price, params, ...unsupported } = order;
-  parseParams(unsupported);
-  const { id = defaultId, ...policy } = parseOrderParams(params);
-  const market = catalog.getMarket(symbol);
-  if (market.isHalted) throw new MarketClosed(`the operators have halted market ${market.symbol}`, "market_halted");
-  return buildOrder(market, { type, side, amount, price: price ?? undefined, id, ...policy });
+function parseOrder(catalog: Catalog, order: OrderArguments): OrderFields {
+  const names = ["symbol", "type", "side", "amount", "price", "params"] as const;
+  const { price, params } = parseParams(requireObject("order", order), names);
+  const { type, side, amount } = order;
+  return buildOrder(getOpenMarket(catalog, order.symbol), { type, side, amount, price, ...parseOrderParams(params) });
 }
 
-function requireList<T>(name: string, list: T[]): T[] {
-  if (!Array.isArray(list)) throw new BadRequest(`${name} has type ${typeof list}, expected an array`);
-  return list;
+function getOpenMarket(catalog: Catalog, symbol: string): MarketRules {
+  const market = catalog.getMarket(symbol);
+  if (market.isHalted) throw new MarketClosed(`the operators have halted market ${market.symbol}`, "market_halted");
+  return market;
 }
 
 /** An order that is not open passes, because an order with its id may still be in the mempool. */
@@ -413,23 +428,6 @@ function computeHeightAfter({ height, intervalMs }: Clock, durationMs: number): 
 /** A deposit with a rejected memo has still moved coins, and a cancel_all without orders has met its goal. */
 function isRejectionResult({ kind, reason, deposit }: wire.OperationOutcome): boolean {
   return deposit !== undefined || (kind === "cancel_all" && reason?.code === "unknown_order");
-}
-
-function convertRejection({ reason, summary }: wire.OperationOutcome, transactionId: string): Error {
-  const code = reason?.code ?? "unknown";
-  switch (code) {
-    case "unknown_order":
-      return new OrderNotFound(summary, 0, code);
-    case "not_authorized":
-      return new PermissionDenied(summary, 0, code);
-    case "insufficient_balance":
-      return new InsufficientFunds(summary, code, transactionId);
-    case "market_halted":
-    case "custody_frozen":
-      return new MarketClosed(summary, code, transactionId);
-    default:
-      return new OperationRejected(summary, code, transactionId);
-  }
 }
 
 function extractOrder({ order }: wire.OperationOutcome, lookup: wire.TransactionLookup): Order | undefined {

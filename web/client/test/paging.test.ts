@@ -28,7 +28,9 @@ const matchesItem = (height: number): boolean => height % 3 !== 0;
 test("a limit alone selects exactly the newest items, at any page size", async () => {
   const property = fc.asyncProperty(heightLists, count, count, async (heights, pageSize, limit) => {
     const source = { ...createSource(heights, pageSize), matchesItem };
-    expect(await collectHistory(source, { limit })).toEqual(heights.filter(matchesItem).slice(-limit));
+    const [items, matches] = [await collectHistory(source, { limit }), heights.filter(matchesItem)];
+    expect([...items]).toEqual(matches.slice(-limit));
+    if (matches.length > limit) expect(items.truncated).toBe(true);
   });
   await fc.assert(property, { seed: 1, numRuns: 500 });
 });
@@ -57,7 +59,7 @@ test.each([{}, { since: 7 }, { until: 7 }])("the default limit does not split a 
 
 test("a gap in history fails only the queries that reach it", async () => {
   const source = createSource([1, 2, 20, 21, 22], 2, [{ from: 3, to: 19 }]);
-  expect(await collectHistory(source, { limit: 3 })).toEqual([20, 21, 22]);
+  expect([...(await collectHistory(source, { limit: 3 }))]).toEqual([20, 21, 22]);
   expect(await collectHistory(source, { since: 21 })).toEqual([21, 22]);
   await expect(collectHistory(source, { limit: 4 })).rejects.toThrow(HistoryIncomplete);
   await expect(collectHistory(source, { since: 10 })).rejects.toThrow(HistoryIncomplete);

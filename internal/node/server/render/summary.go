@@ -67,6 +67,9 @@ func appendReason(summary string, reason *api.Reason) string {
 func SummarizePayout(payout api.Payout) string {
 	subject := fmt.Sprintf("The %s of %s %s to %s",
 		strings.ReplaceAll(payout.Kind, "_", " "), payout.Amount, payout.Asset, payout.To)
+	if payout.Memo != "" { // Only a withdrawal has text.
+		subject += fmt.Sprintf(" with memo %q", protocol.PayoutMemo{Kind: protocol.Withdrawal, ID: payout.ID, Text: payout.Memo})
+	}
 	switch {
 	case payout.Payment != nil:
 		return fmt.Sprintf("%s was paid by ledger transaction %s in %s.",

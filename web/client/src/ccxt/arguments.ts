@@ -4,7 +4,10 @@
 import { BadRequest, InvalidOrder, NotSupported } from "../errors.js";
 import type { ResumeOptions, WatchOptions } from "../node/stream.js";
 import type { OrderRequest } from "../protocol/order.js";
+import type { CandleInterval } from "../wire/index.js";
 import type { Order } from "./structures.js";
+
+const TIMEFRAMES: CandleInterval[] = ["1m", "5m", "15m", "1h", "4h", "1d"];
 
 export type Optional<T> = T | null | undefined;
 
@@ -48,12 +51,23 @@ export function parseParams<T extends object, Name extends keyof T & string = ne
     throw new BadRequest(`params or options has type ${typeof params}, expected an object`);
   }
   const entries = Object.entries(params ?? {}).filter(([, value]) => isPresent(value));
-  for (const [name] of entries) {
+  for (const [name, value] of entries) {
+    if (name === "signal" && !(value instanceof AbortSignal)) throw new BadRequest("signal is not an AbortSignal");
     if (!names.includes(name as Name)) {
       throw new ErrorClass(`parameter ${name} is not supported; this call takes ${names.join(", ") || "none"}`);
     }
   }
   return Object.fromEntries(entries) as { [Key in Name]?: NonNullable<T[Key]> };
+}
+
+export function requireObject<T>(name: string, value: T): T {
+  if (typeof value === "object" && value !== null) return value;
+  throw new BadRequest(`${name} is ${value === null ? "null" : `of type ${typeof value}`}, expected an object`);
+}
+
+export function requireList<T>(name: string, list: T[]): T[] {
+  if (!Array.isArray(list)) throw new BadRequest(`${name} has type ${typeof list}, expected an array`);
+  return list;
 }
 
 export function parseInteger(name: string, value: Optional<number>, minimum: number): number | undefined {
@@ -80,6 +94,12 @@ export function parseFlag(name: string, value: Optional<boolean>): boolean {
     throw new BadRequest(`${name} has type ${typeof value}, expected a boolean`);
   }
   return value ?? false;
+}
+
+export function parseTimeframe(timeframe: Optional<CandleInterval>): CandleInterval {
+  if (!isPresent(timeframe)) return "1m";
+  if (TIMEFRAMES.includes(timeframe)) return timeframe;
+  throw new BadRequest(`timeframe is ${String(timeframe)}, expected one of ${TIMEFRAMES.join(", ")}`);
 }
 
 export function parseHistoryRange([since, limit, params]: HistoryArguments): HistoryRange {

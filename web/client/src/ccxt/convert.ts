@@ -2,6 +2,7 @@
 
 import { describeSettlement } from "../node/status.js";
 import { BASIS_POINTS_PER_UNIT, formatAmount, parseAmount } from "../protocol/amount.js";
+import { formatPayoutMemo } from "../protocol/payment.js";
 import type * as wire from "../wire/index.js";
 import type * as ccxt from "./structures.js";
 
@@ -141,6 +142,7 @@ export function convertDeposit(deposit: wire.Deposit, custodyAddress: string): c
     amount: deposit.amount,
     address: custodyAddress,
     addressFrom: deposit.from,
+    beneficiary: deposit.status === "credited" ? deposit.beneficiary : undefined,
     addressTo: custodyAddress,
     status: deposit.final ? finalStatus : "pending",
     info: deposit,
@@ -162,7 +164,7 @@ export function convertPayout(
     address: payout.to,
     addressFrom: custodyAddress,
     addressTo: payout.to,
-    tag: payout.memo,
+    tag: formatPayoutMemo(payout),
     status: payout.payment?.final ? "ok" : "pending",
     warning: payout.payment ? undefined : settlementWarning,
     info: payout,
@@ -217,9 +219,13 @@ export function convertFreshness(responses: { stale?: boolean }[]): ccxt.Freshne
 }
 
 /** Gives items the marks of the lists or responses from which they were computed. */
-export function markList<T>(items: T[], ...sources: { stale?: boolean; prunedUntil?: number }[]): ccxt.MarkedList<T> {
+export function markList<T>(
+  items: T[],
+  ...sources: { stale?: boolean; truncated?: boolean; prunedUntil?: number }[]
+): ccxt.MarkedList<T> {
   const prunedUntil = Math.max(0, ...sources.map((source) => source.prunedUntil ?? 0));
-  return Object.assign(items, convertFreshness(sources), prunedUntil > 0 && { prunedUntil });
+  const truncation = sources.some(({ truncated }) => truncated) && { truncated: true as const };
+  return Object.assign(items, convertFreshness(sources), truncation, prunedUntil > 0 && { prunedUntil });
 }
 
 export function convertList<T, Result>(

@@ -124,13 +124,18 @@ async function collectPages<T>(
   return pages;
 }
 
+/** since bounds a list by itself, so only a list without it has a default limit. */
+function resolveLimit({ since, limit }: HistoryRange): number {
+  return limit ?? (since === undefined ? DEFAULT_LIMIT : Infinity);
+}
+
 /**
  * Applies CCXT's limit to items that are oldest first: it keeps the first ones with since, and otherwise the last.
  * The items of a block share a timestamp, so a caller that pages by time could never reach the rest of a split
  * block. Such a result therefore exceeds limit by that rest. Only a call for the newest limit items is exact.
  */
 export function applyLimit<T>(items: T[], getTimestamp: (item: T) => number, range: HistoryRange): T[] {
-  const { since, until, limit = DEFAULT_LIMIT } = range;
+  const [{ since, until }, limit] = [range, resolveLimit(range)];
   if (since === undefined && until === undefined && range.limit !== undefined) return items.slice(-limit);
   const boundaryItem = items.at(since === undefined ? -limit : limit - 1);
   if (boundaryItem === undefined) return items;
@@ -142,24 +147,27 @@ export function applyLimit<T>(items: T[], getTimestamp: (item: T) => number, ran
 
 /** Returns the items that range selects, oldest first. It throws if the node lacks a block in that range. */
 export async function collectHistory<T>(source: HistorySource<T>, range: HistoryRange): Promise<MarkedList<T>> {
-  const { since, until = Infinity, limit = DEFAULT_LIMIT } = range;
+  const [{ since, until = Infinity }, limit] = [range, resolveLimit(range)];
   const getTimestamp = (item: T): number => source.locateItem(item).timestamp_ms;
   const isSelected = (item: T): boolean =>
     getTimestamp(item) >= (since ?? 0) && getTimestamp(item) <= until && (source.matchesItem?.(item) ?? true);
   const missing: wire.HeightRange[] = [];
   let items: T[] = [];
-  let [firstHeight, stale] = [0, false];
+  let [firstHeight, stale, truncated] = [0, false, false];
   let prunedUntilMs: number | undefined;
   // The extra item shows whether the last block continues.
   for await (const page of iteratePages(source.fetchPage, limit + 1)) {
     missing.push(...(page.history?.missing ?? []));
     stale ||= page.stale === true;
     prunedUntilMs = page.history?.pruned_until_ms;
-    items = applyLimit(page.items.filter(isSelected).reverse().concat(items), getTimestamp, range);
+    const matches = page.items.filter(isSelected).reverse().concat(items);
+    items = applyLimit(matches, getTimestamp, range);
+    truncated ||= items.length < matches.length;
     const oldestItem = since === undefined && items.length >= limit ? items[0] : undefined;
     const timestampMin = oldestItem === undefined ? (since ?? 0) : getTimestamp(oldestItem);
     const olderItem = page.items.find((item) => getTimestamp(item) < timestampMin);
     if (olderItem !== undefined) {
+      truncated ||= oldestItem !== undefined && Boolean(page.next_cursor);
       firstHeight = source.locateItem(oldestItem ?? olderItem).height;
       break;
     }
@@ -171,16 +179,16 @@ export async function collectHistory<T>(source: HistorySource<T>, range: History
   if (prunedUntilMs && (since === undefined ? isPastLastPage : since <= prunedUntilMs)) {
     throw new HistoryIncomplete(`the node has pruned the records up to timestamp ${prunedUntilMs}; pass a later since`);
   }
-  return markHistory(items, getTimestamp, range, { stale: stale || undefined, prunedUntil: prunedUntilMs });
+  return markHistory(items, getTimestamp, range, markList([], { stale, truncated, prunedUntil: prunedUntilMs }));
 }
 
 /** Gives items, which range has selected, the marks of their source. A selection that ends above the pruned time is whole. */
 export function markHistory<T>(
   items: T[],
   getTimestamp: (item: T) => number,
-  { since, limit = DEFAULT_LIMIT }: HistoryRange,
-  { stale, prunedUntil = 0 }: ListMarks,
+  range: HistoryRange,
+  { stale, truncated, prunedUntil = 0 }: ListMarks,
 ): MarkedList<T> {
-  const startMs = since ?? (items.length >= limit ? getTimestamp(items[0] as T) : 0);
-  return markList(items, { stale, prunedUntil: startMs <= prunedUntil ? prunedUntil : 0 });
+  const startMs = range.since ?? (items.length >= resolveLimit(range) ? getTimestamp(items[0] as T) : 0);
+  return markList(items, { stale, truncated, prunedUntil: startMs <= prunedUntil ? prunedUntil : 0 });
 }

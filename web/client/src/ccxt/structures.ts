@@ -17,8 +17,10 @@ export interface Freshness {
   stale?: true;
 }
 
-/** A list that has neither field is whole and current. */
+/** A list that has none of these fields is whole and current. */
 export interface ListMarks extends Freshness {
+  /** Set if limit, or its default, ended the list, so that more records may match. */
+  truncated?: true;
   /** Set if the node has pruned the records up to this timestamp, and the list would otherwise continue into them. */
   prunedUntil?: number;
 }
@@ -180,6 +182,9 @@ export interface Transaction extends Timestamped {
   address: string;
   addressFrom: string;
   addressTo: string;
+  /** The account that a deposit credited. */
+  beneficiary?: string;
+  /** The whole memo of the ledger transfer that pays a payout. */
   tag?: string;
   /** A deposit that custody refunds is failed. */
   status: "pending" | "ok" | "failed";

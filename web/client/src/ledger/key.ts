@@ -1,14 +1,16 @@
 import * as ed25519 from "@noble/ed25519";
 import { sha512 } from "@noble/hashes/sha2.js";
-import { randomBytes } from "@noble/hashes/utils.js";
+import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { BadRequest } from "../errors.js";
+import { AuthenticationError, BadRequest, getErrorMessage } from "../errors.js";
 import { deriveAddress } from "./address.js";
 
 // This enables the synchronous API, which does not depend on WebCrypto.
 ed25519.hashes.sha512 = sha512;
 
 const SEED_BYTES = 32;
+const PUBLIC_KEY_BYTES = 32;
+const SIGNATURE_BYTES = 64;
 const KEY_FILE_VERSION = 1;
 
 /** The size limit of a key file. */
@@ -17,9 +19,26 @@ export const KEY_FILE_BYTES_MAX = 4096;
 /** Signs transactions for one account. Implement it to keep the secret outside the process. */
 export interface Signer {
   readonly address: string;
-  readonly publicKey: Uint8Array;
-  /** Returns the Ed25519 signature of a 32-byte digest. */
-  signDigest(digest: Uint8Array): Uint8Array | Promise<Uint8Array>;
+  readonly publicKey: Uint8Array | ArrayBuffer;
+  /** Returns the Ed25519 signature of a 32-byte digest. WebCrypto returns an ArrayBuffer. */
+  signDigest(digest: Uint8Array): Uint8Array | ArrayBuffer | Promise<Uint8Array | ArrayBuffer>;
+}
+
+/** Returns the public key of signer, followed by its signature of digest. */
+export async function requestSignature(signer: Signer, digest: Uint8Array): Promise<Uint8Array> {
+  try {
+    const publicKey = requireBytes("publicKey", signer.publicKey, PUBLIC_KEY_BYTES);
+    return concatBytes(publicKey, requireBytes("the signature", await signer.signDigest(digest), SIGNATURE_BYTES));
+  } catch (error) {
+    const failure = new AuthenticationError(`the signer failed: ${getErrorMessage(error)}`, 0, "signer_failed");
+    throw Object.assign(failure, { cause: error });
+  }
+}
+
+function requireBytes(name: string, value: Uint8Array | ArrayBuffer, size: number): Uint8Array {
+  const bytes = value instanceof ArrayBuffer ? new Uint8Array(value) : value;
+  if (bytes instanceof Uint8Array && bytes.length === size) return bytes;
+  throw new BadRequest(`${name} is not a Uint8Array or an ArrayBuffer of ${size} bytes`);
 }
 
 /** An Ed25519 key in memory. The seed is a private field, so logs and JSON.stringify never show it. */
@@ -29,7 +48,7 @@ export class PrivateKey implements Signer {
   readonly #seed: Uint8Array;
 
   constructor(seed: Uint8Array) {
-    this.#seed = Uint8Array.from(seed);
+    this.#seed = Uint8Array.from(requireBytes("seed", seed, SEED_BYTES));
     this.publicKey = ed25519.getPublicKey(this.#seed);
     this.address = deriveAddress(this.publicKey);
   }
@@ -72,6 +91,7 @@ export function decodeKeyFile(text: string): PrivateKey {
 }
 
 function parseKeyFileFields(text: string): Record<string, unknown> {
+  if (typeof text !== "string") throw new BadRequest(`key file has type ${typeof text}, expected its text`);
   if (text.length > KEY_FILE_BYTES_MAX) {
     throw new BadRequest(`key file has more than ${KEY_FILE_BYTES_MAX} bytes`);
   }

@@ -2,14 +2,14 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { parseAddress } from "./address.js";
 import { computeDigest, encodeBytes, encodeUint, validateTextSize } from "./codec.js";
-import type { Signer } from "./key.js";
+import { requestSignature, type Signer } from "./key.js";
 
 const FORMAT_VERSION = 1;
 export const KIND_TRANSFER = 1;
 export const KIND_DATA = 2;
 const NO_ANCHOR = 0;
 const HAS_ANCHOR = 1;
-const MEMO_BYTES_MAX = 2048;
+export const MEMO_BYTES_MAX = 2048;
 
 /** An operation of the base ledger. The amount of a transfer is in base units. */
 export type LedgerOperation =
@@ -51,7 +51,7 @@ export async function signTransaction(
 ): Promise<SignedTransaction> {
   const body = encodeTransaction(transaction);
   const id = computeTransactionId(chainId, body);
-  const signatures = concatBytes(encodeUint(1), signer.publicKey, await signer.signDigest(id));
+  const signatures = concatBytes(encodeUint(1), await requestSignature(signer, id));
   return { id: hex.encode(id), encoded: encodeEnvelope(chainId, body, signatures) };
 }
 

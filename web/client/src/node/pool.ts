@@ -2,6 +2,7 @@ import {
   BadRequest,
   BadResponse,
   ClientClosed,
+  convertRefusal,
   ExchangeError,
   getErrorMessage,
   KalderaError,
@@ -79,6 +80,7 @@ export class NodePool {
   #currentUrl: string;
 
   constructor({ urls, timeoutMs, custodyAddress }: PoolOptions) {
+    if (!Array.isArray(urls)) throw new BadRequest(`urls has type ${typeof urls}, expected an array`);
     this.#urls = [...new Set(urls.map(normalizeUrl))];
     if (this.#urls[0] === undefined) {
       throw new BadRequest("urls is empty, expected the URL of at least one node");
@@ -393,7 +395,7 @@ function normalizeUrl(url: string, index: number): string {
 async function decodeError(response: Response): Promise<Error> {
   const body = (await response.json().catch(() => undefined)) as Partial<wire.Error> | undefined;
   if (!body?.code || !body.detail) return new Error(body?.detail ?? `HTTP status ${response.status}`);
-  const refusal = new ExchangeError(body.detail, response.status, body.code);
+  const refusal = convertRefusal({ detail: body.detail, status: response.status, code: body.code });
   if (!isRetryableStatus(response.status)) return refusal;
   const retryAfterMs = [429, 503].includes(response.status)
     ? Math.min(body.retry_after_ms ?? 0, RETRY_AFTER_MS_MAX)

@@ -1,5 +1,5 @@
 import { WebSocket } from "isows";
-import { BadRequest, ExchangeError } from "../errors.js";
+import { BadRequest, convertRefusal, ExchangeError } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { isRetryableStatus, type NodePool } from "./pool.js";
 import { isSelectable } from "./status.js";
@@ -176,7 +176,7 @@ export class StreamConnection {
     }
     if (message.error) {
       this.#deleteTopic(message.topic);
-      subscription.handleError(new ExchangeError(message.error.detail, message.error.status, message.error.code));
+      subscription.handleError(convertRefusal(message.error));
       return;
     }
     subscription.cursorTriedUrls = undefined;

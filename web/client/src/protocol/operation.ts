@@ -87,6 +87,9 @@ export function wrapOperation(operation: Operation): LedgerOperation {
 
 /** Returns the payload of the ledger data operation that carries operation. */
 export function encodeOperation(operation: Operation): Uint8Array {
+  if (!Object.hasOwn(KINDS, operation?.kind)) {
+    throw new BadRequest(`the operation's kind is not one of ${Object.keys(KINDS).join(", ")}`);
+  }
   return concatBytes(Uint8Array.of(FORMAT_VERSION, KINDS[operation.kind]), ...encodeFields(operation));
 }
 
@@ -138,6 +141,16 @@ function encodeFields(operation: Operation): Uint8Array[] {
 
 function encodePayment({ asset, amount, to }: { asset: number; amount: bigint; to: string }): Uint8Array[] {
   return [Uint8Array.of(asset), encodeUint(amount), parseAddress(to)];
+}
+
+export function validateOrderEnums({
+  side,
+  type,
+  timeInForce,
+}: Pick<OrderFields, "side" | "type" | "timeInForce">): void {
+  encodeEnum("side", SIDES, side);
+  encodeEnum("type", ORDER_TYPES, type);
+  encodeEnum("timeInForce", TIMES_IN_FORCE, timeInForce);
 }
 
 function encodeOrder(order: OrderFields): Uint8Array[] {

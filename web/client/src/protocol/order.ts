@@ -7,7 +7,7 @@ import { BadRequest, InvalidOrder } from "../errors.js";
 import { UINT64_MAX } from "../ledger/codec.js";
 import { computeScale, type Decimal, formatAmount, parseAmount } from "./amount.js";
 import type { AssetRules, MarketRules } from "./catalog.js";
-import type { OrderFields, OrderType, Side, TimeInForce } from "./operation.js";
+import { type OrderFields, type OrderType, type Side, type TimeInForce, validateOrderEnums } from "./operation.js";
 
 export interface OrderRequest {
   side: Side;
@@ -26,23 +26,33 @@ export interface OrderRequest {
 
 export function buildOrder(market: MarketRules, request: OrderRequest): OrderFields {
   const { side, type, expiryHeight = 0 } = request;
-  const timeInForce = request.timeInForce ?? (type === "market" ? "IOC" : "GTC");
+  const timeInForce = resolveTimeInForce(request);
   const id = request.id === undefined ? generateOrderId() : parseOrderId(request.id);
   const quantity = parseQuantity(market, request.amount);
   const order = { id, market: market.id, side, type, timeInForce, price: 0n, quantity, expiryHeight };
-  if (type === "market") {
-    if (request.price !== undefined) {
-      throw new InvalidOrder("a market order has no price; to bound the price, use a limit order with IOC");
-    }
-    if (timeInForce !== "IOC" && timeInForce !== "FOK") {
-      throw new InvalidOrder(`a market order has timeInForce ${timeInForce}, expected IOC or FOK`);
-    }
-    return order;
-  }
+  if (type === "market") return order;
   if (request.price === undefined) throw new InvalidOrder("a limit order needs a price");
   const price = parsePrice(market, request.price);
   validateOrderValue(market, price, quantity);
   return { ...order, price };
+}
+
+/** Returns the order's time in force, after it has checked the terms that depend on the order's type. */
+export function resolveTimeInForce({
+  type,
+  side,
+  price,
+  timeInForce = type === "market" ? "IOC" : "GTC",
+}: Pick<OrderRequest, "type" | "side" | "price" | "timeInForce">): TimeInForce {
+  validateOrderEnums({ type, side, timeInForce });
+  if (type === "limit") return timeInForce;
+  if (price !== undefined) {
+    throw new InvalidOrder("a market order has no price; to bound the price, use a limit order with IOC");
+  }
+  if (timeInForce !== "IOC" && timeInForce !== "FOK") {
+    throw new InvalidOrder(`a market order has timeInForce ${timeInForce}, expected IOC or FOK`);
+  }
+  return timeInForce;
 }
 
 export function parsePrice(market: MarketRules, text: Decimal): bigint {

@@ -4,7 +4,7 @@
 import { BadRequest } from "../errors.js";
 import { parseAddress } from "../ledger/address.js";
 import { validateTextSize } from "../ledger/codec.js";
-import type { LedgerOperation } from "../ledger/transaction.js";
+import { type LedgerOperation, MEMO_BYTES_MAX } from "../ledger/transaction.js";
 import { type Decimal, formatAmount, parseAmount } from "./amount.js";
 import type { AssetRules } from "./catalog.js";
 import type { Operation } from "./operation.js";
@@ -19,6 +19,7 @@ export interface PaymentRequest {
 
 export function buildDeposit(custodyAddress: string, asset: AssetRules, amount: Decimal, memo = ""): LedgerOperation {
   requireCoin(asset);
+  validateTextSize("memo", memo, MEMO_BYTES_MAX);
   return { kind: "transfer", to: custodyAddress, coin: asset.symbol, amount: parsePaymentAmount(asset, amount), memo };
 }
 
@@ -68,6 +69,11 @@ export function validateTokenRecipient(sender: string, address: string): void {
   if (address.toLowerCase() === sender) {
     throw new BadRequest("the recipient is the sending account; use another trader's address");
   }
+}
+
+/** Returns the memo of the ledger transfer that pays a payout. memo is the text of the withdrawal, if it has one. */
+export function formatPayoutMemo({ kind, id, memo }: { kind: string; id: string; memo?: string }): string {
+  return `kaldera:${kind}:${id}${memo ? ` ${memo}` : ""}`;
 }
 
 export function validateWithdrawalMemo(memo: string): void {

@@ -1,4 +1,4 @@
-import type { AccountLists, wire } from "@kaldera/client";
+import { type AccountLists, formatPayoutMemo, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { OutcomeBadge } from "../components/Badge";
 import { Panel } from "../components/Panel";
@@ -43,7 +43,7 @@ const AMOUNT_COLUMN: Column<{ amount: string; asset: string }> = {
 };
 const MEMO_COLUMN: Column<wire.Payout> = {
   header: "Memo",
-  renderCell: (payout) => <UntrustedText text={payout.memo} />,
+  renderCell: (payout) => <UntrustedText text={payout.memo && formatPayoutMemo(payout)} />,
 };
 
 export const PAYOUT_COLUMNS: Column<wire.Payout>[] = [
@@ -69,6 +69,10 @@ const COLUMNS: { [List in TransferList]: Column<AccountLists[List]>[] } = {
     AMOUNT_COLUMN,
     { header: "Status", isTitle: true, renderCell: (deposit) => <DepositStatus deposit={deposit} /> },
     FROM_COLUMN,
+    {
+      header: "Credited to",
+      renderCell: (deposit) => <LookupLink id={deposit.status === "credited" ? deposit.beneficiary : undefined} />,
+    },
     TRANSACTION_COLUMN,
   ],
   payouts: [...PAYOUT_COLUMNS, MEMO_COLUMN],

@@ -2,6 +2,7 @@ import {
   buildTokenTransfer,
   buildWithdrawal,
   formatAmount,
+  formatPayoutMemo,
   validateRecipient,
   validateTokenRecipient,
   validateWithdrawalMemo,
@@ -87,7 +88,7 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
           <Field
             label="Memo"
             placeholder="Optional"
-            hint="A memo is public on the ledger."
+            hint="A memo is public. On the ledger it follows the payout id, so it does not suit a recipient that needs an exact memo."
             value={memoText}
             error={memoError}
             onChange={(text) => setInput({ memoText: text })}
@@ -113,7 +114,8 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
             </Detail>
             {memo && (
               <Detail label="Memo">
-                <UntrustedText text={memo} />
+                <UntrustedText text={formatPayoutMemo({ kind: "withdrawal", id: "ID", memo })} />
+                <p class="hint">The recipient gets this whole memo, with the payout id in place of ID.</p>
               </Detail>
             )}
           </dl>

@@ -1,4 +1,4 @@
-import type { wire } from "@kaldera/client";
+import { formatPayoutMemo, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { DepositStatus, FillFinality, OrderStatus, PayoutStatus } from "../account/StatusBadges";
 import { OutcomeBadge } from "../components/Badge";
@@ -161,7 +161,7 @@ export function PayoutDetails({ payout, eviction }: { payout: wire.Payout; evict
         </Detail>
         {payout.memo && (
           <Detail label="Memo">
-            <UntrustedText text={payout.memo} />
+            <UntrustedText text={formatPayoutMemo(payout)} />
           </Detail>
         )}
         {eviction && <Detail label="Cause">{eviction.cause}</Detail>}

@@ -1,0 +1,73 @@
+// An edit changes only the terms that its caller names, and only an order of the market and side that it names.
+
+import { InvalidOrder, OrderNotFound } from "../errors.js";
+import { type Decimal, parseAmount } from "../protocol/amount.js";
+import type { MarketRules } from "../protocol/catalog.js";
+import type { Operation, OrderFields, OrderType, Side } from "../protocol/operation.js";
+import { parseOrderId, parsePrice, parseQuantity, resolveTimeInForce } from "../protocol/order.js";
+import type * as wire from "../wire/index.js";
+import { isPresent, type Optional, type OrderParams, parseOrderParams } from "./arguments.js";
+
+/** The exchange resolves this price or quantity when the edit executes, so an earlier fill is not traded again. */
+const UNCHANGED = 0n;
+
+/** The arguments of editOrder, after the symbol. */
+export interface EditArguments {
+  type: OrderType;
+  side: Side;
+  amount?: Optional<Decimal>;
+  price?: Optional<Decimal>;
+  params?: Optional<OrderParams>;
+}
+
+export interface OrderEdit {
+  id: bigint;
+  /** Its quantity includes what has been filled, if it has the same id. */
+  order: OrderFields;
+  keepsTimeInForce: boolean;
+  keepsExpiry: boolean;
+}
+
+export function parseEdit(
+  market: MarketRules,
+  id: string,
+  { type, side, amount, price, params }: EditArguments,
+): OrderEdit {
+  const { id: newId = id, timeInForce, expiryHeight } = parseOrderParams(params);
+  const order: OrderFields = {
+    id: parseOrderId(newId),
+    market: market.id,
+    side,
+    type,
+    timeInForce: resolveTimeInForce({ type, side, timeInForce, price: price ?? undefined }),
+    price: isPresent(price) ? parsePrice(market, price) : UNCHANGED,
+    quantity: isPresent(amount) ? parseQuantity(market, amount) : UNCHANGED,
+    expiryHeight: expiryHeight ?? 0,
+  };
+  const keepsTimeInForce = type === "limit" && timeInForce === undefined && !isPresent(params?.postOnly);
+  return { id: parseOrderId(id), order, keepsTimeInForce, keepsExpiry: expiryHeight === undefined };
+}
+
+/** Returns the replacement that repeats the terms which edit keeps of current, the result of a lookup of edit.id. */
+export function buildReplacement(market: MarketRules, edit: OrderEdit, current: wire.Order | undefined): Operation {
+  const { id, order } = edit;
+  if (current?.status !== "open" || current.market !== market.symbol || current.side !== order.side) {
+    throw new OrderNotFound(`no open ${order.side} order in ${market.symbol} has id ${id}; nothing was changed`);
+  }
+  const replacement = {
+    ...order,
+    quantity: computeOpenQuantity(market, edit, current),
+    timeInForce: edit.keepsTimeInForce ? current.time_in_force : order.timeInForce,
+    // Another client may have set a height that a number cannot hold. No chain reaches either.
+    expiryHeight: edit.keepsExpiry ? Math.min(current.expiry_height ?? 0, Number.MAX_SAFE_INTEGER) : order.expiryHeight,
+  };
+  return { kind: "replace_order", id, order: replacement };
+}
+
+function computeOpenQuantity({ token }: MarketRules, { id, order }: OrderEdit, current: wire.Order): bigint {
+  if (order.quantity === UNCHANGED || order.id !== id) return order.quantity;
+  if (order.quantity === parseAmount(current.quantity, token.decimals)) return UNCHANGED;
+  const openQuantity = order.quantity - parseAmount(current.filled, token.decimals);
+  if (openQuantity > 0n) return openQuantity;
+  throw new InvalidOrder(`amount must exceed the ${current.filled} that order ${id} has filled; cancel it instead`);
+}

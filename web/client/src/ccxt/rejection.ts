@@ -1,0 +1,44 @@
+// The error class of each reason for which the exchange rejects an operation.
+
+import {
+  DuplicateOrderId,
+  type ExchangeError,
+  InsufficientFunds,
+  InvalidOrder,
+  MarketClosed,
+  OperationRejected,
+  OrderImmediatelyFillable,
+  OrderNotFillable,
+  OrderNotFound,
+  PermissionDenied,
+} from "../errors.js";
+import type * as wire from "../wire/index.js";
+
+type ErrorClass = new (message: string, status: number, code: string) => ExchangeError;
+
+const CLASSES = new Map<string, ErrorClass>([
+  ["unknown_order", OrderNotFound],
+  ["not_authorized", PermissionDenied],
+  ["duplicate_order_id", DuplicateOrderId],
+  ["would_trade", OrderImmediatelyFillable],
+  ["not_filled", OrderNotFillable],
+  ["no_liquidity", OrderNotFillable],
+]);
+
+/** These reasons name an order's own terms, unless they reject a payment. */
+const ORDER_TERM_CODES = [
+  ...["invalid_price", "invalid_quantity", "invalid_amount", "invalid_time_in_force"],
+  ...["below_minimum", "expired"],
+];
+
+export function convertRejection(
+  { kind, reason, summary }: Pick<wire.OperationOutcome, "kind" | "reason" | "summary">,
+  transactionId?: string,
+): ExchangeError {
+  const code = reason?.code ?? "unknown";
+  if (code === "insufficient_balance") return new InsufficientFunds(summary, code, transactionId);
+  if (code === "market_halted" || code === "custody_frozen") return new MarketClosed(summary, code, transactionId);
+  const ErrorClass = ORDER_TERM_CODES.includes(code) && kind.endsWith("_order") ? InvalidOrder : CLASSES.get(code);
+  if (!ErrorClass) return new OperationRejected(summary, code, transactionId);
+  return Object.assign(new ErrorClass(summary, 0, code), { transactionId });
+}
