@@ -34,8 +34,9 @@ type Counters struct {
 // Nothing in it needs to be durable: signing a batch again gives the same signature, and peers send
 // theirs again after a reconnection and in every recovery round.
 type Pool struct {
-	chainID ledger.ChainID
-	keys    []*ledger.PrivateKey
+	chainID     ledger.ChainID
+	keys        []*ledger.PrivateKey
+	substitutes ledger.Substitutes
 	// entries is in ascending order of consecutive sequence numbers.
 	entries           []*entry
 	senders           map[ledger.PublicKey]*[routeCount]sender
@@ -48,7 +49,7 @@ type Pool struct {
 type entry struct {
 	tally
 	submission
-	// ownKey is this node's key in the batch's authority, or nil.
+	// ownKey is this node's key for a seat of the batch's authority, or nil.
 	ownKey      *ledger.PrivateKey
 	ownKeyIndex int
 	ownShare    *Share
@@ -61,7 +62,11 @@ type entry struct {
 	isMissingRotation bool
 	// isOverdue makes this node a collector until the next block.
 	isOverdue bool
-	post      post
+	// usesSubstitutes is set by the first recovery round.
+	usesSubstitutes bool
+	// withdrawableSignatures holds this node's last submission, if it needed substitutes.
+	withdrawableSignatures []ledger.KeySignature
+	post                   post
 }
 
 // route is the way by which a signature arrives.
@@ -99,7 +104,8 @@ type Delivery struct {
 	Shares []Share
 }
 
-// NewPool returns an empty pool that signs each batch with the first of keys that is in its authority.
+// NewPool returns an empty pool that signs each batch with the first of keys that is in its authority,
+// or else with the first that is a substitute.
 func NewPool(chainID ledger.ChainID, keys []*ledger.PrivateKey) *Pool {
 	return &Pool{chainID: chainID, keys: keys, senders: map[ledger.PublicKey]*[routeCount]sender{}}
 }
@@ -128,14 +134,11 @@ func (p *Pool) SetBatches(batches []*payout.Batch, custodySequence uint64) {
 }
 
 func (p *Pool) newEntry(batch *payout.Batch) *entry {
-	collectors := SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash)
-	created := &entry{tally: tally{batch: batch, failedSenders: map[*sender]bool{}}, sealCollectors: collectors, unsent: collectors}
-	for _, key := range p.keys {
-		if index, found := batch.Authority.FindKey(key.PublicKey()); found {
-			created.ownKey, created.ownKeyIndex = key, index
-			break
-		}
+	created := &entry{
+		tally:          tally{batch: batch, failedSenders: map[*sender]bool{}, substitutes: p.substitutes, substituteSignatures: map[int]ledger.KeySignature{}},
+		sealCollectors: SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash),
 	}
+	created.selectOwnKey(p.keys)
 	return created
 }
 
@@ -224,13 +227,14 @@ func (p *Pool) OpenRecoveryRound(blockHash ledger.Hash) {
 			authority = entry.batch.Authority
 			collectors = SelectCollectors(authority, blockHash)
 		}
+		entry.usesSubstitutes = true
 		entry.removeInvalidCandidates()
 		for index := range authority.Keys {
 			if collectors.Has(index) {
 				entry.unsent.Add(index)
 			}
 		}
-		if entry.ownKey != nil && collectors.Has(entry.ownKeyIndex) {
+		if entry.ownKey != nil && collectors.Has(entry.getOwnSeat()) {
 			p.isMempoolQueryDue = true
 			// A batch often waits only for the transfer cap. A new collector assumes so, and neither
 			// verifies nor submits it unless the ledger says otherwise.
@@ -246,7 +250,7 @@ func (e *entry) hasCollector(keyIndex int) bool {
 	return e.sealCollectors.Has(keyIndex) || e.recoveryCollectors.Has(keyIndex)
 }
 
-func (e *entry) isDrawnHere() bool { return e.ownKey != nil && e.hasCollector(e.ownKeyIndex) }
+func (e *entry) isDrawnHere() bool { return e.ownKey != nil && e.hasCollector(e.getOwnSeat()) }
 
 func (e *entry) isCollectedHere() bool { return e.isOverdue || e.isDrawnHere() }
 
@@ -259,7 +263,7 @@ func (p *Pool) TakeDeliveries() []Delivery {
 		}
 		share := p.signBatch(entry)
 		for index, key := range entry.batch.Authority.Keys {
-			if entry.unsent.Has(index) && index != entry.ownKeyIndex {
+			if entry.unsent.Has(index) && index != entry.getOwnSeat() {
 				deliveries = appendShare(deliveries, key.Key, *share)
 			}
 		}

@@ -151,7 +151,7 @@ func (p *Pool) AddPostedSignature(signer ledger.PublicKey, posted protocol.Poste
 	if entry == nil {
 		return
 	}
-	keyIndex, isMember := entry.batch.Authority.FindKey(signer)
+	keyIndex, isMember := entry.findKeyIndex(signer)
 	switch {
 	case !isMember:
 	case entry.ownKey == nil || keyIndex != entry.ownKeyIndex:
@@ -179,12 +179,15 @@ func (p *Pool) RetryFailedPosters() {
 // AddVerifiedSignature stores a signature of batch that the state machine has verified.
 func (p *Pool) AddVerifiedSignature(batch *payout.Batch, signature ledger.KeySignature) {
 	entry := p.findEntry(batch.Transaction.Sequence, batch.ID)
-	if keyIndex, isMember := batch.Authority.FindKey(signature.Key); isMember && entry != nil && !entry.isComplete() {
+	if entry == nil || entry.isComplete() {
+		return
+	}
+	if keyIndex, isMember := entry.findKeyIndex(signature.Key); isMember {
 		entry.addValidSignature(keyIndex, signature.Signature)
 	}
 }
 
-// IndexSigners returns the keys that sign any of the batches, by address.
+// IndexSigners returns the keys that sign any of the batches, substitutes included, by address.
 func (p *Pool) IndexSigners() map[ledger.Address]ledger.PublicKey {
 	signers := map[ledger.Address]ledger.PublicKey{}
 	var indexed *ledger.Authority
@@ -195,6 +198,9 @@ func (p *Pool) IndexSigners() map[ledger.Address]ledger.PublicKey {
 		indexed = entry.batch.Authority
 		for _, member := range indexed.Keys {
 			signers[member.Key.Address()] = member.Key
+			if substitute, isSet := p.substitutes[member.Owner]; isSet {
+				signers[substitute.Address()] = substitute
+			}
 		}
 	}
 	return signers

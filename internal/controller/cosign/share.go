@@ -12,7 +12,7 @@ type Share struct {
 	// whether the share is early or late.
 	Sequence uint64
 	BatchID  ledger.Hash
-	// KeyIndex is the index of the signer's key in the batch's authority.
+	// KeyIndex is the index of the signer's seat in the batch's authority, plus substituteOffset for its substitute.
 	KeyIndex  uint8
 	Signature ledger.Signature
 }

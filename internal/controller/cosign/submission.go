@@ -2,6 +2,7 @@ package cosign
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -43,11 +44,15 @@ func (p *Pool) TakeTransactions(nowMs uint64) (transactions []*ledger.SignedTran
 	for _, entry := range p.entries {
 		isSubmitter := entry.isDrawnHere() || (entry.isCollectedHere() && !isBehindMissingRotation)
 		isDue := entry.state == unsubmitted && (entry.retryAtMs <= nowMs || len(transactions) > 0)
-		if isSubmitter && isDue && entry.verifyThreshold(&p.counters) {
+		var signatures []ledger.KeySignature
+		if isSubmitter && (isDue || (entry.state == inMempool && entry.withdrawableSignatures != nil)) {
+			signatures = entry.takeSignatures(&p.counters)
+		}
+		if signatures != nil {
 			p.counters.BatchesSubmitted++
 			entry.state = inFlight
 			transactions = append(transactions, &ledger.SignedTransaction{
-				ChainID: p.chainID, Transaction: entry.batch.Transaction, Signatures: entry.signatures,
+				ChainID: p.chainID, Transaction: entry.batch.Transaction, Signatures: signatures,
 			})
 			batchIDs = append(batchIDs, entry.batch.ID)
 		}
@@ -60,6 +65,24 @@ func (p *Pool) TakeTransactions(nowMs uint64) (transactions []*ledger.SignedTran
 		isBehindMissingRotation = entry.isMissingRotation && entry.state == unsubmitted
 	}
 	return transactions, batchIDs
+}
+
+// takeSignatures returns the signatures to submit, or nil. While the batch needs substitutes, the ledger adds up the
+// signatures of its duplicates. So it is submitted again whenever they change.
+func (e *entry) takeSignatures(counters *Counters) []ledger.KeySignature {
+	if e.verifyThreshold(counters) {
+		e.withdrawableSignatures = nil
+		return e.signatures
+	}
+	if !e.usesSubstitutes || len(e.substitutes) == 0 {
+		return nil
+	}
+	signatures := e.verifyAllSignatures(counters)
+	if signatures == nil || (e.state == inMempool && slices.Equal(signatures, e.withdrawableSignatures)) {
+		return nil
+	}
+	e.withdrawableSignatures = signatures
+	return signatures
 }
 
 // HandleSubmitResult records the ledger's answer to a batch. An empty code means no answer.

@@ -31,16 +31,20 @@ type tally struct {
 	failedSenders    map[*sender]bool
 	hasNewSignatures bool
 
-	// signers, signatures and weight describe the valid signatures. A key is in them once.
+	// signers, signatures and weight describe the valid signatures of the seats' own keys. A key is in them once.
 	signers    ledger.SignerBitmap
 	signatures []ledger.KeySignature
 	weight     uint64
+
+	substitutes ledger.Substitutes
+	// substituteSignatures holds the valid signatures of substitutes, by seat.
+	substituteSignatures map[int]ledger.KeySignature
 }
 
 func (t *tally) isComplete() bool { return t.weight >= t.batch.Authority.Threshold }
 
 func (t *tally) addCandidate(from *sender, keyIndex int, signature ledger.Signature) {
-	if t.isComplete() || keyIndex >= len(t.batch.Authority.Keys) {
+	if t.isComplete() || keyIndex%substituteOffset >= len(t.batch.Authority.Keys) {
 		return
 	}
 	added := candidate{sender: from, keyIndex: keyIndex, signature: signature}
@@ -62,7 +66,7 @@ func (t *tally) addCandidate(from *sender, keyIndex int, signature ledger.Signat
 // verified first, so that an invalid post does not displace a valid one.
 func (t *tally) removeEarlierPost(from *sender, signature ledger.Signature, counters *Counters) {
 	index := slices.IndexFunc(t.candidates, func(other candidate) bool { return other.sender == from && other.signature != signature })
-	if index < 0 || t.isComplete() || t.signers.Has(t.candidates[index].keyIndex) {
+	if index < 0 || t.isComplete() || t.hasValidSignature(t.candidates[index].keyIndex) {
 		return
 	}
 	if earlier := &t.candidates[index]; !earlier.isVerified && !t.failedSenders[from] {
@@ -84,8 +88,20 @@ func (t *tally) removeInvalidCandidates() {
 	clear(t.failedSenders)
 }
 
+func (t *tally) hasValidSignature(keyIndex int) bool {
+	if keyIndex < substituteOffset {
+		return t.signers.Has(keyIndex)
+	}
+	_, found := t.substituteSignatures[keyIndex-substituteOffset]
+	return found
+}
+
 func (t *tally) addValidSignature(keyIndex int, signature ledger.Signature) {
-	if t.signers.Has(keyIndex) {
+	if t.hasValidSignature(keyIndex) {
+		return
+	}
+	if keyIndex >= substituteOffset {
+		t.substituteSignatures[keyIndex-substituteOffset] = ledger.KeySignature{Key: t.getKey(keyIndex), Signature: signature}
 		return
 	}
 	key := t.batch.Authority.Keys[keyIndex]
@@ -95,7 +111,7 @@ func (t *tally) addValidSignature(keyIndex int, signature ledger.Signature) {
 	t.hasNewSignatures = true
 }
 
-// verifyThreshold reports whether the valid signatures reach the threshold.
+// verifyThreshold reports whether the valid signatures of the seats' own keys reach the threshold.
 func (t *tally) verifyThreshold(counters *Counters) bool {
 	// Each iteration gives at least one candidate a verdict.
 	for t.hasNewSignatures && !t.isComplete() {
@@ -117,7 +133,8 @@ func (t *tally) selectCandidates() []*candidate {
 	for _, isTrusted := range []bool{true, false} {
 		for index := range t.candidates {
 			entry := &t.candidates[index]
-			if entry.isVerified || entry.sender.isTrusted() != isTrusted || signers.Has(entry.keyIndex) || t.failedSenders[entry.sender] {
+			if entry.isVerified || entry.sender.isTrusted() != isTrusted || entry.keyIndex >= substituteOffset ||
+				signers.Has(entry.keyIndex) || t.failedSenders[entry.sender] {
 				continue
 			}
 			selected = append(selected, entry)
@@ -138,7 +155,7 @@ func (t *tally) verifyCandidates(selected []*candidate, counters *Counters) {
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(selected))
 	var batched []*candidate
 	for _, entry := range selected {
-		key := &t.batch.Authority.Keys[entry.keyIndex].Key
+		key := t.getKey(entry.keyIndex)
 		if entry.sender.isTrusted() {
 			verifier.Add(key[:], t.batch.ID[:], entry.signature[:])
 			batched = append(batched, entry)
