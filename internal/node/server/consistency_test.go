@@ -244,7 +244,7 @@ func TestHistoryOfAnotherBranchGivesNoInclusion(t *testing.T) {
 
 // CLIENT-140 and NODE-181: no grant, whether valid, revoked or foreign, changes what a node says about an address.
 func TestCancelAllAndSwitchNameTheirAccountAndOrderCount(t *testing.T) {
-	n, fundedKey, unfundedKey := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
+	n, fundedKey, unfundedKey := startTestNode(t), replaytest.TraderAddress(2), ledger.Address{7}
 	n.publishBlock(n.NewDeposit(fundedKey, replaytest.Coin, 5000, ""), n.NewOperations(seller,
 		protocol.GrantTradeKey{Key: fundedKey, ExpiryHeight: 90}, protocol.GrantTradeKey{Key: unfundedKey, ExpiryHeight: 90},
 		protocol.CancelAll{Market: protocol.AllMarkets}))
