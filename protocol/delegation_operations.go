@@ -8,19 +8,24 @@ import (
 // TradeKeysMax is the number of trade-only keys that an account can have at once.
 const TradeKeysMax = 8
 
-// GrantTradeKey lets the ledger account Key send Delegated operations for the sender, up to and including
-// block ExpiryHeight. Granting a key again sets its expiry.
+// GrantTradeKey lets the ledger account Key send Delegated operations for the sender, until Deadline. Granting a
+// key again sets its expiry.
 type GrantTradeKey struct {
-	Key          ledger.Address
+	Key ledger.Address
+	// ExpiryHeight is the last block in which the key may trade. With a Deadline, 0 sets no such block.
 	ExpiryHeight uint64
+	Deadline     Deadline
 }
 
 // RevokeTradeKey ends a grant of the sender at once. The account's open orders stay.
 type RevokeTradeKey struct{ Key ledger.Address }
 
-// ScheduleCancelAll is the dead-man switch: it cancels all of the sender's orders before the operations of
-// block Height. It replaces the sender's earlier schedule, and a Height of 0 only removes that.
-type ScheduleCancelAll struct{ Height uint64 }
+// ScheduleCancelAll is the dead-man switch: it cancels all of the sender's orders at Deadline or before the
+// operations of block Height, whichever comes first. It replaces the sender's earlier schedule, and its zero value only removes that.
+type ScheduleCancelAll struct {
+	Height   uint64
+	Deadline Deadline
+}
 
 // Delegated (sent by a trade-only key) executes Operation for Account.
 type Delegated struct {
@@ -40,7 +45,7 @@ func IsDelegable(operation Operation) bool {
 }
 
 func (o GrantTradeKey) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(append(append(buffer, kindGrantTradeKey), o.Key[:]...), o.ExpiryHeight)
+	return codec.AppendUint(append(append(o.Deadline.appendPrefix(buffer), kindGrantTradeKey), o.Key[:]...), o.ExpiryHeight)
 }
 
 func (o RevokeTradeKey) appendTo(buffer []byte) []byte {
@@ -48,7 +53,7 @@ func (o RevokeTradeKey) appendTo(buffer []byte) []byte {
 }
 
 func (o ScheduleCancelAll) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(append(buffer, kindScheduleCancelAll), o.Height)
+	return codec.AppendUint(append(o.Deadline.appendPrefix(buffer), kindScheduleCancelAll), o.Height)
 }
 
 func (o Delegated) appendTo(buffer []byte) []byte {

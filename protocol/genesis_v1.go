@@ -6,7 +6,7 @@ import "github.com/kaldera-market/kaldera/ledger"
 // any other input it returns decodeErr.
 func retryDecodeGenesisV1(encoded []byte, decodeErr error) (*Genesis, error) {
 	genesis, err := decodeValidGenesis([]byte(ledger.NormalizeAddressesV1(string(encoded))))
-	if err != nil || genesis.Parameters[RulesVersion] != 1 {
+	if err != nil || !genesis.Parameters.GetRules().AcceptsBech32m {
 		return nil, decodeErr
 	}
 	return genesis, nil

@@ -41,6 +41,7 @@ const (
 	kindScheduleCancelAll = 10
 	kindDelegated         = 11
 	kindNonce             = 12
+	kindDeadline          = 13
 	kindBond              = 16
 	kindUnbond            = 17
 	kindSetSigningKey     = 18
@@ -99,13 +100,13 @@ func readOperation(reader *codec.Reader) Operation {
 func readFields(reader *codec.Reader, kind uint8) Operation {
 	switch kind {
 	case kindPlaceOrder:
-		return readPlaceOrder(reader)
+		return readPlaceOrder(reader, Deadline{})
 	case kindCancelOrder:
 		return CancelOrder{ID: reader.ReadUint()}
 	case kindCancelAll:
 		return CancelAll{Market: MarketID(reader.ReadUint8())}
 	case kindReplaceOrder:
-		return ReplaceOrder{ID: reader.ReadUint(), Order: readPlaceOrder(reader)}
+		return ReplaceOrder{ID: reader.ReadUint(), Order: readPlaceOrder(reader, Deadline{})}
 	case kindWithdraw:
 		return readWithdraw(reader)
 	case kindTransferToken:
@@ -120,6 +121,8 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return RevokeTradeKey{Key: readAddress(reader)}
 	case kindScheduleCancelAll:
 		return ScheduleCancelAll{Height: reader.ReadUint()}
+	case kindDeadline:
+		return readDeadlineOperation(reader)
 	case kindBond:
 		return Bond{Amount: reader.ReadUint()}
 	case kindUnbond:

@@ -15,7 +15,11 @@ func listSampleOperations() []protocol.Operation {
 		ID: 1 << 40, Market: 2, Side: protocol.Sell, TimeInForce: protocol.PostOnly,
 		Price: 250, Quantity: 7, ExpiryHeight: 9,
 	}
+	timed := order
+	timed.Deadline = protocol.NewDeadline(1_800_000_000_000, 30_000)
 	return []protocol.Operation{
+		timed, protocol.Delegated{Account: ledger.Address{1}, Operation: protocol.ReplaceOrder{ID: 4, Order: timed}},
+		protocol.GrantTradeKey{Key: ledger.Address{2}, Deadline: timed.Deadline}, protocol.ScheduleCancelAll{Deadline: timed.Deadline},
 		order, protocol.CancelOrder{ID: 3}, protocol.CancelAll{Market: protocol.AllMarkets},
 		protocol.ReplaceOrder{ID: 4, Order: order},
 		protocol.Withdraw{Asset: 1, Amount: 5, To: ledger.Address{6}, Memo: "invoice 7"},

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// SupportedRulesVersion is the newest rules version that this software implements.
-	SupportedRulesVersion = 4
 	// SignersMax is the largest signer set.
 	SignersMax = 100
 	// LagBlocksLimit is the largest value of the LagBlocksMax parameter.

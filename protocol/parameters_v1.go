@@ -1,16 +1,8 @@
 package protocol
 
-// parameterCountV1 is the number of parameters that rules version 1 defines.
-const parameterCountV1 = FeedFreshBlocks + 1
-
 // CountDefined returns the number of parameters that p's rules version defines. Only those are
 // encoded, hashed and voted on.
-func (p *Parameters) CountDefined() Parameter {
-	if p[RulesVersion] == 1 {
-		return parameterCountV1
-	}
-	return ParameterCount
-}
+func (p *Parameters) CountDefined() Parameter { return p.GetRules().ParameterCount }
 
 // upgradeValuesV1 holds the value that each later parameter takes when a chain leaves rules version 1.
 // These values are part of the rules and must never change.

@@ -59,6 +59,7 @@ const (
 	ReasonWorkLimit
 	ReasonStateFull
 	ReasonBookFull
+	ReasonClockAhead
 )
 
 var reasonNames = enumNames[Reason]{
@@ -115,6 +116,7 @@ var reasonNames = enumNames[Reason]{
 	ReasonWorkLimit:           "work_limit",
 	ReasonStateFull:           "state_full",
 	ReasonBookFull:            "book_full",
+	ReasonClockAhead:          "clock_ahead",
 }
 
 func (r Reason) String() string { return reasonNames.format(r) }

@@ -9,7 +9,7 @@ const recordCountSlack = 1 << 20
 // ComputeRecordCountMax bounds the records of a snapshot whose number ceiling limits: AccountsMax, OrdersMax or
 // PayoutQueueMax. No vote raises those above their genesis values. A chain that began under rules version 1 has no bound.
 func (g *Genesis) ComputeRecordCountMax(ceiling Parameter) int {
-	if g.Parameters[RulesVersion] == 1 {
+	if !g.Parameters.GetRules().BoundsResources {
 		return math.MaxInt32
 	}
 	return int(g.Parameters[ceiling]) + len(g.Allocations) + recordCountSlack

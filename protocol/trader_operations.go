@@ -32,8 +32,10 @@ type PlaceOrder struct {
 	// Price is the limit price. A market order has price 0.
 	Price    uint64
 	Quantity uint64
-	// ExpiryHeight is the last block in which the order can trade; 0 never expires.
+	// ExpiryHeight is the last block in which the order can trade; 0 sets no such block.
 	ExpiryHeight uint64
+	// Deadline, unless zero, ends the order if it comes before ExpiryHeight.
+	Deadline Deadline
 }
 
 // CancelOrder cancels the sender's open order ID.
@@ -72,7 +74,7 @@ type NoOp struct {
 }
 
 func (o PlaceOrder) appendTo(buffer []byte) []byte {
-	return o.appendFields(append(buffer, kindPlaceOrder))
+	return o.appendFields(append(o.Deadline.appendPrefix(buffer), kindPlaceOrder))
 }
 
 func (o PlaceOrder) appendFields(buffer []byte) []byte {
@@ -81,7 +83,7 @@ func (o PlaceOrder) appendFields(buffer []byte) []byte {
 	return codec.AppendUint(buffer, o.ExpiryHeight)
 }
 
-func readPlaceOrder(reader *codec.Reader) PlaceOrder {
+func readPlaceOrder(reader *codec.Reader, deadline Deadline) PlaceOrder {
 	order := PlaceOrder{
 		ID:           reader.ReadUint(),
 		Market:       MarketID(reader.ReadUint8()),
@@ -91,6 +93,7 @@ func readPlaceOrder(reader *codec.Reader) PlaceOrder {
 		Price:        reader.ReadUint(),
 		Quantity:     reader.ReadUint(),
 		ExpiryHeight: reader.ReadUint(),
+		Deadline:     deadline,
 	}
 	if order.Side > Sell || order.Type > MarketOrder || order.TimeInForce > PostOnly {
 		reader.Failf("order has side %s, type %s and time in force %s", order.Side, order.Type, order.TimeInForce)
@@ -107,7 +110,7 @@ func (o CancelAll) appendTo(buffer []byte) []byte {
 }
 
 func (o ReplaceOrder) appendTo(buffer []byte) []byte {
-	return o.Order.appendFields(codec.AppendUint(append(buffer, kindReplaceOrder), o.ID))
+	return o.Order.appendFields(codec.AppendUint(append(o.Order.Deadline.appendPrefix(buffer), kindReplaceOrder), o.ID))
 }
 
 func (o Withdraw) appendTo(buffer []byte) []byte {

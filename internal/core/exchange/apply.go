@@ -14,7 +14,9 @@ import (
 // executor applies one block to a State.
 type executor struct {
 	*State
-	rules
+	rules   *protocol.Rules
+	matcher matcher
+	resourceBounds
 	events *event.Block
 	undo   *undoRecord
 	parent parentReader
@@ -36,7 +38,7 @@ type executor struct {
 	isMatchingStopped bool
 	// hasDueSwitches is set if triggerDueSwitches has left a due switch.
 	hasDueSwitches bool
-	// taker is the order being placed. As a local variable it would escape to the heap through bookRules.
+	// taker is the order being placed. As a local variable it would escape to the heap through matcher.
 	taker book.Order
 	// initialOrderCount is the number of resting orders before the block.
 	initialOrderCount int
@@ -59,7 +61,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 	var nextRegistry *registry.Registry
 	if s.theft == nil {
 		var err error
-		nextRegistry, err = s.registry.BeginBlock(s.checkpoint.StateHash)
+		nextRegistry, err = s.registry.BeginBlock(s.checkpoint.StateHash, block.Version())
 		if err != nil {
 			return nil, err
 		}
@@ -96,10 +98,13 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 func (x *executor) executeBlock(block PreparedBlock) {
 	x.recordSettlement()
 	x.beginTrading(block.operationCount)
-	x.bookRules.triggerDueSwitches()
+	if x.undo.summary.getRules().BudgetsRemovals && !x.rules.BudgetsRemovals {
+		x.closeVoidOrdersV2()
+	}
+	x.matcher.triggerDueSwitches()
 	x.applyTransactions(block)
 	x.clearCause()
-	x.bookRules.endTrading()
+	x.matcher.endTrading()
 	x.updateStandingQuotes()
 
 	isRotationDue := x.registry.EndBlock(x.fees, operatorBalances{x})
@@ -113,7 +118,8 @@ func (x *executor) beginTrading(operationCount int) {
 	x.clearCause()
 	x.reserveEvents(operationCount)
 	x.parameters = x.registry.Parameters()
-	x.selectRules(operationCount)
+	x.rules = x.getRules()
+	x.matcher, x.resourceBounds = x.newMatcher(operationCount), x.newResourceBounds(operationCount)
 	for market := range protocol.MarketID(len(x.markets)) {
 		x.marketRules[market] = x.registry.GetMarketRules(market)
 	}
@@ -121,7 +127,7 @@ func (x *executor) beginTrading(operationCount int) {
 	x.initialOrderCount = x.book.Len()
 	x.limit = x.computeLimit()
 	x.standingHeld = x.accounts.sumHeld()
-	if x.hasDisplacement {
+	if x.rules.HasDisplacement {
 		x.agedBids = x.restrictions.earlierBids
 		x.restrictions.earlierBids = x.captureBidCohort()
 	}
@@ -131,7 +137,9 @@ func (x *executor) beginTrading(operationCount int) {
 
 func (x *executor) endTrading() {
 	x.closeExpiredOrders(x.checkpoint.Height)
-	x.trimOrders()
+	if x.rules.TrimsBook {
+		x.trimOrders()
+	}
 }
 
 func (x *executor) clearCause() {
@@ -175,16 +183,19 @@ func (x *executor) applyInstruction(current *instruction) {
 	if x.sender.account == noAccount {
 		x.sender.account = x.accounts.find(x.sender.owner)
 	}
-	x.bookRules.beginOperation()
-	reason := protocol.ReasonMalformedOperation
+	x.matcher.beginOperation()
+	operation, reason := current.operation, protocol.ReasonMalformedOperation
+	if !x.rules.DefinesOperation(operation) {
+		operation = nil
+	}
 	if current.deposit != nil {
 		reason = x.applyDeposit(current.deposit)
-	} else if current.operation != nil {
-		reason = x.applyOperation(current.operation)
+	} else if operation != nil {
+		reason = x.applyOperation(operation)
 	}
 	if reason != protocol.ReasonNone {
 		x.events.Rejections = append(dense.Reserve(x.events.Rejections),
-			event.Rejection{Cause: x.cause, Account: x.sender.owner, Reason: reason, IsOrderIDOpen: x.isOrderIDOpen(current.operation)})
+			event.Rejection{Cause: x.cause, Account: x.sender.owner, Reason: reason, IsOrderIDOpen: x.isOrderIDOpen(operation)})
 	}
 }
 
@@ -222,8 +233,14 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 		return x.withdrawCoins(&operation)
 	case protocol.TransferToken:
 		return x.transferTokens(&operation)
-	case protocol.GrantTradeKey, protocol.RevokeTradeKey, protocol.ScheduleCancelAll, protocol.Delegated:
-		return x.applyControlOperation(operation)
+	case protocol.GrantTradeKey:
+		return x.grantTradeKey(TradeKey{Key: operation.Key, ExpiryHeight: operation.ExpiryHeight})
+	case protocol.RevokeTradeKey:
+		return x.revokeTradeKey(operation.Key)
+	case protocol.ScheduleCancelAll:
+		return x.scheduleCancelAll(operation.Height)
+	case protocol.Delegated:
+		return x.applyDelegated(&operation)
 	case protocol.NoOp:
 		return protocol.ReasonNone
 	default:

@@ -72,14 +72,14 @@ func (x *executor) triggerSwitchIfDue(account book.AccountID) {
 
 func (x *executor) triggerSwitch(account book.AccountID) {
 	x.setSwitch(account, 0)
-	x.bookRules.cancelAccountOrders(account, protocol.AllMarkets, protocol.ReasonScheduledCancel)
+	x.matcher.cancelAccountOrders(account, protocol.AllMarkets, protocol.ReasonScheduledCancel)
 }
 
 func (x *executor) cancelAllOrders(selected protocol.MarketID) protocol.Reason {
 	if selected != protocol.AllMarkets && int(selected) >= len(x.markets) {
 		return protocol.ReasonUnknownMarket
 	}
-	hasCancelled := x.bookRules.cancelAccountOrders(x.sender.account, selected, protocol.ReasonCancelled)
+	hasCancelled := x.matcher.cancelAccountOrders(x.sender.account, selected, protocol.ReasonCancelled)
 	if !hasCancelled {
 		return protocol.ReasonUnknownOrder
 	}

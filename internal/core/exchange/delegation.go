@@ -8,25 +8,6 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// applyControlOperation executes an operation that concerns trade keys or the dead-man switch.
-func (x *executor) applyControlOperation(operation protocol.Operation) protocol.Reason {
-	if !x.hasControls {
-		return protocol.ReasonMalformedOperation
-	}
-	switch operation := operation.(type) {
-	case protocol.GrantTradeKey:
-		return x.grantTradeKey(TradeKey(operation))
-	case protocol.RevokeTradeKey:
-		return x.revokeTradeKey(operation.Key)
-	case protocol.ScheduleCancelAll:
-		return x.scheduleCancelAll(operation.Height)
-	case protocol.Delegated:
-		return x.applyDelegated(&operation)
-	default:
-		return protocol.ReasonMalformedOperation
-	}
-}
-
 // applyDelegated makes the account the sender for the rest of the instruction.
 func (x *executor) applyDelegated(request *protocol.Delegated) protocol.Reason {
 	account := x.accounts.find(request.Account)

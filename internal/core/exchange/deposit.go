@@ -46,13 +46,17 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 // canCreditSender reports whether the sender of deposit has an account, or deposit can open one.
 func (x *executor) canCreditSender(deposit *event.Deposit) bool {
 	fee := x.computeOpeningFee(deposit.From, deposit.Asset)
-	return fee == 0 || (x.creditOpensAccount && fee < deposit.Amount)
+	return fee == 0 || (x.rules.CreditOpensAccount && fee < deposit.Amount)
 }
 
 // applyMemo credits deposit and runs the command in its memo. Unless it returns ReasonNone,
 // nothing has changed.
 func (x *executor) applyMemo(deposit *event.Deposit, text string) protocol.Reason {
-	memo, err := x.parseMemo(&x.catalog, deposit.Asset, text)
+	parseMemo := protocol.ParseDepositMemo
+	if x.rules.AcceptsBech32m {
+		parseMemo = protocol.ParseDepositMemoV1
+	}
+	memo, err := parseMemo(&x.catalog, deposit.Asset, text)
 	switch {
 	case err != nil:
 		return protocol.ReasonUnreadableMemo

@@ -123,7 +123,7 @@ func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin
 				return
 			}
 		case d.skippedCount == d.failedVisits.countAvailable():
-			if d.indexesRecentBids { // Only the last step skips, and it has no priceEnd.
+			if d.rules.IndexesRecentBids { // Only the last step skips, and it has no priceEnd.
 				d.addRecentBids(market, valueMin, skippedAgedAmount)
 			}
 			return
@@ -144,7 +144,7 @@ func (d *displacement) tryAddBid(slot book.Slot, quantity uint64) bool {
 	switch {
 	case quantity != bid.Remaining:
 		d.reductions = append(d.reductions, bidReduction{slot, quantity})
-	case d.bookRules.reserveDisplacement(bid):
+	case d.matcher.reserveDisplacement(bid):
 		d.slots = append(d.slots, slot)
 	default:
 		return false
@@ -162,7 +162,7 @@ func (d *displacement) recordRelease(bid *book.Order, quantity uint64) {
 // computeDisplacedQuantity returns the whole remainder of bid if its market keeps valueMin without it. Otherwise it returns
 // the lots that the new bid needs, as far as the market holds them above valueMin.
 func (d *displacement) computeDisplacedQuantity(bid *book.Order, valueMin uint64) uint64 {
-	if !d.reducesCrossingBids {
+	if !d.rules.ReducesCrossingBids {
 		return d.computeDisplacedQuantityV3(bid, valueMin)
 	}
 	if valueMin == 0 {

@@ -48,7 +48,7 @@ func (x *executor) newEvictionPlan() *evictionPlan {
 	plan := &evictionPlan{executor: x, holdingIndexes: map[holdingKey]uint32{}}
 	for market := range protocol.MarketID(len(x.markets)) {
 		plan.cursors[market] = x.book.FindWorst(market, protocol.Buy)
-		plan.basePrices[market] = x.bookRules.computeEvictionBase(market)
+		plan.basePrices[market] = x.computeEvictionBase(market)
 	}
 	return plan
 }
@@ -57,6 +57,12 @@ func (x *executor) newEvictionPlan() *evictionPlan {
 // rank any bid of an idle market highest, and the reference price alone can be lowered by one ask. An eviction
 // follows a fall of the bond asset, whose reference price still lags then, so its best ask caps that.
 func (x *executor) computeEvictionBase(market protocol.MarketID) uint64 {
+	switch {
+	case !x.rules.EvictsByReferencePrice:
+		return x.findBestBidPrice(market)
+	case !x.rules.EvictsByStandingQuotes:
+		return x.computeEvictionBaseV3(market)
+	}
 	price, standing := x.registry.Prices()[market], x.standingQuotes.prices[market]
 	if x.isMatchingStopped || x.marketRules[market].IsHalted {
 		return price // Nobody can take its quotes.

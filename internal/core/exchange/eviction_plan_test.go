@@ -23,7 +23,7 @@ func TestEvictionSparesTheSmallestHoldingsOnlyUntilItsRefundsFit(t *testing.T) {
 		expected     []book.Slot
 	}{{4_000, 2, []book.Slot{6, 5, 4}}, {4_000, 1, []book.Slot{5, 4}}, {5_000, 1, []book.Slot{2, 1}}, {9_000, 1, []book.Slot{5, 4, 2, 1}}} {
 		x := &executor{State: state, limit: state.computeLimit()}
-		x.bookRules = x
+		x.rules, x.matcher = state.getRules(), x
 		x.limit.collateral = state.GetExposure().HeldValue - test.excess
 		var slots []book.Slot
 		for _, bid := range x.newEvictionPlan().chooseBids(test.transfersMax) {

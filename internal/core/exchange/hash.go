@@ -21,7 +21,7 @@ func (s *State) listHashFields() [][]byte {
 		s.genesisHash[:], codec.AppendUint(nil, s.checkpoint.Height), s.checkpoint.BlockHash[:], s.appendScalars(nil),
 		accountsRoot[:], ordersRoot[:], outboxHash[:], registryHash[:],
 	}
-	if s.hasExtendedEncoding() {
+	if s.getRules().HasExtendedEncoding {
 		controlsRoot := s.controls.computeRoot()
 		fields = append(fields, s.restrictions.appendTo(controlsRoot[:]))
 	}

@@ -92,7 +92,7 @@ func (l *limit) computeHeldValue(accounts *accountTable) uint64 {
 // together with them into the collateral of the set that is still in force (G2).
 func (x *executor) computeAdmissionLimit() uint64 {
 	activeCollateral := x.registry.Active().Collateral
-	if !x.countsRotationRefunds || activeCollateral == x.limit.collateral {
+	if !x.rules.CountsRotationRefunds || activeCollateral == x.limit.collateral {
 		return x.limit.collateral
 	}
 	refunds := coinAmounts(x.outbox.SumRefundsBeforeRotation())
@@ -123,7 +123,7 @@ func (x *executor) admitBid(bid *book.Order, coin protocol.AssetID, amount uint6
 	isWithinShare := x.limit.computeValue(getAccountHeld, coin, amount) <= x.limit.accountShare
 	heldValue := x.limit.computeValue(x.accounts.getTotalHeld, coin, amount)
 	isWithinLimit := heldValue <= x.heldValueMax
-	if !isWithinLimit && isWithinShare && x.hasDisplacement {
+	if !isWithinLimit && isWithinShare && x.rules.HasDisplacement {
 		isWithinLimit = x.tryDisplaceBids(bid, amount)
 	}
 	switch {

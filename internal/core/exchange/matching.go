@@ -71,7 +71,7 @@ func (x *executor) reduceMaker(slot book.Slot, quantity uint64) {
 		released -= stillHeld
 	}
 	x.releaseOrderFunds(&maker, asset, released)
-	if x.fillsLowerStanding {
+	if x.rules.FillsLowerStandingHeld {
 		x.lowerStandingHeld(&maker, asset, released)
 	}
 	x.emitOrder(&maker, cancelReason)
@@ -97,7 +97,10 @@ func (x *executor) settleParty(order *book.Order, quantity, value, feeBasisPoint
 		paidAsset, receivedAsset = receivedAsset, paidAsset
 		paid, received = received, paid
 	}
-	fee, remainder := x.computeFee(received, feeBasisPoints, x.accounts.getBalance(order.Account, receivedAsset).feeRemainder)
+	fee, remainder := computeFee(received, feeBasisPoints, x.accounts.getBalance(order.Account, receivedAsset).feeRemainder)
+	if !x.rules.CarriesFeeRemainders {
+		remainder = 0
+	}
 	x.accounts.subtractAvailable(order.Account, paidAsset, paid)
 	x.accounts.creditProceeds(order.Account, receivedAsset, received-fee, remainder)
 	x.fees[receivedAsset] += fee

@@ -104,8 +104,10 @@ func (n *testNetwork) newVotes(vote protocol.Operation) (transactions []ledger.I
 }
 
 // newUpgradeVotes returns the transactions that activate the newest rules version in block activationHeight.
+// It also upgrades the headers.
 func (n *testNetwork) newUpgradeVotes(activationHeight uint64) []ledger.IncludedTransaction {
 	const version = protocol.SupportedRulesVersion
+	n.UpgradeHeaders()
 	transactions := n.newVotes(protocol.Vote{Parameter: protocol.RulesVersion, Value: version, ActivationHeight: activationHeight})
 	for _, operator := range n.genesis.Operators {
 		transactions = append(transactions, n.NewOperations(operator.SigningKey.Address(), protocol.AnnounceSupport{RulesVersion: version}))

@@ -63,7 +63,7 @@ func (x *executor) cancelOrder(id uint64) protocol.Reason {
 func (x *executor) findReplacedOrder(id uint64) book.Slot { return x.book.Find(x.sender.account, id) }
 
 func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason {
-	slot := x.bookRules.findReplacedOrder(request.ID)
+	slot := x.matcher.findReplacedOrder(request.ID)
 	if slot == book.NoSlot {
 		return protocol.ReasonUnknownOrder
 	}
@@ -85,7 +85,7 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 
 // inheritTerms fills in the price and the quantity that order keeps of replaced, which has the same market and side.
 func (x *executor) inheritTerms(order *protocol.PlaceOrder, replaced *book.Order) sizeExemptions {
-	if order.Price == protocol.CurrentPrice && order.Type == protocol.LimitOrder && x.replaceKeepsPrice {
+	if order.Price == protocol.CurrentPrice && order.Type == protocol.LimitOrder && x.rules.ReplaceKeepsPrice {
 		order.Price = replaced.Price
 	}
 	if order.Quantity == protocol.RemainingQuantity {
@@ -93,5 +93,5 @@ func (x *executor) inheritTerms(order *protocol.PlaceOrder, replaced *book.Order
 	}
 	keepsRemainder := order.Quantity == replaced.Remaining
 	isBelowMinimum := x.markets[order.Market].computeValueFloor(replaced.Price, replaced.Remaining) < x.marketRules[order.Market].OrderValueMin
-	return sizeExemptions{fromLotSize: keepsRemainder, fromMinimum: keepsRemainder && isBelowMinimum && x.replaceKeepsSmallRemainder}
+	return sizeExemptions{fromLotSize: keepsRemainder, fromMinimum: keepsRemainder && isBelowMinimum && x.rules.ReplaceKeepsSmallRemainder}
 }

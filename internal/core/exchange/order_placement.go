@@ -46,7 +46,7 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, exemptions sizeExemp
 	}
 
 	eventCount := len(x.events.Orders)
-	cancelReason := x.bookRules.matchOrder(order)
+	cancelReason := x.matcher.matchOrder(order)
 	if hasEffect := len(x.events.Orders) > eventCount; !hasEffect && isRefusal(cancelReason) {
 		return cancelReason
 	}
@@ -136,7 +136,7 @@ func (x *executor) checkPreconditions(order *book.Order) protocol.Reason {
 		return protocol.ReasonDuplicateOrderID
 	case x.accounts.getBalance(order.Account, asset).Available < amount:
 		return protocol.ReasonInsufficientBalance
-	case order.TimeInForce == protocol.PostOnly && x.bookRules.wouldTrade(order):
+	case order.TimeInForce == protocol.PostOnly && x.matcher.wouldTrade(order):
 		return protocol.ReasonWouldTrade
 	case x.isMatchingStopped && x.findMaker(order) != book.NoSlot:
 		return protocol.ReasonCustodyFrozen
@@ -155,10 +155,10 @@ func (x *executor) canFillCompletely(taker *book.Order) bool {
 	availableCount := x.failedVisits.countAvailable()
 	var isFilled bool
 	var visitedCount int
-	if x.fillOrKillIgnoresSharedBudget && availableCount < visitedCountMax {
+	if x.rules.FillOrKillIgnoresSharedBudget && availableCount < visitedCountMax {
 		isFilled, visitedCount = x.simulateCachedMatching(taker, visitedCountMax)
 	} else {
-		isFilled, visitedCount = x.bookRules.simulateMatching(taker, min(visitedCountMax, availableCount))
+		isFilled, visitedCount = x.matcher.simulateMatching(taker, min(visitedCountMax, availableCount))
 	}
 	if !isFilled {
 		x.failedVisitCounts[taker.Account] += visitedCount
@@ -216,7 +216,7 @@ func (x *executor) restRemainder(order *book.Order) protocol.Reason {
 		return protocol.ReasonBelowMinimum
 	}
 	asset, amount := x.computeOrderHold(order)
-	if reason := x.bookRules.admitOrder(order, asset, amount); reason != protocol.ReasonNone {
+	if reason := x.matcher.admitOrder(order, asset, amount); reason != protocol.ReasonNone {
 		return reason
 	}
 	x.accounts.holdFunds(order.Account, asset, amount)

@@ -11,7 +11,7 @@ import (
 // MayHaveVoidOrders returns false only if no resting order is void in the next block. That always holds after
 // rules version 2.
 func (s *State) MayHaveVoidOrders() bool {
-	return s.isVersion2() && s.mayHaveVoidOrders(s.checkpoint.Height+1)
+	return s.getRules().BudgetsRemovals && s.mayHaveVoidOrders(s.checkpoint.Height+1)
 }
 
 // GetVoidRemainder returns the remainder of the order that placed describes if that is void in the next block,

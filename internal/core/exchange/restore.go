@@ -20,7 +20,7 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	s.readScalars(reader)
 	s.registry = registry.ReadRegistry(reader, genesis)
 	s.outbox = payout.ReadOutbox(reader, genesis)
-	isExtended := reader.Err() == nil && s.hasExtendedEncoding()
+	isExtended := reader.Err() == nil && s.getRules().HasExtendedEncoding
 	checkNextCount(reader, "accounts", genesis.ComputeRecordCountMax(protocol.AccountsMax))
 	s.accounts.readFrom(reader, isExtended)
 	checkNextCount(reader, "order slots", genesis.ComputeRecordCountMax(protocol.OrdersMax))

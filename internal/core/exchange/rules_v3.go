@@ -5,12 +5,6 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func (s *summary) isVersion3() bool { return s.registry.Parameters()[protocol.RulesVersion] == 3 }
-
-// executorV3 replays a block of rules version 3. It overrides each method of bookRules that has changed since,
-// and the earlier versions embed it. Its behaviour must never change.
-type executorV3 struct{ *executor }
-
 // computeDisplacedQuantityV3 takes every bid whole, except an aged one once the aged bids hold less than valueMin.
 func (d *displacement) computeDisplacedQuantityV3(bid *book.Order, valueMin uint64) uint64 {
 	if d.agedBids.containsOrder(bid) && d.limit.convert(d.markets[bid.Market].Coin, d.remainingAgedBids.amounts[bid.Market]) < valueMin {
@@ -19,19 +13,19 @@ func (d *displacement) computeDisplacedQuantityV3(bid *book.Order, valueMin uint
 	return bid.Remaining
 }
 
-// computeEvictionBase counts every quote that rests after the block.
-func (x executorV3) computeEvictionBase(market protocol.MarketID) uint64 {
+// computeEvictionBaseV3 counts every quote that rests after the block.
+func (x *executor) computeEvictionBaseV3(market protocol.MarketID) uint64 {
 	price := x.registry.Prices()[market]
 	newAskPriceMin, newBidPriceMax := price/2, 2*price
 	if x.markets[market].Token == x.catalog.BondAsset {
-		price = x.findBetterPrice(market, protocol.Sell, price, newAskPriceMin)
+		price = x.findBetterPriceV3(market, protocol.Sell, price, newAskPriceMin)
 	}
-	return x.findBetterPrice(market, protocol.Buy, price, newBidPriceMax)
+	return x.findBetterPriceV3(market, protocol.Buy, price, newBidPriceMax)
 }
 
-// findBetterPrice returns the best price of side if that is better than price, and otherwise price. An order of this
+// findBetterPriceV3 returns the best price of side if that is better than price, and otherwise price. An order of this
 // block counts at no better than newPriceLimit, because a dead-man switch can cancel it before anyone can take it.
-func (x executorV3) findBetterPrice(market protocol.MarketID, side protocol.Side, price, newPriceLimit uint64) uint64 {
+func (x *executor) findBetterPriceV3(market protocol.MarketID, side protocol.Side, price, newPriceLimit uint64) uint64 {
 	isBetter := func(a, b uint64) bool { return !isWithinLimitPrice(side, b, a) }
 	for order := range x.book.ScanByPriority(market, side) {
 		if !isBetter(order.Price, price) {

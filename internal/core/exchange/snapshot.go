@@ -51,7 +51,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	prefix := protocol.AppendCheckpoint([]byte{snapshotFormatVersion}, s.checkpoint)
 	prefix = s.outbox.AppendTo(s.registry.AppendTo(s.appendScalars(prefix)))
 	var controlsPrefix []byte
-	if s.hasExtendedEncoding() {
+	if s.getRules().HasExtendedEncoding {
 		controlsPrefix = codec.AppendCount(s.restrictions.appendTo(nil), s.controls.recordCount)
 	}
 	balances, records := &s.accounts.balances, &s.controls.records
@@ -63,7 +63,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 		prefix:           codec.AppendCount(prefix, s.accounts.count()),
 		balances:         dense.NewView(balances, balances.Len(), recordsPerPart*s.accounts.assetCount, getBalance),
 		book:             s.book.CaptureSnapshot(recordsPerPart),
-		hasFeeRemainders: s.hasExtendedEncoding(),
+		hasFeeRemainders: s.getRules().HasExtendedEncoding,
 		controlsPrefix:   controlsPrefix,
 		controls:         dense.NewView(records, records.Len(), recordsPerPart, getRecord),
 		tracked:          map[protocol.Checkpoint]bool{s.checkpoint: true},

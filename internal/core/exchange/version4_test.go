@@ -240,7 +240,7 @@ func TestActivationDuringASuspensionSurvivesForks(t *testing.T) {
 	}
 	require.Equal(t, []int{3, 1, 9, 9}, describeCustody())
 	require.Equal(t, true, applyNodeBlock().Sealed[0].IsRotation())
-	require.Equal(t, []int{4, 1, 9, 10}, describeCustody())
+	require.Equal(t, []int{protocol.SupportedRulesVersion, 1, 9, 10}, describeCustody())
 
 	t.Log("a fork returns to the last block of version 3")
 	network.Fork(2)
@@ -248,14 +248,14 @@ func TestActivationDuringASuspensionSurvivesForks(t *testing.T) {
 	require.Equal(t, []int{3, 1, 9, 9}, describeCustody())
 	network.applyBlock()
 	applyNodeBlock()
-	require.Equal(t, []int{4, 1, 10, 10}, describeCustody())
+	require.Equal(t, []int{protocol.SupportedRulesVersion, 1, 10, 10}, describeCustody())
 
 	t.Log("a fork removes the execution of the rotation that returned the suspended key")
 	network.Fork(1)
 	network.applyBlock()
-	require.Equal(t, []int{4, 1, 9, 10}, describeCustody())
+	require.Equal(t, []int{protocol.SupportedRulesVersion, 1, 9, 10}, describeCustody())
 	applyNodeBlock()
-	require.Equal(t, []int{4, 1, 10, 10}, describeCustody())
+	require.Equal(t, []int{protocol.SupportedRulesVersion, 1, 10, 10}, describeCustody())
 
 	unforked := require.Value(replay.New(genesis))
 	for _, observed := range network.observations[1:] {

@@ -28,7 +28,7 @@ type harness struct {
 	busyBlocks  int
 	denseBlocks int
 	paid        []Payout
-	// isVersion3 sets SealRequest.IgnoresBacklog.
+	// isVersion3 selects rules version 3 instead of the newest.
 	isVersion3 bool
 }
 
@@ -55,6 +55,13 @@ func (h *harness) newPayouts(kind protocol.PayoutKind, count, firstOwner, ownerC
 	return payouts
 }
 
+func (h *harness) getRules() *protocol.Rules {
+	if h.isVersion3 {
+		return protocol.GetRules(3)
+	}
+	return protocol.GetRules(protocol.SupportedRulesVersion)
+}
+
 // applyBlock returns the block's undo record and the number of transfers that it paid.
 func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 	h.height++
@@ -79,7 +86,7 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 	if h.denseBlocks++; paidCount <= BusyBlockPayoutsMin {
 		h.denseBlocks = 0
 	}
-	request.BusyBlocks, request.DenseBlocks, request.IgnoresBacklog = h.busyBlocks, h.denseBlocks, h.isVersion3
+	request.BusyBlocks, request.DenseBlocks, request.Rules = h.busyBlocks, h.denseBlocks, h.getRules()
 	request.AnchorTransactions = []ledger.IncludedTransaction{
 		newTransferTransaction(h.custody, paidCount),
 		newTransferTransaction(ledger.Address{1}, min(input.depositCount, ledger.TransfersPerBlockMax-paidCount)),

@@ -24,7 +24,7 @@ func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 	if request.BusyBlocks+blockIndex < BusyBlocksMax {
 		return 0
 	}
-	if !request.IgnoresBacklog && o.countDenseBlocks(request.DenseBlocks, blockIndex) >= BusyBlocksMax {
+	if request.Rules.CountsPayoutBacklog && o.countDenseBlocks(request.DenseBlocks, blockIndex) >= BusyBlocksMax {
 		return reservedSlotsMax
 	}
 	totalCount, otherCount := 0, 0
@@ -36,11 +36,11 @@ func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 			otherCount += count
 		}
 	}
-	isForLaterBlock := blockIndex > 0 && !request.IgnoresBacklog
+	isForLaterBlock := blockIndex > 0 && request.Rules.CountsPayoutBacklog
 	if (otherCount > 0 || isForLaterBlock) && totalCount == ledger.TransfersPerBlockMax {
 		return reservedSlotsMax
 	}
-	if request.IgnoresBacklog {
+	if !request.Rules.CountsPayoutBacklog {
 		otherCount *= 2
 	}
 	return min(reservedSlotsMax, reservedSlotsMin+otherCount)

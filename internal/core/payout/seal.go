@@ -20,6 +20,7 @@ const (
 
 // SealRequest is the input of Seal.
 type SealRequest struct {
+	Rules *protocol.Rules
 	// Anchor is the block being applied.
 	Anchor             ledger.BlockRef
 	AnchorTransactions []ledger.IncludedTransaction
@@ -27,19 +28,11 @@ type SealRequest struct {
 	BusyBlocks int
 	// DenseBlocks counts the consecutive blocks, up to Anchor, that executed more than BusyBlockPayoutsMin payouts.
 	DenseBlocks int
-	// UsesEverySlot selects the sealing of rules versions 1 and 2.
-	UsesEverySlot bool
-	// IgnoresBacklog selects the sealing of rules version 3, which treats a batch for a later block like one for the next,
-	// ignores DenseBlocks, and reserves twice the demand.
-	IgnoresBacklog bool
 	// AuthorityVersion and Authority are in force once every outstanding batch has executed.
 	AuthorityVersion uint64
 	Authority        *ledger.Authority
 	// NextAuthority is nil unless a rotation is due.
 	NextAuthority *ledger.Authority
-	// RotatesBehindRefunds seals every limit refund ahead of the rotation. The next set can have less
-	// collateral, so the set whose bonds cover those coins must pay them.
-	RotatesBehindRefunds bool
 	// Checkpoint, unless it is zero, is that of Anchor's parent, and every batch carries it.
 	Checkpoint protocol.Checkpoint
 	// IsCheckpointDue asks for a batch even if there is nothing to pay.
@@ -55,7 +48,7 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 	firstIndex := len(o.outstanding)
 	o.outstanding = slices.Clip(o.outstanding)
 	if request.NextAuthority != nil {
-		if request.RotatesBehindRefunds {
+		if request.Rules.RotatesBehindRefunds {
 			o.sealAllLimitRefunds(request)
 		}
 		o.appendBatch(request, nil)
@@ -66,10 +59,10 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 		o.appendBatch(request, o.takeLimitRefunds(o.countFreeSlots()))
 	}
 	o.queueNewRefunds()
-	if request.UsesEverySlot {
-		o.sealQueuedPayoutsV2(request)
-	} else {
+	if request.Rules.ReservesDepositSlots {
 		o.sealQueuedPayouts(request)
+	} else {
+		o.sealQueuedPayoutsV2(request)
 	}
 	if request.IsCheckpointDue && len(o.outstanding) == firstIndex && o.countCheckpointBatches() < outstandingCheckpointsMax {
 		o.appendBatch(request, nil)
@@ -87,13 +80,13 @@ func (o *Outbox) sealQueuedPayouts(request SealRequest) {
 		if refundCount == 0 && freeSlots <= reservedSlots {
 			// The batch is for the next block. If it fitted this block's reserve, the ledger would put it there.
 			blockIndex, freeSlots, countMin = blockIndex+1, ledger.TransfersPerBlockMax, freeSlots+1
-			if !request.IgnoresBacklog {
+			if request.Rules.CountsPayoutBacklog {
 				reservedSlots = o.countReservedSlots(&request, blockIndex)
 			}
 		}
 		fullCount := freeSlots - reservedSlots
 		count := max(refundCount, min(fullCount, len(o.queue.byID), ledger.TransfersPerBlockMax-reservedSlots-sealedCount))
-		if blockIndex > 0 && !request.IgnoresBacklog && (refundCount > 0 || o.hasOutstandingRefunds()) {
+		if blockIndex > 0 && request.Rules.CountsPayoutBacklog && (refundCount > 0 || o.hasOutstandingRefunds()) {
 			// Other payouts that were sealed ahead of time would keep the eviction's backlog for as long as their queue lasts.
 			count = refundCount
 		}

@@ -19,7 +19,7 @@ func (h *harness) sealBlock(request SealRequest, refundCount, withdrawalCount in
 	}
 	h.EnqueueLimitRefunds(h.newPayouts(protocol.LimitRefund, refundCount, 0, 1, 1))
 	h.height++
-	request.Authority = testAuthority
+	request.Authority, request.Rules = testAuthority, h.getRules()
 	counts := []int{}
 	for _, batch := range h.Seal(request) {
 		counts = append(counts, len(batch.Payouts))
@@ -123,7 +123,7 @@ func TestReadOutboxNamesTheInvalidField(t *testing.T) {
 func TestQueuedLimitRefundsCanExceedTheFreeSlots(t *testing.T) {
 	h := newHarness()
 	for _, count := range append([]int{100, 400}, slices.Repeat([]int{1}, 31)...) {
-		h.sealBlock(SealRequest{NextAuthority: nextAuthority, RotatesBehindRefunds: true}, count, 0)
+		h.sealBlock(SealRequest{NextAuthority: nextAuthority}, count, 0)
 	}
 	h.EnqueueLimitRefunds(h.newPayouts(protocol.LimitRefund, 50, 0, 1, 1))
 	require.Equal(t, []int{}, h.sealBlock(SealRequest{}, 50, 0))

@@ -74,35 +74,42 @@ func (r *Registry) SumBallotWeight(ballots []Ballot, bond uint64) (weight uint64
 	return weight
 }
 
-func (currentRules) isExpired(r *Registry, castHeight uint64) bool {
-	return r.height-castHeight >= protocol.BallotLifetimeBlocks
+// isExpired reports whether a ballot of block castHeight no longer counts.
+func (r *Registry) isExpired(castHeight uint64) bool {
+	return r.Rules().HasThresholdBallots && r.height-castHeight >= protocol.BallotLifetimeBlocks
 }
 
-func (rules currentRules) tallyApprovals(r *Registry) {
-	r.dropBallots(func(ballot Ballot) bool { return rules.isExpired(r, ballot.Height) })
-	r.getRules().decideMemberships(r)
+func (r *Registry) tallyApprovals() {
+	if !r.Rules().HasThresholdBallots {
+		r.tallyApprovalsV1()
+		return
+	}
+	r.dropBallots(func(ballot Ballot) bool { return r.isExpired(ballot.Height) })
+	r.decideMemberships()
 	for _, operator := range r.operators {
-		if rules.isExpired(r, operator.ApprovalHeight) && r.hasUnusedApproval(operator) {
+		if r.isExpired(operator.ApprovalHeight) && r.hasUnusedApproval(operator) {
 			operator = r.modifyOperator(operator)
 			operator.ApprovedBond = 0
 			operator.Expulsions = nil
 		}
-		r.getRules().expireWithheldBond(r, operator)
+		if r.Rules().ExpiresWithheldBonds {
+			r.expireWithheldBond(operator)
+		}
 	}
 }
 
 // expireWithheldBond lowers an expired approval to the seated bond while its signer asks to leave. A leaver's larger bond does
 // not count, and a retained leaver can revoke its request at any time, so it could otherwise add that weight at will.
-func (rules currentRules) expireWithheldBond(r *Registry, operator *Operator) {
+func (r *Registry) expireWithheldBond(operator *Operator) {
 	seated, isSeated := r.Sealing().Elected().FindMember(operator.Owner)
-	if isSeated && operator.IsLeaving() && operator.ApprovedBond > seated.Bond && rules.isExpired(r, operator.ApprovalHeight) {
+	if isSeated && operator.IsLeaving() && operator.ApprovedBond > seated.Bond && r.isExpired(operator.ApprovalHeight) {
 		r.modifyOperator(operator).ApprovedBond = seated.Bond
 	}
 }
 
 // decideMemberships voids ballots after each decision. After the first, a voter's older ballots all come from the block
 // of its ballot in survivors. A later decision with all of those voids nothing, so each further pass removes a voter.
-func (currentRules) decideMemberships(r *Registry) {
+func (r *Registry) decideMemberships() {
 	var survivors []Ballot
 	isFirst := true
 	for _, owner := range r.listBallotSubjects() {
@@ -115,7 +122,7 @@ func (currentRules) decideMemberships(r *Registry) {
 		if isFirst {
 			survivors = decided
 		}
-		if isFirst || slices.ContainsFunc(survivors, isVoid) {
+		if isFirst || (r.Rules().VoidsBallotsPerDecision && slices.ContainsFunc(survivors, isVoid)) {
 			r.voidBallots(isVoid)
 			survivors, isFirst = cloneWithout(survivors, isVoid), false
 		}

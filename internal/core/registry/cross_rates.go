@@ -7,9 +7,7 @@ import (
 )
 
 // RecordsCrossRates reports whether the current rules accept protocol.SetCrossRates.
-func (r *Registry) RecordsCrossRates() bool { return r.getRules().recordsCrossRates() }
-
-func (currentRules) recordsCrossRates() bool { return true }
+func (r *Registry) RecordsCrossRates() bool { return r.Rules().HasCrossRates }
 
 func (r *Registry) applySetCrossRates(operator *Operator, operation protocol.SetCrossRates) protocol.Reason {
 	if len(operation.Rates) != len(r.catalog.Markets) {

@@ -200,10 +200,10 @@ func TestSilentSupportersActivateNoVersion(t *testing.T) {
 	for _, node := range n.nodes[:8] {
 		n.mustApply(node.key.Address(), protocol.AnnounceSupport{RulesVersion: version})
 	}
-	require.Equal(t, true, n.getRules().canActivateVersion(n.Registry, version))
+	require.Equal(t, true, n.canActivateVersion(version))
 	n.nodes[0].isDown = true
 	n.advanceBlocks(30)
-	require.Equal(t, false, n.getRules().canActivateVersion(n.Registry, version))
+	require.Equal(t, false, n.canActivateVersion(version))
 }
 
 func TestTwoCandidatesDoNotKeepEachOtherFromTheLastSeat(t *testing.T) {

@@ -119,7 +119,7 @@ func TestRulesVersionActivatesAtExactlyTheMarginOfSupport(t *testing.T) {
 		}
 		n.advanceBlocks(3)
 		n.closeBlock()
-		_, err := n.BeginBlock(computeTestHash(4))
+		_, err := n.BeginBlock(computeTestHash(4), 2)
 		require.Equal(t, expected, errors.Is(err, ErrUpgradeRequired))
 	}
 }

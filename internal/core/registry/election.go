@@ -15,7 +15,11 @@ const confirmationBlocks = 3
 // one in each block.
 func (r *Registry) AwaitsConfirmation() bool { return r.dueHeight != 0 }
 
-func (currentRules) selectNextSet(r *Registry) *Set {
+// selectNextSet returns the set to rotate to, or nil.
+func (r *Registry) selectNextSet() *Set {
+	if !r.Rules().SuspendsSigners {
+		return r.selectNextSetV1()
+	}
 	next := r.suspendLateSigners()
 	if next == nil && len(r.pending) == 0 {
 		next = r.electSet()
@@ -32,13 +36,13 @@ func (currentRules) selectNextSet(r *Registry) *Set {
 // So only the heartbeats since the rotation became due confirm it. If they do not confirm the whole election within
 // confirmationBlocks, the replaced keys and the returning signers rotate alone.
 func (r *Registry) electSet() *Set {
-	set, keysOnly := r.proposeSet(), r.getRules().proposeKeyReplacements(r)
+	set, keysOnly := r.proposeSet(), r.proposeKeyReplacements()
 	switch {
 	case set == nil && keysOnly == nil:
 		r.dueHeight = 0
 	case r.dueHeight == 0:
 		r.dueHeight = r.height
-	case set != nil && r.isConfirmed(set) && r.getRules().keepsLiveMargin(r, set.Elected(), r.dueHeight+1):
+	case set != nil && r.isConfirmed(set) && r.keepsLiveMargin(set.Elected(), r.dueHeight+1):
 		r.recordElection(set.Elected())
 		return set.markElected(r.active.Version+1, r.height)
 	case keysOnly != nil && (set == nil || r.height-r.dueHeight >= confirmationBlocks) && r.isConfirmed(keysOnly):
@@ -52,7 +56,10 @@ func (r *Registry) isConfirmed(set *Set) bool {
 }
 
 // proposeKeyReplacements returns the active set with its new keys and, if possible, the suspended signers that can return, or nil.
-func (currentRules) proposeKeyReplacements(r *Registry) *Set {
+func (r *Registry) proposeKeyReplacements() *Set {
+	if !r.Rules().TracksReplacedKeys {
+		return nil
+	}
 	if len(r.active.Suspended) == 0 && !slices.ContainsFunc(r.operators, func(operator *Operator) bool { return len(operator.replacedKeys) > 0 }) {
 		return nil
 	}
@@ -76,7 +83,10 @@ func (currentRules) proposeKeyReplacements(r *Registry) *Set {
 // keepsLiveMargin requires that the keys with a heartbeat from block firstHeight on are a threshold of elected, plus the
 // margin. An expulsion without a requested leave needs no margin, and an election that does not reduce their distance
 // to the threshold is exempt. Lagging and suspended keys count, because their heartbeats show that they exist.
-func (currentRules) keepsLiveMargin(r *Registry, elected *Set, firstHeight uint64) bool {
+func (r *Registry) keepsLiveMargin(elected *Set, firstHeight uint64) bool {
+	if !r.Rules().RequiresLiveMargin {
+		return true
+	}
 	sumLiveWeight := func(set *Set) (weight uint64) {
 		for _, operator := range r.operators {
 			if record := operator.GetSeatRecord(set); r.GetKeyHealth(record) != Silent && record.HeartbeatHeight >= firstHeight {
@@ -110,7 +120,7 @@ func (r *Registry) proposeSet() *Set {
 		return r.proposeSetOfNominees(selectLargestBonds(slices.Concat(nominees, admitted), protocol.SignersMax), leavers)
 	}
 	openCount := r.countOpenAdmissions()
-	if set := proposeSetWith(selectLargestBonds(candidates, openCount)); set != nil || !r.getRules().canPostponeCandidates() ||
+	if set := proposeSetWith(selectLargestBonds(candidates, openCount)); set != nil || !r.Rules().PostponesCandidates ||
 		min(openCount, len(candidates)) == 0 {
 		return set
 	}
@@ -145,8 +155,8 @@ func (r *Registry) proposeSetOfNominees(nominees, leavers []Member) *Set {
 			return nil
 		}
 		elected := newCappedSet(members, r.parameters[protocol.ThresholdBasisPoints], r.getWeightMax())
-		set := elected.suspendMembers(r.listContinuedSuspensions(elected), r.getRules().retainsSuspendedKeys())
-		if r.isOnTime(set, 0) && r.getRules().keepsLiveMargin(r, elected, 0) {
+		set := elected.suspendMembers(r.listContinuedSuspensions(elected), r.Rules().RetainsSuspendedKeys)
+		if r.isOnTime(set, 0) && r.keepsLiveMargin(elected, 0) {
 			return set
 		}
 	}
@@ -174,7 +184,7 @@ func (r *Registry) nominateMembers() (nominees, leavers, candidates []Member) {
 			if r.GetStanding(operator) == StandingEligible {
 				candidates = append(candidates, member)
 			}
-		case operator.IsLeaving() || member.Bond < r.getRules().getSeatedBondMin(r):
+		case operator.IsLeaving() || member.Bond < r.getSeatedBondMin():
 			member.Bond = seated.Bond
 			leavers = append(leavers, member)
 		default:
@@ -198,7 +208,12 @@ func selectLargestBonds(members []Member, countMax int) []Member {
 
 // getSeatedBondMin makes a leaver only of an expelled signer, whose counted bond is 0. If bond_min unseated signers,
 // a coalition could keep its own small members seated for longer than the others', and so raise its share.
-func (currentRules) getSeatedBondMin(*Registry) uint64 { return 1 }
+func (r *Registry) getSeatedBondMin() uint64 {
+	if !r.Rules().UnseatsOnlyByExpulsion {
+		return r.parameters[protocol.BondMin]
+	}
+	return 1
+}
 
 // departure is why, and since which block, a signer should leave.
 type departure struct {
@@ -214,8 +229,8 @@ const (
 )
 
 // getDeparture ignores an expelled signer's own requests, with which it could move behind the other leavers.
-func (currentRules) getDeparture(leaver *Operator) departure {
-	if leaver.ApprovedBond == 0 {
+func (r *Registry) getDeparture(leaver *Operator) departure {
+	if leaver.ApprovedBond == 0 && r.Rules().UnseatsOnlyByExpulsion {
 		return departure{departureExpelled, leaver.ExpulsionHeight}
 	}
 	return departure{departureRequested, leaver.LeaveHeight}
@@ -226,7 +241,7 @@ func (currentRules) getDeparture(leaver *Operator) departure {
 func (r *Registry) compareLeavers(a, b Member) int {
 	first, _ := r.FindOperator(a.Owner)
 	second, _ := r.FindOperator(b.Owner)
-	firstDeparture, secondDeparture := r.getRules().getDeparture(first), r.getRules().getDeparture(second)
+	firstDeparture, secondDeparture := r.getDeparture(first), r.getDeparture(second)
 	return cmp.Or(cmp.Compare(firstDeparture.cause, secondDeparture.cause),
 		cmp.Compare(r.CountAbsentBlocks(first), r.CountAbsentBlocks(second)),
 		cmp.Compare(secondDeparture.height, firstDeparture.height))

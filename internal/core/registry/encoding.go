@@ -15,7 +15,7 @@ func (r *Registry) ComputeHash() ledger.Hash {
 	for _, operator := range r.operators {
 		buffer = append(buffer, operator.digest[:]...)
 	}
-	return r.getRules().computeHash(r, buffer)
+	return r.computeHash(buffer)
 }
 
 // freezeOperators computes the digest of each modified operator, which makes it immutable.
@@ -34,7 +34,7 @@ func (r *Registry) AppendTo(buffer []byte) []byte {
 	for _, operator := range r.operators {
 		buffer = r.appendOperator(buffer, operator)
 	}
-	return r.getRules().appendExtension(buffer, r)
+	return r.appendExtension(buffer)
 }
 
 func (r *Registry) appendHeader(buffer []byte) []byte {
@@ -67,7 +67,7 @@ func ReadRegistry(reader *codec.Reader, genesis *protocol.Genesis) *Registry {
 	}
 	r.freezeOperators()
 	r.indexSigningAddresses()
-	r.getRules().readExtension(reader, r)
+	r.readExtension(reader)
 	return r
 }
 
@@ -97,7 +97,7 @@ func (r *Registry) appendOperator(buffer []byte, o *Operator) []byte {
 		buffer = append(buffer, approval.Voter[:]...)
 	}
 	buffer = appendVotes(codec.AppendUints(buffer, o.Feed), ListVotes(o.Votes))
-	return r.getRules().appendOperatorExtension(buffer, o)
+	return r.appendOperatorExtension(buffer, o)
 }
 
 // appendAdmission appends 0 for an unapproved operator, which has no rate limit, and otherwise
@@ -126,7 +126,7 @@ func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	}
 	o.Feed = reader.ReadUints("feed", protocol.MarketsMax)
 	o.Votes = newOpenVotes(readVotes(reader))
-	r.getRules().readOperatorExtension(reader, o)
+	r.readOperatorExtension(reader, o)
 	return o
 }
 

@@ -6,24 +6,33 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func (currentRules) computeHash(r *Registry, common []byte) ledger.Hash {
+// An extension is the part of an encoding that depends on the rules. It follows the common part.
+
+// computeHash returns a hash of common and of everything that appendExtension encodes.
+func (r *Registry) computeHash(common []byte) ledger.Hash {
+	if !r.Rules().HasExtendedEncoding {
+		return r.computeHashV1(common)
+	}
 	appendDigest := func(set *Set, buffer []byte) []byte { return append(buffer, set.digest[:]...) }
 	return ledger.ComputeDigest("kaldera/registry/2", r.chainID, r.appendExtensionWith(common, appendDigest))
 }
 
-func (currentRules) appendExtension(buffer []byte, r *Registry) []byte {
+func (r *Registry) appendExtension(buffer []byte) []byte {
+	if !r.Rules().HasExtendedEncoding {
+		return r.appendExtensionV1(buffer)
+	}
 	return r.appendExtensionWith(buffer, (*Set).appendTo)
 }
 
 func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byte) []byte) []byte {
-	buffer = appendFields(codec.AppendUint(buffer, r.dueHeight), r.getRules().listSettlementCounters(r))
+	buffer = appendFields(codec.AppendUint(buffer, r.dueHeight), r.listSettlementCounters())
 	buffer = codec.AppendUints(codec.AppendBool(buffer, r.isPriceStale), r.admissionHeights)
 	for _, market := range r.markets[:len(r.catalog.Markets)] {
 		buffer = market.AppendTo(buffer)
 	}
 	buffer = codec.AppendCount(appendMarketVotes(buffer, r.scheduledMarkets), len(r.pending))
 	for _, set := range r.Sets() {
-		if r.getRules().retainsSuspendedKeys() {
+		if r.Rules().RetainsSuspendedKeys {
 			buffer = codec.AppendBool(buffer, set.hasSuspendedKeys)
 		}
 		buffer = appendSet(set, appendAddresses(codec.AppendUint(buffer, set.WeightMax), set.Suspended))
@@ -31,9 +40,13 @@ func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byt
 	return buffer
 }
 
-func (currentRules) readExtension(reader *codec.Reader, r *Registry) {
+func (r *Registry) readExtension(reader *codec.Reader) {
+	if !r.Rules().HasExtendedEncoding {
+		r.readExtensionV1(reader)
+		return
+	}
 	r.dueHeight = reader.ReadUint()
-	readFields(reader, r.getRules().listSettlementCounters(r))
+	readFields(reader, r.listSettlementCounters())
 	r.isPriceStale = reader.ReadBool()
 	r.admissionHeights = reader.ReadUints("admission heights", protocol.SignersMax)
 	for market := range r.catalog.Markets {
@@ -43,7 +56,7 @@ func (currentRules) readExtension(reader *codec.Reader, r *Registry) {
 	r.scheduledMarkets = readMarketVotes(reader)
 	sets := make([]*Set, 1+reader.ReadCount("outstanding rotations", outstandingRotationsMax))
 	for index := range sets {
-		hasSuspendedKeys := r.getRules().retainsSuspendedKeys() && reader.ReadBool()
+		hasSuspendedKeys := r.Rules().RetainsSuspendedKeys && reader.ReadBool()
 		weightMax := reader.ReadUint()
 		suspended := readAddresses(reader, "suspended signers")
 		sets[index] = readSet(reader, weightMax, suspended, hasSuspendedKeys)
@@ -57,16 +70,43 @@ func (currentRules) readExtension(reader *codec.Reader, r *Registry) {
 	r.active, r.pending = sets[0], sets[1:]
 }
 
-func (currentRules) appendOperatorExtension(buffer []byte, o *Operator) []byte {
-	buffer = codec.AppendCount(o.appendBallotsAndPosts(buffer), len(o.replacedKeys))
+func (r *Registry) appendOperatorExtension(buffer []byte, o *Operator) []byte {
+	if !r.Rules().HasExtendedEncoding {
+		return buffer
+	}
+	buffer = o.appendBallotsAndPosts(buffer)
+	if r.Rules().TracksReplacedKeys {
+		buffer = o.appendReplacedKeys(buffer)
+	}
+	if r.Rules().HasCrossRates {
+		buffer = protocol.AppendCrossRates(buffer, o.CrossRates)
+	}
+	return buffer
+}
+
+func (r *Registry) readOperatorExtension(reader *codec.Reader, o *Operator) {
+	if !r.Rules().HasExtendedEncoding {
+		o.setApprovedBondsV1()
+		return
+	}
+	o.readBallotsAndPosts(reader)
+	if r.Rules().TracksReplacedKeys {
+		o.readReplacedKeys(reader)
+	}
+	if r.Rules().HasCrossRates {
+		o.CrossRates = protocol.ReadCrossRates(reader)
+	}
+}
+
+func (o *Operator) appendReplacedKeys(buffer []byte) []byte {
+	buffer = codec.AppendCount(buffer, len(o.replacedKeys))
 	for _, replaced := range o.replacedKeys {
 		buffer = appendFields(append(append(buffer, replaced.key[:]...), byte(replaced.ReportedHealth)), replaced.listIntegerFields())
 	}
-	return protocol.AppendCrossRates(buffer, o.CrossRates)
+	return buffer
 }
 
-func (currentRules) readOperatorExtension(reader *codec.Reader, o *Operator) {
-	o.readBallotsAndPosts(reader)
+func (o *Operator) readReplacedKeys(reader *codec.Reader) {
 	for range reader.ReadCount("replaced keys", replacedKeysMax) {
 		var replaced replacedKey
 		reader.ReadFixed(replaced.key[:])
@@ -74,7 +114,6 @@ func (currentRules) readOperatorExtension(reader *codec.Reader, o *Operator) {
 		readFields(reader, replaced.listIntegerFields())
 		o.replacedKeys = append(o.replacedKeys, replaced)
 	}
-	o.CrossRates = protocol.ReadCrossRates(reader)
 }
 
 func (k *replacedKey) listIntegerFields() []*uint64 {

@@ -57,7 +57,7 @@ func TestActivationDiscardsTheEvidenceOfVersion1(t *testing.T) {
 		return []uint64{r.dueHeight, r.missedBlocks, r.shortfallBlocks, r.operators[0].CooldownEndHeight}
 	}
 	require.Equal(t, false, slices.Contains(listEvidence(n.Registry), 0))
-	require.Equal(t, make([]uint64, 4), listEvidence(require.Value(n.BeginBlock(computeTestHash(n.height)))))
+	require.Equal(t, make([]uint64, 4), listEvidence(require.Value(n.BeginBlock(computeTestHash(n.height), 2))))
 }
 
 func TestVersion1CountsWholeBondsAndIgnoresWeightMax(t *testing.T) {

@@ -12,14 +12,14 @@ const (
 	rotationUnconfirmed
 )
 
-func (rulesV1) computeHash(r *Registry, common []byte) ledger.Hash {
+func (r *Registry) computeHashV1(common []byte) ledger.Hash {
 	if r.AwaitsConfirmation() {
 		common = codec.AppendUint(common, r.dueHeight)
 	}
 	return ledger.ComputeDigest("kaldera/registry", r.chainID, r.active.digest[:], r.Sealing().digest[:], common)
 }
 
-func (rulesV1) appendExtension(buffer []byte, r *Registry) []byte {
+func (r *Registry) appendExtensionV1(buffer []byte) []byte {
 	buffer = r.active.appendTo(buffer)
 	switch {
 	case len(r.pending) > 0:
@@ -31,7 +31,7 @@ func (rulesV1) appendExtension(buffer []byte, r *Registry) []byte {
 	}
 }
 
-func (rulesV1) readExtension(reader *codec.Reader, r *Registry) {
+func (r *Registry) readExtensionV1(reader *codec.Reader) {
 	r.active = readSet(reader, 0, nil, false)
 	stage := reader.ReadUint8()
 	switch stage {
@@ -52,13 +52,11 @@ func (rulesV1) readExtension(reader *codec.Reader, r *Registry) {
 	}
 }
 
-func (rulesV1) appendOperatorExtension(buffer []byte, _ *Operator) []byte { return buffer }
-
-func (rulesV1) readOperatorExtension(_ *codec.Reader, operator *Operator) {
-	if operator.IsApproved {
-		operator.ApprovedBond = approvedBondV1
+func (o *Operator) setApprovedBondsV1() {
+	if o.IsApproved {
+		o.ApprovedBond = approvedBondV1
 	}
-	for index := range operator.Approvals {
-		operator.Approvals[index].Bond = approvedBondV1
+	for index := range o.Approvals {
+		o.Approvals[index].Bond = approvedBondV1
 	}
 }

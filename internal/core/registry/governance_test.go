@@ -142,7 +142,7 @@ func TestRulesVersionWithoutTheMarginOfSupportLapses(t *testing.T) {
 		}
 		n.advanceBlocks(3)
 		n.closeBlock()
-		next, err := n.BeginBlock(computeTestHash(4))
+		next, err := n.BeginBlock(computeTestHash(4), 2)
 		require.Equal(t, isActivated, errors.Is(err, ErrUpgradeRequired))
 		if !isActivated {
 			require.Equal(t, 0, len(next.ScheduledChanges()))

@@ -41,7 +41,7 @@ func (r *Registry) applySetSigningKey(operator *Operator, operation protocol.Set
 	}
 	operator = r.modifyOperator(operator)
 	// The old key's heartbeats do not show that any node holds the new one.
-	r.getRules().switchHeartbeatRecord(r, operator, operation.Key)
+	r.switchHeartbeatRecord(operator, operation.Key)
 	operator.setSigningKey(operation.Key)
 	r.indexSigningAddresses()
 	r.countRotationRequest(operator)

@@ -46,7 +46,11 @@ func (r *Registry) transferKeyProof(displaced, successor ledger.Address) {
 // ballot copies a list, so their number bounds the work of a block.
 const ballotsPerBlockMax = 512
 
-func (currentRules) reserveBallot(r *Registry, owner ledger.Address) bool {
+// reserveBallot reports whether owner may send one more approval, expulsion or vote in this block.
+func (r *Registry) reserveBallot(owner ledger.Address) bool {
+	if !r.Rules().HasThresholdBallots {
+		return true
+	}
 	if r.ballotCounts == nil {
 		r.ballotCounts = make(map[ledger.Address]int)
 	}

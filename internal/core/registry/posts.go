@@ -131,9 +131,7 @@ func (o *Operator) hasPostedBy(height uint64) bool {
 }
 
 // RecordsPosts reports whether the rules in force make HasPosted meaningful.
-func (r *Registry) RecordsPosts() bool { return r.getRules().recordsPosts() }
-
-func (currentRules) recordsPosts() bool { return true }
+func (r *Registry) RecordsPosts() bool { return r.Rules().SuspendsSigners }
 
 // HasPosted reports whether the oldest batch has missed a block, and owner has posted a valid
 // signature of it. The active set signs that batch.
@@ -162,7 +160,5 @@ func (r *Registry) CountMissedBlocks() uint64 { return r.missedBlocks }
 
 // IsFrozenSince reports whether an unpaid batch that block sealHeight sealed stops matching.
 func (r *Registry) IsFrozenSince(sealHeight uint64) bool {
-	return r.getRules().canFreeze() && r.height-sealHeight >= r.parameters[protocol.FreezeBlocks]
+	return r.Rules().FreezesCustody && r.height-sealHeight >= r.parameters[protocol.FreezeBlocks]
 }
-
-func (currentRules) canFreeze() bool { return true }

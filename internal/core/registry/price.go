@@ -22,7 +22,11 @@ func (r *Registry) applyPriceFeed(operator *Operator, feed protocol.PriceFeed) p
 // have a quorum: two thirds of the elected weight, or the weight that signs payouts if that is less.
 // Less than half of a quorum cannot move the median outside the range that the others report.
 // A rise raises the limit, so it goes only as far as the price that a whole quorum reaches.
-func (currentRules) updatePrices(r *Registry) {
+func (r *Registry) updatePrices() {
+	if !r.Rules().WeighsPriceFeeds {
+		r.updatePricesV1()
+		return
+	}
 	feeds := r.collectFreshFeeds()
 	quorum := r.computePriceQuorum()
 	prices := make([]weightedValue, 0, protocol.SignersMax)

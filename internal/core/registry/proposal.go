@@ -73,17 +73,21 @@ func (r *Registry) buildProposal(operation protocol.Operation, open, voided []Ba
 		}
 	}
 	if proposal.Weight > 0 {
-		proposal.DeadlineHeight = r.getRules().computeDeadline(r, operation, oldestHeight)
+		proposal.DeadlineHeight = r.computeDeadline(operation, oldestHeight)
 	}
 	for _, ballot := range voided {
-		if r.Elected().HasMember(ballot.Voter) && !r.getRules().isExpired(r, ballot.Height) {
+		if r.Elected().HasMember(ballot.Voter) && !r.isExpired(ballot.Height) {
 			proposal.VoidedVoters, proposal.VoidedHeight = append(proposal.VoidedVoters, ballot.Voter), max(proposal.VoidedHeight, ballot.Height)
 		}
 	}
 	return proposal
 }
 
-func (currentRules) computeDeadline(r *Registry, ballot protocol.Operation, castHeight uint64) uint64 {
+// computeDeadline returns the last block in which a ballot of block castHeight can pass, or 0 if there is none.
+func (r *Registry) computeDeadline(ballot protocol.Operation, castHeight uint64) uint64 {
+	if !r.Rules().HasThresholdBallots {
+		return r.computeDeadlineV1(ballot)
+	}
 	lastHeight := castHeight + protocol.BallotLifetimeBlocks - 1
 	switch vote := ballot.(type) {
 	case protocol.Vote:

@@ -96,7 +96,11 @@ func NewRegistry(genesis *protocol.Genesis) *Registry {
 		// A genesis entry counts as a heartbeat, so that the set can rotate in the first blocks.
 		operator.ReportedHealth, operator.HeartbeatHeight, operator.HealthSinceHeight = Healthy, r.height, r.height
 	}
-	r.getRules().initialize(r)
+	if r.Rules().HasThresholdBallots {
+		r.resetDecisions()
+	} else {
+		r.approveGenesisBondsV1()
+	}
 	r.freezeOperators()
 	r.indexSigningAddresses()
 	return r
@@ -116,28 +120,26 @@ func newEmptyRegistry(genesis *protocol.Genesis) *Registry {
 }
 
 // BeginBlock returns the registry of the next block, with the parameters that take effect in it.
-// parentStateHash is the state hash at r's height.
-func (r *Registry) BeginBlock(parentStateHash ledger.Hash) (*Registry, error) {
+// parentStateHash is the state hash at r's height, and headerVersion the version of the next block's header.
+func (r *Registry) BeginBlock(parentStateHash ledger.Hash, headerVersion uint8) (*Registry, error) {
 	next := *r
 	next.height++
 	next.recentHashes[r.height%recentHashCount] = parentStateHash
 	next.operators = slices.Clone(r.operators)
 	next.blockScope = blockScope{}
-	next.activateParameterChanges()
+	next.activateParameterChanges(headerVersion)
 	if version := next.parameters[protocol.RulesVersion]; version > protocol.SupportedRulesVersion {
 		return nil, fmt.Errorf("%w: block %d uses rules version %d, and this software implements up to %d",
 			ErrUpgradeRequired, next.height, version, protocol.SupportedRulesVersion)
 	}
-	if next.getRules() != r.getRules() {
-		r.getRules().migrateState(r, &next)
-	}
+	next.migrateState(r)
 	next.activateMarketChanges()
 	return &next, nil
 }
 
 // Apply executes an operator operation. Unless it returns ReasonNone, nothing has changed.
 func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, balances Balances) protocol.Reason {
-	reason := r.getRules().validateOperation(r, sender, operation)
+	reason := r.validateOperation(sender, operation)
 	if reason != protocol.ReasonNone {
 		return reason
 	}
@@ -182,6 +184,20 @@ func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, ba
 	return protocol.ReasonNotOperator
 }
 
+// validateOperation returns a reason if the rules do not define operation.
+func (r *Registry) validateOperation(sender ledger.Address, operation protocol.Operation) protocol.Reason {
+	if !r.Rules().DefinesOperation(operation) {
+		return protocol.ReasonMalformedOperation
+	}
+	if !r.Rules().HasThresholdBallots {
+		return r.validateOperationV1(sender, operation)
+	}
+	if _, lacksAmount := operation.(protocol.Approve); lacksAmount {
+		return protocol.ReasonInvalidAmount
+	}
+	return protocol.ReasonNone
+}
+
 func (r *Registry) applyOwnerOperation(operator *Operator, operation protocol.Operation, balances Balances) protocol.Reason {
 	switch operation := operation.(type) {
 	case protocol.Unbond:
@@ -200,7 +216,7 @@ func (r *Registry) applyBallot(voter *Operator, operation protocol.Operation) pr
 	if !r.Elected().HasMember(voter.Owner) {
 		return protocol.ReasonNotSigner
 	}
-	isReserved := r.getRules().reserveBallot(r, voter.Owner)
+	isReserved := r.reserveBallot(voter.Owner)
 	if !isReserved {
 		return protocol.ReasonRateLimited
 	}
@@ -213,8 +229,10 @@ func (r *Registry) applyBallot(voter *Operator, operation protocol.Operation) pr
 		return parameterVotes.applyVote(r, voter, operation)
 	case protocol.MarketVote:
 		return marketVotes.applyVote(r, voter, operation)
+	case protocol.Approve:
+		return r.applyApproveV1(voter, operation)
 	default:
-		return r.getRules().applyOtherBallot(r, voter, operation)
+		return protocol.ReasonMalformedOperation
 	}
 }
 
@@ -231,16 +249,16 @@ func (r *Registry) CompleteRotation() {
 // signer set. If it returns true, the caller must seal the rotation to Sealing.
 func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) (rotationDue bool) {
 	r.accrueFees(fees)
-	r.getRules().tallyApprovals(r)
+	r.tallyApprovals()
 	r.tallyVotes()
 	r.releaseBonds(balances)
-	r.getRules().updatePrices(r)
+	r.updatePrices()
 	r.verifyPosts()
-	r.getRules().updateSettlementCounters(r)
+	r.updateSettlementCounters()
 	if liveWeight, _ := r.SumWeights(r.active); liveWeight < r.active.Authority.Threshold {
 		r.outageHeight = r.height
 	}
-	next := r.getRules().selectNextSet(r)
+	next := r.selectNextSet()
 	if next != nil {
 		r.pending = append(slices.Clip(r.pending), next)
 	}
@@ -253,7 +271,8 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 // NewSealRequest names the authorities of the batches that a block seals. rotationDue is the result
 // of that block's EndBlock.
 func (r *Registry) NewSealRequest(rotationDue bool) payout.SealRequest {
-	request, signers := r.getRules().newSealRequest(r), r.Sealing()
+	request := payout.SealRequest{Rules: r.Rules(), BusyBlocks: int(r.busyBlocks), DenseBlocks: int(r.denseBlocks)}
+	signers := r.Sealing()
 	if rotationDue {
 		request.NextAuthority = &signers.Authority
 		signers, _ = r.FindSet(signers.Version - 1)

@@ -81,7 +81,7 @@ func TestUnknownRulesVersionStopsAtItsHeight(t *testing.T) {
 		}
 		n.advanceBlocks(3)
 		n.closeBlock()
-		if _, err := n.BeginBlock(computeTestHash(4)); !errors.Is(err, ErrUpgradeRequired) {
+		if _, err := n.BeginBlock(computeTestHash(4), 2); !errors.Is(err, ErrUpgradeRequired) {
 			t.Errorf("BeginBlock(5) returned %v", err)
 		}
 	})

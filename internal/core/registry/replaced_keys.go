@@ -64,7 +64,11 @@ func (r *Registry) FindSeatedKey(operator *Operator) ledger.PublicKey {
 }
 
 // switchHeartbeatRecord keeps the record of operator's current key, and restores that of key if the owner returns to it.
-func (currentRules) switchHeartbeatRecord(r *Registry, operator *Operator, key ledger.PublicKey) {
+func (r *Registry) switchHeartbeatRecord(operator *Operator, key ledger.PublicKey) {
+	if !r.Rules().TracksReplacedKeys {
+		operator.ReportedHealth, operator.HeartbeatHeight, operator.LagBlocks = Silent, r.height, 0
+		return
+	}
 	previous, next := replacedKey{operator.SigningKey, operator.HeartbeatRecord}, HeartbeatRecord{HeartbeatHeight: r.height}
 	if operator.HasReplacedKey(key) {
 		next = *operator.GetKeyRecord(key)
@@ -131,4 +135,17 @@ func (r *Registry) selectSeatKey(operator *Operator, seatedKey ledger.PublicKey)
 		return operator.SigningKey
 	}
 	return seatedKey
+}
+
+// startReplacedKeyRecords starts a record for each replaced key that has a seat. It modifies every operator, because
+// the encoding behind the digests changes.
+func (r *Registry) startReplacedKeyRecords() {
+	for _, operator := range r.operators {
+		operator = r.modifyOperator(operator)
+		for _, key := range r.listSeatedKeys(operator.Owner) {
+			if key != operator.SigningKey {
+				operator.replacedKeys = append(operator.replacedKeys, replacedKey{key, HeartbeatRecord{HeartbeatHeight: r.height}})
+			}
+		}
+	}
 }

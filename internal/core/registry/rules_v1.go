@@ -1,30 +1,20 @@
 package registry
 
 import (
-	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// rulesV1 replays the blocks of rules version 1. Its behaviour and encoding must never change.
-type rulesV1 struct{ rulesV2 }
-
 // approvedBondV1 is the amount of a version 1 approval, which covers any bond.
 const approvedBondV1 = protocol.AmountMax
 
-func (rulesV1) initialize(r *Registry) {
+func (r *Registry) approveGenesisBondsV1() {
 	for _, operator := range r.operators {
 		r.modifyOperator(operator).ApprovedBond = approvedBondV1
 	}
 }
 
-func (v rulesV1) migrateState(previous, next *Registry) {
-	v.rulesV3.migrateState(previous, next)
-	next.getRules().initialize(next)
-	next.isPriceStale = v.lacksPriceQuorum(previous)
-}
-
-func (rulesV1) validateOperation(r *Registry, sender ledger.Address, operation protocol.Operation) protocol.Reason {
+func (r *Registry) validateOperationV1(sender ledger.Address, operation protocol.Operation) protocol.Reason {
 	switch operation := operation.(type) {
 	case protocol.Bond, protocol.Unbond, protocol.SetSigningKey, protocol.Approve, protocol.Vote,
 		protocol.ClaimFees, protocol.SetEndpoint, protocol.PriceFeed:
@@ -47,36 +37,19 @@ func (r *Registry) observeSupportV1(sender ledger.Address, version uint64) {
 	}
 }
 
-func (rulesV1) newSealRequest(*Registry) payout.SealRequest {
-	return payout.SealRequest{UsesEverySlot: true}
-}
-
-func (rulesV1) canPass(r *Registry, vote protocol.Vote) bool {
+func (r *Registry) canVotePassV1(vote protocol.Vote) bool {
 	return vote.Parameter < r.parameters.CountDefined() && vote.Parameter.ValidateValue(vote.Value) == nil &&
 		vote.ActivationHeight > r.height
 }
 
-func (rulesV1) canActivateVersion(*Registry, uint64) bool { return true }
-
-// isExpired ignores the height of a ballot, which version 1 does not encode.
-func (rulesV1) isExpired(*Registry, uint64) bool { return false }
-
-func (rulesV1) computeDeadline(_ *Registry, ballot protocol.Operation, _ uint64) uint64 {
+func (r *Registry) computeDeadlineV1(ballot protocol.Operation) uint64 {
 	if vote, isVote := ballot.(protocol.Vote); isVote {
 		return vote.ActivationHeight - 1
 	}
 	return 0
 }
 
-func (rulesV1) canFreeze() bool { return false }
-
-func (rulesV1) recordsPosts() bool { return false }
-
-func (rulesV1) applyOtherBallot(r *Registry, approver *Operator, ballot protocol.Operation) protocol.Reason {
-	operation, isApproval := ballot.(protocol.Approve)
-	if !isApproval {
-		return protocol.ReasonMalformedOperation
-	}
+func (r *Registry) applyApproveV1(approver *Operator, operation protocol.Approve) protocol.Reason {
 	if !operation.Revoke {
 		return r.applyApproveBond(approver, protocol.ApproveBond{Owner: operation.Candidate, Bond: approvedBondV1})
 	}
@@ -87,7 +60,7 @@ func (rulesV1) applyOtherBallot(r *Registry, approver *Operator, ballot protocol
 	return r.applyApproveBond(approver, protocol.ApproveBond{Owner: operation.Candidate})
 }
 
-func (rulesV1) tallyApprovals(r *Registry) {
+func (r *Registry) tallyApprovalsV1() {
 	for _, candidate := range r.operators {
 		if r.SumBallotWeight(candidate.Approvals, approvedBondV1) > r.active.TotalWeight/2 {
 			r.approveBond(candidate, approvedBondV1)
@@ -95,9 +68,9 @@ func (rulesV1) tallyApprovals(r *Registry) {
 	}
 }
 
-// updatePrices sets each price to the median of the signers' fresh feeds, if more than two thirds of
+// updatePricesV1 sets each price to the median of the signers' fresh feeds, if more than two thirds of
 // the signers have one.
-func (rulesV1) updatePrices(r *Registry) {
+func (r *Registry) updatePricesV1() {
 	feeds := r.collectFreshFeeds()
 	for market := range r.catalog.Markets {
 		if prices, hasQuorum := r.collectPricesV1(feeds, market); hasQuorum {
@@ -106,8 +79,8 @@ func (rulesV1) updatePrices(r *Registry) {
 	}
 }
 
-// lacksPriceQuorum counts the feeds again, because a version 1 state does not record a stale price.
-func (rulesV1) lacksPriceQuorum(r *Registry) bool {
+// lacksPriceQuorumV1 counts the feeds again, because a version 1 state does not record a stale price.
+func (r *Registry) lacksPriceQuorumV1() bool {
 	feeds := r.collectFreshFeeds()
 	for index, market := range r.catalog.Markets {
 		if _, hasQuorum := r.collectPricesV1(feeds, index); !hasQuorum && market.Token == r.catalog.BondAsset {
@@ -127,11 +100,9 @@ func (r *Registry) collectPricesV1(feeds []weightedFeed, market int) (prices []u
 	return prices, 3*len(prices) > 2*len(r.active.Members)
 }
 
-func (rulesV1) selectNextSet(r *Registry) *Set {
+func (r *Registry) selectNextSetV1() *Set {
 	if len(r.pending) > 0 {
 		return nil
 	}
 	return r.electSetV1()
 }
-
-func (rulesV1) reserveBallot(*Registry, ledger.Address) bool { return true }

@@ -63,7 +63,7 @@ func (r *Registry) suspendLateSigners() *Set {
 	if !isDue {
 		suspended, isDue = r.planSuspension(r.classifyByHeartbeat, coversMargin)
 	}
-	current, retainsKeys := r.Sealing(), r.getRules().retainsSuspendedKeys()
+	current, retainsKeys := r.Sealing(), r.Rules().RetainsSuspendedKeys
 	if !isDue {
 		// The keys that an earlier rules version suspended return to the authority.
 		suspended, isDue = current.Suspended, retainsKeys && len(current.Suspended) > 0 && !current.hasSuspendedKeys
@@ -96,26 +96,34 @@ func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bo
 // updateSettlementCounters continues a shortfall across batches, because signers that are only a little slow
 // complete the first batch before it misses a second block. It also continues across a block that had no room for
 // the next batch, or a queue of full batches would hide slow signers.
-func (currentRules) updateSettlementCounters(r *Registry) {
+func (r *Registry) updateSettlementCounters() {
 	if r.hasShortfall() {
 		r.shortfallBlocks++
-	} else if lacksRoom := len(r.outstanding) > 0 && r.missedBlocks == 0; !lacksRoom {
+	} else if lacksRoom := len(r.outstanding) > 0 && r.missedBlocks == 0; !lacksRoom || !r.Rules().ReservesDepositSlots {
 		r.shortfallBlocks = 0
 	}
-	if r.paidCount >= payout.BusyBlockPayoutsMin {
+	if r.paidCount >= payout.BusyBlockPayoutsMin && r.Rules().ReservesDepositSlots {
 		r.busyBlocks = min(r.busyBlocks+1, payout.BusyBlocksMax)
 	} else {
 		r.busyBlocks = 0
 	}
-	if r.paidCount > payout.BusyBlockPayoutsMin {
+	if r.paidCount > payout.BusyBlockPayoutsMin && r.Rules().CountsPayoutBacklog {
 		r.denseBlocks = min(r.denseBlocks+1, payout.BusyBlocksMax)
 	} else {
 		r.denseBlocks = 0
 	}
 }
 
-func (currentRules) listSettlementCounters(r *Registry) []*uint64 {
-	return []*uint64{&r.missedBlocks, &r.shortfallBlocks, &r.busyBlocks, &r.denseBlocks}
+// listSettlementCounters returns the counters that are state.
+func (r *Registry) listSettlementCounters() []*uint64 {
+	counters := []*uint64{&r.missedBlocks, &r.shortfallBlocks}
+	if r.Rules().ReservesDepositSlots {
+		counters = append(counters, &r.busyBlocks)
+	}
+	if r.Rules().CountsPayoutBacklog {
+		counters = append(counters, &r.denseBlocks)
+	}
+	return counters
 }
 
 // hasShortfall reports whether the block missed a batch whose posts are below the threshold.

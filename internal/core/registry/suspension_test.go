@@ -117,7 +117,7 @@ func TestBlockWithoutRoomIsNoMiss(t *testing.T) {
 		n.sealUnpaidBatch(300)
 		n.sealUnpaidBatch(payoutCount)
 		n.closeBlock()
-		next := require.Value(n.BeginBlock(computeTestHash(n.height)))
+		next := require.Value(n.BeginBlock(computeTestHash(n.height), 2))
 		next.RecordSettlement(n.unpaid[:1], n.unpaid[1:])
 		require.Equal(t, expected, next.CountMissedBlocks())
 	}

@@ -21,10 +21,11 @@ func ListVotes[V comparable](open []OpenVote[V]) []V {
 	return votes
 }
 
-func (r *Registry) canVotePass(vote protocol.Vote) bool { return r.getRules().canPass(r, vote) }
-
-// canPass counts the notice from the block in which a vote passes, not from its first ballot.
-func (currentRules) canPass(r *Registry, vote protocol.Vote) bool {
+// canVotePass counts the notice from the block in which a vote passes, not from its first ballot.
+func (r *Registry) canVotePass(vote protocol.Vote) bool {
+	if !r.Rules().HasThresholdBallots {
+		return r.canVotePassV1(vote)
+	}
 	if vote.Parameter.ValidateVotedValue(vote.Value, r.genesisParameters) != nil || r.lowersRulesVersion(vote) {
 		return false
 	}
@@ -44,25 +45,29 @@ func (r *Registry) lowersRulesVersion(vote protocol.Vote) bool {
 }
 
 func (r *Registry) canMarketVotePass(vote protocol.MarketVote) bool {
-	return int(vote.Market) < len(r.catalog.Markets) && r.getRules().isValidMarketVote(vote) && vote.ActivationHeight > r.height
+	return int(vote.Market) < len(r.catalog.Markets) && r.isValidMarketVote(vote) && vote.ActivationHeight > r.height
 }
 
 // subjectsPerMarket counts a market's halt and its sizes. A vote on one never changes the other.
 const subjectsPerMarket = 2
 
-func (currentRules) isValidMarketVote(vote protocol.MarketVote) bool {
+func (r *Registry) isValidMarketVote(vote protocol.MarketVote) bool {
+	if !r.Rules().SplitsMarketVotes {
+		return hasValidSizes(vote.Rules)
+	}
 	return vote.IsHaltVote() || (hasValidSizes(vote.Rules) && !vote.Rules.IsHalted)
 }
 
 // HasHaltVotes reports whether the rules in force make a market's halt a subject of its own.
-func (r *Registry) HasHaltVotes() bool {
-	return r.getRules().isValidMarketVote(protocol.NewHaltVote(0, true, 0))
-}
+func (r *Registry) HasHaltVotes() bool { return r.Rules().SplitsMarketVotes }
 
-func (currentRules) applyMarketVote(market *protocol.MarketRules, vote protocol.MarketVote) {
-	if vote.IsHaltVote() {
+func (r *Registry) applyMarketVote(market *protocol.MarketRules, vote protocol.MarketVote) {
+	switch {
+	case !r.Rules().SplitsMarketVotes:
+		*market = vote.Rules
+	case vote.IsHaltVote():
 		market.IsHalted = vote.Rules.IsHalted
-	} else {
+	default:
 		market.TickSize, market.LotSize, market.OrderValueMin = vote.Rules.TickSize, vote.Rules.LotSize, vote.Rules.OrderValueMin
 	}
 }
@@ -112,7 +117,7 @@ func (r *Registry) tallyVotes() {
 // the votes that have passed or no longer can. The threshold is a majority, so at most one vote on a
 // subject passes in a block.
 func (k voteKind[V]) tallyVotes(r *Registry, scheduled []V) []V {
-	k.dropVotes(r, func(open OpenVote[V]) bool { return r.getRules().isExpired(r, open.Height) || !k.canPass(r, open.Vote) })
+	k.dropVotes(r, func(open OpenVote[V]) bool { return r.isExpired(open.Height) || !k.canPass(r, open.Vote) })
 	weights := make(map[V]uint64)
 	for _, voter := range r.operators {
 		for _, open := range *k.selectVotes(voter) {
@@ -134,12 +139,12 @@ func (k voteKind[V]) dropVotes(r *Registry, isClosed func(OpenVote[V]) bool) {
 	}
 }
 
-// activateParameterChanges applies the changes of this height. A rules version without support
-// lapses, so that it cannot activate later at a height that nobody was told.
-func (r *Registry) activateParameterChanges() {
+// activateParameterChanges applies the changes of this height. A rules version without support, or with
+// too old a header, lapses, so that it cannot activate later at a height that nobody was told.
+func (r *Registry) activateParameterChanges(headerVersion uint8) {
 	for _, change := range r.scheduled {
 		if change.ActivationHeight == r.height &&
-			(change.Parameter != protocol.RulesVersion || r.getRules().canActivateVersion(r, change.Value)) {
+			(change.Parameter != protocol.RulesVersion || (acceptsHeader(change.Value, headerVersion) && r.canActivateVersion(change.Value))) {
 			r.parameters[change.Parameter] = change.Value
 		}
 	}
@@ -149,7 +154,7 @@ func (r *Registry) activateParameterChanges() {
 func (r *Registry) activateMarketChanges() {
 	for _, change := range r.scheduledMarkets {
 		if change.ActivationHeight == r.height {
-			r.getRules().applyMarketVote(&r.markets[change.Market], change)
+			r.applyMarketVote(&r.markets[change.Market], change)
 		}
 	}
 	r.scheduledMarkets = cloneWithout(r.scheduledMarkets, func(change protocol.MarketVote) bool {
@@ -157,9 +162,22 @@ func (r *Registry) activateMarketChanges() {
 	})
 }
 
+// acceptsHeader reports whether rules version can start in a block with headerVersion. An unknown version always can,
+// so that only the parent block decides whether a height needs an upgrade.
+func acceptsHeader(version uint64, headerVersion uint8) bool {
+	return version > protocol.SupportedRulesVersion || headerVersion >= protocol.GetRules(version).HeaderVersionMin
+}
+
 // canActivateVersion requires live supporters with the threshold plus the margin in every set that has yet to sign.
-func (currentRules) canActivateVersion(r *Registry, version uint64) bool {
-	return r.hasLiveSupport(func(announced uint64) bool { return announced >= version })
+func (r *Registry) canActivateVersion(version uint64) bool {
+	switch {
+	case !r.Rules().RequiresAnnouncedSupport:
+		return true
+	case !r.Rules().RequiresLiveMargin:
+		return r.hasMarginInEverySet(func(operator *Operator, _ *Set) bool { return operator.SupportedRulesVersion >= version })
+	default:
+		return r.hasLiveSupport(func(announced uint64) bool { return announced >= version })
+	}
 }
 
 func (r *Registry) hasLiveSupport(isSupport func(announcedVersion uint64) bool) bool {

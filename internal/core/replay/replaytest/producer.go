@@ -19,11 +19,28 @@ type Producer struct {
 	forkCount uint64
 	// transactionCount is used as every sender's sequence number, so that transaction ids differ.
 	transactionCount uint64
+	// IntervalMs is the interval in the next headers. At 0 they have version 1.
+	IntervalMs uint64
+	// ClockOffsetMs is added to the next timestamps, which otherwise advance by 3 s a block.
+	ClockOffsetMs int64
 }
 
-// NewProducer returns a producer whose head is the start block of genesis.
+// NewProducer returns a producer whose head is the start block of genesis. Its headers have the lowest version that
+// the rules of genesis accept.
 func NewProducer(genesis *protocol.Genesis) *Producer {
-	return &Producer{genesis: genesis, hashes: []ledger.Hash{genesis.Start.Hash}}
+	p := &Producer{genesis: genesis, hashes: []ledger.Hash{genesis.Start.Hash}}
+	if genesis.Parameters.GetRules().HeaderVersionMin > 1 {
+		p.UpgradeHeaders()
+	}
+	return p
+}
+
+// UpgradeHeaders gives the next headers version 2.
+func (p *Producer) UpgradeHeaders() { p.IntervalMs = blockIntervalMs }
+
+// NextTimestampMs returns the timestamp of the next block.
+func (p *Producer) NextTimestampMs() uint64 {
+	return uint64(startTimestampMs+p.ClockOffsetMs) + (p.Height()+1)*blockIntervalMs
 }
 
 // Height returns the height of the head.
@@ -34,7 +51,7 @@ func (p *Producer) Produce(transactions ...ledger.IncludedTransaction) []byte {
 	height := p.Height() + 1
 	block := ledger.Block{Transactions: transactions, Header: ledger.Header{
 		Height: height, Parent: p.hashes[len(p.hashes)-1],
-		TimestampMs: startTimestampMs + height*blockIntervalMs, Branch: p.forkCount,
+		TimestampMs: p.NextTimestampMs(), Branch: p.forkCount, IntervalMs: p.IntervalMs,
 	}}
 	encoded := block.Sign(p.genesis.ChainID, ProducerKey())
 	p.hashes = append(p.hashes, block.ComputeHash(p.genesis.ChainID))

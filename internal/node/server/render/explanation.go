@@ -70,6 +70,7 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonWorkLimit:        "The block had no capacity left to match the rest of the order. Send it again.",
 	protocol.ReasonStateFull:        "The exchange is nearly full, and the amount is too small for a new order or account.",
 	protocol.ReasonBookFull:         "The order book was full, and this was one of its smallest orders. The funds are back in the balance.",
+	protocol.ReasonClockAhead:       "The sender's clock is more than five minutes ahead of the ledger's.",
 	protocol.ReasonScheduledCancel:  "The account's dead-man switch was not renewed in time.",
 }
 

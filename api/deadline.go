@@ -1,0 +1,28 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// ExplainDeadline says why a block with the timestamp blockTimeMs rejects deadline, and names both times. It returns ""
+// if the block accepts deadline.
+func ExplainDeadline(deadline protocol.Deadline, blockTimeMs uint64) string {
+	switch deadline.Validate(blockTimeMs) {
+	case protocol.ReasonExpired:
+		return fmt.Sprintf("The deadline is %s, but the ledger's time was already %s. The sender's clock is behind, or the transaction was delayed.",
+			FormatTimeMs(deadline.TimeMs), FormatTimeMs(blockTimeMs))
+	case protocol.ReasonClockAhead:
+		return fmt.Sprintf("The sender's clock showed %s, but the ledger's time was only %s. Correct the sender's clock.",
+			FormatTimeMs(deadline.ComputeStartMs()), FormatTimeMs(blockTimeMs))
+	default:
+		return ""
+	}
+}
+
+// FormatTimeMs formats a Unix time in milliseconds as RFC 3339, in UTC.
+func FormatTimeMs(timeMs uint64) string {
+	return time.UnixMilli(int64(min(timeMs, protocol.DeadlineMsMax))).UTC().Format("2006-01-02T15:04:05.000Z")
+}

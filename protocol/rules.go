@@ -1,0 +1,191 @@
+package protocol
+
+// SupportedRulesVersion is the newest rules version that this software implements.
+const SupportedRulesVersion = 5
+
+// Rules describes one rules version. It is the only thing by which the state machine tells versions apart: code
+// tests a field, never a version number.
+//
+// Each version copies the previous one and sets what it changed, so a new field is off in every released version.
+// The function of a released version must never change.
+type Rules struct {
+	// ParameterCount is the number of parameters that are encoded, hashed and voted on.
+	ParameterCount Parameter
+	// AcceptsBech32m: a genesis and a deposit's memo may hold Bech32m addresses.
+	AcceptsBech32m bool
+
+	// HasControls enables trade keys and the dead-man switch.
+	HasControls bool
+	// HasCheckpoints: batches carry a checkpoint, and account leaves include the held amounts.
+	HasCheckpoints bool
+	// HasExtendedEncoding: the state hash and the snapshot include the fields that version 1 lacks.
+	HasExtendedEncoding bool
+	// CarriesFeeRemainders: the fraction of a fee carries over to the account's next fill.
+	CarriesFeeRemainders bool
+	// HasDisplacement: at the limit, a bid can displace worse ones.
+	HasDisplacement bool
+	// BoundsResources bounds the accounts, the payout queue, an eviction's refunds and the visits of failed orders.
+	BoundsResources bool
+	// BudgetsRemovals: budgets bound a block's fills and closures, and the excess orders become void.
+	BudgetsRemovals bool
+	// HasThresholdBallots: ballots need custody's threshold and expire, approvals name a bond, and votes have notice and bounds.
+	HasThresholdBallots bool
+	// RequiresAnnouncedSupport: a vote for a rules version lapses unless the signers have announced support.
+	RequiresAnnouncedSupport bool
+	// WeighsPriceFeeds: the price is a median by weight, and can be stale.
+	WeighsPriceFeeds bool
+	// SuspendsSigners: signers post signatures, and late ones are suspended instead of removed.
+	SuspendsSigners bool
+	// FreezesCustody: matching stops while a batch has been unpaid for FreezeBlocks.
+	FreezesCustody bool
+	// RotatesBehindRefunds seals every limit refund ahead of a rotation. The next set can have less
+	// collateral, so the set whose bonds cover those coins must pay them.
+	RotatesBehindRefunds bool
+
+	// TrimsBook: a block ends by closing the orders beyond OrdersMax.
+	TrimsBook bool
+	// EvictsByReferencePrice: an eviction ranks bids against the reference price, not against the best bid alone.
+	EvictsByReferencePrice bool
+	// SplitsMarketVotes: a market's halt and its sizes are separate subjects of a vote.
+	SplitsMarketVotes bool
+	// UnseatsOnlyByExpulsion: BondMin unseats no signer, and expelled signers leave before all others.
+	UnseatsOnlyByExpulsion bool
+	// ReservesDepositSlots: after a run of busy blocks, batches leave transfer slots to deposits.
+	ReservesDepositSlots bool
+
+	// ReducesCrossingBids: a displacement reduces the bid that crosses its market's reserved share, instead of closing it.
+	ReducesCrossingBids bool
+	// IndexesRecentBids: a displacement that the budget of failed visits cannot pay for continues with the recent bids.
+	IndexesRecentBids bool
+	// FillsLowerStandingHeld: a fill makes room for the bids of its own block, as a cancel does.
+	FillsLowerStandingHeld bool
+	// CountsRotationRefunds: the refunds that precede an outstanding election count against new bids.
+	CountsRotationRefunds bool
+	// ReplaceKeepsPrice enables CurrentPrice, and ReplaceKeepsSmallRemainder exempts a kept remainder from the minimum.
+	ReplaceKeepsPrice, ReplaceKeepsSmallRemainder bool
+	// CreditOpensAccount: a deposit that the payout queue cannot refund is credited even if that costs the opening fee.
+	CreditOpensAccount bool
+	// FillOrKillIgnoresSharedBudget: other accounts' failed orders do not limit the resting orders that a FOK order may reach.
+	FillOrKillIgnoresSharedBudget bool
+	// EvictsByStandingQuotes: an eviction counts only the quotes that stood throughout the block.
+	EvictsByStandingQuotes bool
+	// CountsPayoutBacklog: a batch for a later block has that block's reserve, and yields to an eviction's backlog.
+	CountsPayoutBacklog bool
+	// HasCrossRates enables SetCrossRates.
+	HasCrossRates bool
+	// RetainsSuspendedKeys: a suspended key stays in the authority with part of its weight.
+	RetainsSuspendedKeys bool
+	// TracksReplacedKeys: each seated key has its own heartbeat record, and replaced keys can rotate without an election.
+	TracksReplacedKeys bool
+	// RequiresLiveMargin: an election and a rules version need live keys with the threshold plus the margin.
+	RequiresLiveMargin bool
+	// PostponesCandidates: an election that is impossible with the candidates takes place without them.
+	PostponesCandidates bool
+	// ExpiresWithheldBonds: a leaver's unused approval lapses.
+	ExpiresWithheldBonds bool
+	// VoidsBallotsPerDecision: each decision of a block on a membership voids ballots, not only the first.
+	VoidsBallotsPerDecision bool
+
+	// HeaderVersionMin: a vote for this version lapses if the header of its activation block has a lower version.
+	HeaderVersionMin uint8
+	// HasDeadlines enables Deadline.
+	HasDeadlines bool
+}
+
+func newRulesV1() Rules {
+	return Rules{ParameterCount: FeedFreshBlocks + 1, AcceptsBech32m: true}
+}
+
+func newRulesV2() Rules {
+	rules := newRulesV1()
+	rules.ParameterCount = WeightMax + 1
+	rules.AcceptsBech32m = false
+	rules.HasControls = true
+	rules.HasCheckpoints = true
+	rules.HasExtendedEncoding = true
+	rules.CarriesFeeRemainders = true
+	rules.HasDisplacement = true
+	rules.BoundsResources = true
+	rules.BudgetsRemovals = true
+	rules.HasThresholdBallots = true
+	rules.RequiresAnnouncedSupport = true
+	rules.WeighsPriceFeeds = true
+	rules.SuspendsSigners = true
+	rules.FreezesCustody = true
+	rules.RotatesBehindRefunds = true
+	return rules
+}
+
+func newRulesV3() Rules {
+	rules := newRulesV2()
+	rules.BudgetsRemovals = false
+	rules.TrimsBook = true
+	rules.EvictsByReferencePrice = true
+	rules.SplitsMarketVotes = true
+	rules.UnseatsOnlyByExpulsion = true
+	rules.ReservesDepositSlots = true
+	return rules
+}
+
+func newRulesV4() Rules {
+	rules := newRulesV3()
+	rules.ReducesCrossingBids = true
+	rules.IndexesRecentBids = true
+	rules.FillsLowerStandingHeld = true
+	rules.CountsRotationRefunds = true
+	rules.ReplaceKeepsPrice = true
+	rules.ReplaceKeepsSmallRemainder = true
+	rules.CreditOpensAccount = true
+	rules.FillOrKillIgnoresSharedBudget = true
+	rules.EvictsByStandingQuotes = true
+	rules.CountsPayoutBacklog = true
+	rules.HasCrossRates = true
+	rules.RetainsSuspendedKeys = true
+	rules.TracksReplacedKeys = true
+	rules.RequiresLiveMargin = true
+	rules.PostponesCandidates = true
+	rules.ExpiresWithheldBonds = true
+	rules.VoidsBallotsPerDecision = true
+	return rules
+}
+
+// newRulesV5 is not released yet.
+func newRulesV5() Rules {
+	rules := newRulesV4()
+	rules.HeaderVersionMin = 2
+	return rules
+}
+
+var rulesByVersion = [SupportedRulesVersion + 1]Rules{
+	1: newRulesV1(), 2: newRulesV2(), 3: newRulesV3(), 4: newRulesV4(), 5: newRulesV5(),
+}
+
+// GetRules returns the rules of version, which the caller must not modify. For a version that this software does not
+// implement it returns the newest; the state machine applies no block under such a version.
+func GetRules(version uint64) *Rules {
+	if version == 0 || version > SupportedRulesVersion {
+		version = SupportedRulesVersion
+	}
+	return &rulesByVersion[version]
+}
+
+// GetRules returns the rules of p's RulesVersion.
+func (p *Parameters) GetRules() *Rules { return GetRules(p[RulesVersion]) }
+
+// DefinesOperation reports whether r has every feature that operation uses. The state machine treats any other operation
+// as undecodable, as the release of that version does.
+func (r *Rules) DefinesOperation(operation Operation) bool {
+	if !r.HasDeadlines && !GetDeadline(operation).IsZero() {
+		return false
+	}
+	switch operation := operation.(type) {
+	case Delegated:
+		return r.HasControls && r.DefinesOperation(operation.Operation)
+	case GrantTradeKey, RevokeTradeKey, ScheduleCancelAll:
+		return r.HasControls
+	case SetCrossRates:
+		return r.HasCrossRates
+	default:
+		return true
+	}
+}
