@@ -27,6 +27,9 @@ func (f *TransactionFile) describeLedgerOperation(operation ledger.Operation, pa
 		return f.describeTransfer(operation.Transfer)
 	case ledger.KindSetAuthority:
 		return describeAuthority(operation.Authority)
+	case ledger.KindSetSubstituteKey:
+		return fmt.Sprintf("LET KEY %s SIGN FOR THE SENDER'S SEAT in account %s, with proof %x",
+			operation.Substitute.Key, operation.Substitute.Account, operation.Substitute.Proof[:])
 	}
 	decoded, err := protocol.DecodeOperation(operation.Data)
 	if err != nil {
@@ -43,6 +46,9 @@ func describeAuthority(authority *ledger.Authority) string {
 	keys := make([]string, len(authority.Keys))
 	for index, key := range authority.Keys {
 		keys[index] = fmt.Sprintf("%s with weight %d", key.Key, key.Weight)
+		if authority.HasOwners() {
+			keys[index] += fmt.Sprint(" and owner ", key.Owner)
+		}
 	}
 	return fmt.Sprintf("GIVE CONTROL OF THE ACCOUNT, with threshold %d, to the keys %s", authority.Threshold, strings.Join(keys, ", "))
 }

@@ -39,12 +39,7 @@ func (m *Mirror) fetchSignerKeys(ctx context.Context) (keys []ledger.PublicKey, 
 		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 			return nil, err
 		}
-		if account.Authority == nil {
-			continue
-		}
-		for _, weighted := range account.Authority.Keys {
-			keys = append(keys, weighted.Key)
-		}
+		keys = append(keys, account.ListKeys()...)
 	}
 	return keys, nil
 }

@@ -125,7 +125,7 @@ func (s *Server) classifyQueuedTransaction(current *transactionWait) (isPending,
 // wouldBeInHistory reports whether the transaction of current is known to be of a kind that the history records.
 func wouldBeInHistory(current *transactionWait) bool {
 	return current.receipt != nil && slices.ContainsFunc(current.receipt.GetTransaction().Signed.Transaction.Operations, func(operation ledger.Operation) bool {
-		return operation.Authority == nil
+		return operation.Authority == nil && operation.Substitute == nil
 	})
 }
 
