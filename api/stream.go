@@ -131,19 +131,49 @@ type AccountEvents struct {
 	Rejections []Rejection `json:"rejections,omitempty"`
 }
 
-// FormatStreamCursor returns the cursor that resumes after block: "HEIGHT:HASH". The height and
-// block hash of any response make a cursor, so a client can read a list and then stream its changes.
-func FormatStreamCursor(block ledger.BlockRef) string {
-	return strconv.FormatUint(block.Height, 10) + ":" + block.Hash.String()
+// StreamCursor is the position of a subscription: "HEIGHT:BLOCK_HASH:FINAL_HEIGHT". The stream resumes after the block,
+// and no rollback goes below FinalHeight.
+type StreamCursor struct {
+	ledger.BlockRef
+	FinalHeight uint64
+	// LacksFinalHeight marks the form "HEIGHT:BLOCK_HASH", which expires if a fork has replaced the block.
+	LacksFinalHeight bool
 }
 
-// ParseStreamCursor parses the result of FormatStreamCursor.
-func ParseStreamCursor(cursor string) (ledger.BlockRef, error) {
-	heightText, hashText, _ := strings.Cut(cursor, ":")
-	height, err := strconv.ParseUint(heightText, 10, 64)
-	block := ledger.BlockRef{Height: height}
-	if err != nil || block.Hash.UnmarshalText([]byte(hashText)) != nil {
-		return ledger.BlockRef{}, fmt.Errorf("cursor %.100q does not have the form HEIGHT:BLOCK_HASH", cursor)
+// NewStreamCursor returns the cursor from which a stream continues the response that asOf describes.
+func NewStreamCursor(asOf AsOf) StreamCursor {
+	return StreamCursor{BlockRef: ledger.BlockRef{Height: asOf.Height, Hash: asOf.BlockHash}, FinalHeight: asOf.FinalHeight}
+}
+
+// String returns the text form.
+func (c StreamCursor) String() string {
+	if c.LacksFinalHeight {
+		return fmt.Sprintf("%d:%s", c.Height, c.Hash)
 	}
-	return block, nil
+	return fmt.Sprintf("%d:%s:%d", c.Height, c.Hash, c.FinalHeight)
+}
+
+// DecodeStreamCursor parses the result of StreamCursor.String.
+func DecodeStreamCursor(text string) (cursor StreamCursor, err error) {
+	heightText, rest, _ := strings.Cut(text, ":")
+	hashText, finalText, hasFinalHeight := strings.Cut(rest, ":")
+	cursor.Height, err = strconv.ParseUint(heightText, 10, 64)
+	if cursor.LacksFinalHeight = !hasFinalHeight; err == nil && hasFinalHeight {
+		cursor.FinalHeight, err = strconv.ParseUint(finalText, 10, 64)
+	}
+	if err != nil || cursor.Hash.UnmarshalText([]byte(hashText)) != nil || cursor.FinalHeight > cursor.Height {
+		return StreamCursor{}, fmt.Errorf("cursor %.100q does not have the form HEIGHT:BLOCK_HASH:FINAL_HEIGHT, with FINAL_HEIGHT at most HEIGHT", text)
+	}
+	return cursor, nil
+}
+
+// FormatStreamCursor returns a cursor without a final height. Prefer NewStreamCursor, whose result survives a fork.
+func FormatStreamCursor(block ledger.BlockRef) string {
+	return StreamCursor{BlockRef: block, LacksFinalHeight: true}.String()
+}
+
+// ParseStreamCursor returns the block of a cursor.
+func ParseStreamCursor(text string) (ledger.BlockRef, error) {
+	cursor, err := DecodeStreamCursor(text)
+	return cursor.BlockRef, err
 }

@@ -101,11 +101,14 @@ func (d depth) applyLevels(levels *api.Levels) depth {
 
 // checkBookStreams requires that a book built from a snapshot and updates equals the one served for the same block.
 func (c *checker) checkBookStreams(r *result) {
-	type position struct{ topic, cursor string }
+	type position struct {
+		topic string
+		block ledger.BlockRef
+	}
 	served, streamed := map[position]*api.Levels{}, map[string]depth{}
 	for _, book := range decodeResponses[api.Book](c.record, "/book") {
-		cursor := api.FormatStreamCursor(ledger.BlockRef{Height: book.Height, Hash: book.BlockHash})
-		served[position{api.TopicBookPrefix + book.Market, cursor}] = &book.Levels
+		block := ledger.BlockRef{Height: book.Height, Hash: book.BlockHash}
+		served[position{api.TopicBookPrefix + book.Market, block}] = &book.Levels
 	}
 	for _, message := range c.messages {
 		if message.Book == nil {
@@ -115,7 +118,8 @@ func (c *checker) checkBookStreams(r *result) {
 			streamed[message.Topic] = depth{}
 		}
 		actual := streamed[message.Topic].applyLevels(message.Book)
-		if expected := served[position{message.Topic, message.Cursor}]; expected != nil {
+		block, _ := api.ParseStreamCursor(message.Cursor) // No response has the zero block.
+		if expected := served[position{message.Topic, block}]; expected != nil {
 			r.evidence["comparisons"]++
 			r.require(maps.Equal(actual, depth{}.applyLevels(expected)), "%q differs from the book of block %d",
 				message.Topic, message.Height)

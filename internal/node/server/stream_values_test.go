@@ -6,7 +6,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
-	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // subscribeToValue returns a new stream of topic, and its first snapshot.
@@ -27,7 +26,7 @@ func TestOverviewEqualsRoutesAcrossForks(t *testing.T) {
 	for range 20 {
 		n.publishRandomBlocks(random, 2)
 		tickers := getJSON[api.Page[api.Ticker]](n, "/v1/tickers")
-		for message.Cursor != api.FormatStreamCursor(ledger.BlockRef{Height: tickers.Height, Hash: tickers.BlockHash}) {
+		for message.Cursor != api.NewStreamCursor(tickers.AsOf).String() {
 			message = stream.readMessage()
 			require.Equal(t, api.MessageSnapshot, message.Type)
 		}

@@ -6,7 +6,6 @@ import (
 	"maps"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // streamedBook is a market's book as built from a snapshot and updates.
@@ -34,8 +33,7 @@ func (b *streamedBook) applyAndVerify(ctx context.Context, node *target, message
 	b.applyLevels(*message.Book)
 	response, err := fetchJSON[api.Book](ctx, node,
 		fmt.Sprintf("/v1/markets/%s/book?depth=%d", b.market, api.StreamBookDepth))
-	if err != nil ||
-		message.Cursor != api.FormatStreamCursor(ledger.BlockRef{Height: response.Height, Hash: response.BlockHash}) {
+	if err != nil || message.Cursor != api.NewStreamCursor(response.AsOf).String() {
 		return err
 	}
 	expected := streamedBook{quantities: make(map[string]string)}

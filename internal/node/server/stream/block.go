@@ -11,8 +11,6 @@ import (
 type block struct {
 	*history.Records
 	renderer render.Renderer
-	// startHeight is that of the genesis.
-	startHeight uint64
 	// updates holds the encoded update by topic name, or nil if the block does not change the topic.
 	updates map[string][]byte
 	// accounts is nil until an account topic needs it.
@@ -58,7 +56,7 @@ func (b *block) getUpdate(t topic) []byte {
 			return nil
 		}
 	}
-	message := t.newResumableMessage(api.MessageUpdate, cursor{b.getRef(), b.renderer.FinalHeight}, b.startHeight)
+	message := t.newMessage(api.MessageUpdate, b.getRef(), b.renderer.FinalHeight)
 	message.Block, message.Trades, message.Account = content.Block, content.Trades, content.Account
 	b.updates[t.name] = encodeMessage(message)
 	return b.updates[t.name]

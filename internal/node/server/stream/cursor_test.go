@@ -81,7 +81,7 @@ func TestResumingOnAnotherNodeAfterASplitRevokesNoFinalUpdate(t *testing.T) {
 				hubs = append(hubs, newHubInSplit(head), newHubInSplit(splitHead{branches[0], 6}, head))
 			}
 		}
-		pending := []streamedChain{{hashes: [8]ledger.Hash{newBlockRef(0).Hash}, cursor: api.FormatStreamCursor(newBlockRef(0))}}
+		pending := []streamedChain{{hashes: [8]ledger.Hash{newBlockRef(0).Hash}, cursor: cursor{BlockRef: newBlockRef(0)}.String()}}
 		for visited := map[streamedChain]bool{}; len(pending) > 0; pending = pending[1:] {
 			for _, hub := range hubs {
 				chain := pending[0]
@@ -91,7 +91,7 @@ func TestResumingOnAnotherNodeAfterASplitRevokesNoFinalUpdate(t *testing.T) {
 					}
 				}
 				if head := hub.window.getHead(); head.Height >= max(6, pending[0].height) {
-					require.Equal(t, api.FormatStreamCursor(head), chain.cursor)
+					require.Equal(t, head, require.Value(api.ParseStreamCursor(chain.cursor)))
 				}
 			}
 		}
@@ -111,46 +111,20 @@ func TestResumingAfterASplitRevokesNoFinalUpdate(t *testing.T) {
 	})
 }
 
-// A cursor that a client makes from an HTTP response has no leading zeros.
-func TestNodeThatAppliedTheCursorsBlockRevokesNoFinalUpdate(t *testing.T) {
+// The response is from a node that knew block 4 as final, and has followed a fork to block 5. The hub never applied that block.
+func TestCursorOfAResponseRevokesNoFinalUpdate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hub := newHubInSplit(splitHead{'a', 6}, splitHead{'b', 5}, splitHead{'a', 7})
-		cursor := api.FormatStreamCursor(ledger.BlockRef{Height: 5, Hash: ledger.Hash{'b', 5}})
-		client := newTestClient(t, hub).subscribeTo("blocks", cursor)
-		for _, message := range client.decodeMessages(t) {
-			require.Equal(t, true, message.FinalHeight >= 4)
-		}
-		client.expectMessages(t, "rollback 4", "subscribed 4", "update 5", "update 6", "update 7")
-		publishEmptyBlocks(hub, 5+windowBlocksMax+1, 5+windowBlocksMax+1)
-		require.Equal(t, 0, len(hub.finalHeights))
-	})
-}
-
-// Expected failure (NODE-98): the node has not applied the block of a cursor without leading zeros. A node of an earlier
-// release ignores them.
-func TestCursorWithoutLeadingZerosRevokesNoFinalUpdate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		hub := newHubInSplit(splitHead{'a', 6})
-		live := newTestClient(t, hub).subscribeTo("blocks", "")
-		publishEmptyBlocks(hub, 5, 5)
-		update := live.decodeMessages(t)[2]
-		cursor := api.FormatStreamCursor(require.Value(api.ParseStreamCursor(update.Cursor)))
-		rollback := newTestClient(t, newHubInSplit(splitHead{'a', 7})).subscribeTo("blocks", cursor).decodeMessages(t)[0]
-		require.Equal(t, api.MessageRollback, rollback.Type)
-		if rollback.Height >= update.FinalHeight {
-			t.Fatalf("the rollback to block %d keeps final block %d: NODE-98 is fixed, so make this a regression test and update the README",
-				rollback.Height, update.FinalHeight)
-		}
-		t.Logf("expected failure (NODE-98): the rollback to block %d revokes final block %d", rollback.Height, update.FinalHeight)
+		hub := newHubInSplit(splitHead{'a', 7})
+		position := api.NewStreamCursor(api.AsOf{Height: 5, BlockHash: ledger.Hash{'b', 5}, FinalHeight: 4})
+		newTestClient(t, hub).subscribeTo("blocks", position.String()).expectMessages(t, "rollback 4", "subscribed 4", "update 5", "update 6", "update 7")
+		newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(position.BlockRef)).expectMessages(t, api.CodeCursorExpired)
 	})
 }
 
 func TestFinalCursorOfAnotherChainHasExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, zeros := range []string{"00", "0000000000"} {
-			newTestClient(t, newHubInSplit(splitHead{'a', 7})).subscribeTo("blocks", zeros+api.FormatStreamCursor(newBlockRef(5))).
-				expectMessages(t, api.CodeCursorExpired)
-		}
+		newTestClient(t, newHubInSplit(splitHead{'a', 7})).subscribeTo("blocks", cursor{BlockRef: newBlockRef(5), FinalHeight: 5}.String()).
+			expectMessages(t, api.CodeCursorExpired)
 	})
 }
 

@@ -37,8 +37,6 @@ type Hub struct {
 	mutex    sync.Mutex
 	renderer render.Renderer
 	window   window
-	// finalHeights holds the final height at each recent block, also a replaced one, for which the block's height implies a lower one.
-	finalHeights map[ledger.BlockRef]uint64
 	// restored is closed when the running restoreWindow ends. It is nil if none runs.
 	restored           chan struct{}
 	restoreFailureTime time.Time
@@ -101,7 +99,6 @@ func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *
 		startHeight:   genesis.Start.Height,
 		renderer:      render.Renderer{Catalog: &genesis.Catalog, ChainID: genesis.ChainID, FinalHeight: genesis.Start.Height},
 		window:        window{base: genesis.Start},
-		finalHeights:  make(map[ledger.BlockRef]uint64),
 		advanced:      make(chan struct{}),
 		indexed:       indexed,
 		channels:      make(map[string]*channel),
@@ -122,9 +119,8 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 	defer func() { h.isPublishingBlock = false }()
 	h.rewindTo(ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent})
 	h.renderer.FinalHeight = max(h.renderer.FinalHeight, ledger.ComputeFinalHeight(records.Block.Height))
-	head := &block{Records: records, renderer: h.renderer, startHeight: h.startHeight, updates: make(map[string][]byte), visitParties: visitParties}
+	head := &block{Records: records, renderer: h.renderer, updates: make(map[string][]byte), visitParties: visitParties}
 	h.window.addBlock(head)
-	h.recordFinalHeight(head.getRef())
 	for _, channels := range h.accountValues {
 		for _, c := range channels {
 			h.checkAccountValue(c)

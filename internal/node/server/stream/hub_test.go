@@ -167,7 +167,7 @@ func TestCursorOfReplacedBlockRollsBackToFinality(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub := newTestHub()
 		publishEmptyBlocks(hub, 1, 6)
-		newTestClient(t, hub).subscribeTo("blocks", api.FormatStreamCursor(ledger.BlockRef{Height: 5})).
+		newTestClient(t, hub).subscribeTo("blocks", cursor{BlockRef: ledger.BlockRef{Height: 5}, FinalHeight: 3}.String()).
 			expectMessages(t, "rollback 3", "subscribed 3", "update 4", "update 5", "update 6")
 	})
 }
@@ -178,7 +178,7 @@ func TestResumingTwiceRevokesNoFinalUpdate(t *testing.T) {
 		publishEmptyBlocks(hub, 1, 6)
 		first := newTestClient(t, hub).subscribeTo("trades:KAL/COIN", api.FormatStreamCursor(newBlockRef(5)))
 		// A fork can still replace block 5, and resuming from it then rolls back to block 3.
-		newTestClient(t, hub).subscribeTo("trades:KAL/COIN", api.FormatStreamCursor(ledger.BlockRef{Height: 5})).
+		newTestClient(t, hub).subscribeTo("trades:KAL/COIN", cursor{BlockRef: ledger.BlockRef{Height: 5}, FinalHeight: 3}.String()).
 			expectMessages(t, "rollback 3", "subscribed 3")
 		var subscribed api.StreamMessage
 		if err := json.Unmarshal(first.received[0], &subscribed); err != nil || subscribed.FinalHeight != 3 {

@@ -38,25 +38,22 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursorText 
 	if err := h.prepareSubscription(s, t); err != nil {
 		return err
 	}
-	if seen != nil {
-		seen.finalHeight = max(seen.finalHeight, h.finalHeights[seen.BlockRef])
-	}
 	start, err := h.findStart(seen)
 	if err != nil {
 		return err
 	}
 	// The cached updates that follow have the final heights of their own time, so a later one would not last.
-	position := cursor{start, min(h.renderer.FinalHeight, ledger.ComputeFinalHeight(start.Height))}
+	finalHeight := min(h.renderer.FinalHeight, ledger.ComputeFinalHeight(start.Height))
 	if seen != nil {
-		position.finalHeight = max(position.finalHeight, seen.finalHeight)
+		finalHeight = max(finalHeight, seen.FinalHeight)
 		if seen.BlockRef != start {
 			// The rollback comes first, so that the client's cursor never moves before it has undone the updates.
-			h.queueMessage(s, encodeMessage(t.newResumableMessage(api.MessageRollback, position, h.startHeight)))
+			h.queueMessage(s, encodeMessage(t.newMessage(api.MessageRollback, start, finalHeight)))
 		}
 	}
-	h.queueMessage(s, encodeMessage(t.newResumableMessage(api.MessageSubscribed, position, h.startHeight)))
+	h.queueMessage(s, encodeMessage(t.newMessage(api.MessageSubscribed, start, finalHeight)))
 	for _, missed := range h.window.getBlocksAbove(start.Height) {
-		if update := missed.getResumedUpdate(t, position.finalHeight); update != nil {
+		if update := missed.getResumedUpdate(t, finalHeight); update != nil {
 			h.queueMessage(s, update)
 		}
 	}
@@ -75,7 +72,7 @@ func (h *Hub) prepareSubscription(s *subscriber, t topic) error {
 
 // isBehind reports whether the hub lacks the height of seen, or could still replace a block that seen knows as final.
 func (h *Hub) isBehind(seen cursor) bool {
-	return seen.Height > h.window.getHead().Height || seen.finalHeight > max(h.renderer.FinalHeight, h.startHeight)
+	return seen.Height > h.window.getHead().Height || seen.FinalHeight > max(h.renderer.FinalHeight, h.startHeight)
 }
 
 func (h *Hub) waitForCursor(ctx context.Context, seen cursor) {
@@ -105,13 +102,13 @@ func (h *Hub) findStart(seen *cursor) (ledger.BlockRef, error) {
 	if h.isBehind(*seen) {
 		return head, render.NewError(api.CodeBehind,
 			"the cursor is at block %d and this node at block %d; retry or use another node",
-			max(seen.Height, seen.finalHeight+ledger.FinalityDepth), head.Height)
+			max(seen.Height, seen.FinalHeight+ledger.FinalityDepth), head.Height)
 	}
 	start, found := h.window.findRef(seen.Height)
 	if found && start != seen.BlockRef {
-		start, found = h.window.findRef(seen.finalHeight)
-		// No fork replaces a final block, so such a cursor is from another chain.
-		found = found && (seen.finalHeight < seen.Height || seen.Height == h.startHeight)
+		start, found = h.window.findRef(seen.FinalHeight)
+		// No fork replaces a final block, so such a cursor is from another chain. Without the client's final height, a rollback could pass it.
+		found = found && !seen.LacksFinalHeight && (seen.FinalHeight < seen.Height || seen.Height == h.startHeight)
 	}
 	if !found {
 		return head, render.NewError(api.CodeCursorExpired,

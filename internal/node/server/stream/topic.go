@@ -82,8 +82,9 @@ func (s Subject) isValue() bool { return s.IsAccountValue() || s.isSharedValue()
 
 // newMessage returns a message of t whose cursor resumes after block.
 func (t topic) newMessage(messageType string, block ledger.BlockRef, finalHeight uint64) api.StreamMessage {
+	position := cursor{BlockRef: block, FinalHeight: min(finalHeight, block.Height)}
 	return api.StreamMessage{
-		Type: messageType, Topic: t.name, Cursor: api.FormatStreamCursor(block), Height: block.Height, FinalHeight: finalHeight,
+		Type: messageType, Topic: t.name, Cursor: position.String(), Height: block.Height, FinalHeight: finalHeight,
 	}
 }
 

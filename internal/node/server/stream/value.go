@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -64,7 +63,7 @@ func (c *channel) readValue(ctx context.Context, source ValueSource) (_ Value, i
 func (c *channel) encodeSnapshot(value Value) []byte {
 	message, asOf := value.Content, value.AsOf
 	message.Type, message.Topic, message.Height, message.FinalHeight = api.MessageSnapshot, c.name, asOf.Height, asOf.FinalHeight
-	message.Cursor = api.FormatStreamCursor(ledger.BlockRef{Height: asOf.Height, Hash: asOf.BlockHash})
+	message.Cursor = api.NewStreamCursor(asOf).String()
 	return encodeMessage(message)
 }
 
