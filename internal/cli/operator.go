@@ -77,23 +77,8 @@ has no ledger account, the owner pays it one base unit of a coin to create one.`
 		if err != nil {
 			return nil, err
 		}
-		if err := warnOfOldCustodyRules(ctx, command, owner.Client()); err != nil {
-			return nil, err
-		}
 		return launch.RegisterKey(ctx, owner, proof)
 	})
-}
-
-func warnOfOldCustodyRules(ctx context.Context, command *cobra.Command, nodes *client.Client) error {
-	network, err := nodes.GetNetwork(ctx)
-	if err != nil {
-		return err
-	}
-	if version := network.Parameters[protocol.RulesVersion.String()]; version == "2" || version == "3" {
-		printNotice(command, "warning: under rules version %s, a node that replaces a lost key while payouts are late can make the rules "+
-			"suspend running signers and freeze custody; start it only while payouts are on time, and vote for rules version 4", version)
-	}
-	return nil
 }
 
 // runOperation makes command send one operation that has no fields.

@@ -140,9 +140,6 @@ func printGovernance(output io.Writer, governance *admin.Governance) {
 			operator.ApprovedBond, operator.SupportedRulesVersion,
 		}
 	})
-	if slices.ContainsFunc(governance.Operators, func(operator api.Operator) bool { return operator.SupportedRulesVersion == 0 }) {
-		fmt.Fprintln(output, "RULES 0: unknown, or withheld because the live supporters of a scheduled version lack the margin")
-	}
 	fmt.Fprintln(output)
 	printTable(output, "PARAMETER\tVALUE", slices.Sorted(maps.Keys(governance.Parameters)), func(name string) []any {
 		return []any{name, governance.FormatParameter(name, governance.Parameters[name])}

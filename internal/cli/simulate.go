@@ -38,7 +38,7 @@ The same seed always gives the same run.`,
 	command.Flags().Uint64Var(&flags.seedCount, "seeds", 1, "the number of consecutive seeds, which run on all cores")
 	command.Flags().IntVar(&flags.options.NodeCount, "nodes", 0, "the number of genesis signers (default: 4 to 25, by seed)")
 	command.Flags().Uint64Var(&flags.options.RulesVersion, "rules-version", 0,
-		"the rules `version`; version 1 fails against a coalition (default: the newest, by an upgrade for some seeds)")
+		"the rules `version` (default: the newest, by an upgrade for some seeds)")
 	command.Flags().Uint64Var(&flags.options.CoalitionPercent, "coalition-percent", 0,
 		"the largest `percent` of the weight that colludes (default: none, or 35 to 90, by seed)")
 	command.Flags().BoolVar(&flags.isVerbose, "verbose", false, "print every block and fault of one seed on standard error")
@@ -54,8 +54,8 @@ func runSimulation(command *cobra.Command, flags simulateFlags) error {
 	if flags.seedCount == 0 {
 		return fmt.Errorf("--seeds is %d, expected at least 1", flags.seedCount)
 	}
-	if options.RulesVersion > protocol.SupportedRulesVersion {
-		return fmt.Errorf("--rules-version is %d, expected 1 to %d", options.RulesVersion, protocol.SupportedRulesVersion)
+	if err := protocol.CheckLaunchRules(options.RulesVersion); err != nil && options.RulesVersion != 0 {
+		return fmt.Errorf("--rules-version: %w", err)
 	}
 	if options.CoalitionPercent > 100 {
 		return fmt.Errorf("--coalition-percent is %d, expected at most 100", options.CoalitionPercent)

@@ -29,11 +29,9 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	}
 	c.upgradeError = nil
 	c.unsampledBlock = block
-	c.hasHeadExecutedBatch = len(block.Executed) > 0
 	startsBranch := block.Source.Branch != c.headBranch
 	c.headBranch = block.Source.Branch
 	c.ObserveLedgerHeight(block.Height)
-	c.relay.AddBlock(ledger.BlockRef{Height: block.Height, Hash: block.BlockHash}, verified.Encoded())
 	c.checkpoints[block.Height] = block.Checkpoint
 	delete(c.checkpoints, block.Height-checkpointsMax)
 	c.updateSources()
@@ -42,7 +40,6 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	c.interval.addTimestamp(block.Source.TimestampMs)
 	c.updateMissedBlocks(block, startsBranch)
 	c.collectPostedSignatures(block.Source)
-	c.recordLastReport(block.Source)
 	c.scheduleMempoolCheck()
 	// A controller that is catching up applies many old blocks at once. Acting on one of them for each new
 	// ledger block keeps its traffic at the usual rate.
@@ -87,9 +84,15 @@ func (c *Controller) handleApplyError(err error) error {
 	}
 }
 
+// isReplayOnly reports whether the head's rules are older than those that this software signs under. The controller then
+// sends attestations, but no signature of a batch and no transaction.
+func (c *Controller) isReplayOnly() bool {
+	return c.getRegistry().Parameters()[protocol.RulesVersion] < protocol.SignedRulesVersionMin
+}
+
 // listSignableBatches returns the outstanding batches that this node may sign, oldest first.
 func (c *Controller) listSignableBatches() []*payout.Batch {
-	if c.chain.State().Theft() != nil {
+	if c.chain.State().Theft() != nil || c.isReplayOnly() {
 		return nil
 	}
 	batches := c.chain.State().Payouts().Outstanding()

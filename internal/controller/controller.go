@@ -27,8 +27,6 @@ type Config struct {
 	// cause. It is off because it adds 2 blocks to every payout, which breaks the 40-block refund
 	// deadline. See journal/simulation.md.
 	WaitForFinality bool
-	// CrossRates holds the result of GetCrossRates before a restart, if the node has it.
-	CrossRates SampledCrossRates
 }
 
 // Controller is the state of one node. Methods named Get, List, Sign or Chain change nothing and may
@@ -79,13 +77,8 @@ type Controller struct {
 
 	// unsampledBlock is the head block until the price feed has it, or nil.
 	unsampledBlock *event.Block
-	// reportedCrossRates is nil until the first price report.
-	reportedCrossRates *SampledCrossRates
-	lastReport         lastReport
 	// priceStepHeight is the head at which the price feed's latest step is due.
 	priceStepHeight uint64
-	// hasHeadExecutedBatch is set if the last applied block executed a batch of custody.
-	hasHeadExecutedBatch bool
 
 	pool        *cosign.Pool
 	relay       *relay.Relay
@@ -224,8 +217,7 @@ func (c *Controller) checkReportedHeight() (isReached bool) {
 		return true
 	}
 	if c.nowMs >= progress.nextQueryAtMs {
-		query := relay.HeightQuery{ChainID: c.config.Genesis.ChainID, Custody: c.config.Genesis.Custody.Address, SignedHeight: c.ledgerHeight}
-		routeCount := c.relay.QueryLedgerHeight(query, func(height uint64) {
+		routeCount := c.relay.QueryLedgerHeight(c.config.Genesis.Custody.Address, func(height uint64) {
 			if progress.reportedHeight == nil || height < *progress.reportedHeight {
 				progress.reportedHeight = &height
 			}

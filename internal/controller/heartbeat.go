@@ -22,8 +22,6 @@ type heartbeatSender struct {
 	isUnconfirmed bool
 	// isUrgent asks for an attempt ahead of the schedule.
 	isUrgent bool
-	// announcedVersion is the rules version of the last attempt.
-	announcedVersion uint64
 }
 
 // SetPrices overrides the default feed in the given markets; a price of 0 abstains. A change is
@@ -54,7 +52,7 @@ func (c *Controller) startHeartbeat() {
 		return
 	}
 	operator, key := c.findOwnOperator()
-	if operator == nil || c.isHeartbeatDeferred(operator) || c.queryLastReport(operator) {
+	if operator == nil || c.isHeartbeatDeferred() {
 		return
 	}
 	if sender.isUnconfirmed && c.chain.Final().Height > sender.attemptHeight {
@@ -64,12 +62,15 @@ func (c *Controller) startHeartbeat() {
 		}
 	}
 	isScheduled := c.computeHeartbeatPeriod(key, c.ledgerHeight) > c.computeHeartbeatPeriod(key, sender.attemptHeight)
-	isOutdated := key != sender.key || sender.announcedVersion != c.getRegistry().SelectAnnouncedVersion()
-	if isScheduled || sender.isUrgent || isOutdated || c.getRegistry().AwaitsConfirmation() || c.isPriceStepUnreported() {
+	if isScheduled || sender.isUrgent || key != sender.key || c.getRegistry().AwaitsConfirmation() || c.isPriceStepUnreported() {
 		*sender = heartbeatSender{priceOverrides: sender.priceOverrides, key: key, attemptHeight: c.ledgerHeight, isInProgress: true}
 		c.queryAccount(key.Address(), c.submitHeartbeat)
 	}
 }
+
+// isHeartbeatDeferred reports whether the node knows of a block that it is about to apply. A heartbeat would then record a lag
+// until the next one, and so postpone rotations.
+func (c *Controller) isHeartbeatDeferred() bool { return c.wasCaughtUp && !c.isCaughtUp() }
 
 // computeHeartbeatPeriod numbers the heartbeat intervals. The key shifts them, which staggers the nodes.
 func (c *Controller) computeHeartbeatPeriod(key *ledger.PrivateKey, height uint64) uint64 {
@@ -91,12 +92,10 @@ func (c *Controller) submitHeartbeat(account *ledger.Account) {
 	final := c.chain.Final()
 	operations := []protocol.Operation{protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}}
 	operations = append(operations, c.buildPriceReport(operator)...)
-	c.heartbeat.announcedVersion = c.getRegistry().SelectAnnouncedVersion()
-	operations = append(operations, protocol.AnnounceSupport{RulesVersion: c.heartbeat.announcedVersion})
+	operations = append(operations, protocol.AnnounceSupport{RulesVersion: protocol.SupportedRulesVersion})
 	if c.config.Endpoint != "" && c.config.Endpoint != operator.Endpoint {
 		operations = append(operations, protocol.SetEndpoint{Endpoint: c.config.Endpoint})
 	}
-	c.output.HasPriceReport = true
 	c.submitOperations(key, account, protocol.LaneNode, operations, c.finishHeartbeat)
 }
 
@@ -108,7 +107,6 @@ func (c *Controller) finishHeartbeat(isAccepted bool) {
 		c.counters.HeartbeatsSent++
 	} else {
 		c.counters.HeartbeatsRefused++
-		c.resetFailedReportQuery()
 		c.retryHeartbeat()
 	}
 }

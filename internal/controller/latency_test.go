@@ -277,21 +277,6 @@ func TestSettlementIsStalledWithoutWithdrawalsAndThenFrozen(t *testing.T) {
 	n.requireSettlementState(api.SettlementPaying)
 }
 
-func TestRulesVersion1PaysThroughAPartitionAndAccusesNobody(t *testing.T) {
-	t.Parallel()
-	genesis := workload.NewGenesis(2, 1_000*workload.Unit, 3, 5_000*workload.Unit)
-	genesis.Parameters = map[string]uint64{"rules_version": 1}
-	n := startTestNetwork(t, genesis)
-	n.cutLinks(linkSilent, func(int, int) bool { return true })
-	n.requireLatency(8, 2, 2)
-	n.nodes[0].mode = faulty.Silent
-	n.sealWithdrawals(1)
-	n.requirePayouts(0, 0, 0)
-	if settlement := n.nodes[1].GetSettlement(); settlement.State != api.SettlementStalled || settlement.MissingSigners != nil {
-		t.Errorf("the settlement is %+v, expected a stall that names nobody, because older nodes never post", settlement)
-	}
-}
-
 func TestPeersForwardSignaturesWhenNoNodeReachesAThreshold(t *testing.T) {
 	n := newWarmNetwork(t, *networkSize)
 	n.cutLinks(linkRefusing, func(a, b int) bool { return (a+b)%5 < 2 })

@@ -302,7 +302,7 @@ func (n *testNetwork) dispatchOutput(node *testNode) bool {
 	}
 	node.wakeAtMs = output.WakeAtMs
 	messageCount := len(output.Messages) + len(output.RelayMessages)
-	return messageCount+len(output.Submissions)+len(output.AccountQueries) > 0 || output.ReportQueryHeight != 0 || output.ReplayRequired
+	return messageCount+len(output.Submissions)+len(output.AccountQueries) > 0 || output.ReplayRequired
 }
 
 func (n *testNetwork) deliverMessages(
@@ -332,9 +332,6 @@ func (n *testNetwork) callLedger(node *testNode, output controller.Output) {
 			account = new(n.ledger.GetAccount(address))
 		}
 		node.HandleAccount(address, account)
-	}
-	if output.ReportQueryHeight != 0 {
-		node.HandleReportBlock(nil)
 	}
 }
 

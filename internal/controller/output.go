@@ -18,15 +18,10 @@ type Output struct {
 	Submissions []Submission
 	// AccountQueries are calls of ledger.Client.GetAccount. Each needs exactly one call of HandleAccount.
 	AccountQueries []ledger.Address
-	// ReportQueryHeight, unless 0, is a call of ledger.Client.GetBlock. It needs exactly one call of HandleReportBlock.
-	ReportQueryHeight uint64
 	// Finalized lists the newly final blocks in ascending order.
 	Finalized []protocol.Checkpoint
 	// ReplayRequired asks for ReplaceChain with a trusted chain below GetMismatchHeight.
 	ReplayRequired bool
-	// HasPriceReport asks for a save of GetCrossRates, which the other work need not wait for. A restart takes rates that
-	// were saved before the last report for a restored backup.
-	HasPriceReport bool
 	// WakeAtMs, unless 0, is the time at which to call AdvanceTime and TakeOutput if no input arrives.
 	WakeAtMs uint64
 }
@@ -46,12 +41,7 @@ func (c *Controller) TakeOutput() Output {
 	c.relay.ExpireCalls()
 	if c.state == Live && len(c.config.Keys) > 0 {
 		c.outputMessages()
-		c.submitBatches()
-		c.queryMempool()
-		c.startPost()
-		c.startHeartbeat()
-		c.startReplacedKeyHeartbeats()
-		c.scheduleWake(c.pool.GetRetryTimeMs(c.nowMs), c.getAttestationTimeMs(), c.poster.checkAtMs, c.poster.retryAtMs)
+		c.outputLedgerCalls()
 	}
 	c.takeRelayOutput()
 	if c.nowMs >= c.attestation.flushAtMs {
@@ -62,8 +52,19 @@ func (c *Controller) TakeOutput() Output {
 	return output
 }
 
-func (c *Controller) outputMessages() {
-	var messages messageBuilder
+func (c *Controller) outputLedgerCalls() {
+	if c.isReplayOnly() {
+		return
+	}
+	c.submitBatches()
+	c.queryMempool()
+	c.startPost()
+	c.startHeartbeat()
+	c.startReplacedKeyHeartbeats()
+	c.scheduleWake(c.pool.GetRetryTimeMs(c.nowMs), c.poster.checkAtMs, c.poster.retryAtMs)
+}
+
+func (c *Controller) addShares(messages *messageBuilder) {
 	var uncertain []cosign.Delivery
 	for _, delivery := range c.pool.TakeDeliveries() {
 		collector := c.findConnectedPeer(delivery.To)
@@ -77,7 +78,13 @@ func (c *Controller) outputMessages() {
 		}
 	}
 	c.relay.ForwardShares(uncertain)
+}
+
+func (c *Controller) outputMessages() {
+	var messages messageBuilder
+	c.addShares(&messages)
 	c.addAttestations(&messages)
+	c.scheduleWake(c.getAttestationTimeMs())
 	for _, key := range messages.recipients {
 		payload := messages.contents[key].Encode()
 		c.output.Messages = append(c.output.Messages, Message{To: key, Payload: payload})

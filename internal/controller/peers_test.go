@@ -54,7 +54,7 @@ func TestOnlyDisconnectedPeersThatAreNoOperatorsAreForgotten(t *testing.T) {
 	}
 }
 
-func TestSharesAreForwardedOnlyThroughRelayingPeersAndOnlyToUnreachableCollectors(t *testing.T) {
+func TestSharesAreForwardedOnlyThroughConnectedPeersAndOnlyToUnreachableCollectors(t *testing.T) {
 	for _, test := range []struct {
 		peerCount         int
 		modifyPeer        func(*controller.Controller, ledger.PublicKey)
@@ -62,7 +62,6 @@ func TestSharesAreForwardedOnlyThroughRelayingPeersAndOnlyToUnreachableCollector
 	}{
 		{1, (*controller.Controller).HandlePeerConnect, true},
 		{1, (*controller.Controller).HandlePeerDisconnect, false},
-		{1, (*controller.Controller).DisableRelay, false},
 		{9, (*controller.Controller).HandlePeerConnect, false},
 	} {
 		n := newLiveNode(t, 0)

@@ -133,7 +133,7 @@ func (c *Controller) finishPost(isSuccessful bool) {
 }
 
 // collectPostedSignatures passes the posts of a new head block to the pool. It reads the block,
-// because rules version 1 records no posts.
+// because the rules record only the posts for the oldest batch.
 func (c *Controller) collectPostedSignatures(block *ledger.Block) {
 	c.pool.ForgetLostPosts(block.Header)
 	batches := c.listSignableBatches()

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -32,25 +31,17 @@ func (n *soleSigner) produceUntilStable() [protocol.MarketsMax]uint64 {
 }
 
 // TestRestartsChangeNoPrice gives two exchanges the same random changes of quotes and configured prices. The signer of one also
-// restarts before, with or after each change, from a snapshot of any age, and with a current, outdated or lost file.
+// restarts before, with or after each change, from a snapshot of any age.
 func TestRestartsChangeNoPrice(t *testing.T) {
-	for _, rulesVersion := range []uint64{3, protocol.SupportedRulesVersion} {
-		t.Run(fmt.Sprint("version ", rulesVersion), func(t *testing.T) { checkRestartsChangeNoPrice(t, rulesVersion) })
-	}
-}
-
-func checkRestartsChangeNoPrice(t *testing.T, rulesVersion uint64) {
 	for seed := range *priceSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
-			running, restarted := startVersionedSigner(t, rulesVersion), startVersionedSigner(t, rulesVersion)
-			files := []controller.SampledCrossRates{{}}
+			running, restarted := startSoleSigner(t), startSoleSigner(t)
 			restartNode := func() {
-				files = append(files, restarted.GetCrossRates())
-				fileIndex, replayedCount := random.IntN(len(files)), min(random.IntN(1+random.IntN(60)), len(restarted.blocks))
-				t.Logf("restart at height %d with file %d of %d and %d replayed blocks", len(restarted.blocks), fileIndex, len(files)-1, replayedCount)
-				restarted.restartFromSnapshot(files[fileIndex], len(restarted.blocks)-replayedCount)
+				replayedCount := min(random.IntN(1+random.IntN(60)), len(restarted.blocks))
+				t.Logf("restart at height %d with %d replayed blocks", len(restarted.blocks), replayedCount)
+				restarted.restartFromSnapshot(len(restarted.blocks) - replayedCount)
 			}
 			for range 8 {
 				applyChange := newRandomPriceChange(t, random, running.genesis)

@@ -11,16 +11,12 @@ import (
 func (c *Controller) updateFeed() {
 	block := c.unsampledBlock
 	c.unsampledBlock = nil
-	if block == nil {
-		return
-	}
-	c.feed.RecordRejectedReports(block.Source, c.getRegistry())
-	if c.state != Live && block.Height+pricefeed.WindowBlocks <= c.ledgerHeight {
+	if block == nil || (c.state != Live && block.Height+pricefeed.WindowBlocks <= c.ledgerHeight) {
 		return
 	}
 	c.feed.AddBlock(block, c.chain.State())
 	if operator, _ := c.findOwnOperator(); operator != nil {
-		rates := c.computeCrossRates(operator).Rates
+		rates := c.feed.ComputeCrossRates(c.getRegistry(), operator, c.heartbeat.priceOverrides)
 		if c.feed.IsStepDue(&rates, block.Exposure.Prices, c.heartbeat.priceOverrides) {
 			c.priceStepHeight = block.Height + 1
 		}
@@ -34,15 +30,12 @@ func (c *Controller) isPriceStepUnreported() bool {
 
 func (c *Controller) buildPriceReport(operator *registry.Operator) []protocol.Operation {
 	c.updateFeed() // The feed's step bounds end at its latest sample.
-	sampled := c.computeCrossRates(operator)
-	c.reportedCrossRates = &sampled
-	rates := sampled.Rates
+	rates := c.feed.ComputeCrossRates(c.getRegistry(), operator, c.heartbeat.priceOverrides)
 	prices := c.feed.ComputePrices(&rates, c.getRegistry().Prices(), operator.FeedHeight)
 	for market := range prices {
 		if price, found := c.heartbeat.priceOverrides[protocol.MarketID(market)]; found {
 			prices[market] = price
 		}
 	}
-	// Rules versions 1 to 3 reject only the second operation, which stays in the block for recordLastReport.
 	return []protocol.Operation{protocol.PriceFeed{Prices: prices}, protocol.SetCrossRates{Rates: rates[:len(prices)]}}
 }

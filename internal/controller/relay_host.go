@@ -35,12 +35,6 @@ func (c *Controller) HandleRelayMessage(from ledger.PublicKey, payload []byte) e
 	return c.relay.HandleMessage(from, payload)
 }
 
-// DisableRelay follows HandlePeerConnect for a peer whose software knows no relay messages.
-func (c *Controller) DisableRelay(key ledger.PublicKey) { c.relay.SetConnected(key, false) }
-
-// DisableReplyHeights follows HandlePeerConnect for a peer whose software refuses a relayed account with a height.
-func (c *Controller) DisableReplyHeights(key ledger.PublicKey) { c.relay.DisableReplyHeights(key) }
-
 func (c *Controller) takeRelayOutput() {
 	output := c.relay.TakeOutput()
 	c.output.RelayMessages = output.Messages

@@ -2,7 +2,6 @@ package controller_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
@@ -25,12 +24,6 @@ type scriptedNode struct {
 	areQueriesLost     bool
 	areSubmissionsLost bool
 	custodyQueryCount  int
-	// blocks, which starts at height 1, answers the queries for a report's block, unless areReportQueriesLost is set.
-	blocks               [][]byte
-	areReportQueriesLost bool
-	reportQueryCount     int
-	// omitsCrossRates removes SetCrossRates from each submission, which then equals that of c6e7c95.
-	omitsCrossRates bool
 }
 
 // newSyncingNode returns a node that has the signing keys of keyIndexes and knows no ledger height.
@@ -101,7 +94,7 @@ func (n *scriptedNode) runAt(nowMs uint64) (wakeAtMs uint64) {
 	n.AdvanceTime(nowMs)
 	for range 20 {
 		output := n.TakeOutput()
-		if len(output.AccountQueries)+len(output.Submissions) == 0 && output.ReportQueryHeight == 0 {
+		if len(output.AccountQueries)+len(output.Submissions) == 0 {
 			return output.WakeAtMs
 		}
 		n.answerCalls(output)
@@ -111,14 +104,6 @@ func (n *scriptedNode) runAt(nowMs uint64) (wakeAtMs uint64) {
 }
 
 func (n *scriptedNode) answerCalls(output controller.Output) {
-	if height := output.ReportQueryHeight; height != 0 {
-		var block *ledger.Block
-		if !n.areReportQueriesLost && height <= uint64(len(n.blocks)) {
-			block = require.Value(ledger.DecodeBlock(n.blocks[height-1]))
-		}
-		n.reportQueryCount++
-		n.HandleReportBlock(block)
-	}
 	for _, address := range output.AccountQueries {
 		account := new(ledger.Account)
 		if address == n.genesis.Custody.Address {
@@ -141,12 +126,6 @@ func (n *scriptedNode) answerCalls(output controller.Output) {
 			results = []ledger.SubmitResult{{Code: ledger.SubmitAccepted}}
 			included := ledger.IncludedTransaction{Transaction: submission.Transactions[0].Transaction}
 			included.Signers.Add(0)
-			if n.omitsCrossRates {
-				included.Operations = slices.DeleteFunc(slices.Clone(included.Operations), func(operation ledger.Operation) bool {
-					_, setsRates := require.Value(protocol.DecodeOperation(operation.Data)).(protocol.SetCrossRates)
-					return setsRates
-				})
-			}
 			n.mempool = append(n.mempool, included)
 		}
 		n.HandleSubmitResults(submission, results)

@@ -51,13 +51,13 @@ func (c *Controller) GetHaltedSettlement() api.Settlement {
 }
 
 // GetSettlement reports whether custody pays as of the head block. It returns the zero value when this
-// controller cannot tell: while it syncs, and after a halt that other nodes may not share.
+// controller cannot tell: while it syncs, under rules that it only replays, and after a halt that other nodes may not share.
 func (c *Controller) GetSettlement() api.Settlement {
 	state := c.chain.State()
 	if c.state == Halted {
 		return c.GetHaltedSettlement()
 	}
-	if c.state != Live {
+	if c.state != Live || c.isReplayOnly() {
 		return api.Settlement{}
 	}
 	signers, evidence := state.Signers(), c.collectEvidence()
@@ -98,10 +98,10 @@ type signingEvidence struct {
 	missing, withholding []ledger.Address
 }
 
-// collectEvidence uses the posts during a stall, if the rules record them, and otherwise the heartbeats.
+// collectEvidence uses the posts during a stall, and otherwise the heartbeats.
 func (c *Controller) collectEvidence() signingEvidence {
 	signers := c.getRegistry()
-	hasPosts := signers.RecordsPosts() && c.missedBlocks >= stallMissedBlocks
+	hasPosts := c.missedBlocks >= stallMissedBlocks
 	evidence := signingEvidence{predicate: "sends heartbeats"}
 	if hasPosts {
 		evidence.predicate = "signs"
@@ -116,10 +116,7 @@ func (c *Controller) collectEvidence() signingEvidence {
 		evidence.missing = append(evidence.missing, operator.Owner)
 		// A correct node posts once it has applied the first missed block, before it sends another heartbeat.
 		hasSeenMiss := record.HeartbeatHeight-record.LagBlocks > c.excusedHeight+1
-		// Before rules version 4, record can belong to a new key that has no seat.
-		seated, _ := signers.Elected().FindMember(operator.Owner)
-		isSeatedKeyRecord := seated.SigningKey == operator.SigningKey || operator.HasReplacedKey(seated.SigningKey)
-		if health == registry.Healthy && hasSeenMiss && isSeatedKeyRecord {
+		if health == registry.Healthy && hasSeenMiss {
 			evidence.withholding = append(evidence.withholding, operator.Owner)
 		}
 	}

@@ -4,9 +4,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
-	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -97,24 +95,17 @@ func TestCandidateIsNoMissingSignerAndALocalHaltReportsNoSettlement(t *testing.T
 }
 
 func TestHeartbeatOfAKeyWithoutASeatIsNoEvidenceOfWithholding(t *testing.T) {
-	// Version 3 credits the new key's heartbeat to the seat.
-	for _, version := range []uint64{3, protocol.SupportedRulesVersion} {
-		n := newSyncingNode(t)
-		n.genesis.Parameters[protocol.RulesVersion] = version
-		n.Controller = controller.New(controller.Config{Genesis: n.genesis}, require.Value(replay.New(n.genesis)))
-		n.ObserveLedgerHeight(0)
-		n.runAt(0)
-		n.applyEmptyBlocks(5)
-		n.sealRefunds(1)
-		n.replaceKey(1, 20)
-		final := n.Chain().Final()
-		for _, keyIndex := range []int{0, 20} {
-			heartbeat := protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}
-			n.mempool = append(n.mempool, n.producer.NewOperations(getSignerKey(keyIndex).Address(), heartbeat))
-		}
-		n.applyBlock()
-		require.Equal(t, []ledger.Address{n.genesis.Operators[0].Owner}, n.GetSettlement().WithholdingSigners)
+	n := newLiveNode(t)
+	n.applyEmptyBlocks(5)
+	n.sealRefunds(1)
+	n.replaceKey(1, 20)
+	final := n.Chain().Final()
+	for _, keyIndex := range []int{0, 20} {
+		heartbeat := protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}
+		n.mempool = append(n.mempool, n.producer.NewOperations(getSignerKey(keyIndex).Address(), heartbeat))
 	}
+	n.applyBlock()
+	require.Equal(t, []ledger.Address{n.genesis.Operators[0].Owner}, n.GetSettlement().WithholdingSigners)
 }
 
 func TestSettlementReportsTheThresholdOfTheActiveSet(t *testing.T) {

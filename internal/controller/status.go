@@ -25,6 +25,8 @@ type Status struct {
 	IsReplaying bool
 	// IsRelayed is set while the node reaches the ledger only through its peers.
 	IsRelayed bool
+	// IsReplayOnly is set while the rules in force are older than protocol.SignedRulesVersionMin.
+	IsReplayOnly bool
 	// DisputedHeight, unless 0, is a block for which a majority below the threshold attests another state.
 	DisputedHeight uint64
 	// Halt is set when State is Halted. It is immutable.
@@ -48,6 +50,7 @@ func (c *Controller) GetStatus() Status {
 	return Status{
 		State: c.state, Head: c.chain.Head(), Final: c.chain.Final(), LedgerHeight: c.ledgerHeight,
 		IsReplaying: c.suspectedHalt != nil, IsRelayed: c.relay.IsActive(), DisputedHeight: c.disputedHeight, Halt: c.halt,
+		IsReplayOnly: c.isReplayOnly(),
 	}
 }
 

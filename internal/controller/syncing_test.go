@@ -235,7 +235,7 @@ func TestNodeSignsAtTheReportedHeightWhileTimestampsRepeat(t *testing.T) {
 				block := ledger.Block{Header: ledger.Header{Height: head.Height + 1, Parent: head.BlockHash, TimestampMs: 1_800_000_015_000}}
 				n.HandleDeliveryReport(delivery.Report{Routes: []delivery.Route{{Key: getSignerKey(1)}}, RouteHeight: block.Height})
 				require.NoError(t, n.applyEncoded(block.Sign(n.genesis.ChainID, replaytest.ProducerKey())))
-				if n.queryRouteAt(nowMs+1_000, 1, test.account, 1<<60) == controller.Live {
+				if n.queryRouteAt(nowMs+1_000, 1, test.account) == controller.Live {
 					break
 				}
 			}
@@ -267,40 +267,24 @@ func TestRouteThatIsNeverIdleDecidesTheStartHeightAfterADeadline(t *testing.T) {
 	n.requireState(controller.Live)
 }
 
-// queryRouteAt passes the node's relayed calls to a live peer with the key keyIndex, whose ledger answers with account and
-// refuses submissions as at ledgerHeight, and passes the replies back. It returns the node's state.
-func (n *scriptedNode) queryRouteAt(nowMs uint64, keyIndex int, account *ledger.Account, ledgerHeight uint64) controller.State {
+// queryRouteAt passes the node's relayed calls to a live peer with the key keyIndex, whose ledger answers with account,
+// and passes the replies back. It returns the node's state.
+func (n *scriptedNode) queryRouteAt(nowMs uint64, keyIndex int, account *ledger.Account) controller.State {
 	route := newLiveNode(n.t, keyIndex)
 	route.HandlePeerConnect(getSignerKey(0))
 	n.AdvanceTime(nowMs)
-	for range 2 { // An answer without a height causes a second call.
-		for _, request := range n.TakeOutput().RelayMessages {
-			require.NoError(n.t, route.HandleRelayMessage(getSignerKey(0), request.Payload))
-		}
-		output := route.TakeOutput()
-		for _, address := range output.AccountQueries {
-			route.HandleAccount(address, account)
-		}
-		for _, submission := range output.Submissions {
-			route.HandleSubmitResults(submission, refuseTransactions(submission.Transactions, ledgerHeight))
-		}
-		for _, reply := range route.TakeOutput().RelayMessages {
-			require.NoError(n.t, n.HandleRelayMessage(getSignerKey(keyIndex), reply.Payload))
-		}
+	for _, request := range n.TakeOutput().RelayMessages {
+		require.NoError(n.t, route.HandleRelayMessage(getSignerKey(0), request.Payload))
+	}
+	output := route.TakeOutput()
+	for _, address := range output.AccountQueries {
+		route.HandleAccount(address, account)
+	}
+	for _, reply := range route.TakeOutput().RelayMessages {
+		require.NoError(n.t, n.HandleRelayMessage(getSignerKey(keyIndex), reply.Payload))
 	}
 	n.runAt(nowMs)
 	return n.GetStatus().State
-}
-
-func refuseTransactions(transactions []*ledger.SignedTransaction, ledgerHeight uint64) []ledger.SubmitResult {
-	results := make([]ledger.SubmitResult, len(transactions))
-	for index, signed := range transactions {
-		results[index].Code = ledger.SubmitUnknownAnchor
-		if signed.Transaction.ExpiryHeight <= ledgerHeight {
-			results[index].Code = ledger.SubmitExpired
-		}
-	}
-	return results
 }
 
 func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
@@ -323,7 +307,7 @@ func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
 			n.HandlePeerConnect(getSignerKey(1))
 			for nowMs := uint64(0); n.Chain().Head().Height <= test.expectedHeight; nowMs += stepMs {
 				relayBlockAt(nowMs)
-				if n.queryRouteAt(nowMs+stepMs, 1, test.getAccount(n.Chain().Head().Height), 1<<60) == controller.Live {
+				if n.queryRouteAt(nowMs+stepMs, 1, test.getAccount(n.Chain().Head().Height)) == controller.Live {
 					break
 				}
 			}
@@ -332,41 +316,27 @@ func TestRouteThatCatchesUpSlowlyDecidesNoStartHeight(t *testing.T) {
 	}
 }
 
-func TestLaggingRouteDecidesNoStartHeightDespiteItsReleaseOrASlowClock(t *testing.T) {
-	const idleMs = 2_250
-	for name, test := range map[string]struct{ omitsHeight, hasSlowClock bool }{
-		"control":                              {false, false},
-		"an earlier release reports no height": {true, false},
-		"an old block seems current":           {false, true},
-		"both":                                 {true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const ledgerHeight = 20
-			n, relayBlockAt := newNodeBesideALiveRoute(t)
-			n.HandlePeerConnect(getSignerKey(1))
-			account := &ledger.Account{Height: ledgerHeight}
-			if test.omitsHeight {
-				account.Height = 0
+func TestLaggingRouteDecidesNoStartHeightDespiteASlowClock(t *testing.T) {
+	const idleMs, ledgerHeight = 2_250, 20
+	for _, hasSlowClock := range []bool{false, true} {
+		n, relayBlockAt := newNodeBesideALiveRoute(t)
+		n.HandlePeerConnect(getSignerKey(1))
+		for nowMs := uint64(0); n.Chain().Head().Height < ledgerHeight; nowMs += idleMs {
+			relayBlockAt(nowMs)
+			if hasSlowClock {
+				n.ObserveCurrentBlock()
 			}
-			for nowMs := uint64(0); n.Chain().Head().Height < ledgerHeight; nowMs += idleMs {
-				relayBlockAt(nowMs)
-				if test.hasSlowClock {
-					n.ObserveCurrentBlock()
-				}
-				isLive := n.queryRouteAt(nowMs+idleMs, 1, account, ledgerHeight) == controller.Live
-				require.Equal(t, n.Chain().Head().Height == ledgerHeight, isLive)
-			}
-		})
+			isLive := n.queryRouteAt(nowMs+idleMs, 1, &ledger.Account{Height: ledgerHeight}) == controller.Live
+			require.Equal(t, n.Chain().Head().Height == ledgerHeight, isLive)
+		}
 	}
 }
 
 func TestCurrentBlockDecidesTheStartHeightAtTheFirstAnswer(t *testing.T) {
-	for _, reportedHeight := range []uint64{0, 4} {
-		n, _ := newNodeBesideALiveRoute(t)
-		n.HandlePeerConnect(getSignerKey(1))
-		n.ObserveCurrentBlock()
-		require.Equal(t, controller.Live, n.queryRouteAt(1, 1, &ledger.Account{Height: reportedHeight}, 4))
-	}
+	n, _ := newNodeBesideALiveRoute(t)
+	n.HandlePeerConnect(getSignerKey(1))
+	n.ObserveCurrentBlock()
+	require.Equal(t, controller.Live, n.queryRouteAt(1, 1, &ledger.Account{Height: 4}))
 }
 
 func TestNodeOnAnAbandonedBranchSendsAStartingPeerNoAttestation(t *testing.T) {

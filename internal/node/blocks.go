@@ -8,7 +8,6 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
-	"github.com/kaldera-market/kaldera/internal/controller/relay"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
@@ -46,9 +45,6 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 			if !r.status.isHaltedByFinalFork() {
 				r.transport.Send(message.To, append([]byte{peer.KindDelivery}, message.Payload...))
 			}
-		},
-		SendRequestV2: func(request delivery.RequestV2) {
-			r.transport.Send(request.To, append([]byte{peer.KindRelay}, relay.EncodeBlockRequest(request)...))
 		},
 	})
 }

@@ -34,7 +34,7 @@ func newCheckpointRecorder(p *process, chain *chainGuard) *checkpointRecorder {
 	}
 	return &checkpointRecorder{
 		process: p, store: store,
-		snapshots:    snapshot.NewService(store, snapshot.Options{IntervalsV1: getIntervalsV1(p.Config), ChainLock: lock, IsElected: isElected}),
+		snapshots:    snapshot.NewService(store, snapshot.Options{ChainLock: lock, IsElected: isElected}),
 		resumePoints: snapshot.NewResumePoints(filepath.Join(p.Config.DataDirectory, "resume"), store, lock),
 	}
 }
@@ -60,7 +60,6 @@ func (r *checkpointRecorder) loadInitialChain(frozen *replay.Chain) (chain *repl
 	if err != nil {
 		return nil, err
 	}
-	r.warnOfIgnoredIntervals(chain.State())
 	r.balances.CaptureState(chain.State())
 	return chain, nil
 }

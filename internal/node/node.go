@@ -99,7 +99,6 @@ func (n *node) createParts() error {
 	n.steps = &stepRunner{
 		process: n.process, chain: &n.chain, status: n.status, afterBlock: n.publishBlock,
 		afterLedgerConnect: func() { n.server.HandleLedgerConnect() },
-		priceReportSignal:  wait.NewSignal(),
 		submitWarning:      rate.Sometimes{Interval: time.Minute},
 	}
 	n.recovery = &recovery{process: n.process, steps: n.steps, status: n.status, checkpoints: n.checkpoints, lagSignal: wait.NewSignal()}
@@ -174,7 +173,6 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(n.recovery.fetchSnapshots)
 	n.startTask(func(ctx context.Context) { n.recovery.verifySkippedBlocks(ctx, n.server) })
 	n.startTask(n.prices.pollURL)
-	n.startTask(n.steps.persistCrossRates)
 	n.startTask(n.witness.Run)
 	n.startTask(func(ctx context.Context) { n.prices.watchFile(ctx, n.steps.setPrices) })
 	n.startTask(func(ctx context.Context) { n.recovery.runResumePoints(ctx, loadedHeight) })

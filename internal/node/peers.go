@@ -19,10 +19,9 @@ func (r *stepRunner) handlePeerMessage(sender ledger.PublicKey, message []byte) 
 	case peer.KindController:
 		r.runStep(func() { err = r.controller.HandleMessage(sender, payload) })
 	case peer.KindRelay:
-		err = r.handleRelayMessage(sender, payload)
+		r.runStep(func() { err = r.controller.HandleRelayMessage(sender, payload) })
 	case peer.KindDelivery:
 		err = r.follower.HandlePeerMessage(sender, payload)
-	case peer.KindObsolete:
 	default:
 		err = fmt.Errorf("message kind %d is unknown", kind)
 	}
@@ -32,37 +31,16 @@ func (r *stepRunner) handlePeerMessage(sender ledger.PublicKey, message []byte) 
 	return err
 }
 
-func (r *stepRunner) handleRelayMessage(sender ledger.PublicKey, payload []byte) (err error) {
-	if !relay.IsBlockChunk(payload) {
-		r.runStep(func() { err = r.controller.HandleRelayMessage(sender, payload) })
-		return err
-	}
-	chunk, err := relay.DecodeBlockChunk(payload)
-	if err == nil {
-		r.follower.HandleChunkV2(sender, chunk)
-	}
-	return err
-}
-
 func (r *stepRunner) handleConnectionChange(key ledger.PublicKey) {
 	r.runStep(func() {
 		version := r.transport.GetProtocolVersion(key)
-		if version == peer.RelayProtocolVersion {
-			r.follower.SetPeerConnectedV2(key)
-		} else {
-			r.follower.SetPeerConnected(key, version >= peer.DeliveryProtocolVersion)
-		}
+		r.follower.SetPeerConnected(key, version != 0)
 		if version == 0 {
 			r.controller.HandlePeerDisconnect(key)
 			return
 		}
 		r.metrics.peerConnections.Inc()
 		r.controller.HandlePeerConnect(key)
-		if version < peer.RelayProtocolVersion {
-			r.controller.DisableRelay(key)
-		} else if version < peer.ReplyHeightProtocolVersion {
-			r.controller.DisableReplyHeights(key)
-		}
 	})
 }
 

@@ -93,6 +93,7 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	status.Final = current.Final
 	status.LedgerHeight = current.LedgerHeight
 	status.IsRelayed = current.IsRelayed
+	status.IsReplayOnly = current.IsReplayOnly
 	status.UpdateCatchingUp()
 	signers := source.Chain().State().Signers()
 	switch {
@@ -115,6 +116,8 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 		status.Detail = "waiting for the ledger"
 	case current.State == controller.Syncing:
 		status.Detail = fmt.Sprintf("catching up with the ledger at height %d", current.LedgerHeight)
+	case current.IsReplayOnly:
+		status.Detail = protocol.CheckSignedRules(signers.Parameters()[protocol.RulesVersion]).Error()
 	default:
 		status.Signing, status.Detail = p.describeMembership(signers, identity)
 		if current.DisputedHeight != 0 {
@@ -151,6 +154,9 @@ func (p *statusPublisher) describeMembership(signers *registry.Registry, identit
 func (p *statusPublisher) reportStateChange(status *server.NodeStatus, chain *replay.Chain) {
 	if status.State != api.StateHalted {
 		p.Logger.Info("state changed", "state", status.State, "height", status.Head.Height, "signing", status.Signing)
+		if status.State == api.StateLive && status.IsReplayOnly {
+			p.Logger.Error("this node serves only reads", "detail", status.Detail)
+		}
 		return
 	}
 	p.Logger.Error("halted", "cause", status.Halt.Cause, "height", status.Halt.Height, "detail", status.Halt.Detail)

@@ -13,7 +13,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
-	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -31,8 +30,6 @@ type stepRunner struct {
 	afterLedgerConnect func()
 	// replayMismatch runs on a new goroutine when the controller doubts its state at mismatchHeight.
 	replayMismatch func(mismatchHeight uint64) error
-	// priceReportSignal wakes persistCrossRates.
-	priceReportSignal wait.Signal
 	// submitWarning limits the warnings about failed submissions, which the controller retries every block.
 	submitWarning rate.Sometimes
 	// catchUpMutex keeps a syncing node from replaying while it restores a peer's snapshot, which would
@@ -60,7 +57,6 @@ type stepRunner struct {
 func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
 	settings := controller.Config{
 		Genesis: r.genesis, Keys: r.keys, Endpoint: r.Config.Peer.GetEndpoint(), WaitForFinality: r.Config.WaitForFinality,
-		CrossRates: r.loadCrossRates(),
 	}
 	if r.savedHalt != nil {
 		settings.Keys = nil
@@ -118,13 +114,6 @@ func (r *stepRunner) dispatchOutput(output controller.Output) {
 	}
 	for _, address := range output.AccountQueries {
 		r.startTask(func(ctx context.Context) { r.queryAccount(ctx, address) })
-	}
-	if height := output.ReportQueryHeight; height != 0 {
-		verifier := r.controller.Chain().Verifier()
-		r.startTask(func(ctx context.Context) { r.queryReportBlock(ctx, verifier, height) })
-	}
-	if output.HasPriceReport {
-		r.priceReportSignal.Send()
 	}
 	if output.ReplayRequired {
 		mismatchHeight := r.controller.GetMismatchHeight()

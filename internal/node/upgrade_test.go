@@ -8,9 +8,10 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
@@ -101,31 +102,23 @@ func TestDataOfTheFirstReleaseStartsWithoutAReplayAndRebuildsItsHistory(t *testi
 	node.waitForResponse(fmt.Sprintf("/v1/accounts/%s/fills", trader), `"quantity":"10.000"`)
 }
 
-func TestStoredNetworkActivatesVersion2AndPaysEveryWithdrawalInOneBlock(t *testing.T) {
+func TestStoredNetworkUnderOldRulesServesReadsAndSignsNothing(t *testing.T) {
 	network := openStoredNetwork(t)
+	require.NoError(t, os.RemoveAll(network.nodes[3].config.DataDirectory))
 	network.startNodes()
-	waittest.WaitUntil(t, "the nodes have published their new endpoints", func() bool {
-		network.produceBlocks(1)
-		network.waitForAgreement(network.nodes...)
-		return !slices.ContainsFunc(network.nodes, func(node *testNode) bool { return node.getStatus().PeerCount < 3 })
-	})
 	trader := workload.DeriveKey(storedSeed, workload.RoleTrader, 0)
-	vote := protocol.Vote{Parameter: protocol.RulesVersion, Value: 2, ActivationHeight: network.nodes[0].getStatus().Height + 5}
-	for index := range network.nodes {
-		owner := workload.DeriveKey(storedSeed, workload.RoleOwner, index)
-		network.submitTransaction(ledger.Transaction{Sender: owner.Address(), Operations: protocol.WrapOperations(vote)}, owner)
+	network.includeOperations(trader, protocol.Withdraw{Amount: withdrawalAmount, To: trader.Address()})
+	for range 3 {
+		network.waitForAgreement(network.nodes...)
+		network.produceBlocks(1)
+		block := require.Value(ledger.DecodeBlock(require.Value(network.ledger.Client.GetBlock(t.Context(), network.getAccount(trader.Address()).Height))))
+		require.Equal(t, 0, len(block.Transactions))
 	}
-	initialBalance := network.getAccount(trader.Address()).Balances["COIN"]
-	for paidCount := range uint64(20) {
-		network.includeOperations(trader, protocol.Withdraw{Amount: withdrawalAmount, To: trader.Address()})
-		require.Equal(t, initialBalance+paidCount*withdrawalAmount, network.getAccount(trader.Address()).Balances["COIN"])
-		waittest.WaitUntil(t, "a batch is in the mempool", network.hasPendingBatch)
+	for _, node := range network.nodes {
+		node.waitForResponse(fmt.Sprint("/v1/blocks/", storedHeight), storedStateHash)
+		node.waitForResponse("/v1/status", "only replays rules version 1; run release 5461ec3")
+		statusCode, _ := node.getResponse("/readyz")
+		require.Equal(t, http.StatusServiceUnavailable, statusCode)
+		require.Equal(t, false, node.getStatus().Signing)
 	}
-	network.nodes[0].waitForResponse(fmt.Sprintf("/v1/accounts/%s/proof", trader.Address()), "siblings")
-
-	replayed := network.nodes[3]
-	replayed.wipeData()
-	replayed.start()
-	network.waitForAgreement(network.nodes...)
-	replayed.waitForResponse(fmt.Sprint("/v1/blocks/", storedHeight), storedStateHash)
 }

@@ -14,10 +14,8 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
-	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
-	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // followerEnvironment passes the follower's configuration to editConfig.
@@ -78,34 +76,6 @@ func TestNodeWhoseEndpointsFailedStaysSyncingAtTheHeadOfASyncingPeer(t *testing.
 	require.NoError(t, config.HandleBlock(t.Context(), block, 1))
 	require.Equal(t, 1, node.getStatus().Height)
 	require.Equal(t, api.StateSyncing, node.getStatus().State)
-}
-
-// version2Environment reports every peer with the protocol version of release 4d932fe.
-type version2Environment struct{ Environment }
-
-type version2Network struct{ peer.Network }
-
-func (e version2Environment) NewPeerNetwork(key *ledger.PrivateKey, config peer.Config) (peer.Network, error) {
-	network, err := e.Environment.NewPeerNetwork(key, config)
-	return version2Network{network}, err
-}
-
-func (n version2Network) GetProtocolVersion(key ledger.PublicKey) int {
-	return min(n.Network.GetProtocolVersion(key), peer.RelayProtocolVersion)
-}
-
-func TestNodeWithoutALedgerSignsThroughAVersion2Peer(t *testing.T) {
-	network := newNetwork(t, 2) // Every batch needs both nodes.
-	for _, node := range network.nodes {
-		node.environment = version2Environment{node.newInjector()}
-	}
-	network.startNodes()
-	network.nodes[1].waitForMetric("kaldera_connected_weight_ratio", 1)
-	network.produceBlocks(ledger.FinalityDepth + 1)
-	network.waitForAgreement(network.nodes...)
-	network.nodes[1].setFaults(fault.Settings{LedgerDisconnected: true})
-	network.requestWithdrawal()
-	network.expectPaymentInNextBlock()
 }
 
 func TestNodeShowsItsHeadsToAllSilentEndpointsAtOnce(t *testing.T) {

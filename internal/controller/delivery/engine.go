@@ -38,8 +38,6 @@ type View struct {
 type Output struct {
 	// Messages are for the peers' HandleMessage. They are paced, so the runtime sends them at once.
 	Messages []Message
-	// RequestsV2 are for peers with protocol version 2.
-	RequestsV2 []RequestV2
 	// Fetches lists the calls that should be running. The runtime starts those whose pointer is new, and cancels those that are gone.
 	Fetches []*Fetch
 	// Report, unless nil, replaces the previous one for the controller.
@@ -143,7 +141,6 @@ func (e *Engine) TakeOutput() Output {
 	e.updateReport()
 	e.announceStatus()
 	e.repairBlocks()
-	e.requestBlockV2()
 	e.backfillStore()
 	e.uploadData()
 	e.fetchPassthroughBlocks()
@@ -156,9 +153,7 @@ func (e *Engine) TakeOutput() Output {
 func (e *Engine) GetCounters() Counters { return e.counters }
 
 func (e *Engine) sendMessage(to *peer, payload []byte) {
-	if !to.isVersion2 {
-		e.output.Messages = append(e.output.Messages, Message{To: to.key, Payload: payload})
-	}
+	e.output.Messages = append(e.output.Messages, Message{To: to.key, Payload: payload})
 }
 
 // checkDeadline reports whether deadlineMs has passed, and otherwise asks to be woken then.

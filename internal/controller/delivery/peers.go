@@ -38,8 +38,6 @@ type connection struct {
 	signedBranch uint64
 	// tiedHeadHash is the own head at which requestTiedBranch last asked the peer.
 	tiedHeadHash ledger.Hash
-	// isVersion2 is set if the peer knows only the messages of download_v2.go.
-	isVersion2 bool
 	// hasOwnStatus is set once the current own status has been sent.
 	hasOwnStatus bool
 	// isBanned is set once the peer has sent data that the producer did not sign. It is still served.

@@ -26,7 +26,6 @@ type repairState struct {
 	chainSource *peer
 	chainHeight uint64
 	backfill    backfillState
-	downloadV2  downloadV2
 }
 
 // shardRepair is the repair state of one coding.

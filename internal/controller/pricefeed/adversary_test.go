@@ -1,7 +1,6 @@
 package pricefeed
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
@@ -60,19 +59,17 @@ func TestNoAsksHideAFallOrMakeThePriceStale(t *testing.T) {
 		},
 	}
 	for name, sendPattern := range patterns {
-		for _, rulesVersion := range []uint64{2, protocol.SupportedRulesVersion} {
-			t.Run(fmt.Sprintf("%s, version %d", name, rulesVersion), func(t *testing.T) {
-				n := startVersionedNetwork(t, rulesVersion)
-				n.produceBlocks(50)
-				n.replaceQuotes(kalCoin, 1_990, 2_000)
-				for index := range WindowBlocks + stepBlocks {
-					sendPattern(n, index == 0)
-					n.produceBlocks(1)
-					require.Equal(t, false, n.chain.State().Signers().IsPriceStale())
-				}
-				n.expectPrices(2_000, 500)
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			n := startFundedNetwork(t)
+			n.produceBlocks(50)
+			n.replaceQuotes(kalCoin, 1_990, 2_000)
+			for index := range WindowBlocks + stepBlocks {
+				sendPattern(n, index == 0)
+				n.produceBlocks(1)
+				require.Equal(t, false, n.chain.State().Signers().IsPriceStale())
+			}
+			n.expectPrices(2_000, 500)
+		})
 	}
 }
 

@@ -65,14 +65,12 @@ func (f *Feed) findSourceMarket(market int) int {
 	return slices.IndexFunc(f.catalog.Markets, func(entry protocol.Market) bool { return entry.Token == token })
 }
 
-// ComputeCrossRates returns the rates of operator's next report. They follow from those of its last report, which is in signers
-// from rules version 4; localRates stands in until then. configuredPrices holds the prices that the node reports instead of the feed's.
-func (f *Feed) ComputeCrossRates(
-	signers *registry.Registry, operator *registry.Operator, localRates CrossRates, configuredPrices map[protocol.MarketID]uint64,
-) CrossRates {
-	rates, references := localRates, signers.Prices()
+// ComputeCrossRates returns the rates of operator's next report. They follow from those of its last report, which is in signers.
+// configuredPrices holds the prices that the node reports instead of the feed's.
+func (f *Feed) ComputeCrossRates(signers *registry.Registry, operator *registry.Operator, configuredPrices map[protocol.MarketID]uint64) CrossRates {
+	rates, references := CrossRates{}, signers.Prices()
 	copy(rates[:], operator.CrossRates)
-	reports, quorum := signers.ListCrossRateReports(operator.FeedHeight, f.getReportedRates)
+	reports, quorum := signers.ListCrossRateReports(operator.FeedHeight, func(other *registry.Operator) []protocol.CrossRate { return other.CrossRates })
 	previous, spreads := rates, rates.listSpreads()
 	for market := range f.catalog.Markets {
 		rate := &rates[market]
@@ -117,6 +115,24 @@ func (f *Feed) ComputeCrossRates(
 		rate.IsConfigured = isConfigured
 	}
 	return rates
+}
+
+// estimateRate returns the rate of a first report: that of references, with each configured price within its quotes, because
+// ComputePrices applies the rate to those. It returns an unknown rate while that needs more samples.
+func (f *Feed) estimateRate(market int, references *marketPrices, configuredPrices map[protocol.MarketID]uint64) protocol.PricePair {
+	source, prices := f.findSourceMarket(market), *references
+	isInitial := prices[market] == f.catalog.Markets[market].InitialPrice && prices[source] == f.catalog.Markets[source].InitialPrice
+	for _, index := range []int{market, source} {
+		if isInitial || configuredPrices[protocol.MarketID(index)] == 0 {
+			continue
+		}
+		samples := slices.Collect(f.iterateSamples(WindowBlocks))
+		if len(samples) == 0 || (len(samples) <= WindowBlocks/2 && samples[0].spreads[index].clampPrice(prices[index]) != prices[index]) {
+			return protocol.PricePair{}
+		}
+		prices[index] = f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[index] }).clampPrice(prices[index])
+	}
+	return protocol.PricePair{Price: prices[market], SourcePrice: prices[source]}
 }
 
 // applyConfiguration ensures that setting or clearing a price moves no other. Setting it keeps the rate that applies. Clearing it

@@ -118,20 +118,18 @@ func TestPriceStaysWhenItIsNoLongerConfigured(t *testing.T) {
 }
 
 func TestRestartWhileABidHoldsAPriceChangesNothing(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
-		n := startVersionedNetwork(t, rulesVersion)
-		n.replaceQuotes(kalCoin, 2_990, 3_000)
-		n.replaceQuotes(kalUSD, 1_000, 0)
-		n.produceBlocks(convergenceBlocks)
-		n.feed = New(n.feed.catalog)
-		for range WindowBlocks {
-			n.produceBlocks(1)
-			n.expectPrices(3_000, 1_000)
-		}
-		n.replaceQuotes(kalUSD, 0, 0)
-		n.produceBlocks(WindowBlocks)
-		n.expectPrices(3_000, 750)
-	})
+	n := startFundedNetwork(t)
+	n.replaceQuotes(kalCoin, 2_990, 3_000)
+	n.replaceQuotes(kalUSD, 1_000, 0)
+	n.produceBlocks(convergenceBlocks)
+	n.feed = New(n.feed.catalog)
+	for range WindowBlocks {
+		n.produceBlocks(1)
+		n.expectPrices(3_000, 1_000)
+	}
+	n.replaceQuotes(kalUSD, 0, 0)
+	n.produceBlocks(WindowBlocks)
+	n.expectPrices(3_000, 750)
 }
 
 func TestConfiguredPriceOutsideTheQuotesDoesNotChangeTheCrossRate(t *testing.T) {
@@ -148,40 +146,36 @@ func TestConfiguredPriceOutsideTheQuotesDoesNotChangeTheCrossRate(t *testing.T) 
 }
 
 func TestPriceStaysWhenItIsNoLongerConfiguredBesideAThinSourceMarket(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
-		for _, coinQuotes := range []priceRange{{low: 3_990}, {}} {
-			n := startVersionedNetwork(t, rulesVersion)
-			n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
-			n.replaceQuotes(kalCoin, coinQuotes.low, coinQuotes.high)
-			n.produceBlocks(WindowBlocks)
-			n.configuredPrices = nil
-			if coinQuotes.low == 0 {
-				n.feed = New(n.feed.catalog)
-			}
-			n.produceBlocks(convergenceBlocks)
-			n.expectPrices(4_000, 500)
+	for _, coinQuotes := range []priceRange{{low: 3_990}, {}} {
+		n := startFundedNetwork(t)
+		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
+		n.replaceQuotes(kalCoin, coinQuotes.low, coinQuotes.high)
+		n.produceBlocks(WindowBlocks)
+		n.configuredPrices = nil
+		if coinQuotes.low == 0 {
+			n.feed = New(n.feed.catalog)
 		}
-	})
+		n.produceBlocks(convergenceBlocks)
+		n.expectPrices(4_000, 500)
+	}
 }
 
 func TestRepeatedQuoteInAConfiguredMarketMovesTheIdleOneOnce(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
-		for expected, quotes := range map[uint64]priceRange{2_800: {high: 700}, 4_200: {low: 1_050}} {
-			n := startVersionedNetwork(t, rulesVersion)
+	for expected, quotes := range map[uint64]priceRange{2_800: {high: 700}, 4_200: {low: 1_050}} {
+		n := startFundedNetwork(t)
+		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
+		for range 3 {
+			n.replaceQuotes(kalUSD, quotes.low, quotes.high)
+			n.produceBlocks(convergenceBlocks)
+			n.replaceQuotes(kalUSD, 0, 0)
+			n.produceBlocks(2 * WindowBlocks)
+			n.expectPrices(expected, 1_000)
+			// A restarted node samples blocks before its price URL has answered.
+			n.feed, n.configuredPrices = New(n.feed.catalog), nil
+			n.produceBlocks(2)
 			n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
-			for range 3 {
-				n.replaceQuotes(kalUSD, quotes.low, quotes.high)
-				n.produceBlocks(convergenceBlocks)
-				n.replaceQuotes(kalUSD, 0, 0)
-				n.produceBlocks(2 * WindowBlocks)
-				n.expectPrices(expected, 1_000)
-				// A restarted node samples blocks before its price URL has answered.
-				n.feed, n.configuredPrices = New(n.feed.catalog), nil
-				n.produceBlocks(2)
-				n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
-			}
 		}
-	})
+	}
 }
 
 func TestIdleSourceMarketFollowsTheQuotesOfAConfiguredMarket(t *testing.T) {
@@ -239,48 +233,6 @@ func TestFalseCrossRatesOfLessThanAQuorumChangeNoOtherReport(t *testing.T) {
 		n.produceBlocks(1)
 		require.Equal(t, 0, len(n.head.Rejections))
 		require.Equal(t, 1_000, n.computeUSDReport(0))
-	}
-}
-
-// restoreRates gives every operator an outdated rate of price to 4,000 for KAL/USD.
-func (n *testNetwork) restoreRates(price uint64) {
-	pair := protocol.PricePair{Price: price, SourcePrice: 4_000}
-	for index := range operatorCount {
-		saved := CrossRates{kalUSD: {PricePair: pair, Quoted: pair}}
-		n.localRates[index] = saved
-		_, continued := n.computeCrossRates(index)
-		n.feed.DiscardImplausibleRates(&saved, &continued, n.head.Exposure.Prices, false)
-		n.localRates[index] = saved
-	}
-}
-
-func TestResetKeepsTheCrossRateOfAPriceThatABidHolds(t *testing.T) {
-	n := startVersionedNetwork(t, 3)
-	n.replaceQuotes(kalCoin, 2_990, 3_000)
-	n.replaceQuotes(kalUSD, 1_000, 0)
-	n.produceBlocks(convergenceBlocks)
-	n.restoreRates(1_000)
-	n.replaceQuotes(kalUSD, 0, 0)
-	n.produceBlocks(WindowBlocks)
-	n.expectPrices(3_000, 750)
-}
-
-func TestResetOfAnOutdatedCrossRateMovesNoPrice(t *testing.T) {
-	for name, test := range map[string]struct{ outdatedPrice, bidPrice, askPrice uint64 }{
-		"ask above the price": {outdatedPrice: 1_400, askPrice: 1_300},
-		"ask at the price":    {outdatedPrice: 1_400, askPrice: 1_000},
-		"bid below the price": {outdatedPrice: 700, bidPrice: 800},
-		"bid at the price":    {outdatedPrice: 700, bidPrice: 1_000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := startVersionedNetwork(t, 3)
-			n.replaceQuotes(kalUSD, test.bidPrice, test.askPrice)
-			n.produceBlocks(WindowBlocks)
-			n.restoreRates(test.outdatedPrice)
-			n.replaceQuotes(kalUSD, 0, 0)
-			n.produceBlocks(WindowBlocks)
-			n.expectPrices(4_000, 1_000)
-		})
 	}
 }
 

@@ -13,19 +13,6 @@ import (
 // last reading stood for the whole block.
 var searchLevelCounts = []int{128, 1_024, 8_192, math.MaxInt}
 
-// depthReader returns at most levelCountMax price levels of one side, best first, and whether those are all.
-type depthReader func(levelCountMax int) (levels []exchange.Level, isComplete bool)
-
-func newDepthReader(state *exchange.State, market protocol.MarketID, side protocol.Side, quantity uint64) depthReader {
-	if readDepth := newDepthReaderV2(state, market, side, quantity); readDepth != nil {
-		return readDepth
-	}
-	return func(levelCountMax int) ([]exchange.Level, bool) {
-		levels := state.GetDepth(market, side, levelCountMax)
-		return levels, len(levels) < levelCountMax
-	}
-}
-
 // rank orders the prices of one side from best to worst: an ask's price, or a bid's negated price.
 type rank int64
 
@@ -87,9 +74,9 @@ func (c *blockChanges) addChange(cause event.Cause, market protocol.MarketID, si
 func (c *blockChanges) findStandingPrice(
 	state *exchange.State, market protocol.MarketID, side protocol.Side, quantity uint64,
 ) (price uint64, found bool) {
-	readDepth := newDepthReader(state, market, side, quantity)
 	for _, levelCountMax := range searchLevelCounts {
-		levels, isComplete := readDepth(levelCountMax)
+		levels := state.GetDepth(market, side, levelCountMax)
+		isComplete := len(levels) < levelCountMax
 		history := sideHistory{side: side, levels: levels, changes: c[market][side]}
 		// The search must end at the last level that was read. It would revert a placement beyond that level
 		// without having counted the order, and so subtract it from the better quotes.

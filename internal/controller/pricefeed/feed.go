@@ -8,7 +8,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -46,7 +45,6 @@ type sample struct {
 	referencePrices marketPrices
 	// spreads holds each market's standing bid and ask prices.
 	spreads marketSpreads
-	sampleV2
 }
 
 // Feed computes prices from the last WindowBlocks blocks. It is not thread-safe.
@@ -60,23 +58,20 @@ type Feed struct {
 	// height is that of the latest block.
 	height  uint64
 	changes blockChanges
-	// rejectedReports is indexed by owner.
-	rejectedReports map[ledger.Address]rejectedReport
 }
 
 // New returns a feed with an empty window.
 func New(catalog *protocol.Catalog) *Feed {
-	return &Feed{catalog: catalog, rejectedReports: map[ledger.Address]rejectedReport{}}
+	return &Feed{catalog: catalog}
 }
 
 // AddBlock samples block, which must be the latest block of state.
 func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
-	f.changes.loadBlock(adaptBlockV2(block, state))
+	f.changes.loadBlock(block)
 	added := sample{height: block.Height, referencePrices: block.Exposure.Prices}
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
 		added.spreads[market] = f.measureSpread(block, state, market)
 	}
-	added.markObstructionsV2(block, state)
 	f.window[block.Height%WindowBlocks] = added
 	f.height = block.Height
 }
@@ -154,7 +149,6 @@ func (f *Feed) computeBoundedPrices(rates *CrossRates, references marketPrices, 
 		spread := f.computeMedianSpread(unchanged, func(s *sample) priceRange { return s.spreads[market] })
 		prices[market] = f.computeStepRange(market, references[market], reportHeight, blockCount).clampPrice(spread.clampPrice(price))
 	}
-	f.abstainV2(prices, &references)
 	return prices
 }
 
@@ -183,11 +177,6 @@ func (f *Feed) iterateSamples(blockCount uint64) iter.Seq[*sample] {
 			}
 		}
 	}
-}
-
-// IsWindowFull reports whether the feed has sampled each of the last WindowBlocks blocks that exist.
-func (f *Feed) IsWindowFull() bool {
-	return f.height > 0 && uint64(len(slices.Collect(f.iterateSamples(WindowBlocks)))) == min(f.height, WindowBlocks)
 }
 
 // computeMedianSpread counts missingSpread for each block of the window that was not added.

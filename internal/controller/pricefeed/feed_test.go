@@ -121,17 +121,15 @@ func TestEmptyMarketFollowsMovesBelowItsPrecision(t *testing.T) {
 }
 
 func TestRestartedFeedNeedsAMajorityOfTheWindow(t *testing.T) {
-	runWithVersions3And4(t, func(t *testing.T, rulesVersion uint64) {
-		n := startVersionedNetwork(t, rulesVersion)
-		n.produceBlocks(100)
-		n.replaceQuotes(kalCoin, 0, 3_000)
-		n.produceBlocks(1)
-		n.feed = New(n.feed.catalog)
-		n.produceBlocks(WindowBlocks/2 + 1)
-		n.expectPrices(4_000, 1_000)
-		n.produceBlocks(stepBlocks)
-		n.expectPrices(3_000, 750)
-	})
+	n := startFundedNetwork(t)
+	n.produceBlocks(100)
+	n.replaceQuotes(kalCoin, 0, 3_000)
+	n.produceBlocks(1)
+	n.feed = New(n.feed.catalog)
+	n.produceBlocks(WindowBlocks/2 + 1)
+	n.expectPrices(4_000, 1_000)
+	n.produceBlocks(stepBlocks)
+	n.expectPrices(3_000, 750)
 }
 
 func TestEvictionDoesNotLowerThePrice(t *testing.T) {

@@ -37,9 +37,8 @@ type testNetwork struct {
 	// configuredPrices overrides the feed in the reports of all operators but the last unconfiguredCount.
 	configuredPrices  map[protocol.MarketID]uint64
 	unconfiguredCount int
-	// isDown and localRates are indexed by operator.
-	isDown     map[int]bool
-	localRates map[int]CrossRates
+	// isDown is indexed by operator.
+	isDown map[int]bool
 }
 
 func startNetwork(t testing.TB, genesis *protocol.Genesis) *testNetwork {
@@ -47,16 +46,11 @@ func startNetwork(t testing.TB, genesis *protocol.Genesis) *testNetwork {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &testNetwork{TB: t, Producer: replaytest.NewProducer(genesis), chain: chain, feed: New(&genesis.Catalog), localRates: map[int]CrossRates{}}
+	return &testNetwork{TB: t, Producer: replaytest.NewProducer(genesis), chain: chain, feed: New(&genesis.Catalog)}
 }
 
 func startFundedNetwork(t testing.TB) *testNetwork {
-	return startVersionedNetwork(t, protocol.SupportedRulesVersion)
-}
-
-func startVersionedNetwork(t testing.TB, rulesVersion uint64) *testNetwork {
 	genesis := replaytest.NewGenesis(operatorCount, traderCount)
-	genesis.Parameters[protocol.RulesVersion] = rulesVersion
 	n := startNetwork(t, genesis)
 	for trader := range traderCount {
 		for _, coin := range []protocol.AssetID{replaytest.Coin, replaytest.USD} {
@@ -65,12 +59,6 @@ func startVersionedNetwork(t testing.TB, rulesVersion uint64) *testNetwork {
 	}
 	n.produceBlocks(1)
 	return n
-}
-
-// runWithVersions3And4 runs test with the cross rates in localRates, and on the chain.
-func runWithVersions3And4(t *testing.T, test func(t *testing.T, rulesVersion uint64)) {
-	t.Run("version 3", func(t *testing.T) { test(t, 3) })
-	t.Run("version 4", func(t *testing.T) { test(t, 4) })
 }
 
 // sendTransaction uses several transactions only if operations do not fit in one.
@@ -110,11 +98,7 @@ func (n *testNetwork) produceBlocks(count int) {
 				prices[market] = price
 			}
 			operations := []protocol.Operation{protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}, protocol.PriceFeed{Prices: prices}}
-			if n.chain.State().Signers().RecordsCrossRates() {
-				operations = append(operations, protocol.SetCrossRates{Rates: rates[:len(prices)]})
-			} else {
-				n.localRates[index] = rates
-			}
+			operations = append(operations, protocol.SetCrossRates{Rates: rates[:len(prices)]})
 			n.pending = append(n.pending, n.NewOperations(operators[index].SigningKey.Address(), operations...))
 		}
 		_, rates := n.computeCrossRates(0)
@@ -139,7 +123,7 @@ func (n *testNetwork) getConfiguredPrices(index int) map[protocol.MarketID]uint6
 func (n *testNetwork) computeCrossRates(index int) (*registry.Operator, CrossRates) {
 	signers := n.chain.State().Signers()
 	operator, _ := signers.FindOperatorByKey(n.chain.Genesis().Operators[index].SigningKey)
-	return operator, n.feed.ComputeCrossRates(signers, operator, n.localRates[index], n.getConfiguredPrices(index))
+	return operator, n.feed.ComputeCrossRates(signers, operator, n.getConfiguredPrices(index))
 }
 
 func (n *testNetwork) getBondPrices() [2]uint64 { return [2]uint64(n.head.Exposure.Prices[:2]) }

@@ -16,8 +16,6 @@ var (
 	sharedRate = rate{bytesPerMs: 4 << 10, burstBytes: 4 << 20}
 	// reservedRate is what each peer gets even while others exhaust sharedRate. It covers ordinary load.
 	reservedRate = rate{bytesPerMs: 32, burstBytes: 256 << 10}
-	// unelectedBlockRate is for the block requests of all unelected peers. It fits beside the 88 Mbit/s of the shards.
-	unelectedBlockRate = rate{bytesPerMs: 512, burstBytes: 2 << 20}
 )
 
 // The ledger gives each signer's uploads precedence up to 256 KiB/s, with a burst of 4 MiB. The submissions of 100
@@ -46,15 +44,6 @@ func (r *Relay) chargeBudget(requester *peer, costBytes int) bool {
 	nowMs := r.host.GetTimeMs()
 	return r.sharedBudget.takeTokens(sharedRate, uint64(costBytes), nowMs) ||
 		requester.reservedBudget.takeTokens(reservedRate, uint64(costBytes), nowMs)
-}
-
-// chargeChunk reports whether a part of a block with sizeBytes may be sent to requester now.
-func (r *Relay) chargeChunk(requester *peer, sizeBytes int) bool {
-	costBytes := messageCostBytes + sizeBytes
-	if !r.host.IsElected(requester.key) {
-		return r.unelectedBlockBudget.takeTokens(unelectedBlockRate, uint64(costBytes), r.host.GetTimeMs())
-	}
-	return r.chargeBudget(requester, costBytes)
 }
 
 // chargeCall reports whether a ledger call of sizeBytes may be made for requester now. An unelected peer needs only

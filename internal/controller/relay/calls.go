@@ -30,7 +30,7 @@ type Request struct {
 type Reply struct {
 	// Results, unless nil, has one entry for each transaction. From a peer, an entry has only its code.
 	Results []ledger.SubmitResult
-	// Account, from a peer, has only its sequence numbers, its authority version and, unless a peer omitted it, its height.
+	// Account, from a peer, has only its sequence numbers, its authority version and its height.
 	Account *ledger.Account
 }
 
@@ -212,7 +212,7 @@ func (r *Relay) serveCall(from *peer, request *callRequest, sizeBytes int) {
 		return
 	}
 	sendReply := func(reply Reply) {
-		r.sendMessage(from, &callReply{Reply: reply, id: request.id, omitsHeight: from.refusesReplyHeights})
+		r.sendMessage(from, &callReply{Reply: reply, id: request.id})
 	}
 	isServed := len(request.Transactions) > 0 || r.host.IsServed(request.Address)
 	for _, signed := range request.Transactions {

@@ -73,7 +73,7 @@ func TestSourceIsKeptUntilItIsNoRouteOrDisconnects(t *testing.T) {
 	require.Equal(t, []int{4, 2}, []int{len(n.first.directCalls), len(n.second.directCalls)})
 
 	n.local.RemovePeer(second)
-	n.deliverMessage(n.second, Message{n.local.key, new(blockRequest).appendTo(nil)})
+	n.deliverMessage(n.second, Message{n.local.key, new(callRequest).appendTo(nil)})
 	require.Equal(t, []int{1, 1}, []int{len(n.local.peers), len(n.local.peersByKey)})
 }
 
@@ -136,7 +136,7 @@ func TestMalformedMessagesAreNeitherAcceptedNorSent(t *testing.T) {
 	n := newTestNetwork(t)
 	for expected, payload := range map[string][]byte{
 		"kind 9 is unknown": {9},
-		"offset is":         (&blockRequest{offset: ledger.BlockBytesMax + 1}).appendTo(nil),
+		"kind 1 is unknown": {1},
 		"data":              (&callRequest{Request: newSubmission(ledger.DataBytesMax+1, n.custody)}).appendTo(nil),
 	} {
 		require.ErrorContains(t, n.local.HandleMessage(n.first.key, payload), expected)

@@ -10,18 +10,15 @@ import (
 
 const (
 	// MessageBytesMax bounds the payload of a Message.
-	MessageBytesMax = chunkBytesMax + 1<<10
+	MessageBytesMax = 1<<20 + 1<<10
 
-	chunkBytesMax      = 1 << 20
 	recipientsMax      = 2 * cosign.CollectorCount
 	submitCodeBytesMax = 64
 )
 
-// The first byte of a payload.
+// The first byte of a payload. 1 and 2 are retired.
 const (
-	kindBlockRequest byte = iota + 1
-	kindBlockChunk
-	kindCallRequest
+	kindCallRequest byte = iota + 3
 	kindCallReply
 	kindForwardedShares
 )
@@ -39,8 +36,6 @@ type callRequest struct {
 type callReply struct {
 	Reply
 	id uint64
-	// omitsHeight selects the encoding that ends before Account.Height.
-	omitsHeight bool
 }
 
 // forwardedShares are for the collectors in recipients or, if there are none, for the receiver.
@@ -53,8 +48,6 @@ type forwardedShares struct {
 func decodeMessage(payload []byte) (decoded message, err error) {
 	reader := codec.NewReader(payload)
 	switch kind := reader.ReadUint8(); kind {
-	case kindBlockRequest:
-		decoded = readBlockRequest(reader)
 	case kindCallRequest:
 		decoded = readCallRequest(reader)
 	case kindCallReply:
@@ -108,9 +101,6 @@ func (c *callReply) appendTo(buffer []byte) []byte {
 		buffer = codec.AppendUint(buffer, c.Account.PendingSequences[lane])
 	}
 	buffer = codec.AppendUint(buffer, c.Account.AuthorityVersion)
-	if c.omitsHeight {
-		return buffer
-	}
 	return codec.AppendUint(buffer, c.Account.Height)
 }
 
@@ -130,9 +120,7 @@ func readCallReply(reader *codec.Reader) *callReply {
 		reply.Account.PendingSequences[lane] = reader.ReadUint()
 	}
 	reply.Account.AuthorityVersion = reader.ReadUint()
-	if reply.omitsHeight = reader.Len() == 0; !reply.omitsHeight {
-		reply.Account.Height = reader.ReadUint()
-	}
+	reply.Account.Height = reader.ReadUint()
 	return reply
 }
 

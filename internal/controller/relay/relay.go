@@ -49,11 +49,9 @@ type Relay struct {
 	peersByKey    map[ledger.PublicKey]*peer
 	nextPeerIndex int
 
-	store                blockStore
-	sharedBudget         tokenBucket
-	sharedPrecedence     tokenBucket
-	unelectedBlockBudget tokenBucket
-	routes               []delivery.Route
+	sharedBudget     tokenBucket
+	sharedPrecedence tokenBucket
+	routes           []delivery.Route
 	// source, unless nil, is the one of routes that gets the ledger calls.
 	source     *peer
 	calls      []*Call
@@ -64,13 +62,9 @@ type Relay struct {
 }
 
 type peer struct {
-	key          ledger.PublicKey
-	isConnected  bool
-	failureCount uint64
-	// refusesReplyHeights is set from DisableReplyHeights to the end of the connection.
-	refusesReplyHeights bool
-	// request is the peer's unanswered request for a block, or nil.
-	request            *blockRequest
+	key                ledger.PublicKey
+	isConnected        bool
+	failureCount       uint64
 	reservedBudget     tokenBucket
 	reservedPrecedence tokenBucket
 }
@@ -81,7 +75,7 @@ func New(host Host, pool *cosign.Pool, firstPeerIndex int) *Relay {
 	return &Relay{host: host, pool: pool, nextPeerIndex: firstPeerIndex, peersByKey: map[ledger.PublicKey]*peer{}}
 }
 
-// SetConnected reports that a connection to a peer that relays has opened or closed. Either way, the
+// SetConnected reports that a connection to a peer has opened or closed. Either way, the
 // messages in transit are lost.
 func (r *Relay) SetConnected(key ledger.PublicKey, isConnected bool) {
 	changed := r.peersByKey[key]
@@ -91,19 +85,10 @@ func (r *Relay) SetConnected(key ledger.PublicKey, isConnected bool) {
 		r.peers = append(r.peers, changed)
 	}
 	changed.isConnected = isConnected
-	changed.request = nil
-	changed.refusesReplyHeights = false
 	for _, call := range r.calls {
 		if call.removeVia(changed) && len(call.via) == 0 {
 			call.isRelayed = false
 		}
-	}
-}
-
-// DisableReplyHeights omits Account.Height from the replies on the current connection to a peer.
-func (r *Relay) DisableReplyHeights(key ledger.PublicKey) {
-	if known := r.findConnectedPeer(key); known != nil {
-		known.refusesReplyHeights = true
 	}
 }
 
@@ -128,8 +113,6 @@ func (r *Relay) HandleMessage(from ledger.PublicKey, payload []byte) error {
 		return err
 	}
 	switch decoded := decoded.(type) {
-	case *blockRequest:
-		sender.request = decoded
 	case *callRequest:
 		r.serveCall(sender, decoded, len(payload))
 	case *callReply:
@@ -144,7 +127,6 @@ func (r *Relay) HandleMessage(from ledger.PublicKey, payload []byte) error {
 func (r *Relay) TakeOutput() Output {
 	r.updateSource()
 	r.updateCalls()
-	r.serveBlocks()
 	output := r.output
 	r.output = Output{}
 	return output

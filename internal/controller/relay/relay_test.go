@@ -20,8 +20,6 @@ type testHost struct {
 	key          ledger.PublicKey
 	directCalls  []*Call
 	unelectedKey ledger.PublicKey
-	// chunks holds the answers to block requests, as a peer of protocol version 2 receives them.
-	chunks [][]byte
 }
 
 func (h *testHost) GetTimeMs() uint64                    { return h.network.nowMs }
@@ -31,7 +29,6 @@ func (h *testHost) IsServed(address ledger.Address) bool { return address == h.n
 // testNetwork has the host under test, local, and two peers.
 type testNetwork struct {
 	t                    testing.TB
-	producer             *replaytest.Producer
 	custody              ledger.Address
 	local, first, second *testHost
 	hosts                []*testHost
@@ -40,7 +37,7 @@ type testNetwork struct {
 
 func newTestNetwork(t testing.TB) *testNetwork {
 	genesis := replaytest.NewGenesis(3, 0)
-	n := &testNetwork{t: t, producer: replaytest.NewProducer(genesis), custody: genesis.Custody.Address}
+	n := &testNetwork{t: t, custody: genesis.Custody.Address}
 	for _, operator := range genesis.Operators {
 		host := &testHost{network: n, key: operator.SigningKey}
 		host.Relay = New(host, cosign.NewPool(genesis.ChainID, nil), 0)
@@ -52,19 +49,6 @@ func newTestNetwork(t testing.TB) *testNetwork {
 	}
 	n.local, n.first, n.second = n.hosts[0], n.hosts[1], n.hosts[2]
 	return n
-}
-
-// produceBlock gives the next block to the first peer.
-func (n *testNetwork) produceBlock(transactions ...ledger.IncludedTransaction) []byte {
-	encoded := n.producer.Produce(transactions...)
-	n.first.AddBlock(ledger.BlockRef{Height: n.producer.Height(), Hash: ledger.Hash{byte(n.producer.Height())}}, encoded)
-	return encoded
-}
-
-func (n *testNetwork) newFiller(sizeBytes int) []ledger.IncludedTransaction {
-	operations := slices.Repeat([]ledger.Operation{{Data: make([]byte, ledger.DataBytesMax)}}, 32)
-	transaction := n.producer.NewTransaction(replaytest.TraderAddress(0), operations...)
-	return slices.Repeat([]ledger.IncludedTransaction{transaction}, sizeBytes/(len(operations)*ledger.DataBytesMax))
 }
 
 // advanceTime exchanges messages once every millisecond.
@@ -84,27 +68,7 @@ func (n *testNetwork) advanceTime(durationMs int) {
 
 func (n *testNetwork) deliverMessage(sender *testHost, sent Message) {
 	recipient := n.hosts[slices.IndexFunc(n.hosts, func(host *testHost) bool { return host.key == sent.To })]
-	if sent.Payload[0] == kindBlockChunk {
-		recipient.chunks = append(recipient.chunks, sent.Payload)
-		return
-	}
 	require.NoError(n.t, recipient.HandleMessage(sender.key, sent.Payload))
-}
-
-func TestVersion2PeerGetsTheFirstBlockThatItLacksInChunks(t *testing.T) {
-	n := newTestNetwork(t)
-	n.produceBlock()
-	n.deliverMessage(n.local, Message{n.first.key, (&blockRequest{headHeight: 1, firstHeight: 1, knownHashes: []ledger.Hash{{1}}}).appendTo(nil)})
-	n.advanceTime(1)
-	require.Equal(t, 0, len(n.local.chunks))
-	encoded := n.produceBlock(n.newFiller(3 * chunkBytesMax / 2)...)
-	n.advanceTime(1)
-	n.deliverMessage(n.local, Message{n.first.key, (&blockRequest{headHeight: 1, firstHeight: 2, offset: chunkBytesMax}).appendTo(nil)})
-	n.advanceTime(1)
-	first := blockChunk{SignedHead: ledger.CutSignedHeader(encoded), BlockHash: ledger.Hash{2}, Data: encoded[:chunkBytesMax]}
-	last := first
-	last.Offset, last.IsLast, last.Data = chunkBytesMax, true, encoded[chunkBytesMax:]
-	require.Equal(t, true, slices.EqualFunc([][]byte{first.appendTo(nil), last.appendTo(nil)}, n.local.chunks, bytes.Equal))
 }
 
 func TestCallsGoThroughTheSourceOnlyWhileTheLedgerIsUnreachable(t *testing.T) {
@@ -151,28 +115,29 @@ func TestCallsGoThroughTheSourceOnlyWhileTheLedgerIsUnreachable(t *testing.T) {
 func TestPeerThatExhaustsTheBudgetDoesNotStarveOthers(t *testing.T) {
 	const durationMs = 1_000
 	n := newTestNetwork(t)
-	n.produceBlock(n.newFiller(chunkBytesMax / 2)...)
-	n.produceBlock()
+	query := Message{n.first.key, (&callRequest{Request: Request{Address: n.custody}}).appendTo(nil)}
 	for range durationMs {
-		n.deliverMessage(n.second, Message{n.first.key, (&blockRequest{firstHeight: 1}).appendTo(nil)})
-		for range 4 {
-			n.deliverMessage(n.second, Message{n.first.key, new(forwardedShares).appendTo(nil)})
-		}
 		n.advanceTime(1)
+		for range 4 {
+			n.deliverMessage(n.second, query)
+		}
 	}
-	n.deliverMessage(n.local, Message{n.first.key, (&blockRequest{firstHeight: 2}).appendTo(nil)})
 	n.advanceTime(1)
-	require.Equal(t, 1, len(n.local.chunks))
-	bytesMax := sharedRate.burstBytes + durationMs*sharedRate.bytesPerMs
-	if counters := n.first.counters; counters.BytesSent > bytesMax || counters.RequestsDropped == 0 {
-		t.Errorf("the counters are %+v, expected dropped requests and at most %d bytes", counters, bytesMax)
+	servedCount := len(n.first.directCalls)
+	servedCountMax := (sharedRate.burstBytes + reservedRate.burstBytes + durationMs*(sharedRate.bytesPerMs+reservedRate.bytesPerMs)) / callCostBytes
+	if uint64(servedCount) > servedCountMax || n.first.counters.RequestsDropped == 0 {
+		t.Errorf("%d calls were served and %d dropped, expected at most %d served", servedCount, n.first.counters.RequestsDropped, servedCountMax)
 	}
+	for range 4 {
+		n.deliverMessage(n.local, query)
+	}
+	n.advanceTime(1)
+	require.Equal(t, servedCount+4, len(n.first.directCalls))
 }
 
 func FuzzHandleMessage(f *testing.F) {
 	signed := ledger.SignTransaction(replaytest.ChainID, ledger.Transaction{Operations: protocol.WrapOperations(protocol.NoOp{})})
 	for _, seed := range []message{
-		&blockRequest{firstHeight: 1, knownHashes: make([]ledger.Hash, 1)},
 		&callRequest{Request: Request{Transactions: []*ledger.SignedTransaction{signed}}},
 		&callReply{Reply: Reply{Results: []ledger.SubmitResult{{Code: ledger.SubmitAccepted}}, Account: new(ledger.Account)}},
 		&forwardedShares{recipients: make([]ledger.PublicKey, 1), shares: make([]cosign.Share, 1)},
@@ -189,7 +154,6 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 		n := newTestNetwork(t)
 		require.NoError(t, n.local.HandleMessage(n.first.key, payload))
-		n.produceBlock()
 		require.NoError(t, n.first.HandleMessage(n.second.key, payload))
 		n.advanceTime(2)
 	})
@@ -223,20 +187,14 @@ func TestNoCallWaitsForAnUnelectedRoute(t *testing.T) {
 	}
 }
 
-func TestReplyHasTheHeightUnlessThePeerRefusesIt(t *testing.T) {
+func TestOnlyAnElectedRouteIsAskedForTheLedgerHeight(t *testing.T) {
 	n := newTestNetwork(t)
 	n.local.setDirectRoutes(n.first.key, n.second.key)
 	n.local.unelectedKey = n.second.key
 	var heights []uint64
-	n.first.DisableReplyHeights(n.local.key)
-	for _, index := range []int{0, 2} {
-		query := HeightQuery{ChainID: "test", Custody: n.custody, SignedHeight: 1}
-		require.Equal(t, 1, n.local.QueryLedgerHeight(query, func(height uint64) { heights = append(heights, height) }))
-		n.advanceTime(2)
-		n.first.directCalls[index].HandleDirectReply(Reply{Account: &ledger.Account{Height: 7}})
-		n.advanceTime(2)
-		n.first.SetConnected(n.local.key, true)
-	}
-	require.Equal(t, probeCount, len(n.first.directCalls[1].Transactions)) // The first reply had no height.
+	require.Equal(t, 1, n.local.QueryLedgerHeight(n.custody, func(height uint64) { heights = append(heights, height) }))
+	n.advanceTime(2)
+	n.first.directCalls[0].HandleDirectReply(Reply{Account: &ledger.Account{Height: 7}})
+	n.advanceTime(2)
 	require.Equal(t, []uint64{7}, heights)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // The entries of a network's directory.
@@ -118,6 +119,11 @@ func (d *directory) selectDefinition(initial definition) error {
 	default:
 		return fmt.Errorf("%s already holds a network (%s); choose another --dir or delete that directory",
 			d.path, stored.Purpose)
+	}
+	if version, isSet := initial.Genesis.Parameters[protocol.RulesVersion.String()]; isSet {
+		if err := protocol.CheckLaunchRules(version); err != nil {
+			return err
+		}
 	}
 	d.definition = initial
 	d.definition.Version = definitionVersion

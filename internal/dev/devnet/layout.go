@@ -70,9 +70,6 @@ func (d *directory) saveNodeKeys(network *workload.Network, index int) error {
 func (d *directory) newNodeConfig(waitForFinality bool) *config.Config {
 	nodeConfig := config.NewDefault()
 	nodeConfig.WaitForFinality = waitForFinality
-	if interval := d.definition.Genesis.SnapshotIntervalBlocks; interval > 0 {
-		nodeConfig.Snapshot.IntervalBlocks = interval
-	}
 	d.setNodePaths(nodeConfig)
 	return nodeConfig
 }

@@ -72,7 +72,8 @@ func waitForSettlement(ctx context.Context, nodes []*Node, timeout time.Duration
 	defer cancel()
 	for _, node := range nodes {
 		_ = node.WaitForStatus(ctx, func(status *api.Status) bool {
-			return status.Halt != nil || status.Settlement.State == api.SettlementPaying
+			return status.Halt != nil || status.Settlement.State == api.SettlementPaying ||
+				(status.State == api.StateLive && status.Settlement.State == "") // The node only replays the rules.
 		})
 	}
 }

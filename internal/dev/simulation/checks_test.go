@@ -37,9 +37,8 @@ func TestMinorityCheckAllowsExactlyTheRoundingOfASuspendedKey(t *testing.T) {
 	require.Equal(t, 1, s.result.Counts[violationMinorityControl])
 }
 
-// With 10 blocks in an interval, 100 blocks take as long as a day of notice does by default.
 func TestRecoveryPhaseOutlastsAReplayFromTheGenesis(t *testing.T) {
-	s := newSimulation(1, Options{NodeCount: NodesMin, RulesVersion: 1}, new(Result)) // That version has no certified snapshots.
+	s := newSimulation(1, Options{NodeCount: NodesMin}, new(Result))
 	require.NoError(t, s.buildNetwork(1))
 	s.runBlocks(100, func() {})
 	s.blockApplyMs = blockIntervalMs / 10

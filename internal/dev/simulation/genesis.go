@@ -13,12 +13,12 @@ const noticeBlocks = 15
 
 // drawGenesis shortens the periods, so that suspensions, returns, votes and unbonding happen within a run.
 // The bounds on weight keep their defaults.
-func (s *simulation) drawGenesis() workload.Genesis {
+func (s *simulation) drawGenesis(rulesVersion uint64) workload.Genesis {
 	nodeCount := NodesMin + s.random.IntN(10)
 	if s.drawPercent(4) {
 		nodeCount = 25
 	}
-	if s.hasLargeBook() || s.visitsEveryVersion() {
+	if s.hasLargeBook() {
 		nodeCount = NodesMin
 	}
 	nodeCount = cmp.Or(s.options.NodeCount, nodeCount)
@@ -26,7 +26,7 @@ func (s *simulation) drawGenesis() workload.Genesis {
 	genesis.Bonds = s.drawBonds(nodeCount)
 	genesis.NoCustodyPriority = s.drawPercent(10)
 	genesis.Parameters = map[string]uint64{
-		protocol.RulesVersion.String():            cmp.Or(s.options.RulesVersion, protocol.SupportedRulesVersion),
+		protocol.RulesVersion.String():            rulesVersion,
 		protocol.SignersMin.String():              uint64(max(nodeCount*drawElement(s, 1, 2)/3, NodesMin)),
 		protocol.BondMin.String():                 uint64(min(slices.Min(genesis.Bonds), initialCollateral/500)),
 		protocol.HeartbeatIntervalBlocks.String(): 4,
@@ -36,12 +36,7 @@ func (s *simulation) drawGenesis() workload.Genesis {
 		protocol.ReweightIntervalBlocks.String():  15,
 		protocol.UnbondingBlocks.String():         10,
 	}
-	if s.visitsEveryVersion() {
-		genesis.Parameters[protocol.RulesVersion.String()] = 1
-	} else if s.isUpgrading {
-		genesis.Parameters[protocol.RulesVersion.String()] = 1 + s.random.Uint64N(protocol.SupportedRulesVersion-1)
-	}
-	if genesis.Parameters[protocol.RulesVersion.String()] == 1 {
+	if rulesVersion == 1 { // It lacks the parameters below.
 		return genesis
 	}
 	genesis.Parameters[protocol.NoticeBlocks.String()] = noticeBlocks

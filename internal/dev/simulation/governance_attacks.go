@@ -3,7 +3,6 @@ package simulation
 import (
 	"slices"
 
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -30,9 +29,7 @@ func (s *simulation) raiseBondMin(target *node) {
 			smallFounders = append(smallFounders, n)
 		}
 	}
-	// Under version 2 the attack succeeds, and an upgrade does not take custody back.
-	if !isSeated || !s.checker.hasGuaranteesOf(3, ledger.ComputeFinalHeight(s.checker.head.Height)) ||
-		100*remainingCoalitionWeight > s.coalition.percentMax*remainingWeight {
+	if !isSeated || 100*remainingCoalitionWeight > s.coalition.percentMax*remainingWeight {
 		return
 	}
 	const delayBlocks = noticeBlocks + 2

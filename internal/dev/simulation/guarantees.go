@@ -71,19 +71,13 @@ func (c *checker) checkGuarantees(changedAccounts []ledger.Account) {
 	if before, after := previous.getRulesVersion(), current.getRulesVersion(); before != after {
 		c.result.Counts[fmt.Sprintf("upgrades_from_%d_to_%d", before, after)] = 1
 	}
-	if c.hasGuaranteesOf(2, c.head.Height) {
-		c.checkStake(&previous, &current)
-		c.checkParameters(current.registry.Parameters())
-		c.checkCollateral(&previous, &current)
-	}
-	if c.hasGuaranteesOf(3, c.head.Height) {
-		c.checkExpulsionOrder(&previous, &current)
-		c.checkHalts(&previous, &current)
-		c.checkDepositSlots(&previous, &c.observations[c.head.Height])
-	}
-	if c.hasGuaranteesOf(4, c.head.Height) {
-		c.checkKeyLoss(current.registry.Sealing())
-	}
+	c.checkStake(&previous, &current)
+	c.checkParameters(current.registry.Parameters())
+	c.checkCollateral(&previous, &current)
+	c.checkExpulsionOrder(&previous, &current)
+	c.checkHalts(&previous, &current)
+	c.checkDepositSlots(&previous, &c.observations[c.head.Height])
+	c.checkKeyLoss(current.registry.Sealing())
 }
 
 // checkKeyLoss checks P6 for the newest sealed authority. It removes as many unsuspended keys as the elected set can
@@ -162,7 +156,7 @@ func (c *checker) checkStake(previous, current *observation) {
 func (c *checker) checkExposure(current *observation, heldValue uint64, unpaidPayouts []payout.Payout) {
 	exposed := heldValue
 	for _, unpaid := range unpaidPayouts {
-		if unpaid.Kind != protocol.LimitRefund || !c.hasGuaranteesOf(2, unpaid.CauseHeight) {
+		if unpaid.Kind != protocol.LimitRefund {
 			continue
 		}
 		prices := c.observations[unpaid.CauseHeight].Prices
@@ -231,10 +225,7 @@ func (c *checker) checkCollateral(previous, current *observation) {
 	for _, n := range c.nodes {
 		hadSeat, hasSeat := previous.registry.Sealing().Elected().HasMember(n.owner), current.registry.Sealing().Elected().HasMember(n.owner)
 		hasSameSeats = hasSameSeats && hadSeat == hasSeat
-		// Before version 3, a vote for a higher bond_min was also a vote to unseat.
-		member, _ := previous.registry.Sealing().Elected().FindMember(n.owner)
-		isVotedOut := current.getRulesVersion() < 3 && member.Bond < current.registry.Parameters()[protocol.BondMin]
-		if hadSeat && !hasSeat && !n.mayLoseSeat && !isVotedOut {
+		if hadSeat && !hasSeat && !n.mayLoseSeat {
 			c.reportBrokenGuarantee(violationLostCollateral,
 				"node %d lost its seat, but it did not leave and no threshold expelled it", n.index)
 		}

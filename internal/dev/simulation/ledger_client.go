@@ -46,15 +46,6 @@ func (p *process) queryAccount(address ledger.Address) {
 	}, func(account *ledger.Account) { p.controller.HandleAccount(address, account) })
 }
 
-func (p *process) queryReportBlock(height uint64) {
-	callLedger(p, func() *ledger.Block {
-		if block, found := p.ledger.GetBlock(height); found {
-			return requireValue(ledger.DecodeBlock(block.Encoded))
-		}
-		return nil
-	}, p.controller.HandleReportBlock)
-}
-
 // callLedger runs serveRequest on the ledger and passes its reply to handleReply. If the request or
 // the reply is lost, handleReply gets the zero value at the timeout. A request outlives its sender.
 func callLedger[Reply any](p *process, serveRequest func() Reply, handleReply func(Reply)) {

@@ -78,9 +78,6 @@ func (s *simulation) obstructTaker(*node) {
 // checkBook checks that the bid of obstructTaker was filled if its quote still stands (G5), and that at most
 // orders_max orders rest (G6).
 func (c *checker) checkBook() {
-	if c.isUpgrading && c.getRegistry().Parameters()[protocol.RulesVersion] < protocol.SupportedRulesVersion {
-		return // The guarantees begin with the activation.
-	}
 	state, attackers := c.reference.State(), c.network.Traders[traderCount:]
 	for index := range c.head.Orders {
 		order := &c.head.Orders[index]

@@ -4,7 +4,9 @@ package simulation
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -12,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/overlaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
 // edit replaces text that occurs exactly once in a file of the module.
@@ -96,14 +99,19 @@ var plantedBugs = []struct {
 // seedsMax bounds a search, which ends at its first match. CI simulates as many seeds.
 const seedsMax = 200
 
-var expectedViolation = flag.String("violation", "", "the pattern that TestSearch must find")
+var (
+	expectedViolation = flag.String("violation", "", "the pattern that TestSearch must find")
+	searchOptions     = flag.String("options", "{}", "the Options of TestSearch, in JSON")
+)
 
 // TestSearch runs in the binaries that TestPlantedBugsAreFound compiles.
 func TestSearch(t *testing.T) {
 	if *expectedViolation == "" {
 		t.Skip("-violation is not set")
 	}
-	searchSeeds(t, Options{}, *expectedViolation)
+	var options Options
+	require.NoError(t, json.Unmarshal([]byte(*searchOptions), &options))
+	searchSeeds(t, options, *expectedViolation)
 }
 
 // searchSeeds runs beside the other searches. Its batches grow, because most bugs show in the first seeds.
@@ -128,32 +136,38 @@ func searchSeeds(t *testing.T, options Options, expected string) {
 	t.Errorf("no violation of %d seeds matches %q; the failures are %v", seedsMax, expected, failures)
 }
 
-// Rules version 1 has real bugs, which need no overlay.
-func TestVersion1BugsAreFoundWithNothingPlanted(t *testing.T) {
-	for kind, coalitionPercent := range map[string]uint64{
-		violationMinorityControl: safePercent, violationLostCollateral: safePercent, violationLowStake: safePercent,
-		violationWeakerParameter: 90, violationUnknownRules: 90,
-	} {
-		t.Run(kind, func(t *testing.T) { searchSeeds(t, Options{RulesVersion: 1, CoalitionPercent: coalitionPercent}, kind) })
-	}
-}
-
-func TestVersion2ObstructionIsFoundWithNothingPlanted(t *testing.T) {
-	searchSeeds(t, Options{RulesVersion: 2}, violationObstructedTaker)
-}
-
 func TestPlantedBugsAreFound(t *testing.T) {
 	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-v", "-vet=off", "-overlay", writeOverlay(t, bug.edits),
-				"-tags", "plantedbugs", "-run", "^TestSearch$", ".", "-violation", bug.expected).CombinedOutput()
-			if err != nil {
-				t.Fatalf("%v:\n%s", err, output)
-			}
-			t.Logf("%s", regexp.MustCompile(`seed \d+: .*`).Find(output))
-		})
+		t.Run(bug.name, func(t *testing.T) { searchWithEdits(t, bug.edits, Options{}, bug.expected) })
 	}
+}
+
+// The rules that nodes only replay have real bugs, which the checks must find once nodes sign under them.
+func TestPlantedOldRulesShowTheirBugs(t *testing.T) {
+	edits := []edit{{"protocol/signed_rules.go", "SignedRulesVersionMin = 4", "SignedRulesVersionMin = 1"}}
+	for options, kinds := range map[Options][]string{
+		{RulesVersion: 1, CoalitionPercent: safePercent}: {violationMinorityControl, violationLostCollateral, violationLowStake},
+		{RulesVersion: 1, CoalitionPercent: 90}:          {violationWeakerParameter, violationUnknownRules},
+		{RulesVersion: 2, CoalitionPercent: safePercent}: {violationMinorityControl},
+		{RulesVersion: 2}: {violationObstructedTaker, violationExcludedDeposits, violationDroppedHalt, violationExpelledStayed},
+		{RulesVersion: 3}: {violationFreezableCustody},
+		{RulesVersion: 3, NodeCount: 14, LosesKeys: true}: {violationFrozenCustody},
+	} {
+		for _, kind := range kinds {
+			t.Run(fmt.Sprintf("version_%d_%s", options.RulesVersion, kind), func(t *testing.T) { searchWithEdits(t, edits, options, kind) })
+		}
+	}
+}
+
+// searchWithEdits runs TestSearch in a binary that has edits.
+func searchWithEdits(t *testing.T, edits []edit, options Options, expected string) {
+	t.Parallel()
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-v", "-vet=off", "-overlay", writeOverlay(t, edits), "-tags", "plantedbugs",
+		"-run", "^TestSearch$", ".", "-violation", expected, "-options", string(require.Value(json.Marshal(options)))).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v:\n%s", err, output)
+	}
+	t.Logf("%s", regexp.MustCompile(`seed \d+: .*`).Find(output))
 }
 
 // writeOverlay returns the path of a go build overlay that applies edits.

@@ -91,9 +91,6 @@ func (p *process) dispatchOutput(output controller.Output) {
 	for _, address := range output.AccountQueries {
 		p.queryAccount(address)
 	}
-	if output.ReportQueryHeight != 0 {
-		p.queryReportBlock(output.ReportQueryHeight)
-	}
 	p.saveSnapshot(output.Finalized)
 	if output.ReplayRequired {
 		p.result.Counts["local_replays"]++

@@ -39,7 +39,7 @@ func (c *checker) checkDepositSlots(previous, current *observation) {
 	paidCount := 0
 	for _, batch := range c.head.Executed {
 		for index := range batch.Payouts {
-			if batch.Payouts[index].Kind != protocol.LimitRefund && c.hasGuaranteesOf(3, batch.Transaction.Anchor.Height) {
+			if batch.Payouts[index].Kind != protocol.LimitRefund {
 				paidCount++
 			}
 		}

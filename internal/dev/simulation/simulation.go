@@ -15,7 +15,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -116,9 +115,7 @@ func newSimulation(seed uint64, options Options, result *Result) *simulation {
 }
 
 func (s *simulation) buildNetwork(seed uint64) (err error) {
-	s.isUpgrading = s.options.RulesVersion == 0 && s.options.CoalitionPercent == 0 && !s.options.LosesKeys &&
-		(s.drawPercent(8) || s.visitsEveryVersion())
-	genesis := s.drawGenesis()
+	genesis := s.drawGenesis(s.drawInitialRulesVersion())
 	s.waitForFinality = s.drawPercent(5)
 	s.network, err = workload.NewNetwork(genesis, seed)
 	if err != nil {
@@ -147,8 +144,7 @@ func (s *simulation) startNodes(signerCount int) {
 	for range signerCount {
 		s.addNode()
 	}
-	startsWithoutGuarantees := s.isUpgrading && s.network.Exchange.Parameters[protocol.RulesVersion] == 1
-	if s.options.CoalitionPercent != 0 || (!startsWithoutGuarantees && !s.options.LosesKeys && s.drawPercent(50)) {
+	if s.options.CoalitionPercent != 0 || (!s.options.LosesKeys && s.drawPercent(50)) {
 		s.drawCoalition(cmp.Or(s.options.CoalitionPercent, drawElement[uint64](s, 35, safePercent, safePercent, safeUnsuspendedPercent, 90)))
 	}
 	if !s.coalition.exists() {
@@ -163,7 +159,7 @@ func (s *simulation) startNodes(signerCount int) {
 
 func (s *simulation) runPhases() {
 	if s.isUpgrading {
-		s.prepareUpgrade()
+		s.scheduleUpgrade()
 	}
 	s.scheduleRareFaults()
 	s.runBlocks(toleratedFaultBlocks, s.injectToleratedFault)
@@ -175,7 +171,7 @@ func (s *simulation) runPhases() {
 
 func (s *simulation) runRecoveryPhase() {
 	s.repairEverything()
-	// A repaired node may have to replay the whole chain, which an upgrade's notice makes long.
+	// A repaired node may have to replay the whole chain.
 	replayBlocks := s.ledger.Head().Height * s.blockApplyMs / blockIntervalMs
 	s.runBlocks(max(recoveryBlocks, int(replayBlocks)+2), func() {})
 	for blockCount := 0; blockCount < drainBlocksMax && !s.checker.isDrained() && !s.isAborted; blockCount++ {

@@ -80,7 +80,7 @@ type Price struct {
 // Snapshot lists the APIs that the node asks for a snapshot, besides its peers.
 type Snapshot struct {
 	URLs []string `toml:"urls"`
-	// The intervals apply under rules version 1 only.
+	// The intervals have no effect. They are accepted so that the files of earlier releases open.
 	IntervalBlocks     uint64 `toml:"interval_blocks"`
 	IntervalOperations uint64 `toml:"interval_operations"`
 }
@@ -102,7 +102,6 @@ func NewDefault() *Config {
 		API:           API{Listen: "127.0.0.1:8700", RequestsPerSecondMax: 200, SubscribersMax: 10_000, HistoryMiBMax: 32 << 10},
 		Peer:          Peer{Listen: "127.0.0.1:8900"},
 		Price:         Price{File: "prices.toml"},
-		Snapshot:      Snapshot{IntervalBlocks: 1_000, IntervalOperations: 500_000},
 		Log:           Log{Level: "info", Format: "text"},
 	}
 }

@@ -31,10 +31,9 @@ func TestSaveThenLoadPreservesEverySetting(t *testing.T) {
 			Listen: "0.0.0.0:1", RequestsPerSecondMax: 7, SubscribersMax: 8, HistoryMiBMax: 9,
 			TrustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")},
 		},
-		Peer:     Peer{Listen: "[::]:2", Endpoint: "node.example:2", Seeds: []string{"seed.example:3"}},
-		Price:    Price{URL: "https://prices.example/?key=1", File: "/p"},
-		Snapshot: Snapshot{IntervalBlocks: 5, IntervalOperations: 6},
-		Log:      Log{Level: "debug", Format: "json"},
+		Peer:  Peer{Listen: "[::]:2", Endpoint: "node.example:2", Seeds: []string{"seed.example:3"}},
+		Price: Price{URL: "https://prices.example/?key=1", File: "/p"},
+		Log:   Log{Level: "debug", Format: "json"},
 	}
 	directory := t.TempDir()
 	if err := Save(directory, expected); err != nil {
@@ -84,7 +83,6 @@ func TestLoadErrorNamesLineKeyAndValue(t *testing.T) {
 		{"[peer]\nlisten = '0.0.0.0:1'", "unless peer.endpoint is set"},
 		{"[peer]\nendpoint = '[::]:1'", `line 2: peer.endpoint is "[::]:1"`},
 		{"genesis_hash = 'abc'", `line 1: genesis_hash is "abc"`},
-		{"[snapshot]\ninterval_blocks = 0", "line 2: snapshot.interval_blocks is 0"},
 		{"[snapshot]\ninterval_blocks = -1", "line 2: `interval_blocks = -1`"},
 		{"[log]\nlevel = 'loud'\nformat = 'xml'", `line 3: log.format is "xml"`},
 		{"key_file = 'a'\nkey_file = 'b'", "key_file"},

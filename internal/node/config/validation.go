@@ -87,8 +87,6 @@ func (c *Config) validate(lineNumbers map[string]int) error {
 	for _, nodeURL := range c.Snapshot.URLs {
 		v.checkURL("snapshot.urls", nodeURL)
 	}
-	checkPositive(v, "snapshot.interval_blocks", c.Snapshot.IntervalBlocks)
-	checkPositive(v, "snapshot.interval_operations", c.Snapshot.IntervalOperations)
 	v.checkText("log.level", c.Log.Level, isOneOf("debug", "info", "warn", "error"), "debug, info, warn or error")
 	v.checkText("log.format", c.Log.Format, isOneOf("text", "json"), "text or json")
 	return errors.Join(v.problems...)

@@ -50,8 +50,6 @@ type FollowerConfig struct {
 	HandleReport func(delivery.Report)
 	// SendMessage queues a message for a peer's HandlePeerMessage. It must not block or call the Follower.
 	SendMessage func(delivery.Message)
-	// SendRequestV2 is SendMessage for the peers of SetPeerConnectedV2.
-	SendRequestV2 func(delivery.RequestV2)
 }
 
 // Follower is the runtime of a delivery.Engine: its clock, its ledger stream and fetches, and its consumer.
@@ -122,9 +120,6 @@ func (f *Follower) runStep(input func()) {
 	for _, message := range output.Messages {
 		f.config.SendMessage(message)
 	}
-	for _, request := range output.RequestsV2 {
-		f.config.SendRequestV2(request)
-	}
 	if !slices.Equal(output.Fetches, f.fetches) {
 		f.fetches = output.Fetches
 		f.fetchSignal.Send()
@@ -187,14 +182,9 @@ func (f *Follower) SetView(view delivery.View) {
 	})
 }
 
-// SetPeerConnected reports that a connection to a peer that exchanges shards has opened or closed.
+// SetPeerConnected reports that a connection to a peer has opened or closed.
 func (f *Follower) SetPeerConnected(key ledger.PublicKey, isConnected bool) {
 	f.runStep(func() { f.engine.SetConnected(key, isConnected) })
-}
-
-// SetPeerConnectedV2 reports that a connection to a peer with protocol version 2 has opened.
-func (f *Follower) SetPeerConnectedV2(key ledger.PublicKey) {
-	f.runStep(func() { f.engine.SetConnectedV2(key) })
 }
 
 // HandleLeaderHead reports a head that a query of the ledger's leader has named.
@@ -207,11 +197,6 @@ func (f *Follower) IsPeerConfirmed(key ledger.PublicKey) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.engine.IsPeerConfirmed(key)
-}
-
-// HandleChunkV2 processes a peer's answer to SendRequestV2.
-func (f *Follower) HandleChunkV2(from ledger.PublicKey, chunk delivery.ChunkV2) {
-	f.runStep(func() { f.engine.HandleChunkV2(from, chunk) })
 }
 
 // HandlePeerMessage processes a payload that a peer gave to SendMessage. It returns an error only if that is malformed.

@@ -15,25 +15,17 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// The first byte of a message names its recipient in the node.
+// The first byte of a message names its recipient in the node. 2 is retired.
 const (
-	KindController byte = iota + 1
-	// KindObsolete is ignored. Nodes of the first release send it to announce their snapshots.
-	KindObsolete
-	KindRelay
-	KindDelivery
-)
-
-// The versions of message connections that add KindRelay, KindDelivery and the height of a relayed account. A node of an
-// earlier version closes a connection that carries such a message.
-const (
-	RelayProtocolVersion       = 2
-	DeliveryProtocolVersion    = 3
-	ReplyHeightProtocolVersion = 4
+	KindController byte = 1
+	KindRelay      byte = 3
+	KindDelivery   byte = 4
 )
 
 const (
-	messageProtocolVersionMax = ReplyHeightProtocolVersion
+	// messageProtocolVersionMin is the newest version of the previous release. The handshake with an older peer fails.
+	messageProtocolVersionMin = 4
+	messageProtocolVersionMax = 4
 	streamProtocolVersion     = 1
 )
 
@@ -76,7 +68,7 @@ func newCredentials(key *ledger.PrivateKey, genesisHash ledger.Hash) (*credentia
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
 	var messageProtocols []string
-	for version := messageProtocolVersionMax; version >= 1; version-- {
+	for version := messageProtocolVersionMax; version >= messageProtocolVersionMin; version-- {
 		messageProtocols = append(messageProtocols, fmt.Sprintf("kaldera-messages/%d/%s", version, genesisHash))
 	}
 	return &credentials{

@@ -62,6 +62,8 @@ type NodeStatus struct {
 	heightMax      *monotonicHeight
 	// IsRelayed is set while the node gets its blocks from peers.
 	IsRelayed bool
+	// IsReplayOnly is set while the rules in force are older than those that this software signs under.
+	IsReplayOnly bool
 }
 
 // lagBlocksMax is how far a healthy node is behind while it applies the deepest fork.

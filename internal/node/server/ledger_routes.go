@@ -120,7 +120,7 @@ func (s *Server) readLedgerAccount(ctx context.Context, input *ledgerAccountInpu
 	account, err := callLedgerWithSlot(ctx, s.ledgerProxy, s.ledgerProxy.replicaSlots, func() (ledger.Account, error) {
 		return s.options.Ledger.GetCommittedAccount(ctx, input.Address)
 	})
-	// A replica of an earlier release lacks the route, and any replica may lag behind the node.
+	// A replica may fail, or lag behind the node.
 	if hasCode(err, api.CodeLedgerUnavailable) || (err == nil && account.Height < status.Head.Height) {
 		return callLedger(ctx, s.ledgerProxy, queryLeader)
 	}

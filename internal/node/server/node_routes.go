@@ -33,8 +33,10 @@ func (s *Server) registerNodeRoutes() {
 	// Custody freezes on all nodes at once. A load balancer must keep them, so that traders can still cancel.
 	apiReadiness := operation{pattern: "GET /readyz/api", id: "get-api-readiness", summary: "200 if live and not stale, otherwise 503"}
 	s.registerProbe(tag, apiReadiness, isServing)
-	readiness := operation{pattern: "GET /readyz", id: "get-readiness", summary: "As /readyz/api, but 503 while custody is frozen"}
-	s.registerProbe(tag, readiness, func(node api.Health) bool { return isServing(node) && node.Settlement != api.SettlementFrozen })
+	readiness := operation{pattern: "GET /readyz", id: "get-readiness", summary: "As /readyz/api, but 503 while custody is frozen or the node only replays the rules in force"}
+	s.registerProbe(tag, readiness, func(node api.Health) bool {
+		return isServing(node) && node.Settlement != api.SettlementFrozen && !s.getNodeStatus().IsReplayOnly
+	})
 }
 
 // registerProbe adds a route that succeeds while isPassing does. It has no rate limit, so that a load

@@ -134,7 +134,7 @@ func newHistoryPage[T any](r *historyReader, class history.Class, items []T, nex
 	return page
 }
 
-// formatHistoryCursor names the block of position unless it is final. Nodes of c6e7c95 and earlier accept only the form without it.
+// formatHistoryCursor names the block of position unless it is final.
 func (r *historyReader) formatHistoryCursor(position history.Position) string {
 	cursor := formatCursor(position.Height, position.Index)
 	if position.Height > r.asOf.FinalHeight {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"math"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -38,23 +37,16 @@ func (s *Server) getReserves(ctx context.Context, input *HeightInput) (api.Reser
 	custody, err := callLedger(ctx, s.ledgerProxy, func() (ledger.Account, error) {
 		return s.options.Ledger.GetAccountAt(ctx, s.options.Genesis.Custody.Address, asOf.Height)
 	})
-	if err == nil && custody.BlockHash != (ledger.Hash{}) && custody.BlockHash != asOf.BlockHash && s.getNodeStatus().State == api.StateHalted {
+	if err == nil && custody.BlockHash != asOf.BlockHash && s.getNodeStatus().State == api.StateHalted {
 		custody, err = s.deriveOrphanedCustody(ctx, asOf)
 	}
 	if err != nil {
 		return api.Reserves{}, err
 	}
-	if custody.BlockHash != (ledger.Hash{}) && custody.BlockHash != asOf.BlockHash {
+	if custody.BlockHash != asOf.BlockHash {
 		return api.Reserves{}, newBehindError(asOf.Height, asOf.Height+1)
 	}
 	report := s.newRenderer(asOf).RenderReserves(asOf, reserves, custody)
-	// A replica of an earlier release names no block.
-	if custody.BlockHash == (ledger.Hash{}) &&
-		slices.ContainsFunc(report.Coins, func(coin api.CoinReserve) bool { return coin.InCustody != coin.Owed }) {
-		if err := s.checkLedgerBranch(ctx, asOf); err != nil {
-			return api.Reserves{}, err
-		}
-	}
 	s.reserves.Store(&report)
 	return report, nil
 }
@@ -94,21 +86,6 @@ func (s *Server) deriveOrphanedCustody(ctx context.Context, asOf api.AsOf) (ledg
 		custody.Height, custody.BlockHash = height, block.hash
 	}
 	return custody, err
-}
-
-// checkLedgerBranch fails with api.CodeBehind if a fork has replaced the block of asOf.
-func (s *Server) checkLedgerBranch(ctx context.Context, asOf api.AsOf) error {
-	header, err := callLedger(ctx, s.ledgerProxy, func() (ledger.Header, error) {
-		encoded, err := s.options.Ledger.GetBlock(ctx, asOf.Height)
-		if err != nil {
-			return ledger.Header{}, err
-		}
-		return ledger.DecodeHeader(encoded)
-	})
-	if err == nil && header.ComputeHash(s.options.Genesis.ChainID) != asOf.BlockHash {
-		return newBehindError(asOf.Height, asOf.Height+1)
-	}
-	return err
 }
 
 // computeCoveredRatio returns NaN while the node is syncing, and infinity while custody owes nothing.

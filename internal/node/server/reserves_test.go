@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -18,7 +17,6 @@ import (
 // custodyLedger reports one balance of custody's coin at every height.
 type custodyLedger struct {
 	Ledger
-	network   *historytest.Network
 	balance   atomic.Uint64
 	blockHash ledger.Hash
 }
@@ -27,19 +25,14 @@ func (l *custodyLedger) GetAccountAt(context.Context, ledger.Address, uint64) (l
 	return ledger.Account{BlockHash: l.blockHash, Balances: map[string]uint64{"COIN": l.balance.Load()}}, nil
 }
 
-func (l *custodyLedger) GetBlock(_ context.Context, height uint64) (encoded []byte, _ error) {
-	l.network.ReadChain(func(*replay.Chain) { encoded = l.network.Events[height-1].Source.Encode() })
-	return encoded, nil
-}
-
 func TestReservesCompareLedgerWithDebts(t *testing.T) {
 	n := newTestNode(t, historytest.NewNetwork(t))
-	custody := &custodyLedger{Ledger: n.ledger, network: n.Network}
+	custody := &custodyLedger{Ledger: n.ledger}
 	n.options.Ledger = custody
 	n.startServer()
 	custody.balance.Store(240_000_000)
-	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 240_000_000, ""), n.NewOperations(buyer,
-		newOrder(1, protocol.Buy, 4_000, 1_000), protocol.Withdraw{Asset: replaytest.Coin, Amount: 9_000, To: buyer}))
+	custody.blockHash = n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 240_000_000, ""), n.NewOperations(buyer,
+		newOrder(1, protocol.Buy, 4_000, 1_000), protocol.Withdraw{Asset: replaytest.Coin, Amount: 9_000, To: buyer})).BlockHash
 	reserves := getJSON[api.Reserves](n, "/v1/reserves")
 	require.Equal(t, api.CoinReserve{Asset: "COIN", InCustody: "240000.000", Owed: "240000.000", Shortfall: "0.000"}, reserves.Coins[0])
 	require.Equal(t, []any{true, "60000.000", "15000.000", uint64(2500)},
@@ -47,14 +40,14 @@ func TestReservesCompareLedgerWithDebts(t *testing.T) {
 	require.Equal(t, 0.25, n.server.computeCoveredRatio())
 
 	custody.balance.Store(239_999_999)
-	n.publishBlock()
+	custody.blockHash = n.publishBlock().BlockHash
 	reserves = getJSON[api.Reserves](n, "/v1/reserves")
 	require.Equal(t, []any{false, "0.001"}, []any{reserves.IsBacked, reserves.Coins[0].Shortfall})
 }
 
 func TestReservesRefuseTheBalanceOfAnotherBranch(t *testing.T) {
 	n := newTestNode(t, historytest.NewNetwork(t))
-	n.options.Ledger = &custodyLedger{Ledger: n.ledger, network: n.Network, blockHash: ledger.Hash{1}}
+	n.options.Ledger = &custodyLedger{Ledger: n.ledger, blockHash: ledger.Hash{1}}
 	withShortWaitTimeout(&n.options)
 	n.startServer()
 	n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 9000, ""))
@@ -63,7 +56,7 @@ func TestReservesRefuseTheBalanceOfAnotherBranch(t *testing.T) {
 
 func TestHaltedNodeReportsTheReservesOfAHeadThatAForkHasReplaced(t *testing.T) {
 	n := newTestNode(t, historytest.NewNetwork(t))
-	base := &custodyLedger{Ledger: n.ledger, network: n.Network}
+	base := &custodyLedger{Ledger: n.ledger}
 	n.options.Ledger = base
 	withShortWaitTimeout(&n.options)
 	n.startServer()

@@ -12,14 +12,13 @@ type Intervals struct{ Blocks, Operations uint64 }
 
 // schedule selects the snapshot heights.
 type schedule struct {
-	intervalsV1 Intervals
 	// operationCount is that of the last eligible height.
 	operationCount uint64
 }
 
 // advanceTo must be given the state after each block. It reports whether to take a snapshot of it.
 func (s *schedule) advanceTo(state *exchange.State, ledgerHeight uint64) bool {
-	intervals, isEligible := s.selectIntervals(state)
+	intervals, isEligible := getIntervals(state)
 	if !isEligible {
 		return false
 	}

@@ -16,8 +16,6 @@ import (
 
 // Options configures a Service.
 type Options struct {
-	// IntervalsV1 applies until rules version 2, whose parameters replace it.
-	IntervalsV1 Intervals
 	// ChainLock keeps the chain that ObserveBlock is given from changing. Run holds it for about 0.1 ms at a time.
 	ChainLock sync.Locker
 	// IsElected, unless nil, reports whether a peer's key belongs to an elected operator.
@@ -53,7 +51,6 @@ func NewService(store *Store, options Options) *Service {
 		isElected:           options.IsElected,
 		captureQueue:        newCaptureQueue(options.ChainLock),
 		requestLimiter:      httpserve.NewRateLimiter(requestsPerSecondMax, requestBurstMax),
-		schedule:            schedule{intervalsV1: options.IntervalsV1},
 		unsavedCertificates: make(chan prover.Certificate, retainedCount),
 	}
 }

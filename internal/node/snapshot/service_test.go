@@ -42,7 +42,7 @@ func openNode(t *testing.T, directory string) *testNode {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := Options{IntervalsV1: Intervals{Blocks: 7, Operations: 1_000}, ChainLock: new(sync.Mutex)}
+	options := Options{ChainLock: new(sync.Mutex)}
 	return &testNode{Service: NewService(store, options), t: t, chain: chain}
 }
 
@@ -136,14 +136,14 @@ func TestLaggingNodeTakesNoSnapshotForItsOperationCount(t *testing.T) {
 	node.expectHeights(10)
 }
 
-func TestVersion1UsesTheNodesIntervalsAndServesNothing(t *testing.T) {
+func TestVersion1TakesNoSnapshot(t *testing.T) {
 	genesis := replaytest.NewGenesis(5, 10)
 	genesis.Parameters[protocol.RulesVersion] = 1
 	genesis.Parameters.ResetUndefined()
 	node := openNode(t, t.TempDir())
 	node.chain = require.Value(replay.New(genesis))
 	node.applyBlocks(produceBlocks(replaytest.NewProducer(genesis), 20, 1), 0)
-	node.expectHeights(14, 7)
+	node.expectHeights()
 	require.Equal(t, 0, len(node.ListSnapshots().Items))
 }
 

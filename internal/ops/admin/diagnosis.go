@@ -228,11 +228,8 @@ func (d *Diagnosis) examineHealth() {
 	}
 	switch {
 	case operator.Health == registry.Silent.String():
-		action := "Run the node with this signing key, and allow it one heartbeat interval."
-		if !operator.SeatedKey.IsZero() && operator.SeatedKey != operator.SigningKey {
-			action += " Before rules version 4, a node that lacks the seated key waits while payouts are late and a suspension could rely on that key."
-		}
-		d.addFinding(operator.Health, fmt.Sprintf("The signing key has sent no heartbeat since block %d.", operator.HeartbeatHeight), action)
+		d.addFinding(operator.Health, fmt.Sprintf("The signing key has sent no heartbeat since block %d.", operator.HeartbeatHeight),
+			"Run the node with this signing key, and allow it one heartbeat interval.")
 	case operator.Health == registry.Lagging.String():
 		d.addFinding(operator.Health, fmt.Sprintf("The last heartbeat was %d blocks behind.", operator.LagBlocks), lagAction)
 	case operator.Health == registry.Diverged.String() || operator.HashAgreement == api.HashDiffers:

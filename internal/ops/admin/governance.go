@@ -43,32 +43,6 @@ type Governance struct {
 	parameters, genesisParameters protocol.Parameters
 }
 
-// rules is what the chain's rules version accepts in a ballot.
-type rules struct {
-	approvesAmounts   bool
-	hasNotice         bool
-	listMarketBallots func(current *api.Market, change MarketChange) []api.MarketChange
-	adaptOperation    func(*Governance, protocol.Operation) (protocol.Operation, error)
-}
-
-var currentRules = rules{
-	approvesAmounts:   true,
-	hasNotice:         true,
-	listMarketBallots: listMarketBallots,
-	adaptOperation:    func(_ *Governance, operation protocol.Operation) (protocol.Operation, error) { return operation, nil },
-}
-
-func (g *Governance) getRules() rules {
-	selected := currentRules
-	switch g.parameters[protocol.RulesVersion] {
-	case 1:
-		return rules{listMarketBallots: listMarketBallotsV2, adaptOperation: (*Governance).adaptToV1}
-	case 2:
-		selected.listMarketBallots = listMarketBallotsV2
-	}
-	return selected
-}
-
 // GetGovernance reads the operators and sums their identical votes.
 func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, error) {
 	signers, err := nodes.GetSigners(ctx)
@@ -80,7 +54,6 @@ func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, erro
 	if err != nil {
 		return nil, err
 	}
-	completeSignersV1(signers)
 	g := &Governance{Signers: signers, Parameters: network.Parameters, catalog: &network.Catalog}
 	g.OpenProposals, g.BlockInterval = listTallies(signers), time.Duration(network.BlockIntervalMs)*time.Millisecond
 	err = errors.Join(g.parseWeights(),
@@ -106,7 +79,7 @@ func (g *Governance) parseWeights() error {
 	return nil
 }
 
-// parseParameters sets the parameters that texts names. The node may run an older or a newer version.
+// parseParameters sets the parameters that texts names. The node may know others.
 func parseParameters(texts map[string]string, parameters *protocol.Parameters) error {
 	for parameter := range protocol.ParameterCount {
 		text, found := texts[parameter.String()]

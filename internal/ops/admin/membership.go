@@ -30,9 +30,6 @@ func ApproveBonds(
 }
 
 func (g *Governance) buildApproval(owner ledger.Address, bondText string) (protocol.Operation, error) {
-	if bondText != "" && !g.getRules().approvesAmounts {
-		return nil, fmt.Errorf("approval of an amount: %w", errVersion2Required)
-	}
 	index, err := g.findOperatorIndex(owner)
 	if err != nil {
 		return nil, err
@@ -81,10 +78,10 @@ func sendBallots(
 	if err != nil {
 		return nil, err
 	}
-	operations, err := buildOperations(governance)
-	for index := 0; err == nil && index < len(operations); index++ {
-		operations[index], err = governance.getRules().adaptOperation(governance, operations[index])
+	if err := protocol.CheckSignedRules(governance.parameters[protocol.RulesVersion]); err != nil {
+		return nil, err
 	}
+	operations, err := buildOperations(governance)
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,7 @@ func (g *Governance) buildVote(parameter protocol.Parameter, value uint64, activ
 		}
 	}
 	noticeBlocks := uint64(1)
-	if g.getRules().hasNotice && parameter.NeedsNotice(value, &g.parameters, &g.genesisParameters) {
+	if parameter.NeedsNotice(value, &g.parameters, &g.genesisParameters) {
 		noticeBlocks = g.parameters[protocol.NoticeBlocks]
 		if err := parameter.ValidateVotedValue(value, &g.genesisParameters); err != nil {
 			return vote, err
@@ -75,7 +75,7 @@ func listRepeatableChanges[C any](scheduled []C, activation Activation) []C {
 }
 
 // checkSupport refuses a rules version unless live nodes with the threshold plus the margin, of both the elected and the
-// active weight, have announced it. Version 1 would activate it regardless, and halt every node that lacks it.
+// active weight, have announced it.
 func (g *Governance) checkSupport(version uint64) error {
 	current := g.parameters[protocol.RulesVersion]
 	if version < current {
@@ -97,8 +97,7 @@ func (g *Governance) checkSupportAmong(version uint64, isMember func(*api.Operat
 	})
 	if supporting < required {
 		return fmt.Errorf("the vote is premature: nodes with weight %s have announced rules version %d, and %s is required; "+
-			"silent nodes do not count, nodes announce 0 shortly before an activation that lacks live support, "+
-			"and a node that is not upgraded itself sees no announcements",
+			"silent nodes do not count",
 			g.formatWeight(supporting), version, g.formatWeight(required))
 	}
 	return nil
@@ -151,7 +150,7 @@ func (g *Governance) buildMarketVotes(markets []api.Market, change MarketChange,
 		return nil, fmt.Errorf("the node lists %d markets, expected %d", len(markets), len(g.catalog.Markets))
 	}
 	var votes []protocol.Operation
-	for _, ballot := range g.getRules().listMarketBallots(&markets[id], change) {
+	for _, ballot := range listMarketBallots(&markets[id], change) {
 		vote := protocol.MarketVote{Market: id}
 		vote.Rules, err = g.parseMarketRules(id, ballot)
 		if err == nil {

@@ -5,55 +5,51 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// newTestGovernance returns four equal signers at block 100, of which supporterCount announce version 3.
-func newTestGovernance(rulesVersion uint64, supporterCount int) *Governance {
+const nextRulesVersion = protocol.SupportedRulesVersion + 1
+
+// newTestGovernance returns four equal signers at block 100, of which supporterCount announce the next rules version.
+func newTestGovernance(supporterCount int) *Governance {
 	g := &Governance{
 		Signers: &api.Signers{AsOf: api.AsOf{Height: 100}, Operators: make([]api.Operator, 4)},
 		catalog: new(protocol.NewDefaultCatalog()), weights: []uint64{1_000, 1_000, 1_000, 1_000},
 		parameters: protocol.NewDefaultParameters(), genesisParameters: protocol.NewDefaultParameters(),
 	}
-	g.parameters[protocol.RulesVersion] = rulesVersion
 	for index := range supporterCount {
-		g.Operators[index].SupportedRulesVersion = 3
+		g.Operators[index].SupportedRulesVersion = nextRulesVersion
 	}
 	return g
 }
 
 func TestPrematureRulesVersionVoteIsRefused(t *testing.T) {
-	for _, version := range []uint64{1, 2} {
-		_, err := newTestGovernance(version, 3).buildVote(protocol.RulesVersion, version+1, Activation{DelayBlocks: 30_000})
-		require.ErrorContains(t, err, "premature: nodes with weight 3.000")
-		_, err = newTestGovernance(version, 4).buildVote(protocol.RulesVersion, version+1, Activation{DelayBlocks: 30_000})
-		require.NoError(t, err)
-	}
+	_, err := newTestGovernance(3).buildVote(protocol.RulesVersion, nextRulesVersion, Activation{DelayBlocks: 30_000})
+	require.ErrorContains(t, err, "premature: nodes with weight 3.000")
+	_, err = newTestGovernance(4).buildVote(protocol.RulesVersion, nextRulesVersion, Activation{DelayBlocks: 30_000})
+	require.NoError(t, err)
 }
 
 func TestVoteThatCannotPassIsRefusedWithItsCause(t *testing.T) {
-	g := newTestGovernance(2, 0)
+	g := newTestGovernance(0)
 	_, err := g.buildVote(protocol.UnbondingBlocks, 1, Activation{DelayBlocks: 30_000})
 	require.ErrorContains(t, err, "at least its genesis value 201600")
 	_, err = g.buildVote(protocol.BondMin, 1, Activation{Height: 28_900})
 	require.ErrorContains(t, err, "28900 is below 28901")
-	_, err = newTestGovernance(1, 0).buildVote(protocol.UnbondingBlocks, 1, Activation{Height: 102})
-	require.NoError(t, err)
 }
 
 func TestMarketVoteKeepsOtherRulesAndJoinsTheIdenticalProposal(t *testing.T) {
-	g := newTestGovernance(2, 0)
+	g := newTestGovernance(0)
 	markets := make([]api.Market, len(g.catalog.Markets))
 	markets[1] = api.Market{Symbol: "KAL/USD", Halted: true, TickSize: "0.001", LotSize: "0.010", OrderValueMin: "1.000"}
 	for height, tickSize := range map[uint64]string{150: "0.020", 160: "0.050"} {
 		g.MarketProposals = append(g.MarketProposals, MarketProposal{MarketChange: api.MarketChange{
-			Market: "KAL/USD", Halted: true, TickSize: tickSize, LotSize: "0.010", OrderValueMin: "1.000", ActivationHeight: height,
+			Market: "KAL/USD", TickSize: tickSize, LotSize: "0.010", OrderValueMin: "1.000", ActivationHeight: height,
 		}})
 	}
 	vote := require.Value(g.buildMarketVotes(markets, MarketChange{Market: "kal/usd", TickSize: "0.05"}, Activation{}))
 	require.Equal(t, []protocol.Operation{protocol.MarketVote{
-		Market: 1, Rules: protocol.MarketRules{IsHalted: true, TickSize: 50, LotSize: 10, OrderValueMin: 1_000}, ActivationHeight: 160,
+		Market: 1, Rules: protocol.MarketRules{TickSize: 50, LotSize: 10, OrderValueMin: 1_000}, ActivationHeight: 160,
 	}}, vote)
 	for _, lotSize := range []string{"0", "0.0001", "1,5"} {
 		_, err := g.buildMarketVotes(markets, MarketChange{Market: "KAL/USD", LotSize: lotSize}, Activation{DelayBlocks: 9})
@@ -62,7 +58,7 @@ func TestMarketVoteKeepsOtherRulesAndJoinsTheIdenticalProposal(t *testing.T) {
 }
 
 func TestHaltAndSizesGetSeparateVotes(t *testing.T) {
-	g := newTestGovernance(protocol.SupportedRulesVersion, 0)
+	g := newTestGovernance(0)
 	markets := make([]api.Market, len(g.catalog.Markets))
 	markets[1] = api.Market{Symbol: "KAL/USD", Halted: true, TickSize: "0.001", LotSize: "0.010", OrderValueMin: "1.000"}
 	g.MarketProposals = []MarketProposal{{MarketChange: api.MarketChange{Market: "KAL/USD", Subject: api.MarketSubjectHalt, ActivationHeight: 150}}}
@@ -73,27 +69,19 @@ func TestHaltAndSizesGetSeparateVotes(t *testing.T) {
 	require.Equal(t, []protocol.Operation{protocol.NewHaltVote(1, false, 150), sizes}, require.Value(g.buildMarketVotes(markets, change, activation)))
 }
 
-func TestVersion1GetsItsOwnApprovalAndNoExpulsion(t *testing.T) {
-	g, owner := newTestGovernance(1, 0), ledger.Address{1}
-	require.Equal[protocol.Operation](t, protocol.Approve{Candidate: owner},
-		require.Value(g.adaptToV1(protocol.ApproveBond{Owner: owner, Bond: 5})))
-	_, err := g.adaptToV1(protocol.Expel{Owner: owner})
-	require.ErrorContains(t, err, "needs rules version 2")
-}
-
 func TestRulesVoteCountsLiveSupportersInTheActiveSetToo(t *testing.T) {
-	g := newTestGovernance(2, 4)
+	g := newTestGovernance(4)
 	g.Operators[0].Health = "silent"
-	require.ErrorContains(t, g.checkSupport(3), "premature: nodes with weight 3.000")
-	g = newTestGovernance(2, 3)
+	require.ErrorContains(t, g.checkSupport(nextRulesVersion), "premature: nodes with weight 3.000")
+	g = newTestGovernance(3)
 	g.weights[3] = 900
-	require.NoError(t, g.checkSupport(3))
+	require.NoError(t, g.checkSupport(nextRulesVersion))
 	g.Operators[0].ReturnHeight = 300
-	require.ErrorContains(t, g.checkSupport(3), "premature: nodes with weight 2.000")
+	require.ErrorContains(t, g.checkSupport(nextRulesVersion), "premature: nodes with weight 2.000")
 }
 
 func TestActivationDelayReschedulesAPassedChange(t *testing.T) {
-	g := newTestGovernance(protocol.SupportedRulesVersion, 0)
+	g := newTestGovernance(0)
 	g.ScheduledChanges = []api.ParameterChange{{Parameter: protocol.CustodyCap.String(), Value: 7, ActivationHeight: 4_900}}
 	g.ScheduledMarketChanges = []api.MarketChange{{Market: "KAL/USD", Subject: api.MarketSubjectHalt, Halted: true, ActivationHeight: 4_900}}
 	markets := make([]api.Market, len(g.catalog.Markets))

@@ -100,8 +100,8 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 	for parameter, value := range o.Parameters {
 		genesis.Parameters[parameter] = value
 	}
-	if version := genesis.Parameters[protocol.RulesVersion]; version > protocol.SupportedRulesVersion {
-		return fmt.Errorf("rules_version is %d, but this software implements at most %d", version, protocol.SupportedRulesVersion)
+	if err := protocol.CheckLaunchRules(genesis.Parameters[protocol.RulesVersion]); err != nil {
+		return err
 	}
 	prices, err := config.ParsePrices(&genesis.Catalog, o.Prices)
 	if err != nil {

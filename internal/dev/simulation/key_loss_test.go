@@ -4,14 +4,6 @@ package simulation
 
 import "testing"
 
-func TestVersion3FreezeIsFoundWithNothingPlanted(t *testing.T) {
-	searchSeeds(t, Options{RulesVersion: 3}, violationFreezableCustody)
-}
-
-func TestLostKeysFreezeVersion3WithNothingPlanted(t *testing.T) {
-	searchSeeds(t, Options{RulesVersion: 3, NodeCount: 14, LosesKeys: true}, violationFrozenCustody)
-}
-
 func TestLostKeysFreezeNoCurrentVersionWithNothingPlanted(t *testing.T) {
 	t.Parallel()
 	summary := requireValue(RunSeeds(t.Context(), 1, max(*seedCount, 40), Options{NodeCount: 14, LosesKeys: true}, func(Result) {}))
