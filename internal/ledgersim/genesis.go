@@ -124,6 +124,6 @@ func (g *Genesis) buildState() *state {
 
 // signBlock returns block 0, whose parent hash is a digest of the genesis state.
 func (g *Genesis) signBlock(initial *state, producer *ledger.PrivateKey) *Block {
-	parent := ledger.ComputeDigest("ledger/genesis", g.ChainID, g.ProducerKey[:], initial.appendTo(nil))
+	parent := computeGenesisDigest(g.ChainID, g.ProducerKey, initial.appendTo(nil))
 	return signBlock(g.ChainID, producer, ledger.Header{Parent: parent, TimestampMs: g.TimestampMs}, nil)
 }

@@ -27,18 +27,26 @@ func (l *Ledger) EncodeSnapshot() []byte {
 
 // DecodeSnapshot returns a ledger with an empty mempool whose head is the snapshot's block.
 func DecodeSnapshot(snapshot []byte, producer *ledger.PrivateKey, options Options) (*Ledger, error) {
+	final, decoded, err := decodeSnapshotParts(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return newLedger(decoded, final, producer, options), nil
+}
+
+func decodeSnapshotParts(snapshot []byte) (final *Block, _ *state, _ error) {
 	reader := codec.NewReader(snapshot)
 	reader.ReadVersion("ledger snapshot", snapshotFormatVersion)
 	encodedBlock := slices.Clone(reader.ReadBytes("block", len(snapshot)))
 	decoded := readState(reader)
 	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
+		return nil, nil, fmt.Errorf("decode ledger snapshot: %w", err)
 	}
 	final, err := WrapBlock(decoded.chainID, encodedBlock)
 	if err != nil {
-		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
+		return nil, nil, fmt.Errorf("decode ledger snapshot: %w", err)
 	}
-	return newLedger(decoded, final, producer, options), nil
+	return final, decoded, nil
 }
 
 // ReplayBlock executes a block that was signed with this ledger's producer key, in place of any blocks

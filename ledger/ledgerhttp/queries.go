@@ -25,6 +25,11 @@ func (c *Client) GetAttachment(ctx context.Context) ([]byte, error) {
 	return c.fetchBytes(ctx, http.MethodGet, "/v1/attachment", nil, ledgerapi.AttachmentBytesMax)
 }
 
+// GetGenesisState returns the encoded accounts at block 0, whose parent hash is their digest.
+func (c *Client) GetGenesisState(ctx context.Context) ([]byte, error) {
+	return c.fetchBytes(ctx, http.MethodGet, "/v1/genesis-state", nil, ledgerapi.TableBytesMax)
+}
+
 // GetAccount implements ledger.Client.
 func (c *Client) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
 	return getJSON[ledger.Account](ctx, c, "/v1/accounts/"+address.String())

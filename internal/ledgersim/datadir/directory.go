@@ -32,6 +32,7 @@ const (
 	lockFileName           = "ledger.lock"
 	FaucetKeyFileName      = "faucet.key"
 	AttachmentFileName     = "attachment"
+	GenesisStateFileName   = "genesis-state"
 	InstanceFileName       = "instance"
 	LostHeadsFileName      = "lost-heads.json"
 	AcceptedLossesFileName = "accepted-losses.json"

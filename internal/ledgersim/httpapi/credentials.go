@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/blocktime"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -74,27 +75,14 @@ func (c *CredentialChecker) recordUse(key ledger.PublicKey, credential ledgerapi
 	return isAccepted
 }
 
-// EstimateTime returns the earliest time that the clocks of a threshold of authority have not passed. So fewer signers
-// cannot hold it back.
-func (c *CredentialChecker) EstimateTime(authority *ledger.Authority) (_ time.Time, found bool) {
-	type clock struct {
-		time   time.Time
-		weight uint64
-	}
-	var clocks []clock
+// ListClocks returns what each known signer's clock shows now, by its latest credential.
+func (c *CredentialChecker) ListClocks() blocktime.Clocks {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, member := range authority.Keys {
-		if record, found := c.records.Peek(member.Key); found {
-			clocks = append(clocks, clock{record.signedTime.Add(time.Since(record.arrivalTime)), member.Weight})
-		}
+	clocks := blocktime.Clocks{}
+	for _, key := range c.records.Keys() {
+		record, _ := c.records.Peek(key)
+		clocks[key] = record.signedTime.Add(time.Since(record.arrivalTime))
 	}
-	slices.SortFunc(clocks, func(a, b clock) int { return a.time.Compare(b.time) })
-	var weight uint64
-	for _, signer := range clocks {
-		if weight += signer.weight; weight >= authority.Threshold {
-			return signer.time, true
-		}
-	}
-	return time.Time{}, false
+	return clocks
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -57,6 +58,7 @@ func TestOnlyAThresholdOfSignersHoldsBackTheTime(t *testing.T) {
 			publicKeys = append(publicKeys, keys[index].PublicKey())
 			authority.Keys = append(authority.Keys, ledger.WeightedKey{Key: publicKeys[index], Weight: weight})
 		}
+		slices.SortFunc(authority.Keys, func(a, b ledger.WeightedKey) int { return a.Key.Compare(b.Key) })
 		checker := NewCredentialChecker(func() []ledger.PublicKey { return publicKeys })
 		for _, step := range []struct {
 			keyIndex         int
@@ -70,7 +72,7 @@ func TestOnlyAThresholdOfSignersHoldsBackTheTime(t *testing.T) {
 		} {
 			presentCredential(checker, keys[step.keyIndex], time.Now().Add(-step.lag))
 			time.Sleep(time.Hour)
-			estimate, found := checker.EstimateTime(authority)
+			estimate, found := checker.ListClocks().EstimateTime(ledger.Account{Authority: authority})
 			require.Equal(t, step.expectedLag != 0, found)
 			if found {
 				require.Equal(t, step.expectedLag, time.Since(estimate))

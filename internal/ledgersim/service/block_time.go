@@ -1,27 +1,56 @@
 package service
 
 import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
-)
 
-// A timestamp in the future fixes that of every later block. Several replicas check their clocks by each other's, and a
-// single one checks its clock by the signers'.
+	"github.com/kaldera-market/kaldera/internal/ledgersim/blocktime"
+)
 
 const (
-	// clockLeadMax exceeds the time that a credential is in transit, and is below the age at which a proof is stale.
-	clockLeadMax = time.Minute
-	// A single replica whose head is older than uncheckedHeadAgeMax waits up to clockCheckTimeout for the signers.
-	uncheckedHeadAgeMax = 30 * 24 * time.Hour
-	clockCheckTimeout   = 5 * time.Minute
+	signerClocksPath    = "/replica/signer-clocks"
+	signerClocksTimeout = time.Second
 )
 
-// limitTime returns agreed, or the signers' time if that is over clockLeadMax earlier and the replica is the only one.
-func (r *replica) limitTime(agreed time.Time) time.Time {
-	if r.peers.CountReplicas() > 1 {
-		return agreed
+// fetchedClocks holds the signers' clocks as the other replicas knew them at fetchTime. It is immutable.
+type fetchedClocks struct {
+	clocks    blocktime.Clocks
+	fetchTime time.Time
+}
+
+// clockCheck is a replica's state for package blocktime.
+type clockCheck struct {
+	fetched atomic.Pointer[fetchedClocks]
+	// leadNs is how far the replicas' time exceeded the timestamp of the last block that this replica produced.
+	leadNs atomic.Int64
+	// passTime is when checkClock last needed no timeout. Only Run uses it.
+	passTime time.Time
+}
+
+// estimateSignersTime returns the time by the newest authority of which a threshold has sent credentials.
+func (r *replica) estimateSignersTime() (_ time.Time, found bool) {
+	clocks := r.credentials.ListClocks()
+	if fetched := r.clockCheck.fetched.Load(); fetched != nil {
+		clocks.Merge(fetched.clocks, time.Since(fetched.fetchTime))
 	}
-	if signersTime, found := r.signers.estimateTime(); found && agreed.Sub(signersTime) > clockLeadMax {
-		return signersTime
+	for _, account := range slices.Backward(r.signers.getCurrent().accounts) {
+		if estimate, found := clocks.EstimateTime(account); found {
+			return estimate, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// limitTime bounds the replicas' time by the signers', if that is known.
+func (r *replica) limitTime(agreed time.Time) time.Time {
+	if signersTime, found := r.estimateSignersTime(); found {
+		return blocktime.LimitTime(agreed, signersTime)
 	}
 	return agreed
 }
@@ -29,24 +58,64 @@ func (r *replica) limitTime(agreed time.Time) time.Time {
 func (r *replica) computeBlockTime() time.Time {
 	agreed := r.group.ComputeBlockTime()
 	limited := r.limitTime(agreed)
+	r.clockCheck.leadNs.Store(int64(agreed.Sub(limited)))
 	if limited.Before(agreed) {
-		r.config.Logger.Error("this machine's clock is ahead of the signers', so the block has their time", "lead", agreed.Sub(limited))
+		r.config.Logger.Error("the replicas' clocks are ahead of the signers', so the block has the signers' time", "lead", agreed.Sub(limited))
 		r.markFutureLosses(limited)
 	}
 	return limited
 }
 
-// checkClock reports whether a timed block may be produced, by a schedule that began at startTime. A genesis may have any age.
-func (r *replica) checkClock(startTime time.Time) (isUsable bool) {
+// checkClock reports whether a timed block may be produced now.
+func (r *replica) checkClock(ctx context.Context) (isUsable bool) {
 	head := r.feed.GetTip().GetHead()
-	headAge := r.group.GetAgreedTime().Sub(time.UnixMilli(int64(head.TimestampMs)))
-	if r.peers.CountReplicas() > 1 || head.Height == 0 || headAge < uncheckedHeadAgeMax || time.Since(startTime) > clockCheckTimeout {
+	gap := r.group.ComputeBlockTime().Sub(time.UnixMilli(int64(head.TimestampMs))) - r.config.BlockInterval
+	timeout := blocktime.ComputeWaitTimeout(gap)
+	// A genesis may have any age.
+	if timeout == 0 || head.Height == 0 || len(r.signers.getCurrent().accounts) == 0 || r.learnSignersTime(ctx) {
+		r.clockCheck.passTime = time.Now()
 		return true
 	}
-	_, isUsable = r.signers.estimateTime()
-	if !isUsable {
-		r.config.Logger.Error("check this machine's clock; the next block waits for the signers' time",
-			"head_age", headAge, "timeout", clockCheckTimeout-time.Since(startTime))
+	// The signers have been able to reach this replica since it started.
+	remaining := timeout - min(time.Since(r.startTime), time.Since(r.clockCheck.passTime))
+	if remaining >= 0 {
+		r.config.Logger.Warn("the next block waits for the signers' time; check the replicas' clocks", "gap", gap, "timeout", remaining)
 	}
-	return isUsable
+	return remaining < 0
+}
+
+// learnSignersTime reports whether the signers' time is known. A new leader must ask the replicas that the signers use.
+func (r *replica) learnSignersTime(ctx context.Context) (found bool) {
+	if _, found = r.estimateSignersTime(); !found {
+		r.fetchSignerClocks(ctx)
+		_, found = r.estimateSignersTime()
+	}
+	return found
+}
+
+func (r *replica) fetchSignerClocks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, signerClocksTimeout)
+	defer cancel()
+	fetched := &fetchedClocks{clocks: blocktime.Clocks{}, fetchTime: time.Now()}
+	var mutex sync.Mutex
+	var queries sync.WaitGroup
+	for _, index := range r.peers.ListOtherIndexes() {
+		queries.Go(func() {
+			var clocks blocktime.Clocks
+			err := r.peers.Fetch(ctx, index, signerClocksPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&clocks) })
+			if err != nil {
+				return // A minority may be down.
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			fetched.clocks.Merge(clocks, 0)
+		})
+	}
+	queries.Wait()
+	r.clockCheck.fetched.Store(fetched)
+}
+
+// listSignerClocks omits the fetched clocks, so that an outdated reading does not outlive the process that took it.
+func (r *replica) listSignerClocks(*http.Request) (blocktime.Clocks, error) {
+	return r.credentials.ListClocks(), nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -50,5 +51,20 @@ func TestSingleReplicaThatStartsAYearAheadWaitsForTheSignersTime(t *testing.T) {
 			time.Sleep(year)
 			require.Equal(t, expectedGap, runUntilBlock("/v1/blocks/2", year).Sub(firstTime))
 		})
+	}
+}
+
+func TestReplicasThatAreADayAheadUseTheSignersTimeFromAnyReplica(t *testing.T) {
+	const lead = 24 * time.Hour
+	f := startReplicas(t, 3, service.Config{})
+	leader, followers := f.waitForRoles()
+	signersTime := time.Now().Add(-lead)
+	request, line := servicetest.NewLocalRequest("GET /v1/info", ""), ledgerapi.RequestLine{Method: http.MethodGet, URI: "/v1/info"}
+	request.Header.Set(ledgerapi.CredentialHeader, ledgerapi.SignCredential(signersTime, line, f.Keys[:1]).Encode())
+	servicetest.RecordResponse(f.Servers[followers[0]].Handler(), request)
+
+	waittest.WaitUntil(t, "the leader knows the signers' time", func() bool { return f.Servers[leader].LearnSignersTime(t.Context()) })
+	if offset := f.Servers[leader].ComputeBlockTime().Sub(signersTime); offset < 0 || offset > lead/2 {
+		t.Errorf("the next timestamp is %s after the signers' time, expected less than %s", offset, lead/2)
 	}
 }

@@ -89,3 +89,7 @@ func (p *Producer) RequestChainCopy(path string) int {
 	p.replica.serveChainCopy(response, httptest.NewRequest(http.MethodGet, path, nil), blocks.Downloads[egress.ClassListed])
 	return response.Code
 }
+
+func (p *Producer) LearnSignersTime(ctx context.Context) bool { return p.replica.learnSignersTime(ctx) }
+
+func (p *Producer) ComputeBlockTime() time.Time { return p.replica.computeBlockTime() }

@@ -57,7 +57,9 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	}
 	opened.state.reportPanic = opened.reportPanic
 	opened.credentials = httpapi.NewCredentialChecker(opened.signers.listCurrent)
-	opened.timings = feed.NewTimings(func() time.Time { return opened.limitTime(opened.group.GetAgreedTime()) })
+	opened.timings = feed.NewTimings(func() time.Time {
+		return opened.group.GetAgreedTime().Add(-time.Duration(opened.clockCheck.leadNs.Load()))
+	})
 	opened.encoder = blockserver.NewEncoder(opened.signers.encodeShards, opened.timings, config.Logger)
 	err = opened.openOrReplace(datadir.ManifestFileName, checkManifest)
 	if err == nil {

@@ -19,22 +19,24 @@ import (
 
 // replica is one Raft member's copy of the ledger, on disk and in memory. It makes no blocks and serves no client.
 type replica struct {
-	config      Config
-	startTime   time.Time
-	genesis     ledgerapi.Details
-	producerKey *ledger.PrivateKey
-	faucetKey   *ledger.PrivateKey
-	directory   *replicaDirectory
-	feed        *feed.Feed
-	peers       *replication.Peers
-	group       *replication.Group
-	egress      *egress.Scheduler
-	timings     *feed.Timings
-	signers     *signerKeys
-	credentials *httpapi.CredentialChecker
-	encoder     *blockserver.Encoder
-	stats       statsRecorder
-	state       ledgerState
+	config       Config
+	startTime    time.Time
+	genesis      ledgerapi.Details
+	producerKey  *ledger.PrivateKey
+	faucetKey    *ledger.PrivateKey
+	directory    *replicaDirectory
+	feed         *feed.Feed
+	peers        *replication.Peers
+	group        *replication.Group
+	egress       *egress.Scheduler
+	timings      *feed.Timings
+	signers      *signerKeys
+	credentials  *httpapi.CredentialChecker
+	encoder      *blockserver.Encoder
+	clockCheck   clockCheck
+	genesisState genesisState
+	stats        statsRecorder
+	state        ledgerState
 	// chainLifetime ends when a read of the stored chain finds corrupt data.
 	chainLifetime context.Context
 	// headCheck is the latest one that this replica began, or nil. headCheckMutex admits one call of beginHeadCheck at a time.

@@ -40,6 +40,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	replicaRoutes.HandleFunc(chainCopyPath, func(writer http.ResponseWriter, request *http.Request) {
 		p.replica.serveChainCopy(writer, request, blocks.Downloads[egress.ClassListed])
 	})
+	replicaRoutes.Handle(signerClocksPath, httpapi.HandleJSON(p.replica.listSignerClocks))
 	replicaRoutes.Handle(filesCopyPath, httpapi.HandleJSON(p.replica.getConstantFiles))
 	replicaRoutes.Handle(acceptedLossesPath, httpapi.HandleJSON(p.replica.listAcceptedLosses))
 	replicaRoutes.Handle(lostHeadsPath, httpapi.HandleJSON(p.replica.postLostHeads))
@@ -57,6 +58,7 @@ func newChainRoutes(blocks blockserver.Routes, queries queryRoutes, querySlots *
 	routes.Handle("GET /v1/info", httpapi.HandleJSON(queries.getInfo))
 	routes.Handle("GET /v1/details", httpapi.HandleJSON(queries.getDetails))
 	routes.HandleFunc("GET /v1/attachment", queries.serveAttachment)
+	routes.Handle("GET /v1/genesis-state", queries.newGenesisStateHandler(blocks))
 	routes.HandleFunc("GET /v1/blocks", blocks.ServeStream)
 	routes.HandleFunc("GET /v1/blocks/{height}", blocks.ServeBlock)
 	routes.Handle("GET /v1/accounts", queries.newAccountTableHandler(blocks))

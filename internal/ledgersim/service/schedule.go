@@ -19,8 +19,8 @@ const ResubmissionDelay = 800 * time.Millisecond
 // Run produces a block every Config.BlockInterval while this replica leads, unless Config.IsManual is set.
 // It returns nil when ctx ends, or the error of a failed write.
 func (b *blockProducer) Run(ctx context.Context) error {
-	interval, startTime := b.replica.config.BlockInterval, time.Now()
-	dueTime := startTime.Add(interval)
+	interval := b.replica.config.BlockInterval
+	dueTime := time.Now().Add(interval)
 	for {
 		var due <-chan time.Time
 		var check *headCheck
@@ -44,7 +44,7 @@ func (b *blockProducer) Run(ctx context.Context) error {
 			if !b.replica.waitForHeadCheck(ctx, leadership, check) {
 				continue
 			}
-			if err := b.produceTimedBlock(startTime); err != nil && !httpapi.IsLeadershipError(err) && !errors.Is(err, errPanic) {
+			if err := b.produceTimedBlock(ctx); err != nil && !httpapi.IsLeadershipError(err) && !errors.Is(err, errPanic) {
 				return err
 			}
 			// The transactions that answer a block get a part of the interval even after a slow commit.
@@ -53,8 +53,8 @@ func (b *blockProducer) Run(ctx context.Context) error {
 	}
 }
 
-func (b *blockProducer) produceTimedBlock(startTime time.Time) error {
-	if !b.replica.checkClock(startTime) {
+func (b *blockProducer) produceTimedBlock(ctx context.Context) error {
+	if !b.replica.checkClock(ctx) {
 		return nil
 	}
 	_, err := b.extendChain(func(current *ledgersim.Ledger, timestampMs uint64) (ledgersim.Extension, error) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
@@ -22,14 +21,17 @@ type signerKeys struct {
 	current  signerSet
 }
 
-// signerSet holds authorities, and their distinct keys in ascending order. It is immutable.
+// signerSet holds accounts with an authority, and their distinct keys in ascending order. It is immutable.
 type signerSet struct {
-	authorities []*ledger.Authority
-	keys        []ledger.PublicKey
+	accounts []ledger.Account
+	keys     []ledger.PublicKey
 }
 
 // listCurrent returns the keys after the head and after its parent, which own the head's shards.
-func (k *signerKeys) listCurrent() []ledger.PublicKey {
+func (k *signerKeys) listCurrent() []ledger.PublicKey { return k.getCurrent().keys }
+
+// getCurrent returns the signers after the head's parent, and then those after the head.
+func (k *signerKeys) getCurrent() signerSet {
 	head := k.replica.feed.GetTip().GetHead()
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -41,19 +43,7 @@ func (k *signerKeys) listCurrent() []ledger.PublicKey {
 		}
 		k.headHash, k.current = head.Hash, loaded
 	}
-	return k.current.keys
-}
-
-// EstimateTime returns the time by the newest authority of which a threshold has sent credentials.
-func (k *signerKeys) estimateTime() (_ time.Time, found bool) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	for _, authority := range slices.Backward(k.current.authorities) { // Each credential has updated them.
-		if estimate, found := k.replica.credentials.EstimateTime(authority); found {
-			return estimate, true
-		}
-	}
-	return time.Time{}, false
+	return k.current
 }
 
 // loadSigners returns the priority accounts' signers after the blocks at heights.
@@ -66,7 +56,7 @@ func (k *signerKeys) loadSigners(heights ...uint64) (loaded signerSet, _ error) 
 			} else if err != nil {
 				return signerSet{}, err
 			}
-			loaded.authorities = append(loaded.authorities, account.Authority)
+			loaded.accounts = append(loaded.accounts, account)
 			for _, weighted := range account.Authority.Keys {
 				loaded.keys = append(loaded.keys, weighted.Key)
 			}
@@ -77,7 +67,7 @@ func (k *signerKeys) loadSigners(heights ...uint64) (loaded signerSet, _ error) 
 	return loaded, nil
 }
 
-// EncodeShards returns the shards of block, or nil if no key could own them.
+// encodeShards returns the shards of block, or nil if no key could own them.
 func (k *signerKeys) encodeShards(block *ledgersim.Block) (*shard.Set, error) {
 	signers, err := k.loadSigners(block.Height - 1)
 	keys := signers.keys

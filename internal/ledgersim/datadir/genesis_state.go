@@ -1,0 +1,45 @@
+package datadir
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// DecodeGenesisState verifies encoded against the stored block 0 of the ledger that details describes.
+func (d *Directory) DecodeGenesisState(details ledgerapi.Details, encoded []byte) (*ledgersim.Genesis, error) {
+	first, err := d.Chain.LoadHeader(0)
+	if err != nil {
+		return nil, err
+	}
+	return ledgersim.DecodeGenesisState(encoded, details.ChainID, details.ProducerKey, first)
+}
+
+// LoadGenesisState returns the verified content of GenesisStateFileName.
+func (d *Directory) LoadGenesisState(details ledgerapi.Details) ([]byte, error) {
+	encoded, err := os.ReadFile(d.JoinPath(GenesisStateFileName))
+	if err == nil {
+		_, err = d.DecodeGenesisState(details, encoded)
+	}
+	return encoded, err
+}
+
+// EnsureGenesisState is LoadGenesisState for a replica's directory. If the file is missing or damaged, it derives and saves it,
+// which reads every block up to the snapshot.
+func (d *Directory) EnsureGenesisState(ctx context.Context, details ledgerapi.Details) ([]byte, error) {
+	if encoded, err := d.LoadGenesisState(details); err == nil {
+		return encoded, nil
+	}
+	snapshot, err := d.Chain.LoadSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := ledgersim.DeriveGenesisState(ctx, snapshot, details.ProducerKey, details.GenesisAuthorities, d.Chain.LoadBlock)
+	if err != nil {
+		return nil, fmt.Errorf("derive the genesis state: %w", err)
+	}
+	return encoded, d.SaveFile(GenesisStateFileName, encoded)
+}
