@@ -21,7 +21,7 @@ type signerKeys struct {
 	current  signerSet
 }
 
-// signerSet holds accounts with an authority, and their distinct keys in ascending order. It is immutable.
+// signerSet holds accounts with an authority, and their seats' distinct keys and substitutes in ascending order. It is immutable.
 type signerSet struct {
 	accounts []ledger.Account
 	keys     []ledger.PublicKey
@@ -57,9 +57,7 @@ func (k *signerKeys) loadSigners(heights ...uint64) (loaded signerSet, _ error) 
 				return signerSet{}, err
 			}
 			loaded.accounts = append(loaded.accounts, account)
-			for _, weighted := range account.Authority.Keys {
-				loaded.keys = append(loaded.keys, weighted.Key)
-			}
+			loaded.keys = append(loaded.keys, account.ListKeys()...)
 		}
 	}
 	slices.SortFunc(loaded.keys, ledger.PublicKey.Compare)
@@ -70,7 +68,14 @@ func (k *signerKeys) loadSigners(heights ...uint64) (loaded signerSet, _ error) 
 // encodeShards returns the shards of block, or nil if no key could own them.
 func (k *signerKeys) encodeShards(block *ledgersim.Block) (*shard.Set, error) {
 	signers, err := k.loadSigners(block.Height - 1)
-	keys := signers.keys
+	var keys []ledger.PublicKey
+	for _, account := range signers.accounts {
+		for _, seat := range account.Authority.Keys { // A substitute must not change the owners.
+			keys = append(keys, seat.Key)
+		}
+	}
+	slices.SortFunc(keys, ledger.PublicKey.Compare)
+	keys = slices.Compact(keys)
 	if len(keys) == 0 {
 		return nil, err
 	}

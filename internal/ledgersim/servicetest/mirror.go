@@ -16,10 +16,12 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
+// RequestFirstBlock returns the status of a request for block 1.
 func (m *RunningMirror) RequestFirstBlock() (statusCode int) {
 	return RecordResponse(m.Mirror.Handler(), NewLocalRequest("GET /v1/blocks/1", "")).Code
 }
 
+// WaitForRefusal returns once the mirror refuses its blocks.
 func (m *RunningMirror) WaitForRefusal() {
 	waittest.WaitUntil(m.t, "the mirror refuses block 1", func() bool { return m.RequestFirstBlock() == http.StatusServiceUnavailable })
 }
