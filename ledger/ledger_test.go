@@ -163,6 +163,7 @@ func BenchmarkParseAddress(b *testing.B) {
 }
 
 func FuzzDecodeSignedTransaction(f *testing.F) {
+	f.Add(ledger.SignTransaction(chainID, newTimedTransaction(), testKey).Encode())
 	f.Add(ledger.SignTransaction(chainID, newTransaction(), testKey).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if signed, err := ledger.DecodeSignedTransaction(encoded); err == nil && !bytes.Equal(signed.Encode(), encoded) {
@@ -174,6 +175,7 @@ func FuzzDecodeSignedTransaction(f *testing.F) {
 // FuzzDecodeBlock uses its input both as a block and as the body under a matching header, which
 // takes it past the body hash check.
 func FuzzDecodeBlock(f *testing.F) {
+	f.Add(newBlockV2(1, 2).Sign(chainID, testKey))
 	transaction := newTransaction()
 	f.Add(newBlock().Sign(chainID, testKey))
 	f.Add(append(transaction.AppendTo([]byte{1}), 1, 1))

@@ -44,6 +44,9 @@ func (o *Operation) Kind() OperationKind {
 	}
 }
 
+// requiresHeaderV2 reports whether a block of header version 1 cannot hold o.
+func (o *Operation) requiresHeaderV2() bool { return o.Substitute != nil || o.Authority.HasOwners() }
+
 func (o *Operation) appendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(o.Kind()))
 	switch o.Kind() {

@@ -91,10 +91,3 @@ func (a *Account) ListKeys() (keys []PublicKey) {
 	}
 	return keys
 }
-
-// UsesOwners reports whether t sets a substitute key or an authority with owners.
-func (t *Transaction) UsesOwners() bool {
-	return slices.ContainsFunc(t.Operations, func(operation Operation) bool {
-		return operation.Substitute != nil || operation.Authority.HasOwners()
-	})
-}

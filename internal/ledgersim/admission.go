@@ -2,6 +2,7 @@ package ledgersim
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -110,6 +111,10 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	if l.IsPending(offered.id) {
 		return alreadyPending
 	}
+	if l.headerVersion == ledger.Version1 && offered.RequiresHeaderV2() {
+		return newRefusal(ledger.SubmitMalformed,
+			"an expiry time, an authority with owners and a substitute key need header version 2, but the ledger has version 1")
+	}
 	senderIndex, exists := l.state.indexes[offered.Sender]
 	if !exists {
 		return newRefusal(ledger.SubmitUnknownAccount, "account %s does not exist; send it a transfer first",
@@ -117,7 +122,7 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	}
 	offered.senderIndex = senderIndex
 	next := l.state.accounts[senderIndex].sequences[offered.Lane]
-	headHeight := l.getHeadBlock().Height
+	headHeight, headTimestampMs := l.getHeadBlock().Height, l.getHeadBlock().TimestampMs
 	offered.isAnchoredToCompetingBranch = l.split.hasBlock(offered.Anchor)
 	switch {
 	case offered.Sequence < next:
@@ -129,10 +134,17 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	case offered.isExpiredAfter(headHeight):
 		return newRefusal(ledger.SubmitExpired, "expiry height is %d, but the next block is %d",
 			offered.ExpiryHeight, headHeight+1)
+	case offered.isExpiredAt(headTimestampMs):
+		return newRefusal(ledger.SubmitExpired, "expiry time is %s, but the ledger's time is %s; check the sender's clock",
+			formatTime(offered.ExpiryTimeMs), formatTime(headTimestampMs))
 	case !offered.Anchor.Hash.IsZero() && !offered.isAnchoredToCompetingBranch && !l.hasStoredAnchor(offered) && !l.hasBlock(offered.Anchor):
 		return newAnchorRefusal(offered.Anchor)
 	}
 	return nil
+}
+
+func formatTime(unixMs uint64) string {
+	return time.UnixMilli(int64(unixMs)).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
 // resolveAuthority returns the authority that will control the account when offered executes: the
@@ -223,7 +235,7 @@ func (l *Ledger) removeCompetingEntries(first *entry) {
 // It updates pending.gaplessHeight.
 func (l *Ledger) isObsolete(pending *entry) bool {
 	headHeight := l.getHeadBlock().Height
-	if pending.isExpiredAfter(headHeight) || !l.hasValidAuthority(pending, pending.sender) {
+	if pending.isExpiredAfter(headHeight) || pending.isExpiredAt(l.getHeadBlock().TimestampMs) || !l.hasValidAuthority(pending, pending.sender) {
 		return true
 	}
 	gapBlocksMax := uint64(ledger.GapBlocksMax)

@@ -22,7 +22,7 @@ const memoryPerMempoolByteMax = 16
 type entry struct {
 	ledger.IncludedTransaction
 	id ledger.Hash
-	// blockBytes is at least the size of the transaction in a block body.
+	// blockBytes is the size of the transaction in a block body, with room for the longest signer bitmap.
 	blockBytes    int
 	memoryBytes   int
 	transferCount int
@@ -114,6 +114,16 @@ func (e *entry) setKeyChange(operation ledger.Operation) error {
 	return validateAuthority(e.nextAuthority)
 }
 
+// computeBodyBytes returns at least the size of e in a block body of either version. The length prefix of version 2 fits
+// in the room that a shorter bitmap leaves, unless one of the last keys of a large authority has signed.
+func (e *entry) computeBodyBytes() int {
+	const prefixBytesMax = 3 // For ledger.TransactionBytesMax.
+	if [prefixBytesMax]byte(e.Signers[len(e.Signers)-prefixBytesMax:]) == [prefixBytesMax]byte{} {
+		return e.blockBytes
+	}
+	return e.blockBytes + prefixBytesMax
+}
+
 // computeMempoolBytes returns what e counts toward the mempool's capacity. That is its size in a block,
 // unless it has many signatures, which only the mempool stores.
 func (e *entry) computeMempoolBytes() int {
@@ -125,6 +135,11 @@ func (e *entry) getSlot() slot { return slot{e.senderIndex, e.Lane, e.Sequence} 
 // isExpiredAfter reports whether no descendant of the block at height may include e.
 func (e *entry) isExpiredAfter(height uint64) bool {
 	return e.ExpiryHeight != 0 && e.ExpiryHeight <= height
+}
+
+// isExpiredAt reports whether no block with timestampMs or a later one may include e.
+func (e *entry) isExpiredAt(timestampMs uint64) bool {
+	return e.ExpiryTimeMs != 0 && e.ExpiryTimeMs < timestampMs
 }
 
 // isSignedUnder reports whether e's signatures were checked against authority.

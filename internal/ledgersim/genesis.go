@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// GenesisFormatVersion is the value of Genesis.Version.
-	GenesisFormatVersion = 1
+	// GenesisFormatVersion is the Genesis.Version of a new ledger.
+	GenesisFormatVersion = uint64(ledger.Version2)
 	// CoinsMax caps the coins of a ledger.
 	CoinsMax = 8
 
@@ -27,6 +27,7 @@ var (
 
 // Genesis is the state of a ledger after block 0, whose hash commits to all of it.
 type Genesis struct {
+	// Version is the header version of block 0.
 	Version     uint64
 	ChainID     ledger.ChainID
 	ProducerKey ledger.PublicKey
@@ -49,8 +50,8 @@ type GenesisAccount struct {
 // Validate returns an error that names the first invalid field of g.
 func (g *Genesis) Validate() error {
 	switch {
-	case g.Version != GenesisFormatVersion:
-		return fmt.Errorf("version %d is not supported, expected %d", g.Version, GenesisFormatVersion)
+	case g.Version == 0 || g.Version > GenesisFormatVersion:
+		return fmt.Errorf("version %d is not supported, expected 1 to %d", g.Version, GenesisFormatVersion)
 	case !chainIDPattern.MatchString(string(g.ChainID)):
 		return fmt.Errorf("chain id %.80q is not 1 to %d visible ASCII characters", g.ChainID, ledger.ChainIDBytesMax)
 	case g.ProducerKey.IsZero():
@@ -125,5 +126,9 @@ func (g *Genesis) buildState() *state {
 // signBlock returns block 0, whose parent hash is a digest of the genesis state.
 func (g *Genesis) signBlock(initial *state, producer *ledger.PrivateKey) *Block {
 	parent := computeGenesisDigest(g.ChainID, g.ProducerKey, initial.appendTo(nil))
-	return signBlock(g.ChainID, producer, ledger.Header{Parent: parent, TimestampMs: g.TimestampMs}, nil)
+	header := ledger.Header{Parent: parent, TimestampMs: g.TimestampMs}
+	if g.Version >= uint64(ledger.Version2) {
+		header.IntervalMs = ledger.DefaultIntervalMs // The pace is a setting of each run, and block 0 precedes the first.
+	}
+	return signBlock(g.ChainID, producer, header, nil)
 }

@@ -7,12 +7,13 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func TestInvalidGenesisIsRejected(t *testing.T) {
 	for expected, modify := range map[string]func(*ledgersim.Genesis){
-		"version 2":         func(g *ledgersim.Genesis) { g.Version = 2 },
+		"version 3":         func(g *ledgersim.Genesis) { g.Version = 3 },
 		"chain id":          func(g *ledgersim.Genesis) { g.ChainID = "two words" },
 		"the genesis names": func(g *ledgersim.Genesis) { g.ProducerKey[0] ^= 1 },
 		"0 coins":           func(g *ledgersim.Genesis) { g.Coins = nil },
@@ -33,15 +34,20 @@ func TestInvalidGenesisIsRejected(t *testing.T) {
 }
 
 func TestBlockZeroCommitsToTheGenesis(t *testing.T) {
-	const pinnedHash = "c51c795e65a1110722f64c1233d0b37bfdf409b113e602beaf6e49ff77fa3d71"
-	genesis, _ := ledgertest.NewGenesis(2)
-	head := newFixture(t, 2, ledgersim.Options{}).Head()
-	if genesis.ComputeBlockRef() != head || head.Hash.String() != pinnedHash {
-		t.Errorf("block 0 is %v and ComputeBlockRef is %v, expected hash %s", head, genesis.ComputeBlockRef(), pinnedHash)
-	}
-	genesis.Accounts[1].IsPriority = true
-	if genesis.ComputeBlockRef() == head {
-		t.Error("a change of priority kept the hash")
+	for version, pinnedHash := range map[uint64]string{
+		1: "c51c795e65a1110722f64c1233d0b37bfdf409b113e602beaf6e49ff77fa3d71",
+		2: "d5cd277d9d95504ba947b5f98339a14cdb22767551a0568e3ae73848ba6397b5",
+	} {
+		genesis, _ := ledgertest.NewGenesis(2)
+		genesis.Version = version
+		head := require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), ledgersim.Options{})).Head()
+		if genesis.ComputeBlockRef() != head || head.Hash.String() != pinnedHash {
+			t.Errorf("block 0 is %v and ComputeBlockRef is %v, expected hash %s", head, genesis.ComputeBlockRef(), pinnedHash)
+		}
+		genesis.Accounts[1].IsPriority = true
+		if genesis.ComputeBlockRef() == head {
+			t.Error("a change of priority kept the hash")
+		}
 	}
 }
 

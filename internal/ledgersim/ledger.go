@@ -16,6 +16,8 @@ const mempoolBlockCount = 4
 type Options struct {
 	// Seed determines how forks reorder and drop transactions.
 	Seed uint64
+	// IntervalMs is the ledger.Header.IntervalMs of new version 2 blocks. The default is ledger.DefaultIntervalMs.
+	IntervalMs uint64
 	// BlockBytesMax is the byte capacity of a block, at most ledger.ProducedBlockBytesMax.
 	// The default is ledger.DefaultBlockBytesMax.
 	BlockBytesMax int
@@ -51,7 +53,9 @@ type Ledger struct {
 	hasPriorityAccount bool
 	split              split
 	branchMin          uint64
-	slotRound          slotRound
+	// headerVersion is that of the next block. It never decreases, so a fork that replaces the first version 2 block keeps the switch.
+	headerVersion uint8
+	slotRound     slotRound
 	// scheduleGeneration numbers the schedules, so that the senders' cursors need no clearing.
 	scheduleGeneration uint64
 }
@@ -77,8 +81,11 @@ func New(genesis *Genesis, producer *ledger.PrivateKey, options Options) (*Ledge
 func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, options Options) *Ledger {
 	options.BlockBytesMax = min(cmp.Or(options.BlockBytesMax, ledger.DefaultBlockBytesMax), ledger.ProducedBlockBytesMax)
 	options.MempoolBytesMax = cmp.Or(options.MempoolBytesMax, mempoolBlockCount*max(options.BlockBytesMax, ledger.DefaultBlockBytesMax))
+	options.IntervalMs = cmp.Or(options.IntervalMs, ledger.DefaultIntervalMs)
 	options.FreeKeysMax = cmp.Or(options.FreeKeysMax, defaultFreeKeysMax)
-	created := &Ledger{options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}}
+	created := &Ledger{
+		options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}, headerVersion: final.Version(),
+	}
 	for index := range initial.accounts {
 		created.hasPriorityAccount = created.hasPriorityAccount || initial.accounts[index].isPriority
 		initial.additionalKeyCount += countAdditionalKeys(initial.accounts[index].authority)
@@ -139,6 +146,7 @@ func (l *Ledger) appendBlock(block *Block, record *undoRecord) {
 	}
 	l.undoRecords = keepLast(append(l.undoRecords, record), ledger.FinalityDepth)
 	l.blocks = append(l.blocks, block)
+	l.headerVersion = max(l.headerVersion, block.Version())
 	if l.options.FindFinalHash != nil {
 		l.blocks = keepLast(l.blocks, ledger.FinalityDepth+1)
 	}

@@ -12,17 +12,25 @@ func (l *Ledger) ProduceBlock(timestampMs uint64) *Block {
 // SetBranchMin sets the least ledger.Header.Branch of the blocks that l produces.
 func (l *Ledger) SetBranchMin(branchMin uint64) { l.branchMin = branchMin }
 
+// UpgradeHeaders gives every block that l produces from now on header version 2. Only the chain records the switch:
+// a Ledger that is restored without such a block produces version 1 again.
+func (l *Ledger) UpgradeHeaders() { l.headerVersion = ledger.Version2 }
+
 func (l *Ledger) produceBlock(timestampMs, branch uint64) *Block {
 	parent := l.getHeadBlock()
-	record := &undoRecord{entries: l.selectEntries(), accountCountBefore: len(l.state.accounts)}
+	timestampMs = max(timestampMs, parent.TimestampMs)
+	record := &undoRecord{entries: l.selectEntries(timestampMs), accountCountBefore: len(l.state.accounts)}
 	for _, selected := range record.entries {
 		l.state.executeEntry(selected)
 	}
 	header := ledger.Header{
 		Height:      parent.Height + 1,
 		Parent:      parent.Hash,
-		TimestampMs: max(timestampMs, parent.TimestampMs),
+		TimestampMs: timestampMs,
 		Branch:      max(branch, l.branchMin),
+	}
+	if l.headerVersion == ledger.Version2 {
+		header.IntervalMs = l.options.IntervalMs
 	}
 	block := signBlock(l.state.chainID, l.producer, header, record.entries)
 	l.appendBlock(block, record)

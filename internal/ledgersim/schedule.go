@@ -10,6 +10,7 @@ import (
 // that holds the dependencies of its items is valid in that order. The items are compact copies, so that
 // the passes of a selection do not follow pointers into the mempool.
 type schedule struct {
+	timestampMs uint64
 	// items starts with a selected sentinel, which stands for no dependency.
 	items   []scheduleItem
 	senders []scheduleSender
@@ -53,12 +54,13 @@ type scheduleCursor struct {
 
 // buildSchedule visits the mempool in arrival order. An entry that arrived before its predecessor in the lane
 // directly follows that predecessor.
-func (l *Ledger) buildSchedule() *schedule {
+func (l *Ledger) buildSchedule(timestampMs uint64) *schedule {
 	l.scheduleGeneration++
 	built := &schedule{
-		items:    append(make([]scheduleItem, 0, 1+l.CountPending()), scheduleItem{isSelected: true}),
-		senders:  make([]scheduleSender, 0, len(l.getMempool().senders)),
-		ordinary: make([]uint32, 0, l.CountPending()),
+		timestampMs: timestampMs,
+		items:       append(make([]scheduleItem, 0, 1+l.CountPending()), scheduleItem{isSelected: true}),
+		senders:     make([]scheduleSender, 0, len(l.getMempool().senders)),
+		ordinary:    make([]uint32, 0, l.CountPending()),
 	}
 	heldAddresses := l.listHeldAddresses()
 	for arrivalIndex, pending := range l.getMempool().arrivals {
@@ -88,11 +90,11 @@ func (l *Ledger) buildSchedule() *schedule {
 
 func (s *schedule) appendIfExecutable(pending *entry, cursor *scheduleCursor) bool {
 	if cursor.isHeld || pending.isAnchoredToCompetingBranch || pending.Sequence != cursor.sequences[pending.Lane] ||
-		pending.AuthorityVersion != cursor.authorityVersion || !pending.isSignedUnder(cursor.authority) {
+		pending.AuthorityVersion != cursor.authorityVersion || pending.isExpiredAt(s.timestampMs) || !pending.isSignedUnder(cursor.authority) {
 		cursor.hasSkipped = true
 		return false
 	}
-	index, size := uint32(len(s.items)), capacity{pending.blockBytes, pending.transferCount}
+	index, size := uint32(len(s.items)), capacity{pending.computeBodyBytes(), pending.transferCount}
 	s.items = append(s.items, scheduleItem{
 		entry: pending, size: size, sender: cursor.sender,
 		lanePredecessor: cursor.lastInLane[pending.Lane], authorityChange: cursor.authorityChange,

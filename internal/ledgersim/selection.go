@@ -51,11 +51,11 @@ type selection struct {
 	round         *slotRound
 }
 
-// selectEntries returns the transactions of the next block: those of priority accounts, then the others,
+// selectEntries returns the transactions of a next block with timestampMs: those of priority accounts, then the others,
 // each in arrival order.
-func (l *Ledger) selectEntries() []*entry {
+func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 	s := selection{
-		schedule: l.buildSchedule(), state: l.state, round: &l.slotRound,
+		schedule: l.buildSchedule(timestampMs), state: l.state, round: &l.slotRound,
 		remaining: capacity{l.options.BlockBytesMax - binary.MaxVarintLen32, ledger.TransfersPerBlockMax},
 	}
 	s.selectInOrder(s.priority, unlimitedShare, capacity{})

@@ -64,6 +64,9 @@ func (l *Ledger) ReplayBlock(encoded []byte) error {
 	if head := l.Head(); block.Parent != head.Hash {
 		return fmt.Errorf("block %d is not a child of block %d with hash %s", block.Height, head.Height, head.Hash)
 	}
+	if parentVersion := l.getHeadBlock().Version(); block.Version() < parentVersion {
+		return fmt.Errorf("block %d has header version %d, but its parent has version %d", block.Height, block.Version(), parentVersion)
+	}
 	record := &undoRecord{accountCountBefore: len(l.state.accounts)}
 	for index, included := range transactions {
 		replayed, err := newEntry(l.state.chainID, l.state.coins, &included.Transaction)

@@ -159,7 +159,10 @@ func (r *replica) recoverLedger() error {
 	if err != nil {
 		return err
 	}
-	options := ledgersim.Options{Seed: r.config.Seed, BlockBytesMax: r.config.BlockBytesMax, FindFinalHash: r.findFinalHash}
+	options := ledgersim.Options{
+		Seed: r.config.Seed, IntervalMs: uint64(r.config.BlockInterval.Milliseconds()),
+		BlockBytesMax: r.config.BlockBytesMax, FindFinalHash: r.findFinalHash,
+	}
 	r.state.ledger, err = ledgersim.DecodeSnapshot(snapshot, r.producerKey, options)
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ const (
 )
 
 // headerBytesMax is enough of an encoded block for ledger.DecodeHeader.
-const headerBytesMax = 96
+const headerBytesMax = ledger.SignedHeaderBytesMax - len(ledger.Signature{})
 
 // Chain stores blocks, forks, holds, one snapshot, and the history of the accounts with an explicit
 // authority. It is safe for concurrent use with one writer.
@@ -76,7 +76,7 @@ func (c *Chain) SaveUpdate(update Update) error {
 	for _, block := range update.Branch {
 		err = errors.Join(err,
 			batch.Set(buildKey(prefixBlock, nil, block.Height), block.Encoded, nil),
-			batch.Set(buildKey(prefixHeader, nil, block.Height), block.Encoded[:headerBytesMax], nil),
+			batch.Set(buildKey(prefixHeader, nil, block.Height), block.Encoded[:min(len(block.Encoded), headerBytesMax)], nil),
 			putAccounts(batch, block))
 	}
 	if update.Fork != nil {
