@@ -95,8 +95,7 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 func splitBlock(encoded []byte) (*Block, []byte, error) {
 	block := new(Block)
 	reader := codec.NewReader(encoded)
-	block.readFrom(reader)
-	reader.ReadFixed(block.Signature[:])
+	block.readSignedHeader(reader)
 	body := reader.ReadBytes("block body", BlockBytesMax)
 	if err := reader.Finish(); err != nil {
 		return nil, nil, fmt.Errorf("decode block: %w", err)

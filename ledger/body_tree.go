@@ -84,6 +84,16 @@ func (t *BodyTree) BuildPath(transactionIndex int) (leaf []byte, path []Hash) {
 	return append(codec.AppendCount(nil, found.firstIndex), found.entries...), BuildMerklePath(t.leafHashes, leafIndex)
 }
 
+// ListEntries returns the block's transactions in order.
+func (t *BodyTree) ListEntries() (entries []LeafEntry) {
+	for _, leaf := range t.leaves {
+		for reader := codec.NewReader(leaf.entries); reader.Len() > 0; {
+			entries = append(entries, LeafEntry{Index: len(entries), Encoded: readEntry(reader)})
+		}
+	}
+	return entries
+}
+
 // DecodeLeaf returns the transactions of a leaf, which alias it.
 func DecodeLeaf(leaf []byte) ([]LeafEntry, error) {
 	reader := codec.NewReader(leaf)

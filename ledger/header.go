@@ -91,12 +91,25 @@ func (b *Block) EncodeHeader() []byte { return append(b.appendTo(nil), b.Signatu
 // CutSignedHeader returns a short prefix of an encoded block that VerifyHeader accepts.
 func CutSignedHeader(encoded []byte) []byte { return encoded[:min(len(encoded), SignedHeaderBytesMax)] }
 
+// TrimSignedHeader returns exactly the header and the signature at the start of encoded. If they are malformed or
+// incomplete, it returns encoded, which VerifyHeader rejects.
+func TrimSignedHeader(encoded []byte) []byte {
+	var block Block
+	reader := codec.NewReader(encoded)
+	block.readSignedHeader(reader)
+	return encoded[:len(encoded)-reader.Len()]
+}
+
+func (b *Block) readSignedHeader(reader *codec.Reader) {
+	b.readFrom(reader)
+	reader.ReadFixed(b.Signature[:])
+}
+
 // VerifyHeader is DecodeHeader, and also checks that producer signed the header.
 func VerifyHeader(encoded []byte, chainID ChainID, producer SignatureChecker) (Header, error) {
 	var block Block
 	reader := codec.NewReader(encoded)
-	block.readFrom(reader)
-	reader.ReadFixed(block.Signature[:])
+	block.readSignedHeader(reader)
 	if reader.Err() != nil {
 		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
 	}

@@ -85,11 +85,14 @@ func TestEveryTransactionHasAPathToTheBodyHash(t *testing.T) {
 		signedHeader, tree, err := ledger.OpenBodyTree(block.Sign(chainID, testKey))
 		require.NoError(t, err)
 		require.Equal(t, block.EncodeHeader(), signedHeader)
+		allEntries := tree.ListEntries()
+		require.Equal(t, count, len(allEntries))
 		for index, included := range block.Transactions {
 			leaf, path := tree.BuildPath(index)
 			require.Equal(t, block.BodyHash, ledger.FoldMerklePath(leaf, path))
 			entries := require.Value(ledger.DecodeLeaf(leaf))
 			require.Equal(t, ledger.LeafEntry{Index: index, Encoded: included.AppendTo(nil)}, entries[index-entries[0].Index])
+			require.Equal(t, allEntries[index], entries[index-entries[0].Index])
 		}
 	}
 }

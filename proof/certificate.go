@@ -37,11 +37,7 @@ func (v *Verifier) decodeFinalBlock(certificate *api.Certificate) (*ledger.Block
 	if count := len(certificate.Descendants); count != ledger.FinalityDepth {
 		return nil, fmt.Errorf("certificate has %d descendants, expected %d", count, ledger.FinalityDepth)
 	}
-	header, err := ledger.VerifyHeader(certificate.Block, v.network.ChainID, v.network.ProducerKey)
-	if err != nil {
-		return nil, err
-	}
-	if err := v.verifyDescendants(header, certificate.Descendants); err != nil {
+	if _, err := v.verifyChain(append([][]byte{certificate.Block}, certificate.Descendants...)); err != nil {
 		return nil, err
 	}
 	return ledger.DecodeBlock(certificate.Block)

@@ -55,7 +55,7 @@ func (v *Verifier) verifyLeaf(claim *api.InclusionProof, descendantCount int) (l
 		return ledger.Header{}, fmt.Errorf("found %d headers and %d siblings, expected %d and at most %d",
 			len(claim.Headers), len(claim.Path), 1+descendantCount, ledger.MerklePathLengthMax)
 	}
-	header, err := v.verifyHeader(claim.Headers[0])
+	header, err := v.verifyHeaders(claim.Headers...)
 	if err != nil {
 		return ledger.Header{}, err
 	}
@@ -66,5 +66,5 @@ func (v *Verifier) verifyLeaf(claim *api.InclusionProof, descendantCount int) (l
 	if root := ledger.FoldMerklePath(claim.Leaf, claim.Path); root != header.BodyHash {
 		return ledger.Header{}, fmt.Errorf("the path leads to root %s, but block %d has %s", root, header.Height, header.BodyHash)
 	}
-	return header, v.verifyDescendants(header, claim.Headers[1:])
+	return header, nil
 }

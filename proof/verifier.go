@@ -44,36 +44,38 @@ func (v *Verifier) Network() *protocol.Network { return v.network }
 
 // VerifyHead returns the header of a block that the ledger's producer signed. The block may be old, or an orphan.
 func (v *Verifier) VerifyHead(signedHeader []byte) (ledger.Header, error) {
-	header, err := v.verifyHeader(signedHeader)
+	header, err := v.verifyHeaders(signedHeader)
 	if err != nil {
 		return ledger.Header{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return header, nil
 }
 
-func (v *Verifier) verifyHeader(signedHeader []byte) (ledger.Header, error) {
-	header, err := ledger.VerifyHeader(signedHeader, v.network.ChainID, v.network.ProducerKey)
-	if err != nil {
-		return ledger.Header{}, err
-	}
-	if expected := len((&ledger.Block{Header: header}).EncodeHeader()); len(signedHeader) != expected {
-		return ledger.Header{}, fmt.Errorf("the signed header of block %d has %d bytes, expected %d", header.Height, len(signedHeader), expected)
-	}
-	return header, nil
-}
-
-// verifyDescendants checks that each of signedHeaders is the child of the previous block, starting from parent.
-// No fork replaces a block with ledger.FinalityDepth descendants.
-func (v *Verifier) verifyDescendants(parent ledger.Header, signedHeaders [][]byte) error {
-	for _, encoded := range signedHeaders {
-		header, err := v.verifyHeader(encoded)
-		if err != nil {
-			return err
-		}
-		if header.Parent != parent.ComputeHash(v.network.ChainID) {
-			return fmt.Errorf("block %d is not the child of block %d, which may be orphaned", header.Height, parent.Height)
+// verifyChain returns the first of consecutive signed headers. No fork replaces a block with ledger.FinalityDepth descendants.
+// It ignores what follows a signature, so an element may be a whole block.
+func (v *Verifier) verifyChain(signedHeaders [][]byte) (ledger.Header, error) {
+	var first, parent ledger.Header
+	for index, encoded := range signedHeaders {
+		header, err := ledger.VerifyHeader(encoded, v.network.ChainID, v.network.ProducerKey)
+		switch {
+		case err != nil:
+			return ledger.Header{}, err
+		case index == 0:
+			first = header
+		case header.Parent != parent.ComputeHash(v.network.ChainID):
+			return ledger.Header{}, fmt.Errorf("block %d is not the child of block %d, which may be orphaned", header.Height, parent.Height)
 		}
 		parent = header
 	}
-	return nil
+	return first, nil
+}
+
+// verifyHeaders is verifyChain for headers without trailing bytes.
+func (v *Verifier) verifyHeaders(signedHeaders ...[]byte) (ledger.Header, error) {
+	for index, encoded := range signedHeaders {
+		if expected := len(ledger.TrimSignedHeader(encoded)); len(encoded) != expected {
+			return ledger.Header{}, fmt.Errorf("signed header %d has %d bytes, expected %d", index, len(encoded), expected)
+		}
+	}
+	return v.verifyChain(signedHeaders)
 }
