@@ -3,8 +3,10 @@
 NPM := npm --prefix web
 WEB_DEPENDENCIES := web/node_modules/.package-lock.json
 SCRIPTS_DIRECTORY := internal/dev/knownbugs/testdata
+# A parallel test runs up to five replicas, whose timeouts expire if every CPU has a test of every package.
+GO_TEST := cpu_count=$$(nproc); go test -timeout 30m -p $$((cpu_count / 4 + 3)) -parallel $$((cpu_count < 4 ? cpu_count : 4))
 
-.PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-web test-browser test-nginx test-known-bugs
+.PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-known-bugs
 
 build: page
 	go build -o bin/kaldera ./cmd/kaldera
@@ -33,9 +35,12 @@ lint-scripts:
 
 test: test-go test-web
 
-# A parallel test runs up to five replicas, whose timeouts expire if every CPU has a test of every package.
 test-go:
-	cpu_count=$$(nproc); go test -race -timeout 30m -p $$((cpu_count / 5 + 2)) -parallel $$((cpu_count < 4 ? cpu_count : 4)) ./...
+	$(GO_TEST) ./...
+
+# Needs a C compiler.
+test-race:
+	$(GO_TEST) -race ./...
 
 test-web: $(WEB_DEPENDENCIES)
 	$(NPM) test
