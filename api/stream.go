@@ -14,6 +14,11 @@ const (
 	StreamPath = "/v1/stream"
 	// StreamBookDepth is the number of levels on each side that a book topic maintains.
 	StreamBookDepth = 50
+	// StreamUpdateBytesMax caps a message of an account or trades topic. It is the default read limit of common
+	// WebSocket libraries. A larger update arrives in parts.
+	StreamUpdateBytesMax = 1 << 20
+	// StreamUpdatePartsMax caps the parts that a client joins. They hold over four million records.
+	StreamUpdatePartsMax = 8192
 	// OverviewTradeCount caps Overview.Trades.
 	OverviewTradeCount = 20
 	// StreamCandleCount caps the snapshot of a candles topic.
@@ -86,6 +91,8 @@ type StreamMessage struct {
 	Cursor      string `json:"cursor,omitempty"`
 	Height      uint64 `json:"height"`
 	FinalHeight uint64 `json:"final_height"`
+	// Continues is never set in a result of client.Subscribe, which joins the parts.
+	Continues bool `json:"continues,omitempty" doc:"The next message continues this update's lists, and only the last part has the cursor."`
 	// Stale is set by client.Subscribe while the last status of the sending node is not current.
 	Stale bool `json:"-"`
 

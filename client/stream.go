@@ -44,7 +44,7 @@ type Subscription struct {
 // after its last message, on the next node, so no update is lost or repeated. The messages of a node that is not
 // known to be current have Stale set.
 //
-// The iteration ends with an error: the cause of ctx's end, or an *api.Error for a topic that a
+// The iteration ends with an error: the cause of ctx's end, ErrUpdateTooLarge, or an *api.Error for a topic that a
 // node refuses. A node that has just loaded a snapshot cannot resume older cursors, so the error is
 // api.CodeCursorExpired only once the others were tried. Then read the state again and subscribe without a cursor.
 func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) iter.Seq2[*api.StreamMessage, error] {
@@ -67,17 +67,18 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 			if errors.Is(err, errConsumerStopped) {
 				return
 			}
-			if subscribedCount == len(cursors) {
+			if subscribedCount == len(cursors) && !errors.Is(err, ErrUpdateTooLarge) {
 				rotation.resetAttempts()
 				delay = reconnectDelayInitial
 			}
 			if hasErrorCode(err, api.CodeBehind) && len(c.nodes.urls) > 1 {
 				err = cmp.Or(c.checkCursorHeights(ctx, cursors), err)
 			}
-			isNodeSpecific := hasErrorCode(err, api.CodeCursorExpired) || hasErrorCode(err, api.CodeUpgradeRequired)
+			isNodeSpecific := hasErrorCode(err, api.CodeCursorExpired) || hasErrorCode(err, api.CodeUpgradeRequired) ||
+				errors.Is(err, ErrUpdateTooLarge)
 			if isNodeSpecific && rotation.recordRefusal(index) {
 				err = nil
-			} else if isNodeFailure(err) {
+			} else if !isNodeSpecific && isNodeFailure(err) {
 				wait.Sleep(ctx, max(delay, getRetryAfter(err)))
 				err = context.Cause(ctx)
 			}
@@ -181,8 +182,8 @@ func (c *Client) streamFromNode(
 	}
 	retryTimers := map[string]*time.Timer{}
 	for {
-		message := new(api.StreamMessage)
-		if err := wsjson.Read(ctx, connection, message); err != nil {
+		message, err := readWholeMessage(ctx, connection)
+		if err != nil {
 			return err
 		}
 		if message.Status != nil {

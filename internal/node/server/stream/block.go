@@ -11,8 +11,8 @@ import (
 type block struct {
 	*history.Records
 	renderer render.Renderer
-	// updates holds the encoded update by topic name, or nil if the block does not change the topic.
-	updates map[string][]byte
+	// updates holds the messages of the update by topic name, or nil if the block does not change the topic.
+	updates map[string][][]byte
 	// accounts is nil until an account topic needs it.
 	accounts *accountIndex
 	// visitParties is nil once the block is final.
@@ -24,18 +24,18 @@ func (b *block) getRef() ledger.BlockRef {
 }
 
 // getResumedUpdate is getUpdate for a client that knows finalHeight, which the update's cursor must keep.
-func (b *block) getResumedUpdate(t topic, finalHeight uint64) []byte {
+func (b *block) getResumedUpdate(t topic, finalHeight uint64) [][]byte {
 	update := b.getUpdate(t)
 	if update == nil || finalHeight <= b.renderer.FinalHeight {
 		return update
 	}
 	uncached := *b
-	uncached.renderer.FinalHeight, uncached.updates = finalHeight, make(map[string][]byte)
+	uncached.renderer.FinalHeight, uncached.updates = finalHeight, make(map[string][][]byte)
 	return uncached.getUpdate(t)
 }
 
-// getUpdate returns the update of a topic other than a book, or nil if there is none.
-func (b *block) getUpdate(t topic) []byte {
+// getUpdate returns the messages that hold the update of a topic other than a book, or nil if there is none.
+func (b *block) getUpdate(t topic) [][]byte {
 	if update, found := b.updates[t.name]; found {
 		return update
 	}
@@ -58,7 +58,7 @@ func (b *block) getUpdate(t topic) []byte {
 	}
 	message := t.newMessage(api.MessageUpdate, b.getRef(), b.renderer.FinalHeight)
 	message.Block, message.Trades, message.Account = content.Block, content.Trades, content.Account
-	b.updates[t.name] = encodeMessage(message)
+	b.updates[t.name] = encodeUpdate(message)
 	return b.updates[t.name]
 }
 
@@ -125,8 +125,7 @@ func (b *block) renderAccountEvents(owner ledger.Address) *api.AccountEvents {
 		Payouts:        append(paid, renderSelected(b.Queued, b.accounts.queued[owner], b.renderer.RenderQueuedPayout)...),
 		Rejections:     renderSelected(b.Rejections, b.accounts.rejections[owner], b.renderer.RenderRejection),
 	}
-	if len(events.Orders)+len(events.Fills)+len(events.Deposits)+len(events.TokenTransfers)+
-		len(events.Payouts)+len(events.Rejections) == 0 {
+	if countRecords(&api.StreamMessage{Account: &events}) == 0 {
 		return nil
 	}
 	return new(events)

@@ -2,7 +2,10 @@ package stream
 
 import (
 	"errors"
+	"slices"
 	"time"
+
+	"github.com/kaldera-market/kaldera/api"
 )
 
 const (
@@ -51,14 +54,31 @@ func (h *Hub) scheduleDelivery(s *subscriber) {
 	}
 }
 
-// deliverNext writes the queue of the first scheduled subscriber, and starts the next delivery just
+// takeMessages removes the messages of one write from the queue, which is not empty. Their size has a bound, so
+// that writeTimeout asks for a fixed rate, and so that a pong does not wait behind a long update.
+func (s *subscriber) takeMessages() []outgoingMessage {
+	byteCount := 0
+	for index, message := range s.queue {
+		if byteCount += len(message.text); index > 0 && byteCount > api.StreamUpdateBytesMax {
+			messages := slices.Clone(s.queue[:index])
+			clear(s.queue[:index])
+			s.queue = s.queue[index:]
+			return messages
+		}
+	}
+	messages := s.queue
+	s.queue = nil
+	return messages
+}
+
+// deliverNext writes messages of the first scheduled subscriber, and starts the next delivery just
 // before that write. So no delivery waits for another's socket, yet only one at a time waits for a
 // core. Starting thousands at once would put them all ahead of requests and of signatures from peers.
 func (h *Hub) deliverNext() {
 	h.mutex.Lock()
 	s := h.scheduled[0]
-	messages := s.queue
-	s.queue, h.scheduled[0], h.scheduled = nil, nil, h.scheduled[1:]
+	messages := s.takeMessages()
+	h.scheduled[0], h.scheduled = nil, h.scheduled[1:]
 	hasNext := len(h.scheduled) > 0
 	h.mutex.Unlock()
 	if hasNext {

@@ -119,7 +119,7 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 	defer func() { h.isPublishingBlock = false }()
 	h.rewindTo(ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent})
 	h.renderer.FinalHeight = max(h.renderer.FinalHeight, ledger.ComputeFinalHeight(records.Block.Height))
-	head := &block{Records: records, renderer: h.renderer, updates: make(map[string][]byte), visitParties: visitParties}
+	head := &block{Records: records, renderer: h.renderer, updates: make(map[string][][]byte), visitParties: visitParties}
 	h.window.addBlock(head)
 	for _, channels := range h.accountValues {
 		for _, c := range channels {
@@ -141,7 +141,9 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 		if channel.Prefix == api.TopicBookPrefix {
 			h.refreshBook(channel)
 		} else {
-			h.broadcastMessage(channel, head.getUpdate(channel.topic))
+			for _, part := range head.getUpdate(channel.topic) {
+				h.broadcastMessage(channel, part)
+			}
 		}
 		if channel.idleBlockCount >= progressIntervalBlocks && !h.isAheadOfWindow(channel) {
 			h.broadcastMessage(channel, h.encodePosition(channel.topic, api.MessageProgress, head.getRef()))

@@ -53,8 +53,8 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursorText 
 	}
 	h.queueMessage(s, encodeMessage(t.newMessage(api.MessageSubscribed, start, finalHeight)))
 	for _, missed := range h.window.getBlocksAbove(start.Height) {
-		if update := missed.getResumedUpdate(t, finalHeight); update != nil {
-			h.queueMessage(s, update)
+		for _, part := range missed.getResumedUpdate(t, finalHeight) {
+			h.queueMessage(s, part)
 		}
 	}
 	h.addSubscription(s, t)

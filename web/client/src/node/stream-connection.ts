@@ -3,6 +3,7 @@ import { BadRequest, convertRefusal, ExchangeError } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { isRetryableStatus, type NodePool } from "./pool.js";
 import { isSelectable } from "./status.js";
+import { UpdateAssembler } from "./update-parts.js";
 
 /** A node allows 32, and the connection itself may need the status topic. */
 const TOPICS_MAX = 31;
@@ -123,6 +124,7 @@ export class StreamConnection {
     // A close event follows each error, but Node.js throws an error event that has no listener.
     socket.onerror = () => undefined;
     let hasSubscribed = false;
+    const assembler = new UpdateAssembler();
     socket.onmessage = (event: MessageEvent<string>) => {
       this.#openTimeMs = 0;
       const message = parseMessage(event.data);
@@ -136,7 +138,9 @@ export class StreamConnection {
       // One URL may be a load balancer, so the connection's own status topic must not keep it on a stalled node.
       if (isCurrentStatus || this.#subscriptions.has(message.topic)) this.#setTimer(reconnect, this.idleTimeoutMs);
       if (isCurrentStatus) postponeProbe();
-      this.#dispatchMessage(message, url);
+      const whole = assembler.addMessage(message);
+      if (whole === "invalid") reconnect();
+      else if (whole !== "incomplete") this.#dispatchMessage(whole, url);
     };
   }
 

@@ -194,15 +194,17 @@ export interface components {
     };
     CoinGeckoPair: {
       base: string;
+      /** @description Equals ticker_id. */
+      pool_id: string;
       target: string;
       /** @example KAL_COIN */
       ticker_id: string;
     };
     CoinGeckoTicker: {
-      ask: string;
+      ask?: string;
       base_currency: string;
       base_volume: string;
-      bid: string;
+      bid?: string;
       block_hash: string;
       /** @description Whether the block at height is final. */
       final: boolean;
@@ -210,10 +212,12 @@ export interface components {
       final_height: number;
       /** @description The last block that this response reflects. */
       height: number;
-      high: string;
+      high?: string;
       history: components["schemas"]["Coverage"];
-      last_price: string;
-      low: string;
+      last_price?: string;
+      low?: string;
+      /** @description Equals ticker_id. */
+      pool_id: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
       target_currency: string;
@@ -1301,6 +1305,8 @@ export interface components {
       block?: components["schemas"]["Block"];
       book?: components["schemas"]["Levels"];
       candles?: components["schemas"]["Candle"][];
+      /** @description The next message continues this update's lists, and only the last part has the cursor. */
+      continues?: boolean;
       /** @description Present while the node backfills its history: candles may lack the missing blocks. */
       coverage?: components["schemas"]["Coverage"];
       cursor?: string;
@@ -1364,6 +1370,7 @@ export interface components {
       last?: string;
       low?: string;
       market: string;
+      /** @description The last price 24 hours ago, or the first price of a market that had none then. */
       open?: string;
       reference_price: string;
       timestamp_ms: number;
