@@ -3,22 +3,24 @@ package api
 // CoinGeckoPair is a market in the format of CoinGecko's exchange integration.
 type CoinGeckoPair struct {
 	TickerID string `json:"ticker_id" example:"KAL_COIN"`
+	PoolID   string `json:"pool_id" doc:"Equals ticker_id."`
 	Base     string `json:"base"`
 	Target   string `json:"target"`
 }
 
-// CoinGeckoTicker is a Ticker in CoinGecko's format. A price that nothing defines is "0".
+// CoinGeckoTicker is a Ticker in CoinGecko's format. A price that nothing defines is absent.
 type CoinGeckoTicker struct {
 	TickerID       string `json:"ticker_id"`
+	PoolID         string `json:"pool_id" doc:"Equals ticker_id."`
 	BaseCurrency   string `json:"base_currency"`
 	TargetCurrency string `json:"target_currency"`
-	LastPrice      string `json:"last_price"`
+	LastPrice      string `json:"last_price,omitempty"`
 	BaseVolume     string `json:"base_volume"`
 	TargetVolume   string `json:"target_volume"`
-	Bid            string `json:"bid"`
-	Ask            string `json:"ask"`
-	High           string `json:"high"`
-	Low            string `json:"low"`
+	Bid            string `json:"bid,omitempty"`
+	Ask            string `json:"ask,omitempty"`
+	High           string `json:"high,omitempty"`
+	Low            string `json:"low,omitempty"`
 	AsOf
 	History Coverage `json:"history"`
 }

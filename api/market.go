@@ -44,7 +44,7 @@ type Ticker struct {
 	Bid            string `json:"bid,omitempty"`
 	Ask            string `json:"ask,omitempty"`
 	Last           string `json:"last,omitempty" doc:"The price of the last trade, however old."`
-	Open           string `json:"open,omitempty"`
+	Open           string `json:"open,omitempty" doc:"The last price 24 hours ago, or the first price of a market that had none then."`
 	High           string `json:"high,omitempty"`
 	Low            string `json:"low,omitempty"`
 	Volume         string `json:"volume" doc:"In the token."`

@@ -17,6 +17,8 @@ const (
 	coinGeckoTradesMax = 1000
 
 	msPerSecond = 1000
+	// unixSecondsMax is in the year 5138, and as milliseconds in 1973, so no time of a trade is ambiguous.
+	unixSecondsMax = 99_999_999_999
 )
 
 func (s *Server) registerCoinGeckoRoutes() {
@@ -33,7 +35,7 @@ func (s *Server) registerCoinGeckoRoutes() {
 
 func (s *Server) getCoinGeckoPair(market protocol.Market) api.CoinGeckoPair {
 	token, coin := s.options.Genesis.Assets[market.Token].Symbol, s.options.Genesis.Assets[market.Coin].Symbol
-	return api.CoinGeckoPair{TickerID: token + "_" + coin, Base: token, Target: coin}
+	return api.CoinGeckoPair{TickerID: token + "_" + coin, PoolID: token + "_" + coin, Base: token, Target: coin}
 }
 
 func (s *Server) listCoinGeckoPairs(context.Context, *struct{}) ([]api.CoinGeckoPair, error) {
@@ -48,15 +50,16 @@ func (s *Server) listCoinGeckoTickers(ctx context.Context, input *HeightInput) (
 			AsOf:           page.AsOf,
 			History:        *page.History,
 			TickerID:       pair.TickerID,
+			PoolID:         pair.PoolID,
 			BaseCurrency:   pair.Base,
 			TargetCurrency: pair.Target,
-			LastPrice:      cmp.Or(ticker.Last, "0"),
+			LastPrice:      ticker.Last,
 			BaseVolume:     ticker.Volume,
 			TargetVolume:   ticker.CoinVolume,
-			Bid:            cmp.Or(ticker.Bid, "0"),
-			Ask:            cmp.Or(ticker.Ask, "0"),
-			High:           cmp.Or(ticker.High, "0"),
-			Low:            cmp.Or(ticker.Low, "0"),
+			Bid:            ticker.Bid,
+			Ask:            ticker.Ask,
+			High:           ticker.High,
+			Low:            ticker.Low,
 		})
 	}
 	return tickers, err
@@ -99,8 +102,8 @@ type coinGeckoTradesInput struct {
 	TickerID  string `query:"ticker_id" required:"true" example:"KAL_COIN"`
 	Type      string `query:"type" enum:"buy,sell" doc:"Only trades whose taker had this side."`
 	Limit     int    `query:"limit" default:"200" minimum:"0" maximum:"1000" doc:"0 means the maximum."`
-	StartTime uint64 `query:"start_time" maximum:"99999999999" doc:"Unix seconds, inclusive."`
-	EndTime   uint64 `query:"end_time" maximum:"99999999999" doc:"Unix seconds, inclusive."`
+	StartTime uint64 `query:"start_time" maximum:"99999999999999" doc:"Unix milliseconds, inclusive. A value of at most 11 digits is in seconds."`
+	EndTime   uint64 `query:"end_time" maximum:"99999999999999" doc:"Unix milliseconds, inclusive. A value of at most 11 digits is in seconds."`
 }
 
 func (i *coinGeckoTradesInput) getExtraCost() int {
@@ -134,25 +137,34 @@ func (s *Server) listCoinGeckoTrades(ctx context.Context, input *coinGeckoTrades
 	})
 }
 
+// convertCoinGeckoTime returns the first millisecond of the second or millisecond that value names, and the first after it.
+func convertCoinGeckoTime(value uint64) (startMs, endMs uint64) {
+	if value > unixSecondsMax {
+		return value, value + 1
+	}
+	return value * msPerSecond, (value + 1) * msPerSecond
+}
+
 // findTrades returns the newest trades that match i. The route has no cursor, so it is an error if pageCountMax pages leave the list short.
 func (i *coinGeckoTradesInput) findTrades(r *historyReader, sender client, market protocol.MarketID, pageCountMax int) (trades []history.Trade, err error) {
 	query := history.PageQuery{Before: history.Newest, CountMax: cmp.Or(i.Limit, coinGeckoTradesMax)}
-	if i.EndTime > 0 {
-		query.Before = history.Position{Height: r.view.FindFirstHeightAt(history.ClassTrades, (i.EndTime+1)*msPerSecond)}
+	startMs, _ := convertCoinGeckoTime(i.StartTime)
+	if _, beforeMs := convertCoinGeckoTime(i.EndTime); i.EndTime > 0 {
+		query.Before = history.Position{Height: r.view.FindFirstHeightAt(history.ClassTrades, beforeMs)}
 	}
 	for pageCount := 1; err == nil; pageCount++ {
 		var oldestMs uint64
 		page := r.view.ListTrades(market, query, func(trade *history.Trade) bool {
 			oldestMs = trade.TimestampMs
-			return trade.TimestampMs >= i.StartTime*msPerSecond && (i.Type == "" || i.Type == trade.TakerSide.String())
+			return trade.TimestampMs >= startMs && (i.Type == "" || i.Type == trade.TakerSide.String())
 		})
 		trades, query.CountMax = append(trades, page.Records...), query.CountMax-len(page.Records)
-		if page.Next == nil || query.CountMax == 0 || oldestMs < i.StartTime*msPerSecond {
+		if page.Next == nil || query.CountMax == 0 || oldestMs < startMs {
 			return trades, nil
 		}
 		if pageCount == pageCountMax {
 			return nil, render.NewError(api.CodeTooLarge, "the search for query.type %q found %d trades and stopped at the time %d; "+
-				"lower query.limit, or narrow query.start_time and query.end_time", i.Type, len(trades), oldestMs/msPerSecond)
+				"lower query.limit, or narrow query.start_time and query.end_time", i.Type, len(trades), oldestMs)
 		}
 		query.Advance(*page.Next)
 		err = r.server.limits.chargeClient(sender, costTradesPage)

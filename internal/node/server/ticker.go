@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -39,24 +40,20 @@ func (r *historyReader) computeTicker(market protocol.MarketID) api.Ticker {
 		best, referencePrice = render.CopyDepth(state, market, 1), state.Signers().Prices()[market]
 	})
 	nowMs := r.view.Head().TimestampMs
-	candles := r.view.ListCandles(
-		history.CandleQuery{Market: market, Interval: history.Minute, BeforeMs: math.MaxUint64, CountMax: tickerMinutes},
-	)
+	startMs := history.Minute.GetOpenTimeMs(nowMs)
+	startMs -= min(startMs, (tickerMinutes-1)*uint64(history.Minute))
+	query := history.CandleQuery{Market: market, Interval: history.Minute, FromMs: startMs, BeforeMs: math.MaxUint64, CountMax: tickerMinutes}
 	var day history.Candle
-	for _, candle := range candles {
-		if candle.OpenTimeMs+tickerMinutes*uint64(history.Minute) > nowMs {
-			day.Merge(candle)
-		}
+	for _, candle := range r.view.ListCandles(query) {
+		day.Merge(candle)
 	}
 	summary := r.RenderCandle(market, day)
 	ticker := api.Ticker{
 		Market: r.FormatMarket(market), TimestampMs: nowMs, ReferencePrice: r.FormatPrice(market, referencePrice),
-		Open: summary.Open, High: summary.High, Low: summary.Low,
-		Volume: summary.Volume, CoinVolume: summary.CoinVolume, TradeCount: summary.TradeCount,
+		High: summary.High, Low: summary.Low, Volume: summary.Volume, CoinVolume: summary.CoinVolume, TradeCount: summary.TradeCount,
 	}
-	if len(candles) > 0 {
-		ticker.Last = r.FormatPrice(market, candles[0].Close)
-	}
+	startPrice := r.findPriceAt(market, startMs)
+	ticker.Open, ticker.Last = cmp.Or(startPrice, summary.Open), cmp.Or(summary.Close, startPrice)
 	if bids := best[protocol.Buy]; len(bids) > 0 {
 		ticker.Bid = r.FormatPrice(market, bids[0].Price)
 	}
@@ -64,4 +61,16 @@ func (r *historyReader) computeTicker(market protocol.MarketID) api.Ticker {
 		ticker.Ask = r.FormatPrice(market, asks[0].Price)
 	}
 	return ticker
+}
+
+// findPriceAt returns the price of the last trade before timeMs, the start of a minute, or "" if there is none.
+func (r *historyReader) findPriceAt(market protocol.MarketID, timeMs uint64) string {
+	// The store prunes minutes long before days.
+	for _, interval := range []history.Interval{history.Minute, history.Day} {
+		query := history.CandleQuery{Market: market, Interval: interval, BeforeMs: interval.GetOpenTimeMs(timeMs), CountMax: 1}
+		if candles := r.view.ListCandles(query); len(candles) > 0 {
+			return r.FormatPrice(market, candles[0].Close)
+		}
+	}
+	return ""
 }

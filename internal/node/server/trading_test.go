@@ -128,10 +128,13 @@ func TestCoinGeckoRoutesDescribeTrade(t *testing.T) {
 	n := startTestNode(t)
 	trade := n.publishTrade()
 	n.publishBlock()
-	require.Equal(t, api.CoinGeckoPair{TickerID: "KAL_COIN", Base: "KAL", Target: "COIN"}, getJSON[[]api.CoinGeckoPair](n, "/v1/coingecko/pairs")[0])
+	require.Equal(t, api.CoinGeckoPair{TickerID: "KAL_COIN", PoolID: "KAL_COIN", Base: "KAL", Target: "COIN"}, getJSON[[]api.CoinGeckoPair](n, "/v1/coingecko/pairs")[0])
 
 	ticker := getJSON[[]api.CoinGeckoTicker](n, "/v1/coingecko/tickers")[0]
 	require.Equal(t, []string{"4.100", "4.000", "16.400", "3.900"}, []string{ticker.LastPrice, ticker.BaseVolume, ticker.TargetVolume, ticker.Bid})
+
+	idle := getJSON[[]api.CoinGeckoTicker](n, "/v1/coingecko/tickers")[1]
+	require.Equal(t, "KAL_USD", idle.PoolID+idle.LastPrice+idle.Bid+idle.Ask+idle.High+idle.Low)
 
 	book := getJSON[api.CoinGeckoBook](n, "/v1/coingecko/orderbook?ticker_id=KAL_COIN&depth=0")
 	require.Equal(t, []api.Level{{"4.100", "6.000"}}, book.Asks)
@@ -150,7 +153,8 @@ func TestCoinGeckoRoutesDescribeTrade(t *testing.T) {
 		},
 	}, getJSON[api.CoinGeckoTrades](n, path, "buy", seconds, seconds).Buy)
 
-	for _, arguments := range [][]any{{"sell", 0, 0}, {"buy", seconds + 1, 0}, {"buy", 0, seconds - 1}} {
+	require.Equal(t, 1, len(getJSON[api.CoinGeckoTrades](n, path, "buy", trade.TimestampMs, trade.TimestampMs).Buy))
+	for _, arguments := range [][]any{{"sell", 0, 0}, {"buy", trade.TimestampMs + 1, 0}, {"buy", 0, trade.TimestampMs - 1}, {"buy", seconds + 1, 0}, {"buy", 0, seconds - 1}} {
 		require.Equal(t, []api.CoinGeckoTrade{}, getJSON[api.CoinGeckoTrades](n, path, arguments...).Buy)
 	}
 }
