@@ -43,7 +43,8 @@ func (a *Auditor) listEvictions(records []*PayoutRecord) []eviction {
 }
 
 // checkRefundDeadline checks P2: each block by which an eviction's last refund is late needs a cause.
-func (d *delayAnalysis) checkRefundDeadline(log *violationLog, evicted eviction, evidence *RefundEvidence) {
+func (d *delayAnalysis) checkRefundDeadline(log *violationLog, evicted eviction, sum *totals) {
+	evidence := &sum.Refunds
 	evidence.EvictionCount++
 	evidence.RefundCount += evicted.refundCount
 	evidence.RefundsPerEvictionMax = max(evidence.RefundsPerEvictionMax, evicted.refundCount)
@@ -52,17 +53,22 @@ func (d *delayAnalysis) checkRefundDeadline(log *violationLog, evicted eviction,
 		return
 	}
 	causes, unexplainedHeights := d.listLostBlocks(evicted)
+	missed := MissedDeadline{
+		Height: evicted.height, RefundCount: evicted.refundCount, LatencyBlocks: evicted.lastPaidHeight - evicted.height,
+		DeadlineBlocks: RefundDeadlineBlocks, LateBlocksByCause: map[DelayCause]int{},
+	}
 	for _, cause := range causes[:min(len(causes), lateBlocks)] {
-		evidence.LateBlocksByCause[cause]++
+		missed.LateBlocksByCause[cause]++
 	}
 	if len(causes) < lateBlocks {
-		evidence.LateBlocksByCause[CauseUnexplained] += lateBlocks - len(causes)
+		missed.LateBlocksByCause[CauseUnexplained] = lateBlocks - len(causes)
 		log.addViolation(PromiseRefundDeadline, evicted.height,
 			"the last of %d limit refunds was not paid before block %d; "+
 				"causes explain %d of the %d blocks past the deadline; blocks %v are among those without an excuse",
 			evicted.refundCount, evicted.lastPaidHeight, len(causes), lateBlocks,
 			d.describeBlocks(unexplainedHeights[:min(len(unexplainedHeights), listedHeightsMax)]))
 	}
+	sum.addMissedDeadline(missed)
 }
 
 // describeBlocks formats each height with the diagnosis of its block, if there is one.

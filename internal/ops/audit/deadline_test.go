@@ -2,9 +2,12 @@ package audit
 
 import (
 	"maps"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -124,4 +127,22 @@ func TestMissingHeartbeatsExplainADelayOnlyBelowTheThreshold(t *testing.T) {
 	}
 	runOutage(1).expectViolations(Conditions{}, lateViolation)
 	runOutage(2).expectLateBlocks(Conditions{}, 51, map[DelayCause]int{CauseOutage: 11})
+}
+
+func TestExcusedDelayIsReportedAsAMissedDeadline(t *testing.T) {
+	f := newFixture(t)
+	f.evictTraders(1)
+	f.silentNodeCount = 2
+	f.produceEmptyBlocks(50)
+	f.drainBatches()
+	report := f.expectViolations(Conditions{})
+	require.Equal(t, []MissedDeadline{
+		{Height: 2, RefundCount: 1, LatencyBlocks: 51, DeadlineBlocks: 40, LateBlocksByCause: map[DelayCause]int{CauseOutage: 11}},
+	}, report.MissedDeadlines)
+	var text strings.Builder
+	report.WriteText(&text)
+	if matched := regexp.MustCompile(`(?s)P2 refund deadline +MISSED.*51 blocks instead of 40.*outage`).MatchString(text.String()); !matched ||
+		strings.Contains(text.String(), "No violations") {
+		t.Errorf("the report does not call the deadline missed:\n%s", &text)
+	}
 }

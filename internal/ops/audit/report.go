@@ -10,6 +10,9 @@ type Report struct {
 	// Violations lists the first 100 violations of each promise, and ViolationCount counts all.
 	Violations     []Violation `json:"violations"`
 	ViolationCount int         `json:"violation_count"`
+	// MissedDeadlines lists the latest 100 evictions whose refunds were late, also if a cause excuses that.
+	// Evidence.P2 counts all.
+	MissedDeadlines []MissedDeadline `json:"missed_deadlines"`
 	// SkippedLineCount is set by the scenario runner.
 	SkippedLineCount int    `json:"skipped_line_count"`
 	FinalHeight      uint64 `json:"final_height"`
@@ -42,6 +45,17 @@ type Report struct {
 	// omits the old ones unless Network.KeepsAllRecords is set.
 	Payouts []PayoutRecord `json:"-"`
 	Blocks  []BlockRecord  `json:"-"`
+}
+
+// MissedDeadline is an eviction whose last refund took longer than P2's deadline.
+type MissedDeadline struct {
+	Height      uint64 `json:"height"`
+	RefundCount int    `json:"refund_count"`
+	// LatencyBlocks is a lower bound while a refund is unpaid.
+	LatencyBlocks  uint64 `json:"latency_blocks"`
+	DeadlineBlocks int    `json:"deadline_blocks"`
+	// LateBlocksByCause attributes each block past the deadline.
+	LateBlocksByCause map[DelayCause]int `json:"late_blocks_by_cause"`
 }
 
 // Latency summarizes the blocks from cause to payment of Count paid payouts, by nearest rank.
@@ -115,6 +129,8 @@ type RefundEvidence struct {
 	EvictionCount         int `json:"eviction_count"`
 	RefundCount           int `json:"refund_count"`
 	RefundsPerEvictionMax int `json:"refunds_per_eviction_max"`
+	// MissedDeadlineCount counts the evictions whose last refund was late, with or without a cause.
+	MissedDeadlineCount int `json:"missed_deadline_count"`
 	// LateBlocksByCause attributes each block by which an eviction's last refund missed the deadline.
 	LateBlocksByCause map[DelayCause]int `json:"late_blocks_by_cause"`
 }

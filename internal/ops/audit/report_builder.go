@@ -68,6 +68,7 @@ func (r *Report) addRecords(delays *delayAnalysis) {
 func (r *Report) addTotals(sum *totals) {
 	r.EvictedOrderCount = sum.EvictedOrderCount
 	r.Evidence.P2 = sum.Refunds
+	r.MissedDeadlines = append([]MissedDeadline{}, sum.MissedDeadlines...)
 	r.Evidence.P6.UnusedSlotsByCause = sum.UnusedSlotsByCause
 	for _, slotCount := range sum.UnusedSlotsByCause {
 		r.UnusedTransferSlots += slotCount

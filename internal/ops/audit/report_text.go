@@ -24,13 +24,27 @@ func (r *Report) WriteText(output io.Writer) {
 	for _, nodeURL := range slices.Sorted(maps.Keys(r.Evidence.P5.UnavailableNodes)) {
 		fmt.Fprintf(output, "Node %s was not checked: %q\n", nodeURL, r.Evidence.P5.UnavailableNodes[nodeURL])
 	}
-	if len(r.Violations) == 0 {
+	r.writeMissedDeadlines(output)
+	switch {
+	case len(r.Violations) > 0:
+		fmt.Fprintf(output, "\nViolations: %d\n", max(r.ViolationCount, len(r.Violations)))
+		for _, violation := range r.Violations {
+			fmt.Fprintln(output, " ", violation)
+		}
+	case len(r.MissedDeadlines) > 0:
+		fmt.Fprintln(output, "\nRefunds missed their deadline for causes outside P2's conditions. Every other check passed.")
+	default:
 		fmt.Fprintln(output, "\nNo violations.")
-		return
 	}
-	fmt.Fprintf(output, "\nViolations: %d\n", max(r.ViolationCount, len(r.Violations)))
-	for _, violation := range r.Violations {
-		fmt.Fprintln(output, " ", violation)
+}
+
+func (r *Report) writeMissedDeadlines(output io.Writer) {
+	if len(r.MissedDeadlines) > 0 {
+		fmt.Fprintf(output, "\nMissed deadlines: %d\n", r.Evidence.P2.MissedDeadlineCount)
+	}
+	for _, missed := range r.MissedDeadlines {
+		fmt.Fprintf(output, "  %d refunds of block %d took at least %d blocks instead of %d; late blocks by cause: %s\n",
+			missed.RefundCount, missed.Height, missed.LatencyBlocks, missed.DeadlineBlocks, formatCounts(missed.LateBlocksByCause))
 	}
 }
 
@@ -68,6 +82,8 @@ func (r *Report) formatVerdict(promise Promise) string {
 	switch {
 	case slices.ContainsFunc(r.Violations, func(violation Violation) bool { return violation.Promise == promise }):
 		return "VIOLATED"
+	case promise == PromiseRefundDeadline && len(r.MissedDeadlines) > 0:
+		return "MISSED"
 	case promise == PromiseLimit && r.Evidence.P1.StalePriceBlockCount > 0:
 		return "UNCERTAIN"
 	default:

@@ -16,10 +16,10 @@ import (
 
 // stateHeader starts a saved state. Its version must change with the fields of books or with any check,
 // because a resumed audit does not check the earlier blocks again.
-const stateHeader = "kaldera audit state 3\n"
+const stateHeader = "kaldera audit state 4\n"
 
-// stateHeaderV2 starts a state of 4d932fe or c6e7c95.
-const stateHeaderV2 = "kaldera audit state 2\n"
+// earlierStateHeaders start a state of 4d932fe or c6e7c95, and one of 5461ec3.
+var earlierStateHeaders = []string{"kaldera audit state 2\n", "kaldera audit state 3\n"}
 
 // errOutdatedState means that other checks judged a state's blocks. All of a state derives from the ledger, so a replay migrates it.
 var errOutdatedState = errors.New("the audit state is from an earlier release")
@@ -77,7 +77,7 @@ func verifyState(input io.ReadSeeker) (header string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if header = string(prefix); header != stateHeader && header != stateHeaderV2 {
+	if header = string(prefix); header != stateHeader && !slices.Contains(earlierStateHeaders, header) {
 		return "", errors.New("the file is not an audit state of this or an earlier software version")
 	}
 	size, err := input.Seek(0, io.SeekEnd)

@@ -11,9 +11,13 @@ import (
 // retainedBlocks is the least number of blocks whose records a compaction keeps, and the interval of compactions.
 const retainedBlocks = 4096
 
+// listedDeadlinesMax bounds Report.MissedDeadlines.
+const listedDeadlinesMax = 100
+
 // totals is what a report says about blocks and payouts, in a form that needs no record of them.
 type totals struct {
 	Refunds            RefundEvidence
+	MissedDeadlines    []MissedDeadline
 	UnusedSlotsByCause map[DelayCause]int
 	PaidCounts         map[latencyClass]int
 	EvictedOrderCount  int
@@ -36,9 +40,18 @@ func newTotals() totals {
 
 func (t totals) clone() totals {
 	t.Refunds.LateBlocksByCause = maps.Clone(t.Refunds.LateBlocksByCause)
+	t.MissedDeadlines = slices.Clone(t.MissedDeadlines)
 	t.UnusedSlotsByCause = maps.Clone(t.UnusedSlotsByCause)
 	t.PaidCounts = maps.Clone(t.PaidCounts)
 	return t
+}
+
+func (t *totals) addMissedDeadline(missed MissedDeadline) {
+	t.Refunds.MissedDeadlineCount++
+	for cause, blockCount := range missed.LateBlocksByCause {
+		t.Refunds.LateBlocksByCause[cause] += blockCount
+	}
+	t.MissedDeadlines = append(t.MissedDeadlines[max(0, len(t.MissedDeadlines)+1-listedDeadlinesMax):], missed)
 }
 
 // addToTotals adds the retained blocks up to lastHeight to sum, with the payouts that they caused.
@@ -63,7 +76,7 @@ func (d *delayAnalysis) addToTotals(sum *totals, log *violationLog, lastHeight u
 		}
 	}
 	for _, evicted := range d.listEvictions(records) {
-		d.checkRefundDeadline(log, evicted, &sum.Refunds)
+		d.checkRefundDeadline(log, evicted, sum)
 	}
 }
 
