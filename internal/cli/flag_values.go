@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"math/big"
 	"strings"
 
@@ -9,18 +10,34 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// restrictFlagValues removes two silent misreadings from the flags of command and its descendants.
-func restrictFlagValues(command *cobra.Command) {
+// rejectEmptyArguments keeps an unset shell variable from turning an argument or a flag's value into an absent one.
+func rejectEmptyArguments(arguments []string) error {
+	// A shell asks for the completions of an empty word.
+	if len(arguments) > 0 && strings.HasPrefix(arguments[0], cobra.ShellCompRequestCmd) {
+		return nil
+	}
+	previous := "kaldera"
+	for _, argument := range arguments {
+		if name, value, hasValue := strings.Cut(argument, "="); strings.HasPrefix(name, "--") && hasValue && value == "" {
+			return fmt.Errorf("the value of %.80s is empty; give one or omit the flag", name)
+		}
+		if argument == "" {
+			return fmt.Errorf("the argument after %.80q is empty; give a value or omit it", previous)
+		}
+		previous = argument
+	}
+	return nil
+}
+
+// requireDecimalIntegers makes every integer flag of command and its descendants a decimalValue.
+func requireDecimalIntegers(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-		switch valueType := strings.TrimRight(flag.Value.Type(), "0123456789"); {
-		case valueType == "int" || valueType == "uint":
+		if valueType := strings.TrimRight(flag.Value.Type(), "0123456789"); valueType == "int" || valueType == "uint" {
 			flag.Value = decimalValue{flag.Value}
-		case valueType == "string" && flag.Name != "memo":
-			flag.Value = nonEmptyValue{flag.Value}
 		}
 	})
 	for _, child := range command.Commands() {
-		restrictFlagValues(child)
+		requireDecimalIntegers(child)
 	}
 }
 
@@ -33,14 +50,4 @@ func (v decimalValue) Set(text string) error {
 		return errors.New("expected a decimal integer")
 	}
 	return v.Value.Set(number.String())
-}
-
-// nonEmptyValue is a string flag that an unset shell variable cannot turn into an absent one.
-type nonEmptyValue struct{ pflag.Value }
-
-func (v nonEmptyValue) Set(text string) error {
-	if text == "" {
-		return errors.New("the value is empty; give one or omit the flag")
-	}
-	return v.Value.Set(text)
 }

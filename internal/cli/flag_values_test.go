@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"io"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -32,10 +34,14 @@ func TestEmptyValueIsNotReadAsAnAbsentOne(t *testing.T) {
 		{"tx", "sign", "tx.json", "--genesis", ""},
 		{"genesis", "assemble", "entry.json", "--allocations", ""},
 		{"order", "replace", "1", "--quantity", "5", "--price", ""},
+		{"operator", "set-price", "KAL/COIN", "", "--dir", t.TempDir()},
+		{"withdraw", "1", "COIN", "--memo", ""},
+		{"ledger", "init", "--dir", t.TempDir(), "--priority="},
 	} {
-		_, err := parseCommandLine(arguments...)
-		require.ErrorContains(t, err, "is empty")
+		var output strings.Builder
+		if exitCode := Run(arguments, &output, &output); exitCode != 1 || !strings.Contains(output.String(), "is empty") {
+			t.Errorf("%q exits with %d and prints %q, expected a refusal of the empty value", arguments, exitCode, &output)
+		}
 	}
-	_, err := parseCommandLine("deposit", "1", "COIN", "--memo", "")
-	require.NoError(t, err)
+	require.Equal(t, 0, Run([]string{cobra.ShellCompRequestCmd, "order", ""}, io.Discard, io.Discard))
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +35,7 @@ of the elected weight has approved. An operator who leaves needs a new approval.
 	command.MarkFlagsMutuallyExclusive("bond", "revoke")
 	return runVote(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
 		operators, err := parseOwnerAddresses(arguments)
-		if err := cmp.Or(err, refuseEmptyFlags(command, "bond")); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		if !*isRevocation {
@@ -135,9 +134,6 @@ day, and before that block. Leave the other owners enough time: 1200 blocks are 
 	command.MarkFlagsOneRequired("halt", "resume", "tick-size", "lot-size", "order-value-min")
 	activation := addActivationFlags(command)
 	return runVote(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
-		if err := refuseEmptyFlags(command, "tick-size", "lot-size", "order-value-min"); err != nil {
-			return nil, err
-		}
 		change.Market = arguments[0]
 		if command.Flags().Changed("halt") {
 			change.IsHalted = isHalt
@@ -146,16 +142,6 @@ day, and before that block. Leave the other owners enough time: 1200 blocks are 
 		}
 		return admin.CastMarketVote(ctx, owner, change, *activation)
 	})
-}
-
-// refuseEmptyFlags keeps an unset shell variable from selecting the default of a flag.
-func refuseEmptyFlags(command *cobra.Command, names ...string) error {
-	for _, name := range names {
-		if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
-			return fmt.Errorf("--%s is empty", name)
-		}
-	}
-	return nil
 }
 
 func addActivationFlags(command *cobra.Command) *admin.Activation {

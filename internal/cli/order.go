@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -132,9 +131,6 @@ func newCancelCommand() *cobra.Command {
 		Short:   "Cancel one order or all of them",
 		Example: "  kaldera cancel 7\n  kaldera cancel --all\n  kaldera cancel --all KAL/COIN",
 		Args: func(command *cobra.Command, arguments []string) error {
-			if isCancelAll && slices.Contains(arguments, "") {
-				return errors.New("MARKET is empty; name one, or omit it to cancel in every market")
-			}
 			if isCancelAll {
 				return cobra.MaximumNArgs(1)(command, arguments)
 			}

@@ -25,7 +25,11 @@ func RunContext(ctx context.Context, arguments []string, stdout, stderr io.Write
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	if command, err := root.ExecuteContextC(ctx); err != nil {
+	command, err := root, rejectEmptyArguments(arguments)
+	if err == nil {
+		command, err = root.ExecuteContextC(ctx)
+	}
+	if err != nil {
 		// Parsing stops at the first invalid argument, which may come before --json.
 		if slices.Contains(arguments, "--"+jsonFlag) {
 			_ = root.PersistentFlags().Set(jsonFlag, "true") // The flag exists and the value is valid.
@@ -52,7 +56,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON object on standard output")
-	root.AddCommand(newLedgerCommand(), newAuditCommand())
+	root.AddCommand(requireDirectoryOwner(newLedgerCommand()), newAuditCommand())
 	root.AddCommand(newNodeCommand(), newGatewayCommand())
 	root.AddCommand(newDevnetCommand(), newScenarioCommand())
 	root.AddCommand(newBenchCommand())
@@ -65,6 +69,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSimulateCommand())
 	groupCommands(root)
 	explainUsageErrors(root)
-	restrictFlagValues(root)
+	requireDecimalIntegers(root)
 	return root
 }

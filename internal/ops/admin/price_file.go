@@ -27,6 +27,9 @@ func OpenPriceFile(directory string) (*PriceFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	if settings.Price.File == "" {
+		return nil, fmt.Errorf("price.file is empty in %s, so the node reads no price file", config.FileName)
+	}
 	genesisFile, err := os.Open(settings.GenesisFile)
 	if err != nil {
 		return nil, fmt.Errorf("genesis_file: %w", err)

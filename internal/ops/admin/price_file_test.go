@@ -73,3 +73,11 @@ func TestConcurrentSetPriceCallsLoseNoPrice(t *testing.T) {
 	require.NoError(t, group.Wait())
 	require.Equal(t, len(file.Catalog.Markets), len(require.Value(config.LoadPrices(file.Path))))
 }
+
+// The file's owner becomes whoever ran the command, who may not be the node's user.
+func TestSetPriceLeavesAFileThatEveryUserCanRead(t *testing.T) {
+	file := &PriceFile{Path: filepath.Join(t.TempDir(), "prices.toml"), Catalog: new(protocol.NewDefaultCatalog())}
+	require.NoError(t, os.WriteFile(file.Path, nil, 0o600))
+	require.Value(file.SetPrice("KAL/COIN", "4"))
+	require.Equal(t, 0o644, require.Value(os.Stat(file.Path)).Mode().Perm())
+}
