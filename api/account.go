@@ -39,7 +39,8 @@ type Order struct {
 	Quantity     string     `json:"quantity"`
 	Filled       string     `json:"filled"`
 	Remaining    string     `json:"remaining"`
-	ExpiryHeight uint64     `json:"expiry_height,omitempty"`
+	ExpiryHeight uint64     `json:"expiry_height,omitempty" doc:"The last block in which the order can trade."`
+	ExpiryTimeMs uint64     `json:"expiry_time_ms,omitempty" doc:"No block with this timestamp or a later one trades the order."`
 	Status       string     `json:"status" enum:"open,filled,cancelled,rejected"`
 	Reason       *Reason    `json:"reason,omitempty"`
 	Closed       *Inclusion `json:"closed,omitempty" doc:"Where the order was filled, cancelled or rejected."`

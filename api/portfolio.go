@@ -16,6 +16,7 @@ type Portfolio struct {
 	Wallet          *Wallet    `json:"wallet,omitempty" doc:"Absent if the node would have to ask the ledger."`
 	TradeKeys       []TradeKey `json:"trade_keys" doc:"The grants that have not expired."`
 	CancelAllHeight uint64     `json:"cancel_all_height,omitempty" doc:"The block that cancels all orders, if one is scheduled."`
+	CancelAllTimeMs uint64     `json:"cancel_all_time_ms,omitempty" doc:"An earlier block cancels them if it has this timestamp or a later one."`
 
 	OpenOrders     []Order `json:"open_orders" doc:"The newest 25, with their details."`
 	OpenOrderCount int     `json:"open_order_count"`

@@ -153,6 +153,7 @@ func newRulesV4() Rules {
 func newRulesV5() Rules {
 	rules := newRulesV4()
 	rules.HeaderVersionMin = 2
+	rules.HasDeadlines = true
 	return rules
 }
 

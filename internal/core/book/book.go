@@ -16,10 +16,10 @@ type Book struct {
 	slotByID  dense.Index[orderKey]
 	levels    *levelTable
 	accounts  accountIndex
-	// expiries is indexed by slot.
-	expiries dense.Deadlines
-	tree     merkle.Tree
-	undoLog  *UndoLog
+	// expiries holds each slot's ExpiryHeight, and expiryTimes its ExpiryTimeMs.
+	expiries, expiryTimes dense.Deadlines
+	tree                  merkle.Tree
+	undoLog               *UndoLog
 	// priorityCaches is indexed by market and side.
 	priorityCaches [protocol.MarketsMax][2]priorityCache
 }
@@ -71,6 +71,13 @@ func (b *Book) Find(account AccountID, id uint64) Slot {
 // block height, or NoSlot.
 func (b *Book) FindExpired(height uint64) Slot {
 	slot, _ := b.expiries.FindDue(height)
+	return Slot(slot)
+}
+
+// FindExpiredByTime returns the first order, by expiry time and then by age, that cannot trade in a block with
+// timestampMs, or NoSlot.
+func (b *Book) FindExpiredByTime(timestampMs uint64) Slot {
+	slot, _ := b.expiryTimes.FindDue(timestampMs)
 	return Slot(slot)
 }
 
@@ -130,7 +137,10 @@ func (b *Book) attach(slot Slot) {
 	b.linkToAccount(slot, node)
 	b.updatePriorityCache(slot, &node.Order, node.Remaining)
 	if node.ExpiryHeight != 0 {
-		b.expiries.Set(int(slot), dense.Deadline{Height: node.ExpiryHeight, Sequence: node.Sequence})
+		b.expiries.Set(int(slot), dense.Deadline{Due: node.ExpiryHeight, Sequence: node.Sequence})
+	}
+	if node.ExpiryTimeMs != 0 {
+		b.expiryTimes.Set(int(slot), dense.Deadline{Due: node.ExpiryTimeMs, Sequence: node.Sequence})
 	}
 	b.allocator.markOccupied(slot)
 	b.tree.MarkDirty(int(slot))
@@ -144,6 +154,9 @@ func (b *Book) detach(slot Slot) {
 	b.updatePriorityCache(slot, &detached.Order, 0)
 	if detached.ExpiryHeight != 0 {
 		b.expiries.Set(int(slot), dense.Deadline{})
+	}
+	if detached.ExpiryTimeMs != 0 {
+		b.expiryTimes.Set(int(slot), dense.Deadline{})
 	}
 	b.allocator.markEmpty(slot)
 	b.tree.MarkDirty(int(slot))

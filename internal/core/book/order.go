@@ -26,6 +26,8 @@ type Order struct {
 	Remaining uint64
 	// ExpiryHeight is the last block in which the order can trade; 0 never expires.
 	ExpiryHeight uint64
+	// ExpiryTimeMs, unless 0, is the timestamp from which no block trades the order.
+	ExpiryTimeMs uint64
 	Account      AccountID
 	Market       protocol.MarketID
 	Side         protocol.Side
@@ -37,11 +39,19 @@ func (o *Order) isEmpty() bool { return o.Sequence == 0 }
 // orderBytesMin is the size of the encoding of the zero Order.
 const orderBytesMin = 10
 
+// expiryTimeFlag is set in the encoded TimeInForce if ExpiryTimeMs follows. An order without one keeps the encoding,
+// and so the hash, that it had before the rules had deadlines.
+const expiryTimeFlag = 0x80
+
 func (o *Order) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, o.ID), o.Sequence)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, o.Price), o.Quantity)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, o.Remaining), o.ExpiryHeight)
-	return append(codec.AppendUint(buffer, uint64(o.Account)), byte(o.Market), byte(o.Side), byte(o.TimeInForce))
+	buffer = append(codec.AppendUint(buffer, uint64(o.Account)), byte(o.Market), byte(o.Side))
+	if o.ExpiryTimeMs == 0 {
+		return append(buffer, byte(o.TimeInForce))
+	}
+	return codec.AppendUint(append(buffer, byte(o.TimeInForce)|expiryTimeFlag), o.ExpiryTimeMs)
 }
 
 // readOrder decodes the zero Order or one whose account, market and side exist.
@@ -56,6 +66,12 @@ func readOrder(reader *codec.Reader, accountCount, marketCount int) Order {
 	order.Market = protocol.MarketID(reader.ReadUint8())
 	order.Side = protocol.Side(reader.ReadUint8())
 	order.TimeInForce = protocol.TimeInForce(reader.ReadUint8())
+	if order.TimeInForce&expiryTimeFlag != 0 {
+		order.TimeInForce &^= expiryTimeFlag
+		if order.ExpiryTimeMs = reader.ReadUint(); order.ExpiryTimeMs == 0 {
+			reader.Failf("order %+v has the flag of an expiry time, and the time 0", order)
+		}
+	}
 	if order == (Order{}) && account == 0 {
 		return order
 	}

@@ -71,6 +71,9 @@ func (b *Book) PrefetchNeighbours(p *Prediction) {
 		if removed.ExpiryHeight != 0 {
 			b.expiries.Prefetch(int(p.removedSlot))
 		}
+		if removed.ExpiryTimeMs != 0 {
+			b.expiryTimes.Prefetch(int(p.removedSlot))
+		}
 	}
 	if p.insertedHash != 0 {
 		dense.Prefetch(&b.getNode(b.FindNewest(p.account, p.market)).inAccount)

@@ -2,15 +2,15 @@ package dense
 
 const deadlineFanOut = 8
 
-// Deadline is an element of Deadlines. Height 0 stands for no deadline, which is later than any other.
+// Deadline is an element of Deadlines. Due is a height or a time. Due 0 stands for no deadline, which is later than any other.
 type Deadline struct {
-	Height uint64
-	// Sequence orders the deadlines of one height.
+	Due uint64
+	// Sequence orders the deadlines with one Due.
 	Sequence uint64
 }
 
 func (d Deadline) isBefore(other Deadline) bool {
-	return d.Height-1 < other.Height-1 || (d.Height == other.Height && d.Sequence < other.Sequence)
+	return d.Due-1 < other.Due-1 || (d.Due == other.Due && d.Sequence < other.Sequence)
 }
 
 // Deadlines is an array that finds its earliest element. The zero value has no deadline at any index.
@@ -60,12 +60,12 @@ func (d *Deadlines) addLevel() {
 	d.levels = append(d.levels, level)
 }
 
-// FindDue returns the index of the earliest deadline, the lowest on a tie, if its Height is at most height.
-func (d *Deadlines) FindDue(height uint64) (index int, isDue bool) {
+// FindDue returns the index of the earliest deadline, the lowest on a tie, if its Due is at most current.
+func (d *Deadlines) FindDue(current uint64) (index int, isDue bool) {
 	for depth := len(d.levels) - 1; depth >= 0; depth-- {
 		group := d.levels[depth].At(index)
 		offset := findEarliest(group)
-		if earliest := group[offset].Height; earliest == 0 || earliest > height {
+		if earliest := group[offset].Due; earliest == 0 || earliest > current {
 			return 0, false
 		}
 		index = index*deadlineFanOut + offset

@@ -17,12 +17,12 @@ func TestDeadlinesAgreeWithASortedList(t *testing.T) {
 		model := map[int]dense.Deadline{}
 		for range 200 {
 			index := rapid.IntRange(0, 5_000).Draw(t, "index")
-			model[index] = dense.Deadline{Height: rapid.Uint64Max(5).Draw(t, "height"), Sequence: rapid.Uint64Max(2).Draw(t, "sequence")}
+			model[index] = dense.Deadline{Due: rapid.Uint64Max(5).Draw(t, "height"), Sequence: rapid.Uint64Max(2).Draw(t, "sequence")}
 			deadlines.Set(index, model[index])
 		}
-		maps.DeleteFunc(model, func(_ int, deadline dense.Deadline) bool { return deadline.Height == 0 || deadline.Height > 4 })
+		maps.DeleteFunc(model, func(_ int, deadline dense.Deadline) bool { return deadline.Due == 0 || deadline.Due > 4 })
 		expected := slices.SortedFunc(maps.Keys(model), func(a, b int) int {
-			return cmp.Or(cmp.Compare(model[a].Height, model[b].Height), cmp.Compare(model[a].Sequence, model[b].Sequence), a-b)
+			return cmp.Or(cmp.Compare(model[a].Due, model[b].Due), cmp.Compare(model[a].Sequence, model[b].Sequence), a-b)
 		})
 		var actual []int
 		for index, isDue := deadlines.FindDue(4); isDue; index, isDue = deadlines.FindDue(4) {

@@ -24,8 +24,6 @@ type Block struct {
 	OperatorChanges []OperatorChange
 	Rejections      []Rejection
 	Queued          []QueuedPayout
-	// DeletedGrantKeys lists the trade keys whose grant the block deleted from the state: revoked ones, and expired ones.
-	DeletedGrantKeys []ledger.Address
 	// Sealed lists the batches that this block sealed, and Executed those that it included.
 	Sealed   []*payout.Batch
 	Executed []*payout.Batch
@@ -88,6 +86,7 @@ type Order struct {
 	Quantity     uint64
 	Remaining    uint64
 	ExpiryHeight uint64
+	ExpiryTimeMs uint64
 	// DisplacedQuantity is what this event's displacement took from a bid that stays open.
 	DisplacedQuantity uint64
 }

@@ -101,6 +101,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	if x.undo.summary.getRules().BudgetsRemovals && !x.rules.BudgetsRemovals {
 		x.closeVoidOrdersV2()
 	}
+	x.closeOrdersExpiredByTime()
 	x.matcher.triggerDueSwitches()
 	x.applyTransactions(block)
 	x.clearCause()
@@ -119,6 +120,9 @@ func (x *executor) beginTrading(operationCount int) {
 	x.reserveEvents(operationCount)
 	x.parameters = x.registry.Parameters()
 	x.rules = x.getRules()
+	if x.rules.HasDeadlines {
+		x.timestampMs = x.events.Source.TimestampMs
+	}
 	x.matcher, x.resourceBounds = x.newMatcher(operationCount), x.newResourceBounds(operationCount)
 	for market := range protocol.MarketID(len(x.markets)) {
 		x.marketRules[market] = x.registry.GetMarketRules(market)
@@ -234,11 +238,11 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 	case protocol.TransferToken:
 		return x.transferTokens(&operation)
 	case protocol.GrantTradeKey:
-		return x.grantTradeKey(TradeKey{Key: operation.Key, ExpiryHeight: operation.ExpiryHeight})
+		return x.grantTradeKey(&operation)
 	case protocol.RevokeTradeKey:
 		return x.revokeTradeKey(operation.Key)
 	case protocol.ScheduleCancelAll:
-		return x.scheduleCancelAll(operation.Height)
+		return x.scheduleCancelAll(&operation)
 	case protocol.Delegated:
 		return x.applyDelegated(&operation)
 	case protocol.NoOp:

@@ -7,24 +7,27 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func (c *Controls) isSwitchDue(height uint64) bool {
-	return c.CancelAllHeight != 0 && c.CancelAllHeight <= height
+func (c *Controls) isSwitchDue(height, timestampMs uint64) bool {
+	return isReached(c.CancelAllHeight, height) || isReached(c.CancelAllTimeMs, timestampMs)
 }
 
-func (x *executor) scheduleCancelAll(height uint64) protocol.Reason {
-	switch {
-	case height != 0 && height <= x.checkpoint.Height:
+func (x *executor) scheduleCancelAll(request *protocol.ScheduleCancelAll) protocol.Reason {
+	switch deadlineReason := request.Deadline.Validate(x.timestampMs); {
+	case isReached(request.Height, x.checkpoint.Height):
 		return protocol.ReasonExpired
+	case deadlineReason != protocol.ReasonNone:
+		return deadlineReason
 	case x.sender.account == noAccount:
 		return protocol.ReasonInsufficientBalance
 	}
-	x.setSwitch(x.sender.account, height)
+	height, timeMs := x.resolveDeadline(request.Deadline, request.Height)
+	x.setSwitch(x.sender.account, height, timeMs)
 	return protocol.ReasonNone
 }
 
-func (x *executor) setSwitch(account book.AccountID, height uint64) {
+func (x *executor) setSwitch(account book.AccountID, height, timeMs uint64) {
 	record := x.controls.get(account)
-	record.CancelAllHeight = height
+	record.CancelAllHeight, record.CancelAllTimeMs = height, timeMs
 	x.controls.set(account, record)
 }
 
@@ -50,28 +53,28 @@ func (x *executor) triggerDueSwitches() {
 
 func (x *executor) triggerEarliestSwitches() {
 	for range x.workLimits.switchCount {
-		account, isDue := x.controls.findDueSwitch(x.checkpoint.Height)
+		account, isDue := x.controls.findDueSwitch(x.checkpoint.Height, x.timestampMs)
 		if !isDue {
 			break
 		}
 		x.triggerSwitch(account)
 	}
-	_, x.hasDueSwitches = x.controls.findDueSwitch(x.checkpoint.Height)
+	_, x.hasDueSwitches = x.controls.findDueSwitch(x.checkpoint.Height, x.timestampMs)
 }
 
 // triggerSwitchIfDue precedes each operation of account. A switch that triggerDueSwitches has not reached
-// would otherwise cancel orders that were placed after its height.
+// would otherwise cancel orders that were placed after its deadline.
 func (x *executor) triggerSwitchIfDue(account book.AccountID) {
 	if !x.hasDueSwitches {
 		return
 	}
-	if record := x.controls.get(account); record.isSwitchDue(x.checkpoint.Height) {
+	if record := x.controls.get(account); record.isSwitchDue(x.checkpoint.Height, x.timestampMs) {
 		x.triggerSwitch(account)
 	}
 }
 
 func (x *executor) triggerSwitch(account book.AccountID) {
-	x.setSwitch(account, 0)
+	x.setSwitch(account, 0, 0)
 	x.matcher.cancelAccountOrders(account, protocol.AllMarkets, protocol.ReasonScheduledCancel)
 }
 
@@ -103,6 +106,13 @@ func (x *executor) cancelAccountOrders(account book.AccountID, selected protocol
 // closeExpiredOrders closes the orders that cannot trade after block height.
 func (x *executor) closeExpiredOrders(height uint64) {
 	for slot := x.book.FindExpired(height); slot != book.NoSlot; slot = x.book.FindExpired(height) {
+		x.prefetchAndClose(slot, protocol.ReasonExpired)
+	}
+}
+
+// closeOrdersExpiredByTime precedes the operations of the block, whose timestamp no earlier block knew.
+func (x *executor) closeOrdersExpiredByTime() {
+	for slot := x.book.FindExpiredByTime(x.timestampMs); slot != book.NoSlot; slot = x.book.FindExpiredByTime(x.timestampMs) {
 		x.prefetchAndClose(slot, protocol.ReasonExpired)
 	}
 }

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/book"
@@ -15,6 +16,8 @@ import (
 type TradeKey struct {
 	Key          ledger.Address
 	ExpiryHeight uint64
+	// ExpiryTimeMs, unless 0, ends the grant before the operations of the first block with that timestamp or a later one.
+	ExpiryTimeMs uint64
 }
 
 // Controls are an account's trade-only keys and its dead-man switch.
@@ -22,6 +25,8 @@ type Controls struct {
 	TradeKeys []TradeKey
 	// CancelAllHeight is the block before whose operations all orders are cancelled, or 0.
 	CancelAllHeight uint64
+	// CancelAllTimeMs, unless 0, makes an earlier block cancel them if it has that timestamp or a later one.
+	CancelAllTimeMs uint64
 }
 
 // controlRecord is the state of an account beside its balances and orders. Its slices are immutable.
@@ -40,10 +45,10 @@ type controlTable struct {
 	// records is nil for an empty record. A stored record is immutable.
 	records     dense.Array[*controlRecord]
 	recordCount int
-	// switches indexes the accounts with a CancelAllHeight.
-	switches dense.Deadlines
-	tree     merkle.Tree
-	undoLog  *controlLog
+	// switches holds each account's CancelAllHeight, and switchTimes its CancelAllTimeMs.
+	switches, switchTimes dense.Deadlines
+	tree                  merkle.Tree
+	undoLog               *controlLog
 	controlIndexV2
 }
 
@@ -105,14 +110,21 @@ func (t *controlTable) swap(account book.AccountID, record *controlRecord) *cont
 
 func (t *controlTable) updateIndexes(account book.AccountID, previous, record *controlRecord) {
 	if previous.CancelAllHeight != record.CancelAllHeight {
-		t.switches.Set(int(account), dense.Deadline{Height: record.CancelAllHeight})
+		t.switches.Set(int(account), dense.Deadline{Due: record.CancelAllHeight})
+	}
+	if previous.CancelAllTimeMs != record.CancelAllTimeMs {
+		t.switchTimes.Set(int(account), dense.Deadline{Due: record.CancelAllTimeMs})
 	}
 	t.updateIndexV2(account, previous, record)
 }
 
-// findDueSwitch returns the account with the earliest CancelAllHeight, if that is at most height.
-func (t *controlTable) findDueSwitch(height uint64) (book.AccountID, bool) {
+// findDueSwitch returns the account with the earliest CancelAllHeight, if that is at most height, and otherwise the one
+// with the earliest CancelAllTimeMs, if that is at most timestampMs.
+func (t *controlTable) findDueSwitch(height, timestampMs uint64) (book.AccountID, bool) {
 	account, isDue := t.switches.FindDue(height)
+	if !isDue {
+		account, isDue = t.switchTimes.FindDue(timestampMs)
+	}
 	return book.AccountID(account), isDue
 }
 
@@ -137,11 +149,28 @@ func (t *controlTable) computeRoot() ledger.Hash {
 	})
 }
 
+// timesFlag is set in the encoded count of trade keys if the record's times follow the keys. A record without a time keeps
+// the encoding, and so the hash, that it had before the rules had deadlines.
+const timesFlag = 0x40
+
+func (c *Controls) hasTimes() bool {
+	return c.CancelAllTimeMs != 0 || slices.ContainsFunc(c.TradeKeys, func(key TradeKey) bool { return key.ExpiryTimeMs != 0 })
+}
+
 func (r *controlRecord) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(buffer, r.CancelAllHeight)
-	buffer = codec.AppendCount(buffer, len(r.TradeKeys))
+	hasTimes, countAndFlag := r.hasTimes(), byte(len(r.TradeKeys))
+	if hasTimes {
+		countAndFlag |= timesFlag
+	}
+	buffer = append(codec.AppendUint(buffer, r.CancelAllHeight), countAndFlag)
 	for _, key := range r.TradeKeys {
 		buffer = codec.AppendUint(append(buffer, key.Key[:]...), key.ExpiryHeight)
+	}
+	if hasTimes {
+		buffer = codec.AppendUint(buffer, r.CancelAllTimeMs)
+		for _, key := range r.TradeKeys {
+			buffer = codec.AppendUint(buffer, key.ExpiryTimeMs)
+		}
 	}
 	return r.controlRecordV2.appendTo(buffer)
 }
@@ -149,10 +178,25 @@ func (r *controlRecord) appendTo(buffer []byte) []byte {
 func readControlRecord(reader *codec.Reader, marketCount int) *controlRecord {
 	record := new(controlRecord)
 	record.CancelAllHeight = reader.ReadUint()
-	record.TradeKeys = make([]TradeKey, reader.ReadCount("trade keys", protocol.TradeKeysMax))
+	countAndFlag := reader.ReadUint8()
+	keyCount := countAndFlag &^ timesFlag
+	if keyCount > protocol.TradeKeysMax {
+		reader.Failf("control record has %d trade keys, the maximum is %d", keyCount, protocol.TradeKeysMax)
+		return record
+	}
+	record.TradeKeys = make([]TradeKey, keyCount)
 	for index := range record.TradeKeys {
 		reader.ReadFixed(record.TradeKeys[index].Key[:])
 		record.TradeKeys[index].ExpiryHeight = reader.ReadUint()
+	}
+	if countAndFlag&timesFlag != 0 {
+		record.CancelAllTimeMs = reader.ReadUint()
+		for index := range record.TradeKeys {
+			record.TradeKeys[index].ExpiryTimeMs = reader.ReadUint()
+		}
+		if !record.hasTimes() {
+			reader.Failf("control record has the flag of times, and every time is 0")
+		}
 	}
 	record.controlRecordV2 = readControlRecordV2(reader, marketCount)
 	return record

@@ -8,6 +8,11 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// isExpired reports whether k has ended in a block with height and timestampMs.
+func (k *TradeKey) isExpired(height, timestampMs uint64) bool {
+	return k.ExpiryHeight < height || isReached(k.ExpiryTimeMs, timestampMs)
+}
+
 // applyDelegated makes the account the sender for the rest of the instruction.
 func (x *executor) applyDelegated(request *protocol.Delegated) protocol.Reason {
 	account := x.accounts.find(request.Account)
@@ -21,26 +26,30 @@ func (x *executor) applyDelegated(request *protocol.Delegated) protocol.Reason {
 
 func (x *executor) hasTradeKey(account book.AccountID, key ledger.Address) bool {
 	return slices.ContainsFunc(x.controls.get(account).TradeKeys, func(granted TradeKey) bool {
-		return granted.Key == key && granted.ExpiryHeight >= x.checkpoint.Height
+		return granted.Key == key && !granted.isExpired(x.checkpoint.Height, x.timestampMs)
 	})
 }
 
-func (x *executor) grantTradeKey(grant TradeKey) protocol.Reason {
-	switch {
-	case !x.isValidRecipient(grant.Key) || grant.Key == x.sender.owner:
+func (x *executor) grantTradeKey(request *protocol.GrantTradeKey) protocol.Reason {
+	switch expiryReason := x.validateExpiry(request.Deadline, request.ExpiryHeight); {
+	case !x.isValidRecipient(request.Key) || request.Key == x.sender.owner:
 		return protocol.ReasonInvalidRecipient
-	case grant.ExpiryHeight < x.checkpoint.Height:
+	case request.ExpiryHeight == 0 && request.Deadline.IsZero(): // Every grant ends.
 		return protocol.ReasonExpired
+	case expiryReason != protocol.ReasonNone:
+		return expiryReason
 	case x.sender.account == noAccount:
 		return protocol.ReasonInsufficientBalance
 	}
+	grant := TradeKey{Key: request.Key}
+	grant.ExpiryHeight, grant.ExpiryTimeMs = x.resolveExpiry(request.Deadline, request.ExpiryHeight)
 	record := x.controls.get(x.sender.account)
 	// append would double the capacity, which at the maximum of accounts wastes 366 MiB.
 	record.TradeKeys = slices.Concat(x.listOtherKeys(record.TradeKeys, grant.Key), []TradeKey{grant})
 	if len(record.TradeKeys) > protocol.TradeKeysMax {
 		return protocol.ReasonTradeKeysFull
 	}
-	x.storeTradeKeys(record.TradeKeys)
+	x.controls.set(x.sender.account, record)
 	return protocol.ReasonNone
 }
 
@@ -48,25 +57,15 @@ func (x *executor) revokeTradeKey(key ledger.Address) protocol.Reason {
 	if !x.hasTradeKey(x.sender.account, key) {
 		return protocol.ReasonUnknownTradeKey
 	}
-	x.storeTradeKeys(x.listOtherKeys(x.controls.get(x.sender.account).TradeKeys, key))
-	return protocol.ReasonNone
-}
-
-// storeTradeKeys replaces the sender's grants, and reports those that keys lacks.
-func (x *executor) storeTradeKeys(keys []TradeKey) {
 	record := x.controls.get(x.sender.account)
-	for _, previous := range record.TradeKeys {
-		if !slices.ContainsFunc(keys, func(kept TradeKey) bool { return kept.Key == previous.Key }) {
-			x.events.DeletedGrantKeys = append(x.events.DeletedGrantKeys, previous.Key)
-		}
-	}
-	record.TradeKeys = keys
+	record.TradeKeys = x.listOtherKeys(record.TradeKeys, key)
 	x.controls.set(x.sender.account, record)
+	return protocol.ReasonNone
 }
 
 // listOtherKeys returns a copy of keys without excluded and without the expired ones.
 func (x *executor) listOtherKeys(keys []TradeKey, excluded ledger.Address) []TradeKey {
 	return slices.DeleteFunc(slices.Clone(keys), func(granted TradeKey) bool {
-		return granted.Key == excluded || granted.ExpiryHeight < x.checkpoint.Height
+		return granted.Key == excluded || granted.isExpired(x.checkpoint.Height, x.timestampMs)
 	})
 }

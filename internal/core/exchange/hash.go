@@ -23,7 +23,7 @@ func (s *State) listHashFields() [][]byte {
 	}
 	if s.getRules().HasExtendedEncoding {
 		controlsRoot := s.controls.computeRoot()
-		fields = append(fields, s.restrictions.appendTo(controlsRoot[:]))
+		fields = append(fields, s.appendExtension(controlsRoot[:]))
 	}
 	return fields
 }

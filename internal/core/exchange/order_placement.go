@@ -34,8 +34,9 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, exemptions sizeExemp
 	*order = book.Order{
 		ID: request.ID, Sequence: x.orderCount + 1, Account: x.sender.account,
 		Market: request.Market, Side: request.Side, TimeInForce: request.TimeInForce,
-		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity, ExpiryHeight: request.ExpiryHeight,
+		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity,
 	}
+	order.ExpiryHeight, order.ExpiryTimeMs = x.resolveExpiry(request.Deadline, request.ExpiryHeight)
 	if request.Type == protocol.MarketOrder {
 		if reason := x.convertMarketOrder(order, exemptions); reason != protocol.ReasonNone {
 			return reason
@@ -69,13 +70,14 @@ func (x *executor) validateOrder(request *protocol.PlaceOrder, exemptions sizeEx
 	}
 	market := &x.marketRules[request.Market]
 	isMarketOrder := request.Type == protocol.MarketOrder
+	expiryReason := x.validateExpiry(request.Deadline, request.ExpiryHeight)
 	switch {
 	case market.IsHalted:
 		return protocol.ReasonMarketHalted
 	case !isValidAmount(request.Quantity) || (request.Quantity%market.LotSize != 0 && !exemptions.fromLotSize):
 		return protocol.ReasonInvalidQuantity
-	case request.ExpiryHeight != 0 && request.ExpiryHeight < x.checkpoint.Height:
-		return protocol.ReasonExpired
+	case expiryReason != protocol.ReasonNone:
+		return expiryReason
 	case isMarketOrder && request.TimeInForce == protocol.PostOnly:
 		return protocol.ReasonInvalidTimeInForce
 	case isMarketOrder && request.Price == 0:
@@ -253,7 +255,7 @@ func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *e
 	emitted.ID, emitted.Sequence = order.ID, order.Sequence
 	emitted.Market, emitted.Side, emitted.Price = order.Market, order.Side, order.Price
 	emitted.Quantity, emitted.Remaining = order.Quantity, order.Remaining
-	emitted.TimeInForce, emitted.ExpiryHeight = order.TimeInForce, order.ExpiryHeight
+	emitted.TimeInForce, emitted.ExpiryHeight, emitted.ExpiryTimeMs = order.TimeInForce, order.ExpiryHeight, order.ExpiryTimeMs
 	return emitted
 }
 

@@ -46,6 +46,7 @@ type Order struct {
 	// Held is the coins that a bid holds, or the tokens that an ask holds.
 	Held         uint64
 	ExpiryHeight uint64
+	ExpiryTimeMs uint64
 }
 
 // Level summarizes the open orders at one price.
@@ -86,28 +87,16 @@ func (s *State) GetAccount(owner ledger.Address) Account {
 	return Account{Owner: owner}
 }
 
-// GetControls returns the dead-man switch of owner and its trade keys that are valid in the next block.
+// GetControls returns the dead-man switch of owner and its trade keys that can be valid in the next block.
 func (s *State) GetControls(owner ledger.Address) Controls {
 	controls := s.controls.get(s.accounts.find(owner)).Controls
 	controls.TradeKeys = slices.DeleteFunc(slices.Clone(controls.TradeKeys), func(key TradeKey) bool {
-		return key.ExpiryHeight <= s.checkpoint.Height
+		return key.isExpired(s.checkpoint.Height+1, s.timestampMs)
 	})
-	if controls.isSwitchDue(s.checkpoint.Height) {
-		controls.CancelAllHeight = 0
+	if controls.isSwitchDue(s.checkpoint.Height, s.timestampMs) {
+		controls.CancelAllHeight, controls.CancelAllTimeMs = 0, 0
 	}
 	return controls
-}
-
-// HasGrantTo reports whether one of accountCount accounts, from the one at firstIndex in the order of creation, stores a
-// grant to key. That includes an expired grant, which the account's next grant or revocation deletes.
-func (s *State) HasGrantTo(key ledger.Address, firstIndex, accountCount int) bool {
-	isMatch := func(granted TradeKey) bool { return granted.Key == key }
-	for index := firstIndex; index < min(firstIndex+accountCount, s.controls.records.Len()); index++ {
-		if record := s.controls.findRecord(book.AccountID(index)); record != nil && slices.ContainsFunc(record.TradeKeys, isMatch) {
-			return true
-		}
-	}
-	return false
 }
 
 // GetOrder returns owner's open order id.
@@ -196,6 +185,6 @@ func (s *State) describeOrder(order *book.Order) Order {
 		Owner: s.accounts.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,
 		Market: order.Market, Side: order.Side, TimeInForce: order.TimeInForce,
 		Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining,
-		Held: held, ExpiryHeight: order.ExpiryHeight,
+		Held: held, ExpiryHeight: order.ExpiryHeight, ExpiryTimeMs: order.ExpiryTimeMs,
 	}
 }

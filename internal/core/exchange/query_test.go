@@ -76,22 +76,3 @@ func TestCheckpointHeightsAreTheMultiplesOfEitherInterval(t *testing.T) {
 		require.Equal(t, expected, heights)
 	}
 }
-
-func TestGrantIsFoundOnlyInItsAccountsRangeAndUntilItIsDeleted(t *testing.T) {
-	network, key := newTestNetwork(t, replaytest.NewGenesis(4, 3)), ledger.Address{7}
-	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: 2}
-	network.applyBlock(network.NewOperations(bob, grant))
-	state := network.chain.State()
-	var matchCount int
-	for index := range state.CountAccounts() + 1 {
-		if state.HasGrantTo(key, index, 1) {
-			matchCount++
-		}
-	}
-	require.Equal(t, 1, matchCount)
-	require.Equal(t, false, state.HasGrantTo(alice, 0, state.CountAccounts()))
-	network.applyBlock()
-	require.Equal(t, true, state.HasGrantTo(key, 0, state.CountAccounts()))
-	network.applyBlock(network.NewOperations(bob, protocol.GrantTradeKey{Key: alice, ExpiryHeight: 9}))
-	require.Equal(t, false, state.HasGrantTo(key, 0, state.CountAccounts()))
-}

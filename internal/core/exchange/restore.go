@@ -26,7 +26,7 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	checkNextCount(reader, "order slots", genesis.ComputeRecordCountMax(protocol.OrdersMax))
 	s.book = book.Read(reader, s.accounts.count(), len(s.markets))
 	if isExtended {
-		s.restrictions = readRestrictions(reader)
+		s.readExtension(reader)
 		s.controls.readFrom(reader, s.accounts.count(), len(s.markets))
 	}
 	if err := reader.Finish(); err != nil {

@@ -52,7 +52,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	prefix = s.outbox.AppendTo(s.registry.AppendTo(s.appendScalars(prefix)))
 	var controlsPrefix []byte
 	if s.getRules().HasExtendedEncoding {
-		controlsPrefix = codec.AppendCount(s.restrictions.appendTo(nil), s.controls.recordCount)
+		controlsPrefix = codec.AppendCount(s.appendExtension(nil), s.controls.recordCount)
 	}
 	balances, records := &s.accounts.balances, &s.controls.records
 	getBalance := func(balance *storedBalance) storedBalance { return *balance }

@@ -36,6 +36,8 @@ type State struct {
 // between blocks.
 type summary struct {
 	checkpoint protocol.Checkpoint
+	// timestampMs is that of the block, or 0 under rules without deadlines.
+	timestampMs uint64
 	// orderCount and tradeCount are also the latest sequence numbers.
 	orderCount     uint64
 	tradeCount     uint64
@@ -62,6 +64,22 @@ func (r restrictions) appendTo(buffer []byte) []byte {
 
 func readRestrictions(reader *codec.Reader) restrictions {
 	return restrictions{restrictionsV2: readRestrictionsV2(reader), staleValueEnd: reader.ReadUint(), earlierBids: readBidCohort(reader)}
+}
+
+// appendExtension appends the fields that the encoding of rules version 1 lacks.
+func (s *summary) appendExtension(buffer []byte) []byte {
+	buffer = s.restrictions.appendTo(buffer)
+	if s.getRules().HasDeadlines {
+		buffer = codec.AppendUint(buffer, s.timestampMs)
+	}
+	return buffer
+}
+
+func (s *summary) readExtension(reader *codec.Reader) {
+	s.restrictions = readRestrictions(reader)
+	if s.getRules().HasDeadlines {
+		s.timestampMs = reader.ReadUint()
+	}
 }
 
 // undoRecord reverses one block.

@@ -68,7 +68,7 @@ type controlIndexV2 struct {
 func (t *controlIndexV2) updateIndexV2(account book.AccountID, previous, record *controlRecord) {
 	switch {
 	case len(record.deferred) > 0 && len(previous.deferred) == 0:
-		t.deferring.Set(int(account), dense.Deadline{Height: 1})
+		t.deferring.Set(int(account), dense.Deadline{Due: 1})
 	case len(record.deferred) == 0 && len(previous.deferred) > 0:
 		t.deferring.Set(int(account), dense.Deadline{})
 	}

@@ -22,7 +22,7 @@ func (s *State) findVoidReason(order *book.Order, height uint64) protocol.Reason
 			return cancel.reason
 		}
 	}
-	if record.isSwitchDue(height) {
+	if record.isSwitchDue(height, s.timestampMs) {
 		return protocol.ReasonScheduledCancel
 	}
 	return protocol.ReasonNone
@@ -38,7 +38,7 @@ func (x *executorV2) checkVoid(order *book.Order) protocol.Reason {
 
 // mayHaveVoidOrders returns false only if no order is void in block height.
 func (s *State) mayHaveVoidOrders(height uint64) bool {
-	_, hasDueSwitch := s.controls.findDueSwitch(height)
+	_, hasDueSwitch := s.controls.findDueSwitch(height, s.timestampMs)
 	_, hasDeferredCancel := s.controls.findDeferring()
 	return hasDueSwitch || hasDeferredCancel || s.book.FindExpired(height-1) != book.NoSlot
 }

@@ -66,6 +66,27 @@ func (c *coder) codeBool(field *bool) {
 	}
 }
 
+// codeFlags codes fields as the lowest bits of one byte. While only the first is set, that is its encoding by codeBool,
+// so a stored record can gain flags.
+func (c *coder) codeFlags(fields ...*bool) {
+	var flags uint8
+	if c.reader == nil {
+		for index, field := range fields {
+			if *field {
+				flags |= 1 << index
+			}
+		}
+		c.buffer = append(c.buffer, flags)
+		return
+	}
+	if flags = c.reader.ReadUint8(); flags>>len(fields) != 0 {
+		c.reader.Failf("flags are %#x, expected at most %d bits", flags, len(fields))
+	}
+	for index, field := range fields {
+		*field = flags&(1<<index) != 0
+	}
+}
+
 func (c *coder) codeFixed(fields ...[]byte) {
 	for _, field := range fields {
 		if c.reader != nil {

@@ -165,7 +165,7 @@ func (r *Rejection) GetOrder(marketCount int) (order Order, found bool) {
 		Owner: r.Account, Market: placement.Market, Side: placement.Side, Type: placement.Type,
 		TimeInForce: placement.TimeInForce, Status: event.OrderCancelled, Reason: r.Reason, ID: placement.ID,
 		Price: placement.Price, Quantity: placement.Quantity, Remaining: placement.Quantity,
-		ExpiryHeight: placement.ExpiryHeight,
+		ExpiryHeight: placement.ExpiryHeight, ExpiryTimeMs: placement.Deadline.TimeMs,
 	}}, true
 }
 

@@ -23,7 +23,8 @@ func (s *Server) getControls(_ context.Context, input *controlsInput) (api.Contr
 		return state.GetControls(input.Address)
 	})
 	return api.Controls{
-		AsOf: asOf, Address: input.Address, TradeKeys: renderTradeKeys(controls), CancelAllHeight: controls.CancelAllHeight, IsUnused: isUnused,
+		AsOf: asOf, Address: input.Address, TradeKeys: renderTradeKeys(controls), IsUnused: isUnused,
+		CancelAllHeight: controls.CancelAllHeight, CancelAllTimeMs: controls.CancelAllTimeMs,
 	}, err
 }
 

@@ -55,7 +55,8 @@ func (r *historyReader) readPortfolio(owner ledger.Address, cache *closureCache)
 		orders = state.ListOrders(owner, protocol.AllMarkets, 0, api.RecordCountMax)
 		portfolio.OpenOrderCount = state.CountAccountOrders(owner, protocol.AllMarkets)
 	})
-	portfolio.Balances, portfolio.CancelAllHeight = r.RenderBalances(account), controls.CancelAllHeight
+	portfolio.Balances = r.RenderBalances(account)
+	portfolio.CancelAllHeight, portfolio.CancelAllTimeMs = controls.CancelAllHeight, controls.CancelAllTimeMs
 	portfolio.TradeKeys = renderTradeKeys(controls)
 	portfolio.OpenOrders = render.MapList(orders, r.renderOpenOrderDetails)
 	if len(orders) == api.RecordCountMax && portfolio.OpenOrderCount > len(orders) {

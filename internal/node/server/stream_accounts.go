@@ -29,7 +29,9 @@ func (s *Server) newAccountValueReader(subject stream.Subject) stream.ValueReade
 				} else {
 					content.History = r.readAccountHistory(subject.Owner, subject.Selector)
 				}
-				return stream.Value{Content: content, AsOf: r.asOf, ExpiryHeight: r.computeExpiryHeight(&content)}, nil
+				return stream.Value{
+					Content: content, AsOf: r.asOf, ExpiryHeight: r.computeExpiryHeight(&content), ExpiryTimeMs: findExpiryTime(content.Portfolio),
+				}, nil
 			})
 			return err
 		})
@@ -38,6 +40,20 @@ func (s *Server) newAccountValueReader(subject stream.Subject) stream.ValueReade
 		}
 		return value, err
 	}
+}
+
+// findExpiryTime returns the stream.Value.ExpiryTimeMs of portfolio, which may be nil.
+func findExpiryTime(portfolio *api.Portfolio) (timeMs uint64) {
+	if portfolio == nil {
+		return 0
+	}
+	timeMs = portfolio.CancelAllTimeMs
+	for _, key := range portfolio.TradeKeys {
+		if key.ExpiryTimeMs != 0 && (timeMs == 0 || key.ExpiryTimeMs < timeMs) {
+			timeMs = key.ExpiryTimeMs
+		}
+	}
+	return timeMs
 }
 
 // computeExpiryHeight returns the stream.Value.ExpiryHeight of content.

@@ -33,6 +33,7 @@ type books struct {
 	Agreement  agreementLog
 	Governance ballotBook
 	TradeKeys  tradeKeyBook
+	Expiries   expiryBook
 	Prices     bondPrices
 	// Parameters holds the parameters of the latest audited block.
 	Parameters protocol.Parameters
@@ -54,6 +55,7 @@ func newEmptyBooks(catalog *protocol.Catalog) books {
 		Payouts:    payoutRegister{byID: map[protocol.PayoutID]*PayoutRecord{}},
 		Agreement:  newAgreementLog(),
 		TradeKeys:  tradeKeyBook{},
+		Expiries:   newExpiryBook(),
 		Governance: newBallotBook(),
 		Rejections: map[string]int{},
 		Compacted:  newTotals(),
@@ -132,11 +134,13 @@ func (a *Auditor) recordBlockSize(encodedBytes int) {
 func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 	a.startBlock(events.Checkpoint)
 	a.recordBlockSize(len(events.Source.Encode()))
+	a.Expiries.startBlock(events.Source.Header)
 	a.auditTransactions(events)
 	if !a.hasTheft() {
 		a.auditGovernance()
 		a.auditLimit(events)
 		a.checkTrades(events.Trades)
+		a.auditExpiries(events)
 		a.Balances.applyTrades(events.Trades)
 		a.Balances.applyAccountFees(events.AccountFees)
 		a.checkFeeShares(parent)

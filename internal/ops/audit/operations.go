@@ -48,6 +48,7 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 				// A payload that does not decode has no effect here, so any effect that it had fails a balance check.
 				decoded, _ := protocol.DecodeOperation(operation.Data)
 				a.applyOperation(&source, decoded)
+				a.Expiries.recordOperation(cause, source.transaction.Sender, decoded)
 			}
 		}
 	}
@@ -97,7 +98,7 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 		a.Balances.debitAccount(sender, operation.Asset, operation.Amount)
 		a.Balances.creditAccount(operation.To, operation.Asset, operation.Amount)
 	case protocol.GrantTradeKey:
-		a.TradeKeys[tradeKey{sender, operation.Key}] = operation.ExpiryHeight
+		a.TradeKeys[tradeKey{sender, operation.Key}] = a.Expiries.computeLastHeight(operation)
 	case protocol.RevokeTradeKey:
 		delete(a.TradeKeys, tradeKey{sender, operation.Key})
 	case protocol.Delegated:

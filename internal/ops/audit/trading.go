@@ -21,7 +21,7 @@ func (b tradeKeyBook) deleteExpiredGrants(height uint64) {
 // checkDelegation checks the grant behind an accepted operation. Only its orders are booked, so
 // anything else that it moved fails a balance check.
 func (a *Auditor) checkDelegation(used tradeKey) {
-	if a.TradeKeys[used] < a.getHead().Height {
+	if a.TradeKeys[used] < a.getHead().Height || a.Expiries.hasPassed(a.Expiries.GrantTimes[used]) {
 		a.addViolation(PromiseDeposits, "%s acted for account %s without a valid trade key", used.Key, used.Account)
 	}
 }

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -38,7 +39,7 @@ func ConvertOpenOrder(order exchange.Order) history.Order {
 	return history.Order{Order: event.Order{
 		ID: order.ID, Market: order.Market, Side: order.Side, Type: protocol.LimitOrder, TimeInForce: order.TimeInForce,
 		Status: event.OrderOpen, Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining,
-		ExpiryHeight: order.ExpiryHeight, Owner: order.Owner, Sequence: order.Sequence,
+		ExpiryHeight: order.ExpiryHeight, ExpiryTimeMs: order.ExpiryTimeMs, Owner: order.Owner, Sequence: order.Sequence,
 	}}
 }
 
@@ -50,7 +51,8 @@ func (r Renderer) RenderOrder(order history.Order) api.Order {
 		Quantity:     r.FormatQuantity(order.Market, order.Quantity),
 		Filled:       r.FormatQuantity(order.Market, order.Quantity-order.Remaining),
 		Remaining:    r.FormatQuantity(order.Market, order.Remaining),
-		ExpiryHeight: order.ExpiryHeight, Status: orderStatusNames[order.Status], Reason: ExplainReason(order.Reason),
+		ExpiryHeight: order.ExpiryHeight, ExpiryTimeMs: order.ExpiryTimeMs,
+		Status: orderStatusNames[order.Status], Reason: ExplainReason(order.Reason),
 	}
 	if order.Status != event.OrderOpen {
 		rendered.Closed = new(r.RenderInclusion(order.Origin))
@@ -121,12 +123,23 @@ func (r Renderer) RenderTokenTransfer(transfer history.TokenTransfer) api.TokenT
 func (r Renderer) RenderRejection(rejection history.Rejection) api.Rejection {
 	rendered := api.Rejection{
 		Inclusion: r.RenderInclusion(rejection.Origin), OperationIndex: rejection.OperationIndex,
-		Kind: GetRequestKind(rejection.Request), Reason: *ExplainReason(rejection.Reason),
+		Kind: GetRequestKind(rejection.Request), Reason: *explainRejection(&rejection),
 	}
 	if rejection.Account != rejection.Sender {
 		rendered.TradeKey = rejection.Sender
 	}
 	return rendered
+}
+
+// explainRejection names the sender's time and the block's if a deadline caused rejection.
+func explainRejection(rejection *history.Rejection) *api.Reason {
+	reason := ExplainReason(rejection.Reason)
+	if rejection.Reason == protocol.ReasonExpired || rejection.Reason == protocol.ReasonClockAhead {
+		operation, _ := rejection.DecodeOperation(rejection.Sender)
+		explanation := cmp.Or(api.ExplainDeadline(protocol.GetDeadline(operation), rejection.TimestampMs), reason.Explanation)
+		return &api.Reason{Code: reason.Code, Explanation: explanation}
+	}
+	return reason
 }
 
 // RenderWalletTransfer converts a transfer that did not reach custody.

@@ -30,7 +30,7 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonInsufficientBalance: "The available balance is too low. Deposit more or cancel open orders.",
 	protocol.ReasonDuplicateOrderID:    "The account already has an open order with this id.",
 	protocol.ReasonUnknownOrder:        "The account has no open order with this id. It may already be filled or cancelled.",
-	protocol.ReasonExpired:             "The height of the order's expiry, the grant's end or the dead-man switch has passed.",
+	protocol.ReasonExpired:             "The time or the height of the order's expiry, the grant's end or the dead-man switch has passed.",
 	protocol.ReasonWouldTrade:          "The post-only order would have traded immediately.",
 	protocol.ReasonNotFilled: "The book had too little quantity within the order's price, " +
 		"and the order may not rest.",

@@ -52,8 +52,8 @@ func (r Renderer) renderOperation(
 	}
 	outcome.Order, outcome.Payout = resolveEffect(index, account)
 	if operation.Reason != protocol.ReasonNone {
-		outcome.Status, outcome.Reason = api.OperationRejected, ExplainReason(operation.Reason)
 		rejection := history.Rejection{Origin: origin, Sender: transaction.Sender, Account: account, Request: operation.Request}
+		outcome.Status, outcome.Reason = api.OperationRejected, explainRejection(&rejection)
 		if order, found := rejection.GetOrder(len(r.Markets)); found {
 			outcome.Order = cmp.Or(outcome.Order, new(r.RenderOrder(order)))
 		}

@@ -52,7 +52,7 @@ func (h *Hub) removeOutdatedValue(c *channel) {
 }
 
 // PublishAccountValues keeps the value topics of accounts current, until ctx ends. It reads a topic only after a block
-// that concerns its account is added, replaced or final, and at its ExpiryHeight. It reads one at a time and repeats
+// that concerns its account is added, replaced or final, and at its expiry. It reads one at a time and repeats
 // a failed read, so a burst delays snapshots, and merges those of one topic, but loses none.
 func (h *Hub) PublishAccountValues(ctx context.Context, source ValueSource) {
 	for ctx.Err() == nil {
@@ -75,7 +75,7 @@ func (h *Hub) PublishAccountValues(ctx context.Context, source ValueSource) {
 		if err == nil {
 			h.markCurrent(c, snapshot, isChanged)
 		}
-		c.expiryHeight = value.ExpiryHeight
+		c.expiryHeight, c.expiryTimeMs = value.ExpiryHeight, value.ExpiryTimeMs
 		if err != nil || h.hasExpired(c) {
 			h.outdateAccountValue(c)
 		}
@@ -167,5 +167,8 @@ func (h *Hub) takeOutdatedValue() (_ *channel, indexed <-chan struct{}) {
 }
 
 func (h *Hub) hasExpired(c *channel) bool {
+	if blocks := h.window.blocks; c.expiryTimeMs != 0 && len(blocks) > 0 && c.expiryTimeMs <= blocks[len(blocks)-1].Block.TimestampMs {
+		return true
+	}
 	return c.expiryHeight != 0 && c.expiryHeight <= h.window.getHead().Height
 }

@@ -75,9 +75,9 @@ type channel struct {
 
 	// The other fields apply to a value topic. snapshot is the last one of a shared value, and has no text before the first.
 	// An account's is not kept, because clients choose the accounts.
-	value        valueState
-	snapshot     outgoingMessage
-	expiryHeight uint64
+	value                      valueState
+	snapshot                   outgoingMessage
+	expiryHeight, expiryTimeMs uint64
 	// newSubscribers holds the subscribers of the status or of an account's value that wait for their first snapshot.
 	newSubscribers map[*subscriber]struct{}
 	// outdatedElement is nil unless the topic is in Hub.outdatedValues.

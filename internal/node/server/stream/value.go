@@ -26,6 +26,8 @@ type Value struct {
 	AsOf    api.AsOf
 	// ExpiryHeight, unless 0, is the block from which an account's value may differ although no block concerned the account.
 	ExpiryHeight uint64
+	// ExpiryTimeMs, unless 0, is the block timestamp from which the same holds.
+	ExpiryTimeMs uint64
 }
 
 // ValueReader reads one value topic. It is never called concurrently.

@@ -261,6 +261,8 @@ export interface components {
       block_hash: string;
       /** @description The block that cancels all orders, if one is scheduled. */
       cancel_all_height?: number;
+      /** @description An earlier block cancels them if it has this timestamp or a later one. */
+      cancel_all_time_ms?: number;
       /** @description Whether the block at height is final. */
       final: boolean;
       /** @description No fork can change a block at or below this height. */
@@ -647,7 +649,10 @@ export interface components {
       average_price?: string;
       /** @description Where the order was filled, cancelled or rejected. */
       closed?: components["schemas"]["Inclusion"];
+      /** @description The last block in which the order can trade. */
       expiry_height?: number;
+      /** @description No block with this timestamp or a later one trades the order. */
+      expiry_time_ms?: number;
       fee?: string;
       fee_asset?: string;
       filled: string;
@@ -996,6 +1001,8 @@ export interface components {
       balances: components["schemas"]["Balance"][];
       /** @description The block that cancels all orders, if one is scheduled. */
       cancel_all_height?: number;
+      /** @description An earlier block cancels them if it has this timestamp or a later one. */
+      cancel_all_time_ms?: number;
       /** @description The newest 25 that concern at least the last 2,000 closed orders, newest first. */
       closures: components["schemas"]["Closure"][];
       /** @description Present while the node backfills its history: closures, refunds and order details may lack the missing blocks. */
@@ -1017,6 +1024,8 @@ export interface components {
       block_hash: string;
       /** @description The block that cancels all orders, if one is scheduled. */
       cancel_all_height?: number;
+      /** @description An earlier block cancels them if it has this timestamp or a later one. */
+      cancel_all_time_ms?: number;
       /** @description The newest 25 that concern at least the last 2,000 closed orders, newest first. */
       closures: components["schemas"]["Closure"][];
       /** @description Whether the block at height is final. */
@@ -1406,6 +1415,8 @@ export interface components {
     TradeKey: {
       /** @description The last block in which the key may trade. */
       expiry_height: number;
+      /** @description The key may not trade in a block with this timestamp or a later one. */
+      expiry_time_ms?: number;
       key: string;
     };
     TransactionLookup: {

@@ -1,0 +1,46 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestEffectAfterASignedTimeIsReported(t *testing.T) {
+	ask := protocol.PlaceOrder{ID: 7, Side: protocol.Sell, Price: 5_000, Quantity: 1_000}
+	for name, newOperations := range map[string]func(protocol.Deadline) []protocol.Operation{
+		"order": func(deadline protocol.Deadline) []protocol.Operation {
+			timed := ask
+			timed.Deadline = deadline
+			return []protocol.Operation{timed}
+		},
+		"switch": func(deadline protocol.Deadline) []protocol.Operation {
+			return []protocol.Operation{ask, protocol.ScheduleCancelAll{Deadline: deadline}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.produceBlock(f.NewOperations(alice, newOperations(protocol.NewDeadline(f.NextTimestampMs(), 600_000))...))
+			for _, expected := range [][]string{nil, {"P3 after its deadline"}} {
+				f.modifyEvents = func(events *event.Block) {
+					events.Trades = []event.Trade{{Maker: event.TradeParty{Owner: alice, OrderSequence: 1}, Taker: event.TradeParty{Owner: bob}}}
+				}
+				f.produceBlock()
+				f.expectViolations(Conditions{}, expected...)
+				f.ClockOffsetMs = 600_000
+			}
+		})
+	}
+}
+
+func TestDelegatedOperationAfterTheGrantsTimeIsReported(t *testing.T) {
+	f, operation := newFixture(t), protocol.Delegated{Account: alice, Operation: protocol.ScheduleCancelAll{}}
+	f.produceBlock(f.NewOperations(alice, protocol.GrantTradeKey{Key: bob, Deadline: protocol.NewDeadline(f.NextTimestampMs(), 600_000)}))
+	f.produceBlock(f.NewOperations(bob, operation))
+	f.expectViolations(Conditions{})
+	f.ClockOffsetMs = 600_000
+	f.modifyEvents = func(events *event.Block) { events.Rejections = nil }
+	f.produceBlock(f.NewOperations(bob, operation))
+	f.expectViolations(Conditions{}, "P3 without a valid trade key")
+}
