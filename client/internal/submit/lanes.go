@@ -1,0 +1,152 @@
+package submit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+type lane struct {
+	// entries is sorted by sequence number.
+	entries []*entry
+	// finalSequence is the number after the last final one, which a lagging node may not know.
+	finalSequence uint64
+	// blockedSequence, unless 0, is the first number behind a gap that is too long to fill.
+	blockedSequence uint64
+	// shedSequences holds the numbers of shed orders that a later entry follows.
+	shedSequences []uint64
+}
+
+// findIndex returns the index of the first entry with at least sequence.
+func (l *lane) findIndex(sequence uint64) int {
+	index, _ := slices.BinarySearchFunc(l.entries, sequence, func(e *entry, target uint64) int { return cmp.Compare(e.Sequence, target) })
+	return index
+}
+
+// listSlot returns the entries with sequence: at most a transaction, its no-op and transactions that were signed elsewhere.
+func (l *lane) listSlot(sequence uint64) []*entry {
+	start := l.findIndex(sequence)
+	end := start
+	for end < len(l.entries) && l.entries[end].Sequence == sequence {
+		end++
+	}
+	return l.entries[start:end]
+}
+
+func (l *lane) insertEntry(e *entry) {
+	l.entries = slices.Insert(l.entries, l.findIndex(e.Sequence), e)
+	l.shedSequences = slices.DeleteFunc(l.shedSequences, func(sequence uint64) bool { return sequence == e.Sequence })
+}
+
+func (l *lane) deleteEntry(e *entry) {
+	index := l.findIndex(e.Sequence) + slices.Index(l.listSlot(e.Sequence), e)
+	if index == 0 { // Most end in order, and a lane can be long.
+		l.entries[0], l.entries = nil, l.entries[1:]
+	} else {
+		l.entries = slices.Delete(l.entries, index, index+1)
+	}
+	if l.findIndex(l.blockedSequence) == len(l.entries) {
+		l.blockedSequence = 0
+	}
+}
+
+// GetNextSequence returns the number for a new transaction. accountSequence is a node's pending number, which counts other
+// programs' transactions.
+func (m *Machine) GetNextSequence(key Lane, accountSequence uint64) uint64 {
+	l := getOrCreate(m.lanes, key)
+	next, end := max(accountSequence, l.finalSequence), len(l.entries)
+	if l.blockedSequence != 0 {
+		end = l.findIndex(l.blockedSequence)
+	}
+	if end > 0 {
+		next = max(next, l.entries[end-1].Sequence+1)
+	}
+	return next
+}
+
+// GetFinalSequence returns the number after the last one of a lane that the Machine has seen become final.
+func (m *Machine) GetFinalSequence(key Lane) uint64 { return getOrCreate(m.lanes, key).finalSequence }
+
+// ListLane returns the ids of a lane's deliveries in the order of their sequence numbers.
+func (m *Machine) ListLane(key Lane) (ids []ledger.Hash) {
+	for _, e := range getOrCreate(m.lanes, key).entries {
+		ids = append(ids, e.ID)
+	}
+	return ids
+}
+
+// MayHaveGap reports whether the Machine neither delivers nor has seen final some number below a delivery of the lane.
+// Otherwise an OutputReadAccount needs no answer.
+func (m *Machine) MayHaveGap(key Lane) bool {
+	l := getOrCreate(m.lanes, key)
+	next := l.finalSequence
+	for _, e := range l.entries {
+		if e.Sequence > next {
+			return true
+		}
+		next = max(next, e.Sequence+1)
+	}
+	return false
+}
+
+// FillGaps answers an OutputReadAccount. An unused number blocks the later ones of its lane, and a no-op consumes it, because
+// no request is signed twice.
+func (m *Machine) FillGaps(key Lane, accountSequence uint64) {
+	l := getOrCreate(m.lanes, key)
+	next, unusedCount := max(accountSequence, l.finalSequence), uint64(0)
+	l.blockedSequence = 0
+	for _, e := range l.entries[l.findIndex(next):] {
+		if l.blockedSequence != 0 || e.Sequence-min(e.Sequence, next) > m.config.GapLengthMax-unusedCount {
+			l.blockedSequence = cmp.Or(l.blockedSequence, e.Sequence)
+			m.startUnconfirmedTimer(e, ReasonGap)
+			m.reportUnconfirmed(e)
+			continue
+		}
+		for ; next < e.Sequence; next, unusedCount = next+1, unusedCount+1 {
+			m.emit(Output{Type: OutputSignNoOp, Lane: key, Sequence: next})
+		}
+		next = e.Sequence + 1
+	}
+}
+
+// isReplaced reports whether a no-op is taking the sequence number of e, which waits for the end of that no-op.
+func (e *entry) isReplaced() bool {
+	return e.Kind != KindNoOp && slices.ContainsFunc(e.lane.listSlot(e.Sequence), func(other *entry) bool { return other.Kind == KindNoOp })
+}
+
+func (m *Machine) isSheddable(e *entry) bool {
+	return m.config.ShedTimeout != 0 && e.Kind == KindOrder && !e.mayBeAccepted
+}
+
+// shedEntries ends orders that no node has taken. The next transactions reuse their numbers, unless a later one is in use.
+func (m *Machine) shedEntries(orders []*entry) {
+	for _, e := range orders {
+		m.removeEntry(e)
+		e.lane.shedSequences = append(e.lane.shedSequences, e.Sequence)
+		m.emit(Output{Type: OutputShed, ID: e.ID})
+	}
+	for _, e := range orders {
+		next := m.GetNextSequence(e.Lane, 0)
+		e.lane.shedSequences = slices.DeleteFunc(e.lane.shedSequences, func(sequence uint64) bool { return sequence >= next })
+		for _, later := range slices.Backward(e.lane.entries) {
+			if !m.isSheddable(later) {
+				m.fillShedSequences(later)
+				break
+			}
+		}
+	}
+}
+
+// fillShedSequences asks for a no-op for each shed number that blocks e. If e may be shed too, that could free both without one.
+func (m *Machine) fillShedSequences(e *entry) {
+	if m.isSheddable(e) {
+		return
+	}
+	e.lane.shedSequences = slices.DeleteFunc(e.lane.shedSequences, func(sequence uint64) bool {
+		if sequence < e.Sequence {
+			m.emit(Output{Type: OutputSignNoOp, Lane: e.Lane, Sequence: sequence})
+		}
+		return sequence < e.Sequence
+	})
+}

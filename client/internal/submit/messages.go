@@ -1,0 +1,147 @@
+package submit
+
+import (
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// Lane is one sequence number of one account.
+type Lane struct {
+	Account ledger.Address
+	Index   uint8
+}
+
+// Kind says how overloaded nodes treat a transaction.
+type Kind uint8
+
+// The kinds. Overloaded nodes still serve the last two.
+const (
+	KindOther Kind = iota
+	// KindOrder is given up when a node pauses orders.
+	KindOrder
+	KindUrgent
+	// KindNoOp answers an OutputSignNoOp.
+	KindNoOp
+)
+
+// Delivery is what a Machine knows of a signed transaction.
+type Delivery struct {
+	ID       ledger.Hash
+	Lane     Lane
+	Sequence uint64
+	Kind     Kind
+	// NeedsReceipt is set if its success must be verified. Every failure must.
+	NeedsReceipt bool
+	// IsResumed is set if another process may have sent it.
+	IsResumed bool
+	// IsKeyless is set if no no-op can be signed for its sender.
+	IsKeyless bool
+	// Group separates transactions that share neither a request nor a retry delay.
+	Group string
+	// SizeBytes is what it adds to a request.
+	SizeBytes int
+	// WaitedTime is how long its call has already waited, which counts toward Config.ShedTimeout.
+	WaitedTime time.Duration
+}
+
+func (d *Delivery) isUrgent() bool { return d.Kind == KindUrgent || d.Kind == KindNoOp }
+
+// RequestID names one request of an OutputSend.
+type RequestID uint64
+
+// FailureKind says what became of the transactions of a request that has ended early.
+type FailureKind uint8
+
+// The kinds of failure.
+const (
+	// FailureLost means that the node may hold them.
+	FailureLost FailureKind = iota
+	// FailureDeclined means that the node has taken none of them.
+	FailureDeclined
+	// FailureInvalid is a refusal of each of them.
+	FailureInvalid
+	// FailureClosed means that the transport has ended the request although the node works.
+	FailureClosed
+)
+
+// Failure describes the early end of a request.
+type Failure struct {
+	Kind FailureKind
+	// Code is an api.Error.Code, or "".
+	Code         string
+	RetryAfter   time.Duration
+	PausesOrders bool
+}
+
+// Verdict is what a receipt has shown, which may be the opposite of the node's claim.
+type Verdict uint8
+
+// The verdicts.
+const (
+	VerdictUnproven Verdict = iota
+	VerdictExecuted
+	VerdictFailed
+)
+
+// The stages that a Machine adds to those of package api.
+const (
+	StageSending api.Stage = "sending"
+	// StageBusy means that every request so far was declined.
+	StageBusy api.Stage = "busy"
+)
+
+// UnconfirmedReason says why a call ends without an outcome.
+type UnconfirmedReason uint8
+
+// The reasons.
+const (
+	// ReasonUnresolved means that neither the transaction nor its no-op is final.
+	ReasonUnresolved UnconfirmedReason = iota + 1
+	// ReasonUnproven means that no receipt supports a node's claim.
+	ReasonUnproven
+	// ReasonGap means that more than Config.GapLengthMax unused sequence numbers precede the transaction.
+	ReasonGap
+)
+
+// OutputType selects the action of an Output, and its fields.
+type OutputType uint8
+
+// The actions.
+const (
+	// OutputSend opens Request to Node with IDs, and OutputClose ends Request.
+	OutputSend OutputType = iota
+	OutputClose
+	// OutputProgress says that ID has reached Stage, with Outcome if a block includes it.
+	OutputProgress
+	// OutputVerify asks for a Verdict on Claim, which Node has made about ID.
+	OutputVerify
+	// OutputSignNoOp asks for a no-op with Lane and Sequence. The driver adds it, or does nothing.
+	OutputSignNoOp
+	// OutputReadAccount asks for the next sequence number of Lane, to be passed to FillGaps.
+	OutputReadAccount
+	// OutputUnconfirmed ends the call of ID for Reason. Its delivery continues.
+	OutputUnconfirmed
+	// OutputFinal ends the delivery of ID as executed, and OutputFailed as refused with Code.
+	OutputFinal
+	OutputFailed
+	// OutputShed ends the delivery of the order with ID, which no node has taken.
+	OutputShed
+)
+
+// Output is one action for the driver.
+type Output struct {
+	Type     OutputType
+	ID       ledger.Hash
+	IDs      []ledger.Hash
+	Request  RequestID
+	Node     int
+	Stage    api.Stage
+	Outcome  *api.TransactionLookup
+	Claim    Verdict
+	Lane     Lane
+	Sequence uint64
+	Reason   UnconfirmedReason
+	Code     ledger.SubmitCode
+}
