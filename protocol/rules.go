@@ -88,6 +88,8 @@ type Rules struct {
 
 	// HeaderVersionMin: a vote for this version lapses if the header of its activation block has a lower version.
 	HeaderVersionMin uint8
+	// NamesOwners: custody's authority names the owner of each seat, and an owner's substitute key signs for its seat.
+	NamesOwners bool
 	// HasDeadlines enables Deadline.
 	HasDeadlines bool
 }
@@ -154,6 +156,7 @@ func newRulesV5() Rules {
 	rules := newRulesV4()
 	rules.HeaderVersionMin = 2
 	rules.HasDeadlines = true
+	rules.NamesOwners = true
 	return rules
 }
 

@@ -108,6 +108,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	x.matcher.endTrading()
 	x.updateStandingQuotes()
 
+	x.registry.RecordSubstitutes(block.Source.Transactions)
 	isRotationDue := x.registry.EndBlock(x.fees, operatorBalances{x})
 	x.limit = x.computeLimit()
 	x.evictBids()

@@ -89,6 +89,7 @@ func (r *Registry) releaseBonds(balances Balances) {
 func (r *Registry) releaseOperator(operator *Operator, balances Balances) {
 	balances.Credit(operator.Owner, r.catalog.BondAsset, operator.Bond)
 	creditFees(operator, balances)
+	r.setSubstitute(operator.Owner, ledger.PublicKey{})
 	index, _ := r.searchOperators(operator.Owner)
 	r.operators = slices.Delete(r.operators, index, index+1)
 	if !operator.SigningKey.IsZero() {

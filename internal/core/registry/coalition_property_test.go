@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -17,7 +18,7 @@ func applyCoalitionEvent(random *rapid.T, n *network, coalition []*testNode) {
 			n.Apply(node.owner, operation, n.balances)
 		}
 	}
-	switch rapid.SampledFrom([]string{"down", "lag", "repair", "stall", "leave", "raise", "expel", "key"}).Draw(random, "event") {
+	switch rapid.SampledFrom([]string{"down", "lag", "repair", "stall", "leave", "raise", "expel", "key", "substitute"}).Draw(random, "event") {
 	case "down":
 		targetNode.isDown = true
 	case "lag":
@@ -36,12 +37,29 @@ func applyCoalitionEvent(random *rapid.T, n *network, coalition []*testNode) {
 		applyAsCoalition(n.newApproval(member, protocol.AmountMax))
 	case "expel":
 		applyAsCoalition(protocol.Expel{Owner: targetNode.owner})
+	case "substitute":
+		// The ledger requires a key's proof. This allows even the key of any other node.
+		n.nameSubstitute(member, rapid.SampledFrom([]*ledger.PrivateKey{targetNode.key, newSubstituteKey(int(n.height))}).Draw(random, "substitute"))
 	case "key":
 		key := ledger.NewPrivateKey(ledger.Seed{9, 9, byte(n.height), byte(n.height >> 8)})
 		if n.Apply(member.owner, protocol.NewSetSigningKey(testChainID, member.owner, key), n.balances) == protocol.ReasonNone {
 			member.key = key
 		}
 	}
+}
+
+// canSignWithoutOthers reports whether all seat keys and substitutes, except the keys of others, are a threshold on the ledger.
+func (n *network) canSignWithoutOthers(others []*testNode) bool {
+	return slices.ContainsFunc(n.Sets(), func(set *Set) bool {
+		var signers ledger.SignerBitmap
+		for _, key := range (&ledger.Account{Authority: &set.Authority, Substitutes: n.Substitutes()}).ListKeys() {
+			if !slices.ContainsFunc(others, func(node *testNode) bool { return node.key.PublicKey() == key }) {
+				index, _ := set.Authority.FindSeat(key, n.Substitutes())
+				signers.Add(index)
+			}
+		}
+		return set.Authority.SumWeight(signers) >= set.Authority.Threshold
+	})
 }
 
 func TestCoalitionOfAtMost63PercentNeverGainsCustody(t *testing.T) {
@@ -63,7 +81,7 @@ func TestCoalitionOfAtMost63PercentNeverGainsCustody(t *testing.T) {
 			applyCoalitionEvent(random, n, coalition)
 			n.restoreSnapshot()
 			for range rapid.IntRange(1, 30).Draw(random, "blocks") {
-				if n.canMoveCoins(coalition) || n.Sealing().Elected().SumWeight(listOwners(others)) != othersWeight {
+				if n.canMoveCoins(coalition) || n.canSignWithoutOthers(others) || n.Sealing().Elected().SumWeight(listOwners(others)) != othersWeight {
 					random.Fatalf("in block %d the coalition has the threshold, or has changed the others' weight", n.height)
 				}
 				n.advanceBlocks(1)

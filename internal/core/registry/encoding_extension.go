@@ -36,6 +36,12 @@ func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byt
 			buffer = codec.AppendBool(buffer, set.hasSuspendedKeys)
 		}
 		buffer = appendSet(set, appendAddresses(codec.AppendUint(buffer, set.WeightMax), set.Suspended))
+		if r.Rules().NamesOwners {
+			buffer = codec.AppendBool(buffer, set.Authority.HasOwners())
+		}
+	}
+	if r.Rules().NamesOwners {
+		buffer = r.appendSubstitutes(buffer)
 	}
 	return buffer
 }
@@ -60,6 +66,9 @@ func (r *Registry) readExtension(reader *codec.Reader) {
 		weightMax := reader.ReadUint()
 		suspended := readAddresses(reader, "suspended signers")
 		sets[index] = readSet(reader, weightMax, suspended, hasSuspendedKeys)
+		if r.Rules().NamesOwners && reader.ReadBool() {
+			sets[index].nameOwners()
+		}
 		if hasSuspendedKeys && len(suspended) == 0 {
 			reader.Failf("signer set %d has suspended keys, but no suspended signer", sets[index].Version)
 		}
@@ -68,6 +77,9 @@ func (r *Registry) readExtension(reader *codec.Reader) {
 		}
 	}
 	r.active, r.pending = sets[0], sets[1:]
+	if r.Rules().NamesOwners {
+		r.readSubstitutes(reader)
+	}
 }
 
 func (r *Registry) appendOperatorExtension(buffer []byte, o *Operator) []byte {
@@ -130,7 +142,7 @@ func (o *Operator) appendBallotsAndPosts(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, len(o.posts))
 	for _, post := range o.posts {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, post.sequence), post.height)
-		buffer = append(append(buffer, byte(post.validity)), post.signature[:]...)
+		buffer = append(append(buffer, post.encodeFlags()), post.signature[:]...)
 	}
 	return buffer
 }
@@ -141,9 +153,10 @@ func (o *Operator) readBallotsAndPosts(reader *codec.Reader) {
 	}
 	o.MarketVotes = newOpenVotes(readMarketVotes(reader))
 	readFields(reader, o.listExtensionFields())
-	o.posts = make([]post, reader.ReadCount("posts", postsMax))
+	o.posts = make([]post, reader.ReadCount("posts", keysPerSeatMax*postsMax))
 	for index := range o.posts {
-		o.posts[index] = post{sequence: reader.ReadUint(), height: reader.ReadUint(), validity: validity(reader.ReadUint8())}
+		o.posts[index] = post{sequence: reader.ReadUint(), height: reader.ReadUint()}
+		o.posts[index].decodeFlags(reader.ReadUint8())
 		reader.ReadFixed(o.posts[index].signature[:])
 	}
 }

@@ -11,6 +11,10 @@ import (
 // postsMax is the number of outstanding batches, oldest first, whose posted signatures are recorded.
 const postsMax = 128
 
+// keysPerSeatMax counts a seat's own key and its substitute. Each has its own posts, so an invalid post
+// of a stolen key does not hide a valid one of the other.
+const keysPerSeatMax = 2
+
 type validity uint8
 
 const (
@@ -19,14 +23,29 @@ const (
 	invalid
 )
 
-// post is the first signature of one batch that a signer published on the ledger.
+// post is the first signature of one batch that a key published on the ledger.
 type post struct {
 	sequence uint64
 	// height is the block that included the post.
 	height uint64
 	// validity is unverified for every batch but the oldest.
-	validity  validity
-	signature ledger.Signature
+	validity       validity
+	signature      ledger.Signature
+	isBySubstitute bool
+}
+
+// substitutePostFlag marks post.isBySubstitute in the encoding of post.validity.
+const substitutePostFlag = 0x80
+
+func (p *post) encodeFlags() byte {
+	if p.isBySubstitute {
+		return byte(p.validity) | substitutePostFlag
+	}
+	return byte(p.validity)
+}
+
+func (p *post) decodeFlags(flags byte) {
+	p.validity, p.isBySubstitute = validity(flags&^substitutePostFlag), flags&substitutePostFlag != 0
 }
 
 // RecordSettlement takes the batches that the block executed and those that it left outstanding. It
@@ -51,11 +70,14 @@ func (r *Registry) RecordSettlement(executed, outstanding []*payout.Batch) {
 }
 
 func (r *Registry) dropPostsThrough(sequence uint64) {
-	isExecuted := func(entry post) bool { return entry.sequence <= sequence }
 	for _, operator := range r.operators {
-		if slices.ContainsFunc(operator.posts, isExecuted) {
-			r.modifyOperator(operator).posts = cloneWithout(operator.posts, isExecuted)
-		}
+		r.dropPosts(operator, func(entry post) bool { return entry.sequence <= sequence })
+	}
+}
+
+func (r *Registry) dropPosts(operator *Operator, isDropped func(post) bool) {
+	if slices.ContainsFunc(operator.posts, isDropped) {
+		r.modifyOperator(operator).posts = cloneWithout(operator.posts, isDropped)
 	}
 }
 
@@ -65,18 +87,31 @@ func (r *Registry) applyPostSignatures(sender ledger.Address, operation protocol
 	reason := protocol.ReasonNotSigner
 	for version := r.active.Version; version <= r.Sealing().Version; version++ {
 		set, _ := r.FindSet(version)
-		index, isMember := set.indexBySigningAddress[sender]
-		if !isMember || set.GetKeyWeight(set.Elected().Members[index].Owner) == 0 {
+		owner, isSubstitute := r.findPostingSeat(set, sender)
+		if set.GetKeyWeight(owner) == 0 {
 			continue
 		}
 		reason = protocol.ReasonNone
 		for _, posted := range operation.Signatures {
 			if r.isRecordable(posted, version) {
-				r.recordPost(set.Elected().Members[index].Owner, posted)
+				r.recordPost(owner, isSubstitute, posted)
 			}
 		}
 	}
 	return reason
+}
+
+// findPostingSeat returns the owner of the seat of set for which the key with the address sender signs, or zero.
+func (r *Registry) findPostingSeat(set *Set, sender ledger.Address) (owner ledger.Address, isSubstitute bool) {
+	if index, isMember := set.indexBySigningAddress[sender]; isMember {
+		return set.Elected().Members[index].Owner, false
+	}
+	if key, isKnown := r.substitutesByAddress[sender]; isKnown {
+		if index, found := set.Authority.FindSeat(key, r.substitutes); found {
+			return set.Authority.Keys[index].Owner, true
+		}
+	}
+	return ledger.Address{}, false
 }
 
 // isRecordable reports whether posted names one of the first postsMax outstanding batches, and the
@@ -90,39 +125,49 @@ func (r *Registry) isRecordable(posted protocol.PostedSignature, authorityVersio
 		r.outstanding[index].Transaction.AuthorityVersion == authorityVersion
 }
 
-func (r *Registry) recordPost(owner ledger.Address, posted protocol.PostedSignature) {
+func (r *Registry) recordPost(owner ledger.Address, isSubstitute bool, posted protocol.PostedSignature) {
 	operator, _ := r.FindOperator(owner)
-	if operator.findPost(posted.Sequence) < 0 {
-		entry := post{sequence: posted.Sequence, height: r.height, signature: posted.Signature}
+	if operator.findPost(posted.Sequence, isSubstitute) < 0 {
+		entry := post{sequence: posted.Sequence, height: r.height, signature: posted.Signature, isBySubstitute: isSubstitute}
 		r.modifyOperator(operator).posts = append(slices.Clip(operator.posts), entry)
 	}
 }
 
-// findPost returns the index of o's post for the batch with the given sequence number, or -1.
-func (o *Operator) findPost(sequence uint64) int {
-	return slices.IndexFunc(o.posts, func(entry post) bool { return entry.sequence == sequence })
+// findPost returns the index of the post of one of o's keys for the batch with the given sequence number, or -1.
+func (o *Operator) findPost(sequence uint64, isSubstitute bool) int {
+	return slices.IndexFunc(o.posts, func(entry post) bool { return entry.sequence == sequence && entry.isBySubstitute == isSubstitute })
 }
 
 // verifyPosts verifies the posts for the oldest batch once it has missed a block. That is at most one
-// verification for each signer in a block, and none while batches execute on time.
+// verification for each key in a block, and none while batches execute on time.
 func (r *Registry) verifyPosts() {
 	if r.missedBlocks == 0 {
 		return
 	}
-	batch, set := r.outstanding[0], r.Elected()
+	batch := r.outstanding[0]
 	for _, operator := range r.operators {
-		index := operator.findPost(batch.Transaction.Sequence)
-		if index < 0 || operator.posts[index].validity != unverified {
-			continue
+		posts := operator.posts
+		for index, entry := range operator.posts {
+			if entry.sequence != batch.Transaction.Sequence || entry.validity != unverified {
+				continue
+			}
+			posts = slices.Clone(posts)
+			posts[index].validity = invalid
+			if r.getPostingKey(operator.Owner, entry).Verify(batch.ID, entry.signature) {
+				posts[index].validity = valid
+			}
+			r.modifyOperator(operator).posts = posts
 		}
-		member, _ := set.FindMember(operator.Owner)
-		posts := slices.Clone(operator.posts)
-		posts[index].validity = invalid
-		if member.SigningKey.Verify(batch.ID, posts[index].signature) {
-			posts[index].validity = valid
-		}
-		r.modifyOperator(operator).posts = posts
 	}
+}
+
+// getPostingKey returns the key that made owner's post for a batch of the active set.
+func (r *Registry) getPostingKey(owner ledger.Address, entry post) ledger.PublicKey {
+	if entry.isBySubstitute {
+		return r.substitutes[owner]
+	}
+	member, _ := r.Elected().FindMember(owner)
+	return member.SigningKey
 }
 
 // hasPostedBy reports whether a block up to height holds o's valid signature of the oldest batch.
@@ -140,14 +185,11 @@ func (r *Registry) HasPosted(owner ledger.Address) bool {
 	return found && operator.hasPostedBy(r.height)
 }
 
-// ValidPosts iterates over the signing key and the signature of each signer for which HasPosted is true.
+// ValidPosts iterates over the key and the signature of each post that makes HasPosted true.
 func (r *Registry) ValidPosts(yield func(ledger.KeySignature) bool) {
 	for _, operator := range r.operators {
 		for _, entry := range operator.posts {
-			if entry.validity != valid {
-				continue
-			}
-			if member, _ := r.Elected().FindMember(operator.Owner); !yield(ledger.KeySignature{Key: member.SigningKey, Signature: entry.signature}) {
+			if entry.validity == valid && !yield(ledger.KeySignature{Key: r.getPostingKey(operator.Owner, entry), Signature: entry.signature}) {
 				return
 			}
 		}

@@ -146,7 +146,7 @@ func (r *Registry) FindOperator(owner ledger.Address) (*Operator, bool) {
 	return nil, false
 }
 
-// FindOperatorByKey returns the operator whose current or elected signing key is key.
+// FindOperatorByKey returns the operator whose current or elected signing key is key, or else whose substitute it is.
 func (r *Registry) FindOperatorByKey(key ledger.PublicKey) (*Operator, bool) {
 	for _, set := range []*Set{r.Elected(), r.Sealing().Elected()} {
 		if index, found := set.Authority.FindKey(key); found {
@@ -154,6 +154,9 @@ func (r *Registry) FindOperatorByKey(key ledger.PublicKey) (*Operator, bool) {
 		}
 	}
 	index := slices.IndexFunc(r.operators, func(operator *Operator) bool { return operator.SigningKey == key })
+	if index < 0 && len(r.substitutes) > 0 {
+		index = slices.IndexFunc(r.operators, func(operator *Operator) bool { return r.substitutes[operator.Owner] == key })
+	}
 	if index < 0 || key.IsZero() {
 		return nil, false
 	}

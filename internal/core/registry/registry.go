@@ -23,6 +23,7 @@ type Balances interface {
 // Registry is the operators' state at one height.
 type Registry struct {
 	chainID     ledger.ChainID
+	custody     ledger.Address
 	catalog     *protocol.Catalog
 	startHeight uint64
 	// genesisParameters holds the values that a vote cannot weaken.
@@ -63,9 +64,12 @@ type Registry struct {
 	busyBlocks uint64
 	// denseBlocks is payout.SealRequest.DenseBlocks, up to payout.BusyBlocksMax. It is 0 before rules version 4.
 	denseBlocks uint64
+	// substitutes is immutable unless hasChangedSubstitutes.
+	substitutes ledger.Substitutes
 
-	// ownersBySigningAddress is an immutable index of operators.
+	// ownersBySigningAddress is an immutable index of operators, and substitutesByAddress one of substitutes.
 	ownersBySigningAddress map[ledger.Address]ledger.Address
+	substitutesByAddress   map[ledger.Address]ledger.PublicKey
 	blockScope
 }
 
@@ -78,6 +82,9 @@ type blockScope struct {
 	outstanding []*payout.Batch
 	// paidCount is the number of payouts that this block executed.
 	paidCount int
+	// parentSet was in force before the block.
+	parentSet             *Set
+	hasChangedSubstitutes bool
 }
 
 // NewRegistry returns the registry at the start block of a valid genesis.
@@ -110,7 +117,10 @@ func newEmptyRegistry(genesis *protocol.Genesis) *Registry {
 	// The copies keep the genesis allocations collectable.
 	catalog, parameters := genesis.Catalog, genesis.Parameters
 	parameters.ResetUndefined()
-	r := &Registry{chainID: genesis.ChainID, catalog: &catalog, startHeight: genesis.Start.Height, genesisParameters: &parameters}
+	r := &Registry{
+		chainID: genesis.ChainID, custody: genesis.Custody.Address, catalog: &catalog, startHeight: genesis.Start.Height,
+		genesisParameters: &parameters,
+	}
 	for index, market := range catalog.Markets {
 		r.markets[index] = protocol.MarketRules{
 			TickSize: market.TickSize, LotSize: market.LotSize, OrderValueMin: market.OrderValueMin,
@@ -126,7 +136,7 @@ func (r *Registry) BeginBlock(parentStateHash ledger.Hash, headerVersion uint8) 
 	next.height++
 	next.recentHashes[r.height%recentHashCount] = parentStateHash
 	next.operators = slices.Clone(r.operators)
-	next.blockScope = blockScope{}
+	next.blockScope = blockScope{parentSet: r.active}
 	next.activateParameterChanges(headerVersion)
 	if version := next.parameters[protocol.RulesVersion]; version > protocol.SupportedRulesVersion {
 		return nil, fmt.Errorf("%w: block %d uses rules version %d, and this software implements up to %d",
@@ -260,7 +270,13 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 	}
 	next := r.selectNextSet()
 	if next != nil {
+		if r.Rules().NamesOwners {
+			next.nameOwners()
+		}
 		r.pending = append(slices.Clip(r.pending), next)
+	}
+	if r.hasChangedSubstitutes {
+		r.indexSubstitutes()
 	}
 	r.dropUnseatedKeys()
 	r.freezeOperators()

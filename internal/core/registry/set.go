@@ -153,6 +153,9 @@ func NewGenesisSet(genesis *protocol.Genesis) *Set {
 	parameters := genesis.Parameters
 	parameters.ResetUndefined()
 	set := newCappedSet(members, parameters[protocol.ThresholdBasisPoints], parameters[protocol.WeightMax])
+	if parameters.GetRules().NamesOwners {
+		set.nameOwners()
+	}
 	return set.markElected(genesis.Custody.AuthorityVersion, genesis.Start.Height)
 }
 

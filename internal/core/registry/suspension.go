@@ -65,8 +65,9 @@ func (r *Registry) suspendLateSigners() *Set {
 	}
 	current, retainsKeys := r.Sealing(), r.Rules().RetainsSuspendedKeys
 	if !isDue {
-		// The keys that an earlier rules version suspended return to the authority.
-		suspended, isDue = current.Suspended, retainsKeys && len(current.Suspended) > 0 && !current.hasSuspendedKeys
+		// A set that an earlier rules version sealed gets its suspended keys back, and its owners.
+		lacksKeys := retainsKeys && len(current.Suspended) > 0 && !current.hasSuspendedKeys
+		suspended, isDue = current.Suspended, lacksKeys || (r.Rules().NamesOwners && !current.Authority.HasOwners())
 	}
 	if !isDue {
 		return nil
