@@ -71,7 +71,8 @@ type Operator struct {
 	SupportedRulesVersion uint64         `json:"supported_rules_version" doc:"What its node announced last; 0 if unknown, or while it withholds its support."`
 	MarketVotes           []MarketChange `json:"market_votes"`
 
-	SeatedKey ledger.PublicKey `json:"seated_key,omitzero" doc:"It equals signing_key unless another key has the seat, or gets it by a sealed rotation."`
+	SeatedKey     ledger.PublicKey `json:"seated_key,omitzero" doc:"It equals signing_key unless another key has the seat, or gets it by a sealed rotation."`
+	SubstituteKey ledger.PublicKey `json:"substitute_key,omitzero" doc:"The key that the owner has allowed to sign for its seat, besides the seat's own."`
 }
 
 // OperatorLookup is one operator.

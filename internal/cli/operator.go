@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -65,8 +66,9 @@ func newReplaceKeyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replace-key",
 		Short: "Name a new signing key for the node",
-		Long: `Replace the node's signing key by the one in --proof. The old key is not needed. If the new key
-has no ledger account, the owner pays it one base unit of a coin to create one.`,
+		Long: `Replace the node's signing key by the one in --proof. The old key is not needed. The new key signs
+from the next block on as the seat's substitute, until a rotation gives it the seat. If it has no ledger
+account, the owner pays it one base unit of a coin to create one.`,
 		Example: "  kaldera operator replace-key --key owner.key --proof key-proof.json",
 		Args:    cobra.NoArgs,
 	}
@@ -77,7 +79,15 @@ has no ledger account, the owner pays it one base unit of a coin to create one.`
 		if err != nil {
 			return nil, err
 		}
-		return launch.RegisterKey(ctx, owner, proof)
+		if !launch.HasSubstitutes(owner.Network()) {
+			printNotice(command, "before rules version 5, the new key signs only after a rotation that a threshold of the present keys has signed")
+			return launch.RegisterKey(ctx, owner, proof)
+		}
+		outcome, err := launch.RegisterKey(ctx, owner, proof)
+		if _, isRejected := errors.AsType[*client.RejectedError](err); isRejected && outcome != nil {
+			printNotice(command, "the ledger has made %s the substitute key, although the exchange has not made it the signing key", proof.SigningKey)
+		}
+		return outcome, err
 	})
 }
 

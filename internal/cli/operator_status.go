@@ -89,6 +89,9 @@ func printDiagnosis(output io.Writer, diagnosis *admin.Diagnosis) {
 	if operator := diagnosis.Operator; operator != nil {
 		fmt.Fprintf(output, "Owner        %s\nSigning key  %s\nEndpoint     %s\n",
 			operator.Owner, operator.SigningKey, operator.Endpoint)
+		if !operator.SubstituteKey.IsZero() {
+			fmt.Fprintf(output, "Substitute   %s\n", operator.SubstituteKey)
+		}
 		fmt.Fprintf(output, "Standing     %s, bond %s, weight %s\n", operator.Standing.Code, operator.Bond, operator.Weight)
 		fmt.Fprintf(output, "Health       %s\nFees         %s\n", operator.Health, formatAmounts(operator.Fees))
 	}

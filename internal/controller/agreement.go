@@ -73,7 +73,7 @@ func (c *Controller) checkDivergence(own, other protocol.Checkpoint) {
 	if senderWeight < weightMin {
 		return
 	}
-	verified, weight := verifyAttestations(c.config.Genesis.ChainID, other, &active.Authority, attestations)
+	verified, weight := verifyAttestations(c.config.Genesis.ChainID, other, &active.Authority, c.getRegistry().Substitutes(), attestations)
 	if weight >= weightMin {
 		suspected := newDivergenceHalt(own, verified)
 		suspected.hasThreshold = weight >= active.Authority.Threshold
@@ -89,7 +89,9 @@ func (c *Controller) updateDispute() {
 	active := c.getRegistry().Active()
 	var agreeingWeight uint64
 	for _, member := range active.Members {
-		isOwn := slices.ContainsFunc(c.config.Keys, func(key *ledger.PrivateKey) bool { return key.PublicKey() == member.SigningKey })
+		isOwn := slices.ContainsFunc(c.config.Keys, func(key *ledger.PrivateKey) bool {
+			return key.PublicKey() == member.SigningKey || key.PublicKey() == c.getRegistry().Substitutes()[member.Owner]
+		})
 		if isOwn || slices.ContainsFunc(c.peers.ordered, func(known *peer) bool {
 			return known.Owner == member.Owner && known.Agreement == Agrees && known.ComparedHeight > c.disputedHeight
 		}) {
@@ -101,14 +103,15 @@ func (c *Controller) updateDispute() {
 	}
 }
 
-// verifyAttestations returns one valid attestation of checkpoint for each key of authority that has
-// one, and the weight of those keys.
+// verifyAttestations returns one valid attestation of checkpoint for each seat of authority that has
+// one, and the weight of those seats.
 func verifyAttestations(
-	chainID ledger.ChainID, checkpoint protocol.Checkpoint, authority *ledger.Authority, attestations []protocol.Attestation,
+	chainID ledger.ChainID, checkpoint protocol.Checkpoint, authority *ledger.Authority, substitutes ledger.Substitutes,
+	attestations []protocol.Attestation,
 ) (verified []protocol.Attestation, weight uint64) {
 	var signers ledger.SignerBitmap
 	for _, attestation := range attestations {
-		index, found := authority.FindKey(attestation.Key)
+		index, found := authority.FindSeat(attestation.Key, substitutes)
 		if found && !signers.Has(index) && attestation.Checkpoint == checkpoint && attestation.Verify(chainID) {
 			signers.Add(index)
 			verified = append(verified, attestation)

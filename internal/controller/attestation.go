@@ -50,12 +50,14 @@ func (c *Controller) GetAttestor() Attestor {
 	return Attestor{c.config.Genesis.ChainID, c.GetActiveKey()}
 }
 
-// GetActiveKey returns the key to attest and authenticate with: the one in the active authority, or else
-// GetIdentityKey. A peer that has yet to receive the block of a key replacement knows only the former.
+// GetActiveKey returns the key to attest and authenticate with: the one in the active authority, or else a substitute
+// there, or else GetIdentityKey. A peer that has yet to receive the block of a key replacement knows only the former.
 func (c *Controller) GetActiveKey() *ledger.PrivateKey {
-	for _, key := range c.config.Keys {
-		if _, found := c.getRegistry().Active().Authority.FindKey(key.PublicKey()); found {
-			return key
+	for _, substitutes := range []ledger.Substitutes{nil, c.getRegistry().Substitutes()} {
+		for _, key := range c.config.Keys {
+			if _, found := c.getRegistry().Active().Authority.FindSeat(key.PublicKey(), substitutes); found {
+				return key
+			}
 		}
 	}
 	return c.GetIdentityKey()

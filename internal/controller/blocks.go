@@ -112,6 +112,7 @@ func (c *Controller) computeSigningHeight(batch *payout.Batch) uint64 {
 
 func (c *Controller) updatePool() {
 	outbox := c.chain.State().Payouts()
+	c.pool.SetSubstitutes(c.getRegistry().Substitutes())
 	c.pool.SetBatches(c.listSignableBatches(), outbox.NextSequence()-uint64(len(outbox.Outstanding())))
 }
 

@@ -46,13 +46,15 @@ func indexElectedKeys(signers *registry.Registry) map[ledger.PublicKey][]shard.O
 	ownersByKey := make(map[ledger.PublicKey][]shard.OwnerID, len(signers.Operators()))
 	for _, set := range append([]*registry.Set{signers.Elected()}, signers.Sets()...) {
 		for _, member := range set.Members {
-			owners := []shard.OwnerID{shard.ComputeOwnerID(member.SigningKey)}
-			// During a key replacement, a peer authenticates with either of its operator's keys.
-			if operator, found := signers.FindOperator(member.Owner); found && operator.SigningKey != member.SigningKey {
-				owners = append(owners, shard.ComputeOwnerID(operator.SigningKey))
-				ownersByKey[operator.SigningKey] = append(ownersByKey[operator.SigningKey], owners...)
+			// During a key replacement, a peer authenticates with any of its operator's keys.
+			keys := signers.ListOperatorKeys(member)
+			var owners []shard.OwnerID
+			for _, key := range keys {
+				owners = append(owners, shard.ComputeOwnerID(key))
 			}
-			ownersByKey[member.SigningKey] = append(ownersByKey[member.SigningKey], owners...)
+			for _, key := range keys {
+				ownersByKey[key] = append(ownersByKey[key], owners...)
+			}
 		}
 	}
 	return ownersByKey

@@ -12,16 +12,23 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func TestNoKeyOrVoteReplacesThirtyPercentOfLostKeys(t *testing.T) {
+func TestNoKeyOrVoteReplacesThirtyPercentOfSeatsWithoutTheirOwners(t *testing.T) {
 	n := newWarmNetwork(t, 10)
 	// The key that created custody, the owners' keys, and the remaining and new signing keys.
 	keys := []*ledger.PrivateKey{workload.DeriveKey(n.Seed, workload.RoleCustody, 0)}
 	for index, node := range n.nodes {
 		if index < 3 {
-			line := workload.Line{Block: 2, Op: workload.OpReplaceKey, Node: index}
-			n.submitLine(line)
-			node.config.Keys = []*ledger.PrivateKey{n.DeriveReplacementKey(&line)}
+			// The exchange's operation alone names no substitute.
+			key := n.DeriveReplacementKey(&workload.Line{Block: 2, Node: index})
+			n.submitOperations(n.OwnerKey(index), append(protocol.WrapOperations(protocol.NewSetSigningKey(n.ChainID, n.OwnerKey(index).Address(), key)),
+				ledger.Operation{Transfer: &ledger.Transfer{To: key.Address(), Coin: "COIN", Amount: 1}}))
+			node.config.Keys = []*ledger.PrivateKey{key}
 			n.restartNodes(node)
+		} else {
+			// Every other owner adds a second key, and gains no weight.
+			substitute := n.DeriveReplacementKey(&workload.Line{Block: 2, Node: index})
+			n.nameSubstitute(index, substitute)
+			keys = append(keys, substitute)
 		}
 		n.submitOperations(n.OwnerKey(index), protocol.WrapOperations(protocol.Expel{Owner: n.OwnerKey(0).Address()}))
 		keys = append(keys, n.OwnerKey(index), node.config.Keys[0])

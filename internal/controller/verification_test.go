@@ -25,7 +25,7 @@ func TestEachKeyOfTheAuthorityAttestsOnceAndOnlyWithAValidSignature(t *testing.T
 	}
 	authority := &registry.NewGenesisSet(genesis).Authority
 	for expectedCount, attestations := range map[int][]protocol.Attestation{2: half, 3: append(half, sign(2))} {
-		verified, weight := verifyAttestations(genesis.ChainID, checkpoint, authority, attestations)
+		verified, weight := verifyAttestations(genesis.ChainID, checkpoint, authority, nil, attestations)
 		require.Equal(t, expectedCount, len(verified))
 		require.Equal(t, uint64(expectedCount)*authority.Keys[0].Weight, weight)
 	}

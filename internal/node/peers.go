@@ -67,8 +67,8 @@ func (r *stepRunner) updatePeers() {
 	}
 }
 
-// listOperatorEndpoints returns the endpoint of each operator's current key, and of each replaced key that
-// is still in the active or the pending set.
+// listOperatorEndpoints returns the endpoint of each operator's current key, and of each replaced key and each
+// substitute of the active or a pending set.
 func listOperatorEndpoints(signers *registry.Registry) map[ledger.PublicKey]string {
 	endpoints := make(map[ledger.PublicKey]string, len(signers.Operators()))
 	for _, operator := range signers.Operators() {
@@ -78,11 +78,13 @@ func listOperatorEndpoints(signers *registry.Registry) map[ledger.PublicKey]stri
 	}
 	for _, set := range signers.Sets() {
 		for _, member := range set.ListKeyHolders() {
-			if _, isCurrent := endpoints[member.SigningKey]; isCurrent {
-				continue
-			}
-			if operator, found := signers.FindOperator(member.Owner); found {
-				endpoints[member.SigningKey] = operator.Endpoint
+			for _, key := range signers.ListOperatorKeys(member) {
+				if _, isListed := endpoints[key]; isListed {
+					continue
+				}
+				if operator, found := signers.FindOperatorByKey(key); found {
+					endpoints[key] = operator.Endpoint
+				}
 			}
 		}
 	}

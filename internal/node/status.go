@@ -140,7 +140,7 @@ func (p *statusPublisher) isHaltedByFinalFork() bool {
 func (p *statusPublisher) describeMembership(signers *registry.Registry, identity *ledger.PrivateKey) (isSigning bool, detail string) {
 	for _, key := range p.keys {
 		for _, set := range signers.Sets() {
-			if _, isMember := set.Authority.FindKey(key.PublicKey()); isMember {
+			if _, isMember := set.Authority.FindSeat(key.PublicKey(), signers.Substitutes()); isMember {
 				return true, ""
 			}
 		}

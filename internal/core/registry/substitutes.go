@@ -14,6 +14,19 @@ import (
 // or before the rules read them. No node relies on those.
 func (r *Registry) Substitutes() ledger.Substitutes { return r.substitutes }
 
+// ListOperatorKeys returns the distinct keys that the node of member may hold: that of its seat, its operator's current
+// one, and its substitute.
+func (r *Registry) ListOperatorKeys(member Member) []ledger.PublicKey {
+	keys := []ledger.PublicKey{member.SigningKey}
+	if operator, found := r.FindOperator(member.Owner); found && operator.SigningKey != member.SigningKey {
+		keys = append(keys, operator.SigningKey)
+	}
+	if substitute, isSet := r.substitutes[member.Owner]; isSet && !slices.Contains(keys, substitute) {
+		keys = append(keys, substitute)
+	}
+	return keys
+}
+
 // RecordSubstitutes sets and ends substitutes as the ledger did when it executed the block's transactions. It follows
 // the block's operations, because a substitute counts only from the next block on.
 func (r *Registry) RecordSubstitutes(transactions []ledger.IncludedTransaction) {

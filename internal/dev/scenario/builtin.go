@@ -58,6 +58,7 @@ var builtins = []Builtin{
 	{"signer-rotation-consecutive", "Joins and leaves in consecutive blocks", newLoadShape(50), addConsecutiveRotations},
 	{"signer-rotation-resize", "100 nodes shrink to 25 and grow back", newLoadShape(80), addResize},
 	{"signer-rotation-lost-key", "An operator loses its signing key and replaces it", newLoadShape(50), addLostKey},
+	{"all-keys-lost", "All 25 nodes lose their keys and data while withdrawals and a rotation wait", workload.Shape{Nodes: 25, Traders: 500}, addLossOfAllKeys},
 	{"signer-rotation-after-failure", "Nodes leave just after 29 have died", newLoadShape(90), addLeavesAfterFailure},
 
 	{"all-failures", "F1, F2 and F3 at the same time", stormShape, addAllFailures},

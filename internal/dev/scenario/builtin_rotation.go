@@ -134,6 +134,29 @@ func addLostKey(b *builder) {
 	b.addReplay(last, last/2)
 }
 
+// addLossOfAllKeys stops the threshold's signing, so that batches and a leaver's rotation are outstanding at the loss.
+func addLossOfAllKeys(b *builder) {
+	request := countBlocks(b.shape.Traders) + 2
+	loss, last := request+6, request+30
+	for trader := range b.shape.Traders {
+		b.addTransfer(countBlocks(trader+1), workload.OpDeposit, trader, 1_000*unit)
+		b.addTransfer(request+trader%(loss+1-request), workload.OpWithdraw, trader, unit+b.random.Uint64N(50*unit))
+	}
+	b.base.Genesis.Parameters = map[string]uint64{protocol.SignersMin.String(): uint64(b.shape.Nodes - 1)}
+	b.addFault(request, workload.OpHoldCustody)
+	b.addLeave(request, b.selectLastNode())
+	b.addFault(loss, workload.OpLoseKey, b.nodes...)
+	// The restart empties the mempool, so no signature of a lost key remains.
+	b.addControl(loss, workload.OpRestartLedger, workload.Control{})
+	b.addFault(loss+1, workload.OpReleaseCustody)
+	b.expect(metricPayoutCount, 1, loss, 0)
+	b.expect(metricPayoutCount, loss+1, last, b.shape.Traders)
+	b.expectAt(metricSignerCount, last, b.shape.Nodes-1)
+
+	b.addTransfer(last, workload.OpWithdraw, 0, unit)
+	b.expect(metricLateWithdrawalCount, last, last, 0)
+}
+
 // addLeavesAfterFailure kills every node that the threshold can spare, and has running nodes ask to
 // leave before the heartbeats show the failure. If all of them left, no threshold would remain. So the last of them
 // must depart only once the dead nodes have returned.

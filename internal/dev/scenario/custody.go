@@ -43,7 +43,7 @@ func (r *runner) submitTheft(ctx context.Context, line *workload.Line) error {
 	}
 	var keys []*ledger.PrivateKey
 	for _, node := range r.selectNodes(line, line.Nodes...) {
-		if _, isSigner := custody.Authority.FindKey(node.SigningKey.PublicKey()); isSigner {
+		if _, isSigner := custody.Authority.FindSeat(node.SigningKey.PublicKey(), custody.Substitutes); isSigner {
 			keys = append(keys, node.SigningKey)
 		}
 	}

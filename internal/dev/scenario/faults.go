@@ -46,7 +46,9 @@ func (r *runner) applyLine(ctx context.Context, line *workload.Line, record *blo
 	case workload.OpBond:
 		return r.startNewNode(line.Node)
 	case workload.OpReplaceKey:
-		return r.replaceKey(line)
+		return r.replaceKeys(line, line.Node)
+	case workload.OpLoseKey:
+		return r.replaceKeys(line, line.Nodes...)
 	case workload.OpPartition, workload.OpHeal:
 		return r.setPartition(line.Sides)
 	case workload.OpRestartLedger:
@@ -141,11 +143,22 @@ func (r *runner) startNewNode(index int) error {
 	return nil
 }
 
-func (r *runner) replaceKey(line *workload.Line) error {
-	key := r.cluster.Network.DeriveReplacementKey(line)
-	r.signingKeys[key.PublicKey()] = key
-	nodes := r.selectNodes(line, line.Node)
-	if err := devnet.RunOnNodes(nodes, func(node *devnet.Node) error { return node.ReplaceKey(key) }); err != nil {
+// replaceKeys restarts nodes with new keys. For a lose_key line it deletes their data too.
+func (r *runner) replaceKeys(line *workload.Line, indexes ...int) error {
+	nodes := r.selectNodes(line, indexes...)
+	for _, node := range nodes {
+		key := r.cluster.Network.DeriveReplacementKey(&workload.Line{Block: line.Block, Node: node.Index})
+		r.signingKeys[key.PublicKey()] = key
+		if err := node.ReplaceKey(key); err != nil {
+			return err
+		}
+	}
+	if line.Op == workload.OpLoseKey {
+		if err := devnet.RunOnNodes(nodes, (*devnet.Node).WipeData); err != nil {
+			return err
+		}
+	}
+	if err := r.saveBlockedPeers(); err != nil {
 		return err
 	}
 	return r.restartNodes(nodes...)
@@ -153,6 +166,11 @@ func (r *runner) replaceKey(line *workload.Line) error {
 
 func (r *runner) setPartition(sides [][]int) error {
 	r.availability.setSides(sides)
+	return r.saveBlockedPeers()
+}
+
+// saveBlockedPeers makes each node enforce the partition against its peers' present keys.
+func (r *runner) saveBlockedPeers() error {
 	return devnet.RunOnNodes(r.cluster.Nodes(), func(node *devnet.Node) error {
 		return node.UpdateFaults(func(settings *fault.Settings) {
 			settings.BlockedPeers = nil

@@ -54,7 +54,7 @@ func (p *plan) addLine(line *workload.Line) error {
 			p.pricesByHeight[line.Block] = make(map[protocol.MarketID]uint64)
 		}
 		p.pricesByHeight[line.Block][line.Market] = line.Price
-	case line.Op == workload.OpBond, line.Op == workload.OpReplaceKey:
+	case line.Op == workload.OpBond, line.Op == workload.OpReplaceKey, line.Op == workload.OpLoseKey:
 		p.lastBondHeight = line.Block
 	case line.Op == workload.OpFork:
 		return cmp.Or(validateName("mode", line.Mode, forkModes), p.addLedgerLine(line))

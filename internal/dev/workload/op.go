@@ -25,6 +25,7 @@ const (
 	OpKill
 	OpRestart
 	OpWipe
+	OpLoseKey
 	OpPause
 	OpResume
 	OpSlow
@@ -98,6 +99,7 @@ var opSpecs = [opCount]struct {
 	OpKill:                {"kill", fieldNodes},
 	OpRestart:             {"restart", fieldNodes},
 	OpWipe:                {"wipe", fieldNodes},
+	OpLoseKey:             {"lose_key", fieldNodes},
 	OpPause:               {"pause", fieldNodes},
 	OpResume:              {"resume", fieldNodes},
 	OpSlow:                {"slow", fieldNodes | fieldDelayMs},

@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -92,6 +94,12 @@ func (t *Translator) AppendRequests(requests []Request, line *Line) []Request {
 		return append(requests, newRequest(t.network.OwnerKey(line.Node), protocol.WrapOperations(protocol.Unbond{})))
 	case line.Op == OpReplaceKey:
 		return append(requests, t.buildKeyReplacement(line))
+	case line.Op == OpLoseKey:
+		for _, replacement := range line.ListKeyReplacements() {
+			if t.findOperator(replacement.Node) != nil {
+				requests = append(requests, t.buildKeyReplacement(&replacement))
+			}
+		}
 	case line.Op == OpFork:
 		// The fork may move approvals ahead of the bond that they refer to, so they are sent again.
 		for _, candidate := range t.operators {
@@ -176,13 +184,27 @@ func (t *Translator) appendApprovals(requests []Request, candidate *operator) []
 	return requests
 }
 
-// buildKeyReplacement also sends the new key one base unit, which creates its ledger account.
+// ListKeyReplacements returns the replace_key line of each distinct node of a lose_key line.
+func (l *Line) ListKeyReplacements() (replacements []Line) {
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(l.Nodes))) {
+		replacements = append(replacements, Line{Block: l.Block, Op: OpReplaceKey, Node: node})
+	}
+	return replacements
+}
+
+// buildKeyReplacement also sends the new key one base unit, which creates its ledger account. If the genesis names the
+// owners, it makes the key a substitute too.
 func (t *Translator) buildKeyReplacement(line *Line) Request {
 	owner, key := t.network.OwnerKey(line.Node), t.network.DeriveReplacementKey(line)
 	if existing := t.findOperator(line.Node); existing != nil {
 		existing.signingKey = key
 	}
 	operations := protocol.WrapOperations(protocol.NewSetSigningKey(t.network.ChainID, owner.Address(), key))
+	if t.network.Exchange.Parameters.GetRules().NamesOwners {
+		operations = append(operations, ledger.Operation{
+			Substitute: ledger.NewSetSubstituteKey(t.network.ChainID, t.network.Custody, owner.Address(), key),
+		})
+	}
 	funding := ledger.Transfer{To: key.Address(), Coin: catalog.Assets[0].Symbol, Amount: 1}
 	return newRequest(owner, append(operations, ledger.Operation{Transfer: &funding}))
 }

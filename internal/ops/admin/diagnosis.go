@@ -174,9 +174,18 @@ func (d *Diagnosis) examineKey(address ledger.Address, hasLedgerAccount bool) {
 		d.addFinding("key_replaced", fmt.Sprintf("The owner has replaced this signing key by %s.", d.Operator.SigningKey),
 			"Set key_file in node.toml to the new key, list the old one in previous_key_files and restart the node.")
 	}
+	substituteKey := d.Operator.SubstituteKey
 	if seatedKey := d.Operator.SeatedKey; !seatedKey.IsZero() && seatedKey != d.Operator.SigningKey {
-		d.addFinding("key_not_seated", fmt.Sprintf("The previous signing key %s still has the seat, or a sealed rotation gives it the seat.", seatedKey),
-			"Keep that key, unless it is lost, in previous_key_files until `kaldera operator status --until signer` returns.")
+		problem := fmt.Sprintf("The previous signing key %s still has the seat, or a sealed rotation gives it the seat.", seatedKey)
+		if substituteKey == d.Operator.SigningKey {
+			problem += " The new key signs as its substitute."
+		}
+		d.addFinding("key_not_seated", problem,
+			"Keep the previous key, unless it is lost, in previous_key_files until `kaldera operator status --until signer` returns.")
+	}
+	if !substituteKey.IsZero() && substituteKey != d.Operator.SigningKey {
+		d.addFinding("other_substitute", fmt.Sprintf("The substitute key %s can sign for the seat, but is not the signing key.", substituteKey),
+			"Run `kaldera operator replace-key` with the proof of the key that the node uses. If you did not name that substitute, the owner key is exposed.")
 	}
 	if !hasLedgerAccount && !d.Operator.SigningKey.IsZero() {
 		d.addFinding("no_ledger_account", "The signing key has no ledger account, so the ledger refuses its heartbeats.",

@@ -74,7 +74,7 @@ func (a *Auditor) recordSealedBatches(batches []*payout.Batch) {
 	head.WaitingCount = a.Custody.countOutstandingTransfers()
 	if len(a.Custody.Outstanding) > 0 {
 		head.NextBatch = a.Custody.Outstanding[0].Summary
-		head.PostedWeight = a.Custody.Outstanding[0].sumPostedWeight(a.Custody.getAuthority())
+		head.PostedWeight = a.Custody.Outstanding[0].sumPostedWeight(a.Custody.getAuthority(), a.getRegistry().Substitutes())
 	}
 	for _, batch := range batches {
 		if batch.IsRotation() {
@@ -183,11 +183,24 @@ func (a *Auditor) CheckCustodyAccount(account ledger.Account) {
 	if account.Authority == nil || !account.Authority.Equal(a.Custody.Authorities[block.AuthorityVersion]) {
 		a.Log.addViolation(PromiseCustody, account.Height, "the ledger's authority for custody is not the signer set")
 	}
+	if account.Height == a.getHead().Height && !a.hasTheft() {
+		a.checkSubstitutes(account)
+	}
 	for asset := range protocol.AssetID(len(a.genesis.Assets)) {
 		actual := account.Balances[a.genesis.Assets[asset].Symbol]
 		if a.genesis.IsCoin(asset) && actual != block.CustodyBalances[asset] {
 			a.Log.addViolation(PromiseDeposits, account.Height, "the ledger reports %s in custody, expected %s",
 				a.formatAmount(asset, actual), a.formatAmount(asset, block.CustodyBalances[asset]))
+		}
+	}
+}
+
+// checkSubstitutes checks that the ledger accepts every substitute of a seat on which the nodes rely.
+func (a *Auditor) checkSubstitutes(account ledger.Account) {
+	for _, seat := range a.Custody.getAuthority().Keys {
+		if expected, isSet := a.getRegistry().Substitutes()[seat.Owner]; isSet && account.Substitutes[seat.Owner] != expected {
+			a.addViolation(PromiseCustody, "the ledger has substitute key %s for owner %s, expected %s",
+				account.Substitutes[seat.Owner], seat.Owner, expected)
 		}
 	}
 }

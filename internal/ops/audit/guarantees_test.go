@@ -339,7 +339,7 @@ func TestOnlyVersion2MayUnseatASignerBelowBondMin(t *testing.T) {
 		f.sendAsOwners(operatorCount, protocol.Vote{Parameter: protocol.BondMin, Value: replaytest.Bond + 1, ActivationHeight: 20})
 		f.settleBlocks(60)
 		f.expectViolations(Conditions{}, violations...)
-		rulesV2 = currentRules
+		rulesV2 = rulesV4
 	}
 }
 

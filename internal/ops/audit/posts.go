@@ -9,8 +9,8 @@ import (
 
 // recordPosts verifies each signer's first posted signature of each outstanding batch. Nodes use posts
 // that the state machine rejects too, so its verdict does not matter.
-func (c *custodyAccount) recordPosts(transaction *ledger.IncludedTransaction) {
-	key, isSigner := c.findSigningKey(transaction.Sender)
+func (c *custodyAccount) recordPosts(transaction *ledger.IncludedTransaction, substitutes ledger.Substitutes) {
+	key, isSigner := c.findSigningKey(transaction.Sender, substitutes)
 	if !isSigner {
 		return
 	}
@@ -22,12 +22,17 @@ func (c *custodyAccount) recordPosts(transaction *ledger.IncludedTransaction) {
 	}
 }
 
-func (c *custodyAccount) findSigningKey(address ledger.Address) (ledger.PublicKey, bool) {
+func (c *custodyAccount) findSigningKey(address ledger.Address, substitutes ledger.Substitutes) (ledger.PublicKey, bool) {
 	for _, set := range c.Sets {
 		for index := range set.Members {
 			if set.Members[index].SigningAddress == address {
 				return set.Members[index].SigningKey, true
 			}
+		}
+	}
+	for _, key := range substitutes {
+		if key.Address() == address {
+			return key, true
 		}
 	}
 	return ledger.PublicKey{}, false
@@ -42,11 +47,12 @@ func (b *outstandingBatch) recordPost(key ledger.PublicKey, signature ledger.Sig
 	}
 }
 
-func (b *outstandingBatch) sumPostedWeight(authority *ledger.Authority) (weight uint64) {
-	for _, key := range authority.Keys {
-		if b.IsPostValid[key.Key] {
-			weight += key.Weight
+func (b *outstandingBatch) sumPostedWeight(authority *ledger.Authority, substitutes ledger.Substitutes) uint64 {
+	var seats ledger.SignerBitmap
+	for key, isValid := range b.IsPostValid {
+		if index, found := authority.FindSeat(key, substitutes); found && isValid {
+			seats.Add(index)
 		}
 	}
-	return weight
+	return authority.SumWeight(seats)
 }

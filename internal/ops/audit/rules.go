@@ -22,11 +22,14 @@ type rules struct {
 	getSeatedBondMin func(protocol.Parameters) uint64
 	// retainsSuspendedKeys says whether a rotation leaves a suspended key in the authority, with a reduced weight.
 	retainsSuspendedKeys bool
+	// namesOwners says whether a rotation names the owner of each seat.
+	namesOwners bool
 	// findVoidBallots returns the ballots that a block's decisions void, or nil if a decision needs a void ballot.
 	findVoidBallots func(*Auditor, []membershipDecision) ballotPredicate
 }
 
 var currentRules = rules{
+	namesOwners:          true,
 	retainsSuspendedKeys: true,
 	findVoidBallots:      (*Auditor).findVoidBallots,
 	hasGuarantees:        true,
@@ -42,6 +45,12 @@ var currentRules = rules{
 	},
 }
 
+var rulesV4 = func() rules {
+	changed := currentRules
+	changed.namesOwners = false
+	return changed
+}()
+
 func (a *Auditor) getRules() *rules { return selectRules(a.getRegistry().Parameters()) }
 
 func selectRules(parameters protocol.Parameters) *rules {
@@ -52,6 +61,8 @@ func selectRules(parameters protocol.Parameters) *rules {
 		return &rulesV2
 	case 3:
 		return &rulesV3
+	case 4:
+		return &rulesV4
 	default:
 		return &currentRules
 	}

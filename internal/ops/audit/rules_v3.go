@@ -7,7 +7,7 @@ import (
 )
 
 var rulesV3 = func() rules {
-	changed := currentRules
+	changed := rulesV4
 	changed.retainsSuspendedKeys = false
 	changed.findVoidBallots = (*Auditor).findVoidBallotsV3
 	return changed

@@ -141,7 +141,7 @@ func (a *Auditor) buildSignerSet(authority *ledger.Authority) *signerSet {
 	return set
 }
 
-// checkAuthority checks the weights and the threshold of a sealed rotation, since every later check
+// checkAuthority checks the weights, the owners and the threshold of a sealed rotation, since every later check
 // of P4 takes them from it.
 func (a *Auditor) checkAuthority(authority *ledger.Authority, set *signerSet) {
 	for _, key := range authority.Keys {
@@ -150,6 +150,8 @@ func (a *Auditor) checkAuthority(authority *ledger.Authority, set *signerSet) {
 			a.addViolation(PromiseCustody, "a rotation was sealed to key %s, which has no bond", key.Key)
 		} else if expected := set.computeKeyWeight(set.Members[index]); key.Weight != expected {
 			a.addViolation(PromiseCustody, "a rotation gives key %s weight %d, expected %d", key.Key, key.Weight, expected)
+		} else if expected := a.getSeatOwner(set.Members[index]); key.Owner != expected {
+			a.addViolation(PromiseCustody, "a rotation gives key %s the owner %s, expected %s", key.Key, key.Owner, expected)
 		}
 	}
 	for _, signer := range set.Members {
@@ -160,6 +162,14 @@ func (a *Auditor) checkAuthority(authority *ledger.Authority, set *signerSet) {
 	if expected := set.computeThreshold(set.ActiveWeight); authority.Threshold != expected {
 		a.addViolation(PromiseCustody, "a rotation has threshold %d, expected %d", authority.Threshold, expected)
 	}
+}
+
+// getSeatOwner returns the account that may name a substitute for signer's key, or zero.
+func (a *Auditor) getSeatOwner(signer member) ledger.Address {
+	if a.getRules().namesOwners {
+		return signer.Owner
+	}
+	return ledger.Address{}
 }
 
 // checkBondsLocked checks that the bonds from which the limit derives are still at stake.

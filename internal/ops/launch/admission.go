@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
@@ -59,8 +60,14 @@ func bondWithKey(ctx context.Context, owner *client.Trader, amount uint64, proof
 	return outcome, err
 }
 
-// RegisterKey executes preceding and then names proof's key as owner's signing key. The key needs a
-// ledger account to send heartbeats, so the same transaction creates one with a single base unit.
+// HasSubstitutes reports whether the rules of network let an owner name a substitute key.
+func HasSubstitutes(network *api.Network) bool {
+	version, err := strconv.ParseUint(network.Parameters[protocol.RulesVersion.String()], 10, 64)
+	return err == nil && protocol.GetRules(version).NamesOwners
+}
+
+// RegisterKey executes preceding and then names proof's key as owner's signing key and, if the rules name owners, as its
+// substitute. The key needs a ledger account to send heartbeats, so the same transaction creates one with a single base unit.
 func RegisterKey(
 	ctx context.Context, owner *client.Trader, proof *KeyProof, preceding ...protocol.Operation,
 ) (*api.TransactionLookup, error) {
@@ -68,6 +75,11 @@ func RegisterKey(
 		return nil, err
 	}
 	operations := append(protocol.WrapOperations(preceding...), protocol.WrapOperations(proof.newOperation())...)
+	if HasSubstitutes(owner.Network()) {
+		operations = append(operations, ledger.Operation{
+			Substitute: &ledger.SetSubstituteKey{Account: owner.Network().CustodyAddress, Key: proof.SigningKey, Proof: proof.Proof},
+		})
+	}
 	signingAccount, err := owner.Ledger().GetAccount(ctx, proof.SigningKey.Address())
 	if err != nil {
 		return nil, err

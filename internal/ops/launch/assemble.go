@@ -103,6 +103,9 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 	if err := protocol.CheckLaunchRules(genesis.Parameters[protocol.RulesVersion]); err != nil {
 		return err
 	}
+	if err := checkHeaderVersion(genesis, info); err != nil {
+		return err
+	}
 	prices, err := config.ParsePrices(&genesis.Catalog, o.Prices)
 	if err != nil {
 		return err
@@ -118,6 +121,19 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 		return err
 	}
 	return node.CompareIdentity(genesis, info)
+}
+
+// checkHeaderVersion refuses a ledger that could not execute the handover, or the rotations, of genesis.
+func checkHeaderVersion(genesis *protocol.Genesis, info *ledger.Info) error {
+	head, err := ledger.DecodeHeader(info.SignedHead)
+	if err != nil {
+		return fmt.Errorf("read the ledger's head: %w", err)
+	}
+	if versionMin := genesis.Parameters.GetRules().HeaderVersionMin; head.Version() < versionMin {
+		return fmt.Errorf("rules version %d needs header version %d, but the ledger's block %d has version %d; "+
+			"its operator must run `kaldera ledger upgrade`", genesis.Parameters[protocol.RulesVersion], versionMin, head.Height, head.Version())
+	}
+	return nil
 }
 
 func applyEntries(genesis *protocol.Genesis, entries []*Entry) error {

@@ -56,7 +56,7 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 		SupportedRulesVersion: operator.SupportedRulesVersion,
 		MarketVotes:           r.renderMarketVotes(signers, registry.ListVotes(operator.MarketVotes)),
 	}
-	rendered.SeatedKey = signers.FindSeatedKey(operator)
+	rendered.SeatedKey, rendered.SubstituteKey = signers.FindSeatedKey(operator), signers.Substitutes()[operator.Owner]
 	if signers.IsSuspended(operator.Owner) {
 		rendered.ReturnHeight = operator.CooldownEndHeight
 	}
