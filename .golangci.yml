@@ -88,6 +88,7 @@ linters:
             - github.com/kaldera-market/kaldera/internal/core
             - github.com/kaldera-market/kaldera/internal/controller
             - github.com/kaldera-market/kaldera/internal/util/backoff
+            - github.com/kaldera-market/kaldera/ledger/ledgerapi
             - github.com/kaldera-market/kaldera/ledger/shard
         utility-layer:
           files: ["**/internal/util/**", "!$test"]

@@ -34,8 +34,6 @@ type Status struct {
 	Halt          *Halt            `json:"halt,omitempty"`
 	ProxyWarning  string           `json:"proxy_warning,omitempty" doc:"What the reverse proxy that sent this request lacks."`
 	Version       string           `json:"version"`
-
-	BranchAbandoned bool `json:"branch_abandoned,omitempty" doc:"The ledger no longer has the final block of this node."`
 }
 
 // Halt is the evidence for which a node stopped.
@@ -47,6 +45,7 @@ type Halt struct {
 	Signers       []ledger.Address `json:"signers,omitempty" doc:"Owners of the keys that signed the transaction or the attestations."`
 	// Attestations are the signed statements of a state hash that differs from this node's.
 	Attestations []protocol.Attestation `json:"attestations,omitempty"`
+	Headers      [][]byte               `json:"headers,omitempty" doc:"For a final_fork: the node's last signed headers, and then one of a later epoch that is not above their final block."`
 	Outflow      *Outflow               `json:"outflow,omitempty" doc:"What has left custody since a halt for an upgrade."`
 }
 

@@ -23,8 +23,6 @@ type attestationSender struct {
 	hasNewBlock   bool
 	// flushAtMs is attestationDelayMs after the last block that the ledger produced or the controller applied.
 	flushAtMs uint64
-	// isHeadAbandoned withholds the attestations, which would halt a peer on the recovered branch.
-	isHeadAbandoned bool
 }
 
 // Attestor signs every attestation of a node. It is immutable, so it can be used while the controller runs.
@@ -94,7 +92,7 @@ func (c *Controller) getAttestationTimeMs() uint64 {
 }
 
 func (c *Controller) lacksAttestations(recipient *peer) bool {
-	return !c.attestation.isHeadAbandoned && recipient.IsConnected && recipient.attestedHeight < c.chain.Final().Height
+	return recipient.IsConnected && recipient.attestedHeight < c.chain.Final().Height
 }
 
 // signAttestationsAbove returns the newest attestations above height that fit in one message.

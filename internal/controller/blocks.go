@@ -29,9 +29,9 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	}
 	c.upgradeError = nil
 	c.unsampledBlock = block
-	startsBranch := block.Source.Branch != c.headBranch
-	c.headBranch = block.Source.Branch
-	c.ObserveLedgerHeight(block.Height)
+	startsBranch := block.Source.Branch != c.appliedHeads.GetLast().Branch
+	c.recordHeads(block.Source)
+	c.ObserveLedgerHead(max(c.ledgerEpoch, block.Source.GetEpoch()), block.Height)
 	c.checkpoints[block.Height] = block.Checkpoint
 	delete(c.checkpoints, block.Height-checkpointsMax)
 	c.updateSources()

@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/controller/relay"
+	"github.com/kaldera-market/kaldera/internal/controller/resumption"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
@@ -27,6 +29,10 @@ type Config struct {
 	// cause. It is off because it adds 2 blocks to every payout, which breaks the 40-block refund
 	// deadline. See journal/simulation.md.
 	WaitForFinality bool
+	// SavedHeads is the result of GetHeads in an earlier run.
+	SavedHeads resumption.Heads
+	// EpochMin is the earliest epoch of the ledger in which a peer's head counts.
+	EpochMin uint64
 }
 
 // Controller is the state of one node. Methods named Get, List, Sign or Chain change nothing and may
@@ -36,9 +42,9 @@ type Controller struct {
 	chain  *replay.Chain
 	state  State
 	nowMs  uint64
-	// ledgerHeight is the highest head that any route has shown, once isLedgerHeightKnown.
-	ledgerHeight        uint64
-	isLedgerHeightKnown bool
+	// ledgerHeight is the highest head that any route has shown in ledgerEpoch, once isLedgerHeightKnown.
+	ledgerEpoch, ledgerHeight uint64
+	isLedgerHeightKnown       bool
 	// ledgerHeightAtMs is when ledgerHeight last rose.
 	ledgerHeightAtMs uint64
 	// wasCaughtUp is set if the controller then lacked at most the new block.
@@ -52,8 +58,12 @@ type Controller struct {
 	routeProgress  routeProgress
 	interval       intervalEstimator
 
-	// headBranch is the Branch of the last applied header.
-	headBranch     uint64
+	// appliedHeads ends with the last applied block, and highestHeads with the highest of any run.
+	appliedHeads, highestHeads resumption.Heads
+	// epochProof and outdatedPeers are those of the last delivery.Report.
+	epochProof    delivery.EpochProof
+	outdatedPeers []ledger.PublicKey
+
 	nonFinalBlocks replay.FinalityQueue
 	checkpoints    map[uint64]protocol.Checkpoint
 	sources        map[ledger.PublicKey]deliverySource
@@ -96,10 +106,11 @@ type Controller struct {
 // New returns a Syncing controller that owns chain.
 func New(config Config, chain *replay.Chain) *Controller {
 	r := &Controller{
-		config: config,
-		state:  Syncing,
-		pool:   cosign.NewPool(config.Genesis.ChainID, config.Keys),
-		peers:  peerSet{byKey: map[ledger.PublicKey]*peer{}},
+		config:       config,
+		state:        Syncing,
+		highestHeads: config.SavedHeads,
+		pool:         cosign.NewPool(config.Genesis.ChainID, config.Keys),
+		peers:        peerSet{byKey: map[ledger.PublicKey]*peer{}},
 	}
 	// Nodes connect in much the same order, so each starts its round robins at an index of its own.
 	if len(config.Keys) > 0 {
@@ -133,7 +144,7 @@ func (c *Controller) Chain() *replay.Chain { return c.chain }
 // attestations; nothing that is signed depends on it.
 func (c *Controller) AdvanceTime(nowMs uint64) { c.nowMs = max(c.nowMs, nowMs) }
 
-// ObserveLedgerHeight reports a head of the ledger, applied or not.
+// ObserveLedgerHeight reports a head of the ledger in the newest known epoch, applied or not.
 // It must come from a header that the producer signed: a false one would keep the controller syncing.
 func (c *Controller) ObserveLedgerHeight(height uint64) {
 	if !c.isLedgerHeightKnown {

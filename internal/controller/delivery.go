@@ -20,6 +20,7 @@ func (c *Controller) GetDeliveryView() delivery.View {
 		Final:     ledger.BlockRef{Height: final.Height, Hash: final.BlockHash},
 		Sources:   make(map[ledger.PublicKey][]shard.OwnerID, len(c.sources)),
 		TimeoutMs: c.interval.computeShareMs(repairTimeoutPercent),
+		EpochMin:  max(c.config.EpochMin, c.highestHeads.GetLast().GetEpoch()),
 	}
 	for key, source := range c.sources {
 		view.Sources[key] = source.owners
@@ -62,16 +63,16 @@ func indexElectedKeys(signers *registry.Registry) map[ledger.PublicKey][]shard.O
 
 // HandleDeliveryReport processes the latest report of the node's delivery.Engine.
 func (c *Controller) HandleDeliveryReport(report delivery.Report) {
+	c.updateEpoch(&report)
 	// The mempool check is timed from the first shard, so that a slow block does not also postpone the posts.
-	if c.state == Live {
-		c.ObserveLedgerHeight(report.ManifestHeight)
+	if c.state == Live && report.ManifestHeight > 0 {
+		c.ObserveLedgerHead(report.EpochProof.GetEpoch(), report.ManifestHeight)
 	}
 	if len(report.Routes) > 0 {
-		c.ObserveLedgerHeight(report.RouteHeight)
+		c.ObserveLedgerHead(report.EpochProof.GetEpoch(), report.RouteHeight)
 		c.poster.skipsCheck = c.poster.skipsCheck || (!c.relay.IsActive() && !c.isCaughtUp())
 	}
 	c.relay.SetRoutes(report.Routes)
-	c.attestation.isHeadAbandoned = report.IsHeadAbandoned
 	if fork := report.FinalFork; !fork.Hash.IsZero() && c.state != Halted {
 		c.setHalt(&Halt{
 			Reason: HaltFinalFork, Height: c.chain.Final().Height,

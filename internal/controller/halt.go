@@ -42,6 +42,8 @@ type Halt struct {
 	Theft *event.Theft
 	// Attestations holds the majority's verified attestations for HaltDivergence.
 	Attestations []protocol.Attestation
+	// Headers holds the own signed heads and then the header of a later epoch, if that is the cause of HaltFinalFork.
+	Headers [][]byte
 	// hasThreshold is set for a suspected HaltDivergence whose Attestations reach the signing threshold.
 	hasThreshold bool
 }

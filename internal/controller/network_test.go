@@ -215,7 +215,7 @@ func (n *testNetwork) deliverBlocks() {
 		node.AdvanceTime(n.nowMs)
 		node.engine.AdvanceTime(n.nowMs)
 		if node.ledgerLink == linkWorking || node.seesHeights {
-			node.ObserveLedgerHeight(n.ledger.Head().Height)
+			n.probeLedger(node)
 		}
 	}
 	for isBusy := true; isBusy; {
@@ -227,6 +227,14 @@ func (n *testNetwork) deliverBlocks() {
 			isBusy = isBusy || hasApplied || hasSent || hasOutput
 		}
 	}
+}
+
+func (n *testNetwork) probeLedger(node *testNode) {
+	head := n.blocks[n.ledger.Head().Height]
+	if head.GetEpoch() > 0 { // Otherwise the engine has no use for it.
+		require.Value(node.engine.HandleLedgerHead(head.Encoded))
+	}
+	node.ObserveLedgerHead(head.GetEpoch(), head.Height)
 }
 
 func (n *testNetwork) streamBlocks(node *testNode) {

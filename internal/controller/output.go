@@ -32,6 +32,7 @@ type Message = relay.Message
 // TakeOutput returns the work that the inputs since the last call have caused. Signing and
 // verification happen here, so a runtime that handles many inputs first does less of both.
 func (c *Controller) TakeOutput() Output {
+	c.checkLostBlocks()
 	if c.isStartHeightOpen && c.awaitsLivePeer && c.hasCurrentRoute() {
 		c.FixStartHeight()
 	}

@@ -79,7 +79,9 @@ func (c *Controller) HandleMessage(from ledger.PublicKey, payload []byte) error 
 	for _, share := range content.Shares {
 		c.pool.AddShare(from, share)
 	}
-	c.receiveAttestations(c.getOrAddPeer(from), content.Attestations)
+	if !slices.Contains(c.outdatedPeers, from) {
+		c.receiveAttestations(c.getOrAddPeer(from), content.Attestations)
+	}
 	return nil
 }
 

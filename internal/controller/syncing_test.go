@@ -338,14 +338,3 @@ func TestCurrentBlockDecidesTheStartHeightAtTheFirstAnswer(t *testing.T) {
 	n.ObserveCurrentBlock()
 	require.Equal(t, controller.Live, n.queryRouteAt(1, 1, &ledger.Account{Height: 4}))
 }
-
-func TestNodeOnAnAbandonedBranchSendsAStartingPeerNoAttestation(t *testing.T) {
-	n := newLiveNode(t, 0)
-	n.applyEmptyBlocks(5)
-	n.HandlePeerConnect(getSignerKey(1))
-	n.AdvanceTime(10_000)
-	for _, isAbandoned := range []bool{true, false} {
-		n.HandleDeliveryReport(delivery.Report{IsHeadAbandoned: isAbandoned})
-		require.Equal(t, isAbandoned, len(n.TakeOutput().Messages) == 0)
-	}
-}

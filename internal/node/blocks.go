@@ -27,11 +27,10 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		Logger:               r.Logger,
 		ChainID:              r.genesis.ChainID,
 		Keys:                 shardKeys,
-		PreviousHead:         r.getHeadsFile().LoadHead(),
 		CheckIdentity:        func(info *ledger.Info) error { return CompareIdentity(r.genesis, info) },
 		GetView:              r.getDeliveryView,
 		HandleBlock:          r.handleBlock,
-		HandleHead:           func(height uint64) { r.runStep(func() { r.controller.ObserveLedgerHeight(height) }) },
+		HandleHead:           func(height uint64) { r.runStep(func() { r.observeLedgerHeight(height) }) },
 		HandleFirstAnswer:    func() { r.runStep(r.controller.OpenStartHeight) },
 		HandleInitialProbe:   func() { r.runStep(r.controller.FixStartHeight) },
 		HandleInitialFailure: r.awaitLivePeer,
@@ -47,6 +46,12 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 			}
 		},
 	})
+}
+
+// observeLedgerHeight passes on a height from the follower, whose epoch may have risen since. The caller is a step.
+func (r *stepRunner) observeLedgerHeight(height uint64) {
+	heights := r.follower.GetHeights()
+	r.controller.ObserveLedgerHead(heights.Epoch, min(height, heights.Signed))
 }
 
 // handleBlock applies and signs a block, and only then passes it to the API and the snapshots. It holds
@@ -88,7 +93,7 @@ func (r *stepRunner) handleBlock(ctx context.Context, verified *replay.VerifiedB
 
 // applyBlock returns no event and no error for a block that the controller ignores.
 func (r *stepRunner) applyBlock(verified *replay.VerifiedBlock, ledgerHeight uint64) (*event.Block, error) {
-	r.controller.ObserveLedgerHeight(ledgerHeight)
+	r.observeLedgerHeight(ledgerHeight)
 	if timeMs := int64(verified.Source().TimestampMs); r.startTime.UnixMilli() <= timeMs && timeMs <= time.Now().UnixMilli() {
 		r.controller.ObserveCurrentBlock()
 	}

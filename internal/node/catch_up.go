@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -54,10 +56,9 @@ func (r *recovery) isFarBehind(status controller.Status) bool {
 }
 
 func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) error {
-	branchCheck := &snapshotBranchCheck{recovery: r}
 	chain, err := r.checkpoints.snapshots.FetchChain(ctx, snapshot.FetchRequest{
-		Sources:      r.drawSnapshotSources(httpClient, branchCheck),
-		CheckBranch:  branchCheck.checkSnapshotBranch,
+		Sources:      r.drawSnapshotSources(httpClient),
+		CheckEpoch:   r.checkSnapshotEpoch,
 		RestoreLock:  &r.steps.catchUpMutex,
 		GetHeightMin: func() uint64 { return r.status.GetStatus().Head.Height + snapshotGainBlocksMin },
 	})
@@ -68,15 +69,30 @@ func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) e
 	return nil
 }
 
-func (r *recovery) drawSnapshotSources(httpClient *http.Client, branchCheck *snapshotBranchCheck) (sources []snapshot.Source) {
+// checkSnapshotEpoch refuses a snapshot that may be of lost blocks. certifying is the header of its certificate's block.
+// One from before the newest epoch is valid if the ledger has kept that block.
+func (r *recovery) checkSnapshotEpoch(ctx context.Context, certifying ledger.Header) error {
+	switch epoch := certifying.GetEpoch(); {
+	case epoch < r.Config.EpochMin:
+		return fmt.Errorf("its certificate is of epoch %d, but epoch_min is %d", epoch, r.Config.EpochMin)
+	case epoch >= r.steps.follower.GetHeights().Epoch:
+		return nil
+	}
+	encoded, err := r.ledger.GetBlock(ctx, certifying.Height)
+	if header, _ := ledger.DecodeHeader(encoded); header != certifying {
+		return errors.Join(fmt.Errorf("its certificate is of the earlier epoch %d, and the ledger does not serve its block %d", certifying.GetEpoch(), certifying.Height), err)
+	}
+	return nil
+}
+
+func (r *recovery) drawSnapshotSources(httpClient *http.Client) (sources []snapshot.Source) {
 	var endpoints []string
 	r.steps.chain.ReadChain(func(chain *replay.Chain) { endpoints = listElectedEndpoints(chain.State().Signers()) })
 	endpoints = slices.DeleteFunc(endpoints, func(endpoint string) bool { return endpoint == r.Config.Peer.GetEndpoint() })
 	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	for _, endpoint := range endpoints[:min(len(endpoints), snapshotPeersPerAttempt)] {
-		sources = append(sources, snapshot.NewPeerSource(endpoint, branchCheck.openOperatorStream))
+		sources = append(sources, snapshot.NewPeerSource(endpoint, r.steps.transport.OpenStream))
 	}
-	// A seed may be an operator that the node's old chain lacks, and that is therefore no peer.
 	for _, endpoint := range r.Config.Peer.Seeds {
 		sources = append(sources, snapshot.NewPeerSource(endpoint, r.steps.transport.OpenStream))
 	}

@@ -7,6 +7,7 @@
 //	apiBackend          what the API reads: backend.go, chain_guard.go, status.go
 //	checkpointRecorder  snapshots, resume points and proofs: checkpoints.go
 //	recovery            replacing the chain: recovery.go, catch_up.go, resume.go
+//	reportRunner        the answers to a ledger that resumes: reports.go
 //	haltHandler         the work after a halt: halt.go, custody_watch.go
 //
 // Every input reaches the controller through runStep, under one mutex, on the goroutine that received

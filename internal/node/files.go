@@ -10,6 +10,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/node/headstore"
 	"github.com/kaldera-market/kaldera/keyfile"
 )
 
@@ -51,6 +52,10 @@ func (p *process) loadFiles() (err error) {
 }
 
 func (p *process) getHaltPath() string { return filepath.Join(p.Config.DataDirectory, "halt.json") }
+
+func (p *process) getHeadsFile() headstore.File {
+	return headstore.File{DataDirectory: p.Config.DataDirectory, ChainID: p.genesis.ChainID, ProducerKey: p.genesis.ProducerKey}
+}
 
 // getHeightMax returns the last block that the node may apply.
 func (p *process) getHeightMax() uint64 {

@@ -37,7 +37,7 @@ type haltFile struct {
 }
 
 func describeHalt(halt *controller.Halt, signers *registry.Registry) *api.Halt {
-	evidence := &api.Halt{Cause: string(halt.Reason), Detail: halt.Message, Height: halt.Height, Attestations: halt.Attestations}
+	evidence := &api.Halt{Cause: string(halt.Reason), Detail: halt.Message, Height: halt.Height, Attestations: halt.Attestations, Headers: halt.Headers}
 	if halt.Theft != nil {
 		evidence.TransactionID, evidence.Signers = halt.Theft.TransactionID, halt.Theft.Signers
 	}

@@ -18,10 +18,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/node/server"
-	"github.com/kaldera-market/kaldera/internal/node/witness"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 // Options is what the command line passes to a node.
@@ -46,7 +43,7 @@ type node struct {
 	recovery    *recovery
 	prices      *priceSources
 	server      *server.Server
-	witness     *witness.Witness
+	reports     *reportRunner
 }
 
 // Run runs a node until ctx ends. It returns an error only for a problem that waiting cannot solve,
@@ -110,7 +107,7 @@ func (n *node) createParts() error {
 	}
 	n.steps.follower = n.steps.createFollower(verifier)
 	n.status.isLedgerUnreachable = n.steps.follower.IsLedgerUnreachable
-	n.status.isBlockConfirmed = n.steps.follower.IsBlockConfirmed
+	n.status.getEndpointHeight = func() uint64 { return n.steps.follower.GetHeights().Endpoint }
 	n.status.getDeliveryDelay = n.steps.follower.GetExcessiveDelay
 	n.status.publishInitialStatus()
 	n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger)
@@ -121,18 +118,8 @@ func (n *node) createParts() error {
 	if err != nil {
 		return err
 	}
-	var headEndpoints []witness.ShowFunc
-	for _, url := range n.Config.Ledger.URLs {
-		endpoint, err := ledgerhttp.NewSigningClient(url, n.genesis.ChainID)
-		if err != nil {
-			return err
-		}
-		headEndpoints = append(headEndpoints, func(ctx context.Context, heads ledgerapi.SignedHeads) error {
-			// A restored ledger waits for the heads of each signer.
-			return endpoint.ShowHeads(ledgerhttp.WithSigningKeys(ctx, n.keys), heads)
-		})
-	}
-	n.witness = witness.Open(n.getHeadsFile(), n.addBranchCheck(witness.CombineEndpoints(headEndpoints...)), n.Logger)
+	n.reports = newReportRunner(n.process, n.steps)
+	n.steps.handleResumptionMessage = n.reports.handlePeerMessage
 	n.metrics.registry.MustRegister(stateCollector{n})
 	n.server, err = n.createServer()
 	return err
@@ -141,7 +128,6 @@ func (n *node) createParts() error {
 // publishBlock passes a signed block, the head of chain, to everything that is not on the signing path.
 func (n *node) publishBlock(chain *replay.Chain, block *event.Block, ledgerHeight uint64) {
 	n.server.PublishBlock(block)
-	n.witness.ObserveBlock(block.Source)
 	n.checkpoints.observeBlock(chain, block, ledgerHeight, n.status.GetStatus().State == api.StateLive)
 }
 
@@ -173,13 +159,13 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(n.recovery.fetchSnapshots)
 	n.startTask(func(ctx context.Context) { n.recovery.verifySkippedBlocks(ctx, n.server) })
 	n.startTask(n.prices.pollURL)
-	n.startTask(n.witness.Run)
+	n.startTask(n.reports.runTicks)
+	n.startTask(func(ctx context.Context) { n.getHeadsFile().Run(ctx, n.steps.getHeads, n.Logger) })
 	n.startTask(func(ctx context.Context) { n.prices.watchFile(ctx, n.steps.setPrices) })
 	n.startTask(func(ctx context.Context) { n.recovery.runResumePoints(ctx, loadedHeight) })
 	if err := n.waitForLedger(n.steps.awaitLivePeer); err != nil || n.ctx.Err() != nil {
 		return err
 	}
 	n.startTask(n.steps.follower.MonitorEndpoints)
-	n.startTask(n.queryLeaderHead)
 	return nil
 }

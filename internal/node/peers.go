@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/controller/relay"
+	"github.com/kaldera-market/kaldera/internal/controller/resumption"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -22,6 +23,8 @@ func (r *stepRunner) handlePeerMessage(sender ledger.PublicKey, message []byte) 
 		r.runStep(func() { err = r.controller.HandleRelayMessage(sender, payload) })
 	case peer.KindDelivery:
 		err = r.follower.HandlePeerMessage(sender, payload)
+	case peer.KindResumption:
+		err = r.handleResumptionMessage(sender, payload)
 	default:
 		err = fmt.Errorf("message kind %d is unknown", kind)
 	}
@@ -94,7 +97,7 @@ func listOperatorEndpoints(signers *registry.Registry) map[ledger.PublicKey]stri
 func (r *stepRunner) createTransport(serveStream func(ledger.PublicKey, net.Conn)) (peer.Network, error) {
 	return r.Environment.NewPeerNetwork(r.keys[0], peer.Config{
 		GenesisHash:            r.genesisHash,
-		MessageBytesMax:        1 + max(controller.MessageBytesMax, relay.MessageBytesMax, delivery.MessageBytesMax),
+		MessageBytesMax:        1 + max(controller.MessageBytesMax, relay.MessageBytesMax, delivery.MessageBytesMax, resumption.MessageBytesMax),
 		Logger:                 r.Logger,
 		HandleConnectionChange: r.handleConnectionChange,
 		HandleMessage:          r.handlePeerMessage,

@@ -22,7 +22,7 @@ import (
 type statusPublisher struct {
 	*process
 	isLedgerUnreachable func() bool
-	isBlockConfirmed    func(ledger.BlockRef) bool
+	getEndpointHeight   func() uint64
 	getDeliveryDelay    func() time.Duration
 	// hasFrozenState is set, before the first step, if the chain is the one that was saved with savedHalt.
 	hasFrozenState bool
@@ -36,8 +36,6 @@ type statusPublisher struct {
 	openCallCount atomic.Uint64
 	// haltWithOutflow replaces the halt in status once custody has sent something after a halt for an upgrade.
 	haltWithOutflow atomic.Pointer[api.Halt]
-	// abandonedFinal, unless nil, is a final block of this node that the ledger no longer has.
-	abandonedFinal atomic.Pointer[protocol.Checkpoint]
 	// publishedStatus is what status was derived from.
 	publishedStatus controller.Status
 	conditions      conditionLog
@@ -179,13 +177,10 @@ func (p *statusPublisher) publishPeers(source *controller.Controller) {
 func (p *statusPublisher) GetStatus() server.NodeStatus {
 	status := *p.status.Load()
 	status.IsLedgerUnreachable = p.isLedgerUnreachable()
-	status.IsFinalUnconfirmed = !p.isBlockConfirmed(ledger.BlockRef{Height: status.Final.Height, Hash: status.Final.BlockHash})
+	status.IsFinalUnconfirmed = p.getEndpointHeight() < status.Final.Height
 	if delay, settlement := p.getDeliveryDelay(), &status.Settlement; delay > 0 && status.State == api.StateLive {
 		settlement.DeliveryLate = true
 		settlement.Detail = strings.TrimPrefix(fmt.Sprintf("%s; block delivery to this node takes %.1f s", settlement.Detail, delay.Seconds()), "; ")
-	}
-	if abandoned := p.abandonedFinal.Load(); abandoned != nil && *abandoned == status.Final && status.State == api.StateLive {
-		status.IsBranchAbandoned, status.Settlement = true, api.Settlement{}
 	}
 	if halt := p.haltWithOutflow.Load(); halt != nil {
 		status.Halt, status.Detail = halt, halt.Detail

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/controller/resumption"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
@@ -28,6 +29,8 @@ type stepRunner struct {
 	afterBlock func(chain *replay.Chain, block *event.Block, ledgerHeight uint64)
 	// afterLedgerConnect follows each new connection to the ledger's block stream.
 	afterLedgerConnect func()
+	// handleResumptionMessage runs outside a step.
+	handleResumptionMessage func(sender ledger.PublicKey, payload []byte) error
 	// replayMismatch runs on a new goroutine when the controller doubts its state at mismatchHeight.
 	replayMismatch func(mismatchHeight uint64) error
 	// submitWarning limits the warnings about failed submissions, which the controller retries every block.
@@ -57,6 +60,7 @@ type stepRunner struct {
 func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
 	settings := controller.Config{
 		Genesis: r.genesis, Keys: r.keys, Endpoint: r.Config.Peer.GetEndpoint(), WaitForFinality: r.Config.WaitForFinality,
+		SavedHeads: r.getHeadsFile().Load(), EpochMin: r.Config.EpochMin,
 	}
 	if r.savedHalt != nil {
 		settings.Keys = nil
@@ -146,6 +150,18 @@ func (r *stepRunner) getDeliveryView() delivery.View {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.controller.GetDeliveryView()
+}
+
+func (r *stepRunner) getResumptionView() resumption.View {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.controller.GetResumptionView()
+}
+
+func (r *stepRunner) getHeads() resumption.Heads {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.controller.GetHeads()
 }
 
 func (r *stepRunner) publishStatus() {

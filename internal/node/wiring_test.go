@@ -68,7 +68,7 @@ func TestNodeWhoseEndpointsFailedStaysSyncingAtTheHeadOfASyncingPeer(t *testing.
 	node.setFaults(fault.Settings{LedgerDisconnected: true})
 	node.environment = &followerEnvironment{node.newInjector(), func(config *ledgerclient.FollowerConfig) { configs <- *config }}
 	node.start()
-	node.waitForMetric("kaldera_height", 0)
+	node.waitForResponse("/v1/status", "waiting for the ledger") // The controller exists.
 	config := <-configs
 	config.HandleInitialFailure()
 	config.HandleReport(delivery.Report{Routes: []delivery.Route{{Key: replaytest.SigningKey(1).PublicKey()}}, RouteHeight: 1})
@@ -78,7 +78,7 @@ func TestNodeWhoseEndpointsFailedStaysSyncingAtTheHeadOfASyncingPeer(t *testing.
 	require.Equal(t, api.StateSyncing, node.getStatus().State)
 }
 
-func TestNodeShowsItsHeadsToAllSilentEndpointsAtOnce(t *testing.T) {
+func TestNodeShowsItsHeadsToAllSilentEndpointsOfThePreviousReleaseAtOnce(t *testing.T) {
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	network.produceBlocks(1)

@@ -28,6 +28,14 @@ type Client interface {
 	ListForks(ctx context.Context) ([]Fork, error)
 	// ListHolds returns every past and active hold, oldest first.
 	ListHolds(ctx context.Context) ([]Hold, error)
+	// GetHeads returns the signed headers that end at height, or at the head if that is lower.
+	GetHeads(ctx context.Context, height uint64) (SignedHeads, error)
+	// GetResumeStatus returns the proposal for which the ledger awaits reports, if there is one.
+	GetResumeStatus(ctx context.Context) (ResumeStatus, error)
+	// SendReport answers a proposal.
+	SendReport(ctx context.Context, report Report) error
+	// ShowHeads sends headers that the ledger compares with its chain.
+	ShowHeads(ctx context.Context, heads SignedHeads) error
 	// RequestFunds asks a development ledger's faucet for coins.
 	RequestFunds(ctx context.Context, address ledger.Address) (ledger.SubmitResult, error)
 }

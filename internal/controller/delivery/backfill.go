@@ -46,7 +46,7 @@ type backfillFetch struct {
 func (e *Engine) requestBackfill() {
 	state, firstHeight := &e.repair.backfill, e.store.finalHeight+1
 	sources := e.listSources(func(source *peer) bool {
-		return source.status.oldestHeight > firstHeight && source.status.hopCount == 0
+		return source.status.oldestHeight > firstHeight && source.status.hopCount == 0 && !e.isOutdated(source)
 	})
 	if len(sources) == 0 || len(e.report.Routes) == 0 || !e.checkDeadline(state.nextRequestAtMs) {
 		return

@@ -86,7 +86,7 @@ func (e *Engine) receiveChunk(from *peer, chunk *blockChunk) error {
 	encoded := append(from.partial, chunk.data...) //nolint:gocritic // from.partial is replaced below.
 	if chunk.isLast {
 		from.partial = nil
-		return e.addUpdate(shard.Update{Block: encoded}, false)
+		return e.addPeerUpdate(from, shard.Update{Block: encoded})
 	}
 	from.partial, from.chunkAtMs = encoded, e.nowMs
 	e.evictPartialBlocks()

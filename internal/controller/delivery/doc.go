@@ -11,6 +11,6 @@
 // after a timeout without verified progress, or at once if too few owners are connected. Blocks that the own
 // stream does not deliver come from a peer whose signed head is higher.
 //
-// No input is trusted, and unelected peers are sources only while no other route is ahead. The longest chain wins,
-// and the lower branch number on a tie. docs/block-delivery.md lists the bounds.
+// No input is trusted, and unelected peers are sources only while no other route is ahead. The latest epoch wins,
+// then the longest chain, and then the lower branch number. docs/block-delivery.md lists the bounds.
 package delivery

@@ -19,10 +19,6 @@ type Config struct {
 	Verifier Verifier
 	// Keys are the node's signing keys, whose shards it forwards.
 	Keys []ledger.PublicKey
-	// PreviousHead, unless zero, is the highest block that an earlier run of the node applied.
-	PreviousHead ledger.Header
-	// StartUnixMs is the wall clock at time 0 of AdvanceTime. If it is 0, a peer's head needs no confirmation.
-	StartUnixMs uint64
 }
 
 // View is what an Engine needs from the replayed state. It is immutable.
@@ -32,6 +28,8 @@ type View struct {
 	Sources map[ledger.PublicKey][]shard.OwnerID
 	// TimeoutMs is the time without progress after which a block is requested by another route.
 	TimeoutMs uint64
+	// EpochMin is the earliest epoch in which the head of a peer counts.
+	EpochMin uint64
 }
 
 // Output is what the runtime must do after some inputs.
@@ -86,8 +84,11 @@ type Engine struct {
 	view   View
 	nowMs  uint64
 
-	store  store
-	stream streamState
+	store      store
+	stream     streamState
+	epochProof EpochProof
+	// endpointHeight is the highest head in the epoch of epochProof that a ledger endpoint has shown.
+	endpointHeight uint64
 	// peers holds the connected peers in the order of compareRingPositions.
 	peers      []*peer
 	peersByKey map[ledger.PublicKey]*peer
@@ -113,7 +114,7 @@ func New(config Config, view View) *Engine {
 
 // Restart continues after view.Final, with the stored blocks if they descend from it. The runtime must open a new stream.
 func (e *Engine) Restart(view View) {
-	e.view = view
+	e.SetView(view)
 	if hash, isStored := e.store.chain[view.Final.Height]; isStored && hash == view.Final.Hash {
 		e.store.takenHeight, e.store.finalHeight = view.Final.Height, max(e.store.finalHeight, view.Final.Height)
 		for height := e.store.oldestHeight; height <= view.Final.Height; height++ {
@@ -130,7 +131,10 @@ func (e *Engine) Restart(view View) {
 }
 
 // SetView follows each applied block.
-func (e *Engine) SetView(view View) { e.view = view }
+func (e *Engine) SetView(view View) {
+	e.view = view
+	e.discardOutdatedHeads()
+}
 
 // AdvanceTime sets the time, in milliseconds of any monotonic clock.
 func (e *Engine) AdvanceTime(nowMs uint64) { e.nowMs = max(e.nowMs, nowMs) }

@@ -42,7 +42,7 @@ type message interface {
 // status says which blocks a node has and accepts. Only signedHead is verifiable. A peer that falsifies the
 // rest gains no more than by withholding.
 type status struct {
-	// signedHead is the start of the node's head block. It is empty until the node has received a block, and on an abandoned branch.
+	// signedHead is the start of the node's head block. It is empty until the node has received a block.
 	signedHead []byte
 	// The node has its chain from oldestHeight on, and accepts data above finalHeight up to heightMax.
 	oldestHeight, finalHeight, heightMax uint64

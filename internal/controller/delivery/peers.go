@@ -13,7 +13,7 @@ const announcementsPerTimeoutMax = 16
 // banFailureCount keeps a banned peer that reconnects behind those that were merely slow.
 const banFailureCount = 1 << 20
 
-// peer is a connected operator, or a disconnected source that has failed or has a confirmation to keep.
+// peer is a connected operator, or a disconnected source that has failed.
 type peer struct {
 	key ledger.PublicKey
 	// failureCount counts the requests that the peer did not answer in time. Others are asked first.
@@ -22,7 +22,6 @@ type peer struct {
 	firstFailureAtMs uint64
 	// hasWithheld is set, until the own stream works, once the peer has announced a block and not supplied it.
 	hasWithheld bool
-	confirmation
 	connection
 }
 
@@ -34,6 +33,8 @@ type connection struct {
 	status status
 	// signedHeight is the height of status.signedHead once a block is known to have it, and otherwise 0.
 	signedHeight uint64
+	// epoch is that of status.signedHead, or 0 without one. signedHeight is 0 while it is outdated.
+	epoch uint64
 	// signedBranch is the branch number of that header, unless signedHeight is 0.
 	signedBranch uint64
 	// tiedHeadHash is the own head at which requestTiedBranch last asked the peer.
@@ -61,27 +62,6 @@ type announcer struct {
 	// verifiedHeight is the highest signed head of a peer that passed verification. Anyone can copy a signed header
 	// up to that height, so verifying one would prove nothing more.
 	verifiedHeight uint64
-	// abandonedHash is a head that HandleLedgerHead has refuted. It is not announced.
-	abandonedHash ledger.Hash
-	// leaderHead is the argument of HandleLeaderHead.
-	leaderHead ledger.BlockRef
-}
-
-// HandleLedgerHead takes the signed head of a ledger endpoint. One that is below the own final block, but newer than the
-// own head, proves that the ledger has abandoned the own branch. A starting peer could not tell that yet.
-func (e *Engine) HandleLedgerHead(signedHead []byte) {
-	// A snapshot has no timestamp, but is no newer than the head of the run that saved it.
-	head, hash := e.config.PreviousHead, e.store.chain[e.store.headHeight]
-	if stored := e.store.findChainEntry(e.store.headHeight); stored != nil {
-		head = stored.Header
-	}
-	if head.Height < e.store.headHeight || hash == e.announcer.abandonedHash {
-		return
-	}
-	header, err := e.config.Verifier.VerifyHeader(signedHead)
-	if err == nil && header.Height < e.store.finalHeight && header.TimestampMs > head.TimestampMs {
-		e.announcer.abandonedHash, e.announcer.isOutdated = hash, true
-	}
 }
 
 // SetConnected reports that a connection to a peer has opened or closed. Either way, messages in transit are lost.
@@ -91,7 +71,7 @@ func (e *Engine) SetConnected(key ledger.PublicKey, isConnected bool) {
 	changed.connection = connection{connectionID: e.announcer.lastConnectionID}
 	e.peers = slices.DeleteFunc(e.peers, func(known *peer) bool { return known == changed })
 	delete(e.peersByKey, key)
-	if isConnected || ((changed.failureCount > 0 || changed.hasAnnounced) && e.isElected(changed)) {
+	if isConnected || (changed.failureCount > 0 && e.isElected(changed)) {
 		e.peersByKey[key] = changed
 	}
 	if isConnected {
@@ -131,7 +111,7 @@ func (e *Engine) HandleMessage(from ledger.PublicKey, payload []byte) error {
 	case *shardUpdate:
 		e.counters.PeerBytes += countDataBytes(decoded.Update)
 		if e.isSource(sender) {
-			err = e.addUpdate(decoded.Update, false)
+			err = e.addPeerUpdate(sender, decoded.Update)
 		}
 	case *blockChunk:
 		e.counters.PeerBytes += uint64(len(decoded.data))
@@ -176,16 +156,21 @@ func (e *Engine) receiveStatus(from *peer, received *status) error {
 		e.announcer.lastConnectionID++
 		from.connectionID = e.announcer.lastConnectionID
 	}
-	from.status, from.signedHeight, from.isIdle = *received, 0, false
-	if !e.updateConfirmation(from) || len(received.signedHead) == 0 || from.isBanned {
+	from.status, from.signedHeight, from.epoch, from.isIdle = *received, 0, 0, false
+	if len(received.signedHead) == 0 || from.isBanned {
 		return nil
 	}
 	header, err := ledger.DecodeHeader(received.signedHead)
 	if err != nil {
 		return err
 	}
-	// Timestamps never decrease along a chain, so such a header is on a branch that a recovery of the ledger abandoned.
-	if final := e.store.findChainEntry(e.store.finalHeight); final != nil && header.Height > final.Height && header.TimestampMs < final.TimestampMs {
+	if e.improvesEpochProof(&header) {
+		if _, err := e.config.Verifier.VerifyHeader(received.signedHead); err != nil {
+			return err
+		}
+		e.recordEpoch(&header, received.signedHead)
+	}
+	if from.epoch = header.GetEpoch(); e.isOutdated(from) {
 		return nil
 	}
 	isStored := e.store.findEntry(header.Height, header.ComputeHash(e.config.ChainID)) != nil
@@ -250,7 +235,7 @@ func (e *Engine) encodeStatus() []byte {
 		oldestHeight: e.store.oldestHeight, finalHeight: e.store.finalHeight, heightMax: e.store.heightMax,
 		hopCount: e.announcer.hopCount, generation: e.announcer.generation, lacksShards: e.stream.lacksShards,
 	}
-	if head := e.store.findChainEntry(e.store.headHeight); head != nil && head.hash != e.announcer.abandonedHash {
+	if head := e.store.findChainEntry(e.store.headHeight); head != nil {
 		own.signedHead = ledger.CutSignedHeader(head.encoded)
 	}
 	for height := e.store.finalHeight + 1; height <= e.store.heightMax; height++ {

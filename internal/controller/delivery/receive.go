@@ -93,6 +93,7 @@ func (e *Engine) completeEntry(target *entry, encoded []byte, manifest *shard.Ma
 	if err != nil {
 		return err
 	}
+	e.recordEpoch(&target.Header, encoded)
 	target.encoded = encoded
 	if !e.store.isBacklogFull() {
 		target.decoded = &Block{VerifiedBlock: verified, Manifest: manifest, FirstDataAtMs: target.firstDataAtMs, CompletedAtMs: e.nowMs}
@@ -123,7 +124,9 @@ func (e *Engine) findOrAddCoding(target *entry, manifest *shard.Manifest) (*codi
 	}
 	target.codings = append(target.codings, added)
 	e.store.insertEntry(target)
-	e.store.manifestHeight = max(e.store.manifestHeight, target.Height)
+	if target.GetEpoch() >= e.epochProof.GetEpoch() {
+		e.store.manifestHeight = max(e.store.manifestHeight, target.Height)
+	}
 	e.recordProgress(added)
 	return added, nil
 }

@@ -28,14 +28,13 @@ type Report struct {
 	ManifestHeight uint64
 	// FinalFork, unless zero, is a block that conflicts with a final one and has two signed descendants.
 	FinalFork ledger.BlockRef
-	// IsHeadAbandoned is set while the head is one that HandleLedgerHead has refuted.
-	IsHeadAbandoned bool
+	// EpochProof shows the epoch of the heights above. OutdatedPeers have their head in an earlier one, or below View.EpochMin.
+	EpochProof    EpochProof
+	OutdatedPeers []ledger.PublicKey
 }
 
 func (e *Engine) updateReport() {
-	report := Report{ManifestHeight: e.store.manifestHeight}
-	abandonedHash := e.announcer.abandonedHash
-	report.IsHeadAbandoned = !abandonedHash.IsZero() && abandonedHash == e.store.chain[e.store.headHeight]
+	report := Report{ManifestHeight: e.store.manifestHeight, EpochProof: e.epochProof, OutdatedPeers: e.listOutdatedPeers()}
 	if e.stream.conflict.isFinal() {
 		report.FinalFork = e.stream.conflict.first
 	}
@@ -54,7 +53,8 @@ func (e *Engine) updateReport() {
 		e.announcer.hopCount, e.announcer.isOutdated = hopCount, true
 	}
 	hasNewHeight := report.RouteHeight != e.report.RouteHeight || report.ManifestHeight != e.report.ManifestHeight
-	hasBranchChange := report.FinalFork != e.report.FinalFork || report.IsHeadAbandoned != e.report.IsHeadAbandoned
+	hasBranchChange := report.FinalFork != e.report.FinalFork || report.EpochProof.Header != e.report.EpochProof.Header ||
+		!slices.Equal(report.OutdatedPeers, e.report.OutdatedPeers)
 	if hasNewHeight || hasBranchChange || !slices.Equal(report.Routes, e.report.Routes) {
 		e.report, e.output.Report = report, &report
 	}

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
@@ -106,12 +107,17 @@ func (s *store) addBytes(to *entry, sizeBytes int) {
 	s.sizeBytes += sizeBytes
 }
 
+// supersedes orders heads by epoch, then by height, and then by the lower branch number.
+func (b *entry) supersedes(head *entry) bool {
+	return cmp.Or(cmp.Compare(b.GetEpoch(), head.GetEpoch()), cmp.Compare(b.Height, head.Height), cmp.Compare(head.Branch, b.Branch)) > 0
+}
+
 // listBetterBranches returns the shortest known branches that would replace or extend the head once they are
 // complete. Each starts at a child of the chain that is not final.
 func (s *store) listBetterBranches() (branches [][]*entry) {
 	head := s.findChainEntry(s.headHeight)
 	for _, last := range slices.Concat(s.entries[s.headHeight+1], s.entries[s.headHeight]) {
-		if last.Height == s.headHeight && last.Branch >= head.Branch {
+		if head != nil && !last.supersedes(head) {
 			continue
 		}
 		var branch []*entry
@@ -222,7 +228,11 @@ type Heights struct {
 	Accepted uint64
 	// Stream is the greatest height of which the own stream has delivered a verified part.
 	Stream uint64
-	// Signed is the greatest producer-signed height that the stream or a source has shown.
+	// Epoch is the newest that the producer is known to have signed. When it rises, the heights below can fall.
+	Epoch uint64
+	// Endpoint is the greatest height that a ledger endpoint has shown in Epoch.
+	Endpoint uint64
+	// Signed is the greatest height of the own chain, an endpoint or a source.
 	Signed uint64
 }
 
@@ -230,7 +240,8 @@ type Heights struct {
 func (e *Engine) GetHeights() Heights {
 	return Heights{
 		Received: e.store.headHeight, Final: e.store.finalHeight, Accepted: e.store.heightMax,
-		Stream: e.stream.height, Signed: max(e.store.headHeight, e.stream.height, e.computeSourceHeight()),
+		Stream: e.stream.height, Epoch: e.epochProof.GetEpoch(), Endpoint: e.endpointHeight,
+		Signed: max(e.store.headHeight, e.stream.height, e.endpointHeight, e.computeSourceHeight()),
 	}
 }
 

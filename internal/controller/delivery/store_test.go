@@ -42,7 +42,7 @@ func TestRestartKeepsOnlyBlocksThatDescendFromTheSnapshot(t *testing.T) {
 	require.Equal(t, 1, node.CountReadyBlocks())
 
 	n.restartAt(ledger.BlockRef{Height: 5, Hash: ledger.Hash{5}})
-	require.Equal(t, Heights{Received: 5, Final: 5, Accepted: 5 + openHeightsMin, Stream: 5, Signed: 5}, node.GetHeights())
+	require.Equal(t, Heights{Received: 5, Final: 5, Accepted: 5 + openHeightsMin, Stream: 5, Endpoint: 6, Signed: 6}, node.GetHeights())
 }
 
 func TestBlocksOfAHeightAndManifestsOfABlockAreBounded(t *testing.T) {

@@ -52,7 +52,13 @@ func (e *Engine) HandleStreamUpdate(update shard.Update) error {
 		return err
 	}
 	hasParent := e.store.chain[header.Height-1] == header.Parent || e.store.findEntry(header.Height-1, header.Parent) != nil
-	if header.Height <= e.stream.height || !hasParent || e.store.findEntry(header.Height, hash) == nil {
+	if !hasParent || e.store.findEntry(header.Height, hash) == nil {
+		return nil
+	}
+	if header.GetEpoch() >= e.epochProof.GetEpoch() {
+		e.endpointHeight = max(e.endpointHeight, header.Height)
+	}
+	if header.Height <= e.stream.height {
 		return nil
 	}
 	e.stream.height = header.Height

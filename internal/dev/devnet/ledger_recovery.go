@@ -6,7 +6,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
-	"github.com/kaldera-market/kaldera/internal/node/witness"
+	"github.com/kaldera-market/kaldera/internal/node/headstore"
 )
 
 // recoverLedger acts as the operator of a resumed ledger that cannot confirm its own directories: it has a single
@@ -19,8 +19,8 @@ func (c *Cluster) recoverLedger() error {
 	}
 	options := service.RecoverOptions{DiscardsWatermark: true}
 	for _, node := range c.nodes {
-		file := witness.File{DataDirectory: node.getDataPath(), ChainID: c.Network.Exchange.ChainID, ProducerKey: c.Network.Producer.PublicKey()}
-		if heads := file.Load(); heads != nil {
+		file := headstore.File{DataDirectory: node.getDataPath(), ChainID: c.Network.Exchange.ChainID, ProducerKey: c.Network.Producer.PublicKey()}
+		if heads := file.Load(); len(heads.Headers) > 0 {
 			options.Heads = append(options.Heads, heads.SignedHeads)
 		}
 	}

@@ -60,6 +60,17 @@ func (l faultyLedger) GetTransactionStatus(ctx context.Context, id ledger.Hash) 
 	return callIfReachable(l, func() (ledgerapi.TransactionStatus, error) { return l.Client.GetTransactionStatus(ctx, id) })
 }
 
+func (l faultyLedger) GetResumeStatus(ctx context.Context) (ledgerapi.ResumeStatus, error) {
+	return callIfReachable(l, func() (ledgerapi.ResumeStatus, error) { return l.Client.GetResumeStatus(ctx) })
+}
+
+func (l faultyLedger) SendReport(ctx context.Context, report ledgerapi.Report) error {
+	if err := l.injector.checkLedgerReachable(); err != nil {
+		return err
+	}
+	return l.Client.SendReport(ctx, report)
+}
+
 // handleIfReachable returns a handler that fails instead of calling handle while the ledger is cut off.
 func handleIfReachable[Update any](l faultyLedger, handle func(Update) error) func(Update) error {
 	return func(update Update) error {

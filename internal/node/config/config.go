@@ -29,6 +29,7 @@ type Config struct {
 	PreviousKeyFiles []string `toml:"previous_key_files"`
 	DataDirectory    string   `toml:"data_directory"`
 	WaitForFinality  bool     `toml:"wait_for_finality"`
+	EpochMin         uint64   `toml:"epoch_min"`
 	// FaultsFile has no effect. It is accepted so that the node directories of version 1 scenarios open.
 	FaultsFile string `toml:"faults_file"`
 	// IsGateway marks a node whose only job is to serve traders.

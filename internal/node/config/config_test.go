@@ -25,7 +25,7 @@ func writeFile(t *testing.T, name, text string) (directory string) {
 func TestSaveThenLoadPreservesEverySetting(t *testing.T) {
 	expected := &Config{
 		Version: formatVersion, GenesisFile: "/etc/it's.json", GenesisHash: strings.Repeat("ab", 32), KeyFile: "/k",
-		PreviousKeyFiles: []string{"/old"}, DataDirectory: "/d", WaitForFinality: true,
+		PreviousKeyFiles: []string{"/old"}, DataDirectory: "/d", WaitForFinality: true, EpochMin: 3,
 		Ledger: Ledger{URLs: []string{"https://mirror.example", "http://origin.example:1"}},
 		API: API{
 			Listen: "0.0.0.0:1", RequestsPerSecondMax: 7, SubscribersMax: 8, HistoryMiBMax: 9,

@@ -134,6 +134,17 @@ func callAll[T any](ctx context.Context, c *Client, gracePeriod time.Duration, r
 	return errors.Join(failures...)
 }
 
+// CallEach runs call on every endpoint at once, each for at most callTimeout, and returns when all have ended.
+func (c *Client) CallEach(ctx context.Context, call func(context.Context, ledgerapi.Client)) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, endpoint := range c.endpoints {
+		calls.Go(func() { call(ctx, endpoint) })
+	}
+	calls.Wait()
+}
+
 // BroadcastTransactions submits transactions to every endpoint at once. A transaction that any
 // endpoint accepted is reported as accepted.
 func (c *Client) BroadcastTransactions(ctx context.Context, signed []*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {

@@ -24,8 +24,6 @@ type FollowerConfig struct {
 	Verifier *replay.Verifier
 	// Keys are the signing keys whose shards the node forwards. Without any, it follows whole blocks.
 	Keys []*ledger.PrivateKey
-	// PreviousHead is delivery.Config.PreviousHead.
-	PreviousHead ledger.Header
 	// ProbeInterval is the time between two queries for an endpoint's head.
 	ProbeInterval time.Duration
 	Logger        *slog.Logger
@@ -62,13 +60,14 @@ type Follower struct {
 	headKnown chan struct{}
 	// lastAnswerTime is when a probe or the stream last showed the ledger's height.
 	lastAnswerTime atomic.Pointer[time.Time]
-	shown          shownHeads
 	streamLag      streamLag
 	// fetchOffset is the distance from the active endpoint to the one that gets the next fetch.
 	fetchOffset atomic.Int32
 	// publishedDelay is a copy of delay that a status reads without the mutex.
 	publishedDelay atomic.Pointer[delayTracker]
-	frameProgress  ledgerhttp.FrameProgress
+	// publishedHeights is a copy of GetHeights that is read without the mutex.
+	publishedHeights atomic.Pointer[delivery.Heights]
+	frameProgress    ledgerhttp.FrameProgress
 	// The signals wake the goroutines of consumeBlocks, offerUpdate, runFetches and forwardReports.
 	blockSignal, heightSignal, fetchSignal, reportSignal wait.Signal
 
@@ -79,8 +78,8 @@ type Follower struct {
 	report    delivery.Report
 	fetches   []*delivery.Fetch
 	delay     delayTracker
-	// headHeight is the highest height of a header that the producer signed.
-	headHeight uint64
+	// headHeight is the highest height of a header that the producer signed in headEpoch.
+	headEpoch, headHeight uint64
 	// consumed is the last block that the consumer received in this session, or zero.
 	consumed ledger.BlockRef
 	// isConsuming is set while the consumer handles a block.
@@ -92,21 +91,19 @@ type Follower struct {
 
 // NewFollower returns a Follower that Run starts.
 func NewFollower(client *Client, config FollowerConfig) *Follower {
-	engineConfig := delivery.Config{ChainID: config.ChainID, Verifier: config.Verifier, PreviousHead: config.PreviousHead}
-	startTime := time.Now()
-	engineConfig.StartUnixMs = uint64(startTime.UnixMilli())
+	engineConfig := delivery.Config{ChainID: config.ChainID, Verifier: config.Verifier}
 	for _, key := range config.Keys {
 		engineConfig.Keys = append(engineConfig.Keys, key.PublicKey())
 	}
 	f := &Follower{
-		client: client, config: config, startTime: startTime, headKnown: make(chan struct{}),
+		client: client, config: config, startTime: time.Now(), headKnown: make(chan struct{}),
 		blockSignal: wait.NewSignal(), heightSignal: wait.NewSignal(), fetchSignal: wait.NewSignal(), reportSignal: wait.NewSignal(),
 		engine: delivery.New(engineConfig, delivery.View{}), endSession: func() {}, endStream: func(error) {},
 	}
-	f.shown.heads = make([]shownHead, len(client.endpoints))
 	f.wakeTimer = time.AfterFunc(time.Hour, func() { f.runStep(func() {}) })
 	f.wakeTimer.Stop()
 	f.publishedDelay.Store(new(delayTracker))
+	f.publishedHeights.Store(new(f.engine.GetHeights()))
 	return f
 }
 
@@ -129,13 +126,16 @@ func (f *Follower) runStep(input func()) {
 		f.reportSignal.Send()
 	}
 	heights := f.engine.GetHeights()
-	if heights.Signed > f.headHeight {
-		f.headHeight = heights.Signed
+	if heights.Epoch > f.headEpoch || heights.Signed > f.headHeight {
+		f.headEpoch, f.headHeight = heights.Epoch, heights.Signed
 		if f.isConsuming { // An idle consumer learns the height together with the block.
 			f.reportSignal.Send()
 		}
 	}
 	f.client.headHeight.Store(f.headHeight)
+	if heights.Signed = f.headHeight; heights != f.GetHeights() {
+		f.publishedHeights.Store(new(heights))
+	}
 	if f.engine.CountReadyBlocks() > 0 {
 		f.blockSignal.Send()
 	} else if !f.isConsuming && f.headHeight > heights.Received {
@@ -187,18 +187,6 @@ func (f *Follower) SetPeerConnected(key ledger.PublicKey, isConnected bool) {
 	f.runStep(func() { f.engine.SetConnected(key, isConnected) })
 }
 
-// HandleLeaderHead reports a head that a query of the ledger's leader has named.
-func (f *Follower) HandleLeaderHead(head ledger.BlockRef) {
-	f.runStep(func() { f.engine.HandleLeaderHead(head) })
-}
-
-// IsPeerConfirmed is delivery.Engine.IsPeerConfirmed.
-func (f *Follower) IsPeerConfirmed(key ledger.PublicKey) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.engine.IsPeerConfirmed(key)
-}
-
 // HandlePeerMessage processes a payload that a peer gave to SendMessage. It returns an error only if that is malformed.
 func (f *Follower) HandlePeerMessage(from ledger.PublicKey, payload []byte) (err error) {
 	f.runStep(func() { err = f.engine.HandleMessage(from, payload) })
@@ -212,14 +200,8 @@ func (f *Follower) GetCounters() delivery.Counters {
 	return f.engine.GetCounters()
 }
 
-// GetHeights returns the engine's heights. Signed includes the heads that probes have shown.
-func (f *Follower) GetHeights() delivery.Heights {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	heights := f.engine.GetHeights()
-	heights.Signed = f.headHeight
-	return heights
-}
+// GetHeights returns the engine's heights without waiting. Signed falls only when Epoch rises.
+func (f *Follower) GetHeights() delivery.Heights { return *f.publishedHeights.Load() }
 
 // runSession delivers blocks until the consumer refuses one or Restart is called.
 func (f *Follower) runSession(parent context.Context) {

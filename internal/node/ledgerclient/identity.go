@@ -11,9 +11,6 @@ var ErrWrongLedger = errors.New("the genesis does not match the ledger")
 
 type identityCheckKey struct{}
 
-// endpointIndexKey holds the index of a Request's endpoint in its context.
-type endpointIndexKey struct{}
-
 // WithIdentityCheck marks requests that compare an endpoint with the genesis. An endpoint that fails one with
 // ErrWrongLedger gets no other call until it passes one.
 func WithIdentityCheck(ctx context.Context) context.Context {
@@ -25,7 +22,7 @@ func callEndpoint[T any](ctx context.Context, c *Client, index int, request Requ
 	if _, isWrong := c.wrongIndexes.Load(index); isWrong && !isCheck {
 		return result, fmt.Errorf("%w at %s", ErrWrongLedger, c.hosts[index])
 	}
-	ctx, cancel := context.WithTimeout(context.WithValue(ctx, endpointIndexKey{}, index), callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	result, err = request(ctx, c.endpoints[index])
 	if errors.Is(err, ErrWrongLedger) {

@@ -115,7 +115,7 @@ func TestOldBlockOrManifestDoesNotKeepTheLedgerReachableForANodeWithKeys(t *test
 				advanceClock(1500 * time.Millisecond)
 				s.endpoints[0].isDown.Store(true)
 				advanceClock(blockAge - time.Since(s.startTime))
-				require.NoError(t, s.offerUpdate(t.Context(), 0, update))
+				require.NoError(t, s.offerUpdate(t.Context(), update))
 				advanceClock(3 * time.Second)
 				require.Equal(t, blockAge > blockAgeMax, s.IsLedgerUnreachable())
 			})
@@ -145,7 +145,7 @@ func TestLagOfAStreamIsDetectedWhileTheLedgersClockIsAhead(t *testing.T) {
 					block := ledger.Block{Header: ledger.Header{Height: uint64(index + 1), Parent: parent, TimestampMs: uint64(timestamp.UnixMilli())}}
 					endpoint.isDown.Store(block.Height >= 3)
 					endpoint.headHeight.Store(block.Height)
-					require.NoError(t, s.offerUpdate(t.Context(), 0, shard.Update{Block: block.Sign(testChainID, producerKey)}))
+					require.NoError(t, s.offerUpdate(t.Context(), shard.Update{Block: block.Sign(testChainID, producerKey)}))
 					parent = block.ComputeHash(testChainID)
 					advanceClock(4 * time.Second)
 				}

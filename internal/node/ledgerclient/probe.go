@@ -49,8 +49,7 @@ func (f *Follower) probeInitialHead(ctx context.Context) {
 		callUnlessNil(f.config.HandleFirstAnswer)
 		close(f.headKnown)
 	})
-	addHeight := func(height uint64) (isComplete bool) {
-		f.raiseHeadHeight(height)
+	addHeight := func(uint64) (isComplete bool) {
 		startDelivery()
 		f.config.HandleHead(f.GetHeights().Signed)
 		f.recordAnswer()
@@ -65,36 +64,22 @@ func (f *Follower) probeInitialHead(ctx context.Context) {
 	callUnlessNil(f.config.HandleInitialProbe)
 }
 
-// queryHeadHeight returns endpoint's height. A height above every known one needs a signed header.
+// queryHeadHeight passes endpoint's signed head to the engine, and returns its height. Only block 0 needs no signature.
 func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Client) (uint64, error) {
-	requestTime := time.Now()
 	info, err := endpoint.GetInfo(ctx)
 	if err == nil && f.config.CheckIdentity != nil {
 		err = f.config.CheckIdentity(&info)
 	}
-	if index, found := ctx.Value(endpointIndexKey{}).(int); found && err == nil {
-		header, _ := ledger.DecodeHeader(info.SignedHead) // An earlier release sends none.
-		f.shown.recordHead(index, shownHead{BlockRef: info.Head, parent: header.Parent}, requestTime)
-	}
-	if err == nil && info.Head.Height < f.GetHeights().Final {
-		f.runStep(func() { f.engine.HandleLedgerHead(info.SignedHead) })
-	}
-	if err != nil || info.Head.Height <= f.GetHeights().Signed {
-		return info.Head.Height, err
-	}
-	encoded := info.SignedHead
-	if len(encoded) == 0 {
-		encoded, err = endpoint.GetBlock(ctx, info.Head.Height)
-	}
-	if err != nil {
+	if err != nil || info.Head.Height == 0 {
 		return 0, err
 	}
-	header, err := f.config.Verifier.VerifyHeader(encoded)
+	var header ledger.Header
+	f.runStep(func() { header, err = f.engine.HandleLedgerHead(info.SignedHead) })
 	return header.Height, err
 }
 
 func (f *Follower) probeEndpoint(ctx context.Context, index int) {
-	var reportedHeight uint64
+	var reportedEpoch, reportedHeight uint64
 	warning := rate.Sometimes{Interval: time.Hour}
 	for wait.Sleep(ctx, f.config.ProbeInterval) {
 		height, err := callEndpoint(ctx, f.client, index, f.queryHeadHeight)
@@ -106,9 +91,8 @@ func (f *Follower) probeEndpoint(ctx context.Context, index int) {
 		if err != nil {
 			continue
 		}
-		f.raiseHeadHeight(height)
-		if height > max(reportedHeight, f.GetHeights().Received) || f.IsLedgerUnreachable() {
-			reportedHeight = height
+		if heights := f.GetHeights(); heights.Epoch > reportedEpoch || height > max(reportedHeight, heights.Received) || f.IsLedgerUnreachable() {
+			reportedEpoch, reportedHeight = heights.Epoch, height
 			f.config.HandleHead(height)
 		}
 		f.recordAnswer()
@@ -137,7 +121,3 @@ func (f *Follower) IsLedgerUnreachable() bool {
 
 // recordAnswer must follow HandleHead, so that no status combines a reachable ledger with its old height.
 func (f *Follower) recordAnswer() { f.lastAnswerTime.Store(new(time.Now())) }
-
-func (f *Follower) raiseHeadHeight(height uint64) {
-	f.runStep(func() { f.headHeight = max(height, f.headHeight) })
-}

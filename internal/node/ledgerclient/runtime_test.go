@@ -102,7 +102,7 @@ func TestFetchEndsWithItsBlockAndTheBlockedStreamContinues(t *testing.T) {
 		require.Equal(t, 4, s.GetHeights().Stream)
 		ended, cancel := context.WithCancel(t.Context())
 		cancel()
-		require.ErrorContains(t, s.offerUpdate(ended, 0, shard.Update{Manifest: scriptedChain[5].Manifest}), "canceled")
+		require.ErrorContains(t, s.offerUpdate(ended, shard.Update{Manifest: scriptedChain[5].Manifest}), "canceled")
 		s.runStep(func() {
 			require.NoError(t, s.engine.HandleFetchedUpdate(shard.Update{Block: scriptedChain[1].encoded}))
 		})

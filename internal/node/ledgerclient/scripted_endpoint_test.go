@@ -60,11 +60,11 @@ type scriptedEndpoint struct {
 	isDown                  atomic.Bool
 }
 
-// GetInfo omits the signed head, as a ledger of an earlier release does.
 func (e *scriptedEndpoint) GetInfo(context.Context) (info ledger.Info, err error) {
 	if info.Head.Height = e.headHeight.Load(); e.isDown.Load() {
 		err = io.EOF
 	}
+	info.SignedHead = ledger.CutSignedHeader(scriptedChain[info.Head.Height].encoded)
 	return info, err
 }
 

@@ -63,7 +63,7 @@ func (f *Follower) receiveStream(ctx context.Context, index int) (hadConnected b
 	})
 	ctx = ledgerhttp.WithKnownBlock(ctx, known, markConnected)
 	handleUpdate := func(update shard.Update) error {
-		err := f.offerUpdate(ctx, index, update)
+		err := f.offerUpdate(ctx, update)
 		if err == nil {
 			markConnected()
 		}
@@ -82,15 +82,9 @@ func (f *Follower) receiveStream(ctx context.Context, index int) (hadConnected b
 }
 
 // offerUpdate waits until the engine accepts update's height.
-func (f *Follower) offerUpdate(ctx context.Context, endpointIndex int, update shard.Update) (err error) {
+func (f *Follower) offerUpdate(ctx context.Context, update shard.Update) (err error) {
 	for {
-		f.runStep(func() {
-			previousHeight := f.engine.GetHeights().Stream
-			err = f.engine.HandleStreamUpdate(update)
-			if height := f.engine.GetHeights().Stream; height > previousHeight {
-				f.shown.recordHead(endpointIndex, shownHead{BlockRef: ledger.BlockRef{Height: height}}, time.Time{})
-			}
-		})
+		f.runStep(func() { err = f.engine.HandleStreamUpdate(update) })
 		switch {
 		case err == nil:
 			// After an outage the stream starts with old blocks, so only a probe shows the ledger's height.

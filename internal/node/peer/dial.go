@@ -96,21 +96,10 @@ func WithStreamKey(ctx context.Context, key *ledger.PrivateKey) context.Context 
 	return context.WithValue(ctx, streamKeyKey{}, key)
 }
 
-type streamFilterKey struct{}
-
-// WithStreamFilter returns a context with which OpenStream's handshake fails unless isAccepted accepts the other node's key.
-func WithStreamFilter(ctx context.Context, isAccepted func(ledger.PublicKey) bool) context.Context {
-	return context.WithValue(ctx, streamFilterKey{}, isAccepted)
-}
-
 // OpenStream opens a stream to the node at endpoint. The stream closes when ctx ends. That node
 // authenticates the caller but may itself have any key, because a node that is far behind does not
 // know the current operators: the caller must verify what it reads.
 func (t *Transport) OpenStream(ctx context.Context, endpoint string) (net.Conn, error) {
-	isAccepted, hasFilter := ctx.Value(streamFilterKey{}).(func(ledger.PublicKey) bool)
-	if !hasFilter {
-		isAccepted = func(ledger.PublicKey) bool { return true }
-	}
 	local := t.credentials.Load()
 	if key, found := ctx.Value(streamKeyKey{}).(*ledger.PrivateKey); found && key.PublicKey() != local.key {
 		var err error
@@ -118,7 +107,7 @@ func (t *Transport) OpenStream(ctx context.Context, endpoint string) (net.Conn, 
 			return nil, err
 		}
 	}
-	socket, err := dialTLS(ctx, endpoint, local.newTLSConfig(isAccepted, local.streamProtocol))
+	socket, err := dialTLS(ctx, endpoint, local.newTLSConfig(func(ledger.PublicKey) bool { return true }, local.streamProtocol))
 	if err != nil {
 		return nil, err
 	}

@@ -20,12 +20,16 @@ const (
 	KindController byte = 1
 	KindRelay      byte = 3
 	KindDelivery   byte = 4
+	KindResumption byte = 5
 )
+
+// ResumptionProtocolVersion adds KindResumption. A node of the previous version closes a connection that carries it.
+const ResumptionProtocolVersion = 5
 
 const (
 	// messageProtocolVersionMin is the newest version of the previous release. The handshake with an older peer fails.
 	messageProtocolVersionMin = 4
-	messageProtocolVersionMax = 4
+	messageProtocolVersionMax = ResumptionProtocolVersion
 	streamProtocolVersion     = 1
 )
 

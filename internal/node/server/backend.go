@@ -48,8 +48,6 @@ type NodeStatus struct {
 	Peers map[ledger.PublicKey]PeerStatus
 	// IsLedgerUnreachable is set while no ledger endpoint answers, so that LedgerHeight may be old.
 	IsLedgerUnreachable bool
-	// IsBranchAbandoned is set while the ledger says that it lacks the block of Final.
-	IsBranchAbandoned bool
 	// IsFinalUnconfirmed is set while no ledger endpoint has reached the block of Final.
 	IsFinalUnconfirmed bool
 	// isCatchingUp is the result of UpdateCatchingUp.
@@ -89,8 +87,6 @@ func (s *NodeStatus) describeStaleness() string {
 	switch {
 	case s.State != api.StateLive:
 		return ""
-	case s.IsBranchAbandoned:
-		return fmt.Sprintf("the ledger no longer has this node's final block %d", s.Final.Height)
 	case s.IsLedgerUnreachable:
 		return "no ledger endpoint answers, so later blocks may exist"
 	case s.IsFinalUnconfirmed:

@@ -65,7 +65,7 @@ func (s *Server) renderStatus() api.Status {
 	node := s.getNodeStatus()
 	status := api.Status{
 		State: node.getReportedState(), AsOf: node.newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash, GenesisHash: s.genesisHash,
-		LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing, BranchAbandoned: node.IsBranchAbandoned,
+		NetworkID: s.networkID, LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing,
 		Settlement:    node.Settlement,
 		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
 		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,
@@ -98,6 +98,7 @@ func (s *Server) getNetwork(ctx context.Context, input *HeightInput) (api.Networ
 	network := api.Network{
 		AsOf: asOf, ChainID: genesis.ChainID, GenesisHash: s.genesisHash, StartHeight: genesis.Start.Height,
 		CustodyAddress: genesis.Custody.Address, Catalog: catalog, Parameters: render.FormatParameters(parameters),
+		NetworkID: s.networkID, Descriptor: s.descriptor,
 	}
 	// Clients can still read the exchange while the ledger is unreachable.
 	if details, err := s.getLedgerSettings(ctx); err == nil {

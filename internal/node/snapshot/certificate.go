@@ -9,19 +9,20 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/proof"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const certificateExtension = ".certificate"
 
-func (s *Store) verifyCertificate(checkpoint protocol.Checkpoint, encoded []byte) error {
+// verifyCertificate returns the header of the certificate's block.
+func (s *Store) verifyCertificate(checkpoint protocol.Checkpoint, encoded []byte) (ledger.Header, error) {
 	var certificate api.Certificate
 	if err := json.Unmarshal(encoded, &certificate); err != nil {
-		return fmt.Errorf("decode certificate: %w", err)
+		return ledger.Header{}, fmt.Errorf("decode certificate: %w", err)
 	}
-	_, err := proof.NewVerifier(s.genesis).VerifyCheckpoint(checkpoint, &certificate)
-	return err
+	return proof.NewVerifier(s.genesis).VerifyCheckpoint(checkpoint, &certificate)
 }
 
 // indexCertificate fails unless the file at path certifies a stored snapshot.
@@ -34,7 +35,7 @@ func (s *Store) indexCertificate(path string) error {
 		if err != nil {
 			return err
 		}
-		if err := s.verifyCertificate(checkpoint, encoded); err != nil {
+		if _, err := s.verifyCertificate(checkpoint, encoded); err != nil {
 			return err
 		}
 		s.markCertified(checkpoint.Height, len(encoded))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -32,8 +33,8 @@ type FetchRequest struct {
 	Sources []Source
 	// GetHeightMin returns the lowest useful height, which rises while the caller replays.
 	GetHeightMin func() uint64
-	// CheckBranch, unless nil, returns an error for a certified checkpoint that is not on the ledger's present chain.
-	CheckBranch func(context.Context, protocol.Checkpoint) error
+	// CheckEpoch, unless nil, returns an error for the header of a certificate's block that the ledger may have lost.
+	CheckEpoch func(context.Context, ledger.Header) error
 	// RestoreLock is held while a state is decoded and hashed, and never while waiting for a source.
 	RestoreLock sync.Locker
 }
@@ -84,11 +85,12 @@ func (s *Service) fetchCandidate(ctx context.Context, request *FetchRequest, c c
 	if err != nil {
 		return nil, err
 	}
-	if err := s.store.verifyCertificate(c.Checkpoint, certificate); err != nil {
+	certifying, err := s.store.verifyCertificate(c.Checkpoint, certificate)
+	if err != nil {
 		return nil, err
 	}
-	if request.CheckBranch != nil {
-		if err := request.CheckBranch(ctx, c.Checkpoint); err != nil {
+	if request.CheckEpoch != nil {
+		if err := request.CheckEpoch(ctx, certifying); err != nil {
 			return nil, err
 		}
 	}

@@ -44,7 +44,7 @@ func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address)
 	}
 	d := &Diagnosis{Node: status, Findings: []Finding{}}
 	d.examineNode()
-	if status.State != api.StateLive || status.BranchAbandoned {
+	if status.State != api.StateLive {
 		return d, nil
 	}
 	address = cmp.Or(address, status.SigningKey.Address())
@@ -159,9 +159,6 @@ func (d *Diagnosis) examineNode() {
 	case node.State == api.StateSyncing:
 		d.addFinding("syncing", fmt.Sprintf("The node is at block %d and does not sign yet: %s.", node.Height, node.Detail),
 			"Wait. If the height does not rise, check ledger.urls in node.toml and the node's log.")
-	case node.BranchAbandoned:
-		d.addFinding("branch_abandoned", fmt.Sprintf("The ledger no longer has the node's final block %d.", node.FinalHeight),
-			"Check ledger.urls in node.toml. If a recovery of the ledger has abandoned that block, follow final_fork in docs/runbook.md.")
 	case node.LedgerHeight > node.Height+ledger.FinalityDepth:
 		d.addFinding("behind", fmt.Sprintf("The node is %d blocks behind the ledger.", node.LedgerHeight-node.Height),
 			lagAction)

@@ -45,7 +45,6 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 		"":                         func(*fakeNode) {},
 		"syncing":                  func(n *fakeNode) { n.status.State = api.StateSyncing },
 		"halted":                   func(n *fakeNode) { n.status.State = api.StateHalted },
-		"branch_abandoned":         func(n *fakeNode) { n.status.BranchAbandoned, n.operator.Health = true, "silent" },
 		"behind lagging":           func(n *fakeNode) { n.status.LedgerHeight, n.operator.Health = 9, "lagging" },
 		"not_registered":           func(n *fakeNode) { n.operator = nil },
 		"key_replaced":             func(n *fakeNode) { n.operator.SigningKey[0]++ },

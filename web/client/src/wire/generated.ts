@@ -377,6 +377,8 @@ export interface components {
       /** @example theft */
       cause: string;
       detail: string;
+      /** @description For a final_fork: the node's last signed headers, and then one of a later epoch that is not above their final block. */
+      headers?: string[];
       height: number;
       /** @description What has left custody since a halt for an upgrade. */
       outflow?: components["schemas"]["Outflow"];
@@ -1275,8 +1277,6 @@ export interface components {
     };
     Status: {
       block_hash: string;
-      /** @description The ledger no longer has the final block of this node. */
-      branch_abandoned?: boolean;
       /** @description Why the node is not live, is stale or is not signing. */
       detail?: string;
       /** @description Whether the block at height is final. */

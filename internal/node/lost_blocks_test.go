@@ -1,0 +1,215 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
+	"github.com/kaldera-market/kaldera/internal/node/peer"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+// startProxy returns the URL of an endpoint that is n's ledger, except for handlers.
+func (n *testNetwork) startProxy(handlers map[string]http.HandlerFunc) string {
+	routes := http.NewServeMux()
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(require.Value(url.Parse(n.ledger.URL))))
+	routes.HandleFunc("POST /v1/heads", http.NotFound) // The ledger must not react to the heads of another test chain.
+	for pattern, handler := range handlers {
+		routes.Handle(pattern, handler)
+	}
+	proxy := httptest.NewServer(routes)
+	n.t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+// startLaterEpochProxy returns the URL of an endpoint that is n's ledger, but shows a head of epoch 1 at height.
+func (n *testNetwork) startLaterEpochProxy(height uint64) string {
+	info := require.Value(n.ledger.Client.GetInfo(n.t.Context()))
+	head := ledger.Block{Header: ledger.Header{Height: height, Branch: ledger.ComputeFirstBranch(1)}}
+	info.SignedHead = head.Sign(n.genesis.ChainID, replaytest.ProducerKey())
+	info.Head = ledger.BlockRef{Height: height, Hash: head.ComputeHash(n.genesis.ChainID)}
+	return n.startProxy(map[string]http.HandlerFunc{
+		"/v1/info": func(writer http.ResponseWriter, _ *http.Request) { httpserve.WriteJSON(writer, http.StatusOK, info) },
+	})
+}
+
+func TestNodeWhoseSnapshotIsLostIsStaleUntilALaterEpochHaltsIt(t *testing.T) {
+	abandoned, recovered := startNetwork(t, 1), newNetwork(t, 1)
+	node := abandoned.nodes[0]
+	abandoned.produceCertifiedSnapshot(node)
+	recovered.produceBlocks(3)
+	node.stop()
+	node.config.Ledger.URLs = []string{recovered.startProxy(nil)}
+	node.start()
+	waittest.WaitUntil(t, "the node is live and has the ledger's answer", func() bool {
+		status := node.getStatus()
+		require.Equal(t, false, status.State == api.StateLive && !status.Stale)
+		return strings.Contains(status.Detail, "no ledger endpoint has this node's final block")
+	})
+	node.stop()
+	node.config.Ledger.URLs = []string{newNetwork(t, 1).startLaterEpochProxy(3)}
+	for range 2 { // The evidence outlasts a restart.
+		node.start()
+		node.waitForResponse("/v1/status", `"state":"halted"`)
+		halt := node.getStatus().Halt
+		require.Equal(t, []any{"final_fork", 4}, []any{halt.Cause, len(halt.Headers)})
+		waittest.WaitUntil(t, "the halt is saved", func() bool {
+			_, err := os.Stat(filepath.Join(node.config.DataDirectory, "halt.snapshot"))
+			return err == nil
+		})
+	}
+}
+
+// NODE-82: the emptied node asks its peer, which has a snapshot of epoch 0, as an operator, as a seed and at a URL.
+func TestSnapshotOfAnEarlierEpochIsLoadedOnlyIfTheLedgerHasKeptIt(t *testing.T) {
+	const ledgerHeight = 10 * snapshotIntervalBlocks
+	original, recovered := startNetwork(t, 2), newNetwork(t, 2)
+	original.produceCertifiedSnapshot(original.nodes...)
+	recovered.produceBlocks(2 * snapshotIntervalBlocks)
+	source, node := original.nodes[0], original.nodes[1]
+	for name, test := range map[string]struct {
+		ledger   *testNetwork
+		epochMin uint64
+		isLoaded bool
+	}{"kept": {original, 0, true}, "lost": {recovered, 0, false}, "below epoch_min": {original, 1, false}} {
+		node.stop()
+		node.config.DataDirectory, node.config.Ledger.URLs = t.TempDir(), []string{test.ledger.startLaterEpochProxy(ledgerHeight)}
+		node.config.Peer.Seeds, node.config.Snapshot.URLs = []string{source.config.Peer.GetEndpoint()}, []string{"http://" + source.config.API.Listen}
+		node.config.EpochMin = test.epochMin
+		node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
+			config.HandleReport = func(delivery.Report) {} // Only the endpoint's height starts a fetch, however late it answers.
+			config.HandleBlock = func(ctx context.Context, _ *replay.VerifiedBlock, _ uint64) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+		}}
+		node.start()
+		waittest.WaitUntil(t, "the snapshot is fetched, or refused from all 3 sources", func() bool {
+			return node.getMetric("kaldera_snapshot_fetch_failures_total") >= 3 || node.getMetric("kaldera_snapshots_fetched_total") > 0
+		})
+		if isLoaded := node.getMetric("kaldera_snapshots_fetched_total") > 0; isLoaded != test.isLoaded {
+			t.Errorf("%s: the snapshot is loaded: %t, expected %t", name, isLoaded, test.isLoaded)
+		}
+	}
+}
+
+func TestHaltedNodeAndNodeWithoutALedgerLinkReport(t *testing.T) {
+	network := newNetwork(t, 2)
+	network.produceBlocks(5)
+	var heads ledgerapi.SignedHeads
+	for _, height := range []uint64{3, 4, 5} {
+		heads.Headers = append(heads.Headers, ledger.CutSignedHeader(require.Value(network.ledger.Client.GetBlock(t.Context(), height))))
+	}
+	proposal := ledgerapi.Proposal{Nonce: ledger.Hash{1}, Head: ledger.BlockRef{Height: 5}}
+	proposal.Sign(network.genesis.ChainID, replaytest.ProducerKey())
+	var reportedHeights sync.Map
+	ledgerURL := network.startProxy(map[string]http.HandlerFunc{
+		"GET " + ledgerapi.ResumePath: func(writer http.ResponseWriter, _ *http.Request) {
+			httpserve.WriteJSON(writer, http.StatusOK, ledgerapi.ResumeStatus{Proposal: &proposal})
+		},
+		"POST " + ledgerapi.ReportsPath: func(writer http.ResponseWriter, request *http.Request) {
+			var report ledgerapi.Report
+			if json.NewDecoder(request.Body).Decode(&report) == nil && report.Nonce == proposal.Nonce {
+				headers := require.Value(report.Verify(network.genesis.ChainID, network.genesis.ProducerKey))
+				reportedHeights.Store(report.Signatures[0].Key, headers[2].Height)
+			}
+			httpserve.WriteJSON(writer, http.StatusOK, struct{}{})
+		},
+	})
+	halted, relayed := network.nodes[0], network.nodes[1]
+	halt := haltFile{haltFormatVersion, network.genesis.ComputeHash(), 0, api.Halt{Cause: "final_fork"}}
+	require.NoError(t, halt.saveFile(filepath.Join(halted.config.DataDirectory, "halt.json")))
+	relayed.setFaults(fault.Settings{LedgerDisconnected: true})
+	for _, node := range network.nodes {
+		require.NoError(t, os.MkdirAll(node.config.DataDirectory, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(node.config.DataDirectory, "ledger-heads.json"), require.Value(json.Marshal(heads)), 0o600))
+		node.config.Ledger.URLs = []string{ledgerURL}
+		node.start()
+	}
+	for _, operator := range network.genesis.Operators {
+		waittest.WaitUntil(t, "the ledger has the report", func() bool {
+			height, _ := reportedHeights.Load(operator.SigningKey)
+			return height == uint64(5)
+		})
+	}
+}
+
+func TestNodeBehindALaggingMirrorFollowsAPeerBeforeTheNextBlock(t *testing.T) {
+	network := startNetwork(t, 2)
+	oldInfo := require.Value(json.Marshal(require.Value(network.ledger.Client.GetInfo(t.Context()))))
+	network.produceBlocks(10)
+	network.waitForAgreement(network.nodes...)
+	leader := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(network.ledger.URL)))
+	routes := http.NewServeMux()
+	routes.HandleFunc("/v1/info", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = writer.Write(oldInfo)
+	})
+	for _, pattern := range []string{"/v1/details", "/v1/accounts/", fmt.Sprint("/v1/blocks/", network.genesis.Start.Height)} {
+		routes.Handle(pattern, leader)
+	}
+	mirror := httptest.NewServer(routes)
+	t.Cleanup(mirror.Close)
+	node := network.nodes[1]
+	node.stop()
+	node.config.DataDirectory, node.config.Ledger.URLs = t.TempDir(), []string{mirror.URL}
+	node.start()
+	network.waitForAgreement(network.nodes...)
+}
+
+// countingEnvironment counts the messages to the zero key.
+type countingEnvironment struct {
+	Environment
+	messageCount atomic.Int32
+}
+
+func (e *countingEnvironment) NewPeerNetwork(key *ledger.PrivateKey, config peer.Config) (peer.Network, error) {
+	network, err := e.Environment.NewPeerNetwork(key, config)
+	return countingNetwork{network, &e.messageCount}, err
+}
+
+type countingNetwork struct {
+	peer.Network
+	messageCount *atomic.Int32
+}
+
+func (n countingNetwork) Send(to ledger.PublicKey, _ []byte) {
+	if to.IsZero() {
+		n.messageCount.Add(1)
+	}
+}
+
+func TestNodeHaltedOnAnAbandonedBranchDeliversNoBlocks(t *testing.T) {
+	network, configs := newNetwork(t, 1), make(chan ledgerclient.FollowerConfig, 1)
+	environment := &countingEnvironment{
+		Environment: &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) { configs <- *config }},
+	}
+	network.nodes[0].environment = environment
+	network.startNodes()
+	config := <-configs
+	config.SendMessage(delivery.Message{})
+	require.Equal(t, 1, environment.messageCount.Load())
+	config.HandleReport(delivery.Report{FinalFork: ledger.BlockRef{Hash: ledger.Hash{1}}})
+	config.SendMessage(delivery.Message{})
+	require.Equal(t, 1, environment.messageCount.Load())
+}
