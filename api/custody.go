@@ -5,15 +5,16 @@ import "github.com/kaldera-market/kaldera/ledger"
 // Limit compares the collateral with the funds that it secures.
 type Limit struct {
 	AsOf
-	BondAsset    string            `json:"bond_asset" doc:"The unit of the limits, the values and the cap."`
-	Limit        string            `json:"limit" doc:"The sum of the smallest half of the signers' bonds."`
-	HeldValue    string            `json:"held_value" doc:"The value of the coins in open bids. Never above limit."`
-	AccountLimit string            `json:"account_limit" doc:"The value that one account's bids may hold."`
-	CustodyCap   string            `json:"custody_cap,omitempty" doc:"A deposit that would raise custody_value above it is refunded."`
-	CustodyValue string            `json:"custody_value" doc:"The value of all coins that custody owes."`
-	Prices       map[string]string `json:"prices" doc:"Reference prices by market symbol."`
-	PriceStale   bool              `json:"price_stale" doc:"Too little weight reports prices, so open bids may not grow."`
-	Assets       []AssetExposure   `json:"assets"`
+	BondAsset        string            `json:"bond_asset" doc:"The unit of the limits, the values and the cap."`
+	Limit            string            `json:"limit" doc:"The sum of the smallest half of the signers' bonds."`
+	HeldValue        string            `json:"held_value" doc:"The value of the coins in open bids. Never above limit."`
+	AccountLimit     string            `json:"account_limit" doc:"The value that one account's bids may hold."`
+	AccountHeldValue string            `json:"account_held_value,omitempty" doc:"With ?account=: the value that its bids hold."`
+	CustodyCap       string            `json:"custody_cap,omitempty" doc:"A deposit that would raise custody_value above it is refunded."`
+	CustodyValue     string            `json:"custody_value" doc:"The value of all coins that custody owes."`
+	Prices           map[string]string `json:"prices" doc:"Reference prices by market symbol."`
+	PriceStale       bool              `json:"price_stale" doc:"Too little weight reports prices, so open bids may not grow."`
+	Assets           []AssetExposure   `json:"assets"`
 }
 
 // AssetExposure says where the units of one asset are. The limit covers only Held, and only of coins.

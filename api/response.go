@@ -69,6 +69,7 @@ type Reason struct {
 const (
 	CodeInvalidRequest     = "invalid_request"
 	CodeNotFound           = "not_found"
+	CodeMethodNotAllowed   = "method_not_allowed"
 	CodeTooLarge           = "too_large"
 	CodeUpgradeRequired    = "upgrade_required"
 	CodeRateLimited        = "rate_limited"
@@ -90,6 +91,8 @@ type Error struct {
 	Detail string `json:"detail"`
 	// RetryAfterMs is random within a range, so that refused clients do not return together.
 	RetryAfterMs uint64 `json:"retry_after_ms,omitempty" doc:"With status 429 or 503: the Retry-After header before it is rounded up."`
+	// SplitMs is after the start of the statement's period, and not after its end.
+	SplitMs uint64 `json:"split_ms,omitempty" doc:"For a statement that is too large: ask for the period before this time, and for the one from it on."`
 	// PauseOrders is set by a node that refuses so many requests that their failovers would overload the other nodes.
 	PauseOrders bool `json:"pause_orders,omitempty" doc:"With the code overloaded: stay on this node, and send no new orders to any node for retry_after_ms."`
 }

@@ -157,6 +157,11 @@ func (c *Client) GetLimit(ctx context.Context) (*api.Limit, error) {
 	return readState[api.Limit](ctx, c, "/v1/limit", url.Values{})
 }
 
+// GetAccountLimit is GetLimit with the AccountHeldValue of account.
+func (c *Client) GetAccountLimit(ctx context.Context, account ledger.Address) (*api.Limit, error) {
+	return readState[api.Limit](ctx, c, "/v1/limit", url.Values{"account": {account.String()}})
+}
+
 // GetQueue returns the payouts that custody owes.
 func (c *Client) GetQueue(ctx context.Context) (*api.Queue, error) {
 	return readState[api.Queue](ctx, c, "/v1/queue", url.Values{})

@@ -175,8 +175,8 @@ var rejectionHints = func() map[string]string {
 	add("cancel your order on the other side first; `kaldera orders` lists it", protocol.ReasonSelfTrade)
 	add("`kaldera markets` lists tick sizes, lot sizes and minimums",
 		protocol.ReasonInvalidPrice, protocol.ReasonInvalidQuantity)
-	add("`kaldera limit` shows the remaining capacity", protocol.ReasonCustodyLimit, protocol.ReasonAccountLimit,
-		protocol.ReasonCustodyCap)
+	add("`kaldera limit` shows the remaining capacity", protocol.ReasonCustodyLimit, protocol.ReasonCustodyCap)
+	add("`kaldera limit ADDRESS` shows how much of the account limit your bids use", protocol.ReasonAccountLimit)
 	add("try again once your queued payout is paid; `kaldera lookup` shows it", protocol.ReasonPayoutQueueFull)
 	add(haltedMarketHint, protocol.ReasonMarketHalted)
 	add("`kaldera trade-key list ACCOUNT` shows the keys that have not expired",

@@ -9,3 +9,11 @@ func TestOutputNamesTheLedgerMemoAndTheCreditedAccount(t *testing.T) {
 	s.requireOutput(0, "lookup", "700.000 COIN +credited to "+s.Network.Network.TraderKey(1).Address().String())
 	s.requireOutput(0, "withdraw 5 COIN --to $OTHER --memo 104729", `memo "kaldera:withdrawal:[0-9a-f]{32} 104729"`)
 }
+
+func TestLimitShowsAnAccountsUsage(t *testing.T) {
+	s := startTraderSession(t)
+	s.requireOutput(0, "deposit 100 COIN", "credited")
+	s.requireOutput(0, "order buy 3 KAL/COIN --price 4", "is open")
+	s.requireOutput(0, "limit "+s.Network.Network.TraderKey(0).Address().String(), "Account's bids 3.000 KAL")
+	s.requireOutput(0, "limit $OTHER", "In open bids +3.000 KAL.*Account's bids 0.000 KAL")
+}

@@ -22,6 +22,7 @@ async function startProxy(servers: string): Promise<string> {
     .replaceAll("/etc/ssl/kaldera", directory)
     .replace("127.0.0.1:8700", new URL(devnet.nodeUrl).host)
     .replace("127.0.0.1:8600", new URL(devnet.manifest.ledger_url).host)
+    .replaceAll("listen [::]:443", "# listen")
     .replace("listen 443", `listen ${host}`)
     .replace("listen 443", `listen 127.0.0.1:${await findFreePort()}`);
   const paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]

@@ -85,6 +85,8 @@ func startNginx(t *testing.T, servers, nodeUpstream, ledgerUpstream string) (nod
 	} {
 		require.NoError(t, listener.Close())
 		servers = strings.Replace(servers, "listen 443", "listen "+listener.Addr().String(), 1)
+		// The test's machine may lack IPv6.
+		servers = strings.Replace(servers, "listen [::]:443", "# listen", 1)
 		urls = append(urls, "https://"+listener.Addr().String())
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil, mainConfiguration, servers), 0o600))

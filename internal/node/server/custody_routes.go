@@ -30,16 +30,27 @@ func (s *Server) registerCustodyRoutes() {
 		operation{fromState, "GET /v1/operators/{address}", "get-operator", "One operator, by owner or signing address"})
 }
 
-func (s *Server) getLimit(_ context.Context, input *HeightInput) (api.Limit, error) {
+type limitInput struct {
+	HeightInput
+	Account ledger.Address `query:"account" doc:"Also report account_held_value for this address."`
+}
+
+func (s *Server) getLimit(_ context.Context, input *limitInput) (api.Limit, error) {
 	var signers *registry.Registry
+	var account exchange.Account
 	exposure, asOf, err := readState(s, input.MinHeight, func(state *exchange.State) event.Exposure {
-		signers = state.Signers()
+		signers, account = state.Signers(), state.GetAccount(input.Account)
 		return state.GetExposure()
 	})
 	if err != nil {
 		return api.Limit{}, err
 	}
-	return s.newRenderer(asOf).RenderLimit(asOf, exposure, signers), nil
+	renderer := s.newRenderer(asOf)
+	limit := renderer.RenderLimit(asOf, exposure, signers)
+	if !input.Account.IsZero() {
+		limit.AccountHeldValue = renderer.FormatHeldValue(account, exposure)
+	}
+	return limit, nil
 }
 
 type limitSamplesInput struct {

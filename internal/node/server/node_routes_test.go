@@ -162,6 +162,19 @@ func TestPageIsServedWithPolicy(t *testing.T) {
 	n.expectError("/assets", http.StatusNotFound, api.CodeNotFound, "/openapi.json")
 }
 
+func TestWrongMethodIsRefusedWithTheAllowedOnes(t *testing.T) {
+	n := startTestNode(t)
+	for target, expected := range map[string]string{
+		"POST /v1/status": "GET, HEAD", "DELETE /v1/blocks/1": "GET, HEAD", "GET /v1/transactions": "POST", "POST /": "GET, HEAD",
+	} {
+		method, path, _ := strings.Cut(target, " ")
+		response := n.sendRequest(method, path, "")
+		n.expectRefusal(response, http.StatusMethodNotAllowed, api.CodeMethodNotAllowed, expected)
+		require.Equal(t, expected, response.header.Get("Allow"))
+	}
+	n.expectRefusal(n.sendRequest(http.MethodPost, "/v1/absent", ""), http.StatusNotFound, api.CodeNotFound, "no route")
+}
+
 func TestMissingPageSaysHowToBuildIt(t *testing.T) {
 	startTestNode(t).expectBodyToContain("/", "make build")
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 )
 
 const pageNotBuiltText = `This Kaldera node is running, but its binary was built without the web page.
@@ -36,6 +37,11 @@ func (s *Server) servePage(writer http.ResponseWriter, request *http.Request) er
 	case isRead && name == "index.html":
 		header.Set("Content-Type", "text/plain; charset=utf-8")
 		fmt.Fprint(writer, pageNotBuiltText)
+	case name == "index.html" || s.hasPageFile(name):
+		header.Set("Allow", "GET, HEAD")
+		fallthrough
+	case httpserve.SetAllowHeader(writer, request, s.mux):
+		return render.NewError(api.CodeMethodNotAllowed, "the method is %.16s, but this path takes %s", request.Method, header.Get("Allow"))
 	default:
 		// The path may start with a token of the client's node URL, and clients print this text.
 		return render.NewError(api.CodeNotFound, "no route matches %.16s and this path; /openapi.json lists the routes", request.Method)

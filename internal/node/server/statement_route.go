@@ -119,9 +119,11 @@ func (s *Server) registerStatementRoute(tag string) {
 }
 
 func convertStatementError(err error) error {
-	switch {
-	case errors.Is(err, statement.ErrTooLarge):
-		return render.NewError(api.CodeTooLarge, "%v", err)
+	switch tooLarge, isTooLarge := errors.AsType[*statement.TooLargeError](err); {
+	case isTooLarge:
+		refusal := render.NewError(api.CodeTooLarge, "%v", err)
+		refusal.SplitMs = tooLarge.SplitMs
+		return refusal
 	case errors.Is(err, statement.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, background.ErrPreempted):
 		return render.NewError(api.CodeHistoryUnavailable, "%v; retry or use another node", err)
 	default:
@@ -150,7 +152,7 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 			var isCurrent bool
 			if err = replay.err; err == nil {
 				// The replay stays available for the client's retry.
-				if encoded, isCurrent, err = s.completeReplay(ctx, work, replay, period); err != nil && !errors.Is(err, statement.ErrTooLarge) {
+				if encoded, isCurrent, err = s.completeReplay(ctx, work, replay, period); err != nil && !errors.As(err, new(*statement.TooLargeError)) {
 					return err
 				}
 			}

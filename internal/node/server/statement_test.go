@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,6 +33,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
+
+var payoutID = regexp.MustCompile("[0-9a-f]{32}")
 
 func (n *testNode) getStatement(owner ledger.Address, query string) [][]string {
 	n.t.Helper()
@@ -88,14 +91,14 @@ func TestStatementFromHistoryEqualsStatementByReplay(t *testing.T) {
 					require.Equal(t, sums[asset], units)
 				}
 				sums[asset] += units
-				types[kind], memos[row[11]] = true, true
+				types[kind], memos[payoutID.ReplaceAllString(row[11], "ID")] = true, true
 			}
 		}
 	}
 	require.Equal(t,
 		strings.Fields("allocation bond buy closing_balance deposit deposit_refund fee fee_claim opening_balance sell transfer withdrawal"),
 		slices.Sorted(maps.Keys(types)))
-	require.Equal(t, []string{"", `'=1+1,"a"`, "'rent"}, slices.Sorted(maps.Keys(memos)))
+	require.Equal(t, []string{"", `'kaldera:withdrawal:ID =1+1,"a"`, "'kaldera:withdrawal:ID rent"}, slices.Sorted(maps.Keys(memos)))
 }
 
 func TestNodeReplaysOneStatementAtATime(t *testing.T) {
@@ -132,7 +135,7 @@ func TestStatementMemoIsNoFormulaWithAnySeparator(t *testing.T) {
 	n.publishBlock()
 	n.publishBlock()
 	encoded := string(n.sendRequest(http.MethodGet, "/v1/accounts/"+buyer.String()+"/statement", "").body)
-	if expected := ",\"'rent;'=1+1;May\t'@A1|' -2\n'+3\"\n"; !strings.Contains(encoded, expected) {
+	if expected := " rent;'=1+1;May\t'@A1|' -2\n'+3\"\n"; !strings.Contains(encoded, expected) {
 		t.Errorf("the statement lacks the cell %q:\n%s", expected, encoded)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/node/history"
@@ -46,6 +47,15 @@ func (r Renderer) RenderLimit(asOf api.AsOf, exposure event.Exposure, signers *r
 		})
 	}
 	return limit
+}
+
+// FormatHeldValue returns the value of the coins in account's bids at the prices of exposure, which the account limit bounds.
+func (r Renderer) FormatHeldValue(account exchange.Account, exposure event.Exposure) string {
+	bids := event.Exposure{Prices: exposure.Prices}
+	for asset, balance := range account.Balances {
+		bids.Held[asset] = balance.Held
+	}
+	return r.formatBond(computeOwed(r.Catalog, bids).OwedValue)
 }
 
 // RenderLimitSample converts the limit of a past block.

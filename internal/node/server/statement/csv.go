@@ -52,7 +52,7 @@ func (m *movement) formatCells(catalog *protocol.Catalog) []string {
 		reference = "payout " + m.payout.ID.String()
 	}
 	if m.payout != nil && m.payout.Memo != "" {
-		memo = encodeTextCell(m.payout.Memo)
+		memo = encodeTextCell(protocol.PayoutMemo{Kind: m.payout.Kind, ID: m.payout.ID, Text: m.payout.Memo}.String())
 	}
 	if !m.counterparty.IsZero() {
 		counterparty = m.counterparty.String()

@@ -65,7 +65,7 @@ func ReadHistory(
 			err = cmp.Or(err, s.revertMovements(listMovements(&genesis.Catalog, request.Owner, &records)))
 		}
 	}
-	slices.SortStableFunc(s.movements, func(a, b movement) int { return cmp.Compare(a.Height, b.Height) })
+	s.sortMovements()
 	if err != nil || s.openingHeight > genesis.Start.Height {
 		return s, err
 	}
@@ -86,14 +86,10 @@ func (s *Statement) Extend(tail *Statement) (*Statement, error) {
 			extended.movements = append(extended.movements, moved)
 		}
 	}
-	switch {
-	case tail.openingHeight > s.closingHeight || tail.closingHeight < s.closingHeight || extended.closing != tail.closing:
+	if tail.openingHeight > s.closingHeight || tail.closingHeight < s.closingHeight || extended.closing != tail.closing {
 		return nil, ErrUnavailable
-	case len(extended.movements) > MovementsMax:
-		return nil, ErrTooLarge
-	default:
-		return &extended, nil
 	}
+	return &extended, extended.checkSize()
 }
 
 func (s *Statement) checkCoverage(view *history.View, anchor ledger.BlockRef) error {
@@ -120,10 +116,7 @@ func (s *Statement) revertMovements(movements []movement) error {
 			s.movements = append(s.movements, moved)
 		}
 	}
-	if len(s.movements) > MovementsMax {
-		return ErrTooLarge
-	}
-	return nil
+	return s.checkSize()
 }
 
 // pageReader reads one page of a list into records and returns its Next.

@@ -71,8 +71,5 @@ func (s *Statement) addBlock(genesis *protocol.Genesis, block *event.Block, tota
 	if s.closing != totals {
 		return fmt.Errorf("the movements of %s give totals %v after block %d, but the state has %v", s.Owner, s.closing, block.Height, totals)
 	}
-	if len(s.movements) > MovementsMax {
-		return ErrTooLarge
-	}
-	return nil
+	return s.checkSize()
 }

@@ -1,7 +1,9 @@
 package statement
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -11,8 +13,18 @@ import (
 // MovementsMax bounds the memory of a statement, whose CSV takes about 200 bytes for each movement.
 const MovementsMax = 150_000
 
-// ErrTooLarge means that the period has more than MovementsMax movements.
-var ErrTooLarge = fmt.Errorf("the statement has more than %d rows; ask for shorter periods", MovementsMax)
+// TooLargeError means that the period has more than MovementsMax movements.
+type TooLargeError struct {
+	// SplitMs divides the period into two that each have a movement. It is 0 if one millisecond alone has too many.
+	SplitMs uint64
+}
+
+func (e *TooLargeError) Error() string {
+	if e.SplitMs == 0 {
+		return fmt.Sprintf("one block time of the period has more than %d rows; read the account's fills instead", MovementsMax)
+	}
+	return fmt.Sprintf("the statement has more than %d rows; ask for the periods before and from the time %d", MovementsMax, e.SplitMs)
+}
 
 // Request names an account and the final blocks whose time is from FromMs to ToMs, inclusive.
 type Request struct {
@@ -31,6 +43,22 @@ type Statement struct {
 	opening, closing             Totals
 	// movements is in ascending order of height.
 	movements []movement
+}
+
+// checkSize returns a *TooLargeError that splits the period at the first movement beyond MovementsMax, if there is one.
+func (s *Statement) checkSize() error {
+	if len(s.movements) <= MovementsMax {
+		return nil
+	}
+	s.sortMovements()
+	if splitMs := s.movements[MovementsMax].TimestampMs; splitMs > s.movements[0].TimestampMs {
+		return &TooLargeError{SplitMs: splitMs}
+	}
+	return &TooLargeError{}
+}
+
+func (s *Statement) sortMovements() {
+	slices.SortStableFunc(s.movements, func(a, b movement) int { return cmp.Compare(a.Height, b.Height) })
 }
 
 // separateAllocations corrects a statement that opens with the genesis state. No balance existed before the launch,
