@@ -55,21 +55,21 @@ func readEntry(reader *codec.Reader) (transaction []byte) {
 	return transaction
 }
 
-// OpenBodyTree returns the signed header and the tree of an encoded version 2 block, without decoding its transactions.
+// OpenBodyTree returns the tree of an encoded version 2 block, without decoding its transactions.
 // It checks the body against the header. The tree aliases encoded.
-func OpenBodyTree(encoded []byte) (signedHeader []byte, tree *BodyTree, err error) {
+func OpenBodyTree(encoded []byte) (*BodyTree, error) {
 	block, body, err := splitBlock(encoded)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if block.Version() != Version2 {
-		return nil, nil, fmt.Errorf("block %d has header version %d, expected %d", block.Height, block.Version(), Version2)
+		return nil, fmt.Errorf("block %d has header version %d, expected %d", block.Height, block.Version(), Version2)
 	}
-	tree = newBodyTree(body)
+	tree := newBodyTree(body)
 	if actual := ComputeMerkleRoot(tree.leafHashes); actual != block.BodyHash {
-		return nil, nil, newBodyHashError(actual, block.BodyHash)
+		return nil, newBodyHashError(actual, block.BodyHash)
 	}
-	return block.EncodeHeader(), tree, nil
+	return tree, nil
 }
 
 // BuildPath returns the leaf that holds the block's transaction at transactionIndex, and its Merkle path.

@@ -82,9 +82,9 @@ func TestLargestSignedHeaderFitsItsBound(t *testing.T) {
 func TestEveryTransactionHasAPathToTheBodyHash(t *testing.T) {
 	for count := 1; count < 40; count++ {
 		block := newBlockV2(slices.Repeat([]int{1900, 0, 4096, 2100, 7}, 8)[:count]...)
-		signedHeader, tree, err := ledger.OpenBodyTree(block.Sign(chainID, testKey))
-		require.NoError(t, err)
-		require.Equal(t, block.EncodeHeader(), signedHeader)
+		encoded := block.Sign(chainID, testKey)
+		require.Equal(t, block.EncodeHeader(), ledger.TrimSignedHeader(encoded))
+		tree := require.Value(ledger.OpenBodyTree(encoded))
 		allEntries := tree.ListEntries()
 		require.Equal(t, count, len(allEntries))
 		for index, included := range block.Transactions {
@@ -110,16 +110,16 @@ func TestBodyHashCommitsToTheOrderOfLeaves(t *testing.T) {
 }
 
 func TestBodyTreeRefusesOtherBodies(t *testing.T) {
-	_, _, err := ledger.OpenBodyTree(newBlock().Sign(chainID, testKey))
+	_, err := ledger.OpenBodyTree(newBlock().Sign(chainID, testKey))
 	require.ErrorContains(t, err, "has header version 1")
 	encoded := newBlockV2(10).Sign(chainID, testKey)
 	encoded[len(encoded)-5] ^= 1
-	_, _, err = ledger.OpenBodyTree(encoded)
+	_, err = ledger.OpenBodyTree(encoded)
 	require.ErrorContains(t, err, "but the header names")
 }
 
 func FuzzDecodeLeaf(f *testing.F) {
-	_, tree, err := ledger.OpenBodyTree(newBlockV2(1, 2).Sign(chainID, testKey))
+	tree, err := ledger.OpenBodyTree(newBlockV2(1, 2).Sign(chainID, testKey))
 	require.NoError(f, err)
 	leaf, _ := tree.BuildPath(0)
 	f.Add(leaf)

@@ -1,9 +1,11 @@
-// Package proof verifies checkpoints and balances with nothing but the genesis and a clock.
+// Package proof verifies what a node says about payments and balances, with nothing but the network id.
 //
-// Every custody transaction carries a checkpoint: the state hash after an earlier block. The ledger executes
-// that transaction only with the signatures of the threshold of the moment, so a final block that holds it
-// certifies the state hash, however often the signers have changed. A Merkle path links an account to that hash.
+// A receipt shows that a final block holds a transaction, what the exchange did with it, and that custody paid it.
+// A balance proof links an account to a checkpoint, which is the state hash after an earlier block.
 //
-// A result therefore trusts the ledger's producer and the signing threshold, as custody itself does, and not the
-// node that served it. There is no proof that an account does not exist.
+// Outcomes and checkpoints travel in custody's transactions. The ledger executes those only with the signatures of the
+// threshold of the moment, so a block that holds one certifies it, however often the signers have changed. A result
+// therefore trusts the ledger's producer and the signing threshold, as custody itself does, and not the node that served it.
+//
+// Nothing proves an absence: neither that an account does not exist, nor that a transaction has expired unexecuted.
 package proof
