@@ -68,7 +68,7 @@ func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.Or
 		lookup.Order = s.newRenderer(asOf).RenderOpenOrder(open)
 		lookup.Lookup = api.Lookup{
 			AsOf:    asOf,
-			Summary: render.SummarizeOrder(lookup.Order, nil),
+			Summary: api.SummarizeOrder(lookup.Order, nil),
 			History: s.history.GetCoverage(),
 		}
 	} else if err == nil {
@@ -94,7 +94,7 @@ func (s *Server) getOrderFromHistory(sender client, input *orderInput) (api.Orde
 		}
 		lookup.Refund = r.findRefund(&lookup.Order)
 		lookup.Eviction = r.findEviction(lookup.Refund)
-		lookup.Summary = render.SummarizeOrder(lookup.Order, lookup.Refund)
+		lookup.Summary = api.SummarizeOrder(lookup.Order, lookup.Refund)
 		return lookup, nil
 	})
 }
@@ -111,7 +111,7 @@ func (s *Server) getPayout(_ context.Context, input *payoutInput) (api.PayoutLoo
 		if found == nil {
 			return lookup, newLocalAbsenceError("payout "+input.ID.String(), lookup.Lookup)
 		}
-		lookup.Payout, lookup.Summary = *found, render.SummarizePayout(*found)
+		lookup.Payout, lookup.Summary = *found, api.SummarizePayout(*found)
 		lookup.Eviction = r.findEviction(found)
 		return lookup, nil
 	})

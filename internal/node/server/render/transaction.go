@@ -34,7 +34,7 @@ func (r Renderer) RenderTransaction(
 		lookup.Operations[index] = r.renderOperation(lookup.ID, transaction, index, resolveUsage, resolveEffect)
 	}
 	lookup.WalletTransfers = MapList(transaction.WalletTransfers, r.RenderWalletTransfer)
-	lookup.Summary = SummarizeTransaction(*lookup)
+	lookup.Summary = api.SummarizeTransaction(*lookup)
 }
 
 func (r Renderer) renderOperation(
