@@ -25,24 +25,24 @@ func newLedgerRecoverCommand() *cobra.Command {
 	var options service.RecoverOptions
 	command := &cobra.Command{
 		Use:   "recover",
-		Short: "Let a stopped replica start although no other replica can confirm its directory",
-		Long: `Let a stopped replica start although no other replica can confirm its directory.
+		Short: "Let the ledger resume from a stopped replica although other replicas or the signers cannot confirm it",
+		Long: `Let the ledger resume from a stopped replica although other replicas or the signers cannot confirm it.
 
-A single replica needs this after a reboot, a move or an upgrade. Several replicas need it only when a
-majority has rebooted or lost its disks while one is absent or empty. Stop all replicas first, and never start
-an absent one again with its old directory. The command refuses a directory that lacks a block that a node has.`,
-		Example: `  kaldera ledger recover --dir ledger --heads node/data/ledger-heads.json
-  kaldera ledger recover --dir ledger --replica-index 1 --node https://node.example.com`,
+After a power loss, starting all replicas and the signers' nodes is enough. If some replicas cannot return,
+stop the others, run this on each of them, and start them. The signers must still confirm the ledger's head,
+unless a flag waives that. The decision is kept in memory only, until the ledger has resumed once.
+The command refuses a directory that lacks a block that a given node has.`,
+		Example: `  kaldera ledger recover --dir ledger --replica-index 1
+  kaldera ledger recover --dir ledger --without-nodes --heads node/data/ledger-heads.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if command.Flags().Changed("replica-index") {
 				options.ReplicaIndex = &replicaIndex
 			}
-			hasNoNodes, _ := command.Flags().GetBool("without-nodes")
-			options.AcceptsLoss = hasNoNodes || options.DiscardsWatermark
-			if !hasNoNodes && !options.AbandonsLostBlocks && len(headsPaths)+len(nodeURLs) == 0 {
-				return fmt.Errorf("name nodes with --heads or --node, or pass --without-nodes if none follows the ledger in %s", directory)
-			}
+			// Whoever accepts a loss waives the weaker evidence too.
+			waivers := &options.Waivers
+			waivers.Watermarks = waivers.Watermarks || waivers.Objections
+			waivers.Reports = waivers.Reports || waivers.Watermarks
 			if err := collectNodeHeads(command.Context(), &options, headsPaths, nodeURLs); err != nil {
 				return err
 			}
@@ -62,10 +62,10 @@ an absent one again with its old directory. The command refuses a directory that
 	flags.IntVar(&replicaIndex, "replica-index", 0, "`index` of this replica, if the ledger has several")
 	flags.StringArrayVar(&headsPaths, "heads", nil, "ledger-heads.json `file` from a node's data directory (repeatable)")
 	flags.StringSliceVar(&nodeURLs, "node", nil, "`URL` of a live node whose blocks the directory must hold (repeatable)")
-	flags.Bool("without-nodes", false, "compare with no node, because none follows this ledger")
-	flags.BoolVar(&options.DiscardsWatermark, "discard-watermark", false,
-		"accept the loss of blocks that this machine has published and no given node has")
-	flags.BoolVar(&options.AbandonsLostBlocks, "abandon-lost-blocks", false,
+	flags.BoolVar(&options.Waivers.Reports, "without-nodes", false, "resume without the signers' reports; a node that has more blocks can still object")
+	flags.BoolVar(&options.Waivers.Watermarks, "discard-watermark", false,
+		"also accept the loss of blocks that a replica remembers to have published")
+	flags.BoolVar(&options.Waivers.Objections, "abandon-lost-blocks", false,
 		"continue this directory's branch although another one is signed; nodes on the other branch halt")
 	return command
 }

@@ -33,6 +33,7 @@ start this replica, the other replicas with only producer.key, and the mirror.`,
 		},
 	}
 	addLedgerDirectoryFlag(command, &directory)
+	addWatermarkDirectoryFlag(command, &options.WatermarkDirectory)
 	command.Flags().StringVar(&options.MirrorDirectory, "from", "", "`directory` of a stopped mirror (required)")
 	command.Flags().StringVar(&options.BackupDirectory, "backup", "",
 		"a replica's `directory` of any age, for a mirror that lacks the file genesis-state")

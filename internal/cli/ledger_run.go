@@ -131,6 +131,8 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.IntVar(&settings.Membership.Index, "replica-index", 0, "`index` of this replica in --replicas, from 0")
 	flags.StringVar(&replicaListenAddress, "replica-listen", "",
 		"`host:port` to bind for the other replicas (default: this replica's entry in --replicas)")
+	flags.Func("witness", "`address` of the account whose signers must confirm the ledger's head after a power loss "+
+		"(default: the priority account with an authority that has sent last)", func(text string) error { return settings.Witness.UnmarshalText([]byte(text)) })
 	command.MarkFlagsRequiredTogether("replicas", "replica-index")
 	return command
 }

@@ -98,9 +98,11 @@ type ReplicaStatus struct {
 	Index        int    `json:"index"`
 	ReplicaCount int    `json:"replica_count"`
 	Height       uint64 `json:"height"`
-	// IsServing is false while the replica catches up, has no leader, or waits for the nodes' heads.
+	// IsServing is false while the replica catches up or has no leader.
 	IsServing bool `json:"is_serving"`
-	IsLeader  bool `json:"is_leader"`
+	// Waiting, unless empty, says what the replica needs before it takes part in Raft.
+	Waiting  string `json:"waiting,omitempty"`
+	IsLeader bool   `json:"is_leader"`
 	// Term rises with each election. It is 0 while the replica catches up or has no leader.
 	Term uint64 `json:"term"`
 	// StartTimeMs is when the replica's process opened the ledger, in Unix milliseconds by that machine's clock.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/node/headstore"
 )
@@ -17,7 +18,7 @@ func (c *Cluster) recoverLedger() error {
 	if len(c.replicas) > 1 && len(used) == len(c.replicas) {
 		return nil
 	}
-	options := service.RecoverOptions{DiscardsWatermark: true}
+	options := service.RecoverOptions{Waivers: consensus.Waivers{Reports: true, Watermarks: true}}
 	for _, node := range c.nodes {
 		file := headstore.File{DataDirectory: node.getDataPath(), ChainID: c.Network.Exchange.ChainID, ProducerKey: c.Network.Producer.PublicKey()}
 		if heads := file.Load(); len(heads.Headers) > 0 {

@@ -33,8 +33,6 @@ type Routes struct {
 	Downloads httpapi.ClassBudgets
 	// Public clients have their own blockLoader slot, so that they cannot delay a signer or a mirror that catches up.
 	publicSlot, privilegedSlot *semaphore.Weighted
-	// CheckPublished is replica.confirmChainPublished, or nil on a mirror.
-	CheckPublished func(context.Context) error
 }
 
 // NewRoutes returns the routes for the blocks of a feed.
@@ -120,9 +118,7 @@ func (r Routes) ServeStream(writer http.ResponseWriter, request *http.Request) {
 		writeErr = writeUpdate(update)
 		return writeErr
 	}
-	if r.waitUntilPublished(request.Context(), query.afterHash, sendUpdate) == nil {
-		_ = r.feed.FollowBlocks(request.Context(), r.feed.AssignView(), response.loader.loadBlock, fromHeight, query.afterHash, sendUpdate)
-	}
+	_ = r.feed.FollowBlocks(request.Context(), r.feed.AssignView(), response.loader.loadBlock, fromHeight, query.afterHash, sendUpdate)
 	if errors.Is(context.Cause(request.Context()), httpapi.ErrLeaderLost) {
 		writer.Header().Set(http.TrailerPrefix+ledgerapi.LeaderChangedTrailer, "true")
 		// After a failed write, the frame would become part of an incomplete one.

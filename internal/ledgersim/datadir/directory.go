@@ -28,19 +28,17 @@ const ProducerKeyFileName = "producer.key"
 
 // The other contents of a ledger directory.
 const (
-	ManifestFileName       = "ledger.json"
-	lockFileName           = "ledger.lock"
-	FaucetKeyFileName      = "faucet.key"
-	AttachmentFileName     = "attachment"
-	GenesisStateFileName   = "genesis-state"
-	InstanceFileName       = "instance"
-	LostHeadsFileName      = "lost-heads.json"
-	AcceptedLossesFileName = "accepted-losses.json"
-	ContradictionFileName  = "contradicted"
-	DevelopmentFileName    = "development"
-	ChainDirectoryName     = "chain"
-	RaftDirectoryName      = "raft"
-	IndexDirectoryName     = "index"
+	ManifestFileName      = "ledger.json"
+	lockFileName          = "ledger.lock"
+	FaucetKeyFileName     = "faucet.key"
+	AttachmentFileName    = "attachment"
+	GenesisStateFileName  = "genesis-state"
+	InstanceFileName      = "instance"
+	ContradictionFileName = "contradicted"
+	DevelopmentFileName   = "development"
+	ChainDirectoryName    = "chain"
+	RaftDirectoryName     = "raft"
+	IndexDirectoryName    = "index"
 )
 
 // Manifest is the constant description of a ledger directory. It is written last, so its presence

@@ -8,7 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 )
 
-// ForwardingTimeout is the time for which a request is repeated. It covers the detection of a lost leader and an election.
+// ForwardingTimeout bounds a call of another server. It covers the detection of a lost leader and an election.
 const ForwardingTimeout = 5 * time.Second
 
 // ErrLeaderLost is the cause with which a follower ends its requests when its Leadership ends, and a mirror when it

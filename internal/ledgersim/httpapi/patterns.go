@@ -1,5 +1,7 @@
 package httpapi
 
+import "github.com/kaldera-market/kaldera/ledger/ledgerapi"
+
 // The paths of the routes that a server treats specially.
 const (
 	SubmissionPath = "/v1/transactions"
@@ -15,4 +17,10 @@ const (
 	SubmissionPattern  = "POST " + SubmissionPath
 	HeadsPattern       = "POST " + HeadsPath
 	FaucetPattern      = "POST /v1/faucet"
+)
+
+// The patterns of the public routes that need no leader. While a proposal is open, HeadsPattern is one too.
+const (
+	ResumePattern  = "GET " + ledgerapi.ResumePath
+	ReportsPattern = "POST " + ledgerapi.ReportsPath
 )

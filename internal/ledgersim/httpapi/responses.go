@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	jsonRequestBytesMax    = 4 << 10
+	// JSONRequestBytesMax fits a ledgerapi.Report with all its signatures.
+	JSONRequestBytesMax    = 8 << 10
 	costlyResponseBytesMax = 64 << 20
 )
 
@@ -119,7 +120,7 @@ func HandleCostlyJSON[Result any](slots *semaphore.Weighted, compute func(*http.
 
 // DecodeJSONRequest decodes a small body without unknown fields. Its errors have status 400 or 413.
 func DecodeJSONRequest[Body any](request *http.Request) (body Body, err error) {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, jsonRequestBytesMax))
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, JSONRequestBytesMax))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&body); err != nil {
 		return body, NewBadRequest(fmt.Errorf("decode the request body: %w", err))

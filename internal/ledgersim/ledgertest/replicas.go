@@ -85,7 +85,7 @@ func (s *ReplicaSet) CreateConfig(index int) service.Config {
 	config := s.config
 	config.WatermarkDirectory = s.WatermarkDirectories[index]
 	config.Membership = replication.Membership{
-		Addresses: s.addresses, Index: index,
+		Addresses: s.addresses, Index: index, ElectionWaitTimeout: s.config.Membership.ElectionWaitTimeout,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return s.dialReplica(ctx, index, slices.Index(s.addresses, address))
 		},

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
-	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
@@ -29,6 +29,9 @@ func (m *Mirror) pollHeads(ctx context.Context, url string) {
 		if connection, _ := m.connection.Load(); connection.Err() == nil || m.isContradicted.Load() {
 			continue
 		}
+		if m.answerProposal(ctx, upstream) {
+			continue
+		}
 		queryCtx, cancel := context.WithTimeout(ctx, headsPollTimeout)
 		heads, err := upstream.GetHeads(queryCtx, m.feed.GetTip().GetHead().Height)
 		cancel()
@@ -41,6 +44,23 @@ func (m *Mirror) pollHeads(ctx context.Context, url string) {
 	}
 }
 
+// answerProposal reports whether upstream has an open proposal. It then sends the mirror's heads, which object if the proposal lacks them.
+func (m *Mirror) answerProposal(ctx context.Context, upstream *ledgerhttp.Client) (found bool) {
+	ctx, cancel := context.WithTimeout(ctx, headsPollTimeout)
+	defer cancel()
+	status, err := upstream.GetResumeStatus(ctx)
+	if err != nil || status.Proposal == nil {
+		return false
+	}
+	tip := m.feed.GetTip()
+	heads, err := m.feed.LoadHeads(tip, tip.GetHead().Height)
+	if err == nil {
+		err = upstream.SendReport(ctx, ledgerapi.Report{Nonce: status.Proposal.Nonce, Headers: heads.Headers})
+	}
+	m.config.Logger.Debug("answered the ledger's proposal", "proposed_height", status.Proposal.Head.Height, "error", err)
+	return true
+}
+
 // contradictsChain reports whether verified, linked headers prove that a recovery abandoned either them or the mirror's blocks.
 // An upstream that has missed a fork has orphans, but forks and splits keep every final block, and the timestamp of each height.
 func (m *Mirror) contradictsChain(headers ...ledger.Header) bool {
@@ -48,9 +68,10 @@ func (m *Mirror) contradictsChain(headers ...ledger.Header) bool {
 	if headers[len(headers)-1].Height > tip.GetHead().Height {
 		return false
 	}
-	return errors.Is(m.feed.CheckHeads(tip, headers), feed.ErrLostBlocks) || slices.ContainsFunc(headers, func(header ledger.Header) bool {
+	return slices.ContainsFunc(headers, func(header ledger.Header) bool {
 		own, err := m.feed.LoadHeader(tip, header.Height)
-		return err == nil && own.TimestampMs != header.TimestampMs
+		isFinal := header.Height+ledger.FinalityDepth <= headers[len(headers)-1].Height
+		return err == nil && (own.TimestampMs != header.TimestampMs || (isFinal && own != header))
 	})
 }
 

@@ -15,9 +15,17 @@ import (
 // headsHopCountMax bounds the copies of a request among mirrors that list each other.
 const headsHopCountMax = 4
 
-// newHeadsProxy sends a node's heads to all upstreams at once, and answers with the first verdict. The active upstream of proxy
-// may be a silent one for most of a headCheck.
-func (m *Mirror) newHeadsProxy(proxy *httputil.ReverseProxy) http.HandlerFunc {
+// addEvidenceRoutes adds the routes through which nodes answer a proposal of the ledger.
+func (m *Mirror) addEvidenceRoutes(routes *http.ServeMux, slots httpapi.LeaderSlots, proxy *httputil.ReverseProxy) {
+	broadcast := slots.LimitProxy(m.newBroadcastProxy(proxy))
+	for _, pattern := range []string{httpapi.ResumePattern, httpapi.ReportsPattern, httpapi.HeadsPattern} {
+		routes.Handle(pattern, broadcast)
+	}
+}
+
+// newBroadcastProxy sends a request to all upstreams at once, and answers with the first verdict. The active upstream of proxy
+// may be a silent one for as long as a proposal is open.
+func (m *Mirror) newBroadcastProxy(proxy *httputil.ReverseProxy) http.HandlerFunc {
 	var proxies []*httputil.ReverseProxy
 	for _, url := range m.config.UpstreamURLs {
 		upstream, _ := ledgerhttp.NewClient(url) // Open has validated it.

@@ -169,7 +169,7 @@ func (m *Mirror) Handler() http.Handler {
 	routes.Handle("/v1/", proxy)
 	slots := httpapi.NewLeaderSlots()
 	leaderProxy := slots.LimitProxy(proxy)
-	routes.Handle(httpapi.HeadsPattern, slots.LimitProxy(m.newHeadsProxy(proxy)))
+	m.addEvidenceRoutes(routes, slots, proxy)
 	for _, pattern := range []string{httpapi.AccountPattern, httpapi.SequencesPattern, httpapi.TransactionPattern, httpapi.StatsPattern, httpapi.SubmissionPattern, httpapi.FaucetPattern} {
 		routes.Handle(pattern, leaderProxy)
 	}

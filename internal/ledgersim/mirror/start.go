@@ -25,8 +25,8 @@ const (
 	defaultSilenceTimeout = time.Second
 )
 
-// WaitForUpstream precedes Open. If directory is new, it waits while the upstreams are down, silent or in a headCheck.
-// Meanwhile it calls serve, until that call's context ends, with a handler that forwards only the heads that the check awaits.
+// WaitForUpstream precedes Open. If directory is new, it waits while the upstreams are down, silent or without a leader.
+// Meanwhile it calls serve, until that call's context ends, with a handler that forwards only the proposal and the answers to it.
 func WaitForUpstream(ctx context.Context, directory string, config Config, serve func(context.Context, http.Handler) error) error {
 	mirror, err := newMirror(config)
 	if err != nil || datadir.IsInitialized(directory) {
@@ -41,10 +41,10 @@ func WaitForUpstream(ctx context.Context, directory string, config Config, serve
 	if outage == nil {
 		return nil
 	}
-	mirror.config.Logger.Warn("this new mirror waits for its upstream, and forwards only the nodes' heads", "error", outage)
+	mirror.config.Logger.Warn("this new mirror waits for its upstream, and forwards only the nodes' reports", "error", outage)
 	defer mirror.requests.Close()
 	routes := http.NewServeMux()
-	routes.Handle(httpapi.HeadsPattern, httpapi.NewLeaderSlots().LimitProxy(mirror.newHeadsProxy(mirror.newUpstreamProxy())))
+	mirror.addEvidenceRoutes(routes, httpapi.NewLeaderSlots(), mirror.newUpstreamProxy())
 	routes.Handle("/", httpapi.NewRefusalHandler(http.StatusServiceUnavailable, errUpstreamUnreachable.Error()))
 	waitContext, cancel := context.WithCancel(ctx)
 	var serving errgroup.Group

@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
@@ -15,7 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
-// LEDGER-231: one upstream refuses queries, as in a head check, and the other serves no ledger.
+// LEDGER-231: one upstream refuses queries, as without a leader, and the other serves no ledger.
 func TestNewMirrorForwardsHeadsWhileItsUpstreamWithholdsTheGenesis(t *testing.T) {
 	t.Parallel()
 	f := servicetest.NewFixture(t, 2, service.Config{})
@@ -36,7 +37,7 @@ func TestNewMirrorForwardsHeadsWhileItsUpstreamWithholdsTheGenesis(t *testing.T)
 	directory, config := t.TempDir(), mirror.Config{UpstreamURLs: []string{upstream.URL, other.URL}, SilenceTimeout: servicetest.HangTimeout}
 	var headsStatusCode, queryStatusCode int
 	require.NoError(t, mirror.WaitForUpstream(t.Context(), directory, config, func(ctx context.Context, handler http.Handler) error {
-		headsStatusCode = servicetest.RecordResponse(handler, servicetest.NewHeadsRequest(heads, f.Keys[0])).Code
+		headsStatusCode = servicetest.RecordResponse(handler, servicetest.NewLocalRequest("POST /v1/heads", string(require.Value(json.Marshal(heads))))).Code
 		queryStatusCode = servicetest.RecordResponse(handler, servicetest.NewLocalRequest("GET /v1/info", "")).Code
 		isPublished.Store(true)
 		<-ctx.Done()
@@ -66,7 +67,7 @@ func TestNewMirrorForwardsHeadsAfterTheSilenceTimeout(t *testing.T) {
 	config := mirror.Config{UpstreamURLs: []string{startSilentUpstream(t), f.URL}, SilenceTimeout: -1}
 	var statusCode int
 	require.NoError(t, mirror.WaitForUpstream(t.Context(), t.TempDir(), config, func(_ context.Context, handler http.Handler) error {
-		statusCode = servicetest.RecordResponse(handler, servicetest.NewHeadsRequest(f.FetchHeads(1, 2, 3), f.Keys[0])).Code
+		statusCode = servicetest.RecordResponse(handler, servicetest.NewLocalRequest("POST /v1/heads", string(require.Value(json.Marshal(f.FetchHeads(1, 2, 3)))))).Code
 		return nil
 	}))
 	require.Equal(t, http.StatusOK, statusCode)

@@ -63,7 +63,7 @@ func (c *agreedClock) computeTime(uptime time.Duration) time.Time {
 
 func (g *Group) sampleClocks(ctx context.Context) {
 	g.clock.recordOwnTime(time.Now().UnixMilli(), time.Since(g.startTime))
-	_, _ = remoteReplicas{g}.QueryStatuses(ctx) // A replica that does not answer keeps its last sample.
+	_, _ = remoteReplicas{g}.QueryStatuses(ctx, 0) // A replica that does not answer keeps its last sample.
 }
 
 func (g *Group) runClockSampling(ctx context.Context) error {
@@ -74,7 +74,7 @@ func (g *Group) runClockSampling(ctx context.Context) error {
 }
 
 // ComputeBlockTime is GetAgreedTime for the leader. One that started before the other replicas can be elected before
-// it has sampled their clocks. It asks only once, because a replica of release 4d932fe reports no time.
+// it has sampled their clocks. It asks only once, so that a silent replica delays only one block.
 func (g *Group) ComputeBlockTime() time.Time {
 	if g.clock.countPeerSamples() < g.Peers.CountReplicas()/2 {
 		g.lateSampling.Do(func() { g.sampleClocks(g.lifetime) })

@@ -15,7 +15,7 @@ import (
 // inbound link is really full: unrelated traffic on a fast link neither delays nor drops them.
 
 const (
-	// Raft refuses these local types from the network, so a replica of an earlier release ignores them.
+	// Raft refuses these local types from the network, so no other message has them.
 	probeType = raftpb.MsgBeat
 	echoType  = raftpb.MsgCheckQuorum
 	// A path is clear if timelyEchoesMin of its last probeWindow probes had a timely echo, the newest within echoAgeMax.

@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -130,6 +133,12 @@ func (m *positionStateMachine) LoadPosition() (store.Position, error) {
 func (m *positionStateMachine) ApplyCommand(position store.Position, _ []byte) error {
 	m.positions[m.index].Store(position)
 	return nil
+}
+
+func (*positionStateMachine) ListHeads() consensus.Heads { return nil }
+
+func (*positionStateMachine) LoadChain([]*raftpb.Entry) (consensus.Chain, error) {
+	return consensus.Chain{}, nil
 }
 
 func (m *positionStateMachine) CopyState(_ context.Context, index int) error {

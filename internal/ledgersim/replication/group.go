@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -35,6 +34,8 @@ type Config struct {
 	Watermarks   consensus.WatermarkStore
 	// IsFirstStart is set if no copy of the ledger's directory has ever been run.
 	IsFirstStart bool
+	// ObjectionWindow and HeadAgeMax are as in consensus.Config.
+	ObjectionWindow, HeadAgeMax time.Duration
 	// Egress learns the state of the network link from the pings to the other replicas.
 	Egress *egress.Scheduler
 	// SaturationBytesPerSecond is an inbound rate above that of all admitted traffic, and below that of the link.
@@ -64,6 +65,8 @@ type Group struct {
 	leadership   wait.Value[leadershipState]
 	// isVoting is set while a session runs.
 	isVoting atomic.Bool
+	// joinErr holds the result of the last attempt to join.
+	joinErr atomic.Pointer[error]
 	// stepDownTerms holds the term of a local Leadership that must end.
 	stepDownTerms chan uint64
 
@@ -111,14 +114,14 @@ func (g *Group) openStorage() (err error) {
 	g.storage, err = consensus.OpenStorage(consensus.Config{
 		Index: g.Peers.Index, ReplicaCount: g.Peers.CountReplicas(), Log: g.log, Watermarks: g.Watermarks,
 		StateMachine: proposalApplier{g.StateMachine, g}, IsFirstStart: g.IsFirstStart,
+		GetTime: time.Now, ObjectionWindow: g.ObjectionWindow, HeadAgeMax: g.HeadAgeMax,
 	})
 	if err != nil {
 		return err
 	}
 	g.appliedIndex.Store(g.storage.GetStatus().AppliedIndex)
-	if cause := g.storage.CheckConfirmed(); cause != nil && g.isSingle() {
-		return fmt.Errorf("%w. A single replica that starts from an old directory would replace final blocks; "+
-			"make sure that this one is the newest, and run kaldera ledger recover", cause)
+	if g.isSingle() {
+		return g.storage.CheckAlone()
 	}
 	return nil
 }
@@ -184,10 +187,11 @@ func (g *Group) joinGroup(ctx context.Context, rejoin *consensus.RejoinError) er
 	for {
 		err := g.storage.Join(ctx, remoteReplicas{g}, rejoin)
 		g.appliedIndex.Store(g.storage.GetStatus().AppliedIndex)
+		g.joinErr.Store(&err)
 		if !errors.Is(err, consensus.ErrNotJoined) || !wait.Sleep(ctx, joinRetryDelay) {
 			return err
 		}
-		logSampler.Do(func() { g.Logger.Warn("waiting to join the other replicas", "reason", err) })
+		logSampler.Do(func() { g.Logger.Warn("this replica does not take part yet", "reason", err) })
 	}
 }
 
@@ -197,8 +201,22 @@ func (g *Group) Lifetime() context.Context { return g.lifetime }
 // Fail stops replication, and makes cause the cause of Lifetime.
 func (g *Group) Fail(cause error) { g.cancel(cause) }
 
-// IsConfirmed reports whether the directory is known to be current. Before Start, only its watermark can show that.
-func (g *Group) IsConfirmed() bool { return g.storage.CheckConfirmed() == nil }
+// GetJoinError returns the reason for which this replica does not take part in Raft, or nil.
+func (g *Group) GetJoinError() error {
+	if err := g.joinErr.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// GetProgress is consensus.Storage.GetProgress.
+func (g *Group) GetProgress() (_ consensus.Progress, found bool) { return g.storage.GetProgress() }
+
+// FindProposer is consensus.Storage.FindProposer.
+func (g *Group) FindProposer() (index int, found bool) { return g.storage.FindProposer() }
+
+// SubmitReport is consensus.Storage.SubmitReport.
+func (g *Group) SubmitReport(report consensus.Report) error { return g.storage.SubmitReport(report) }
 
 // IsVoting reports whether this replica takes part in Raft.
 func (g *Group) IsVoting() bool { return g.isVoting.Load() }

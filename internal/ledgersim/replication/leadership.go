@@ -15,7 +15,7 @@ const electionWaitTimeout = 4 * electionTimeout
 
 var (
 	// ErrNoLeader means that this replica cannot know the current state.
-	ErrNoLeader = errors.New("this replica is catching up or cannot reach a majority of the replicas; use another endpoint")
+	ErrNoLeader = errors.New("this replica is catching up, cannot reach a majority of the replicas, or waits for the nodes' reports; use another endpoint")
 	// ErrLeadershipEnded means that a command may or may not be committed later.
 	ErrLeadershipEnded = errors.New("the ledger's leader changed; the request may or may not have taken effect")
 )
@@ -44,19 +44,22 @@ func (g *Group) GetLeadership() (*Leadership, <-chan struct{}) {
 }
 
 // WaitForLeadership waits for an election that has just begun. Once the replica has lacked a leader for
-// electionWaitTimeout, it returns ErrNoLeader at once.
+// Membership.ElectionWaitTimeout, it returns ErrNoLeader at once.
 func (g *Group) WaitForLeadership(ctx context.Context) (*Leadership, error) {
 	for {
 		state, replaced := g.leadership.Load()
 		if state.current != nil {
 			return state.current, nil
 		}
-		var timeout <-chan time.Time // A single replica always wins, however slow its disk is.
-		if !g.isSingle() {
-			timeout = time.After(electionWaitTimeout - time.Since(state.lossTime))
+		var recheck <-chan time.Time
+		timeout := time.After(g.Peers.ElectionWaitTimeout - time.Since(state.lossTime))
+		if g.isSingle() && !g.needsEvidence() {
+			// A single replica always wins, however slow its disk is. It can only begin to need evidence.
+			timeout, recheck = nil, time.After(electionWaitTimeout)
 		}
 		select {
 		case <-replaced:
+		case <-recheck:
 		case <-timeout:
 			return nil, ErrNoLeader
 		case <-ctx.Done():
@@ -65,6 +68,12 @@ func (g *Group) WaitForLeadership(ctx context.Context) (*Leadership, error) {
 			return nil, fmt.Errorf("the ledger has stopped: %w", context.Cause(g.lifetime))
 		}
 	}
+}
+
+// needsEvidence reports whether this replica has a proposal that does not pass merely with time.
+func (g *Group) needsEvidence() bool {
+	progress, _ := g.GetProgress()
+	return progress.Threshold > 0 || progress.Objection != nil
 }
 
 // StepDown causes an election if this replica leads. It does not wait for it.

@@ -23,7 +23,7 @@ import (
 
 const (
 	messagesPath = "/raft/messages"
-	// framedProtocol carries frames in place of Raft messages. A replica of an earlier release does not select it.
+	// framedProtocol carries frames in place of Raft messages.
 	framedProtocol = "kaldera-raft-frames"
 	// messageBytesMax fits a command with the three blocks of the deepest fork.
 	messageBytesMax     = 4 * ledger.BlockBytesMax
@@ -130,15 +130,11 @@ func (l *link) runConnections(ctx context.Context) error {
 	l.isConnected.Store(true)
 	defer l.isConnected.Store(false)
 	tasks, ctx := errgroup.WithContext(controls.CloseRead(appends.CloseRead(ctx)))
-	writeAppend := l.writeMessage
-	if appends.Subprotocol() == framedProtocol {
-		writeAppend = l.writeAppend
-		tasks.Go(func() error { return writeQueued(ctx, appends, l.transfers, l.writeTransfer) })
-		tasks.Go(func() error { return writeQueued(ctx, appends, l.forwardedChunks, l.writeForwardedChunk) })
-		tasks.Go(func() error { return l.probeConnection(ctx, appends) })
-		tasks.Go(func() error { return l.writePadding(ctx, appends) })
-	}
-	tasks.Go(func() error { return writeQueued(ctx, appends, l.appends, skipRepetitions(writeAppend)) })
+	tasks.Go(func() error { return writeQueued(ctx, appends, l.transfers, l.writeTransfer) })
+	tasks.Go(func() error { return writeQueued(ctx, appends, l.forwardedChunks, l.writeForwardedChunk) })
+	tasks.Go(func() error { return l.probeConnection(ctx, appends) })
+	tasks.Go(func() error { return l.writePadding(ctx, appends) })
+	tasks.Go(func() error { return writeQueued(ctx, appends, l.appends, skipRepetitions(l.writeAppend)) })
 	tasks.Go(func() error { return writeQueued(ctx, controls, l.controls, l.writeMessage) })
 	l.sendPings(ctx, controls, tasks)
 	return cmp.Or(tasks.Wait(), net.ErrClosed)

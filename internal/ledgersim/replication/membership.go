@@ -27,6 +27,8 @@ type Membership struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Ticks, if set, replaces a ticker of TickInterval as Raft's clock.
 	Ticks <-chan time.Time
+	// ElectionWaitTimeout, unless 0, replaces the time for which a request waits for a leader.
+	ElectionWaitTimeout time.Duration
 	// WithPingTimeout, if set, replaces context.WithTimeout for each ping to the replica at index.
 	WithPingTimeout func(ctx context.Context, index int, timeout time.Duration) (context.Context, context.CancelFunc)
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hkdf"
@@ -97,6 +98,7 @@ func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, er
 	if membership.CountReceivedBytes == nil {
 		peers.CountReceivedBytes = new(inboundCounter).countReceivedBytes
 	}
+	peers.ElectionWaitTimeout = cmp.Or(membership.ElectionWaitTimeout, electionWaitTimeout)
 	if membership.WithPingTimeout == nil {
 		peers.WithPingTimeout = func(ctx context.Context, _ int, timeout time.Duration) (context.Context, context.CancelFunc) {
 			return context.WithTimeout(ctx, timeout)

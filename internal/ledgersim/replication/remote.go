@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -35,68 +34,18 @@ type remoteReplicas struct{ *Group }
 // timedStatus is the answer at statusPath.
 type timedStatus struct {
 	consensus.Status
-	// TimeMs is the sender's wall clock. A replica of release 4d932fe omits it.
+	// TimeMs is the sender's wall clock.
 	TimeMs int64 `json:"time_ms"`
+	// HasAppliedEntry is always set. Without it, a replica of release 5461ec3 assumes that this one stores no incarnations.
+	HasAppliedEntry bool `json:"has_applied_entry"`
 }
 
 func (r remoteReplicas) fetchJSON(ctx context.Context, index int, path string, result any) error {
 	return r.Peers.Fetch(ctx, index, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(result) })
 }
 
-func (r remoteReplicas) QueryStatuses(ctx context.Context) ([]consensus.Status, error) {
-	return r.fetchStatuses(ctx, statusPath, nil)
-}
-
-func (r remoteReplicas) ExchangeIncarnations(ctx context.Context) error {
-	announced := r.storage.SelectIncarnation(uint64(time.Now().UnixMilli()))
-	statuses, queryErr := r.fetchStatuses(ctx, fmt.Sprintf(statusPath+"?"+incarnationQuery, r.Peers.Index, announced), nil)
-	if err := r.storage.CheckIncarnation(announced, statuses); err != nil {
-		return errors.Join(err, queryErr)
-	}
-	if err := r.checkLeaderTerm(ctx, statuses); err != nil {
-		return err
-	}
-	return r.storage.CheckSharedHistory(statuses)
-}
-
-// checkLeaderTerm returns an error if a leader still commits in a term below that of this replica's last entry. Raft rules that out,
-// so the majority has since been restored from backups, and this replica would win an election with abandoned blocks.
-func (r remoteReplicas) checkLeaderTerm(ctx context.Context, statuses []consensus.Status) error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	last := r.storage.GetStatus().Last
-	for _, status := range statuses {
-		if !status.IsLeader || status.Term == 0 || status.Term >= last.Term { // Release 4d932fe reports no term.
-			continue
-		}
-		if barrier, err := r.CommitBarrier(ctx, status.Index); err == nil && barrier.Term < last.Term { // A deposed leader commits nothing.
-			return consensus.NewDivergenceError(status.Index, last)
-		}
-	}
-	return nil
-}
-
-// QueryAwaitsHeads reports whether this replica, or one that answers before ctx ends, has consensus.Watermark.AwaitsHeads set.
-// Clients wait for the result, so it returns once a majority is confirmed in this replica's term. That majority's flags decide.
-func (g *Group) QueryAwaitsHeads(ctx context.Context) bool {
-	own := g.storage.GetStatus()
-	hasMajority := func(statuses []consensus.Status) bool {
-		confirmedCount := 1
-		for _, status := range statuses {
-			if status.IsConfirmed && status.Term == own.Term {
-				confirmedCount++
-			}
-		}
-		return confirmedCount > g.Peers.CountReplicas()/2
-	}
-	statuses, _ := remoteReplicas{g}.fetchStatuses(ctx, statusPath, hasMajority) // A minority may be down.
-	return slices.ContainsFunc(append(statuses, own), func(status consensus.Status) bool { return status.AwaitsHeads })
-}
-
-// fetchStatuses cancels the remaining queries once isSufficient, which may be nil, returns true for the answers so far.
-func (r remoteReplicas) fetchStatuses(
-	ctx context.Context, path string, isSufficient func([]consensus.Status) bool,
-) (statuses []consensus.Status, err error) {
+func (r remoteReplicas) QueryStatuses(ctx context.Context, incarnation uint64) (statuses []consensus.Status, err error) {
+	path := fmt.Sprintf(statusPath+"?"+incarnationQuery, r.Peers.Index, incarnation)
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var queries sync.WaitGroup
@@ -110,11 +59,6 @@ func (r remoteReplicas) fetchStatuses(
 			err = errors.Join(err, queryErr)
 			if queryErr == nil {
 				statuses = append(statuses, status.Status)
-			}
-			if isSufficient != nil && isSufficient(statuses) {
-				cancel()
-			}
-			if queryErr == nil && status.TimeMs != 0 {
 				r.clock.recordPeerTime(index, status.TimeMs, time.Since(r.startTime))
 			}
 		})
@@ -125,9 +69,6 @@ func (r remoteReplicas) fetchStatuses(
 
 func (r remoteReplicas) CommitBarrier(ctx context.Context, index int) (barrier store.Position, err error) {
 	err = r.fetchJSON(ctx, index, barrierPath, &barrier)
-	if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failed connection.
-		return barrier, nil // A leader of release 4d932fe commits the entry and answers with an empty body.
-	}
 	return barrier, err
 }
 
@@ -150,7 +91,7 @@ func (g *Group) serveStatus(writer http.ResponseWriter, request *http.Request) {
 		httpserve.WriteError(writer, http.StatusInternalServerError, err.Error())
 		return
 	}
-	httpserve.WriteJSON(writer, http.StatusOK, timedStatus{g.storage.GetStatus(), time.Now().UnixMilli()})
+	httpserve.WriteJSON(writer, http.StatusOK, timedStatus{g.storage.GetStatus(), time.Now().UnixMilli(), true})
 }
 
 func (g *Group) serveBarrier(writer http.ResponseWriter, _ *http.Request) {

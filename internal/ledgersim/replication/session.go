@@ -166,7 +166,7 @@ func (s *session) updateLeadership() {
 	s.current = &Leadership{LeaderIndex: contact.LeaderIndex, IsLocal: isLocal, Term: contact.Term}
 	s.current.Lifetime, s.endCurrent = context.WithCancelCause(context.Background())
 	s.leadership.Store(leadershipState{current: s.current})
-	s.Logger.Info("the ledger has a leader", "leader_index", contact.LeaderIndex, "term", contact.Term)
+	s.Logger.Info("the ledger has a leader", "leader_index", contact.LeaderIndex, "epoch", consensus.GetEpoch(contact.Term), "term", contact.Term)
 }
 
 func (s *session) endLeadership() {

@@ -16,7 +16,7 @@ import (
 // spare connections, and sends each keepalive on the next.
 
 const (
-	// keepaliveProtocol carries only keepalives. A replica of an earlier release takes them for Raft messages, which they are.
+	// keepaliveProtocol carries only keepalives.
 	keepaliveProtocol = "kaldera-raft-keepalives"
 	// spareKeepaliveInterval lets an election timeout survive the loss of one keepalive.
 	spareKeepaliveInterval = 400 * time.Millisecond

@@ -2,13 +2,10 @@ package replication
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,8 +14,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
-	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -143,49 +138,6 @@ func TestOnlyARecentRepetitionOfTheSameEntriesIsSkipped(t *testing.T) {
 		require.Equal(t, []bool{true, true, false, true, true}, []bool{isWritten(1, 1, 1), isWritten(1, 1, 0), isWritten(1, 1, 1), isWritten(2, 1, 1), isWritten(2, 2, 1)})
 		time.Sleep(retransmissionDelay)
 		require.Equal(t, true, isWritten(2, 2, 1))
-	})
-}
-
-func TestReplicaOfTheEarlierReleaseIsUnderstoodAndGetsPlainAppends(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		network, addresses := &pipeNetwork{listeners: map[string]*pipeListener{}}, []string{"own.invalid:1", "earlier.invalid:1", "silent.invalid:1"}
-		// The server's shutdown polls a timer, and the bubble's clock stops when this function returns.
-		var server sync.WaitGroup
-		defer server.Wait()
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		var peers []*Peers
-		for index, address := range addresses {
-			network.listeners[address] = &pipeListener{connections: make(chan net.Conn), closed: ctx.Done(), cancel: cancel}
-			membership := Membership{Addresses: addresses, Index: index, Listener: network.listeners[address], DialContext: network.dialBuffered}
-			peers = append(peers, require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1}))))
-		}
-		received := make(chan []byte, 1)
-		server.Go(func() {
-			_ = peers[1].serveReplicas(ctx, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				if request.URL.Path == statusPath {
-					fmt.Fprint(writer, `{"index":1}`)
-				}
-				if request.URL.Path == messagesPath {
-					connection := require.Value(websocket.Accept(writer, request, nil))
-					defer connection.CloseNow()
-					if _, encoded, err := connection.Read(ctx); err == nil {
-						received <- encoded
-					}
-				}
-			}))
-		})
-		remote := remoteReplicas{&Group{Config: Config{Peers: peers[0]}, clock: newAgreedClock(trueTime)}}
-		statuses, err := remote.QueryStatuses(ctx)
-		require.ErrorContains(t, err, addresses[2])
-		require.Equal(t, []consensus.Status{{Index: 1}}, statuses)
-		require.Equal(t, 0, remote.clock.countPeerSamples())
-		require.Equal(t, store.Position{}, require.Value(remote.CommitBarrier(ctx, 1)))
-
-		sender, message := newLink(peers[0], egress.NewScheduler(true), nil, 1), &raftpb.Message{Type: raftpb.MsgApp.Enum()}
-		sender.appends <- message
-		require.ErrorContains(t, sender.runConnections(ctx), "")
-		require.Equal(t, require.Value(proto.Marshal(message)), <-received)
 	})
 }
 

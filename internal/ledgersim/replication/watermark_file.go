@@ -27,18 +27,13 @@ func GetDefaultWatermarkDirectory() string { return fmt.Sprint(getVolatilePathPr
 // file, so it is either current or absent.
 type WatermarkFile struct {
 	// Path is the file's location.
-	Path string
-	// Lineage, unless zero, lets the watermarks of the replica's other instances substitute for a missing file.
-	Lineage         Lineage
+	Path            string
 	ledgerDirectory string
 }
 
 type watermarkContent struct {
 	consensus.Watermark
 	LedgerDirectory string `json:"ledger_directory"`
-	// The fields below are as in Lineage. Release c6e7c95 omits them.
-	ReplicaID      string `json:"replica_id,omitempty"`
-	InstanceTimeMs uint64 `json:"instance_time_ms,omitempty"`
 }
 
 // NewWatermarkFile returns the file in directory for the replica with the given name, whose data is in ledgerDirectory.
@@ -67,7 +62,7 @@ func (f *WatermarkFile) LoadWatermark() (consensus.Watermark, error) {
 	}
 	content, err := loadWatermarkContent(f.Path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return f.mergeSuccessors(), nil
+		return consensus.Watermark{}, nil
 	}
 	return content.Watermark, err
 }
@@ -85,7 +80,7 @@ func loadWatermarkContent(path string) (content watermarkContent, err error) {
 
 // SaveWatermark implements consensus.WatermarkStore. It does not sync, since the file must not survive a reboot.
 func (f *WatermarkFile) SaveWatermark(watermark consensus.Watermark) error {
-	encoded, _ := json.Marshal(watermarkContent{watermark, f.ledgerDirectory, f.Lineage.ReplicaID, f.Lineage.InstanceTimeMs}) // No field can fail to encode.
+	encoded, _ := json.Marshal(watermarkContent{watermark, f.ledgerDirectory}) // No field can fail to encode.
 	if err := f.prepareDirectory(); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -91,7 +92,6 @@ func (b *blockProducer) extendChain(
 		b.replica.snapshots.saveIfDue(current)
 		cutTime = time.Now()
 		timestampMs := uint64(b.replica.computeBlockTime().UnixMilli())
-		current.SetBranchMin(computeBranchMin(*b.replica.directory.cachedLosses.Load(), timestampMs))
 		extension, err = produce(current, timestampMs)
 		return store.Update{Extension: extension}, err
 	})
@@ -116,6 +116,7 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 		if !isLeading(leadership) {
 			return store.Update{}, httpapi.ErrNotLeader
 		}
+		current.SetBranchMin(ledger.ComputeFirstBranch(consensus.GetEpoch(leadership.Term)))
 		return build(current)
 	}
 	commitUpdate := func(update store.Update) error {

@@ -61,7 +61,6 @@ func (r *replica) computeBlockTime() time.Time {
 	r.clockCheck.leadNs.Store(int64(agreed.Sub(limited)))
 	if limited.Before(agreed) {
 		r.config.Logger.Error("the replicas' clocks are ahead of the signers', so the block has the signers' time", "lead", agreed.Sub(limited))
-		r.markFutureLosses(limited)
 	}
 	return limited
 }

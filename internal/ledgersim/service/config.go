@@ -54,6 +54,8 @@ type Config struct {
 	Membership replication.Membership
 	// WatermarkDirectory must be cleared by a reboot; default replication.GetDefaultWatermarkDirectory.
 	WatermarkDirectory string
+	// Witness is the account whose seats report on a proposal; default the priority account with an explicit authority that has sent last.
+	Witness ledger.Address
 	// Logger is optional.
 	Logger *slog.Logger
 }

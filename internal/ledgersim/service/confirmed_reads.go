@@ -9,8 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 )
 
-// confirmReads keeps a replica that was paused or deposed from answering from its old state, and any replica from
-// answering a query during a headCheck.
+// confirmReads keeps a replica that was paused or deposed from answering from its old state.
 //
 // Settlement waits for blocks, heads and submissions, so they need only a recent confirmation, which costs no round
 // trip. So does a committed account, which names its height. Every other answer reflects all that was published before the request.
@@ -23,9 +22,6 @@ func (r *replica) confirmReads(next http.Handler) http.HandlerFunc {
 			err = r.group.ConfirmRead(request.Context(), replication.ReadAgeUsual)
 		} else {
 			err = r.waitUntilCurrent(request.Context())
-		}
-		if err == nil && request.Method != http.MethodPost && path != "/v1/blocks" { // A stream waits by itself.
-			err = r.checkChainPublished()
 		}
 		if err != nil {
 			httpapi.WriteError(writer, httpapi.WithStatus(err, http.StatusServiceUnavailable))

@@ -41,7 +41,7 @@ func (r *replica) openOrReplace(name string, open func() error) error {
 	return open()
 }
 
-// hasDamagedFiles reports whether the faucet's key or the attachment is missing or malformed, or datadir.AcceptedLossesFileName is malformed.
+// hasDamagedFiles reports whether the faucet's key or the attachment is missing or malformed.
 // An error of access or of the key's mode is no damage: all replicas may have it, and the operator can correct it.
 func (r *replica) hasDamagedFiles() bool {
 	loaded, err := datadir.LoadManifest(r.directory.Path, false)
@@ -58,8 +58,7 @@ func (r *replica) hasDamagedFiles() bool {
 			return true
 		}
 	}
-	_, err = r.directory.loadAcceptedLosses()
-	return isContentError(err)
+	return false
 }
 
 func isContentError(err error) bool {
@@ -72,9 +71,6 @@ func (r *replica) renameCorruptFiles() (err error) {
 	if _, cause := keyfile.Load(r.directory.JoinPath(datadir.FaucetKeyFileName)); cause != nil && r.directory.HasEntry(datadir.FaucetKeyFileName) {
 		err = r.renameCorrupt(datadir.FaucetKeyFileName, cause)
 	}
-	if _, cause := r.directory.loadAcceptedLosses(); cause != nil {
-		err = errors.Join(err, r.renameCorrupt(datadir.AcceptedLossesFileName, cause))
-	}
 	return err
 }
 
@@ -86,7 +82,7 @@ func (r *replica) renameCorrupt(name string, cause error) error {
 }
 
 // clearCorruptionMarker removes the marker, if there is one, once the whole chain is readable again.
-func (d *replicaDirectory) clearCorruptionMarker() error {
+func clearCorruptionMarker(d *datadir.Directory) error {
 	if !d.HasEntry(corruptionMarkerPath) {
 		return nil
 	}

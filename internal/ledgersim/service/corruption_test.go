@@ -155,7 +155,7 @@ func TestReplicaWithDamagedConstantFilesCopiesThemAll(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	f.waitForRoles()
 	f.Stop(0)
-	for _, name := range []string{"ledger.json", "faucet.key", "instance", "accepted-losses.json"} {
+	for _, name := range []string{"ledger.json", "faucet.key", "instance"} {
 		require.NoError(t, os.WriteFile(filepath.Join(f.Directories[0], name), []byte("damaged"), 0o600))
 	}
 	f.Start(0)
@@ -169,15 +169,14 @@ func TestReplicaWithDamagedConstantFilesCopiesThemAll(t *testing.T) {
 func TestReplicaReplacesItsOnlyDamagedFile(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	f.waitForRoles()
-	for _, name := range []string{"faucet.key", "accepted-losses.json", "attachment"} {
+	for _, name := range []string{"faucet.key", "attachment"} {
 		f.Stop(0)
 		path := filepath.Join(f.Directories[0], name)
-		expected, _ := os.ReadFile(path) // No loss was accepted, so that file is absent.
+		expected := require.Value(os.ReadFile(path))
 		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
 		f.Start(0)
 		f.waitForRoles()
-		actual, _ := os.ReadFile(path)
-		require.Equal(t, string(expected), string(actual))
+		require.Equal(t, expected, require.Value(os.ReadFile(path)))
 	}
 }
 

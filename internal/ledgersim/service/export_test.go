@@ -9,10 +9,8 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
-	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
@@ -51,34 +49,6 @@ func (p *Producer) InjectPanic(isInBlock bool) error {
 		current.ExtendChain(0)
 		panic("injected")
 	})
-}
-
-func (p *Producer) QueryAwaitsHeads(ctx context.Context) bool {
-	return p.replica.group.QueryAwaitsHeads(ctx)
-}
-
-// BeginHeadCheck reports whether the check of the current term has a length.
-func (p *Producer) BeginHeadCheck(ctx context.Context) bool {
-	leadership, err := p.replica.group.WaitForLeadership(ctx)
-	return err == nil && !p.replica.beginHeadCheck(leadership).endTime.IsZero()
-}
-
-// ExtendHeadCheck keeps a check that has begun from ending on a slow machine. A check without a length still has none.
-func (p *Producer) ExtendHeadCheck(duration time.Duration) {
-	if check := p.replica.headCheck.Load(); check != nil {
-		extended := *check
-		extended.endTime = check.endTime.Add(duration)
-		p.replica.headCheck.Store(&extended)
-	}
-}
-
-// DecideLostHeads completes the handling of heads that arrived at objectionTime.
-func (p *Producer) DecideLostHeads(heads ledgerapi.SignedHeads, objectionTime time.Time) error {
-	headers, err := heads.Verify(p.replica.genesis.ChainID, p.replica.genesis.ProducerKey)
-	if err == nil {
-		p.replica.failUnlessLossAccepted(feed.ErrLostBlocks, heads, headers[len(headers)-1], objectionTime)
-	}
-	return err
 }
 
 func (p *Producer) BuildChainCopyPath() string { return p.replica.buildChainCopyPath() }

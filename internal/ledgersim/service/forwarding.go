@@ -27,6 +27,9 @@ const (
 
 const forwardingRetryDelay = 250 * time.Millisecond
 
+// leaderLossDelay is the time in which a follower notices that its leader is gone.
+const leaderLossDelay = time.Second
+
 // forwarder connects a replica's clients with the leader. It is safe for concurrent use.
 type forwarder struct {
 	replica *replica
@@ -80,7 +83,7 @@ func limitToLeadership(ctx context.Context, leadership *replication.Leadership) 
 func (f *forwarder) serveAtLeader(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body) // The guard has buffered it.
 	isIdempotent := request.Method == http.MethodGet || request.URL.Path == httpapi.SubmissionPath
-	for deadline := time.Now().Add(httpapi.ForwardingTimeout); ; {
+	for deadline := time.Now().Add(f.replica.peers.ElectionWaitTimeout + leaderLossDelay); ; {
 		leadership, err := f.replica.group.WaitForLeadership(request.Context())
 		if err != nil {
 			httpapi.WriteError(writer, httpapi.WithStatus(err, http.StatusServiceUnavailable))

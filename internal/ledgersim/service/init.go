@@ -33,16 +33,15 @@ func Init(directory string, genesis *ledgersim.Genesis, options InitOptions) (er
 	if err != nil {
 		return err
 	}
-	opened, err := datadir.Open(directory)
+	data, err := datadir.Open(directory)
 	if err != nil {
 		return err
 	}
-	data := &replicaDirectory{Directory: opened}
 	defer func() { err = errors.Join(err, data.Close()) }()
 	if err := data.CheckUnused(); err != nil {
 		return err
 	}
-	if err := errors.Join(data.saveOptions(options), data.renewInstanceID()); err != nil {
+	if err := errors.Join(saveOptions(data, options), renewInstanceID(data)); err != nil {
 		return err
 	}
 	block, _ := initial.GetBlock(0)
@@ -52,13 +51,13 @@ func Init(directory string, genesis *ledgersim.Genesis, options InitOptions) (er
 	if err := data.Chain.SaveSnapshot(initial.EncodeSnapshot()); err != nil {
 		return err
 	}
-	if err := data.permitFirstStart(options.WatermarkDirectory, block.Hash); err != nil {
+	if err := permitFirstStart(data, options.WatermarkDirectory, block.Hash); err != nil {
 		return err
 	}
 	return data.SaveManifest(describeGenesis(genesis, block.Ref(), options), false)
 }
 
-func (d *replicaDirectory) saveOptions(options InitOptions) error {
+func saveOptions(d *datadir.Directory, options InitOptions) error {
 	err := d.SaveKey(datadir.ProducerKeyFileName, options.ProducerKey)
 	if err == nil && options.FaucetKey != nil {
 		err = d.SaveKey(datadir.FaucetKeyFileName, options.FaucetKey)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -33,11 +34,20 @@ func (r *replica) newMetricsHandler() http.Handler {
 		leadership, _ := r.group.GetLeadership()
 		return convertToGauge(leadership != nil && leadership.IsLocal)
 	})
-	addGauge("term", "The Raft term, or 0 while this replica has no leader and refuses clients.", nil, func() float64 {
+	addGauge("term", "The number of the Raft term within its epoch, or 0 while this replica has no leader and refuses clients.", nil, func() float64 {
 		if leadership, _ := r.group.GetLeadership(); leadership != nil {
-			return float64(leadership.Term)
+			return float64(consensus.CountElections(leadership.Term))
 		}
 		return 0
+	})
+	addGauge("epoch", "The epoch of this replica's head.", nil, func() float64 { return float64(r.feed.GetTip().GetHead().GetEpoch()) })
+	addGauge("proposal_missing_weight", "The weight of the signers whose reports this replica's open proposal still needs.", nil, func() float64 {
+		progress, _ := r.group.GetProgress()
+		return float64(progress.Threshold - min(progress.Threshold, progress.SupportWeight))
+	})
+	addGauge("proposal_blocked", "1 while a signed block that the ledger lacks blocks this replica's open proposal.", nil, func() float64 {
+		progress, _ := r.group.GetProgress()
+		return convertToGauge(progress.Objection != nil)
 	})
 	addGauge("height", "The height of this replica's head.", nil, func() float64 { return float64(r.feed.GetTip().GetHead().Height) })
 	addGauge("head_age_seconds", "This machine's time less the head's timestamp.", nil, func() float64 {

@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -49,7 +50,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		return nil, err
 	}
 	opened := &replica{
-		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: &replicaDirectory{Directory: data},
+		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: data,
 	}
 	opened.egress, opened.signers = egress.NewReplicaScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
 	if peers.CountReplicas() > 1 {
@@ -69,11 +70,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		err = opened.openOrReplace(datadir.RaftDirectoryName, opened.openGroup)
 	}
 	if err != nil {
-		err = errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), data.Close())
-		if errors.Is(err, feed.ErrLostBlocks) && !isSingle {
-			opened.showLostHeads(ctx)
-		}
-		return nil, err
+		return nil, errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), data.Close())
 	}
 	context.AfterFunc(opened.chainLifetime, func() { opened.group.Fail(context.Cause(opened.chainLifetime)) })
 	return startProducer(opened), nil
@@ -125,9 +122,6 @@ func (r *replica) loadContents() (err error) {
 }
 
 func (r *replica) openGroup() error {
-	if r.directory.HasEntry(datadir.LostHeadsFileName) {
-		return fmt.Errorf("%w, as %s proves; restore a newer directory, or run kaldera ledger recover --abandon-lost-blocks", feed.ErrLostBlocks, datadir.LostHeadsFileName)
-	}
 	watermark, err := r.locateWatermark(r.peers.Index)
 	if err != nil {
 		return err
@@ -137,19 +131,27 @@ func (r *replica) openGroup() error {
 		return err
 	}
 	watermark.RemoveOrphans()
+	objectionWindow, headAgeMax := r.selectObjectionTimes()
 	r.group, err = replication.Open(replication.Config{
 		Directory: r.directory.JoinPath(datadir.RaftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
-		Watermarks: watermark, IsFirstStart: isFirstStart,
+		Watermarks: watermark, IsFirstStart: isFirstStart, ObjectionWindow: objectionWindow, HeadAgeMax: headAgeMax,
 		Egress: r.egress, SaturationBytesPerSecond: saturationShare * r.config.computePacingRateMin(), Logger: r.config.Logger,
 	})
-	if err != nil || r.group.IsConfirmed() {
-		return err
+	return err
+}
+
+// selectObjectionTimes returns the values for consensus.Config. A caller who steps the ledger decides when it continues, and a devnet
+// compares its replicas with all its nodes before it starts them.
+func (r *replica) selectObjectionTimes() (objectionWindow, headAgeMax time.Duration) {
+	isDevelopment := r.directory.HasEntry(datadir.DevelopmentFileName)
+	switch {
+	case r.config.IsManual, isDevelopment && (r.peers.CountReplicas() == 1 || r.feed.GetTip().GetHead().Height == 0):
+		return 0, 0
+	case isDevelopment:
+		return consensus.DefaultObjectionWindow, 0
 	}
-	head := r.feed.GetTip().GetHead()
-	if err := errors.Join(r.directory.removeLossesOfOtherHeads(head, false), r.directory.makeLossesConditional(head.Height)); err != nil {
-		return errors.Join(err, r.group.Close())
-	}
-	return nil
+	// A successor of the head is final only after two more blocks.
+	return consensus.DefaultObjectionWindow, max(consensus.DefaultObjectionWindow, ledger.FinalityDepth*r.config.BlockInterval)
 }
 
 // recoverLedger replays the blocks after the snapshot, which also rebuilds the undo records.

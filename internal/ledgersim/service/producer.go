@@ -47,14 +47,7 @@ func startProducer(opened *replica) *Producer {
 	opened.genesisState.loaded = make(chan struct{})
 	forClients, forReplicas := p.newHandlers()
 	p.handler = forClients
-	losses, _ := opened.directory.loadAcceptedLosses() // An unreadable file accepts no loss.
-	opened.directory.cachedLosses.Store(&losses)
-	opened.markFutureLosses(opened.group.GetAgreedTime())
 	opened.group.Start(forReplicas)
 	p.tasks.Go(opened.loadGenesisState)
-	if opened.peers.CountReplicas() > 1 {
-		p.tasks.Go(opened.followAcceptedLosses)
-		p.tasks.Go(opened.reportOwnHeads)
-	}
 	return p
 }

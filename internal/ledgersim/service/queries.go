@@ -197,9 +197,11 @@ func (q queryRoutes) getReplicaStatus(*http.Request) (ledgerapi.ReplicaStatus, e
 		StartTimeMs: q.startTime.UnixMilli(),
 	}
 	if leadership, _ := q.group.GetLeadership(); leadership != nil {
-		status.IsServing = !q.isChainWithheld(leadership)
+		status.IsServing = true
 		status.IsLeader = leadership.IsLocal
 		status.Term = leadership.Term
+	} else if err := q.group.GetJoinError(); err != nil {
+		status.Waiting = err.Error()
 	}
 	return status, nil
 }

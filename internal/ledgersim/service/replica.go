@@ -3,8 +3,6 @@ package service
 import (
 	"context"
 	"runtime/debug"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
@@ -24,7 +22,7 @@ type replica struct {
 	genesis      ledgerapi.Details
 	producerKey  *ledger.PrivateKey
 	faucetKey    *ledger.PrivateKey
-	directory    *replicaDirectory
+	directory    *datadir.Directory
 	feed         *feed.Feed
 	peers        *replication.Peers
 	group        *replication.Group
@@ -39,20 +37,8 @@ type replica struct {
 	state        ledgerState
 	// chainLifetime ends when a read of the stored chain finds corrupt data.
 	chainLifetime context.Context
-	// headCheck is the latest one that this replica began, or nil. headCheckMutex admits one call of beginHeadCheck at a time.
-	headCheck      atomic.Pointer[headCheck]
-	headCheckMutex sync.Mutex
 	// snapshots is guarded by state.chainMutex.
 	snapshots snapshotWriter
-}
-
-// replicaDirectory adds the files that only a replica has.
-type replicaDirectory struct {
-	*datadir.Directory
-	// lossesMutex serializes the changes of datadir.AcceptedLossesFileName.
-	lossesMutex sync.Mutex
-	// cachedLosses is that file's content, for block production. No timeout would end a leader's hung read.
-	cachedLosses atomic.Pointer[[]acceptedLoss]
 }
 
 // reportPanic ends a local Leadership, and with it every replica's block streams, so that the senders resubmit.

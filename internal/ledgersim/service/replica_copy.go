@@ -101,13 +101,13 @@ func (r *replica) copyDirectoryFrom(ctx context.Context, index int, files consta
 	if len(files.FaucetSeed) == len(ledger.Seed{}) {
 		options.FaucetKey = ledger.NewPrivateKey(ledger.Seed(files.FaucetSeed))
 	}
-	if err := errors.Join(r.directory.saveOptions(options), r.directory.SaveFile(datadir.InstanceFileName, files.InstanceID)); err != nil {
+	if err := errors.Join(saveOptions(r.directory, options), r.directory.SaveFile(datadir.InstanceFileName, files.InstanceID)); err != nil {
 		return err
 	}
 	if files.IsDevelopment {
 		err = r.directory.SaveFile(datadir.DevelopmentFileName, nil)
 	}
-	if err := errors.Join(err, r.copyAcceptedLosses(ctx, index)); err != nil {
+	if err != nil {
 		return err
 	}
 	// A chain that exists already may be ahead of the other replica's, and catches up like any other.
@@ -127,7 +127,7 @@ func (r *replica) getConstantFiles(*http.Request) (files constantFiles, err erro
 		seed := r.faucetKey.Seed()
 		files.FaucetSeed = seed[:]
 	}
-	files.InstanceID, err = r.directory.loadInstanceID()
+	files.InstanceID, err = loadInstanceID(r.directory)
 	if err == nil && r.genesis.HasAttachment {
 		files.Attachment, err = r.directory.LoadAttachment()
 	}

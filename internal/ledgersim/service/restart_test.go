@@ -16,12 +16,18 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+var (
+	discardedWatermark = consensus.Waivers{Reports: true, Watermarks: true}
+	abandonment        = consensus.Waivers{Reports: true, Watermarks: true, Objections: true}
 )
 
 // newBackedUpFixture returns a ledger at block 7, and a copy of its directory at block 2.
@@ -59,7 +65,7 @@ func TestSingleReplicaRefusesAnOldCopyAndNeedsRecoveryAfterAReboot(t *testing.T)
 
 	f.Config.WatermarkDirectory = t.TempDir()
 	expectOpenError(f, "kaldera ledger recover")
-	require.ErrorContains(t, recoverDirectory(f, withHeads), "block 7 is signed, and the chain ends at 2")
+	require.ErrorContains(t, recoverDirectory(f, withHeads), "a node has block 7, and the chain ends at 2")
 	require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{HeightMin: 3}), "a node has block 3")
 	f.Directory = newest
 	expectOpenError(f, "kaldera ledger recover")
@@ -80,23 +86,6 @@ func TestTruncatedChainIsRestoredFromTheRaftLog(t *testing.T) {
 		}
 		f.RestartServer()
 		require.Equal(t, heads, f.FetchHeads(5, 6, 7))
-	}
-}
-
-func TestLeaderStopsWhenShownThatItLostBlocks(t *testing.T) {
-	for expected, newBlockCount := range map[string]int{"block 7 is signed": 0, "another block 5 is signed and final": 9} {
-		f, backup := newBackedUpFixture(t)
-		heads := f.FetchHeads(5, 6, 7)
-		f.Directory = backup
-		require.NoError(t, recoverDirectory(f, service.RecoverOptions{DiscardsWatermark: true}))
-		f.RestartServer()
-		f.ProduceBlocks(newBlockCount)
-		if f.Client.ShowHeads(t.Context(), heads) == nil {
-			t.Fatal("the leader accepted the heads")
-		}
-		require.ErrorContains(t, f.Run(t.Context()), expected)
-		expectOpenError(f, "lost-heads.json")
-		require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{}), expected)
 	}
 }
 
@@ -132,28 +121,8 @@ func TestStreamedBlockThatIsNotStoredYetCausesNoStopAndNoStaleAnswer(t *testing.
 	require.Equal(t, []uint64{1, 1, 2}, []uint64{info.Head.Height, account.Height, f.ProduceBlocks(1).Height})
 }
 
-func TestTwoRestoredBackupsAndALaggingReplicaSignNoSecondHistory(t *testing.T) {
-	f := startReplicas(t, 3, service.Config{})
-	f.waitForRoles()
-	f.Stop(f.indexes...)
-	newest, backups := f.Directories[0], []string{copyDirectory(t, f.Directories[0]), copyDirectory(t, f.Directories[1])}
-	f.Start(0, 1)
-	f.useReplica(f.WaitForLeader(0, 1))
-	published := f.ProduceBlocks(5)
-	f.Stop(0, 1)
-	copy(f.Directories, backups)
-	f.Start(f.indexes...)
-	f.expectNoService(f.indexes...)
-
-	f.Stop(0)
-	f.Directories[0] = newest
-	f.Start(0)
-	f.waitForRoles()
-	f.expectHead(published, f.indexes...)
-}
-
 func TestRebootedReplicasResumeTogetherOrAfterRecovery(t *testing.T) {
-	f := startReplicas(t, 3, service.Config{})
+	f := startReplicas(t, 3, refusingConfig)
 	f.waitForRoles()
 	published := f.ProduceBlocks(3)
 	heads := f.FetchHeads(1, 2, 3)
@@ -166,11 +135,12 @@ func TestRebootedReplicasResumeTogetherOrAfterRecovery(t *testing.T) {
 	f.Stop(f.indexes...)
 	f.Reboot(1)
 	f.Start(0, 1)
-	f.expectNoService(0, 1)
+	f.waitForJoinError(1, "an answer from every replica")
 	require.Equal(t, true, strings.Contains(fetchMetrics(t, f.Servers[1]), "kaldera_replica_voting 0"))
 	f.Stop(0, 1)
 	_, err := service.Recover(f.Directories[1], service.RecoverOptions{})
 	require.ErrorContains(t, err, "--replica-index")
+	require.Value(f.recoverReplica(0, heads))
 	require.Value(f.recoverReplica(1, heads))
 	f.Start(0, 1)
 	f.WaitForLeader(0, 1)
@@ -179,7 +149,7 @@ func TestRebootedReplicasResumeTogetherOrAfterRecovery(t *testing.T) {
 
 // The request arrives before any timeout tells the leader that it is cut off, as it does after a pause.
 func TestLeaderThatCannotReachAMajorityAnswersNoRead(t *testing.T) {
-	f := startReplicas(t, 3, service.Config{})
+	f := startReplicas(t, 3, refusingConfig)
 	leader, _ := f.waitForRoles()
 	f.SetIsolated(leader, true)
 	_, err := f.Client.GetAccount(t.Context(), servicetest.Recipient)
@@ -187,7 +157,7 @@ func TestLeaderThatCannotReachAMajorityAnswersNoRead(t *testing.T) {
 }
 
 func TestUnrepeatableRequestWaitsForTheSuccessorOfASilentLeader(t *testing.T) {
-	f := startReplicasSerially(t, 3, service.Config{})
+	f := startReplicas(t, 3, service.Config{})
 	leader, followers := f.waitForRoles()
 	f.SetIsolated(leader, true)
 	require.Equal(t, ledger.SubmitAccepted, require.Value(f.Servers[followers[0]].Client.RequestFunds(t.Context(), servicetest.Recipient)).Code)

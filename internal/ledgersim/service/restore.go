@@ -30,11 +30,22 @@ type RestoreOptions struct {
 	MirrorDirectory string
 	// BackupDirectory, if set, is a replica's directory of any age. It supplies the genesis state, the attachment and the faucet's key.
 	BackupDirectory string
+	// WatermarkDirectory is as in Config.
+	WatermarkDirectory string
 }
 
-// Restore makes directory, which holds only the producer key, a replica with every block of a mirror, and returns its head.
+// Restore is rebuildDirectory and Recover, without which a single replica of a ledger without signers could not resume.
+func Restore(ctx context.Context, directory string, options RestoreOptions) (ledger.BlockRef, error) {
+	head, err := rebuildDirectory(ctx, directory, options)
+	if err == nil {
+		_, err = Recover(directory, RecoverOptions{WatermarkDirectory: options.WatermarkDirectory})
+	}
+	return head, err
+}
+
+// rebuildDirectory makes directory, which holds only the producer key, a replica with every block of a mirror, and returns its head.
 // It verifies and executes each block. The replica is unconfirmed, so the ledger resumes only as after a power loss.
-func Restore(ctx context.Context, directory string, options RestoreOptions) (_ ledger.BlockRef, err error) {
+func rebuildDirectory(ctx context.Context, directory string, options RestoreOptions) (_ ledger.BlockRef, err error) {
 	producerKey, err := keyfile.Load(filepath.Join(directory, datadir.ProducerKeyFileName))
 	if err != nil {
 		return ledger.BlockRef{}, fmt.Errorf("the directory needs a copy of the ledger's %s: %w", datadir.ProducerKeyFileName, err)
@@ -59,22 +70,21 @@ func Restore(ctx context.Context, directory string, options RestoreOptions) (_ l
 	if err != nil {
 		return ledger.BlockRef{}, fmt.Errorf("the backup and the mirror belong to different ledgers: %w", err)
 	}
-	opened, err := datadir.Open(directory)
+	target, err := datadir.Open(directory)
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	target := &replicaDirectory{Directory: opened}
 	defer func() { err = errors.Join(err, target.Close()) }()
 	if err := target.CheckUnused(); err != nil {
 		return ledger.BlockRef{}, err
 	}
-	head, err := target.replaceChain(func(chain *store.Chain) (ledger.BlockRef, error) {
+	head, err := replaceChain(target, func(chain *store.Chain) (ledger.BlockRef, error) {
 		return replayChain(ctx, source.Chain, chain, genesis, producerKey)
 	})
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	if err := errors.Join(target.saveOptions(files), target.renewInstanceID(), target.SaveFile(datadir.GenesisStateFileName, encodedState)); err != nil {
+	if err := errors.Join(saveOptions(target, files), renewInstanceID(target), target.SaveFile(datadir.GenesisStateFileName, encodedState)); err != nil {
 		return ledger.BlockRef{}, err
 	}
 	return head, target.SaveManifest(describeGenesis(genesis, details.Head, files), false)
@@ -120,7 +130,7 @@ func loadRestoreFiles(
 }
 
 // replaceChain closes the directory's unused chain, and replaces it by the one that fill writes.
-func (d *replicaDirectory) replaceChain(fill func(*store.Chain) (ledger.BlockRef, error)) (ledger.BlockRef, error) {
+func replaceChain(d *datadir.Directory, fill func(*store.Chain) (ledger.BlockRef, error)) (ledger.BlockRef, error) {
 	path, restoredPath := d.JoinPath(datadir.ChainDirectoryName), d.JoinPath(restoredChainName)
 	err := errors.Join(d.CloseChain(), os.RemoveAll(restoredPath), os.RemoveAll(d.JoinPath(datadir.RaftDirectoryName)))
 	if d.Chain = nil; err != nil {

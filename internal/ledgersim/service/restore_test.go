@@ -1,8 +1,10 @@
 package service_test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
@@ -21,6 +23,7 @@ type lostLedger struct {
 	*servicetest.Fixture
 	mirrorDirectory string
 	head            ledger.BlockRef
+	heads           ledgerapi.SignedHeads
 	// custodyHistory holds account 0 after each block.
 	custodyHistory []ledger.Account
 }
@@ -37,6 +40,7 @@ func createLostLedger(t *testing.T) lostLedger {
 	for height := range lost.head.Height + 1 {
 		lost.custodyHistory = append(lost.custodyHistory, require.Value(lost.Client.GetAccountAt(t.Context(), lost.Keys[0].Address(), height)))
 	}
+	lost.heads = require.Value(lost.Client.GetHeads(t.Context(), lost.head.Height))
 	running.WaitForBlock(lost.head.Height)
 	waittest.WaitUntil(t, "the mirror has the genesis state", func() bool {
 		_, err := os.Stat(filepath.Join(lost.mirrorDirectory, datadir.GenesisStateFileName))
@@ -57,6 +61,17 @@ func createKeyDirectory(t *testing.T, key *ledger.PrivateKey) string {
 func (l lostLedger) expectRestoredLedger(t *testing.T, directory string) {
 	replicas := ledgertest.NewReplicaSet(t, directory, 3, service.Config{IsManual: true})
 	replicas.Start(0, 1, 2)
+	// Only one replica proposes, and each passes the reports on to it.
+	for index, server := range replicas.Servers {
+		var status ledgerapi.ResumeStatus
+		waittest.WaitUntil(t, "the replica shows the proposal", func() bool {
+			status, _ = server.Client.GetResumeStatus(t.Context()) // It fails until one replica has the proposal.
+			return status.Proposal != nil
+		})
+		require.Equal(t, l.head, status.Proposal.Head)
+		signers := l.Keys[:index/2] // Only the last report is signed, so the proposal stays open until then.
+		require.NoError(t, server.Client.SendReport(t.Context(), require.Value(ledgerapi.SignReport(ledgertest.ChainID, status.Proposal.Nonce, l.heads, signers))))
+	}
 	leader := replicas.Servers[replicas.WaitForLeader(0, 1, 2)]
 	require.Equal(t, l.head, require.Value(leader.Client.GetInfo(t.Context())).Head)
 	for height, expected := range l.custodyHistory {
@@ -70,7 +85,7 @@ func (l lostLedger) expectRestoredLedger(t *testing.T, directory string) {
 
 func TestMirrorRestoresEveryBlockAfterAllReplicasAreLost(t *testing.T) {
 	lost, directory := createLostLedger(t), createKeyDirectory(t, ledgertest.NewProducerKey())
-	require.Equal(t, lost.head, require.Value(service.Restore(t.Context(), directory, service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory})))
+	require.Equal(t, lost.head, require.Value(service.Restore(t.Context(), directory, service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory, WatermarkDirectory: t.TempDir()})))
 	lost.expectRestoredLedger(t, directory)
 }
 
@@ -79,7 +94,7 @@ func TestBackupSuppliesTheGenesisStateThatAMirrorLacks(t *testing.T) {
 	for _, source := range []string{lost.mirrorDirectory, lost.Directory} {
 		require.NoError(t, os.WriteFile(filepath.Join(source, datadir.GenesisStateFileName), []byte("damaged"), 0o600))
 	}
-	options := service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory}
+	options := service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory, WatermarkDirectory: t.TempDir()}
 	_, err := service.Restore(t.Context(), directory, options)
 	require.ErrorContains(t, err, "pass --backup")
 	options.BackupDirectory = lost.Directory
@@ -99,4 +114,34 @@ func TestRestoreRefusesAnotherKeyAnExistingLedgerAndAnotherBackup(t *testing.T) 
 		_, err := service.Restore(t.Context(), test.directory, service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory, BackupDirectory: test.backupDirectory})
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+// RESTORE-1: the recovery succeeded, and the replica could not start.
+func TestRecoveryRefusesAMirrorsChain(t *testing.T) {
+	lost := createLostLedger(t)
+	chainPath := filepath.Join(lost.Directory, datadir.ChainDirectoryName)
+	require.NoError(t, os.RemoveAll(chainPath))
+	require.NoError(t, os.Rename(filepath.Join(lost.mirrorDirectory, datadir.ChainDirectoryName), chainPath))
+	_, err := service.Recover(lost.Directory, service.RecoverOptions{WatermarkDirectory: t.TempDir()})
+	require.ErrorContains(t, err, "kaldera ledger restore")
+}
+
+// RESTORE-1: a replica's older backup replaced blocks that only the mirror had.
+func TestMirrorObjectsToABackupThatLacksItsBlocks(t *testing.T) {
+	lost, directory := createLostLedger(t), createKeyDirectory(t, ledgertest.NewProducerKey())
+	config := service.Config{IsManual: true, WatermarkDirectory: t.TempDir()}
+	require.Value(service.Restore(t.Context(), directory, service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory, WatermarkDirectory: config.WatermarkDirectory}))
+	lost.RestartServer()
+	running := lost.StartMirror(lost.mirrorDirectory, lost.URL)
+	running.WaitForBlock(lost.ProduceBlocks(1).Height)
+	running.Stop()
+
+	// The mirror's first upstream never answers.
+	outdated := ledgertest.Open(t, directory, config)
+	silentURL := lost.StartFaultyUpstream(map[string]http.HandlerFunc{"/v1/": func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }})
+	running = lost.StartMirror(lost.mirrorDirectory, silentURL, outdated.URL)
+	waittest.WaitUntil(t, "the mirror has objected, and shows that to its own clients", func() bool {
+		status, _ := running.Client.GetResumeStatus(t.Context()) // It fails until the proposal is open.
+		return strings.Contains(status.Objection, "lacks published blocks")
+	})
 }

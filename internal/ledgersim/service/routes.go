@@ -14,7 +14,6 @@ import (
 // newHandlers returns the HTTP API for clients and the one for the other replicas.
 func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	blocks := blockserver.NewRoutes(p.replica.feed, p.replica.encoder, p.replica.egress)
-	blocks.CheckPublished = p.replica.confirmChainPublished
 	queries := queryRoutes{p.replica, p.indexer}
 	querySlots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	leaderRoutes := p.newLeaderRoutes(queries, querySlots)
@@ -42,8 +41,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	})
 	replicaRoutes.Handle(signerClocksPath, httpapi.HandleJSON(p.replica.listSignerClocks))
 	replicaRoutes.Handle(filesCopyPath, httpapi.HandleJSON(p.replica.getConstantFiles))
-	replicaRoutes.Handle(acceptedLossesPath, httpapi.HandleJSON(p.replica.listAcceptedLosses))
-	replicaRoutes.Handle(lostHeadsPath, httpapi.HandleJSON(p.replica.postLostHeads))
+	p.replica.addResumeRoutes(clientRoutes, replicaRoutes, dispatcher)
 	replicaRoutes.Handle("/", leader.acceptForwarded())
 	clientGuard := httpapi.RequestLimiter{
 		Limits: p.replica.config.Limits, Requests: p.requests, Egress: p.replica.egress, Ingress: leader.uploads,

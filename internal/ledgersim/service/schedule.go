@@ -23,13 +23,9 @@ func (b *blockProducer) Run(ctx context.Context) error {
 	dueTime := time.Now().Add(interval)
 	for {
 		var due <-chan time.Time
-		var check *headCheck
 		leadership, changed := b.replica.group.GetLeadership()
-		if leadership != nil {
-			check = b.replica.beginHeadCheck(leadership)
-			if leadership.IsLocal && !b.replica.config.IsManual {
-				due = time.After(max(time.Until(dueTime), time.Until(check.endTime)))
-			}
+		if leadership != nil && leadership.IsLocal && !b.replica.config.IsManual {
+			due = time.After(time.Until(dueTime))
 		}
 		select {
 		case <-ctx.Done():
@@ -41,9 +37,6 @@ func (b *blockProducer) Run(ctx context.Context) error {
 			headAge := time.Since(time.UnixMilli(int64(b.replica.feed.GetTip().GetHead().TimestampMs)))
 			dueTime = time.Now().Add(min(max(interval-headAge, ResubmissionDelay, time.Until(dueTime)), interval))
 		case <-due:
-			if !b.replica.waitForHeadCheck(ctx, leadership, check) {
-				continue
-			}
 			if err := b.produceTimedBlock(ctx); err != nil && !httpapi.IsLeadershipError(err) && !errors.Is(err, errPanic) {
 				return err
 			}

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -35,39 +35,41 @@ func (r *replica) getHeads(request *http.Request) (heads ledgerapi.SignedHeads, 
 	return r.feed.LoadHeads(tip, min(lastHeight, tip.GetHead().Height))
 }
 
-// postHeads stops the leader, also across restarts, if the request proves that the ledger has lost a block,
-// unless an operator has accepted that loss.
-func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
+func (r *replica) convertHeaders(headers []ledger.Header) (heads consensus.Heads) {
+	for _, header := range headers {
+		heads = append(heads, consensus.NewBlock(&header, header.ComputeHash(r.genesis.ChainID)))
+	}
+	return heads
+}
+
+func (r *replica) decodeHeads(request *http.Request) (consensus.Heads, error) {
 	heads, err := httpapi.DecodeJSONRequest[ledgerapi.SignedHeads](request)
 	if err != nil {
-		return none, err
+		return nil, err
 	}
 	headers, err := heads.Verify(r.genesis.ChainID, r.genesis.ProducerKey)
 	if err != nil {
-		return none, httpapi.NewBadRequest(err)
+		return nil, httpapi.NewBadRequest(err)
+	}
+	return r.convertHeaders(headers), nil
+}
+
+// postHeads tells a node whether the leader's chain has its final block. It changes nothing, because the headers of abandoned blocks are public.
+func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
+	heads, err := r.decodeHeads(request)
+	if err != nil {
+		return none, err
 	}
 	// A deposed leader merely lags, and so does one that has streamed a block and is still storing it.
 	if err := r.waitUntilCurrent(request.Context()); err != nil {
 		return none, err
 	}
-	return none, r.decideHeads(heads, headers, httpapi.GetClient(request).Key)
-}
-
-// decideHeads compares the verified headers of heads, which the client with clientKey has shown, with the leader's chain.
-func (r *replica) decideHeads(heads ledgerapi.SignedHeads, headers []ledger.Header, clientKey string) error {
-	check := &headCheck{responses: newHeadResponses(nil)} // A proof also counts if the leadership has just ended.
-	if leadership, _ := r.group.GetLeadership(); leadership != nil {
-		check = r.beginHeadCheck(leadership) // A replica that exits does not repeat a request that preceded the check.
+	isContained, err := r.describeChain(r.feed.GetTip()).CheckHeads(heads)
+	if err == nil && !isContained && len(heads) == ledgerapi.SignedHeadsMax {
+		err = fmt.Errorf("%w: block %d belongs to an abandoned branch of epoch %d", consensus.ErrLostBlocks, heads[0].Height, heads[0].Epoch)
 	}
-	arrivalTime, endDecision := r.beginDecision(check)
-	defer endDecision()
-	verdict := r.feed.CheckHeads(r.feed.GetTip(), headers)
-	if errors.Is(verdict, feed.ErrLostBlocks) {
-		r.failUnlessLossAccepted(verdict, heads, headers[len(headers)-1], arrivalTime)
-		verdict = httpapi.WithStatus(verdict, http.StatusConflict)
-	} else if verdict != nil {
-		return verdict
+	if errors.Is(err, consensus.ErrLostBlocks) {
+		return none, httpapi.WithStatus(err, http.StatusConflict)
 	}
-	check.responses.recordSigner(clientKey)
-	return verdict
+	return none, err
 }

@@ -40,7 +40,7 @@ func TestAdmissionAndQueriesContinueDuringACommitAndHideItsBlock(t *testing.T) {
 }
 
 func TestSubmissionToAFollowerWaitsThroughAnElection(t *testing.T) {
-	f := startReplicasSerially(t, 3, service.Config{})
+	f := startReplicas(t, 3, service.Config{})
 	leader, followers := f.waitForRoles()
 	f.useReplica(followers[0])
 	isFollowing, streamErrors := make(chan struct{}), make(chan error, 1)

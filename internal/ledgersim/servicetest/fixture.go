@@ -2,7 +2,6 @@ package servicetest
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -133,16 +132,6 @@ func (s *Subscription) ExpectBlocks(branch, headHeight uint64, heights ...uint64
 				header.Height, header.Branch, update.HeadHeight, err, height, branch, headHeight)
 		}
 	}
-}
-
-// NewHeadsRequest returns a request with a credential of keys, if there are any.
-func NewHeadsRequest(heads ledgerapi.SignedHeads, keys ...*ledger.PrivateKey) *http.Request {
-	request := NewLocalRequest("POST /v1/heads", string(require.Value(json.Marshal(heads))))
-	if len(keys) > 0 {
-		line := ledgerapi.RequestLine{ChainID: ledgertest.ChainID, Method: request.Method, URI: request.URL.Path, BodyBytes: request.ContentLength}
-		request.Header.Set(ledgerapi.CredentialHeader, ledgerapi.SignCredential(time.Now(), line, keys).Encode())
-	}
-	return request
 }
 
 // ProduceBlocksAt gives each of count blocks the same timestamp.

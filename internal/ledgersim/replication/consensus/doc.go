@@ -1,14 +1,15 @@
 // Package consensus holds every decision of a ledger replica: Raft itself (Node), what is stored and when
-// (Storage), and the restart rule. It has no clock, goroutine or socket, so the same code runs in production
-// and in the seeded fault simulation of its tests.
+// (Storage), and the restart rule. It has no goroutine or socket, and time is an input, so the same code runs in
+// production and in the seeded fault simulation of its tests.
 //
 // Raft assumes that a replica never forgets an entry or a vote, and no check of a directory can tell that it is
-// old. So after any start a replica stays out of Raft until one of these confirms it:
+// old. So after any start a replica stays out of Raft until one of these confirms it (Storage.Join):
 //
-//   - Its directory holds everything in its Watermark (OpenStorage).
-//   - A leader has committed a new entry without it, and it has copied through that entry (Storage.Join).
-//   - No replica leads, all have answered, and it has adopted the newest log (Storage.Join).
-//   - An operator has recovered it (Storage.Recover).
+//   - Its directory holds everything in its Watermark.
+//   - A leader has committed a new entry without it, and it has copied through that entry.
+//   - A majority of unconfirmed replicas has adopted the newest log, and the nodes' reports support a proposal of
+//     that log. They then form a new Raft group, whose blocks have a new epoch.
 //
-// journal/ledger-restarts.md has the argument for each.
+// A replica belongs to at most one group, and leaves it for good when it loses its confirmation.
+// journal/ledger-restarts.md and journal/ledger-epochs.md have the arguments.
 package consensus

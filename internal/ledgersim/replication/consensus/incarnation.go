@@ -1,32 +1,21 @@
 package consensus
 
 import (
-	"errors"
+	"context"
 	"fmt"
 )
 
+const replicaCountMax = 5
+
 // Incarnations holds the highest known incarnation of each replica, by index. A replica's incarnation grows whenever
 // it is confirmed without its watermark. So the others can tell that a watermark on its former machine is outdated.
-type Incarnations [5]uint64
+//
+// A new incarnation needs the answers of a majority of its group without this replica, and an existing one those of a
+// majority with it. Any two such sets have another replica in common.
+type Incarnations [replicaCountMax]uint64
 
 func (i *Incarnations) raiseEntry(index int, incarnation uint64) {
 	i[index] = max(i[index], incarnation)
-}
-
-// SelectIncarnation returns the replica's incarnation if it is confirmed. Otherwise it returns the one that its
-// confirmation will begin, which is at least timeMs, because reboots may have erased all knowledge of the earlier ones.
-func (s *Storage) SelectIncarnation(timeMs uint64) uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.unconfirmedCause == nil {
-		return s.watermark.Incarnations[s.config.Index]
-	}
-	s.raiseNextIncarnation(timeMs)
-	return s.nextIncarnation
-}
-
-func (s *Storage) raiseNextIncarnation(timeMs uint64) {
-	s.nextIncarnation = max(s.nextIncarnation, s.watermark.Incarnations[s.config.Index]+1, timeMs)
 }
 
 // SaveIncarnations stores the entries of reported that describe other replicas.
@@ -49,48 +38,33 @@ func (s *Storage) SaveIncarnations(reported Incarnations) error {
 	return err
 }
 
-// CheckIncarnation must succeed before a process first joins, and before each confirmation. statuses are the answers of the
-// other replicas that have saved announced, the result of SelectIncarnation. Its errors are like those of Join.
-//
-// A new incarnation needs the answers of a majority without this replica, and an existing one those of a majority
-// with it. Any two such sets have another replica in common.
-func (s *Storage) CheckIncarnation(announced uint64, statuses []Status) error {
-	for _, status := range statuses {
-		if err := s.SaveIncarnations(status.Incarnations); err != nil {
-			return err
-		}
-		if known := status.Incarnations[s.config.Index]; known > announced {
-			cause := fmt.Errorf("replica %d knows that this replica has since run with another watermark", status.Index)
-			if err := s.revokeConfirmation(cause, known); err != nil {
+// announceIncarnation begins an incarnation of an unconfirmed replica, and returns the answers of those that have stored it.
+// That invalidates the replica's other watermarks, so it happens only when nothing else can refuse the confirmation.
+// The incarnation is at least the time in milliseconds, because reboots may have erased all knowledge of the earlier ones.
+func (s *Storage) announceIncarnation(ctx context.Context, remote Remote) (announced uint64, _ survey) {
+	s.mutex.Lock()
+	announced = max(s.watermark.Incarnations[s.config.Index]+1, uint64(s.config.GetTime().UnixMilli()))
+	s.watermark.Incarnations[s.config.Index] = announced
+	s.mutex.Unlock()
+	return announced, s.querySurvey(ctx, remote, announced)
+}
+
+// checkIncarnation learns the incarnations that the group of term knows. It revokes the confirmation, and wraps ErrNotJoined,
+// if that group or a later epoch knows a higher one than announced. The other groups were abandoned, with whatever their clocks said.
+func (s *Storage) checkIncarnation(answers survey, term, announced uint64) error {
+	for _, status := range answers.statuses[1:] {
+		isSameGroup := getGroup(status.Term) == getGroup(term)
+		if isSameGroup {
+			if err := s.SaveIncarnations(status.Incarnations); err != nil {
 				return err
 			}
-			return fmt.Errorf("%w: %w", ErrNotJoined, cause)
+		}
+		if known := status.Incarnations[s.config.Index]; known > announced && (isSameGroup || GetEpoch(status.Term) > GetEpoch(term)) {
+			s.mutex.Lock()
+			s.watermark.Incarnations.raiseEntry(s.config.Index, known) // The next one exceeds it, even if it is from a clock that was ahead.
+			s.mutex.Unlock()
+			return s.leaveGroup(fmt.Errorf("replica %d knows that this replica has since run with another watermark", status.Index))
 		}
 	}
-	cause, confirmedCount, minorityMax := s.CheckConfirmed(), s.countConfirmed(statuses), s.config.ReplicaCount/2
-	switch {
-	case len(statuses) == s.config.ReplicaCount-1:
-	case cause != nil && len(statuses) <= minorityMax:
-		return fmt.Errorf("%w: %w; %w", ErrNotJoined, cause, errNoConfirmation)
-	case cause == nil && confirmedCount < minorityMax:
-		return fmt.Errorf("%w: %d other confirmed replicas answer, expected %d", ErrNotJoined, confirmedCount, minorityMax)
-	}
-	if cause != nil {
-		return s.checkAnnouncement(announced, statuses)
-	}
-	return s.checkOlderReleases(statuses)
+	return nil
 }
-
-// countConfirmed omits a replica of which this one knows a later incarnation. Such a replica runs on its former machine,
-// and reports that it is confirmed until its own CheckIncarnation.
-func (s *Storage) countConfirmed(statuses []Status) (count int) {
-	known := s.GetStatus().Incarnations
-	for _, status := range statuses {
-		if status.IsConfirmed && status.Incarnations[status.Index] >= known[status.Index] {
-			count++
-		}
-	}
-	return count
-}
-
-var errNoConfirmation = errors.New("it needs a leader that the others have elected, an answer from every replica, or kaldera ledger recover")

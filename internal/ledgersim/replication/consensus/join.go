@@ -5,24 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 )
 
-// RecoveryTermIncrement exceeds the number of elections that a recovered directory can plausibly have missed.
-const RecoveryTermIncrement = 1000
-
 // ErrNotJoined is wrapped by the errors after which Join is called again.
 var ErrNotJoined = errors.New("the replica cannot take part yet")
 
 // Remote reaches the other replicas. Every answer is computed after the call began.
 type Remote interface {
-	// QueryStatuses returns the Status of each other replica that answers, and an error if one does not.
-	QueryStatuses(ctx context.Context) ([]Status, error)
-	// ExchangeIncarnations tells the other replicas the result of SelectIncarnation, and returns that of CheckIncarnation.
-	ExchangeIncarnations(ctx context.Context) error
+	// QueryStatuses returns the Status of each other replica that answers, and an error if one does not. Each first passes
+	// incarnation, as this replica's, to SaveIncarnations.
+	QueryStatuses(ctx context.Context, incarnation uint64) ([]Status, error)
 	// CommitBarrier has the leader at index commit and apply a new, empty entry, and returns its position.
 	CommitBarrier(ctx context.Context, index int) (store.Position, error)
 	// FetchTail calls ExportTail on the replica at index.
@@ -32,93 +29,187 @@ type Remote interface {
 // Join makes one attempt to prepare the replica for NewNode. previous is the error that ended the last Node,
 // or nil. Any error that does not wrap ErrNotJoined stops the replica.
 func (s *Storage) Join(ctx context.Context, remote Remote, previous *RejoinError) error {
-	var confirmed confirmation
-	if previous != nil && previous.isRolledBack {
-		if err := s.revokeConfirmation(previous, 0); err != nil {
+	switch {
+	case s.CheckConfirmed() != nil:
+		return s.joinUnconfirmed(ctx, remote)
+	case previous == nil || previous.isLeaderless:
+		if err := s.checkGroup(ctx, remote, previous == nil); err != nil {
 			return err
 		}
-	}
-	cause := s.CheckConfirmed()
-	if cause != nil {
-		var err error
-		if confirmed, err = s.obtainConfirmation(ctx, remote); err != nil {
-			return fmt.Errorf("%w: %w; %w", ErrNotJoined, cause, err)
-		}
-	} else if previous != nil && previous.sourceID != 0 {
+	case previous.isRolledBack:
+		return s.leaveGroup(previous)
+	case previous.sourceID != 0:
 		// After a failure the replica still votes, and a leader tells it again to copy.
 		_ = s.copyState(ctx, int(previous.sourceID-1))
 	}
-	// A new incarnation invalidates the replica's other watermarks, so it is announced only when nothing else can refuse it.
-	if cause != nil || previous == nil {
-		if err := verifyIncarnation(ctx, remote); err != nil {
-			return err
+	return s.completeJoin(confirmation{})
+}
+
+func wrapNotJoined(causes ...error) error {
+	return fmt.Errorf("%w: %w", ErrNotJoined, errors.Join(causes...))
+}
+
+func (s *Storage) querySurvey(ctx context.Context, remote Remote, incarnation uint64) survey {
+	statuses, err := remote.QueryStatuses(ctx, incarnation)
+	s.proposerIndex.Store(-1)
+	for _, status := range statuses {
+		if status.IsProposing {
+			s.proposerIndex.Store(int64(status.Index))
+			s.proposals.keepObjection(status.Objection)
 		}
 	}
+	return survey{statuses: append([]Status{s.GetStatus()}, statuses...), replicaCount: s.config.ReplicaCount, queryErr: err}
+}
+
+// FindProposer returns the index of another replica that had an open proposal at the last query of the Join in progress.
+func (s *Storage) FindProposer() (index int, found bool) {
+	index = int(s.proposerIndex.Load())
+	return index, index >= 0
+}
+
+// checkGroup returns nil if a confirmed replica may go on in its group. One that has run Raft in this process needs no answer for that.
+func (s *Storage) checkGroup(ctx context.Context, remote Remote, isStarting bool) error {
+	own := s.GetStatus()
+	answers := s.querySurvey(ctx, remote, own.Incarnations[own.Index])
+	if err := s.checkIncarnation(answers, own.Term, own.Incarnations[own.Index]); err != nil {
+		return err
+	}
+	answers.statuses[0] = s.GetStatus()
+	leader, hasLeader := answers.findLeader()
+	if hasLeader && getGroup(leader.Term) != getGroup(own.Term) {
+		// Only a commit shows that the leader still has a majority, and so that this replica's group has none.
+		if barrier, err := remote.CommitBarrier(ctx, leader.Index); err == nil && getGroup(barrier.Term) != getGroup(own.Term) {
+			return s.leaveGroup(fmt.Errorf("the ledger has resumed in epoch %d without this replica", GetEpoch(barrier.Term)))
+		}
+	}
+	group := answers.listGroup(own.Term)
+	switch {
+	case answers.isComplete() && !answers.hasGroupWithMajority():
+		return s.leaveGroup(errors.New("all replicas answer, and too few are confirmed to elect a leader"))
+	case !isStarting:
+		return nil
+	case !answers.isMajority(group):
+		return wrapNotJoined(fmt.Errorf("%d confirmed replicas answer, expected %d", len(group), s.config.ReplicaCount/2+1), answers.queryErr)
+	case hasLeader:
+		return nil
+	}
+	return s.checkHead(answers, selectNewest(group))
+}
+
+// checkHead gives the nodes time to object to a stale head, because the whole ledger may have run on other machines and returned
+// to watermarks that nobody knows to be outdated. newest holds the replicas with the newest log of a confirmed majority. Only they can
+// judge an objection, so the first of them proposes, and all starting replicas wait for it.
+func (s *Storage) checkHead(answers survey, newest []Status) error {
+	own := answers.getOwn()
+	if slices.ContainsFunc(newest, func(status Status) bool { return !status.HasStaleHead }) {
+		return nil
+	}
+	if newest[0].Index != own.Index {
+		s.proposals.withdrawProposal()
+		return wrapNotJoined(fmt.Errorf("replica %d lets the nodes object to its old head", newest[0].Index))
+	}
+	if open := s.proposals.getOpen(); open == nil || open.last != own.Last {
+		chain, err := s.LoadChain()
+		if err != nil {
+			return err
+		}
+		chain.Custody = nil
+		s.proposals.openProposal(&proposal{last: own.Last, chain: chain}, s.config.GetTime())
+	}
+	_, err := s.countEvidence(answers)
+	if errors.Is(err, ErrLostBlocks) {
+		return s.leaveGroup(fmt.Errorf("the watermark is outdated: %w", err))
+	} else if err != nil {
+		return wrapNotJoined(err)
+	}
+	return nil
+}
+
+// isHeadStale reports whether other processes have had the time to finalize a successor of head. One from the future has an unknown age.
+func (c Config) isHeadStale(head Block) bool {
+	return c.HeadAgeMax > 0 && c.GetTime().Sub(time.UnixMilli(int64(head.TimestampMs))).Abs() >= c.HeadAgeMax
+}
+
+// countEvidence adds what the replicas know to the open proposal, and decides it.
+func (s *Storage) countEvidence(answers survey) (epoch uint64, _ error) {
+	for _, status := range answers.statuses {
+		for _, heads := range []Heads{status.Objection, status.Heads} {
+			if err := s.SubmitReport(Report{Heads: heads}); err != nil && !errors.Is(err, ErrLostBlocks) {
+				return 0, err
+			}
+		}
+	}
+	return s.proposals.decideProposal(s.config.GetTime(), s.config.ObjectionWindow)
+}
+
+func (s *Storage) joinUnconfirmed(ctx context.Context, remote Remote) error {
+	answers := s.querySurvey(ctx, remote, 0)
+	own := answers.getOwn()
+	if leader, found := answers.findLeader(); found {
+		s.proposals.withdrawProposal()
+		return s.joinThroughBarrier(ctx, remote, leader)
+	}
+	for _, status := range answers.statuses {
+		if resumed := status.Resumption; resumed.Members[own.Index] == own.Nonce && resumed.Last == own.Last {
+			return s.enterGroup(ctx, remote, resumed)
+		}
+	}
+	return s.resumeLedger(ctx, remote, answers)
+}
+
+// joinThroughBarrier relies on an entry that a majority has synced without this replica and after its start.
+// That entry follows every one that the replica has forgotten, and makes the majority refuse every candidate
+// that holds a forgotten vote.
+func (s *Storage) joinThroughBarrier(ctx context.Context, remote Remote, leader Status) error {
+	cause := s.CheckConfirmed()
+	if leader.AwaitsHeads {
+		return wrapNotJoined(cause, fmt.Errorf("the leader, replica %d of release 5461ec3, still waits for the nodes' heads", leader.Index))
+	}
+	barrier, err := remote.CommitBarrier(ctx, leader.Index)
+	if err != nil {
+		return wrapNotJoined(cause, err)
+	}
+	// A directory that is brought up to date could match its watermark again.
+	if err := s.revokeConfirmation(cause); err != nil {
+		return err
+	}
+	err = s.copyState(ctx, leader.Index)
+	if err == nil && (s.applied.Index < barrier.Index || getGroup(s.applied.Term) != getGroup(barrier.Term)) {
+		err = fmt.Errorf("replica %d supplied entry %d, expected at least %d", leader.Index, s.applied.Index, barrier.Index)
+	}
+	if err != nil {
+		return wrapNotJoined(cause, err)
+	}
+	term := s.applied.Term
+	s.forgetOtherGroup(term)
+	announced, answers := s.announceIncarnation(ctx, remote)
+	if err := s.checkIncarnation(answers, term, announced); err != nil {
+		return err
+	}
+	if witnesses := answers.selectStatuses(func(status Status) bool {
+		return status.Index != s.config.Index && getGroup(status.Term) == getGroup(term)
+	}); !answers.isMajority(witnesses) {
+		return wrapNotJoined(cause, errors.New("no majority has stored this replica's new incarnation"), answers.queryErr)
+	}
+	return s.completeJoin(confirmation{votedTerm: term, hasHadLeader: true})
+}
+
+// completeJoin ends what concerns only a replica outside Raft.
+func (s *Storage) completeJoin(confirmed confirmation) error {
+	s.proposals.withdrawProposal()
+	s.proposals.clearObjection()
+	s.proposerIndex.Store(-1)
+	s.hasJoined.Store(true)
 	return s.confirmDirectory(confirmed)
 }
 
-func (s *Storage) obtainConfirmation(ctx context.Context, remote Remote) (_ confirmation, err error) {
-	// A leader can use an acknowledgement that this replica has forgotten until it steps down. So the logs are
-	// compared in a second round, after the first has shown that no such leader remains.
-	var statuses []Status
-	for range 2 {
-		statuses, err = remote.QueryStatuses(ctx)
-		if index := slices.IndexFunc(statuses, func(status Status) bool { return status.IsLeader }); index >= 0 {
-			confirmed, err := s.copyThroughBarrier(ctx, remote, statuses[index].Index)
-			confirmed.awaitsHeads = slices.ContainsFunc(statuses, func(status Status) bool { return status.AwaitsHeads })
-			return confirmed, err
-		}
-		if err != nil {
-			return confirmation{}, fmt.Errorf("%w: %w", errNoConfirmation, err)
-		}
+// leaveGroup revokes the confirmation, and returns the result for Join.
+func (s *Storage) leaveGroup(cause error) error {
+	s.proposals.withdrawProposal()
+	if err := s.revokeConfirmation(cause); err != nil {
+		return err
 	}
-	return s.adoptNewestLog(ctx, remote, append([]Status{s.GetStatus()}, statuses...))
-}
-
-// copyThroughBarrier relies on an entry that a majority has synced without this replica and after its start.
-// That entry follows every one that the replica has forgotten, and makes the majority refuse every candidate
-// that holds a forgotten vote.
-func (s *Storage) copyThroughBarrier(ctx context.Context, remote Remote, leaderIndex int) (confirmation, error) {
-	barrier, err := remote.CommitBarrier(ctx, leaderIndex)
-	if err == nil {
-		err = s.copyState(ctx, leaderIndex)
-	}
-	if err == nil && s.applied.Index < barrier.Index {
-		err = fmt.Errorf("replica %d supplied entry %d, expected at least %d", leaderIndex, s.applied.Index, barrier.Index)
-	}
-	return confirmation{votedTerm: s.applied.Term, hasHadLeader: true}, err
-}
-
-// adoptNewestLog copies the unapplied tail too: an entry may be published by one replica, which then loses its
-// disk, before any other knows that it is committed. statuses starts with this replica's.
-func (s *Storage) adoptNewestLog(ctx context.Context, remote Remote, statuses []Status) (confirmed confirmation, err error) {
-	newest := slices.MaxFunc(statuses, func(a, b Status) int { return a.Last.Compare(b.Last) })
-	for _, status := range statuses {
-		if err := checkAdoption(newest, status); err != nil {
-			return confirmed, err
-		}
-		confirmed.votedTerm = max(confirmed.votedTerm, status.Term+1)
-		confirmed.awaitsHeads = confirmed.awaitsHeads || status.AwaitsHeads
-	}
-	// A confirmed majority could elect a leader without this replica, so the adoption does not rely on disks alone.
-	confirmed.awaitsHeads = confirmed.awaitsHeads || s.countConfirmed(statuses) <= s.config.ReplicaCount/2
-	if newest.Index == s.config.Index {
-		return confirmed, nil
-	}
-	if newest.AppliedIndex > s.applied.Index {
-		if err := s.copyState(ctx, newest.Index); err != nil {
-			return confirmed, err
-		}
-	}
-	confirmed.tail, err = remote.FetchTail(ctx, newest.Index, s.applied)
-	last := s.applied
-	if len(confirmed.tail) > 0 {
-		last = store.GetPosition(confirmed.tail[len(confirmed.tail)-1])
-	}
-	if err == nil && last.Compare(newest.Last) < 0 {
-		err = fmt.Errorf("the log of replica %d no longer reaches entry %d", newest.Index, newest.Last.Index)
-	}
-	return confirmed, err
+	return wrapNotJoined(cause)
 }
 
 func (s *Storage) copyState(ctx context.Context, index int) error {
@@ -130,39 +221,4 @@ func (s *Storage) copyState(ctx context.Context, index int) error {
 		s.setApplied(applied)
 	}
 	return err
-}
-
-// checkAdoption returns an error if other shows that the log of newest may lack a published entry.
-func checkAdoption(newest, other Status) error {
-	switch {
-	case other.Last.Index < other.AppliedIndex:
-		return fmt.Errorf("replica %d runs an older release, which does not report its log; upgrade it", other.Index)
-	case other.HasHadLeader != newest.HasHadLeader:
-		return errors.New("some directories are empty and some are used, so a lost majority may have published " +
-			"more; stop all replicas and run kaldera ledger recover on each used directory")
-	case other.Committed.Compare(newest.Last) > 0:
-		return fmt.Errorf("replica %d has published Raft entry %d, but the newest directory ends at %d; restore a newer one",
-			other.Index, other.Committed.Index, newest.Last.Index)
-	}
-	return nil
-}
-
-// CheckRecoverable returns the reason for which Recover refuses the directory, or nil.
-func (s *Storage) CheckRecoverable() error {
-	status := s.GetStatus()
-	return checkAdoption(status, status)
-}
-
-// Recover confirms a stopped replica on an operator's authority, and lets empty replicas adopt its log.
-// It begins a new incarnation of at least timeMs, and returns the new term.
-func (s *Storage) Recover(timeMs uint64) (term uint64, err error) {
-	if err := s.CheckRecoverable(); err != nil {
-		return 0, err
-	}
-	status := s.GetStatus()
-	s.config.Log.State.HasHadLeader = false
-	s.raiseNextIncarnation(timeMs)
-	// Without timeMs, two recoveries from one backup would create different entries with equal indexes and terms.
-	term = max(status.Term+RecoveryTermIncrement, timeMs)
-	return term, s.confirmDirectory(confirmation{votedTerm: term, awaitsHeads: true})
 }

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // scriptedPeers is the Remote and the StateMachine of replica 0 of 3.
@@ -21,17 +23,21 @@ type scriptedPeers struct {
 	barrier, copied, applied      store.Position
 	tail                          []*raftpb.Entry
 	queryErr, barrierErr, copyErr error
-	positionErr, exchangeErr      error
+	positionErr                   error
 	copySourceIndex               int
 }
 
-func (s *scriptedPeers) QueryStatuses(context.Context) ([]consensus.Status, error) {
+func (s *scriptedPeers) QueryStatuses(context.Context, uint64) ([]consensus.Status, error) {
 	statuses := s.rounds[0]
 	s.rounds = s.rounds[min(1, len(s.rounds)-1):]
 	return statuses, s.queryErr
 }
 
-func (s *scriptedPeers) ExchangeIncarnations(context.Context) error { return s.exchangeErr }
+func (*scriptedPeers) ListHeads() consensus.Heads { return nil }
+
+func (*scriptedPeers) LoadChain([]*raftpb.Entry) (consensus.Chain, error) {
+	return consensus.Chain{}, nil
+}
 
 func (s *scriptedPeers) CommitBarrier(context.Context, int) (store.Position, error) {
 	return s.barrier, s.barrierErr
@@ -52,20 +58,27 @@ func (s *scriptedPeers) joinReplica(t *testing.T) (*store.RaftLog, error) {
 	s.applied = genesisBlock.position
 	log := require.Value(store.OpenRaftLog(newDisk().fileSystem, raftDirectory))
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
-	storage := require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: log, Watermarks: &replica{}, StateMachine: s}))
-	return log, storage.Join(t.Context(), s, nil)
+	storage := require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: log, Watermarks: &replica{}, StateMachine: s, GetTime: getStartTime}))
+	const roundsMax = 5
+	err := consensus.ErrNotJoined
+	for round := 0; round < roundsMax && errors.Is(err, consensus.ErrNotJoined); round++ {
+		err = storage.Join(t.Context(), s, nil)
+	}
+	return log, err
 }
 
-// describeFollowers returns two replicas in term 7 that have applied nothing. The log of the second ends at last.
+func getStartTime() time.Time { return time.UnixMilli(0) }
+
+// describeFollowers returns two unconfirmed replicas in term 7 that have applied nothing. The log of the second ends at last.
 func describeFollowers(last store.Position) []consensus.Status {
 	return []consensus.Status{
-		{Index: 1, AppliedIndex: 1, Term: 7, Last: genesisBlock.position}, {Index: 2, AppliedIndex: 1, Term: 7, Last: last},
+		{Index: 1, AppliedIndex: 1, Term: 7, Last: genesisBlock.position, Nonce: 1}, {Index: 2, AppliedIndex: 1, Term: 7, Last: last, Nonce: 2},
 	}
 }
 
 func TestReplicaThatJoinsThroughABarrierHasNoVoteLeftInItsTerm(t *testing.T) {
 	barrier := store.Position{Index: 9, Term: 4}
-	peers := &scriptedPeers{rounds: [][]consensus.Status{{{Index: 1, IsLeader: true}}}, barrier: barrier, copied: barrier}
+	peers := &scriptedPeers{rounds: [][]consensus.Status{{{Index: 1, IsLeader: true}, {Index: 2}}}, barrier: barrier, copied: barrier}
 	log := require.Value(peers.joinReplica(t))
 	require.Equal(t, store.RaftState{Term: 4, Vote: 1, Compacted: barrier, ReplicaCount: 3, HasHadLeader: true}, log.State)
 
@@ -74,7 +87,7 @@ func TestReplicaThatJoinsThroughABarrierHasNoVoteLeftInItsTerm(t *testing.T) {
 	require.ErrorContains(t, err, "supplied entry 8, expected at least 9")
 }
 
-func TestAdoptionIncludesAnEntryThatWasCommittedDuringTheFirstQuery(t *testing.T) {
+func TestProposalPassesOnlyInARoundAfterItsFirst(t *testing.T) {
 	last := store.Position{Index: 2, Term: 7}
 	peers := &scriptedPeers{
 		rounds: [][]consensus.Status{describeFollowers(genesisBlock.position), describeFollowers(last)},
@@ -82,15 +95,14 @@ func TestAdoptionIncludesAnEntryThatWasCommittedDuringTheFirstQuery(t *testing.T
 	}
 	log := require.Value(peers.joinReplica(t))
 	require.Equal(t, last, log.GetLastPosition())
-	require.Equal(t, store.RaftState{Term: 8, Vote: 1, Compacted: genesisBlock.position, ReplicaCount: 3}, log.State)
 }
 
-func TestAdoptionIsRefusedIfAPublishedEntryMayBeMissing(t *testing.T) {
+func TestNoLogIsProposedIfAPublishedEntryMayBeMissing(t *testing.T) {
 	for expected, change := range map[string]func(*consensus.Status){
-		"older release":              func(status *consensus.Status) { status.Last = store.Position{} },
-		"some directories are empty": func(status *consensus.Status) { status.HasHadLeader = true },
-		"has published Raft entry 5": func(status *consensus.Status) { status.Committed = store.Position{Index: 5, Term: 7} },
-		"no longer reaches entry 5":  func(status *consensus.Status) { status.Last = store.Position{Index: 5, Term: 7} },
+		"some directories are empty":      func(status *consensus.Status) { status.HasHadLeader = true },
+		"has published Raft entry 5":      func(status *consensus.Status) { status.Committed = store.Position{Index: 5, Term: 7} },
+		"copies the newer log of replica": func(status *consensus.Status) { status.Last = store.Position{Index: 5, Term: 7} },
+		"block 9 of epoch 0 is signed":    func(status *consensus.Status) { status.Heads = consensus.Heads{{BlockRef: ledger.BlockRef{Height: 9}}} },
 	} {
 		statuses := describeFollowers(genesisBlock.position)
 		change(&statuses[1])
@@ -127,67 +139,34 @@ func TestAnyFailedRequestPreventsAJoin(t *testing.T) {
 	}
 }
 
-func TestAdoptionCopiesANewerChainAndExceedsEveryTerm(t *testing.T) {
+func TestResumeCopiesANewerChainAndExceedsEveryEpoch(t *testing.T) {
 	last := store.Position{Index: 400, Term: 7}
 	statuses := describeFollowers(last)
-	statuses[0].Term, statuses[1].AppliedIndex = 20, last.Index
+	statuses[0].Term, statuses[1].AppliedIndex = 20<<46, last.Index
 	log := require.Value((&scriptedPeers{rounds: [][]consensus.Status{statuses}, copied: last}).joinReplica(t))
-	require.Equal(t, store.RaftState{Term: 21, Vote: 1, Compacted: last, ReplicaCount: 3}, log.State)
-}
-
-func TestAdoptionAwaitsHeadsUnlessAMajorityIsConfirmed(t *testing.T) {
-	for _, test := range []struct{ isConfirmed, awaitsHeads, expected bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
-		statuses := describeFollowers(genesisBlock.position)
-		statuses[0].IsConfirmed, statuses[1].IsConfirmed, statuses[1].AwaitsHeads = true, test.isConfirmed, test.awaitsHeads
-		peers := &scriptedPeers{rounds: [][]consensus.Status{statuses}, applied: genesisBlock.position}
-		log := require.Value(store.OpenRaftLog(newDisk().fileSystem, raftDirectory))
-		storage := require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: log, Watermarks: &replica{}, StateMachine: peers}))
-		require.NoError(t, errors.Join(storage.Join(t.Context(), peers, nil), log.Close()))
-		require.Equal(t, test.expected, storage.GetStatus().AwaitsHeads)
-	}
+	require.Equal(t, 21, consensus.GetEpoch(log.State.Term))
+	require.Equal(t, last, log.GetLastPosition())
 }
 
 func TestReplicaOnItsFormerMachineConfirmsNoOther(t *testing.T) {
 	for _, reported := range []uint64{4, 5} {
 		replica := newStoredReplica(t)
 		replica.watermark.Incarnations[1] = 5
-		err := replica.openStorage().CheckIncarnation(0, []consensus.Status{{Index: 1, IsConfirmed: true, Incarnations: consensus.Incarnations{1: reported}}})
+		replica.rounds = [][]consensus.Status{{{Index: 1, IsConfirmed: true, Incarnations: consensus.Incarnations{1: reported}}}}
+		err := replica.openStorage().Join(t.Context(), replica, nil)
 		require.Equal(t, reported < 5, errors.Is(err, consensus.ErrNotJoined))
 	}
 }
 
-func TestOlderReleaseThatIsAheadConfirmsNoWatermarkWithoutABarrier(t *testing.T) {
-	ahead := consensus.Status{Index: 1, IsConfirmed: true, AppliedIndex: lastEntry.Index + 1}
-	for name, test := range map[string]struct {
-		statuses   []consensus.Status
-		barrierErr error
-		isRefused  bool
-	}{
-		"later index":        {[]consensus.Status{ahead}, nil, true},
-		"later term":         {[]consensus.Status{{Index: 1, IsConfirmed: true, Committed: store.Position{Index: lastEntry.Index, Term: 4}}}, nil, true},
-		"two older replicas": {[]consensus.Status{ahead, {Index: 2, IsConfirmed: true}}, nil, true},
-		"upgraded majority":  {[]consensus.Status{ahead, {Index: 2, IsConfirmed: true, HasAppliedEntry: true}}, nil, false},
-		"recovered replica":  {[]consensus.Status{{Index: 1, IsConfirmed: true, AppliedIndex: ahead.AppliedIndex, Incarnations: consensus.Incarnations{1: 5}}}, nil, false},
-		"leader":             {[]consensus.Status{ahead, {Index: 2, IsConfirmed: true, IsLeader: true}}, nil, false},
-		"deposed leader":     {[]consensus.Status{ahead, {Index: 2, IsConfirmed: true, IsLeader: true}}, io.EOF, true},
-		"uncommitted entry": {[]consensus.Status{{
-			Index: 1, IsConfirmed: true, AppliedIndex: lastEntry.Index, Committed: lastEntry, Last: store.Position{Index: lastEntry.Index + 1, Term: 3},
-		}}, nil, false},
-	} {
-		replica := newStoredReplica(t)
-		storage := replica.openStorage()
-		replica.exchangeErr, replica.barrierErr = storage.CheckIncarnation(0, test.statuses), test.barrierErr
-		err := storage.Join(t.Context(), replica, nil)
-		if errors.Is(err, consensus.ErrNotJoined) != test.isRefused {
-			t.Errorf("%s: error is %v, expected ErrNotJoined: %t", name, err, test.isRefused)
-		}
-	}
+// KNOWN-21: a replica of release 5461ec3 reports no nonce, and confirms itself once all answer.
+func TestRebootedMajorityResumesBesideAReplicaOfRelease5461ec3(t *testing.T) {
+	statuses := describeFollowers(genesisBlock.position)
+	statuses[1].Nonce, statuses[1].IsConfirmed, statuses[1].AwaitsHeads = 0, true, true
+	require.Value((&scriptedPeers{rounds: [][]consensus.Status{statuses}}).joinReplica(t))
 }
 
-func TestStatusReportsAnAppliedEntryAfterARestart(t *testing.T) {
-	replica := newStoredReplica(t)
-	storage := replica.openStorage()
-	require.Equal(t, false, storage.GetStatus().HasAppliedEntry)
-	require.Value(storage.ApplyEntries(&raftpb.Message{Entries: require.Value(storage.ExportTail(appliedEntry))}))
-	require.Equal(t, true, replica.openStorage().GetStatus().HasAppliedEntry)
+func TestReplicaDoesNotJoinALeaderOfRelease5461ec3DuringItsHeadCheck(t *testing.T) {
+	peers := &scriptedPeers{rounds: [][]consensus.Status{{{Index: 1, IsLeader: true, AwaitsHeads: true}, {Index: 2}}}, copied: genesisBlock.position}
+	_, err := peers.joinReplica(t)
+	require.ErrorContains(t, err, "still waits for the nodes' heads")
 }

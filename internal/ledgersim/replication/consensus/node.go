@@ -19,6 +19,8 @@ const (
 	heartbeatTicks = 2
 	// commitTicksMax ends the Node of a leader whose disk hangs, since it would still send heartbeats.
 	commitTicksMax = 600
+	// leaderlessTicksMax ends a Node without a leader, so that Join finds out whether its group still has a majority.
+	leaderlessTicksMax = 6 * ElectionTicks
 
 	appendBytesMax      = 1 << 20
 	inflightMessagesMax = 64
@@ -31,6 +33,7 @@ type RejoinError struct {
 	// sourceID, unless 0, is the Raft id of a replica whose state must be copied.
 	sourceID     uint64
 	isRolledBack bool
+	isLeaderless bool
 }
 
 func (e *RejoinError) Error() string { return e.reason }
@@ -54,8 +57,9 @@ type Node struct {
 	tieBreaker tieBreaker
 	appendGate appendGate
 	// isCommitting is set while this leader has an unapplied entry, and commitTicks is that entry's age.
-	isCommitting bool
-	commitTicks  int
+	isCommitting    bool
+	commitTicks     int
+	leaderlessTicks int
 }
 
 // NewNode must follow a successful Storage.Join. nonce differs from that of every earlier Node of the ledger.
@@ -87,6 +91,11 @@ func (n *Node) Tick() error {
 	if n.isCommitting && n.commitTicks > commitTicksMax {
 		return &RejoinError{reason: fmt.Sprintf("an entry was not applied within %d ticks", commitTicksMax)}
 	}
+	if n.leaderlessTicks++; n.raft.BasicStatus().Lead != raft.None {
+		n.leaderlessTicks = 0
+	} else if n.leaderlessTicks > leaderlessTicksMax {
+		return &RejoinError{reason: fmt.Sprintf("no replica has led for %d ticks", leaderlessTicksMax), isLeaderless: true}
+	}
 	for range n.countRaftTicks() {
 		n.raft.Tick()
 	}
@@ -108,10 +117,12 @@ func (n *Node) countRaftTicks() int {
 func (n *Node) Step(message *raftpb.Message) error {
 	status := n.raft.BasicStatus()
 	switch kind := message.GetType(); {
+	case message.GetTerm() != 0 && getGroup(message.GetTerm()) != getGroup(status.GetTerm()):
+		return nil // Only a forwarded read has no term.
 	case message.GetTerm() < status.GetTerm():
 	case contradictsEntry(message, n.applied):
 		// Raft would acknowledge its commit index without comparing terms.
-		return NewDivergenceError(int(message.GetFrom()-1), n.applied)
+		return newDivergenceError(int(message.GetFrom()-1), n.applied)
 	case kind == raftpb.MsgSnap && message.GetSnapshot().GetMetadata().GetIndex() > status.GetCommit():
 		return &RejoinError{reason: fmt.Sprintf("the leader has discarded entry %d", status.GetCommit()+1), sourceID: message.GetFrom()}
 	case kind == raftpb.MsgHeartbeat && message.GetCommit() > n.storage.config.Log.GetLastIndex():
@@ -127,11 +138,10 @@ func (n *Node) Step(message *raftpb.Message) error {
 	return nil
 }
 
-// ErrDiverged is wrapped by the result of NewDivergenceError.
+// ErrDiverged is wrapped by the error that stops a replica whose published entry its leader lacks.
 var ErrDiverged = errors.New("the replicas' logs have diverged")
 
-// NewDivergenceError returns the error that stops a replica whose entry at position is not in the log of the leader at leaderIndex.
-func NewDivergenceError(leaderIndex int, position store.Position) error {
+func newDivergenceError(leaderIndex int, position store.Position) error {
 	return fmt.Errorf("%w: the leader, replica %d, lacks this directory's published Raft entry %d of term %d; recover all replicas from "+
 		"the newest directory, or start this one with producer.key alone if its blocks were abandoned", ErrDiverged, leaderIndex, position.Index, position.Term)
 }

@@ -166,7 +166,7 @@ func TestFollowerConfirmsOnlyItsOwnReadAndOnlyOnceItIsApplied(t *testing.T) {
 	n.receiveMessage(heartbeat)
 	contact, _ := n.GetContact()
 	require.Equal(t, consensus.Contact{Term: 3, LeaderIndex: 1, ConfirmedReadID: 7}, contact)
-	require.Equal(t, consensus.Watermark{ReplicaCount: 3, Term: 3, Vote: 2, Last: lastEntry, Committed: lastEntry, HasAppliedEntry: true}, n.stored.watermark)
+	require.Equal(t, consensus.Watermark{ReplicaCount: 3, Term: 3, Vote: 2, Last: lastEntry, Committed: lastEntry}, n.stored.watermark)
 	require.Equal(t, lastEntry.Index, n.storage.GetStatus().AppliedIndex)
 }
 
@@ -200,5 +200,9 @@ func TestIdleFollowerContinuesAndReportsANewTermOfTheSameLeaderBeforeItsWrite(t 
 	n.isDiskPaused = true
 	n.receiveMessage(newMessage(raftpb.MsgHeartbeat, 2, 4))
 	require.Equal(t, 4, n.storage.GetStatus().Term)
-	require.NoError(t, n.advanceTicks(60_000/tickMs))
+	for range 60 {
+		require.NoError(t, n.advanceTicks(consensus.ElectionTicks-1))
+		n.receiveMessage(newMessage(raftpb.MsgHeartbeat, 2, 4))
+	}
+	require.ErrorContains(t, n.advanceTicks(60_000/tickMs), "no replica has led")
 }

@@ -46,7 +46,7 @@ func TestRollbackThatAHeartbeatRevealsOutlastsARestart(t *testing.T) {
 
 	restarted := n.stored.openStorage()
 	require.Equal(t, false, restarted.GetStatus().IsConfirmed)
-	n.stored.rounds, n.stored.copied = [][]consensus.Status{{{Index: 1, IsLeader: true}}}, lastEntry
+	n.stored.rounds, n.stored.copied = [][]consensus.Status{{{Index: 1, IsLeader: true}, {Index: 2}}}, lastEntry
 	require.NoError(t, restarted.Join(t.Context(), n.stored, nil))
 	require.Equal(t, true, restarted.GetStatus().IsConfirmed)
 }

@@ -10,7 +10,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const tickMs = 50
@@ -19,9 +21,11 @@ const tickMs = 50
 type block struct {
 	position store.Position
 	command  string
+	// head is the ledger's head after the entry.
+	head *ledgerBlock
 }
 
-var genesisBlock = block{position: store.Position{Index: 1, Term: 1}}
+var genesisBlock = block{position: store.Position{Index: 1, Term: 1}, head: firstLedgerBlock}
 
 type event struct {
 	timeMs int
@@ -56,6 +60,18 @@ type cluster struct {
 	// published holds every block that any replica has applied, at its index less 1.
 	published    []block
 	leaderByTerm map[uint64]int
+	// isMajorityRestored is set once a majority may have lost entries. From then on only the signers' final blocks are checked.
+	isMajorityRestored bool
+
+	// head is the newest block, which lastPublisher has published first.
+	head            *ledgerBlock
+	lastPublisher   *replica
+	publishedHashes map[ledger.Hash]bool
+	custody         *ledger.Account
+	signers         []*signer
+	savedReports    []consensus.Report
+	// isLossAccepted is set once an operator has waived evidence.
+	isLossAccepted bool
 }
 
 func newCluster(t *testing.T, seed uint64, replicaCount int, initial conditions) *cluster {
@@ -63,6 +79,7 @@ func newCluster(t *testing.T, seed uint64, replicaCount int, initial conditions)
 	c := &cluster{
 		conditions: initial, t: t, random: rand.New(rand.NewPCG(seed, 0)),
 		published: []block{genesisBlock}, leaderByTerm: map[uint64]int{},
+		head: firstLedgerBlock, publishedHashes: map[ledger.Hash]bool{firstLedgerBlock.Hash: true},
 	}
 	for index := range replicaCount {
 		c.replicas = append(c.replicas, &replica{cluster: c, index: index, disk: newDisk()})
@@ -145,10 +162,13 @@ func (c *cluster) sendMessage(message *raftpb.Message) {
 }
 
 func (c *cluster) recordPublication(replicaIndex int, applied block) {
+	if c.isMajorityRestored {
+		return
+	}
 	if int(applied.position.Index) == len(c.published)+1 {
 		c.published = append(c.published, applied)
 	}
-	if expected := c.published[applied.position.Index-1]; applied != expected {
+	if expected := c.published[applied.position.Index-1]; applied.position != expected.position || applied.command != expected.command {
 		c.t.Fatalf("published block replaced: replica %d applied %+v, expected %+v", replicaIndex, applied, expected)
 	}
 }
@@ -170,14 +190,19 @@ func (c *cluster) findLeader() *replica {
 	return nil
 }
 
-// expectProgress requires that every running replica applies a new block.
-func (c *cluster) expectProgress(condition string) {
-	const progressTimeoutMs = 60_000
-	count := len(c.published)
+// waitForProgress reports whether every running replica applies a new block within timeoutMs.
+func (c *cluster) waitForProgress(timeoutMs int) bool {
+	startMs := uint64(c.nowMs)
 	isBehind := func(r *replica) bool {
-		return r.process != nil && (r.process.node == nil || len(r.disk.chain) <= count)
+		return r.process != nil && (r.process.node == nil || r.disk.getHead().TimestampMs <= startMs)
 	}
-	if !c.runUntil(progressTimeoutMs, func() bool { return c.findLeader() != nil && !slices.ContainsFunc(c.replicas, isBehind) }) {
+	return c.runUntil(timeoutMs, func() bool { return c.findLeader() != nil && !slices.ContainsFunc(c.replicas, isBehind) })
+}
+
+func (c *cluster) expectProgress(condition string) {
+	c.t.Helper()
+	const progressTimeoutMs = 60_000
+	if !c.waitForProgress(progressTimeoutMs) {
 		if !*checksProgress {
 			c.t.SkipNow()
 		}

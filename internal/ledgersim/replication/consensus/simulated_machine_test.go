@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,11 +35,12 @@ func (d *disk) cloneSynced() *disk {
 // replica is one machine.
 type replica struct {
 	*cluster
-	index     int
-	disk      *disk
-	backup    *disk
-	watermark consensus.Watermark
-	process   *process
+	index         int
+	disk          *disk
+	backup        *disk
+	watermark     consensus.Watermark
+	process       *process
+	clockOffsetMs int
 	// writesUntilCrash, unless 0, counts down to a crash just before a write of the watermark or the chain.
 	writesUntilCrash int
 
@@ -63,7 +65,7 @@ func (r *replica) LoadWatermark() (consensus.Watermark, error) { return r.waterm
 func (r *replica) SaveWatermark(watermark consensus.Watermark) error {
 	err := r.passCrashPoint()
 	if err == nil {
-		r.watermark = watermark
+		r.watermark, r.mayResumeAlone = watermark, r.mayResumeAlone && watermark.ReplicaCount > 0
 	}
 	return err
 }
@@ -78,7 +80,9 @@ func (r *replica) openProcess() *process {
 	r.writesUntilCrash = 0
 	r.process = &process{replica: r, log: log}
 	r.process.storage = require.Value(consensus.OpenStorage(consensus.Config{
-		Index: r.index, ReplicaCount: len(r.replicas), Log: log, Watermarks: r, StateMachine: r.process, IsFirstStart: !r.disk.hasRun,
+		Index: r.index, ReplicaCount: len(r.replicas), Log: log, Watermarks: r, StateMachine: r.process, IsFirstStart: !r.disk.hasRun && len(r.published) == 1,
+		GetTime:         func() time.Time { return time.UnixMilli(int64(r.nowMs + r.clockOffsetMs)) },
+		ObjectionWindow: consensus.DefaultObjectionWindow, HeadAgeMax: consensus.DefaultObjectionWindow,
 	}))
 	r.disk.hasRun = true
 	return r.process
@@ -93,7 +97,7 @@ func (r *replica) startProcess() {
 	if err != nil && r.mayResumeAlone {
 		r.t.Fatalf("replica %d is unconfirmed after a mere process restart: %v", r.index, err)
 	}
-	if err != nil && len(r.replicas) == 1 {
+	if len(r.replicas) == 1 && r.process.storage.CheckAlone() != nil {
 		r.killProcess()
 		return
 	}
@@ -143,12 +147,11 @@ func (r *replica) damageLog(damaged *disk) {
 }
 
 // recoverDirectory runs the recovery command, which refuses a directory that lacks a published block.
-func (r *replica) recoverDirectory() (isRecovered bool) {
+func (r *replica) recoverDirectory(waivers consensus.Waivers) (isRecovered bool) {
 	storage := r.openProcess().storage
 	defer r.killProcess()
-	if storage.GetStatus().Last.Compare(r.published[len(r.published)-1].position) < 0 {
+	if !r.isMajorityRestored && storage.GetStatus().Last.Compare(r.published[len(r.published)-1].position) < 0 {
 		return false
 	}
-	_, err := storage.Recover(0)
-	return err == nil
+	return storage.Recover(waivers) == nil
 }

@@ -93,7 +93,7 @@ func (p *process) proposeIfDue() {
 	case len(p.barrierReplies) > 0:
 		p.onApplied, p.barrierReplies = p.barrierReplies[0], p.barrierReplies[1:]
 	case p.nowMs >= p.nextBlockMs:
-		command = fmt.Append(nil, p.index, p.nowMs)
+		command = fmt.Append(nil, max(0, p.random.IntN(8)-5), consensus.GetEpoch(term), p.nowMs, p.index)
 		p.onApplied, p.nextBlockMs = func(store.Position) {}, p.nowMs+p.blockIntervalMs
 	default:
 		return
@@ -111,7 +111,7 @@ func (p *process) finishStep(err error) {
 		p.startJoin(rejoin)
 		return
 	}
-	if errors.Is(err, errCrash) {
+	if errors.Is(err, errCrash) || (p.isMajorityRestored && errors.Is(err, consensus.ErrDiverged)) {
 		p.killProcess()
 		p.mayResumeAlone = false // The interrupted write may have replaced the watermark's entry.
 		return
@@ -125,7 +125,7 @@ func (p *process) finishStep(err error) {
 		p.checkMessage(message)
 		p.sendMessage(message)
 	}
-	if contact, _ := p.node.GetContact(); contact.ConfirmedReadID > 0 && *checksCauses {
+	if contact, _ := p.node.GetContact(); contact.ConfirmedReadID > 0 && *checksCauses && !p.isMajorityRestored {
 		if expected := p.publishedCounts[contact.ConfirmedReadID-1]; len(p.disk.chain) < expected {
 			p.t.Fatalf("stale read: replica %d has %d blocks, expected %d", p.index, len(p.disk.chain), expected)
 		}
@@ -183,9 +183,11 @@ func (p *process) ApplyCommand(position store.Position, command []byte) error {
 		return err
 	}
 	require.Equal(p.t, uint64(len(p.disk.chain)+1), position.Index)
-	applied := block{position, string(command)}
+	parent := p.disk.getHead()
+	applied := block{position, string(command), parent.applyCommand(command)}
 	p.disk.chain = append(p.disk.chain, applied)
 	p.recordPublication(p.index, applied)
+	p.publishHead(p.replica, parent, applied.head)
 	if p.proposalTerm == position.Term {
 		p.proposalTerm = 0
 		p.onApplied(position)

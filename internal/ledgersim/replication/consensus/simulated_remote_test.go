@@ -84,13 +84,21 @@ func callReplicas[Answer any](p *process, indexes []int, serve func(remote *proc
 	return answers, nil
 }
 
-func (p *process) QueryStatuses(context.Context) ([]consensus.Status, error) {
+func (p *process) QueryStatuses(_ context.Context, incarnation uint64) ([]consensus.Status, error) {
+	var announced consensus.Incarnations
+	announced[p.index] = incarnation
 	others := slices.Delete([]int{0, 1, 2, 3, 4}[:len(p.replicas)], p.index, p.index+1)
-	return callReplicas(p, others, func(remote *process, reply func(consensus.Status)) { reply(remote.storage.GetStatus()) })
+	if len(others) == 0 {
+		return nil, nil
+	}
+	return callReplicas(p, others, func(remote *process, reply func(consensus.Status)) {
+		if err := remote.storage.SaveIncarnations(announced); err != nil {
+			remote.finishStep(err)
+			return
+		}
+		reply(remote.storage.GetStatus())
+	})
 }
-
-// ExchangeIncarnations does nothing, so the simulation shows that the other rules hold without incarnations.
-func (p *process) ExchangeIncarnations(context.Context) error { return nil }
 
 func (p *process) CommitBarrier(_ context.Context, index int) (store.Position, error) {
 	positions, err := callReplicas(p, []int{index}, func(remote *process, reply func(store.Position)) {
@@ -115,6 +123,9 @@ func (p *process) CopyState(_ context.Context, index int) error {
 	chains, err := callReplicas(p, []int{index}, func(remote *process, reply func([]block)) { reply(slices.Clone(remote.disk.chain)) })
 	if err != nil || len(chains[0]) < len(p.disk.chain) {
 		return errNoAnswer
+	}
+	if own, copied := p.disk.getHead(), chains[0][len(chains[0])-1].head; copied.Height < own.Height || !copied.hasAncestor(own.getFinal()) {
+		return errors.New("the replicas have different final blocks")
 	}
 	p.disk.chain = chains[0]
 	return nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
@@ -30,7 +31,7 @@ func TestRandomFaultsReplaceNoBlockAndLeaveALeader(t *testing.T) {
 
 func TestSeedDeterminesTheHistory(t *testing.T) {
 	for seed := range uint64(3) {
-		require.Equal(t, fmt.Sprint(simulateFaults(t, seed).published), fmt.Sprint(simulateFaults(t, seed).published))
+		require.Equal(t, simulateFaults(t, seed).head.Block, simulateFaults(t, seed).head.Block)
 	}
 }
 
@@ -143,10 +144,18 @@ func (c *cluster) endFaults() {
 	c.runFor(25_000)
 }
 
+// isInNewestGroup reports whether r's watermark confirms it, in the group with the highest terms of all that have a confirmed replica.
+func (r *replica) isInNewestGroup() bool {
+	getFirstTerm := func(term uint64) uint64 { return term - consensus.CountElections(term) }
+	return r.mayResumeAlone && !slices.ContainsFunc(r.replicas, func(other *replica) bool {
+		return other.mayResumeAlone && getFirstTerm(other.watermark.Term) > r.watermark.Term
+	})
+}
+
 // checkProgressOfMajority leaves a bare majority running, without the leader and with one of them restarted.
 func (c *cluster) checkProgressOfMajority() {
 	leader := c.findLeader()
-	eligible := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return !r.mayResumeAlone || r == leader })
+	eligible := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return !r.isInNewestGroup() || r == leader })
 	if len(eligible) <= len(c.replicas)/2 {
 		return
 	}
@@ -173,7 +182,7 @@ func (c *cluster) checkProgressOfAll() {
 		if r.process != nil && r.process.log.State.HasHadLeader {
 			usedCount++
 		}
-		if r.mayResumeAlone {
+		if r.isInNewestGroup() {
 			resumableCount++
 		}
 	}
@@ -184,7 +193,7 @@ func (c *cluster) checkProgressOfAll() {
 		}
 		c.runFor(2000)
 		for _, r := range c.replicas {
-			if !r.recoverDirectory() {
+			if !r.recoverDirectory(consensus.Waivers{}) {
 				r.replaceDisk(newDisk())
 			}
 		}

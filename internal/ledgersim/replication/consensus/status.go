@@ -15,42 +15,60 @@ type Status struct {
 	IsLeader     bool   `json:"is_leader"`
 	IsConfirmed  bool   `json:"is_voter"`
 	HasHadLeader bool   `json:"has_had_leader"`
-
-	// A replica of release 4d932fe omits the fields below.
-
+	// Term names the replica's group if it is confirmed, and is otherwise the highest that it knows.
 	Term uint64 `json:"term"`
 	// Last is the last entry that the replica can supply.
 	Last store.Position `json:"last"`
 	// Committed is the last entry that it knows to be committed, even if its directory has lost that entry.
-	Committed store.Position `json:"committed"`
+	Committed    store.Position `json:"committed"`
+	Incarnations Incarnations   `json:"incarnations"`
+	// AwaitsHeads is set by a replica of release 5461ec3 as in its Watermark. That release omits the fields below.
+	AwaitsHeads bool `json:"awaits_heads,omitempty"`
 
-	// The fields below are as in the Watermark. A replica of release c6e7c95 omits them.
-
-	AwaitsHeads     bool         `json:"awaits_heads"`
-	Incarnations    Incarnations `json:"incarnations"`
-	HasAppliedEntry bool         `json:"has_applied_entry"`
+	// Nonce identifies the present period in which the replica is unconfirmed, and is 0 outside one.
+	Nonce    uint64   `json:"nonce,omitempty"`
+	Recovery Recovery `json:"recovery,omitzero"`
+	// Heads holds the newest blocks that the replica has published, and Objection those that have blocked its proposal.
+	Heads     Heads `json:"heads,omitempty"`
+	Objection Heads `json:"objection,omitempty"`
+	// HasStaleHead is set from the start of a process until it first joins, if its head is older than Config.HeadAgeMax.
+	HasStaleHead bool `json:"has_stale_head,omitempty"`
+	IsProposing  bool `json:"is_proposing,omitempty"`
+	// Resumption is the one through which this process has entered its group, if any.
+	Resumption Resumption `json:"resumption,omitzero"`
 }
-
-// knowsIncarnations is false for a replica of an older release, which ignores announcements, and for one that has not
-// taken part since its upgrade.
-func (s Status) knowsIncarnations() bool { return s.HasAppliedEntry || s.Incarnations[s.Index] > 0 }
 
 // GetStatus answers another replica's query.
 func (s *Storage) GetStatus() Status {
+	heads := s.config.StateMachine.ListHeads()
+	isProposing, objection := s.proposals.describe()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	log, current := s.config.Log, s.role.Load()
 	status := Status{
 		Index: s.config.Index, AppliedIndex: s.applied.Index, IsLeader: current.isLeader,
-		IsConfirmed: s.unconfirmedCause == nil, HasHadLeader: log.State.HasHadLeader,
-		Term: max(current.term, log.State.Term, s.applied.Term, s.watermark.Term), Last: s.applied,
-		Committed:   selectNewer(s.watermark.Committed, log.State.Compacted),
-		AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations, HasAppliedEntry: s.watermark.HasAppliedEntry,
+		IsConfirmed: s.unconfirmedCause == nil, HasHadLeader: log.State.HasHadLeader, Last: s.applied,
+		Committed: selectNewer(s.watermark.Committed, log.State.Compacted), Incarnations: s.watermark.Incarnations,
+		Nonce: s.nonce, Recovery: s.watermark.Recovery, Heads: heads, Objection: objection,
+		HasStaleHead: !s.hasJoined.Load() && s.config.isHeadStale(heads.getLast()), IsProposing: isProposing, Resumption: s.resumption,
 	}
 	if log.HasEntry(s.applied) {
 		status.Last = log.GetLastPosition()
 	}
+	status.Term = max(current.term, log.State.Term, status.Last.Term, s.watermark.Term)
 	return status
+}
+
+// LoadChain returns the chain that ends with the last block in the log.
+func (s *Storage) LoadChain() (Chain, error) {
+	s.mutex.Lock()
+	applied := s.applied
+	s.mutex.Unlock()
+	tail, err := s.ExportTail(applied)
+	if err != nil {
+		return Chain{}, err
+	}
+	return s.config.StateMachine.LoadChain(tail)
 }
 
 // ExportTail returns the entries that follow previous, up to Status.Last.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -20,6 +21,10 @@ type StateMachine interface {
 	ApplyCommand(position store.Position, command []byte) error
 	// CopyState advances the state to that of the replica at index, or leaves it unchanged.
 	CopyState(ctx context.Context, index int) error
+	// ListHeads returns the newest blocks of the state. It never waits, and may be called at any time.
+	ListHeads() Heads
+	// LoadChain returns the chain that the state has once tail is applied. The result is used until the state next changes.
+	LoadChain(tail []*raftpb.Entry) (Chain, error)
 }
 
 // Config holds the parts of a Storage.
@@ -31,18 +36,29 @@ type Config struct {
 	StateMachine StateMachine
 	// IsFirstStart is set if no copy of the directory has ever been run.
 	IsFirstStart bool
+	GetTime      func() time.Time
+	// ObjectionWindow is the least time for which a proposal is open.
+	ObjectionWindow time.Duration
+	// HeadAgeMax, unless 0, is the age of the head from which confirmed replicas that start without a leader make a proposal.
+	HeadAgeMax time.Duration
 }
 
 func (c Config) getRaftID() uint64 { return uint64(c.Index) + 1 }
 
 // Storage is the durable state of a replica for the lifetime of its process. SaveLog and ApplyEntries may run
-// concurrently with each other, but not with Join. GetStatus and ExportTail may be called at any time.
+// concurrently with each other, but not with Join. GetStatus, ExportTail, SaveIncarnations and the methods
+// that concern proposals may be called at any time.
 type Storage struct {
 	config Config
 	// role is the Node's state in memory, which can be ahead of the log.
 	role atomic.Pointer[role]
 	// compactableIndex is the last entry that the Node knows to be applied. It may still read later ones.
 	compactableIndex atomic.Uint64
+	proposals        proposalSlot
+	// proposerIndex is the result of FindProposer, or -1.
+	proposerIndex atomic.Int64
+	// hasJoined is set once a Join has succeeded.
+	hasJoined atomic.Bool
 
 	// mutex guards the writes to config.Log and the fields below.
 	mutex     sync.Mutex
@@ -50,8 +66,9 @@ type Storage struct {
 	applied   store.Position
 	// unconfirmedCause is nil once the directory is known to hold every entry and vote that matters.
 	unconfirmedCause error
-	// nextIncarnation enters the watermark with the confirmation.
-	nextIncarnation uint64
+	// nonce and resumption are as in Status.
+	nonce      uint64
+	resumption Resumption
 }
 
 type role struct {
@@ -69,16 +86,30 @@ func OpenStorage(config Config) (s *Storage, err error) {
 	state.ReplicaCount = config.ReplicaCount
 	s = &Storage{config: config}
 	s.role.Store(&role{})
+	s.proposerIndex.Store(-1)
 	if s.applied, err = config.StateMachine.LoadPosition(); err != nil {
 		return nil, err
 	}
 	if s.watermark, err = config.Watermarks.LoadWatermark(); err != nil {
 		return nil, err
 	}
-	if isNewLedger := config.IsFirstStart && config.ReplicaCount == 1 && s.watermark == (Watermark{}); !isNewLedger {
-		s.unconfirmedCause = s.watermark.checkDirectory(config.Log, s.applied)
+	last := s.GetStatus().Last
+	if s.watermark.Recovery.Last != last {
+		s.watermark.Recovery = Recovery{} // The operator decided about another directory.
 	}
-	if s.unconfirmedCause != nil {
+	isNewLedger := config.IsFirstStart && s.watermark == (Watermark{})
+	if isNewLedger && config.ReplicaCount == 1 {
+		return s, s.confirmDirectory(confirmation{})
+	}
+	if isNewLedger {
+		// No node can report before the first block.
+		s.watermark.Recovery = Recovery{Last: last, Waivers: Waivers{Reports: true}, IsFirstStart: true}
+		if err := config.Watermarks.SaveWatermark(s.watermark); err != nil {
+			return nil, err
+		}
+	}
+	if s.unconfirmedCause = s.watermark.checkDirectory(config.Log, s.applied); s.unconfirmedCause != nil {
+		s.nonce = drawNonce()
 		return s, config.Log.SaveState()
 	}
 	return s, s.confirmDirectory(confirmation{})
@@ -93,12 +124,10 @@ func (s *Storage) CheckConfirmed() error {
 
 // confirmation is what a replica stores before it takes part in Raft.
 type confirmation struct {
-	// votedTerm, unless 0, is a term up to which the replica may have cast votes that it has forgotten.
-	votedTerm uint64
-	// tail, unless empty, replaces the entries after the applied one.
-	tail         []*raftpb.Entry
+	// votedTerm, unless 0, names the replica's group, and is a term up to which it may have cast votes that it has forgotten.
+	votedTerm    uint64
 	hasHadLeader bool
-	awaitsHeads  bool
+	resumption   Resumption
 }
 
 // confirmDirectory prepares the log for a Node.
@@ -106,29 +135,47 @@ func (s *Storage) confirmDirectory(confirmed confirmation) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := &s.config.Log.State
+	if confirmed.votedTerm > 0 {
+		if getGroup(state.Term) != getGroup(confirmed.votedTerm) {
+			state.Term, s.watermark.Committed = 0, store.Position{}
+		}
+		s.resumption = confirmed.resumption
+		s.role.Store(&role{})
+	}
 	if confirmed.votedTerm > 0 || s.applied.Term > state.Term {
 		state.Term = max(state.Term, s.applied.Term, confirmed.votedTerm)
 		state.Vote = s.config.getRaftID() // A vote for itself rules out a second vote in this term.
 	}
 	state.HasHadLeader = state.HasHadLeader || confirmed.hasHadLeader
-	if err := s.config.Log.ResumeAt(s.applied, confirmed.tail); err != nil {
+	if err := s.config.Log.ResumeAt(s.applied, nil); err != nil {
 		return err
 	}
-	s.unconfirmedCause = nil
-	s.watermark.AwaitsHeads = s.watermark.AwaitsHeads || confirmed.awaitsHeads
-	s.watermark.Incarnations.raiseEntry(s.config.Index, s.nextIncarnation)
+	s.unconfirmedCause, s.nonce = nil, 0
 	return s.saveWatermark(s.applied)
 }
 
-// revokeConfirmation keeps the replica out of Raft, also after a restart, until Join confirms it again. The next
-// incarnation exceeds knownIncarnation, even if that is from a clock that was ahead.
-func (s *Storage) revokeConfirmation(cause error, knownIncarnation uint64) error {
+// revokeConfirmation keeps the replica out of Raft, also after a restart, until Join confirms it again.
+func (s *Storage) revokeConfirmation(cause error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unconfirmedCause = cause
-	s.watermark = Watermark{Committed: s.watermark.Committed, AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations}
-	s.watermark.Incarnations.raiseEntry(s.config.Index, knownIncarnation)
+	if s.unconfirmedCause == nil {
+		s.nonce, s.resumption = drawNonce(), Resumption{}
+	}
+	s.unconfirmedCause, s.watermark.ReplicaCount = cause, 0
 	return s.config.Watermarks.SaveWatermark(s.watermark)
+}
+
+// forgetOtherGroup precedes an unconfirmed replica's entry into the group of term. The incarnations that it knows from
+// another group may come from a clock that was ahead.
+func (s *Storage) forgetOtherGroup(term uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if getGroup(s.watermark.Term) == getGroup(term) {
+		return
+	}
+	var known Incarnations
+	known[s.config.Index] = s.watermark.Incarnations[s.config.Index]
+	s.watermark.Incarnations = known
 }
 
 // saveWatermark records the synced log, and that committed may be published. The caller holds the mutex.
@@ -136,8 +183,7 @@ func (s *Storage) saveWatermark(committed store.Position) error {
 	state := s.config.Log.State
 	s.watermark = Watermark{
 		ReplicaCount: state.ReplicaCount, Term: state.Term, Vote: state.Vote, Last: s.config.Log.GetLastPosition(),
-		Committed:   selectNewer(s.watermark.Committed, committed),
-		AwaitsHeads: s.watermark.AwaitsHeads, Incarnations: s.watermark.Incarnations, HasAppliedEntry: s.watermark.HasAppliedEntry,
+		Committed: selectNewer(s.watermark.Committed, committed), Incarnations: s.watermark.Incarnations,
 	}
 	return s.config.Watermarks.SaveWatermark(s.watermark)
 }
@@ -179,10 +225,6 @@ func (s *Storage) ApplyEntries(message *raftpb.Message) (responses []*raftpb.Mes
 	for _, entry := range message.Entries {
 		position := store.GetPosition(entry)
 		s.mutex.Lock()
-		if len(entry.Data) > 0 && position.Term == s.config.Log.State.Term {
-			s.watermark.AwaitsHeads = false
-		}
-		s.watermark.HasAppliedEntry = true
 		err := s.saveWatermark(position)
 		s.mutex.Unlock()
 		if err == nil {

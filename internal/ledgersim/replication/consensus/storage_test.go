@@ -48,7 +48,7 @@ func (r *storedReplica) ApplyCommand(position store.Position, _ []byte) error {
 }
 
 func (r *storedReplica) openStorage() *consensus.Storage {
-	return require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: r.log, Watermarks: r, StateMachine: r}))
+	return require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: r.log, Watermarks: r, StateMachine: r, GetTime: getStartTime}))
 }
 
 func TestDirectoryIsConfirmedOnlyIfItHoldsItsWatermark(t *testing.T) {
@@ -60,6 +60,7 @@ func TestDirectoryIsConfirmedOnlyIfItHoldsItsWatermark(t *testing.T) {
 		"vote after the watermark":   {func(r *storedReplica) { r.watermark.Vote = 0 }, true},
 		"term after the watermark":   {func(r *storedReplica) { r.log.State.Term, r.log.State.Vote = 4, 0 }, true},
 		"chain ahead of the log":     {func(r *storedReplica) { r.watermark.Last.Index, r.applied.Index = 9, 9 }, true},
+		"term of another group":      {func(r *storedReplica) { r.log.State.Term = 1 << 46 }, false},
 		"lost term":                  {func(r *storedReplica) { r.watermark.Term++ }, false},
 		"lost vote":                  {func(r *storedReplica) { r.log.State.Vote = 0 }, false},
 		"lost entry":                 {func(r *storedReplica) { r.watermark.Last.Index++ }, false},
@@ -91,17 +92,22 @@ func TestOnlyASingleReplicaWithoutAWatermarkStartsAsNew(t *testing.T) {
 	require.Equal(t, false, isConfirmed(1, consensus.Watermark{ReplicaCount: 1, Term: 4}))
 }
 
-func TestRecoveryRaisesTheTermUnlessAPublishedEntryIsMissing(t *testing.T) {
-	r := newStoredReplica(t)
-	r.watermark = consensus.Watermark{Committed: store.Position{Index: lastEntry.Index + 1, Term: 3}}
-	_, err := r.openStorage().Recover(0)
-	require.ErrorContains(t, err, "has published Raft entry 7")
+func TestRecoveryNeedsAWaiverIfAPublishedEntryIsMissing(t *testing.T) {
+	for _, committed := range []store.Position{{Index: lastEntry.Index + 1, Term: 3}, {Index: appliedEntry.Index - 1, Term: 4}} {
+		r := newStoredReplica(t)
+		r.watermark = consensus.Watermark{Committed: committed}
+		require.ErrorContains(t, r.openStorage().Recover(consensus.Waivers{Reports: true}), "has published Raft entry")
+		require.Equal(t, consensus.Watermark{Committed: committed}, r.watermark)
 
-	r.watermark.Committed = lastEntry
-	require.Equal(t, 1003, require.Value(r.openStorage().Recover(0)))
-	require.Equal(t, consensus.Watermark{
-		ReplicaCount: 3, Term: 1003, Vote: 1, Last: lastEntry, Committed: lastEntry, AwaitsHeads: true, Incarnations: consensus.Incarnations{1},
-	}, r.watermark)
+		require.NoError(t, r.openStorage().Recover(consensus.Waivers{Watermarks: true}))
+		require.Equal(t, consensus.Recovery{Last: lastEntry, Waivers: consensus.Waivers{Watermarks: true}}, r.openStorage().GetStatus().Recovery)
+	}
+}
+
+func TestWatermarkOfRelease5461ec3ConfirmsNothingDuringItsHeadCheck(t *testing.T) {
+	r := newStoredReplica(t)
+	r.watermark.AwaitsHeads = true
+	require.ErrorContains(t, r.openStorage().CheckConfirmed(), "no watermark")
 }
 
 func TestUnreadableStateOrAnotherReplicaCountPreventsAStart(t *testing.T) {
@@ -113,7 +119,7 @@ func TestUnreadableStateOrAnotherReplicaCountPreventsAStart(t *testing.T) {
 		r := newStoredReplica(t)
 		r.watermark = consensus.Watermark{}
 		change(r)
-		_, err := consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: r.log, Watermarks: r, StateMachine: r})
+		_, err := consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: r.log, Watermarks: r, StateMachine: r, GetTime: getStartTime})
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -122,7 +128,7 @@ func TestAppendKeepsTheVoteAndMarksOnlyAReplicatedDirectoryAsUsed(t *testing.T) 
 	for replicaCount, expected := range map[int]bool{1: false, 3: true} {
 		r := newStoredReplica(t)
 		r.log.State.ReplicaCount, r.log.State.HasHadLeader = 1, false
-		storage := require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: replicaCount, Log: r.log, Watermarks: r, StateMachine: r}))
+		storage := require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: replicaCount, Log: r.log, Watermarks: r, StateMachine: r, GetTime: getStartTime}))
 		require.Value(storage.SaveLog(&raftpb.Message{Entries: []*raftpb.Entry{{Index: new(lastEntry.Index + 1), Term: new(lastEntry.Term)}}}))
 		require.Equal(t, store.RaftState{Term: 3, Vote: 2, Compacted: appliedEntry, ReplicaCount: replicaCount, HasHadLeader: expected}, r.log.State)
 	}
@@ -141,24 +147,4 @@ func TestChainThatIsAheadOfTheLogHasAnEmptyTail(t *testing.T) {
 	r := newStoredReplica(t)
 	r.applied.Index, r.watermark = 9, consensus.Watermark{}
 	require.Equal(t, 0, len(require.Value(r.openStorage().ExportTail(r.applied))))
-}
-
-func TestRecoveryRefusesALongerLogThatLacksTheCommittedEntry(t *testing.T) {
-	for _, awaitsHeads := range []bool{false, true} { // A preceding recovery sets AwaitsHeads, and keeps Committed.
-		r := newStoredReplica(t)
-		committed := store.Position{Index: appliedEntry.Index - 1, Term: appliedEntry.Term + 1}
-		r.watermark = consensus.Watermark{Committed: committed, AwaitsHeads: awaitsHeads}
-		if _, err := r.openStorage().Recover(0); err == nil {
-			t.Errorf("Recover accepted a log without the entry %+v, with AwaitsHeads = %t", committed, awaitsHeads)
-		}
-		require.Equal(t, committed, r.watermark.Committed)
-	}
-}
-
-func TestRecoveriesFromOneBackupDoNotShareTerms(t *testing.T) {
-	const timeMs, electionCount = 1_800_000_000_000, 100
-	firstTerm := require.Value(newStoredReplica(t).openStorage().Recover(timeMs))
-	if secondTerm := require.Value(newStoredReplica(t).openStorage().Recover(timeMs + 1000)); secondTerm <= firstTerm+electionCount {
-		t.Errorf("the second recovery has term %d, expected more than %d", secondTerm, firstTerm+electionCount)
-	}
 }

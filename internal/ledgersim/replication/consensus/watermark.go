@@ -10,18 +10,17 @@ import (
 // Watermark is the least that a replica's directory must hold. It is saved after each sync, and before the
 // vote, acknowledgement or publication that depends on the sync. The zero value means that nothing is known.
 type Watermark struct {
+	// ReplicaCount is 0 unless the replica is confirmed.
 	ReplicaCount int            `json:"replica_count"`
 	Term         uint64         `json:"term"`
 	Vote         uint64         `json:"vote"`
 	Last         store.Position `json:"last"`
 	// Committed is the last entry that the replica may have published.
-	Committed store.Position `json:"committed"`
-	// AwaitsHeads is set from a confirmation that relied on disks alone until the next published block. All those
-	// disks may be old, and then only the nodes can tell.
-	AwaitsHeads  bool         `json:"awaits_heads"`
-	Incarnations Incarnations `json:"incarnations"`
-	// HasAppliedEntry is set by the first applied entry. Release c6e7c95 erases it together with Incarnations.
-	HasAppliedEntry bool `json:"has_applied_entry"`
+	Committed    store.Position `json:"committed"`
+	Incarnations Incarnations   `json:"incarnations"`
+	Recovery     Recovery       `json:"recovery,omitzero"`
+	// AwaitsHeads is set by release 5461ec3 while no node has confirmed its disks.
+	AwaitsHeads bool `json:"awaits_heads,omitempty"`
 }
 
 // WatermarkStore may lose its Watermark, but must never return an older one than the last that it saved.
@@ -36,9 +35,11 @@ func (w Watermark) checkDirectory(log *store.RaftLog, applied store.Position) er
 	switch {
 	case w.ReplicaCount != state.ReplicaCount && w.Committed.Compare(selectNewer(applied, log.GetLastPosition())) > 0:
 		return fmt.Errorf("the directory is old or damaged: it lacks the published Raft entry %d of term %d", w.Committed.Index, w.Committed.Term)
-	case w.ReplicaCount != state.ReplicaCount:
-		return errors.New("this machine has no watermark of the replica, as after a reboot, a move or an upgrade")
-	case state.Term < w.Term || (state.Term == w.Term && w.Vote != 0 && state.Vote != w.Vote):
+	case w.Recovery != Recovery{}:
+		return errRecovered
+	case w.ReplicaCount != state.ReplicaCount || w.AwaitsHeads:
+		return errors.New("this machine has no watermark of the replica, as after a reboot or a move")
+	case state.Term < w.Term || getGroup(state.Term) != getGroup(w.Term) || (state.Term == w.Term && w.Vote != 0 && state.Vote != w.Vote):
 		return fmt.Errorf("the directory is old or damaged: it lacks the replica's vote in term %d", w.Term)
 	case w.Last.Index > applied.Index && !log.HasEntry(w.Last):
 		return fmt.Errorf("the directory is old or damaged: it lacks Raft entry %d", w.Last.Index)

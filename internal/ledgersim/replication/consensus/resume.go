@@ -1,0 +1,243 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+)
+
+// members holds a Status.Nonce for each replica of a set, by index, and 0 for the others.
+type members [replicaCountMax]uint64
+
+// Resumption is a proposal that has passed. Each of Members may enter the group of Term while it has that nonce and the log that ends at Last.
+// So the group's first majority has been unconfirmed since before the reports were signed, and no other group has had a majority meanwhile.
+type Resumption struct {
+	Term    uint64         `json:"term"`
+	Last    store.Position `json:"last"`
+	Members members        `json:"members"`
+}
+
+// Waivers names the evidence without which an operator lets the ledger resume.
+type Waivers struct {
+	// Reports waives the support of custody's seats.
+	Reports bool `json:"reports,omitempty"`
+	// Watermarks accepts the loss of entries that a replica remembers to have published.
+	Watermarks bool `json:"watermarks,omitempty"`
+	// Objections accepts the loss of blocks whose signed headers somebody shows.
+	Objections bool `json:"objections,omitempty"`
+}
+
+// Recovery is an operator's statement that the replicas which do not answer will never return with their directories. Its Waivers apply
+// to the proposal of the log that ends at Last. It is part of the Watermark, so no backup can bring it back, and it ends with the
+// replica's next confirmation. The zero value states nothing.
+type Recovery struct {
+	Last    store.Position `json:"last"`
+	Waivers Waivers        `json:"waivers,omitzero"`
+	// IsFirstStart marks the waiver of a new directory, which is no statement about the other replicas.
+	IsFirstStart bool `json:"is_first_start,omitempty"`
+}
+
+var errRecovered = errors.New("the directory is new, or an operator has recovered it")
+
+func (s Status) isRecovered() bool { return s.Recovery != Recovery{} && !s.Recovery.IsFirstStart }
+
+// Recover takes a stopped replica out of its group, and records a Recovery.
+func (s *Storage) Recover(waivers Waivers) error {
+	own := s.GetStatus()
+	if err := checkWatermarks([]Status{own}, own.Last); err != nil && !waivers.Watermarks {
+		return err
+	}
+	s.mutex.Lock()
+	s.watermark.Recovery = Recovery{Last: own.Last, Waivers: waivers}
+	s.mutex.Unlock()
+	return s.revokeConfirmation(errRecovered)
+}
+
+// CheckAlone returns the reason for which a ledger's only replica cannot start without an operator, or nil.
+func (s *Storage) CheckAlone() error {
+	cause := s.CheckConfirmed()
+	if cause == nil {
+		return nil
+	}
+	answers := survey{statuses: []Status{s.GetStatus()}, replicaCount: 1}
+	waivers, err := answers.checkResumable()
+	if err == nil {
+		_, err = s.buildProposal(answers, waivers)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; %w", cause, err)
+	}
+	return nil
+}
+
+// checkResumable returns the waivers for the newest log, or the reason for which that log must not be proposed.
+func (s survey) checkResumable() (waivers Waivers, _ error) {
+	if s.hasGroupWithMajority() {
+		return waivers, errors.New("a confirmed majority is electing a leader")
+	}
+	if !s.isComplete() && !s.isMajority(s.selectStatuses(Status.isRecovered)) {
+		return waivers, errors.Join(
+			errors.New("it needs a leader that the others have elected, an answer from every replica, or kaldera ledger recover on a majority"), s.queryErr)
+	}
+	last := selectNewest(s.statuses)[0].Last
+	for _, status := range s.selectStatuses(func(status Status) bool { return status.Recovery.Last == last }) {
+		granted := status.Recovery.Waivers
+		waivers = Waivers{waivers.Reports || granted.Reports, waivers.Watermarks || granted.Watermarks, waivers.Objections || granted.Objections}
+	}
+	if waivers.Watermarks {
+		return waivers, nil
+	}
+	return waivers, checkWatermarks(s.statuses, last)
+}
+
+// checkWatermarks returns an error if one of statuses has published an entry that the log which ends at last lacks.
+func checkWatermarks(statuses []Status, last store.Position) error {
+	for _, status := range statuses {
+		if status.Committed.Compare(last) > 0 {
+			return fmt.Errorf("replica %d has published Raft entry %d, but the newest directory ends at %d; restore a newer one, or accept "+
+				"the loss with kaldera ledger recover --discard-watermark", status.Index, status.Committed.Index, last.Index)
+		}
+	}
+	return nil
+}
+
+// resumeLedger takes one step toward a new group, while no replica leads. Nothing but a log that is older than another is discarded.
+func (s *Storage) resumeLedger(ctx context.Context, remote Remote, answers survey) error {
+	cause, own := s.CheckConfirmed(), answers.getOwn()
+	waivers, err := answers.checkResumable()
+	if err != nil {
+		return wrapNotJoined(cause, err) // An open proposal keeps its reports, so one lost answer costs only one round.
+	}
+	// As in joinThroughBarrier, the watermark must not confirm a partly updated directory.
+	if err := s.revokeConfirmation(cause); err != nil {
+		return err
+	}
+	newest := selectNewest(answers.statuses)
+	if own.Last != newest[0].Last {
+		s.proposals.withdrawProposal()
+		return s.adoptLog(ctx, remote, newest[0])
+	}
+	candidates := slices.DeleteFunc(newest, func(status Status) bool { return status.Nonce == 0 })
+	if !answers.isMajority(candidates) {
+		return wrapNotJoined(cause, fmt.Errorf("%d unconfirmed replicas have the newest log, expected %d", len(candidates), s.config.ReplicaCount/2+1))
+	}
+	if candidates[0].Index != own.Index {
+		s.proposals.withdrawProposal()
+		return wrapNotJoined(cause, fmt.Errorf("replica %d collects the nodes' reports", candidates[0].Index))
+	}
+	proposed, err := s.buildProposal(answers, waivers)
+	if err != nil && s.config.ReplicaCount == 1 {
+		return errors.Join(cause, err) // Only an operator can change that.
+	} else if err != nil {
+		return wrapNotJoined(cause, err)
+	}
+	for _, status := range candidates {
+		proposed.members[status.Index] = status.Nonce
+	}
+	open := s.proposals.getOpen()
+	if open == nil || !open.isCurrent(proposed, s.config.ReplicaCount) {
+		// A leader can use an acknowledgement that a replica has forgotten until it steps down. So the proposal passes only in a later
+		// round, which compares the logs after this one has shown that no such leader remains.
+		s.proposals.openProposal(proposed, s.config.GetTime())
+		return wrapNotJoined(cause, fmt.Errorf("it asks the nodes to confirm block %d", proposed.chain.Head.Height))
+	}
+	epoch, err := s.countEvidence(answers)
+	if err != nil {
+		return wrapNotJoined(err)
+	}
+	term, err := drawFirstTerm(answers.selectNextEpoch(epoch, open.chain.Head))
+	if err != nil {
+		return err
+	}
+	return s.enterGroup(ctx, remote, Resumption{Term: term, Last: own.Last, Members: open.members})
+}
+
+// buildProposal returns a proposal of this replica's log, without members.
+func (s *Storage) buildProposal(answers survey, waivers Waivers) (*proposal, error) {
+	own := answers.getOwn()
+	proposed := &proposal{last: own.Last, waivers: waivers}
+	if open := s.proposals.getOpen(); open != nil && open.last == own.Last && open.waivers == waivers {
+		proposed.chain = open.chain // Loading it reads the whole tail of the log.
+		return proposed, nil
+	}
+	var err error
+	if proposed.chain, err = s.LoadChain(); err != nil {
+		return nil, err
+	}
+	if waivers.Reports {
+		proposed.chain.Custody = nil
+	}
+	if proposed.chain.Custody != nil || slices.ContainsFunc(answers.statuses, func(status Status) bool { return status.Recovery.Last == own.Last }) {
+		return proposed, nil
+	}
+	// No signer can report, so the disks are the only evidence, and one of them may be old.
+	if answers.replicaCount == 1 {
+		return nil, errors.New("a single replica that starts from an old directory would replace final blocks, and no signer can report on this one; " +
+			"make sure that it is the newest, and run kaldera ledger recover")
+	}
+	if slices.ContainsFunc(answers.statuses, func(status Status) bool { return status.HasHadLeader != own.HasHadLeader }) {
+		return nil, errors.New("some directories are empty and some are used, so a lost majority may have published more, and no signer can report; " +
+			"stop all replicas and run kaldera ledger recover on each used directory")
+	}
+	return proposed, nil
+}
+
+// isCurrent reports whether p proposes the same as other, and a majority of its members has been unconfirmed ever since it opened.
+func (p *proposal) isCurrent(other *proposal, replicaCount int) bool {
+	remainingCount := 0
+	for index, nonce := range p.members {
+		if nonce != 0 && nonce == other.members[index] {
+			remainingCount++
+		}
+	}
+	return p.last == other.last && p.waivers == other.waivers && remainingCount > replicaCount/2
+}
+
+// selectNextEpoch exceeds epoch and those of all terms, except that a ledger which has never run begins in epoch 0.
+func (s survey) selectNextEpoch(epoch uint64, head Block) uint64 {
+	hasRun := head.Height > 0 || epoch > 0
+	for _, status := range s.statuses {
+		epoch, hasRun = max(epoch, GetEpoch(status.Term)), hasRun || getGroup(status.Term) > 0 || status.HasHadLeader
+	}
+	if !hasRun && !s.getOwn().Recovery.Waivers.Objections {
+		return 0
+	}
+	return epoch + 1
+}
+
+// adoptLog copies the unapplied tail too: an entry may be published by one replica, which then loses its
+// disk, before any other knows that it is committed. The replica stays unconfirmed.
+func (s *Storage) adoptLog(ctx context.Context, remote Remote, newest Status) error {
+	if newest.AppliedIndex > s.applied.Index {
+		if err := s.copyState(ctx, newest.Index); err != nil {
+			return wrapNotJoined(err)
+		}
+	}
+	tail, err := remote.FetchTail(ctx, newest.Index, s.applied)
+	if err != nil {
+		return wrapNotJoined(err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The source may have restarted from an old disk since its answer.
+	if len(tail) > 0 && store.GetPosition(tail[len(tail)-1]).Compare(newest.Last) >= 0 {
+		if err := s.config.Log.ResumeAt(s.applied, tail); err != nil {
+			return err
+		}
+	}
+	return wrapNotJoined(s.unconfirmedCause, fmt.Errorf("it copies the newer log of replica %d", newest.Index))
+}
+
+// enterGroup confirms a member of resumed.
+func (s *Storage) enterGroup(ctx context.Context, remote Remote, resumed Resumption) error {
+	if err := s.revokeConfirmation(s.CheckConfirmed()); err != nil {
+		return err
+	}
+	s.forgetOtherGroup(resumed.Term)
+	// The replica's other watermarks belong to other groups, so this only warns the remains of those, and needs no majority.
+	s.announceIncarnation(ctx, remote)
+	return s.completeJoin(confirmation{votedTerm: resumed.Term, resumption: resumed})
+}

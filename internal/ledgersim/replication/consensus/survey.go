@@ -1,0 +1,60 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+)
+
+// survey holds the statuses of one round of queries. The first is this replica's own.
+type survey struct {
+	statuses     []Status
+	replicaCount int
+	// queryErr names the replicas that did not answer.
+	queryErr error
+}
+
+func (s survey) getOwn() Status { return s.statuses[0] }
+
+func (s survey) isComplete() bool { return len(s.statuses) == s.replicaCount }
+
+// selectStatuses returns the statuses for which isSelected is true.
+func (s survey) selectStatuses(isSelected func(Status) bool) []Status {
+	return slices.DeleteFunc(slices.Clone(s.statuses), func(status Status) bool { return !isSelected(status) })
+}
+
+func (s survey) isMajority(statuses []Status) bool { return len(statuses) > s.replicaCount/2 }
+
+// findLeader returns the leader with the highest term, which is the likeliest to have a majority.
+func (s survey) findLeader() (_ Status, found bool) {
+	leaders := s.selectStatuses(func(status Status) bool { return status.IsLeader })
+	if len(leaders) == 0 {
+		return Status{}, false
+	}
+	return slices.MaxFunc(leaders, func(a, b Status) int { return cmp.Compare(a.Term, b.Term) }), true
+}
+
+// listGroup returns the confirmed replicas of the group of term. It omits one of which this replica knows a later incarnation:
+// that one runs on its former machine, and reports that it is confirmed until its own Join.
+func (s survey) listGroup(term uint64) []Status {
+	known := s.getOwn().Incarnations
+	return s.selectStatuses(func(status Status) bool {
+		return status.IsConfirmed && getGroup(status.Term) == getGroup(term) && status.Incarnations[status.Index] >= known[status.Index]
+	})
+}
+
+// hasGroupWithMajority reports whether some group leads, or can elect a leader by itself.
+func (s survey) hasGroupWithMajority() bool {
+	return slices.ContainsFunc(s.statuses, func(status Status) bool { return status.IsLeader || s.isMajority(s.listGroup(status.Term)) })
+}
+
+// selectNewest returns those of statuses that have the newest log. The first is the one that should propose it.
+func selectNewest(statuses []Status) []Status {
+	last := slices.MaxFunc(statuses, func(a, b Status) int { return a.Last.Compare(b.Last) }).Last
+	newest := slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Last != last })
+	slices.SortFunc(newest, func(a, b Status) int { return cmp.Compare(a.Index, b.Index) })
+	// A replica that has just caught up must not restart the wait for the nodes.
+	if index := slices.IndexFunc(newest, func(status Status) bool { return status.IsProposing }); index > 0 {
+		newest[0], newest[index] = newest[index], newest[0]
+	}
+	return newest
+}

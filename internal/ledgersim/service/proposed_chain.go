@@ -1,0 +1,114 @@
+package service
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+func (m stateMachine) ListHeads() (heads consensus.Heads) {
+	tip := m.feed.GetTip()
+	for _, block := range tip[max(0, len(tip)-ledgerapi.SignedHeadsMax):] {
+		heads = append(heads, consensus.NewBlock(&block.Header, block.Hash))
+	}
+	return heads
+}
+
+func (m stateMachine) LoadChain(tail []*raftpb.Entry) (consensus.Chain, error) {
+	tip, _, err := m.extendTip(tail)
+	if err != nil {
+		return consensus.Chain{}, err
+	}
+	chain := m.describeChain(tip)
+	if !m.directory.HasEntry(datadir.DevelopmentFileName) { // A devnet starts its nodes only after its ledger.
+		chain.Custody, err = m.loadCustody()
+	}
+	return chain, err
+}
+
+// describeChain returns the chain that ends with tip, without Custody.
+func (r *replica) describeChain(tip feed.Tip) consensus.Chain {
+	findHash := func(height uint64) (ledger.Hash, error) {
+		header, err := r.feed.LoadHeader(tip, height)
+		return header.ComputeHash(r.genesis.ChainID), err
+	}
+	return consensus.Chain{Head: consensus.NewBlock(&tip.GetHead().Header, tip.GetHead().Hash), FindHash: findHash}
+}
+
+// extendTip returns the tip that the chain has once tail is applied, and the forks in tail.
+func (r *replica) extendTip(tail []*raftpb.Entry) (_ feed.Tip, forks []ledgerapi.Fork, _ error) {
+	tip := r.feed.GetTip()
+	for _, entry := range tail {
+		if len(entry.Data) == 0 {
+			continue
+		}
+		logged, err := decodeCommand(entry.Data)
+		if err != nil {
+			return nil, nil, err
+		}
+		branch, err := wrapBlocks(r.genesis.ChainID, logged.Branch)
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(branch) > 0 {
+			if !slices.ContainsFunc(tip, func(block *ledgersim.Block) bool { return block.Hash == branch[0].Parent }) {
+				return nil, nil, fmt.Errorf("block %d in Raft entry %d belongs to another branch than the directory's chain; to keep that chain, "+
+					"delete raft/ and recover without --replica-index", branch[0].Height, entry.GetIndex())
+			}
+			tip = slices.Concat(tip[:branch[0].Height-tip[0].Height], branch) // The store lacks these blocks, so all are kept.
+		}
+		if logged.Fork != nil {
+			forks = append(forks, *logged.Fork)
+		}
+	}
+	return tip, forks, nil
+}
+
+// loadCustody returns the account whose seats report on a proposal, at the stored head, or nil. Unless Config.Witness names it, it is
+// the priority account with an explicit authority that has sent a transaction last. So a relaunch leaves the old account's keys behind.
+func (r *replica) loadCustody() (custody *ledger.Account, _ error) {
+	addresses, headHeight := r.genesis.PriorityAccounts, r.feed.GetTip().GetHead().Height
+	if r.config.Witness != (ledger.Address{}) {
+		addresses = []ledger.Address{r.config.Witness}
+	}
+	var custodyHeight uint64
+	for _, address := range addresses {
+		account, err := r.directory.Chain.LoadAccountAt(address, headHeight)
+		if errors.Is(err, store.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		sendingHeight, err := r.findLastSendingHeight(account)
+		if err != nil {
+			return nil, err
+		}
+		if custody == nil || sendingHeight > custodyHeight {
+			custody, custodyHeight = &account, sendingHeight
+		}
+	}
+	return custody, nil
+}
+
+// findLastSendingHeight returns the first height at which the account has its present sequence numbers. Anybody can change its balance.
+func (r *replica) findLastSendingHeight(account ledger.Account) (_ uint64, err error) {
+	height := sort.Search(int(account.Height), func(height int) bool {
+		earlier, loadErr := r.directory.Chain.LoadAccountAt(account.Address, uint64(height))
+		if !errors.Is(loadErr, store.ErrNotFound) {
+			err = errors.Join(err, loadErr)
+		}
+		return loadErr == nil && earlier.Sequences == account.Sequences
+	})
+	return uint64(height), err
+}
