@@ -37,7 +37,6 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	c.updateSources()
 	c.updatePeerOwners()
 	c.updatePool()
-	c.interval.addTimestamp(block.Source.TimestampMs)
 	c.updateMissedBlocks(block, startsBranch)
 	c.collectPostedSignatures(block.Source)
 	c.scheduleMempoolCheck()

@@ -56,7 +56,6 @@ type Controller struct {
 	// awaitsLivePeer is set from AwaitLivePeer to the next OpenStartHeight.
 	awaitsLivePeer bool
 	routeProgress  routeProgress
-	interval       intervalEstimator
 
 	// appliedHeads ends with the last applied block, and highestHeads with the highest of any run.
 	appliedHeads, highestHeads resumption.Heads
@@ -206,15 +205,10 @@ func (c *Controller) hasCurrentRoute() bool {
 	if c.ledgerHeight == progress.initialHeight {
 		return false
 	}
-	progress.deadlineMs = cmp.Or(progress.deadlineMs, c.nowMs+c.interval.computeShareMs(routeCatchUpPercentMax))
+	progress.deadlineMs = cmp.Or(progress.deadlineMs, c.nowMs+c.computeIntervalShareMs(routeCatchUpPercentMax))
 	currentAtMs := progress.deadlineMs
 	if c.checkReportedHeight() {
-		idleMs := c.interval.computeShareMs(routeIdlePercent)
-		// The ledger may be faster than the estimate. Without a reported height, only idleMs excludes a route that catches up.
-		if progress.reportedHeight != nil && c.interval.hasConstantTimestamps() {
-			idleMs = intervalMsMin * routeIdlePercent / 100
-		}
-		currentAtMs = min(currentAtMs, c.ledgerHeightAtMs+idleMs)
+		currentAtMs = min(currentAtMs, c.ledgerHeightAtMs+c.computeIntervalShareMs(routeIdlePercent))
 	}
 	c.scheduleWake(currentAtMs)
 	return c.nowMs >= currentAtMs
@@ -234,7 +228,7 @@ func (c *Controller) checkReportedHeight() (isReached bool) {
 			}
 		})
 		if routeCount > 0 {
-			progress.nextQueryAtMs = c.nowMs + c.interval.computeShareMs(routeIdlePercent)
+			progress.nextQueryAtMs = c.nowMs + c.computeIntervalShareMs(routeIdlePercent)
 		}
 	}
 	c.scheduleWake(progress.nextQueryAtMs)

@@ -19,7 +19,7 @@ func (c *Controller) GetDeliveryView() delivery.View {
 	view := delivery.View{
 		Final:     ledger.BlockRef{Height: final.Height, Hash: final.BlockHash},
 		Sources:   make(map[ledger.PublicKey][]shard.OwnerID, len(c.sources)),
-		TimeoutMs: c.interval.computeShareMs(repairTimeoutPercent),
+		TimeoutMs: c.computeIntervalShareMs(repairTimeoutPercent),
 		EpochMin:  max(c.config.EpochMin, c.highestHeads.GetLast().GetEpoch()),
 	}
 	for key, source := range c.sources {

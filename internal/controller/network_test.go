@@ -82,7 +82,7 @@ func newTestNetwork(t *testing.T, nodeCount int) *testNetwork {
 func startTestNetwork(t testing.TB, genesis workload.Genesis) *testNetwork {
 	n := &testNetwork{Network: require.Value(workload.NewNetwork(genesis, 1)), t: t}
 	n.translator = workload.NewTranslator(n.Network)
-	n.ledger = require.Value(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{}))
+	n.ledger = require.Value(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{IntervalMs: blockIntervalMs}))
 	genesisBlock, _ := n.ledger.GetBlock(0)
 	n.blocks = append(n.blocks, genesisBlock)
 	for index := range genesis.Bonds {
@@ -142,7 +142,7 @@ func (n *testNetwork) listRunningNodes() []*testNode {
 
 // restartLedger empties the mempool without telling any node.
 func (n *testNetwork) restartLedger() {
-	n.ledger = require.Value(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{}))
+	n.ledger = require.Value(ledgersim.New(n.Ledger, n.Producer, ledgersim.Options{IntervalMs: blockIntervalMs}))
 	for _, block := range n.blocks[1:] {
 		require.Value(block, n.ledger.ReplayBlock(block.Encoded))
 	}

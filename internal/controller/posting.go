@@ -41,12 +41,12 @@ func (c *Controller) scheduleMempoolCheck() {
 		c.poster.skipsCheck = false
 		c.pool.RequestPosts()
 	}
-	earliestMs := c.nowMs + c.interval.computeShareMs(collectionPercent)
+	earliestMs := c.nowMs + c.computeIntervalShareMs(collectionPercent)
 	switch {
 	case len(c.listSignableBatches()) == 0:
 		c.poster.checkAtMs = 0
 	case c.isCaughtUp() && c.state == Live:
-		c.poster.checkAtMs = max(earliestMs, c.ledgerHeightAtMs+c.interval.computeShareMs(mempoolCheckPercent))
+		c.poster.checkAtMs = max(earliestMs, c.ledgerHeightAtMs+c.computeIntervalShareMs(mempoolCheckPercent))
 	case c.poster.checkAtMs == 0:
 		c.poster.checkAtMs = earliestMs
 	}

@@ -216,23 +216,25 @@ func TestLiveRouteThatIsCutOffOrCatchingUpDecidesNoStartHeight(t *testing.T) {
 	n.requireState(controller.Live)
 }
 
-// NODE-183: the estimated interval is 3 s, and blocks with one timestamp arrive every second, from height 5 on.
-func TestNodeSignsAtTheReportedHeightWhileTimestampsRepeat(t *testing.T) {
-	const heightMax = 40
+// NODE-183: from height 5 on, blocks with one timestamp arrive every second.
+func TestNodeWithoutALedgerLinkStartsToSignWhileTimestampsRepeat(t *testing.T) {
 	for name, test := range map[string]struct {
+		// account is nil if no elected route reports the ledger's height.
 		account        *ledger.Account
 		expectedHeight uint64
 	}{
-		"the route is current":    {&ledger.Account{Height: 5}, 12},
-		"the route catches up":    {&ledger.Account{Height: 30}, 30},
-		"the reply has no height": {new(ledger.Account), heightMax},
+		"no route reports a height": {nil, 5},
+		"the route is current":      {&ledger.Account{Height: 5}, 5},
+		"the route catches up":      {&ledger.Account{Height: 30}, 30},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, _ := newNodeBesideALiveRoute(t)
-			n.HandlePeerConnect(getSignerKey(1))
-			for nowMs := uint64(0); n.Chain().Head().Height < heightMax; nowMs += 1_000 {
+			if test.account != nil {
+				n.HandlePeerConnect(getSignerKey(1))
+			}
+			for nowMs := uint64(0); n.Chain().Head().Height < 40; nowMs += 1_000 {
 				head := n.Chain().Head()
-				block := ledger.Block{Header: ledger.Header{Height: head.Height + 1, Parent: head.BlockHash, TimestampMs: 1_800_000_015_000}}
+				block := ledger.Block{Header: ledger.Header{Height: head.Height + 1, Parent: head.BlockHash, TimestampMs: 1_800_000_015_000, IntervalMs: 1_000}}
 				n.HandleDeliveryReport(delivery.Report{Routes: []delivery.Route{{Key: getSignerKey(1)}}, RouteHeight: block.Height})
 				require.NoError(t, n.applyEncoded(block.Sign(n.genesis.ChainID, replaytest.ProducerKey())))
 				if n.queryRouteAt(nowMs+1_000, 1, test.account) == controller.Live {
@@ -242,19 +244,6 @@ func TestNodeSignsAtTheReportedHeightWhileTimestampsRepeat(t *testing.T) {
 			require.Equal(t, test.expectedHeight, n.Chain().Head().Height)
 		})
 	}
-}
-
-// Expected failure (NODE-183): the estimated interval is 3 s, as it is without usable timestamps, and blocks arrive every second.
-// No elected route reports the ledger's height.
-func TestNodeWithATooLongIntervalEstimateSignsWithinAMinute(t *testing.T) {
-	n, relayBlockAt := newNodeBesideALiveRoute(t)
-	for second := range uint64(60) {
-		relayBlockAt(1_000 * (second + 1))
-	}
-	if state := n.GetStatus().State; state != controller.Syncing {
-		t.Fatalf("the state is %v: NODE-183 is fixed, so make this a regression test and update the README", state)
-	}
-	t.Log("expected failure (NODE-183): the node is still syncing")
 }
 
 func TestRouteThatIsNeverIdleDecidesTheStartHeightAfterADeadline(t *testing.T) {
