@@ -16,6 +16,7 @@ type baseLedger struct {
 	blocks    []*ledgersim.Block
 	forks     []ledgerapi.Fork
 	isStopped bool
+	epoch     uint64
 	// nextFork, unless its depth is 0, replaces the next production.
 	nextFork ledgerapi.Fork
 }
@@ -63,7 +64,14 @@ func (l *baseLedger) extendOrFork(request ledgerapi.Fork, timestampMs uint64) le
 // reloadChain restarts the ledger the way its process does, which empties the mempool.
 func (l *baseLedger) reloadChain() {
 	l.Ledger = requireValue(ledgersim.DecodeSnapshot(l.EncodeSnapshot(), l.producer, l.options))
+	l.SetBranchMin(ledger.ComputeFirstBranch(l.epoch))
 	for _, block := range l.blocks[l.Head().Height+1:] {
 		requireValue(block, l.ReplayBlock(block.Encoded))
 	}
+}
+
+// beginEpoch puts the next block in a new epoch.
+func (l *baseLedger) beginEpoch() {
+	l.epoch++
+	l.SetBranchMin(ledger.ComputeFirstBranch(l.epoch))
 }

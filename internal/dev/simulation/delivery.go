@@ -84,6 +84,7 @@ func (p *process) streamBlocks(blocks []*ledgersim.Block) {
 	if current == nil {
 		return
 	}
+	head := p.ledger.blocks[headHeight]
 	var updates []shard.Update
 	for _, block := range blocks {
 		isFinal := block.Height <= ledger.ComputeFinalHeight(headHeight)
@@ -95,7 +96,10 @@ func (p *process) streamBlocks(blocks []*ledgersim.Block) {
 	}
 	// The height stands for a probe, which can succeed although the stream then fails.
 	current.deliverInput(p, p.transmitUpdates(updates), func() {
-		p.controller.ObserveLedgerHeight(headHeight)
+		if head.GetEpoch() > 0 { // Otherwise the engine has no use for it.
+			requireValue(p.engine.HandleLedgerHead(head.Encoded))
+		}
+		p.controller.ObserveLedgerHead(head.GetEpoch(), headHeight)
 		current.queue = append(current.queue, updates...)
 	})
 }

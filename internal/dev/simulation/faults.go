@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/controller/resumption"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
@@ -29,7 +30,7 @@ var nodeFaultKinds = []fault{
 	}},
 	{"crash_empty_disk", 4, func(s *simulation, n *node) {
 		s.stopProcess(n)
-		n.snapshots = nil
+		n.snapshots, n.savedHeads = nil, resumption.Heads{}
 	}},
 	{"pause", 4, func(_ *simulation, n *node) {
 		if n.process != nil {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/controller/resumption"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -16,6 +17,8 @@ type node struct {
 	keys  []*ledger.PrivateKey
 	// snapshots is the disk, oldest first.
 	snapshots []savedSnapshot
+	// savedHeads is on the disk too.
+	savedHeads resumption.Heads
 	// process is nil after a crash.
 	process *process
 	nodeFaults
@@ -74,18 +77,24 @@ func (s *simulation) loadChain(node *node) *replay.Chain {
 }
 
 func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
-	config := controller.Config{Genesis: s.network.Exchange, Keys: node.keys, WaitForFinality: s.waitForFinality}
+	config := controller.Config{Genesis: s.network.Exchange, Keys: node.keys, WaitForFinality: s.waitForFinality, SavedHeads: node.savedHeads}
 	node.process = &process{
 		simulation: s, node: node, controller: controller.New(config, chain),
 		connections: make([]connection, s.nodeCountMax), submittedAtMs: map[uint64]uint64{},
 	}
 	engineConfig := delivery.Config{ChainID: s.network.ChainID, Verifier: s.verifier, Keys: node.listPublicKeys()}
 	node.process.engine = delivery.New(engineConfig, node.process.controller.GetDeliveryView())
+	node.process.reporter = resumption.New(resumption.Config{
+		ChainID: s.network.ChainID, ProducerKey: s.ledger.producer.PublicKey(), Keys: node.keys, GetView: node.process.controller.GetResumptionView,
+	})
 	node.process.controller.SetPrices(s.traffic.prices)
 	node.process.updateIdentity()
 }
 
 func (s *simulation) stopProcess(node *node) {
+	if node.process != nil {
+		node.savedHeads = node.process.controller.GetHeads()
+	}
 	node.process = nil
 	s.updateConnections()
 }

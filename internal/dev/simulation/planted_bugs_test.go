@@ -62,6 +62,11 @@ var plantedBugs = []struct {
 	{"no_relayed_blocks", `G4.*relay`, []edit{
 		{"internal/controller/delivery/repair.go", "\te.requestChain()\n", ""},
 	}},
+	{"no_relayed_reports", `sent no report`, []edit{{"internal/controller/resumption/reporter.go", "r.sendReport(r.offer.source, report)", ""}}},
+	{"outdated_reports", `G8`, []edit{{"internal/controller/epoch.go", "if c.appliedHeads.IsAbove(c.highestHeads) {", "if block.Height%4 == 0 {"}}},
+	{"loss_without_a_final_block", `halted|agree|state`, []edit{
+		{"internal/controller/epoch.go", "!c.highestHeads.IsLossProvedBy(&proof.Header)", "proof.Height == 0"},
+	}},
 	{"unbounded_suspension", violationMinorityControl, []edit{
 		{"internal/core/registry/suspension.go", "plan.activeWeight-weight >= activeWeightMin", "activeWeightMin > 0"},
 	}},
@@ -75,7 +80,7 @@ var plantedBugs = []struct {
 		{"internal/core/registry/price.go", "weight-quorum+1", "weight"},
 	}},
 	{"rotation_before_refunds", violationLowStake, []edit{
-		{"internal/core/registry/rules.go", "RotatesBehindRefunds: true", "RotatesBehindRefunds: false"},
+		{"protocol/rules.go", "RotatesBehindRefunds = true", "RotatesBehindRefunds = false"},
 	}},
 	{"no_vote_floors", violationWeakerParameter, []edit{
 		{"protocol/parameters_votes.go", "rule == notBelowGenesis && value < genesis[p]", "false"},

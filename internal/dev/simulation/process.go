@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/controller/resumption"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
@@ -31,6 +32,9 @@ type process struct {
 	stream      *stream
 	uplink      uplink
 	engine      *delivery.Engine
+	reporter    *resumption.Reporter
+	// appliedHeight is the highest block that this process has applied.
+	appliedHeight uint64
 	// fetches holds the engine's open requests to the ledger, and nextBlock the block that is being applied.
 	fetches        []*delivery.Fetch
 	nextBlock      *delivery.Block
@@ -64,6 +68,7 @@ func (p *process) handleInput(input func()) {
 		p.engine.AdvanceTime(p.nowMs)
 		input()
 		p.runEngine()
+		p.runReporter()
 		p.dispatchOutput(faulty.FilterOutput(p.node.mode, p.controller, p.controller.TakeOutput()))
 	}
 }
@@ -120,10 +125,14 @@ func (p *process) replaceChain(chain *replay.Chain) {
 }
 
 func (p *process) applyBlock(verified *replay.VerifiedBlock) {
-	p.controller.ObserveLedgerHeight(p.engine.GetHeights().Signed)
+	heights := p.engine.GetHeights()
+	p.controller.ObserveLedgerHead(heights.Epoch, heights.Signed)
 	block, err := p.controller.ApplyBlock(verified)
 	if err != nil && !errors.Is(err, controller.ErrHalted) {
 		p.reportViolation("node %d refused a block of the ledger: %v", p.node.index, err)
+	}
+	if block != nil {
+		p.appliedHeight = max(p.appliedHeight, block.Height)
 	}
 	p.engine.SetView(p.controller.GetDeliveryView())
 	p.updateIdentity()

@@ -75,6 +75,8 @@ type simulation struct {
 	nodes           []*node
 	traffic         *traffic
 	checker         *checker
+	// resumption is nil unless the ledger waits for reports.
+	resumption *resumptionState
 	// lossPercent of the peer messages, ledger requests and ledger replies are lost.
 	lossPercent int
 	hasLostKey  bool
@@ -163,6 +165,9 @@ func (s *simulation) runPhases() {
 	}
 	s.scheduleRareFaults()
 	s.runBlocks(toleratedFaultBlocks, s.injectToleratedFault)
+	if s.result.Seed%resumptionPeriod == 1 && !s.isAborted {
+		s.resumeLedger()
+	}
 	s.hasFaults = true
 	s.runBlocks(unlimitedFaultBlocks, s.drawFaultMix())
 	s.hasFaults = false
