@@ -92,6 +92,8 @@ type Rules struct {
 	NamesOwners bool
 	// HasDeadlines enables Deadline.
 	HasDeadlines bool
+	// HasOutcomeChain: batches carry an OutcomeCommitment, and a final block with a payment that needs one forces a batch.
+	HasOutcomeChain bool
 }
 
 func newRulesV1() Rules {
@@ -157,6 +159,7 @@ func newRulesV5() Rules {
 	rules.HeaderVersionMin = 2
 	rules.HasDeadlines = true
 	rules.NamesOwners = true
+	rules.HasOutcomeChain = true
 	return rules
 }
 

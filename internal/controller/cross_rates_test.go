@@ -30,6 +30,7 @@ func startSoleSigner(t *testing.T) *soleSigner {
 func startSignerWithParameters(t *testing.T, parameters map[protocol.Parameter]uint64) *soleSigner {
 	genesis := replaytest.NewGenesis(2, 1) // The smaller bond is the collateral.
 	genesis.Operators[1].Bond /= 4
+	genesis.Allocations[0].Balances[replaytest.Coin], genesis.Allocations[0].Balances[replaytest.USD] = 1_000_000_000, 1_000_000_000
 	genesis.Parameters[protocol.NoticeBlocks] = pricefeed.WindowBlocks
 	for parameter, value := range parameters {
 		genesis.Parameters[parameter] = value
@@ -37,9 +38,6 @@ func startSignerWithParameters(t *testing.T, parameters map[protocol.Parameter]u
 	genesis.Parameters[protocol.BondMin], genesis.Parameters[protocol.WeightMax] = 1, replaytest.Bond
 	n := &soleSigner{scriptedNode: scriptedNode{t: t, genesis: genesis, producer: replaytest.NewProducer(genesis)}}
 	n.restartNode(0)
-	for _, coin := range []protocol.AssetID{replaytest.Coin, replaytest.USD} {
-		n.mempool = append(n.mempool, n.producer.NewDeposit(replaytest.TraderAddress(0), coin, 1_000_000_000, ""))
-	}
 	n.produceBlocks(1)
 	return n
 }

@@ -48,6 +48,7 @@ func TestHeartbeatsAreStaggeredAndFollowTheLedgerHeight(t *testing.T) {
 
 func TestDroppedHeartbeatIsSentAgainAheadOfTheSchedule(t *testing.T) {
 	n := newTestNetwork(t, 1)
+	n.executeForcedBatch()
 	for n.ledger.CountPending() == 0 {
 		n.produceBlocks(1)
 	}

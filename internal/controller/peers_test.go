@@ -82,7 +82,7 @@ func TestNodeWithASnapshotSignsItsBatchesAndAttestsFromItsHeight(t *testing.T) {
 	n.HandlePeerConnect(getSignerKey(source.findCollector()))
 	n.ReplaceChain(require.Value(replay.Restore(n.genesis, source.Chain().State().EncodeSnapshot())))
 	content := n.takeContent(source.findCollector())
-	require.Equal(t, []int{1, 1}, []int{len(content.Shares), len(content.Attestations)})
+	require.Equal(t, []int{2, 1}, []int{len(content.Shares), len(content.Attestations)})
 }
 
 func TestElectedKeyAttestsAndBothKeysHeartbeatDuringAReplacement(t *testing.T) {

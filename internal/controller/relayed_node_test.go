@@ -113,10 +113,10 @@ func TestRelayedNodeRepeatsALostPostOnceAfterAFullBlock(t *testing.T) {
 			n.executeOldestBatch()
 			n.runAt(0)
 			n.HandleDeliveryReport(report)
-			for _, nowMs := range []uint64{0, 2_999} {
-				n.runAt(nowMs)
-				require.Equal(t, 3, n.GetCounters().SignaturesPosted)
-			}
+			n.runAt(0)
+			require.Equal(t, 3, n.GetCounters().SignaturesPosted)
+			n.runAt(2_999)
+			require.Equal(t, 4, n.GetCounters().SignaturesPosted) // Only that of the forced batch follows.
 		})
 	}
 }

@@ -72,7 +72,8 @@ func (n *scriptedNode) applyEmptyBlocks(count int) (blocks [][]byte) {
 	return blocks
 }
 
-// sealRefunds applies a block with count deposits whose memo is unreadable.
+// sealRefunds applies a block with count deposits whose memo is unreadable. Once it is final, it forces a batch unless
+// that block seals another.
 func (n *scriptedNode) sealRefunds(count int) {
 	for range count {
 		n.mempool = append(n.mempool, n.producer.NewDeposit(replaytest.TraderAddress(0), replaytest.Coin, 1, "?"))

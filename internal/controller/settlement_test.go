@@ -15,9 +15,15 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// executeForcedBatch produces the blocks that seal and execute the batch that a new network's deposit forces.
+func (n *testNetwork) executeForcedBatch() { n.produceBlocks(ledger.FinalityDepth + 1) }
+
 func TestPayoutsTakeOneBlockWhile29Of100NodesFail(t *testing.T) {
 	n := newTestNetwork(t, 100)
+	n.executeForcedBatch()
+	countSubmissions := func() uint64 { return n.sumCounter(func(c controller.Counters) uint64 { return c.BatchesSubmitted }) }
 	n.stopNodes(n.nodes[:7]...)
+	initialCount := countSubmissions()
 	for index, node := range n.nodes[7:29] {
 		node.mode = []faulty.Mode{faulty.None, faulty.Silent, faulty.WrongSignatures}[index%3]
 		if node.mode == faulty.None {
@@ -29,7 +35,7 @@ func TestPayoutsTakeOneBlockWhile29Of100NodesFail(t *testing.T) {
 		n.sealWithdrawals(1)
 		n.requirePayouts(1)
 	}
-	if count := n.sumCounter(func(c controller.Counters) uint64 { return c.BatchesSubmitted }); count > batchCount*cosign.CollectorCount {
+	if count := countSubmissions() - initialCount; count > batchCount*cosign.CollectorCount {
 		t.Errorf("%d batches were submitted %d times", batchCount, count)
 	}
 	n.stopNodes(n.nodes[29])
@@ -112,11 +118,13 @@ func TestLostReplyAndRestartPayOnce(t *testing.T) {
 
 func TestSignersThatReturnAfterThePaymentPayNothing(t *testing.T) {
 	n := newTestNetwork(t, 4)
+	n.executeForcedBatch()
+	initialCount := n.nodes[0].GetCounters().BatchesSubmitted
 	n.nodes[0].lagBlocks = 3
 	n.sealWithdrawals(1)
 	n.requirePayouts(1, 0, 0, 0, 0)
-	if counters := n.nodes[0].GetCounters(); counters.BatchesSubmitted != 1 {
-		t.Errorf("the lagging node submitted the executed batch %d times, expected once", counters.BatchesSubmitted)
+	if count := n.nodes[0].GetCounters().BatchesSubmitted - initialCount; count != 1 {
+		t.Errorf("the lagging node submitted the executed batch %d times, expected once", count)
 	}
 }
 

@@ -103,6 +103,10 @@ func (n *testNetwork) produceBlocks(count int) {
 		}
 		_, rates := n.computeCrossRates(0)
 		n.isStepDue = n.feed.IsStepDue(&rates, n.chain.State().GetExposure().Prices, n.configuredPrices)
+		// An unpaid batch of a deposit's receipt would freeze custody.
+		if outstanding := n.chain.State().Payouts().Outstanding(); len(outstanding) > 0 && outstanding[0].IsCheckpointOnly() {
+			n.pending = append(n.pending, replaytest.IncludeBatch(outstanding[0]))
+		}
 		var err error
 		n.head, err = n.chain.Apply(n.Produce(n.pending...))
 		if err != nil {

@@ -27,6 +27,8 @@ type Block struct {
 	// Sealed lists the batches that this block sealed, and Executed those that it included.
 	Sealed   []*payout.Batch
 	Executed []*payout.Batch
+	// Outcomes is nil unless the block extended the outcome chain.
+	Outcomes *Outcomes
 	// Exposure is the limit and the funds that it bounds, after the block.
 	Exposure Exposure
 	// Theft is set in the block that holds an unsealed custody transaction and in all later ones.
@@ -38,6 +40,11 @@ type Block struct {
 type Cause struct {
 	TransactionIndex int32
 	OperationIndex   int32
+}
+
+// IsBefore reports whether the operation at c precedes that at other.
+func (c Cause) IsBefore(other Cause) bool {
+	return c.TransactionIndex < other.TransactionIndex || (c.TransactionIndex == other.TransactionIndex && c.OperationIndex < other.OperationIndex)
 }
 
 // NoCause is the Cause of an expiry, a scheduled cancel or an eviction, which no single operation triggers.
@@ -150,6 +157,14 @@ type Rejection struct {
 	Reason  protocol.Reason
 	// IsOrderIDOpen is set if the operation tried to place an order, and an open order of Account has the same id.
 	IsOrderIDOpen bool
+}
+
+// Outcomes is a block's step of the outcome chain.
+type Outcomes struct {
+	// Previous is the chain's value before the block, and Link the result of protocol.ComputeOutcomeLink.
+	Previous, Link ledger.Hash
+	// Failures has one entry for each Rejection.
+	Failures []protocol.Failure
 }
 
 // QueuedPayout is a payout that entered a queue.

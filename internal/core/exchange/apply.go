@@ -38,6 +38,8 @@ type executor struct {
 	isMatchingStopped bool
 	// hasDueSwitches is set if triggerDueSwitches has left a due switch.
 	hasDueSwitches bool
+	// isReceiptAwaited becomes the block's outcomeEntry.isAwaited.
+	isReceiptAwaited bool
 	// taker is the order being placed. As a local variable it would escape to the heap through matcher.
 	taker book.Order
 	// initialOrderCount is the number of resting orders before the block.
@@ -198,6 +200,7 @@ func (x *executor) applyInstruction(current *instruction) {
 	} else if operation != nil {
 		reason = x.applyOperation(operation)
 	}
+	x.isReceiptAwaited = x.isReceiptAwaited || isReceiptAwaited(current, reason)
 	if reason != protocol.ReasonNone {
 		x.events.Rejections = append(dense.Reserve(x.events.Rejections),
 			event.Rejection{Cause: x.cause, Account: x.sender.owner, Reason: reason, IsOrderIDOpen: x.isOrderIDOpen(operation)})

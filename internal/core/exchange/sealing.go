@@ -9,7 +9,14 @@ func (x *executor) sealBatches(isRotationDue bool) {
 	request.Anchor = ledger.BlockRef{Height: x.checkpoint.Height, Hash: x.checkpoint.BlockHash}
 	request.AnchorTransactions = x.events.Source.Transactions
 	request.Checkpoint, request.IsCheckpointDue = x.getParentCheckpoint()
+	if x.rules.HasOutcomeChain {
+		request.Outcomes = x.extendOutcomeChain()
+		request.AreOutcomesDue = x.outcomes.isBatchDue
+	}
 	x.events.Sealed = x.outbox.Seal(request)
+	if len(x.events.Sealed) > 0 {
+		x.outcomes.isBatchDue = false
+	}
 }
 
 // recordSettlement tells the registry what the block did with the outstanding batches.

@@ -45,6 +45,7 @@ type summary struct {
 	registry       *registry.Registry
 	theft          *event.Theft
 	restrictions   restrictions
+	outcomes       outcomeChain
 	expectedTotals ledgerTotals
 }
 
@@ -72,6 +73,9 @@ func (s *summary) appendExtension(buffer []byte) []byte {
 	if s.getRules().HasDeadlines {
 		buffer = codec.AppendUint(buffer, s.timestampMs)
 	}
+	if s.getRules().HasOutcomeChain {
+		buffer = s.outcomes.appendTo(buffer)
+	}
 	return buffer
 }
 
@@ -79,6 +83,9 @@ func (s *summary) readExtension(reader *codec.Reader) {
 	s.restrictions = readRestrictions(reader)
 	if s.getRules().HasDeadlines {
 		s.timestampMs = reader.ReadUint()
+	}
+	if s.getRules().HasOutcomeChain {
+		s.outcomes.readFrom(reader)
 	}
 }
 

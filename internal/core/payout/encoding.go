@@ -10,6 +10,9 @@ import (
 // so batches with and without a checkpoint can be outstanding together.
 const checkpointMarker = ledger.TransfersPerBlockMax + 1
 
+// outcomesMarker likewise precedes the outcome commitment, and then the checkpointMarker, of a batch that has one.
+const outcomesMarker = checkpointMarker + 1
+
 // ComputeHash commits to everything that AppendTo encodes. It rehashes only the changed leaves.
 func (o *Outbox) ComputeHash() ledger.Hash {
 	buffer := o.appendCounters(nil)
@@ -69,6 +72,9 @@ func (b *Batch) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, b.Transaction.AuthorityVersion)
 	buffer = codec.AppendUint(b.Authority.AppendTo(buffer), b.Transaction.Anchor.Height)
 	buffer = append(buffer, b.Transaction.Anchor.Hash[:]...)
+	if !b.Outcomes.Chain.IsZero() {
+		buffer = append(codec.AppendUint(codec.AppendCount(buffer, outcomesMarker), b.Outcomes.Height), b.Outcomes.Chain[:]...)
+	}
 	if !b.Checkpoint.IsZero() {
 		buffer = protocol.AppendCheckpoint(codec.AppendCount(buffer, checkpointMarker), b.Checkpoint)
 		buffer = codec.AppendBool(buffer, b.IsCheckpointOnly())
@@ -89,6 +95,14 @@ func (o *Outbox) readBatch(reader *codec.Reader) int {
 	request.Anchor.Height = reader.ReadUint()
 	reader.ReadFixed(request.Anchor.Hash[:])
 	payoutCount := reader.ReadUint()
+	if payoutCount == outcomesMarker {
+		request.Outcomes.Height = reader.ReadUint()
+		reader.ReadFixed(request.Outcomes.Chain[:])
+		if payoutCount = reader.ReadUint(); request.Outcomes.Chain.IsZero() || payoutCount != checkpointMarker {
+			reader.Failf("batch has an outcome commitment that is zero or precedes no checkpoint")
+			return 0
+		}
+	}
 	isCheckpointOnly := false
 	if payoutCount == checkpointMarker {
 		request.Checkpoint = protocol.ReadCheckpoint(reader)

@@ -36,6 +36,7 @@ func newHarness() *harness { return &harness{Outbox: NewOutbox(testGenesis)} }
 
 // blockInput describes one block. Unless isOutage is set, the ledger includes every batch that fits.
 type blockInput struct {
+	areOutcomesDue   bool
 	isOutage, rotate bool
 	payouts          []Payout
 	// depositCount transfers of other accounts compete for the slots that custody leaves.
@@ -91,6 +92,9 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 		newTransferTransaction(h.custody, paidCount),
 		newTransferTransaction(ledger.Address{1}, min(input.depositCount, ledger.TransfersPerBlockMax-paidCount)),
 	}
+	if input.areOutcomesDue {
+		request.Checkpoint.Height, request.Outcomes.Chain, request.AreOutcomesDue = h.height, ledger.Hash{1}, true
+	}
 	if input.rotate {
 		request.NextAuthority = nextAuthority
 	}
@@ -120,6 +124,17 @@ func TestTwentyThousandRefundsTakeFortyBlocksDespiteWithdrawals(t *testing.T) {
 	}
 	if unpaid := h.GetStats().UnpaidLimitRefunds; unpaid != 0 || h.paid[0] != refunds[12_345] {
 		t.Errorf("%d refunds are unpaid and the first has amount %d, expected 0 and 6", unpaid, h.paid[0].Amount)
+	}
+}
+
+func TestTwentyThousandRefundsTakeFortyBlocksDespiteForcedBatches(t *testing.T) {
+	h := newHarness()
+	h.applyBlock(blockInput{areOutcomesDue: true})
+	h.applyBlock(blockInput{areOutcomesDue: true, isOutage: true, payouts: h.newPayouts(protocol.LimitRefund, 20_000, 0, 20_000, 5)})
+	for range 40 {
+		if _, paidCount := h.applyBlock(blockInput{areOutcomesDue: true}); paidCount != 500 || h.countCheckpointBatches() != 1 {
+			t.Fatalf("block %d paid %d refunds and left %d forced batches, expected 500 and 1", h.height, paidCount, h.countCheckpointBatches())
+		}
 	}
 }
 

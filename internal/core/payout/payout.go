@@ -32,6 +32,8 @@ type Batch struct {
 	Payouts []Payout
 	// Checkpoint, unless it is zero, is the content of Transaction's last operation.
 	Checkpoint protocol.Checkpoint
+	// Outcomes, unless it is zero, is the content of the operation before that.
+	Outcomes protocol.OutcomeCommitment
 
 	// digest is the hash of the encoded batch, for the state hash.
 	digest ledger.Hash

@@ -14,7 +14,7 @@ const (
 	// outstandingBlocksMax ledger blocks hold 2,000 transfers.
 	outstandingBlocksMax  = 4
 	outstandingBatchesMax = 32
-	// outstandingCheckpointsMax bounds the batches that carry only a checkpoint.
+	// outstandingCheckpointsMax bounds the batches that neither pay nor rotate.
 	outstandingCheckpointsMax = 2
 )
 
@@ -37,6 +37,10 @@ type SealRequest struct {
 	Checkpoint protocol.Checkpoint
 	// IsCheckpointDue asks for a batch even if there is nothing to pay.
 	IsCheckpointDue bool
+	// Outcomes, unless it is zero, is the commitment of Anchor's final height, and every batch carries it.
+	Outcomes protocol.OutcomeCommitment
+	// AreOutcomesDue also asks for a batch, but leaves room for that of the next due checkpoint.
+	AreOutcomesDue bool
 }
 
 // Seal seals one block's batches and returns them: a rotation if one is due; every full batch of
@@ -64,10 +68,17 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 	} else {
 		o.sealQueuedPayoutsV2(request)
 	}
-	if request.IsCheckpointDue && len(o.outstanding) == firstIndex && o.countCheckpointBatches() < outstandingCheckpointsMax {
+	if len(o.outstanding) == firstIndex && o.needsCheckpointBatch(&request) {
 		o.appendBatch(request, nil)
 	}
 	return slices.Clip(o.outstanding[firstIndex:])
+}
+
+// needsCheckpointBatch reports whether a block that has sealed nothing else seals a batch without payouts. Anyone can make
+// outcomes due in every block, and a skipped checkpoint is not repeated, so outcomes never take the last free position.
+func (o *Outbox) needsCheckpointBatch(request *SealRequest) bool {
+	freeCount := outstandingCheckpointsMax - o.countCheckpointBatches()
+	return (request.IsCheckpointDue && freeCount > 0) || (request.AreOutcomesDue && freeCount > 1)
 }
 
 // sealQueuedPayouts seals at most one block's worth of transfers. Only the limit refunds, which are fewer
@@ -142,7 +153,7 @@ func (o *Outbox) dequeuePayouts(count int) []Payout {
 
 // appendBatch seals the rotation of request if it has one, and otherwise payouts.
 func (o *Outbox) appendBatch(request SealRequest, payouts []Payout) {
-	operations := make([]ledger.Operation, 0, max(1, len(payouts))+1)
+	operations := make([]ledger.Operation, 0, max(1, len(payouts))+2)
 	if request.NextAuthority != nil {
 		operations = append(operations, ledger.Operation{Authority: request.NextAuthority})
 	}
@@ -154,10 +165,13 @@ func (o *Outbox) appendBatch(request SealRequest, payouts []Payout) {
 			Memo:   protocol.PayoutMemo{Kind: payout.Kind, ID: payout.ID, Text: payout.Memo}.String(),
 		}})
 	}
+	if !request.Outcomes.Chain.IsZero() {
+		operations = append(operations, ledger.Operation{Data: protocol.EncodeOutcomeData(request.Outcomes)})
+	}
 	if !request.Checkpoint.IsZero() {
 		operations = append(operations, ledger.Operation{Data: protocol.EncodeCheckpointData(request.Checkpoint)})
 	}
-	batch := &Batch{Authority: request.Authority, Payouts: payouts, Checkpoint: request.Checkpoint, Transaction: ledger.Transaction{
+	batch := &Batch{Authority: request.Authority, Payouts: payouts, Checkpoint: request.Checkpoint, Outcomes: request.Outcomes, Transaction: ledger.Transaction{
 		Sender:           o.custody,
 		Lane:             protocol.LaneTransfer,
 		Sequence:         o.nextSequence,

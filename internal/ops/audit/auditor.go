@@ -35,6 +35,8 @@ type books struct {
 	TradeKeys  tradeKeyBook
 	Expiries   expiryBook
 	Prices     bondPrices
+	// OutcomeChains holds the outcome chain's value after the head's parent and after the head.
+	OutcomeChains [ledger.FinalityDepth]ledger.Hash
 	// Parameters holds the parameters of the latest audited block.
 	Parameters protocol.Parameters
 
@@ -66,6 +68,8 @@ func newEmptyBooks(catalog *protocol.Catalog) books {
 type blockSummary struct {
 	BlockRecord
 	Checkpoint protocol.Checkpoint
+	// FinalOutcomeChain is the outcome chain's value at the block's final height, or zero.
+	FinalOutcomeChain ledger.Hash
 	// CustodyBalances and AuthorityVersion are custody's after the block.
 	CustodyBalances  amounts
 	AuthorityVersion uint64
@@ -137,6 +141,7 @@ func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 	a.Expiries.startBlock(events.Source.Header)
 	a.auditTransactions(events)
 	if !a.hasTheft() {
+		a.extendOutcomeChain(events)
 		a.auditGovernance()
 		a.auditLimit(events)
 		a.checkTrades(events.Trades)

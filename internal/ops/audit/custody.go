@@ -146,7 +146,7 @@ func (a *Auditor) checkAnchor(id ledger.Hash, transaction *ledger.IncludedTransa
 		a.addViolation(PromiseCustody, "custody transaction %s is not anchored to block %d, which sealed it", id, sealedHeight)
 	}
 	expected := a.findBlock(sealedHeight - 1).Checkpoint
-	for _, operation := range transaction.Operations {
+	for _, operation := range a.checkOutcomeCommitment(id, transaction.Operations, sealedHeight) {
 		if operation.Kind() != ledger.KindData {
 			continue
 		}
