@@ -30,10 +30,10 @@ func TestMinorityCheckAllowsExactlyTheRoundingOfASuspendedKey(t *testing.T) {
 	}
 	authority := c.getRegistry().Active().Authority
 	require.Equal(t, authority.Threshold, authority.SumWeight(s.findSigners(&authority, s.coalition.hasMember)))
-	c.checkMinorityControl(&authority)
+	c.checkMinorityControl(&authority, nil)
 	require.Equal(t, 0, s.result.Counts[violationMinorityControl])
 	authority.Threshold--
-	c.checkMinorityControl(&authority)
+	c.checkMinorityControl(&authority, nil)
 	require.Equal(t, 1, s.result.Counts[violationMinorityControl])
 }
 

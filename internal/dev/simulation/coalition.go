@@ -41,6 +41,7 @@ var coalitionAttacks = []fault{
 	{"attack_bond_min", 6, (*simulation).raiseBondMin},
 	{"attack_post_in_other_lane", 2, (*simulation).postInOtherLane},
 	{"attack_old_ballots", 3, (*simulation).completeOldBallots},
+	{"attack_substitutes", 4, (*simulation).changeCoalitionSubstitutes},
 	{"attack_high_price", 3, (*simulation).reportHighPrices},
 }
 

@@ -133,6 +133,9 @@ func (s *simulation) drawFaultMix() func() {
 	default:
 		mix = slices.Concat(traderAttacks, coalitionAttacks)
 	}
+	if !s.options.LosesKeys && s.network.Exchange.Parameters.GetRules().NamesOwners {
+		mix = append(mix, unboundedKeyLosses...)
+	}
 	if s.coalition.percentMax <= safeUnsuspendedPercent {
 		mix = append(mix, wrongHashFaults...)
 	}
@@ -179,15 +182,8 @@ func (n *node) isRunning() bool {
 func (n *node) isWorking() bool { return n.isRunning() && n.nodeFaults == nodeFaults{} }
 
 // findSigners returns the keys of authority that the selected nodes hold.
-func (s *simulation) findSigners(authority *ledger.Authority, isSelected func(*node) bool) (signers ledger.SignerBitmap) {
-	for _, n := range s.nodes {
-		for _, key := range n.keys {
-			if index, found := authority.FindKey(key.PublicKey()); found && isSelected(n) {
-				signers.Add(index)
-			}
-		}
-	}
-	return signers
+func (s *simulation) findSigners(authority *ledger.Authority, isSelected func(*node) bool) ledger.SignerBitmap {
+	return s.findSeats(authority, nil, isSelected)
 }
 
 // repairNode leaves a corrupt state as it is: the controller must detect and repair that itself.
@@ -281,7 +277,7 @@ func (s *simulation) injectTheft() uint64 {
 		keys = append(keys, n.keys...)
 	}
 	keys = slices.DeleteFunc(keys, func(key *ledger.PrivateKey) bool {
-		_, found := custody.Authority.FindKey(key.PublicKey())
+		_, found := custody.Authority.FindSeat(key.PublicKey(), custody.Substitutes)
 		return !found
 	})
 	transfer := ledger.Transfer{To: s.network.Traders[0], Coin: s.network.Ledger.Coins[0].Symbol, Amount: 1}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -37,9 +38,10 @@ type guarantees struct {
 // observation is the state after one block.
 type observation struct {
 	event.Exposure
-	checkpoint protocol.Checkpoint
-	registry   *registry.Registry
-	authority  *ledger.Authority
+	checkpoint  protocol.Checkpoint
+	registry    *registry.Registry
+	authority   *ledger.Authority
+	substitutes ledger.Substitutes
 	// fullBlocks counts the consecutive blocks, up to this one, in which withdrawals took every transfer slot.
 	fullBlocks int
 }
@@ -53,17 +55,20 @@ func (c *checker) recordVote(parameter protocol.Parameter) {
 // checkGuarantees checks the reference's head. changedAccounts is what the ledger says that block changed.
 func (c *checker) checkGuarantees(changedAccounts []ledger.Account) {
 	previous := c.observations[c.head.Height-1]
-	current := observation{Exposure: c.head.Exposure, checkpoint: c.head.Checkpoint, registry: c.getRegistry(), authority: previous.authority}
+	current := observation{
+		Exposure: c.head.Exposure, checkpoint: c.head.Checkpoint, registry: c.getRegistry(), authority: previous.authority, substitutes: previous.substitutes,
+	}
 	for _, account := range changedAccounts {
 		if account.Address == c.network.Custody {
-			current.authority = account.Authority
+			current.authority, current.substitutes = account.Authority, account.Substitutes
 		}
 	}
 	c.observations = append(c.observations[:c.head.Height], current)
 	if c.isTheftAllowed {
 		return
 	}
-	c.checkMinorityControl(current.authority)
+	c.checkMinorityControl(current.authority, current.substitutes)
+	c.checkSubstitutes(&current)
 	c.checkDefaultPrices()
 	if c.options.LosesKeys {
 		c.checkExistingKeys(current.authority)
@@ -111,7 +116,7 @@ func (c *checker) reportBrokenGuarantee(kind, format string, arguments ...any) {
 
 // checkMinorityControl checks G1. In a run with a coalition the other owners neither leave nor approve,
 // so any weight that it gains is its own doing.
-func (c *checker) checkMinorityControl(authority *ledger.Authority) {
+func (c *checker) checkMinorityControl(authority *ledger.Authority, substitutes ledger.Substitutes) {
 	if !c.coalition.exists() {
 		return
 	}
@@ -130,7 +135,7 @@ func (c *checker) checkMinorityControl(authority *ledger.Authority) {
 			roundingMax -= computeShare(active.Elected().GetWeight(owner))
 		}
 	}
-	weight := authority.SumWeight(c.findSigners(authority, c.coalition.hasMember))
+	weight := authority.SumWeight(c.findSeats(authority, substitutes, c.coalition.hasMember))
 	if c.coalition.percentMax <= limitPercent && weight >= authority.Threshold+roundingMax {
 		c.reportBrokenGuarantee(violationMinorityControl,
 			"a coalition that started with at most %d%% has weight %d, and the ledger's threshold is %d",
@@ -184,10 +189,16 @@ func (c *checker) findCheapTheft(current *observation) (stake uint64) {
 		return 0
 	}
 	// A lost key signs nothing.
-	usableWeight := current.authority.SumWeight(c.findSigners(current.authority, func(*node) bool { return true }))
-	spareWeight := usableWeight - min(usableWeight, current.authority.Threshold)
+	sumWeight := func(isSelected func(*node) bool) uint64 {
+		return current.authority.SumWeight(c.findSeats(current.authority, current.substitutes, isSelected))
+	}
+	usableWeight := sumWeight(func(*node) bool { return true })
+	if usableWeight < current.authority.Threshold {
+		return math.MaxUint64
+	}
+	spareWeight := usableWeight - current.authority.Threshold
 	for _, n := range slices.SortedFunc(slices.Values(c.nodes), func(a, b *node) int { return cmp.Compare(getBond(b), getBond(a)) }) {
-		if weight := n.getWeight(current.authority); weight <= spareWeight {
+		if weight := sumWeight(func(other *node) bool { return other == n }); weight <= spareWeight {
 			spareWeight -= weight
 		} else {
 			stake += getBond(n)

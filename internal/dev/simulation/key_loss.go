@@ -7,7 +7,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// keyLosses occur only with Options.LosesKeys. Beside a change of members, such a loss can freeze custody under any rules (KNOWN-25).
+// keyLosses occur only with Options.LosesKeys. They leave a threshold of the seats' own keys, so custody must need no substitute.
 var keyLosses = []fault{
 	{"key_loss", 4, (*simulation).loseKeys},
 	{"key_loss_during_suspension", 15, func(s *simulation, _ *node) {

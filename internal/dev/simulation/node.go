@@ -15,6 +15,8 @@ type node struct {
 	index int
 	owner ledger.Address
 	keys  []*ledger.PrivateKey
+	// spareKeys are substitutes that the operator holds, but does not give to its process.
+	spareKeys []*ledger.PrivateKey
 	// snapshots is the disk, oldest first.
 	snapshots []savedSnapshot
 	// savedHeads is on the disk too.
@@ -49,16 +51,6 @@ func (s *simulation) addNode() *node {
 	added := &node{index: index, owner: s.network.OwnerKey(index).Address(), keys: []*ledger.PrivateKey{s.network.SigningKey(index)}}
 	s.nodes = append(s.nodes, added)
 	return added
-}
-
-// getWeight returns the weight of n's keys in authority.
-func (n *node) getWeight(authority *ledger.Authority) (weight uint64) {
-	for _, key := range n.keys {
-		if index, found := authority.FindKey(key.PublicKey()); found {
-			weight += authority.Keys[index].Weight
-		}
-	}
-	return weight
 }
 
 // startProcess starts a node from its newest snapshot, or else from a peer's, or else from genesis.

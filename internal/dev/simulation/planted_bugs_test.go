@@ -57,7 +57,17 @@ var plantedBugs = []struct {
 	{"no_posted_signatures", `G4`, []edit{{"internal/controller/blocks.go", "c.collectPostedSignatures(block.Source)", ""}}},
 	{"posts_read_from_one_lane", violationUnusedPosts, []edit{
 		{"protocol/posted_signatures.go", "; isPost {", "; isPost && transaction.Lane == LaneSignatures {"},
-		{"internal/controller/cosign/posting.go", "isMember && entry != nil", "isMember && false"},
+		{"internal/controller/cosign/posting.go", "entry == nil || entry.isComplete()", "true"},
+	}},
+	{"substitute_counts_for_another_seat", violationMinorityControl, []edit{
+		{"internal/ledgersim/signatures.go", "e.addSigner(index, signature.Key)",
+			"if substitutes != nil && e.authority.Keys[index].Key != signature.Key { index = (index + 1) % len(e.authority.Keys) }\ne.addSigner(index, signature.Key)"},
+	}},
+	{"collectors_ignore_substitutes", `P6: batch|` + violationUnusedPosts, []edit{
+		{"internal/controller/cosign/pool.go", "entry.usesSubstitutes = true", ""},
+	}},
+	{"seated_substitute_stays_in_the_rules", violationUnknownSubstitute, []edit{
+		{"internal/core/registry/substitutes.go", "r.endSubstitutes(authority, operation.Authority)", "_ = authority"},
 	}},
 	{"no_relayed_blocks", `G4.*relay`, []edit{
 		{"internal/controller/delivery/repair.go", "\te.requestChain()\n", ""},

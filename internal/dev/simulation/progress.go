@@ -61,6 +61,7 @@ func (c *checker) checkProgress() {
 		c.checkPostsAreUsed(batches[0])
 		c.checkRoute("posts", batches[0], c.connectedIntervals)
 		c.checkRoute("relay", batches[0], c.reachableIntervals)
+		c.checkRouteOfSubstitutes(batches[0])
 	}
 	c.working = c.working[:0]
 	previousConnected, previousReachable := c.connectedIntervals, c.reachableIntervals

@@ -72,7 +72,7 @@ func (s *simulation) postInOtherLane(*node) {
 
 // checkPostsAreUsed checks that one working node submits the oldest batch once the state credits a threshold with posts.
 func (c *checker) checkPostsAreUsed(batch *payout.Batch) {
-	posters := c.findSigners(batch.Authority, func(n *node) bool { return c.getRegistry().HasPosted(n.owner) })
+	posters := c.findSeats(batch.Authority, c.getRegistry().Substitutes(), func(n *node) bool { return c.getRegistry().HasPosted(n.owner) })
 	if len(c.working) == 0 || c.computeSigningHeight(batch) > c.head.Height || batch.Authority.SumWeight(posters) < batch.Authority.Threshold {
 		return
 	}
