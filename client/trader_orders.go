@@ -39,8 +39,8 @@ type Order struct {
 	AllowFarPrice bool
 }
 
-// OrderChange describes a replacement. An empty Price or Quantity keeps the order's price, or the
-// quantity that remains when the replacement executes.
+// OrderChange describes a replacement. An empty Price or Quantity keeps the order's. Quantity includes what the order
+// has filled, so a fill that precedes the replacement is not traded again.
 type OrderChange struct {
 	Price         string
 	Quantity      string
@@ -66,7 +66,7 @@ func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionL
 	return outcome, err
 }
 
-// ReplaceOrder atomically changes the price or quantity of an open order. The order keeps its id and
+// ReplaceOrder atomically changes the price or quantity of an open order. The order keeps its other terms and
 // loses its time priority. Without a Price, the call first waits for a block to include the key's pending transactions.
 func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange) (*api.TransactionLookup, error) {
 	defer t.endPreflightReuse()
@@ -106,33 +106,62 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 	if err := errors.Join(sideErr, timeInForceErr); err != nil {
 		return nil, err
 	}
-	purpose := replacementOrder
-	if change.Quantity == "" {
-		purpose = remainderOrder
+	openQuantity, purpose := current.Remaining, remainderOrder
+	if change.Quantity != "" {
+		if openQuantity, purpose, err = t.computeOpenQuantity(current, change.Quantity); err != nil {
+			return nil, err
+		}
 	}
 	operation, err := t.buildOrder(ctx, Order{
 		ID: id, Market: current.Market, Side: side, TimeInForce: timeInForce, ExpiryHeight: current.ExpiryHeight,
-		Price: cmp.Or(change.Price, current.Price), Quantity: cmp.Or(change.Quantity, current.Remaining),
+		Price: cmp.Or(change.Price, current.Price), Quantity: openQuantity,
 		AllowFarPrice: change.AllowFarPrice || change.Price == "",
 	}, purpose)
 	if err != nil {
 		return nil, err
 	}
-	if change.Quantity == "" {
-		// A fill may precede the replacement, and the quantity read above would then trade twice.
-		operation.Quantity = protocol.RemainingQuantity
+	version, err := t.getRulesVersion(ctx, protocol.AmendmentRulesVersion)
+	if err != nil {
+		return nil, err
 	}
-	if change.Price == "" {
-		// Another key may change the price before the replacement executes.
-		version, err := t.getRulesVersion(ctx, protocol.CurrentPriceRulesVersion)
-		if err != nil {
+	// A fill, or a change by another key, may precede the replacement. So it repeats as little of the read as the rules allow.
+	replacement := protocol.ReplaceOrder{ID: id, Order: operation}
+	if purpose == remainderOrder {
+		replacement.Order.Quantity = protocol.RemainingQuantity
+	}
+	if change.Price == "" && version >= protocol.CurrentPriceRulesVersion {
+		replacement.Order.Price = protocol.CurrentPrice
+	}
+	if version >= protocol.AmendmentRulesVersion {
+		replacement.Keeps, replacement.Order.ExpiryHeight = protocol.KeepAllTerms, 0
+		token := t.network.Catalog.Markets[operation.Market].Token
+		if replacement.Order.Quantity, err = t.network.Catalog.ParseAmount(token, cmp.Or(change.Quantity, "0")); err != nil {
 			return nil, err
 		}
-		if version >= protocol.CurrentPriceRulesVersion {
-			operation.Price = protocol.CurrentPrice
-		}
 	}
-	return t.executeOperations(ctx, options, protocol.ReplaceOrder{ID: id, Order: operation})
+	return t.executeOperations(ctx, options, replacement)
+}
+
+// computeOpenQuantity returns what remains of current if its quantity becomes quantityText.
+func (t *Trader) computeOpenQuantity(current *api.Order, quantityText string) (string, orderPurpose, error) {
+	catalog := &t.network.Catalog
+	market, err := catalog.FindMarket(current.Market)
+	if err != nil {
+		return "", 0, err
+	}
+	token := catalog.Markets[market].Token
+	quantity, quantityErr := catalog.ParseAmount(token, quantityText)
+	filled, filledErr := catalog.ParseAmount(token, current.Filled)
+	if err := cmp.Or(quantityErr, filledErr); err != nil {
+		return "", 0, fmt.Errorf("quantity: %w", err)
+	}
+	if quantity <= filled {
+		return "", 0, fmt.Errorf("quantity %s must exceed the %s that order %d has filled", quantityText, current.Filled, current.ID)
+	}
+	if open := catalog.FormatAmount(token, quantity-filled); open != current.Remaining {
+		return open, replacementOrder, nil
+	}
+	return current.Remaining, remainderOrder, nil
 }
 
 // CancelOrder cancels an order. It makes no check first, so it also cancels an order that is still

@@ -74,8 +74,8 @@ func (f *TransactionFile) describeOperation(operation protocol.Operation) string
 	case protocol.PlaceOrder:
 		return "Place " + f.describeOrder(operation)
 	case protocol.ReplaceOrder:
-		return fmt.Sprintf("Replace order %d by %s (a quantity of 0 keeps the remainder, and a limit price of 0 the price)",
-			operation.ID, f.describeOrder(operation.Order))
+		return fmt.Sprintf("Replace order %d by %s (a quantity of 0 keeps the remainder, and a limit price of 0 the price)%s",
+			operation.ID, f.describeOrder(operation.Order), describeKeptTerms(operation.Keeps))
 	case protocol.CancelOrder:
 		return fmt.Sprint("Cancel order ", operation.ID)
 	case protocol.ScheduleCancelAll:
@@ -130,6 +130,15 @@ func (f *TransactionFile) describeOperatorOperation(operation protocol.Operation
 	default:
 		return fmt.Sprintf("AN OPERATION THAT ONLY A NODE SENDS: %T %+v", operation, operation)
 	}
+}
+
+func describeKeptTerms(keeps protocol.KeptTerms) (text string) {
+	for index, name := range []string{"market and side", "fills, which the quantity includes", "time in force instead", "expiry instead"} {
+		if keeps.Has(1 << index) {
+			text += "; keep its " + name
+		}
+	}
+	return text
 }
 
 func describeBallot(action string, isRevocation bool) string {

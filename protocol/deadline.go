@@ -84,6 +84,8 @@ func readDeadlineOperation(reader *codec.Reader) Operation {
 		return readPlaceOrder(reader, deadline)
 	case kindReplaceOrder:
 		return ReplaceOrder{ID: reader.ReadUint(), Order: readPlaceOrder(reader, deadline)}
+	case kindAmendOrder:
+		return readAmendment(reader, deadline)
 	case kindGrantTradeKey:
 		return GrantTradeKey{Key: readAddress(reader), ExpiryHeight: reader.ReadUint(), Deadline: deadline}
 	case kindScheduleCancelAll:

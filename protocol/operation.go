@@ -42,6 +42,7 @@ const (
 	kindDelegated         = 11
 	kindNonce             = 12
 	kindDeadline          = 13
+	kindAmendOrder        = 14
 	kindBond              = 16
 	kindUnbond            = 17
 	kindSetSigningKey     = 18
@@ -107,6 +108,8 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return CancelAll{Market: MarketID(reader.ReadUint8())}
 	case kindReplaceOrder:
 		return ReplaceOrder{ID: reader.ReadUint(), Order: readPlaceOrder(reader, Deadline{})}
+	case kindAmendOrder:
+		return readAmendment(reader, Deadline{})
 	case kindWithdraw:
 		return readWithdraw(reader)
 	case kindTransferToken:

@@ -94,6 +94,8 @@ type Rules struct {
 	HasDeadlines bool
 	// HasOutcomeChain: batches carry an OutcomeCommitment, and a final block with a payment that needs one forces a batch.
 	HasOutcomeChain bool
+	// HasAmendments enables ReplaceOrder.Keeps.
+	HasAmendments bool
 }
 
 func newRulesV1() Rules {
@@ -158,6 +160,7 @@ func newRulesV5() Rules {
 	rules := newRulesV4()
 	rules.HeaderVersionMin = 2
 	rules.HasDeadlines = true
+	rules.HasAmendments = true
 	rules.NamesOwners = true
 	rules.HasOutcomeChain = true
 	return rules
@@ -190,6 +193,8 @@ func (r *Rules) DefinesOperation(operation Operation) bool {
 		return r.HasControls && r.DefinesOperation(operation.Operation)
 	case GrantTradeKey, RevokeTradeKey, ScheduleCancelAll:
 		return r.HasControls
+	case ReplaceOrder:
+		return r.HasAmendments || operation.Keeps == 0
 	case SetCrossRates:
 		return r.HasCrossRates
 	default:

@@ -48,6 +48,8 @@ type CancelAll struct{ Market MarketID }
 type ReplaceOrder struct {
 	ID    uint64
 	Order PlaceOrder
+	// Keeps makes the operation an amendment, which needs AmendmentRulesVersion.
+	Keeps KeptTerms
 }
 
 // Withdraw pays coins from the sender's exchange balance to To on the base ledger.
@@ -110,7 +112,12 @@ func (o CancelAll) appendTo(buffer []byte) []byte {
 }
 
 func (o ReplaceOrder) appendTo(buffer []byte) []byte {
-	return o.Order.appendFields(codec.AppendUint(append(o.Order.Deadline.appendPrefix(buffer), kindReplaceOrder), o.ID))
+	if buffer = o.Order.Deadline.appendPrefix(buffer); o.Keeps == 0 {
+		buffer = append(buffer, kindReplaceOrder)
+	} else {
+		buffer = append(buffer, kindAmendOrder, byte(o.Keeps))
+	}
+	return o.Order.appendFields(codec.AppendUint(buffer, o.ID))
 }
 
 func (o Withdraw) appendTo(buffer []byte) []byte {

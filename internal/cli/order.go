@@ -80,13 +80,13 @@ func newReplaceOrderCommand() *cobra.Command {
 		Use:   "replace ID",
 		Short: "Change the price or quantity of an open order",
 		Long: `Cancel an open order and place its replacement in one step; either both happen or neither.
-The order keeps its id and loses its time priority.`,
+The order keeps its id, its fills and its other terms, and loses its time priority.`,
 		Example: "  kaldera order replace 7 --price 3.95\n  kaldera order replace 7 --quantity 20",
 		Args:    cobra.ExactArgs(1),
 	}
 	var change client.OrderChange
 	command.Flags().StringVar(&change.Price, "price", "", "new limit `price` (default: unchanged)")
-	command.Flags().StringVar(&change.Quantity, "quantity", "", "new `quantity` (default: what remains of the order)")
+	command.Flags().StringVar(&change.Quantity, "quantity", "", "new `quantity`, including what is filled (default: unchanged)")
 	command.Flags().BoolVar(&change.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
 	command.MarkFlagsOneRequired("price", "quantity")
 	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {

@@ -230,7 +230,7 @@ func (x *executor) beginOperation() {
 func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason {
 	switch operation := operation.(type) {
 	case protocol.PlaceOrder:
-		return x.placeOrder(&operation, sizeExemptions{})
+		return x.placeOrder(&operation, inheritedTerms{})
 	case protocol.CancelOrder:
 		return x.cancelOrder(operation.ID)
 	case protocol.CancelAll:

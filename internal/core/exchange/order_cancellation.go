@@ -61,37 +61,3 @@ func (x *executor) cancelOrder(id uint64) protocol.Reason {
 }
 
 func (x *executor) findReplacedOrder(id uint64) book.Slot { return x.book.Find(x.sender.account, id) }
-
-func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason {
-	slot := x.matcher.findReplacedOrder(request.ID)
-	if slot == book.NoSlot {
-		return protocol.ReasonUnknownOrder
-	}
-	replaced := x.book.Get(slot)
-	order := &request.Order
-	var exemptions sizeExemptions
-	if order.Market == replaced.Market && order.Side == replaced.Side {
-		exemptions = x.inheritTerms(order, replaced)
-	}
-	reason := x.runAtomically(func() protocol.Reason {
-		x.closeOrder(slot, protocol.ReasonReplaced)
-		return x.placeOrder(order, exemptions)
-	})
-	if reason != protocol.ReasonNone && !x.agedBids.containsOrder(x.book.Get(slot)) {
-		x.indexRecentOrder(x.book.Get(slot))
-	}
-	return reason
-}
-
-// inheritTerms fills in the price and the quantity that order keeps of replaced, which has the same market and side.
-func (x *executor) inheritTerms(order *protocol.PlaceOrder, replaced *book.Order) sizeExemptions {
-	if order.Price == protocol.CurrentPrice && order.Type == protocol.LimitOrder && x.rules.ReplaceKeepsPrice {
-		order.Price = replaced.Price
-	}
-	if order.Quantity == protocol.RemainingQuantity {
-		order.Quantity = replaced.Remaining
-	}
-	keepsRemainder := order.Quantity == replaced.Remaining
-	isBelowMinimum := x.markets[order.Market].computeValueFloor(replaced.Price, replaced.Remaining) < x.marketRules[order.Market].OrderValueMin
-	return sizeExemptions{fromLotSize: keepsRemainder, fromMinimum: keepsRemainder && isBelowMinimum && x.rules.ReplaceKeepsSmallRemainder}
-}

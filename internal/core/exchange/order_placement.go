@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"cmp"
+
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
@@ -23,7 +25,8 @@ const (
 type sizeExemptions struct{ fromLotSize, fromMinimum bool }
 
 // placeOrder matches request against the book and rests or cancels its remainder.
-func (x *executor) placeOrder(request *protocol.PlaceOrder, exemptions sizeExemptions) protocol.Reason {
+func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedTerms) protocol.Reason {
+	exemptions := inherited.exemptions
 	if reason := x.validateOrder(request, exemptions); reason != protocol.ReasonNone {
 		return reason
 	}
@@ -42,6 +45,8 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, exemptions sizeExemp
 			return reason
 		}
 	}
+	order.Quantity += inherited.filledQuantity
+	order.ExpiryTimeMs = cmp.Or(order.ExpiryTimeMs, inherited.expiryTimeMs)
 	if reason := x.checkPreconditions(order); reason != protocol.ReasonNone {
 		return reason
 	}

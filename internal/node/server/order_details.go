@@ -42,20 +42,32 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 	rendered.LastFill = r.findLastFill(order)
 	var quantity, value, fee uint64
 	filled := order.Quantity - order.Remaining
-	next := &history.Position{Height: cmp.Or(order.Height, r.asOf.Height) + 1}
-	for next != nil && quantity < filled && r.detailFillCount < detailFillsMax && r.rateErr == nil {
-		query := history.PageQuery{From: history.Position{Height: block.Height}, Before: *next, CountMax: 1000}
-		page := r.view.ListOrderFills(order.Owner, order.Sequence, query)
-		for _, fill := range page.Records {
-			quantity += fill.Quantity
-			value += fill.Value
-			fee += fill.Fee
+	sequenceMax := order.Sequence
+	addFills := func(fromHeight, lastHeight uint64, listFills func(history.PageQuery) history.Page[history.Fill]) {
+		next := &history.Position{Height: lastHeight + 1}
+		for next != nil && quantity < filled && r.detailFillCount < detailFillsMax && r.rateErr == nil {
+			page := listFills(history.PageQuery{From: history.Position{Height: fromHeight}, Before: *next, CountMax: 1000})
+			for _, fill := range page.Records {
+				if quantity < filled && fill.OrderID == order.ID && fill.OrderSequence <= sequenceMax {
+					quantity, value, fee = quantity+fill.Quantity, value+fill.Value, fee+fill.Fee
+				}
+			}
+			r.detailFillCount += len(page.Records)
+			if cost := len(page.Records) / detailFillsPerCost; cost > 0 && r.sender != nil {
+				r.rateErr = r.server.limits.chargeClient(*r.sender, cost)
+			}
+			next = page.Next
 		}
-		r.detailFillCount += len(page.Records)
-		if cost := len(page.Records) / detailFillsPerCost; cost > 0 && r.sender != nil {
-			r.rateErr = r.server.limits.chargeClient(*r.sender, cost)
-		}
-		next = page.Next
+	}
+	addFills(block.Height, cmp.Or(order.Height, r.asOf.Height), func(query history.PageQuery) history.Page[history.Fill] {
+		return r.view.ListOrderFills(order.Owner, order.Sequence, query)
+	})
+	// An amendment carries over the newest fills of the earlier orders with its id. After a gap, older ones would pass for them.
+	if coverage := r.view.GetCoverage(history.ClassTrades); found && coverage.Complete && coverage.RetainedFrom <= block.Height {
+		sequenceMax--
+		addFills(0, block.Height, func(query history.PageQuery) history.Page[history.Fill] {
+			return r.view.ListFills(order.Owner, order.Market, query)
+		})
 	}
 	if filled > 0 && quantity == filled {
 		r.AddFillTotals(&rendered, order, value, fee)

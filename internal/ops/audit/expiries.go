@@ -21,6 +21,8 @@ type expiryBook struct {
 	header         ledger.Header
 	newOrderTimes  map[event.Cause]uint64
 	newSwitchTimes map[ledger.Address]uint64
+	// keepsExpiry marks the amendments whose order takes the time of the one that they close.
+	keepsExpiry map[event.Cause]bool
 }
 
 func newExpiryBook() expiryBook {
@@ -29,6 +31,7 @@ func newExpiryBook() expiryBook {
 
 func (b *expiryBook) startBlock(header ledger.Header) {
 	b.header, b.newOrderTimes, b.newSwitchTimes = header, map[event.Cause]uint64{}, map[ledger.Address]uint64{}
+	b.keepsExpiry = map[event.Cause]bool{}
 }
 
 // computeEndTime returns the time at which a deadline of the block under audit passes, or 0 if there is none.
@@ -61,6 +64,9 @@ func (b *expiryBook) recordOperation(cause event.Cause, account ledger.Address, 
 	case protocol.ScheduleCancelAll:
 		b.newSwitchTimes[account] = timeMs
 	default:
+		if replacement, _ := operation.(protocol.ReplaceOrder); replacement.Keeps.Has(protocol.KeepExpiry) {
+			b.keepsExpiry[cause] = true
+		}
 		setOrDelete(b.newOrderTimes, cause, timeMs)
 	}
 }
@@ -104,6 +110,9 @@ func (a *Auditor) auditExpiries(events *event.Block) {
 func (b *expiryBook) recordOrder(order *event.Order) {
 	if order.IsNew && b.hasPassed(b.SwitchTimes[order.Owner]) {
 		delete(b.SwitchTimes, order.Owner)
+	}
+	if order.Reason == protocol.ReasonReplaced && b.keepsExpiry[order.Cause] {
+		setOrDelete(b.newOrderTimes, order.Cause, b.OrderTimes[order.Sequence])
 	}
 	if order.Status != event.OrderOpen {
 		delete(b.OrderTimes, order.Sequence)

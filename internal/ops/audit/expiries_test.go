@@ -15,6 +15,11 @@ func TestEffectAfterASignedTimeIsReported(t *testing.T) {
 			timed.Deadline = deadline
 			return []protocol.Operation{timed}
 		},
+		"amended order": func(deadline protocol.Deadline) []protocol.Operation {
+			timed := ask
+			timed.Deadline = deadline
+			return []protocol.Operation{timed, protocol.ReplaceOrder{ID: ask.ID, Order: ask, Keeps: protocol.KeepAllTerms}}
+		},
 		"switch": func(deadline protocol.Deadline) []protocol.Operation {
 			return []protocol.Operation{ask, protocol.ScheduleCancelAll{Deadline: deadline}}
 		},
@@ -22,9 +27,10 @@ func TestEffectAfterASignedTimeIsReported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.produceBlock(f.NewOperations(alice, newOperations(protocol.NewDeadline(f.NextTimestampMs(), 600_000))...))
+			order, _ := f.chain.State().GetOrder(alice, ask.ID)
 			for _, expected := range [][]string{nil, {"P3 after its deadline"}} {
 				f.modifyEvents = func(events *event.Block) {
-					events.Trades = []event.Trade{{Maker: event.TradeParty{Owner: alice, OrderSequence: 1}, Taker: event.TradeParty{Owner: bob}}}
+					events.Trades = []event.Trade{{Maker: event.TradeParty{Owner: alice, OrderSequence: order.Sequence}, Taker: event.TradeParty{Owner: bob}}}
 				}
 				f.produceBlock()
 				f.expectViolations(Conditions{}, expected...)

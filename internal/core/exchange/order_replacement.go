@@ -1,0 +1,76 @@
+package exchange
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// inheritedTerms is what a new order takes from the one that it replaces, and a protocol.PlaceOrder cannot express.
+type inheritedTerms struct {
+	exemptions     sizeExemptions
+	filledQuantity uint64
+	expiryTimeMs   uint64
+}
+
+// replaceOrder closes one order and places another, or does neither.
+func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason {
+	slot := x.matcher.findReplacedOrder(request.ID)
+	if slot == book.NoSlot {
+		return protocol.ReasonUnknownOrder
+	}
+	replaced := x.book.Get(slot)
+	order := &request.Order
+	isSameSide := order.Market == replaced.Market && order.Side == replaced.Side
+	if !isSameSide && request.Keeps.Has(protocol.KeepMarketAndSide) {
+		return protocol.ReasonUnknownOrder
+	}
+	inherited, reason := applyKeptTerms(request, replaced)
+	if reason != protocol.ReasonNone {
+		return reason
+	}
+	if isSameSide {
+		inherited.exemptions = x.inheritTerms(order, replaced)
+	}
+	reason = x.runAtomically(func() protocol.Reason {
+		x.closeOrder(slot, protocol.ReasonReplaced)
+		return x.placeOrder(order, inherited)
+	})
+	if reason != protocol.ReasonNone && !x.agedBids.containsOrder(x.book.Get(slot)) {
+		x.indexRecentOrder(x.book.Get(slot))
+	}
+	return reason
+}
+
+// inheritTerms fills in the price and the quantity that order keeps of replaced, which has the same market and side.
+func (x *executor) inheritTerms(order *protocol.PlaceOrder, replaced *book.Order) sizeExemptions {
+	if order.Price == protocol.CurrentPrice && order.Type == protocol.LimitOrder && x.rules.ReplaceKeepsPrice {
+		order.Price = replaced.Price
+	}
+	if order.Quantity == protocol.RemainingQuantity {
+		order.Quantity = replaced.Remaining
+	}
+	keepsRemainder := order.Quantity == replaced.Remaining
+	isBelowMinimum := x.markets[order.Market].computeValueFloor(replaced.Price, replaced.Remaining) < x.marketRules[order.Market].OrderValueMin
+	return sizeExemptions{fromLotSize: keepsRemainder, fromMinimum: keepsRemainder && isBelowMinimum && x.rules.ReplaceKeepsSmallRemainder}
+}
+
+// applyKeptTerms converts the order of an amendment to the one that is placed, whose quantity excludes earlier fills.
+func applyKeptTerms(request *protocol.ReplaceOrder, replaced *book.Order) (inherited inheritedTerms, _ protocol.Reason) {
+	order := &request.Order
+	if request.Keeps.Has(protocol.KeepTimeInForce) {
+		order.TimeInForce = replaced.TimeInForce
+	}
+	if request.Keeps.Has(protocol.KeepExpiry) {
+		order.ExpiryHeight, inherited.expiryTimeMs = replaced.ExpiryHeight, replaced.ExpiryTimeMs
+	}
+	if request.Keeps.Has(protocol.KeepFills) {
+		inherited.filledQuantity = replaced.Quantity - replaced.Remaining
+	}
+	if order.Quantity != protocol.RemainingQuantity && inherited.filledQuantity > 0 {
+		if order.Quantity <= inherited.filledQuantity || !isValidAmount(order.Quantity) {
+			return inherited, protocol.ReasonInvalidQuantity
+		}
+		order.Quantity -= inherited.filledQuantity
+	}
+	return inherited, protocol.ReasonNone
+}
