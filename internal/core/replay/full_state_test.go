@@ -27,12 +27,12 @@ const (
 var ordersMax = flag.Int("orders-max", int(protocol.NewDefaultParameters()[protocol.OrdersMax]), "orders_max of BenchmarkFullState")
 
 // fullChain has the maximum of accounts, each with the maximum of trade keys and a switch, and of orders. All orders
-// are bids, which fill the limit. Each has its own owner and price level, and an expiry height.
+// are bids, which fill the limit. Each has its own owner and price level, and a deadline.
 type fullChain struct {
 	loadedChain
 	accountCount int
-	// height is that of the full state. The orders expire, and the switches are due, two blocks later.
-	height uint64
+	// height is that of the full state. The orders expire, and the switches are due, two blocks later, at dueTimeMs.
+	height, dueTimeMs uint64
 }
 
 // operationSource returns the sender and the operation at index in a block.
@@ -40,10 +40,16 @@ type operationSource func(index int) (trader int, operation protocol.Operation)
 
 // newScatteredOrder returns order number id. Consecutive ids have distant prices.
 func (c *fullChain) newScatteredOrder(side protocol.Side, id int) protocol.PlaceOrder {
+	// The bids expire at the start of their block, and the asks at its end.
 	return protocol.PlaceOrder{
-		ID: uint64(id), Side: side, Quantity: orderQuantity, ExpiryHeight: c.height + 2,
+		ID: uint64(id), Side: side, Quantity: orderQuantity, ExpiryHeight: c.height + 2, Deadline: c.newDeadline(c.dueTimeMs + uint64(side)),
 		Price: uint64(side)*midPrice + 1 + uint64(id)*0x9E3779B1%(midPrice-1),
 	}
+}
+
+// newDeadline returns a deadline whose block count is distant, so that it has an entry in both indexes.
+func (c *fullChain) newDeadline(timeMs uint64) protocol.Deadline {
+	return protocol.Deadline{TimeMs: timeMs, DurationMs: protocol.DeadlineMsMax}
 }
 
 // scatterTrader maps consecutive indexes to distinct, distant traders.
@@ -72,6 +78,7 @@ func newFullChain(b *testing.B) *fullChain {
 	genesis.Operators[0].Owner = computeTraderAddress(0)
 	c.Chain, c.producer = require.Value(replay.New(genesis)), replaytest.NewProducer(genesis)
 	genesis.Allocations = nil
+	c.dueTimeMs = c.producer.NextTimestampMs() + (c.height+1)*ledger.DefaultIntervalMs
 	c.applyOperations(b, *ordersMax, func(id int) (int, protocol.Operation) {
 		return c.scatterTrader(id), c.newScatteredOrder(protocol.Buy, id)
 	})
@@ -79,7 +86,7 @@ func newFullChain(b *testing.B) *fullChain {
 		return index / protocol.TradeKeysMax, c.newGrant(index % protocol.TradeKeysMax)
 	})
 	c.applyOperations(b, c.accountCount, func(trader int) (int, protocol.Operation) {
-		return trader, protocol.ScheduleCancelAll{Height: c.height + 2}
+		return trader, protocol.ScheduleCancelAll{Deadline: c.newDeadline(c.dueTimeMs)}
 	})
 	for c.producer.Height() < c.height {
 		c.applyBlock(b, c.producer.Produce())
@@ -88,7 +95,7 @@ func newFullChain(b *testing.B) *fullChain {
 }
 
 func (c *fullChain) newGrant(keyIndex int) protocol.Operation {
-	return protocol.GrantTradeKey{Key: computeTraderAddress(c.accountCount + keyIndex), ExpiryHeight: 1 << 60}
+	return protocol.GrantTradeKey{Key: computeTraderAddress(c.accountCount + keyIndex), Deadline: c.newDeadline(protocol.DeadlineMsMax)}
 }
 
 func (c *fullChain) applyOperations(b *testing.B, count int, source operationSource) {
@@ -184,7 +191,9 @@ func (c *fullChain) listBlockKinds() []blockKind {
 			return 0, protocol.PlaceOrder{ID: newOrderID, Price: midPrice * 4 / 10, Quantity: uint64(*ordersMax) * orderQuantity * 3 / 10}
 		}},
 		{"grant_trade_key", repeat(c.newGrant(0))},
-		{"schedule_cancel_all", sendFromOthers(func(id int) protocol.Operation { return protocol.ScheduleCancelAll{Height: newAsk(id).Price} })},
+		{"schedule_cancel_all", sendFromOthers(func(id int) protocol.Operation {
+			return protocol.ScheduleCancelAll{Deadline: c.newDeadline(c.dueTimeMs + newAsk(id).Price)}
+		})},
 		{"open_account", sendFromOthers(func(id int) protocol.Operation {
 			return protocol.TransferToken{Asset: replaytest.ASH, Amount: 1, To: computeTraderAddress(2*c.accountCount + id)}
 		})},

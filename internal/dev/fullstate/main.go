@@ -23,13 +23,14 @@ const (
 	blockOperationCount = ledger.DefaultBlockBytesMax / ledger.OperationBytesMin
 	// midPrice is the price of KAL/COIN that the network must start with. Every bid has its own price below it.
 	midPrice = 1 << 24
-	// distantHeight is never reached.
-	distantHeight = 1 << 40
 
 	coin    protocol.AssetID  = 0
 	kalCoin protocol.MarketID = 0
 	ashCoin protocol.MarketID = 4
 )
+
+// distantDeadline is never reached. Its time and its block count both take memory.
+var distantDeadline = protocol.Deadline{TimeMs: protocol.DeadlineMsMax, DurationMs: protocol.DeadlineMsMax}
 
 type driver struct {
 	client  *ledgerhttp.Client
@@ -94,7 +95,7 @@ func (d *driver) runPhase(name string, traderCount int, newOperations func(trade
 }
 
 func newBid(id uint64) protocol.PlaceOrder {
-	return protocol.PlaceOrder{ID: id, Market: kalCoin, Price: midPrice/2 + id*0x9E3779B1%(midPrice/2), Quantity: 1, ExpiryHeight: distantHeight}
+	return protocol.PlaceOrder{ID: id, Market: kalCoin, Price: midPrice/2 + id*0x9E3779B1%(midPrice/2), Quantity: 1, Deadline: distantDeadline}
 }
 
 // fillState gives each trader every control, and each of the first ordersMax traders a bid. Those get their coins
@@ -117,9 +118,9 @@ func (d *driver) fillState(ordersMax int) {
 		}
 		return protocol.WrapOperations(sale, newBid(trader))
 	})
-	controls := []protocol.Operation{protocol.ScheduleCancelAll{Height: distantHeight}}
+	controls := []protocol.Operation{protocol.ScheduleCancelAll{Deadline: distantDeadline}}
 	for index := range byte(protocol.TradeKeysMax) {
-		controls = append(controls, protocol.GrantTradeKey{Key: ledger.Address{1, index}, ExpiryHeight: distantHeight})
+		controls = append(controls, protocol.GrantTradeKey{Key: ledger.Address{1, index}, Deadline: distantDeadline})
 	}
 	d.runPhase("grant trade keys", len(d.sequences), func(uint64) []ledger.Operation { return protocol.WrapOperations(controls...) })
 	d.runPhase("fill the payout queue", ordersMax, func(uint64) []ledger.Operation {

@@ -19,6 +19,10 @@ type baseLedger struct {
 	epoch     uint64
 	// nextFork, unless its depth is 0, replaces the next production.
 	nextFork ledgerapi.Fork
+	// nextClockJumpMs is added to the timestamp of the next production.
+	nextClockJumpMs uint64
+	// producedAtMs is the time of the latest production. Timestamps are ahead of it after a jump.
+	producedAtMs uint64
 }
 
 func newBaseLedger(network *workload.Network) (*baseLedger, error) {
@@ -40,8 +44,8 @@ func newBaseLedger(network *workload.Network) (*baseLedger, error) {
 
 // produceBlocks advances the head by one height.
 func (l *baseLedger) produceBlocks(timestampMs uint64) ledgersim.Extension {
-	extension := l.extendOrFork(l.nextFork, timestampMs)
-	l.nextFork = ledgerapi.Fork{}
+	extension := l.extendOrFork(l.nextFork, timestampMs+l.nextClockJumpMs)
+	l.nextFork, l.nextClockJumpMs, l.producedAtMs = ledgerapi.Fork{}, 0, timestampMs
 	if extension.Fork != nil {
 		l.forks = append(l.forks, *extension.Fork)
 	}

@@ -147,7 +147,7 @@ func (c *checker) checkCollectors(batch *payout.Batch) {
 	collectors := cosign.SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash)
 	idle := c.findSigners(batch.Authority, func(n *node) bool {
 		return slices.Contains(c.working, n.process) &&
-			n.process.submittedAtMs[batch.Transaction.Sequence] < c.head.Source.TimestampMs
+			n.process.submittedAtMs[batch.Transaction.Sequence] < min(c.head.Source.TimestampMs, c.ledger.producedAtMs)
 	})
 	if hasCommonKey(collectors, idle) {
 		c.reportViolation("liveness: a working collector did not submit batch %d before block %d",

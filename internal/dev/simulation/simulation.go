@@ -222,6 +222,7 @@ func (s *simulation) runBlockInterval() {
 	for _, block := range extension.Branch {
 		s.trace.Write(block.Hash[:])
 		s.checker.applyBlock(block)
+		s.checker.checkDeadlines()
 	}
 	for _, node := range s.nodes {
 		switch {

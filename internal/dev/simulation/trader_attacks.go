@@ -21,6 +21,8 @@ var traderAttacks = []fault{
 	{"attack_flood", 1, (*simulation).floodState},
 	{"attack_obstruct_taker", 2, (*simulation).obstructTaker},
 	{"attack_switched_asks", 1, (*simulation).sendSwitchedAsks},
+	{"deadlines", 5, (*simulation).sendDeadlines},
+	{"ledger_clock_jump", 1, (*simulation).jumpLedgerClock},
 }
 
 func (t *traffic) sendAsAttacker(attacker int, operations ...protocol.Operation) {

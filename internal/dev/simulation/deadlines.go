@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// deadlineAttacker is the attacker whose orders and switch have deadlines.
+const deadlineAttacker = 2
+
+// sendDeadlines sends operations with deadlines for some blocks, partly with a wrong clock or an expired trade key. Its
+// asks in ASH/USD are at the reference price, so that traders take them. The audit checks that none trades too late.
+func (s *simulation) sendDeadlines(*node) {
+	account, tradeKey := s.network.TraderKey(traderCount+deadlineAttacker), s.network.TraderKey(0)
+	market := requireValue(s.network.Exchange.FindMarket("ASH/USD"))
+	drawDeadline := func() protocol.Deadline {
+		clockMs := max(s.nowMs, s.ledger.blocks[s.ledger.Head().Height].TimestampMs)
+		clockMs = drawElement(s, clockMs, clockMs, clockMs, clockMs/2, clockMs+2*protocol.ClockAheadMsMax)
+		return protocol.NewDeadline(clockMs, 1+s.random.Uint64N(8*blockIntervalMs))
+	}
+	drawAsk := func() protocol.PlaceOrder {
+		return protocol.PlaceOrder{
+			ID: s.random.Uint64N(4), Market: market, Side: protocol.Sell, Price: s.getRegistry().Prices()[market],
+			Quantity: workload.Unit, Deadline: drawDeadline(),
+		}
+	}
+	for offset := range s.random.Uint64N(10) {
+		s.scheduleAfter(offset*blockIntervalMs, func() {
+			s.traffic.addOperations(account, drawAsk(), drawElement[protocol.Operation](s,
+				protocol.ReplaceOrder{ID: s.random.Uint64N(4), Order: drawAsk()},
+				protocol.GrantTradeKey{Key: tradeKey.Address(), Deadline: drawDeadline()},
+				protocol.ScheduleCancelAll{Deadline: drawDeadline()}))
+			s.traffic.addOperations(tradeKey, protocol.Delegated{Account: account.Address(), Operation: drawAsk()})
+		})
+	}
+}
+
+// jumpLedgerClock dates the next block ahead, after which ledger time stands still for up to 20 intervals.
+func (s *simulation) jumpLedgerClock(*node) {
+	s.ledger.nextClockJumpMs = s.random.Uint64N(20 * blockIntervalMs)
+}
+
+// checkDeadlines checks that the head has closed every order of deadlineAttacker whose time has passed.
+func (c *checker) checkDeadlines() {
+	if c.isAborted {
+		return
+	}
+	timestampMs := c.head.Source.TimestampMs
+	for index := range c.head.Orders {
+		if order := &c.head.Orders[index]; order.Reason == protocol.ReasonExpired && order.ExpiryTimeMs != 0 {
+			if order.ExpiryTimeMs <= timestampMs {
+				c.result.Counts["orders_expired_by_time"]++
+			} else {
+				c.result.Counts["orders_expired_by_block_count"]++
+			}
+		}
+	}
+	market := requireValue(c.network.Exchange.FindMarket("ASH/USD"))
+	for _, order := range c.reference.State().ListOrders(c.network.Traders[traderCount+deadlineAttacker], market, 0, smallOrdersMax) {
+		if order.ExpiryTimeMs != 0 && (order.ExpiryTimeMs <= timestampMs || order.ExpiryHeight <= c.head.Height) {
+			c.reportViolation("order %+v rests after block %d with timestamp %d", order, c.head.Height, timestampMs)
+		}
+	}
+}
