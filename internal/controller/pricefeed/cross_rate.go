@@ -70,7 +70,7 @@ func (f *Feed) findSourceMarket(market int) int {
 func (f *Feed) ComputeCrossRates(signers *registry.Registry, operator *registry.Operator, configuredPrices map[protocol.MarketID]uint64) CrossRates {
 	rates, references := CrossRates{}, signers.Prices()
 	copy(rates[:], operator.CrossRates)
-	reports, quorum := signers.ListCrossRateReports(operator.FeedHeight, func(other *registry.Operator) []protocol.CrossRate { return other.CrossRates })
+	reports, quorum := signers.ListCrossRateReports(operator.FeedHeight)
 	previous, spreads := rates, rates.listSpreads()
 	for market := range f.catalog.Markets {
 		rate := &rates[market]

@@ -33,7 +33,6 @@ type Block struct {
 	Exposure Exposure
 	// Theft is set in the block that holds an unsealed custody transaction and in all later ones.
 	Theft *Theft
-	BlockV2
 }
 
 // Cause locates a ledger operation in Block.Source.

@@ -61,7 +61,6 @@ func (x *executorV2) cancelAccountOrders(
 		hasCancelled = true
 		isComplete := x.closeNewestOrders(account, market, reason)
 		if !isComplete {
-			x.events.HasDeferredCancels[market] = true
 			deferred = append(deferred, deferredCancel{lastSequence: x.orderCount, market: market, reason: reason})
 		}
 	}

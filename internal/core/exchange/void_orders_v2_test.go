@@ -15,24 +15,6 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// checkDepth compares the tradable depth with the orders that can trade in the next block.
-func (m cancellationModel) checkDepth(t *rapid.T, state *exchange.State) {
-	state.SetWorkLimits(math.MaxInt32)
-	expected, actual := map[levelKey]uint64{}, map[levelKey]uint64{}
-	for _, order := range m.tradable {
-		expected[levelKey{Market: order.Market, Side: order.Side, Price: order.Price}] += order.Remaining
-	}
-	for market := range protocol.MarketID(len(state.Catalog().Markets)) {
-		for _, side := range []protocol.Side{protocol.Buy, protocol.Sell} {
-			for _, level := range state.GetTradableDepth(market, side, math.MaxInt, math.MaxUint64) {
-				actual[levelKey{Market: market, Side: side, Price: level.Price}] = level.Quantity
-			}
-		}
-	}
-	if !maps.Equal(actual, expected) {
-		t.Fatalf("tradable depth is %v, expected %v", actual, expected)
-	}
-}
 
 func TestCancelsTakeEffectAtOnceWhenBudgetsAreExhausted(t *testing.T) {
 	t.Parallel()
@@ -41,7 +23,6 @@ func TestCancelsTakeEffectAtOnceWhenBudgetsAreExhausted(t *testing.T) {
 		state := network.chain.State()
 		for range 6 {
 			network.applyRandomBlock()
-			network.models[network.Height()].checkDepth(t, state)
 		}
 		model := network.models[network.Height()]
 		state.SetWorkLimits(network.workLimit)
@@ -113,10 +94,6 @@ func TestVoidOrdersObstructOnlyTheirOwnSideAndHideTheQuotesBehindThem(t *testing
 	}
 	network.applyBlock(slices.Concat(newAsks(replaytest.ASHUSD, 100), newAsks(replaytest.KALUSD, 2))...)
 	network.applyBlock()
-	if len(state.GetTradableDepth(replaytest.ASHUSD, protocol.Sell, 1, 1)) != 0 ||
-		len(state.GetTradableDepth(replaytest.KALUSD, protocol.Sell, 1, 1)) != 1 {
-		t.Error("the tradable depth does not consist of the one ask that a taker can reach")
-	}
 	block := network.applyBlock(network.NewOperations(bob,
 		protocol.PlaceOrder{Market: replaytest.ASHUSD, Price: unit, Quantity: unit},
 		protocol.PlaceOrder{Market: replaytest.KALUSD, Price: unit, Quantity: unit}))

@@ -6,8 +6,6 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// RecordsCrossRates reports whether the current rules accept protocol.SetCrossRates.
-func (r *Registry) RecordsCrossRates() bool { return r.Rules().HasCrossRates }
 
 func (r *Registry) applySetCrossRates(operator *Operator, operation protocol.SetCrossRates) protocol.Reason {
 	if len(operation.Rates) != len(r.catalog.Markets) {
@@ -24,13 +22,11 @@ type CrossRateReport struct {
 }
 
 // ListCrossRateReports returns the reports of the elected signers whose feed was fresh at height or later, and the weight that
-// sets a price. getRates returns the rates of an operator's last report, or nil.
-func (r *Registry) ListCrossRateReports(
-	height uint64, getRates func(*Operator) []protocol.CrossRate,
-) (reports []CrossRateReport, quorum uint64) {
+// sets a price.
+func (r *Registry) ListCrossRateReports(height uint64) (reports []CrossRateReport, quorum uint64) {
 	elected, freshBlocks := r.Elected(), r.computeFreshBlocks()
 	for _, operator := range r.operators {
-		weight, rates := elected.GetWeight(operator.Owner), getRates(operator)
+		weight, rates := elected.GetWeight(operator.Owner), operator.CrossRates
 		if weight > 0 && len(rates) == len(r.catalog.Markets) && operator.FeedHeight+freshBlocks > height {
 			reports = append(reports, CrossRateReport{rates, weight})
 		}
@@ -38,13 +34,3 @@ func (r *Registry) ListCrossRateReports(
 	return reports, r.computePriceQuorum()
 }
 
-// HasFeedQuorumAfter reports whether the weight that sets a price has reported in blocks after height.
-func (r *Registry) HasFeedQuorumAfter(height uint64) bool {
-	elected, weight := r.Elected(), uint64(0)
-	for _, operator := range r.operators {
-		if operator.FeedHeight > height {
-			weight += elected.GetWeight(operator.Owner)
-		}
-	}
-	return weight >= r.computePriceQuorum()
-}

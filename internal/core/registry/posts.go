@@ -175,8 +175,6 @@ func (o *Operator) hasPostedBy(height uint64) bool {
 	return slices.ContainsFunc(o.posts, func(entry post) bool { return entry.validity == valid && entry.height <= height })
 }
 
-// RecordsPosts reports whether the rules in force make HasPosted meaningful.
-func (r *Registry) RecordsPosts() bool { return r.Rules().SuspendsSigners }
 
 // HasPosted reports whether the oldest batch has missed a block, and owner has posted a valid
 // signature of it. The active set signs that batch.

@@ -164,18 +164,6 @@ func (r *Registry) classifyByHeartbeat(operator *Operator) timeliness {
 	}
 }
 
-// MaySuspensionRelyOn reports whether a suspension could follow if the heartbeats of owner's seat were healthy, and every
-// other signer that is not healthy were late.
-func (r *Registry) MaySuspensionRelyOn(owner ledger.Address) bool {
-	_, isDue := r.planSuspension(func(operator *Operator) timeliness {
-		if operator.Owner == owner || r.classifyByHeartbeat(operator) == onTime {
-			return onTime
-		}
-		return late
-	}, coversMargin)
-	// A plan by posts judges a suspended seat by its heartbeats too.
-	return isDue || !r.active.HasMember(owner) || !r.Sealing().HasMember(owner)
-}
 
 // planSuspension returns everyone who should be suspended, if the on-time weight falls short of
 // required in the sealing set and the budget can improve its coverage.
