@@ -20,6 +20,9 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
@@ -33,7 +36,6 @@ import (
 func (n *testNetwork) startProxy(handlers map[string]http.HandlerFunc) string {
 	routes := http.NewServeMux()
 	routes.Handle("/", httputil.NewSingleHostReverseProxy(require.Value(url.Parse(n.ledger.URL))))
-	routes.HandleFunc("POST /v1/heads", http.NotFound) // The ledger must not react to the heads of another test chain.
 	for pattern, handler := range handlers {
 		routes.Handle(pattern, handler)
 	}
@@ -78,6 +80,39 @@ func TestNodeWhoseSnapshotIsLostIsStaleUntilALaterEpochHaltsIt(t *testing.T) {
 			return err == nil
 		})
 	}
+}
+
+// NODE-82: the peer keeps the old URL of the ledger, so only the emptied node can show it the loss.
+func TestEmptiedNodeFollowsARestoredLedgerAndHaltsItsPeerOnTheLostBlocks(t *testing.T) {
+	network := newNetwork(t, 2)
+	network.produceBlocks(3)
+	require.NoError(t, network.ledger.Close())
+	backupDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(network.ledgerDirectory)))
+	require.NoError(t, os.Chmod(filepath.Join(backupDirectory, "producer.key"), 0o600))
+	network.openLedger()
+	for _, node := range network.nodes {
+		node.config.Ledger.URLs = []string{network.ledger.URL}
+	}
+	network.startNodes()
+	network.produceCertifiedSnapshot(network.nodes...)
+	require.NoError(t, network.ledger.Close())
+
+	network.ledgerDirectory = backupDirectory
+	require.Value(service.Recover(backupDirectory, service.RecoverOptions{
+		WatermarkDirectory: ledgertest.GetWatermarkDirectory(backupDirectory), Waivers: consensus.Waivers{Reports: true, Watermarks: true, Objections: true},
+	}))
+	network.openLedger()
+	network.produceBlocks(1)
+	peerNode, emptied := network.nodes[0], network.nodes[1]
+	emptied.stop()
+	epoch := new(require.Value(ledger.DecodeHeader(require.Value(network.ledger.Client.GetInfo(t.Context())).SignedHead))).GetEpoch()
+	emptied.config.DataDirectory, emptied.config.Ledger.URLs, emptied.config.EpochMin = t.TempDir(), []string{network.ledger.URL}, epoch
+	emptied.start()
+	network.waitForAgreement(emptied)
+	peerNode.waitForResponse("/v1/status", fmt.Sprint("set epoch_min = ", epoch))
+	network.produceBlocks(2 * snapshotIntervalBlocks)
+	network.waitForAgreement(emptied)
 }
 
 // NODE-82: the emptied node asks its peer, which has a snapshot of epoch 0, as an operator, as a seed and at a URL.

@@ -43,6 +43,7 @@ type testNetwork struct {
 	t               *testing.T
 	genesis         *protocol.Genesis
 	ledger          *ledgertest.Server
+	ledgerDirectory string
 	nodes           []*testNode
 	withdrawalCount uint64
 }
@@ -86,8 +87,9 @@ func newNetwork(t *testing.T, nodeCount int) *testNetwork {
 			ledgersim.GenesisAccount{Address: replaytest.SigningKey(index).Address()})
 	}
 	genesis.Start = ledgerGenesis.ComputeBlockRef()
-	network := &testNetwork{t: t, genesis: genesis}
-	network.ledger = ledgertest.Start(t, ledgerGenesis, service.InitOptions{ProducerKey: replaytest.ProducerKey()})
+	network := &testNetwork{t: t, genesis: genesis, ledgerDirectory: t.TempDir()}
+	require.NoError(t, service.Init(network.ledgerDirectory, ledgerGenesis, service.InitOptions{ProducerKey: replaytest.ProducerKey()}))
+	network.openLedger()
 	for index := range nodeCount {
 		directory, settings := t.TempDir(), config.NewDefault()
 		settings.Ledger.URLs = []string{network.ledger.URL}
@@ -101,6 +103,11 @@ func newNetwork(t *testing.T, nodeCount int) *testNetwork {
 	}
 	network.saveGenesis()
 	return network
+}
+
+// openLedger gives the ledger a new URL.
+func (n *testNetwork) openLedger() {
+	n.ledger = ledgertest.Open(n.t, n.ledgerDirectory, service.Config{IsManual: true, EnableAdmin: true})
 }
 
 func startNetwork(t *testing.T, nodeCount int) *testNetwork {

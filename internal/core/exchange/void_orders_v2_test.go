@@ -1,20 +1,16 @@
 package exchange_test
 
 import (
-	"maps"
-	"math"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
 
 func TestCancelsTakeEffectAtOnceWhenBudgetsAreExhausted(t *testing.T) {
 	t.Parallel()

@@ -6,7 +6,6 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-
 func (r *Registry) applySetCrossRates(operator *Operator, operation protocol.SetCrossRates) protocol.Reason {
 	if len(operation.Rates) != len(r.catalog.Markets) {
 		return protocol.ReasonUnknownMarket
@@ -33,4 +32,3 @@ func (r *Registry) ListCrossRateReports(height uint64) (reports []CrossRateRepor
 	}
 	return reports, r.computePriceQuorum()
 }
-

@@ -175,7 +175,6 @@ func (o *Operator) hasPostedBy(height uint64) bool {
 	return slices.ContainsFunc(o.posts, func(entry post) bool { return entry.validity == valid && entry.height <= height })
 }
 
-
 // HasPosted reports whether the oldest batch has missed a block, and owner has posted a valid
 // signature of it. The active set signs that batch.
 func (r *Registry) HasPosted(owner ledger.Address) bool {

@@ -164,7 +164,6 @@ func (r *Registry) classifyByHeartbeat(operator *Operator) timeliness {
 	}
 }
 
-
 // planSuspension returns everyone who should be suspended, if the on-time weight falls short of
 // required in the sealing set and the budget can improve its coverage.
 func (r *Registry) planSuspension(
