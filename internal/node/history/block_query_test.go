@@ -3,6 +3,7 @@ package history
 import (
 	"os"
 	"testing"
+	"testing/synctest"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
@@ -24,20 +25,22 @@ func (h *harness) countPlacements() (foundCount uint64) {
 }
 
 func TestGapInAnotherClassGivesNoWrongPlacementBlock(t *testing.T) {
-	h := newHarness(t, 1)
-	h.startStore()
-	h.publishBlocks(20)
-	h.waitUntilSaved()
-	tradesPath := h.store.manifest.Load().classes[ClassTrades].segments[0].getPath(h.options.Directory, logExtension)
-	h.stop()
-	require.NoError(t, os.Truncate(tradesPath, 0))
-	func() {
-		h.backfillMutex.Lock()
-		defer h.backfillMutex.Unlock()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 1)
 		h.startStore()
-		h.publishBlocks(5)
-		require.Equal(t, true, h.countPlacements() > 0)
-	}()
-	h.expectCompleteHistory()
-	require.Equal(t, h.Events[len(h.Events)-1].OrderCount, h.countPlacements())
+		h.publishBlocks(20)
+		h.waitUntilSaved()
+		tradesPath := h.store.manifest.Load().classes[ClassTrades].segments[0].getPath(h.options.Directory, logExtension)
+		h.stop()
+		require.NoError(t, os.Truncate(tradesPath, 0))
+		func() {
+			h.backfillMutex.Lock()
+			defer h.backfillMutex.Unlock()
+			h.startStore()
+			h.publishBlocks(5)
+			require.Equal(t, true, h.countPlacements() > 0)
+		}()
+		h.expectCompleteHistory()
+		require.Equal(t, h.Events[len(h.Events)-1].OrderCount, h.countPlacements())
+	})
 }

@@ -23,14 +23,22 @@ type harness struct {
 	store   *Store
 	stop    func()
 	// backfillMutex delays each backfill while a test holds it.
-	backfillMutex sync.Mutex
+	backfillMutex channelMutex
 	backfillCount atomic.Int64
 }
 
+// channelMutex lets the virtual clock advance while a goroutine waits for it, which a sync.Mutex does not.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock()   { m <- struct{}{} }
+func (m channelMutex) Unlock() { <-m }
+
+// newHarness may run in a synctest bubble, whose clock the store's timers and the waits of the harness then use.
 func newHarness(t *testing.T, seed uint64) *harness {
 	h := &harness{Network: historytest.NewNetwork(t), t: t, random: rand.New(rand.NewPCG(seed, 0))}
+	h.backfillMutex = make(channelMutex, 1)
 	h.options = Options{
-		Directory: t.TempDir(), Genesis: h.Genesis, FollowBlocks: h.FollowBlocks,
+		Directory: historytest.NewDirectory(t), Genesis: h.Genesis, FollowBlocks: h.FollowBlocks,
 		HandleBlock: func(Extraction) {}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		LoadChain: func(context.Context, uint64) (*replay.Chain, error) {
 			h.backfillMutex.Lock()

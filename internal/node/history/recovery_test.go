@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"weak"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,26 +56,28 @@ func TestDamagedDatabaseIsRebuilt(t *testing.T) {
 		"every file":      {"*", overwriteStart},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, 7)
-			h.options.BytesMax = 1 << 20 // Closed segments, and nothing to prune.
-			for range 2 {
-				h.startStore()
-				h.publishBlocks(18)
-				h.waitUntilSaved()
-				h.stop()
-			}
-			paths, _ := filepath.Glob(filepath.Join(h.options.Directory, testCase.pattern))
-			if len(paths) == 0 {
-				t.Fatalf("no file matches %s", testCase.pattern)
-			}
-			for _, path := range paths {
-				if err := testCase.damageFile(path); err != nil {
-					t.Fatal(err)
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, 7)
+				h.options.BytesMax = 1 << 20 // Closed segments, and nothing to prune.
+				for range 2 {
+					h.startStore()
+					h.publishBlocks(18)
+					h.waitUntilSaved()
+					h.stop()
 				}
-			}
-			h.startStore()
-			h.publishBlocks(3)
-			h.expectCorrectOnceReadable()
+				paths, _ := filepath.Glob(filepath.Join(h.options.Directory, testCase.pattern))
+				if len(paths) == 0 {
+					t.Fatalf("no file matches %s", testCase.pattern)
+				}
+				for _, path := range paths {
+					if err := testCase.damageFile(path); err != nil {
+						t.Fatal(err)
+					}
+				}
+				h.startStore()
+				h.publishBlocks(3)
+				h.expectCorrectOnceReadable()
+			})
 		})
 	}
 }
@@ -95,51 +98,55 @@ func (h *harness) expectCorrectOnceReadable() {
 func TestCopyOfARunningStoreIsCorrectOrRebuilt(t *testing.T) {
 	for name, areCandlesFirst := range map[string]bool{"candles first": true, "candles last": false} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, 14)
-			h.options.BytesMax = 1 << 20
-			h.startStore()
-			h.publishBlocks(40)
-			h.waitUntilSaved()
-			h.stop()
-			copied := t.TempDir()
-			for _, isEarlier := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, 14)
+				h.options.BytesMax = 1 << 20
 				h.startStore()
-				h.publishBlocks(18)
+				h.publishBlocks(40)
 				h.waitUntilSaved()
 				h.stop()
-				for _, file := range require.Value(os.ReadDir(h.options.Directory)) {
-					isCandleFile := strings.HasPrefix(file.Name(), "candles-")
-					_, statErr := os.Stat(filepath.Join(copied, file.Name()))
-					if statErr != nil && (isCandleFile && !isEarlier || isEarlier == (isCandleFile == areCandlesFirst)) {
-						content := require.Value(os.ReadFile(filepath.Join(h.options.Directory, file.Name())))
-						require.NoError(t, os.WriteFile(filepath.Join(copied, file.Name()), content, filePermissions))
+				copied := t.TempDir()
+				for _, isEarlier := range []bool{true, false} {
+					h.startStore()
+					h.publishBlocks(18)
+					h.waitUntilSaved()
+					h.stop()
+					for _, file := range require.Value(os.ReadDir(h.options.Directory)) {
+						isCandleFile := strings.HasPrefix(file.Name(), "candles-")
+						_, statErr := os.Stat(filepath.Join(copied, file.Name()))
+						if statErr != nil && (isCandleFile && !isEarlier || isEarlier == (isCandleFile == areCandlesFirst)) {
+							content := require.Value(os.ReadFile(filepath.Join(h.options.Directory, file.Name())))
+							require.NoError(t, os.WriteFile(filepath.Join(copied, file.Name()), content, filePermissions))
+						}
 					}
 				}
-			}
-			h.options.Directory, h.options.BytesMax = copied, 1<<30 // No further segment closes.
-			h.startStore()
-			h.publishBlocks(5)
-			h.waitUntilSaved()
-			h.expectCorrectOnceReadable()
+				h.options.Directory, h.options.BytesMax = copied, 1<<30 // No further segment closes.
+				h.startStore()
+				h.publishBlocks(5)
+				h.waitUntilSaved()
+				h.expectCorrectOnceReadable()
+			})
 		})
 	}
 }
 
 func TestManifestOfFormatVersion2OpensWhole(t *testing.T) {
-	h := newHarness(t, 14)
-	h.options.BytesMax = 1 << 20
-	h.startStore()
-	h.publishBlocks(30)
-	h.waitUntilSaved()
-	saved := h.store.manifest.Load()
-	h.stop()
-	encoded := encodeFile(manifestV2{saved})
-	require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, manifestFileName), encoded, filePermissions))
-	opened := require.Value(openDatabase(&h.options)).manifest
-	require.Equal(t, true, slices.Equal(saved.saved, opened.saved))
-	h.startStore()
-	h.publishBlocks(3)
-	h.expectCompleteHistory()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 14)
+		h.options.BytesMax = 1 << 20
+		h.startStore()
+		h.publishBlocks(30)
+		h.waitUntilSaved()
+		saved := h.store.manifest.Load()
+		h.stop()
+		encoded := encodeFile(manifestV2{saved})
+		require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, manifestFileName), encoded, filePermissions))
+		opened := require.Value(openDatabase(&h.options)).manifest
+		require.Equal(t, true, slices.Equal(saved.saved, opened.saved))
+		h.startStore()
+		h.publishBlocks(3)
+		h.expectCompleteHistory()
+	})
 }
 
 type manifestV2 struct{ *manifest }
@@ -147,6 +154,7 @@ type manifestV2 struct{ *manifest }
 func (m manifestV2) codeFields(c *coder) { m.codeVersion(c, 2) }
 
 func TestFullDiskStallsOnlyWrites(t *testing.T) {
+	t.Parallel() // The writer sleeps while it holds a mutex, which would stop a virtual clock.
 	t.Run("open fails", func(t *testing.T) {
 		checkFullDisk(t, func(string) (*os.File, error) { return nil, syscall.ENOSPC })
 	})
@@ -203,6 +211,7 @@ func checkFullDisk(t *testing.T, openOnFullDisk func(path string) (*os.File, err
 }
 
 func TestPreemptedBackfillReleasesItsStateWhileTheDiskIsFull(t *testing.T) {
+	t.Parallel() // The writer sleeps while it holds a mutex, which would stop a virtual clock.
 	h := newHarness(t, 8)
 	var isFull atomic.Bool
 	var failureCount atomic.Int32
@@ -245,99 +254,109 @@ func TestPreemptedBackfillReleasesItsStateWhileTheDiskIsFull(t *testing.T) {
 
 // A power loss may keep any of an unsynced log's pages. Every other file is synced before it gets its name.
 func TestPowerLossIsBackfilled(t *testing.T) {
-	h := newHarness(t, 9)
-	h.options.BytesMax = 2 << 20
-	for _, keptPercent := range []int{0, 50, 90, 100} {
-		h.startStore()
-		h.publishBlocks(15)
-		h.waitUntilSaved()
-		h.expectCompleteHistory()
-		h.stop()
-		for _, path := range require.Value(filepath.Glob(filepath.Join(h.options.Directory, "*"+logExtension))) {
-			if _, err := os.Stat(strings.TrimSuffix(path, logExtension) + indexExtension); err == nil {
-				continue
-			}
-			content := require.Value(os.ReadFile(path))
-			for page := range slices.Chunk(content, 512) {
-				if h.random.IntN(100) >= keptPercent {
-					clear(page)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 9)
+		h.options.BytesMax = 2 << 20
+		for _, keptPercent := range []int{0, 50, 90, 100} {
+			h.startStore()
+			h.publishBlocks(15)
+			h.waitUntilSaved()
+			h.expectCompleteHistory()
+			h.stop()
+			for _, path := range require.Value(filepath.Glob(filepath.Join(h.options.Directory, "*"+logExtension))) {
+				if _, err := os.Stat(strings.TrimSuffix(path, logExtension) + indexExtension); err == nil {
+					continue
 				}
+				content := require.Value(os.ReadFile(path))
+				for page := range slices.Chunk(content, 512) {
+					if h.random.IntN(100) >= keptPercent {
+						clear(page)
+					}
+				}
+				require.NoError(t, os.WriteFile(path, content, filePermissions))
 			}
-			require.NoError(t, os.WriteFile(path, content, filePermissions))
 		}
-	}
+	})
 }
 
 func TestCrashBeforeManifestCountsEachTradeOnce(t *testing.T) {
-	h := newHarness(t, 14)
-	h.options.BytesMax = 1 << 20
-	h.startStore()
-	h.publishBlocks(3)
-	h.waitUntilSaved()
-	path := filepath.Join(h.options.Directory, manifestFileName)
-	earlier := require.Value(os.ReadFile(path))
-	h.publishBlocks(30)
-	h.waitUntilSaved()
-	require.Equal(t, true, h.store.manifest.Load().classes[ClassTrades].segments[0].isClosed())
-	h.stop()
-	require.NoError(t, os.WriteFile(path, earlier, filePermissions))
-	h.startStore()
-	h.publishBlocks(5)
-	h.waitUntilSaved()
-	h.expectCompleteHistory()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 14)
+		h.options.BytesMax = 1 << 20
+		h.startStore()
+		h.publishBlocks(3)
+		h.waitUntilSaved()
+		path := filepath.Join(h.options.Directory, manifestFileName)
+		earlier := require.Value(os.ReadFile(path))
+		h.publishBlocks(30)
+		h.waitUntilSaved()
+		require.Equal(t, true, h.store.manifest.Load().classes[ClassTrades].segments[0].isClosed())
+		h.stop()
+		require.NoError(t, os.WriteFile(path, earlier, filePermissions))
+		h.startStore()
+		h.publishBlocks(5)
+		h.waitUntilSaved()
+		h.expectCompleteHistory()
+	})
 }
 
 func TestHistoryOfDivergedStateIsRebuiltOnReplay(t *testing.T) {
-	h := newHarness(t, 10)
-	h.startStore()
-	h.skipBlocks(10)
-	for _, block := range h.Events {
-		diverged := *block
-		diverged.StateHash[0]++
-		h.store.Publish(&diverged)
-	}
-	h.waitUntilSaved()
-	for _, block := range h.Events {
-		h.store.Publish(block)
-	}
-	h.publishBlocks(3)
-	waittest.WaitUntil(t, "the store is rebuilt", func() bool {
-		return !slices.ContainsFunc(h.store.recent.Load().getFinalBlocks(), func(block *indexedBlock) bool {
-			return !block.isSaved.Load()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 10)
+		h.startStore()
+		h.skipBlocks(10)
+		for _, block := range h.Events {
+			diverged := *block
+			diverged.StateHash[0]++
+			h.store.Publish(&diverged)
+		}
+		h.waitUntilSaved()
+		for _, block := range h.Events {
+			h.store.Publish(block)
+		}
+		h.publishBlocks(3)
+		waittest.WaitUntil(t, "the store is rebuilt", func() bool {
+			return !slices.ContainsFunc(h.store.recent.Load().getFinalBlocks(), func(block *indexedBlock) bool {
+				return !block.isSaved.Load()
+			})
 		})
+		h.waitUntilSaved()
+		h.stop()
+		h.startStore()
+		h.publishBlocks(3)
+		h.expectCompleteHistory()
 	})
-	h.waitUntilSaved()
-	h.stop()
-	h.startStore()
-	h.publishBlocks(3)
-	h.expectCompleteHistory()
 }
 
 func TestHistoryOfAnotherGenesisIsRebuilt(t *testing.T) {
-	previous := newHarness(t, 11)
-	other := *previous.Genesis
-	other.Allocations = nil
-	previous.options.Genesis = &other
-	previous.startStore()
-	previous.publishBlocks(10)
-	previous.waitUntilSaved()
-	previous.stop()
+	synctest.Test(t, func(t *testing.T) {
+		previous := newHarness(t, 11)
+		other := *previous.Genesis
+		other.Allocations = nil
+		previous.options.Genesis = &other
+		previous.startStore()
+		previous.publishBlocks(10)
+		previous.waitUntilSaved()
+		previous.stop()
 
-	h := newHarness(t, 12)
-	h.options.Directory = previous.options.Directory
-	h.startStore()
-	h.skipBlocks(12)
-	h.publishBlocks(3)
-	h.expectCompleteHistory()
+		h := newHarness(t, 12)
+		h.options.Directory = previous.options.Directory
+		h.startStore()
+		h.skipBlocks(12)
+		h.publishBlocks(3)
+		h.expectCompleteHistory()
+	})
 }
 
 func TestDirectoryOfFormatVersion1IsRebuilt(t *testing.T) {
-	h := newHarness(t, 13)
-	previous := require.Value(pebble.Open(h.options.Directory, &pebble.Options{FormatMajorVersion: pebble.FormatVirtualSSTables}))
-	require.NoError(t, errors.Join(previous.Set([]byte("\xf1manifest"), []byte{1}, nil), previous.Flush(), previous.Close()))
-	h.skipBlocks(20)
-	h.startStore()
-	h.publishBlocks(3)
-	h.expectCompleteHistory()
-	require.Equal(t, 0, len(require.Value(filepath.Glob(filepath.Join(h.options.Directory, "*.sst")))))
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 13)
+		previous := require.Value(pebble.Open(h.options.Directory, &pebble.Options{FormatMajorVersion: pebble.FormatVirtualSSTables}))
+		require.NoError(t, errors.Join(previous.Set([]byte("\xf1manifest"), []byte{1}, nil), previous.Flush(), previous.Close()))
+		h.skipBlocks(20)
+		h.startStore()
+		h.publishBlocks(3)
+		h.expectCompleteHistory()
+		require.Equal(t, 0, len(require.Value(filepath.Glob(filepath.Join(h.options.Directory, "*.sst")))))
+	})
 }

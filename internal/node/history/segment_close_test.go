@@ -18,6 +18,7 @@ import (
 // Closing a segment saves its index, its candles and the manifest. Each case makes one of these saves fail
 // with a directory at the destination of its rename.
 func TestFailedSaveDuringSegmentCloseStallsOnlyWrites(t *testing.T) {
+	t.Parallel() // The writer sleeps while it holds a mutex, which would stop a virtual clock.
 	t.Run("index", func(t *testing.T) {
 		h := newSaveFailureHarness(t)
 		segments := h.store.manifest.Load().classes[ClassTrades].segments

@@ -50,6 +50,7 @@ func (n *testNode) requireStreamRestore() {
 }
 
 func TestStreamRestoreWaitsForNoOtherReplay(t *testing.T) {
+	t.Parallel() // It waits for a timer of the server, and asserts no duration.
 	source := startTestNode(t)
 	source.publishRandomBlocks(rand.New(rand.NewPCG(6, 0)), 50)
 	var isVerifying atomic.Bool

@@ -55,6 +55,7 @@ func getFirstPage[T any](n *testNode, route string, expected *api.AccountHistory
 }
 
 func TestAccountValuesEqualRoutesAcrossForks(t *testing.T) {
+	t.Parallel() // It waits for a timer of the server, and asserts no duration.
 	n, random := startTestNode(t), rand.New(rand.NewPCG(5, 0))
 	portfolioTopic, prefix := "portfolio:"+buyer.String(), "history:"+buyer.String()+":"
 	loaders := map[string]func(*api.AccountHistory){

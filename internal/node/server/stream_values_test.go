@@ -41,6 +41,7 @@ func TestOverviewEqualsRoutesAcrossForks(t *testing.T) {
 }
 
 func TestStatusTopicReportsStalenessWithoutBlock(t *testing.T) {
+	t.Parallel() // It waits for a timer of the server, and asserts no duration.
 	n := startTestNode(t)
 	n.waitForCompleteHistory()
 	stream, message := n.subscribeToValue(api.TopicStatus)
