@@ -165,9 +165,9 @@ func (l *clientLimits) chargeSignatures(sender client, count int) error {
 	return nil
 }
 
-// tryChargeCarried reports whether count transactions that are not urgent get the priority of the urgent one with
+// tryInheritPriority reports whether count transactions that are not urgent get the priority of the urgent one with
 // lastOperations. A no-op lowers no risk, so it carries none.
-func (l *clientLimits) tryChargeCarried(sender client, count int, lastOperations []ledger.Operation) bool {
+func (l *clientLimits) tryInheritPriority(sender client, count int, lastOperations []ledger.Operation) bool {
 	if !slices.ContainsFunc(lastOperations, func(operation ledger.Operation) bool { return !isNoOp(operation) }) {
 		return false
 	}

@@ -138,7 +138,7 @@ func TestCancellationNamesItsOrder(t *testing.T) {
 	outcomes := n.getOutcomes(cancellations)
 	require.Equal(t, []string{
 		"Order 2 (sell 1.000 KAL/COIN at 5.100) was cancelled in block 1 (not yet final), with 0.000 filled. The owner cancelled the order.",
-		"All open orders in KAL/COIN were cancelled.",
+		"All open orders in KAL/COIN were cancelled. This covers 2 orders of account " + seller.String() + ".",
 	}, []string{outcomes[0].Summary, outcomes[1].Summary})
 
 }

@@ -88,7 +88,7 @@ func (s *Server) findQueuedProgress(ctx context.Context, current *transactionWai
 		case found.Outcome != nil:
 			current.isPolled = true
 			return found, nil
-		case coverage.Complete && !coverage.Pruned && wouldBeInHistory(current):
+		case coverage.Complete && !coverage.Pruned && isIndexedKind(current):
 			return queued, nil
 		}
 	}
@@ -123,8 +123,8 @@ func (s *Server) classifyQueuedTransaction(current *transactionWait) (isPending,
 	return transaction.Sequence >= account.Sequences[transaction.Lane], true
 }
 
-// wouldBeInHistory reports whether the transaction of current is known to be of a kind that the history records.
-func wouldBeInHistory(current *transactionWait) bool {
+// isIndexedKind reports whether the transaction of current is known to be of a kind that the history records.
+func isIndexedKind(current *transactionWait) bool {
 	return current.receipt != nil && slices.ContainsFunc(current.receipt.GetTransaction().Signed.Transaction.Operations, func(operation ledger.Operation) bool {
 		return operation.Authority == nil && operation.Substitute == nil
 	})

@@ -176,7 +176,7 @@ func (s *Server) admitTransactions(sender client, request *forwarder.Request) er
 	default:
 		lastOperations := request.Transactions[len(request.Transactions)-1].Signed.Transaction.Operations
 		if deferrableCount > 0 && request.IsUrgent() {
-			request.IsDeferrable = !s.limits.tryChargeCarried(sender, deferrableCount, lastOperations)
+			request.IsDeferrable = !s.limits.tryInheritPriority(sender, deferrableCount, lastOperations)
 		}
 		if err := s.overload.admitSubmission(sender, request.IsUrgent(), slices.ContainsFunc(lastOperations, isExit)); err != nil {
 			return err
