@@ -75,12 +75,13 @@ func printDevnetGuide(output io.Writer, manifest *devnet.Manifest, directory str
 
   Web page and API  %s
   Ledger            %s
+  Network id        %s
   Custody address   %s
   All URLs and pids %s
 
 Try this in another terminal:
 
-`, len(manifest.Nodes), nodeURL, manifest.LedgerURL, manifest.CustodyAddress,
+`, len(manifest.Nodes), nodeURL, manifest.LedgerURL, manifest.NetworkID, manifest.CustodyAddress,
 		filepath.Join(directory, devnet.ManifestFileName))
 	if nodeURL != client.DefaultNodeURL {
 		fmt.Fprintf(output, "  export KALDERA_NODE=%s\n", nodeURL)

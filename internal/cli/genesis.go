@@ -117,7 +117,7 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 	if summary.Hash.IsZero() {
 		fmt.Fprintln(output, "Dry run: nothing was sent or written. The hash depends on the block of the handover.")
 	} else {
-		fmt.Fprintf(output, "Genesis hash  %s\nStart block   %d\n", summary.Hash, summary.StartHeight)
+		fmt.Fprintf(output, "Network id    %s\nGenesis hash  %s\nStart block   %d\n", summary.NetworkID, summary.Hash, summary.StartHeight)
 	}
 	fmt.Fprintf(output, "Chain id      %s\nCustody       %s\n", summary.ChainID, summary.Custody)
 	fmt.Fprintf(output, "Operators     %d, threshold %s of weight %s\n",

@@ -64,15 +64,15 @@ func prepareHosts(command *cobra.Command, source *traceSource, argument string, 
 	if err != nil {
 		return err
 	}
-	genesisHash := network.Exchange.ComputeHash()
-	result := map[string]any{"genesis_hash": genesisHash, "custody_address": network.Custody}
+	described := network.Exchange.DescribeNetwork()
+	result := map[string]any{"network_id": described.ComputeID(), "genesis_hash": described.GenesisHash, "custody_address": network.Custody}
 	return printResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, `Wrote %d nodes with genesis hash %s. Next:
+		fmt.Fprintf(output, `Wrote %d nodes with genesis hash %s and network id %[6]s. Next:
 
   kaldera ledger run --dir %[3]s/ledger --listen HOST:PORT   # on the ledger's machine; replicas add --replicas and --replica-index
   kaldera node run --dir %[3]s/nodes/INDEX                   # on each host
-  kaldera scenario play %s --ledger %s   # with the same seed and shape flags
-`, len(hosts), genesisHash, options.directory, argument, strings.Join(options.ledgerURLs, ","))
+  kaldera scenario play %[4]s --ledger %[5]s   # with the same seed and shape flags
+`, len(hosts), described.GenesisHash, options.directory, argument, strings.Join(options.ledgerURLs, ","), described.ComputeID())
 	})
 }
 

@@ -14,9 +14,21 @@ import (
 func (c *checker) checkPublications(r *result) {
 	for height := uint64(1); height <= c.lastHeight; height++ {
 		r.require(c.blocks[height].Parent == c.hashes[height-1], "block %d is not the child of block %d", height, height-1)
+		checkHeader(r, c.blocks[height], c.blocks[height-1])
 	}
 	for _, stream := range c.splitPublications() {
 		c.checkBlockStream(r, stream)
+	}
+}
+
+// checkHeader requires that neither the header version nor the time falls, and that no transaction is included after its expiry.
+func checkHeader(r *result, block, parent *ledger.Block) {
+	r.require(block.Version() >= parent.Version() && block.TimestampMs >= parent.TimestampMs,
+		"block %d has a lower header version or an earlier time than its parent", block.Height)
+	for index, transaction := range block.Transactions {
+		isLate := (transaction.ExpiryHeight != 0 && block.Height > transaction.ExpiryHeight) ||
+			(transaction.ExpiryTimeMs != 0 && block.TimestampMs > transaction.ExpiryTimeMs)
+		r.require(!isLate, "transaction %d of block %d had expired", index, block.Height)
 	}
 }
 

@@ -115,6 +115,11 @@ func listVersion1Corruptions() []corruption {
 		{"ledger-durability", "final block 9 was replaced", func(f *record) {
 			f.publications = append(f.publications, &publication{BlockRef: ledger.BlockRef{Height: 9}})
 		}},
+		{"ledger-durability", "block 10 has a lower header version", func(f *record) { f.blocks[9].IntervalMs = 1 }},
+		{"ledger-durability", "had expired", func(f *record) {
+			block := f.blocks[slices.IndexFunc(f.blocks, func(block *ledger.Block) bool { return len(block.Transactions) > 0 })]
+			block.Transactions[0].ExpiryTimeMs = block.TimestampMs - 1
+		}},
 		{"client-outcomes", "lacks the request", func(f *record) { f.requests[0].Outcome.Inclusion.Height++ }},
 		{"client-outcomes", "did not confirm it", func(f *record) { f.requests[0].Outcome = nil }},
 		{"client-outcomes", "never became final", func(f *record) { f.requests = append(f.requests, &request{IsUnconfirmed: true}) }},

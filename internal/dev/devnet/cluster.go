@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -40,6 +41,8 @@ type Options struct {
 type Cluster struct {
 	Network *workload.Network
 	Ledger  *ledgerhttp.Client
+	// NetworkID is that of the stored genesis. Network.Exchange may differ from it after a resume.
+	NetworkID ledger.Hash
 
 	options   Options
 	directory *directory
@@ -104,6 +107,11 @@ func (c *Cluster) initialize() (err error) {
 	} else if err := c.recoverLedger(); err != nil {
 		return err
 	}
+	genesis, err := config.LoadGenesis(c.directory.joinPath(genesisFileName))
+	if err != nil {
+		return err
+	}
+	c.NetworkID = genesis.DescribeNetwork().ComputeID()
 	if err := RunOnNodes(c.nodes, (*Node).saveConfig); err != nil {
 		return err
 	}

@@ -88,6 +88,9 @@ func TestDevnetTradesStopsAndResumes(t *testing.T) {
 		t.Fatalf("the resumed devnet is %+v", resumed)
 	}
 	node, _ = client.New(resumed.Nodes[1].APIURL)
+	if network, err := node.GetNetwork(t.Context()); err != nil || network.NetworkID != resumed.NetworkID || resumed.NetworkID != manifest.NetworkID {
+		t.Errorf("the manifests have network ids %s and %s, and the node has %+v (error: %v)", manifest.NetworkID, resumed.NetworkID, network, err)
+	}
 	if after := waitForFinalBlock(t, node, 3); after.StateHash != before.StateHash {
 		t.Errorf("block 3 has state hash %s after the restart and %s before", after.StateHash, before.StateHash)
 	}

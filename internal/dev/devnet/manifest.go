@@ -7,6 +7,7 @@ const manifestVersion = 1
 // Manifest is the content of devnet.json, which tells other programs how to reach a cluster.
 type Manifest struct {
 	Version        int            `json:"version"`
+	NetworkID      ledger.Hash    `json:"network_id"`
 	LedgerURL      string         `json:"ledger_url"`
 	LedgerPID      int            `json:"ledger_pid"`
 	CustodyAddress ledger.Address `json:"custody_address"`
@@ -28,7 +29,7 @@ type ManifestNode struct {
 // SaveManifest writes devnet.json for a started cluster.
 func (c *Cluster) SaveManifest() (*Manifest, error) {
 	manifest := &Manifest{
-		Version: manifestVersion, LedgerURL: c.LedgerURL(),
+		Version: manifestVersion, NetworkID: c.NetworkID, LedgerURL: c.LedgerURL(),
 		CustodyAddress: c.Network.Custody, Traders: c.Network.Traders,
 	}
 	for _, replica := range c.listRunningReplicas() {

@@ -120,6 +120,7 @@ func TestAssembleHandsOverCustodyDespiteDust(t *testing.T) {
 	}
 	repeated.Genesis.Start = summary.Genesis.Start
 	require.Equal(t, summary.Hash, repeated.Genesis.ComputeHash())
+	require.Equal(t, summary.NetworkID, repeated.Genesis.DescribeNetwork().ComputeID())
 
 	f.options.Entries[0] = newTestEntry(t, 2)
 	_, err = f.assemble()

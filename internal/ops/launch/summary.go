@@ -15,7 +15,8 @@ import (
 // Summary is a genesis and the figures that operators compare before they start. Amounts are decimal text.
 type Summary struct {
 	Genesis *protocol.Genesis `json:"-"`
-	// Hash and StartHeight are zero after a dry run.
+	// NetworkID, Hash and StartHeight are zero after a dry run.
+	NetworkID     ledger.Hash    `json:"network_id,omitzero"`
 	Hash          ledger.Hash    `json:"genesis_hash,omitzero"`
 	StartHeight   uint64         `json:"start_height"`
 	ChainID       ledger.ChainID `json:"chain_id"`
@@ -79,7 +80,8 @@ func Verify(ctx context.Context, base ledgerapi.Client, genesis *protocol.Genesi
 		return nil, err
 	}
 	summary := summarizeGenesis(genesis, &details)
-	summary.Hash, summary.StartHeight = genesis.ComputeHash(), genesis.Start.Height
+	network := genesis.DescribeNetwork()
+	summary.NetworkID, summary.Hash, summary.StartHeight = network.ComputeID(), network.GenesisHash, network.StartHeight
 	return summary, nil
 }
 
