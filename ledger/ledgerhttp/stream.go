@@ -97,7 +97,7 @@ func followStream[Update any](
 	if hasKnown {
 		path += "&after=" + known.Hash.String()
 	}
-	return client.runDownload(ctx, path+"&"+ledgerapi.LeaderChangedParameter, func(source *download) error {
+	return client.runDownload(ctx, path+"&"+ledgerapi.LeaderChangedParameter+"&"+ledgerapi.HeaderV2Parameter, func(source *download) error {
 		source.known = known
 		if err := readFrames(source, decode, handle); err != nil {
 			return err

@@ -45,13 +45,14 @@ type Config struct {
 
 // Mirror keeps a verified copy of a ledger's blocks, serves them, and forwards all other requests.
 type Mirror struct {
-	config    Config
-	upstream  *ledgerhttp.Client
-	genesis   ledgerapi.Details
-	directory *datadir.Directory
-	feed      *feed.Feed
-	requests  *httpapi.RequestTracker
-	timings   *feed.Timings
+	config       Config
+	upstream     *ledgerhttp.Client
+	genesis      ledgerapi.Details
+	directory    *datadir.Directory
+	feed         *feed.Feed
+	requests     *httpapi.RequestTracker
+	timings      *feed.Timings
+	oldFollowers blockserver.OldFollowers
 	// connection ends when the mirror stops receiving the upstream's blocks. If its cause is httpapi.ErrLeaderLost, the mirror
 	// is making its first attempt to reconnect.
 	connection    wait.Value[context.Context]
@@ -155,7 +156,7 @@ func (m *Mirror) Close() error {
 func (m *Mirror) Handler() http.Handler {
 	routes, scheduler := http.NewServeMux(), egress.NewScheduler(false)
 	blocks := blockserver.NewRoutes(m.feed, blockserver.NewEncoder(m.rebuildShards, m.timings, m.config.Logger), scheduler)
-	routes.HandleFunc("GET /v1/blocks", m.requireUpstream(blocks.ServeStream))
+	routes.HandleFunc("GET /v1/blocks", m.oldFollowers.TrackStreams(m.requireUpstream(blocks.ServeStream)))
 	routes.HandleFunc("GET /v1/blocks/{height}", func(writer http.ResponseWriter, request *http.Request) {
 		if m.isContradicted.Load() {
 			httpapi.WriteError(writer, httpapi.WithStatus(errOtherChain, http.StatusServiceUnavailable))

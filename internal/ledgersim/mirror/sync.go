@@ -35,6 +35,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { (&upstreamFailback{mirror: m}).run(ctx) })
 	tasks.Go(func() { m.refreshSignerKeys(ctx) })
+	tasks.Go(func() { m.reportOldFollowers(ctx) })
 	tasks.Go(func() { m.maintainRestoreFiles(ctx) })
 	for _, url := range m.config.UpstreamURLs {
 		tasks.Go(func() { m.pollHeads(ctx, url) })

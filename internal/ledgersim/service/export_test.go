@@ -63,3 +63,8 @@ func (p *Producer) RequestChainCopy(path string) int {
 func (p *Producer) LearnSignersTime(ctx context.Context) bool { return p.replica.learnSignersTime(ctx) }
 
 func (p *Producer) ComputeBlockTime() time.Time { return p.replica.computeBlockTime() }
+
+// AdvanceUptime must precede every request for an upgrade.
+func (p *Producer) AdvanceUptime(duration time.Duration) {
+	p.replica.startTime = p.replica.startTime.Add(-duration)
+}

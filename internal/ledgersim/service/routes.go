@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // newHandlers returns the HTTP API for clients and the one for the other replicas.
@@ -40,6 +41,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 		p.replica.serveChainCopy(writer, request, blocks.Downloads[egress.ClassListed])
 	})
 	replicaRoutes.Handle(signerClocksPath, httpapi.HandleJSON(p.replica.listSignerClocks))
+	replicaRoutes.Handle(followersPath, httpapi.HandleJSON(p.replica.getFollowerStatus))
 	replicaRoutes.Handle(filesCopyPath, httpapi.HandleJSON(p.replica.getConstantFiles))
 	p.replica.addResumeRoutes(clientRoutes, replicaRoutes, dispatcher)
 	replicaRoutes.Handle("/", leader.acceptForwarded())
@@ -57,7 +59,7 @@ func newChainRoutes(blocks blockserver.Routes, queries queryRoutes, querySlots *
 	routes.Handle("GET /v1/details", httpapi.HandleJSON(queries.getDetails))
 	routes.HandleFunc("GET /v1/attachment", queries.serveAttachment)
 	routes.Handle("GET /v1/genesis-state", queries.newGenesisStateHandler(blocks))
-	routes.HandleFunc("GET /v1/blocks", blocks.ServeStream)
+	routes.HandleFunc("GET /v1/blocks", queries.oldFollowers.TrackStreams(blocks.ServeStream))
 	routes.HandleFunc("GET /v1/blocks/{height}", blocks.ServeBlock)
 	routes.Handle("GET /v1/accounts", queries.newAccountTableHandler(blocks))
 	routes.Handle("GET /v1/accounts/{address}/committed", httpapi.HandleJSON(queries.getCommittedAccount))
@@ -79,6 +81,7 @@ func (p *Producer) newLeaderRoutes(queries queryRoutes, querySlots *semaphore.We
 	routes.Handle(httpapi.StatsPattern, httpapi.HandleCostlyJSON(querySlots, queries.getStats))
 	routes.Handle(httpapi.SubmissionPattern, newAdmission(p.replica))
 	routes.Handle(httpapi.HeadsPattern, httpapi.HandleJSON(p.replica.postHeads))
+	routes.Handle("POST "+ledgerapi.UpgradePath, httpapi.HandleJSON(p.postUpgrade))
 	routes.Handle(httpapi.FaucetPattern, faucet{p.replica}.newHandler())
 	routes.Handle("/v1/admin/", adminRoutes{p.blockProducer}.newHandler())
 	return routes

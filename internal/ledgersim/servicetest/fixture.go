@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -36,7 +37,14 @@ type Fixture struct {
 // NewFixture serves a new ledger with accountCount funded accounts until the test ends.
 func NewFixture(t testing.TB, accountCount int, config service.Config) *Fixture {
 	t.Helper()
+	return NewFixtureWithVersion(t, ledgersim.GenesisFormatVersion, accountCount, config)
+}
+
+// NewFixtureWithVersion is NewFixture for a ledger that starts with headerVersion.
+func NewFixtureWithVersion(t testing.TB, headerVersion uint64, accountCount int, config service.Config) *Fixture {
+	t.Helper()
 	genesis, keys := ledgertest.NewGenesis(accountCount)
+	genesis.Version = headerVersion
 	genesis.Accounts[0].Authority = ledgertest.NewAuthority(1, keys[0])
 	f := &Fixture{T: t, Directory: t.TempDir(), Config: config, Keys: keys}
 	options := service.InitOptions{
