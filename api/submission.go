@@ -56,6 +56,7 @@ type SubmissionRequest struct {
 type SubmissionUpdate struct {
 	AsOf
 	Transactions []TransactionProgress `json:"transactions,omitempty"`
+	Head         []byte                `json:"head,omitempty" doc:"On a line with an outcome: the signed header of the node's head."`
 	NextUpdateMs uint64                `json:"next_update_ms,omitempty" doc:"Another line follows within this time. Absent on the last line."`
 	Settlement   Settlement            `json:"settlement,omitzero" doc:"Set while custody is stalled or frozen."`
 	// PauseOrdersMs spares the client a refusal, which would leave a gap in its lane.

@@ -32,6 +32,7 @@ func (b *indexedBlock) getSize() int {
 func (b *indexBuilder) indexBlock(e extractor, records *Records) *indexedBlock {
 	subject := encodeHeightSubject(e.Height)
 	b.addEntry(tableBlocks, subject, Position{Height: e.Height}, &records.Block)
+	b.addOutcomes(e)
 	b.addTrading(records)
 	b.addFunds(records)
 	b.addTransactions(e, records)

@@ -45,6 +45,7 @@ type table uint8
 // Stored histories may hold a table 0x18, which nothing reads.
 const (
 	tableBlocks                table = 0x00
+	tableOutcomeLinks          table = 0x01
 	tableDepositsByOwner       table = 0x10
 	tableTransfersByOwner      table = 0x11
 	tableQueuedByOwner         table = 0x12
@@ -59,6 +60,7 @@ const (
 	tableRejectionsByOwner     table = 0x32
 	tableOtherTransactionsByID table = 0x33
 	tableReductionsByOwner     table = 0x34
+	tableFailures              table = 0x35
 )
 
 func (t table) getClass() Class { return Class(t >> 4) }

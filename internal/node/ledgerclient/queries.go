@@ -88,6 +88,13 @@ func (c *Client) GetAccountAt(ctx context.Context, address ledger.Address, heigh
 	})
 }
 
+// GetHeads is ledgerapi.Client.GetHeads on the first endpoint that answers.
+func (c *Client) GetHeads(ctx context.Context, height uint64) (ledgerapi.SignedHeads, error) {
+	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) (ledgerapi.SignedHeads, error) {
+		return endpoint.GetHeads(ctx, height)
+	})
+}
+
 // GetBlock is ledger.Client.GetBlock on the first endpoint that answers.
 func (c *Client) GetBlock(ctx context.Context, height uint64) ([]byte, error) {
 	return CallFirst(ctx, c, func(ctx context.Context, endpoint ledgerapi.Client) ([]byte, error) {

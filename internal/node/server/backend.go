@@ -147,6 +147,7 @@ type Ledger interface {
 	GetCommittedAccount(ctx context.Context, address ledger.Address) (ledger.Account, error)
 	GetAccountAt(ctx context.Context, address ledger.Address, height uint64) (ledger.Account, error)
 	GetBlock(ctx context.Context, height uint64) ([]byte, error)
+	GetHeads(ctx context.Context, height uint64) (ledgerapi.SignedHeads, error)
 	RequestFunds(ctx context.Context, address ledger.Address) (ledger.SubmitResult, error)
 	// FollowBlocks feeds the backfill of the history.
 	FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error

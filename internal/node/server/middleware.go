@@ -8,6 +8,8 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/kaldera-market/kaldera/api"
 )
 
 // contentSecurityPolicy lets the page load from and talk to its own origin only, since it holds keys.
@@ -26,7 +28,9 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	// Any origin may call the API: its data is public, and a transaction carries its own signature.
 	if strings.HasPrefix(request.URL.Path, "/v1/") || request.URL.Path == "/openapi.json" {
 		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", api.HeadHeader)
 		header.Set("Cache-Control", "no-store")
+		s.setHeadHeader(header)
 		if request.Method == http.MethodOptions {
 			header.Set("Access-Control-Allow-Headers", "Content-Type")
 			header.Set("Access-Control-Max-Age", "86400")

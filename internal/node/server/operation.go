@@ -63,6 +63,9 @@ type operation struct {
 // sizedInput is the input of an operation whose cost depends on its parameters.
 type sizedInput interface{ getExtraCost() int }
 
+// waitingInput is the input of an operation that its client lets wait, beyond the server's own timeout.
+type waitingInput interface{ getTimeout() time.Duration }
+
 // describeOperation returns the OpenAPI entry of an operation whose response body has type O.
 func describeOperation[O any](s *Server, tag string, route operation) huma.Operation {
 	method, path, _ := strings.Cut(route.pattern, " ")
@@ -94,8 +97,12 @@ func registerOperation[I, O any](s *Server, tag string, handle func(context.Cont
 		if sized, isSized := any(input).(sizedInput); isSized {
 			cost += sized.getExtraCost()
 		}
+		timeout := s.options.waitTimeout
+		if waiting, isWaiting := any(input).(waitingInput); isWaiting {
+			timeout += waiting.getTimeout()
+		}
 		var body []byte
-		err := s.executeOperation(ctx, route.source, cost, func(ctx context.Context) error {
+		err := s.executeWithTimeout(ctx, timeout, route.source, cost, func(ctx context.Context) error {
 			output, err := handle(ctx, input)
 			if err == nil {
 				body, err = encodeOutput(output)
@@ -112,6 +119,7 @@ func registerOperation[I, O any](s *Server, tag string, handle func(context.Cont
 		return &huma.StreamResponse{Body: func(response huma.Context) {
 			_, writer := humago.Unwrap(response)
 			writer.Header().Set("Content-Type", "application/json")
+			s.setHeadHeader(writer.Header())                     // The operation may have waited for a block.
 			_ = s.limits.writeBody(writer, getClient(ctx), body) // A write fails only if the client is gone or too slow.
 		}}, nil
 	})
@@ -127,10 +135,14 @@ func encodeOutput(output any) ([]byte, error) {
 // executeOperation charges the client and calls attempt. While that fails with api.CodeBehind, it
 // calls it again after each block, until the wait timeout.
 func (s *Server) executeOperation(ctx context.Context, from source, cost int, attempt func(context.Context) error) error {
+	return s.executeWithTimeout(ctx, s.options.waitTimeout, from, cost, attempt)
+}
+
+func (s *Server) executeWithTimeout(ctx context.Context, timeout time.Duration, from source, cost int, attempt func(context.Context) error) error {
 	if err := s.limits.chargeClient(getClient(ctx), cost-costAdmission); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	needsWorker := from == fromHistory || (from == fromState && cost > inlineCostMax)
 	for {

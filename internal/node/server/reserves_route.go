@@ -51,12 +51,6 @@ func (s *Server) getReserves(ctx context.Context, input *HeightInput) (api.Reser
 	return report, nil
 }
 
-// publishedBlock is a ledger block that the node has applied.
-type publishedBlock struct {
-	hash   ledger.Hash
-	source *ledger.Block
-}
-
 // deriveOrphanedCustody returns custody's account after the block of asOf, which a fork has replaced and a halted node never leaves.
 // It adds the transfers of the node's blocks that are not final to the ledger's final balance. If it lacks one of
 // those, the result names another block.
@@ -69,11 +63,11 @@ func (s *Server) deriveOrphanedCustody(ctx context.Context, asOf api.AsOf) (ledg
 	maps.Copy(balances, custody.Balances)
 	custody.Balances = balances
 	for height := asOf.FinalHeight + 1; height <= asOf.Height && err == nil; height++ {
-		block := s.nonFinalBlocks[height%ledger.FinalityDepth].Load()
-		if block == nil || block.source.Parent != custody.BlockHash {
+		block := s.recentBlocks.GetBranch().GetBlock(height)
+		if block == nil || block.Parent != custody.BlockHash {
 			break
 		}
-		for _, transaction := range block.source.Transactions {
+		for _, transaction := range block.Transactions {
 			for _, operation := range transaction.Operations {
 				if transfer := operation.Transfer; transfer != nil && transfer.To == address {
 					balances[transfer.Coin] += transfer.Amount
@@ -83,7 +77,7 @@ func (s *Server) deriveOrphanedCustody(ctx context.Context, asOf api.AsOf) (ledg
 				}
 			}
 		}
-		custody.Height, custody.BlockHash = height, block.hash
+		custody.Height, custody.BlockHash = height, block.Hash
 	}
 	return custody, err
 }

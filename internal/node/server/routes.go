@@ -29,6 +29,7 @@ func (s *Server) registerRoutes() {
 	s.registerMarketRoutes()
 	s.registerAccountRoutes()
 	s.registerLookupRoutes()
+	s.registerReceiptRoute()
 	s.registerCustodyRoutes()
 	s.registerCheckpointRoutes()
 	s.registerLedgerRoutes()

@@ -125,7 +125,8 @@ type Server struct {
 	reportedHeight      monotonicHeight
 
 	reserves            atomic.Pointer[api.Reserves]
-	nonFinalBlocks      [ledger.FinalityDepth]atomic.Pointer[publishedBlock]
+	recentBlocks        prover.RecentBlocks
+	inclusions          *prover.Inclusions
 	getStartCheckpoint  func() (protocol.Checkpoint, error)
 	ledgerDetails       atomic.Pointer[ledgerapi.Details]
 	ledgerDetailsCall   singleflight.Group
@@ -160,6 +161,7 @@ func New(options Options) (*Server, error) {
 		gateway:          gateway.New(options.Genesis, options.Ledger, options.Logger),
 		ledgerProxy:      newLedgerProxy(options.IsGateway, options.Logger),
 	}
+	s.inclusions = prover.NewInclusions(network, &s.recentBlocks)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if options.getInputDelay == nil {
 		options.getInputDelay = s.measureDelay
@@ -223,7 +225,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 func (s *Server) PublishBlock(block *event.Block) {
 	s.reportedHeight.raise(block.Height)
 	s.hub.SetNodeHeight(block.Height)
-	s.nonFinalBlocks[block.Height%ledger.FinalityDepth].Store(&publishedBlock{block.BlockHash, block.Source})
+	s.recentBlocks.AddBlock(block.Source, block.BlockHash)
 	s.history.Publish(block)
 }
 

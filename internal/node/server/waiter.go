@@ -315,6 +315,9 @@ func (w *waiter) takeUpdate(interval time.Duration) *api.SubmissionUpdate {
 		if current := &w.waits[index]; current.unsent != nil {
 			update.Transactions, current.unsent = append(update.Transactions, *current.unsent), nil
 			current.sentState = current.waitState
+			if update.Transactions[len(update.Transactions)-1].Outcome != nil {
+				update.Head = w.server.getSignedHead()
+			}
 			if current.isDone {
 				current.receipt = nil
 			}

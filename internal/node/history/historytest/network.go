@@ -36,8 +36,12 @@ type Network struct {
 }
 
 // NewNetwork returns a network at its start block.
-func NewNetwork(t testing.TB) *Network {
+func NewNetwork(t testing.TB) *Network { return NewNetworkWithRules(t, protocol.SupportedRulesVersion) }
+
+// NewNetworkWithRules is NewNetwork for a genesis with rulesVersion.
+func NewNetworkWithRules(t testing.TB, rulesVersion uint64) *Network {
 	genesis := replaytest.NewGenesis(OperatorCount, TraderCount)
+	genesis.Parameters[protocol.RulesVersion] = rulesVersion
 	chain, err := replay.New(genesis)
 	if err != nil {
 		t.Fatal(err)
