@@ -44,9 +44,12 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 	deadline := time.After(input.getTimeout())
 	for isLast := input.TimeoutMs == 0; ; {
 		_, headReplaced := s.history.GetHead()
-		status := s.getNodeStatus()
+		status, err := s.getServingStatus()
+		if err != nil {
+			return api.Receipt{}, err
+		}
 		search := &receiptSearch{Server: s, input: input, status: status}
-		err := search.findParts(ctx)
+		err = search.findParts(ctx)
 		if _, isPending := errors.AsType[pendingError](err); err == nil || (isPending && isLast) {
 			return search.buildReceipt(ctx, err)
 		} else if !isPending {

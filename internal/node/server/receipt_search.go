@@ -206,12 +206,8 @@ func explainGap(subject string, coverage api.Coverage, height uint64) error {
 // explainFuture returns the error for a part that needs a later block, which a halted node never applies.
 func (r *receiptSearch) explainFuture(format string, arguments ...any) error {
 	reason := fmt.Sprintf(format, arguments...)
-	switch {
-	case r.status.State == api.StateHalted && r.getHistoryHeight() >= r.status.Head.Height:
+	if r.status.State == api.StateHalted && r.getHistoryHeight() >= r.status.Head.Height {
 		return render.NewError(api.CodeNoReceipt, "%s, and this node has halted", reason)
-	case r.status.State == api.StateSyncing:
-		return render.NewError(api.CodeSyncing, "%s, and this node is syncing; retry or use another node", reason)
-	default:
-		return pendingError(reason)
 	}
+	return pendingError(reason)
 }

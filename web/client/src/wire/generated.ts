@@ -318,8 +318,6 @@ export interface components {
       pause_orders?: boolean;
       /** @description With status 429 or 503: the Retry-After header before it is rounded up. */
       retry_after_ms?: number;
-      /** @description For a statement that is too large: ask for the period before this time, and for the one from it on. */
-      split_ms?: number;
       status: number;
       title: string;
     };
@@ -406,13 +404,6 @@ export interface components {
       timestamp_ms: number;
       transaction_id?: string;
     };
-    InclusionProof: {
-      /** @description The signed header of the block, and then those of the descendants that make it final. */
-      headers: string[];
-      leaf: string;
-      /** @description The siblings from the leaf to the root of the block's body. */
-      path: string[];
-    };
     LedgerAccount: {
       address: string;
       authority_version: number;
@@ -446,8 +437,6 @@ export interface components {
       bids: [string, string][];
     };
     Limit: {
-      /** @description With ?account=: the value that its bids hold. */
-      account_held_value?: string;
       /** @description The value that one account's bids may hold. */
       account_limit: string;
       assets: components["schemas"]["AssetExposure"][];
@@ -638,8 +627,6 @@ export interface components {
       signing_key?: string;
       /** @description Why the operator is or is not elected. */
       standing: components["schemas"]["Reason"];
-      /** @description The key that the owner has allowed to sign for its seat, besides the seat's own. */
-      substitute_key?: string;
       /** @description What its node announced last; 0 if unknown, or while it withholds its support. */
       supported_rules_version: number;
       /** @description The open votes. Each expires a day after it was cast. */
@@ -712,17 +699,6 @@ export interface components {
       stale?: boolean;
       /** @description The answer in one or two sentences. */
       summary: string;
-    };
-    OutcomeProof: {
-      /** @description It has one header, because the batch need not be final. */
-      batch: components["schemas"]["InclusionProof"];
-      /** @description The links of the later blocks that the batch covers. */
-      links: string[];
-      page: string;
-      /** @description The siblings from the page to the root of the block's pages. */
-      path: string[];
-      /** @description The chain's value before the transaction's block. */
-      previous: string;
     };
     Outflow: {
       /** @description By coin symbol. */
@@ -1165,27 +1141,6 @@ export interface components {
       code: string;
       explanation: string;
     };
-    Receipt: {
-      block_hash: string;
-      /** @description Another final transaction with the same sender, lane and sequence number. */
-      conflict?: components["schemas"]["InclusionProof"];
-      /** @description Why the requested part is absent. */
-      detail?: string;
-      /** @description Whether the block at height is final. */
-      final: boolean;
-      /** @description No fork can change a block at or below this height. */
-      final_height: number;
-      /** @description The last block that this response reflects. */
-      height: number;
-      /** @description Which of the transaction's operations took effect. */
-      outcome?: components["schemas"]["OutcomeProof"];
-      /** @description The final custody transaction that pays the operation's withdrawal or refund. */
-      payment?: components["schemas"]["InclusionProof"];
-      /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
-      stale?: boolean;
-      /** @description The transaction in a final block. */
-      transaction?: components["schemas"]["InclusionProof"];
-    };
     Refund: {
       amount: string;
       asset: string;
@@ -1392,8 +1347,6 @@ export interface components {
       final: boolean;
       /** @description No fork can change a block at or below this height. */
       final_height: number;
-      /** @description On a line with an outcome: the signed header of the node's head. */
-      head?: string;
       /** @description The last block that this response reflects. */
       height: number;
       /** @description Another line follows within this time. Absent on the last line. */
@@ -1565,7 +1518,6 @@ export type Halt = components["schemas"]["Halt"];
 export type Health = components["schemas"]["Health"];
 export type HeightRange = components["schemas"]["HeightRange"];
 export type Inclusion = components["schemas"]["Inclusion"];
-export type InclusionProof = components["schemas"]["InclusionProof"];
 export type LedgerAccount = components["schemas"]["LedgerAccount"];
 export type LedgerTransaction = components["schemas"]["LedgerTransaction"];
 export type Levels = components["schemas"]["Levels"];
@@ -1580,7 +1532,6 @@ export type Operator = components["schemas"]["Operator"];
 export type OperatorLookup = components["schemas"]["OperatorLookup"];
 export type Order = components["schemas"]["Order"];
 export type OrderLookup = components["schemas"]["OrderLookup"];
-export type OutcomeProof = components["schemas"]["OutcomeProof"];
 export type Outflow = components["schemas"]["Outflow"];
 export type Overview = components["schemas"]["Overview"];
 export type PageAttestation = components["schemas"]["PageAttestation"];
@@ -1606,7 +1557,6 @@ export type Proposal = components["schemas"]["Proposal"];
 export type ProposalSummary = components["schemas"]["ProposalSummary"];
 export type Queue = components["schemas"]["Queue"];
 export type Reason = components["schemas"]["Reason"];
-export type Receipt = components["schemas"]["Receipt"];
 export type Refund = components["schemas"]["Refund"];
 export type Refusal = components["schemas"]["Refusal"];
 export type Rejection = components["schemas"]["Rejection"];
