@@ -123,6 +123,7 @@ func (c *checker) checkSuspension(r *result) {
 		r.require(100*suspended <= suspendedPercentMax*elected, "block %d suspends weight %d of %d", batch.height, suspended, elected)
 		r.require(100*authority.Threshold > max(activeThresholdPercent*active, electedThresholdPercent*elected),
 			"block %d sets threshold %d for active weight %d and elected weight %d", batch.height, authority.Threshold, active, elected)
+		c.checkSeatOwners(r, batch)
 		for _, operator := range c.Genesis.Operators {
 			if c.getRulesVersion(batch.Anchor.Height) >= 4 && batch.Anchor.Height < c.departures[operator.Owner].requestHeight {
 				_, hasKey := authority.FindKey(operator.SigningKey)
@@ -131,6 +132,21 @@ func (c *checker) checkSuspension(r *result) {
 		}
 	}
 	c.checkSeatsAndLimit(r)
+}
+
+// checkSeatOwners requires that a rotation lets only an operator's own owner name a substitute for its key, from rules version 5 on.
+func (c *checker) checkSeatOwners(r *result, rotation finalTransaction) {
+	authority := rotation.Operations[0].Authority
+	for _, operator := range c.Genesis.Operators {
+		var expected ledger.Address
+		if c.getRulesVersion(rotation.Anchor.Height) >= 5 {
+			expected = operator.Owner
+		}
+		if index, hasKey := authority.FindKey(operator.SigningKey); hasKey {
+			r.require(authority.Keys[index].Owner == expected, "block %d gives key %s the owner %s, expected %s",
+				rotation.height, operator.SigningKey, authority.Keys[index].Owner, expected)
+		}
+	}
 }
 
 // checkSeatsAndLimit requires that only a request to leave unseats an operator or lowers the limit.

@@ -68,6 +68,7 @@ func listVersion2Corruptions() []corruption {
 	return []corruption{
 		{"suspension", "suspends weight", editAuthorities(func(a *ledger.Authority) { a.Keys = a.Keys[1:] })},
 		{"suspension", "sets threshold", editAuthorities(func(a *ledger.Authority) { a.Threshold-- })},
+		{"suspension", "the owner", editAuthorities(func(a *ledger.Authority) { a.Keys[0].Owner = ledger.Address{1} })},
 		{"suspension", "the limit fell", editResponses(limitPath, func(_ *response, l *api.Limit) { l.Limit = "149.999" })},
 		{"suspension", "unseated", editResponses(signersPath, func(_ *response, s *api.Signers) { s.Operators[0].ElectedWeight = "0" })},
 		{"posted-signatures", "with a threshold signing", delayPartitionedBatches},

@@ -122,6 +122,7 @@ func TestTracesMeetTheirExpectations(t *testing.T) {
 		{"testdata/faults.jsonl"},
 		{"testdata/membership.jsonl"},
 		{"signer-rotation", "--nodes", "4", "--traders", "500"},
+		{"all-keys-lost", "--nodes", "5"},
 	} {
 		t.Run(filepath.Base(arguments[0]), func(t *testing.T) {
 			if report, _ := runScenario(t, 0, arguments...); len(report.Expectations) == 0 || report.SkippedLineCount > 0 {

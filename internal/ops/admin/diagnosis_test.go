@@ -49,6 +49,7 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 		"not_registered":           func(n *fakeNode) { n.operator = nil },
 		"key_replaced":             func(n *fakeNode) { n.operator.SigningKey[0]++ },
 		"key_not_seated":           func(n *fakeNode) { n.operator.SeatedKey = ledger.PublicKey{2} },
+		"other_substitute":         func(n *fakeNode) { n.operator.SubstituteKey = ledger.PublicKey{2} },
 		"no_ledger_account silent": func(n *fakeNode) { n.account.Exists, n.operator.Health = false, "silent" },
 		"awaiting_approval":        func(n *fakeNode) { n.operator.Standing.Code = "awaiting_approval" },
 		"diverged":                 func(n *fakeNode) { n.operator.HashAgreement = api.HashDiffers },

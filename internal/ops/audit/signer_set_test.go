@@ -18,6 +18,7 @@ func TestRotationToAWrongAuthorityIsReported(t *testing.T) {
 			authority.Keys[0].Weight++
 			authority.Keys[1].Weight--
 		},
+		"P4 the owner": func(authority *ledger.Authority) { authority.Keys[0].Owner = alice },
 		"P4 has no bond": func(authority *ledger.Authority) {
 			authority.Keys = slices.Insert(authority.Keys, 0, ledger.WeightedKey{})
 		},

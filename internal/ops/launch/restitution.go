@@ -112,7 +112,7 @@ func (r *restitution) isThief(owner ledger.Address) bool {
 	return slices.Contains(r.thieves, owner)
 }
 
-// listThiefSigningAddresses covers each thief's current key, and its keys that still have a seat.
+// listThiefSigningAddresses covers each thief's current key, its substitute, and its keys that still have a seat.
 func (r *restitution) listThiefSigningAddresses() (addresses []ledger.Address) {
 	for _, owner := range r.thieves {
 		if operator, found := r.state.Signers().FindOperator(owner); found {
@@ -120,7 +120,9 @@ func (r *restitution) listThiefSigningAddresses() (addresses []ledger.Address) {
 		}
 		for _, set := range r.state.Signers().Sets() {
 			if member, found := set.Elected().FindMember(owner); found {
-				addresses = append(addresses, member.SigningKey.Address())
+				for _, key := range r.state.Signers().ListOperatorKeys(member) {
+					addresses = append(addresses, key.Address())
+				}
 			}
 		}
 	}

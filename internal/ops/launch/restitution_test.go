@@ -245,6 +245,16 @@ func TestKeysOfAThiefKeepNoClaimAndMakeNoEntryInEitherRole(t *testing.T) {
 	}
 }
 
+func TestSubstituteOfAThiefKeepsNoClaimAndMakesNoEntry(t *testing.T) {
+	f, owner, substitute := newTheftFixture(t), replaytest.OwnerKey(1).Address(), replaytest.SigningKey(9)
+	f.applyBlock(f.NewDeposit(alice, replaytest.Coin, 400_000, ""), f.NewDeposit(substitute.Address(), replaytest.Coin, 400_000, ""),
+		f.NewTransaction(owner, ledger.Operation{Substitute: ledger.NewSetSubstituteKey(f.genesis.ChainID, f.genesis.Custody.Address, owner, substitute)}))
+	f.applyBlock(f.newTheft(thiefRecipient, 1))
+	result := f.export(0)
+	require.Equal(t, amounts{alice: forfeitedBonds}, result.compensation)
+	require.ErrorContains(t, result.debitBonds([]protocol.GenesisOperator{{Owner: alice, SigningKey: substitute.PublicKey()}}), "took part in the theft")
+}
+
 // The suspended key is the first of the authority, so every other key's index differs from its index among the active members.
 func TestTheftDuringASuspensionForfeitsTheBondsOfItsSigners(t *testing.T) {
 	genesis := replaytest.NewGenesis(10, 3)

@@ -318,6 +318,8 @@ export interface components {
       pause_orders?: boolean;
       /** @description With status 429 or 503: the Retry-After header before it is rounded up. */
       retry_after_ms?: number;
+      /** @description For a statement that is too large: ask for the period before this time, and for the one from it on. */
+      split_ms?: number;
       status: number;
       title: string;
     };
@@ -437,6 +439,8 @@ export interface components {
       bids: [string, string][];
     };
     Limit: {
+      /** @description With ?account=: the value that its bids hold. */
+      account_held_value?: string;
       /** @description The value that one account's bids may hold. */
       account_limit: string;
       assets: components["schemas"]["AssetExposure"][];
@@ -627,6 +631,8 @@ export interface components {
       signing_key?: string;
       /** @description Why the operator is or is not elected. */
       standing: components["schemas"]["Reason"];
+      /** @description The key that the owner has allowed to sign for its seat, besides the seat's own. */
+      substitute_key?: string;
       /** @description What its node announced last; 0 if unknown, or while it withholds its support. */
       supported_rules_version: number;
       /** @description The open votes. Each expires a day after it was cast. */
