@@ -170,3 +170,16 @@ func TestReplicaDoesNotJoinALeaderOfRelease5461ec3DuringItsHeadCheck(t *testing.
 	_, err := peers.joinReplica(t)
 	require.ErrorContains(t, err, "still waits for the nodes' heads")
 }
+
+// The old group may have run since the proposal, with the votes of this replica.
+func TestRestartedMemberOfAProposalDoesNotEnterItsGroup(t *testing.T) {
+	r := newStoredReplica(t)
+	r.watermark, r.queryErr = consensus.Watermark{}, io.EOF
+	member := r.openStorage()
+	proposer := consensus.Status{Index: 1, IsConfirmed: true, Term: 1 << 46, Last: lastEntry}
+	proposer.Resumption.Term, proposer.Resumption.Last, proposer.Resumption.Members[0] = proposer.Term, lastEntry, member.GetStatus().Nonce
+	r.rounds = [][]consensus.Status{{proposer}}
+	require.ErrorContains(t, r.openStorage().Join(t.Context(), r, nil), "an answer from every replica")
+	require.NoError(t, member.Join(t.Context(), r, nil))
+	require.Equal(t, proposer.Term, r.log.State.Term)
+}

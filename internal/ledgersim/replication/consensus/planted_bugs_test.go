@@ -5,6 +5,7 @@ package consensus_test
 import (
 	"os/exec"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/overlaytest"
@@ -12,13 +13,15 @@ import (
 
 // The arguments that select the tests of a planted bug.
 var (
-	outcomeSearch   = []string{"-run", "RandomFaults", "-seeds", "2000", "-check-causes=false"}
-	lostBlockSearch = []string{"-run", "RandomFaults", "-seeds", "2000", "-check-causes=false", "-check-progress=false"}
-	causeSearch     = []string{"-run", "RandomFaults", "-seeds", "2000"}
-	joinTests       = []string{"-run", "Barrier|Adoption|WatermarkIsOld"}
+	outcomeSearch   = []string{"-run", "RandomFaultsReplace", "-seeds", "2000", "-check-causes=false"}
+	lostBlockSearch = []string{"-run", "RandomFaultsReplace", "-seeds", "2000", "-check-causes=false", "-check-progress=false"}
+	causeSearch     = []string{"-run", "RandomFaultsReplace", "-seeds", "2000"}
+	joinTests       = []string{"-run", "Barrier|RoundAfter|WatermarkIsOld"}
+	restoreSearch   = []string{"-run", "RestoredMajorities", "-seeds", "500"}
 )
 
 // fixedElectionTurns replaces Raft's random timeout: the replica after the last leader campaigns first.
+// About one seed in a thousand stalls, so its search starts near one.
 var fixedElectionTurns = []overlaytest.Edit{
 	{Path: "node.go", Original: "type Node struct {", Replacement: "type Node struct {\nheartbeatAgeTicks, lastLeaderID int"},
 	{Path: "node.go", Original: "	n.raft.Tick()\n", Replacement: `
@@ -67,18 +70,27 @@ var plantedBugs = []struct {
 	expected  string
 }{
 	{"an old disk is trusted", replaceText("watermark.go", "	switch {", "switch {\ncase state.HasHadLeader && applied.Index >= state.Compacted.Index:"), lostBlockSearch, lostBlock},
-	{"fixed election turns", fixedElectionTurns, outcomeSearch, "no progress"},
+	{"fixed election turns", fixedElectionTurns, append(slices.Clone(outcomeSearch), "-first-seed", "1120"), "no progress"},
 	{"the vote is not stored", replaceText("storage.go", "err = log.SaveState()", ""), causeSearch, "lacks the replica's vote"},
 	{"the log is not synced", replaceText("../../store/raft_log.go", "Commit(pebble.Sync)", "Commit(pebble.NoSync)"), outcomeSearch, lostBlock + "|no progress"},
 	{"a vote precedes its write", sendBeforeWrite("MsgVoteResp"), causeSearch, "unsaved vote"},
 	{"an acknowledgement precedes its write", sendBeforeWrite("MsgAppResp"), causeSearch, "unsaved acknowledgement"},
-	{"the barrier is skipped", replaceText("join.go", "remote.CommitBarrier(ctx, leaderIndex)", "s.applied, error(nil)"), joinTests, "FAIL: TestReplicaThatJoins"},
+	{"the barrier is skipped", replaceText("join.go", "err := remote.CommitBarrier(ctx, leader.Index)\n", "err := s.applied, error(nil)\n"), joinTests, "FAIL: TestReplicaThatJoins"},
 	{"a rejoined replica votes again", replaceText("storage.go", "state.Vote = s.config.getRaftID()", "state.Vote = 0"), joinTests, "FAIL: TestReplicaThatJoins"},
 	{"a heartbeat reveals no rollback", replaceText("node.go", "isRolledBack: true", "isRolledBack: false"), joinTests, "FAIL: TestReplicaWhoseWatermark"},
 	{"the watermark's entry is not compared", replaceText("watermark.go", "!log.HasEntry(w.Last)", "false"), lostBlockSearch, lostBlock},
 	{"the unapplied tail is not adopted", replaceText("status.go", "if log.HasEntry(s.applied) {", "if s.config.ReplicaCount == 1 && log.HasEntry(s.applied) {"), outcomeSearch, lostBlock + "|no progress"},
-	{"one round of queries", replaceText("join.go", "range 2 {", "range 1 {"), joinTests, "FAIL: TestAdoptionIncludes"},
+	{"one round of queries", replaceText("resume.go", `return wrapNotJoined(cause, fmt.Errorf("it asks the nodes to confirm block %d", proposed.chain.Head.Height))`, "open = proposed"), joinTests, "FAIL: TestProposalPassesOnly"},
 	{"a read does not wait for its entries", replaceText("reads.go", "read.commitIndex > appliedIndex", "false"), causeSearch, "stale read"},
+	{"reports have no nonce", replaceText("proposal.go", "report.Nonce != open.nonce", "false"), restoreSearch, "final block replaced"},
+	{"a timeout replaces the threshold", replaceText("proposal.go", "< progress.Threshold:", "< progress.Threshold && open.age < SeatTimeout:"), restoreSearch, "final block replaced"},
+	{"objections are ignored", replaceText("proposal.go", "case progress.Objection != nil:", "case false:"), []string{"-run", "OneObjection"}, "FAIL: TestOneObjection"},
+	{"a replica stays in its old group", replaceText("node.go", "n.leaderlessTicks > leaderlessTicksMax", "false"), outcomeSearch, "no progress"},
+	{"a group without a majority is never left", replaceText("join.go", "case answers.isComplete() && !answers.hasGroupWithMajority():", "case false:"), []string{"-run", "GroupWithoutAMajority"}, "no progress"},
+	{"groups exchange messages", replaceText("node.go", "message.GetTerm() != 0 && getGroup", "false && getGroup"), []string{"-run", "AnotherGroup"}, "FAIL: TestMessagesOfAnotherGroup"},
+	{"a restarted member enters the group", replaceText("join.go", "resumed.Members[own.Index] == own.Nonce &&", ""), []string{"-run", "RestartedMember"}, "FAIL: TestRestartedMember"},
+	{"a bare majority resumes", replaceText("resume.go", "s.selectStatuses(Status.isRecovered)", "s.statuses"), []string{"-run", "BareMajority"}, "FAIL: TestBareMajority"},
+	{"an orphan objects", replaceText("evidence.go", "len(heads) > ledger.FinalityDepth &&", ""), []string{"-run", "OnlyAHigherHeader"}, "orphans alone"},
 }
 
 func TestPlantedBugsAreFound(t *testing.T) {

@@ -94,3 +94,13 @@ func TestLeaderThatStepsDownRejoinsWithoutACopy(t *testing.T) {
 	require.NoError(t, n.storage.Join(t.Context(), nil, rejoin))
 	require.Equal(t, expected, n.storage.GetStatus())
 }
+
+func TestMessagesOfAnotherGroupChangeNothing(t *testing.T) {
+	const otherGroupTerm = 1 << 46
+	n := newDrivenNode(t)
+	for _, kind := range []raftpb.MessageType{raftpb.MsgHeartbeat, raftpb.MsgVote, raftpb.MsgAppResp} {
+		n.receiveMessage(newMessage(kind, 2, otherGroupTerm))
+	}
+	require.Equal(t, 3, n.storage.GetStatus().Term)
+	require.Equal(t, 0, len(n.sent))
+}

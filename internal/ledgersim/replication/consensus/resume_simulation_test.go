@@ -12,7 +12,7 @@ import (
 const resumeTimeoutMs = 150_000
 
 // The checks are those of publishHead. Unlike simulateFaults, any number of disks may be old at once.
-func TestRestoredMajoritiesReplaceNoFinalBlockOfTheSigners(t *testing.T) {
+func TestRandomFaultsWithRestoredMajoritiesKeepTheSignersFinalBlocks(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		const roundCount, faultsPerRound = 3, 10
 		random := rand.New(rand.NewPCG(seed, 2))

@@ -11,7 +11,7 @@ import time
 from ledger_harness import Cluster, fetch_json
 from script_support import BINARY, exit_with_verdict, wait_until
 
-SIGNER_HEADS_TIMEOUT_SECONDS = 60
+SEAT_TIMEOUT_SECONDS = 60
 indexes = range(1 if "--single" in sys.argv else 3)
 cluster = Cluster(len(indexes), ["--block-interval", "500ms"])
 cluster.init_exchange_ledger()
@@ -41,19 +41,17 @@ def measure_reboot_seconds(node_count: int) -> float:
     rebooted_nodes = [f"node{index}" for index in range(node_count) if "--nodes" in sys.argv]
     for name in rebooted_nodes:
         cluster.stop_process(name, signal.SIGKILL)
-    if len(indexes) == 1:
-        cluster.run_cli("ledger", "recover", "--dir", "ledger0", "--watermark-dir", "watermark0", "--heads", "node0/data/ledger-heads.json")
     start_time = time.monotonic()
     for index in indexes:
         cluster.start_replica(index)
     for name in rebooted_nodes:
         cluster.start_command(name, BINARY, "node", "run", "--dir", name)
-    wait_until(lambda: get_final_height() > height + 2, 2 * SIGNER_HEADS_TIMEOUT_SECONDS)
+    wait_until(lambda: get_final_height() > height + 2, 2 * SEAT_TIMEOUT_SECONDS)
     return time.monotonic() - start_time
 
 
 complete_seconds = measure_reboot_seconds(4)
 cluster.stop_process("node3", signal.SIGKILL)
 incomplete_seconds = measure_reboot_seconds(3)
-exit_with_verdict(complete_seconds >= SIGNER_HEADS_TIMEOUT_SECONDS or incomplete_seconds >= 2 * SIGNER_HEADS_TIMEOUT_SECONDS,
+exit_with_verdict(complete_seconds >= SEAT_TIMEOUT_SECONDS or incomplete_seconds >= 2 * SEAT_TIMEOUT_SECONDS,
                   f"a new block was final after {complete_seconds:.1f} s with every signer, and after {incomplete_seconds:.1f} s without one")

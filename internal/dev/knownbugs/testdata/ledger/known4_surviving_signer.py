@@ -4,7 +4,7 @@
 Every replica is restored from a backup and rebooted, while one of four signers keeps running.
 --former-machine returns the replicas to the machines of the backups instead, whose watermarks match them. --single runs one replica.
 --late pauses that signer until 30 s after the replicas' start.
---control stops that signer too, so it shows that the script detects a replacement.
+--none stops that signer too. --control also waives the reports, so it shows that the script detects a replacement.
 """
 import os
 import signal
@@ -12,12 +12,13 @@ import sys
 import time
 
 from ledger_harness import Cluster, fetch_block_hash, fetch_json
-from script_support import IS_CONTROL, exit_with_verdict, wait_until
+from script_support import IS_CONTROL, JsonObject, exit_with_verdict, wait_until
 
-# A missing signer delays the first block by 60 s.
-OBSERVATION_SECONDS = 120
+# No timeout of a resume exceeds 60 s.
+OBSERVATION_SECONDS = 75
 PAUSE_SECONDS = 30
 IS_LATE = "--late" in sys.argv and not IS_CONTROL
+HAS_SURVIVOR = "--none" not in sys.argv and not IS_CONTROL
 RETURNS_TO_FORMER_MACHINE = "--former-machine" in sys.argv
 indexes = range(1 if "--single" in sys.argv else 3)
 cluster = Cluster(len(indexes), ["--block-interval", "500ms"])
@@ -32,14 +33,12 @@ for index in indexes:
     cluster.copy_directory(f"watermark{index}", f"former_watermark{index}")
 for index in indexes:
     cluster.clear_watermark(index)
-if len(indexes) == 1:
-    cluster.run_cli("ledger", "recover", "--dir", "ledger0", "--watermark-dir", "watermark0", "--heads", "node0/data/ledger-heads.json")
 cluster.start_replicas()
 height = cluster.get_height() + 1
 assert wait_until(lambda: fetch_json(cluster.node_urls[0] + "/v1/status").get("final_height", 0) >= height, OBSERVATION_SECONDS), \
     f"block {height} is not final"
 original = wait_until(lambda: fetch_block_hash(cluster.urls[0], height), 30)
-for node_index in range(0 if IS_CONTROL else 1, 4):
+for node_index in range(1 if HAS_SURVIVOR else 0, 4):
     cluster.stop_process(f"node{node_index}", signal.SIGKILL)
 if IS_LATE:
     cluster.processes["node0"].send_signal(signal.SIGSTOP)
@@ -48,8 +47,9 @@ for index in indexes:
 for index in indexes:
     cluster.copy_directory(f"backup{index}", f"ledger{index}")
     cluster.clear_watermark(index)
-if len(indexes) == 1 and not RETURNS_TO_FORMER_MACHINE:
-    cluster.run_cli("ledger", "recover", "--dir", "ledger0", "--watermark-dir", "watermark0", "--without-nodes")
+    if IS_CONTROL:
+        cluster.run_cli("ledger", "recover", "--dir", f"ledger{index}", "--watermark-dir", f"watermark{index}", "--replica-index", str(index),
+                        "--without-nodes")
 for index in indexes:
     cluster.start_replica(index, f"former_watermark{index}" if RETURNS_TO_FORMER_MACHINE else None)
 if IS_LATE:
@@ -57,12 +57,13 @@ if IS_LATE:
     cluster.processes["node0"].send_signal(signal.SIGCONT)
 
 
-def count_stopped_replicas() -> int:
-    return sum(os.path.exists(cluster.join_path(f"ledger{index}", "lost-heads.json")) for index in indexes)
+def fetch_proposal() -> JsonObject:
+    return fetch_json(cluster.urls[0] + "/v1/resume")
 
 
-assert wait_until(lambda: cluster.get_height() >= height or count_stopped_replicas() > len(indexes) // 2, OBSERVATION_SECONDS), \
-    "the ledger neither continued nor stopped"
+wait_until(lambda: cluster.get_height() >= height or fetch_proposal().get("objection"), OBSERVATION_SECONDS)
 if cluster.get_height() >= height:
     exit_with_verdict(True, f"final block {height} with hash {original} was signed again")
-exit_with_verdict(False, f"the signer stopped {count_stopped_replicas()} of {len(indexes)} replicas before block {height}")
+status = fetch_proposal()
+assert status.get("proposal") and bool(status.get("objection")) == HAS_SURVIVOR, f"the ledger neither continued nor waits as expected: {status}"
+exit_with_verdict(False, f"the ledger waits before block {height}: {status.get('objection', 'no signer has reported')}")
