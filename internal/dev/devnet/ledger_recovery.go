@@ -2,12 +2,14 @@ package devnet
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/node/headstore"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 )
 
 // recoverLedger acts as the operator of a resumed ledger that cannot confirm its own directories: it has a single
@@ -15,6 +17,12 @@ import (
 // replace the watermark, so that a copy of the whole network resumes too.
 func (c *Cluster) recoverLedger() error {
 	used := slices.DeleteFunc(slices.Clone(c.replicas), func(replica *ledgerReplica) bool { return !datadir.IsInitialized(replica.directory) })
+	// Releases before 5461ec3 wrote no such file. Without it, the ledger would wait for the nodes, which start after it.
+	for _, replica := range used {
+		if err := fileio.Save(filepath.Join(replica.directory, datadir.DevelopmentFileName), nil, 0o644); err != nil {
+			return err
+		}
+	}
 	if len(c.replicas) > 1 && len(used) == len(c.replicas) {
 		return nil
 	}
