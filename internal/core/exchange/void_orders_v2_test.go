@@ -97,3 +97,14 @@ func TestVoidOrdersObstructOnlyTheirOwnSideAndHideTheQuotesBehindThem(t *testing
 		t.Errorf("trades are %+v, expected one in KAL/USD", block.Trades)
 	}
 }
+
+func TestQueriesIgnoreASwitchThatIsDueButNotYetTriggered(t *testing.T) {
+	network := newTestNetworkV2(t, newFundedGenesis(2, replaytest.TraderAddress))
+	state := network.chain.State()
+	state.SetWorkLimits(1)
+	schedule := protocol.ScheduleCancelAll{Height: 2}
+	network.applyBlock(network.NewOperations(alice, schedule), network.NewOperations(bob, schedule))
+	require.Equal(t, 2, state.GetControls(bob).CancelAllHeight)
+	network.applyBlock()
+	require.Equal(t, 0, state.GetControls(bob).CancelAllHeight)
+}
