@@ -12,6 +12,7 @@ import (
 )
 
 func TestNodeThatAMajorityContradictsServesNoAttestation(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 4)
 	node := network.nodes[0]
 	hasAttestations := func(expected bool) bool {

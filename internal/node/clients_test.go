@@ -14,6 +14,7 @@ import (
 )
 
 func TestNodeThatIsDisconnectedOrFarBehindMarksItsAnswersStale(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	for detail, faults := range map[string]fault.Settings{"no ledger endpoint": {LedgerDisconnected: true}, "blocks ahead": neverApplyBlocks} {
@@ -39,6 +40,7 @@ func TestNodeThatIsDisconnectedOrFarBehindMarksItsAnswersStale(t *testing.T) {
 }
 
 func TestPayoutsContinueWhileClientsStallOnEveryPort(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	settings := network.nodes[0].config
 	for address, expectedReply := range map[string]string{
@@ -68,6 +70,7 @@ func TestPayoutsContinueWhileClientsStallOnEveryPort(t *testing.T) {
 }
 
 func TestNodeThatLoadedASnapshotServesEveryBlock(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 3)
 	network.requestWithdrawal()
 	network.produceCertifiedSnapshot(network.nodes...)

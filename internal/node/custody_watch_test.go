@@ -11,6 +11,7 @@ import (
 )
 
 func TestNodeHaltedForAnUpgradeReportsWhatLeavesCustody(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 1)
 	node, owner, signingKey := network.nodes[0], replaytest.OwnerKey(0), replaytest.SigningKey(0)
 	const unknownVersion = protocol.SupportedRulesVersion + 1

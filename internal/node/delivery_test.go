@@ -28,6 +28,7 @@ func (n *testNetwork) submitFiller() {
 }
 
 func TestLargeBlocksArriveAsShardsAlthoughAnOwnerCorruptsThem(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 4)
 	network.nodes[3].setFaults(fault.Settings{Shards: faulty.WrongShards})
 	network.startNodes()
@@ -66,6 +67,7 @@ func (l *fetchRefusingLedger) FetchShards(ctx context.Context, request shard.Req
 }
 
 func TestNodeWithoutPeersReportsLateDeliveryUntilTheLedgerRepairsTheBlock(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 4)
 	node, endpoint := network.nodes[0], &fetchRefusingLedger{Client: network.ledger.Client}
 	node.environment = endpoint

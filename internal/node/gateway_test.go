@@ -77,6 +77,7 @@ func (n *testNetwork) startGateway() *testNode {
 }
 
 func TestOneRequestReportsEachStageOfWithdrawal(t *testing.T) {
+	t.Parallel()
 	network, signed := startNetwork(t, 2), signWithdrawal(0)
 	network.withdrawalCount++
 	submission := network.startGateway().submitAndWait(api.StageFinal, signed)
@@ -100,6 +101,7 @@ func TestOneRequestReportsEachStageOfWithdrawal(t *testing.T) {
 }
 
 func TestWaitResumesOnAnotherNodeAndAfterRestart(t *testing.T) {
+	t.Parallel()
 	network, signed := startNetwork(t, 4), signWithdrawal(0)
 	network.withdrawalCount++
 	network.nodes[0].submitAndWait(api.StagePaid, signed).readUntilStage(api.StageMempool, signed)
@@ -123,6 +125,7 @@ func TestWaitResumesOnAnotherNodeAndAfterRestart(t *testing.T) {
 }
 
 func TestNodeResubmitsWhatForkDroppedAfterClientHasLeft(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	node := network.nodes[0]
 	var transactions []*ledger.SignedTransaction
@@ -140,6 +143,7 @@ func TestNodeResubmitsWhatForkDroppedAfterClientHasLeft(t *testing.T) {
 }
 
 func TestPollingClientCausesNoReadOfLedger(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	node, accountPath := network.nodes[0], "/v1/ledger/accounts/"+replaytest.TraderAddress(0).String()
 	network.requestWithdrawal()

@@ -56,6 +56,7 @@ func (n *testNetwork) startLaterEpochProxy(height uint64) string {
 }
 
 func TestNodeWhoseSnapshotIsLostIsStaleUntilALaterEpochHaltsIt(t *testing.T) {
+	t.Parallel()
 	abandoned, recovered := startNetwork(t, 1), newNetwork(t, 1)
 	node := abandoned.nodes[0]
 	abandoned.produceCertifiedSnapshot(node)
@@ -84,6 +85,7 @@ func TestNodeWhoseSnapshotIsLostIsStaleUntilALaterEpochHaltsIt(t *testing.T) {
 
 // NODE-82: the peer keeps the old URL of the ledger, so only the emptied node can show it the loss.
 func TestEmptiedNodeFollowsARestoredLedgerAndHaltsItsPeerOnTheLostBlocks(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 2)
 	network.produceBlocks(3)
 	require.NoError(t, network.ledger.Close())
@@ -117,6 +119,7 @@ func TestEmptiedNodeFollowsARestoredLedgerAndHaltsItsPeerOnTheLostBlocks(t *test
 
 // NODE-82: the emptied node asks its peer, which has a snapshot of epoch 0, as an operator, as a seed and at a URL.
 func TestSnapshotOfAnEarlierEpochIsLoadedOnlyIfTheLedgerHasKeptIt(t *testing.T) {
+	t.Parallel()
 	const ledgerHeight = 10 * snapshotIntervalBlocks
 	original, recovered := startNetwork(t, 2), newNetwork(t, 2)
 	original.produceCertifiedSnapshot(original.nodes...)
@@ -149,6 +152,7 @@ func TestSnapshotOfAnEarlierEpochIsLoadedOnlyIfTheLedgerHasKeptIt(t *testing.T) 
 }
 
 func TestHaltedNodeAndNodeWithoutALedgerLinkReport(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 2)
 	network.produceBlocks(5)
 	var heads ledgerapi.SignedHeads
@@ -190,6 +194,7 @@ func TestHaltedNodeAndNodeWithoutALedgerLinkReport(t *testing.T) {
 }
 
 func TestNodeBehindALaggingMirrorFollowsAPeerBeforeTheNextBlock(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	oldInfo := require.Value(json.Marshal(require.Value(network.ledger.Client.GetInfo(t.Context()))))
 	network.produceBlocks(10)
@@ -235,6 +240,7 @@ func (n countingNetwork) Send(to ledger.PublicKey, _ []byte) {
 }
 
 func TestNodeHaltedOnAnAbandonedBranchDeliversNoBlocks(t *testing.T) {
+	t.Parallel()
 	network, configs := newNetwork(t, 1), make(chan ledgerclient.FollowerConfig, 1)
 	environment := &countingEnvironment{
 		Environment: &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) { configs <- *config }},

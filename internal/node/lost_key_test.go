@@ -14,6 +14,7 @@ import (
 )
 
 func TestNodesWithoutALedgerLearnAReplacedKeyFromItsHolder(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 4)
 	connectedNode, newKey := network.nodes[0], replaytest.SigningKey(len(network.nodes))
 	for _, node := range network.nodes[1:] {

@@ -17,6 +17,7 @@ import (
 )
 
 func TestAlertRulesAndDocsNameOnlyMetricsThatExist(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()

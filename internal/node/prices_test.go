@@ -22,6 +22,7 @@ import (
 var testCatalog = protocol.NewDefaultCatalog()
 
 func TestPriceFileChangesTheReferencePriceWithoutARestart(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	require.NoError(t, config.SavePrices(node.config.Price.File, map[string]string{"kal/coin": "7.125"}))

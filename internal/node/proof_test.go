@@ -12,6 +12,7 @@ import (
 )
 
 func TestIdleNodeProvesABalanceRightAfterARestartAndAfterFetchingASnapshot(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	network.produceCertifiedSnapshot(network.nodes...)
 	restarted, empty := network.nodes[0], network.nodes[1]

@@ -10,6 +10,7 @@ import (
 )
 
 func TestFrozenCustodyFailsReadinessButKeepsTheNodeInALoadBalancer(t *testing.T) {
+	t.Parallel()
 	const freezeBlocks = 100
 	network := newNetwork(t, 2)
 	network.genesis.Parameters[protocol.FreezeBlocks] = freezeBlocks

@@ -30,6 +30,7 @@ func (n *testNode) wipeData() {
 }
 
 func TestRestartedNodeNeitherSignsNorServesStateUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	node.setFaults(fault.Settings{Silent: true})
@@ -58,6 +59,7 @@ func TestRestartedNodeNeitherSignsNorServesStateUntilItHasCaughtUp(t *testing.T)
 }
 
 func TestWithdrawalIsPaidOnceWhenEveryNodeLosesItsDiskAfterSubmitting(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	network.requestWithdrawal()
 	waittest.WaitUntil(t, "a batch is in the mempool", network.hasPendingBatch)
@@ -69,6 +71,7 @@ func TestWithdrawalIsPaidOnceWhenEveryNodeLosesItsDiskAfterSubmitting(t *testing
 }
 
 func TestEmptyNodeRejectsBadSnapshotsUntilAPeerServesAValidOne(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 3)
 	empty := network.nodes[2]
 	for _, peer := range network.nodes[:2] {
@@ -93,6 +96,7 @@ func TestEmptyNodeRejectsBadSnapshotsUntilAPeerServesAValidOne(t *testing.T) {
 }
 
 func TestEmptyNodeFindsASnapshotThroughASeedAfterAllEndpointsMoved(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	network.produceCertifiedSnapshot(network.nodes...)
 	moved, empty := network.nodes[0], network.nodes[1]
@@ -107,6 +111,7 @@ func TestEmptyNodeFindsASnapshotThroughASeedAfterAllEndpointsMoved(t *testing.T)
 }
 
 func TestNodeSignsWithoutADataDirectoryAndUsesItOnceItCanBeCreated(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 1)
 	node := network.nodes[0]
 	// As on a full disk, nothing exists below a dangling link and nothing can be created there.

@@ -20,6 +20,7 @@ import (
 )
 
 func TestRelayedNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2) // Every batch needs both nodes.
 	relayedNode := network.nodes[1]
 	relayedNode.waitForMetric("kaldera_connected_weight_ratio", 1)
@@ -65,6 +66,7 @@ func TestRelayedNodeSignsAndHeartbeatsThroughItsPeer(t *testing.T) {
 }
 
 func TestPeerThatRestartedFromASnapshotRelaysTheBlocksBeforeIt(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 4)
 	connectedNodes, relayedNode := network.nodes[:3], network.nodes[3]
 	network.produceBlocks(snapshotIntervalBlocks - snapshotGainBlocksMin/2) // The lag stays too small for a snapshot fetch.
@@ -124,6 +126,7 @@ func (n *testNetwork) startSilencingProxy(isSilent *atomic.Bool) string {
 }
 
 func TestPayoutsContinueWhenALedgerLinkGoesSilent(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 2)
 	var isSilent atomic.Bool
 	network.nodes[1].config.Ledger.URLs = []string{network.startSilencingProxy(&isSilent)}

@@ -18,6 +18,7 @@ import (
 )
 
 func TestNodeWithoutALedgerLoadsItsResumePoint(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	points := snapshot.NewResumePoints(filepath.Join(node.config.DataDirectory, "resume"), nil, nil)
@@ -33,6 +34,7 @@ func TestNodeWithoutALedgerLoadsItsResumePoint(t *testing.T) {
 }
 
 func TestHaltedNodeServesTheSameStateAfterARestartWithoutALedger(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	theft := ledger.Transaction{Sender: network.genesis.Custody.Address, Operations: protocol.WrapOperations(protocol.NoOp{})}
@@ -55,6 +57,7 @@ func TestHaltedNodeServesTheSameStateAfterARestartWithoutALedger(t *testing.T) {
 }
 
 func TestEmptyNodeWithARetiredKeyGetsASnapshot(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	node, owner, newKey := network.nodes[1], replaytest.OwnerKey(1), replaytest.SigningKey(2)
 	node.stop()
@@ -83,6 +86,7 @@ func TestEmptyNodeWithARetiredKeyGetsASnapshot(t *testing.T) {
 }
 
 func TestHaltedNodeIsUnhealthyWhileItSyncs(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	theft := ledger.Transaction{Sender: network.genesis.Custody.Address, Operations: protocol.WrapOperations(protocol.NoOp{})}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSlowNodeRestartsFromARecentBlockUnlessThatIsDamaged(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	points := snapshot.NewResumePoints(filepath.Join(node.config.DataDirectory, "resume"), nil, nil)

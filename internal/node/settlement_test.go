@@ -21,6 +21,7 @@ import (
 )
 
 func TestWithdrawalIsPaidInTheNextBlockAlsoAfterAFork(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 4)
 	network.nodes[3].setFaults(fault.Settings{WrongSignatures: true, WrongHashes: true})
 	network.requestWithdrawal()
@@ -37,6 +38,7 @@ func TestWithdrawalIsPaidInTheNextBlockAlsoAfterAFork(t *testing.T) {
 }
 
 func TestPartitionCostsAPayoutOneBlock(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	network.nodes[0].waitForMetric("kaldera_connected_weight_ratio", 1)
 	network.nodes[1].setFaults(fault.Settings{BlockedPeers: []ledger.PublicKey{replaytest.SigningKey(0).PublicKey()}})
@@ -52,6 +54,7 @@ func TestPartitionCostsAPayoutOneBlock(t *testing.T) {
 }
 
 func TestNodeWithBothKeysSignsThroughAKeyReplacement(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 2) // Every batch needs both nodes.
 	settings, owner, newKey := network.nodes[0].config, replaytest.OwnerKey(0), replaytest.SigningKey(2)
 	settings.PreviousKeyFiles, settings.KeyFile = []string{settings.KeyFile}, settings.KeyFile+".new"
@@ -69,6 +72,7 @@ func TestNodeWithBothKeysSignsThroughAKeyReplacement(t *testing.T) {
 }
 
 func TestTheftHaltsWithEvidenceThatSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 4)
 	network.submitTransaction(ledger.Transaction{Sender: network.genesis.Custody.Address, Operations: []ledger.Operation{
 		{Transfer: &ledger.Transfer{To: replaytest.OwnerKey(1).Address(), Coin: "COIN", Amount: 1}},
@@ -88,6 +92,7 @@ func TestTheftHaltsWithEvidenceThatSurvivesARestart(t *testing.T) {
 }
 
 func TestHaltForAForkedFinalBlockLastsUntilItsFileIsRemoved(t *testing.T) {
+	t.Parallel()
 	network, otherBranch := startNetwork(t, 1), newNetwork(t, 1)
 	otherBranch.requestWithdrawal()
 	otherBranch.produceBlocks(snapshotIntervalBlocks + 5)
@@ -117,6 +122,7 @@ func TestHaltForAForkedFinalBlockLastsUntilItsFileIsRemoved(t *testing.T) {
 }
 
 func TestNodeThatAMajorityContradictsReplaysAndThenHaltsAcrossARestart(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 4)
 	for _, peer := range network.nodes[1:] {
 		peer.setFaults(fault.Settings{WrongHashes: true})

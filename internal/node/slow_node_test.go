@@ -36,6 +36,7 @@ func (e *slowEnvironment) NewFollower(client *ledgerclient.Client, config ledger
 }
 
 func TestSlowNodeKeepsSigningAfterItJumpsToASnapshot(t *testing.T) {
+	t.Parallel()
 	const lagBlocks = 3
 	network := newNetwork(t, 4) // A batch needs three nodes.
 	slow, environment := network.nodes[3], new(slowEnvironment)

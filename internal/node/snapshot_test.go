@@ -103,6 +103,7 @@ func newCheckpointTransaction(sender ledger.Address, state *exchange.State) ledg
 }
 
 func TestLyingMirrorAndSignersBelowTheThresholdCannotInstallASnapshot(t *testing.T) {
+	t.Parallel()
 	for name, faultySignerCount := range map[string]int{"one signer": 1, "13 of 25 signers": 13} {
 		t.Run(name, func(t *testing.T) {
 			network := newNetwork(t, 25)
@@ -132,6 +133,7 @@ func TestLyingMirrorAndSignersBelowTheThresholdCannotInstallASnapshot(t *testing
 }
 
 func TestFalseSnapshotOfTheThresholdEndsInAHaltThatNamesItsSigners(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 4)
 	misledNode := network.nodes[0]
 	forged := network.forgeState(protocol.TransferToken{Asset: replaytest.KAL, Amount: replaytest.TokenBalance, To: ledger.Address{9}})
@@ -160,6 +162,7 @@ func TestFalseSnapshotOfTheThresholdEndsInAHaltThatNamesItsSigners(t *testing.T)
 }
 
 func TestTheftHaltReplaysFromTheCertifiedSnapshot(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	network.produceCertifiedSnapshot(node)
@@ -175,6 +178,7 @@ func TestTheftHaltReplaysFromTheCertifiedSnapshot(t *testing.T) {
 }
 
 func TestTradersNodeStartsFromAPublicSnapshotAndVerifiesTheSkippedBlocksAfterARestart(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 2)
 	operator, trader := network.nodes[0], network.nodes[1]
 	network.produceCertifiedSnapshot(network.nodes...)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestNodeRefusesAGenesisThatContradictsTheLedger(t *testing.T) {
+	t.Parallel()
 	for expected, modify := range map[string]func(*protocol.Genesis){
 		"chain_id":                  func(g *protocol.Genesis) { g.ChainID = "other" },
 		"producer_key":              func(g *protocol.Genesis) { g.ProducerKey[0]++ },
@@ -45,6 +46,7 @@ func removeUSD(genesis *protocol.Genesis) {
 }
 
 func TestNodeStartsIfOneEndpointConfirmsTheGenesis(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 1)
 	network.nodes[0].config.Ledger.URLs = []string{newNetwork(t, 2).ledger.URL, network.ledger.URL}
 	network.startNodes()
@@ -53,6 +55,7 @@ func TestNodeStartsIfOneEndpointConfirmsTheGenesis(t *testing.T) {
 }
 
 func TestNodeRefusesAGenesisWithAnotherHash(t *testing.T) {
+	t.Parallel()
 	node := newNetwork(t, 1).nodes[0]
 	node.config.GenesisHash = strings.Repeat("0", 64)
 	if err := node.runUntilFailure(); !strings.Contains(err.Error(), "but genesis_hash is") {
@@ -61,6 +64,7 @@ func TestNodeRefusesAGenesisWithAnotherHash(t *testing.T) {
 }
 
 func TestSecondNodeOnADataDirectoryIsRefused(t *testing.T) {
+	t.Parallel()
 	node := newNetwork(t, 1).nodes[0]
 	lock, err := lockDataDirectory(node.config.DataDirectory)
 	require.NoError(t, err)
@@ -78,6 +82,7 @@ func (n *testNode) runUntilFailure() error {
 }
 
 func TestNodeAnswersNothingFromAnotherLedger(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 1)
 	otherGenesis, keys := ledgertest.NewGenesis(1)
 	other := ledgertest.Start(t, otherGenesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()})

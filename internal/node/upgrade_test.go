@@ -16,6 +16,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
@@ -64,7 +65,10 @@ func openStoredNetwork(t *testing.T) *testNetwork {
 	require.NoError(t, exec.Command("tar", "--no-same-owner", "-xzf", "testdata/network-v1.tar.gz", "-C", directory).Run())
 	network := &testNetwork{t: t, genesis: require.Value(config.LoadGenesis(filepath.Join(directory, "genesis.json")))}
 	ledgerDirectory := filepath.Join(directory, "ledger")
-	require.Value(service.Recover(ledgerDirectory, service.RecoverOptions{WatermarkDirectory: ledgertest.GetWatermarkDirectory(ledgerDirectory)}))
+	require.Value(service.Recover(ledgerDirectory, service.RecoverOptions{
+		WatermarkDirectory: ledgertest.GetWatermarkDirectory(ledgerDirectory),
+		Waivers:            consensus.Waivers{Reports: true}, // That release saved no headers for a report.
+	}))
 	network.ledger = ledgertest.Open(t, ledgerDirectory, service.Config{IsManual: true, EnableAdmin: true})
 	for index := range network.genesis.Operators {
 		settings := require.Value(config.Load(filepath.Join(directory, "nodes", fmt.Sprint(index))))
@@ -86,6 +90,7 @@ func (n *testNode) waitForResponse(path, expected string) {
 }
 
 func TestDataOfTheFirstReleaseStartsWithoutAReplayAndRebuildsItsHistory(t *testing.T) {
+	t.Parallel()
 	network := openStoredNetwork(t)
 	node := network.nodes[0]
 	node.config.Ledger.URLs = []string{network.startLyingMirror(ledger.PublicKey{})}
@@ -103,6 +108,7 @@ func TestDataOfTheFirstReleaseStartsWithoutAReplayAndRebuildsItsHistory(t *testi
 }
 
 func TestStoredNetworkUnderOldRulesServesReadsAndSignsNothing(t *testing.T) {
+	t.Parallel()
 	network := openStoredNetwork(t)
 	require.NoError(t, os.RemoveAll(network.nodes[3].config.DataDirectory))
 	network.startNodes()

@@ -34,6 +34,7 @@ func (n *testNode) newInjector() Environment {
 }
 
 func TestNodeThatFellBehindIsStillStaleTwoBlocksFromTheHead(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 1)
 	node, permits := network.nodes[0], make(chan struct{}, 1)
 	node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
@@ -62,6 +63,7 @@ func TestNodeThatFellBehindIsStillStaleTwoBlocksFromTheHead(t *testing.T) {
 }
 
 func TestNodeWhoseEndpointsFailedStaysSyncingAtTheHeadOfASyncingPeer(t *testing.T) {
+	t.Parallel()
 	network := newNetwork(t, 2)
 	network.produceBlocks(5)
 	node, configs := network.nodes[0], make(chan ledgerclient.FollowerConfig, 1)
@@ -79,6 +81,7 @@ func TestNodeWhoseEndpointsFailedStaysSyncingAtTheHeadOfASyncingPeer(t *testing.
 }
 
 func TestNodeShowsItsHeadsToAllSilentEndpointsOfThePreviousReleaseAtOnce(t *testing.T) {
+	t.Parallel()
 	network := startNetwork(t, 1)
 	node := network.nodes[0]
 	network.produceBlocks(1)

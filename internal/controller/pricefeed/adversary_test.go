@@ -28,6 +28,7 @@ func (n *testNetwork) newNextSwitch() protocol.Operation {
 }
 
 func TestNoAsksHideAFallOrMakeThePriceStale(t *testing.T) {
+	t.Parallel()
 	newDistantAsk := func(n *testNetwork) protocol.Operation {
 		return n.newOrder(kalCoin, protocol.Sell, 1_000*unit, 100*askDepth)
 	}
@@ -115,6 +116,7 @@ func (n *testNetwork) takeObstructedAsk(obstruct func(*testNetwork)) (fillCount 
 }
 
 func TestCancelledAndExpiredAsksKeepNeitherTakersNorTheFeedFromAQuote(t *testing.T) {
+	t.Parallel()
 	for name, obstruct := range obstructions {
 		t.Run(name, func(t *testing.T) {
 			fillCount, askPrice := startFundedNetwork(t).takeObstructedAsk(obstruct)
@@ -126,6 +128,7 @@ func TestCancelledAndExpiredAsksKeepNeitherTakersNorTheFeedFromAQuote(t *testing
 
 // The limit is 100,000 COIN. In each case two groups of bids hold 40,000 each, and then the price of KAL halves.
 func TestEvictionClosesDistantBidsBeforeNearOnes(t *testing.T) {
+	t.Parallel()
 	type bids struct {
 		market protocol.MarketID
 		price  uint64

@@ -26,6 +26,7 @@ func runForEachActiveMarket(t *testing.T, test func(n *testNetwork, active, idle
 }
 
 func TestDistantQuotesDoNotPinAPrice(t *testing.T) {
+	t.Parallel()
 	runForEachActiveMarket(t, func(n *testNetwork, active, idle protocol.MarketID) {
 		n.replaceQuotes(idle, distantQuotes.low, distantQuotes.high)
 		n.produceBlocks(WindowBlocks)
@@ -36,6 +37,7 @@ func TestDistantQuotesDoNotPinAPrice(t *testing.T) {
 }
 
 func TestTemporaryQuotesInAnIdleMarketLeaveNoDrift(t *testing.T) {
+	t.Parallel()
 	runForEachActiveMarket(t, func(n *testNetwork, active, idle protocol.MarketID) {
 		risenPrice := genesisPrices[active] * 105 / 100
 		for _, idleQuotes := range []struct{ duringRise, duringFall priceRange }{
@@ -58,6 +60,7 @@ func TestTemporaryQuotesInAnIdleMarketLeaveNoDrift(t *testing.T) {
 }
 
 func TestNarrowQuotesThatLeaveJustAfterAFallDoNotChangeTheCrossRate(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	n.replaceQuotes(kalCoin, 3_990, 4_010)
 	n.replaceQuotes(kalUSD, 995, 1_005)
@@ -70,6 +73,7 @@ func TestNarrowQuotesThatLeaveJustAfterAFallDoNotChangeTheCrossRate(t *testing.T
 }
 
 func TestIdleMarketFollowsAtTheLastQuotedCrossRate(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	n.replaceQuotes(kalCoin, 3_990, 4_010)
 	n.replaceQuotes(kalUSD, 495, 500)
@@ -83,6 +87,7 @@ func TestIdleMarketFollowsAtTheLastQuotedCrossRate(t *testing.T) {
 }
 
 func TestFallInBothMarketsCountsOnce(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	n.replaceQuotes(kalCoin, 3_990, 4_010)
 	n.replaceQuotes(kalUSD, 0, 500)
@@ -93,6 +98,7 @@ func TestFallInBothMarketsCountsOnce(t *testing.T) {
 }
 
 func TestConfiguredPriceOutsideTheSpreadMovesTheIdleMarketOnce(t *testing.T) {
+	t.Parallel()
 	for configuredPrice, expected := range map[uint64]uint64{4_250: 1_002, 3_500: 997} {
 		n := startFundedNetwork(t)
 		n.configuredPrices = map[protocol.MarketID]uint64{kalCoin: configuredPrice}
@@ -103,6 +109,7 @@ func TestConfiguredPriceOutsideTheSpreadMovesTheIdleMarketOnce(t *testing.T) {
 }
 
 func TestPriceStaysWhenItIsNoLongerConfigured(t *testing.T) {
+	t.Parallel()
 	for _, coinQuotes := range []priceRange{{3_990, 4_010}, {}} {
 		n := startFundedNetwork(t)
 		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
@@ -118,6 +125,7 @@ func TestPriceStaysWhenItIsNoLongerConfigured(t *testing.T) {
 }
 
 func TestRestartWhileABidHoldsAPriceChangesNothing(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	n.replaceQuotes(kalCoin, 2_990, 3_000)
 	n.replaceQuotes(kalUSD, 1_000, 0)
@@ -133,6 +141,7 @@ func TestRestartWhileABidHoldsAPriceChangesNothing(t *testing.T) {
 }
 
 func TestConfiguredPriceOutsideTheQuotesDoesNotChangeTheCrossRate(t *testing.T) {
+	t.Parallel()
 	for configuredPrice, expected := range map[uint64]uint64{2_000: 997, 8_000: 1_002} {
 		n := startFundedNetwork(t)
 		n.replaceQuotes(kalCoin, 3_990, 4_010)
@@ -146,6 +155,7 @@ func TestConfiguredPriceOutsideTheQuotesDoesNotChangeTheCrossRate(t *testing.T) 
 }
 
 func TestPriceStaysWhenItIsNoLongerConfiguredBesideAThinSourceMarket(t *testing.T) {
+	t.Parallel()
 	for _, coinQuotes := range []priceRange{{low: 3_990}, {}} {
 		n := startFundedNetwork(t)
 		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
@@ -161,6 +171,7 @@ func TestPriceStaysWhenItIsNoLongerConfiguredBesideAThinSourceMarket(t *testing.
 }
 
 func TestRepeatedQuoteInAConfiguredMarketMovesTheIdleOneOnce(t *testing.T) {
+	t.Parallel()
 	for expected, quotes := range map[uint64]priceRange{2_800: {high: 700}, 4_200: {low: 1_050}} {
 		n := startFundedNetwork(t)
 		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
@@ -179,6 +190,7 @@ func TestRepeatedQuoteInAConfiguredMarketMovesTheIdleOneOnce(t *testing.T) {
 }
 
 func TestIdleSourceMarketFollowsTheQuotesOfAConfiguredMarket(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
 	n.replaceQuotes(kalUSD, 495, 500)
@@ -192,6 +204,7 @@ func (n *testNetwork) computeUSDReport(index int) uint64 {
 }
 
 func TestSignerAdoptsACrossRateThatChangedDuringItsDowntime(t *testing.T) {
+	t.Parallel()
 	for _, blocksBeforeStop := range []int{0, WindowBlocks} {
 		n := startFundedNetwork(t)
 		n.produceBlocks(blocksBeforeStop)
@@ -208,6 +221,7 @@ func TestSignerAdoptsACrossRateThatChangedDuringItsDowntime(t *testing.T) {
 }
 
 func TestPriceStaysIfSignersClearItOneAtATime(t *testing.T) {
+	t.Parallel()
 	for _, price := range []uint64{700, 1_400} {
 		n := startFundedNetwork(t)
 		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: price}
@@ -220,6 +234,7 @@ func TestPriceStaysIfSignersClearItOneAtATime(t *testing.T) {
 }
 
 func TestFalseCrossRatesOfLessThanAQuorumChangeNoOtherReport(t *testing.T) {
+	t.Parallel()
 	for _, pair := range []protocol.PricePair{{}, {Price: 1, SourcePrice: math.MaxUint64}, {Price: math.MaxUint64, SourcePrice: 1}} {
 		n := startFundedNetwork(t)
 		n.produceBlocks(WindowBlocks)
@@ -237,6 +252,7 @@ func TestFalseCrossRatesOfLessThanAQuorumChangeNoOtherReport(t *testing.T) {
 }
 
 func TestPriceThatIsClearedDuringATrendFollowsIt(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
 	for askPrice := uint64(4_000); askPrice > 2_000; askPrice -= 10 {
@@ -253,6 +269,7 @@ func TestPriceThatIsClearedDuringATrendFollowsIt(t *testing.T) {
 }
 
 func TestPriceStaysIfStaggeredSignersClearItDuringSteps(t *testing.T) {
+	t.Parallel()
 	for _, quotes := range []priceRange{{low: 5_000}, {high: 500}} {
 		for blocksBeforeClear := 22; blocksBeforeClear < 40; blocksBeforeClear += 6 {
 			n := startFundedNetwork(t)
@@ -271,6 +288,7 @@ func TestPriceStaysIfStaggeredSignersClearItDuringSteps(t *testing.T) {
 }
 
 func TestPriceStaysIfSignersClearItBeforeTheirSecondReport(t *testing.T) {
+	t.Parallel()
 	for _, prices := range []map[protocol.MarketID]uint64{{kalUSD: 1_400}, {kalUSD: 700}, {kalCoin: 2_000, kalUSD: 700}} {
 		n := startFundedNetwork(t)
 		n.configuredPrices, n.isStepDue = prices, true

@@ -11,6 +11,7 @@ import (
 )
 
 func TestStandingQuotesMoveThePrice(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name                  string
 		coinQuotes, usdQuotes priceRange
@@ -43,6 +44,7 @@ func TestStandingQuotesMoveThePrice(t *testing.T) {
 }
 
 func TestManipulationDoesNotMoveThePrice(t *testing.T) {
+	t.Parallel()
 	// Each pattern quotes side at price in the empty KAL/USD market.
 	patterns := map[string]func(n *testNetwork, side protocol.Side, price, depth uint64){
 		"self-trades": func(n *testNetwork, side protocol.Side, price, depth uint64) {
@@ -92,6 +94,7 @@ func TestManipulationDoesNotMoveThePrice(t *testing.T) {
 }
 
 func TestReplacedQuoteStandsAtItsWorsePrice(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	for index := range uint64(100) {
 		n.replaceQuotes(kalCoin, 0, 1_000+index%2*2_000)
@@ -101,6 +104,7 @@ func TestReplacedQuoteStandsAtItsWorsePrice(t *testing.T) {
 }
 
 func TestDustLevelsDoNotHideAFall(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	for offset := range uint64(1_500) {
 		n.sendTransaction(1, n.newOrder(kalCoin, protocol.Sell, 1_000+offset, 1))
@@ -111,6 +115,7 @@ func TestDustLevelsDoNotHideAFall(t *testing.T) {
 }
 
 func TestEmptyMarketFollowsMovesBelowItsPrecision(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	for price := uint64(4_000); price >= 3_900; price-- {
 		n.replaceQuotes(kalCoin, price-10, price)
@@ -121,6 +126,7 @@ func TestEmptyMarketFollowsMovesBelowItsPrecision(t *testing.T) {
 }
 
 func TestRestartedFeedNeedsAMajorityOfTheWindow(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	n.produceBlocks(100)
 	n.replaceQuotes(kalCoin, 0, 3_000)
@@ -133,6 +139,7 @@ func TestRestartedFeedNeedsAMajorityOfTheWindow(t *testing.T) {
 }
 
 func TestEvictionDoesNotLowerThePrice(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	for trader := 1; trader < traderCount; trader++ {
 		n.sendTransaction(trader, n.newOrder(replaytest.ORECoin, protocol.Buy, 2_000, 12_000*unit))
@@ -147,6 +154,7 @@ func TestEvictionDoesNotLowerThePrice(t *testing.T) {
 }
 
 func TestQuotesDoNotCountWhileMatchingIsStopped(t *testing.T) {
+	t.Parallel()
 	for name, stopMatching := range map[string]func(*testNetwork){
 		"halted market": func(n *testNetwork) {
 			halt := protocol.NewHaltVote(kalCoin, true, 5)
@@ -173,6 +181,7 @@ func TestQuotesDoNotCountWhileMatchingIsStopped(t *testing.T) {
 }
 
 func TestNoTenBlocksExceedTheStepBounds(t *testing.T) {
+	t.Parallel()
 	for _, quotes := range []priceRange{{0, 400}, {4_400, 0}} {
 		for offset := range stepBlocks {
 			n := startFundedNetwork(t)
@@ -193,6 +202,7 @@ func TestNoTenBlocksExceedTheStepBounds(t *testing.T) {
 }
 
 func TestLowPriceRisesByAtMostOnePercentInTenBlocksOnAverage(t *testing.T) {
+	t.Parallel()
 	n := startFundedNetwork(t)
 	n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 10}
 	n.produceBlocks(2 * stepBlocks)
@@ -216,12 +226,14 @@ func TestLowPriceRisesByAtMostOnePercentInTenBlocksOnAverage(t *testing.T) {
 }
 
 func TestReducedBidCountsAsALossOfDepth(t *testing.T) {
+	t.Parallel()
 	var changes blockChanges
 	changes.loadBlock(&event.Block{Orders: []event.Order{{Market: kalUSD, Price: 5, Remaining: 7, DisplacedQuantity: 3}}})
 	require.Equal(t, true, slices.Equal([]bookChange{{rank: -5, quantity: -3}}, changes[kalUSD][protocol.Buy]))
 }
 
 func TestReportThatIsIncludedLateLosesNoRise(t *testing.T) {
+	t.Parallel()
 	const price, periodBlocks = 10, 160
 	// The previous report was computed for the block before the period, and included in its first.
 	for height, expected := range map[uint64]uint64{periodBlocks + 8: 1, periodBlocks + 9: 0} {

@@ -51,6 +51,7 @@ func (n generatedNetwork) hasPricesNear(coinPrice, usdPrice uint64) bool {
 }
 
 func TestRealFallLowersTheLimitInBothCoins(t *testing.T) {
+	t.Parallel()
 	n := startGeneratedNetwork(t, workload.NewSteadyShape())
 	for range 100 {
 		n.playBlock(1)
@@ -90,6 +91,7 @@ func TestRealFallLowersTheLimitInBothCoins(t *testing.T) {
 }
 
 func TestSelfTradesAmongMarketMakersDoNotMoveThePrice(t *testing.T) {
+	t.Parallel()
 	control := startGeneratedNetwork(t, workload.NewSteadyShape())
 	n := startGeneratedNetwork(t, workload.NewSteadyShape())
 	const seller, buyer, quantity = 1_998, 1_999, 1_000 * unit

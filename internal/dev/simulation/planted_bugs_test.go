@@ -73,8 +73,8 @@ var plantedBugs = []struct {
 		{"internal/controller/delivery/repair.go", "\te.requestChain()\n", ""},
 	}},
 	{"no_relayed_reports", `sent no report`, []edit{{"internal/controller/resumption/reporter.go", "r.sendReport(r.offer.source, report)", ""}}},
-	{"outdated_reports", `G8`, []edit{{"internal/controller/epoch.go", "if c.appliedHeads.IsAbove(c.highestHeads) {", "if block.Height%4 == 0 {"}}},
-	{"loss_without_a_final_block", `halted|agree|state`, []edit{
+	{"outdated_reports", `G8`, []edit{{"internal/controller/epoch.go", "if c.appliedHeads.IsAbove(c.highestHeads) {", "if block.Height%7 == 0 {"}}},
+	{"loss_without_a_final_block", `G4|liveness`, []edit{
 		{"internal/controller/epoch.go", "!c.highestHeads.IsLossProvedBy(&proof.Header)", "proof.Height == 0"},
 	}},
 	{"unbounded_suspension", violationMinorityControl, []edit{

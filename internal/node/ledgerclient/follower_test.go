@@ -142,6 +142,7 @@ func failRequest(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func TestFollowerReachesTheHeadDespiteABadPreferredEndpoint(t *testing.T) {
+	t.Parallel()
 	origin := startLedger(t, producerKey, 5)
 	corrupted, err := origin.Client.GetBlock(t.Context(), 1)
 	if err != nil {
@@ -174,12 +175,14 @@ func TestFollowerReachesTheHeadDespiteABadPreferredEndpoint(t *testing.T) {
 }
 
 func TestProbeVerifiesTheHeadWithoutDownloadingItsBlock(t *testing.T) {
+	t.Parallel()
 	origin := startLedger(t, producerKey, 5)
 	consumer, _ := startConsumer(t, startMirror(t, origin, "/v1/blocks/{height}", failRequest))
 	consumer.waitForHead(t, origin)
 }
 
 func TestFollowerResumesAcrossAForkThatItMissed(t *testing.T) {
+	t.Parallel()
 	origin := startLedger(t, producerKey, 5)
 	consumer, follower := startConsumer(t, origin.URL)
 	consumer.waitForHead(t, origin)
@@ -196,6 +199,7 @@ func TestFollowerResumesAcrossAForkThatItMissed(t *testing.T) {
 }
 
 func TestLaggingConsumerLearnsTheHeadWithABoundedQueue(t *testing.T) {
+	t.Parallel()
 	const queuedBlocksMax, blockCount = 272, 292
 	origin := startLedger(t, producerKey, 1)
 	consumer, follower := startConsumer(t, origin.URL)
@@ -211,6 +215,7 @@ func TestLaggingConsumerLearnsTheHeadWithABoundedQueue(t *testing.T) {
 }
 
 func TestFollowerReturnsToThePreferredEndpoint(t *testing.T) {
+	t.Parallel()
 	origin := startLedger(t, producerKey, 1)
 	var isRepaired atomic.Bool
 	mirrorURL := startMirror(t, origin, "/v1/", func(writer http.ResponseWriter, request *http.Request) {
@@ -232,6 +237,7 @@ func TestFollowerReturnsToThePreferredEndpoint(t *testing.T) {
 }
 
 func TestBroadcastReachesTheOriginWhenThePreferredEndpointKeepsTheTransaction(t *testing.T) {
+	t.Parallel()
 	origin := startLedger(t, producerKey, 0)
 	broadcastDone := make(chan struct{})
 	slowURL := startMirror(t, origin, "POST /", func(writer http.ResponseWriter, request *http.Request) {
@@ -260,6 +266,7 @@ func TestBroadcastReachesTheOriginWhenThePreferredEndpointKeepsTheTransaction(t 
 }
 
 func TestSampleAccountGetsPastALyingEndpoint(t *testing.T) {
+	t.Parallel()
 	origin := startLedger(t, producerKey, 0)
 	mirrorURL := startMirror(t, origin, "/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
 		httpserve.WriteJSON(writer, http.StatusOK, ledger.Account{})
@@ -294,6 +301,7 @@ func (e interruptedEndpoint) FollowShards(ctx context.Context, fromHeight uint64
 }
 
 func TestReconnectionIsReportedWithoutDownloadingABlockAgain(t *testing.T) {
+	t.Parallel()
 	origin := startLedger(t, producerKey, 5)
 	consumer, follower := startConsumer(t, origin.URL)
 	consumer.waitForHead(t, origin)

@@ -115,6 +115,7 @@ func createCredentials(t *testing.T, keyIndex int, genesisHash ledger.Hash) *cre
 }
 
 func TestCrossingDialsLeaveOneConnectionThatDeliversInOrder(t *testing.T) {
+	t.Parallel()
 	for index := range 10 {
 		first, second := startNode(t, 2*index), startNode(t, 2*index+1)
 		first.SetPeers(map[ledger.PublicKey]string{second.key: second.endpoint})
@@ -132,6 +133,7 @@ func TestCrossingDialsLeaveOneConnectionThatDeliversInOrder(t *testing.T) {
 }
 
 func TestHandshakeRequiresAuthorizedKeyGenesisAndProtocol(t *testing.T) {
+	t.Parallel()
 	acceptor := startNode(t, 0)
 	acceptor.SetPeers(map[ledger.PublicKey]string{deriveKey(1).PublicKey(): ""})
 	authorized, unknown := createCredentials(t, 1, ledger.Hash{}), createCredentials(t, 2, ledger.Hash{})
@@ -154,6 +156,7 @@ func TestHandshakeRequiresAuthorizedKeyGenesisAndProtocol(t *testing.T) {
 }
 
 func TestDialRefusesAnotherKeyAtTheEndpoint(t *testing.T) {
+	t.Parallel()
 	dialer, acceptor := startNode(t, 0), startNode(t, 1)
 	acceptor.SetPeers(map[ledger.PublicKey]string{dialer.key: ""})
 	if err := dialer.dialPeer(t.Context(), new(peerState), deriveKey(2).PublicKey(), acceptor.endpoint); err == nil {
@@ -162,6 +165,7 @@ func TestDialRefusesAnotherKeyAtTheEndpoint(t *testing.T) {
 }
 
 func TestOnlyTheLatestKeyAtAPeersEndpointMayConnect(t *testing.T) {
+	t.Parallel()
 	local, remote := startNode(t, 0), startNode(t, 1)
 	connectNodes(t, local, remote)
 	remote.SetPeers(map[ledger.PublicKey]string{local.key: local.endpoint})
@@ -179,6 +183,7 @@ func TestOnlyTheLatestKeyAtAPeersEndpointMayConnect(t *testing.T) {
 }
 
 func TestRestartedPeerReplacesItsHalfOpenConnection(t *testing.T) {
+	t.Parallel()
 	for _, keyIndexes := range [][2]int{{0, 1}, {1, 0}} { // Either key order must work.
 		survivor, original := startNode(t, keyIndexes[0]), startNode(t, keyIndexes[1])
 		connectNodes(t, survivor, original)
@@ -192,6 +197,7 @@ func TestRestartedPeerReplacesItsHalfOpenConnection(t *testing.T) {
 }
 
 func TestPeerThatStopsReadingLosesOnlyItsOwnConnection(t *testing.T) {
+	t.Parallel()
 	sender, stuck, healthy := startNode(t, 0), startNode(t, 1), startNode(t, 2)
 	connectNodes(t, sender, stuck, healthy)
 	toStuck, toHealthy := sender.getConnection(stuck.key), sender.getConnection(healthy.key)
@@ -206,6 +212,7 @@ func TestPeerThatStopsReadingLosesOnlyItsOwnConnection(t *testing.T) {
 }
 
 func TestInvalidMessageClosesTheConnectionAndTheDialerReconnects(t *testing.T) {
+	t.Parallel()
 	for _, message := range [][]byte{[]byte("malformed"), make([]byte, testMessageBytesMax+1)} {
 		dialer, acceptor := startNode(t, 0), startNode(t, 1)
 		connectNodes(t, dialer, acceptor)
@@ -217,6 +224,7 @@ func TestInvalidMessageClosesTheConnectionAndTheDialerReconnects(t *testing.T) {
 }
 
 func TestRemovedPeerIsDisconnectedAndNewKeyConnects(t *testing.T) {
+	t.Parallel()
 	dialer, acceptor := startNode(t, 0), startNode(t, 1)
 	connectNodes(t, dialer, acceptor)
 	acceptor.SetPeers(map[ledger.PublicKey]string{deriveKey(2).PublicKey(): ""})
@@ -228,6 +236,7 @@ func TestRemovedPeerIsDisconnectedAndNewKeyConnects(t *testing.T) {
 }
 
 func TestSilentPeerGetsKeepAlivesAndThenTimesOut(t *testing.T) {
+	t.Parallel()
 	acceptor, local := startNode(t, 0), createCredentials(t, 1, ledger.Hash{})
 	acceptor.SetPeers(map[ledger.PublicKey]string{local.key: ""})
 	socket, err := dialRaw(t, acceptor, local, local.messageProtocols[0])
@@ -250,6 +259,7 @@ func TestSilentPeerGetsKeepAlivesAndThenTimesOut(t *testing.T) {
 }
 
 func TestIdleSocketsDoNotKeepAPeerOut(t *testing.T) {
+	t.Parallel()
 	dialer, acceptor := startNode(t, 0), startNode(t, 1)
 	for range pendingHandshakesMax {
 		socket, err := net.Dial("tcp", acceptor.endpoint)
@@ -273,6 +283,7 @@ func echoFrame(stream net.Conn) ([]byte, error) {
 
 // Otherwise an operator that keeps replacing its key could hold any number of streams, each under another key.
 func TestStreamIsServedOnlyWhileItsKeyIsAPeer(t *testing.T) {
+	t.Parallel()
 	client, server := startNode(t, 0), startNode(t, 1)
 	if _, err := echoFrame(require.Value(client.OpenStream(t.Context(), server.endpoint))); err == nil {
 		t.Error("an unknown key was served")
@@ -309,6 +320,7 @@ func FuzzParseHint(f *testing.F) {
 }
 
 func TestPeerWhoseEndpointHangsIsAcceptedWhenItDials(t *testing.T) {
+	t.Parallel()
 	lower, higher := startNode(t, 0), startNode(t, 1)
 	if lower.key.Compare(higher.key) > 0 {
 		lower, higher = higher, lower

@@ -14,6 +14,7 @@ func formatMessageProtocol(version int) string {
 }
 
 func TestConnectionUsesTheNewestCommonProtocolVersion(t *testing.T) {
+	t.Parallel()
 	current, otherCurrent, oldDialer, oldAcceptor := startNode(t, 0), startNode(t, 1), startNode(t, 2), startNode(t, 3)
 	for _, old := range []*testNode{oldDialer, oldAcceptor} {
 		restricted := *old.credentials.Load()
