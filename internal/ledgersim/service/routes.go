@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -19,17 +20,20 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	querySlots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	leaderRoutes := p.newLeaderRoutes(queries, querySlots)
 	leader := newForwarder(p.replica, p.replica.confirmReads(leaderRoutes))
-	chainRoutes := leader.requireLeadership(p.replica.confirmReads(newChainRoutes(blocks, queries, querySlots)))
+	clientRoutes, chainRoutes := http.NewServeMux(), newChainRoutes(blocks, queries, querySlots)
+	serveFromChain := leader.requireLeadership(p.replica.confirmReads(chainRoutes))
 
 	dispatcher := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if _, pattern := leaderRoutes.Handler(request); pattern == "" {
-			chainRoutes(writer, request)
-		} else {
+		switch _, pattern := leaderRoutes.Handler(request); {
+		case httpserve.SetAllowHeader(writer, request, clientRoutes, leaderRoutes, chainRoutes):
+			httpserve.WriteError(writer, http.StatusMethodNotAllowed, "this path takes "+writer.Header().Get("Allow"))
+		case pattern == "":
+			serveFromChain(writer, request)
+		default:
 			leader.serveAtLeader(writer, request)
 		}
 	})
 
-	clientRoutes := http.NewServeMux()
 	clientRoutes.Handle("GET /v1/replica", httpapi.HandleJSON(queries.getReplicaStatus))
 	clientRoutes.Handle("GET /v1/timings", httpapi.HandleCostlyJSON(semaphore.NewWeighted(1), p.replica.timings.ListTimings))
 	clientRoutes.Handle("GET /metrics", p.replica.newMetricsHandler())

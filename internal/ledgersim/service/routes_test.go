@@ -21,6 +21,12 @@ func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
 		message      string
 	}{
 		{"GET /v1/blocks?from=-1", "", 400, "from is"},
+		{"POST /v1/info", "", 405, "takes GET, HEAD"},
+		{"POST /v1/replica", "", 405, "takes GET, HEAD"},
+		{"DELETE /v1/stats", "", 405, "takes GET, HEAD"},
+		{"GET /v1/transactions", "", 405, "takes POST"},
+		{"GET /v1/admin/step", "", 405, ""},
+		{"PUT /v1/absent", "", 404, ""},
 		{"GET /v1/blocks/x", "", 400, "height is"},
 		{"GET /v1/blocks?format=zip", "", 400, "format is"},
 		{"GET /v1/blocks/0?index=1&index=1", "", 400, "distinct values below 256"},

@@ -171,7 +171,7 @@ func (l *clientLimits) tryInheritPriority(sender client, count int, lastOperatio
 	if !slices.ContainsFunc(lastOperations, func(operation ledger.Operation) bool { return !isNoOp(operation) }) {
 		return false
 	}
-	return l.carriedRate.tryCharge(sender, count) || (slices.ContainsFunc(lastOperations, isExit) && l.exitCarriedRate.tryCharge(sender, count))
+	return l.carriedRate.tryCharge(sender, count) || (slices.ContainsFunc(lastOperations, isWithdrawOrCancelAll) && l.exitCarriedRate.tryCharge(sender, count))
 }
 
 func (c client) scaleLimit(limit int) int {

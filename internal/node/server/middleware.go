@@ -22,7 +22,7 @@ type clientContextKey struct{}
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header.Set("X-Content-Type-Options", "nosniff")
-	if s.overload.isSignerFlooded() {
+	if s.overload.isSignerOverloaded() {
 		header.Set("Connection", "close")
 	}
 	// Any origin may call the API: its data is public, and a transaction carries its own signature.

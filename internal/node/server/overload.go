@@ -158,12 +158,12 @@ func (c *overloadControl) admitRequest(class requestClass, sender client) error 
 	return nil
 }
 
-// admitSubmission is admitRequest for a request that adds transactions. isExit says that it withdraws or cancels all orders.
-func (c *overloadControl) admitSubmission(sender client, isUrgent, isExit bool) error {
+// admitSubmission is admitRequest for a request that adds transactions. isWithdrawOrCancelAll says that it withdraws or cancels all orders.
+func (c *overloadControl) admitSubmission(sender client, isUrgent, isWithdrawOrCancelAll bool) error {
 	switch {
 	case !isUrgent:
 		return c.admitRequest(classOrder, sender)
-	case isExit && c.computeAdmittedShare(classUrgent) < 1 && c.exitRates.Allow(sender.key, 1):
+	case isWithdrawOrCancelAll && c.computeAdmittedShare(classUrgent) < 1 && c.exitRates.Allow(sender.key, 1):
 		return nil
 	default:
 		return c.admitRequest(classUrgent, sender)
@@ -199,8 +199,8 @@ func (c *overloadControl) waitForBulkCapacity(ctx context.Context) error {
 // isShedding reports whether the node is refusing orders for lack of processor time.
 func (c *overloadControl) isShedding() bool { return c.computeAdmittedShare(classPreflight) < 1 }
 
-// isSignerFlooded reports whether even refusing requests delays a signer's blocks and signatures. It then closes
+// isSignerOverloaded reports whether even refusing requests delays a signer's blocks and signatures. It then closes
 // each connection that it answers, and accepts new ones slowly, which bounds the work that clients can cause.
-func (c *overloadControl) isSignerFlooded() bool {
+func (c *overloadControl) isSignerOverloaded() bool {
 	return c.isSigning() && c.computeAdmittedShare(classUrgent) < 1
 }

@@ -207,7 +207,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() { s.gateway.Run(ctx) })
 	group.Go(func() { s.publishValues(ctx, s.hub.PublishSharedValues) })
 	group.Go(func() { s.publishValues(ctx, s.hub.PublishAccountValues) })
-	s.listener.Listener, s.listener.isFlooded = listener, s.overload.isSignerFlooded
+	s.listener.Listener, s.listener.isFlooded = listener, s.overload.isSignerOverloaded
 	connectionsMax := httpserve.DefaultConnectionsMax
 	if s.options.IsGateway {
 		// Each trader with a stream also has a connection for requests.

@@ -45,7 +45,7 @@ func TestSignerPacesNewConnectionsOnlyDuringAndShortlyAfterAFlood(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		var delay time.Duration
 		control := newOverloadControl(func() time.Duration { return delay }, func() bool { return true }, nil)
-		listener := &pacedListener{Listener: closedListener{}, isFlooded: control.isSignerFlooded}
+		listener := &pacedListener{Listener: closedListener{}, isFlooded: control.isSignerOverloaded}
 		for _, step := range []struct{ delay, elapsed, expected time.Duration }{
 			{0, 0, 0}, {time.Minute, time.Minute, floodedAcceptInterval}, {0, time.Second, floodedAcceptInterval}, {0, time.Second, 0},
 		} {

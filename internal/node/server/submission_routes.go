@@ -178,15 +178,15 @@ func (s *Server) admitTransactions(sender client, request *forwarder.Request) er
 		if deferrableCount > 0 && request.IsUrgent() {
 			request.IsDeferrable = !s.limits.tryInheritPriority(sender, deferrableCount, lastOperations)
 		}
-		if err := s.overload.admitSubmission(sender, request.IsUrgent(), slices.ContainsFunc(lastOperations, isExit)); err != nil {
+		if err := s.overload.admitSubmission(sender, request.IsUrgent(), slices.ContainsFunc(lastOperations, isWithdrawOrCancelAll)); err != nil {
 			return err
 		}
 		return s.limits.chargeSignatures(sender, signatureCount)
 	}
 }
 
-// isExit reports whether operation withdraws or cancels all orders, which a trader rarely needs to repeat.
-func isExit(operation ledger.Operation) bool {
+// isWithdrawOrCancelAll reports whether operation withdraws or cancels all orders, which a trader rarely needs to repeat.
+func isWithdrawOrCancelAll(operation ledger.Operation) bool {
 	decoded, _ := (&history.Request{Payload: operation.Data}).DecodeOperation(ledger.Address{})
 	switch decoded.(type) {
 	case protocol.Withdraw, protocol.CancelAll:

@@ -58,8 +58,8 @@ type transactionWait struct {
 	// waitState includes unsent, and sentState is what the client has received.
 	waitState
 	sentState waitState
-	// isExit is set for a withdrawal or a cancellation of all orders, whose client must soon detect a dead node.
-	isExit bool
+	// isWithdrawOrCancelAll is set for a withdrawal or a cancellation of all orders, whose client must soon detect a dead node.
+	isWithdrawOrCancelAll bool
 	// searchDeadline ends the period in which the history is searched for a queued transaction of an unknown account.
 	searchDeadline time.Time
 	// isFirstUpdateDue is set once the first update can no longer wait for a stage.
@@ -98,7 +98,7 @@ func newReceiptWaits(receipts []forwarder.Receipt) []transactionWait {
 	waits := make([]transactionWait, len(receipts))
 	for index, receipt := range receipts {
 		waits[index].id, waits[index].receipt = receipt.GetTransaction().ID, &receipt
-		waits[index].isExit = slices.ContainsFunc(receipt.GetTransaction().Signed.Transaction.Operations, isExit)
+		waits[index].isWithdrawOrCancelAll = slices.ContainsFunc(receipt.GetTransaction().Signed.Transaction.Operations, isWithdrawOrCancelAll)
 	}
 	return waits
 }
@@ -264,7 +264,7 @@ func (w *waiter) refreshWaits(ctx context.Context) (waitSummary, error) {
 		summary.hasDropped = summary.hasDropped || (current.receipt != nil && current.stage == api.StageUnknown)
 		summary.isDone = summary.isDone && current.isDone
 		summary.isSettled = summary.isSettled && current.isSettled
-		summary.needsHeartbeats = summary.needsHeartbeats || (!current.isSettled && (current.isExit || current.stage != api.StageMempool))
+		summary.needsHeartbeats = summary.needsHeartbeats || (!current.isSettled && (current.isWithdrawOrCancelAll || current.stage != api.StageMempool))
 		summary.hasUnsent = summary.hasUnsent || current.unsent != nil
 		summary.hasQueued = summary.hasQueued || current.stage == api.StageQueued || current.stage == ""
 		summary.hasPolled = summary.hasPolled || (current.isPolled && !current.isDone)

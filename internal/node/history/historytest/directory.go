@@ -11,7 +11,7 @@ const memoryFileSystem = "/dev/shm"
 // NewDirectory is t.TempDir in memory, if the system has such a file system. A store with a small budget creates and
 // syncs thousands of files, which on a disk takes half of a test's time.
 func NewDirectory(t testing.TB) string {
-	directory, err := os.MkdirTemp(memoryFileSystem, "kaldera-history-")
+	directory, err := os.MkdirTemp(memoryFileSystem, "kaldera-history-") //nolint:usetesting // t.TempDir takes no parent.
 	if err != nil {
 		return t.TempDir()
 	}
