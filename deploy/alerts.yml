@@ -16,7 +16,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Too little weight sends heartbeats, so payouts are stopped.
-          action: Contact the silent operators in /v1/signers. Custody is frozen for good if their keys are lost.
+          action: Contact the silent operators in /v1/signers. An owner whose signing key is lost must run `kaldera operator replace-key`.
 
       - alert: KalderaThresholdMarginCritical
         expr: last_over_time(kaldera_threshold_margin_ratio[20s]) < 0.05

@@ -8,10 +8,10 @@
 - **Cost:** A running signer cannot leave while 25% of the remaining weight is silent. An admission, a new weight or a higher threshold can wait likewise.
 - **Test:** `TestUnusedNewKeysBlockNoRotation`, `TestHigherThresholdWaitsForTheLiveMargin` and `TestOnlyARequestedLeaveWaitsForTheLiveMargin`.
 
-## Open: keys that are lost after an election's confirmation
+## Keys that are lost after an election's confirmation
 
-Such keys can be under 30% of the old set and over 30% of the new one. `TestKeyLossAfterAnElectionsConfirmationIsExpectedToFreezeCustody` and
-`known25_loss_after_confirmation.py` show it.
+Such keys can be under 30% of the old set and over 30% of the new one. From rules version 5 on, their owners [substitute](../substitute-keys.md) them:
+`TestSubstitutesPayAfterKeysAreLostBetweenAnElectionAndItsRotation`. The rest of this page applies to version 4, and to seats that lose their owner keys too.
 
 | Margin required of | Frozen seeds of 4,000 in `TestCustodyModel` |
 |---|---|

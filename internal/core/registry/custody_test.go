@@ -21,10 +21,21 @@ func TestSeedsThatFailUnderVersion3Pass(t *testing.T) {
 	}
 }
 
-func TestKeyLossAfterAnElectionsConfirmationIsExpectedToFreezeCustody(t *testing.T) {
-	violation := newCustodyModel(t, lateLossSeeds[0], protocol.SupportedRulesVersion).runSeed()
-	require.Equal(t, "frozen: an election was confirmed by heartbeats of lost keys", violation)
-	t.Skip("expected failure: " + violation)
+func TestSubstitutesRecoverCustodyFromAKeyLossAfterAnElectionsConfirmation(t *testing.T) {
+	m := newCustodyModel(t, lateLossSeeds[0], protocol.SupportedRulesVersion)
+	require.Equal(t, "frozen: an election was confirmed by heartbeats of lost keys", m.runSeed())
+	m.violation, m.losesAnyKeys = "", true
+	clear(m.lostKeys)
+	m.advanceBlocks(modelRepairBlocks, 0)
+	frozenHeight := m.height
+	if m.lastPaymentHeight+20 >= frozenHeight {
+		t.Fatalf("custody paid in block %d of %d without substitutes", m.lastPaymentHeight, frozenHeight)
+	}
+	m.applyNodeEvent("replace", m.random.Perm(len(m.nodes)))
+	m.advanceBlocks(3, 0)
+	if m.lastPaymentHeight <= frozenHeight {
+		t.Errorf("custody last paid in block %d, expected a block after %d", m.lastPaymentHeight, frozenHeight)
+	}
 }
 
 func (n *network) canSign(nodes []*testNode) bool {
