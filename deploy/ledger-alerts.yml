@@ -10,6 +10,21 @@ groups:
           summary: No replica leads, so trading and payouts are stopped.
           action: Read each replica's log, and follow "Runbook" in docs/ledger-replicas.md.
 
+      - alert: KalderaLedgerAwaitsReports
+        expr: kaldera_replica_proposal_missing_weight > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger cannot resume until more signers confirm its head.
+          action: Start the nodes of missing_keys in /v1/resume, or follow "Recovery" in docs/ledger-replicas.md.
+
+      - alert: KalderaLedgerLacksBlocks
+        expr: kaldera_replica_proposal_blocked == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Somebody has shown a signed block that the replicas lack, so the ledger does not resume.
+          action: Read the objection in /v1/resume. Start a newer directory, or restore one from a mirror.
+
       - alert: KalderaLedgerReplicaDown
         expr: avg_over_time(up{job="kaldera-ledger"}[30s]) < 0.5
         for: 15s
@@ -32,7 +47,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The replica waits for confirmation of its directory, or copies the chain.
-          action: Its log line "waiting to join the other replicas" names the cause.
+          action: The field "waiting" of its /v1/replica names the cause.
 
       - alert: KalderaLedgerHeadOld
         expr: kaldera_replica_head_age_seconds > 15
