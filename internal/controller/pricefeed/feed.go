@@ -181,7 +181,7 @@ func (f *Feed) iterateSamples(blockCount uint64) iter.Seq[*sample] {
 
 // computeMedianSpread counts missingSpread for each block of the window that was not added.
 func (f *Feed) computeMedianSpread(missingSpread priceRange, getSpread func(*sample) priceRange) priceRange {
-	var bids, asks []uint64
+	bids, asks := make([]uint64, 0, WindowBlocks), make([]uint64, 0, WindowBlocks)
 	for stored := range f.iterateSamples(WindowBlocks) {
 		spread := getSpread(stored)
 		bids, asks = append(bids, spread.low), append(asks, spread.high)
