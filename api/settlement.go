@@ -9,7 +9,7 @@ type SettlementState string
 const (
 	SettlementPaying SettlementState = "paying"
 	// SettlementStalled means that the oldest batch has missed blocks that had room for it, or that the
-	// live weight could not sign a new one.
+	// live weight could not sign a new one. A node that only replays the rules in force reports it too.
 	SettlementStalled SettlementState = "stalled"
 	// SettlementFrozen is a stall so long that matching has stopped.
 	SettlementFrozen SettlementState = "frozen"

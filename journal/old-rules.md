@@ -17,7 +17,7 @@ Each workaround had its own exceptions. Three older peer protocols added a secon
 | Stay `live`, and send only attestations | Built. |
 
 One predicate, `isReplayOnly`, empties the list of signable batches and stops all ledger calls. It follows the head, so a node starts to sign when others activate version 4.
-Such a node reports no settlement state, because it does not know who else signs. `/readyz` fails, and `/readyz/api` does not, so a load balancer keeps serving reads.
+Such a node first reported no settlement state, because it does not know who else signs. But clients then sent deposits to a network that might never pay, so it now reports a stall. `/readyz` fails, and `/readyz/api` does not, so a load balancer keeps serving reads.
 
 This ends support for those rules. It fixes none of their faults: a network that stays on them with an old release keeps all five.
 

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -40,7 +41,8 @@ func TestNodeOnlyAttestsUntilOtherNodesActivateRulesThatItSignsUnder(t *testing.
 		if shareCount+callCount > 0 || (attestationCount > 0) != (n.Chain().Final().Height > 0) || !n.GetStatus().IsReplayOnly {
 			t.Fatalf("found %d shares, %d attestations and %d calls at %+v", shareCount, attestationCount, callCount, n.GetStatus())
 		}
-		require.Equal(t, api.Settlement{}, n.GetSettlement())
+		require.Equal(t, api.SettlementStalled, n.GetSettlement().State)
+		require.ErrorContains(t, errors.New(n.GetSettlement().Detail), "run release 5461ec3")
 		n.applyBlock()
 	}
 	if shareCount, _, callCount := countOutputs(); shareCount == 0 || callCount == 0 || n.GetStatus().IsReplayOnly {

@@ -51,13 +51,13 @@ func (c *Controller) GetHaltedSettlement() api.Settlement {
 }
 
 // GetSettlement reports whether custody pays as of the head block. It returns the zero value when this
-// controller cannot tell: while it syncs, under rules that it only replays, and after a halt that other nodes may not share.
+// controller cannot tell: while it syncs, and after a halt that other nodes may not share.
 func (c *Controller) GetSettlement() api.Settlement {
 	state := c.chain.State()
 	if c.state == Halted {
 		return c.GetHaltedSettlement()
 	}
-	if c.state != Live || c.isReplayOnly() {
+	if c.state != Live {
 		return api.Settlement{}
 	}
 	signers, evidence := state.Signers(), c.collectEvidence()
@@ -74,6 +74,10 @@ func (c *Controller) GetSettlement() api.Settlement {
 	switch {
 	case state.IsCustodyFrozen():
 		settlement.State = api.SettlementFrozen
+	case c.isReplayOnly(): // Whoever still signs, no client may send a deposit through this node.
+		settlement.State = api.SettlementStalled
+		settlement.Detail = protocol.CheckSignedRules(signers.Parameters()[protocol.RulesVersion]).Error()
+		return settlement
 	case lacksThreshold || c.missedBlocks >= stallMissedBlocks:
 		settlement.State = api.SettlementStalled
 	default:

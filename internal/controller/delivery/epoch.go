@@ -63,7 +63,7 @@ func (e *Engine) discardOutdatedHeads() {
 
 func (e *Engine) listOutdatedPeers() (keys []ledger.PublicKey) {
 	for _, known := range e.peers {
-		if e.isOutdated(known) {
+		if hasStatus := known.status.heightMax > 0; hasStatus && e.isOutdated(known) {
 			keys = append(keys, known.key)
 		}
 	}

@@ -56,3 +56,11 @@ func TestOutdatedPeerCannotPushItsBlocks(t *testing.T) {
 	}
 	require.Equal(t, 0, n.nodes[0].CountReadyBlocks())
 }
+
+// Otherwise a syncing node would take its own head for the ledger's, and start to sign.
+func TestEpochFromAnUnelectedPeerKeepsTheHeightOfItsProof(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	require.Value(n.nodes[0].HandleLedgerHead(n.signBlock(ledger.BlockRef{Height: 99}, 0, 0).encoded))
+	n.receiveMessages(1, describeHolder(n.signBlock(ledger.BlockRef{Height: 100}, secondEpoch, 0)))
+	require.Equal(t, []uint64{1, 101}, []uint64{n.nodes[0].GetHeights().Epoch, n.nodes[0].GetHeights().Signed})
+}

@@ -232,7 +232,7 @@ type Heights struct {
 	Epoch uint64
 	// Endpoint is the greatest height that a ledger endpoint has shown in Epoch.
 	Endpoint uint64
-	// Signed is the greatest height of the own chain, an endpoint or a source.
+	// Signed is the greatest height of the own chain, an endpoint, a source or the proof of Epoch.
 	Signed uint64
 }
 
@@ -241,7 +241,7 @@ func (e *Engine) GetHeights() Heights {
 	return Heights{
 		Received: e.store.headHeight, Final: e.store.finalHeight, Accepted: e.store.heightMax,
 		Stream: e.stream.height, Epoch: e.epochProof.GetEpoch(), Endpoint: e.endpointHeight,
-		Signed: max(e.store.headHeight, e.stream.height, e.endpointHeight, e.computeSourceHeight()),
+		Signed: max(e.store.headHeight, e.stream.height, e.endpointHeight, e.epochProof.Height, e.computeSourceHeight()),
 	}
 }
 

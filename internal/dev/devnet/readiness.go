@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -73,7 +75,7 @@ func waitForSettlement(ctx context.Context, nodes []*Node, timeout time.Duration
 	for _, node := range nodes {
 		_ = node.WaitForStatus(ctx, func(status *api.Status) bool {
 			return status.Halt != nil || status.Settlement.State == api.SettlementPaying ||
-				(status.State == api.StateLive && status.Settlement.State == "") // The node only replays the rules.
+				strings.Contains(status.Detail, protocol.UpgradeRelease) // The node only replays the rules.
 		})
 	}
 }
