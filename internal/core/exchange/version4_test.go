@@ -13,10 +13,10 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// compareVersions requires that run returns expectedV3 under rules version 3 and expected under the current version.
+// compareVersions requires that run returns expectedV3 under rules version 3 and expected under version 4 and the newest.
 // The genesis has 8 traders and a collateral of 60,000 KAL.
 func compareVersions[T any](t *testing.T, expectedV3, expected T, run func(t *testing.T, genesis *protocol.Genesis) T) {
-	for version, result := range map[uint64]T{3: expectedV3, protocol.SupportedRulesVersion: expected} {
+	for version, result := range map[uint64]T{3: expectedV3, 4: expected, protocol.SupportedRulesVersion: expected} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			genesis := setCollateral(newFundedGenesis(8, newNumberedAddress), 60_000*unit)
 			genesis.Parameters[protocol.RulesVersion] = version

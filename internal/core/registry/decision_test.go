@@ -166,6 +166,7 @@ func TestVotedMarketRulesLeaveTheGenesisUnchanged(t *testing.T) {
 
 func TestSecondDecisionOfABlockVoidsEarlierBallotsFromVersion4(t *testing.T) {
 	require.Equal(t, 6, countBallotsAfterTwoDecisions(t, 3))
+	require.Equal(t, 0, countBallotsAfterTwoDecisions(t, 4))
 	require.Equal(t, 0, countBallotsAfterTwoDecisions(t, protocol.SupportedRulesVersion))
 }
 

@@ -71,7 +71,7 @@ func TestExpelledSignerGoesBeforeAnyLeaver(t *testing.T) {
 }
 
 func TestRetainedLeaverCannotHoldBackAnApprovedBond(t *testing.T) {
-	for version, expected := range map[uint64]uint64{3: 2 * testBond, protocol.SupportedRulesVersion: testBond} {
+	for version, expected := range map[uint64]uint64{3: 2 * testBond, 4: testBond, protocol.SupportedRulesVersion: testBond} {
 		n := newNetworkWith(t, repeatBond(4, testBond), parameterValues{protocol.RulesVersion: version})
 		signer := n.nodes[0]
 		n.mustApply(signer.owner, protocol.Bond{Amount: testBond})
