@@ -38,7 +38,8 @@ func TestLedgerUpgradeChecksTheSignersAnnouncements(t *testing.T) {
 		expectCommandOutput(t, 1, "reads header version 2: "+owner.String(), arguments...)
 	}
 	announcedVersion.Store(5)
-	oldStream := require.Value(http.Get(f.URL + "/v1/blocks"))
+	oldStream, err := http.Get(f.URL + "/v1/blocks")
+	require.NoError(t, err)
 	defer oldStream.Body.Close()
 	expectCommandOutput(t, 1, "with an earlier release", arguments...)
 

@@ -102,7 +102,7 @@ var plantedBugs = []struct {
 		{"internal/core/registry/set.go", "Collateral: s.Collateral,", "Collateral: s.Collateral - uint64(len(owners)),"},
 	}},
 	{"checkpoint_from_any_sender", `P[45]: node|suspects theft`, []edit{
-		{"proof/certificate.go", "transaction.Sender == v.genesis.Custody.Address &&", ""},
+		{"proof/certificate.go", "transaction.Sender == v.network.CustodyAddress &&", ""},
 	}},
 	{"feed_follows_fills", violationMovedPrice, []edit{
 		{"internal/controller/pricefeed/feed.go", "	f.window[block.Height%WindowBlocks] = added",

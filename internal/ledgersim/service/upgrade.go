@@ -74,7 +74,8 @@ func (r *replica) checkUpgradeReadiness(ctx context.Context, index int, ignoresF
 	}
 	switch {
 	case err != nil:
-		return httpapi.NewStatusError(http.StatusConflict, "replica %d is stopped or runs an earlier release; upgrade and start it: %v", index, err)
+		r.config.Logger.Warn("a replica did not confirm that it can decode header version 2", "index", index, "error", err)
+		return httpapi.NewStatusError(http.StatusConflict, "replica %d is stopped or runs an earlier release; upgrade and start it", index)
 	case ignoresFollowers:
 		return nil
 	case status.OldClient != "":

@@ -83,7 +83,8 @@ func TestUpgradeWaitsForEveryReplicaAndItsFollowers(t *testing.T) {
 		server.AdvanceUptime(blockserver.OldFollowerMemory)
 	}
 	client := f.Servers[followers[0]].Client
-	oldStream := require.Value(http.Get(f.Servers[followers[1]].URL + "/v1/blocks?from=0"))
+	oldStream, err := http.Get(f.Servers[followers[1]].URL + "/v1/blocks?from=0")
+	require.NoError(t, err)
 	defer oldStream.Body.Close()
 	expectUpgradeRefusal(t, client, false, "127.0.0.1 follows replica")
 

@@ -2,6 +2,7 @@ package prover
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
@@ -28,7 +29,9 @@ func newTestChain() *testChain {
 	return chain
 }
 
-func (c *testChain) GetBlock(_ context.Context, height uint64) ([]byte, error) { return c.blocks[height-1], nil }
+func (c *testChain) GetBlock(_ context.Context, height uint64) ([]byte, error) {
+	return c.blocks[height-1], nil
+}
 
 func (c *testChain) GetHeads(_ context.Context, height uint64) (ledgerapi.SignedHeads, error) {
 	height = min(height, c.Height())
@@ -94,4 +97,33 @@ func TestOnlyAFinalBlockOfTheCurrentBranchIsProved(t *testing.T) {
 	require.Value(chain.proofs.loadFinalHeaders(t.Context(), chain, replacement.Height))
 	chain.blocks[orphan.Height-1] = orphanedBlock
 	expectOtherBranch(orphan)
+}
+
+// BenchmarkFullBlock measures the first and each later proof in a block of about 4 MiB of small transactions.
+func BenchmarkFullBlock(b *testing.B) {
+	chain := newTestChain()
+	transactions := make([]ledger.IncludedTransaction, 80_000)
+	for index := range transactions {
+		transactions[index] = chain.NewTransaction(ledger.Address{1}, ledger.Operation{Data: make([]byte, 18)})
+	}
+	block := require.Value(ledger.DecodeBlock(chain.Produce(transactions...)))
+	chain.recent.AddBlock(block, block.ComputeHash(replaytest.ChainID))
+	location := Location{Height: block.Height, ID: transactions[0].ComputeID(replaytest.ChainID)}
+	b.Run("publish", func(b *testing.B) {
+		for b.Loop() {
+			new(RecentBlocks).AddBlock(block, ledger.Hash{})
+		}
+	})
+	b.Run("first", func(b *testing.B) {
+		for b.Loop() {
+			require.Value(NewInclusions(chain.proofs.network, &chain.recent).ProveIncluded(b.Context(), chain, location))
+		}
+	})
+	b.Run("later", func(b *testing.B) {
+		claim := require.Value(chain.proofs.ProveIncluded(b.Context(), chain, location))
+		for b.Loop() {
+			require.Value(chain.proofs.ProveIncluded(b.Context(), chain, location))
+		}
+		b.ReportMetric(float64(len(require.Value(json.Marshal(claim)))), "json_bytes")
+	})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// receiptPollInterval paces a wait on a node whose own blocks do not follow the ledger.
+// receiptPollInterval paces a wait on a node whose own blocks do not follow the ledger. Each poll asks the ledger.
 const receiptPollInterval = time.Second
 
 func (s *Server) registerReceiptRoute() {
@@ -42,13 +42,14 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 		return api.Receipt{}, render.NewError(api.CodeInvalidRequest, "lane and sequence require sender")
 	}
 	deadline := time.After(input.getTimeout())
+	search := new(receiptSearch)
 	for isLast := input.TimeoutMs == 0; ; {
 		_, headReplaced := s.history.GetHead()
 		status, err := s.getServingStatus()
 		if err != nil {
 			return api.Receipt{}, err
 		}
-		search := &receiptSearch{Server: s, input: input, status: status}
+		search = &receiptSearch{Server: s, input: input, status: status, isUnknownToLedger: search.isUnknownToLedger}
 		err = search.findParts(ctx)
 		if _, isPending := errors.AsType[pendingError](err); err == nil || (isPending && isLast) {
 			return search.buildReceipt(ctx, err)
@@ -57,6 +58,9 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 		}
 		var poll <-chan time.Time
 		if !status.isCurrent() {
+			if err := s.limits.chargeClient(getClient(ctx), costLedger); err != nil {
+				return api.Receipt{}, err
+			}
 			poll = time.After(receiptPollInterval)
 		}
 		select {

@@ -29,6 +29,8 @@ type receiptSearch struct {
 	*Server
 	input  *receiptInput
 	status NodeStatus
+	// isUnknownToLedger is the ledger's last answer during the request.
+	isUnknownToLedger bool
 	// until is input.Until, except that the outcome stands in for the payment of an operation that causes none.
 	until                          api.ReceiptPart
 	transaction, conflict, payment *prover.Location
@@ -68,7 +70,7 @@ func (r *receiptSearch) findTransaction(ctx context.Context) error {
 	if !r.input.Sender.IsZero() {
 		account, accountErr = r.readLedgerAccount(ctx, &ledgerAccountInput{AddressInput: AddressInput{Address: r.input.Sender}})
 	}
-	found, err := r.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: r.input.ID})
+	found, err := r.locateTransaction(ctx)
 	switch {
 	case err != nil:
 		return err
@@ -78,14 +80,24 @@ func (r *receiptSearch) findTransaction(ctx context.Context) error {
 	case found.Status == api.TransactionIncluded:
 		return newPendingError("block %d holds the transaction, and is not final", found.IncludedHeight)
 	case accountErr == nil && account.Sequences[r.input.Lane] > r.input.Sequence:
-		return r.findConflict(account.Height, found.Status == api.TransactionUnknown)
+		return r.runOnWorker(ctx, r.lookupWorkers, func(context.Context) error { return r.findConflict(account.Height) })
 	default:
 		return newPendingError("no block holds the transaction")
 	}
 }
 
+// locateTransaction asks the ledger about an unknown transaction only once, if the node's own blocks would show its arrival.
+func (r *receiptSearch) locateTransaction(ctx context.Context) (api.LedgerTransaction, error) {
+	if r.isUnknownToLedger && r.status.isCurrent() && r.gateway.Outcomes.FindHeight(r.input.ID) == 0 {
+		return api.LedgerTransaction{Status: api.TransactionUnknown}, nil
+	}
+	found, err := r.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: r.input.ID})
+	r.isUnknownToLedger = found.Status == api.TransactionUnknown
+	return found, err
+}
+
 // findConflict looks for the transaction that has consumed the sequence number by the block at consumedHeight.
-func (r *receiptSearch) findConflict(consumedHeight uint64, isUnknownToLedger bool) error {
+func (r *receiptSearch) findConflict(consumedHeight uint64) error {
 	branch := r.recentBlocks.GetBranch()
 	consumer, height := branch.FindSequence(r.input.Sender, r.input.Lane, r.input.Sequence)
 	if consumer != nil && branch.GetBlock(height+ledger.FinalityDepth) != nil {
@@ -102,7 +114,7 @@ func (r *receiptSearch) findConflict(consumedHeight uint64, isUnknownToLedger bo
 		searchedHeight = head.Height
 	}
 	isTooOld := consumer == nil && searchedHeight >= consumedHeight
-	if isUnknownToLedger && (isTooOld || r.status.State == api.StateHalted) {
+	if r.isUnknownToLedger && (isTooOld || r.status.State == api.StateHalted) {
 		return render.NewError(api.CodeNoReceipt, "another transaction has sequence number %d of lane %d, but this node lacks its block",
 			r.input.Sequence, r.input.Lane)
 	}

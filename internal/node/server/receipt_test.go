@@ -29,7 +29,7 @@ import (
 // archiveLedger answers from the current branch of its network.
 type archiveLedger struct {
 	*stubLedger
-	downloadCount atomic.Int64
+	downloadCount, lookupCount atomic.Int64
 }
 
 func (l *archiveLedger) listBlocks() (blocks []*event.Block) {
@@ -50,6 +50,7 @@ func (l *archiveLedger) GetHeads(_ context.Context, height uint64) (heads ledger
 }
 
 func (l *archiveLedger) GetTransactionStatus(_ context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
+	l.lookupCount.Add(1)
 	blocks := l.listBlocks()
 	for _, block := range blocks {
 		if !slices.ContainsFunc(block.Source.Transactions, func(included ledger.IncludedTransaction) bool { return computeID(included) == id }) {
@@ -326,7 +327,8 @@ func (b haltedBackend) GetStatus() NodeStatus { return b.frozen }
 
 func TestReceiptWaitsForItsPartUntilTheTimeout(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
-		n.server.options.Ledger, n.server.options.waitTimeout = &archiveLedger{stubLedger: n.ledger}, defaultWaitTimeout
+		archive := &archiveLedger{stubLedger: n.ledger}
+		n.server.options.Ledger, n.server.options.waitTimeout = archive, defaultWaitTimeout
 		deposit, withdrawal := n.NewDeposit(buyer, replaytest.Coin, 9000, ""), n.newWithdrawal(5000)
 		final := n.startRequest(formatReceiptPath(deposit, "timeout_ms=30000"), nil)
 		outcome := n.startRequest(formatReceiptPath(deposit, "timeout_ms=30000&until=outcome"), nil)
@@ -345,9 +347,12 @@ func TestReceiptWaitsForItsPartUntilTheTimeout(t *testing.T) {
 		require.Equal(t, 5000, n.verifyReceipt(withdrawal, readNext[api.Receipt](payment)).Payment.Transfer.Amount)
 		require.Equal(t, base64.StdEncoding.EncodeToString(n.Events[n.Height()-1].Source.EncodeHeader()), payment.Header().Get(api.HeadHeader))
 
-		startTime := time.Now()
-		absent := readNext[api.Receipt](n.startRequest(formatReceiptPath(n.newWithdrawal(1), "timeout_ms=20000"), nil))
-		require.Equal(t, "no block holds the transaction", absent.Detail)
+		archive.lookupCount.Store(0)
+		startTime, absent := time.Now(), n.startRequest(formatReceiptPath(n.newWithdrawal(1), "timeout_ms=20000"), nil)
+		countAnswers()
+		countAnswers()
+		require.Equal(t, "no block holds the transaction", readNext[api.Receipt](absent).Detail)
+		require.Equal(t, 1, archive.lookupCount.Load())
 		require.Equal(t, 20*time.Second, time.Since(startTime))
 	})
 }
