@@ -84,7 +84,17 @@ func (r *Registry) GetKeyHealth(record *HeartbeatRecord) Health {
 	return record.ReportedHealth
 }
 
-// SumWeights returns the weight of the keys of set that are live, and of those that are healthy. Both are
+// GetSeatHealth returns the health of the key that has operator's seat in set. While that key is silent and the current
+// key is its substitute, it returns the health of the current key.
+func (r *Registry) GetSeatHealth(operator *Operator, set *Set) Health {
+	health := r.GetKeyHealth(operator.GetSeatRecord(set))
+	if substitute, isSet := r.substitutes[operator.Owner]; health == Silent && isSet && substitute == operator.SigningKey {
+		return r.GetHealth(operator)
+	}
+	return health
+}
+
+// SumWeights returns the weight of the seats of set that are live, and of those that are healthy. Both are
 // capped at set.TotalWeight, which excludes suspended keys.
 func (r *Registry) SumWeights(set *Set) (liveWeight, healthyWeight uint64) {
 	weights := r.sumWeightsByHealth(set)
@@ -93,7 +103,7 @@ func (r *Registry) SumWeights(set *Set) (liveWeight, healthyWeight uint64) {
 
 func (r *Registry) sumWeightsByHealth(set *Set) (weights [Diverged + 1]uint64) {
 	for _, operator := range r.operators {
-		weights[r.GetKeyHealth(operator.GetSeatRecord(set))] += set.GetKeyWeight(operator.Owner)
+		weights[r.GetSeatHealth(operator, set)] += set.GetKeyWeight(operator.Owner)
 	}
 	return weights
 }

@@ -151,3 +151,19 @@ func TestSubstituteDoesNotHideThePostOfTheSeatThatHasItsKey(t *testing.T) {
 	operator, _ := n.FindOperatorByKey(honest.key.PublicKey())
 	require.Equal(t, honest.owner, operator.Owner)
 }
+
+func TestSeatIsHealthyWhileItsSubstituteSendsHeartbeats(t *testing.T) {
+	n := newNetwork(t, 10)
+	setDown(n.nodes, true)
+	n.advanceBlocks(30)
+	for index, node := range n.nodes[:6] {
+		node.key, node.isDown = newSubstituteKey(index), false
+		n.mustApply(node.owner, protocol.NewSetSigningKey(testChainID, node.owner, node.key))
+		if index > 0 {
+			n.nameSubstitute(node, node.key)
+		}
+	}
+	n.advanceBlocks(10)
+	_, healthyWeight := n.SumWeights(n.Active())
+	require.Equal(t, 5*testBond, healthyWeight)
+}
