@@ -143,7 +143,7 @@ func (g *chainGeneratorV4) addLaterAction(node *generatedNode) {
 
 // computeChainDigestV4 hashes the checkpoints, rejections, order states and snapshots of the chain of seed. It continues
 // from a stored snapshot where there is one.
-func computeChainDigestV4(t *testing.T, seed int) string {
+func computeChainDigestV4(seed int) string {
 	generator, digest := newChainGeneratorV4(seed), sha256.New()
 	for height := 1; height <= generatedBlockCountV4; height++ {
 		block := require.Value(generator.chain.Apply(generator.produceBlock()))
@@ -174,7 +174,7 @@ func TestGeneratedVersion4ChainsMatchTheirRelease(t *testing.T) {
 	digests := strings.Fields(string(require.Value(os.ReadFile("testdata/v4/generated/digests.txt"))))
 	require.Equal(t, generatedChainCountV4, len(digests))
 	for seed, expected := range digests {
-		if actual := computeChainDigestV4(t, seed); actual != expected {
+		if actual := computeChainDigestV4(seed); actual != expected {
 			t.Fatalf("the chain of seed %d has digest %s, expected %s", seed, actual, expected)
 		}
 	}

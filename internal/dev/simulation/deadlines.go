@@ -42,7 +42,7 @@ func (s *simulation) jumpLedgerClock(*node) {
 
 // checkDeadlines checks that the head has closed every order of deadlineAttacker whose time has passed.
 func (c *checker) checkDeadlines() {
-	if c.isAborted {
+	if c.isAborted || c.head.Theft != nil { // A theft freezes the state.
 		return
 	}
 	timestampMs := c.head.Source.TimestampMs
