@@ -54,6 +54,7 @@ test("a grant from an empty wallet survives a reload, and its key then trades on
   const download = owner.page.waitForEvent("download");
   const tradeKey = decodeKeyFile(await owner.downloadFile("Create a key file"));
   expect((await download).suggestedFilename()).toMatch(/^kaldera-trade-only-key-/);
+  await owner.findField("Validity unit").selectOption("block");
   await owner.fillFields({ Validity: "5000" });
   await owner.findButton("Review grant").click();
   await owner.findButton("Let this key trade").click();
@@ -68,7 +69,7 @@ test("a grant from an empty wallet survives a reload, and its key then trades on
   await owner.saveScreenshot("phone-trade-key");
 
   const app = await openPage(devnet.nodeUrl);
-  await app.importKey(tradeKey, "Add a key", key.address);
+  await app.importKey(tradeKey);
   await app.submitOrder("Buy KAL", { Price: "3", Amount: "2" });
   await devnet.stepUntilSettled(app.findButton(/^Cancel order/).waitFor());
   expect(await client.fetchOpenOrders()).toMatchObject([{ price: "3.000", amount: "2.000" }]);
@@ -92,7 +93,7 @@ test("a trade-only key is created, granted, listed and revoked", async () => {
   await app.findButton("Let this key trade").click();
   const transactionId = await app.waitForSubmission("Let kal1");
   await devnet.stepUntilSettled(app.findButton(/^Revoke/).waitFor());
-  const bot = devnet.createClient(tradeKey, key.address);
+  const bot = devnet.createClient(tradeKey);
   const placeOrder = () => devnet.stepUntilSettled(bot.createOrder("KAL/COIN", "limit", "buy", "1", "3"));
   expect(await placeOrder()).toMatchObject({ status: "open" });
   await app.saveScreenshot("trade-key");
@@ -108,45 +109,6 @@ test("a trade-only key is created, granted, listed and revoked", async () => {
   expect(await app.page.getByRole("region", { name: "Answer" }).innerText()).toContain("may trade for the account");
   await app.saveScreenshot("lookup-wallet-transfer");
 });
-
-test("the page sets no dead-man switch for a trade-only key that names no account", async () => {
-  const [owner, { key, client }] = [await devnet.createFundedAccount(), await devnet.createFundedAccount()];
-  await owner.client.submitTradeKeyGrant(key.address, 1_000_000);
-  await devnet.stepUntilSettled(owner.client.waitUntilFinal());
-  const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
-  await app.findButton("Review switch").click();
-  await app.findButton("Set the switch").click();
-  const activity = app.findActivity("Set the dead-man switch");
-  await devnet.stepUntilSettled(activity.getByText(/^(Final|Not executed)$/).waitFor());
-  expect(await activity.innerText()).toContain("would protect no order");
-  expect((await client.fetchControls()).cancel_all_height).toBeUndefined();
-});
-
-test.each(["another account's grant", "a backfill"])(
-  "%s does not keep the owner from setting and renewing the dead-man switch",
-  async (cause) => {
-    const [other, { key, client }] = [await devnet.createFundedAccount(), await devnet.createFundedAccount()];
-    await other.client.submitTradeKeyGrant(key.address, 1_000_000);
-    await devnet.stepUntilSettled(other.client.waitUntilFinal());
-    const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
-    if (cause === "a backfill") {
-      const json = { status: 503, code: "history_unavailable", detail: "this node is still backfilling its history" };
-      await app.page.route(/usage=true/, (route) => route.fulfill({ status: 503, json }));
-    }
-    await app.findButton("Review switch").click();
-    await app.findButton("Set the switch").click();
-    await app.findField("This address is my trading account, not a trade-only key").check();
-    for (const [buttonName, blockCount] of [
-      ["Review switch", 1000],
-      ["Review renewal", 2000],
-    ] as const) {
-      await app.fillFields({ Timeout: String(blockCount) });
-      await app.findButton(buttonName).click();
-      await app.findButton("Set the switch").click();
-      await devnet.stepUntil(async () => ((await client.fetchControls()).cancel_all_height ?? 0) > blockCount);
-    }
-  },
-);
 
 test("the dead-man switch can be turned off, and says so when it has cancelled orders", async () => {
   const { key, client } = await devnet.createFundedAccount();
@@ -176,19 +138,24 @@ test("the dead-man switch can be turned off, and says so when it has cancelled o
   await app.waitForText(/1 order cancelled in KAL\/COIN.* dead-man switch was not renewed/);
 });
 
-test("a period in minutes is converted with the block interval at the time of signing", async () => {
+test("a switch in minutes is a signed time, whatever block interval the node reports, and names its account", async () => {
   const { key, client } = await devnet.createFundedAccount();
   const app = await openPage(`${devnet.nodeUrl}/#/account`);
-  await app.reloadWithBlockInterval(3_600_000);
+  await app.reloadWithBlockInterval(60_000);
   await app.importKey(key);
-  await app.fillFields({ Timeout: "60" });
+  const earliest = await client.createDeadline(3_600_000);
   await app.findButton("Review switch").click();
-  await app.reportBlockInterval(60_000);
-  const { height } = await client.api.getStatus();
   await app.findButton("Set the switch").click();
-  await app.findActivity("Set the dead-man switch").getByText("Waiting for a block").waitFor();
-  await devnet.produceBlock();
-  await expect.poll(async () => (await client.fetchControls()).cancel_all_height).toBe(height + 61);
+  await devnet.stepUntilSettled(
+    app
+      .findActivity("Set the dead-man switch")
+      .getByText(/covers 0 orders|no open order/i)
+      .waitFor(),
+  );
+  const { cancel_all_time_ms: timeMs } = await client.fetchControls();
+  expect(timeMs).toBeGreaterThanOrEqual(earliest.timeMs);
+  expect(timeMs).toBeLessThanOrEqual((await client.createDeadline(3_600_000)).timeMs);
+  await app.waitForText(/All your orders are cancelled at \d{4}-/);
 });
 
 test("a received payment in a large batch leads to that payout alone", async () => {
@@ -239,7 +206,7 @@ test("midnight separates dates and statements, and a trade leaves the statistics
   await devnet.produceBlock(midnightMs + dayMs - minuteMs);
   await app.waitForText("24h high2.00024h low2.00024h volume3.000 ORE");
   await devnet.produceBlock(midnightMs + dayMs);
-  await app.waitForText("2.000 24h high—24h low—24h volume0.000 ORE");
+  await app.waitForText("2.000 0.00%24h high—24h low—24h volume0.000 ORE");
 
   await app.openView("Account");
   await app.fillFields({ "First day": date, "Last day": date });

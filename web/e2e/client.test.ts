@@ -205,14 +205,15 @@ test("a trade-only key trades and sets the dead-man switch until it is revoked",
   // With every coin on the exchange, the owner has none with which to create the key's ledger account.
   const { balances } = await owner.api.getLedgerAccount(owner.address);
   for (const [code, amount] of Object.entries(balances)) await devnet.stepUntilSettled(owner.deposit(code, amount));
-  const key = generateKey();
-  const bot = devnet.createClient(key, owner.address);
-  await devnet.stepUntilSettled(owner.grantTradeKey(key.address, 86_400_000));
+  const key = generateKey(owner.address);
+  const bot = devnet.createClient(key);
+  await devnet.stepUntilSettled(owner.grantTradeKey(key.grantId ?? "", 86_400_000));
   const { id } = await devnet.stepUntilSettled(bot.createOrder("KAL/COIN", "limit", "buy", "1", "3"));
-  await devnet.stepUntilSettled(bot.cancelAllOrdersAfter(60_000));
+  const result = await devnet.stepUntilSettled(bot.cancelAllOrdersAfter(60_000));
+  expect(result).toMatchObject({ account: owner.address, orderCount: 1 });
   expect(await owner.fetchControls()).toMatchObject({
     trade_keys: [{ key: key.address }],
-    cancel_all_height: expect.any(Number),
+    cancel_all_time_ms: expect.any(Number),
   });
   await devnet.stepUntil(async () => (await owner.fetchOrder(id)).info.reason?.code === "scheduled_cancel");
   await devnet.stepUntilSettled(owner.revokeTradeKey(key.address));
@@ -306,40 +307,20 @@ test("a record of another signer is not resumed", async () => {
   expect(() => client.resumeSubmission(record)).toThrow(`the sender ${other.client.address}`);
 });
 
-test.each(["raw", "resumed", "offline"])(
-  "a trade-only key's %s switch fails unless it names the account",
-  async (path) => {
-    const { client } = await devnet.createFundedAccount();
-    // The exchange itself rejects the switch of an address that has never held funds.
-    const { key: signer } = await devnet.createFundedAccount();
-    await client.submitTradeKeyGrant(signer.address, 1_000_000);
-    await devnet.stepUntilSettled(client.waitUntilFinal());
-    const urls = [devnet.nodeUrl];
-    const submitSwitch = async (account?: string): Promise<Submission> => {
-      const records: SubmissionRecord[] = [];
-      const beforeSubmit = (record: SubmissionRecord): void => {
-        records.push(record);
-        if (path !== "raw") throw new Error("only signed");
-      };
-      const bot = new TradingClient({ urls, signer, account, beforeSubmit });
-      const offline = new OfflineClient({ urls, address: signer.address });
-      onTestFinished(() => [bot, offline].forEach((opened) => opened.close()));
-      const height = (await client.api.getStatus()).height + 100;
-      const submitting = bot.submitOperations({ kind: "schedule_cancel_all", height });
-      if (path === "raw") return submitting;
-      await expect(submitting).rejects.toThrow("only signed");
-      if (path === "resumed") return bot.resumeSubmission(records[0]);
-      const file = { version: 1, transaction: records[0].encoded, custody_address: records[0].custodyAddress };
-      return offline.submitTransactionFile(JSON.stringify(file));
-    };
-    await devnet.stepUntilSettled((await submitSwitch(client.address)).waitUntilFinal());
-    const submission = await submitSwitch();
-    await expect(devnet.stepUntilSettled(submission.waitUntilIncluded())).rejects.toThrow("needs the option account");
-    await expect(devnet.stepUntilSettled(submission.waitUntilFinal())).rejects.toMatchObject({
-      name: "PermissionDenied",
-    });
-  },
-);
+test("an order expires at its time, also after an edit, and a clock that is ahead gets both times", async () => {
+  const { client } = await devnet.createFundedAccount();
+  const { timeMs: expiryTimeMs } = await client.createDeadline(3_600_000);
+  const placeOrder = () => client.createOrder("KAL/COIN", "limit", "buy", "1", "3", { expiryTimeMs });
+  const { id, info } = await devnet.stepUntilSettled(placeOrder());
+  expect(info.expiry_time_ms).toBeLessThanOrEqual(expiryTimeMs);
+  const edited = await devnet.stepUntilSettled(client.editOrder(id, "KAL/COIN", "limit", "buy", null, "2.9"));
+  expect(edited.info.expiry_time_ms).toBe(info.expiry_time_ms);
+
+  const deadline = { timeMs: Date.UTC(2100, 0, 1), durationMs: 1000 };
+  const submission = await client.submitOperations({ kind: "schedule_cancel_all", height: 0, deadline });
+  const [{ reason, summary }] = (await devnet.stepUntilSettled(submission.waitUntilPaid())).operations;
+  expect([reason?.code, summary]).toEqual(["clock_ahead", expect.stringMatching(/2099-12-31.*20\d\d-\d\d-\d\d/)]);
+});
 
 test("a refused deposit fails only once no copy of it can execute", async () => {
   const { client } = await devnet.createFundedAccount();

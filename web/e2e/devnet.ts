@@ -14,6 +14,7 @@ import {
   parseAddress,
   PrivateKey,
   TradingClient,
+  type TradingClientOptions,
   type wire,
   wrapOperation,
 } from "@kaldera/client";
@@ -33,6 +34,7 @@ interface Manifest {
   ledger_url: string;
   ledger_pid: number;
   custody_address: string;
+  network_id: string;
   nodes: { api_url: string; pid: number; directory: string }[];
 }
 
@@ -162,14 +164,15 @@ export class Devnet {
     return promise;
   }
 
-  createClient(signer: PrivateKey, account?: string): TradingClient {
+  createClient(signer: PrivateKey, account?: string, options?: Partial<TradingClientOptions>): TradingClient {
     const urls = this.manifest.nodes.map((node) => node.api_url);
     const client = new TradingClient({
       urls,
       signer,
       account,
-      custodyAddress: this.manifest.custody_address,
+      networkId: this.manifest.network_id,
       pollIntervalMs: 20,
+      ...options,
     });
     this.#clients.push(client);
     return client;

@@ -39,43 +39,41 @@ import type {
   StreamEvent,
   Transaction,
 } from "./ccxt/structures.js";
+import { ClaimChecker, RECEIPT_WAIT_MS, ReceiptUnavailable } from "./delivery/claims.js";
+import { HttpTransport } from "./delivery/http-transport.js";
+import type { RecordContent } from "./delivery/record.js";
+import type { SubmissionRecord } from "./delivery/submission.js";
+import { SubmissionTracker } from "./delivery/tracker.js";
 import {
   BadRequest,
-  getErrorMessage,
+  ignoreNetworkError,
+  InvalidProof,
   KalderaError,
   NotSupported,
   OrderNotFound,
-  PermissionDenied,
   TransactionFailed,
 } from "./errors.js";
 import { parseAddress } from "./ledger/address.js";
 import type { AccountLists, AccountQuery } from "./node/api.js";
-import { CONFIRMATION_TIMEOUT_MS } from "./node/confirmation.js";
 import { ignoreHistoryUnavailable } from "./node/pool.js";
-import { isOwnSwitch } from "./node/reported-results.js";
-import { retryDeclinedRead } from "./node/retry.js";
-import { EXPIRY_BLOCKS } from "./node/sender.js";
+import { computeRetryDelayMs, waitForDelay } from "./node/retry.js";
 import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
-import { decodeRecordContent } from "./node/record.js";
-import type { Submission, SubmissionRecord } from "./node/submission.js";
-import { FINALITY_DEPTH } from "./node/tracked-transaction.js";
-import { SubmissionTracker } from "./node/tracker.js";
 import { type VerifiedBalances, verifyBalances } from "./proof/balance.js";
 import type { Genesis } from "./proof/genesis.js";
+import { FINALITY_DEPTH } from "./proof/header.js";
 import { computePayoutId } from "./protocol/operation.js";
 import { parseOrderId } from "./protocol/order.js";
 import { requireCoin } from "./protocol/payment.js";
 import { PublicClient, type PublicClientOptions } from "./public-client.js";
 import type * as wire from "./wire/index.js";
 
-/** Longer retries of the read in checkSwitch could delay the next renewal of the switch. */
-const USAGE_RETRY_TIMEOUT_MS = 1500;
-
-/** A quiet topic has a message every 4 blocks, unless a proxy does not forward WebSockets. */
-const ACCOUNT_MESSAGE_TIMEOUT_MS = 15_000;
-/** A withdrawal that a fork has dropped is included again, or finally expired, within this many blocks. */
-const MISSING_PAYOUT_BLOCKS_MAX = EXPIRY_BLOCKS + FINALITY_DEPTH;
+/** A withdrawal that a fork has dropped is included again, or has expired, within this many blocks of 3 s. */
+const MISSING_PAYOUT_BLOCKS_MAX = 202;
+/** The number of operations that a transaction can have. */
+const OPERATION_COUNT_MAX = 2048;
+/** waitForWithdrawal ends once each node has made this many claims that no receipt supports. */
+const UNPROVEN_CLAIMS_MAX = 5;
 
 export interface AccountClientOptions extends PublicClientOptions {
   address: string;
@@ -102,8 +100,6 @@ export interface WithdrawalWaitOptions {
 /** Adds the reads and streams of one account. They are public, so it needs no key. */
 export class AccountClient extends PublicClient {
   readonly address: string;
-  /** The options name the account, or a node has confirmed that address is in use. */
-  protected isAccountConfirmed = false;
   readonly #topic: string;
   #custodyCheck: Promise<wire.Status> | undefined;
 
@@ -135,7 +131,7 @@ export class AccountClient extends PublicClient {
     return { ...convertBalances(info), info };
   }
 
-  /** Returns the trade-only keys that have not expired, and the height of the dead-man switch. */
+  /** Returns the trade-only keys that have not expired, and the dead-man switch. */
   fetchControls(): Promise<wire.Controls> {
     return this.api.getControls(this.address);
   }
@@ -233,7 +229,7 @@ export class AccountClient extends PublicClient {
 
   /** Returns the deposits that credited this account, and its own that custody refunded. */
   async fetchDeposits(code?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<Transaction>> {
-    const { custody_address: custodyAddress } = await this.api.getNetwork();
+    const { custodyAddress } = await this.loadNetwork();
     const matchesAsset = await this.#createAssetFilter(code);
     const source: HistorySource<wire.Deposit> = {
       fetchPage: this.#createFetcher("deposits"),
@@ -248,7 +244,7 @@ export class AccountClient extends PublicClient {
 
   /** Returns every payout that debited the balance: withdrawals and refunds of evicted bids. See info.kind. */
   async fetchWithdrawals(code?: Optional<string>, ...selection: HistoryArguments): Promise<MarkedList<Transaction>> {
-    const { custody_address: custodyAddress } = await this.api.getNetwork();
+    const { custodyAddress } = await this.loadNetwork();
     const matchesAsset = await this.#createAssetFilter(code);
     const source: HistorySource<wire.Payout> = {
       fetchPage: this.#createFetcher("payouts"),
@@ -261,39 +257,46 @@ export class AccountClient extends PublicClient {
   }
 
   /**
-   * Resolves once a final block has paid the payout with the given id. It keeps waiting while a fork has dropped it,
+   * Resolves once a receipt shows that a final block has paid the payout with the given id. It keeps waiting while a fork has dropped it,
    * and throws once a final block has rejected its withdrawal, or that withdrawal must have expired.
    */
   async waitForWithdrawal(id: string, options?: WithdrawalWaitOptions): Promise<Transaction> {
     if (typeof id !== "string") throw new BadRequest(`id has type ${typeof id}, expected a string`);
     const { signal, onWarning } = parseParams(options, ["signal", "onWarning"]);
+    this.pool.trust.requireIdentity();
     const { custodyAddress } = await this.loadNetwork();
     const stopSignal = AbortSignal.any([this.pool.closeSignal, ...(signal ? [signal] : [])]);
     let previousWarning: string | undefined;
-    const reportWarning = (warning: string | undefined): void => {
-      if (warning && warning !== previousWarning) onWarning?.(warning);
-      previousWarning = warning;
-    };
     let missingSinceHeight: number | undefined;
-    const paid = await this.retryUntilDefined(async () => {
-      const payout = (await this.api.findPayout(id).catch(ignoreHistoryUnavailable))?.payout;
-      if (payout?.payment?.final) return payout;
-      if (payout?.cause.transaction_id) return this.#waitForFinalPayment(payout, stopSignal, reportWarning);
-      const height = payout ? undefined : await this.checkMissingPayout(id, stopSignal);
-      missingSinceHeight = height === undefined ? undefined : (missingSinceHeight ?? height);
-      if (height !== undefined && height - (missingSinceHeight ?? height) >= MISSING_PAYOUT_BLOCKS_MAX) {
-        this.pool.reportFailure(this.pool.currentUrl);
-        throw new KalderaError(
-          `the node has known neither payout ${id} nor its rejection for ${MISSING_PAYOUT_BLOCKS_MAX} blocks; it may have pruned either, so wait again on the next node or resume the withdrawal's record`,
-        );
+    for (let roundCount = 1, unprovenCount = 0; ; roundCount++) {
+      stopSignal.throwIfAborted();
+      try {
+        const payout = (await this.api.findPayout(id).catch(ignoreHistoryUnavailable))?.payout;
+        if (payout?.payment?.final) {
+          await new ClaimChecker(this.pool, this.pool.currentUrl).checkPayout(id, payout);
+          this.raiseHeightMin(payout.payment.height + FINALITY_DEPTH);
+          return convertPayout(payout, custodyAddress);
+        }
+        const height = payout ? undefined : await this.checkMissingPayout(id);
+        missingSinceHeight = height === undefined ? undefined : (missingSinceHeight ?? height);
+        if (height !== undefined && height - (missingSinceHeight ?? height) >= MISSING_PAYOUT_BLOCKS_MAX) {
+          this.pool.reportFailure(this.pool.currentUrl);
+          throw new KalderaError(
+            `the node has known neither payout ${id} nor its rejection for ${MISSING_PAYOUT_BLOCKS_MAX} blocks; it may have pruned either, so wait again on the next node or resume the withdrawal's record`,
+          );
+        }
+        const warning = onWarning && !payout?.payment ? await this.fetchSettlementWarning() : undefined;
+        if (warning && warning !== previousWarning) onWarning?.(warning);
+        previousWarning = warning;
+        if (payout && (await this.#waitForReceipt(payout, stopSignal))) roundCount = 1;
+      } catch (error) {
+        const isUnproven = error instanceof InvalidProof || error instanceof ReceiptUnavailable;
+        if (!isUnproven) ignoreNetworkError(error);
+        else if (++unprovenCount >= UNPROVEN_CLAIMS_MAX * this.pool.nodeCount) throw error;
+        else this.pool.reportFailure(this.pool.currentUrl);
       }
-      // A limit refund has no transaction to wait for, and neither has a payout that a fork dropped.
-      if (onWarning && !payout?.payment) reportWarning(await this.fetchSettlementWarning());
-      await this.#waitForAccountMessage(stopSignal);
-      return undefined;
-    }, stopSignal);
-    await this.#confirmPayment(paid, stopSignal);
-    return convertPayout(paid, custodyAddress);
+      await waitForDelay(computeRetryDelayMs(this.trackerOptions, roundCount), stopSignal);
+    }
   }
 
   /** Returns the trades, deposits, payouts and token transfers that changed the account's total balances. */
@@ -366,6 +369,7 @@ export class AccountClient extends PublicClient {
 
   protected async checkDeposit(params: Optional<DepositParams>): Promise<void> {
     const allowStalled = parseFlag("allowStalled", parseParams(params, ["allowStalled"]).allowStalled);
+    this.pool.trust.requireIdentity();
     const problem = describeSettlement((await this.#requireLiveCustody()).settlement);
     if (problem && !allowStalled) {
       const message = `the deposit was not sent, because ${problem}; params.allowStalled overrides this`;
@@ -383,60 +387,25 @@ export class AccountClient extends PublicClient {
     );
   }
 
-  protected createTracker(): SubmissionTracker {
-    return new SubmissionTracker(
-      this.pool,
-      this.trackerOptions,
-      (record, isDeposit) => this.#checkExchange(record, isDeposit),
-      async () => Boolean((await this.api.getStatus()).halt?.transaction_id),
-    );
-  }
-
-  /** Throws if submission has set the dead-man switch of sender's own address, and that address is unused. */
-  protected async checkSwitch({ id, progress: { outcome } }: Submission, sender = this.address): Promise<void> {
-    const operations = outcome?.operations.filter(({ kind }) => kind !== "no_op") ?? [];
-    const switches = operations.filter(isOwnSwitch);
-    if (switches.length === 0 || (sender === this.address && this.isAccountConfirmed)) return;
-    this.raiseHeightMin(outcome?.inclusion?.height ?? 0);
-    const policy = { ...this.trackerOptions, submitTimeoutMs: USAGE_RETRY_TIMEOUT_MS };
-    const isUnused = await retryDeclinedRead(policy, () => this.api.getControls(sender, { usage: true })).then(
-      (controls) => {
-        this.isAccountConfirmed ||= sender === this.address && !controls.is_unused;
-        return controls.is_unused;
-      },
-      (error: unknown) => {
-        throw new KalderaError(
-          `transaction ${id} has set the switch of ${sender}, but no node says whether that is the trading account; name it with the option account: ${getErrorMessage(error)}`,
-          { cause: error },
-        );
-      },
-    );
-    if (!isUnused) return;
-    const message = `the switch of ${sender} protects no order; a trade-only key needs the option account`;
-    // PermissionDenied means that the call is safe to repeat.
-    if (switches.length === operations.length && !outcome?.wallet_transfers?.length) {
-      throw new PermissionDenied(message);
-    }
-    throw new KalderaError(`transaction ${id} has executed, but ${message}`);
+  protected createTracker(sender: string): SubmissionTracker {
+    const exchange = {
+      checkRecord: (record: SubmissionRecord, content: RecordContent) => this.#checkRecord(record, content),
+      isHalted: async () => Boolean((await this.api.getStatus()).halt?.transaction_id),
+    };
+    const transport = new HttpTransport(this.pool, this.trackerOptions.openRequestsMax);
+    return new SubmissionTracker(sender, this.pool, transport, exchange, this.trackerOptions);
   }
 
   /** Throws if the payout with this id, which the node does not know, will never exist. Returns the head of a node that lacks no block. */
-  protected async checkMissingPayout(id: string, signal: AbortSignal): Promise<number | undefined> {
+  protected async checkMissingPayout(id: string): Promise<number | undefined> {
     const { chainId } = await this.loadNetwork();
-    const findRejection = ({ items }: wire.Page<wire.Rejection>): wire.Rejection | undefined =>
-      items.find(
-        ({ final, transaction_id: transactionId, operation_index: index }) =>
-          final && transactionId && computePayoutId(chainId, transactionId, index) === id,
-      );
-    const limit = 1000;
-    const page = await this.api.listAccountRecords(this.address, "rejections", { limit });
-    const rejection = findRejection(page);
-    if (!rejection) return page.stale || page.history?.complete === false ? undefined : page.height;
-    await this.#confirmStatement(`withdrawal ${id} as rejected`, signal, async (url) =>
-      Boolean(
-        findRejection(await this.pool.getFromNode(url, `/v1/accounts/${this.address}/rejections?limit=${limit}`)),
-      ),
+    const page = await this.api.listAccountRecords(this.address, "rejections", { limit: 1000 });
+    const rejection = page.items.find(
+      ({ final, transaction_id: transactionId, operation_index: index }) =>
+        final && transactionId && computePayoutId(chainId, transactionId, index) === id,
     );
+    if (!rejection) return page.stale || page.history?.complete === false ? undefined : page.height;
+    await new ClaimChecker(this.pool, this.pool.currentUrl).checkRejection(rejection);
     const summary = `withdrawal ${id} was rejected: ${rejection.reason.explanation}`;
     throw convertRejection({ kind: "withdraw", reason: rejection.reason, summary }, rejection.transaction_id);
   }
@@ -472,9 +441,9 @@ export class AccountClient extends PublicClient {
     return (this.#custodyCheck ??= checkCustody().finally(() => (this.#custodyCheck = undefined)));
   }
 
-  async #checkExchange(record: SubmissionRecord, isDeposit: boolean): Promise<void> {
-    const { id, custodyAddress, expiryHeight } = record;
-    const [{ chainId }, network] = [decodeRecordContent(record), await this.api.getNetwork()];
+  async #checkRecord({ id, custodyAddress }: SubmissionRecord, { chainId, isDeposit }: RecordContent): Promise<void> {
+    await this.loadNetwork();
+    const network = await this.api.getNetwork();
     if (custodyAddress) await this.requireCustodyAddress(custodyAddress, network);
     if (chainId !== network.chain_id) {
       throw new KalderaError(`transaction ${id} is for chain ${chainId}, but the node has chain ${network.chain_id}`);
@@ -485,75 +454,19 @@ export class AccountClient extends PublicClient {
     } catch (error) {
       if (!(error instanceof TransactionFailed && error.code === "halted")) throw error;
       // Bytes that can no longer move coins are still sent, because the answer has their outcome.
-      const { final, height } = await this.api.getLedgerTransaction(id);
-      if (!(final || height >= expiryHeight + FINALITY_DEPTH)) throw error;
+      if (!(await this.api.getLedgerTransaction(id)).final) throw error;
     }
   }
 
-  #confirmPayment({ id, payment }: wire.Payout, signal: AbortSignal): Promise<void> {
-    return this.#confirmStatement(`payout ${id} as paid`, signal, async (url) => {
-      const { payout } = await this.pool.getFromNode<wire.PayoutLookup>(url, `/v1/payouts/${encodeURIComponent(id)}`);
-      return payout.payment?.final === true && payout.payment.transaction_id === payment?.transaction_id;
-    });
-  }
-
-  /** With several nodes, waits until isStatedBy holds for two of them. Otherwise it leaves the one node, and throws. */
-  async #confirmStatement(
-    statement: string,
-    signal: AbortSignal,
-    isStatedBy: (url: string) => Promise<boolean>,
-  ): Promise<void> {
-    if (this.pool.nodeCount === 1) return;
-    const [firstUrl, deadlineMs] = [this.pool.currentUrl, Date.now() + CONFIRMATION_TIMEOUT_MS];
-    const confirmingUrls = new Set<string>();
-    await this.retryUntilDefined(async () => {
-      for (const url of new Set([this.pool.currentUrl, ...this.pool.urls])) {
-        if (confirmingUrls.has(url) || !(await isStatedBy(url).catch(() => false))) continue;
-        if (confirmingUrls.add(url).size > 1) return true;
-      }
-      if (Date.now() < deadlineMs) return undefined;
-      this.pool.reportFailure(firstUrl);
-      throw new KalderaError(`one node reports ${statement}, but no second node confirms it; wait again`);
-    }, signal);
-  }
-
-  /** Follows the transaction that caused the payout on one node. Returns undefined if another node must take over. */
-  async #waitForFinalPayment(
-    { id, cause }: wire.Payout,
-    signal: AbortSignal,
-    reportWarning: (warning: string | undefined) => void,
-  ): Promise<wire.Payout | undefined> {
-    const url = this.pool.currentUrl;
-    const path = `/v1/submissions/${encodeURIComponent(cause.transaction_id ?? "")}?until=final`;
-    let payout: wire.Payout | undefined;
-    try {
-      for await (const update of this.pool.readUpdates(url, path, signal)) {
-        const [progress] = update.transactions ?? [];
-        if (progress) payout = progress.outcome?.operations.find((outcome) => outcome.payout?.id === id)?.payout;
-        if (payout?.payment?.final) {
-          this.raiseHeightMin(update.height);
-          return payout;
-        }
-        if (update.stale && this.pool.nodeCount > 1) break;
-        if (!payout?.payment) reportWarning(describeSettlement(update.settlement));
-      }
-      return undefined;
-    } finally {
-      if (!payout?.payment?.final && !signal.aborted) this.pool.reportFailure(url);
+  /** Lets the node hold a request until payout is paid, for some seconds. Returns false if it has no such request. */
+  async #waitForReceipt({ id: payoutId, cause }: wire.Payout, signal: AbortSignal): Promise<boolean> {
+    const [{ chainId }, id] = [await this.loadNetwork(), cause.transaction_id];
+    for (let operationIndex = 0; id && operationIndex < OPERATION_COUNT_MAX; operationIndex++) {
+      if (computePayoutId(chainId, id, operationIndex) !== payoutId) continue;
+      const waiting = new ClaimChecker(this.pool, this.pool.currentUrl).fetchReceipt({ id, operationIndex }, "payment");
+      return Promise.race([waiting.then(Boolean, () => false), waitForDelay(RECEIPT_WAIT_MS, signal).then(() => true)]);
     }
-  }
-
-  async #waitForAccountMessage(stopSignal: AbortSignal): Promise<void> {
-    const controller = new AbortController();
-    const signal = AbortSignal.any([stopSignal, controller.signal]);
-    const timer = setTimeout(() => controller.abort(), ACCOUNT_MESSAGE_TIMEOUT_MS);
-    try {
-      for await (const { type } of this.stream.followTopic(this.#topic, { signal })) {
-        if (type !== "subscribed") return;
-      }
-    } finally {
-      clearTimeout(timer);
-    }
+    return false;
   }
 
   async #fetchOrderHistory(

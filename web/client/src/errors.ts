@@ -1,6 +1,7 @@
 // A class that CCXT also has has CCXT's name and ancestors.
 
-import type { Submission } from "./node/submission.js";
+import type { Submission } from "./delivery/submission.js";
+import type * as wire from "./wire/index.js";
 
 /** The base class of every error that this package throws. */
 export class KalderaError extends Error {
@@ -14,6 +15,8 @@ export class ExchangeError extends KalderaError {
   override name = "ExchangeError";
   /** The transaction whose operation the exchange rejected. It is absent if nothing was sent. */
   transactionId?: string;
+  /** Set if the rejection is not final. A fork can still apply the operation, so wait on this before a repeat. */
+  pendingSubmission?: Submission;
 
   constructor(
     message: string,
@@ -96,7 +99,7 @@ abstract class Rejection extends ExchangeError {
   }
 }
 
-/** The exchange rejected an operation in a final block. It had no effect. */
+/** The exchange rejected an operation. It had no effect, but see pendingSubmission. */
 export class OperationRejected extends Rejection {
   override name = "OperationRejected";
 }
@@ -164,11 +167,7 @@ export function convertRefusal({
   detail,
   status,
   code,
-}: {
-  detail: string;
-  status: number;
-  code: string;
-}): ExchangeError {
+}: Pick<wire.Error, "detail" | "status" | "code">): ExchangeError {
   return new (["invalid_request", "too_large"].includes(code) ? BadRequest : ExchangeError)(detail, status, code);
 }
 

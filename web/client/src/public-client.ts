@@ -2,6 +2,7 @@ import type { HistoryArguments, HistoryRange, NoParams, Optional } from "./ccxt/
 import {
   isPresent,
   parseDuration,
+  parseFlag,
   parseHistoryRange,
   parseInteger,
   parseParams,
@@ -37,7 +38,6 @@ import type {
   TradingFee,
 } from "./ccxt/structures.js";
 import {
-  BadRequest,
   BadResponse,
   ExchangeError,
   HistoryIncomplete,
@@ -46,11 +46,11 @@ import {
   NetworkError,
 } from "./errors.js";
 import { NodeApi } from "./node/api.js";
-import { HEIGHT_MARGIN_BLOCKS, NodePool, type PoolOptions } from "./node/pool.js";
+import { NodePool, type PoolOptions } from "./node/pool.js";
 import { computeRetryDelayMs, retryDeclinedRead, waitForDelay } from "./node/retry.js";
 import { isSelectable } from "./node/status.js";
 import { NodeStream, type ResumeOptions, type WatchOptions } from "./node/stream.js";
-import type { TrackerOptions } from "./node/tracker.js";
+import type { TrackerOptions } from "./delivery/tracker.js";
 import type { Decimal } from "./protocol/amount.js";
 import { Catalog, type MarketRules } from "./protocol/catalog.js";
 import type * as wire from "./wire/index.js";
@@ -90,7 +90,6 @@ export class PublicClient {
   markets: Record<string, Market> | undefined;
   protected readonly pool: NodePool;
   protected readonly trackerOptions: TrackerOptions;
-  readonly #expectedCustodyAddress: string | undefined;
   #network: Promise<NetworkRules> | undefined;
   /** The catalog of #network, for the synchronous methods. */
   #catalog: Catalog | undefined;
@@ -100,6 +99,8 @@ export class PublicClient {
     parseParams(options, [
       "urls",
       "timeoutMs",
+      "networkId",
+      "trustNodes",
       "custodyAddress",
       "streamIdleTimeoutMs",
       "pollIntervalMs",
@@ -112,10 +113,10 @@ export class PublicClient {
       submitTimeoutMs: parseInteger("submitTimeoutMs", options.submitTimeoutMs, 0) ?? DEFAULT_SUBMIT_TIMEOUT_MS,
       openRequestsMax: parseInteger("openRequestsMax", options.openRequestsMax, 1) ?? DEFAULT_OPEN_REQUESTS_MAX,
     };
+    parseFlag("trustNodes", options.trustNodes);
     this.pool = new NodePool({ ...options, timeoutMs: parseDuration("timeoutMs", options.timeoutMs) });
     this.api = new NodeApi(this.pool);
     this.stream = new NodeStream(this.pool, parseDuration("streamIdleTimeoutMs", options.streamIdleTimeoutMs));
-    this.#expectedCustodyAddress = options.custodyAddress?.toLowerCase();
   }
 
   /** Fetches the network's constants on the first call, and again only after a failure. */
@@ -316,18 +317,6 @@ export class PublicClient {
     this.api.heightMin = Math.max(this.api.heightMin, height);
   }
 
-  /** Repeats read, through network failures, until it returns a value, signal aborts or the client is closed. */
-  protected async retryUntilDefined<T>(read: () => Promise<T | undefined>, signal?: AbortSignal): Promise<T> {
-    for (let roundCount = 1; ; roundCount++) {
-      this.pool.closeSignal.throwIfAborted();
-      signal?.throwIfAborted();
-      let failure: unknown;
-      const value = await read().catch((error: unknown) => ignoreNetworkError((failure = error)));
-      if (value !== undefined) return value;
-      await waitForDelay(computeRetryDelayMs(this.trackerOptions, roundCount, failure), signal);
-    }
-  }
-
   /** Repeats a read on which a transaction depends while nodes decline it, for up to submitTimeoutMs. */
   protected retryDeclinedRead<T>(read: () => Promise<T>): Promise<T> {
     return retryDeclinedRead(this.trackerOptions, read);
@@ -372,15 +361,19 @@ export class PublicClient {
     try {
       for await (const message of this.stream.followTopic(topic, options)) {
         // A fork ends above the branch that it replaces.
-        let height = message.type === "rollback" ? headHeight + 1 : message.height;
-        // A false height would delay every read until all nodes have refused it.
-        if (this.pool.nodeCount > 1 && height > this.api.heightMin + HEIGHT_MARGIN_BLOCKS) {
-          height = await this.pool.confirmHeight(height);
+        this.raiseHeightMin(message.type === "rollback" ? headHeight + 1 : message.height);
+        if (message.type !== "rollback") headHeight = Math.max(headHeight, message.height);
+        let value: T | undefined;
+        for (let roundCount = 1; value === undefined; roundCount++) {
+          if (isStopped()) return;
+          // The network has the key that verifies heights.
+          value = await this.loadNetwork()
+            .then(read)
+            .catch(async (error: unknown) => {
+              ignoreNetworkError(error);
+              return void (await waitForDelay(computeRetryDelayMs(this.trackerOptions, roundCount, error)));
+            });
         }
-        this.raiseHeightMin(height);
-        if (message.type !== "rollback") headHeight = Math.max(headHeight, height);
-        const value = await this.retryUntilDefined(async () => (isStopped() ? null : read()));
-        if (value === null) continue;
         const content = encodeContent(value);
         const hasChanged = content !== previousContent;
         previousContent = content;
@@ -430,11 +423,10 @@ export class PublicClient {
   }
 
   async #fetchNetwork(): Promise<NetworkRules> {
-    const { chain_id: chainId, custody_address: custodyAddress, catalog } = await this.api.getNetwork();
-    const expected = this.#expectedCustodyAddress ?? custodyAddress;
-    if (custodyAddress !== expected) {
-      throw new BadRequest(`the node reports custody address ${custodyAddress}, expected ${expected}`);
-    }
+    const reported = await this.api.getNetwork();
+    const verified = (this.pool.trust.network = this.pool.trust.checkNetwork(reported));
+    const claimed = { chainId: reported.chain_id, custodyAddress: reported.custody_address, catalog: reported.catalog };
+    const { chainId, custodyAddress, catalog } = verified ?? claimed;
     this.#catalog = new Catalog(catalog);
     // A syncing node serves no markets, and must still forward a cancel. An order fetches the rules again.
     await this.#fetchMarketRules(this.#catalog).catch(ignoreNetworkError);

@@ -1,23 +1,31 @@
 import { AccountClient, type AccountClientOptions, type DepositParams } from "./account-client.js";
-import { isPresent, type Optional, parseDuration, parseInteger } from "./ccxt/arguments.js";
-import { BadRequest, KalderaError, OutcomeUnknown, PermissionDenied } from "./errors.js";
+import { type Optional, parseDuration, parseInteger, requireInteger } from "./ccxt/arguments.js";
+import { type TransactionRequest, TransactionSender, waitUntilSent } from "./delivery/sender.js";
+import type { Submission, SubmissionRecord } from "./delivery/submission.js";
+import { type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./delivery/tracker.js";
+import { BadRequest, KalderaError, NetworkError, NotSupported, OutcomeUnknown } from "./errors.js";
+import { PermissionDenied, ResultReverted, TransactionFailed } from "./errors.js";
 import type { Signer } from "./ledger/key.js";
-import { URGENT_KINDS } from "./node/record.js";
-import { isOwnSwitch, ReportedResults } from "./node/reported-results.js";
-import { type TransactionRequest, TransactionSender, waitUntilSent } from "./node/sender.js";
-import type { Submission, SubmissionRecord } from "./node/submission.js";
-import { FINALITY_DEPTH } from "./node/tracked-transaction.js";
-import type { SubmissionTracker } from "./node/tracker.js";
+import { FINALITY_DEPTH } from "./proof/header.js";
 import type { Decimal } from "./protocol/amount.js";
-import { isDelegable, LANE_DATA, LANE_TRANSFER, type Operation, wrapOperation } from "./protocol/operation.js";
+import {
+  type Deadline,
+  DEADLINE_RULES_VERSION,
+  getDeadline,
+  isDelegable,
+  type Operation,
+  wrapOperation,
+} from "./protocol/operation.js";
 import { buildDeposit, validateTokenRecipient } from "./protocol/payment.js";
 import type { NetworkRules } from "./public-client.js";
 import type * as wire from "./wire/index.js";
 
 export interface TradingClientOptions extends Omit<AccountClientOptions, "address"> {
   signer: Signer;
-  /** The account that granted signer as a trade-only key, and for which the client trades. */
+  /** The account that granted signer as a trade-only key, and for which the client trades. The default is signer.account. */
   account?: string;
+  /** Whether a call ends once a block has applied or rejected its operation, which is the default, or once that is final. */
+  confirmation?: "included" | "final";
   /** A call that has no result this long after signing throws OutcomeUnknown. By default it waits for the result. */
   callTimeoutMs?: number;
   /** Runs before a signed transaction leaves the process, to store it for resumeSubmission. If it throws, nothing is sent. */
@@ -33,31 +41,43 @@ export type OutcomeConverter<T> = (outcome: wire.OperationOutcome, lookup: wire.
 /** Adds signing, submission and tracking. A node reports on each transaction until it is final. */
 export class SigningClient extends AccountClient {
   protected readonly isDelegated: boolean;
-  readonly #signerAddress: string;
+  readonly #waitsForFinality: boolean;
   readonly #callTimeoutMs: number | undefined;
   readonly #tracker: SubmissionTracker;
   readonly #sender: TransactionSender;
-  readonly #results = new ReportedResults();
-  /** The last final switch that no wait has checked. One suffices, because the check concerns the signer's address. */
-  #uncheckedSwitch: Submission | undefined;
+  /** The outcomes that calls have returned before finality, until a final block has confirmed them. */
+  readonly #results = new Map<Submission, { outcomes: wire.OperationOutcome[]; wasChecked: boolean }>();
+  #hasDeadlineRules = false;
 
-  constructor({ signer, account, callTimeoutMs, beforeSubmit, ...options }: TradingClientOptions) {
+  constructor({ signer, account, confirmation, callTimeoutMs, beforeSubmit, ...options }: TradingClientOptions) {
     if ("address" in options) throw new BadRequest("option address is not supported; a trade-only key takes account");
-    super({ ...options, address: account ?? signer.address });
-    this.#signerAddress = signer.address.toLowerCase();
-    this.isDelegated = this.address !== this.#signerAddress;
-    this.isAccountConfirmed = isPresent(account);
+    super({ ...options, address: account ?? signer.account ?? signer.address });
+    if (signer.account && signer.account.toLowerCase() !== this.address) {
+      throw new BadRequest(`option account is ${this.address}, but the key trades for ${signer.account}`);
+    }
+    if (!["included", "final"].includes(confirmation ?? "final")) {
+      throw new BadRequest(`confirmation is ${String(confirmation)}, expected included or final`);
+    }
+    this.#waitsForFinality = confirmation === "final";
+    this.isDelegated = this.address !== signer.address.toLowerCase();
     this.#callTimeoutMs = parseDuration("callTimeoutMs", parseInteger("callTimeoutMs", callTimeoutMs, 1));
-    this.#tracker = this.createTracker();
+    this.#tracker = this.createTracker(signer.address.toLowerCase());
     const senderOptions = { ...this.trackerOptions, beforeSubmit, loadTarget: () => this.#loadNetworkWithRetry() };
-    this.#sender = new TransactionSender(this.api, signer, this.#tracker, senderOptions);
+    this.#sender = new TransactionSender(this.api, this.pool.trust, signer, this.#tracker, senderOptions);
   }
 
   /** Submits operations in one transaction, without waiting for a block. Each succeeds or fails by itself. */
   submitOperations(...operations: Operation[]): Promise<Submission> {
-    return this.buildAndSubmit(() => operations).then((submission) =>
-      this.waitUntilSent(this.#addSwitchCheck(submission)),
-    );
+    return this.buildAndSubmit(() => operations).then((submission) => this.waitUntilSent(submission));
+  }
+
+  /** Returns a deadline durationMs from now, for an order, a grant or the switch. No node can move it. */
+  async createDeadline(durationMs: number): Promise<Deadline> {
+    requireInteger("durationMs", durationMs, 1);
+    await this.#loadNetworkWithRetry();
+    // The response also has the node's signed head.
+    await this.#requireDeadlineRules();
+    return { timeMs: Math.max(Date.now(), this.pool.trust.getHead()?.timestampMs ?? 0) + durationMs, durationMs };
   }
 
   /** Submits a deposit without waiting for a block. */
@@ -72,7 +92,7 @@ export class SigningClient extends AccountClient {
 
   /** Continues to track and resubmit a transaction of this signer that an earlier process signed. */
   resumeSubmission(record: SubmissionRecord): Submission {
-    return this.#addSwitchCheck(this.#sender.trackRecord(record));
+    return this.#tracker.trackRecord(record);
   }
 
   /**
@@ -80,8 +100,9 @@ export class SigningClient extends AccountClient {
    * results have changed since they returned. After close, only the node resubmits a transaction that a fork drops.
    */
   async waitUntilFinal(): Promise<void> {
-    const submissions = this.#tracker.listSubmissions().filter(({ record }) => !record.isNoOp);
-    if (this.#uncheckedSwitch) submissions.push(this.#uncheckedSwitch);
+    const unchecked = [...this.#results].filter(([, { wasChecked }]) => !wasChecked).map(([submission]) => submission);
+    const tracked = this.#tracker.listTracked().map(({ submission }) => submission);
+    const submissions = [...new Set([...unchecked, ...tracked])].filter(({ record }) => !record.isNoOp);
     const waits = submissions.map(async (submission) => {
       const height = await submission.waitForValue(() => {
         const { state, unconfirmedCause } = submission;
@@ -89,22 +110,24 @@ export class SigningClient extends AccountClient {
         return state.status === "final" ? state.height : undefined;
       });
       this.raiseHeightMin(height + FINALITY_DEPTH);
-      // This only runs the outcome check.
-      await submission.waitUntilFinal();
     });
     await Promise.allSettled(waits);
-    this.#results.checkResults();
+    const ended = [...this.#results].filter(([submission, { wasChecked }]) => !wasChecked && hasEnded(submission));
+    const reverted = ended.filter(([submission, { outcomes }]) => findReversal(submission, outcomes) !== undefined);
+    for (const [, result] of reverted.length > 0 ? reverted : ended) result.wasChecked = true;
+    throwReversals(reverted);
     await Promise.all(waits);
   }
 
-  protected override async checkMissingPayout(id: string, signal: AbortSignal): Promise<number | undefined> {
-    this.#results.checkPayout(id);
-    return super.checkMissingPayout(id, signal);
+  protected override async checkMissingPayout(id: string): Promise<number | undefined> {
+    const results = [...this.#results].filter(([, { outcomes }]) => outcomes.some(({ payout }) => payout?.id === id));
+    throwReversals(results.filter(([submission, { outcomes }]) => findReversal(submission, outcomes) !== undefined));
+    return super.checkMissingPayout(id);
   }
 
   /** Ends a call that does not wait for a block. waitUntilFinal reports a later failure of its transaction. */
   protected async waitUntilSent(submission: Submission): Promise<Submission> {
-    this.#results.addResult(await waitUntilSent(submission));
+    this.#recordResult(await waitUntilSent(submission), []);
     return submission;
   }
 
@@ -127,25 +150,18 @@ export class SigningClient extends AccountClient {
   protected buildAndSubmit(build: Builder<Operation[]>): Promise<Submission> {
     return this.submitTransaction(async (network) => {
       const operations = await build(network);
-      return {
-        operations: operations.map((operation) => wrapOperation(this.#prepareOperation(operation))),
-        isUrgent: operations.every(({ kind }) => URGENT_KINDS.includes(kind)),
-        isOrder: operations.every(({ kind }) => kind === "place_order" || kind === "replace_order"),
-        requiresLane: operations.some(({ kind }) => !["grant_trade_key", "revoke_trade_key", "nonce"].includes(kind)),
-      };
+      const wrapped = operations.map((operation) => wrapOperation(this.#prepareOperation(operation)));
+      if (!this.#hasDeadlineRules && operations.some(getDeadline)) await this.#requireDeadlineRules();
+      const requiresLane = operations.some(
+        ({ kind }) => !["grant_trade_key", "revoke_trade_key", "nonce"].includes(kind),
+      );
+      return { operations: wrapped, requiresLane };
     });
   }
 
   /** Like buildAndSubmit, for operations of the ledger. */
-  protected submitTransaction(
-    build: Builder<Pick<TransactionRequest, "operations" | "anchor" | "isUrgent" | "isOrder" | "requiresLane">>,
-  ): Promise<Submission> {
-    const request = this.#loadNetworkWithRetry().then(async (network) => {
-      const content = await build(network);
-      const lane = content.operations.some(({ kind }) => kind === "transfer") ? LANE_TRANSFER : LANE_DATA;
-      return { chainId: network.chainId, custodyAddress: network.custodyAddress, lane, ...content };
-    });
-    return this.#sender.sendTransaction(request);
+  protected submitTransaction(build: Builder<TransactionRequest>): Promise<Submission> {
+    return this.#sender.sendTransaction(this.#loadNetworkWithRetry().then(build));
   }
 
   /** Resolves to the results of the first operationCount operations once a block has applied them. */
@@ -160,15 +176,15 @@ export class SigningClient extends AccountClient {
       this.raiseHeightMin(lookup.inclusion.height);
       const isFinal = submission.state.status === "final";
       const outcomes = lookup.operations.slice(0, operationCount);
-      // A fork that reorders the block can turn a rejection into a success, so only a final one is reported.
-      if (outcomes.some(({ status }) => status !== "applied") && !isFinal) return undefined;
+      // A fork can turn a rejection into a success. A trader needs to hear of an order's or a cancel's at once.
+      const hasOtherRejection = outcomes.some(({ kind, status }) => status !== "applied" && !isTradingKind(kind));
+      if (!isFinal && (this.#waitsForFinality || hasOtherRejection)) return undefined;
+      if (!isFinal) this.#recordResult(submission, lookup.operations);
       const results = outcomes
         .map((outcome) => convertOutcome(outcome, lookup))
         .filter((result) => result !== undefined);
-      if (results.length === operationCount) {
-        if (!isFinal) this.#results.addResult(submission, lookup.operations);
-        return results;
-      }
+      if (results.length === operationCount) return results;
+      this.#results.delete(submission);
       if (submission.progress.stage !== "final") return undefined;
       throw new KalderaError(`the node has no result of transaction ${lookup.id}: ${lookup.summary}`);
     };
@@ -185,18 +201,35 @@ export class SigningClient extends AccountClient {
     }
   }
 
-  #addSwitchCheck(submission: Submission): Submission {
-    let wasChecked = false;
-    submission.setOutcomeCheck(() => {
-      wasChecked = true;
-      if (this.#uncheckedSwitch === submission) this.#uncheckedSwitch = undefined;
-      return this.checkSwitch(submission, this.#signerAddress);
+  #recordResult(submission: Submission, outcomes: wire.OperationOutcome[]): void {
+    if (submission.state.status === "final") return;
+    this.#results.set(submission, { outcomes, wasChecked: false });
+    const [oldest] = this.#results.keys();
+    if (oldest && this.#results.size > 3 * TRACKED_TRANSACTIONS_MAX) this.#results.delete(oldest);
+    const unsubscribe = submission.subscribe(() => {
+      if (!hasEnded(submission)) return;
+      unsubscribe();
+      const isConfirmed = submission.state.status === "final" && findReversal(submission, outcomes) === undefined;
+      if (isConfirmed && this.#results.get(submission)?.outcomes === outcomes) this.#results.delete(submission);
     });
-    submission.subscribe(() => {
-      if (wasChecked || submission.state.status !== "final") return;
-      if (submission.progress.outcome?.operations.some(isOwnSwitch)) this.#uncheckedSwitch = submission;
+  }
+
+  /** The rules version never falls, so an outdated node is asked again only if it reports an earlier one. */
+  #requireDeadlineRules(): Promise<void> {
+    return this.retryDeclinedRead(async () => {
+      const hasRules = ({ parameters }: wire.Network): boolean =>
+        (this.#hasDeadlineRules ||= Number(parameters.rules_version) >= DEADLINE_RULES_VERSION);
+      if (hasRules(await this.api.getNetwork())) return;
+      const { status, network } = await this.fetchLiveState();
+      if (!network) {
+        const message = `the node is ${status.state === "live" ? "stale" : status.state}, so the rules version is unknown`;
+        throw new NetworkError(message, { retryAfterMs: status.halt?.transaction_id ? undefined : 0 });
+      }
+      if (hasRules(network)) return;
+      throw new NotSupported(
+        `a deadline in time needs rules version ${DEADLINE_RULES_VERSION}, but the network has ${network.parameters.rules_version}; give a height to submitOperations or submitTradeKeyGrant instead`,
+      );
     });
-    return submission;
   }
 
   #loadNetworkWithRetry(): Promise<NetworkRules> {
@@ -208,4 +241,43 @@ export class SigningClient extends AccountClient {
     if (operation.kind === "transfer_token") validateTokenRecipient(this.address, operation.to);
     return this.isDelegated ? { kind: "delegated", account: this.address, operation } : operation;
   }
+}
+
+function isTradingKind(kind: string): boolean {
+  return /_order$|cancel_all$/.test(kind);
+}
+
+function hasEnded({ state }: Submission): boolean {
+  return state.status === "final" || state.status === "failed";
+}
+
+/** Says how the end of submission contradicts the outcomes that its call has reported, if it does. */
+function findReversal({ state, progress }: Submission, reported: wire.OperationOutcome[]): string | undefined {
+  if (state.status === "failed") return state.error instanceof TransactionFailed ? state.error.message : undefined;
+  if (state.status !== "final" || !progress.outcome) return undefined;
+  const { operations, history, summary } = progress.outcome;
+  const changed = operations.find((final, index) => reported[index] && hasChanged(reported[index], final));
+  // The block of a theft applies no operation. A pruned outcome is also empty, but no block after a theft prunes one.
+  const isLost = operations.length < reported.length && state.height >= (history?.retained_from ?? 0);
+  return changed ? (changed.summary ?? "") : isLost ? (summary ?? "") : undefined;
+}
+
+function hasChanged(reported: wire.OperationOutcome, final: wire.OperationOutcome): boolean {
+  // A cancel_all has met its goal whether or not it has found an order.
+  if (final.kind === "cancel_all" && (final.reason?.code ?? "unknown_order") === "unknown_order") return false;
+  if (reported.status !== final.status || reported.deposit?.status !== final.deposit?.status) return true;
+  // The fills of a resting order also change without a fork.
+  const { order } = reported;
+  const isComplete = order && (order.status === "filled" || ["IOC", "FOK"].includes(order.time_in_force));
+  return isComplete === true && final.order !== undefined && order.filled !== final.order.filled;
+}
+
+function throwReversals(results: [Submission, { outcomes: wire.OperationOutcome[] }][]): void {
+  if (!results[0]) return;
+  const [first, { outcomes }] = results[0];
+  const others = results.length > 1 ? ` (and of ${results.length - 1} more)` : "";
+  throw new ResultReverted(
+    `the result of transaction ${first.id}${others} changed after its call returned: ${findReversal(first, outcomes)}`,
+    results.map(([submission]) => submission),
+  );
 }

@@ -11,29 +11,18 @@ import {
 import { convertDeposit, convertOrder, convertPayout, convertTokenTransfer } from "./ccxt/convert.js";
 import { buildReplacement, parseEdit } from "./ccxt/edit.js";
 import { convertRejection } from "./ccxt/rejection.js";
-import type { Finality, Order, RejectedOrder, Transaction, TransferEntry } from "./ccxt/structures.js";
-import {
-  BadRequest,
-  getErrorMessage,
-  InsufficientFunds,
-  InvalidOrder,
-  KalderaError,
-  MarketClosed,
-  NetworkError,
-  NotSupported,
-  OperationRejected,
-  OrderNotFound,
-  PermissionDenied,
-} from "./errors.js";
-import { parseAddress } from "./ledger/address.js";
-import type { Anchor, LedgerOperation } from "./ledger/transaction.js";
-import type { Clock, CorrectedClock } from "./node/chain-clock.js";
+import type { Cancellation, Finality, Order, RejectedOrder, Transaction, TransferEntry } from "./ccxt/structures.js";
+import type { Submission } from "./delivery/submission.js";
+import { BadRequest, InsufficientFunds, InvalidOrder, KalderaError, MarketClosed, OrderNotFound } from "./errors.js";
+import { parseTradeKey } from "./ledger/address.js";
+import type { LedgerOperation } from "./ledger/transaction.js";
 import { ignoreHistoryUnavailable } from "./node/pool.js";
-import type { Submission } from "./node/submission.js";
 import { type Decimal, parseAmount } from "./protocol/amount.js";
 import type { Catalog, MarketRules } from "./protocol/catalog.js";
 import {
   ALL_MARKETS,
+  computePayoutId,
+  type Deadline,
   type Operation,
   type OrderFields,
   type OrderType,
@@ -44,11 +33,6 @@ import { buildOrder, parseOrderId } from "./protocol/order.js";
 import { buildTokenTransfer, buildWithdrawal, validateRecipient } from "./protocol/payment.js";
 import { type Builder, type OutcomeConverter, SigningClient } from "./signing-client.js";
 import type * as wire from "./wire/index.js";
-
-/** The first rules version with trade-only keys and the dead-man switch. */
-const CONTROLS_RULES_VERSION = 2;
-
-const CANCEL_KINDS = ["cancel_order", "cancel_all", "schedule_cancel_all"];
 
 /** The arguments of createOrder, for createOrders. */
 export interface OrderArguments {
@@ -61,8 +45,8 @@ export interface OrderArguments {
 }
 
 /**
- * Adds the CCXT methods that sign. Each resolves once a block has applied its operation. A NetworkError, and
- * every ExchangeError but ClientClosed, mean that the operation had no effect and never will.
+ * Adds the CCXT methods that sign. Each resolves once a block has applied its operation. A NetworkError, and every
+ * ExchangeError but ClientClosed and one with pendingSubmission, mean that the operation had no effect and never will.
  */
 export class TradingClient extends SigningClient {
   /** Set by a rejected order, whose cause may be a vote that changed the rules of its market. */
@@ -150,46 +134,33 @@ export class TradingClient extends SigningClient {
     return this.#waitForBatch(submission, ids);
   }
 
-  async cancelAllOrders(symbol?: Optional<string>, params?: NoParams): Promise<Finality> {
+  async cancelAllOrders(symbol?: Optional<string>, params?: NoParams): Promise<Cancellation> {
     parseParams(params);
     return this.#executeOperation(async ({ catalog }) => {
       const market = await this.resolveSymbol(symbol);
       return { kind: "cancel_all", market: market === undefined ? ALL_MARKETS : catalog.getMarket(market).id };
-    }, extractInclusion);
+    }, this.#extractCancellation);
   }
 
-  /** Sets the dead-man switch, which cancels all orders after timeoutMs, rounded up to blocks. 0 turns it off. */
-  async cancelAllOrdersAfter(timeoutMs: number, params?: NoParams): Promise<Finality> {
+  /** Sets the dead-man switch, which cancels all orders after timeoutMs. 0 turns it off. */
+  async cancelAllOrdersAfter(timeoutMs: number, params?: NoParams): Promise<Cancellation> {
     parseParams(params);
     requireInteger("timeoutMs", timeoutMs, 0);
-    let clock: CorrectedClock | undefined;
-    const inclusion = await this.#executeOperation(async ({ chainId }) => {
-      const requestMs = performance.now();
-      const network = await this.#fetchControlsNetwork(timeoutMs > 0);
-      if (timeoutMs === 0) return { kind: "schedule_cancel_all", height: 0 };
-      clock = await this.api.clock.correctClock({ chainId, address: this.address }, extractClock(network), requestMs);
-      return { kind: "schedule_cancel_all", height: computeHeightAfter(clock, timeoutMs) + 1 };
-    }, extractInclusion);
-    const field = clock?.findDispute();
-    if (!field) return inclusion;
-    throw new KalderaError(
-      `the switch is set, but may fire early or late: a node disputes its ${field} of ${clock?.[field]}, and no second node confirms it; list a third node in urls`,
-    );
+    return this.#executeOperation(async () => {
+      const deadline = timeoutMs > 0 ? await this.createDeadline(timeoutMs) : undefined;
+      return { kind: "schedule_cancel_all", height: 0, deadline };
+    }, this.#extractCancellation);
   }
 
   /**
-   * Lets the key with the given address trade for this account for durationMs, rounded up to blocks. A key can send
+   * Lets the key with the given grant id or address trade for this account for durationMs. A key can send
    * only from a ledger account, so the same transaction creates a missing one with one base unit of a coin. If all
    * of the owner's coins are on the exchange, it withdraws the minimum to the key instead, and the call waits for that payment.
    */
   async grantTradeKey(key: string, durationMs: number): Promise<Finality> {
     this.requireOwnKey();
     requireInteger("durationMs", durationMs, 1);
-    const submission = await this.#signTradeKeyGrant(key, true, async (network, chainId) => {
-      const target = { chainId, address: this.address, startHeight: network.start_height };
-      const clock = await this.api.clock.confirmClock(target, extractClock(network));
-      return { expiryHeight: computeHeightAfter(clock, durationMs), anchor: clock.anchor };
-    });
+    const submission = await this.#signTradeKeyGrant(key, () => this.createDeadline(durationMs));
     return this.#waitForResult(submission, (_outcome, lookup) => {
       const withdrawal = lookup.operations.find(({ kind }) => kind === "withdraw");
       if (withdrawal?.status === "rejected" && lookup.inclusion?.final) {
@@ -199,20 +170,20 @@ export class TradingClient extends SigningClient {
     });
   }
 
-  /** Like grantTradeKey, for a grant that ends after block expiryHeight, without waiting for the grant's block. */
-  async submitTradeKeyGrant(key: string, expiryHeight: number): Promise<Submission> {
+  /** Like grantTradeKey, without waiting for a block. expiry is the grant's last height, or a result of createDeadline. */
+  async submitTradeKeyGrant(key: string, expiry: number | Deadline): Promise<Submission> {
     this.requireOwnKey();
-    requireInteger("expiryHeight", expiryHeight, 1);
-    return this.waitUntilSent(await this.#signTradeKeyGrant(key, false, () => ({ expiryHeight })));
+    if (!(expiry as Deadline | undefined)?.timeMs) requireInteger("expiry", expiry as number, 1);
+    return this.waitUntilSent(await this.#signTradeKeyGrant(key, () => expiry));
   }
 
-  /** Ends the grant to the key with the given address. The account's open orders stay. */
+  /** Ends the grant to the key with the given grant id or address. The account's open orders stay. */
   async revokeTradeKey(key: string): Promise<Finality> {
-    parseAddress(key);
-    return this.#executeOperation(async () => {
-      await this.#fetchControlsNetwork(false);
-      return { kind: "revoke_trade_key", key };
-    }, extractInclusion);
+    const operation = { kind: "revoke_trade_key", key: parseTradeKey(key, this.address) } as const;
+    return this.#executeOperation(
+      () => operation,
+      (_outcome, lookup) => lookup.inclusion,
+    );
   }
 
   /** Transfers coins from this key's ledger account to custody. A memo may hold a command. */
@@ -239,12 +210,14 @@ export class TradingClient extends SigningClient {
     params?: Optional<WithdrawParams>,
   ): Promise<Transaction> {
     const tag = parseWithdrawalTag(tagOrParams, params);
-    const payout = await this.#executeOperation(
-      ({ catalog, custodyAddress }) =>
-        buildWithdrawal(custodyAddress, { asset: catalog.getAsset(code), amount, to: address }, tag),
-      (outcome) => outcome.payout,
-    );
-    return convertPayout(payout, (await this.loadNetwork()).custodyAddress, await this.fetchSettlementWarning());
+    const submission = await this.buildAndSubmit(({ catalog, custodyAddress }) => [
+      buildWithdrawal(custodyAddress, { asset: catalog.getAsset(code), amount, to: address }, tag),
+    ]);
+    const { chainId, custodyAddress } = await this.loadNetwork();
+    // With the id of another payout, a node could make waitForWithdrawal prove that one.
+    const id = computePayoutId(chainId, submission.id, 0);
+    const payout = await this.#waitForResult(submission, (outcome) => outcome.payout && { ...outcome.payout, id });
+    return convertPayout(payout, custodyAddress, await this.fetchSettlementWarning());
   }
 
   /** Moves tokens to another trader. Accounts are addresses, and fromAccount must be this client's. */
@@ -267,44 +240,21 @@ export class TradingClient extends SigningClient {
   }
 
   /** Reads inside the builder, so that the grant keeps its position among concurrent calls. */
-  #signTradeKeyGrant(
-    key: string,
-    needsHeight: boolean,
-    computeExpiry: (network: wire.Network, chainId: string) => GrantExpiry | Promise<GrantExpiry>,
-  ): Promise<Submission> {
-    parseAddress(key);
-    if (key.toLowerCase() === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
-    return this.submitTransaction(async ({ chainId }) => {
-      const network = await this.#fetchControlsNetwork(needsHeight);
-      validateRecipient(network.custody_address, key);
-      const { expiryHeight, anchor } = await computeExpiry(network, chainId);
-      const operations = [wrapOperation({ kind: "grant_trade_key", key, expiryHeight })];
+  #signTradeKeyGrant(keyId: string, getExpiry: Builder<number | Deadline>): Promise<Submission> {
+    const key = parseTradeKey(keyId, this.address);
+    if (key === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
+    return this.submitTransaction(async (network) => {
+      validateRecipient(network.custodyAddress, key);
+      const expiry = await getExpiry(network);
+      const bound = typeof expiry === "number" ? { expiryHeight: expiry } : { expiryHeight: 0, deadline: expiry };
+      const operations = [wrapOperation({ kind: "grant_trade_key", key, ...bound })];
       if (!(await this.api.getLedgerAccount(key)).exists) operations.push(await this.#buildAccountCreation(key));
-      return { operations, anchor };
+      return { operations };
     });
   }
 
-  /** A syncing, stale or halted node reports an old height and old parameters, so this waits for a live one. */
-  #fetchLiveNetwork(): Promise<wire.Network> {
-    return this.retryDeclinedRead(async () => {
-      const { status, network } = await this.fetchLiveState();
-      if (network) return network;
-      const message = `the node is ${status.state === "live" ? "stale" : status.state}, so the current height is unknown`;
-      throw new NetworkError(message, { retryAfterMs: status.halt?.transaction_id ? undefined : 0 });
-    });
-  }
-
-  /** Without needsHeight, any node's answer suffices if it has the controls, because the rules version never falls. */
-  async #fetchControlsNetwork(needsHeight: boolean): Promise<wire.Network> {
-    const known = needsHeight ? undefined : await this.retryDeclinedRead(() => this.api.getNetwork());
-    if (known && Number(known.parameters.rules_version) >= CONTROLS_RULES_VERSION) return known;
-    const network = await this.#fetchLiveNetwork();
-    const version = Number(network.parameters.rules_version);
-    if (version < CONTROLS_RULES_VERSION) {
-      throw new NotSupported(`rules version ${version} has no trade-only keys and no dead-man switch`);
-    }
-    return network;
-  }
+  readonly #extractCancellation: OutcomeConverter<Cancellation> = ({ order_count: orderCount }, { inclusion }) =>
+    inclusion && { ...inclusion, account: this.address, orderCount };
 
   /** Returns the operation that sends a coin to address, from this account's wallet or else from the exchange. */
   async #buildAccountCreation(address: string): Promise<LedgerOperation> {
@@ -340,32 +290,10 @@ export class TradingClient extends SigningClient {
     count: number,
     convert: OutcomeConverter<T>,
   ): Promise<T[]> {
-    return super
-      .waitForOutcomes(submission, count, (outcome, lookup) => {
-        this.#mayHaveOutdatedRules ||= outcome.order?.status === "rejected";
-        return convert(outcome, lookup);
-      })
-      .finally(() => this.#requireUsedAccount(submission));
-  }
-
-  /** A trade-only key without the account option cancels for its own address, while the account's orders stay open. */
-  async #requireUsedAccount(submission: Submission): Promise<void> {
-    const { state, progress } = submission;
-    const outcomes = progress.outcome?.operations.filter(({ kind }) => CANCEL_KINDS.includes(kind)) ?? [];
-    if (this.isAccountConfirmed || outcomes.length === 0) return;
-    if (outcomes.some(({ status }) => status !== "rejected")) return this.checkSwitch(submission);
-    if (state.status !== "final") return;
-    const read = (): Promise<wire.Controls> => this.api.getControls(this.address, { usage: true });
-    const controls = await this.retryDeclinedRead(read).catch((error: unknown) => {
-      const message = `nothing was cancelled, and no node says whether ${this.address} is the trading account`;
-      throw new OperationRejected(`${message}: ${getErrorMessage(error)}`, "unknown_order", progress.outcome?.id);
+    return super.waitForOutcomes(submission, count, (outcome, lookup) => {
+      this.#mayHaveOutdatedRules ||= outcome.order?.status === "rejected";
+      return convert(outcome, lookup);
     });
-    if (controls.is_unused) {
-      throw new PermissionDenied(
-        `${this.address} has never had an order to cancel; a trade-only key needs the option account`,
-      );
-    }
-    this.isAccountConfirmed = true;
   }
 
   async #executeOperation<T>(build: Builder<Operation>, convertOutcome: OutcomeConverter<T>): Promise<T> {
@@ -374,8 +302,10 @@ export class TradingClient extends SigningClient {
 
   async #waitForResult<T>(submission: Submission, convertOutcome: OutcomeConverter<T>): Promise<T> {
     const [result] = await this.waitForOutcomes(submission, 1, (outcome, lookup) => {
-      if (outcome.status === "rejected" && !isRejectionResult(outcome)) throw convertRejection(outcome, lookup.id);
-      return convertOutcome(outcome, lookup);
+      if (outcome.status !== "rejected" || isRejectionResult(outcome)) return convertOutcome(outcome, lookup);
+      if (lookup.inclusion?.final) throw convertRejection(outcome, submission.id);
+      const summary = `${outcome.summary} This is not final yet.`;
+      throw Object.assign(convertRejection({ ...outcome, summary }, submission.id), { pendingSubmission: submission });
     });
     return result as T;
   }
@@ -383,15 +313,10 @@ export class TradingClient extends SigningClient {
   #waitForBatch(submission: Submission, ids: string[]): Promise<(Order | RejectedOrder)[]> {
     return this.waitForOutcomes<Order | RejectedOrder>(submission, ids.length, (outcome, lookup) =>
       outcome.status === "rejected"
-        ? { id: ids[outcome.index] ?? "", status: "rejected", info: outcome }
+        ? lookup.inclusion && { ...lookup.inclusion, id: ids[outcome.index] ?? "", status: "rejected", info: outcome }
         : extractOrder(outcome, lookup),
     );
   }
-}
-
-interface GrantExpiry {
-  expiryHeight: number;
-  anchor?: Anchor;
 }
 
 function parseOrder(catalog: Catalog, order: OrderArguments): OrderFields {
@@ -414,26 +339,11 @@ function requireMarket(market: string, order?: wire.Order): void {
   }
 }
 
-function extractClock({ height, block_interval_ms: intervalMs }: wire.Network): Clock {
-  return { height, intervalMs };
-}
-
-function computeHeightAfter({ height, intervalMs }: Clock, durationMs: number): number {
-  if (intervalMs === 0) {
-    throw new NotSupported("the ledger has no fixed block interval; pass a height to submitOperations instead");
-  }
-  return height + Math.ceil(durationMs / intervalMs);
-}
-
 /** A deposit with a rejected memo has still moved coins, and a cancel_all without orders has met its goal. */
-function isRejectionResult({ kind, reason, deposit }: wire.OperationOutcome): boolean {
-  return deposit !== undefined || (kind === "cancel_all" && reason?.code === "unknown_order");
+function isRejectionResult({ kind, reason, deposit, is_unused_account: isUnused }: wire.OperationOutcome): boolean {
+  return deposit !== undefined || (kind === "cancel_all" && reason?.code === "unknown_order" && !isUnused);
 }
 
 function extractOrder({ order }: wire.OperationOutcome, lookup: wire.TransactionLookup): Order | undefined {
   return order && convertOrder(order, lookup);
-}
-
-function extractInclusion(_outcome: wire.OperationOutcome, lookup: wire.TransactionLookup): Finality | undefined {
-  return lookup.inclusion;
 }

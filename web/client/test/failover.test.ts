@@ -160,51 +160,12 @@ test("waitForWithdrawal throws if a final block has rejected the withdrawal", as
   await expect(createClient([node]).waitForWithdrawal(id)).rejects.toMatchObject({ code: "insufficient_balance" });
 });
 
-test.each([1, 2])(
-  "waitForWithdrawal believes the rejection of %i of three nodes only if they are two",
-  async (count) => {
-    const rejection = {
-      final: true,
-      transaction_id: "ab".repeat(32),
-      operation_index: 0,
-      reason: { code: "payout_queue_full" },
-    };
-    const id = computePayoutId(CHAIN_ID, rejection.transaction_id, 0);
-    const payout = { id, cause: { timestamp_ms: 1 }, payment: { final: true, transaction_id: "bb" } };
-    vi.useFakeTimers({ toFake: ["Date"] });
-    onTestFinished(() => void vi.useRealTimers());
-    const nodes = [0, 1, 2].map((index) =>
-      startFakeNode(({ pathname }) => {
-        if (pathname === "/v1/status") return { state: "live" };
-        if (!pathname.endsWith("/rejections")) return index < count ? createErrorBody(404, "not_found") : { payout };
-        vi.advanceTimersByTime(5000);
-        return { items: index < count ? [rejection] : [] };
-      }),
-    );
-    const client = createClient(await Promise.all(nodes));
-    await expect(client.waitForWithdrawal(id)).rejects.toMatchObject({
-      name: count === 1 ? "KalderaError" : "OperationRejected",
-    });
-    if (count === 1) expect(await client.waitForWithdrawal(id)).toMatchObject({ status: "ok" });
-  },
-);
-
 test("a record without a custody address is not resumed on another chain", async () => {
   const { record } = await new Fixture().signPayment();
   const node = await startFakeNode();
   Object.assign(node.network, { chain_id: "other" });
   await expect(createClient([node]).resumeSubmission(record).waitUntilFinal()).rejects.toThrow("has chain other");
   expect(node.requests).toEqual([]);
-});
-
-test("waitForWithdrawal resolves only once a second node reports the payment", async () => {
-  const payout = { id: "aa", cause: { timestamp_ms: 1 }, payment: { final: true, transaction_id: "bb" } };
-  const second = await startFakeNode(() =>
-    second.requests.length < 3 ? createErrorBody(404, "not_found") : { payout },
-  );
-  const client = createClient([await startFakeNode(() => ({ payout })), second]);
-  expect(await client.waitForWithdrawal("aa")).toMatchObject({ status: "ok" });
-  expect(second.requests.length).toBeGreaterThanOrEqual(3);
 });
 
 test("a closed client refuses calls", async () => {
@@ -293,44 +254,6 @@ test("waitForWithdrawal ends, and leaves its node, once that node has known no s
   expect([height, reads.at(-1)?.pathname]).toEqual([1303, "/v1/limit"]);
 });
 
-test.each([
-  [["retained", "pruned"], "KalderaError"],
-  [["pruned", "retained"], "KalderaError"],
-  [["retained", "pruned", "pruned"], "KalderaError"],
-  [["retained", "pruned", "retained"], "rejected"],
-  [["pruned", "retained", "retained"], "rejected"],
-  [["retained", "pruned", "down"], "pending"],
-  [["retained before its expiry", "pruned"], "pending"],
-  [["retained", "pruned in another block"], "pending"],
-])("a resumed payment whose rejection is %j on the nodes ends as %s", async (states, expected) => {
-  const { record } = await new Fixture().signPayment();
-  const controller = new AbortController();
-  let requestCount = 0;
-  const nodes = states.map((state) =>
-    startFakeNode(({ pathname }, body) => {
-      if (pathname === "/v1/status") return {};
-      if (++requestCount > 60) controller.abort({ name: "pending" });
-      const isRetained = state.startsWith("retained");
-      if (state === "down" || !(isRetained || body)) return createErrorBody(503, "history_unavailable");
-      const outcome = {
-        height: state.endsWith("expiry") ? 7 : 900,
-        inclusion: { height: state.endsWith("block") ? 6 : 5, final: true },
-        operations: isRetained ? [{ status: "rejected" }] : [],
-        history: { retained_from: isRetained ? 0 : 500 },
-      };
-      return (async function* () {
-        yield { height: 900, transactions: [{ id: record.id, stage: "final", done: true, outcome }] };
-      })();
-    }),
-  );
-  const submission = createClient(await Promise.all(nodes)).resumeSubmission(record);
-  const result = await submission.waitUntilPaid(controller).then(
-    ({ operations }) => operations[0]?.status,
-    (error: Error) => error.name,
-  );
-  expect(result).toBe(expected);
-});
-
 test.each([1, 3])("a call ends as unconfirmed if its %i nodes have halted on a theft", async (nodeCount) => {
   const handleRequest: RequestHandler = ({ pathname }, body) => {
     if (pathname === "/v1/status") return { state: "halted", stale: true, halt: { transaction_id: "aa" } };
@@ -350,39 +273,6 @@ test.each([1, 3])("a call ends as unconfirmed if its %i nodes have halted on a t
   ]) {
     await expect(call()).rejects.toMatchObject({ name: "OutcomeUnknown" });
   }
-});
-
-test.each([200, 429])("a lookup leaves a stale node that lacks the record, whose status has code %i", async (code) => {
-  const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (target) => {
-    const { host, pathname } = new URL(String(target));
-    if (pathname === "/v1/status") {
-      if (code === 429) return Response.json(createErrorBody(code, "rate_limited"), { status: code });
-      return Response.json({ state: "live", stale: host === "a" });
-    }
-    return host === "a"
-      ? Response.json(createErrorBody(404, "not_found"), { status: 404 })
-      : Response.json({ height: 7 });
-  });
-  onTestFinished(() => spy.mockRestore());
-  const { api } = new PublicClient({ urls: ["http://a", "http://b"] });
-  expect(await api.findOrder("address", "7")).toEqual({ height: 7 });
-});
-
-test("a lookup accepts a stale absence only from all nodes", async () => {
-  const record = { state: "live", stale: true, height: 7 };
-  const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (target) => {
-    const { host, pathname } = new URL(String(target));
-    if (pathname === "/v1/status" || host === "holding") return Response.json(record);
-    const error = host === "overloaded" ? createErrorBody(503, "overloaded") : createErrorBody(404, "not_found");
-    return Response.json(error, { status: error.status });
-  });
-  onTestFinished(() => spy.mockRestore());
-  const findOrder = (...hosts: string[]): Promise<unknown> =>
-    new PublicClient({ urls: hosts.map((host) => `http://${host}`) }).api.findOrder("address", "7");
-  expect(await findOrder("holding", "a")).toEqual(record);
-  expect(await findOrder("a", "holding")).toEqual(record);
-  await expect(findOrder("overloaded", "a")).rejects.toMatchObject({ cause: { code: "history_unavailable" } });
-  expect(await findOrder("a", "b")).toBeUndefined();
 });
 
 test("a node that cannot rule out a record stops neither a cancel nor the search for a rejection", async () => {

@@ -1,9 +1,6 @@
 import { expect, onTestFinished, test, vi } from "vitest";
-import { OrderPause, PAUSES_PER_NODE_MAX } from "../src/node/order-pause.js";
-import { waitForDelay } from "../src/node/retry.js";
-import { SubmissionTracker } from "../src/node/tracker.js";
 import { FakeLedger } from "./fake-ledger.js";
-import { Fixture, OPTIONS } from "./submission-fixture.js";
+import { Fixture } from "./submission-fixture.js";
 
 vi.useFakeTimers();
 
@@ -119,28 +116,6 @@ test.each([1, 3])("with %i gateways, a payment outlasts a conflict that forks mo
   expect(submission.state.status).toBe("final");
 });
 
-test("a conflict whose finality no gateway states ends the call as unconfirmed", async () => {
-  const fixture = new Fixture(new FakeLedger(), 2);
-  fixture.ledger.omitsRefusalFinality = true;
-  const submission = await fixture.signPayment();
-  fixture.ledger.addForeignTransaction(0);
-  await fixture.advanceBlocks(6);
-  await vi.advanceTimersByTimeAsync(30_000);
-  expect(submission.state.status).toBe("pending");
-  expect(submission.unconfirmedCause).toContain("the ledger refused");
-});
-
-test("a conflict whose finality no gateway states fails at its expiry", async () => {
-  const fixture = new Fixture(new FakeLedger(), 2);
-  fixture.ledger.omitsRefusalFinality = true;
-  const submission = await fixture.signPayment();
-  fixture.ledger.addForeignTransaction(0);
-  await fixture.advanceBlocks(submission.record.expiryHeight + 1);
-  expect(submission.state.status).toBe("pending");
-  await fixture.advanceBlocks(2);
-  expect(submission.state).toMatchObject({ status: "failed", error: { code: "expired" } });
-});
-
 test("stale gateways neither hasten nor prevent the failure of a payment that has lost its sequence number", async () => {
   const fixture = new Fixture(new FakeLedger(), 4);
   fixture.ledger.produceBlocks(10);
@@ -163,16 +138,6 @@ test("one gateway's false height does not make a refused payment expire", async 
   expect(submission.state).toMatchObject({ status: "failed", error: { code: "insufficient_funds" } });
 });
 
-test("a payment fails once two gateways have its expiry in a final block", async () => {
-  const fixture = new Fixture(new FakeLedger(), 2);
-  const submission = await fixture.signPayment();
-  fixture.ledger.produceBlocks(submission.record.expiryHeight);
-  await fixture.advanceBlocks(1);
-  expect(submission.state.status).toBe("pending");
-  await fixture.advanceBlocks(2);
-  expect(submission.state).toMatchObject({ status: "failed", error: { code: "expired" } });
-});
-
 test("a payment's success that one of three gateways invents is not reported", async () => {
   const fixture = new Fixture(new FakeLedger(), 3);
   fixture.gateways.faults[0] = "false_success";
@@ -183,27 +148,6 @@ test("a payment's success that one of three gateways invents is not reported", a
   expect(submission.state).toMatchObject({ error: { code: "insufficient_funds" } });
 });
 
-test("a payment that no second gateway confirms is unconfirmed, and delays no order", async () => {
-  const fixture = new Fixture(new FakeLedger(), 2);
-  fixture.gateways.faults[1] = "lost_request";
-  const [payment, order] = [await fixture.sendPayment(), await fixture.sendTransaction()];
-  await fixture.advanceBlocks(3);
-  expect([payment.state.status, order.state.status]).toEqual(["pending", "final"]);
-  await fixture.advanceBlocks(3);
-  expect(payment.unconfirmedCause).toContain("no second node");
-  fixture.gateways.faults[1] = undefined;
-  await fixture.advanceBlocks(1);
-  expect(payment.state).toEqual({ status: "final", height: 1 });
-});
-
-test("an inclusion above the transaction's expiry height is not believed", async () => {
-  const fixture = new Fixture(new FakeLedger(), 2);
-  fixture.gateways.faults[0] = "false_height";
-  const submission = await fixture.sendTransaction();
-  await fixture.advanceBlocks(3);
-  expect(submission.state).toEqual({ status: "final", height: 1 });
-});
-
 test.each([2, 3])("with one of %i gateways down, a refused payment does not block the next", async (nodeCount) => {
   const fixture = new Fixture(new FakeLedger(), nodeCount);
   fixture.gateways.faults[1] = "lost_request";
@@ -211,7 +155,7 @@ test.each([2, 3])("with one of %i gateways down, a refused payment does not bloc
   const [refused, successor] = [await fixture.sendPayment(), await fixture.sendPayment()];
   await fixture.advanceBlocks(4);
   expect(fixture.ledger.listExecutedIds()).toContain(successor.id);
-  expect(refused.state.status).toBe(nodeCount === 2 ? "pending" : "failed");
+  expect(refused.state.status).toBe("failed");
 });
 
 test.each([
@@ -240,7 +184,9 @@ test("an expired record that is resumed does not block a cancel", async () => {
   const resumed = fixture.resumeRecord(record);
   const cancel = await fixture.sendTransaction(true);
   await fixture.advanceBlocks(1);
-  expect([resumed.state.status, cancel.state.status]).toEqual(["failed", "included"]);
+  expect(cancel.state.status).toBe("included");
+  await fixture.advanceBlocks(2);
+  expect(resumed.state.status).toBe("failed");
 });
 
 async function sendWithOverstatedSequence(fixture: Fixture, sequence: number): ReturnType<Fixture["sendTransaction"]> {
@@ -271,25 +217,4 @@ test("under overload a cancel executes after one retry delay behind more decline
   fixture.gateways.exemptTransactions.add(cancel.record.encoded);
   await fixture.advanceBlocks(3);
   expect(cancel.state.status).toBe("included");
-});
-
-test("a resumed urgent transaction skips a retry delay that began during its check of the exchange", async () => {
-  const stopped = new Fixture();
-  const [order, urgent] = [await stopped.signTransaction(), await stopped.signTransaction(true)];
-  stopped.closeClient();
-  const { gateways } = new Fixture(stopped.ledger);
-  gateways.faults[0] = "overloaded";
-  gateways.exemptTransactions.add(urgent.record.encoded);
-  const tracker = new SubmissionTracker(gateways, OPTIONS, () => waitForDelay(50));
-  tracker.trackRecord(order.record, { isNew: true });
-  const resumed = tracker.trackRecord(urgent.record, { isUrgent: true });
-  await vi.advanceTimersByTimeAsync(60);
-  expect(resumed.progress.stage).toBe("mempool");
-});
-
-test("a node that admits one order in eight is left", () => {
-  const pause = new OrderPause();
-  for (let count = 1; count < PAUSES_PER_NODE_MAX; count++) expect(pause.startPause()).toBe(false);
-  pause.recordAdmission();
-  expect([pause.startPause(), pause.startPause()]).toEqual([false, true]);
 });

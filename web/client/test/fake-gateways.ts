@@ -1,5 +1,6 @@
 import { ExchangeError, NetworkError, type wire } from "../src/index.js";
-import type { SubmissionPool } from "../src/node/tracker.js";
+import type { RecordContent } from "../src/delivery/record.js";
+import type { NodeSelection, Transport } from "../src/delivery/tracker.js";
 import type { FakeLedger } from "./fake-ledger.js";
 
 /**
@@ -7,7 +8,7 @@ import type { FakeLedger } from "./fake-ledger.js";
  * forwarded it, and one that falsely refuses it, or calls the request invalid, has forwarded it.
  * A lagging one reports an old block without it. A pausing one is overloaded, and asks its clients to pause orders.
  * A repeated request has reached the ledger, and only its repetition is answered, with status 503. A false success
- * is reported without forwarding, and a false height exceeds the transaction's expiry.
+ * is reported without forwarding.
  */
 export type GatewayFault =
   | "lost_request"
@@ -20,12 +21,11 @@ export type GatewayFault =
   | "false_error"
   | "repeated_request"
   | "false_success"
-  | "false_height"
   | "stale"
   | "lagging";
 
-/** Gateways in front of one ledger, without sockets. The URL of each is its index. */
-export class FakeGateways implements SubmissionPool {
+/** Gateways in front of one ledger, without sockets. */
+export class FakeGateways implements NodeSelection, Transport {
   readonly closeController = new AbortController();
   readonly closeSignal = this.closeController.signal;
   readonly faults: (GatewayFault | undefined)[] = [];
@@ -38,33 +38,29 @@ export class FakeGateways implements SubmissionPool {
   /** A request with one of these gets status 502. */
   readonly unansweredTransactions = new Set<string>();
   readonly #requestSignals: AbortSignal[] = [];
-  currentUrl = "0";
+  currentIndex = 0;
 
   constructor(
     readonly ledger: FakeLedger,
     readonly nodeCount: number,
   ) {}
 
-  get urls(): string[] {
-    return Array.from({ length: this.nodeCount }, (_, index) => String(index));
-  }
-
   countOpenRequests(): number {
     return this.#requestSignals.filter(({ aborted }) => !aborted).length;
   }
 
-  reportFailure(url: string): void {
-    if (url === this.currentUrl) this.currentUrl = String((Number(url) + 1) % this.nodeCount);
+  /** No gateway can forge a receipt, so this asks the ledger. */
+  async checkClaim(_node: number, { id, sequence }: RecordContent, hasFailed: boolean): Promise<void> {
+    const finalId = this.ledger.findFinalId(sequence);
+    if (!finalId || (finalId !== id) !== hasFailed) throw new Error("no receipt shows the claim");
   }
 
-  async *readUpdates(
-    url: string,
-    _path: string,
+  async *submitTransactions(
+    node: number,
+    transactions: string[],
     signal: AbortSignal,
-    body?: object,
-  ): AsyncGenerator<wire.SubmissionUpdate, void> {
-    const { transactions } = body as { transactions: string[] };
-    const fault = this.faults[Number(url)];
+  ): AsyncGenerator<wire.SubmissionUpdate> {
+    const fault = this.faults[node];
     this.requests.push(transactions);
     this.#requestSignals.push(signal);
     if (fault === "lost_request") throw new NetworkError("the request was lost");
@@ -79,7 +75,7 @@ export class FakeGateways implements SubmissionPool {
     }
     const forwards = fault !== "withholding" && fault !== "lagging" && fault !== "false_success";
     for await (const update of this.ledger.submitAndWait(transactions, signal, forwards)) {
-      if (this.faults[Number(url)]?.startsWith("lost")) throw new NetworkError("the reply was lost");
+      if (this.faults[node]?.startsWith("lost")) throw new NetworkError("the reply was lost");
       if (fault === "false_error") throw new ExchangeError("the body is malformed", 400, "invalid_request");
       if (fault === "repeated_request")
         throw new NetworkError("overloaded", { retryAfterMs: 1000, pausesOrders: true });
@@ -88,17 +84,19 @@ export class FakeGateways implements SubmissionPool {
       const changes = {
         announcing_pause: { pause_orders_ms: 5000 },
         withholding: { transactions: replaceProgress({ stage: "mempool" }) },
-        false_refusal: { transactions: replaceProgress({ stage: "refused", refusal: { code: "unauthorized" } }) },
+        false_refusal: {
+          transactions: replaceProgress({ stage: "refused", refusal: { code: "sequence_consumed", final: true } }),
+        },
         false_success: { transactions: replaceProgress({ stage: "final", outcome: buildOutcome(99) }) },
-        false_height: { transactions: replaceProgress({ stage: "final", outcome: buildOutcome(1e9) }) },
         stale: { stale: true, height: 0 },
         lagging: { height: 0, transactions: replaceProgress({ stage: "queued" }) },
       }[String(fault)];
-      const height = update.height + (this.heightOffsets[Number(url)] ?? 0);
+      const height = update.height + (this.heightOffsets[node] ?? 0);
       yield { ...update, height, ...changes } as wire.SubmissionUpdate;
       while (fault === "lagging") {
         await new Promise((resolve) => setTimeout(resolve, 2000));
-        yield { height: 0 } as wire.SubmissionUpdate;
+        signal.throwIfAborted();
+        yield { height: 0, next_update_ms: 2000 } as wire.SubmissionUpdate;
       }
     }
   }

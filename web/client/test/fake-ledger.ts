@@ -21,8 +21,6 @@ export class FakeLedger {
   /** Returns the code with which the ledger refuses a new transaction with this sequence number, by default unless it is a no-op. */
   findRefusal: ((sequence: number) => string | undefined) | undefined;
   refusesNoOps = false;
-  /** Imitates the gateways of an earlier release. */
-  omitsRefusalFinality = false;
   readonly #events = new EventEmitter().setMaxListeners(0);
   readonly submitted: string[] = [];
   readonly #blocks: Transaction[][] = [];
@@ -30,6 +28,10 @@ export class FakeLedger {
 
   listExecutedIds(): string[] {
     return this.#blocks.flat().map(({ id }) => id);
+  }
+
+  findFinalId(sequence: number): string | undefined {
+    return this.#blocks.slice(0, -2).flat()[sequence]?.id;
   }
 
   produceBlocks(count: number): void {
@@ -111,11 +113,11 @@ export class FakeLedger {
     const final = transaction.sequence < this.#blocks.slice(0, -2).flat().length;
     return ["accepted", "already_pending"].includes(code)
       ? { id, stage: "mempool" }
-      : { id, stage: "refused", refusal: this.omitsRefusalFinality ? { code } : { code, final } };
+      : { id, stage: "refused", refusal: { code, final } };
   }
 
   #admitTransaction(transaction: Transaction): string {
-    if (this.#blocks.length >= (transaction.expiryHeight ?? Infinity)) return "expired";
+    if (this.#blocks.length >= (transaction.expiryHeight || Infinity)) return "expired";
     const refusal = (!transaction.isNoOp || this.refusesNoOps) && this.findRefusal?.(transaction.sequence);
     if (refusal) return refusal;
     if (transaction.sequence < this.listExecutedIds().length) return "sequence_consumed";

@@ -5,6 +5,7 @@ import {
   AMOUNT_MAX,
   BadRequest,
   decodeKeyFile,
+  parseTradeKey,
   formatAmount,
   parseAddress,
   parseAmount,
@@ -68,4 +69,19 @@ test("a key file that an editor saved with a byte order mark, indentation and CR
 
 test("logging a key does not show its seed", () => {
   expect(inspect(key, { showHidden: true }) + JSON.stringify(key)).not.toMatch(/seed|abab|171,\s*171/);
+});
+
+test("a trade-only key has the grant id and the key file that Go writes", () => {
+  const account = "kal16mkqj0fgp2fak0gquh6wl5fq8p56zzpp8g8fzw";
+  const grantId = "kaltrade16s9ryp9ntedz7nmqyjnryd5a33vz92ma6mkqj0fgp2fak0gquh6wl5fq8p56zzpptfzpk8";
+  const address = "kal16s9ryp9ntedz7nmqyjnryd5a33vz92maqdh0ju";
+  const text = `${JSON.stringify({ version: 2, address, seed: "01".repeat(32), account })}\n`;
+  const tradeKey = decodeKeyFile(text);
+  expect([tradeKey.grantId, tradeKey.encodeKeyFile()]).toEqual([grantId, text]);
+  expect([grantId, address].map((id) => parseTradeKey(id.toUpperCase(), account))).toEqual([address, address]);
+  expect(() => parseTradeKey(grantId, address)).toThrow(`created for account ${account}`);
+  expect(() => parseTradeKey(grantId.replace("zpk8", "zpk9"), account)).toThrow("checksum");
+  expect(() => decodeKeyFile(text.replace(account, address))).toThrow(BadRequest);
+  expect(() => decodeKeyFile(text.replace('"account"', '"other"'))).toThrow("no account");
+  expect(decodeKeyFile(text.replace('"version":2', '"version":1')).account).toBeUndefined();
 });

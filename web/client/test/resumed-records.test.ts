@@ -31,11 +31,11 @@ test.each([
   ["an order", "order"],
   ["an order", "cancel"],
 ])("%s does not share the status 502 of a superseded %s", async (newKind, supersededKind) => {
-  const { record } = await new Fixture().signTransaction();
+  const { record } = await new Fixture().signTransaction(supersededKind === "cancel");
   const fixture = new Fixture();
   fixture.ledger.addForeignTransaction(0);
   fixture.gateways.unansweredTransactions.add(record.encoded);
-  const resumed = fixture.resumeRecord(record, { isUrgent: supersededKind === "cancel" });
+  const resumed = fixture.resumeRecord(record);
   await fixture.advanceBlocks(4);
   const sent = await fixture.sendTransaction(newKind === "a cancel");
   await fixture.advanceBlocks(3);

@@ -93,26 +93,6 @@ test("watchBalance reads above an orphaned block, and corrects a value from the 
   expect(await readNext(balances)).toMatchObject({ total: { KAL: "2" } });
 });
 
-test.each([
-  [1e9, 100],
-  [101, 101],
-])("with nodes at block 100, stream height %i makes watchBalance read at block %i", async (height, expectedHeight) => {
-  const getBody = (): object => ({ state: "live", height: 100, balances: [] });
-  const nodes = [await startFakeNode(getBody), await startFakeNode(getBody)];
-  const balances = createClient(nodes).watchBalance();
-  const first = readNext(balances);
-  const { sendMessage } = await nodes[0].receiveStreamRequest();
-  const listReadQueries = (): string[] =>
-    nodes.flatMap(({ requests }) =>
-      requests.filter(({ pathname }) => pathname.endsWith("/balances")).map(({ search }) => search),
-    );
-  sendMessage("update", height);
-  await first;
-  sendMessage("rollback", height - 1);
-  await readNext(balances);
-  expect(listReadQueries()).toEqual([`?min_height=${expectedHeight}`, `?min_height=${expectedHeight + 1}`]);
-});
-
 test("watchBalance yields a change for which the topic has no update", async () => {
   let readCount = 0;
   const node = await startFakeNode(() => ({ balances: [{ asset: "KAL", total: ++readCount < 3 ? "1" : "2" }] }));
@@ -139,7 +119,10 @@ test.each([1, 3])("a cursor far above the head of %i current nodes ends the stre
     Array.from({ length: nodeCount }, () => startFakeNode(() => ({ state: "live", height: 100 }))),
   );
   const result = readNext(createClient(nodes).watchBlocks({ cursor: "121:hash" }));
-  (await nodes[0].receiveStreamRequest()).sendMessage("error", 0, { error: createErrorBody(503, "behind") });
+  for (const node of nodes) {
+    (await node.receiveStreamRequest(true)).sendMessage("snapshot", 100, { status: { state: "live", height: 100 } });
+    (await node.receiveStreamRequest()).sendMessage("error", 0, { error: createErrorBody(503, "behind") });
+  }
   await expect(result).rejects.toMatchObject({ code: "cursor_expired" });
 });
 
@@ -150,6 +133,8 @@ test.each([
   const node = await startFakeNode(() => ({ state: "live", height: 100, stale }));
   const result = readNext(createClient([node]).watchTrades("kal/coin", { cursor: `${height}:hash` }));
   for (let index = 0; index < 2; index++) {
+    const status = { state: "live", height: 100, stale };
+    (await node.receiveStreamRequest(true)).sendMessage("snapshot", 100, { status });
     (await node.receiveStreamRequest()).sendMessage("error", 0, { error: createErrorBody(503, "behind") });
   }
   const { request, sendMessage } = await node.receiveStreamRequest();

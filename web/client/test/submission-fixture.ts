@@ -1,7 +1,8 @@
 import { onTestFinished, vi } from "vitest";
 import { ClientClosed, PrivateKey, type Submission, type SubmissionRecord, wrapOperation } from "../src/index.js";
-import { TransactionSender } from "../src/node/sender.js";
-import { SubmissionTracker } from "../src/node/tracker.js";
+import { TransactionSender } from "../src/delivery/sender.js";
+import { SubmissionTracker } from "../src/delivery/tracker.js";
+import { Trust } from "../src/node/trust.js";
 import { FakeGateways } from "./fake-gateways.js";
 import { CHAIN_ID, FakeLedger } from "./fake-ledger.js";
 
@@ -22,8 +23,9 @@ export class Fixture {
     nodeCount = 1,
   ) {
     this.gateways = new FakeGateways(ledger, nodeCount);
-    this.tracker = new SubmissionTracker(this.gateways, OPTIONS);
-    this.#sender = new TransactionSender(ledger, key, this.tracker, {
+    const exchange = { checkRecord: async () => undefined, isHalted: async () => false };
+    this.tracker = new SubmissionTracker(key.address, this.gateways, this.gateways, exchange, OPTIONS);
+    this.#sender = new TransactionSender(ledger, new Trust([], {}), key, this.tracker, {
       ...OPTIONS,
       loadTarget: async () => ({ chainId: CHAIN_ID }),
       beforeSubmit: (record) => {
@@ -34,10 +36,11 @@ export class Fixture {
     onTestFinished(() => this.closeClient());
   }
 
-  /** Every call signs the same operation. */
+  /** The operation has only its kind. */
   signTransaction(isUrgent = false, isOrder = !isUrgent): Promise<Submission> {
-    const operations = [{ kind: "data" as const, payload: Uint8Array.of(1) }];
-    return this.#sender.sendTransaction(Promise.resolve({ chainId: CHAIN_ID, lane: 1, operations, isUrgent, isOrder }));
+    const [placeOrder, cancelOrder, bond] = [1, 2, 7];
+    const payload = Uint8Array.of(1, isUrgent ? cancelOrder : isOrder ? placeOrder : bond);
+    return this.#sender.sendTransaction(Promise.resolve({ operations: [{ kind: "data", payload }] }));
   }
 
   /** Resolves after the attempts that need no delay. */
@@ -49,7 +52,7 @@ export class Fixture {
 
   signPayment(): Promise<Submission> {
     const operations = [wrapOperation({ kind: "transfer_token", asset: 1, amount: 1n, to: key.address })];
-    return this.#sender.sendTransaction(Promise.resolve({ chainId: CHAIN_ID, lane: 1, operations }));
+    return this.#sender.sendTransaction(Promise.resolve({ operations }));
   }
 
   async sendPayment(): Promise<Submission> {
@@ -58,8 +61,8 @@ export class Fixture {
     return submission;
   }
 
-  resumeRecord(record: SubmissionRecord, options?: { isUrgent: boolean }): Submission {
-    return this.#sender.trackRecord(record, options);
+  resumeRecord(record: SubmissionRecord): Submission {
+    return this.tracker.trackRecord(record);
   }
 
   async advanceBlocks(count: number): Promise<void> {

@@ -1,10 +1,11 @@
 import fc from "fast-check";
 import { expect, test, vi } from "vitest";
 import { ClientClosed, type Submission } from "../src/index.js";
-import { PAUSES_PER_NODE_MAX } from "../src/node/order-pause.js";
-import { waitUntilSent } from "../src/node/sender.js";
+import { waitUntilSent } from "../src/delivery/sender.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { Fixture, OPTIONS } from "./submission-fixture.js";
+
+const PAUSES_PER_NODE_MAX = 8;
 
 vi.useFakeTimers();
 
@@ -16,7 +17,7 @@ test("a transaction is final two blocks after its inclusion and is submitted onc
   await fixture.advanceBlocks(1);
   expect(await submission.waitUntilFinal()).toBe(1);
   expect(fixture.ledger.submitted).toHaveLength(1);
-  expect(fixture.tracker.listSubmissions()).toEqual([]);
+  expect(fixture.tracker.listTracked()).toEqual([]);
 });
 
 test.each(["lost_request", "lost_reply"] as const)("after a %s the transaction executes once", async (fault) => {
@@ -60,7 +61,7 @@ test("a lagging gateway revokes no inclusion, and the client leaves it for its l
   await fixture.advanceBlocks(1);
   fixture.gateways.faults.push("lost_reply", "lagging");
   await fixture.advanceBlocks(2);
-  expect([fixture.gateways.currentUrl, submission.state.status]).toEqual(["1", "included"]);
+  expect([fixture.gateways.currentIndex, submission.state.status]).toEqual([1, "included"]);
   await fixture.advanceBlocks(3);
   expect(submission.state).toEqual({ status: "final", height: 1 });
 });
@@ -108,7 +109,7 @@ test("a transaction other than an order waits out a pause on the same gateway", 
   await fixture.advanceBlocks(1);
   fixture.gateways.faults[0] = undefined;
   await fixture.advanceBlocks(1);
-  expect([submission.progress.stage, fixture.gateways.currentUrl]).toEqual(["mempool", "0"]);
+  expect([submission.progress.stage, fixture.gateways.currentIndex]).toEqual(["mempool", 0]);
   expect(fixture.gateways.requests).toHaveLength(2);
 });
 
@@ -117,7 +118,7 @@ test("a cancel waits only once for a gateway that pauses every request", async (
   fixture.gateways.faults[0] = "pausing";
   const submission = await fixture.signTransaction(true);
   await fixture.advanceBlocks(2);
-  expect([submission.progress.stage, fixture.gateways.currentUrl]).toEqual(["mempool", "1"]);
+  expect([submission.progress.stage, fixture.gateways.currentIndex]).toEqual(["mempool", 1]);
 });
 
 test("a cancel skips the retry delay, in one request with its declined predecessor", async () => {
@@ -215,24 +216,18 @@ test("a refused transaction is never resubmitted, and a no-op consumes its seque
   expect((await fixture.sendTransaction()).record.sequence).toBe(1);
 });
 
-test.each([true, false])(
-  "a transaction fails by expiry only when the block at its expiry height is final (has a key: %s)",
-  async (hasKey) => {
-    const fixture = new Fixture();
-    fixture.gateways.faults[0] = "lost_request";
-    const submission = await fixture.sendTransaction();
-    fixture.gateways.faults[0] = undefined;
-    fixture.ledger.findRefusal = () => "insufficient_funds";
-    // A no-op that executed would fail the transaction before its expiry.
-    fixture.ledger.refusesNoOps = true;
-    if (!hasKey) fixture.tracker.laneFiller = undefined;
-    await fixture.advanceBlocks(submission.record.expiryHeight + 1);
-    expect(submission.state.status).toBe("pending");
-    expect(fixture.records.some(({ isNoOp }) => isNoOp)).toBe(hasKey);
-    await fixture.advanceBlocks(1);
-    await expect(submission.waitUntilIncluded()).rejects.toMatchObject({ code: "expired" });
-  },
-);
+test.each([true, false])("an expired transaction fails only through its no-op (has a key: %s)", async (hasKey) => {
+  const { record } = await new Fixture().signPayment();
+  const fixture = new Fixture();
+  if (!hasKey) fixture.tracker.laneFiller = undefined;
+  fixture.ledger.produceBlocks(record.expiryHeight + 5);
+  const submission = fixture.resumeRecord(record);
+  await fixture.advanceBlocks(2);
+  expect(submission.state.status).toBe("pending");
+  await fixture.advanceBlocks(10);
+  expect(submission.state).toMatchObject(hasKey ? { error: { code: "expired" } } : { status: "pending" });
+  expect(submission.unconfirmedCause).toBe(hasKey ? undefined : "the ledger refused the transaction: expired");
+});
 
 test.each([
   { isForked: false, expected: { status: "failed", error: { code: "sequence_consumed" } } },

@@ -2,7 +2,7 @@ import { base64 } from "@scure/base";
 import { expect, test, vi } from "vitest";
 import {
   BaseError,
-  encodeOperation,
+  summarizeOperation,
   ExchangeError,
   InsufficientFunds,
   InvalidOrder,
@@ -25,7 +25,7 @@ import { createClient, createErrorBody, CUSTODY_ADDRESS, type FakeNode, startFak
 
 const rejection = { status: "rejected", reason: { code: "insufficient_balance" }, summary: "Rejected." };
 const success = { status: "applied", order: { id: "7", status: "filled", time_in_force: "POST_ONLY" } };
-const CONTROLS_NETWORK = { parameters: { rules_version: "3" }, height: 100, block_interval_ms: 3000 };
+const CONTROLS_NETWORK = { parameters: { rules_version: "5" }, height: 100, block_interval_ms: 3000 };
 
 /** Returns the payload of the record's first operation. */
 function readPayload({ encoded }: SubmissionRecord): Uint8Array {
@@ -36,16 +36,16 @@ function readPayload({ encoded }: SubmissionRecord): Uint8Array {
 
 /** Starts a node that answers a submission with one update for each of outcomes, and then keeps the request open. */
 function startIncludingNode(
-  outcomes: { inclusion?: { final: boolean }; operations?: object[]; delay?: Promise<unknown> }[],
+  outcomes: { inclusion?: { final: boolean }; operations?: object[]; history?: object; delay?: Promise<unknown> }[],
   ledger = new FakeLedger(),
   controls = {},
 ): Promise<FakeNode> {
   async function* generateUpdates(transactions: string[]): AsyncGenerator<object> {
     const admission = (await ledger.submitAndWait(transactions).next()).value;
-    for (const [index, { inclusion, operations, delay }] of outcomes.entries()) {
+    for (const [index, { inclusion, operations, history, delay }] of outcomes.entries()) {
       await delay;
       const stage = !inclusion ? "mempool" : inclusion.final ? "final" : "included";
-      const outcome = inclusion && { height: index + 1, inclusion: { height: 1, ...inclusion }, operations };
+      const outcome = inclusion && { height: index + 1, inclusion: { height: 1, ...inclusion }, operations, history };
       // A node's final height can be ahead of its outcomes.
       yield {
         ...admission,
@@ -105,68 +105,84 @@ test("after a relaunch with another custody account, neither a deposit nor a sto
   expect(ledger.submitted).toHaveLength(1);
 });
 
-test.each<[string, Call]>([
-  ["cancel_all", (client) => client.cancelAllOrders()],
-  ["cancel_order", (client) => client.cancelOrder("7")],
-  ["cancel_order", (client) => client.cancelOrders(["7"])],
-])("a %s of a trade-only key without the account option names that option (%#)", async (kind, call) => {
-  const operations = [{ ...rejection, kind, reason: { code: "unknown_order" } }];
-  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { is_unused: true });
-  await expect(call(createClient([node]))).rejects.toThrow("a trade-only key needs the option account");
+const orderRejection = { ...rejection, kind: "place_order", index: 0 };
+const REVERSED_REJECTION = [
+  { inclusion: { final: false }, operations: [orderRejection] },
+  {},
+  { inclusion: { final: true }, operations: [success] },
+];
+
+test("an order's rejection is reported at its inclusion, and marked until it is final", async () => {
+  const client = createClient([await startIncludingNode(REVERSED_REJECTION.slice(0, 1))]);
+  const pendingSubmission = { state: { status: "included" } };
+  await expect(createBid("1", "4")(client)).rejects.toMatchObject({ name: "InsufficientFunds", pendingSubmission });
+  const order = { symbol: "KAL/COIN", type: "limit", side: "buy", amount: "1", price: "4" } as const;
+  expect(await client.createOrders([order])).toMatchObject([{ status: "rejected", final: false }]);
 });
 
-test("a dead-man switch on a trade-only key's own address names the account option", async () => {
-  const operations = [{ status: "applied", kind: "schedule_cancel_all" }];
-  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, {
-    state: "live",
-    is_unused: true,
-  });
-  Object.assign(node.network, { parameters: { rules_version: "3" }, height: 1, block_interval_ms: 3000 });
-  await expect(createClient([node]).cancelAllOrdersAfter(60_000)).rejects.toThrow("needs the option account");
+test("waitUntilFinal throws if a fork has applied an order that was reported as rejected", async () => {
+  let forkChain: (value?: unknown) => void = () => undefined;
+  const delay = new Promise((resolve) => (forkChain = resolve));
+  const client = createClient([await startIncludingNode(REVERSED_REJECTION.with(1, { delay } as object))]);
+  await expect(createBid("1", "4")(client)).rejects.toThrow("not final");
+  forkChain();
+  await expect(client.waitUntilFinal()).rejects.toMatchObject({ name: "ResultReverted" });
+});
+
+test("with the confirmation final, a rejection that a fork turns into a success is not reported", async () => {
+  const client = createClient([await startIncludingNode(REVERSED_REJECTION)], { confirmation: "final" });
+  expect(await createBid("1", "4")(client)).toMatchObject({ id: "7", status: "closed", postOnly: true });
+});
+
+test("a payment's rejection is reported only once it is final", async () => {
+  const node = await startIncludingNode([
+    { inclusion: { final: false }, operations: [{ ...rejection, kind: "withdraw" }] },
+    { inclusion: { final: true }, operations: [{ ...rejection, kind: "withdraw" }] },
+  ]);
+  const error = await createClient([node])
+    .withdraw("COIN", "5")
+    .catch((thrown) => thrown);
+  expect([error.name, error.pendingSubmission]).toEqual(["InsufficientFunds", undefined]);
+});
+
+test.each<[string, Call]>([
+  ["cancel_all", (client) => client.cancelAllOrders()],
+  ["schedule_cancel_all", (client) => client.cancelAllOrdersAfter(0)],
+])("the result of a %s names the account and its orders without another read", async (kind, call) => {
+  const outcome = { inclusion: { final: true }, operations: [{ kind, status: "applied", order_count: 3 }] as object[] };
+  const node = await startIncludingNode([outcome]);
+  const account = generateKey().address;
+  const client = createClient([node], { signer: generateKey(account) });
+  expect(await call(client)).toMatchObject({ account, orderCount: 3 });
+  outcome.operations = [{ ...rejection, kind, reason: { code: "unknown_order" }, is_unused_account: true }];
+  await expect(call(client)).rejects.toMatchObject({ name: "PermissionDenied", code: "unused_account" });
+  expect(node.requests.filter(({ pathname }) => pathname.startsWith("/v1/accounts/"))).toEqual([]);
+});
+
+test("the option account cannot contradict a trade-only key", async () => {
+  const [nodes, signer] = [[await startFakeNode()], generateKey(generateKey().address)];
+  expect(() => createClient(nodes, { signer, account: signer.address })).toThrow(`trades for ${signer.account}`);
+  expect(createClient(nodes, { signer, account: null as never }).address).toBe(signer.account);
 });
 
 test.each([
-  ["history_unavailable", "KalderaError"],
-  ["overloaded", "KalderaError"],
-])("a dead-man switch whose usage read is refused as %s ends with the error %s", async (code, expected) => {
-  const operations = [{ status: "applied", kind: "schedule_cancel_all" }];
-  const outcomes = [{ inclusion: { final: true }, operations }];
-  const node = await startIncludingNode(outcomes, undefined, createErrorBody(503, code));
-  const submission = await createClient([node]).submitOperations({ kind: "schedule_cancel_all", height: 100 });
-  expect(
-    await submission.waitUntilFinal().then(
-      () => undefined,
-      (error: Error) => error.name,
-    ),
-  ).toBe(expected);
-});
-
-test("the client's waitUntilFinal reports an unused address's switch that is already final, once", async () => {
-  const operations = [{ status: "applied", kind: "schedule_cancel_all" }];
-  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { is_unused: true });
-  const client = createClient([node]);
-  const submission = await client.submitOperations({ kind: "schedule_cancel_all", height: 100 });
-  await submission.waitForValue(() => submission.state.status === "final" || undefined);
-  await expect(client.waitUntilFinal()).rejects.toThrow(PermissionDenied);
-  await client.waitUntilFinal();
-});
-
-test("a transaction that pays beside an unused address's switch does not appear safe to repeat", async () => {
-  const operations = ["schedule_cancel_all", "withdraw"].map((kind) => ({ status: "applied", kind }));
-  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { is_unused: true });
-  const submission = await createClient([node]).submitOperations({ kind: "schedule_cancel_all", height: 100 });
-  await expect(submission.waitUntilFinal()).rejects.toMatchObject({ name: "KalderaError" });
-});
-
-test("a rejection that a fork turns into a success is not reported", async () => {
-  const node = await startIncludingNode([
-    { inclusion: { final: false }, operations: [rejection] },
-    {},
-    { inclusion: { final: false }, operations: [success] },
-  ]);
-  const order = await createClient([node]).createOrder("KAL/COIN", "limit", "buy", "1", "4");
-  expect(order).toMatchObject({ id: "7", status: "closed", timeInForce: "PO", postOnly: true });
-});
+  ["the block of a theft", 0, "ResultReverted"],
+  ["a pruned block", 2, undefined],
+])(
+  "a result that becomes final without an outcome, in %s, ends as %s",
+  async (_description, retainedFrom, expected) => {
+    let finalizeBlock: (value?: unknown) => void = () => undefined;
+    const delay = new Promise((resolve) => (finalizeBlock = resolve));
+    const node = await startIncludingNode([
+      { inclusion: { final: false }, operations: [success] },
+      { inclusion: { final: true }, operations: [], history: { retained_from: retainedFrom }, delay },
+    ]);
+    const client = createClient([node]);
+    await createBid("1", "4")(client);
+    finalizeBlock();
+    expect(await client.waitUntilFinal().catch((error: Error) => error.name)).toBe(expected);
+  },
+);
 
 test("a final rejection is thrown, and later reads require the including block", async () => {
   const node = await startIncludingNode([{ inclusion: { final: true }, operations: [rejection] }]);
@@ -210,36 +226,14 @@ test("a revocation is signed after a grant that was called before it", async () 
     state: "live",
   });
   Object.assign(node.network, CONTROLS_NETWORK);
-  const kinds: number[] = [];
-  const client = createClient([node], { beforeSubmit: (record) => void kinds.push(readPayload(record)[1]) });
+  const kinds: unknown[] = [];
+  const client = createClient([node], {
+    beforeSubmit: (record) => void kinds.push(summarizeOperation(readPayload(record)).kind),
+  });
   const key = generateKey().address;
   await Promise.all([client.grantTradeKey(key, 60_000), client.revokeTradeKey(key)]);
-  const expected = [
-    { kind: "grant_trade_key", key, expiryHeight: 1 },
-    { kind: "revoke_trade_key", key },
-  ] as const;
-  expect(kinds).toEqual(expected.map((operation) => encodeOperation(operation)[1]));
+  expect(kinds).toEqual(["grant_trade_key", "revoke_trade_key"]);
 });
-
-test.each([{ state: "syncing" }, { state: "halted" }, { state: "live", stale: true }])(
-  "the dead-man switch does not count from the height of a node with the status %j",
-  async (status) => {
-    const outcomes = [{ inclusion: { final: true }, operations: [success] }];
-    const nodes = await Promise.all(
-      [
-        { ...status, height: 0 },
-        { state: "live", height: CONTROLS_NETWORK.height },
-      ].map((body) => startIncludingNode(outcomes, undefined, body)),
-    );
-    Object.assign(nodes[0].network, CONTROLS_NETWORK, { height: 0 });
-    Object.assign(nodes[1].network, CONTROLS_NETWORK);
-    const beforeSubmit = vi.fn();
-    await createClient(nodes, { beforeSubmit }).cancelAllOrdersAfter(60_000);
-    expect(readPayload(beforeSubmit.mock.calls[0][0])).toEqual(
-      encodeOperation({ kind: "schedule_cancel_all", height: 121 }),
-    );
-  },
-);
 
 test.each<Call>([
   (client) => client.cancelAllOrdersAfter(60_000),
@@ -287,12 +281,6 @@ test("after a halt, neither its own client nor one that resumes it sends a depos
     await submission.waitForValue(() => submissionCount > 1 || submission.unconfirmedCause);
   }
   expect(submissionCount).toBe(1);
-});
-
-test("the option account is absent if it is null", async () => {
-  const operations = [{ ...rejection, kind: "cancel_all", reason: { code: "unknown_order" } }];
-  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { is_unused: true });
-  await expect(createClient([node], { account: null as never }).cancelAllOrders()).rejects.toThrow(PermissionDenied);
 });
 
 test.each(["callTimeoutMs", "timeoutMs", "streamIdleTimeoutMs", "pollIntervalMs"])(

@@ -1,6 +1,5 @@
 import { expect, test, vi } from "vitest";
 import { generateKey, type SubmissionRecord, type TradingClient } from "../src/index.js";
-import { decodeRecordContent } from "../src/node/record.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { createClient, createErrorBody, startFakeNode } from "./fake-node.js";
 
@@ -21,7 +20,7 @@ test.each<[string, (client: TradingClient) => Promise<unknown>, string | undefin
     submitted.push(...(body as { transactions: string[] }).transactions);
     return createErrorBody(503, "overloaded");
   });
-  Object.assign(node.network, { parameters: { rules_version: "3" }, height: 100, block_interval_ms: 3000 });
+  Object.assign(node.network, { parameters: { rules_version: "5" }, height: 100, block_interval_ms: 3000 });
   const records: SubmissionRecord[] = [];
   const waitForRecord = (pendingCall: Promise<unknown>): Promise<SubmissionRecord> => {
     // The call ends with ClientClosed after the test.
@@ -32,7 +31,6 @@ test.each<[string, (client: TradingClient) => Promise<unknown>, string | undefin
     const beforeSubmit = (record: SubmissionRecord): void => void records.push(record);
     const client = createClient([node], { account, beforeSubmit, pollIntervalMs: RETRY_DELAY_MS });
     const record = await waitForRecord(client.createOrder("KAL/COIN", "limit", "buy", "1", "4"));
-    expect(decodeRecordContent(record).isUrgent).toBe(false);
     const order = client.resumeSubmission(record);
     await order.waitForValue(() => order.progress.stage === "busy" || undefined);
     submitted.length = 0;

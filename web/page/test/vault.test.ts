@@ -1,6 +1,6 @@
 import { generateKey } from "@kaldera/client";
 import { expect, test } from "vitest";
-import { deleteKey, listAddresses, loadKey, saveKey } from "../src/keys/vault";
+import { deleteKey, listAddresses, loadAccount, loadKey, saveKey } from "../src/keys/vault";
 
 const PASSPHRASE = "café passphrase";
 const [key, otherKey] = [generateKey(), generateKey()];
@@ -28,6 +28,16 @@ test("a key loads only with its passphrase, in any Unicode normalization form", 
   const loaded = await loadKey(initialStorage, key.address, PASSPHRASE.normalize("NFD"));
   expect(loaded.encodeKeyFile()).toBe(key.encodeKeyFile());
   await expect(loadKey(initialStorage, key.address, "cafe passphrase")).rejects.toThrow("passphrase is incorrect");
+});
+
+test("a trade-only key's record names its account, and one of an earlier release gets it from its entry", async () => {
+  const storage = createStorage({ [storageKey]: record, [`kaldera.account.${key.address}`]: otherKey.address });
+  const loaded = await loadKey(storage, key.address, PASSPHRASE);
+  expect(loaded.account).toBe(otherKey.address);
+  await saveKey(storage, loaded, PASSPHRASE);
+  storage.removeItem(`kaldera.account.${key.address}`);
+  expect((await loadKey(storage, key.address, PASSPHRASE)).account).toBe(otherKey.address);
+  expect(loadAccount(storage, key.address)).toBe(otherKey.address);
 });
 
 test("the record does not contain the seed", () => {

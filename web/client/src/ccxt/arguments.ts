@@ -35,6 +35,8 @@ export interface OrderParams {
   postOnly?: Optional<boolean>;
   /** The last block in which the order can trade. */
   expiryHeight?: Optional<number>;
+  /** No block with this time, in Unix milliseconds, or a later one trades the order. */
+  expiryTimeMs?: Optional<number>;
 }
 
 export interface WithdrawParams {
@@ -112,13 +114,22 @@ export function parseHistoryRange([since, limit, params]: HistoryArguments): His
 
 export function parseOrderParams(
   params: Optional<OrderParams>,
-): Pick<OrderRequest, "id" | "timeInForce" | "expiryHeight"> {
-  const names = ["clientOrderId", "timeInForce", "postOnly", "expiryHeight"] as const;
-  const { clientOrderId: id, timeInForce, postOnly, expiryHeight } = parseParams(params, names, InvalidOrder);
+): Pick<OrderRequest, "id" | "timeInForce" | "expiryHeight" | "deadline"> {
+  const names = ["clientOrderId", "timeInForce", "postOnly", "expiryHeight", "expiryTimeMs"] as const;
+  const {
+    clientOrderId: id,
+    timeInForce,
+    postOnly,
+    expiryHeight,
+    expiryTimeMs,
+  } = parseParams(params, names, InvalidOrder);
   if (parseFlag("postOnly", postOnly) && timeInForce !== undefined && timeInForce !== "GTC" && timeInForce !== "PO") {
     throw new InvalidOrder(`postOnly conflicts with timeInForce ${timeInForce}`);
   }
-  return { id, expiryHeight, timeInForce: postOnly || timeInForce === "PO" ? "POST_ONLY" : timeInForce };
+  const [timeMs, nowMs] = [parseInteger("expiryTimeMs", expiryTimeMs, 1), Date.now()];
+  if (timeMs && timeMs <= nowMs) throw new InvalidOrder(`expiryTimeMs is ${timeMs}, but this clock shows ${nowMs}`);
+  const deadline = timeMs ? { timeMs, durationMs: timeMs - nowMs } : undefined;
+  return { id, expiryHeight, deadline, timeInForce: postOnly || timeInForce === "PO" ? "POST_ONLY" : timeInForce };
 }
 
 /** Releases of CCXT 4.5 pass the tag before params or in params. */

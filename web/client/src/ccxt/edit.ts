@@ -4,7 +4,7 @@ import { InvalidOrder, OrderNotFound } from "../errors.js";
 import { type Decimal, parseAmount } from "../protocol/amount.js";
 import type { MarketRules } from "../protocol/catalog.js";
 import type { Operation, OrderFields, OrderType, Side } from "../protocol/operation.js";
-import { parseOrderId, parsePrice, parseQuantity, resolveTimeInForce } from "../protocol/order.js";
+import { copyExpiry, parseOrderId, parsePrice, parseQuantity, resolveTimeInForce } from "../protocol/order.js";
 import type * as wire from "../wire/index.js";
 import { isPresent, type Optional, type OrderParams, parseOrderParams } from "./arguments.js";
 
@@ -33,7 +33,7 @@ export function parseEdit(
   id: string,
   { type, side, amount, price, params }: EditArguments,
 ): OrderEdit {
-  const { id: newId = id, timeInForce, expiryHeight } = parseOrderParams(params);
+  const { id: newId = id, timeInForce, expiryHeight, deadline } = parseOrderParams(params);
   const order: OrderFields = {
     id: parseOrderId(newId),
     market: market.id,
@@ -43,9 +43,10 @@ export function parseEdit(
     price: isPresent(price) ? parsePrice(market, price) : UNCHANGED,
     quantity: isPresent(amount) ? parseQuantity(market, amount) : UNCHANGED,
     expiryHeight: expiryHeight ?? 0,
+    deadline,
   };
   const keepsTimeInForce = type === "limit" && timeInForce === undefined && !isPresent(params?.postOnly);
-  return { id: parseOrderId(id), order, keepsTimeInForce, keepsExpiry: expiryHeight === undefined };
+  return { id: parseOrderId(id), order, keepsTimeInForce, keepsExpiry: expiryHeight === undefined && !deadline };
 }
 
 /** Returns the replacement that repeats the terms which edit keeps of current, the result of a lookup of edit.id. */
@@ -58,8 +59,7 @@ export function buildReplacement(market: MarketRules, edit: OrderEdit, current: 
     ...order,
     quantity: computeOpenQuantity(market, edit, current),
     timeInForce: edit.keepsTimeInForce ? current.time_in_force : order.timeInForce,
-    // Another client may have set a height that a number cannot hold. No chain reaches either.
-    expiryHeight: edit.keepsExpiry ? Math.min(current.expiry_height ?? 0, Number.MAX_SAFE_INTEGER) : order.expiryHeight,
+    ...(edit.keepsExpiry && copyExpiry(current)),
   };
   return { kind: "replace_order", id, order: replacement };
 }

@@ -19,6 +19,7 @@ type ErrorClass = new (message: string, status: number, code: string) => Exchang
 const CLASSES = new Map<string, ErrorClass>([
   ["unknown_order", OrderNotFound],
   ["not_authorized", PermissionDenied],
+  ["unused_account", PermissionDenied],
   ["duplicate_order_id", DuplicateOrderId],
   ["would_trade", OrderImmediatelyFillable],
   ["not_filled", OrderNotFillable],
@@ -28,14 +29,19 @@ const CLASSES = new Map<string, ErrorClass>([
 /** These reasons name an order's own terms, unless they reject a payment. */
 const ORDER_TERM_CODES = [
   ...["invalid_price", "invalid_quantity", "invalid_amount", "invalid_time_in_force"],
-  ...["below_minimum", "expired"],
+  ...["below_minimum", "expired", "clock_ahead"],
 ];
 
 export function convertRejection(
-  { kind, reason, summary }: Pick<wire.OperationOutcome, "kind" | "reason" | "summary">,
+  {
+    kind,
+    reason,
+    summary,
+    ...outcome
+  }: Pick<wire.OperationOutcome, "kind" | "reason" | "summary" | "is_unused_account">,
   transactionId?: string,
 ): ExchangeError {
-  const code = reason?.code ?? "unknown";
+  const code = outcome.is_unused_account ? "unused_account" : (reason?.code ?? "unknown");
   if (code === "insufficient_balance") return new InsufficientFunds(summary, code, transactionId);
   if (code === "market_halted" || code === "custody_frozen") return new MarketClosed(summary, code, transactionId);
   const ErrorClass = ORDER_TERM_CODES.includes(code) && kind.endsWith("_order") ? InvalidOrder : CLASSES.get(code);

@@ -148,8 +148,15 @@ export interface Order extends Finality, Execution {
   info: wire.Order;
 }
 
-/** An entry of createOrders or cancelOrders that had no effect. See info.reason. */
-export interface RejectedOrder {
+/** The result of cancelAllOrders or cancelAllOrdersAfter. */
+export interface Cancellation extends Finality {
+  account: string;
+  /** The number of orders that the call cancelled, or that the switch protects. A node of an earlier release omits it. */
+  orderCount?: number;
+}
+
+/** An entry of createOrders or cancelOrders that had no effect. It is safe to repeat once it is final. See info.reason. */
+export interface RejectedOrder extends Finality {
   id: string;
   status: "rejected";
   info: wire.OperationOutcome;

@@ -67,6 +67,8 @@ interface Request {
   failureCount: number;
   entries: Set<Entry>;
   deadlineMs: number;
+  /** Statements that revoke an inclusion without a higher block. A node does not repeat them once it has one. */
+  deferred: Statement[];
 }
 
 /**
@@ -169,7 +171,8 @@ export class DeliveryMachine {
   #openRequest(group: Group, node: number, batch: Entry[]): void {
     const id = ++this.#requestCount;
     const deadlineMs = this.#computeDeadlineMs(group, FIRST_UPDATE_MS);
-    this.#requests.set(id, { id, node, group, failureCount: group.failureCount, entries: new Set(batch), deadlineMs });
+    const { failureCount } = group;
+    this.#requests.set(id, { id, node, group, failureCount, entries: new Set(batch), deadlineMs, deferred: [] });
     for (const entry of batch) entry.dueMs = Infinity;
     this.#outputs.push({ type: "send", request: id, node, ids: batch.map((entry) => entry.id) });
   }
@@ -182,7 +185,8 @@ export class DeliveryMachine {
     const { node, group, entries } = request;
     request.deadlineMs = this.#computeDeadlineMs(group, Math.min(update.nextUpdateMs ?? 0, UPDATE_INTERVAL_MS_MAX));
     if (update.pauseMs && this.#startPause(update.pauseMs)) this.#leaveNode(node);
-    for (const statement of update.statements) {
+    const statements = [...request.deferred.splice(0), ...update.statements];
+    for (const statement of new Map(statements.map((latest) => [latest.id, latest])).values()) {
       const entry = this.#entries.get(statement.id);
       if (entry && entries.has(entry)) this.#applyStatement(request, entry, statement, update);
     }
@@ -194,7 +198,8 @@ export class DeliveryMachine {
     if (entries.size > 0) this.#retryRequest(request);
   }
 
-  #applyStatement(request: Request, entry: Entry, { stage, outcome, refusal }: Statement, update: UpdateInput): void {
+  #applyStatement(request: Request, entry: Entry, statement: Statement, update: UpdateInput): void {
+    const { stage, outcome, refusal } = statement;
     if (!update.pauseMs && !isUrgent(entry) && entry.stage === "sending" && this.#pauseCount > 0) this.#pauseCount--;
     entry.wasDeclined = false;
     const isIncluded = ["included", "paid", "final"].includes(stage);
@@ -209,7 +214,8 @@ export class DeliveryMachine {
     entry.mayBeHeld = true;
     if (isIncluded) request.group.failureCount = 0;
     if ((isIncluded || stage === "mempool") && entry.unconfirmed?.reason !== "unproven") entry.unconfirmed = undefined;
-    if (!isLagging) this.#setStage(entry, stage, outcome);
+    if (isLagging) request.deferred.push(statement);
+    else this.#setStage(entry, stage, outcome);
     if (stage !== "final") return;
     request.entries.delete(entry);
     if (entry.isPayment) return this.#startVerification(entry, request.node, "executed");
@@ -243,7 +249,10 @@ export class DeliveryMachine {
     else this.#abandonEntry(entry, code);
   }
 
-  #applyError(request: Request, { kind, code, retryAfterMs = 0, pausesOrders }: Omit<ErrorInput, "type" | "request">) {
+  #applyError(
+    request: Request,
+    { kind, code, retryAfterMs = 0, pausesOrders }: Omit<ErrorInput, "type" | "request">,
+  ): void {
     this.#requests.delete(request.id);
     const entries = [...request.entries];
     const declinedBefore = entries.filter(({ wasDeclined }) => wasDeclined);
@@ -300,8 +309,10 @@ export class DeliveryMachine {
   #abandonEntry(entry: Entry, code: string): void {
     entry.cause ??= code;
     entry.unconfirmed ??= { reason: "unresolved", timeMs: this.#nowMs + UNCONFIRMED_TIMEOUT_MS };
-    if (SEQUENCE_TAKEN_CODES.includes(code)) return;
+    // The ledger would refuse a no-op for these causes too.
+    if ([...SEQUENCE_TAKEN_CODES, "mempool_full"].includes(code)) return;
     if (entry.isKeyless) this.#reportUnconfirmed(entry);
+    else if (code === "sequence_too_high") this.#outputs.push({ type: "read_account", lane: entry.lane });
     else this.#outputs.push({ type: "sign_no_op", lane: entry.lane, sequence: entry.sequence });
   }
 

@@ -87,6 +87,10 @@ export class ByteReader {
 
   constructor(readonly input: Uint8Array) {}
 
+  get hasRemainder(): boolean {
+    return this.offset < this.input.length;
+  }
+
   readFixed(size: number): Uint8Array {
     if (size > this.input.length - this.offset) {
       throw new RangeError(`input ends in the field at offset ${this.offset}`);
@@ -115,5 +119,16 @@ export class ByteReader {
 
   readBytes(): Uint8Array {
     return this.readFixed(this.readNumber());
+  }
+
+  readText(): string {
+    return new TextDecoder().decode(this.readBytes());
+  }
+
+  /** readItem must consume a byte, so that the input bounds the count. */
+  readList<T>(readItem: () => T): T[] {
+    const items: T[] = [];
+    for (const count = this.readNumber(); items.length < count;) items.push(readItem());
+    return items;
   }
 }

@@ -3,15 +3,14 @@ import { sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { AuthenticationError, BadRequest, getErrorMessage } from "../errors.js";
-import { deriveAddress } from "./address.js";
+import { deriveAddress, formatGrantId } from "./address.js";
 
 // This enables the synchronous API, which does not depend on WebCrypto.
 ed25519.hashes.sha512 = sha512;
 
 const SEED_BYTES = 32;
-const PUBLIC_KEY_BYTES = 32;
-const SIGNATURE_BYTES = 64;
-const KEY_FILE_VERSION = 1;
+export const PUBLIC_KEY_BYTES = 32;
+export const SIGNATURE_BYTES = 64;
 
 /** The size limit of a key file. */
 export const KEY_FILE_BYTES_MAX = 4096;
@@ -19,6 +18,8 @@ export const KEY_FILE_BYTES_MAX = 4096;
 /** Signs transactions for one account. Implement it to keep the secret outside the process. */
 export interface Signer {
   readonly address: string;
+  /** Set for a trade-only key: the account for which it trades. */
+  readonly account?: string;
   readonly publicKey: Uint8Array | ArrayBuffer;
   /** Returns the Ed25519 signature of a 32-byte digest. WebCrypto returns an ArrayBuffer. */
   signDigest(digest: Uint8Array): Uint8Array | ArrayBuffer | Promise<Uint8Array | ArrayBuffer>;
@@ -45,21 +46,34 @@ function requireBytes(name: string, value: Uint8Array | ArrayBuffer, size: numbe
 export class PrivateKey implements Signer {
   readonly address: string;
   readonly publicKey: Uint8Array;
+  readonly account: string | undefined;
+  /** For a trade-only key, what its account passes to grantTradeKey. It names both addresses. */
+  readonly grantId: string | undefined;
   readonly #seed: Uint8Array;
 
-  constructor(seed: Uint8Array) {
+  constructor(seed: Uint8Array, account?: string) {
     this.#seed = Uint8Array.from(requireBytes("seed", seed, SEED_BYTES));
     this.publicKey = ed25519.getPublicKey(this.#seed);
     this.address = deriveAddress(this.publicKey);
+    this.grantId = account === undefined ? undefined : formatGrantId(this.address, account);
+    this.account = account?.toLowerCase();
   }
 
   signDigest(digest: Uint8Array): Uint8Array {
     return ed25519.sign(digest, this.#seed);
   }
 
+  /** Returns this key as a trade-only key of account, unless it already acts for account. */
+  bindAccount(account: string): PrivateKey {
+    if (account.toLowerCase() === (this.account ?? this.address)) return this;
+    if (this.account) throw new BadRequest(`the key trades for account ${this.account}, not for ${account}`);
+    return new PrivateKey(this.#seed, account);
+  }
+
   /** Returns the key file that the kaldera command reads. It contains the unencrypted seed. */
   encodeKeyFile(): string {
-    return JSON.stringify({ version: KEY_FILE_VERSION, address: this.address, seed: hex.encode(this.#seed) }) + "\n";
+    const { address, account } = this;
+    return JSON.stringify({ version: account ? 2 : 1, address, seed: hex.encode(this.#seed), account }) + "\n";
   }
 }
 
@@ -67,23 +81,24 @@ export function verifySignature(publicKey: Uint8Array, digest: Uint8Array, signa
   return ed25519.verify(signature, digest, publicKey);
 }
 
-/** Returns a new random key. */
-export function generateKey(): PrivateKey {
-  return new PrivateKey(randomBytes(SEED_BYTES));
+/** Returns a new random key. With account, it is a trade-only key of that account. */
+export function generateKey(account?: string): PrivateKey {
+  return new PrivateKey(randomBytes(SEED_BYTES), account);
 }
 
 /** Decodes a key file written by "kaldera key new" or by encodeKeyFile. Errors never quote the seed. */
 export function decodeKeyFile(text: string): PrivateKey {
-  const { version, address, seed } = parseKeyFileFields(text);
-  if (version !== KEY_FILE_VERSION) {
+  const { version, address, seed, account } = parseKeyFileFields(text);
+  if (version !== 1 && version !== 2) {
     const found = typeof version === "number" ? version : "none";
-    throw new BadRequest(`key file has version ${found}, expected ${KEY_FILE_VERSION}`);
+    throw new BadRequest(`key file has version ${found}, expected 1 or 2`);
   }
   if (typeof seed !== "string" || !/^[0-9a-f]{64}$/i.test(seed)) {
     throw new BadRequest("key file has no seed of 64 hexadecimal digits");
   }
   if (typeof address !== "string") throw new BadRequest("key file has no address");
-  const key = new PrivateKey(hex.decode(seed));
+  if (version === 2 && typeof account !== "string") throw new BadRequest("key file has version 2, but no account");
+  const key = new PrivateKey(hex.decode(seed), version === 2 ? (account as string) : undefined);
   if (key.address !== address.toLowerCase()) {
     throw new BadRequest("key file is corrupted: its seed does not derive its address");
   }

@@ -1,60 +1,66 @@
 import { hex } from "@scure/base";
+import { ADDRESS_BYTES, formatAddress } from "./address.js";
 import type { ByteReader } from "./codec.js";
-import { computeTransactionId, KIND_DATA, KIND_TRANSFER, type LedgerTransaction } from "./transaction.js";
+import { PUBLIC_KEY_BYTES, SIGNATURE_BYTES } from "./key.js";
+import { computeTransactionId, FLAG_ANCHOR, FLAG_EXPIRY_TIME, KIND_DATA, KIND_TRANSFER } from "./transaction.js";
+import type { LedgerOperation, LedgerTransaction } from "./transaction.js";
 
-const ADDRESS_BYTES = 20;
-const PUBLIC_KEY_BYTES = 32;
 export const HASH_BYTES = 32;
+const KIND_SET_AUTHORITY = 3;
+const KIND_SET_SUBSTITUTE_KEY = 4;
+
+/** The ledger executes at most one transaction with these values. */
+export type Slot = Pick<LedgerTransaction, "sender" | "lane" | "sequence">;
 
 /** The parts of an encoded transaction that proofs and tracking need. */
-export interface TransactionSummary extends Pick<LedgerTransaction, "lane" | "sequence" | "expiryHeight"> {
-  sender: Uint8Array;
-  /** A transfer has a recipient, a data operation a payload, and a change of authority neither. */
-  operations: { recipient?: Uint8Array; payload?: Uint8Array }[];
+export interface TransactionSummary extends Slot {
+  expiryHeight: number;
+  operations: (LedgerOperation | { kind: "authority" })[];
 }
 
 /** Like readTransaction, for the submitted form, which starts with a format version and the chain id. */
-export function readEnvelope(reader: ByteReader): TransactionSummary & { chainId: string; computeId: () => string } {
+export function readEnvelope(reader: ByteReader): TransactionSummary & { chainId: string; id: string } {
   reader.readByte(); // The format version.
-  const chainId = new TextDecoder().decode(reader.readBytes());
+  const chainId = reader.readText();
   const bodyOffset = reader.offset;
   const summary = readTransaction(reader);
   const body = reader.input.subarray(bodyOffset, reader.offset);
-  return { ...summary, chainId, computeId: () => hex.encode(computeTransactionId(chainId, body)) };
+  return { ...summary, chainId, id: hex.encode(computeTransactionId(chainId, body)) };
+}
+
+export function readAddress(reader: ByteReader): string {
+  return formatAddress(reader.readFixed(ADDRESS_BYTES));
 }
 
 /** Reads a transaction up to its signatures. It does not check the ledger's size limits. */
 export function readTransaction(reader: ByteReader): TransactionSummary {
-  const sender = reader.readFixed(ADDRESS_BYTES);
-  const lane = reader.readByte();
-  const sequence = reader.readNumber();
+  const [sender, lane, sequence] = [readAddress(reader), reader.readByte(), reader.readNumber()];
   reader.readUint(); // The authority version.
-  const expiryHeight = reader.readNumber();
-  const hasAnchor = reader.readByte() !== 0;
-  if (hasAnchor) {
+  const [expiryHeight, flags] = [reader.readNumber(), reader.readByte()];
+  if (flags & FLAG_ANCHOR) {
     reader.readUint();
     reader.readFixed(HASH_BYTES);
   }
-  const operations: TransactionSummary["operations"] = [];
-  const operationCount = reader.readNumber();
-  while (operations.length < operationCount) operations.push(readOperation(reader));
-  return { sender, lane, sequence, expiryHeight, operations };
+  if (flags & FLAG_EXPIRY_TIME) reader.readUint();
+  return { sender, lane, sequence, expiryHeight, operations: reader.readList(() => readOperation(reader)) };
 }
 
 function readOperation(reader: ByteReader): TransactionSummary["operations"][number] {
   const kind = reader.readByte();
-  if (kind === KIND_DATA) return { payload: reader.readBytes() };
+  if (kind === KIND_DATA) return { kind: "data", payload: reader.readBytes() };
   if (kind === KIND_TRANSFER) {
-    const recipient = reader.readFixed(ADDRESS_BYTES);
-    reader.readBytes(); // The coin.
-    reader.readUint(); // The amount.
-    reader.readBytes(); // The memo.
-    return { recipient };
+    const to = readAddress(reader);
+    return { kind: "transfer", to, coin: reader.readText(), amount: reader.readUint(), memo: reader.readText() };
   }
-  reader.readUint(); // The threshold.
-  for (let remainingCount = reader.readNumber(); remainingCount > 0; remainingCount--) {
-    reader.readFixed(PUBLIC_KEY_BYTES);
-    reader.readUint(); // The weight.
+  if (kind === KIND_SET_SUBSTITUTE_KEY) {
+    reader.readFixed(ADDRESS_BYTES + PUBLIC_KEY_BYTES + SIGNATURE_BYTES);
+  } else if (kind === KIND_SET_AUTHORITY) {
+    // An authority with owners has a 0 before its threshold, and an address after each key and weight.
+    const hasOwners = reader.readUint() === 0n;
+    if (hasOwners) reader.readUint();
+    reader.readList(() => [reader.readFixed(PUBLIC_KEY_BYTES), reader.readUint(), hasOwners && readAddress(reader)]);
+  } else {
+    throw new RangeError(`operation kind ${kind} is unknown`);
   }
-  return {};
+  return { kind: "authority" };
 }

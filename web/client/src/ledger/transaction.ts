@@ -4,16 +4,17 @@ import { parseAddress } from "./address.js";
 import { computeDigest, encodeBytes, encodeUint, validateTextSize } from "./codec.js";
 import { requestSignature, type Signer } from "./key.js";
 
-const FORMAT_VERSION = 1;
 export const KIND_TRANSFER = 1;
 export const KIND_DATA = 2;
-const NO_ANCHOR = 0;
-const HAS_ANCHOR = 1;
+export const FLAG_ANCHOR = 1;
+export const FLAG_EXPIRY_TIME = 2;
 export const MEMO_BYTES_MAX = 2048;
 
-/** An operation of the base ledger. The amount of a transfer is in base units. */
-export type LedgerOperation =
-  { kind: "transfer"; to: string; coin: string; amount: bigint; memo: string } | { kind: "data"; payload: Uint8Array };
+/** The amount is in base units. */
+export type LedgerTransfer = { kind: "transfer"; to: string; coin: string; amount: bigint; memo: string };
+
+/** An operation of the base ledger. */
+export type LedgerOperation = LedgerTransfer | { kind: "data"; payload: Uint8Array };
 
 /** A block that must be on the chain for a transaction to be valid. */
 export interface Anchor {
@@ -32,6 +33,8 @@ export interface LedgerTransaction {
   authorityVersion: number;
   /** The last height that may include the transaction; 0 never expires. */
   expiryHeight: number;
+  /** The last block time, in Unix milliseconds, that may include it. It needs headers of version 2. */
+  expiryTimeMs?: number;
   anchor?: Anchor;
   operations: LedgerOperation[];
 }
@@ -49,15 +52,14 @@ export async function signTransaction(
   transaction: LedgerTransaction,
   signer: Signer,
 ): Promise<SignedTransaction> {
-  const body = encodeTransaction(transaction);
-  const id = computeTransactionId(chainId, body);
+  const id = computeTransactionId(chainId, encodeTransaction(transaction));
   const signatures = concatBytes(encodeUint(1), await requestSignature(signer, id));
-  return { id: hex.encode(id), encoded: encodeEnvelope(chainId, body, signatures) };
+  return { id: hex.encode(id), encoded: encodeEnvelope(chainId, transaction, signatures) };
 }
 
 /** Returns the bytes of a transaction that has no signature yet. */
 export function encodeUnsignedTransaction(chainId: string, transaction: LedgerTransaction): Uint8Array {
-  return encodeEnvelope(chainId, encodeTransaction(transaction), encodeUint(0));
+  return encodeEnvelope(chainId, transaction, encodeUint(0));
 }
 
 /** Returns the digest that identifies the encoded transaction body, and that its signers sign. */
@@ -65,26 +67,25 @@ export function computeTransactionId(chainId: string, body: Uint8Array): Uint8Ar
   return computeDigest("ledger/transaction", chainId, body);
 }
 
-function encodeEnvelope(chainId: string, body: Uint8Array, signatures: Uint8Array): Uint8Array {
-  return concatBytes(Uint8Array.of(FORMAT_VERSION), encodeBytes(chainId), body, signatures);
+function encodeEnvelope(chainId: string, transaction: LedgerTransaction, signatures: Uint8Array): Uint8Array {
+  const version = transaction.expiryTimeMs ? 2 : 1;
+  return concatBytes(Uint8Array.of(version), encodeBytes(chainId), encodeTransaction(transaction), signatures);
 }
 
 function encodeTransaction(transaction: LedgerTransaction): Uint8Array {
+  const { anchor, expiryTimeMs } = transaction;
   return concatBytes(
     parseAddress(transaction.sender),
     Uint8Array.of(transaction.lane),
     encodeUint(transaction.sequence),
     encodeUint(transaction.authorityVersion),
     encodeUint(transaction.expiryHeight),
-    encodeAnchor(transaction.anchor),
+    Uint8Array.of((anchor ? FLAG_ANCHOR : 0) | (expiryTimeMs ? FLAG_EXPIRY_TIME : 0)),
+    ...(anchor ? [encodeUint(anchor.height), hex.decode(anchor.hash)] : []),
+    ...(expiryTimeMs ? [encodeUint(expiryTimeMs)] : []),
     encodeUint(transaction.operations.length),
     ...transaction.operations.map(encodeLedgerOperation),
   );
-}
-
-function encodeAnchor(anchor?: Anchor): Uint8Array {
-  if (!anchor) return Uint8Array.of(NO_ANCHOR);
-  return concatBytes(Uint8Array.of(HAS_ANCHOR), encodeUint(anchor.height), hex.decode(anchor.hash));
 }
 
 function encodeLedgerOperation(operation: LedgerOperation): Uint8Array {

@@ -1,10 +1,6 @@
-import { NetworkError } from "../errors.js";
+import { ExchangeError, NetworkError } from "../errors.js";
 import type * as wire from "../wire/index.js";
-import { ChainClock } from "./chain-clock.js";
-import { isBehind, isNotFound, type NodePool } from "./pool.js";
-
-/** The number of transactions that one submission may hold. */
-export const SUBMIT_TRANSACTIONS_MAX = 100;
+import type { NodePool } from "./pool.js";
 
 const STATEMENT_TIMEOUT_MS = 300_000;
 
@@ -44,14 +40,12 @@ export interface AccountLists {
 
 /** The routes of a node's HTTP API. A find method returns undefined if the record does not exist. */
 export class NodeApi {
-  /** Reads of the exchange's state and history reflect at least this block, whichever node answers. */
+  /** Reads of the exchange's state and history reflect at least this block, whichever node answers, once a signed header proves it. */
   heightMin = 0;
-  readonly clock: ChainClock;
   readonly #pool: NodePool;
 
   constructor(pool: NodePool) {
     this.#pool = pool;
-    this.clock = new ChainClock(pool);
   }
 
   getStatus(): Promise<wire.Status> {
@@ -121,7 +115,7 @@ export class NodeApi {
   async findPrunedOrder(address: string, id: string): Promise<{ lookup?: wire.OrderLookup; retainedFrom?: number }> {
     const status = await this.getStatus().catch(() => undefined);
     if (status && !status.history?.pruned) return {};
-    const path = `${formatPath("accounts", address, "orders", id)}?min_height=${this.heightMin}`;
+    const path = `${formatPath("accounts", address, "orders", id)}?min_height=${this.#pool.trust.limitHeight(this.heightMin)}`;
     const otherUrls = this.#pool.urls.filter((url) => url !== this.#pool.currentUrl);
     const lookups = otherUrls.map(async (url) => {
       const lookup = await this.#pool.getFromNode<wire.OrderLookup>(url, path);
@@ -182,31 +176,27 @@ export class NodeApi {
     return this.#pool.post("/v1/ledger/faucet", { address });
   }
 
-  async #read<T>(path: string, query: object = {}, timeoutMs?: number, checksAbsence = false): Promise<T> {
-    const readAtHeight = (height: number): Promise<T> => {
+  /** One node's false height would fail the reads of every node, so min_height never exceeds a verified header. */
+  async #read<T>(path: string, query: object = {}, timeoutMs?: number): Promise<T> {
+    const readAtHeight = (height: number): Promise<T & { height?: number }> => {
       const entries = Object.entries({ ...query, min_height: height }).filter(([, value]) => value !== undefined);
       const search = new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
-      return this.#pool.get<T>(`${path}?${search.toString()}`, timeoutMs, checksAbsence);
+      return this.#pool.get(`${path}?${search.toString()}`, timeoutMs);
     };
-    const { heightMin } = this;
-    try {
-      return await readAtHeight(heightMin);
-    } catch (error) {
-      // One node's false height would otherwise fail every read.
-      const confirmedHeight =
-        isBehind(error) && this.#pool.nodeCount > 1 ? await this.#pool.confirmHeight(heightMin) : heightMin;
-      if (confirmedHeight === heightMin) throw error;
-      if (this.heightMin === heightMin) this.heightMin = confirmedHeight;
-      // A stream may have raised this.heightMin to another false height, so the only retry does not use it.
-      return readAtHeight(confirmedHeight);
-    }
+    const [{ heightMin }, { trust }] = [this, this.#pool];
+    const provenHeight = trust.limitHeight(heightMin);
+    const reading = readAtHeight(provenHeight);
+    const { height = 0 } = await reading.catch(() => ({ height: 0 }));
+    // The response, or the refusal, may have brought the header that was missing.
+    const isOutdated = height < heightMin && trust.limitHeight(heightMin) > Math.max(height, provenHeight);
+    return isOutdated ? readAtHeight(trust.limitHeight(heightMin)) : reading;
   }
 
   async #find<T>(path: string, query?: object): Promise<T | undefined> {
     try {
-      return await this.#read<T>(path, query, undefined, true);
+      return await this.#read<T>(path, query);
     } catch (error) {
-      if (isNotFound(error)) return undefined;
+      if (error instanceof ExchangeError && error.code === "not_found") return undefined;
       throw error;
     }
   }

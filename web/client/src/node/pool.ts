@@ -5,59 +5,48 @@ import {
   convertRefusal,
   ExchangeError,
   getErrorMessage,
-  KalderaError,
+  InvalidProof,
   NetworkError,
 } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { readLines } from "./lines.js";
-import { getRetryAfterMs, requestsPause } from "./retry.js";
+import { getRetryAfterMs } from "./retry.js";
 import { isSelectable } from "./status.js";
+import { Trust, type TrustOptions } from "./trust.js";
 
 /** Longer than the 5 s for which a node may hold a request that has min_height. */
 const DEFAULT_TIMEOUT_MS = 8000;
+/** A timer with a longer duration fires at once. */
+const TIMEOUT_MS_MAX = 2 ** 31 - 1;
 // A paused node accepts connections and never answers. A short timeout would also fail slow links and long
 // requests, so the pool leaves a silent node early only for one that has answered the same probe.
 const REQUEST_PROBE_INTERVAL_MS = 400;
 const PROBE_TIMEOUT_MS = 500;
-/** A node that has just answered over a slow link must not count as stale. */
-const ABSENCE_PROBE_TIMEOUT_MS = 3000;
 const PROBED_NODES_MAX = 8;
-/** A node sends the first update of a submission within a second. */
-const FIRST_UPDATE_PROBE_INTERVAL_MS = 1500;
-/** Each update announces the time of the next. A node that is later by this much counts as lost. */
-const UPDATE_MARGIN_MS = 1000;
-// No node can make the client wait for longer than these.
+/** No node can make the client wait for longer than this. */
 const RETRY_AFTER_MS_MAX = 10_000;
-const UPDATE_INTERVAL_MS_MAX = 20_000;
-/** No honest node that calls itself current is this far behind a true height. */
-export const HEIGHT_MARGIN_BLOCKS = 20;
+const HEAD_HEADER = "Kaldera-Head";
 const NETWORK_PATH = "/v1/network";
 
-export interface PoolOptions {
+export interface PoolOptions extends TrustOptions {
   /** The base URLs of nodes of one network, in order of preference. */
   urls: string[];
   /** The timeout of one request to one node. */
   timeoutMs?: number;
-  /** If set, a node that reports another custody address is refused, so it cannot redirect deposits. */
-  custodyAddress?: string;
 }
 
-/** A node's exchange has another custody address than PoolOptions.custodyAddress. */
-class CustodyMismatch extends Error {}
+/** A node that fails a probe is unavailable if another passes it, and else stale. */
+type NodeState = "current" | "stale" | "unavailable";
 
 /** Reports whether a request that got this HTTP status may succeed later or on another node. */
 export function isRetryableStatus(status: number): boolean {
   return status === 429 || status >= 500;
 }
 
-/** Reports whether a node lacked the block that a read needs. */
-export function isBehind(error: unknown): boolean {
-  return hasRefusalCode(error, "behind");
-}
-
 /** Reports whether a node had not yet backfilled the history that a read needs. */
-export function isHistoryUnavailable(error: unknown): boolean {
-  return hasRefusalCode(error, "history_unavailable");
+function isHistoryUnavailable(error: unknown): boolean {
+  const cause = error instanceof NetworkError && error.cause;
+  return cause instanceof ExchangeError && cause.code === "history_unavailable";
 }
 
 /** For a lookup whose caller treats a record that no node can rule out like an absent one. */
@@ -65,46 +54,31 @@ export function ignoreHistoryUnavailable(error: unknown): undefined {
   if (!isHistoryUnavailable(error)) throw error;
 }
 
-function hasRefusalCode(error: unknown, code: string): boolean {
-  return error instanceof NetworkError && error.cause instanceof ExchangeError && error.cause.code === code;
-}
-
 /** Sends HTTP requests to one of several nodes. It uses a node until that node fails. */
 export class NodePool {
-  readonly #urls: string[];
+  readonly urls: readonly string[];
+  readonly trust: Trust;
+  /** The index of the selected node in urls. */
+  currentIndex = 0;
   readonly #timeoutMs: number;
   readonly #closeController = new AbortController();
-  readonly #custodyAddress: string | undefined;
-  /** The nodes that have reported #custodyAddress since they were last unreachable. */
+  /** The nodes that have reported the pinned network since they were last unreachable. */
   readonly #verifiedUrls = new Set<string>();
-  #currentUrl: string;
 
-  constructor({ urls, timeoutMs, custodyAddress }: PoolOptions) {
+  constructor({ urls, timeoutMs, ...options }: PoolOptions) {
     if (!Array.isArray(urls)) throw new BadRequest(`urls has type ${typeof urls}, expected an array`);
-    this.#urls = [...new Set(urls.map(normalizeUrl))];
-    if (this.#urls[0] === undefined) {
-      throw new BadRequest("urls is empty, expected the URL of at least one node");
-    }
-    this.#currentUrl = this.#urls[0];
+    this.urls = [...new Set(urls.map(normalizeUrl))];
+    if (this.nodeCount === 0) throw new BadRequest("urls is empty, expected the URL of at least one node");
     this.#timeoutMs = timeoutMs ?? DEFAULT_TIMEOUT_MS;
-    this.#custodyAddress = custodyAddress?.toLowerCase();
-  }
-
-  get urls(): readonly string[] {
-    return this.#urls;
-  }
-
-  /** PoolOptions.custodyAddress in lower case. */
-  get custodyAddress(): string | undefined {
-    return this.#custodyAddress;
+    this.trust = new Trust(this.urls, options);
   }
 
   get currentUrl(): string {
-    return this.#currentUrl;
+    return this.urls[this.currentIndex] as string;
   }
 
   get nodeCount(): number {
-    return this.#urls.length;
+    return this.urls.length;
   }
 
   /** Aborts, with a ClientClosed error as its reason, when the pool is closed. */
@@ -112,19 +86,13 @@ export class NodePool {
     return this.#closeController.signal;
   }
 
-  /** Selects the node after failedUrl, unless a concurrent request has already left that node. */
-  reportFailure(failedUrl: string): void {
-    if (failedUrl === this.#currentUrl) {
-      this.#currentUrl = this.#listFromCurrent()[1] ?? failedUrl;
-    }
+  /** Selects replacement, by default the node after failedUrl, unless a concurrent request has already left that node. */
+  reportFailure(failedUrl: string, replacement = this.#listFromCurrent()[1] ?? failedUrl): void {
+    if (failedUrl === this.currentUrl) this.currentIndex = this.urls.indexOf(replacement);
   }
 
-  /**
-   * Tries each node at most once. Returns a stale response only if no node gives a current one. With checksAbsence, it
-   * accepts not_found only from a current node or from all nodes, since stale nodes of earlier releases answer it too.
-   */
-  async get<T>(path: string, timeoutMs?: number, checksAbsence = false): Promise<T> {
-    let absenceCount = 0;
+  /** Tries each node at most once. Returns a stale response only if no node gives a current one. */
+  async get<T>(path: string, timeoutMs?: number): Promise<T> {
     const failures: NetworkError[] = [];
     let staleResponse: T | undefined;
     for (const url of this.#iterateNodes()) {
@@ -134,13 +102,6 @@ export class NodePool {
         staleResponse ??= response;
         this.reportFailure(url);
       } catch (error) {
-        if (checksAbsence && isNotFound(error) && ++absenceCount < this.nodeCount) {
-          if (isCurrent(await probeNode(url, ABSENCE_PROBE_TIMEOUT_MS))) throw error;
-          this.reportFailure(url);
-          const cause = new ExchangeError("it lacks the record, but may be outdated", 503, "history_unavailable");
-          failures.push(new NetworkError(`${url}: ${cause.message}`, { cause }));
-          continue;
-        }
         if (!(error instanceof NetworkError)) throw error;
         failures.push(error);
       }
@@ -148,25 +109,8 @@ export class NodePool {
     if (staleResponse) return staleResponse;
     rejectOtherExchange(failures);
     const retryAfterMs = failures.map(getRetryAfterMs).find((delayMs) => delayMs !== undefined);
-    throw new NetworkError(failures.map(getErrorMessage).join("; "), {
-      retryAfterMs,
-      cause: (failures.find(isBehind) ?? failures.find(isHistoryUnavailable))?.cause,
-    });
-  }
-
-  /**
-   * Returns height, unless at most one node has nearly reached it and a current node has not. It then returns the
-   * highest such head that a second node has nearly reached, or else the highest.
-   */
-  async confirmHeight(height: number): Promise<number> {
-    const results = await Promise.allSettled(this.#urls.map((url) => this.getFromNode<wire.Status>(url, "/v1/status")));
-    const statuses = results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
-    const lower = statuses.filter((status) => status.height + HEIGHT_MARGIN_BLOCKS < height);
-    const current = lower.filter(({ state, stale }) => state === "live" && !stale);
-    if (statuses.length - lower.length > 1 || current.length === 0) return height;
-    const heads = current.map((status) => status.height).sort((left, right) => right - left);
-    const confirmed = heads.find((head, index) => head - (heads[index + 1] ?? -Infinity) <= HEIGHT_MARGIN_BLOCKS);
-    return confirmed ?? Math.max(...heads);
+    const cause = failures.find(isHistoryUnavailable)?.cause;
+    throw new NetworkError(failures.map(getErrorMessage).join("; "), { retryAfterMs, cause });
   }
 
   /** Calls read for one node after another until it succeeds, for responses that must come from the same node. */
@@ -185,52 +129,30 @@ export class NodePool {
     throw failures.find((error) => error instanceof BadResponse) ?? failures.find(isDeclined) ?? failures[0];
   }
 
-  getFromNode<T>(url: string, path: string): Promise<T> {
-    return this.#sendRequest(url, path, {});
+  /** waitMs is for how long path asks the node to hold the request. */
+  getFromNode<T>(url: string, path: string, waitMs = 0): Promise<T> {
+    return this.#sendRequest(url, path, {}, Math.min(TIMEOUT_MS_MAX, this.#timeoutMs + waitMs));
   }
 
   /** Tries one node only: after a NetworkError the caller must assume that the request may have taken effect. */
   post<T>(path: string, body: object): Promise<T> {
-    return this.#sendRequest(this.#currentUrl, path, buildPost(body));
+    return this.#sendRequest(this.currentUrl, path, buildPost(body));
   }
 
-  /**
-   * Yields the lines of a submission, or without body those of a wait, from the node at url. It throws a NetworkError
-   * if the node fails or a line is overdue. The caller selects the next node and retries.
-   */
-  async *readUpdates(
-    url: string,
-    path: string,
-    signal: AbortSignal,
-    body?: object,
-  ): AsyncGenerator<wire.SubmissionUpdate, void> {
-    signal.throwIfAborted();
-    const [controller, probeController] = [new AbortController(), new AbortController()];
-    const abortRequest = (): void => controller.abort(new Error("it stopped responding"));
-    let timer = setTimeout(abortRequest, this.#timeoutMs);
-    signal.addEventListener("abort", abortRequest);
-    this.watchNode(url, FIRST_UPDATE_PROBE_INTERVAL_MS, probeController.signal, abortRequest);
+  /** Yields the lines of a submission to the node at url. The caller detects a silent node, and selects the next. */
+  async *readUpdates(url: string, body: object, signal: AbortSignal): AsyncGenerator<wire.SubmissionUpdate, void> {
     try {
-      await this.#verifyNode(url, controller.signal);
-      const response = await fetch(url + path, { ...(body && buildPost(body)), signal: controller.signal });
-      if (!response.ok || !response.body) throw await decodeError(response);
-      for await (const line of readLines(response.body)) {
+      await this.#verifyNode(url, signal);
+      const response = await this.#fetchResponse(url, "/v1/submissions", { ...buildPost(body), signal });
+      for await (const line of readLines(response.body ?? new ReadableStream())) {
         const update = JSON.parse(line) as wire.SubmissionUpdate;
         if (!Number.isSafeInteger(update.height)) throw new Error("a line of the response has no height");
-        probeController.abort();
-        clearTimeout(timer);
-        const intervalMs = Math.min(update.next_update_ms ?? 0, UPDATE_INTERVAL_MS_MAX);
-        timer = setTimeout(abortRequest, intervalMs + UPDATE_MARGIN_MS);
+        this.trust.recordHead(url, update.head);
         yield update;
       }
     } catch (error) {
       signal.throwIfAborted();
       throw this.#recordFailure(url, error);
-    } finally {
-      clearTimeout(timer);
-      signal.removeEventListener("abort", abortRequest);
-      probeController.abort();
-      controller.abort();
     }
   }
 
@@ -238,44 +160,22 @@ export class NodePool {
   watchNode(url: string, intervalMs: number, signal: AbortSignal, onReplaced: () => void): void {
     if (this.nodeCount === 1) return;
     const checkNode = async (): Promise<void> => {
-      const keepsNode = isServing(await probeNode(url)) || signal.aborted;
-      const replacement = keepsNode ? undefined : await this.#findNode(url, isServing);
-      if (signal.aborted) return;
-      if (replacement === undefined) {
-        timer = setTimeout(() => void checkNode(), intervalMs);
-        return;
-      }
-      if (this.#currentUrl === url) this.#currentUrl = replacement;
-      onReplaced();
+      if ((await this.#replaceFailedNode(url, true, signal)) === "unavailable") onReplaced();
+      else if (!signal.aborted) timer = setTimeout(() => void checkNode(), intervalMs);
     };
     let timer = setTimeout(() => void checkNode(), intervalMs);
     signal.addEventListener("abort", () => clearTimeout(timer));
   }
 
-  /** Like leaveStaleNode, after a new check of the custody address, for a stream that has connected to url. */
-  async checkStreamNode(
-    url: string,
-    needsProbe: boolean,
-  ): Promise<"current" | "stale" | "unavailable" | "other_exchange"> {
-    if (this.#custodyAddress !== undefined) {
-      // The node may have restarted with another exchange since its last check.
-      this.#verifiedUrls.delete(url);
-      try {
-        await this.#verifyNode(url, AbortSignal.timeout(this.#timeoutMs));
-      } catch (error) {
-        return error instanceof CustodyMismatch ? "other_exchange" : "unavailable";
-      }
+  /** Checks a node to which a stream has connected. It may have restarted with another exchange since its last check. */
+  async checkStreamNode(url: string, needsProbe: boolean): Promise<NodeState | "other_exchange"> {
+    this.#verifiedUrls.delete(url);
+    try {
+      await this.#verifyNode(url, AbortSignal.timeout(this.#timeoutMs));
+    } catch (error) {
+      return error instanceof InvalidProof ? "other_exchange" : "unavailable";
     }
-    return needsProbe ? this.#leaveStaleNode(url) : "current";
-  }
-
-  /** Probes the node at url. Unless it shows that it is current, it is unavailable if another does, and else stale. */
-  async #leaveStaleNode(url: string): Promise<"current" | "stale" | "unavailable"> {
-    if (isCurrent(await probeNode(url))) return "current";
-    const replacement = await this.#findNode(url, isCurrent);
-    if (replacement === undefined) return "stale";
-    if (this.#currentUrl === url) this.#currentUrl = replacement;
-    return "unavailable";
+    return needsProbe ? this.#replaceFailedNode(url, false) : "current";
   }
 
   close(): void {
@@ -293,8 +193,7 @@ export class NodePool {
     try {
       const network = await this.#verifyNode(url, controller.signal);
       if (network && path === NETWORK_PATH) return network as T;
-      const response = await fetch(url + path, { ...init, signal: controller.signal });
-      if (!response.ok) throw await decodeError(response);
+      const response = await this.#fetchResponse(url, path, { ...init, signal: controller.signal });
       const isCsv = response.headers.get("Content-Type")?.startsWith("text/csv");
       return (await (isCsv ? response.text() : response.json())) as T;
     } catch (error) {
@@ -306,40 +205,49 @@ export class NodePool {
     }
   }
 
-  /** Checks the node's custody address before its first use. Returns the network if it had to read it. */
-  async #verifyNode(url: string, signal: AbortSignal): Promise<wire.Network | undefined> {
-    if (this.#custodyAddress === undefined || this.#verifiedUrls.has(url)) return undefined;
-    const response = await fetch(url + NETWORK_PATH, { signal });
+  async #fetchResponse(url: string, path: string, init: RequestInit): Promise<Response> {
+    const response = await fetch(url + path, init);
+    this.trust.recordHead(url, response.headers.get(HEAD_HEADER));
     if (!response.ok) throw await decodeError(response);
-    const network = (await response.json()) as wire.Network;
-    if (network.custody_address !== this.#custodyAddress) {
-      throw new CustodyMismatch(
-        `it reports custody address ${network.custody_address}, expected ${this.#custodyAddress}`,
-      );
-    }
+    return response;
+  }
+
+  /** Checks the node's network before its first use. Returns the network if it had to read it. */
+  async #verifyNode(url: string, signal: AbortSignal): Promise<wire.Network | undefined> {
+    if (!this.trust.isPinned || this.#verifiedUrls.has(url)) return undefined;
+    const network = (await (await this.#fetchResponse(url, NETWORK_PATH, { signal })).json()) as wire.Network;
+    this.trust.checkNetwork(network);
     this.#verifiedUrls.add(url);
     return network;
   }
 
-  /** A node that did not answer may return with another exchange. */
+  /** Returns an ExchangeError, which every node would repeat, unchanged. Any other failure is that of the node. */
   #recordFailure(url: string, error: unknown): Error {
-    if (!(error instanceof KalderaError)) this.#verifiedUrls.delete(url);
-    return convertFailure(url, error);
+    if (error instanceof ExchangeError) return error;
+    // A node that did not answer may return with another exchange.
+    if (!(error instanceof NetworkError)) this.#verifiedUrls.delete(url);
+    // The rest of the URL may hold a credential.
+    const message = `node ${new URL(url).origin}: ${getErrorMessage(error)}`;
+    return new NetworkError(message, error instanceof NetworkError ? error : { cause: error });
   }
 
-  /** Probes other nodes concurrently, and resolves to the first whose result isAccepted. */
-  #findNode(excludedUrl: string, isAccepted: (result: ProbeResult) => boolean): Promise<string | undefined> {
-    const candidates = this.#listFromCurrent().filter((url) => url !== excludedUrl);
-    const probes = candidates.slice(0, PROBED_NODES_MAX).map(async (url) => {
-      if (isAccepted(await probeNode(url))) return url;
+  /** Keeps the node at url if it passes a probe, and else selects the first other one that does, if any. */
+  async #replaceFailedNode(url: string, acceptsRateLimit: boolean, signal?: AbortSignal): Promise<NodeState> {
+    if ((await probeNode(url, acceptsRateLimit)) || signal?.aborted) return "current";
+    const candidates = this.#listFromCurrent().filter((other) => other !== url);
+    const probes = candidates.slice(0, PROBED_NODES_MAX).map(async (other) => {
+      if (await probeNode(other, acceptsRateLimit)) return other;
       throw new NetworkError("the node is not live");
     });
-    return Promise.any(probes).catch(() => undefined);
+    const replacement = await Promise.any(probes).catch(() => undefined);
+    if (replacement === undefined || signal?.aborted) return "stale";
+    this.reportFailure(url, replacement);
+    return "unavailable";
   }
 
   /** Yields each node once. A failure has selected the next node, or one that is known to be live. */
   *#iterateNodes(): Generator<string> {
-    const untried = new Set(this.#urls);
+    const untried = new Set(this.urls);
     while (untried.size > 0) {
       const url = this.#listFromCurrent().find((candidate) => untried.has(candidate)) as string;
       untried.delete(url);
@@ -348,38 +256,28 @@ export class NodePool {
   }
 
   #listFromCurrent(): string[] {
-    const index = this.#urls.indexOf(this.#currentUrl);
-    return [...this.#urls.slice(index), ...this.#urls.slice(0, index)];
+    return [...this.urls.slice(this.currentIndex), ...this.urls.slice(0, this.currentIndex)];
   }
 }
 
-/** Throws BadRequest if every node has failed because it contradicts the option custodyAddress. */
+/** Throws BadRequest if every node has failed because it contradicts the options networkId or custodyAddress. */
 function rejectOtherExchange(failures: unknown[]): void {
-  if (failures.every((error) => error instanceof NetworkError && error.cause instanceof CustodyMismatch)) {
+  if (failures.every((error) => error instanceof NetworkError && error.cause instanceof InvalidProof)) {
     throw new BadRequest(failures.map(getErrorMessage).join("; "));
   }
 }
 
-type ProbeResult = "current" | "rate_limited" | "unavailable";
-
-/** A node is current if it answers within timeoutMs with a status that isSelectable. */
-async function probeNode(url: string, timeoutMs = PROBE_TIMEOUT_MS): Promise<ProbeResult> {
+/**
+ * Reports whether the node answers in time with a status that isSelectable. A node that limits this client's rate may
+ * be stale, but it completes the requests that it has admitted, so it passes with acceptsRateLimit.
+ */
+async function probeNode(url: string, acceptsRateLimit: boolean): Promise<boolean> {
   try {
-    const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(timeoutMs) });
-    if (isSelectable((await response.json()) as wire.Status)) return "current";
-    return response.status === 429 ? "rate_limited" : "unavailable";
+    const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
+    return isSelectable((await response.json()) as wire.Status) || (acceptsRateLimit && response.status === 429);
   } catch {
-    return "unavailable";
+    return false;
   }
-}
-
-function isCurrent(result: ProbeResult): boolean {
-  return result === "current";
-}
-
-/** A node that limits this client's rate may be stale, but it is running and completes the requests that it has admitted. */
-function isServing(result: ProbeResult): boolean {
-  return result !== "unavailable";
 }
 
 /** The error omits url, which may hold a credential. */
@@ -403,19 +301,6 @@ async function decodeError(response: Response): Promise<Error> {
   return new NetworkError(body.detail, { cause: refusal, retryAfterMs, pausesOrders: body.pause_orders });
 }
 
-/** Returns an ExchangeError, which every node would repeat, unchanged. Any other failure is that of the node. */
-function convertFailure(url: string, error: unknown): Error {
-  if (error instanceof ExchangeError) return error;
-  // The rest of the URL may hold a credential.
-  const message = `node ${new URL(url).origin}: ${getErrorMessage(error)}`;
-  const cause = error instanceof NetworkError ? error.cause : error;
-  return new NetworkError(message, { cause, retryAfterMs: getRetryAfterMs(error), pausesOrders: requestsPause(error) });
-}
-
 function buildPost(body: object): RequestInit {
   return { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) };
-}
-
-export function isNotFound(error: unknown): boolean {
-  return error instanceof ExchangeError && error.code === "not_found";
 }

@@ -10,20 +10,20 @@ export interface RetryPolicy {
   submitTimeoutMs: number;
 }
 
-/** Returns the delay after roundCount rounds in which every node failed. The jitter spreads the clients of one node. */
+/** Returns the delay after roundCount rounds in which every node failed. */
 export function computeRetryDelayMs({ firstDelayMs }: RetryPolicy, roundCount: number, failure?: unknown): number {
-  const delayMs = (firstDelayMs * Math.min(DELAY_FACTOR_MAX, 2 ** (roundCount - 1)) * (1 + Math.random())) / 2;
+  const delayMs = addJitter(firstDelayMs * Math.min(DELAY_FACTOR_MAX, 2 ** (roundCount - 1)));
   return Math.max(delayMs, getRetryAfterMs(failure) ?? 0);
+}
+
+/** The jitter spreads the clients of one node. */
+export function addJitter(delayMs: number): number {
+  return (delayMs * (1 + Math.random())) / 2;
 }
 
 /** Returns a number only if a node declined the request with status 429 or 503. */
 export function getRetryAfterMs(failure: unknown): number | undefined {
   return failure instanceof NetworkError ? failure.retryAfterMs : undefined;
-}
-
-/** Reports whether failure is a node's request to wait for it, instead of trying the other nodes. */
-export function requestsPause(failure: unknown): failure is NetworkError {
-  return failure instanceof NetworkError && failure.pausesOrders && failure.retryAfterMs !== undefined;
 }
 
 /** Repeats read while nodes decline it with status 429 or 503, for up to policy.submitTimeoutMs. */

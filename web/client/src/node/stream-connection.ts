@@ -1,7 +1,8 @@
 import { WebSocket } from "isows";
-import { BadRequest, convertRefusal, ExchangeError } from "../errors.js";
+import { BadRequest, convertRefusal } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import { isRetryableStatus, type NodePool } from "./pool.js";
+import { addJitter } from "./retry.js";
 import { isSelectable } from "./status.js";
 import { UpdateAssembler } from "./update-parts.js";
 
@@ -13,6 +14,7 @@ const RECONNECT_DELAY_MS_MAX = 3000;
 const CONNECT_DURATION_MS_MAX = 30_000;
 /** A live node sends its status with each 3-second block, so it is never probed. */
 const PROBE_INTERVAL_MS = 3500;
+const CURRENT_LAG_BLOCKS_MAX = 20;
 
 /** stale is set while the last status of the sending node is not current. */
 export type MarkedMessage = wire.StreamMessage & { stale?: boolean };
@@ -35,7 +37,7 @@ export class StreamConnection {
   readonly #subscriptions = new Map<string, Subscription>();
   /** Topics whose messages may still be in flight after an unsubscribe request. */
   readonly #closingTopics = new Set<string>();
-  /** The nodes that have contradicted the option custodyAddress since a node was last usable. */
+  /** The nodes that have contradicted networkId or custodyAddress since a node was last usable. */
   readonly #refusedUrls = new Set<string>();
   /** The nodes tried since a topic last advanced. The pool alone may return to a live node that refuses streams. */
   readonly #triedUrls = new Set<string>();
@@ -44,6 +46,8 @@ export class StreamConnection {
   #socket: WebSocket | undefined;
   /** No request is sent to an unchecked node. */
   #nodeState: "unchecked" | "current" | "stale" = "unchecked";
+  /** The height of the last status on this socket. */
+  #nodeHeight = Infinity;
   /** The idle timeout while there is a socket, and the reconnection delay while there is none. */
   #timer: ReturnType<typeof setTimeout> | undefined;
   /** Aborts when the socket closes, which ends the probes of its node. */
@@ -132,7 +136,9 @@ export class StreamConnection {
       if (message?.error?.status === 429 && (hasSubscribed || this.pool.nodeCount === 1)) {
         return this.#repeatRequest(message.topic);
       }
-      if (message?.error?.code === "behind") void this.#checkCursorHeight(message.topic);
+      if (message?.error?.code === "behind" && this.#isCursorUnreachable(message.topic)) {
+        message.error = { ...message.error, status: 410, code: "cursor_expired" };
+      }
       if (!message || (message.error && isRetryableStatus(message.error.status))) return reconnect();
       const isCurrentStatus = message.status && isSelectable(message.status);
       // One URL may be a load balancer, so the connection's own status topic must not keep it on a stalled node.
@@ -151,7 +157,9 @@ export class StreamConnection {
     if (this.#socket !== socket) return;
     if (result === "other_exchange" && this.#refusedUrls.add(url).size === this.pool.nodeCount) {
       this.#refusedUrls.clear();
-      return this.failSubscriptions(new BadRequest("every node reports another custody address than custodyAddress"));
+      return this.failSubscriptions(
+        new BadRequest("every node reports another network id or custody address than the options"),
+      );
     }
     if (result !== "current" && result !== "stale") return this.#scheduleReconnect(url);
     this.#refusedUrls.clear();
@@ -162,6 +170,7 @@ export class StreamConnection {
 
   #dispatchMessage(message: wire.StreamMessage, url: string): void {
     if (message.status) this.#updateNodeState(isSelectable(message.status) ? "current" : "stale");
+    this.#nodeHeight = message.status?.height ?? this.#nodeHeight;
     if (message.type === "unsubscribed") this.#closingTopics.delete(message.topic);
     const isLive = message.status ? isSelectable(message.status) : ["update", "progress"].includes(message.type);
     if (isLive && this.#subscriptions.has(message.topic)) {
@@ -204,27 +213,17 @@ export class StreamConnection {
     this.#subscriptions.get(message.topic)?.handleMessage(marked);
   }
 
-  /** Ends a subscription whose cursor current nodes contradict, because they would never reach it. */
-  async #checkCursorHeight(topic: string): Promise<void> {
-    const subscription = this.#subscriptions.get(topic);
-    if (!subscription?.cursor) return;
-    const { cursor } = subscription;
-    const cursorHeight = Number.parseInt(cursor);
-    const height = await this.pool.confirmHeight(cursorHeight);
-    if (!(height < cursorHeight) || this.#subscriptions.get(topic) !== subscription || subscription.cursor !== cursor) {
-      return;
-    }
-    this.removeSubscription(subscription);
-    const detail = `the cursor is at block ${cursorHeight}, but current nodes have block ${height}; watch without a cursor`;
-    subscription.handleError(new ExchangeError(detail, 410, "cursor_expired"));
+  /** A node may have invented the cursor of topic. A current node that is far below it would never reach it. */
+  #isCursorUnreachable(topic: string): boolean {
+    const cursorHeight = Number.parseInt(this.#subscriptions.get(topic)?.cursor ?? "");
+    return this.#nodeState === "current" && cursorHeight > this.#nodeHeight + CURRENT_LAG_BLOCKS_MAX;
   }
 
   #scheduleReconnect(failedUrl: string): void {
     this.#closeSocket();
     this.pool.reportFailure(failedUrl);
     const delayMs = Math.min(RECONNECT_DELAY_MS_MAX, RECONNECT_DELAY_MS_MIN * 2 ** this.#failureCount++);
-    // The jitter spreads the clients of a restarted node.
-    this.#setTimer(() => this.#openSocket(), (delayMs * (1 + Math.random())) / 2);
+    this.#setTimer(() => this.#openSocket(), addJitter(delayMs));
   }
 
   #closeSocket(): void {
@@ -232,7 +231,7 @@ export class StreamConnection {
     this.#watchController?.abort();
     this.#closingTopics.clear();
     this.#progressMessages.clear();
-    this.#nodeState = "unchecked";
+    [this.#nodeState, this.#nodeHeight] = ["unchecked", Infinity];
     this.#openTimeMs = 0;
     if (!this.#socket) return;
     this.#socket.onopen = this.#socket.onclose = this.#socket.onmessage = null;

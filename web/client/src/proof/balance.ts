@@ -8,8 +8,9 @@ import { parseAddress } from "../ledger/address.js";
 import { ByteReader, computeDigest, encodeBytes, encodeUint, isEqualBytes } from "../ledger/codec.js";
 import { formatAmount } from "../protocol/amount.js";
 import type * as wire from "../wire/index.js";
-import { decodeHash, verifyCheckpoint } from "./certificate.js";
+import { verifyCheckpoint } from "./certificate.js";
 import type { Genesis } from "./genesis.js";
+import { decodeHash } from "./header.js";
 
 /** The greatest age of the block that holds a checkpoint, and the most blocks between the two. */
 const AGE_MS_MAX = 180_000;

@@ -4,8 +4,9 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { BadRequest } from "../errors.js";
 import { parseAddress } from "../ledger/address.js";
-import { computeDigest, encodeBytes, encodeUint } from "../ledger/codec.js";
+import { ByteReader, computeDigest, encodeBytes, encodeUint } from "../ledger/codec.js";
 import type { LedgerOperation } from "../ledger/transaction.js";
+import { readAddress } from "../ledger/transaction-reader.js";
 
 /** The lane of transfers, which may wait for the ledger's transfer cap. */
 export const LANE_TRANSFER = 0;
@@ -13,12 +14,13 @@ export const LANE_TRANSFER = 0;
 export const LANE_DATA = 1;
 /** The market of a cancel_all operation that selects every market. */
 export const ALL_MARKETS = 0xff;
+/** The first rules version that accepts a Deadline. */
+export const DEADLINE_RULES_VERSION = 5;
 
 const FORMAT_VERSION = 1;
 const PAYOUT_ID_BYTES = 16;
-/** The format version and the kind precede the address in a grant, a revocation and a delegated operation. */
-const FIRST_ADDRESS_END = 22;
-const DELEGATED_KIND_OFFSET = FIRST_ADDRESS_END;
+/** This kind, a time and a duration precede the kind of an operation that has a deadline. */
+const KIND_DEADLINE = 13;
 const KINDS = {
   place_order: 1,
   cancel_order: 2,
@@ -43,6 +45,12 @@ export type Side = (typeof SIDES)[number];
 export type OrderType = (typeof ORDER_TYPES)[number];
 export type TimeInForce = (typeof TIMES_IN_FORCE)[number];
 
+/** It passes at timeMs, in Unix milliseconds, but at most durationMs after its block. */
+export interface Deadline {
+  timeMs: number;
+  durationMs: number;
+}
+
 /** A new order. The price and the quantity are in base units. */
 export interface OrderFields {
   /** Chosen by the trader. It must differ from the ids of that trader's open orders. */
@@ -56,6 +64,7 @@ export interface OrderFields {
   quantity: bigint;
   /** The last block in which the order can trade; 0 never expires. */
   expiryHeight: number;
+  deadline?: Deadline;
 }
 
 /** An instruction to the exchange. Assets and markets are indexes into the catalog. */
@@ -66,11 +75,11 @@ export type Operation =
   | { kind: "replace_order"; id: bigint; order: OrderFields }
   | { kind: "withdraw"; asset: number; amount: bigint; to: string; memo: string }
   | { kind: "transfer_token"; asset: number; amount: bigint; to: string }
-  /** The key may trade for the sender up to and including block expiryHeight. */
-  | { kind: "grant_trade_key"; key: string; expiryHeight: number }
+  /** The key may trade for the sender until deadline, or up to and including block expiryHeight. */
+  | { kind: "grant_trade_key"; key: string; expiryHeight: number; deadline?: Deadline }
   | { kind: "revoke_trade_key"; key: string }
-  /** The dead-man switch cancels all orders before the operations of block height; 0 turns it off. */
-  | { kind: "schedule_cancel_all"; height: number }
+  /** The dead-man switch cancels all orders at deadline, or before the operations of block height. Neither turns it off. */
+  | { kind: "schedule_cancel_all"; height: number; deadline?: Deadline }
   | { kind: "delegated"; account: string; operation: Operation }
   /** It has no effect but on the transaction id. The nonce must not be 0. */
   | { kind: "nonce"; nonce: bigint };
@@ -78,6 +87,10 @@ export type Operation =
 /** Reports whether a trade-only key may send operation. */
 export function isDelegable(operation: Operation): boolean {
   return DELEGABLE_KINDS.includes(operation.kind);
+}
+
+export function getDeadline(operation: Operation): Deadline | undefined {
+  return "order" in operation ? operation.order?.deadline : "deadline" in operation ? operation.deadline : undefined;
 }
 
 /** Returns the ledger operation that carries operation. */
@@ -90,19 +103,28 @@ export function encodeOperation(operation: Operation): Uint8Array {
   if (!Object.hasOwn(KINDS, operation?.kind)) {
     throw new BadRequest(`the operation's kind is not one of ${Object.keys(KINDS).join(", ")}`);
   }
-  return concatBytes(Uint8Array.of(FORMAT_VERSION, KINDS[operation.kind]), ...encodeFields(operation));
+  const deadline = getDeadline(operation);
+  const prefix = deadline ? [KIND_DEADLINE, deadline.timeMs, deadline.durationMs] : [];
+  return concatBytes(...[FORMAT_VERSION, ...prefix, KINDS[operation.kind]].map(encodeUint), ...encodeFields(operation));
 }
 
-/** Returns the kind of the operation in payload, or of the one that it delegates. */
-export function decodeOperationKind(payload: Uint8Array): Operation["kind"] | undefined {
-  const value = payload[payload[1] === KINDS.delegated ? DELEGATED_KIND_OFFSET : 1];
-  return (Object.keys(KINDS) as Operation["kind"][]).find((kind) => KINDS[kind] === value);
-}
+/** The fields of an operation that delivery and receipts need. */
+export type OperationSummary = { kind?: Operation["kind"]; key?: string; asset?: number; amount?: bigint; to?: string };
 
-/** Returns the address, in hexadecimal, of the key that the operation in payload grants or revokes. */
-export function decodeTradeKey(payload: Uint8Array): string | undefined {
-  if (payload[1] !== KINDS.grant_trade_key && payload[1] !== KINDS.revoke_trade_key) return undefined;
-  return hex.encode(payload.subarray(2, FIRST_ADDRESS_END));
+/** Summarizes the operation in payload, or the one that it delegates. A malformed one has no kind. */
+export function summarizeOperation(payload: Uint8Array): OperationSummary {
+  const reader = new ByteReader(payload.subarray(1));
+  try {
+    let value = reader.readByte();
+    if (value === KINDS.delegated) [, value] = [readAddress(reader), reader.readByte()];
+    if (value === KIND_DEADLINE) [, , value] = [reader.readUint(), reader.readUint(), reader.readByte()];
+    const kind = (Object.keys(KINDS) as Operation["kind"][]).find((name) => KINDS[name] === value);
+    if (kind === "grant_trade_key" || kind === "revoke_trade_key") return { kind, key: readAddress(reader) };
+    if (kind !== "withdraw" && kind !== "transfer_token") return { kind };
+    return { kind, asset: reader.readByte(), amount: reader.readUint(), to: readAddress(reader) };
+  } catch {
+    return {};
+  }
 }
 
 /** Returns the id of the withdrawal or deposit refund that one ledger operation causes. */

@@ -5,6 +5,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { BadRequest, InvalidOrder } from "../errors.js";
 import { UINT64_MAX } from "../ledger/codec.js";
+import type * as wire from "../wire/index.js";
 import { computeScale, type Decimal, formatAmount, parseAmount } from "./amount.js";
 import type { AssetRules, MarketRules } from "./catalog.js";
 import { type OrderFields, type OrderType, type Side, type TimeInForce, validateOrderEnums } from "./operation.js";
@@ -22,14 +23,15 @@ export interface OrderRequest {
   id?: string;
   /** The last block in which the order can trade. By default it never expires. */
   expiryHeight?: number;
+  deadline?: OrderFields["deadline"];
 }
 
 export function buildOrder(market: MarketRules, request: OrderRequest): OrderFields {
-  const { side, type, expiryHeight = 0 } = request;
+  const { side, type, expiryHeight = 0, deadline } = request;
   const timeInForce = resolveTimeInForce(request);
   const id = request.id === undefined ? generateOrderId() : parseOrderId(request.id);
   const quantity = parseQuantity(market, request.amount);
-  const order = { id, market: market.id, side, type, timeInForce, price: 0n, quantity, expiryHeight };
+  const order = { id, market: market.id, side, type, timeInForce, price: 0n, quantity, expiryHeight, deadline };
   if (type === "market") return order;
   if (request.price === undefined) throw new InvalidOrder("a limit order needs a price");
   const price = parsePrice(market, request.price);
@@ -53,6 +55,14 @@ export function resolveTimeInForce({
     throw new InvalidOrder(`a market order has timeInForce ${timeInForce}, expected IOC or FOK`);
   }
   return timeInForce;
+}
+
+/** Returns the fields with which a replacement keeps the expiry of order. */
+export function copyExpiry(order: wire.Order): Pick<OrderFields, "expiryHeight" | "deadline"> {
+  // Another client may have set a height that a number cannot hold. No chain reaches either.
+  const expiryHeight = Math.min(order.expiry_height ?? 0, Number.MAX_SAFE_INTEGER);
+  const timeMs = order.expiry_time_ms;
+  return { expiryHeight, deadline: timeMs ? { timeMs, durationMs: Number.MAX_SAFE_INTEGER } : undefined };
 }
 
 export function parsePrice(market: MarketRules, text: Decimal): bigint {

@@ -406,6 +406,13 @@ export interface components {
       timestamp_ms: number;
       transaction_id?: string;
     };
+    InclusionProof: {
+      /** @description The signed header of the block, and then those of the descendants that make it final. */
+      headers: string[];
+      leaf: string;
+      /** @description The siblings from the leaf to the root of the block's body. */
+      path: string[];
+    };
     LedgerAccount: {
       address: string;
       authority_version: number;
@@ -705,6 +712,17 @@ export interface components {
       stale?: boolean;
       /** @description The answer in one or two sentences. */
       summary: string;
+    };
+    OutcomeProof: {
+      /** @description It has one header, because the batch need not be final. */
+      batch: components["schemas"]["InclusionProof"];
+      /** @description The links of the later blocks that the batch covers. */
+      links: string[];
+      page: string;
+      /** @description The siblings from the page to the root of the block's pages. */
+      path: string[];
+      /** @description The chain's value before the transaction's block. */
+      previous: string;
     };
     Outflow: {
       /** @description By coin symbol. */
@@ -1147,6 +1165,27 @@ export interface components {
       code: string;
       explanation: string;
     };
+    Receipt: {
+      block_hash: string;
+      /** @description Another final transaction with the same sender, lane and sequence number. */
+      conflict?: components["schemas"]["InclusionProof"];
+      /** @description Why the requested part is absent. */
+      detail?: string;
+      /** @description Whether the block at height is final. */
+      final: boolean;
+      /** @description No fork can change a block at or below this height. */
+      final_height: number;
+      /** @description The last block that this response reflects. */
+      height: number;
+      /** @description Which of the transaction's operations took effect. */
+      outcome?: components["schemas"]["OutcomeProof"];
+      /** @description The final custody transaction that pays the operation's withdrawal or refund. */
+      payment?: components["schemas"]["InclusionProof"];
+      /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
+      stale?: boolean;
+      /** @description The transaction in a final block. */
+      transaction?: components["schemas"]["InclusionProof"];
+    };
     Refund: {
       amount: string;
       asset: string;
@@ -1353,6 +1392,8 @@ export interface components {
       final: boolean;
       /** @description No fork can change a block at or below this height. */
       final_height: number;
+      /** @description On a line with an outcome: the signed header of the node's head. */
+      head?: string;
       /** @description The last block that this response reflects. */
       height: number;
       /** @description Another line follows within this time. Absent on the last line. */
@@ -1524,6 +1565,7 @@ export type Halt = components["schemas"]["Halt"];
 export type Health = components["schemas"]["Health"];
 export type HeightRange = components["schemas"]["HeightRange"];
 export type Inclusion = components["schemas"]["Inclusion"];
+export type InclusionProof = components["schemas"]["InclusionProof"];
 export type LedgerAccount = components["schemas"]["LedgerAccount"];
 export type LedgerTransaction = components["schemas"]["LedgerTransaction"];
 export type Levels = components["schemas"]["Levels"];
@@ -1538,6 +1580,7 @@ export type Operator = components["schemas"]["Operator"];
 export type OperatorLookup = components["schemas"]["OperatorLookup"];
 export type Order = components["schemas"]["Order"];
 export type OrderLookup = components["schemas"]["OrderLookup"];
+export type OutcomeProof = components["schemas"]["OutcomeProof"];
 export type Outflow = components["schemas"]["Outflow"];
 export type Overview = components["schemas"]["Overview"];
 export type PageAttestation = components["schemas"]["PageAttestation"];
@@ -1563,6 +1606,7 @@ export type Proposal = components["schemas"]["Proposal"];
 export type ProposalSummary = components["schemas"]["ProposalSummary"];
 export type Queue = components["schemas"]["Queue"];
 export type Reason = components["schemas"]["Reason"];
+export type Receipt = components["schemas"]["Receipt"];
 export type Refund = components["schemas"]["Refund"];
 export type Refusal = components["schemas"]["Refusal"];
 export type Rejection = components["schemas"]["Rejection"];

@@ -41,7 +41,8 @@ function AccountOrders({ address, viewedMarket }: AccountProps & { viewedMarket?
   const [tab, setTab] = useRetainedState<keyof typeof TAB_CONTENTS>("order tab", "open");
   const [filter, setFilter] = useRetainedState<string>(`order filter ${address}`, "");
   const [isCancelling, setIsCancelling] = useState(false);
-  const { open_order_count: openCount, cancel_all_height: cancelHeight } = usePortfolio(address).data ?? {};
+  const portfolio = usePortfolio(address).data;
+  const { open_order_count: openCount, cancel_all_height: cancelHeight } = portfolio ?? {};
   const tabLabels = {
     open: `Open orders${openCount ? ` (${formatInteger(openCount)})` : ""}`,
     fills: "Fills",
@@ -72,7 +73,8 @@ function AccountOrders({ address, viewedMarket }: AccountProps & { viewedMarket?
     >
       {cancelHeight && (
         <Notice tone="warning">
-          The dead-man switch cancels all orders at <FutureBlock height={cancelHeight} />.
+          The dead-man switch cancels all orders at{" "}
+          <FutureBlock height={cancelHeight} timeMs={portfolio?.cancel_all_time_ms} />.
         </Notice>
       )}
       <Content address={address} market={filter || undefined} />

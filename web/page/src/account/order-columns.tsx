@@ -3,7 +3,7 @@ import type { ComponentChildren } from "preact";
 import { OutcomeBadge } from "../components/Badge";
 import type { Column } from "../components/Table";
 import { Amount, SideLabel, Timestamp } from "../components/Text";
-import { capitalizeText, formatDecimal, formatInteger } from "../format";
+import { capitalizeText, formatDecimal, formatDateTime, formatInteger } from "../format";
 import { formatLookupUrl } from "../state/route";
 import { FillFinality, OrderStatus } from "./StatusBadges";
 
@@ -50,7 +50,8 @@ export function buildOpenOrderColumns(address: string): Column<wire.Order>[] {
     ...buildTermColumns("remaining"),
     {
       header: "Expiry",
-      renderCell: ({ expiry_height: height }) => (height ? `Block ${formatInteger(height)}` : undefined),
+      renderCell: ({ expiry_height: height, expiry_time_ms: timeMs }) =>
+        timeMs ? formatDateTime(timeMs) : height ? `Block ${formatInteger(height)}` : undefined,
     },
   ];
 }

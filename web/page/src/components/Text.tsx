@@ -88,7 +88,9 @@ export function PastBlock({ inclusion }: { inclusion: wire.Inclusion }): VNode {
   );
 }
 
-export function FutureBlock({ height }: { height: number }): VNode {
+/** A deadline in time also has a height, which ends it only if ledger time stands still. */
+export function FutureBlock({ height, timeMs }: { height: number; timeMs?: number }): VNode {
+  if (timeMs) return <>{formatDateTime(timeMs)}</>;
   const network = getNetwork();
   const remainingMs = (height - network.height) * network.block_interval_ms;
   return (

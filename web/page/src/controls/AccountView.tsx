@@ -1,9 +1,7 @@
 import type { VNode } from "preact";
 import { usePortfolio } from "../account/portfolio";
 import { View } from "../components/Layout";
-import { Notice } from "../components/Notice";
 import { accountAddress } from "../keys/session";
-import { getNetwork } from "../state/node";
 import { DeadManSwitchPanel } from "./DeadManSwitchPanel";
 import { ProofPanel } from "./ProofPanel";
 import { StatementPanel } from "./StatementPanel";
@@ -27,16 +25,6 @@ export function AccountView(): VNode {
 
 function AccountPanels({ address }: { address: string }): VNode {
   const controls = usePortfolio(address);
-  if (getNetwork().parameters.rules_version === "1") {
-    return (
-      <>
-        <Notice tone="neutral">
-          Balance proofs, trade-only keys and the dead-man switch start with rules version 2.
-        </Notice>
-        <StatementPanel address={address} />
-      </>
-    );
-  }
   return (
     <div class="account-layout">
       <div class="stack">
@@ -45,7 +33,7 @@ function AccountPanels({ address }: { address: string }): VNode {
       </div>
       <div class="stack">
         <TradeKeysPanel address={address} query={controls} />
-        <DeadManSwitchPanel address={address} query={controls} />
+        <DeadManSwitchPanel query={controls} />
       </div>
     </div>
   );

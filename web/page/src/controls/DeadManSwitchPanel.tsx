@@ -2,7 +2,6 @@ import type { wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { ConfirmDialog } from "../components/ConfirmDialog";
-import { Checkbox } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { OperationButton } from "../components/OperationButton";
 import { Panel } from "../components/Panel";
@@ -10,22 +9,13 @@ import { QueryResult } from "../components/QueryResult";
 import { SignButton } from "../components/SignButton";
 import { FutureBlock } from "../components/Text";
 import { submitActivity } from "../state/activity";
-import { client, getNetwork } from "../state/node";
 import type { Query } from "../state/query";
-import { useRetainedFields } from "../state/retained";
-import { DurationFields, useDuration } from "./DurationFields";
+import { DurationEnd, DurationFields, useDuration } from "./DurationFields";
 
-export function DeadManSwitchPanel({ address, query }: { address: string; query: Query<wire.Portfolio> }): VNode {
+export function DeadManSwitchPanel({ query }: { query: Query<wire.Portfolio> }): VNode {
   const timeout = useDuration("dead-man switch form", { text: "60", unit: "minute" });
   const [isReviewing, setIsReviewing] = useState(false);
-  // Anyone can grant an address, so only its owner can tell an account without orders from a trade-only key.
-  const [account, updateAccount] = useRetainedFields(`dead-man switch of ${address}`, {
-    needsConfirmation: false,
-    isConfirmed: false,
-  });
   const scheduledHeight = query.data?.cancel_all_height;
-  // The switch triggers before the operations of its block.
-  const computeHeight = (endHeight = getNetwork().height + (timeout.blockCount.value ?? 0)): number => endHeight + 1;
 
   function openReview(event: SubmitEvent): void {
     event.preventDefault();
@@ -34,17 +24,10 @@ export function DeadManSwitchPanel({ address, query }: { address: string; query:
 
   const scheduleCancel = (): void =>
     void submitActivity("Set the dead-man switch", async (trader) => {
-      // The page always passes the option account, so the client does not make this check.
-      const needsCheck = !query.data?.open_order_count && !(account.isConfirmed && trader.address === address);
-      const doubt = needsCheck && (await findAccountDoubt(trader.address));
-      if (doubt) {
-        updateAccount({ needsConfirmation: true });
-        throw new Error(`${doubt}; if it is your trading account, confirm that in the form`);
-      }
-      return trader.submitOperations({
-        kind: "schedule_cancel_all",
-        height: computeHeight(await timeout.fetchEndHeight()),
-      });
+      const end = await timeout.fetchEnd(trader);
+      // The switch triggers before the operations of its block.
+      const bound = typeof end === "number" ? { height: end + 1 } : { height: 0, deadline: end };
+      return trader.submitOperations({ kind: "schedule_cancel_all", ...bound });
     });
 
   return (
@@ -65,7 +48,8 @@ export function DeadManSwitchPanel({ address, query }: { address: string; query:
           {() =>
             scheduledHeight ? (
               <Notice tone="warning">
-                <strong>On.</strong> All your orders are cancelled at <FutureBlock height={scheduledHeight} />.
+                <strong>On.</strong> All your orders are cancelled at{" "}
+                <FutureBlock height={scheduledHeight} timeMs={query.data?.cancel_all_time_ms} />.
               </Notice>
             ) : (
               <p class="muted">Off. Once set, it cancels all your orders unless you renew it before the timeout.</p>
@@ -73,17 +57,10 @@ export function DeadManSwitchPanel({ address, query }: { address: string; query:
           }
         </QueryResult>
         <DurationFields label="Timeout" duration={timeout} />
-        {account.needsConfirmation && (
-          <Checkbox
-            label="This address is my trading account, not a trade-only key"
-            isChecked={account.isConfirmed}
-            onChange={(isConfirmed) => updateAccount({ isConfirmed })}
-          />
-        )}
         <SignButton
           isDelegable
           label={scheduledHeight ? "Review renewal" : "Review switch"}
-          isEnabled={timeout.blockCount.value !== undefined}
+          isEnabled={timeout.count.value !== undefined}
         />
       </form>
       {isReviewing && (
@@ -94,7 +71,7 @@ export function DeadManSwitchPanel({ address, query }: { address: string; query:
           onClose={() => setIsReviewing(false)}
         >
           <p>
-            Your orders in every market will be cancelled at <FutureBlock height={computeHeight()} />.
+            Your orders in every market will be cancelled at <DurationEnd duration={timeout} blockOffset={1} />.
           </p>
           <p class="hint">
             This page does not renew the switch by itself, even while it is open. The account has one switch, so this
@@ -104,14 +81,4 @@ export function DeadManSwitchPanel({ address, query }: { address: string; query:
       )}
     </Panel>
   );
-}
-
-/** Says why address may not be a trading account. A node that is backfilling its history cannot tell. */
-async function findAccountDoubt(address: string): Promise<string | undefined> {
-  try {
-    if (!(await client.api.getControls(address, { usage: true })).is_unused) return undefined;
-    return "the switch would protect no order: this address has never held funds, or is a trade-only key that was added without its account";
-  } catch {
-    return "the node does not say whether this address is a trade-only key that was added without its account";
-  }
 }

@@ -1,8 +1,9 @@
-import { TransactionFailed } from "@kaldera/client";
+import { type Deadline, DEADLINE_RULES_VERSION, type TradingClient } from "@kaldera/client";
 import type { VNode } from "preact";
 import { Field, SelectField } from "../components/Field";
+import { FutureBlock } from "../components/Text";
 import { UNIT_DURATIONS_MS } from "../format";
-import { fetchBlockIntervalMs, fetchCurrentHeight, getNetwork } from "../state/node";
+import { fetchCurrentHeight, getNetwork } from "../state/node";
 import { useRetainedFields } from "../state/retained";
 import { parseCount, type Parsed, parseField } from "../validation";
 
@@ -15,43 +16,47 @@ interface DurationInput {
 }
 
 interface Duration extends DurationInput {
-  blockCount: Parsed<number>;
-  /** Returns the height at which the duration ends if it starts now. The block interval may have changed since blockCount. */
-  fetchEndHeight: () => Promise<number>;
+  count: Parsed<number>;
+  /** Returns the end of the duration if it starts now: a deadline, or its last height if the unit is blocks. */
+  fetchEnd: (trader: TradingClient) => Promise<Deadline | number>;
   updateInput: (changes: Partial<DurationInput>) => void;
 }
 
-/** The state of DurationFields. A ledger without a fixed interval has only blocks as a unit. */
+function hasDeadlines(): boolean {
+  return Number(getNetwork().parameters.rules_version) >= DEADLINE_RULES_VERSION;
+}
+
+/** The state of DurationFields. Rules without deadlines have only blocks as a unit. */
 export function useDuration(key: string, initialInput: DurationInput): Duration {
-  const intervalMs = getNetwork().block_interval_ms;
   const [input, updateInput] = useRetainedFields(key, initialInput);
-  const unit = intervalMs === 0 ? "block" : input.unit;
-  const countBlocks = (text: string, blockMs: number): number => {
-    const count = parseCount(text, UNIT_COUNT_MAX, `${unit}s`);
-    if (unit === "block") return count;
-    if (blockMs === 0) {
-      throw new TransactionFailed("the node does not know the block interval; enter the period in blocks", "stale");
-    }
-    return Math.ceil((count * UNIT_DURATIONS_MS[unit]) / blockMs);
-  };
-  const blockCount = parseField(input.text, (text) => countBlocks(text, intervalMs));
-  const fetchEndHeight = async (): Promise<number> => {
-    const currentCount = countBlocks(input.text, unit === "block" ? 0 : await fetchBlockIntervalMs());
-    return (await fetchCurrentHeight()) + currentCount;
-  };
-  return { text: input.text, unit, blockCount, fetchEndHeight, updateInput };
+  const unit = hasDeadlines() ? input.unit : "block";
+  const count = parseField(input.text, (text) => parseCount(text, UNIT_COUNT_MAX, `${unit}s`));
+  const { value = 0 } = count;
+  const fetchEnd = async (trader: TradingClient): Promise<Deadline | number> =>
+    unit === "block" ? (await fetchCurrentHeight()) + value : trader.createDeadline(value * UNIT_DURATIONS_MS[unit]);
+  return { text: input.text, unit, count, fetchEnd, updateInput };
+}
+
+/** Shows when duration would end if it started now. blockOffset is added to an end in blocks. */
+export function DurationEnd({ duration, blockOffset = 0 }: { duration: Duration; blockOffset?: number }): VNode {
+  const {
+    unit,
+    count: { value = 0 },
+  } = duration;
+  const timeMs = unit === "block" ? undefined : Date.now() + value * UNIT_DURATIONS_MS[unit];
+  return <FutureBlock height={getNetwork().height + value + blockOffset} timeMs={timeMs} />;
 }
 
 export function DurationFields({ label, duration }: { label: string; duration: Duration }): VNode {
   const { updateInput } = duration;
-  const options = getNetwork().block_interval_ms === 0 ? { block: UNIT_LABELS.block } : UNIT_LABELS;
+  const options = hasDeadlines() ? UNIT_LABELS : { block: UNIT_LABELS.block };
   return (
     <div class="field-row">
       <Field
         label={label}
         inputMode="numeric"
         value={duration.text}
-        error={duration.blockCount.error}
+        error={duration.count.error}
         onChange={(text) => updateInput({ text })}
       />
       <SelectField

@@ -1,4 +1,4 @@
-import { BadRequest, generateKey, validateRecipient, type wire } from "@kaldera/client";
+import { BadRequest, generateKey, parseTradeKey, validateRecipient, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { ConfirmDialog } from "../components/ConfirmDialog";
@@ -18,7 +18,7 @@ import type { Query } from "../state/query";
 import { useRetainedState } from "../state/retained";
 import { useActivitySubmitter } from "../state/submitter";
 import { parseField } from "../validation";
-import { DurationFields, useDuration } from "./DurationFields";
+import { DurationEnd, DurationFields, useDuration } from "./DurationFields";
 
 const COLUMNS: Column<wire.TradeKey>[] = [
   { header: "Key", renderCell: ({ key }) => <LookupLink id={key} /> },
@@ -26,7 +26,7 @@ const COLUMNS: Column<wire.TradeKey>[] = [
     header: "Expires after",
     renderCell: (grant) => (
       <span class="wrapping">
-        <FutureBlock height={grant.expiry_height} />
+        <FutureBlock height={grant.expiry_height} timeMs={grant.expiry_time_ms} />
       </span>
     ),
   },
@@ -67,18 +67,18 @@ function GrantForm({ address }: { address: string }): VNode {
   const validity = useDuration("grant validity", { text: "30", unit: "day" });
   const [isReviewing, setIsReviewing] = useState(false);
   const { isSubmitting, submitTransaction } = useActivitySubmitter("grant", () => setKeyText(""));
-  const expiryHeight = getNetwork().height + (validity.blockCount.value ?? 0);
   const { value: key, error } = parseField(keyText, (text) => {
-    validateRecipient(getNetwork().custody_address, text);
-    if (text.toLowerCase() === address) {
+    const keyAddress = parseTradeKey(text, address);
+    validateRecipient(getNetwork().custody_address, keyAddress);
+    if (keyAddress === address) {
       throw new BadRequest("this is the account’s own key; enter the address of another");
     }
-    return text.toLowerCase();
+    return keyAddress;
   });
 
   function createKey(): void {
-    const created = generateKey();
-    downloadKeyFile(created, address);
+    const created = generateKey(address);
+    downloadKeyFile(created);
     setKeyText(created.address);
   }
 
@@ -91,8 +91,8 @@ function GrantForm({ address }: { address: string }): VNode {
     <>
       <form class="form" onSubmit={openReview}>
         <Field
-          label="Key address"
-          placeholder="kal1…"
+          label="Grant id or key address"
+          placeholder="kaltrade1… or kal1…"
           hint="The key can place and cancel your orders. It cannot withdraw or transfer."
           action={
             <button type="button" class="link-button" onClick={createKey}>
@@ -106,7 +106,7 @@ function GrantForm({ address }: { address: string }): VNode {
         <DurationFields label="Validity" duration={validity} />
         <SignButton
           label="Review grant"
-          isEnabled={key !== undefined && validity.blockCount.value !== undefined && !isSubmitting}
+          isEnabled={key !== undefined && validity.count.value !== undefined && !isSubmitting}
         />
       </form>
       {isReviewing && key && (
@@ -115,7 +115,7 @@ function GrantForm({ address }: { address: string }): VNode {
           confirmLabel="Let this key trade"
           onConfirm={() =>
             submitTransaction(`Let ${abbreviateId(key)} trade`, async (trader) =>
-              trader.submitTradeKeyGrant(key, await validity.fetchEndHeight()),
+              trader.submitTradeKeyGrant(key, await validity.fetchEnd(trader)),
             )
           }
           onClose={() => setIsReviewing(false)}
@@ -125,7 +125,7 @@ function GrantForm({ address }: { address: string }): VNode {
               <code>{key}</code>
             </Detail>
             <Detail label="Expires after">
-              <FutureBlock height={expiryHeight} />
+              <DurationEnd duration={validity} />
             </Detail>
           </dl>
           <Notice tone="warning">

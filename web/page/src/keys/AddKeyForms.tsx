@@ -70,7 +70,7 @@ export function ImportKeyForm({ expectedAddress }: { expectedAddress?: string })
     if (fields.get("passphrase") !== fields.get("confirmation")) throw new Error("the two passphrases differ");
     const account = ((fields.get("account") ?? "") as string).trim().toLowerCase();
     if (account) await requireGrant(account, key.address);
-    await addAccount(key, fields.get("passphrase") as string, account);
+    await addAccount(account ? key.bindAccount(account) : key, fields.get("passphrase") as string);
   }
 
   return (
@@ -89,7 +89,7 @@ export function ImportKeyForm({ expectedAddress }: { expectedAddress?: string })
           label="Trade for account"
           name="account"
           placeholder="Optional"
-          hint="For a trade-only key, the address of the account that granted it."
+          hint="Only for a trade-only key whose file does not name its account."
         />
       )}
       <Field

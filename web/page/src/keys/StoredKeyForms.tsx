@@ -72,10 +72,7 @@ export function UnlockKeyForm({ address }: AccountProps): VNode {
 /** Exporting asks for the passphrase even while the key is unlocked. */
 export function ExportKeyForm({ address }: AccountProps): VNode {
   const exportKey = async (fields: FormData): Promise<void> =>
-    downloadKeyFile(
-      await loadKey(localStorage, address, fields.get("passphrase") as string),
-      getTradedAccount(address),
-    );
+    downloadKeyFile(await loadKey(localStorage, address, fields.get("passphrase") as string));
   return (
     <KeyForm submitLabel="Download key file" onSubmit={exportKey}>
       <Notice tone="warning">

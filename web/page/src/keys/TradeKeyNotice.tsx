@@ -20,7 +20,7 @@ export function TradeKeyNotice({ keyAddress, account }: { keyAddress: string; ac
   return (
     <Notice tone="neutral">
       <strong>Trade-only key.</strong> It places and cancels orders for <LookupLink id={account} /> until{" "}
-      <FutureBlock height={grant.expiry_height} />.
+      <FutureBlock height={grant.expiry_height} timeMs={grant.expiry_time_ms} />.
     </Notice>
   );
 }

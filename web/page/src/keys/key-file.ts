@@ -2,9 +2,9 @@ import { decodeKeyFile, KEY_FILE_BYTES_MAX, type PrivateKey } from "@kaldera/cli
 import { downloadFile } from "../download";
 
 /** The name tells a trade-only key, which may be shared with a bot, from the key that controls the funds. */
-export function downloadKeyFile(key: PrivateKey, account = key.address): void {
+export function downloadKeyFile(key: PrivateKey): void {
   const suffix = key.address.slice(-6);
-  const name = account === key.address ? `key-${suffix}` : `trade-only-key-${suffix}-for-${account.slice(-6)}`;
+  const name = key.account ? `trade-only-key-${suffix}-for-${key.account.slice(-6)}` : `key-${suffix}`;
   downloadFile(`kaldera-${name}.json`, "application/json", key.encodeKeyFile());
 }
 

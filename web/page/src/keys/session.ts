@@ -2,13 +2,11 @@
 
 import type { PrivateKey, Signer } from "@kaldera/client";
 import { batch, computed, signal } from "@preact/signals";
-import { deleteKey, listAddresses, loadKey, saveKey } from "./vault";
+import { deleteKey, listAddresses, loadAccount, loadKey, saveKey } from "./vault";
 
 export const IDLE_LOCK_MINUTES = 15;
 
 const SELECTED_ADDRESS_STORAGE_KEY = "kaldera.address";
-/** The address of a trade-only key follows. The entry holds the address of the account that granted it. */
-const TRADED_ACCOUNT_STORAGE_PREFIX = "kaldera.account.";
 
 export type KeyDialogName = "connect" | "create" | "import" | "unlock" | "account" | "export" | "remove";
 
@@ -51,27 +49,25 @@ export function selectAccount(address: string | undefined): void {
 }
 
 export function getTradedAccount(keyAddress: string): string {
-  return localStorage.getItem(TRADED_ACCOUNT_STORAGE_PREFIX + keyAddress) ?? keyAddress;
+  return loadAccount(localStorage, keyAddress);
 }
 
-/** tradedAccount is empty unless key is a trade-only key. */
-export async function addAccount(key: PrivateKey, passphrase: string, tradedAccount: string): Promise<void> {
+export async function addAccount(key: PrivateKey, passphrase: string): Promise<void> {
   await saveKey(localStorage, key, passphrase);
-  if (tradedAccount) localStorage.setItem(TRADED_ACCOUNT_STORAGE_PREFIX + key.address, tradedAccount);
-  else localStorage.removeItem(TRADED_ACCOUNT_STORAGE_PREFIX + key.address);
   selectAccount(key.address);
   unlockedKey.value = key;
 }
 
 export function removeAccount(address: string): void {
   deleteKey(localStorage, address);
-  localStorage.removeItem(TRADED_ACCOUNT_STORAGE_PREFIX + address);
   selectAccount(undefined);
 }
 
 export async function unlockKey(address: string, passphrase: string): Promise<void> {
   const key = await loadKey(localStorage, address, passphrase);
-  if (selectedAddress.value === address) unlockedKey.value = key;
+  if (selectedAddress.value !== address) return;
+  if (accountAddress.value !== (key.account ?? address)) selectAccount(address);
+  unlockedKey.value = key;
 }
 
 export function lockKeyInAllTabs(): void {

@@ -8,6 +8,8 @@ import { base64 } from "@scure/base";
 export const PASSPHRASE_LENGTH_MIN = 10;
 
 const STORAGE_PREFIX = "kaldera.key.";
+/** The address of a trade-only key follows. The entry holds its account, which the page shows while the key is locked. */
+const ACCOUNT_STORAGE_PREFIX = "kaldera.account.";
 /** A record is scrypt with SCRYPT_OPTIONS, then AES-256-GCM with the address as associated data. */
 const RECORD_VERSION = 2;
 /** Each passphrase guess needs 128 MiB. WebCrypto has no memory-hard derivation (journal/browser-keys.md). */
@@ -46,7 +48,9 @@ export async function saveKey(storage: Storage, key: PrivateKey, passphrase: str
   );
   const record = encodeRecord({ salt, nonce, ciphertext: new Uint8Array(ciphertext) });
   try {
+    if (key.account) storage.setItem(ACCOUNT_STORAGE_PREFIX + key.address, key.account);
     storage.setItem(STORAGE_PREFIX + key.address, record);
+    if (!key.account) storage.removeItem(ACCOUNT_STORAGE_PREFIX + key.address);
   } catch (cause) {
     throw new Error("the browser refused to store the key; free some site storage and try again", { cause });
   }
@@ -58,11 +62,21 @@ export async function loadKey(storage: Storage, address: string, passphrase: str
   const plaintext = await crypto.subtle.decrypt(buildCipher(nonce, address), cipherKey, ciphertext).catch(() => {
     throw new Error("the passphrase is incorrect; if you forgot it, import your key file again");
   });
-  return decodeKeyFile(new TextDecoder().decode(plaintext));
+  const key = decodeKeyFile(new TextDecoder().decode(plaintext));
+  // Earlier releases stored the account only beside the record.
+  if (!key.account) return key.bindAccount(loadAccount(storage, address));
+  storage.setItem(ACCOUNT_STORAGE_PREFIX + address, key.account);
+  return key;
+}
+
+/** Returns the account for which the stored key acts: its own address, unless it is a trade-only key. */
+export function loadAccount(storage: Storage, address: string): string {
+  return storage.getItem(ACCOUNT_STORAGE_PREFIX + address) ?? address;
 }
 
 export function deleteKey(storage: Storage, address: string): void {
   storage.removeItem(STORAGE_PREFIX + address);
+  storage.removeItem(ACCOUNT_STORAGE_PREFIX + address);
 }
 
 /** Normalization makes a passphrase independent of how a keyboard composes accented letters. */

@@ -113,7 +113,7 @@ export function OrderDetails({ order }: { order: wire.Order }): VNode {
         <Detail label="Time in force">{TIME_IN_FORCE_LABELS.limit[order.time_in_force]}</Detail>
         {order.expiry_height && (
           <Detail label="Expiry">
-            After <FutureBlock height={order.expiry_height} />
+            After <FutureBlock height={order.expiry_height} timeMs={order.expiry_time_ms} />
           </Detail>
         )}
         <BlockDetail label="Placed" inclusion={order.placed} />

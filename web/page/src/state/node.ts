@@ -92,13 +92,6 @@ export async function fetchCurrentHeight(): Promise<number> {
   throw new TransactionFailed("the node does not know the current block, from which the period counts", "stale");
 }
 
-/** Reads the block interval again, because the ledger can restart with another. Returns 0 if it is unknown. */
-export async function fetchBlockIntervalMs(): Promise<number> {
-  const { block_interval_ms } = await client.api.getNetwork();
-  network.value = { ...getNetwork(), block_interval_ms };
-  return block_interval_ms;
-}
-
 /** Follows the node for the life of the page. Resolves once the network is loaded. */
 export function connectToNode(): Promise<void> {
   requestPoll();

@@ -1,4 +1,12 @@
-import { BadRequest, computeScale, divideCeil, type OrderFields, parsePrice, type wire } from "@kaldera/client";
+import {
+  BadRequest,
+  copyExpiry,
+  computeScale,
+  divideCeil,
+  type OrderFields,
+  parsePrice,
+  type wire,
+} from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { findAvailable, useHoldings } from "../account/portfolio";
@@ -58,8 +66,7 @@ export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialog
       id,
       market: market.id,
       quantity: KEEP_REMAINDER,
-      // Another client may have set a height that a number cannot hold. No chain reaches either.
-      expiryHeight: Math.min(order.expiry_height ?? 0, Number.MAX_SAFE_INTEGER),
+      ...copyExpiry(order),
     };
     void submitActivity(
       `Change order ${id} to ${formatUnits(price, market.coin)}`,

@@ -15,7 +15,7 @@ export interface SubmissionRecord {
   isNoOp?: true;
 }
 
-/** A fork can return an included transaction to pending. Final and failed never change. */
+/** A fork can return an included transaction to pending. Final and failed never change, and for a payment both have a receipt. */
 export type SubmissionState =
   { status: "pending" } | { status: "included" | "final"; height: number } | { status: "failed"; error: Error };
 
@@ -39,7 +39,6 @@ export class Submission {
   #progress: SubmissionProgress = { stage: "sending" };
   #endError: Error | undefined;
   #unconfirmedCause: string | undefined;
-  #checkOutcome: (() => Promise<void>) | undefined;
   readonly #listeners = new Set<() => void>();
 
   constructor(readonly record: SubmissionRecord) {}
@@ -70,17 +69,17 @@ export class Submission {
 
   /** Resolves to the height of the including block, which a fork may still replace. */
   waitUntilIncluded(options?: WaitOptions): Promise<number> {
-    return this.#waitAndCheck(() => ("height" in this.#state ? this.#state.height : undefined), options);
+    return this.waitForValue(() => ("height" in this.#state ? this.#state.height : undefined), options);
   }
 
   /** Resolves to the height of the including block once that block is final. */
   waitUntilFinal(options?: WaitOptions): Promise<number> {
-    return this.#waitAndCheck(() => (this.#state.status === "final" ? this.#state.height : undefined), options);
+    return this.waitForValue(() => (this.#state.status === "final" ? this.#state.height : undefined), options);
   }
 
   /** Resolves to the outcome once blocks hold the transaction and the payment of each of its payouts. */
   waitUntilPaid(options?: WaitOptions): Promise<wire.TransactionLookup> {
-    return this.#waitAndCheck(() => {
+    return this.waitForValue(() => {
       const { outcome } = this.#progress;
       return outcome?.operations.every(({ payout }) => !payout || payout.status === "paid") ? outcome : undefined;
     }, options);
@@ -107,50 +106,39 @@ export class Submission {
     }
   }
 
-  async #waitAndCheck<T>(selectValue: () => T | undefined, { signal }: WaitOptions = {}): Promise<T> {
-    const value = await this.waitForValue(selectValue, { signal });
-    const check = this.#checkOutcome?.();
-    if (!check) return value;
-    await new Promise((resolve, reject) => {
-      const abortWait = (): void => reject(signal?.reason as Error);
-      signal?.addEventListener("abort", abortWait);
-      void check.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abortWait));
-    });
-    return value;
-  }
-
-  /** Only the client calls this. Each waitUntil method runs checkOutcome before it resolves, and throws its error. */
-  setOutcomeCheck(checkOutcome: () => Promise<void>): void {
-    this.#checkOutcome = checkOutcome;
+  /** Only SubmissionTracker calls this. */
+  setProgress(progress: SubmissionProgress, isUnconfirmed = false): void {
+    if (this.#state.status === "final" && !progress.outcome?.inclusion?.final) return;
+    // The final height of an update says nothing here: the node may not have revoked a forked outcome yet.
+    const { height, final } = progress.outcome?.inclusion ?? {};
+    this.#state = height === undefined ? { status: "pending" } : { status: final ? "final" : "included", height };
+    this.#progress = progress;
+    if (height !== undefined && !isUnconfirmed) this.#unconfirmedCause = undefined;
+    this.#notifyListeners();
   }
 
   /** Only SubmissionTracker calls this. */
-  setProgress(progress: SubmissionProgress): void {
-    // The final height of an update says nothing here: the node may not have revoked a forked outcome yet.
-    const { height, final } = progress.outcome?.inclusion ?? {};
-    if (this.#state.status === "final") {
-      if (height === undefined) return;
-    } else if (height === undefined) {
-      this.#state = { status: "pending" };
-    } else {
-      this.#state = { status: final ? "final" : "included", height };
-    }
-    this.#progress = progress;
-    if (height !== undefined) this.#unconfirmedCause = undefined;
-    for (const listener of this.#listeners) listener();
-  }
-
-  /** Only the client calls this. */
   setUnconfirmed(cause: string): void {
     this.#unconfirmedCause = cause;
     if (!this.#progress.outcome) this.#progress = { stage: "unknown" };
-    for (const listener of this.#listeners) listener();
+    this.#notifyListeners();
   }
 
   /** Only SubmissionTracker calls this. It rejects every open wait. A final transaction stays final. */
   setFailure(error: Error): void {
     this.#endError = error;
     if (this.#state.status !== "final") this.#state = { status: "failed", error };
-    for (const listener of this.#listeners) listener();
+    this.#notifyListeners();
+  }
+
+  /** A listener's exception must not interrupt the delivery of other transactions. */
+  #notifyListeners(): void {
+    for (const listener of this.#listeners) {
+      try {
+        listener();
+      } catch (error) {
+        console.error(`a listener of transaction ${this.id} has failed`, error);
+      }
+    }
   }
 }

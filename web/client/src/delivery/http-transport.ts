@@ -1,0 +1,72 @@
+import type { NodePool } from "../node/pool.js";
+import type * as wire from "../wire/index.js";
+import { ClaimChecker } from "./claims.js";
+import type { RecordContent } from "./record.js";
+import type { Transport } from "./tracker.js";
+
+/** A browser has six HTTP/1.1 connections to a node for all its tabs. The others stay free for short requests. */
+const SLOT_COUNT = 3;
+const CHECKS_MAX = 16;
+
+/** Uses one HTTP request for each submission and each receipt. */
+export class HttpTransport implements Transport {
+  /** The last check of each queue. The queues bound the number of open requests for receipts. */
+  readonly #checks: Promise<unknown>[] = [];
+  #checkCount = 0;
+
+  constructor(
+    private readonly pool: NodePool,
+    private readonly openRequestsMax: number,
+  ) {}
+
+  async *submitTransactions(
+    node: number,
+    transactions: string[],
+    signal: AbortSignal,
+  ): AsyncGenerator<wire.SubmissionUpdate | "closed"> {
+    const url = this.pool.urls[node] as string;
+    const isPolling = !(await this.#acquireSlot(url, signal));
+    let updateCount = 0;
+    for await (const update of this.pool.readUpdates(url, { transactions, until: "final" }, signal)) {
+      yield update;
+      // The first update may precede the ledger's answer.
+      if (isPolling && (++updateCount > 1 || !update.transactions?.some(({ stage }) => stage === "queued"))) {
+        yield "closed";
+        return;
+      }
+    }
+  }
+
+  checkClaim(node: number, content: RecordContent, hasFailed: boolean, lookup?: wire.TransactionLookup): Promise<void> {
+    const [url, controller] = [this.pool.urls[node] as string, new AbortController()];
+    const queueIndex = this.#checkCount++ % Math.min(CHECKS_MAX, this.openRequestsMax);
+    const check = Promise.allSettled([this.#checks[queueIndex]]).then(async () => {
+      const checker = new ClaimChecker(
+        this.pool,
+        url,
+        (await this.#acquireSlot(url, controller.signal)) ? undefined : 0,
+      );
+      return hasFailed ? checker.checkFailure(content) : checker.checkExecution(content, lookup);
+    });
+    return (this.#checks[queueIndex] = check.finally(() => controller.abort()));
+  }
+
+  /** Takes a slot for long requests to url, until signal aborts. Resolves to false if other tabs hold them all. */
+  async #acquireSlot(url: string, signal: AbortSignal): Promise<boolean> {
+    if (this.openRequestsMax > 1 || !("navigator" in globalThis && navigator.locks)) return true;
+    const released = new Promise((resolve) => signal.addEventListener("abort", resolve));
+    for (let index = 0; index < SLOT_COUNT && !signal.aborted; index++) {
+      const isAcquired = await new Promise<boolean>((resolve) => {
+        const holdLock = (lock: Lock | null): Promise<unknown> | null => {
+          resolve(lock !== null);
+          return lock && released;
+        };
+        // A browser that denies storage denies locks too.
+        const name = `kaldera.connection.${url}.${index}`;
+        navigator.locks.request(name, { ifAvailable: true }, holdLock).catch(() => resolve(false));
+      });
+      if (isAcquired) return true;
+    }
+    return false;
+  }
+}

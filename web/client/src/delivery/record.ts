@@ -1,0 +1,73 @@
+import { base64 } from "@scure/base";
+import { KalderaError } from "../errors.js";
+import { ByteReader } from "../ledger/codec.js";
+import { readEnvelope, type TransactionSummary } from "../ledger/transaction-reader.js";
+import { summarizeOperation } from "../protocol/operation.js";
+import type { Delivery } from "./messages.js";
+import type { SubmissionRecord } from "./submission.js";
+
+/** These only reduce a trader's risk, so their transaction never expires. */
+const PROTECTIVE_KINDS = ["cancel_order", "cancel_all", "schedule_cancel_all", "revoke_trade_key"];
+/** Under overload, a node serves these before orders. */
+const URGENT_KINDS = [...PROTECTIVE_KINDS, "withdraw"];
+const ORDER_KINDS = ["place_order", "replace_order"];
+const PAYMENT_KINDS = ["transfer", "withdraw", "transfer_token"];
+
+/** What the operations of a transaction do. */
+export interface Content extends Pick<Delivery, "kind" | "isPayment"> {
+  isProtective: boolean;
+  /** Whether it transfers coins to custody. Without a custody address, any transfer counts. */
+  isDeposit: boolean;
+  /** The key of each grant and revocation. */
+  tradeKeys: string[];
+}
+
+export function classifyOperations(operations: TransactionSummary["operations"], custodyAddress?: string): Content {
+  const summaries = operations.map((entry) => (entry.kind === "data" ? summarizeOperation(entry.payload) : entry));
+  const kinds = summaries.map(({ kind }) => kind ?? "malformed").filter((kind) => kind !== "nonce");
+  const hasOnly = (names: string[]): boolean => kinds.every((kind) => names.includes(kind));
+  return {
+    kind: hasOnly([]) ? "no_op" : hasOnly(URGENT_KINDS) ? "urgent" : hasOnly(ORDER_KINDS) ? "order" : "other",
+    isPayment: kinds.some((kind) => PAYMENT_KINDS.includes(kind)),
+    isProtective: hasOnly(PROTECTIVE_KINDS),
+    isDeposit: operations.some((entry) => entry.kind === "transfer" && entry.to === (custodyAddress ?? entry.to)),
+    tradeKeys: summaries.flatMap((entry) => ("key" in entry && entry.key) || []),
+  };
+}
+
+export type RecordContent = Content & ReturnType<typeof readEnvelope>;
+
+/** Returns the record of the signed bytes in encoded, which is Base64. */
+export function createRecord(encoded: string, custodyAddress?: string): SubmissionRecord {
+  const { id, lane, sequence, expiryHeight } = readEnvelope(new ByteReader(base64.decode(encoded)));
+  return {
+    version: 1,
+    id,
+    lane,
+    sequence,
+    expiryHeight: expiryHeight || Number.MAX_SAFE_INTEGER,
+    encoded,
+    custodyAddress,
+  };
+}
+
+/** The proof of a failure relies on sender and the fields of record, so this throws unless the signed bytes have the same values. */
+export function decodeRecord(record: SubmissionRecord, sender: string): RecordContent {
+  const envelope = readEnvelope(new ByteReader(base64.decode(record.encoded)));
+  const content = classifyOperations(envelope.operations, record.custodyAddress);
+  if (envelope.sender !== sender) {
+    throw new KalderaError(
+      `record.encoded has the sender ${envelope.sender}, but the signer is ${sender}; the transaction may still execute`,
+    );
+  }
+  const expected = { ...createRecord(record.encoded), isNoOp: record.isNoOp && content.kind === "no_op" };
+  for (const name of ["id", "lane", "sequence", "expiryHeight", "isNoOp"] as const) {
+    const [actual, value] = [record[name], expected[name]];
+    if (actual === value) continue;
+    throw new KalderaError(
+      `record.${name} is ${JSON.stringify(actual)}, but record.encoded has ${JSON.stringify(value)}; the transaction may still execute`,
+    );
+  }
+  // A call may consist of a nonce, and is still delivered like any other.
+  return { ...envelope, ...content, kind: content.kind === "no_op" && !record.isNoOp ? "urgent" : content.kind };
+}

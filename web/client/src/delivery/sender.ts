@@ -1,0 +1,187 @@
+import { randomBytes } from "@noble/hashes/utils.js";
+import { base64, hex } from "@scure/base";
+import { BadRequest, TransactionFailed } from "../errors.js";
+import type { Signer } from "../ledger/key.js";
+import { type LedgerOperation, type LedgerTransaction, signTransaction } from "../ledger/transaction.js";
+import type { NodeApi } from "../node/api.js";
+import { retryDeclinedRead, type RetryPolicy } from "../node/retry.js";
+import type { Trust } from "../node/trust.js";
+import { LANE_DATA, LANE_TRANSFER, wrapOperation } from "../protocol/operation.js";
+import type * as wire from "../wire/index.js";
+import { classifyOperations, createRecord } from "./record.js";
+import type { Submission, SubmissionRecord } from "./submission.js";
+import { type LaneFiller, type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./tracker.js";
+
+/** A transaction expires after this time, so that an outage cannot execute it hours later. */
+const VALIDITY_MS = 600_000;
+/** Headers of version 1 name no interval. */
+const STANDARD_INTERVAL_MS = 3000;
+/** The ledger allows 2,048, and one is the nonce. */
+const OPERATIONS_MAX = 2047;
+const NONCE_BYTES = 7;
+
+type AccountReader = Pick<NodeApi, "getLedgerAccount">;
+
+export interface TransactionRequest {
+  operations: LedgerOperation[];
+  /** Whether it has an operation that keeps its call order only in the usual lane. */
+  requiresLane?: boolean;
+}
+
+export interface SenderOptions extends RetryPolicy {
+  /** Returns the ledger and the exchange for which transactions are signed. */
+  loadTarget: () => Promise<{ chainId: string; custodyAddress?: string }>;
+  beforeSubmit?: (record: SubmissionRecord) => void | Promise<void>;
+}
+
+/** Signs one account's transactions and no-ops, one at a time, and passes them to the tracker. */
+export class TransactionSender implements LaneFiller {
+  #previousSigning: Promise<unknown> = Promise.resolve();
+  #accountRead: Promise<wire.LedgerAccount> | undefined;
+
+  constructor(
+    private readonly api: AccountReader,
+    private readonly trust: Trust,
+    private readonly signer: Signer,
+    private readonly tracker: SubmissionTracker,
+    private readonly options: SenderOptions,
+  ) {
+    tracker.laneFiller = this;
+  }
+
+  /** Resolves once the transaction is signed. Calls get sequence numbers in call order, whichever resolves first. */
+  sendTransaction(pendingRequest: Promise<TransactionRequest>): Promise<Submission> {
+    const preparation = pendingRequest.then(async (request) => {
+      const { length } = request.operations;
+      if (length === 0 || length > OPERATIONS_MAX) {
+        throw new BadRequest(`the call has ${length} operations, expected 1 to ${OPERATIONS_MAX}`);
+      }
+      const content = classifyOperations(request.operations);
+      if (content.isPayment) this.trust.requireIdentity();
+      if (content.kind === "order" && this.tracker.machine.isPaused(performance.now())) {
+        throw new TransactionFailed("the node is overloaded and has paused orders, so nothing was sent", "overloaded");
+      }
+      return { ...request, ...content, account: await this.#readAccount() };
+    });
+    return this.#queueSigning(preparation, async () => {
+      const { operations, requiresLane, tradeKeys, isProtective, account } = await preparation;
+      const inFlightCount = this.tracker.listInFlight().length;
+      if (inFlightCount >= TRACKED_TRANSACTIONS_MAX) {
+        throw new BadRequest(`${inFlightCount} transactions are not final yet; wait for them before sending another`);
+      }
+      const usualLane = operations.some(({ kind }) => kind === "transfer") ? LANE_TRANSFER : LANE_DATA;
+      const lane = this.#findTradeKeyLane(tradeKeys) ?? usualLane;
+      if (requiresLane && lane !== usualLane) {
+        throw new BadRequest(
+          "the call's trade-only key has a pending operation in another lane; use a separate call for the other operations",
+        );
+      }
+      const sequence = this.tracker.machine.getNextSequence(lane, account.pending_sequences[lane] ?? 0);
+      const expiry = isProtective ? { expiryHeight: 0 } : computeExpiry(this.trust, account, VALIDITY_MS);
+      return this.#signAndTrack({ lane, sequence, operations, ...expiry }, account);
+    });
+  }
+
+  signNoOp(lane: number, sequence: number): Promise<unknown> {
+    const reading = this.#readAccount();
+    return this.#queueSigning(reading, async () => {
+      const contents = this.tracker.listTracked().flatMap(({ content }) => (content.lane === lane ? [content] : []));
+      // The machine may have asked twice, or the transactions that needed the no-op may have ended meanwhile.
+      if (contents.some((content) => content.kind === "no_op" && content.sequence === sequence)) return;
+      if (contents.every((content) => content.sequence < sequence)) return;
+      await this.#signAndTrack({ lane, sequence, operations: [], expiryHeight: 0 }, await reading);
+    });
+  }
+
+  async fetchSequence(lane: number): Promise<number> {
+    return (await this.#readAccount()).pending_sequences[lane] ?? 0;
+  }
+
+  /** The ledger orders only the transactions of one lane, so those that grant or revoke one key share theirs. */
+  #findTradeKeyLane(keys: string[]): number | undefined {
+    const lanes = this.tracker
+      .listInFlight()
+      .flatMap((content) => (content.tradeKeys.some((key) => keys.includes(key)) ? [content.lane] : []));
+    if (new Set(keys).size > 1 && new Set(lanes).size > 1) {
+      throw new BadRequest(
+        "the call's trade-only keys have pending operations in different lanes; use a separate call for each key",
+      );
+    }
+    return lanes[0];
+  }
+
+  #queueSigning<T>(preparation: Promise<unknown>, sign: () => Promise<T>): Promise<T> {
+    const signing = Promise.allSettled([this.#previousSigning, preparation]).then(sign);
+    this.#previousSigning = signing;
+    return signing;
+  }
+
+  /** Concurrent calls share one request. */
+  #readAccount(): Promise<wire.LedgerAccount> {
+    return (this.#accountRead ??= this.#fetchAccount().finally(() => (this.#accountRead = undefined)));
+  }
+
+  #fetchAccount(): Promise<wire.LedgerAccount> {
+    const isFresh = this.tracker.needsFreshAccount;
+    this.tracker.needsFreshAccount = false;
+    return retryDeclinedRead(this.options, () => fetchSenderAccount(this.api, this.signer.address, isFresh));
+  }
+
+  async #signAndTrack(
+    fields: Omit<LedgerTransaction, "sender" | "authorityVersion">,
+    { authority_version: authorityVersion }: wire.LedgerAccount,
+  ): Promise<Submission> {
+    const { chainId, custodyAddress } = await this.options.loadTarget();
+    const operations = [...fields.operations, generateNonce()];
+    const transaction = { ...fields, sender: this.signer.address, authorityVersion, operations };
+    const { encoded } = await signTransaction(chainId, transaction, this.signer);
+    const record = createRecord(base64.encode(encoded), custodyAddress);
+    if (fields.operations.length === 0) record.isNoOp = true;
+    await this.options.beforeSubmit?.(record);
+    return this.tracker.trackRecord(record, true);
+  }
+}
+
+/**
+ * Returns the expiry of a transaction that is valid for validityMs. It counts from the client's clock or from a signed
+ * header, so a node can only shorten it. Only a release without signed heads supplies an unsigned height.
+ */
+export function computeExpiry(
+  trust: Trust,
+  account: wire.LedgerAccount,
+  validityMs: number,
+): Pick<LedgerTransaction, "expiryHeight" | "expiryTimeMs"> {
+  const [head, nowMs] = [trust.getHead(), Date.now()];
+  const blockCount = Math.ceil(validityMs / (head?.intervalMs || STANDARD_INTERVAL_MS));
+  if (!trust.network || head?.intervalMs === 0) return { expiryHeight: (head ?? account).height + blockCount };
+  if (!head || head.timestampMs <= nowMs) return { expiryHeight: 0, expiryTimeMs: nowMs + validityMs };
+  // Ledger time stands still after a block that was dated ahead.
+  return { expiryHeight: head.height + blockCount, expiryTimeMs: head.timestampMs + validityMs };
+}
+
+/** Without it, equal calls of two clients with one key would share an id, and both would report one execution. */
+function generateNonce(): LedgerOperation {
+  return wrapOperation({ kind: "nonce", nonce: BigInt(`0x${hex.encode(randomBytes(NONCE_BYTES))}`) + 1n });
+}
+
+/** Resolves once a node has taken the transaction, or may have. It rejects only if the transaction has failed. */
+export function waitUntilSent(submission: Submission): Promise<Submission> {
+  return submission.waitForValue(() =>
+    ["sending", "busy"].includes(submission.progress.stage) ? undefined : submission,
+  );
+}
+
+/** Tokens exist only on the exchange, so their holder may lack the ledger account that sending needs. */
+export async function fetchSenderAccount(
+  api: AccountReader,
+  sender: string,
+  isFresh: boolean,
+): Promise<wire.LedgerAccount> {
+  const account = await api.getLedgerAccount(sender, { fresh: isFresh });
+  if (account.exists) return account;
+  if (!isFresh) return fetchSenderAccount(api, sender, true);
+  const message =
+    `${sender} has no ledger account, which it needs to send any operation; its exchange balances are ` +
+    "unaffected. Have anyone transfer or withdraw any amount of a coin to it once";
+  throw new TransactionFailed(message, "unknown_account");
+}

@@ -1,0 +1,87 @@
+import { BadRequest, InvalidProof } from "../errors.js";
+import { decodeSignedHeader, type Header } from "../proof/header.js";
+import { type NetworkDescriptor, openNetwork } from "../proof/network.js";
+import type * as wire from "../wire/index.js";
+
+export interface TrustOptions {
+  /** The id that the venue has published. Payments need it, unless every node is on loopback or serves the page. */
+  networkId?: string;
+  /** Treats the nodes as your own: they supply the network id, and their word replaces a receipt that cannot exist. */
+  trustNodes?: boolean;
+  /** If set, a node that reports another custody address is refused. */
+  custodyAddress?: string;
+}
+
+/** What the client knows of its network without believing a remote node. */
+export class Trust {
+  /** Set by loadNetwork, unless the node's release has no network id. */
+  network: NetworkDescriptor | undefined;
+  readonly trustsNodes: boolean;
+  readonly #networkId: string | undefined;
+  readonly #custodyAddress: string | undefined;
+  /** By URL, the last signed header. It is verified only when it is needed, which takes milliseconds. */
+  readonly #unverifiedHeads = new Map<string, string>();
+  #head: Header | undefined;
+
+  constructor(urls: readonly string[], { networkId, trustNodes, custodyAddress }: TrustOptions) {
+    this.#networkId = networkId?.toString().toLowerCase();
+    if (!/^[0-9a-f]{64}$/.test(this.#networkId ?? "0".repeat(64))) {
+      throw new BadRequest("networkId is invalid, expected 64 hexadecimal digits");
+    }
+    this.#custodyAddress = custodyAddress?.toLowerCase();
+    this.trustsNodes = trustNodes ?? (!this.#networkId && urls.every(isLocalUrl));
+  }
+
+  /** Whether the options name a network, against which each node must be checked. */
+  get isPinned(): boolean {
+    return (this.#networkId ?? this.#custodyAddress) !== undefined;
+  }
+
+  /** Returns the descriptor in a node's response. It throws InvalidProof if that contradicts the options. */
+  checkNetwork({ network_id, descriptor, custody_address }: wire.Network): NetworkDescriptor | undefined {
+    const networkId = this.#networkId ?? network_id;
+    const network = networkId ? openNetwork(networkId, descriptor) : undefined;
+    const actual = network?.custodyAddress ?? custody_address;
+    if (actual === (this.#custodyAddress ?? actual)) return network;
+    throw new InvalidProof(`it reports custody address ${actual}, expected ${this.#custodyAddress}`);
+  }
+
+  /** A node that supplied the network id could name its own custody account, and forge every receipt. */
+  requireIdentity(ErrorClass: new (message: string) => Error = BadRequest): void {
+    if (this.#networkId || this.trustsNodes) return;
+    throw new ErrorClass("a payment through a remote node needs the option networkId, which the venue publishes");
+  }
+
+  recordHead(url: string, encoded: string | null | undefined): void {
+    if (encoded) this.#unverifiedHeads.set(url, encoded);
+  }
+
+  /** Returns the highest header with the producer's signature that a node has sent. It may be an orphan. */
+  getHead(): Header | undefined {
+    if (!this.network) return undefined;
+    for (const encoded of this.#unverifiedHeads.values()) {
+      try {
+        const header = decodeSignedHeader(this.network, encoded);
+        if (header.height > (this.#head?.height ?? -1)) this.#head = header;
+      } catch {
+        // A forged header counts as none.
+      }
+    }
+    this.#unverifiedHeads.clear();
+    return this.#head;
+  }
+
+  /** Returns height, which a node has claimed, or else the highest verified height below it. */
+  limitHeight(height: number): number {
+    if (!this.network || height <= (this.#head?.height ?? 0)) return height;
+    return Math.min(height, this.getHead()?.height ?? 0);
+  }
+}
+
+/** The node that serves a page already controls the page's code. */
+function isLocalUrl(url: string): boolean {
+  const { hostname, origin } = new URL(url);
+  return (
+    /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname) || ("location" in globalThis && location.origin === origin)
+  );
+}

@@ -1,0 +1,92 @@
+// Signed block headers and the Merkle tree of their bodies. They mirror the Go package ledger.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes } from "@noble/hashes/utils.js";
+import { base64, hex } from "@scure/base";
+import { ByteReader, computeDigest, isEqualBytes } from "../ledger/codec.js";
+import { SIGNATURE_BYTES, verifySignature } from "../ledger/key.js";
+import { HASH_BYTES } from "../ledger/transaction-reader.js";
+import type { Genesis } from "./genesis.js";
+
+/** The number of descendants that make a block final. */
+export const FINALITY_DEPTH = 2;
+const PATH_LENGTH_MAX = 32;
+const PREFIX_LEAF = 0;
+const PREFIX_NODE = 1;
+
+type Producer = Pick<Genesis, "chainId" | "producerKey">;
+
+export interface Header {
+  height: number;
+  parent: Uint8Array;
+  timestampMs: number;
+  /** It is 0 in version 1, whose bodyHash is a plain hash and not a Merkle root. */
+  intervalMs: number;
+  bodyHash: Uint8Array;
+  hash: Uint8Array;
+}
+
+/** Reads from the start of reader's input, and checks the producer's signature. */
+export function readSignedHeader({ chainId, producerKey }: Producer, reader: ByteReader): Header {
+  const version = reader.readByte();
+  if (version !== 1 && version !== 2) throw new Error(`header version is ${version}, expected 1 or 2`);
+  const [height, parent, timestampMs] = [reader.readNumber(), reader.readFixed(HASH_BYTES), reader.readNumber()];
+  reader.readUint(); // The branch.
+  const intervalMs = version === 1 ? 0 : reader.readNumber();
+  const bodyHash = reader.readFixed(HASH_BYTES);
+  const hash = computeDigest("ledger/block", chainId, reader.input.subarray(0, reader.offset));
+  if (!verifySignature(hex.decode(producerKey), hash, reader.readFixed(SIGNATURE_BYTES))) {
+    throw new Error(`block ${height} is not signed by producer ${producerKey}`);
+  }
+  return { height, parent, timestampMs, intervalMs, bodyHash, hash };
+}
+
+export function decodeSignedHeader(producer: Producer, encoded: string): Header {
+  const reader = new ByteReader(base64.decode(encoded));
+  const header = readSignedHeader(producer, reader);
+  if (reader.hasRemainder) throw new Error(`the header of block ${header.height} has trailing bytes`);
+  return header;
+}
+
+/** Checks that each of descendants is the child of the header before it. */
+export function verifyDescendants(header: Header, descendants: Header[]): void {
+  let parent = header;
+  for (const child of descendants) {
+    if (!isEqualBytes(child.parent, parent.hash)) {
+      throw new Error(`block ${child.height} is not the child of block ${parent.height}, which may be orphaned`);
+    }
+    parent = child;
+  }
+}
+
+/** A hash of another size could move bytes between the adjacent fields of a preimage. */
+export function decodeHash(text: string): Uint8Array {
+  const hash = hex.decode(text);
+  if (hash.length !== HASH_BYTES) throw new Error(`a hash has ${hash.length} bytes, expected ${HASH_BYTES}`);
+  return hash;
+}
+
+/** Returns the root of the tree in which path holds the siblings of leaf. Go encodes an empty path as null. */
+export function foldMerklePath(leaf: Uint8Array, path: string[] | null): Uint8Array {
+  if (path && path.length > PATH_LENGTH_MAX) throw new Error(`a path has more than ${PATH_LENGTH_MAX} hashes`);
+  return (path ?? []).map(decodeHash).reduce((hash, sibling) => hashNode(hash, sibling), hashLeaf(leaf));
+}
+
+export function computeMerkleRoot(leaves: Uint8Array[]): Uint8Array {
+  let level = leaves.map(hashLeaf);
+  while (level.length > 1) {
+    level = level.flatMap((hash, index, hashes) => (index % 2 === 0 ? [hashNode(hash, hashes[index + 1])] : []));
+  }
+  return level[0] ?? new Uint8Array(HASH_BYTES);
+}
+
+function hashLeaf(leaf: Uint8Array): Uint8Array {
+  return sha256(concatBytes(Uint8Array.of(PREFIX_LEAF), leaf));
+}
+
+/** The children are sorted, because each leaf starts with its own index. A hash without a sibling moves up unchanged. */
+function hashNode(hash: Uint8Array, sibling?: Uint8Array): Uint8Array {
+  if (!sibling) return hash;
+  const children = hex.encode(hash) < hex.encode(sibling) ? [hash, sibling] : [sibling, hash];
+  return sha256(concatBytes(Uint8Array.of(PREFIX_NODE), ...children));
+}
