@@ -16,7 +16,7 @@ operation kinds that did not exist yet, with the bytes that version 5 later gave
 
 | Option | Result |
 |---|---|
-| A table of functions in each package, as go-ethereum's jump table | Not built. The functions need each package's private types, so it is four tables, and nothing shows what a version changed as a whole. Seven of the registry's methods only returned a constant. |
+| A table of functions in each package, as go-ethereum's jump table | Not built. The functions need each package's private types, so it is four tables, and nothing shows what a version changed as a whole. Five of the registry's methods only returned a constant. |
 | One table in `internal/core/rules` | Not built. `protocol` needs it for the parameter count and the genesis, and may not import the core. |
 | **One table of named fields in `protocol`** | Built. Each version copies the previous one. A new field is off in every released version. |
 
