@@ -57,8 +57,8 @@ type Rules struct {
 	ReducesCrossingBids bool
 	// IndexesRecentBids: a displacement that the budget of failed visits cannot pay for continues with the recent bids.
 	IndexesRecentBids bool
-	// FillsLowerStandingHeld: a fill makes room for the bids of its own block, as a cancel does.
-	FillsLowerStandingHeld bool
+	// FillsLowerRemainingPriorHeld: a fill makes room for the bids of its own block, as a cancel does.
+	FillsLowerRemainingPriorHeld bool
 	// CountsRotationRefunds: the refunds that precede an outstanding election count against new bids.
 	CountsRotationRefunds bool
 	// ReplaceKeepsPrice enables CurrentPrice, and ReplaceKeepsSmallRemainder exempts a kept remainder from the minimum.
@@ -137,7 +137,7 @@ func newRulesV4() Rules {
 	rules := newRulesV3()
 	rules.ReducesCrossingBids = true
 	rules.IndexesRecentBids = true
-	rules.FillsLowerStandingHeld = true
+	rules.FillsLowerRemainingPriorHeld = true
 	rules.CountsRotationRefunds = true
 	rules.ReplaceKeepsPrice = true
 	rules.ReplaceKeepsSmallRemainder = true

@@ -30,7 +30,7 @@ address, and say what to do about each problem. Then list the open proposals, an
 	}
 	awaitedStanding := command.Flags().String("until", "",
 		"wait for a `standing`: signer (elected and healthy) or unbonding (free to stop)")
-	completeFlag(command, "until", string(registry.StandingSigner), string(registry.StandingUnbonding))
+	completeFlag(command, "until", string(registry.StatusSigner), string(registry.StatusUnbonding))
 	return runWithClient(command, func(nodes *client.Client, arguments []string) (err error) {
 		var address ledger.Address
 		if len(arguments) > 0 {
@@ -39,7 +39,7 @@ address, and say what to do about each problem. Then list the open proposals, an
 				return err
 			}
 		}
-		diagnosis, err := diagnoseOperator(command, nodes, address, registry.Standing(*awaitedStanding))
+		diagnosis, err := diagnoseOperator(command, nodes, address, registry.OperatorStatus(*awaitedStanding))
 		if err != nil {
 			return err
 		}
@@ -70,12 +70,12 @@ func printOperatorStatus(command *cobra.Command, nodes *client.Client, diagnosis
 }
 
 func diagnoseOperator(
-	command *cobra.Command, nodes *client.Client, address ledger.Address, awaited registry.Standing,
+	command *cobra.Command, nodes *client.Client, address ledger.Address, awaited registry.OperatorStatus,
 ) (*admin.Diagnosis, error) {
 	switch awaited {
 	case "":
 		return admin.Diagnose(command.Context(), nodes, address)
-	case registry.StandingSigner, registry.StandingUnbonding:
+	case registry.StatusSigner, registry.StatusUnbonding:
 		return admin.WaitForStanding(command.Context(), nodes, address, awaited, newStagePrinter(command))
 	default:
 		return nil, fmt.Errorf("--until is %q, expected signer or unbonding", awaited)

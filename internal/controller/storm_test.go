@@ -12,8 +12,8 @@ import (
 
 var stormBatchCount = flag.Int("storm-batches", 3, "number of full batches in the storm with slow signers")
 
-// newStormNetwork returns a network in which the refunds of all bids would fill batchCount batches.
-func newStormNetwork(t *testing.T, nodeCount, batchCount int) *testNetwork {
+// newMassRefundNetwork returns a network in which the refunds of all bids would fill batchCount batches.
+func newMassRefundNetwork(t *testing.T, nodeCount, batchCount int) *testNetwork {
 	t.Parallel()
 	traderCount := batchCount * ledger.TransfersPerBlockMax
 	n := startTestNetwork(t, workload.NewGenesis(traderCount, 1_000*workload.Unit, nodeCount, 100_000*workload.Unit))
@@ -51,7 +51,7 @@ func (n *testNetwork) requireStormLatency(batchCount, latencyMax int) {
 func TestStormWhileSignersBecomeSlowCostsTwoBlocks(t *testing.T) {
 	for slowBlockCount, delayMax := range []int{2, 2, 2, 2, 2, 0} {
 		t.Run(fmt.Sprint("after ", slowBlockCount, " slow blocks"), func(t *testing.T) {
-			n := newStormNetwork(t, 10, *stormBatchCount)
+			n := newMassRefundNetwork(t, 10, *stormBatchCount)
 			setBlockDelay(n.selectPercent(30), 150)
 			for range slowBlockCount {
 				n.sealWithdrawals(1)
@@ -62,7 +62,7 @@ func TestStormWhileSignersBecomeSlowCostsTwoBlocks(t *testing.T) {
 }
 
 func TestStormWithoutPeerLinksCostsOneBlock(t *testing.T) {
-	n := newStormNetwork(t, 3, 40)
+	n := newMassRefundNetwork(t, 3, 40)
 	n.cutLinks(linkSilent, func(int, int) bool { return true })
 	n.requireStormLatency(40, 41)
 }

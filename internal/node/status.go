@@ -144,7 +144,7 @@ func (p *statusPublisher) describeMembership(signers *registry.Registry, identit
 		}
 	}
 	if operator, found := signers.FindOperatorByKey(identity.PublicKey()); found {
-		return false, fmt.Sprintf("the signing key is not in the custody authority; its operator's standing is %s", signers.GetStanding(operator))
+		return false, fmt.Sprintf("the signing key is not in the custody authority; its operator's standing is %s", signers.GetStatus(operator))
 	}
 	return false, "no operator has registered the signing key"
 }

@@ -28,10 +28,10 @@ type executor struct {
 	limit       limit
 	// heldValueMax is the held value up to which bids are admitted, and admissionLimit that value at a fresh price.
 	heldValueMax, admissionLimit uint64
-	// standingHeld is what orders held before the block, less what it has cancelled or filled of them.
-	standingHeld coinAmounts
+	// remainingPriorHeld is what orders held before the block, less what it has cancelled or filled of them.
+	remainingPriorHeld coinAmounts
 	// agedBids rested during the whole previous block, so any of its transactions could have taken them.
-	agedBids       bidCohort
+	agedBids       restingBidTotals
 	recentBids     recentBidIndex
 	standingQuotes standingQuotes
 	// isMatchingStopped is set while custody is frozen.
@@ -133,10 +133,10 @@ func (x *executor) beginTrading(operationCount int) {
 	x.isMatchingStopped = x.IsCustodyFrozen()
 	x.initialOrderCount = x.book.Len()
 	x.limit = x.computeLimit()
-	x.standingHeld = x.accounts.sumHeld()
+	x.remainingPriorHeld = x.accounts.sumHeld()
 	if x.rules.HasDisplacement {
 		x.agedBids = x.restrictions.earlierBids
-		x.restrictions.earlierBids = x.captureBidCohort()
+		x.restrictions.earlierBids = x.captureRestingBidTotals()
 	}
 	x.updateHeldValueMax()
 	x.initializeStandingQuotes()
@@ -263,14 +263,14 @@ func (x *executor) runAtomically(apply func() protocol.Reason) protocol.Reason {
 	balanceLogLength := len(x.undo.balances)
 	orderLogLength := x.undo.orders.Len()
 	orderEventCount := len(x.events.Orders)
-	standingHeld := x.standingHeld
+	remainingPriorHeld := x.remainingPriorHeld
 	agedBids, earlierBids := x.agedBids, x.restrictions.earlierBids
 	reason := apply()
 	if reason != protocol.ReasonNone {
 		x.book.Revert(&x.undo.orders, orderLogLength)
 		x.accounts.revert(&x.undo.balances, balanceLogLength, accountCount)
 		x.events.Orders = x.events.Orders[:orderEventCount]
-		x.standingHeld = standingHeld
+		x.remainingPriorHeld = remainingPriorHeld
 		x.agedBids, x.restrictions.earlierBids = agedBids, earlierBids
 	}
 	return reason

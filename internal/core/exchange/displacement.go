@@ -18,7 +18,7 @@ type displacement struct {
 	cursors       [protocol.MarketsMax]book.Slot
 	marketAmounts [protocol.MarketsMax]uint64
 	// remainingAgedBids is agedBids without those in slots.
-	remainingAgedBids bidCohort
+	remainingAgedBids restingBidTotals
 	// skippedCount is the number of visited bids that are not in slots.
 	skippedCount int
 }
@@ -34,7 +34,7 @@ type bidReduction struct {
 // If the bid does not fit, the visited bids are charged to failedVisits and stay open. Once that budget is too
 // small they are closed anyway, so that failures can neither repeat the work nor obstruct a later bid.
 func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
-	plan := displacement{executor: x, held: x.accounts.sumHeld(), marketAmounts: x.captureBidCohort().amounts, remainingAgedBids: x.agedBids}
+	plan := displacement{executor: x, held: x.accounts.sumHeld(), marketAmounts: x.captureRestingBidTotals().amounts, remainingAgedBids: x.agedBids}
 	plan.held[x.markets[bid.Market].Coin] += amount
 	for market := range protocol.MarketID(len(x.markets)) {
 		plan.cursors[market] = x.book.FindWorst(market, protocol.Buy)
@@ -59,7 +59,7 @@ func (x *executor) reduceBid(reduction bidReduction) {
 	coin, released := x.computePartialRelease(bid, reduction.quantity)
 	x.book.CancelPart(reduction.slot, reduction.quantity)
 	x.releaseOrderFunds(bid, coin, released)
-	x.lowerStandingHeld(bid, coin, released)
+	x.lowerRemainingPriorHeld(bid, coin, released)
 	x.emitOrder(bid, protocol.ReasonNone).DisplacedQuantity = reduction.quantity
 }
 
@@ -100,7 +100,7 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 }
 
 func (d *displacement) fitsWithStandingBids(market protocol.MarketID, amount uint64) bool {
-	getStanding := func(coin protocol.AssetID) uint64 { return d.standingHeld[coin] }
+	getStanding := func(coin protocol.AssetID) uint64 { return d.remainingPriorHeld[coin] }
 	return d.limit.computeValue(getStanding, d.markets[market].Coin, amount) <= d.heldValueMax
 }
 

@@ -84,8 +84,8 @@ func TestEvictionStopsExactlyAtTheLimit(t *testing.T) {
 	}
 }
 
-// newStormNetwork has 40,000 traders with a near bid of 1 USD and a distant bid of 1 COIN, which fill the limit.
-func newStormNetwork(t *testing.T) *testNetwork {
+// newMassRefundNetwork has 40,000 traders with a near bid of 1 USD and a distant bid of 1 COIN, which fill the limit.
+func newMassRefundNetwork(t *testing.T) *testNetwork {
 	t.Parallel()
 	const traderCount = 40_000
 	network := newTestNetwork(t, setCollateral(newFundedGenesis(traderCount, newNumberedAddress), 50_000*unit))
@@ -131,7 +131,7 @@ func TestEvictionFitsTheDeadlineWheneverAChoiceOfOrdersDoes(t *testing.T) {
 		{"no choice fits", 250, 0, 30_000, 60},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			network := newStormNetwork(t)
+			network := newMassRefundNetwork(t)
 			unpaid := network.applyAccepted(network.newPriceFeeds(replaytest.KALUSD, test.usdPrice)...).Exposure.Unpaid
 			coinCount, usdCount, latency := unpaid[replaytest.Coin]/unit, unpaid[replaytest.USD]/unit, network.payLimitRefunds()
 			if coinCount != test.coinCount || usdCount != test.usdCount || latency != test.latency {
@@ -142,7 +142,7 @@ func TestEvictionFitsTheDeadlineWheneverAChoiceOfOrdersDoes(t *testing.T) {
 }
 
 func TestEvictionCountsTheRefundsAlreadyOwed(t *testing.T) {
-	network := newStormNetwork(t)
+	network := newMassRefundNetwork(t)
 	first := network.applyAccepted(network.newPriceFeeds(replaytest.KALUSD, 900)...)
 	feeds := network.newPriceFeeds(replaytest.KALUSD, 860)
 	second := network.applyAccepted(append(feeds, replaytest.IncludeBatch(first.Sealed[0]))...)

@@ -71,8 +71,8 @@ func (x *executor) reduceMaker(slot book.Slot, quantity uint64) {
 		released -= stillHeld
 	}
 	x.releaseOrderFunds(&maker, asset, released)
-	if x.rules.FillsLowerStandingHeld {
-		x.lowerStandingHeld(&maker, asset, released)
+	if x.rules.FillsLowerRemainingPriorHeld {
+		x.lowerRemainingPriorHeld(&maker, asset, released)
 	}
 	x.emitOrder(&maker, cancelReason)
 }

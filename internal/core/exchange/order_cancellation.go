@@ -12,7 +12,7 @@ func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) (ass
 	order := x.book.Get(slot)
 	asset, released = x.computeOrderHold(order)
 	x.releaseOrderFunds(order, asset, released)
-	x.lowerStandingHeld(order, asset, released)
+	x.lowerRemainingPriorHeld(order, asset, released)
 	x.emitOrder(order, cancelReason)
 	x.book.Remove(slot)
 	return asset, released
@@ -39,9 +39,9 @@ func (x *executor) isOfThisBlock(order *book.Order) bool {
 	return order.Sequence > x.undo.summary.orderCount
 }
 
-func (x *executor) lowerStandingHeld(order *book.Order, asset protocol.AssetID, released uint64) {
+func (x *executor) lowerRemainingPriorHeld(order *book.Order, asset protocol.AssetID, released uint64) {
 	if !x.isOfThisBlock(order) {
-		x.standingHeld[asset] -= released
+		x.remainingPriorHeld[asset] -= released
 	}
 }
 

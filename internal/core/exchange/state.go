@@ -55,7 +55,7 @@ type restrictions struct {
 	// staleValueEnd is the least held value that is refused while the price is stale, and otherwise 0.
 	staleValueEnd uint64
 	// earlierBids are the bids that were placed before the latest block.
-	earlierBids bidCohort
+	earlierBids restingBidTotals
 }
 
 func (r restrictions) appendTo(buffer []byte) []byte {
@@ -64,7 +64,7 @@ func (r restrictions) appendTo(buffer []byte) []byte {
 }
 
 func readRestrictions(reader *codec.Reader) restrictions {
-	return restrictions{restrictionsV2: readRestrictionsV2(reader), staleValueEnd: reader.ReadUint(), earlierBids: readBidCohort(reader)}
+	return restrictions{restrictionsV2: readRestrictionsV2(reader), staleValueEnd: reader.ReadUint(), earlierBids: readRestingBidTotals(reader)}
 }
 
 // appendExtension appends the fields that the encoding of rules version 1 lacks.

@@ -23,11 +23,11 @@ var (
 // harness drives an Outbox the way the state machine and a ledger with a transfer cap do.
 type harness struct {
 	*Outbox
-	height      uint64
-	payoutCount int
-	busyBlocks  int
-	denseBlocks int
-	paid        []Payout
+	height                uint64
+	payoutCount           int
+	minPayoutRunLength    int
+	excessPayoutRunLength int
+	paid                  []Payout
 	// isVersion3 selects rules version 3 instead of the newest.
 	isVersion3 bool
 }
@@ -81,13 +81,13 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 	}
 	h.EnqueueLimitRefunds(refunds)
 	request := SealRequest{Anchor: ledger.BlockRef{Height: h.height, Hash: ledger.Hash{1}}, Authority: testAuthority}
-	if h.busyBlocks++; paidCount < BusyBlockPayoutsMin {
-		h.busyBlocks = 0
+	if h.minPayoutRunLength++; paidCount < BusyBlockPayoutsMin {
+		h.minPayoutRunLength = 0
 	}
-	if h.denseBlocks++; paidCount <= BusyBlockPayoutsMin {
-		h.denseBlocks = 0
+	if h.excessPayoutRunLength++; paidCount <= BusyBlockPayoutsMin {
+		h.excessPayoutRunLength = 0
 	}
-	request.BusyBlocks, request.DenseBlocks, request.Rules = h.busyBlocks, h.denseBlocks, h.getRules()
+	request.MinPayoutRunLength, request.ExcessPayoutRunLength, request.Rules = h.minPayoutRunLength, h.excessPayoutRunLength, h.getRules()
 	request.AnchorTransactions = []ledger.IncludedTransaction{
 		newTransferTransaction(h.custody, paidCount),
 		newTransferTransaction(ledger.Address{1}, min(input.depositCount, ledger.TransfersPerBlockMax-paidCount)),

@@ -5,8 +5,8 @@ import "github.com/kaldera-market/kaldera/ledger"
 // Custody has priority on the ledger, so an endless queue of withdrawals would take every transfer slot.
 // After a run of busy blocks, batches therefore leave a reserve for deposits (journal/deposit-slots.md).
 const (
-	// BusyBlocksMax is the length of that run. It lets 2,000 withdrawals take four blocks.
-	BusyBlocksMax = 4
+	// PayoutRunLengthMax is the length of that run. It lets 2,000 withdrawals take four blocks.
+	PayoutRunLengthMax = 4
 	// BusyBlockPayoutsMin is the number of payouts that make a block busy. A block with a reserve continues the run.
 	BusyBlockPayoutsMin = ledger.TransfersPerBlockMax - reservedSlotsMax
 
@@ -19,12 +19,12 @@ const (
 // demand is unknown, and the result is the maximum. That also holds if custody alone filled it and the batch is for a later
 // block than the next, because a demand that shows afterwards can no longer change the batch.
 //
-// A transaction that does not fit the reserve shows no demand, so the maximum also follows every run of BusyBlocksMax dense blocks.
+// A transaction that does not fit the reserve shows no demand, so the maximum also follows every run of PayoutRunLengthMax dense blocks.
 func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
-	if request.BusyBlocks+blockIndex < BusyBlocksMax {
+	if request.MinPayoutRunLength+blockIndex < PayoutRunLengthMax {
 		return 0
 	}
-	if request.Rules.CountsPayoutBacklog && o.countDenseBlocks(request.DenseBlocks, blockIndex) >= BusyBlocksMax {
+	if request.Rules.CountsPayoutBacklog && o.projectExcessPayoutRun(request.ExcessPayoutRunLength, blockIndex) >= PayoutRunLengthMax {
 		return reservedSlotsMax
 	}
 	totalCount, otherCount := 0, 0
@@ -46,8 +46,8 @@ func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 	return min(reservedSlotsMax, reservedSlotsMin+otherCount)
 }
 
-// countDenseBlocks returns the value of SealRequest.DenseBlocks, now runLength, once the outstanding batches have filled blockCount blocks.
-func (o *Outbox) countDenseBlocks(runLength, blockCount int) int {
+// projectExcessPayoutRun returns the value of SealRequest.ExcessPayoutRunLength, now runLength, once the outstanding batches have filled blockCount blocks.
+func (o *Outbox) projectExcessPayoutRun(runLength, blockCount int) int {
 	batches := o.outstanding
 	for range blockCount {
 		payoutCount := 0

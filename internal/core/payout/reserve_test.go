@@ -97,7 +97,7 @@ func TestLimitRefundsUseTheReserve(t *testing.T) {
 }
 
 func TestSmallBatchIsNotSealedIntoAnOutstandingReserve(t *testing.T) {
-	h, request := newHarness(), SealRequest{BusyBlocks: BusyBlocksMax}
+	h, request := newHarness(), SealRequest{MinPayoutRunLength: PayoutRunLengthMax}
 	require.Equal(t, []int{495}, h.sealBlock(request, 0, 500))
 	require.Equal(t, []int{}, h.sealBlock(request, 0, 0))
 	require.Equal(t, []int{6}, h.sealBlock(request, 0, 1))

@@ -24,10 +24,10 @@ type SealRequest struct {
 	// Anchor is the block being applied.
 	Anchor             ledger.BlockRef
 	AnchorTransactions []ledger.IncludedTransaction
-	// BusyBlocks counts the consecutive blocks, up to Anchor, that executed at least BusyBlockPayoutsMin payouts.
-	BusyBlocks int
-	// DenseBlocks counts the consecutive blocks, up to Anchor, that executed more than BusyBlockPayoutsMin payouts.
-	DenseBlocks int
+	// MinPayoutRunLength counts the consecutive blocks, up to Anchor, that executed at least BusyBlockPayoutsMin payouts.
+	MinPayoutRunLength int
+	// ExcessPayoutRunLength counts the consecutive blocks, up to Anchor, that executed more than BusyBlockPayoutsMin payouts.
+	ExcessPayoutRunLength int
 	// AuthorityVersion and Authority are in force once every outstanding batch has executed.
 	AuthorityVersion uint64
 	Authority        *ledger.Authority

@@ -131,7 +131,7 @@ func (r *Registry) decideMemberships() {
 
 // hasUnusedApproval reports whether operator is approved, but neither has a seat nor is ready to take one.
 func (r *Registry) hasUnusedApproval(operator *Operator) bool {
-	return operator.ApprovedBond > 0 && !r.Sealing().Elected().HasMember(operator.Owner) && r.GetStanding(operator) != StandingEligible
+	return operator.ApprovedBond > 0 && !r.Sealing().Elected().HasMember(operator.Owner) && r.GetStatus(operator) != StatusEligible
 }
 
 // listBallotSubjects returns the owners of the operators on which ballots are open. The oldest ballot

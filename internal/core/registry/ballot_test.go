@@ -115,11 +115,11 @@ func TestApprovalLapsesUnlessTheCandidateIsReady(t *testing.T) {
 	waiting.isDown = false
 	n.restoreSnapshot()
 	n.advanceBlocks(protocol.BallotLifetimeBlocks - 21)
-	n.expectStanding(absent, StandingAwaitingHeartbeat)
+	n.expectStatus(absent, StatusAwaitingHeartbeat)
 	n.advanceBlocks(1)
-	n.expectStanding(absent, StandingAwaitingApproval)
-	n.expectStanding(waiting, StandingEligible)
-	n.expectStanding(seated, StandingSigner)
+	n.expectStatus(absent, StatusAwaitingApproval)
+	n.expectStatus(waiting, StatusEligible)
+	n.expectStatus(seated, StatusSigner)
 }
 
 func TestEachParameterHasItsVoteRule(t *testing.T) {

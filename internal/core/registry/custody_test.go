@@ -161,7 +161,7 @@ func TestCandidateWithoutAFreeSeatBlocksNoReturn(t *testing.T) {
 	candidate := n.addCandidate(testBond/10, 100)
 	require.Equal(t, true, n.IsSuspended(suspended[0].owner))
 	n.advanceBlocks(100)
-	n.expectStanding(candidate, StandingEligible)
+	n.expectStatus(candidate, StatusEligible)
 	require.Equal(t, true, n.Elected().HasMember(n.nodes[99].owner))
 	require.Equal(t, false, n.IsSuspended(suspended[0].owner))
 }
@@ -186,7 +186,7 @@ func TestOnlyARequestedLeaveWaitsForTheLiveMargin(t *testing.T) {
 	n.expectSignerCount(29) // 22 live of 29 exceed 75%; 21 of 28 would not.
 	n.applyAsOwners(n.nodes[:24], protocol.Expel{Owner: n.nodes[24].owner})
 	n.advanceBlocks(3)
-	n.expectStanding(n.nodes[24], StandingUnbonding)
+	n.expectStatus(n.nodes[24], StatusUnbonding)
 	n.expectSignerCount(28)
 	setDown(n.nodes[:7], false)
 	setLag(n.nodes[:7], 5)
@@ -232,9 +232,9 @@ func TestTwoCandidatesDoNotKeepEachOtherFromTheLastSeat(t *testing.T) {
 		n.sendHeartbeat(candidate)
 	}
 	n.advanceBlocks(10)
-	n.expectStanding(leaver, StandingAwaitingReplacement)
-	n.expectStanding(smaller, StandingEligible)
-	n.expectStanding(larger, StandingSigner)
+	n.expectStatus(leaver, StatusAwaitingReplacement)
+	n.expectStatus(smaller, StatusEligible)
+	n.expectStatus(larger, StatusSigner)
 }
 
 func TestLaggingCandidateDoesNotKeepASmallerOneFromItsSeat(t *testing.T) {
@@ -256,8 +256,8 @@ func TestLaggingCandidateDoesNotKeepASmallerOneFromItsSeat(t *testing.T) {
 				}
 				candidates[2].lagBlocks = test.lagBlocks
 				n.advanceBlocks(30)
-				n.expectStanding(candidates[0], StandingEligible)
-				n.expectStanding(candidates[2], StandingSigner)
+				n.expectStatus(candidates[0], StatusEligible)
+				n.expectStatus(candidates[2], StatusSigner)
 			}
 		})
 	}
@@ -287,7 +287,7 @@ func TestUnconfirmableElectionBlocksNoReturn(t *testing.T) {
 			expected := n.Elected().Authority
 			setDown(n.nodes[:2], false)
 			n.advanceBlocks(60)
-			n.expectStanding(n.nodes[0], StandingSigner)
+			n.expectStatus(n.nodes[0], StatusSigner)
 			require.Equal(t, expected, n.Elected().Authority)
 		})
 	}

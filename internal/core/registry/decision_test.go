@@ -94,7 +94,7 @@ func TestNoBallotOutlastsAnExpulsion(t *testing.T) {
 	n.mustApply(n.nodes[8].owner, protocol.Expel{Owner: expelled.owner})
 	require.Equal(t, 0, len(n.getOperator(expelled).Approvals)+len(n.getOperator(expelled).Expulsions))
 	n.mustApply(expelled.owner, protocol.Bond{Amount: 1})
-	n.expectStanding(expelled, StandingAwaitingReplacement)
+	n.expectStatus(expelled, StatusAwaitingReplacement)
 }
 
 // A snapshot holds at most SignersMax ballots in each list.

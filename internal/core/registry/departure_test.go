@@ -40,7 +40,7 @@ func TestBondMinAppliesOnlyToCandidates(t *testing.T) {
 	n.applyAsOwners(n.nodes[:10], n.newApproval(candidate, testBond))
 	n.advanceBlocks(30)
 	n.expectSignerCount(10)
-	n.expectStanding(candidate, StandingBondBelowMinimum)
+	n.expectStatus(candidate, StatusBondBelowMinimum)
 }
 
 func TestExpelledSignerGoesBeforeAnyLeaver(t *testing.T) {

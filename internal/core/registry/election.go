@@ -181,7 +181,7 @@ func (r *Registry) nominateMembers() (nominees, leavers, candidates []Member) {
 		}
 		switch {
 		case !isSeated:
-			if r.GetStanding(operator) == StandingEligible {
+			if r.GetStatus(operator) == StatusEligible {
 				candidates = append(candidates, member)
 			}
 		case operator.IsLeaving() || member.Bond < r.getSeatedBondMin():

@@ -138,7 +138,7 @@ func checkElectionModel(t *testing.T, newNetwork networkFactory) {
 			_, isElected := set.Authority.FindKey(operator.SigningKey)
 			isEligible := operator.ApprovedBond > 0 && !operator.IsLeaving()
 			if isElected != isEligible && (isEligible || uint64(len(set.Members)) > m.parameters[protocol.SignersMin]) {
-				random.Fatalf("an operator stays %s in a set of %d", m.GetStanding(operator), len(set.Members))
+				random.Fatalf("an operator stays %s in a set of %d", m.GetStatus(operator), len(set.Members))
 			}
 		}
 	})

@@ -80,7 +80,7 @@ func TestLastTwentyFiveBondsStayLockedWhenEverySignerLeaves(t *testing.T) {
 		n.advanceBlocks(10 * int(n.parameters[protocol.UnbondingBlocks]))
 		n.expectSignerCount(25)
 		for _, node := range n.nodes {
-			n.expectStanding(node, StandingAwaitingReplacement)
+			n.expectStatus(node, StatusAwaitingReplacement)
 			if bond := n.getOperator(node).Bond; bond != testBond {
 				t.Errorf("the bond is %d, expected %d", bond, testBond)
 			}
@@ -96,21 +96,21 @@ func TestLeaverWaitsForReplacementThenUnbonds(t *testing.T) {
 		n.expectReason(leaver.owner, protocol.Unbond{}, protocol.ReasonAlreadyLeaving)
 		candidate := n.addCandidate(testBond/2, 12)
 		n.advanceBlocks(50)
-		n.expectStanding(leaver, StandingAwaitingReplacement)
-		n.expectStanding(candidate, StandingAwaitingApproval)
+		n.expectStatus(leaver, StatusAwaitingReplacement)
+		n.expectStatus(candidate, StatusAwaitingApproval)
 
 		n.holdsRotation = true
 		n.applyAsOwners(n.nodes[12:18], n.newApproval(candidate, testBond/2))
 		n.advanceBlocks(50)
-		n.expectStanding(leaver, StandingRotatingOut)
-		n.expectStanding(candidate, StandingJoining)
+		n.expectStatus(leaver, StatusRotatingOut)
+		n.expectStatus(candidate, StatusJoining)
 		if n.Collateral() != 11*testBond+testBond/2 || n.Active().Collateral != 12*testBond {
 			t.Errorf("collateral during the rotation is %d, expected the lower of the two sets'", n.Collateral())
 		}
 
 		n.holdsRotation = false
 		n.advanceBlocks(1 + ledger.FinalityDepth + 30)
-		n.expectStanding(leaver, StandingUnbonding)
+		n.expectStatus(leaver, StatusUnbonding)
 		n.advanceBlocks(1)
 		if _, found := n.FindOperator(leaver.owner); found || n.balances[leaver.owner][bondAsset] != 11*testBond {
 			t.Errorf("after unbonding: registered %t, balance %d", found, n.balances[leaver.owner][bondAsset])
@@ -135,11 +135,11 @@ func TestLargestHundredAreElectedAndTiesKeepTheSigner(t *testing.T) {
 		tied, larger := n.addCandidate(testBond, 71), n.addCandidate(testBond+1, 71)
 		larger.isDown = true
 		n.advanceBlocks(12)
-		n.expectStanding(larger, StandingAwaitingHeartbeat)
+		n.expectStatus(larger, StatusAwaitingHeartbeat)
 		larger.isDown = false
 		n.advanceBlocks(12)
-		n.expectStanding(tied, StandingEligible)
-		n.expectStanding(larger, StandingSigner)
+		n.expectStatus(tied, StatusEligible)
+		n.expectStatus(larger, StatusSigner)
 		n.expectSignerCount(100)
 	})
 }

@@ -39,7 +39,7 @@ func (r *Registry) nominateOperatorsV1() (nominees, leavers []*Operator) {
 	for _, operator := range r.operators {
 		switch {
 		case !r.active.HasMember(operator.Owner):
-			if r.GetStanding(operator) == StandingEligible {
+			if r.GetStatus(operator) == StatusEligible {
 				candidates = append(candidates, operator)
 			}
 		case operator.IsLeaving() || operator.Bond < r.parameters[protocol.BondMin]:

@@ -12,7 +12,7 @@ func TestVersion1LaggingMembersConfirmAtTheirUsualInterval(t *testing.T) {
 	n.advanceBlocks(12)
 	n.mustApply(n.nodes[25].owner, protocol.Unbond{})
 	n.advanceBlocks(11)
-	n.expectStanding(n.nodes[25], StandingUnbonding)
+	n.expectStatus(n.nodes[25], StatusUnbonding)
 }
 
 func TestVersion1LaggingSignersAreRemovedUpToTheMarginAndReturn(t *testing.T) {
@@ -38,15 +38,15 @@ func TestVersion1SilentAndDivergedSignersAreRemovedOnlyNearTheThreshold(t *testi
 	n.nodes[9].hasWrongHash, n.nodes[10].hasWrongHash = true, true
 	n.advanceBlocks(25)
 	n.expectSignerCount(38)
-	n.expectStanding(n.nodes[0], StandingCoolingDown)
+	n.expectStatus(n.nodes[0], StatusCoolingDown)
 }
 
 func TestVersion1AdmitsWithMoreThanHalfOfTheWeight(t *testing.T) {
 	n := newNetworkV1(t, 26)
 	half, majority := n.addCandidate(testBond, 13), n.addCandidate(testBond, 14)
 	n.advanceBlocks(15)
-	n.expectStanding(half, StandingAwaitingApproval)
-	n.expectStanding(majority, StandingSigner)
+	n.expectStatus(half, StatusAwaitingApproval)
+	n.expectStatus(majority, StatusSigner)
 }
 
 func TestVersion1LeaversDoNotHandCustodyToDivergedSigners(t *testing.T) {
@@ -60,6 +60,6 @@ func TestVersion1LeaversDoNotHandCustodyToDivergedSigners(t *testing.T) {
 	if _, healthyWeight := n.SumWeights(n.Active()); healthyWeight < n.Active().Authority.Threshold {
 		t.Errorf("the signers with the right state have weight %d, below the threshold", healthyWeight)
 	}
-	n.expectStanding(n.nodes[25], StandingAwaitingReplacement)
-	n.expectStanding(n.nodes[29], StandingUnbonding)
+	n.expectStatus(n.nodes[25], StatusAwaitingReplacement)
+	n.expectStatus(n.nodes[29], StatusUnbonding)
 }

@@ -47,7 +47,7 @@ func TestActivationDiscardsTheEvidenceOfVersion1(t *testing.T) {
 	n.nodes[0].isDown = false
 	n.nodes[0].lagBlocks = 9
 	n.advanceBlocks(40)
-	n.expectStanding(n.nodes[0], StandingCoolingDown)
+	n.expectStatus(n.nodes[0], StatusCoolingDown)
 	setDown(n.nodes, true)
 	n.sealUnpaidBatch(1)
 	n.applyAsOwners(n.nodes[1:], protocol.Vote{Parameter: protocol.RulesVersion, Value: 2, ActivationHeight: n.height + 1})

@@ -13,8 +13,8 @@ func TestAdmissionNeedsMoreThanTheThresholdShare(t *testing.T) {
 	n := newNetwork(t, 30)
 	refused, admitted := n.addCandidate(testBond, 21), n.addCandidate(testBond, 22)
 	n.advanceBlocks(15)
-	n.expectStanding(refused, StandingAwaitingApproval)
-	n.expectStanding(admitted, StandingSigner)
+	n.expectStatus(refused, StatusAwaitingApproval)
+	n.expectStatus(admitted, StatusSigner)
 	n.expectReason(n.nodes[22].owner, protocol.Approve{Candidate: refused.owner}, protocol.ReasonInvalidAmount)
 }
 
@@ -27,7 +27,7 @@ func TestSuspendingTheObjectorsPassesNothing(t *testing.T) {
 	n.applyAsOwners(n.nodes[:21], protocol.Expel{Owner: n.nodes[29].owner})
 	n.applyAsOwners(n.nodes[:21], protocol.Vote{Parameter: protocol.TakerFeeBasisPoints, ActivationHeight: 99})
 	n.advanceBlocks(15)
-	n.expectStanding(candidate, StandingAwaitingApproval)
+	n.expectStatus(candidate, StatusAwaitingApproval)
 	require.Equal(t, 30, len(n.Elected().Members))
 	require.Equal(t, 0, len(n.ScheduledChanges()))
 }
@@ -83,7 +83,7 @@ func TestFormerSignerNeedsANewApproval(t *testing.T) {
 	n.applyAsOwners(n.nodes[:22], protocol.Expel{Owner: expelled.owner})
 	n.mustApply(n.nodes[0].owner, protocol.Expel{Owner: expelled.owner, Revoke: true})
 	n.restoreSnapshot()
-	n.expectStanding(expelled, StandingSigner)
+	n.expectStatus(expelled, StatusSigner)
 	n.mustApply(n.nodes[22].owner, protocol.Expel{Owner: expelled.owner})
 	n.mustApply(leaver.owner, protocol.Unbond{})
 	n.advanceBlocks(1)
@@ -91,8 +91,8 @@ func TestFormerSignerNeedsANewApproval(t *testing.T) {
 	n.advanceBlocks(3)
 	n.mustApply(leaver.owner, protocol.Bond{Amount: 1})
 	n.advanceBlocks(20)
-	n.expectStanding(expelled, StandingAwaitingApproval)
-	n.expectStanding(leaver, StandingAwaitingApproval)
+	n.expectStatus(expelled, StatusAwaitingApproval)
+	n.expectStatus(leaver, StatusAwaitingApproval)
 	n.expectSignerCount(28)
 }
 

@@ -65,7 +65,7 @@ func TestLagSuspendsTheSlowestAfterHalfAnInterval(t *testing.T) {
 		}
 		n.advanceBlocks(1)
 	}
-	n.expectStanding(n.nodes[4], StandingSuspended)
+	n.expectStatus(n.nodes[4], StatusSuspended)
 	require.Equal(t, 1, n.Pending().Version)
 }
 
@@ -133,7 +133,7 @@ func TestSuspendedSignerReturnsOnlyWhenItIsAsFastAsTheThreshold(t *testing.T) {
 	n.holdsRotation = true
 	n.advanceBlocks(12)
 	n.expectSignerCount(10)
-	n.expectStanding(n.nodes[0], StandingSuspended)
+	n.expectStatus(n.nodes[0], StatusSuspended)
 }
 
 func TestSuspendedLeaverIsNotSuspendedInTheNextSet(t *testing.T) {
@@ -142,7 +142,7 @@ func TestSuspendedLeaverIsNotSuspendedInTheNextSet(t *testing.T) {
 	n.executeBatches()
 	n.mustApply(n.nodes[0].owner, protocol.Unbond{})
 	n.advanceBlocks(2)
-	n.expectStanding(n.nodes[0], StandingUnbonding)
+	n.expectStatus(n.nodes[0], StatusUnbonding)
 }
 
 // The joiner cannot sign the old set's batch, so its heartbeats count in place of a post.

@@ -22,7 +22,7 @@ func TestInvalidOperationsAreRejectedWithTheirReason(t *testing.T) {
 
 		n.balances.Credit(newKey.Address(), bondAsset, testBond)
 		n.mustApply(newKey.Address(), protocol.Bond{Amount: n.parameters[protocol.BondMin]})
-		n.expectStanding(&testNode{owner: newKey.Address()}, StandingNoSigningKey)
+		n.expectStatus(&testNode{owner: newKey.Address()}, StatusNoSigningKey)
 		n.expectReason(newKey.Address(), protocol.SetSigningKey{}, protocol.ReasonInvalidKeyProof)
 		n.expectReason(owner, protocol.NewSetSigningKey(testChainID, owner, newKey), protocol.ReasonKeyInUse)
 		_, found := n.FindOperatorByKey(ledger.PublicKey{})
@@ -142,8 +142,8 @@ func TestEarliestLeaverIsReplacedFirst(t *testing.T) {
 		}
 		n.addCandidate(testBond, 4)
 		n.advanceBlocks(12)
-		n.expectStanding(n.nodes[0], StandingUnbonding)
-		n.expectStanding(n.nodes[1], StandingAwaitingReplacement)
+		n.expectStatus(n.nodes[0], StatusUnbonding)
+		n.expectStatus(n.nodes[1], StatusAwaitingReplacement)
 	})
 }
 
@@ -201,7 +201,7 @@ func TestSetThatShrinksBelowItsRecentAdmissionsAdmitsNobody(t *testing.T) {
 	candidate := n.addCandidate(testBond, 0)
 	n.mustApply(last.owner, n.newApproval(candidate, testBond))
 	n.advanceBlocks(15)
-	n.expectStanding(candidate, StandingEligible)
+	n.expectStatus(candidate, StatusEligible)
 }
 
 func TestOwnerKeyCannotAnnounceSupport(t *testing.T) {

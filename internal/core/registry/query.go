@@ -8,55 +8,55 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// Standing says whether an operator is elected, and if not, why.
-type Standing string
+// OperatorStatus says whether an operator is elected, and if not, why.
+type OperatorStatus string
 
 // The standings of an operator.
 const (
-	StandingSigner              Standing = "signer"
-	StandingSuspended           Standing = "suspended"
-	StandingJoining             Standing = "joining"
-	StandingRotatingOut         Standing = "rotating_out"
-	StandingAwaitingReplacement Standing = "awaiting_replacement"
-	StandingUnbonding           Standing = "unbonding"
-	StandingBondBelowMinimum    Standing = "bond_below_minimum"
-	StandingNoSigningKey        Standing = "no_signing_key"
-	StandingAwaitingApproval    Standing = "awaiting_approval"
-	StandingCoolingDown         Standing = "cooling_down"
-	StandingAwaitingHeartbeat   Standing = "awaiting_heartbeat"
-	// StandingEligible waits for a rotation, for the cap on new seats, or for its bond to be among the largest.
-	StandingEligible Standing = "eligible"
+	StatusSigner              OperatorStatus = "signer"
+	StatusSuspended           OperatorStatus = "suspended"
+	StatusJoining             OperatorStatus = "joining"
+	StatusRotatingOut         OperatorStatus = "rotating_out"
+	StatusAwaitingReplacement OperatorStatus = "awaiting_replacement"
+	StatusUnbonding           OperatorStatus = "unbonding"
+	StatusBondBelowMinimum    OperatorStatus = "bond_below_minimum"
+	StatusNoSigningKey        OperatorStatus = "no_signing_key"
+	StatusAwaitingApproval    OperatorStatus = "awaiting_approval"
+	StatusCoolingDown         OperatorStatus = "cooling_down"
+	StatusAwaitingHeartbeat   OperatorStatus = "awaiting_heartbeat"
+	// StatusEligible waits for a rotation, for the cap on new seats, or for its bond to be among the largest.
+	StatusEligible OperatorStatus = "eligible"
 )
 
-// GetStanding returns the standing of one of r's operators.
-func (r *Registry) GetStanding(operator *Operator) Standing {
+// GetStatus returns the standing of one of r's operators.
+func (r *Registry) GetStatus(operator *Operator) OperatorStatus {
 	isSeated := r.Elected().HasMember(operator.Owner)
 	isElected := r.Sealing().Elected().HasMember(operator.Owner)
 	switch {
 	case isSeated && !isElected:
-		return StandingRotatingOut
+		return StatusRotatingOut
 	case isElected && (operator.IsLeaving() || operator.ApprovedBond == 0):
-		return StandingAwaitingReplacement
+		return StatusAwaitingReplacement
 	case r.IsSuspended(operator.Owner):
-		return StandingSuspended
+		return StatusSuspended
 	case isSeated:
-		return StandingSigner
+		return StatusSigner
 	case isElected:
-		return StandingJoining
+		return StatusJoining
 	case operator.IsLeaving():
-		return StandingUnbonding
+		return StatusUnbonding
 	case operator.Bond < r.parameters[protocol.BondMin]:
-		return StandingBondBelowMinimum
+		return StatusBondBelowMinimum
 	case operator.SigningKey.IsZero():
-		return StandingNoSigningKey
+		return StatusNoSigningKey
 	case operator.ApprovedBond < r.parameters[protocol.BondMin]:
-		return StandingAwaitingApproval
+		return StatusAwaitingApproval
 	case r.height < operator.CooldownEndHeight:
-		return StandingCoolingDown
+		return StatusCoolingDown
 	case !r.isHealthyEnoughToJoin(operator, &operator.HeartbeatRecord):
-		return StandingAwaitingHeartbeat
+		return StatusAwaitingHeartbeat
 	default:
-		return StandingEligible
+		return StatusEligible
 	}
 }
 

@@ -60,10 +60,10 @@ type Registry struct {
 	// shortfallBlocks counts the consecutive blocks that missed a batch whose posts were below the threshold.
 	// A block without room for the oldest batch leaves it unchanged.
 	shortfallBlocks uint64
-	// busyBlocks is payout.SealRequest.BusyBlocks, up to payout.BusyBlocksMax.
-	busyBlocks uint64
-	// denseBlocks is payout.SealRequest.DenseBlocks, up to payout.BusyBlocksMax. It is 0 before rules version 4.
-	denseBlocks uint64
+	// minPayoutRunLength is payout.SealRequest.MinPayoutRunLength, up to payout.PayoutRunLengthMax.
+	minPayoutRunLength uint64
+	// excessPayoutRunLength is payout.SealRequest.ExcessPayoutRunLength, up to payout.PayoutRunLengthMax. It is 0 before rules version 4.
+	excessPayoutRunLength uint64
 	// substitutes is immutable unless hasChangedSubstitutes.
 	substitutes ledger.Substitutes
 
@@ -287,7 +287,7 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 // NewSealRequest names the authorities of the batches that a block seals. rotationDue is the result
 // of that block's EndBlock.
 func (r *Registry) NewSealRequest(rotationDue bool) payout.SealRequest {
-	request := payout.SealRequest{Rules: r.Rules(), BusyBlocks: int(r.busyBlocks), DenseBlocks: int(r.denseBlocks)}
+	request := payout.SealRequest{Rules: r.Rules(), MinPayoutRunLength: int(r.minPayoutRunLength), ExcessPayoutRunLength: int(r.excessPayoutRunLength)}
 	signers := r.Sealing()
 	if rotationDue {
 		request.NextAuthority = &signers.Authority

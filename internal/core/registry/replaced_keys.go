@@ -41,8 +41,8 @@ func (o *Operator) GetSeatRecord(set *Set) *HeartbeatRecord {
 	return o.GetKeyRecord(member.SigningKey)
 }
 
-// listSeatedKeys returns the distinct keys that have owner's seat in the active and the sealing set.
-func (r *Registry) listSeatedKeys(owner ledger.Address) (keys []ledger.PublicKey) {
+// listElectedKeys returns the distinct keys that have owner's seat in the active and the sealing set.
+func (r *Registry) listElectedKeys(owner ledger.Address) (keys []ledger.PublicKey) {
 	for _, set := range []*Set{r.active, r.Sealing()} {
 		if member, isSeated := set.Elected().FindMember(owner); isSeated {
 			keys = append(keys, member.SigningKey)
@@ -54,7 +54,7 @@ func (r *Registry) listSeatedKeys(owner ledger.Address) (keys []ledger.PublicKey
 // FindSeatedKey returns a key other than operator's current one that has its seat, or will get it by an outstanding rotation.
 // Without such a key, it returns the key in the active set, which is zero if operator has no seat there.
 func (r *Registry) FindSeatedKey(operator *Operator) ledger.PublicKey {
-	for _, key := range r.listSeatedKeys(operator.Owner) {
+	for _, key := range r.listElectedKeys(operator.Owner) {
 		if key != operator.SigningKey {
 			return key
 		}
@@ -80,7 +80,7 @@ func (r *Registry) switchHeartbeatRecord(operator *Operator, key ledger.PublicKe
 func (r *Registry) dropUnseatedKeys() {
 	for _, operator := range r.operators {
 		isUnseated := func(replaced replacedKey) bool {
-			return !slices.Contains(r.listSeatedKeys(operator.Owner), replaced.key)
+			return !slices.Contains(r.listElectedKeys(operator.Owner), replaced.key)
 		}
 		if slices.ContainsFunc(operator.replacedKeys, isUnseated) {
 			r.modifyOperator(operator).replacedKeys = cloneWithout(operator.replacedKeys, isUnseated)
@@ -142,7 +142,7 @@ func (r *Registry) selectSeatKey(operator *Operator, seatedKey ledger.PublicKey)
 func (r *Registry) startReplacedKeyRecords() {
 	for _, operator := range r.operators {
 		operator = r.modifyOperator(operator)
-		for _, key := range r.listSeatedKeys(operator.Owner) {
+		for _, key := range r.listElectedKeys(operator.Owner) {
 			if key != operator.SigningKey {
 				operator.replacedKeys = append(operator.replacedKeys, replacedKey{key, HeartbeatRecord{HeartbeatHeight: r.height}})
 			}

@@ -104,14 +104,14 @@ func (r *Registry) updateSettlementCounters() {
 		r.shortfallBlocks = 0
 	}
 	if r.paidCount >= payout.BusyBlockPayoutsMin && r.Rules().ReservesDepositSlots {
-		r.busyBlocks = min(r.busyBlocks+1, payout.BusyBlocksMax)
+		r.minPayoutRunLength = min(r.minPayoutRunLength+1, payout.PayoutRunLengthMax)
 	} else {
-		r.busyBlocks = 0
+		r.minPayoutRunLength = 0
 	}
 	if r.paidCount > payout.BusyBlockPayoutsMin && r.Rules().CountsPayoutBacklog {
-		r.denseBlocks = min(r.denseBlocks+1, payout.BusyBlocksMax)
+		r.excessPayoutRunLength = min(r.excessPayoutRunLength+1, payout.PayoutRunLengthMax)
 	} else {
-		r.denseBlocks = 0
+		r.excessPayoutRunLength = 0
 	}
 }
 
@@ -119,10 +119,10 @@ func (r *Registry) updateSettlementCounters() {
 func (r *Registry) listSettlementCounters() []*uint64 {
 	counters := []*uint64{&r.missedBlocks, &r.shortfallBlocks}
 	if r.Rules().ReservesDepositSlots {
-		counters = append(counters, &r.busyBlocks)
+		counters = append(counters, &r.minPayoutRunLength)
 	}
 	if r.Rules().CountsPayoutBacklog {
-		counters = append(counters, &r.denseBlocks)
+		counters = append(counters, &r.excessPayoutRunLength)
 	}
 	return counters
 }

@@ -159,10 +159,10 @@ func TestCooldownDoublesWithEachRepeatedSuspensionAndEarnsNoFees(t *testing.T) {
 		fees := n.getOperator(n.nodes[0]).Fees
 		n.fees[0] = 900
 		n.advanceBlocks(cooldownBlocks - 2)
-		n.expectStanding(n.nodes[0], StandingSuspended)
+		n.expectStatus(n.nodes[0], StatusSuspended)
 		require.Equal(t, fees, n.getOperator(n.nodes[0]).Fees)
 		n.advanceBlocks(2)
-		n.expectStanding(n.nodes[0], StandingSigner)
+		n.expectStatus(n.nodes[0], StatusSigner)
 	}
 }
 
@@ -282,5 +282,5 @@ func TestLeaversDoNotHandCustodyToDivergedSigners(t *testing.T) {
 			t.Fatalf("in block %d the signers with the right state have weight %d, below the threshold", n.height, weight)
 		}
 	}
-	n.expectStanding(n.nodes[29], StandingUnbonding)
+	n.expectStatus(n.nodes[29], StatusUnbonding)
 }

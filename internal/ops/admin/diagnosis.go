@@ -80,7 +80,7 @@ func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address)
 // WaitForStanding repeats Diagnose until the operator has the given standing, and for a signer also
 // no findings, both at the head and in a final block. It passes the first finding of every other attempt to report.
 func WaitForStanding(
-	ctx context.Context, nodes *client.Client, address ledger.Address, standing registry.Standing, report func(problem string),
+	ctx context.Context, nodes *client.Client, address ledger.Address, standing registry.OperatorStatus, report func(problem string),
 ) (*Diagnosis, error) {
 	var firstSeen api.AsOf
 	for {
@@ -96,7 +96,7 @@ func WaitForStanding(
 			report(err.Error())
 		case err != nil:
 			return nil, err
-		case isFinal && standing == registry.StandingSigner && d.Operator.SeatedKey.IsZero():
+		case isFinal && standing == registry.StatusSigner && d.Operator.SeatedKey.IsZero():
 			return nil, errors.New("the node reports no seated_key, so a previous signing key may still have the seat; upgrade it or ask another node")
 		case isFinal:
 			d.confirmDeparture()
@@ -136,15 +136,15 @@ func trackFinality(ctx context.Context, nodes *client.Client, firstSeen *api.AsO
 // confirmDeparture rewrites the unbonding finding once no fork can undo that standing.
 func (d *Diagnosis) confirmDeparture() {
 	for index := range d.Findings {
-		if finding := &d.Findings[index]; finding.Code == string(registry.StandingUnbonding) {
+		if finding := &d.Findings[index]; finding.Code == string(registry.StatusUnbonding) {
 			finding.Action = fmt.Sprintf("The node can be stopped. The bond returns in block %d.", d.Operator.BondReleaseHeight)
 		}
 	}
 }
 
-func (d *Diagnosis) hasStanding(standing registry.Standing) bool {
+func (d *Diagnosis) hasStanding(standing registry.OperatorStatus) bool {
 	return d.Operator != nil && d.Operator.Standing.Code == string(standing) &&
-		(standing != registry.StandingSigner || len(d.Findings) == 0)
+		(standing != registry.StatusSigner || len(d.Findings) == 0)
 }
 
 func (d *Diagnosis) addFinding(code, problem, action string) {
@@ -192,19 +192,19 @@ func (d *Diagnosis) examineKey(address ledger.Address, hasLedgerAccount bool) {
 
 func (d *Diagnosis) examineStanding() {
 	operator, action := d.Operator, "Keep the node running."
-	switch registry.Standing(operator.Standing.Code) {
-	case registry.StandingSigner:
+	switch registry.OperatorStatus(operator.Standing.Code) {
+	case registry.StatusSigner:
 		return
-	case registry.StandingSuspended:
+	case registry.StatusSuspended:
 		action = fmt.Sprintf("Keep the node running and on time. It returns by itself, from block %d on.", operator.ReturnHeight)
-	case registry.StandingUnbonding:
+	case registry.StatusUnbonding:
 		action = fmt.Sprintf("Keep the node running until `kaldera operator status --until unbonding` returns. The bond returns in block %d.",
 			operator.BondReleaseHeight)
-	case registry.StandingBondBelowMinimum:
+	case registry.StatusBondBelowMinimum:
 		action = "Run `kaldera operator bond`; `kaldera operator list` shows bond_min."
-	case registry.StandingNoSigningKey:
+	case registry.StatusNoSigningKey:
 		action = "Run `kaldera operator key-proof`, then `kaldera operator replace-key`."
-	case registry.StandingAwaitingApproval:
+	case registry.StatusAwaitingApproval:
 		action = fmt.Sprintf("A weight of %s approves so far. Ask the signers' owners to run `kaldera operator approve %s`.",
 			cmp.Or(operator.ApprovalWeight, "0"), operator.Owner)
 	}
@@ -229,7 +229,7 @@ const lagAction = "Check the node's CPU load and its connection to the ledger."
 
 func (d *Diagnosis) examineHealth() {
 	operator := d.Operator
-	if operator.SigningKey.IsZero() || d.hasStanding(registry.StandingUnbonding) {
+	if operator.SigningKey.IsZero() || d.hasStanding(registry.StatusUnbonding) {
 		return
 	}
 	switch {

@@ -102,7 +102,7 @@ func TestWaitForSignerNeedsANodeThatReportsTheSeatedKey(t *testing.T) {
 		})
 		server := httptest.NewServer(mux)
 		t.Cleanup(server.Close)
-		_, err := WaitForStanding(t.Context(), require.Value(client.New(server.URL)), node.operator.Owner, registry.StandingSigner, func(string) {})
+		_, err := WaitForStanding(t.Context(), require.Value(client.New(server.URL)), node.operator.Owner, registry.StatusSigner, func(string) {})
 		if seatedKey.IsZero() {
 			require.ErrorContains(t, err, "reports no seated_key")
 		} else {
@@ -137,7 +137,7 @@ func TestWaitForStandingReturnsOnlyForAFinalBlock(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	nodes := require.Value(client.New(server.URL))
-	diagnosis := require.Value(WaitForStanding(t.Context(), nodes, operator.Owner, registry.StandingUnbonding, func(string) {}))
+	diagnosis := require.Value(WaitForStanding(t.Context(), nodes, operator.Owner, registry.StatusUnbonding, func(string) {}))
 	require.Equal(t, 11+2*ledger.FinalityDepth, diagnosis.asOf.Height)
 	require.Equal(t, true, strings.HasPrefix(diagnosis.Findings[0].Action, "The node can be stopped"))
 	diagnosis = require.Value(Diagnose(t.Context(), nodes, operator.Owner))

@@ -74,18 +74,18 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonScheduledCancel:  "The account's dead-man switch was not renewed in time.",
 }
 
-var standingExplanations = map[registry.Standing]string{
-	registry.StandingSigner:              "The operator is in the signer set.",
-	registry.StandingSuspended:           "The node was late or silent. It stays elected, and signs again once it has kept up.",
-	registry.StandingJoining:             "The operator joins the set when the outstanding rotation executes.",
-	registry.StandingRotatingOut:         "The operator leaves the set when the outstanding rotation executes.",
-	registry.StandingAwaitingReplacement: "The operator is leaving. It signs and stays bonded until a valid set without it exists.",
-	registry.StandingUnbonding:           "The operator has left. Its bond returns after the unbonding period.",
-	registry.StandingBondBelowMinimum:    "The bond is below bond_min. The owner must add to it.",
-	registry.StandingNoSigningKey:        "The owner has not named a signing key.",
-	registry.StandingAwaitingApproval:    "The threshold of the elected weight has yet to approve the operator.",
-	registry.StandingCoolingDown:         "The node was removed for lag or silence and can return after the cooldown.",
-	registry.StandingAwaitingHeartbeat:   "The node must run and send healthy heartbeats before it is elected.",
-	registry.StandingEligible: "The operator waits for a rotation, for the cap on new seats, " +
+var standingExplanations = map[registry.OperatorStatus]string{
+	registry.StatusSigner:              "The operator is in the signer set.",
+	registry.StatusSuspended:           "The node was late or silent. It stays elected, and signs again once it has kept up.",
+	registry.StatusJoining:             "The operator joins the set when the outstanding rotation executes.",
+	registry.StatusRotatingOut:         "The operator leaves the set when the outstanding rotation executes.",
+	registry.StatusAwaitingReplacement: "The operator is leaving. It signs and stays bonded until a valid set without it exists.",
+	registry.StatusUnbonding:           "The operator has left. Its bond returns after the unbonding period.",
+	registry.StatusBondBelowMinimum:    "The bond is below bond_min. The owner must add to it.",
+	registry.StatusNoSigningKey:        "The owner has not named a signing key.",
+	registry.StatusAwaitingApproval:    "The threshold of the elected weight has yet to approve the operator.",
+	registry.StatusCoolingDown:         "The node was removed for lag or silence and can return after the cooldown.",
+	registry.StatusAwaitingHeartbeat:   "The node must run and send healthy heartbeats before it is elected.",
+	registry.StatusEligible: "The operator waits for a rotation, for the cap on new seats, " +
 		"or for its bond to be among the largest.",
 }

@@ -41,7 +41,7 @@ func (r Renderer) renderSet(set *registry.Set) api.SignerSet {
 
 // RenderOperator converts what the ledger shows of one of registry's operators.
 func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.Operator) api.Operator {
-	weight, standing := signers.Active().GetWeight(operator.Owner), signers.GetStanding(operator)
+	weight, standing := signers.Active().GetWeight(operator.Owner), signers.GetStatus(operator)
 	rendered := api.Operator{
 		Owner: operator.Owner, SigningKey: operator.SigningKey, Endpoint: operator.Endpoint,
 		Bond: r.formatBond(operator.Bond), IsSigner: weight > 0, Weight: r.formatBond(weight),

@@ -6,33 +6,33 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// bidCohort tracks what remains of the bids that rested at the start of one block. The zero value has no bid.
-type bidCohort struct {
+// restingBidTotals tracks what remains of the bids that rested at the start of one block. The zero value has no bid.
+type restingBidTotals struct {
 	lastSequence uint64
 	// amounts has their coins by market. Each order can contribute one base unit of rounding error.
 	amounts [protocol.MarketsMax]uint64
 }
 
-func (s *State) captureBidCohort() bidCohort {
-	cohort := bidCohort{lastSequence: s.orderCount}
+func (s *State) captureRestingBidTotals() restingBidTotals {
+	cohort := restingBidTotals{lastSequence: s.orderCount}
 	for market := range protocol.MarketID(len(s.markets)) {
 		cohort.amounts[market] = s.book.SumBidValues(market, s.markets[market].tokenScale)
 	}
 	return cohort
 }
 
-func (c *bidCohort) containsOrder(order *book.Order) bool {
+func (c *restingBidTotals) containsOrder(order *book.Order) bool {
 	return order.Side == protocol.Buy && order.Sequence <= c.lastSequence
 }
 
 // recordRelease subtracts amount, which order no longer holds, if order is in the cohort.
-func (c *bidCohort) recordRelease(order *book.Order, amount uint64) {
+func (c *restingBidTotals) recordRelease(order *book.Order, amount uint64) {
 	if c.containsOrder(order) {
 		c.amounts[order.Market] -= min(c.amounts[order.Market], amount)
 	}
 }
 
-func (c *bidCohort) appendTo(buffer []byte) []byte {
+func (c *restingBidTotals) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, c.lastSequence)
 	for _, amount := range c.amounts {
 		buffer = codec.AppendUint(buffer, amount)
@@ -40,8 +40,8 @@ func (c *bidCohort) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func readBidCohort(reader *codec.Reader) bidCohort {
-	cohort := bidCohort{lastSequence: reader.ReadUint()}
+func readRestingBidTotals(reader *codec.Reader) restingBidTotals {
+	cohort := restingBidTotals{lastSequence: reader.ReadUint()}
 	for market := range cohort.amounts {
 		cohort.amounts[market] = reader.ReadUint()
 	}
