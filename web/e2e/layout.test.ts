@@ -72,11 +72,11 @@ test("on a phone a decimal comma is accepted, and a second tap neither confirms 
   await app.page.clock.install({ time: 0 });
   await app.page.clock.pauseAt(60_000);
   await app.findButton("Review withdrawal").tap();
-  for (const name of ["Withdraw 1.250 COIN", "Close"]) await app.findButton(name).tap({ force: true });
+  for (const name of ["Withdraw 1,250 COIN", "Close"]) await app.findButton(name).tap({ force: true });
   await app.page.clock.resume();
-  await expect.poll(() => app.findButton("Withdraw 1.250 COIN").isEnabled()).toBe(true);
+  await expect.poll(() => app.findButton("Withdraw 1,250 COIN").isEnabled()).toBe(true);
   expect(await app.page.getByRole("article").count()).toBe(0);
   await app.saveScreenshot("phone-review");
-  await app.findButton("Withdraw 1.250 COIN").tap();
-  await devnet.stepUntilSettled(app.waitForText(/withdrawal of 1.250 COIN .* was paid/));
+  await app.findButton("Withdraw 1,250 COIN").tap();
+  await devnet.stepUntilSettled(app.waitForText(/withdrawal of 1,250 COIN .* was paid/));
 });

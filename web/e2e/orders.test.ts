@@ -142,7 +142,7 @@ test("a new price must fit the balance, and the row of the replaced order opens 
   expect(await app.findField("New price").inputValue()).toBe("0,900");
   for (const [price, error] of [
     ["1.001", "is ambiguous"],
-    ["1,001", "needs another 10.100 COIN"],
+    ["1,001", "needs another 10,100 COIN"],
   ]) {
     await app.fillFields({ "New price": price });
     await app.waitForText(error);
@@ -152,7 +152,7 @@ test("a new price must fit the balance, and the row of the replaced order opens 
   await app.findButton("Change price").click();
   await app.selectOption("Closed orders");
   await devnet.stepUntilSettled(app.page.getByRole("table", { name: "Closed orders" }).getByRole("button").click());
-  expect(await app.readDialog()).toMatch(/Replaced.*Price\s+0.900/s);
+  expect(await app.readDialog()).toMatch(/Replaced.*Price\s+0,900/s);
   await app.saveScreenshot("replaced-order");
   expect(await client.fetchOpenOrders()).toMatchObject([{ price: "1.000" }]);
 });

@@ -8,6 +8,10 @@ import {
 } from "@kaldera/client";
 
 export const MISSING_VALUE = "—";
+/** Every number that the page prints or reads has the decimal separator of the browser's locale. */
+export const DECIMAL_SEPARATOR = (0.5).toLocaleString().includes(",") ? "," : ".";
+/** With a decimal comma it is a narrow no-break space, so that no printed number has a point. */
+export const GROUP_SEPARATOR = DECIMAL_SEPARATOR === "," ? "\u202f" : ",";
 export const UNIT_DURATIONS_MS = { minute: 60_000, hour: 3_600_000, day: 86_400_000 };
 
 const KEY_COLLISION = "Another tab or program sent a transaction with this key at the same time. You can try again.";
@@ -25,9 +29,19 @@ const FAILURE_EXPLANATIONS = new Map([
 
 const MONTH_DAY_FORMAT = new Intl.DateTimeFormat("en-US", { month: "short", day: "numeric", timeZone: "UTC" });
 
-/** Adds thousands separators to a decimal string without converting it to a float. */
+/** Gives a decimal string the locale's separators without converting it to a float. */
 export function formatDecimal(text: Decimal | undefined): string {
-  return text?.replace(/\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ",")) ?? MISSING_VALUE;
+  if (text === undefined) return MISSING_VALUE;
+  const groupDigits = (whole: string): string => whole.replace(/\B(?=(\d{3})+$)/g, GROUP_SEPARATOR);
+  return text.replace(".", DECIMAL_SEPARATOR).replace(/\d+/, groupDigits);
+}
+
+/** Gives the numbers in a sentence of the node or the client the locale's decimal separator. Quoted text stays as it is. */
+export function localizeDecimals(sentence: string): string {
+  return sentence.replace(
+    /"(?:[^"\\]|\\.)*"|“[^”]*”|(?<![\w.])(\d+)\.(\d+)(?!\.?\d)/g,
+    (match, whole?: string, fraction?: string) => (whole ? whole + DECIMAL_SEPARATOR + fraction : match),
+  );
 }
 
 export function formatInteger(value: number): string {
@@ -88,7 +102,7 @@ export function formatCode(code: string): string {
 }
 
 export function formatSentence(text: string): string {
-  return capitalizeText(text).replace(/\.?$/, ".");
+  return localizeDecimals(capitalizeText(text)).replace(/\.?$/, ".");
 }
 
 /** The client's messages are for programmers. Those that quote sequence numbers, timeouts or options are replaced. */
@@ -110,7 +124,11 @@ export function escapeControlCharacters(text: string): string {
 }
 
 export function formatBasisPoints(basisPoints: bigint | number): string {
-  return `${formatAmount(BigInt(basisPoints), 2)}%`;
+  return `${formatDecimal(formatAmount(BigInt(basisPoints), 2))}%`;
+}
+
+export function formatPercentage(percentage: number): string {
+  return `${formatDecimal(percentage.toFixed(2))}%`;
 }
 
 /** Returns a duration in its largest unit that it holds at least twice, such as "36 hours". */

@@ -1,7 +1,9 @@
 import { BadRequest, type Decimal, InvalidOrder } from "@kaldera/client";
-import { formatError, formatInteger } from "./format";
+import { DECIMAL_SEPARATOR, formatError, formatInteger, GROUP_SEPARATOR } from "./format";
 
-const USES_DECIMAL_COMMA = (0.5).toLocaleString().includes(",");
+const PLAIN_NUMBER = /^(?=[.,]?\d)(\d*)(?:[.,](\d*))?$/;
+/** All groups have the same separator, and the fraction has another. */
+const GROUPED_NUMBER = /^([1-9]\d{0,2}([.,'’\s])\d{3}(?:\2\d{3})*)(?:(?!\2)[.,](\d*))?$/;
 
 /** The result of parsing a form field. An empty field has neither a value nor an error. */
 export interface Parsed<T> {
@@ -20,32 +22,38 @@ export function parseField<T>(text: string, parseText: (text: string) => T): Par
   }
 }
 
-/** Like parseField, for a number that may have a decimal comma or thousands separators. */
-export function parseDecimalField<T>(text: string, parseText: (text: string) => T): Parsed<T> {
-  return parseField(text, (trimmed) => parseText(normalizeDecimal(trimmed, USES_DECIMAL_COMMA)));
+/** Like parseField, for a number with up to decimals fractional digits. parseText gets it in the client's notation. */
+export function parseDecimalField<T>(text: string, decimals: number, parseText: (text: Decimal) => T): Parsed<T> {
+  return parseField(text, (trimmed) => parseText(normalizeDecimal(trimmed, decimals)));
 }
 
-/** Returns the text with which the page itself fills a field, which parseDecimalField never finds ambiguous. */
+/** Returns the text with which the page itself fills a field. */
 export function formatDecimalField(value: Decimal): string {
-  return USES_DECIMAL_COMMA ? value.replace(".", ",") : value;
-}
-
-/** Removes or converts commas. "1,250" and "1.250" can each mean two numbers, so only the locale's own form passes. */
-export function normalizeDecimal(text: string, usesDecimalComma: boolean): string {
-  const decimalSeparator = usesDecimalComma ? "," : ".";
-  const [, whole, separator, rest] = /^([1-9]\d{0,2})([,.])(\d{3})$/.exec(text) ?? [];
-  if (separator && separator !== decimalSeparator) {
-    throw new BadRequest(
-      `${text} is ambiguous: enter ${whole}${rest}, or ${text}0 for ${whole}${decimalSeparator}${rest}`,
-    );
-  }
-  if (/^\d*,\d*$/.test(text)) return text.replace(",", ".");
-  return /^[1-9]\d{0,2}(,\d{3})+(\.\d*)?$/.test(text) ? text.replaceAll(",", "") : text;
+  return value.replace(".", DECIMAL_SEPARATOR);
 }
 
 export function parseCount(text: string, countMax: number, unit: string): number {
-  if (!/^[1-9]\d*$/.test(text) || Number(text) > countMax) {
+  const digits = normalizeDecimal(text, 0);
+  if (!/^[1-9]\d*$/.test(digits) || Number(digits) > countMax) {
     throw new BadRequest(`expected 1 to ${formatInteger(countMax)} ${unit}`);
   }
-  return Number(text);
+  return Number(digits);
+}
+
+/**
+ * Accepts a number in any notation in which it has one meaning. "1,250" and "1.250" have two, so each is accepted only
+ * where the page prints it for a value with this many decimals, and with the value that it has there.
+ */
+function normalizeDecimal(text: string, decimals: number): Decimal {
+  const [, groups, separator = "", groupedFraction] = GROUPED_NUMBER.exec(text) ?? [];
+  const [, whole, fraction] = PLAIN_NUMBER.exec(text) ?? [];
+  if (whole !== undefined && (groups === undefined || separator === DECIMAL_SEPARATOR)) {
+    return fraction ? `${whole}.${fraction}` : whole;
+  }
+  if (groups === undefined) return text; // The caller's parser refuses it.
+  const digits = groups.replaceAll(separator, "");
+  if (whole !== undefined && (decimals > 0 || separator !== GROUP_SEPARATOR)) {
+    throw new BadRequest(`“${text}” is ambiguous: enter ${digits} or ${whole}.${fraction}`);
+  }
+  return groupedFraction ? `${digits}.${groupedFraction}` : digits;
 }

@@ -2,7 +2,6 @@ import { BadRequest, generateKey, NetworkError, TransactionFailed } from "@kalde
 import { expect, test } from "vitest";
 import { escapeControlCharacters, formatDecimal, formatError } from "../src/format";
 import { parseLookupQuery } from "../src/lookup/lookup-query";
-import { normalizeDecimal } from "../src/validation";
 
 const { address } = generateKey();
 
@@ -34,29 +33,6 @@ test.each(["7", "ab".repeat(31), "../status", "kal1x", `${address}/${"9".repeat(
     expect(() => parseLookupQuery(text, undefined)).toThrow(BadRequest);
   },
 );
-
-test.each([
-  ["1,5", "1.5"],
-  ["0,125", "0.125"],
-  ["1,2500", "1.2500"],
-  ["1,234.5", "1234.5"],
-  ["1,234,567", "1234567"],
-  ["1.234,5", "1.234,5"],
-  ["1,2,3", "1,2,3"],
-])("%s is passed to the amount parser as %s", (text, expected) => {
-  expect(normalizeDecimal(text, false)).toBe(expected);
-});
-
-test("a comma before three digits is a decimal comma only in a locale that has one", () => {
-  expect(normalizeDecimal("1,250", true)).toBe("1.250");
-  expect(() => normalizeDecimal("1,250", false)).toThrow("enter 1250, or 1,2500 for 1.250");
-});
-
-test("a point before three digits is ambiguous in a locale with a decimal comma", () => {
-  expect(normalizeDecimal("1.500", false)).toBe("1.500");
-  expect(["0.500", "1.5", "1.5000"].map((text) => normalizeDecimal(text, true))).toEqual(["0.500", "1.5", "1.5000"]);
-  expect(() => normalizeDecimal("1.500", true)).toThrow("enter 1500, or 1.5000 for 1,500");
-});
 
 test.each([
   new NetworkError("node http://127.0.0.1:8700: no response within 8000 ms"),

@@ -2,7 +2,7 @@ import type { wire } from "@kaldera/client";
 import type { ComponentChildren, VNode } from "preact";
 import { useState } from "preact/hooks";
 import { Notice } from "../components/Notice";
-import { formatCount, formatDateTime, formatDecimal } from "../format";
+import { formatCount, formatDateTime, formatDecimal, localizeDecimals } from "../format";
 import { getNetwork } from "../state/node";
 import { formatLookupUrl } from "../state/route";
 import { encodeDismissal, isDismissed } from "./dismissal";
@@ -27,8 +27,8 @@ export function ClosureNotice({ address }: AccountProps): VNode | null {
   return (
     <Notice tone="warning" onDismiss={dismissNotice}>
       <ClosureLine closures={selectClosures("evicted")} noun="bid" participle="evicted">
-        The custody limit fell below the funds in open bids. {refunds[0]?.cause} The coins go to your ledger wallet, not
-        to your exchange balance.
+        The custody limit fell below the funds in open bids. {localizeDecimals(refunds[0]?.cause ?? "")} The coins go to
+        your ledger wallet, not to your exchange balance.
         {refunds.map((refund) => (
           <RefundLink key={refund.id} refund={refund} />
         ))}

@@ -5,7 +5,7 @@ import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
 import { Amount } from "../components/Text";
-import { computePercentage, decodeUnits, formatDecimal } from "../format";
+import { computePercentage, decodeUnits, formatDecimal, formatPercentage } from "../format";
 import { client } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { LimitChart } from "./LimitChart";
@@ -66,7 +66,7 @@ function LimitMetrics({ limit }: { limit: wire.Limit }): VNode {
       <Metric label="Funds held" value={<Amount value={limit.held_value} asset={limit.bond_asset} />}>
         Coins in open bids, at {limit.price_stale && "stale"} reference prices
       </Metric>
-      <Metric label="Limit used" value={`${usage.toFixed(2)}%`}>
+      <Metric label="Limit used" value={formatPercentage(usage)}>
         <progress aria-label="Limit used" max={100} value={usage} />
       </Metric>
       <Metric label="Limit per account" value={<Amount value={limit.account_limit} asset={limit.bond_asset} />}>

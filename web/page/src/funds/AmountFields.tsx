@@ -62,7 +62,7 @@ export function parseAmountInput(
   available: Decimal | undefined,
   amountMin?: bigint,
 ): Parsed<bigint> {
-  return parseDecimalField(text, (trimmed) => {
+  return parseDecimalField(text, asset.decimals, (trimmed) => {
     const amount = parsePaymentAmount(asset, trimmed, amountMin);
     if (available !== undefined && amount > decodeUnits(available)) {
       throw new BadRequest(`only ${formatDecimal(available)} ${asset.symbol} is available`);

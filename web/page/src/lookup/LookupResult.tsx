@@ -3,7 +3,7 @@ import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { Panel } from "../components/Panel";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
-import { formatInteger } from "../format";
+import { formatInteger, localizeDecimals } from "../format";
 import { accountAddress } from "../keys/session";
 import { client, status } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
@@ -36,7 +36,9 @@ export function LookupResult({ kind, id, owner, payoutId }: LookupResultProps): 
           <Panel title="Answer" aside={lookup && <span class="hint">As of block {formatInteger(lookup.height)}</span>}>
             <CoverageNotice coverage={lookup?.history ?? status.value?.history} />
             <p class="lookup-summary">
-              {lookup?.summary ?? `This node knows no ${kind} with this id. The answer is refreshed as blocks arrive.`}
+              {lookup
+                ? localizeDecimals(lookup.summary)
+                : `This node knows no ${kind} with this id. The answer is refreshed as blocks arrive.`}
             </p>
             {payoutId && (
               <p class="panel-note">

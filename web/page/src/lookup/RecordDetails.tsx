@@ -6,7 +6,7 @@ import { Detail } from "../components/Layout";
 import { Panel } from "../components/Panel";
 import { type Column, Table } from "../components/Table";
 import { Amount, FutureBlock, LookupLink, PastBlock, SideLabel, UntrustedText } from "../components/Text";
-import { formatCode, formatDecimal, formatInteger, formatSentence } from "../format";
+import { formatCode, formatDecimal, formatInteger, formatSentence, localizeDecimals } from "../format";
 import { stallReason } from "../state/settlement";
 import { TIME_IN_FORCE_LABELS } from "../trade/order-input";
 
@@ -78,7 +78,7 @@ export function OutcomeDetails({
   if (!deposit && !order && !payout) {
     return (
       <Panel title={formatCode(kind)}>
-        <p class="form">{summary}</p>
+        <p class="form">{localizeDecimals(summary)}</p>
       </Panel>
     );
   }
@@ -164,7 +164,7 @@ export function PayoutDetails({ payout, eviction }: { payout: wire.Payout; evict
             <UntrustedText text={formatPayoutMemo(payout)} />
           </Detail>
         )}
-        {eviction && <Detail label="Cause">{eviction.cause}</Detail>}
+        {eviction && <Detail label="Cause">{localizeDecimals(eviction.cause)}</Detail>}
         <BlockDetail label="Requested" inclusion={cause} />
         <BlockDetail label="Payment" inclusion={payment} />
         {payout.status !== "paid" && stallReason.value && (

@@ -3,7 +3,7 @@ import type { VNode } from "preact";
 import { Detail } from "../components/Layout";
 import { Panel } from "../components/Panel";
 import { FutureBlock, LookupLink } from "../components/Text";
-import { capitalizeText, computePercentage, decodeUnits, formatDecimal } from "../format";
+import { capitalizeText, computePercentage, decodeUnits, formatDecimal, formatPercentage } from "../format";
 import { getCatalog } from "../state/node";
 import { describeChange } from "./decisions";
 
@@ -84,5 +84,5 @@ function OwnersDetail({ label, owners = [] }: { label: string; owners?: string[]
 }
 
 export function formatShare(weight: bigint, set: wire.SignerSet): string {
-  return `${computePercentage(weight, decodeUnits(set.total_weight)).toFixed(2)}%`;
+  return formatPercentage(computePercentage(weight, decodeUnits(set.total_weight)));
 }

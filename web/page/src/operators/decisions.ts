@@ -1,7 +1,7 @@
 // Says what a vote decides, as a clause in the infinitive.
 
 import type { wire } from "@kaldera/client";
-import { formatCode, formatUnits } from "../format";
+import { formatCode, formatDecimal, formatUnits } from "../format";
 import { getCatalog } from "../state/node";
 
 /** These parameters are in base units of the bond asset. The name of any other says its unit. */
@@ -17,7 +17,7 @@ export function describeChange(change: wire.ParameterChange | wire.MarketChange)
   const { coin, token } = getCatalog().getMarket(market);
   const halt = `${change.halted ? "halt" : "open"} ${market}`;
   const sizes =
-    `give ${market} a tick of ${change.tick_size} ${coin.symbol}, a lot of ${change.lot_size} ${token.symbol} ` +
-    `and a minimum value of ${change.order_value_min} ${coin.symbol}`;
+    `give ${market} a tick of ${formatDecimal(change.tick_size)} ${coin.symbol}, a lot of ${formatDecimal(change.lot_size)} ${token.symbol} ` +
+    `and a minimum value of ${formatDecimal(change.order_value_min)} ${coin.symbol}`;
   return { halt, sizes, both: `${halt}, and ${sizes}` }[subject];
 }

@@ -1,7 +1,7 @@
 // Converts the node's statements about a transaction to what the page may claim about it.
 
 import { type Submission, type SubmissionProgress, TransactionFailed, type wire } from "@kaldera/client";
-import { decodeUnits, formatDecimal, formatError, formatInteger } from "../format";
+import { decodeUnits, formatDecimal, formatError, formatInteger, localizeDecimals } from "../format";
 
 export interface Progress {
   /** The client's stages. Unpaid: the transaction has executed, and custody owes its payout. */
@@ -26,7 +26,7 @@ export function convertSubmission(
   if (outcome?.order && outcome.status === "applied") {
     return { stage, outcome, summary: summarizeOrder(outcome.order, lookup.inclusion.height, averagePrice) };
   }
-  return { stage, outcome, summary: (outcome ?? lookup).summary };
+  return { stage, outcome, summary: localizeDecimals((outcome ?? lookup).summary) };
 }
 
 /** Converts the error that ended the tracking of a signed transaction. Only TransactionFailed proves that it had no effect. */
@@ -49,7 +49,7 @@ function summarizeOrder(order: wire.Order, height: number, averagePrice: string 
   const price = averagePrice ? ` at an average price of ${formatDecimal(averagePrice)}` : "";
   const fills =
     order.closed || decodeUnits(order.filled) > 0n ? `, with ${formatDecimal(order.filled)} filled${price}` : "";
-  return `The order ${state}${fills}. ${order.reason?.explanation ?? ""}`.trim();
+  return `The order ${state}${fills}. ${localizeDecimals(order.reason?.explanation ?? "")}`.trim();
 }
 
 export function isFinished({ stage }: Progress): boolean {

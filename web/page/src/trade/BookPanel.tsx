@@ -3,7 +3,7 @@ import type { VNode } from "preact";
 import { CompactSelect } from "../components/Field";
 import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
-import { computePercentage, decodeUnits, formatDecimal, formatInteger, formatUnits } from "../format";
+import { computePercentage, decodeUnits, formatDecimal, formatInteger, formatPercentage, formatUnits } from "../format";
 import { type BookRow, groupLevels } from "./book-levels";
 import type { MarketData } from "./market-data";
 
@@ -36,7 +36,10 @@ export function BookPanel({
 }: BookPanelProps): VNode {
   const { tickCount, rowCountMax } = view;
   const stepLabels = Object.fromEntries(
-    TICKS_PER_GROUP.map((count) => [String(count), formatAmount(count * market.tickSize, market.coin.decimals)]),
+    TICKS_PER_GROUP.map((count) => [
+      String(count),
+      formatDecimal(formatAmount(count * market.tickSize, market.coin.decimals)),
+    ]),
   );
   const buildSide = (side: Side, levels: wire.Level[] = []): Pick<BookSideProps, "side" | "rows" | "footer"> => {
     const rows = groupLevels(levels, side, BigInt(tickCount) * market.tickSize, ownOrders.data?.items ?? []);
@@ -144,5 +147,5 @@ function describeSpread(market: MarketRules, { bids: [bid], asks: [ask] }: wire.
   if (!bid || !ask) return bid ? "No asks" : ask ? "No bids" : "The book is empty";
   const spread = decodeUnits(ask[0]) - decodeUnits(bid[0]);
   const percentage = computePercentage(spread, decodeUnits(ask[0]));
-  return `Spread ${formatDecimal(formatAmount(spread, market.coin.decimals))} (${percentage.toFixed(2)}%)`;
+  return `Spread ${formatDecimal(formatAmount(spread, market.coin.decimals))} (${formatPercentage(percentage)})`;
 }

@@ -44,7 +44,7 @@ export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialog
     ? "This market is halted"
     : context.isComplete && !current && "This order is no longer open";
   const quantity = decodeUnits((current ?? order).remaining);
-  const { value: price = oldPrice, error } = parseDecimalField(priceText, (text) => {
+  const { value: price = oldPrice, error } = parseDecimalField(priceText, market.coin.decimals, (text) => {
     const newPrice = parsePrice(market, text);
     // The replacement can also spend what the old bid holds.
     const computeHold = (bidPrice: bigint): bigint =>

@@ -68,7 +68,7 @@ function PriceChange({ percentage }: Pick<Ticker, "percentage">): VNode | null {
   return (
     <small class={tone} title="Change in 24 hours">
       {change > 0n && "+"}
-      {percentage}%
+      {formatDecimal(percentage)}%
     </small>
   );
 }

@@ -10,7 +10,7 @@ import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
 import { SignButton } from "../components/SignButton";
 import { Amount } from "../components/Text";
-import { formatBasisPoints, formatUnits } from "../format";
+import { formatBasisPoints, formatDecimal, formatUnits } from "../format";
 import { fetchCurrentHeight } from "../state/node";
 import { isCustodyFrozen } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
@@ -232,12 +232,13 @@ function OrderSummary({ input, parsed: { preview }, context }: SectionProps): VN
         </Detail>
       ))}
       <Detail label="Maker / taker rate">{feeRates}</Detail>
-      <Detail label="Tick / lot / min. value">{sizes.join(" / ")}</Detail>
+      <Detail label="Tick / lot / min. value">{sizes.map(formatDecimal).join(" / ")}</Detail>
     </dl>
   );
 }
 
 function describeWorstPrice({ input, parsed: { preview }, context }: SectionProps): string {
   if (!preview?.limitPrice) return `Within ${formatBasisPoints(context.priceBandBasisPoints)} of the best`;
-  return `${input.side === "buy" ? "At most" : "At least"} ${formatAmount(preview.limitPrice, context.market.coin.decimals)}`;
+  const price = formatDecimal(formatAmount(preview.limitPrice, context.market.coin.decimals));
+  return `${input.side === "buy" ? "At most" : "At least"} ${price}`;
 }

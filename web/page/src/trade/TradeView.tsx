@@ -58,7 +58,8 @@ function MarketPanels({ market, overview }: Pick<MarketData, "market" | "overvie
   const holdings = useHoldings(address);
   const [input, updateInput] = useRetainedFields(`order form ${market.symbol}`, EMPTY_ORDER_INPUT);
   const [bookView, updateBookView] = useRetainedFields(`book view ${market.symbol}`, DEFAULT_BOOK_VIEW);
-  const quantity = parseDecimalField(input.amountText, (text) => parseQuantity(market, text)).value ?? 0n;
+  const quantity =
+    parseDecimalField(input.amountText, market.token.decimals, (text) => parseQuantity(market, text)).value ?? 0n;
   const data = useMarketData(market, address, overview, showsDistantLevels(bookView) ? "all" : quantity);
   return (
     <>

@@ -55,10 +55,12 @@ export const EMPTY_ORDER_INPUT: OrderInput = {
 export function parseOrderInput(input: OrderInput, context: PreviewContext): ParsedOrder {
   const { market, available } = context;
   const price: Parsed<bigint> =
-    input.type === "market" ? { value: 0n } : parseDecimalField(input.priceText, (text) => parsePrice(market, text));
+    input.type === "market"
+      ? { value: 0n }
+      : parseDecimalField(input.priceText, market.coin.decimals, (text) => parsePrice(market, text));
   const lifetimeBlocks = canRest(input.timeInForce) ? parseField(input.lifetimeText, parseLifetime) : {};
   let preview: OrderPreview | undefined;
-  const quantity = parseDecimalField(input.amountText, (text) => {
+  const quantity = parseDecimalField(input.amountText, market.token.decimals, (text) => {
     const units = parseQuantity(market, text);
     if (price.value === undefined) return units;
     preview = previewOrder({ ...input, price: price.value, quantity: units }, context);

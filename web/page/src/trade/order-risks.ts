@@ -1,7 +1,7 @@
 // The reasons for which an order needs a confirmation.
 
 import type { wire } from "@kaldera/client";
-import { computePercentage, decodeUnits, formatCount, formatUnits, UNIT_DURATIONS_MS } from "../format";
+import { computePercentage, decodeUnits, formatCount, formatDecimal, formatUnits, UNIT_DURATIONS_MS } from "../format";
 import { acceptsPrice, type Benchmark, type OrderPreview, type OrderTerms, type PreviewContext } from "./order-preview";
 
 /** A price needs a confirmation if it is worse than a benchmark by more than this. */
@@ -60,7 +60,7 @@ function describePriceDistance(
   if (!benchmark) return undefined;
   const { coin } = context.market;
   const percentage = computePercentage(price - benchmark.price, benchmark.price);
-  const distance = `${Math.abs(percentage).toLocaleString("en-US")}% ${percentage > 0 ? "above" : "below"}`;
+  const distance = `${formatDecimal(String(Math.abs(percentage)))}% ${percentage > 0 ? "above" : "below"}`;
   return `This order can ${side} at ${formatUnits(price, coin)}, which is ${distance} ${benchmark.name}, ${formatUnits(benchmark.price, coin)}.`;
 }
 
