@@ -113,7 +113,7 @@ func (c *Controller) collectEvidence() signingEvidence {
 	for _, operator := range signers.Operators() {
 		record := operator.GetSeatRecord(signers.Active())
 		weight, health := signers.Active().GetKeyWeight(operator.Owner), signers.GetKeyHealth(record)
-		if weight == 0 || signers.HasPosted(operator.Owner) || (!hasPosts && health != registry.Silent) {
+		if weight == 0 || signers.HasPosted(operator.Owner) || (!hasPosts && signers.GetSeatHealth(operator, signers.Active()) != registry.Silent) {
 			evidence.weight += weight
 			continue
 		}

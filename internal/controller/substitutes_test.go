@@ -133,9 +133,13 @@ func TestOwnerThatChangesItsSubstituteDelaysNoBacklogThatNeedsSubstitutes(t *tes
 	for index := 1; index < len(n.nodes); index++ {
 		n.restartWithKey(index, keys[index])
 	}
-	for _, batch := range batches {
+	for index, batch := range batches {
 		n.nameSubstitute(0, n.deriveNewKey(0))
 		n.requirePayouts(len(batch.Payouts))
+		// No mempool check has run yet, which would submit a dropped batch again.
+		if index+1 < len(batches) && !n.ledger.IsPending(batches[index+1].ID) {
+			t.Fatalf("the owner's change has removed batch %d from the mempool", index+1)
+		}
 	}
 }
 

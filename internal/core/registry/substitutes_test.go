@@ -167,3 +167,14 @@ func TestSeatIsHealthyWhileItsSubstituteSendsHeartbeats(t *testing.T) {
 	_, healthyWeight := n.SumWeights(n.Active())
 	require.Equal(t, 5*testBond, healthyWeight)
 }
+
+func BenchmarkRecordSubstitutesInAFullBlock(b *testing.B) {
+	n := newNetwork(b, 100)
+	transactions := make([]ledger.IncludedTransaction, ledger.DefaultBlockBytesMax/ledger.OperationBytesMin)
+	for index := range transactions {
+		transactions[index] = newLedgerTransaction(ledger.Address{2}, ledger.Operation{})
+	}
+	for b.Loop() {
+		n.RecordSubstitutes(transactions)
+	}
+}
