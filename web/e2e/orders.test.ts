@@ -98,7 +98,7 @@ test("crossing an own order that no block holds yet needs a confirmation, also i
   await devnet.stepUntilSettled(otherTab.page.getByText("of your own").waitFor({ state: "detached" }));
 });
 
-test("changing a price keeps only the remainder, and partial fills show their average price and fee", async () => {
+test("changing a price keeps the fills, and partial fills show their average price and fee", async () => {
   const { key, client: taker } = await devnet.createFundedAccount();
   const { app } = await openWithOrders(3, [{ ...buildAsks("ORE/COIN", 1, 2)[0], params: { expiryHeight: 9000 } }]);
   await devnet.stepUntilSettled(taker.createOrder("ORE/COIN", "limit", "buy", "4", "2"));
@@ -123,7 +123,7 @@ test("changing a price keeps only the remainder, and partial fills show their av
   await devnet.produceBlock();
   await expect
     .poll(() => app.readRows("Open orders"))
-    .toEqual([expect.stringMatching(/Sell \| 2.100 \| 5.000 \| 5.000 .* Block 9,000/)]);
+    .toEqual([expect.stringMatching(/Sell \| 2.100 \| 10.000 \| 5.000 \| 2.000 \| 0.010 COIN \| Block 9,000/)]);
 
   await devnet.stepUntilSettled(taker.createOrder("ORE/COIN", "limit", "buy", "8", "2.2", { timeInForce: "IOC" }));
   await app.page.goto(`${devnet.nodeUrl}/#/lookup/${key.address}`);

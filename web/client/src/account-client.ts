@@ -29,6 +29,7 @@ import {
   type PageFetcher,
 } from "./ccxt/paging.js";
 import { convertRejection } from "./ccxt/rejection.js";
+import { collectStatement } from "./ccxt/statement.js";
 import type {
   Balances,
   DepositAddress,
@@ -144,15 +145,17 @@ export class AccountClient extends PublicClient {
   ): Promise<string> {
     const { signal, onProgress } = parseParams(options, ["signal", "onProgress"]);
     const period = { from_ms: parseInteger("since", since, 0), to_ms: parseInteger("until", until, 0) };
-    for (;;) {
-      // A node reserves its next replay only for a client that retries.
-      const response = await this.retryDeclinedRead(() => {
-        signal?.throwIfAborted();
-        return this.api.getStatement(this.address, period);
-      });
-      if (typeof response === "string") return response;
-      onProgress?.(response);
-    }
+    return collectStatement(period, async (part) => {
+      for (;;) {
+        // A node reserves its next replay only for a client that retries.
+        const response = await this.retryDeclinedRead(() => {
+          signal?.throwIfAborted();
+          return this.api.getStatement(this.address, part);
+        });
+        if (typeof response === "string") return response;
+        onProgress?.(response);
+      }
+    });
   }
 
   async fetchOrder(id: string, symbol?: Optional<string>, params?: NoParams): Promise<Order> {

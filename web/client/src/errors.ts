@@ -15,6 +15,8 @@ export class ExchangeError extends KalderaError {
   override name = "ExchangeError";
   /** The transaction whose operation the exchange rejected. It is absent if nothing was sent. */
   transactionId?: string;
+  /** The body of a node's refusal. */
+  info?: wire.Error;
   /** Set if the rejection is not final. A fork can still apply the operation, so wait on this before a repeat. */
   pendingSubmission?: Submission;
 
@@ -163,12 +165,9 @@ export class HistoryIncomplete extends NetworkError {
 }
 
 /** Returns the error for a node's refusal that a retry would not change. */
-export function convertRefusal({
-  detail,
-  status,
-  code,
-}: Pick<wire.Error, "detail" | "status" | "code">): ExchangeError {
-  return new (["invalid_request", "too_large"].includes(code) ? BadRequest : ExchangeError)(detail, status, code);
+export function convertRefusal(info: wire.Error): ExchangeError {
+  const ErrorClass = ["invalid_request", "too_large"].includes(info.code) ? BadRequest : ExchangeError;
+  return Object.assign(new ErrorClass(info.detail, info.status, info.code), { info });
 }
 
 /** A node's response is unusable. */

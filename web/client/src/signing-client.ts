@@ -47,7 +47,7 @@ export class SigningClient extends AccountClient {
   readonly #sender: TransactionSender;
   /** The outcomes that calls have returned before finality, until a final block has confirmed them. */
   readonly #results = new Map<Submission, { outcomes: wire.OperationOutcome[]; wasChecked: boolean }>();
-  #hasDeadlineRules = false;
+  #rulesVersion = 0;
 
   constructor({ signer, account, confirmation, callTimeoutMs, beforeSubmit, ...options }: TradingClientOptions) {
     if ("address" in options) throw new BadRequest("option address is not supported; a trade-only key takes account");
@@ -151,7 +151,7 @@ export class SigningClient extends AccountClient {
     return this.submitTransaction(async (network) => {
       const operations = await build(network);
       const wrapped = operations.map((operation) => wrapOperation(this.#prepareOperation(operation)));
-      if (!this.#hasDeadlineRules && operations.some(getDeadline)) await this.#requireDeadlineRules();
+      if (operations.some(getDeadline)) await this.#requireDeadlineRules();
       const requiresLane = operations.some(
         ({ kind }) => !["grant_trade_key", "revoke_trade_key", "nonce"].includes(kind),
       );
@@ -214,22 +214,24 @@ export class SigningClient extends AccountClient {
     });
   }
 
-  /** The rules version never falls, so an outdated node is asked again only if it reports an earlier one. */
-  #requireDeadlineRules(): Promise<void> {
+  /** The rules version never falls, so only an answer below version needs a live node. */
+  protected hasRulesVersion(version: number): Promise<boolean> {
+    const hasRules = ({ parameters }: wire.Network): boolean =>
+      (this.#rulesVersion = Math.max(this.#rulesVersion, Number(parameters.rules_version) || 0)) >= version;
     return this.retryDeclinedRead(async () => {
-      const hasRules = ({ parameters }: wire.Network): boolean =>
-        (this.#hasDeadlineRules ||= Number(parameters.rules_version) >= DEADLINE_RULES_VERSION);
-      if (hasRules(await this.api.getNetwork())) return;
+      if (this.#rulesVersion >= version || hasRules(await this.api.getNetwork())) return true;
       const { status, network } = await this.fetchLiveState();
-      if (!network) {
-        const message = `the node is ${status.state === "live" ? "stale" : status.state}, so the rules version is unknown`;
-        throw new NetworkError(message, { retryAfterMs: status.halt?.transaction_id ? undefined : 0 });
-      }
-      if (hasRules(network)) return;
-      throw new NotSupported(
-        `a deadline in time needs rules version ${DEADLINE_RULES_VERSION}, but the network has ${network.parameters.rules_version}; give a height to submitOperations or submitTradeKeyGrant instead`,
-      );
+      if (network) return hasRules(network);
+      const message = `the node is ${status.state === "live" ? "stale" : status.state}, so the rules version is unknown`;
+      throw new NetworkError(message, { retryAfterMs: status.halt?.transaction_id ? undefined : 0 });
     });
+  }
+
+  async #requireDeadlineRules(): Promise<void> {
+    if (await this.hasRulesVersion(DEADLINE_RULES_VERSION)) return;
+    throw new NotSupported(
+      `a deadline in time needs rules version ${DEADLINE_RULES_VERSION}, but the network has ${this.#rulesVersion}; give a height to submitOperations or submitTradeKeyGrant instead`,
+    );
   }
 
   #loadNetworkWithRetry(): Promise<NetworkRules> {

@@ -9,7 +9,7 @@ import {
   requireObject,
 } from "./ccxt/arguments.js";
 import { convertDeposit, convertOrder, convertPayout, convertTokenTransfer } from "./ccxt/convert.js";
-import { buildReplacement, parseEdit } from "./ccxt/edit.js";
+import { buildAmendment, buildReplacement, parseEdit } from "./ccxt/edit.js";
 import { convertRejection } from "./ccxt/rejection.js";
 import type { Cancellation, Finality, Order, RejectedOrder, Transaction, TransferEntry } from "./ccxt/structures.js";
 import type { Submission } from "./delivery/submission.js";
@@ -21,6 +21,7 @@ import { type Decimal, parseAmount } from "./protocol/amount.js";
 import type { Catalog, MarketRules } from "./protocol/catalog.js";
 import {
   ALL_MARKETS,
+  AMENDMENT_RULES_VERSION,
   computePayoutId,
   type Deadline,
   type Operation,
@@ -98,6 +99,7 @@ export class TradingClient extends SigningClient {
       const edit = await this.#applyMarketRules(() =>
         parseEdit(getOpenMarket(catalog, symbol), id, { type, side, amount, price, params }),
       );
+      if (await this.hasRulesVersion(AMENDMENT_RULES_VERSION)) return buildAmendment(edit);
       const lookup = await this.retryDeclinedRead(() => this.api.findOrder(this.address, edit.id.toString()));
       return buildReplacement(catalog.getMarket(symbol), edit, lookup?.order);
     }, extractOrder);

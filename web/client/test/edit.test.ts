@@ -1,6 +1,7 @@
+import { hex } from "@scure/base";
 import { expect, test } from "vitest";
-import { buildReplacement, type EditArguments, parseEdit } from "../src/ccxt/edit.js";
-import { Catalog, InvalidOrder, OrderNotFound, type wire } from "../src/index.js";
+import { buildAmendment, buildReplacement, type EditArguments, parseEdit } from "../src/ccxt/edit.js";
+import { Catalog, encodeOperation, InvalidOrder, OrderNotFound, type wire } from "../src/index.js";
 import { CATALOG } from "./fake-node.js";
 
 const market = new Catalog(CATALOG).getMarket("KAL/COIN");
@@ -38,4 +39,14 @@ test.each([{ side: "sell" }, { market: "ORE/COIN" }, { status: "filled" }])(
 
 test("an amount that the order has already filled is refused", () => {
   expect(() => replaceOrder({ amount: "2" })).toThrow(InvalidOrder);
+});
+
+test.each<[Partial<EditArguments>, string]>([
+  [{}, "0f0707000100"],
+  [{ params: { clientOrderId: "8" } }, "0d0708000100"],
+  [{ params: { postOnly: false } }, "0b0707000100"],
+])("the amendment for the edit %j keeps the other terms", (edit, expected) => {
+  const amendment = buildAmendment(parseEdit(market, "7", { type: "limit", side: "sell", price: "0.005", ...edit }));
+  // The first row is the vector of the Go package protocol.
+  expect(hex.encode(encodeOperation(amendment))).toBe(`010e${expected}00050000`);
 });

@@ -3,8 +3,8 @@
 import { InvalidOrder, OrderNotFound } from "../errors.js";
 import { type Decimal, parseAmount } from "../protocol/amount.js";
 import type { MarketRules } from "../protocol/catalog.js";
-import type { Operation, OrderFields, OrderType, Side } from "../protocol/operation.js";
-import { copyExpiry, parseOrderId, parsePrice, parseQuantity, resolveTimeInForce } from "../protocol/order.js";
+import { KEPT_TERMS, type Operation, type OrderFields, type OrderType, type Side } from "../protocol/operation.js";
+import { copyExpiryHeight, parseOrderId, parsePrice, parseQuantity, resolveTimeInForce } from "../protocol/order.js";
 import type * as wire from "../wire/index.js";
 import { isPresent, type Optional, type OrderParams, parseOrderParams } from "./arguments.js";
 
@@ -49,7 +49,17 @@ export function parseEdit(
   return { id: parseOrderId(id), order, keepsTimeInForce, keepsExpiry: expiryHeight === undefined && !deadline };
 }
 
-/** Returns the replacement that repeats the terms which edit keeps of current, the result of a lookup of edit.id. */
+/** The exchange resolves the kept terms, so the operation needs no read and no fill can outdate it. */
+export function buildAmendment({ id, order, keepsTimeInForce, keepsExpiry }: OrderEdit): Operation {
+  const keeps =
+    KEPT_TERMS.marketAndSide |
+    (order.id === id ? KEPT_TERMS.fills : 0) |
+    (keepsTimeInForce ? KEPT_TERMS.timeInForce : 0) |
+    (keepsExpiry ? KEPT_TERMS.expiry : 0);
+  return { kind: "replace_order", id, order, keeps };
+}
+
+/** For rules without amendments. Returns the replacement that repeats the terms which edit keeps of current, the result of a lookup of edit.id. */
 export function buildReplacement(market: MarketRules, edit: OrderEdit, current: wire.Order | undefined): Operation {
   const { id, order } = edit;
   if (current?.status !== "open" || current.market !== market.symbol || current.side !== order.side) {
@@ -59,7 +69,7 @@ export function buildReplacement(market: MarketRules, edit: OrderEdit, current: 
     ...order,
     quantity: computeOpenQuantity(market, edit, current),
     timeInForce: edit.keepsTimeInForce ? current.time_in_force : order.timeInForce,
-    ...(edit.keepsExpiry && copyExpiry(current)),
+    expiryHeight: edit.keepsExpiry ? copyExpiryHeight(current) : order.expiryHeight,
   };
   return { kind: "replace_order", id, order: replacement };
 }

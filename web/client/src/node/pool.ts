@@ -293,7 +293,7 @@ function normalizeUrl(url: string, index: number): string {
 async function decodeError(response: Response): Promise<Error> {
   const body = (await response.json().catch(() => undefined)) as Partial<wire.Error> | undefined;
   if (!body?.code || !body.detail) return new Error(body?.detail ?? `HTTP status ${response.status}`);
-  const refusal = convertRefusal({ detail: body.detail, status: response.status, code: body.code });
+  const refusal = convertRefusal({ ...(body as wire.Error), status: response.status });
   if (!isRetryableStatus(response.status)) return refusal;
   const retryAfterMs = [429, 503].includes(response.status)
     ? Math.min(body.retry_after_ms ?? 0, RETRY_AFTER_MS_MAX)

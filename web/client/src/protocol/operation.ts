@@ -17,6 +17,13 @@ export const ALL_MARKETS = 0xff;
 /** The first rules version that accepts a Deadline. */
 export const DEADLINE_RULES_VERSION = 5;
 
+/** The terms that an amendment takes from the order when it executes. Every amendment has marketAndSide. */
+export const KEPT_TERMS = { marketAndSide: 1, fills: 2, timeInForce: 4, expiry: 8 };
+/** The first rules version that accepts an amendment. */
+export const AMENDMENT_RULES_VERSION = 5;
+
+/** The kind byte of a replace_order that has kept terms. */
+const KIND_AMENDMENT = 14;
 const FORMAT_VERSION = 1;
 const PAYOUT_ID_BYTES = 16;
 /** This kind, a time and a duration precede the kind of an operation that has a deadline. */
@@ -72,7 +79,8 @@ export type Operation =
   | { kind: "place_order"; order: OrderFields }
   | { kind: "cancel_order"; id: bigint }
   | { kind: "cancel_all"; market: number }
-  | { kind: "replace_order"; id: bigint; order: OrderFields }
+  /** keeps is a sum of KEPT_TERMS, and makes the operation an amendment, which needs rules version 5. */
+  | { kind: "replace_order"; id: bigint; order: OrderFields; keeps?: number }
   | { kind: "withdraw"; asset: number; amount: bigint; to: string; memo: string }
   | { kind: "transfer_token"; asset: number; amount: bigint; to: string }
   /** The key may trade for the sender until deadline, or up to and including block expiryHeight. */
@@ -105,7 +113,10 @@ export function encodeOperation(operation: Operation): Uint8Array {
   }
   const deadline = getDeadline(operation);
   const prefix = deadline ? [KIND_DEADLINE, deadline.timeMs, deadline.durationMs] : [];
-  return concatBytes(...[FORMAT_VERSION, ...prefix, KINDS[operation.kind]].map(encodeUint), ...encodeFields(operation));
+  return concatBytes(
+    ...[FORMAT_VERSION, ...prefix, ...encodeKind(operation)].map(encodeUint),
+    ...encodeFields(operation),
+  );
 }
 
 /** The fields of an operation that delivery and receipts need. */
@@ -118,6 +129,7 @@ export function summarizeOperation(payload: Uint8Array): OperationSummary {
     let value = reader.readByte();
     if (value === KINDS.delegated) [, value] = [readAddress(reader), reader.readByte()];
     if (value === KIND_DEADLINE) [, , value] = [reader.readUint(), reader.readUint(), reader.readByte()];
+    if (value === KIND_AMENDMENT) value = KINDS.replace_order;
     const kind = (Object.keys(KINDS) as Operation["kind"][]).find((name) => KINDS[name] === value);
     if (kind === "grant_trade_key" || kind === "revoke_trade_key") return { kind, key: readAddress(reader) };
     if (kind !== "withdraw" && kind !== "transfer_token") return { kind };
@@ -131,6 +143,12 @@ export function summarizeOperation(payload: Uint8Array): OperationSummary {
 export function computePayoutId(chainId: string, transactionId: string, operationIndex: number): string {
   const digest = computeDigest("kaldera/payout", chainId, hex.decode(transactionId), encodeUint(operationIndex));
   return hex.encode(digest.subarray(0, PAYOUT_ID_BYTES));
+}
+
+function encodeKind(operation: Operation): number[] {
+  return operation.kind === "replace_order" && operation.keeps
+    ? [KIND_AMENDMENT, operation.keeps]
+    : [KINDS[operation.kind]];
 }
 
 function encodeFields(operation: Operation): Uint8Array[] {

@@ -57,12 +57,9 @@ export function resolveTimeInForce({
   return timeInForce;
 }
 
-/** Returns the fields with which a replacement keeps the expiry of order. */
-export function copyExpiry(order: wire.Order): Pick<OrderFields, "expiryHeight" | "deadline"> {
-  // Another client may have set a height that a number cannot hold. No chain reaches either.
-  const expiryHeight = Math.min(order.expiry_height ?? 0, Number.MAX_SAFE_INTEGER);
-  const timeMs = order.expiry_time_ms;
-  return { expiryHeight, deadline: timeMs ? { timeMs, durationMs: Number.MAX_SAFE_INTEGER } : undefined };
+/** For a replacement under rules without amendments. A height that a number cannot hold is one that no chain reaches. */
+export function copyExpiryHeight(order: wire.Order): number {
+  return Math.min(order.expiry_height ?? 0, Number.MAX_SAFE_INTEGER);
 }
 
 export function parsePrice(market: MarketRules, text: Decimal): bigint {

@@ -1,6 +1,8 @@
 import {
+  AMENDMENT_RULES_VERSION,
   BadRequest,
-  copyExpiry,
+  copyExpiryHeight,
+  KEPT_TERMS,
   computeScale,
   divideCeil,
   type OrderFields,
@@ -17,7 +19,7 @@ import { WarningList } from "../components/Notice";
 import { SideLabel } from "../components/Text";
 import { decodeUnits, formatUnits } from "../format";
 import { submitActivity } from "../state/activity";
-import { getCatalog } from "../state/node";
+import { getCatalog, getNetwork } from "../state/node";
 import { formatDecimalField, parseDecimalField } from "../validation";
 import { buildPreviewContext, useMarketData, useOverview } from "./market-data";
 import { previewOrder } from "./order-preview";
@@ -61,16 +63,19 @@ export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialog
 
   function replaceOrder(): void {
     const id = BigInt(order.id);
+    const isAmendment = Number(getNetwork().parameters.rules_version) >= AMENDMENT_RULES_VERSION;
+    const { marketAndSide, fills, timeInForce, expiry } = KEPT_TERMS;
+    const keeps = isAmendment ? marketAndSide | fills | timeInForce | expiry : 0;
     const replacement: OrderFields = {
       ...terms,
       id,
       market: market.id,
       quantity: KEEP_REMAINDER,
-      ...copyExpiry(order),
+      expiryHeight: isAmendment ? 0 : copyExpiryHeight(order),
     };
     void submitActivity(
       `Change order ${id} to ${formatUnits(price, market.coin)}`,
-      (trader) => trader.submitOperations({ kind: "replace_order", id, order: replacement }),
+      (trader) => trader.submitOperations({ kind: "replace_order", id, order: replacement, keeps }),
       replacement,
     );
   }
