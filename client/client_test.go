@@ -21,6 +21,8 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -42,7 +44,7 @@ func startNodes(t *testing.T, handlers ...http.HandlerFunc) *Client {
 func respondWith(requestCount *atomic.Int64, statusCode int, body string) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		// On a loaded machine, a slow response causes probes.
-		if request.URL.Path != statusPath {
+		if request.URL.Path != nodepool.StatusPath {
 			requestCount.Add(1)
 		}
 		if statusCode == 0 {
@@ -126,7 +128,7 @@ func TestCollectPagesFollowsShortPagesUpToTheLimit(t *testing.T) {
 func TestSubscribeMovesOnFromANodeThatIsBehindAndEndsOnARefusal(t *testing.T) {
 	answerWith := func(messages ...api.StreamMessage) http.HandlerFunc {
 		return func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == statusPath {
+			if request.URL.Path == nodepool.StatusPath {
 				_ = json.NewEncoder(writer).Encode(api.Status{State: api.StateLive})
 				return
 			}
@@ -149,7 +151,7 @@ func TestSubscribeMovesOnFromANodeThatIsBehindAndEndsOnARefusal(t *testing.T) {
 	}
 	expired := api.StreamMessage{Error: &api.Error{Status: 410, Code: api.CodeCursorExpired}}
 	for _, err := range startNodes(t, answerWith(expired), answerWith(expired)).Subscribe(t.Context(), Subscription{}) {
-		if !hasErrorCode(err, api.CodeCursorExpired) {
+		if !nodepool.HasCode(err, api.CodeCursorExpired) {
 			t.Fatalf("with the cursor expired on every node, the error is %v", err)
 		}
 	}
@@ -176,11 +178,14 @@ func FuzzDecodeResponse(f *testing.F) {
 	f.Add(404, []byte(`{"code":"not_found"}`))
 	f.Fuzz(func(t *testing.T, statusCode int, encoded []byte) {
 		var outcome api.TransactionLookup
-		if err := decodeResponse(statusCode, encoded, &outcome); err == nil && statusCode >= http.StatusBadRequest {
+		if err := nodepool.DecodeResponse(statusCode, encoded, &outcome); err == nil && statusCode >= http.StatusBadRequest {
 			t.Fatalf("status %d yields no error", statusCode)
 		}
-		if ConfirmFinal.isSettled(&outcome) && !ConfirmIncluded.isSettled(&outcome) {
-			t.Fatalf("an outcome with rejection %v is final but not included", findRejection(&outcome))
+		if outcome.Inclusion != nil {
+			verify.MaskFinality(&outcome)
+		}
+		if interpreted, err := interpretOutcome(UnconfirmedError{}, &outcome, true); interpreted == nil && err == nil {
+			t.Fatalf("outcome %+v has neither a result nor an error", outcome)
 		}
 	})
 }
@@ -231,7 +236,7 @@ func TestCollectPagesTakesOpenOrdersFromOneBlock(t *testing.T) {
 func TestSubscribeRepeatsARateLimitedTopicOnItsConnection(t *testing.T) {
 	var connectionCount atomic.Int64
 	nodes := startNodes(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == statusPath {
+		if request.URL.Path == nodepool.StatusPath {
 			return
 		}
 		connection := require.Value(websocket.Accept(writer, request, nil))
@@ -329,7 +334,7 @@ func TestSubscribeEndsAtACursorThatCurrentNodesContradict(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	serve := func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == statusPath {
+		if request.URL.Path == nodepool.StatusPath {
 			_ = json.NewEncoder(writer).Encode(api.Status{State: api.StateLive, AsOf: api.AsOf{Height: 5}})
 			return
 		}
@@ -346,7 +351,7 @@ func TestSubscribeEndsAtACursorThatCurrentNodesContradict(t *testing.T) {
 	}
 	cursor := api.FormatStreamCursor(ledger.BlockRef{Height: 1e9, Hash: ledger.Hash{1}})
 	for _, err := range startNodes(t, serve, serve).Subscribe(ctx, Subscription{Topic: api.TopicBlocks, Cursor: cursor}) {
-		require.Equal(t, true, hasErrorCode(err, api.CodeCursorExpired))
+		require.Equal(t, true, nodepool.HasCode(err, api.CodeCursorExpired))
 	}
 }
 

@@ -6,9 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/transport"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -36,9 +37,9 @@ func (t *Trader) RequestFunds(ctx context.Context) (*api.TransactionLookup, erro
 			return nil, &RefusedError{Code: result.Code, Message: result.Message}
 		}
 		if t.options.Confirmation == ConfirmSubmitted {
-			return newPendingOutcome(api.TransactionProgress{ID: result.ID, Stage: api.StageMempool}, t.network.AsOf), nil
+			return newPendingOutcome(result.ID, api.StageMempool, t.network.AsOf), nil
 		}
-		outcome, err := tryEachNode(ctx, t.getRetryingClient(), func(index int64) (*api.TransactionLookup, error) {
+		outcome, err := nodepool.TryEachNode(ctx, t.getRetryingClient().caller, func(index int) (*api.TransactionLookup, error) {
 			return t.waitForFaucet(ctx, index, result.ID)
 		})
 		if err != nil || outcome != nil {
@@ -49,11 +50,11 @@ func (t *Trader) RequestFunds(ctx context.Context) (*api.TransactionLookup, erro
 }
 
 // waitForFaucet waits on the node at index. It returns no outcome if the transfer was dropped.
-func (t *Trader) waitForFaucet(ctx context.Context, index int64, id ledger.Hash) (*api.TransactionLookup, error) {
+func (t *Trader) waitForFaucet(ctx context.Context, index int, id ledger.Hash) (*api.TransactionLookup, error) {
 	var progress api.TransactionProgress
 	var deadlineHeight uint64
 	target := fmt.Sprintf("%s/%s?until=%s", api.SubmissionsPath, id, t.options.Confirmation.getStage())
-	err := t.client.streamUpdates(ctx, index, call{method: http.MethodGet, target: target}, func(update *api.SubmissionUpdate) error {
+	err := transport.StreamUpdates(ctx, t.client.caller, index, nodepool.Call{Target: target}, func(update *api.SubmissionUpdate) error {
 		if len(update.Transactions) > 0 {
 			progress, deadlineHeight = update.Transactions[0], update.Height+faucetBlocksMax
 		}
@@ -68,6 +69,6 @@ func (t *Trader) waitForFaucet(ctx context.Context, index int64, id ledger.Hash)
 	case err != nil || !progress.Done || progress.Outcome == nil:
 		return nil, cmp.Or(err, io.ErrUnexpectedEOF)
 	}
-	t.observeHeight(ctx, progress.Outcome.Height)
+	t.observeHeight(progress.Outcome.Height)
 	return progress.Outcome, nil
 }

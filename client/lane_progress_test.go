@@ -27,7 +27,7 @@ func TestLaneRecoversALongBacklogThatItsNodeAndTheLedgerHaveLost(t *testing.T) {
 }
 
 func TestBlocksOfEndedRequestsCountTowardAStall(t *testing.T) {
-	runWithScriptedNodes(t, 1, TraderOptions{}, func(_ *testing.T, s *scriptedNodes) {
+	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
 		s.overstateSequence(2)
 		s.startClaim()
 		for height := range uint64(inclusionStallBlocks) {
@@ -36,8 +36,11 @@ func TestBlocksOfEndedRequestsCountTowardAStall(t *testing.T) {
 			request.reportProgress(height+1, inMempool)
 			request.failWith(errConnection)
 		}
-		s.base.produceBlocks(1)
-		s.requireExecuted("NoOp", "NoOp")
+		var transactionCount int
+		for transactionCount < 3 { // Two no-ops and the claim.
+			transactionCount += len(s.takeRequest(0).Transactions)
+		}
+		require.Equal(t, 3, transactionCount)
 	})
 }
 
@@ -49,7 +52,7 @@ func (f *traderFixture) overstateSequence(sequence uint64) {
 
 func TestLongGapIsFilledAtTheFirstStall(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-		f.overstateSequence(3 * gapFillersMax)
+		f.overstateSequence(768)
 		getError := f.startOperation(protocol.CancelOrder{ID: 1})
 		f.base.produceBlocks(inclusionStallBlocks + 1)
 		require.NoError(t, getError())
@@ -69,23 +72,13 @@ func TestGapThatCannotBeFilledEndsOneCall(t *testing.T) {
 func TestUnpaidWithdrawalsDelayNoOrder(t *testing.T) {
 	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
 		unpaid := api.OperationOutcome{Status: api.OperationApplied, Payout: &api.Payout{Status: api.PayoutSealed}}
-		for range batchCountMax {
+		for range openRequestsMax {
 			s.startOperation(testWithdrawal)
 			s.takeRequest(0).reportProgress(1, newExecuted(api.StageIncluded, false, unpaid))
 		}
+		time.Sleep(testBlockIntervalMs * time.Millisecond)
 		s.startOrder()
 		require.Equal(t, 1, len(s.requests))
-	})
-}
-
-func TestQueuedOrderFailsInTimeWithoutAnyOtherEvent(t *testing.T) {
-	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-		for range unansweredCountMax {
-			s.startClaim()
-		}
-		getError := s.startOrder()
-		time.Sleep(queueDelayMax + time.Millisecond)
-		require.Equal(t, true, errors.Is(getError(), ErrOverloaded))
 	})
 }
 
@@ -99,7 +92,7 @@ func TestRateLimitLeavesFewOrdersBeforeACancel(t *testing.T) {
 		f.setBehaviors(honest, honest, honest)
 		f.base.produceBlocks(5)
 		cancelIndex := slices.IndexFunc(f.base.executed, func(executed ledger.Transaction) bool { return api.IsUrgent(executed.Operations) })
-		require.Equal(t, []int{api.SubmitTransactionsMax, 3*api.SubmitTransactionsMax + 1}, []int{cancelIndex, len(f.base.executed)})
+		require.Equal(t, []int{unsentOrdersMax, 3*api.SubmitTransactionsMax + 1}, []int{cancelIndex, len(f.base.executed)})
 	})
 }
 
@@ -132,6 +125,6 @@ func TestOrdersWhoseCallsHaveEndedStillCountAsUnsent(t *testing.T) {
 			cancel()
 			require.Equal(t, true, errors.Is(err, context.DeadlineExceeded))
 		}
-		require.Equal(t, api.SubmitTransactionsMax, f.sender.GetStats().PendingCount)
+		require.Equal(t, unsentOrdersMax, f.sender.GetStats().PendingCount)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -20,10 +21,13 @@ type ledgerProxy struct {
 	isFresh bool
 }
 
-// NewRelay returns the base ledger of network, the result of GetNetwork, through the ledger proxy of c's nodes.
-func (c *Client) NewRelay(network *api.Network) Ledger {
+// NewLedgerProxy returns the base ledger of network, the result of GetNetwork, through the nodes of c.
+func (c *Client) NewLedgerProxy(network *api.Network) Ledger {
 	return ledgerProxy{client: c, network: network}
 }
+
+// NewRelay is the former name of NewLedgerProxy.
+func (c *Client) NewRelay(network *api.Network) Ledger { return c.NewLedgerProxy(network) }
 
 func (r ledgerProxy) GetInfo(ctx context.Context) (ledger.Info, error) {
 	status, err := r.client.GetStatus(ctx)
@@ -99,9 +103,9 @@ func (r ledgerProxy) submitBatch(ctx context.Context, batch []*ledger.SignedTran
 	}
 	var response api.SubmitResponse
 	switch err := r.client.post(ctx, transactionsPath, request, &response); {
-	case hasErrorCode(err, api.CodeTooLarge) && len(batch) == 1:
+	case nodepool.HasCode(err, api.CodeTooLarge) && len(batch) == 1:
 		return []ledger.SubmitResult{{ID: batch[0].ComputeID(), Code: ledger.SubmitMalformed, Message: err.Error()}}, nil
-	case hasErrorCode(err, api.CodeTooLarge):
+	case nodepool.HasCode(err, api.CodeTooLarge):
 		return r.submitInBatches(ctx, batch, len(batch)/2)
 	case err != nil:
 		return nil, err
@@ -113,9 +117,5 @@ func (r ledgerProxy) submitBatch(ctx context.Context, batch []*ledger.SignedTran
 
 // GetLedgerTransaction returns the base ledger's view of a transaction.
 func (c *Client) GetLedgerTransaction(ctx context.Context, id ledger.Hash) (*api.LedgerTransaction, error) {
-	return readTarget[api.LedgerTransaction](ctx, c, formatLedgerTransactionPath(id))
-}
-
-func formatLedgerTransactionPath(id ledger.Hash) string {
-	return "/v1/ledger/transactions/" + id.String()
+	return readTarget[api.LedgerTransaction](ctx, c, "/v1/ledger/transactions/"+id.String())
 }

@@ -3,13 +3,17 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -60,7 +64,7 @@ func runWithEachTransport(t *testing.T, test func(t *testing.T, base *memoryLedg
 func runWithSenderOptions(t *testing.T, options SenderOptions, test func(t *testing.T, base *memoryLedger, newSender func() *Sender)) {
 	for name, wrap := range map[string]func(*memoryLedger) Ledger{
 		"nodes": func(base *memoryLedger) Ledger {
-			return newMemoryNodes(base, honest, honest).newClient().NewRelay(newTestNetwork())
+			return newMemoryNodes(base, honest, honest).newClient().NewLedgerProxy(newTestNetwork())
 		},
 		"following": func(base *memoryLedger) Ledger { return followedLedger{base} },
 	} {
@@ -96,7 +100,7 @@ func newTestGenesis() *ledgersim.Genesis {
 
 func newMemoryLedger(t *testing.T) *memoryLedger {
 	genesis := newTestGenesis()
-	simulator, err := ledgersim.New(genesis, newTestKey(producerIndex), ledgersim.Options{})
+	simulator, err := ledgersim.New(genesis, newTestKey(producerIndex), ledgersim.Options{IntervalMs: testBlockIntervalMs})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -136,7 +140,7 @@ func (l *memoryLedger) indexChain() error {
 
 func (l *memoryLedger) produceBlocks(blockCount int) {
 	for range blockCount {
-		l.update(func() error { l.simulator.ProduceBlock(0); return nil })
+		l.update(func() error { l.simulator.ProduceBlock(uint64(time.Now().UnixMilli())); return nil })
 	}
 }
 
@@ -160,7 +164,7 @@ func (l *memoryLedger) dropBlocks(depth uint64) {
 
 func (l *memoryLedger) reload(droppedCount uint64) (err error) {
 	previous := l.simulator
-	l.simulator, err = ledgersim.New(l.genesis, newTestKey(producerIndex), ledgersim.Options{})
+	l.simulator, err = ledgersim.New(l.genesis, newTestKey(producerIndex), ledgersim.Options{IntervalMs: testBlockIntervalMs})
 	for height := uint64(1); height <= previous.Head().Height-droppedCount && err == nil; height++ {
 		block, _ := previous.GetBlock(height)
 		err = l.simulator.ReplayBlock(block.Encoded)
@@ -223,7 +227,7 @@ func (l *memoryLedger) SubmitTransactions(
 	l.submittedCount += len(transactions)
 	results := l.simulator.Submit(transactions...)
 	if l.repeatsRequests {
-		l.simulator.ProduceBlock(0)
+		l.simulator.ProduceBlock(uint64(time.Now().UnixMilli()))
 		return l.simulator.Submit(transactions...), l.indexChain()
 	}
 	if l.dropsReplies {
@@ -261,4 +265,30 @@ func (l followedLedger) FollowBlocks(ctx context.Context, fromHeight uint64, han
 			return ctx.Err()
 		}
 	}
+}
+
+// getSignedHeader needs the mutex.
+func (l *memoryLedger) getSignedHeader(height uint64) []byte {
+	block, _ := l.simulator.GetBlock(height)
+	return ledger.TrimSignedHeader(block.Encoded)
+}
+
+// buildReceipt proves the final transaction, if any, with the sequence number that query names.
+func (l *memoryLedger) buildReceipt(id ledger.Hash, query url.Values) *api.Receipt {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for height := uint64(1); height <= ledger.ComputeFinalHeight(l.simulator.Head().Height); height++ {
+		stored, _ := l.simulator.GetBlock(height)
+		for index, included := range require.Value(ledger.DecodeBlock(stored.Encoded)).Transactions {
+			if fmt.Sprint(included.Sender, included.Lane, included.Sequence) != query.Get("sender")+" "+query.Get("lane")+" "+query.Get("sequence") {
+				continue
+			}
+			claim := &api.InclusionProof{Headers: [][]byte{l.getSignedHeader(height), l.getSignedHeader(height + 1), l.getSignedHeader(height + 2)}}
+			if claim.Leaf, claim.Path = require.Value(ledger.OpenBodyTree(stored.Encoded)).BuildPath(index); included.ComputeID(testChainID) == id {
+				return &api.Receipt{Transaction: claim}
+			}
+			return &api.Receipt{Conflict: claim}
+		}
+	}
+	return new(api.Receipt)
 }

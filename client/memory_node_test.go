@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,11 +11,13 @@ import (
 	"net/http"
 	"path"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -24,6 +27,13 @@ const (
 	testBlockIntervalMs = 1200
 	testHeartbeatMs     = 2000
 	testRetryAfterMs    = 2000
+
+	// These repeat limits of package submit and of the API, which the documents promise.
+	inclusionStallBlocks = 3
+	paymentStallBlocks   = 32
+	pausesPerNodeMax     = 8
+	nextUpdateMsMax      = 20_000
+	retryAfterMsMax      = 30_000
 )
 
 // nodeBehavior is how a memoryNode treats a submission.
@@ -71,6 +81,8 @@ type memoryNodes struct {
 	base          *memoryLedger
 	nodes         []memoryNode
 	responseDelay time.Duration
+	// headLagBlocks makes every node show an older signed head.
+	headLagBlocks uint64
 	// alterResource, if set, replaces the answer to each read.
 	alterResource func(request *http.Request, resource any) any
 	// reportedResources, if set, answers each read for which it does not return nil.
@@ -94,21 +106,43 @@ func (m *memoryNodes) newClient() *Client {
 	for index := range m.nodes {
 		urls = append(urls, fmt.Sprint("http://", index))
 	}
-	return require.Value(New(urls...)).WithHTTPClient(&http.Client{Transport: m})
+	return require.Value(New(urls...)).WithHTTPClient(&http.Client{Transport: m}).WithNetworkID(newTestNetwork().NetworkID)
 }
 
+var testCustody = ledger.Address{0xc}
+
 func newTestNetwork() *api.Network {
-	return &api.Network{ChainID: testChainID, BlockIntervalMs: testBlockIntervalMs, Catalog: protocol.NewDefaultCatalog()}
+	described := protocol.Network{
+		ChainID: testChainID, ProducerKey: newTestKey(producerIndex).PublicKey(), CustodyAddress: testCustody, Catalog: protocol.NewDefaultCatalog(),
+	}
+	return &api.Network{
+		NetworkID: described.ComputeID(), Descriptor: described.Encode(), ChainID: testChainID, BlockIntervalMs: testBlockIntervalMs,
+		Parameters: map[string]string{protocol.RulesVersion.String(): "5"},
+	}
 }
 
 func newJSONResponse(statusCode int, body any) (*http.Response, error) {
-	return &http.Response{StatusCode: statusCode, Body: io.NopCloser(bytes.NewReader(require.Value(json.Marshal(body))))}, nil
+	return &http.Response{StatusCode: statusCode, Header: http.Header{}, Body: io.NopCloser(bytes.NewReader(require.Value(json.Marshal(body))))}, nil
 }
 
 func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := m.serve(request)
+	if err == nil {
+		response.Header = http.Header{api.HeadHeader: {base64.StdEncoding.EncodeToString(m.getSignedHead())}}
+	}
+	return response, err
+}
+
+func (m *memoryNodes) getSignedHead() []byte {
+	m.base.mutex.Lock()
+	defer m.base.mutex.Unlock()
+	return m.base.getSignedHeader(m.base.simulator.Head().Height - min(m.headLagBlocks, m.base.simulator.Head().Height))
+}
+
+func (m *memoryNodes) serve(request *http.Request) (*http.Response, error) {
 	node := &m.nodes[require.Value(strconv.Atoi(request.URL.Host))]
 	node.requestCount.Add(1)
-	if m.responseDelay > 0 && sleep(request.Context(), m.responseDelay) != nil {
+	if m.responseDelay > 0 && !wait.Sleep(request.Context(), m.responseDelay) {
 		return nil, request.Context().Err()
 	}
 	behavior := nodeBehavior(node.behavior.Load())
@@ -126,6 +160,8 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 			return newJSONResponse(failure.Status, failure)
 		}
 		return newJSONResponse(http.StatusOK, m.reportedResources(request))
+	case path.Base(request.URL.Path) == "receipt" && request.URL.Query().Get("until") != string(api.PartFinal):
+		return newJSONResponse(http.StatusConflict, api.Error{Code: api.CodeNoReceipt}) // There is no exchange.
 	case request.Method == http.MethodGet && m.alterResource != nil:
 		return newJSONResponse(http.StatusOK, m.alterResource(request, m.readResource(request, behavior)))
 	case request.Method == http.MethodGet:
@@ -184,20 +220,23 @@ func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior)
 				account.PendingSequences[lane] += 2
 			}
 		}
-		return &api.LedgerAccount{Exists: account.Exists, Height: account.Height, Sequences: account.Sequences, PendingSequences: account.PendingSequences}
+		return &api.LedgerAccount{Exists: account.Exists, Height: account.Height, Sequences: account.Sequences, PendingSequences: account.PendingSequences,
+			Balances: map[string]string{testCoin: protocol.FormatAmount(account.Balances[testCoin], 3)}}
 	}
-	if path.Dir(request.URL.Path) == "/v1/blocks" {
-		m.base.mutex.Lock()
-		defer m.base.mutex.Unlock()
-		block := api.Block{Checkpoint: protocol.Checkpoint{BlockHash: ledger.Hash{1}}, Final: true} // A node invents a block that it lacks.
-		if stored, found := m.base.simulator.GetBlock(require.Value(strconv.ParseUint(path.Base(request.URL.Path), 10, 64))); found {
-			block.BlockHash = stored.Hash
+	var id ledger.Hash
+	if id.UnmarshalText([]byte(path.Base(request.URL.Path))) == nil {
+		status := require.Value(m.base.GetTransactionStatus(request.Context(), id))
+		if path.Dir(request.URL.Path) == transactionsPath {
+			return api.TransactionLookup{ID: id, Inclusion: &api.Inclusion{Height: status.Height, Final: status.State == ledgerapi.StateFinal},
+				Operations: []api.OperationOutcome{{Kind: "claim_fees", Status: api.OperationApplied}}}
 		}
-		return block
+		state := strings.Replace(string(status.State), string(ledgerapi.StateFinal), api.TransactionIncluded, 1)
+		return api.LedgerTransaction{Status: state, IncludedHeight: status.Height, Final: status.State == ledgerapi.StateFinal}
 	}
 	switch path.Base(request.URL.Path) {
-	case lostTransactionID.String():
-		return api.LedgerTransaction{Status: api.TransactionUnknown}
+	case "receipt":
+		require.NoError(m.base.t, id.UnmarshalText([]byte(path.Base(path.Dir(request.URL.Path)))))
+		return m.base.buildReceipt(id, request.URL.Query())
 	case "network":
 		return newTestNetwork()
 	case "status":
@@ -225,7 +264,7 @@ func (m *memoryNodes) writeUpdates(
 			height = 0
 		}
 		update := api.SubmissionUpdate{AsOf: api.AsOf{Height: height, FinalHeight: ledger.ComputeFinalHeight(height), Stale: behavior == stale}}
-		if behavior == announcesPause {
+		if update.Head = m.getSignedHead(); behavior == announcesPause {
 			update.PauseOrdersMs = testRetryAfterMs
 		}
 		var waiting []*ledger.SignedTransaction

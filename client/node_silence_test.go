@@ -7,83 +7,9 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/require"
-	"github.com/kaldera-market/kaldera/ledger"
 )
-
-// failOverToLastNode leaves a claim unanswered on nodes 0 and 1, and returns its request to node 2.
-func (s *scriptedNodes) failOverToLastNode() *scriptedRequest {
-	s.startClaim()
-	s.takeRequest(0)
-	s.takeRequest(1)
-	request := s.takeRequest(2)
-	request.reportProgress(1, inMempool)
-	return request
-}
-
-func TestSecondSilentNodeCostsOnlyTheFailoverTimeout(t *testing.T) {
-	runWithScriptedNodes(t, 3, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-		startTime := time.Now()
-		s.failOverToLastNode()
-		require.Equal(t, true, time.Since(startTime) <= api.FirstUpdateMsMax*time.Millisecond+2*networkDelayFloor+failoverTimeout)
-	})
-}
-
-func TestFailoverAfterAPauseKeepsTheWholeTimeout(t *testing.T) {
-	runWithScriptedNodes(t, 3, TraderOptions{}, func(_ *testing.T, s *scriptedNodes) {
-		s.client.nodes.pause.recordRefusal(errNodePausing)
-		s.startClaim()
-		s.takeRequest(0)
-		s.takeRequest(1)
-		s.expectNoRequest(failoverTimeout + networkDelayFloor)
-	})
-}
-
-func TestOpenWaitLeavesANodeThatAnotherRequestFoundSilent(t *testing.T) {
-	runWithScriptedNodes(t, 3, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-		s.startClaim()
-		s.takeRequest(0).reportProgress(1, inMempool)
-		s.failOverToLastNode()
-		require.Equal(t, 1, len(s.requests))
-		s.takeRequest(2)
-	})
-}
-
-func TestStalledOrBusyNodeIsNotLeftForASilentOne(t *testing.T) {
-	runWithScriptedNodes(t, 3, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-		s.failOverToLastNode().reportProgress(1+inclusionStallBlocks, inMempool)
-		startTime := time.Now()
-		request := <-s.requests
-		for request.nodeIndex != 2 {
-			request = <-s.requests // Both silent nodes get a request too, for which nothing waits.
-		}
-		request.failWith(errNodeBusy)
-		require.Equal(t, true, time.Since(startTime) < failoverTimeout)
-		require.Equal(t, 2, s.client.nodes.currentIndex.Load())
-	})
-}
-
-func TestRefusalIsBelievedOnceEveryOtherNodeHasTimedOut(t *testing.T) {
-	runWithScriptedNodes(t, 3, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-		getError := s.startClaim()
-		refuseFor := func(duration time.Duration) {
-			for timeout := time.After(duration); ; {
-				select {
-				case request := <-s.requests:
-					if request.nodeIndex == 0 {
-						request.reportProgress(1, newRefused(ledger.SubmitUnauthorized))
-					}
-				case <-timeout:
-					return
-				}
-			}
-		}
-		refuseFor(nodeRequestTimeout)
-		requirePending(t, getError)
-		refuseFor(2 * nodeRequestTimeout)
-		require.ErrorContains(t, getError(), string(ledger.SubmitUnauthorized))
-	})
-}
 
 // partitionedNodes answers from the host "stale" with a stale status, and never from any other host.
 type partitionedNodes struct{}
@@ -99,7 +25,7 @@ func (partitionedNodes) RoundTrip(request *http.Request) (*http.Response, error)
 func TestReadWaitsOnceForSilentNodesWhileTheOtherIsStale(t *testing.T) {
 	for _, urls := range [][]string{{"http://a", "http://b", "http://stale"}, {"http://a", "http://stale", "http://b"}, {"http://stale", "http://a", "http://b"}} {
 		synctest.Test(t, func(t *testing.T) {
-			const detectionDelay = requestProbeDelay + probeTimeout + candidateProbeTimeout
+			const detectionDelay = nodepool.RequestProbeDelay + nodepool.ProbeTimeout + nodepool.CandidateProbeTimeout
 			nodes := require.Value(New(urls...)).WithHTTPClient(&http.Client{Transport: partitionedNodes{}})
 			measureRead := func() time.Duration {
 				startTime := time.Now()
@@ -108,7 +34,7 @@ func TestReadWaitsOnceForSilentNodesWhileTheOtherIsStale(t *testing.T) {
 			}
 			require.Equal(t, detectionDelay, measureRead())
 			require.Equal(t, 0, measureRead())
-			time.Sleep(silenceMemory)
+			time.Sleep(nodepool.SilenceMemory)
 			require.Equal(t, detectionDelay, measureRead())
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -23,14 +24,14 @@ func respondNever(_ http.ResponseWriter, request *http.Request) { <-request.Cont
 
 func TestReadLeavesPausedNodesWithoutWaitingForItsTimeout(t *testing.T) {
 	nodes := startNodes(t, respondNever, respondNever, respondWith(new(atomic.Int64), 200, `{"state":"live","height":7}`))
-	nodes.timeout = time.Hour
+	nodes.caller.Timeout = time.Hour
 	require.Equal(t, 7, require.Value(nodes.GetLimit(t.Context())).Height)
 }
 
 func TestSlowReadStaysWithANodeThatAnswersItsProbes(t *testing.T) {
 	probes := make(chan struct{}, 100)
 	slowNode := func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == statusPath {
+		if request.URL.Path == nodepool.StatusPath {
 			probes <- struct{}{}
 		} else {
 			<-probes
@@ -47,7 +48,7 @@ func TestStreamLeavesAStaleNodeThatStillAdvances(t *testing.T) {
 	newNode := func(isStale bool) http.HandlerFunc {
 		var height atomic.Int64
 		return func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == statusPath {
+			if request.URL.Path == nodepool.StatusPath {
 				fmt.Fprintf(writer, `{"state":"live","stale":%t,"height":%d}`, isStale, height.Add(1))
 				return
 			}
@@ -76,7 +77,7 @@ func TestLookupLeavesAStaleNodeThatLacksTheRecord(t *testing.T) {
 	} {
 		for _, isStale := range []bool{false, true} {
 			err := lookUp(startNodes(t, func(writer http.ResponseWriter, request *http.Request) {
-				if request.URL.Path == statusPath {
+				if request.URL.Path == nodepool.StatusPath {
 					fmt.Fprintf(writer, `{"state":"live","stale":%t}`, isStale)
 				} else {
 					http.Error(writer, `{"code":"not_found"}`, http.StatusNotFound)
@@ -91,7 +92,7 @@ func TestLookupLeavesAStaleNodeThatLacksTheRecord(t *testing.T) {
 
 func TestLookupAcceptsAStaleAbsenceOnlyFromAllNodes(t *testing.T) {
 	staleNode := func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == statusPath {
+		if request.URL.Path == nodepool.StatusPath {
 			fmt.Fprint(writer, `{"state":"live","stale":true}`)
 		} else {
 			http.Error(writer, `{"code":"not_found"}`, http.StatusNotFound)
@@ -114,10 +115,10 @@ func TestStreamYieldsNoOutdatedSnapshotOfAStaleNode(t *testing.T) {
 		var headIndex atomic.Int64
 		return func(writer http.ResponseWriter, request *http.Request) {
 			head := heads[min(int(headIndex.Load()), len(heads)-1)]
-			if head.Stale || request.URL.Path != statusPath {
+			if head.Stale || request.URL.Path != nodepool.StatusPath {
 				headIndex.Add(1)
 			}
-			if request.URL.Path == statusPath {
+			if request.URL.Path == nodepool.StatusPath {
 				fmt.Fprintf(writer, `{"state":"live","stale":%t,"height":%d}`, head.Stale, head.Height)
 			} else if connection, err := websocket.Accept(writer, request, nil); err == nil {
 				_ = wsjson.Write(request.Context(), connection, api.StreamMessage{Type: api.MessageSnapshot, Height: head.Height})
@@ -152,7 +153,7 @@ func TestStreamYieldsNoOutdatedSnapshotOfAStaleNode(t *testing.T) {
 // newStreamNode answers each connection with messages, and each status request with the result of isStale.
 func newStreamNode(isStale func() bool, messages ...api.StreamMessage) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == statusPath {
+		if request.URL.Path == nodepool.StatusPath {
 			fmt.Fprintf(writer, `{"state":"live","stale":%t}`, isStale())
 		} else if connection, err := websocket.Accept(writer, request, nil); err == nil {
 			for _, message := range messages {
@@ -196,7 +197,7 @@ func TestStreamTriesEveryNodeBeforeItRepeatsOne(t *testing.T) {
 				return true
 			}),
 			func(writer http.ResponseWriter, request *http.Request) {
-				if request.URL.Path != statusPath { // No probe selects this node.
+				if request.URL.Path != nodepool.StatusPath { // No probe selects this node.
 					newStreamNode(nil, snapshot)(writer, request)
 				}
 			})

@@ -12,9 +12,12 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// OfflineExpiryBlocks is how long a transaction for an offline key stays valid: a day of 3-second blocks.
-// Whoever has a signed file can submit it, so a forgotten one must not stay valid for ever.
-const OfflineExpiryBlocks = 28_800
+// A transaction for an offline key expires after OfflineValidity or OfflineExpiryBlocks, whichever comes first. Whoever has
+// a signed file can submit it, so a forgotten one must not stay valid for ever.
+const (
+	OfflineValidity     = 24 * time.Hour
+	OfflineExpiryBlocks = 28_800
+)
 
 // ErrAlreadySubmitted means that the ledger already has a signed transaction, which executes only once.
 var ErrAlreadySubmitted = errors.New("the transaction was already submitted, and executes only once")
@@ -32,22 +35,25 @@ func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address
 	if options.Confirmation > ConfirmSubmitted {
 		return nil, fmt.Errorf("options.Confirmation is %d, expected ConfirmFinal, ConfirmIncluded or ConfirmSubmitted", options.Confirmation)
 	}
-	t := &Trader{client: c, keyAddress: keyAddress, options: options, observedHeight: c.heightMin, preflightsByMarket: map[string]preflight{}}
-	t.voters = make([]voter, len(c.nodes.urls))
-	nodes := t.getRetryingClient()
-	var err error
-	t.network, err = nodes.GetNetwork(ctx)
+	if options.requiresReceipts() {
+		options.Confirmation = ConfirmFinal
+	}
+	nodes := *c
+	nodes.caller.RetryBudget = traderRetryBudget
+	network, err := nodes.GetNetwork(ctx)
 	if err != nil {
 		return nil, err
 	}
-	t.referenceHeight, t.referenceTime = t.network.Height, time.Now()
-	t.claimedIntervalMs.Store(t.network.BlockIntervalMs)
-	info := ledger.Info{ChainID: t.network.ChainID, BlockIntervalMs: t.network.BlockIntervalMs}
-	t.sender, err = newSender(ctx, nodes.NewRelay(t.network), info, options.SenderOptions)
+	info := ledger.Info{ChainID: network.ChainID, BlockIntervalMs: network.BlockIntervalMs}
+	sender, err := newSender(ctx, nodes.NewLedgerProxy(network), info, options.SenderOptions)
 	if err != nil {
 		return nil, err
 	}
-	return t, nil
+	nodes.caller.RetryBudget, nodes.caller.ObserveHead = c.caller.RetryBudget, sender.heads.Observe
+	return &Trader{
+		client: &nodes, sender: sender, keyAddress: keyAddress, network: network, options: options,
+		observedHeight: c.heightMin, preflightsByMarket: map[string]preflight{},
+	}, nil
 }
 
 // readFreshAccount reads an account whose key another process holds.
@@ -55,9 +61,8 @@ func (t *Trader) readFreshAccount(ctx context.Context, address ledger.Address) (
 	return t.getRetryingClient().readLedgerAccount(ctx, address, true)
 }
 
-// requestSignature returns the *SignatureRequiredError of request, or the error that prevents building it. anchor may be zero.
-func (t *Trader) requestSignature(ctx context.Context, request Request, anchor ledger.BlockRef) error {
-	startTime := time.Now()
+// requestSignature returns the *SignatureRequiredError of request, or the error that prevents building it.
+func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 	account, err := t.readFreshAccount(ctx, t.keyAddress)
 	if err != nil {
 		return err
@@ -65,19 +70,16 @@ func (t *Trader) requestSignature(ctx context.Context, request Request, anchor l
 	if !account.Exists {
 		return t.newUnknownAccountError()
 	}
-	// A cancellation, a revocation or a switch must be possible through the last node.
-	needsEvidence := !api.IsUrgent(request.Operations) || hasPayment(request.Operations)
-	height, err := t.resolveClock(ctx, clockQuery{claim: t.newClaim(account.Height), startTime: startTime, needsEvidence: needsEvidence})
+	head, err := t.getHead(account.Height)
 	if err != nil {
 		return err
 	}
-	if anchor.Hash.IsZero() || height.anchor.Height > anchor.Height { // The higher block proves both heights.
-		anchor = height.anchor
-	}
 	transaction := ledger.Transaction{
 		Sender: t.keyAddress, Lane: request.Lane, Sequence: account.PendingSequences[request.Lane],
-		AuthorityVersion: account.AuthorityVersion, ExpiryHeight: height.value + OfflineExpiryBlocks, Anchor: anchor,
-		Operations: request.Operations,
+		AuthorityVersion: account.AuthorityVersion, ExpiryHeight: head.Height + OfflineExpiryBlocks, Operations: request.Operations,
+	}
+	if head.Version() >= ledger.Version2 {
+		transaction.ExpiryTimeMs = t.sender.heads.GetTimeMs(time.Now()) + uint64(OfflineValidity.Milliseconds())
 	}
 	return &SignatureRequiredError{File: &TransactionFile{
 		SignedTransaction: &ledger.SignedTransaction{ChainID: t.network.ChainID, Transaction: transaction},
@@ -116,6 +118,9 @@ func (t *Trader) Submit(ctx context.Context, signed *ledger.SignedTransaction) (
 }
 
 func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransaction) (*api.TransactionLookup, error) {
+	if err := t.checkReceiptsAvailable(ctx, signed.Transaction.Operations); err != nil {
+		return nil, err
+	}
 	if err := t.checkSubmittable(ctx, signed); err != nil {
 		return nil, err
 	}
@@ -124,10 +129,7 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 			return nil, err
 		}
 	}
-	options := sendOptions{ignoresUnknownOrder: true, checkOutcome: func(outcome *api.TransactionLookup) error {
-		return interpretOutcome(signed.Transaction.Sender, outcome)
-	}}
-	sent, err := t.sender.sendSigned(ctx, t.newDelivery(options), signed)
+	sent, err := t.sender.sendSigned(ctx, t.newCall(sendOptions{ignoresUnknownOrder: true}), signed)
 	if err != nil {
 		return nil, err
 	}
@@ -163,21 +165,17 @@ func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTran
 	}
 	err = t.checkAdmissible(transaction, account)
 	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused {
-		return &UnconfirmedError{
-			TransactionID: signed.ComputeID(), ChainID: signed.ChainID, IsWalletTransfer: !concernsExchange(t.network, transaction.Operations),
-			Sender: transaction.Sender, Lane: transaction.Lane, Sequence: transaction.Sequence,
-			Cause: fmt.Errorf("this call did not send it, but an earlier copy can execute once this cause ends: %s", refusal.Error()),
-		}
+		return t.sender.newUnconfirmedError(signed.ComputeID(), transaction,
+			fmt.Errorf("this call did not send it, but an earlier copy can execute once this cause ends: %s", refusal.Error()))
 	}
 	return err
 }
 
 // checkAdmissible returns a refusal of the ledger that a later transfer can end. Once sent, a transaction can be revoked
-// only with its key. A taken sequence number and an expiry are left to the delivery, which waits until they are final.
+// only with its key. A taken sequence number is left to the delivery, which waits until that is final.
 func (t *Trader) checkAdmissible(transaction *ledger.Transaction, account *api.LedgerAccount) error {
-	isExpired := transaction.ExpiryHeight != 0 && transaction.ExpiryHeight <= account.Height
 	switch {
-	case isExpired || transaction.Sequence < account.PendingSequences[transaction.Lane]:
+	case transaction.Sequence < account.PendingSequences[transaction.Lane]:
 		return nil
 	case !account.Exists:
 		return &RefusedError{Code: ledger.SubmitUnknownAccount, Message: fmt.Sprintf("account %s does not exist", transaction.Sender)}
@@ -197,21 +195,4 @@ func (t *Trader) checkAdmissible(transaction *ledger.Transaction, account *api.L
 		}
 	}
 	return nil
-}
-
-// sendSigned is Send for a transaction that already has its sequence number and signature.
-func (s *Sender) sendSigned(ctx context.Context, delivery nodeDelivery, signed *ledger.SignedTransaction) (*entry, error) {
-	entries, err := s.trackEntries(ctx, []ledger.Address{signed.Transaction.Sender}, nil, func(t *tracker, _ int) *entry {
-		// A lane of its own keeps a sequence number that this Sender did not assign out of its bookkeeping.
-		added := t.addTransaction(new(lane), signed.Transaction, nil)
-		added.nodeDelivery = delivery
-		added.setSigned(signed)
-		t.indexSigned([]*entry{added})
-		return added
-	})
-	if err != nil {
-		return nil, err
-	}
-	s.transport.submitEntries(ctx, entries)
-	return entries[0], nil
 }

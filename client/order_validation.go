@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -130,12 +129,4 @@ func (t *Trader) checkPrice(order protocol.PlaceOrder, quote *api.MarketQuote, b
 			ErrFarPrice, order.Side, t.formatFunds(coin, order.Price), t.formatFunds(coin, marketPrice))
 	}
 	return nil
-}
-
-func parseParameter(network *api.Network, parameter protocol.Parameter) (uint64, error) {
-	value, err := strconv.ParseUint(network.Parameters[parameter.String()], 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("node returned an invalid %s: %w", parameter, err)
-	}
-	return value, nil
 }

@@ -68,17 +68,6 @@ func TestSenderWithoutALedgerAccountSendsNothing(t *testing.T) {
 	})
 }
 
-func TestCarriedPredecessorDoesNotFailWhileItsCarrierMayDeliverIt(t *testing.T) {
-	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-		getError := s.startClaim()
-		s.takeRequest(0).failWith(errNodeBusy)
-		s.startOperation(protocol.CancelOrder{ID: 1})
-		require.Equal(t, 2, len(s.takeRequest(0).Transactions))
-		s.takeRequest(0).reportProgress(1, newRefused(ledger.SubmitUnknownAccount))
-		requireUnconfirmed(t, getError())
-	})
-}
-
 func TestStatus400DoesNotFailAValidTransaction(t *testing.T) {
 	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
 		getError := s.startClaim()
@@ -86,16 +75,6 @@ func TestStatus400DoesNotFailAValidTransaction(t *testing.T) {
 		s.takeRequest(0).failWith(&api.Error{Status: http.StatusBadRequest, Code: api.CodeInvalidRequest})
 		requirePending(t, getError)
 		s.takeRequest(0).reportProgress(3, newExecuted(api.StageFinal, true, appliedOutcome))
-		require.NoError(t, getError())
-	})
-}
-
-func TestRejectionIsReturnedOnlyOnceItIsFinal(t *testing.T) {
-	runWithScriptedNodes(t, 1, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, s *scriptedNodes) {
-		getError, request := s.startOrder(), s.takeRequest(0)
-		request.reportProgress(1, newExecuted(api.StageIncluded, false, rejectedOutcome))
-		requirePending(t, getError)
-		request.reportProgress(3, newExecuted(api.StageFinal, true, appliedOutcome))
 		require.NoError(t, getError())
 	})
 }
@@ -120,7 +99,7 @@ func TestUnconfirmedTransactionThatNoNodeKnowsIsPending(t *testing.T) {
 
 func TestWaitAllFinalReportsEachFailureThatFollowsASuccessOnce(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-		const orderCount = 3 * lingerBatchCount
+		const orderCount = 3 * lingerRequestCount
 		for range orderCount {
 			f.startOrder()
 		}
@@ -137,134 +116,6 @@ func TestWaitAllFinalReportsEachFailureThatFollowsASuccessOnce(t *testing.T) {
 	})
 }
 
-func TestOneNodeCannotMisreportAPayment(t *testing.T) {
-	for _, behavior := range []nodeBehavior{claimsFinality, reportsRejections} {
-		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-			f.setBehaviors(behavior)
-			getError := f.startOperation(testWithdrawal)
-			requirePending(t, getError)
-			f.base.produceBlocks(finalBlocks)
-			require.NoError(t, getError())
-			f.requireExecuted("Withdraw")
-		})
-	}
-}
-
-func TestPaymentThatOnlyOneNodeReportsIsUnconfirmed(t *testing.T) {
-	for _, behavior := range []nodeBehavior{honest, claimsFinality, reportsRejections, claimsRefusal} {
-		runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-			f.setBehaviors(behavior, refusesConnections, silent)
-			getError := f.startOperation(testWithdrawal)
-			f.base.produceBlocks(30)
-			requireUnconfirmed(t, getError())
-		})
-	}
-}
-
-func TestUnconfirmedPaymentDelaysNeitherOrdersNorCancels(t *testing.T) {
-	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-		f.setBehaviors(honest, refusesConnections, refusesConnections)
-		getPaymentError := f.startOperation(testWithdrawal)
-		f.base.produceBlocks(finalBlocks)
-		getOrderError, getCancelError := f.startOrder(), f.startOperation(protocol.CancelOrder{ID: 1})
-		f.base.produceBlocks(finalBlocks)
-		require.NoError(t, errors.Join(getOrderError(), getCancelError()))
-		requirePending(t, getPaymentError)
-		f.setBehaviors(honest, honest, refusesConnections)
-		f.base.produceBlocks(1)
-		require.NoError(t, getPaymentError())
-	})
-}
-
-func TestPaymentThatBusyNodesCannotConfirmIsUnconfirmed(t *testing.T) {
-	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-		f.setBehaviors(claimsFinality, limitsRate, limitsRate)
-		getError := f.startOperation(testWithdrawal)
-		f.base.produceBlocks(30)
-		requireUnconfirmed(t, getError())
-	})
-}
-
-func TestStageThatContradictsItsOutcomeIsNoSuccess(t *testing.T) {
-	runWithScriptedNodes(t, 2, TraderOptions{SenderOptions: SenderOptions{ConfirmOnSecondNode: true}}, func(t *testing.T, s *scriptedNodes) {
-		s.startSend(newPayment(0, recipientIndex, 1))
-		report := newExecuted(api.StageFinal, false, appliedOutcome)
-		report.Outcome.Inclusion.Final = false
-		s.takeRequest(0).reportProgress(3, report)
-		require.Equal(t, 0, s.sender.GetStats().FinalCount)
-	})
-}
-
-func TestHeightThatOtherNodesContradictIsNotAdopted(t *testing.T) {
-	runWithScriptedNodes(t, 2, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-		s.base.produceBlocks(3)
-		getError, report := s.startOrder(), newExecuted(api.StageFinal, true, appliedOutcome)
-		report.Outcome.Height = 1e9
-		s.takeRequest(0).reportProgress(3, report)
-		require.NoError(t, getError())
-		require.Equal(t, 3, s.Client().heightMin)
-	})
-}
-
-func TestInclusionThatAForkRevokesNeedsNoConfirmation(t *testing.T) {
-	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-		f.setBehaviors(honest, limitsRate, limitsRate)
-		submission := sendRequests(t, f.sender, newPayment(0, recipientIndex, 1))[0]
-		f.base.produceBlocks(1)
-		f.base.dropBlocks(1)
-		time.Sleep(2 * confirmationTimeout)
-		f.setBehaviors(honest, honest, honest)
-		f.base.produceBlocks(2 * finalBlocks)
-		requireFinal(t, f.base, submission)
-	})
-}
-
-func TestEveryConfirmationLevelWorksWithASecondNode(t *testing.T) {
-	for confirmation, blockCount := range map[Confirmation]int{ConfirmSubmitted: 0, ConfirmIncluded: 1, ConfirmFinal: finalBlocks} {
-		options := TraderOptions{Confirmation: confirmation, SenderOptions: SenderOptions{ConfirmOnSecondNode: true}}
-		runWithTrader(t, options, func(t *testing.T, f *traderFixture) {
-			getError := f.startOrder()
-			f.base.produceBlocks(blockCount)
-			require.NoError(t, getError())
-			require.Equal(t, true, f.nodes[1].submissionCount.Load() > 0)
-			getError = f.startWaitAllFinal()
-			f.base.produceBlocks(2 * finalBlocks)
-			require.NoError(t, getError())
-			f.requireExecuted("PlaceOrder")
-		})
-	}
-}
-
-func TestOneNodesAdmissionIsNoSuccessWithConfirmOnSecondNode(t *testing.T) {
-	options := TraderOptions{Confirmation: ConfirmSubmitted, SenderOptions: SenderOptions{ConfirmOnSecondNode: true}}
-	runWithTrader(t, options, func(t *testing.T, f *traderFixture) {
-		f.setBehaviors(claimsMempool, refusesConnections, refusesConnections)
-		getError := f.startOrder()
-		f.base.produceBlocks(finalBlocks)
-		requirePending(t, getError)
-	})
-}
-
-func TestHeightThatNoNodeCouldContradictIsLoweredOnceOneDoes(t *testing.T) {
-	const falseHeight = 1_000_000_000
-	runWithScriptedNodes(t, 2, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-		s.base.produceBlocks(3)
-		s.setBehaviors(honest, refusesConnections)
-		getError, report := s.startOrder(), newExecuted(api.StageFinal, true, appliedOutcome)
-		report.Outcome.Height = falseHeight
-		s.setBehaviors(refusesConnections, refusesConnections)
-		s.takeRequest(0).reportProgress(3, report)
-		require.NoError(t, getError())
-		require.Equal(t, falseHeight, s.Client().heightMin)
-
-		s.setBehaviors(refusesConnections, enforcesMinHeight)
-		require.Equal(t, 3, require.Value(s.GetCurrentHeight(t.Context())))
-		require.Equal(t, 3, s.Client().heightMin)
-		_, err := s.Client().WithMinHeight(falseHeight).GetNetwork(t.Context())
-		require.ErrorContains(t, err, ErrUnavailable.Error())
-	})
-}
-
 func TestRevocationFollowsAGrantInTheTransferLane(t *testing.T) {
 	tradeKey := ledger.Address{9}
 	grant := append(protocol.WrapOperations(protocol.GrantTradeKey{Key: tradeKey}), newPayment(0, recipientIndex, 1).Operations...)
@@ -273,7 +124,6 @@ func TestRevocationFollowsAGrantInTheTransferLane(t *testing.T) {
 	}
 	for _, isGrantTracked := range []bool{true, false} {
 		runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-			s.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
 			if isGrantTracked {
 				s.startCall(func() (*api.TransactionLookup, error) {
 					return s.ExecuteRequest(t.Context(), protocol.LaneTransfer, grant...)
@@ -304,7 +154,7 @@ func TestGrantFollowsAPendingGrantOrRevocationOfItsKey(t *testing.T) {
 		protocol.GrantTradeKey{Key: ledger.Address{9}}: protocol.LaneData,
 	} {
 		runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-			s.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
+			s.base.produceBlocks(1)
 			s.reportedResources = func(request *http.Request) any {
 				if request.URL.Path == formatLedgerAccountPath(tradeKey) {
 					return api.LedgerAccount{Exists: true}
@@ -339,30 +189,6 @@ func TestWaitAllFinalReportsARejectionAfterConfirmSubmitted(t *testing.T) {
 		require.NoError(t, f.startOrder()())
 		getError := f.startWaitAllFinal()
 		f.base.produceBlocks(2 * finalBlocks)
-		require.ErrorContains(t, getError(), "was rejected")
-	})
-}
-
-func TestRejectedCallWhoseRefundIsLateAwaitsItsFinality(t *testing.T) {
-	runWithScriptedNodes(t, 1, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, s *scriptedNodes) {
-		for range lingerBatchCount {
-			s.startClaim()
-			s.takeRequest(0).reportProgress(1, inMempool)
-		}
-		getError, request := s.startClaim(), s.takeRequest(0)
-		require.Equal(t, api.StagePaid, request.Until)
-		newRefunded := func(stage api.Stage) api.TransactionProgress {
-			refund := &api.Payout{Status: api.PayoutPaid, Payment: &api.Inclusion{Height: 3, Final: stage == api.StageFinal}}
-			report := newExecuted(stage, true, api.OperationOutcome{Status: api.OperationRejected, Payout: refund})
-			report.Outcome.Inclusion.Final = true
-			return report
-		}
-		request.reportProgress(3, newRefunded(api.StagePaid))
-		requirePending(t, getError)
-		time.Sleep(time.Millisecond)
-		synctest.Wait()
-		require.Equal(t, 1, len(s.requests))
-		s.takeRequest(0).reportProgress(5, newRefunded(api.StageFinal))
 		require.ErrorContains(t, getError(), "was rejected")
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -59,12 +61,12 @@ func TestSlowReadCausesNoProbeSoonAfterAPause(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(pausesOrders)
 		require.Equal(t, true, errors.Is(f.startOrder()(), ErrOverloaded))
-		f.responseDelay = 2 * requestProbeDelay
+		f.responseDelay = 2 * nodepool.RequestProbeDelay
 		for _, expectsProbes := range []bool{false, true} {
 			f.countRequests()
 			require.Value(f.Client().SelectLiveNode(t.Context()))
 			require.Equal(t, expectsProbes, f.countRequests() > 1)
-			time.Sleep(overloadMemory)
+			time.Sleep(nodepool.OverloadMemory)
 		}
 	})
 }
@@ -73,27 +75,18 @@ func TestRateLimitDelaysAnOrderAndThenFailsIt(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(limitsRate, limitsRate, limitsRate)
 		getError := f.startOrder()
-		time.Sleep(queueDelayMax - time.Millisecond)
+		time.Sleep(orderDelayMax - time.Millisecond)
 		require.Equal(t, true, errors.Is(getError(), errPending))
 		time.Sleep(2 * testRetryAfterMs * time.Millisecond)
 		require.Equal(t, true, errors.Is(getError(), ErrOverloaded))
 	})
 }
 
-func TestNoRequestTakesTheSequenceNumberOfAFilledGap(t *testing.T) {
-	tracked := &lane{nextSequence: 2, entries: []*entry{{}}}
-	tracked.entries[0].transaction.Sequence = 1
-	tracked.freeSequence(0)
-	require.Equal(t, []uint64{0}, tracked.takeGaps(0))
-	tracked.freeSequence(1)
-	require.Equal(t, 1, tracked.nextSequence)
-}
-
 func TestCancelWaitsOnlyOnceForANodeThatPausesEveryRequest(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(pausesEveryRequest)
 		getError := f.startOperation(protocol.CancelOrder{ID: 1})
-		time.Sleep(2*orderPauseMax + time.Millisecond) // The preflight and the submission each wait once.
+		time.Sleep(2*submit.PauseMax + time.Millisecond) // The preflight and the submission each wait once.
 		require.NoError(t, getError())
 	})
 }
@@ -107,6 +100,6 @@ func TestOrdersLeaveANodeThatAdmitsOneAfterEachSeriesOfPauses(t *testing.T) {
 			f.startOrder()
 			f.base.produceBlocks(finalBlocks)
 		}
-		require.Equal(t, 1, f.client.nodes.currentIndex.Load())
+		require.Equal(t, 1, f.client.caller.GetSelected())
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -131,7 +132,7 @@ func getRecordHeight(item any) uint64 {
 // readPage is readState for a page whose chain must contain ancestor, unless that is zero.
 func readPage[T any](ctx context.Context, c *Client, path string, query url.Values, ancestor ledger.BlockRef) (*api.Page[T], error) {
 	page, err := readState[api.Page[T]](ctx, c, path, query)
-	if hasErrorCode(err, api.CodeCursorExpired) {
+	if nodepool.HasCode(err, api.CodeCursorExpired) {
 		return nil, fmt.Errorf("%w: %w", errListChanges, err)
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -121,5 +122,5 @@ func TestCursorOfAReplacedBlockIsErrUnavailable(t *testing.T) {
 		fmt.Fprint(writer, `{"code":"cursor_expired"}`)
 	})
 	_, err := nodes.ListFills(t.Context(), ledger.Address{1}, PageRequest{Cursor: "9.1.0000000000000000"})
-	require.Equal(t, true, errors.Is(err, ErrUnavailable) && hasErrorCode(err, api.CodeCursorExpired))
+	require.Equal(t, true, errors.Is(err, ErrUnavailable) && nodepool.HasCode(err, api.CodeCursorExpired))
 }

@@ -1,22 +1,32 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 var errOrderChanged = errors.New("a concurrent call has changed the order")
 
-// getDataLane returns the lane of the orders of address, which is empty before its first request.
-func (t *tracker) getDataLane(address ledger.Address) *lane {
-	return &cmp.Or(t.accounts[address], new(account)).lanes[protocol.LaneData]
+func (t *Trader) getLane(index uint8) submit.Lane {
+	return submit.Lane{Account: t.keyAddress, Index: index}
+}
+
+// listPending returns the key's transactions in a lane that are not final. It needs the Sender's mutex.
+func (t *Trader) listPending(laneIndex uint8) (entries []*entry) {
+	for _, id := range t.sender.machine.ListLane(t.getLane(laneIndex)) {
+		if e := t.sender.entries[id]; e != nil {
+			entries = append(entries, e)
+		}
+	}
+	return entries
 }
 
 // waitForPendingTransactions returns the key's account once blocks hold the orders that it had sent before the call,
@@ -27,36 +37,31 @@ func (t *Trader) waitForPendingTransactions(ctx context.Context) (*api.LedgerAcc
 		if err != nil {
 			return nil, err
 		}
-		pendingSequence := account.PendingSequences[protocol.LaneData]
-		t.sender.updateTracker(func(tracked *tracker) {
-			if entries := tracked.getDataLane(t.keyAddress).entries; len(entries) > 0 {
-				pendingSequence = max(pendingSequence, entries[len(entries)-1].transaction.Sequence+1)
-			}
+		t.sender.update(func() {
+			awaitedSequence = min(awaitedSequence, t.sender.machine.GetNextSequence(t.getLane(protocol.LaneData), account.PendingSequences[protocol.LaneData]))
 		})
-		if awaitedSequence = min(awaitedSequence, pendingSequence); account.Sequences[protocol.LaneData] >= awaitedSequence {
+		if account.Sequences[protocol.LaneData] >= awaitedSequence {
 			return account, nil
 		}
-		if err := sleep(ctx, t.sender.blockInterval/4); err != nil {
-			return nil, err
+		if !wait.Sleep(ctx, t.sender.blockInterval/4) {
+			return nil, nodepool.GetContextError(ctx)
 		}
 	}
 }
 
 // hasPendingPlacement reports whether the Trader has sent a new order with this id that no block includes yet.
-func (t *Trader) hasPendingPlacement(id uint64) (found bool) {
-	t.sender.updateTracker(func(tracked *tracker) {
-		found = slices.ContainsFunc(tracked.getDataLane(t.keyAddress).entries, func(e *entry) bool {
-			return e.includedHeight == 0 && slices.Contains(e.placedIDs, id)
-		})
+func (t *Trader) hasPendingPlacement(id uint64) bool {
+	t.sender.mutex.Lock()
+	defer t.sender.mutex.Unlock()
+	return slices.ContainsFunc(t.listPending(protocol.LaneData), func(e *entry) bool {
+		return e.claimed == nil && e.call != nil && slices.Contains(e.call.placedIDs, id)
 	})
-	return found
 }
 
-// checkOrderUnchanged returns errOrderChanged if a transaction from firstSequence on may place or replace the order.
-func (l *lane) checkOrderUnchanged(id, firstSequence uint64) error {
-	index, _ := l.findSequence(firstSequence)
-	if l.finalSequence > firstSequence || slices.ContainsFunc(l.entries[index:], func(e *entry) bool {
-		return slices.Contains(e.placedIDs, id) || slices.Contains(e.replacedIDs, id)
+// checkOrderUnchanged returns errOrderChanged if a transaction from firstSequence on may place or replace the order. It needs the Sender's mutex.
+func (t *Trader) checkOrderUnchanged(id, firstSequence uint64) error {
+	if t.sender.machine.GetFinalSequence(t.getLane(protocol.LaneData)) > firstSequence || slices.ContainsFunc(t.listPending(protocol.LaneData), func(e *entry) bool {
+		return e.transaction.Sequence >= firstSequence && e.call != nil && (slices.Contains(e.call.placedIDs, id) || slices.Contains(e.call.replacedIDs, id))
 	}) {
 		return errOrderChanged
 	}

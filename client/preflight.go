@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -45,28 +46,20 @@ type preflightRequest struct {
 func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (preflight, error) {
 	needsSequences := !t.isDelegated() && t.sender.acceptsNodeAccount(t.keyAddress)
 	nodes := t.getRetryingClient()
-	nodes.shedsLoad, nodes.refusesStale, nodes.needsRoute = request.market != "", request.needsCurrent, true
+	nodes.caller.ShedsLoad, nodes.caller.RefusesStale, nodes.caller.NeedsRoute = request.market != "", request.needsCurrent, true
 	query := setQuery(setQuery(url.Values{}, "market", request.market), "min_height", nodes.heightMin)
 	setQuery(query, "ledger_account", request.needsLedgerAccount || needsSequences)
 	t.mutex.Lock()
 	result := preflight{requestTime: time.Now(), committedAmounts: t.committedAmounts}
 	t.mutex.Unlock()
 	var err error
-	result.Preflight, err = readPreferred(ctx, nodes, formatAccountPath(t.Address(), "preflight?"+query.Encode()),
+	result.Preflight, err = nodepool.ReadPreferred(ctx, nodes.caller, formatAccountPath(t.Address(), "preflight?"+query.Encode()),
 		func(response *api.Preflight) bool {
-			return !t.isOtherCustody(response.CustodyAddress) && isSelectable(preflight{Preflight: response}.getStatus())
+			return !t.isOtherCustody(response.CustodyAddress) && nodepool.IsSelectable(preflight{Preflight: response}.getStatus())
 		})
-	if _, isRevised := errors.AsType[*revisedHeightError](err); isRevised {
-		return t.readPreflight(ctx, request)
-	}
-	if err == nil && result.CustodyAddress.IsZero() && request.needsCurrent {
-		// A node of an earlier release names custody only in its network.
-		var network *api.Network
-		if network, err = nodes.GetNetwork(ctx); err == nil {
-			result.CustodyAddress = network.CustodyAddress
-		}
-	}
 	switch {
+	case err != nil && nodes.caller.ShedsLoad:
+		return result, t.sender.pauseOrdersAfter(err)
 	case err != nil:
 		return result, err
 	case t.isOtherCustody(result.CustodyAddress):
@@ -109,7 +102,7 @@ func (t *Trader) forgetPreflights() {
 func (t *Trader) checkOrder(
 	ctx context.Context, market string, needsPrices bool, order *protocol.PlaceOrder, check func(preflight) error,
 ) error {
-	if err := t.client.nodes.pause.checkOrders(); err != nil {
+	if err := t.sender.checkPause(); err != nil {
 		return err
 	}
 	t.mutex.Lock()
@@ -145,7 +138,7 @@ func (t *Trader) canReusePreflight(old preflight, order protocol.PlaceOrder) boo
 	amount += t.orderedAmounts[asset] - old.committedAmounts[asset]
 	isValid := old.requestTime.After(t.reuseStartTime) && time.Since(old.requestTime) < liveStatusBlocks*t.sender.blockInterval
 	t.mutex.Unlock()
-	return isValid && isCurrent(old.getStatus()) && order.Type == protocol.LimitOrder && t.checkPrice(order, old.Market, 0) == nil &&
+	return isValid && nodepool.IsCurrent(old.getStatus()) && order.Type == protocol.LimitOrder && t.checkPrice(order, old.Market, 0) == nil &&
 		old.checkAvailable(t.network.Catalog.Assets[asset], min(amount, math.MaxUint64/reuseBalanceDivisor)*reuseBalanceDivisor) == nil
 }
 
@@ -176,7 +169,7 @@ func (t *Trader) joinPreflight(ctx context.Context, market string) (preflight, e
 		}
 		return result.Val.(preflight), result.Err
 	case <-ctx.Done():
-		return preflight{}, getContextError(ctx)
+		return preflight{}, nodepool.GetContextError(ctx)
 	}
 }
 
@@ -211,7 +204,7 @@ func (t *Trader) checkExchange(ctx context.Context, operations []ledger.Operatio
 func (t *Trader) checkStatus(status *api.Status, isDeposit bool) error {
 	// A halted exchange executes nothing. A stale node can forward a cancel, but it cannot tell whether custody is
 	// still safe to pay into.
-	if status.State == api.StateHalted || (isDeposit && !isCurrent(status)) {
+	if status.State == api.StateHalted || (isDeposit && !nodepool.IsCurrent(status)) {
 		return fmt.Errorf("the node is %s at block %d, so nothing was sent: %s", status.State, status.Height, status.Detail)
 	}
 	problem := DescribeSettlement(status.Settlement)

@@ -151,7 +151,6 @@ func TestNoDepositFollowsARelaunch(t *testing.T) {
 
 func TestDepositIsNotSentAgainAfterATheft(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-		f.network.CustodyAddress = ledger.Address{1}
 		f.reportTheft()
 		f.setBehaviors(overloaded, overloaded, overloaded)
 		deposit := NewTransferRequest(f.key, ledger.Transfer{To: f.network.CustodyAddress, Coin: testCoin, Amount: 1})
@@ -171,26 +170,5 @@ func TestOrderDoesNotWaitForAFrozenExchange(t *testing.T) {
 		f.base.produceBlocks(inclusionStallBlocks + 2)
 		requireUnconfirmed(t, getError())
 		require.ErrorContains(t, getError(), "theft")
-	})
-}
-
-func TestDeadManSwitchCountsFromACurrentHeight(t *testing.T) {
-	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
-		f.network.Parameters = map[string]string{protocol.RulesVersion.String(): "3"}
-		f.base.produceBlocks(10)
-		// The first node has halted at block 0.
-		f.alterResource = func(request *http.Request, resource any) any {
-			if response, isPreflight := resource.(api.Preflight); isPreflight && request.URL.Host == "0" {
-				response.State, response.Height = api.StateHalted, 0
-				return response
-			}
-			if _, isNetwork := resource.(*api.Network); isNetwork {
-				return f.network
-			}
-			return resource
-		}
-		require.Value(f.CancelAllAfter(t.Context(), 60))
-		f.base.produceBlocks(1)
-		require.Equal(t, protocol.WrapOperations(protocol.ScheduleCancelAll{Height: 71}), f.base.executed[0].Operations)
 	})
 }

@@ -3,10 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/proof"
 )
@@ -20,7 +20,7 @@ const certificateTimeout = time.Minute
 // Its error wraps ErrUnavailable and the last node's failure, such as proof.ErrInvalid or proof.ErrStale.
 func (c *Client) GetVerifiedBalances(ctx context.Context, verifier *proof.Verifier, address ledger.Address) (*proof.Balances, error) {
 	var lastFailure error
-	balances, err := tryEachNode(ctx, c, func(index int64) (*proof.Balances, error) {
+	balances, err := nodepool.TryEachNode(ctx, c.caller, func(index int) (*proof.Balances, error) {
 		balances, err := c.verifyNodeBalances(ctx, index, verifier, address)
 		if err != nil {
 			lastFailure = err
@@ -43,12 +43,11 @@ type proofError struct {
 func (e proofError) Unwrap() []error { return []error{e.error, e.lastFailure} }
 
 func (c *Client) verifyNodeBalances(
-	ctx context.Context, index int64, verifier *proof.Verifier, address ledger.Address,
+	ctx context.Context, index int, verifier *proof.Verifier, address ledger.Address,
 ) (*proof.Balances, error) {
 	var claim api.BalanceProof
-	c = c.WithMinHeight(c.heightMin) // No node's word lowers the height that a proof must have.
 	target := fmt.Sprintf("/v1/accounts/%s/proof?min_height=%d", address, c.heightMin)
-	if err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: &claim}); err != nil {
+	if err := c.caller.CallNode(ctx, index, nodepool.Call{Target: target, Response: &claim}); err != nil {
 		return nil, err
 	}
 	if claim.Checkpoint.Height < c.heightMin {
@@ -56,10 +55,10 @@ func (c *Client) verifyNodeBalances(
 	}
 	var certificate api.Certificate
 	view := *c
-	view.bodyBytesMax = api.CertificateBytesMax
-	view.timeout = certificateTimeout
+	view.caller.BodyBytesMax = api.CertificateBytesMax
+	view.caller.Timeout = certificateTimeout
 	target = fmt.Sprintf("/v1/checkpoints/%d/certificate", claim.Checkpoint.Height)
-	if err := view.callNode(ctx, index, call{method: http.MethodGet, target: target, response: &certificate}); err != nil {
+	if err := view.caller.CallNode(ctx, index, nodepool.Call{Target: target, Response: &certificate}); err != nil {
 		return nil, err
 	}
 	return verifier.VerifyBalances(address, &claim, &certificate, time.Now())

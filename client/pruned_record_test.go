@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -18,7 +19,7 @@ func TestLookupAsksTheOtherNodesOnlyIfItsNodeHasPrunedRecords(t *testing.T) {
 		case host == "silent":
 			<-request.Context().Done()
 			return nil, request.Context().Err()
-		case request.URL.Path == statusPath:
+		case request.URL.Path == nodepool.StatusPath:
 			return newJSONResponse(http.StatusOK, api.Status{State: api.StateLive, History: api.Coverage{Pruned: host == "pruned", RetainedFrom: 10}})
 		case host == "pruned" || host == "unpruned":
 			return newJSONResponse(http.StatusNotFound, api.Error{Code: api.CodeNotFound})
@@ -47,7 +48,7 @@ func TestLookupAsksTheOtherNodesOnlyIfItsNodeHasPrunedRecords(t *testing.T) {
 			for _, err := range []error{orderErr, payoutErr, transactionErr} {
 				require.Equal(t, []any{test.urls, test.isFound, !test.isFound}, []any{test.urls, err == nil, IsNotFound(err)})
 			}
-			require.Equal(t, 0, nodes.nodes.currentIndex.Load())
+			require.Equal(t, 0, nodes.caller.GetSelected())
 		})
 	}
 }

@@ -2,31 +2,28 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/url"
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // GetStatus returns the status of the node that currently serves c.
 func (c *Client) GetStatus(ctx context.Context) (*api.Status, error) {
-	return readTarget[api.Status](ctx, c, statusPath)
+	return readTarget[api.Status](ctx, c, nodepool.StatusPath)
 }
 
-// GetNetwork returns the chain id, custody address, assets, markets and parameters.
-func (c *Client) GetNetwork(ctx context.Context) (*api.Network, error) {
-	network, err := readState[api.Network](ctx, c, "/v1/network", url.Values{})
-	if err != nil {
-		return nil, err
-	}
-	if err := network.Catalog.Validate(); err != nil {
-		return nil, fmt.Errorf("node returned an invalid catalog: %w", err)
-	}
-	return network, nil
+// SelectLiveNode makes the first live node serve c and returns its status. A halted node answers reads
+// from its frozen state, so nothing else makes c leave it. If no node is live, the result is the status
+// of one that is stale, syncing or halted.
+//
+// A node that halted on a theft is selected like a live one: only a thief's node claims to be live then.
+func (c *Client) SelectLiveNode(ctx context.Context) (*api.Status, error) {
+	return nodepool.ReadPreferred(ctx, c.caller, nodepool.StatusPath, nodepool.IsSelectable)
 }
 
 // GetBlock returns the block at height and the state hash after it.
@@ -139,10 +136,8 @@ func (c *Client) readOrder(ctx context.Context, owner ledger.Address, id uint64)
 // does not prove that it will never execute. So one that a Trader of c has left unconfirmed counts as pending until it fails.
 func (c *Client) LookupTransaction(ctx context.Context, id ledger.Hash) (*api.TransactionLookup, error) {
 	lookup, err := readState[api.TransactionLookup](ctx, c.getPruningCheckClient(), transactionsPath+"/"+id.String(), url.Values{})
-	if submission, found := c.nodes.unconfirmed.Get(id); found && IsNotFound(err) {
-		if _, isRefused := errors.AsType[*RefusedError](submission.Err()); !isRefused && !errors.Is(submission.Err(), ErrOverloaded) {
-			return newPendingOutcome(api.TransactionProgress{ID: id}, api.AsOf{Stale: true}), nil
-		}
+	if IsNotFound(err) && c.unconfirmedIDs.Contains(id) {
+		return newPendingOutcome(id, api.StageUnknown, api.AsOf{Stale: true}), nil
 	}
 	return lookup, err
 }
@@ -175,6 +170,13 @@ func (c *Client) GetSigners(ctx context.Context) (*api.Signers, error) {
 // LookupOperator returns the operator whose owner key or signing key has the given address.
 func (c *Client) LookupOperator(ctx context.Context, address ledger.Address) (*api.OperatorLookup, error) {
 	return readRecord[api.OperatorLookup](ctx, c, "/v1/operators/"+address.String())
+}
+
+// getPruningCheckClient returns a view of c for the lookup of a record that a node may have pruned.
+func (c *Client) getPruningCheckClient() *Client {
+	view := *c
+	view.caller.ChecksPruning = true
+	return &view
 }
 
 func formatMarketPath(market, resource string) string {

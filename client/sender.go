@@ -3,35 +3,48 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/client/internal/transport"
+	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/proof"
 )
 
 const (
 	defaultPendingMax = 1 << 20
 	retriesPerBlock   = 12
 	// defaultBlockInterval stands for that of a ledger that is stepped manually.
-	defaultBlockInterval  = 240 * time.Millisecond
-	blockIntervalMsMax    = 60_000
-	pollIntervalFloor     = 20 * time.Millisecond
-	concurrentRequestsMax = 16
-	ledgerRequestTimeout  = 30 * time.Second
+	defaultBlockInterval = 240 * time.Millisecond
+	blockIntervalMsMax   = 60_000
+	pollIntervalFloor    = 20 * time.Millisecond
 	// saltHeightMin is an expiry height that no chain reaches: 100,000 years of 3-second blocks.
 	saltHeightMin = 1 << 40
+
+	// openRequestsMax bounds a Sender's connections to nodes.
+	openRequestsMax = 48
+	// requestBytesMax is the encoded size of the transactions that fit in a node's request body as base64.
+	requestBytesMax = 360 << 10
+	// gapLengthMax is the longest gap that the ledger lets a sender fill.
+	gapLengthMax = 1<<16 - 1
+	// refusalBlocksMax gives the sender of a funding transfer that a fork has dropped the time to resubmit it.
+	refusalBlocksMax = 6
 )
 
 // Ledger is what a Sender needs from the base ledger. A *ledgerhttp.Client implements it directly,
-// and Client.NewRelay through nodes. Any other implementation also needs the FollowBlocks of a ledger.Client.
+// and Client.NewLedgerProxy through nodes. Any other implementation also needs the FollowBlocks of a ledger.Client.
 type Ledger interface {
 	GetInfo(ctx context.Context) (ledger.Info, error)
 	GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error)
@@ -49,30 +62,25 @@ type SenderOptions struct {
 	// another node forwarded. It is off because that read may cross a region. Turn it on if another process may have
 	// just used the key. See journal/client-submissions.md.
 	IsKeyShared bool
-	// ConfirmOnSecondNode accepts any outcome only once two nodes report it, so that no single node can invent one. It is off because
-	// it costs a request and a round trip, and waits while only one node is up. Turn it on if the nodes are not yours and a false
-	// order would cost you. Refusals and payments are always confirmed. See journal/client-submissions.md.
+	// RequireReceipts verifies every transaction like a payment, so that no node can invent an order's or a cancel's success. It is
+	// off because each call then waits for finality and for custody's next batch, up to ten blocks more. Turn it on if the nodes are
+	// not yours and a false order would cost you. See journal/client-verification.md.
+	RequireReceipts bool
+	// ConfirmOnSecondNode is the former name of RequireReceipts.
 	ConfirmOnSecondNode bool
 }
+
+func (o *SenderOptions) requiresReceipts() bool { return o.RequireReceipts || o.ConfirmOnSecondNode }
 
 // SenderStats counts a Sender's transactions.
 type SenderStats struct {
 	PendingCount int
 	FinalCount   int
 	FailedCount  int
-	// ResubmittedCount counts the transactions that the mempool admitted on a later attempt. Those that a node
-	// resubmits are not counted.
+	// ResubmittedCount counts the transactions that the mempool admitted on a later attempt. Those sent through nodes are not counted.
 	ResubmittedCount int
 	// SubmitError is the connection error of the last attempt, or nil if it reached the ledger.
 	SubmitError error
-}
-
-// transport carries a Sender's signed entries to the ledger and resolves them.
-type transport interface {
-	// submitEntries makes the first attempt.
-	submitEntries(ctx context.Context, entries []*entry)
-	// requestFinality is called with the Sender's mutex when a caller starts to wait for every entry.
-	requestFinality()
 }
 
 // Sender delivers transactions to the ledger and resubmits them until they are final. It is safe
@@ -85,21 +93,24 @@ type Sender struct {
 	chainID       ledger.ChainID
 	options       SenderOptions
 	blockInterval time.Duration
-	transport     transport
-	// salt is the ExpiryHeight of every transaction without an anchor. Without it, equal requests that two processes
-	// send with one key would share an id, and both would take one execution for their own.
-	salt     uint64
-	capacity *semaphore.Weighted
+	transport     transport.Transport
+	// client and network are nil if the transport reaches the ledger directly. verifier is also nil if network has no descriptor.
+	client   *Client
+	network  *api.Network
+	verifier *proof.Verifier
+	heads    *verify.Heads
+	// salt is the ExpiryHeight of every request. Without it, equal requests that two processes send with one key would
+	// share an id, and both would take one execution for their own.
+	salt       uint64
+	capacity   *semaphore.Weighted
+	orderSlots chan struct{}
 	// lifetime ends with Close.
 	lifetime context.Context
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
 
-	mutex    sync.Mutex
-	tracker  *tracker
-	isClosed bool
-	// finalityWaiterCount counts the calls of WaitAllFinal in progress.
-	finalityWaiterCount int
+	mutex sync.Mutex
+	driver
 }
 
 // NewSender connects to base and starts tracking. ctx bounds only the connection; call Close to stop.
@@ -111,66 +122,69 @@ func NewSender(ctx context.Context, base Ledger, options SenderOptions) (*Sender
 	return newSender(ctx, base, info, options)
 }
 
-func newSender(ctx context.Context, base Ledger, info ledger.Info, options SenderOptions) (*Sender, error) {
+func newSender(ctx context.Context, base Ledger, info ledger.Info, options SenderOptions) (_ *Sender, err error) {
 	if options.PollInterval < 0 || options.PendingMax < 0 {
 		return nil, fmt.Errorf("PollInterval is %s and PendingMax is %d, expected at least 0", options.PollInterval, options.PendingMax)
-	}
-	proxy, isProxy := base.(ledgerProxy)
-	follower, canFollow := base.(blockFollower)
-	if !isProxy && !canFollow {
-		return nil, fmt.Errorf("base has type %T, expected the result of NewRelay or a Ledger with FollowBlocks", base)
 	}
 	blockInterval := cmp.Or(time.Duration(min(info.BlockIntervalMs, blockIntervalMsMax))*time.Millisecond, defaultBlockInterval)
 	options.PollInterval = cmp.Or(options.PollInterval, max(blockInterval/retriesPerBlock, pollIntervalFloor))
 	options.PendingMax = cmp.Or(options.PendingMax, defaultPendingMax)
 	s := &Sender{
-		ledger: base, chainID: info.ChainID, options: options, blockInterval: blockInterval,
-		salt:     saltHeightMin + rand.Uint64N(saltHeightMin),
-		capacity: semaphore.NewWeighted(int64(options.PendingMax)),
-		tracker:  newTracker(info.ChainID, info.Head.Height),
+		ledger: base, chainID: info.ChainID, options: options, blockInterval: blockInterval, salt: saltHeightMin + rand.Uint64N(saltHeightMin),
+		capacity: semaphore.NewWeighted(int64(options.PendingMax)), orderSlots: make(chan struct{}, unsentOrdersMax),
+	}
+	config := submit.Config{
+		NodeCount: 1, RetryDelay: options.PollInterval, AddJitter: nodepool.AddJitter, SubmitTimeout: submit.Never, ShedTimeout: orderDelayMax,
+		GapLengthMax: gapLengthMax, RefusalBlocksMax: refusalBlocksMax,
+	}
+	var direct *transport.Direct
+	switch base := base.(type) {
+	case ledgerProxy:
+		nodes, network := *base.client, *base.network
+		if s.verifier, err = nodes.verifyNetwork(&network); err != nil {
+			return nil, err
+		}
+		s.client, s.network, s.heads = &nodes, &network, verify.NewHeads(s.verifier)
+		nodes.caller.ObserveHead = s.heads.Observe
+		s.transport = transport.NewNodes(nodes.caller, network.GenesisHash, blockInterval)
+		config.NodeCount, config.OpenRequestsMax = nodes.caller.Len(), openRequestsMax
+		config.RequestLengthMax, config.RequestBytesMax = api.SubmitTransactionsMax, requestBytesMax
+	case transport.Ledger:
+		direct = transport.NewDirect(base, info)
+		s.transport = direct
+		// The transport divides a request itself, which keeps the order of its transactions.
+		config.HasNoHeartbeats, config.OpenRequestsMax, config.RequestLengthMax, config.RequestBytesMax = true, math.MaxInt, math.MaxInt, math.MaxInt
+	default:
+		return nil, fmt.Errorf("base has type %T, expected the result of NewLedgerProxy or a Ledger with FollowBlocks", base)
 	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
-	s.tracker.onResolved = func() { s.capacity.Release(1) }
-	if isProxy {
-		s.transport = &nodeTransport{Sender: s, client: proxy.client, network: proxy.network, batches: map[*batch]bool{}}
-		return s, nil
+	s.driver = newDriver(config)
+	if direct != nil {
+		s.workers.Go(func() { direct.FollowBlocks(s.lifetime, options.PollInterval) })
 	}
-	direct := &ledgerTransport{Sender: s, wake: wait.NewSignal()}
-	s.transport = direct
-	s.workers.Go(func() { direct.followBlocks(s.lifetime, follower) })
-	s.workers.Go(func() { direct.resubmitUntilStopped(s.lifetime) })
 	return s, nil
 }
 
 // Close stops resubmitting. Submissions that are not final fail with ErrClosed.
 func (s *Sender) Close() {
-	s.updateTracker(func(*tracker) { s.isClosed = true })
-	s.stop()
-	s.workers.Wait()
-	s.updateTracker(func(t *tracker) {
-		for entry := range t.entries {
-			t.resolve(entry, ErrClosed)
+	s.update(func() {
+		s.isClosed = true
+		for _, e := range s.entries {
+			s.endEntry(e, nil, ErrClosed)
 		}
 	})
-}
-
-func (s *Sender) updateTracker(update func(*tracker)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	update(s.tracker)
-}
-
-// SetAccount supplies an account's sequence numbers, which saves the read before its first request.
-func (s *Sender) SetAccount(account ledger.Account) {
-	s.updateTracker(func(t *tracker) { t.setAccount(account) })
+	s.stop()
+	s.workers.Wait()
 }
 
 // GetStats returns the current counters.
-func (s *Sender) GetStats() (stats SenderStats) {
-	s.updateTracker(func(t *tracker) {
-		stats = t.stats
-		stats.PendingCount = len(t.entries)
-	})
+func (s *Sender) GetStats() SenderStats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stats := s.stats
+	if direct, isDirect := s.transport.(*transport.Direct); isDirect {
+		stats.ResubmittedCount = direct.CountResubmissions()
+	}
 	return stats
 }
 
@@ -178,13 +192,23 @@ func (s *Sender) GetStats() (stats SenderStats) {
 // submit them. It returns one Submission for each, which reports a refusal; an attempt that cannot
 // reach the ledger is repeated in the background. After an error, nothing was sent.
 func (s *Sender) Send(ctx context.Context, requests ...Request) ([]*Submission, error) {
-	entries, err := s.sendRequests(ctx, nodeDelivery{}, requests)
-	if err != nil {
+	if s.client != nil && slices.ContainsFunc(requests, func(request Request) bool { return s.needsReceipt(request.Operations) }) {
+		if err := s.client.checkNetworkIDKnown(s.network); err != nil {
+			return nil, err
+		}
+	}
+	attempts := &attemptCounter{remainingCount: len(requests), done: make(chan struct{})}
+	entries, err := s.sendRequests(ctx, requests, func(e *entry) { e.attempts = attempts }, nil)
+	if err != nil || len(entries) == 0 {
 		return nil, err
 	}
 	submissions := make([]*Submission, len(entries))
-	for index, entry := range entries {
-		submissions[index] = entry.submission
+	for index, e := range entries {
+		submissions[index] = e.submission
+	}
+	select {
+	case <-attempts.done:
+	case <-ctx.Done():
 	}
 	return submissions, nil
 }
@@ -192,93 +216,109 @@ func (s *Sender) Send(ctx context.Context, requests ...Request) ([]*Submission, 
 // WaitAllFinal waits until every transaction sent before the call is final or has failed.
 func (s *Sender) WaitAllFinal(ctx context.Context) error {
 	var submissions []*Submission
-	s.updateTracker(func(t *tracker) {
-		for entry := range t.entries {
-			submissions = append(submissions, entry.submission)
+	s.update(func() {
+		for _, e := range s.entries {
+			if !e.isNoOp {
+				submissions = append(submissions, e.submission)
+			}
 		}
-		s.finalityWaiterCount++
-		s.transport.requestFinality()
 	})
-	defer s.updateTracker(func(*tracker) { s.finalityWaiterCount-- })
 	for _, submission := range submissions {
 		select {
 		case <-submission.done:
 		case <-ctx.Done():
-			return getContextError(ctx)
+			return nodepool.GetContextError(ctx)
 		}
 	}
 	return nil
 }
 
-func (s *Sender) sendRequests(ctx context.Context, delivery nodeDelivery, requests []Request) ([]*entry, error) {
+// sendRequests passes each entry to prepare before its delivery starts. precondition, unless nil, can prevent all of them.
+// Both are called with the mutex.
+func (s *Sender) sendRequests(ctx context.Context, requests []Request, prepare func(*entry), precondition func() error) ([]*entry, error) {
 	if len(requests) > s.options.PendingMax {
 		return nil, fmt.Errorf("%d requests exceed PendingMax %d", len(requests), s.options.PendingMax)
 	}
-	addresses := make([]ledger.Address, len(requests))
+	addresses, formatErrors := make([]ledger.Address, len(requests)), make([]error, len(requests))
 	for index, request := range requests {
 		if request.Key == nil || request.Lane >= ledger.LaneCount || len(request.Operations) == 0 {
 			return nil, fmt.Errorf("request %d needs a key, a lane below %d and an operation", index, ledger.LaneCount)
 		}
 		addresses[index] = request.Key.Address()
+		// A node would refuse the whole HTTP request for one malformed transaction.
+		unsigned := ledger.SignedTransaction{ChainID: s.chainID, Transaction: ledger.Transaction{ExpiryHeight: s.salt, Operations: request.Operations}}
+		_, formatErrors[index] = ledger.DecodeSignedTransaction(unsigned.Encode())
 	}
-	entries, err := s.trackEntries(ctx, addresses, delivery.precondition, func(t *tracker, index int) *entry {
-		added := t.addRequest(addresses[index], requests[index], s.salt)
-		added.nodeDelivery = delivery
-		if anchor := delivery.anchor; !anchor.Hash.IsZero() {
-			added.transaction.Anchor, added.transaction.ExpiryHeight = anchor, anchor.Height+ledger.FinalityDepth+anchoredExpiryBlocks
-		}
-		return added
-	})
-	if err == nil {
-		s.signEntries(entries)
-		s.transport.submitEntries(ctx, s.refuseUnknownAccounts(entries))
-	}
-	return entries, err
-}
-
-// trackEntries waits for capacity, and then calls addEntry for the sender at each index of addresses.
-// precondition may be nil.
-func (s *Sender) trackEntries(
-	ctx context.Context, addresses []ledger.Address, precondition func(*tracker) error, addEntry func(t *tracker, index int) *entry,
-) ([]*entry, error) {
 	if err := s.loadAccounts(ctx, addresses); err != nil {
 		return nil, err
 	}
-	if err := s.capacity.Acquire(ctx, int64(len(addresses))); err != nil {
-		return nil, err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var err error
-	if s.isClosed {
-		err = ErrClosed
-	} else if precondition != nil {
-		err = precondition(s.tracker)
-	}
-	if err != nil {
-		s.capacity.Release(int64(len(addresses)))
-		return nil, err
-	}
-	entries := make([]*entry, len(addresses))
-	for index := range entries {
-		entries[index] = addEntry(s.tracker, index)
-	}
-	return entries, nil
+	entries := make([]*entry, len(requests))
+	return entries, s.addEntries(ctx, len(requests), precondition, func(index int) {
+		request, sender := requests[index], s.accounts[addresses[index]]
+		sender.key = request.Key
+		e := s.newEntry(ledger.Transaction{
+			Sender: addresses[index], Lane: request.Lane, AuthorityVersion: sender.authorityVersion, ExpiryHeight: s.salt, Operations: request.Operations,
+			Sequence: s.machine.GetNextSequence(submit.Lane{Account: addresses[index], Index: request.Lane}, sender.sequences[request.Lane]),
+		}, request.Key)
+		prepare(e)
+		switch entries[index] = e; {
+		case formatErrors[index] != nil:
+			s.endEntry(e, nil, &RefusedError{Code: ledger.SubmitMalformed, Message: formatErrors[index].Error()})
+		case sender.isMissing: // Nothing could revoke it once sent, since such a sender cannot send a no-op either.
+			message := fmt.Sprintf("account %s does not exist; send it a transfer first", addresses[index])
+			s.endEntry(e, nil, &RefusedError{Code: ledger.SubmitUnknownAccount, Message: message})
+		default:
+			s.startDelivery(e)
+		}
+	})
 }
 
-func (s *Sender) signEntries(entries []*entry) {
-	signChunk := func(chunk []*entry) {
-		for _, entry := range chunk {
-			entry.setSigned(ledger.SignTransaction(s.chainID, entry.transaction, entry.key))
+// sendSigned is sendRequests for a transaction that already has its sequence number and signature.
+func (s *Sender) sendSigned(ctx context.Context, call *traderCall, signed *ledger.SignedTransaction) (sent *entry, err error) {
+	id := signed.ComputeID()
+	err = s.addEntries(ctx, 1, func() error {
+		if earlier := s.entries[id]; earlier != nil && !earlier.submission.isDone() {
+			return fmt.Errorf("%w; its id is %s", ErrAlreadySubmitted, id)
+		} else if earlier != nil {
+			s.endEntry(earlier, nil, nil) // Its call has ended as unconfirmed, and this one takes over.
 		}
+		return nil
+	}, func(int) {
+		sent = s.newEntry(signed.Transaction, nil)
+		sent.call, sent.getSigned = call, func() *ledger.SignedTransaction { return signed }
+		s.startDelivery(sent)
+	})
+	return sent, err
+}
+
+// addEntries waits for the capacity for count entries, and calls addEntry for each with the mutex.
+func (s *Sender) addEntries(ctx context.Context, count int, precondition func() error, addEntry func(index int)) error {
+	err := s.capacity.Acquire(ctx, int64(count))
+	if err != nil {
+		return err
 	}
-	chunkSize := 1 + len(entries)/runtime.GOMAXPROCS(0)
-	inlineCount := min(chunkSize, len(entries))
-	var signers sync.WaitGroup
-	for chunk := range slices.Chunk(entries[inlineCount:], chunkSize) {
-		signers.Go(func() { signChunk(chunk) })
-	}
-	signChunk(entries[:inlineCount])
-	signers.Wait()
-	s.updateTracker(func(t *tracker) { t.indexSigned(entries) })
+	s.update(func() {
+		if s.isClosed {
+			err = ErrClosed
+		} else if precondition != nil {
+			err = precondition()
+		}
+		if err != nil {
+			s.capacity.Release(int64(count))
+			return
+		}
+		s.stats.PendingCount += count
+		for index := range count {
+			addEntry(index)
+		}
+	})
+	return err
+}
+
+func (s *Sender) takeLateFailures() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	failures := s.lateFailures
+	s.lateFailures = nil
+	return errors.Join(failures...)
 }

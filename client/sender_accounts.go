@@ -2,13 +2,26 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/client/internal/transport"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
+
+// account is what a Sender has last read of a sender. Its submit.Machine knows which later numbers are in use.
+type account struct {
+	sequences        [ledger.LaneCount]uint64
+	authorityVersion uint64
+	// key is nil until the first request.
+	key *ledger.PrivateKey
+	// isStale is set when a refusal shows that another process uses the key.
+	isStale bool
+	// isMissing is set if the last read found no such account on the ledger.
+	isMissing bool
+}
 
 // sequenceLister is a Ledger that reads many accounts with one request, as a *ledgerhttp.Client does.
 // That matters because each request costs a round trip between the ledger's replicas.
@@ -16,10 +29,35 @@ type sequenceLister interface {
 	ListSequences(ctx context.Context, addresses []ledger.Address) ([]ledgerapi.AccountSequences, error)
 }
 
+// SetAccount supplies an account's sequence numbers, which saves the read before its first request.
+func (s *Sender) SetAccount(state ledger.Account) {
+	state.Exists = true
+	s.storeAccount(state)
+}
+
+// storeAccount never lowers a sequence number, because state may be older than the last one.
+func (s *Sender) storeAccount(state ledger.Account) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	known := s.accounts[state.Address]
+	if known == nil {
+		known = new(account)
+		s.accounts[state.Address] = known
+	}
+	known.authorityVersion, known.isStale, known.isMissing = state.AuthorityVersion, false, !state.Exists
+	for index := range known.sequences {
+		known.sequences[index] = max(known.sequences[index], state.Sequences[index], state.PendingSequences[index])
+	}
+}
+
 // loadAccounts reads the accounts whose sequence numbers are unknown or stale.
 func (s *Sender) loadAccounts(ctx context.Context, addresses []ledger.Address) error {
-	var missing []ledger.Address
-	s.updateTracker(func(t *tracker) { missing = slices.DeleteFunc(slices.Clone(addresses), t.hasCurrentAccount) })
+	s.mutex.Lock()
+	missing := slices.DeleteFunc(slices.Clone(addresses), func(address ledger.Address) bool {
+		known := s.accounts[address]
+		return known != nil && !known.isStale && !known.isMissing
+	})
+	s.mutex.Unlock()
 	if len(missing) == 0 {
 		return nil
 	}
@@ -27,12 +65,9 @@ func (s *Sender) loadAccounts(ctx context.Context, addresses []ledger.Address) e
 	missing = slices.Compact(missing)
 	if lister, canList := s.ledger.(sequenceLister); canList {
 		batches := slices.Collect(slices.Chunk(missing, ledgerapi.SequenceAddressesMax))
-		err := requestEach(ctx, batches, func(ctx context.Context, batch []ledger.Address) error { return s.loadSequences(ctx, lister, batch) })
-		if !errors.Is(err, ledger.ErrNotFound) { // A ledger of an earlier release has no such route.
-			return err
-		}
+		return transport.RequestEach(ctx, batches, func(ctx context.Context, batch []ledger.Address) error { return s.loadSequences(ctx, lister, batch) })
 	}
-	return requestEach(ctx, missing, func(requestCtx context.Context, address ledger.Address) error {
+	return transport.RequestEach(ctx, missing, func(requestCtx context.Context, address ledger.Address) error {
 		if proxy, isProxy := s.ledger.(ledgerProxy); isProxy {
 			proxy.isFresh = !s.acceptsNodeAccount(address)
 			return s.loadAccount(ctx, proxy, address) // A Client has its own timeouts and retry budget.
@@ -51,10 +86,7 @@ func (s *Sender) loadAccount(ctx context.Context, base Ledger, address ledger.Ad
 		return fmt.Errorf("read ledger account %s: %w", address, err)
 	}
 	account.Address = address
-	s.updateTracker(func(t *tracker) {
-		t.setAccount(account)
-		t.accounts[address].isMissing = !account.Exists
-	})
+	s.storeAccount(account)
 	return nil
 }
 
@@ -72,7 +104,34 @@ func (s *Sender) loadSequences(ctx context.Context, lister sequenceLister, addre
 }
 
 // acceptsNodeAccount reports whether the sequence numbers of address are unknown, and a node's own view of them suffices.
-func (s *Sender) acceptsNodeAccount(address ledger.Address) (isAccepted bool) {
-	s.updateTracker(func(t *tracker) { isAccepted = t.accounts[address] == nil && !s.options.IsKeyShared })
-	return isAccepted
+func (s *Sender) acceptsNodeAccount(address ledger.Address) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.accounts[address] == nil && !s.options.IsKeyShared
+}
+
+// startGapChecks answers submit.OutputReadAccount for those of lanes in which a no-op could help. It needs the mutex.
+func (s *Sender) startGapChecks(lanes []submit.Lane) {
+	isListed := map[submit.Lane]bool{}
+	lanes = slices.DeleteFunc(lanes, func(lane submit.Lane) bool {
+		sender, isRepeated := s.accounts[lane.Account], isListed[lane]
+		isListed[lane] = true
+		return isRepeated || sender == nil || sender.key == nil || !s.machine.MayHaveGap(lane)
+	})
+	if len(lanes) == 0 {
+		return
+	}
+	s.workers.Go(func() {
+		// After an error, the lanes stall again.
+		_ = transport.RequestEach(s.lifetime, lanes, func(ctx context.Context, lane submit.Lane) error {
+			state, err := s.ledger.GetAccount(ctx, lane.Account)
+			if err == nil {
+				s.update(func() {
+					s.accounts[lane.Account].sequences[lane.Index] = state.PendingSequences[lane.Index] // A node may have overstated it.
+					s.machine.FillGaps(lane, state.PendingSequences[lane.Index])
+				})
+			}
+			return err
+		})
+	})
 }

@@ -1,13 +1,18 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // TestResultsMatchTheChainUnderRandomFaults has two processes share keys while requests and replies
@@ -80,4 +85,36 @@ func compareWithChain(t *testing.T, base *memoryLedger, submissionsByMemo map[st
 	if len(executionCounts) == 0 {
 		t.Error("no request executed")
 	}
+}
+
+// moveToHead replaces the top depth blocks by depth+1, of which the last includes moved.
+func (l *memoryLedger) moveToHead(depth uint64, moved *ledger.SignedTransaction) {
+	l.update(func() error {
+		err := l.reload(depth)
+		for range depth {
+			l.simulator.ProduceBlock(uint64(time.Now().UnixMilli()))
+		}
+		l.simulator.Submit(moved)
+		l.simulator.ProduceBlock(uint64(time.Now().UnixMilli()))
+		return err
+	})
+}
+
+func TestPaymentOutlastsAConflictThatForksMoveAndThenDrop(t *testing.T) {
+	runWithEachTransport(t, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+		key := newTestKey(0)
+		other := ledger.SignTransaction(testChainID, ledger.Transaction{Sender: key.Address(), Operations: protocol.WrapOperations(protocol.ClaimFees{})}, key)
+		base.setFaults(true, false)
+		payment := sendRequests(t, newSender(), newPayment(0, recipientIndex, 1))[0]
+		base.moveToHead(0, other)
+		base.setFaults(false, false)
+		for range 10 {
+			base.moveToHead(1, other)
+		}
+		_, err := getResult(t, payment)
+		require.ErrorContains(t, err, context.DeadlineExceeded.Error())
+		base.dropBlocks(1)
+		base.produceBlocks(1 + finalBlocks)
+		requireFinal(t, base, payment)
+	})
 }

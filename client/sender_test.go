@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -161,7 +162,7 @@ func TestGapLeftByAnExitedProcessIsFilled(t *testing.T) {
 		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, 5))
 		base.produceBlocks(1)
 		base.dropBlocks(1)
-		base.produceBlocks(stallBlocks + finalBlocks)
+		base.produceBlocks(inclusionStallBlocks + finalBlocks)
 		requireFinal(t, base, submissions...)
 		requireReceived(t, base, 5)
 	})
@@ -182,6 +183,7 @@ func TestResubmissionWaitsForItsFundingTransfer(t *testing.T) {
 				base.produceBlocks(2)
 				if !isFundedAgain {
 					base.produceBlocks(refusalBlocksMax)
+					time.Sleep(submit.UnconfirmedTimeout)
 					require.Equal(t, submission.ID(), requireUnconfirmed(t, submission.Err()))
 					require.ErrorContains(t, submission.Err(), string(ledger.SubmitUnknownAccount))
 					require.Equal(t, 0, base.getBalance(recipientIndex))
@@ -216,10 +218,10 @@ func TestWaitingTransactionIsResubmittedWithBackoff(t *testing.T) {
 		base.update(func() error { return base.simulator.SetHold(newTestKey(0).Address(), true) })
 		sendRequests(t, startSender(t, followedLedger{base}, SenderOptions{PollInterval: testPollInterval}), newPayment(0, recipientIndex, 5))
 		base.produceBlocks(40)
-		// The first attempt, and one after 2, 4, 8, 16 and 32 blocks.
+		// The first attempt, and one after 3, 9 and 21 blocks.
 		base.update(func() error {
-			if base.submittedCount != 6 {
-				return fmt.Errorf("the ledger received %d submissions, expected 6", base.submittedCount)
+			if base.submittedCount != 4 {
+				return fmt.Errorf("the ledger received %d submissions, expected 4", base.submittedCount)
 			}
 			return nil
 		})

@@ -28,6 +28,15 @@ func DescribeSettlement(settlement api.Settlement) string {
 	return strings.Join(problems, "; ")
 }
 
+func concernsExchange(network *api.Network, operations []ledger.Operation) bool {
+	isData := func(operation ledger.Operation) bool { return operation.Kind() == ledger.KindData }
+	return slices.ContainsFunc(operations, isData) || hasDeposit(network, operations)
+}
+
+func hasDeposit(network *api.Network, operations []ledger.Operation) bool {
+	return slices.ContainsFunc(operations, func(operation ledger.Operation) bool { return isDepositTo(network.CustodyAddress, operation) })
+}
+
 func isDepositTo(custody ledger.Address, operation ledger.Operation) bool {
 	return operation.Transfer != nil && operation.Transfer.To == custody
 }

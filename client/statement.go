@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -37,8 +38,8 @@ func (c *Client) GetHoldings(ctx context.Context, owner ledger.Address) (*Holdin
 
 // isLedgerUnavailable reports whether every node has failed, and at least one because the ledger did not answer.
 func isLedgerUnavailable(err error) bool {
-	unavailable, isUnavailable := errors.AsType[*unavailableError](err)
-	return isUnavailable && slices.ContainsFunc(unavailable.failures, func(failure error) bool { return hasErrorCode(failure, api.CodeLedgerUnavailable) })
+	unavailable, isUnavailable := errors.AsType[*nodepool.UnavailableError](err)
+	return isUnavailable && slices.ContainsFunc(unavailable.Failures, func(failure error) bool { return nodepool.HasCode(failure, api.CodeLedgerUnavailable) })
 }
 
 // Statement says where an account's funds are and what last moved them.

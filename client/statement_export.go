@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -19,12 +20,6 @@ const (
 	statementTimeout  = 5 * time.Minute
 	statementBytesMax = 96 << 20
 )
-
-// rawBody receives a response that need not be JSON.
-type rawBody struct {
-	statusCode int
-	content    []byte
-}
 
 // ExportStatement returns, as CSV, every change of owner's balances in the final blocks from start up to but
 // excluding end, between the opening and closing balances. A node that has pruned the period replays the ledger,
@@ -37,7 +32,7 @@ func (c *Client) ExportStatement(
 		return nil, fmt.Errorf("the period is %s to %s, expected a start from 1970 on and a later end", start, end)
 	}
 	view := *c
-	view.timeout, view.bodyBytesMax, view.retryBudget = statementTimeout, statementBytesMax, traderRetryBudget
+	view.caller.Timeout, view.caller.BodyBytesMax, view.caller.RetryBudget = statementTimeout, statementBytesMax, traderRetryBudget
 	var joined []byte
 	// endsMs holds the ends of the periods that remain, the earliest last. Each starts where the previous one ends.
 	for startMs, endsMs := uint64(start.UnixMilli()), []uint64{uint64(end.UnixMilli())}; len(endsMs) > 0; {
@@ -64,15 +59,15 @@ func (c *Client) fetchStatement(
 ) ([]byte, error) {
 	query := url.Values{"from_ms": {fmt.Sprint(startMs)}, "to_ms": {fmt.Sprint(endMs - 1)}}
 	for {
-		body, err := readState[rawBody](ctx, c, formatAccountPath(owner, "statement"), query)
+		body, err := readState[nodepool.RawBody](ctx, c, formatAccountPath(owner, "statement"), query)
 		if err != nil {
 			return nil, err
 		}
-		if body.statusCode != http.StatusAccepted {
-			return body.content, checkStatementHeader(body.content)
+		if body.StatusCode != http.StatusAccepted {
+			return body.Content, checkStatementHeader(body.Content)
 		}
 		var progress api.StatementProgress
-		if err := decodeResponse(body.statusCode, body.content, &progress); err != nil {
+		if err := nodepool.DecodeResponse(body.StatusCode, body.Content, &progress); err != nil {
 			return nil, err
 		}
 		if observeProgress != nil {

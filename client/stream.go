@@ -18,11 +18,15 @@ import (
 	"github.com/coder/websocket/wsjson"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
 const (
+	streamProbeInterval = time.Second
+	// cursorMarginBlocks exceeds the lag of a current node.
+	cursorMarginBlocks    = 20
 	healthCheckInterval   = 10 * time.Second
 	reconnectDelayInitial = 50 * time.Millisecond
 	topicRetryDelay       = time.Second
@@ -53,9 +57,9 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 		for _, subscription := range subscriptions {
 			cursors[normalizeTopic(subscription.Topic)] = subscription.Cursor
 		}
-		rotation, yieldedHeight := streamRotation{isTried: make([]bool, len(c.nodes.urls))}, uint64(0)
+		rotation, yieldedHeight := streamRotation{isTried: make([]bool, c.caller.Len())}, uint64(0)
 		for delay := reconnectDelayInitial; ; delay = backoff.ComputeNext(delay, reconnectDelayInitial, reconnectDelayMax) {
-			index := rotation.selectNode(c.nodes.currentIndex.Load())
+			index := rotation.selectNode(c.caller.GetSelected())
 			subscribedCount := 0
 			err := c.streamFromNode(ctx, index, cursors, yieldedHeight, func(message *api.StreamMessage) bool {
 				yieldedHeight = max(yieldedHeight, message.Height)
@@ -71,22 +75,22 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 				rotation.resetAttempts()
 				delay = reconnectDelayInitial
 			}
-			if hasErrorCode(err, api.CodeBehind) && len(c.nodes.urls) > 1 {
-				err = cmp.Or(c.checkCursorHeights(ctx, cursors), err)
+			if nodepool.HasCode(err, api.CodeBehind) && c.caller.Len() > 1 {
+				err = cmp.Or(c.checkCursorHeights(ctx, index, cursors), err)
 			}
-			isNodeSpecific := hasErrorCode(err, api.CodeCursorExpired) || hasErrorCode(err, api.CodeUpgradeRequired) ||
+			isNodeSpecific := nodepool.HasCode(err, api.CodeCursorExpired) || nodepool.HasCode(err, api.CodeUpgradeRequired) ||
 				errors.Is(err, ErrUpdateTooLarge)
 			if isNodeSpecific && rotation.recordRefusal(index) {
 				err = nil
-			} else if !isNodeSpecific && isNodeFailure(err) {
-				wait.Sleep(ctx, max(delay, getRetryAfter(err)))
+			} else if !isNodeSpecific && nodepool.IsNodeFailure(err) {
+				wait.Sleep(ctx, max(delay, nodepool.GetRetryAfter(err)))
 				err = context.Cause(ctx)
 			}
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			c.nodes.skipNode(index, nil)
+			c.caller.Skip(index, nil)
 		}
 	}
 }
@@ -102,12 +106,12 @@ type streamRotation struct {
 func (r *streamRotation) resetAttempts() { r.attemptCount, r.hasRefusal = 0, false }
 
 // selectNode returns the first node from index on that this round has not tried.
-func (r *streamRotation) selectNode(index int64) int64 {
+func (r *streamRotation) selectNode(index int) int {
 	if r.attemptCount%len(r.isTried) == 0 {
 		clear(r.isTried)
 	}
 	for r.isTried[index] {
-		index = (index + 1) % int64(len(r.isTried))
+		index = (index + 1) % len(r.isTried)
 	}
 	r.isTried[index] = true
 	r.attemptCount++
@@ -115,7 +119,7 @@ func (r *streamRotation) selectNode(index int64) int64 {
 }
 
 // recordRefusal reports whether a node remains untried since the first refusal.
-func (r *streamRotation) recordRefusal(index int64) (hasUntriedNode bool) {
+func (r *streamRotation) recordRefusal(index int) (hasUntriedNode bool) {
 	if !r.hasRefusal {
 		r.attemptCount, r.hasRefusal = 0, true
 		r.selectNode(index)
@@ -123,40 +127,38 @@ func (r *streamRotation) recordRefusal(index int64) (hasUntriedNode bool) {
 	return r.attemptCount < len(r.isTried)
 }
 
-// checkCursorHeights returns api.CodeCursorExpired if current nodes contradict a cursor, which they would never reach.
-func (c *Client) checkCursorHeights(ctx context.Context, cursors map[string]string) error {
+// checkCursorHeights returns api.CodeCursorExpired if the node at index is current and far below a cursor, which another
+// node has then overstated.
+func (c *Client) checkCursorHeights(ctx context.Context, index int, cursors map[string]string) error {
 	var heightMax uint64
 	for _, cursor := range cursors {
 		block, _ := api.ParseStreamCursor(cursor) // An empty cursor has the height 0.
 		heightMax = max(heightMax, block.Height)
 	}
-	if heightMax <= heightMarginBlocks {
-		return nil
-	}
-	if height := c.confirmHeight(context.WithoutCancel(ctx), heightMax); height < heightMax {
+	if status, err := c.getNodeStatus(ctx, index); err == nil && nodepool.IsCurrent(status) && status.Height+cursorMarginBlocks < heightMax {
 		return &api.Error{Status: http.StatusGone, Code: api.CodeCursorExpired, Detail: fmt.Sprintf(
-			"the cursor is at block %d, but current nodes have block %d; reload and subscribe without a cursor", heightMax, height)}
+			"the cursor is at block %d, but current nodes have block %d; reload and subscribe without a cursor", heightMax, status.Height)}
 	}
 	return nil
 }
 
 // streamFromNode passes one connection's messages to handle and advances cursors.
 func (c *Client) streamFromNode(
-	ctx context.Context, index int64, cursors map[string]string, yieldedHeight uint64, handle func(*api.StreamMessage) bool,
+	ctx context.Context, index int, cursors map[string]string, yieldedHeight uint64, handle func(*api.StreamMessage) bool,
 ) error {
 	var health streamHealth
-	ctx, cancel := c.watchNode(ctx, index, streamProbeInterval, health.isLive)
+	ctx, cancel := c.caller.WatchNode(ctx, index, streamProbeInterval, health.isLive)
 	defer cancel()
-	statusCtx, cancelStatus := context.WithTimeout(ctx, nodeRequestTimeout)
-	status := c.fetchNodeStatus(statusCtx, index)
+	statusCtx, cancelStatus := context.WithTimeout(ctx, nodepool.RequestTimeout)
+	status, _ := c.caller.FetchStatus(statusCtx, index)
 	cancelStatus()
 	// A node whose status request has failed, as above its rate limit, counts as stale until it reports a status.
 	isStatusKnown := status.State != ""
-	health.isStale.Store(!isSelectable(status))
+	health.isStale.Store(!nodepool.IsSelectable(status))
 	if isStatusKnown && health.isStale.Load() && (status.Height < yieldedHeight || c.selectReplacement(ctx, index)) {
-		return errStale // A snapshot ignores the cursor, so it would replace a newer value.
+		return nodepool.ErrStale // A snapshot ignores the cursor, so it would replace a newer value.
 	}
-	connection, err := c.dialStream(ctx, c.nodes.urls[index])
+	connection, err := c.dialStream(ctx, c.caller.GetURL(index))
 	if err != nil {
 		return err
 	}
@@ -187,8 +189,8 @@ func (c *Client) streamFromNode(
 			return err
 		}
 		if message.Status != nil {
-			health.isSelectable.Store(isSelectable(message.Status))
-			health.isStale.Store(!isSelectable(message.Status))
+			health.isSelectable.Store(nodepool.IsSelectable(message.Status))
+			health.isStale.Store(!nodepool.IsSelectable(message.Status))
 		}
 		message.Stale = health.isStale.Load()
 		if message.Error != nil && message.Error.Code == api.CodeRateLimited && slices.Contains(topics, message.Topic) {
@@ -197,7 +199,7 @@ func (c *Client) streamFromNode(
 			if previous := retryTimers[message.Topic]; previous != nil {
 				previous.Stop()
 			}
-			retryTimers[message.Topic] = time.AfterFunc(max(getRetryAfter(message.Error), addJitter(topicRetryDelay)), func() {
+			retryTimers[message.Topic] = time.AfterFunc(max(nodepool.GetRetryAfter(message.Error), nodepool.AddJitter(topicRetryDelay)), func() {
 				_ = wsjson.Write(ctx, connection, request) // The next read reports a failed connection.
 			})
 			continue
@@ -218,10 +220,10 @@ func (c *Client) streamFromNode(
 }
 
 // selectReplacement reports whether it has found a current node to replace the node at index.
-func (c *Client) selectReplacement(ctx context.Context, index int64) bool {
-	replacementIndex, found := c.findReplacement(context.WithoutCancel(ctx), index, false)
+func (c *Client) selectReplacement(ctx context.Context, index int) bool {
+	replacementIndex, found := c.caller.FindReplacement(context.WithoutCancel(ctx), index, false)
 	if found {
-		c.nodes.currentIndex.CompareAndSwap(index, replacementIndex)
+		c.caller.Replace(index, replacementIndex)
 	}
 	return found
 }
@@ -239,41 +241,46 @@ func (h *streamHealth) isLive(ctx context.Context) bool {
 	if !h.isSelectable.Load() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodepool.ProbeTimeout)
 	defer cancel()
 	return h.connection.Ping(ctx) == nil
 }
 
 func (c *Client) dialStream(ctx context.Context, nodeURL string) (*websocket.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodepool.RequestTimeout)
 	defer cancel()
-	options := &websocket.DialOptions{HTTPClient: c.httpClient}
+	options := &websocket.DialOptions{HTTPClient: c.caller.HTTPClient}
 	connection, response, err := websocket.Dial(ctx, nodeURL+api.StreamPath, options) //nolint:bodyclose // Dial closes it.
 	if response != nil && response.StatusCode == http.StatusUpgradeRequired {
 		encoded, _ := io.ReadAll(response.Body) // Dial has copied the body into memory.
-		return nil, decodeResponse(response.StatusCode, encoded, nil)
+		return nil, nodepool.DecodeResponse(response.StatusCode, encoded, nil)
 	}
 	if err != nil {
 		return nil, err
 	}
-	connection.SetReadLimit(responseBytesMax)
+	connection.SetReadLimit(nodepool.ResponseBytesMax)
 	return connection, nil
+}
+
+func (c *Client) getNodeStatus(ctx context.Context, index int) (*api.Status, error) {
+	status := new(api.Status)
+	return status, c.caller.CallNode(ctx, index, nodepool.Call{Target: nodepool.StatusPath, Response: status})
 }
 
 // waitForStall returns when the connection is dead or the node applies no blocks. A node that is paused,
 // halted or cut off from the ledger never closes its connections.
-func (c *Client) waitForStall(ctx context.Context, index int64, health *streamHealth) {
+func (c *Client) waitForStall(ctx context.Context, index int, health *streamHealth) {
 	var previous *api.Status
-	for sleep(ctx, healthCheckInterval) == nil {
+	for wait.Sleep(ctx, healthCheckInterval) {
 		status, err := c.getNodeStatus(ctx, index)
-		if !hasErrorCode(err, api.CodeRateLimited) {
+		if !nodepool.HasCode(err, api.CodeRateLimited) {
 			if err != nil || (previous != nil && status.Height == previous.Height) {
 				return
 			}
 			previous = status
-			health.isStale.Store(!isSelectable(status))
+			health.isStale.Store(!nodepool.IsSelectable(status))
 		}
-		pingCtx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
+		pingCtx, cancel := context.WithTimeout(ctx, nodepool.RequestTimeout)
 		err = health.connection.Ping(pingCtx)
 		cancel()
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
@@ -29,7 +30,7 @@ func TestSubscribeJoinsPartsAndDiscardsThoseOfALostConnection(t *testing.T) {
 }
 
 func TestSubscribeEndsIfEveryNodeSendsAMessageAboveTheReadLimit(t *testing.T) {
-	large := api.StreamMessage{Type: api.MessageUpdate, Cursor: strings.Repeat("0", responseBytesMax)}
+	large := api.StreamMessage{Type: api.MessageUpdate, Cursor: strings.Repeat("0", nodepool.ResponseBytesMax)}
 	node := newCurrentStreamNode(api.StreamMessage{Type: api.MessageSubscribed}, large)
 	var subscriptionCount int
 	for _, err := range startNodes(t, node, node).Subscribe(t.Context(), Subscription{}) {

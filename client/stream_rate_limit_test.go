@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
@@ -13,7 +14,7 @@ func TestStreamIsMarkedStaleUntilARateLimitedNodeReportsItsStatus(t *testing.T) 
 	book := api.StreamMessage{Type: api.MessageSnapshot}
 	streamNode := newStreamNode(nil, book, api.StreamMessage{Topic: api.TopicStatus, Status: &api.Status{State: api.StateLive}}, book)
 	nodes := startNodes(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == statusPath {
+		if request.URL.Path == nodepool.StatusPath {
 			writer.WriteHeader(http.StatusTooManyRequests)
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -37,6 +38,21 @@ func newSubmission() *Submission {
 	return &Submission{included: make(chan struct{}), done: make(chan struct{})}
 }
 
+func (s *Submission) isDone() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Submission) markIncluded(height uint64) {
+	if height != 0 && s.lastHeight.Swap(height) == 0 {
+		close(s.included)
+	}
+}
+
 // ID returns the transaction id, which no resubmission changes.
 func (s *Submission) ID() ledger.Hash { return s.id }
 
@@ -46,12 +62,10 @@ func (s *Submission) Done() <-chan struct{} { return s.done }
 // Err returns the reason why the transaction failed, or nil while it has not. After an *UnconfirmedError or ErrClosed,
 // it may still execute.
 func (s *Submission) Err() error {
-	select {
-	case <-s.done:
+	if s.isDone() {
 		return s.err
-	default:
-		return nil
 	}
+	return nil
 }
 
 // WaitIncluded waits until a block has included the transaction and returns its height. A fork may
@@ -68,7 +82,7 @@ func (s *Submission) waitFor(ctx context.Context, stage <-chan struct{}) (uint64
 	case <-stage:
 	case <-s.done:
 	case <-ctx.Done():
-		return 0, getContextError(ctx)
+		return 0, nodepool.GetContextError(ctx)
 	}
 	if err := s.Err(); err != nil {
 		return 0, err

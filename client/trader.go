@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,9 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
+
+// traderRetryBudget is how long a Trader repeats a read that no node could answer. It covers an election or a restart.
+const traderRetryBudget = time.Minute
 
 // TraderOptions tunes a Trader. The zero value waits for finality.
 type TraderOptions struct {
@@ -32,7 +34,7 @@ type TraderOptions struct {
 // Each method that sends a transaction waits for its outcome, including the payment of a
 // withdrawal or a refund. The type of an error says what happened:
 //
-//   - *RejectedError: the exchange rejected an operation. The outcome is returned too.
+//   - *RejectedError: the exchange rejected an operation, for good unless Provisional is set. The outcome is returned too.
 //   - *UnconfirmedError: the transaction may still execute.
 //   - any other error, such as *RefusedError or ErrOverloaded: nothing was executed.
 type Trader struct {
@@ -44,19 +46,12 @@ type Trader struct {
 	network        *api.Network
 	options        TraderOptions
 	preflightReads singleflight.Group
-	// voters has an element for each node.
-	voters []voter
-	// claimedIntervalMs is the last block interval that the selected node has reported, and confirmedIntervalMs the last that two have.
-	claimedIntervalMs, confirmedIntervalMs atomic.Uint64
-	// intervalSurvey is the source of the last result of GetBlockIntervalMs, until CancelAllAfter takes it.
-	intervalSurvey atomic.Pointer[survey]
+	// rulesVersion is the highest that a node has reported.
+	rulesVersion atomic.Uint64
 
 	mutex sync.Mutex
-	// observedHeight is the newest block that an outcome has reflected.
+	// observedHeight is the newest block that an outcome has reflected and that a signed header confirms.
 	observedHeight uint64
-	// referenceHeight was the head at referenceTime. It shows which later heights are plausible.
-	referenceHeight uint64
-	referenceTime   time.Time
 	// preflightsByMarket holds the last preflight of each market symbol.
 	preflightsByMarket map[string]preflight
 	// liveTime is when a preflight last found the exchange running.
@@ -82,14 +77,12 @@ func (c *Client) NewTrader(ctx context.Context, key *ledger.PrivateKey, options 
 func (t *Trader) Close() { t.sender.Close() }
 
 // WaitAllFinal waits until every transaction sent so far is final or has failed. It returns, joined and only once, the
-// error of each call that returned a success before finality and whose transaction then failed, as after a fork.
+// error of each call that returned before finality and whose transaction then ended differently, as after a fork.
 func (t *Trader) WaitAllFinal(ctx context.Context) error {
 	if err := t.sender.WaitAllFinal(ctx); err != nil {
 		return err
 	}
-	var failures []error
-	t.sender.updateTracker(func(tracked *tracker) { failures, tracked.lateFailures = tracked.lateFailures, nil })
-	return errors.Join(failures...)
+	return t.sender.takeLateFailures()
 }
 
 // Address returns the account for which the Trader acts: TraderOptions.Account, or else that of its key.
@@ -99,23 +92,31 @@ func (t *Trader) Address() ledger.Address { return cmp.Or(t.options.Account, t.k
 func (t *Trader) Network() *api.Network { return t.network }
 
 // Ledger returns the base ledger through the Trader's nodes. Its reads reflect every outcome returned so far.
-func (t *Trader) Ledger() Ledger { return t.getRetryingClient().NewRelay(t.network) }
+func (t *Trader) Ledger() Ledger { return t.getRetryingClient().NewLedgerProxy(t.network) }
 
 // Client returns a client whose reads reflect every outcome that the Trader has returned so far.
 func (t *Trader) Client() *Client {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	view := t.client.WithMinHeight(t.observedHeight)
-	if len(view.nodes.urls) > 1 {
-		view.reviseHeight = t.reviseHeight
+	return t.client.WithMinHeight(t.observedHeight)
+}
+
+// observeHeight makes later reads reflect the block that an outcome names, and returns the height that it has adopted. Only a signed
+// header raises it, because a false height would fail every read. A node without a descriptor sends no headers.
+func (t *Trader) observeHeight(height uint64) uint64 {
+	if head, _ := t.sender.heads.GetNewest(); t.sender.verifier != nil {
+		height = min(height, head.Height)
 	}
-	return view
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.observedHeight = max(t.observedHeight, height)
+	return height
 }
 
 // getRetryingClient is Client for the reads of the Trader's own calls, which wait while no node can answer.
 func (t *Trader) getRetryingClient() *Client {
 	view := t.Client()
-	view.retryBudget = traderRetryBudget
+	view.caller.RetryBudget = traderRetryBudget
 	return view
 }
 
@@ -168,7 +169,10 @@ func (t *Trader) ExecuteRequest(
 }
 
 func (t *Trader) executeOnExchange(ctx context.Context, request Request, options sendOptions) (*api.TransactionLookup, error) {
-	if err := t.client.nodes.pause.checkOrders(); options.canShed && err != nil {
+	if err := t.sender.checkPause(); options.canShed && err != nil {
+		return nil, err
+	}
+	if err := t.checkReceiptsAvailable(ctx, request.Operations); err != nil {
 		return nil, err
 	}
 	if err := t.checkExchange(ctx, request.Operations); err != nil {

@@ -95,6 +95,9 @@ func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Add
 func (t *Trader) transferCoins(
 	ctx context.Context, coin protocol.AssetID, transfer ledger.Transfer,
 ) (*api.TransactionLookup, error) {
+	if err := t.checkReceiptsAvailable(ctx, []ledger.Operation{{Transfer: &transfer}}); err != nil {
+		return nil, err
+	}
 	isDeposit := transfer.To == t.network.CustodyAddress
 	current, err := t.readPreflight(ctx, preflightRequest{needsLedgerAccount: true, needsCurrent: isDeposit})
 	if err != nil {

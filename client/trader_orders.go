@@ -10,7 +10,8 @@ import (
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -35,6 +36,8 @@ type Order struct {
 	Quantity string
 	// ExpiryHeight is the last block in which the order can trade; 0 never expires.
 	ExpiryHeight uint64
+	// ExpiresIn, unless it is zero, ends the order that long after the call. The earlier of the two applies.
+	ExpiresIn Period
 	// AllowFarPrice skips the check that returns ErrFarPrice.
 	AllowFarPrice bool
 }
@@ -51,6 +54,13 @@ type OrderChange struct {
 func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionLookup, error) {
 	order.ID = cmp.Or(order.ID, generatedOrderIDMin+rand.Uint64N(9*generatedOrderIDMin))
 	operation, err := t.buildOrder(ctx, order, newOrder)
+	if err == nil && order.ExpiresIn != (Period{}) {
+		var expiry Expiry
+		if expiry, err = t.ResolvePeriod(ctx, order.ExpiresIn); operation.ExpiryHeight == 0 || (0 < expiry.Height && expiry.Height < operation.ExpiryHeight) {
+			operation.ExpiryHeight = expiry.Height
+		}
+		operation.Deadline = expiry.Deadline
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -74,8 +84,8 @@ func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange
 		if outcome, err := t.tryReplaceOrder(ctx, id, change); !errors.Is(err, errOrderChanged) {
 			return outcome, err
 		}
-		if err := sleep(ctx, t.sender.options.PollInterval); err != nil {
-			return nil, err
+		if !wait.Sleep(ctx, t.sender.options.PollInterval) {
+			return nil, nodepool.GetContextError(ctx)
 		}
 	}
 }
@@ -83,7 +93,7 @@ func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange
 func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderChange) (*api.TransactionLookup, error) {
 	var options sendOptions
 	nodes := t.getRetryingClient()
-	nodes.refusesStale = true
+	nodes.caller.RefusesStale = true
 	// The operation repeats every field but the quantity, so the read must reflect whatever changes them before it.
 	if change.Price == "" || t.hasPendingPlacement(id) {
 		account, err := t.waitForPendingTransactions(ctx)
@@ -92,9 +102,7 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 		}
 		nodes.heightMin = max(nodes.heightMin, account.Height)
 		if change.Price == "" {
-			options.precondition = func(tracked *tracker) error {
-				return tracked.getDataLane(t.keyAddress).checkOrderUnchanged(id, account.Sequences[protocol.LaneData])
-			}
+			options.precondition = func() error { return t.checkOrderUnchanged(id, account.Sequences[protocol.LaneData]) }
 		}
 	}
 	current, err := t.getOpenOrder(ctx, nodes, id)
@@ -120,19 +128,19 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 	if err != nil {
 		return nil, err
 	}
-	version, err := t.getRulesVersion(ctx, protocol.AmendmentRulesVersion)
-	if err != nil {
-		return nil, err
+	rulesErr := t.checkRulesVersion(ctx, protocol.AmendmentRulesVersion, "an amendment")
+	if rulesErr != nil && !errors.Is(rulesErr, ErrOutdatedRules) {
+		return nil, rulesErr
 	}
 	// A fill, or a change by another key, may precede the replacement. So it repeats as little of the read as the rules allow.
 	replacement := protocol.ReplaceOrder{ID: id, Order: operation}
 	if purpose == remainderOrder {
 		replacement.Order.Quantity = protocol.RemainingQuantity
 	}
-	if change.Price == "" && version >= protocol.CurrentPriceRulesVersion {
+	if change.Price == "" {
 		replacement.Order.Price = protocol.CurrentPrice
 	}
-	if version >= protocol.AmendmentRulesVersion {
+	if rulesErr == nil {
 		replacement.Keeps, replacement.Order.ExpiryHeight = protocol.KeepAllTerms, 0
 		token := t.network.Catalog.Markets[operation.Market].Token
 		if replacement.Order.Quantity, err = t.network.Catalog.ParseAmount(token, cmp.Or(change.Quantity, "0")); err != nil {
@@ -172,8 +180,8 @@ func (t *Trader) CancelOrder(ctx context.Context, id uint64) (*api.TransactionLo
 
 // CancelAll cancels the open orders in market, or in all markets if market is empty. The exchange
 // rejects the operation if no order is open, which is no error here: none is open afterwards. It returns
-// ErrUnusedAccount for an address that never had an order to cancel, because the intended ones then stay open.
-func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.TransactionLookup, err error) {
+// ErrUnusedAccount for an address that has never held funds. The outcome names the account and the number of orders.
+func (t *Trader) CancelAll(ctx context.Context, market string) (_ *api.TransactionLookup, err error) {
 	operation := protocol.CancelAll{Market: protocol.AllMarkets}
 	if market != "" {
 		operation.Market, err = t.network.Catalog.FindMarket(normalizeMarket(market))
@@ -181,26 +189,7 @@ func (t *Trader) CancelAll(ctx context.Context, market string) (outcome *api.Tra
 			return nil, err
 		}
 	}
-	return t.executeOperations(ctx, sendOptions{ignoresUnknownOrder: true, checkOutcome: func(outcome *api.TransactionLookup) error {
-		return interpretOutcome(t.keyAddress, outcome)
-	}}, operation)
-}
-
-// interpretOutcome returns the error of outcome, a transaction of sender. A cancel-all that found no order is none, and
-// its summary then says so.
-func interpretOutcome(sender ledger.Address, outcome *api.TransactionLookup) error {
-	rejection := findRejection(outcome)
-	for _, operation := range outcome.Operations {
-		if operation.IsUnusedAccount {
-			return fmt.Errorf("%w; account %s: %w", rejection, operation.Account, ErrUnusedAccount)
-		}
-	}
-	if !isEmptyCancelAll(outcome) {
-		return rejection
-	}
-	outcome.Summary = fmt.Sprintf("No order was open in account %s.", cmp.Or(outcome.Operations[0].Account, sender))
-	outcome.Operations[0].Summary = outcome.Summary
-	return nil
+	return t.executeOperations(ctx, sendOptions{ignoresUnknownOrder: true}, operation)
 }
 
 // ListTakerFills returns the trades that the orders of outcome made on arrival, in execution order.

@@ -5,164 +5,194 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/transport"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
+	"github.com/kaldera-market/kaldera/proof"
 )
 
-var errSequenceInUse = errors.New("the Trader is delivering a transaction with that sequence number")
+const settlementPollsPerBlock = 3
+
+// errNeverExecutes means that a final block has given a transaction's sequence number to another one.
+var errNeverExecutes = errors.New("the transaction can never execute")
 
 // SettleTransaction waits until a final block has decided an unconfirmed transaction of the Trader's key, also one that
 // another process sent. Unless the Trader is still delivering it, it offers the ledger a no-op with the same sequence number.
+// It verifies the decision like a payment.
 //
-// It returns the outcome, whose payouts may still be unpaid, and its *RejectedError or ErrUnusedAccount if any. After a *RefusedError
+// It returns the outcome, whose payouts may still be unpaid, and its *RejectedError if any. After a *RefusedError
 // the transaction can never execute, so the request is safe to repeat. Every other error is an *UnconfirmedError.
 // As in CancelAll, a cancellation of all orders that finds none is no error.
 func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *UnconfirmedError) (*api.TransactionLookup, error) {
-	outcome, err := t.findFinalOutcome(ctx, unconfirmed)
-	if err != nil {
-		unsettled := *unconfirmed
-		unsettled.Cause = cmp.Or(getContextError(ctx), errors.New(err.Error())) // The type of err may describe the no-op.
-		return nil, &unsettled
+	identity := *unconfirmed
+	outcome, err := t.findFinalOutcome(ctx, &identity)
+	if err != nil && !errors.Is(err, errNeverExecutes) {
+		identity.Cause = cmp.Or(nodepool.GetContextError(ctx), errors.New(err.Error())) // The type of err says nothing about the transaction.
+		return nil, &identity
 	}
-	t.client.nodes.unconfirmed.Remove(unconfirmed.TransactionID)
-	if outcome == nil {
-		message := fmt.Sprintf("a final block has given sequence number %d to another transaction", unconfirmed.Sequence)
+	t.client.unconfirmedIDs.Remove(identity.TransactionID)
+	if err != nil {
+		message := fmt.Sprintf("a final block has given sequence number %d to another transaction", identity.Sequence)
 		return nil, &RefusedError{Code: ledger.SubmitSequenceConsumed, Message: message}
 	}
-	outcome.Height = t.observeHeight(ctx, outcome.Height)
-	return outcome, interpretOutcome(unconfirmed.Sender, outcome)
+	outcome.Height = t.observeHeight(outcome.Height)
+	identity.IsWalletTransfer = len(outcome.Operations) == 0 && (identity.IsWalletTransfer || len(outcome.WalletTransfers) > 0)
+	return interpretOutcome(identity, outcome, true)
 }
 
-// findFinalOutcome returns no outcome if the transaction can never execute.
+// settlement is the state of one SettleTransaction.
+type settlement struct {
+	*Trader
+	unconfirmed *UnconfirmedError
+	query       proof.Query
+	// noOp has the same sequence number, and is the same in every process. It and noOpID are zero until it is offered.
+	noOp   ledger.Transaction
+	noOpID ledger.Hash
+}
+
 func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedError) (*api.TransactionLookup, error) {
-	if t.key == nil || unconfirmed.Sender != t.keyAddress || unconfirmed.Lane >= ledger.LaneCount {
+	switch {
+	case t.key == nil || unconfirmed.Sender != t.keyAddress || unconfirmed.Lane >= ledger.LaneCount:
 		return nil, fmt.Errorf("settling needs the key of %s and a lane below %d", unconfirmed.Sender, ledger.LaneCount)
-	}
-	if unconfirmed.ChainID != t.network.ChainID {
+	case unconfirmed.ChainID != t.network.ChainID:
 		return nil, fmt.Errorf("the transaction is for chain %q, but the node serves chain %q", unconfirmed.ChainID, t.network.ChainID)
 	}
-	ledgerPath, nodes := formatLedgerTransactionPath(unconfirmed.TransactionID), t.getRetryingClient()
-	// A final transaction needs no no-op.
-	status, err := readConfirmed(ctx, t.Client(), ledgerPath, describeInclusion)
-	if err != nil || !status.Final || status.IncludedHeight == 0 {
-		consumeSequence := t.consumeSequence
-		if isHalted(ctx, nodes) {
-			consumeSequence = t.consumeSequenceOnLedger
-		}
-		if consumeErr := consumeSequence(ctx, unconfirmed); consumeErr == nil {
-			status, err = readConfirmed(ctx, nodes, ledgerPath, func(status *api.LedgerTransaction) (string, bool) {
-				return fmt.Sprint(status.IncludedHeight), status.Status != api.TransactionPending
-			})
-		} else if status, err = readConfirmed(ctx, t.Client(), ledgerPath, describeInclusion); err != nil || !status.Final || status.IncludedHeight == 0 {
-			return nil, consumeErr
-		}
-	}
-	if err != nil || status.IncludedHeight == 0 {
+	if err := t.client.checkNetworkIDKnown(t.network); err != nil {
 		return nil, err
 	}
-	target := transactionsPath + "/" + unconfirmed.TransactionID.String()
-	// A halted node of c6e7c95 or earlier reports a later block's transaction as pending for ever.
-	isInclusionSufficient := unconfirmed.IsWalletTransfer && isHalted(ctx, nodes)
-	if isInclusionSufficient {
-		nodes = t.Client()
-	}
-	outcome, err := readConfirmed(ctx, nodes, target, func(outcome *api.TransactionLookup) (string, bool) {
-		return fmt.Sprint(findRejection(outcome) == nil, len(outcome.Operations), len(outcome.WalletTransfers)), ConfirmFinal.isReachedBy(outcome.Inclusion)
-	})
-	if err != nil && isInclusionSufficient {
-		return &api.TransactionLookup{
-			Lookup: api.Lookup{Summary: walletTransferSummary}, ID: unconfirmed.TransactionID, Status: api.TransactionIncluded,
-			Sender: unconfirmed.Sender, Operations: []api.OperationOutcome{},
-			Inclusion: &api.Inclusion{Height: status.IncludedHeight, Final: true, TransactionID: unconfirmed.TransactionID},
-		}, nil
-	}
-	if err == nil && len(outcome.Operations)+len(outcome.WalletTransfers) == 0 {
-		return nil, newNoResultError(outcome.Inclusion)
-	}
-	return outcome, err
-}
-
-func isHalted(ctx context.Context, nodes *Client) bool {
-	status, err := nodes.SelectLiveNode(ctx)
-	return err == nil && status.State == api.StateHalted
-}
-
-func describeInclusion(status *api.LedgerTransaction) (result string, isDecided bool) {
-	return fmt.Sprint(status.Final, status.IncludedHeight), true
-}
-
-// consumeSequence returns nil once a final block holds any transaction with the sequence number of unconfirmed.
-func (t *Trader) consumeSequence(ctx context.Context, unconfirmed *UnconfirmedError) error {
-	laneIndex, sequence := unconfirmed.Lane, unconfirmed.Sequence
-	for {
-		var candidate *entry
-		getLane := func(tracked *tracker) *lane { return &tracked.accounts[t.keyAddress].lanes[laneIndex] }
-		added, err := t.sender.trackEntries(ctx, []ledger.Address{t.keyAddress}, func(tracked *tracker) error {
-			if index, found := getLane(tracked).findSequence(sequence); found {
-				candidate = getLane(tracked).entries[index]
-				return errSequenceInUse
-			}
-			return nil
-		}, func(tracked *tracker, _ int) *entry {
-			getLane(tracked).reserveSequence(sequence)
-			candidate = tracked.addTransaction(getLane(tracked), ledger.Transaction{
-				Sender: t.keyAddress, Lane: laneIndex, Sequence: sequence, AuthorityVersion: tracked.accounts[t.keyAddress].authorityVersion,
-				ExpiryHeight: t.sender.salt, Operations: protocol.WrapOperations(protocol.NoOp{}),
-			}, t.key)
-			candidate.decidesPayment = true
-			return candidate
-		})
+	s := &settlement{Trader: t, unconfirmed: unconfirmed, query: proof.Query{
+		ID: unconfirmed.TransactionID, Slot: &proof.Slot{Sender: unconfirmed.Sender, Lane: unconfirmed.Lane, Sequence: unconfirmed.Sequence},
+	}}
+	// Each node is asked in turn, because any may withhold the receipt or lack it. The first round needs no no-op.
+	exhaustedNodes, firstIndex := map[int]bool{}, t.client.caller.GetSelected()
+	for attempt, problemTime := 0, time.Now(); ; attempt++ {
+		index := (firstIndex + attempt) % t.sender.nodeCount
+		outcome, err := s.askNode(ctx, index)
+		if outcome != nil || errors.Is(err, errNeverExecutes) || errors.As(err, new(unprovenOutcomeError)) {
+			return outcome, err
+		}
 		if err == nil {
-			t.sender.signEntries(added)
-			t.sender.transport.submitEntries(ctx, added)
-		} else if !errors.Is(err, errSequenceInUse) {
-			return err
+			problemTime = time.Now()
 		}
-		_, err = candidate.submission.WaitFinal(ctx)
-		if errors.As(err, new(unprovenConsumptionError)) {
-			return t.consumeSequenceOnLedger(ctx, unconfirmed)
+		exhaustedNodes[index] = errors.Is(err, errNoReceipt) && attempt > 0
+		if !slices.Contains(slices.Collect(maps.Values(exhaustedNodes)), false) && len(exhaustedNodes) == t.sender.nodeCount {
+			return nil, fmt.Errorf("%w; only a trusted node's word can settle it", err)
 		}
-		refused, isRefused := errors.AsType[*RefusedError](err)
-		// A filler fails at its first refusal, whether or not the cause is final.
-		isConsumed := err == nil ||
-			(isRefused && !candidate.isFiller && (refused.Code == ledger.SubmitSequenceConsumed || refused.Code == ledger.SubmitSequenceConflict))
-		// No second node has confirmed the end of an order or a cancel, so a no-op follows it.
-		if isConsumed && (len(t.client.nodes.urls) == 1 || isPayment(candidate)) {
-			return nil
-		}
-		if added != nil || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-var errNoSecondNode = errors.New("no second node has confirmed this answer; wait for one, or list only a node that you trust")
-
-// readConfirmed returns a decided answer. With several nodes, two must give answers with the same result.
-func readConfirmed[T any](ctx context.Context, c *Client, target string, getResult func(*T) (result string, isDecided bool)) (*T, error) {
-	nodeIndexesByResult, notFoundIndexes := map[string]int64{}, map[int64]bool{}
-	return tryEachNode(ctx, c, func(index int64) (*T, error) {
-		answer := new(T)
-		if err := c.callNode(ctx, index, call{method: http.MethodGet, target: target, response: answer}); err != nil {
-			if hasErrorCode(err, api.CodeNotFound) {
-				// Two other nodes may retain a record that this one has pruned. An *api.Error would end the read.
-				if notFoundIndexes[index] = true; len(c.nodes.urls)-len(notFoundIndexes) > 1 {
-					return nil, errors.New(err.Error())
-				}
-			}
+		if time.Since(problemTime) > traderRetryBudget {
 			return nil, err
 		}
-		result, isDecided := getResult(answer)
-		if !isDecided {
-			return nil, errors.New("the node reports the transaction as pending")
+		if err := s.offerNoOp(ctx); err != nil {
+			return nil, err
 		}
-		if otherIndex, found := nodeIndexesByResult[result]; len(c.nodes.urls) == 1 || (found && otherIndex != index) {
-			return answer, nil
+		if !wait.Sleep(ctx, max(t.sender.blockInterval/settlementPollsPerBlock, t.sender.options.PollInterval)) {
+			return nil, ctx.Err()
 		}
-		nodeIndexesByResult[result] = index
-		return nil, errNoSecondNode
+	}
+}
+
+// unprovenOutcomeError means that a transaction is final, but that no node can prove its outcome.
+type unprovenOutcomeError struct{ error }
+
+// askNode returns neither an outcome nor an error while the transaction is undecided.
+func (s *settlement) askNode(ctx context.Context, index int) (*api.TransactionLookup, error) {
+	result, err := s.sender.fetchReceipt(ctx, index, s.query, api.PartFinal, 0)
+	if (err != nil || result.Transaction == nil) && !s.noOpID.IsZero() {
+		// A node finds only a recent conflict by its sequence number, but an old no-op by its id.
+		noOp, noOpErr := s.sender.fetchReceipt(ctx, index, proof.Query{ID: s.noOpID, Slot: s.query.Slot}, api.PartFinal, 0)
+		if noOpErr == nil && noOp.Transaction != nil && s.noOpID != s.query.ID {
+			return nil, errNeverExecutes
+		}
+	}
+	switch {
+	case errors.Is(err, errNoReceipt) && s.client.acceptsNodeWord():
+		return s.askTrustedNode(ctx)
+	case err != nil:
+		return nil, err
+	case result.Conflict != nil:
+		return nil, errNeverExecutes
+	case result.Transaction == nil:
+		return nil, nil
+	}
+	claimed, _ := s.readFinalOutcome(ctx) // Without it, the receipts supply every result.
+	outcome, err := s.sender.proveOutcome(ctx, index, s.query, result, claimed, nil)
+	if err != nil {
+		return nil, unprovenOutcomeError{fmt.Errorf("a final block includes it, but no receipt proves its outcome: %w", err)}
+	}
+	return outcome, nil
+}
+
+// readFinalOutcome returns no outcome unless a node calls it final.
+func (s *settlement) readFinalOutcome(ctx context.Context) (*api.TransactionLookup, error) {
+	outcome, err := s.Client().LookupTransaction(ctx, s.query.ID)
+	if err != nil || outcome.Inclusion == nil || !outcome.Inclusion.Final {
+		return nil, err
+	}
+	return outcome, nil
+}
+
+// askTrustedNode is askNode without receipts.
+func (s *settlement) askTrustedNode(ctx context.Context) (*api.TransactionLookup, error) {
+	isConsumed := false
+	if !s.noOpID.IsZero() {
+		noOp, err := s.Client().GetLedgerTransaction(ctx, s.noOpID)
+		isConsumed = err == nil && (noOp.Final || (noOp.Status == api.TransactionUnknown && s.isNoOpFinallyRefused(ctx)))
+	}
+	// This read comes last, so that it covers the block which has consumed the sequence number.
+	status, err := s.Client().GetLedgerTransaction(ctx, s.query.ID)
+	switch {
+	case err != nil:
+		return nil, err
+	case isConsumed && status.Status == api.TransactionUnknown:
+		return nil, errNeverExecutes
+	case !status.Final || status.IncludedHeight == 0:
+		return nil, nil
+	}
+	return s.readFinalOutcome(ctx)
+}
+
+// isNoOpFinallyRefused reports whether a node says that a final block has given the no-op's sequence number to another transaction.
+func (s *settlement) isNoOpFinallyRefused(ctx context.Context) (isRefused bool) {
+	ctx, cancel := context.WithTimeout(ctx, nodepool.RequestTimeout)
+	defer cancel()
+	request := transport.Request{Node: s.client.caller.GetSelected(), Transactions: []*ledger.SignedTransaction{ledger.SignTransaction(s.network.ChainID, s.noOp, s.key)}}
+	_ = s.sender.transport.Send(ctx, request, func(update *api.SubmissionUpdate) { // It ends with an error in any case.
+		cancel()
+		isRefused = slices.ContainsFunc(update.Transactions, func(progress api.TransactionProgress) bool {
+			return progress.Refusal != nil && progress.Refusal.Final && progress.Refusal.Code == ledger.SubmitSequenceConsumed
+		})
 	})
+	return isRefused
+}
+
+// offerNoOp makes sure that some transaction takes the sequence number, and those before it.
+func (s *settlement) offerNoOp(ctx context.Context) error {
+	account, err := s.readFreshAccount(ctx, s.keyAddress)
+	if err != nil {
+		return err
+	}
+	lane, sequence := s.getLane(s.unconfirmed.Lane), s.unconfirmed.Sequence
+	switch pendingSequence := account.PendingSequences[lane.Index]; {
+	case !account.Exists:
+		return s.newUnknownAccountError()
+	case sequence-min(sequence, pendingSequence) > gapLengthMax:
+		return fmt.Errorf("the sequence number is %d, expected at most %d", sequence, pendingSequence+gapLengthMax)
+	}
+	s.noOp = newNoOp(lane, sequence, account.AuthorityVersion)
+	s.noOpID = s.noOp.ComputeID(s.network.ChainID)
+	s.sender.SetAccount(ledger.Account{Address: s.keyAddress, AuthorityVersion: account.AuthorityVersion, PendingSequences: account.PendingSequences})
+	s.sender.update(func() {
+		s.sender.accounts[s.keyAddress].key = s.key
+		isDelivered := slices.ContainsFunc(s.listPending(lane.Index), func(e *entry) bool { return e.transaction.Sequence == sequence && !e.isKeyless })
+		if !isDelivered && account.PendingSequences[lane.Index] <= sequence {
+			s.sender.addNoOp(lane, sequence)
+			s.sender.machine.FillGaps(lane, account.PendingSequences[lane.Index])
+		}
+	})
+	return nil
 }

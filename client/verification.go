@@ -18,7 +18,7 @@ const (
 // GetGenesis returns the validated genesis that a node runs. Compare its hash with the published one.
 func (c *Client) GetGenesis(ctx context.Context) (*protocol.Genesis, error) {
 	view := *c
-	view.bodyBytesMax, view.timeout = genesisBytesMax, genesisTimeout
+	view.caller.BodyBytesMax, view.caller.Timeout = genesisBytesMax, genesisTimeout
 	encoded, err := readTarget[json.RawMessage](ctx, &view, "/v1/genesis")
 	if err != nil {
 		return nil, err

@@ -24,18 +24,17 @@ type maker struct {
 	logger *slog.Logger
 	// height is the newest block that the maker has seen. No read may be older, even after a failover.
 	height uint64
-	clock  renewalClock
 }
 
 func newMaker(trader *client.Trader, settings strategy, logger *slog.Logger) (*maker, error) {
 	quoter, err := newQuoter(&trader.Network().Catalog, settings)
-	return &maker{quoter: quoter, trader: trader, logger: logger, clock: renewalClock{getComparedHeight: trader.GetCurrentHeight}}, err
+	return &maker{quoter: quoter, trader: trader, logger: logger}, err
 }
 
 // quoteUntilDone quotes until ctx ends, and then cancels the account's orders in the market.
 func (m *maker) quoteUntilDone(ctx context.Context) error {
 	// Setting the switch first also stops a maker whose key has no grant.
-	if err := m.startSwitch(ctx); err != nil {
+	if err := m.setSwitch(ctx, m.cancelAfterBlocks); err != nil {
 		return err
 	}
 	var err error
@@ -69,11 +68,10 @@ func (m *maker) followBlocks(ctx context.Context) error {
 
 func (m *maker) updateQuotes(ctx context.Context) error {
 	nodes := m.trader.Client().WithMinHeight(m.height)
-	controls, err := nodes.GetControls(ctx, m.trader.Address())
+	operations, err := m.listRenewal(ctx, nodes)
 	if err != nil {
 		return err
 	}
-	operations := m.planRenewal(controls, func() uint64 { return m.clock.getHeight(ctx, controls.Height) })
 	updates, err := m.listUpdates(ctx, nodes)
 	if err != nil {
 		return err
@@ -88,6 +86,17 @@ func (m *maker) updateQuotes(ctx context.Context) error {
 		m.logger.Info("sent an update", "height", m.height, "operation_count", len(operations))
 	}
 	return err
+}
+
+// listRenewal returns the operation that sets the dead-man switch, unless over half of its period remains. The operation holds
+// a signed time, so a node that lies about its height can only make the switch fire early.
+func (m *maker) listRenewal(ctx context.Context, nodes *client.Client) ([]protocol.Operation, error) {
+	controls, err := nodes.GetControls(ctx, m.trader.Address())
+	if err != nil || m.cancelAfterBlocks == 0 || controls.CancelAllHeight > controls.Height+m.cancelAfterBlocks/2 {
+		return nil, err
+	}
+	expiry, err := m.trader.ResolvePeriod(ctx, client.Period{BlockCount: uint32(m.cancelAfterBlocks)})
+	return []protocol.Operation{expiry.NewSwitch()}, err
 }
 
 func (m *maker) listUpdates(ctx context.Context, nodes *client.Client) ([]protocol.Operation, error) {
@@ -106,7 +115,8 @@ func (m *maker) listUpdates(ctx context.Context, nodes *client.Client) ([]protoc
 	case err != nil:
 		return nil, err
 	case !rules.IsHalted:
-		return m.planUpdates(open, fairPrice, rules.TickSize), nil
+		expiry, err := m.trader.ResolvePeriod(ctx, client.Period{BlockCount: quoteLifetimeBlocks})
+		return m.planUpdates(open, fairPrice, rules.TickSize, expiry), err
 	case len(open.Items) > 0:
 		// Quotes that rest through a halt would be stale when it ends.
 		return []protocol.Operation{protocol.CancelAll{Market: m.marketID}}, nil
@@ -122,25 +132,6 @@ func (m *maker) getFairPrice(ctx context.Context, nodes *client.Client) (uint64,
 		return 0, err
 	}
 	return m.catalog.ParseAmount(m.catalog.Markets[m.marketID].Coin, limit.Prices[m.market])
-}
-
-// startSwitch initializes m.clock and sets the switch. A dispute is only logged, because honest nodes can cause one.
-func (m *maker) startSwitch(ctx context.Context) error {
-	if m.cancelAfterBlocks == 0 {
-		return nil
-	}
-	err := m.clock.compareNodes(ctx)
-	if err != nil {
-		return err
-	}
-	if m.clock.intervalMs, err = m.trader.GetBlockIntervalMs(ctx, false); err != nil {
-		return err
-	}
-	if err = m.setSwitch(ctx, m.cancelAfterBlocks); errors.Is(err, client.ErrDisputedSwitch) {
-		m.logger.Warn("the switch's period may be wrong", "error", err)
-		return nil
-	}
-	return err
 }
 
 // setSwitch leaves the account's dead-man switch alone if the maker runs without one.
@@ -164,7 +155,7 @@ func (m *maker) cancelQuotes(ctx context.Context) error {
 	return ignoreRejectedQuotes(m.trader.WaitAllFinal(ctx))
 }
 
-// ignoreRejectedQuotes removes from the result of WaitAllFinal the updates that a fork has turned into rejections.
+// ignoreRejectedQuotes removes from the result of WaitAllFinal the updates that a fork has turned into rejections, or the reverse.
 // Later updates and the cancel-all have replaced them.
 func ignoreRejectedQuotes(err error) error {
 	joined, isJoined := err.(interface{ Unwrap() []error })
@@ -173,6 +164,7 @@ func ignoreRejectedQuotes(err error) error {
 	}
 	return errors.Join(slices.DeleteFunc(slices.Clone(joined.Unwrap()), func(failure error) bool {
 		rejection, isRejected := errors.AsType[*client.RejectedError](failure)
-		return isRejected && slices.Contains([]string{"place_order", "replace_order", "cancel_order"}, rejection.Kind)
+		return errors.Is(failure, client.ErrExecutedAfterRejection) ||
+			(isRejected && slices.Contains([]string{"place_order", "replace_order", "cancel_order"}, rejection.Kind))
 	})...)
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -60,7 +61,7 @@ func newQuoter(catalog *protocol.Catalog, settings strategy) (*quoter, error) {
 // The id depends only on the market, side and level. If a fork drops a quote, both its resubmission
 // and the maker's next update place it; the exchange rejects the second as a duplicate, so the
 // position is never doubled.
-func (q *quoter) newQuote(side protocol.Side, level, fairPrice, tickSize, height uint64) protocol.PlaceOrder {
+func (q *quoter) newQuote(side protocol.Side, level, fairPrice, tickSize uint64, expiry client.Expiry) protocol.PlaceOrder {
 	offset := level * q.stepBasisPoints
 	tickCount := protocol.MulDivCeil(fairPrice, protocol.BasisPointsPerUnit+offset,
 		protocol.BasisPointsPerUnit*tickSize)
@@ -71,12 +72,12 @@ func (q *quoter) newQuote(side protocol.Side, level, fairPrice, tickSize, height
 	return protocol.PlaceOrder{
 		ID: 1000*uint64(q.marketID) + 100*uint64(side) + level, Market: q.marketID,
 		Side: side, TimeInForce: protocol.PostOnly,
-		Price: tickCount * tickSize, Quantity: q.quantityUnits, ExpiryHeight: height + quoteLifetimeBlocks,
+		Price: tickCount * tickSize, Quantity: q.quantityUnits, ExpiryHeight: expiry.Height, Deadline: expiry.Deadline,
 	}
 }
 
 // planUpdates returns the operations that turn the open orders into the expected quotes.
-func (q *quoter) planUpdates(open *api.Page[api.Order], fairPrice, tickSize uint64) (operations []protocol.Operation) {
+func (q *quoter) planUpdates(open *api.Page[api.Order], fairPrice, tickSize uint64, expiry client.Expiry) (operations []protocol.Operation) {
 	ordersByID := map[uint64]api.Order{}
 	for _, order := range open.Items {
 		ordersByID[order.ID] = order
@@ -84,7 +85,7 @@ func (q *quoter) planUpdates(open *api.Page[api.Order], fairPrice, tickSize uint
 	market := q.catalog.Markets[q.marketID]
 	for level := uint64(1); level <= q.levelCount; level++ {
 		for _, side := range []protocol.Side{protocol.Buy, protocol.Sell} {
-			quote := q.newQuote(side, level, fairPrice, tickSize, open.Height)
+			quote := q.newQuote(side, level, fairPrice, tickSize, expiry)
 			switch order, isOpen := ordersByID[quote.ID]; {
 			case !isOpen:
 				operations = append(operations, quote)
@@ -98,13 +99,4 @@ func (q *quoter) planUpdates(open *api.Page[api.Order], fairPrice, tickSize uint
 		}
 	}
 	return operations
-}
-
-// planRenewal returns the operation that sets the dead-man switch, unless over half of its period remains.
-// controls.Height is one node's claim, so the period counts from getHeight, which compares the nodes.
-func (q *quoter) planRenewal(controls *api.Controls, getHeight func() uint64) []protocol.Operation {
-	if q.cancelAfterBlocks == 0 || controls.CancelAllHeight > controls.Height+q.cancelAfterBlocks/2 {
-		return nil
-	}
-	return []protocol.Operation{protocol.ScheduleCancelAll{Height: getHeight() + q.cancelAfterBlocks}}
 }

@@ -1,15 +1,8 @@
 package cli_test
 
 import (
-	"bytes"
 	"encoding/json"
-	"io"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
-	"path"
 	"path/filepath"
 	"testing"
 
@@ -17,26 +10,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
-
-// startLyingNode proxies nodeURL, and modifies the successful responses of the route whose path ends in name.
-func startLyingNode[Response any](t *testing.T, nodeURL, name string, modify func(*Response)) string {
-	proxy := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(nodeURL)))
-	proxy.ModifyResponse = func(response *http.Response) error {
-		if path.Base(response.Request.URL.Path) != name || response.StatusCode != http.StatusOK {
-			return nil
-		}
-		var body Response
-		defer response.Body.Close()
-		err := json.NewDecoder(response.Body).Decode(&body)
-		modify(&body)
-		response.Header.Del("Content-Length")
-		response.Body = io.NopCloser(bytes.NewReader(require.Value(json.Marshal(body))))
-		return err
-	}
-	server := httptest.NewServer(proxy)
-	t.Cleanup(server.Close)
-	return server.URL
-}
 
 func TestVerifiedBalanceIncludesANewDepositAndNoLieOfTheNode(t *testing.T) {
 	s := startTraderSession(t)
@@ -47,8 +20,8 @@ func TestVerifiedBalanceIncludesANewDepositAndNoLieOfTheNode(t *testing.T) {
 		genesis.Custody.Sequence++
 	}
 	t.Setenv("HONEST", honestURL)
-	t.Setenv("FALSE_BALANCES", startLyingNode(t, honestURL, "balances", func(b *api.Balances) { b.Balances[0].Available = "999999.000" }))
-	t.Setenv("FALSE_PROOFS", startLyingNode(t, honestURL, "proof", func(p *api.BalanceProof) { p.Leaves[0][ledger.AddressSize] ^= 1 }))
+	t.Setenv("FALSE_BALANCES", startTamperingProxy(t, honestURL, tamperRoute("balances", func(b *api.Balances) { b.Balances[0].Available = "999999.000" })))
+	t.Setenv("FALSE_PROOFS", startTamperingProxy(t, honestURL, tamperRoute("proof", func(p *api.BalanceProof) { p.Leaves[0][ledger.AddressSize] ^= 1 })))
 	const verify, expected = "balance --verify --genesis $GENESIS ", `Proved by .*COIN +25\.000 +0\.000`
 
 	s.requireOutput(0, "deposit 25 COIN", "")

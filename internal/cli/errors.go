@@ -42,6 +42,8 @@ type errorReport struct {
 	Code          string      `json:"code,omitempty"`
 	Hint          string      `json:"hint,omitempty"`
 	TransactionID ledger.Hash `json:"transaction_id,omitzero"`
+	// ProvisionalReason is the reason code of a rejection that a fork can still undo.
+	ProvisionalReason string `json:"provisional_reason,omitempty"`
 }
 
 // printError writes err on standard error and, with --json, on standard output unless the command
@@ -71,6 +73,13 @@ func classifyError(err error) errorReport {
 			"the transaction may still execute; before you repeat the command, run `kaldera %s` with the same --key and --node", formatSettleArguments(cause))}
 	}
 	if cause, found := errors.AsType[*client.RejectedError](err); found {
+		if cause.Provisional != nil {
+			report := classifyError(cause.Provisional)
+			if report.ProvisionalReason = cause.Reason.Code; errors.Is(err, client.ErrUnusedAccount) {
+				report.Hint = unusedAccountHint + "; " + report.Hint
+			}
+			return report
+		}
 		if errors.Is(err, client.ErrUnusedAccount) {
 			return errorReport{Code: unusedAccountCode, TransactionID: cause.TransactionID, Hint: unusedAccountHint}
 		}
@@ -106,6 +115,8 @@ var sentinelErrors = []struct {
 	{client.ErrMarketHalted, protocol.ReasonMarketHalted.String(), haltedMarketHint},
 	{client.ErrTradeOnlyKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
 	{keyfile.ErrTradeKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
+	{client.ErrNetworkIDRequired, "network_id_required", "get the id from the network's operators, and pass it once as --" + networkIDFlag},
+	{client.ErrOutdatedRules, "outdated_rules", "give a period in blocks, and add --" + trustNodeFlag + " if you accept the node's word"},
 	{client.ErrOtherExchange, "other_exchange", "nothing was sent; build a new file with --unsigned"},
 	{client.ErrAlreadySubmitted, "already_submitted", "do not build a new file; `kaldera lookup ID` shows its outcome"},
 	{client.ErrOverloaded, api.CodeOverloaded, "repeat the command in a few seconds; cancels and withdrawals still work"},
@@ -181,7 +192,8 @@ var rejectionHints = func() map[string]string {
 	add(haltedMarketHint, protocol.ReasonMarketHalted)
 	add("`kaldera trade-key list ACCOUNT` shows the keys that have not expired",
 		protocol.ReasonNotAuthorized, protocol.ReasonTradeKeysFull, protocol.ReasonUnknownTradeKey)
-	add("use a longer period, such as a larger --expires-in", protocol.ReasonExpired)
+	add("check this machine's clock, or use a longer period, such as a larger --expires-in", protocol.ReasonExpired)
+	add("correct this machine's clock", protocol.ReasonClockAhead)
 	add("check that --key names the owner key; `kaldera operator list` shows every operator",
 		protocol.ReasonNotOperator, protocol.ReasonNotSigner)
 	add("`kaldera operator list` shows the operators' owner addresses", protocol.ReasonUnknownCandidate)

@@ -22,8 +22,8 @@ func parseCommandLine(arguments ...string) (*cobra.Command, error) {
 }
 
 func TestIntegerFlagWithALeadingZeroIsDecimal(t *testing.T) {
-	command := require.Value(parseCommandLine("order", "buy", "1", "KAL/COIN", "--expires-in", "010"))
-	require.Equal(t, 10, require.Value(command.Flags().GetUint32("expires-in")))
+	command := require.Value(parseCommandLine("cancel", "1", "--sequence", "010"))
+	require.Equal(t, 10, require.Value(command.Flags().GetUint64("sequence")))
 	_, err := parseCommandLine("devnet", "--nodes", "1e3")
 	require.ErrorContains(t, err, "expected a decimal integer")
 }

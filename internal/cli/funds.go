@@ -47,7 +47,7 @@ trader or run a command; if the exchange rejects the command, it refunds the dep
 	}
 	memo := command.Flags().String("memo", "", "deposit memo, such as 'deposit ADDRESS' or 'buy 100 ASH @ 0.25'")
 	addAllowStalledFlag(command)
-	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
+	return runTransaction(addAnnotation(command, paymentAnnotation), func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		return trader.Deposit(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, *memo)
 	})
 }
@@ -64,7 +64,7 @@ func newWithdrawCommand() *cobra.Command {
 	var recipient ledger.Address
 	addAddressFlag(command, &recipient, "to", "ledger `address` to pay (default: your own)")
 	memo := command.Flags().String("memo", "", "text for the recipient, who gets the memo 'kaldera:withdrawal:ID TEXT'")
-	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
+	return runTransaction(addAnnotation(command, paymentAnnotation), func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		if *memo != "" {
 			fmt.Fprintf(command.ErrOrStderr(), "The recipient will get the memo %q, with the payout id in place of ID.\n",
 				"kaldera:withdrawal:ID "+*memo)
@@ -83,7 +83,7 @@ accounts; to pay coins from your exchange balance, use withdraw --to.`,
 		Args:              cobra.ExactArgs(3),
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listAssetSymbols)),
 	}
-	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
+	return runTransaction(addAnnotation(command, paymentAnnotation), func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		recipient, err := ledger.ParseAddress(arguments[2])
 		if err != nil {
 			return nil, fmt.Errorf("recipient: %w", err)

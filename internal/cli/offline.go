@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
@@ -105,7 +106,7 @@ func newSubmitTransactionCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			trader, err := nodes.NewOfflineTrader(ctx, file.Transaction.Sender, options)
+			trader, err := connectOfflineTrader(ctx, command, nodes, file.Transaction.Sender, options)
 			if err != nil {
 				return err
 			}
@@ -181,6 +182,14 @@ func printTransactionFile(command *cobra.Command, file *client.TransactionFile) 
 	expiry := "never"
 	if transaction.ExpiryHeight != 0 {
 		expiry = fmt.Sprint("after block ", transaction.ExpiryHeight)
+	}
+	if transaction.ExpiryTimeMs != 0 {
+		result["expiry_time_ms"] = transaction.ExpiryTimeMs
+		if timeText := "after " + api.FormatTimeMs(transaction.ExpiryTimeMs); transaction.ExpiryHeight == 0 {
+			expiry = timeText
+		} else {
+			expiry += " or " + timeText
+		}
 	}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Transaction  %s\nChain        %q\n", file.ComputeID(), file.ChainID)

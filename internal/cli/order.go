@@ -33,7 +33,7 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 		Short: "Place an order to " + side.String() + " tokens",
 		Example: fmt.Sprintf(`  kaldera order %[1]s 10 KAL/COIN --price 4
   kaldera order %[1]s 10 KAL/COIN --market
-  kaldera order %[1]s 10 KAL/COIN --price 4 --time-in-force POST_ONLY --expires-in 100 --id 7`, side),
+  kaldera order %[1]s 10 KAL/COIN --price 4 --time-in-force POST_ONLY --expires-in 5m --id 7`, side),
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listMarketSymbols)),
 	}
@@ -42,7 +42,12 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 	isMarketOrder := flags.Bool("market", false, "trade at once at the best prices, within the price band")
 	timeInForce := flags.String("time-in-force", "GTC",
 		"`policy` for the part that does not trade at once: GTC, IOC, FOK or POST_ONLY")
-	expiryBlocks := flags.Uint32("expires-in", 0, "cancel the order after this many `blocks` (default: never)")
+	flags.Func("expires-in", "cancel the order after this `period`: "+periodSyntax+" (default: never)", func(text string) (err error) {
+		if text != "0" {
+			order.ExpiresIn, err = parsePeriod(text)
+		}
+		return err
+	})
 	flags.Func("id", "order `id`, distinct from those of your open orders (default: random)", func(text string) (err error) {
 		order.ID, err = parseOrderID(text)
 		if err == nil && order.ID == 0 {
@@ -64,13 +69,6 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 	}
 	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		order.Quantity, order.Market = arguments[0], arguments[1]
-		if *expiryBlocks > 0 {
-			height, err := trader.GetCurrentHeight(ctx)
-			if err != nil {
-				return nil, err
-			}
-			order.ExpiryHeight = height + uint64(*expiryBlocks)
-		}
 		return trader.PlaceOrder(ctx, order)
 	})
 }

@@ -1,15 +1,20 @@
 package cli
 
-import "testing"
+import (
+	"testing"
+	"time"
 
-func TestParsePeriodRoundsUpAndRefusesOtherText(t *testing.T) {
-	// An expected value of 0 stands for an error.
-	for text, expected := range map[string]uint32{
-		"20": 20, "1s": 1, "6s": 2, "7s": 3, "2m": 40, "30d": 864_000,
-		"": 0, "0": 0, "0s": 0, "-1": 0, "1.5h": 0, "1,000": 0, "500ms": 0, "1h30m": 0, "4294967296": 0, "4294967295d": 0,
+	"github.com/kaldera-market/kaldera/client"
+)
+
+func TestParsePeriodReadsTimesAndBlocksAndRefusesOtherText(t *testing.T) {
+	// The zero Period stands for an error.
+	for text, expected := range map[string]client.Period{
+		"20": {BlockCount: 20}, "010": {BlockCount: 10}, "1s": {Duration: time.Second}, "2m": {Duration: 2 * time.Minute}, "30d": {Duration: 720 * time.Hour},
+		"": {}, "0": {}, "0s": {}, "-1": {}, "1.5h": {}, "1,000": {}, "500ms": {}, "1h30m": {}, "4294967296": {}, "4294967295d": {},
 	} {
-		if actual, err := parsePeriod(text, func() (uint64, error) { return 3000, nil }); actual != expected || (err != nil) != (expected == 0) {
-			t.Errorf("parsePeriod(%q) = %d, %v; expected %d", text, actual, err, expected)
+		if actual, err := parsePeriod(text); actual != expected || (err != nil) != (expected == client.Period{}) {
+			t.Errorf("parsePeriod(%q) = %+v, %v; expected %+v", text, actual, err, expected)
 		}
 	}
 }

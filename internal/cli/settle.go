@@ -77,7 +77,9 @@ Every other failure has the code unconfirmed.`,
 		if err != nil {
 			return err
 		}
-		trader, err := nodes.NewTrader(ctx, privateKey, options)
+		trader, err := connectToNetwork(command, nodes, key.path, func(nodes *client.Client) (*client.Trader, error) {
+			return nodes.NewTrader(ctx, privateKey, options)
+		})
 		if err != nil {
 			return addHint(err, "the transaction may still execute; run this command again with a live --node of its network")
 		}

@@ -14,21 +14,25 @@ func TestStalledPayoutsAreExplainedAndDepositsNeedAnOverride(t *testing.T) {
 	s := startTraderSession(t)
 	s.requireOutput(0, "deposit 10 COIN", "was credited")
 	s.Nodes()[1].Kill()
-	t.Setenv("KALDERA_NODE", s.Nodes()[0].URL) // No second node could confirm a payment.
 
-	ctx, interrupt := context.WithCancel(t.Context())
-	stderr := &interruptingWriter{}
-	stderr.interrupt = func() {
-		if _, afterSending, _ := strings.Cut(stderr.text, "sent transaction"); strings.Contains(afterSending, "warning:") {
-			interrupt()
+	interruptAtWarning := func(expected string, arguments ...string) {
+		t.Helper()
+		ctx, interrupt := context.WithCancel(t.Context())
+		stderr := &interruptingWriter{}
+		stderr.interrupt = func() {
+			if _, afterSending, _ := strings.Cut(stderr.text, "sent transaction"); strings.Contains(afterSending, "warning:") {
+				interrupt()
+			}
+		}
+		s.StepDuring(func() { cli.RunContext(ctx, arguments, io.Discard, stderr) })
+		if !regexp.MustCompile(`error: .*` + expected + `, but payouts are stalled: .*% of the weight`).MatchString(stderr.text) {
+			t.Fatalf("the interrupted command printed %q, expected the node's explanation", stderr.text)
 		}
 	}
-	s.StepDuring(func() { cli.RunContext(ctx, []string{"withdraw", "5", "COIN"}, io.Discard, stderr) })
-	if !regexp.MustCompile(`error: .*the payout remains owed, but payouts are stalled: .*% of the weight`).MatchString(stderr.text) {
-		t.Fatalf("the interrupted withdrawal printed %q, expected the node's explanation", stderr.text)
-	}
+	interruptAtWarning("the payout remains owed", "withdraw", "5", "COIN")
 	s.requireOutput(1, "deposit 1 COIN", "not sent, because payouts are stalled.*--allow-stalled")
-	s.requireOutput(0, "deposit 2 COIN --allow-stalled", "was credited")
+	interruptAtWarning("its receipt needs custody's next batch", "deposit", "1", "COIN", "--allow-stalled")
+	s.requireOutput(0, "deposit 1 COIN --allow-stalled --wait included", "was credited")
 	s.requireOutput(0, "balance", "COIN +7.000")
 }
 

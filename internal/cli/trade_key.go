@@ -73,18 +73,18 @@ unit of a coin to create one, or the minimum withdrawal if all your coins are on
 		Example: "  kaldera trade-key grant $(kaldera key show --key bot.key --grant-id) --expires-in 30d",
 		Args:    cobra.ExactArgs(1),
 	}
-	period := command.Flags().String("expires-in", "", "`period` of the grant: "+periodSyntax)
+	periodText := command.Flags().String("expires-in", "", "`period` of the grant: "+periodSyntax)
 	requireFlags(command, "expires-in")
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		key, err := parseTradeKey(arguments[0], trader)
 		if err != nil {
 			return nil, err
 		}
-		blockCount, err := parsePeriod(*period, func() (uint64, error) { return trader.GetBlockIntervalMs(ctx, true) })
+		period, err := parsePeriod(*periodText)
 		if err != nil {
 			return nil, fmt.Errorf("--expires-in: %w", err)
 		}
-		return trader.GrantTradeKey(ctx, key, blockCount)
+		return trader.GrantTradeKeyFor(ctx, key, period)
 	})
 }
 
@@ -130,13 +130,20 @@ func newListTradeKeysCommand() *cobra.Command {
 
 func printControls(output io.Writer, controls *api.Controls) {
 	fmt.Fprintf(output, "%s at block %d\n", controls.Address, controls.Height)
-	printTable(output, "TRADE KEY\tLAST BLOCK", controls.TradeKeys, func(grant api.TradeKey) []any {
-		return []any{grant.Key, grant.ExpiryHeight}
+	printTable(output, "TRADE KEY\tLAST BLOCK\tENDS BY", controls.TradeKeys, func(grant api.TradeKey) []any {
+		if grant.ExpiryTimeMs == 0 {
+			return []any{grant.Key, grant.ExpiryHeight, "-"}
+		}
+		return []any{grant.Key, grant.ExpiryHeight, api.FormatTimeMs(grant.ExpiryTimeMs)}
 	})
-	if controls.CancelAllHeight == 0 {
+	switch {
+	case controls.CancelAllHeight == 0:
 		fmt.Fprintln(output, "The dead-man switch is off.")
-	} else {
+	case controls.CancelAllTimeMs == 0:
 		fmt.Fprintf(output, "The dead-man switch cancels all orders at block %d.\n", controls.CancelAllHeight)
+	default:
+		fmt.Fprintf(output, "The dead-man switch cancels all orders at block %d or at %s, whichever comes first.\n",
+			controls.CancelAllHeight, api.FormatTimeMs(controls.CancelAllTimeMs))
 	}
 }
 
@@ -154,10 +161,10 @@ PERIOD is ` + periodSyntax + ".",
 		if arguments[0] == "off" {
 			return trader.CancelAllAfter(ctx, 0)
 		}
-		blockCount, err := parsePeriod(arguments[0], func() (uint64, error) { return trader.GetBlockIntervalMs(ctx, false) })
+		period, err := parsePeriod(arguments[0])
 		if err != nil {
 			return nil, err
 		}
-		return trader.CancelAllAfter(ctx, blockCount)
+		return trader.CancelAllAfterPeriod(ctx, period)
 	})
 }

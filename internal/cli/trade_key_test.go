@@ -17,7 +17,7 @@ func TestTradeOnlyKeyTradesUntilItIsRevoked(t *testing.T) {
 	s.requireOutput(1, "trade-key grant "+tradeKey, "expires-in")
 	s.requireOutput(0, "trade-key grant --expires-in 1h "+tradeKey, `\d, final\)`)
 	s.requireOutput(0, "balance", "COIN +999.999 +0.000 +0.000")
-	s.requireOutput(0, "trade-key list", tradeKey+` +180\d\d\n.*switch is off`)
+	s.requireOutput(0, "trade-key list", tradeKey+` +180\d\d +\d{4}-.*switch is off`)
 
 	s.requireOutput(0, "order sell 5 KAL/COIN --price 4.2 --id 7"+delegation, "Order 7 .* is open")
 	s.requireOutput(0, "order replace 7 --price 4.1"+delegation, "Order 7 .* is open")

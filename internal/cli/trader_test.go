@@ -189,7 +189,7 @@ type interruptingWriter struct {
 }
 
 func (w *interruptingWriter) Write(text []byte) (int, error) {
-	w.interrupt()
 	w.text += string(text)
+	w.interrupt()
 	return len(text), nil
 }

@@ -63,6 +63,7 @@ func (f *waitFlags) registerTimeout(command *cobra.Command) {
 
 // runWithOptions is runWithClient with the timeout and the options that f selects.
 func (f *waitFlags) runWithOptions(command *cobra.Command, run optionsAction) *cobra.Command {
+	addNetworkFlags(command)
 	return runWithClient(command, func(nodes *client.Client, arguments []string) error {
 		confirmation, isKnown := confirmationsByName[f.confirmationName]
 		if !isKnown {
@@ -101,7 +102,7 @@ func runWithTrader(command *cobra.Command, run traderAction) *cobra.Command {
 			var trader *client.Trader
 			switch {
 			case command.Flags().Changed("unsigned"):
-				trader, err = nodes.NewOfflineTrader(ctx, unsigned.sender, options)
+				trader, err = connectOfflineTrader(ctx, command, nodes, unsigned.sender, options)
 			case command.Flags().Changed("sequence"):
 				err = errors.New("--sequence needs --unsigned")
 			default:
@@ -158,7 +159,15 @@ func (f *keyFlag) connectTrader(
 		}
 		printProgress(progress)
 	}
-	return nodes.NewTrader(ctx, key, options)
+	return connectToNetwork(command, nodes, f.path, func(nodes *client.Client) (*client.Trader, error) { return nodes.NewTrader(ctx, key, options) })
+}
+
+func connectOfflineTrader(
+	ctx context.Context, command *cobra.Command, nodes *client.Client, sender ledger.Address, options client.TraderOptions,
+) (*client.Trader, error) {
+	return connectToNetwork(command, nodes, "", func(nodes *client.Client) (*client.Trader, error) {
+		return nodes.NewOfflineTrader(ctx, sender, options)
+	})
 }
 
 // runTransaction is runWithTrader for a command that sends one transaction and prints its outcome.

@@ -112,8 +112,13 @@ func (r *recorder) connect(ctx context.Context) (err error) {
 	r.blockInterval = time.Duration(info.BlockIntervalMs) * time.Millisecond
 	r.startCursor = api.FormatStreamCursor(info.Head)
 	r.ledgerHeight.Store(info.Head.Height)
-	r.genesis, err = r.clients[0].GetGenesis(ctx)
-	return err
+	if r.genesis, err = r.clients[0].GetGenesis(ctx); err != nil {
+		return err
+	}
+	for index, nodes := range r.clients {
+		r.clients[index] = nodes.WithNetworkID(r.genesis.DescribeNetwork().ComputeID())
+	}
+	return nil
 }
 
 // deriveKeys computes the keys to which `kaldera scenario prepare` allocates coins and tokens.

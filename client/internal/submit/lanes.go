@@ -115,8 +115,9 @@ func (e *entry) isReplaced() bool {
 	return e.Kind != KindNoOp && slices.ContainsFunc(e.lane.listSlot(e.Sequence), func(other *entry) bool { return other.Kind == KindNoOp })
 }
 
+// isSheddable excludes an order that a node has called refused, because that node has had it.
 func (m *Machine) isSheddable(e *entry) bool {
-	return m.config.ShedTimeout != 0 && e.Kind == KindOrder && !e.mayBeAccepted
+	return m.config.ShedTimeout != 0 && e.Kind == KindOrder && !e.mayBeAccepted && e.retryCount == 0
 }
 
 // shedEntries ends orders that no node has taken. The next transactions reuse their numbers, unless a later one is in use.

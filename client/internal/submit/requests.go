@@ -184,6 +184,7 @@ func (m *Machine) retryEntry(e *entry, node int) {
 		attemptCount = e.retryCount * m.config.NodeCount
 	}
 	m.schedule(e, m.now+m.computeDelay(attemptCount))
+	m.fillShedSequences(e)
 }
 
 func (m *Machine) leaveNode(node int) {

@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+// followedBlocksMax is the number of recent blocks that are indexed. An older inclusion costs a read of its status.
+const followedBlocksMax = 12
+
+// followedChain is the recent blocks of the ledger.
+type followedChain struct {
+	// headHeight is the highest head that the ledger has reported, which the last of blocks may not have reached.
+	headHeight uint64
+	blocks     []followedBlock
+	// heights indexes the transactions of blocks.
+	heights map[ledger.Hash]uint64
+	// causes holds, for a refused transaction, a block whose descendants cannot include it.
+	causes map[ledger.Hash]ledger.BlockRef
+	// resetCount counts the forks and reconnections, after which the mempool may lack transactions.
+	resetCount int
+}
+
+type followedBlock struct {
+	ledger.BlockRef
+	transactionIDs []ledger.Hash
+}
+
+func (c *followedChain) getLastBlock() (last ledger.BlockRef) {
+	if len(c.blocks) > 0 {
+		last = c.blocks[len(c.blocks)-1].BlockRef
+	}
+	return last
+}
+
+func (c *followedChain) getFinalHeight() uint64 {
+	return ledger.ComputeFinalHeight(c.getLastBlock().Height)
+}
+
+func (c *followedChain) addBlock(added followedBlock) {
+	if added.Height <= c.getLastBlock().Height {
+		c.resetCount++
+	}
+	c.blocks = slices.DeleteFunc(c.blocks, func(block followedBlock) bool {
+		isKept := block.Height < added.Height && block.Height+followedBlocksMax > added.Height
+		for index := 0; !isKept && index < len(block.transactionIDs); index++ {
+			delete(c.heights, block.transactionIDs[index])
+		}
+		return !isKept
+	})
+	maps.DeleteFunc(c.causes, func(_ ledger.Hash, cause ledger.BlockRef) bool { return cause.Height+followedBlocksMax <= added.Height })
+	c.blocks = append(c.blocks, added)
+	for _, id := range added.transactionIDs {
+		c.heights[id] = added.Height
+	}
+}
+
+// checkCause reports whether the transaction with id has a cause that no fork has replaced, and whether that is final.
+func (c *followedChain) checkCause(id ledger.Hash) (hasCause, isFinal bool) {
+	cause, hasCause := c.causes[id]
+	if !hasCause || cause.Height > c.getFinalHeight() {
+		return hasCause, false
+	}
+	isFinal = slices.ContainsFunc(c.blocks, func(block followedBlock) bool { return block.BlockRef == cause })
+	return isFinal, isFinal
+}
+
+// FollowBlocks reads the ledger's blocks until ctx ends, and reconnects after retryDelay.
+func (d *Direct) FollowBlocks(ctx context.Context, retryDelay time.Duration) {
+	for {
+		// Every error is handled alike: resume after the last block or, if a fork has replaced that, after the last final one.
+		streamCtx := ledgerhttp.WithKnownBlock(ctx, d.chain.getLastBlock(), nil)
+		fromHeight := ledger.ComputeFinalHeight(cmp.Or(d.chain.getLastBlock().Height, d.chain.headHeight)) + 1
+		_ = d.ledger.FollowBlocks(streamCtx, fromHeight, d.observeBlock)
+		if !wait.Sleep(ctx, retryDelay) {
+			return
+		}
+		d.updateChain(func() { d.chain.resetCount++ })
+	}
+}
+
+func (d *Direct) observeBlock(update ledger.BlockUpdate) error {
+	block, err := ledger.DecodeBlock(update.Encoded)
+	if err != nil {
+		return err
+	}
+	observed := followedBlock{ledger.BlockRef{Height: block.Height, Hash: block.ComputeHash(d.chainID)}, make([]ledger.Hash, len(block.Transactions))}
+	for index := range block.Transactions {
+		observed.transactionIDs[index] = block.Transactions[index].ComputeID(d.chainID)
+	}
+	d.updateChain(func() {
+		d.chain.headHeight = max(d.chain.headHeight, update.HeadHeight, block.Height)
+		d.chain.addBlock(observed)
+	})
+	return nil
+}
+
+// updateChain is called only by the goroutine of FollowBlocks, which therefore reads the blocks and the head without the mutex.
+func (d *Direct) updateChain(update func()) {
+	d.mutex.Lock()
+	update()
+	d.mutex.Unlock()
+	d.changed.Store(struct{}{})
+}

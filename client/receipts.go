@@ -1,0 +1,136 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/client/internal/verify"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/proof"
+)
+
+// receiptWaitTime is how long one request lets a node wait for a part of a receipt. A node may also withhold it, so the next
+// request goes to another.
+const receiptWaitTime = 5 * time.Second
+
+var (
+	// errNoReceipt means that a node will never have the requested part of a receipt.
+	errNoReceipt         = errors.New("the node has no receipt")
+	errIncompleteReceipt = errors.New("the node has not supplied the receipt")
+)
+
+// fetchReceipt returns what the node at index proves about query, after it has waited up to waitTime for part.
+func (s *Sender) fetchReceipt(ctx context.Context, index int, query proof.Query, part api.ReceiptPart, waitTime time.Duration) (*proof.Result, error) {
+	if s.verifier == nil {
+		return nil, errNoReceipt
+	}
+	ctx, cancel := context.WithTimeout(ctx, waitTime+nodepool.RequestTimeout)
+	defer cancel()
+	parameters := url.Values{
+		"sender": {query.Slot.Sender.String()}, "lane": {fmt.Sprint(query.Slot.Lane)}, "sequence": {fmt.Sprint(query.Slot.Sequence)},
+		"operation": {fmt.Sprint(query.OperationIndex)}, "until": {string(part)}, "timeout_ms": {fmt.Sprint(waitTime.Milliseconds())},
+	}
+	caller, receipt := s.client.caller, new(api.Receipt)
+	caller.BodyBytesMax = api.ReceiptBytesMax
+	err := caller.RoundTrip(ctx, index, nodepool.Call{Target: fmt.Sprintf("%s/%s/receipt?%s", transactionsPath, query.ID, parameters.Encode()), Response: receipt})
+	if nodepool.HasCode(err, api.CodeNoReceipt) || IsNotFound(err) { // A node of 5461ec3 lacks the route.
+		return nil, fmt.Errorf("%w: %s", errNoReceipt, err.Error())
+	} else if err != nil {
+		return nil, err
+	}
+	return s.verifier.VerifyReceipt(query, receipt)
+}
+
+// startVerification answers a submit.OutputVerify. It needs the mutex.
+func (s *Sender) startVerification(e *entry, node int, claim submit.Verdict) {
+	if s.client == nil {
+		s.machine.ApplyVerdict(e.submission.id, claim) // The transport has read the ledger's own blocks.
+		return
+	}
+	claimed := e.claimed
+	s.workers.Go(func() {
+		verdict, proved, err := s.verifyClaim(e, node, claim, claimed)
+		s.update(func() {
+			if e.proved, e.problem = proved, err; verdict == submit.VerdictExecuted && err != nil {
+				s.resolveEntry(e, nil, s.explainUnconfirmed(e, fmt.Errorf("a final block includes it, but no receipt proves its outcome: %s", err.Error())))
+			}
+			s.machine.ApplyVerdict(e.submission.id, verdict)
+		})
+	})
+}
+
+// verifyClaim checks what node has said of e, with the outcome claimed. It returns an error with VerdictUnproven, and with
+// VerdictExecuted if the outcome is unknown. It reads only the constant fields of e.
+func (s *Sender) verifyClaim(e *entry, node int, claim submit.Verdict, claimed *api.TransactionLookup) (submit.Verdict, *api.TransactionLookup, error) {
+	query := proof.NewQuery(s.chainID, &e.transaction)
+	switch result, err := s.fetchReceipt(s.lifetime, node, query, api.PartFinal, receiptWaitTime); {
+	case errors.Is(err, errNoReceipt) && (!e.needsReceipt || s.client.acceptsNodeWord()):
+		return claim, claimed, nil
+	case err != nil:
+		return submit.VerdictUnproven, nil, err
+	case result.Conflict != nil:
+		return submit.VerdictFailed, nil, nil
+	case result.Transaction == nil:
+		return submit.VerdictUnproven, nil, errIncompleteReceipt
+	case e.call == nil:
+		return submit.VerdictExecuted, &api.TransactionLookup{Inclusion: &api.Inclusion{Height: result.Transaction.Header.Height}}, nil
+	case !e.needsReceipt:
+		return submit.VerdictUnproven, nil, errors.New("the node has called a final transaction refused") // Another has its outcome.
+	default:
+		outcome, err := s.proveOutcome(s.lifetime, node, query, result, claimed, func(settlement api.Settlement) {
+			s.update(func() { e.publishSettlement(settlement) })
+		})
+		return submit.VerdictExecuted, outcome, err
+	}
+}
+
+// proveOutcome returns the outcome of the transaction that result proves. It asks the nodes in turn, from the one at index on,
+// for as long as one of them may yet supply the missing parts. That takes a batch, and so a threshold of the signers.
+// With a nil reportDelay, it does not wait for payouts.
+func (s *Sender) proveOutcome(
+	ctx context.Context, index int, query proof.Query, result *proof.Result, claimed *api.TransactionLookup, reportDelay func(api.Settlement),
+) (*api.TransactionLookup, error) {
+	includesPayouts := reportDelay != nil
+	evidence := verify.NewEvidence(s.verifier.Network(), result, claimed, s.options.requiresReceipts())
+	exhaustedNodes, lacksReceipts := map[int]bool{}, true
+	for need, found := evidence.FindNeed(includesPayouts); found; {
+		query.OperationIndex = need.OperationIndex
+		result, err := s.fetchReceipt(ctx, index, query, need.Part, receiptWaitTime)
+		if err == nil {
+			evidence.Add(need.OperationIndex, result)
+			previous := need
+			if need, found = evidence.FindNeed(includesPayouts); need != previous {
+				continue
+			}
+			if status, _ := s.client.caller.FetchStatus(ctx, index); nodepool.HasSeenTheft(status) {
+				err = fmt.Errorf("%w: the exchange is frozen since a theft in block %d", errNoReceipt, status.Halt.Height)
+			} else if includesPayouts {
+				reportDelay(status.Settlement)
+			}
+		}
+		if errors.Is(err, errNoReceipt) || errors.Is(err, proof.ErrInvalid) {
+			exhaustedNodes[index], lacksReceipts = true, lacksReceipts && errors.Is(err, errNoReceipt)
+		}
+		switch {
+		case len(exhaustedNodes) < s.nodeCount:
+		case lacksReceipts && s.client.acceptsNodeWord() && claimed != nil && claimed.Inclusion.Final:
+			return claimed, nil
+		default:
+			return nil, err
+		}
+		if !wait.Sleep(ctx, cmp.Or(nodepool.GetRetryAfter(err), s.options.PollInterval)) {
+			return nil, nodepool.GetContextError(ctx)
+		}
+		for index = (index + 1) % s.nodeCount; exhaustedNodes[index]; {
+			index = (index + 1) % s.nodeCount
+		}
+	}
+	return evidence.BuildOutcome(), nil
+}

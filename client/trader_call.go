@@ -1,0 +1,219 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/transport"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// sendOptions adapts the delivery of one transaction to the Trader's method that sends it.
+type sendOptions struct {
+	// canShed is set for orders, which fail with ErrOverloaded instead of waiting for capacity.
+	canShed bool
+	// placedIDs and replacedIDs list the ids of the transaction's orders.
+	placedIDs, replacedIDs []uint64
+	// ignoresUnknownOrder makes that rejection of a cancel_all count as a success.
+	ignoresUnknownOrder bool
+	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
+	precondition func() error
+}
+
+// traderCall is the part of an entry that a Trader's call waits on. The Sender's mutex guards it.
+type traderCall struct {
+	sendOptions
+	startTime    time.Time
+	hasOrderSlot bool
+	// changed is sent when progress changes and when the entry is resolved, which sets finalOutcome after a success.
+	changed      wait.Signal
+	progress     Progress
+	finalOutcome *api.TransactionLookup
+	// hasReturnedEarly is set if the call has returned a success before finality, or else earlyRejection.
+	hasReturnedEarly bool
+	earlyRejection   error
+}
+
+// Progress is the state of a transaction whose outcome is not yet settled.
+type Progress struct {
+	TransactionID ledger.Hash
+	// Stage and Outcome are provisional. They are zero while no node answers, which Err then explains.
+	Stage   api.Stage
+	Outcome *api.TransactionLookup
+	Err     error
+	// Settlement is set while the transaction waits for custody. DescribeSettlement says whether and why that stalls.
+	Settlement api.Settlement
+}
+
+// hasReached reports whether p ends a wait for confirmation. Only the end of the delivery ends one for ConfirmFinal.
+func (p *Progress) hasReached(confirmation Confirmation) bool {
+	switch {
+	case p.Outcome == nil || confirmation == ConfirmFinal:
+		return false
+	case p.Outcome.Inclusion == nil:
+		return confirmation == ConfirmSubmitted && p.Stage == api.StageMempool
+	default:
+		return confirmation == ConfirmSubmitted || !hasUnpaidPayout(p.Outcome)
+	}
+}
+
+// explainDelay adds the cause of a stall to the error that ended the wait.
+func (p *Progress) explainDelay(err error) error {
+	if problem := DescribeSettlement(p.Settlement); problem != "" && (p.Outcome == nil || hasUnpaidPayout(p.Outcome)) {
+		return fmt.Errorf("%w; the payout remains owed, but %s", err, problem)
+	} else if problem != "" {
+		return fmt.Errorf("%w; its receipt needs custody's next batch, but %s", err, problem)
+	}
+	if p.Err != nil {
+		return fmt.Errorf("%w; %s", err, p.Err.Error())
+	}
+	return err
+}
+
+func (e *entry) publishProgress(progress Progress) {
+	progress.TransactionID = e.submission.id
+	e.call.progress = progress
+	e.call.changed.Send()
+}
+
+// publishSettlement records what a line implies for an entry that it need not list.
+func (e *entry) publishSettlement(settlement api.Settlement) {
+	progress := e.call.progress
+	awaitsCustody := e.claimed != nil && ((e.needsReceipt && len(e.claimed.Operations) > 0) || hasUnpaidPayout(e.claimed))
+	if awaitsCustody && DescribeSettlement(progress.Settlement) != DescribeSettlement(settlement) {
+		progress.Settlement = settlement
+		e.publishProgress(progress)
+	}
+}
+
+func (t *Trader) newCall(options sendOptions) *traderCall {
+	return &traderCall{sendOptions: options, startTime: time.Now(), changed: wait.NewSignal()}
+}
+
+func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendOptions) (outcome *api.TransactionLookup, err error) {
+	if t.key == nil {
+		return nil, t.requestSignature(ctx, request)
+	}
+	call := t.newCall(options)
+	if options.canShed {
+		err = t.sender.acquireOrderSlot(ctx, call)
+	}
+	var entries []*entry
+	if err == nil {
+		entries, err = t.sender.sendRequests(ctx, []Request{request}, func(e *entry) { e.call = call }, options.precondition)
+	}
+	if err != nil {
+		t.sender.releaseOrderSlot(call) // No entry shares call.
+		return nil, err
+	}
+	outcome, err = t.waitForOutcome(ctx, entries[0])
+	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Code == ledger.SubmitUnknownAccount {
+		return nil, t.newUnknownAccountError()
+	}
+	return outcome, err
+}
+
+// newUnknownAccountError says how to get a ledger account. Tokens exist only on the exchange, so their holder
+// may lack one.
+func (t *Trader) newUnknownAccountError() error {
+	message := fmt.Sprintf("%s has no ledger account, which it needs to send any operation; its exchange balances are "+
+		"unaffected. Have anyone transfer or withdraw any amount of a coin to it once", t.keyAddress)
+	if t.network.HasFaucet {
+		message += ", or use the faucet (`kaldera faucet`)"
+	}
+	return &RefusedError{Code: ledger.SubmitUnknownAccount, Message: message}
+}
+
+// waitForOutcome returns a copy of the outcome, which the caller may modify while the delivery goes on.
+func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.TransactionLookup, error) {
+	for {
+		select {
+		case <-sent.call.changed:
+		case <-ctx.Done():
+		}
+		t.sender.mutex.Lock()
+		progress := sent.call.progress
+		outcome, err := t.sender.evaluateCall(sent, t.options.Confirmation)
+		if outcome == nil && err == nil && ctx.Err() != nil {
+			err = t.sender.explainUnconfirmed(sent, progress.explainDelay(nodepool.GetContextError(ctx)))
+		}
+		if _, isUnconfirmed := errors.AsType[*UnconfirmedError](err); isUnconfirmed && !sent.hasFailed {
+			t.client.unconfirmedIDs.Add(sent.submission.id, struct{}{})
+		}
+		t.sender.mutex.Unlock()
+		switch {
+		case outcome != nil:
+			outcome.Height = t.observeHeight(outcome.Height)
+			return outcome, err
+		case errors.Is(err, transport.ErrExchangeEnded):
+			t.forgetPreflights()
+			return nil, err
+		case err != nil:
+			return nil, err
+		case t.options.OnProgress != nil:
+			t.options.OnProgress(progress)
+		}
+	}
+}
+
+// evaluateCall returns the result of the call that sent e, or neither an outcome nor an error while it must wait. It needs the mutex.
+func (s *Sender) evaluateCall(e *entry, confirmation Confirmation) (*api.TransactionLookup, error) {
+	call := e.call
+	switch err := e.submission.Err(); {
+	case errors.Is(err, ErrClosed):
+		return nil, s.explainUnconfirmed(e, call.progress.explainDelay(err))
+	case err != nil:
+		return nil, err
+	case e.submission.isDone():
+		return interpretOutcome(*s.explainUnconfirmed(e, nil), call.finalOutcome, call.ignoresUnknownOrder)
+	case !call.progress.hasReached(confirmation):
+		return nil, nil
+	}
+	outcome, err := interpretOutcome(*s.explainUnconfirmed(e, nil), call.progress.Outcome, call.ignoresUnknownOrder)
+	// After a fork the same transaction may succeed, which only a trading program can take into account.
+	if err != nil && (outcome == nil || slices.ContainsFunc(e.transaction.Operations, isNotTrading)) {
+		return nil, nil
+	}
+	call.hasReturnedEarly, call.earlyRejection = true, err
+	return outcome, err
+}
+
+func isNotTrading(operation ledger.Operation) bool {
+	decoded, _ := protocol.DecodeOperation(operation.Data)
+	_, isDelegated := decoded.(protocol.Delegated)
+	return !isDelegated && !protocol.IsDelegable(decoded)
+}
+
+// lateFailuresMax bounds the failures that a Trader keeps for WaitAllFinal.
+const lateFailuresMax = 10_000
+
+// ErrExecutedAfterRejection is what WaitAllFinal reports for a transaction that a fork executed after its provisional rejection.
+var ErrExecutedAfterRejection = errors.New("it executed after a fork, although its call had returned a provisional rejection")
+
+// recordLateFailure notes if the resolved entry e has not ended as its call had reported.
+func (s *Sender) recordLateFailure(e *entry) {
+	if !e.call.hasReturnedEarly {
+		return
+	}
+	_, err := s.evaluateCall(e, ConfirmFinal)
+	if _, isUnconfirmed := errors.AsType[*UnconfirmedError](err); e.call.earlyRejection != nil && !isUnconfirmed {
+		if err != nil {
+			return
+		}
+		err = ErrExecutedAfterRejection
+	}
+	switch {
+	case err == nil:
+	case len(s.lateFailures) < lateFailuresMax:
+		s.lateFailures = append(s.lateFailures, fmt.Errorf("transaction %s did not end as its call reported: %w", e.submission.id, err))
+	case len(s.lateFailures) == lateFailuresMax:
+		s.lateFailures = append(s.lateFailures, fmt.Errorf("more than %d transactions failed; the others are not listed", lateFailuresMax))
+	}
+}
