@@ -115,17 +115,17 @@ func FuzzParseGrantID(f *testing.F) {
 
 func TestNetworkIDsAreStoredByChainBesideTheKey(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key.json")
-	require.Equal(t, 0, len(require.Value(LoadNetworkIDs(path))))
-	require.NoError(t, errors.Join(SaveNetworkID(path, "a", ledger.Hash{1}), SaveNetworkID(path, "b", ledger.Hash{2}), SaveNetworkID(path, "a", ledger.Hash{3})))
-	require.Equal(t, map[ledger.ChainID]ledger.Hash{"a": {3}, "b": {2}}, require.Value(LoadNetworkIDs(path)))
+	require.Equal(t, 0, len(require.Value(LoadNetworks(path))))
+	require.NoError(t, errors.Join(SaveNetwork(path, "a", Network{ID: ledger.Hash{1}}), SaveNetwork(path, "b", Network{ID: ledger.Hash{2}}), SaveNetwork(path, "a", Network{ID: ledger.Hash{3}})))
+	require.Equal(t, map[ledger.ChainID]Network{"a": {ID: ledger.Hash{3}}, "b": {ID: ledger.Hash{2}}}, require.Value(LoadNetworks(path)))
 	require.NoError(t, os.WriteFile(path+NetworksSuffix, []byte("{}"), 0o600))
-	require.ErrorContains(t, SaveNetworkID(path, "a", ledger.Hash{1}), "expected version 1")
+	require.ErrorContains(t, SaveNetwork(path, "a", Network{ID: ledger.Hash{1}}), "expected version 1")
 }
 
-func FuzzDecodeNetworkIDs(f *testing.F) {
-	f.Add([]byte(`{"version":1,"network_ids":{}}`))
+func FuzzDecodeNetworks(f *testing.F) {
+	f.Add([]byte(`{"version":1,"networks":{}}`))
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		if ids, err := decodeNetworkIDs(bytes.NewReader(contents)); err == nil && ids == nil {
+		if ids, err := decodeNetworks(bytes.NewReader(contents)); err == nil && ids == nil {
 			t.Fatalf("%q yields a map that cannot be written", contents)
 		}
 	})

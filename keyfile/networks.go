@@ -22,27 +22,34 @@ const (
 
 // networksFile is the JSON form.
 type networksFile struct {
-	Version int                            `json:"version"`
-	IDs     map[ledger.ChainID]ledger.Hash `json:"network_ids"`
+	Version  int                        `json:"version"`
+	Networks map[ledger.ChainID]Network `json:"networks"`
 }
 
-// LoadNetworkIDs returns, by chain id, the networks that the owner of the key file at keyPath has confirmed.
-func LoadNetworkIDs(keyPath string) (map[ledger.ChainID]ledger.Hash, error) {
+// Network is the network that a key uses on one chain.
+type Network struct {
+	ID ledger.Hash `json:"id"`
+	// SuppliedDescriptor is empty if the user has given ID. Otherwise a node on this machine has, and this is the descriptor.
+	SuppliedDescriptor []byte `json:"supplied_descriptor,omitempty"`
+}
+
+// LoadNetworks returns, by chain id, the networks that the key file at keyPath has been used on.
+func LoadNetworks(keyPath string) (map[ledger.ChainID]Network, error) {
 	file, err := os.Open(keyPath + NetworksSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return map[ledger.ChainID]ledger.Hash{}, nil
+		return map[ledger.ChainID]Network{}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	ids, err := decodeNetworkIDs(file)
+	networks, err := decodeNetworks(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	return ids, nil
+	return networks, nil
 }
 
-func decodeNetworkIDs(input io.Reader) (map[ledger.ChainID]ledger.Hash, error) {
+func decodeNetworks(input io.Reader) (map[ledger.ChainID]Network, error) {
 	text, err := fileio.ReadBoundedText(input, networksBytesMax)
 	if err != nil {
 		return nil, err
@@ -51,20 +58,20 @@ func decodeNetworkIDs(input io.Reader) (map[ledger.ChainID]ledger.Hash, error) {
 	if err := json.Unmarshal(text, &contents); err != nil {
 		return nil, err
 	}
-	if contents.Version != networksVersion || contents.IDs == nil {
-		return nil, fmt.Errorf(`expected version %d and the field "network_ids"`, networksVersion)
+	if contents.Version != networksVersion || contents.Networks == nil {
+		return nil, fmt.Errorf(`expected version %d and the field "networks"`, networksVersion)
 	}
-	return contents.IDs, nil
+	return contents.Networks, nil
 }
 
-// SaveNetworkID adds or replaces one entry of LoadNetworkIDs.
-func SaveNetworkID(keyPath string, chainID ledger.ChainID, id ledger.Hash) error {
-	ids, err := LoadNetworkIDs(keyPath)
-	if err != nil || ids[chainID] == id {
+// SaveNetwork adds or replaces one entry of LoadNetworks. An id that the user has given stays marked as such.
+func SaveNetwork(keyPath string, chainID ledger.ChainID, network Network) error {
+	networks, err := LoadNetworks(keyPath)
+	if stored := networks[chainID]; err != nil || (stored.ID == network.ID && len(stored.SuppliedDescriptor) <= len(network.SuppliedDescriptor)) {
 		return err
 	}
-	ids[chainID] = id
-	encoded, err := json.MarshalIndent(networksFile{Version: networksVersion, IDs: ids}, "", "  ")
+	networks[chainID] = network
+	encoded, err := json.MarshalIndent(networksFile{Version: networksVersion, Networks: networks}, "", "  ")
 	if err != nil {
 		return err
 	}

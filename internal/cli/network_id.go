@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/keyfile"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -40,10 +40,10 @@ func connectToNetwork(
 	if isTrusted {
 		nodes = nodes.WithTrustedNodes()
 	}
-	var id ledger.Hash
+	var selected keyfile.Network
 	isStored := keyPath != ""
 	if idText = cmp.Or(idText, os.Getenv(networkIDVariable)); idText != "" {
-		if err := id.UnmarshalText([]byte(idText)); err != nil || id.IsZero() {
+		if err := selected.ID.UnmarshalText([]byte(idText)); err != nil || selected.ID.IsZero() {
 			return nil, fmt.Errorf("--%s is %.80q, expected 64 hexadecimal digits that are not all 0", networkIDFlag, idText)
 		}
 	} else {
@@ -51,7 +51,7 @@ func connectToNetwork(
 		if err != nil {
 			return nil, err
 		}
-		if id, err = findNetworkID(trader, nodes.IsLoopback() && !isTrusted, keyPath); err == nil && id.IsZero() {
+		if selected, err = selectNetwork(trader.Network(), nodes.IsLoopback() && !isTrusted, keyPath); err == nil && selected.ID.IsZero() {
 			return trader, nil
 		}
 		if trader.Close(); err != nil {
@@ -59,32 +59,39 @@ func connectToNetwork(
 		}
 		isStored = isStored && command.Annotations[paymentAnnotation] != ""
 	}
-	trader, err := connect(nodes.WithNetworkID(id))
+	trader, err := connect(nodes.WithNetworkID(selected.ID))
 	if errors.Is(err, client.ErrOtherExchange) {
 		return nil, addHint(err, "the node serves another network than the one that you confirmed; use another --node or, "+
 			"if the operators have announced a relaunch, pass the id that they published as --"+networkIDFlag)
 	}
 	if err == nil && isStored {
-		if err := keyfile.SaveNetworkID(keyPath, trader.Network().ChainID, id); err != nil {
+		if err := keyfile.SaveNetwork(keyPath, trader.Network().ChainID, selected); err != nil {
 			printNotice(command, "warning: the network id could not be stored with the key: %v", err)
 		}
 	}
 	return trader, err
 }
 
-// findNetworkID returns the stored id for the chain that trader's node names. Without one, it returns that node's own id if
-// acceptsNodeID is set and the network has receipts, and otherwise zero.
-func findNetworkID(trader *client.Trader, acceptsNodeID bool, keyPath string) (id ledger.Hash, err error) {
-	network := trader.Network()
+// selectNetwork returns the stored network for the chain that a node has named in served. If isLoopback is set and served has
+// receipts, that node supplies the network at first use, and again after a relaunch. Otherwise the result may be zero.
+func selectNetwork(served *api.Network, isLoopback bool, keyPath string) (stored keyfile.Network, err error) {
 	if keyPath != "" {
-		var ids map[ledger.ChainID]ledger.Hash
-		if ids, err = keyfile.LoadNetworkIDs(keyPath); err != nil || !ids[network.ChainID].IsZero() {
-			return ids[network.ChainID], err
+		networks, err := keyfile.LoadNetworks(keyPath)
+		if err != nil {
+			return stored, err
 		}
+		stored = networks[served.ChainID]
 	}
-	version, _ := strconv.Atoi(network.Parameters[protocol.RulesVersion.String()]) // An absent one is 0.
-	if acceptsNodeID && version >= client.ReceiptRulesVersion {
-		id = network.NetworkID
+	version, _ := strconv.Atoi(served.Parameters[protocol.RulesVersion.String()]) // An absent one is 0.
+	if isLoopback && version >= client.ReceiptRulesVersion && (stored.ID.IsZero() || isSuccessor(served.Descriptor, stored.SuppliedDescriptor)) {
+		return keyfile.Network{ID: served.NetworkID, SuppliedDescriptor: served.Descriptor}, nil
 	}
-	return id, nil
+	return stored, nil
+}
+
+// isSuccessor reports whether descriptor starts later than earlierDescriptor, on the same ledger.
+func isSuccessor(descriptor, earlierDescriptor []byte) bool {
+	network, err := protocol.DecodeNetwork(descriptor)
+	earlier, earlierErr := protocol.DecodeNetwork(earlierDescriptor)
+	return err == nil && earlierErr == nil && network.ProducerKey == earlier.ProducerKey && network.StartHeight > earlier.StartHeight
 }

@@ -90,6 +90,15 @@ func tamperProgress(modify func(*api.TransactionProgress)) tamperFunc {
 	})
 }
 
+// tamperDescriptor serves a consistent network of the proxy's own.
+func tamperDescriptor(modify func(*protocol.Network)) tamperFunc {
+	return tamperRoute("network", func(network *api.Network) {
+		described := require.Value(protocol.DecodeNetwork(network.Descriptor))
+		modify(described)
+		network.Descriptor, network.NetworkID, network.CustodyAddress = described.Encode(), described.ComputeID(), described.CustodyAddress
+	})
+}
+
 func replaceText(pattern, replacement string) tamperFunc {
 	expression := regexp.MustCompile(pattern)
 	return func(_ *http.Response, line []byte) []byte { return expression.ReplaceAll(line, []byte(replacement)) }
@@ -209,15 +218,12 @@ func TestNetworkIDIsConfirmedOnceAndThenProtectsTheKey(t *testing.T) {
 	s.requireOutput(1, "deposit 1 COIN --network-id "+ledger.Hash{1}.String()+remote, "expected 0100")
 	s.requireOutput(0, "deposit 1 COIN --network-id "+s.NetworkID.String()+remote, "was credited")
 	s.requireOutput(0, "withdraw 1 COIN"+remote, "was paid")
+	relaunchURL := startTamperingProxy(t, s.Nodes()[0].URL, tamperDescriptor(func(described *protocol.Network) { described.StartHeight++ }))
+	s.requireOutput(1, "deposit 1 COIN --node "+relaunchURL, "not for this exchange")
 
 	require.NoError(t, os.Remove(os.Getenv("KALDERA_KEY")+keyfile.NetworksSuffix))
 	s.requireOutput(0, "transfer 1 COIN $OTHER", "transferred")
-	ownCustody := tamperRoute("network", func(network *api.Network) {
-		described := require.Value(protocol.DecodeNetwork(network.Descriptor))
-		described.CustodyAddress = ledger.Address{1}
-		network.Descriptor, network.NetworkID, network.CustodyAddress = described.Encode(), described.ComputeID(), described.CustodyAddress
-	})
-	impostorURL := startTamperingProxy(t, s.Nodes()[0].URL, ownCustody)
+	impostorURL := startTamperingProxy(t, s.Nodes()[0].URL, tamperDescriptor(func(described *protocol.Network) { described.CustodyAddress = ledger.Address{1} }))
 	s.requireOutput(1, "deposit 1 COIN --node "+impostorURL, "not for this exchange.*another network than the one that you confirmed")
 	s.requireOutput(0, "deposit 1 COIN --node "+impostorURL+","+s.Nodes()[1].URL, "was credited")
 	require.Equal(t, 0, s.getLedgerBalance(ledger.Address{1}))

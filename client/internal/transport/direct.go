@@ -48,7 +48,7 @@ type Direct struct {
 // NewDirect returns the Transport to base, which info describes. FollowBlocks must run while it is used.
 func NewDirect(base Ledger, info ledger.Info) *Direct {
 	direct := &Direct{ledger: base, chainID: info.ChainID, chain: followedChain{
-		headHeight: info.Head.Height, heights: map[ledger.Hash]uint64{}, causes: map[ledger.Hash]ledger.BlockRef{},
+		headHeight: info.Head.Height, heights: map[ledger.Hash]uint64{}, causes: map[ledger.Hash]*refusalCause{},
 	}}
 	direct.changed.Store(struct{}{})
 	return direct
@@ -188,11 +188,14 @@ func (d *Direct) findCause(ctx context.Context, w *directWait) error {
 	transaction := &w.signed.Transaction
 	account, err := d.ledger.GetAccount(ctx, transaction.Sender)
 	isExcluded := account.Sequences[transaction.Lane] > transaction.Sequence || account.AuthorityVersion > transaction.AuthorityVersion
-	// A fork raises the height, so two heads with the same height are the same block.
-	if err == nil && isExcluded && account.Height == info.Head.Height {
+	head := ledger.BlockRef{Height: account.Height, Hash: account.BlockHash}
+	if account.Height == info.Head.Height { // A fork raises the height, so both are the same block.
+		head = info.Head
+	}
+	if err == nil && isExcluded && !head.Hash.IsZero() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		d.chain.causes[w.id] = info.Head
+		d.chain.causes[w.id] = &refusalCause{BlockRef: head, readTime: time.Now()}
 	}
 	return err
 }

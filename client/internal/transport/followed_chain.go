@@ -23,10 +23,20 @@ type followedChain struct {
 	// heights indexes the transactions of blocks.
 	heights map[ledger.Hash]uint64
 	// causes holds, for a refused transaction, a block whose descendants cannot include it.
-	causes map[ledger.Hash]ledger.BlockRef
+	causes map[ledger.Hash]*refusalCause
 	// resetCount counts the forks and reconnections, after which the mempool may lack transactions.
 	resetCount int
 }
+
+// refusalCause is a block of the ledger, which the followed chain may not have reached.
+type refusalCause struct {
+	ledger.BlockRef
+	isFinal  bool
+	readTime time.Time
+}
+
+// causeLifetime exceeds the longest delay between two attempts of a refused transaction.
+const causeLifetime = time.Minute
 
 type followedBlock struct {
 	ledger.BlockRef
@@ -55,21 +65,27 @@ func (c *followedChain) addBlock(added followedBlock) {
 		}
 		return !isKept
 	})
-	maps.DeleteFunc(c.causes, func(_ ledger.Hash, cause ledger.BlockRef) bool { return cause.Height+followedBlocksMax <= added.Height })
 	c.blocks = append(c.blocks, added)
 	for _, id := range added.transactionIDs {
 		c.heights[id] = added.Height
 	}
+	maps.DeleteFunc(c.causes, func(_ ledger.Hash, cause *refusalCause) bool {
+		if !cause.isFinal && cause.Height <= c.getFinalHeight() {
+			cause.isFinal = slices.ContainsFunc(c.blocks, func(block followedBlock) bool { return block.BlockRef == cause.BlockRef })
+			return !cause.isFinal // A fork has replaced it.
+		}
+		return time.Since(cause.readTime) > causeLifetime
+	})
 }
 
-// checkCause reports whether the transaction with id has a cause that no fork has replaced, and whether that is final.
+// checkCause reports whether the transaction with id has a cause, and whether that is final.
 func (c *followedChain) checkCause(id ledger.Hash) (hasCause, isFinal bool) {
-	cause, hasCause := c.causes[id]
-	if !hasCause || cause.Height > c.getFinalHeight() {
-		return hasCause, false
+	cause := c.causes[id]
+	if cause == nil {
+		return false, false
 	}
-	isFinal = slices.ContainsFunc(c.blocks, func(block followedBlock) bool { return block.BlockRef == cause })
-	return isFinal, isFinal
+	cause.readTime = time.Now()
+	return true, cause.isFinal
 }
 
 // FollowBlocks reads the ledger's blocks until ctx ends, and reconnects after retryDelay.
