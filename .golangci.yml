@@ -57,7 +57,7 @@ linters:
         public-layer:
           files:
             - "**/{api,client,codec,keyfile,ledger,ledger/ledgerapi,ledger/ledgerhttp,ledger/shard,protocol}/*.go"
-            - "**/{examples,tools}/**/*.go"
+            - "**/{client,examples,tools}/**/*.go"
             - "!$test"
           list-mode: lax
           allow:

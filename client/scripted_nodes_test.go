@@ -75,15 +75,6 @@ func (s *scriptedNodes) takeRequest(expectedIndex int) *scriptedRequest {
 	return request
 }
 
-// takeRetry is takeRequest for retries, whose order is random. The other nodes refuse connections meanwhile.
-func (s *scriptedNodes) takeRetry(nodeIndex int) *scriptedRequest {
-	request := <-s.requests
-	for ; request.nodeIndex != nodeIndex; request = <-s.requests {
-		request.failWith(errDial)
-	}
-	return request
-}
-
 func (s *scriptedNodes) expectNoRequest(duration time.Duration) {
 	s.t.Helper()
 	time.Sleep(duration)

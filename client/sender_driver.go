@@ -144,10 +144,10 @@ func (e *entry) canBeReplaced() bool {
 
 // describeUnconfirmed has only the text of other errors, whose types would say that the transaction has failed.
 func (e *entry) describeUnconfirmed(reason submit.UnconfirmedReason) error {
-	switch {
-	case reason == submit.ReasonGap:
+	switch reason {
+	case submit.ReasonGap:
 		return fmt.Errorf("a node overstated its sequence number, %d", e.transaction.Sequence)
-	case reason == submit.ReasonUnproven:
+	case submit.ReasonUnproven:
 		return fmt.Errorf("no receipt proves what the nodes report: %v", e.problem) //nolint:errorlint // See above.
 	}
 	message := "no final block is known to include or to exclude it"

@@ -32,11 +32,13 @@ type tamperFunc func(response *http.Response, line []byte) []byte
 
 // startTamperingProxy returns the URL of a proxy of nodeURL that applies each of tampers to each line.
 func startTamperingProxy(t *testing.T, nodeURL string, tampers ...tamperFunc) string {
-	proxy := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(nodeURL)))
-	proxy.FlushInterval, proxy.ErrorHandler = -1, func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
-	proxy.ErrorLog = log.New(io.Discard, "", 0)
-	director := proxy.Director
-	proxy.Director = func(request *http.Request) { director(request); request.Header.Del("Accept-Encoding") }
+	proxy := &httputil.ReverseProxy{
+		FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(require.Value(url.Parse(nodeURL)))
+			request.Out.Header.Del("Accept-Encoding")
+		},
+	}
 	proxy.ModifyResponse = func(response *http.Response) error {
 		if response.StatusCode != http.StatusOK {
 			return nil
@@ -186,7 +188,8 @@ func TestOnlyListedNodeCannotMoveADeadline(t *testing.T) {
 	t.Setenv("KALDERA_NETWORK_ID", s.NetworkID.String())
 	s.Step()
 	owner := s.Network.Network.TraderKey(0).Address()
-	oldHead := require.Value(http.Get(s.Nodes()[0].URL + "/v1/status")) //nolint:noctx // The test's timeout bounds it.
+	oldHead, err := http.Get(s.Nodes()[0].URL + "/v1/status")
+	require.NoError(t, err)
 	require.NoError(t, oldHead.Body.Close())
 	showOldHead := func(response *http.Response, line []byte) []byte {
 		response.Header.Set(api.HeadHeader, oldHead.Header.Get(api.HeadHeader))

@@ -30,6 +30,8 @@ type request struct {
 	// failureCount is that of group at its start, so that concurrent requests count as one attempt.
 	failureCount int
 	entries      map[*entry]bool
+	// deferred holds the revocations that came without a higher block. A node does not repeat them, so each later line does.
+	deferred []api.TransactionProgress
 	// deadline is when its node counts as silent.
 	deadline time.Duration
 }

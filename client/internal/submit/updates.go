@@ -39,7 +39,11 @@ func (m *Machine) ApplyUpdate(id RequestID, update *api.SubmissionUpdate) {
 	if update.PauseOrdersMs > 0 {
 		m.PauseOrders(open.node, time.Duration(min(update.PauseOrdersMs, uint64(PauseMax.Milliseconds())))*time.Millisecond)
 	}
-	for _, statement := range update.Transactions {
+	deferred := slices.DeleteFunc(open.deferred, func(earlier api.TransactionProgress) bool {
+		return slices.ContainsFunc(update.Transactions, func(later api.TransactionProgress) bool { return later.ID == earlier.ID })
+	})
+	open.deferred = nil
+	for _, statement := range append(deferred, update.Transactions...) {
 		if e := m.entries[statement.ID]; open.entries[e] {
 			m.applyStatement(open, e, statement, update)
 		}
@@ -91,7 +95,9 @@ func (m *Machine) applyStatement(open *request, e *entry, statement api.Transact
 			delete(m.timed, e)
 		}
 	}
-	if !isLagging {
+	if isLagging {
+		open.deferred = append(open.deferred, statement)
+	} else {
 		m.setStage(e, stage, statement.Outcome)
 	}
 	if stage == api.StageFinal {
