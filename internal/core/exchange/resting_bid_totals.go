@@ -14,18 +14,18 @@ type restingBidTotals struct {
 }
 
 func (s *State) captureRestingBidTotals() restingBidTotals {
-	cohort := restingBidTotals{lastSequence: s.orderCount}
+	totals := restingBidTotals{lastSequence: s.orderCount}
 	for market := range protocol.MarketID(len(s.markets)) {
-		cohort.amounts[market] = s.book.SumBidValues(market, s.markets[market].tokenScale)
+		totals.amounts[market] = s.book.SumBidValues(market, s.markets[market].tokenScale)
 	}
-	return cohort
+	return totals
 }
 
 func (c *restingBidTotals) containsOrder(order *book.Order) bool {
 	return order.Side == protocol.Buy && order.Sequence <= c.lastSequence
 }
 
-// recordRelease subtracts amount, which order no longer holds, if order is in the cohort.
+// recordRelease subtracts amount, which order no longer holds, if order is one of the bids.
 func (c *restingBidTotals) recordRelease(order *book.Order, amount uint64) {
 	if c.containsOrder(order) {
 		c.amounts[order.Market] -= min(c.amounts[order.Market], amount)
@@ -41,9 +41,9 @@ func (c *restingBidTotals) appendTo(buffer []byte) []byte {
 }
 
 func readRestingBidTotals(reader *codec.Reader) restingBidTotals {
-	cohort := restingBidTotals{lastSequence: reader.ReadUint()}
-	for market := range cohort.amounts {
-		cohort.amounts[market] = reader.ReadUint()
+	totals := restingBidTotals{lastSequence: reader.ReadUint()}
+	for market := range totals.amounts {
+		totals.amounts[market] = reader.ReadUint()
 	}
-	return cohort
+	return totals
 }

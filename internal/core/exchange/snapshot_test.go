@@ -17,8 +17,8 @@ import (
 
 var alice, bob = replaytest.TraderAddress(0), replaytest.TraderAddress(1)
 
-// newPopulatedNetwork returns a network with orders on both sides, an empty order slot, fees, controls
-// and an outstanding batch.
+// newPopulatedNetwork returns a network with orders on both sides, an empty order slot, fees, controls, deadlines
+// and outstanding batches, one of which has an outcome commitment.
 func newPopulatedNetwork(t testingT) *testNetwork {
 	network := newTestNetwork(t, replaytest.NewGenesis(2, 2))
 	network.applyBlock(
@@ -32,6 +32,12 @@ func newPopulatedNetwork(t testingT) *testNetwork {
 			protocol.PlaceOrder{ID: 2, Side: protocol.Sell, Price: 4 * unit, Quantity: 2 * unit}),
 		network.NewOperations(alice, protocol.CancelOrder{ID: 1},
 			protocol.GrantTradeKey{Key: bob, ExpiryHeight: 9}, protocol.ScheduleCancelAll{Height: 9}))
+	deadline := protocol.NewDeadline(network.NextTimestampMs(), dayMs)
+	network.applyBlock(network.NewOperations(bob, protocol.GrantTradeKey{Key: alice, Deadline: deadline}, protocol.ScheduleCancelAll{Deadline: deadline},
+		protocol.ReplaceOrder{ID: 1, Order: protocol.PlaceOrder{ID: 1, Side: protocol.Sell, TimeInForce: protocol.PostOnly, Deadline: deadline}}))
+	if batch := network.applyBlock().Sealed[0]; batch.Outcomes.Height != 1 {
+		t.Fatalf("the batch commits to the outcomes of height %d, expected 1", batch.Outcomes.Height)
+	}
 	return network
 }
 
