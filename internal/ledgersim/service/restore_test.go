@@ -63,14 +63,15 @@ func (l lostLedger) expectRestoredLedger(t *testing.T, directory string) {
 	replicas.Start(0, 1, 2)
 	// Only one replica proposes, and each passes the reports on to it.
 	for index, server := range replicas.Servers {
-		var status ledgerapi.ResumeStatus
-		waittest.WaitUntil(t, "the replica shows the proposal", func() bool {
-			status, _ = server.Client.GetResumeStatus(t.Context()) // It fails until one replica has the proposal.
-			return status.Proposal != nil
-		})
-		require.Equal(t, l.head, status.Proposal.Head)
 		signers := l.Keys[:index/2] // Only the last report is signed, so the proposal stays open until then.
-		require.NoError(t, server.Client.SendReport(t.Context(), require.Value(ledgerapi.SignReport(ledgertest.ChainID, status.Proposal.Nonce, l.heads, signers))))
+		waittest.WaitUntil(t, "the replica has taken a report", func() bool {
+			status, err := server.Client.GetResumeStatus(t.Context())
+			if err != nil {
+				return false
+			}
+			require.Equal(t, l.head, status.Proposal.Head)
+			return server.Client.SendReport(t.Context(), require.Value(ledgerapi.SignReport(ledgertest.ChainID, status.Proposal.Nonce, l.heads, signers))) == nil
+		})
 	}
 	leader := replicas.Servers[replicas.WaitForLeader(0, 1, 2)]
 	require.Equal(t, l.head, require.Value(leader.Client.GetInfo(t.Context())).Head)

@@ -148,7 +148,7 @@ func (s *Storage) resumeLedger(ctx context.Context, remote Remote, answers surve
 	if err != nil {
 		return wrapNotJoined(err)
 	}
-	term, err := drawFirstTerm(answers.selectNextEpoch(epoch, open.chain.Head))
+	term, err := drawFirstTerm(answers.selectNextEpoch(epoch))
 	if err != nil {
 		return err
 	}
@@ -196,13 +196,13 @@ func (p *proposal) isCurrent(other *proposal, replicaCount int) bool {
 	return p.last == other.last && p.waivers == other.waivers && remainingCount > replicaCount/2
 }
 
-// selectNextEpoch exceeds epoch and those of all terms, except that a ledger which has never run begins in epoch 0.
-func (s survey) selectNextEpoch(epoch uint64, head Block) uint64 {
-	hasRun := head.Height > 0 || epoch > 0
+// selectNextEpoch exceeds epoch and those of all terms, except that a first start begins in epoch 0.
+func (s survey) selectNextEpoch(epoch uint64) uint64 {
+	last, isFirstStart := s.getOwn().Last, false
 	for _, status := range s.statuses {
-		epoch, hasRun = max(epoch, GetEpoch(status.Term)), hasRun || getGroup(status.Term) > 0 || status.HasHadLeader
+		epoch, isFirstStart = max(epoch, GetEpoch(status.Term)), isFirstStart || (status.Recovery.IsFirstStart && status.Recovery.Last == last)
 	}
-	if !hasRun && !s.getOwn().Recovery.Waivers.Objections {
+	if isFirstStart && epoch == 0 {
 		return 0
 	}
 	return epoch + 1

@@ -159,7 +159,7 @@ func TestSeatsBeyondTheThresholdGetAMinute(t *testing.T) {
 
 // KNOWN-4, and the hazard that no threshold ever reports.
 func TestNoTimeoutReplacesTheThresholdButAnOperatorCanForOneProposal(t *testing.T) {
-	runReplicaCounts(t, func(t *testing.T, c *cluster) {
+	runReplicaCounts(t, func(_ *testing.T, c *cluster) {
 		c.setReachableSigners(signerThreshold - 1)
 		c.cutAllPower()
 		c.expectStall("signers of weight 3 have confirmed")
@@ -339,7 +339,7 @@ func TestOneDirectoryAndEmptyReplicasResumeOnReports(t *testing.T) {
 }
 
 func TestNodeStopsALedgerThatReturnsToItsFormerMachines(t *testing.T) {
-	runReplicaCounts(t, func(t *testing.T, c *cluster) {
+	runReplicaCounts(t, func(_ *testing.T, c *cluster) {
 		c.killAll()
 		c.backUpAll()
 		var watermarks []consensus.Watermark
@@ -514,4 +514,17 @@ func TestRefusedStartDoesNotRevokeTheNextOne(t *testing.T) {
 		c.expectProgress("a majority has its watermarks")
 		c.killAll()
 	}
+}
+
+// Otherwise the lost blocks, which are in epoch 0, would object to every later proposal.
+func TestRecoveryFromABackupOfBlock0BeginsANewEpoch(t *testing.T) {
+	c := newSignedCluster(t, 1)
+	c.isLossAccepted = true
+	c.setReachableSigners(0)
+	c.replicas[0].backup = newDisk()
+	c.restoreBackups(c.replicas...)
+	c.recoverReplicas(consensus.Waivers{Reports: true}, c.replicas...)
+	c.startAll()
+	c.expectNextBlock(objectionWindowMs)
+	require.Equal(t, 1, c.head.Epoch)
 }
