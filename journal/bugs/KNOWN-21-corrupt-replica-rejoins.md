@@ -15,3 +15,5 @@
 **No safe fix exists.** In a second history, the rebooted replica made three more blocks, alone or with the one that is now down, while the third and all signers were cut off.
 Its disk was then restored. Every running process and every reachable disk is the same in both histories, and a client may hold a final block of the second.
 So any rule that resumes in the first breaks G8 in the second. [LEDGER-84](LEDGER-84-adoption-beside-an-old-replica.md) measured the loss that resuming beside an old release causes.
+
+**Since then,** [epochs](../ledger-epochs.md) have replaced this mechanism, and that entry says what remains.

@@ -27,3 +27,5 @@ The wait for signers has `TestLastSignerStopsARestoredLedgerAfterTheHeadCheckDur
 A threshold of signers would end the wait sooner, but the one that knows the block may be outside it. An old head alone still gives 10 s, or one dead signer would add a minute to every short outage.
 
 The keys of an abandoned custody account are awaited too: see [LEDGER-232](LEDGER-232-reboot-awaits-abandoned-keys.md).
+
+**Since then,** [epochs](../ledger-epochs.md) have replaced this mechanism, and that entry says what remains.

@@ -21,3 +21,5 @@ those followers have the same disks and messages as the followers of an honest l
 **Rejected, by reading.** Delaying the exit until every replica has the proof. With one dead replica the leader would never exit (L11).
 
 **Tests.** `TestLeaderOfFiveReplicasPassesLostHeadsToItsFollowers` and `TestRefusedStartShowsTheLostHeadsToTheNewLeader`. `TestExpectedFailureFollowersThatMissTheLostHeadsReplaceNoBlock` shows the open case.
+
+**Since then,** [epochs](../ledger-epochs.md) have replaced this mechanism, and nothing of this bug is open.

@@ -1,4 +1,4 @@
-# LEDGER-230: a rejected loss stayed in force (partly fixed)
+# LEDGER-230: a rejected loss stayed in force
 
 **Found** by a tester (a model), in 4 of 4 runs on real processes. Replicas 1 and 2 were recovered from old backups with `--discard-watermark`. Replica 0 returned with a newer backup and stopped them.
 The operator followed the runbook, and recovered replica 0 without accepting a loss. That ledger awaited no signer, replaced final blocks, and answered 409 to a signer that showed them after 25 s.
@@ -38,3 +38,5 @@ On real processes, replicas 1 and 2 abandoned blocks from old backups, and repli
 The expected failure's case passed once it merged the two files, as a copy does. The tester's scripts for a rejected loss and for recoveries at different heights passed.
 But `TestRecoveryWithAClockAheadAcceptsNoLaterLoss` failed and ended the package's run: headers of blocks that had been abandoned for good stopped the ledger again.
 The change was dropped. That regression may be repairable, but an outdated majority can decide before it has seen the record. The file also grew with every recovery.
+
+**Since then,** [epochs](../ledger-epochs.md) have replaced this mechanism, and nothing of this bug is open.

@@ -24,3 +24,5 @@ Two such replicas alone both wait, where one had exited: their states are the sa
 
 **Tests.** `TestReplicaOfAnEarlierRecoveryWithAClockAheadExitsBesideALeader`, `TestReplicaOfAnEarlierRecoveryExits` and `TestReplicaWaitsWhileItsMajorityWouldNeedAnotherBranch`.
 `TestExpectedFailureReplicaOfAnEarlierRecoveryWithBlocksDatedAheadStopsNoLeader` and `TestExpectedFailureWatermarkOfAnEarlierRecoveryRevokesNoConfirmation` show the open cases.
+
+**Since then,** [epochs](../ledger-epochs.md) have replaced this mechanism, and nothing of this bug is open.

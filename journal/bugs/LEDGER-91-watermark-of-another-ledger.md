@@ -14,3 +14,5 @@ But it also accepted an old backup of c6e7c95 with one damaged character in its 
 Times do not separate them either: the moved ledger may have stopped before the other one, as a backup does.
 
 **Test.** `TestExpectedFailureRecoveryIgnoresAnOlderWatermarkOfAnotherLedger`.
+
+**Since then,** [epochs](../ledger-epochs.md) have replaced this mechanism, and nothing of this bug is open.

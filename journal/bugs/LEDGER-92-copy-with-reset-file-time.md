@@ -14,3 +14,5 @@ The rule assumes that an interrupted `--discard-watermark` of c6e7c95 was repeat
 The files are the same if the copy was recovered after that head and has replaced the original, which is the loss of LEDGER-72.
 
 **Tests.** `TestRecoveryIgnoresACopyWithAResetFileTime`. `TestExpectedFailureRecoveryIgnoresACopyWithAResetFileTimeAndOnlyLaterBlocks` shows the open case.
+
+**Since then,** [epochs](../ledger-epochs.md) have replaced this mechanism, and nothing of this bug is open.
