@@ -14,6 +14,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [hidden-price-fall.md](hidden-price-fall.md): asks that hid a price fall from the default feed
 - [membership-gaps.md](membership-gaps.md): `bond_min`, expulsions, posted signatures and halt votes
 - [launch.md](launch.md): launching without shared keys, and the export after a theft
+- [substitute-keys.md](substitute-keys.md): an owner's substitute for a lost signing key
 
 ## Settlement
 
@@ -29,6 +30,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [block-distribution.md](block-distribution.md): whole blocks, a tree and erasure-coded shards
 - [peer-transport.md](peer-transport.md): connections to peers and to the ledger
 - [other-sidechains.md](other-sidechains.md): settlement and rotation in HoneyComb, VSC and Capitalisk DEX
+- [outcome-chain.md](outcome-chain.md): the outcomes that batches commit to, and forced batches
+- [node-epochs.md](node-epochs.md): a node's reports, and its order of epochs
 
 ## Exchange and state
 
@@ -42,6 +45,9 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [state-hash.md](state-hash.md): hashing the state in time proportional to its changes
 - [snapshots.md](snapshots.md): snapshots, their certificates, and rejoining
 - [balance-proofs.md](balance-proofs.md): proving a balance from the genesis alone
+- [rules-table.md](rules-table.md): one table of rules, built forward
+- [old-rules.md](old-rules.md): why rules before version 4 only replay
+- [signed-deadlines.md](signed-deadlines.md): deadlines as signed times
 
 ## API and clients
 
@@ -63,6 +69,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [offline-signing.md](offline-signing.md): the transaction file
 - [browser-keys.md](browser-keys.md): keeping keys in the browser
 - [page-safeguards.md](page-safeguards.md): what the page confirms, and what it may claim
+- [receipts.md](receipts.md): proofs of a payment's outcome
+- [wrong-answers.md](wrong-answers.md): edits, lists, memos, tickers and errors that misled
 
 ## Base ledger
 
@@ -78,6 +86,10 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [ledger-congestion.md](ledger-congestion.md): pacing the block fan-out on a busy link
 - [public-load.md](public-load.md): keeping the load on signers away from the ledger's leader
 - [split-forks.md](split-forks.md): forks with two visible tips
+- [ledger-epochs.md](ledger-epochs.md): resuming on the signers' reports
+- [ledger-restore.md](ledger-restore.md): rebuilding a replica from a mirror
+- [block-time.md](block-time.md): bounding block time by the signers' clocks
+- [header-upgrade.md](header-upgrade.md): switching a running ledger to header version 2
 
 ## Verification
 
