@@ -17,8 +17,8 @@ import (
 
 var alice, bob = replaytest.TraderAddress(0), replaytest.TraderAddress(1)
 
-// newPopulatedNetwork returns a network with orders on both sides, an empty order slot, fees, controls, deadlines
-// and outstanding batches, one of which has an outcome commitment.
+// newPopulatedNetwork returns a network with orders on both sides, an empty order slot, fees, controls
+// and an outstanding batch.
 func newPopulatedNetwork(t testingT) *testNetwork {
 	network := newTestNetwork(t, replaytest.NewGenesis(2, 2))
 	network.applyBlock(
@@ -32,6 +32,12 @@ func newPopulatedNetwork(t testingT) *testNetwork {
 			protocol.PlaceOrder{ID: 2, Side: protocol.Sell, Price: 4 * unit, Quantity: 2 * unit}),
 		network.NewOperations(alice, protocol.CancelOrder{ID: 1},
 			protocol.GrantTradeKey{Key: bob, ExpiryHeight: 9}, protocol.ScheduleCancelAll{Height: 9}))
+	return network
+}
+
+// newNetworkWithEveryField adds deadlines and a batch with an outcome commitment to newPopulatedNetwork.
+func newNetworkWithEveryField(t testingT) *testNetwork {
+	network := newPopulatedNetwork(t)
 	deadline := protocol.NewDeadline(network.NextTimestampMs(), dayMs)
 	network.applyBlock(network.NewOperations(bob, protocol.GrantTradeKey{Key: alice, Deadline: deadline}, protocol.ScheduleCancelAll{Deadline: deadline},
 		protocol.ReplaceOrder{ID: 1, Order: protocol.PlaceOrder{ID: 1, Side: protocol.Sell, TimeInForce: protocol.PostOnly, Deadline: deadline}}))
@@ -43,7 +49,7 @@ func newPopulatedNetwork(t testingT) *testNetwork {
 
 func TestStateHashCoversEveryBitOfASnapshot(t *testing.T) {
 	t.Parallel()
-	network := newPopulatedNetwork(t)
+	network := newNetworkWithEveryField(t)
 	network.applyBlock(network.NewTransaction(network.genesis.Custody.Address, ledger.Operation{})) // Adds theft evidence.
 	encoded := network.chain.State().EncodeSnapshot()
 	for bit := range 8 * len(encoded) {
@@ -114,7 +120,7 @@ func TestSnapshotFailsAfterAnUntrackedBlockAndAfterAForkOfItsBlock(t *testing.T)
 }
 
 func FuzzRestore(f *testing.F) {
-	network := newPopulatedNetwork(f)
+	network := newNetworkWithEveryField(f)
 	original := network.chain.State().EncodeSnapshot()
 	f.Add(original)
 	f.Add(original[:len(original)/2])
