@@ -11,6 +11,7 @@ import (
 )
 
 func TestConnectedTraderFollowsVotedMarketRules(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, 1)
 	trader := network.NewTrader(0, client.TraderOptions{})
 	operator := require.Value(network.NewClient().NewTrader(t.Context(), network.Network.OwnerKey(0),

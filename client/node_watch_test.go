@@ -23,12 +23,14 @@ import (
 func respondNever(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
 
 func TestReadLeavesPausedNodesWithoutWaitingForItsTimeout(t *testing.T) {
+	t.Parallel()
 	nodes := startNodes(t, respondNever, respondNever, respondWith(new(atomic.Int64), 200, `{"state":"live","height":7}`))
 	nodes.caller.Timeout = time.Hour
 	require.Equal(t, 7, require.Value(nodes.GetLimit(t.Context())).Height)
 }
 
 func TestSlowReadStaysWithANodeThatAnswersItsProbes(t *testing.T) {
+	t.Parallel()
 	probes := make(chan struct{}, 100)
 	slowNode := func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == nodepool.StatusPath {

@@ -44,7 +44,8 @@ type preflightRequest struct {
 // readPreflight reads everything that the checks of one request need, from a live node if there is one. The same read
 // supplies the sequence numbers for the Trader's first request.
 func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (preflight, error) {
-	needsSequences := !t.isDelegated() && t.sender.acceptsNodeAccount(t.keyAddress)
+	// A payment also updates known numbers. If another program has used one long ago, no node could prove the payment's failure.
+	needsSequences := !t.isDelegated() && (t.sender.acceptsNodeAccount(t.keyAddress) || (request.needsLedgerAccount && t.sender.isAccountCurrent(t.keyAddress)))
 	nodes := t.getRetryingClient()
 	nodes.caller.ShedsLoad, nodes.caller.RefusesStale, nodes.caller.NeedsRoute = request.market != "", request.needsCurrent, true
 	query := setQuery(setQuery(url.Values{}, "market", request.market), "min_height", nodes.heightMin)

@@ -58,6 +58,9 @@ func (s *Sender) startVerification(e *entry, node int, claim submit.Verdict) {
 	s.workers.Go(func() {
 		verdict, proved, err := s.verifyClaim(e, node, claim, claimed)
 		s.update(func() {
+			if s.entries[e.submission.id] != e {
+				return // Its delivery has ended, and another call may have started one with the same id.
+			}
 			if e.proved, e.problem = proved, err; verdict == submit.VerdictExecuted && err != nil {
 				s.resolveEntry(e, nil, s.explainUnconfirmed(e, fmt.Errorf("a final block includes it, but no receipt proves its outcome: %s", err.Error())))
 			}

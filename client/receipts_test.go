@@ -52,6 +52,7 @@ func (r *tamperingTransport) RoundTrip(request *http.Request) (*http.Response, e
 }
 
 func TestPaymentsAreBuiltFromReceiptsOfWhichNoAlteredByteChangesAnOutcome(t *testing.T) {
+	t.Parallel()
 	network, ctx := devnettest.Start(t, 2), t.Context()
 	key, other := network.Network.TraderKey(0), network.Network.TraderKey(1).Address()
 	nodes := network.Nodes()[0].Client.WithNetworkID(network.NetworkID)

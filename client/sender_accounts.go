@@ -23,6 +23,15 @@ type account struct {
 	isMissing bool
 }
 
+// isCurrent accepts nil.
+func (a *account) isCurrent() bool { return a != nil && !a.isStale && !a.isMissing }
+
+func (s *Sender) isAccountCurrent(address ledger.Address) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.accounts[address].isCurrent()
+}
+
 // sequenceLister is a Ledger that reads many accounts with one request, as a *ledgerhttp.Client does.
 // That matters because each request costs a round trip between the ledger's replicas.
 type sequenceLister interface {
@@ -53,10 +62,7 @@ func (s *Sender) storeAccount(state ledger.Account) {
 // loadAccounts reads the accounts whose sequence numbers are unknown or stale.
 func (s *Sender) loadAccounts(ctx context.Context, addresses []ledger.Address) error {
 	s.mutex.Lock()
-	missing := slices.DeleteFunc(slices.Clone(addresses), func(address ledger.Address) bool {
-		known := s.accounts[address]
-		return known != nil && !known.isStale && !known.isMissing
-	})
+	missing := slices.DeleteFunc(slices.Clone(addresses), func(address ledger.Address) bool { return s.accounts[address].isCurrent() })
 	s.mutex.Unlock()
 	if len(missing) == 0 {
 		return nil

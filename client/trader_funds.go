@@ -123,7 +123,7 @@ func (t *Trader) transferCoins(
 // CheckAvailable returns an *InsufficientFundsError unless the available balance on the exchange is at
 // least required base units.
 func (t *Trader) CheckAvailable(ctx context.Context, assetID protocol.AssetID, required uint64) error {
-	current, err := t.readPreflight(ctx, preflightRequest{})
+	current, err := t.readPreflight(ctx, preflightRequest{needsLedgerAccount: t.sender.isAccountCurrent(t.keyAddress)})
 	if err != nil {
 		return err
 	}

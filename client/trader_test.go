@@ -57,6 +57,7 @@ func depositCoins(ctx context.Context) func(*client.Trader) (*api.TransactionLoo
 }
 
 func TestWithdrawalIsPaidOnceAfterAForkAndAFailover(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, 4)
 	owner := network.Network.TraderKey(0).Address()
 	network.StepUntil("the deposit is final", startCall(t, network, depositCoins(t.Context())).isDone.Load)
@@ -83,6 +84,7 @@ func TestWithdrawalIsPaidOnceAfterAForkAndAFailover(t *testing.T) {
 }
 
 func TestReplacementKeepsOnlyWhatAnEarlierFillLeaves(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, 1)
 	network.StepUntil("the ask is final", startCall(t, network, func(trader *client.Trader) (*api.TransactionLookup, error) {
 		ask := client.Order{ID: 7, Market: "KAL/COIN", Side: protocol.Sell, Price: "4", Quantity: "10"}
@@ -105,6 +107,7 @@ func TestReplacementKeepsOnlyWhatAnEarlierFillLeaves(t *testing.T) {
 }
 
 func TestDepositIntoAFrozenExchangeIsNoSuccess(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, 2)
 	deposit := startCall(t, network, depositCoins(t.Context()))
 	theft := ledger.SignTransaction(network.Network.ChainID,
@@ -128,6 +131,7 @@ func TestDepositIntoAFrozenExchangeIsNoSuccess(t *testing.T) {
 }
 
 func TestStreamFollowsTheChainAcrossAFailoverAndAFork(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, 2)
 	receive, stop := iter.Pull2(network.NewClient().Subscribe(t.Context(), client.Subscription{Topic: api.TopicBlocks}))
 	defer stop()
@@ -161,6 +165,7 @@ func TestStreamFollowsTheChainAcrossAFailoverAndAFork(t *testing.T) {
 }
 
 func TestLedgerProxyDeliversMoreThanOneRequestHolds(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, 1)
 	sender, err := client.NewSender(t.Context(),
 		network.NewTrader(0, client.TraderOptions{}).Ledger(), client.SenderOptions{})
@@ -186,6 +191,7 @@ func TestLedgerProxyDeliversMoreThanOneRequestHolds(t *testing.T) {
 }
 
 func TestEqualCallsOfTradersWithOneKeySucceedOnlyIfExecuted(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, 1)
 	var successCount atomic.Uint64
 	var calls sync.WaitGroup
@@ -208,6 +214,7 @@ func TestEqualCallsOfTradersWithOneKeySucceedOnlyIfExecuted(t *testing.T) {
 }
 
 func TestBareTransactionIsNotSentToAFormerCustodyAccount(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, 1)
 	formerKey, depositorKey := network.Network.TraderKey(1), network.Network.TraderKey(0)
 	signOperation := func(key *ledger.PrivateKey, operation ledger.Operation) *ledger.SignedTransaction {

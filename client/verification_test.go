@@ -205,3 +205,15 @@ func TestRejectionOfAnOrderIsReturnedAtTheChosenLevel(t *testing.T) {
 		require.ErrorContains(t, getLateErrors(), ErrExecutedAfterRejection.Error())
 	})
 }
+
+func TestPaymentSkipsASequenceNumberThatAnotherProgramUsedLongAgo(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		for range 2 {
+			getError := f.startTransfer()
+			f.base.produceBlocks(finalBlocks)
+			require.NoError(t, getError())
+			sendRequests(t, startSender(t, followedLedger{f.base}, SenderOptions{}), newPayment(0, 1, 1))
+			f.base.produceBlocks(finalBlocks)
+		}
+	})
+}
