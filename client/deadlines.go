@@ -18,7 +18,7 @@ const headAgeMax = 5 * time.Minute
 type Period struct {
 	// Duration needs rules version 5.
 	Duration time.Duration
-	// BlockCount stands for that many block intervals.
+	// BlockCount stands for that many block intervals. It costs a read, which waits for a current node.
 	BlockCount uint32
 }
 
@@ -47,19 +47,17 @@ func (t *Trader) ResolvePeriod(ctx context.Context, period Period) (Expiry, erro
 	if rulesErr != nil && (period.BlockCount == 0 || !errors.Is(rulesErr, ErrOutdatedRules)) {
 		return Expiry{}, rulesErr
 	}
-	if err := t.checkExchange(ctx, nil); err != nil { // This keeps the newest header recent.
-		return Expiry{}, err
-	}
 	durationMs := uint64(period.Duration.Milliseconds())
-	if period.BlockCount != 0 {
-		head, _ := t.sender.heads.GetNewest()
-		if rulesErr != nil || head.Version() < ledger.Version2 || !isRecent(&head) {
-			var err error
-			if head, err = t.readCurrentHead(ctx); err != nil {
-				return Expiry{}, err
-			}
+	if period.BlockCount == 0 {
+		if err := t.checkExchange(ctx, nil); err != nil { // This keeps the newest header recent.
+			return Expiry{}, err
 		}
+	} else {
+		// A stale node may hold the transaction for many blocks, which the period would then lack.
+		head, err := t.readCurrentHead(ctx)
 		switch {
+		case err != nil:
+			return Expiry{}, err
 		case head.Version() < ledger.Version2 || (rulesErr != nil && t.client.acceptsNodeWord()):
 			return Expiry{Height: head.Height + uint64(period.BlockCount)}, nil
 		case rulesErr != nil: // The header does not confirm the old rules, and a node that lied about them could choose the height.

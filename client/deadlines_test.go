@@ -97,3 +97,16 @@ func TestNoNodeCanExtendTheExpiryOfAnUnsignedTransaction(t *testing.T) {
 		require.Equal(t, []uint64{3 + OfflineExpiryBlocks, getNowMs() + 86_400_000}, []uint64{transaction.ExpiryHeight, transaction.ExpiryTimeMs})
 	})
 }
+
+// LEADS-2: a stale node would forward the transaction only after a part of the period.
+func TestOnlyAPeriodInBlocksWaitsForACurrentNode(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.base.produceBlocks(1)
+		recoveryTime := time.Now().Add(10 * time.Second)
+		f.alterPreflights(func(response *api.Preflight) { response.Stale = time.Now().Before(recoveryTime) })
+		for _, period := range []Period{{Duration: time.Minute}, {BlockCount: 20}} {
+			startMs := require.Value(f.ResolvePeriod(t.Context(), period)).Deadline.ComputeStartMs()
+			require.Equal(t, period.BlockCount != 0, startMs >= uint64(recoveryTime.UnixMilli()))
+		}
+	})
+}

@@ -38,18 +38,19 @@ func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address
 	if options.requiresReceipts() {
 		options.Confirmation = ConfirmFinal
 	}
-	nodes := *c
-	nodes.caller.RetryBudget = traderRetryBudget
-	network, err := nodes.GetNetwork(ctx)
+	retrying := *c
+	retrying.caller.RetryBudget = traderRetryBudget
+	network, err := retrying.GetNetwork(ctx)
 	if err != nil {
 		return nil, err
 	}
 	info := ledger.Info{ChainID: network.ChainID, BlockIntervalMs: network.BlockIntervalMs}
-	sender, err := newSender(ctx, nodes.NewLedgerProxy(network), info, options.SenderOptions)
+	sender, err := newSender(ctx, retrying.NewLedgerProxy(network), info, options.SenderOptions)
 	if err != nil {
 		return nil, err
 	}
-	nodes.caller.RetryBudget, nodes.caller.ObserveHead = c.caller.RetryBudget, sender.heads.Observe
+	nodes := *c
+	nodes.caller.ObserveHead = sender.heads.Observe
 	return &Trader{
 		client: &nodes, sender: sender, keyAddress: keyAddress, network: network, options: options,
 		observedHeight: c.heightMin, preflightsByMarket: map[string]preflight{},

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"reflect"
 	"slices"
 	"sync/atomic"
@@ -322,5 +323,19 @@ func TestOverstatedSequenceNumberCostsOnlyNoOps(t *testing.T) {
 		f.base.produceBlocks(inclusionStallBlocks + 1)
 		require.NoError(t, getError())
 		f.requireExecuted("NoOp", "NoOp", "PlaceOrder")
+	})
+}
+
+// LEADS-4: the read of a shared key's sequence number gave up at once.
+func TestReadOfTheSequenceNumberWaitsForTheLedger(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted, SenderOptions: SenderOptions{IsKeyShared: true}}, func(t *testing.T, f *traderFixture) {
+		recoveryTime := time.Now().Add(10 * time.Second)
+		f.reportedResources = func(request *http.Request) any {
+			if request.URL.Query().Has("fresh") && time.Now().Before(recoveryTime) {
+				return api.Error{Status: http.StatusBadGateway, Code: api.CodeLedgerUnavailable}
+			}
+			return nil
+		}
+		require.Value(f.CancelOrder(t.Context(), 1))
 	})
 }

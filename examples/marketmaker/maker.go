@@ -24,6 +24,8 @@ type maker struct {
 	logger *slog.Logger
 	// height is the newest block that the maker has seen. No read may be older, even after a failover.
 	height uint64
+	// blockInterval converts the periods to durations, which need no read and no current node.
+	blockInterval time.Duration
 }
 
 func newMaker(trader *client.Trader, settings strategy, logger *slog.Logger) (*maker, error) {
@@ -33,11 +35,15 @@ func newMaker(trader *client.Trader, settings strategy, logger *slog.Logger) (*m
 
 // quoteUntilDone quotes until ctx ends, and then cancels the account's orders in the market.
 func (m *maker) quoteUntilDone(ctx context.Context) error {
+	intervalMs, err := m.trader.GetBlockIntervalMs(ctx, false)
+	if err != nil {
+		return err
+	}
+	m.blockInterval = time.Duration(intervalMs) * time.Millisecond
 	// Setting the switch first also stops a maker whose key has no grant.
 	if err := m.setSwitch(ctx, m.cancelAfterBlocks); err != nil {
 		return err
 	}
-	var err error
 	for isCursorExpired := true; isCursorExpired; {
 		err = m.followBlocks(ctx)
 		refusal, isRefusal := errors.AsType[*api.Error](err)
@@ -88,6 +94,10 @@ func (m *maker) updateQuotes(ctx context.Context) error {
 	return err
 }
 
+func (m *maker) convertToPeriod(blockCount uint64) client.Period {
+	return client.Period{Duration: time.Duration(blockCount) * m.blockInterval}
+}
+
 // listRenewal returns the operation that sets the dead-man switch, unless over half of its period remains. The operation holds
 // a signed time, so a node that lies about its height can only make the switch fire early.
 func (m *maker) listRenewal(ctx context.Context, nodes *client.Client) ([]protocol.Operation, error) {
@@ -95,7 +105,7 @@ func (m *maker) listRenewal(ctx context.Context, nodes *client.Client) ([]protoc
 	if err != nil || m.cancelAfterBlocks == 0 || controls.CancelAllHeight > controls.Height+m.cancelAfterBlocks/2 {
 		return nil, err
 	}
-	expiry, err := m.trader.ResolvePeriod(ctx, client.Period{BlockCount: uint32(m.cancelAfterBlocks)})
+	expiry, err := m.trader.ResolvePeriod(ctx, m.convertToPeriod(m.cancelAfterBlocks))
 	return []protocol.Operation{expiry.NewSwitch()}, err
 }
 
@@ -115,7 +125,7 @@ func (m *maker) listUpdates(ctx context.Context, nodes *client.Client) ([]protoc
 	case err != nil:
 		return nil, err
 	case !rules.IsHalted:
-		expiry, err := m.trader.ResolvePeriod(ctx, client.Period{BlockCount: quoteLifetimeBlocks})
+		expiry, err := m.trader.ResolvePeriod(ctx, m.convertToPeriod(quoteLifetimeBlocks))
 		return m.planUpdates(open, fairPrice, rules.TickSize, expiry), err
 	case len(open.Items) > 0:
 		// Quotes that rest through a halt would be stale when it ends.
@@ -139,7 +149,7 @@ func (m *maker) setSwitch(ctx context.Context, blockCount uint64) error {
 	if m.cancelAfterBlocks == 0 {
 		return nil
 	}
-	_, err := m.trader.CancelAllAfter(ctx, uint32(blockCount))
+	_, err := m.trader.CancelAllAfterPeriod(ctx, m.convertToPeriod(blockCount))
 	return err
 }
 
