@@ -75,7 +75,6 @@ export class SigningClient extends AccountClient {
   async createDeadline(durationMs: number): Promise<Deadline> {
     requireInteger("durationMs", durationMs, 1);
     await this.#loadNetworkWithRetry();
-    // The response also has the node's signed head.
     await this.#requireDeadlineRules();
     return { timeMs: Math.max(Date.now(), this.pool.trust.getHead()?.timestampMs ?? 0) + durationMs, durationMs };
   }

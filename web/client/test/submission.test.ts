@@ -178,6 +178,17 @@ test("a no-op takes the number of a refused transaction, so that its successor e
   expect(fixture.ledger.listExecutedIds()).toEqual([expect.not.stringMatching(refused.id), successor.id]);
 });
 
+test("a listener that throws does not interrupt the delivery of its request", async () => {
+  const logError = vi.spyOn(console, "error").mockReturnValue();
+  const fixture = new Fixture();
+  const submissions = await Promise.all([fixture.signPayment(), fixture.signPayment()]);
+  submissions[0].subscribe(() => expect.unreachable());
+  await fixture.advanceBlocks(3);
+  expect(submissions.map(({ state }) => state.status)).toEqual(["final", "final"]);
+  expect(logError).toHaveBeenCalled();
+  logError.mockRestore();
+});
+
 test("many transactions share a bounded number of open requests", async () => {
   const fixture = new Fixture();
   const submissions: Submission[] = [];
