@@ -60,7 +60,10 @@ func runDevnet(command *cobra.Command, options devnet.RunOptions) (err error) {
 		return err
 	}
 	options.OnCrash = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
-	options.OnReady = func(manifest *devnet.Manifest) error {
+	options.OnReady = func(manifest *devnet.Manifest, replayOnlyDetail string) error {
+		if replayOnlyDetail != "" {
+			fmt.Fprintln(command.ErrOrStderr(), "warning: the devnet only serves reads:", replayOnlyDetail)
+		}
 		return printResult(command, manifest, func(output io.Writer) {
 			printDevnetGuide(output, manifest, options.Directory)
 		})

@@ -69,15 +69,19 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 
 // waitForSettlement waits until each node that has not halted accepts deposits. The heartbeats of a resumed devnet may be
 // too old for that, until a block includes new ones. The timeout is no error, because signers outside the devnet may be missing.
-func waitForSettlement(ctx context.Context, nodes []*Node, timeout time.Duration) {
+// If the nodes only replay the devnet's rules, it returns their explanation.
+func waitForSettlement(ctx context.Context, nodes []*Node, timeout time.Duration) (replayOnlyDetail string) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, node := range nodes {
 		_ = node.WaitForStatus(ctx, func(status *api.Status) bool {
-			return status.Halt != nil || status.Settlement.State == api.SettlementPaying ||
-				strings.Contains(status.Detail, protocol.UpgradeRelease) // The node only replays the rules.
+			if strings.Contains(status.Detail, protocol.UpgradeRelease) {
+				replayOnlyDetail = status.Detail
+			}
+			return status.Halt != nil || status.Settlement.State == api.SettlementPaying || replayOnlyDetail != ""
 		})
 	}
+	return replayOnlyDetail
 }
 
 // waitUntil calls check until it succeeds. It fails when the process ends, and after startTimeout.

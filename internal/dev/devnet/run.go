@@ -30,8 +30,9 @@ type RunOptions struct {
 	// ForkProbability, LedgerPort and APIPort are as in Options.
 	ForkProbability     float64
 	LedgerPort, APIPort int
-	// OnReady is called once every node is live.
-	OnReady func(*Manifest) error
+	// OnReady is called once every node is live. replayOnlyDetail is set if the nodes only replay the devnet's rules.
+	// Nothing is paid then, so the devnet sends no traffic.
+	OnReady func(manifest *Manifest, replayOnlyDetail string) error
 	// OnCrash is called when a process ends without being asked to. Nothing restarts it, so that a
 	// user can kill nodes and observe the rest.
 	OnCrash func(error)
@@ -75,7 +76,7 @@ func (c *Cluster) serve(ctx context.Context, options RunOptions) error {
 	if err := c.Start(ctx); err != nil {
 		return err
 	}
-	waitForSettlement(ctx, c.nodes, settlementBaseTimeout+settlementBlocksMax*options.BlockInterval)
+	replayOnlyDetail := waitForSettlement(ctx, c.nodes, settlementBaseTimeout+settlementBlocksMax*options.BlockInterval)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -83,10 +84,10 @@ func (c *Cluster) serve(ctx context.Context, options RunOptions) error {
 	if err != nil {
 		return err
 	}
-	if err := options.OnReady(manifest); err != nil {
+	if err := options.OnReady(manifest, replayOnlyDetail); err != nil {
 		return err
 	}
-	if options.HasTraffic && len(c.Network.Traders) >= demoTraderCount {
+	if options.HasTraffic && replayOnlyDetail == "" && len(c.Network.Traders) >= demoTraderCount {
 		return c.sendDemoTraffic(ctx)
 	}
 	<-ctx.Done()

@@ -1,9 +1,11 @@
 package config
 
 import (
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,6 +46,21 @@ func TestSaveThenLoadPreservesEverySetting(t *testing.T) {
 		t.Fatal(err)
 	}
 	if difference := cmp.Diff(expected, actual, configComparison); difference != "" {
+		t.Error(difference)
+	}
+}
+
+// A devnet saves each node's file at every start, and a node under old rules tells the user to return to that release.
+func TestDefaultFileHasOnlyTheKeysOfTheUpgradeRelease(t *testing.T) {
+	upgradeReleaseKeys := strings.Fields(`version genesis_file genesis_hash key_file previous_key_files data_directory wait_for_finality
+		ledger.urls api.listen api.requests_per_second_max api.trusted_proxies api.subscribers_max api.history_mib_max
+		peer.listen peer.endpoint peer.seeds price.file price.url snapshot.urls log.level log.format`)
+	text, err := NewDefault().encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	keys := slices.Sorted(maps.Keys(findKeyLines(text)))
+	if difference := cmp.Diff(slices.Sorted(slices.Values(upgradeReleaseKeys)), keys); difference != "" {
 		t.Error(difference)
 	}
 }
