@@ -43,7 +43,7 @@ func (t *Trader) ResolvePeriod(ctx context.Context, period Period) (Expiry, erro
 	if (period.BlockCount == 0) == (period.Duration == 0) || (period.BlockCount == 0 && period.Duration < time.Millisecond) {
 		return Expiry{}, fmt.Errorf("the period is %s and %d blocks, expected either at least 1ms or at least 1 block", period.Duration, period.BlockCount)
 	}
-	rulesErr := t.checkRulesVersion(ctx, protocol.DeadlineRulesVersion, "a deadline that is a time")
+	rulesErr := t.checkRulesVersion(ctx, protocol.DeadlineRulesVersion, "a period that is a time, instead of a number of blocks,")
 	if rulesErr != nil && (period.BlockCount == 0 || !errors.Is(rulesErr, ErrOutdatedRules)) {
 		return Expiry{}, rulesErr
 	}
@@ -61,7 +61,8 @@ func (t *Trader) ResolvePeriod(ctx context.Context, period Period) (Expiry, erro
 		case head.Version() < ledger.Version2 || (rulesErr != nil && t.client.acceptsNodeWord()):
 			return Expiry{Height: head.Height + uint64(period.BlockCount)}, nil
 		case rulesErr != nil: // The header does not confirm the old rules, and a node that lied about them could choose the height.
-			return Expiry{}, rulesErr
+			return Expiry{}, fmt.Errorf("%w: before rules version %d, a period in blocks needs a trusted node, which supplies the height; nothing was sent",
+				ErrOutdatedRules, protocol.DeadlineRulesVersion)
 		}
 		durationMs = protocol.MulDivFloor(uint64(period.BlockCount), head.IntervalMs, 1)
 	}
@@ -77,6 +78,12 @@ func isRecent(head *ledger.Header) bool {
 func (t *Trader) GetCurrentHeight(ctx context.Context) (uint64, error) {
 	head, err := t.readCurrentHead(ctx)
 	return head.Height, err
+}
+
+// GetHeaderVersion returns the version of the newest signed header that a live and current node shows.
+func (t *Trader) GetHeaderVersion(ctx context.Context) (uint8, error) {
+	head, err := t.readCurrentHead(ctx)
+	return head.Version(), err
 }
 
 // GetBlockIntervalMs returns the block interval of the newest signed header. Before header version 2, it is a node's statement.

@@ -60,7 +60,7 @@ func TestOldRulesAllowOnlyAPeriodInBlocksThroughATrustedNode(t *testing.T) {
 			return nil
 		}
 		_, err := f.ResolvePeriod(t.Context(), Period{BlockCount: 60})
-		require.ErrorContains(t, err, "needs version 5, but the network runs version 4")
+		require.ErrorContains(t, err, "a period in blocks needs a trusted node")
 		f.client.trustsNodes = true
 		require.Equal(t, protocol.ScheduleCancelAll{Height: 71}, require.Value(f.ResolvePeriod(t.Context(), Period{BlockCount: 60})).NewSwitch())
 		_, err = f.ResolvePeriod(t.Context(), Period{Duration: time.Minute})

@@ -116,7 +116,8 @@ var sentinelErrors = []struct {
 	{client.ErrTradeOnlyKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
 	{keyfile.ErrTradeKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
 	{client.ErrNetworkIDRequired, "network_id_required", "get the id from the network's operators, and pass it once as --" + networkIDFlag},
-	{client.ErrOutdatedRules, "outdated_rules", "give a period in blocks, and add --" + trustNodeFlag + " if you accept the node's word"},
+	{client.ErrOutdatedRules, "outdated_rules", "until the network is upgraded, add --" + trustNodeFlag +
+		" if you accept the node's word, and give any period in blocks"},
 	{client.ErrOtherExchange, "other_exchange", "nothing was sent; build a new file with --unsigned"},
 	{client.ErrAlreadySubmitted, "already_submitted", "do not build a new file; `kaldera lookup ID` shows its outcome"},
 	{client.ErrOverloaded, api.CodeOverloaded, "repeat the command in a few seconds; cancels and withdrawals still work"},

@@ -30,6 +30,9 @@ func CastVote(
 ) (*api.TransactionLookup, error) {
 	return sendBallots(ctx, owner, func(g *Governance) ([]protocol.Operation, error) {
 		vote, err := g.buildVote(parameter, value, activation)
+		if err == nil && parameter == protocol.RulesVersion {
+			err = g.checkHeaderVersion(ctx, value, owner.GetHeaderVersion)
+		}
 		return []protocol.Operation{vote}, err
 	})
 }
@@ -86,6 +89,20 @@ func (g *Governance) checkSupport(version uint64) error {
 	}
 	return cmp.Or(g.checkSupportAmong(version, func(*api.Operator) bool { return true }),
 		g.checkSupportAmong(version, func(operator *api.Operator) bool { return operator.ReturnHeight == 0 }))
+}
+
+// checkHeaderVersion refuses a rules version that the ledger's headers cannot carry yet. Its vote would pass, and lapse after the whole notice.
+func (g *Governance) checkHeaderVersion(ctx context.Context, rulesVersion uint64, getHeaderVersion func(context.Context) (uint8, error)) error {
+	versionMin := protocol.GetRules(rulesVersion).HeaderVersionMin
+	if versionMin <= g.parameters.GetRules().HeaderVersionMin {
+		return nil
+	}
+	version, err := getHeaderVersion(ctx)
+	if err == nil && version < versionMin {
+		return fmt.Errorf("the vote is premature: rules version %d needs header version %d, but the ledger has %d; "+
+			"its operator must run `kaldera ledger upgrade` first", rulesVersion, versionMin, version)
+	}
+	return err
 }
 
 func (g *Governance) checkSupportAmong(version uint64, isMember func(*api.Operator) bool) error {

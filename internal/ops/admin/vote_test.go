@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"context"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -28,6 +30,16 @@ func TestPrematureRulesVersionVoteIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "premature: nodes with weight 3.000")
 	_, err = newTestGovernance(4).buildVote(protocol.RulesVersion, nextRulesVersion, Activation{DelayBlocks: 30_000})
 	require.NoError(t, err)
+}
+
+func TestVoteForRulesVersion5WaitsForHeaderVersion2(t *testing.T) {
+	g, headerVersion := newTestGovernance(4), ledger.Version1
+	g.parameters[protocol.RulesVersion] = 4
+	getHeaderVersion := func(context.Context) (uint8, error) { return uint8(headerVersion), nil }
+	require.ErrorContains(t, g.checkHeaderVersion(t.Context(), 5, getHeaderVersion), "must run `kaldera ledger upgrade` first")
+	require.NoError(t, g.checkHeaderVersion(t.Context(), 4, getHeaderVersion))
+	headerVersion = ledger.Version2
+	require.NoError(t, g.checkHeaderVersion(t.Context(), 5, getHeaderVersion))
 }
 
 func TestVoteThatCannotPassIsRefusedWithItsCause(t *testing.T) {
