@@ -26,6 +26,9 @@ const (
 	lingersPerBlock    = 200
 )
 
+// senderCodes lists the refusals that a no-op of the same sender would get too.
+var senderCodes = []ledger.SubmitCode{ledger.SubmitUnknownAccount, ledger.SubmitUnauthorized, ledger.SubmitWrongChain}
+
 // driver is the part of a Sender that carries out the decisions of its submit.Machine. The Sender's mutex guards it.
 type driver struct {
 	machine   *submit.Machine
@@ -99,7 +102,11 @@ func (s *Sender) applyOutputs() {
 			case submit.OutputClose:
 				s.closeRequest(output.Request)
 			case submit.OutputSignNoOp:
-				s.addNoOp(output.Lane, output.Sequence)
+				if e != nil && slices.Contains(senderCodes, output.Code) {
+					s.endEntry(e, nil, s.explainUnconfirmed(e, e.describeUnconfirmed(submit.ReasonUnresolved)))
+				} else {
+					s.addNoOp(output.Lane, output.Sequence)
+				}
 			case submit.OutputReadAccount:
 				stalledLanes = append(stalledLanes, output.Lane)
 			default:
@@ -126,20 +133,13 @@ func (s *Sender) applyEntryOutput(e *entry, output submit.Output) {
 	case submit.OutputShed:
 		s.endEntry(e, nil, newOverloadError(e.problem))
 	case submit.OutputUnconfirmed:
-		if output.Reason == submit.ReasonUnresolved && e.canBeReplaced() {
-			return // Only an outage delays the no-op, and a call outlasts that.
-		}
-		s.resolveEntry(e, nil, s.explainUnconfirmed(e, e.describeUnconfirmed(output.Reason)))
-		if output.Reason == submit.ReasonGap {
-			s.endEntry(e, nil, nil) // No block could include it.
+		err := s.explainUnconfirmed(e, e.describeUnconfirmed(output.Reason))
+		if output.Reason == submit.ReasonUnproven {
+			s.resolveEntry(e, nil, err) // Another node may still deliver it.
+		} else if _, hasOldAuthority := e.refusals[ledger.SubmitWrongAuthority]; output.Reason == submit.ReasonGap || e.isKeyless || hasOldAuthority {
+			s.endEntry(e, nil, err) // Otherwise only an outage delays its no-op, and a call outlasts that.
 		}
 	}
-}
-
-// canBeReplaced reports whether the ledger would admit a no-op in place of e.
-func (e *entry) canBeReplaced() bool {
-	senderCodes := []ledger.SubmitCode{ledger.SubmitUnknownAccount, ledger.SubmitUnauthorized, ledger.SubmitWrongAuthority, ledger.SubmitWrongChain}
-	return !e.isKeyless && !slices.ContainsFunc(senderCodes, func(code ledger.SubmitCode) bool { _, found := e.refusals[code]; return found })
 }
 
 // describeUnconfirmed has only the text of other errors, whose types would say that the transaction has failed.

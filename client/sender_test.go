@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -183,7 +182,6 @@ func TestResubmissionWaitsForItsFundingTransfer(t *testing.T) {
 				base.produceBlocks(2)
 				if !isFundedAgain {
 					base.produceBlocks(refusalBlocksMax)
-					time.Sleep(submit.UnconfirmedTimeout)
 					require.Equal(t, submission.ID(), requireUnconfirmed(t, submission.Err()))
 					require.ErrorContains(t, submission.Err(), string(ledger.SubmitUnknownAccount))
 					require.Equal(t, 0, base.getBalance(recipientIndex))

@@ -229,7 +229,7 @@ func (m *Machine) abandonEntry(e *entry, code ledger.SubmitCode) {
 	case e.IsKeyless:
 		m.reportUnconfirmed(e)
 	default:
-		m.emit(Output{Type: OutputSignNoOp, Lane: e.Lane, Sequence: e.Sequence})
+		m.emit(Output{Type: OutputSignNoOp, ID: e.ID, Code: code, Lane: e.Lane, Sequence: e.Sequence})
 	}
 }
 

@@ -117,7 +117,8 @@ const (
 	OutputProgress
 	// OutputVerify asks for a Verdict on Claim, which Node has made about ID.
 	OutputVerify
-	// OutputSignNoOp asks for a no-op with Lane and Sequence. The driver adds it, or does nothing.
+	// OutputSignNoOp asks for a no-op with Lane and Sequence. The driver adds it, or does nothing. Unless it fills
+	// a gap, it replaces ID, which was abandoned for Code.
 	OutputSignNoOp
 	// OutputReadAccount asks for the next sequence number of Lane, to be passed to FillGaps.
 	OutputReadAccount
