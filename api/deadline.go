@@ -22,6 +22,18 @@ func ExplainDeadline(deadline protocol.Deadline, blockTimeMs uint64) string {
 	}
 }
 
+// DescribeDeadline names the signed time and height, of which at least one is set.
+func DescribeDeadline(deadline protocol.Deadline, height uint64) string {
+	switch {
+	case deadline.IsZero():
+		return fmt.Sprint("block ", height)
+	case height == 0:
+		return FormatTimeMs(deadline.TimeMs)
+	default:
+		return fmt.Sprintf("%s or block %d, whichever comes first", FormatTimeMs(deadline.TimeMs), height)
+	}
+}
+
 // FormatTimeMs formats a Unix time in milliseconds as RFC 3339, in UTC.
 func FormatTimeMs(timeMs uint64) string {
 	return time.UnixMilli(int64(min(timeMs, protocol.DeadlineMsMax))).UTC().Format("2006-01-02T15:04:05.000Z")

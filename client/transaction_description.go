@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -79,10 +80,10 @@ func (f *TransactionFile) describeOperation(operation protocol.Operation) string
 	case protocol.CancelOrder:
 		return fmt.Sprint("Cancel order ", operation.ID)
 	case protocol.ScheduleCancelAll:
-		if operation.Height == 0 {
+		if operation == (protocol.ScheduleCancelAll{}) {
 			return "Turn the dead-man switch off"
 		}
-		return fmt.Sprint("Cancel all orders at block ", operation.Height)
+		return "Cancel all orders at " + describeEnd(operation.Deadline, operation.Height)
 	case protocol.RevokeTradeKey:
 		return fmt.Sprint("Revoke the trade-only key ", operation.Key)
 	case protocol.NoOp:
@@ -90,7 +91,7 @@ func (f *TransactionFile) describeOperation(operation protocol.Operation) string
 	case protocol.CancelAll:
 		return "Cancel the orders in " + f.describeMarket(operation.Market)
 	case protocol.GrantTradeKey:
-		return fmt.Sprintf("Let %s trade for the account up to block %d", operation.Key, operation.ExpiryHeight)
+		return fmt.Sprintf("Let %s trade for the account up to %s", operation.Key, describeEnd(operation.Deadline, operation.ExpiryHeight))
 	case protocol.Delegated:
 		return fmt.Sprintf("For account %s: %s", operation.Account, f.describeOperation(operation.Operation))
 	default:
@@ -132,6 +133,13 @@ func (f *TransactionFile) describeOperatorOperation(operation protocol.Operation
 	}
 }
 
+func describeEnd(deadline protocol.Deadline, height uint64) string {
+	if deadline.IsZero() {
+		return api.DescribeDeadline(deadline, height)
+	}
+	return fmt.Sprintf("%s (at most %d ms after its inclusion)", api.DescribeDeadline(deadline, height), deadline.DurationMs)
+}
+
 func describeKeptTerms(keeps protocol.KeptTerms) (text string) {
 	for index, name := range []string{"market and side", "fills, which the quantity includes", "time in force instead", "expiry instead"} {
 		if keeps.Has(1 << index) {
@@ -153,9 +161,13 @@ func (f *TransactionFile) describeOrder(order protocol.PlaceOrder) string {
 		return fmt.Sprintf("order %+v in an unknown market", order)
 	}
 	market := f.Catalog.Markets[order.Market]
-	return fmt.Sprintf("%s order %d in %s to %s %s at %s, %s, expiry height %d", order.Type, order.ID, f.describeMarket(order.Market),
+	expiry := "no expiry"
+	if order.ExpiryHeight != 0 || !order.Deadline.IsZero() {
+		expiry = "valid up to " + describeEnd(order.Deadline, order.ExpiryHeight)
+	}
+	return fmt.Sprintf("%s order %d in %s to %s %s at %s, %s, %s", order.Type, order.ID, f.describeMarket(order.Market),
 		order.Side, f.describeUnits(market.Token, order.Quantity), f.describeUnits(market.Coin, order.Price),
-		order.TimeInForce, order.ExpiryHeight)
+		order.TimeInForce, expiry)
 }
 
 func (f *TransactionFile) describeMarketVote(vote protocol.MarketVote) string {

@@ -48,6 +48,18 @@ func TestTransactionFileDescribesWhatIsSigned(t *testing.T) {
 	}
 }
 
+func TestSignedDeadlinesAreDescribed(t *testing.T) {
+	file, deadline := newSignedFile(t), protocol.NewDeadline(1_800_000_000_000, 30_000)
+	order := protocol.PlaceOrder{Deadline: deadline}
+	file.Transaction.Operations = protocol.WrapOperations(order, protocol.ReplaceOrder{Order: order},
+		protocol.ScheduleCancelAll{Deadline: deadline}, protocol.GrantTradeKey{Deadline: deadline})
+	for _, line := range file.DescribeOperations() {
+		if expected := "2027-01-15T08:00:30.000Z (at most 30000 ms after its inclusion)"; !strings.Contains(line, expected) {
+			t.Errorf("an operation is described as %q, expected %q in it", line, expected)
+		}
+	}
+}
+
 func TestOwnerOperationsAreDescribedAsSentences(t *testing.T) {
 	file := newSignedFile(t)
 	file.Transaction.Operations = append(protocol.WrapOperations(

@@ -49,18 +49,6 @@ func describeCoverage(outcome api.OperationOutcome) string {
 	}
 }
 
-// describeDeadline names the signed time and height, of which at least one is set.
-func describeDeadline(deadline protocol.Deadline, height uint64) string {
-	switch {
-	case deadline.IsZero():
-		return fmt.Sprint("block ", height)
-	case height == 0:
-		return api.FormatTimeMs(deadline.TimeMs)
-	default:
-		return fmt.Sprintf("%s or block %d, whichever comes first", api.FormatTimeMs(deadline.TimeMs), height)
-	}
-}
-
 // describeApplied describes an applied operation that created no order, transfer or payout.
 func (r Renderer) describeApplied(kind string, operation protocol.Operation) string {
 	switch operation := operation.(type) {
@@ -70,14 +58,14 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 		}
 		return fmt.Sprintf("All open orders in %s were cancelled.", r.FormatMarket(operation.Market))
 	case protocol.GrantTradeKey:
-		return fmt.Sprintf("%s may trade for the account until %s.", operation.Key, describeDeadline(operation.Deadline, operation.ExpiryHeight))
+		return fmt.Sprintf("%s may trade for the account until %s.", operation.Key, api.DescribeDeadline(operation.Deadline, operation.ExpiryHeight))
 	case protocol.RevokeTradeKey:
 		return fmt.Sprintf("%s may no longer trade for the account.", operation.Key)
 	case protocol.ScheduleCancelAll:
 		if operation == (protocol.ScheduleCancelAll{}) {
 			return "The scheduled cancellation of all orders was removed."
 		}
-		return fmt.Sprintf("The cancellation of all orders was scheduled for %s.", describeDeadline(operation.Deadline, operation.Height))
+		return fmt.Sprintf("The cancellation of all orders was scheduled for %s.", api.DescribeDeadline(operation.Deadline, operation.Height))
 	case protocol.Bond:
 		return fmt.Sprintf("%s %s was added to the bond.", r.formatBond(operation.Amount), r.Assets[r.BondAsset].Symbol)
 	case protocol.Unbond:
