@@ -163,7 +163,7 @@ func (c *Client) streamFromNode(
 		return err
 	}
 	defer connection.CloseNow()
-	health.connection = connection
+	health.reader.connection = connection
 	go func() {
 		defer cancel()
 		c.waitForStall(ctx, index, &health)
@@ -184,7 +184,7 @@ func (c *Client) streamFromNode(
 	}
 	retryTimers := map[string]*time.Timer{}
 	for {
-		message, err := readWholeMessage(ctx, connection)
+		message, err := health.reader.readWholeMessage(ctx)
 		if err != nil {
 			return err
 		}
@@ -230,20 +230,15 @@ func (c *Client) selectReplacement(ctx context.Context, index int) bool {
 
 // streamHealth replaces the HTTP probes of a stream's node by the status topic and pings.
 type streamHealth struct {
-	// connection is set before isSelectable.
-	connection   *websocket.Conn
+	// reader has its connection before isSelectable is set.
+	reader       streamReader
 	isSelectable atomic.Bool
 	// isStale follows the last status from any source, and isSelectable only the status topic.
 	isStale atomic.Bool
 }
 
 func (h *streamHealth) isLive(ctx context.Context) bool {
-	if !h.isSelectable.Load() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, nodepool.ProbeTimeout)
-	defer cancel()
-	return h.connection.Ping(ctx) == nil
+	return h.reader.isReceiving() || (h.isSelectable.Load() && h.reader.isConnected(ctx, nodepool.ProbeTimeout))
 }
 
 func (c *Client) dialStream(ctx context.Context, nodeURL string) (*websocket.Conn, error) {
@@ -280,10 +275,7 @@ func (c *Client) waitForStall(ctx context.Context, index int, health *streamHeal
 			previous = status
 			health.isStale.Store(!nodepool.IsSelectable(status))
 		}
-		pingCtx, cancel := context.WithTimeout(ctx, nodepool.RequestTimeout)
-		err = health.connection.Ping(pingCtx)
-		cancel()
-		if err != nil {
+		if !health.reader.isConnected(ctx, nodepool.RequestTimeout) {
 			return
 		}
 	}

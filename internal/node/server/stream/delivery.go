@@ -63,6 +63,7 @@ func (s *subscriber) takeMessages() []outgoingMessage {
 			messages := slices.Clone(s.queue[:index])
 			clear(s.queue[:index])
 			s.queue = s.queue[index:]
+			s.hasBacklog.Store(true)
 			return messages
 		}
 	}

@@ -1,9 +1,11 @@
 package stream
 
 import (
+	"context"
 	"encoding/json"
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,5 +69,30 @@ func TestLargeUpdateArrivesInBoundedPartsOverASlowLink(t *testing.T) {
 			}
 			require.Equal(t, [2]uint64{count, count}, [2]uint64{orderCount, payoutCount})
 		}
+	})
+}
+
+func TestNoPingInterruptsABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 20
+		hub := newTestHub()
+		client := newTestClient(t, hub)
+		var writtenCount atomic.Int64
+		client.writeMessages = func([]outgoingMessage) error {
+			time.Sleep(writeTimeout - time.Second)
+			writtenCount.Add(1)
+			return nil
+		}
+		client.schedulePing(client.ctx, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, 0)
+		part := make([]byte, api.StreamUpdateBytesMax)
+		hub.mutex.Lock()
+		for range writeCount {
+			hub.queueMessage(client.subscriber, part)
+		}
+		hub.mutex.Unlock()
+		<-client.ctx.Done()
+		countAtDisconnection := writtenCount.Load()
+		time.Sleep(time.Hour)
+		require.Equal(t, writeCount, countAtDisconnection)
 	})
 }

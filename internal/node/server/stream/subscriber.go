@@ -37,6 +37,8 @@ type subscriber struct {
 	reservation      *httpserve.Reservation
 	// hasWritten is set by each delivery, and cleared when a ping is due.
 	hasWritten atomic.Bool
+	// hasBacklog is set by each delivery that leaves messages in the queue, and cleared when a ping is due.
+	hasBacklog atomic.Bool
 
 	// Hub.mutex guards the other fields. channels holds the subscriptions by topic name.
 	channels map[string]*channel
@@ -92,6 +94,10 @@ func (s *subscriber) schedulePing(ctx context.Context, sendPing func(context.Con
 	// The jitter spreads the pings of clients that reconnected together.
 	dueTime := time.Now().Add(pingInterval - rand.N(pingInterval/2)).Truncate(pingResolution)
 	time.AfterFunc(time.Until(dueTime), func() {
+		// A ping would wait behind the backlog, whose writes have a timeout of their own.
+		if s.hasBacklog.Swap(false) {
+			skippedCount = 0
+		}
 		if s.hasWritten.Swap(false) && skippedCount < skippedPingsMax {
 			s.schedulePing(ctx, sendPing, skippedCount+1)
 			return
