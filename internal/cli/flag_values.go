@@ -11,17 +11,19 @@ import (
 )
 
 // rejectEmptyArguments keeps an unset shell variable from turning an argument or a flag's value into an absent one.
+// An empty memo is a value, and the one that an absent --memo sends.
 func rejectEmptyArguments(arguments []string) error {
+	const memoFlag = "--memo"
 	// A shell asks for the completions of an empty word.
 	if len(arguments) > 0 && strings.HasPrefix(arguments[0], cobra.ShellCompRequestCmd) {
 		return nil
 	}
 	previous := "kaldera"
 	for _, argument := range arguments {
-		if name, value, hasValue := strings.Cut(argument, "="); strings.HasPrefix(name, "--") && hasValue && value == "" {
+		if name, value, hasValue := strings.Cut(argument, "="); strings.HasPrefix(name, "--") && hasValue && value == "" && name != memoFlag {
 			return fmt.Errorf("the value of %.80s is empty; give one or omit the flag", name)
 		}
-		if argument == "" {
+		if argument == "" && previous != memoFlag {
 			return fmt.Errorf("the argument after %.80q is empty; give a value or omit it", previous)
 		}
 		previous = argument

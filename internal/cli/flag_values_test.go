@@ -35,7 +35,7 @@ func TestEmptyValueIsNotReadAsAnAbsentOne(t *testing.T) {
 		{"genesis", "assemble", "entry.json", "--allocations", ""},
 		{"order", "replace", "1", "--quantity", "5", "--price", ""},
 		{"operator", "set-price", "KAL/COIN", "", "--dir", t.TempDir()},
-		{"withdraw", "1", "COIN", "--memo", ""},
+		{"withdraw", "1", "COIN", "--memo", "", "--to", ""},
 		{"ledger", "init", "--dir", t.TempDir(), "--priority="},
 	} {
 		var output strings.Builder
@@ -44,4 +44,9 @@ func TestEmptyValueIsNotReadAsAnAbsentOne(t *testing.T) {
 		}
 	}
 	require.Equal(t, 0, Run([]string{cobra.ShellCompRequestCmd, "order", ""}, io.Discard, io.Discard))
+}
+
+func TestEmptyMemoIsAccepted(t *testing.T) {
+	require.NoError(t, rejectEmptyArguments([]string{"withdraw", "1", "COIN", "--memo", ""}))
+	require.NoError(t, rejectEmptyArguments([]string{"deposit", "1", "COIN", "--memo="}))
 }
