@@ -222,7 +222,9 @@ func (c *checker) collectOrders() map[orderKey]protocol.PlaceOrder {
 			case protocol.PlaceOrder:
 				orders[orderKey{sent.Sender, decoded.ID}] = decoded
 			case protocol.ReplaceOrder:
-				orders[orderKey{sent.Sender, decoded.Order.ID}] = decoded.Order
+				if decoded.Keeps == 0 { // An amendment stays within the terms of its order.
+					orders[orderKey{sent.Sender, decoded.Order.ID}] = decoded.Order
+				}
 			}
 		}
 	}

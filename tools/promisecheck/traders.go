@@ -85,6 +85,7 @@ type generator struct {
 	keys        []*ledger.PrivateKey
 	random      *rand.Rand
 	lastOrderID uint64
+	lastOrder   protocol.PlaceOrder
 }
 
 func selectOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -140,6 +141,8 @@ func (g *generator) generateOperation() protocol.Operation {
 	switch percentile := g.random.IntN(100); {
 	case percentile < 60:
 		return g.generateOrder()
+	case percentile < 65 && g.lastOrder.ID != 0:
+		return g.generateAmendment()
 	case percentile < 70:
 		return protocol.ReplaceOrder{ID: recentOrderID, Order: g.generateOrder()}
 	case percentile < 78:
@@ -178,5 +181,16 @@ func (g *generator) generateOrder() protocol.PlaceOrder {
 		// A trader sends an order about every second block, so this height is past for some and near for others.
 		order.ExpiryHeight = 1 + g.random.Uint64N(40+4*g.lastOrderID)
 	}
+	g.lastOrder = order
 	return order
+}
+
+// generateAmendment names at most the quantity of the last order, whose terms therefore still bound all fills with its id.
+func (g *generator) generateAmendment() protocol.ReplaceOrder {
+	last := g.lastOrder
+	order := protocol.PlaceOrder{
+		ID: last.ID, Market: last.Market, Side: last.Side,
+		Quantity: selectOne(g.random, protocol.RemainingQuantity, last.Quantity, 1+g.random.Uint64N(last.Quantity)),
+	}
+	return protocol.ReplaceOrder{ID: last.ID, Order: order, Keeps: protocol.KeepAllTerms}
 }

@@ -84,6 +84,8 @@ type Order struct {
 	Reason      protocol.Reason
 	// IsNew marks the first event of an order.
 	IsNew bool
+	// HasFillsCarriedOver marks the closure of an order with fills by an amendment, whose new order counts them too.
+	HasFillsCarriedOver bool
 	// ID is the trader's order id. Sequence numbers all accepted orders and sets time priority.
 	ID       uint64
 	Sequence uint64

@@ -33,6 +33,7 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 	}
 	reason = x.runAtomically(func() protocol.Reason {
 		x.closeOrder(slot, protocol.ReasonReplaced)
+		x.events.Orders[len(x.events.Orders)-1].HasFillsCarriedOver = inherited.filledQuantity > 0
 		return x.placeOrder(order, inherited)
 	})
 	if reason != protocol.ReasonNone && !x.agedBids.containsOrder(x.book.Get(slot)) {

@@ -55,7 +55,50 @@ func (g operationGenerator) drawOrder(height uint64) protocol.PlaceOrder {
 	return order
 }
 
+// drawTimedOrder returns an order for the next block of network, whose sender's clock may be wrong.
+func (g operationGenerator) drawTimedOrder(network *testNetwork) protocol.PlaceOrder {
+	order := g.drawOrder(network.Height() + 1)
+	clockErrorMs := drawFrom[int64](g.T, "clock error", 0, 0, 2_000, -4_000, protocol.ClockAheadMsMax, protocol.ClockAheadMsMax+1)
+	durationMs := drawFrom[uint64](g.T, "duration", 60_000, 9_000, 6_001, 4_000, 1)
+	order.Deadline = protocol.NewDeadline(uint64(int64(network.NextTimestampMs())+clockErrorMs), durationMs)
+	return order
+}
+
+// drawAmendment returns the owner of one of orders and an amendment of it, which prefers one that has a fill.
+func (g operationGenerator) drawAmendment(network *testNetwork, orders []exchange.Order) (ledger.Address, protocol.Operation) {
+	filledOrders := slices.DeleteFunc(slices.Clone(orders), func(order exchange.Order) bool { return order.Remaining == order.Quantity })
+	amended, order := drawFrom(g.T, "amended order", slices.Concat(filledOrders, filledOrders, orders)...), g.drawTimedOrder(network)
+	keeps := drawFrom(g.T, "kept terms", protocol.KeepAllTerms, rapid.Map(rapid.Uint8Max(uint8(protocol.KeepAllTerms)),
+		func(bits uint8) protocol.KeptTerms { return protocol.KeptTerms(bits) | protocol.KeepMarketAndSide }).Draw(g.T, "bits"))
+	order.Market, order.Side = drawFrom(g.T, "market", amended.Market, amended.Market, order.Market), amended.Side
+	order.Price = drawFrom(g.T, "new price", order.Price, protocol.CurrentPrice)
+	order.Quantity = drawFrom(g.T, "new quantity", order.Quantity, protocol.RemainingQuantity, amended.Quantity, amended.Quantity-amended.Remaining)
+	if keeps.Has(protocol.KeepFills) {
+		order.ID = amended.ID
+	}
+	if keeps.Has(protocol.KeepExpiry) {
+		order.ExpiryHeight, order.Deadline = 0, protocol.Deadline{}
+	}
+	return amended.Owner, protocol.ReplaceOrder{ID: amended.ID, Order: order, Keeps: keeps}
+}
+
 func (g operationGenerator) drawOrderID() uint64 { return rapid.Uint64Max(30).Draw(g.T, "id") }
+
+// drawTransaction returns a sender and its operation for the next block of network.
+func (g operationGenerator) drawTransaction(network *testNetwork) (ledger.Address, protocol.Operation) {
+	switch kind, orders := rapid.IntRange(0, 5).Draw(g.T, "kind"), listOrdersBySequence(network.chain.State()); {
+	case kind == 3 && len(orders) > 0:
+		return g.drawAmendment(network, orders)
+	case kind == 4:
+		return g.drawTrader(), g.drawTimedOrder(network)
+	default:
+		return g.drawTrader(), g.drawOperation(network.Height() + 1)
+	}
+}
+
+func listOrdersBySequence(state *exchange.State) []exchange.Order {
+	return slices.SortedFunc(state.Orders(), func(a, b exchange.Order) int { return cmp.Compare(a.Sequence, b.Sequence) })
+}
 
 func (g operationGenerator) drawOperation(height uint64) protocol.Operation {
 	switch rapid.IntRange(0, 15).Draw(g.T, "operation") {
@@ -124,10 +167,11 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 func applyRandomBlock(
 	g operationGenerator, network *testNetwork, model *reference, transactions []ledger.IncludedTransaction,
 ) *event.Block {
-	model.beginBlock()
+	network.ClockOffsetMs += drawFrom[int64](g.T, "clock jump", 0, 0, 0, 0, 5_000, -2_999)
+	model.beginBlock(network.NextTimestampMs())
 	var rejected, expectedRejected []int
 	for range rapid.IntRange(10, 25).Draw(g.T, "operation count") {
-		sender, operation := g.drawTrader(), g.drawOperation(model.height)
+		sender, operation := g.drawTransaction(network)
 		if !model.applyOperation(sender, operation) {
 			expectedRejected = append(expectedRejected, len(transactions))
 		}
@@ -161,7 +205,7 @@ func compareWithReference(t *rapid.T, state *exchange.State, events *event.Block
 	if !slices.Equal(trades, model.trades) {
 		t.Fatalf("trades are %+v, expected %+v", trades, model.trades)
 	}
-	orders := slices.SortedFunc(state.Orders(), func(a, b exchange.Order) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	orders := listOrdersBySequence(state)
 	if !slices.Equal(orders, model.orders) {
 		t.Fatalf("open orders are %+v, expected %+v", orders, model.orders)
 	}
@@ -224,8 +268,8 @@ func TestInvariantsHoldForExtremeAmountsAndMemos(t *testing.T) {
 			drawFork(t, network)
 			var transactions []ledger.IncludedTransaction
 			for range 20 {
-				transactions = append(transactions,
-					network.NewOperations(generator.drawTrader(), generator.drawOperation(network.Height()+1)))
+				sender, operation := generator.drawTransaction(network)
+				transactions = append(transactions, network.NewOperations(sender, operation))
 			}
 			for range 3 {
 				memo := drawFrom(t, "memo", "", "buy 1 KAL @ 1", "sell 1 KAL @ 1", "cancel all", "withdraw 1 COIN", "?")

@@ -26,6 +26,7 @@ type reference struct {
 	orders       []exchange.Order
 	lastSequence uint64
 	height       uint64
+	timestampMs  uint64
 	// standing is what the orders before firstSequence held before the block, less what it has cancelled or filled.
 	standing      [protocol.AssetsMax]uint64
 	firstSequence uint64
@@ -65,8 +66,8 @@ func (r *reference) clone() reference {
 	return cloned
 }
 
-func (r *reference) beginBlock() {
-	r.height++
+func (r *reference) beginBlock(timestampMs uint64) {
+	r.height, r.timestampMs = r.height+1, timestampMs
 	r.standing = r.sumHeld(r.orders)
 	r.firstSequence = r.lastSequence + 1
 	r.cohorts = [2]referenceCohort{r.cohorts[1], r.captureCohort()}
@@ -74,6 +75,7 @@ func (r *reference) beginBlock() {
 	for market := range r.genesis.Markets {
 		r.standingBids[market], r.standingAsks[market] = protocol.AmountMax, 0
 	}
+	r.cancelOrders(func(order exchange.Order) bool { return order.ExpiryTimeMs != 0 && order.ExpiryTimeMs <= timestampMs })
 }
 
 func (r *reference) recordBoundary() {
@@ -94,24 +96,13 @@ func (r *reference) recordBoundary() {
 func (r *reference) applyOperation(sender ledger.Address, operation protocol.Operation) (isAccepted bool) {
 	r.recordBoundary()
 	before := r.clone()
-	cancelByID := func(id uint64) bool {
-		return r.cancelOrders(func(order exchange.Order) bool { return order.Owner == sender && order.ID == id })
-	}
 	switch operation := operation.(type) {
 	case protocol.PlaceOrder:
-		isAccepted = r.placeOrder(sender, operation)
+		isAccepted = r.placeOrder(sender, operation, exchange.Order{})
 	case protocol.CancelOrder:
-		isAccepted = cancelByID(operation.ID)
+		isAccepted = r.cancelOrders(func(order exchange.Order) bool { return order.Owner == sender && order.ID == operation.ID })
 	case protocol.ReplaceOrder:
-		for _, order := range r.orders {
-			if order.Owner == sender && order.ID == operation.ID && order.Market == operation.Order.Market && order.Side == operation.Order.Side {
-				operation.Order.Quantity = cmp.Or(operation.Order.Quantity, order.Remaining)
-				if operation.Order.Type == protocol.LimitOrder {
-					operation.Order.Price = cmp.Or(operation.Order.Price, order.Price)
-				}
-			}
-		}
-		isAccepted = cancelByID(operation.ID) && r.placeOrder(sender, operation.Order)
+		isAccepted = r.replaceOrder(sender, operation)
 	case protocol.CancelAll:
 		isAccepted = r.cancelOrders(func(order exchange.Order) bool {
 			return order.Owner == sender && (operation.Market == protocol.AllMarkets || operation.Market == order.Market)
@@ -126,6 +117,35 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 		*r = before
 	}
 	return isAccepted
+}
+
+func (r *reference) replaceOrder(sender ledger.Address, request protocol.ReplaceOrder) bool {
+	index := slices.IndexFunc(r.orders, func(order exchange.Order) bool { return order.Owner == sender && order.ID == request.ID })
+	if index < 0 {
+		return false
+	}
+	replaced, order := r.orders[index], request.Order
+	var kept exchange.Order
+	if request.Keeps.Has(protocol.KeepFills) {
+		kept.Quantity = replaced.Quantity - replaced.Remaining
+	}
+	if request.Keeps.Has(protocol.KeepTimeInForce) {
+		order.TimeInForce = replaced.TimeInForce
+	}
+	if request.Keeps.Has(protocol.KeepExpiry) {
+		order.ExpiryHeight, kept.ExpiryTimeMs = replaced.ExpiryHeight, replaced.ExpiryTimeMs
+	}
+	if order.Market == replaced.Market && order.Side == replaced.Side {
+		order.Quantity = cmp.Or(order.Quantity, kept.Quantity+replaced.Remaining)
+		if order.Type == protocol.LimitOrder {
+			order.Price = cmp.Or(order.Price, replaced.Price)
+		}
+	} else if request.Keeps != 0 {
+		return false
+	}
+	order.Quantity -= min(order.Quantity, kept.Quantity)
+	r.removeOrder(replaced)
+	return r.placeOrder(sender, order, kept)
 }
 
 func (r *reference) debitBalance(from holding, amount uint64) bool {
@@ -175,12 +195,22 @@ func (r *reference) selectOrders(isSelected func(exchange.Order) bool) []exchang
 	return slices.DeleteFunc(slices.Clone(r.orders), func(order exchange.Order) bool { return !isSelected(order) })
 }
 
-func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrder) bool {
+// placeOrder takes the filled quantity and the expiry time that an amendment keeps as Quantity and ExpiryTimeMs of kept.
+func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrder, kept exchange.Order) bool {
 	r.lastSequence++
 	taker := exchange.Order{
 		Owner: sender, ID: request.ID, Sequence: r.lastSequence, Market: request.Market,
 		Side: request.Side, TimeInForce: request.TimeInForce,
 		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity, ExpiryHeight: request.ExpiryHeight,
+		ExpiryTimeMs: kept.ExpiryTimeMs,
+	}
+	if deadline := request.Deadline; !deadline.IsZero() {
+		if deadline.TimeMs <= r.timestampMs || deadline.TimeMs > r.timestampMs+deadline.DurationMs+protocol.ClockAheadMsMax {
+			return false
+		}
+		lastHeight := r.height + divideCeil(deadline.DurationMs, ledger.DefaultIntervalMs) - 1
+		taker.ExpiryHeight = min(lastHeight, cmp.Or(request.ExpiryHeight, lastHeight))
+		taker.ExpiryTimeMs = min(deadline.TimeMs, r.timestampMs+deadline.DurationMs)
 	}
 	direction := 1 - 2*int(taker.Side)
 	makers := r.selectOrders(func(order exchange.Order) bool {
@@ -206,6 +236,7 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 	if isDuplicate || isExpired || valuationPrice*taker.Quantity < unit || r.available[from] < amount {
 		return false
 	}
+	taker.Quantity += kept.Quantity
 	r.matchOrder(&taker, makers)
 	switch {
 	case taker.TimeInForce == protocol.PostOnly &&

@@ -64,7 +64,7 @@ func TestTrimmingAgreesWithTheReference(t *testing.T) {
 		genesis.Parameters[protocol.OrdersMax] = 72
 		network, model := newTestNetwork(t, genesis), newReference(genesis)
 		for _, orderCount := range []int{73, 2, 20} {
-			model.beginBlock()
+			model.beginBlock(network.NextTimestampMs())
 			events := network.applyAccepted(network.repeatOperations(alice, orderCount, func(uint64) protocol.Operation {
 				side := drawFrom(t, "side", protocol.Buy, protocol.Sell)
 				order := protocol.PlaceOrder{

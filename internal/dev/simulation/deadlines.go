@@ -8,8 +8,8 @@ import (
 // deadlineAttacker is the attacker whose orders and switch have deadlines.
 const deadlineAttacker = 2
 
-// sendDeadlines sends operations with deadlines for some blocks, partly with a wrong clock or an expired trade key. Its
-// asks in ASH/USD are at the reference price, so that traders take them. The audit checks that none trades too late.
+// sendDeadlines sends operations with deadlines, and amendments, for some blocks, partly with a wrong clock or an expired trade key.
+// Its asks in ASH/USD are at the reference price, so that traders take them. The audit checks that none trades too late.
 func (s *simulation) sendDeadlines(*node) {
 	account, tradeKey := s.network.TraderKey(traderCount+deadlineAttacker), s.network.TraderKey(0)
 	market := requireValue(s.network.Exchange.FindMarket("ASH/USD"))
@@ -24,13 +24,23 @@ func (s *simulation) sendDeadlines(*node) {
 			Quantity: workload.Unit, Deadline: drawDeadline(),
 		}
 	}
+	drawAmendment := func() protocol.ReplaceOrder {
+		amendment := protocol.ReplaceOrder{Order: drawAsk(), Keeps: drawElement(s, protocol.KeepAllTerms, protocol.KeepAllTerms&^protocol.KeepExpiry)}
+		amendment.ID, amendment.Order.Quantity = amendment.Order.ID, drawElement[uint64](s, protocol.RemainingQuantity, workload.Unit, 50*workload.Unit)
+		if amendment.Keeps.Has(protocol.KeepExpiry) {
+			amendment.Order.Deadline = protocol.Deadline{}
+		}
+		return amendment
+	}
 	for offset := range s.random.Uint64N(10) {
 		s.scheduleAfter(offset*blockIntervalMs, func() {
 			s.traffic.addOperations(account, drawAsk(), drawElement[protocol.Operation](s,
 				protocol.ReplaceOrder{ID: s.random.Uint64N(4), Order: drawAsk()},
 				protocol.GrantTradeKey{Key: tradeKey.Address(), Deadline: drawDeadline()},
 				protocol.ScheduleCancelAll{Deadline: drawDeadline()}))
-			s.traffic.addOperations(tradeKey, protocol.Delegated{Account: account.Address(), Operation: drawAsk()})
+			s.traffic.addOperations(account, drawAmendment())
+			s.traffic.addOperations(tradeKey, protocol.Delegated{Account: account.Address(), Operation: drawAsk()},
+				protocol.Delegated{Account: account.Address(), Operation: drawAmendment()})
 		})
 	}
 }
@@ -47,7 +57,11 @@ func (c *checker) checkDeadlines() {
 	}
 	timestampMs := c.head.Source.TimestampMs
 	for index := range c.head.Orders {
-		if order := &c.head.Orders[index]; order.Reason == protocol.ReasonExpired && order.ExpiryTimeMs != 0 {
+		order := &c.head.Orders[index]
+		if order.HasFillsCarriedOver {
+			c.result.Counts["orders_amended_after_a_fill"]++
+		}
+		if order.Reason == protocol.ReasonExpired && order.ExpiryTimeMs != 0 {
 			if order.ExpiryTimeMs <= timestampMs {
 				c.result.Counts["orders_expired_by_time"]++
 			} else {

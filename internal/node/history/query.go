@@ -88,9 +88,10 @@ func (v *View) ListFills(owner ledger.Address, market protocol.MarketID, query P
 }
 
 // ListClosedOrders returns the filled, cancelled and rejected orders of owner in market, or in protocol.AllMarkets.
+// It omits an order whose fills an amendment has carried over, so that only one listed order counts each fill.
 func (v *View) ListClosedOrders(owner ledger.Address, market protocol.MarketID, query PageQuery) Page[Order] {
 	return listPage(v, tableOrdersByOwner, owner[:], query, func(order *Order) bool {
-		return market == protocol.AllMarkets || order.Market == market
+		return !order.HasFillsCarriedOver && (market == protocol.AllMarkets || order.Market == market)
 	})
 }
 

@@ -113,7 +113,7 @@ func (o *Order) codeFields(c *coder) {
 	o.Origin.codeFields(c)
 	c.codeFixed(o.Owner[:])
 	hasExpiryTime := o.ExpiryTimeMs != 0
-	c.codeFlags(&o.IsRejected, &hasExpiryTime)
+	c.codeFlags(&o.IsRejected, &hasExpiryTime, &o.HasFillsCarriedOver)
 	c.codeUint8s((*uint8)(&o.Market), (*uint8)(&o.Side), (*uint8)(&o.Type), (*uint8)(&o.TimeInForce),
 		(*uint8)(&o.Status), (*uint8)(&o.Reason))
 	c.codeUints(&o.ID, &o.Sequence, &o.Price, &o.Quantity, &o.Remaining, &o.ExpiryHeight)
