@@ -47,7 +47,8 @@ func readSetSubstituteKey(reader *codec.Reader) *SetSubstituteKey {
 type Substitutes map[Address]PublicKey
 
 // FindSeat returns the index in a.Keys of the seat for which key signs: the seat that has the key, or else the first
-// whose owner has named it. So one signature counts for one seat, and no substitute hides a seat's own key.
+// whose owner has named it. So no substitute hides a seat's own key. A transaction's signature also counts for any later
+// seat that has named the same substitute.
 func (a *Authority) FindSeat(key PublicKey, substitutes Substitutes) (index int, found bool) {
 	if index, found = a.FindKey(key); found || len(substitutes) == 0 {
 		return index, found

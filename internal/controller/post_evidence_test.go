@@ -20,7 +20,7 @@ func TestEveryPostThatCountsAsEvidenceCompletesTheBatch(t *testing.T) {
 			n.restartNodes(n.nodes...)
 			n.stopNodes(n.nodes[0])
 			n.sealWithdrawals(1)
-			n.postOutsideLane(0)
+			n.postOutsideLane(n.SigningKey(0))
 			n.requirePayouts(0)
 			require.Equal(t, true, n.getLastState().Signers().HasPosted(n.OwnerKey(0).Address()))
 			n.produceBlocks(blockCount)
@@ -35,13 +35,12 @@ func TestPostOutsideItsLaneCompletesEveryBatchThatItNames(t *testing.T) {
 	for range 3 {
 		n.sealWithdrawals(1)
 	}
-	n.postOutsideLane(0)
+	n.postOutsideLane(n.SigningKey(0))
 	n.requirePayouts(0, 3)
 }
 
-func (n *testNetwork) postOutsideLane(nodeIndex int) {
+func (n *testNetwork) postOutsideLane(key *ledger.PrivateKey) {
 	var post protocol.PostSignatures
-	key := n.SigningKey(nodeIndex)
 	for _, batch := range n.getLastState().Payouts().Outstanding() {
 		post.Signatures = append(post.Signatures,
 			protocol.PostedSignature{Sequence: batch.Transaction.Sequence, BatchID: batch.ID, Signature: key.Sign(batch.ID)})

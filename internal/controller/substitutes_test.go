@@ -161,3 +161,21 @@ func TestTheftEvidenceNamesTheSeatsOfSubstitutes(t *testing.T) {
 	require.Equal(t, slices.SortedFunc(slices.Values(expected), ledger.Address.Compare),
 		slices.SortedFunc(slices.Values(requireHalt(t, n.nodes[0], controller.HaltTheft).Theft.Signers), ledger.Address.Compare))
 }
+
+// Six seats sign. The seat at index first posts with its own key, and the seat at second with a substitute that first's owner then names too.
+func TestSharedSubstituteCannotStallABatchWhosePostsReachTheThreshold(t *testing.T) {
+	for name, seats := range map[string][2]int{"ascending": {0, 1}, "descending": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			n := newWarmNetwork(t, 10)
+			first, second, shared := seats[0], seats[1], n.deriveNewKey(0)
+			n.stopNodes(n.nodes[:4]...)
+			n.submitOperations(n.OwnerKey(second), []ledger.Operation{{Transfer: &ledger.Transfer{To: shared.Address(), Coin: "COIN", Amount: 1}}})
+			n.nameSubstitute(second, shared)
+			n.sealWithdrawals(1)
+			n.postOutsideLane(n.SigningKey(first))
+			n.postOutsideLane(shared)
+			n.nameSubstitute(first, shared)
+			n.requirePayouts(0, 1)
+		})
+	}
+}

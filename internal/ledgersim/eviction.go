@@ -75,7 +75,8 @@ type evictionState struct {
 }
 
 func (l *Ledger) buildEvictionIndex() *evictionIndex {
-	built := &evictionIndex{state: l.state, reserveAccounts: l.listReserveAccounts(), protectedBytes: l.options.MempoolBytesMax / 2}
+	reserveAccounts, _ := l.listReserveAccounts()
+	built := &evictionIndex{state: l.state, reserveAccounts: reserveAccounts, protectedBytes: l.options.MempoolBytesMax / 2}
 	senders := slices.DeleteFunc(slices.Collect(maps.Values(l.getMempool().senders)), func(sender *pendingSender) bool { return sender.isPriority })
 	for _, sender := range senders {
 		built.addWeight(sender)

@@ -39,9 +39,9 @@ func (h *reserveHolders) addKeysOf(current *state, controlledIndex int, authorit
 }
 
 // listReserveAccounts returns two sets of account indexes. The first has the current keys and their substitutes.
-// The second has the former keys, and the owners, who need the ledger to name a substitute.
-func (l *Ledger) listReserveAccounts() []map[int]bool {
-	current, others := map[int]bool{}, map[int]bool{}
+// The second has the former keys and the seats' owners. owners has only the latter.
+func (l *Ledger) listReserveAccounts() (groups []map[int]bool, owners map[int]bool) {
+	current, others, owners := map[int]bool{}, map[int]bool{}, map[int]bool{}
 	addAccount := func(group map[int]bool, address ledger.Address) {
 		if accountIndex, exists := l.state.indexes[address]; exists {
 			group[accountIndex] = true
@@ -64,7 +64,8 @@ func (l *Ledger) listReserveAccounts() []map[int]bool {
 		}
 		for _, seat := range controlled.authority.Keys {
 			addAccount(others, seat.Owner)
+			addAccount(owners, seat.Owner)
 		}
 	}
-	return []map[int]bool{current, others}
+	return []map[int]bool{current, others}, owners
 }

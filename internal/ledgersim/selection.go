@@ -67,7 +67,9 @@ func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 	if isUncongested {
 		s.selectInOrder(s.ordinary, unlimitedShare, capacity{})
 	} else {
-		s.selectReserves(l.listReserveAccounts(), l.options.BlockBytesMax/blockFractionDivisor)
+		reserveAccounts, owners := l.listReserveAccounts()
+		s.selectSubstitutions(owners)
+		s.selectReserves(reserveAccounts, l.options.BlockBytesMax/blockFractionDivisor)
 		if !l.hasPriorityAccount {
 			s.selectEarliestTransfers()
 		}
@@ -85,6 +87,22 @@ func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 	}
 	l.slotRound.recordRecipients(l.state, entries)
 	return entries
+}
+
+// selectSubstitutions gives each account index in owners a small share for naming a substitute, so that no filler can keep
+// custody frozen. Its transfer creates the new key's account. It has no slot beside payouts, whose few free slots are for deposits.
+func (s *selection) selectSubstitutions(owners map[int]bool) {
+	share := smallShare
+	if s.remaining.transfers < ledger.TransfersPerBlockMax {
+		share.transfers = 0
+	}
+	isOwner := make([]bool, len(s.senders))
+	for index := range s.senders {
+		isOwner[index] = owners[s.senders[index].accountIndex]
+	}
+	s.selectInOrder(slices.DeleteFunc(slices.Clone(s.ordinary), func(index uint32) bool {
+		return !isOwner[s.items[index].sender] || s.items[index].entry.nextSubstitute == nil
+	}), share, capacity{})
 }
 
 // selectReserves divides reserveBytes equally among the senders of the first group of account indexes,

@@ -103,19 +103,28 @@ func validateAuthority(authority *ledger.Authority) error {
 
 // matchSigners adds the seats of e.authority for which signatures count to e's signers, and checks the threshold.
 //
-// An authority with owners ignores unknown keys. So an owner that changes its substitute removes only its own weight.
+// An authority with owners ignores unknown keys, and a substitute counts for every seat that has named it. So whatever
+// an owner names, it removes only its own weight.
 func (e *entry) matchSigners(current *state, signatures []ledger.KeySignature) *refusal {
 	if len(signatures) == 0 {
 		return newRefusal(ledger.SubmitUnauthorized, "transaction has no signatures")
 	}
-	substitutes := current.listSubstitutes(e.Sender, e.authority)
+	otherKeys := map[ledger.PublicKey]bool{}
 	for _, signature := range signatures {
-		index, found := findSeat(e.Sender, e.authority, substitutes, signature.Key)
-		switch {
+		switch index, found := findSeat(e.Sender, e.authority, nil, signature.Key); {
 		case found:
 			e.addSigner(index, signature.Key)
-		case !e.authority.HasOwners():
+		case e.authority.HasOwners():
+			otherKeys[signature.Key] = true
+		default:
 			return newRefusal(ledger.SubmitUnauthorized, "key %s is not in the authority of %s", signature.Key, e.Sender)
+		}
+	}
+	if len(otherKeys) > 0 {
+		for index, seat := range e.authority.Keys {
+			if stored := current.substitutes[seat.Owner]; stored.account == e.Sender && otherKeys[stored.key] {
+				e.addSigner(index, stored.key)
+			}
 		}
 	}
 	if e.authority != nil && e.authority.SumWeight(e.Signers) < e.authority.Threshold {

@@ -250,3 +250,46 @@ func TestFillerExcludesNeitherAnOwnerNorItsSubstitute(t *testing.T) {
 	expectIncluded(f.signAsOwner(0, append(padding, f.newSubstitution(0, substitute))...))
 	expectIncluded(signOperations(substitute, 0, 0, padding))
 }
+
+// Nodes may not know owner 0's substitute, so it must not take the signature from the seat on which they rely.
+func TestSharedSubstituteSignsForEverySeatThatHasNamedIt(t *testing.T) {
+	f := newSeatFixture(t, ledgersim.Options{})
+	shared := f.substitutes[0]
+	f.execute(f.signAsOwner(0, f.newSubstitution(0, shared)), f.signAsOwner(1, f.newSubstitution(1, shared)))
+	f.expectSeats(f.execute(f.signNextBatch(nil, f.seatKeys[0], shared)), 0, 1)
+	f.expectSeats(f.execute(f.signNextBatch(nil, f.seatKeys[1], shared)), 0, 1)
+}
+
+// Older and richer accounts ask for every transfer slot or for every byte, and the other seats' keys for the whole reserve.
+func TestFillersCannotExcludeASubstitutionThatCreatesTheKeysAccount(t *testing.T) {
+	for name, filling := range map[string][]ledger.Operation{"transfer slots": newTransfers(1, recipient, 1), "bytes": newPayloads(1, 100)} {
+		t.Run(name, func(t *testing.T) {
+			f := newSeatFixture(t, ledgersim.Options{BlockBytesMax: 512 << 10})
+			var fillers []*ledger.PrivateKey
+			var funding []ledger.Operation
+			for index := range ledger.TransfersPerBlockMax {
+				fillers = append(fillers, ledgertest.NewKey(1_000+index))
+				funding = append(funding, newTransfers(1, fillers[index].Address(), 100)...)
+			}
+			f.execute(f.signNextBatch(funding, f.seatKeys[:2]...))
+			owner, substitute := ledgertest.NewKey(100), ledgertest.NewKey(101)
+			f.owners = []*ledger.PrivateKey{owner, f.owners[1], f.owners[2]}
+			f.execute(f.signNextBatch(append(newTransfers(1, owner.Address(), 1), f.newRotation(f.seatKeys[:3]...)...), f.seatKeys[:2]...))
+			f.setSubstitutes(1, 2)
+
+			submitCopies := func(keys []*ledger.PrivateKey, count uint64, operations []ledger.Operation) {
+				for _, key := range keys {
+					for sequence := range count {
+						f.expectAccepted(signOperations(key, 0, sequence, operations))
+					}
+				}
+			}
+			submitCopies(slices.Concat(f.seatKeys[1:3], f.substitutes[1:3]), 8, newFiller(2<<10))
+			submitCopies(f.keys[15:16], 128, newFiller(ledger.DataBytesMax))
+			submitCopies(fillers, 3, filling)
+			f.expectAccepted(f.signAsOwner(0, append(newTransfers(1, substitute.Address(), 1), f.newSubstitution(0, substitute))...))
+			f.ProduceBlock(0)
+			require.Equal(t, substitute.PublicKey(), f.GetAccount(f.custody).Substitutes[owner.Address()])
+		})
+	}
+}

@@ -85,10 +85,10 @@ func (r *Registry) GetKeyHealth(record *HeartbeatRecord) Health {
 }
 
 // GetSeatHealth returns the health of the key that has operator's seat in set. While that key is silent and the current
-// key is its substitute, it returns the health of the current key.
+// key is a substitute that set accepts, it returns the health of the current key.
 func (r *Registry) GetSeatHealth(operator *Operator, set *Set) Health {
 	health := r.GetKeyHealth(operator.GetSeatRecord(set))
-	if substitute, isSet := r.substitutes[operator.Owner]; health == Silent && isSet && substitute == operator.SigningKey {
+	if substitute, isSet := r.substitutes[operator.Owner]; health == Silent && isSet && substitute == operator.SigningKey && set.Authority.HasOwners() {
 		return r.GetHealth(operator)
 	}
 	return health

@@ -64,10 +64,10 @@ type Registry struct {
 	minPayoutRunLength uint64
 	// excessPayoutRunLength is payout.SealRequest.ExcessPayoutRunLength, up to payout.PayoutRunLengthMax. It is 0 before rules version 4.
 	excessPayoutRunLength uint64
-	// substitutes is immutable unless hasChangedSubstitutes.
+	// substitutes and its index substitutesByAddress are immutable unless hasChangedSubstitutes.
 	substitutes ledger.Substitutes
 
-	// ownersBySigningAddress is an immutable index of operators, and substitutesByAddress one of substitutes.
+	// ownersBySigningAddress is an immutable index of operators.
 	ownersBySigningAddress map[ledger.Address]ledger.Address
 	substitutesByAddress   map[ledger.Address]ledger.PublicKey
 	blockScope
@@ -274,9 +274,6 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 			next.nameOwners()
 		}
 		r.pending = append(slices.Clip(r.pending), next)
-	}
-	if r.hasChangedSubstitutes {
-		r.indexSubstitutes()
 	}
 	r.dropUnseatedKeys()
 	r.freezeOperators()

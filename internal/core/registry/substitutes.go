@@ -10,9 +10,15 @@ import (
 
 // Substitutes returns the operators' substitute keys for custody. The map is immutable.
 //
-// Each counts on the ledger in the next block. The ledger may have more: those that an owner named before it bonded,
-// or before the rules read them. No node relies on those.
+// They are distinct, so a key's post counts for one seat, and each counts on the ledger in the next block. The ledger may have
+// more: those that an owner named before it bonded, before the rules read them, or after another operator. No node relies on those.
 func (r *Registry) Substitutes() ledger.Substitutes { return r.substitutes }
+
+// FindSubstitute returns the one of Substitutes whose address is address.
+func (r *Registry) FindSubstitute(address ledger.Address) (key ledger.PublicKey, found bool) {
+	key, found = r.substitutesByAddress[address]
+	return key, found
+}
 
 // ListOperatorKeys returns the distinct keys that the node of member may hold: that of its seat, its operator's current
 // one, and its substitute.
@@ -58,30 +64,30 @@ func (r *Registry) endSubstitutes(previous, next *ledger.Authority) {
 	}
 }
 
-// setSubstitute replaces the substitute of an operator, and drops the posts of the previous one. The zero key ends it.
+// setSubstitute replaces the substitute of an operator, and drops the posts of the previous one. The zero key ends it,
+// and so does another operator's substitute.
 func (r *Registry) setSubstitute(owner ledger.Address, key ledger.PublicKey) {
 	operator, found := r.FindOperator(owner)
 	if !found || r.substitutes[owner] == key {
 		return
 	}
 	if !r.hasChangedSubstitutes {
-		shared := r.substitutes
-		r.substitutes, r.hasChangedSubstitutes = ledger.Substitutes{}, true
-		maps.Copy(r.substitutes, shared)
+		r.replaceSubstitutes(r.substitutes)
+		r.hasChangedSubstitutes = true
 	}
-	if key.IsZero() {
-		delete(r.substitutes, owner)
-	} else {
-		r.substitutes[owner] = key
+	delete(r.substitutesByAddress, r.substitutes[owner].Address())
+	delete(r.substitutes, owner)
+	if _, isInUse := r.substitutesByAddress[key.Address()]; !isInUse && !key.IsZero() {
+		r.substitutes[owner], r.substitutesByAddress[key.Address()] = key, key
 	}
 	r.dropPosts(operator, func(entry post) bool { return entry.isBySubstitute })
 }
 
-// indexSubstitutes builds a new index, because earlier registries share the old one.
-func (r *Registry) indexSubstitutes() {
-	r.substitutesByAddress = make(map[ledger.Address]ledger.PublicKey, len(r.substitutes))
-	for _, key := range r.substitutes {
-		r.substitutesByAddress[key.Address()] = key
+// replaceSubstitutes stores a copy of substitutes and a new index, because earlier registries share the old ones.
+func (r *Registry) replaceSubstitutes(substitutes ledger.Substitutes) {
+	r.substitutes, r.substitutesByAddress = ledger.Substitutes{}, map[ledger.Address]ledger.PublicKey{}
+	for owner, key := range substitutes {
+		r.substitutes[owner], r.substitutesByAddress[key.Address()] = key, key
 	}
 }
 
@@ -102,13 +108,13 @@ func (r *Registry) appendSubstitutes(buffer []byte) []byte {
 }
 
 func (r *Registry) readSubstitutes(reader *codec.Reader) {
-	r.substitutes = ledger.Substitutes{}
+	substitutes := ledger.Substitutes{}
 	for range reader.ReadCount("substitutes", OperatorsMax) {
 		var owner ledger.Address
 		var key ledger.PublicKey
 		reader.ReadFixed(owner[:])
 		reader.ReadFixed(key[:])
-		r.substitutes[owner] = key
+		substitutes[owner] = key
 	}
-	r.indexSubstitutes()
+	r.replaceSubstitutes(substitutes)
 }

@@ -36,6 +36,13 @@ func (n *network) expectSubstituteOwners(expected ...*testNode) {
 	require.Equal(n.t, listOwners(expected), listOwners(actual))
 }
 
+func (n *network) voteForRulesVersion5() {
+	for _, node := range n.nodes {
+		n.mustApply(node.key.Address(), protocol.AnnounceSupport{RulesVersion: 5})
+	}
+	n.applyAsOwners(n.nodes, protocol.Vote{Parameter: protocol.RulesVersion, Value: 5, ActivationHeight: n.height + testNoticeBlocks + 1})
+}
+
 func expectOwners(t *testing.T, set *Set) {
 	t.Helper()
 	for index, member := range set.ListKeyHolders() {
@@ -61,10 +68,7 @@ func TestUpgradeSealsOneRotationThatOnlyAddsTheOwners(t *testing.T) {
 	if previous.Authority.HasOwners() {
 		t.Fatal("rules version 4 sealed an authority with owners")
 	}
-	for _, node := range n.nodes {
-		n.mustApply(node.key.Address(), protocol.AnnounceSupport{RulesVersion: 5})
-	}
-	n.applyAsOwners(n.nodes, protocol.Vote{Parameter: protocol.RulesVersion, Value: 5, ActivationHeight: n.height + testNoticeBlocks + 1})
+	n.voteForRulesVersion5()
 	n.holdsRotation = true
 	for range 10 {
 		n.restoreSnapshot()
@@ -177,4 +181,23 @@ func BenchmarkRecordSubstitutesInAFullBlock(b *testing.B) {
 	for b.Loop() {
 		n.RecordSubstitutes(transactions)
 	}
+}
+
+// The keys are lost after the upgrade has sealed the rotation that adds the owners, so the ledger accepts no substitute.
+func TestSubstituteGivesNoHealthToASeatThatNamesNoOwner(t *testing.T) {
+	n := newNetworkWith(t, repeatBond(10, testBond), parameterValues{protocol.RulesVersion: 4})
+	n.voteForRulesVersion5()
+	n.holdsRotation = true
+	n.advanceBlocks(testNoticeBlocks + 3)
+	expectOwners(t, n.Sealing())
+	setDown(n.nodes, true)
+	n.advanceBlocks(30)
+	for index, node := range n.nodes {
+		node.key, node.isDown = newSubstituteKey(index), false
+		n.mustApply(node.owner, protocol.NewSetSigningKey(testChainID, node.owner, node.key))
+		n.nameSubstitute(node, node.key)
+	}
+	n.advanceBlocks(10)
+	liveWeight, _ := n.SumWeights(n.Active())
+	require.Equal(t, 0, liveWeight)
 }
