@@ -77,8 +77,12 @@ const (
 	// forwarded signatures are those of other signers, which the peer has not verified.
 	forwarded
 	onLedger
+	// onLedgerBySubstitute is stored under the seat's own key, because an owner can name a new substitute in every block.
+	onLedgerBySubstitute
 	routeCount
 )
+
+func (r route) isPost() bool { return r == onLedger || r == onLedgerBySubstitute }
 
 // sender is what a Pool remembers about one peer and route. The routes are kept apart, so that an invalid
 // share cannot hide the valid post that the state credits the same signer with.
@@ -174,7 +178,7 @@ func (p *Pool) matchEarlyShares(from *sender, custodySequence uint64) {
 
 func (p *Pool) getOrAddSender(key ledger.PublicKey, via route) *sender {
 	if p.senders[key] == nil {
-		p.senders[key] = &[routeCount]sender{{route: direct}, {route: forwarded}, {route: onLedger}}
+		p.senders[key] = &[routeCount]sender{{route: direct}, {route: forwarded}, {route: onLedger}, {route: onLedgerBySubstitute}}
 	}
 	return &p.senders[key][via]
 }

@@ -155,7 +155,11 @@ func (p *Pool) AddPostedSignature(signer ledger.PublicKey, posted protocol.Poste
 	switch {
 	case !isMember:
 	case entry.ownKey == nil || keyIndex != entry.ownKeyIndex:
-		from := p.getOrAddSender(signer, onLedger)
+		via := onLedger
+		if keyIndex >= substituteOffset {
+			via = onLedgerBySubstitute
+		}
+		from := p.getOrAddSender(entry.getKey(keyIndex%substituteOffset), via)
 		entry.removeEarlierPost(from, posted.Signature, &p.counters)
 		entry.addCandidate(from, keyIndex, posted.Signature)
 	case entry.post.state != postSubmitted:
@@ -171,7 +175,7 @@ func (p *Pool) AddPostedSignature(signer ledger.PublicKey, posted protocol.Poste
 func (p *Pool) RetryFailedPosters() {
 	for _, entry := range p.entries {
 		failedCount := len(entry.failedSenders)
-		maps.DeleteFunc(entry.failedSenders, func(from *sender, _ bool) bool { return from.route == onLedger })
+		maps.DeleteFunc(entry.failedSenders, func(from *sender, _ bool) bool { return from.route.isPost() })
 		entry.hasNewSignatures = entry.hasNewSignatures || len(entry.failedSenders) < failedCount
 	}
 }

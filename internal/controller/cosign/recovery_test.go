@@ -166,7 +166,7 @@ func TestRepeatedSignaturesCostNeitherMemoryNorVerification(t *testing.T) {
 		pool.AddPostedSignature(peer, share.RemoveKeyIndex(), 2)
 	}
 	set.requireSubmission(t, pool, 0)
-	require.Equal(t, []int{int(routeCount), 1}, []int{len(pool.entries[0].candidates), len(pool.senders[peer][direct].early)})
+	require.Equal(t, []int{int(onLedger) + 1, 1}, []int{len(pool.entries[0].candidates), len(pool.senders[peer][direct].early)})
 	require.Equal(t, 0, pool.GetCounters().SignaturesVerified)
 }
 

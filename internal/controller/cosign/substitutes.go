@@ -63,13 +63,14 @@ func (t *tally) getKey(keyIndex int) ledger.PublicKey {
 	return t.substitutes[seat.Owner]
 }
 
-// setSubstitutes forgets the signatures and verdicts of each substitute that has changed.
+// setSubstitutes forgets the signatures, posts and verdicts of each substitute that has changed. An unverified share stays,
+// because its sender may have seen the change first.
 func (t *tally) setSubstitutes(substitutes ledger.Substitutes) {
 	for seat, member := range t.batch.Authority.Keys {
 		if t.substitutes[member.Owner] != substitutes[member.Owner] {
 			delete(t.substituteSignatures, seat)
 			t.candidates = slices.DeleteFunc(t.candidates, func(entry candidate) bool {
-				return entry.isVerified && entry.keyIndex == seat+substituteOffset
+				return (entry.isVerified || entry.sender.route.isPost()) && entry.keyIndex == seat+substituteOffset
 			})
 		}
 	}

@@ -142,3 +142,21 @@ func TestKeySignsAndPostsOutstandingBatchesOnceItIsASubstitute(t *testing.T) {
 	collector.AddPostedSignature(collector.IndexSigners()[key.Address()], posted[0], 3)
 	set.expectSubmittedKeys(t, collector, set.keys[0], set.keys[1], set.keys[2], key, set.keys[4])
 }
+
+// No rate limit applies to substitutes, so nothing may remain of a former one.
+func TestPostsOfFormerSubstitutesLeaveNoSenderOrCandidate(t *testing.T) {
+	set := newOwnedSet()
+	collector := set.newPoolWith(set.keys[0])
+	for index := range 20 {
+		key := replaytest.TraderKey(20 + index)
+		set.setSubstitute(3, key)
+		collector.SetSubstitutes(set.substitutes)
+		collector.AddPostedSignature(key.PublicKey(), protocol.PostedSignature{BatchID: set.batch.ID, Signature: key.Sign(set.batch.ID)}, 3)
+	}
+	require.Equal(t, []int{1, 1}, []int{len(collector.senders), len(collector.entries[0].candidates)})
+
+	collector.OpenRecoveryRound(computeBlockHash(2))
+	set.addShares(collector, []int{1, 2, 4}, set.batch)
+	collector.AddPostedSignature(set.keys[3].PublicKey(), protocol.PostedSignature{BatchID: set.batch.ID}, 3)
+	set.expectSubmittedKeys(t, collector, set.keys[0], set.keys[1], set.keys[2], set.substituteKeys[3], set.keys[4])
+}

@@ -79,7 +79,7 @@ func (t *tally) removeEarlierPost(from *sender, signature ledger.Signature, coun
 // because a recovery round does not repeat it.
 func (t *tally) removeInvalidCandidates() {
 	t.candidates = slices.DeleteFunc(t.candidates, func(entry candidate) bool {
-		return t.failedSenders[entry.sender] && (entry.isVerified || entry.sender.route != onLedger)
+		return t.failedSenders[entry.sender] && (entry.isVerified || !entry.sender.route.isPost())
 	})
 	for index := range t.candidates {
 		t.candidates[index].isStale = t.candidates[index].sender.route == direct

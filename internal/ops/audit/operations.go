@@ -36,7 +36,7 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 			continue
 		}
 		if source.transaction.Lane == protocol.LaneSignatures {
-			a.Custody.recordPosts(source.transaction, a.getRegistry().Substitutes())
+			a.Custody.recordPosts(source.transaction, a.getRegistry())
 		}
 		for operationIndex, operation := range source.transaction.Operations {
 			cause := event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}

@@ -3,14 +3,15 @@ package audit
 import (
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // recordPosts verifies each signer's first posted signature of each outstanding batch. Nodes use posts
 // that the state machine rejects too, so its verdict does not matter.
-func (c *custodyAccount) recordPosts(transaction *ledger.IncludedTransaction, substitutes ledger.Substitutes) {
-	key, isSigner := c.findSigningKey(transaction.Sender, substitutes)
+func (c *custodyAccount) recordPosts(transaction *ledger.IncludedTransaction, signers *registry.Registry) {
+	key, isSigner := c.findSigningKey(transaction.Sender, signers)
 	if !isSigner {
 		return
 	}
@@ -22,7 +23,7 @@ func (c *custodyAccount) recordPosts(transaction *ledger.IncludedTransaction, su
 	}
 }
 
-func (c *custodyAccount) findSigningKey(address ledger.Address, substitutes ledger.Substitutes) (ledger.PublicKey, bool) {
+func (c *custodyAccount) findSigningKey(address ledger.Address, signers *registry.Registry) (ledger.PublicKey, bool) {
 	for _, set := range c.Sets {
 		for index := range set.Members {
 			if set.Members[index].SigningAddress == address {
@@ -30,12 +31,7 @@ func (c *custodyAccount) findSigningKey(address ledger.Address, substitutes ledg
 			}
 		}
 	}
-	for _, key := range substitutes {
-		if key.Address() == address {
-			return key, true
-		}
-	}
-	return ledger.PublicKey{}, false
+	return signers.FindSubstitute(address)
 }
 
 func (b *outstandingBatch) recordPost(key ledger.PublicKey, signature ledger.Signature) {
