@@ -61,6 +61,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [request-limits.md](request-limits.md): limits on concurrent requests
 - [client-resubmission.md](client-resubmission.md): executing a request at most once
 - [client-submissions.md](client-submissions.md): the Go client's retries, failover and behaviour under overload
+- [typescript-verification.md](typescript-verification.md): receipts, signed deadlines and the delivery state machine in TypeScript
 - [typescript-submission.md](typescript-submission.md): the same in TypeScript
 - [page-streams.md](page-streams.md): what an open page costs a node
 - [misleading-answers.md](misleading-answers.md): offline files, trade-only keys and statements that misled

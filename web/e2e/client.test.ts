@@ -349,6 +349,26 @@ test("a withdrawal that the command line signed offline is paid once", async () 
   await devnet.stepUntil(async () => (await client.api.getLedgerAccount(key.address)).balances.COIN === "907.000");
 });
 
+test("an edit keeps the fills, post-only and the expiry, also after a fill in its own block", async () => {
+  const symbol = "ORE/USD";
+  const seller = devnet.createClient(devnet.deriveTraderKey(3));
+  const { client: buyer } = await devnet.createFundedAccount();
+  await devnet.stepUntilSettled(buyer.deposit("USD", "10"));
+  const params = { postOnly: true, expiryTimeMs: Date.now() + 86_400_000 };
+  const bid = await devnet.stepUntilSettled(buyer.createOrder(symbol, "limit", "buy", "5", "0.5", params));
+  const market = (await seller.loadNetwork()).catalog.getMarket(symbol);
+  await seller.submitOperations({
+    kind: "place_order",
+    order: buildOrder(market, { side: "sell", type: "market", amount: "2" }),
+  });
+  const edited = await devnet.stepUntilSettled(buyer.editOrder(bid.id, symbol, "limit", "buy", bid.amount, "0.505"));
+  expect(edited).toMatchObject({ price: "0.505", amount: "5.000", filled: "2.000", postOnly: true });
+  expect(edited.info.expiry_time_ms).toBe(bid.info.expiry_time_ms);
+  await expect(devnet.stepUntilSettled(buyer.editOrder(bid.id, symbol, "limit", "sell", "3"))).rejects.toThrow(
+    OrderNotFound,
+  );
+});
+
 test("a withdrawal that only a node has queued is paid once after that node dies", async () => {
   const { key } = await devnet.createFundedAccount();
   const urls = devnet.manifest.nodes.map((node) => node.api_url);
@@ -370,6 +390,7 @@ test("a withdrawal that only a node has queued is paid once after that node dies
   await devnet.stepUntil(() => isReachable(`${devnet.nodeUrl}/readyz`));
 });
 
+// This test leaves a node stopped, so it is the last one.
 test("through forks and the loss of a node, each order executes once and the streams match the node", async () => {
   const [symbol, roundCount] = ["ORE/COIN", 30];
   const seller = devnet.createClient(devnet.deriveTraderKey(2));
@@ -406,24 +427,4 @@ test("through forks and the loss of a node, each order executes once and the str
   expect(events.some(({ type }) => type === "rollback")).toBe(true);
   await expect.poll(() => replayEvents().map(identifyTrade)).toEqual(expected);
   await expect.poll(() => books.at(-1)?.asks).toEqual([["2.000", "70.000"]]);
-});
-
-test("an edit keeps the fills, post-only and the expiry, also after a fill in its own block", async () => {
-  const symbol = "ORE/USD";
-  const seller = devnet.createClient(devnet.deriveTraderKey(3));
-  const { client: buyer } = await devnet.createFundedAccount();
-  await devnet.stepUntilSettled(buyer.deposit("USD", "10"));
-  const params = { postOnly: true, expiryTimeMs: Date.now() + 86_400_000 };
-  const bid = await devnet.stepUntilSettled(buyer.createOrder(symbol, "limit", "buy", "5", "0.5", params));
-  const market = (await seller.loadNetwork()).catalog.getMarket(symbol);
-  await seller.submitOperations({
-    kind: "place_order",
-    order: buildOrder(market, { side: "sell", type: "market", amount: "2" }),
-  });
-  const edited = await devnet.stepUntilSettled(buyer.editOrder(bid.id, symbol, "limit", "buy", bid.amount, "0.505"));
-  expect(edited).toMatchObject({ price: "0.505", amount: "5.000", filled: "2.000", postOnly: true });
-  expect(edited.info.expiry_time_ms).toBe(bid.info.expiry_time_ms);
-  await expect(devnet.stepUntilSettled(buyer.editOrder(bid.id, symbol, "limit", "sell", "3"))).rejects.toThrow(
-    OrderNotFound,
-  );
 });

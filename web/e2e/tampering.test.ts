@@ -1,5 +1,6 @@
 // The client has the network id and one node, whose answers a proxy alters.
 
+import "../client/test/cached-signatures.js";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";

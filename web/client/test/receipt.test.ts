@@ -1,24 +1,12 @@
 // Checks the verifier against the vectors that the Go package proof pins.
 
+import "./cached-signatures.js";
 import { readFileSync } from "node:fs";
 import { base64, hex } from "@scure/base";
 import fc from "fast-check";
-import { expect, test, vi } from "vitest";
+import { expect, test } from "vitest";
 import { InvalidProof, openNetwork, PrivateKey, signTransaction, verifyReceipt, type wire } from "../src/index.js";
 import { decodeSignedHeader } from "../src/proof/header.js";
-
-// Each of thousands of altered receipts repeats the same valid headers.
-vi.mock("../src/ledger/key.js", async (importOriginal) => {
-  const original = await importOriginal<typeof import("../src/ledger/key.js")>();
-  const results = new Map<string, boolean>();
-  const verifySignature: typeof original.verifySignature = (...fields) => {
-    const cacheKey = fields.map(hex.encode).join();
-    return (
-      results.get(cacheKey) ?? (results.set(cacheKey, original.verifySignature(...fields)).get(cacheKey) as boolean)
-    );
-  };
-  return { ...original, verifySignature };
-});
 
 interface ReceiptCase {
   name: string;
