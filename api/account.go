@@ -16,8 +16,9 @@ type Balance struct {
 // Balances has one entry for each asset. An unused address has zero balances.
 type Balances struct {
 	AsOf
-	Address  ledger.Address `json:"address"`
-	Balances []Balance      `json:"balances"`
+	Address   ledger.Address `json:"address"`
+	Balances  []Balance      `json:"balances"`
+	IsCustody bool           `json:"is_custody,omitempty" doc:"Custody has no balances on the exchange. /v1/reserves has its coins."`
 }
 
 // The values of Order.Status.

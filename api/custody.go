@@ -53,12 +53,19 @@ type Reserves struct {
 	CoveredBasisPoints uint64        `json:"covered_basis_points" doc:"forfeit_min as a share of owed_value, at most 10000."`
 }
 
+// Theft is the first transaction of custody that matches no sealed batch. From its block on, the exchange executes nothing.
+type Theft struct {
+	Inclusion
+	Signers []ledger.Address `json:"signers" doc:"Owners of the keys that signed it."`
+}
+
 // CoinReserve is custody's position in one coin.
 type CoinReserve struct {
 	Asset     string `json:"asset"`
 	InCustody string `json:"in_custody" doc:"The custody account's balance, as the ledger reports it."`
 	Owed      string `json:"owed" doc:"Balances, open bids, unpaid payouts and unclaimed fees."`
 	Shortfall string `json:"shortfall"`
+	BondPrice string `json:"bond_price" doc:"The reference price of the bond asset in this coin, at which owed_value counts it."`
 }
 
 // Queue describes the payouts that custody owes.

@@ -34,6 +34,7 @@ type TransactionLookup struct {
 	Sender          ledger.Address     `json:"sender,omitzero"`
 	Operations      []OperationOutcome `json:"operations"`
 	WalletTransfers []WalletTransfer   `json:"wallet_transfers,omitempty" doc:"Its transfers to accounts other than custody."`
+	Theft           *Theft             `json:"theft,omitempty" doc:"Present if the transaction is a theft from custody, or if the exchange ignored it because of one."`
 }
 
 // WalletTransfer is a ledger transfer that did not reach the exchange.

@@ -34,6 +34,8 @@ type Status struct {
 	Halt          *Halt            `json:"halt,omitempty"`
 	ProxyWarning  string           `json:"proxy_warning,omitempty" doc:"What the reverse proxy that sent this request lacks."`
 	Version       string           `json:"version"`
+
+	BlockIntervalMs *uint64 `json:"block_interval_ms,omitempty" doc:"As in /v1/network, but absent if unknown. The ledger may restart with another."`
 }
 
 // Halt is the evidence for which a node stopped.

@@ -19,6 +19,7 @@ type Signers struct {
 	ScheduledMarketChanges []MarketChange    `json:"scheduled_market_changes"`
 	OpenProposals          []Proposal        `json:"open_proposals" doc:"The one with the most weight comes first."`
 	GenesisParameters      map[string]string `json:"genesis_parameters" doc:"The values that votes on safety cannot weaken."`
+	Theft                  *Theft            `json:"theft,omitempty"`
 }
 
 // SignerSet is one version of the custody authority.
@@ -52,8 +53,8 @@ type Operator struct {
 	HeartbeatHeight   uint64            `json:"heartbeat_height" doc:"The block that holds the last heartbeat."`
 	LagBlocks         uint64            `json:"lag_blocks" doc:"The lag that the last heartbeat showed."`
 	Connected         bool              `json:"connected" doc:"Whether the operator's node is the answering node or its peer."`
-	HashAgreement     string            `json:"hash_agreement" enum:"agrees,differs,unknown"`
-	AttestedHeight    uint64            `json:"attested_height" doc:"The height of the attestation behind hash_agreement."`
+	HashAgreement     string            `json:"hash_agreement" enum:"agrees,differs,unknown" doc:"Differs if its last heartbeat or attestation had a false hash. Agrees only for a recent attestation."`
+	AttestedHeight    uint64            `json:"attested_height" doc:"The height of the attestation, or the block of the heartbeat, behind hash_agreement."`
 	ApprovalWeight    string            `json:"approval_weight,omitempty" doc:"The weight that approves a bond above approved_bond."`
 	BondReleaseHeight uint64            `json:"bond_release_height,omitempty"`
 	Votes             []ParameterChange `json:"votes" doc:"The open votes. Each expires a day after it was cast."`
@@ -73,6 +74,7 @@ type Operator struct {
 
 	SeatedKey     ledger.PublicKey `json:"seated_key,omitzero" doc:"It equals signing_key unless another key has the seat, or gets it by a sealed rotation."`
 	SubstituteKey ledger.PublicKey `json:"substitute_key,omitzero" doc:"The key that the owner has allowed to sign for its seat, besides the seat's own."`
+	SignedTheft   bool             `json:"signed_theft,omitempty" doc:"Whether a key of its seat signed a theft from custody."`
 }
 
 // OperatorLookup is one operator.

@@ -91,6 +91,8 @@ func SummarizeOrder(order Order, refund *Payout) string {
 	price := order.Price
 	if order.Type == protocol.MarketOrder.String() {
 		price = "market"
+	} else if order.TimeInForce == protocol.ImmediateOrCancel.String() || order.TimeInForce == protocol.FillOrKill.String() {
+		price += " or better" // The page sends a market order as such an order, whose limit is far from the price paid.
 	}
 	summary := appendReason(fmt.Sprintf("Order %d (%s %s %s at %s) %s, with %s filled.",
 		order.ID, order.Side, order.Quantity, order.Market, price, state, order.Filled), order.Reason)
@@ -150,6 +152,19 @@ func SummarizeTransaction(lookup TransactionLookup) string {
 			transfers[0].Amount, transfers[0].Asset, transfers[0].To)
 	}
 	return summary
+}
+
+// SummarizeTheft says what a theft is and what follows from it.
+func SummarizeTheft(theft Theft) string {
+	return fmt.Sprintf("Transaction %s in %s is a theft from custody: %d operators signed it, and the exchange never requested it. "+
+		"The exchange executes nothing from that block on, and custody may hold less than it owes.",
+		theft.TransactionID, describeBlock(theft.Inclusion), len(theft.Signers))
+}
+
+// SummarizeIgnoredTransaction describes a transaction that the ledger has in the block at height, which is not below that of theft.
+func SummarizeIgnoredTransaction(height uint64, theft Theft) string {
+	return fmt.Sprintf("The ledger has the transaction in block %d, but the exchange has executed nothing since a theft from custody in %s. "+
+		"Its transfers moved coins on the ledger, and none was credited as a deposit.", height, describeBlock(theft.Inclusion))
 }
 
 func summarizeOutcomes(outcomes []OperationOutcome) string {

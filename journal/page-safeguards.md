@@ -29,6 +29,43 @@ These options were reasoned about, not measured on real traders.
 A confirmation does not protect a market order, because the exchange centres its band on the best price in the order's block.
 If the fair ask is cancelled first, the band moves to the stray one. So the page sends an immediate limit order at the price that
 it showed. The cost: history lists that price in place of "Market", and a jump of over 10% leaves the order unfilled.
+The ledger cannot tell such an order from any other immediate one, so every immediate order's limit reads "or better".
+
+## Numbers
+
+The page printed `1,500.000` everywhere but read input by the browser's locale. In de-DE, `1,500` withdrew 1.5 COIN, and
+the printed `1.500` was refused. The options were reasoned about, not tried on traders.
+
+| Option | Fault |
+|---|---|
+| A decimal point in every locale | `1.500` must then be accepted, and a German who means 1500 gets 1.5. |
+| `Intl.NumberFormat` | Slow, as measured below. The parser would need every locale's digits and groups. |
+| The locale's separator, with a point between groups | The count `1.500` would look like an amount that the CLI printed. |
+| **The locale's separator, with a narrow space between groups if that is a comma** | The node's sentences need a conversion, which must skip quoted memos. |
+
+Only one shape has two meanings: up to three digits, a separator and three digits. A field accepts it only if the page prints it
+for that field's decimals. A property test formats and parses amounts with 0 to 8 decimals in eight locales. A search for raw
+numbers found more in percentages, tick sizes, votes, a chart's tabs and the node's sentences; a screenshot found the stall's "49.83%".
+
+## Cover and evidence
+
+Custody led with "Funds held" under "Limit", which both concern only open bids, while bonds covered 11.85% of all coins. The
+cover now comes first. The present share would mislead too: an empty exchange shows 100% to the trader whose deposit takes it to
+23%. So the form adds the typed amount, and a browser test compares its figure with the node's after the deposit. It costs one read of `/v1/reserves`.
+
+A theft "had no effect" because the history omits it, and the lookup took that absence as an answer. A false heartbeat was
+forgotten because health decays to "silent". Both facts were in the replayed state, so the API now reads them there, and the page and
+the CLI only print them. The page's own rule for an old agreement moved to the node; it had greyed the badge and kept the word "Agrees".
+A later correct heartbeat still replaces a false one, because the state keeps only the last. `kaldera audit` keeps both.
+
+A balance proof after a theft first got a better message under the code `behind`. Its test took 60 s, which showed that the server
+waits on that code for a block that never comes. It is now `not_found`.
+
+## Forms
+
+A form was cleared when its transaction had been accepted, which erased what the trader had typed meanwhile. Clearing only an
+unchanged amount would still erase the same amount typed again. The form is now cleared when it is sent, and restored after a
+failure only if no field was edited, so an old recipient never joins a new amount.
 
 ## Market data over HTTP
 

@@ -68,6 +68,9 @@ func (r *lookupRunner) showTransaction(id ledger.Hash) error {
 	}
 	return printResult(r.command, outcome, func(output io.Writer) {
 		printOutcome(output, outcome)
+		if theft := outcome.Theft; theft != nil && theft.TransactionID == id {
+			printTable(output, "SIGNED BY", theft.Signers, func(owner ledger.Address) []any { return []any{owner} })
+		}
 		printWalletTransfers(output, outcome.WalletTransfers)
 		printDate(output, "Included", outcome.Inclusion)
 		for _, operation := range outcome.Operations {
@@ -136,6 +139,9 @@ func (r *lookupRunner) showAccount(arguments []string) error {
 	if err != nil {
 		return err
 	}
+	if statement.IsCustody {
+		return r.showCustody(address)
+	}
 	return printResult(r.command, statement, func(output io.Writer) {
 		printHoldings(output, statement.Holdings)
 		printSection(output, "Open orders", statement.OpenOrders, printOrders)
@@ -147,6 +153,18 @@ func (r *lookupRunner) showAccount(arguments []string) error {
 		printCoverage(output, statement.Deposits.History)
 		printPruning(output, statement.Fills.History, statement.Deposits.History, statement.Payouts.History,
 			statement.TokenTransfers.History, statement.Rejections.History)
+	})
+}
+
+// showCustody prints the reserves, because custody has no account on the exchange.
+func (r *lookupRunner) showCustody(address ledger.Address) error {
+	reserves, err := r.nodes.GetReserves(r.command.Context())
+	if err != nil {
+		return err
+	}
+	return printResult(r.command, reserves, func(output io.Writer) {
+		fmt.Fprintf(output, "%s is the custody account. It holds every trader's coins on the ledger.\n\n", address)
+		printReserves(output, reserves)
 	})
 }
 

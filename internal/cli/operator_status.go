@@ -93,13 +93,25 @@ func printDiagnosis(output io.Writer, diagnosis *admin.Diagnosis) {
 			fmt.Fprintf(output, "Substitute   %s\n", operator.SubstituteKey)
 		}
 		fmt.Fprintf(output, "Standing     %s, bond %s, weight %s\n", operator.Standing.Code, operator.Bond, operator.Weight)
-		fmt.Fprintf(output, "Health       %s\nFees         %s\n", operator.Health, formatAmounts(operator.Fees))
+		fmt.Fprintf(output, "Health       %s\nFees         %s\n", formatHealth(*operator), formatAmounts(operator.Fees))
 	}
 	if len(diagnosis.Findings) == 0 {
 		fmt.Fprintln(output, "\nThe operator is elected and its node is signing.")
 	}
 	for _, finding := range diagnosis.Findings {
 		fmt.Fprintf(output, "\n%s: %s\n  %s\n", finding.Code, finding.Problem, finding.Action)
+	}
+}
+
+// formatHealth adds the evidence that Operator.Health lacks, because it reflects only recent heartbeats.
+func formatHealth(operator api.Operator) string {
+	switch diverged := registry.Diverged.String(); {
+	case operator.SignedTheft:
+		return "signed_theft"
+	case operator.HashAgreement == api.HashDiffers && operator.Health != diverged:
+		return operator.Health + "," + diverged
+	default:
+		return operator.Health
 	}
 }
 
@@ -131,6 +143,9 @@ func newOperatorListCommand() *cobra.Command {
 }
 
 func printGovernance(output io.Writer, governance *admin.Governance) {
+	if governance.Theft != nil {
+		fmt.Fprintf(output, "%s\n\n", api.SummarizeTheft(*governance.Theft))
+	}
 	active := governance.Active
 	fmt.Fprintf(output,
 		"Block %d, authority version %d: %d signers with weight %s, of which %s is healthy; the threshold is %s\n\n",
@@ -139,7 +154,7 @@ func printGovernance(output io.Writer, governance *admin.Governance) {
 	const header = "OWNER\tSTANDING\tHEALTH\tBOND\tWEIGHT\tENDPOINT\tAPPROVED\tRULES"
 	printTable(output, header, governance.Operators, func(operator api.Operator) []any {
 		return []any{
-			operator.Owner, operator.Standing.Code, operator.Health, operator.Bond, operator.Weight, operator.Endpoint,
+			operator.Owner, operator.Standing.Code, formatHealth(operator), operator.Bond, operator.Weight, operator.Endpoint,
 			operator.ApprovedBond, operator.SupportedRulesVersion,
 		}
 	})

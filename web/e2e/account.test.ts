@@ -82,6 +82,9 @@ test("a grant from an empty wallet survives a reload, and its key then trades on
   expect(await app.findButton("Needs the account’s own key").isDisabled()).toBe(true);
   await devnet.stepUntilSettled(client.revokeTradeKey(tradeKey.address));
   await app.waitForText("This key can no longer trade");
+  await app.openView("Trade");
+  await app.fillFields({ Price: "3", Amount: "2" });
+  expect(await app.findButton("This key has no grant").isDisabled()).toBe(true);
 });
 
 test("a trade-only key is created, granted, listed and revoked", async () => {

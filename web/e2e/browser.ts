@@ -116,16 +116,16 @@ export class TradingPage {
     return this.waitForSubmission(title);
   }
 
-  /** Makes the page's later reads of the network report this block interval for the manually stepped ledger. */
-  async reportBlockInterval(intervalMs: number): Promise<void> {
-    await this.page.route("**/v1/network", async (route) => {
-      await route.fulfill({ json: { ...(await (await route.fetch()).json()), block_interval_ms: intervalMs } });
-    });
-  }
-
   /** Reloads the page, which then schedules its reads as if the ledger had this block interval. */
   async reloadWithBlockInterval(intervalMs: number): Promise<void> {
-    await this.reportBlockInterval(intervalMs);
+    await this.page.route(/\/v1\/(network|status)$/, async (route) => {
+      await route.fulfill({ json: { ...(await (await route.fetch()).json()), block_interval_ms: intervalMs } });
+    });
+    // The stream is edited in the browser, because a test may need its only WebSocket route.
+    await this.page.addInitScript((replacement) => {
+      const parseJson = JSON.parse;
+      JSON.parse = (text) => parseJson(text, (key, value) => (key === "block_interval_ms" ? replacement : value));
+    }, intervalMs);
     await this.page.reload();
   }
 

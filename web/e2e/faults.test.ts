@@ -415,6 +415,11 @@ test("after an unsealed custody transfer the page shows the halt and offers no d
   await app.waitForText("Custody address");
   await devnet.setHold(client.address, true);
   await client.submitOperations({ kind: "cancel_all", market: 0 });
+  await app.fillFields({ Amount: "5" });
+  const override = app.findField("Deposit anyway");
+  if (await override.isVisible()) await override.check();
+  await app.findButton("Deposit COIN").click();
+  await app.waitForSubmission("Deposit 5.000 COIN");
   const transactionId = await submitUnsealedTransfer(client);
   await devnet.stepUntilSettled(app.waitForText("Do not deposit."));
   await app.page.getByText("Evidence", { exact: true }).click();
@@ -423,6 +428,16 @@ test("after an unsealed custody transfer the page shows the halt and offers no d
   expect(await app.page.getByText("Custody address").count()).toBe(0);
   expect(await app.readNodeStatus()).toBe("Halted");
   await app.saveScreenshot("halted");
+  expect(await app.findActivity("Deposit 5.000 COIN").innerText()).toContain("halted after a theft from custody");
+  await app.page.getByRole("link", { name: transactionId }).click();
+  await app.waitForText(/is a theft from custody: \d operators signed it/);
+  await app.saveScreenshot("theft-lookup");
+  await app.openView("Operators");
+  await expect.poll(() => app.readRows("Bonded operators")).toContainEqual(expect.stringContaining("Signed a theft"));
+  await app.saveScreenshot("theft-operators");
+  await app.openView("Account");
+  await app.findButton("Verify balances").click();
+  await app.waitForText("Nodes prove no balance after a theft");
   expect(await client.fetchStatus()).toMatchObject({ status: "shutdown" });
   expect((await client.fetchBalance()).total.COIN).toBe("100.000");
   expect(await client.fetchDeposits()).toMatchObject([{ amount: "100.000" }]);

@@ -152,7 +152,7 @@ test("a new price must fit the balance, and the row of the replaced order opens 
   await app.findButton("Change price").click();
   await app.selectOption("Closed orders");
   await devnet.stepUntilSettled(app.page.getByRole("table", { name: "Closed orders" }).getByRole("button").click());
-  expect(await app.readDialog()).toMatch(/Replaced.*Price\s+0,900/s);
+  expect(await app.readDialog()).toMatch(/Replaced.*Limit price\s+0,900/s);
   await app.saveScreenshot("replaced-order");
   expect(await client.fetchOpenOrders()).toMatchObject([{ price: "1.000" }]);
 });

@@ -30,11 +30,15 @@ test("a notice explains a bid that a displacement has reduced, until it is dismi
 
   await app.page.reload();
   await app.waitForText("1 bid reduced in KAL/COIN");
-  // The reductions of two blocks may concern one bid.
+  // The closures of two blocks have a line and a time each.
   await app.reloadWithEditedStream(({ portfolio }) => {
-    portfolio?.closures.push(...portfolio.closures.map((closure) => ({ ...closure, height: closure.height - 1 })));
+    portfolio?.closures.push(
+      ...portfolio.closures.map((closure) => ({ ...closure, height: closure.height - 1, timestamp_ms: 86_400_000 })),
+    );
   });
-  await app.waitForText(/Bids reduced in KAL\/COIN/);
+  await app.waitForText(/^1 bid reduced in KAL\/COIN.* 1970-01-02 00:00:00$/);
+  expect(await app.page.getByText("1 bid reduced in KAL/COIN").count()).toBe(2);
+  await app.saveScreenshot("closures");
   await app.findButton("Dismiss notice").click();
   await expect.poll(() => app.page.locator("body").innerText()).not.toContain("reduced in");
 });

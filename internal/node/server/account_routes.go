@@ -44,7 +44,10 @@ func (s *Server) getBalances(_ context.Context, input *accountInput) (api.Balanc
 	account, asOf, err := readAccounts(s, input.MinHeight, func(state exchange.AccountReader) exchange.Account {
 		return exchange.Account{Balances: state.GetBalances(input.Address)}
 	})
-	return api.Balances{AsOf: asOf, Address: input.Address, Balances: s.newRenderer(asOf).RenderBalances(account)}, err
+	return api.Balances{
+		AsOf: asOf, Address: input.Address, Balances: s.newRenderer(asOf).RenderBalances(account),
+		IsCustody: input.Address == s.options.Genesis.Custody.Address,
+	}, err
 }
 
 type ordersInput struct {

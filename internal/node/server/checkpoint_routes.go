@@ -80,8 +80,12 @@ func (s *Server) getBalanceProof(_ context.Context, input *proofInput) (api.Bala
 }
 
 func (s *Server) getCertifiedState(minHeight uint64) (*prover.CertifiedState, error) {
-	if _, err := s.getServingStatus(); err != nil {
+	status, err := s.getServingStatus()
+	if err != nil {
 		return nil, err
+	}
+	if status.State == api.StateHalted && status.Halt != nil && !status.Halt.TransactionID.IsZero() {
+		return nil, render.NewError(api.CodeNotFound, "no balance is proved since a theft from custody in block %d", status.Halt.Height)
 	}
 	certified := s.options.Balances.GetNewest()
 	if certified == nil || certified.Checkpoint.Height < minHeight {

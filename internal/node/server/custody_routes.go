@@ -117,45 +117,27 @@ type signersInput struct{ HeightInput }
 func (*signersInput) getExtraCost() int { return registry.OperatorsMax / itemsPerCost }
 
 func (s *Server) getSigners(_ context.Context, input *signersInput) (api.Signers, error) {
-	signers, asOf, err := readState(s, input.MinHeight, (*exchange.State).Signers)
+	view, err := s.readSigners(input.MinHeight)
 	if err != nil {
 		return api.Signers{}, err
 	}
-	renderer, status := s.newRenderer(asOf), s.getNodeStatus()
-	operators := render.MapList(signers.Operators(), func(operator *registry.Operator) api.Operator {
-		return addPeerStatus(renderer.RenderOperator(signers, operator), &status)
-	})
-	return renderer.RenderSigners(asOf, signers, operators), nil
+	rendered := view.RenderSigners(view.asOf, view.signers, render.MapList(view.signers.Operators(), view.renderOperator))
+	rendered.Theft = view.theft
+	return rendered, nil
 }
 
 func (s *Server) getOperator(_ context.Context, input *accountInput) (api.OperatorLookup, error) {
-	signers, asOf, err := readState(s, input.MinHeight, (*exchange.State).Signers)
+	view, err := s.readSigners(input.MinHeight)
 	if err != nil {
 		return api.OperatorLookup{}, err
 	}
-	index := slices.IndexFunc(signers.Operators(), func(operator *registry.Operator) bool {
+	index := slices.IndexFunc(view.signers.Operators(), func(operator *registry.Operator) bool {
 		return operator.Owner == input.Address ||
 			(!operator.SigningKey.IsZero() && operator.SigningKey.Address() == input.Address)
 	})
 	if index < 0 {
 		return api.OperatorLookup{}, render.NewError(api.CodeNotFound,
-			"no operator has the owner or signing address %s as of block %d", input.Address, asOf.Height)
+			"no operator has the owner or signing address %s as of block %d", input.Address, view.asOf.Height)
 	}
-	operator := s.newRenderer(asOf).RenderOperator(signers, signers.Operators()[index])
-	return api.OperatorLookup{AsOf: asOf, Operator: addPeerStatus(operator, new(s.getNodeStatus()))}, nil
-}
-
-// addPeerStatus adds what this node, rather than the ledger, knows of operator.
-func addPeerStatus(operator api.Operator, node *NodeStatus) api.Operator {
-	peer := node.Peers[operator.SigningKey]
-	if operator.SigningKey == node.SigningKey && !node.SigningKey.IsZero() {
-		peer = PeerStatus{Connected: true, AttestedHeight: node.Final.Height, Agrees: true}
-	}
-	operator.Connected, operator.AttestedHeight = peer.Connected, peer.AttestedHeight
-	if peer.AttestedHeight > 0 && peer.Agrees {
-		operator.HashAgreement = api.HashAgrees
-	} else if peer.AttestedHeight > 0 {
-		operator.HashAgreement = api.HashDiffers
-	}
-	return operator
+	return api.OperatorLookup{AsOf: view.asOf, Operator: view.renderOperator(view.signers.Operators()[index])}, nil
 }

@@ -189,7 +189,19 @@ func (r *historyReader) findTransaction(sender client, id ledger.Hash, payoutID 
 
 // completeFromLedger explains why history does not have a transaction.
 func (s *Server) completeFromLedger(ctx context.Context, lookup *api.TransactionLookup) error {
+	theft, err := s.readTheft()
+	if err != nil {
+		return err
+	}
+	if theft != nil && theft.TransactionID == lookup.ID {
+		lookup.Status, lookup.Inclusion, lookup.Sender = api.TransactionIncluded, &theft.Inclusion, s.options.Genesis.Custody.Address
+		lookup.Theft, lookup.Summary = theft, api.SummarizeTheft(*theft)
+		return nil
+	}
 	status, err := s.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: lookup.ID})
+	if err == nil && theft != nil && status.IncludedHeight >= theft.Height {
+		lookup.Theft = theft
+	}
 	switch height := status.IncludedHeight; {
 	case err != nil:
 		return err
@@ -201,10 +213,8 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 	case height > lookup.FinalHeight:
 		// Up to the node's head it may be in a branch that the node has yet to switch to.
 		lookup.Status = api.TransactionPending
-		lookup.Summary = fmt.Sprintf(
-			"The ledger has the transaction in block %d, and this node has seen no effect on the exchange yet.",
-			height,
-		)
+		lookup.Summary = explainAbsence(lookup.Theft, height,
+			"The ledger has the transaction in block %d, and this node has seen no effect on the exchange yet.")
 		if status.Final && s.getNodeStatus().State == api.StateHalted {
 			return s.completeWalletTransfer(ctx, lookup, height)
 		}
@@ -216,9 +226,17 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 			Final:         true,
 			TransactionID: lookup.ID,
 		}
-		lookup.Summary = fmt.Sprintf("The transaction is in block %d (final) and had no effect on the exchange.", height)
+		lookup.Summary = explainAbsence(lookup.Theft, height, "The transaction is in block %d (final) and had no effect on the exchange.")
 	}
 	return nil
+}
+
+// explainAbsence returns format with height, unless theft is why the transaction at height has no outcome.
+func explainAbsence(theft *api.Theft, height uint64, format string) string {
+	if theft != nil {
+		return api.SummarizeIgnoredTransaction(height, *theft)
+	}
+	return fmt.Sprintf(format, height)
 }
 
 // completeWalletTransfer completes lookup from the ledger's final block at height, which a halted node never applies, if the

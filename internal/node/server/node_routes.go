@@ -70,6 +70,9 @@ func (s *Server) renderStatus() api.Status {
 		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
 		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,
 	}
+	if details := s.ledgerDetails.Load(); details != nil {
+		status.BlockIntervalMs = new(details.BlockIntervalMs)
+	}
 	if node.State == api.StateLive && node.SummarizeProposals != nil {
 		status.Proposals = node.SummarizeProposals()
 	}

@@ -34,7 +34,7 @@ func TestReservesCompareLedgerWithDebts(t *testing.T) {
 	custody.blockHash = n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 240_000_000, ""), n.NewOperations(buyer,
 		newOrder(1, protocol.Buy, 4_000, 1_000), protocol.Withdraw{Asset: replaytest.Coin, Amount: 9_000, To: buyer})).BlockHash
 	reserves := getJSON[api.Reserves](n, "/v1/reserves")
-	require.Equal(t, api.CoinReserve{Asset: "COIN", InCustody: "240000.000", Owed: "240000.000", Shortfall: "0.000"}, reserves.Coins[0])
+	require.Equal(t, api.CoinReserve{Asset: "COIN", InCustody: "240000.000", Owed: "240000.000", Shortfall: "0.000", BondPrice: "4.000"}, reserves.Coins[0])
 	require.Equal(t, []any{true, "60000.000", "15000.000", uint64(2500)},
 		[]any{reserves.IsBacked, reserves.OwedValue, reserves.ForfeitMin, reserves.CoveredBasisPoints})
 	require.Equal(t, 0.25, n.server.computeCoveredRatio())

@@ -232,13 +232,17 @@ func (d *Diagnosis) examineHealth() {
 	if operator.SigningKey.IsZero() || d.hasStanding(registry.StatusUnbonding) {
 		return
 	}
-	switch {
-	case operator.Health == registry.Silent.String():
+	switch operator.Health {
+	case registry.Silent.String():
 		d.addFinding(operator.Health, fmt.Sprintf("The signing key has sent no heartbeat since block %d.", operator.HeartbeatHeight),
 			"Run the node with this signing key, and allow it one heartbeat interval.")
-	case operator.Health == registry.Lagging.String():
+	case registry.Lagging.String():
 		d.addFinding(operator.Health, fmt.Sprintf("The last heartbeat was %d blocks behind.", operator.LagBlocks), lagAction)
-	case operator.Health == registry.Diverged.String() || operator.HashAgreement == api.HashDiffers:
+	}
+	if operator.SignedTheft {
+		d.addFinding("signed_theft", "A key of the operator's seat signed a theft from custody.", "Follow docs/runbook.md.")
+	}
+	if operator.Health == registry.Diverged.String() || operator.HashAgreement == api.HashDiffers {
 		d.addFinding(registry.Diverged.String(), "The operator reported a state hash that differs from this node's.",
 			"Follow docs/runbook.md.")
 	}

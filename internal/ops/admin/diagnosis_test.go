@@ -53,6 +53,8 @@ func TestDiagnoseNamesEachCause(t *testing.T) {
 		"no_ledger_account silent": func(n *fakeNode) { n.account.Exists, n.operator.Health = false, "silent" },
 		"awaiting_approval":        func(n *fakeNode) { n.operator.Standing.Code = "awaiting_approval" },
 		"diverged":                 func(n *fakeNode) { n.operator.HashAgreement = api.HashDiffers },
+		"silent diverged":          func(n *fakeNode) { n.operator.Health, n.operator.HashAgreement = "silent", api.HashDiffers },
+		"signed_theft":             func(n *fakeNode) { n.operator.SignedTheft = true },
 		"disconnected":             func(n *fakeNode) { n.status.PeerCount = 0 },
 		" ":                        func(n *fakeNode) { n.status.PeerCount, n.signers.Active.SignerCount = 0, 1 },
 		"below_threshold":          func(n *fakeNode) { n.signers.HealthyWeight = "70.000" },

@@ -5,6 +5,7 @@ import {
   getErrorMessage,
   NetworkError,
   TransactionFailed,
+  type wire,
 } from "@kaldera/client";
 
 export const MISSING_VALUE = "—";
@@ -60,6 +61,12 @@ export function decodeUnits(text: Decimal): bigint {
 /** Returns part as a percentage of whole, truncated to two decimals. It is for display only. */
 export function computePercentage(part: bigint, whole: bigint): number {
   return whole === 0n ? 0 : Number((part * 10_000n) / whole) / 100;
+}
+
+/** The page sends a market order as an immediate order, whose limit is only the worst price that it accepted. */
+export function formatLimitPrice({ type, price, time_in_force: timeInForce }: wire.Order): string {
+  if (type === "market") return "Market";
+  return formatDecimal(price) + (timeInForce === "IOC" || timeInForce === "FOK" ? " or better" : "");
 }
 
 export function formatCount(count: number, singular: string, plural = `${singular}s`): string {

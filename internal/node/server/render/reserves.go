@@ -12,8 +12,8 @@ import (
 
 // Reserves is what custody owes, and what a theft of it would cost.
 type Reserves struct {
-	// Owed is indexed by the AssetID of a coin.
-	Owed [protocol.AssetsMax]uint64
+	// Owed and BondPrices are indexed by the AssetID of a coin.
+	Owed, BondPrices [protocol.AssetsMax]uint64
 	// OwedValue and ForfeitMin are in base units of the bond asset.
 	OwedValue, ForfeitMin uint64
 }
@@ -32,6 +32,7 @@ func computeOwed(catalog *protocol.Catalog, exposure event.Exposure) (reserves R
 	}
 	for index, market := range catalog.Markets {
 		if market.Token == catalog.BondAsset {
+			reserves.BondPrices[market.Coin] = exposure.Prices[index]
 			reserves.OwedValue += protocol.MulDivCeil(reserves.Owed[market.Coin], bondScale, exposure.Prices[index])
 		}
 	}
@@ -79,6 +80,7 @@ func (r Renderer) RenderReserves(asOf api.AsOf, reserves Reserves, custody ledge
 			rendered.Coins = append(rendered.Coins, api.CoinReserve{
 				Asset: asset.Symbol, InCustody: r.FormatAmount(id, inCustody), Owed: r.FormatAmount(id, reserves.Owed[id]),
 				Shortfall: r.FormatAmount(id, max(reserves.Owed[id], inCustody)-inCustody),
+				BondPrice: r.FormatAmount(id, reserves.BondPrices[id]),
 			})
 		}
 	}

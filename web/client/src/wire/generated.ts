@@ -81,6 +81,8 @@ export interface components {
       final_height: number;
       /** @description The last block that this response reflects. */
       height: number;
+      /** @description Custody has no balances on the exchange. /v1/reserves has its coins. */
+      is_custody?: boolean;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
     };
@@ -250,6 +252,8 @@ export interface components {
     };
     CoinReserve: {
       asset: string;
+      /** @description The reference price of the bond asset in this coin, at which owed_value counts it. */
+      bond_price: string;
       /** @description The custody account's balance, as the ledger reports it. */
       in_custody: string;
       /** @description Balances, open bids, unpaid payouts and unclaimed fees. */
@@ -597,7 +601,7 @@ export interface components {
       approval_weight?: string;
       /** @description The part of the bond that an election counts. */
       approved_bond: string;
-      /** @description The height of the attestation behind hash_agreement. */
+      /** @description The height of the attestation, or the block of the heartbeat, behind hash_agreement. */
       attested_height: number;
       bond: string;
       bond_release_height?: number;
@@ -619,7 +623,10 @@ export interface components {
       fees: {
         [key: string]: string;
       };
-      /** @enum {string} */
+      /**
+       * @description Differs if its last heartbeat or attestation had a false hash. Agrees only for a recent attestation.
+       * @enum {string}
+       */
       hash_agreement: "agrees" | "differs" | "unknown";
       /** @example healthy */
       health: string;
@@ -635,6 +642,8 @@ export interface components {
       return_height?: number;
       /** @description It equals signing_key unless another key has the seat, or gets it by a sealed rotation. */
       seated_key?: string;
+      /** @description Whether a key of its seat signed a theft from custody. */
+      signed_theft?: boolean;
       signing_key?: string;
       /** @description Why the operator is or is not elected. */
       standing: components["schemas"]["Reason"];
@@ -1304,6 +1313,7 @@ export interface components {
       suspended_weight: string;
       /** @description The weight that may be suspended at once. */
       suspended_weight_max: string;
+      theft?: components["schemas"]["Theft"];
     };
     Snapshot: {
       block_hash: string;
@@ -1322,6 +1332,8 @@ export interface components {
     };
     Status: {
       block_hash: string;
+      /** @description As in /v1/network, but absent if unknown. The ledger may restart with another. */
+      block_interval_ms?: number;
       /** @description Why the node is not live, is stale or is not signing. */
       detail?: string;
       /** @description Whether the block at height is final. */
@@ -1417,6 +1429,14 @@ export interface components {
       id: string;
       message?: string;
     };
+    Theft: {
+      final: boolean;
+      height: number;
+      /** @description Owners of the keys that signed it. */
+      signers: string[];
+      timestamp_ms: number;
+      transaction_id?: string;
+    };
     Ticker: {
       ask?: string;
       bid?: string;
@@ -1485,6 +1505,8 @@ export interface components {
       status: "pending" | "included";
       /** @description The answer in one or two sentences. */
       summary: string;
+      /** @description Present if the transaction is a theft from custody, or if the exchange ignored it because of one. */
+      theft?: components["schemas"]["Theft"];
       /** @description Its transfers to accounts other than custody. */
       wallet_transfers?: components["schemas"]["WalletTransfer"][];
     };
@@ -1625,6 +1647,7 @@ export type SubmissionUpdate = components["schemas"]["SubmissionUpdate"];
 export type SubmitRequest = components["schemas"]["SubmitRequest"];
 export type SubmitResponse = components["schemas"]["SubmitResponse"];
 export type SubmitResult = components["schemas"]["SubmitResult"];
+export type Theft = components["schemas"]["Theft"];
 export type Ticker = components["schemas"]["Ticker"];
 export type TokenTransfer = components["schemas"]["TokenTransfer"];
 export type Trade = components["schemas"]["Trade"];

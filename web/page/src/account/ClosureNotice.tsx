@@ -1,5 +1,5 @@
 import type { wire } from "@kaldera/client";
-import type { ComponentChildren, VNode } from "preact";
+import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { Notice } from "../components/Notice";
 import { formatCount, formatDateTime, formatDecimal, localizeDecimals } from "../format";
@@ -9,6 +9,34 @@ import { encodeDismissal, isDismissed } from "./dismissal";
 import { usePortfolio } from "./portfolio";
 import type { AccountProps } from "./RecordTable";
 
+const CLOSURE_TEXTS: Record<wire.Closure["reason"], [noun: string, participle: string, explanation: string]> = {
+  evicted: [
+    "bid",
+    "evicted",
+    "The custody limit fell below the funds in open bids. The coins go to your ledger wallet, not to your exchange balance.",
+  ],
+  displaced: [
+    "bid",
+    "displaced",
+    "A better bid needed room under the custody limit. The coins are back in your exchange balance.",
+  ],
+  reduced: [
+    "bid",
+    "reduced",
+    "A better bid needed room under the custody limit, so a part was cancelled. Its coins are back in your exchange balance.",
+  ],
+  scheduled_cancel: [
+    "order",
+    "cancelled",
+    "Your dead-man switch was not renewed in time. The funds are back in your exchange balance.",
+  ],
+  book_full: [
+    "order",
+    "cancelled",
+    "The exchange had too many open orders, so the smallest closed. The funds are back in your exchange balance.",
+  ],
+};
+
 /** Says which orders the exchange closed or reduced, why, and where their funds went. A reload does not dismiss it. */
 export function ClosureNotice({ address }: AccountProps): VNode | null {
   const storageKey = `kaldera.dismissed.v1.${getNetwork().genesis_hash}.${address}`;
@@ -17,60 +45,45 @@ export function ClosureNotice({ address }: AccountProps): VNode | null {
   const closures = portfolio?.closures.filter((closure) => !isDismissed(dismissal, closure)) ?? [];
   if (!portfolio || closures.length === 0) return null;
 
-  const refunds = portfolio.refunds.filter(({ id }) => closures.some((closure) => closure.refund_ids?.includes(id)));
   const dismissNotice = (): void => {
     const next = encodeDismissal(portfolio.closures);
     setDismissal(next);
     localStorage.setItem(storageKey, next);
   };
-  const selectClosures = (code: string): wire.Closure[] => closures.filter(({ reason }) => reason === code);
   return (
     <Notice tone="warning" onDismiss={dismissNotice}>
-      <ClosureLine closures={selectClosures("evicted")} noun="bid" participle="evicted">
-        The custody limit fell below the funds in open bids. {localizeDecimals(refunds[0]?.cause ?? "")} The coins go to
-        your ledger wallet, not to your exchange balance.
-        {refunds.map((refund) => (
-          <RefundLink key={refund.id} refund={refund} />
-        ))}
-      </ClosureLine>
-      <ClosureLine closures={selectClosures("displaced")} noun="bid" participle="displaced">
-        A better bid needed room under the custody limit. The coins are back in your exchange balance.
-      </ClosureLine>
-      <ClosureLine closures={selectClosures("reduced")} noun="bid" participle="reduced">
-        A better bid needed room under the custody limit, so a part was cancelled. Its coins are back in your exchange
-        balance.
-      </ClosureLine>
-      <ClosureLine closures={selectClosures("scheduled_cancel")} noun="order" participle="cancelled">
-        Your dead-man switch was not renewed in time. The funds are back in your exchange balance.
-      </ClosureLine>
-      <ClosureLine closures={selectClosures("book_full")} noun="order" participle="cancelled">
-        The exchange had too many open orders, so the smallest closed. The funds are back in your exchange balance.
-      </ClosureLine>
+      {closures.map((closure, index) => (
+        <ClosureLine
+          key={`${closure.height} ${closure.reason}`}
+          closure={closure}
+          refunds={portfolio.refunds.filter(({ id }) => closure.refund_ids?.includes(id))}
+          isExplained={closures[index - 1]?.reason !== closure.reason}
+        />
+      ))}
     </Notice>
   );
 }
 
 interface ClosureLineProps {
-  closures: wire.Closure[];
-  noun: string;
-  participle: string;
-  children: ComponentChildren;
+  closure: wire.Closure;
+  refunds: wire.Refund[];
+  /** False if the previous line has the same reason. */
+  isExplained: boolean;
 }
 
-function ClosureLine({ closures, noun, participle, children }: ClosureLineProps): VNode | null {
-  const newest = closures[0];
-  if (!newest) return null;
-  const markets = [...new Set(closures.flatMap((closure) => closure.markets))].join(", ");
-  const orderCount = closures.reduce((sum, closure) => sum + closure.order_count, 0);
-  // Several blocks may have reduced the same bid, so orderCount would overstate the bids.
-  const subject = newest.reason === "reduced" && closures.length > 1 ? "Bids" : formatCount(orderCount, noun);
+function ClosureLine({ closure, refunds, isExplained }: ClosureLineProps): VNode {
+  const [noun, participle, explanation] = CLOSURE_TEXTS[closure.reason];
   return (
     <p>
       <strong>
-        {subject} {participle} in {markets}
-        {!newest.final && ", not yet final"}.
+        {formatCount(closure.order_count, noun)} {participle} in {closure.markets.join(", ")}
+        {!closure.final && ", not yet final"}.
       </strong>{" "}
-      {children} <span class="muted">{formatDateTime(newest.timestamp_ms)}</span>
+      {localizeDecimals(refunds[0]?.cause ?? "")} {isExplained && explanation}
+      {refunds.map((refund) => (
+        <RefundLink key={refund.id} refund={refund} />
+      ))}{" "}
+      <span class="muted">{formatDateTime(closure.timestamp_ms)}</span>
     </p>
   );
 }

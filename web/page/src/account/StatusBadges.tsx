@@ -47,7 +47,7 @@ function describeOrderStatus({ status, reason, filled }: wire.Order): string {
 export function DepositStatus({ deposit }: { deposit: wire.Deposit }): VNode {
   return (
     <OutcomeBadge tone={deposit.status === "credited" ? "positive" : "negative"} inclusion={deposit}>
-      {deposit.status === "credited" ? "Credited" : "Not credited, see refunds"}
+      {deposit.status === "credited" ? "Credited" : "Not credited"}
     </OutcomeBadge>
   );
 }

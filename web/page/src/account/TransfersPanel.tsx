@@ -5,7 +5,7 @@ import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
 import type { Column } from "../components/Table";
 import { Amount, LookupLink, UntrustedText } from "../components/Text";
-import { formatCode, formatDateTime, formatInteger } from "../format";
+import { formatCode, formatDateTime, formatInteger, formatSentence } from "../format";
 import { useRetainedState } from "../state/retained";
 import { type AccountProps, RecordTable } from "./RecordTable";
 import { DepositStatus, PayoutStatus } from "./StatusBadges";
@@ -68,6 +68,7 @@ const COLUMNS: { [List in TransferList]: Column<AccountLists[List]>[] } = {
     TIME_COLUMN,
     AMOUNT_COLUMN,
     { header: "Status", isTitle: true, renderCell: (deposit) => <DepositStatus deposit={deposit} /> },
+    { header: "Reason", renderCell: (deposit) => deposit.reason && <ReasonText reason={deposit.reason} /> },
     FROM_COLUMN,
     {
       header: "Credited to",
@@ -130,6 +131,10 @@ export function TransfersPanel({ address }: AccountProps): VNode {
       )}
     </Panel>
   );
+}
+
+function ReasonText({ reason }: { reason: wire.Reason }): VNode {
+  return <p class="reason">{formatSentence(reason.explanation)}</p>;
 }
 
 function TransferTable<List extends TransferList>({ address, list }: AccountProps & { list: List }): VNode {

@@ -3,7 +3,7 @@ import type { ComponentChildren } from "preact";
 import { OutcomeBadge } from "../components/Badge";
 import type { Column } from "../components/Table";
 import { Amount, SideLabel, Timestamp } from "../components/Text";
-import { capitalizeText, formatDecimal, formatDateTime, formatInteger } from "../format";
+import { capitalizeText, formatDateTime, formatDecimal, formatInteger, formatLimitPrice } from "../format";
 import { formatLookupUrl } from "../state/route";
 import { FillFinality, OrderStatus } from "./StatusBadges";
 
@@ -79,11 +79,7 @@ function renderTime(inclusion: wire.Inclusion | undefined): ComponentChildren {
 function buildTermColumns(field: "remaining" | "filled"): Column<wire.Order>[] {
   return [
     ...MARKET_COLUMNS,
-    {
-      header: "Price",
-      isNumeric: true,
-      renderCell: (order) => (order.type === "market" ? "Market" : formatDecimal(order.price)),
-    },
+    { header: "Limit", isNumeric: true, renderCell: formatLimitPrice },
     AMOUNT_COLUMN,
     {
       header: capitalizeText(field),

@@ -1,6 +1,6 @@
 import type { ComponentChildren, VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { isLive } from "../state/node";
+import { useSigningRefusal } from "../keys/signing";
 import { Dialog } from "./Dialog";
 
 /** Longer than the interval of a double tap. */
@@ -26,6 +26,7 @@ export function ConfirmDialog({
   onClose,
   children,
 }: ConfirmDialogProps): VNode {
+  const refusal = useSigningRefusal();
   const [ignoresInput, setIgnoresInput] = useState(true);
   useEffect(() => {
     const timer = setTimeout(() => setIgnoresInput(false), INPUT_DELAY_MS);
@@ -44,9 +45,9 @@ export function ConfirmDialog({
         {children}
         <button
           class={`button large ${isDestructive ? "sell" : "primary"}`}
-          disabled={ignoresInput || !isEnabled || !isLive.value}
+          disabled={ignoresInput || !isEnabled || refusal !== undefined}
         >
-          {isLive.value ? confirmLabel : "The node is not live"}
+          {refusal ?? confirmLabel}
         </button>
       </form>
     </Dialog>

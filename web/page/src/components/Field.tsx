@@ -2,11 +2,11 @@ import type { ComponentChildren, InputHTMLAttributes, VNode } from "preact";
 import { useId } from "preact/hooks";
 
 type InputAttribute =
-  "name" | "value" | "required" | "disabled" | "autofocus" | "autocomplete" | "placeholder" | "inputMode";
+  "name" | "value" | "required" | "disabled" | "autofocus" | "autocomplete" | "placeholder" | "inputMode" | "step";
 
 interface FieldProps extends Pick<InputHTMLAttributes, InputAttribute> {
   label: string;
-  type?: "text" | "password" | "file" | "date";
+  type?: "text" | "password" | "file" | "date" | "time";
   unit?: string;
   /** A control at the end of the label's line. */
   action?: ComponentChildren;

@@ -1,8 +1,8 @@
 import { isDelegable, type Operation } from "@kaldera/client";
 import type { VNode } from "preact";
 import { isTradeOnly } from "../keys/session";
+import { useSigningRefusal } from "../keys/signing";
 import { isAwaitingBlock, submitActivity } from "../state/activity";
-import { isLive } from "../state/node";
 
 interface OperationButtonProps {
   label: string;
@@ -13,11 +13,12 @@ interface OperationButtonProps {
 
 /** Submits an operation that needs no review. */
 export function OperationButton({ label, title, operation }: OperationButtonProps): VNode {
+  const refusal = useSigningRefusal();
   return (
     <button
       class="button small"
       aria-label={title}
-      disabled={isAwaitingBlock(title) || !isLive.value || (isTradeOnly.value && !isDelegable(operation))}
+      disabled={isAwaitingBlock(title) || refusal !== undefined || (isTradeOnly.value && !isDelegable(operation))}
       onClick={() => void submitActivity(title, (trader) => trader.submitOperations(operation))}
     >
       {label}

@@ -1,6 +1,6 @@
 import type { VNode } from "preact";
 import { isTradeOnly, openKeyDialog, selectedAddress } from "../keys/session";
-import { isLive } from "../state/node";
+import { useSigningRefusal } from "../keys/signing";
 
 interface SignButtonProps {
   label: string;
@@ -10,8 +10,9 @@ interface SignButtonProps {
   isDelegable?: boolean;
 }
 
-/** The submit button of a form that signs a transaction. Without a key or a live node it says which is missing. */
+/** The submit button of a form that signs a transaction. Without a key, its grant or a live node it says which is missing. */
 export function SignButton({ label, appearance = "primary", isEnabled, isDelegable }: SignButtonProps): VNode {
+  const refusal = useSigningRefusal();
   if (!selectedAddress.value) {
     return (
       <button type="button" class="button large primary" onClick={() => openKeyDialog("connect")}>
@@ -27,8 +28,8 @@ export function SignButton({ label, appearance = "primary", isEnabled, isDelegab
     );
   }
   return (
-    <button class={`button large ${appearance}`} disabled={!isEnabled || !isLive.value}>
-      {isLive.value ? label : "The node is not live"}
+    <button class={`button large ${appearance}`} disabled={!isEnabled || refusal !== undefined}>
+      {refusal ?? label}
     </button>
   );
 }

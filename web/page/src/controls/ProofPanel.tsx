@@ -13,9 +13,10 @@ import { Field } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { Panel } from "../components/Panel";
 import { type Column, Table } from "../components/Table";
-import { formatDateTime, formatDecimal, formatInteger } from "../format";
+import { formatCount, formatDateTime, formatDecimal, formatInteger } from "../format";
+import { stallReason } from "../state/settlement";
 import { getTradingClient } from "../state/traders";
-import { getNetwork, NODE_URL } from "../state/node";
+import { getNetwork, NODE_URL, status } from "../state/node";
 import { useTask } from "./task";
 
 const GENESIS_BYTES_MAX = 256 * 2 ** 20;
@@ -26,8 +27,11 @@ interface Verification {
   isOwnGenesis: boolean;
 }
 
+/** Whether the node has no signed state at all, or its newest one lacks the account. */
+type Absence = "no_state" | "no_account";
+
 export function ProofPanel({ address }: { address: string }): VNode {
-  const [{ isRunning, result, error }, startTask] = useTask<Verification | "early">();
+  const [{ isRunning, result, error }, startTask] = useTask<Verification | Absence>();
 
   function submitForm(event: SubmitEvent): void {
     event.preventDefault();
@@ -55,20 +59,45 @@ export function ProofPanel({ address }: { address: string }): VNode {
             <strong>Not verified.</strong> {error}
           </Notice>
         )}
-        {result === "early" && (
-          <Notice tone="neutral">
-            <strong>No proof yet.</strong> The operators have not yet signed a state that holds this account. They sign
-            one about every 10 blocks while custody pays, so try again shortly after your first deposit.
-          </Notice>
-        )}
+        {typeof result === "string" && <AbsenceNotice absence={result} />}
       </form>
-      {result && result !== "early" && <VerificationResult {...result} />}
+      {typeof result === "object" && <VerificationResult {...result} />}
       <p class="panel-note">
         {location.host} serves both the proof and the code that checks it. The check exposes wrong data, but a dishonest
         node could fake it. To trust no node, run <code>kaldera balance --verify</code> on your own machine. A proof
         shows what you are owed, not that custody holds it.
       </p>
     </Panel>
+  );
+}
+
+function AbsenceNotice({ absence }: { absence: Absence }): VNode {
+  const halt = status.value?.halt;
+  const fact =
+    absence === "no_state" ? "This node has no signed state." : "The newest signed state lacks this account.";
+  if (halt?.transaction_id) {
+    return (
+      <Notice tone="negative">
+        <strong>No proof.</strong> Nodes prove no balance after a theft from custody, because the coins may be gone.
+      </Notice>
+    );
+  }
+  if (halt || stallReason.value) {
+    return (
+      <Notice tone="warning">
+        <strong>No proof.</strong> {fact}{" "}
+        {halt
+          ? "This node has halted and gets no new one, so try another node."
+          : "No new one reaches the ledger while payouts are stalled."}
+      </Notice>
+    );
+  }
+  const intervalBlocks = Number(getNetwork().parameters.checkpoint_interval_blocks);
+  return (
+    <Notice tone="neutral">
+      <strong>No proof yet.</strong> {fact} The operators sign one every {formatCount(intervalBlocks, "block")}, so try
+      again shortly{absence === "no_account" && " after your first deposit"}.
+    </Notice>
   );
 }
 
@@ -107,7 +136,7 @@ async function verifyAccount(
   address: string,
   file: File | undefined,
   signal: AbortSignal,
-): Promise<Verification | "early"> {
+): Promise<Verification | Absence> {
   const source = file ?? (await fetchNodeGenesis(signal));
   if (source.size > GENESIS_BYTES_MAX) {
     throw new Error(`the genesis has ${source.size} bytes, but the page reads at most ${GENESIS_BYTES_MAX}`);
@@ -121,7 +150,8 @@ async function verifyAccount(
     return { verified: info, genesis, isOwnGenesis: file !== undefined };
   } catch (error) {
     const refusal = error instanceof NetworkError ? error.cause : error;
-    if (refusal instanceof ExchangeError && ["not_found", "behind"].includes(refusal.code)) return "early";
+    if (refusal instanceof ExchangeError && refusal.code === "not_found") return "no_account";
+    if (refusal instanceof ExchangeError && refusal.code === "behind") return "no_state";
     throw error;
   }
 }

@@ -15,7 +15,7 @@ import { abbreviateId } from "../format";
 import { downloadKeyFile } from "../keys/key-file";
 import { getNetwork } from "../state/node";
 import type { Query } from "../state/query";
-import { useRetainedState } from "../state/retained";
+import { useRetainedFields } from "../state/retained";
 import { useActivitySubmitter } from "../state/submitter";
 import { parseField } from "../validation";
 import { DurationEnd, DurationFields, useDuration } from "./DurationFields";
@@ -63,10 +63,11 @@ export function TradeKeysPanel({ address, query }: { address: string; query: Que
 }
 
 function GrantForm({ address }: { address: string }): VNode {
-  const [keyText, setKeyText] = useRetainedState<string>(`grant form ${address}`, "");
+  const [{ keyText }, updateInput, resetInput] = useRetainedFields(`grant form ${address}`, { keyText: "" });
+  const setKeyText = (text: string): void => updateInput({ keyText: text });
   const validity = useDuration("grant validity", { text: "30", unit: "day" });
   const [isReviewing, setIsReviewing] = useState(false);
-  const { isSubmitting, submitTransaction } = useActivitySubmitter("grant", () => setKeyText(""));
+  const { isSubmitting, submitTransaction } = useActivitySubmitter("grant", () => resetInput({ keyText: "" }));
   const { value: key, error } = parseField(keyText, (text) => {
     const keyAddress = parseTradeKey(text, address);
     validateRecipient(getNetwork().custody_address, keyAddress);

@@ -37,10 +37,17 @@ export function CustodyView(): VNode {
   return (
     <View
       title="Custody"
-      description="Operators’ bonds limit the coins that open bids may hold. If the limit falls below the funds held, the bids furthest from the market are refunded on the ledger."
+      description="Every deposited coin is in one ledger account, which the operators control together."
     >
-      <QueryResult query={query}>{(limit) => <LimitMetrics limit={limit} />}</QueryResult>
       <ReservesPanel />
+      <header class="view-header">
+        <h2>Limit on open bids</h2>
+        <p>
+          It does not count idle balances. If it falls below the coins in open bids, the bids furthest from the market
+          are refunded on the ledger.
+        </p>
+      </header>
+      <QueryResult query={query}>{(limit) => <LimitMetrics limit={limit} />}</QueryResult>
       <LimitChart />
       <QueuePanel />
       {query.data && (
@@ -63,8 +70,8 @@ function LimitMetrics({ limit }: { limit: wire.Limit }): VNode {
       <Metric label="Limit" value={<Amount value={limit.limit} asset={limit.bond_asset} />}>
         The smallest half of the signers’ bonds
       </Metric>
-      <Metric label="Funds held" value={<Amount value={limit.held_value} asset={limit.bond_asset} />}>
-        Coins in open bids, at {limit.price_stale && "stale"} reference prices
+      <Metric label="In open bids" value={<Amount value={limit.held_value} asset={limit.bond_asset} />}>
+        Their coins, at {limit.price_stale && "stale"} reference prices
       </Metric>
       <Metric label="Limit used" value={formatPercentage(usage)}>
         <progress aria-label="Limit used" max={100} value={usage} />

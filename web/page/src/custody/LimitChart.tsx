@@ -6,13 +6,14 @@ import { convertToChartTime, createPriceFormat, getThemeColor, useChart } from "
 import { Panel } from "../components/Panel";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
 import { RadioGroup } from "../components/RadioGroup";
+import { formatInteger } from "../format";
 import { client, getCatalog } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 
 const PRICE_PANE_INDEX = 1;
 const SAMPLE_COUNT = 300;
 /** The keys are the number of blocks between samples. */
-const RANGE_LABELS = { "1": "300 blocks", "10": "3,000", "100": "30,000" };
+const RANGE_LABELS = { "1": "300 blocks", "10": formatInteger(3000), "100": formatInteger(30_000) };
 
 export function LimitChart(): VNode {
   const [step, setStep] = useState<keyof typeof RANGE_LABELS>("1");
@@ -38,7 +39,7 @@ export function LimitChart(): VNode {
 
   return (
     <Panel
-      title="Limit, funds held and prices"
+      title="Limit, open bids and prices"
       aside={
         <RadioGroup label="Range in blocks" appearance="tabs" options={RANGE_LABELS} value={step} onChange={setStep} />
       }
@@ -48,7 +49,7 @@ export function LimitChart(): VNode {
           ref={containerRef}
           class="chart-canvas"
           role="img"
-          aria-label="Chart of the limit, the funds held and the reference prices over time"
+          aria-label="Chart of the limit, the coins in open bids and the reference prices over time"
         />
         <div class="chart-overlay">
           <QueryResult query={query}>{(page) => <CoverageNotice coverage={page.history} />}</QueryResult>
@@ -99,7 +100,7 @@ function addSeries(chart: IChartApi): LimitSeries {
     chart,
     held: chart.addSeries(AreaSeries, {
       ...common,
-      title: "Held",
+      title: "Bids",
       lineColor: accent,
       topColor: `${accent}40`,
       bottomColor: `${accent}10`,

@@ -6,9 +6,10 @@ import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
 import { Amount } from "../components/Text";
-import { decodeUnits, formatBasisPoints, formatDecimal, formatInteger } from "../format";
+import { decodeUnits, formatDecimal, formatInteger } from "../format";
 import { client } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
+import { CoverNotice } from "./CoverNotice";
 
 const COLUMNS: Column<wire.CoinReserve>[] = [
   { header: "Coin", renderCell: (coin) => <strong>{coin.asset}</strong> },
@@ -26,28 +27,30 @@ const COLUMNS: Column<wire.CoinReserve>[] = [
 export function ReservesPanel(): VNode {
   const query = useQuery(() => client.api.getReserves(), [], FOREGROUND_SCHEDULE);
   return (
-    <Panel
-      title="Reserves"
-      aside={
-        query.data && <span class="hint">As this node reports them at block {formatInteger(query.data.height)}</span>
-      }
-    >
-      <QueryResult query={query}>
-        {(reserves) => (
-          <>
-            <dl class="statistics">
-              <Detail label="Value of the coins owed">
-                <Amount value={reserves.owed_value} asset={reserves.bond_asset} />
-              </Detail>
-              <Detail label="Least bond that a theft forfeits">
-                <Amount value={reserves.forfeit_min} asset={reserves.bond_asset} />
-              </Detail>
-              <Detail label="Share that this bond covers">{formatBasisPoints(reserves.covered_basis_points)}</Detail>
-            </dl>
-            <Table label="Reserves" columns={COLUMNS} rows={reserves.coins} />
-          </>
-        )}
-      </QueryResult>
-    </Panel>
+    <>
+      <CoverNotice query={query} />
+      <Panel
+        title="Reserves"
+        aside={
+          query.data && <span class="hint">As this node reports them at block {formatInteger(query.data.height)}</span>
+        }
+      >
+        <QueryResult query={query}>
+          {(reserves) => (
+            <>
+              <dl class="statistics">
+                <Detail label="Value of the coins owed">
+                  <Amount value={reserves.owed_value} asset={reserves.bond_asset} />
+                </Detail>
+                <Detail label="Bonds that a theft forfeits, at least">
+                  <Amount value={reserves.forfeit_min} asset={reserves.bond_asset} />
+                </Detail>
+              </dl>
+              <Table label="Reserves" columns={COLUMNS} rows={reserves.coins} />
+            </>
+          )}
+        </QueryResult>
+      </Panel>
+    </>
   );
 }

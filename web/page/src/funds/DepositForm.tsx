@@ -6,22 +6,24 @@ import { CopyField } from "../components/CopyField";
 import { Checkbox } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { SignButton } from "../components/SignButton";
+import { CoverNotice } from "../custody/CoverNotice";
 import { decodeUnits, formatUnits } from "../format";
 import { isInProgress } from "../state/activity";
+import { BACKGROUND_SCHEDULE, useQuery } from "../state/query";
 import { useActivitySubmitter } from "../state/submitter";
-import { getCatalog, getNetwork, isCurrent } from "../state/node";
+import { client, getCatalog, getNetwork, isCurrent } from "../state/node";
 import { useRetainedFields } from "../state/retained";
 import { isPriceStale, stallReason } from "../state/settlement";
 import { AmountFields, createEmptyInput, parseAmountInput } from "./AmountFields";
 
 export function DepositForm({ address, wallet }: { address?: string; wallet?: wire.Wallet }): VNode {
   const coins = getCatalog().assets.filter((asset) => asset.isCoin);
-  const [input, setInput] = useRetainedFields(`deposit form ${address}`, createEmptyInput(coins));
+  const [input, setInput, resetInput] = useRetainedFields(`deposit form ${address}`, createEmptyInput(coins));
   // An override holds for one deposit, and only for the risk that was shown.
   const [acceptedRisk, setAcceptedRisk] = useState<string>();
   const { isSubmitting, submitTransaction } = useActivitySubmitter("deposit", () => {
-    setInput({ text: "" });
     setAcceptedRisk(undefined);
+    return resetInput({ text: "" });
   });
   const [isReviewing, setIsReviewing] = useState(false);
   const risk = describeRisk();
@@ -32,6 +34,8 @@ export function DepositForm({ address, wallet }: { address?: string; wallet?: wi
   const spendable = available === undefined ? 0n : decodeUnits(available) - reserve;
   const amountMax = spendable > 0n ? formatAmount(spendable, input.asset.decimals) : undefined;
   const amount = parseAmountInput(input, available);
+  // An idle form costs the node one read.
+  const reserves = useQuery(() => client.api.getReserves(), [], { ...(input.text && BACKGROUND_SCHEDULE) });
   const title = `Deposit ${formatUnits(amount.value ?? 0n, input.asset)}`;
 
   function submitForm(event: SubmitEvent): void {
@@ -51,6 +55,10 @@ export function DepositForm({ address, wallet }: { address?: string; wallet?: wi
   return (
     <>
       <form class="form" onSubmit={submitForm}>
+        <CoverNotice
+          query={reserves}
+          deposit={amount.value ? { symbol: input.asset.symbol, amount: amount.value } : undefined}
+        />
         <AmountFields assets={coins} input={input} amountMax={amountMax} error={amount.error} onChange={setInput} />
         {risk && (
           <>

@@ -36,14 +36,11 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
   const custodyAddress = getNetwork().custody_address;
   const assets = getCatalog().assets.filter((asset) => asset.isCoin === isWithdrawal);
   const formName = `${isWithdrawal ? "withdrawal" : "transfer"} form ${address}`;
-  const [input, setInput] = useRetainedFields(formName, {
-    ...createEmptyInput(assets),
-    recipientText: isWithdrawal ? address : "",
-    memoText: "",
-  });
+  const emptyFields = { text: "", recipientText: isWithdrawal ? address : "", memoText: "" };
+  const [input, setInput, resetInput] = useRetainedFields(formName, { ...createEmptyInput(assets), ...emptyFields });
   const { recipientText, memoText } = input;
   const [isReviewing, setIsReviewing] = useState(false);
-  const { isSubmitting, submitTransaction } = useActivitySubmitter(formName, () => setInput({ text: "" }));
+  const { isSubmitting, submitTransaction } = useActivitySubmitter(formName, () => resetInput(emptyFields));
 
   const to = recipientText.trim();
   const memo = memoText.trim();

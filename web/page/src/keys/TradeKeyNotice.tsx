@@ -2,14 +2,14 @@ import type { VNode } from "preact";
 import { usePortfolio } from "../account/portfolio";
 import { Notice } from "../components/Notice";
 import { FutureBlock, LookupLink } from "../components/Text";
-import { getNetwork } from "../state/node";
+import { findGrant } from "./signing";
 
 /** Says for which account the selected trade-only key trades, and whether its grant still holds. */
 export function TradeKeyNotice({ keyAddress, account }: { keyAddress: string; account: string }): VNode | null {
   const controls = usePortfolio(account).data;
   if (!controls) return null;
-  const grant = controls.trade_keys.find(({ key }) => key === keyAddress);
-  if (!grant || grant.expiry_height <= getNetwork().height) {
+  const grant = findGrant(controls, keyAddress);
+  if (!grant) {
     return (
       <Notice tone="negative">
         <strong>This key can no longer trade</strong> for <LookupLink id={account} />. Its grant has expired or was

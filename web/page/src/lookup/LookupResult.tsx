@@ -5,6 +5,7 @@ import { Panel } from "../components/Panel";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
 import { formatInteger, localizeDecimals } from "../format";
 import { accountAddress } from "../keys/session";
+import { TheftNotice } from "../operators/TheftNotice";
 import { client, status } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { formatLookupUrl } from "../state/route";
@@ -68,6 +69,7 @@ function LookupDetails({ lookup }: { lookup: RecordLookup }): VNode {
   const operations = lookup.operations.filter(({ kind }) => kind !== "no_op");
   return (
     <>
+      {lookup.theft && <TheftNotice theft={lookup.theft} />}
       {operations.slice(0, shownCount).map((outcome) => (
         <OutcomeDetails key={outcome.index} outcome={outcome} />
       ))}

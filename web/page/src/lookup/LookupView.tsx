@@ -6,7 +6,10 @@ import { OrdersPanel } from "../account/OrdersPanel";
 import { TransfersPanel } from "../account/TransfersPanel";
 import { Field } from "../components/Field";
 import { View } from "../components/Layout";
+import { Panel } from "../components/Panel";
+import { ReservesPanel } from "../custody/ReservesPanel";
 import { accountAddress } from "../keys/session";
+import { getNetwork } from "../state/node";
 import { formatLookupUrl } from "../state/route";
 import { type Parsed, parseField } from "../validation";
 import { type LookupQuery, parseLookupQuery } from "./lookup-query";
@@ -22,7 +25,11 @@ export function LookupView({ argument }: { argument: string }): VNode {
     >
       <SearchForm key={text} initialText={text} />
       {query?.kind === "account" ? (
-        <AccountSummary address={query.address} />
+        query.address === getNetwork().custody_address ? (
+          <CustodySummary />
+        ) : (
+          <AccountSummary address={query.address} />
+        )
       ) : (
         query && <LookupResult key={`result ${text}`} {...query} />
       )}
@@ -50,6 +57,18 @@ function SearchForm({ initialText }: { initialText: string }): VNode {
       />
       <button class="button primary">Look up</button>
     </form>
+  );
+}
+
+/** Custody has no account on the exchange, so its balances there would all be zero. */
+function CustodySummary(): VNode {
+  return (
+    <>
+      <Panel title="Answer">
+        <p class="lookup-summary">This is the custody account. It holds every trader’s coins on the ledger.</p>
+      </Panel>
+      <ReservesPanel />
+    </>
   );
 }
 

@@ -6,7 +6,14 @@ import { Detail } from "../components/Layout";
 import { Panel } from "../components/Panel";
 import { type Column, Table } from "../components/Table";
 import { Amount, FutureBlock, LookupLink, PastBlock, SideLabel, UntrustedText } from "../components/Text";
-import { formatCode, formatDecimal, formatInteger, formatSentence, localizeDecimals } from "../format";
+import {
+  formatCode,
+  formatDecimal,
+  formatInteger,
+  formatLimitPrice,
+  formatSentence,
+  localizeDecimals,
+} from "../format";
 import { stallReason } from "../state/settlement";
 import { TIME_IN_FORCE_LABELS } from "../trade/order-input";
 
@@ -42,7 +49,7 @@ export function WalletTransfers({
 }
 
 export function TransactionDetails({
-  lookup: { id, status, sender, inclusion },
+  lookup: { id, status, sender, inclusion, theft },
 }: {
   lookup: wire.TransactionLookup;
 }): VNode {
@@ -50,7 +57,7 @@ export function TransactionDetails({
     <Panel
       title="Ledger transaction"
       aside={
-        <OutcomeBadge tone={inclusion ? "positive" : "neutral"} inclusion={inclusion}>
+        <OutcomeBadge tone={theft ? "negative" : inclusion ? "positive" : "neutral"} inclusion={inclusion}>
           {formatCode(status)}
         </OutcomeBadge>
       }
@@ -99,7 +106,7 @@ export function OrderDetails({ order }: { order: wire.Order }): VNode {
         <Detail label="Side">
           <SideLabel side={order.side} />
         </Detail>
-        <Detail label="Price">{order.type === "market" ? "Market" : formatDecimal(order.price)}</Detail>
+        <Detail label="Limit price">{formatLimitPrice(order)}</Detail>
         <Detail label="Filled">
           {formatDecimal(order.filled)} of {formatDecimal(order.quantity)} <FillFinality order={order} />
         </Detail>

@@ -13,6 +13,7 @@ import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { isPriceStale } from "../state/settlement";
 import { describeChange } from "./decisions";
 import { formatShare, ProposalsPanel } from "./ProposalsPanel";
+import { TheftNotice } from "./TheftNotice";
 
 const AGREEMENT_TONES = { agrees: "positive", differs: "negative", unknown: "neutral" } as const;
 
@@ -49,7 +50,8 @@ export function OperatorsView(): VNode {
 function SignerNotices({ signers }: { signers: wire.Signers }): VNode {
   return (
     <>
-      {sumHealthyWeight(signers) < decodeUnits(signers.active.threshold) && (
+      {signers.theft && <TheftNotice theft={signers.theft} />}
+      {!signers.theft && sumHealthyWeight(signers) < decodeUnits(signers.active.threshold) && (
         <Notice tone="warning">
           The healthy weight is below the signing threshold. Payouts may be delayed, but they stay queued and are not
           lost.
@@ -72,9 +74,7 @@ function SignerNotices({ signers }: { signers: wire.Signers }): VNode {
 function SignerMetrics({ signers }: { signers: wire.Signers }): VNode {
   const { active } = signers;
   const countSigners = (agreement: wire.Operator["hash_agreement"]): number =>
-    signers.operators.filter(
-      (operator) => operator.is_signer && getRecentAgreement(operator, signers.height) === agreement,
-    ).length;
+    signers.operators.filter((operator) => operator.is_signer && operator.hash_agreement === agreement).length;
   return (
     <dl class="metrics">
       <Metric label="Signers" value={active.signer_count}>
@@ -149,7 +149,7 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
     {
       header: "State hash",
       renderCell: (operator) => (
-        <Badge tone={AGREEMENT_TONES[getRecentAgreement(operator, height)]}>
+        <Badge tone={AGREEMENT_TONES[operator.hash_agreement]}>
           {formatCode(operator.hash_agreement)}
           {operator.hash_agreement !== "unknown" && ` at ${formatInteger(operator.attested_height)}`}
         </Badge>
@@ -171,9 +171,11 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
   ];
 }
 
-/** Heartbeats take many blocks to show a failure, so missing signatures and lost connections come first. */
+/** Heartbeats take many blocks to show a failure, so evidence of misconduct and missing signatures come first. */
 function describeHealth(operator: wire.Operator): [label: string, tone: Tone] {
   const settlement = status.value?.settlement;
+  if (operator.signed_theft) return ["Signed a theft", "negative"];
+  if (operator.hash_agreement === "differs") return ["False hash", "negative"];
   if (settlement?.withholding_signers?.includes(operator.owner)) return ["Withholding", "negative"];
   if (settlement?.missing_signers?.includes(operator.owner)) return ["Not signing", "negative"];
   if (isSuspended(operator)) return ["Suspended", "warning"];
@@ -182,14 +184,6 @@ function describeHealth(operator: wire.Operator): [label: string, tone: Tone] {
   }
   // Only an operator's node has peers.
   return status.value?.signing_key && !operator.connected ? ["Not connected", "warning"] : ["Healthy", "positive"];
-}
-
-/** A node that agreed long ago says nothing about the current state. */
-function getRecentAgreement(
-  { hash_agreement: agreement, attested_height: attestedHeight }: wire.Operator,
-  height: number,
-): wire.Operator["hash_agreement"] {
-  return agreement === "agrees" && !isRecent(attestedHeight, height) ? "unknown" : agreement;
 }
 
 function isRecent(reportHeight: number, height: number): boolean {

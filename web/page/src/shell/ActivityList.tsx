@@ -1,8 +1,8 @@
 import type { ComponentChildren, VNode } from "preact";
 import { Badge } from "../components/Badge";
 import type { Tone } from "../components/Notice";
-import { activities, type Activity, dismissActivity } from "../state/activity";
-import { isCurrent } from "../state/node";
+import { activities, type Activity, dismissActivity, hideActivity } from "../state/activity";
+import { isCurrent, status } from "../state/node";
 import { isFinished, needsAttention } from "../state/progress";
 import { formatLookupUrl } from "../state/route";
 import { stallReason } from "../state/settlement";
@@ -13,13 +13,22 @@ const UNKNOWN_OUTCOME = {
   text: "Outcome unknown; do not repeat it. The page keeps resubmitting, and it can execute only once.",
 } as const;
 
+interface Description {
+  tone: Tone;
+  label: string;
+  text?: string;
+}
+
 export function ActivityList({ children }: { children: ComponentChildren }): VNode {
   return (
     <aside class="activities" aria-label="Your transactions" aria-live="polite">
       {children}
-      {activities.value.toReversed().map((activity) => (
-        <ActivityItem key={activity.id} {...activity} />
-      ))}
+      {activities.value
+        .filter((activity) => !activity.isHidden || isFinished(activity))
+        .toReversed()
+        .map((activity) => (
+          <ActivityItem key={activity.id} {...activity} />
+        ))}
     </aside>
   );
 }
@@ -36,20 +45,43 @@ function ActivityItem(activity: Activity): VNode {
           <a href={formatLookupUrl(activity.transactionId)}>Details</a>
         )}
         {activity.outcome?.deposit?.reason?.code === "custody_cap" && <a href="#/custody">Custody cap</a>}
-        {isFinished(activity) && (
+        {isFinished(activity) ? (
           <button class="icon-button" aria-label="Dismiss" onClick={() => dismissActivity(activity.id)}>
             ×
           </button>
+        ) : (
+          activity.transactionId && (
+            <button
+              class="icon-button"
+              aria-label="Hide until it ends"
+              title="Hide until it ends"
+              onClick={() => hideActivity(activity)}
+            >
+              ×
+            </button>
+          )
         )}
       </div>
     </article>
   );
 }
 
-function describeActivity(activity: Activity): { tone: Tone; label: string; text?: string } {
+/** The client sends a deposit again only while the node is live and current, so these texts promise no resubmission. */
+function describeUnreported({ stage, isFinal }: Activity): Description {
+  const halt = status.value?.halt;
+  const cause = halt?.transaction_id
+    ? "The exchange has halted after a theft from custody."
+    : halt
+      ? "This node has halted, so look it up on another."
+      : "The node is not current, and the page continues once it is.";
+  const fact = stage === "unpaid" && isFinal ? "It has executed, but no payment is known" : "Outcome unknown";
+  return { ...UNKNOWN_OUTCOME, text: `${fact}; do not repeat it. ${cause}` };
+}
+
+function describeActivity(activity: Activity): Description {
   const { stage, outcome, wasRolledBack } = activity;
   const isRejected = outcome?.status === "rejected";
-  if (!isFinished(activity) && !isCurrent.value) return UNKNOWN_OUTCOME;
+  if (!isFinished(activity) && !isCurrent.value) return describeUnreported(activity);
   if (wasRolledBack) {
     return {
       tone: "warning",

@@ -12,6 +12,7 @@ import {
   proxyWarning,
   status,
 } from "../state/node";
+import { formatLookupUrl } from "../state/route";
 import { isCustodyFrozen, isPriceStale, stallReason } from "../state/settlement";
 
 /** Returns the most serious condition. "Live" means that there is none. */
@@ -120,7 +121,10 @@ function HaltNotice({ status: { halt, height, detail } }: { status: wire.Status 
           <summary>Evidence</summary>
           {halt.transaction_id && (
             <p>
-              Transaction: <code>{halt.transaction_id}</code>
+              Transaction:{" "}
+              <a href={formatLookupUrl(halt.transaction_id)}>
+                <code>{halt.transaction_id}</code>
+              </a>
             </p>
           )}
           <p>

@@ -23,6 +23,8 @@ export interface Activity extends Progress {
   transactionId?: string;
   /** Whether a fork has removed the transaction from a block. */
   wasRolledBack?: boolean;
+  /** Whether the user has hidden it until it is finished. It is still followed, and still counts as in progress. */
+  isHidden?: boolean;
 }
 
 /** A new or repriced order that can rest in the book. id and price are decimal integers, because JSON has no bigint. */
@@ -33,6 +35,7 @@ interface StoredActivity {
   address: string;
   record: SubmissionRecord;
   order?: PendingOrder;
+  isHidden?: boolean;
 }
 
 export const activities = signal<Activity[]>([]);
@@ -69,20 +72,26 @@ export async function submitActivity(
 
 /** Continues with transactions that were not final when the page was closed, which a fork may have dropped since. */
 export function resumeStoredActivities(): void {
-  for (const { title, address, record } of loadActivities()) {
-    const id = addActivity(title);
+  for (const { title, address, record, isHidden } of loadActivities()) {
+    const id = addActivity(title, isHidden);
     try {
       followSubmission(id, address, getTradingClient(address).resumeSubmission(record));
     } catch (error) {
       // No reload can resume a damaged record, so it is reported once.
       localStorage.removeItem(formatStorageKey(record.id));
-      updateActivity(id, { transactionId: record.id, ...convertFailure(error) });
+      updateActivity(id, { transactionId: record.id, isHidden: false, ...convertFailure(error) });
     }
   }
 }
 
 export function dismissActivity(id: number): void {
   activities.value = activities.value.filter((activity) => activity.id !== id);
+}
+
+export function hideActivity({ id, transactionId }: Activity): void {
+  updateActivity(id, { isHidden: true });
+  const stored = loadActivities().find(({ record }) => record.id === transactionId);
+  if (stored) saveActivity({ ...stored, isHidden: true });
 }
 
 /** Reports whether a transaction with this title may still execute. */
@@ -186,8 +195,8 @@ function formatStorageKey(transactionId: string): string {
   return `kaldera.pending.v1.${getNetwork().genesis_hash}.${transactionId}`;
 }
 
-function addActivity(title: string): number {
-  activities.value = [...activities.value, { id: nextActivityId, title, stage: "sending" }];
+function addActivity(title: string, isHidden?: boolean): number {
+  activities.value = [...activities.value, { id: nextActivityId, title, isHidden, stage: "sending" }];
   return nextActivityId++;
 }
 

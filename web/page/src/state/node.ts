@@ -194,16 +194,18 @@ function applyStatus(next: wire.Status): void {
   const hasNewState = next.state !== previous?.state || next.history.complete !== previous.history.complete;
   const needsReload = isDisconnected.value || hasNewState || (hasNewBlock && streamHeight < next.height);
   if (hasNewBlock || needsReload) lastChangeMs = Date.now();
-  const idleMsMax = Math.max(IDLE_MS_MIN, IDLE_INTERVALS_MAX * getBlockIntervalMs());
+  // The ledger may have restarted with another interval.
+  const intervalMs = next.block_interval_ms ?? getBlockIntervalMs();
+  const idleMsMax = Math.max(IDLE_MS_MIN, IDLE_INTERVALS_MAX * intervalMs);
   batch(() => {
-    isLedgerIdle.value = getBlockIntervalMs() > 0 && Date.now() - lastChangeMs > idleMsMax;
+    isLedgerIdle.value = intervalMs > 0 && Date.now() - lastChangeMs > idleMsMax;
     status.value = next;
     isDisconnected.value = false;
     // A restarted node may be below the previous height.
     if (needsReload) client.api.heightMin = 0;
     if (next.state === "syncing") return;
     raiseHeightMin(next.height);
-    if (network.value) network.value = { ...network.value, height: next.height };
+    if (network.value) network.value = { ...network.value, height: next.height, block_interval_ms: intervalMs };
     if (hasNewBlock) blockRevision.value++;
     if (needsReload && previous) reloadRevision.value++;
   });

@@ -8,6 +8,8 @@ export interface Progress {
   stage: SubmissionProgress["stage"] | "unpaid" | "failed";
   /** Set while a block includes the transaction. */
   outcome?: wire.OperationOutcome;
+  /** Whether the block that includes the transaction is final. Its payout may still be owed. */
+  isFinal?: boolean;
   /** The outcome or the error, as a sentence. */
   summary?: string;
 }
@@ -23,10 +25,11 @@ export function convertSubmission(
   const outcome = lookup.operations.find(({ status }) => status === "rejected") ?? lookup.operations[0];
   const isUnpaid = lookup.operations.some(({ payout }) => payout && payout.status !== "paid");
   const stage = progress.stage === "included" && isUnpaid ? "unpaid" : progress.stage;
+  const included = { stage, outcome, isFinal: lookup.inclusion.final } as const;
   if (outcome?.order && outcome.status === "applied") {
-    return { stage, outcome, summary: summarizeOrder(outcome.order, lookup.inclusion.height, averagePrice) };
+    return { ...included, summary: summarizeOrder(outcome.order, lookup.inclusion.height, averagePrice) };
   }
-  return { stage, outcome, summary: localizeDecimals((outcome ?? lookup).summary) };
+  return { ...included, summary: localizeDecimals((outcome ?? lookup).summary) };
 }
 
 /** Converts the error that ended the tracking of a signed transaction. Only TransactionFailed proves that it had no effect. */

@@ -10,10 +10,23 @@ export function useRetainedState<T>(key: string, initialValue: T): [T, (value: T
   return [retained.value, (value) => (retained.value = value)];
 }
 
+/** Applies changes, and returns a function that undoes them unless the user has edited any field since. */
+export type ResetFields<T> = (changes: Partial<T>) => () => void;
+
 /** Like useRetainedState, for the fields of a form. */
-export function useRetainedFields<T extends object>(key: string, initialFields: T): [T, (changes: Partial<T>) => void] {
+export function useRetainedFields<T extends object>(
+  key: string,
+  initialFields: T,
+): [fields: T, updateFields: (changes: Partial<T>) => void, resetFields: ResetFields<T>] {
   const retained = getRetainedSignal(key, initialFields);
-  return [retained.value, (changes) => (retained.value = { ...retained.value, ...changes })];
+  const updateFields = (changes: Partial<T>): T => (retained.value = { ...retained.value, ...changes });
+  const resetFields: ResetFields<T> = (changes) => {
+    const [previous, reset] = [retained.value, updateFields(changes)];
+    return () => {
+      if (retained.value === reset) retained.value = previous;
+    };
+  };
+  return [retained.value, updateFields, resetFields];
 }
 
 export function getRetainedSignal<T>(key: string, initialValue: T): Signal<T> {

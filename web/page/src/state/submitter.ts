@@ -6,16 +6,20 @@ export interface ActivitySubmitter {
   submitTransaction: (...parameters: Parameters<typeof submitActivity>) => void;
 }
 
-/** Submits a form's transactions one at a time, so that a double click cannot sign twice. */
-export function useActivitySubmitter(formName: string, onSubmitted: () => void): ActivitySubmitter {
+/**
+ * Submits a form's transactions one at a time, so that a double click cannot sign twice. resetForm runs at once, because
+ * the user may type the next input meanwhile. Its result restores the form if the transaction was not submitted.
+ */
+export function useActivitySubmitter(formName: string, resetForm: () => () => void): ActivitySubmitter {
   const isSubmitting = getRetainedSignal(`submitting ${formName}`, false);
   return {
     isSubmitting: isSubmitting.value,
     submitTransaction: (...parameters) => {
       if (isSubmitting.value) return;
       isSubmitting.value = true;
+      const restoreForm = resetForm();
       void submitActivity(...parameters).then((wasSubmitted) => {
-        if (wasSubmitted) onSubmitted();
+        if (!wasSubmitted) restoreForm();
         isSubmitting.value = false;
       });
     },

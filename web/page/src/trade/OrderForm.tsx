@@ -12,6 +12,7 @@ import { SignButton } from "../components/SignButton";
 import { Amount } from "../components/Text";
 import { formatBasisPoints, formatDecimal, formatUnits } from "../format";
 import { fetchCurrentHeight } from "../state/node";
+import type { ResetFields } from "../state/retained";
 import { isCustodyFrozen } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
 import { formatDecimalField } from "../validation";
@@ -26,6 +27,7 @@ const BALANCE_PERCENTAGES = [25n, 50n, 100n];
 interface OrderFormProps extends Pick<SectionProps, "input" | "updateInput"> {
   data: MarketData;
   holdings: Holdings | undefined;
+  resetInput: ResetFields<OrderInput>;
 }
 
 /** An order as it was when the form was submitted, so that a block cannot change it during its review. */
@@ -44,12 +46,12 @@ interface SectionProps {
   updateInput: (changes: Partial<OrderInput>) => void;
 }
 
-export function OrderForm({ data, holdings, input, updateInput }: OrderFormProps): VNode {
+export function OrderForm({ data, holdings, input, updateInput, resetInput }: OrderFormProps): VNode {
   const { market } = data;
   const [reviewedDraft, setReviewedDraft] = useState<OrderDraft>();
   const selectType = (type: OrderType): void =>
     updateInput({ type, timeInForce: input.otherTimeInForce, otherTimeInForce: input.timeInForce });
-  const { isSubmitting, submitTransaction } = useActivitySubmitter("order", () => updateInput({ amountText: "" }));
+  const { isSubmitting, submitTransaction } = useActivitySubmitter("order", () => resetInput({ amountText: "" }));
   const context = buildPreviewContext(
     data,
     findAvailable(holdings, (input.side === "buy" ? market.coin : market.token).symbol),

@@ -56,7 +56,7 @@ export function TradeView({ argument }: { argument: string }): VNode {
 function MarketPanels({ market, overview }: Pick<MarketData, "market" | "overview">): VNode {
   const address = accountAddress.value;
   const holdings = useHoldings(address);
-  const [input, updateInput] = useRetainedFields(`order form ${market.symbol}`, EMPTY_ORDER_INPUT);
+  const [input, updateInput, resetInput] = useRetainedFields(`order form ${market.symbol}`, EMPTY_ORDER_INPUT);
   const [bookView, updateBookView] = useRetainedFields(`book view ${market.symbol}`, DEFAULT_BOOK_VIEW);
   const quantity =
     parseDecimalField(input.amountText, market.token.decimals, (text) => parseQuantity(market, text)).value ?? 0n;
@@ -70,7 +70,14 @@ function MarketPanels({ market, overview }: Pick<MarketData, "market" | "overvie
         updateView={updateBookView}
         onSelectPrice={(price) => updateInput({ priceText: formatDecimalField(price) })}
       />
-      <OrderForm key={address} data={data} holdings={holdings.data} input={input} updateInput={updateInput} />
+      <OrderForm
+        key={address}
+        data={data}
+        holdings={holdings.data}
+        input={input}
+        updateInput={updateInput}
+        resetInput={resetInput}
+      />
       <OrdersPanel address={address} viewedMarket={market.symbol} />
       <BalancesPanel query={holdings} isCompact aside={<a href="#/funds">Deposit</a>} />
       <TradesPanel data={data} />
