@@ -18,6 +18,8 @@ beforeAll(async () => {
 /** Returns how far the list of orders scrolls sideways, and how many of its rows it shows at once. */
 function measureOrderList(app: TradingPage, name: string): Promise<{ hiddenWidth: number; visibleRowCount: number }> {
   return app.page.getByRole("table", { name }).evaluate((table) => {
+    // With the widest date, the result does not depend on the day of the run.
+    for (const link of table.querySelectorAll('td[data-label="Placed"] a')) link.textContent = "May 30 00:00";
     const list = table.parentElement as HTMLElement;
     const isVisible = (row: Element): boolean =>
       row.getBoundingClientRect().bottom <= list.getBoundingClientRect().bottom;
