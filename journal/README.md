@@ -65,6 +65,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [typescript-submission.md](typescript-submission.md): the same in TypeScript
 - [page-streams.md](page-streams.md): what an open page costs a node
 - [misleading-answers.md](misleading-answers.md): offline files, trade-only keys and statements that misled
+- [client-verification.md](client-verification.md): receipts, signed deadlines and one state machine in the Go client
 - [client-failover.md](client-failover.md): leaving a paused node
 - [client-nonce-and-paging.md](client-nonce-and-paging.md): two wrong answers of the TypeScript client
 - [offline-signing.md](offline-signing.md): the transaction file
