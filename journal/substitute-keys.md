@@ -76,6 +76,30 @@ A rotation grows by 20 bytes for each seat.
 
 The estimate was 350 lines of source. It omitted the mempool's part, the collectors' second tally and the checks in the audit.
 
+## Independent test
+
+| What broke | Cause | Fix |
+|---|---|---|
+| Two owners stalled a batch although its posts reached the threshold, so nobody was suspended or listed as withholding. | One posted with a substitute, and the other then named the same key. The rules credited the first seat, and the ledger the second. | The ledger counts a substitute for every seat that has named it, and the rules keep theirs distinct. A fix in the rules alone would miss a substitute that they never saw. |
+| 500 older accounts kept `replace-key` out of a block. | Its transfer had no reserved slot, and the seats' keys could use up the owners' reserved bytes. | Each owner has 512 bytes for a substitution, and one slot in a block without payouts. A slot in every block would let owners take the deposits' few slots. |
+| Every node's memory grew for as long as an owner posted with a new substitute in each block. | The pool stored a sender for each key. Signing keys are rate-limited, and substitutes are not. | It stores them by seat. |
+| Seats counted as healthy although the authority had no owners yet, so that no substitute could sign. | The health ignored the authority. | It checks the authority. |
+| After the `replace-key` of 5461ec3, which names no substitute, `operator status` did not say how to resume the payouts. | | It says to repeat the command. |
+
+By reading, the audit hashed every substitute for each transaction in the signatures' lane, which anyone can fill. It now uses the registry's index.
+
+| What held | Run |
+|---|---|
+| All keys lost; `--unsigned`; restarts of the ledger and nodes; a second loss; a resume on the reports of 4 substitutes; the audit | 5 processes with forks |
+| A joiner that loses its key before its rotation; a thief's node with a leaked key; a thief's substitute after the owner's authority changes; a theft by two substitutes and one key, whose evidence and export name those 3 seats | 4 processes with forks |
+| 20,000 withdrawals, with owners acting one by one up to 18 or 25 of 25, with and without forks. Two absent seats were suspended, and one block between the rotations paid nothing. | Controllers on an in-memory ledger |
+
+What remains:
+
+- `genesis assemble` gives an owner one base unit, so its second `replace-key` asks for a transfer first.
+- The CLI cannot sign for an owner whose account has an explicit authority.
+- By reading: a block records seats, not keys. So if a fork replaces blocks that the ledger has replayed, it executes their transactions again without judging the substitutes.
+
 ## Still impossible
 
 Custody stays frozen if seats with 30% of the weight lose both keys, or refuse. An upgraded network is protected only once the rotation that adds the owners has executed.

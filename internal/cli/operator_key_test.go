@@ -38,7 +38,7 @@ func TestReplaceKeyPaysAWaitingWithdrawalAfterAllKeysAreLost(t *testing.T) {
 
 	s.requireOutput(0, commands[0], "")
 	s.requireOutput(0, "operator status "+network.OwnerKey(0).Address().String(),
-		"Substitute +"+s.Nodes()[0].SigningKey.PublicKey().String()+".*signs as its substitute")
+		"Substitute +"+s.Nodes()[0].SigningKey.PublicKey().String()+".*is its substitute")
 	require.Equal(t, 10_000, getCustodyBalance())
 
 	s.requireOutput(0, commands[1], "")

@@ -174,11 +174,13 @@ func (d *Diagnosis) examineKey(address ledger.Address, hasLedgerAccount bool) {
 	substituteKey := d.Operator.SubstituteKey
 	if seatedKey := d.Operator.SeatedKey; !seatedKey.IsZero() && seatedKey != d.Operator.SigningKey {
 		problem := fmt.Sprintf("The previous signing key %s still has the seat, or a sealed rotation gives it the seat.", seatedKey)
+		action := "Keep the previous key, unless it is lost, in previous_key_files until `kaldera operator status --until signer` returns."
 		if substituteKey == d.Operator.SigningKey {
-			problem += " The new key signs as its substitute."
+			problem += " The new key is its substitute."
+		} else {
+			action += " If it is lost and the rules have version 5 or higher, repeat `kaldera operator replace-key` to make the new key its substitute."
 		}
-		d.addFinding("key_not_seated", problem,
-			"Keep the previous key, unless it is lost, in previous_key_files until `kaldera operator status --until signer` returns.")
+		d.addFinding("key_not_seated", problem, action)
 	}
 	if !substituteKey.IsZero() && substituteKey != d.Operator.SigningKey {
 		d.addFinding("other_substitute", fmt.Sprintf("The substitute key %s can sign for the seat, but is not the signing key.", substituteKey),

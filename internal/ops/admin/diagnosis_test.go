@@ -159,3 +159,13 @@ func TestGatewayShowsNoSignerAsDisconnected(t *testing.T) {
 	t.Cleanup(server.Close)
 	require.Equal(t, []Finding{}, require.Value(Diagnose(t.Context(), require.Value(client.New(server.URL)), owner)).Findings)
 }
+
+// An earlier release's replace-key names no substitute, and a change of the owner's authority ends one.
+func TestUnseatedKeyThatIsNoSubstituteGetsTheCommandThatNamesIt(t *testing.T) {
+	signingKey := ledger.PublicKey{1}
+	for substituteKey, expectsCommand := range map[ledger.PublicKey]bool{{}: true, signingKey: false} {
+		d := &Diagnosis{Operator: &api.Operator{SigningKey: signingKey, SeatedKey: ledger.PublicKey{2}, SubstituteKey: substituteKey}}
+		d.examineKey(signingKey.Address(), true)
+		require.Equal(t, expectsCommand, strings.Contains(d.Findings[0].Action, "kaldera operator replace-key"))
+	}
+}
