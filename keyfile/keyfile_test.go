@@ -118,6 +118,8 @@ func TestNetworkIDsAreStoredByChainBesideTheKey(t *testing.T) {
 	require.Equal(t, 0, len(require.Value(LoadNetworks(path))))
 	require.NoError(t, errors.Join(SaveNetwork(path, "a", Network{ID: ledger.Hash{1}}), SaveNetwork(path, "b", Network{ID: ledger.Hash{2}}), SaveNetwork(path, "a", Network{ID: ledger.Hash{3}})))
 	require.Equal(t, map[ledger.ChainID]Network{"a": {ID: ledger.Hash{3}}, "b": {ID: ledger.Hash{2}}}, require.Value(LoadNetworks(path)))
+	// The key's owner must be able to read what a command under sudo has stored.
+	require.Equal(t, 0o644, require.Value(os.Stat(path+NetworksSuffix)).Mode().Perm())
 	require.NoError(t, os.WriteFile(path+NetworksSuffix, []byte("{}"), 0o600))
 	require.ErrorContains(t, SaveNetwork(path, "a", Network{ID: ledger.Hash{1}}), "expected version 1")
 }

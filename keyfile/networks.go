@@ -75,5 +75,5 @@ func SaveNetwork(keyPath string, chainID ledger.ChainID, network Network) error 
 	if err != nil {
 		return err
 	}
-	return fileio.Save(keyPath+NetworksSuffix, append(encoded, '\n'), 0o600)
+	return fileio.SavePublic(keyPath+NetworksSuffix, append(encoded, '\n'))
 }

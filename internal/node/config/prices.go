@@ -4,15 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
-const pricesPermissions = 0o644
 
 const pricesHeader = "# Prices that this node reports, in coins per token. A change needs no restart.\n"
 
@@ -50,17 +47,13 @@ func decodePrices(text []byte) (map[string]string, error) {
 	return prices, nil
 }
 
-// SavePrices atomically replaces a price file. Prices are public, and the node must be able to read what another
-// user, such as root, has saved. So everyone may read the file, whatever the umask and its earlier mode.
+// SavePrices atomically replaces a price file. The node can read it whichever user has saved it.
 func SavePrices(path string, prices map[string]string) error {
 	text, err := toml.Marshal(prices)
 	if err != nil {
 		return err
 	}
-	return fileio.SaveFile(path, pricesPermissions, func(file *os.File) error {
-		_, err := file.Write(append([]byte(pricesHeader), text...))
-		return errors.Join(err, file.Chmod(pricesPermissions))
-	})
+	return fileio.SavePublic(path, append([]byte(pricesHeader), text...))
 }
 
 // ParsePrices converts decimal text by market symbol to base units by market.

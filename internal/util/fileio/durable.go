@@ -18,6 +18,16 @@ func Save(path string, content []byte, permissions os.FileMode) error {
 	})
 }
 
+// SavePublic is Save for content that everyone may read, whatever the umask and the file's earlier mode. Otherwise a command
+// that root runs once would leave a file that its regular user cannot read.
+func SavePublic(path string, content []byte) error {
+	const permissions = 0o644
+	return SaveFile(path, permissions, func(file *os.File) error {
+		_, err := file.Write(content)
+		return errors.Join(err, file.Chmod(permissions))
+	})
+}
+
 // SaveStream is Save for the content that write produces. If write fails, the file at path is unchanged.
 func SaveStream(path string, permissions os.FileMode, write func(output io.Writer) error) error {
 	return SaveFile(path, permissions, func(file *os.File) error { return write(file) })
