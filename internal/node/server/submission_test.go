@@ -117,7 +117,12 @@ func TestHeightFallsOnlyInStaleResponses(t *testing.T) {
 	n.publishBlock()
 	expectAsOf(2, false)
 	n.Fork(2)
-	n.publishBlock()
+	replacement := n.publishBlock()
+	// Until the history has indexed the replacement, its routes answer as of the earlier block 2.
+	waittest.WaitUntil(t, "the history has the fork", func() bool {
+		head, _ := n.server.history.GetHead()
+		return head.BlockHash == replacement.BlockHash
+	})
 	expectAsOf(1, true)
 	n.publishBlock()
 	expectAsOf(2, false)
