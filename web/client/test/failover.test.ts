@@ -101,6 +101,8 @@ test("a list without a period says so if it would continue into pruned records",
   ]) {
     expect([list.length, list.prunedUntil]).toEqual([1, undefined]);
   }
+  expect((await client.fetchMyTrades(null, null, 1)).truncated).toBe(true);
+  expect((await client.fetchMyTrades(null, 51)).truncated).toBeUndefined();
 });
 
 test.each([true, undefined])("every read passes on the mark stale=%s", async (stale) => {

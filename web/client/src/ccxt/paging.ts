@@ -179,6 +179,8 @@ export async function collectHistory<T>(source: HistorySource<T>, range: History
   if (prunedUntilMs && (since === undefined ? isPastLastPage : since <= prunedUntilMs)) {
     throw new HistoryIncomplete(`the node has pruned the records up to timestamp ${prunedUntilMs}; pass a later since`);
   }
+  // markHistory gives such a list no prunedUntil, although older records may have existed.
+  truncated ||= since === undefined && items.length >= limit && Boolean(prunedUntilMs);
   return markHistory(items, getTimestamp, range, markList([], { stale, truncated, prunedUntil: prunedUntilMs }));
 }
 
