@@ -1,8 +1,10 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"path"
 	"testing"
 	"time"
 
@@ -65,6 +67,21 @@ func TestOldRulesAllowOnlyAPeriodInBlocksThroughATrustedNode(t *testing.T) {
 		require.Equal(t, protocol.ScheduleCancelAll{Height: 71}, require.Value(f.ResolvePeriod(t.Context(), Period{BlockCount: 60})).NewSwitch())
 		_, err = f.ResolvePeriod(t.Context(), Period{Duration: time.Minute})
 		require.ErrorContains(t, err, ErrOutdatedRules.Error())
+	})
+}
+
+func TestNodeThatFeignsOldRulesCannotRemoveAnOrdersExpiry(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.base.produceBlocks(10)
+		f.network.Parameters[protocol.RulesVersion.String()] = "4"
+		order := api.Order{ID: 7, Market: "KAL/COIN", Side: "sell", TimeInForce: "GTC", Price: "4.000", Remaining: "1.000", Status: api.OrderOpen}
+		f.reportedResources = func(request *http.Request) any {
+			return map[string]any{"network": f.network, "7": api.OrderLookup{Order: order}}[path.Base(request.URL.Path)]
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := f.ReplaceOrder(ctx, 7, OrderChange{Price: "4.1", AllowFarPrice: true})
+		require.ErrorContains(t, err, "a replacement needs a trusted node")
 	})
 }
 

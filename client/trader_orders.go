@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -131,6 +132,11 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 	rulesErr := t.checkRulesVersion(ctx, protocol.AmendmentRulesVersion, "an amendment")
 	if rulesErr != nil && !errors.Is(rulesErr, ErrOutdatedRules) {
 		return nil, rulesErr
+	}
+	// Without an amendment, the operation repeats the expiry that the node reported. So a node must not feign the old rules.
+	if head, _ := t.sender.heads.GetNewest(); rulesErr != nil && !t.client.acceptsNodeWord() && (head.Version() >= ledger.Version2 || !isRecent(&head)) {
+		return nil, fmt.Errorf("%w: before rules version %d, a replacement needs a trusted node, which supplies the order's terms; nothing was sent",
+			ErrOutdatedRules, protocol.AmendmentRulesVersion)
 	}
 	// A fill, or a change by another key, may precede the replacement. So it repeats as little of the read as the rules allow.
 	replacement := protocol.ReplaceOrder{ID: id, Order: operation}

@@ -13,7 +13,15 @@ import { buildAmendment, buildReplacement, parseEdit } from "./ccxt/edit.js";
 import { convertRejection } from "./ccxt/rejection.js";
 import type { Cancellation, Finality, Order, RejectedOrder, Transaction, TransferEntry } from "./ccxt/structures.js";
 import type { Submission } from "./delivery/submission.js";
-import { BadRequest, InsufficientFunds, InvalidOrder, KalderaError, MarketClosed, OrderNotFound } from "./errors.js";
+import {
+  BadRequest,
+  InsufficientFunds,
+  InvalidOrder,
+  KalderaError,
+  MarketClosed,
+  NotSupported,
+  OrderNotFound,
+} from "./errors.js";
 import { parseTradeKey } from "./ledger/address.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
 import { ignoreHistoryUnavailable } from "./node/pool.js";
@@ -100,6 +108,12 @@ export class TradingClient extends SigningClient {
         parseEdit(getOpenMarket(catalog, symbol), id, { type, side, amount, price, params }),
       );
       if (await this.hasRulesVersion(AMENDMENT_RULES_VERSION)) return buildAmendment(edit);
+      // A replacement repeats the expiry that the node reports, so a node must not feign the old rules.
+      if (!this.pool.trust.acceptsOldRules()) {
+        throw new NotSupported(
+          `before rules version ${AMENDMENT_RULES_VERSION}, editOrder needs the option trustNodes`,
+        );
+      }
       const lookup = await this.retryDeclinedRead(() => this.api.findOrder(this.address, edit.id.toString()));
       return buildReplacement(catalog.getMarket(symbol), edit, lookup?.order);
     }, extractOrder);

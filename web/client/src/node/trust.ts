@@ -3,6 +3,9 @@ import { decodeSignedHeader, type Header } from "../proof/header.js";
 import { type NetworkDescriptor, openNetwork } from "../proof/network.js";
 import type * as wire from "../wire/index.js";
 
+/** A node could replay any older header. */
+const HEAD_AGE_MS_MAX = 300_000;
+
 export interface TrustOptions {
   /** The id that the venue has published. Payments need it, unless every node is on loopback or serves the page. */
   networkId?: string;
@@ -50,6 +53,13 @@ export class Trust {
   requireIdentity(ErrorClass: new (message: string) => Error = BadRequest): void {
     if (this.#networkId || this.trustsNodes) return;
     throw new ErrorClass("a payment through a remote node needs the option networkId, which the venue publishes");
+  }
+
+  /** Whether a node's claim of rules before version 5 counts. Only a recent header of version 1 proves it. */
+  acceptsOldRules(): boolean {
+    if (this.trustsNodes || !this.#networkId) return true;
+    const head = this.getHead();
+    return head?.intervalMs === 0 && head.timestampMs >= Date.now() - HEAD_AGE_MS_MAX;
   }
 
   recordHead(url: string, encoded: string | null | undefined): void {
