@@ -165,6 +165,10 @@ func (c *fullChain) listBlockKinds() []blockKind {
 		{"place_and_trim", sendFromOthers(func(id int) protocol.Operation { return newAsk(id) })},
 		{"cancel", sendFromOwners(func(id int) protocol.Operation { return protocol.CancelOrder{ID: uint64(id)} })},
 		{"replace", sendFromOwners(func(id int) protocol.Operation { return protocol.ReplaceOrder{ID: uint64(id), Order: newAsk(id)} })},
+		{"amend", sendFromOwners(func(id int) protocol.Operation {
+			price := c.newScatteredOrder(protocol.Buy, id).Price
+			return protocol.ReplaceOrder{ID: uint64(id), Order: protocol.PlaceOrder{ID: uint64(id), Price: price/2 + 1}, Keeps: protocol.KeepAllTerms}
+		})},
 		{"sweep", repeat(newTaker(protocol.GoodTillCancelled, sweptCount))},
 		{"replace_and_sweep", sendFromOwners(func(id int) protocol.Operation {
 			return protocol.ReplaceOrder{ID: uint64(id), Order: newTaker(protocol.GoodTillCancelled, 2*sweptCount)}
