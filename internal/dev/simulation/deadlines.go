@@ -21,7 +21,7 @@ func (s *simulation) sendDeadlines(*node) {
 	drawAsk := func() protocol.PlaceOrder {
 		return protocol.PlaceOrder{
 			ID: s.random.Uint64N(4), Market: market, Side: protocol.Sell, Price: s.getRegistry().Prices()[market],
-			Quantity: workload.Unit, Deadline: drawDeadline(),
+			Quantity: 20 * workload.Unit, Deadline: drawDeadline(),
 		}
 	}
 	drawAmendment := func() protocol.ReplaceOrder {
@@ -38,6 +38,10 @@ func (s *simulation) sendDeadlines(*node) {
 				protocol.ReplaceOrder{ID: s.random.Uint64N(4), Order: drawAsk()},
 				protocol.GrantTradeKey{Key: tradeKey.Address(), Deadline: drawDeadline()},
 				protocol.ScheduleCancelAll{Deadline: drawDeadline()}))
+			// This bid fills a part of the best ask.
+			s.traffic.addOperations(tradeKey, protocol.PlaceOrder{
+				Market: market, TimeInForce: protocol.ImmediateOrCancel, Price: s.getRegistry().Prices()[market], Quantity: 5 * workload.Unit,
+			})
 			s.traffic.addOperations(account, drawAmendment())
 			s.traffic.addOperations(tradeKey, protocol.Delegated{Account: account.Address(), Operation: drawAsk()},
 				protocol.Delegated{Account: account.Address(), Operation: drawAmendment()})

@@ -14,29 +14,37 @@ type expiryBook struct {
 	GrantTimes map[tradeKey]uint64
 	// OrderTimes is keyed by the sequence number of an open order.
 	OrderTimes map[uint64]uint64
-	// SwitchTimes holds each account's dead-man switch as of the parent block. A due one stays until the account's next order.
-	SwitchTimes map[ledger.Address]uint64
+	// Switches holds each account's timed dead-man switch as of the parent block. A due one stays until the account's next order.
+	Switches map[ledger.Address]timedSwitch
 
 	// header, and the times that the accepted operations sign, are those of the block under audit.
-	header         ledger.Header
-	newOrderTimes  map[event.Cause]uint64
-	newSwitchTimes map[ledger.Address]uint64
+	header        ledger.Header
+	newOrderTimes map[event.Cause]uint64
+	newSwitches   map[ledger.Address]timedSwitch
 	// keepsExpiry marks the amendments whose order takes the time of the one that they close.
 	keepsExpiry map[event.Cause]bool
 }
 
+// timedSwitch triggers in the first block that reaches either field. The zero value is no switch.
+type timedSwitch struct{ TimeMs, Height uint64 }
+
 func newExpiryBook() expiryBook {
-	return expiryBook{GrantTimes: map[tradeKey]uint64{}, OrderTimes: map[uint64]uint64{}, SwitchTimes: map[ledger.Address]uint64{}}
+	return expiryBook{GrantTimes: map[tradeKey]uint64{}, OrderTimes: map[uint64]uint64{}, Switches: map[ledger.Address]timedSwitch{}}
 }
 
 func (b *expiryBook) startBlock(header ledger.Header) {
-	b.header, b.newOrderTimes, b.newSwitchTimes = header, map[event.Cause]uint64{}, map[ledger.Address]uint64{}
+	b.header, b.newOrderTimes, b.newSwitches = header, map[event.Cause]uint64{}, map[ledger.Address]timedSwitch{}
 	b.keepsExpiry = map[event.Cause]bool{}
 }
 
 // computeEndTime returns the time at which a deadline of the block under audit passes, or 0 if there is none.
 func (b *expiryBook) computeEndTime(deadline protocol.Deadline) uint64 {
 	return min(deadline.TimeMs, b.header.TimestampMs+deadline.DurationMs)
+}
+
+// computeEndHeight returns the block in which a deadline of the block under audit passes if ledger time stands still.
+func (b *expiryBook) computeEndHeight(deadline protocol.Deadline) uint64 {
+	return b.header.Height + protocol.MulDivCeil(deadline.DurationMs, 1, cmp.Or(b.header.IntervalMs, ledger.DefaultIntervalMs))
 }
 
 func (b *expiryBook) hasPassed(timeMs uint64) bool {
@@ -48,8 +56,7 @@ func (b *expiryBook) computeLastHeight(grant protocol.GrantTradeKey) uint64 {
 	if grant.Deadline.IsZero() {
 		return grant.ExpiryHeight
 	}
-	blockCount := protocol.MulDivCeil(grant.Deadline.DurationMs, 1, cmp.Or(b.header.IntervalMs, ledger.DefaultIntervalMs))
-	lastHeight := b.header.Height + blockCount - 1
+	lastHeight := b.computeEndHeight(grant.Deadline) - 1
 	return min(lastHeight, cmp.Or(grant.ExpiryHeight, lastHeight))
 }
 
@@ -62,7 +69,11 @@ func (b *expiryBook) recordOperation(cause event.Cause, account ledger.Address, 
 	case protocol.GrantTradeKey:
 		setOrDelete(b.GrantTimes, tradeKey{account, operation.Key}, timeMs)
 	case protocol.ScheduleCancelAll:
-		b.newSwitchTimes[account] = timeMs
+		var scheduled timedSwitch
+		if endHeight := b.computeEndHeight(operation.Deadline); timeMs != 0 {
+			scheduled = timedSwitch{TimeMs: timeMs, Height: min(endHeight, cmp.Or(operation.Height, endHeight))}
+		}
+		b.newSwitches[account] = scheduled
 	default:
 		if replacement, _ := operation.(protocol.ReplaceOrder); replacement.Keeps.Has(protocol.KeepExpiry) {
 			b.keepsExpiry[cause] = true
@@ -71,11 +82,12 @@ func (b *expiryBook) recordOperation(cause event.Cause, account ledger.Address, 
 	}
 }
 
-func setOrDelete[K comparable](times map[K]uint64, key K, timeMs uint64) {
-	if timeMs == 0 {
-		delete(times, key)
+func setOrDelete[K, V comparable](values map[K]V, key K, value V) {
+	var zero V
+	if value == zero {
+		delete(values, key)
 	} else {
-		times[key] = timeMs
+		values[key] = value
 	}
 }
 
@@ -89,7 +101,7 @@ func (a *Auditor) auditExpiries(events *event.Block) {
 	}
 	for index := range events.Trades {
 		maker := &events.Trades[index].Maker
-		for _, timeMs := range []uint64{book.OrderTimes[maker.OrderSequence], book.SwitchTimes[maker.Owner]} {
+		for _, timeMs := range []uint64{book.OrderTimes[maker.OrderSequence], book.Switches[maker.Owner].TimeMs} {
 			if maker.OrderSequence <= lastEarlierSequence && book.hasPassed(timeMs) {
 				a.addViolation(PromiseDeposits, "order %d of %s traded at time_ms %d, after its deadline %d",
 					maker.OrderID, maker.Owner, book.header.TimestampMs, timeMs)
@@ -99,8 +111,8 @@ func (a *Auditor) auditExpiries(events *event.Block) {
 	for index := range events.Orders {
 		book.recordOrder(&events.Orders[index])
 	}
-	for account, timeMs := range book.newSwitchTimes {
-		setOrDelete(book.SwitchTimes, account, timeMs)
+	for account, scheduled := range book.newSwitches {
+		setOrDelete(book.Switches, account, scheduled)
 	}
 	if events.Height%retainedBlocks == 0 {
 		maps.DeleteFunc(book.GrantTimes, func(key tradeKey, _ uint64) bool { return a.TradeKeys[key] < events.Height })
@@ -108,8 +120,8 @@ func (a *Auditor) auditExpiries(events *event.Block) {
 }
 
 func (b *expiryBook) recordOrder(order *event.Order) {
-	if order.IsNew && b.hasPassed(b.SwitchTimes[order.Owner]) {
-		delete(b.SwitchTimes, order.Owner)
+	if scheduled, found := b.Switches[order.Owner]; found && order.IsNew && (b.hasPassed(scheduled.TimeMs) || scheduled.Height <= b.header.Height) {
+		delete(b.Switches, order.Owner)
 	}
 	if order.Reason == protocol.ReasonReplaced && b.keepsExpiry[order.Cause] {
 		setOrDelete(b.newOrderTimes, order.Cause, b.OrderTimes[order.Sequence])

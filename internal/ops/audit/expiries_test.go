@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -49,4 +50,17 @@ func TestDelegatedOperationAfterTheGrantsTimeIsReported(t *testing.T) {
 	f.modifyEvents = func(events *event.Block) { events.Rejections = nil }
 	f.produceBlock(f.NewOperations(bob, operation))
 	f.expectViolations(Conditions{}, "P3 without a valid trade key")
+}
+
+func TestSwitchThatItsBlockCountTriggeredCoversNoLaterOrder(t *testing.T) {
+	f, ask := newFixture(t), protocol.PlaceOrder{ID: 7, Side: protocol.Sell, Price: 5_000, Quantity: 1_000}
+	f.produceBlock(f.NewOperations(alice, protocol.ScheduleCancelAll{Deadline: protocol.NewDeadline(f.NextTimestampMs(), 1)}))
+	f.ClockOffsetMs -= ledger.DefaultIntervalMs // Ledger time stands still for one block.
+	f.produceBlock(f.NewOperations(alice, ask))
+	order, _ := f.chain.State().GetOrder(alice, ask.ID)
+	f.modifyEvents = func(events *event.Block) {
+		events.Trades = []event.Trade{{Maker: event.TradeParty{Owner: alice, OrderSequence: order.Sequence}, Taker: event.TradeParty{Owner: bob}}}
+	}
+	f.produceBlock()
+	f.expectViolations(Conditions{})
 }
