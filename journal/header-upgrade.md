@@ -39,3 +39,27 @@ Anyone can open a stream without the parameter, so the operator needs `--force`.
   mirror behind a new one. Forced, it left that mirror behind, and the mirror continued once it was upgraded.
 
 The switch costs one extra block, once.
+
+## Independent test
+
+All runs used real processes, and began with release 5461ec3.
+
+| Run | Result |
+|---|---|
+| 25 signers, three replicas, a mirror and a gateway, with 1 s blocks and forks in 8% of them. The switch was forced during a split, and the leader was then killed. The activation met a leave, two forks, three restarts and a snapshot start. | The audit was clean after 543 blocks and 1,810 payouts. All 1,449 withdrawals that no fork touched took one block. |
+| A signer and a gateway left on 5461ec3 | Both stopped at the switch, and continued once upgraded. |
+| An order, a grant and a switch with heights, and an offline withdrawal, all signed before the upgrade | The order and the switch ended at their heights under version 5, the grant had ended, and the withdrawal was paid. |
+| A power loss with none, one, two and three upgraded replicas | Each resumed in 12 to 13 s, and paid. An old mirror and an old gateway followed into the new epoch. |
+| `ledger restore` from an upgraded mirror of 1,194 blocks | The ledger resumed and paid. |
+| `ledger upgrade` with a paused leader, and with one that was killed 60 ms after the command started | It refused the first, and switched in the second. |
+| The old and the new CLI and TypeScript client at each stage | The old ones traded and withdrew at all stages. The old `audit` and `balance --verify` fail from the switch on. |
+
+Four faults were fixed:
+
+- `operator vote rules_version 5` was accepted before the switch, although such a vote lapses after its day of notice. It is now refused.
+- Between the switch and the activation, a period in blocks through an untrusted node got an error that asked for a period in blocks.
+- Under version 4 the page read its default periods as blocks: 60 minutes became 3, and 30 days became 90 s. It now converts times. This was found by reading, and has only a unit test.
+- The changelog's steps gave no activation height, and did not say when the audit and the clients must be replaced.
+
+The TypeScript client with `networkId` still sends a payment under version 4 and then reports it as unverified, while the Go client refuses to send it.
+A mass refund across the activation, and a stream's failover from a new node to an old one, were not run.

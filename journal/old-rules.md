@@ -39,3 +39,12 @@ could roll back a final update (NODE-98). The cursor now has the field. One with
 | Cursor | 74 | 78 | 40 | 40 |
 
 A network before version 4 needs two upgrades. Latency was not measured; the signing path lost a store of up to 16 MiB of blocks and gained one comparison.
+
+## Independent test
+
+- A devnet of each of the four releases reopened with the same state hash at each of its 86 to 102 blocks, and with the same fills, deposits and orders.
+  Its mirror and key file opened too, as did the audit state and the offline transaction of the three releases that have them. Under versions 1 to 3 no node sent a heartbeat.
+- The old binaries played 20 scenarios: steady trading, refunds with forks, rotations, a lost key and slow signers. The new audit reached the old state hash on each chain.
+- **The way back was broken.** A node under old rules says to run 5461ec3, but the devnet had saved `epoch_min` into each `node.toml`, which that release refuses.
+  The default is now saved as a comment. Release 5461ec3 then reopens the directory, and rebuilds a history that has a new record. It needs a new audit state.
+- The devnet printed its usual guide under old rules, and its demo traders queued over 50 withdrawals that nothing paid. It now warns, and sends no traffic.
