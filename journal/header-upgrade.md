@@ -50,7 +50,8 @@ All runs used real processes, and began with release 5461ec3.
 | A signer and a gateway left on 5461ec3 | Both stopped at the switch, and continued once upgraded. |
 | An order, a grant and a switch with heights, and an offline withdrawal, all signed before the upgrade | The order and the switch ended at their heights under version 5, the grant had ended, and the withdrawal was paid. |
 | A power loss with none, one, two and three upgraded replicas | Each resumed in 12 to 13 s, and paid. An old mirror and an old gateway followed into the new epoch. |
-| `ledger restore` from an upgraded mirror of 1,194 blocks | The ledger resumed and paid. |
+| `ledger restore` from an upgraded mirror of 1,194 blocks, and again of 3,911 under version 5, after a power loss at the activation | The ledger resumed and paid. The audit was clean. |
+| `scripts/check-upgrade` from c6e7c95 through 5461ec3, with 4 nodes and 400 ms blocks | All 276 withdrawals took one block. |
 | `ledger upgrade` with a paused leader, and with one that was killed 60 ms after the command started | It refused the first, and switched in the second. |
 | The old and the new CLI and TypeScript client at each stage | The old ones traded and withdrew at all stages. The old `audit` and `balance --verify` fail from the switch on. |
 

@@ -35,7 +35,7 @@ func TestPrematureRulesVersionVoteIsRefused(t *testing.T) {
 func TestVoteForRulesVersion5WaitsForHeaderVersion2(t *testing.T) {
 	g, headerVersion := newTestGovernance(4), ledger.Version1
 	g.parameters[protocol.RulesVersion] = 4
-	getHeaderVersion := func(context.Context) (uint8, error) { return uint8(headerVersion), nil }
+	getHeaderVersion := func(context.Context) (uint8, error) { return headerVersion, nil }
 	require.ErrorContains(t, g.checkHeaderVersion(t.Context(), 5, getHeaderVersion), "must run `kaldera ledger upgrade` first")
 	require.NoError(t, g.checkHeaderVersion(t.Context(), 4, getHeaderVersion))
 	headerVersion = ledger.Version2
