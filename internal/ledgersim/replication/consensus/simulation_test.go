@@ -51,6 +51,7 @@ func simulateFaults(t *testing.T, seed uint64) *cluster {
 			c.injectFault()
 		}
 		c.endFaults()
+		c.checkGroupsMerge()
 		c.checkProgressOfMajority()
 		c.checkProgressOfAll()
 	}
@@ -144,18 +145,31 @@ func (c *cluster) endFaults() {
 	c.runFor(25_000)
 }
 
-// isInNewestGroup reports whether r's watermark confirms it, in the group with the highest terms of all that have a confirmed replica.
-func (r *replica) isInNewestGroup() bool {
-	getFirstTerm := func(term uint64) uint64 { return term - consensus.CountElections(term) }
-	return r.mayResumeAlone && !slices.ContainsFunc(r.replicas, func(other *replica) bool {
-		return other.mayResumeAlone && getFirstTerm(other.watermark.Term) > r.watermark.Term
-	})
+// countResumableByGroup counts the replicas that their watermarks confirm, by the first term of their Raft group.
+func (c *cluster) countResumableByGroup() (counts map[uint64]int, totalCount int) {
+	counts = map[uint64]int{}
+	for _, r := range c.replicas {
+		if r.mayResumeAlone {
+			counts[r.watermark.Term-consensus.CountElections(r.watermark.Term)]++
+			totalCount++
+		}
+	}
+	return counts, totalCount
+}
+
+// checkGroupsMerge requires that a majority with watermarks ends in one group while all replicas run, without an operator.
+// Only a leader admits a replica of another group, so this precedes the loss of the leader.
+func (c *cluster) checkGroupsMerge() {
+	if counts, totalCount := c.countResumableByGroup(); len(counts) > 1 && totalCount > len(c.replicas)/2 {
+		c.startAll()
+		c.expectProgress("a majority has watermarks of several groups")
+	}
 }
 
 // checkProgressOfMajority leaves a bare majority running, without the leader and with one of them restarted.
 func (c *cluster) checkProgressOfMajority() {
 	leader := c.findLeader()
-	eligible := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return !r.isInNewestGroup() || r == leader })
+	eligible := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return !r.mayResumeAlone || r == leader })
 	if len(eligible) <= len(c.replicas)/2 {
 		return
 	}
@@ -182,7 +196,7 @@ func (c *cluster) checkProgressOfAll() {
 		if r.process != nil && r.process.log.State.HasHadLeader {
 			usedCount++
 		}
-		if r.isInNewestGroup() {
+		if r.mayResumeAlone {
 			resumableCount++
 		}
 	}
