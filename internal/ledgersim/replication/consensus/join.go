@@ -132,14 +132,25 @@ func (c Config) isHeadStale(head Block) bool {
 
 // countEvidence adds what the replicas know to the open proposal, and decides it.
 func (s *Storage) countEvidence(answers survey) (epoch uint64, _ error) {
+	remedy := "start the replica that has them, run kaldera ledger restore, or accept their loss with kaldera ledger recover --abandon-lost-blocks"
 	for _, status := range answers.statuses {
-		for _, heads := range []Heads{status.Objection, status.Heads} {
-			if err := s.SubmitReport(Report{Heads: heads}); err != nil && !errors.Is(err, ErrLostBlocks) {
+		copiedErr, publishedErr := s.SubmitReport(Report{Heads: status.Objection}), s.SubmitReport(Report{Heads: status.Heads})
+		for _, err := range []error{copiedErr, publishedErr} {
+			if err != nil && !errors.Is(err, ErrLostBlocks) {
 				return 0, err
 			}
 		}
+		// The order of logs does not follow the blocks of a directory that was restored from a mirror, or that is on another branch.
+		if publishedErr != nil {
+			remedy = fmt.Sprintf("replica %d has blocks that this log lacks; to keep them, stop the other replicas and start them with "+
+				"producer.key alone", status.Index)
+		}
 	}
-	return s.proposals.decideProposal(s.config.GetTime(), s.config.ObjectionWindow)
+	epoch, err := s.proposals.decideProposal(s.config.GetTime(), s.config.ObjectionWindow)
+	if errors.Is(err, ErrLostBlocks) {
+		err = fmt.Errorf("%w; %s", err, remedy)
+	}
+	return epoch, err
 }
 
 func (s *Storage) joinUnconfirmed(ctx context.Context, remote Remote) error {

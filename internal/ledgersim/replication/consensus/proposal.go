@@ -173,8 +173,7 @@ func (s *proposalSlot) decideProposal(now time.Time, objectionWindow time.Durati
 	open.age, open.roundTime = open.age+min(now.Sub(open.roundTime), roundDurationMax), now
 	switch progress := open.getProgress(); {
 	case progress.Objection != nil:
-		return 0, fmt.Errorf("%w; start the replica that has them, run kaldera ledger restore, or accept their loss with "+
-			"kaldera ledger recover --abandon-lost-blocks", progress.Objection)
+		return 0, progress.Objection
 	case progress.SupportWeight < progress.Threshold:
 		return 0, fmt.Errorf("signers of weight %d have confirmed block %d, expected %d; start their nodes, or if they cannot report, "+
 			"run kaldera ledger recover --without-nodes here", progress.SupportWeight, progress.Head.Height, progress.Threshold)

@@ -528,3 +528,23 @@ func TestRecoveryFromABackupOfBlock0BeginsANewEpoch(t *testing.T) {
 	c.expectNextBlock(objectionWindowMs)
 	require.Equal(t, 1, c.head.Epoch)
 }
+
+// A directory that was restored from a mirror has no Raft term, so its log counts as older than any backup's.
+func TestObjectionNamesTheReplicaThatHasTheBlocks(t *testing.T) {
+	c := newSignedCluster(t, 3)
+	restored, lost := newDisk(), c.head
+	restored.chain = slices.Clone(c.lastPublisher.disk.chain)
+	for index := range restored.chain {
+		restored.chain[index].position.Term = genesisBlock.position.Term
+	}
+	c.restoreBackups(c.replicas...)
+	c.expectStall("--abandon-lost-blocks")
+	c.replicas[2].replaceDisk(restored)
+	c.expectStall("replica 2 has blocks that this log lacks; to keep them, stop the other replicas and start them with producer.key alone")
+	for _, emptied := range c.replicas[:2] {
+		emptied.replaceDisk(newDisk())
+	}
+	c.startAll()
+	c.expectNextBlock(objectionWindowMs)
+	c.expectFinalBlock(lost)
+}
