@@ -51,3 +51,12 @@ Under header version 1 a node assumes 3 s. A faster test ledger of that version 
 | Interval | 16 | 51 | 20 | 41 |
 
 Each probe of an endpoint now verifies one signature, once a second. Each applied block costs one more header hash. Latency was not measured.
+
+## Independent test
+
+After a forced loss, a node without a ledger link first saw the new epoch above its own final height. No header proved the loss, so it never halted. It stayed `live` and stale on
+the lost blocks, and sent heartbeats with their state hash through its peers, which the audit reports for ever as a violation of P5.
+Now two blocks of a later epoch that do not descend from the final block halt it, and a heartbeat waits for a block of the ledger's epoch.
+
+Emptied nodes that started before the forced ledger copied the lost blocks from their peers. They stayed `syncing`, refused a query and a withdrawal, and halted at the first
+block of the new epoch. That costs a second emptying, and is listed as NODE-82. Refusing peers until the ledger answers would also stop an emptied signer from reporting after an ordinary power loss.

@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // resumeLedger continues the chain in epoch 1 after the block at height. It delivers nothing.
@@ -157,4 +158,36 @@ func TestReplayLowersNoReportedHead(t *testing.T) {
 	n.ReplaceChain(require.Value(replay.New(n.genesis)))
 	require.NoError(t, n.applyEncoded(blocks[0]))
 	require.Equal(t, expected, n.GetResumptionView().Heads.Headers)
+}
+
+// The node without a link first sees the new epoch above its own head, so no single header proves the loss.
+func TestNodeOnLostBlocksHaltsWithoutAHeartbeatBehindPeersThatHavePassedIt(t *testing.T) {
+	n := newTestNetwork(t, 2)
+	n.produceBlocks(10)
+	outdated, emptied := n.nodes[0], n.nodes[1]
+	outdated.ledgerLink, emptied.ledgerLink = linkRefusing, linkRefusing
+	n.resumeLedger(3)
+	for range 20 {
+		n.blocks = append(n.blocks, n.ledger.ProduceBlock(n.nowMs))
+	}
+	emptied.config.EpochMin = 1
+	n.restartNodes(emptied)
+	outdated.SetPrices(map[protocol.MarketID]uint64{0: 1})
+	before := outdated.GetCounters()
+	emptied.ledgerLink = linkWorking
+	n.produceBlocks(5)
+	n.requireAtLedgerHead(emptied)
+	if halt := outdated.GetStatus().Halt; halt == nil || halt.Reason != controller.HaltFinalFork {
+		t.Errorf("the halt is %+v, expected a final fork", halt)
+	}
+	require.Equal(t, before.HeartbeatsSent, outdated.GetCounters().HeartbeatsSent)
+}
+
+func TestHeartbeatWaitsForABlockOfTheLedgersEpoch(t *testing.T) {
+	n := newLiveNode(t, 0)
+	sentCount := n.GetCounters().HeartbeatsSent
+	n.SetPrices(map[protocol.MarketID]uint64{0: 1})
+	n.ObserveLedgerHead(1, 5)
+	n.runAt(0)
+	require.Equal(t, sentCount, n.GetCounters().HeartbeatsSent)
 }

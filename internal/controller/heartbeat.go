@@ -69,8 +69,11 @@ func (c *Controller) startHeartbeat() {
 }
 
 // isHeartbeatDeferred reports whether the node knows of a block that it is about to apply. A heartbeat would then record a lag
-// until the next one, and so postpone rotations.
-func (c *Controller) isHeartbeatDeferred() bool { return c.wasCaughtUp && !c.isCaughtUp() }
+// until the next one, and so postpone rotations. Until the node has a block of the ledger's epoch, its final block may be a lost one,
+// whose state hash would be a permanent violation in the audit.
+func (c *Controller) isHeartbeatDeferred() bool {
+	return (c.wasCaughtUp && !c.isCaughtUp()) || c.highestHeads.GetLast().GetEpoch() < c.ledgerEpoch
+}
 
 // computeHeartbeatPeriod numbers the heartbeat intervals. The key shifts them, which staggers the nodes.
 func (c *Controller) computeHeartbeatPeriod(key *ledger.PrivateKey, height uint64) uint64 {

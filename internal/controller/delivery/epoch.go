@@ -61,6 +61,25 @@ func (e *Engine) discardOutdatedHeads() {
 	}
 }
 
+// findLostFinalBlock returns the block that replaces the own final one, if the store has ledger.FinalityDepth descendants of it, the last in
+// a later epoch than the own chain. A node without a ledger link has no other proof once its peers' heads are above its final height.
+func (e *Engine) findLostFinalBlock() ledger.BlockRef {
+	finalHeight := e.store.finalHeight
+	for _, last := range e.store.entries[finalHeight+ledger.FinalityDepth] {
+		if last.GetEpoch() <= e.view.EpochMin || last.GetEpoch() < e.epochProof.GetEpoch() {
+			continue
+		}
+		first := last
+		for first != nil && first.Height > finalHeight+1 {
+			first = e.store.findEntry(first.Height-1, first.Parent)
+		}
+		if first != nil && first.Parent != e.store.chain[finalHeight] {
+			return ledger.BlockRef{Height: finalHeight, Hash: first.Parent}
+		}
+	}
+	return ledger.BlockRef{}
+}
+
 func (e *Engine) listOutdatedPeers() (keys []ledger.PublicKey) {
 	for _, known := range e.peers {
 		if hasStatus := known.status.heightMax > 0; hasStatus && e.isOutdated(known) {

@@ -64,3 +64,21 @@ func TestEpochFromAnUnelectedPeerKeepsTheHeightOfItsProof(t *testing.T) {
 	n.receiveMessages(1, describeHolder(n.signBlock(ledger.BlockRef{Height: 100}, secondEpoch, 0)))
 	require.Equal(t, []uint64{1, 101}, []uint64{n.nodes[0].GetHeights().Epoch, n.nodes[0].GetHeights().Signed})
 }
+
+func TestPeersBlocksProveALossOnlyInALaterEpoch(t *testing.T) {
+	for _, branch := range []uint64{1, secondEpoch} {
+		n := newTestNetwork(t, 2)
+		replacement := n.signBlock(n.head, branch, 0)
+		for range 1 + ledger.FinalityDepth {
+			n.produceBlock(0, n.nodes[:1])
+		}
+		n.advanceTime(delayMs)
+		n.streamBlock(replacement, n.nodes[1:2])
+		for parent := replacement; parent.Height < 8; n.streamBlock(parent, n.nodes[1:2]) {
+			parent = n.signBlock(parent.BlockRef, branch, 0)
+		}
+		n.advanceTime(4 * testTimeoutMs)
+		expected := map[uint64]ledger.BlockRef{secondEpoch: replacement.BlockRef}[branch]
+		require.Equal(t, expected, n.nodes[0].report.FinalFork)
+	}
+}

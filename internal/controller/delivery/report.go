@@ -37,6 +37,8 @@ func (e *Engine) updateReport() {
 	report := Report{ManifestHeight: e.store.manifestHeight, EpochProof: e.epochProof, OutdatedPeers: e.listOutdatedPeers()}
 	if e.stream.conflict.isFinal() {
 		report.FinalFork = e.stream.conflict.first
+	} else {
+		report.FinalFork = e.findLostFinalBlock()
 	}
 	routes := e.listRoutes()
 	for _, route := range routes {
