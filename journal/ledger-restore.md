@@ -25,3 +25,10 @@ A mirror that was behind therefore cannot replace a block that the signers have.
 
 - The list of past forks, the holds and the faucet's key are not in blocks. After a restore, the audit cannot name an earlier fork as the cause of a late refund.
 - The attachment is outside block 0's hash, so the restore trusts the mirror's copy.
+
+## Independent test
+
+On launched networks under withdrawals, a killed mirror restored one and three replicas, also during splits and beside the machine's old watermarks. Each ledger resumed in 11 to 13 s,
+balances matched the withdrawals, and the audit was clean. A running mirror is refused. One that was behind or on an orphan was blocked by the nodes.
+
+A restore that ended between the chain and the manifest could neither be repeated nor run. The file `restoring` now permits the repetition.

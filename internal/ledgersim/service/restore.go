@@ -20,6 +20,8 @@ import (
 const (
 	// restoredChainName holds the chain until it is complete, so that no start finds a part of it.
 	restoredChainName = datadir.ChainDirectoryName + ".restoring"
+	// restoreMarkerName exists from before the chain is replaced until the manifest is saved, so that a restore can be repeated.
+	restoreMarkerName = "restoring"
 	// One write of a restore holds about restoreBatchBytes, or restoreBatchBlocks.
 	restoreBatchBytes  = 16 << 20
 	restoreBatchBlocks = 4096
@@ -75,7 +77,10 @@ func rebuildDirectory(ctx context.Context, directory string, options RestoreOpti
 		return ledger.BlockRef{}, err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	if err := target.CheckUnused(); err != nil {
+	if err := target.CheckUnused(); err != nil && (datadir.IsInitialized(directory) || !target.HasEntry(restoreMarkerName)) {
+		return ledger.BlockRef{}, err
+	}
+	if err := target.SaveFile(restoreMarkerName, nil); err != nil {
 		return ledger.BlockRef{}, err
 	}
 	head, err := replaceChain(target, func(chain *store.Chain) (ledger.BlockRef, error) {
@@ -87,10 +92,16 @@ func rebuildDirectory(ctx context.Context, directory string, options RestoreOpti
 	if err := errors.Join(saveOptions(target, files), renewInstanceID(target), target.SaveFile(datadir.GenesisStateFileName, encodedState)); err != nil {
 		return ledger.BlockRef{}, err
 	}
-	return head, target.SaveManifest(describeGenesis(genesis, details.Head, files), false)
+	if err := target.SaveManifest(describeGenesis(genesis, details.Head, files), false); err != nil {
+		return ledger.BlockRef{}, err
+	}
+	return head, os.Remove(target.JoinPath(restoreMarkerName))
 }
 
 func openRestoreSource(path string, isMirror bool) (*datadir.Directory, ledgerapi.Details, error) {
+	if !datadir.IsInitialized(path) {
+		return nil, ledgerapi.Details{}, fmt.Errorf("cannot restore from %s, which has no %s", path, datadir.ManifestFileName)
+	}
 	manifest, err := datadir.LoadManifest(path, isMirror)
 	if err != nil {
 		return nil, manifest.Genesis, err

@@ -146,3 +146,16 @@ func TestMirrorObjectsToABackupThatLacksItsBlocks(t *testing.T) {
 		return strings.Contains(status.Objection, "lacks published blocks")
 	})
 }
+
+func TestRestoreThatFailsAfterItHasWrittenTheChainCanBeRepeated(t *testing.T) {
+	lost, directory := createLostLedger(t), createKeyDirectory(t, ledgertest.NewProducerKey())
+	options := service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory, WatermarkDirectory: t.TempDir()}
+	unwritablePath := filepath.Join(directory, datadir.GenesisStateFileName)
+	require.NoError(t, os.MkdirAll(filepath.Join(unwritablePath, "entry"), 0o700))
+	_, err := service.Restore(t.Context(), directory, options)
+	require.ErrorContains(t, err, datadir.GenesisStateFileName)
+	require.NoError(t, os.RemoveAll(unwritablePath))
+	require.Equal(t, lost.head, require.Value(service.Restore(t.Context(), directory, options)))
+	_, err = service.Restore(t.Context(), directory, options)
+	require.ErrorContains(t, err, "already holds a ledger")
+}
