@@ -28,3 +28,9 @@ The wait ends after 30 s, because traders must be able to cancel while the signe
 ## Cost
 
 If a threshold of signers is over a minute behind, ledger time follows them, now also with several replicas.
+
+## Independent test
+
+Two of three replicas ran a day ahead, beside four signers: after a rolling restart, without the correct replica, after a restart of all, and after a power loss.
+The head's timestamp stayed within 0.2 s of the true time. A correct ledger that had been down for 65 s had new blocks after 13 s, of which 10 are for objections.
+Devnets of one and three replicas that had been down as long were ready in 1 and 3 s.

@@ -77,3 +77,25 @@ without the three things above and with no `ledger recover`. On four cores, the 
 - Two forced resumes that see no trace of each other can share an epoch, or the later one can have the lower epoch. Their groups still exchange nothing. But the abandoned headers can
   block the next proposal until an operator abandons them again, and an abandoned directory can count as the newest until it is emptied.
 - A running replica whose ledger was moved while it was cut off makes no proposal. Only a start does.
+
+## Independent test
+
+A model that wrote none of this ran launched networks of three replicas, a mirror and four signers, at 500 ms, once for each case. Each ended with a withdrawal and an audit.
+
+| Case | Result |
+|---|---|
+| The proposer is killed, or paused for 12 s | Resumes |
+| Four power losses while half of the blocks start a split | Each resumes in 13 s. |
+| Saved orphans and old headers are posted to the proposal | None objects. |
+| Three signers have only peer links, also after a restart of all nodes | Resumes in 12 s |
+| Two of those signers are also emptied, and no peer has the old blocks | They abstain, and the ledger names `--without-nodes`. |
+| A backup of a directory that was forced | The nodes' objection blocks it. A second force begins epoch 2. |
+| A restored directory beside old backups | Blocked, and nothing is lost. But the proposer advised to restore again or to abandon the blocks. It now names the replica that has them. |
+
+Ordering such directories by their blocks was rejected by reading: the backups' Raft indexes, terms and watermarks each refuse the older position.
+
+The check that seed 421 had narrowed was weaker than the original. It skipped a majority of an older group, and called the operator whenever the newest group had none.
+Now replicas of several groups must first merge without an operator, and the original checks follow. Seeds 421 to 1320 pass.
+What that seed showed remains: a replica of an older group counts toward no majority until a leader has admitted it, which takes up to 6 s plus a copy.
+
+A node saves its headers once a second. So after a crash it can report one second less than it had, which exceeds the two blocks of finality at intervals below 500 ms. That was not run.
