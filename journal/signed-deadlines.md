@@ -62,3 +62,21 @@ Source: 443 lines added and 107 deleted, in the rules, the API, the history and 
 Nothing in the rules, in 400 seeds with 1,224 orders that expired by time and 632 by their block count. Two checks were wrong. One took a header's timestamp
 for the time of its production, which failed 9 of 24 seeds once the ledger's clock could jump. The new check of expiries failed one seed after a theft, which
 freezes the state on purpose.
+
+## Independent test
+
+The rules held. Everything that broke was beside them.
+
+| Test | Result |
+|---|---|
+| The reference model, now with deadlines, wrong clocks, clock jumps and amendments, 1,500 cases with forks, displacement, eviction and snapshots | Agrees |
+| Real nodes: a halt of 22 s, a block dated a day ahead, a restart from a snapshot, a wiped node | Orders, grants and switches ended in the right block, with equal hashes |
+| TypeScript with a clock that is wrong by a minute or an hour, in each direction | Only an hour ahead is refused, with both times. Orders without a deadline and cancels work. |
+| The interval changed from 500 to 100 ms | An order for 60 s ended after 12 s, by its stored height. That errs on the safe side, and the manual now says so. |
+| `BenchmarkFullState`, all 250,000 deadlines due, two cores of a busy machine | 0.83 to 1.14 s in eight runs. A ninth, with a load average above 20, took 2.43 s. |
+| The simulation with amendments, 400 seeds after the fix below | 1,739 expiries and 561 amendments after a fill, with no violation |
+
+- `tx show` and `tx sign` described a timed switch as "Turn the dead-man switch off", and omitted the deadline of an order or a grant.
+- A node could remove an order's deadline. It claimed rules version 4, and an edit then repeated the expiry that the node reported.
+  Both clients now believe old rules only from a trusted node or a recent header of version 1.
+- The audit stored only a switch's time. If the block count triggered it while ledger time stood still, a later order's trade was reported as a violation of P3. One seed of 60 found that.

@@ -14,3 +14,8 @@ None bounds the loss, and each would suggest that it did. We built none, and the
 ledger account, the bond and the right to revoke. A bot should trade an account that holds only its working capital.
 
 A rejection is attributed to the account only if the key was valid. Otherwise anyone could write to anyone's history.
+
+## Independent test of key files that name the account
+
+With the CLI and TypeScript on real nodes, no command acted for the wrong account. A grant id of another account, a contradicting `--account` and a withdrawal are refused
+before anything is sent. A key of release 5461ec3 trades and amends with `--account`. Without it, its cancel-all and its switch fail and name the unused address.

@@ -51,3 +51,23 @@ a tmpfs took them from 30 to 18 s. With a virtual clock too, the history's tests
 because the writer sleeps while it holds a mutex, and `synctest` then never advances. So do the server tests that use sockets; none asserts a duration.
 
 No fix adds work to signing or payment, and latency was not measured.
+
+## Independent test
+
+On real processes:
+
+| Fix | What held | What broke, and is fixed |
+|---|---|---|
+| Amendments | Two keys edited three bids of 10 KAL during 40 sales, with forks that drop transactions. Each bought exactly 10, kept its terms, and its totals matched its fills. | Each amendment left a closed order with the fills of its successor, so the list summed to 7 for 3 traded. A rejection for a quantity below the fills blamed the lot size. |
+| Stream parts | TypeScript received 60,000 cancels, 24 MB, at 120 kB/s, and across a disconnection. | Go looped at 400 kB/s: its pong waited behind the socket's buffer, so it reconnected every 18 s. The node's ping had the same fault on a virtual clock. Arriving bytes and a backlog now replace the pings, and Go passes at 120 kB/s. |
+| Statements | 225,000 rows were equal in the CLI and TypeScript, from a whole and from a pruned node. | |
+| Lists | 75,000 fills with `since`; deposits for another account | A list whose limit ended just above pruned records had no mark. |
+| Prices | | The same kind: after one payment under `sudo`, the key's `.networks` file kept its owner from cancelling. |
+| Tickers | The fallback to daily candles, which now has a test that fails without it | |
+
+An empty `--memo` is accepted again. It sends what an absent one sends, and a withdrawal's memo is no exchange's tag, so the refusal protected nobody.
+
+`net.ipv4.tcp_notsent_lowat` could replace nginx's `sndbuf` without moving a URL. At 131072 a slow reader had 200 kB queued, against 293 kB with `sndbuf` and 1,259 kB with neither.
+It is a setting of the host, so a copied nginx file alone would no longer protect the ledger, and the gain on a long link was not measured. `sndbuf` stays, and its comment names the alternative.
+
+The scenarios' traces still have no amendments, so that their figures stay comparable between releases. The simulation and the promise check send them.
