@@ -106,3 +106,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
 - [independent-check.md](independent-check.md): the black-box check of the promises, and its runs
 - [correctness-round.md](correctness-round.md): the regressions that fixes caused, and the checks that changed with them
+- [ci-jobs.md](ci-jobs.md): parallel jobs in CI, and tests without the race detector
