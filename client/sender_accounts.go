@@ -122,7 +122,7 @@ func (s *Sender) startGapChecks(lanes []submit.Lane) {
 	lanes = slices.DeleteFunc(lanes, func(lane submit.Lane) bool {
 		sender, isRepeated := s.accounts[lane.Account], isListed[lane]
 		isListed[lane] = true
-		return isRepeated || sender == nil || sender.key == nil || !s.machine.MayHaveGap(lane)
+		return isRepeated || sender == nil || sender.key == nil || (s.client == nil && !s.machine.MayHaveGap(lane))
 	})
 	if len(lanes) == 0 {
 		return

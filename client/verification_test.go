@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -216,4 +217,29 @@ func TestPaymentSkipsASequenceNumberThatAnotherProgramUsedLongAgo(t *testing.T) 
 			f.base.produceBlocks(finalBlocks)
 		}
 	})
+}
+
+func TestInventedOrderDoesNotBlockItsLane(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(honest)
+		f.overstateSequence(0)
+		f.sender.update(func() { // The machine's state after a node has called an order final without forwarding it.
+			f.sender.machine.Add(submit.Delivery{ID: lostTransactionID, Lane: f.getLane(protocol.LaneData)})
+			f.sender.machine.Tick()
+			request := f.sender.machine.TakeOutputs()[0].Request
+			f.sender.machine.ApplyUpdate(request, &api.SubmissionUpdate{Transactions: []api.TransactionProgress{{ID: lostTransactionID, Stage: api.StageFinal}}})
+			f.sender.machine.TakeOutputs()
+		})
+		getError := f.startOperation(protocol.CancelOrder{ID: 1})
+		f.base.produceBlocks(inclusionStallBlocks + finalBlocks + 1)
+		require.NoError(t, getError())
+		f.requireExecuted("NoOp", "CancelOrder")
+	})
+}
+
+func TestDepositOfOneUnitWithAMemoIsAPayment(t *testing.T) {
+	operations := append(protocol.WrapOperations(protocol.NoOp{}), ledger.Operation{Transfer: &ledger.Transfer{Amount: 1, Memo: "withdraw 5 COIN"}})
+	if !verify.HasPayment(operations) {
+		t.Error("HasPayment is false, expected true")
+	}
 }

@@ -54,3 +54,30 @@ Thirteen planted faults in the verifier, the ledger and the route each failed a 
 - A transaction in a version 1 block has no receipt, and a block under rules version 4 has no outcome.
 - An outcome whose batch executes over 4,096 blocks later has no receipt. A payment's has no such limit.
 - A client that shares its key, and returns after the other transaction has left the node's recent blocks, cannot get the conflict without that transaction's id.
+
+## Independent test
+
+Real processes: four signers, 400 ms blocks, and a fork in 15% of them. A Go and a TypeScript client paid a new address with each call, and a script compared
+each reported result with that address's balance. The calls were withdrawals, wallet and token transfers, deposits with memos, refunds, rejections and cancels.
+
+| Run | Calls | Wrong results |
+|---|---|---|
+| `drop` forks, killed nodes, a 6 s stall, a killed ledger | 818 | 0, and none unconfirmed |
+| The same with `split` forks, both clients on one key, and a gateway from a snapshot | 947 | 0, and none unconfirmed. 135 failed on a taken sequence number, and none of those payments executed. |
+| `reorder` forks, and one proxy that altered 30% of the receipts and updates | 347 | 2, both a false beneficiary in TypeScript |
+
+Reading the code found the other defects. All are fixed, with tests.
+
+| Client | One lying node could |
+|---|---|
+| Both | Block a lane for ever, cancels included, by calling one order final without forwarding it. No no-op filled a number below the last final one. |
+| Both | Fail an order alone although other nodes were listed, with a final refusal and `no_receipt`. |
+| Go | Decline a token transfer that shared a transaction with an order, or any order under `RequireReceipts`, and execute it after the call had failed. |
+| Go | Misreport a deposit of one base unit whose memo withdraws, after another operation. It passed as an account's creation. |
+| TypeScript | Name a false beneficiary or sender of a final deposit, or a false memo of a payout. |
+| TypeScript | Reject a withdrawal without a receipt, by giving its outcome the kind of an order. |
+| TypeScript | Have a file or a record for another custody account sent, by naming that account beside the true descriptor. |
+| CLI | Choose among the networks stored with a key, and so have a payment made and proved on another chain. |
+
+Not run: a refund backlog, full blocks with many waiting requests, overload, a replica failover and a resume in a new epoch.
+Still a node's word: the amounts of a result before finality, and the result of a grant, a revocation or an operator's command.

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -51,13 +52,17 @@ func connectToNetwork(
 		if err != nil {
 			return nil, err
 		}
-		if selected, err = selectNetwork(trader.Network(), nodes.IsLoopback() && !isTrusted, keyPath); err == nil && selected.ID.IsZero() {
+		selected, err = selectNetwork(trader.Network(), nodes.IsLoopback() && !isTrusted, keyPath)
+		if err == nil && selected.ID.IsZero() {
 			return trader, nil
+		}
+		isStored = isStored && command.Annotations[paymentAnnotation] != ""
+		if err == nil && isStored && !nodes.IsLoopback() && !isTrusted {
+			err = checkChainUnambiguous(keyPath, trader.Network().ChainID)
 		}
 		if trader.Close(); err != nil {
 			return nil, err
 		}
-		isStored = isStored && command.Annotations[paymentAnnotation] != ""
 	}
 	trader, err := connect(nodes.WithNetworkID(selected.ID))
 	if errors.Is(err, client.ErrOtherExchange) {
@@ -87,6 +92,18 @@ func selectNetwork(served *api.Network, isLoopback bool, keyPath string) (stored
 		return keyfile.Network{ID: served.NetworkID, SuppliedDescriptor: served.Descriptor}, nil
 	}
 	return stored, nil
+}
+
+// checkChainUnambiguous keeps a remote node, which has named chainID, from choosing among the networks of the key at keyPath.
+// A network that the user has confirmed takes precedence over one that a loopback node has supplied.
+func checkChainUnambiguous(keyPath string, chainID ledger.ChainID) error {
+	networks, err := keyfile.LoadNetworks(keyPath)
+	for otherID, other := range networks {
+		if otherID != chainID && (len(other.SuppliedDescriptor) == 0 || len(networks[chainID].SuppliedDescriptor) > 0) {
+			return fmt.Errorf("%w: it serves chain %q, but the key is also used on chain %q; nothing was sent", client.ErrNetworkIDRequired, chainID, otherID)
+		}
+	}
+	return err
 }
 
 // isSuccessor reports whether descriptor starts later than earlierDescriptor, on the same ledger.

@@ -190,7 +190,7 @@ func TestOnlyListedNodeCannotMoveADeadline(t *testing.T) {
 	owner := s.Network.Network.TraderKey(0).Address()
 	oldHead, err := http.Get(s.Nodes()[0].URL + "/v1/status")
 	require.NoError(t, err)
-	require.NoError(t, oldHead.Body.Close())
+	defer oldHead.Body.Close()
 	showOldHead := func(response *http.Response, line []byte) []byte {
 		response.Header.Set(api.HeadHeader, oldHead.Header.Get(api.HeadHeader))
 		return line
@@ -219,10 +219,16 @@ func TestNetworkIDIsConfirmedOnceAndThenProtectsTheKey(t *testing.T) {
 	s.requireOutput(1, "deposit 1 COIN --json"+remote, "needs the network id.*--network-id")
 	s.requireOutput(0, "order sell 1 KAL/COIN --price 4.2 --wait included"+remote, "is open")
 	s.requireOutput(1, "deposit 1 COIN --network-id "+ledger.Hash{1}.String()+remote, "expected 0100")
-	s.requireOutput(0, "deposit 1 COIN --network-id "+s.NetworkID.String()+remote, "was credited")
+	s.requireOutput(0, "deposit 2 COIN --network-id "+s.NetworkID.String()+remote, "was credited")
 	s.requireOutput(0, "withdraw 1 COIN"+remote, "was paid")
 	relaunchURL := startTamperingProxy(t, s.Nodes()[0].URL, tamperDescriptor(func(described *protocol.Network) { described.StartHeight++ }))
 	s.requireOutput(1, "deposit 1 COIN --node "+relaunchURL, "not for this exchange")
+
+	// A remote node must not choose among the key's networks, since the other one's keys may be public.
+	require.NoError(t, keyfile.SaveNetwork(os.Getenv("KALDERA_KEY"), "devnet", keyfile.Network{ID: ledger.Hash{2}, SuppliedDescriptor: []byte{1}}))
+	s.requireOutput(0, "withdraw 1 COIN"+remote, "was paid")
+	require.NoError(t, keyfile.SaveNetwork(os.Getenv("KALDERA_KEY"), "other", keyfile.Network{ID: ledger.Hash{3}}))
+	s.requireOutput(1, "deposit 1 COIN"+remote, `also used on chain "other".*--network-id`)
 
 	require.NoError(t, os.Remove(os.Getenv("KALDERA_KEY")+keyfile.NetworksSuffix))
 	s.requireOutput(0, "transfer 1 COIN $OTHER", "transferred")

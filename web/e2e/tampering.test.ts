@@ -87,6 +87,7 @@ function describeEnd({ state, progress }: Submission): unknown {
     .slice(0, 1)
     .map(({ status, deposit, payout, token_transfer: transfer }) => [
       [status, deposit?.status, deposit?.asset, deposit?.amount, deposit?.final],
+      [deposit?.from, deposit?.beneficiary, payout?.memo],
       [payout?.id, payout?.to, payout?.asset, payout?.amount, payout?.payment],
       [transfer?.to, transfer?.asset, transfer?.amount, transfer?.final],
     ]);
@@ -110,6 +111,7 @@ test.each<[string, string, (client: TradingClient) => Promise<unknown>]>([
   ["paid withdrawal", "applied", (client) => client.submitOperations(buildWithdrawal(5000n))],
   ["rejected withdrawal", "rejected", (client) => client.submitOperations(buildWithdrawal(10n ** 15n))],
   ["credited deposit", "credited", (client) => client.submitDeposit("COIN", "5")],
+  ["deposit for another", "credited", (client) => client.submitDeposit("COIN", "5", `Deposit ${recipient}`)],
   ["refunded deposit", "refunded", (client) => client.submitDeposit("COIN", "5", "not a command")],
   ["deposit whose memo withdraws", "credited", (client) => client.submitDeposit("COIN", "5", " Withdraw  2 COIN")],
   ["token transfer", "applied", (client) => submitTransfer(client, 5000n)],

@@ -77,7 +77,7 @@ func (m *Machine) ListLane(key Lane) (ids []ledger.Hash) {
 }
 
 // MayHaveGap reports whether the Machine neither delivers nor has seen final some number below a delivery of the lane.
-// Otherwise an OutputReadAccount needs no answer.
+// Otherwise an OutputReadAccount needs no answer, if every final stage came from the ledger itself.
 func (m *Machine) MayHaveGap(key Lane) bool {
 	l := getOrCreate(m.lanes, key)
 	next := l.finalSequence
@@ -96,6 +96,12 @@ func (m *Machine) FillGaps(key Lane, accountSequence uint64) {
 	l := getOrCreate(m.lanes, key)
 	next, unusedCount := max(accountSequence, l.finalSequence), uint64(0)
 	l.blockedSequence = 0
+	// A node may have invented a final transaction, which would block the lane for ever. The ledger refuses a needless no-op.
+	for sequence := accountSequence; sequence < next && sequence-accountSequence < m.config.GapLengthMax; sequence++ {
+		if len(l.listSlot(sequence)) == 0 {
+			m.emit(Output{Type: OutputSignNoOp, Lane: key, Sequence: sequence})
+		}
+	}
 	for _, e := range l.entries[l.findIndex(next):] {
 		if l.blockedSequence != 0 || e.Sequence-min(e.Sequence, next) > m.config.GapLengthMax-unusedCount {
 			l.blockedSequence = cmp.Or(l.blockedSequence, e.Sequence)
@@ -115,9 +121,10 @@ func (e *entry) isReplaced() bool {
 	return e.Kind != KindNoOp && slices.ContainsFunc(e.lane.listSlot(e.Sequence), func(other *entry) bool { return other.Kind == KindNoOp })
 }
 
-// isSheddable excludes an order that a node has called refused, because that node has had it.
+// isSheddable excludes an order that a node has called refused, because that node has had it. It also excludes
+// what needs a receipt, because a node may keep what it declines.
 func (m *Machine) isSheddable(e *entry) bool {
-	return m.config.ShedTimeout != 0 && e.Kind == KindOrder && !e.mayBeAccepted && e.retryCount == 0
+	return m.config.ShedTimeout != 0 && e.Kind == KindOrder && !e.NeedsReceipt && !e.mayBeAccepted && e.retryCount == 0
 }
 
 // shedEntries ends orders that no node has taken. The next transactions reuse their numbers, unless a later one is in use.

@@ -144,7 +144,8 @@ func (m *Machine) detectStall(e *entry, node int, height uint64) bool {
 
 // applyRefusal abandons e only at the second refusal, because the first may come from its node's own lag.
 func (m *Machine) applyRefusal(e *entry, node int, refusal *api.Refusal, height uint64) {
-	if refusal.Final && e.Kind != KindNoOp {
+	// A node can deny the receipt of a failure that needs none, so a second one must confirm it.
+	if refusal.Final && e.Kind != KindNoOp && (e.NeedsReceipt || e.refusalCount+1 >= min(2, m.config.NodeCount)) {
 		e.cause = cmp.Or(e.cause, refusal.Code)
 		m.startVerification(e, node, VerdictFailed)
 		return

@@ -89,10 +89,14 @@ func (e *Evidence) needsOutcome(index int) bool {
 // HasPayment reports whether operations deposit, withdraw or transfer. A last transfer of one base unit after other requests is no
 // payment: it creates the ledger account of a key that they register.
 func HasPayment(operations []ledger.Operation) bool {
-	if count := len(operations); count > 1 && operations[0].Data != nil && operations[count-1].Transfer != nil && operations[count-1].Transfer.Amount == 1 {
+	if count := len(operations); count > 1 && operations[0].Data != nil && isAccountCreation(operations[count-1].Transfer) {
 		operations = operations[:count-1]
 	}
 	return slices.ContainsFunc(operations, isPaymentOperation)
+}
+
+func isAccountCreation(transfer *ledger.Transfer) bool {
+	return transfer != nil && transfer.Amount == 1 && transfer.Memo == ""
 }
 
 func isPaymentOperation(operation ledger.Operation) bool {

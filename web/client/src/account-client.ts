@@ -382,7 +382,9 @@ export class AccountClient extends PublicClient {
 
   /** Refuses what was prepared for another custody account than the node's, as before a relaunch of the exchange. */
   protected async requireCustodyAddress(custodyAddress: string, network?: wire.Network): Promise<void> {
-    const { custody_address: current } = network ?? (await this.api.getNetwork());
+    // The node's word shows a relaunch since this client connected, but cannot overrule the network id.
+    const { custodyAddress: known } = await this.loadNetwork();
+    const current = known === custodyAddress ? (network ?? (await this.api.getNetwork())).custody_address : known;
     if (current === custodyAddress) return;
     throw new KalderaError(
       `the request is for custody account ${custodyAddress}, but the node's exchange uses ${current}, ` +

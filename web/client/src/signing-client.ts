@@ -1,5 +1,6 @@
 import { AccountClient, type AccountClientOptions, type DepositParams } from "./account-client.js";
 import { type Optional, parseDuration, parseInteger, requireInteger } from "./ccxt/arguments.js";
+import { isPaymentRecord } from "./delivery/record.js";
 import { type TransactionRequest, TransactionSender, waitUntilSent } from "./delivery/sender.js";
 import type { Submission, SubmissionRecord } from "./delivery/submission.js";
 import { type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./delivery/tracker.js";
@@ -176,7 +177,9 @@ export class SigningClient extends AccountClient {
       const isFinal = submission.state.status === "final";
       const outcomes = lookup.operations.slice(0, operationCount);
       // A fork can turn a rejection into a success. A trader needs to hear of an order's or a cancel's at once.
-      const hasOtherRejection = outcomes.some(({ kind, status }) => status !== "applied" && !isTradingKind(kind));
+      const hasOtherRejection = outcomes.some(
+        ({ kind, status }) => status !== "applied" && (!isTradingKind(kind) || isPaymentRecord(submission.record)),
+      );
       if (!isFinal && (this.#waitsForFinality || hasOtherRejection)) return undefined;
       if (!isFinal) this.#recordResult(submission, lookup.operations);
       const results = outcomes

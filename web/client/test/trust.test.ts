@@ -46,6 +46,8 @@ class LyingNode {
     block_interval_ms: 1,
   };
   receipt: object = {};
+  /** Replaces fields of each operation's outcome. */
+  operation: object = {};
   readonly readHeights: number[] = [];
   readonly submitted: string[] = [];
 
@@ -86,7 +88,7 @@ class LyingNode {
     this.submitted.push(...transactions);
     const [{ id }] = (await new FakeLedger().submitAndWait(transactions).next()).value.transactions;
     const payout = { id: "aa", cause: { timestamp_ms: 1 }, status: "paid", payment: { final: true } };
-    const operations = [{ index: 0, status: "applied", order: { id: "1" }, payout }];
+    const operations = [{ index: 0, status: "applied", order: { id: "1" }, payout, ...this.operation }];
     const outcome = { inclusion: { height: 1e9, final: true }, operations };
     return { height: 1e9, head: this.lineHead, transactions: [{ id, stage: "final", done: true, outcome }] };
   }
@@ -226,4 +228,19 @@ test.each([
   await client.withdraw("COIN", "5");
   const result = await client.waitUntilFinal().then(() => "final", String);
   expect([result, node.submitted.length]).toEqual([expect.stringContaining(expected), 1]);
+});
+
+test("a withdrawal's rejection needs a receipt although the node calls it an order's", async () => {
+  const node = new LyingNode();
+  node.operation = { kind: "place_order", status: "rejected", reason: { code: "insufficient_balance" } };
+  node.receipt = createErrorBody(409, "no_receipt");
+  await expect(node.createClient().withdraw("COIN", "5")).rejects.toThrow("may have executed");
+});
+
+test("a record for another custody account is not sent although the node names that account", async () => {
+  const node = new LyingNode();
+  const { record } = await node.createClient().submitOperations({ kind: "cancel_order", id: 1n });
+  Object.assign(node.network, { chain_id: CHAIN_ID, custody_address: producer.address });
+  const resumed = node.createClient().resumeSubmission({ ...record, custodyAddress: producer.address });
+  await expect(resumed.waitUntilFinal()).rejects.toThrow("does not send it there");
 });

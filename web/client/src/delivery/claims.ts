@@ -56,8 +56,12 @@ export class ClaimChecker {
           expected.status = failure ? "rejected" : "applied";
           if (deposit) {
             const funds = describeFunds(network, deposit.coin, deposit.amount);
-            expected.deposit = { ...inclusion, ...funds, status: failure?.isRefunded ? "refunded" : "credited" };
-            hasPayout = failure ? failure.isRefunded : /^\s*withdraw\s/i.test(deposit.memo);
+            // Without a failure, the exchange has parsed the memo and run it.
+            const [command, argument] = (failure ? "" : deposit.memo).toLowerCase().match(/[^\s\u0085]+/g) ?? [];
+            const parties = { from: sender, beneficiary: command === "deposit" ? (argument ?? sender) : sender };
+            const status = failure?.isRefunded ? "refunded" : "credited";
+            expected.deposit = { ...inclusion, ...funds, ...parties, status };
+            hasPayout = failure ? failure.isRefunded : command === "withdraw";
           } else if (kind === "transfer_token" && !failure) {
             expected.token_transfer = { ...inclusion, ...describeFunds(network, asset, amount), from: sender, to };
           }
@@ -137,8 +141,24 @@ function describeFunds({ catalog }: NetworkDescriptor, assetKey?: string | numbe
 }
 
 function describePayment(network: NetworkDescriptor, id: string, payment?: ProvenPayment): object {
-  const { payoutKind: kind, to, coin, amount, batch } = requireProof(payment, `the payment of payout ${id}`);
-  return { id, kind, to, ...describeFunds(network, coin, amount), status: "paid", payment: describeInclusion(batch) };
+  const {
+    payoutKind: kind,
+    to,
+    coin,
+    amount,
+    batch,
+    memo: text,
+  } = requireProof(payment, `the payment of payout ${id}`);
+  const memo = text.split(" ").slice(1).join(" ") || undefined;
+  return {
+    id,
+    kind,
+    to,
+    memo,
+    ...describeFunds(network, coin, amount),
+    status: "paid",
+    payment: describeInclusion(batch),
+  };
 }
 
 function requireProof<T>(part: T | undefined, subject: string): T {

@@ -239,7 +239,9 @@ export class DeliveryMachine {
 
   /** One node's refusal may come from its own lag, so the transaction is abandoned only at the second. */
   #applyRefusal(entry: Entry, node: number, code: string, isFinal = false): void {
-    if (isFinal && entry.kind !== "no_op") {
+    // A node can deny the receipt of a failure that needs none, so a second one must confirm it.
+    const isConfirmed = entry.isPayment || entry.refusalCount + 1 >= Math.min(2, this.config.nodeCount);
+    if (isFinal && isConfirmed && entry.kind !== "no_op") {
       entry.cause ??= code;
       return this.#startVerification(entry, node, "failed");
     }
@@ -334,6 +336,12 @@ export class DeliveryMachine {
   /** An unused number blocks the later ones of its lane. A no-op consumes it, because no request is signed twice. */
   #fillGaps(lane: number, accountSequence: number): void {
     const { nextSequence, unusedSequences } = this.#scanLane(lane, accountSequence);
+    // A node may have invented a final transaction, which would block the lane for ever. The ledger refuses a needless no-op.
+    const slots = new Set([...this.#entries.values()].map(formatSlot));
+    const doubtedEnd = Math.min(this.#finalSequences.get(lane) ?? 0, accountSequence + GAP_LENGTH_MAX);
+    for (let sequence = accountSequence; sequence < doubtedEnd; sequence++) {
+      if (!slots.has(formatSlot({ lane, sequence }))) this.#outputs.push({ type: "sign_no_op", lane, sequence });
+    }
     for (const sequence of unusedSequences) this.#outputs.push({ type: "sign_no_op", lane, sequence });
     for (const entry of this.#entries.values()) {
       if (entry.lane !== lane || entry.sequence < nextSequence) continue;
@@ -431,6 +439,6 @@ export class DeliveryMachine {
   }
 }
 
-function formatSlot({ lane, sequence }: Delivery): string {
+function formatSlot({ lane, sequence }: Pick<Delivery, "lane" | "sequence">): string {
   return `${lane}:${sequence}`;
 }

@@ -71,3 +71,8 @@ export function decodeRecord(record: SubmissionRecord, sender: string): RecordCo
   // A call may consist of a nonce, and is still delivered like any other.
   return { ...envelope, ...content, kind: content.kind === "no_op" && !record.isNoOp ? "urgent" : content.kind };
 }
+
+/** Reads the signed bytes, because a node could give a payment's outcome the kind of an order. */
+export function isPaymentRecord({ encoded }: SubmissionRecord): boolean {
+  return classifyOperations(readEnvelope(new ByteReader(base64.decode(encoded))).operations).isPayment;
+}
