@@ -77,7 +77,8 @@ export class SigningClient extends AccountClient {
     requireInteger("durationMs", durationMs, 1);
     await this.#loadNetworkWithRetry();
     await this.#requireDeadlineRules();
-    return { timeMs: Math.max(Date.now(), this.pool.trust.getHead()?.timestampMs ?? 0) + durationMs, durationMs };
+    const startMs = Math.max(Date.now(), this.pool.trust.getHead()?.timestampMs ?? 0);
+    return { timeMs: Math.min(startMs + durationMs, Number.MAX_SAFE_INTEGER), durationMs };
   }
 
   /** Submits a deposit without waiting for a block. */

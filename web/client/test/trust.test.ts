@@ -145,6 +145,26 @@ test.each(DEADLINE_CALLS)("a %s with a deadline names the rules version that it 
   expect(node.submitted).toEqual([]);
 });
 
+test.each([
+  ["a header of version 2", {}, () => signHeader(100), "NotSupported"],
+  ["an old header of version 1", {}, () => signHeader(100, NOW_MS - DAY_MS, 0), "NotSupported"],
+  ["a recent header of version 1", {}, () => signHeader(100, NOW_MS, 0), "OrderNotFound"],
+  ["the option trustNodes", { trustNodes: true }, () => signHeader(100), "OrderNotFound"],
+])(
+  "editOrder reads the terms from a node only if its old rules are credible: %s",
+  async (_name, options, getHead, name) => {
+    const node = new LyingNode();
+    [node.network.parameters.rules_version, node.head] = ["4", getHead()];
+    const client = node.createClient({ networkId: NETWORK_ID, ...options });
+    await expect(client.editOrder("7", "KAL/COIN", "limit", "buy", "1")).rejects.toMatchObject({ name });
+  },
+);
+
+test("the longest duration ends at the latest time that a deadline holds", async () => {
+  const durationMs = Number.MAX_SAFE_INTEGER;
+  expect(await new LyingNode().createClient().createDeadline(durationMs)).toEqual({ timeMs: durationMs, durationMs });
+});
+
 test("a deadline counts from the ledger's time if the client's clock is behind", async () => {
   const node = new LyingNode();
   node.head = signHeader(100, NOW_MS + DAY_MS);
