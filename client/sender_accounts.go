@@ -128,6 +128,7 @@ func (s *Sender) startGapChecks(lanes []submit.Lane) {
 		return
 	}
 	s.workers.Go(func() {
+		s.update(func() {}) // The caller's update leaves the node that stalled only when it ends, and that node may lie again.
 		// After an error, the lanes stall again.
 		_ = transport.RequestEach(s.lifetime, lanes, func(ctx context.Context, lane submit.Lane) error {
 			state, err := s.ledger.GetAccount(ctx, lane.Account)

@@ -20,6 +20,16 @@ The test binaries are compiled first, on all CPUs. With fewer than 24 CPUs the j
 - The first shares gave the simulations 4 CPUs and the known-bug scripts 12. On a machine that was busy otherwise, they took 1,136 s and 353 s. The planted bugs alone took 662 s, because each compiles its own binary.
 - A job stopped at its first failed step, so one lint finding hid five later checks. Steps now continue.
 
+## Flaky tests that the loaded runs found
+
+All three were races in the product, and no test changed.
+
+| Test | Rate | Cause |
+|---|---|---|
+| `TestOverstatedSequenceNumberCostsOnlyNoOps` | 5 of 600, then 0 of 900 | The read that fills a gap could start before the client had left the node that stalled, and then asked the liar again. |
+| `TestCancelCarriesMorePredecessorsThanOneRequestHolds` | 7 of 900, then 0 of 900 | If a cancel's admission arrived after its predecessors' second decline, the cancel waited for another retry. Both machines now decide at whichever comes last. |
+| `TestHealthyReplicasKeepTheirTermAndConnections` | About 1 in 16, then 0 of 112 | A JSON decoder can stop before a status's last newline, so the connection was not reused. Reading the rest of the body removed it; the dependence on the status's length is inferred. |
+
 ## Not done
 
 The replica tests of `ledgersim/service` and the tests of `internal/node` still use the real clock and real sockets.

@@ -16,6 +16,8 @@ type lane struct {
 	blockedSequence uint64
 	// shedSequences holds the numbers of shed orders that a later entry follows.
 	shedSequences []uint64
+	// obstacles holds the entries that were declined twice in a row while no urgent entry of the lane was admitted.
+	obstacles map[*entry]bool
 }
 
 // findIndex returns the index of the first entry with at least sequence.
@@ -40,6 +42,7 @@ func (l *lane) insertEntry(e *entry) {
 }
 
 func (l *lane) deleteEntry(e *entry) {
+	delete(l.obstacles, e)
 	index := l.findIndex(e.Sequence) + slices.Index(l.listSlot(e.Sequence), e)
 	if index == 0 { // Most end in order, and a lane can be long.
 		l.entries[0], l.entries = nil, l.entries[1:]

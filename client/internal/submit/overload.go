@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -48,7 +49,13 @@ func (m *Machine) applyDecline(entries, declinedBefore []*entry, failure Failure
 			}
 		case e.Kind == KindNoOp:
 		case (isOverdue && !e.mayBeAccepted) || (slices.Contains(declinedBefore, e) && e.blocksUrgentEntry()):
+			delete(e.lane.obstacles, e)
 			m.abandonEntry(e, api.CodeOverloaded)
+		case slices.Contains(declinedBefore, e):
+			if e.lane.obstacles == nil {
+				e.lane.obstacles = map[*entry]bool{}
+			}
+			e.lane.obstacles[e] = true
 		}
 	}
 	if len(splitDeclinedBatch(entries)) > 1 {
@@ -60,6 +67,16 @@ func (m *Machine) applyDecline(entries, declinedBefore []*entry, failure Failure
 			m.pauseEndTime = m.now + min(failure.RetryAfter, PauseMax)
 		}
 	}
+}
+
+// abandonObstacles follows the admission of an urgent entry, whose response can arrive after the decline of its predecessors.
+func (m *Machine) abandonObstacles(l *lane) {
+	for _, e := range sortEntries(slices.Collect(maps.Keys(l.obstacles))) {
+		if e.wasDeclined && m.waiting[e] && !e.isReplaced() && e.blocksUrgentEntry() {
+			m.abandonEntry(e, api.CodeOverloaded)
+		}
+	}
+	clear(l.obstacles)
 }
 
 // hasExhaustedNodes reports whether every node has declined the order e, at least one for load. A rate limit counts only after

@@ -100,6 +100,9 @@ func (m *Machine) applyStatement(open *request, e *entry, statement api.Transact
 	} else {
 		m.setStage(e, stage, statement.Outcome)
 	}
+	if e.Kind == KindUrgent {
+		m.abandonObstacles(e.lane)
+	}
 	if stage == api.StageFinal {
 		m.applyFinality(e, open.node)
 	}

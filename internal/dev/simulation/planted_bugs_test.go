@@ -60,8 +60,7 @@ var plantedBugs = []struct {
 		{"internal/controller/cosign/posting.go", "entry == nil || entry.isComplete()", "true"},
 	}},
 	{"substitute_counts_for_another_seat", violationMinorityControl, []edit{
-		{"internal/ledgersim/signatures.go", "e.addSigner(index, signature.Key)",
-			"if substitutes != nil && e.authority.Keys[index].Key != signature.Key { index = (index + 1) % len(e.authority.Keys) }\ne.addSigner(index, signature.Key)"},
+		{"internal/ledgersim/signatures.go", "e.addSigner(index, stored.key)", "e.addSigner((index+1)%len(e.authority.Keys), stored.key)"},
 	}},
 	{"collectors_ignore_substitutes", `P6: batch|` + violationUnusedPosts, []edit{
 		{"internal/controller/cosign/pool.go", "entry.usesSubstitutes = true", ""},

@@ -169,7 +169,13 @@ func (p *Peers) Fetch(ctx context.Context, index int, path string, read func(io.
 		message, _ := io.ReadAll(io.LimitReader(response.Body, errorBytesMax)) // A partial message is still useful.
 		return fmt.Errorf("replica %s answered %s", p.Addresses[index], bytes.TrimSpace(message))
 	}
-	return read(httpclient.NewTimedReader(response.Body, idleTimer, responseIdleTimeout))
+	body := httpclient.NewTimedReader(response.Body, idleTimer, responseIdleTimeout)
+	if err := read(body); err != nil {
+		return err
+	}
+	// A JSON decoder can stop before the final newline, and the transport reuses a connection only after the body's end.
+	_, _ = io.CopyN(io.Discard, body, errorBytesMax)
+	return nil
 }
 
 // serveReplicas serves handler to the other replicas until ctx ends.

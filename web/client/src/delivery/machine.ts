@@ -82,6 +82,8 @@ export class DeliveryMachine {
   /** The index of the selected node. The driver sets it when a read has selected another. */
   node = 0;
   readonly #entries = new Map<string, Entry>();
+  /** The entries that were declined twice in a row while no urgent entry of their lane was admitted. */
+  readonly #obstacles = new WeakSet<Entry>();
   readonly #requests = new Map<number, Request>();
   readonly #groups = new Map<string, Group>();
   /** By lane, the sequence number after the last final one, which a lagging node may not know. */
@@ -216,6 +218,7 @@ export class DeliveryMachine {
     if ((isIncluded || stage === "mempool") && entry.unconfirmed?.reason !== "unproven") entry.unconfirmed = undefined;
     if (isLagging) request.deferred.push(statement);
     else this.#setStage(entry, stage, outcome);
+    if (entry.kind === "urgent") this.#abandonObstacles(entry.lane);
     if (stage !== "final") return;
     request.entries.delete(entry);
     if (entry.isPayment) return this.#startVerification(entry, request.node, "executed");
@@ -275,10 +278,19 @@ export class DeliveryMachine {
         (pausesOrders && entry.kind === "order") || this.#nowMs - entry.startMs >= this.config.submitTimeoutMs;
       const isObstacle = declinedBefore.includes(entry) && this.#blocksUrgentEntry(entry);
       if (entry.kind !== "no_op" && ((isOverdue && !entry.mayBeHeld) || isObstacle)) {
+        this.#obstacles.delete(entry);
         this.#abandonEntry(entry, "overloaded");
-      }
+      } else if (entry.kind !== "no_op" && declinedBefore.includes(entry)) this.#obstacles.add(entry);
     }
     if (splitDeclinedBatch(entries).length > 1) request.group.retryMs = 0;
+  }
+
+  /** The admission of a cancel can arrive after the decline of its predecessors. */
+  #abandonObstacles(lane: Entry["lane"]): void {
+    for (const entry of this.#listSendable()) {
+      if (entry.lane !== lane || !this.#obstacles.delete(entry)) continue;
+      if (entry.wasDeclined && this.#blocksUrgentEntry(entry)) this.#abandonEntry(entry, "overloaded");
+    }
   }
 
   /** The request of a cancel carries only its nearest predecessors through an overload. */
