@@ -66,7 +66,7 @@ each reported result with that address's balance. The calls were withdrawals, wa
 | The same with `split` forks, both clients on one key, and a gateway from a snapshot | 947 | 0, and none unconfirmed. 135 failed on a taken sequence number, and none of those payments executed. |
 | `reorder` forks, and one proxy that altered 30% of the receipts and updates | 347 | 2, both a false beneficiary in TypeScript |
 
-Reading the code found the other defects. All are fixed, with tests.
+Reading the code found the other defects. All are fixed, with tests, and a second run through the proxy had no wrong result in 352 calls.
 
 | Client | One lying node could |
 |---|---|
