@@ -55,6 +55,8 @@ runs, on a busy machine. Release 5461ec3 had heights on all 250,000 orders, 16 m
 The ranges overlap everywhere. Evictions may be a tenth slower, since each closure updates two indexes. The whole node's peak memory with `scripts/bench-full-state`
 was not measured again. A deadline adds no latency to a call, and about 10 bytes to an operation.
 
+One run of `scripts/bench-full-state` on a busy machine peaked at 3.53 GiB, as before. With the second copy of the state after a start from a snapshot, which G6 excludes, it peaked at 4.00 GiB.
+
 Source: 443 lines added and 107 deleted, in the rules, the API, the history and the audit. Tests: 363 added.
 
 ## What the simulation found

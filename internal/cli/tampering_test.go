@@ -188,11 +188,12 @@ func TestOnlyListedNodeCannotMoveADeadline(t *testing.T) {
 	t.Setenv("KALDERA_NETWORK_ID", s.NetworkID.String())
 	s.Step()
 	owner := s.Network.Network.TraderKey(0).Address()
-	oldHead, err := http.Get(s.Nodes()[0].URL + "/v1/status")
+	status, err := http.Get(s.Nodes()[0].URL + "/v1/status")
 	require.NoError(t, err)
-	defer oldHead.Body.Close()
+	defer status.Body.Close()
+	oldHead := status.Header.Get(api.HeadHeader)
 	showOldHead := func(response *http.Response, line []byte) []byte {
-		response.Header.Set(api.HeadHeader, oldHead.Header.Get(api.HeadHeader))
+		response.Header.Set(api.HeadHeader, oldHead)
 		return line
 	}
 	for _, tamper := range []tamperFunc{raiseHeightsAndTimes, replaceText(`"(height|block_interval_ms)":\d+`, `"$1":1`), showOldHead} {
