@@ -13,6 +13,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/dev/bench/traderload"
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
+	"github.com/kaldera-market/kaldera/internal/dev/regions"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 )
@@ -47,7 +48,7 @@ machines each take one --shard, with otherwise equal load flags and one --start.
 	flags.IntVar(&settings.ProcessCount, "processes", 0, "`number` of worker processes (default: what the file descriptor limit requires)")
 	flags.DurationVar(&settings.CallTimeout, "timeout", 10*time.Minute, "timeout of each call")
 	command.MarkFlagsRequiredTogether("gateways", "ledger")
-	for _, name := range []string{"dir", "signers", "gateway-count", "block-interval", "fork-probability", "fault", "fault-at"} {
+	for _, name := range []string{"dir", "signers", "gateway-count", "block-interval", "fork-probability", "fault", "fault-at", "fault-region", "regions"} {
 		command.MarkFlagsMutuallyExclusive("gateways", name)
 	}
 	command.RunE = func(*cobra.Command, []string) error {
@@ -98,6 +99,8 @@ func addLocalNetworkFlags(command *cobra.Command, local *traderload.LocalConfig)
 	flags.Float64Var(&local.ForkProbability, "fork-probability", 0, "`share` of the local network's blocks that fork")
 	flags.StringVar(&local.Fault, "fault", "", "`fault` of the local network: "+strings.Join(traderload.ListFaults(), ", "))
 	flags.DurationVar(&local.FaultOffset, "fault-at", 15*time.Second, "time from the start of the load to the fault")
+	flags.StringVar(&local.FaultRegion, "fault-region", "A", "the `region` that the fault cuts off")
+	flags.BoolVar(&local.HasRegions, "regions", false, "put the local network in the profile's regions, with their round trips (needs root)")
 	completeFlag(command, "fault", traderload.ListFaults()...)
 }
 
@@ -109,6 +112,14 @@ func runTraderLoad(command *cobra.Command, settings traderload.Config, local tra
 	hooks := traderload.Hooks{ReportPhase: func(description string) { printNotice(command, "%s", description) }}
 	if len(settings.Gateways) > 0 {
 		return traderload.Run(command.Context(), settings, hooks)
+	}
+	if local.Topology = regions.Standard; local.BlockInterval < time.Second {
+		local.Topology = regions.Fast
+	}
+	if local.HasRegions {
+		if err := regions.IsolateProcess(); err != nil {
+			return nil, err
+		}
 	}
 	if local.Directory == "" {
 		local.Directory, err = os.MkdirTemp("", "kaldera-traders-")

@@ -99,6 +99,11 @@ func (c *Client) ListHolds(ctx context.Context) ([]ledgerapi.Hold, error) {
 	return getJSON[[]ledgerapi.Hold](ctx, c, "/v1/holds")
 }
 
+// ListTimings returns when this server saw its recent blocks reach each stage.
+func (c *Client) ListTimings(ctx context.Context) ([]ledgerapi.BlockTiming, error) {
+	return getJSON[[]ledgerapi.BlockTiming](ctx, c, "/v1/timings")
+}
+
 // GetStats returns the load on the ledger.
 func (c *Client) GetStats(ctx context.Context) (ledgerapi.Stats, error) {
 	return getJSON[ledgerapi.Stats](ctx, c, "/v1/stats")

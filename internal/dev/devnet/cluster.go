@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/dev/regions"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -33,6 +34,8 @@ type Options struct {
 	ForkProbability float64
 	// LedgerPort and APIPort, unless 0, are the ports that the ledger and node 0 must have.
 	LedgerPort, APIPort int
+	// Regions, unless nil, holds the processes. Genesis must have its number of ledger replicas.
+	Regions *regions.Network
 	// OnCrash is called, from another goroutine, when a process ends without being asked to.
 	OnCrash func(error)
 }
@@ -99,7 +102,7 @@ func (c *Cluster) initialize() (err error) {
 	if !stored.IsInitialized {
 		endpoints := make([]string, len(c.nodes))
 		for index, ports := range stored.Nodes {
-			endpoints[index] = formatAddress(loopbackHost, ports.Peer)
+			endpoints[index] = c.locateNode(index).formatAddress(ports.Peer)
 		}
 		if err := c.directory.saveNetwork(c.Network, endpoints); err != nil {
 			return err
@@ -162,7 +165,7 @@ func (c *Cluster) appendNode(apiPort int) (err error) {
 	if err != nil {
 		return err
 	}
-	node := &Node{Index: index, URL: formatURL(ports.API), SigningKey: c.Network.SigningKey(index), cluster: c}
+	node := &Node{Index: index, URL: c.locateNode(index).formatURL(ports.API), SigningKey: c.Network.SigningKey(index), cluster: c}
 	c.nodes = append(c.nodes, node)
 	node.Client, err = client.New(node.URL)
 	return err

@@ -21,19 +21,20 @@ type Gateway struct {
 	process *process
 }
 
-// StartGateway starts the gateway with the given index, which trusts X-Forwarded-For from loopback, and waits until it is live.
+// StartGateway starts the gateway with the given index, which trusts X-Forwarded-For from this machine, and waits until it is live.
 func (c *Cluster) StartGateway(ctx context.Context, index int) (*Gateway, error) {
 	port, err := c.ports.claimPort()
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprint("gateway", index)
+	name, at := fmt.Sprint("gateway", index), c.locateGateway(index)
 	command := exec.Command(c.options.Executable, "gateway", "--dir", c.directory.joinPath(name),
-		"--genesis", c.directory.joinPath(genesisFileName), "--ledger", strings.Join(c.ListReplicaURLs(index), ","),
-		"--listen", formatAddress(loopbackHost, port), "--trusted-proxy", "127.0.0.0/8")
+		"--genesis", c.directory.joinPath(genesisFileName), "--ledger", strings.Join(c.listReplicaURLs(at, index), ","),
+		"--listen", at.formatAddress(port),
+		"--trusted-proxy", "127.0.0.0/8", "--trusted-proxy", "10.0.0.0/16")
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
-	gateway := &Gateway{URL: formatURL(port)}
-	gateway.process, err = c.group.startProcess(name, c.directory.joinPath(name+".log"), command, c.options.OnCrash)
+	gateway := &Gateway{URL: at.formatURL(port)}
+	gateway.process, err = c.group.startProcess(at, name, c.directory.joinPath(name+".log"), command, c.options.OnCrash)
 	if err != nil {
 		return nil, err
 	}

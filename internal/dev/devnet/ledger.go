@@ -18,6 +18,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
@@ -29,6 +30,7 @@ type replicaPorts struct {
 
 // ledgerReplica is one replica of a Cluster's ledger and its latest process.
 type ledgerReplica struct {
+	location
 	index     int
 	directory string
 	port      int
@@ -67,7 +69,7 @@ func (c *Cluster) prepareReplicas() (err error) {
 		}
 		stored.Replicas[index] = replicaPorts{API: apiPort, Raft: raftPort}
 		c.replicas[index].releaseRaftPort = c.ports.releaseByPort[raftPort]
-		addresses = append(addresses, formatAddress(loopbackHost, apiPort))
+		addresses = append(addresses, c.replicas[index].formatAddress(apiPort))
 	}
 	started, err := startProxy(formatAddress(loopbackHost, stored.LedgerPort), addresses, newLink(rate.Inf))
 	if err == nil {
@@ -78,22 +80,15 @@ func (c *Cluster) prepareReplicas() (err error) {
 
 func (c *Cluster) appendReplica(port int) error {
 	index := len(c.replicas)
-	client, err := ledgerhttp.NewClient(formatURL(port))
+	at := c.locateReplica(index)
+	client, err := ledgerhttp.NewClient(at.formatURL(port))
 	c.replicas = append(c.replicas,
-		&ledgerReplica{index: index, directory: c.directory.joinReplicaPath(index), port: port, publicPort: port, client: client})
+		&ledgerReplica{location: at, index: index, directory: c.directory.joinReplicaPath(index), port: port, publicPort: port, client: client})
 	return err
 }
 
 // LedgerURL returns the base URL of the ledger.
 func (c *Cluster) LedgerURL() string { return formatURL(c.directory.definition.LedgerPort) }
-
-// ListReplicaURLs returns the URLs of all replicas. Consecutive nodes prefer different ones.
-func (c *Cluster) ListReplicaURLs(nodeIndex int) (urls []string) {
-	for offset := range c.replicas {
-		urls = append(urls, formatURL(c.replicas[(nodeIndex+offset)%len(c.replicas)].publicPort))
-	}
-	return urls
-}
 
 // StartLedger starts every stopped replica, a destroyed one with an empty disk, and waits until all answer.
 func (c *Cluster) StartLedger(ctx context.Context) error {
@@ -123,7 +118,7 @@ func (c *Cluster) startReplica(ctx context.Context, replica *ledgerReplica) (err
 		}
 	}
 	logPath := filepath.Join(replica.directory, "ledger.log")
-	replica.process, err = c.group.startProcess(name, logPath, c.buildReplicaCommand(replica), c.options.OnCrash)
+	replica.process, err = c.group.startProcess(replica.location, name, logPath, c.buildReplicaCommand(replica), c.options.OnCrash)
 	if err != nil || len(c.replicas) == 1 {
 		return err
 	}
@@ -136,7 +131,7 @@ func (c *Cluster) startReplica(ctx context.Context, replica *ledgerReplica) (err
 func (c *Cluster) buildReplicaCommand(replica *ledgerReplica) *exec.Cmd {
 	command := exec.Command(c.options.Executable, "ledger", "run",
 		"--dir", replica.directory,
-		"--listen", formatAddress(loopbackHost, replica.port),
+		"--listen", replica.formatAddress(replica.port),
 		"--block-interval", c.options.BlockInterval.String(),
 		"--seed", strconv.FormatUint(c.Network.Seed, 10))
 	if c.options.Purpose == PurposeScenario {
@@ -145,8 +140,8 @@ func (c *Cluster) buildReplicaCommand(replica *ledgerReplica) *exec.Cmd {
 		command.Args = append(command.Args, "--fork-probability", fmt.Sprint(c.options.ForkProbability))
 	}
 	var addresses []string
-	for _, ports := range c.directory.definition.Replicas {
-		addresses = append(addresses, formatAddress(loopbackHost, ports.Raft))
+	for index, ports := range c.directory.definition.Replicas {
+		addresses = append(addresses, c.replicas[index].formatAddress(ports.Raft))
 	}
 	if len(addresses) > 0 {
 		_ = replica.releaseRaftPort() // releaseAll reports its error.
@@ -169,6 +164,18 @@ func (c *Cluster) waitForRunningReplicas(ctx context.Context) error {
 			return err
 		})
 	})
+}
+
+// ListTimings returns what each running replica has recorded about its recent blocks.
+func (c *Cluster) ListTimings(ctx context.Context) (timings []ledgerapi.BlockTiming, err error) {
+	for _, replica := range c.listRunningReplicas() {
+		recorded, err := replica.client.ListTimings(ctx)
+		if err != nil {
+			return nil, err
+		}
+		timings = append(timings, recorded...)
+	}
+	return timings, nil
 }
 
 // KillLedger sends every replica SIGKILL, which loses the mempool.

@@ -35,7 +35,7 @@ func (c *Cluster) SaveManifest() (*Manifest, error) {
 	for _, replica := range c.listRunningReplicas() {
 		manifest.LedgerPID = replica.process.command.Process.Pid
 		manifest.LedgerReplicas = append(manifest.LedgerReplicas, ManifestNode{
-			Index: replica.index, APIURL: formatURL(replica.port), PID: manifest.LedgerPID, Directory: replica.directory,
+			Index: replica.index, APIURL: replica.formatURL(replica.port), PID: manifest.LedgerPID, Directory: replica.directory,
 		})
 	}
 	for _, node := range c.nodes {

@@ -53,10 +53,10 @@ func (n *Node) saveConfig() error {
 		return err
 	}
 	n.cluster.directory.setNodePaths(nodeConfig)
-	ports := n.cluster.directory.definition.Nodes[n.Index]
+	ports, at := n.cluster.directory.definition.Nodes[n.Index], n.cluster.locateNode(n.Index)
 	nodeConfig.Ledger.URLs = n.cluster.ListReplicaURLs(n.Index)
-	nodeConfig.API.Listen = formatAddress(loopbackHost, ports.API)
-	nodeConfig.Peer.Listen = formatAddress(loopbackHost, ports.Peer)
+	nodeConfig.API.Listen = at.formatAddress(ports.API)
+	nodeConfig.Peer.Listen = at.formatAddress(ports.Peer)
 	return config.Save(n.joinPath(), nodeConfig)
 }
 
@@ -71,7 +71,7 @@ func (n *Node) Restart() (err error) {
 	coreCount := computeNodeCoreCount(len(n.cluster.options.Genesis.Bonds))
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", coreCount)}, os.Environ()...)
 	name := fmt.Sprintf("node %d", n.Index)
-	n.process, err = n.cluster.group.startProcess(name, n.joinPath("node.log"), command, n.cluster.options.OnCrash)
+	n.process, err = n.cluster.group.startProcess(n.cluster.locateNode(n.Index), name, n.joinPath("node.log"), command, n.cluster.options.OnCrash)
 	return err
 }
 

@@ -59,7 +59,7 @@ type process struct {
 }
 
 // startProcess runs command in the group. It calls onCrash if the process ends without being asked to.
-func (g *processGroup) startProcess(name, logPath string, command *exec.Cmd, onCrash func(error)) (*process, error) {
+func (g *processGroup) startProcess(at location, name, logPath string, command *exec.Cmd, onCrash func(error)) (*process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func (g *processGroup) startProcess(name, logPath string, command *exec.Cmd, onC
 	defer logFile.Close()
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: g.watchdog.Process.Pid}
-	if err := command.Start(); err != nil {
+	if err := at.startCommand(command); err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}
 	p := &process{name: name, logPath: logPath, command: command, exited: make(chan struct{})}

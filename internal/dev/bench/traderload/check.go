@@ -37,7 +37,10 @@ type finalChain struct {
 	executions       map[callKey]*execution
 	forks            []ledgerapi.Fork
 	// refundBlocks counts the blocks from each limit refund's cause to its payment.
-	refundBlocks Histogram
+	refundBlocks      Histogram
+	blockGapMs        Histogram
+	suspensionCount   int
+	parentTimestampMs uint64
 	// lastHeight is the block that ends the replay. It is the only field that other goroutines use until then.
 	lastHeight atomic.Uint64
 }
@@ -84,11 +87,18 @@ func (c *finalChain) replayBlocks(ctx context.Context, base *ledgerhttp.Client, 
 		return err
 	}
 	replayer := background.Replayer{Chain: chain, FollowBlocks: base.FollowBlocks, Logger: slog.Default()}
+	replayer.ObserveHead = func(*event.Block) {
+		c.suspensionCount = max(c.suspensionCount, len(chain.State().Signers().Active().Suspended))
+	}
 	return replayer.Run(ctx, func(block *event.Block) error {
 		if block.Height > startHeight {
 			c.addOperations(block)
 			c.addPayments(block, startHeight)
+			if c.parentTimestampMs != 0 {
+				c.blockGapMs.addValue(int64(block.Source.TimestampMs-c.parentTimestampMs), 1)
+			}
 		}
+		c.parentTimestampMs = block.Source.TimestampMs
 		if block.Height >= c.lastHeight.Load() {
 			return errChainRead
 		}
@@ -176,7 +186,7 @@ func (c *finalChain) checkCalls(report *Report, outputs []workerOutput) {
 	for key := range c.executions {
 		report.addViolation("the chain has %+v, which no call sent", key)
 	}
-	report.RefundBlocks = c.refundBlocks
+	report.RefundBlocks, report.BlockGapMs, report.SuspensionCount = c.refundBlocks, c.blockGapMs, c.suspensionCount
 }
 
 func (c *finalChain) checkCall(report *Report, record *callRecord, executed *execution) {

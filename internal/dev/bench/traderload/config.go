@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -57,6 +58,8 @@ type Config struct {
 	Gateways []Gateway
 	// Region, unless empty, holds each trader's first gateway.
 	Region string
+	// NetworkID is set by Run, from the genesis that the ledger serves.
+	NetworkID ledger.Hash
 	// LedgerURLs name replicas or mirrors. They are read only before and after the load.
 	LedgerURLs []string
 	// The shard has the traders whose index modulo ShardCount is ShardIndex.

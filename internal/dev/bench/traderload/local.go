@@ -5,81 +5,59 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
+	"github.com/kaldera-market/kaldera/internal/dev/regions"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const regionCount = 3
-
-// LocalConfig describes a network on this machine: three ledger replicas, signers and gateways, each a process.
+// LocalConfig describes a network on this machine: ledger replicas, signers and gateways, each a process.
 type LocalConfig struct {
 	// Directory must not hold a network yet.
 	Directory                 string
 	SignerCount, GatewayCount int
 	BlockInterval             time.Duration
 	ForkProbability           float64
+	// Topology gives the number of replicas. With HasRegions, the processes also have its round trips.
+	Topology   *regions.Topology
+	HasRegions bool
 	// Fault is empty or one of ListFaults. It happens FaultOffset after the start of the load.
 	Fault       string
 	FaultOffset time.Duration
+	// FaultRegion names the region that a fault cuts off.
+	FaultRegion string
 }
 
-// localNetwork puts gateway i in region i modulo regionCount.
+// localNetwork puts gateway i in region i modulo the number of regions.
 type localNetwork struct {
 	*devnet.Cluster
+	config   *LocalConfig
 	gateways []*devnet.Gateway
-}
-
-const faultPriceDrop = "price-drop"
-
-var faultsByName = map[string]func(*localNetwork, context.Context) error{
-	"kill-gateway":  func(n *localNetwork, _ context.Context) error { n.gateways[0].Kill(); return nil },
-	"pause-gateway": func(n *localNetwork, _ context.Context) error { n.gateways[0].Pause(); return nil },
-	"kill-leader":   (*localNetwork).DestroyLedgerLeader,
-	"lose-region":   (*localNetwork).loseRegion,
-	faultPriceDrop:  (*localNetwork).dropPrice,
-}
-
-// ListFaults returns the values of LocalConfig.Fault.
-func ListFaults() []string { return slices.Sorted(maps.Keys(faultsByName)) }
-
-// loseRegion pauses one region's gateways and 29% of the signers, and kills the ledger's leader.
-func (n *localNetwork) loseRegion(ctx context.Context) error {
-	for index := 0; index < len(n.gateways); index += regionCount {
-		n.gateways[index].Pause()
-	}
-	for _, node := range n.Nodes()[:len(n.Nodes())*29/100] {
-		node.Pause()
-	}
-	return n.DestroyLedgerLeader(ctx)
-}
-
-func (n *localNetwork) dropPrice(context.Context) error {
-	prices := map[protocol.MarketID]uint64{}
-	for index, market := range n.Network.Exchange.Markets {
-		if market.Token == n.Network.Exchange.BondAsset {
-			prices[protocol.MarketID(index)] = market.InitialPrice / priceDropDivisor
-		}
-	}
-	return n.SetPrices(prices)
+	// emulated is nil without LocalConfig.HasRegions.
+	emulated *regions.Network
+	// endTime is when the last call starts.
+	endTime time.Time
 }
 
 func (c *LocalConfig) validate(load *Load) error {
 	switch {
 	case c.GatewayCount < 1 || c.GatewayCount > protocol.SignersMax:
 		return fmt.Errorf("the gateway count is %d, expected 1 to %d", c.GatewayCount, protocol.SignersMax)
+	case c.HasRegions && min(c.GatewayCount, load.TraderCount) < len(c.Topology.Names):
+		return fmt.Errorf("found %d gateways and %d traders, expected at least one in each of %d regions",
+			c.GatewayCount, load.TraderCount, len(c.Topology.Names))
+	case c.Fault == faultCutRegion && !c.HasRegions:
+		return fmt.Errorf("fault %s needs --regions", c.Fault)
 	case c.Fault != "" && faultsByName[c.Fault] == nil:
 		return fmt.Errorf("fault %q is unknown, expected one of %s", c.Fault, strings.Join(ListFaults(), ", "))
 	case c.Fault != "" && (c.FaultOffset < 0 || c.FaultOffset >= load.Duration):
 		return fmt.Errorf("the fault is at %s, expected a time within the duration %s", c.FaultOffset, load.Duration)
 	}
-	return load.Validate()
+	_, err := c.Topology.FindRegion(c.FaultRegion)
+	return cmp.Or(err, load.Validate())
 }
 
 // RunLocal is Run against a new network on this machine, which it stops afterwards.
@@ -88,15 +66,22 @@ func RunLocal(ctx context.Context, config Config, local LocalConfig, hooks Hooks
 	if err := cmp.Or(local.validate(&config.Load), err); err != nil {
 		return nil, err
 	}
-	genesis.LedgerReplicas = regionCount
+	genesis.LedgerReplicas = len(local.Topology.ReplicaRegions)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	hooks.ReportPhase(fmt.Sprintf("starting %d ledger replicas, %d signers and %d gateways",
-		regionCount, local.SignerCount, local.GatewayCount))
-	network := new(localNetwork)
+		genesis.LedgerReplicas, local.SignerCount, local.GatewayCount))
+	network := &localNetwork{config: &local}
+	if local.HasRegions {
+		if network.emulated, err = regions.Start(local.Topology); err != nil {
+			return nil, err
+		}
+		hooks.emulated = network.emulated
+		defer func() { err = errors.Join(err, network.emulated.Close()) }()
+	}
 	network.Cluster, err = devnet.Open(devnet.Options{
 		Directory: local.Directory, Executable: config.Executable, Purpose: devnet.PurposeBench, Genesis: genesis, Seed: config.Seed,
-		BlockInterval: local.BlockInterval, ForkProbability: local.ForkProbability, OnCrash: cancel,
+		BlockInterval: local.BlockInterval, ForkProbability: local.ForkProbability, Regions: network.emulated, OnCrash: cancel,
 	})
 	if err != nil {
 		return nil, err
@@ -117,11 +102,18 @@ func RunLocal(ctx context.Context, config Config, local LocalConfig, hooks Hooks
 			if !wait.Sleep(ctx, time.Until(startTime.Add(local.FaultOffset))) {
 				return ctx.Err()
 			}
+			network.endTime = startTime.Add(config.Duration)
 			hooks.ReportPhase("fault: " + local.Fault)
 			return faultsByName[local.Fault](network, ctx)
 		}
 	}
-	return Run(ctx, config, hooks)
+	report, err := Run(ctx, config, hooks)
+	if err != nil {
+		return nil, err
+	}
+	timings, err := network.ListTimings(ctx)
+	report.addTimings(timings)
+	return report, err
 }
 
 func (n *localNetwork) startProcesses(ctx context.Context, gatewayCount int) (gateways []Gateway, err error) {
@@ -134,7 +126,7 @@ func (n *localNetwork) startProcesses(ctx context.Context, gatewayCount int) (ga
 			return nil, err
 		}
 		n.gateways = append(n.gateways, started)
-		gateways = append(gateways, Gateway{Region: strconv.Itoa(index % regionCount), URL: started.URL})
+		gateways = append(gateways, Gateway{Region: n.config.Topology.Names[index%len(n.config.Topology.Names)], URL: started.URL})
 	}
 	_, err = n.SaveManifest()
 	return gateways, err

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -28,8 +30,10 @@ type Report struct {
 	ErrorCount      int64   `json:"error_count"`
 	RequestsPerCall float64 `json:"requests_per_call"`
 
-	Calls   map[callKind]Calls `json:"calls"`
-	Traffic Traffic            `json:"traffic"`
+	Calls callsByKind `json:"calls"`
+	// Regions divides Calls by the region of the traders, if they have one.
+	Regions map[string]callsByKind `json:"regions,omitempty"`
+	Traffic Traffic                `json:"traffic"`
 	// RefusalMs is the time until a call failed because the gateways were overloaded.
 	RefusalMs Histogram `json:"refusal_ms"`
 	// PaymentNoticeMs is the time from the paying block's timestamp until the call returned. It compares two machines' clocks.
@@ -41,6 +45,11 @@ type Report struct {
 	WithdrawalHeights Histogram  `json:"withdrawal_heights"`
 	PaymentHeights    Histogram  `json:"payment_heights"`
 	Timeline          []Interval `json:"timeline"`
+	// BlockGapMs is the time between the timestamps of consecutive blocks, and SuspensionCount the most signers suspended at once.
+	BlockGapMs      Histogram `json:"block_gap_ms"`
+	SuspensionCount int       `json:"suspension_count"`
+	// BlockStagesMs is the time from a block's timestamp to each stage on the ledger's leader. Only a local network has it.
+	BlockStagesMs map[ledgerapi.BlockStage]Histogram `json:"block_stages_ms,omitempty"`
 
 	CheckedCount int64 `json:"checked_count"`
 	// ChangedByForkCount counts the calls that executed once, but not as the replaced block that they reported had it.
@@ -55,6 +64,31 @@ type Calls struct {
 	LatencyMs  Histogram        `json:"latency_ms"`
 	Rejections map[string]int64 `json:"rejections,omitempty"`
 	Errors     map[string]int64 `json:"errors,omitempty"`
+}
+
+type callsByKind map[callKind]Calls
+
+func (c callsByKind) addCall(record *callRecord) {
+	calls := c[record.Key.Kind]
+	if record.ErrorCause == "" {
+		calls.LatencyMs.addDuration(record.EndOffset - record.ScheduledOffset)
+	} else {
+		addCount(&calls.Errors, record.ErrorCause, 1)
+	}
+	if record.Result.Rejection != "" {
+		addCount(&calls.Rejections, record.Result.Rejection, 1)
+	}
+	c[record.Key.Kind] = calls
+}
+
+func (c callsByKind) merge(other callsByKind) {
+	for kind, added := range other {
+		calls := c[kind]
+		calls.LatencyMs.merge(added.LatencyMs)
+		mergeCounts(&calls.Errors, added.Errors)
+		mergeCounts(&calls.Rejections, added.Rejections)
+		c[kind] = calls
+	}
 }
 
 // Traffic counts the HTTP requests of the calls, which excludes the one with which each trader connects, and what the pages did.
@@ -83,15 +117,47 @@ type Generator struct {
 func newReport(config *Config, outputs []workerOutput) *Report {
 	r := &Report{
 		Load: config.Load, StartTimeMs: config.StartTime.UnixMilli(), ShardCount: config.ShardCount, ShardIndexes: []int{config.ShardIndex},
-		Calls: map[callKind]Calls{}, Violations: []string{},
+		Calls: callsByKind{}, Violations: []string{},
 	}
 	for _, output := range outputs {
 		r.addProcesses(output.Traffic, output.Generator)
+		calls := callsByKind{}
 		for index := range output.Records {
+			calls.addCall(&output.Records[index])
 			r.addCall(&output.Records[index])
 		}
+		r.Calls.merge(calls)
+		r.addRegion(output.Region, calls)
 	}
 	return r
+}
+
+func (r *Report) addRegion(region string, calls callsByKind) {
+	if region == "" {
+		return
+	}
+	if r.Regions == nil {
+		r.Regions = map[string]callsByKind{}
+	}
+	if r.Regions[region] == nil {
+		r.Regions[region] = callsByKind{}
+	}
+	r.Regions[region].merge(calls)
+}
+
+// addTimings adds the blocks of the load that a replica built itself.
+func (r *Report) addTimings(timings []ledgerapi.BlockTiming) {
+	r.BlockStagesMs = map[ledgerapi.BlockStage]Histogram{}
+	for _, timing := range timings {
+		offsetMs := int64(timing.TimestampMs) - r.StartTimeMs
+		if _, isBuilt := timing.StagesMs[ledgerapi.StageBuilt]; isBuilt && offsetMs >= 0 && offsetMs < r.Load.Duration.Milliseconds() {
+			for stage, delayMs := range timing.StagesMs {
+				delays := r.BlockStagesMs[stage]
+				delays.addValue(delayMs, 1)
+				r.BlockStagesMs[stage] = delays
+			}
+		}
+	}
 }
 
 func (r *Report) addProcesses(traffic Traffic, generator Generator) {
@@ -109,23 +175,17 @@ func (r *Report) extendTimeline(length int) {
 func (r *Report) addCall(record *callRecord) {
 	r.extendTimeline(1 + int(max(record.EndOffset, record.ScheduledOffset)/intervalDuration))
 	first, last := &r.Timeline[record.ScheduledOffset/intervalDuration], &r.Timeline[max(record.EndOffset, 0)/intervalDuration]
-	calls, latency := r.Calls[record.Key.Kind], record.EndOffset-record.ScheduledOffset
+	latency := record.EndOffset - record.ScheduledOffset
 	first.StartedCount++
 	if record.ErrorCause == "" {
 		last.CompletedCount++
 		first.LatencyMs.addDuration(latency)
-		calls.LatencyMs.addDuration(latency)
 	} else {
 		last.FailedCount++
-		addCount(&calls.Errors, record.ErrorCause, 1)
 	}
 	if record.ErrorCause == causeOverloaded {
 		r.RefusalMs.addDuration(latency)
 	}
-	if record.Result.Rejection != "" {
-		addCount(&calls.Rejections, record.Result.Rejection, 1)
-	}
-	r.Calls[record.Key.Kind] = calls
 }
 
 func (r *Report) addPayment(record *callRecord, executed *execution) {
@@ -174,12 +234,9 @@ func (r *Report) Merge(other *Report) error {
 		return fmt.Errorf("its shards %v overlap the shards %v", other.ShardIndexes, r.ShardIndexes)
 	}
 	r.ShardIndexes = append(r.ShardIndexes, other.ShardIndexes...)
-	for kind, added := range other.Calls {
-		calls := r.Calls[kind]
-		calls.LatencyMs.merge(added.LatencyMs)
-		mergeCounts(&calls.Errors, added.Errors)
-		mergeCounts(&calls.Rejections, added.Rejections)
-		r.Calls[kind] = calls
+	r.Calls.merge(other.Calls)
+	for region, calls := range other.Regions {
+		r.addRegion(region, calls)
 	}
 	r.extendTimeline(len(other.Timeline))
 	for index, added := range other.Timeline {

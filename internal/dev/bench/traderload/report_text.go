@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // WriteText prints r as tables.
@@ -23,6 +25,19 @@ func (r *Report) WriteText(output io.Writer) {
 	for _, kind := range slices.Sorted(maps.Keys(r.Calls)) {
 		writeCounts(output, string(kind)+" rejected", r.Calls[kind].Rejections)
 		writeCounts(output, string(kind)+" FAILED", r.Calls[kind].Errors)
+	}
+	for _, region := range slices.Sorted(maps.Keys(r.Regions)) {
+		var errorCount int64
+		for _, calls := range r.Regions[region] {
+			errorCount += sumCounts(calls.Errors)
+		}
+		if errorCount > 0 {
+			fmt.Fprintf(output, "%9d of the failed calls were in region %s\n", errorCount, region)
+		}
+	}
+	if payoutCount := r.PayoutBlocks.CountValues(); payoutCount > 0 {
+		fmt.Fprintf(output, "%.1f%% of the payouts took 1 block, and %d signers were suspended.\n",
+			100*float64(r.PayoutBlocks.countsByValue[1])/float64(payoutCount), r.SuspensionCount)
 	}
 	if r.PaymentHeights.CountValues() > 0 {
 		fmt.Fprintf(output, "The last withdrawal was paid %d blocks after the block of the first request.\n",
@@ -56,6 +71,15 @@ func (r *Report) writeDistributions(output io.Writer) {
 	}
 	for _, kind := range []callKind{kindOrder, kindCancel, kindDeposit, kindWithdrawal} {
 		writeRow(string(kind)+", ms", r.Calls[kind].LatencyMs)
+	}
+	for _, region := range slices.Sorted(maps.Keys(r.Regions)) {
+		for _, kind := range []callKind{kindOrder, kindCancel, kindWithdrawal} {
+			writeRow(fmt.Sprintf("%s in region %s, ms", kind, region), r.Regions[region][kind].LatencyMs)
+		}
+	}
+	writeRow("block to block, ms", r.BlockGapMs)
+	for _, stage := range ledgerapi.ListBlockStages() {
+		writeRow(fmt.Sprintf("block %s, ms", stage), r.BlockStagesMs[stage])
 	}
 	writeRow("refusal for overload, ms", r.RefusalMs)
 	writeRow("paying block to trader, ms", r.PaymentNoticeMs)

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldera-market/kaldera/internal/dev/regions"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -32,6 +33,8 @@ const (
 type Hooks struct {
 	// ReportPhase describes each phase as it starts.
 	ReportPhase func(description string)
+	// emulated, unless nil, holds the workers. Each region gets the same number.
+	emulated *regions.Network
 	// runDuringLoad gets the start time of the load, once all traders have connected. Its error fails the run.
 	runDuringLoad func(ctx context.Context, startTime time.Time) error
 }
@@ -49,10 +52,15 @@ func Run(ctx context.Context, config Config, hooks Hooks) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.NetworkID = genesis.DescribeNetwork().ComputeID()
 	if config.StartTime.IsZero() {
 		config.StartTime = time.Now().Add(computeConnectDuration(config.TraderCount) + startMargin)
 	}
 	config.ProcessCount = cmp.Or(config.ProcessCount, config.computeProcessCount())
+	if hooks.emulated != nil {
+		regionCount := len(hooks.emulated.Names)
+		config.ProcessCount = (config.ProcessCount + regionCount - 1) / regionCount * regionCount
+	}
 	hooks.ReportPhase(fmt.Sprintf("%d processes connect their traders; the load starts in %s and lasts %s",
 		config.ProcessCount, time.Until(config.StartTime).Round(time.Second), config.Duration))
 	ctx, cancel := context.WithCancel(ctx)
@@ -64,7 +72,13 @@ func Run(ctx context.Context, config Config, hooks Hooks) (*Report, error) {
 	for index := range outputs {
 		input := workerInput{Config: config, StartHeight: start.Head.Height}
 		input.Config.ShardIndex, input.Config.ShardCount = config.ShardIndex+index*config.ShardCount, config.ShardCount*len(outputs)
-		group.Go(func() error { return runWorkerProcess(groupCtx, &input, &outputs[index], connected) })
+		startCommand := (*exec.Cmd).Start
+		if emulated := hooks.emulated; emulated != nil {
+			region := index % len(emulated.Names)
+			input.Config.Region = emulated.Names[region]
+			startCommand = func(command *exec.Cmd) error { return emulated.StartCommand(region, command) }
+		}
+		group.Go(func() error { return runWorkerProcess(groupCtx, startCommand, &input, &outputs[index], connected) })
 	}
 	if hooks.runDuringLoad != nil {
 		group.Go(func() error {
@@ -130,7 +144,9 @@ func (c *Config) computeProcessCount() int {
 	return min(1+int(uint64(connectionCount)/limit.Cur), c.TraderCount/c.ShardCount)
 }
 
-func runWorkerProcess(ctx context.Context, input *workerInput, output *workerOutput, connected chan<- struct{}) error {
+func runWorkerProcess(
+	ctx context.Context, startCommand func(*exec.Cmd) error, input *workerInput, output *workerOutput, connected chan<- struct{},
+) error {
 	command := exec.CommandContext(ctx, input.Config.Executable, WorkerArguments...)
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/input.Config.ProcessCount)))
 	var stderr bytes.Buffer
@@ -138,7 +154,7 @@ func runWorkerProcess(ctx context.Context, input *workerInput, output *workerOut
 	stdin, stdinErr := command.StdinPipe()
 	stdout, err := command.StdoutPipe()
 	if err = cmp.Or(stdinErr, err); err == nil {
-		err = command.Start()
+		err = startCommand(command)
 	}
 	if err == nil {
 		encodeErr, decoder := gob.NewEncoder(stdin).Encode(input), gob.NewDecoder(stdout)

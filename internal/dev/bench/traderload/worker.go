@@ -45,6 +45,7 @@ type workerInput struct {
 }
 
 type workerOutput struct {
+	Region  string
 	Records []callRecord
 	Traffic Traffic
 	// Generator describes only this process.
@@ -131,7 +132,7 @@ func (w *worker) connectTrader(ctx context.Context, connected *trader) error {
 		}).open(ctx)
 	}
 	if err == nil {
-		connected.Trader, err = nodes.WithHTTPClient(newHTTPClient(transport, &w.counters.callRequestCount)).
+		connected.Trader, err = nodes.WithNetworkID(w.Config.NetworkID).WithHTTPClient(newHTTPClient(transport, &w.counters.callRequestCount)).
 			NewTrader(ctx, key, client.TraderOptions{Confirmation: client.ConfirmIncluded})
 	}
 	if err != nil {
@@ -141,7 +142,7 @@ func (w *worker) connectTrader(ctx context.Context, connected *trader) error {
 }
 
 func (w *worker) runCalls(ctx context.Context, arrivals []arrival) *workerOutput {
-	result := &workerOutput{Records: make([]callRecord, len(arrivals))}
+	result := &workerOutput{Region: w.Config.Region, Records: make([]callRecord, len(arrivals))}
 	// Allocating the records and collecting the garbage of the setup would otherwise delay the first calls.
 	runtime.GC()
 	wait.Sleep(ctx, time.Until(w.Config.StartTime))

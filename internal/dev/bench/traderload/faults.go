@@ -1,0 +1,80 @@
+package traderload
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/dev/devnet"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// failedSignerPercent of the signers leave the others just above the threshold.
+const failedSignerPercent = 29
+
+const (
+	faultPriceDrop = "price-drop"
+	faultCutRegion = "cut-region"
+)
+
+var faultsByName = map[string]func(*localNetwork, context.Context) error{
+	"kill-gateway":  func(n *localNetwork, _ context.Context) error { n.gateways[0].Kill(); return nil },
+	"pause-gateway": func(n *localNetwork, _ context.Context) error { n.gateways[0].Pause(); return nil },
+	"kill-leader":   (*localNetwork).DestroyLedgerLeader,
+	"lose-region":   (*localNetwork).loseRegion,
+	"kill-signers":  (*localNetwork).killSigners,
+	faultCutRegion:  (*localNetwork).cutRegion,
+	faultPriceDrop:  (*localNetwork).dropPrice,
+}
+
+// ListFaults returns the values of LocalConfig.Fault.
+func ListFaults() []string { return slices.Sorted(maps.Keys(faultsByName)) }
+
+// loseRegion pauses one region's gateways and 29% of the signers, and kills the ledger's leader.
+func (n *localNetwork) loseRegion(ctx context.Context) error {
+	for index := 0; index < len(n.gateways); index += len(n.config.Topology.Names) {
+		n.gateways[index].Pause()
+	}
+	for _, node := range n.Nodes()[:len(n.Nodes())*failedSignerPercent/100] {
+		node.Pause()
+	}
+	return n.DestroyLedgerLeader(ctx)
+}
+
+// listSpreadSigners returns percent of the signers, evenly from all regions.
+func (n *localNetwork) listSpreadSigners(percent int) (selected []*devnet.Node) {
+	for index, node := range n.Nodes() {
+		if (index+1)*percent/100 > index*percent/100 {
+			selected = append(selected, node)
+		}
+	}
+	return selected
+}
+
+func (n *localNetwork) killSigners(context.Context) error {
+	return devnet.RunOnNodes(n.listSpreadSigners(failedSignerPercent), func(node *devnet.Node) error { node.Kill(); return nil })
+}
+
+// cutRegion lasts until the load ends.
+func (n *localNetwork) cutRegion(ctx context.Context) error {
+	region, err := n.config.Topology.FindRegion(n.config.FaultRegion)
+	if err != nil {
+		return err
+	}
+	n.emulated.CutOff(region)
+	defer n.emulated.Heal()
+	wait.Sleep(ctx, time.Until(n.endTime))
+	return ctx.Err()
+}
+
+func (n *localNetwork) dropPrice(context.Context) error {
+	prices := map[protocol.MarketID]uint64{}
+	for index, market := range n.Network.Exchange.Markets {
+		if market.Token == n.Network.Exchange.BondAsset {
+			prices[protocol.MarketID(index)] = market.InitialPrice / priceDropDivisor
+		}
+	}
+	return n.SetPrices(prices)
+}
