@@ -22,6 +22,9 @@ type Address [AddressSize]byte
 // Address returns the address that k controls until the account sets another authority.
 // It is the same on every chain.
 func (k PublicKey) Address() Address {
+	if k.IsEVM() {
+		return Address(k[len(evmKeyPrefix):])
+	}
 	digest := ComputeDigest("ledger/address", "", k[:])
 	return Address(digest[:AddressSize])
 }

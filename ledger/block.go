@@ -43,7 +43,7 @@ func (b *Block) CountOperations() int {
 func (b *Block) Sign(chainID ChainID, producer *PrivateKey) []byte {
 	body := b.encodeBody()
 	b.BodyHash = b.hashBody(body)
-	b.Signature = producer.Sign(b.ComputeHash(chainID))
+	b.Signature = producer.Sign(b.computeSignedDigest(chainID))
 	return b.encodeWithBody(body)
 }
 

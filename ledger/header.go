@@ -12,6 +12,9 @@ const (
 	Version2 uint8 = 2
 )
 
+// originFlag marks the first byte of a version 2 header that has an Origin.
+const originFlag = 0x80
+
 // SignedHeaderBytesMax covers the header and the signature at the start of an encoded block.
 const SignedHeaderBytesMax = 192
 
@@ -28,6 +31,9 @@ type Header struct {
 	IntervalMs uint64
 	// BodyHash is the Merkle root of the body's leaves. In version 1 it is the SHA-256 of the whole body.
 	BodyHash Hash
+	// Origin is the hash of the last EVM block from which the block derives. It is set exactly on a chain whose
+	// id IsEVM, and Branch is then 0.
+	Origin Hash
 }
 
 // Version returns the version of h's encoding and of its block's body. It never decreases along a chain.
@@ -38,13 +44,26 @@ func (h *Header) Version() uint8 {
 	return Version2
 }
 
-// ComputeHash returns the block hash, which the producer signs.
+// ComputeHash returns the block hash. That of a derived block is its Origin, so that the custody contract can check an anchor.
 func (h *Header) ComputeHash(chainID ChainID) Hash {
+	if !h.Origin.IsZero() && chainID.IsEVM() {
+		return h.Origin
+	}
+	return h.computeSignedDigest(chainID)
+}
+
+// computeSignedDigest returns what the producer signs. It covers every field of h.
+func (h *Header) computeSignedDigest(chainID ChainID) Hash {
 	return ComputeDigest("ledger/block", chainID, h.appendTo(make([]byte, 0, 128)))
 }
 
 func (h *Header) appendTo(buffer []byte) []byte {
-	buffer = append(codec.AppendUint(append(buffer, h.Version()), h.Height), h.Parent[:]...)
+	if h.Origin.IsZero() {
+		buffer = append(buffer, h.Version())
+	} else {
+		buffer = append(append(buffer, h.Version()|originFlag), h.Origin[:]...)
+	}
+	buffer = append(codec.AppendUint(buffer, h.Height), h.Parent[:]...)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.TimestampMs), h.Branch)
 	if h.Version() == Version2 {
 		buffer = codec.AppendUint(buffer, h.IntervalMs)
@@ -53,7 +72,14 @@ func (h *Header) appendTo(buffer []byte) []byte {
 }
 
 func (h *Header) readFrom(reader *codec.Reader) {
-	version := readVersion(reader, "block")
+	version := reader.ReadUint8()
+	if version == Version2|originFlag {
+		version = Version2
+		if reader.ReadFixed(h.Origin[:]); h.Origin.IsZero() {
+			reader.Failf("origin is zero")
+		}
+	}
+	checkVersion(reader, "block", version)
 	h.Height = reader.ReadUint()
 	reader.ReadFixed(h.Parent[:])
 	h.TimestampMs = reader.ReadUint()
@@ -66,12 +92,10 @@ func (h *Header) readFrom(reader *codec.Reader) {
 	reader.ReadFixed(h.BodyHash[:])
 }
 
-func readVersion(reader *codec.Reader, format string) uint8 {
-	version := reader.ReadUint8()
+func checkVersion(reader *codec.Reader, format string, version uint8) {
 	if version != Version1 && version != Version2 {
 		reader.Failf("%s format version %d is not supported, expected %d or %d", format, version, Version1, Version2)
 	}
-	return version
 }
 
 // DecodeHeader decodes the header at the start of an encoded block and ignores the rest.
@@ -113,7 +137,7 @@ func VerifyHeader(encoded []byte, chainID ChainID, producer SignatureChecker) (H
 	if reader.Err() != nil {
 		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
 	}
-	if !producer.Verify(block.ComputeHash(chainID), block.Signature) {
+	if block.Origin.IsZero() == chainID.IsEVM() || !producer.Verify(block.computeSignedDigest(chainID), block.Signature) {
 		return Header{}, fmt.Errorf("block %d is not signed by producer %s of chain %q", block.Height, producer, chainID)
 	}
 	return block.Header, nil

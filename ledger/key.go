@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"encoding/hex"
 
+	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-// PublicKey is an Ed25519 public key. Its text form is lowercase hexadecimal.
+// PublicKey is an Ed25519 public key, or the result of NewEVMPublicKey. Its text form is lowercase hexadecimal.
 type PublicKey [ed25519.PublicKeySize]byte
 
-// Signature is an Ed25519 signature of a digest. Its text form is lowercase hexadecimal.
+// Signature is an Ed25519 or secp256k1 signature of a digest. Its text form is lowercase hexadecimal.
 type Signature [ed25519.SignatureSize]byte
 
 // Seed is the secret from which a PrivateKey derives (RFC 8032).
@@ -18,31 +19,45 @@ type Seed [ed25519.SeedSize]byte
 
 // PrivateKey signs digests. Formatting it prints its address, never the secret.
 type PrivateKey struct {
-	key ed25519.PrivateKey
+	seed   Seed
+	public PublicKey
+	// Exactly one of key and evmKey is set.
+	key    ed25519.PrivateKey
+	evmKey *secp256k1.PrivateKey
 }
 
-// NewPrivateKey derives the key of seed.
+// NewPrivateKey derives the Ed25519 key of seed.
 func NewPrivateKey(seed Seed) *PrivateKey {
-	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+	key := ed25519.NewKeyFromSeed(seed[:])
+	return &PrivateKey{seed: seed, public: PublicKey(key[ed25519.SeedSize:]), key: key}
 }
 
 // Seed returns the secret.
-func (k *PrivateKey) Seed() Seed { return Seed(k.key[:ed25519.SeedSize]) }
+func (k *PrivateKey) Seed() Seed { return k.seed }
 
 // PublicKey returns the key that verifies k's signatures.
-func (k *PrivateKey) PublicKey() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
+func (k *PrivateKey) PublicKey() PublicKey { return k.public }
 
 // Address returns the address of k's public key.
 func (k *PrivateKey) Address() Address { return k.PublicKey().Address() }
 
 // Sign signs a digest made by ComputeDigest.
-func (k *PrivateKey) Sign(digest Hash) Signature { return Signature(ed25519.Sign(k.key, digest[:])) }
+func (k *PrivateKey) Sign(digest Hash) Signature {
+	if k.evmKey != nil {
+		return signWithEVMKey(k.evmKey, digest)
+	}
+	return Signature(ed25519.Sign(k.key, digest[:]))
+}
 
 func (k *PrivateKey) String() string { return "private key of " + k.Address().String() }
 
-// Verify reports whether signature is k's signature of digest. It uses the cofactored equation,
+// Verify reports whether signature is k's signature of digest. For Ed25519 it uses the cofactored equation,
 // so it accepts exactly the signatures that batch verification accepts.
 func (k PublicKey) Verify(digest Hash, signature Signature) bool {
+	if k.IsEVM() {
+		recovered, found := RecoverEVMKey(digest, signature)
+		return found && recovered == k
+	}
 	return ed25519.Verify(k[:], digest[:], signature[:])
 }
 
@@ -52,7 +67,7 @@ type SignatureChecker interface {
 	String() string
 }
 
-// Verifier is a PublicKey with the precomputation that all its verifications share.
+// Verifier is an Ed25519 PublicKey with the precomputation that all its verifications share.
 type Verifier struct {
 	PublicKey
 	expanded *ed25519.ExpandedPublicKey

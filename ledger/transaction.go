@@ -191,7 +191,8 @@ func (s *SignedTransaction) Encode() []byte {
 // Data payloads alias encoded.
 func DecodeSignedTransaction(encoded []byte) (*SignedTransaction, error) {
 	reader := codec.NewReader(encoded)
-	version := readVersion(reader, "transaction")
+	version := reader.ReadUint8()
+	checkVersion(reader, "transaction", version)
 	signed := &SignedTransaction{ChainID: ChainID(reader.ReadString("chain id", ChainIDBytesMax))}
 	signed.Transaction.readFrom(reader, &operationArena{})
 	if expected := signed.Transaction.Version(); version != expected {

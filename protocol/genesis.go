@@ -80,7 +80,10 @@ func decodeValidGenesis(encoded []byte) (*Genesis, error) {
 
 // ComputeHash returns the hash that operators publish. It does not depend on JSON formatting.
 func (g *Genesis) ComputeHash() ledger.Hash {
-	buffer := append(codec.AppendUint(nil, g.Version), g.ProducerKey[:]...)
+	buffer := codec.AppendUint(nil, g.Version)
+	if !g.ChainID.IsEVM() { // Otherwise each operator's copy names the key of its own deriver.
+		buffer = append(buffer, g.ProducerKey[:]...)
+	}
 	buffer = append(codec.AppendUint(buffer, g.Start.Height), g.Start.Hash[:]...)
 	buffer = codec.AppendUint(append(buffer, g.Custody.Address[:]...), g.Custody.Sequence)
 	buffer = g.appendTo(codec.AppendUint(buffer, g.Custody.AuthorityVersion))

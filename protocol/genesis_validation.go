@@ -45,6 +45,9 @@ func (g *Genesis) Validate() error {
 			return err
 		}
 	}
+	if g.ChainID.IsEVM() && !g.Parameters.GetRules().NamesOwners {
+		return fmt.Errorf("%s is %d, but the custody contract needs rules that name the seats' owners", RulesVersion, g.Parameters[RulesVersion])
+	}
 	if err := g.validateOperators(); err != nil {
 		return err
 	}
@@ -64,6 +67,9 @@ func (g *Genesis) validateOperators() error {
 					operator.Owner, address)
 			}
 			used[address] = true
+		}
+		if operator.SigningKey.IsEVM() != g.ChainID.IsEVM() {
+			return fmt.Errorf("operator %s: signing_key must be a secp256k1 key on an EVM chain, and an Ed25519 key on any other", operator.Owner)
 		}
 		if operator.Bond < g.Parameters[BondMin] {
 			return fmt.Errorf("operator %s: bond %d is below %s %d",

@@ -60,9 +60,9 @@ func NewSetSigningKey(chainID ledger.ChainID, owner ledger.Address, signingKey *
 	return SetSigningKey{Key: signingKey.PublicKey(), Proof: signingKey.Sign(ledger.ComputeKeyProofDigest(chainID, owner))}
 }
 
-// VerifyProof reports whether the holder of o.Key agreed to sign for owner.
+// VerifyProof reports whether the holder of o.Key agreed to sign for owner, and custody on chainID can verify its signatures.
 func (o SetSigningKey) VerifyProof(chainID ledger.ChainID, owner ledger.Address) bool {
-	return o.Key.Verify(ledger.ComputeKeyProofDigest(chainID, owner), o.Proof)
+	return o.Key.IsEVM() == chainID.IsEVM() && o.Key.Verify(ledger.ComputeKeyProofDigest(chainID, owner), o.Proof)
 }
 
 func (o Bond) appendTo(buffer []byte) []byte {
