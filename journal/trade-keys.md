@@ -19,3 +19,10 @@ A rejection is attributed to the account only if the key was valid. Otherwise an
 
 With the CLI and TypeScript on real nodes, no command acted for the wrong account. A grant id of another account, a contradicting `--account` and a withdrawal are refused
 before anything is sent. A key of release 5461ec3 trades and amends with `--account`. Without it, its cancel-all and its switch fail and name the unused address.
+
+## The case that no node can decide
+
+A key file without an account, whose address has received funds, cancels for its own address and reports 0 orders (LEADS-7). Release 5461ec3 failed that call if
+any account had granted the key. We considered restoring the state's half of that scan, and a filter of granted keys to make it cheap. Both bring back NODE-181, which
+was also a wrong answer: anyone can grant any address, so a stranger could make a new trader's dead-man switch report a failure. The chain is the same in both cases: an
+account with funds, no order, and a grant to its key. Only the key's holder knows which was meant, so the key file has to say it, and the result names the account and the count.
