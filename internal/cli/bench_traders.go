@@ -48,7 +48,7 @@ machines each take one --shard, with otherwise equal load flags and one --start.
 	flags.IntVar(&settings.ProcessCount, "processes", 0, "`number` of worker processes (default: what the file descriptor limit requires)")
 	flags.DurationVar(&settings.CallTimeout, "timeout", 10*time.Minute, "timeout of each call")
 	command.MarkFlagsRequiredTogether("gateways", "ledger")
-	for _, name := range []string{"dir", "signers", "gateway-count", "block-interval", "fork-probability", "fault", "fault-at", "fault-region", "regions"} {
+	for _, name := range []string{"dir", "signers", "gateway-count", "block-interval", "fork-probability", "fault", "fault-at", "fault-region", "regions", "idle-accounts", "idle-orders"} {
 		command.MarkFlagsMutuallyExclusive("gateways", name)
 	}
 	command.RunE = func(*cobra.Command, []string) error {
@@ -99,9 +99,15 @@ func addLocalNetworkFlags(command *cobra.Command, local *traderload.LocalConfig)
 	flags.Float64Var(&local.ForkProbability, "fork-probability", 0, "`share` of the local network's blocks that fork")
 	flags.StringVar(&local.Fault, "fault", "", "`fault` of the local network: "+strings.Join(traderload.ListFaults(), ", "))
 	flags.DurationVar(&local.FaultOffset, "fault-at", 15*time.Second, "time from the start of the load to the fault")
-	flags.StringVar(&local.FaultRegion, "fault-region", "A", "the `region` that the fault cuts off")
+	flags.StringVar(&local.FaultRegion, "fault-region", "A", "the `region` that cut-region cuts off, or that bank-run wipes")
+	addStateFlags(command, &local.State)
 	flags.BoolVar(&local.HasRegions, "regions", false, "put the local network in the profile's regions, with their round trips (needs root)")
 	completeFlag(command, "fault", traderload.ListFaults()...)
+}
+
+func addStateFlags(command *cobra.Command, state *traderload.State) {
+	command.Flags().IntVar(&state.IdleAccountCount, "idle-accounts", 0, "`number` of further accounts that exist before the load")
+	command.Flags().IntVar(&state.IdleOrderCount, "idle-orders", 0, "`number` of asks that rest far above the market before the load")
 }
 
 func runTraderLoad(command *cobra.Command, settings traderload.Config, local traderload.LocalConfig) (_ *traderload.Report, err error) {
@@ -176,15 +182,17 @@ func newBenchTradersTraceCommand() *cobra.Command {
 func newBenchTradersBidsCommand() *cobra.Command {
 	var load traderload.Load
 	var ledgerURLs []string
+	var state traderload.State
 	command := &cobra.Command{
 		Use:   "traders-bids",
 		Short: "Place the bids that a price drop refunds during bench traders",
 		Long: `Give half of the traders one bid each. Once the signers' feeds report KAL/COIN at 1 and KAL/USD at 0.25,
-all of those bids are refunded. Run bench traders with --asks-only meanwhile.`,
+all of those bids are refunded. Run bench traders with --asks-only meanwhile. With --for crash, every trader
+gets a bid, and a third of the genesis prices refunds them.`,
 		Example: "  kaldera bench traders-bids --traders 40000 --ledger http://ledger:8600",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			bidCount, err := traderload.PlaceRefundBids(command.Context(), ledgerURLs, load.Seed, load.TraderCount)
+			bidCount, err := traderload.BuildState(command.Context(), ledgerURLs, load.Seed, load.TraderCount, state)
 			if err != nil {
 				return err
 			}
@@ -194,6 +202,8 @@ all of those bids are refunded. Run bench traders with --asks-only meanwhile.`,
 		},
 	}
 	addTraderFlags(command, &load)
+	addStateFlags(command, &state)
+	command.Flags().StringVar(&state.Bids, "for", traderload.BidsForPriceDrop, "the `fault` that will refund the bids: price-drop, crash, or empty for no bids")
 	addLedgerURLsFlag(command, &ledgerURLs)
 	return command
 }

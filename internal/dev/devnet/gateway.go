@@ -17,8 +17,11 @@ const PurposeBench Purpose = "bench"
 
 // Gateway is a `kaldera gateway` process with two cores. It ends with its Cluster.
 type Gateway struct {
-	URL     string
-	process *process
+	URL string
+
+	cluster     *Cluster
+	index, port int
+	process     *process
 }
 
 // StartGateway starts the gateway with the given index, which trusts X-Forwarded-For from this machine, and waits until it is live.
@@ -27,15 +30,8 @@ func (c *Cluster) StartGateway(ctx context.Context, index int) (*Gateway, error)
 	if err != nil {
 		return nil, err
 	}
-	name, at := fmt.Sprint("gateway", index), c.locateGateway(index)
-	command := exec.Command(c.options.Executable, "gateway", "--dir", c.directory.joinPath(name),
-		"--genesis", c.directory.joinPath(genesisFileName), "--ledger", strings.Join(c.listReplicaURLs(at, index), ","),
-		"--listen", at.formatAddress(port),
-		"--trusted-proxy", "127.0.0.0/8", "--trusted-proxy", "10.0.0.0/16")
-	command.Env = append(os.Environ(), "GOMAXPROCS=2")
-	gateway := &Gateway{URL: at.formatURL(port)}
-	gateway.process, err = c.group.startProcess(at, name, c.directory.joinPath(name+".log"), command, c.options.OnCrash)
-	if err != nil {
+	gateway := &Gateway{URL: c.locateGateway(index).formatURL(port), cluster: c, index: index, port: port}
+	if err := gateway.Restart(); err != nil {
 		return nil, err
 	}
 	c.gateways = append(c.gateways, gateway)
@@ -57,3 +53,23 @@ func (g *Gateway) Kill() { g.process.stop(syscall.SIGKILL) }
 
 // Pause sends SIGSTOP, after which the gateway accepts connections and answers nothing.
 func (g *Gateway) Pause() { g.process.sendSignal(syscall.SIGSTOP) }
+
+// Restart starts the gateway's process, after killing the one that is running.
+func (g *Gateway) Restart() (err error) {
+	g.Kill()
+	c, at := g.cluster, g.cluster.locateGateway(g.index)
+	command := exec.Command(c.options.Executable, "gateway", "--dir", c.directory.joinPath(g.formatName()),
+		"--genesis", c.directory.joinPath(genesisFileName), "--ledger", strings.Join(c.listReplicaURLs(at, g.index), ","),
+		"--listen", at.formatAddress(g.port), "--trusted-proxy", "127.0.0.0/8", "--trusted-proxy", "10.0.0.0/16")
+	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	g.process, err = c.group.startProcess(at, g.formatName(), c.directory.joinPath(g.formatName()+".log"), command, c.options.OnCrash)
+	return err
+}
+
+// WipeData kills the gateway and deletes its directory.
+func (g *Gateway) WipeData() error {
+	g.Kill()
+	return os.RemoveAll(g.cluster.directory.joinPath(g.formatName()))
+}
+
+func (g *Gateway) formatName() string { return fmt.Sprint("gateway", g.index) }

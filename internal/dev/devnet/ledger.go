@@ -199,11 +199,16 @@ func (c *Cluster) DestroyLedgerLeader(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leader.process.stop(syscall.SIGKILL)
-	if err := os.RemoveAll(leader.directory); err != nil {
+	if err := c.DestroyReplica(leader.index); err != nil {
 		return err
 	}
 	return c.waitForRunningReplicas(ctx)
+}
+
+// DestroyReplica sends the replica at index SIGKILL, and deletes its directory.
+func (c *Cluster) DestroyReplica(index int) error {
+	c.replicas[index].process.stop(syscall.SIGKILL)
+	return os.RemoveAll(c.replicas[index].directory)
 }
 
 func (c *Cluster) waitForLeader(ctx context.Context) (leader *ledgerReplica, err error) {

@@ -37,10 +37,8 @@ type finalChain struct {
 	executions       map[callKey]*execution
 	forks            []ledgerapi.Fork
 	// refundBlocks counts the blocks from each limit refund's cause to its payment.
-	refundBlocks      Histogram
-	blockGapMs        Histogram
-	suspensionCount   int
-	parentTimestampMs uint64
+	refundBlocks Histogram
+	observer     chainObserver
 	// lastHeight is the block that ends the replay. It is the only field that other goroutines use until then.
 	lastHeight atomic.Uint64
 }
@@ -53,6 +51,7 @@ func startChainReplay(
 	ctx context.Context, base *ledgerhttp.Client, genesis *protocol.Genesis, config Config, startHeight uint64,
 ) (waitForChain func() (*finalChain, error)) {
 	c := &finalChain{genesis: genesis, indexesByAddress: map[ledger.Address]int{}, executions: map[callKey]*execution{}}
+	c.observer = chainObserver{startHeight: startHeight, unpaidByID: map[protocol.PayoutID]unpaidPayout{}}
 	c.lastHeight.Store(math.MaxUint64)
 	replayErrors := make(chan error, 1)
 	go func() { replayErrors <- c.replayBlocks(ctx, base, &config, startHeight) }()
@@ -77,7 +76,7 @@ func startChainReplay(
 	}
 }
 
-// replayBlocks returns errChainRead once the block at c.lastHeight is final.
+// replayBlocks returns errChainRead once the block at c.lastHeight is final, and every payout is paid.
 func (c *finalChain) replayBlocks(ctx context.Context, base *ledgerhttp.Client, config *Config, startHeight uint64) error {
 	for _, index := range config.listTraderIndexes() {
 		c.indexesByAddress[workload.DeriveKey(config.Seed, workload.RoleTrader, index).Address()] = index
@@ -87,19 +86,14 @@ func (c *finalChain) replayBlocks(ctx context.Context, base *ledgerhttp.Client, 
 		return err
 	}
 	replayer := background.Replayer{Chain: chain, FollowBlocks: base.FollowBlocks, Logger: slog.Default()}
-	replayer.ObserveHead = func(*event.Block) {
-		c.suspensionCount = max(c.suspensionCount, len(chain.State().Signers().Active().Suspended))
-	}
+	replayer.ObserveHead = func(*event.Block) { c.observer.observeState(chain.State()) }
 	return replayer.Run(ctx, func(block *event.Block) error {
 		if block.Height > startHeight {
 			c.addOperations(block)
 			c.addPayments(block, startHeight)
-			if c.parentTimestampMs != 0 {
-				c.blockGapMs.addValue(int64(block.Source.TimestampMs-c.parentTimestampMs), 1)
-			}
 		}
-		c.parentTimestampMs = block.Source.TimestampMs
-		if block.Height >= c.lastHeight.Load() {
+		c.observer.observeBlock(block)
+		if block.Height >= c.lastHeight.Load() && len(c.observer.unpaidByID) == 0 {
 			return errChainRead
 		}
 		return nil
@@ -186,7 +180,10 @@ func (c *finalChain) checkCalls(report *Report, outputs []workerOutput) {
 	for key := range c.executions {
 		report.addViolation("the chain has %+v, which no call sent", key)
 	}
-	report.RefundBlocks, report.BlockGapMs, report.SuspensionCount = c.refundBlocks, c.blockGapMs, c.suspensionCount
+	for _, violation := range c.observer.violations {
+		report.addViolation("%s", violation)
+	}
+	report.RefundBlocks, report.Chain = c.refundBlocks, c.observer.ChainSummary
 }
 
 func (c *finalChain) checkCall(report *Report, record *callRecord, executed *execution) {

@@ -48,7 +48,7 @@ type Load struct {
 	WithdrawAll bool `json:"withdraw_all"`
 	// OpenStreams gives every trader the stream and the reads of an open web page.
 	OpenStreams bool `json:"open_streams"`
-	// AsksOnly places no bid and takes none, which leaves the bids of PlaceRefundBids alone.
+	// AsksOnly places no bid and takes none, which leaves the bids of BidsForPriceDrop alone.
 	AsksOnly bool `json:"asks_only"`
 }
 

@@ -14,19 +14,18 @@ import (
 // failedSignerPercent of the signers leave the others just above the threshold.
 const failedSignerPercent = 29
 
-const (
-	faultPriceDrop = "price-drop"
-	faultCutRegion = "cut-region"
-)
+const faultCutRegion = "cut-region"
 
 var faultsByName = map[string]func(*localNetwork, context.Context) error{
-	"kill-gateway":  func(n *localNetwork, _ context.Context) error { n.gateways[0].Kill(); return nil },
-	"pause-gateway": func(n *localNetwork, _ context.Context) error { n.gateways[0].Pause(); return nil },
-	"kill-leader":   (*localNetwork).DestroyLedgerLeader,
-	"lose-region":   (*localNetwork).loseRegion,
-	"kill-signers":  (*localNetwork).killSigners,
-	faultCutRegion:  (*localNetwork).cutRegion,
-	faultPriceDrop:  (*localNetwork).dropPrice,
+	"kill-gateway":   func(n *localNetwork, _ context.Context) error { n.gateways[0].Kill(); return nil },
+	"pause-gateway":  func(n *localNetwork, _ context.Context) error { n.gateways[0].Pause(); return nil },
+	"kill-leader":    (*localNetwork).DestroyLedgerLeader,
+	"lose-region":    (*localNetwork).loseRegion,
+	"kill-signers":   (*localNetwork).killSigners,
+	faultCutRegion:   (*localNetwork).cutRegion,
+	BidsForCrash:     (*localNetwork).crashMarket,
+	faultBankRun:     (*localNetwork).wipeRegion,
+	BidsForPriceDrop: (*localNetwork).dropPrice,
 }
 
 // ListFaults returns the values of LocalConfig.Fault.
@@ -69,11 +68,14 @@ func (n *localNetwork) cutRegion(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (n *localNetwork) dropPrice(context.Context) error {
+func (n *localNetwork) dropPrice(context.Context) error { return n.scalePrices(1, priceDropDivisor) }
+
+// scalePrices makes every feed report the genesis prices of KAL times numerator over denominator.
+func (n *localNetwork) scalePrices(numerator, denominator uint64) error {
 	prices := map[protocol.MarketID]uint64{}
 	for index, market := range n.Network.Exchange.Markets {
 		if market.Token == n.Network.Exchange.BondAsset {
-			prices[protocol.MarketID(index)] = market.InitialPrice / priceDropDivisor
+			prices[protocol.MarketID(index)] = market.InitialPrice * numerator / denominator
 		}
 	}
 	return n.SetPrices(prices)

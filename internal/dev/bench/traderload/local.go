@@ -21,6 +21,7 @@ type LocalConfig struct {
 	SignerCount, GatewayCount int
 	BlockInterval             time.Duration
 	ForkProbability           float64
+	State                     State
 	// Topology gives the number of replicas. With HasRegions, the processes also have its round trips.
 	Topology   *regions.Topology
 	HasRegions bool
@@ -57,7 +58,7 @@ func (c *LocalConfig) validate(load *Load) error {
 		return fmt.Errorf("the fault is at %s, expected a time within the duration %s", c.FaultOffset, load.Duration)
 	}
 	_, err := c.Topology.FindRegion(c.FaultRegion)
-	return cmp.Or(err, load.Validate())
+	return cmp.Or(err, c.State.Validate(), load.Validate())
 }
 
 // RunLocal is Run against a new network on this machine, which it stops afterwards.
@@ -65,6 +66,14 @@ func RunLocal(ctx context.Context, config Config, local LocalConfig, hooks Hooks
 	genesis, err := NewGenesis(config.TraderCount, local.SignerCount)
 	if err := cmp.Or(local.validate(&config.Load), err); err != nil {
 		return nil, err
+	}
+	switch local.Fault {
+	case BidsForPriceDrop:
+		local.State.Bids, config.AsksOnly = local.Fault, true
+	case BidsForCrash:
+		local.State.Bids, local.ForkProbability = local.Fault, cmp.Or(local.ForkProbability, crashForkProbability)
+	case faultBankRun:
+		config.WithdrawAll = true
 	}
 	genesis.LedgerReplicas = len(local.Topology.ReplicaRegions)
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -89,10 +98,9 @@ func RunLocal(ctx context.Context, config Config, local LocalConfig, hooks Hooks
 	defer func() { err = errors.Join(cmp.Or(context.Cause(ctx), err), network.Close()) }()
 	config.LedgerURLs = []string{network.LedgerURL()}
 	config.Gateways, err = network.startProcesses(ctx, local.GatewayCount)
-	if err == nil && local.Fault == faultPriceDrop {
-		hooks.ReportPhase("placing the bids that the price drop will refund")
-		config.AsksOnly = true
-		_, err = PlaceRefundBids(ctx, config.LedgerURLs, config.Seed, config.TraderCount)
+	if err == nil && local.State != (State{}) {
+		hooks.ReportPhase("building the state")
+		_, err = BuildState(ctx, config.LedgerURLs, config.Seed, config.TraderCount, local.State)
 	}
 	if err != nil {
 		return nil, err

@@ -42,12 +42,10 @@ type Report struct {
 	PayoutBlocks Histogram `json:"payout_blocks"`
 	RefundBlocks Histogram `json:"refund_blocks"`
 	// WithdrawalHeights and PaymentHeights count the withdrawals that each block requested and paid.
-	WithdrawalHeights Histogram  `json:"withdrawal_heights"`
-	PaymentHeights    Histogram  `json:"payment_heights"`
-	Timeline          []Interval `json:"timeline"`
-	// BlockGapMs is the time between the timestamps of consecutive blocks, and SuspensionCount the most signers suspended at once.
-	BlockGapMs      Histogram `json:"block_gap_ms"`
-	SuspensionCount int       `json:"suspension_count"`
+	WithdrawalHeights Histogram    `json:"withdrawal_heights"`
+	PaymentHeights    Histogram    `json:"payment_heights"`
+	Timeline          []Interval   `json:"timeline"`
+	Chain             ChainSummary `json:"chain"`
 	// BlockStagesMs is the time from a block's timestamp to each stage on the ledger's leader. Only a local network has it.
 	BlockStagesMs map[ledgerapi.BlockStage]Histogram `json:"block_stages_ms,omitempty"`
 

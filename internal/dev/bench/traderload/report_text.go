@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -37,7 +38,13 @@ func (r *Report) WriteText(output io.Writer) {
 	}
 	if payoutCount := r.PayoutBlocks.CountValues(); payoutCount > 0 {
 		fmt.Fprintf(output, "%.1f%% of the payouts took 1 block, and %d signers were suspended.\n",
-			100*float64(r.PayoutBlocks.countsByValue[1])/float64(payoutCount), r.SuspensionCount)
+			100*float64(r.PayoutBlocks.countsByValue[1])/float64(payoutCount), r.Chain.SuspendedCount)
+	}
+	fmt.Fprintf(output, "The state had up to %d accounts and %d orders, and %d bids were evicted.\n",
+		r.Chain.AccountCount, r.Chain.OrderCount, r.Chain.EvictedOrderCount)
+	if r.Chain.BacklogSlotCount > 0 {
+		fmt.Fprintf(output, "%d blocks left a payout waiting, and used %.1f%% of their transfer slots.\n",
+			r.Chain.BacklogSlotCount/ledger.TransfersPerBlockMax, 100*float64(r.Chain.BacklogTransferCount)/float64(r.Chain.BacklogSlotCount))
 	}
 	if r.PaymentHeights.CountValues() > 0 {
 		fmt.Fprintf(output, "The last withdrawal was paid %d blocks after the block of the first request.\n",
@@ -77,7 +84,7 @@ func (r *Report) writeDistributions(output io.Writer) {
 			writeRow(fmt.Sprintf("%s in region %s, ms", kind, region), r.Regions[region][kind].LatencyMs)
 		}
 	}
-	writeRow("block to block, ms", r.BlockGapMs)
+	writeRow("block to block, ms", r.Chain.BlockGapMs)
 	for _, stage := range ledgerapi.ListBlockStages() {
 		writeRow(fmt.Sprintf("block %s, ms", stage), r.BlockStagesMs[stage])
 	}
@@ -87,6 +94,7 @@ func (r *Report) writeDistributions(output io.Writer) {
 	writeRow("connecting to complete page, ms", r.Traffic.Pages.LoadMs)
 	writeRow("request to payment, blocks", r.PayoutBlocks)
 	writeRow("eviction to refund, blocks", r.RefundBlocks)
+	writeRow("eviction to refund, ms", r.Chain.RefundMs)
 }
 
 func writeCounts(output io.Writer, label string, counts map[string]int64) {
