@@ -43,6 +43,7 @@ const (
 	kindNonce             = 12
 	kindDeadline          = 13
 	kindAmendOrder        = 14
+	kindReplaceLadder     = 15
 	kindBond              = 16
 	kindUnbond            = 17
 	kindSetSigningKey     = 18
@@ -110,6 +111,8 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return ReplaceOrder{ID: reader.ReadUint(), Order: readPlaceOrder(reader, Deadline{})}
 	case kindAmendOrder:
 		return readAmendment(reader, Deadline{})
+	case kindReplaceLadder:
+		return readLadder(reader)
 	case kindWithdraw:
 		return readWithdraw(reader)
 	case kindTransferToken:

@@ -20,6 +20,7 @@ func listSampleOperations() []protocol.Operation {
 	return []protocol.Operation{
 		timed, protocol.Delegated{Account: ledger.Address{1}, Operation: protocol.ReplaceOrder{ID: 4, Order: timed}},
 		protocol.GrantTradeKey{Key: ledger.Address{2}, Deadline: timed.Deadline}, protocol.ScheduleCancelAll{Deadline: timed.Deadline},
+		sampleLadder, protocol.Delegated{Operation: protocol.ReplaceLadder{}},
 		order, protocol.CancelOrder{ID: 3}, protocol.CancelAll{Market: protocol.AllMarkets},
 		protocol.ReplaceOrder{ID: 4, Order: order},
 		protocol.Withdraw{Asset: 1, Amount: 5, To: ledger.Address{6}, Memo: "invoice 7"},
@@ -56,6 +57,9 @@ func FuzzDecodeOperation(f *testing.F) {
 		f.Add(protocol.EncodeOperation(operation))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		if weight := protocol.ComputeWeight(payload); weight < 1 {
+			t.Fatalf("%x has weight %d", payload, weight)
+		}
 		if operation, err := protocol.DecodeOperation(payload); err == nil &&
 			!bytes.Equal(protocol.EncodeOperation(operation), payload) {
 			t.Fatalf("%x encodes again as %x", payload, protocol.EncodeOperation(operation))

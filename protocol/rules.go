@@ -96,6 +96,8 @@ type Rules struct {
 	HasOutcomeChain bool
 	// HasAmendments enables ReplaceOrder.Keeps.
 	HasAmendments bool
+	// HasLadders enables ReplaceLadder.
+	HasLadders bool
 }
 
 func newRulesV1() Rules {
@@ -195,6 +197,8 @@ func (r *Rules) DefinesOperation(operation Operation) bool {
 		return r.HasControls
 	case ReplaceOrder:
 		return r.HasAmendments || operation.Keeps == 0
+	case ReplaceLadder:
+		return r.HasLadders
 	case SetCrossRates:
 		return r.HasCrossRates
 	default:

@@ -40,6 +40,7 @@ func TestSharedVectors(t *testing.T) {
 		"addresses":    buildAddressVectors(key.Address().String()),
 		"amounts":      buildAmountVectors(),
 		"operations":   buildOperationVectors(key.Address()),
+		"ladders":      buildLadderVectors(),
 		"transactions": buildTransactionVectors(key),
 	}, "", "  ")
 	if err != nil {
