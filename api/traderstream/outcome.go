@@ -29,14 +29,15 @@ type OperationOutcome struct {
 	Reason protocol.Reason
 	Form   Form
 	Order  Order
-	// Quotes has one entry for each quote of a ladder.
-	Quotes []Quote
+	// FirstID is that of a ladder, and Quotes has one entry for each of its quotes.
+	FirstID uint64
+	Quotes  []protocol.QuoteOutcome
 }
 
 // OrderStatus is the number of an api.Order's Status.
 type OrderStatus uint8
 
-// The states of an order or a quote.
+// The states of an order.
 const (
 	OrderOpen OrderStatus = iota
 	OrderFilled
@@ -59,14 +60,6 @@ type Order struct {
 	ExpiryHeight, ExpiryTimeMs uint64
 }
 
-// Quote is the result of one quote of a ladder.
-type Quote struct {
-	Status OrderStatus
-	Reason protocol.Reason
-	// Filled is the quantity that has traded, in base units.
-	Filled uint64
-}
-
 func (o *Outcome) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendCount(codec.AppendUint(codec.AppendUint(buffer, o.Height), o.TimestampMs), len(o.Operations))
 	for index := range o.Operations {
@@ -75,10 +68,7 @@ func (o *Outcome) appendTo(buffer []byte) []byte {
 		case FormOrder:
 			buffer = operation.Order.appendTo(buffer)
 		case FormQuotes:
-			buffer = codec.AppendCount(buffer, len(operation.Quotes))
-			for _, quote := range operation.Quotes {
-				buffer = codec.AppendUint(append(buffer, byte(quote.Status), byte(quote.Reason)), quote.Filled)
-			}
+			buffer = protocol.AppendQuoteOutcomes(codec.AppendUint(buffer, operation.FirstID), operation.FirstID, operation.Quotes)
 		}
 	}
 	return buffer
@@ -95,10 +85,8 @@ func (o *OperationOutcome) readFrom(reader *codec.Reader) {
 	case FormOrder:
 		o.Order.readFrom(reader)
 	case FormQuotes:
-		// A quote takes at least one byte of its operation.
-		o.Quotes = readList(reader, "quotes", ledger.DataBytesMax, func(quote *Quote, reader *codec.Reader) {
-			*quote = Quote{readOrderStatus(reader), protocol.Reason(reader.ReadUint8()), reader.ReadUint()}
-		})
+		o.FirstID = reader.ReadUint()
+		o.Quotes = protocol.ReadQuoteOutcomes(reader, o.FirstID)
 	default:
 		reader.Failf("outcome form is %d, the maximum is %d", o.Form, FormQuotes)
 	}
