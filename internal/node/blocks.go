@@ -110,6 +110,7 @@ func (r *stepRunner) applyBlock(verified *replay.VerifiedBlock, ledgerHeight uin
 		return nil, err
 	}
 	r.metrics.observeStage(stageApply, start)
+	r.headsWriter.SetHeads(r.controller.GetHeads())
 	if block.Height <= previousHeight {
 		r.metrics.forks.Inc()
 		r.Logger.Info("rolled back a fork", "height", block.Height, "depth", previousHeight-block.Height+1)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -17,6 +18,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/internal/node/headstore"
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
@@ -96,6 +98,7 @@ func (n *node) createParts() error {
 	n.steps = &stepRunner{
 		process: n.process, chain: &n.chain, status: n.status, afterBlock: n.publishBlock,
 		afterLedgerConnect: func() { n.server.HandleLedgerConnect() },
+		headsWriter:        headstore.NewWriter(n.getHeadsFile(), vfs.Default),
 		submitWarning:      rate.Sometimes{Interval: time.Minute},
 	}
 	n.recovery = &recovery{process: n.process, steps: n.steps, status: n.status, checkpoints: n.checkpoints, lagSignal: wait.NewSignal()}
@@ -160,7 +163,7 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(func(ctx context.Context) { n.recovery.verifySkippedBlocks(ctx, n.server) })
 	n.startTask(n.prices.pollURL)
 	n.startTask(n.reports.runTicks)
-	n.startTask(func(ctx context.Context) { n.getHeadsFile().Run(ctx, n.steps.getHeads, n.Logger) })
+	n.startTask(func(ctx context.Context) { n.steps.headsWriter.Run(ctx, n.Logger) })
 	n.startTask(func(ctx context.Context) { n.prices.watchFile(ctx, n.steps.setPrices) })
 	n.startTask(func(ctx context.Context) { n.recovery.runResumePoints(ctx, loadedHeight) })
 	if err := n.waitForLedger(n.steps.awaitLivePeer); err != nil || n.ctx.Err() != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/controller/resumption"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/headstore"
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -21,10 +22,11 @@ import (
 // one step at a time, and carries out the controller's output.
 type stepRunner struct {
 	*process
-	chain     *chainGuard
-	status    *statusPublisher
-	follower  *ledgerclient.Follower
-	transport peer.Network
+	chain       *chainGuard
+	status      *statusPublisher
+	follower    *ledgerclient.Follower
+	transport   peer.Network
+	headsWriter *headstore.Writer
 	// afterBlock receives each applied block, the head of chain, once it is signed.
 	afterBlock func(chain *replay.Chain, block *event.Block, ledgerHeight uint64)
 	// afterLedgerConnect follows each new connection to the ledger's block stream.
