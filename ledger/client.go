@@ -39,7 +39,9 @@ type Info struct {
 	ProducerKey     PublicKey `json:"producer_key"`
 	Coins           []Coin    `json:"coins"`
 	BlockIntervalMs uint64    `json:"block_interval_ms"`
-	Head            BlockRef  `json:"head"`
+	// Profile is fixed in the genesis. BlockIntervalMs, the pace of this run, differs from its interval only in tests.
+	Profile Profile  `json:"profile,omitzero"`
+	Head    BlockRef `json:"head"`
 	// SignedHead is CutSignedHeader of the head block. Without it, a client must download the block to verify Head.
 	SignedHead []byte `json:"signed_head,omitempty"`
 }

@@ -2,7 +2,7 @@ package ledger
 
 // Consensus rules that every ledger user may rely on.
 const (
-	// DefaultIntervalMs is the default time between blocks, and the Header.IntervalMs of a ledger that is stepped manually.
+	// DefaultIntervalMs is the time between the blocks of ProfileStandard.
 	DefaultIntervalMs = 3000
 	// FinalityDepth is the number of descendants that make a block final.
 	FinalityDepth = 2
@@ -26,14 +26,12 @@ const (
 	TransactionBytesMax = 256 << 10
 	// BlockBytesMax caps the encoded body of a decodable block.
 	BlockBytesMax = 32 << 20
-	// DefaultBlockBytesMax is the producer's cap on a block body, unless its operator sets another. Such a block
+	// DefaultBlockBytesMax is the BlockBytesMax of ProfileStandard. Such a block
 	// reaches 100 nodes on 100 Mbit/s links within the interval.
 	DefaultBlockBytesMax = 4 << 20
-	// OperationBytesMin is the least that the producer counts for an operation toward its cap. It keeps a block
+	// OperationBytesMin is that of ProfileStandard. It keeps a block
 	// of the default size to 87,381 operations, which a follower with two cores can apply within the interval.
 	OperationBytesMin = 48
-	// ProducedBlockBytesMax is the highest cap that a producer may use: more could exceed OperationsPerBlockMax.
-	ProducedBlockBytesMax = OperationsPerBlockMax * OperationBytesMin
 	// OperationsPerBlockMax caps the operations of a decodable block.
 	OperationsPerBlockMax = BlockBytesMax / 64
 )

@@ -25,8 +25,10 @@ type Genesis struct {
 	Start   ledger.BlockRef `json:"start"`
 	Custody Custody         `json:"custody"`
 	Catalog
-	Parameters Parameters        `json:"parameters"`
-	Operators  []GenesisOperator `json:"operators"`
+	// BlockIntervalMs is that of the ledger's profile. Every period that counts blocks derives from it. 0 stands for ledger.DefaultIntervalMs.
+	BlockIntervalMs uint64            `json:"block_interval_ms,omitzero" optional:"true"`
+	Parameters      Parameters        `json:"parameters"`
+	Operators       []GenesisOperator `json:"operators"`
 	// Allocations are the initial exchange balances. Bonds are in addition to them. The
 	// allocations of a coin must sum to custody's ledger balance at Start.
 	Allocations []Allocation `json:"allocations"`
@@ -78,6 +80,27 @@ func decodeValidGenesis(encoded []byte) (*Genesis, error) {
 	return genesis, nil
 }
 
+// Profile returns the profile of a valid genesis.
+func (g *Genesis) Profile() ledger.Profile {
+	profile, _ := ledger.FindProfile(g.BlockIntervalMs) // Validate reports the error.
+	return profile
+}
+
+// SetProfile sets BlockIntervalMs. It omits the default, so that earlier releases can read the genesis.
+func (g *Genesis) SetProfile(profile ledger.Profile) {
+	if g.BlockIntervalMs = 0; profile != ledger.ProfileStandard {
+		g.BlockIntervalMs = profile.IntervalMs()
+	}
+}
+
+// appendProfile appends nothing for ledger.ProfileStandard, so a genesis that predates the profiles keeps its hash and its network id.
+func appendProfile(buffer []byte, profile ledger.Profile) []byte {
+	if profile == ledger.ProfileStandard {
+		return buffer
+	}
+	return codec.AppendUint(buffer, profile.IntervalMs())
+}
+
 // ComputeHash returns the hash that operators publish. It does not depend on JSON formatting.
 func (g *Genesis) ComputeHash() ledger.Hash {
 	buffer := codec.AppendUint(nil, g.Version)
@@ -97,5 +120,5 @@ func (g *Genesis) ComputeHash() ledger.Hash {
 	for _, allocation := range g.Allocations {
 		buffer = codec.AppendUints(append(buffer, allocation.Owner[:]...), allocation.Balances)
 	}
-	return ledger.ComputeDigest("kaldera/genesis", g.ChainID, buffer)
+	return ledger.ComputeDigest("kaldera/genesis", g.ChainID, appendProfile(buffer, g.Profile()))
 }

@@ -40,10 +40,8 @@ func (g *Genesis) Validate() error {
 	if err := g.Catalog.Validate(); err != nil {
 		return err
 	}
-	for parameter := range g.Parameters.CountDefined() {
-		if err := parameter.ValidateValue(g.Parameters[parameter]); err != nil {
-			return err
-		}
+	if err := g.validateParameters(); err != nil {
+		return err
 	}
 	if g.ChainID.IsEVM() && !g.Parameters.GetRules().NamesOwners {
 		return fmt.Errorf("%s is %d, but the custody contract needs rules that name the seats' owners", RulesVersion, g.Parameters[RulesVersion])
@@ -52,6 +50,23 @@ func (g *Genesis) Validate() error {
 		return err
 	}
 	return g.validateAllocations()
+}
+
+func (g *Genesis) validateParameters() error {
+	profile, err := ledger.FindProfile(g.BlockIntervalMs)
+	if err != nil {
+		return err
+	}
+	for parameter := range g.Parameters.CountDefined() {
+		if err := parameter.ValidateGenesisValue(g.Parameters[parameter], profile); err != nil {
+			return err
+		}
+	}
+	if profile != ledger.ProfileStandard && !g.Parameters.GetRules().HasProfiles {
+		return fmt.Errorf("block_interval_ms is %d, but %s %d supports only %d",
+			g.BlockIntervalMs, RulesVersion, g.Parameters[RulesVersion], ledger.DefaultIntervalMs)
+	}
+	return nil
 }
 
 func (g *Genesis) validateOperators() error {

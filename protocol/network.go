@@ -17,13 +17,14 @@ type Network struct {
 	StartHeight uint64
 	GenesisHash ledger.Hash
 	Catalog     Catalog
+	Profile     ledger.Profile
 }
 
 // DescribeNetwork returns the Network of g. It hashes all of g, so callers keep the result.
 func (g *Genesis) DescribeNetwork() *Network {
 	return &Network{
 		ChainID: g.ChainID, ProducerKey: g.ProducerKey, CustodyAddress: g.Custody.Address,
-		StartHeight: g.Start.Height, GenesisHash: g.ComputeHash(), Catalog: g.Catalog,
+		StartHeight: g.Start.Height, GenesisHash: g.ComputeHash(), Catalog: g.Catalog, Profile: g.Profile(),
 	}
 }
 
@@ -31,7 +32,7 @@ func (g *Genesis) DescribeNetwork() *Network {
 func (n *Network) Encode() []byte {
 	buffer := append(codec.AppendBytes(nil, n.ChainID), n.ProducerKey[:]...)
 	buffer = codec.AppendUint(append(buffer, n.CustodyAddress[:]...), n.StartHeight)
-	return n.Catalog.appendTo(append(buffer, n.GenesisHash[:]...))
+	return appendProfile(n.Catalog.appendTo(append(buffer, n.GenesisHash[:]...)), n.Profile)
 }
 
 // ComputeID returns the network id.
@@ -48,6 +49,7 @@ func DecodeNetwork(descriptor []byte) (*Network, error) {
 	network.StartHeight = reader.ReadUint()
 	reader.ReadFixed(network.GenesisHash[:])
 	network.Catalog = readCatalog(reader)
+	network.Profile = readProfile(reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode network descriptor: %w", err)
 	}
@@ -55,6 +57,19 @@ func DecodeNetwork(descriptor []byte) (*Network, error) {
 		return nil, fmt.Errorf("invalid catalog in network descriptor: %w", err)
 	}
 	return network, nil
+}
+
+// readProfile reads the result of appendProfile, which ends the input.
+func readProfile(reader *codec.Reader) ledger.Profile {
+	if reader.Len() == 0 {
+		return ledger.ProfileStandard
+	}
+	intervalMs := reader.ReadUint()
+	profile, err := ledger.FindProfile(intervalMs)
+	if err != nil || profile == ledger.ProfileStandard {
+		reader.Failf("block interval of %d ms is the default or belongs to no profile", intervalMs)
+	}
+	return profile
 }
 
 func readCatalog(reader *codec.Reader) Catalog {

@@ -4,14 +4,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
 	// SignersMax is the largest signer set.
 	SignersMax = 100
-	// LagBlocksLimit is the largest value of the LagBlocksMax parameter.
-	LagBlocksLimit = 12
 
 	blocksMax = 1 << 24
 )
@@ -84,7 +85,8 @@ const (
 	ParameterCount
 )
 
-// parameterSpecs holds each parameter's range and vote rule, and its default in a new genesis.
+// parameterSpecs holds each parameter's range and vote rule, and its default in a new genesis. Periods count
+// the blocks of ledger.ProfileStandard.
 var parameterSpecs = [ParameterCount]struct {
 	name                             string
 	defaultValue, valueMin, valueMax uint64
@@ -102,7 +104,7 @@ var parameterSpecs = [ParameterCount]struct {
 	BondMin:                    {"bond_min", 1_000_000, 1, AmountMax, withNotice},
 	SignersMin:                 {"signers_min", 25, 1, SignersMax, notBelowGenesis},
 	HeartbeatIntervalBlocks:    {"heartbeat_interval_blocks", 10, 2, 100, notAboveGenesis},
-	LagBlocksMax:               {"lag_blocks_max", 3, 2, LagBlocksLimit, withoutNotice},
+	LagBlocksMax:               {"lag_blocks_max", 3, 2, 12, withoutNotice},
 	SilenceBlocks:              {"silence_blocks", 60, 10, blocksMax, noticeForLargeChange},
 	CooldownBlocks:             {"cooldown_blocks", 200, 1, blocksMax, noticeForLargeChange},
 	ReweightIntervalBlocks:     {"reweight_interval_blocks", 1_200, 1, blocksMax, noticeForLargeChange},
@@ -132,27 +134,30 @@ func ParseParameter(name string) (Parameter, error) { return parameterNames.pars
 
 func (p Parameter) String() string { return parameterNames.format(p) }
 
-// ValidateValue returns an error unless p exists and value is in its range.
-func (p Parameter) ValidateValue(value uint64) error {
+// ValidateValue returns an error unless p exists and value is in its range in profile.
+func (p Parameter) ValidateValue(value uint64, profile ledger.Profile) error {
+	return p.validateRange(value, profile, math.MaxUint64)
+}
+
+// ValidateGenesisValue is ValidateValue with the minimum block counts of ledger.ProfileStandard, which test networks use in every profile.
+func (p Parameter) ValidateGenesisValue(value uint64, profile ledger.Profile) error {
+	return p.validateRange(value, profile, 0)
+}
+
+// validateRange lowers the minimum of profile to allowedValue, but not below that of parameterSpecs.
+func (p Parameter) validateRange(value uint64, profile ledger.Profile, allowedValue uint64) error {
 	if p >= ParameterCount {
 		return fmt.Errorf("parameter number %d is unknown", uint8(p))
 	}
-	if spec := parameterSpecs[p]; value < spec.valueMin || value > spec.valueMax {
-		return fmt.Errorf("parameter %s is %d, expected %d to %d", p, value, spec.valueMin, spec.valueMax)
+	valueMin, valueMax := p.ComputeRange(profile)
+	if valueMin = max(min(valueMin, allowedValue), parameterSpecs[p].valueMin); value < valueMin || value > valueMax {
+		return fmt.Errorf("parameter %s is %d, expected %d to %d", p, value, valueMin, valueMax)
 	}
 	return nil
 }
 
 // Parameters holds the value of each Parameter. Its JSON form is an object keyed by name.
 type Parameters [ParameterCount]uint64
-
-// NewDefaultParameters returns the default value of every parameter.
-func NewDefaultParameters() (parameters Parameters) {
-	for index, spec := range parameterSpecs {
-		parameters[index] = spec.defaultValue
-	}
-	return parameters
-}
 
 // MarshalJSON implements json.Marshaler.
 func (p Parameters) MarshalJSON() ([]byte, error) {

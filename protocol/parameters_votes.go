@@ -1,6 +1,10 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
 
 const (
 	// BallotLifetimeBlocks is how long a vote, an approval or the support for an expulsion counts: one day.
@@ -42,8 +46,11 @@ func (p Parameter) NeedsNotice(value uint64, current, genesis *Parameters) bool 
 
 // ValidateVotedValue is ValidateValue, and also refuses a value that protects traders less than
 // the one in genesis.
-func (p Parameter) ValidateVotedValue(value uint64, genesis *Parameters) error {
-	if err := p.ValidateValue(value); err != nil {
+func (p Parameter) ValidateVotedValue(value uint64, genesis *Parameters, profile ledger.Profile) error {
+	if p >= ParameterCount {
+		return p.ValidateValue(value, profile)
+	}
+	if err := p.validateRange(value, profile, genesis[p]); err != nil {
 		return err
 	}
 	switch rule := parameterSpecs[p].voteRule; {

@@ -88,6 +88,8 @@ type Rules struct {
 
 	// HeaderVersionMin: a vote for this version lapses if the header of its activation block has a lower version.
 	HeaderVersionMin uint8
+	// HasProfiles: a genesis may have another profile than ledger.ProfileStandard.
+	HasProfiles bool
 	// NamesOwners: custody's authority names the owner of each seat, and an owner's substitute key signs for its seat.
 	NamesOwners bool
 	// HasDeadlines enables Deadline.
@@ -161,6 +163,7 @@ func newRulesV4() Rules {
 func newRulesV5() Rules {
 	rules := newRulesV4()
 	rules.HeaderVersionMin = 2
+	rules.HasProfiles = true
 	rules.HasDeadlines = true
 	rules.HasAmendments = true
 	rules.NamesOwners = true

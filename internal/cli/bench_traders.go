@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/internal/dev/bench/traderload"
-	"github.com/kaldera-market/kaldera/internal/dev/devnet"
 	"github.com/kaldera-market/kaldera/internal/dev/regions"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func newBenchTradersCommand() *cobra.Command {
@@ -48,7 +48,7 @@ machines each take one --shard, with otherwise equal load flags and one --start.
 	flags.IntVar(&settings.ProcessCount, "processes", 0, "`number` of worker processes (default: what the file descriptor limit requires)")
 	flags.DurationVar(&settings.CallTimeout, "timeout", 10*time.Minute, "timeout of each call")
 	command.MarkFlagsRequiredTogether("gateways", "ledger")
-	for _, name := range []string{"dir", "signers", "gateway-count", "block-interval", "fork-probability", "fault", "fault-at", "fault-region", "regions", "idle-accounts", "idle-orders"} {
+	for _, name := range []string{"dir", "signers", "gateway-count", "profile", "block-interval", "fork-probability", "fault", "fault-at", "fault-region", "regions", "idle-accounts", "idle-orders"} {
 		command.MarkFlagsMutuallyExclusive("gateways", name)
 	}
 	command.RunE = func(*cobra.Command, []string) error {
@@ -95,7 +95,8 @@ func addLocalNetworkFlags(command *cobra.Command, local *traderload.LocalConfig)
 	flags.StringVar(&local.Directory, "dir", "", "new `directory` that keeps the local network's logs (default: a temporary one)")
 	flags.IntVar(&local.SignerCount, "signers", 7, "`number` of signers of the local network")
 	flags.IntVar(&local.GatewayCount, "gateway-count", 6, "`number` of gateways of the local network")
-	flags.DurationVar(&local.BlockInterval, "block-interval", devnet.DefaultBlockInterval, "block interval of the local network")
+	addProfileFlag(command, &local.Profile, "of the local network")
+	addBlockIntervalFlag(command, &local.BlockInterval)
 	flags.Float64Var(&local.ForkProbability, "fork-probability", 0, "`share` of the local network's blocks that fork")
 	flags.StringVar(&local.Fault, "fault", "", "`fault` of the local network: "+strings.Join(traderload.ListFaults(), ", "))
 	flags.DurationVar(&local.FaultOffset, "fault-at", 15*time.Second, "time from the start of the load to the fault")
@@ -119,7 +120,7 @@ func runTraderLoad(command *cobra.Command, settings traderload.Config, local tra
 	if len(settings.Gateways) > 0 {
 		return traderload.Run(command.Context(), settings, hooks)
 	}
-	if local.Topology = regions.Standard; local.BlockInterval < time.Second {
+	if local.Topology = regions.Standard; local.Profile == ledger.ProfileFast {
 		local.Topology = regions.Fast
 	}
 	if local.HasRegions {
@@ -168,11 +169,14 @@ func newBenchTradersTraceCommand() *cobra.Command {
 	}
 	traderCount := command.Flags().Int("traders", 40_000, "`number` of traders")
 	signerCount := command.Flags().Int("signers", 100, "`number` of signers")
+	var profile ledger.Profile
+	addProfileFlag(command, &profile, "of the network")
 	command.RunE = func(*cobra.Command, []string) error {
 		genesis, err := traderload.NewGenesis(*traderCount, *signerCount)
 		if err != nil {
 			return err
 		}
+		genesis.Profile = profile
 		trace := workload.Trace{Genesis: genesis, Blocks: func(func(workload.Block, error) bool) {}}
 		return trace.Encode(command.OutOrStdout())
 	}

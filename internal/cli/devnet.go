@@ -11,10 +11,12 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func newDevnetCommand() *cobra.Command {
 	var options devnet.RunOptions
+	var profile ledger.Profile
 	command := &cobra.Command{
 		Use:   "devnet",
 		Short: "Run a local network: a simulated ledger, nodes and demo traders",
@@ -23,15 +25,19 @@ func newDevnetCommand() *cobra.Command {
 DIR/devnet.json lists the URLs and process ids while the network is ready. Ctrl-C stops every process,
 and the same directory resumes the same chain.`,
 		Example: `  kaldera devnet
-  kaldera devnet --nodes 5 --dir /tmp/small --block-interval 1s`,
+  kaldera devnet --nodes 5 --dir /tmp/small --profile fast`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runDevnet(command, options) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.Profile = selectProfile(command, profile)
+			return runDevnet(command, options)
+		},
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.NodeCount, "nodes", devnet.DefaultNodeCount, "number of nodes of a new devnet")
 	flags.IntVar(&options.LedgerReplicaCount, "ledger-replicas", 1, "number of ledger replicas of a new devnet: 1, 3 or 5")
 	flags.StringVar(&options.Directory, "dir", "devnet", "directory of the chain, keys and logs")
-	flags.DurationVar(&options.BlockInterval, "block-interval", devnet.DefaultBlockInterval, "time between blocks")
+	addProfileFlag(command, &profile, "of a new devnet")
+	addBlockIntervalFlag(command, &options.BlockInterval)
 	flags.Float64Var(&options.ForkProbability, "fork-probability", 0.01, "share of blocks that fork, from 0 to 1")
 	flags.IntVar(&options.LedgerPort, "ledger-port", 0, "port of the ledger (default: 8600, or any if that is in use)")
 	flags.IntVar(&options.APIPort, "api-port", 0, "port of node 0's API and page (default: 8700, or any if that is in use)")

@@ -17,6 +17,7 @@ import (
 type launchFlags struct {
 	ledgerURL, custodyKeyPath, fundingKeyPath, outputPath string
 	parameters, prices                                    map[string]string
+	profile                                               ledger.Profile
 	isDryRun                                              bool
 }
 
@@ -29,12 +30,14 @@ func (f *launchFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.outputPath, "output", "genesis.json", "`file` to create")
 	flags.StringToStringVar(&f.parameters, "parameter", nil, "override a parameter: `NAME=VALUE` (repeatable)")
 	flags.StringToStringVar(&f.prices, "price", nil, "override an initial reference price: `MARKET=PRICE` (repeatable)")
+	addProfileFlag(command, &f.profile, "that the ledger must have, if given")
+	flags.Lookup("profile").DefValue = ""
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "check the inputs and print the totals, but send and write nothing")
 }
 
 func (f *launchFlags) loadOptions(command *cobra.Command, entryPaths []string) (_ *launch.Options, err error) {
 	options := &launch.Options{
-		Parameters: map[protocol.Parameter]uint64{}, Prices: f.prices, IsDryRun: f.isDryRun,
+		Parameters: map[protocol.Parameter]uint64{}, Prices: f.prices, IsDryRun: f.isDryRun, Profile: selectProfile(command, f.profile),
 		ReportProgress: func(step string) { printNotice(command, "%s", step) },
 	}
 	for name, text := range f.parameters {

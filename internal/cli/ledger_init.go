@@ -29,6 +29,7 @@ type ledgerInitFlags struct {
 	coins              []string
 	fundedAccounts     []string
 	priorityAddresses  []string
+	profile            ledger.Profile
 	hasFaucet          bool
 }
 
@@ -48,6 +49,7 @@ custody account once the key hands it to the operators' multisig.`,
 	}
 	addLedgerDirectoryFlag(command, &settings.directory)
 	addWatermarkDirectoryFlag(command, &settings.watermarkDirectory)
+	addProfileFlag(command, &settings.profile, "of the ledger")
 	flags := command.Flags()
 	flags.StringVar(&settings.chainID, "chain-id", "",
 		"name of the chain, which every signature covers (default: a unique one)")
@@ -80,7 +82,7 @@ func initLedger(command *cobra.Command, settings *ledgerInitFlags) error {
 		return err
 	}
 	result := map[string]any{
-		"chain_id": genesis.ChainID, "producer_key": genesis.ProducerKey, "head": genesis.ComputeBlockRef(),
+		"chain_id": genesis.ChainID, "producer_key": genesis.ProducerKey, "profile": genesis.Profile, "head": genesis.ComputeBlockRef(),
 	}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Created ledger %s with producer key %s.\nStart it with: kaldera ledger run --dir %q\n",
@@ -94,6 +96,7 @@ func (f *ledgerInitFlags) buildGenesis(producerKey ledger.PublicKey) (*ledgersim
 		// Two ledgers with one chain id would accept each other's transactions.
 		ChainID:     ledger.ChainID(cmp.Or(f.chainID, fmt.Sprintf("kaldera-%.12s", producerKey))),
 		ProducerKey: producerKey,
+		Profile:     f.profile,
 		TimestampMs: uint64(time.Now().UnixMilli()),
 	}
 	for _, text := range f.coins {

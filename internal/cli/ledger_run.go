@@ -18,7 +18,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/tcpsocket"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
@@ -116,9 +115,9 @@ func newLedgerRunCommand() *cobra.Command {
 	addWatermarkDirectoryFlag(command, &settings.WatermarkDirectory)
 	addForkModeFlag(command, "fork-mode", &settings.ForkMode)
 	flags := command.Flags()
-	flags.DurationVar(&settings.BlockInterval, "block-interval", service.DefaultBlockInterval, "time between blocks")
-	flags.IntVar(&settings.BlockBytesMax, "block-bytes-max", ledger.DefaultBlockBytesMax,
-		"cap on a block in `bytes`; a larger block needs faster links and nodes")
+	addBlockIntervalFlag(command, &settings.BlockInterval)
+	flags.IntVar(&settings.BlockBytesMax, "block-bytes-max", 0,
+		"cap on a block in `bytes`; a larger block needs faster links and nodes (default: that of the profile)")
 	flags.BoolVar(&settings.IsManual, "manual", false, "produce blocks only on step and fork; implies --admin")
 	flags.BoolVar(&settings.EnableAdmin, "admin", false, "accept step, fork and hold from this machine")
 	flags.Float64Var(&settings.ForkProbability, "fork-probability", 0,

@@ -188,5 +188,5 @@ func parseParameterValue(name, text string) (protocol.Parameter, uint64, error) 
 	if err != nil {
 		return 0, 0, fmt.Errorf("value %.40q of %s is not an unsigned integer: %w", text, parameter, errors.Unwrap(err))
 	}
-	return parameter, value, parameter.ValidateValue(value)
+	return parameter, value, nil
 }

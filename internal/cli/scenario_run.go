@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldera-market/kaldera/internal/dev/devnet"
 	"github.com/kaldera-market/kaldera/internal/dev/scenario"
 )
 
@@ -48,7 +47,7 @@ earlier scenario in DIR.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "directory of the network and the results")
-	flags.DurationVar(&options.BlockInterval, "block-interval", devnet.DefaultBlockInterval, "time between blocks")
+	addBlockIntervalFlag(command, &options.BlockInterval)
 	flags.BoolVar(&options.WaitForFinality, "wait-for-finality", false, "make the nodes sign only final blocks")
 	flags.BoolVar(&options.IsLockstep, "lockstep", false, lockstepUsage)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))

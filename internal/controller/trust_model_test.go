@@ -50,5 +50,5 @@ func TestNoKeyOrVoteReplacesThirtyPercentOfSeatsWithoutTheirOwners(t *testing.T)
 }
 
 func TestCustodyFreezesAfterAnHourByDefault(t *testing.T) {
-	require.Equal(t, time.Hour, time.Duration(protocol.NewDefaultParameters()[protocol.FreezeBlocks])*devnet.DefaultBlockInterval)
+	require.Equal(t, time.Hour, time.Duration(protocol.NewDefaultParameters()[protocol.FreezeBlocks])*devnet.GetBlockInterval(ledger.ProfileStandard))
 }

@@ -171,7 +171,7 @@ func TestMultisigNeedsDistinctKeysOfThresholdWeight(t *testing.T) {
 
 	otherSubset := f.signAsAccountZero(batch, f.keys[2], f.keys[3])
 	duplicates := []ledgersim.Candidate{
-		ledgersim.DecodeCandidate(ledgertest.ChainID, []ledger.Coin{{Symbol: ledgertest.Coin}}, otherSubset.Encode()),
+		ledgersim.DecodeCandidate(ledgertest.ChainID, []ledger.Coin{{Symbol: ledgertest.Coin}}, ledger.ProfileStandard, otherSubset.Encode()),
 	}
 	f.ScreenCandidates(duplicates)
 	if duplicates[0].CountUnverifiedSignatures() != 0 {

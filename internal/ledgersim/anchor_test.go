@@ -26,7 +26,7 @@ func TestOldAnchorsAreReadOnceAndOnlyOutsideTheLedger(t *testing.T) {
 		if height == 4 {
 			signed.Signatures[0].Signature[40] ^= 1
 		}
-		candidates = append(candidates, ledgersim.DecodeCandidate(ledgertest.ChainID, []ledger.Coin{{Symbol: ledgertest.Coin}}, signed.Encode()))
+		candidates = append(candidates, ledgersim.DecodeCandidate(ledgertest.ChainID, []ledger.Coin{{Symbol: ledgertest.Coin}}, ledger.ProfileStandard, signed.Encode()))
 	}
 	f.ScreenCandidates(candidates)
 	require.Equal(t, 0, len(readHeights))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // BenchmarkVerifyCandidates measures the floor of admission: the time for one signature, by batch size.
@@ -19,7 +20,7 @@ func BenchmarkVerifyCandidates(b *testing.B) {
 		candidates := make([]ledgersim.Candidate, 4096)
 		for index := range candidates {
 			signed := signOperations(ledgertest.NewKey(int(drawers[distribution]())), 0, uint64(index), newData(""))
-			candidates[index] = ledgersim.DecodeCandidate(ledgertest.ChainID, nil, signed.Encode())
+			candidates[index] = ledgersim.DecodeCandidate(ledgertest.ChainID, nil, ledger.ProfileStandard, signed.Encode())
 		}
 		for _, batchSize := range []int{1, 71, 256, 1024} {
 			b.Run(fmt.Sprintf("%s/%d", distribution, batchSize), func(b *testing.B) {
@@ -56,7 +57,7 @@ func BenchmarkMempool(b *testing.B) {
 					for _, index := range senders {
 						sequence := f.GetAccount(f.addresses[1+index]).PendingSequences[0]
 						encoded := f.newTransaction(1+index, sequence, newFiller(18)).Encode()
-						candidates = append(candidates, ledgersim.DecodeCandidate(ledgertest.ChainID, nil, encoded))
+						candidates = append(candidates, ledgersim.DecodeCandidate(ledgertest.ChainID, nil, ledger.ProfileStandard, encoded))
 					}
 					start := time.Now()
 					ledgersim.AdmitTrusted(f.Ledger, candidates)

@@ -33,14 +33,14 @@ type Candidate struct {
 	refusal       *refusal
 }
 
-// DecodeCandidate decodes a signed transaction for the ledger with the given chain id and coins.
+// DecodeCandidate decodes a signed transaction for the ledger with the given chain id, coins and profile.
 // The candidate keeps encoded.
-func DecodeCandidate(chainID ledger.ChainID, coins []ledger.Coin, encoded []byte) Candidate {
+func DecodeCandidate(chainID ledger.ChainID, coins []ledger.Coin, profile ledger.Profile, encoded []byte) Candidate {
 	signed, err := ledger.DecodeSignedTransaction(encoded)
 	if err != nil {
 		return Candidate{entry: new(entry), refusal: newRefusal(ledger.SubmitMalformed, "%v", err)}
 	}
-	decoded, err := newEntry(signed.ChainID, coins, &signed.Transaction)
+	decoded, err := newEntry(signed.ChainID, coins, profile, &signed.Transaction)
 	// Data payloads alias encoded, which keeps its signatures in memory.
 	decoded.memoryBytes += len(signed.Signatures) * (len(ledger.PublicKey{}) + len(ledger.Signature{}))
 	candidate := Candidate{chainID: chainID, entry: decoded, signatures: signed.Signatures}
@@ -106,7 +106,7 @@ func (l *Ledger) admitTrusted(candidates []Candidate) []ledger.SubmitResult {
 func (l *Ledger) copyCandidates(transactions []*ledger.SignedTransaction) []Candidate {
 	candidates := make([]Candidate, len(transactions))
 	for index, signed := range transactions {
-		candidates[index] = DecodeCandidate(l.state.chainID, l.state.coins, signed.Encode())
+		candidates[index] = DecodeCandidate(l.state.chainID, l.state.coins, l.options.Profile, signed.Encode())
 	}
 	return candidates
 }

@@ -56,12 +56,12 @@ type entry struct {
 
 // newEntry checks the rules that depend on neither signatures nor accounts. The entry has its id
 // even if the error is not nil.
-func newEntry(chainID ledger.ChainID, coins []ledger.Coin, transaction *ledger.Transaction) (*entry, error) {
+func newEntry(chainID ledger.ChainID, coins []ledger.Coin, profile ledger.Profile, transaction *ledger.Transaction) (*entry, error) {
 	size := len(transaction.AppendTo(make([]byte, 0, 256)))
 	created := &entry{
 		IncludedTransaction: ledger.IncludedTransaction{Transaction: *transaction},
 		id:                  transaction.ComputeID(chainID),
-		blockBytes:          max(size+1+len(ledger.SignerBitmap{}), ledger.OperationBytesMin*len(transaction.Operations)),
+		blockBytes:          max(size+1+len(ledger.SignerBitmap{}), profile.OperationBytesMin()*len(transaction.Operations)),
 		memoryBytes:         size + entryOverheadBytes + operationOverheadBytes*len(transaction.Operations),
 	}
 	for index, operation := range transaction.Operations {

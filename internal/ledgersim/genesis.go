@@ -32,8 +32,10 @@ type Genesis struct {
 	ChainID     ledger.ChainID
 	ProducerKey ledger.PublicKey
 	TimestampMs uint64
-	Coins       []ledger.Coin
-	Accounts    []GenesisAccount
+	// Profile is named by the interval in the header of block 0, so header version 1 has only ledger.ProfileStandard.
+	Profile  ledger.Profile
+	Coins    []ledger.Coin
+	Accounts []GenesisAccount
 }
 
 // GenesisAccount is an account that exists from block 0.
@@ -52,6 +54,8 @@ func (g *Genesis) Validate() error {
 	switch {
 	case g.Version == 0 || g.Version > GenesisFormatVersion:
 		return fmt.Errorf("version %d is not supported, expected 1 to %d", g.Version, GenesisFormatVersion)
+	case g.Version < uint64(ledger.Version2) && g.Profile != ledger.ProfileStandard:
+		return fmt.Errorf("profile %s needs version %d, found %d", g.Profile, ledger.Version2, g.Version)
 	case !chainIDPattern.MatchString(string(g.ChainID)):
 		return fmt.Errorf("chain id %.80q is not 1 to %d visible ASCII characters", g.ChainID, ledger.ChainIDBytesMax)
 	case g.ProducerKey.IsZero():
@@ -128,7 +132,7 @@ func (g *Genesis) signBlock(initial *state, producer *ledger.PrivateKey) *Block 
 	parent := computeGenesisDigest(g.ChainID, g.ProducerKey, initial.appendTo(nil))
 	header := ledger.Header{Parent: parent, TimestampMs: g.TimestampMs}
 	if g.Version >= uint64(ledger.Version2) {
-		header.IntervalMs = ledger.DefaultIntervalMs // The pace is a setting of each run, and block 0 precedes the first.
+		header.IntervalMs = g.Profile.IntervalMs()
 	}
 	return signBlock(g.ChainID, producer, header, nil)
 }

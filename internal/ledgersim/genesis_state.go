@@ -30,7 +30,13 @@ func DecodeGenesisState(encoded []byte, chainID ledger.ChainID, producer ledger.
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode the genesis state: %w", err)
 	}
-	genesis := &Genesis{Version: GenesisFormatVersion, ChainID: chainID, ProducerKey: producer, TimestampMs: first.TimestampMs, Coins: initial.coins}
+	profile, err := ledger.FindProfile(first.IntervalMs)
+	if err != nil {
+		return nil, fmt.Errorf("block 0: %w", err)
+	}
+	genesis := &Genesis{
+		Version: GenesisFormatVersion, ChainID: chainID, ProducerKey: producer, TimestampMs: first.TimestampMs, Profile: profile, Coins: initial.coins,
+	}
 	for _, stored := range initial.accounts {
 		genesis.Accounts = append(genesis.Accounts, GenesisAccount{
 			Address: stored.address, Balances: stored.balances[:len(initial.coins)], Authority: stored.authority, IsPriority: stored.isPriority,

@@ -16,10 +16,12 @@ const mempoolBlockCount = 4
 type Options struct {
 	// Seed determines how forks reorder and drop transactions.
 	Seed uint64
-	// IntervalMs is the ledger.Header.IntervalMs of new version 2 blocks. The default is ledger.DefaultIntervalMs.
+	// Profile is that of the genesis. New sets it; a snapshot does not store it.
+	Profile ledger.Profile
+	// IntervalMs is the ledger.Header.IntervalMs of new version 2 blocks. The default is that of Profile.
 	IntervalMs uint64
-	// BlockBytesMax is the byte capacity of a block, at most ledger.ProducedBlockBytesMax.
-	// The default is ledger.DefaultBlockBytesMax.
+	// BlockBytesMax is the byte capacity of a block, at most the ProducedBlockBytesMax of Profile.
+	// The default is that of Profile.
 	BlockBytesMax int
 	// MempoolBytesMax is the capacity that ordinary accounts' pending transactions share, counted as in a block.
 	// The default is four blocks, and at least 16 MiB.
@@ -75,13 +77,14 @@ func New(genesis *Genesis, producer *ledger.PrivateKey, options Options) (*Ledge
 			block.AuthorityAccounts = append(block.AuthorityAccounts, initial.describeAccount(listed.Address, 0))
 		}
 	}
+	options.Profile = genesis.Profile
 	return newLedger(initial, block, producer, options), nil
 }
 
 func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, options Options) *Ledger {
-	options.BlockBytesMax = min(cmp.Or(options.BlockBytesMax, ledger.DefaultBlockBytesMax), ledger.ProducedBlockBytesMax)
+	options.BlockBytesMax = min(cmp.Or(options.BlockBytesMax, options.Profile.BlockBytesMax()), options.Profile.ProducedBlockBytesMax())
 	options.MempoolBytesMax = cmp.Or(options.MempoolBytesMax, mempoolBlockCount*max(options.BlockBytesMax, ledger.DefaultBlockBytesMax))
-	options.IntervalMs = cmp.Or(options.IntervalMs, ledger.DefaultIntervalMs)
+	options.IntervalMs = cmp.Or(options.IntervalMs, options.Profile.IntervalMs())
 	options.FreeKeysMax = cmp.Or(options.FreeKeysMax, defaultFreeKeysMax)
 	created := &Ledger{
 		options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}, headerVersion: final.Version(),

@@ -46,16 +46,17 @@ type selection struct {
 	*schedule
 	remaining capacity
 	// remainingKeys is the number of keys by which the block may still enlarge authorities.
-	remainingKeys int
-	state         *state
-	round         *slotRound
+	remainingKeys     int
+	operationBytesMin int
+	state             *state
+	round             *slotRound
 }
 
 // selectEntries returns the transactions of a next block with timestampMs: those of priority accounts, then the others,
 // each in arrival order.
 func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 	s := selection{
-		schedule: l.buildSchedule(timestampMs), state: l.state, round: &l.slotRound,
+		schedule: l.buildSchedule(timestampMs), state: l.state, round: &l.slotRound, operationBytesMin: l.options.Profile.OperationBytesMin(),
 		remaining: capacity{l.options.BlockBytesMax - binary.MaxVarintLen32, ledger.TransfersPerBlockMax},
 	}
 	s.selectInOrder(s.priority, unlimitedShare, capacity{})
@@ -215,7 +216,7 @@ func sortByRank(indexes []uint32, computeRank func(index uint32) uint32) []uint3
 func (s *selection) selectInOrder(order []uint32, share, withheld capacity) {
 	for _, index := range order {
 		item, available := &s.items[index], s.remaining.subtract(withheld)
-		if available.bytes < ledger.OperationBytesMin {
+		if available.bytes < s.operationBytesMin {
 			return
 		}
 		if item.isSelected || !available.canHold(item.size) || int(item.addedKeyCount) > s.remainingKeys ||

@@ -21,7 +21,7 @@ func TestOnlyAKeyOfAPriorityAccountBypassesTheVerificationQueue(t *testing.T) {
 	forged.Signatures = priority.Signatures
 	var candidates []ledgersim.Candidate
 	for _, signed := range []*ledger.SignedTransaction{ordinary, otherKey, priority, forged, priority} {
-		candidates = append(candidates, ledgersim.DecodeCandidate(genesis.ChainID, genesis.Coins, signed.Encode()))
+		candidates = append(candidates, ledgersim.DecodeCandidate(genesis.ChainID, genesis.Coins, genesis.Profile, signed.Encode()))
 	}
 	current.ScreenCandidates(candidates)
 	ledgersim.VerifyPriorityCandidates(candidates)

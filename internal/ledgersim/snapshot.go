@@ -69,7 +69,7 @@ func (l *Ledger) ReplayBlock(encoded []byte) error {
 	}
 	record := &undoRecord{accountCountBefore: len(l.state.accounts)}
 	for index, included := range transactions {
-		replayed, err := newEntry(l.state.chainID, l.state.coins, &included.Transaction)
+		replayed, err := newEntry(l.state.chainID, l.state.coins, l.options.Profile, &included.Transaction)
 		if err != nil {
 			return fmt.Errorf("block %d, transaction %d: %w", block.Height, index, err)
 		}

@@ -39,7 +39,7 @@ func (r *Registry) AppendTo(buffer []byte) []byte {
 
 func (r *Registry) appendHeader(buffer []byte) []byte {
 	buffer = appendFields(appendFields(buffer, r.listLeadingFields()), r.listIntegerFields())
-	for _, hash := range &r.recentHashes {
+	for _, hash := range r.recentHashes {
 		buffer = append(buffer, hash[:]...)
 	}
 	return codec.AppendCount(appendVotes(buffer, r.scheduled), len(r.operators))

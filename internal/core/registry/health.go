@@ -9,8 +9,6 @@ const (
 	// heartbeatDelayBlocks separates the final height that a current node reports from the block
 	// that includes the report.
 	heartbeatDelayBlocks = ledger.FinalityDepth + 1
-	// recentHashCount covers every height that a heartbeat within the lag limit can report.
-	recentHashCount = heartbeatDelayBlocks + protocol.LagBlocksLimit
 	// returnHeartbeatCount is the number of healthy intervals after which a suspended signer may
 	// return. A slow node that has just loaded a snapshot lags again sooner than that.
 	returnHeartbeatCount = 3
@@ -42,6 +40,16 @@ type HeartbeatRecord struct {
 	LagBlocks         uint64
 }
 
+// countRecentHashes covers every height that a heartbeat can report within the largest value of protocol.LagBlocksMax.
+func countRecentHashes(profile ledger.Profile) uint64 {
+	_, lagBlocksMax := protocol.LagBlocksMax.ComputeRange(profile)
+	return heartbeatDelayBlocks + lagBlocksMax
+}
+
+func (r *Registry) locateRecentHash(height uint64) *ledger.Hash {
+	return &r.recentHashes[height%uint64(len(r.recentHashes))]
+}
+
 // applyHeartbeat records a heartbeat of key, which is operator's current key or one of its replaced keys.
 func (r *Registry) applyHeartbeat(operator *Operator, key ledger.PublicKey, heartbeat protocol.Heartbeat) protocol.Reason {
 	if heartbeat.FinalHeight >= r.height || heartbeat.StateHash.IsZero() {
@@ -52,7 +60,7 @@ func (r *Registry) applyHeartbeat(operator *Operator, key ledger.PublicKey, hear
 	health := Healthy
 	if lagBlocks > r.parameters[protocol.LagBlocksMax] {
 		health = Lagging
-	} else if heartbeat.StateHash != r.recentHashes[heartbeat.FinalHeight%recentHashCount] {
+	} else if heartbeat.StateHash != *r.locateRecentHash(heartbeat.FinalHeight) {
 		health = Diverged
 	}
 	r.recordHeartbeat(r.modifyOperator(operator).GetKeyRecord(key), health, lagBlocks)

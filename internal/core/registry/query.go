@@ -113,6 +113,9 @@ func (r *Registry) Parameters() protocol.Parameters { return r.parameters }
 // ScheduledChanges returns the passed votes that are not yet active. The slice is immutable.
 func (r *Registry) ScheduledChanges() []protocol.Vote { return r.scheduled }
 
+// Profile returns the profile of the genesis.
+func (r *Registry) Profile() ledger.Profile { return r.profile }
+
 // GenesisParameters returns the parameters that the chain started with.
 func (r *Registry) GenesisParameters() protocol.Parameters { return *r.genesisParameters }
 

@@ -26,6 +26,7 @@ type Registry struct {
 	custody     ledger.Address
 	catalog     *protocol.Catalog
 	startHeight uint64
+	profile     ledger.Profile
 	// genesisParameters holds the values that a vote cannot weaken.
 	genesisParameters *protocol.Parameters
 
@@ -41,8 +42,8 @@ type Registry struct {
 	isPriceStale     bool
 	// feePool holds the fees that are not yet distributed.
 	feePool [protocol.AssetsMax]uint64
-	// recentHashes holds the state hash of height h at index h % recentHashCount.
-	recentHashes [recentHashCount]ledger.Hash
+	// recentHashes holds the state hash of height h at index h % len(recentHashes). BeginBlock copies it.
+	recentHashes []ledger.Hash
 	// outageHeight is the last block in which the live weight was below the threshold.
 	outageHeight uint64
 	// dueHeight is the block since which a rotation has waited for confirmation, or 0.
@@ -119,8 +120,9 @@ func newEmptyRegistry(genesis *protocol.Genesis) *Registry {
 	parameters.ResetUndefined()
 	r := &Registry{
 		chainID: genesis.ChainID, custody: genesis.Custody.Address, catalog: &catalog, startHeight: genesis.Start.Height,
-		genesisParameters: &parameters,
+		profile: genesis.Profile(), genesisParameters: &parameters,
 	}
+	r.recentHashes = make([]ledger.Hash, countRecentHashes(r.profile))
 	for index, market := range catalog.Markets {
 		r.markets[index] = protocol.MarketRules{
 			TickSize: market.TickSize, LotSize: market.LotSize, OrderValueMin: market.OrderValueMin,
@@ -134,7 +136,8 @@ func newEmptyRegistry(genesis *protocol.Genesis) *Registry {
 func (r *Registry) BeginBlock(parentStateHash ledger.Hash, headerVersion uint8) (*Registry, error) {
 	next := *r
 	next.height++
-	next.recentHashes[r.height%recentHashCount] = parentStateHash
+	next.recentHashes = slices.Clone(r.recentHashes)
+	*next.locateRecentHash(r.height) = parentStateHash
 	next.operators = slices.Clone(r.operators)
 	next.blockScope = blockScope{parentSet: r.active}
 	next.activateParameterChanges(headerVersion)

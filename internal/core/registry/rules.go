@@ -27,7 +27,7 @@ func (r *Registry) migrateState(previous *Registry) {
 // A parameter that those rules let fall outside its genesis bound returns to the genesis value.
 func (r *Registry) resetDecisions() {
 	for parameter := range protocol.ParameterCount {
-		if parameter.ValidateVotedValue(r.parameters[parameter], r.genesisParameters) != nil {
+		if parameter.ValidateVotedValue(r.parameters[parameter], r.genesisParameters, r.profile) != nil {
 			r.parameters[parameter] = r.genesisParameters[parameter]
 		}
 	}

@@ -38,7 +38,7 @@ func (r *Registry) observeSupportV1(sender ledger.Address, version uint64) {
 }
 
 func (r *Registry) canVotePassV1(vote protocol.Vote) bool {
-	return vote.Parameter < r.parameters.CountDefined() && vote.Parameter.ValidateValue(vote.Value) == nil &&
+	return vote.Parameter < r.parameters.CountDefined() && vote.Parameter.ValidateValue(vote.Value, r.profile) == nil &&
 		vote.ActivationHeight > r.height
 }
 

@@ -1,6 +1,9 @@
 package testnet
 
-import "github.com/kaldera-market/kaldera/protocol"
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
 
 // NewCatalog returns the default catalog with every tick size, lot size and minimum at one base unit.
 func NewCatalog() protocol.Catalog {
@@ -15,8 +18,8 @@ func NewCatalog() protocol.Catalog {
 
 // NewParameters returns the default parameters without the day that votes and new seats wait, since
 // a test network runs for minutes.
-func NewParameters() protocol.Parameters {
-	parameters := protocol.NewDefaultParameters()
+func NewParameters(profile ledger.Profile) protocol.Parameters {
+	parameters := protocol.NewParameters(profile)
 	parameters[protocol.NoticeBlocks] = 1
 	parameters[protocol.AdmissionBasisPoints] = protocol.BasisPointsPerUnit
 	return parameters

@@ -87,7 +87,7 @@ func (r *recorder) startRecording(network *workload.Network) (err error) {
 	}
 	r.ledger, err = ledgersim.New(network.Ledger, network.Producer, ledgersim.Options{
 		// The highest cap keeps each block of the trace whole, so that a burst is timed as one block.
-		BlockBytesMax: ledger.ProducedBlockBytesMax,
+		BlockBytesMax: network.Ledger.Profile.ProducedBlockBytesMax(),
 		FindFinalHash: func(height uint64) (ledger.Hash, bool) {
 			checkpoint, found := r.chain.GetCheckpoint(height)
 			return checkpoint.BlockHash, found

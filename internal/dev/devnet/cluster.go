@@ -26,8 +26,9 @@ type Options struct {
 	// Purpose also selects the ledger's mode: a scenario's ledger produces blocks only on request.
 	Purpose Purpose
 	// Genesis and Seed define a new network. A resumed devnet keeps those that it was created with.
-	Genesis         workload.Genesis
-	Seed            uint64
+	Genesis workload.Genesis
+	Seed    uint64
+	// BlockInterval of 0 selects that of the network's profile.
 	BlockInterval   time.Duration
 	WaitForFinality bool
 	// ForkProbability is the share of a devnet's blocks that fork.
@@ -59,7 +60,7 @@ type Cluster struct {
 
 // Open creates or resumes the network in options.Directory. It starts no ledger and no node.
 func Open(options Options) (*Cluster, error) {
-	if options.BlockInterval < time.Millisecond {
+	if options.BlockInterval != 0 && options.BlockInterval < time.Millisecond {
 		return nil, fmt.Errorf("block interval is %s, expected at least 1ms", options.BlockInterval)
 	}
 	d, err := openDirectory(options.Directory, definition{
@@ -73,6 +74,7 @@ func Open(options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, errors.Join(err, d.lock.Close())
 	}
+	options.BlockInterval = cmp.Or(options.BlockInterval, GetBlockInterval(d.definition.Genesis.Profile))
 	c := &Cluster{options: options, directory: d, group: group}
 	if err := c.initialize(); err != nil {
 		return nil, errors.Join(err, c.Close())

@@ -113,7 +113,7 @@ func TestStartNamesTheNodeThatExited(t *testing.T) {
 	path := t.TempDir()
 	cluster, err := devnet.Open(devnet.Options{
 		Directory: path, Executable: clitest.GetExecutable(t), Purpose: devnet.PurposeScenario,
-		Genesis: workload.NewGenesis(1, 1, 2, 1), BlockInterval: devnet.DefaultBlockInterval, OnCrash: func(error) {},
+		Genesis: workload.NewGenesis(1, 1, 2, 1), OnCrash: func(error) {},
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -16,7 +16,7 @@ import (
 
 func newTestOptions(path string, purpose Purpose, seed uint64) Options {
 	genesis := workload.NewGenesis(2, workload.Unit, 2, workload.Unit)
-	return Options{Directory: path, Purpose: purpose, Genesis: genesis, Seed: seed, BlockInterval: DefaultBlockInterval}
+	return Options{Directory: path, Purpose: purpose, Genesis: genesis, Seed: seed}
 }
 
 // openAndClose returns the seed of the network that Open selected.

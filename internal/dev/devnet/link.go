@@ -40,7 +40,7 @@ func (c *Cluster) startLinks() error {
 	if megabits == 0 {
 		return nil
 	}
-	bytesPerSecond := rate.Limit(megabits * 1e6 / 8 * DefaultBlockInterval.Seconds() / c.options.BlockInterval.Seconds())
+	bytesPerSecond := rate.Limit(megabits * 1e6 / 8 * GetBlockInterval(c.Network.Ledger.Profile).Seconds() / c.options.BlockInterval.Seconds())
 	for _, replica := range c.replicas {
 		port, err := c.ports.claimPort()
 		if err != nil {

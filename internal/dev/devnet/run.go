@@ -8,14 +8,17 @@ import (
 	"math/rand/v2"
 	"os"
 	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const (
-	// DefaultNodeCount is the size of a new devnet.
-	DefaultNodeCount = 30
-	// DefaultBlockInterval is the block interval of the real ledger, to which a trace's delays refer.
-	DefaultBlockInterval = 3 * time.Second
-)
+// DefaultNodeCount is the size of a new devnet.
+const DefaultNodeCount = 30
+
+// GetBlockInterval returns the block interval of profile, to which a trace's delays refer.
+func GetBlockInterval(profile ledger.Profile) time.Duration {
+	return time.Duration(profile.IntervalMs()) * time.Millisecond
+}
 
 // RunOptions configures Run.
 type RunOptions struct {
@@ -25,9 +28,11 @@ type RunOptions struct {
 	NodeCount int
 	// LedgerReplicaCount of 0 likewise selects the stored count, or 1.
 	LedgerReplicaCount int
-	BlockInterval      time.Duration
-	HasTraffic         bool
-	// ForkProbability, LedgerPort and APIPort are as in Options.
+	// Profile of nil likewise selects the stored profile, or ledger.ProfileStandard.
+	Profile    *ledger.Profile
+	HasTraffic bool
+	// BlockInterval, ForkProbability, LedgerPort and APIPort are as in Options.
+	BlockInterval       time.Duration
 	ForkProbability     float64
 	LedgerPort, APIPort int
 	// OnReady is called once every node is live. replayOnlyDetail is set if the nodes only replay the devnet's rules.
@@ -46,6 +51,9 @@ func Run(ctx context.Context, options RunOptions) error {
 	}
 	genesis := newDemoGenesis(shape.Nodes)
 	genesis.LedgerReplicas = options.LedgerReplicaCount
+	if options.Profile != nil {
+		genesis.Profile = *options.Profile
+	}
 	// A random seed gives each devnet its own keys and chain id.
 	cluster, err := Open(Options{
 		Directory: options.Directory, Executable: options.Executable, Purpose: PurposeDevnet,
@@ -73,10 +81,14 @@ func (c *Cluster) serve(ctx context.Context, options RunOptions) error {
 		return fmt.Errorf("the devnet in %s has %d ledger replicas, not %d; omit --ledger-replicas to resume it, or choose another --dir",
 			c.directory.path, len(c.replicas), options.LedgerReplicaCount)
 	}
+	if stored := c.Network.Ledger.Profile; options.Profile != nil && *options.Profile != stored {
+		return fmt.Errorf("the devnet in %s has profile %s, not %s; omit --profile to resume it, or choose another --dir",
+			c.directory.path, stored, *options.Profile)
+	}
 	if err := c.Start(ctx); err != nil {
 		return err
 	}
-	replayOnlyDetail := waitForSettlement(ctx, c.nodes, settlementBaseTimeout+settlementBlocksMax*options.BlockInterval)
+	replayOnlyDetail := waitForSettlement(ctx, c.nodes, settlementBaseTimeout+settlementBlocksMax*c.options.BlockInterval)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

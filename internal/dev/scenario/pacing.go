@@ -16,6 +16,8 @@ const (
 	// conditionTimeout guards each wait for a condition that a correct network reaches.
 	conditionTimeout = 2 * time.Minute
 	pollInterval     = 10 * time.Millisecond
+	// intervalStretchMax bounds a wait for work whose duration does not depend on the block interval.
+	intervalStretchMax = 3 * time.Second
 )
 
 // waitForNextBlock counts the interval from the previous block, not from a fixed schedule, so a
@@ -39,17 +41,17 @@ func (r *runner) waitForNextBlock(ctx context.Context) error {
 
 // scaleDelay converts a trace's delay to the run's block interval.
 func (r *runner) scaleDelay(delayMs uint64) time.Duration {
-	intervalCount := float64(delayMs) / float64(devnet.DefaultBlockInterval.Milliseconds())
+	intervalCount := float64(delayMs) / float64(r.cluster.Network.Ledger.Profile.IntervalMs())
 	return time.Duration(intervalCount * float64(r.options.BlockInterval))
 }
 
 // waitForStartedNodes waits for new processes to listen, not to catch up. Starting a process takes
-// as long at any block interval, so a short interval may stretch for it, up to devnet.DefaultBlockInterval.
+// as long at any block interval, so a short interval may stretch for it, up to intervalStretchMax.
 func (r *runner) waitForStartedNodes(ctx context.Context) error {
 	if len(r.startedNodes) == 0 {
 		return nil
 	}
-	waitCtx, cancel := context.WithDeadline(ctx, r.producedAt.Add(devnet.DefaultBlockInterval))
+	waitCtx, cancel := context.WithDeadline(ctx, r.producedAt.Add(intervalStretchMax))
 	defer cancel()
 	for _, node := range r.startedNodes {
 		if node.IsResponsive() {
@@ -112,10 +114,10 @@ func waitForLedgerCalls(ctx context.Context, node *devnet.Node) error {
 }
 
 // waitForPosts follows a block that has missed a batch, as while custody is held. The next block can suspend the
-// signers whose signatures it lacks, so each healthy one gets up to devnet.DefaultBlockInterval for its post. The
+// signers whose signatures it lacks, so each healthy one gets up to intervalStretchMax for its post. The
 // timeout is no error, because a node does not post after a fork's blocks.
 func (r *runner) waitForPosts(ctx context.Context) error {
-	signers, deadline := r.observer.chain.State().Signers(), time.Now().Add(devnet.DefaultBlockInterval)
+	signers, deadline := r.observer.chain.State().Signers(), time.Now().Add(intervalStretchMax)
 	if signers.CountMissedBlocks() == 0 || r.options.WaitForFinality || r.observer.chain.State().Theft() != nil {
 		return nil
 	}

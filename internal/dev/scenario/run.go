@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -67,6 +68,7 @@ type blockRecord struct {
 // Run starts a network from the trace's genesis, plays the trace, waits for its payouts, audits the
 // chain and stops the network. An error means that the run did not finish; violations are in the report.
 func Run(ctx context.Context, trace *workload.Trace, options Options) (_ *Report, err error) {
+	options.BlockInterval = cmp.Or(options.BlockInterval, devnet.GetBlockInterval(trace.Genesis.Profile))
 	r := &runner{options: options, blocks: make([]blockRecord, 1), report: newReport(options)}
 	r.plan, err = buildPlan(trace.WithContext(ctx))
 	if err != nil {

@@ -29,6 +29,7 @@ func newBaseLedger(network *workload.Network) (*baseLedger, error) {
 	l := &baseLedger{producer: network.Producer}
 	l.options = ledgersim.Options{
 		Seed:          network.Seed,
+		Profile:       network.Ledger.Profile,
 		BlockBytesMax: blockBytesMax,
 		FindFinalHash: func(height uint64) (ledger.Hash, bool) { return l.blocks[height].Hash, true },
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/testnet"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -23,6 +24,8 @@ type Genesis struct {
 	// Prices holds reference prices by market symbol. Other markets keep the default catalog's price.
 	Prices map[string]Amount `json:"prices"`
 
+	// Profile selects the ledger's values and the defaults of Parameters.
+	Profile ledger.Profile `json:"profile,omitzero"`
 	// Deposits is the coins that each trader starts with on the exchange, and that custody holds for it.
 	Deposits map[string]Amount `json:"deposits,omitzero"`
 	// Parameters overrides exchange parameters by name.
@@ -146,7 +149,7 @@ func (g *Genesis) resolveCatalog() (protocol.Catalog, error) {
 }
 
 func (g *Genesis) resolveParameters() (protocol.Parameters, error) {
-	parameters := testnet.NewParameters()
+	parameters := testnet.NewParameters(g.Profile)
 	parameters[protocol.BondMin] = 1
 	if nodeCount := uint64(len(g.Bonds)); nodeCount < parameters[protocol.SignersMin] {
 		parameters[protocol.SignersMin] = min(nodeCount, smallSignersMin)
@@ -154,7 +157,7 @@ func (g *Genesis) resolveParameters() (protocol.Parameters, error) {
 	for _, name := range slices.Sorted(maps.Keys(g.Parameters)) {
 		parameter, err := protocol.ParseParameter(name)
 		if err == nil {
-			err = parameter.ValidateValue(g.Parameters[name])
+			err = parameter.ValidateGenesisValue(g.Parameters[name], g.Profile)
 		}
 		if err != nil {
 			return parameters, err

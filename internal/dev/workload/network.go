@@ -73,6 +73,7 @@ func NewNetwork(genesis Genesis, seed uint64) (*Network, error) {
 		Custody: protocol.Custody{Address: n.Custody}, Catalog: resolved.catalog, Parameters: resolved.parameters,
 		Allocations: n.buildAllocations(resolved.balances, resolved.deposits),
 	}
+	n.Exchange.SetProfile(genesis.Profile)
 	n.addOperators(genesis.Bonds)
 	n.Ledger = n.buildLedgerGenesis(resolved.balances[:coinCount], !genesis.NoCustodyPriority)
 	n.addFillers(genesis.FillerAccounts)
@@ -150,7 +151,7 @@ func (n *Network) buildAllocations(balances, deposits []uint64) []protocol.Alloc
 func (n *Network) buildLedgerGenesis(traderBalances []uint64, hasCustodyPriority bool) *ledgersim.Genesis {
 	const faucetBalance, ownerBalance = 1_000_000_000 * Unit, 1_000 * Unit
 	genesis := &ledgersim.Genesis{
-		Version: ledgersim.GenesisFormatVersion, ChainID: n.ChainID, ProducerKey: n.Producer.PublicKey(),
+		Version: ledgersim.GenesisFormatVersion, ChainID: n.ChainID, ProducerKey: n.Producer.PublicKey(), Profile: n.Exchange.Profile(),
 		Accounts: []ledgersim.GenesisAccount{
 			{Address: n.Custody, Authority: &registry.NewGenesisSet(n.Exchange).Authority, IsPriority: hasCustodyPriority},
 			{Address: DeriveKey(n.Seed, RoleFaucet, 0).Address(), Balances: []uint64{faucetBalance, faucetBalance}},

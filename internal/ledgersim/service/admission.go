@@ -77,7 +77,7 @@ func (a *admission) submitEncoded(ctx context.Context, client httpapi.ClientIden
 	candidates, memoryBytes := make([]ledgersim.Candidate, len(transactions)), 0
 	for index, encoded := range transactions {
 		// Without the copy, one small pending transaction would keep its whole request in memory.
-		candidates[index] = ledgersim.DecodeCandidate(a.replica.genesis.ChainID, a.replica.genesis.Coins, slices.Clone(encoded))
+		candidates[index] = ledgersim.DecodeCandidate(a.replica.genesis.ChainID, a.replica.genesis.Coins, a.replica.genesis.Profile, slices.Clone(encoded))
 		memoryBytes += candidates[index].GetMemoryBytes()
 		memory.Resize(memoryBytes)
 		if ctx.Err() != nil {

@@ -12,11 +12,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// The values that a zero field of Config or httpapi.Limits stands for.
-const (
-	DefaultBlockInterval = 3 * time.Second
-	DefaultFaucetAmount  = 1_000
-)
+// DefaultFaucetAmount is the value that a zero Config.FaucetAmount stands for.
+const DefaultFaucetAmount = 1_000
 
 const (
 	faucetAmountMax = 1_000_000_000
@@ -34,8 +31,9 @@ const (
 
 // Config holds the settings of a Producer, which may differ from one run to the next.
 type Config struct {
+	// BlockInterval and BlockBytesMax default to the values of the ledger's profile.
 	BlockInterval time.Duration
-	// BlockBytesMax caps the body of a block that this replica produces; default ledger.DefaultBlockBytesMax.
+	// BlockBytesMax caps the body of a block that this replica produces.
 	BlockBytesMax int
 	// IsManual leaves block production to Step and Fork.
 	IsManual bool
@@ -62,16 +60,10 @@ type Config struct {
 
 // ApplyDefaults fills the zero fields of c and validates it.
 func (c *Config) applyDefaults() error {
-	c.BlockInterval = cmp.Or(c.BlockInterval, DefaultBlockInterval)
-	c.BlockBytesMax = cmp.Or(c.BlockBytesMax, ledger.DefaultBlockBytesMax)
 	c.ForkMode = cmp.Or(c.ForkMode, ledgerapi.ForkReorder)
 	c.FaucetAmount = cmp.Or(c.FaucetAmount, DefaultFaucetAmount)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	switch {
-	case c.BlockInterval < time.Millisecond:
-		return fmt.Errorf("block interval is %s, expected at least 1ms", c.BlockInterval)
-	case c.BlockBytesMax < blockCapBytesMin || c.BlockBytesMax > ledger.ProducedBlockBytesMax:
-		return fmt.Errorf("block cap is %d bytes, expected %d to %d", c.BlockBytesMax, blockCapBytesMin, ledger.ProducedBlockBytesMax)
 	case !(c.ForkProbability >= 0 && c.ForkProbability <= 1):
 		return fmt.Errorf("fork probability is %g, expected 0 to 1", c.ForkProbability)
 	case c.FaucetAmount > faucetAmountMax:
@@ -80,9 +72,22 @@ func (c *Config) applyDefaults() error {
 	return cmp.Or(c.ForkMode.Validate(), c.Membership.Validate(), c.Limits.ApplyDefaults())
 }
 
+// applyProfile fills and validates the fields of c that depend on the genesis, which a new replica must copy first.
+func (c *Config) applyProfile(profile ledger.Profile) error {
+	c.BlockInterval = cmp.Or(c.BlockInterval, time.Duration(profile.IntervalMs())*time.Millisecond)
+	c.BlockBytesMax = cmp.Or(c.BlockBytesMax, profile.BlockBytesMax())
+	switch {
+	case c.BlockInterval < time.Millisecond:
+		return fmt.Errorf("block interval is %s, expected at least 1ms", c.BlockInterval)
+	case c.BlockBytesMax < blockCapBytesMin || c.BlockBytesMax > profile.ProducedBlockBytesMax():
+		return fmt.Errorf("block cap is %d bytes, expected %d to %d", c.BlockBytesMax, blockCapBytesMin, profile.ProducedBlockBytesMax())
+	}
+	return nil
+}
+
 // computePacingRateMin returns the bytes that a replica's link must be able to send in a second.
 func (c *Config) computePacingRateMin() float64 {
-	scale := float64(c.BlockBytesMax) / ledger.DefaultBlockBytesMax * DefaultBlockInterval.Seconds() / c.BlockInterval.Seconds()
+	scale := float64(c.BlockBytesMax) / ledger.DefaultBlockBytesMax * ledger.DefaultIntervalMs / float64(c.BlockInterval.Milliseconds())
 	return pacingBytesPerSecondMin * max(1, scale)
 }
 

@@ -71,7 +71,7 @@ func saveOptions(d *datadir.Directory, options InitOptions) error {
 func describeGenesis(genesis *ledgersim.Genesis, block ledger.BlockRef, options InitOptions) ledgerapi.Details {
 	details := ledgerapi.Details{
 		Info: ledger.Info{
-			ChainID: genesis.ChainID, ProducerKey: genesis.ProducerKey, Coins: genesis.Coins, Head: block,
+			ChainID: genesis.ChainID, ProducerKey: genesis.ProducerKey, Coins: genesis.Coins, Profile: genesis.Profile, Head: block,
 		},
 		PriorityAccounts:   []ledger.Address{},
 		GenesisAuthorities: map[ledger.Address]*ledger.Authority{},

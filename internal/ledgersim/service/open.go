@@ -53,9 +53,6 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: data,
 	}
 	opened.egress, opened.signers = egress.NewReplicaScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
-	if peers.CountReplicas() > 1 {
-		opened.egress.StartPacing(config.computePacingRateMin())
-	}
 	opened.state.reportPanic = opened.reportPanic
 	opened.credentials = httpapi.NewCredentialChecker(opened.signers.listCurrent)
 	opened.timings = feed.NewTimings(func() time.Time {
@@ -65,6 +62,9 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	err = opened.openOrReplace(datadir.ManifestFileName, checkManifest)
 	if err == nil {
 		err = opened.openOrReplace(datadir.ChainDirectoryName, func() error { return opened.openChain(ctx) })
+	}
+	if err == nil && !isSingle {
+		opened.egress.StartPacing(opened.config.computePacingRateMin())
 	}
 	if err == nil {
 		err = opened.openOrReplace(datadir.RaftDirectoryName, opened.openGroup)
@@ -106,6 +106,9 @@ func (r *replica) loadContents() (err error) {
 	}
 	if actual := r.producerKey.PublicKey(); actual != r.genesis.ProducerKey {
 		return fmt.Errorf("%s holds key %s, expected %s", datadir.ProducerKeyFileName, actual, r.genesis.ProducerKey)
+	}
+	if err := r.config.applyProfile(r.genesis.Profile); err != nil {
+		return err
 	}
 	r.credentials.ChainID = r.genesis.ChainID
 	if r.genesis.HasFaucet {
@@ -162,7 +165,7 @@ func (r *replica) recoverLedger() error {
 		return err
 	}
 	options := ledgersim.Options{
-		Seed: r.config.Seed, IntervalMs: uint64(r.config.BlockInterval.Milliseconds()),
+		Seed: r.config.Seed, Profile: r.genesis.Profile, IntervalMs: uint64(r.config.BlockInterval.Milliseconds()),
 		BlockBytesMax: r.config.BlockBytesMax, FindFinalHash: r.findFinalHash,
 	}
 	r.state.ledger, err = ledgersim.DecodeSnapshot(snapshot, r.producerKey, options)

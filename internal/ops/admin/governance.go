@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -32,7 +33,8 @@ type Governance struct {
 	Proposals       []Proposal       `json:"proposals"`
 	MarketProposals []MarketProposal `json:"market_proposals"`
 	// OpenProposals extends Signers.OpenProposals.
-	OpenProposals []Tally `json:"open_proposals"`
+	OpenProposals []Tally        `json:"open_proposals"`
+	Profile       ledger.Profile `json:"profile"`
 	// BlockInterval is 0 if it is unknown.
 	BlockInterval time.Duration     `json:"-"`
 	Parameters    map[string]string `json:"parameters"`
@@ -56,6 +58,14 @@ func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, erro
 	}
 	g := &Governance{Signers: signers, Parameters: network.Parameters, catalog: &network.Catalog}
 	g.OpenProposals, g.BlockInterval = listTallies(signers), time.Duration(network.BlockIntervalMs)*time.Millisecond
+	// A node of a release without descriptors has no other profile either.
+	if len(network.Descriptor) > 0 {
+		described, err := protocol.DecodeNetwork(network.Descriptor)
+		if err != nil {
+			return nil, err
+		}
+		g.Profile = described.Profile
+	}
 	err = errors.Join(g.parseWeights(),
 		parseParameters(network.Parameters, &g.parameters), parseParameters(signers.GenesisParameters, &g.genesisParameters))
 	if err != nil {

@@ -47,9 +47,9 @@ func (g *Governance) buildVote(parameter protocol.Parameter, value uint64, activ
 	noticeBlocks := uint64(1)
 	if parameter.NeedsNotice(value, &g.parameters, &g.genesisParameters) {
 		noticeBlocks = g.parameters[protocol.NoticeBlocks]
-		if err := parameter.ValidateVotedValue(value, &g.genesisParameters); err != nil {
-			return vote, err
-		}
+	}
+	if err := parameter.ValidateVotedValue(value, &g.genesisParameters, g.Profile); err != nil {
+		return vote, err
 	}
 	changes := listRepeatableChanges(g.ScheduledChanges, activation)
 	for _, proposal := range g.Proposals {

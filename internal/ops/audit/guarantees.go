@@ -57,7 +57,7 @@ func (a *Auditor) checkParameters(previous protocol.Parameters) {
 		}
 		a.Evidence.G2.ParameterChangeCount++
 		passed := a.Governance.Decisions[motion{Kind: motionParameter, Parameter: parameter}]
-		switch err := parameter.ValidateVotedValue(value, &bounds); {
+		switch err := parameter.ValidateVotedValue(value, &bounds, a.genesis.Profile()); {
 		case err != nil:
 			a.addViolation(GuaranteeStake, "%v", err)
 		case passed.Ballot != ballot{value, height}:

@@ -17,6 +17,8 @@ import (
 type Options struct {
 	Ledger  ledgerapi.Client
 	Entries []*Entry
+	// Profile, unless nil, is the one that the ledger must have. The genesis takes the ledger's.
+	Profile *ledger.Profile
 	// Parameters and Prices override the defaults. Prices holds decimal text by market symbol.
 	Parameters map[protocol.Parameter]uint64
 	Prices     map[string]string
@@ -40,7 +42,12 @@ type allocateFunc func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, e
 func Assemble(
 	ctx context.Context, options *Options, catalog protocol.Catalog, tokens []protocol.Allocation,
 ) (*Summary, error) {
-	genesis := &protocol.Genesis{Catalog: catalog, Parameters: protocol.NewDefaultParameters()}
+	info, err := options.Ledger.GetInfo(ctx)
+	if err != nil {
+		return nil, err
+	}
+	genesis := &protocol.Genesis{Catalog: catalog, Parameters: protocol.NewParameters(info.Profile)}
+	genesis.SetProfile(info.Profile)
 	return options.completeGenesis(ctx, genesis, func(_ uint64, balances balanceSheet) (balanceSheet, error) {
 		if accountsMax := genesis.Parameters[protocol.AccountsMax]; uint64(len(tokens)) > accountsMax {
 			return nil, fmt.Errorf("the allocations have %d holders, more than accounts_max %d, which no vote can raise", len(tokens), accountsMax)
@@ -97,7 +104,13 @@ func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis
 func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) error {
 	genesis.Version, genesis.ChainID = protocol.GenesisFormatVersion, info.ChainID
 	genesis.ProducerKey, genesis.Start = info.ProducerKey, info.Head
+	if o.Profile != nil && *o.Profile != info.Profile {
+		return fmt.Errorf("the ledger has profile %s, not %s; `kaldera ledger init --profile` sets it for a new ledger", info.Profile, *o.Profile)
+	}
 	for parameter, value := range o.Parameters {
+		if err := parameter.ValidateValue(value, info.Profile); err != nil {
+			return err
+		}
 		genesis.Parameters[parameter] = value
 	}
 	if err := protocol.CheckLaunchRules(genesis.Parameters[protocol.RulesVersion]); err != nil {

@@ -48,6 +48,7 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 func newSuccessorGenesis(frozen *frozenExchange) *protocol.Genesis {
 	registry := frozen.chain.State().Signers()
 	genesis := &protocol.Genesis{Catalog: registry.BuildCatalog(), Parameters: registry.Parameters()}
+	genesis.SetProfile(registry.Profile())
 	for index := range genesis.Markets {
 		genesis.Markets[index].InitialPrice = frozen.prices.computeMedian(index)
 	}

@@ -108,7 +108,7 @@ func summarizeGenesis(genesis *protocol.Genesis, details *ledgerapi.Details) *Su
 			Bonded: genesis.FormatAmount(asset, bonded[asset]), Total: genesis.FormatAmount(asset, total),
 		})
 	}
-	for index, defaultValue := range protocol.NewDefaultParameters() {
+	for index, defaultValue := range protocol.NewParameters(genesis.Profile()) {
 		if value := genesis.Parameters[index]; value != defaultValue {
 			summary.ChangedParameters[protocol.Parameter(index).String()] = value
 		}

@@ -76,7 +76,7 @@ func NewGenesis(operatorCount, traderCount int) *protocol.Genesis {
 		Start:       ledger.BlockRef{Hash: new(ledger.Header).ComputeHash(ChainID)},
 		Custody:     protocol.Custody{Address: deriveKey("custody", 0).Address()},
 		Catalog:     testnet.NewCatalog(),
-		Parameters:  testnet.NewParameters(),
+		Parameters:  testnet.NewParameters(ledger.ProfileStandard),
 	}
 	genesis.Parameters[protocol.SignersMin] = 1
 	// A test that counts batches meets none that carries only a checkpoint.

@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
 	"github.com/kaldera-market/kaldera/internal/dev/regions"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -19,9 +20,11 @@ type LocalConfig struct {
 	// Directory must not hold a network yet.
 	Directory                 string
 	SignerCount, GatewayCount int
-	BlockInterval             time.Duration
-	ForkProbability           float64
-	State                     State
+	Profile                   ledger.Profile
+	// BlockInterval of 0 selects that of Profile.
+	BlockInterval   time.Duration
+	ForkProbability float64
+	State           State
 	// Topology gives the number of replicas. With HasRegions, the processes also have its round trips.
 	Topology   *regions.Topology
 	HasRegions bool
@@ -75,7 +78,7 @@ func RunLocal(ctx context.Context, config Config, local LocalConfig, hooks Hooks
 	case faultBankRun:
 		config.WithdrawAll = true
 	}
-	genesis.LedgerReplicas = len(local.Topology.ReplicaRegions)
+	genesis.Profile, genesis.LedgerReplicas = local.Profile, len(local.Topology.ReplicaRegions)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	hooks.ReportPhase(fmt.Sprintf("starting %d ledger replicas, %d signers and %d gateways",
