@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/accounts"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/outcomes"
-	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -70,15 +70,15 @@ func (g *Gateway) Activate() {
 	}
 }
 
-// AddBlock must follow each block that the node applies, in order. Forks, gaps and repeats are all allowed.
-func (g *Gateway) AddBlock(extraction history.Extraction) {
+// AddBlock must follow each block that the node applies, in order.
+func (g *Gateway) AddBlock(update chainfeed.Update) {
 	if !g.isActive.Load() {
 		return
 	}
 	// The accounts come first, so that a client which sees an outcome also reads its effect on the wallet.
-	g.Accounts.AddBlock(extraction.GetSource(), extraction.Block.BlockHash)
-	changedIDs, isContinuous := g.Outcomes.AddBlock(extraction)
-	g.Forwarder.HandleBlock(extraction.Block.Height)
+	g.Accounts.AddBlock(update.Source, update.BlockHash)
+	changedIDs, isContinuous := g.Outcomes.AddBlock(update)
+	g.Forwarder.HandleBlock(update.Height)
 	if isContinuous {
 		g.Watchers.wakeEach(changedIDs)
 	} else {

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -32,16 +32,17 @@ func (l *tableLedger) GetAccountTable(context.Context) (*ledgerapi.AccountTable,
 
 func TestAccountsAreLoadedWithBackoffAfterActivationAndAfterEachGap(t *testing.T) {
 	network, base := historytest.NewNetwork(t), new(tableLedger)
-	var blocks []history.Extraction
+	var blocks []*chainfeed.Block
 	for range 4 {
-		blocks = append(blocks, history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+		blocks = append(blocks, chainfeed.NewBlock(network.Genesis, network.ApplyBlock()))
 	}
 	synctest.Test(t, func(t *testing.T) {
+		var branch chainfeed.Branch
 		g := New(network.Genesis, base, slog.New(slog.DiscardHandler))
 		go g.Run(t.Context())
 		addBlock := func(index int, expectedCallCount int32) {
-			base.head = ledger.BlockRef{Height: blocks[index].Block.Height, Hash: blocks[index].Block.BlockHash}
-			g.AddBlock(blocks[index])
+			base.head = ledger.BlockRef{Height: blocks[index].Height, Hash: blocks[index].BlockHash}
+			g.AddBlock(branch.Advance(blocks[index]))
 			synctest.Wait()
 			require.Equal(t, expectedCallCount, base.callCount.Load())
 		}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
-	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -47,9 +47,10 @@ func TestBacklogWakesEveryWatcherInOrder(t *testing.T) {
 
 func TestOnlySkippedBlocksWakeUnaffectedWatchers(t *testing.T) {
 	network, wakeCount := historytest.NewNetwork(t), 0
+	var branch chainfeed.Branch
 	g := New(network.Genesis, nil, slog.New(slog.DiscardHandler))
 	g.Activate()
-	addBlock := func() { g.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock())) }
+	addBlock := func() { g.AddBlock(branch.Advance(chainfeed.NewBlock(network.Genesis, network.ApplyBlock()))) }
 	addBlock()
 	g.Watchers.Watch(ledger.Hash{1}, func() { wakeCount++ })
 	addBlock()
@@ -61,16 +62,17 @@ func TestOnlySkippedBlocksWakeUnaffectedWatchers(t *testing.T) {
 
 func TestInclusionWakesAWatcherOnlyThroughTheBacklog(t *testing.T) {
 	network, wakeCount := historytest.NewNetwork(t), 0
+	var branch chainfeed.Branch
 	g := New(network.Genesis, nil, slog.New(slog.DiscardHandler))
 	g.Activate()
-	g.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+	g.AddBlock(branch.Advance(chainfeed.NewBlock(network.Genesis, network.ApplyBlock())))
 	included := network.NewOperations(replaytest.TraderAddress(0), protocol.NoOp{})
 	signed := ledger.SignTransaction(replaytest.ChainID, included.Transaction, replaytest.TraderKey(0))
 	held := require.Value(forwarder.DecodeTransaction(signed.Encode()))
 	receipts := require.Value(g.Forwarder.Submit(forwarder.Request{Transactions: []*forwarder.Transaction{held}}))
 	g.Watchers.Watch(held.ID, func() { wakeCount++ })
 	block := network.ApplyBlock(included)
-	g.AddBlock(history.ExtractBlock(network.Genesis, block))
+	g.AddBlock(branch.Advance(chainfeed.NewBlock(network.Genesis, block)))
 	require.Equal(t, block.Height, receipts[0].GetState().IncludedHeight)
 	require.Equal(t, 1, wakeCount)
 }

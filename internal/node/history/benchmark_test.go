@@ -88,7 +88,6 @@ func BenchmarkStore(b *testing.B) {
 			store := New(Options{
 				Directory:       directory,
 				Genesis:         replaytest.NewGenesis(1, 0),
-				HandleBlock:     func(Extraction) {},
 				Logger:          slog.New(slog.DiscardHandler),
 				unsavedBytesMax: math.MaxInt,
 			})
@@ -99,7 +98,7 @@ func BenchmarkStore(b *testing.B) {
 				block := newReplacementBlock(random, height, operationCount)
 				_, replaced := store.GetHead()
 				publishTime := time.Now()
-				store.Publish(block)
+				store.indexEvents(block)
 				<-replaced
 				indexing += time.Since(publishTime)
 				for len(store.recent.Load().blocks) > min(32, 150_000/operationCount) &&

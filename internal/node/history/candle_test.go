@@ -27,7 +27,7 @@ func TestExpiredCandlesAreDeletedAndDisclosed(t *testing.T) {
 		for _, minute := range []uint64{1, 2, 4 * candlesPerFile, later, later + 1, later + 2, later + 3} {
 			block := h.ApplyBlock()
 			block.Source.TimestampMs, block.Trades = minute*uint64(Minute), []event.Trade{{Cause: event.NoCause, Sequence: minute}}
-			h.store.Publish(block)
+			h.store.indexEvents(block)
 			openTimesMs = slices.Insert(openTimesMs, 0, block.Source.TimestampMs)
 		}
 		h.waitUntilSaved()

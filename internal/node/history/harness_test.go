@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
@@ -39,7 +40,7 @@ func newHarness(t *testing.T, seed uint64) *harness {
 	h.backfillMutex = make(channelMutex, 1)
 	h.options = Options{
 		Directory: historytest.NewDirectory(t), Genesis: h.Genesis, FollowBlocks: h.FollowBlocks,
-		HandleBlock: func(Extraction) {}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		LoadChain: func(context.Context, uint64) (*replay.Chain, error) {
 			h.backfillMutex.Lock()
 			defer h.backfillMutex.Unlock()
@@ -48,6 +49,10 @@ func newHarness(t *testing.T, seed uint64) *harness {
 		},
 	}
 	return h
+}
+
+func (s *Store) indexEvents(block *event.Block) {
+	s.IndexBlock(func() Extraction { return ExtractBlock(s.options.Genesis, block) })
 }
 
 // runStore runs store until stop is called or the test ends.
@@ -68,7 +73,7 @@ func (h *harness) startStore() {
 func (h *harness) publishBlocks(count int) {
 	for range count {
 		for _, block := range h.ApplyRandomBlocks(h.random) {
-			h.store.Publish(block)
+			h.store.indexEvents(block)
 		}
 	}
 	waittest.WaitUntil(h.t, "the head is indexed", func() bool {

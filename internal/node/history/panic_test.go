@@ -10,13 +10,11 @@ import (
 func TestBlockWhoseIndexingPanicsIsBackfilled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, 9)
-		h.options.HandleBlock = func(extraction Extraction) {
-			if extraction.Block.Height == 5 {
-				panic("faulty indexer")
-			}
-		}
 		h.startStore()
-		h.publishBlocks(12)
+		h.publishBlocks(4)
+		h.ApplyBlock()
+		h.store.IndexBlock(func() Extraction { panic("faulty indexer") })
+		h.publishBlocks(7)
 		h.expectCompleteHistory()
 		require.Equal(t, true, h.backfillCount.Load() > 0)
 	})

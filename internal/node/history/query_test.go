@@ -28,7 +28,7 @@ func TestOrdersWithOneIDAreFoundInOneScan(t *testing.T) {
 		order := protocol.PlaceOrder{ID: 1, Market: replaytest.KALCoin, Side: protocol.Sell, Price: 4000, Quantity: 1000}
 		placement := h.NewOperations(owner, slices.Repeat([]protocol.Operation{order, protocol.CancelOrder{ID: 1}}, 100)...)
 		order.Side = protocol.Buy
-		h.store.Publish(h.ApplyBlock(placement, h.NewOperations(unfunded, order)))
+		h.store.indexEvents(h.ApplyBlock(placement, h.NewOperations(unfunded, order)))
 		h.publishBlocks(0)
 		h.readView(func(view *View) {
 			transaction, _ := view.FindTransaction(placement.ComputeID(replaytest.ChainID))

@@ -308,11 +308,11 @@ func TestHistoryOfDivergedStateIsRebuiltOnReplay(t *testing.T) {
 		for _, block := range h.Events {
 			diverged := *block
 			diverged.StateHash[0]++
-			h.store.Publish(&diverged)
+			h.store.indexEvents(&diverged)
 		}
 		h.waitUntilSaved()
 		for _, block := range h.Events {
-			h.store.Publish(block)
+			h.store.indexEvents(block)
 		}
 		h.publishBlocks(3)
 		waittest.WaitUntil(t, "the store is rebuilt", func() bool {

@@ -14,7 +14,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
-	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -23,13 +22,9 @@ const (
 	// DefaultBytesMax is the value of Options.BytesMax when it is 0.
 	DefaultBytesMax = 32 << 30
 
-	// publishedWeightMax bounds the blocks that wait for the indexer, as the sum of their weights.
-	publishedWeightMax     = 1 << 19
 	defaultUnsavedBytesMax = 24 << 20
-	// A mass refund is costly to index, and its first batch has no block to spare. Its indexing waits for
-	// the next block or massRefundDelay, which leaves every core to the signature exchange.
-	massRefundBatchCount = 8
-	massRefundDelay      = time.Second
+	// backlogBlocksMin is the number of blocks that may wait for the disk however large they are. A fork delivers up to three at once.
+	backlogBlocksMin = 4
 
 	defaultCloseTimeout = 3 * time.Second
 )
@@ -50,13 +45,9 @@ type Options struct {
 	IsOtherReplayRunning func() bool
 	// ReplaySlot runs each backfill. It must be reserved during IsOtherReplayRunning. The default is a slot of the store's own.
 	ReplaySlot *background.Slot
-	// HandleBlock is called on one goroutine with each published block that was not dropped, before it is indexed.
-	HandleBlock func(Extraction)
-	// Gate pauses indexing and backfills in favour of settlement. It may be nil.
-	Gate *priority.Gate
-	// IndexesMassRefundsAtOnce omits massRefundDelay, on a node that signs nothing.
-	IndexesMassRefundsAtOnce bool
-	Logger                   *slog.Logger
+	// Gate pauses backfills in favour of settlement. It may be nil.
+	Gate   *priority.Gate
+	Logger *slog.Logger
 	// CloseTimeout bounds the wait of Run for a database whose disk has stalled. The default is 3 seconds.
 	CloseTimeout time.Duration
 
@@ -68,8 +59,9 @@ type Options struct {
 
 // Store is the history of one node. Its methods are safe for concurrent use.
 type Store struct {
-	options   Options
-	published blockQueue
+	options Options
+	// builder is used only by IndexBlock.
+	builder indexBuilder
 	// replayed passes the blocks of AddReplayedBlock to the backfill.
 	replayed chan *event.Block
 	// failures holds an error for which the database must be rebuilt.
@@ -96,10 +88,9 @@ func New(options Options) *Store {
 	}
 	options.unsavedBytesMax = cmp.Or(options.unsavedBytesMax, defaultUnsavedBytesMax)
 	store := &Store{
-		options:   options,
-		published: blockQueue{pushed: wait.NewSignal(), weightMax: publishedWeightMax},
-		replayed:  make(chan *event.Block),
-		failures:  make(chan error, 1),
+		options:  options,
+		replayed: make(chan *event.Block),
+		failures: make(chan error, 1),
 	}
 	start := protocol.Checkpoint{Height: options.Genesis.Start.Height, BlockHash: options.Genesis.Start.Hash}
 	store.recent.Store(&recentBlocks{head: Block{Checkpoint: start}, finalHeight: start.Height, replaced: make(chan struct{})})
@@ -107,18 +98,14 @@ func New(options Options) *Store {
 	return store
 }
 
-// Publish hands over a block that the node has applied. It never blocks. Blocks come in the order of
-// application; forks, gaps and repeats are all allowed.
-func (s *Store) Publish(block *event.Block) { s.published.push(block) }
-
-// Run indexes, saves and backfills until ctx ends. It recovers from every failure by itself.
+// Run saves and backfills until ctx ends. It recovers from every failure by itself.
 func (s *Store) Run(ctx context.Context) {
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
 		s.superviseDatabase(ctx)
 	}()
-	s.runIndexer(ctx)
+	<-ctx.Done()
 	closeTimeout := cmp.Or(s.options.CloseTimeout, defaultCloseTimeout)
 	select {
 	case <-closed:
@@ -127,31 +114,18 @@ func (s *Store) Run(ctx context.Context) {
 	}
 }
 
-// runIndexer makes published blocks readable. It never touches the disk.
-func (s *Store) runIndexer(ctx context.Context) {
-	var builder indexBuilder
-	for s.options.Gate.Wait(ctx) == nil {
-		block := s.published.pop()
-		if block == nil {
-			s.published.pushed.Receive(ctx)
-			continue
-		}
-		if len(block.Sealed) >= massRefundBatchCount && !s.options.IndexesMassRefundsAtOnce {
-			s.published.waitForBlock(ctx, massRefundDelay)
-		}
-		// A block that fails is a gap, which the coverage reports and a backfill tries again.
-		if !panics.CatchAndLog(s.options.Logger, "index a block", func() { s.indexBlock(&builder, block) }) {
-			builder = indexBuilder{}
-		}
+// IndexBlock makes the block that extract returns readable, without touching the disk. One goroutine calls it, in the
+// order in which the node applies blocks; forks, gaps and repeats are all allowed.
+func (s *Store) IndexBlock(extract func() Extraction) {
+	// A block that fails is a gap, which the coverage reports and a backfill tries again.
+	if !panics.CatchAndLog(s.options.Logger, "index a block", func() { s.addRecentBlock(extract()) }) {
+		s.builder = indexBuilder{}
 	}
 }
 
-func (s *Store) indexBlock(builder *indexBuilder, block *event.Block) {
-	extraction := ExtractBlock(s.options.Genesis, block)
-	s.options.HandleBlock(extraction)
-
+func (s *Store) addRecentBlock(extraction Extraction) {
 	previous := s.recent.Load()
-	next := previous.addBlock(builder.indexBlock(extraction.extractor, extraction.Records))
+	next := previous.addBlock(s.builder.indexBlock(extraction.extractor, extraction.Records))
 	next.trimBlocks(s.options.unsavedBytesMax)
 	s.recent.Store(next)
 	close(previous.replaced)

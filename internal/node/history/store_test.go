@@ -48,11 +48,11 @@ func TestForkRemovesRecordsOfReplacedBlock(t *testing.T) {
 		h.startStore()
 		h.publishBlocks(5)
 		orphan := h.NewDeposit(replaytest.TraderAddress(0), replaytest.Coin, 777, "")
-		h.store.Publish(h.ApplyBlock(orphan))
-		h.store.Publish(h.ApplyBlock())
+		h.store.indexEvents(h.ApplyBlock(orphan))
+		h.store.indexEvents(h.ApplyBlock())
 		h.Fork(2)
 		for range 3 {
-			h.store.Publish(h.ApplyBlock())
+			h.store.indexEvents(h.ApplyBlock())
 		}
 		h.publishBlocks(3)
 		h.expectCompleteHistory()
@@ -72,7 +72,7 @@ func TestRestartWithRepeatedBlocksNeedsNoBackfill(t *testing.T) {
 		h.stop()
 		h.startStore()
 		for _, block := range h.Events[20:] {
-			h.store.Publish(block)
+			h.store.indexEvents(block)
 		}
 		h.publishBlocks(10)
 		h.waitUntilSaved()
@@ -100,7 +100,7 @@ func TestHistoryIsIncompleteUntilBackfilled(t *testing.T) {
 		h.startStore()
 		h.skipBlocks(30)
 		for range 3 {
-			h.store.Publish(h.ApplyBlock())
+			h.store.indexEvents(h.ApplyBlock())
 		}
 		h.publishBlocks(10)
 		if coverage := h.store.GetCoverage(); coverage.Complete ||
@@ -115,23 +115,16 @@ func TestHistoryIsIncompleteUntilBackfilled(t *testing.T) {
 	})
 }
 
-func TestQueueOverflowIsBackfilled(t *testing.T) {
+func TestBlocksThatTheFeedDroppedAreBackfilled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, 4)
-		resume := make(chan struct{})
-		h.options.HandleBlock = func(Extraction) { <-resume }
 		h.startStore()
-		h.store.published.weightMax = 0
-		for range 30 {
-			for _, block := range h.ApplyRandomBlocks(h.random) {
-				h.store.Publish(block)
-			}
-		}
-		close(resume)
-		h.publishBlocks(2)
+		h.publishBlocks(1)
+		h.skipBlocks(30)
+		h.publishBlocks(5)
 		h.expectCompleteHistory()
 		if h.backfillCount.Load() == 0 {
-			t.Error("no backfill ran, so the queue dropped nothing")
+			t.Error("no backfill ran")
 		}
 	})
 }
@@ -189,9 +182,9 @@ func TestOperationsAfterTheftHaveNoOutcome(t *testing.T) {
 		theft := h.NewTransaction(h.Genesis.Custody.Address,
 			ledger.Operation{Transfer: &ledger.Transfer{To: trader, Coin: "COIN", Amount: 1}})
 		ignored := h.NewOperations(trader, protocol.TransferToken{Asset: replaytest.KAL, Amount: 1, To: replaytest.TraderAddress(1)})
-		h.store.Publish(h.ApplyBlock(theft, ignored))
-		h.store.Publish(h.ApplyBlock())
-		h.store.Publish(h.ApplyBlock())
+		h.store.indexEvents(h.ApplyBlock(theft, ignored))
+		h.store.indexEvents(h.ApplyBlock())
+		h.store.indexEvents(h.ApplyBlock())
 		h.publishBlocks(1)
 		h.readView(func(view *View) {
 			if transaction, found := view.FindTransaction(ignored.ComputeID(replaytest.ChainID)); found {
@@ -212,7 +205,7 @@ func TestBackfillWaitsForAnotherReplayAndThenRestoresWhatThatOmitted(t *testing.
 			skipped = append(skipped, h.ApplyBlock())
 		}
 		for range 3 {
-			h.store.Publish(h.ApplyBlock())
+			h.store.indexEvents(h.ApplyBlock())
 		}
 		h.publishBlocks(10)
 		for _, block := range skipped[10:] {

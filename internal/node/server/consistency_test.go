@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/node/server/stream"
@@ -219,7 +220,7 @@ func TestWaitWhoseLookupFailsEndsWithALastLine(t *testing.T) {
 		n.status.Store(&NodeStatus{State: api.StateSyncing})
 		// A block without a known parent wakes every wait.
 		unrelated := *n.Events[0]
-		n.server.gateway.AddBlock(history.ExtractBlock(n.Genesis, &unrelated))
+		n.server.gateway.AddBlock(new(chainfeed.Branch).Advance(chainfeed.NewBlock(n.Genesis, &unrelated)))
 		require.Equal(t, 0, response.expectUpdate(0).NextUpdateMs)
 		response.expectEnd()
 	})
@@ -237,7 +238,7 @@ func TestHistoryOfAnotherBranchGivesNoInclusion(t *testing.T) {
 		// The index gets a replacement before the history does.
 		replacement := *n.Events[len(n.Events)-1]
 		replacement.BlockHash[0]++
-		n.server.gateway.Outcomes.AddBlock(history.ExtractBlock(n.Genesis, &replacement))
+		n.server.gateway.Outcomes.AddBlock(new(chainfeed.Branch).Advance(chainfeed.NewBlock(n.Genesis, &replacement)))
 		require.Equal(t, api.StageMempool, find())
 	})
 }

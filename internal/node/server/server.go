@@ -24,6 +24,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/background"
+	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/gateway"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/priority"
@@ -95,20 +96,22 @@ type Server struct {
 	options     Options
 	genesisHash ledger.Hash
 	// descriptor is the encoded protocol.Network whose hash is networkID.
-	descriptor  []byte
-	networkID   ledger.Hash
-	history     *history.Store
-	hub         *stream.Hub
-	limits      *clientLimits
-	overload    *overloadControl
-	delayProbe  priority.DelayProbe
-	listener    pacedListener
-	metrics     *metrics
-	mux         *http.ServeMux
-	api         huma.API
-	gateway     *gateway.Gateway
-	ledgerProxy *ledgerProxy
-	replaySlot  *background.Slot
+	descriptor                   []byte
+	networkID                    ledger.Hash
+	history                      *history.Store
+	feed                         chainfeed.Feed
+	gatewayBlocks, historyBlocks *chainfeed.Subscription
+	hub                          *stream.Hub
+	limits                       *clientLimits
+	overload                     *overloadControl
+	delayProbe                   priority.DelayProbe
+	listener                     pacedListener
+	metrics                      *metrics
+	mux                          *http.ServeMux
+	api                          huma.API
+	gateway                      *gateway.Gateway
+	ledgerProxy                  *ledgerProxy
+	replaySlot                   *background.Slot
 	// verificationSlot is separate, because a backfill that waits for disk space keeps replaySlot.
 	verificationSlot *background.Slot
 	// workers bounds the costly reads that run at once. Lookups of transactions have lookupWorkers, so that
@@ -161,6 +164,9 @@ func New(options Options) (*Server, error) {
 		gateway:          gateway.New(options.Genesis, options.Ledger, options.Logger),
 		ledgerProxy:      newLedgerProxy(options.IsGateway, options.Logger),
 	}
+	s.gatewayBlocks = s.feed.Subscribe(gatewayBacklogWeightMax)
+	// Outcomes are more urgent, and a client that finds its transaction in the history must also find its effect on the wallet.
+	s.historyBlocks = s.gatewayBlocks.Handled.Subscribe(historyBacklogWeightMax)
 	s.inclusions = prover.NewInclusions(network, &s.recentBlocks)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if options.getInputDelay == nil {
@@ -177,7 +183,7 @@ func New(options Options) (*Server, error) {
 		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, Genesis: options.Genesis,
 		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks, IsOtherReplayRunning: options.IsVerifyingSnapshot,
 		CloseTimeout: options.historyCloseTimeout, ReplaySlot: s.replaySlot,
-		HandleBlock: s.handleExtraction, Gate: options.Gate, IndexesMassRefundsAtOnce: options.IsGateway, Logger: options.Logger,
+		Gate: options.Gate, Logger: options.Logger,
 	})
 	var err error
 	s.metrics, err = s.registerMetrics()
@@ -203,8 +209,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	})
 	group.Go(func() { s.confirmHeights(ctx) })
 	group.Go(func() { s.refreshLedgerSettings(ctx) })
-	group.Go(func() { s.history.Run(ctx) })
-	group.Go(func() { s.gateway.Run(ctx) })
+	group.Go(func() { s.followChain(ctx) })
 	group.Go(func() { s.publishValues(ctx, s.hub.PublishSharedValues) })
 	group.Go(func() { s.publishValues(ctx, s.hub.PublishAccountValues) })
 	s.listener.Listener, s.listener.isFlooded = listener, s.overload.isSignerOverloaded
@@ -221,14 +226,6 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	return httpserve.ServeWithLimit(ctx, &s.listener, http.HandlerFunc(s.serveRequest), connectionsMax, s.limits.getConnectionLimit)
 }
 
-// PublishBlock must follow each block that the node applies, in order. It never blocks.
-func (s *Server) PublishBlock(block *event.Block) {
-	s.reportedHeight.raise(block.Height)
-	s.hub.SetNodeHeight(block.Height)
-	s.recentBlocks.AddBlock(block.Source, block.BlockHash)
-	s.history.Publish(block)
-}
-
 // AddReplayedBlock is the method of history.Store.
 func (s *Server) AddReplayedBlock(ctx context.Context, block *event.Block) bool {
 	return s.history.AddReplayedBlock(ctx, block)
@@ -238,18 +235,6 @@ func (s *Server) AddReplayedBlock(ctx context.Context, block *event.Block) bool 
 func (s *Server) HandleLedgerConnect() {
 	s.pendingTransactions.Purge() // The ledger may have lost its mempool.
 	s.gateway.Forwarder.HandleLedgerConnect()
-}
-
-// handleExtraction passes a published block to the waiting requests and the streams, before the history indexes it.
-func (s *Server) handleExtraction(extraction history.Extraction) {
-	if s.options.IsGateway && s.options.Backend.GetStatus().State == api.StateLive {
-		s.gateway.Activate()
-	}
-	panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(extraction) })
-	panics.CatchAndLog(s.options.Logger, "publish stream updates", func() {
-		_, indexed := s.history.GetHead()
-		s.hub.PublishRecords(extraction.Records, func(visit func(ledger.Address)) { visitParties(extraction, visit) }, indexed)
-	})
 }
 
 // loadBackfillChain waits until the node has caught up, so that a backfill never competes with that.

@@ -72,8 +72,7 @@ func runWithSteppedNode(t *testing.T, run func(*testing.T, *steppedNode)) {
 		n.server = require.Value(New(n.options))
 		n.server.limits.setConnectionCapacity(httpserve.DefaultConnectionsMax)
 		var running sync.WaitGroup
-		running.Go(func() { n.server.history.Run(t.Context()) })
-		running.Go(func() { n.server.gateway.Run(t.Context()) })
+		running.Go(func() { n.server.followChain(t.Context()) })
 		t.Cleanup(running.Wait)
 		n.publishBlock(n.NewDeposit(seller, replaytest.Coin, 9000, ""))
 		time.Sleep(time.Second)

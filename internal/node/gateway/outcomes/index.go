@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -124,12 +125,14 @@ func (x *Index) findInBlocks(id ledger.Hash) (*block, *history.Transaction) {
 
 // AddBlock makes a block the head, and returns the transactions whose outcome or finality may have changed, inclusions before finalities.
 // If the index lacks the block's parent, it forgets everything else, and isContinuous is false.
-func (x *Index) AddBlock(extraction history.Extraction) (changedIDs []ledger.Hash, isContinuous bool) {
-	added := newBlock(extraction)
+func (x *Index) AddBlock(update chainfeed.Update) (changedIDs []ledger.Hash, isContinuous bool) {
+	added := newBlock(update.Extract())
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	keptCount := 1 + slices.IndexFunc(x.blocks, func(kept *block) bool { return kept.Block.BlockHash == added.Parent })
-	if keptCount == 0 {
+	// The index may have started, or failed, later than the feed.
+	keptCount := len(x.blocks) - update.RevertedCount
+	if update.IsReset || keptCount <= 0 || x.blocks[keptCount-1].Block.BlockHash != added.Parent {
+		keptCount = 0
 		x.blocks, x.finalHeight, x.retainedOperationCount = nil, 0, 0
 		clear(x.retained)
 		clear(x.causes)
@@ -142,7 +145,7 @@ func (x *Index) AddBlock(extraction history.Extraction) (changedIDs []ledger.Has
 	x.blocks = append(slices.Delete(x.blocks, keptCount, len(x.blocks)), added)
 	x.retainTransactions(added)
 	x.setPayments(added, true)
-	finalHeight := max(x.finalHeight, ledger.ComputeFinalHeight(added.Block.Height))
+	finalHeight := update.FinalHeight
 	for _, candidate := range slices.Backward(x.blocks) {
 		if height := candidate.Block.Height; candidate == added || (x.finalHeight < height && height <= finalHeight) {
 			changedIDs = x.appendAffectedIDs(changedIDs, candidate)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
-	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -37,7 +37,7 @@ func computeHeights(chain []*event.Block) map[ledger.Hash][]uint64 {
 }
 
 // findHeights is computeHeights from index.
-func findHeights(index *Index, id ledger.Hash) (heights []uint64) {
+func findHeights(index *testIndex, id ledger.Hash) (heights []uint64) {
 	outcome, found := index.Find(id)
 	if found {
 		heights = append(heights, outcome.Height)
@@ -54,16 +54,16 @@ func findHeights(index *Index, id ledger.Hash) (heights []uint64) {
 
 func TestIndexFollowsForksAndReportsEveryChange(t *testing.T) {
 	network, random := historytest.NewNetwork(t), rand.New(rand.NewPCG(1, 0))
-	index, descriptions := NewIndex(network.Genesis), map[ledger.Hash]string{}
+	index, descriptions := newTestIndex(network.Genesis), map[ledger.Hash]string{}
 	network.ApplyBlock()
-	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+	index.addEvents(network.ApplyBlock())
 	for range ledger.FinalityDepth {
-		index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+		index.addEvents(network.ApplyBlock())
 	}
 	finalHeight := index.GetFinalHeight()
 	for range blocksMax - blocksMin {
 		for _, block := range network.ApplyRandomBlocks(random) {
-			changedIDs, isContinuous := index.AddBlock(history.ExtractBlock(network.Genesis, block))
+			changedIDs, isContinuous := index.addEvents(block)
 			require.Equal(t, true, isContinuous)
 			finalHeight = max(finalHeight, ledger.ComputeFinalHeight(block.Height))
 			require.Equal(t, finalHeight, index.GetFinalHeight())
@@ -94,10 +94,10 @@ func TestIndexFollowsForksAndReportsEveryChange(t *testing.T) {
 
 func TestWithdrawalOutlivesItsBlockUntilItsPaymentIsOld(t *testing.T) {
 	network, trader := historytest.NewNetwork(t), replaytest.TraderAddress(0)
-	index := NewIndex(network.Genesis)
+	index := newTestIndex(network.Genesis)
 	addBlocks := func(count int, transactions ...ledger.IncludedTransaction) {
 		for range count {
-			index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(transactions...)))
+			index.addEvents(network.ApplyBlock(transactions...))
 		}
 	}
 	deposit := network.NewDeposit(trader, replaytest.Coin, 9000, "")
@@ -116,11 +116,11 @@ func TestWithdrawalOutlivesItsBlockUntilItsPaymentIsOld(t *testing.T) {
 
 func TestGapDiscardsPayoutsThatItMayHavePaid(t *testing.T) {
 	network, trader := historytest.NewNetwork(t), replaytest.TraderAddress(0)
-	index, refunded := NewIndex(network.Genesis), network.NewDeposit(trader, replaytest.Coin, 9000, "unreadable")
-	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(refunded)))
+	index, refunded := newTestIndex(network.Genesis), network.NewDeposit(trader, replaytest.Coin, 9000, "unreadable")
+	index.addEvents(network.ApplyBlock(refunded))
 	require.Equal(t, []uint64{1, 0}, findHeights(index, refunded.ComputeID(replaytest.ChainID)))
 	network.ApplyBlock(network.GetOutstandingBatches()...)
-	_, isContinuous := index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+	_, isContinuous := index.addEvents(network.ApplyBlock())
 	require.Equal(t, false, isContinuous)
 	require.Equal(t, 0, len(index.causes)+index.retainedOperationCount)
 	require.Equal(t, nil, findHeights(index, refunded.ComputeID(replaytest.ChainID)))
@@ -135,8 +135,8 @@ func TestPaddedWithdrawalsLeaveRoomForOthers(t *testing.T) {
 		transactions = append(transactions, network.NewOperations(trader, padded...))
 	}
 	lastPaddedID, ordinary := transactions[len(transactions)-1].ComputeID(replaytest.ChainID), network.NewOperations(trader, withdrawal)
-	index := NewIndex(network.Genesis)
-	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(append(transactions, ordinary)...)))
+	index := newTestIndex(network.Genesis)
+	index.addEvents(network.ApplyBlock(append(transactions, ordinary)...))
 	require.Equal(t, []uint64{1, 0}, findHeights(index, ordinary.ComputeID(replaytest.ChainID)))
 	// An outcome whose payment is not tracked would stay unpaid, so the history has to answer.
 	require.Equal(t, nil, findHeights(index, lastPaddedID))
@@ -145,22 +145,34 @@ func TestPaddedWithdrawalsLeaveRoomForOthers(t *testing.T) {
 
 func TestForkRevokesUnpaidWithdrawal(t *testing.T) {
 	network, trader := historytest.NewNetwork(t), replaytest.TraderAddress(0)
-	index := NewIndex(network.Genesis)
-	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(network.NewDeposit(trader, replaytest.Coin, 9000, ""))))
+	index := newTestIndex(network.Genesis)
+	index.addEvents(network.ApplyBlock(network.NewDeposit(trader, replaytest.Coin, 9000, "")))
 	withdrawal := network.NewOperations(trader, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: trader})
-	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(withdrawal)))
+	index.addEvents(network.ApplyBlock(withdrawal))
 	require.Equal(t, []uint64{2, 0}, findHeights(index, withdrawal.ComputeID(replaytest.ChainID)))
 	network.Fork(1)
-	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+	index.addEvents(network.ApplyBlock())
 	require.Equal(t, nil, findHeights(index, withdrawal.ComputeID(replaytest.ChainID)))
 }
 
 func TestLargeBlocksLeaveIndexOnlyAfterTheyAreFinal(t *testing.T) {
 	network := historytest.NewNetwork(t)
-	index := NewIndex(network.Genesis)
+	index := newTestIndex(network.Genesis)
 	for range 2 * blocksMin {
-		index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+		index.addEvents(network.ApplyBlock())
 		index.blocks[len(index.blocks)-1].recordCount = recordsMax
 	}
 	require.Equal(t, blocksMin, len(index.blocks))
+}
+
+// testIndex is an Index with its own chain feed.
+type testIndex struct {
+	*Index
+	branch chainfeed.Branch
+}
+
+func newTestIndex(genesis *protocol.Genesis) *testIndex { return &testIndex{Index: NewIndex(genesis)} }
+
+func (x *testIndex) addEvents(block *event.Block) (changedIDs []ledger.Hash, isContinuous bool) {
+	return x.AddBlock(x.branch.Advance(chainfeed.NewBlock(x.genesis, block)))
 }

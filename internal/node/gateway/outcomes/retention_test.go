@@ -16,14 +16,14 @@ import (
 
 func TestRetainedOutcomeFreesItsBlockAndEndsAtAGap(t *testing.T) {
 	network, trader := historytest.NewNetwork(t), replaytest.TraderAddress(0)
-	index := NewIndex(network.Genesis)
+	index := newTestIndex(network.Genesis)
 	withdraw := protocol.Withdraw{Asset: replaytest.Coin, Amount: 2000, To: trader}
 	withdrawals := network.NewOperations(trader, withdraw, withdraw)
 	id := withdrawals.ComputeID(replaytest.ChainID)
-	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock(network.NewDeposit(trader, replaytest.Coin, 9000, ""), withdrawals)))
+	index.addEvents(network.ApplyBlock(network.NewDeposit(trader, replaytest.Coin, 9000, ""), withdrawals))
 	firstPayout, blockPayouts := index.blocks[0].Queued[0], weak.Make(&index.blocks[0].Queued[0])
 	for range blocksMax {
-		index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+		index.addEvents(network.ApplyBlock())
 	}
 	runtime.GC()
 	require.Equal(t, true, blockPayouts.Value() == nil)
@@ -32,18 +32,18 @@ func TestRetainedOutcomeFreesItsBlockAndEndsAtAGap(t *testing.T) {
 	index.forgetPayouts([]history.Payout{firstPayout})
 	require.Equal(t, 1, index.FindHeight(id))
 	network.ApplyBlock()
-	index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+	index.addEvents(network.ApplyBlock())
 	require.Equal(t, 0, index.FindHeight(id))
 }
 
 func TestFinalHeightDoesNotFallDuringAFork(t *testing.T) {
 	network := historytest.NewNetwork(t)
-	index := NewIndex(network.Genesis)
+	index := newTestIndex(network.Genesis)
 	for count := range 5 {
 		if count == 4 {
 			network.Fork(ledger.FinalityDepth)
 		}
-		index.AddBlock(history.ExtractBlock(network.Genesis, network.ApplyBlock()))
+		index.addEvents(network.ApplyBlock())
 	}
 	require.Equal(t, 2, index.GetFinalHeight())
 }
@@ -59,10 +59,10 @@ func TestOnlyTheEvictedOrderHasTheRefundAndEveryOperationCounts(t *testing.T) {
 	for operator := range historytest.OperatorCount {
 		transactions = append(transactions, network.NewOperations(replaytest.OwnerKey(operator).Address(), protocol.PriceFeed{Prices: []uint64{100, 0, 0, 0, 0, 0}}))
 	}
-	index, extraction := NewIndex(network.Genesis), history.ExtractBlock(network.Genesis, network.ApplyBlock(transactions...))
-	index.AddBlock(extraction)
+	index, block := newTestIndex(network.Genesis), network.ApplyBlock(transactions...)
+	index.addEvents(block)
 	outcome, _ := index.Find(orders.ComputeID(replaytest.ChainID))
 	require.Equal(t, true, !outcome.Effects[0].Order.IsRejected && outcome.Effects[0].Queued == nil && outcome.Effects[2].Queued != nil)
 	require.Equal(t, 2, index.CountOperations(transfers.ComputeID(replaytest.ChainID)))
-	require.Equal(t, true, index.blocks[0].recordCount > extraction.Count())
+	require.Equal(t, true, index.blocks[0].recordCount > history.ExtractBlock(network.Genesis, block).Count())
 }

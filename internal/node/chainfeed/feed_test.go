@@ -1,0 +1,85 @@
+package chainfeed
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// newTestBlock returns the block at height on branch, whose parent is on parentBranch.
+func newTestBlock(height uint64, parentBranch, branch byte) *Block {
+	source := new(ledger.Block)
+	source.Parent = ledger.Hash{parentBranch, byte(height - 1)}
+	return &Block{Block: &event.Block{Checkpoint: protocol.Checkpoint{Height: height, BlockHash: ledger.Hash{branch, byte(height)}}, Source: source}}
+}
+
+func describeUpdate(update Update) string {
+	return fmt.Sprintf("height %d, reverted %d, reset %t, final %d", update.Height, update.RevertedCount, update.IsReset, update.FinalHeight)
+}
+
+func TestBranchReportsForksGapsAndFinality(t *testing.T) {
+	var branch Branch
+	for _, step := range []struct {
+		block    *Block
+		expected string
+	}{
+		{newTestBlock(10, 'a', 'a'), "height 10, reverted 0, reset true, final 8"},
+		{newTestBlock(11, 'a', 'a'), "height 11, reverted 0, reset false, final 9"},
+		{newTestBlock(12, 'a', 'a'), "height 12, reverted 0, reset false, final 10"},
+		{newTestBlock(11, 'a', 'b'), "height 11, reverted 2, reset false, final 10"},
+		{newTestBlock(12, 'b', 'b'), "height 12, reverted 0, reset false, final 10"},
+		{newTestBlock(12, 'b', 'b'), "height 12, reverted 1, reset false, final 10"},
+		{newTestBlock(13, 'b', 'b'), "height 13, reverted 0, reset false, final 11"},
+		{newTestBlock(15, 'b', 'b'), "height 15, reverted 0, reset true, final 13"},
+		{newTestBlock(3, 'a', 'a'), "height 3, reverted 0, reset true, final 1"},
+	} {
+		require.Equal(t, step.expected, describeUpdate(branch.Advance(step.block)))
+	}
+}
+
+func TestSlowConsumerLosesOnlyItsOwnBlocks(t *testing.T) {
+	var feed Feed
+	prompt, slow := feed.Subscribe(0), feed.Subscribe(0)
+	for height := uint64(1); height <= 20; height++ {
+		feed.Publish(newTestBlock(height, 'a', 'a'))
+		update, _ := prompt.Next(t.Context())
+		require.Equal(t, height == 1, update.IsReset)
+		if height == 1 {
+			slow.Next(t.Context())
+		}
+	}
+	update, _ := slow.Next(t.Context())
+	require.Equal(t, "height 17, reverted 0, reset true, final 15", describeUpdate(update))
+}
+
+func TestFollowerGetsABlockOnceItsPredecessorHasHandledIt(t *testing.T) {
+	var feed Feed
+	first := feed.Subscribe(0)
+	second := first.Handled.Subscribe(0)
+	feed.Publish(newTestBlock(1, 'a', 'a'))
+	feed.Publish(newTestBlock(2, 'a', 'a'))
+	for expectedCount := range 2 {
+		first.Next(t.Context())
+		require.Equal(t, expectedCount, len(second.blocks))
+	}
+}
+
+func TestWaitForBlockEndsWithNextBlockOrTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var feed Feed
+		subscription, block, startTime := feed.Subscribe(0), newTestBlock(1, 'a', 'a'), time.Now()
+		feed.Publish(block)
+		subscription.Next(t.Context()) // The signal of this block remains and must not end the wait.
+		time.AfterFunc(90*time.Second, func() { feed.Publish(block) })
+		for _, expected := range []time.Duration{time.Minute, 90 * time.Second} {
+			subscription.WaitForBlock(t.Context(), time.Minute)
+			require.Equal(t, expected, time.Since(startTime))
+		}
+	})
+}

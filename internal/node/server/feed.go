@@ -1,0 +1,74 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// The bounds on the blocks that wait for each consumer. A lost block costs the history one backfill, but makes
+	// the gateway download the ledger's accounts and ask the ledger about each transaction that it holds.
+	gatewayBacklogWeightMax = 1 << 22
+	historyBacklogWeightMax = 1 << 19
+	// A mass refund is costly to index, and its first batch has no block to spare. A signer's indexing waits for
+	// the next block or massRefundDelay, which leaves every core to the signature exchange.
+	massRefundBatchCount = 8
+	massRefundDelay      = time.Second
+)
+
+// PublishBlock must follow each block that the node applies, in order. It never blocks.
+func (s *Server) PublishBlock(block *event.Block) {
+	s.reportedHeight.raise(block.Height)
+	s.hub.SetNodeHeight(block.Height)
+	s.recentBlocks.AddBlock(block.Source, block.BlockHash)
+	s.feed.Publish(chainfeed.NewBlock(s.options.Genesis, block))
+}
+
+// followChain runs the consumers of the feed until ctx ends.
+func (s *Server) followChain(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, run := range []func(context.Context){s.trackTransactions, s.gateway.Run, s.indexBlocks, s.history.Run} {
+		group.Go(func() { run(ctx) })
+	}
+}
+
+// trackTransactions passes each block to the gateway until ctx ends. Only on a signer does it wait for settlement.
+func (s *Server) trackTransactions(ctx context.Context) {
+	for {
+		update, isOpen := s.gatewayBlocks.Next(ctx)
+		if !isOpen || (!s.options.IsGateway && s.options.Gate.Wait(ctx) != nil) {
+			return
+		}
+		if s.options.IsGateway && s.options.Backend.GetStatus().State == api.StateLive {
+			s.gateway.Activate()
+		}
+		panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(update) })
+	}
+}
+
+// indexBlocks passes each block to the topics' subscribers and to the history, until ctx ends.
+func (s *Server) indexBlocks(ctx context.Context) {
+	for {
+		update, isOpen := s.historyBlocks.Next(ctx)
+		if !isOpen || s.options.Gate.Wait(ctx) != nil {
+			return
+		}
+		if len(update.Sealed) >= massRefundBatchCount && !s.options.IsGateway {
+			s.historyBlocks.WaitForBlock(ctx, massRefundDelay)
+		}
+		panics.CatchAndLog(s.options.Logger, "publish stream updates", func() {
+			extraction := update.Extract()
+			_, indexed := s.history.GetHead()
+			s.hub.PublishRecords(extraction.Records, func(visit func(ledger.Address)) { visitParties(extraction, visit) }, indexed)
+		})
+		s.history.IndexBlock(update.Extract)
+	}
+}
