@@ -7,16 +7,15 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
 const (
 	// A pong is late if it has met a queue of pongDelayMax, which the replicas' own traffic never causes.
 	pongDelayMax = 400 * time.Millisecond
-	// The inbound rate is measured over rateWindow, from silenceThreshold after a majority's last timely pong. Their sum is half
-	// of the election timeout.
+	// The inbound rate is measured from silenceThreshold after a majority's last timely pong until half of the shortest election timeout.
 	silenceThreshold = 100 * time.Millisecond
-	rateWindow       = 400 * time.Millisecond
 	// congestionHoldTime covers TCP's backoff, or new connections, after the queue has drained.
 	congestionHoldTime = 5 * time.Second
 	// congestionDurationMax is what 100 Mbit/s needs for the initial TCP windows of all connections that a replica accepts.
@@ -59,6 +58,10 @@ func (c *inboundCounter) addSample(interfaces procfs.NetDev) {
 func (g *Group) runCongestionDetection(ctx context.Context) error {
 	var sampleTime, saturationTime time.Time
 	var sampleBytes uint64
+	rateWindow := electionTimeout/2 - silenceThreshold
+	if g.IsFast {
+		rateWindow = consensus.FastElectionTicks*TickInterval/2 - silenceThreshold
+	}
 	for wait.Sleep(ctx, TickInterval) {
 		silence := g.measureMajoritySilence()
 		if silence < silenceThreshold {

@@ -36,6 +36,8 @@ type Config struct {
 	IsFirstStart bool
 	// ObjectionWindow and HeadAgeMax are as in consensus.Config.
 	ObjectionWindow, HeadAgeMax time.Duration
+	// IsFast is as in consensus.Config.
+	IsFast bool
 	// Egress learns the state of the network link from the pings to the other replicas.
 	Egress *egress.Scheduler
 	// SaturationBytesPerSecond is an inbound rate above that of all admitted traffic, and below that of the link.
@@ -114,7 +116,7 @@ func (g *Group) openStorage() (err error) {
 	g.storage, err = consensus.OpenStorage(consensus.Config{
 		Index: g.Peers.Index, ReplicaCount: g.Peers.CountReplicas(), Log: g.log, Watermarks: g.Watermarks,
 		StateMachine: proposalApplier{g.StateMachine, g}, IsFirstStart: g.IsFirstStart,
-		GetTime: time.Now, ObjectionWindow: g.ObjectionWindow, HeadAgeMax: g.HeadAgeMax,
+		GetTime: time.Now, ObjectionWindow: g.ObjectionWindow, HeadAgeMax: g.HeadAgeMax, IsFast: g.IsFast,
 	})
 	if err != nil {
 		return err

@@ -18,6 +18,8 @@ var (
 	ErrNoLeader = errors.New("this replica is catching up, cannot reach a majority of the replicas, or waits for the nodes' reports; use another endpoint")
 	// ErrLeadershipEnded means that a command may or may not be committed later.
 	ErrLeadershipEnded = errors.New("the ledger's leader changed; the request may or may not have taken effect")
+	// ErrHandedOver is the cause that ends the Lifetime of a local Leadership which this replica has passed to another.
+	ErrHandedOver = fmt.Errorf("%w", ErrLeadershipEnded)
 )
 
 // Leadership is a period in which this replica is the leader or in contact with it. It begins only when

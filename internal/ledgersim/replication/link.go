@@ -50,6 +50,8 @@ type link struct {
 	allLinks []*link
 	// roundTripMin is the shortest time.Duration of a ping on the current connection.
 	roundTripMin atomic.Int64
+	// roundTripPeak is the longest time.Duration of a ping in the last peakPeriod or two.
+	roundTripPeak atomic.Int64
 	// timelyPongTime is when the last pong within pongDelayMax of that arrived.
 	timelyPongTime atomic.Pointer[time.Time]
 	// datagramAddress is resolved with each connection, because a congested replica could not reach a name server.
@@ -153,6 +155,7 @@ func (l *link) dialConnection(ctx context.Context, subprotocols ...string) (*web
 // At most pingTimeout / egress.PingInterval pings are outstanding in tasks.
 func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks *errgroup.Group) {
 	var mutex sync.Mutex
+	var peak recentPeak
 	l.roundTripMin.Store(int64(pingTimeout))
 	sendPing := func() error {
 		recordPong, startTime := l.scheduler.RecordPing(), time.Now()
@@ -163,6 +166,7 @@ func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks 
 			defer mutex.Unlock()
 			roundTripMin := min(time.Duration(l.roundTripMin.Load()), roundTrip)
 			l.roundTripMin.Store(int64(roundTripMin))
+			l.roundTripPeak.Store(int64(peak.addSample(roundTrip, time.Now())))
 			recordPong(roundTrip, roundTripMin)
 			if roundTrip < roundTripMin+pongDelayMax {
 				l.timelyPongTime.Store(new(time.Now()))

@@ -8,8 +8,7 @@ import (
 )
 
 const (
-	// ReadAgeUsual is an age within which a healthy replica has a confirmed read without asking for one. No other
-	// leader can have been elected in that time.
+	// ReadAgeUsual is an age within which a healthy replica has a confirmed read without asking for one.
 	ReadAgeUsual = electionTimeout
 	// Each read costs a round of heartbeats, so shortestReadInterval bounds what clients can add to Raft's traffic.
 	shortestReadInterval = 10 * time.Millisecond

@@ -14,9 +14,9 @@ import (
 
 const (
 	// TickInterval is the period of Raft's clock.
-	TickInterval    = 50 * time.Millisecond
+	TickInterval    = consensus.TickInterval
 	electionTimeout = consensus.ElectionTicks * TickInterval
-	// logWriteTicksMax is the time for which a leader waits for its own disk before it lets another replica lead.
+	// logWriteTicksMax is the time for which a leader waits for its own disk before it steps down without a handover.
 	logWriteTicksMax = 3 * consensus.ElectionTicks
 	// unconfirmedTicksMax is the time for which a follower serves although it applies nothing that the leader confirms.
 	unconfirmedTicksMax = 4 * consensus.ElectionTicks
@@ -101,6 +101,7 @@ func (s *session) runLoop(ctx context.Context) (err error) {
 
 func (s *session) handleTick() error {
 	s.sendKeepalives()
+	s.node.SetPaths(s.MeasurePaths())
 	if !s.isCongested.Load() {
 		s.unconfirmedTicks++
 	}
@@ -170,9 +171,15 @@ func (s *session) updateLeadership() {
 }
 
 func (s *session) endLeadership() {
-	if s.current != nil {
-		s.current = nil
-		s.leadership.Store(leadershipState{lossTime: time.Now()})
-		s.endCurrent(ErrLeadershipEnded)
+	if s.current == nil {
+		return
 	}
+	cause := ErrLeadershipEnded
+	if handover := s.node.GetHandover(); handover.Term == s.current.Term {
+		cause = ErrHandedOver
+		s.Logger.Info("handing the leadership over", "successor_index", handover.SuccessorIndex, "reason", handover.Reason)
+	}
+	s.current = nil
+	s.leadership.Store(leadershipState{lossTime: time.Now()})
+	s.endCurrent(cause)
 }

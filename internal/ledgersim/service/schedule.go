@@ -13,7 +13,7 @@ import (
 )
 
 // ResubmissionDelay is the time that a new leader leaves submitters to fill its mempool again: they
-// reconnect, and submit through another region.
+// reconnect, and submit through another region. It waits for at most half of the block interval.
 const ResubmissionDelay = 800 * time.Millisecond
 
 // Run produces a block every Config.BlockInterval while this replica leads, unless Config.IsManual is set.
@@ -35,7 +35,7 @@ func (b *blockProducer) Run(ctx context.Context) error {
 		case <-changed:
 			// The head's timestamp is from another machine's clock, so the delay is bounded both ways.
 			headAge := time.Since(time.UnixMilli(int64(b.replica.feed.GetTip().GetHead().TimestampMs)))
-			dueTime = time.Now().Add(min(max(interval-headAge, ResubmissionDelay, time.Until(dueTime)), interval))
+			dueTime = time.Now().Add(min(max(interval-headAge, min(ResubmissionDelay, interval/2), time.Until(dueTime)), interval))
 		case <-due:
 			if err := b.produceTimedBlock(ctx); err != nil && !httpapi.IsLeadershipError(err) && !errors.Is(err, errPanic) {
 				return err

@@ -3,8 +3,8 @@ package consensus
 import "go.etcd.io/raft/v3/raftpb"
 
 const (
-	// heartbeatAgeTicksMax is five missed heartbeats.
-	heartbeatAgeTicksMax = ElectionTicks / 2
+	// heartbeatAgeTicksMax ends just before the shortest timeout.
+	heartbeatAgeTicksMax = FastElectionTicks - 1
 	// deferredAppendsMax exceeds the appends of one block. Raft repeats those that are dropped.
 	deferredAppendsMax = 4
 )

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +15,6 @@ import (
 )
 
 const (
-	// ElectionTicks is the least silence after which a follower campaigns. Raft adds a random delay.
-	ElectionTicks  = 20
 	heartbeatTicks = 2
 	// commitTicksMax ends the Node of a leader whose disk hangs, since it would still send heartbeats.
 	commitTicksMax = 600
@@ -60,6 +59,14 @@ type Node struct {
 	isCommitting    bool
 	commitTicks     int
 	leaderlessTicks int
+	tickCount       int
+	paths           Paths
+	// isCampaignDue is set for the one tick after the leader's timeout.
+	isCampaignDue bool
+	disk          diskLoad
+	// diskReports is indexed by Raft id.
+	diskReports map[uint64]diskReport
+	handover    Handover
 }
 
 // NewNode must follow a successful Storage.Join. nonce differs from that of every earlier Node of the ledger.
@@ -74,7 +81,9 @@ func NewNode(storage *Storage, nonce uint64) (*Node, error) {
 	if err == nil && storage.config.ReplicaCount == 1 {
 		err = node.Campaign()
 	}
-	return &Node{storage: storage, raft: node, applied: storage.applied, reads: readTracker{nonce: nonce}}, err
+	return &Node{
+		storage: storage, raft: node, applied: storage.applied, reads: readTracker{nonce: nonce}, diskReports: map[uint64]diskReport{},
+	}, err
 }
 
 // Stop ends the use of n.
@@ -87,6 +96,7 @@ func (n *Node) Tick() error {
 	}
 	n.tieBreaker.advanceClock()
 	n.appendGate.advanceClock()
+	n.tickCount++
 	n.commitTicks++
 	if n.isCommitting && n.commitTicks > commitTicksMax {
 		return &RejoinError{reason: fmt.Sprintf("an entry was not applied within %d ticks", commitTicksMax)}
@@ -96,21 +106,12 @@ func (n *Node) Tick() error {
 	} else if n.leaderlessTicks > leaderlessTicksMax {
 		return &RejoinError{reason: fmt.Sprintf("no replica has led for %d ticks", leaderlessTicksMax), isLeaderless: true}
 	}
-	for range n.countRaftTicks() {
-		n.raft.Tick()
+	if n.raft.BasicStatus().RaftState == raft.StatePreCandidate {
+		n.raft.Tick() // This halves the delay before a failed pre-vote is repeated. It shortens no vote, which waits for disks.
 	}
-	return nil
-}
-
-// countRaftTicks halves two waits for which the library has no setting: the random part of the timeout after a leader's
-// last heartbeat, and the delay before a failed pre-vote is repeated. Neither shortens a vote, which waits for disks.
-func (n *Node) countRaftTicks() int {
-	status := n.raft.BasicStatus()
-	hasLeaderTimedOut := status.Lead != raft.None && status.GetTerm() == n.appendGate.term && n.appendGate.heartbeatAgeTicks > ElectionTicks
-	if hasLeaderTimedOut || status.RaftState == raft.StatePreCandidate {
-		return 2
-	}
-	return 1
+	n.raft.Tick()
+	n.checkDisk()
+	return cmp.Or(n.detectLostLeader(), n.checkHandover())
 }
 
 // Step handles a message from another replica.
@@ -130,7 +131,10 @@ func (n *Node) Step(message *raftpb.Message) error {
 		reason := fmt.Sprintf("the directory lacks entry %d, which the replica has acknowledged", message.GetCommit())
 		return &RejoinError{reason: reason, isRolledBack: true}
 	case !n.tieBreaker.admitsIncoming(message):
+		n.ready.Messages = append(n.ready.Messages, n.tieBreaker.repeatRequest(message)...)
 		return nil
+	case kind == raftpb.MsgHeartbeatResp:
+		n.recordDiskReport(message)
 	}
 	for _, admitted := range n.appendGate.admitMessage(message) {
 		_ = n.raft.Step(admitted) // It refuses only a message from outside the membership.
@@ -179,11 +183,14 @@ func (n *Node) StepDown(term uint64) error {
 
 func (n *Node) isLeaderIn(term uint64) bool {
 	status := n.raft.BasicStatus()
-	return status.RaftState == raft.StateLeader && status.GetTerm() == term
+	return status.RaftState == raft.StateLeader && status.GetTerm() == term && term != n.handover.Term
 }
 
 // CompleteWrite handles the result of Storage.SaveLog or Storage.ApplyEntries.
-func (n *Node) CompleteWrite(responses []*raftpb.Message) { n.routeMessages(responses) }
+func (n *Node) CompleteWrite(responses []*raftpb.Message) {
+	n.disk.pendingWriteCount--
+	n.routeMessages(responses)
+}
 
 // TakeReady returns the work that the calls since the last TakeReady have caused.
 func (n *Node) TakeReady() Ready {
@@ -195,6 +202,7 @@ func (n *Node) TakeReady() Ready {
 	n.reads.confirmApplied(n.applied.Index)
 	ready := n.ready
 	n.ready = Ready{}
+	n.disk.pendingWriteCount += len(ready.Appends) + len(ready.Applies)
 	return ready
 }
 
@@ -225,15 +233,25 @@ func (n *Node) routeMessages(messages []*raftpb.Message) {
 			}
 			_ = n.raft.Step(message) // It refuses only a message from outside the membership.
 		default:
-			if n.tieBreaker.admitsOutgoing(message) {
-				message.Entries = cloneEntries(message.Entries)
-				n.ready.Messages = append(n.ready.Messages, message)
-			}
-			if message.GetType() == raftpb.MsgSnap {
-				// The follower copies the state by itself. Raft repeats the message until it has.
-				n.raft.ReportSnapshot(recipientID, raft.SnapshotFailure)
-			}
+			n.sendMessage(message)
 		}
+	}
+}
+
+// sendMessage uses fields that Raft ignores in a message of that type.
+func (n *Node) sendMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgPreVote:
+		setRank(message, n.paths.computeMajorityRoundTrip(n.storage.config.ReplicaCount))
+	case raftpb.MsgHeartbeatResp:
+		n.attachDiskReport(message)
+	case raftpb.MsgSnap:
+		// The follower copies the state by itself. Raft repeats the message until it has.
+		n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	}
+	if n.tieBreaker.admitsOutgoing(message) {
+		message.Entries = cloneEntries(message.Entries)
+		n.ready.Messages = append(n.ready.Messages, message)
 	}
 }
 

@@ -20,8 +20,11 @@ type drivenNode struct {
 	sent         []*raftpb.Message
 }
 
-func newDrivenNode(t *testing.T) *drivenNode {
+func newDrivenNode(t *testing.T) *drivenNode { return newDrivenNodeOfProfile(t, false) }
+
+func newDrivenNodeOfProfile(t *testing.T, isFast bool) *drivenNode {
 	n := &drivenNode{t: t, stored: newStoredReplica(t)}
+	n.stored.isFast = isFast
 	n.storage = n.stored.openStorage()
 	n.Node = require.Value(consensus.NewNode(n.storage, 1))
 	return n

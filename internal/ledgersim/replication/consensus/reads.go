@@ -48,7 +48,7 @@ func (n *Node) RequestRead(id uint64) {
 // GetContact reports false until the replica knows a leader and has applied what was committed before that.
 func (n *Node) GetContact() (contact Contact, found bool) {
 	isLeader := n.reads.leaderID == n.storage.config.getRaftID()
-	if (!isLeader && !n.reads.hasConfirmed) || n.applied.Term != n.reads.term {
+	if (!isLeader && !n.reads.hasConfirmed) || n.applied.Term != n.reads.term || n.handover.Term == n.reads.term {
 		return Contact{}, false
 	}
 	return Contact{Term: n.reads.term, LeaderIndex: int(n.reads.leaderID - 1), ConfirmedReadID: n.reads.confirmedID}, true

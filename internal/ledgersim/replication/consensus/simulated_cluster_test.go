@@ -17,6 +17,9 @@ import (
 
 const tickMs = 50
 
+// regionDelaysMs holds the one-way delays between the regions A to D of the fast profile's reference network.
+var regionDelaysMs = [4][4]int{{0, 40, 75, 35}, {40, 0, 110, 75}, {75, 110, 0, 50}, {35, 75, 50, 0}}
+
 // block is an applied entry.
 type block struct {
 	position store.Position
@@ -42,6 +45,8 @@ type conditions struct {
 	blockIntervalMs int
 	// lossPercent of the messages are lost, and longDelayPercent are delayed by seconds.
 	lossPercent, longDelayPercent int
+	// regions, unless nil, has the region of each replica in regionDelaysMs, and replaces the drawn delays.
+	regions []int
 }
 
 // cluster runs replicas on one goroutine, with a simulated clock and network. The seed determines everything.
@@ -85,6 +90,9 @@ func newCluster(t *testing.T, seed uint64, replicaCount int, initial conditions)
 		c.replicas = append(c.replicas, &replica{cluster: c, index: index, disk: newDisk()})
 		for other := range index {
 			c.delayMs[index][other] = c.delayMsMin + c.random.IntN(c.delayMsMax-c.delayMsMin+1)
+			if c.regions != nil {
+				c.delayMs[index][other] = regionDelaysMs[c.regions[index]][c.regions[other]]
+			}
 			c.delayMs[other][index] = c.delayMs[index][other]
 		}
 	}

@@ -41,6 +41,8 @@ type replica struct {
 	watermark     consensus.Watermark
 	process       *process
 	clockOffsetMs int
+	// syncDelayMs is added to each write.
+	syncDelayMs int
 	// writesUntilCrash, unless 0, counts down to a crash just before a write of the watermark or the chain.
 	writesUntilCrash int
 
@@ -82,7 +84,7 @@ func (r *replica) openProcess() *process {
 	r.process.storage = require.Value(consensus.OpenStorage(consensus.Config{
 		Index: r.index, ReplicaCount: len(r.replicas), Log: log, Watermarks: r, StateMachine: r.process, IsFirstStart: !r.disk.hasRun && len(r.published) == 1,
 		GetTime:         func() time.Time { return time.UnixMilli(int64(r.nowMs + r.clockOffsetMs)) },
-		ObjectionWindow: consensus.DefaultObjectionWindow, HeadAgeMax: consensus.DefaultObjectionWindow,
+		ObjectionWindow: consensus.DefaultObjectionWindow, HeadAgeMax: consensus.DefaultObjectionWindow, IsFast: r.blockIntervalMs < 1000,
 	}))
 	r.disk.hasRun = true
 	return r.process

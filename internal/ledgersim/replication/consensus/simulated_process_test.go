@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -61,7 +62,17 @@ func (p *process) handleTick() {
 		p.node.RequestRead(uint64(len(p.publishedCounts)))
 	}
 	p.proposeIfDue()
+	p.node.SetPaths(p.measurePaths())
 	p.finishStep(p.node.Tick())
+}
+
+func (r *replica) measurePaths() (paths consensus.Paths) {
+	for index, other := range r.replicas {
+		roundTrip := 2 * time.Duration(r.delayMs[r.index][index]) * time.Millisecond
+		isAnswering := other != r && other.process != nil && !r.isCut[r.index][index] && !r.isCut[index][r.index]
+		paths[index] = consensus.Path{IsAnswering: isAnswering, RoundTripMin: roundTrip, RoundTripPeak: roundTrip}
+	}
+	return paths
 }
 
 func (p *process) receiveMessage(message *raftpb.Message) {
@@ -86,7 +97,7 @@ func (p *process) proposeIfDue() {
 	term := p.getLeaderTerm()
 	switch {
 	case term == 0:
-		p.barrierReplies, p.nextBlockMs = nil, p.nowMs+min(resubmissionDelayMs, p.blockIntervalMs)
+		p.barrierReplies, p.nextBlockMs = nil, p.nowMs+min(resubmissionDelayMs, p.blockIntervalMs/2)
 		return
 	case term == p.proposalTerm:
 		return
@@ -137,7 +148,7 @@ func (p *process) queueWrites(queue *writeQueue, messages []*raftpb.Message, wri
 	node := p.node
 	queue.messages = append(queue.messages, messages...)
 	for range messages {
-		p.scheduleTask(1+p.random.IntN(p.syncMsMax), func() {
+		p.scheduleTask(1+p.syncDelayMs+p.random.IntN(p.syncMsMax), func() {
 			if p.node != node {
 				return
 			}

@@ -41,6 +41,8 @@ type Config struct {
 	ObjectionWindow time.Duration
 	// HeadAgeMax, unless 0, is the age of the head from which confirmed replicas that start without a leader make a proposal.
 	HeadAgeMax time.Duration
+	// IsFast is set if blocks are less than an election timeout apart. Failures are then detected sooner.
+	IsFast bool
 }
 
 func (c Config) getRaftID() uint64 { return uint64(c.Index) + 1 }

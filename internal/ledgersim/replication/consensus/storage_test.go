@@ -20,6 +20,7 @@ type storedReplica struct {
 	log          *store.RaftLog
 	watermark    consensus.Watermark
 	watermarkErr error
+	isFast       bool
 }
 
 func newStoredReplica(t *testing.T) *storedReplica {
@@ -48,7 +49,9 @@ func (r *storedReplica) ApplyCommand(position store.Position, _ []byte) error {
 }
 
 func (r *storedReplica) openStorage() *consensus.Storage {
-	return require.Value(consensus.OpenStorage(consensus.Config{ReplicaCount: 3, Log: r.log, Watermarks: r, StateMachine: r, GetTime: getStartTime}))
+	return require.Value(consensus.OpenStorage(consensus.Config{
+		ReplicaCount: 3, Log: r.log, Watermarks: r, StateMachine: r, GetTime: getStartTime, IsFast: r.isFast,
+	}))
 }
 
 func TestDirectoryIsConfirmedOnlyIfItHoldsItsWatermark(t *testing.T) {

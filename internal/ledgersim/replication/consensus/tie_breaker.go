@@ -1,13 +1,19 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
 
 // tieBreakTicks exceeds a round trip between continents.
 const tieBreakTicks = 6
 
-// tieBreaker lets only one of two simultaneous pre-candidates go on. Between continents a round trip is a large part
-// of Raft's random timeout, and each split vote costs another timeout (journal/ledger-replication.md). It only drops
-// pre-vote messages, and only briefly, so Raft's safety and its random timing are unaffected.
+// tieBreaker lets only one of several simultaneous pre-candidates go on, because each split vote costs another timeout
+// (journal/ledger-replication.md). It only drops or repeats pre-vote messages, and only briefly, so Raft's safety and its
+// random timing are unaffected.
 type tieBreaker struct {
 	tickCount uint64
 	// ownRequest is the last MsgPreVote that this replica sent. It outranks others until requestEndTick.
@@ -47,7 +53,32 @@ func (b *tieBreaker) admitsIncoming(message *raftpb.Message) bool {
 	own := b.ownRequest
 	isTie := b.tickCount < b.requestEndTick &&
 		message.GetTerm() == own.GetTerm() && message.GetLogTerm() == own.GetLogTerm() && message.GetIndex() == own.GetIndex()
-	isAdmitted := !isTie || message.GetFrom() < own.GetFrom()
+	isAdmitted := !isTie || outranks(message, own)
 	b.hasAdmittedRequest = b.hasAdmittedRequest || isAdmitted
 	return isAdmitted
+}
+
+// setRank stores its sender's round trip to a majority in a MsgPreVote. An election and its first block take four of them.
+func setRank(request *raftpb.Message, majorityRoundTrip time.Duration) {
+	request.RejectHint = new(uint64(majorityRoundTrip.Milliseconds()) + 1)
+}
+
+// outranks orders two requests by rank, and then by id. A request of release 5461ec3 has no rank, and its sender compares only ids.
+func outranks(request, other *raftpb.Message) bool {
+	rankOrder := cmp.Compare(request.GetRejectHint(), other.GetRejectHint())
+	if request.GetRejectHint() == 0 {
+		rankOrder = 0
+	}
+	return cmp.Or(rankOrder, cmp.Compare(request.GetFrom(), other.GetFrom())) < 0
+}
+
+// repeatRequest answers a request that admitsIncoming has dropped with the own one. Its sender may have ignored the first copy,
+// if that arrived before its timeout.
+func (b *tieBreaker) repeatRequest(dropped *raftpb.Message) []*raftpb.Message {
+	if dropped.GetType() != raftpb.MsgPreVote {
+		return nil
+	}
+	repeated := proto.CloneOf(b.ownRequest)
+	repeated.To = new(dropped.GetFrom())
+	return []*raftpb.Message{repeated}
 }

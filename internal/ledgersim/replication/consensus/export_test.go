@@ -1,0 +1,3 @@
+package consensus
+
+func (n *Node) HandOver(successorIndex int) { n.handOver(successorIndex, "a test asks for it") }
