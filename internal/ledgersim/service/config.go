@@ -95,6 +95,3 @@ func (c *Config) computePacingRateMin() float64 {
 func (c *Config) computeUploadRate() int {
 	return max(uploadBytesPerSecondMin, int(uploadBytesPerBlockByte*float64(c.BlockBytesMax)/c.BlockInterval.Seconds()))
 }
-
-// isFast reports whether an election timeout of a second would cost several blocks.
-func (c *Config) isFast() bool { return c.BlockInterval < time.Second && !c.IsManual }

@@ -137,7 +137,8 @@ func (r *replica) openGroup() error {
 	objectionWindow, headAgeMax := r.selectObjectionTimes()
 	r.group, err = replication.Open(replication.Config{
 		Directory: r.directory.JoinPath(datadir.RaftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
-		Watermarks: watermark, IsFirstStart: isFirstStart, ObjectionWindow: objectionWindow, HeadAgeMax: headAgeMax, IsFast: r.config.isFast(),
+		Watermarks: watermark, IsFirstStart: isFirstStart, ObjectionWindow: objectionWindow, HeadAgeMax: headAgeMax,
+		IsFast: r.genesis.Profile == ledger.ProfileFast,
 		Egress: r.egress, SaturationBytesPerSecond: saturationShare * r.config.computePacingRateMin(), Logger: r.config.Logger,
 	})
 	return err

@@ -41,7 +41,7 @@ type Config struct {
 	ObjectionWindow time.Duration
 	// HeadAgeMax, unless 0, is the age of the head from which confirmed replicas that start without a leader make a proposal.
 	HeadAgeMax time.Duration
-	// IsFast is set if blocks are less than an election timeout apart. Failures are then detected sooner.
+	// IsFast is set on every replica of a ledger with the fast profile, or on none.
 	IsFast bool
 }
 
