@@ -57,10 +57,10 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 func (c *Controller) recoverMissedBatch() {
 	c.pool.OpenRecoveryRound(c.chain.Head().BlockHash)
 	// For a lagging controller the miss may be long over, so it posts only if its mempool check says so.
-	if c.isCaughtUp() && c.missedBlocks > 0 {
+	if collectionBlocks := c.countCollectionBlocks(); c.chain.Head().Height+collectionBlocks >= c.ledgerHeight && c.missedBlocks > collectionBlocks {
 		c.pool.RequestPosts()
 		// A heartbeat without a post then tells a signer that withholds from one that is down.
-		c.heartbeat.isUrgent = c.heartbeat.isUrgent || c.missedBlocks == 1
+		c.heartbeat.isUrgent = c.heartbeat.isUrgent || c.missedBlocks == max(c.countBlocks(postingMs), collectionBlocks+1)
 	}
 }
 

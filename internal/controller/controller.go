@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/controller/distance"
 	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/controller/relay"
 	"github.com/kaldera-market/kaldera/internal/controller/resumption"
@@ -91,6 +92,7 @@ type Controller struct {
 
 	pool        *cosign.Pool
 	relay       *relay.Relay
+	distances   *distance.Tracker
 	feed        *pricefeed.Feed
 	peers       peerSet
 	attestation attestationSender
@@ -115,6 +117,8 @@ func New(config Config, chain *replay.Chain) *Controller {
 	if len(config.Keys) > 0 {
 		r.attestation.nextPeerIndex = int(computeKeyOffset(config.Keys[0]))
 	}
+	r.distances = distance.New(relayHost{r}.IsElected)
+	r.pool.IsNearLeader = r.isNearLeader
 	r.relay = relay.New(relayHost{r}, r.pool, r.attestation.nextPeerIndex)
 	r.ReplaceChain(chain)
 	return r
@@ -166,7 +170,7 @@ func (c *Controller) OpenStartHeight() { c.isStartHeightOpen, c.awaitsLivePeer =
 // that it follows the ledger's head.
 func (c *Controller) AwaitLivePeer() { c.awaitsLivePeer = true }
 
-// Shares of the block interval.
+// Shares of the timeout base.
 const (
 	// routeIdlePercent is the time without a new head after which the routes count as caught up.
 	routeIdlePercent = 50
@@ -205,10 +209,10 @@ func (c *Controller) hasCurrentRoute() bool {
 	if c.ledgerHeight == progress.initialHeight {
 		return false
 	}
-	progress.deadlineMs = cmp.Or(progress.deadlineMs, c.nowMs+c.computeIntervalShareMs(routeCatchUpPercentMax))
+	progress.deadlineMs = cmp.Or(progress.deadlineMs, c.nowMs+c.computeTimeoutMs(routeCatchUpPercentMax))
 	currentAtMs := progress.deadlineMs
 	if c.checkReportedHeight() {
-		currentAtMs = min(currentAtMs, c.ledgerHeightAtMs+c.computeIntervalShareMs(routeIdlePercent))
+		currentAtMs = min(currentAtMs, c.ledgerHeightAtMs+c.computeTimeoutMs(routeIdlePercent))
 	}
 	c.scheduleWake(currentAtMs)
 	return c.nowMs >= currentAtMs
@@ -228,7 +232,7 @@ func (c *Controller) checkReportedHeight() (isReached bool) {
 			}
 		})
 		if routeCount > 0 {
-			progress.nextQueryAtMs = c.nowMs + c.computeIntervalShareMs(routeIdlePercent)
+			progress.nextQueryAtMs = c.nowMs + c.computeTimeoutMs(routeIdlePercent)
 		}
 	}
 	c.scheduleWake(progress.nextQueryAtMs)

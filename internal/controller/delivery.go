@@ -10,17 +10,18 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
-// repairTimeoutPercent is the share of the block interval after which a block is sought by another route.
+// repairTimeoutPercent is the share of the timeout base after which a block is sought by another route.
 const repairTimeoutPercent = 25
 
 // GetDeliveryView returns the input of the node's delivery.Engine as of the head block.
 func (c *Controller) GetDeliveryView() delivery.View {
 	final := c.chain.Final()
 	view := delivery.View{
-		Final:     ledger.BlockRef{Height: final.Height, Hash: final.BlockHash},
-		Sources:   make(map[ledger.PublicKey][]shard.OwnerID, len(c.sources)),
-		TimeoutMs: c.computeIntervalShareMs(repairTimeoutPercent),
-		EpochMin:  max(c.config.EpochMin, c.highestHeads.GetLast().GetEpoch()),
+		Final:      ledger.BlockRef{Height: final.Height, Hash: final.BlockHash},
+		Sources:    make(map[ledger.PublicKey][]shard.OwnerID, len(c.sources)),
+		TimeoutMs:  c.computeTimeoutMs(repairTimeoutPercent),
+		IntervalMs: c.getIntervalMs(),
+		EpochMin:   max(c.config.EpochMin, c.highestHeads.GetLast().GetEpoch()),
 	}
 	for key, source := range c.sources {
 		view.Sources[key] = source.owners
@@ -70,7 +71,7 @@ func (c *Controller) HandleDeliveryReport(report delivery.Report) {
 	}
 	if len(report.Routes) > 0 {
 		c.ObserveLedgerHead(report.EpochProof.GetEpoch(), report.RouteHeight)
-		c.poster.skipsCheck = c.poster.skipsCheck || (!c.relay.IsActive() && !c.isCaughtUp())
+		c.poster.skipsCheck = c.poster.skipsCheck || (!c.relay.IsActive() && !c.isCaughtUp() && c.countCollectionBlocks() == 0)
 	}
 	c.relay.SetRoutes(report.Routes)
 	if fork := report.FinalFork; !fork.Hash.IsZero() && c.state != Halted {

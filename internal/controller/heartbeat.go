@@ -9,6 +9,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// confirmationPeriodMs is the time between the heartbeats that a due rotation waits for.
+const confirmationPeriodMs = 3 * ledger.SecondMs
+
 // heartbeatSender sends one transaction with the heartbeat, the price feed, the supported rules version
 // and a changed endpoint.
 type heartbeatSender struct {
@@ -18,8 +21,10 @@ type heartbeatSender struct {
 	attemptHeight uint64
 	// isInProgress is set from the account query to the submission's result.
 	isInProgress bool
-	// isUnconfirmed is set until the own replay has passed the block that should hold the last attempt.
-	isUnconfirmed bool
+	// isUnconfirmed is set until the own replay has passed the block that should hold the last attempt, which the ledger
+	// accepted at acceptedHeight.
+	isUnconfirmed  bool
+	acceptedHeight uint64
 	// isUrgent asks for an attempt ahead of the schedule.
 	isUrgent bool
 }
@@ -55,14 +60,15 @@ func (c *Controller) startHeartbeat() {
 	if operator == nil || c.isHeartbeatDeferred() {
 		return
 	}
-	if sender.isUnconfirmed && c.chain.Final().Height > sender.attemptHeight {
+	if sender.isUnconfirmed && c.chain.Final().Height > sender.acceptedHeight {
 		sender.isUnconfirmed = false
 		if operator.HeartbeatHeight <= sender.attemptHeight {
 			c.retryHeartbeat()
 		}
 	}
 	isScheduled := c.computeHeartbeatPeriod(key, c.ledgerHeight) > c.computeHeartbeatPeriod(key, sender.attemptHeight)
-	if isScheduled || sender.isUrgent || key != sender.key || c.getRegistry().AwaitsConfirmation() || c.isPriceStepUnreported() {
+	isConfirmationDue := c.getRegistry().AwaitsConfirmation() && c.ledgerHeight >= sender.attemptHeight+c.countBlocks(confirmationPeriodMs)
+	if isScheduled || sender.isUrgent || key != sender.key || isConfirmationDue || c.isPriceStepUnreported() {
 		*sender = heartbeatSender{priceOverrides: sender.priceOverrides, key: key, attemptHeight: c.ledgerHeight, isInProgress: true}
 		c.queryAccount(key.Address(), c.submitHeartbeat)
 	}
@@ -105,7 +111,7 @@ func (c *Controller) submitHeartbeat(account *ledger.Account) {
 func (c *Controller) finishHeartbeat(isAccepted bool) {
 	sender := &c.heartbeat
 	sender.isInProgress = false
-	sender.isUnconfirmed = isAccepted
+	sender.isUnconfirmed, sender.acceptedHeight = isAccepted, c.ledgerHeight
 	if isAccepted {
 		c.counters.HeartbeatsSent++
 	} else {

@@ -6,8 +6,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// operationExpiryBlocks keeps a delayed transaction from reporting an old height and old prices.
-const operationExpiryBlocks = 10
+// operationExpiryMs keeps a delayed transaction from reporting an old height and old prices.
+const operationExpiryMs = 30 * ledger.SecondMs
 
 // Submission is either batches in sequence order or one transaction of a signing key.
 type Submission struct {
@@ -76,7 +76,7 @@ func (c *Controller) signOperations(key *ledger.PrivateKey, account *ledger.Acco
 		Lane:             lane,
 		Sequence:         account.PendingSequences[lane],
 		AuthorityVersion: account.AuthorityVersion,
-		ExpiryHeight:     c.ledgerHeight + operationExpiryBlocks,
+		ExpiryHeight:     c.ledgerHeight + c.countBlocks(operationExpiryMs),
 		Operations:       protocol.WrapOperations(operations...),
 	}, key)
 }

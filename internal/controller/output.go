@@ -2,6 +2,7 @@ package controller
 
 import (
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
+	"github.com/kaldera-market/kaldera/internal/controller/distance"
 	"github.com/kaldera-market/kaldera/internal/controller/relay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -13,6 +14,8 @@ type Output struct {
 	Messages []Message
 	// RelayMessages are for the peers' HandleRelayMessage. Losing one is safe.
 	RelayMessages []Message
+	// DistanceMessages are for the peers' HandleDistanceMessage. Losing one is safe.
+	DistanceMessages []distance.Message
 	// Submissions are independent calls of ledger.Client.SubmitTransactions. Each needs exactly one
 	// call of HandleSubmitResults.
 	Submissions []Submission
@@ -45,6 +48,9 @@ func (c *Controller) TakeOutput() Output {
 		c.outputLedgerCalls()
 	}
 	c.takeRelayOutput()
+	if messages := c.distances.TakeMessages(c.nowMs); len(c.config.Keys) > 0 {
+		c.output.DistanceMessages = messages
+	}
 	if c.nowMs >= c.attestation.flushAtMs {
 		c.updateFeed()
 	}

@@ -53,6 +53,7 @@ func (c *Controller) HandlePeerConnect(key ledger.PublicKey) {
 	connected.attestedHeight = 0
 	connected.uncompared = nil
 	c.relay.SetConnected(key, true)
+	c.distances.SetConnected(key, true)
 	for _, set := range c.getRegistry().Sets() {
 		if member, found := set.Elected().FindMember(connected.Owner); found {
 			c.pool.ResendShares(member.SigningKey)
@@ -65,6 +66,7 @@ func (c *Controller) HandlePeerDisconnect(key ledger.PublicKey) {
 	if known := c.peers.byKey[key]; known != nil {
 		known.IsConnected = false
 		c.relay.SetConnected(key, false)
+		c.distances.SetConnected(key, false)
 	}
 }
 

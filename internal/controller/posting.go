@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// The mempool is checked at this share of the block interval after a block arrives. That is long after
+	// The mempool is checked at this share of the timeout base after a block arrives. That is long after
 	// healthy collectors have submitted, and leaves time for three round trips to the ledger.
 	mempoolCheckPercent = 40
-	// A node that signs later than that gives the collectors this share of the interval first.
+	// A node that signs later than that gives the collectors this share first.
 	collectionPercent = 10
 
 	postRetryDelayMsMin = 20
@@ -19,7 +19,8 @@ const (
 )
 
 // poster publishes the node's signatures on the ledger when the collectors fail to submit a batch.
-// While they succeed, it costs one account query for each block with an outstanding batch.
+// While they succeed, it costs one account query for each block with an outstanding batch, or none if the interval is too
+// short for a post to reach the next block.
 type poster struct {
 	// checkAtMs, unless 0, is when to ask whether the mempool holds the outstanding batches.
 	checkAtMs uint64
@@ -41,12 +42,12 @@ func (c *Controller) scheduleMempoolCheck() {
 		c.poster.skipsCheck = false
 		c.pool.RequestPosts()
 	}
-	earliestMs := c.nowMs + c.computeIntervalShareMs(collectionPercent)
-	switch {
-	case len(c.listSignableBatches()) == 0:
+	earliestMs := c.nowMs + c.computeTimeoutMs(collectionPercent)
+	switch collectionBlocks := c.countCollectionBlocks(); {
+	case len(c.listSignableBatches()) == 0 || (collectionBlocks > 0 && c.chain.Head().Height+collectionBlocks >= c.ledgerHeight):
 		c.poster.checkAtMs = 0
 	case c.isCaughtUp() && c.state == Live:
-		c.poster.checkAtMs = max(earliestMs, c.ledgerHeightAtMs+c.computeIntervalShareMs(mempoolCheckPercent))
+		c.poster.checkAtMs = max(earliestMs, c.ledgerHeightAtMs+c.computeTimeoutMs(mempoolCheckPercent))
 	case c.poster.checkAtMs == 0:
 		c.poster.checkAtMs = earliestMs
 	}
@@ -119,7 +120,8 @@ func (c *Controller) finishPost(isSuccessful bool) {
 	key := c.poster.key
 	c.poster.key = nil
 	if isSuccessful {
-		c.poster.retryDelayMs = 0
+		// One post covers all batches that are sealed meanwhile, so a short interval causes no more posts than the round trips allow.
+		c.poster.retryDelayMs, c.poster.retryAtMs = 0, c.nowMs+c.countCollectionBlocks()*c.getIntervalMs()
 		return
 	}
 	c.poster.retryDelayMs = backoff.ComputeNext(c.poster.retryDelayMs, postRetryDelayMsMin, postRetryDelayMsMax)

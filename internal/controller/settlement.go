@@ -11,8 +11,12 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// stallMissedBlocks is the number of missed blocks that make a stall. Posted signatures repair the first.
-const stallMissedBlocks = 2
+const (
+	// Every correct node has posted its signature once blocks have missed a batch for postingMs.
+	postingMs = 3 * ledger.SecondMs
+	// stallMs of missed blocks make a stall, because the posts would have repaired a shorter delay.
+	stallMs = 2 * postingMs
+)
 
 // hasMissedBatch reports whether the head block could have included the oldest outstanding batch.
 func (c *Controller) hasMissedBatch(head *event.Block) bool {
@@ -33,7 +37,7 @@ func (c *Controller) hasMissedBatch(head *event.Block) bool {
 func (c *Controller) updateMissedBlocks(head *event.Block, startsBranch bool) {
 	excusedHeight := head.Height
 	switch {
-	case startsBranch && c.missedBlocks < stallMissedBlocks:
+	case startsBranch && c.missedBlocks <= c.countCollectionBlocks()+1:
 		excusedHeight = head.Height + ledger.FinalityDepth
 	case c.hasMissedBatch(head):
 		excusedHeight = c.computeSigningHeight(c.listSignableBatches()[0])
@@ -78,7 +82,7 @@ func (c *Controller) GetSettlement() api.Settlement {
 		settlement.State = api.SettlementStalled
 		settlement.Detail = protocol.CheckSignedRules(signers.Parameters()[protocol.RulesVersion]).Error()
 		return settlement
-	case lacksThreshold || c.missedBlocks >= stallMissedBlocks:
+	case lacksThreshold || c.missedBlocks >= c.countBlocks(stallMs):
 		settlement.State = api.SettlementStalled
 	default:
 		return settlement
@@ -105,7 +109,7 @@ type signingEvidence struct {
 // collectEvidence uses the posts during a stall, and otherwise the heartbeats.
 func (c *Controller) collectEvidence() signingEvidence {
 	signers := c.getRegistry()
-	hasPosts := c.missedBlocks >= stallMissedBlocks
+	hasPosts := c.missedBlocks >= c.countBlocks(stallMs)
 	evidence := signingEvidence{predicate: "sends heartbeats"}
 	if hasPosts {
 		evidence.predicate = "signs"
@@ -118,8 +122,8 @@ func (c *Controller) collectEvidence() signingEvidence {
 			continue
 		}
 		evidence.missing = append(evidence.missing, operator.Owner)
-		// A correct node posts once it has applied the first missed block, before it sends another heartbeat.
-		hasSeenMiss := record.HeartbeatHeight-record.LagBlocks > c.excusedHeight+1
+		// A correct node has posted by then, and sends no heartbeat ahead of a post.
+		hasSeenMiss := record.HeartbeatHeight-record.LagBlocks > c.excusedHeight+c.countBlocks(postingMs)
 		if health == registry.Healthy && hasSeenMiss {
 			evidence.withholding = append(evidence.withholding, operator.Owner)
 		}

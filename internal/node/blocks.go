@@ -26,6 +26,7 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		ProbeInterval:        time.Second,
 		Logger:               r.Logger,
 		ChainID:              r.genesis.ChainID,
+		Profile:              r.genesis.Profile(),
 		Keys:                 shardKeys,
 		CheckIdentity:        func(info *ledger.Info) error { return CompareIdentity(r.genesis, info) },
 		GetView:              r.getDeliveryView,

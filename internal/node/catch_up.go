@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// snapshotGainBlocksMin is the number of blocks that a snapshot must skip to be worth its transfer.
-	snapshotGainBlocksMin = 32
+	// snapshotGainMsMin is the part of the chain that a snapshot must skip to be worth its transfer.
+	snapshotGainMsMin = 96 * ledger.SecondMs
 	// snapshotPeersPerAttempt signers, drawn at random, are asked in each attempt, and all seeds and URLs.
 	snapshotPeersPerAttempt = 8
 	fetchBackoffInitial     = 100 * time.Millisecond
@@ -52,7 +52,11 @@ func (r *recovery) fetchSnapshots(ctx context.Context) {
 }
 
 func (r *recovery) isFarBehind(status controller.Status) bool {
-	return r.mayLoadSnapshot(status) && ledger.ComputeFinalHeight(status.LedgerHeight) >= status.Head.Height+snapshotGainBlocksMin
+	return r.mayLoadSnapshot(status) && ledger.ComputeFinalHeight(status.LedgerHeight) >= r.computeSnapshotHeightMin(status.Head.Height)
+}
+
+func (r *recovery) computeSnapshotHeightMin(headHeight uint64) uint64 {
+	return headHeight + r.genesis.Profile().CountBlocks(snapshotGainMsMin)
 }
 
 func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) error {
@@ -60,7 +64,7 @@ func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) e
 		Sources:      r.drawSnapshotSources(httpClient),
 		CheckEpoch:   r.checkSnapshotEpoch,
 		RestoreLock:  &r.steps.catchUpMutex,
-		GetHeightMin: func() uint64 { return r.status.GetStatus().Head.Height + snapshotGainBlocksMin },
+		GetHeightMin: func() uint64 { return r.computeSnapshotHeightMin(r.status.GetStatus().Head.Height) },
 	})
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ func (r *stepRunner) handlePeerMessage(sender ledger.PublicKey, message []byte) 
 		r.runStep(func() { err = r.controller.HandleMessage(sender, payload) })
 	case peer.KindRelay:
 		r.runStep(func() { err = r.controller.HandleRelayMessage(sender, payload) })
+	case peer.KindDistance:
+		r.runStep(func() { err = r.controller.HandleDistanceMessage(sender, payload) })
 	case peer.KindDelivery:
 		err = r.follower.HandlePeerMessage(sender, payload)
 	case peer.KindResumption:

@@ -118,6 +118,11 @@ func (r *stepRunner) dispatchOutput(output controller.Output) {
 	for _, message := range output.RelayMessages {
 		r.transport.Send(message.To, append([]byte{peer.KindRelay}, message.Payload...))
 	}
+	for _, message := range output.DistanceMessages {
+		if r.transport.GetProtocolVersion(message.To) >= peer.ResumptionProtocolVersion {
+			r.transport.Send(message.To, append([]byte{peer.KindDistance}, message.Payload...))
+		}
+	}
 	for _, address := range output.AccountQueries {
 		r.startTask(func(ctx context.Context) { r.queryAccount(ctx, address) })
 	}

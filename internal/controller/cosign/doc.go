@@ -4,7 +4,8 @@
 //
 // Each batch has CollectorCount collectors, drawn by weight from the hash of the block that sealed
 // it. Every signer sends its signature to all of them at once and each of them submits, so no
-// timeout lies between a block and its payout, and one working collector is enough.
+// timeout lies between a block and its payout, and one working collector is enough. Signers near the
+// ledger's leader are added until NearCollectorCount of the collectors are.
 //
 // A block that could have included the oldest batch but did not opens a recovery round: its hash
 // draws further collectors, every signer sends them all its outstanding signatures, and they submit

@@ -34,6 +34,9 @@ type Counters struct {
 // Nothing in it needs to be durable: signing a batch again gives the same signature, and peers send
 // theirs again after a reconnection and in every recovery round.
 type Pool struct {
+	// IsNearLeader, unless nil, reports whether the holder of a key says that it is near the ledger's leader.
+	IsNearLeader func(ledger.PublicKey) bool
+
 	chainID     ledger.ChainID
 	keys        []*ledger.PrivateKey
 	substitutes ledger.Substitutes
@@ -140,7 +143,7 @@ func (p *Pool) SetBatches(batches []*payout.Batch, custodySequence uint64) {
 func (p *Pool) newEntry(batch *payout.Batch) *entry {
 	created := &entry{
 		tally:          tally{batch: batch, failedSenders: map[*sender]bool{}, substitutes: p.substitutes, substituteSignatures: map[int]ledger.KeySignature{}},
-		sealCollectors: SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash),
+		sealCollectors: p.selectCollectors(batch.Authority, batch.Transaction.Anchor.Hash),
 	}
 	created.selectOwnKey(p.keys)
 	return created
@@ -229,7 +232,7 @@ func (p *Pool) OpenRecoveryRound(blockHash ledger.Hash) {
 	for _, entry := range p.entries {
 		if entry.batch.Authority != authority {
 			authority = entry.batch.Authority
-			collectors = SelectCollectors(authority, blockHash)
+			collectors = p.selectCollectors(authority, blockHash)
 		}
 		entry.usesSubstitutes = true
 		entry.removeInvalidCandidates()

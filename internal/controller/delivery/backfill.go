@@ -71,7 +71,7 @@ func (e *Engine) isBackfillProgressing() bool {
 
 // canBackfill reports whether the store can retain all blocks that requester lacks.
 func (e *Engine) canBackfill(requester *peer) bool {
-	return !e.store.hasEvicted && e.store.headHeight <= requester.status.finalHeight+retainedBlocksMax
+	return !e.store.hasEvicted && e.store.headHeight <= requester.status.finalHeight+e.config.Profile.CountBlocks(retentionMsMax)
 }
 
 // countBackfillBlocks returns how many blocks below the store the sources need, if the store can retain those.
@@ -146,7 +146,7 @@ func (e *Engine) prependBlock(encoded []byte) (isStored bool) {
 	e.store.insertEntry(parent)
 	e.store.addBytes(parent, len(encoded))
 	e.store.oldestHeight, e.store.chain[parent.Height-1] = parent.Height, parent.Parent
-	e.store.evictFinalBlocks()
+	e.evictFinalBlocks()
 	e.announcer.isOutdated = true
 	return true
 }

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"cmp"
+
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
@@ -16,6 +18,7 @@ type Verifier interface {
 // Config is the fixed input of an Engine.
 type Config struct {
 	ChainID  ledger.ChainID
+	Profile  ledger.Profile
 	Verifier Verifier
 	// Keys are the node's signing keys, whose shards it forwards.
 	Keys []ledger.PublicKey
@@ -28,6 +31,8 @@ type View struct {
 	Sources map[ledger.PublicKey][]shard.OwnerID
 	// TimeoutMs is the time without progress after which a block is requested by another route.
 	TimeoutMs uint64
+	// IntervalMs is the block interval, or 0 for the default.
+	IntervalMs uint64
 	// EpochMin is the earliest epoch in which the head of a peer counts.
 	EpochMin uint64
 }
@@ -133,6 +138,7 @@ func (e *Engine) Restart(view View) {
 // SetView follows each applied block.
 func (e *Engine) SetView(view View) {
 	e.view = view
+	e.view.IntervalMs = cmp.Or(view.IntervalMs, ledger.DefaultIntervalMs)
 	e.discardOutdatedHeads()
 }
 

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	testTimeoutMs = 750
+	testTimeoutMs     = 750
+	retainedBlocksMax = retentionMsMax / ledger.DefaultIntervalMs
 	// delayMs is the one-way delay of every link.
 	delayMs    = 50
 	largeBytes = 2 * shard.BlockBytesMin

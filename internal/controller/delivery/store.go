@@ -21,10 +21,10 @@ const (
 	// While the consumer has this many blocks or bytes to take, no further height is opened.
 	readyBlocksMax = 256
 	readyBytesMax  = 32 << 20
-	// Final blocks are retained for peers. The count covers the blocks since the last snapshot, so that a node
+	// Final blocks are retained for peers. The duration covers the blocks since the last snapshot, so that a node
 	// can restart while it has no ledger connection.
-	retainedBlocksMax = 2048
-	retainedBytesMax  = 96 << 20
+	retentionMsMax   = 2048 * ledger.DefaultIntervalMs
+	retainedBytesMax = 96 << 20
 )
 
 // Block is a verified block and how it arrived.
@@ -149,7 +149,7 @@ func (e *Engine) extendChain() {
 		}
 		e.repair.progressAtMs, e.repair.headAtMs = e.nowMs, e.nowMs
 	}
-	e.store.evictFinalBlocks()
+	e.evictFinalBlocks()
 	e.evictPartialBlocks()
 	e.openHeights()
 }
@@ -165,7 +165,8 @@ func (s *store) setHead(head *entry) {
 	}
 }
 
-func (s *store) evictFinalBlocks() {
+func (e *Engine) evictFinalBlocks() {
+	s, retainedBlocksMax := &e.store, e.config.Profile.CountBlocks(retentionMsMax)
 	for s.oldestHeight <= min(s.finalHeight, s.takenHeight) && (s.sizeBytes > retainedBytesMax || s.headHeight-s.oldestHeight >= retainedBlocksMax) {
 		for _, evicted := range s.entries[s.oldestHeight] {
 			s.sizeBytes -= evicted.sizeBytes

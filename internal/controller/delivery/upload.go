@@ -94,11 +94,11 @@ func maySend(to *peer, block *entry, blockBytes int) bool {
 }
 
 // sendData sends a part of a block of blockBytes. A block that is too large for linkBytesPerMs implies faster
-// links, and its shards are spread over one timeout.
+// links, and its shards are spread over a quarter of the interval.
 func (e *Engine) sendData(to *peer, block *entry, blockBytes int, content message) {
 	payload := content.appendTo(nil)
 	block.sentBytes[to.key] += len(payload)
-	e.uploader.addBytes(uint64(len(payload)), max(linkBytesPerMs, 2*uint64(blockBytes)/e.view.TimeoutMs), e.nowMs)
+	e.uploader.addBytes(uint64(len(payload)), max(linkBytesPerMs, 2*uint64(blockBytes)/(e.view.IntervalMs/4)), e.nowMs)
 	to.addBytes(uint64(max(len(payload), messageBytesMin)), peerBytesPerMs, e.nowMs)
 	e.sendMessage(to, payload)
 }

@@ -42,6 +42,7 @@ func FilterOutput(mode Mode, source *controller.Controller, output controller.Ou
 	if mode == Silent {
 		output.Messages = nil
 		output.RelayMessages = nil
+		output.DistanceMessages = nil
 	}
 	for index, message := range output.Messages {
 		output.Messages[index].Payload = CorruptPayload(mode, source.Chain().Genesis().ChainID, source.GetIdentityKey(), message.Payload)

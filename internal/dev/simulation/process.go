@@ -90,6 +90,9 @@ func (p *process) dispatchOutput(output controller.Output) {
 	for _, message := range output.RelayMessages {
 		p.sendMessage(message.To, message.Payload, func(to *process) messageHandler { return to.controller.HandleRelayMessage })
 	}
+	for _, message := range output.DistanceMessages {
+		p.sendMessage(message.To, message.Payload, func(to *process) messageHandler { return to.controller.HandleDistanceMessage })
+	}
 	for _, submission := range output.Submissions {
 		p.submitTransactions(submission)
 	}

@@ -21,6 +21,7 @@ const reconnectDelay = 200 * time.Millisecond
 // FollowerConfig names the chain to follow and its consumer.
 type FollowerConfig struct {
 	ChainID  ledger.ChainID
+	Profile  ledger.Profile
 	Verifier *replay.Verifier
 	// Keys are the signing keys whose shards the node forwards. Without any, it follows whole blocks.
 	Keys []*ledger.PrivateKey
@@ -91,7 +92,7 @@ type Follower struct {
 
 // NewFollower returns a Follower that Run starts.
 func NewFollower(client *Client, config FollowerConfig) *Follower {
-	engineConfig := delivery.Config{ChainID: config.ChainID, Verifier: config.Verifier}
+	engineConfig := delivery.Config{ChainID: config.ChainID, Profile: config.Profile, Verifier: config.Verifier}
 	for _, key := range config.Keys {
 		engineConfig.Keys = append(engineConfig.Keys, key.PublicKey())
 	}

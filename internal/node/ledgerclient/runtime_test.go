@@ -178,8 +178,8 @@ func TestStreamWhoseLagGrowsIsLeftOnlyForAnotherEndpointAndWithBackoff(t *testin
 		detector := stallDetector{endpointCount: test.endpointCount}
 		var lags []uint64
 		for _, lag := range []uint64{2, 1, 2, 3, 4, 5, 6, 7, 8, 9} {
-			detector.totalCount = test.checksPerBlock
-			if detector.checkSpeed(lag) {
+			detector.behindCount = test.checksPerBlock
+			if detector.checkSpeed(lag, true) {
 				lags = append(lags, lag)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -21,16 +22,16 @@ const (
 	// stallChecksMax doubles whenever every endpoint has stalled at one height, so that congestion does not end
 	// each download before it has started.
 	idleDoublingsMax = 2
-	// A stream is too slow if one block took slowBlockChecksInitial checks, or its lag grew by lagGrowthBlocksInitial.
+	// A stream is too slow if one block took slowBlockChecksInitial checks, or its lag grew by the blocks of lagGrowthMsInitial.
 	// Both double with each such failure until a stream has caught up, because the own link may be the cause.
 	slowBlockChecksInitial = 12
-	lagGrowthBlocksInitial = 2
+	lagGrowthMsInitial     = 4 * ledger.SecondMs
 )
 
 // detectStalls ends a stream that is open but does not deliver a block that the producer has signed, or is slower
 // than the producer. While the engine accepts no further height, the stream is not the bottleneck and is left open.
 func (f *Follower) detectStalls(ctx context.Context) {
-	detector := stallDetector{endpointCount: len(f.client.endpoints)}
+	detector := stallDetector{endpointCount: len(f.client.endpoints), profile: f.config.Profile}
 	var switchCount uint64
 	for wait.Sleep(ctx, f.config.ProbeInterval/2) {
 		// Otherwise an endpoint could use up the checks of its successor, and close its stream just before the last.
@@ -48,6 +49,7 @@ func (f *Follower) detectStalls(ctx context.Context) {
 // stallDetector counts the checks since a stream last advanced.
 type stallDetector struct {
 	endpointCount int
+	profile       ledger.Profile
 	streamHeight  uint64
 	// stallCount is the number of stalls at streamHeight, and slowCount that of slow streams since one caught up.
 	stallCount, slowCount int
@@ -59,21 +61,25 @@ type endpointProgress struct {
 	frameBytes int64
 	// idleCount counts the latest checks in a row at which no frame was arriving, and totalCount all checks.
 	idleCount, totalCount int
+	// behindCount counts the checks in a row, across blocks, at which the stream lacked a block that the node accepts.
+	behindCount int
 	// lagBlocksMin is the least lag after any block since the stream fell behind, or 0 before the first.
 	lagBlocksMin uint64
 }
 
 func (d *stallDetector) checkStream(heights delivery.Heights, frameBytes int64) (hasStalled bool) {
+	isBehind := heights.Stream < min(heights.Signed, heights.Accepted)
 	if heights.Stream != d.streamHeight {
 		d.streamHeight, d.stallCount = heights.Stream, 0
-		return d.checkSpeed(heights.Signed - heights.Stream)
+		return d.checkSpeed(heights.Signed-heights.Stream, isBehind)
 	}
-	if heights.Stream >= min(heights.Signed, heights.Accepted) {
-		*d = stallDetector{endpointCount: d.endpointCount, streamHeight: heights.Stream}
+	if !isBehind {
+		*d = stallDetector{endpointCount: d.endpointCount, profile: d.profile, streamHeight: heights.Stream}
 		return false
 	}
 	d.idleCount++
 	d.totalCount++
+	d.behindCount++
 	if frameBytes >= d.frameBytes+frameProgressBytesMin {
 		d.idleCount = 0
 	}
@@ -87,10 +93,13 @@ func (d *stallDetector) checkStream(heights delivery.Heights, frameBytes int64) 
 }
 
 // checkSpeed runs when a block has just arrived, so ending the stream discards little of the next.
-func (d *stallDetector) checkSpeed(lagBlocks uint64) (isTooSlow bool) {
+func (d *stallDetector) checkSpeed(lagBlocks uint64, isBehind bool) (isTooSlow bool) {
 	previous := d.endpointProgress
 	d.endpointProgress = endpointProgress{lagBlocksMin: min(cmp.Or(previous.lagBlocksMin, lagBlocks), lagBlocks)}
-	fallsBehind := previous.totalCount >= stallChecksMax && lagBlocks >= d.lagBlocksMin+lagGrowthBlocksInitial<<d.slowCount
+	if isBehind {
+		d.behindCount = previous.behindCount + 1
+	}
+	fallsBehind := previous.behindCount >= stallChecksMax && lagBlocks >= d.lagBlocksMin+d.profile.CountBlocks(lagGrowthMsInitial)<<d.slowCount
 	isTooSlow = d.endpointCount > 1 && (fallsBehind || previous.totalCount >= slowBlockChecksInitial<<d.slowCount)
 	if isTooSlow {
 		d.slowCount++

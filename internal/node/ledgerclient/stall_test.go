@@ -5,6 +5,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func TestStreamStallsOnlyWhileItWithholdsABlockThatTheNodeAccepts(t *testing.T) {
@@ -31,5 +32,19 @@ func TestStreamStallsOnlyWhileItWithholdsABlockThatTheNodeAccepts(t *testing.T) 
 			}
 			require.Equal(t, test.expectedChecks, checks)
 		})
+	}
+}
+
+func TestFastStreamIsTooSlowOnceItsLagGrowsAlthoughEachCheckFindsABlock(t *testing.T) {
+	const producedBlocksPerCheck, checkCountMax = 2, 100
+	for deliveredBlocksPerCheck, expectedCheckCount := range map[uint64]int{producedBlocksPerCheck: checkCountMax, 1: 17} {
+		detector, heights, checkCount := stallDetector{endpointCount: 2, profile: ledger.ProfileFast}, delivery.Heights{Signed: 1}, 0
+		for isTooSlow := false; !isTooSlow && checkCount < checkCountMax; checkCount++ {
+			heights.Signed += producedBlocksPerCheck
+			heights.Stream += deliveredBlocksPerCheck
+			heights.Accepted = heights.Stream + 16
+			isTooSlow = detector.checkStream(heights, 0)
+		}
+		require.Equal(t, expectedCheckCount, checkCount)
 	}
 }

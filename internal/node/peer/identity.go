@@ -21,9 +21,10 @@ const (
 	KindRelay      byte = 3
 	KindDelivery   byte = 4
 	KindResumption byte = 5
+	KindDistance   byte = 6
 )
 
-// ResumptionProtocolVersion adds KindResumption. A node of the previous version closes a connection that carries it.
+// ResumptionProtocolVersion adds KindResumption and KindDistance. A node of the previous version closes a connection that carries them.
 const ResumptionProtocolVersion = 5
 
 const (

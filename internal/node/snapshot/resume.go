@@ -10,10 +10,11 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
-	resumeIntervalBlocks = 2
+	resumeIntervalMs = 6 * ledger.SecondMs
 	// resumePauseFactor times the duration of a save passes before the next one.
 	resumePauseFactor = 50
 	// resumePauseMax matters after a save that has waited for settlement.
@@ -42,7 +43,7 @@ func NewResumePoints(directory string, store *Store, chainLock sync.Locker) *Res
 // a fetched snapshot is captured only once it is verified.
 func (p *ResumePoints) ObserveBlock(chain *replay.Chain, block *event.Block, isLive bool) {
 	p.trackBlock(chain)
-	isDue := isLive && block.Height%resumeIntervalBlocks == 0 && block.OperationCount <= SmallBlockOperationsMax
+	isDue := isLive && block.Height%p.store.genesis.Profile().CountBlocks(resumeIntervalMs) == 0 && block.OperationCount <= SmallBlockOperationsMax
 	if isDue && block.Theft == nil && p.store.CountUnverifiedBlocks() == 0 {
 		p.captureHead(chain)
 	}
