@@ -62,6 +62,8 @@ var builtins = []Builtin{
 	{"signer-rotation-after-failure", "Nodes leave just after 29 have died", newLoadShape(90), addLeavesAfterFailure},
 
 	{"all-failures", "F1, F2 and F3 at the same time", stormShape, addAllFailures},
+	{"crash", "At 250 ms, KAL falls by two thirds and evicts 100,000 bids, with failed nodes and forks", stressShape, addCrash},
+	{"bank-run", "At 250 ms, 100,000 traders withdraw in 40 s while 25 nodes return with empty disks", stressShape, addBankRun},
 	{"quorum-loss", "1,000 blocks below the signing threshold", newLoadShape(1_100), addQuorumLoss},
 	{"crash-recovery", "SIGKILL, pauses, partitions and damaged disks under load", newLoadShape(190), addCrashRecovery},
 	{"faulty-signers", "29 nodes misbehave; then a threshold signs an unsealed transfer", newLoadShape(110), addFaultySigners},

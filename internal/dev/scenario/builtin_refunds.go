@@ -30,13 +30,18 @@ type storm struct {
 // Large traders hold the best bids, worth exactly the limit after the drop, so the drop evicts all
 // the small bids and nothing else.
 func (b *builder) addStormBook(selectOwner func(order int) int) storm {
+	return b.addBookForDrop(priceDropDivisor, selectOwner)
+}
+
+// addBookForDrop is addStormBook for a drop that divides the price by divisor.
+func (b *builder) addBookForDrop(divisor uint64, selectOwner func(order int) int) storm {
 	const smallQuantity, smallValueMax, bestPrice = 20 * unit, 30 * unit, 2 * unit
 	orderCount, halfCount := b.shape.Traders, uint64(b.shape.Nodes/2)
 	bond := uint64(orderCount) * 12_500 / halfCount // 5,000 KAL for 20,000 orders and 100 nodes.
 	b.base.Genesis.Traders += largeTraderCount
 	b.base.Genesis.Bonds = slices.Repeat([]workload.Amount{workload.Amount(bond)}, b.shape.Nodes)
 
-	largeValue := bond * halfCount / largeTraderCount
+	largeValue := bond * halfCount * priceDropDivisor / divisor / largeTraderCount
 	for trader := orderCount; trader < b.base.Genesis.Traders; trader++ {
 		b.addTransfer(1, workload.OpDeposit, trader, largeValue)
 		b.addOrder(1, trader, marketORECoin, protocol.Buy, bestPrice, largeValue*unit/bestPrice)
