@@ -1,11 +1,21 @@
 package replay_test
 
 import (
+	"encoding/binary"
 	"flag"
+	"io"
+	"os"
+	"path/filepath"
 	"runtime"
+	"runtime/pprof"
 	"slices"
+	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/hugepage"
@@ -18,20 +28,25 @@ const (
 	// The bids of a fullChain are below midPrice, and the asks above it. Prices are distinct.
 	midPrice      = 1 << 24
 	orderQuantity = 1_000
-	// blockOperationCount operations fill a block of the default size.
-	blockOperationCount = ledger.DefaultBlockBytesMax / ledger.OperationBytesMin
 	// newOrderID is above the id of every resting order.
 	newOrderID = 1 << 23
 )
 
-var ordersMax = flag.Int("orders-max", int(protocol.NewDefaultParameters()[protocol.OrdersMax]), "orders_max of BenchmarkFullState")
+// The flags size BenchmarkFullState. The defaults are those of a network.
+var (
+	ordersMax        = flag.Int("orders-max", int(protocol.NewDefaultParameters()[protocol.OrdersMax]), "number of resting orders")
+	accountsMax      = flag.Int("accounts-max", int(protocol.NewDefaultParameters()[protocol.AccountsMax]), "number of accounts")
+	tradeKeyCount    = flag.Int("trade-key-count", protocol.TradeKeysMax, "number of trade keys of each account")
+	operationsMax    = flag.Int("operations-max", ledger.DefaultBlockBytesMax/ledger.OperationBytesMin, "number of operations in a full block")
+	profileDirectory = flag.String("profile-directory", "", "directory that receives a CPU profile of each timed step")
+)
 
 // fullChain has the maximum of accounts, each with the maximum of trade keys and a switch, and of orders. All orders
 // are bids, which fill the limit. Each has its own owner and price level, and a deadline.
 type fullChain struct {
 	loadedChain
 	accountCount int
-	// height is that of the full state. The orders expire, and the switches are due, two blocks later, at dueTimeMs.
+	// height is that of the full state. The orders expire two blocks later, at dueTimeMs, and the switches are due 1 ms earlier.
 	height, dueTimeMs uint64
 }
 
@@ -55,11 +70,20 @@ func (c *fullChain) newDeadline(timeMs uint64) protocol.Deadline {
 // scatterTrader maps consecutive indexes to distinct, distant traders.
 func (c *fullChain) scatterTrader(index int) int { return index * 1_236_067 % c.accountCount }
 
+func (c *fullChain) listAllocations() []protocol.Allocation {
+	allocations, balances := make([]protocol.Allocation, c.accountCount), slices.Repeat([]uint64{1 << 36}, 5)
+	for trader := range allocations {
+		allocations[trader] = protocol.Allocation{Owner: computeTraderAddress(trader), Balances: balances}
+	}
+	allocations[0].Balances = slices.Repeat([]uint64{1 << 52}, 5)
+	return allocations
+}
+
 func newFullChain(b *testing.B) *fullChain {
 	genesis := replaytest.NewGenesis(protocol.SignersMax, 0)
-	c := &fullChain{accountCount: int(genesis.Parameters[protocol.AccountsMax]), height: 1_000}
+	c := &fullChain{accountCount: *accountsMax, height: 1_000}
 	genesis.Parameters[protocol.OrdersMax] = uint64(*ordersMax)
-	genesis.Parameters[protocol.AccountsMax] *= 2 // No balance could pay the opening fees of the last accounts.
+	genesis.Parameters[protocol.AccountsMax] = 2 * uint64(*accountsMax) // No balance could pay the opening fees of the last accounts.
 	genesis.Parameters[protocol.FeedFreshBlocks] = 2 * c.height
 	genesis.Markets[replaytest.KALCoin].InitialPrice = midPrice
 	var bidValue uint64
@@ -69,12 +93,7 @@ func newFullChain(b *testing.B) *fullChain {
 	for index := range genesis.Operators {
 		genesis.Operators[index].Bond = bidValue*orderQuantity/midPrice/(protocol.SignersMax/2) + 1
 	}
-	balances := slices.Repeat([]uint64{1 << 36}, 5)
-	for trader := range c.accountCount {
-		genesis.Allocations = append(genesis.Allocations,
-			protocol.Allocation{Owner: computeTraderAddress(trader), Balances: balances})
-	}
-	genesis.Allocations[0].Balances = slices.Repeat([]uint64{1 << 52}, 5)
+	genesis.Allocations = c.listAllocations()
 	genesis.Operators[0].Owner = computeTraderAddress(0)
 	c.Chain, c.producer = require.Value(replay.New(genesis)), replaytest.NewProducer(genesis)
 	genesis.Allocations = nil
@@ -82,11 +101,11 @@ func newFullChain(b *testing.B) *fullChain {
 	c.applyOperations(b, *ordersMax, func(id int) (int, protocol.Operation) {
 		return c.scatterTrader(id), c.newScatteredOrder(protocol.Buy, id)
 	})
-	c.applyOperations(b, c.accountCount*protocol.TradeKeysMax, func(index int) (int, protocol.Operation) {
-		return index / protocol.TradeKeysMax, c.newGrant(index % protocol.TradeKeysMax)
+	c.applyOperations(b, c.accountCount**tradeKeyCount, func(index int) (int, protocol.Operation) {
+		return index / *tradeKeyCount, c.newGrant(index % *tradeKeyCount)
 	})
 	c.applyOperations(b, c.accountCount, func(trader int) (int, protocol.Operation) {
-		return trader, protocol.ScheduleCancelAll{Deadline: c.newDeadline(c.dueTimeMs)}
+		return trader, protocol.ScheduleCancelAll{Deadline: c.newDeadline(c.dueTimeMs - 1)}
 	})
 	for c.producer.Height() < c.height {
 		c.applyBlock(b, c.producer.Produce())
@@ -154,7 +173,7 @@ func (c *fullChain) listBlockKinds() []blockKind {
 		ask.Quantity = 1
 		return ask
 	}
-	sweptCount := uint64(*ordersMax/blockOperationCount + 1)
+	sweptCount := uint64(*ordersMax / *operationsMax + 1)
 	var bestID int
 	for id := range *ordersMax {
 		if c.newScatteredOrder(protocol.Buy, id).Price > c.newScatteredOrder(protocol.Buy, bestID).Price {
@@ -219,20 +238,68 @@ func (c *fullChain) newPriceFall() (feeds []ledger.IncludedTransaction) {
 	return feeds
 }
 
-// timeBlock times the block that produce returns, depth blocks after the full state, and undoes it.
+// returnToFullState undoes every block after the full state, and makes the next block follow it at depth 1 or 2.
+func (c *fullChain) returnToFullState(b *testing.B, depth int) {
+	c.producer.ClockOffsetMs = 0
+	c.producer.Fork(int(c.producer.Height() - c.height))
+	c.applyBlock(b, c.producer.Produce())
+	c.producer.Fork(2 - depth)
+}
+
+// measureStep reports the elapsed time, the processor time and the allocations of run, with prefix before each unit.
+func measureStep(b *testing.B, prefix string, run func()) {
+	runtime.GC()
+	if *profileDirectory != "" {
+		profile := require.Value(os.Create(filepath.Join(*profileDirectory, prefix+strings.ReplaceAll(b.Name(), "/", "-")+".pprof")))
+		defer profile.Close()
+		require.NoError(b, pprof.StartCPUProfile(profile))
+		defer pprof.StopCPUProfile()
+	}
+	var memoryBefore, memoryAfter runtime.MemStats
+	runtime.ReadMemStats(&memoryBefore)
+	startTime, startProcessorTime := time.Now(), readProcessorTime(b)
+	run()
+	b.ReportMetric(time.Since(startTime).Seconds()*1e3, prefix+"ms")
+	b.ReportMetric((readProcessorTime(b)-startProcessorTime).Seconds()*1e3, prefix+"cpu-ms")
+	runtime.ReadMemStats(&memoryAfter)
+	b.ReportMetric(float64((memoryAfter.TotalAlloc-memoryBefore.TotalAlloc)>>20), prefix+"allocated-MiB")
+	b.ReportMetric(0, "ns/op")
+}
+
+func readProcessorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// timeBlock times the block that produce returns, depth blocks after the full state, and then its undo in a fork. The
+// checksum lets two builds compare their results.
 func (c *fullChain) timeBlock(b *testing.B, depth int, produce func() []byte) {
 	for b.Loop() {
-		b.StopTimer()
-		c.producer.Fork(int(c.producer.Height() - c.height))
-		c.applyBlock(b, c.producer.Produce()) // Rolls back outside the timer.
-		c.producer.Fork(2 - depth)
+		c.returnToFullState(b, depth)
 		encoded := produce()
-		runtime.GC()
-		b.StartTimer()
-		events := c.applyBlock(b, encoded)
-		b.ReportMetric(float64(events.OperationCount), "operations")
+		var events *event.Block
+		measureStep(b, "", func() { events = c.applyBlock(b, encoded) })
 		b.ReportMetric(float64(len(events.Rejections)), "rejections")
 		b.ReportMetric(float64(len(events.Orders)), "order-events")
+		checksum := binary.BigEndian.Uint64(events.StateHash[:])
+		for index := range events.Orders {
+			checksum = checksum*31 + events.Orders[index].Sequence + uint64(events.Orders[index].Reason)
+		}
+		b.ReportMetric(float64(checksum%1e6), "checksum")
+		measureStep(b, "undo-", func() { c.returnToFullState(b, 1) })
+	}
+}
+
+// timeSnapshot times the encoding of the full state, and its restoration.
+func (c *fullChain) timeSnapshot(b *testing.B) {
+	for b.Loop() {
+		measureStep(b, "encode-", func() { require.NoError(b, c.State().CaptureSnapshot().EncodeTo(io.Discard, new(sync.Mutex))) })
+		encoded := c.State().EncodeSnapshot()
+		b.ReportMetric(float64(len(encoded)>>20), "snapshot-MiB")
+		genesis := *c.Genesis()
+		genesis.Allocations = c.listAllocations()
+		measureStep(b, "restore-", func() { require.Value(replay.Restore(&genesis, encoded)) })
 	}
 }
 
@@ -240,22 +307,28 @@ func (c *fullChain) timeBlock(b *testing.B, depth int, produce func() []byte) {
 func BenchmarkFullState(b *testing.B) {
 	hugepage.AdviseHeap() // As in a node.
 	c := newFullChain(b)
-	b.Run("empty", func(b *testing.B) {
-		c.timeBlock(b, 1, func() []byte { return c.producer.Produce() })
+	b.Run("snapshot", func(b *testing.B) {
+		runtime.GC()
 		var memory runtime.MemStats
 		runtime.ReadMemStats(&memory)
+		c.timeSnapshot(b)
 		b.ReportMetric(float64(memory.HeapAlloc>>20), "live-MiB")
 	})
-	for _, kind := range c.listBlockKinds() {
-		timeVariant := func(variant string, depth int, feeds ...ledger.IncludedTransaction) {
+	for _, kind := range append([]blockKind{{name: "empty"}}, c.listBlockKinds()...) {
+		timeVariant := func(variant string, depth int, clockOffsetMs int64, feeds ...ledger.IncludedTransaction) {
 			b.Run(kind.name+"/"+variant, func(b *testing.B) {
 				c.timeBlock(b, depth, func() []byte {
-					return c.producer.Produce(append(c.newTransactions(0, blockOperationCount, kind.source), feeds...)...)
+					c.producer.ClockOffsetMs = clockOffsetMs
+					if kind.source == nil {
+						return c.producer.Produce(feeds...)
+					}
+					return c.producer.Produce(append(c.newTransactions(0, *operationsMax, kind.source), feeds...)...)
 				})
 			})
 		}
-		timeVariant("alone", 1)
-		timeVariant("all_switches_due", 2)
-		timeVariant("full_eviction", 1, c.newPriceFall()...)
+		timeVariant("alone", 1, 0)
+		timeVariant("all_switches_due", 2, -1)
+		timeVariant("all_expiries_due", 2, 0)
+		timeVariant("full_eviction", 1, 0, c.newPriceFall()...)
 	}
 }
