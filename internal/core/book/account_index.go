@@ -2,6 +2,7 @@ package book
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -18,77 +19,122 @@ const ordersPerSample = 128
 // of the orders is therefore also kept in a B-tree. The seed is private to the process, so no
 // trader can build a long list without samples, and no result depends on it.
 type accountIndex struct {
-	marketCount int
-	lists       dense.Array[accountList]
-	samples     *btree.BTreeG[sample]
-	seed        maphash.Seed
+	// lists has, for each account, the markets in which it has an order, in ascending order.
+	lists   dense.Lists[accountList]
+	samples *btree.BTreeG[sample]
+	seed    maphash.Seed
 }
 
 type accountList struct {
 	oldest, newest Slot
 	orderCount     uint32
+	market         protocol.MarketID
 }
 
 type sample struct {
-	listIndex int
-	sequence  uint64
-	slot      Slot
+	listKey  uint64
+	sequence uint64
+	slot     Slot
 }
 
-func newAccountIndex(marketCount int) accountIndex {
+func newAccountIndex() accountIndex {
 	isLess := func(a, b sample) bool {
-		return a.listIndex < b.listIndex || (a.listIndex == b.listIndex && a.sequence < b.sequence)
+		return a.listKey < b.listKey || (a.listKey == b.listKey && a.sequence < b.sequence)
 	}
 	samples := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
-	return accountIndex{marketCount: marketCount, samples: samples, seed: maphash.MakeSeed()}
+	return accountIndex{samples: samples, seed: maphash.MakeSeed()}
 }
 
-func (x *accountIndex) computeListIndex(account AccountID, market protocol.MarketID) int {
-	return int(account)*x.marketCount + int(market)
+func computeListKey(account AccountID, market protocol.MarketID) uint64 {
+	return uint64(account)<<32 | uint64(market)
+}
+
+// searchMarket returns where the list of market is or belongs in lists.
+func searchMarket(lists []accountList, market protocol.MarketID) (offset int, found bool) {
+	// The markets are distinct and ascending, so none is at an offset above its id.
+	offset = min(len(lists), int(market)+1)
+	for offset > 0 && lists[offset-1].market >= market {
+		offset--
+	}
+	return offset, offset < len(lists) && lists[offset].market == market
+}
+
+// selectLists returns the lists of account in market or in protocol.AllMarkets. None is empty.
+func (x *accountIndex) selectLists(account AccountID, market protocol.MarketID) []accountList {
+	lists := x.lists.Get(int(account))
+	if market == protocol.AllMarkets {
+		return lists
+	}
+	if offset, found := searchMarket(lists, market); found {
+		return lists[offset : offset+1]
+	}
+	return nil
 }
 
 func (x *accountIndex) getList(account AccountID, market protocol.MarketID) accountList {
-	if index := x.computeListIndex(account, market); index < x.lists.Len() {
-		return *x.lists.At(index)
+	lists := x.lists.Get(int(account))
+	if offset, found := searchMarket(lists, market); found {
+		return lists[offset]
 	}
 	return accountList{}
+}
+
+// findOrCreateList returns the list for order, which the caller must link to it.
+func (x *accountIndex) findOrCreateList(order *Order) *accountList {
+	lists := x.lists.Get(int(order.Account))
+	offset, found := searchMarket(lists, order.Market)
+	if found {
+		return &lists[offset]
+	}
+	return x.lists.Insert(int(order.Account), offset, accountList{market: order.Market})
 }
 
 func (x *accountIndex) isSampled(sequence uint64) bool {
 	return maphash.Comparable(x.seed, sequence)%ordersPerSample == 0
 }
 
-func (b *Book) linkToAccount(slot Slot, node *node) {
-	listIndex := b.accounts.computeListIndex(node.Account, node.Market)
-	b.accounts.lists.Extend(listIndex + 1)
-	b.setAccountNeighbours(listIndex, node, slot, slot).orderCount++
-	if b.accounts.isSampled(node.Sequence) {
-		b.accounts.samples.Set(sample{listIndex, node.Sequence, slot})
+// appendToAccount makes the order in slot the newest of its list.
+func (b *Book) appendToAccount(slot Slot, order *Order) {
+	list := b.accounts.findOrCreateList(order)
+	b.linkToAccount(slot, order, list, links{older: list.newest})
+}
+
+func (b *Book) linkToAccount(slot Slot, order *Order, list *accountList, neighbours links) {
+	b.getNode(slot).inAccount = neighbours
+	b.setAccountNeighbours(list, neighbours, slot, slot)
+	list.orderCount++
+	if b.accounts.isSampled(order.Sequence) {
+		b.accounts.samples.Set(sample{computeListKey(order.Account, order.Market), order.Sequence, slot})
 	}
 }
 
-func (b *Book) unlinkFromAccount(node *node) {
-	listIndex := b.accounts.computeListIndex(node.Account, node.Market)
-	b.setAccountNeighbours(listIndex, node, node.inAccount.newer, node.inAccount.older).orderCount--
-	if b.accounts.isSampled(node.Sequence) {
-		b.accounts.samples.Delete(sample{listIndex: listIndex, sequence: node.Sequence})
+func (b *Book) unlinkFromAccount(slot Slot, order *Order) {
+	lists := b.accounts.lists.Get(int(order.Account))
+	offset, _ := searchMarket(lists, order.Market)
+	if list := &lists[offset]; list.orderCount == 1 {
+		b.accounts.lists.Delete(int(order.Account), offset)
+	} else {
+		neighbours := b.getNode(slot).inAccount
+		b.setAccountNeighbours(list, neighbours, neighbours.newer, neighbours.older)
+		list.orderCount--
+	}
+	if b.accounts.isSampled(order.Sequence) {
+		b.accounts.samples.Delete(sample{listKey: computeListKey(order.Account, order.Market), sequence: order.Sequence})
 	}
 }
 
-// setAccountNeighbours is setLevelNeighbours for the account's list.
-func (b *Book) setAccountNeighbours(listIndex int, node *node, successor, predecessor Slot) *accountList {
-	list := b.accounts.lists.At(listIndex)
-	if older := node.inAccount.older; older != NoSlot {
+// setAccountNeighbours is setLevelNeighbours for an account's list.
+func (b *Book) setAccountNeighbours(list *accountList, neighbours links, successor, predecessor Slot) {
+	if older := neighbours.older; older != NoSlot {
 		b.getNode(older).inAccount.newer = successor
 	} else {
 		list.oldest = successor
 	}
-	if newer := node.inAccount.newer; newer != NoSlot {
+	if newer := neighbours.newer; newer != NoSlot {
 		b.getNode(newer).inAccount.older = predecessor
 	} else {
 		list.newest = predecessor
 	}
-	return list
 }
 
 // FindNewest returns account's newest order in market, or NoSlot.
@@ -101,26 +147,39 @@ func (b *Book) FindOldest(account AccountID, market protocol.MarketID) Slot {
 	return b.accounts.getList(account, market).oldest
 }
 
-// CountByAccount returns the number of account's orders in all markets.
-func (b *Book) CountByAccount(account AccountID) int {
+// CountInMarket returns the number of account's orders in market or in protocol.AllMarkets.
+func (b *Book) CountInMarket(account AccountID, market protocol.MarketID) int {
 	count := 0
-	for market := range protocol.MarketID(b.accounts.marketCount) {
-		count += int(b.accounts.getList(account, market).orderCount)
+	for _, list := range b.accounts.selectLists(account, market) {
+		count += int(list.orderCount)
 	}
 	return count
+}
+
+// HasOrders reports whether account has an order.
+func (b *Book) HasOrders(account AccountID) bool { return b.accounts.lists.Len(int(account)) > 0 }
+
+// AppendByAccount appends account's orders in market or in protocol.AllMarkets, by market and then newest first.
+func (b *Book) AppendByAccount(slots []Slot, account AccountID, market protocol.MarketID) []Slot {
+	for _, list := range b.accounts.selectLists(account, market) {
+		first, last := len(slots), len(slots)+int(list.orderCount)-1
+		slots = slices.Grow(slots, int(list.orderCount))[:last+1]
+		// Each link is a cache miss, and walking from both ends overlaps two of them.
+		for slots[first], slots[last] = list.newest, list.oldest; last-first > 1; first, last = first+1, last-1 {
+			slots[first+1], slots[last-1] = b.getNode(slots[first]).inAccount.older, b.getNode(slots[last]).inAccount.newer
+		}
+	}
+	return slots
 }
 
 // ListByAccount returns, newest first, at most countMax of account's orders in market or in
 // protocol.AllMarkets whose Sequence is less than beforeSequence.
 func (b *Book) ListByAccount(account AccountID, market protocol.MarketID, beforeSequence uint64, countMax int) []Slot {
-	cursors := make([]Slot, 0, protocol.MarketsMax)
-	for current := range protocol.MarketID(b.accounts.marketCount) {
-		if market == current || market == protocol.AllMarkets {
-			cursors = append(cursors, b.seekInAccount(account, current, beforeSequence))
-		}
+	var cursors, slots []Slot
+	for _, list := range b.accounts.selectLists(account, market) {
+		cursors = append(cursors, b.seekInAccount(account, list.market, beforeSequence))
 	}
-	var slots []Slot
-	for len(slots) < countMax {
+	for len(cursors) > 0 && len(slots) < countMax {
 		newest := &cursors[0]
 		for index, cursor := range cursors {
 			if b.Get(cursor).Sequence > b.Get(*newest).Sequence { // NoSlot is empty and has sequence 0.
@@ -142,9 +201,9 @@ func (b *Book) seekInAccount(account AccountID, market protocol.MarketID, before
 	if b.Get(slot).Sequence < beforeSequence {
 		return slot
 	}
-	listIndex := b.accounts.computeListIndex(account, market)
-	b.accounts.samples.Ascend(sample{listIndex: listIndex, sequence: beforeSequence}, func(nearest sample) bool {
-		if nearest.listIndex == listIndex {
+	listKey := computeListKey(account, market)
+	b.accounts.samples.Ascend(sample{listKey: listKey, sequence: beforeSequence}, func(nearest sample) bool {
+		if nearest.listKey == listKey {
 			slot = nearest.slot
 		}
 		return false

@@ -9,14 +9,14 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// Book holds the resting orders of all markets. Methods that do not modify it may run concurrently.
+// Book holds the resting orders of all markets. Methods that do not modify it may run concurrently, unless they say otherwise.
 type Book struct {
 	nodes     dense.Array[node]
 	allocator slotAllocator
 	slotByID  dense.Index[orderKey]
 	levels    *levelTable
 	accounts  accountIndex
-	// expiries holds each slot's ExpiryHeight, and expiryTimes its ExpiryTimeMs.
+	// expiries indexes each slot's ExpiryHeight, and expiryTimes its ExpiryTimeMs.
 	expiries, expiryTimes dense.Deadlines
 	tree                  merkle.Tree
 	undoLog               *UndoLog
@@ -24,7 +24,7 @@ type Book struct {
 	priorityCaches [protocol.MarketsMax][2]priorityCache
 }
 
-// node is the content of one slot and its position in the indexes.
+// node is the content of one slot and its position in the indexes. That position is undefined for an empty slot.
 type node struct {
 	Order
 	level levelID
@@ -44,9 +44,11 @@ func (o *Order) getKey() orderKey { return orderKey{uint64(o.Account), o.ID} }
 func New(marketCount int) *Book {
 	book := &Book{
 		levels:   newLevelTable(marketCount),
-		accounts: newAccountIndex(marketCount),
+		accounts: newAccountIndex(),
 	}
 	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() })
+	book.expiries = book.newExpiryIndex(func(order *Order) uint64 { return order.ExpiryHeight })
+	book.expiryTimes = book.newExpiryIndex(func(order *Order) uint64 { return order.ExpiryTimeMs })
 	book.tree.PrefetchLeaves = book.nodes.PrefetchRange
 	book.nodes.Extend(int(NoSlot) + 1)
 	book.allocator.markOccupied(NoSlot)
@@ -56,6 +58,9 @@ func New(marketCount int) *Book {
 // Len returns the number of resting orders.
 func (b *Book) Len() int { return b.slotByID.Len() }
 
+// CountSlots returns a number above every occupied slot. Get accepts every slot below it.
+func (b *Book) CountSlots() int { return b.nodes.Len() }
+
 // Get returns the order in slot. The caller must not modify it, and Remove clears it.
 func (b *Book) Get(slot Slot) *Order { return &b.getNode(slot).Order }
 
@@ -64,20 +69,6 @@ func (b *Book) getNode(slot Slot) *node { return b.nodes.At(int(slot)) }
 // Find returns the slot of account's order id, or NoSlot.
 func (b *Book) Find(account AccountID, id uint64) Slot {
 	slot, _ := b.slotByID.Find(orderKey{uint64(account), id})
-	return Slot(slot)
-}
-
-// FindExpired returns the first order, by expiry height and then by age, that cannot trade after
-// block height, or NoSlot.
-func (b *Book) FindExpired(height uint64) Slot {
-	slot, _ := b.expiries.FindDue(height)
-	return Slot(slot)
-}
-
-// FindExpiredByTime returns the first order, by expiry time and then by age, that cannot trade in a block with
-// timestampMs, or NoSlot.
-func (b *Book) FindExpiredByTime(timestampMs uint64) Slot {
-	slot, _ := b.expiryTimes.FindDue(timestampMs)
 	return Slot(slot)
 }
 
@@ -95,15 +86,24 @@ func (b *Book) All() iter.Seq2[Slot, *Order] {
 // Insert adds order, whose Sequence must exceed that of every resting order.
 func (b *Book) Insert(order *Order) {
 	slot := b.allocator.findLowestEmpty()
-	b.undoLog.record(slot, &node{})
-	b.attachNewest(slot, order)
+	b.nodes.Extend(int(slot) + 1)
+	*b.undoLog.entries.Append() = undoEntry{Order: *order, slot: slot, kind: insertion}
+	b.slotByID.Insert(order.getKey(), uint32(slot))
+	b.appendToLevel(slot, order)
+	b.appendToAccount(slot, order)
+	b.fillSlot(slot, order)
 	b.nodes.PrefetchRange(int(b.allocator.findLowestEmpty()), 1)
 }
 
 // Reduce subtracts quantity, which must be less than the remainder, from the order in slot.
 func (b *Book) Reduce(slot Slot, quantity uint64) {
-	b.undoLog.record(slot, b.getNode(slot))
-	b.setRemaining(slot, b.Get(slot).Remaining-quantity)
+	node, entry := b.getNode(slot), b.undoLog.entries.Append()
+	entry.set(reduction, slot, node)
+	entry.reducedQuantity = quantity
+	b.levels.adjustQuantity(node.level, &node.Order, 0, quantity)
+	node.Remaining -= quantity
+	b.updatePriorityCache(slot, &node.Order, node.Remaining)
+	b.tree.MarkDirty(int(slot))
 }
 
 // CancelPart is Reduce for a quantity that did not trade, so it also lowers the order's Quantity.
@@ -114,61 +114,31 @@ func (b *Book) CancelPart(slot Slot, quantity uint64) {
 
 // Remove deletes the order in slot.
 func (b *Book) Remove(slot Slot) {
-	b.undoLog.record(slot, b.getNode(slot))
-	b.detach(slot)
-}
-
-func (b *Book) attachNewest(slot Slot, order *Order) {
-	level := b.levels.findOrCreate(order)
-	b.nodes.Extend(int(slot) + 1)
-	attached := b.getNode(slot)
-	attached.Order = *order
-	attached.level = level
-	attached.inLevel = links{older: b.levels.get(level).newest}
-	attached.inAccount = links{older: b.FindNewest(order.Account, order.Market)}
-	b.attach(slot)
-}
-
-// attach adds the node in slot to every index, between the neighbours that its links name.
-func (b *Book) attach(slot Slot) {
 	node := b.getNode(slot)
-	b.slotByID.Insert(node.getKey(), uint32(slot))
-	b.linkToLevel(slot, node)
-	b.linkToAccount(slot, node)
-	b.updatePriorityCache(slot, &node.Order, node.Remaining)
-	if node.ExpiryHeight != 0 {
-		b.expiries.Set(int(slot), dense.Deadline{Due: node.ExpiryHeight, Sequence: node.Sequence})
-	}
-	if node.ExpiryTimeMs != 0 {
-		b.expiryTimes.Set(int(slot), dense.Deadline{Due: node.ExpiryTimeMs, Sequence: node.Sequence})
-	}
+	b.undoLog.entries.Append().set(removal, slot, node)
+	b.slotByID.Delete(node.getKey(), uint32(slot))
+	b.unlinkFromLevel(slot, &node.Order)
+	b.unlinkFromAccount(slot, &node.Order)
+	b.clearSlot(slot)
+}
+
+// fillSlot stores order in slot, and updates everything but the id index, the levels and the account lists.
+func (b *Book) fillSlot(slot Slot, order *Order) {
+	*b.Get(slot) = *order
+	b.updatePriorityCache(slot, order, order.Remaining)
+	b.expiries.Add(int(slot), order.ExpiryHeight)
+	b.expiryTimes.Add(int(slot), order.ExpiryTimeMs)
 	b.allocator.markOccupied(slot)
 	b.tree.MarkDirty(int(slot))
 }
 
-func (b *Book) detach(slot Slot) {
-	detached := b.getNode(slot)
-	b.slotByID.Delete(detached.getKey(), uint32(slot))
-	b.unlinkFromLevel(detached)
-	b.unlinkFromAccount(detached)
-	b.updatePriorityCache(slot, &detached.Order, 0)
-	if detached.ExpiryHeight != 0 {
-		b.expiries.Set(int(slot), dense.Deadline{})
-	}
-	if detached.ExpiryTimeMs != 0 {
-		b.expiryTimes.Set(int(slot), dense.Deadline{})
-	}
+// clearSlot is the inverse of fillSlot.
+func (b *Book) clearSlot(slot Slot) {
+	order := b.Get(slot)
+	b.updatePriorityCache(slot, order, 0)
 	b.allocator.markEmpty(slot)
 	b.tree.MarkDirty(int(slot))
-	*detached = node{}
-}
-
-func (b *Book) setRemaining(slot Slot, remaining uint64) {
-	node := b.getNode(slot)
-	b.levels.adjustQuantity(node, remaining, node.Remaining)
-	node.Remaining = remaining
-	b.updatePriorityCache(slot, &node.Order, remaining)
-	b.tree.MarkDirty(int(slot))
+	*order = Order{}
 }
 
 // ComputeRoot returns the Merkle root of the slots.

@@ -23,6 +23,13 @@ func listIndexes(b *Book) (orders []Order) {
 				orders = append(orders, *b.Get(b.Find(order.Account, order.ID)))
 			}
 			orders = append(orders, *b.Get(b.FindBest(market, side)), *b.Get(b.FindWorst(market, side)))
+			for _, slot := range b.AppendNextBetter(make([]Slot, 0, b.Len()), b.FindWorst(market, side)) {
+				orders = append(orders, *b.Get(slot))
+			}
+			for _, level := range b.GetDepth(market, side, b.Len()) {
+				orders = append(orders, Order{Price: level.Price, Quantity: level.Quantity, ID: uint64(level.OrderCount)})
+			}
+			orders = append(orders, Order{Quantity: b.SumBidValues(market, 1)})
 		}
 	}
 	for account := range AccountID(testAccountCount) {
@@ -30,7 +37,10 @@ func listIndexes(b *Book) (orders []Order) {
 			orders = append(orders, *b.Get(slot))
 		}
 	}
-	return append(orders, *b.Get(b.FindExpired(math.MaxUint64)))
+	for _, slot := range b.AppendByAccount(b.ListExpired(2), 0, protocol.AllMarkets) {
+		orders = append(orders, *b.Get(slot))
+	}
+	return orders
 }
 
 // modifyRandomly makes count modifications, of which more insert than remove.
@@ -84,6 +94,53 @@ func TestRevertAndReadRestoreEveryIndexAndTheNextSlot(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The counts cross the thresholds of deferred ladder updates and of concurrent passes.
+func TestRemoveAllAndItsUndoAgreeWithSingleRemovals(t *testing.T) {
+	for seed, count := range []int{0, 1, 2, 30, 30, 30, 900, 6_000, 6_000} {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		single, batched := New(testMarketCount), New(testMarketCount)
+		for _, b := range []*Book{single, batched} {
+			b.StartUndoLog(new(UndoLog))
+			random := rand.New(rand.NewPCG(uint64(seed), 1))
+			for sequence := uint64(1); sequence <= uint64(count); sequence++ {
+				b.Insert(&Order{
+					ID: sequence, Sequence: sequence, Price: 1 + random.Uint64N(uint64(count)/8+1), Quantity: 3, Remaining: 3,
+					Account: AccountID(random.IntN(testAccountCount) * random.IntN(count)), Market: protocol.MarketID(random.IntN(testMarketCount)),
+				})
+			}
+			b.StartUndoLog(new(UndoLog))
+		}
+		initialIndexes, initialRoot := listIndexes(batched), batched.ComputeRoot()
+		for round := range uint64(3) {
+			var slots []Slot
+			for _, slot := range random.Perm(single.CountSlots()) {
+				if !single.Get(Slot(slot)).isEmpty() && random.IntN(3) <= int(round) {
+					slots = append(slots, Slot(slot))
+				}
+			}
+			var expected, observed []Order
+			for _, slot := range slots {
+				expected = append(expected, *single.Get(slot))
+				single.Remove(slot)
+			}
+			batched.RemoveAll(slots, func(removed *RemovedOrders) {
+				for index := range removed.Len() {
+					observed = append(observed, *removed.At(index))
+				}
+			})
+			require.Equal(t, expected, observed)
+			for _, b := range []*Book{single, batched} {
+				modifyRandomly(b, rand.New(rand.NewPCG(uint64(seed), round)), (round+1)*10_000, count/4)
+			}
+			require.Equal(t, listIndexes(single), listIndexes(batched))
+			require.Equal(t, single.ComputeRoot(), batched.ComputeRoot())
+		}
+		batched.Revert(batched.undoLog, 0)
+		require.Equal(t, initialIndexes, listIndexes(batched))
+		require.Equal(t, initialRoot, batched.ComputeRoot())
+	}
 }
 
 func TestListByAccountStartsAtAnySequence(t *testing.T) {

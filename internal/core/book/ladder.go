@@ -48,12 +48,7 @@ func (l *ladder) searchRank(rank uint64) (pageIndex, offset int) {
 	return pageIndex, offset
 }
 
-// insert adds rank, which must be absent.
-func (l *ladder) insert(rank uint64, id levelID) {
-	if len(l.pages) == 0 {
-		l.pages = append(l.pages, new(ladderPage))
-	}
-	pageIndex, offset := l.searchRank(rank)
+func (l *ladder) insertAt(pageIndex, offset int, rank uint64, id levelID) {
 	page := l.pages[pageIndex]
 	page.copyTail(offset+1, page, offset)
 	page.ranks[offset], page.ids[offset] = rank, id
@@ -66,9 +61,7 @@ func (l *ladder) insert(rank uint64, id levelID) {
 	}
 }
 
-// remove deletes rank, which must be present.
-func (l *ladder) remove(rank uint64) {
-	pageIndex, offset := l.searchRank(rank)
+func (l *ladder) removeAt(pageIndex, offset int) {
 	page := l.pages[pageIndex]
 	page.copyTail(offset, page, offset+1)
 	if page.length <= ladderPageLength/2 {
@@ -100,17 +93,76 @@ func (l *ladder) findFirst() (id levelID, found bool) {
 	return l.pages[0].ids[0], true
 }
 
-// findBelow returns the level with the greatest rank that is less than rank.
-func (l *ladder) findBelow(rank uint64) (id levelID, found bool) {
+// listBelow returns some of the levels that immediately precede rank, in ascending order, and at least one if any does.
+func (l *ladder) listBelow(rank uint64) []levelID {
 	if len(l.pages) == 0 || rank <= l.pages[0].ranks[0] {
-		return 0, false
+		return nil
 	}
 	pageIndex, offset := l.searchRank(rank)
 	if offset == 0 {
 		pageIndex--
 		offset = l.pages[pageIndex].length
 	}
-	return l.pages[pageIndex].ids[offset-1], true
+	return l.pages[pageIndex].ids[:offset]
+}
+
+// toggle removes rank if it is present, and otherwise inserts it.
+func (l *ladder) toggle(rank uint64, id levelID) {
+	if len(l.pages) == 0 {
+		l.pages = append(l.pages, new(ladderPage))
+	}
+	pageIndex, offset := l.searchRank(rank)
+	if page := l.pages[pageIndex]; offset < page.length && page.ranks[offset] == rank {
+		l.removeAt(pageIndex, offset)
+	} else {
+		l.insertAt(pageIndex, offset, rank, id)
+	}
+}
+
+// toggleAll is toggle for the rank in Minor and the id in Value of each of sorted. For many, it rebuilds the pages in one pass.
+func (l *ladder) toggleAll(sorted []dense.SortEntry) {
+	const togglesPerPageMin = 4
+	if len(sorted) <= togglesPerPageMin*len(l.pages) {
+		for _, entry := range sorted {
+			l.toggle(entry.Minor, levelID(entry.Value))
+		}
+		return
+	}
+	var merged ladder
+	for _, page := range l.pages {
+		for offset, rank := range page.ranks[:page.length] {
+			for ; len(sorted) > 0 && sorted[0].Minor < rank; sorted = sorted[1:] {
+				merged.toggleLast(sorted[0].Minor, levelID(sorted[0].Value))
+			}
+			merged.toggleLast(rank, page.ids[offset])
+		}
+	}
+	for _, entry := range sorted {
+		merged.toggleLast(entry.Minor, levelID(entry.Value))
+	}
+	if last := len(merged.pages) - 1; last >= 0 && merged.pages[last].length == 0 {
+		merged.pages, merged.separators = merged.pages[:last], merged.separators[:max(0, last-1)]
+	}
+	*l = merged
+}
+
+// toggleLast is toggle for a rank that no earlier one exceeds. It can leave the last page empty.
+func (l *ladder) toggleLast(rank uint64, id levelID) {
+	const filledLength = ladderPageLength * 3 / 4
+	if len(l.pages) == 0 {
+		l.pages = append(l.pages, new(ladderPage))
+	}
+	page := l.pages[len(l.pages)-1]
+	if page.length > 0 && page.ranks[page.length-1] == rank {
+		page.length--
+		return
+	}
+	if page.length == filledLength {
+		page = new(ladderPage)
+		l.pages, l.separators = append(l.pages, page), append(l.separators, rank)
+	}
+	page.ranks[page.length], page.ids[page.length] = rank, id
+	page.length++
 }
 
 // all iterates in ascending order of rank.

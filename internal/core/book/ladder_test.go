@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 )
 
 func checkLadder(t *testing.T, actual *ladder, expected []levelID) {
@@ -30,14 +32,13 @@ func TestLadderAgreesWithASortedList(t *testing.T) {
 	for _, rank := range slices.Concat(random.Perm(rankCount), random.Perm(rankCount), ascending, descending, descending,
 		ascending, random.Perm(rankCount)[:rankCount/2], random.Perm(rankCount)) {
 		index, isPresent := slices.BinarySearch(expected, levelID(rank))
-		if below, found := actual.findBelow(uint64(rank)); found != (index > 0) || (found && below != expected[index-1]) {
-			t.Fatalf("findBelow(%d) returned %d and %t in %v", rank, below, found, expected)
+		if below := actual.listBelow(uint64(rank)); (len(below) > 0) != (index > 0) || !slices.Equal(below, expected[index-len(below):index]) {
+			t.Fatalf("listBelow(%d) returned %v in %v", rank, below, expected)
 		}
+		actual.toggle(uint64(rank), levelID(rank))
 		if isPresent {
-			actual.remove(uint64(rank))
 			expected = slices.Delete(expected, index, index+1)
 		} else {
-			actual.insert(uint64(rank), levelID(rank))
 			expected = slices.Insert(expected, index, levelID(rank))
 		}
 		checkLadder(t, &actual, expected)
@@ -49,11 +50,36 @@ func TestEmptyPageIsRemovedBesideAPageThatIsMoreThanHalfFull(t *testing.T) {
 	for _, rankMask := range []uint64{0, 0xff} { // The second mask reverses the order.
 		var actual ladder
 		for rank := range uint64(rankCount) {
-			actual.insert(rank^rankMask, 0)
+			actual.toggle(rank^rankMask, 0)
 		}
 		for rank := range uint64(ladderPageLength / 2) {
-			actual.remove(rank ^ rankMask)
+			actual.toggle(rank^rankMask, 0)
 		}
 		checkLadder(t, &actual, make([]levelID, rankCount-ladderPageLength/2))
+	}
+}
+
+func TestToggleAllAgreesWithSingleToggles(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, rankCount := range []uint64{2, ladderPageLength, 8 * ladderPageLength} {
+		var actual, expected ladder
+		for range 100 {
+			var toggles []dense.SortEntry
+			if random.IntN(4) == 0 {
+				for id := range expected.all() {
+					toggles = append(toggles, dense.SortEntry{Minor: uint64(id), Value: uint32(id)})
+				}
+			}
+			for range random.IntN(1 << random.IntN(10)) {
+				rank := random.Uint64N(rankCount)
+				toggles = append(toggles, dense.SortEntry{Minor: rank, Value: uint32(rank)})
+			}
+			for _, toggle := range toggles {
+				expected.toggle(toggle.Minor, levelID(toggle.Value))
+			}
+			dense.SortEntries(toggles)
+			actual.toggleAll(toggles)
+			checkLadder(t, &actual, slices.Collect(expected.all()))
+		}
 	}
 }

@@ -43,6 +43,8 @@ type levelTable struct {
 	// emptiedIDs lists the levels whose wasEmptied is set. Such a level leaves its ladder at once, but keeps its id
 	// until FreeEmptyLevels, which can prefetch the index entries. A level that is filled again by then keeps its entry.
 	emptiedIDs []levelID
+	// toggles, unless it is nil, collects the levels that must enter or leave a ladder, until updateLadders.
+	toggles []dense.SortEntry
 }
 
 func newLevelTable(marketCount int) *levelTable {
@@ -69,14 +71,16 @@ func (t *levelTable) findOrCreate(order *Order) levelID {
 		id = t.allocate(order.getLevelKey())
 	}
 	if t.get(id).orderCount == 0 {
-		t.ladders[order.Market][order.Side].insert(computeRank(order.Side, order.Price), id)
+		t.toggleInLadder(id, order)
 	}
 	return id
 }
 
 func (t *levelTable) allocate(key levelKey) levelID {
+	const prefetchDistance = 4
 	id := levelID(t.levels.Len())
 	if last := len(t.freeIDs) - 1; last >= 0 {
+		dense.Prefetch(t.get(t.freeIDs[max(0, last-prefetchDistance)]))
 		id = t.freeIDs[last]
 		t.freeIDs = t.freeIDs[:last]
 	}
@@ -86,25 +90,53 @@ func (t *levelTable) allocate(key levelKey) levelID {
 	return id
 }
 
-// adjustQuantity changes the total quantity of the level of node.
-func (t *levelTable) adjustQuantity(node *node, added, subtracted uint64) {
-	level := t.get(node.level)
-	level.quantity.adjust(1, added, subtracted)
-	if node.Side == protocol.Buy {
-		t.bidValues[node.Market].adjust(node.Price, added, subtracted)
+// adjustQuantity changes the total quantity of the level of order.
+func (t *levelTable) adjustQuantity(id levelID, order *Order, added, subtracted uint64) {
+	t.get(id).quantity.adjust(1, added, subtracted)
+	if order.Side == protocol.Buy {
+		t.bidValues[order.Market].adjust(order.Price, added, subtracted)
 	}
 }
 
-// markEmptied removes the level of node, which has lost its last order, from its ladder.
-func (t *levelTable) markEmptied(node *node) {
-	t.ladders[node.Market][node.Side].remove(computeRank(node.Side, node.Price))
-	if level := t.get(node.level); !level.wasEmptied {
+// markEmptied removes the level of order, which was its last, from its ladder.
+func (t *levelTable) markEmptied(id levelID, order *Order) {
+	t.toggleInLadder(id, order)
+	if level := t.get(id); !level.wasEmptied {
 		level.wasEmptied = true
-		t.emptiedIDs = append(t.emptiedIDs, node.level)
+		t.emptiedIDs = append(dense.Reserve(t.emptiedIDs), id)
 	}
 }
 
-// FreeEmptyLevels makes the memory of the levels without orders available to new levels. No result depends on it.
+func (t *levelTable) toggleInLadder(id levelID, order *Order) {
+	rank := computeRank(order.Side, order.Price)
+	if t.toggles == nil {
+		t.ladders[order.Market][order.Side].toggle(rank, id)
+	} else {
+		t.toggles = append(t.toggles, dense.SortEntry{Major: 2*uint64(order.Market) + uint64(order.Side), Minor: rank, Value: uint32(id)})
+	}
+}
+
+// deferLadderUpdates precedes count modifications. The ladders are outdated from then until updateLadders.
+func (t *levelTable) deferLadderUpdates(count int) {
+	const deferredCountMin = 256
+	if count >= deferredCountMin {
+		t.toggles = make([]dense.SortEntry, 0, count)
+	}
+}
+
+func (t *levelTable) updateLadders() {
+	dense.SortEntries(t.toggles)
+	for _, toggles := range dense.SplitByMajor(t.toggles) {
+		t.ladders[toggles[0].Major/2][toggles[0].Major%2].toggleAll(toggles)
+	}
+	t.toggles = nil
+}
+
+// CountEmptyLevels returns the number of levels that FreeEmptyLevels would visit.
+func (b *Book) CountEmptyLevels() int { return len(b.levels.emptiedIDs) }
+
+// FreeEmptyLevels makes the memory of the levels without orders available to new levels. No result depends on it, and it
+// may run concurrently with ComputeRoot.
 func (b *Book) FreeEmptyLevels() {
 	const levelsPerPrefetch = 16
 	table := b.levels
@@ -115,7 +147,7 @@ func (b *Book) FreeEmptyLevels() {
 			level.wasEmptied = false
 			if level.orderCount == 0 {
 				table.idByKey.Delete(level.levelKey, uint32(id))
-				table.freeIDs = append(table.freeIDs, id)
+				table.freeIDs = append(dense.Reserve(table.freeIDs), id)
 			}
 		}
 	}

@@ -14,17 +14,17 @@ import (
 type Prediction struct {
 	removedHash dense.KeyHash
 	removedSlot Slot
+	account     AccountID
 
 	insertedHash, levelHash dense.KeyHash
 	level                   levelID
-	account                 AccountID
 	market                  protocol.MarketID
 	hasLevel                bool
 }
 
 // AddRemoval predicts the removal of account's order id.
 func (p *Prediction) AddRemoval(account AccountID, id uint64) {
-	p.removedHash = dense.ComputeHash(orderKey{uint64(account), id})
+	p.account, p.removedHash = account, dense.ComputeHash(orderKey{uint64(account), id})
 }
 
 // AddInsertion predicts the insertion of account's request, which need not be valid.
@@ -43,12 +43,13 @@ func (b *Book) PrefetchEntries(p *Prediction) {
 	if p.insertedHash != 0 {
 		b.slotByID.Prefetch(p.insertedHash)
 		b.levels.idByKey.Prefetch(p.levelHash)
-		b.accounts.lists.PrefetchRange(b.accounts.computeListIndex(p.account, p.market), 1)
 	}
+	b.accounts.lists.PrefetchHandles(int(p.account), 1)
 }
 
-// PrefetchRecords loads the removed order and the level of the inserted one.
+// PrefetchRecords loads the account's lists, the removed order and the level of the inserted one.
 func (b *Book) PrefetchRecords(p *Prediction) {
+	b.PrefetchAccountLists(p.account)
 	if slot, found := b.slotByID.Predict(p.removedHash); found {
 		p.removedSlot = Slot(slot)
 		dense.Prefetch(b.getNode(p.removedSlot))
@@ -67,13 +68,6 @@ func (b *Book) PrefetchNeighbours(p *Prediction) {
 		dense.Prefetch(&b.getNode(removed.inAccount.older).inAccount)
 		dense.Prefetch(&b.getNode(removed.inAccount.newer).inAccount)
 		dense.Prefetch(b.levels.get(removed.level))
-		b.accounts.lists.PrefetchRange(b.accounts.computeListIndex(removed.Account, removed.Market), 1)
-		if removed.ExpiryHeight != 0 {
-			b.expiries.Prefetch(int(p.removedSlot))
-		}
-		if removed.ExpiryTimeMs != 0 {
-			b.expiryTimes.Prefetch(int(p.removedSlot))
-		}
 	}
 	if p.insertedHash != 0 {
 		dense.Prefetch(&b.getNode(b.FindNewest(p.account, p.market)).inAccount)
@@ -83,15 +77,19 @@ func (b *Book) PrefetchNeighbours(p *Prediction) {
 	}
 }
 
-// PrefetchRemoval loads everything that removing the order in slot modifies.
+// PrefetchRemoval and then PrefetchAccountLists load everything that removing the order in slot modifies.
 func (b *Book) PrefetchRemoval(slot Slot) {
 	b.slotByID.Prefetch(dense.ComputeHash(b.Get(slot).getKey()))
+	b.accounts.lists.PrefetchHandles(int(b.Get(slot).Account), 1)
 	b.PrefetchNeighbours(&Prediction{removedSlot: slot})
 }
 
-// PredictMaker returns the second order that trades after the best one of side, or NoSlot, and loads the third
+// PrefetchAccountLists loads the ends of the lists of account's orders.
+func (b *Book) PrefetchAccountLists(account AccountID) { b.accounts.lists.PrefetchValues(int(account)) }
+
+// PredictMakers returns the two orders that trade after the best one of side, or NoSlot, and loads the third
 // and the level after its own. If it precedes each removal of the best order, it reads only loaded memory.
-func (b *Book) PredictMaker(market protocol.MarketID, side protocol.Side) Slot {
+func (b *Book) PredictMakers(market protocol.MarketID, side protocol.Side) (first, second Slot) {
 	var slots [4]Slot
 	count := 0
 	for id := range b.levels.ladders[market][side].all() {
@@ -105,7 +103,7 @@ func (b *Book) PredictMaker(market protocol.MarketID, side protocol.Side) Slot {
 		}
 	}
 	dense.Prefetch(b.getNode(slots[3]))
-	return slots[2]
+	return slots[1], slots[2]
 }
 
 // prefetchLevels loads what FreeEmptyLevels reads for each of ids.

@@ -19,12 +19,10 @@ type Previous struct {
 // first version is the one that p describes.
 func (p Previous) listModified(account AccountID, market protocol.MarketID) iter.Seq2[Slot, *Order] {
 	return func(yield func(Slot, *Order) bool) {
-		entries := p.Book.undoLog.entries
-		for index := range entries {
-			order := &entries[index].previous.Order
-			isSelected := order.Account == account && !order.isEmpty() && order.Sequence <= p.SequenceMax &&
-				(market == protocol.AllMarkets || market == order.Market)
-			if isSelected && !yield(entries[index].slot, order) {
+		for entry := range p.Book.undoLog.entries.All() {
+			isSelected := entry.Account == account && entry.kind != insertion && entry.Sequence <= p.SequenceMax &&
+				(market == protocol.AllMarkets || market == entry.Market)
+			if isSelected && !yield(entry.slot, &entry.Order) {
 				return
 			}
 		}
@@ -78,20 +76,10 @@ func (p Previous) CountInMarket(account AccountID, market protocol.MarketID) int
 	}
 	slices.Sort(removed)
 	count := p.Book.CountInMarket(account, market) + len(slices.Compact(removed))
-	for current := range protocol.MarketID(p.Book.accounts.marketCount) {
-		added := p.Book.getNode(p.Book.FindNewest(account, current))
-		for (market == protocol.AllMarkets || market == current) && added.Sequence > p.SequenceMax {
-			added = p.Book.getNode(added.inAccount.older)
+	for _, list := range p.Book.accounts.selectLists(account, market) {
+		for added := p.Book.getNode(list.newest); added.Sequence > p.SequenceMax; added = p.Book.getNode(added.inAccount.older) {
 			count--
 		}
 	}
 	return count
-}
-
-// CountInMarket returns the number of account's orders in market or in protocol.AllMarkets.
-func (b *Book) CountInMarket(account AccountID, market protocol.MarketID) int {
-	if market == protocol.AllMarkets {
-		return b.CountByAccount(account)
-	}
-	return int(b.accounts.getList(account, market).orderCount)
 }

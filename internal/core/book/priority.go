@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -25,10 +26,7 @@ func (b *Book) FindBest(market protocol.MarketID, side protocol.Side) Slot {
 
 // FindWorst returns the newest order at the worst price of one side of a market, or NoSlot.
 func (b *Book) FindWorst(market protocol.MarketID, side protocol.Side) Slot {
-	if id, found := b.levels.ladders[market][side].findBelow(math.MaxUint64); found {
-		return b.levels.get(id).newest
-	}
-	return NoSlot
+	return b.findNewestBelow(&b.levels.ladders[market][side], math.MaxUint64)
 }
 
 // FindNextBetter returns the order that trades immediately before the one in slot, or NoSlot.
@@ -37,10 +35,45 @@ func (b *Book) FindNextBetter(slot Slot) Slot {
 	if node.inLevel.older != NoSlot {
 		return node.inLevel.older
 	}
-	if id, found := b.levels.ladders[node.Market][node.Side].findBelow(computeRank(node.Side, node.Price)); found {
-		return b.levels.get(id).newest
+	return b.findNewestBelow(&b.levels.ladders[node.Market][node.Side], computeRank(node.Side, node.Price))
+}
+
+// findNewestBelow returns the newest order of the level that precedes rank, or NoSlot. Its callers usually continue
+// to the better levels, so it runs one stage of prefetching for each of two.
+func (b *Book) findNewestBelow(levels *ladder, rank uint64) Slot {
+	const prefetchDistance = 3
+	ids := levels.listBelow(rank)
+	last := len(ids) - 1
+	if last < 0 {
+		return NoSlot
 	}
-	return NoSlot
+	dense.Prefetch(b.levels.get(ids[max(0, last-2*prefetchDistance)]))
+	dense.Prefetch(b.getNode(b.levels.get(ids[max(0, last-prefetchDistance)]).newest))
+	return b.levels.get(ids[last]).newest
+}
+
+// AppendNextBetter appends the order in slot and the results of FindNextBetter, until slots is full or the side ends.
+func (b *Book) AppendNextBetter(slots []Slot, slot Slot) []Slot {
+	const levelsPerPrefetch = 32
+	var ids []levelID
+	for slot != NoSlot && len(slots) < cap(slots) {
+		slots = append(slots, slot)
+		node := b.getNode(slot)
+		if slot = node.inLevel.older; slot != NoSlot {
+			continue
+		}
+		if len(ids) == 0 {
+			ids = b.levels.ladders[node.Market][node.Side].listBelow(computeRank(node.Side, node.Price))
+			ids = ids[max(0, len(ids)-levelsPerPrefetch):]
+			dense.ProcessInStages(0, len(ids),
+				func(index int) { dense.Prefetch(b.levels.get(ids[index])) },
+				func(index int) { dense.Prefetch(b.getNode(b.levels.get(ids[index]).newest)) })
+		}
+		if last := len(ids) - 1; last >= 0 {
+			slot, ids = b.levels.get(ids[last]).newest, ids[:last]
+		}
+	}
+	return slots
 }
 
 // SumBidValues returns the sum of price times remainder over the bids of market, divided by tokenScale
@@ -77,33 +110,41 @@ func (b *Book) GetDepth(market protocol.MarketID, side protocol.Side, levelCount
 	return depth
 }
 
-func (b *Book) linkToLevel(slot Slot, node *node) {
-	b.setLevelNeighbours(node, slot, slot).orderCount++
-	b.levels.adjustQuantity(node, node.Remaining, 0)
+// appendToLevel makes the order in slot the newest at its price.
+func (b *Book) appendToLevel(slot Slot, order *Order) {
+	id := b.levels.findOrCreate(order)
+	b.linkToLevel(slot, order, id, links{older: b.levels.get(id).newest})
 }
 
-func (b *Book) unlinkFromLevel(node *node) {
-	level := b.setLevelNeighbours(node, node.inLevel.newer, node.inLevel.older)
-	b.levels.adjustQuantity(node, 0, node.Remaining)
+func (b *Book) linkToLevel(slot Slot, order *Order, id levelID, neighbours links) {
+	node, level := b.getNode(slot), b.levels.get(id)
+	node.level, node.inLevel = id, neighbours
+	b.setLevelNeighbours(level, neighbours, slot, slot)
+	b.levels.adjustQuantity(id, order, order.Remaining, 0)
+	level.orderCount++
+}
+
+func (b *Book) unlinkFromLevel(slot Slot, order *Order) {
+	node := b.getNode(slot)
+	level := b.levels.get(node.level)
+	b.setLevelNeighbours(level, node.inLevel, node.inLevel.newer, node.inLevel.older)
+	b.levels.adjustQuantity(node.level, order, 0, order.Remaining)
 	level.orderCount--
 	if level.orderCount == 0 {
-		b.levels.markEmptied(node)
+		b.levels.markEmptied(node.level, order)
 	}
 }
 
-// setLevelNeighbours sets the successor of node's older neighbour and the predecessor of its newer
-// neighbour. It returns the level.
-func (b *Book) setLevelNeighbours(node *node, successor, predecessor Slot) *level {
-	level := b.levels.get(node.level)
-	if older := node.inLevel.older; older != NoSlot {
+// setLevelNeighbours sets the successor of the older neighbour and the predecessor of the newer one.
+func (b *Book) setLevelNeighbours(level *level, neighbours links, successor, predecessor Slot) {
+	if older := neighbours.older; older != NoSlot {
 		b.getNode(older).inLevel.newer = successor
 	} else {
 		level.oldest = successor
 	}
-	if newer := node.inLevel.newer; newer != NoSlot {
+	if newer := neighbours.newer; newer != NoSlot {
 		b.getNode(newer).inLevel.older = predecessor
 	} else {
 		level.newest = predecessor
 	}
-	return level
 }

@@ -1,9 +1,6 @@
 package book
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 )
@@ -24,9 +21,8 @@ func (b *Book) CaptureSnapshot(slotsPerPart int) Snapshot {
 
 // TrackModifications must be given every log since the capture, oldest first, before AppendPart.
 func (s Snapshot) TrackModifications(log *UndoLog) {
-	for index := range log.entries {
-		entry := &log.entries[index]
-		s.slots.RecordPrevious(int(entry.slot), entry.previous.Order)
+	for entry := range log.entries.All() {
+		s.slots.RecordPrevious(int(entry.slot), entry.getPrevious())
 	}
 }
 
@@ -50,30 +46,54 @@ func (s Snapshot) AppendPart(buffer []byte, part int) []byte {
 // Read decodes the parts of a Snapshot and rebuilds every index. It reports errors through
 // reader, and the result is then unusable.
 func Read(reader *codec.Reader, accountCount, marketCount int) *Book {
-	type sequencedSlot struct {
-		sequence uint64
-		slot     Slot
-	}
 	book := New(marketCount)
 	lastSlot := reader.ReadCount("order slots", reader.Len()/orderBytesMin)
-	occupied := make([]sequencedSlot, 0, lastSlot)
+	occupied := make([]dense.SortEntry, 0, lastSlot)
 	for slot := Slot(1); int(slot) <= lastSlot && reader.Err() == nil; slot++ {
-		if order := readOrder(reader, accountCount, marketCount); !order.isEmpty() {
+		if order := readOrder(reader, accountCount, marketCount); !order.isEmpty() && reader.Err() == nil {
 			book.nodes.Extend(int(slot) + 1)
-			*book.Get(slot) = order
-			occupied = append(occupied, sequencedSlot{order.Sequence, slot})
+			book.fillSlot(slot, &order)
+			occupied = append(occupied, dense.SortEntry{Minor: order.Sequence, Value: uint32(slot)})
 		} else if int(slot) == lastSlot {
 			reader.Failf("last order slot %d is empty", slot)
 		}
 	}
-	slices.SortFunc(occupied, func(a, b sequencedSlot) int { return cmp.Compare(a.sequence, b.sequence) })
-	for index := 0; index < len(occupied) && reader.Err() == nil; index++ {
-		order := *book.Get(occupied[index].slot)
-		if (index > 0 && order.Sequence == occupied[index-1].sequence) || book.Find(order.Account, order.ID) != NoSlot {
-			reader.Failf("order %+v repeats a sequence number or an id", order)
-		}
-		book.attachNewest(occupied[index].slot, &order)
+	if reader.Err() != nil {
+		return book
 	}
-	book.FreeEmptyLevels()
+	dense.SortEntries(occupied)
+	if repeated := book.buildIndexes(occupied); repeated != NoSlot {
+		reader.Failf("order %+v repeats a sequence number or an id", *book.Get(repeated))
+	}
 	return book
+}
+
+// buildIndexes indexes the slots in bySequence. It returns an order that repeats a sequence number or an id, or NoSlot.
+func (b *Book) buildIndexes(bySequence []dense.SortEntry) (repeated Slot) {
+	runPass := func(prefetch func(order *Order), add func(index int, slot Slot, order *Order)) {
+		dense.ProcessInStages(0, len(bySequence),
+			func(index int) { dense.Prefetch(b.getNode(Slot(bySequence[index].Value))) },
+			func(index int) { prefetch(b.Get(Slot(bySequence[index].Value))) },
+			func(index int) { add(index, Slot(bySequence[index].Value), b.Get(Slot(bySequence[index].Value))) })
+	}
+	dense.RunTasks(len(bySequence), func() {
+		b.levels.deferLadderUpdates(len(bySequence))
+		runPass(func(order *Order) { b.levels.idByKey.Prefetch(dense.ComputeHash(order.getLevelKey())) },
+			func(_ int, slot Slot, order *Order) { b.appendToLevel(slot, order) })
+		b.levels.updateLadders()
+	}, func() {
+		runPass(func(order *Order) { b.accounts.lists.PrefetchHandles(int(order.Account), 1) },
+			func(_ int, slot Slot, order *Order) { b.appendToAccount(slot, order) })
+	}, func() {
+		b.slotByID.Reserve(len(bySequence))
+		runPass(func(order *Order) { b.slotByID.Prefetch(dense.ComputeHash(order.getKey())) },
+			func(index int, slot Slot, order *Order) {
+				if (index > 0 && order.Sequence == bySequence[index-1].Minor) || b.Find(order.Account, order.ID) != NoSlot {
+					repeated = slot
+					return
+				}
+				b.slotByID.Insert(order.getKey(), uint32(slot))
+			})
+	})
+	return repeated
 }

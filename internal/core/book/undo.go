@@ -1,58 +1,66 @@
 package book
 
-import (
-	"slices"
-
-	"github.com/kaldera-market/kaldera/internal/core/dense"
-)
+import "github.com/kaldera-market/kaldera/internal/core/dense"
 
 // UndoLog records the modifications of a Book so that they can be reverted. The zero value is empty.
 type UndoLog struct {
-	entries []undoEntry
+	entries dense.Log[undoEntry]
 }
 
-// undoEntry is a slot before one modification. Entries are reverted newest first, so the
-// neighbours that previous names are adjacent again when it is reinserted.
+type modification uint8
+
+const (
+	insertion modification = iota
+	reduction
+	removal
+)
+
+// undoEntry describes one modification completely, so each index can revert it without reading another index.
 type undoEntry struct {
-	previous node
-	slot     Slot
+	// Order is the inserted order, or the order before its reduction or removal.
+	Order
+	// inLevel and inAccount are the links of a removed order. Entries are reverted newest first, so those neighbours are
+	// adjacent again when it is reinserted, or RemoveAll removed them with it and they are reinserted too.
+	inLevel, inAccount links
+	reducedQuantity    uint64
+	slot               Slot
+	kind               modification
+}
+
+func (e *undoEntry) set(kind modification, slot Slot, node *node) {
+	e.Order, e.inLevel, e.inAccount = node.Order, node.inLevel, node.inAccount
+	e.reducedQuantity, e.slot, e.kind = 0, slot, kind
+}
+
+// getPrevious returns the content of the slot before the modification.
+func (e *undoEntry) getPrevious() Order {
+	if e.kind == insertion {
+		return Order{}
+	}
+	return e.Order
 }
 
 // Len returns the number of recorded modifications.
-func (l *UndoLog) Len() int { return len(l.entries) }
-
-// Grow reserves memory for count more modifications.
-func (l *UndoLog) Grow(count int) { l.entries = slices.Grow(l.entries, count) }
-
-func (l *UndoLog) record(slot Slot, previous *node) {
-	entry := dense.AppendElement(&l.entries)
-	entry.previous = *previous
-	entry.slot = slot
-}
+func (l *UndoLog) Len() int { return l.entries.Len() }
 
 // StartUndoLog empties log and records every later modification in it. It must be called before
 // the first modification.
 func (b *Book) StartUndoLog(log *UndoLog) {
-	log.entries = dense.Recycle(log.entries)
+	log.entries.Reset()
 	b.undoLog = log
 	clear(b.priorityCaches[:])
 }
 
 // Revert undoes the modifications in log after the first length. Every newer log must already be reverted.
 func (b *Book) Revert(log *UndoLog, length int) {
-	for index := len(log.entries) - 1; index >= length; index-- {
-		previous, slot := &log.entries[index].previous, log.entries[index].slot
-		switch current := b.getNode(slot); {
-		case previous.isEmpty():
-			b.detach(slot)
-		case current.isEmpty():
-			*current = *previous
-			current.level = b.levels.findOrCreate(&current.Order)
-			b.attach(slot)
-		default:
-			b.setRemaining(slot, previous.Remaining)
-			current.Quantity = previous.Quantity
-		}
+	if count := log.Len() - length; count > 1 {
+		b.runBatch(batch{entries: &log.entries, first: length, count: count, isUndo: true})
+	} else if count == 1 { // A failed replace, for which a batch would cost more than its work.
+		entry := log.entries.At(length)
+		b.updateLevels(entry, true)
+		b.updateAccountLists(entry, true)
+		b.updateIDIndex(entry, true)
+		b.updateSlots(entry, true)
 	}
-	log.entries = log.entries[:length]
+	log.entries.Truncate(length)
 }

@@ -62,13 +62,3 @@ func AppendElement[List ~[]T, T any](list *List) *T {
 	*list = (*list)[:index+1]
 	return &(*list)[index]
 }
-
-// Recycle returns an empty list. It reuses the memory of list unless that is so large that only an
-// exceptional block can have needed it.
-func Recycle[List ~[]T, T any](list List) List {
-	const capacityMax = 1 << 19
-	if cap(list) > capacityMax {
-		return nil
-	}
-	return list[:0]
-}

@@ -1,91 +1,105 @@
 package dense
 
+import (
+	"math"
+	"slices"
+)
+
 const deadlineFanOut = 8
 
-// Deadline is an element of Deadlines. Due is a height or a time. Due 0 stands for no deadline, which is later than any other.
-type Deadline struct {
-	Due uint64
-	// Sequence orders the deadlines with one Due.
-	Sequence uint64
-}
-
-func (d Deadline) isBefore(other Deadline) bool {
-	return d.Due-1 < other.Due-1 || (d.Due == other.Due && d.Sequence < other.Sequence)
-}
-
-// Deadlines is an array that finds its earliest element. The zero value has no deadline at any index.
+// Deadlines finds the due records of an array. A deadline is a height or a time, and 0 stands for none.
 //
-// It is a tournament tree. Most updates lose against a sibling and end after two cache lines, where a B-tree
-// of millions of entries reads about twenty (journal/bounded-work.md).
+// It is a tree of lower bounds, and the records hold the deadlines. Removing or postponing a deadline needs no update: the
+// first query that reaches an outdated bound corrects it. So queries need exclusive access, like modifications.
 type Deadlines struct {
-	// levels[0] holds the elements. Each element of a higher level is the earliest of one group below it,
-	// and the last level has one group.
-	levels []Array[[deadlineFanOut]Deadline]
+	getDeadline func(index int) uint64
+	// Each element of levels[0] is less than every deadline in one group of records, and each element of a higher level is the
+	// minimum of one group below it. Each level has whole groups, and the last level has one.
+	levels [][]uint64
 }
 
-// Set stores deadline at index.
-func (d *Deadlines) Set(index int, deadline Deadline) {
-	d.extend(index)
-	for depth := range d.levels {
-		group := d.levels[depth].At(index / deadlineFanOut)
-		if group[index%deadlineFanOut] == deadline {
+// NewDeadlines returns the index of an array without deadlines. getDeadline must accept indexes beyond the array.
+func NewDeadlines(getDeadline func(index int) uint64) Deadlines {
+	return Deadlines{getDeadline: getDeadline, levels: [][]uint64{slices.Repeat([]uint64{math.MaxUint64}, deadlineFanOut)}}
+}
+
+// Add must be called whenever the record at index gets a new deadline.
+func (d *Deadlines) Add(index int, deadline uint64) {
+	if deadline == 0 {
+		return
+	}
+	if index/deadlineFanOut >= len(d.levels[0]) {
+		d.extend(index)
+	}
+	for _, level := range d.levels {
+		if index /= deadlineFanOut; level[index] < deadline {
 			return
 		}
-		group[index%deadlineFanOut] = deadline
-		deadline = group[findEarliest(group)]
-		index /= deadlineFanOut
+		level[index] = deadline - 1
 	}
 }
 
 func (d *Deadlines) extend(index int) {
-	for depth := 0; ; depth++ {
-		if depth == len(d.levels) {
-			d.addLevel()
-		}
+	for depth := 0; depth < len(d.levels); depth++ {
 		index /= deadlineFanOut
-		if index < d.levels[depth].Len() {
-			return
+		for len(d.levels[depth]) <= index || len(d.levels[depth])%deadlineFanOut != 0 {
+			d.levels[depth] = append(d.levels[depth], math.MaxUint64)
 		}
-		d.levels[depth].Extend(index + 1)
+		if depth == len(d.levels)-1 && len(d.levels[depth]) > deadlineFanOut {
+			d.levels = append(d.levels, []uint64{slices.Min(d.getGroup(depth, 0))})
+		}
 	}
 }
 
-func (d *Deadlines) addLevel() {
-	var level Array[[deadlineFanOut]Deadline]
-	level.Extend(1)
-	if len(d.levels) > 0 {
-		top := d.levels[len(d.levels)-1].At(0)
-		level.At(0)[0] = top[findEarliest(top)]
-	}
-	d.levels = append(d.levels, level)
+func (d *Deadlines) getGroup(depth, parent int) []uint64 {
+	return d.levels[depth][parent*deadlineFanOut:][:deadlineFanOut]
 }
 
-// FindDue returns the index of the earliest deadline, the lowest on a tie, if its Due is at most current.
+// FindDue returns the index of the earliest deadline, the lowest on a tie, if that deadline is at most current.
 func (d *Deadlines) FindDue(current uint64) (index int, isDue bool) {
-	for depth := len(d.levels) - 1; depth >= 0; depth-- {
-		group := d.levels[depth].At(index)
-		offset := findEarliest(group)
-		if earliest := group[offset].Due; earliest == 0 || earliest > current {
+	for { // Each iteration but the last corrects one bound.
+		bound := slices.Min(d.getGroup(len(d.levels)-1, 0))
+		if bound >= current {
 			return 0, false
 		}
-		index = index*deadlineFanOut + offset
-	}
-	return index, len(d.levels) > 0
-}
-
-// Prefetch starts loading what Set reads first.
-func (d *Deadlines) Prefetch(index int) {
-	for depth := range min(2, len(d.levels)) {
-		index /= deadlineFanOut
-		d.levels[depth].PrefetchRange(index, 1)
-	}
-}
-
-func findEarliest(group *[deadlineFanOut]Deadline) (earliest int) {
-	for offset := range group {
-		if group[offset].isBefore(group[earliest]) {
-			earliest = offset
+		group := 0
+		for depth := len(d.levels) - 1; depth >= 0; depth-- {
+			group = group*deadlineFanOut + slices.Index(d.getGroup(depth, group), bound)
+		}
+		exactBound := uint64(math.MaxUint64)
+		for index := group * deadlineFanOut; index < (group+1)*deadlineFanOut; index++ {
+			if exactBound = min(exactBound, d.getDeadline(index)-1); exactBound == bound {
+				return index, true
+			}
+		}
+		for depth, level := range d.levels {
+			level[group] = exactBound
+			group /= deadlineFanOut
+			exactBound = slices.Min(d.getGroup(depth, group))
 		}
 	}
-	return earliest
+}
+
+// VisitDue calls visit, in ascending order of index, with each record whose deadline is at most current.
+func (d *Deadlines) VisitDue(current uint64, visit func(index int, deadline uint64)) {
+	d.visitGroup(len(d.levels)-1, 0, current, visit)
+}
+
+// visitGroup returns the corrected bound of parent. The records are at depth -1.
+func (d *Deadlines) visitGroup(depth, parent int, current uint64, visit func(index int, deadline uint64)) uint64 {
+	bound := uint64(math.MaxUint64)
+	for index := parent * deadlineFanOut; index < (parent+1)*deadlineFanOut; index++ {
+		if depth >= 0 {
+			if d.levels[depth][index] < current {
+				d.levels[depth][index] = d.visitGroup(depth-1, index, current, visit)
+			}
+			bound = min(bound, d.levels[depth][index])
+			continue
+		}
+		deadline := d.getDeadline(index)
+		if bound = min(bound, deadline-1); deadline-1 < current {
+			visit(index, deadline)
+		}
+	}
+	return bound
 }

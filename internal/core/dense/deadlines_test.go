@@ -1,36 +1,39 @@
 package dense_test
 
 import (
-	"cmp"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
-func TestDeadlinesAgreeWithASortedList(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var deadlines dense.Deadlines
-		model := map[int]dense.Deadline{}
+func TestDeadlinesAgreeWithAScan(t *testing.T) {
+	for seed := range uint64(40) {
+		random, model := rand.New(rand.NewPCG(seed, 0)), map[int]uint64{}
+		deadlines := dense.NewDeadlines(func(index int) uint64 { return model[index] })
+		drawDeadline := func() uint64 { return []uint64{0, 0, 1, 2, 3, 4, math.MaxUint64}[random.IntN(7)] }
 		for range 200 {
-			index := rapid.IntRange(0, 5_000).Draw(t, "index")
-			model[index] = dense.Deadline{Due: rapid.Uint64Max(5).Draw(t, "height"), Sequence: rapid.Uint64Max(2).Draw(t, "sequence")}
-			deadlines.Set(index, model[index])
+			index := random.IntN(1 << random.IntN(1+int(seed)/2))
+			model[index] = drawDeadline()
+			deadlines.Add(index, model[index])
+			current := drawDeadline()
+			expected := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(index int) bool { return model[index] == 0 || model[index] > current })
+			if random.IntN(2) == 0 {
+				actual := []int{}
+				deadlines.VisitDue(current, func(index int, _ uint64) { actual = append(actual, index) })
+				require.Equal(t, expected, actual)
+				continue
+			}
+			earliest, isDue := deadlines.FindDue(current)
+			require.Equal(t, len(expected) > 0, isDue)
+			if isDue {
+				require.Equal(t, slices.MinFunc(expected, func(a, b int) int { return int(min(model[a], 9)) - int(min(model[b], 9)) }), earliest)
+				model[earliest] = 0
+			}
 		}
-		maps.DeleteFunc(model, func(_ int, deadline dense.Deadline) bool { return deadline.Due == 0 || deadline.Due > 4 })
-		expected := slices.SortedFunc(maps.Keys(model), func(a, b int) int {
-			return cmp.Or(cmp.Compare(model[a].Due, model[b].Due), cmp.Compare(model[a].Sequence, model[b].Sequence), a-b)
-		})
-		var actual []int
-		for index, isDue := deadlines.FindDue(4); isDue; index, isDue = deadlines.FindDue(4) {
-			actual = append(actual, index)
-			deadlines.Set(index, dense.Deadline{})
-		}
-		if !slices.Equal(actual, expected) {
-			t.Fatalf("due indexes are %v, expected %v", actual, expected)
-		}
-	})
+	}
 }

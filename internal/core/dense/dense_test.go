@@ -1,7 +1,10 @@
 package dense
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -48,5 +51,68 @@ func TestArrayKeepsPointersAndClearsTruncatedElements(t *testing.T) {
 	array.Extend(2*chunkLength + 1)
 	if actual := [3]int{*array.At(0), *array.At(chunkLength), *array.At(2 * chunkLength)}; actual != [3]int{1, 2, 0} {
 		t.Errorf("first elements of the chunks are %v, expected 1, 2 and 0", actual)
+	}
+}
+
+func TestListsAgreeWithSlicesAndFreeTheirMemory(t *testing.T) {
+	const ownerCount = 3_000
+	random, model := rand.New(rand.NewPCG(1, 2)), make([][]int, ownerCount)
+	var lists Lists[int]
+	for value := range 50_000 {
+		owner := random.IntN(ownerCount >> random.IntN(12))
+		switch offset := random.IntN(len(model[owner]) + 1); {
+		case random.IntN(500) == 0:
+			model[owner] = random.Perm(offset)
+			lists.Set(owner, model[owner])
+		case offset < len(model[owner]) && random.IntN(2) == 0:
+			model[owner] = slices.Delete(model[owner], offset, offset+1)
+			lists.Delete(owner, offset)
+		default:
+			model[owner] = slices.Insert(model[owner], offset, value)
+			lists.Insert(owner, offset, value)
+		}
+	}
+	for owner, expected := range model {
+		if actual := lists.Get(owner); !slices.Equal(actual, expected) || lists.Len(owner) != len(expected) {
+			t.Fatalf("list of owner %d is %v, expected %v", owner, actual, expected)
+		}
+		lists.Set(owner, nil)
+	}
+	for length, pool := range lists.pools {
+		if len(pool.chunks) > 2 {
+			t.Errorf("the empty pool of length %d keeps %d chunks", length, len(pool.chunks))
+		}
+	}
+}
+
+func TestSortEntriesIsAStableSort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, mask := range []uint64{0, 1, 1 << 63, 0xff00ff, math.MaxUint64} {
+		for _, count := range []int{0, 100, 2 * radixSortLengthMin} {
+			actual := make([]SortEntry, count)
+			for index := range actual {
+				actual[index] = SortEntry{Major: random.Uint64() & mask & 0xf00000000000000f, Minor: random.Uint64() & mask, Value: uint32(index)}
+			}
+			expected := slices.SortedFunc(slices.Values(actual), func(a, b SortEntry) int {
+				return cmp.Or(cmp.Compare(a.Major, b.Major), cmp.Compare(a.Minor, b.Minor), cmp.Compare(a.Value, b.Value))
+			})
+			if SortEntries(actual); !slices.Equal(slices.Concat(SplitByMajor(actual)...), expected) {
+				t.Errorf("%d entries with mask %x are not in stable order", count, mask)
+			}
+		}
+	}
+}
+
+func TestLogKeepsEntriesAcrossChunksAndFreesAnExceptionalLength(t *testing.T) {
+	var log Log[int32]
+	for value := range int32(2 * retainedChunksMax * logChunkLength) {
+		*log.Append() = value
+	}
+	log.Truncate(logChunkLength + 1)
+	if entries := slices.Collect(log.All()); len(entries) != logChunkLength+1 || *entries[logChunkLength] != logChunkLength {
+		t.Errorf("the truncated log has %d entries, and the last is %d", len(entries), *entries[len(entries)-1])
+	}
+	if log.Reset(); log.Len() != 0 || len(log.chunks) != retainedChunksMax {
+		t.Errorf("the reset log has %d entries in %d chunks", log.Len(), len(log.chunks))
 	}
 }

@@ -1,6 +1,9 @@
 package dense
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"math/bits"
+)
 
 const indexLengthMin = 16
 
@@ -57,16 +60,22 @@ func (x *Index[Key]) Find(key Key) (position uint32, found bool) {
 // Insert adds key, which must be absent.
 func (x *Index[Key]) Insert(key Key, position uint32) {
 	x.count++
-	if 2*x.count > len(x.entries) {
-		previous := x.entries
-		x.entries = make([]indexEntry, 2*len(previous))
-		for _, entry := range previous {
-			if entry.hash != 0 {
-				x.insertEntry(entry)
-			}
+	x.Reserve(x.count)
+	x.insertEntry(indexEntry{ComputeHash(key), position})
+}
+
+// Reserve makes the table large enough for count keys.
+func (x *Index[Key]) Reserve(count int) {
+	if 2*count <= len(x.entries) {
+		return
+	}
+	previous := x.entries
+	x.entries = make([]indexEntry, 1<<bits.Len(uint(2*count-1)))
+	for _, entry := range previous {
+		if entry.hash != 0 {
+			x.insertEntry(entry)
 		}
 	}
-	x.insertEntry(indexEntry{ComputeHash(key), position})
 }
 
 func (x *Index[Key]) insertEntry(entry indexEntry) {

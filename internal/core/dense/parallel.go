@@ -32,3 +32,20 @@ func ProcessInParallel(count, rangeLength int, process func(first, end int)) {
 	processRanges()
 	workers.Wait()
 }
+
+// parallelRecordCountMin records take longer to process than another core takes to wake.
+const parallelRecordCountMin = 1024
+
+// RunTasks calls each of tasks, which process recordCount records and must not modify what another one reads. It starts
+// them in order, so the longest should be first. A small recordCount uses no other goroutine.
+func RunTasks(recordCount int, tasks ...func()) {
+	rangeLength := 1
+	if recordCount < parallelRecordCountMin {
+		rangeLength = len(tasks)
+	}
+	ProcessInParallel(len(tasks), rangeLength, func(first, end int) {
+		for _, task := range tasks[first:end] {
+			task()
+		}
+	})
+}

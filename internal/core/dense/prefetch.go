@@ -28,3 +28,16 @@ func (a *Array[T]) PrefetchRange(first, count int) {
 		PrefetchSlice(rest[:min(count, len(rest))])
 	}
 }
+
+// ProcessInStages calls each stage for the indexes from first to end, in ascending order and in batches. Each stage but
+// the last prefetches what the next one reads, so the cache misses of a batch overlap.
+func ProcessInStages(first, end int, stages ...func(index int)) {
+	const batchLength = 32
+	for ; first < end; first += batchLength {
+		for _, stage := range stages {
+			for index := first; index < min(first+batchLength, end); index++ {
+				stage(index)
+			}
+		}
+	}
+}

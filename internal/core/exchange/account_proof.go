@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/merkle"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -42,20 +41,4 @@ func (t *accountTable) computeRoot(hasLongLeaves bool) ledger.Hash {
 		}
 	}
 	return t.tree.ComputeRoot(t.owners.Len(), t.appendLeaf)
-}
-
-// appendLeaf appends the leaf that package proof decodes. The held amounts follow from the orders, but with
-// them one path proves the whole balance.
-func (t *accountTable) appendLeaf(buffer []byte, index int) []byte {
-	buffer = append(buffer, t.owners.At(index)[:]...)
-	for asset := range t.assetCount {
-		buffer = codec.AppendUint(buffer, t.locateBalance(index, asset).Available)
-	}
-	for asset := 0; asset < t.assetCount && t.hasLongLeaves; asset++ {
-		buffer = codec.AppendUint(buffer, t.locateBalance(index, asset).Held)
-	}
-	for asset := 0; asset < t.assetCount && t.hasLongLeaves; asset++ {
-		buffer = codec.AppendUint(buffer, t.locateBalance(index, asset).feeRemainder)
-	}
-	return buffer
 }

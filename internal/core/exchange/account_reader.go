@@ -53,9 +53,9 @@ func (p *parentReader) getBook() book.Previous {
 func (p *parentReader) GetBalances(owner ledger.Address) [protocol.AssetsMax]Balance {
 	account := p.state.accounts.find(owner)
 	balances := p.state.GetBalances(owner)
-	for index := len(p.undo.balances) - 1; index >= 0; index-- {
-		if entry := &p.undo.balances[index]; entry.account == account {
-			balances[entry.asset] = entry.previous.Balance
+	for index := p.undo.balances.Len() - 1; index >= 0; index-- {
+		if entry := p.undo.balances.At(index); entry.account == account {
+			balances[entry.previous.asset] = entry.previous.Balance
 		}
 	}
 	return balances

@@ -44,8 +44,10 @@ type executor struct {
 	taker book.Order
 	// initialOrderCount is the number of resting orders before the block.
 	initialOrderCount int
-	// bulkClosureCount counts the calls of prefetchAndClose.
-	bulkClosureCount int
+	// expectedEventCount is the number of order events that reserveEvents expected of the block's operations.
+	expectedEventCount int
+	// cancelledSlots is a buffer for cancelAccountOrders.
+	cancelledSlots []book.Slot
 	// fees sums this block's trading fees by asset, until the registry takes them.
 	fees [protocol.AssetsMax]uint64
 	// failedVisitCounts counts the resting orders that each account's failed FOK orders have reached.
@@ -82,8 +84,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 		s.registry = nextRegistry
 		x.executeBlock(prepared)
 	}
-	s.checkpoint.StateHash = s.computeHash()
-	s.book.FreeEmptyLevels()
+	dense.RunTasks(s.book.CountEmptyLevels(), s.book.FreeEmptyLevels, func() { s.checkpoint.StateHash = s.computeHash() })
 
 	x.events.Checkpoint = s.checkpoint
 	x.events.OrderCount = s.orderCount
@@ -172,15 +173,6 @@ func (x *executor) applyTransactions(block PreparedBlock) {
 	x.operationCount += uint64(x.events.OperationCount)
 }
 
-// reserveEvents sizes the two long event lists for somewhat more trades than the previous block had.
-// Growing them by appending would copy every event.
-func (x *executor) reserveEvents(operationCount int) {
-	previousTradeCount := x.tradeCount - x.getUndoRecord(x.checkpoint.Height-1).summary.tradeCount
-	tradeCount := max(operationCount/16, int(min(uint64(operationCount), previousTradeCount+previousTradeCount/2)))
-	x.events.Orders = make([]event.Order, 0, operationCount+operationCount/16+tradeCount)
-	x.events.Trades = make([]event.Trade, 0, tradeCount)
-}
-
 func (x *executor) applyInstruction(current *instruction) {
 	if current.cause.TransactionIndex != x.cause.TransactionIndex {
 		x.updateStandingQuotes()
@@ -260,7 +252,7 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 // before it has accepted an order, queued a payout or changed a control record.
 func (x *executor) runAtomically(apply func() protocol.Reason) protocol.Reason {
 	accountCount := x.accounts.count()
-	balanceLogLength := len(x.undo.balances)
+	balanceLogLength := x.accounts.markSavepoint()
 	orderLogLength := x.undo.orders.Len()
 	orderEventCount := len(x.events.Orders)
 	remainingPriorHeld := x.remainingPriorHeld

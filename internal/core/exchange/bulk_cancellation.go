@@ -4,12 +4,9 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
-func (c *Controls) isSwitchDue(height, timestampMs uint64) bool {
-	return isReached(c.CancelAllHeight, height) || isReached(c.CancelAllTimeMs, timestampMs)
-}
 
 func (x *executor) scheduleCancelAll(request *protocol.ScheduleCancelAll) protocol.Reason {
 	switch deadlineReason := request.Deadline.Validate(x.timestampMs); {
@@ -21,61 +18,64 @@ func (x *executor) scheduleCancelAll(request *protocol.ScheduleCancelAll) protoc
 		return protocol.ReasonInsufficientBalance
 	}
 	height, timeMs := x.resolveDeadline(request.Deadline, request.Height)
-	x.setSwitch(x.sender.account, height, timeMs)
+	x.controls.setSwitch(x.sender.account, height, timeMs)
 	return protocol.ReasonNone
-}
-
-func (x *executor) setSwitch(account book.AccountID, height, timeMs uint64) {
-	record := x.controls.get(account)
-	record.CancelAllHeight, record.CancelAllTimeMs = height, timeMs
-	x.controls.set(account, record)
 }
 
 // triggerDueSwitches precedes the operations of the block. Afterwards no account with a due switch has an order.
 //
 // Every account can have a switch for the same block, and there are far more accounts than orders. So beyond
-// switchCount the switches are found through the book, and those that would cancel nothing wait.
+// switchCount the switches trigger in account order, and those that would cancel nothing wait.
 func (x *executor) triggerDueSwitches() {
-	x.triggerEarliestSwitches()
-	if !x.hasDueSwitches {
-		return
+	var accounts []book.AccountID
+	x.triggerEarliestSwitches(func(account book.AccountID) { accounts = append(accounts, account) })
+	for index := 0; x.hasDueSwitches && index < x.controls.records.Len(); index++ {
+		if account := book.AccountID(index); x.book.HasOrders(account) && x.isSwitchDue(account) {
+			x.controls.setSwitch(account, 0, 0)
+			accounts = append(dense.Reserve(accounts), account)
+		}
 	}
-	owners := make([]book.AccountID, 0, x.book.Len())
-	for _, order := range x.book.All() {
-		owners = append(owners, order.Account)
-	}
-	slices.Sort(owners) // The tables by account are far larger than the book, so they are the ones to read in sequence.
-	for index, account := range owners {
-		x.prefetchControlRecord(owners[min(index+prefetchDistance, len(owners)-1)])
-		x.triggerSwitchIfDue(account)
-	}
+	x.closeOrders(x.listOrdersOfAccounts(accounts), protocol.ReasonScheduledCancel)
 }
 
-func (x *executor) triggerEarliestSwitches() {
+// listOrdersOfAccounts concatenates the results of AppendByAccount.
+func (x *executor) listOrdersOfAccounts(accounts []book.AccountID) []book.Slot {
+	const accountsPerTask = 1024
+	parts := make([][]book.Slot, len(accounts)/accountsPerTask+1)
+	dense.ProcessInParallel(len(accounts), accountsPerTask, func(first, end int) {
+		slots := make([]book.Slot, 0, end-first)
+		dense.ProcessInStages(first, end,
+			func(index int) { x.book.PrefetchAccountLists(accounts[index]) },
+			func(index int) { slots = x.book.AppendByAccount(slots, accounts[index], protocol.AllMarkets) })
+		parts[first/accountsPerTask] = slots
+	})
+	return slices.Concat(parts...)
+}
+
+// triggerEarliestSwitches clears up to switchCount due switches, and calls cancelOrders for each.
+func (x *executor) triggerEarliestSwitches(cancelOrders func(book.AccountID)) {
 	for range x.workLimits.switchCount {
 		account, isDue := x.controls.findDueSwitch(x.checkpoint.Height, x.timestampMs)
 		if !isDue {
 			break
 		}
-		x.triggerSwitch(account)
+		x.controls.setSwitch(account, 0, 0)
+		cancelOrders(account)
 	}
 	_, x.hasDueSwitches = x.controls.findDueSwitch(x.checkpoint.Height, x.timestampMs)
+}
+
+func (x *executor) isSwitchDue(account book.AccountID) bool {
+	return x.controls.getPacked(account).isSwitchDue(x.checkpoint.Height, x.timestampMs)
 }
 
 // triggerSwitchIfDue precedes each operation of account. A switch that triggerDueSwitches has not reached
 // would otherwise cancel orders that were placed after its deadline.
 func (x *executor) triggerSwitchIfDue(account book.AccountID) {
-	if !x.hasDueSwitches {
-		return
+	if x.hasDueSwitches && x.isSwitchDue(account) {
+		x.controls.setSwitch(account, 0, 0)
+		x.matcher.cancelAccountOrders(account, protocol.AllMarkets, protocol.ReasonScheduledCancel)
 	}
-	if record := x.controls.get(account); record.isSwitchDue(x.checkpoint.Height, x.timestampMs) {
-		x.triggerSwitch(account)
-	}
-}
-
-func (x *executor) triggerSwitch(account book.AccountID) {
-	x.setSwitch(account, 0, 0)
-	x.matcher.cancelAccountOrders(account, protocol.AllMarkets, protocol.ReasonScheduledCancel)
 }
 
 func (x *executor) cancelAllOrders(selected protocol.MarketID) protocol.Reason {
@@ -91,28 +91,17 @@ func (x *executor) cancelAllOrders(selected protocol.MarketID) protocol.Reason {
 
 // cancelAccountOrders closes the orders of account in the selected markets, and reports whether there were any.
 func (x *executor) cancelAccountOrders(account book.AccountID, selected protocol.MarketID, reason protocol.Reason) bool {
-	initialCount := x.book.Len()
-	for market := range protocol.MarketID(len(x.markets)) {
-		if selected != protocol.AllMarkets && selected != market {
-			continue
-		}
-		for slot := x.book.FindNewest(account, market); slot != book.NoSlot; slot = x.book.FindNewest(account, market) {
-			x.prefetchAndClose(slot, reason)
-		}
-	}
-	return x.book.Len() < initialCount
+	x.cancelledSlots = x.book.AppendByAccount(x.cancelledSlots[:0], account, selected)
+	x.closeOrders(x.cancelledSlots, reason)
+	return len(x.cancelledSlots) > 0
 }
 
 // closeExpiredOrders closes the orders that cannot trade after block height.
 func (x *executor) closeExpiredOrders(height uint64) {
-	for slot := x.book.FindExpired(height); slot != book.NoSlot; slot = x.book.FindExpired(height) {
-		x.prefetchAndClose(slot, protocol.ReasonExpired)
-	}
+	x.closeOrders(x.book.ListExpired(height), protocol.ReasonExpired)
 }
 
 // closeOrdersExpiredByTime precedes the operations of the block, whose timestamp no earlier block knew.
 func (x *executor) closeOrdersExpiredByTime() {
-	for slot := x.book.FindExpiredByTime(x.timestampMs); slot != book.NoSlot; slot = x.book.FindExpiredByTime(x.timestampMs) {
-		x.prefetchAndClose(slot, protocol.ReasonExpired)
-	}
+	x.closeOrders(x.book.ListExpiredByTime(x.timestampMs), protocol.ReasonExpired)
 }

@@ -25,7 +25,8 @@ func (x *executor) applyDelegated(request *protocol.Delegated) protocol.Reason {
 }
 
 func (x *executor) hasTradeKey(account book.AccountID, key ledger.Address) bool {
-	return slices.ContainsFunc(x.controls.get(account).TradeKeys, func(granted TradeKey) bool {
+	var buffer [protocol.TradeKeysMax]TradeKey
+	return slices.ContainsFunc(x.controls.getPacked(account).appendTradeKeys(buffer[:0]), func(granted TradeKey) bool {
 		return granted.Key == key && !granted.isExpired(x.checkpoint.Height, x.timestampMs)
 	})
 }
@@ -44,8 +45,7 @@ func (x *executor) grantTradeKey(request *protocol.GrantTradeKey) protocol.Reaso
 	grant := TradeKey{Key: request.Key}
 	grant.ExpiryHeight, grant.ExpiryTimeMs = x.resolveExpiry(request.Deadline, request.ExpiryHeight)
 	record := x.controls.get(x.sender.account)
-	// append would double the capacity, which at the maximum of accounts wastes 366 MiB.
-	record.TradeKeys = slices.Concat(x.listOtherKeys(record.TradeKeys, grant.Key), []TradeKey{grant})
+	record.TradeKeys = append(x.deleteTradeKey(record.TradeKeys, grant.Key), grant)
 	if len(record.TradeKeys) > protocol.TradeKeysMax {
 		return protocol.ReasonTradeKeysFull
 	}
@@ -58,14 +58,14 @@ func (x *executor) revokeTradeKey(key ledger.Address) protocol.Reason {
 		return protocol.ReasonUnknownTradeKey
 	}
 	record := x.controls.get(x.sender.account)
-	record.TradeKeys = x.listOtherKeys(record.TradeKeys, key)
+	record.TradeKeys = x.deleteTradeKey(record.TradeKeys, key)
 	x.controls.set(x.sender.account, record)
 	return protocol.ReasonNone
 }
 
-// listOtherKeys returns a copy of keys without excluded and without the expired ones.
-func (x *executor) listOtherKeys(keys []TradeKey, excluded ledger.Address) []TradeKey {
-	return slices.DeleteFunc(slices.Clone(keys), func(granted TradeKey) bool {
+// deleteTradeKey removes excluded and the expired keys from keys.
+func (x *executor) deleteTradeKey(keys []TradeKey, excluded ledger.Address) []TradeKey {
+	return slices.DeleteFunc(keys, func(granted TradeKey) bool {
 		return granted.Key == excluded || granted.isExpired(x.checkpoint.Height, x.timestampMs)
 	})
 }

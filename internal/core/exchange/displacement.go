@@ -45,9 +45,7 @@ func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
 	if !isSufficient && x.failedVisits.spend(len(plan.slots)+len(plan.reductions)) {
 		return false
 	}
-	for _, slot := range plan.slots {
-		x.prefetchAndClose(slot, protocol.ReasonDisplaced)
-	}
+	x.closeOrders(plan.slots, protocol.ReasonDisplaced)
 	for _, reduction := range plan.reductions {
 		x.reduceBid(reduction)
 	}

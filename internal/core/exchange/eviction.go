@@ -25,19 +25,24 @@ func (x *executor) evictBids() {
 	}
 	plan := x.newEvictionPlan()
 	bids := plan.chooseBids(x.refundTransfersMax - x.outbox.CountSlotsBeforeNewRefund())
-	x.events.Orders = slices.Grow(x.events.Orders, len(bids))
-	x.undo.balances = slices.Grow(x.undo.balances, 2*len(bids))
-	x.undo.orders.Grow(len(bids))
-	refunds := make([]holding, len(plan.holdings))
-	for index, bid := range bids {
-		x.prefetchRemovalsAfter(index, len(bids), func(ahead int) book.Slot { return bids[ahead].slot })
-		refund := &refunds[bid.holdingIndex]
-		refund.holdingKey = plan.holdings[bid.holdingIndex].holdingKey
-		coin, amount := x.closeOrder(bid.slot, protocol.ReasonEvicted)
-		x.accounts.subtractAvailable(refund.account, coin, amount)
-		refund.amount += amount
+	slots, refunds := make([]book.Slot, len(bids)), plan.holdings
+	for index := range refunds {
+		refunds[index].amount = 0
 	}
-	x.queueLimitRefunds(slices.DeleteFunc(refunds, func(refund holding) bool { return refund.amount == 0 }))
+	for index, bid := range bids {
+		slots[index] = bid.slot
+		refunds[bid.holdingIndex].amount += bid.amount
+	}
+	refunds = slices.DeleteFunc(refunds, func(refund holding) bool { return refund.amount == 0 })
+	dense.RunTasks(len(refunds), func() { x.queueLimitRefunds(refunds) }, func() {
+		x.closeOrders(slots, protocol.ReasonEvicted)
+		dense.ProcessInStages(0, len(refunds),
+			func(index int) { x.accounts.balances.PrefetchHandles(int(refunds[index].account), 1) },
+			func(index int) { x.accounts.balances.PrefetchValues(int(refunds[index].account)) },
+			func(index int) {
+				x.accounts.subtractAvailable(refunds[index].account, protocol.AssetID(refunds[index].coin), refunds[index].amount)
+			})
+	})
 }
 
 func (x *executor) queueLimitRefunds(refunds []holding) {
@@ -46,6 +51,7 @@ func (x *executor) queueLimitRefunds(refunds []holding) {
 	height := x.checkpoint.Height
 	dense.ProcessInParallel(len(refunds), refundsPerTask, func(first, end int) {
 		for offset, refund := range refunds[first:end] {
+			x.accounts.owners.PrefetchRange(int(refunds[min(first+offset+prefetchDistance, end-1)].account), 1)
 			owner := x.accounts.getOwner(refund.account)
 			coin := protocol.AssetID(refund.coin)
 			payouts[first+offset] = payout.Payout{
@@ -56,7 +62,7 @@ func (x *executor) queueLimitRefunds(refunds []holding) {
 		}
 	})
 	x.outbox.EnqueueLimitRefunds(payouts)
-	x.events.Queued = slices.Grow(x.events.Queued, len(payouts))
+	x.events.Queued = growList(x.events.Queued, len(payouts), 0)
 	for _, queued := range payouts {
 		x.events.Queued = append(x.events.Queued, event.QueuedPayout{Cause: event.NoCause, Payout: queued})
 	}

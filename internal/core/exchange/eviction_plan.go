@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -21,35 +22,34 @@ type holdingKey struct {
 type holding struct {
 	holdingKey
 	amount uint64
-	// rank is the number of larger holdings, once rankHoldings has run.
-	rank int
 }
 
 type candidateBid struct {
+	amount       uint64
 	slot         book.Slot
 	holdingIndex uint32
-	amount       uint64
+	// holdingRank is the number of larger holdings, once rankHoldings has run.
+	holdingRank uint32
+	coin        protocol.AssetID
+	// newHoldingCount is 1 for the first candidate of a holding, and otherwise 0.
+	newHoldingCount uint8
 }
 
 // evictionPlan chooses the bids to evict without modifying the State.
 type evictionPlan struct {
 	*executor
 	// candidates is a prefix of all bids in eviction order, and holdings sums them.
-	candidates     []candidateBid
-	holdings       []holding
-	holdingIndexes map[holdingKey]uint32
-	// cursors has each market's lowest bid that is not a candidate yet.
-	cursors [protocol.MarketsMax]book.Slot
-	// basePrices has each market's result of computeEvictionBase.
-	basePrices [protocol.MarketsMax]uint64
+	candidates []candidateBid
+	holdings   []holding
+	// holdingIndexes finds an element of holdings.
+	holdingIndexes dense.Index[holdingKey]
+	// remainingBids has the bids that are not candidates yet.
+	remainingBids evictionQueue
 }
 
 func (x *executor) newEvictionPlan() *evictionPlan {
-	plan := &evictionPlan{executor: x, holdingIndexes: map[holdingKey]uint32{}}
-	for market := range protocol.MarketID(len(x.markets)) {
-		plan.cursors[market] = x.book.FindWorst(market, protocol.Buy)
-		plan.basePrices[market] = x.computeEvictionBase(market)
-	}
+	plan := &evictionPlan{executor: x, remainingBids: x.newEvictionQueue()}
+	plan.holdingIndexes = dense.NewIndex(func(index uint32) holdingKey { return plan.holdings[index].holdingKey })
 	return plan
 }
 
@@ -86,46 +86,46 @@ func (p *evictionPlan) chooseBids(transfersMax int) []candidateBid {
 	transfersMax = max(transfersMax, p.rankHoldings())
 	// The search ends at a count that fits, although fitting is not monotonic in the count.
 	addedCount := sort.Search(len(p.holdings)-transfersMax, func(offset int) bool {
-		return p.visitBids(transfersMax+offset+1, func(candidateBid) {}) > transfersMax
+		_, refundCount := p.findSufficientPrefix(transfersMax + offset + 1)
+		return refundCount > transfersMax
 	})
-	var chosen []candidateBid
-	p.visitBids(transfersMax+addedCount, func(bid candidateBid) { chosen = append(chosen, bid) })
-	return chosen
+	length, _ := p.findSufficientPrefix(transfersMax + addedCount)
+	return slices.DeleteFunc(p.candidates[:length], func(bid candidateBid) bool { return int(bid.holdingRank) >= transfersMax+addedCount })
 }
 
 // addCandidates moves bids from held to the candidates until held is worth at most valueMax.
 func (p *evictionPlan) addCandidates(held *coinAmounts, valueMax uint64) {
+	const keysPerPrefetch = 32
+	keys := make([]holdingKey, 0, keysPerPrefetch)
 	for p.limit.sumValues(held) > valueMax {
-		slot := p.takeNextBid()
-		coin, amount := p.computeOrderHold(p.book.Get(slot))
-		key := holdingKey{p.book.Get(slot).Account, uint32(coin)}
-		index, found := p.holdingIndexes[key]
-		if !found {
-			index = uint32(len(p.holdings))
-			p.holdingIndexes[key] = index
-			p.holdings = append(p.holdings, holding{holdingKey: key})
+		if len(p.candidates)+keysPerPrefetch > cap(p.candidates) {
+			p.candidates = growList(p.candidates, keysPerPrefetch, p.book.Len()+keysPerPrefetch)
+			p.holdings = slices.Grow(p.holdings, cap(p.candidates)-len(p.candidates))
+			p.holdingIndexes.Reserve(cap(p.holdings))
 		}
-		p.holdings[index].amount += amount
-		p.candidates = append(p.candidates, candidateBid{slot, index, amount})
-		held[coin] -= amount
+		for keys = keys[:0]; len(keys) < keysPerPrefetch && p.limit.sumValues(held) > valueMax; {
+			slot := p.remainingBids.takeNext()
+			coin, amount := p.computeOrderHold(p.book.Get(slot))
+			keys = append(keys, holdingKey{p.book.Get(slot).Account, uint32(coin)})
+			p.holdingIndexes.Prefetch(dense.ComputeHash(keys[len(keys)-1]))
+			p.candidates = append(p.candidates, candidateBid{amount: amount, slot: slot, coin: coin})
+			held[coin] -= amount
+		}
+		for offset, key := range keys {
+			p.addToHolding(&p.candidates[len(p.candidates)-len(keys)+offset], key)
+		}
 	}
 }
 
-// takeNextBid returns the remaining bid at the lowest fraction of its market's base price, the newest on a tie.
-func (p *evictionPlan) takeNextBid() book.Slot {
-	selected := book.NoSlot
-	for _, slot := range p.cursors[:len(p.markets)] {
-		if slot != book.NoSlot && (selected == book.NoSlot || p.isEvictedBefore(p.book.Get(slot), p.book.Get(selected))) {
-			selected = slot
-		}
+func (p *evictionPlan) addToHolding(bid *candidateBid, key holdingKey) {
+	index, found := p.holdingIndexes.Find(key)
+	if !found {
+		index, bid.newHoldingCount = uint32(len(p.holdings)), 1
+		p.holdingIndexes.Insert(key, index)
+		p.holdings = append(p.holdings, holding{holdingKey: key})
 	}
-	p.cursors[p.book.Get(selected).Market] = p.book.FindNextBetter(selected)
-	return selected
-}
-
-func (p *evictionPlan) isEvictedBefore(a, b *book.Order) bool {
-	byFraction := compareFractions(a.Price, p.basePrices[a.Market], b.Price, p.basePrices[b.Market])
-	return cmp.Or(byFraction, cmp.Compare(b.Sequence, a.Sequence)) < 0
+	p.holdings[index].amount += bid.amount
+	bid.holdingIndex = index
 }
 
 // compareFractions compares exactly, by cross-multiplication in 128 bits.
@@ -138,45 +138,66 @@ func compareFractions(numeratorA, denominatorA, numeratorB, denominatorB uint64)
 // rankHoldings ranks by value, and by eviction order on a tie. It returns the fewest holdings whose
 // refunds restore the limit.
 func (p *evictionPlan) rankHoldings() (countMin int) {
-	prices := p.limit.indexBondPrices()
-	for index := range p.holdings {
-		p.holdings[index].rank = index
-	}
-	sorted := slices.Clone(p.holdings)
-	slices.SortFunc(sorted, func(a, b holding) int {
-		return cmp.Or(compareFractions(b.amount, prices[b.coin], a.amount, prices[a.coin]), a.rank-b.rank)
-	})
-	held := p.accounts.sumHeld()
+	ranks, held := make([]uint32, len(p.holdings)), p.accounts.sumHeld()
+	prices, lists := p.limit.indexBondPrices(), p.sortHoldingsByCoin()
 	countMin = math.MaxInt
-	for rank, ranked := range sorted {
-		p.holdings[ranked.rank].rank = rank
-		held[ranked.coin] -= ranked.amount
+	for rank := range ranks {
+		largest := 0
+		for index := 1; index < len(lists); index++ {
+			a, b := lists[index][0], lists[largest][0]
+			if cmp.Or(compareFractions(^b.Minor, prices[b.Major], ^a.Minor, prices[a.Major]), cmp.Compare(a.Value, b.Value)) < 0 {
+				largest = index
+			}
+		}
+		ranked := lists[largest][0]
+		if lists[largest] = lists[largest][1:]; len(lists[largest]) == 0 {
+			lists = slices.Delete(lists, largest, largest+1)
+		}
+		ranks[ranked.Value] = uint32(rank)
+		held[ranked.Major] -= ^ranked.Minor
 		if rank < countMin && p.limit.sumValues(&held) <= p.limit.collateral {
 			countMin = rank + 1
 		}
 	}
+	for index := range p.candidates {
+		p.candidates[index].holdingRank = ranks[p.candidates[index].holdingIndex]
+	}
 	return countMin
 }
 
-// visitBids calls visit, in eviction order, with bids of the holdingCount largest holdings until the limit
-// is restored. It returns the number of refunds that those bids need.
-func (p *evictionPlan) visitBids(holdingCount int, visit func(candidateBid)) (refundCount int) {
+// sortHoldingsByCoin returns a list for each coin that has a holding, largest first. An entry has the coin in Major, the
+// complement of the amount in Minor, and the index in Value.
+func (p *evictionPlan) sortHoldingsByCoin() [][]dense.SortEntry {
+	entries := make([]dense.SortEntry, len(p.holdings))
+	for index, held := range p.holdings {
+		entries[index] = dense.SortEntry{Major: uint64(held.coin), Minor: ^held.amount, Value: uint32(index)}
+	}
+	dense.SortEntries(entries)
+	return dense.SplitByMajor(entries)
+}
+
+// findSufficientPrefix returns the fewest first candidates among which the bids of the holdingCount largest holdings
+// restore the limit, and the number of refunds that those bids need.
+func (p *evictionPlan) findSufficientPrefix(holdingCount int) (length, refundCount int) {
+	// Valuing the held coins takes divisions, so it is done once for a long step, and the last step is repeated bid by bid.
+	const longStep = 1024
 	held := p.accounts.sumHeld()
-	isRefunded := make([]bool, holdingCount)
-	for _, bid := range p.candidates {
-		owned := &p.holdings[bid.holdingIndex]
-		if owned.rank >= holdingCount {
-			continue
-		}
-		visit(bid)
-		if !isRefunded[owned.rank] {
-			isRefunded[owned.rank] = true
-			refundCount++
-		}
-		held[owned.coin] -= bid.amount
-		if p.limit.sumValues(&held) <= p.limit.collateral {
-			break
+	for _, step := range []int{longStep, 1} {
+		for length < len(p.candidates) {
+			nextHeld, nextRefundCount, nextLength := held, refundCount, min(length+step, len(p.candidates))
+			for _, bid := range p.candidates[length:nextLength] {
+				isChosen := uint64(int(bid.holdingRank)-holdingCount) >> 63 // A branch would be unpredictable.
+				nextHeld[bid.coin] -= isChosen * bid.amount
+				nextRefundCount += int(isChosen) * int(bid.newHoldingCount)
+			}
+			if p.limit.sumValues(&nextHeld) <= p.limit.collateral {
+				if step == 1 {
+					return nextLength, nextRefundCount
+				}
+				break
+			}
+			held, refundCount, length = nextHeld, nextRefundCount, nextLength
 		}
 	}
-	return refundCount
+	return length, refundCount
 }

@@ -80,16 +80,16 @@ func (x *executor) reduceMaker(slot book.Slot, quantity uint64) {
 // settleTrade exchanges quantity tokens for value coins between the available balances of two accounts.
 func (x *executor) settleTrade(taker, maker *book.Order, quantity, value uint64) {
 	x.tradeCount++
-	x.events.Trades = append(dense.Reserve(x.events.Trades), event.Trade{
-		Cause: x.cause, Market: taker.Market, TakerSide: taker.Side, Sequence: x.tradeCount,
-		Price: maker.Price, Quantity: quantity, Value: value,
-		Maker: x.settleParty(maker, quantity, value, x.parameters[protocol.MakerFeeBasisPoints]),
-		Taker: x.settleParty(taker, quantity, value, x.parameters[protocol.TakerFeeBasisPoints]),
-	})
+	x.reserveTradeEvent()
+	trade := dense.AppendElement(&x.events.Trades)
+	trade.Cause, trade.Market, trade.TakerSide, trade.Sequence = x.cause, taker.Market, taker.Side, x.tradeCount
+	trade.Price, trade.Quantity, trade.Value = maker.Price, quantity, value
+	x.settleParty(&trade.Maker, maker, quantity, value, x.parameters[protocol.MakerFeeBasisPoints])
+	x.settleParty(&trade.Taker, taker, quantity, value, x.parameters[protocol.TakerFeeBasisPoints])
 }
 
-// settleParty applies one side of a trade. The party pays its fee out of what it receives.
-func (x *executor) settleParty(order *book.Order, quantity, value, feeBasisPoints uint64) event.TradeParty {
+// settleParty applies one side of a trade, and describes it in party. The party pays its fee out of what it receives.
+func (x *executor) settleParty(party *event.TradeParty, order *book.Order, quantity, value, feeBasisPoints uint64) {
 	market := &x.markets[order.Market]
 	paidAsset, receivedAsset := market.Coin, market.Token
 	paid, received := value, quantity
@@ -97,14 +97,10 @@ func (x *executor) settleParty(order *book.Order, quantity, value, feeBasisPoint
 		paidAsset, receivedAsset = receivedAsset, paidAsset
 		paid, received = received, paid
 	}
-	fee, remainder := computeFee(received, feeBasisPoints, x.accounts.getBalance(order.Account, receivedAsset).feeRemainder)
-	if !x.rules.CarriesFeeRemainders {
-		remainder = 0
-	}
 	x.accounts.subtractAvailable(order.Account, paidAsset, paid)
-	x.accounts.creditProceeds(order.Account, receivedAsset, received-fee, remainder)
-	x.fees[receivedAsset] += fee
-	return event.TradeParty{Owner: x.getOwner(order.Account), OrderID: order.ID, OrderSequence: order.Sequence, Fee: fee}
+	party.Fee = x.accounts.creditProceeds(order.Account, receivedAsset, received, feeBasisPoints, x.rules.CarriesFeeRemainders)
+	party.Owner, party.OrderID, party.OrderSequence = x.getOwner(order.Account), order.ID, order.Sequence
+	x.fees[receivedAsset] += party.Fee
 }
 
 // computeFee carries the fraction of a base unit from one fill of an account to its next. The sum of the

@@ -1,38 +1,50 @@
 package exchange
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// closeOrder cancels the remainder of a resting order and returns the funds that became available.
-func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) (asset protocol.AssetID, released uint64) {
+// closeOrder cancels the remainder of a resting order.
+func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) {
 	order := x.book.Get(slot)
-	asset, released = x.computeOrderHold(order)
-	x.releaseOrderFunds(order, asset, released)
-	x.lowerRemainingPriorHeld(order, asset, released)
+	x.releaseRemainder(order)
 	x.emitOrder(order, cancelReason)
 	x.book.Remove(slot)
-	return asset, released
 }
 
-// prefetchAndClose is closeOrder for each of many orders, whose memory no prediction has loaded.
-func (x *executor) prefetchAndClose(slot book.Slot, cancelReason protocol.Reason) (asset protocol.AssetID, released uint64) {
-	// Doubling the lists up to the size of the book would take more time than the closures.
-	const massClosureCountMin, reservedCountMax = 1 << 14, 1 << 18
-	if x.bulkClosureCount++; x.bulkClosureCount == massClosureCountMin {
-		x.reserveClosures(min(x.book.Len(), reservedCountMax))
+// closeOrders has the result of closeOrder for each of slots. The balances, the events and each index of the book depend only
+// on the list of orders, so many orders are closed in concurrent passes (journal/mass-closures.md).
+func (x *executor) closeOrders(slots []book.Slot, cancelReason protocol.Reason) {
+	const batchLengthMin = 8
+	if len(slots) < batchLengthMin {
+		for _, slot := range slots {
+			x.prefetchRemoval(slot)
+		}
+		for _, slot := range slots {
+			x.closeOrder(slot, cancelReason)
+		}
+		return
 	}
-	x.prefetchRemoval(slot)
-	return x.closeOrder(slot, cancelReason)
+	x.book.RemoveAll(slots, func(removed *book.RemovedOrders) {
+		x.reserveOrderEvents(removed.Len())
+		dense.ProcessInStages(0, removed.Len(),
+			func(index int) { x.accounts.owners.PrefetchRange(int(removed.At(index).Account), 1) },
+			func(index int) { x.emitOrder(removed.At(index), cancelReason) })
+	}, func(removed *book.RemovedOrders) {
+		dense.ProcessInStages(0, removed.Len(),
+			func(index int) { x.accounts.balances.PrefetchHandles(int(removed.At(index).Account), 1) },
+			func(index int) { x.accounts.balances.PrefetchValues(int(removed.At(index).Account)) },
+			func(index int) { x.releaseRemainder(removed.At(index)) })
+	})
 }
 
-// reserveClosures adds the memory for count closures to what is reserved for the block's operations.
-func (x *executor) reserveClosures(count int) {
-	x.events.Orders = slices.Grow(x.events.Orders, cap(x.events.Orders)-len(x.events.Orders)+count)
-	x.undo.orders.Grow(count)
+// releaseRemainder makes available the funds that order holds.
+func (x *executor) releaseRemainder(order *book.Order) {
+	asset, released := x.computeOrderHold(order)
+	x.releaseOrderFunds(order, asset, released)
+	x.lowerRemainingPriorHeld(order, asset, released)
 }
 
 func (x *executor) isOfThisBlock(order *book.Order) bool {

@@ -253,6 +253,7 @@ func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *e
 	} else if cancelReason != protocol.ReasonNone {
 		status = event.OrderCancelled
 	}
+	x.reserveOrderEvents(1)
 	emitted := dense.AppendElement(&x.events.Orders)
 	*emitted = event.Order{Status: status, Reason: cancelReason}
 	emitted.Cause = x.cause

@@ -19,13 +19,15 @@ func (x *executor) prefetchAhead(chunk []instruction, index int) {
 		dense.PrefetchBoxed(chunk[ahead].operation)
 		x.book.PrefetchEntries(&chunk[ahead].prediction)
 		if account := chunk[ahead].sender.account; account != noAccount {
-			x.accounts.prefetchBalances(int(account), 1)
-			x.prefetchControlPointer(account)
+			x.accounts.balances.PrefetchHandles(int(account), 1)
+			if x.hasDueSwitches {
+				x.controls.records.PrefetchRange(int(account), 1)
+			}
 		}
 	}
 	if ahead := index + 2*prefetchDistance; ahead < len(chunk) {
 		x.book.PrefetchRecords(&chunk[ahead].prediction)
-		x.prefetchControlRecord(chunk[ahead].sender.account)
+		x.accounts.balances.PrefetchValues(int(chunk[ahead].sender.account))
 	}
 	if ahead := index + prefetchDistance; ahead < len(chunk) {
 		x.book.PrefetchNeighbours(&chunk[ahead].prediction)
@@ -34,59 +36,38 @@ func (x *executor) prefetchAhead(chunk []instruction, index int) {
 
 // prefetchMakers precedes the removal of the best order of side. It runs one stage for each of the next ones.
 func (x *executor) prefetchMakers(market protocol.MarketID, side protocol.Side) {
-	x.prefetchRemoval(x.book.PredictMaker(market, side))
+	first, second := x.book.PredictMakers(market, side)
+	x.prefetchRemoval(second)
+	account := x.book.Get(first).Account
+	x.book.PrefetchAccountLists(account)
+	x.accounts.balances.PrefetchValues(int(account))
 }
 
-// prefetchControlPointer and prefetchControlRecord are the two stages of loading what triggerSwitchIfDue reads.
-func (x *executor) prefetchControlPointer(account book.AccountID) {
-	if x.hasDueSwitches {
-		x.controls.records.PrefetchRange(int(account), 1)
-	}
-}
-
-func (x *executor) prefetchControlRecord(account book.AccountID) {
-	if !x.hasDueSwitches {
-		return
-	}
-	if record := x.controls.findRecord(account); record != nil {
-		dense.Prefetch(record)
-	}
-}
-
-// prefetchRemoval overlaps the cache misses of closing the order in slot. One of its neighbours is
-// usually the next order to close.
+// prefetchRemoval overlaps the cache misses of closing the order in slot, except those that depend on its account's record.
 func (s *State) prefetchRemoval(slot book.Slot) {
 	s.book.PrefetchRemoval(slot)
 	s.accounts.prefetchAccounts(int(s.book.Get(slot).Account), 1)
 }
 
-// prefetchRemovalsAfter precedes the closure at index in a list of count orders. It runs one stage for each of two
-// later ones.
-func (s *State) prefetchRemovalsAfter(index, count int, getSlot func(index int) book.Slot) {
-	if ahead := index + 2*prefetchDistance; ahead < count {
-		dense.Prefetch(s.book.Get(getSlot(ahead)))
-	}
-	if ahead := index + prefetchDistance; ahead < count {
-		s.prefetchRemoval(getSlot(ahead))
-	}
-}
-
-// prefetchTradeKeys loads what hashing the records of count accounts reads.
-func (t *controlTable) prefetchTradeKeys(first, count int) {
+// prefetchSections loads the trade keys of count accounts, whose records must be loaded.
+func (t *controlTable) prefetchSections(first, count int) {
 	for account := first; account < first+count; account++ {
-		if record := t.findRecord(book.AccountID(account)); record != nil {
-			dense.PrefetchSlice(record.TradeKeys)
+		if sections := t.getPacked(book.AccountID(account)).sections; sections != nil {
+			dense.PrefetchSlice(sections)
 		}
 	}
 }
 
-func (t *accountTable) prefetchBalances(firstAccount, accountCount int) {
-	t.balances.PrefetchRange(firstAccount*t.assetCount, accountCount*t.assetCount)
-}
-
+// prefetchAccounts and prefetchBalances are the two stages of loading count accounts.
 func (t *accountTable) prefetchAccounts(first, count int) {
 	t.owners.PrefetchRange(first, count)
-	t.prefetchBalances(first, count)
+	t.balances.PrefetchHandles(first, count)
+}
+
+func (t *accountTable) prefetchBalances(first, count int) {
+	for account := first; account < first+count; account++ {
+		t.balances.PrefetchValues(account)
+	}
 }
 
 // prefetchSenders loads what find reads for each sender in chunk.

@@ -89,11 +89,12 @@ func (s *State) GetAccount(owner ledger.Address) Account {
 
 // GetControls returns the dead-man switch of owner and its trade keys that can be valid in the next block.
 func (s *State) GetControls(owner ledger.Address) Controls {
-	controls := s.controls.get(s.accounts.find(owner)).Controls
-	controls.TradeKeys = slices.DeleteFunc(slices.Clone(controls.TradeKeys), func(key TradeKey) bool {
+	record := s.controls.getPacked(s.accounts.find(owner))
+	controls := record.unpack().Controls
+	controls.TradeKeys = slices.DeleteFunc(controls.TradeKeys, func(key TradeKey) bool {
 		return key.isExpired(s.checkpoint.Height+1, s.timestampMs)
 	})
-	if controls.isSwitchDue(s.checkpoint.Height, s.timestampMs) {
+	if record.isSwitchDue(s.checkpoint.Height, s.timestampMs) {
 		controls.CancelAllHeight, controls.CancelAllTimeMs = 0, 0
 	}
 	return controls
@@ -172,9 +173,9 @@ func (s *State) Orders() iter.Seq[Order] {
 }
 
 func (s *State) describeAccount(id book.AccountID) Account {
-	account := Account{Owner: s.accounts.getOwner(id), OpenOrderCount: s.book.CountByAccount(id)}
-	for asset := range protocol.AssetID(s.accounts.assetCount) {
-		account.Balances[asset] = s.accounts.getBalance(id, asset).Balance
+	account := Account{Owner: s.accounts.getOwner(id), OpenOrderCount: s.book.CountInMarket(id, protocol.AllMarkets)}
+	for _, balance := range s.accounts.balances.Get(int(id)) {
+		account.Balances[balance.asset] = balance.Balance
 	}
 	return account
 }

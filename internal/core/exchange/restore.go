@@ -5,9 +5,9 @@ import (
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -23,21 +23,22 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	isExtended := reader.Err() == nil && s.getRules().HasExtendedEncoding
 	checkNextCount(reader, "accounts", genesis.ComputeRecordCountMax(protocol.AccountsMax))
 	s.accounts.readFrom(reader, isExtended)
-	checkNextCount(reader, "order slots", genesis.ComputeRecordCountMax(protocol.OrdersMax))
-	s.book = book.Read(reader, s.accounts.count(), len(s.markets))
-	if isExtended {
-		s.readExtension(reader)
-		s.controls.readFrom(reader, s.accounts.count(), len(s.markets))
+	var duplicate book.AccountID
+	dense.RunTasks(s.accounts.count(), func() {
+		checkNextCount(reader, "order slots", genesis.ComputeRecordCountMax(protocol.OrdersMax))
+		s.book = book.Read(reader, s.accounts.count(), len(s.markets))
+		if isExtended {
+			s.readExtension(reader)
+			s.controls.readFrom(reader, s.accounts.count(), len(s.markets))
+		}
+	}, func() { duplicate = s.accounts.indexOwners() })
+	if duplicate != noAccount {
+		return nil, fmt.Errorf("decode snapshot: %w: account %s is duplicated", codec.ErrMalformed, s.accounts.getOwner(duplicate))
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
 	}
-	for _, order := range s.book.All() {
-		asset, amount := s.computeOrderHold(order)
-		balance := s.accounts.getBalance(order.Account, asset)
-		balance.Held += amount
-		s.accounts.store(order.Account, asset, balance)
-	}
+	s.restoreHolds()
 	if actual := s.computeHash(); actual != s.checkpoint.StateHash {
 		return nil, fmt.Errorf("snapshot of height %d claims state hash %s, "+
 			"but its content has %s: it is corrupted or of another genesis",
@@ -47,32 +48,26 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	return s, nil
 }
 
+// restoreHolds adds each order's hold to the held balance of its account.
+func (s *State) restoreHolds() {
+	getOrder := func(slot int) *book.Order { return s.book.Get(book.Slot(slot)) }
+	dense.ProcessInStages(0, s.book.CountSlots(),
+		func(slot int) { s.accounts.balances.PrefetchHandles(int(getOrder(slot).Account), 1) },
+		func(slot int) { s.accounts.balances.PrefetchValues(int(getOrder(slot).Account)) },
+		func(slot int) {
+			if order := getOrder(slot); order.Remaining > 0 {
+				asset, amount := s.computeOrderHold(order)
+				balance := s.accounts.getBalance(order.Account, asset)
+				balance.Held += amount
+				s.accounts.store(order.Account, balance)
+			}
+		})
+}
+
 // checkNextCount fails reader if it continues with a count above countMax. A decoded record takes up to ten times the
 // size of its encoding, and the hash is known only after the last one.
 func checkNextCount(reader *codec.Reader, field string, countMax int) {
 	if lookahead := *reader; lookahead.ReadUint() > uint64(countMax) {
 		reader.ReadCount(field, countMax)
-	}
-}
-
-func (t *accountTable) readFrom(reader *codec.Reader, hasFeeRemainders bool) {
-	for range reader.ReadCount("accounts", reader.Len()/ledger.AddressSize) {
-		var owner ledger.Address
-		reader.ReadFixed(owner[:])
-		if t.find(owner) != noAccount {
-			reader.Failf("account %s is duplicated", owner)
-		}
-		if reader.Err() != nil {
-			return
-		}
-		account := t.create(owner)
-		for asset := range protocol.AssetID(t.assetCount) {
-			var balance storedBalance
-			balance.Available = reader.ReadUint()
-			if hasFeeRemainders {
-				balance.feeRemainder = reader.ReadUint()
-			}
-			t.store(account, asset, balance)
-		}
 	}
 }

@@ -3,7 +3,6 @@ package exchange
 import (
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 
 	"github.com/kaldera-market/kaldera/codec"
@@ -31,13 +30,12 @@ type Snapshot struct {
 	// prefix is the encoding of everything that precedes the accounts.
 	prefix []byte
 	// controlsPrefix is the encoding of what lies between the book and the control records.
-	controlsPrefix   []byte
-	hasFeeRemainders bool
+	controlsPrefix []byte
 
 	mutex    sync.Mutex
-	balances *dense.View[storedBalance, storedBalance]
+	accounts *accountView
 	book     book.Snapshot
-	controls *dense.View[*controlRecord, *controlRecord]
+	controls *dense.View[packedControls, packedControls]
 	// tracked holds Checkpoint and its descendants, on any branch, whose undo records the views have.
 	// On each branch the first modification of a record overwrites its value at Checkpoint, so a fork
 	// invalidates nothing.
@@ -54,19 +52,16 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	if s.getRules().HasExtendedEncoding {
 		controlsPrefix = codec.AppendCount(s.appendExtension(nil), s.controls.recordCount)
 	}
-	balances, records := &s.accounts.balances, &s.controls.records
-	getBalance := func(balance *storedBalance) storedBalance { return *balance }
-	getRecord := func(record **controlRecord) *controlRecord { return *record }
+	records, getRecord := &s.controls.records, func(record *packedControls) packedControls { return *record }
 	return &Snapshot{
-		Checkpoint:       s.checkpoint,
-		state:            s,
-		prefix:           codec.AppendCount(prefix, s.accounts.count()),
-		balances:         dense.NewView(balances, balances.Len(), recordsPerPart*s.accounts.assetCount, getBalance),
-		book:             s.book.CaptureSnapshot(recordsPerPart),
-		hasFeeRemainders: s.getRules().HasExtendedEncoding,
-		controlsPrefix:   controlsPrefix,
-		controls:         dense.NewView(records, records.Len(), recordsPerPart, getRecord),
-		tracked:          map[protocol.Checkpoint]bool{s.checkpoint: true},
+		Checkpoint:     s.checkpoint,
+		state:          s,
+		prefix:         codec.AppendCount(prefix, s.accounts.count()),
+		accounts:       newAccountView(s.accounts, s.getRules().HasExtendedEncoding),
+		book:           s.book.CaptureSnapshot(recordsPerPart),
+		controlsPrefix: controlsPrefix,
+		controls:       dense.NewView(records, records.Len(), recordsPerPart, getRecord),
+		tracked:        map[protocol.Checkpoint]bool{s.checkpoint: true},
 	}
 }
 
@@ -88,15 +83,15 @@ func (s *Snapshot) TrackBlock() {
 	if s.tracked[s.state.checkpoint] || !s.tracked[record.summary.checkpoint] || s.trackedEntryCount > trackedEntriesMax {
 		return
 	}
-	for _, entry := range record.balances {
-		s.balances.RecordPrevious(int(entry.account)*s.state.accounts.assetCount+int(entry.asset), entry.previous)
+	for entry := range record.balances.All() {
+		s.accounts.recordPrevious(entry)
 	}
-	for _, entry := range record.controls {
+	for entry := range record.controls.All() {
 		s.controls.RecordPrevious(int(entry.account), entry.previous)
 	}
 	s.book.TrackModifications(&record.orders)
 	s.tracked[s.state.checkpoint] = true
-	s.trackedEntryCount += 1 + len(record.balances) + len(record.controls) + record.orders.Len()
+	s.trackedEntryCount += 1 + record.balances.Len() + record.controls.Len() + record.orders.Len()
 }
 
 // EncodeTo writes what EncodeSnapshot returned at Checkpoint. stateLock must exclude Apply and Rollback;
@@ -126,17 +121,17 @@ func (s *Snapshot) appendTrackedPart(buffer []byte, part int) ([]byte, error) {
 }
 
 func (s *Snapshot) countParts() int {
-	return 1 + s.balances.CountParts() + s.book.CountParts() + 1 + s.controls.CountParts()
+	return 1 + s.accounts.countParts() + s.book.CountParts() + 1 + s.controls.CountParts()
 }
 
 func (s *Snapshot) appendPart(buffer []byte, part int) []byte {
-	firstBookPart := 1 + s.balances.CountParts()
+	firstBookPart := 1 + s.accounts.countParts()
 	controlsPrefixPart := firstBookPart + s.book.CountParts()
 	switch {
 	case part == 0:
 		return append(buffer, s.prefix...)
 	case part < firstBookPart:
-		return s.appendAccounts(buffer, part-1)
+		return s.accounts.appendPart(buffer, part-1)
 	case part < controlsPrefixPart:
 		return s.book.AppendPart(buffer, part-firstBookPart)
 	case part == controlsPrefixPart:
@@ -146,25 +141,9 @@ func (s *Snapshot) appendPart(buffer []byte, part int) []byte {
 	}
 }
 
-// appendAccounts reads the owners without a view, since an account's owner never changes.
-func (s *Snapshot) appendAccounts(buffer []byte, part int) []byte {
-	accounts, index := s.state.accounts, part*recordsPerPart
-	for balances := range slices.Chunk(s.balances.ReadPart(part), accounts.assetCount) {
-		buffer = append(buffer, accounts.owners.At(index)[:]...)
-		for _, balance := range balances {
-			buffer = codec.AppendUint(buffer, balance.Available)
-			if s.hasFeeRemainders {
-				buffer = codec.AppendUint(buffer, balance.feeRemainder)
-			}
-		}
-		index++
-	}
-	return buffer
-}
-
 func (s *Snapshot) appendControls(buffer []byte, part int) []byte {
 	for offset, record := range s.controls.ReadPart(part) {
-		if record != nil {
+		if !record.isEmpty() {
 			buffer = record.appendTo(codec.AppendCount(buffer, part*recordsPerPart+offset))
 		}
 	}

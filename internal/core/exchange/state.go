@@ -3,6 +3,7 @@ package exchange
 import (
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
@@ -109,7 +110,7 @@ func New(genesis *protocol.Genesis) *State {
 	for _, allocation := range genesis.Allocations {
 		account := s.accounts.create(allocation.Owner)
 		for asset, amount := range allocation.Balances {
-			s.accounts.store(account, protocol.AssetID(asset), storedBalance{Balance: Balance{Available: amount}})
+			s.accounts.store(account, storedBalance{Balance: Balance{Available: amount}, asset: protocol.AssetID(asset)})
 		}
 	}
 	s.initializeTotals()
@@ -155,11 +156,14 @@ func (s *State) Rollback() {
 	}
 	s.undoDepth--
 	record := s.getUndoRecord(s.checkpoint.Height)
-	s.book.Revert(&record.orders, 0)
-	s.book.FreeEmptyLevels()
-	s.accounts.revert(&record.balances, 0, record.accountCount)
-	s.controls.revert(record.controls)
-	s.outbox.Rollback(record.outbox)
+	dense.RunTasks(record.orders.Len()+record.balances.Len()+record.controls.Len(),
+		func() {
+			s.book.Revert(&record.orders, 0)
+			s.book.FreeEmptyLevels()
+		},
+		func() { s.outbox.Rollback(record.outbox) },
+		func() { s.accounts.revert(&record.balances, 0, record.accountCount) },
+		func() { s.controls.revert(&record.controls) })
 	s.summary = record.summary
 }
 

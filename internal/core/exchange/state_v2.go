@@ -65,12 +65,15 @@ type controlIndexV2 struct {
 	deferring dense.Deadlines
 }
 
-func (t *controlIndexV2) updateIndexV2(account book.AccountID, previous, record *controlRecord) {
-	switch {
-	case len(record.deferred) > 0 && len(previous.deferred) == 0:
-		t.deferring.Set(int(account), dense.Deadline{Due: 1})
-	case len(record.deferred) == 0 && len(previous.deferred) > 0:
-		t.deferring.Set(int(account), dense.Deadline{})
+func newControlIndexV2(table *controlTable) controlIndexV2 {
+	return controlIndexV2{dense.NewDeadlines(func(account int) uint64 {
+		return min(1, uint64(len(table.getPacked(book.AccountID(account)).unpackV2().deferred)))
+	})}
+}
+
+func (t *controlIndexV2) indexDeferring(account book.AccountID, record *controlRecordV2) {
+	if !record.isEmpty() {
+		t.deferring.Add(int(account), 1)
 	}
 }
 

@@ -53,10 +53,11 @@ func (x *executor) trimOrders() {
 		}
 	}
 	closed := merged.keepSmallest(excessCount)
+	slots := make([]book.Slot, len(closed))
 	for index := range closed {
-		x.prefetchRemovalsAfter(index, len(closed), func(ahead int) book.Slot { return closed[ahead].slot })
-		x.closeOrder(closed[index].slot, protocol.ReasonBookFull)
+		slots[index] = closed[index].slot
 	}
+	x.closeOrders(slots, protocol.ReasonBookFull)
 }
 
 // computeOrderSize returns the coins that order counts at. An ask counts at no more than referencePrice, since

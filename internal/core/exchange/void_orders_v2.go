@@ -16,8 +16,8 @@ func (s *State) findVoidReason(order *book.Order, height uint64) protocol.Reason
 	if order.ExpiryHeight != 0 && order.ExpiryHeight < height {
 		return protocol.ReasonExpired
 	}
-	record := s.controls.get(order.Account)
-	for _, cancel := range record.deferred {
+	record := s.controls.getPacked(order.Account)
+	for _, cancel := range record.unpackV2().deferred {
 		if cancel.market == order.Market && order.Sequence <= cancel.lastSequence {
 			return cancel.reason
 		}
@@ -40,11 +40,13 @@ func (x *executorV2) checkVoid(order *book.Order) protocol.Reason {
 func (s *State) mayHaveVoidOrders(height uint64) bool {
 	_, hasDueSwitch := s.controls.findDueSwitch(height, s.timestampMs)
 	_, hasDeferredCancel := s.controls.findDeferring()
-	return hasDueSwitch || hasDeferredCancel || s.book.FindExpired(height-1) != book.NoSlot
+	return hasDueSwitch || hasDeferredCancel || s.book.HasExpired(height-1)
 }
 
 func (x *executorV2) triggerDueSwitches() {
-	x.triggerEarliestSwitches()
+	x.triggerEarliestSwitches(func(account book.AccountID) {
+		x.cancelAccountOrders(account, protocol.AllMarkets, protocol.ReasonScheduledCancel)
+	})
 	x.hasBacklog = x.mayHaveVoidOrders(x.checkpoint.Height)
 }
 
@@ -99,7 +101,7 @@ func (x *executorV2) deferCancels(account book.AccountID, deferred []deferredCan
 func (x *executorV2) removeVoidOrders() {
 	x.work.poolCleanups()
 	height := x.checkpoint.Height
-	for slot := x.book.FindExpired(height); slot != book.NoSlot; slot = x.book.FindExpired(height) {
+	for _, slot := range x.book.ListExpired(height) {
 		if !x.tryCloseOrder(&x.work.cleanup, slot, protocol.ReasonExpired) {
 			return
 		}
@@ -133,7 +135,8 @@ func (x *executorV2) tryCompleteCancels(account book.AccountID) bool {
 func (x *executorV2) tryCloseOrder(source *budget, slot book.Slot, reason protocol.Reason) bool {
 	isReserved := x.reserveRemoval(source, x.book.Get(slot))
 	if isReserved {
-		x.prefetchAndClose(slot, reason)
+		x.prefetchRemoval(slot)
+		x.closeOrder(slot, reason)
 	}
 	return isReserved
 }

@@ -2,6 +2,7 @@ package merkle
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
@@ -36,6 +37,8 @@ type Tree struct {
 	// PrefetchLeaves, if set, is called shortly before count slots from first on are encoded. Some of
 	// them may be beyond the end of the array. It must be safe for concurrent calls.
 	PrefetchLeaves func(first, count int)
+	// PrefetchReferents, if set, is called likewise a little later, for the memory to which those slots refer.
+	PrefetchReferents func(first, count int)
 
 	// levels[0] holds the buckets, and the last level holds one node. The hash of a subtree
 	// without a non-empty slot is zero.
@@ -80,9 +83,12 @@ func (t *Tree) ComputeRoot(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
 func (t *Tree) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLeaf) {
 	preimage := make([]byte, 0, 512)
 	for position, bucket := range buckets {
-		if ahead := position + prefetchDistance; ahead < len(buckets) && t.PrefetchLeaves != nil {
+		if ahead := position + 2*prefetchDistance; ahead < len(buckets) && t.PrefetchLeaves != nil {
 			t.PrefetchLeaves(int(buckets[ahead])*leavesPerBucket, leavesPerBucket)
 			dense.Prefetch(&t.levels[0].hashes[buckets[ahead]])
+		}
+		if ahead := position + prefetchDistance; ahead < len(buckets) && t.PrefetchReferents != nil {
+			t.PrefetchReferents(int(buckets[ahead])*leavesPerBucket, leavesPerBucket)
 		}
 		preimage = append(preimage[:0], prefixBucket)
 		preimage = appendLeaves(preimage, int(bucket)*leavesPerBucket, leavesPerBucket, leafCount, appendLeaf)
@@ -109,7 +115,8 @@ func appendLeaves(buffer []byte, first, count, leafCount int, appendLeaf AppendL
 func setLeafLength(preimage []byte, start int) []byte {
 	length := len(preimage) - start
 	if length >= 0x80 {
-		return slices.Replace(preimage, start-1, start, codec.AppendCount(nil, length)...)
+		var encoded [binary.MaxVarintLen64]byte
+		return slices.Replace(preimage, start-1, start, codec.AppendCount(encoded[:0], length)...)
 	}
 	preimage[start-1] = byte(length)
 	return preimage

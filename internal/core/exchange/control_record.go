@@ -1,0 +1,164 @@
+package exchange
+
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// TradeKey is a ledger account that may trade for an exchange account, up to and including block ExpiryHeight.
+type TradeKey struct {
+	Key          ledger.Address
+	ExpiryHeight uint64
+	// ExpiryTimeMs, unless 0, ends the grant before the operations of the first block with that timestamp or a later one.
+	ExpiryTimeMs uint64
+}
+
+// Controls are an account's trade-only keys and its dead-man switch.
+type Controls struct {
+	TradeKeys []TradeKey
+	// CancelAllHeight is the block before whose operations all orders are cancelled, or 0.
+	CancelAllHeight uint64
+	// CancelAllTimeMs, unless 0, makes an earlier block cancel them if it has that timestamp or a later one.
+	CancelAllTimeMs uint64
+}
+
+// controlRecord is the state of an account beside its balances and orders.
+type controlRecord struct {
+	Controls
+	controlRecordV2
+}
+
+// packedControls is a controlRecord as the controlTable stores it. The zero value is the empty record.
+//
+// The trade keys stay encoded, which takes 30% less memory, and makes hashing them a copy.
+type packedControls struct {
+	cancelAllHeight, cancelAllTimeMs uint64
+	// sections is immutable, and nil without a trade key or a deferred cancel. Otherwise it is a header and three parts of
+	// the record's encoding: the keys with their heights, the keys' times, and the controlRecordV2.
+	sections []byte
+}
+
+// The offsets in the header of packedControls.sections.
+const (
+	// countAndFlagOffset has the number of keys, with timesFlag if one of them has a time.
+	countAndFlagOffset = iota
+	keysLengthOffset
+	timesLengthOffset
+	sectionsHeaderLength
+)
+
+// timesFlag is set in the encoded count of trade keys if the record's times follow the keys. A record without a time keeps
+// the encoding, and so the hash, that it had before the rules had deadlines.
+const timesFlag = 0x40
+
+// emptySections stands in for nil sections.
+var emptySections = make([]byte, sectionsHeaderLength+1)
+
+func (r *controlRecord) pack() packedControls {
+	packed := packedControls{cancelAllHeight: r.CancelAllHeight, cancelAllTimeMs: r.CancelAllTimeMs}
+	if len(r.TradeKeys) == 0 && r.controlRecordV2.isEmpty() {
+		return packed
+	}
+	const keyBytesMax = ledger.AddressSize + 10
+	const _ = uint8(protocol.TradeKeysMax * keyBytesMax) // The header has one byte for this length.
+	sections := make([]byte, sectionsHeaderLength, 512)
+	sections[countAndFlagOffset] = byte(len(r.TradeKeys))
+	for index := range r.TradeKeys {
+		sections = codec.AppendUint(append(sections, r.TradeKeys[index].Key[:]...), r.TradeKeys[index].ExpiryHeight)
+	}
+	keysEnd := len(sections)
+	for _, key := range r.TradeKeys {
+		if sections = codec.AppendUint(sections, key.ExpiryTimeMs); key.ExpiryTimeMs != 0 {
+			sections[countAndFlagOffset] |= timesFlag
+		}
+	}
+	sections[keysLengthOffset], sections[timesLengthOffset] = byte(keysEnd-sectionsHeaderLength), byte(len(sections)-keysEnd)
+	packed.sections = slices.Clone(r.controlRecordV2.appendTo(sections))
+	return packed
+}
+
+func (p *packedControls) isEmpty() bool { return p.cancelAllHeight == 0 && p.sections == nil }
+
+func (p *packedControls) isSwitchDue(height, timestampMs uint64) bool {
+	return isReached(p.cancelAllHeight, height) || isReached(p.cancelAllTimeMs, timestampMs)
+}
+
+func (p *packedControls) splitSections() (countAndFlag byte, keys, times, recordV2 []byte) {
+	sections := p.sections
+	if sections == nil {
+		sections = emptySections
+	}
+	keysEnd := sectionsHeaderLength + int(sections[keysLengthOffset])
+	timesEnd := keysEnd + int(sections[timesLengthOffset])
+	return sections[countAndFlagOffset], sections[sectionsHeaderLength:keysEnd], sections[keysEnd:timesEnd], sections[timesEnd:]
+}
+
+func (p *packedControls) appendTradeKeys(tradeKeys []TradeKey) []TradeKey {
+	countAndFlag, keys, times, _ := p.splitSections()
+	keyReader, timeReader := codec.NewReader(keys), codec.NewReader(times)
+	for range countAndFlag &^ timesFlag {
+		var key TradeKey
+		keyReader.ReadFixed(key.Key[:])
+		key.ExpiryHeight, key.ExpiryTimeMs = keyReader.ReadUint(), timeReader.ReadUint()
+		tradeKeys = append(tradeKeys, key)
+	}
+	return tradeKeys
+}
+
+func (p *packedControls) unpackV2() controlRecordV2 {
+	_, _, _, recordV2 := p.splitSections()
+	return readControlRecordV2(codec.NewReader(recordV2), protocol.MarketsMax)
+}
+
+// unpack returns a record that shares no memory with p.
+func (p *packedControls) unpack() controlRecord {
+	record := controlRecord{Controls{CancelAllHeight: p.cancelAllHeight, CancelAllTimeMs: p.cancelAllTimeMs}, p.unpackV2()}
+	if countAndFlag, _, _, _ := p.splitSections(); countAndFlag != 0 {
+		record.TradeKeys = p.appendTradeKeys(make([]TradeKey, 0, protocol.TradeKeysMax))
+	}
+	return record
+}
+
+func (p *packedControls) appendTo(buffer []byte) []byte {
+	countAndFlag, keys, times, recordV2 := p.splitSections()
+	if p.cancelAllTimeMs != 0 {
+		countAndFlag |= timesFlag
+	}
+	buffer = append(append(codec.AppendUint(buffer, p.cancelAllHeight), countAndFlag), keys...)
+	if countAndFlag&timesFlag != 0 {
+		buffer = append(codec.AppendUint(buffer, p.cancelAllTimeMs), times...)
+	}
+	return append(buffer, recordV2...)
+}
+
+func readControls(reader *codec.Reader, marketCount int) packedControls {
+	var tradeKeys [protocol.TradeKeysMax]TradeKey
+	record := controlRecord{Controls: Controls{CancelAllHeight: reader.ReadUint()}}
+	countAndFlag := reader.ReadUint8()
+	keyCount := countAndFlag &^ timesFlag
+	if keyCount > protocol.TradeKeysMax {
+		reader.Failf("control record has %d trade keys, the maximum is %d", keyCount, protocol.TradeKeysMax)
+		return packedControls{}
+	}
+	record.TradeKeys = tradeKeys[:keyCount]
+	for index := range record.TradeKeys {
+		reader.ReadFixed(tradeKeys[index].Key[:])
+		tradeKeys[index].ExpiryHeight = reader.ReadUint()
+	}
+	if countAndFlag&timesFlag != 0 {
+		record.CancelAllTimeMs = reader.ReadUint()
+		hasTime := record.CancelAllTimeMs != 0
+		for index := range record.TradeKeys {
+			tradeKeys[index].ExpiryTimeMs = reader.ReadUint()
+			hasTime = hasTime || tradeKeys[index].ExpiryTimeMs != 0
+		}
+		if !hasTime {
+			reader.Failf("control record has the flag of times, and every time is 0")
+		}
+	}
+	record.controlRecordV2 = readControlRecordV2(reader, marketCount)
+	return record.pack()
+}

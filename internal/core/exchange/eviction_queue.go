@@ -1,0 +1,67 @@
+package exchange
+
+import (
+	"cmp"
+	"container/heap"
+
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// bidsPerRead bids of one market are read from the book at once, so that their cache misses overlap.
+const bidsPerRead = 128
+
+// evictionQueue merges the bids of all markets in eviction order: the lowest fraction of the market's base price first, and the
+// newest on a tie. It is a heap of the markets that have a bid left.
+type evictionQueue struct {
+	book    *book.Book
+	markets []*marketBids
+}
+
+// marketBids is the remaining bids of one market. slots has the lowest of them, and is not empty.
+type marketBids struct {
+	basePrice uint64
+	slots     []book.Slot
+	buffer    [bidsPerRead]book.Slot
+}
+
+func (x *executor) newEvictionQueue() evictionQueue {
+	queue := evictionQueue{book: x.book}
+	for market := range protocol.MarketID(len(x.markets)) {
+		if slot := x.book.FindWorst(market, protocol.Buy); slot != book.NoSlot {
+			heap.Push(&queue, &marketBids{basePrice: x.computeEvictionBase(market), slots: []book.Slot{slot}})
+		}
+	}
+	return queue
+}
+
+// takeNext removes the first bid of a queue that is not empty.
+func (q *evictionQueue) takeNext() book.Slot {
+	bids := q.markets[0]
+	slot := bids.slots[0]
+	if bids.slots = bids.slots[1:]; len(bids.slots) == 0 {
+		bids.slots = q.book.AppendNextBetter(bids.buffer[:0], q.book.FindNextBetter(slot))
+	}
+	if len(bids.slots) == 0 {
+		heap.Pop(q)
+	} else {
+		heap.Fix(q, 0)
+	}
+	return slot
+}
+
+func (q *evictionQueue) Len() int      { return len(q.markets) }
+func (q *evictionQueue) Swap(i, j int) { q.markets[i], q.markets[j] = q.markets[j], q.markets[i] }
+func (q *evictionQueue) Push(bids any) { q.markets = append(q.markets, bids.(*marketBids)) }
+
+func (q *evictionQueue) Less(i, j int) bool {
+	a, b := q.book.Get(q.markets[i].slots[0]), q.book.Get(q.markets[j].slots[0])
+	byFraction := compareFractions(a.Price, q.markets[i].basePrice, b.Price, q.markets[j].basePrice)
+	return cmp.Or(byFraction, cmp.Compare(b.Sequence, a.Sequence)) < 0
+}
+
+func (q *evictionQueue) Pop() any {
+	last := q.markets[len(q.markets)-1]
+	q.markets = q.markets[:len(q.markets)-1]
+	return last
+}
