@@ -27,12 +27,12 @@ const (
 
 // profileSpecs has the values of each profile. journal/profiles.md derives the caps.
 var profileSpecs = [ProfileCount]struct {
-	name                              string
-	intervalMs                        uint64
-	blockBytesMax, blockOperationsMax int
+	name                                             string
+	intervalMs                                       uint64
+	blockBytesMax, operationBytesMin, bytesPerWeight int
 }{
-	ProfileStandard: {"standard", DefaultIntervalMs, DefaultBlockBytesMax, DefaultBlockBytesMax / OperationBytesMin},
-	ProfileFast:     {"fast", 250, 1_600_000, 50_000},
+	ProfileStandard: {"standard", DefaultIntervalMs, DefaultBlockBytesMax, OperationBytesMin, OperationBytesMin},
+	ProfileFast:     {"fast", 250, 1_600_000, 32, 12},
 }
 
 // FindProfile returns the profile with intervalMs. An interval of 0 stands for DefaultIntervalMs.
@@ -64,15 +64,17 @@ func (p Profile) IntervalMs() uint64 { return profileSpecs[p].intervalMs }
 // BlockBytesMax returns the producer's cap on a block body, unless its operator sets another.
 func (p Profile) BlockBytesMax() int { return profileSpecs[p].blockBytesMax }
 
-// BlockOperationsMax returns the producer's cap on the operations in a block of BlockBytesMax.
-func (p Profile) BlockOperationsMax() int { return profileSpecs[p].blockOperationsMax }
+// OperationBytesMin returns the least that the producer counts for an operation toward its cap in bytes.
+func (p Profile) OperationBytesMin() int { return profileSpecs[p].operationBytesMin }
 
-// OperationBytesMin returns the least that the producer counts for an operation toward its cap in bytes. That enforces
-// BlockOperationsMax, and each sender's share of a congested block then covers both caps.
-func (p Profile) OperationBytesMin() int { return p.BlockBytesMax() / p.BlockOperationsMax() }
+// BytesPerWeight returns the ratio of the producer's cap in bytes to its separate cap on SumWeights.
+func (p Profile) BytesPerWeight() int { return profileSpecs[p].bytesPerWeight }
+
+// BlockOperationsMax returns the cap on SumWeights that goes with BlockBytesMax.
+func (p Profile) BlockOperationsMax() int { return p.BlockBytesMax() / p.BytesPerWeight() }
 
 // ProducedBlockBytesMax returns the highest cap that a producer may use: more could exceed OperationsPerBlockMax.
-func (p Profile) ProducedBlockBytesMax() int { return OperationsPerBlockMax * p.OperationBytesMin() }
+func (p Profile) ProducedBlockBytesMax() int { return OperationsPerBlockMax * p.BytesPerWeight() }
 
 func (p Profile) String() string { return profileSpecs[p].name }
 

@@ -135,22 +135,7 @@ func readLadder(reader *codec.Reader) ReplaceLadder {
 
 // ComputeWeight returns what the data operation with payload counts toward a ledger's caps on operations: the number
 // of a ladder's quotes, and at least 1. It reads only the first bytes, so a malformed ladder counts what it claims.
-func ComputeWeight(payload []byte) int {
-	kindOffset := 1
-	if len(payload) > kindOffset && payload[kindOffset] == kindDelegated {
-		kindOffset += 1 + len(ledger.Address{})
-	}
-	if len(payload) < kindOffset+3 || payload[0] != OperationFormatVersion || payload[kindOffset] != kindReplaceLadder {
-		return 1
-	}
-	return max(1, int(payload[kindOffset+1])+int(payload[kindOffset+2]))
-}
+func ComputeWeight(payload []byte) int { return ledger.ComputeWeight(payload) }
 
 // SumWeights returns the total weight of operations. One that is not a data operation has weight 1.
-func SumWeights(operations []ledger.Operation) int {
-	weight := 0
-	for index := range operations {
-		weight += ComputeWeight(operations[index].Data)
-	}
-	return weight
-}
+func SumWeights(operations []ledger.Operation) int { return ledger.SumWeights(operations) }

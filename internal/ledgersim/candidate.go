@@ -49,6 +49,9 @@ func DecodeCandidate(chainID ledger.ChainID, coins []ledger.Coin, profile ledger
 		candidate.refusal = newRefusal(ledger.SubmitWrongChain, "chain id is %q, expected %q", signed.ChainID, chainID)
 	case err != nil:
 		candidate.refusal = newRefusal(ledger.SubmitMalformed, "%v", err)
+	case decoded.weightBytes > ledger.OperationsMax*profile.BytesPerWeight():
+		candidate.refusal = newRefusal(ledger.SubmitMalformed, "the operations have weight %d, the maximum is %d",
+			ledger.SumWeights(signed.Transaction.Operations), ledger.OperationsMax)
 	}
 	return candidate
 }

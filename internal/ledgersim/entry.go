@@ -23,7 +23,9 @@ type entry struct {
 	ledger.IncludedTransaction
 	id ledger.Hash
 	// blockBytes is the size of the transaction in a block body, with room for the longest signer bitmap.
-	blockBytes    int
+	blockBytes int
+	// weightBytes is the weight of the operations, in the unit of capacity.weightBytes.
+	weightBytes   int
 	memoryBytes   int
 	transferCount int
 	// spends is the sum of the transfers, or nil without any.
@@ -62,6 +64,7 @@ func newEntry(chainID ledger.ChainID, coins []ledger.Coin, profile ledger.Profil
 		IncludedTransaction: ledger.IncludedTransaction{Transaction: *transaction},
 		id:                  transaction.ComputeID(chainID),
 		blockBytes:          max(size+1+len(ledger.SignerBitmap{}), profile.OperationBytesMin()*len(transaction.Operations)),
+		weightBytes:         profile.BytesPerWeight() * ledger.SumWeights(transaction.Operations),
 		memoryBytes:         size + entryOverheadBytes + operationOverheadBytes*len(transaction.Operations),
 	}
 	for index, operation := range transaction.Operations {
@@ -124,10 +127,10 @@ func (e *entry) computeBodyBytes() int {
 	return e.blockBytes + prefixBytesMax
 }
 
-// computeMempoolBytes returns what e counts toward the mempool's capacity. That is its size in a block,
+// computeMempoolBytes returns what e counts toward the mempool's capacity. That is its size or its weight in a block,
 // unless it has many signatures, which only the mempool stores.
 func (e *entry) computeMempoolBytes() int {
-	return max(e.blockBytes, e.memoryBytes/memoryPerMempoolByteMax)
+	return max(e.blockBytes, e.weightBytes, e.memoryBytes/memoryPerMempoolByteMax)
 }
 
 func (e *entry) getSlot() slot { return slot{e.senderIndex, e.Lane, e.Sequence} }

@@ -28,6 +28,7 @@ func newPublicKey(index int) (key ledger.PublicKey) {
 
 func newUnsignedFixture(balances []uint64, options ledgersim.Options) *unsignedFixture {
 	genesis, _ := ledgertest.NewGenesis(0)
+	genesis.Profile = options.Profile
 	f := &unsignedFixture{}
 	for index, balance := range balances {
 		f.addresses = append(f.addresses, newPublicKey(index).Address())

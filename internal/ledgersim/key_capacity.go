@@ -49,7 +49,7 @@ func (l *Ledger) limitAddedKeys(s *selection, isUncongested bool) {
 		return // The block is selected in arrival order.
 	}
 	changes := slices.DeleteFunc(slices.Clone(s.ordinary), func(index uint32) bool { return s.items[index].addedKeyCount == 0 })
-	s.selectInOrder(changes, unlimitedShare, capacity{max(0, s.remaining.bytes-oldestChangesBytesMax), s.remaining.transfers})
+	s.selectInOrder(changes, unlimitedShare, s.withholdAllBut(oldestChangesBytesMax, s.remaining.transfers))
 	// This pass omits a change that has transfers, is large or has a predecessor. The oldest competes for space like any
 	// transaction, but not for keys. Reserving keys for it would stop all others for as long as it gets no space.
 	if len(changes) > 0 {

@@ -94,7 +94,7 @@ func (s *schedule) appendIfExecutable(pending *entry, cursor *scheduleCursor) bo
 		cursor.hasSkipped = true
 		return false
 	}
-	index, size := uint32(len(s.items)), capacity{pending.computeBodyBytes(), pending.transferCount}
+	index, size := uint32(len(s.items)), capacity{pending.computeBodyBytes(), pending.weightBytes, pending.transferCount}
 	s.items = append(s.items, scheduleItem{
 		entry: pending, size: size, sender: cursor.sender,
 		lanePredecessor: cursor.lastInLane[pending.Lane], authorityChange: cursor.authorityChange,

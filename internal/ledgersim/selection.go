@@ -19,25 +19,28 @@ const (
 	arrivalOrderInterval = 4
 )
 
-// capacity is an amount of a block's two scarce resources.
-type capacity struct{ bytes, transfers int }
+// capacity is an amount of a block's three scarce resources. weightBytes is ledger.SumWeights times the profile's
+// BytesPerWeight, so a block has as many of them as it has bytes, and a share is the same number of each.
+type capacity struct{ bytes, weightBytes, transfers int }
+
+func newShare(bytes, transfers int) capacity { return capacity{bytes, bytes, transfers} }
 
 var (
-	unlimitedShare = capacity{math.MaxInt, math.MaxInt}
-	smallShare     = capacity{bytes: smallShareBytes, transfers: 1}
+	unlimitedShare = newShare(math.MaxInt, math.MaxInt)
+	smallShare     = newShare(smallShareBytes, 1)
 )
 
 func (c capacity) add(other capacity) capacity {
-	return capacity{c.bytes + other.bytes, c.transfers + other.transfers}
+	return capacity{c.bytes + other.bytes, c.weightBytes + other.weightBytes, c.transfers + other.transfers}
 }
 
 func (c capacity) subtract(other capacity) capacity {
-	return capacity{c.bytes - other.bytes, c.transfers - other.transfers}
+	return capacity{c.bytes - other.bytes, c.weightBytes - other.weightBytes, c.transfers - other.transfers}
 }
 
 // canHold reports whether size fits in c. A transaction without transfers needs no slot, even if c.transfers is negative.
 func (c capacity) canHold(size capacity) bool {
-	return size.bytes <= c.bytes && size.transfers <= max(c.transfers, 0)
+	return size.bytes <= c.bytes && size.weightBytes <= c.weightBytes && size.transfers <= max(c.transfers, 0)
 }
 
 // selection decides which of the executable transactions the next block holds. It does not change their
@@ -57,7 +60,7 @@ type selection struct {
 func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 	s := selection{
 		schedule: l.buildSchedule(timestampMs), state: l.state, round: &l.slotRound, operationBytesMin: l.options.Profile.OperationBytesMin(),
-		remaining: capacity{l.options.BlockBytesMax - binary.MaxVarintLen32, ledger.TransfersPerBlockMax},
+		remaining: newShare(l.options.BlockBytesMax-binary.MaxVarintLen32, ledger.TransfersPerBlockMax),
 	}
 	s.selectInOrder(s.priority, unlimitedShare, capacity{})
 	isUncongested := s.remaining.canHold(s.ordinarySize)
@@ -106,10 +109,15 @@ func (s *selection) selectSubstitutions(owners map[int]bool) {
 	}), share, capacity{})
 }
 
+// withholdAllBut returns transferCount slots and the remaining capacity beyond shareBytes.
+func (s *selection) withholdAllBut(shareBytes, transferCount int) capacity {
+	return capacity{max(0, s.remaining.bytes-shareBytes), max(0, s.remaining.weightBytes-shareBytes), transferCount}
+}
+
 // selectReserves divides reserveBytes equally among the senders of the first group of account indexes,
 // and what they leave among those of the next.
 func (s *selection) selectReserves(groups []map[int]bool, reserveBytes int) {
-	withheld := capacity{bytes: max(0, s.remaining.bytes-reserveBytes)}
+	withheld := s.withholdAllBut(reserveBytes, 0)
 	for _, accountIndexes := range groups {
 		isMember, memberCount := make([]bool, len(s.senders)), 0
 		for index := range s.senders {
@@ -120,7 +128,7 @@ func (s *selection) selectReserves(groups []map[int]bool, reserveBytes int) {
 		}
 		if memberCount > 0 {
 			order := slices.DeleteFunc(slices.Clone(s.ordinary), func(index uint32) bool { return !isMember[s.items[index].sender] })
-			s.selectInOrder(order, capacity{bytes: min(reserveBytesMax, (s.remaining.bytes-withheld.bytes)/memberCount)}, withheld)
+			s.selectInOrder(order, newShare(min(reserveBytesMax, (s.remaining.bytes-withheld.bytes)/memberCount), 0), withheld)
 		}
 	}
 }
@@ -137,11 +145,11 @@ func (s *selection) selectEarliestTransfers() {
 // the most. Dividing coins among accounts gains no share by balance, and a new account gains none by age.
 // Below laneUseMax, a sender's lanes get equal parts of its share, so a skipped lane does not use it up. The rest goes in arrival order.
 func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
-	eighthBytes := s.remaining.bytes / blockFractionDivisor
-	withheld := capacity{2 * eighthBytes, 2 * s.remaining.transfers / blockFractionDivisor}
+	eighth := capacity{bytes: s.remaining.bytes / blockFractionDivisor, weightBytes: s.remaining.weightBytes / blockFractionDivisor}
+	withheld := capacity{2 * eighth.bytes, 2 * eighth.weightBytes, 2 * s.remaining.transfers / blockFractionDivisor}
 	isSelected := func(index uint32) bool { return s.items[index].isSelected }
 	unselected := slices.DeleteFunc(slices.Clone(s.ordinary), isSelected)
-	computeUse := func(size capacity) int { return max(size.bytes, size.transfers*bytesPerTransfer) }
+	computeUse := func(size capacity) int { return max(size.bytes, size.weightBytes, size.transfers*bytesPerTransfer) }
 	laneUses := make([]uint32, len(s.items))
 	chargeOrder := sortByRank(unselected, func(index uint32) uint32 {
 		item := &s.items[index]
@@ -171,7 +179,7 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 	for _, index := range unselected {
 		// The bytes that a sender has won by balance must not cost it the slot by age.
 		if item := &s.items[index]; item.size.transfers > 0 && s.senders[item.sender].selected.transfers == 0 {
-			s.senders[item.sender].selected.bytes = 0
+			s.senders[item.sender].selected = capacity{}
 		}
 	}
 	byAge := sortByRank(unselected, func(index uint32) uint32 { return uint32(s.senders[s.items[index].sender].accountIndex) })
@@ -179,9 +187,9 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 		return s.items[index].size.transfers > 0 && s.round.hasAgeSlot[s.items[index].entry.Sender]
 	}
 	if len(s.round.hasAgeSlot) > 0 {
-		s.selectInOrder(slices.DeleteFunc(slices.Clone(byAge), hasUsedSlot), smallShare, capacity{bytes: eighthBytes})
+		s.selectInOrder(slices.DeleteFunc(slices.Clone(byAge), hasUsedSlot), smallShare, eighth)
 	}
-	s.selectInOrder(byAge, smallShare, capacity{bytes: eighthBytes})
+	s.selectInOrder(byAge, smallShare, eighth)
 	s.selectInOrder(byAge, unlimitedShare, capacity{})
 	s.round.recordSelection(slotCount, wonByBalance, s.listSelectedTransfers(unselected))
 }
