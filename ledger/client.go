@@ -75,9 +75,12 @@ type BlockUpdate struct {
 	Encoded []byte
 }
 
-// GapBlocksMax is how long the mempool keeps a trader's transaction whose predecessor is missing. If its sender has
+// GapMsMax is how long the mempool keeps a trader's transaction whose predecessor is missing. If its sender has
 // crashed, it would otherwise execute whenever a later process uses the missing sequence number.
-const GapBlocksMax = 8
+const GapMsMax = 24 * SecondMs
+
+// GapBlocksMax is GapMsMax in ProfileStandard.
+const GapBlocksMax = GapMsMax / DefaultIntervalMs
 
 // SubmitCode is the ledger's answer to a submission.
 type SubmitCode string

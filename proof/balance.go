@@ -13,10 +13,11 @@ import (
 )
 
 // A checkpoint is recent if the block that holds it has a timestamp within AgeMax of the current time, and at
-// most DelayBlocksMax blocks after the checkpoint. Both allow for a checkpoint that waits behind 20,000 refunds.
+// most DelayMsMax, in blocks of the network's profile, after the checkpoint. Both allow for a checkpoint that waits behind
+// the refunds of an eviction.
 const (
-	AgeMax         = 3 * time.Minute
-	DelayBlocksMax = 42
+	AgeMax     = 3 * time.Minute
+	DelayMsMax = 126 * ledger.SecondMs
 )
 
 // Balances is what an account held on the exchange after the block of Checkpoint.
@@ -45,7 +46,7 @@ func (v *Verifier) VerifyBalances(
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if err := checkRecency(claim.Checkpoint, header, now); err != nil {
+	if err := v.checkRecency(claim.Checkpoint, header, now); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStale, err)
 	}
 	return &Balances{
@@ -54,7 +55,7 @@ func (v *Verifier) VerifyBalances(
 	}, nil
 }
 
-func checkRecency(checkpoint protocol.Checkpoint, header ledger.Header, now time.Time) error {
+func (v *Verifier) checkRecency(checkpoint protocol.Checkpoint, header ledger.Header, now time.Time) error {
 	age := now.Sub(time.UnixMilli(int64(header.TimestampMs)))
 	if age < -AgeMax {
 		return fmt.Errorf("block %d, which holds the checkpoint, is dated %s ahead of this computer's clock; the maximum is %s",
@@ -64,9 +65,10 @@ func checkRecency(checkpoint protocol.Checkpoint, header ledger.Header, now time
 		return fmt.Errorf("block %d, which holds the checkpoint, is %s old by this computer's clock; the maximum is %s",
 			header.Height, age.Round(time.Second), AgeMax)
 	}
-	if delayBlocks := header.Height - checkpoint.Height; delayBlocks > DelayBlocksMax {
+	delayBlocksMax := v.network.Profile.CountBlocks(DelayMsMax)
+	if delayBlocks := header.Height - checkpoint.Height; delayBlocks > delayBlocksMax {
 		return fmt.Errorf("the checkpoint of height %d reached the ledger after %d blocks; the maximum is %d",
-			checkpoint.Height, delayBlocks, DelayBlocksMax)
+			checkpoint.Height, delayBlocks, delayBlocksMax)
 	}
 	return nil
 }

@@ -106,8 +106,8 @@ func buildVectors(t testing.TB) vectorFile {
 			c.NowMs = int64(delayed.head.TimestampMs)
 		}
 	}
-	addCase("at the maximum delay", "", delayCheckpoint(DelayBlocksMax))
-	addCase("above the maximum delay", "stale", delayCheckpoint(DelayBlocksMax+1))
+	addCase("at the maximum delay", "", delayCheckpoint(DelayMsMax/ledger.DefaultIntervalMs))
+	addCase("above the maximum delay", "stale", delayCheckpoint(DelayMsMax/ledger.DefaultIntervalMs+1))
 	return file
 }
 

@@ -7,7 +7,7 @@ import (
 
 // ApproveBond (sent by a signer's owner) approves the operator with that owner for a total bond of at
 // most Bond. It replaces the sender's earlier approval of that operator; a Bond of 0 revokes it.
-// Like Expel, it expires after BallotLifetimeBlocks, or when another approval or expulsion passes.
+// Like Expel, it expires after BallotLifetimeMs, or when another approval or expulsion passes.
 type ApproveBond struct {
 	Owner ledger.Address
 	Bond  uint64

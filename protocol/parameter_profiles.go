@@ -12,8 +12,8 @@ var fastDefaults = map[Parameter]uint64{AccountsMax: 3_000_000, OrdersMax: 1_000
 // IsPeriod reports whether p counts blocks. Its default and its range then last equally long in every profile.
 func (p Parameter) IsPeriod() bool { return strings.Contains(p.String(), "blocks") }
 
-// convertValue converts a value of parameterSpecs, whose periods count blocks of ledger.ProfileStandard, to profile.
-func (p Parameter) convertValue(value uint64, profile ledger.Profile) uint64 {
+// ConvertValue converts a value of p from ledger.ProfileStandard to profile. A period keeps its duration.
+func (p Parameter) ConvertValue(value uint64, profile ledger.Profile) uint64 {
 	if !p.IsPeriod() {
 		return value
 	}
@@ -24,15 +24,15 @@ func (p Parameter) convertValue(value uint64, profile ledger.Profile) uint64 {
 func (p Parameter) ComputeRange(profile ledger.Profile) (valueMin, valueMax uint64) {
 	spec := parameterSpecs[p]
 	if valueMin = spec.valueMin; valueMin > 1 { // A minimum of 1 only excludes 0.
-		valueMin = p.convertValue(valueMin, profile)
+		valueMin = p.ConvertValue(valueMin, profile)
 	}
-	return valueMin, p.convertValue(spec.valueMax, profile)
+	return valueMin, p.ConvertValue(spec.valueMax, profile)
 }
 
 // NewParameters returns the default value of every parameter in profile.
 func NewParameters(profile ledger.Profile) (parameters Parameters) {
 	for parameter := range ParameterCount {
-		parameters[parameter] = parameter.convertValue(parameterSpecs[parameter].defaultValue, profile)
+		parameters[parameter] = parameter.ConvertValue(parameterSpecs[parameter].defaultValue, profile)
 	}
 	if profile == ledger.ProfileFast {
 		for parameter, value := range fastDefaults {

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// BallotLifetimeBlocks is how long a vote, an approval or the support for an expulsion counts: one day.
-	BallotLifetimeBlocks = 28_800
+	// BallotLifetimeMs is how long a vote, an approval or the support for an expulsion counts, in blocks of the profile.
+	BallotLifetimeMs = ledger.DayMs
 	// feeRiseBasisPointsMax is how far a fee may exceed its genesis value without notice.
 	feeRiseBasisPointsMax = 100
 )

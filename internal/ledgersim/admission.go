@@ -10,8 +10,8 @@ import (
 const (
 	// SequenceWindow is the number of sequence numbers of a lane that can be pending at once.
 	SequenceWindow = 1 << 16
-	// priorityGapBlocksMax replaces ledger.GapBlocksMax for a priority account, whose batches stay valid however late they execute.
-	priorityGapBlocksMax = 1200
+	// priorityGapMsMax replaces ledger.GapMsMax for a priority account, whose batches stay valid however late they execute.
+	priorityGapMsMax = ledger.HourMs
 	// accountCapacityDivisor limits an ordinary account to this fraction of Options.MempoolBytesMax.
 	accountCapacityDivisor = 4
 )
@@ -238,13 +238,13 @@ func (l *Ledger) isObsolete(pending *entry) bool {
 	if pending.isExpiredAfter(headHeight) || pending.isExpiredAt(l.getHeadBlock().TimestampMs) || !l.hasValidAuthority(pending, pending.sender) {
 		return true
 	}
-	gapBlocksMax := uint64(ledger.GapBlocksMax)
+	gapMsMax := uint64(ledger.GapMsMax)
 	if pending.sender.isPriority {
-		gapBlocksMax = priorityGapBlocksMax
+		gapMsMax = priorityGapMsMax
 	}
 	next := slot{pending.senderIndex, pending.Lane, l.state.accounts[pending.senderIndex].sequences[pending.Lane]}
 	if pending.Sequence <= l.getMempool().findFreeSequence(next) {
 		pending.gaplessHeight = headHeight
 	}
-	return headHeight >= max(pending.admittedHeight, pending.gaplessHeight)+gapBlocksMax
+	return headHeight >= max(pending.admittedHeight, pending.gaplessHeight)+l.options.Profile.CountBlocks(gapMsMax)
 }

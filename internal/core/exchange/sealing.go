@@ -4,6 +4,9 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+// outcomeBatchIntervalMs spaces the batches that only carry outcomes. Anyone can make one due, and every signer must sign it.
+const outcomeBatchIntervalMs = 3 * ledger.SecondMs
+
 func (x *executor) sealBatches(isRotationDue bool) {
 	request := x.registry.NewSealRequest(isRotationDue)
 	request.Anchor = ledger.BlockRef{Height: x.checkpoint.Height, Hash: x.checkpoint.BlockHash}
@@ -11,7 +14,7 @@ func (x *executor) sealBatches(isRotationDue bool) {
 	request.Checkpoint, request.IsCheckpointDue = x.getParentCheckpoint()
 	if x.rules.HasOutcomeChain {
 		request.Outcomes = x.extendOutcomeChain()
-		request.AreOutcomesDue = x.outcomes.isBatchDue
+		request.AreOutcomesDue = x.outcomes.isBatchDue && x.checkpoint.Height%x.registry.Profile().CountBlocks(outcomeBatchIntervalMs) == 0
 	}
 	x.events.Sealed = x.outbox.Seal(request)
 	if len(x.events.Sealed) > 0 {

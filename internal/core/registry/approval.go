@@ -76,7 +76,7 @@ func (r *Registry) SumBallotWeight(ballots []Ballot, bond uint64) (weight uint64
 
 // isExpired reports whether a ballot of block castHeight no longer counts.
 func (r *Registry) isExpired(castHeight uint64) bool {
-	return r.Rules().HasThresholdBallots && r.height-castHeight >= protocol.BallotLifetimeBlocks
+	return r.Rules().HasThresholdBallots && r.height-castHeight >= r.profile.CountBlocks(protocol.BallotLifetimeMs)
 }
 
 func (r *Registry) tallyApprovals() {

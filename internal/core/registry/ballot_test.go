@@ -65,7 +65,7 @@ func TestVoterConsentsToTheSumOfItsBallotsOfOneBlock(t *testing.T) {
 }
 
 func TestBallotsOfEveryKindExpire(t *testing.T) {
-	for ageBlocks, expected := range map[int]bool{protocol.BallotLifetimeBlocks - 1: true, protocol.BallotLifetimeBlocks: false} {
+	for ageBlocks, expected := range map[int]bool{ballotLifetimeBlocks - 1: true, ballotLifetimeBlocks: false} {
 		n := newNetwork(t, 2)
 		n.mustApply(n.nodes[0].owner, protocol.Bond{Amount: 1})
 		castBallots := func(voter *testNode) {
@@ -89,7 +89,7 @@ func TestVersion1BallotsNeverExpire(t *testing.T) {
 	n := newNetworkV1(t, 2)
 	vote := protocol.Vote{Parameter: protocol.BondMin, Value: 1, ActivationHeight: 1 << 30}
 	n.mustApply(n.nodes[0].owner, vote)
-	n.advanceBlocks(protocol.BallotLifetimeBlocks)
+	n.advanceBlocks(ballotLifetimeBlocks)
 	n.mustApply(n.nodes[1].owner, vote)
 	n.advanceBlocks(1)
 	require.Equal(t, []protocol.Vote{vote}, n.ScheduledChanges())
@@ -108,13 +108,13 @@ func TestApprovalCoversOnlyWhatIsBondedWhenItPasses(t *testing.T) {
 }
 
 func TestApprovalLapsesUnlessTheCandidateIsReady(t *testing.T) {
-	n := newNetworkWith(t, repeatBond(1, testBond), parameterValues{protocol.NoticeBlocks: 2 * protocol.BallotLifetimeBlocks})
+	n := newNetworkWith(t, repeatBond(1, testBond), parameterValues{protocol.NoticeBlocks: 2 * ballotLifetimeBlocks})
 	seated, waiting, absent := n.addCandidate(testBond, 1), n.addCandidate(testBond, 1), n.addCandidate(testBond, 1)
 	setDown(n.nodes[2:], true)
 	n.advanceBlocks(20)
 	waiting.isDown = false
 	n.restoreSnapshot()
-	n.advanceBlocks(protocol.BallotLifetimeBlocks - 21)
+	n.advanceBlocks(ballotLifetimeBlocks - 21)
 	n.expectStatus(absent, StatusAwaitingHeartbeat)
 	n.advanceBlocks(1)
 	n.expectStatus(absent, StatusAwaitingApproval)

@@ -198,7 +198,7 @@ func TestLapsedApprovalDropsTheExpulsionBallots(t *testing.T) {
 	candidate := n.addCandidate(1, 3)
 	candidate.isDown = true
 	n.advanceBlocks(1)
-	n.height += protocol.BallotLifetimeBlocks
+	n.height += ballotLifetimeBlocks
 	n.mustApply(n.nodes[0].owner, protocol.Expel{Owner: candidate.owner})
 	n.advanceBlocks(1)
 	require.Equal(t, 0, len(n.getOperator(candidate).Expulsions))

@@ -77,7 +77,7 @@ func TestRetainedLeaverCannotHoldBackAnApprovedBond(t *testing.T) {
 		n.mustApply(signer.owner, protocol.Bond{Amount: testBond})
 		n.applyAsOwners(n.nodes, n.newApproval(signer, 2*testBond))
 		n.mustApply(signer.owner, protocol.Unbond{})
-		n.advanceBlocks(protocol.BallotLifetimeBlocks + 1)
+		n.advanceBlocks(ballotLifetimeBlocks + 1)
 		require.Equal(t, testBond, n.Elected().GetWeight(signer.owner))
 		n.mustApply(signer.owner, protocol.Bond{Amount: 1})
 		n.advanceBlocks(5)

@@ -8,12 +8,22 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// confirmationBlocks is the number of blocks for which a healthy heartbeat confirms a rotation.
-const confirmationBlocks = 3
+const (
+	// confirmationMs is how long a healthy heartbeat confirms a rotation.
+	confirmationMs = 9 * ledger.SecondMs
+	// confirmationIntervalMs is the time between a node's heartbeats while a rotation waits for them.
+	confirmationIntervalMs = 3 * ledger.SecondMs
+)
 
-// AwaitsConfirmation reports whether a rotation is due and waits for heartbeats. Every node then sends
-// one in each block.
+// AwaitsConfirmation reports whether a rotation is due and waits for heartbeats.
 func (r *Registry) AwaitsConfirmation() bool { return r.dueHeight != 0 }
+
+// IsConfirmationDue reports whether a rotation needs a heartbeat from a node that sent its last one at the ledger height
+// attemptHeight, and now knows of ledgerHeight.
+func (r *Registry) IsConfirmationDue(attemptHeight, ledgerHeight uint64) bool {
+	return r.AwaitsConfirmation() &&
+		(attemptHeight < r.dueHeight || ledgerHeight-attemptHeight >= r.profile.CountBlocks(confirmationIntervalMs))
+}
 
 // selectNextSet returns the set to rotate to, or nil.
 func (r *Registry) selectNextSet() *Set {
@@ -34,7 +44,7 @@ func (r *Registry) selectNextSet() *Set {
 //
 // A failed node looks healthy for 2.5 heartbeat intervals, and a sealed rotation cannot be withdrawn.
 // So only the heartbeats since the rotation became due confirm it. If they do not confirm the whole election within
-// confirmationBlocks, the replaced keys and the returning signers rotate alone.
+// confirmationMs, the replaced keys and the returning signers rotate alone.
 func (r *Registry) electSet() *Set {
 	set, keysOnly := r.proposeSet(), r.proposeKeyReplacements()
 	switch {
@@ -45,14 +55,14 @@ func (r *Registry) electSet() *Set {
 	case set != nil && r.isConfirmed(set) && r.keepsLiveMargin(set.Elected(), r.dueHeight+1):
 		r.recordElection(set.Elected())
 		return set.markElected(r.active.Version+1, r.height)
-	case keysOnly != nil && (set == nil || r.height-r.dueHeight >= confirmationBlocks) && r.isConfirmed(keysOnly):
+	case keysOnly != nil && (set == nil || r.height-r.dueHeight >= r.profile.CountBlocks(confirmationMs)) && r.isConfirmed(keysOnly):
 		return keysOnly.markElected(r.active.Version+1, r.active.ElectedHeight)
 	}
 	return nil
 }
 
 func (r *Registry) isConfirmed(set *Set) bool {
-	return r.isOnTime(set, r.height+1-min(r.height-r.dueHeight, confirmationBlocks))
+	return r.isOnTime(set, r.height+1-min(r.height-r.dueHeight, r.profile.CountBlocks(confirmationMs)))
 }
 
 // proposeKeyReplacements returns the active set with its new keys and, if possible, the suspended signers that can return, or nil.
@@ -140,7 +150,7 @@ func (r *Registry) listSingleAdmissions(candidates []Member) []Member {
 	lagBlocksMax := r.computeThresholdLag(r.active, 0)
 	onTimeIndex := slices.IndexFunc(candidates, func(candidate Member) bool {
 		operator, _ := r.FindOperator(candidate.Owner)
-		return operator.LagBlocks <= lagBlocksMax
+		return r.roundLag(operator.LagBlocks) <= lagBlocksMax
 	})
 	return slices.Compact([]Member{candidates[0], candidates[max(0, onTimeIndex)], candidates[len(candidates)-1]})
 }
@@ -282,13 +292,13 @@ func (r *Registry) isOnTime(set *Set, firstHeight uint64) bool {
 	return lagBlocks != noQuantile && lagBlocks <= r.computeThresholdLag(r.active, firstHeight)
 }
 
-// computeThresholdLag returns the lag of the fastest threshold of set, or noQuantile. It counts the
+// computeThresholdLag returns the rounded lag of the fastest threshold of set, or noQuantile. It counts the
 // healthy keys with a heartbeat from block firstHeight on.
 func (r *Registry) computeThresholdLag(set *Set, firstHeight uint64) uint64 {
 	lags := make([]weightedValue, 0, len(r.operators))
 	for _, operator := range r.operators {
 		if record := operator.GetSeatRecord(set); r.GetKeyHealth(record) == Healthy && record.HeartbeatHeight >= firstHeight {
-			lags = append(lags, weightedValue{record.LagBlocks, set.GetKeyWeight(operator.Owner)})
+			lags = append(lags, weightedValue{r.roundLag(record.LagBlocks), set.GetKeyWeight(operator.Owner)})
 		}
 	}
 	return findQuantile(lags, set.Authority.Threshold)

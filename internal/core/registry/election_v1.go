@@ -143,7 +143,7 @@ func (r *Registry) electSetV1() *Set {
 // rotation is due and until then keeps its usual interval.
 func (r *Registry) sumConfirmedWeightV1(set *Set) (weight uint64) {
 	for _, operator := range r.operators {
-		health, isRecent := r.GetHealth(operator), r.height-operator.HeartbeatHeight < confirmationBlocks
+		health, isRecent := r.GetHealth(operator), r.height-operator.HeartbeatHeight < r.profile.CountBlocks(confirmationMs)
 		if operator.HeartbeatHeight > r.dueHeight && (health == Lagging || (health == Healthy && isRecent)) {
 			weight += set.GetWeight(operator.Owner)
 		}

@@ -1,15 +1,18 @@
 package registry
 
-import "github.com/kaldera-market/kaldera/protocol"
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
 
-// feeIntervalBlocks spaces the distributions, since each one rehashes every signer.
-const feeIntervalBlocks = 20
+// feeIntervalMs spaces the distributions, since each one rehashes every signer.
+const feeIntervalMs = ledger.MinuteMs
 
 func (r *Registry) accrueFees(fees [protocol.AssetsMax]uint64) {
 	for asset, amount := range fees {
 		r.feePool[asset] += amount
 	}
-	if r.height%feeIntervalBlocks == 0 {
+	if r.height%r.profile.CountBlocks(feeIntervalMs) == 0 {
 		r.distributeFees()
 	}
 }

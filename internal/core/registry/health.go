@@ -9,6 +9,8 @@ const (
 	// heartbeatDelayBlocks separates the final height that a current node reports from the block
 	// that includes the report.
 	heartbeatDelayBlocks = ledger.FinalityDepth + 1
+	// lagResolutionMs is the unit in which elections compare lags. A finer one would rank healthy nodes by their distance to the ledger.
+	lagResolutionMs = 3 * ledger.SecondMs
 	// returnHeartbeatCount is the number of healthy intervals after which a suspended signer may
 	// return. A slow node that has just loaded a snapshot lags again sooner than that.
 	returnHeartbeatCount = 3
@@ -72,6 +74,11 @@ func (r *Registry) recordHeartbeat(record *HeartbeatRecord, health Health, lagBl
 		record.HealthSinceHeight = r.height
 	}
 	record.ReportedHealth, record.HeartbeatHeight, record.LagBlocks = health, r.height, lagBlocks
+}
+
+// roundLag rounds lagBlocks down to a multiple of lagResolutionMs.
+func (r *Registry) roundLag(lagBlocks uint64) uint64 {
+	return lagBlocks - lagBlocks%r.profile.CountBlocks(lagResolutionMs)
 }
 
 // computeLiveWindow returns for how many blocks a heartbeat counts. One may be lost without effect.

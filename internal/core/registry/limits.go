@@ -7,21 +7,21 @@ import (
 )
 
 // An owner may request rotationRequestsMax rotations at once, and regains one request every
-// rotationRequestBlocks. Leaving and returning moves the limit, so without this bound one operator
+// rotationRequestMs. Leaving and returning moves the limit, so without this bound one operator
 // could evict bids in every second block.
 const (
-	rotationRequestsMax   = 12
-	rotationRequestBlocks = 100
+	rotationRequestsMax = 12
+	rotationRequestMs   = 5 * ledger.MinuteMs
 )
 
 func (r *Registry) canRequestRotation(operator *Operator) bool {
-	return operator.rateLimitHeight <= r.height+(rotationRequestsMax-1)*rotationRequestBlocks
+	return operator.rateLimitHeight <= r.height+(rotationRequestsMax-1)*r.profile.CountBlocks(rotationRequestMs)
 }
 
 // countRotationRequest counts a request of an approved operator, since no other can be elected.
 func (r *Registry) countRotationRequest(operator *Operator) {
 	if operator.IsApproved {
-		r.modifyOperator(operator).rateLimitHeight = max(operator.rateLimitHeight, r.height) + rotationRequestBlocks
+		r.modifyOperator(operator).rateLimitHeight = max(operator.rateLimitHeight, r.height) + r.profile.CountBlocks(rotationRequestMs)
 	}
 }
 

@@ -34,7 +34,7 @@ type Operator struct {
 	ReleaseHeight uint64
 	// CooldownEndHeight is the first block in which a suspended signer can return; 0 if never suspended.
 	CooldownEndHeight uint64
-	// SuspensionCount counts the consecutive suspensions that were at most backoffResetBlocks apart.
+	// SuspensionCount counts the consecutive suspensions that were at most backoffResetMs apart.
 	SuspensionCount uint64
 	// rateLimitHeight is the block by which the owner regains all its rotation requests; 0 if it made none.
 	rateLimitHeight uint64

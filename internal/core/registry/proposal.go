@@ -88,7 +88,7 @@ func (r *Registry) computeDeadline(ballot protocol.Operation, castHeight uint64)
 	if !r.Rules().HasThresholdBallots {
 		return r.computeDeadlineV1(ballot)
 	}
-	lastHeight := castHeight + protocol.BallotLifetimeBlocks - 1
+	lastHeight := castHeight + r.profile.CountBlocks(protocol.BallotLifetimeMs) - 1
 	switch vote := ballot.(type) {
 	case protocol.Vote:
 		return min(lastHeight, vote.ActivationHeight-r.computeNoticeBlocks(vote))

@@ -10,14 +10,16 @@ import (
 )
 
 const (
-	// suspensionShortfallBlocks is the number of blocks in a row that must miss a batch for lack of
-	// signatures. One missed block can be a brief network delay, so it suspends nobody.
-	suspensionShortfallBlocks = 2
+	// postDeadlineMs is the time from a batch's block until its posts are late. Blocks that miss a younger batch are no
+	// shortfall, because distant signers may need several short blocks for every batch.
+	postDeadlineMs = 3 * ledger.SecondMs
+	// suspensionShortfallMs is how long a shortfall must continue after its first block. A brief network delay suspends nobody.
+	suspensionShortfallMs = 3 * ledger.SecondMs
 	// outstandingRotationsMax bounds the suspensions that queue behind one another.
 	outstandingRotationsMax = 16
-	// Each suspension within backoffResetBlocks of the end of the last cooldown doubles the cooldown, at
+	// Each suspension within backoffResetMs of the end of the last cooldown doubles the cooldown, at
 	// most cooldownDoublingsMax times.
-	backoffResetBlocks   = 28_800
+	backoffResetMs       = ledger.DayMs
 	cooldownDoublingsMax = 7
 )
 
@@ -80,14 +82,15 @@ func (r *Registry) suspendLateSigners() *Set {
 	return current.suspendMembers(suspended, retainsKeys).markElected(current.Version+1, current.ElectedHeight)
 }
 
-// planSuspensionByPosts first relies only on the posts of the block after the batch's own, so that a
+// planSuspensionByPosts first relies only on the posts within postDeadlineMs, so that a
 // slow signer's late post does not make the suspension too small. If those are too few, as after
 // congestion, it relies on all posts.
 func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bool) {
-	if r.shortfallBlocks < suspensionShortfallBlocks || !r.hasShortfall() {
+	if r.shortfallBlocks <= r.profile.CountBlocks(suspensionShortfallMs) || !r.hasShortfall() {
 		return nil, false
 	}
-	suspended, isDue = r.planSuspension(r.newPostClassifier(r.outstanding[0].Transaction.Anchor.Height+1), coversThreshold)
+	deadlineHeight := r.outstanding[0].Transaction.Anchor.Height + r.profile.CountBlocks(postDeadlineMs)
+	suspended, isDue = r.planSuspension(r.newPostClassifier(deadlineHeight), coversThreshold)
 	if isDue {
 		return suspended, true
 	}
@@ -127,7 +130,7 @@ func (r *Registry) listSettlementCounters() []*uint64 {
 	return counters
 }
 
-// hasShortfall reports whether the block missed a batch whose posts are below the threshold.
+// hasShortfall reports whether blocks have missed a batch for postDeadlineMs, and its posts are below the threshold.
 func (r *Registry) hasShortfall() bool {
 	var weight uint64
 	for _, operator := range r.operators {
@@ -135,7 +138,7 @@ func (r *Registry) hasShortfall() bool {
 			weight += r.active.GetKeyWeight(operator.Owner)
 		}
 	}
-	return r.missedBlocks > 0 && weight < r.active.Authority.Threshold
+	return r.missedBlocks >= r.profile.CountBlocks(postDeadlineMs) && weight < r.active.Authority.Threshold
 }
 
 func (r *Registry) newPostClassifier(deadlineHeight uint64) func(*Operator) timeliness {
@@ -261,7 +264,7 @@ func (r *Registry) reinstateRecovered(plan suspensionPlan, classify func(*Operat
 
 func (r *Registry) startCooldown(operator *Operator) {
 	operator = r.modifyOperator(operator)
-	if r.height > operator.CooldownEndHeight+backoffResetBlocks {
+	if r.height > operator.CooldownEndHeight+r.profile.CountBlocks(backoffResetMs) {
 		operator.SuspensionCount = 0
 	}
 	cooldownBlocks := r.parameters[protocol.CooldownBlocks] << min(operator.SuspensionCount, cooldownDoublingsMax)
@@ -277,7 +280,7 @@ func (r *Registry) listContinuedSuspensions(elected *Set) (suspended []ledger.Ad
 		operator, _ := r.FindOperator(owner)
 		record := operator.GetSeatRecord(elected)
 		canReturn := r.height >= operator.CooldownEndHeight && r.isHealthyEnoughToJoin(operator, record) &&
-			record.LagBlocks <= r.computeThresholdLag(r.active, 0)
+			r.roundLag(record.LagBlocks) <= r.computeThresholdLag(r.active, 0)
 		if weight := elected.GetWeight(owner); !canReturn && weight > 0 && weight <= budget {
 			suspended = append(suspended, owner)
 			budget -= weight

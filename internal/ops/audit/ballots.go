@@ -93,7 +93,7 @@ func (b *ballotBook) recordBallot(height uint64, voter ledger.Address, subject m
 
 // tallyBallots records the decisions of the block. A rotation changes the weights, and so every tally.
 func (a *Auditor) tallyBallots() {
-	a.Governance.deleteExpiredBallots(a.getHead().Height)
+	a.Governance.deleteExpiredBallots(a.getHead().Height, a.genesis.Profile())
 	for subject := range a.Governance.Ballots {
 		if a.Governance.changedMotions[subject] || a.getHead().IsRotation {
 			a.deleteClosedVotes(subject)

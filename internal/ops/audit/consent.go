@@ -86,9 +86,9 @@ func (a *Auditor) hasValidSupport(passed membershipDecision, isVoid ballotPredic
 	return support >= set.computeThreshold(set.ElectedWeight)
 }
 
-func (b *ballotBook) deleteExpiredBallots(height uint64) {
+func (b *ballotBook) deleteExpiredBallots(height uint64, profile ledger.Profile) {
 	b.deleteBallots(func(_ motion, _ ledger.Address, cast castBallot) bool {
-		return height >= cast.Height+protocol.BallotLifetimeBlocks
+		return height >= cast.Height+profile.CountBlocks(protocol.BallotLifetimeMs)
 	})
 }
 

@@ -45,7 +45,7 @@ func newFrozenExchange(genesis *protocol.Genesis) (*frozenExchange, error) {
 		return nil, err
 	}
 	return &frozenExchange{
-		chain: chain, head: genesis.Start, prices: newPriceHistory(&genesis.Catalog),
+		chain: chain, head: genesis.Start, prices: newPriceHistory(genesis),
 		lateDeposits: newBalanceSheet(&genesis.Catalog), unsealedPayments: newBalanceSheet(&genesis.Catalog),
 		stolenCoins: newBalanceSheet(&genesis.Catalog), recycledDeposits: newBalanceSheet(&genesis.Catalog),
 	}, nil

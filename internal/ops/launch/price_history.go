@@ -3,35 +3,40 @@ package launch
 import (
 	"slices"
 
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// priceHistoryBlocks is two days of 3-second blocks. Thieves are a price quorum, so the last reference prices can be their choice.
-// To set the median, they must publish a false price for a whole day, in which traders can withdraw.
-const priceHistoryBlocks = 2*28_800 + 1
+const (
+	priceSampleIntervalMs = 3 * ledger.SecondMs
+	// priceSampleCount covers two days. Thieves are a price quorum, so the last reference prices can be their choice.
+	// To set the median, they must publish a false price for a whole day, in which traders can withdraw.
+	priceSampleCount = 2*ledger.DayMs/priceSampleIntervalMs + 1
+)
 
-// priceHistory holds the reference prices of the last priceHistoryBlocks blocks. The genesis prices stand in for earlier blocks.
+// priceHistory holds the last priceSampleCount samples of the reference prices. The genesis prices stand in for earlier blocks.
 type priceHistory struct {
 	// prices has one ring buffer for each market.
-	prices     [][]uint64
-	blockCount int
+	prices                      [][]uint64
+	blockCount, blocksPerSample uint64
 }
 
-func newPriceHistory(catalog *protocol.Catalog) *priceHistory {
-	history := new(priceHistory)
-	for _, market := range catalog.Markets {
-		history.prices = append(history.prices, slices.Repeat([]uint64{market.InitialPrice}, priceHistoryBlocks))
+func newPriceHistory(genesis *protocol.Genesis) *priceHistory {
+	history := &priceHistory{blocksPerSample: genesis.Profile().CountBlocks(priceSampleIntervalMs)}
+	for _, market := range genesis.Markets {
+		history.prices = append(history.prices, slices.Repeat([]uint64{market.InitialPrice}, priceSampleCount))
 	}
 	return history
 }
 
+// addPrices takes the prices of the next block. The last block of a sample replaces the others.
 func (h *priceHistory) addPrices(references [protocol.MarketsMax]uint64) {
 	for market, prices := range h.prices {
-		prices[h.blockCount%priceHistoryBlocks] = references[market]
+		prices[h.blockCount/h.blocksPerSample%priceSampleCount] = references[market]
 	}
 	h.blockCount++
 }
 
 func (h *priceHistory) computeMedian(market int) uint64 {
-	return slices.Sorted(slices.Values(h.prices[market]))[priceHistoryBlocks/2]
+	return slices.Sorted(slices.Values(h.prices[market]))[priceSampleCount/2]
 }

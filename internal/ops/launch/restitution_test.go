@@ -342,16 +342,22 @@ func TestPricesThatThievesReportDoNotValueTheClaims(t *testing.T) {
 }
 
 func TestPriceCountsOnceItHasStoodForADay(t *testing.T) {
-	history := newPriceHistory(&replaytest.NewGenesis(4, 3).Catalog)
-	previousPrice := uint64(4_000)
-	for _, price := range []uint64{2_000, 9_000, 1_000} {
-		for range priceHistoryBlocks / 2 {
-			history.addPrices([protocol.MarketsMax]uint64{replaytest.KALCoin: price})
+	for profile := range ledger.ProfileCount {
+		genesis := replaytest.NewGenesis(4, 3)
+		genesis.SetProfile(profile)
+		history, previousPrice := newPriceHistory(genesis), uint64(4_000)
+		addBlocks := func(price, durationMs uint64) {
+			for range profile.CountBlocks(durationMs) {
+				history.addPrices([protocol.MarketsMax]uint64{replaytest.KALCoin: price})
+			}
 		}
-		require.Equal(t, previousPrice, history.computeMedian(int(replaytest.KALCoin)))
-		history.addPrices([protocol.MarketsMax]uint64{replaytest.KALCoin: price})
-		require.Equal(t, price, history.computeMedian(int(replaytest.KALCoin)))
-		previousPrice = price
+		for _, price := range []uint64{2_000, 9_000, 1_000} {
+			addBlocks(price, ledger.DayMs)
+			require.Equal(t, previousPrice, history.computeMedian(int(replaytest.KALCoin)))
+			addBlocks(price, priceSampleIntervalMs)
+			require.Equal(t, price, history.computeMedian(int(replaytest.KALCoin)))
+			previousPrice = price
+		}
 	}
 }
 

@@ -9,12 +9,12 @@ import { ByteReader, computeDigest, encodeBytes, encodeUint, isEqualBytes } from
 import { formatAmount } from "../protocol/amount.js";
 import type * as wire from "../wire/index.js";
 import { verifyCheckpoint } from "./certificate.js";
-import type { Genesis } from "./genesis.js";
+import { countBlocks, type Genesis } from "./genesis.js";
 import { decodeHash } from "./header.js";
 
-/** The greatest age of the block that holds a checkpoint, and the most blocks between the two. */
+/** The greatest age of the block that holds a checkpoint, and the longest delay, counted in blocks, between the two. */
 const AGE_MS_MAX = 180_000;
-const DELAY_BLOCKS_MAX = 42;
+const DELAY_MS_MAX = 126_000;
 /** The number of leaves in a bucket, and of children of a node. */
 const ARITY = 4;
 const DEPTH_MAX = 15;
@@ -59,7 +59,7 @@ export function verifyBalances(
   } catch (error) {
     throw new InvalidProof(`invalid proof: ${getErrorMessage(error)}`, { cause: error });
   }
-  verifyRecency(verified, nowMs);
+  verifyRecency(verified, countBlocks(genesis, DELAY_MS_MAX), nowMs);
   return verified;
 }
 
@@ -68,16 +68,17 @@ function decodeField(encoded: string | null): Uint8Array {
   return base64.decode(encoded ?? "");
 }
 
-function verifyRecency({ height, certified_height, certified_timestamp_ms }: VerifiedBalances, nowMs: number): void {
+function verifyRecency(verified: VerifiedBalances, delayBlocksMax: number, nowMs: number): void {
+  const { height, certified_height, certified_timestamp_ms } = verified;
   const ageMs = nowMs - certified_timestamp_ms;
   if (Number.isNaN(ageMs) || Math.abs(ageMs) > AGE_MS_MAX) {
     const offset = `${Math.ceil(Math.abs(ageMs) / 1000)} seconds ${ageMs < 0 ? "ahead of" : "old by"} this clock`;
     throw new StaleProof(`block ${certified_height} is ${offset}; the maximum is ${AGE_MS_MAX / 1000}`);
   }
   const delayBlocks = certified_height - height;
-  if (delayBlocks > DELAY_BLOCKS_MAX) {
+  if (delayBlocks > delayBlocksMax) {
     throw new StaleProof(
-      `the checkpoint reached the ledger after ${delayBlocks} blocks; the maximum is ${DELAY_BLOCKS_MAX}`,
+      `the checkpoint reached the ledger after ${delayBlocks} blocks; the maximum is ${delayBlocksMax}`,
     );
   }
 }

@@ -13,6 +13,16 @@ export interface Genesis {
   startHeight: number;
   custodyAddress: string;
   assets: { symbol: string; decimals: number }[];
+  /** The interval from which the network's periods in blocks derive. It is absent if it is STANDARD_INTERVAL_MS. */
+  blockIntervalMs?: number;
+}
+
+/** The block interval of the standard profile. */
+export const STANDARD_INTERVAL_MS = 3000;
+
+/** Returns the number of a network's blocks that last at least durationMs. */
+export function countBlocks({ blockIntervalMs }: Pick<Genesis, "blockIntervalMs">, durationMs: number): number {
+  return Math.ceil(durationMs / (blockIntervalMs ?? STANDARD_INTERVAL_MS));
 }
 
 /** Matches a JSON string, or else captures an integer that a JavaScript number may not hold exactly. */
@@ -25,7 +35,11 @@ export function decodeGenesis(text: string): Genesis {
     const chainId = root.getField("chain_id").readString();
     const writer = new ByteWriter();
     encodeGenesis(root, writer);
+    const blockIntervalMs = Number(root.findField("block_interval_ms")?.readInteger() ?? 0) || STANDARD_INTERVAL_MS;
+    const isStandard = blockIntervalMs === STANDARD_INTERVAL_MS;
+    if (!isStandard) writer.writeUint(blockIntervalMs);
     return {
+      ...(!isStandard && { blockIntervalMs }),
       hash: hex.encode(computeDigest("kaldera/genesis", chainId, writer.copyBytes())),
       chainId,
       producerKey: root.getField("producer_key").readString(),
@@ -66,6 +80,10 @@ class JsonValue {
 
   getField(name: string): JsonValue {
     return new JsonValue((this.value as Record<string, unknown>)[name], this, name);
+  }
+
+  findField(name: string): JsonValue | undefined {
+    return Object.hasOwn(this.value as object, name) ? this.getField(name) : undefined;
   }
 
   countFields(): number {

@@ -36,5 +36,6 @@ export function openNetwork(networkId: string, descriptor = ""): NetworkDescript
     return { token, coin, tick_size, lot_size, order_value_min, initial_price };
   });
   const catalog = { assets, markets, bond_asset: reader.readByte() };
-  return { chainId, producerKey, custodyAddress, startHeight, catalog };
+  const profile = reader.hasRemainder && { blockIntervalMs: reader.readNumber() };
+  return { chainId, producerKey, custodyAddress, startHeight, catalog, ...profile };
 }
