@@ -84,7 +84,7 @@ func (r *stepRunner) handleBlock(ctx context.Context, verified *replay.VerifiedB
 	r.metrics.observeBlock(block, ledgerHeight, receiveTime)
 	r.Logger.Debug("applied a block", "height", block.Height, "operations", block.OperationCount,
 		"sealed", len(block.Sealed), "executed", len(block.Executed), "state_hash", block.StateHash)
-	if len(verified.Encoded()) >= shard.BlockBytesMin && block.Height > ledger.ComputeFinalHeight(ledgerHeight) {
+	if len(verified.Encoded()) >= shard.GetBlockBytesMin(r.genesis.Profile()) && block.Height > ledger.ComputeFinalHeight(ledgerHeight) {
 		r.Logger.Info("applied a large block", "height", block.Height, "bytes", len(verified.Encoded()), "block_unix_ms", block.Source.TimestampMs,
 			"received_unix_ms", receiveTime.UnixMilli(), "applied_unix_ms", appliedTime.UnixMilli(), "signed_unix_ms", time.Now().UnixMilli())
 	}

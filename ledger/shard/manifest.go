@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// BlockBytesMin is the encoded size from which a block travels as shards. See journal/block-distribution.md.
+	// BlockBytesMin is the encoded size from which a block travels as shards on links of 100 Mbit/s. See journal/block-distribution.md.
 	BlockBytesMin = 64 << 10
+	// fastBlockBytesMin is the same for 1 Gbit/s. A replica sends such a block to 25 signers in about 50 ms after compression,
+	// which is less than the second hop of shards between regions. See journal/fast-signers.md.
+	fastBlockBytesMin = 768 << 10
 	// FinalBlockBytesMin is the compressed size below which a block that is final when a stream reaches it goes whole.
 	// A node that catches up would spend longer on the round trip for such a block's shards than on the whole block.
 	FinalBlockBytesMin = 256 << 10
@@ -25,6 +28,14 @@ const (
 	// payloadBytesMax allows for Zstandard's framing of an incompressible block.
 	payloadBytesMax = BlockBytesMax + 64<<10
 )
+
+// GetBlockBytesMin returns the encoded size from which a block travels as shards on the links that profile requires.
+func GetBlockBytesMin(profile ledger.Profile) int {
+	if profile == ledger.ProfileFast {
+		return fastBlockBytesMin
+	}
+	return BlockBytesMin
+}
 
 // OwnerID is the prefix of an owner's key. Every shard travels with its Manifest, which whole keys would
 // make five times as large. A collision at most makes a node expect or forward another owner's valid shards.

@@ -12,7 +12,7 @@ import (
 // ledger of an earlier release, sends whole blocks instead. keys are the caller's signing keys, which also
 // prove its priority on the endpoint's link. The caller verifies every Update and may keep it.
 type Source interface {
-	// FollowShards is ledger.Client.FollowBlocks, except that a block of at least BlockBytesMin arrives as
+	// FollowShards is ledger.Client.FollowBlocks, except that a block of at least GetBlockBytesMin arrives as
 	// one Update for each shard that keys own, in ascending order, or as its manifest if they own none.
 	// A block that is already final also needs a compressed size of FinalBlockBytesMin for that.
 	// During a split fork, the stream also carries the caller's shards of the other branch.

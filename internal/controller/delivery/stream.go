@@ -66,7 +66,7 @@ func (e *Engine) HandleStreamUpdate(update shard.Update) error {
 		e.stream.progressAtMs = e.nowMs
 	}
 	// Any endpoint may send a final block whole.
-	expectsShards := len(update.Block) >= shard.BlockBytesMin && header.Height > ledger.ComputeFinalHeight(e.computeSourceHeight())
+	expectsShards := len(update.Block) >= shard.GetBlockBytesMin(e.config.Profile) && header.Height > ledger.ComputeFinalHeight(e.computeSourceHeight())
 	if isWhole := update.Manifest == nil; isWhole != e.stream.lacksShards && (!isWhole || expectsShards) {
 		e.stream.lacksShards, e.announcer.isOutdated = isWhole, true
 	}

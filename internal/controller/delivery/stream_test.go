@@ -94,3 +94,12 @@ func TestHeaderThatIsDroppedUnverifiedIsNoProgressOfTheStream(t *testing.T) {
 	n.receiveUpdates(shard.Update{Block: (&ledger.Block{Header: ledger.Header{Height: 1, Parent: n.head.Hash}}).Encode()})
 	require.Equal(t, 0, n.nodes[0].GetHeights().Stream)
 }
+
+func TestWholeBlockShowsAnEndpointWithoutShardsOnlyAboveTheProfilesSize(t *testing.T) {
+	for profile, expected := range map[ledger.Profile]bool{ledger.ProfileStandard: true, ledger.ProfileFast: false} {
+		n := newTestNetwork(t, 2)
+		n.nodes[0].config.Profile = profile
+		n.receiveBlocks(n.produceBlock(2*shard.BlockBytesMin, nil))
+		require.Equal(t, expected, requireRecipients[*status](n, testTimeoutMs, 1, 2)[0].lacksShards)
+	}
+}

@@ -37,14 +37,17 @@ type Encodings struct {
 // cannot evict a current block. It is safe for concurrent use.
 type Encoder struct {
 	EncodeShards func(*ledgersim.Block) (*shard.Set, error)
+	getProfile   func() ledger.Profile
 	timings      *feed.Timings
 	logger       *slog.Logger
 	recent, old  *lru.Cache[ledger.Hash, *Encodings]
 }
 
 // NewEncoder returns an Encoder with empty caches.
-func NewEncoder(encodeShards func(*ledgersim.Block) (*shard.Set, error), timings *feed.Timings, logger *slog.Logger) *Encoder {
-	encoder := &Encoder{EncodeShards: encodeShards, timings: timings, logger: logger}
+func NewEncoder(
+	encodeShards func(*ledgersim.Block) (*shard.Set, error), getProfile func() ledger.Profile, timings *feed.Timings, logger *slog.Logger,
+) *Encoder {
+	encoder := &Encoder{EncodeShards: encodeShards, getProfile: getProfile, timings: timings, logger: logger}
 	encoder.recent, _ = lru.New[ledger.Hash, *Encodings](recentEncodingCount) // It fails only for a size below 1.
 	encoder.old, _ = lru.New[ledger.Hash, *Encodings](oldEncodingCount)
 	return encoder
@@ -59,7 +62,7 @@ func (e *Encoder) GetEncodings(block *ledgersim.Block, isOld bool) *Encodings {
 	created := &Encodings{
 		getCompressed: sync.OnceValue(func() ledgerapi.Frame { return ledgerapi.CompressBlock(block.Encoded) }),
 		GetShards: sync.OnceValue(func() *shard.Set {
-			if len(block.Encoded) < shard.BlockBytesMin {
+			if len(block.Encoded) < shard.GetBlockBytesMin(e.getProfile()) {
 				return nil
 			}
 			set, err := e.EncodeShards(block)

@@ -155,7 +155,8 @@ func (m *Mirror) Close() error {
 // Handler returns the same HTTP API as a Producer's, without the admin calls.
 func (m *Mirror) Handler() http.Handler {
 	routes, scheduler := http.NewServeMux(), egress.NewScheduler(false)
-	blocks := blockserver.NewRoutes(m.feed, blockserver.NewEncoder(m.rebuildShards, m.timings, m.config.Logger), scheduler)
+	encoder := blockserver.NewEncoder(m.rebuildShards, func() ledger.Profile { return m.genesis.Profile }, m.timings, m.config.Logger)
+	blocks := blockserver.NewRoutes(m.feed, encoder, scheduler)
 	routes.HandleFunc("GET /v1/blocks", m.oldFollowers.TrackStreams(m.requireUpstream(blocks.ServeStream)))
 	routes.HandleFunc("GET /v1/blocks/{height}", func(writer http.ResponseWriter, request *http.Request) {
 		if m.isContradicted.Load() {

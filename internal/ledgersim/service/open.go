@@ -58,7 +58,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	opened.timings = feed.NewTimings(func() time.Time {
 		return opened.group.GetAgreedTime().Add(-time.Duration(opened.clockCheck.leadNs.Load()))
 	})
-	opened.encoder = blockserver.NewEncoder(opened.signers.encodeShards, opened.timings, config.Logger)
+	opened.encoder = blockserver.NewEncoder(opened.signers.encodeShards, func() ledger.Profile { return opened.genesis.Profile }, opened.timings, config.Logger)
 	err = opened.openOrReplace(datadir.ManifestFileName, checkManifest)
 	if err == nil {
 		err = opened.openOrReplace(datadir.ChainDirectoryName, func() error { return opened.openChain(ctx) })
