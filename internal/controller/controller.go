@@ -132,7 +132,7 @@ func (c *Controller) ReplaceChain(chain *replay.Chain) {
 	c.nonFinalBlocks = replay.FinalityQueue{}
 	c.excusedHeight = chain.Head().Height
 	c.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
-	c.feed = pricefeed.New(&c.config.Genesis.Catalog)
+	c.feed = pricefeed.New(c.config.Genesis)
 	c.unsampledBlock = nil
 	c.sources = map[ledger.PublicKey]deliverySource{}
 	c.updateSources()

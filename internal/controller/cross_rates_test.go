@@ -31,7 +31,7 @@ func startSignerWithParameters(t *testing.T, parameters map[protocol.Parameter]u
 	genesis := replaytest.NewGenesis(2, 1) // The smaller bond is the collateral.
 	genesis.Operators[1].Bond /= 4
 	genesis.Allocations[0].Balances[replaytest.Coin], genesis.Allocations[0].Balances[replaytest.USD] = 1_000_000_000, 1_000_000_000
-	genesis.Parameters[protocol.NoticeBlocks] = pricefeed.WindowBlocks
+	genesis.Parameters[protocol.NoticeBlocks] = pricefeed.WindowSamples
 	for parameter, value := range parameters {
 		genesis.Parameters[parameter] = value
 	}
@@ -77,7 +77,7 @@ func (n *soleSigner) requireUSDPrice(expected uint64) {
 func (n *soleSigner) requireIdleUSDPrice(expected uint64) {
 	n.t.Helper()
 	n.replaceQuotes(replaytest.KALUSD, 0, 0)
-	n.produceBlocks(2 * pricefeed.WindowBlocks)
+	n.produceBlocks(2 * pricefeed.WindowSamples)
 	n.requireUSDPrice(expected)
 }
 
@@ -119,7 +119,7 @@ func TestRestartKeepsTheCrossRateOfAPriceThatAnAskHolds(t *testing.T) {
 		n := startSoleSigner(t)
 		n.replaceQuotes(replaytest.KALCoin, 4_000, 4_010)
 		n.replaceQuotes(replaytest.KALUSD, 0, 970)
-		n.produceBlocks(pricefeed.WindowBlocks)
+		n.produceBlocks(pricefeed.WindowSamples)
 		n.produceBlocks(extraBlocks)
 		n.restartNode(60)
 		n.requireUSDPrice(970)
@@ -155,7 +155,7 @@ func TestRestartKeepsTheCrossRateIfASnapshotSkipsFewBlocks(t *testing.T) {
 		n := startSoleSigner(t)
 		n.replaceQuotes(replaytest.KALCoin, 4_000, 0)
 		n.replaceQuotes(replaytest.KALUSD, 0, 970)
-		n.produceBlocks(pricefeed.WindowBlocks)
+		n.produceBlocks(pricefeed.WindowSamples)
 		startHeight := len(n.blocks)
 		n.produceBlocks(15)
 		n.restartFromSnapshot(startHeight + skippedCount)
@@ -166,7 +166,7 @@ func TestRestartKeepsTheCrossRateIfASnapshotSkipsFewBlocks(t *testing.T) {
 
 func TestCrossRateThatChangedInBlocksThatASnapshotSkipsIsKept(t *testing.T) {
 	t.Parallel()
-	const quotedBlocks = pricefeed.WindowBlocks/2 + 2 // A quote does not stand in the block that places it.
+	const quotedBlocks = pricefeed.WindowSamples/2 + 2 // A quote does not stand in the block that places it.
 	n := startSoleSigner(t)
 	n.replaceQuotes(replaytest.KALCoin, 3_990, 4_010)
 	n.replaceQuotes(replaytest.KALUSD, 690, 700)
@@ -224,7 +224,7 @@ func TestRestartMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes(t *testing.T) {
 				n.produceBlocks(100)
 				expected := n.Chain().State().Signers().Prices()
 				n.restartFromSnapshot(len(n.blocks) - replayedCount)
-				n.produceBlocks(2 * pricefeed.WindowBlocks)
+				n.produceBlocks(2 * pricefeed.WindowSamples)
 				require.Equal(t, expected, n.Chain().State().Signers().Prices())
 			})
 		}
@@ -256,7 +256,7 @@ func TestRestartKeepsTheCrossRates(t *testing.T) {
 		"a bid holds the price": {func(n *soleSigner) {
 			n.replaceQuotes(replaytest.KALCoin, 3_990, 4_000)
 			n.replaceQuotes(replaytest.KALUSD, 1_050, 1_060)
-			n.produceBlocks(pricefeed.WindowBlocks)
+			n.produceBlocks(pricefeed.WindowSamples)
 			n.replaceQuotes(replaytest.KALUSD, 1_050, 0)
 			n.produceBlocks(60)
 			n.restartNode(0)
@@ -300,10 +300,10 @@ func TestRestartKeepsTheCrossRates(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startSoleSigner(t)
-			n.produceBlocks(pricefeed.WindowBlocks)
+			n.produceBlocks(pricefeed.WindowSamples)
 			test.runScenario(n)
 			n.replaceQuotes(replaytest.KALUSD, 0, 0)
-			n.produceBlocks(10 * pricefeed.WindowBlocks)
+			n.produceBlocks(10 * pricefeed.WindowSamples)
 			n.requireUSDPrice(test.expectedPrice)
 		})
 	}
@@ -338,7 +338,7 @@ func TestSecondRestartKeepsAChangedCrossRate(t *testing.T) {
 	n.configurePrice(replaytest.KALCoin, 4_000)
 	n.restartNode(0)
 	n.replaceQuotes(replaytest.KALUSD, 690, 700)
-	n.produceBlocks(pricefeed.WindowBlocks)
+	n.produceBlocks(pricefeed.WindowSamples)
 	n.requireIdleUSDPrice(700)
 	n.restartFromSnapshot(len(n.blocks) - 3)
 	n.requireIdleUSDPrice(700)
@@ -362,7 +362,7 @@ func TestPriceThatIsClearedDuringARestartMovesAsWithoutOne(t *testing.T) {
 				if hasRestart {
 					n.restartFromSnapshot(len(n.blocks) - 5)
 				}
-				n.produceBlocks(2 * pricefeed.WindowBlocks)
+				n.produceBlocks(2 * pricefeed.WindowSamples)
 				return n.Chain().State().Signers().Prices()[replaytest.KALUSD]
 			}
 			require.Equal(t, test.expectedPrice, computeClearedPrice(false))
@@ -411,7 +411,7 @@ func TestStandingAskLowersThePriceWithinAHeartbeatIntervalOfItsMajority(t *testi
 			})
 			n.produceBlocks(offsetBlocks)
 			n.replaceQuotes(replaytest.KALUSD, 0, 800)
-			n.produceBlocks(pricefeed.WindowBlocks/2 + 2 + intervalBlocks)
+			n.produceBlocks(pricefeed.WindowSamples/2 + 2 + intervalBlocks)
 			n.requireUSDPrice(800)
 		}
 	}

@@ -67,7 +67,7 @@ func (c *Controller) startHeartbeat() {
 		}
 	}
 	isScheduled := c.computeHeartbeatPeriod(key, c.ledgerHeight) > c.computeHeartbeatPeriod(key, sender.attemptHeight)
-	isConfirmationDue := c.getRegistry().AwaitsConfirmation() && c.ledgerHeight >= sender.attemptHeight+c.countBlocks(confirmationPeriodMs)
+	isConfirmationDue := c.getRegistry().IsConfirmationDue(sender.attemptHeight, c.ledgerHeight) && c.ledgerHeight >= sender.attemptHeight+c.countBlocks(confirmationPeriodMs)
 	if isScheduled || sender.isUrgent || key != sender.key || isConfirmationDue || c.isPriceStepUnreported() {
 		*sender = heartbeatSender{priceOverrides: sender.priceOverrides, key: key, attemptHeight: c.ledgerHeight, isInProgress: true}
 		c.queryAccount(key.Address(), c.submitHeartbeat)

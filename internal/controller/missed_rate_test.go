@@ -38,11 +38,11 @@ func computeRateAfterDowntime(t *testing.T, hasAsk bool) uint64 {
 	n.startMinoritySigner()
 	n.replaceQuotes(replaytest.KALCoin, 4_000, 4_010)
 	n.replaceQuotes(replaytest.KALUSD, 790, 800)
-	n.produceBlocks(pricefeed.WindowBlocks)
+	n.produceBlocks(pricefeed.WindowSamples)
 	n.requireIdleUSDPrice(800)
 	if hasAsk {
 		n.replaceQuotes(replaytest.KALUSD, 0, 700)
-		n.produceBlocks(pricefeed.WindowBlocks)
+		n.produceBlocks(pricefeed.WindowSamples)
 		n.requireUSDPrice(700)
 	}
 	minority := n.startMinoritySigner()

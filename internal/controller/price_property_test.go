@@ -18,7 +18,7 @@ var priceSeedCount = flag.Uint64("price-seeds", 12, "the number of seeds of each
 // produceUntilStable returns the reference prices once they have been constant for a window and two reports.
 func (n *soleSigner) produceUntilStable() [protocol.MarketsMax]uint64 {
 	prices, heightMax := n.Chain().State().Signers().Prices(), len(n.blocks)+2_000
-	for stableCount := 0; stableCount < pricefeed.WindowBlocks+20; stableCount++ {
+	for stableCount := 0; stableCount < pricefeed.WindowSamples+20; stableCount++ {
 		n.produceBlocks(1)
 		if current := n.Chain().State().Signers().Prices(); current != prices {
 			prices, stableCount = current, 0
@@ -119,7 +119,7 @@ func TestClearingAPriceChangesNoPrice(t *testing.T) {
 			blocksBeforeClear, blocksAfterClear := 22+random.IntN(15), random.IntN(1+random.IntN(100))
 			for _, n := range []*soleSigner{early, late} {
 				n.configureUSDPrice(usdPrice)
-				n.produceBlocks(pricefeed.WindowBlocks)
+				n.produceBlocks(pricefeed.WindowSamples)
 				n.replaceQuotes(market, bidPrice, askPrice)
 				n.produceBlocks(blocksBeforeClear)
 			}
@@ -129,7 +129,7 @@ func TestClearingAPriceChangesNoPrice(t *testing.T) {
 			for _, n := range []*soleSigner{early, late} {
 				n.produceBlocks(blocksAfterClear)
 				n.replaceQuotes(market, 0, 0)
-				n.produceBlocks(pricefeed.WindowBlocks/2 + 1)
+				n.produceBlocks(pricefeed.WindowSamples/2 + 1)
 			}
 			prices := early.Chain().State().Signers().Prices()
 			require.Equal(t, prices, early.produceUntilStable())
@@ -149,7 +149,7 @@ func TestClearingAPriceBesideAConfiguredSourceChangesNoPrice(t *testing.T) {
 	n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: 4_000, replaytest.KALUSD: 1_000})
 	expected := n.produceUntilStable()
 	n.replaceQuotes(replaytest.KALCoin, 0, 3_000)
-	n.produceBlocks(pricefeed.WindowBlocks)
+	n.produceBlocks(pricefeed.WindowSamples)
 	n.replaceQuotes(replaytest.KALCoin, 0, 0)
 	n.SetPrices(map[protocol.MarketID]uint64{replaytest.KALCoin: 4_000})
 	require.Equal(t, expected, n.produceUntilStable())

@@ -1,17 +1,20 @@
 package controller
 
 import (
-	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
+
+// stepReportIntervalMs spaces the reports of price steps, which can be due in every block.
+const stepReportIntervalMs = 3 * ledger.SecondMs
 
 // updateFeed gives the price feed the head block, and must precede the next block. To stay off the
 // signing path, it normally runs in the pause after the signature exchange.
 func (c *Controller) updateFeed() {
 	block := c.unsampledBlock
 	c.unsampledBlock = nil
-	if block == nil || (c.state != Live && block.Height+pricefeed.WindowBlocks <= c.ledgerHeight) {
+	if block == nil || (c.state != Live && block.Height+c.feed.CountWindowBlocks() <= c.ledgerHeight) {
 		return
 	}
 	c.feed.AddBlock(block, c.chain.State())
@@ -25,7 +28,9 @@ func (c *Controller) updateFeed() {
 
 // isPriceStepUnreported reports whether the head allows a price step that the last heartbeat attempt could not take.
 func (c *Controller) isPriceStepUnreported() bool {
-	return c.heartbeat.attemptHeight < c.priceStepHeight && c.priceStepHeight <= c.chain.Head().Height
+	attemptHeight := c.heartbeat.attemptHeight
+	return attemptHeight < c.priceStepHeight && c.priceStepHeight <= c.chain.Head().Height &&
+		c.ledgerHeight-attemptHeight >= c.getRegistry().Profile().CountBlocks(stepReportIntervalMs)
 }
 
 func (c *Controller) buildPriceReport(operator *registry.Operator) []protocol.Operation {

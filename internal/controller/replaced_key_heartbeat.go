@@ -25,7 +25,7 @@ func (c *Controller) startReplacedKeyHeartbeats() {
 		}
 		sender := &c.replacedKeySenders[index]
 		isScheduled := c.computeHeartbeatPeriod(key, c.ledgerHeight) > c.computeHeartbeatPeriod(key, sender.attemptHeight)
-		isDue := isScheduled || !sender.isAccepted || signers.AwaitsConfirmation()
+		isDue := isScheduled || !sender.isAccepted || signers.IsConfirmationDue(sender.attemptHeight, c.ledgerHeight)
 		if isDue && !sender.isInProgress && sender.attemptHeight != c.ledgerHeight {
 			*sender = replacedKeySender{attemptHeight: c.ledgerHeight, isInProgress: true}
 			c.queryAccount(key.Address(), func(account *ledger.Account) { c.submitReplacedKeyHeartbeat(sender, key, account) })

@@ -64,7 +64,7 @@ func TestNoAsksHideAFallOrMakeThePriceStale(t *testing.T) {
 			n := startFundedNetwork(t)
 			n.produceBlocks(50)
 			n.replaceQuotes(kalCoin, 1_990, 2_000)
-			for index := range WindowBlocks + stepBlocks {
+			for index := range WindowSamples + stepBlocks {
 				sendPattern(n, index == 0)
 				n.produceBlocks(1)
 				require.Equal(t, false, n.chain.State().Signers().IsPriceStale())
@@ -111,7 +111,7 @@ func (n *testNetwork) takeObstructedAsk(obstruct func(*testNetwork)) (fillCount 
 	obstruct(n)
 	n.sendTransaction(taker, n.newOrder(kalCoin, protocol.Buy, 2_000, unit))
 	n.produceBlocks(1)
-	stored, _ := n.feed.findSample(n.Height())
+	stored := n.feed.blocks.locateSample(n.Height())
 	return len(n.head.Trades), stored.spreads[kalCoin].high
 }
 
@@ -163,7 +163,7 @@ func TestEvictionClosesDistantBidsBeforeNearOnes(t *testing.T) {
 			const quoter = traderCount
 			n.pending = append(n.pending, n.NewDeposit(replaytest.TraderAddress(quoter), replaytest.Coin, unit, ""))
 			n.sendTransaction(adversary, protocol.TransferToken{Asset: replaytest.KAL, Amount: 100 * unit, To: replaytest.TraderAddress(quoter)})
-			for range 2 * WindowBlocks {
+			for range 2 * WindowSamples {
 				n.sendTransaction(quoter, test.untakeable, n.newNextSwitch())
 				n.produceBlocks(1)
 				require.Equal(t, 0, len(n.head.Rejections))

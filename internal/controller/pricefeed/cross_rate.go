@@ -126,8 +126,8 @@ func (f *Feed) estimateRate(market int, references *marketPrices, configuredPric
 		if isInitial || configuredPrices[protocol.MarketID(index)] == 0 {
 			continue
 		}
-		samples := slices.Collect(f.iterateSamples(WindowBlocks))
-		if len(samples) == 0 || (len(samples) <= WindowBlocks/2 && samples[0].spreads[index].clampPrice(prices[index]) != prices[index]) {
+		samples := slices.Collect(f.iterateWindow())
+		if len(samples) == 0 || (len(samples) <= WindowSamples/2 && samples[0].spreads[index].clampPrice(prices[index]) != prices[index]) {
 			return protocol.PricePair{}
 		}
 		prices[index] = f.computeMedianSpread(unbounded, func(s *sample) priceRange { return s.spreads[index] }).clampPrice(prices[index])
@@ -183,18 +183,18 @@ func clampToQuorum(
 
 // findQuotedRate returns a new rate if, in a majority of the window, market and its source had narrow spreads that exclude current.
 // A quote that merely holds one price back changes no rate: each such quote would leave a permanent error, and the errors would add up.
-// It compares each block separately, because the two medians may have only one block in common.
+// It compares each sample separately, because the two medians may have only one in common.
 func (f *Feed) findQuotedRate(
 	market int, current ratio, references *marketPrices, configuredPrices map[protocol.MarketID]uint64,
 ) (quoted protocol.PricePair, found bool) {
 	source, contradictionCount := f.findSourceMarket(market), 0
-	for stored := range f.iterateSamples(WindowBlocks) {
+	for stored := range f.iterateWindow() {
 		converted := current.convertToSource(stored.selectNarrowSpread(market, configuredPrices))
 		if sourceSpread := stored.selectNarrowSpread(source, configuredPrices); converted.high < sourceSpread.low || converted.low > sourceSpread.high {
 			contradictionCount++
 		}
 	}
-	if contradictionCount <= WindowBlocks/2 {
+	if contradictionCount <= WindowSamples/2 {
 		return protocol.PricePair{}, false
 	}
 	clampToQuotes := func(index int, price uint64) uint64 {

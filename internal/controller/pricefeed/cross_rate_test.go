@@ -29,7 +29,7 @@ func TestDistantQuotesDoNotPinAPrice(t *testing.T) {
 	t.Parallel()
 	runForEachActiveMarket(t, func(n *testNetwork, active, idle protocol.MarketID) {
 		n.replaceQuotes(idle, distantQuotes.low, distantQuotes.high)
-		n.produceBlocks(WindowBlocks)
+		n.produceBlocks(WindowSamples)
 		n.replaceQuotes(active, genesisPrices[active]/10-1, genesisPrices[active]/10)
 		n.produceBlocks(convergenceBlocks)
 		n.expectPrices(400, 100)
@@ -53,7 +53,7 @@ func TestTemporaryQuotesInAnIdleMarketLeaveNoDrift(t *testing.T) {
 			n.replaceQuotes(idle, idleQuotes.duringFall.low, idleQuotes.duringFall.high)
 			n.produceBlocks(convergenceBlocks)
 			n.replaceQuotes(idle, 0, 0)
-			n.produceBlocks(WindowBlocks)
+			n.produceBlocks(WindowSamples)
 			n.expectPrices(4_000, 1_000)
 		}
 	})
@@ -64,7 +64,7 @@ func TestNarrowQuotesThatLeaveJustAfterAFallDoNotChangeTheCrossRate(t *testing.T
 	n := startFundedNetwork(t)
 	n.replaceQuotes(kalCoin, 3_990, 4_010)
 	n.replaceQuotes(kalUSD, 995, 1_005)
-	n.produceBlocks(WindowBlocks)
+	n.produceBlocks(WindowSamples)
 	n.replaceQuotes(kalCoin, 2_990, 3_000)
 	n.produceBlocks(stepBlocks)
 	n.replaceQuotes(kalUSD, 0, 0)
@@ -77,7 +77,7 @@ func TestIdleMarketFollowsAtTheLastQuotedCrossRate(t *testing.T) {
 	n := startFundedNetwork(t)
 	n.replaceQuotes(kalCoin, 3_990, 4_010)
 	n.replaceQuotes(kalUSD, 495, 500)
-	n.produceBlocks(WindowBlocks)
+	n.produceBlocks(WindowSamples)
 	n.replaceQuotes(kalUSD, 0, 0)
 	n.produceBlocks(convergenceBlocks)
 	n.expectPrices(4_000, 500)
@@ -117,7 +117,7 @@ func TestPriceStaysWhenItIsNoLongerConfigured(t *testing.T) {
 			n.configuredPrices[kalCoin] = 4_000
 		}
 		n.replaceQuotes(kalCoin, coinQuotes.low, coinQuotes.high)
-		n.produceBlocks(WindowBlocks)
+		n.produceBlocks(WindowSamples)
 		n.configuredPrices = nil
 		n.produceBlocks(convergenceBlocks)
 		n.expectPrices(4_000, 500)
@@ -130,13 +130,13 @@ func TestRestartWhileABidHoldsAPriceChangesNothing(t *testing.T) {
 	n.replaceQuotes(kalCoin, 2_990, 3_000)
 	n.replaceQuotes(kalUSD, 1_000, 0)
 	n.produceBlocks(convergenceBlocks)
-	n.feed = New(n.feed.catalog)
-	for range WindowBlocks {
+	n.feed = New(n.chain.Genesis())
+	for range WindowSamples {
 		n.produceBlocks(1)
 		n.expectPrices(3_000, 1_000)
 	}
 	n.replaceQuotes(kalUSD, 0, 0)
-	n.produceBlocks(WindowBlocks)
+	n.produceBlocks(WindowSamples)
 	n.expectPrices(3_000, 750)
 }
 
@@ -147,7 +147,7 @@ func TestConfiguredPriceOutsideTheQuotesDoesNotChangeTheCrossRate(t *testing.T) 
 		n.replaceQuotes(kalCoin, 3_990, 4_010)
 		n.replaceQuotes(kalUSD, 990, 1_010)
 		n.configuredPrices = map[protocol.MarketID]uint64{kalCoin: configuredPrice}
-		n.produceBlocks(2 * WindowBlocks)
+		n.produceBlocks(2 * WindowSamples)
 		n.replaceQuotes(kalUSD, 0, 0)
 		n.produceBlocks(convergenceBlocks)
 		n.expectPrices(configuredPrice, expected)
@@ -160,10 +160,10 @@ func TestPriceStaysWhenItIsNoLongerConfiguredBesideAThinSourceMarket(t *testing.
 		n := startFundedNetwork(t)
 		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 500}
 		n.replaceQuotes(kalCoin, coinQuotes.low, coinQuotes.high)
-		n.produceBlocks(WindowBlocks)
+		n.produceBlocks(WindowSamples)
 		n.configuredPrices = nil
 		if coinQuotes.low == 0 {
-			n.feed = New(n.feed.catalog)
+			n.feed = New(n.chain.Genesis())
 		}
 		n.produceBlocks(convergenceBlocks)
 		n.expectPrices(4_000, 500)
@@ -179,10 +179,10 @@ func TestRepeatedQuoteInAConfiguredMarketMovesTheIdleOneOnce(t *testing.T) {
 			n.replaceQuotes(kalUSD, quotes.low, quotes.high)
 			n.produceBlocks(convergenceBlocks)
 			n.replaceQuotes(kalUSD, 0, 0)
-			n.produceBlocks(2 * WindowBlocks)
+			n.produceBlocks(2 * WindowSamples)
 			n.expectPrices(expected, 1_000)
 			// A restarted node samples blocks before its price URL has answered.
-			n.feed, n.configuredPrices = New(n.feed.catalog), nil
+			n.feed, n.configuredPrices = New(n.chain.Genesis()), nil
 			n.produceBlocks(2)
 			n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: 1_000}
 		}
@@ -205,15 +205,15 @@ func (n *testNetwork) computeUSDReport(index int) uint64 {
 
 func TestSignerAdoptsACrossRateThatChangedDuringItsDowntime(t *testing.T) {
 	t.Parallel()
-	for _, blocksBeforeStop := range []int{0, WindowBlocks} {
+	for _, blocksBeforeStop := range []int{0, WindowSamples} {
 		n := startFundedNetwork(t)
 		n.produceBlocks(blocksBeforeStop)
 		n.isDown = map[int]bool{7: true, 8: true, 9: true}
 		n.replaceQuotes(kalCoin, 3_990, 4_010)
 		n.replaceQuotes(kalUSD, 690, 700)
-		n.produceBlocks(WindowBlocks)
+		n.produceBlocks(WindowSamples)
 		n.replaceQuotes(kalUSD, 0, 0)
-		n.produceBlocks(2 * WindowBlocks)
+		n.produceBlocks(2 * WindowSamples)
 		for index := range operatorCount {
 			require.Equal(t, 700, n.computeUSDReport(index))
 		}
@@ -227,7 +227,7 @@ func TestPriceStaysIfSignersClearItOneAtATime(t *testing.T) {
 		n.configuredPrices = map[protocol.MarketID]uint64{kalUSD: price}
 		n.produceBlocks(stepBlocks)
 		for n.unconfiguredCount = 1; n.unconfiguredCount <= operatorCount; n.unconfiguredCount++ {
-			n.produceBlocks(WindowBlocks)
+			n.produceBlocks(WindowSamples)
 			n.expectPrices(4_000, price)
 		}
 	}
@@ -237,7 +237,7 @@ func TestFalseCrossRatesOfLessThanAQuorumChangeNoOtherReport(t *testing.T) {
 	t.Parallel()
 	for _, pair := range []protocol.PricePair{{}, {Price: 1, SourcePrice: math.MaxUint64}, {Price: math.MaxUint64, SourcePrice: 1}} {
 		n := startFundedNetwork(t)
-		n.produceBlocks(WindowBlocks)
+		n.produceBlocks(WindowSamples)
 		n.isDown = map[int]bool{}
 		falseRates := slices.Repeat([]protocol.CrossRate{{PricePair: pair, Quoted: pair}}, len(n.feed.catalog.Markets))
 		for index := 4; index < operatorCount; index++ {
@@ -281,7 +281,7 @@ func TestPriceStaysIfStaggeredSignersClearItDuringSteps(t *testing.T) {
 				n.produceBlocks(1)
 			}
 			n.replaceQuotes(kalCoin, 0, 0)
-			n.produceBlocks(2 * WindowBlocks)
+			n.produceBlocks(2 * WindowSamples)
 			require.Equal(t, 1_000, n.getBondPrices()[kalUSD])
 		}
 	}
@@ -306,7 +306,7 @@ func TestPriceStaysIfSignersClearItBeforeTheirSecondReport(t *testing.T) {
 				n.produceBlocks(1)
 			}
 		}
-		n.produceBlocks(WindowBlocks)
+		n.produceBlocks(WindowSamples)
 		require.Equal(t, expected, n.getBondPrices())
 	}
 }

@@ -8,20 +8,19 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
-	// WindowBlocks is the length of the median's window. A majority of it is a minute of 3-second blocks.
-	WindowBlocks = 41
 
 	// Depths are fractions of the collateral, which is what a false price would inflate or shrink. A false
 	// rise lets bids exceed the collateral, while a false fall only refunds bids. So a rise needs more
 	// depth, and is slower.
 	askDepthBasisPoints = 25
 	bidDepthBasisPoints = 100
-	// In any stepBlocks blocks, a price moves by at most these fractions.
-	stepBlocks         = 10
+	// In any stepMs, a price moves by at most these fractions.
+	stepMs             = 30 * ledger.SecondMs
 	fallBasisPointsMax = 3_000
 	riseBasisPointsMax = 100
 )
@@ -39,31 +38,33 @@ type (
 	marketSpreads = [protocol.MarketsMax]priceRange
 )
 
-// sample describes one block.
-type sample struct {
-	height          uint64
-	referencePrices marketPrices
-	// spreads holds each market's standing bid and ask prices.
-	spreads marketSpreads
-}
-
-// Feed computes prices from the last WindowBlocks blocks. It is not thread-safe.
+// Feed computes prices from the blocks of the last WindowSamples samples. It is not thread-safe.
 //
 // A block that was not added is no evidence for a move. So after a restart or a snapshot load the
 // feed repeats the reference prices until a majority of a whole window contradicts them.
 type Feed struct {
 	catalog *protocol.Catalog
-	// window is indexed by height modulo its length, so a fork's blocks replace the orphaned ones.
-	window [WindowBlocks]sample
+	// stepBlocks is stepMs in blocks.
+	stepBlocks uint64
 	// height is that of the latest block.
-	height  uint64
-	changes blockChanges
+	height uint64
+	// blocks has a sample of each recent block, and window one of each sampleMs.
+	blocks, window sampleRing
+	changes        blockChanges
 }
 
 // New returns a feed with an empty window.
-func New(catalog *protocol.Catalog) *Feed {
-	return &Feed{catalog: catalog}
+func New(genesis *protocol.Genesis) *Feed {
+	profile := genesis.Profile()
+	stepBlocks := profile.CountBlocks(stepMs)
+	return &Feed{
+		catalog: &genesis.Catalog, stepBlocks: stepBlocks,
+		blocks: newSampleRing(stepBlocks+ledger.FinalityDepth, 1), window: newSampleRing(WindowSamples, profile.CountBlocks(sampleMs)),
+	}
 }
+
+// CountWindowBlocks returns the number of recent blocks on which a report can depend.
+func (f *Feed) CountWindowBlocks() uint64 { return (WindowSamples+1)*f.window.blocksPerSample - 1 }
 
 // AddBlock samples block, which must be the latest block of state.
 func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
@@ -72,8 +73,10 @@ func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
 		added.spreads[market] = f.measureSpread(block, state, market)
 	}
-	f.window[block.Height%WindowBlocks] = added
-	f.height = block.Height
+	*f.blocks.locateSample(block.Height), f.height = added, block.Height
+	if blockCount := f.window.blocksPerSample; block.Height%blockCount == 0 {
+		*f.window.locateSample(block.Height) = f.blocks.mergeSamples(block.Height, blockCount)
+	}
 }
 
 func (f *Feed) measureSpread(block *event.Block, state *exchange.State, market protocol.MarketID) priceRange {
@@ -116,13 +119,13 @@ func (f *Feed) computeScale(asset protocol.AssetID) uint64 {
 // Each token has one value: its source market's reference price, clamped to the quotes of all its markets. No other
 // reference price enters that value, so markets cannot copy each other in a cycle, even if the nodes' cross rates differ.
 func (f *Feed) ComputePrices(rates *CrossRates, references marketPrices, reportHeight uint64) []uint64 {
-	return f.computeBoundedPrices(rates, references, reportHeight, stepBlocks)
+	return f.computeBoundedPrices(rates, references, reportHeight, f.stepBlocks)
 }
 
 // IsStepDue reports whether a price is bounded by a sample that no longer counts once the next block is added. Every node
 // then reports at that height. Reports at their staggered heights would delay each step by part of a heartbeat interval.
 func (f *Feed) IsStepDue(rates *CrossRates, references marketPrices, configuredPrices map[protocol.MarketID]uint64) bool {
-	nextPrices := f.computeBoundedPrices(rates, references, f.height, stepBlocks-1)
+	nextPrices := f.computeBoundedPrices(rates, references, f.height, f.stepBlocks-1)
 	for market, price := range f.ComputePrices(rates, references, f.height) {
 		if _, isConfigured := configuredPrices[protocol.MarketID(market)]; !isConfigured && price != nextPrices[market] {
 			return true
@@ -163,42 +166,31 @@ func (f *Feed) computeSourcePrices(rates *CrossRates, references marketPrices, s
 	return sourcePrices
 }
 
-func (f *Feed) findSample(height uint64) (*sample, bool) {
-	stored := &f.window[height%WindowBlocks]
-	return stored, height != 0 && stored.height == height
+// iterateWindow yields the samples of the window that exist, newest first.
+func (f *Feed) iterateWindow() iter.Seq[*sample] {
+	return f.window.iterateSamples(f.height, WindowSamples)
 }
 
-// iterateSamples yields the samples that exist of the last blockCount blocks.
-func (f *Feed) iterateSamples(blockCount uint64) iter.Seq[*sample] {
-	return func(yield func(*sample) bool) {
-		for age := range min(blockCount, f.height) {
-			if stored, found := f.findSample(f.height - age); found && !yield(stored) {
-				return
-			}
-		}
-	}
-}
-
-// computeMedianSpread counts missingSpread for each block of the window that was not added.
+// computeMedianSpread counts missingSpread for each sample of the window that lacks a block.
 func (f *Feed) computeMedianSpread(missingSpread priceRange, getSpread func(*sample) priceRange) priceRange {
-	bids, asks := make([]uint64, 0, WindowBlocks), make([]uint64, 0, WindowBlocks)
-	for stored := range f.iterateSamples(WindowBlocks) {
+	bids, asks := make([]uint64, 0, WindowSamples), make([]uint64, 0, WindowSamples)
+	for stored := range f.iterateWindow() {
 		spread := getSpread(stored)
 		bids, asks = append(bids, spread.low), append(asks, spread.high)
 	}
-	for len(bids) < WindowBlocks {
+	for len(bids) < WindowSamples {
 		bids, asks = append(bids, missingSpread.low), append(asks, missingSpread.high)
 	}
 	slices.Sort(bids)
 	slices.Sort(asks)
-	return priceRange{low: bids[WindowBlocks/2], high: asks[WindowBlocks/2]}
+	return priceRange{low: bids[WindowSamples/2], high: asks[WindowSamples/2]}
 }
 
 // computeStepRange returns the prices that are within one step of market's reference price in each of the last blockCount
 // blocks. The median of any set of such reports keeps the same bound.
 func (f *Feed) computeStepRange(market int, reference, reportHeight, blockCount uint64) priceRange {
 	lowest, highest := reference, reference
-	for stored := range f.iterateSamples(blockCount) {
+	for stored := range f.blocks.iterateSamples(f.height, blockCount) {
 		lowest, highest = min(lowest, stored.referencePrices[market]), max(highest, stored.referencePrices[market])
 	}
 	low := highest - protocol.MulDivFloor(highest, fallBasisPointsMax, protocol.BasisPointsPerUnit)
@@ -213,8 +205,8 @@ func (f *Feed) computeRiseMax(price, reportHeight uint64) uint64 {
 		return rise
 	}
 	stepCount := protocol.MulDivCeil(protocol.BasisPointsPerUnit, 1, max(price, 1)*riseBasisPointsMax)
-	periodBlocks := uint64(stepBlocks) << bits.Len64(stepCount-1)
-	if (f.height+1)%periodBlocks < stepBlocks {
+	periodBlocks := f.stepBlocks << bits.Len64(stepCount-1)
+	if (f.height+1)%periodBlocks < f.stepBlocks {
 		return 1 // The previous report may be of the last period although a block of this one included it.
 	}
 	return min(1, (f.height+1)/periodBlocks-min(reportHeight, f.height+1)/periodBlocks)

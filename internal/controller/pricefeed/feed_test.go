@@ -65,7 +65,7 @@ func TestManipulationDoesNotMoveThePrice(t *testing.T) {
 			n.sendTransaction(1, protocol.CancelAll{Market: kalUSD}, n.newOrder(kalUSD, side, price, depth-1))
 		},
 		"quote for 20 blocks of each window": func(n *testNetwork, side protocol.Side, price, depth uint64) {
-			switch n.Height() % WindowBlocks {
+			switch n.Height() % WindowSamples {
 			case 0:
 				n.sendTransaction(1, n.newOrder(kalUSD, side, price, depth))
 			case 21:
@@ -80,11 +80,11 @@ func TestManipulationDoesNotMoveThePrice(t *testing.T) {
 			} {
 				n := startFundedNetwork(t)
 				n.replaceQuotes(kalCoin, 3_990, 4_010)
-				for range 3 * WindowBlocks {
+				for range 3 * WindowSamples {
 					sendPattern(n, quote.Side, quote.Price, quote.Quantity)
 					n.produceBlocks(1)
 					n.expectPrices(4_000, 1_000)
-					if len(n.head.Rejections) > 0 && n.Height() > WindowBlocks {
+					if len(n.head.Rejections) > 0 && n.Height() > WindowSamples {
 						t.Fatalf("the pattern was rejected: %v", n.head.Rejections)
 					}
 				}
@@ -121,7 +121,7 @@ func TestEmptyMarketFollowsMovesBelowItsPrecision(t *testing.T) {
 		n.replaceQuotes(kalCoin, price-10, price)
 		n.produceBlocks(2 * stepBlocks)
 	}
-	n.produceBlocks(WindowBlocks)
+	n.produceBlocks(WindowSamples)
 	n.expectPrices(3_900, 975)
 }
 
@@ -131,8 +131,8 @@ func TestRestartedFeedNeedsAMajorityOfTheWindow(t *testing.T) {
 	n.produceBlocks(100)
 	n.replaceQuotes(kalCoin, 0, 3_000)
 	n.produceBlocks(1)
-	n.feed = New(n.feed.catalog)
-	n.produceBlocks(WindowBlocks/2 + 1)
+	n.feed = New(n.chain.Genesis())
+	n.produceBlocks(WindowSamples/2 + 1)
 	n.expectPrices(4_000, 1_000)
 	n.produceBlocks(stepBlocks)
 	n.expectPrices(3_000, 750)
@@ -171,7 +171,7 @@ func TestQuotesDoNotCountWhileMatchingIsStopped(t *testing.T) {
 			n := startFundedNetwork(t)
 			stopMatching(n)
 			n.replaceQuotes(kalCoin, 0, 1_000)
-			n.produceBlocks(2 * WindowBlocks)
+			n.produceBlocks(2 * WindowSamples)
 			if n.chain.State().CountOrders() != 1 {
 				t.Fatal("the ask does not rest")
 			}
@@ -237,6 +237,6 @@ func TestReportThatIsIncludedLateLosesNoRise(t *testing.T) {
 	const price, periodBlocks = 10, 160
 	// The previous report was computed for the block before the period, and included in its first.
 	for height, expected := range map[uint64]uint64{periodBlocks + 8: 1, periodBlocks + 9: 0} {
-		require.Equal(t, expected, (&Feed{height: height}).computeRiseMax(price, periodBlocks))
+		require.Equal(t, expected, (&Feed{height: height, stepBlocks: stepBlocks}).computeRiseMax(price, periodBlocks))
 	}
 }

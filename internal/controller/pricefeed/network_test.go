@@ -24,7 +24,10 @@ const (
 	kalUSD  = replaytest.KALUSD
 )
 
-// testNetwork is the state machine and operators that report the default feed, each in every tenth block and when a step is due.
+// stepBlocks is that of the standard profile.
+const stepBlocks = stepMs / ledger.DefaultIntervalMs
+
+// testNetwork is the state machine and operators that report the default feed, each once in a step and when a step is due.
 type testNetwork struct {
 	testing.TB
 	*replaytest.Producer
@@ -46,11 +49,16 @@ func startNetwork(t testing.TB, genesis *protocol.Genesis) *testNetwork {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &testNetwork{TB: t, Producer: replaytest.NewProducer(genesis), chain: chain, feed: New(&genesis.Catalog)}
+	return &testNetwork{TB: t, Producer: replaytest.NewProducer(genesis), chain: chain, feed: New(genesis)}
 }
 
 func startFundedNetwork(t testing.TB) *testNetwork {
+	return startProfileNetwork(t, ledger.ProfileStandard)
+}
+
+func startProfileNetwork(t testing.TB, profile ledger.Profile) *testNetwork {
 	genesis := replaytest.NewGenesis(operatorCount, traderCount)
+	replaytest.SetProfile(genesis, profile)
 	n := startNetwork(t, genesis)
 	for trader := range traderCount {
 		for _, coin := range []protocol.AssetID{replaytest.Coin, replaytest.USD} {
@@ -89,7 +97,7 @@ func (n *testNetwork) produceBlocks(count int) {
 	for range count {
 		operators, final := n.chain.Genesis().Operators, n.chain.Final()
 		for index := range operators {
-			if n.isDown[index] || (index%stepBlocks != int(n.Height()%stepBlocks) && !n.isStepDue) {
+			if n.isDown[index] || (uint64(index)*n.feed.window.blocksPerSample%n.feed.stepBlocks != n.Height()%n.feed.stepBlocks && !n.isStepDue) {
 				continue
 			}
 			operator, rates := n.computeCrossRates(index)

@@ -111,7 +111,7 @@ func TestSelfTradesAmongMarketMakersDoNotMoveThePrice(t *testing.T) {
 			n.sendTransaction(buyer, n.newOrder(kalUSD, protocol.Buy, price, quantity))
 		}
 	}
-	if selfTradeCount < WindowBlocks {
+	if selfTradeCount < WindowSamples {
 		t.Errorf("only %d self-trades were executed", selfTradeCount)
 	}
 }
