@@ -13,6 +13,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/dev/scenario"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const blockProgressInterval = 10 * time.Second
@@ -67,13 +68,15 @@ func newScenarioGenerateCommand() *cobra.Command {
 
 // traceSource holds the flags that, with a NAME or TRACE argument, select a trace.
 type traceSource struct {
-	seed  uint64
-	flags *pflag.FlagSet
+	seed    uint64
+	profile ledger.Profile
+	flags   *pflag.FlagSet
 }
 
 func addTraceFlags(command *cobra.Command) *traceSource {
 	source := &traceSource{flags: command.Flags()}
 	source.flags.Uint64Var(&source.seed, "seed", 1, "seed of the keys, and of a built-in scenario's traffic and faults")
+	addProfileFlag(command, &source.profile, "of a built-in scenario")
 	// The defaults differ between scenarios, so these flags only record what the user has set.
 	source.flags.AddFlagSet(newShapeFlags(new(workload.Shape)))
 	command.Args = cobra.ExactArgs(1)
@@ -121,6 +124,10 @@ func (s *traceSource) loadTrace(argument string) (trace *workload.Trace, err err
 			return nil, fmt.Errorf("%q is neither a file nor a built-in scenario; see kaldera scenario list", argument)
 		}
 	}
+	hasProfile := s.flags.Changed("profile")
+	if !isBuiltin && err == nil && hasProfile && s.profile != trace.Genesis.Profile {
+		return nil, fmt.Errorf("the genesis of %s has profile %s, not %s; omit --profile", argument, trace.Genesis.Profile, s.profile)
+	}
 	hasTrading := builtin.HasTrading()
 	newShapeFlags(&builtin.Shape).VisitAll(func(flag *pflag.Flag) {
 		switch {
@@ -133,6 +140,9 @@ func (s *traceSource) loadTrace(argument string) (trace *workload.Trace, err err
 	})
 	if err != nil || !isBuiltin {
 		return trace, err
+	}
+	if hasProfile {
+		return builtin.GenerateFor(s.profile, s.seed)
 	}
 	return builtin.Generate(s.seed)
 }

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// drainBlocksMax bounds the blocks after the trace that wait for its payouts to be final.
-const drainBlocksMax = 200
+// drainMsMax bounds the blocks after the trace that wait for its payouts to be final.
+const drainMsMax = 10 * ledger.MinuteMs
 
 var forkModes = map[string]ledgerapi.ForkMode{
 	"": ledgerapi.ForkReorder, "reorder": ledgerapi.ForkReorder, "drop": ledgerapi.ForkDrop, "split": ledgerapi.ForkSplit,
@@ -28,7 +29,7 @@ func (r *runner) playTrace(ctx context.Context, trace *workload.Trace) error {
 			return fmt.Errorf("block %d: %w", block.Height, err)
 		}
 	}
-	for count := 0; count < drainBlocksMax && !r.isSettled(); count++ {
+	for count := trace.Genesis.Profile.CountBlocks(drainMsMax); count > 0 && !r.isSettled(); count-- {
 		height := r.getHeadHeight() + 1
 		if err := r.playBlock(ctx, workload.Block{Height: height}); err != nil {
 			return fmt.Errorf("block %d: %w", height, err)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -97,6 +98,23 @@ func FindBuiltin(name string) (Builtin, bool) {
 
 // HasTrading reports whether the scenario uses the fields of Shape other than Nodes and Traders.
 func (s Builtin) HasTrading() bool { return s.Shape.ZipfExponent != 0 }
+
+// GenerateFor is Generate for a network of profile.
+func (s Builtin) GenerateFor(profile ledger.Profile, seed uint64) (*workload.Trace, error) {
+	trace, err := s.Generate(seed)
+	switch {
+	case err != nil:
+		return nil, err
+	case trace.Genesis.Profile == profile:
+	case trace.Genesis.Profile != ledger.ProfileStandard:
+		return nil, fmt.Errorf("scenario %s needs profile %s", s.Name, trace.Genesis.Profile)
+	case slices.Contains(blockCountedScenarios, s.Name):
+		trace.Genesis.Profile = profile
+	default:
+		trace = stretchTrace(trace, profile)
+	}
+	return trace, nil
+}
 
 // Generate returns the scenario's trace. The seed selects the traffic and the nodes that fail.
 func (s Builtin) Generate(seed uint64) (*workload.Trace, error) {

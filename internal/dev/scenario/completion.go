@@ -67,7 +67,7 @@ func (r *runner) buildConditions() audit.Conditions {
 		}
 	}
 	// An unpaid payout is delayed, not lost, if the trace ends in an outage or with more payouts
-	// than drainBlocksMax blocks can hold.
+	// than the blocks of drainMsMax can hold.
 	recent := r.observer.recentBatches
 	isPaying := len(recent) > 0 && recent[len(recent)-1].height > r.observer.chain.Final().Height
 	isDelayed := !r.observer.isIdleAndFinal() && (isPaying || r.blocks[r.getHeadHeight()].isOutage)

@@ -93,7 +93,7 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 	stats := p.sender.GetStats()
 	p.report.FinalCount, p.report.ResubmittedCount = stats.FinalCount, stats.ResubmittedCount
 	p.report.SkippedLineCount = p.countSkippedLines()
-	return &p.report, p.evaluateExpectations(ctx)
+	return &p.report, p.evaluateExpectations(ctx, trace.Genesis.Profile.CountBlocks(drainMsMax))
 }
 
 // checkUnusedLedger returns the height of a ledger that belongs to network and has had no deposit.

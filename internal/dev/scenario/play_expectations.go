@@ -11,11 +11,11 @@ import (
 const auditIntervalBlocks = 5
 
 // evaluateExpectations audits the chain once the payouts are final, or after drainBlocksMax blocks.
-func (p *player) evaluateExpectations(ctx context.Context) error {
+func (p *player) evaluateExpectations(ctx context.Context, drainBlocksMax uint64) error {
 	if len(p.report.Expectations) == 0 {
 		return nil
 	}
-	audited, err := p.auditDrainedChain(ctx)
+	audited, err := p.auditDrainedChain(ctx, drainBlocksMax)
 	if err != nil {
 		return err
 	}
@@ -26,7 +26,7 @@ func (p *player) evaluateExpectations(ctx context.Context) error {
 	return nil
 }
 
-func (p *player) auditDrainedChain(ctx context.Context) (*audit.Report, error) {
+func (p *player) auditDrainedChain(ctx context.Context, drainBlocksMax uint64) (*audit.Report, error) {
 	isUnpaid := func(payout audit.PayoutRecord) bool { return payout.PaidHeight == 0 }
 	for {
 		if err := p.waitForHeight(ctx, p.height+auditIntervalBlocks); err != nil {
