@@ -7,9 +7,6 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// announcementsPerTimeoutMax bounds the statuses of a node that replays many blocks a second.
-const announcementsPerTimeoutMax = 16
-
 // banFailureCount keeps a banned peer that reconnects behind those that were merely slow.
 const banFailureCount = 1 << 20
 
@@ -39,8 +36,8 @@ type connection struct {
 	signedBranch uint64
 	// tiedHeadHash is the own head at which requestTiedBranch last asked the peer.
 	tiedHeadHash ledger.Hash
-	// hasOwnStatus is set once the current own status has been sent.
-	hasOwnStatus bool
+	// hasOwnStatus is set once the current own status has been sent, and hasAnyOwnStatus once any has.
+	hasOwnStatus, hasAnyOwnStatus bool
 	// isBanned is set once the peer has sent data that the producer did not sign. It is still served.
 	isBanned bool
 	// needsBackfill is set while the peer waits for blocks below the own store.
@@ -48,20 +45,6 @@ type connection struct {
 	passthrough   passthrough
 	upload
 	download
-}
-
-// announcer sends the own status to the peers.
-type announcer struct {
-	encoded    []byte
-	isOutdated bool
-	// nextAtMs is the earliest time of the next broadcast.
-	nextAtMs             uint64
-	hopCount, generation uint8
-
-	lastConnectionID uint64
-	// verifiedHeight is the highest signed head of a peer that passed verification. Anyone can copy a signed header
-	// up to that height, so verifying one would prove nothing more.
-	verifiedHeight uint64
 }
 
 // SetConnected reports that a connection to a peer has opened or closed. Either way, messages in transit are lost.
@@ -214,43 +197,9 @@ func (e *Engine) computeSourceHeight() (height uint64) {
 	return height
 }
 
-func (e *Engine) announceStatus() {
-	if e.announcer.isOutdated && len(e.peers) > 0 && e.checkDeadline(e.announcer.nextAtMs) {
-		e.announcer.encoded, e.announcer.isOutdated = e.encodeStatus(), false
-		e.announcer.nextAtMs = e.nowMs + e.view.TimeoutMs/announcementsPerTimeoutMax
-		for _, recipient := range e.peers {
-			recipient.hasOwnStatus = false
-		}
-	}
-	for _, recipient := range e.peers {
-		if !recipient.hasOwnStatus {
-			recipient.hasOwnStatus = true
-			e.sendMessage(recipient, e.announcer.encoded)
-		}
-	}
-}
-
-func (e *Engine) encodeStatus() []byte {
-	own := status{
-		oldestHeight: e.store.oldestHeight, finalHeight: e.store.finalHeight, heightMax: e.store.heightMax,
-		hopCount: e.announcer.hopCount, generation: e.announcer.generation, lacksShards: e.stream.lacksShards,
-	}
-	if head := e.store.findChainEntry(e.store.headHeight); head != nil {
-		own.signedHead = ledger.CutSignedHeader(head.encoded)
-	}
-	for height := e.store.finalHeight + 1; height <= e.store.heightMax; height++ {
-		for _, stored := range e.store.entries[height] {
-			if stored.encoded != nil {
-				own.completeHashes = append(own.completeHashes, stored.hash)
-			}
-		}
-	}
-	return own.appendTo(nil)
-}
-
 // sendRequest first sends the current status, which decides what the peer answers.
 func (e *Engine) sendRequest(to *peer, request message) {
 	e.counters.PeerRequests++
-	e.sendMessage(to, e.encodeStatus())
+	e.sendMessage(to, e.buildStatus().appendTo(nil))
 	e.sendMessage(to, request.appendTo(nil))
 }
