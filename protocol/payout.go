@@ -27,7 +27,7 @@ func ComputePayoutID(chainID ledger.ChainID, transactionID ledger.Hash, operatio
 // ComputeLimitRefundID returns the id of the refund of owner's bids in asset evicted at height.
 func ComputeLimitRefundID(chainID ledger.ChainID, height uint64, owner ledger.Address, asset AssetID) PayoutID {
 	digest := ledger.ComputeDigest("kaldera/limit-refund", chainID,
-		codec.AppendUint(nil, height), owner[:], []byte{byte(asset)})
+		codec.AppendUint(make([]byte, 0, 10), height), owner[:], []byte{byte(asset)})
 	return PayoutID(digest[:payoutIDSize])
 }
 
@@ -63,12 +63,16 @@ type PayoutMemo struct {
 	Text string
 }
 
-func (m PayoutMemo) String() string {
-	memo := payoutMemoPrefix + ":" + m.Kind.String() + ":" + m.ID.String()
+func (m PayoutMemo) String() string { return string(m.AppendTo(nil)) }
+
+// AppendTo appends the result of String.
+func (m PayoutMemo) AppendTo(buffer []byte) []byte {
+	buffer = append(append(buffer, payoutMemoPrefix+":"...), m.Kind.String()...)
+	buffer = hex.AppendEncode(append(buffer, ':'), m.ID[:])
 	if m.Text != "" {
-		memo += " " + m.Text
+		buffer = append(append(buffer, ' '), m.Text...)
 	}
-	return memo
+	return buffer
 }
 
 // ParsePayoutMemo parses the result of PayoutMemo.String.

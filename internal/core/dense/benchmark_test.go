@@ -3,10 +3,13 @@ package dense
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/hugepage"
 )
 
 // BenchmarkCacheMiss times one load from 256 MiB, which is about the size of a million accounts and orders.
 func BenchmarkCacheMiss(b *testing.B) {
+	hugepage.AdviseHeap() // As in a node.
 	const lineCount = 1 << 22
 	lines, order := make([][8]int, lineCount), rand.New(rand.NewPCG(1, 2)).Perm(lineCount)
 	for position, line := range order {

@@ -61,9 +61,12 @@ func (x *executor) queueLimitRefunds(refunds []holding) {
 			}
 		}
 	})
-	x.outbox.EnqueueLimitRefunds(payouts)
-	x.events.Queued = growList(x.events.Queued, len(payouts), 0)
-	for _, queued := range payouts {
-		x.events.Queued = append(x.events.Queued, event.QueuedPayout{Cause: event.NoCause, Payout: queued})
-	}
+	payouts = x.outbox.EnqueueLimitRefunds(payouts)
+	queuedCount := len(x.events.Queued)
+	x.events.Queued = growList(x.events.Queued, len(payouts), 0)[:queuedCount+len(payouts)]
+	dense.ProcessInParallel(len(payouts), refundsPerTask, func(first, end int) {
+		for index := first; index < end; index++ {
+			x.events.Queued[queuedCount+index] = event.QueuedPayout{Cause: event.NoCause, Payout: payouts[index]}
+		}
+	})
 }

@@ -53,6 +53,10 @@ func ReadOutbox(reader *codec.Reader, genesis *protocol.Genesis) *Outbox {
 			reader.Failf("the batches have %d payouts more than the genesis allows", -countMax)
 		}
 	}
+	if reader.Err() != nil {
+		return o
+	}
+	o.completeBatches(o.outstanding)
 	sequences := make(map[uint64]bool)
 	for count := reader.ReadCount("queued payouts", max(countMax, 0)); count > 0 && reader.Err() == nil; count-- {
 		e := &entry{sequence: reader.ReadUint(), round: reader.ReadUint(), Payout: o.readPayout(reader)}

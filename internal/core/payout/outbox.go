@@ -1,9 +1,9 @@
 package payout
 
 import (
-	"cmp"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -90,20 +90,40 @@ func (o *Outbox) Enqueue(payout Payout) {
 }
 
 // EnqueueLimitRefunds queues the refunds of one eviction behind those of earlier evictions,
-// largest first. It sorts refunds in place and keeps the slice. Seal must follow in the same block.
-func (o *Outbox) EnqueueLimitRefunds(refunds []Payout) {
-	slices.SortFunc(refunds, func(a, b Payout) int {
-		if a.Amount != b.Amount {
-			return cmp.Compare(b.Amount, a.Amount)
-		}
-		return slices.Compare(a.ID[:], b.ID[:])
-	})
+// largest first. It returns them in that order, which the caller must not modify. Seal must follow in the same block.
+func (o *Outbox) EnqueueLimitRefunds(refunds []Payout) []Payout {
+	refunds = sortRefunds(refunds)
 	o.queueNewRefunds()
 	for index := range refunds {
 		o.unpaid[refunds[index].Asset] += refunds[index].Amount
 	}
 	o.nextEntrySequence += uint64(len(refunds))
 	o.newRefunds, o.newRefundsEnd = refunds, o.nextEntrySequence
+	return refunds
+}
+
+// sortRefunds returns a copy of refunds by descending amount, and then by ID.
+func sortRefunds(refunds []Payout) []Payout {
+	const prefixBits, refundsPerTask = 20, 4096
+	entries := make([]dense.SortEntry, len(refunds))
+	for index := range refunds {
+		prefix := getIDPrefix(&refunds[index].ID) >> (32 - prefixBits)
+		entries[index] = dense.SortEntry{Major: ^refunds[index].Amount, Minor: uint64(prefix), Value: uint32(index)}
+	}
+	dense.SortEntries(entries)
+	sorted := make([]Payout, len(refunds))
+	dense.ProcessInParallel(len(sorted), refundsPerTask, func(first, end int) {
+		dense.ProcessInStages(first, end,
+			func(index int) { dense.Prefetch(&refunds[entries[index].Value]) },
+			func(index int) { sorted[index] = refunds[entries[index].Value] })
+	})
+	for first, end := 0, 0; first < len(entries); first = end {
+		for end < len(entries) && entries[end].Major == entries[first].Major && entries[end].Minor == entries[first].Minor {
+			end++
+		}
+		slices.SortFunc(sorted[first:end], func(a, b Payout) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	}
+	return sorted
 }
 
 func (o *Outbox) queueNewRefunds() {

@@ -1,6 +1,8 @@
 package payout
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -37,12 +39,22 @@ type Batch struct {
 
 	// digest is the hash of the encoded batch, for the state hash.
 	digest ledger.Hash
+	// idPrefixes has the first bytes of each payout's ID, which are much faster to scan than Payouts.
+	idPrefixes []uint32
 }
 
 // IsRotation reports whether b changes the custody authority.
 func (b *Batch) IsRotation() bool {
-	return b.Transaction.Operations[0].Kind() == ledger.KindSetAuthority
+	return len(b.Payouts) == 0 && b.Transaction.Operations[0].Kind() == ledger.KindSetAuthority
 }
 
 // IsCheckpointOnly reports whether b neither pays nor rotates.
-func (b *Batch) IsCheckpointOnly() bool { return b.Transaction.Operations[0].Kind() == ledger.KindData }
+func (b *Batch) IsCheckpointOnly() bool { return len(b.Payouts) == 0 && !b.IsRotation() }
+
+// listLimitRefunds returns the limit refunds of b, which precede its other payouts.
+func (b *Batch) listLimitRefunds() []Payout {
+	if count := len(b.Payouts); count == 0 || b.Payouts[count-1].Kind == protocol.LimitRefund {
+		return b.Payouts
+	}
+	return b.Payouts[:slices.IndexFunc(b.Payouts, func(payout Payout) bool { return payout.Kind != protocol.LimitRefund })]
+}

@@ -54,14 +54,12 @@ func (o *Outbox) GetStats() Stats {
 		stats.UnpaidLimitRefunds += count
 	}
 	for _, batch := range o.outstanding {
-		for index := range batch.Payouts {
-			if payout := &batch.Payouts[index]; payout.Kind == protocol.LimitRefund {
-				addRefunds(1, payout.CauseHeight)
-			}
+		if refunds := batch.listLimitRefunds(); len(refunds) > 0 {
+			addRefunds(len(refunds), refunds[0].CauseHeight)
 		}
 	}
 	if oldest, found := o.queue.limitRefunds.Min(); found {
-		addRefunds(stats.QueuedLimitRefunds, oldest.CauseHeight)
+		addRefunds(stats.QueuedLimitRefunds, oldest.entry.CauseHeight)
 	}
 	return stats
 }
@@ -71,10 +69,10 @@ func (o *Outbox) Find(id protocol.PayoutID) (Location, bool) {
 	if e, found := o.queue.byID[id]; found {
 		return Location{Payout: e.Payout, TransfersAhead: o.countOutstandingTransfers() + o.queue.countAhead(e)}, true
 	}
-	transfersAhead := 0
+	transfersAhead, prefix := 0, getIDPrefix(&id)
 	for _, batch := range o.outstanding {
-		for index := range batch.Payouts {
-			if batch.Payouts[index].ID == id {
+		for index, candidate := range batch.idPrefixes {
+			if candidate == prefix && batch.Payouts[index].ID == id {
 				return Location{Payout: batch.Payouts[index], Batch: batch, TransfersAhead: transfersAhead + index}, true
 			}
 		}

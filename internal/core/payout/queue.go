@@ -2,6 +2,7 @@ package payout
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
@@ -29,7 +30,39 @@ type entry struct {
 	round uint64
 }
 
-type entryIndex = btree.BTreeG[*entry]
+// entryIndex orders entries by a key, then oldest first.
+type entryIndex struct {
+	*btree.BTreeG[indexItem]
+	getKey func(*entry) indexKey
+}
+
+type indexKey [3]uint64
+
+// indexItem holds what a comparison reads, so that a search does not wait for the memory of each entry that it passes.
+type indexItem struct {
+	key      indexKey
+	sequence uint64
+	entry    *entry
+}
+
+func (a indexItem) isLess(b indexItem) bool {
+	for word := range a.key {
+		if a.key[word] != b.key[word] {
+			return a.key[word] < b.key[word]
+		}
+	}
+	return a.sequence < b.sequence
+}
+
+func newEntryIndex(getKey func(*entry) indexKey) *entryIndex {
+	return &entryIndex{btree.NewBTreeGOptions(indexItem.isLess, btree.Options{NoLocks: true, Degree: 16}), getKey}
+}
+
+func (x *entryIndex) newItem(e *entry) indexItem { return indexItem{x.getKey(e), e.sequence, e} }
+
+func computeOwnerKey(owner *ledger.Address) indexKey {
+	return indexKey{binary.LittleEndian.Uint64(owner[:]), binary.LittleEndian.Uint64(owner[8:]), uint64(binary.LittleEndian.Uint32(owner[16:]))}
+}
 
 // queue holds the unsealed payouts. The leaves are the state; the other fields are indexes of them.
 type queue struct {
@@ -45,18 +78,11 @@ type queue struct {
 func newQueue() *queue {
 	return &queue{
 		byID:         make(map[protocol.PayoutID]*entry),
-		limitRefunds: newEntryIndex(func(_, _ *entry) int { return 0 }),
-		byRound:      newEntryIndex(func(a, b *entry) int { return cmp.Compare(a.round, b.round) }),
-		byAmount:     newEntryIndex(func(a, b *entry) int { return cmp.Compare(b.Amount, a.Amount) }),
-		byOwner:      newEntryIndex(func(a, b *entry) int { return a.Owner.Compare(b.Owner) }),
+		limitRefunds: newEntryIndex(func(*entry) indexKey { return indexKey{} }),
+		byRound:      newEntryIndex(func(e *entry) indexKey { return indexKey{e.round} }),
+		byAmount:     newEntryIndex(func(e *entry) indexKey { return indexKey{^e.Amount} }),
+		byOwner:      newEntryIndex(func(e *entry) indexKey { return computeOwnerKey(&e.Owner) }),
 	}
-}
-
-// newEntryIndex returns an index ordered by compare, then oldest first.
-func newEntryIndex(compare func(a, b *entry) int) *entryIndex {
-	return btree.NewBTreeGOptions(func(a, b *entry) bool {
-		return cmp.Or(compare(a, b), cmp.Compare(a.sequence, b.sequence)) < 0
-	}, btree.Options{NoLocks: true})
 }
 
 func (q *queue) insert(e *entry) {
@@ -64,7 +90,7 @@ func (q *queue) insert(e *entry) {
 	*leaf = slices.Insert(*leaf, position, e)
 	q.byID[e.ID] = e
 	for _, index := range q.selectIndexes(e) {
-		index.Set(e)
+		index.Set(index.newItem(e))
 	}
 }
 
@@ -73,7 +99,7 @@ func (q *queue) remove(e *entry) {
 	*leaf = slices.Delete(*leaf, position, position+1)
 	delete(q.byID, e.ID)
 	for _, index := range q.selectIndexes(e) {
-		index.Delete(e)
+		index.Delete(index.newItem(e))
 	}
 }
 
@@ -89,6 +115,9 @@ func (q *queue) selectIndexes(e *entry) []*entryIndex {
 func (q *queue) modifyLeaf(e *entry) (leaf *[]*entry, position int) {
 	leafIndex := int(e.sequence / leafRunLength % leafCount)
 	q.tree.MarkDirty(leafIndex)
+	if entries := q.leaves[leafIndex]; len(entries) == 0 || entries[len(entries)-1].sequence < e.sequence {
+		return &q.leaves[leafIndex], len(entries)
+	}
 	position, _ = slices.BinarySearchFunc(q.leaves[leafIndex], e, func(a, b *entry) int {
 		return cmp.Compare(a.sequence, b.sequence)
 	})
@@ -97,9 +126,10 @@ func (q *queue) modifyLeaf(e *entry) (leaf *[]*entry, position int) {
 
 // findLastRound returns the round of owner's newest withdrawal or deposit refund, or 0.
 func (q *queue) findLastRound(owner ledger.Address) (round uint64) {
-	q.byOwner.Descend(&entry{Payout: Payout{Owner: owner}, sequence: math.MaxUint64}, func(e *entry) bool {
-		if e.Owner == owner {
-			round = e.round
+	last := indexItem{key: computeOwnerKey(&owner), sequence: math.MaxUint64}
+	q.byOwner.Descend(last, func(item indexItem) bool {
+		if item.key == last.key {
+			round = item.entry.round
 		}
 		return false
 	})
@@ -111,7 +141,7 @@ func (q *queue) countAhead(e *entry) int {
 	index := q.selectIndexes(e)[0]
 	count := sort.Search(index.Len(), func(position int) bool {
 		other, _ := index.GetAt(position)
-		return !index.Less(other, e)
+		return !other.isLess(index.newItem(e))
 	})
 	if index != q.limitRefunds {
 		count += q.limitRefunds.Len()
@@ -132,8 +162,8 @@ func (q *queue) computeRoot() ledger.Hash {
 func (q *queue) scanEntries(visit func(*entry) bool) {
 	proceed := true
 	for _, index := range []*entryIndex{q.limitRefunds, q.byRound} {
-		index.Scan(func(e *entry) bool {
-			proceed = proceed && visit(e)
+		index.Scan(func(item indexItem) bool {
+			proceed = proceed && visit(item.entry)
 			return proceed
 		})
 	}

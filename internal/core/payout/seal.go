@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -71,6 +70,7 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 	if len(o.outstanding) == firstIndex && o.needsCheckpointBatch(&request) {
 		o.appendBatch(request, nil)
 	}
+	o.completeBatches(o.outstanding[firstIndex:])
 	return slices.Clip(o.outstanding[firstIndex:])
 }
 
@@ -134,53 +134,19 @@ func (o *Outbox) dequeuePayouts(count int) []Payout {
 	payouts := make([]Payout, count)
 	refundCount := o.queue.limitRefunds.Len()
 	for index := range payouts {
-		var next *entry
+		var next indexItem
 		switch {
 		case index < refundCount:
 			next, _ = o.queue.limitRefunds.Min()
 		case (index-refundCount)%2 == 0:
 			next, _ = o.queue.byRound.Min()
-			o.round = next.round
+			o.round = next.entry.round
 		default:
 			next, _ = o.queue.byAmount.Min()
 		}
-		o.queue.remove(next)
-		o.undo.removed = append(o.undo.removed, next)
-		payouts[index] = next.Payout
+		o.queue.remove(next.entry)
+		o.undo.removed = append(o.undo.removed, next.entry)
+		payouts[index] = next.entry.Payout
 	}
 	return payouts
-}
-
-// appendBatch seals the rotation of request if it has one, and otherwise payouts.
-func (o *Outbox) appendBatch(request SealRequest, payouts []Payout) {
-	operations := make([]ledger.Operation, 0, max(1, len(payouts))+2)
-	if request.NextAuthority != nil {
-		operations = append(operations, ledger.Operation{Authority: request.NextAuthority})
-	}
-	for _, payout := range payouts {
-		operations = append(operations, ledger.Operation{Transfer: &ledger.Transfer{
-			To:     payout.To,
-			Coin:   o.catalog.Assets[payout.Asset].Symbol,
-			Amount: payout.Amount,
-			Memo:   protocol.PayoutMemo{Kind: payout.Kind, ID: payout.ID, Text: payout.Memo}.String(),
-		}})
-	}
-	if !request.Outcomes.Chain.IsZero() {
-		operations = append(operations, ledger.Operation{Data: protocol.EncodeOutcomeData(request.Outcomes)})
-	}
-	if !request.Checkpoint.IsZero() {
-		operations = append(operations, ledger.Operation{Data: protocol.EncodeCheckpointData(request.Checkpoint)})
-	}
-	batch := &Batch{Authority: request.Authority, Payouts: payouts, Checkpoint: request.Checkpoint, Outcomes: request.Outcomes, Transaction: ledger.Transaction{
-		Sender:           o.custody,
-		Lane:             protocol.LaneTransfer,
-		Sequence:         o.nextSequence,
-		AuthorityVersion: request.AuthorityVersion,
-		Anchor:           request.Anchor,
-		Operations:       operations,
-	}}
-	batch.ID = batch.Transaction.ComputeID(o.chainID)
-	batch.digest = sha256.Sum256(batch.appendTo(nil))
-	o.nextSequence++
-	o.outstanding = append(o.outstanding, batch)
 }

@@ -2,6 +2,8 @@ package payout
 
 import (
 	"bytes"
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -107,7 +109,6 @@ func TestReadOutboxNamesTheInvalidField(t *testing.T) {
 		{"duplicated", func(_ *Batch, first, second *entry) { second.sequence = first.sequence }},
 		{"not a coin", func(_ *Batch, first, _ *entry) { first.Asset = 2 }},
 		{"501 payouts", func(batch *Batch, _, _ *entry) { batch.Payouts = make([]Payout, 501) }},
-		{"invalid checkpoint", func(batch *Batch, _, _ *entry) { batch.Transaction.Operations[0] = ledger.Operation{Data: []byte{1}} }},
 	} {
 		h := newSaturatedHarness()
 		h.sealBlock(SealRequest{}, 0, 2)
@@ -118,6 +119,28 @@ func TestReadOutboxNamesTheInvalidField(t *testing.T) {
 		ReadOutbox(reader, testGenesis)
 		require.ErrorContains(t, reader.Finish(), test.expected)
 	}
+}
+
+func TestReadOutboxRefusesACheckpointOnlyBatchWithPayouts(t *testing.T) {
+	h := newSaturatedHarness()
+	h.Outstanding()[0].Checkpoint.StateHash[0] = 1
+	encoded, checkpoint := h.AppendTo(nil), protocol.AppendCheckpoint(codec.AppendCount(nil, checkpointMarker), h.Outstanding()[0].Checkpoint)
+	encoded[bytes.Index(encoded, checkpoint)+len(checkpoint)] = 1
+	reader := codec.NewReader(encoded)
+	ReadOutbox(reader, testGenesis)
+	require.ErrorContains(t, reader.Finish(), "invalid checkpoint")
+}
+
+// Few amounts and few first bytes make every part of the sort key decide somewhere.
+func TestRefundsAreSortedByAmountAndThenByWholeID(t *testing.T) {
+	random, refunds := rand.New(rand.NewPCG(1, 2)), make([]Payout, 5_000)
+	for index := range refunds {
+		refunds[index] = Payout{Amount: random.Uint64N(3) << 40, ID: protocol.PayoutID{1: byte(random.IntN(9)), 8: byte(index), 9: byte(index >> 8)}}
+	}
+	expected := slices.SortedFunc(slices.Values(refunds), func(a, b Payout) int {
+		return cmp.Or(cmp.Compare(b.Amount, a.Amount), bytes.Compare(a.ID[:], b.ID[:]))
+	})
+	require.Equal(t, expected, sortRefunds(refunds))
 }
 
 func TestQueuedLimitRefundsCanExceedTheFreeSlots(t *testing.T) {
