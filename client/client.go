@@ -6,13 +6,17 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/transport"
+	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/proof"
 )
 
 const (
@@ -38,8 +42,9 @@ func IsNotFound(err error) bool { return nodepool.HasCode(err, api.CodeNotFound)
 // When a node is unreachable, syncing, behind or overloaded, a call tries the others, and returns
 // ErrUnavailable if all of them fail. Any other refusal is an *api.Error.
 type Client struct {
-	caller    nodepool.Caller
-	heightMin uint64
+	caller      nodepool.Caller
+	connections *connections
+	heightMin   uint64
 	// networkID is zero unless the user has given it.
 	networkID   ledger.Hash
 	trustsNodes bool
@@ -55,7 +60,7 @@ func New(nodeURLs ...string) (*Client, error) {
 	}
 	unconfirmedIDs, err := lru.New[ledger.Hash, struct{}](unconfirmedCountMax)
 	caller := nodepool.Caller{Pool: pool, HTTPClient: httpclient.New(), BodyBytesMax: nodepool.ResponseBytesMax, Timeout: nodepool.RequestTimeout}
-	return &Client{caller: caller, unconfirmedIDs: unconfirmedIDs}, err
+	return &Client{caller: caller, connections: new(connections), unconfirmedIDs: unconfirmedIDs}, err
 }
 
 // WithMinHeight returns a view of c whose reads of the exchange reflect at least block height. Use
@@ -69,8 +74,31 @@ func (c *Client) WithMinHeight(height uint64) *Client {
 // WithHTTPClient returns a view of c that sends its requests through httpClient, which must set no Timeout.
 func (c *Client) WithHTTPClient(httpClient *http.Client) *Client {
 	view := *c
-	view.caller.HTTPClient = httpClient
+	view.caller.HTTPClient, view.connections = httpClient, new(connections)
 	return &view
+}
+
+// WithSharedConnections returns a view of c that uses the connections of other, which may list other nodes. The Traders of both then
+// have one stream to each node, as those of one Client do. They share its credit, and verify each block's header once.
+func (c *Client) WithSharedConnections(other *Client) *Client {
+	view := *c
+	view.caller.HTTPClient, view.connections = other.caller.HTTPClient, other.connections
+	return &view
+}
+
+// connections is what the Senders of one or more Clients share.
+type connections struct {
+	streams transport.Streams
+	// heads maps each network id to its *verify.Heads.
+	heads sync.Map
+}
+
+func (c *connections) getHeads(networkID ledger.Hash, verifier *proof.Verifier) *verify.Heads {
+	if verifier == nil {
+		return verify.NewHeads(nil)
+	}
+	heads, _ := c.heads.LoadOrStore(networkID, verify.NewHeads(verifier))
+	return heads.(*verify.Heads)
 }
 
 // readState reads a route that accepts min_height.

@@ -13,11 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const (
-	faucetAttemptsMax = 3
-	// faucetBlocksMax is how many blocks may omit the faucet's transfer before it counts as dropped.
-	faucetBlocksMax = 6
-)
+const faucetAttemptsMax = 3
 
 var errFaucetTransferDropped = errors.New("the ledger dropped the faucet's transfer")
 
@@ -53,18 +49,19 @@ func (t *Trader) RequestFunds(ctx context.Context) (*api.TransactionLookup, erro
 func (t *Trader) waitForFaucet(ctx context.Context, index int, id ledger.Hash) (*api.TransactionLookup, error) {
 	var progress api.TransactionProgress
 	var deadlineHeight uint64
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	target := fmt.Sprintf("%s/%s?until=%s", api.SubmissionsPath, id, t.options.Confirmation.getStage())
-	err := transport.StreamUpdates(ctx, t.client.caller, index, nodepool.Call{Target: target}, func(update *api.SubmissionUpdate) error {
+	err := transport.ReadUpdates(ctx, t.client.caller, index, nodepool.Call{Target: target}, func(update *api.SubmissionUpdate) {
 		if len(update.Transactions) > 0 {
-			progress, deadlineHeight = update.Transactions[0], update.Height+faucetBlocksMax
+			progress, deadlineHeight = update.Transactions[0], update.Height+t.sender.droppedBlockCount
 		}
 		if progress.Outcome == nil && update.Height > deadlineHeight {
-			return errFaucetTransferDropped
+			cancel(errFaucetTransferDropped)
 		}
-		return nil
 	})
 	switch {
-	case errors.Is(err, errFaucetTransferDropped):
+	case errors.Is(context.Cause(ctx), errFaucetTransferDropped):
 		return nil, nil
 	case err != nil || !progress.Done || progress.Outcome == nil:
 		return nil, cmp.Or(err, io.ErrUnexpectedEOF)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/transport"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -72,13 +73,13 @@ func TestGapThatCannotBeFilledEndsOneCall(t *testing.T) {
 func TestUnpaidWithdrawalsDelayNoOrder(t *testing.T) {
 	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
 		unpaid := api.OperationOutcome{Status: api.OperationApplied, Payout: &api.Payout{Status: api.PayoutSealed}}
-		for range openRequestsMax {
+		for range transport.OpenRequestsMax {
 			s.startOperation(testWithdrawal)
 			s.takeRequest(0).reportProgress(1, newExecuted(api.StageIncluded, false, unpaid))
 		}
 		time.Sleep(testBlockIntervalMs * time.Millisecond)
 		s.startOrder()
-		require.Equal(t, 1, len(s.requests))
+		require.Equal(t, 2, len(s.requests)) // One has all withdrawals.
 	})
 }
 
@@ -92,17 +93,7 @@ func TestRateLimitLeavesFewOrdersBeforeACancel(t *testing.T) {
 		f.setBehaviors(honest, honest, honest)
 		f.base.produceBlocks(5)
 		cancelIndex := slices.IndexFunc(f.base.executed, func(executed ledger.Transaction) bool { return api.IsUrgent(executed.Operations) })
-		require.Equal(t, []int{unsentOrdersMax, 3*api.SubmitTransactionsMax + 1}, []int{cancelIndex, len(f.base.executed)})
-	})
-}
-
-func TestOverloadShedsARequoteWhole(t *testing.T) {
-	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-		f.setBehaviors(overloaded, overloaded, overloaded)
-		getError := f.startCall(func() (*api.TransactionLookup, error) {
-			return f.Execute(t.Context(), protocol.PlaceOrder{ID: 2}, protocol.CancelOrder{ID: 1})
-		})
-		require.Equal(t, true, errors.Is(getError(), ErrOverloaded))
+		require.Equal(t, []int{1, 3*api.SubmitTransactionsMax + 1}, []int{cancelIndex, len(f.base.executed)})
 	})
 }
 
@@ -118,13 +109,13 @@ func TestCancelCarriesMorePredecessorsThanOneRequestHolds(t *testing.T) {
 
 func TestOrdersWhoseCallsHaveEndedStillCountAsUnsent(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
-		f.setBehaviors(limitsRate, limitsRate, limitsRate)
+		f.setBehaviors(silent, silent, silent)
 		for range 3 * api.SubmitTransactionsMax {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			_, err := f.Execute(ctx, protocol.PlaceOrder{})
 			cancel()
 			require.Equal(t, true, errors.Is(err, context.DeadlineExceeded))
 		}
-		require.Equal(t, unsentOrdersMax, f.sender.GetStats().PendingCount)
+		require.Equal(t, transport.RequestCredit, f.sender.GetStats().PendingCount)
 	})
 }

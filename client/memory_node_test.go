@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -31,7 +32,7 @@ const (
 	// These repeat limits of package submit and of the API, which the documents promise.
 	inclusionStallBlocks = 3
 	paymentStallBlocks   = 32
-	pausesPerNodeMax     = 8
+	lingerRequestCount   = 4
 	nextUpdateMsMax      = 20_000
 	retryAfterMsMax      = 30_000
 )
@@ -73,7 +74,9 @@ const (
 type memoryNode struct {
 	behavior                      atomic.Int32
 	requestCount, submissionCount atomic.Int64
-	lastTransaction               atomic.Pointer[[]byte]
+	// connectionCount counts its trader streams. Each may send creditBytes, if that is not 0.
+	connectionCount, creditBytes atomic.Int64
+	lastTransaction              atomic.Pointer[[]byte]
 }
 
 // memoryNodes is an http.RoundTripper whose host names are indexes of nodes.
@@ -81,6 +84,8 @@ type memoryNodes struct {
 	base          *memoryLedger
 	nodes         []memoryNode
 	responseDelay time.Duration
+	// hasStreams is set unless the nodes refuse the trader stream, like those of 5461ec3.
+	hasStreams bool
 	// headLagBlocks makes every node show an older signed head.
 	headLagBlocks uint64
 	// alterResource, if set, replaces the answer to each read.
@@ -128,7 +133,7 @@ func newJSONResponse(statusCode int, body any) (*http.Response, error) {
 func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := m.serve(request)
 	if err == nil {
-		response.Header = http.Header{api.HeadHeader: {base64.StdEncoding.EncodeToString(m.getSignedHead())}}
+		response.Header.Set(api.HeadHeader, base64.StdEncoding.EncodeToString(m.getSignedHead()))
 	}
 	return response, err
 }
@@ -141,6 +146,9 @@ func (m *memoryNodes) getSignedHead() []byte {
 
 func (m *memoryNodes) serve(request *http.Request) (*http.Response, error) {
 	node := &m.nodes[require.Value(strconv.Atoi(request.URL.Host))]
+	if request.URL.Path == traderstream.Path {
+		return m.serveStream(request, node)
+	}
 	node.requestCount.Add(1)
 	if m.responseDelay > 0 && !wait.Sleep(request.Context(), m.responseDelay) {
 		return nil, request.Context().Err()
@@ -201,7 +209,7 @@ func (m *memoryNodes) serve(request *http.Request) (*http.Response, error) {
 			writer.CloseWithError(m.writeUpdates(request.Context(), writer, behavior, transactions, body.Until))
 		}()
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: reader}, nil
 }
 
 func (m *memoryNodes) isBehind(request *http.Request) bool {

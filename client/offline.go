@@ -12,8 +12,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// A transaction for an offline key expires after OfflineValidity or OfflineExpiryBlocks, whichever comes first. Whoever has
-// a signed file can submit it, so a forgotten one must not stay valid for ever.
+// A transaction for an offline key expires after OfflineValidity, or after the blocks of that time if ledger time stands still.
+// Those are OfflineExpiryBlocks in the standard profile.
+// Whoever has a signed file can submit it, so a forgotten one must not stay valid for ever.
 const (
 	OfflineValidity     = 24 * time.Hour
 	OfflineExpiryBlocks = 28_800
@@ -75,9 +76,14 @@ func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 	if err != nil {
 		return err
 	}
+	var profile ledger.Profile
+	if t.sender.verifier != nil {
+		profile = t.sender.verifier.Network().Profile
+	}
 	transaction := ledger.Transaction{
 		Sender: t.keyAddress, Lane: request.Lane, Sequence: account.PendingSequences[request.Lane],
-		AuthorityVersion: account.AuthorityVersion, ExpiryHeight: head.Height + OfflineExpiryBlocks, Operations: request.Operations,
+		AuthorityVersion: account.AuthorityVersion, Operations: request.Operations,
+		ExpiryHeight: head.Height + profile.CountBlocks(uint64(OfflineValidity.Milliseconds())),
 	}
 	if head.Version() >= ledger.Version2 {
 		transaction.ExpiryTimeMs = t.sender.heads.GetTimeMs(time.Now()) + uint64(OfflineValidity.Milliseconds())
@@ -130,12 +136,12 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 			return nil, err
 		}
 	}
-	sent, err := t.sender.sendSigned(ctx, t.newCall(sendOptions{ignoresUnknownOrder: true}), signed)
-	if err != nil {
+	call := t.newCall(sendOptions{ignoresUnknownOrder: true})
+	if err := t.sender.sendSigned(ctx, call, signed); err != nil {
 		return nil, err
 	}
 	defer t.endPreflightReuse()
-	return t.waitForOutcome(ctx, sent)
+	return t.waitForOutcome(ctx, call)
 }
 
 func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTransaction) error {

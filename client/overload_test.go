@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -12,55 +13,71 @@ import (
 )
 
 func TestOverloadCostsOneRoundOfRequestsForEachRetryAfter(t *testing.T) {
-	for behavior, triedNodeCount := range map[nodeBehavior]int64{pausesOrders: 1, overloaded: 3} {
-		runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-			f.setBehaviors(behavior, behavior, behavior)
-			for range 10 {
-				require.Equal(t, true, errors.Is(f.startOrder()(), ErrOverloaded))
-				time.Sleep(testRetryAfterMs * time.Millisecond / 2)
-			}
-			require.Equal(t, 5*triedNodeCount, f.nodes[0].submissionCount.Load()+f.nodes[1].submissionCount.Load()+f.nodes[2].submissionCount.Load())
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(overloaded, overloaded, overloaded)
+		for range 8 {
+			f.startOrder()
+			time.Sleep(testRetryAfterMs*time.Millisecond/2 - 1)
+		}
+		require.Equal(t, 4*3, f.nodes[0].submissionCount.Load()+f.nodes[1].submissionCount.Load()+f.nodes[2].submissionCount.Load())
+	})
+}
+
+func TestOrdersLeaveANodeThatOnlyPausesThem(t *testing.T) {
+	for _, behavior := range []nodeBehavior{pausesOrders, announcesPause} {
+		runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+			f.setBehaviors(behavior)
+			calls := []func() error{f.startOrder(), f.startOrder()}
+			requirePending(t, calls[1])
+			require.Equal(t, 0, f.nodes[1].requestCount.Load())
+			time.Sleep(submit.CreditTimeout + 1)
+			require.NoError(t, errors.Join(calls[0](), calls[1]()))
 		})
 	}
 }
 
-func TestOrdersLeaveANodeThatOnlyPausesThem(t *testing.T) {
-	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
-		expectPauses := func(count int) {
-			f.setBehaviors(pausesOrders)
-			for range count {
-				require.Equal(t, true, errors.Is(f.startOrder()(), ErrOverloaded))
-				time.Sleep(testRetryAfterMs * time.Millisecond)
-			}
-		}
-		expectPauses(pausesPerNodeMax - 1)
-		f.setBehaviors(honest)
-		for range pausesPerNodeMax - 1 {
-			require.NoError(t, f.startOrder()())
-			f.base.produceBlocks(finalBlocks)
-		}
-		expectPauses(pausesPerNodeMax)
-		require.Equal(t, 0, f.nodes[1].requestCount.Load())
-		require.NoError(t, f.startOrder()())
+func TestDeclinedOrderFailsOnlyOnceANoOpHasItsSequenceNumber(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(overloaded, overloaded, overloaded)
+		getError := f.startCall(func() (*api.TransactionLookup, error) {
+			return f.Execute(t.Context(), protocol.PlaceOrder{ID: 2}, protocol.CancelOrder{ID: 1})
+		})
+		time.Sleep(orderTimeout + testRetryAfterMs*time.Millisecond)
+		requirePending(t, getError)
+		f.base.produceBlocks(finalBlocks)
+		require.ErrorContains(t, getError(), ErrOverloaded.Error())
+		f.requireExecuted("NoOp")
 	})
 }
 
-func TestPauseInAnUpdateFailsOnlyLaterOrders(t *testing.T) {
-	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
-		f.setBehaviors(announcesPause)
-		for range 2 {
-			require.NoError(t, f.startOrder()())
-			require.Equal(t, true, errors.Is(f.startOrder()(), ErrOverloaded))
-			f.base.produceBlocks(2)
+func TestOverloadDelaysNoCancelAndTheCancelEndsTheOrdersThatItCovers(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(overloaded, overloaded, overloaded)
+		getClaimError := f.startOperation(protocol.ClaimFees{})
+		var orders []func() error
+		for id := range uint64(3) {
+			orders = append(orders, f.startOperation(protocol.PlaceOrder{ID: id + 1, Market: protocol.MarketID(id)}))
 		}
-		f.requireExecuted("PlaceOrder", "PlaceOrder")
+		getCancelError := f.startCall(func() (*api.TransactionLookup, error) {
+			return f.Execute(t.Context(), protocol.CancelOrder{ID: 1}, protocol.CancelAll{Market: 1})
+		})
+		require.ErrorContains(t, orders[0](), errOvertaken.Error())
+		require.ErrorContains(t, orders[1](), errOvertaken.Error())
+		f.base.produceBlocks(1)
+		require.NoError(t, errors.Join(getClaimError(), getCancelError()))
+		f.setBehaviors(honest, honest, honest)
+		f.base.produceBlocks(3)
+		require.NoError(t, orders[2]())
+		f.requireExecuted("ClaimFees", "CancelOrder", "PlaceOrder")
 	})
 }
 
 func TestSlowReadCausesNoProbeSoonAfterAPause(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(pausesOrders)
-		require.Equal(t, true, errors.Is(f.startOrder()(), ErrOverloaded))
+		f.startOrder()
+		f.setBehaviors(honest)
+		f.base.produceBlocks(2 * finalBlocks)
 		f.responseDelay = 2 * nodepool.RequestProbeDelay
 		for _, expectsProbes := range []bool{false, true} {
 			f.countRequests()
@@ -71,35 +88,11 @@ func TestSlowReadCausesNoProbeSoonAfterAPause(t *testing.T) {
 	})
 }
 
-func TestRateLimitDelaysAnOrderAndThenFailsIt(t *testing.T) {
-	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
-		f.setBehaviors(limitsRate, limitsRate, limitsRate)
-		getError := f.startOrder()
-		time.Sleep(orderDelayMax - time.Millisecond)
-		require.Equal(t, true, errors.Is(getError(), errPending))
-		time.Sleep(2 * testRetryAfterMs * time.Millisecond)
-		require.Equal(t, true, errors.Is(getError(), ErrOverloaded))
-	})
-}
-
 func TestCancelWaitsOnlyOnceForANodeThatPausesEveryRequest(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(pausesEveryRequest)
 		getError := f.startOperation(protocol.CancelOrder{ID: 1})
-		time.Sleep(2*submit.PauseMax + time.Millisecond) // The preflight and the submission each wait once.
+		time.Sleep(20*time.Second + time.Millisecond) // The preflight and the submission each wait once.
 		require.NoError(t, getError())
-	})
-}
-
-func TestOrdersLeaveANodeThatAdmitsOneAfterEachSeriesOfPauses(t *testing.T) {
-	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
-		for index := range 2 * pausesPerNodeMax {
-			if f.setBehaviors(pausesOrders); (index+1)%pausesPerNodeMax == 0 {
-				f.setBehaviors(honest)
-			}
-			f.startOrder()
-			f.base.produceBlocks(finalBlocks)
-		}
-		require.Equal(t, 1, f.client.caller.GetSelected())
 	})
 }

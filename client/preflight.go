@@ -14,9 +14,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// liveStatusBlocks is how long a Trader relies on a node's statement that the exchange runs, except for a deposit.
+// liveStatusTime is how long a Trader relies on a node's statement that the exchange runs, except for a deposit.
 // Any other request to a halted exchange moves no funds.
-const liveStatusBlocks = 20
+const liveStatusTime = time.Minute
 
 // reuseBalanceDivisor is the part of a balance that orders may take from an old preflight. The rest covers their fees.
 const reuseBalanceDivisor = 2
@@ -60,7 +60,7 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 		})
 	switch {
 	case err != nil && nodes.caller.ShedsLoad:
-		return result, t.sender.pauseOrdersAfter(err)
+		return result, explainOverload(err)
 	case err != nil:
 		return result, err
 	case t.isOtherCustody(result.CustodyAddress):
@@ -103,9 +103,6 @@ func (t *Trader) forgetPreflights() {
 func (t *Trader) checkOrder(
 	ctx context.Context, market string, needsPrices bool, order *protocol.PlaceOrder, check func(preflight) error,
 ) error {
-	if err := t.sender.checkPause(); err != nil {
-		return err
-	}
 	t.mutex.Lock()
 	cached, isCached := t.preflightsByMarket[market]
 	isRecent := isCached && cached.Height >= t.observedHeight && time.Since(cached.requestTime) < t.sender.blockInterval
@@ -137,7 +134,7 @@ func (t *Trader) canReusePreflight(old preflight, order protocol.PlaceOrder) boo
 	asset, amount := t.computeRequiredFunds(order)
 	t.mutex.Lock()
 	amount += t.orderedAmounts[asset] - old.committedAmounts[asset]
-	isValid := old.requestTime.After(t.reuseStartTime) && time.Since(old.requestTime) < liveStatusBlocks*t.sender.blockInterval
+	isValid := old.requestTime.After(t.reuseStartTime) && time.Since(old.requestTime) < liveStatusTime
 	t.mutex.Unlock()
 	return isValid && nodepool.IsCurrent(old.getStatus()) && order.Type == protocol.LimitOrder && t.checkPrice(order, old.Market, 0) == nil &&
 		old.checkAvailable(t.network.Catalog.Assets[asset], min(amount, math.MaxUint64/reuseBalanceDivisor)*reuseBalanceDivisor) == nil
@@ -190,7 +187,7 @@ func (p preflight) checkAvailable(asset protocol.Asset, required uint64) error {
 func (t *Trader) checkExchange(ctx context.Context, operations []ledger.Operation) error {
 	isDeposit := hasDeposit(t.network, operations)
 	t.mutex.Lock()
-	isKnownLive := time.Since(t.liveTime) < liveStatusBlocks*t.sender.blockInterval
+	isKnownLive := time.Since(t.liveTime) < liveStatusTime
 	t.mutex.Unlock()
 	if isKnownLive && !isDeposit {
 		return nil

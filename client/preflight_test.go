@@ -32,7 +32,7 @@ func TestOldPreflightServesOnlyARestingOrderWithAmpleFunds(t *testing.T) {
 		"market order":              {first: small, second: market, expectedReadCount: 1},
 		"after a market order":      {first: market, second: small, expectedReadCount: 1},
 		"after unchecked operation": {first: small, second: small, between: protocol.ClaimFees{}, expectedReadCount: 1},
-		"expired":                   {first: small, second: small, idleBlockCount: liveStatusBlocks, expectedReadCount: 1},
+		"expired":                   {first: small, second: small, idleBlockCount: int(liveStatusTime.Milliseconds() / testBlockIntervalMs), expectedReadCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {

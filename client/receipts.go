@@ -122,7 +122,7 @@ func (s *Sender) proveOutcome(
 			exhaustedNodes[index], lacksReceipts = true, lacksReceipts && errors.Is(err, errNoReceipt)
 		}
 		switch {
-		case len(exhaustedNodes) < s.nodeCount:
+		case len(exhaustedNodes) < len(s.nodes):
 		case lacksReceipts && s.client.acceptsNodeWord() && claimed != nil && claimed.Inclusion.Final:
 			return claimed, nil
 		default:
@@ -131,8 +131,8 @@ func (s *Sender) proveOutcome(
 		if !wait.Sleep(ctx, cmp.Or(nodepool.GetRetryAfter(err), s.options.PollInterval)) {
 			return nil, nodepool.GetContextError(ctx)
 		}
-		for index = (index + 1) % s.nodeCount; exhaustedNodes[index]; {
-			index = (index + 1) % s.nodeCount
+		for index = (index + 1) % len(s.nodes); exhaustedNodes[index]; {
+			index = (index + 1) % len(s.nodes)
 		}
 	}
 	return evidence.BuildOutcome(), nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -29,18 +28,17 @@ const (
 	// defaultBlockInterval stands for that of a ledger that is stepped manually.
 	defaultBlockInterval = 240 * time.Millisecond
 	blockIntervalMsMax   = 60_000
-	pollIntervalFloor    = 20 * time.Millisecond
+	// pollIntervalFloor keeps the clients of short blocks from flooding a node that restarts.
+	pollIntervalFloor = 50 * time.Millisecond
 	// saltHeightMin is an expiry height that no chain reaches: 100,000 years of 3-second blocks.
 	saltHeightMin = 1 << 40
 
-	// openRequestsMax bounds a Sender's connections to nodes.
-	openRequestsMax = 48
-	// requestBytesMax is the encoded size of the transactions that fit in a node's request body as base64.
-	requestBytesMax = 360 << 10
 	// gapLengthMax is the longest gap that the ledger lets a sender fill.
 	gapLengthMax = 1<<16 - 1
-	// refusalBlocksMax gives the sender of a funding transfer that a fork has dropped the time to resubmit it.
-	refusalBlocksMax = 6
+	// A node may keep a transaction out of inclusionBlocksMin blocks, and out of as many as come within inclusionTimeMin, which
+	// exceeds the round trips to the ledger.
+	inclusionBlocksMin = 3
+	inclusionTimeMin   = 1500 * time.Millisecond
 )
 
 // Ledger is what a Sender needs from the base ledger. A *ledgerhttp.Client implements it directly,
@@ -54,7 +52,7 @@ type Ledger interface {
 
 // SenderOptions tunes a Sender. The zero value selects the defaults.
 type SenderOptions struct {
-	// PollInterval is the first delay before a retry after a connection error. The default is a twelfth of the block interval.
+	// PollInterval is the first delay before a retry after a connection error. The default is a twelfth of the block interval, or 50 ms.
 	PollInterval time.Duration
 	// PendingMax bounds the transactions that are not yet final; Send blocks at the bound.
 	PendingMax int
@@ -93,17 +91,19 @@ type Sender struct {
 	chainID       ledger.ChainID
 	options       SenderOptions
 	blockInterval time.Duration
-	transport     transport.Transport
-	// client and network are nil if the transport reaches the ledger directly. verifier is also nil if network has no descriptor.
+	// droppedBlockCount is the number of blocks after which a transaction that is in none counts as dropped.
+	droppedBlockCount uint64
+	// direct is nil if the Sender uses nodes.
+	direct *transport.Direct
+	// client and network are nil if direct is set. verifier is also nil if network has no descriptor.
 	client   *Client
 	network  *api.Network
 	verifier *proof.Verifier
 	heads    *verify.Heads
 	// salt is the ExpiryHeight of every request. Without it, equal requests that two processes send with one key would
 	// share an id, and both would take one execution for their own.
-	salt       uint64
-	capacity   *semaphore.Weighted
-	orderSlots chan struct{}
+	salt     uint64
+	capacity *semaphore.Weighted
 	// lifetime ends with Close.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -127,40 +127,41 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 		return nil, fmt.Errorf("PollInterval is %s and PendingMax is %d, expected at least 0", options.PollInterval, options.PendingMax)
 	}
 	blockInterval := cmp.Or(time.Duration(min(info.BlockIntervalMs, blockIntervalMsMax))*time.Millisecond, defaultBlockInterval)
-	options.PollInterval = cmp.Or(options.PollInterval, max(blockInterval/retriesPerBlock, pollIntervalFloor))
+	options.PollInterval = cmp.Or(options.PollInterval, max(blockInterval/retriesPerBlock, min(pollIntervalFloor, time.Duration(info.BlockIntervalMs)*time.Millisecond)))
 	options.PendingMax = cmp.Or(options.PendingMax, defaultPendingMax)
 	s := &Sender{
 		ledger: base, chainID: info.ChainID, options: options, blockInterval: blockInterval, salt: saltHeightMin + rand.Uint64N(saltHeightMin),
-		capacity: semaphore.NewWeighted(int64(options.PendingMax)), orderSlots: make(chan struct{}, unsentOrdersMax),
+		capacity: semaphore.NewWeighted(int64(options.PendingMax)),
 	}
 	config := submit.Config{
-		NodeCount: 1, RetryDelay: options.PollInterval, AddJitter: nodepool.AddJitter, SubmitTimeout: submit.Never, ShedTimeout: orderDelayMax,
-		GapLengthMax: gapLengthMax, RefusalBlocksMax: refusalBlocksMax,
+		NodeCount: 1, RetryDelay: options.PollInterval, AddJitter: nodepool.AddJitter, GapLengthMax: gapLengthMax, InclusionBlocksMax: inclusionBlocksMin,
+		HasCredit:       func(node int) bool { return s.getLink(node).HasCredit() },
+		GetResponseTime: func(node int) time.Duration { return s.getLink(node).GetResponseTime() },
 	}
-	var direct *transport.Direct
+	if info.BlockIntervalMs != 0 {
+		config.InclusionBlocksMax = max(inclusionBlocksMin, uint64(inclusionTimeMin/blockInterval))
+	}
+	// The sender of a funding transfer that a fork has dropped needs the time to resubmit it.
+	s.droppedBlockCount = 2 * config.InclusionBlocksMax
+	config.RefusalBlocksMax = s.droppedBlockCount
 	switch base := base.(type) {
 	case ledgerProxy:
 		nodes, network := *base.client, *base.network
 		if s.verifier, err = nodes.verifyNetwork(&network); err != nil {
 			return nil, err
 		}
-		s.client, s.network, s.heads = &nodes, &network, verify.NewHeads(s.verifier)
+		s.client, s.network, s.heads = &nodes, &network, nodes.connections.getHeads(network.NetworkID, s.verifier)
 		nodes.caller.ObserveHead = s.heads.Observe
-		s.transport = transport.NewNodes(nodes.caller, network.GenesisHash, blockInterval)
-		config.NodeCount, config.OpenRequestsMax = nodes.caller.Len(), openRequestsMax
-		config.RequestLengthMax, config.RequestBytesMax = api.SubmitTransactionsMax, requestBytesMax
+		config.NodeCount = nodes.caller.Len()
 	case transport.Ledger:
-		direct = transport.NewDirect(base, info)
-		s.transport = direct
-		// The transport divides a request itself, which keeps the order of its transactions.
-		config.HasNoHeartbeats, config.OpenRequestsMax, config.RequestLengthMax, config.RequestBytesMax = true, math.MaxInt, math.MaxInt, math.MaxInt
+		s.direct, config.HasNoHeartbeats = transport.NewDirect(base, info), true
 	default:
 		return nil, fmt.Errorf("base has type %T, expected the result of NewLedgerProxy or a Ledger with FollowBlocks", base)
 	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.driver = newDriver(config)
-	if direct != nil {
-		s.workers.Go(func() { direct.FollowBlocks(s.lifetime, options.PollInterval) })
+	if s.direct != nil {
+		s.workers.Go(func() { s.direct.FollowBlocks(s.lifetime, options.PollInterval) })
 	}
 	return s, nil
 }
@@ -172,6 +173,12 @@ func (s *Sender) Close() {
 		for _, e := range s.entries {
 			s.endEntry(e, nil, ErrClosed)
 		}
+		s.failWaitingCalls(ErrClosed, func(*traderCall) bool { return true })
+		for _, node := range s.nodes {
+			if node.link != nil {
+				node.link.Close()
+			}
+		}
 	})
 	s.stop()
 	s.workers.Wait()
@@ -182,8 +189,8 @@ func (s *Sender) GetStats() SenderStats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := s.stats
-	if direct, isDirect := s.transport.(*transport.Direct); isDirect {
-		stats.ResubmittedCount = direct.CountResubmissions()
+	if s.direct != nil {
+		stats.ResubmittedCount = s.direct.CountResubmissions()
 	}
 	return stats
 }
@@ -197,14 +204,22 @@ func (s *Sender) Send(ctx context.Context, requests ...Request) ([]*Submission, 
 			return nil, err
 		}
 	}
-	attempts := &attemptCounter{remainingCount: len(requests), done: make(chan struct{})}
-	entries, err := s.sendRequests(ctx, requests, func(e *entry) { e.attempts = attempts }, nil)
-	if err != nil || len(entries) == 0 {
+	formatErrors, err := s.prepareRequests(ctx, requests)
+	if err != nil || len(requests) == 0 {
 		return nil, err
 	}
-	submissions := make([]*Submission, len(entries))
-	for index, e := range entries {
-		submissions[index] = e.submission
+	attempts := &attemptCounter{remainingCount: len(requests), done: make(chan struct{})}
+	submissions := make([]*Submission, len(requests))
+	err = s.updateWithCapacity(ctx, len(requests), func() error {
+		for index, request := range requests {
+			e := s.newRequestEntry(request)
+			e.attempts, submissions[index] = attempts, e.submission
+			s.startRequestEntry(e, formatErrors[index])
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	select {
 	case <-attempts.done:
@@ -233,9 +248,8 @@ func (s *Sender) WaitAllFinal(ctx context.Context) error {
 	return nil
 }
 
-// sendRequests passes each entry to prepare before its delivery starts. precondition, unless nil, can prevent all of them.
-// Both are called with the mutex.
-func (s *Sender) sendRequests(ctx context.Context, requests []Request, prepare func(*entry), precondition func() error) ([]*entry, error) {
+// prepareRequests reads what the signatures of requests need, and returns for each why the ledger would find it malformed, or nil.
+func (s *Sender) prepareRequests(ctx context.Context, requests []Request) ([]error, error) {
 	if len(requests) > s.options.PendingMax {
 		return nil, fmt.Errorf("%d requests exceed PendingMax %d", len(requests), s.options.PendingMax)
 	}
@@ -245,71 +259,66 @@ func (s *Sender) sendRequests(ctx context.Context, requests []Request, prepare f
 			return nil, fmt.Errorf("request %d needs a key, a lane below %d and an operation", index, ledger.LaneCount)
 		}
 		addresses[index] = request.Key.Address()
-		// A node would refuse the whole HTTP request for one malformed transaction.
+		// A node would refuse the whole message for one malformed transaction.
 		unsigned := ledger.SignedTransaction{ChainID: s.chainID, Transaction: ledger.Transaction{ExpiryHeight: s.salt, Operations: request.Operations}}
 		_, formatErrors[index] = ledger.DecodeSignedTransaction(unsigned.Encode())
 	}
-	if err := s.loadAccounts(ctx, addresses); err != nil {
-		return nil, err
-	}
-	entries := make([]*entry, len(requests))
-	return entries, s.addEntries(ctx, len(requests), precondition, func(index int) {
-		request, sender := requests[index], s.accounts[addresses[index]]
-		sender.key = request.Key
-		e := s.newEntry(ledger.Transaction{
-			Sender: addresses[index], Lane: request.Lane, AuthorityVersion: sender.authorityVersion, ExpiryHeight: s.salt, Operations: request.Operations,
-			Sequence: s.machine.GetNextSequence(submit.Lane{Account: addresses[index], Index: request.Lane}, sender.sequences[request.Lane]),
-		}, request.Key)
-		prepare(e)
-		switch entries[index] = e; {
-		case formatErrors[index] != nil:
-			s.endEntry(e, nil, &RefusedError{Code: ledger.SubmitMalformed, Message: formatErrors[index].Error()})
-		case sender.isMissing: // Nothing could revoke it once sent, since such a sender cannot send a no-op either.
-			message := fmt.Sprintf("account %s does not exist; send it a transfer first", addresses[index])
-			s.endEntry(e, nil, &RefusedError{Code: ledger.SubmitUnknownAccount, Message: message})
-		default:
-			s.startDelivery(e)
-		}
-	})
+	return formatErrors, s.loadAccounts(ctx, addresses)
 }
 
-// sendSigned is sendRequests for a transaction that already has its sequence number and signature.
-func (s *Sender) sendSigned(ctx context.Context, call *traderCall, signed *ledger.SignedTransaction) (sent *entry, err error) {
+// newRequestEntry gives request its sequence number. startRequestEntry must follow before the mutex is released.
+func (s *Sender) newRequestEntry(request Request) *entry {
+	address := request.Key.Address()
+	sender := s.accounts[address]
+	sender.key = request.Key
+	return s.newEntry(ledger.Transaction{
+		Sender: address, Lane: request.Lane, AuthorityVersion: sender.authorityVersion, ExpiryHeight: s.salt, Operations: request.Operations,
+		Sequence: s.machine.GetNextSequence(submit.Lane{Account: address, Index: request.Lane}, sender.sequences[request.Lane]),
+	}, request.Key)
+}
+
+func (s *Sender) startRequestEntry(e *entry, formatErr error) {
+	switch s.stats.PendingCount++; {
+	case formatErr != nil:
+		s.endEntry(e, nil, &RefusedError{Code: ledger.SubmitMalformed, Message: formatErr.Error()})
+	case s.accounts[e.transaction.Sender].isMissing: // Nothing could revoke it once sent, since such a sender cannot send a no-op either.
+		message := fmt.Sprintf("account %s does not exist; send it a transfer first", e.transaction.Sender)
+		s.endEntry(e, nil, &RefusedError{Code: ledger.SubmitUnknownAccount, Message: message})
+	default:
+		s.startDelivery(e)
+	}
+}
+
+// sendSigned starts the delivery of a transaction that already has its sequence number and signature.
+func (s *Sender) sendSigned(ctx context.Context, call *traderCall, signed *ledger.SignedTransaction) error {
 	id := signed.ComputeID()
-	err = s.addEntries(ctx, 1, func() error {
+	return s.updateWithCapacity(ctx, 1, func() error {
 		if earlier := s.entries[id]; earlier != nil && !earlier.submission.isDone() {
 			return fmt.Errorf("%w; its id is %s", ErrAlreadySubmitted, id)
 		} else if earlier != nil {
 			s.endEntry(earlier, nil, nil) // Its call has ended as unconfirmed, and this one takes over.
 		}
+		call.entry = s.newEntry(signed.Transaction, nil)
+		call.entry.sizeBytes = len(signed.Encode())
+		call.entry.call, call.entry.getSigned = call, func() *ledger.SignedTransaction { return signed }
+		s.stats.PendingCount++
+		s.startDelivery(call.entry)
 		return nil
-	}, func(int) {
-		sent = s.newEntry(signed.Transaction, nil)
-		sent.call, sent.getSigned = call, func() *ledger.SignedTransaction { return signed }
-		s.startDelivery(sent)
 	})
-	return sent, err
 }
 
-// addEntries waits for the capacity for count entries, and calls addEntry for each with the mutex.
-func (s *Sender) addEntries(ctx context.Context, count int, precondition func() error, addEntry func(index int)) error {
-	err := s.capacity.Acquire(ctx, int64(count))
-	if err != nil {
-		return err
+// updateWithCapacity waits for the capacity for count entries, and calls addEntries with the mutex. After an error it must have added none.
+func (s *Sender) updateWithCapacity(ctx context.Context, count int, addEntries func() error) error {
+	if s.capacity.Acquire(ctx, int64(count)) != nil {
+		return nodepool.GetContextError(ctx)
 	}
+	err := ErrClosed
 	s.update(func() {
-		if s.isClosed {
-			err = ErrClosed
-		} else if precondition != nil {
-			err = precondition()
+		if !s.isClosed {
+			err = addEntries()
 		}
 		if err != nil {
 			s.capacity.Release(int64(count))
-			return
-		}
-		s.stats.PendingCount += count
-		for index := range count {
-			addEntry(index)
 		}
 	})
 	return err

@@ -2,28 +2,16 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/client/internal/submit"
-	"github.com/kaldera-market/kaldera/client/internal/transport"
 	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/ledger"
-)
-
-// From lingerRequestCount open requests on, a Sender leaves a pause between requests to nodes: for each open one a
-// lingersPerBlock-th of the block interval. A busy trader then needs few connections, and a sequential caller never waits.
-const (
-	lingerRequestCount = 4
-	lingersPerBlock    = 200
 )
 
 // senderCodes lists the refusals that a no-op of the same sender would get too.
@@ -31,19 +19,21 @@ var senderCodes = []ledger.SubmitCode{ledger.SubmitUnknownAccount, ledger.Submit
 
 // driver is the part of a Sender that carries out the decisions of its submit.Machine. The Sender's mutex guards it.
 type driver struct {
-	machine   *submit.Machine
-	nodeCount int
-	// startTime is time 0 of machine.
-	startTime    time.Time
-	lastSendTime time.Duration
-	timer        *time.Timer
-	isClosed     bool
+	machine *submit.Machine
+	nodes   []nodeState
+	// startTime is time 0 of machine. timer fires at timerTime, which is submit.Never while it is stopped.
+	startTime time.Time
+	timer     *time.Timer
+	timerTime time.Duration
+	// outputs is memory for the next outputs of machine.
+	outputs  []submit.Output
+	isClosed bool
 
 	entries  map[ledger.Hash]*entry
 	accounts map[ledger.Address]*account
-	// requestCancels ends the open requests.
-	requestCancels map[submit.RequestID]context.CancelFunc
-	// failureCount counts the requests that have failed since the last answer.
+	// isCheckingExchange is set while startExchangeCheck runs.
+	isCheckingExchange bool
+	// failureCount counts the failures since the last answer.
 	failureCount int
 	stats        SenderStats
 	// lateFailures holds the errors of transactions that did not end as their calls had reported.
@@ -52,8 +42,8 @@ type driver struct {
 
 func newDriver(config submit.Config) driver {
 	return driver{
-		machine: submit.New(config), nodeCount: config.NodeCount, startTime: time.Now(), entries: map[ledger.Hash]*entry{},
-		accounts: map[ledger.Address]*account{}, requestCancels: map[submit.RequestID]context.CancelFunc{},
+		machine: submit.New(config), nodes: make([]nodeState, config.NodeCount), startTime: time.Now(), timerTime: submit.Never,
+		entries: map[ledger.Hash]*entry{}, accounts: map[ledger.Address]*account{},
 	}
 }
 
@@ -69,38 +59,44 @@ func (s *Sender) update(change func()) {
 		defer func() { s.client.caller.Replace(selected, s.machine.Node) }()
 	}
 	change()
-	if s.timer != nil {
-		s.timer.Stop()
-	}
 	for !s.isClosed {
 		s.applyOutputs()
-		if wakeTime := s.computeWakeTime(); wakeTime == submit.Never {
-			return
-		} else if wakeTime > now {
-			s.timer = time.AfterFunc(wakeTime-now, func() { s.update(func() {}) })
+		if wakeTime := s.machine.GetWakeTime(); wakeTime > now {
+			s.setTimer(wakeTime, now)
 			return
 		}
 		s.machine.Tick()
 	}
+	if s.timer != nil {
+		s.timer.Stop()
+	}
 }
 
-func (s *Sender) computeWakeTime() time.Duration {
-	wakeTime, requestCount := s.machine.GetWakeTime(), s.machine.CountRequests()
-	if s.client == nil || requestCount < lingerRequestCount || s.machine.CountWaiting() >= api.SubmitTransactionsMax {
-		return wakeTime
+// setTimer never delays the timer, because most updates only postpone a deadline, and an early update does no harm.
+func (s *Sender) setTimer(wakeTime, now time.Duration) {
+	if wakeTime >= s.timerTime {
+		return
 	}
-	return max(wakeTime, s.lastSendTime+s.blockInterval*time.Duration(min(requestCount, openRequestsMax*2/3))/lingersPerBlock)
+	if s.timerTime = wakeTime; s.timer != nil {
+		s.timer.Reset(wakeTime - now)
+	} else {
+		s.timer = time.AfterFunc(wakeTime-now, func() { s.update(func() { s.timerTime = submit.Never }) })
+	}
 }
 
 func (s *Sender) applyOutputs() {
 	var stalledLanes []submit.Lane
-	for outputs := s.machine.TakeOutputs(); len(outputs) > 0; outputs = s.machine.TakeOutputs() {
-		for _, output := range outputs {
+	for s.outputs = s.machine.TakeOutputs(s.outputs); len(s.outputs) > 0; s.outputs = s.machine.TakeOutputs(s.outputs) {
+		for _, output := range s.outputs {
 			switch e := s.entries[output.ID]; output.Type {
+			case submit.OutputSign:
+				s.startCall(output.Ticket.Call.(*traderCall))
+			case submit.OutputNoCredit:
+				s.failCall(output.Ticket.Call.(*traderCall), newOverloadError(fmt.Errorf("no node had capacity for it within %s", orderTimeout)))
 			case submit.OutputSend:
-				s.openRequest(output)
-			case submit.OutputClose:
-				s.closeRequest(output.Request)
+				s.sendEntries(output.Node, output.IDs)
+			case submit.OutputRelease:
+				s.getLink(output.Node).Release(output.IDs)
 			case submit.OutputSignNoOp:
 				if e != nil && slices.Contains(senderCodes, output.Code) {
 					s.endEntry(e, nil, s.explainUnconfirmed(e, e.describeUnconfirmed(submit.ReasonUnresolved)))
@@ -128,10 +124,12 @@ func (s *Sender) applyEntryOutput(e *entry, output submit.Output) {
 	case submit.OutputFinal:
 		s.endEntry(e, cmp.Or(e.proved, e.claimed), nil)
 	case submit.OutputFailed:
+		if output.Code == api.CodeOverloaded {
+			s.endEntry(e, nil, fmt.Errorf("%w, so a no-op has taken its sequence number: %v", ErrOverloaded, e.problem)) //nolint:errorlint // Only ErrOverloaded describes the call.
+			return
+		}
 		message := cmp.Or(e.refusals[output.Code], fmt.Sprintf("a final block has given sequence number %d to another transaction", e.transaction.Sequence))
 		s.endEntry(e, nil, &RefusedError{Code: output.Code, Message: message})
-	case submit.OutputShed:
-		s.endEntry(e, nil, newOverloadError(e.problem))
 	case submit.OutputUnconfirmed:
 		err := s.explainUnconfirmed(e, e.describeUnconfirmed(output.Reason))
 		if output.Reason == submit.ReasonUnproven {
@@ -158,15 +156,13 @@ func (e *entry) describeUnconfirmed(reason submit.UnconfirmedReason) error {
 }
 
 func (s *Sender) recordProgress(e *entry, stage api.Stage, outcome *api.TransactionLookup) {
-	e.claimed = outcome
+	e.markAttempted()
+	e.claimed, e.mayBeHeld = outcome, stage != submit.StageBusy
 	if outcome != nil && !s.options.requiresReceipts() {
 		e.submission.markIncluded(outcome.Inclusion.Height)
 	}
 	if e.call == nil || stage == submit.StageBusy {
 		return
-	}
-	if stage != api.StageUnknown {
-		s.releaseOrderSlot(e.call)
 	}
 	switch {
 	case outcome == nil:
@@ -177,127 +173,4 @@ func (s *Sender) recordProgress(e *entry, stage api.Stage, outcome *api.Transact
 		}
 	}
 	e.publishProgress(Progress{Stage: stage, Outcome: outcome})
-}
-
-func (s *Sender) openRequest(output submit.Output) {
-	ctx, cancel := context.WithCancel(s.lifetime)
-	s.requestCancels[output.Request], s.lastSendTime = cancel, time.Since(s.startTime)
-	request, entries := transport.Request{Node: output.Node}, make([]*entry, len(output.IDs))
-	for index, id := range output.IDs {
-		e := s.entries[id]
-		request.WasSent, e.wasSent = append(request.WasSent, e.wasSent), true
-		if entries[index] = e; s.awaitsExchange(e) {
-			isOld := e.claimed == nil && time.Since(e.startTime) > max(s.blockInterval, time.Second)
-			request.ConcernsExchange, request.NeedsCurrentNode = true, request.NeedsCurrentNode || (isOld && hasDeposit(s.network, e.transaction.Operations))
-		}
-	}
-	s.workers.Go(func() {
-		request.Transactions = signEntries(entries)
-		err := s.transport.Send(ctx, request, func(update *api.SubmissionUpdate) {
-			s.update(func() { s.applyUpdate(output.Request, entries, update) })
-		})
-		if ctx.Err() == nil {
-			s.update(func() { s.applyFailure(output, entries, err) })
-		}
-	})
-}
-
-func (s *Sender) awaitsExchange(e *entry) bool {
-	return s.client != nil && !e.isNoOp && concernsExchange(s.network, e.transaction.Operations)
-}
-
-func (s *Sender) closeRequest(id submit.RequestID) {
-	s.requestCancels[id]()
-	delete(s.requestCancels, id)
-}
-
-func signEntries(entries []*entry) []*ledger.SignedTransaction {
-	signed := make([]*ledger.SignedTransaction, len(entries))
-	var signers sync.WaitGroup
-	for start, chunkSize := 0, max(api.SubmitTransactionsMax, 1+len(entries)/runtime.GOMAXPROCS(0)); start < len(entries); start += chunkSize {
-		signers.Go(func() {
-			for index := start; index < min(start+chunkSize, len(entries)); index++ {
-				signed[index] = entries[index].getSigned()
-			}
-		})
-	}
-	signers.Wait()
-	return signed
-}
-
-func (s *Sender) applyUpdate(id submit.RequestID, entries []*entry, update *api.SubmissionUpdate) {
-	if s.requestCancels[id] == nil || s.isClosed {
-		return
-	}
-	s.failureCount, s.stats.SubmitError = 0, nil
-	if update.PauseOrdersMs > 0 {
-		s.client.caller.RecordPause()
-	}
-	for index := range update.Transactions {
-		switch statement, e := &update.Transactions[index], s.entries[update.Transactions[index].ID]; {
-		case e == nil:
-		case statement.Refusal != nil:
-			s.recordRefusal(e, statement.Refusal)
-		case e.call == nil && statement.Outcome != nil && statement.Outcome.Inclusion.Final:
-			statement.Stage = api.StageFinal // Only a Trader waits for payouts.
-		}
-	}
-	s.machine.ApplyUpdate(id, update)
-	s.applyOutputs()
-	for _, e := range entries {
-		if e.markAttempted(); e.call != nil {
-			e.publishSettlement(update.Settlement)
-		}
-	}
-}
-
-func (s *Sender) recordRefusal(e *entry, refusal *api.Refusal) {
-	if e.refusals == nil {
-		e.refusals = map[ledger.SubmitCode]string{}
-	}
-	const refusalCodesMax = 16
-	_, isRepeated := e.refusals[refusal.Code]
-	if len(e.refusals) < refusalCodesMax {
-		e.refusals[refusal.Code] = refusal.Message
-	}
-	isKeyShared := slices.Contains([]ledger.SubmitCode{ledger.SubmitSequenceConsumed, ledger.SubmitSequenceConflict, ledger.SubmitWrongAuthority}, refusal.Code)
-	if sender := s.accounts[e.transaction.Sender]; sender != nil && isKeyShared && !isRepeated {
-		sender.isStale = true
-	}
-}
-
-func (s *Sender) applyFailure(sent submit.Output, entries []*entry, err error) {
-	if s.requestCancels[sent.Request] == nil || s.isClosed {
-		return
-	}
-	s.closeRequest(sent.Request)
-	failure, problem := transport.Classify(err), err
-	if s.client != nil {
-		problem = fmt.Errorf("%w: %s: %v", ErrUnavailable, s.client.caller.GetRedactedURL(sent.Node), err) //nolint:errorlint // As in a read.
-	}
-	if failure.PausesOrders {
-		s.client.caller.RecordPause()
-	}
-	if s.failureCount++; s.failureCount >= s.nodeCount {
-		s.stats.SubmitError = problem
-	}
-	for _, e := range entries {
-		if e.markAttempted(); e.failedNodes == nil {
-			e.failedNodes = map[int]bool{}
-		}
-		if e.failedNodes[sent.Node] = true; !nodepool.IsOverloaded(e.problem) {
-			e.problem = err
-		}
-	}
-	s.machine.ApplyFailure(sent.Request, failure)
-	s.applyOutputs()
-	for _, e := range entries {
-		switch {
-		case s.entries[e.submission.id] != e:
-		case errors.Is(err, transport.ErrExchangeEnded) && len(e.failedNodes) == s.nodeCount && s.awaitsExchange(e):
-			s.endEntry(e, nil, s.explainUnconfirmed(e, err))
-		case e.call != nil && s.stats.SubmitError != nil:
-			e.publishProgress(Progress{Err: problem, Settlement: e.call.progress.Settlement})
-		}
-	}
 }

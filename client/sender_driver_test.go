@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -23,20 +21,6 @@ func (s *scriptedNodes) startClaim() func() error { return s.startOperation(prot
 func requirePending(t *testing.T, getError func() error) {
 	t.Helper()
 	require.ErrorContains(t, getError(), errPending.Error())
-}
-
-func TestOrderIsShedOnlyAfterFailuresThatLeftItWithNoNode(t *testing.T) {
-	for failure, expected := range map[error]error{
-		errDial: ErrOverloaded, &net.OpError{Op: "read", Err: errConnection}: errPending,
-		&api.Error{Status: http.StatusBadGateway, Code: api.CodeLedgerUnavailable}: errPending,
-	} {
-		runWithScriptedNodes(t, 2, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-			getError := s.startOrder()
-			s.takeRequest(0).failWith(failure)
-			s.takeRequest(1).failWith(errNodeBusy)
-			require.ErrorContains(t, getError(), expected.Error())
-		})
-	}
 }
 
 func TestOperationWaitsOnceForAPausingNodeAndThenTriesTheNext(t *testing.T) {
@@ -102,18 +86,5 @@ func TestRefusedCancelWaitsForItsRetryAfter(t *testing.T) {
 		s.expectNoRequest(testRetryAfterMs*time.Millisecond - 1)
 		s.takeRequest(0)
 		s.expectNoRequest(nodepool.RequestTimeout) // A silent node gets no second request.
-	})
-}
-
-func TestNumberOfAShedOrderIsFilledOnlyOnceANodeHoldsTheNext(t *testing.T) {
-	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
-		s.startOrder()
-		s.startOrder()
-		shed, next := s.takeRequest(0), s.takeRequest(0)
-		shed.failWith(errNodeBusy)
-		s.expectNoRequest(time.Second)
-		next.reportProgress(1, inMempool)
-		filler := require.Value(ledger.DecodeSignedTransaction(s.takeRequest(0).Transactions[0])).Transaction
-		require.Equal(t, []any{uint64(0), protocol.WrapOperations(protocol.NoOp{})}, []any{filler.Sequence, filler.Operations})
 	})
 }

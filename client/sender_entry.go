@@ -26,8 +26,13 @@ type entry struct {
 	// isNoOp marks a no-op that the Sender added, which counts toward neither its statistics nor PendingMax.
 	isNoOp       bool
 	isKeyless    bool
-	wasSent      bool
 	needsReceipt bool
+	// node is the last to which it was sent, if wasSent.
+	node    int
+	wasSent bool
+	// mayBeHeld is set once a node has taken it, or has left it unanswered.
+	mayBeHeld bool
+	kind      submit.Kind
 	// call is nil unless a Trader sent the transaction, and attempts unless Send still waits for its first attempt.
 	call     *traderCall
 	attempts *attemptCounter
@@ -37,8 +42,6 @@ type entry struct {
 	// refusals holds the ledger's last message for each code. problem is the last failure of a request or of a verification.
 	refusals map[ledger.SubmitCode]string
 	problem  error
-	// failedNodes holds the nodes that have failed a request for it.
-	failedNodes map[int]bool
 	// hasFailed is set once it can never execute.
 	hasFailed bool
 }
@@ -96,19 +99,17 @@ func (s *Sender) startDelivery(e *entry) {
 	e.needsReceipt = !e.isNoOp && s.needsReceipt(operations)
 	delivery := submit.Delivery{
 		ID: e.submission.id, Lane: e.getLane(), Sequence: e.transaction.Sequence, NeedsReceipt: e.needsReceipt,
-		IsResumed: e.isKeyless, IsKeyless: e.isKeyless, SizeBytes: e.sizeBytes,
+		IsResumed: e.isKeyless, IsKeyless: e.isKeyless, Deadline: submit.Never,
 	}
 	switch {
-	case s.client != nil && hasDeposit(s.network, operations):
-		delivery.Group = "deposit" // It waits for a current node, which no other transaction needs.
 	case e.isNoOp:
-		delivery.Kind = submit.KindNoOp
-	case e.call != nil && e.call.canShed:
-		delivery.Kind, delivery.WaitedTime = submit.KindOrder, time.Since(e.call.startTime)
+		e.kind = submit.KindNoOp
+	case e.call != nil && e.call.isOrder:
+		delivery.Deadline = e.call.deadline
 	case api.IsUrgent(operations):
-		delivery.Kind = submit.KindUrgent
+		e.kind = submit.KindUrgent
 	}
-	s.entries[delivery.ID] = e
+	delivery.Kind, s.entries[delivery.ID] = e.kind, e
 	s.machine.Add(delivery)
 }
 
@@ -120,7 +121,6 @@ func (s *Sender) endEntry(e *entry, outcome *api.TransactionLookup, err error) {
 		e.hasFailed = true
 		s.client.unconfirmedIDs.Remove(e.submission.id)
 	}
-	s.releaseOrderSlot(e.call)
 	s.resolveEntry(e, outcome, err)
 	if !e.isNoOp {
 		s.capacity.Release(1)

@@ -181,7 +181,7 @@ func TestResubmissionWaitsForItsFundingTransfer(t *testing.T) {
 				base.dropBlocks(2)
 				base.produceBlocks(2)
 				if !isFundedAgain {
-					base.produceBlocks(refusalBlocksMax)
+					base.produceBlocks(2 * inclusionBlocksMin)
 					require.Equal(t, submission.ID(), requireUnconfirmed(t, submission.Err()))
 					require.ErrorContains(t, submission.Err(), string(ledger.SubmitUnknownAccount))
 					require.Equal(t, 0, base.getBalance(recipientIndex))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"maps"
 	"net/http"
@@ -158,7 +157,7 @@ func (c *Client) streamFromNode(
 	if isStatusKnown && health.isStale.Load() && (status.Height < yieldedHeight || c.selectReplacement(ctx, index)) {
 		return nodepool.ErrStale // A snapshot ignores the cursor, so it would replace a newer value.
 	}
-	connection, err := c.dialStream(ctx, c.caller.GetURL(index))
+	connection, err := c.dialStream(ctx, index)
 	if err != nil {
 		return err
 	}
@@ -241,20 +240,11 @@ func (h *streamHealth) isLive(ctx context.Context) bool {
 	return h.reader.isReceiving() || (h.isSelectable.Load() && h.reader.isConnected(ctx, nodepool.ProbeTimeout))
 }
 
-func (c *Client) dialStream(ctx context.Context, nodeURL string) (*websocket.Conn, error) {
+func (c *Client) dialStream(ctx context.Context, index int) (*websocket.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodepool.RequestTimeout)
 	defer cancel()
-	options := &websocket.DialOptions{HTTPClient: c.caller.HTTPClient}
-	connection, response, err := websocket.Dial(ctx, nodeURL+api.StreamPath, options) //nolint:bodyclose // Dial closes it.
-	if response != nil && response.StatusCode == http.StatusUpgradeRequired {
-		encoded, _ := io.ReadAll(response.Body) // Dial has copied the body into memory.
-		return nil, nodepool.DecodeResponse(response.StatusCode, encoded, nil)
-	}
-	if err != nil {
-		return nil, err
-	}
-	connection.SetReadLimit(nodepool.ResponseBytesMax)
-	return connection, nil
+	connection, err := c.caller.DialStream(ctx, index, api.StreamPath)
+	return connection, nodepool.CheckRouteExists(err)
 }
 
 func (c *Client) getNodeStatus(ctx context.Context, index int) (*api.Status, error) {

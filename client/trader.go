@@ -139,7 +139,7 @@ func (t *Trader) executeOperations(ctx context.Context, options sendOptions, ope
 	for _, operation := range operations {
 		switch operation := operation.(type) {
 		case protocol.PlaceOrder:
-			options.placedIDs = append(options.placedIDs, operation.ID)
+			options.placedIDs, options.markets = append(options.placedIDs, operation.ID), append(options.markets, operation.Market)
 		case protocol.ReplaceOrder:
 			options.replacedIDs = append(options.replacedIDs, operation.ID)
 			if operation.Order.ID != operation.ID {
@@ -149,7 +149,7 @@ func (t *Trader) executeOperations(ctx context.Context, options sendOptions, ope
 			hasWithdrawal = true
 		}
 	}
-	options.canShed = len(options.placedIDs)+len(options.replacedIDs) > 0 && !hasWithdrawal
+	options.isOrder = len(options.placedIDs)+len(options.replacedIDs) > 0 && !hasWithdrawal
 	operations, err := t.delegateOperations(operations)
 	if err != nil {
 		return nil, err
@@ -169,9 +169,6 @@ func (t *Trader) ExecuteRequest(
 }
 
 func (t *Trader) executeOnExchange(ctx context.Context, request Request, options sendOptions) (*api.TransactionLookup, error) {
-	if err := t.sender.checkPause(); options.canShed && err != nil {
-		return nil, err
-	}
 	if err := t.checkReceiptsAvailable(ctx, request.Operations); err != nil {
 		return nil, err
 	}

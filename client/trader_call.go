@@ -9,7 +9,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
-	"github.com/kaldera-market/kaldera/client/internal/transport"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -17,10 +16,12 @@ import (
 
 // sendOptions adapts the delivery of one transaction to the Trader's method that sends it.
 type sendOptions struct {
-	// canShed is set for orders, which fail with ErrOverloaded instead of waiting for capacity.
-	canShed bool
+	// isOrder is set if the call fails with ErrOverloaded once it has waited orderTimeout for capacity.
+	isOrder bool
 	// placedIDs and replacedIDs list the ids of the transaction's orders.
 	placedIDs, replacedIDs []uint64
+	// markets lists the markets in which it places orders.
+	markets []protocol.MarketID
 	// ignoresUnknownOrder makes that rejection of a cancel_all count as a success.
 	ignoresUnknownOrder bool
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
@@ -30,8 +31,15 @@ type sendOptions struct {
 // traderCall is the part of an entry that a Trader's call waits on. The Sender's mutex guards it.
 type traderCall struct {
 	sendOptions
-	startTime    time.Time
-	hasOrderSlot bool
+	request Request
+	// awaitsMempool is set if the caller must hear of the admission to the mempool.
+	awaitsMempool bool
+	// formatErr says why the ledger would find request malformed, and deadline ends the wait of an order for capacity.
+	formatErr error
+	deadline  time.Duration
+	// entry is nil while the call waits for credit, and if it has failed with unsentErr.
+	entry     *entry
+	unsentErr error
 	// changed is sent when progress changes and when the entry is resolved, which sets finalOutcome after a success.
 	changed      wait.Signal
 	progress     Progress
@@ -94,7 +102,8 @@ func (e *entry) publishSettlement(settlement api.Settlement) {
 }
 
 func (t *Trader) newCall(options sendOptions) *traderCall {
-	return &traderCall{sendOptions: options, startTime: time.Now(), changed: wait.NewSignal()}
+	awaitsMempool := t.options.Confirmation == ConfirmSubmitted || t.options.OnProgress != nil
+	return &traderCall{sendOptions: options, awaitsMempool: awaitsMempool, changed: wait.NewSignal()}
 }
 
 func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendOptions) (outcome *api.TransactionLookup, err error) {
@@ -102,18 +111,10 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 		return nil, t.requestSignature(ctx, request)
 	}
 	call := t.newCall(options)
-	if options.canShed {
-		err = t.sender.acquireOrderSlot(ctx, call)
-	}
-	var entries []*entry
-	if err == nil {
-		entries, err = t.sender.sendRequests(ctx, []Request{request}, func(e *entry) { e.call = call }, options.precondition)
-	}
-	if err != nil {
-		t.sender.releaseOrderSlot(call) // No entry shares call.
+	if err := t.sender.sendCall(ctx, call, request); err != nil {
 		return nil, err
 	}
-	outcome, err = t.waitForOutcome(ctx, entries[0])
+	outcome, err = t.waitForOutcome(ctx, call)
 	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Code == ledger.SubmitUnknownAccount {
 		return nil, t.newUnknownAccountError()
 	}
@@ -132,14 +133,21 @@ func (t *Trader) newUnknownAccountError() error {
 }
 
 // waitForOutcome returns a copy of the outcome, which the caller may modify while the delivery goes on.
-func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.TransactionLookup, error) {
+func (t *Trader) waitForOutcome(ctx context.Context, call *traderCall) (*api.TransactionLookup, error) {
 	for {
 		select {
-		case <-sent.call.changed:
+		case <-call.changed:
 		case <-ctx.Done():
 		}
 		t.sender.mutex.Lock()
-		progress := sent.call.progress
+		sent, progress := call.entry, call.progress
+		if sent == nil {
+			if call.unsentErr == nil {
+				t.sender.failWaitingCalls(nodepool.GetContextError(ctx), func(other *traderCall) bool { return other == call })
+			}
+			t.sender.mutex.Unlock()
+			return nil, call.unsentErr
+		}
 		outcome, err := t.sender.evaluateCall(sent, t.options.Confirmation)
 		if outcome == nil && err == nil && ctx.Err() != nil {
 			err = t.sender.explainUnconfirmed(sent, progress.explainDelay(nodepool.GetContextError(ctx)))
@@ -152,7 +160,7 @@ func (t *Trader) waitForOutcome(ctx context.Context, sent *entry) (*api.Transact
 		case outcome != nil:
 			outcome.Height = t.observeHeight(outcome.Height)
 			return outcome, err
-		case errors.Is(err, transport.ErrExchangeEnded):
+		case errors.Is(err, errExchangeEnded):
 			t.forgetPreflights()
 			return nil, err
 		case err != nil:

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/transport"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -157,10 +158,10 @@ func TestSilentNodesGetFewRequestsAndNoOldOrdersAfterwards(t *testing.T) {
 			calls = append(calls, f.startOrder())
 			time.Sleep(100 * time.Millisecond)
 		}
-		if count := f.nodes[0].submissionCount.Load(); count > 2*openRequestsMax {
+		if count := f.nodes[0].submissionCount.Load(); count > 2*transport.OpenRequestsMax {
 			t.Errorf("a silent node got %d submissions in 30 s", count)
 		}
-		time.Sleep(orderSlotTimeout)
+		time.Sleep(orderTimeout)
 		f.setBehaviors(honest, honest, honest)
 		f.base.produceBlocks(20)
 		successCount := 0
@@ -172,7 +173,7 @@ func TestSilentNodesGetFewRequestsAndNoOldOrdersAfterwards(t *testing.T) {
 		}
 		orders := slices.DeleteFunc(f.base.executed, func(executed ledger.Transaction) bool { return api.IsUrgent(executed.Operations) })
 		require.Equal(t, successCount, len(orders))
-		require.Equal(t, true, errors.Is(calls[unsentOrdersMax](), ErrOverloaded))
+		require.ErrorContains(t, calls[transport.RequestCredit/2](), ErrOverloaded.Error())
 	})
 }
 
@@ -209,27 +210,6 @@ func TestClientResubmitsWhatAForkDropsAfterTheCallReturned(t *testing.T) {
 	})
 }
 
-func TestOverloadFailsOrdersAtOnceAndDelaysNoCancel(t *testing.T) {
-	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-		f.setBehaviors(overloaded, overloaded, overloaded)
-		require.Equal(t, true, errors.Is(f.startOrder()(), ErrOverloaded))
-		f.countRequests()
-		require.Equal(t, true, errors.Is(f.startOrder()(), ErrOverloaded))
-		require.Equal(t, 0, f.countRequests())
-
-		// The claim is never shed, so the cancel must carry it.
-		getClaimError, getCancelError := f.startOperation(protocol.ClaimFees{}), f.startOperation(protocol.CancelOrder{ID: 1})
-		f.base.produceBlocks(1)
-		require.NoError(t, getCancelError())
-		f.setBehaviors(honest)
-		f.base.produceBlocks(2)
-		getOrderError := f.startOrder()
-		f.base.produceBlocks(1)
-		require.NoError(t, errors.Join(getClaimError(), getOrderError()))
-		f.requireExecuted("ClaimFees", "CancelOrder", "PlaceOrder")
-	})
-}
-
 func TestCancelCarriesTheOrderBeforeItButNotTheOneAfterIt(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
 		for range lingerRequestCount {
@@ -239,7 +219,7 @@ func TestCancelCarriesTheOrderBeforeItButNotTheOneAfterIt(t *testing.T) {
 		calls := []func() error{f.startOrder(), f.startOperation(protocol.CancelOrder{ID: 1}), f.startOrder()}
 		time.Sleep(time.Second)
 		f.base.produceBlocks(1)
-		require.ErrorContains(t, calls[2](), ErrOverloaded.Error())
+		requirePending(t, calls[2])
 		require.NoError(t, errors.Join(calls[0](), calls[1]()))
 		f.requireExecuted(append(slices.Repeat([]string{"PlaceOrder"}, lingerRequestCount), "PlaceOrder", "CancelOrder")...)
 	})

@@ -72,7 +72,7 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 	// Each node is asked in turn, because any may withhold the receipt or lack it. The first round needs no no-op.
 	exhaustedNodes, firstIndex := map[int]bool{}, t.client.caller.GetSelected()
 	for attempt, problemTime := 0, time.Now(); ; attempt++ {
-		index := (firstIndex + attempt) % t.sender.nodeCount
+		index := (firstIndex + attempt) % len(t.sender.nodes)
 		outcome, err := s.askNode(ctx, index)
 		if outcome != nil || errors.Is(err, errNeverExecutes) || errors.As(err, new(unprovenOutcomeError)) {
 			return outcome, err
@@ -81,7 +81,7 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 			problemTime = time.Now()
 		}
 		exhaustedNodes[index] = errors.Is(err, errNoReceipt) && attempt > 0
-		if !slices.Contains(slices.Collect(maps.Values(exhaustedNodes)), false) && len(exhaustedNodes) == t.sender.nodeCount {
+		if !slices.Contains(slices.Collect(maps.Values(exhaustedNodes)), false) && len(exhaustedNodes) == len(t.sender.nodes) {
 			return nil, fmt.Errorf("%w; only a trusted node's word can settle it", err)
 		}
 		if time.Since(problemTime) > traderRetryBudget {
@@ -160,8 +160,9 @@ func (s *settlement) askTrustedNode(ctx context.Context) (*api.TransactionLookup
 func (s *settlement) isNoOpFinallyRefused(ctx context.Context) (isRefused bool) {
 	ctx, cancel := context.WithTimeout(ctx, nodepool.RequestTimeout)
 	defer cancel()
-	request := transport.Request{Node: s.client.caller.GetSelected(), Transactions: []*ledger.SignedTransaction{ledger.SignTransaction(s.network.ChainID, s.noOp, s.key)}}
-	_ = s.sender.transport.Send(ctx, request, func(update *api.SubmissionUpdate) { // It ends with an error in any case.
+	body := api.SubmissionRequest{Until: api.StageFinal, Transactions: [][]byte{ledger.SignTransaction(s.network.ChainID, s.noOp, s.key).Encode()}}
+	request := nodepool.Call{Target: api.SubmissionsPath, Body: body}
+	_ = transport.ReadUpdates(ctx, s.client.caller, s.client.caller.GetSelected(), request, func(update *api.SubmissionUpdate) { // An error refuses nothing.
 		cancel()
 		isRefused = slices.ContainsFunc(update.Transactions, func(progress api.TransactionProgress) bool {
 			return progress.Refusal != nil && progress.Refusal.Final && progress.Refusal.Code == ledger.SubmitSequenceConsumed

@@ -226,9 +226,9 @@ func TestInventedOrderDoesNotBlockItsLane(t *testing.T) {
 		f.sender.update(func() { // The machine's state after a node has called an order final without forwarding it.
 			f.sender.machine.Add(submit.Delivery{ID: lostTransactionID, Lane: f.getLane(protocol.LaneData)})
 			f.sender.machine.Tick()
-			request := f.sender.machine.TakeOutputs()[0].Request
+			request := f.sender.machine.TakeOutputs(nil)[0].Node
 			f.sender.machine.ApplyUpdate(request, &api.SubmissionUpdate{Transactions: []api.TransactionProgress{{ID: lostTransactionID, Stage: api.StageFinal}}})
-			f.sender.machine.TakeOutputs()
+			f.sender.machine.TakeOutputs(nil)
 		})
 		getError := f.startOperation(protocol.CancelOrder{ID: 1})
 		f.base.produceBlocks(inclusionStallBlocks + finalBlocks + 1)

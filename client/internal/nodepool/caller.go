@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
+	"github.com/coder/websocket"
 	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -116,6 +118,23 @@ func (c Caller) Open(ctx context.Context, index int, request Call) (*http.Respon
 		c.ObserveHead(head)
 	}
 	return response, nil
+}
+
+// DialStream opens the WebSocket at path of the node at index. A node's refusal is an *api.Error.
+func (c Caller) DialStream(ctx context.Context, index int, path string) (*websocket.Conn, error) {
+	options := &websocket.DialOptions{HTTPClient: c.HTTPClient}
+	connection, response, err := websocket.Dial(ctx, c.GetURL(index)+path, options) //nolint:bodyclose // Dial closes it.
+	if response != nil && response.StatusCode >= http.StatusMultipleChoices {
+		encoded, _ := io.ReadAll(response.Body) // Dial has copied the body into memory.
+		return nil, DecodeResponse(response.StatusCode, encoded, nil)
+	}
+	if failure, hasURL := errors.AsType[*url.Error](err); hasURL {
+		return nil, failure.Err // The URL may hold a credential.
+	} else if err != nil {
+		return nil, err
+	}
+	connection.SetReadLimit(ResponseBytesMax)
+	return connection, nil
 }
 
 // ReadResponse decodes a whole response into destination, or returns its *api.Error.

@@ -14,10 +14,6 @@ type lane struct {
 	finalSequence uint64
 	// blockedSequence, unless 0, is the first number behind a gap that is too long to fill.
 	blockedSequence uint64
-	// shedSequences holds the numbers of shed orders that a later entry follows.
-	shedSequences []uint64
-	// obstacles holds the entries that were declined twice in a row while no urgent entry of the lane was admitted.
-	obstacles map[*entry]bool
 }
 
 // findIndex returns the index of the first entry with at least sequence.
@@ -38,11 +34,9 @@ func (l *lane) listSlot(sequence uint64) []*entry {
 
 func (l *lane) insertEntry(e *entry) {
 	l.entries = slices.Insert(l.entries, l.findIndex(e.Sequence), e)
-	l.shedSequences = slices.DeleteFunc(l.shedSequences, func(sequence uint64) bool { return sequence == e.Sequence })
 }
 
 func (l *lane) deleteEntry(e *entry) {
-	delete(l.obstacles, e)
 	index := l.findIndex(e.Sequence) + slices.Index(l.listSlot(e.Sequence), e)
 	if index == 0 { // Most end in order, and a lane can be long.
 		l.entries[0], l.entries = nil, l.entries[1:]
@@ -124,40 +118,9 @@ func (e *entry) isReplaced() bool {
 	return e.Kind != KindNoOp && slices.ContainsFunc(e.lane.listSlot(e.Sequence), func(other *entry) bool { return other.Kind == KindNoOp })
 }
 
-// isSheddable excludes an order that a node has called refused, because that node has had it. It also excludes
-// what needs a receipt, because a node may keep what it declines.
-func (m *Machine) isSheddable(e *entry) bool {
-	return m.config.ShedTimeout != 0 && e.Kind == KindOrder && !e.NeedsReceipt && !e.mayBeAccepted && e.retryCount == 0
-}
-
-// shedEntries ends orders that no node has taken. The next transactions reuse their numbers, unless a later one is in use.
-func (m *Machine) shedEntries(orders []*entry) {
-	for _, e := range orders {
-		m.removeEntry(e)
-		e.lane.shedSequences = append(e.lane.shedSequences, e.Sequence)
-		m.emit(Output{Type: OutputShed, ID: e.ID})
-	}
-	for _, e := range orders {
-		next := m.GetNextSequence(e.Lane, 0)
-		e.lane.shedSequences = slices.DeleteFunc(e.lane.shedSequences, func(sequence uint64) bool { return sequence >= next })
-		for _, later := range slices.Backward(e.lane.entries) {
-			if !m.isSheddable(later) {
-				m.fillShedSequences(later)
-				break
-			}
-		}
-	}
-}
-
-// fillShedSequences asks for a no-op for each shed number that blocks e. If e may be shed too, that could free both without one.
-func (m *Machine) fillShedSequences(e *entry) {
-	if m.isSheddable(e) {
-		return
-	}
-	e.lane.shedSequences = slices.DeleteFunc(e.lane.shedSequences, func(sequence uint64) bool {
-		if sequence < e.Sequence {
-			m.emit(Output{Type: OutputSignNoOp, Lane: e.Lane, Sequence: sequence})
-		}
-		return sequence < e.Sequence
+// blocksUrgentEntry reports whether e keeps out of blocks a cancel or a withdrawal that a node has been given.
+func (e *entry) blocksUrgentEntry() bool {
+	return !e.isUrgent() && !e.isIncluded && slices.ContainsFunc(e.lane.entries[e.lane.findIndex(e.Sequence+1):], func(later *entry) bool {
+		return later.Kind == KindUrgent && later.link != nil
 	})
 }

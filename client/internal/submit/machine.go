@@ -2,9 +2,7 @@ package submit
 
 import (
 	"cmp"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -23,15 +21,12 @@ type Config struct {
 	// RetryDelay follows the first round of failures.
 	RetryDelay time.Duration
 	AddJitter  func(time.Duration) time.Duration
-	// SubmitTimeout is how long nodes may decline a transaction before a no-op replaces it. It may be Never.
-	SubmitTimeout time.Duration
-	// ShedTimeout, unless 0, makes a declined order fail without a no-op: at once in an overload, and after this time under a rate
-	// limit. That relieves the nodes, but trusts that they have not kept it.
-	ShedTimeout time.Duration
-	// OpenRequestsMax is the number of requests from which small ones are merged.
-	OpenRequestsMax int
-	// RequestLengthMax and RequestBytesMax bound the transactions of one request.
-	RequestLengthMax, RequestBytesMax int
+	// HasCredit reports whether node would take a new transaction. After false, the driver calls RetryCredit once it may.
+	HasCredit func(node int) bool
+	// GetResponseTime returns the time within which node sends an update after a transaction. Each update announces the next.
+	GetResponseTime func(node int) time.Duration
+	// InclusionBlocksMax is the number of blocks that may omit a transaction before it goes to the next node.
+	InclusionBlocksMax uint64
 	// GapLengthMax bounds the no-ops that a false sequence number can cause.
 	GapLengthMax uint64
 	// RefusalBlocksMax is how long an admitted transaction may be refused before a no-op replaces it. A fork may also have
@@ -51,46 +46,47 @@ type Machine struct {
 	outputs []Output
 
 	entries map[ledger.Hash]*entry
-	// waiting holds the entries that are in no request and in no verification.
-	waiting map[*entry]bool
-	// timed holds the entries whose unconfirmedTime is still to come.
-	timed    map[*entry]bool
-	lanes    map[Lane]*lane
-	groups   map[string]*group
-	requests map[RequestID]*request
+	// waiting holds the entries that are on no link and in no verification. None of them is due before sendTime.
+	waiting  map[*entry]bool
+	sendTime time.Duration
+	// timed holds the entries whose unconfirmedTime is still to come, at reportTime or later.
+	timed      map[*entry]bool
+	reportTime time.Duration
+	lanes      map[Lane]*lane
+	links      []link
+	entryCount uint64
 
-	entryCount    uint64
-	lastRequestID RequestID
-	pauseEndTime  time.Duration
-	// pauseCount is the number of pauses, less one for each order that was admitted without one.
-	pauseCount int
+	// failureCount is the number of consecutive attempts that have failed since a transaction last reached a block.
+	failureCount int
+	// retryTime ends the delay that follows a round of failures.
+	retryTime time.Duration
+	creditQueue
 }
 
 type entry struct {
 	Delivery
-	lane  *lane
-	group *group
+	lane *lane
 	// ordinal orders the entries as they were added.
-	ordinal   uint64
-	startTime time.Duration
-	stage     api.Stage
-	// request is nil unless one is open. dueTime is the earliest time of the next.
-	request *request
+	ordinal uint64
+	stage   api.Stage
+	// link is nil unless a node follows it. Otherwise dueTime is the earliest time of the next attempt.
+	link    *link
 	dueTime time.Duration
+	// failureCount is that of the Machine when it was sent, so that concurrent failures count as one attempt.
+	failureCount int
 	// failedNode has failed it last, and claimingNode has made the claim that is being verified. Both may be noNode.
-	failedNode, claimingNode               int
-	retryCount, refusalCount, declineCount int
-	// mayBeAccepted is set once a node has admitted it, or has left a request for it unanswered.
+	failedNode, claimingNode int
+	retryCount, refusalCount int
+	// mayBeAccepted is set once a node has admitted it, or has left it unanswered.
 	mayBeAccepted bool
 	// wasAdmitted is set once the ledger has had it. refusalHeight is the head at the first refusal since then, or 0.
 	wasAdmitted   bool
 	refusalHeight uint64
-	// wasDeclined is set if its last request was declined. loadCode is the most severe code with which one was.
-	wasDeclined bool
-	loadCode    string
+	// hasWaitedForPause is set once it has stayed with a node that asked for a pause.
+	hasWaitedForPause bool
 	// cause is the code of its first abandonment, which is that of its failure.
 	cause ledger.SubmitCode
-	// inclusionHead is the height of the line that has made isIncluded true.
+	// inclusionHead is the height of the update that has made isIncluded true.
 	isIncluded    bool
 	inclusionHead uint64
 	watch         stallWatch
@@ -107,17 +103,18 @@ func compareOrdinals(a, b *entry) int { return cmp.Compare(a.ordinal, b.ordinal)
 func New(config Config) *Machine {
 	return &Machine{
 		config: config, entries: map[ledger.Hash]*entry{}, waiting: map[*entry]bool{}, timed: map[*entry]bool{},
-		lanes: map[Lane]*lane{}, groups: map[string]*group{}, requests: map[RequestID]*request{},
+		lanes: map[Lane]*lane{}, links: make([]link, config.NodeCount), sendTime: Never, reportTime: Never,
 	}
 }
 
 // SetTime sets the time of the following inputs.
 func (m *Machine) SetTime(now time.Duration) { m.now = now }
 
-// TakeOutputs returns the outputs since its last call.
-func (m *Machine) TakeOutputs() []Output {
+// TakeOutputs returns the outputs since its last call. It reuses the memory of processed, an earlier result or nil.
+func (m *Machine) TakeOutputs(processed []Output) []Output {
+	clear(processed)
 	outputs := m.outputs
-	m.outputs = nil
+	m.outputs = processed[:0]
 	return outputs
 }
 
@@ -130,17 +127,15 @@ func (m *Machine) Add(delivery Delivery) {
 	}
 	m.entryCount++
 	added := &entry{
-		Delivery: delivery, lane: getOrCreate(m.lanes, delivery.Lane), group: getOrCreate(m.groups, delivery.Group),
-		ordinal: m.entryCount, startTime: m.now - delivery.WaitedTime, stage: StageSending, mayBeAccepted: delivery.IsResumed,
+		Delivery: delivery, lane: getOrCreate(m.lanes, delivery.Lane), ordinal: m.entryCount, stage: StageSending, mayBeAccepted: delivery.IsResumed,
 		failedNode: noNode, claimingNode: noNode, watch: stallWatch{node: noNode, factor: 1},
 	}
 	m.entries[delivery.ID] = added
 	added.lane.insertEntry(added)
 	m.schedule(added, m.now)
 	if delivery.isUrgent() {
-		added.group.retryTime = 0
+		m.retryTime = 0
 	}
-	m.fillShedSequences(added)
 }
 
 func getOrCreate[K comparable, V any](values map[K]*V, key K) *V {
@@ -153,51 +148,47 @@ func getOrCreate[K comparable, V any](values map[K]*V, key K) *V {
 // Remove gives up a delivery.
 func (m *Machine) Remove(id ledger.Hash) {
 	if removed := m.entries[id]; removed != nil {
-		open := removed.request
-		if m.removeEntry(removed); open != nil && len(open.entries) == 0 {
-			m.closeRequest(open)
+		if removed.link != nil {
+			m.releaseEntries(removed.link.node, []*entry{removed})
 		}
+		m.removeEntry(removed)
 	}
 }
 
-// Tick acts on the time. Only it sends, so that concurrent calls share a request.
+// Tick acts on the time. Only it sends, so that concurrent calls share a message.
 func (m *Machine) Tick() {
-	for _, id := range slices.Sorted(maps.Keys(m.requests)) {
-		if m.requests[id].deadline <= m.now {
-			m.emit(Output{Type: OutputClose, Request: id})
-			m.ApplyFailure(id, Failure{Kind: FailureLost})
+	for node := range m.links {
+		if m.links[node].getDeadline() <= m.now {
+			entries := m.links[node].listEntries()
+			m.releaseEntries(node, entries)
+			m.failEntries(node, entries, Failure{Kind: FailureLost})
 		}
 	}
-	for e := range m.timed {
-		if e.unconfirmedTime <= m.now {
-			m.reportUnconfirmed(e)
+	if m.reportTime <= m.now {
+		m.reportTime = Never
+		for e := range m.timed {
+			if e.unconfirmedTime <= m.now {
+				m.reportUnconfirmed(e)
+			} else {
+				m.reportTime = min(m.reportTime, e.unconfirmedTime)
+			}
 		}
 	}
-	m.sendDueEntries()
+	if max(m.sendTime, m.retryTime) <= m.now {
+		m.sendDueEntries()
+	} else {
+		m.serveTickets() // The driver has now sent every earlier call, so the credit is current.
+	}
 }
 
 // GetWakeTime returns the time of the next Tick, or Never.
 func (m *Machine) GetWakeTime() time.Duration {
-	wakeTime := Never
-	for e := range m.waiting {
-		if wakeTime = min(wakeTime, e.getSendTime()); wakeTime <= m.now {
-			return wakeTime
-		}
-	}
-	for _, open := range m.requests {
-		wakeTime = min(wakeTime, open.deadline)
-	}
-	for e := range m.timed {
-		wakeTime = min(wakeTime, e.unconfirmedTime)
+	wakeTime := min(max(m.sendTime, m.retryTime), m.reportTime, m.getTicketTime())
+	for node := range m.links {
+		wakeTime = min(wakeTime, m.links[node].getDeadline())
 	}
 	return wakeTime
 }
-
-// CountRequests returns the number of open requests.
-func (m *Machine) CountRequests() int { return len(m.requests) }
-
-// CountWaiting returns the number of transactions that wait for a request.
-func (m *Machine) CountWaiting() int { return len(m.waiting) }
 
 // ApplyVerdict answers an OutputVerify.
 func (m *Machine) ApplyVerdict(id ledger.Hash, verdict Verdict) {
@@ -237,6 +228,7 @@ func (m *Machine) abandonEntry(e *entry, code ledger.SubmitCode) {
 func (m *Machine) startUnconfirmedTimer(e *entry, reason UnconfirmedReason) {
 	if e.unconfirmedReason == 0 {
 		e.unconfirmedReason, e.unconfirmedTime, m.timed[e] = reason, m.now+UnconfirmedTimeout, true
+		m.reportTime = min(m.reportTime, e.unconfirmedTime)
 	}
 }
 
@@ -258,21 +250,25 @@ func (m *Machine) removeEntry(e *entry) {
 	m.detach(e)
 	delete(m.entries, e.ID)
 	delete(m.timed, e)
-	e.lane.deleteEntry(e)
+	if e.lane.deleteEntry(e); e.Kind == KindNoOp {
+		m.sendTime = min(m.sendTime, m.now) // What it replaced may be due.
+	}
 }
 
-// detach takes e out of its request, or out of the waiting entries.
+// detach takes e off its link, or out of the waiting entries.
 func (m *Machine) detach(e *entry) {
-	if e.request != nil {
-		delete(e.request.entries, e)
-		e.request = nil
+	if e.link != nil {
+		delete(e.link.entries, e)
+		delete(e.link.deferred, e)
+		e.link = nil
+	} else {
+		delete(m.waiting, e)
 	}
-	delete(m.waiting, e)
 }
 
 func (m *Machine) schedule(e *entry, dueTime time.Duration) {
 	m.detach(e)
-	e.dueTime, m.waiting[e] = dueTime, true
+	e.dueTime, m.waiting[e], m.sendTime = dueTime, true, min(m.sendTime, dueTime)
 }
 
 func (m *Machine) setStage(e *entry, stage api.Stage, outcome *api.TransactionLookup) {

@@ -16,11 +16,9 @@ type Lane struct {
 // Kind says how overloaded nodes treat a transaction.
 type Kind uint8
 
-// The kinds. Overloaded nodes still serve the last two.
+// The kinds. The last two need no credit.
 const (
 	KindOther Kind = iota
-	// KindOrder is given up when a node pauses orders.
-	KindOrder
 	KindUrgent
 	// KindNoOp answers an OutputSignNoOp.
 	KindNoOp
@@ -38,20 +36,13 @@ type Delivery struct {
 	IsResumed bool
 	// IsKeyless is set if no no-op can be signed for its sender.
 	IsKeyless bool
-	// Group separates transactions that share neither a request nor a retry delay.
-	Group string
-	// SizeBytes is what it adds to a request.
-	SizeBytes int
-	// WaitedTime is how long its call has already waited, which counts toward Config.ShedTimeout.
-	WaitedTime time.Duration
+	// Deadline is the time from which a no-op replaces it if every node has declined it. It may be Never.
+	Deadline time.Duration
 }
 
 func (d *Delivery) isUrgent() bool { return d.Kind == KindUrgent || d.Kind == KindNoOp }
 
-// RequestID names one request of an OutputSend.
-type RequestID uint64
-
-// FailureKind says what became of the transactions of a request that has ended early.
+// FailureKind says what became of the transactions that a node no longer follows.
 type FailureKind uint8
 
 // The kinds of failure.
@@ -62,16 +53,17 @@ const (
 	FailureDeclined
 	// FailureInvalid is a refusal of each of them.
 	FailureInvalid
-	// FailureClosed means that the transport has ended the request although the node works.
-	FailureClosed
+	// FailurePostponed means that a check of the driver has kept them from the node. It delays no other transaction.
+	FailurePostponed
 )
 
-// Failure describes the early end of a request.
+// Failure says why a node no longer follows some transactions.
 type Failure struct {
 	Kind FailureKind
 	// Code is an api.Error.Code, or "".
-	Code         string
-	RetryAfter   time.Duration
+	Code       string
+	RetryAfter time.Duration
+	// PausesOrders is a request to wait for this node, because the others are probably as overloaded.
 	PausesOrders bool
 }
 
@@ -88,7 +80,7 @@ const (
 // The stages that a Machine adds to those of package api.
 const (
 	StageSending api.Stage = "sending"
-	// StageBusy means that every request so far was declined.
+	// StageBusy means that every node so far has declined the transaction.
 	StageBusy api.Stage = "busy"
 )
 
@@ -110,9 +102,13 @@ type OutputType uint8
 
 // The actions.
 const (
-	// OutputSend opens Request to Node with IDs, and OutputClose ends Request.
-	OutputSend OutputType = iota
-	OutputClose
+	// OutputSign ends the wait of Ticket, which has credit. The driver signs its call and adds it, or does nothing.
+	OutputSign OutputType = iota
+	// OutputNoCredit ends the wait of Ticket at its deadline.
+	OutputNoCredit
+	// OutputSend passes IDs to Node, which follows each until it is final or refused. OutputRelease ends that early.
+	OutputSend
+	OutputRelease
 	// OutputProgress says that ID has reached Stage, with Outcome if a block includes it.
 	OutputProgress
 	// OutputVerify asks for a Verdict on Claim, which Node has made about ID.
@@ -127,8 +123,6 @@ const (
 	// OutputFinal ends the delivery of ID as executed, and OutputFailed as refused with Code.
 	OutputFinal
 	OutputFailed
-	// OutputShed ends the delivery of the order with ID, which no node has taken.
-	OutputShed
 )
 
 // Output is one action for the driver.
@@ -136,7 +130,7 @@ type Output struct {
 	Type     OutputType
 	ID       ledger.Hash
 	IDs      []ledger.Hash
-	Request  RequestID
+	Ticket   *Ticket
 	Node     int
 	Stage    api.Stage
 	Outcome  *api.TransactionLookup

@@ -32,7 +32,7 @@ func TestScripts(t *testing.T) {
 }
 
 func runScript(t *testing.T, body string) {
-	runner := &scriptRunner{t: t}
+	runner := &scriptRunner{t: t, credits: map[int]int{}}
 	runner.applyInput("config")
 	var input string
 	var expected, actual []string
@@ -54,7 +54,8 @@ type scriptRunner struct {
 	t *testing.T
 	*Machine
 	// words holds the arguments of the current input.
-	words []string
+	words   []string
+	credits map[int]int
 }
 
 // findOption returns the value of the argument name=value, or defaultValue.
@@ -77,8 +78,18 @@ func (r *scriptRunner) parseDuration(name string, defaultMs uint64) time.Duratio
 
 func (r *scriptRunner) parseLane() Lane { return Lane{Index: uint8(r.parseNumber("lane", 1))} }
 
-func (r *scriptRunner) parseRequest() RequestID {
-	return RequestID(require.Value(strconv.Atoi(r.words[0][1:])))
+func (r *scriptRunner) parseNode() int { return int(r.parseNumber("node", 0)) }
+
+func (r *scriptRunner) parseDeadline() time.Duration {
+	return r.now + r.parseDuration("timeout_ms", uint64(time.Hour.Milliseconds()))
+}
+
+func (r *scriptRunner) takeCredit(node int) bool {
+	if r.credits[node] == 0 {
+		return false
+	}
+	r.credits[node]--
+	return true
 }
 
 func (r *scriptRunner) hasFlag(name string) bool { return slices.Contains(r.words[1:], name) }
@@ -91,8 +102,8 @@ func parseID(name string) (id ledger.Hash) {
 func formatID(id ledger.Hash) string { return string(bytes.TrimRight(id[:], "\x00")) }
 
 var (
-	kindNames    = []string{KindOther: "other", KindOrder: "order", KindUrgent: "urgent", KindNoOp: "no_op"}
-	failureNames = []string{FailureLost: "lost", FailureDeclined: "declined", FailureInvalid: "invalid", FailureClosed: "closed"}
+	kindNames    = []string{KindOther: "other", KindUrgent: "urgent", KindNoOp: "no_op"}
+	failureNames = []string{FailureLost: "lost", FailureDeclined: "declined", FailureInvalid: "invalid", FailurePostponed: "postponed"}
 	verdictNames = []string{VerdictUnproven: "unproven", VerdictExecuted: "executed", VerdictFailed: "failed"}
 )
 
@@ -100,18 +111,24 @@ func (r *scriptRunner) applyInput(line string) (outputs []string) {
 	words := strings.Fields(line)
 	switch r.words = words[1:]; words[0] {
 	case "config":
+		responseTime := r.parseDuration("response_ms", 1750)
 		r.Machine = New(Config{
 			NodeCount: int(r.parseNumber("nodes", 1)), RetryDelay: r.parseDuration("retry_delay_ms", 500),
-			AddJitter: func(delay time.Duration) time.Duration { return delay }, SubmitTimeout: r.parseDuration("submit_timeout_ms", 30_000),
-			OpenRequestsMax: int(r.parseNumber("open_requests_max", 256)), RequestLengthMax: 100, RequestBytesMax: 511 << 10, GapLengthMax: 1000,
-			ShedTimeout: r.parseDuration("shed_timeout_ms", 0), RefusalBlocksMax: r.parseNumber("refusal_blocks_max", 0),
+			AddJitter: func(delay time.Duration) time.Duration { return delay }, HasCredit: r.takeCredit,
+			GetResponseTime:    func(int) time.Duration { return responseTime },
+			InclusionBlocksMax: r.parseNumber("inclusion_blocks_max", 3), GapLengthMax: 1000, RefusalBlocksMax: r.parseNumber("refusal_blocks_max", 0),
 		})
 	case "add":
 		r.Add(Delivery{
 			ID: parseID(r.words[0]), Lane: r.parseLane(), Sequence: r.parseNumber("sequence", 0),
 			Kind: Kind(slices.Index(kindNames, r.findOption("kind", "other"))), NeedsReceipt: r.hasFlag("payment"),
-			IsResumed: r.hasFlag("resumed"), IsKeyless: r.hasFlag("keyless"), Group: r.findOption("group", ""), SizeBytes: int(r.parseNumber("size", 0)),
+			IsResumed: r.hasFlag("resumed"), IsKeyless: r.hasFlag("keyless"), Deadline: r.parseDeadline(),
 		})
+	case "call":
+		r.RequestCredit(&Ticket{Deadline: r.parseDeadline(), Call: r.words[0]})
+	case "credit":
+		r.credits[r.parseNode()] += int(r.parseNumber("amount", 0))
+		r.RetryCredit()
 	case "wait":
 		endTime := r.now + time.Duration(require.Value(strconv.Atoi(r.words[0])))*time.Millisecond
 		for wakeTime := r.GetWakeTime(); wakeTime <= endTime; wakeTime = r.GetWakeTime() {
@@ -120,10 +137,14 @@ func (r *scriptRunner) applyInput(line string) (outputs []string) {
 		}
 		r.SetTime(endTime)
 	case "update":
-		r.ApplyUpdate(r.parseRequest(), r.parseUpdate())
+		r.ApplyUpdate(r.parseNode(), r.parseUpdate())
 	case "error":
-		r.ApplyFailure(r.parseRequest(), Failure{
-			Kind: FailureKind(slices.Index(failureNames, r.words[1])), Code: r.findOption("code", "refused"),
+		var ids []ledger.Hash
+		for _, word := range r.words[1:] {
+			ids = append(ids, parseID(word)) // An option is the id of no transaction.
+		}
+		r.ApplyFailure(r.parseNode(), ids, Failure{
+			Kind: FailureKind(slices.Index(failureNames, r.words[0])), Code: r.findOption("code", "refused"),
 			RetryAfter: r.parseDuration("retry_after_ms", 0), PausesOrders: r.hasFlag("pause"),
 		})
 	case "verdict":
@@ -136,13 +157,11 @@ func (r *scriptRunner) applyInput(line string) (outputs []string) {
 		r.Remove(parseID(r.words[0]))
 	case "next_sequence":
 		return []string{fmt.Sprint("sequence ", r.GetNextSequence(r.parseLane(), r.parseNumber("sequence", 0)))}
-	case "paused":
-		return []string{fmt.Sprint("paused ", r.IsPaused())}
 	case "end":
 	default:
 		r.t.Fatalf("input %q is unknown", line)
 	}
-	for _, output := range r.TakeOutputs() {
+	for _, output := range r.TakeOutputs(nil) {
 		outputs = append(outputs, formatOutput(output))
 	}
 	return outputs
@@ -163,13 +182,18 @@ func (r *scriptRunner) parseUpdate() *api.SubmissionUpdate {
 
 func formatOutput(output Output) string {
 	id := formatID(output.ID)
+	if output.Ticket != nil {
+		id = output.Ticket.Call.(string)
+	}
 	var ids string
 	for _, member := range output.IDs {
 		ids += " " + formatID(member)
 	}
 	return map[OutputType]string{
-		OutputSend:        fmt.Sprintf("send r%d node=%d%s", output.Request, output.Node, ids),
-		OutputClose:       fmt.Sprintf("close r%d", output.Request),
+		OutputSign:        "sign " + id,
+		OutputNoCredit:    "no_credit " + id,
+		OutputSend:        fmt.Sprintf("send node=%d%s", output.Node, ids),
+		OutputRelease:     fmt.Sprintf("release node=%d%s", output.Node, ids),
 		OutputProgress:    fmt.Sprintf("progress %s %s", id, output.Stage),
 		OutputVerify:      fmt.Sprintf("verify %s node=%d %s", id, output.Node, verdictNames[output.Claim]),
 		OutputSignNoOp:    fmt.Sprintf("sign_no_op lane=%d sequence=%d", output.Lane.Index, output.Sequence),
@@ -177,6 +201,5 @@ func formatOutput(output Output) string {
 		OutputUnconfirmed: "unconfirmed " + id,
 		OutputFinal:       "final " + id,
 		OutputFailed:      fmt.Sprintf("failed %s %s", id, output.Code),
-		OutputShed:        "shed " + id,
 	}[output.Type]
 }

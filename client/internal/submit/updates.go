@@ -2,6 +2,7 @@ package submit
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,12 +14,11 @@ const (
 	// updateIntervalMsMax bounds the silence that a node can announce.
 	updateIntervalMsMax = 20_000
 
-	// A node may withhold a transaction, its payment or its blocks. These limits double each time that a transaction reaches one,
-	// because a long queue looks the same.
-	inclusionBlocksMax = 3
-	paymentBlocksMax   = 32
-	blockTimeout       = 10 * time.Second
-	stallFactorMax     = 32
+	// A node may withhold a transaction, its payment or its blocks. These limits and Config.InclusionBlocksMax double each time
+	// that a transaction reaches one, because a long queue looks the same.
+	paymentBlocksMax = 32
+	blockTimeout     = 10 * time.Second
+	stallFactorMax   = 32
 )
 
 // stallWatch holds the first and the highest block that node has reported for a transaction, and when the latter arrived.
@@ -29,64 +29,90 @@ type stallWatch struct {
 	factor              uint64
 }
 
-// ApplyUpdate applies one line of the response to a request.
-func (m *Machine) ApplyUpdate(id RequestID, update *api.SubmissionUpdate) {
-	open := m.requests[id]
-	if open == nil {
-		return
-	}
-	open.deadline = m.computeDeadline(open.group, min(update.NextUpdateMs, updateIntervalMsMax))
+// ApplyUpdate applies what node has sent: the transactions that have changed, or only its head.
+func (m *Machine) ApplyUpdate(node int, update *api.SubmissionUpdate) {
+	l := &m.links[node]
+	l.deadline = m.computeDeadline(time.Duration(min(update.NextUpdateMs, updateIntervalMsMax)) * time.Millisecond)
+	failureCount := m.failureCount
 	if update.PauseOrdersMs > 0 {
-		m.PauseOrders(open.node, time.Duration(min(update.PauseOrdersMs, uint64(PauseMax.Milliseconds())))*time.Millisecond)
+		m.startPause(time.Duration(min(update.PauseOrdersMs, updateIntervalMsMax)) * time.Millisecond)
 	}
-	deferred := slices.DeleteFunc(open.deferred, func(earlier api.TransactionProgress) bool {
-		return slices.ContainsFunc(update.Transactions, func(later api.TransactionProgress) bool { return later.ID == earlier.ID })
-	})
-	open.deferred = nil
-	for _, statement := range append(deferred, update.Transactions...) {
-		if e := m.entries[statement.ID]; open.entries[e] {
-			m.applyStatement(open, e, statement, update)
+	for _, e := range l.unwatched {
+		if e.link == l {
+			m.watchHeight(e, update.Height)
 		}
 	}
-	isStalled, omittedLanes := false, map[Lane]bool{}
-	for e := range open.entries {
-		if m.detectStall(e, open.node, update.Height) {
-			if isStalled = true; !e.isIncluded && !omittedLanes[e.Lane] {
-				omittedLanes[e.Lane] = true
-				m.emit(Output{Type: OutputReadAccount, Lane: e.Lane})
-			}
+	l.unwatched = nil
+	for _, statement := range update.Transactions {
+		if e := m.entries[statement.ID]; e != nil && e.link == l {
+			delete(l.deferred, e)
+			m.applyStatement(e, statement, update.Height)
 		}
 	}
-	if len(open.entries) == 0 {
-		m.closeRequest(open)
-	} else if isStalled || (update.Stale && m.config.NodeCount > 1) {
-		m.closeRequest(open)
-		m.retryRequest(open, 0, false)
+	var leaving []*entry
+	if update.Height != l.height || m.now-l.heightTime >= blockTimeout {
+		leaving = m.findStalledEntries(l, update.Height)
+	}
+	if !update.Stale {
+		l.leaveTime = Never
+	} else if m.failureCount = failureCount; m.config.NodeCount > 1 {
+		// In an election every node is stale. After one round, each gets as much time as a silent one.
+		if l.leaveTime = min(l.leaveTime, m.computeDeadline(0)); l.leaveTime <= m.now || failureCount < m.config.NodeCount {
+			leaving = l.listEntries()
+		}
+	}
+	if len(leaving) > 0 {
+		m.releaseEntries(node, leaving)
+		m.retryEntries(node, leaving, 0, false)
 	}
 }
 
-func (m *Machine) applyStatement(open *request, e *entry, statement api.TransactionProgress, update *api.SubmissionUpdate) {
-	stage := statement.Stage
-	if update.PauseOrdersMs == 0 && !e.isUrgent() && e.stage == StageSending && m.pauseCount > 0 {
-		m.pauseCount--
+// findStalledEntries visits every entry of l, so it runs once for each block.
+func (m *Machine) findStalledEntries(l *link, height uint64) (stalled []*entry) {
+	if height != l.height {
+		l.height, l.heightTime = height, m.now
+		for _, e := range sortEntries(slices.Collect(maps.Keys(l.deferred))) {
+			statement := l.deferred[e]
+			delete(l.deferred, e)
+			m.applyStatement(e, statement, height)
+		}
 	}
-	e.wasDeclined = false
+	var omittedLanes map[Lane]bool
+	for e := range l.entries {
+		if !m.detectStall(e, height) {
+			continue
+		}
+		if stalled = append(stalled, e); omittedLanes == nil {
+			omittedLanes = map[Lane]bool{}
+		}
+		if !e.isIncluded && !omittedLanes[e.Lane] {
+			omittedLanes[e.Lane] = true
+			m.emit(Output{Type: OutputReadAccount, Lane: e.Lane})
+		}
+	}
+	return sortEntries(stalled)
+}
+
+func (m *Machine) applyStatement(e *entry, statement api.TransactionProgress, height uint64) {
+	stage, node := statement.Stage, e.link.node
+	if e.stage == StageSending { // The blocks that came while it was on its way do not count.
+		e.watch.startHeight = height
+	}
 	isIncluded := stage == api.StageIncluded || stage == api.StagePaid || stage == api.StageFinal
 	// A fork always raises the height, so a node without a higher block cannot revoke an inclusion.
-	isLagging := !isIncluded && e.isIncluded && update.Height <= e.inclusionHead
+	isLagging := !isIncluded && e.isIncluded && height <= e.inclusionHead
 	if !isLagging {
-		e.isIncluded, e.inclusionHead = isIncluded, update.Height
+		e.isIncluded, e.inclusionHead = isIncluded, height
 	}
 	if stage == api.StageRefused {
 		if e.mayBeAccepted && !isLagging {
 			m.setStage(e, api.StageUnknown, nil)
 		}
-		m.applyRefusal(e, open.node, statement.Refusal, update.Height)
+		m.applyRefusal(e, node, statement.Refusal, height)
 		return
 	}
-	m.markAccepted(e)
-	if isIncluded {
-		open.group.failureCount = 0
+	if e.mayBeAccepted = true; isIncluded {
+		m.failureCount = 0
 	}
 	if isIncluded || stage == api.StageMempool {
 		e.wasAdmitted, e.refusalHeight = true, 0
@@ -96,15 +122,12 @@ func (m *Machine) applyStatement(open *request, e *entry, statement api.Transact
 		}
 	}
 	if isLagging {
-		open.deferred = append(open.deferred, statement)
+		e.link.deferred[e] = statement
 	} else {
 		m.setStage(e, stage, statement.Outcome)
 	}
-	if e.Kind == KindUrgent {
-		m.abandonObstacles(e.lane)
-	}
 	if stage == api.StageFinal {
-		m.applyFinality(e, open.node)
+		m.applyFinality(e, node)
 	}
 }
 
@@ -121,19 +144,17 @@ func (m *Machine) applyFinality(e *entry, node int) {
 	}
 }
 
-func (m *Machine) markAccepted(e *entry) {
-	e.mayBeAccepted = true
-	m.fillShedSequences(e)
-}
-
-func (m *Machine) detectStall(e *entry, node int, height uint64) bool {
-	watch := &e.watch
-	if watch.node != node {
-		*watch = stallWatch{node: node, startHeight: height, height: height, heightTime: m.now, factor: watch.factor}
+func (m *Machine) watchHeight(e *entry, height uint64) {
+	if watch := &e.watch; watch.node != e.link.node {
+		*watch = stallWatch{node: e.link.node, startHeight: height, height: height, heightTime: m.now, factor: watch.factor}
 	} else if height > watch.height {
 		watch.height, watch.heightTime = height, m.now
 	}
-	blockCountMax := uint64(inclusionBlocksMax)
+}
+
+func (m *Machine) detectStall(e *entry, height uint64) bool {
+	m.watchHeight(e, height)
+	watch, blockCountMax := &e.watch, m.config.InclusionBlocksMax
 	if e.isIncluded {
 		blockCountMax = paymentBlocksMax
 	}
@@ -171,39 +192,56 @@ func (m *Machine) applyRefusal(e *entry, node int, refusal *api.Refusal, height 
 	}
 }
 
-// ApplyFailure applies the early end of a request.
-func (m *Machine) ApplyFailure(id RequestID, failure Failure) {
-	ended := m.requests[id]
-	if ended == nil {
-		return
-	}
-	delete(m.requests, id)
-	entries := ended.listEntries()
-	declinedBefore := slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !e.wasDeclined })
-	for _, e := range entries {
-		e.wasDeclined = failure.Kind == FailureDeclined
-		if failure.Kind == FailureLost || failure.Kind == FailureClosed {
-			m.markAccepted(e)
+// ApplyFailure says that node no longer follows ids. It ignores those that have left node since.
+func (m *Machine) ApplyFailure(node int, ids []ledger.Hash, failure Failure) {
+	var entries []*entry
+	for _, id := range ids {
+		if e := m.entries[id]; e != nil && e.link == &m.links[node] {
+			m.detach(e)
+			entries = append(entries, e)
 		}
+	}
+	if len(entries) > 0 {
+		m.failEntries(node, entries, failure)
+	}
+}
+
+// failEntries takes entries that are on no link.
+func (m *Machine) failEntries(node int, entries []*entry, failure Failure) {
+	keepsNode := failure.PausesOrders
+	for _, e := range entries {
 		stage := StageBusy
-		if e.mayBeAccepted {
+		if e.mayBeAccepted = e.mayBeAccepted || failure.Kind == FailureLost; e.mayBeAccepted {
 			stage = api.StageUnknown
 		}
-		if failure.Kind == FailureClosed {
-			m.schedule(e, m.now+failure.RetryAfter)
-		} else if !e.isIncluded && e.stage != stage {
+		if !e.isIncluded && e.stage != stage {
 			m.setStage(e, stage, nil)
 		}
-		if failure.Kind == FailureInvalid {
-			m.applyRefusal(e, ended.node, &api.Refusal{Code: ledger.SubmitCode(failure.Code)}, 0)
-		}
+		keepsNode, e.hasWaitedForPause = keepsNode && !e.hasWaitedForPause, failure.PausesOrders && !e.hasWaitedForPause
 	}
-	if failure.Kind == FailureClosed || failure.Kind == FailureInvalid {
+	entries = slices.DeleteFunc(entries, func(e *entry) bool {
+		switch {
+		case failure.Kind == FailureInvalid:
+			m.applyRefusal(e, node, &api.Refusal{Code: ledger.SubmitCode(failure.Code)}, 0)
+		case failure.Kind == FailurePostponed, failure.Kind == FailureLost && e.IsResumed && !e.wasAdmitted:
+			m.retryEntry(e, node) // A node may lack the blocks to answer for an old transaction, which must delay no other.
+		default:
+			return false
+		}
+		return true
+	})
+	if len(entries) == 0 {
 		return
 	}
-	keepsNode := failure.PausesOrders && !m.startPause(failure.RetryAfter) && len(declinedBefore) == 0
-	m.retryRequest(ended, failure.RetryAfter, keepsNode)
-	if failure.Kind == FailureDeclined {
-		m.applyDecline(entries, declinedBefore, failure)
+	m.retryEntries(node, entries, min(failure.RetryAfter, updateIntervalMsMax*time.Millisecond), keepsNode)
+	if failure.Kind != FailureDeclined {
+		return
+	}
+	// Unless another node gets them at once, a no-op, which needs no credit, is the fastest way past these entries.
+	isOverloaded := m.retryTime > m.now && (failure.Code == api.CodeOverloaded || failure.Code == api.CodeRateLimited)
+	for _, e := range entries {
+		if e.Kind != KindNoOp && ((e.Deadline <= m.now && !e.mayBeAccepted) || (isOverloaded && e.blocksUrgentEntry())) {
+			m.abandonEntry(e, api.CodeOverloaded)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,7 +34,7 @@ type Ledger interface {
 	FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error
 }
 
-// Direct is the Transport to the ledger itself, which it trusts. It derives from the ledger's blocks the updates that a node would send.
+// Direct is the way to the ledger itself, which it trusts. It derives from the ledger's blocks the updates that a node would send.
 type Direct struct {
 	ledger  Ledger
 	chainID ledger.ChainID
@@ -45,7 +46,7 @@ type Direct struct {
 	chain followedChain
 }
 
-// NewDirect returns the Transport to base, which info describes. FollowBlocks must run while it is used.
+// NewDirect returns the Direct of base, which info describes. FollowBlocks must run while it is used.
 func NewDirect(base Ledger, info ledger.Info) *Direct {
 	direct := &Direct{ledger: base, chainID: info.ChainID, chain: followedChain{
 		headHeight: info.Head.Height, heights: map[ledger.Hash]uint64{}, causes: map[ledger.Hash]*refusalCause{},
@@ -66,11 +67,16 @@ type directWait struct {
 	wasSent bool
 }
 
-// Send implements Transport. Like a node, it submits again whenever the mempool may have lost transactions.
-func (d *Direct) Send(ctx context.Context, request Request, handle func(*api.SubmissionUpdate)) error {
-	waits := make([]*directWait, len(request.Transactions))
-	for index, signed := range request.Transactions {
-		waits[index] = &directWait{signed: signed, id: signed.ComputeID(), wasSent: request.WasSent[index]}
+// NewLink returns a Link whose requests have no limits, because submit divides them in order.
+func (d *Direct) NewLink(handler Handler) Link {
+	return newRequestLink(d.follow, requestLimits{lengthMax: math.MaxInt, bytesMax: math.MaxInt, openCountMax: math.MaxInt32, creditCount: math.MaxInt}, handler)
+}
+
+// follow is a requestFunc. Like a node, it submits again whenever the mempool may have lost transactions.
+func (d *Direct) follow(ctx context.Context, transactions []*Transaction, handle func(*api.SubmissionUpdate)) error {
+	waits := make([]*directWait, len(transactions))
+	for index, transaction := range transactions {
+		waits[index] = &directWait{signed: transaction.Sign(), id: transaction.ID, wasSent: transaction.IsRepeated}
 	}
 	for submittedResetCount := -1; ; {
 		_, changed := d.changed.Load()

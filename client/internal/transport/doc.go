@@ -1,3 +1,4 @@
-// Package transport carries the requests of package submit, through nodes or directly to the ledger. A transport makes one
-// attempt and reports what it sees. It never decides where or when to try again.
+// Package transport carries the transactions that package submit sends: on a node's trader stream, in HTTP requests if that is
+// not available, or directly to the ledger. A Link makes one attempt and reports what it sees. It never decides where or when
+// to try again.
 package transport

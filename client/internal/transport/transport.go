@@ -1,41 +1,59 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// Transport is a way to the ledger.
-type Transport interface {
-	// Send offers the transactions of request, and passes each change of their states to handle until ctx ends or an error occurs.
-	Send(ctx context.Context, request Request, handle func(*api.SubmissionUpdate)) error
+// Link is one sender's way to one node, or to the ledger. Its methods neither block nor call its Handler.
+type Link interface {
+	// Send offers transactions in order, and reports on each until it is final, refused, failed or released.
+	Send(transactions []*Transaction)
+	// Release stops following the transactions with ids.
+	Release(ids []ledger.Hash)
+	// HasCredit reports whether the node would take a new transaction at once. After false, HandleCredit follows.
+	HasCredit() bool
+	// GetResponseTime returns the time within which an update follows a Send.
+	GetResponseTime() time.Duration
+	// GetStatus returns what a stream says of its node. It is nil without a connection, and while the node is stale.
+	GetStatus() *traderstream.Status
+	// Close releases everything. The Handler may still get calls that had begun.
+	Close()
 }
 
-// Request is a submit.OutputSend with the signed transactions.
-type Request struct {
-	Node         int
-	Transactions []*ledger.SignedTransaction
-	// WasSent says for each of Transactions whether an earlier request had it.
-	WasSent []bool
-	// ConcernsExchange is set if a halted exchange would never report the outcome of some transaction.
-	ConcernsExchange bool
-	// NeedsCurrentNode is set for a deposit whose check before its signature is no longer recent.
-	NeedsCurrentNode bool
+// Handler receives what a Link sees.
+type Handler interface {
+	// HandleUpdate may modify the transactions of update, and must not keep update.
+	HandleUpdate(update *api.SubmissionUpdate)
+	// HandleFailure says that the Link no longer follows ids.
+	HandleFailure(ids []ledger.Hash, err error)
+	HandleCredit()
 }
 
-// unsentError is a failure before the transactions were sent.
-type unsentError struct{ error }
+// Transaction is what a Link needs of a transaction. It is constant.
+type Transaction struct {
+	ID ledger.Hash
+	// Sign returns the same result at each call. The first is slow.
+	Sign func() *ledger.SignedTransaction
+	// SizeBytes is at least its encoded size.
+	SizeBytes int
+	// IsUrgent is set if it needs no credit.
+	IsUrgent bool
+	// Flags apply on a stream.
+	Flags traderstream.SubmitFlags
+	// IsRepeated is set if it was sent before, and MayBeHeld if a node may then have taken it.
+	IsRepeated, MayBeHeld bool
+}
 
-func (e unsentError) Unwrap() error { return e.error }
-
-// Classify converts an error of Transport.Send.
+// Classify converts an error of Handler.HandleFailure.
 func Classify(err error) submit.Failure {
 	failure := submit.Failure{RetryAfter: nodepool.GetRetryAfter(err), PausesOrders: nodepool.RequestsPause(err)}
 	answer, isAnswer := errors.AsType[*api.Error](err)
@@ -44,7 +62,7 @@ func Classify(err error) submit.Failure {
 	}
 	networkError, isNetworkError := errors.AsType[*net.OpError](err)
 	switch {
-	case errors.As(err, new(unsentError)), isNetworkError && networkError.Op == "dial",
+	case isNetworkError && networkError.Op == "dial",
 		isAnswer && (answer.Status == http.StatusTooManyRequests || answer.Status == http.StatusServiceUnavailable):
 		failure.Kind = submit.FailureDeclined
 	case isAnswer && answer.Status == http.StatusRequestEntityTooLarge:

@@ -43,6 +43,7 @@ import type {
 import { ClaimChecker, RECEIPT_WAIT_MS, ReceiptUnavailable } from "./delivery/claims.js";
 import { HttpTransport } from "./delivery/http-transport.js";
 import type { RecordContent } from "./delivery/record.js";
+import { countBlocks } from "./delivery/sender.js";
 import type { SubmissionRecord } from "./delivery/submission.js";
 import { SubmissionTracker } from "./delivery/tracker.js";
 import {
@@ -69,8 +70,8 @@ import { requireCoin } from "./protocol/payment.js";
 import { PublicClient, type PublicClientOptions } from "./public-client.js";
 import type * as wire from "./wire/index.js";
 
-/** A withdrawal that a fork has dropped is included again, or has expired, within this many blocks of 3 s. */
-const MISSING_PAYOUT_BLOCKS_MAX = 202;
+/** A withdrawal that a fork has dropped is included again, or has expired, within the blocks of this time. */
+const MISSING_PAYOUT_MS_MAX = 606_000;
 /** The number of operations that a transaction can have. */
 const OPERATION_COUNT_MAX = 2048;
 /** waitForWithdrawal ends once each node has made this many claims that no receipt supports. */
@@ -282,10 +283,11 @@ export class AccountClient extends PublicClient {
         }
         const height = payout ? undefined : await this.checkMissingPayout(id);
         missingSinceHeight = height === undefined ? undefined : (missingSinceHeight ?? height);
-        if (height !== undefined && height - (missingSinceHeight ?? height) >= MISSING_PAYOUT_BLOCKS_MAX) {
+        const blockCountMax = countBlocks(this.pool.trust, MISSING_PAYOUT_MS_MAX);
+        if (height !== undefined && height - (missingSinceHeight ?? height) >= blockCountMax) {
           this.pool.reportFailure(this.pool.currentUrl);
           throw new KalderaError(
-            `the node has known neither payout ${id} nor its rejection for ${MISSING_PAYOUT_BLOCKS_MAX} blocks; it may have pruned either, so wait again on the next node or resume the withdrawal's record`,
+            `the node has known neither payout ${id} nor its rejection for ${blockCountMax} blocks; it may have pruned either, so wait again on the next node or resume the withdrawal's record`,
           );
         }
         const warning = onWarning && !payout?.payment ? await this.fetchSettlementWarning() : undefined;

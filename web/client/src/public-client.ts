@@ -58,6 +58,7 @@ import type * as wire from "./wire/index.js";
 const DEFAULT_RETRY_DELAY_MS = 500;
 const RETRY_DELAY_MS_MAX = 86_400_000;
 const DEFAULT_SUBMIT_TIMEOUT_MS = 30_000;
+const DEFAULT_CREDIT_TIMEOUT_MS = 10_000;
 const DEFAULT_OPEN_REQUESTS_MAX = 256;
 
 export interface PublicClientOptions extends PoolOptions {
@@ -67,7 +68,9 @@ export interface PublicClientOptions extends PoolOptions {
   pollIntervalMs?: number;
   /** For how long a transaction is offered to nodes that decline it as overloaded. */
   submitTimeoutMs?: number;
-  /** Beyond this number of open submissions, transactions share one. A browser has six HTTP/1.1 connections. */
+  /** For how long a call other than a cancel or a withdrawal waits, unsigned, until a node has capacity. */
+  creditTimeoutMs?: number;
+  /** Without a stream, transactions share a request beyond this number. A browser has six HTTP/1.1 connections. */
   openRequestsMax?: number;
 }
 
@@ -105,12 +108,14 @@ export class PublicClient {
       "streamIdleTimeoutMs",
       "pollIntervalMs",
       "submitTimeoutMs",
+      "creditTimeoutMs",
       "openRequestsMax",
     ]);
     this.trackerOptions = {
       firstDelayMs:
         parseDuration("pollIntervalMs", options.pollIntervalMs, RETRY_DELAY_MS_MAX) ?? DEFAULT_RETRY_DELAY_MS,
       submitTimeoutMs: parseInteger("submitTimeoutMs", options.submitTimeoutMs, 0) ?? DEFAULT_SUBMIT_TIMEOUT_MS,
+      creditTimeoutMs: parseDuration("creditTimeoutMs", options.creditTimeoutMs) ?? DEFAULT_CREDIT_TIMEOUT_MS,
       openRequestsMax: parseInteger("openRequestsMax", options.openRequestsMax, 1) ?? DEFAULT_OPEN_REQUESTS_MAX,
     };
     parseFlag("trustNodes", options.trustNodes);

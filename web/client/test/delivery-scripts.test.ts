@@ -3,7 +3,7 @@
 import { readdirSync, readFileSync } from "node:fs";
 import { describe, expect, test } from "vitest";
 import { DeliveryMachine } from "../src/delivery/machine.js";
-import type { Delivery, ErrorInput, Input, Output, Statement, Verdict } from "../src/delivery/messages.js";
+import type { Delivery, ErrorInput, Input, Output, Statement, Ticket, Verdict } from "../src/delivery/messages.js";
 
 const DIRECTORY = new URL("../../../testdata/client/delivery/", import.meta.url);
 
@@ -24,12 +24,14 @@ class Arguments {
   }
 }
 
-function createMachine(options: Arguments): DeliveryMachine {
+function createMachine(options: Arguments, credits: number[]): DeliveryMachine {
   return new DeliveryMachine({
     nodeCount: options.getNumber("nodes", 1),
     retryDelayMs: options.getNumber("retry_delay_ms", 500),
-    submitTimeoutMs: options.getNumber("submit_timeout_ms", 30_000),
-    openRequestsMax: options.getNumber("open_requests_max", 256),
+    inclusionBlocksMax: options.getNumber("inclusion_blocks_max", 3),
+    refusalBlocksMax: options.getNumber("refusal_blocks_max"),
+    hasCredit: (node) => credits[node] > 0 && credits[node]-- > 0,
+    getResponseMs: () => options.getNumber("response_ms", 1750),
     addJitter: (delayMs) => delayMs,
   });
 }
@@ -39,25 +41,41 @@ function parseStatement(word: string): Statement {
   return { id, stage, refusal: code && { code, final: final === "final" } } as Statement;
 }
 
-function parseInput(command: string, options: Arguments): Input {
+function parseInput(command: string, options: Arguments, nowMs: number): Input {
   const [id, second] = options.words;
-  const [request, lane, sequence] = [Number(id.slice(1)), options.getNumber("lane", 1), options.getNumber("sequence")];
+  const [node, lane, sequence] = [
+    options.getNumber("node"),
+    options.getNumber("lane", 1),
+    options.getNumber("sequence"),
+  ];
+  const deadlineMs = nowMs + options.getNumber("timeout_ms", 3_600_000);
   switch (command) {
+    case "call":
+      return { type: "call", ticket: { id, deadlineMs } as Ticket };
+    case "credit":
+      return { type: "credit" };
     case "add": {
       const kind = (options.getText("kind") ?? "other") as Delivery["kind"];
       const [isPayment, isResumed, isKeyless] = ["payment", "resumed", "keyless"].map((name) => options.hasFlag(name));
-      const [group, size] = [options.getText("group") ?? "", options.getNumber("size")];
-      return { type: "add", delivery: { id, lane, sequence, kind, isPayment, isResumed, isKeyless, group, size } };
+      return { type: "add", delivery: { id, lane, sequence, kind, isPayment, isResumed, isKeyless, deadlineMs } };
     }
     case "update": {
       const [height, nextUpdateMs, pauseMs] = ["height", "next_ms", "pause_ms"].map((name) => options.getNumber(name));
       const statements = options.words.filter((word) => word.includes(":")).map(parseStatement);
-      return { type: "update", request, height, isStale: options.hasFlag("stale"), nextUpdateMs, pauseMs, statements };
+      return { type: "update", node, height, isStale: options.hasFlag("stale"), nextUpdateMs, pauseMs, statements };
     }
     case "error": {
       const [retryAfterMs, pausesOrders] = [options.getNumber("retry_after_ms"), options.hasFlag("pause")];
-      const kind = second as ErrorInput["kind"];
-      return { type: "error", request, kind, retryAfterMs, pausesOrders, code: options.getText("code") };
+      const kind = id as ErrorInput["kind"];
+      return {
+        type: "error",
+        node,
+        ids: options.words,
+        kind,
+        retryAfterMs,
+        pausesOrders,
+        code: options.getText("code"),
+      };
     }
     case "verdict":
       return { type: "verdict", id, verdict: second as Verdict };
@@ -72,10 +90,12 @@ function parseInput(command: string, options: Arguments): Input {
 
 function formatOutput(output: Output): string {
   switch (output.type) {
+    case "sign":
+    case "no_credit":
+      return `${output.type} ${(output.ticket as Ticket & { id: string }).id}`;
     case "send":
-      return `send r${output.request} node=${output.node} ${output.ids.join(" ")}`;
-    case "close":
-      return `close r${output.request}`;
+    case "release":
+      return `${output.type} node=${output.node} ${output.ids.join(" ")}`;
     case "progress":
       return `progress ${output.id} ${output.stage}`;
     case "verify":
@@ -92,19 +112,21 @@ function formatOutput(output: Output): string {
 }
 
 class ScriptRunner {
-  #machine = createMachine(new Arguments([]));
+  readonly #credits: number[] = [];
+  #machine = createMachine(new Arguments([]), this.#credits);
   #nowMs = 0;
 
   runLine(line: string): string[] {
     const [command, ...words] = line.split(/\s+/);
     const options = new Arguments(words);
-    if (command === "config") this.#machine = createMachine(options);
+    const node = options.getNumber("node");
+    if (command === "credit") this.#credits[node] = (this.#credits[node] ?? 0) + options.getNumber("amount");
+    if (command === "config") this.#machine = createMachine(options, this.#credits);
     else if (command === "select") this.#machine.node = Number(words[0]);
     else if (command === "wait") return this.#advanceClock(Number(words[0])).map(formatOutput);
-    else if (command === "paused") return [`paused ${this.#machine.isPaused(this.#nowMs)}`];
     else if (command === "next_sequence") {
       return [`sequence ${this.#machine.getNextSequence(options.getNumber("lane", 1), options.getNumber("sequence"))}`];
-    } else return this.#machine.step(this.#nowMs, parseInput(command, options)).map(formatOutput);
+    } else return this.#machine.step(this.#nowMs, parseInput(command, options, this.#nowMs)).map(formatOutput);
     return [];
   }
 
@@ -121,7 +143,7 @@ class ScriptRunner {
   }
 }
 
-describe.each(readdirSync(DIRECTORY).filter((name) => !name.startsWith("go_")))("%s", (fileName) => {
+describe.each(readdirSync(DIRECTORY))("%s", (fileName) => {
   const text = readFileSync(new URL(fileName, DIRECTORY), "utf8").replace(/ *#.*/g, "");
   const cases = text.split(/^== /m).map((script) => script.trim().split(/\n+(?![>\n])/));
   test.each(cases.slice(1).map(([name, ...steps]) => [name, steps] as const))("%s", (_name, steps) => {

@@ -204,17 +204,19 @@ test("no-ops fill the gap below an overstated sequence number, and later calls k
 
 test("a call behind a gap that is too long to fill ends as unconfirmed, and does not block the next", async () => {
   const fixture = new Fixture(new FakeLedger(), 2);
-  const [blocked, next] = [await sendWithOverstatedSequence(fixture, 50_000), await fixture.sendTransaction(true)];
+  const blocked = await sendWithOverstatedSequence(fixture, 50_000);
+  await vi.advanceTimersByTimeAsync(1000);
+  const next = await fixture.sendTransaction(true);
   await fixture.advanceBlocks(3);
   expect([blocked.unconfirmedCause, next.state.status]).toEqual([expect.stringContaining("far above"), "final"]);
 });
 
-test("under overload a cancel executes after one retry delay behind more declined transactions than one request holds", async () => {
+test("under overload a cancel executes at once behind more declined transactions than one request holds", async () => {
   const fixture = new Fixture();
   fixture.gateways.faults[0] = "overloaded";
   for (let index = 0; index < 130; index++) await fixture.signTransaction(false, false);
   const cancel = await fixture.signTransaction(true);
   fixture.gateways.exemptTransactions.add(cancel.record.encoded);
-  await fixture.advanceBlocks(3);
+  await fixture.advanceBlocks(1);
   expect(cancel.state.status).toBe("included");
 });

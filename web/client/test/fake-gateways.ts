@@ -1,6 +1,8 @@
 import { ExchangeError, NetworkError, type wire } from "../src/index.js";
 import type { RecordContent } from "../src/delivery/record.js";
-import type { NodeSelection, Transport } from "../src/delivery/tracker.js";
+import type { Link, LinkHandler, Transport } from "../src/delivery/link.js";
+import { RequestLink } from "../src/delivery/request-link.js";
+import type { NodeSelection } from "../src/delivery/tracker.js";
 import type { FakeLedger } from "./fake-ledger.js";
 
 /**
@@ -23,6 +25,8 @@ export type GatewayFault =
   | "false_success"
   | "stale"
   | "lagging";
+
+export const OPEN_REQUESTS_MAX = 4;
 
 /** Gateways in front of one ledger, without sockets. */
 export class FakeGateways implements NodeSelection, Transport {
@@ -55,7 +59,15 @@ export class FakeGateways implements NodeSelection, Transport {
     if (!finalId || (finalId !== id) !== hasFailed) throw new Error("no receipt shows the claim");
   }
 
-  async *submitTransactions(
+  createLink(node: number, handler: LinkHandler): Link {
+    return new RequestLink(
+      (encoded, signal) => this.#submitTransactions(node, encoded, signal),
+      OPEN_REQUESTS_MAX,
+      handler,
+    );
+  }
+
+  async *#submitTransactions(
     node: number,
     transactions: string[],
     signal: AbortSignal,
@@ -68,7 +80,11 @@ export class FakeGateways implements NodeSelection, Transport {
       (fault === "overloaded" || fault === "pausing") &&
       !this.exemptTransactions.has(transactions.at(-1) as string)
     ) {
-      throw new NetworkError("overloaded", { retryAfterMs: 5000, pausesOrders: fault === "pausing" });
+      throw new NetworkError("overloaded", {
+        cause: new ExchangeError("busy", 503, "overloaded"),
+        retryAfterMs: 5000,
+        pausesOrders: fault === "pausing",
+      });
     }
     if (transactions.some((encoded) => this.unansweredTransactions.has(encoded))) {
       throw new NetworkError("no answer", { cause: new ExchangeError("no answer", 502, "ledger_unavailable") });

@@ -5,8 +5,6 @@ import { waitUntilSent } from "../src/delivery/sender.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { Fixture, OPTIONS } from "./submission-fixture.js";
 
-const PAUSES_PER_NODE_MAX = 8;
-
 vi.useFakeTimers();
 
 test("a transaction is final two blocks after its inclusion and is submitted once", async () => {
@@ -66,14 +64,14 @@ test("a lagging gateway revokes no inclusion, and the client leaves it for its l
   expect(submission.state).toEqual({ status: "final", height: 1 });
 });
 
-test("under overload orders share one retry, keep the gateway's delay, and fail safely at the timeout", async () => {
+test("under overload an order keeps the gateway's delay, and fails safely at the timeout", async () => {
   const fixture = new Fixture();
   fixture.gateways.faults[0] = "overloaded";
-  const submissions = [await fixture.sendTransaction(), await fixture.sendTransaction()];
+  const submissions = [await fixture.sendTransaction()];
   await fixture.advanceBlocks(9);
-  expect(submissions.map(({ progress }) => progress.stage)).toEqual(["busy", "busy"]);
-  expect(fixture.gateways.requests.map(({ length }) => length)).toEqual([1, 2, 2, 2, 2, 2]);
-  // Their no-ops are final three blocks after the timeout.
+  expect(submissions.map(({ progress }) => progress.stage)).toEqual(["busy"]);
+  expect(fixture.gateways.requests.map(({ length }) => length)).toEqual([1, 1, 1, 1, 1, 1]);
+  // Its no-op is final three blocks after the timeout.
   await fixture.advanceBlocks(3 + 3);
   for (const { state } of submissions) expect(state).toMatchObject({ error: { code: "overloaded" } });
   fixture.gateways.faults[0] = undefined;
@@ -81,25 +79,47 @@ test("under overload orders share one retry, keep the gateway's delay, and fail 
   for (const { id } of submissions) expect(fixture.ledger.listExecutedIds()).not.toContain(id);
 });
 
-test("a pause fails later orders at once, costs one order and its no-op, and leaves a gateway that only pauses", async () => {
+test("a pause delays later orders but no cancel, and a gateway that only pauses is left", async () => {
   const fixture = new Fixture(new FakeLedger(), 2);
-  fixture.gateways.faults[0] = "pausing";
-  for (let pauseCount = 1; pauseCount <= PAUSES_PER_NODE_MAX; pauseCount++) {
-    const declined = await fixture.sendTransaction();
-    await expect(fixture.signTransaction()).rejects.toMatchObject({ code: "overloaded" });
-    await fixture.advanceBlocks(3);
-    expect(declined.state).toMatchObject({ error: { code: "overloaded" } });
-    expect(fixture.gateways.requests).toHaveLength(2 * pauseCount);
-  }
-  expect((await fixture.sendTransaction()).progress.stage).toBe("mempool");
+  fixture.gateways.faults[0] = "announcing_pause";
+  await fixture.sendTransaction();
+  const signing = fixture.signTransaction(false, false);
+  expect((await fixture.sendTransaction(true)).record.sequence).toBe(1);
+  await vi.advanceTimersByTimeAsync(4010);
+  expect([(await signing).record.sequence, fixture.gateways.currentIndex]).toEqual([2, 1]);
 });
 
-test("a pause in an update fails later orders, but no cancel", async () => {
+test("an order without credit fails unsigned: at its timeout, or at once if a cancel covers it", async () => {
   const fixture = new Fixture();
-  fixture.gateways.faults[0] = "announcing_pause";
-  expect((await fixture.sendTransaction()).progress.stage).toBe("mempool");
-  await expect(fixture.signTransaction()).rejects.toMatchObject({ code: "overloaded" });
-  expect((await fixture.sendTransaction(true)).progress.stage).toBe("mempool");
+  fixture.gateways.faults[0] = "overloaded";
+  await fixture.sendTransaction();
+  const terms = {
+    market: 0,
+    side: "buy",
+    type: "limit",
+    timeInForce: "GTC",
+    price: 1n,
+    quantity: 1n,
+    expiryHeight: 0,
+  } as const;
+  const failures: string[] = [];
+  for (const id of [1n, 2n]) {
+    const signing = fixture.signOperation({ kind: "place_order", order: { id, ...terms } });
+    signing.catch(({ code }: { code: string }) => failures.push(`${id} ${code}`));
+  }
+  await fixture.signOperation({ kind: "cancel_order", id: 2n });
+  await vi.advanceTimersByTimeAsync(OPTIONS.creditTimeoutMs - 100);
+  expect(failures).toEqual(["2 overloaded"]);
+  await vi.advanceTimersByTimeAsync(200);
+  expect([failures, fixture.records.length]).toEqual([["2 overloaded", "1 overloaded"], 2]);
+});
+
+test("calls that wait only for a slow signer do not time out, and keep their order with a cancel", async () => {
+  const fixture = new Fixture();
+  fixture.signatureDelayMs = OPTIONS.creditTimeoutMs;
+  const signings = [false, false, false, true, false].map((isUrgent) => fixture.signTransaction(isUrgent));
+  await vi.advanceTimersByTimeAsync(6 * OPTIONS.creditTimeoutMs);
+  expect((await Promise.all(signings)).map(({ record }) => record.sequence)).toEqual([0, 1, 2, 3, 4]);
 });
 
 test("a transaction other than an order waits out a pause on the same gateway", async () => {
@@ -146,7 +166,7 @@ test("under overload a cancel does not wait for an order that was signed just af
   fixture.gateways.exemptTransactions.add(cancel.record.encoded);
   await vi.advanceTimersByTimeAsync(10);
   expect([cancel.progress.stage, order.progress.stage]).toEqual(["mempool", "busy"]);
-  expect(fixture.gateways.requests).toHaveLength(3);
+  expect(fixture.gateways.requests).toHaveLength(2);
 });
 
 test("under overload an admitted order is reported although a new one took over its request", async () => {
@@ -281,15 +301,16 @@ test("under any order of forks and lost messages, each transaction executes once
   const step = fc.constantFrom("send", "block", "wait", "fork_1", "fork_2", "lost_request", "lost_reply", "recover");
   const property = fc.asyncProperty(fc.array(step, { minLength: 20, maxLength: 50 }), async (steps) => {
     const fixture = new Fixture();
-    const submissions: Submission[] = [];
+    const signings: Promise<Submission>[] = [];
     for (const name of [...steps, "recover" as const]) {
-      if (name === "send")
-        submissions.push(...(await Promise.all([fixture.signTransaction(), fixture.signTransaction()])));
+      if (name === "send") signings.push(fixture.signTransaction(true), fixture.signTransaction(true));
       else if (name === "block") fixture.ledger.produceBlocks(1);
       else if (name === "wait") await vi.advanceTimersByTimeAsync(1000);
       else if (name === "fork_1" || name === "fork_2") fixture.ledger.forkChain(name === "fork_1" ? 1 : 2);
       else fixture.gateways.faults[0] = name === "recover" ? undefined : name;
+      await Promise.all(signings);
     }
+    const submissions = await Promise.all(signings);
     await fixture.advanceBlocks(3);
     expect(fixture.ledger.listExecutedIds()).toEqual(submissions.map(({ id }) => id));
     expect(submissions.filter(({ state }) => state.status !== "final")).toEqual([]);

@@ -75,34 +75,3 @@ test.each<[string, () => object]>([
   expect(ledger.listExecutedIds()).toEqual([submission.id]);
   expect(second.requests.filter(({ pathname }) => pathname !== "/v1/status")).toHaveLength(1);
 });
-
-test("a node's pause_orders fails an order without a failover", async () => {
-  const refusal = { ...createErrorBody(503, "overloaded"), retry_after_ms: 5000, pause_orders: true };
-  const ledger = new FakeLedger();
-  let submissionCount = 0;
-  const first = await startFakeNode(async (_url, body) => {
-    if (!body) return ledger.getLedgerAccount("");
-    if (submissionCount++ === 0) return refusal;
-    // The node admits the order's no-op.
-    const { transactions } = body as { transactions: string[] };
-    await ledger.submitAndWait(transactions).next();
-    ledger.produceBlocks(3);
-    return ledger.submitAndWait(transactions);
-  });
-  const second = await startFakeNode();
-  const submission = createClient([first, second]).submitOperations({
-    kind: "place_order",
-    order: {
-      id: 1n,
-      market: 0,
-      side: "buy",
-      type: "limit",
-      timeInForce: "GTC",
-      price: 1n,
-      quantity: 1n,
-      expiryHeight: 0,
-    },
-  });
-  await expect(submission).rejects.toMatchObject({ code: "overloaded" });
-  expect(second.requests.filter(({ pathname }) => pathname !== "/v1/status")).toHaveLength(0);
-});

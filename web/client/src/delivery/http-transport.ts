@@ -1,12 +1,16 @@
 import type { NodePool } from "../node/pool.js";
+import { waitForDelay } from "../node/retry.js";
 import type * as wire from "../wire/index.js";
 import { ClaimChecker } from "./claims.js";
+import type { Link, LinkHandler, Transport } from "./link.js";
 import type { RecordContent } from "./record.js";
-import type { Transport } from "./tracker.js";
+import { RequestLink } from "./request-link.js";
 
 /** A browser has six HTTP/1.1 connections to a node for all its tabs. The others stay free for short requests. */
 const SLOT_COUNT = 3;
 const CHECKS_MAX = 16;
+/** Without a slot, a submission is repeated at this interval. */
+const POLL_INTERVAL_MS = 2000;
 
 /** Uses one HTTP request for each submission and each receipt. */
 export class HttpTransport implements Transport {
@@ -19,22 +23,9 @@ export class HttpTransport implements Transport {
     private readonly openRequestsMax: number,
   ) {}
 
-  async *submitTransactions(
-    node: number,
-    transactions: string[],
-    signal: AbortSignal,
-  ): AsyncGenerator<wire.SubmissionUpdate | "closed"> {
+  createLink(node: number, handler: LinkHandler): Link {
     const url = this.pool.urls[node] as string;
-    const isPolling = !(await this.#acquireSlot(url, signal));
-    let updateCount = 0;
-    for await (const update of this.pool.readUpdates(url, { transactions, until: "final" }, signal)) {
-      yield update;
-      // The first update may precede the ledger's answer.
-      if (isPolling && (++updateCount > 1 || !update.transactions?.some(({ stage }) => stage === "queued"))) {
-        yield "closed";
-        return;
-      }
-    }
+    return new RequestLink((encoded, signal) => this.#readUpdates(url, encoded, signal), this.openRequestsMax, handler);
   }
 
   checkClaim(node: number, content: RecordContent, hasFailed: boolean, lookup?: wire.TransactionLookup): Promise<void> {
@@ -49,6 +40,22 @@ export class HttpTransport implements Transport {
       return hasFailed ? checker.checkFailure(content) : checker.checkExecution(content, lookup);
     });
     return (this.#checks[queueIndex] = check.finally(() => controller.abort()));
+  }
+
+  async *#readUpdates(url: string, transactions: string[], signal: AbortSignal): AsyncGenerator<wire.SubmissionUpdate> {
+    const body = { transactions, until: "final" };
+    while (!(await this.#acquireSlot(url, signal)) && !signal.aborted) {
+      const controller = new AbortController();
+      let updateCount = 0;
+      for await (const update of this.pool.readUpdates(url, body, AbortSignal.any([signal, controller.signal]))) {
+        yield { ...update, next_update_ms: 2 * POLL_INTERVAL_MS };
+        // The first update may precede the ledger's answer.
+        if (++updateCount > 1 || !update.transactions?.some(({ stage }) => stage === "queued")) break;
+      }
+      controller.abort();
+      await waitForDelay(POLL_INTERVAL_MS, signal);
+    }
+    yield* this.pool.readUpdates(url, body, signal);
   }
 
   /** Takes a slot for long requests to url, until signal aborts. Resolves to false if other tabs hold them all. */

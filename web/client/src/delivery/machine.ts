@@ -1,25 +1,21 @@
-import { type BatchMember, buildBatches, isUrgent, REQUEST_TRANSACTIONS_MAX, splitDeclinedBatch } from "./batches.js";
+import { CreditQueue } from "./credit.js";
 import type { Delivery, ErrorInput, Input, Output, Stage, Statement } from "./messages.js";
 import type { UnconfirmedReason, UpdateInput, Verdict } from "./messages.js";
 
-/** The retry delay and SILENCE_MARGIN_MS double with each round of failures, up to this factor. */
+/** The retry delay doubles with each round of failures, up to this factor. */
 const BACKOFF_FACTOR_MAX = 8;
-/** A node sends its first line within this time, and each line announces the time of the next. */
-const FIRST_UPDATE_MS = 1000;
 const UPDATE_INTERVAL_MS_MAX = 20_000;
-const SILENCE_MARGIN_MS = 1250;
-// A node may withhold a transaction, its payment or its blocks. These limits double each time that a transaction
-// reaches one, because a long queue looks the same.
-const INCLUSION_BLOCKS_MAX = 3;
+/** By how much an update may be later than announced. Each round of failures doubles it. */
+const SILENCE_MARGIN_MS = 500;
+const SILENCE_MARGIN_MS_MAX = 10_000;
+// A node may withhold a transaction, its payment or its blocks. These limits and inclusionBlocksMax double each time
+// that a transaction reaches one, because a long queue looks the same.
 const PAYMENT_BLOCKS_MAX = 32;
 const BLOCK_TIMEOUT_MS = 10_000;
 const STALL_FACTOR_MAX = 32;
 const UNCONFIRMED_TIMEOUT_MS = 30_000;
 /** A longer run of unused sequence numbers comes from a node's false answer. */
 const GAP_LENGTH_MAX = 1000;
-// Without these limits, a node could withhold every order by pausing.
-const PAUSE_MS_MAX = 10_000;
-const PAUSES_PER_NODE_MAX = 8;
 
 /** After these refusals another transaction has the sequence number. */
 export const SEQUENCE_TAKEN_CODES = ["sequence_consumed", "sequence_conflict"];
@@ -27,16 +23,31 @@ export const SEQUENCE_TAKEN_CODES = ["sequence_consumed", "sequence_conflict"];
 export interface DeliveryConfig {
   nodeCount: number;
   retryDelayMs: number;
-  submitTimeoutMs: number;
-  openRequestsMax: number;
+  /** The number of blocks that may omit a transaction before it goes to the next node. */
+  inclusionBlocksMax: number;
+  /** For how many blocks an admitted transaction may be refused. A fork may also have dropped the transfer that funds it. */
+  refusalBlocksMax: number;
+  /** Reports whether node would take a new transaction. After false, the driver gives the input "credit" once it may. */
+  hasCredit: (node: number) => boolean;
+  /** Returns the time within which node sends an update after a transaction. Each update announces the next. */
+  getResponseMs: (node: number) => number;
   addJitter: (delayMs: number) => number;
 }
 
-interface Entry extends BatchMember {
-  startMs: number;
+interface Entry extends Delivery {
   stage: Stage;
-  /** The earliest time of its next request. It is Infinity while a request or a verification is open. */
+  /** Set while a node follows it. */
+  link?: Link;
+  /** The earliest time of its next attempt, while it waits for one. */
   dueMs: number;
+  /** That of the machine when it was sent, so that concurrent failures count as one attempt. */
+  failureCount: number;
+  /** Whether a node has admitted it, or has left it unanswered. */
+  mayBeHeld: boolean;
+  /** Whether the ledger has had it, and the head at the first refusal since then. */
+  wasAdmitted?: boolean;
+  refusalHeight?: number;
+  hasWaitedForPause?: boolean;
   failedNode?: number;
   retryCount: number;
   refusalCount: number;
@@ -44,7 +55,7 @@ interface Entry extends BatchMember {
   cause?: string;
   /** The node whose claim is being verified. */
   claimingNode?: number;
-  /** The height of the line that reported its inclusion. */
+  /** The height of the update that reported its inclusion. */
   inclusionHead?: number;
   /** The first and the highest block that node has reported for it, and when the latter arrived. */
   watch?: { node: number; startHeight: number; height: number; timeMs: number };
@@ -53,26 +64,23 @@ interface Entry extends BatchMember {
   unconfirmed?: { reason: UnconfirmedReason; timeMs: number };
 }
 
-interface Group {
-  /** The number of consecutive attempts that have failed since a transaction last reached a block. */
-  failureCount: number;
-  retryMs: number;
-}
-
-interface Request {
-  id: number;
+/** The transactions that one node follows. */
+interface Link {
   node: number;
-  group: Group;
-  /** group.failureCount at its start, so that concurrent requests count as one attempt. */
-  failureCount: number;
   entries: Set<Entry>;
+  /** When the node counts as silent. */
   deadlineMs: number;
+  /** When it is left for being stale. */
+  leaveMs: number;
   /** Statements that revoke an inclusion without a higher block. A node does not repeat them once it has one. */
-  deferred: Statement[];
+  deferred: Map<Entry, Statement>;
+  /** That of the last update, and when it last changed. */
+  height: number;
+  heightTimeMs: number;
 }
 
 /**
- * Decides when and where transactions are sent, and when they have ended. It has no I/O, timer or key.
+ * Decides when a call may be signed, where its transaction is sent, and when it has ended. It has no I/O, timer or key.
  *
  * Invariant: a transaction is signed once, and fails only once its sequence number is final for another transaction.
  * A browser, a proxy or a node may hold a copy, so a refusal, an expiry or an overload proves nothing. It only makes
@@ -82,29 +90,43 @@ export class DeliveryMachine {
   /** The index of the selected node. The driver sets it when a read has selected another. */
   node = 0;
   readonly #entries = new Map<string, Entry>();
-  /** The entries that were declined twice in a row while no urgent entry of their lane was admitted. */
-  readonly #obstacles = new WeakSet<Entry>();
-  readonly #requests = new Map<number, Request>();
-  readonly #groups = new Map<string, Group>();
+  /** The entries that are on no link and in no verification. */
+  readonly #waiting = new Set<Entry>();
+  /** The entries whose unconfirmed time is still to come. */
+  readonly #timed = new Set<Entry>();
+  /** By lane, its entries in the order of their sequence numbers. */
+  readonly #lanes = new Map<number, Entry[]>();
+  readonly #links: Link[];
+  readonly #credit = new CreditQueue();
   /** By lane, the sequence number after the last final one, which a lagging node may not know. */
   readonly #finalSequences = new Map<number, number>();
-  #requestCount = 0;
-  #pauseEndMs = 0;
-  /** The number of pauses, less one for each order that was admitted without one. */
-  #pauseCount = 0;
+  /** The number of consecutive attempts that have failed since a transaction last reached a block. */
+  #failureCount = 0;
+  /** The end of the delay that follows a round of failures. */
+  #retryMs = 0;
   #nowMs = 0;
   #outputs: Output[] = [];
 
-  constructor(private readonly config: DeliveryConfig) {}
+  constructor(readonly config: DeliveryConfig) {
+    const state = { deadlineMs: Infinity, leaveMs: Infinity, height: 0, heightTimeMs: 0 };
+    this.#links = Array.from({ length: config.nodeCount }, (_, node) => ({
+      ...state,
+      node,
+      entries: new Set(),
+      deferred: new Map(),
+    }));
+  }
 
-  /** Only a tick sends, so that concurrent calls share a request. */
+  /** Only a tick sends or signs. */
   step(nowMs: number, input: Input): Output[] {
     [this.#nowMs, this.#outputs] = [nowMs, []];
-    const request = "request" in input ? this.#requests.get(input.request) : undefined;
+    const link = "node" in input ? this.#links[input.node] : undefined;
     const entry = "id" in input ? this.#entries.get(input.id) : undefined;
     if (input.type === "add") this.#addEntry(input.delivery);
-    else if (input.type === "update" && request) this.#applyUpdate(request, input);
-    else if (input.type === "error" && request) this.#applyError(request, input);
+    else if (input.type === "call") this.#credit.addTicket(input.ticket, nowMs);
+    else if (input.type === "credit") this.#credit.retry(input.removedTicket);
+    else if (input.type === "update" && link) this.#applyUpdate(link, input);
+    else if (input.type === "error" && link) this.#applyError(link, input);
     else if (input.type === "verdict" && entry) this.#applyVerdict(entry, input.verdict);
     else if (input.type === "account") this.#fillGaps(input.lane, input.sequence);
     else if (input.type === "remove" && entry) this.#removeEntry(entry);
@@ -114,11 +136,10 @@ export class DeliveryMachine {
 
   /** Returns the time of the next tick, or Infinity. */
   getWakeTimeMs(): number {
-    return Math.min(
-      ...this.#listSendable().map((entry) => this.#getSendTimeMs(entry)),
-      ...[...this.#requests.values()].map(({ deadlineMs }) => deadlineMs),
-      ...[...this.#entries.values()].map(({ unconfirmed }) => unconfirmed?.timeMs ?? Infinity),
-    );
+    let wakeTimeMs = this.#credit.getWakeTimeMs(this.node, this.#retryMs);
+    for (const entry of this.#waiting) wakeTimeMs = Math.min(wakeTimeMs, this.#getSendTimeMs(entry));
+    for (const { unconfirmed } of this.#timed) wakeTimeMs = Math.min(wakeTimeMs, unconfirmed?.timeMs ?? Infinity);
+    return Math.min(wakeTimeMs, ...this.#links.map(getDeadlineMs));
   }
 
   /** accountSequence is a node's pending number, which counts other programs' transactions. */
@@ -126,114 +147,121 @@ export class DeliveryMachine {
     return this.#scanLane(lane, accountSequence).nextSequence;
   }
 
-  /** Reports whether new orders must fail before they are signed. */
-  isPaused(nowMs: number): boolean {
-    return nowMs < this.#pauseEndMs;
-  }
-
   #addEntry(delivery: Delivery): void {
     if (this.#entries.has(delivery.id)) return;
-    const counters = { retryCount: 0, refusalCount: 0, stallFactor: 1 };
-    const state = { stage: "sending" as const, mayBeHeld: delivery.isResumed, wasDeclined: false };
-    this.#entries.set(delivery.id, { ...delivery, ...counters, ...state, startMs: this.#nowMs, dueMs: this.#nowMs });
-    if (isUrgent(delivery)) this.#getGroup(delivery).retryMs = 0;
+    const counters = { retryCount: 0, refusalCount: 0, failureCount: 0, stallFactor: 1 };
+    const entry: Entry = { ...delivery, ...counters, stage: "sending", mayBeHeld: delivery.isResumed, dueMs: 0 };
+    const lane = this.#getLane(entry.lane);
+    lane.splice(lane.findLastIndex(({ sequence }) => sequence <= entry.sequence) + 1, 0, entry);
+    this.#entries.set(entry.id, entry);
+    this.#schedule(entry, this.#nowMs);
+    if (entry.kind !== "other") this.#retryMs = 0;
   }
 
   #applyTick(): void {
-    for (const request of this.#requests.values()) {
-      if (request.deadlineMs > this.#nowMs) continue;
-      this.#outputs.push({ type: "close", request: request.id });
-      this.#applyError(request, { kind: "lost" });
+    for (const link of this.#links) {
+      if (getDeadlineMs(link) > this.#nowMs) continue;
+      this.#failEntries(link.node, this.#releaseEntries(link, [...link.entries]), { kind: "lost" });
     }
-    for (const entry of this.#entries.values()) {
+    for (const entry of this.#timed) {
       if (entry.unconfirmed && entry.unconfirmed.timeMs <= this.#nowMs) this.#reportUnconfirmed(entry);
     }
-    const due = this.#listSendable().filter((entry) => this.#getSendTimeMs(entry) <= this.#nowMs);
-    for (let first = due[0]; first; first = due.find(({ dueMs }) => dueMs !== Infinity)) {
-      const [group, node] = [this.#getGroup(first), this.#selectNode(first)];
-      const members = due.filter(
-        (entry) => entry.dueMs !== Infinity && this.#getGroup(entry) === group && this.#selectNode(entry) === node,
-      );
-      if (this.#requests.size >= this.config.openRequestsMax) this.#mergeRequests(group, members);
-      for (const batch of buildBatches(members)) this.#openRequest(group, node, batch);
+    const due = [...this.#waiting].filter((entry) => this.#getSendTimeMs(entry) <= this.#nowMs);
+    // The credit is current only once the driver has sent every earlier call.
+    if (due.length === 0) return this.#serveTickets();
+    // An entry avoids the node that has failed it last, which others may have selected again during a delay.
+    const selectNode = ({ failedNode }: Entry): number =>
+      (this.node + Number(failedNode === this.node)) % this.config.nodeCount;
+    for (const link of this.#links) {
+      const entries = sortEntries(due.filter((entry) => selectNode(entry) === link.node));
+      if (entries.length === 0) continue;
+      if (link.entries.size === 0) link.leaveMs = Infinity;
+      link.deadlineMs = Math.min(getDeadlineMs(link), this.#computeDeadlineMs(this.config.getResponseMs(link.node)));
+      for (const entry of entries) {
+        this.#detach(entry);
+        [entry.link, entry.failureCount] = [link, this.#failureCount];
+        link.entries.add(entry);
+      }
+      this.#outputs.push({ type: "send", node: link.node, ids: entries.map(({ id }) => id) });
     }
   }
 
-  /** Moves the transactions of as many small requests of group to members as fit in one. The newest would stay open longest. */
-  #mergeRequests(group: Group, members: Entry[]): void {
-    const newestFirst = [...this.#requests.values()].filter((request) => request.group === group).reverse();
-    for (const request of newestFirst.sort((left, right) => left.entries.size - right.entries.size)) {
-      if (members.length + request.entries.size > REQUEST_TRANSACTIONS_MAX) return;
-      for (const entry of request.entries) entry.mayBeHeld = true;
-      members.push(...request.entries);
-      this.#closeRequest(request);
-    }
+  #serveTickets(): void {
+    for (const ticket of this.#credit.takeExpired(this.#nowMs)) this.#outputs.push({ type: "no_credit", ticket });
+    if (this.#credit.takeNodeChange(this.#nowMs, this.config.nodeCount > 1)) this.#leaveNode(this.node);
+    // While every node fails, nothing more is signed.
+    const ticket =
+      this.#retryMs <= this.#nowMs && this.#credit.takeFirst(this.#nowMs, this.node, this.config.hasCredit);
+    if (ticket) this.#outputs.push({ type: "sign", ticket });
   }
 
-  #openRequest(group: Group, node: number, batch: Entry[]): void {
-    const id = ++this.#requestCount;
-    const deadlineMs = this.#computeDeadlineMs(group, FIRST_UPDATE_MS);
-    const { failureCount } = group;
-    this.#requests.set(id, { id, node, group, failureCount, entries: new Set(batch), deadlineMs, deferred: [] });
-    for (const entry of batch) entry.dueMs = Infinity;
-    this.#outputs.push({ type: "send", request: id, node, ids: batch.map((entry) => entry.id) });
-  }
-
-  #closeRequest(request: Request): void {
-    if (this.#requests.delete(request.id)) this.#outputs.push({ type: "close", request: request.id });
-  }
-
-  #applyUpdate(request: Request, update: UpdateInput): void {
-    const { node, group, entries } = request;
-    request.deadlineMs = this.#computeDeadlineMs(group, Math.min(update.nextUpdateMs ?? 0, UPDATE_INTERVAL_MS_MAX));
-    if (update.pauseMs && this.#startPause(update.pauseMs)) this.#leaveNode(node);
-    const statements = [...request.deferred.splice(0), ...update.statements];
-    for (const statement of new Map(statements.map((latest) => [latest.id, latest])).values()) {
+  #applyUpdate(link: Link, { height, nextUpdateMs = 0, pauseMs, isStale, statements }: UpdateInput): void {
+    link.deadlineMs = this.#computeDeadlineMs(Math.min(nextUpdateMs, UPDATE_INTERVAL_MS_MAX));
+    const failureCount = this.#failureCount;
+    if (pauseMs) this.#credit.startPause(this.#nowMs, Math.min(pauseMs, UPDATE_INTERVAL_MS_MAX));
+    for (const entry of link.entries) if (entry.watch?.node !== link.node) this.#watchHeight(entry, link.node, height);
+    for (const statement of statements) {
       const entry = this.#entries.get(statement.id);
-      if (entry && entries.has(entry)) this.#applyStatement(request, entry, statement, update);
+      if (entry?.link === link) this.#applyStatement(link, entry, statement, height);
     }
-    const stalled = [...entries].filter((entry) => this.#detectStall(entry, node, update.height));
+    const needsScan = height !== link.height || this.#nowMs - link.heightTimeMs >= BLOCK_TIMEOUT_MS;
+    if (height !== link.height) {
+      [link.height, link.heightTimeMs] = [height, this.#nowMs];
+      for (const [entry, statement] of [...link.deferred]) this.#applyStatement(link, entry, statement, height);
+    }
+    const stalled = needsScan ? [...link.entries].filter((entry) => this.#detectStall(entry, link.node, height)) : [];
     const omitted = stalled.filter(({ inclusionHead }) => inclusionHead === undefined);
     for (const lane of new Set(omitted.map((entry) => entry.lane))) this.#outputs.push({ type: "read_account", lane });
-    if (entries.size > 0 && stalled.length === 0 && !(update.isStale && this.config.nodeCount > 1)) return;
-    this.#closeRequest(request);
-    if (entries.size > 0) this.#retryRequest(request);
+    if (isStale) this.#failureCount = failureCount;
+    // In an election every node is stale. After one round, each gets as much time as a silent one.
+    link.leaveMs = isStale ? Math.min(link.leaveMs, this.#computeDeadlineMs(0)) : Infinity;
+    const isLeft = isStale && (link.leaveMs <= this.#nowMs || failureCount < this.config.nodeCount);
+    const leaving = isLeft && this.config.nodeCount > 1 ? [...link.entries] : stalled;
+    if (leaving.length > 0) this.#retryEntries(link.node, this.#releaseEntries(link, leaving));
   }
 
-  #applyStatement(request: Request, entry: Entry, statement: Statement, update: UpdateInput): void {
+  #applyStatement(link: Link, entry: Entry, statement: Statement, height: number): void {
     const { stage, outcome, refusal } = statement;
-    if (!update.pauseMs && !isUrgent(entry) && entry.stage === "sending" && this.#pauseCount > 0) this.#pauseCount--;
-    entry.wasDeclined = false;
+    link.deferred.delete(entry);
+    // The blocks that came while it was on its way do not count.
+    if (entry.stage === "sending" && entry.watch) entry.watch.startHeight = height;
     const isIncluded = ["included", "paid", "final"].includes(stage);
     // A fork always raises the height, so a node without a higher block cannot revoke an inclusion.
-    const isLagging = !isIncluded && update.height <= (entry.inclusionHead ?? -1);
-    if (!isLagging) entry.inclusionHead = isIncluded ? update.height : undefined;
+    const isLagging = !isIncluded && height <= (entry.inclusionHead ?? -1);
+    if (!isLagging) entry.inclusionHead = isIncluded ? height : undefined;
     if (stage === "refused") {
-      request.entries.delete(entry);
       if (entry.mayBeHeld && !isLagging) this.#setStage(entry, "unknown");
-      return this.#applyRefusal(entry, request.node, refusal?.code ?? "refused", refusal?.final);
+      return this.#applyRefusal(entry, link.node, refusal?.code ?? "refused", height, refusal?.final);
     }
     entry.mayBeHeld = true;
-    if (isIncluded) request.group.failureCount = 0;
-    if ((isIncluded || stage === "mempool") && entry.unconfirmed?.reason !== "unproven") entry.unconfirmed = undefined;
-    if (isLagging) request.deferred.push(statement);
+    if (isIncluded) this.#failureCount = 0;
+    if (isIncluded || stage === "mempool") {
+      [entry.wasAdmitted, entry.refusalHeight] = [true, undefined];
+      if (entry.unconfirmed?.reason !== "unproven" && entry.unconfirmed) {
+        entry.unconfirmed = undefined;
+        this.#timed.delete(entry);
+      }
+    }
+    if (isLagging) link.deferred.set(entry, statement);
     else this.#setStage(entry, stage, outcome);
-    if (entry.kind === "urgent") this.#abandonObstacles(entry.lane);
     if (stage !== "final") return;
-    request.entries.delete(entry);
-    if (entry.isPayment) return this.#startVerification(entry, request.node, "executed");
+    if (entry.isPayment) return this.#startVerification(entry, link.node, "executed");
     this.#endEntry(entry, { type: "final", id: entry.id });
     if (entry.kind !== "no_op") return;
-    for (const other of this.#listSendable()) {
-      if (formatSlot(other) === formatSlot(entry)) this.#startVerification(other, request.node, "failed");
+    for (const other of [...this.#waiting]) {
+      if (formatSlot(other) === formatSlot(entry)) this.#startVerification(other, link.node, "failed");
     }
+  }
+
+  #watchHeight(entry: Entry, node: number, height: number): NonNullable<Entry["watch"]> {
+    if (entry.watch?.node !== node) entry.watch = { node, startHeight: height, height, timeMs: this.#nowMs };
+    if (height > entry.watch.height) [entry.watch.height, entry.watch.timeMs] = [height, this.#nowMs];
+    return entry.watch;
   }
 
   #detectStall(entry: Entry, node: number, height: number): boolean {
-    if (entry.watch?.node !== node) entry.watch = { node, startHeight: height, height, timeMs: this.#nowMs };
-    const { watch, stallFactor } = entry;
-    if (height > watch.height) [watch.height, watch.timeMs] = [height, this.#nowMs];
-    const blockCountMax = entry.inclusionHead === undefined ? INCLUSION_BLOCKS_MAX : PAYMENT_BLOCKS_MAX;
+    const [watch, { stallFactor }] = [this.#watchHeight(entry, node, height), entry];
+    const blockCountMax = entry.inclusionHead === undefined ? this.config.inclusionBlocksMax : PAYMENT_BLOCKS_MAX;
     const lacksBlocks = this.config.nodeCount > 1 && this.#nowMs - watch.timeMs >= BLOCK_TIMEOUT_MS * stallFactor;
     if (height - watch.startHeight < blockCountMax * stallFactor && !lacksBlocks) return false;
     [entry.watch, entry.stallFactor] = [undefined, Math.min(STALL_FACTOR_MAX, 2 * stallFactor)];
@@ -241,7 +269,7 @@ export class DeliveryMachine {
   }
 
   /** One node's refusal may come from its own lag, so the transaction is abandoned only at the second. */
-  #applyRefusal(entry: Entry, node: number, code: string, isFinal = false): void {
+  #applyRefusal(entry: Entry, node: number, code: string, height: number, isFinal = false): void {
     // A node can deny the receipt of a failure that needs none, so a second one must confirm it.
     const isConfirmed = entry.isPayment || entry.refusalCount + 1 >= Math.min(2, this.config.nodeCount);
     if (isFinal && isConfirmed && entry.kind !== "no_op") {
@@ -249,67 +277,71 @@ export class DeliveryMachine {
       return this.#startVerification(entry, node, "failed");
     }
     this.#retryEntry(entry, node);
+    if (code === "mempool_full") return;
+    entry.refusalHeight ??= height;
     if (++entry.refusalCount < Math.min(2, this.config.nodeCount)) return;
-    if (entry.kind === "no_op") this.#removeEntry(entry, { type: "failed", id: entry.id, code });
-    else this.#abandonEntry(entry, code);
+    const mayBeFunded = height >= entry.refusalHeight && height - entry.refusalHeight < this.config.refusalBlocksMax;
+    // The ledger would refuse a no-op with a number that is too high as well.
+    if (code === "sequence_too_high" && !entry.isKeyless)
+      this.#outputs.push({ type: "read_account", lane: entry.lane });
+    else if (entry.kind === "no_op") this.#removeEntry(entry, { type: "failed", id: entry.id, code });
+    else if (!entry.wasAdmitted || !mayBeFunded) this.#abandonEntry(entry, code);
   }
 
-  #applyError(
-    request: Request,
-    { kind, code, retryAfterMs = 0, pausesOrders }: Omit<ErrorInput, "type" | "request">,
-  ): void {
-    this.#requests.delete(request.id);
-    const entries = [...request.entries];
-    const declinedBefore = entries.filter(({ wasDeclined }) => wasDeclined);
-    for (const entry of entries) {
-      entry.wasDeclined = kind === "declined";
-      entry.mayBeHeld ||= kind === "lost" || kind === "closed";
+  #applyError(link: Link, error: ErrorInput): void {
+    const entries = error.ids.flatMap((id) => this.#entries.get(id) ?? []).filter((entry) => entry.link === link);
+    for (const entry of entries) this.#detach(entry);
+    if (entries.length > 0) this.#failEntries(link.node, entries, error);
+  }
+
+  /** The entries are on no link. */
+  #failEntries(node: number, failed: Entry[], error: Omit<ErrorInput, "type" | "node" | "ids">): void {
+    const { kind, code = "refused", retryAfterMs = 0, pausesOrders = false } = error;
+    const keepsNode = pausesOrders && !failed.some(({ hasWaitedForPause }) => hasWaitedForPause);
+    const entries: Entry[] = [];
+    for (const entry of failed) {
+      entry.hasWaitedForPause = pausesOrders && !entry.hasWaitedForPause;
+      entry.mayBeHeld ||= kind === "lost";
       const stage = entry.mayBeHeld ? "unknown" : "busy";
-      if (kind === "closed") entry.dueMs = this.#nowMs + retryAfterMs;
-      else if (entry.inclusionHead === undefined && entry.stage !== stage) this.#setStage(entry, stage);
-      if (kind === "invalid") this.#applyRefusal(entry, request.node, code ?? "refused");
+      if (entry.inclusionHead === undefined && entry.stage !== stage) this.#setStage(entry, stage);
+      // A node may lack the blocks to answer for an old transaction, which must delay no other.
+      const isOld = kind === "lost" && entry.isResumed && !entry.wasAdmitted;
+      if (kind === "invalid") this.#applyRefusal(entry, node, code, 0);
+      else if (kind === "postponed" || isOld) this.#retryEntry(entry, node);
+      else entries.push(entry);
     }
-    if (kind === "closed" || kind === "invalid") return;
-    const keepsNode = pausesOrders && !this.#startPause(retryAfterMs) && declinedBefore.length === 0;
-    this.#retryRequest(request, retryAfterMs, keepsNode);
+    if (entries.length === 0) return;
+    this.#retryEntries(node, entries, Math.min(retryAfterMs, UPDATE_INTERVAL_MS_MAX), keepsNode);
     if (kind !== "declined") return;
-    for (const entry of entries) {
-      const isOverdue =
-        (pausesOrders && entry.kind === "order") || this.#nowMs - entry.startMs >= this.config.submitTimeoutMs;
-      const isObstacle = declinedBefore.includes(entry) && this.#blocksUrgentEntry(entry);
-      if (entry.kind !== "no_op" && ((isOverdue && !entry.mayBeHeld) || isObstacle)) {
-        this.#obstacles.delete(entry);
-        this.#abandonEntry(entry, "overloaded");
-      } else if (entry.kind !== "no_op" && declinedBefore.includes(entry)) this.#obstacles.add(entry);
-    }
-    if (splitDeclinedBatch(entries).length > 1) request.group.retryMs = 0;
-  }
-
-  /** The admission of a cancel can arrive after the decline of its predecessors. */
-  #abandonObstacles(lane: Entry["lane"]): void {
-    for (const entry of this.#listSendable()) {
-      if (entry.lane !== lane || !this.#obstacles.delete(entry)) continue;
-      if (entry.wasDeclined && this.#blocksUrgentEntry(entry)) this.#abandonEntry(entry, "overloaded");
+    // Unless another node gets them at once, a no-op, which needs no credit, is the fastest way past these entries.
+    const isOverloaded = this.#retryMs > this.#nowMs && ["overloaded", "rate_limited"].includes(code);
+    for (const entry of entries.filter(({ kind }) => kind !== "no_op")) {
+      const isOverdue = entry.deadlineMs <= this.#nowMs && !entry.mayBeHeld;
+      if (isOverdue || (isOverloaded && this.#blocksUrgentEntry(entry))) this.#abandonEntry(entry, "overloaded");
     }
   }
 
-  /** The request of a cancel carries only its nearest predecessors through an overload. */
-  #blocksUrgentEntry(entry: Entry): boolean {
-    const isBlocked = ({ kind, lane, sequence, stage }: Entry): boolean =>
-      kind === "urgent" && lane === entry.lane && sequence > entry.sequence && ["queued", "mempool"].includes(stage);
-    return !isUrgent(entry) && entry.inclusionHead === undefined && [...this.#entries.values()].some(isBlocked);
+  /** Reports whether entry keeps out of blocks a cancel or a withdrawal that a node has been given. */
+  #blocksUrgentEntry({ kind, lane, sequence, inclusionHead }: Entry): boolean {
+    const isLaterUrgent = (later: Entry): boolean =>
+      later.kind === "urgent" && later.sequence > sequence && !!later.link;
+    return kind === "other" && inclusionHead === undefined && this.#getLane(lane).some(isLaterUrgent);
   }
 
-  /** Each node gets one attempt at once, and a growing delay follows each round. With keepsNode, the delay comes first. */
-  #retryRequest({ node, group, failureCount, entries }: Request, retryAfterMs = 0, keepsNode = false): void {
-    for (const entry of entries) [entry.dueMs, entry.failedNode] = [this.#nowMs, keepsNode ? undefined : node];
-    const attemptCount = Math.min(failureCount, group.failureCount) + 1;
+  /** Gives each node one attempt at once, and lets a growing delay follow each round. With keepsNode, the delay comes first. */
+  #retryEntries(node: number, entries: Entry[], retryAfterMs = 0, keepsNode = false): void {
+    let attemptCount = this.config.nodeCount;
     if (!keepsNode) {
+      attemptCount = Math.min(entries.at(-1)?.failureCount ?? 0, this.#failureCount) + 1;
+      this.#failureCount = Math.max(this.#failureCount, attemptCount);
       this.#leaveNode(node);
-      group.failureCount = Math.max(group.failureCount, attemptCount);
     }
-    const delayMs = this.#computeDelayMs(keepsNode ? this.config.nodeCount : attemptCount);
-    if (delayMs > 0) group.retryMs = Math.max(group.retryMs, this.#nowMs + Math.max(delayMs, retryAfterMs));
+    for (const entry of entries) {
+      entry.failedNode = keepsNode ? undefined : node;
+      this.#schedule(entry, this.#nowMs);
+    }
+    const delayMs = this.#computeDelayMs(attemptCount);
+    if (delayMs > 0) this.#retryMs = Math.max(this.#retryMs, this.#nowMs + Math.max(delayMs, retryAfterMs));
   }
 
   #retryEntry(entry: Entry, node: number): void {
@@ -317,31 +349,36 @@ export class DeliveryMachine {
     entry.failedNode = node;
     // Only the second node gets the transaction at once, because the cause is rarely the node.
     const attemptCount = ++entry.retryCount === 1 ? 1 : entry.retryCount * this.config.nodeCount;
-    entry.dueMs = this.#nowMs + this.#computeDelayMs(attemptCount);
+    this.#schedule(entry, this.#nowMs + this.#computeDelayMs(attemptCount));
   }
 
   #abandonEntry(entry: Entry, code: string): void {
     entry.cause ??= code;
-    entry.unconfirmed ??= { reason: "unresolved", timeMs: this.#nowMs + UNCONFIRMED_TIMEOUT_MS };
-    // The ledger would refuse a no-op for these causes too.
-    if ([...SEQUENCE_TAKEN_CODES, "mempool_full"].includes(code)) return;
+    this.#startUnconfirmedTimer(entry, "unresolved");
+    if (SEQUENCE_TAKEN_CODES.includes(code)) return;
     if (entry.isKeyless) this.#reportUnconfirmed(entry);
-    else if (code === "sequence_too_high") this.#outputs.push({ type: "read_account", lane: entry.lane });
     else this.#outputs.push({ type: "sign_no_op", lane: entry.lane, sequence: entry.sequence });
   }
 
+  /** It keeps an earlier timer. */
+  #startUnconfirmedTimer(entry: Entry, reason: UnconfirmedReason): NonNullable<Entry["unconfirmed"]> {
+    if (!entry.unconfirmed) this.#timed.add(entry);
+    return (entry.unconfirmed ??= { reason, timeMs: this.#nowMs + UNCONFIRMED_TIMEOUT_MS });
+  }
+
   #startVerification(entry: Entry, node: number, claim: "executed" | "failed"): void {
-    [entry.dueMs, entry.claimingNode] = [Infinity, node];
+    this.#detach(entry);
+    entry.claimingNode = node;
     this.#outputs.push({ type: "verify", id: entry.id, node, claim });
   }
 
   #applyVerdict(entry: Entry, verdict: Verdict): void {
-    const { id, claimingNode, cause = "sequence_consumed", unconfirmed } = entry;
+    const { id, claimingNode, cause = "sequence_consumed" } = entry;
     if (claimingNode === undefined) return;
     if (verdict === "executed") return this.#endEntry(entry, { type: "final", id });
     if (verdict === "failed") return this.#endEntry(entry, { type: "failed", id, code: cause });
     entry.claimingNode = entry.inclusionHead = undefined;
-    entry.unconfirmed = { reason: "unproven", timeMs: unconfirmed?.timeMs ?? this.#nowMs + UNCONFIRMED_TIMEOUT_MS };
+    this.#startUnconfirmedTimer(entry, "unproven").reason = "unproven";
     this.#retryEntry(entry, claimingNode);
   }
 
@@ -349,15 +386,15 @@ export class DeliveryMachine {
   #fillGaps(lane: number, accountSequence: number): void {
     const { nextSequence, unusedSequences } = this.#scanLane(lane, accountSequence);
     // A node may have invented a final transaction, which would block the lane for ever. The ledger refuses a needless no-op.
-    const slots = new Set([...this.#entries.values()].map(formatSlot));
+    const slots = new Set(this.#getLane(lane).map(formatSlot));
     const doubtedEnd = Math.min(this.#finalSequences.get(lane) ?? 0, accountSequence + GAP_LENGTH_MAX);
     for (let sequence = accountSequence; sequence < doubtedEnd; sequence++) {
       if (!slots.has(formatSlot({ lane, sequence }))) this.#outputs.push({ type: "sign_no_op", lane, sequence });
     }
     for (const sequence of unusedSequences) this.#outputs.push({ type: "sign_no_op", lane, sequence });
-    for (const entry of this.#entries.values()) {
-      if (entry.lane !== lane || entry.sequence < nextSequence) continue;
-      entry.unconfirmed ??= { reason: "gap", timeMs: this.#nowMs };
+    for (const entry of this.#getLane(lane)) {
+      if (entry.sequence < nextSequence) continue;
+      this.#startUnconfirmedTimer(entry, "gap");
       this.#reportUnconfirmed(entry);
     }
   }
@@ -366,8 +403,7 @@ export class DeliveryMachine {
   #scanLane(lane: number, accountSequence: number): { nextSequence: number; unusedSequences: number[] } {
     let nextSequence = Math.max(accountSequence, this.#finalSequences.get(lane) ?? 0);
     const unusedSequences: number[] = [];
-    const sequences = [...this.#entries.values()].flatMap((entry) => (entry.lane === lane ? [entry.sequence] : []));
-    for (const sequence of sequences.sort((left, right) => left - right)) {
+    for (const { sequence } of this.#getLane(lane)) {
       if (unusedSequences.length + sequence - nextSequence > GAP_LENGTH_MAX) break;
       while (nextSequence < sequence) unusedSequences.push(nextSequence++);
       nextSequence = Math.max(nextSequence, sequence + 1);
@@ -381,11 +417,33 @@ export class DeliveryMachine {
   }
 
   #removeEntry(entry: Entry, output?: Output): void {
+    if (output) this.#outputs.push(output);
+    else if (entry.link) this.#releaseEntries(entry.link, [entry]);
+    this.#detach(entry);
     this.#entries.delete(entry.id);
-    if (output) return void this.#outputs.push(output);
-    for (const request of this.#requests.values()) {
-      if (request.entries.delete(entry) && request.entries.size === 0) this.#closeRequest(request);
-    }
+    this.#timed.delete(entry);
+    this.#getLane(entry.lane).splice(this.#getLane(entry.lane).indexOf(entry), 1);
+  }
+
+  /** Returns entries in order. */
+  #releaseEntries({ node }: Link, entries: Entry[]): Entry[] {
+    for (const entry of sortEntries(entries)) this.#detach(entry);
+    this.#outputs.push({ type: "release", node, ids: entries.map(({ id }) => id) });
+    return entries;
+  }
+
+  /** Takes entry off its link, or out of the waiting entries. */
+  #detach(entry: Entry): void {
+    entry.link?.entries.delete(entry);
+    entry.link?.deferred.delete(entry);
+    entry.link = undefined;
+    this.#waiting.delete(entry);
+  }
+
+  #schedule(entry: Entry, dueMs: number): void {
+    this.#detach(entry);
+    entry.dueMs = dueMs;
+    this.#waiting.add(entry);
   }
 
   #setStage(entry: Entry, stage: Stage, outcome?: Statement["outcome"]): void {
@@ -394,46 +452,29 @@ export class DeliveryMachine {
     this.#outputs.push({ type: "progress", id: entry.id, stage, outcome, isUnconfirmed });
   }
 
-  #reportUnconfirmed({ id, unconfirmed }: Entry): void {
-    if (!unconfirmed || unconfirmed.timeMs === Infinity) return;
+  #reportUnconfirmed(entry: Entry): void {
+    const { id, unconfirmed } = entry;
+    if (!unconfirmed || !this.#timed.delete(entry)) return;
     unconfirmed.timeMs = Infinity;
     this.#outputs.push({ type: "unconfirmed", id, reason: unconfirmed.reason });
   }
 
-  /** Starts a pause, unless one is running. Returns whether to leave the node. */
-  #startPause(durationMs: number): boolean {
-    if (this.isPaused(this.#nowMs)) return false;
-    this.#pauseEndMs = this.#nowMs + Math.min(durationMs, PAUSE_MS_MAX);
-    this.#pauseCount = (this.#pauseCount + 1) % PAUSES_PER_NODE_MAX;
-    return this.#pauseCount === 0;
-  }
-
   #leaveNode(node: number): void {
-    if (this.node === node) this.node = (node + 1) % this.config.nodeCount;
+    if (this.node !== node) return;
+    this.node = (node + 1) % this.config.nodeCount;
+    this.#credit.retry();
   }
 
-  /** Other transactions may have selected failedNode again during a delay. */
-  #selectNode({ failedNode }: Entry): number {
-    return failedNode === this.node ? (this.node + 1) % this.config.nodeCount : this.node;
+  /** A transaction that a no-op is replacing waits for the end of that no-op. */
+  #getSendTimeMs({ kind, lane, sequence, dueMs }: Entry): number {
+    const isReplaced =
+      kind !== "no_op" && this.#getLane(lane).some((other) => other.sequence === sequence && other.kind === "no_op");
+    return isReplaced ? Infinity : Math.max(dueMs, this.#retryMs);
   }
 
-  /** Lists the transactions that wait for a request. One that a no-op is replacing waits for the end of that no-op. */
-  #listSendable(): Entry[] {
-    const entries = [...this.#entries.values()];
-    const replacedSlots = new Set(entries.filter(({ kind }) => kind === "no_op").map(formatSlot));
-    return entries.filter(
-      (entry) => entry.dueMs !== Infinity && (entry.kind === "no_op" || !replacedSlots.has(formatSlot(entry))),
-    );
-  }
-
-  #getSendTimeMs(entry: Entry): number {
-    return Math.max(entry.dueMs, this.#getGroup(entry).retryMs);
-  }
-
-  #getGroup({ group: name }: Delivery): Group {
-    const group = this.#groups.get(name) ?? { failureCount: 0, retryMs: 0 };
-    this.#groups.set(name, group);
-    return group;
+  #getLane(lane: number): Entry[] {
+    if (!this.#lanes.has(lane)) this.#lanes.set(lane, []);
+    return this.#lanes.get(lane) as Entry[];
   }
 
   /** Returns 0 unless attemptCount completes a round of the nodes. */
@@ -444,11 +485,24 @@ export class DeliveryMachine {
   }
 
   /** A link that is slow to every node, or to the only one, gets a longer margin. */
-  #computeDeadlineMs({ failureCount }: Group, announcedMs: number): number {
+  #computeDeadlineMs(announcedMs: number): number {
     const { nodeCount } = this.config;
-    const factor = nodeCount === 1 ? Infinity : 2 ** Math.floor(failureCount / nodeCount);
-    return this.#nowMs + announcedMs + SILENCE_MARGIN_MS * Math.min(BACKOFF_FACTOR_MAX, factor);
+    const factor = nodeCount === 1 ? Infinity : 2 ** Math.floor(this.#failureCount / nodeCount);
+    return this.#nowMs + announcedMs + Math.min(SILENCE_MARGIN_MS_MAX, SILENCE_MARGIN_MS * factor);
   }
+}
+
+function getDeadlineMs({ entries, deadlineMs }: Link): number {
+  return entries.size > 0 ? deadlineMs : Infinity;
+}
+
+/** Keeps the positions of the lanes, and sorts the entries of each by sequence number. */
+function sortEntries(entries: Entry[]): Entry[] {
+  const descending = new Map(entries.map(({ lane }) => [lane, [] as Entry[]]));
+  for (const entry of entries.toSorted((left, right) => right.sequence - left.sequence))
+    descending.get(entry.lane)?.push(entry);
+  entries.forEach(({ lane }, index) => (entries[index] = descending.get(lane)?.pop() as Entry));
+  return entries;
 }
 
 function formatSlot({ lane, sequence }: Pick<Delivery, "lane" | "sequence">): string {

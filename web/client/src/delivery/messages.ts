@@ -7,18 +7,22 @@ export interface Delivery {
   id: string;
   lane: number;
   sequence: number;
-  /** An order is abandoned when a node pauses orders. Overloaded nodes still serve urgent transactions and no-ops. */
-  kind: "order" | "other" | "urgent" | "no_op";
+  /** Urgent transactions and no-ops need no credit. */
+  kind: "other" | "urgent" | "no_op";
   /** Whether its success needs a receipt. Every failure does. */
   isPayment: boolean;
   /** Whether an earlier process may have sent it. */
   isResumed: boolean;
   /** Whether no no-op can be signed for its sender. */
   isKeyless: boolean;
-  /** Different groups share neither a request nor a retry delay. */
-  group: string;
-  /** The number of characters that it adds to a request. */
-  size: number;
+  /** The time from which a no-op replaces it if every node has declined it. */
+  deadlineMs: number;
+}
+
+/** A call that waits for credit. It has no sequence number yet, so a cancel or a withdrawal never waits for it. */
+export interface Ticket {
+  /** When the wait ends without credit. */
+  deadlineMs: number;
 }
 
 /** A node's statement about one transaction. */
@@ -28,7 +32,7 @@ export type Statement = Pick<wire.TransactionProgress, "id" | "stage" | "outcome
 
 export interface UpdateInput {
   type: "update";
-  request: number;
+  node: number;
   height: number;
   isStale?: boolean;
   nextUpdateMs?: number;
@@ -37,13 +41,14 @@ export interface UpdateInput {
 }
 
 /**
- * A request has ended early. Lost: the node may hold its transactions. Declined: status 429 or 503. Invalid: another
- * 4xx status. Closed: the transport has ended it although the node works.
+ * A node no longer follows some transactions. Lost: it may hold them. Declined: status 429 or 503. Invalid: another 4xx
+ * status. Postponed: a check of the driver has kept them from the node, which delays no other transaction.
  */
 export interface ErrorInput {
   type: "error";
-  request: number;
-  kind: "lost" | "declined" | "invalid" | "closed";
+  node: number;
+  ids: string[];
+  kind: "lost" | "declined" | "invalid" | "postponed";
   retryAfterMs?: number;
   pausesOrders?: boolean;
   code?: string;
@@ -53,6 +58,9 @@ export interface ErrorInput {
 export type Verdict = "executed" | "failed" | "unproven";
 
 export type Input =
+  | { type: "call"; ticket: Ticket }
+  /** A node may have more credit, or else the wait of ticket has ended. */
+  | { type: "credit"; removedTicket?: Ticket }
   | { type: "add"; delivery: Delivery }
   | UpdateInput
   | ErrorInput
@@ -67,8 +75,8 @@ export type Stage = "sending" | "busy" | Exclude<Statement["stage"], "refused">;
 export type UnconfirmedReason = "unresolved" | "unproven" | "gap";
 
 export type Output =
-  | { type: "send"; request: number; node: number; ids: string[] }
-  | { type: "close"; request: number }
+  | { type: "sign" | "no_credit"; ticket: Ticket }
+  | { type: "send" | "release"; node: number; ids: string[] }
   | { type: "progress"; id: string; stage: Stage; outcome?: wire.TransactionLookup; isUnconfirmed: boolean }
   | { type: "verify"; id: string; node: number; claim: "executed" | "failed" }
   | { type: "sign_no_op"; lane: number; sequence: number }

@@ -2,7 +2,7 @@ import { base64 } from "@scure/base";
 import { KalderaError } from "../errors.js";
 import { ByteReader } from "../ledger/codec.js";
 import { readEnvelope, type TransactionSummary } from "../ledger/transaction-reader.js";
-import { summarizeOperation } from "../protocol/operation.js";
+import { ALL_MARKETS, type OperationSummary, summarizeOperation } from "../protocol/operation.js";
 import type { Delivery } from "./messages.js";
 import type { SubmissionRecord } from "./submission.js";
 
@@ -10,7 +10,6 @@ import type { SubmissionRecord } from "./submission.js";
 const PROTECTIVE_KINDS = ["cancel_order", "cancel_all", "schedule_cancel_all", "revoke_trade_key"];
 /** Under overload, a node serves these before orders. */
 const URGENT_KINDS = [...PROTECTIVE_KINDS, "withdraw"];
-const ORDER_KINDS = ["place_order", "replace_order"];
 const PAYMENT_KINDS = ["transfer", "withdraw", "transfer_token"];
 
 /** What the operations of a transaction do. */
@@ -20,19 +19,35 @@ export interface Content extends Pick<Delivery, "kind" | "isPayment"> {
   isDeposit: boolean;
   /** The key of each grant and revocation. */
   tradeKeys: string[];
+  /** The operations that place orders, and those that cancel them. */
+  placements: OperationSummary[];
+  cancels: OperationSummary[];
 }
 
 export function classifyOperations(operations: TransactionSummary["operations"], custodyAddress?: string): Content {
   const summaries = operations.map((entry) => (entry.kind === "data" ? summarizeOperation(entry.payload) : entry));
+  const selectKinds = (...names: string[]) =>
+    summaries.filter(({ kind }) => names.includes(kind ?? "")) as OperationSummary[];
   const kinds = summaries.map(({ kind }) => kind ?? "malformed").filter((kind) => kind !== "nonce");
   const hasOnly = (names: string[]): boolean => kinds.every((kind) => names.includes(kind));
   return {
-    kind: hasOnly([]) ? "no_op" : hasOnly(URGENT_KINDS) ? "urgent" : hasOnly(ORDER_KINDS) ? "order" : "other",
+    kind: hasOnly([]) ? "no_op" : hasOnly(URGENT_KINDS) ? "urgent" : "other",
     isPayment: kinds.some((kind) => PAYMENT_KINDS.includes(kind)),
     isProtective: hasOnly(PROTECTIVE_KINDS),
     isDeposit: operations.some((entry) => entry.kind === "transfer" && entry.to === (custodyAddress ?? entry.to)),
     tradeKeys: summaries.flatMap((entry) => ("key" in entry && entry.key) || []),
+    placements: selectKinds("place_order"),
+    cancels: selectKinds("cancel_order", "cancel_all"),
   };
+}
+
+/** Reports whether later could cancel an order of earlier, if that had executed first. */
+export function cancelsOrderOf(later: Content, earlier: Content): boolean {
+  return later.cancels.some(({ id, market }) =>
+    earlier.placements.some((order) =>
+      id === undefined ? market === ALL_MARKETS || market === order.market : id === order.id,
+    ),
+  );
 }
 
 export type RecordContent = Content & ReturnType<typeof readEnvelope>;

@@ -9,7 +9,7 @@ import type { Trust } from "../node/trust.js";
 import { LANE_DATA, LANE_TRANSFER, wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
 import { classifyOperations, createRecord } from "./record.js";
-import type { Submission, SubmissionRecord } from "./submission.js";
+import { isSent, type Submission, type SubmissionRecord } from "./submission.js";
 import { type LaneFiller, type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./tracker.js";
 
 /** A transaction expires after this time, so that an outage cannot execute it hours later. */
@@ -19,6 +19,8 @@ const STANDARD_INTERVAL_MS = 3000;
 /** The ledger allows 2,048, and one is the nonce. */
 const OPERATIONS_MAX = 2047;
 const NONCE_BYTES = 7;
+/** A call that follows a signature within this time needs no read. Another program could hardly use the key in between. */
+const BUSY_INTERVAL_MS = 1000;
 
 type AccountReader = Pick<NodeApi, "getLedgerAccount">;
 
@@ -36,7 +38,12 @@ export interface SenderOptions extends RetryPolicy {
 
 /** Signs one account's transactions and no-ops, one at a time, and passes them to the tracker. */
 export class TransactionSender implements LaneFiller {
-  #previousSigning: Promise<unknown> = Promise.resolve();
+  /** It ends once the last call is signed, or has its position in the queue for credit. */
+  #previousCall: Promise<unknown> = Promise.resolve();
+  #previousNoOp: Promise<unknown> = Promise.resolve();
+  /** The last result of #readAccount. */
+  #account: wire.LedgerAccount | undefined;
+  #signatureMs = -Infinity;
   #accountRead: Promise<wire.LedgerAccount> | undefined;
 
   constructor(
@@ -49,7 +56,8 @@ export class TransactionSender implements LaneFiller {
     tracker.laneFiller = this;
   }
 
-  /** Resolves once the transaction is signed. Calls get sequence numbers in call order, whichever resolves first. */
+  /** Resolves once the transaction is signed. Calls get sequence numbers in call order, whichever resolves first, except
+   * that an urgent one overtakes those that wait for credit. */
   sendTransaction(pendingRequest: Promise<TransactionRequest>): Promise<Submission> {
     const preparation = pendingRequest.then(async (request) => {
       const { length } = request.operations;
@@ -58,13 +66,12 @@ export class TransactionSender implements LaneFiller {
       }
       const content = classifyOperations(request.operations);
       if (content.isPayment) this.trust.requireIdentity();
-      if (content.kind === "order" && this.tracker.machine.isPaused(performance.now())) {
-        throw new TransactionFailed("the node is overloaded and has paused orders, so nothing was sent", "overloaded");
-      }
-      return { ...request, ...content, account: await this.#readAccount() };
+      const isBusy = performance.now() - this.#signatureMs < BUSY_INTERVAL_MS && this.tracker.isDelivering();
+      return { ...request, content, account: (isBusy && this.#account) || (await this.#readAccount()) };
     });
-    return this.#queueSigning(preparation, async () => {
-      const { operations, requiresLane, tradeKeys, isProtective, account } = await preparation;
+    const sign = async (): Promise<Submission> => {
+      const { operations, requiresLane, content, account } = await preparation;
+      const { tradeKeys, isProtective } = content;
       const inFlightCount = this.tracker.listInFlight().length;
       if (inFlightCount >= TRACKED_TRANSACTIONS_MAX) {
         throw new BadRequest(`${inFlightCount} transactions are not final yet; wait for them before sending another`);
@@ -79,18 +86,26 @@ export class TransactionSender implements LaneFiller {
       const sequence = this.tracker.machine.getNextSequence(lane, account.pending_sequences[lane] ?? 0);
       const expiry = isProtective ? { expiryHeight: 0 } : computeExpiry(this.trust, account, VALIDITY_MS);
       return this.#signAndTrack({ lane, sequence, operations, ...expiry }, account);
+    };
+    // The object keeps the promise of the signature from delaying later calls.
+    const queueing = Promise.allSettled([this.#previousCall, preparation]).then(async () => {
+      const { content } = await preparation;
+      if (content.kind === "other") return { signing: this.tracker.signWithCredit(content, sign) };
+      return { signing: await this.tracker.signUrgently(content, sign) };
     });
+    this.#previousCall = queueing;
+    return queueing.then(({ signing }) => signing);
   }
 
   signNoOp(lane: number, sequence: number): Promise<unknown> {
     const reading = this.#readAccount();
-    return this.#queueSigning(reading, async () => {
+    return (this.#previousNoOp = Promise.allSettled([this.#previousNoOp, reading]).then(async () => {
       const contents = this.tracker.listTracked().flatMap(({ content }) => (content.lane === lane ? [content] : []));
       // The machine may have asked twice, or the transactions that needed the no-op may have ended meanwhile.
       if (contents.some((content) => content.kind === "no_op" && content.sequence === sequence)) return;
       if (contents.every((content) => content.sequence < sequence)) return;
       await this.#signAndTrack({ lane, sequence, operations: [], expiryHeight: 0 }, await reading);
-    });
+    }));
   }
 
   async fetchSequence(lane: number): Promise<number> {
@@ -99,6 +114,7 @@ export class TransactionSender implements LaneFiller {
 
   /** The ledger orders only the transactions of one lane, so those that grant or revoke one key share theirs. */
   #findTradeKeyLane(keys: string[]): number | undefined {
+    if (keys.length === 0) return undefined;
     const lanes = this.tracker
       .listInFlight()
       .flatMap((content) => (content.tradeKeys.some((key) => keys.includes(key)) ? [content.lane] : []));
@@ -110,21 +126,19 @@ export class TransactionSender implements LaneFiller {
     return lanes[0];
   }
 
-  #queueSigning<T>(preparation: Promise<unknown>, sign: () => Promise<T>): Promise<T> {
-    const signing = Promise.allSettled([this.#previousSigning, preparation]).then(sign);
-    this.#previousSigning = signing;
-    return signing;
-  }
-
   /** Concurrent calls share one request. */
   #readAccount(): Promise<wire.LedgerAccount> {
     return (this.#accountRead ??= this.#fetchAccount().finally(() => (this.#accountRead = undefined)));
   }
 
-  #fetchAccount(): Promise<wire.LedgerAccount> {
+  async #fetchAccount(): Promise<wire.LedgerAccount> {
     const isFresh = this.tracker.needsFreshAccount;
     this.tracker.needsFreshAccount = false;
-    return retryDeclinedRead(this.options, () => fetchSenderAccount(this.api, this.signer.address, isFresh));
+    if (isFresh) this.#account = undefined;
+    this.#account = await retryDeclinedRead(this.options, () =>
+      fetchSenderAccount(this.api, this.signer.address, isFresh),
+    );
+    return this.#account;
   }
 
   async #signAndTrack(
@@ -132,12 +146,14 @@ export class TransactionSender implements LaneFiller {
     { authority_version: authorityVersion }: wire.LedgerAccount,
   ): Promise<Submission> {
     const { chainId, custodyAddress } = await this.options.loadTarget();
+    this.tracker.setBlockInterval(this.trust.getHead()?.intervalMs ?? 0);
     const operations = [...fields.operations, generateNonce()];
     const transaction = { ...fields, sender: this.signer.address, authorityVersion, operations };
     const { encoded } = await signTransaction(chainId, transaction, this.signer);
     const record = createRecord(base64.encode(encoded), custodyAddress);
     if (fields.operations.length === 0) record.isNoOp = true;
     await this.options.beforeSubmit?.(record);
+    this.#signatureMs = performance.now();
     return this.tracker.trackRecord(record, true);
   }
 }
@@ -152,11 +168,15 @@ export function computeExpiry(
   validityMs: number,
 ): Pick<LedgerTransaction, "expiryHeight" | "expiryTimeMs"> {
   const [head, nowMs] = [trust.getHead(), Date.now()];
-  const blockCount = Math.ceil(validityMs / (head?.intervalMs || STANDARD_INTERVAL_MS));
+  const blockCount = countBlocks(trust, validityMs);
   if (!trust.network || head?.intervalMs === 0) return { expiryHeight: (head ?? account).height + blockCount };
   if (!head || head.timestampMs <= nowMs) return { expiryHeight: 0, expiryTimeMs: nowMs + validityMs };
   // Ledger time stands still after a block that was dated ahead.
   return { expiryHeight: head.height + blockCount, expiryTimeMs: head.timestampMs + validityMs };
+}
+
+export function countBlocks(trust: Trust, durationMs: number): number {
+  return Math.ceil(durationMs / (trust.getHead()?.intervalMs || STANDARD_INTERVAL_MS));
 }
 
 /** Without it, equal calls of two clients with one key would share an id, and both would report one execution. */
@@ -166,9 +186,7 @@ function generateNonce(): LedgerOperation {
 
 /** Resolves once a node has taken the transaction, or may have. It rejects only if the transaction has failed. */
 export function waitUntilSent(submission: Submission): Promise<Submission> {
-  return submission.waitForValue(() =>
-    ["sending", "busy"].includes(submission.progress.stage) ? undefined : submission,
-  );
+  return submission.waitForValue(() => (isSent(submission) ? submission : undefined));
 }
 
 /** Tokens exist only on the exchange, so their holder may lack the ledger account that sending needs. */

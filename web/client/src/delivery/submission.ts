@@ -142,3 +142,8 @@ export class Submission {
     }
   }
 }
+
+/** Reports whether a node has taken the transaction, or may have. */
+export function isSent({ progress }: Submission): boolean {
+  return progress.stage !== "sending" && progress.stage !== "busy";
+}

@@ -3,35 +3,36 @@ import type { NodePool } from "../node/pool.js";
 import { addJitter, type RetryPolicy } from "../node/retry.js";
 import type * as wire from "../wire/index.js";
 import { ReceiptUnavailable, removeFinality } from "./claims.js";
+import type { Link, Transport } from "./link.js";
 import { DeliveryMachine, SEQUENCE_TAKEN_CODES } from "./machine.js";
-import type { ErrorInput, Input, Output, Verdict } from "./messages.js";
-import { decodeRecord, type RecordContent } from "./record.js";
-import { Submission, type SubmissionProgress, type SubmissionRecord } from "./submission.js";
+import type { ErrorInput, Input, Output, Ticket, Verdict } from "./messages.js";
+import { cancelsOrderOf, type Content, decodeRecord, type RecordContent } from "./record.js";
+import { isSent, Submission, type SubmissionProgress, type SubmissionRecord } from "./submission.js";
 
 /** The sender signs nothing beyond this number in flight. As many again may wait for their payouts or receipts. */
 export const TRACKED_TRANSACTIONS_MAX = 1000;
-/** A transport that cannot keep a request open repeats it at this interval. */
-const POLL_INTERVAL_MS = 2000;
+/** A node may keep a transaction out of this many blocks, and out of as many as come within INCLUSION_MS_MIN. */
+const INCLUSION_BLOCKS_MIN = 3;
+const INCLUSION_MS_MIN = 1500;
+const LATE_TIMER_MS = 50;
 /** While updates are stale, the tracker checks at most this often whether the exchange has halted. */
 const HALT_CHECK_INTERVAL_MS = 5000;
 
 export interface TrackerOptions extends RetryPolicy {
   /** Beyond this number of open requests, the smallest are merged. */
   openRequestsMax: number;
+  /** For how long a call waits for credit. */
+  creditTimeoutMs: number;
 }
 
 export type NodeSelection = Pick<NodePool, "closeSignal" | "currentIndex" | "nodeCount">;
 
-/** Carries transactions and receipts. Nodes are indexes. */
-export interface Transport {
-  /** Submits encoded transactions, and yields the node's updates. It returns "closed" if it ends them for its own reasons. */
-  submitTransactions(
-    node: number,
-    encoded: string[],
-    signal: AbortSignal,
-  ): AsyncIterable<wire.SubmissionUpdate | "closed">;
-  /** Throws unless a receipt shows that the transaction has failed, or else that it has the outcome lookup. */
-  checkClaim(node: number, content: RecordContent, hasFailed: boolean, lookup?: wire.TransactionLookup): Promise<void>;
+/** A call that is signed once it has credit. */
+interface WaitingCall extends Ticket {
+  content: Content;
+  sign(): Promise<unknown>;
+  resolve(result: unknown): void;
+  reject(error: unknown): void;
 }
 
 export interface ExchangeChecker {
@@ -50,6 +51,8 @@ interface Tracked {
   submission: Submission;
   content: RecordContent;
   needsExchangeCheck: boolean;
+  /** It counts the attempts, so that a check can tell whether its own is still the last. */
+  sendCount: number;
   /** The last statement of a node, of which a payment's submission omits the finality until it is verified. */
   claim?: SubmissionProgress;
   /** By code, what nodes have said against the transaction. */
@@ -67,8 +70,14 @@ export class SubmissionTracker {
   needsFreshAccount = false;
   readonly machine: DeliveryMachine;
   readonly #tracked = new Map<string, Tracked>();
-  readonly #requests = new Map<number, AbortController>();
+  readonly #links: Link[] = [];
+  readonly #waitingCalls = new Set<WaitingCall>();
+  /** The first of them, once the machine has it. The others wait for signatures too, which is no lack of credit. */
+  #ticket: WaitingCall | undefined;
+  /** The signature in progress. Its sequence number and its credit are not yet in use, so no other may start. */
+  #signing: Promise<unknown> | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
+  #timerMs = Infinity;
   #nextHaltCheckMs = 0;
 
   constructor(
@@ -76,17 +85,62 @@ export class SubmissionTracker {
     private readonly nodes: NodeSelection,
     private readonly transport: Transport,
     private readonly exchange: ExchangeChecker,
-    { firstDelayMs: retryDelayMs, ...options }: TrackerOptions,
+    private readonly options: TrackerOptions,
   ) {
-    this.machine = new DeliveryMachine({ ...options, nodeCount: nodes.nodeCount, retryDelayMs, addJitter });
+    const retryDelayMs = options.firstDelayMs;
+    const hasCredit = (node: number): boolean => !this.#signing && this.#getLink(node).hasCredit();
+    const getResponseMs = (node: number): number => this.#getLink(node).getResponseMs();
+    const limits = { inclusionBlocksMax: INCLUSION_BLOCKS_MIN, refusalBlocksMax: 0 };
+    this.machine = new DeliveryMachine({
+      ...limits,
+      nodeCount: nodes.nodeCount,
+      retryDelayMs,
+      addJitter,
+      hasCredit,
+      getResponseMs,
+    });
     nodes.closeSignal.addEventListener("abort", () => {
       for (const id of this.#tracked.keys()) this.#endTracking(id, nodes.closeSignal.reason as Error);
+      for (const call of this.#waitingCalls) this.#failCall(call, nodes.closeSignal.reason);
     });
+  }
+
+  setBlockInterval(intervalMs: number): void {
+    this.machine.config.inclusionBlocksMax = Math.max(
+      INCLUSION_BLOCKS_MIN,
+      Math.floor(INCLUSION_MS_MIN / (intervalMs || Infinity)),
+    );
+  }
+
+  /** Calls sign, which passes a transaction to trackRecord, after the earlier calls and once a node has credit. */
+  signWithCredit<T>(content: Content, sign: () => Promise<T>): Promise<T> {
+    return new Promise((resolve, reject) => {
+      this.nodes.closeSignal.throwIfAborted();
+      const deadlineMs = performance.now() + this.options.creditTimeoutMs;
+      this.#waitingCalls.add({ content, sign, deadlineMs, resolve: resolve as (result: unknown) => void, reject });
+      this.#requestCredit();
+    });
+  }
+
+  /** Calls sign after the earlier calls that have credit, and before the others. It fails those that would outlive its cancels. */
+  async signUrgently<T>(content: Content, sign: () => Promise<T>): Promise<T> {
+    while (this.#signing) await this.#signing;
+    const message = "a later call cancelled the order while it waited for capacity, so nothing was sent";
+    const signing = this.#startSigning(sign);
+    for (const call of this.#waitingCalls) {
+      if (cancelsOrderOf(content, call.content)) this.#failCall(call, new TransactionFailed(message, "overloaded"));
+    }
+    return signing;
   }
 
   /** The transactions that have neither failed nor become final. */
   listTracked(): Pick<Tracked, "submission" | "content">[] {
     return [...this.#tracked.values()];
+  }
+
+  /** Reports whether it follows a transaction, and no refusal has shown that another program uses the key. */
+  isDelivering(): boolean {
+    return this.#tracked.size > 0 && !this.needsFreshAccount;
   }
 
   /** The calls' transactions that no node has reported in a final block. */
@@ -107,31 +161,96 @@ export class SubmissionTracker {
       submission,
       content,
       needsExchangeCheck: !isNew,
+      sendCount: 0,
       refusals: new Map(),
       unavailableCount: 0,
     });
-    // A failed check of the exchange, or a node that lacks old blocks, must not delay other transactions.
-    const group = content.isDeposit ? "deposit" : isNew ? "" : "resumed";
     const flags = { isPayment, isResumed: !isNew, isKeyless: !this.laneFiller };
-    this.#step({ type: "add", delivery: { id, lane, sequence, kind, ...flags, group, size: record.encoded.length } });
+    const deadlineMs = performance.now() + this.options.submitTimeoutMs;
+    this.#step({ type: "add", delivery: { id, lane, sequence, kind, ...flags, deadlineMs } });
     return submission;
   }
 
+  #startSigning<T>(sign: () => Promise<T>): Promise<T> {
+    const result = sign();
+    this.#signing = Promise.allSettled([result]).then(() => {
+      this.#signing = undefined;
+      this.#requestCredit();
+    });
+    return result;
+  }
+
+  #requestCredit(): void {
+    const [first] = this.#waitingCalls;
+    if (!first || this.#signing) return;
+    if (this.#ticket) return this.#step({ type: "credit" });
+    // Even a late call gets one attempt.
+    [this.#ticket, first.deadlineMs] = [first, Math.max(first.deadlineMs, performance.now() + 1)];
+    this.#step({ type: "call", ticket: first });
+  }
+
+  #failCall(call: WaitingCall, error: unknown): void {
+    this.#waitingCalls.delete(call);
+    call.reject(error);
+    if (call !== this.#ticket) return;
+    this.#ticket = undefined;
+    this.#step({ type: "credit", removedTicket: call });
+    queueMicrotask(() => this.#requestCredit());
+  }
+
+  /** Applies input, and then every tick that is due. An output may cause a nested step. */
   #step(input: Input): void {
-    this.machine.node = this.nodes.currentIndex;
-    const outputs = this.machine.step(performance.now(), input);
-    this.nodes.currentIndex = this.machine.node;
-    for (const output of outputs) this.#applyOutput(output);
-    clearTimeout(this.#timer);
-    const delayMs = this.machine.getWakeTimeMs() - performance.now();
-    if (delayMs < Infinity) {
-      this.#timer = setTimeout(() => this.#step({ type: "tick" }), Math.ceil(Math.max(0, delayMs)));
+    const nowMs = performance.now();
+    for (let next = input; ; next = { type: "tick" }) {
+      this.machine.node = this.nodes.currentIndex;
+      const outputs = this.machine.step(nowMs, next);
+      this.nodes.currentIndex = this.machine.node;
+      for (const output of outputs) this.#applyOutput(output);
+      const wakeTimeMs = this.machine.getWakeTimeMs();
+      if (wakeTimeMs > nowMs || this.nodes.closeSignal.aborted) return this.#setTimer(wakeTimeMs);
     }
   }
 
+  /** It postpones only a timer that is no longer needed, which would keep a process alive. An early tick does no harm. */
+  #setTimer(wakeTimeMs: number): void {
+    if (wakeTimeMs >= this.#timerMs && wakeTimeMs < Infinity) return;
+    clearTimeout(this.#timer);
+    this.#timerMs = wakeTimeMs;
+    if (wakeTimeMs === Infinity) return;
+    const tick = (): void => {
+      this.#timerMs = Infinity;
+      this.#step({ type: "tick" });
+    };
+    // Timers run before input. After a busy period, the second one lets a node's waiting messages show that it is not silent.
+    const delayMs = Math.ceil(Math.max(0, wakeTimeMs - performance.now()));
+    this.#timer = setTimeout(
+      () => (performance.now() - wakeTimeMs > LATE_TIMER_MS ? (this.#timer = setTimeout(tick, LATE_TIMER_MS)) : tick()),
+      delayMs,
+    );
+  }
+
+  #getLink(node: number): Link {
+    return (this.#links[node] ??= this.transport.createLink(node, {
+      handleUpdate: (update) => this.#applyUpdate(node, update),
+      handleFailure: (ids, error) => this.#applyFailure(node, ids, error),
+      handleCredit: () => this.#requestCredit(),
+    }));
+  }
+
   #applyOutput(output: Output): void {
-    if (output.type === "send") return void this.#runRequest(output.request, output.node, output.ids);
-    if (output.type === "close") return this.#requests.get(output.request)?.abort();
+    if ("ticket" in output) {
+      const call = output.ticket as WaitingCall;
+      const message = "no node had capacity for the call in time, so nothing was sent";
+      if (output.type === "no_credit") return this.#failCall(call, new TransactionFailed(message, "overloaded"));
+      this.#waitingCalls.delete(call);
+      this.#ticket = undefined;
+      return call.resolve(this.#startSigning(() => call.sign()));
+    }
+    if ("ids" in output) {
+      return output.type === "send"
+        ? this.#sendTransactions(output.node, output.ids)
+        : this.#getLink(output.node).release(output.ids);
+    }
     // After a failure of either, the machine asks again at the next refusal or stall.
     if (output.type === "sign_no_op") return void this.laneFiller?.signNoOp(output.lane, output.sequence).catch(String);
     if (output.type === "read_account") {
@@ -169,65 +288,69 @@ export class SubmissionTracker {
     }
   }
 
-  async #runRequest(request: number, node: number, ids: string[]): Promise<void> {
-    const controller = new AbortController();
-    this.#requests.set(request, controller);
-    const listMembers = (): Tracked[] => ids.flatMap((id) => this.#tracked.get(id) ?? []);
-    let end: Omit<ErrorInput, "type" | "request"> = { kind: "lost" };
-    try {
-      await Promise.all(listMembers().map((tracked) => this.#checkExchange(tracked)));
-      controller.signal.throwIfAborted();
-      const encoded = listMembers().map(({ submission }) => submission.record.encoded);
-      for await (const update of this.transport.submitTransactions(node, encoded, controller.signal)) {
-        if (update === "closed") end = { kind: "closed", retryAfterMs: POLL_INTERVAL_MS };
-        else this.#applyUpdate(request, update);
-      }
-    } catch (error) {
-      if (error instanceof ExchangeError && error.status > 0) end = { kind: "invalid", code: error.code };
-      if (error instanceof NetworkError && error.retryAfterMs !== undefined) {
-        end = { kind: "declined", retryAfterMs: error.retryAfterMs, pausesOrders: error.pausesOrders };
-      }
-      for (const { refusals } of end.kind === "lost" ? [] : listMembers()) {
-        refusals.set(end.code ?? "overloaded", `no node accepted the transaction: ${getErrorMessage(error)}`);
-      }
-    }
-    this.#requests.delete(request);
-    controller.abort();
-    this.#step({ type: "error", request, ...end });
+  #sendTransactions(node: number, ids: string[]): void {
+    const members = ids.flatMap((id) => this.#tracked.get(id) ?? []);
+    const unchecked = members.filter(({ needsExchangeCheck }) => needsExchangeCheck);
+    const ready = members.filter(({ needsExchangeCheck }) => !needsExchangeCheck);
+    for (const tracked of members) tracked.sendCount++;
+    for (const tracked of unchecked) void this.#checkAndSend(node, tracked);
+    this.#passToLink(node, ready);
   }
 
   /** The ledger accepts a deposit to a halted exchange, so each repetition of one needs a check. */
-  async #checkExchange(tracked: Tracked): Promise<void> {
-    const { submission, content } = tracked;
+  #passToLink(node: number, members: Tracked[]): void {
+    for (const tracked of members) tracked.needsExchangeCheck = tracked.content.isDeposit;
+    this.#getLink(node).send(
+      members.map(({ submission, content }) => ({
+        encoded: submission.record.encoded,
+        content,
+        mayBeHeld: isSent(submission),
+      })),
+    );
+  }
+
+  async #checkAndSend(node: number, tracked: Tracked): Promise<void> {
+    const { submission, content, sendCount } = tracked;
+    const isLastAttempt = (): boolean => this.#tracked.get(content.id)?.sendCount === sendCount;
     try {
-      if (tracked.needsExchangeCheck) await this.exchange.checkRecord(submission.record, content);
-      tracked.needsExchangeCheck = content.isDeposit;
+      await this.exchange.checkRecord(submission.record, content);
+      if (isLastAttempt()) this.#passToLink(node, [tracked]);
     } catch (error) {
       if (error instanceof TransactionFailed && error.code === "halted") {
         submission.setUnconfirmed("the exchange has halted, so the client does not send the deposit again");
       }
-      if (error instanceof NetworkError || error instanceof TransactionFailed) throw error;
-      this.#endTracking(submission.id, new KalderaError(getErrorMessage(error), { cause: error }));
+      if (!(error instanceof NetworkError || error instanceof TransactionFailed)) {
+        this.#endTracking(submission.id, new KalderaError(getErrorMessage(error), { cause: error }));
+      } else if (isLastAttempt()) {
+        this.#step({ type: "error", node, ids: [content.id], kind: "postponed" });
+      }
     }
   }
 
-  #applyUpdate(request: number, update: wire.SubmissionUpdate): void {
+  #applyFailure(node: number, ids: string[], error: unknown): void {
+    let failure: Omit<ErrorInput, "type" | "node" | "ids"> = { kind: "lost" };
+    if (error instanceof ExchangeError && error.status > 0) failure = { kind: "invalid", code: error.code };
+    if (error instanceof NetworkError && error.retryAfterMs !== undefined) {
+      const { retryAfterMs, pausesOrders } = error;
+      failure = { kind: "declined", retryAfterMs, pausesOrders, code: findRefusalCode(error) };
+    }
+    const code = failure.kind === "invalid" && failure.code ? failure.code : "overloaded";
+    for (const id of failure.kind === "lost" ? [] : ids) {
+      this.#tracked.get(id)?.refusals.set(code, `no node accepted the transaction: ${getErrorMessage(error)}`);
+    }
+    this.#step({ type: "error", node, ids, ...failure });
+  }
+
+  #applyUpdate(node: number, update: wire.SubmissionUpdate): void {
     const { height, stale: isStale, next_update_ms: nextUpdateMs, pause_orders_ms: pauseMs } = update;
     const statements = update.transactions ?? [];
-    for (const { id, stage, outcome, refusal } of statements) {
-      // This also throws if operations is not a list of objects.
-      const isMalformed = outcome ? outcome.operations.some(({ status }) => !status) : false;
-      if (isMalformed || (stage === "final" && !outcome?.inclusion?.final)) {
-        throw new NetworkError("a line is malformed");
-      }
+    for (const { id, refusal } of statements) {
       if (!refusal) continue;
       const { code, message } = refusal;
       this.#tracked.get(id)?.refusals.set(code, `the ledger refused the transaction: ${message || code}`);
       this.needsFreshAccount ||= [...SEQUENCE_TAKEN_CODES, "wrong_authority_version"].includes(code);
     }
-    // After the last line, reading to the end of the body lets the connection be reused.
-    if (!nextUpdateMs && statements.length > 0 && statements.every(({ done }) => done)) this.#requests.delete(request);
-    this.#step({ type: "update", request, height, isStale, nextUpdateMs, pauseMs, statements });
+    this.#step({ type: "update", node, height, isStale, nextUpdateMs, pauseMs, statements });
     if (isStale) void this.#checkHalt();
     for (const { id } of statements) {
       if (this.#tracked.size <= 2 * TRACKED_TRANSACTIONS_MAX || !this.#tracked.get(id)?.claim?.outcome) continue;
@@ -266,4 +389,9 @@ export class SubmissionTracker {
     this.#step({ type: "remove", id });
     tracked?.submission.setFailure(error);
   }
+}
+
+/** Returns the code of the node's answer that has caused error. */
+function findRefusalCode({ cause }: Error): string | undefined {
+  return cause instanceof ExchangeError ? cause.code : cause instanceof Error ? findRefusalCode(cause) : undefined;
 }

@@ -120,7 +120,16 @@ export function encodeOperation(operation: Operation): Uint8Array {
 }
 
 /** The fields of an operation that delivery and receipts need. */
-export type OperationSummary = { kind?: Operation["kind"]; key?: string; asset?: number; amount?: bigint; to?: string };
+export interface OperationSummary {
+  kind?: Operation["kind"];
+  key?: string;
+  asset?: number;
+  amount?: bigint;
+  to?: string;
+  /** Of a new order, or of what a cancel selects. */
+  id?: bigint;
+  market?: number;
+}
 
 /** Summarizes the operation in payload, or the one that it delegates. A malformed one has no kind. */
 export function summarizeOperation(payload: Uint8Array): OperationSummary {
@@ -132,6 +141,9 @@ export function summarizeOperation(payload: Uint8Array): OperationSummary {
     if (value === KIND_AMENDMENT) value = KINDS.replace_order;
     const kind = (Object.keys(KINDS) as Operation["kind"][]).find((name) => KINDS[name] === value);
     if (kind === "grant_trade_key" || kind === "revoke_trade_key") return { kind, key: readAddress(reader) };
+    if (kind === "place_order") return { kind, id: reader.readUint(), market: reader.readByte() };
+    if (kind === "cancel_order") return { kind, id: reader.readUint() };
+    if (kind === "cancel_all") return { kind, market: reader.readByte() };
     if (kind !== "withdraw" && kind !== "transfer_token") return { kind };
     return { kind, asset: reader.readByte(), amount: reader.readUint(), to: readAddress(reader) };
   } catch {

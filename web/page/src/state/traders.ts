@@ -18,8 +18,10 @@ export function getTradingClient(keyAddress: string): TradingClient {
       signer: createSigner(keyAddress),
       account,
       custodyAddress: getNetwork().custody_address,
-      // All tabs share six HTTP/1.1 connections.
+      // Without a stream, all tabs share six HTTP/1.1 connections.
       openRequestsMax: 1,
+      // Calls take turns, so an order without credit would delay a cancel.
+      creditTimeoutMs: 300,
       // A no-op belongs to no activity. The next tab resumes the transaction that it replaces.
       beforeSubmit: (record) => (record.isNoOp ? undefined : handleSignature?.(record)),
     });

@@ -1,0 +1,256 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// handshakeTimeout ends the wait for a greeting. A proxy may also ignore a WebSocket instead of refusing it.
+	handshakeTimeout = 5 * time.Second
+	// deadConnectionMargin is by how much an update may be late before its connection is closed. Senders leave it much sooner.
+	deadConnectionMargin = 8 * time.Second
+	// announcedTimeMax bounds the silence that a node can announce.
+	announcedTimeMax = 20 * time.Second
+	// roundTripTimeMax bounds what a slow handshake adds to the response time.
+	roundTripTimeMax = 500 * time.Millisecond
+	// requestBytesOverhead exceeds what a request adds to its transaction.
+	requestBytesOverhead = 16
+)
+
+var errSilentConnection = errors.New("the node's stream is silent")
+
+// follow is one transaction on a connection.
+type follow struct {
+	*Transaction
+	link *streamLink
+	tag  uint64
+	// isWritten is set once it has left the queue, and isIncluded while the node says that a block holds it.
+	isWritten, isIncluded bool
+}
+
+// connection is one WebSocket of a stream, whose mutex guards it.
+type connection struct {
+	stream *stream
+	cancel context.CancelCauseFunc
+	// watchdog ends a connection that has become silent.
+	watchdog *time.Timer
+	// responseTime is the time within which an update follows a request.
+	responseTime time.Duration
+
+	lastTag uint64
+	follows map[uint64]*follow
+	// activeLinks holds the links with follows, of which unincludedCount are in no block.
+	activeLinks     map[*streamLink]bool
+	unincludedCount int
+	// queue and releasedTags wait for the writer, which hasRequests wakes.
+	queue        []*follow
+	releasedTags []uint64
+	hasRequests  wait.Signal
+
+	// usedCreditBytes counts what is written as the node does, and the rest by Transaction.SizeBytes.
+	usedCreditBytes, creditLimitBytes uint64
+	creditQueue                       []*streamLink
+	// status is nil before the first update.
+	status  *traderstream.Status
+	isStale bool
+}
+
+func startConnection(s *stream) *connection {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	c := &connection{
+		stream: s, cancel: cancel, responseTime: connectTime, follows: map[uint64]*follow{}, activeLinks: map[*streamLink]bool{},
+		hasRequests: wait.NewSignal(), creditLimitBytes: traderstream.InitialCreditBytes,
+		watchdog: time.AfterFunc(handshakeTimeout, func() { cancel(errSilentConnection) }),
+	}
+	go c.run(ctx)
+	return c
+}
+
+func (c *connection) hasCredit() bool { return c.usedCreditBytes < c.creditLimitBytes }
+
+func (f *follow) getCreditBytes(sizeBytes int) uint64 {
+	if f.IsUrgent {
+		return 0
+	}
+	return uint64(sizeBytes)
+}
+
+func (c *connection) addFollow(link *streamLink, transaction *Transaction) {
+	c.lastTag++
+	added := &follow{Transaction: transaction, link: link, tag: c.lastTag}
+	c.follows[added.tag], link.follows[added.ID], c.activeLinks[link] = added, added, true
+	c.queue, c.usedCreditBytes = append(c.queue, added), c.usedCreditBytes+added.getCreditBytes(added.SizeBytes)
+	if c.unincludedCount++; c.unincludedCount == 1 && c.status != nil {
+		c.watchdog.Reset(c.responseTime + deadConnectionMargin)
+	}
+	c.hasRequests.Send()
+}
+
+func (c *connection) releaseFollow(released *follow) {
+	if c.removeFollow(released); released.isWritten {
+		c.releasedTags = append(c.releasedTags, released.tag)
+		c.hasRequests.Send()
+	} else if c.usedCreditBytes -= released.getCreditBytes(released.SizeBytes); len(c.queue) > 2*len(c.follows) {
+		c.queue = slices.DeleteFunc(c.queue, func(queued *follow) bool { return c.follows[queued.tag] == nil })
+	}
+}
+
+func (c *connection) removeFollow(removed *follow) {
+	c.setIncluded(removed, true)
+	delete(c.follows, removed.tag)
+	if delete(removed.link.follows, removed.ID); len(removed.link.follows) == 0 {
+		delete(c.activeLinks, removed.link)
+	}
+}
+
+func (c *connection) setIncluded(f *follow, isIncluded bool) {
+	if f.isIncluded && !isIncluded {
+		c.unincludedCount++
+	} else if !f.isIncluded && isIncluded {
+		c.unincludedCount--
+	}
+	f.isIncluded = isIncluded
+}
+
+func (c *connection) run(ctx context.Context) {
+	socket, err := c.open(ctx)
+	isOpen := err == nil
+	if isOpen {
+		go func() { c.cancel(c.writeRequests(ctx, socket)) }()
+		err = newUpdateReader(c).readUpdates(socket)
+	}
+	c.cancel(err)
+	c.watchdog.Stop()
+	// Whatever else fails the handshake, such as a proxy or an older node, may still pass HTTP requests.
+	answer, isAnswer := errors.AsType[*api.Error](err)
+	isNodeFailure := Classify(err).Kind == submit.FailureDeclined || (isAnswer && answer.Status >= http.StatusInternalServerError)
+	c.end(context.Cause(ctx), !isOpen && !isNodeFailure)
+}
+
+// open returns the socket after its greeting. The end of ctx closes it.
+func (c *connection) open(ctx context.Context) (*websocket.Conn, error) {
+	startTime := time.Now()
+	socket, err := c.stream.caller.DialStream(ctx, c.stream.node, traderstream.Path)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.CloseNow() }) // It has no further use.
+	_, message, err := socket.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	greeting, err := traderstream.DecodeGreeting(message)
+	if err != nil {
+		return nil, err
+	}
+	if greeting.GenesisHash != c.stream.network.GenesisHash { // Its compact outcomes would refer to another catalog.
+		return nil, fmt.Errorf("the node has genesis %s, expected %s", greeting.GenesisHash, c.stream.network.GenesisHash)
+	}
+	c.stream.mutex.Lock()
+	defer c.stream.mutex.Unlock()
+	// A handshake takes at least two round trips, unless it reuses an idle connection.
+	c.responseTime, c.stream.upgradeTime = convertAnnouncedTime(greeting.HeartbeatMs)+min(time.Since(startTime)/2, roundTripTimeMax), time.Time{}
+	return socket, nil
+}
+
+func convertAnnouncedTime(durationMs uint64) time.Duration {
+	return time.Duration(min(durationMs, uint64(announcedTimeMax.Milliseconds()))) * time.Millisecond
+}
+
+// end fails the transactions of c with err, or moves them to HTTP.
+func (c *connection) end(err error, usesHTTP bool) {
+	c.stream.mutex.Lock()
+	if c.stream.connection = nil; usesHTTP || !c.stream.upgradeTime.IsZero() {
+		c.stream.upgradeTime = time.Now().Add(upgradeRetryDelay)
+	}
+	failedIDs := map[*streamLink][]ledger.Hash{}
+	for link := range c.activeLinks {
+		var transactions []*Transaction
+		for _, f := range slices.SortedFunc(maps.Values(link.follows), func(a, b *follow) int { return cmp.Compare(a.tag, b.tag) }) {
+			if transactions = append(transactions, f.Transaction); !usesHTTP {
+				failedIDs[link] = append(failedIDs[link], f.ID)
+			}
+		}
+		if clear(link.follows); usesHTTP {
+			link.getFallback().Send(transactions)
+		}
+	}
+	waitingLinks := c.creditQueue
+	for _, link := range waitingLinks {
+		link.awaitsCredit = false
+	}
+	clear(c.follows)
+	c.stream.mutex.Unlock()
+	for link, ids := range failedIDs {
+		link.handler.HandleFailure(ids, err)
+	}
+	for _, link := range waitingLinks {
+		link.handler.HandleCredit()
+	}
+}
+
+// writeRequests puts into each message whatever has arrived during the last one, so a busy connection needs few writes.
+func (c *connection) writeRequests(ctx context.Context, socket *websocket.Conn) error {
+	var message []byte
+	for {
+		requests, follows := c.takeRequests()
+		if len(requests)+len(follows) == 0 {
+			select {
+			case <-c.hasRequests:
+				continue
+			case <-ctx.Done():
+				return nil
+			}
+		}
+		signTransactions(follows, func(f *follow) { f.Sign() })
+		var overestimateBytes uint64
+		for _, f := range follows {
+			encoded := f.Sign().Encode()
+			requests = append(requests, traderstream.Request{Kind: traderstream.RequestSubmit, Tag: f.tag, Flags: f.Flags, Transaction: encoded})
+			overestimateBytes += f.getCreditBytes(f.SizeBytes - len(encoded))
+		}
+		c.stream.mutex.Lock()
+		c.usedCreditBytes -= overestimateBytes
+		c.stream.mutex.Unlock()
+		message = traderstream.AppendRequests(message[:0], requests)
+		if err := socket.Write(context.WithoutCancel(ctx), websocket.MessageBinary, message); err != nil {
+			return err
+		}
+	}
+}
+
+// takeRequests returns the releases and the submissions of one message.
+func (c *connection) takeRequests() (releases []traderstream.Request, follows []*follow) {
+	c.stream.mutex.Lock()
+	defer c.stream.mutex.Unlock()
+	for ; len(c.releasedTags) > 0 && len(releases) < traderstream.RequestsMax/2; c.releasedTags = c.releasedTags[1:] {
+		releases = append(releases, traderstream.Request{Kind: traderstream.RequestRelease, Tag: c.releasedTags[0]})
+	}
+	// The first transactions of a long queue should not wait for the signatures of the last.
+	const followCountMax = 256
+	byteCount := (len(releases) + 1) * requestBytesOverhead
+	for ; len(c.queue) > 0 && len(follows) < followCountMax; c.queue[0], c.queue = nil, c.queue[1:] {
+		if next := c.queue[0]; c.follows[next.tag] != nil {
+			if byteCount += next.SizeBytes + requestBytesOverhead; byteCount > traderstream.RequestMessageBytesMax && len(follows) > 0 {
+				break
+			}
+			next.isWritten, follows = true, append(follows, next)
+		}
+	}
+	return releases, follows
+}

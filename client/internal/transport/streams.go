@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// connectTime is the response time of a stream without a connection. It covers the handshakes with another region.
+	connectTime = 1750 * time.Millisecond
+	// upgradeRetryDelay is how long a node whose stream was unavailable gets HTTP requests before the next attempt.
+	upgradeRetryDelay = 30 * time.Second
+)
+
+// Streams holds at most one connection to each node, which any number of Links share. The zero value is ready for use.
+type Streams struct {
+	mutex   sync.Mutex
+	streams map[streamKey]*stream
+}
+
+type streamKey struct {
+	url       string
+	networkID ledger.Hash
+}
+
+// stream is the state of one node's trader stream across its connections.
+type stream struct {
+	// The first Link has supplied caller, node and network.
+	caller  nodepool.Caller
+	node    int
+	network *api.Network
+	// linkCount is guarded by the mutex of Streams.
+	linkCount int
+
+	// mutex also guards each connection and streamLink of the stream.
+	mutex sync.Mutex
+	// connection is nil until a Link needs one.
+	connection *connection
+	// upgradeTime, unless it is zero, means that the Links use HTTP. From then on, they also try to connect.
+	upgradeTime time.Time
+}
+
+// streamLink is the Link on a stream.
+type streamLink struct {
+	*stream
+	owner   *Streams
+	handler Handler
+	// fallback is the Link through HTTP, or nil before the first call of newFallback.
+	fallback    Link
+	newFallback func() Link
+	// follows holds its transactions on the connection.
+	follows      map[ledger.Hash]*follow
+	awaitsCredit bool
+	isClosed     bool
+}
+
+// NewLink returns the Link to the node of caller at index, which serves network. It connects at its first Send.
+func (s *Streams) NewLink(caller nodepool.Caller, node int, network *api.Network, blockInterval time.Duration, handler Handler) Link {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key := streamKey{caller.GetURL(node), network.NetworkID}
+	if s.streams == nil {
+		s.streams = map[streamKey]*stream{}
+	}
+	if s.streams[key] == nil {
+		s.streams[key] = &stream{caller: caller, node: node, network: network}
+	}
+	s.streams[key].linkCount++
+	return &streamLink{
+		stream: s.streams[key], owner: s, handler: handler, follows: map[ledger.Hash]*follow{},
+		newFallback: func() Link { return newHTTPLink(caller, node, blockInterval, handler) },
+	}
+}
+
+func (l *streamLink) usesHTTP() bool { return !l.upgradeTime.IsZero() }
+
+func (l *streamLink) getFallback() Link {
+	if l.fallback == nil {
+		l.fallback = l.newFallback()
+	}
+	return l.fallback
+}
+
+func (l *streamLink) Send(transactions []*Transaction) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return
+	}
+	if l.connection == nil && !time.Now().Before(l.upgradeTime) {
+		l.connection = startConnection(l.stream)
+	}
+	if l.usesHTTP() {
+		l.getFallback().Send(transactions)
+		return
+	}
+	for _, transaction := range transactions {
+		l.release(transaction.ID)
+		l.connection.addFollow(l, transaction)
+	}
+}
+
+func (l *streamLink) Release(ids []ledger.Hash) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, id := range ids {
+		l.release(id)
+	}
+	if l.fallback != nil {
+		l.fallback.Release(ids)
+	}
+}
+
+func (l *streamLink) release(id ledger.Hash) {
+	if released := l.follows[id]; released != nil {
+		l.connection.releaseFollow(released)
+	}
+}
+
+func (l *streamLink) HasCredit() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.usesHTTP():
+		return l.getFallback().HasCredit()
+	case l.connection == nil || l.connection.hasCredit():
+		return true
+	case !l.awaitsCredit:
+		l.awaitsCredit, l.connection.creditQueue = true, append(l.connection.creditQueue, l)
+	}
+	return false
+}
+
+func (l *streamLink) GetResponseTime() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.usesHTTP():
+		return l.getFallback().GetResponseTime()
+	case l.connection == nil:
+		return connectTime
+	default:
+		return l.connection.responseTime
+	}
+}
+
+func (l *streamLink) GetStatus() *traderstream.Status {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == nil || l.connection.isStale {
+		return nil
+	}
+	return l.connection.status
+}
+
+// Close ends the connection with its last Link.
+func (l *streamLink) Close() {
+	l.owner.mutex.Lock()
+	defer l.owner.mutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return
+	}
+	l.isClosed = true
+	for id := range l.follows {
+		l.release(id)
+	}
+	if l.fallback != nil {
+		l.fallback.Close()
+	}
+	if l.linkCount--; l.linkCount == 0 {
+		if delete(l.owner.streams, streamKey{l.caller.GetURL(l.node), l.network.NetworkID}); l.connection != nil {
+			l.connection.cancel(nil)
+		}
+	}
+}

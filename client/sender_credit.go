@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// orderTimeout is how long an order waits for credit, or for a node that does not decline it.
+const orderTimeout = 10 * time.Second
+
+var errOvertaken = newOverloadError(errors.New("a later call cancelled it while it waited for capacity"))
+
+func newOverloadError(cause error) error {
+	return fmt.Errorf("%w, so nothing was sent: %s", ErrOverloaded, cause.Error())
+}
+
+// explainOverload returns readErr, the failure of an order's read, as ErrOverloaded if that is its cause.
+func explainOverload(readErr error) error {
+	if unavailable, isUnavailable := errors.AsType[*nodepool.UnavailableError](readErr); isUnavailable {
+		if index := slices.IndexFunc(unavailable.Failures, nodepool.IsOverloaded); index >= 0 {
+			return newOverloadError(unavailable.Failures[index])
+		}
+	}
+	return readErr
+}
+
+// sendCall starts the delivery of an urgent request, and lets any other wait for credit without a sequence number.
+func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request) error {
+	formatErrors, err := s.prepareRequests(ctx, []Request{request})
+	if err != nil {
+		return err
+	}
+	call.request, call.formatErr, call.deadline = request, formatErrors[0], submit.Never
+	if call.isOrder {
+		call.deadline = time.Since(s.startTime) + orderTimeout
+	}
+	isUrgent := !call.isOrder && api.IsUrgent(request.Operations)
+	return s.updateWithCapacity(ctx, 1, func() error {
+		if !isUrgent {
+			s.machine.RequestCredit(&submit.Ticket{Deadline: call.deadline, Call: call})
+			return nil
+		}
+		// The cancel would find nothing, and the order would then outlive it.
+		s.failWaitingCalls(errOvertaken, func(waiting *traderCall) bool { return waiting.isOrder && cancelsOrderOf(request, waiting) })
+		s.startCall(call)
+		return nil
+	})
+}
+
+// cancelsOrderOf reports whether request could cancel an order of call, if that had executed first.
+func cancelsOrderOf(request Request, call *traderCall) bool {
+	for _, operation := range request.Operations {
+		decoded, _ := protocol.DecodeOperation(operation.Data)
+		if delegated, isDelegated := decoded.(protocol.Delegated); isDelegated {
+			decoded = delegated.Operation
+		}
+		switch cancel := decoded.(type) {
+		case protocol.CancelAll:
+			if cancel.Market == protocol.AllMarkets || slices.Contains(call.markets, cancel.Market) {
+				return true
+			}
+		case protocol.CancelOrder:
+			if slices.Contains(call.placedIDs, cancel.ID) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// startCall gives call its sequence number. It needs the mutex.
+func (s *Sender) startCall(call *traderCall) {
+	if call.precondition != nil {
+		if err := call.precondition(); err != nil {
+			s.failCall(call, err)
+			return
+		}
+	}
+	call.entry = s.newRequestEntry(call.request)
+	call.entry.call = call
+	s.startRequestEntry(call.entry, call.formatErr)
+}
+
+// failCall ends a call that has no sequence number. It needs the mutex.
+func (s *Sender) failCall(call *traderCall, err error) {
+	s.capacity.Release(1)
+	call.unsentErr = err
+	call.changed.Send()
+}
+
+// failWaitingCalls ends the calls that wait for credit and that isSelected accepts. It needs the mutex.
+func (s *Sender) failWaitingCalls(err error, isSelected func(*traderCall) bool) {
+	s.machine.RemoveTickets(func(ticket *submit.Ticket) bool {
+		call := ticket.Call.(*traderCall)
+		if !isSelected(call) {
+			return false
+		}
+		s.failCall(call, err)
+		return true
+	})
+}

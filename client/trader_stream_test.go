@@ -1,0 +1,162 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func runWithStreams(t *testing.T, options TraderOptions, test func(*testing.T, *traderFixture)) {
+	runWithTrader(t, options, func(t *testing.T, f *traderFixture) {
+		f.hasStreams = true
+		test(t, f)
+	})
+}
+
+func (f *traderFixture) startCancel() func() error {
+	return f.startOperation(protocol.CancelOrder{ID: 1})
+}
+
+func TestStreamReportsEachConfirmationAndAFork(t *testing.T) {
+	for confirmation, blockCount := range map[Confirmation]int{ConfirmSubmitted: 0, ConfirmIncluded: 1, ConfirmFinal: finalBlocks} {
+		runWithStreams(t, TraderOptions{Confirmation: confirmation}, func(t *testing.T, f *traderFixture) {
+			getError := f.startOrder()
+			for range blockCount {
+				requirePending(t, getError)
+				f.base.produceBlocks(1)
+			}
+			require.NoError(t, getError())
+			f.base.produceBlocks(finalBlocks)
+
+			f.startCancel()
+			f.base.produceBlocks(ledger.FinalityDepth)
+			f.base.dropBlocks(ledger.FinalityDepth)
+			require.Equal(t, 1, f.sender.GetStats().PendingCount)
+			f.base.produceBlocks(finalBlocks)
+			require.Equal(t, SenderStats{FinalCount: 2}, f.sender.GetStats())
+			f.requireExecuted("PlaceOrder", "CancelOrder")
+			require.Equal(t, 1, f.nodes[0].connectionCount.Load())
+		})
+	}
+}
+
+func TestStreamOfAFaultyNodeDelaysAnOrderButItExecutesOnce(t *testing.T) {
+	for behavior, blockCount := range map[nodeBehavior]int{
+		refusesConnections: 1, overloaded: 1, claimsRefusal: 1, stale: 1, silent: 3, claimsMempool: inclusionStallBlocks + 1,
+	} {
+		t.Run(fmt.Sprint("behavior ", behavior), func(t *testing.T) {
+			runWithStreams(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+				f.setBehaviors(behavior)
+				getError := f.startOrder()
+				f.base.produceBlocks(blockCount)
+				require.NoError(t, getError())
+				f.base.produceBlocks(20)
+				f.requireExecuted("PlaceOrder")
+				require.Equal(t, SenderStats{FinalCount: 1}, f.sender.GetStats())
+			})
+		})
+	}
+}
+
+// API-63: a node that had been overloaded was left only after 11 s.
+func TestNodeThatIsCutOffIsLeftWithinASecond(t *testing.T) {
+	for _, hasCredit := range []bool{true, false} {
+		runWithStreams(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+			if !hasCredit {
+				f.nodes[0].creditBytes.Store(1)
+			}
+			require.NoError(t, f.startOrder()())
+			f.base.produceBlocks(1) // The node now announces a long silence.
+			f.setBehaviors(silent)
+			calls := []func() error{f.startOrder(), f.startCancel()}
+			time.Sleep(time.Second)
+			require.NoError(t, errors.Join(calls[0](), calls[1]()))
+		})
+	}
+}
+
+func TestOrdersWaitForCreditWithoutDelayingACancel(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.nodes[0].creditBytes.Store(1)
+		calls := []func() error{f.startOrder(), f.startOrder(), f.startCancel()}
+		f.base.produceBlocks(1)
+		requirePending(t, calls[1])
+		f.nodes[0].creditBytes.Store(0)
+		f.base.produceBlocks(2)
+		require.NoError(t, errors.Join(calls[0](), calls[1](), calls[2]()))
+		f.requireExecuted("PlaceOrder", "CancelOrder", "PlaceOrder")
+		require.Equal(t, 3, f.nodes[0].submissionCount.Load())
+	})
+}
+
+func TestCreditCountsTheBytesThatTheNodeCounts(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		require.NoError(t, errors.Join(f.startCancel()(), f.startOperation(protocol.PlaceOrder{})()))
+		f.base.produceBlocks(1)
+		sizeBytes := len(ledger.SignTransaction(testChainID, f.base.executed[1], f.key).Encode())
+		f.nodes[0].creditBytes.Store(int64(sizeBytes))
+		f.base.produceBlocks(1)
+		getError := f.startOperation(protocol.PlaceOrder{})
+		requirePending(t, getError)
+		f.nodes[0].creditBytes.Add(1)
+		f.base.produceBlocks(1)
+		require.NoError(t, getError())
+	})
+}
+
+func TestOrderWithoutCreditFailsUnsigned(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		for index := range f.nodes {
+			f.nodes[index].creditBytes.Store(1)
+		}
+		var calls []func() error
+		for range 200 {
+			calls = append(calls, f.startOrder())
+		}
+		time.Sleep(orderTimeout)
+		f.base.produceBlocks(1)
+		failureCount := 0
+		for _, getError := range calls {
+			if errors.Is(getError(), ErrOverloaded) {
+				failureCount++
+			}
+		}
+		require.ErrorContains(t, calls[len(calls)-1](), "nothing was sent")
+		require.Equal(t, len(calls)-failureCount, len(f.base.executed))
+	})
+}
+
+func TestClientsShareOneStreamUntilTheLastTraderCloses(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		other := require.Value(f.newClient().WithSharedConnections(f.client).NewTrader(t.Context(), newTestKey(1), f.options))
+		defer other.Close()
+		f.startCancel()
+		getError := f.startCall(func() (*api.TransactionLookup, error) { return other.CancelOrder(t.Context(), 1) })
+		f.Close()
+		f.base.produceBlocks(1)
+		require.NoError(t, getError())
+		require.Equal(t, 1, f.nodes[0].connectionCount.Load())
+	})
+}
+
+func TestTraderMovesFromHTTPToAStreamThatHasBecomeAvailable(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		require.NoError(t, f.startCancel()())
+		f.base.produceBlocks(30)
+		f.hasStreams = true
+		require.NoError(t, f.startCancel()())
+		synctest.Wait()
+		f.countRequests()
+		require.NoError(t, f.startCancel()())
+		require.Equal(t, 0, f.countRequests())
+		f.base.produceBlocks(finalBlocks)
+		require.Equal(t, SenderStats{FinalCount: 3}, f.sender.GetStats())
+	})
+}
