@@ -21,6 +21,12 @@ const ResubmissionDelay = 800 * time.Millisecond
 func (b *blockProducer) Run(ctx context.Context) error {
 	interval := b.replica.config.BlockInterval
 	dueTime := time.Now().Add(interval)
+	// The transactions that answer a block get this part of the interval even after a slow commit. In the fast profile, the
+	// followers have published the block before the leader's commit, which may take over half of the interval.
+	pauseMin := interval / 2
+	if b.replica.genesis.Profile == ledger.ProfileFast {
+		pauseMin = interval / 8
+	}
 	for {
 		var due <-chan time.Time
 		leadership, changed := b.replica.group.GetLeadership()
@@ -40,8 +46,7 @@ func (b *blockProducer) Run(ctx context.Context) error {
 			if err := b.produceTimedBlock(ctx); err != nil && !httpapi.IsLeadershipError(err) && !errors.Is(err, errPanic) {
 				return err
 			}
-			// The transactions that answer a block get a part of the interval even after a slow commit.
-			dueTime = time.Now().Add(max(time.Until(dueTime.Add(interval)), interval/2))
+			dueTime = time.Now().Add(max(time.Until(dueTime.Add(interval)), pauseMin))
 		}
 	}
 }

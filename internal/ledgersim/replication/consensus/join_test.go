@@ -100,6 +100,7 @@ func TestProposalPassesOnlyInARoundAfterItsFirst(t *testing.T) {
 func TestNoLogIsProposedIfAPublishedEntryMayBeMissing(t *testing.T) {
 	for expected, change := range map[string]func(*consensus.Status){
 		"some directories are empty":      func(status *consensus.Status) { status.HasHadLeader = true },
+		"replica 2 has not yet noticed":   func(status *consensus.Status) { status.InfersCommits = true },
 		"has published Raft entry 5":      func(status *consensus.Status) { status.Committed = store.Position{Index: 5, Term: 7} },
 		"copies the newer log of replica": func(status *consensus.Status) { status.Last = store.Position{Index: 5, Term: 7} },
 		"block 9 of epoch 0 is signed":    func(status *consensus.Status) { status.Heads = consensus.Heads{{BlockRef: ledger.BlockRef{Height: 9}}} },

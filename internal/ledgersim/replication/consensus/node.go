@@ -65,8 +65,11 @@ type Node struct {
 	isCampaignDue bool
 	disk          diskLoad
 	// diskReports is indexed by Raft id.
-	diskReports map[uint64]diskReport
-	handover    Handover
+	diskReports      map[uint64]diskReport
+	handover         Handover
+	acknowledgements acknowledgements
+	// lastIndex is that of the last entry that this Node has appended.
+	lastIndex uint64
 }
 
 // NewNode must follow a successful Storage.Join. nonce differs from that of every earlier Node of the ledger.
@@ -135,6 +138,8 @@ func (n *Node) Step(message *raftpb.Message) error {
 		return nil
 	case kind == raftpb.MsgHeartbeatResp:
 		n.recordDiskReport(message)
+	case kind == raftpb.MsgAppResp:
+		n.acknowledgements.recordMessage(message)
 	}
 	for _, admitted := range n.appendGate.admitMessage(message) {
 		_ = n.raft.Step(admitted) // It refuses only a message from outside the membership.
@@ -194,8 +199,10 @@ func (n *Node) CompleteWrite(responses []*raftpb.Message) {
 
 // TakeReady returns the work that the calls since the last TakeReady have caused.
 func (n *Node) TakeReady() Ready {
+	n.inferCommit()
 	for n.observeLeader(); n.raft.HasReady(); n.observeLeader() {
 		output := n.raft.Ready()
+		n.coverUncommitted(output)
 		n.reads.recordAnswers(output.ReadStates)
 		n.routeMessages(output.Messages)
 	}
@@ -222,6 +229,7 @@ func (n *Node) observeLeader() {
 
 func (n *Node) routeMessages(messages []*raftpb.Message) {
 	for _, message := range messages {
+		n.shareAcknowledgement(message)
 		switch recipientID := message.GetTo(); recipientID {
 		case raft.LocalAppendThread:
 			n.ready.Appends = append(n.ready.Appends, message)

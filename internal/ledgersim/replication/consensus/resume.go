@@ -78,6 +78,11 @@ func (s survey) checkResumable() (waivers Waivers, _ error) {
 	if s.hasGroupWithMajority() {
 		return waivers, errors.New("a confirmed majority is electing a leader")
 	}
+	// A delayed entry, and an acknowledgement that its sender has forgotten, could still make that replica publish a block.
+	// It leaves its group once it has had no leader for leaderlessTicksMax.
+	if inferring := s.selectStatuses(func(status Status) bool { return status.InfersCommits }); s.isComplete() && len(inferring) > 0 {
+		return waivers, fmt.Errorf("replica %d has not yet noticed that its group has no majority", inferring[0].Index)
+	}
 	if !s.isComplete() && !s.isMajority(s.selectStatuses(Status.isRecovered)) {
 		return waivers, errors.Join(
 			errors.New("it needs a leader that the others have elected, an answer from every replica, or kaldera ledger recover on a majority"), s.queryErr)

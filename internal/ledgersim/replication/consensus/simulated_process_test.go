@@ -32,6 +32,8 @@ type process struct {
 	onApplied      func(store.Position)
 	barrierReplies []func(store.Position)
 	nextBlockMs    int
+	// applyDelayMs is the age of the head when this process applied it.
+	applyDelayMs int
 }
 
 // writeQueue orders the writes of one kind.
@@ -198,6 +200,7 @@ func (p *process) ApplyCommand(position store.Position, command []byte) error {
 	applied := block{position, string(command), parent.applyCommand(command)}
 	p.disk.chain = append(p.disk.chain, applied)
 	p.recordPublication(p.index, applied)
+	p.applyDelayMs = p.nowMs - int(applied.head.TimestampMs)
 	p.publishHead(p.replica, parent, applied.head)
 	if p.proposalTerm == position.Term {
 		p.proposalTerm = 0

@@ -34,6 +34,8 @@ type Status struct {
 	// HasStaleHead is set from the start of a process until it first joins, if its head is older than Config.HeadAgeMax.
 	HasStaleHead bool `json:"has_stale_head,omitempty"`
 	IsProposing  bool `json:"is_proposing,omitempty"`
+	// InfersCommits is set while the replica can publish an entry as a follower, without a leader that still runs.
+	InfersCommits bool `json:"infers_commits,omitempty"`
 	// Resumption is the one through which this process has entered its group, if any.
 	Resumption Resumption `json:"resumption,omitzero"`
 }
@@ -51,6 +53,7 @@ func (s *Storage) GetStatus() Status {
 		Committed: selectNewer(s.watermark.Committed, log.State.Compacted), Incarnations: s.watermark.Incarnations,
 		Nonce: s.nonce, Recovery: s.watermark.Recovery, Heads: heads, Objection: objection,
 		HasStaleHead: !s.hasJoined.Load() && s.config.isHeadStale(heads.getLast()), IsProposing: isProposing, Resumption: s.resumption,
+		InfersCommits: s.config.IsFast && s.unconfirmedCause == nil && s.hasJoined.Load(),
 	}
 	if log.HasEntry(s.applied) {
 		status.Last = log.GetLastPosition()
