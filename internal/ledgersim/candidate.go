@@ -41,7 +41,7 @@ func DecodeCandidate(chainID ledger.ChainID, coins []ledger.Coin, profile ledger
 		return Candidate{entry: new(entry), refusal: newRefusal(ledger.SubmitMalformed, "%v", err)}
 	}
 	decoded, err := newEntry(signed.ChainID, coins, profile, &signed.Transaction)
-	// Data payloads alias encoded, which keeps its signatures in memory.
+	decoded.encoded = encoded // Data payloads alias it too.
 	decoded.memoryBytes += len(signed.Signatures) * (len(ledger.PublicKey{}) + len(ledger.Signature{}))
 	candidate := Candidate{chainID: chainID, entry: decoded, signatures: signed.Signatures}
 	switch {

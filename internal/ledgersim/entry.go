@@ -22,6 +22,8 @@ const memoryPerMempoolByteMax = 16
 type entry struct {
 	ledger.IncludedTransaction
 	id ledger.Hash
+	// encoded is the signed transaction as it was submitted, or nil if the entry comes from a block.
+	encoded []byte
 	// blockBytes is the size of the transaction in a block body, with room for the longest signer bitmap.
 	blockBytes int
 	// weightBytes is the weight of the operations, in the unit of capacity.weightBytes.

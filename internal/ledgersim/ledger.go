@@ -136,6 +136,23 @@ func (l *Ledger) CountPending() int { return len(l.getMempool().byID) }
 // CountPendingBytes returns the estimated memory of the transactions in the mempool.
 func (l *Ledger) CountPendingBytes() int { return l.getMempool().memoryBytes }
 
+// ListPending returns the encoded signed transactions of the mempool in arrival order. With includesRecent, those that l has put
+// into blocks that are not final precede them.
+func (l *Ledger) ListPending(includesRecent bool) (transactions [][]byte) {
+	var entries []*entry
+	if includesRecent {
+		for _, record := range l.undoRecords {
+			entries = append(entries, record.entries...)
+		}
+	}
+	for _, listed := range append(entries, l.getMempool().listEntries()...) {
+		if listed.encoded != nil {
+			transactions = append(transactions, listed.encoded)
+		}
+	}
+	return transactions
+}
+
 // DiscardMempool removes every pending transaction.
 func (l *Ledger) DiscardMempool() { l.mempool = newMempool() }
 

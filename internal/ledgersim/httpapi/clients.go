@@ -23,6 +23,8 @@ type ClientIdentity struct {
 	Class egress.Class
 	// ClaimedKeys selects the client's shards. Shards are public, so the claim needs no proof.
 	ClaimedKeys []ledger.PublicKey
+	// signerKey is set in egress.ClassSigner.
+	signerKey ledger.PublicKey
 }
 
 func identifyClient(request *http.Request, limits Limits, credentials *CredentialChecker) (ClientIdentity, error) {
@@ -43,7 +45,7 @@ func identifyClient(request *http.Request, limits Limits, credentials *Credentia
 		client.ClaimedKeys = append(client.ClaimedKeys, signature.Key)
 	}
 	if key, isAccepted := credentials.acceptCredential(credential, request); isAccepted {
-		client.Key, client.Class = key.String(), egress.ClassSigner
+		client.Key, client.Class, client.signerKey = key.String(), egress.ClassSigner, key
 	}
 	return client, nil
 }

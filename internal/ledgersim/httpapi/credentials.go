@@ -18,6 +18,8 @@ const (
 	usedCredentialsMax = 64
 	// recordedSignersMax exceeds the keys of several authorities.
 	recordedSignersMax = 1024
+	// roundTripAgeMax is several of a node's probes, so a dead signer soon attracts no leader.
+	roundTripAgeMax = 10 * time.Second
 )
 
 // CredentialChecker accepts each credential of a signer once, and so learns the signers' clocks. It is safe for concurrent use.
@@ -35,6 +37,9 @@ type signerRecord struct {
 	usedTimesNs []uint64
 	// signedTime is the latest time that the key has signed. That credential arrived at arrivalTime.
 	signedTime, arrivalTime time.Time
+	// roundTrip is that of the connection on which the signer itself last sent a request, at roundTripTime.
+	roundTrip     time.Duration
+	roundTripTime time.Time
 }
 
 // NewCredentialChecker accepts the keys that listSignerKeys returns at the time of a request.
@@ -85,4 +90,26 @@ func (c *CredentialChecker) ListClocks() blocktime.Clocks {
 		clocks[key] = record.signedTime.Add(time.Since(record.arrivalTime))
 	}
 	return clocks
+}
+
+func (c *CredentialChecker) recordRoundTrip(key ledger.PublicKey, roundTrip time.Duration, now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if record, found := c.records.Peek(key); found {
+		record.roundTrip, record.roundTripTime = roundTrip, now
+		c.records.Add(key, record)
+	}
+}
+
+// ListRoundTrips returns the round trip to each signer that has recently sent a request to this server.
+func (c *CredentialChecker) ListRoundTrips(now time.Time) map[ledger.PublicKey]time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	roundTrips := map[ledger.PublicKey]time.Duration{}
+	for _, key := range c.records.Keys() {
+		if record, _ := c.records.Peek(key); now.Sub(record.roundTripTime) < roundTripAgeMax {
+			roundTrips[key] = record.roundTrip
+		}
+	}
+	return roundTrips
 }

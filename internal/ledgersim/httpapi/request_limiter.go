@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ingress"
@@ -44,6 +45,9 @@ func (g RequestLimiter) limitRequests(next http.Handler) http.HandlerFunc {
 		client := GetClient(request)
 		if client.Class == egress.ClassSigner {
 			httpserve.AssignConnection(request, client.Key)
+			if roundTrip, found := httpserve.GetRoundTripMin(request); found {
+				g.Credentials.recordRoundTrip(client.signerKey, roundTrip, time.Now())
+			}
 		}
 		class := egress.ClassPublic
 		if limiter.ChargeClient(writer, client.Key, 1) {

@@ -42,13 +42,14 @@ type ReplicaSet struct {
 	listenAddresses []atomic.Pointer[string]
 	isIsolated      []atomic.Bool
 	isClockStopped  atomic.Bool
+	ticks           []chan time.Time
 }
 
 // NewReplicaSet returns count stopped replicas. Replica 0 has the ledger in directory, and the others only its key.
 func NewReplicaSet(t testing.TB, directory string, count int, config service.Config) *ReplicaSet {
 	set := &ReplicaSet{
 		Servers: make([]*Server, count), Directories: make([]string, count), t: t, config: config,
-		listenAddresses: make([]atomic.Pointer[string], count), isIsolated: make([]atomic.Bool, count),
+		listenAddresses: make([]atomic.Pointer[string], count), isIsolated: make([]atomic.Bool, count), ticks: make([]chan time.Time, count),
 	}
 	for index := range count {
 		set.addresses = append(set.addresses, fmt.Sprintf("replica%d.invalid:1", index))
@@ -73,7 +74,7 @@ func (s *ReplicaSet) Start(indexes ...int) {
 	s.isClockStopped.Store(false)
 	for _, index := range indexes {
 		config := s.CreateConfig(index)
-		config.Membership.Listener, config.Membership.Ticks = require.Value(net.Listen("tcp", "127.0.0.1:0")), s.startTicker()
+		config.Membership.Listener, config.Membership.Ticks = require.Value(net.Listen("tcp", "127.0.0.1:0")), s.startTicker(index)
 		s.Servers[index] = Open(s.t, s.Directories[index], config)
 		s.listenAddresses[index].Store(new(config.Membership.Listener.Addr().String()))
 		s.t.Cleanup(func() { s.listenAddresses[index].Store(nil) })
@@ -97,8 +98,9 @@ func (s *ReplicaSet) CreateConfig(index int) service.Config {
 	return config
 }
 
-func (s *ReplicaSet) startTicker() <-chan time.Time {
+func (s *ReplicaSet) startTicker(index int) <-chan time.Time {
 	ticks, ctx := make(chan time.Time, 1), s.t.Context()
+	s.ticks[index] = ticks
 	go func() {
 		for wait.Sleep(ctx, replication.TickInterval) {
 			if !s.isClockStopped.Load() && len(ticks) == 0 {
@@ -108,6 +110,9 @@ func (s *ReplicaSet) startTicker() <-chan time.Time {
 	}()
 	return ticks
 }
+
+// SendTick advances the Raft clock of one replica, while those of the others stay stopped.
+func (s *ReplicaSet) SendTick(index int) { s.ticks[index] <- time.Now() }
 
 // Reboot clears the memory-backed storage of the given stopped replicas.
 func (s *ReplicaSet) Reboot(indexes ...int) {

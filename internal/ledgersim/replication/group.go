@@ -71,6 +71,9 @@ type Group struct {
 	joinErr atomic.Pointer[error]
 	// stepDownTerms holds the term of a local Leadership that must end.
 	stepDownTerms chan uint64
+	suggestions   chan []int
+	// lastLocal is the last local Leadership, until TakeSuccessor has found its successor.
+	lastLocal atomic.Pointer[Leadership]
 
 	// proposalMutex admits one proposal at a time, which is in pendingProposal until it is applied or abandoned.
 	proposalMutex   sync.Mutex
@@ -92,8 +95,8 @@ func Open(config Config) (*Group, error) {
 	g := &Group{
 		Config: config, log: log, links: make([]*link, config.Peers.CountReplicas()),
 		inbox: make(chan *raftpb.Message, queuedMessagesMax), proposals: make(chan *proposal), reads: newReadScheduler(),
-		stepDownTerms: make(chan uint64, 1),
-		startTime:     time.Now(), clock: newAgreedClock(time.Now()), keepalives: make(chan *raftpb.Message, queuedMessagesMax),
+		stepDownTerms: make(chan uint64, 1), suggestions: make(chan []int, 1),
+		startTime: time.Now(), clock: newAgreedClock(time.Now()), keepalives: make(chan *raftpb.Message, queuedMessagesMax),
 	}
 	g.receiver = newReceiver(g.links, g.inbox)
 	g.receiver.keepalives = g.keepalives

@@ -18,8 +18,6 @@ var (
 	ErrNoLeader = errors.New("this replica is catching up, cannot reach a majority of the replicas, or waits for the nodes' reports; use another endpoint")
 	// ErrLeadershipEnded means that a command may or may not be committed later.
 	ErrLeadershipEnded = errors.New("the ledger's leader changed; the request may or may not have taken effect")
-	// ErrHandedOver is the cause that ends the Lifetime of a local Leadership which this replica has passed to another.
-	ErrHandedOver = fmt.Errorf("%w", ErrLeadershipEnded)
 )
 
 // Leadership is a period in which this replica is the leader or in contact with it. It begins only when
@@ -83,6 +81,26 @@ func (g *Group) StepDown() {
 	if leadership, _ := g.GetLeadership(); leadership != nil && leadership.IsLocal {
 		offerValue(g.stepDownTerms, leadership.Term)
 	}
+}
+
+// SuggestLeaders is consensus.Node.SuggestLeaders. It does not wait.
+func (g *Group) SuggestLeaders(indexes []int) { offerValue(g.suggestions, indexes) }
+
+// handoverError is the cause that ends a Leadership which this replica has handed over.
+type handoverError struct{ successorIndex int }
+
+func (handoverError) Error() string { return ErrLeadershipEnded.Error() }
+
+func (handoverError) Unwrap() error { return ErrLeadershipEnded }
+
+// TakeSuccessor returns the replica to which this one has handed over its last Leadership. It finds that once, from the end of the Lifetime on.
+func (g *Group) TakeSuccessor() (index int, found bool) {
+	last := g.lastLocal.Load()
+	if last == nil {
+		return 0, false
+	}
+	handover, found := errors.AsType[handoverError](context.Cause(last.Lifetime))
+	return handover.successorIndex, found && g.lastLocal.CompareAndSwap(last, nil)
 }
 
 type proposal struct {

@@ -86,6 +86,8 @@ func (s *session) runLoop(ctx context.Context) (err error) {
 			err = s.node.Propose(proposed.term, proposed.command)
 		case term := <-s.stepDownTerms:
 			err = s.node.StepDown(term)
+		case indexes := <-s.suggestions:
+			s.node.SuggestLeaders(indexes)
 		case id := <-s.reads.requests:
 			s.node.RequestRead(id)
 		case responses := <-s.responses:
@@ -166,6 +168,9 @@ func (s *session) updateLeadership() {
 	s.endLeadership()
 	s.current = &Leadership{LeaderIndex: contact.LeaderIndex, IsLocal: isLocal, Term: contact.Term}
 	s.current.Lifetime, s.endCurrent = context.WithCancelCause(context.Background())
+	if isLocal {
+		s.lastLocal.Store(s.current)
+	}
 	s.leadership.Store(leadershipState{current: s.current})
 	s.Logger.Info("the ledger has a leader", "leader_index", contact.LeaderIndex, "epoch", consensus.GetEpoch(contact.Term), "term", contact.Term)
 }
@@ -176,7 +181,7 @@ func (s *session) endLeadership() {
 	}
 	cause := ErrLeadershipEnded
 	if handover := s.node.GetHandover(); handover.Term == s.current.Term {
-		cause = ErrHandedOver
+		cause = handoverError{handover.SuccessorIndex}
 		s.Logger.Info("handing the leadership over", "successor_index", handover.SuccessorIndex, "reason", handover.Reason)
 	}
 	s.current = nil

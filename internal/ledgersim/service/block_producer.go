@@ -135,6 +135,7 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 	}
 	restoreLedger := func(commitErr error) error {
 		if errors.Is(commitErr, replication.ErrLeadershipEnded) || errors.Is(commitErr, errPanic) {
+			b.replica.releaseMempool()
 			return b.replica.recoverLedger()
 		}
 		return commitErr

@@ -68,3 +68,5 @@ func (p *Producer) ComputeBlockTime() time.Time { return p.replica.computeBlockT
 func (p *Producer) AdvanceUptime(duration time.Duration) {
 	p.replica.startTime = p.replica.startTime.Add(-duration)
 }
+
+func (p *Producer) SuggestLeader(index int) { p.replica.group.SuggestLeaders([]int{index}) }

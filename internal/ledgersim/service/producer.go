@@ -49,5 +49,6 @@ func startProducer(opened *replica) *Producer {
 	p.handler = forClients
 	opened.group.Start(forReplicas)
 	p.tasks.Go(opened.loadGenesisState)
+	p.tasks.Go(opened.runLeaderDuties)
 	return p
 }

@@ -18,7 +18,8 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	blocks := blockserver.NewRoutes(p.replica.feed, p.replica.encoder, p.replica.egress)
 	queries := queryRoutes{p.replica, p.indexer}
 	querySlots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
-	leaderRoutes := p.newLeaderRoutes(queries, querySlots)
+	admit := newAdmission(p.replica)
+	leaderRoutes := p.newLeaderRoutes(queries, querySlots, admit)
 	leader := newForwarder(p.replica, p.replica.confirmReads(leaderRoutes))
 	clientRoutes, chainRoutes := http.NewServeMux(), newChainRoutes(blocks, queries, querySlots)
 	serveFromChain := leader.requireLeadership(p.replica.confirmReads(chainRoutes))
@@ -45,6 +46,8 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 		p.replica.serveChainCopy(writer, request, blocks.Downloads[egress.ClassListed])
 	})
 	replicaRoutes.Handle(signerClocksPath, httpapi.HandleJSON(p.replica.listSignerClocks))
+	replicaRoutes.Handle(distancesPath, httpapi.HandleJSON(p.replica.getDistances))
+	replicaRoutes.Handle(mempoolPath, p.replica.acceptMempool(admit))
 	replicaRoutes.Handle(followersPath, httpapi.HandleJSON(p.replica.getFollowerStatus))
 	replicaRoutes.Handle(filesCopyPath, httpapi.HandleJSON(p.replica.getConstantFiles))
 	p.replica.addResumeRoutes(clientRoutes, replicaRoutes, dispatcher)
@@ -77,13 +80,13 @@ func newChainRoutes(blocks blockserver.Routes, queries queryRoutes, querySlots *
 
 // newLeaderRoutes returns the routes that need the mempool. Only these are forwarded, so that no client
 // reaches a route that is meant for replicas.
-func (p *Producer) newLeaderRoutes(queries queryRoutes, querySlots *semaphore.Weighted) *http.ServeMux {
+func (p *Producer) newLeaderRoutes(queries queryRoutes, querySlots *semaphore.Weighted, admit *admission) *http.ServeMux {
 	routes := http.NewServeMux()
 	routes.Handle(httpapi.AccountPattern, httpapi.HandleJSON(queries.getAccount))
 	routes.Handle(httpapi.SequencesPattern, httpapi.HandleJSON(queries.listSequences))
 	routes.Handle(httpapi.TransactionPattern, httpapi.HandleJSON(queries.getTransactionStatus))
 	routes.Handle(httpapi.StatsPattern, httpapi.HandleCostlyJSON(querySlots, queries.getStats))
-	routes.Handle(httpapi.SubmissionPattern, newAdmission(p.replica))
+	routes.Handle(httpapi.SubmissionPattern, admit)
 	routes.Handle(httpapi.HeadsPattern, httpapi.HandleJSON(p.replica.postHeads))
 	routes.Handle("POST "+ledgerapi.UpgradePath, httpapi.HandleJSON(p.postUpgrade))
 	routes.Handle(httpapi.FaucetPattern, faucet{p.replica}.newHandler())

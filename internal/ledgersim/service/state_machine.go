@@ -35,6 +35,7 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 		return err
 	}
 	return m.state.changeChain(func() error {
+		m.releaseMempool()
 		err := m.feed.PublishExtension(ledgersim.Extension{Branch: branch, CompetingBranch: competing}, m.timings, func() error {
 			update, err := m.replayCommand(decoded)
 			if err != nil {
@@ -74,6 +75,7 @@ func (m stateMachine) replayCommand(replayed command) (update store.Update, err 
 
 func (m stateMachine) CopyState(ctx context.Context, index int) error {
 	return m.state.changeChain(func() error {
+		m.releaseMempool()
 		m.snapshots.waitUntilSaved()
 		if err := m.peers.Fetch(ctx, index, m.buildChainCopyPath(), m.directory.Chain.Import); err != nil {
 			return err

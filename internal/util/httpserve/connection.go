@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/tcpsocket"
 )
@@ -21,6 +22,14 @@ func AssignConnection(request *http.Request, clientKey string) {
 	if connection, found := request.Context().Value(connectionKey{}).(*budgetedConnection); found {
 		connection.reservation.Reassign(clientKey)
 	}
+}
+
+// GetRoundTripMin is tcpsocket.GetRoundTripMin on request's connection. It finds nothing outside Serve on TCP.
+func GetRoundTripMin(request *http.Request) (roundTrip time.Duration, found bool) {
+	if connection, found := request.Context().Value(connectionKey{}).(*budgetedConnection); found {
+		return tcpsocket.GetRoundTripMin(connection.Conn)
+	}
+	return 0, false
 }
 
 // LimitUnsentBytes is tcpsocket.LimitUnsentBytes on request's connection. It does nothing outside Serve on TCP.

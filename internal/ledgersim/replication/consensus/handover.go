@@ -61,12 +61,12 @@ func (n *Node) recordDiskReport(answer *raftpb.Message) {
 	}
 }
 
-// isEligible reports whether the follower at index answers, has all committed entries, and reports a peak below peakTicksLimit.
+// isEligible reports whether the follower at index answers, lacks at most one committed entry, and reports a peak below peakTicksLimit.
 func (n *Node) isEligible(index, peakTicksLimit int) (isEligible bool) {
 	report, found := n.diskReports[uint64(index)+1]
 	if found && n.tickCount-report.arrivalTick <= reportAgeTicksMax && report.peakTicks < peakTicksLimit {
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			isEligible = isEligible || (id == uint64(index)+1 && progress.Match >= n.raft.BasicStatus().GetCommit())
+			isEligible = isEligible || (id == uint64(index)+1 && progress.Match+1 >= n.raft.BasicStatus().GetCommit())
 		})
 	}
 	return isEligible

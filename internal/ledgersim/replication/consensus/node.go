@@ -67,6 +67,7 @@ type Node struct {
 	// diskReports is indexed by Raft id.
 	diskReports      map[uint64]diskReport
 	handover         Handover
+	suggestion       suggestion
 	acknowledgements acknowledgements
 	// lastIndex is that of the last entry that this Node has appended.
 	lastIndex uint64
@@ -220,6 +221,9 @@ func (n *Node) observeLeader() {
 	if status.Lead == n.reads.leaderID && status.GetTerm() == n.reads.term {
 		return
 	}
+	if status.Lead != raft.None {
+		n.storage.hasLed[status.Lead-1] = true
+	}
 	isLeader := status.RaftState == raft.StateLeader
 	n.storage.role.Store(&role{term: status.GetTerm(), isLeader: isLeader})
 	n.isCommitting, n.commitTicks = isLeader, 0 // A new leader appends an empty entry.
@@ -240,6 +244,9 @@ func (n *Node) routeMessages(messages []*raftpb.Message) {
 				n.applied, n.isCommitting = store.GetPosition(message.Entries[len(message.Entries)-1]), false
 			}
 			_ = n.raft.Step(message) // It refuses only a message from outside the membership.
+			if message.GetType() == raftpb.MsgStorageApplyResp {
+				n.checkPlacement()
+			}
 		default:
 			n.sendMessage(message)
 		}

@@ -77,6 +77,8 @@ type cluster struct {
 	savedReports    []consensus.Report
 	// isLossAccepted is set once an operator has waived evidence.
 	isLossAccepted bool
+	// suggestLeaders, unless nil, gives each replica its suggestion once a second.
+	suggestLeaders func(*replica) []int
 }
 
 func newCluster(t *testing.T, seed uint64, replicaCount int, initial conditions) *cluster {

@@ -63,6 +63,9 @@ func (p *process) handleTick() {
 		p.publishedCounts = append(p.publishedCounts, len(p.published))
 		p.node.RequestRead(uint64(len(p.publishedCounts)))
 	}
+	if p.tickCount%consensus.ElectionTicks == 0 && p.suggestLeaders != nil {
+		p.node.SuggestLeaders(p.suggestLeaders(p.replica))
+	}
 	p.proposeIfDue()
 	p.node.SetPaths(p.measurePaths())
 	p.finishStep(p.node.Tick())

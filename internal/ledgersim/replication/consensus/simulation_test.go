@@ -44,6 +44,7 @@ func simulateFaults(t *testing.T, seed uint64) *cluster {
 		delayMsMin: delayMs / drawValue(1, 4), delayMsMax: delayMs, transferMs: drawValue(0, 0, 700), blockIntervalMs: drawValue(50, 500, 3000),
 		syncMsMax: 2,
 	})
+	c.suggestLeaders = func(*replica) []int { return []int{c.nowMs / 20_000 % len(c.replicas)} }
 	for range roundCount {
 		c.lossPercent, c.longDelayPercent, c.syncMsMax = drawValue(0, 0, 5), drawValue(0, 2, 10), drawValue(2, 30, 600)
 		for range faultsPerRound {
@@ -65,7 +66,7 @@ func (c *cluster) injectFault() {
 		r = leader
 	}
 	durationMs := c.random.IntN([]int{200, 4000, 25_000}[c.random.IntN(3)])
-	kind := c.random.IntN(12)
+	kind := c.random.IntN(14)
 	c.logEvent("fault %d on replica %d for %d ms", kind, r.index, durationMs)
 	switch kind {
 	case 0:
@@ -93,6 +94,13 @@ func (c *cluster) injectFault() {
 			each.cutPower()
 			c.scheduleEvent(c.random.IntN(durationMs+1), each.startProcess)
 		}
+	case 12:
+		if leader := c.findLeader(); leader != nil && leader != r {
+			leader.process.node.HandOver(r.index) // It takes effect with the Node's next step.
+		}
+	case 13:
+		r.syncDelayMs = c.random.IntN(2000)
+		c.scheduleEvent(durationMs, func() { r.syncDelayMs = 0 })
 	case 9:
 		if leader := c.findLeader(); leader != nil {
 			leader.killProcess()

@@ -61,6 +61,8 @@ type Storage struct {
 	proposerIndex atomic.Int64
 	// hasJoined is set once a Join has succeeded.
 	hasJoined atomic.Bool
+	// hasLed marks each replica that a Node of this process has known as the leader. Only the present Node uses it.
+	hasLed [replicaCountMax]bool
 
 	// mutex guards the writes to config.Log and the fields below.
 	mutex     sync.Mutex
