@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -22,6 +21,9 @@ import (
 // nodeGCPercent is the default of GOGC. The state holds few pointers, so collecting twice as often costs about
 // 2% more CPU time and saves a fifth of the memory (journal/snapshots.md).
 const nodeGCPercent = 50
+
+// signerGarbageBytes spaces the collections of a small state, each of which scans the stacks of 200 peer goroutines.
+const signerGarbageBytes = 32 << 20
 
 // gatewayGarbageBytes spaces a gateway's collections, each of which scans the stacks of all its connections (journal/gateway-cost.md).
 // On a saturated gateway, one stalls every request for most of a second (journal/gateway-overload.md).
@@ -70,7 +72,7 @@ func runConfiguredNode(command *cobra.Command, settings *config.Config, newEnvir
 	case settings.IsGateway:
 		go memorylimit.AllowGarbage(command.Context(), gatewayGarbageBytes, nodeGCPercent)
 	default:
-		defer debug.SetGCPercent(debug.SetGCPercent(nodeGCPercent))
+		go memorylimit.AllowGarbage(command.Context(), signerGarbageBytes, nodeGCPercent)
 	}
 	hugepage.AdviseHeap()
 	if os.Getenv("GOMEMLIMIT") == "" {

@@ -36,6 +36,7 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	delete(c.checkpoints, block.Height-checkpointsMax)
 	c.updateSources()
 	c.updatePeerOwners()
+	c.distances.UpdateRoundTrip()
 	c.updatePool()
 	c.updateMissedBlocks(block, startsBranch)
 	c.collectPostedSignatures(block.Source)

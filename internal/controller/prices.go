@@ -9,6 +9,9 @@ import (
 // stepReportIntervalMs spaces the reports of price steps, which can be due in every block.
 const stepReportIntervalMs = 3 * ledger.SecondMs
 
+// stepCheckIntervalMs spaces the checks for a step, whose cross rates cost as much as the rest of an empty block's replay.
+const stepCheckIntervalMs = ledger.SecondMs
+
 // updateFeed gives the price feed the head block, and must precede the next block. To stay off the
 // signing path, it normally runs in the pause after the signature exchange.
 func (c *Controller) updateFeed() {
@@ -18,7 +21,7 @@ func (c *Controller) updateFeed() {
 		return
 	}
 	c.feed.AddBlock(block, c.chain.State())
-	if operator, _ := c.findOwnOperator(); operator != nil {
+	if operator, _ := c.findOwnOperator(); operator != nil && block.Height%c.countBlocks(stepCheckIntervalMs) == 0 {
 		rates := c.feed.ComputeCrossRates(c.getRegistry(), operator, c.heartbeat.priceOverrides)
 		if c.feed.IsStepDue(&rates, block.Exposure.Prices, c.heartbeat.priceOverrides) {
 			c.priceStepHeight = block.Height + 1

@@ -54,7 +54,7 @@ func TestChunksAreKeptOnlyFromASourceAndForAMissingBlockAtAnOpenHeight(t *testin
 	n.receiveBlocks(next)
 	require.Equal(t, 0, len(source.partial))
 
-	delete(n.nodes[0].view.Sources, source.key)
+	n.removeSource(source.key)
 	n.receiveMessages(1, forgeChunk(3))
 	require.Equal(t, 0, len(source.partial))
 }

@@ -43,6 +43,11 @@ func (n *testNetwork) restartAt(final ledger.BlockRef) {
 	n.nodes[0].Restart(View{Final: final, Sources: n.nodes[0].view.Sources, TimeoutMs: testTimeoutMs})
 }
 
+func (n *testNetwork) removeSource(key ledger.PublicKey) {
+	delete(n.nodes[0].view.Sources, key)
+	n.nodes[0].SetView(n.nodes[0].view)
+}
+
 func (n *testNetwork) takeOutput(afterMs uint64) Output {
 	n.nowMs += afterMs
 	n.nodes[0].AdvanceTime(n.nowMs)

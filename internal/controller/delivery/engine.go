@@ -139,6 +139,9 @@ func (e *Engine) Restart(view View) {
 func (e *Engine) SetView(view View) {
 	e.view = view
 	e.view.IntervalMs = cmp.Or(view.IntervalMs, ledger.DefaultIntervalMs)
+	for key, known := range e.peersByKey {
+		known.isElected = view.Sources[key] != nil
+	}
 	e.discardOutdatedHeads()
 }
 

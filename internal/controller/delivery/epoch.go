@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -19,7 +20,10 @@ type EpochProof struct {
 
 // HandleLedgerHead takes the signed head of a ledger endpoint. It returns an error unless the producer signed it.
 func (e *Engine) HandleLedgerHead(signedHead []byte) (ledger.Header, error) {
-	header, err := e.config.Verifier.VerifyHeader(signedHead)
+	header, err := ledger.DecodeHeader(signedHead)
+	if stored := e.store.findChainEntry(header.Height); err != nil || stored == nil || !bytes.Equal(signedHead, ledger.CutSignedHeader(stored.encoded)) {
+		header, err = e.config.Verifier.VerifyHeader(signedHead)
+	}
 	if err != nil {
 		return header, err
 	}

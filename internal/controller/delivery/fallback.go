@@ -26,7 +26,7 @@ const withholdingTimeouts = 4
 func (e *Engine) detectWithholding() {
 	state, wasWaiting := &e.fallback, e.fallback.isWaiting
 	isAhead := func(candidate *peer) bool {
-		return candidate.signedHeight > e.store.headHeight && e.isElected(candidate)
+		return candidate.signedHeight > e.store.headHeight && candidate.isElected
 	}
 	state.isWaiting = len(e.report.Routes) > 0 && e.store.headHeight < e.store.heightMax && slices.ContainsFunc(e.peers, isAhead)
 	if !wasWaiting {
@@ -39,9 +39,7 @@ func (e *Engine) detectWithholding() {
 	state.streamHeight = e.stream.height
 }
 
-func (e *Engine) isElected(candidate *peer) bool { return e.view.Sources[candidate.key] != nil }
-
-func (e *Engine) mayAsk(candidate *peer) bool { return e.fallback.isActive || e.isElected(candidate) }
+func (e *Engine) mayAsk(candidate *peer) bool { return e.fallback.isActive || candidate.isElected }
 
 // updateFallback makes unelected peers sources once they alone have been ahead for a whole timeout. The next block
 // of any other route ends that and cancels their requests, so that route never waits for them.
@@ -52,7 +50,7 @@ func (e *Engine) updateFallback() {
 	for _, candidate := range e.peers {
 		switch {
 		case candidate.isBanned:
-		case !e.isElected(candidate):
+		case !candidate.isElected:
 			unelectedHeight = max(unelectedHeight, candidate.signedHeight)
 		case candidate.status.hopCount < hopCountMax && !candidate.hasWithheld:
 			electedHeight = max(electedHeight, candidate.signedHeight)
@@ -75,11 +73,11 @@ func (e *Engine) updateFallback() {
 
 func (e *Engine) cancelFallbackDownloads() {
 	for _, candidate := range e.peers {
-		if !e.isElected(candidate) {
+		if !candidate.isElected {
 			candidate.download = download{}
 		}
 	}
-	if source := e.repair.chainSource; source != nil && !e.isElected(source) {
+	if source := e.repair.chainSource; source != nil && !source.isElected {
 		e.repair.chainSource, e.repair.chainHeight = nil, 0
 	}
 }
@@ -87,7 +85,7 @@ func (e *Engine) cancelFallbackDownloads() {
 // computeRank orders sources with equally many failures: the elected ones first, and then the oldest connections,
 // so that an unelected peer gains nothing by reconnecting.
 func (e *Engine) computeRank(source *peer) uint64 {
-	if e.isElected(source) {
+	if source.isElected {
 		return 0
 	}
 	return source.connectionID

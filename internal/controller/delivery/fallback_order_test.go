@@ -13,7 +13,7 @@ func newNetworkBehindCandidates(t *testing.T) (n *testNetwork, blocks []*testBlo
 	n = newTestNetwork(t, 5)
 	blocks = append([]*testBlock{n.produceBlock(largeBytes, nil)}, n.produceBlocks(2)...)
 	for _, index := range []int{2, 1} {
-		delete(n.nodes[0].view.Sources, n.nodes[index].key)
+		n.removeSource(n.nodes[index].key)
 		n.nodes[0].SetConnected(n.nodes[index].key, true)
 		n.receiveMessages(index, describeHolder(blocks[2]))
 	}

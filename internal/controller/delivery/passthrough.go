@@ -74,7 +74,7 @@ func (e *Engine) fetchPassthroughBlocks() {
 func (e *Engine) startPassthroughFetch(requester *peer) (isStarted bool) {
 	state, limits := &requester.passthrough, &e.passthrough
 	isBackfillFaster := e.canBackfill(requester) && e.repair.backfill.computeReadyTimeMs(backfillBurstMs) <= e.nowMs
-	if e.nowMs >= state.leaseEndMs || !e.isElected(requester) || isBackfillFaster || len(state.fetches) > state.extraFetchCount {
+	if e.nowMs >= state.leaseEndMs || !requester.isElected || isBackfillFaster || len(state.fetches) > state.extraFetchCount {
 		return false
 	}
 	height := max(state.nextHeight, requester.status.finalHeight+1)

@@ -13,6 +13,8 @@ const banFailureCount = 1 << 20
 // peer is a connected operator, or a disconnected source that has failed.
 type peer struct {
 	key ledger.PublicKey
+	// isElected is set while View.Sources has key.
+	isElected bool
 	// failureCount counts the requests that the peer did not answer in time. Others are asked first.
 	failureCount uint64
 	// firstFailureAtMs is the time of the first of those failures since the own head changed, unless it precedes that change.
@@ -49,12 +51,12 @@ type connection struct {
 
 // SetConnected reports that a connection to a peer has opened or closed. Either way, messages in transit are lost.
 func (e *Engine) SetConnected(key ledger.PublicKey, isConnected bool) {
-	changed := cmp.Or(e.peersByKey[key], &peer{key: key})
+	changed := cmp.Or(e.peersByKey[key], &peer{key: key, isElected: e.view.Sources[key] != nil})
 	e.announcer.lastConnectionID++
 	changed.connection = connection{connectionID: e.announcer.lastConnectionID}
 	e.peers = slices.DeleteFunc(e.peers, func(known *peer) bool { return known == changed })
 	delete(e.peersByKey, key)
-	if isConnected || (changed.failureCount > 0 && e.isElected(changed)) {
+	if isConnected || (changed.failureCount > 0 && changed.isElected) {
 		e.peersByKey[key] = changed
 	}
 	if isConnected {

@@ -65,7 +65,7 @@ func (e *Engine) uploadData() {
 		for skippedCount := 0; skippedCount < len(e.peers); *nextIndex++ {
 			recipient := e.peers[*nextIndex%len(e.peers)]
 			skippedCount++
-			if recipient.isIdle || (e.view.Sources[recipient.key] == nil) != (class == classUnelectedPeers) {
+			if recipient.isIdle || recipient.isElected == (class == classUnelectedPeers) {
 				continue
 			}
 			if !e.checkDeadline(e.uploader.computeReadyTimeMs(linkBurstMs)) {

@@ -33,6 +33,7 @@ type Tracker struct {
 	peersByKey   map[ledger.PublicKey]*peer
 	isNearLeader bool
 	roundTripMs  uint64
+	hasNewSample bool
 	// nextProbeAtMs is the earliest among the peers.
 	nextProbeAtMs uint64
 	messages      []Message
@@ -114,13 +115,18 @@ func (t *Tracker) HandleMessage(from ledger.PublicKey, payload []byte, nowMs uin
 	case kind == kindReply && sender.isProbeOpen:
 		sender.isProbeOpen = false
 		sender.samplesMs = append(sender.samplesMs[max(0, len(sender.samplesMs)+1-sampleCountMax):], nowMs-sender.probedAtMs)
-		t.updateRoundTrip()
+		t.hasNewSample = true
 	}
 	return nil
 }
 
-func (t *Tracker) updateRoundTrip() {
-	var roundTripsMs []uint64
+// UpdateRoundTrip makes GetRoundTripMs count the samples since the last call.
+func (t *Tracker) UpdateRoundTrip() {
+	if !t.hasNewSample {
+		return
+	}
+	t.hasNewSample = false
+	roundTripsMs := make([]uint64, 0, len(t.peers))
 	for _, known := range t.peers {
 		if len(known.samplesMs) > 0 && t.isElected(known.key) {
 			roundTripsMs = append(roundTripsMs, slices.Min(known.samplesMs))

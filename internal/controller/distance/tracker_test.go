@@ -23,6 +23,7 @@ func answerProbes(t *testing.T, tracker *Tracker, nowMs uint64, roundTripsMs ...
 		require.NoError(t, tracker.HandleMessage(probe.To, []byte{kindReply, 0}, nowMs+roundTripsMs[probe.To[1]]))
 		probeCount++
 	}
+	tracker.UpdateRoundTrip()
 	return probeCount
 }
 
