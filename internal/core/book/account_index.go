@@ -19,8 +19,9 @@ const ordersPerSample = 128
 // of the orders is therefore also kept in a B-tree. The seed is private to the process, so no
 // trader can build a long list without samples, and no result depends on it.
 type accountIndex struct {
-	// lists has, for each account, the markets in which it has an order, in ascending order.
-	lists   dense.Lists[accountList]
+	// lists has, for each account, the markets in which it has an order, in ascending order. A single one, which is
+	// the common case, is in the header instead.
+	lists   dense.Lists[[1]accountList, accountList]
 	samples *btree.BTreeG[sample]
 	seed    maphash.Seed
 }
@@ -59,9 +60,19 @@ func searchMarket(lists []accountList, market protocol.MarketID) (offset int, fo
 	return offset, offset < len(lists) && lists[offset].market == market
 }
 
+func (x *accountIndex) getLists(account AccountID) []accountList {
+	if int(account) >= x.lists.CountOwners() {
+		return nil
+	}
+	if header := x.lists.GetHeader(int(account)); header[0].orderCount > 0 {
+		return header[:]
+	}
+	return x.lists.Get(int(account))
+}
+
 // selectLists returns the lists of account in market or in protocol.AllMarkets. None is empty.
 func (x *accountIndex) selectLists(account AccountID, market protocol.MarketID) []accountList {
-	lists := x.lists.Get(int(account))
+	lists := x.getLists(account)
 	if market == protocol.AllMarkets {
 		return lists
 	}
@@ -72,7 +83,7 @@ func (x *accountIndex) selectLists(account AccountID, market protocol.MarketID) 
 }
 
 func (x *accountIndex) getList(account AccountID, market protocol.MarketID) accountList {
-	lists := x.lists.Get(int(account))
+	lists := x.getLists(account)
 	if offset, found := searchMarket(lists, market); found {
 		return lists[offset]
 	}
@@ -81,12 +92,35 @@ func (x *accountIndex) getList(account AccountID, market protocol.MarketID) acco
 
 // findOrCreateList returns the list for order, which the caller must link to it.
 func (x *accountIndex) findOrCreateList(order *Order) *accountList {
-	lists := x.lists.Get(int(order.Account))
+	lists := x.getLists(order.Account)
 	offset, found := searchMarket(lists, order.Market)
 	if found {
 		return &lists[offset]
 	}
-	return x.lists.Insert(int(order.Account), offset, accountList{market: order.Market})
+	owner, created := int(order.Account), accountList{market: order.Market}
+	x.lists.Extend(owner + 1)
+	switch header := x.lists.GetHeader(owner); len(lists) {
+	case 0:
+		header[0] = created
+		return &header[0]
+	case 1:
+		x.lists.Set(owner, header[:])
+		header[0] = accountList{}
+	}
+	return x.lists.Insert(owner, offset, created)
+}
+
+// deleteList removes the element at offset from lists, which are those of account.
+func (x *accountIndex) deleteList(account AccountID, lists []accountList, offset int) {
+	switch header := x.lists.GetHeader(int(account)); len(lists) {
+	case 1:
+		header[0] = accountList{}
+	case 2:
+		header[0] = lists[1-offset]
+		x.lists.Set(int(account), nil)
+	default:
+		x.lists.Delete(int(account), offset)
+	}
 }
 
 func (x *accountIndex) isSampled(sequence uint64) bool {
@@ -109,10 +143,10 @@ func (b *Book) linkToAccount(slot Slot, order *Order, list *accountList, neighbo
 }
 
 func (b *Book) unlinkFromAccount(slot Slot, order *Order) {
-	lists := b.accounts.lists.Get(int(order.Account))
+	lists := b.accounts.getLists(order.Account)
 	offset, _ := searchMarket(lists, order.Market)
 	if list := &lists[offset]; list.orderCount == 1 {
-		b.accounts.lists.Delete(int(order.Account), offset)
+		b.accounts.deleteList(order.Account, lists, offset)
 	} else {
 		neighbours := b.getNode(slot).inAccount
 		b.setAccountNeighbours(list, neighbours, neighbours.newer, neighbours.older)
@@ -157,7 +191,7 @@ func (b *Book) CountInMarket(account AccountID, market protocol.MarketID) int {
 }
 
 // HasOrders reports whether account has an order.
-func (b *Book) HasOrders(account AccountID) bool { return b.accounts.lists.Len(int(account)) > 0 }
+func (b *Book) HasOrders(account AccountID) bool { return len(b.accounts.getLists(account)) > 0 }
 
 // AppendByAccount appends account's orders in market or in protocol.AllMarkets, by market and then newest first.
 func (b *Book) AppendByAccount(slots []Slot, account AccountID, market protocol.MarketID) []Slot {

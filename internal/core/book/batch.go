@@ -84,7 +84,7 @@ func (b *Book) runAccountPass(work *batch) {
 	dense.ProcessInStages(0, work.count,
 		func(step int) {
 			entry := work.getEntry(step)
-			b.accounts.lists.PrefetchHandles(int(entry.Account), 1)
+			b.accounts.lists.PrefetchHeaders(int(entry.Account), 1)
 			dense.Prefetch(&b.getNode(entry.slot).inAccount)
 			dense.Prefetch(&b.getNode(entry.inAccount.older).inAccount)
 			dense.Prefetch(&b.getNode(entry.inAccount.newer).inAccount)

@@ -13,7 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const testAccountCount, testMarketCount = 2, 2
+const testAccountCount, testMarketCount = 2, 4
 
 // listIndexes returns the content of every index, as seen through the exported methods.
 func listIndexes(b *Book) (orders []Order) {

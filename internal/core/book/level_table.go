@@ -29,6 +29,7 @@ type level struct {
 	oldest, newest Slot
 	orderCount     uint32
 	wasEmptied     bool
+	_              [16]byte // A level fills one cache line.
 }
 
 // levelTable holds the price levels of all markets.

@@ -44,7 +44,7 @@ func (b *Book) PrefetchEntries(p *Prediction) {
 		b.slotByID.Prefetch(p.insertedHash)
 		b.levels.idByKey.Prefetch(p.levelHash)
 	}
-	b.accounts.lists.PrefetchHandles(int(p.account), 1)
+	b.accounts.lists.PrefetchHeaders(int(p.account), 1)
 }
 
 // PrefetchRecords loads the account's lists, the removed order and the level of the inserted one.
@@ -80,7 +80,7 @@ func (b *Book) PrefetchNeighbours(p *Prediction) {
 // PrefetchRemoval and then PrefetchAccountLists load everything that removing the order in slot modifies.
 func (b *Book) PrefetchRemoval(slot Slot) {
 	b.slotByID.Prefetch(dense.ComputeHash(b.Get(slot).getKey()))
-	b.accounts.lists.PrefetchHandles(int(b.Get(slot).Account), 1)
+	b.accounts.lists.PrefetchHeaders(int(b.Get(slot).Account), 1)
 	b.PrefetchNeighbours(&Prediction{removedSlot: slot})
 }
 

@@ -82,7 +82,7 @@ func (b *Book) buildIndexes(bySequence []dense.SortEntry) (repeated Slot) {
 			func(_ int, slot Slot, order *Order) { b.appendToLevel(slot, order) })
 		b.levels.updateLadders()
 	}, func() {
-		runPass(func(order *Order) { b.accounts.lists.PrefetchHandles(int(order.Account), 1) },
+		runPass(func(order *Order) { b.accounts.lists.PrefetchHeaders(int(order.Account), 1) },
 			func(_ int, slot Slot, order *Order) { b.appendToAccount(slot, order) })
 	}, func() {
 		b.slotByID.Reserve(len(bySequence))

@@ -55,11 +55,16 @@ func TestArrayKeepsPointersAndClearsTruncatedElements(t *testing.T) {
 }
 
 func TestListsAgreeWithSlicesAndFreeTheirMemory(t *testing.T) {
-	const ownerCount = 3_000
+	const ownerCount = 30_000
 	random, model := rand.New(rand.NewPCG(1, 2)), make([][]int, ownerCount)
-	var lists Lists[int]
-	for value := range 50_000 {
-		owner := random.IntN(ownerCount >> random.IntN(12))
+	var lists Lists[struct{}, int]
+	lists.Extend(ownerCount)
+	for owner := range model {
+		model[owner] = random.Perm(3)
+		lists.Set(owner, model[owner])
+	}
+	for value := range 10_000 {
+		owner := random.IntN(ownerCount >> random.IntN(14))
 		switch offset := random.IntN(len(model[owner]) + 1); {
 		case random.IntN(500) == 0:
 			model[owner] = random.Perm(offset)
@@ -72,8 +77,11 @@ func TestListsAgreeWithSlicesAndFreeTheirMemory(t *testing.T) {
 			lists.Insert(owner, offset, value)
 		}
 	}
+	if !slices.ContainsFunc(lists.pools, func(pool listPool[int]) bool { return len(pool.chunks) > 2 }) {
+		t.Fatal("no pool has three chunks")
+	}
 	for owner, expected := range model {
-		if actual := lists.Get(owner); !slices.Equal(actual, expected) || lists.Len(owner) != len(expected) {
+		if actual := lists.Get(owner); !slices.Equal(actual, expected) {
 			t.Fatalf("list of owner %d is %v, expected %v", owner, actual, expected)
 		}
 		lists.Set(owner, nil)

@@ -2,31 +2,37 @@ package dense
 
 import "math/bits"
 
-// poolChunkShift makes a chunk of a listPool hold at most 1,024 elements.
-const poolChunkShift = 10
+// poolChunkShift makes a chunk of a listPool hold at most 32,768 elements, so that the table of chunks stays in the CPU cache.
+const poolChunkShift = 15
 
-// Lists holds one short list for each of millions of owners. Its memory is proportional to the total length, after any
-// sequence of modifications. The zero value has only empty lists.
+// Lists holds a header and a short list for each of millions of owners. The lists take memory in proportion to their total
+// length, after any sequence of modifications. The zero value has no owner.
 //
 // The lists of each length are adjacent in one pool. A list that changes its length moves to another pool, and the last
-// list of its old pool fills the gap. So Insert, Delete and Set invalidate every slice and pointer returned before.
-type Lists[T any] struct {
-	handles Array[listHandle]
+// list of its old pool fills the gap. So Insert, Delete and Set invalidate every list returned before. A header never moves.
+type Lists[Header, T any] struct {
+	records Array[listRecord[Header]]
 	// pools is indexed by length.
 	pools []listPool[T]
+}
+
+// listRecord lets one cache miss load a header and the position of its list.
+type listRecord[Header any] struct {
+	header Header
+	handle listHandle
 }
 
 type listHandle struct{ position, length uint32 }
 
 type listPool[T any] struct {
-	// Each chunk holds 1<<shift lists.
+	// Each chunk holds 1<<shift lists, but the first starts shorter.
 	chunks [][]T
 	shift  uint8
 	// owners is indexed by position.
 	owners Log[uint32]
 }
 
-func (l *Lists[T]) getValues(handle listHandle) []T {
+func (l *Lists[Header, T]) getValues(handle listHandle) []T {
 	if handle.length == 0 {
 		return nil
 	}
@@ -36,24 +42,28 @@ func (l *Lists[T]) getValues(handle listHandle) []T {
 	return pool.chunks[handle.position>>shift][first : first+handle.length]
 }
 
-// Len returns the length of the list of owner.
-func (l *Lists[T]) Len(owner int) int {
-	if owner >= l.handles.Len() {
-		return 0
-	}
-	return int(l.handles.At(owner).length)
-}
+// CountOwners returns the number of owners.
+func (l *Lists[Header, T]) CountOwners() int { return l.records.Len() }
 
-// Get returns the list of owner. The caller may modify its elements.
-func (l *Lists[T]) Get(owner int) []T {
-	if owner >= l.handles.Len() {
+// Extend adds owners with zero headers and empty lists until there are at least count.
+func (l *Lists[Header, T]) Extend(count int) { l.records.Extend(count) }
+
+// Truncate removes the owners from count on, whose lists must be empty.
+func (l *Lists[Header, T]) Truncate(count int) { l.records.Truncate(count) }
+
+// GetHeader returns the header of an existing owner.
+func (l *Lists[Header, T]) GetHeader(owner int) *Header { return &l.records.At(owner).header }
+
+// Get returns the list of owner, who need not exist. The caller may modify its elements.
+func (l *Lists[Header, T]) Get(owner int) []T {
+	if owner >= l.records.Len() {
 		return nil
 	}
-	return l.getValues(*l.handles.At(owner))
+	return l.getValues(l.records.At(owner).handle)
 }
 
-// Insert adds value at offset in the list of owner, and returns its address.
-func (l *Lists[T]) Insert(owner, offset int, value T) *T {
+// Insert adds value at offset in the list of an existing owner, and returns its address.
+func (l *Lists[Header, T]) Insert(owner, offset int, value T) *T {
 	previous := l.Get(owner)
 	handle := l.allocate(owner, len(previous)+1)
 	values := l.getValues(handle)
@@ -65,7 +75,7 @@ func (l *Lists[T]) Insert(owner, offset int, value T) *T {
 }
 
 // Delete removes the element at offset from the list of owner.
-func (l *Lists[T]) Delete(owner, offset int) {
+func (l *Lists[Header, T]) Delete(owner, offset int) {
 	previous := l.Get(owner)
 	handle := l.allocate(owner, len(previous)-1)
 	values := l.getValues(handle)
@@ -74,15 +84,15 @@ func (l *Lists[T]) Delete(owner, offset int) {
 	l.replaceHandle(owner, handle)
 }
 
-// Set replaces the list of owner with a copy of values.
-func (l *Lists[T]) Set(owner int, values []T) {
+// Set replaces the list of an existing owner with a copy of values.
+func (l *Lists[Header, T]) Set(owner int, values []T) {
 	l.replaceHandle(owner, listHandle{})
 	handle := l.allocate(owner, len(values))
 	copy(l.getValues(handle), values)
 	l.replaceHandle(owner, handle)
 }
 
-func (l *Lists[T]) allocate(owner, length int) listHandle {
+func (l *Lists[Header, T]) allocate(owner, length int) listHandle {
 	if length == 0 {
 		return listHandle{}
 	}
@@ -92,16 +102,20 @@ func (l *Lists[T]) allocate(owner, length int) listHandle {
 	pool := &l.pools[length]
 	position := pool.owners.Len()
 	*pool.owners.Append() = uint32(owner)
-	if position>>pool.shift == len(pool.chunks) {
+	switch {
+	case len(pool.chunks) == 0:
+		pool.chunks = append(pool.chunks, make([]T, length))
+	case position>>pool.shift == len(pool.chunks):
 		pool.chunks = append(pool.chunks, make([]T, length<<pool.shift))
+	case position>>pool.shift == 0 && position*length == len(pool.chunks[0]):
+		pool.chunks[0] = append(make([]T, 0, 2*position*length), pool.chunks[0]...)[:2*position*length]
 	}
 	return listHandle{uint32(position), uint32(length)}
 }
 
 // replaceHandle frees the current list of owner, whose length differs from that of handle.
-func (l *Lists[T]) replaceHandle(owner int, handle listHandle) {
-	l.handles.Extend(owner + 1)
-	stored := l.handles.At(owner)
+func (l *Lists[Header, T]) replaceHandle(owner int, handle listHandle) {
+	stored := &l.records.At(owner).handle
 	freed := *stored
 	*stored = handle
 	if freed.length == 0 {
@@ -113,7 +127,7 @@ func (l *Lists[T]) replaceHandle(owner int, handle listHandle) {
 		movedOwner := *pool.owners.At(last)
 		copy(l.getValues(freed), l.getValues(listHandle{uint32(last), freed.length}))
 		*pool.owners.At(int(freed.position)) = movedOwner
-		*l.handles.At(int(movedOwner)) = freed
+		l.records.At(int(movedOwner)).handle = freed
 	}
 	pool.owners.Truncate(last)
 	// One spare chunk stays, so that a list that alternates between two lengths allocates nothing.
@@ -123,11 +137,11 @@ func (l *Lists[T]) replaceHandle(owner int, handle listHandle) {
 	}
 }
 
-// PrefetchHandles is the first stage of loading the lists of count owners from first on.
-func (l *Lists[T]) PrefetchHandles(first, count int) { l.handles.PrefetchRange(first, count) }
+// PrefetchHeaders loads the headers of count owners from first on, and is the first stage of loading their lists.
+func (l *Lists[Header, T]) PrefetchHeaders(first, count int) { l.records.PrefetchRange(first, count) }
 
 // PrefetchValues is the second stage of loading the list of owner. It skips all but the start of a long list.
-func (l *Lists[T]) PrefetchValues(owner int) {
+func (l *Lists[Header, T]) PrefetchValues(owner int) {
 	const prefetchedCountMax = 16
 	if values := l.Get(owner); len(values) > 0 {
 		PrefetchSlice(values[:min(len(values), prefetchedCountMax)])

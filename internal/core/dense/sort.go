@@ -18,15 +18,22 @@ type SortEntry struct {
 	Value        uint32
 }
 
+// CompareKeys compares like cmp.Compare.
+func CompareKeys(a, b SortEntry) int {
+	if a.Major != b.Major {
+		return cmp.Compare(a.Major, b.Major)
+	}
+	return cmp.Compare(a.Minor, b.Minor)
+}
+
 // SortEntries sorts by key, and keeps the order of equal keys. For a million entries, its radix sort is several
 // times faster than package slices.
 func SortEntries(entries []SortEntry) {
-	compareKeys := func(a, b SortEntry) int { return cmp.Or(cmp.Compare(a.Major, b.Major), cmp.Compare(a.Minor, b.Minor)) }
 	if len(entries) < radixSortLengthMin {
-		slices.SortStableFunc(entries, compareKeys)
+		slices.SortStableFunc(entries, CompareKeys)
 		return
 	}
-	if slices.IsSortedFunc(entries, compareKeys) {
+	if slices.IsSortedFunc(entries, CompareKeys) {
 		return
 	}
 	var varying SortEntry

@@ -14,21 +14,23 @@ import (
 // denseAssetCountMax is the number of assets that the released formats allow.
 const denseAssetCountMax = 8
 
-// splitBalances copies the dense part of balances to denseBalances, which must be zero, and returns the rest.
-func splitBalances(denseBalances, balances []storedBalance) []storedBalance {
-	for ; len(balances) > 0 && int(balances[0].asset) < len(denseBalances); balances = balances[1:] {
-		denseBalances[balances[0].asset] = balances[0]
+// splitBalances returns one balance for each of the first denseCount assets, and the other balances. It may use scratch,
+// which must be zero.
+func splitBalances(balances []storedBalance, denseCount int, scratch *[denseAssetCountMax]storedBalance) (denseBalances, sparseBalances []storedBalance) {
+	if len(balances) >= denseCount && int(balances[denseCount-1].asset) == denseCount-1 {
+		return balances[:denseCount], balances[denseCount:]
 	}
-	return balances
+	for ; len(balances) > 0 && int(balances[0].asset) < denseCount; balances = balances[1:] {
+		scratch[balances[0].asset] = balances[0]
+	}
+	return scratch[:denseCount], balances
 }
 
 // appendLeaf appends the leaf that package proof decodes. The held amounts follow from the orders, but with
 // them one path proves the whole balance.
 func (t *accountTable) appendLeaf(buffer []byte, index int) []byte {
-	var array [denseAssetCountMax]storedBalance
-	denseBalances := array[:t.denseAssetCount]
-	sparseBalances := splitBalances(denseBalances, t.balances.Get(index))
-	buffer = append(buffer, t.owners.At(index)[:]...)
+	denseBalances, sparseBalances := splitBalances(t.balances.Get(index), t.denseAssetCount, new([denseAssetCountMax]storedBalance))
+	buffer = append(buffer, t.balances.GetHeader(index)[:]...)
 	for asset := range denseBalances {
 		buffer = codec.AppendUint(buffer, denseBalances[asset].Available)
 	}
@@ -60,10 +62,9 @@ func (t *accountTable) getFormat(hasFeeRemainders bool) accountFormat {
 
 // appendBalances appends balances, of which none is empty.
 func (f accountFormat) appendBalances(buffer []byte, balances []storedBalance) []byte {
-	var array [denseAssetCountMax]storedBalance
-	sparseBalances := splitBalances(array[:f.denseAssetCount], balances)
-	for asset := range f.denseAssetCount {
-		buffer = f.appendBalance(buffer, &array[asset])
+	denseBalances, sparseBalances := splitBalances(balances, f.denseAssetCount, new([denseAssetCountMax]storedBalance))
+	for asset := range denseBalances {
+		buffer = f.appendBalance(buffer, &denseBalances[asset])
 	}
 	if f.assetCount > f.denseAssetCount {
 		buffer = codec.AppendCount(buffer, len(sparseBalances))
@@ -128,8 +129,8 @@ func (t *accountTable) readFrom(reader *codec.Reader, hasFeeRemainders bool) {
 		if balances = format.readBalances(reader, balances[:0]); reader.Err() != nil {
 			return
 		}
-		t.owners.Extend(index + 1)
-		*t.owners.At(index) = owner
+		t.balances.Extend(index + 1)
+		*t.balances.GetHeader(index) = owner
 		t.balances.Set(index, balances)
 		for _, balance := range balances {
 			t.totals[balance.asset].Available += balance.Available
@@ -143,9 +144,9 @@ func (t *accountTable) indexOwners() (duplicate book.AccountID) {
 	duplicate = noAccount
 	t.idByOwner.Reserve(t.count())
 	dense.ProcessInStages(0, t.count(),
-		func(index int) { t.idByOwner.Prefetch(dense.ComputeHash(*t.owners.At(index))) },
+		func(index int) { t.idByOwner.Prefetch(dense.ComputeHash(*t.balances.GetHeader(index))) },
 		func(index int) {
-			if owner := *t.owners.At(index); t.find(owner) == noAccount {
+			if owner := *t.balances.GetHeader(index); t.find(owner) == noAccount {
 				t.idByOwner.Insert(owner, uint32(index))
 			} else {
 				duplicate = book.AccountID(index)

@@ -23,7 +23,7 @@ func (s *State) CaptureAccountProver(previous *merkle.Prover) *AccountProver {
 	fields := s.listHashFields()
 	return &AccountProver{
 		Checkpoint:     s.checkpoint,
-		Accounts:       s.accounts.tree.CaptureProver(previous, s.accounts.owners.Len(), s.accounts.appendLeaf),
+		Accounts:       s.accounts.tree.CaptureProver(previous, s.accounts.balances.CountOwners(), s.accounts.appendLeaf),
 		Scalars:        fields[accountsRootField-1],
 		TrailingFields: fields[accountsRootField+1:],
 	}
@@ -36,9 +36,9 @@ func (s *State) FindAccountIndex(owner ledger.Address) int { return int(s.accoun
 func (t *accountTable) computeRoot(hasLongLeaves bool) ledger.Hash {
 	if hasLongLeaves != t.hasLongLeaves {
 		t.hasLongLeaves = hasLongLeaves
-		for index := range t.owners.Len() {
+		for index := range t.balances.CountOwners() {
 			t.tree.MarkDirty(index)
 		}
 	}
-	return t.tree.ComputeRoot(t.owners.Len(), t.appendLeaf)
+	return t.tree.ComputeRoot(t.balances.CountOwners(), t.appendLeaf)
 }

@@ -18,16 +18,17 @@ const noAccount book.AccountID = math.MaxUint32
 type accountTable struct {
 	// denseAssetCount is part of the encodings, and never changes.
 	denseAssetCount int
-	// ownersMutex guards owners and idByOwner against the goroutine of an instructionDecoder.
+	// ownersMutex guards the headers of balances, and idByOwner, against the goroutine of an instructionDecoder.
 	ownersMutex sync.RWMutex
-	owners      dense.Array[ledger.Address]
 	idByOwner   dense.Index[ledger.Address]
-	// balances has each account's balances that are not empty, in ascending order of asset.
-	balances dense.Lists[storedBalance]
+	// balances has each account's owner, and its balances that are not empty, in ascending order of asset.
+	balances dense.Lists[ledger.Address, storedBalance]
 	// totals is indexed by AssetID.
 	totals  []Balance
 	tree    merkle.Tree
 	undoLog *balanceLog
+	// logIndexBase grows with each undo log, so that isLogged rarely reads an entry for an outdated hint.
+	logIndexBase uint32
 	// savepointLength is the length of undoLog at the last markSavepoint.
 	savepointLength int
 	// hasLongLeaves says whether the leaves of tree include the held amounts and the fee remainders.
@@ -41,7 +42,7 @@ func newAccountTable(assetCount int) *accountTable {
 	return table
 }
 
-func (t *accountTable) count() int { return t.owners.Len() }
+func (t *accountTable) count() int { return t.balances.CountOwners() }
 
 // find returns the account of owner, or noAccount.
 func (t *accountTable) find(owner ledger.Address) book.AccountID {
@@ -56,8 +57,8 @@ func (t *accountTable) create(owner ledger.Address) book.AccountID {
 	t.ownersMutex.Lock()
 	defer t.ownersMutex.Unlock()
 	index := t.count()
-	t.owners.Extend(index + 1)
-	*t.owners.At(index) = owner
+	t.balances.Extend(index + 1)
+	*t.balances.GetHeader(index) = owner
 	t.idByOwner.Insert(owner, uint32(index))
 	t.tree.MarkDirty(index)
 	return book.AccountID(index)
@@ -71,7 +72,7 @@ func (t *accountTable) findOrCreate(owner ledger.Address) book.AccountID {
 }
 
 func (t *accountTable) getOwner(account book.AccountID) ledger.Address {
-	return *t.owners.At(int(account))
+	return *t.balances.GetHeader(int(account))
 }
 
 // creditOwner opens an account for owner if it has none.
@@ -79,9 +80,8 @@ func (t *accountTable) creditOwner(owner ledger.Address, asset protocol.AssetID,
 	t.addAvailable(t.findOrCreate(owner), asset, amount)
 }
 
-// debitOwner subtracts amount and returns true, or changes nothing if the balance is smaller.
-func (t *accountTable) debitOwner(owner ledger.Address, asset protocol.AssetID, amount uint64) bool {
-	account := t.find(owner)
+// tryDebit subtracts amount and returns true, or changes nothing if the balance is smaller.
+func (t *accountTable) tryDebit(account book.AccountID, asset protocol.AssetID, amount uint64) bool {
 	if account == noAccount || t.getBalance(account, asset).Available < amount {
 		return false
 	}
@@ -97,8 +97,8 @@ func (t *accountTable) truncate(accountCount int) {
 	t.ownersMutex.Lock()
 	defer t.ownersMutex.Unlock()
 	for index := accountCount; index < t.count(); index++ {
-		t.idByOwner.Delete(*t.owners.At(index), uint32(index))
+		t.idByOwner.Delete(*t.balances.GetHeader(index), uint32(index))
 		t.tree.MarkDirty(index)
 	}
-	t.owners.Truncate(accountCount)
+	t.balances.Truncate(accountCount)
 }

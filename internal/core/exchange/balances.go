@@ -18,7 +18,7 @@ type Balance struct {
 // storedBalance is an account's state in one asset.
 type storedBalance struct {
 	Balance
-	// logIndex is a hint for isLogged. No result depends on it.
+	// logIndex is logIndexBase plus the index of the balance's latest undo entry. It is only a hint for isLogged.
 	logIndex uint32
 	// feeRemainder is the fee that is owed beyond the whole base units paid, in basis points of one base unit.
 	feeRemainder uint16
@@ -83,7 +83,7 @@ func (t *accountTable) store(account book.AccountID, balance storedBalance) {
 
 // isLogged reports whether the undo log has recorded stored since the last savepoint, so that another entry is redundant.
 func (t *accountTable) isLogged(account book.AccountID, stored *storedBalance) bool {
-	index := int(stored.logIndex)
+	index := int(stored.logIndex - t.logIndexBase)
 	if index < t.savepointLength || index >= t.undoLog.Len() {
 		return false
 	}
@@ -97,7 +97,7 @@ func (t *accountTable) beginUpdate(account book.AccountID, asset protocol.AssetI
 	if !t.isLogged(account, stored) {
 		entry := t.undoLog.Append()
 		entry.previous, entry.account = *stored, account
-		stored.logIndex = uint32(t.undoLog.Len() - 1)
+		stored.logIndex = t.logIndexBase + uint32(t.undoLog.Len()-1)
 	}
 	return stored, offset
 }
@@ -148,6 +148,9 @@ func (t *accountTable) releaseFunds(account book.AccountID, asset protocol.Asset
 
 // startUndoLog empties log and records every later adjustment in it.
 func (t *accountTable) startUndoLog(log *balanceLog) {
+	if t.undoLog != nil {
+		t.logIndexBase += uint32(t.undoLog.Len()) + 1
+	}
 	log.Reset()
 	t.undoLog, t.savepointLength = log, 0
 }
@@ -163,7 +166,7 @@ func (t *accountTable) markSavepoint() int {
 func (t *accountTable) revert(log *balanceLog, length, accountCount int) {
 	getEntry := func(step int) *balanceLogEntry { return log.At(log.Len() - 1 - step) }
 	dense.ProcessInStages(0, log.Len()-length,
-		func(step int) { t.balances.PrefetchHandles(int(getEntry(step).account), 1) },
+		func(step int) { t.balances.PrefetchHeaders(int(getEntry(step).account), 1) },
 		func(step int) { t.balances.PrefetchValues(int(getEntry(step).account)) },
 		func(step int) { t.store(getEntry(step).account, getEntry(step).previous) })
 	log.Truncate(length)

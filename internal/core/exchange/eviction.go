@@ -37,7 +37,7 @@ func (x *executor) evictBids() {
 	dense.RunTasks(len(refunds), func() { x.queueLimitRefunds(refunds) }, func() {
 		x.closeOrders(slots, protocol.ReasonEvicted)
 		dense.ProcessInStages(0, len(refunds),
-			func(index int) { x.accounts.balances.PrefetchHandles(int(refunds[index].account), 1) },
+			func(index int) { x.accounts.balances.PrefetchHeaders(int(refunds[index].account), 1) },
 			func(index int) { x.accounts.balances.PrefetchValues(int(refunds[index].account)) },
 			func(index int) {
 				x.accounts.subtractAvailable(refunds[index].account, protocol.AssetID(refunds[index].coin), refunds[index].amount)
@@ -51,7 +51,7 @@ func (x *executor) queueLimitRefunds(refunds []holding) {
 	height := x.checkpoint.Height
 	dense.ProcessInParallel(len(refunds), refundsPerTask, func(first, end int) {
 		for offset, refund := range refunds[first:end] {
-			x.accounts.owners.PrefetchRange(int(refunds[min(first+offset+prefetchDistance, end-1)].account), 1)
+			x.accounts.balances.PrefetchHeaders(int(refunds[min(first+offset+prefetchDistance, end-1)].account), 1)
 			owner := x.accounts.getOwner(refund.account)
 			coin := protocol.AssetID(refund.coin)
 			payouts[first+offset] = payout.Payout{

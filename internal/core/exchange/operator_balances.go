@@ -16,7 +16,7 @@ func (b operatorBalances) Credit(owner ledger.Address, asset protocol.AssetID, a
 }
 
 func (b operatorBalances) Debit(owner ledger.Address, asset protocol.AssetID, amount uint64) bool {
-	isDebited := b.accounts.debitOwner(owner, asset, amount)
+	isDebited := b.accounts.tryDebit(b.accounts.find(owner), asset, amount)
 	if isDebited {
 		b.events.OperatorChanges = append(b.events.OperatorChanges,
 			event.OperatorChange{Cause: b.cause, Owner: owner, Asset: asset, Amount: amount, IsDebit: true})

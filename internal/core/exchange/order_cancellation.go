@@ -23,6 +23,9 @@ func (x *executor) closeOrders(slots []book.Slot, cancelReason protocol.Reason) 
 			x.prefetchRemoval(slot)
 		}
 		for _, slot := range slots {
+			x.prefetchAccountLists(x.book.Get(slot).Account)
+		}
+		for _, slot := range slots {
 			x.closeOrder(slot, cancelReason)
 		}
 		return
@@ -30,11 +33,11 @@ func (x *executor) closeOrders(slots []book.Slot, cancelReason protocol.Reason) 
 	x.book.RemoveAll(slots, func(removed *book.RemovedOrders) {
 		x.reserveOrderEvents(removed.Len())
 		dense.ProcessInStages(0, removed.Len(),
-			func(index int) { x.accounts.owners.PrefetchRange(int(removed.At(index).Account), 1) },
+			func(index int) { x.accounts.balances.PrefetchHeaders(int(removed.At(index).Account), 1) },
 			func(index int) { x.emitOrder(removed.At(index), cancelReason) })
 	}, func(removed *book.RemovedOrders) {
 		dense.ProcessInStages(0, removed.Len(),
-			func(index int) { x.accounts.balances.PrefetchHandles(int(removed.At(index).Account), 1) },
+			func(index int) { x.accounts.balances.PrefetchHeaders(int(removed.At(index).Account), 1) },
 			func(index int) { x.accounts.balances.PrefetchValues(int(removed.At(index).Account)) },
 			func(index int) { x.releaseRemainder(removed.At(index)) })
 	})

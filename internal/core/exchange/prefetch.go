@@ -19,7 +19,7 @@ func (x *executor) prefetchAhead(chunk []instruction, index int) {
 		dense.PrefetchBoxed(chunk[ahead].operation)
 		x.book.PrefetchEntries(&chunk[ahead].prediction)
 		if account := chunk[ahead].sender.account; account != noAccount {
-			x.accounts.balances.PrefetchHandles(int(account), 1)
+			x.accounts.balances.PrefetchHeaders(int(account), 1)
 			if x.hasDueSwitches {
 				x.controls.records.PrefetchRange(int(account), 1)
 			}
@@ -38,9 +38,13 @@ func (x *executor) prefetchAhead(chunk []instruction, index int) {
 func (x *executor) prefetchMakers(market protocol.MarketID, side protocol.Side) {
 	first, second := x.book.PredictMakers(market, side)
 	x.prefetchRemoval(second)
-	account := x.book.Get(first).Account
-	x.book.PrefetchAccountLists(account)
-	x.accounts.balances.PrefetchValues(int(account))
+	x.prefetchAccountLists(x.book.Get(first).Account)
+}
+
+// prefetchAccountLists is the stage after prefetchRemoval.
+func (s *State) prefetchAccountLists(account book.AccountID) {
+	s.book.PrefetchAccountLists(account)
+	s.accounts.balances.PrefetchValues(int(account))
 }
 
 // prefetchRemoval overlaps the cache misses of closing the order in slot, except those that depend on its account's record.
@@ -60,8 +64,7 @@ func (t *controlTable) prefetchSections(first, count int) {
 
 // prefetchAccounts and prefetchBalances are the two stages of loading count accounts.
 func (t *accountTable) prefetchAccounts(first, count int) {
-	t.owners.PrefetchRange(first, count)
-	t.balances.PrefetchHandles(first, count)
+	t.balances.PrefetchHeaders(first, count)
 }
 
 func (t *accountTable) prefetchBalances(first, count int) {
@@ -79,6 +82,6 @@ func (t *accountTable) prefetchSenders(chunk []instruction) {
 	}
 	for _, hash := range hashes[:len(chunk)] {
 		account, _ := t.idByOwner.Predict(hash)
-		t.owners.PrefetchRange(int(account), 1)
+		t.balances.PrefetchHeaders(int(account), 1)
 	}
 }

@@ -52,7 +52,7 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 func (s *State) restoreHolds() {
 	getOrder := func(slot int) *book.Order { return s.book.Get(book.Slot(slot)) }
 	dense.ProcessInStages(0, s.book.CountSlots(),
-		func(slot int) { s.accounts.balances.PrefetchHandles(int(getOrder(slot).Account), 1) },
+		func(slot int) { s.accounts.balances.PrefetchHeaders(int(getOrder(slot).Account), 1) },
 		func(slot int) { s.accounts.balances.PrefetchValues(int(getOrder(slot).Account)) },
 		func(slot int) {
 			if order := getOrder(slot); order.Remaining > 0 {

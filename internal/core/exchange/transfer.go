@@ -28,8 +28,7 @@ func (x *executor) withdrawCoins(request *protocol.Withdraw) protocol.Reason {
 	case !x.hasPayoutCapacity(sender, request.Asset, request.Amount):
 		return protocol.ReasonPayoutQueueFull
 	}
-	isDebited := x.accounts.debitOwner(sender, request.Asset, request.Amount)
-	if !isDebited {
+	if !x.accounts.tryDebit(x.sender.account, request.Asset, request.Amount) {
 		return protocol.ReasonInsufficientBalance
 	}
 	x.queuePayout(payout.Payout{
@@ -55,8 +54,7 @@ func (x *executor) transferTokens(request *protocol.TransferToken) protocol.Reas
 	if fee >= request.Amount {
 		return protocol.ReasonStateFull
 	}
-	isDebited := x.accounts.debitOwner(sender, request.Asset, request.Amount)
-	if !isDebited {
+	if !x.accounts.tryDebit(x.sender.account, request.Asset, request.Amount) {
 		return protocol.ReasonInsufficientBalance
 	}
 	x.accounts.creditOwner(request.To, request.Asset, request.Amount-fee)

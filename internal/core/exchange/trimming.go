@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -38,21 +39,22 @@ func (x *executor) trimOrders() {
 	var sides [protocol.MarketsMax][2]smallestOrders
 	referencePrices, bondPrices := x.registry.Prices(), x.limit.indexBondPrices()
 	for slot, order := range x.book.All() {
-		market := &x.markets[order.Market]
-		sides[order.Market][order.Side].addCandidate(trimCandidate{
-			coinAmount: market.computeOrderSize(order, referencePrices[order.Market]),
-			bondPrice:  bondPrices[market.Coin], sequence: order.Sequence, slot: slot,
-		}, excessCount)
+		coinAmount := x.markets[order.Market].computeOrderSize(order, referencePrices[order.Market])
+		sides[order.Market][order.Side].addCandidate(dense.SortEntry{Major: coinAmount, Minor: ^order.Sequence, Value: uint32(slot)}, excessCount)
 	}
 	shareCount := ordersMax / (4 * len(x.markets))
-	var merged smallestOrders
-	for market := range x.markets {
-		for _, side := range sides[market] {
+	var closed []trimCandidate
+	for index, market := range x.markets {
+		for _, side := range sides[index] {
 			closableCount := min(excessCount, max(0, side.orderCount-shareCount))
-			merged.candidates = append(merged.candidates, side.keepSmallest(closableCount)...)
+			closed = slices.Grow(closed, closableCount)
+			for _, entry := range side.keepSmallest(closableCount) {
+				closed = append(closed, trimCandidate{entry.Major, bondPrices[market.Coin], ^entry.Minor, book.Slot(entry.Value)})
+			}
 		}
 	}
-	closed := merged.keepSmallest(excessCount)
+	slices.SortFunc(closed, compareTrimCandidates)
+	closed = closed[:excessCount]
 	slots := make([]book.Slot, len(closed))
 	for index := range closed {
 		slots[index] = closed[index].slot
@@ -69,29 +71,30 @@ func (m *market) computeOrderSize(order *book.Order, referencePrice uint64) uint
 	return m.computeValueFloor(min(order.Price, referencePrice), order.Remaining)
 }
 
-// smallestOrders selects the smallest of many orders without sorting them all.
+// smallestOrders selects the smallest orders of one side without sorting them all.
 type smallestOrders struct {
-	candidates []trimCandidate
+	// A candidate has its coins in Major, the complement of its sequence in Minor, and its slot in Value.
+	candidates []dense.SortEntry
 	// threshold, unless its slot is NoSlot, is the largest order that can still be selected.
-	threshold  trimCandidate
+	threshold  dense.SortEntry
 	orderCount int
 }
 
 // addCandidate counts candidate, and stores it if it may be among the selectedCountMax smallest.
-func (s *smallestOrders) addCandidate(candidate trimCandidate, selectedCountMax int) {
+func (s *smallestOrders) addCandidate(candidate dense.SortEntry, selectedCountMax int) {
 	s.orderCount++
-	if s.threshold.slot != book.NoSlot && compareTrimCandidates(candidate, s.threshold) > 0 {
+	if book.Slot(s.threshold.Value) != book.NoSlot && dense.CompareKeys(candidate, s.threshold) > 0 {
 		return
 	}
-	s.candidates = append(s.candidates, candidate)
+	s.candidates = append(dense.Reserve(s.candidates), candidate)
 	if len(s.candidates) == 2*selectedCountMax {
 		s.threshold = s.keepSmallest(selectedCountMax)[selectedCountMax-1]
 	}
 }
 
 // keepSmallest drops all but count candidates, and returns those in ascending order.
-func (s *smallestOrders) keepSmallest(count int) []trimCandidate {
-	slices.SortFunc(s.candidates, compareTrimCandidates)
+func (s *smallestOrders) keepSmallest(count int) []dense.SortEntry {
+	dense.SortEntries(s.candidates)
 	s.candidates = s.candidates[:count]
 	return s.candidates
 }
