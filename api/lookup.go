@@ -53,6 +53,7 @@ const (
 
 // The values of OperationOutcome.Kind that concern all orders of an account.
 const (
+	KindReplaceLadder     = "replace_ladder"
 	KindCancelAll         = "cancel_all"
 	KindScheduleCancelAll = "schedule_cancel_all"
 )
@@ -62,18 +63,30 @@ const (
 type OperationOutcome struct {
 	Index int `json:"index"`
 	// Kind is deposit, payout, rotation, malformed, or the operation's name in snake case: place_order,
-	// cancel_order, cancel_all, replace_order, withdraw, transfer_token, bond, vote and so on.
+	// cancel_order, cancel_all, replace_order, replace_ladder, withdraw, transfer_token, bond, vote and so on.
 	Kind            string         `json:"kind" example:"place_order"`
-	Account         ledger.Address `json:"account,omitzero" doc:"The account that a trade-only key named. Always set for cancel_all and schedule_cancel_all."`
+	Account         ledger.Address `json:"account,omitzero" doc:"The account that a trade-only key named. Always set for cancel_all, replace_ladder and schedule_cancel_all."`
 	Status          string         `json:"status" enum:"applied,rejected"`
 	Reason          *Reason        `json:"reason,omitempty"`
 	Summary         string         `json:"summary"`
 	Deposit         *Deposit       `json:"deposit,omitempty"`
 	Order           *Order         `json:"order,omitempty"`
+	Quotes          []QuoteOutcome `json:"quotes,omitempty" doc:"What a replace_ladder did with each quote, bids first."`
 	TokenTransfer   *TokenTransfer `json:"token_transfer,omitempty"`
 	Payout          *Payout        `json:"payout,omitempty"`
-	OrderCount      *int           `json:"order_count,omitempty" doc:"The orders that a cancel_all cancelled, or the account's open orders after a schedule_cancel_all. 0 if either was rejected."`
+	OrderCount      *int           `json:"order_count,omitempty" doc:"The orders that a cancel_all or a replace_ladder cancelled, or the account's open orders after a schedule_cancel_all. 0 if the operation was rejected."`
 	IsUnusedAccount bool           `json:"is_unused_account,omitempty" doc:"A cancel_all or a schedule_cancel_all was rejected, and account has never held funds on the exchange."`
+}
+
+// QuoteOutcome is what a ladder did with one quote. The order's later state is found by its id.
+type QuoteOutcome struct {
+	OrderID  uint64  `json:"order_id,string" doc:"The earlier order's id if the status is kept or reduced."`
+	Side     string  `json:"side" enum:"buy,sell"`
+	Price    string  `json:"price"`
+	Quantity string  `json:"quantity"`
+	Status   string  `json:"status" enum:"placed,kept,reduced,matched,rejected" doc:"A matched quote is a new order that traded at once or could not rest."`
+	Filled   string  `json:"filled,omitempty" doc:"What a matched quote traded."`
+	Reason   *Reason `json:"reason,omitempty" doc:"Why the quote was rejected, or why its remainder does not rest."`
 }
 
 // Rejection is an operation that had no effect.

@@ -31,6 +31,7 @@ var kindNouns = map[string]string{
 	"deposit":             "deposit",
 	"place_order":         "order",
 	"replace_order":       "replacement",
+	"replace_ladder":      "ladder",
 	"cancel_order":        "cancellation",
 	"cancel_all":          "cancellation",
 	"withdraw":            "withdrawal",

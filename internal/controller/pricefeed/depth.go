@@ -56,8 +56,8 @@ func (c *blockChanges) loadBlock(block *event.Block) {
 			c.addChange(order.Cause, order.Market, order.Side, order.Price, int64(order.Remaining))
 		case !order.IsNew && order.Status == event.OrderCancelled:
 			c.addChange(order.Cause, order.Market, order.Side, order.Price, -int64(order.Remaining))
-		case order.DisplacedQuantity > 0:
-			c.addChange(order.Cause, order.Market, order.Side, order.Price, -int64(order.DisplacedQuantity))
+		case order.ReducedQuantity > 0:
+			c.addChange(order.Cause, order.Market, order.Side, order.Price, -int64(order.ReducedQuantity))
 		}
 	}
 }

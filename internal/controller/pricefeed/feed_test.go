@@ -228,7 +228,7 @@ func TestLowPriceRisesByAtMostOnePercentInTenBlocksOnAverage(t *testing.T) {
 func TestReducedBidCountsAsALossOfDepth(t *testing.T) {
 	t.Parallel()
 	var changes blockChanges
-	changes.loadBlock(&event.Block{Orders: []event.Order{{Market: kalUSD, Price: 5, Remaining: 7, DisplacedQuantity: 3}}})
+	changes.loadBlock(&event.Block{Orders: []event.Order{{Market: kalUSD, Price: 5, Remaining: 7, ReducedQuantity: 3}}})
 	require.Equal(t, true, slices.Equal([]bookChange{{rank: -5, quantity: -3}}, changes[kalUSD][protocol.Buy]))
 }
 

@@ -19,6 +19,7 @@ type Block struct {
 	Deposits        []Deposit
 	Orders          []Order
 	Trades          []Trade
+	Ladders         []Ladder
 	TokenTransfers  []TokenTransfer
 	AccountFees     []AccountFee
 	OperatorChanges []OperatorChange
@@ -86,17 +87,36 @@ type Order struct {
 	IsNew bool
 	// HasFillsCarriedOver marks the closure of an order with fills by an amendment, whose new order counts them too.
 	HasFillsCarriedOver bool
+	// IsAmendedInPlace marks an order that its owner reduced, possibly by 0. Any other reduction is a displacement.
+	IsAmendedInPlace bool
 	// ID is the trader's order id. Sequence numbers all accepted orders and sets time priority.
 	ID       uint64
 	Sequence uint64
 	Price    uint64
-	// Quantity is the original quantity less every DisplacedQuantity, and Remaining the part that has not traded.
+	// Quantity is the original quantity less every ReducedQuantity, and Remaining the part that has not traded.
 	Quantity     uint64
 	Remaining    uint64
 	ExpiryHeight uint64
 	ExpiryTimeMs uint64
-	// DisplacedQuantity is what this event's displacement took from a bid that stays open.
-	DisplacedQuantity uint64
+	// ReducedQuantity is what this event took, without a trade, from an order that stays open.
+	ReducedQuantity uint64
+}
+
+// Ladder is an accepted protocol.ReplaceLadder. The orders that it closed, reduced or placed have events with its Cause.
+type Ladder struct {
+	Cause  Cause
+	Owner  ledger.Address
+	Market protocol.MarketID
+	LadderResult
+}
+
+// LadderResult is what a ladder did.
+type LadderResult struct {
+	FirstID uint64
+	// ClosedCount is the number of earlier orders that no quote kept.
+	ClosedCount int
+	// Outcomes has one entry for each quote.
+	Outcomes []protocol.QuoteOutcome
 }
 
 // Trade is one fill, at the maker's price.

@@ -100,7 +100,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 
 func (x *executor) executeBlock(block PreparedBlock) {
 	x.recordSettlement()
-	x.beginTrading(block.operationCount)
+	x.beginTrading(block)
 	if x.undo.summary.getRules().BudgetsRemovals && !x.rules.BudgetsRemovals {
 		x.closeVoidOrdersV2()
 	}
@@ -119,11 +119,15 @@ func (x *executor) executeBlock(block PreparedBlock) {
 }
 
 // beginTrading reads the conditions that stay fixed while the block's operations are applied.
-func (x *executor) beginTrading(operationCount int) {
+func (x *executor) beginTrading(block PreparedBlock) {
 	x.clearCause()
-	x.reserveEvents(operationCount)
 	x.parameters = x.registry.Parameters()
 	x.rules = x.getRules()
+	operationCount := block.operationCount
+	if x.rules.HasLadders {
+		operationCount = block.weight
+	}
+	x.reserveEvents(2*operationCount - block.operationCount) // A quote usually closes one order and places another.
 	if x.rules.HasDeadlines {
 		x.timestampMs = x.events.Source.TimestampMs
 	}
@@ -229,6 +233,8 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 		return x.cancelAllOrders(operation.Market)
 	case protocol.ReplaceOrder:
 		return x.replaceOrder(&operation)
+	case protocol.ReplaceLadder:
+		return x.replaceLadder(&operation)
 	case protocol.Withdraw:
 		return x.withdrawCoins(&operation)
 	case protocol.TransferToken:

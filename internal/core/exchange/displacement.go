@@ -47,24 +47,9 @@ func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
 	}
 	x.closeOrders(plan.slots, protocol.ReasonDisplaced)
 	for _, reduction := range plan.reductions {
-		x.reduceBid(reduction)
+		x.reduceOrder(reduction.slot, reduction.quantity)
 	}
 	return isSufficient
-}
-
-func (x *executor) reduceBid(reduction bidReduction) {
-	bid := x.book.Get(reduction.slot)
-	coin, released := x.computePartialRelease(bid, reduction.quantity)
-	x.book.CancelPart(reduction.slot, reduction.quantity)
-	x.releaseOrderFunds(bid, coin, released)
-	x.lowerRemainingPriorHeld(bid, coin, released)
-	x.emitOrder(bid, protocol.ReasonNone).DisplacedQuantity = reduction.quantity
-}
-
-// computePartialRelease returns the coins that bid no longer needs without quantity.
-func (x *executor) computePartialRelease(bid *book.Order, quantity uint64) (coin protocol.AssetID, released uint64) {
-	coin, held := x.computeOrderHold(bid)
-	return coin, held - x.markets[bid.Market].computeValueCeil(bid.Price, bid.Remaining-quantity)
 }
 
 func (d *displacement) isSufficient() bool { return d.limit.sumValues(&d.held) <= d.heldValueMax }

@@ -66,7 +66,7 @@ func TestGeneratedVersion4ChainsKeepTheirHashes(t *testing.T) {
 			digest.Write(block.StateHash[:])
 			for _, order := range block.Orders {
 				reasons[order.Reason] = true
-				digest.Write(fmt.Append(nil, order.Sequence, order.Status, order.Reason, order.DisplacedQuantity))
+				digest.Write(fmt.Append(nil, order.Sequence, order.Status, order.Reason, order.ReducedQuantity))
 			}
 			for _, rejection := range block.Rejections {
 				reasons[rejection.Reason] = true

@@ -37,6 +37,8 @@ type PreparedBlock struct {
 	Source *ledger.Block
 	// operationCount counts the ledger operations of Source.
 	operationCount int
+	// weight is operationCount with each quote of a ladder as one operation.
+	weight int
 	// instructions is nil for a large block, which Apply decodes on another core while it matches.
 	instructions []instruction
 }
@@ -45,6 +47,9 @@ type PreparedBlock struct {
 // result, so two States must not apply it concurrently.
 func PrepareBlock(block *ledger.Block, custody ledger.Address) PreparedBlock {
 	prepared := PreparedBlock{Source: block, operationCount: block.CountOperations()}
+	for index := range block.Transactions {
+		prepared.weight += protocol.SumWeights(block.Transactions[index].Operations)
+	}
 	if prepared.operationCount < instructionsPerChunk {
 		prepared.instructions = decodeChunks(block, custody, make([]instruction, 0, prepared.operationCount), nil)
 	}

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -31,6 +32,12 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 	if isSameSide {
 		inherited.exemptions = x.inheritTerms(order, replaced)
 	}
+	if isReduction(request, replaced, inherited) {
+		if reason = x.validateOrder(order, inherited.exemptions); reason == protocol.ReasonNone {
+			x.reduceOrder(slot, replaced.Remaining-order.Quantity).IsAmendedInPlace = true
+		}
+		return reason
+	}
 	reason = x.runAtomically(func() protocol.Reason {
 		x.closeOrder(slot, protocol.ReasonReplaced)
 		x.events.Orders[len(x.events.Orders)-1].HasFillsCarriedOver = inherited.filledQuantity > 0
@@ -40,6 +47,36 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 		x.indexRecentOrder(x.book.Get(slot))
 	}
 	return reason
+}
+
+// isReduction reports whether request, with its kept terms filled in, changes only the remainder of replaced, and does not raise it.
+func isReduction(request *protocol.ReplaceOrder, replaced *book.Order, inherited inheritedTerms) bool {
+	order := &request.Order
+	if !request.Keeps.Has(protocol.KeepFills) || order.Type != protocol.LimitOrder || order.Price != replaced.Price {
+		return false
+	}
+	return order.Quantity <= replaced.Remaining && order.TimeInForce == replaced.TimeInForce &&
+		order.Deadline.IsZero() && order.ExpiryHeight == replaced.ExpiryHeight && inherited.expiryTimeMs == replaced.ExpiryTimeMs
+}
+
+// reduceOrder cancels quantity, which must be less than the remainder, of the order in slot. The order keeps its time priority.
+// The result is valid until the next event.
+func (x *executor) reduceOrder(slot book.Slot, quantity uint64) *event.Order {
+	order := x.book.Get(slot)
+	asset, released := x.computePartialRelease(order, quantity)
+	x.book.CancelPart(slot, quantity)
+	x.releaseOrderFunds(order, asset, released)
+	x.lowerRemainingPriorHeld(order, asset, released)
+	reduction := x.emitOrder(order, protocol.ReasonNone)
+	reduction.ReducedQuantity = quantity
+	return reduction
+}
+
+// computePartialRelease returns the funds that order no longer needs without quantity.
+func (x *executor) computePartialRelease(order *book.Order, quantity uint64) (asset protocol.AssetID, released uint64) {
+	asset, held := x.computeOrderHold(order)
+	_, stillHeld := x.markets[order.Market].computeHold(order.Side, order.Price, order.Remaining-quantity)
+	return asset, held - stillHeld
 }
 
 // inheritTerms fills in the price and the quantity that order keeps of replaced, which has the same market and side.

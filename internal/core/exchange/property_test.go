@@ -86,9 +86,11 @@ func (g operationGenerator) drawOrderID() uint64 { return rapid.Uint64Max(30).Dr
 
 // drawTransaction returns a sender and its operation for the next block of network.
 func (g operationGenerator) drawTransaction(network *testNetwork) (ledger.Address, protocol.Operation) {
-	switch kind, orders := rapid.IntRange(0, 5).Draw(g.T, "kind"), listOrdersBySequence(network.chain.State()); {
+	switch kind, orders := rapid.IntRange(0, 6).Draw(g.T, "kind"), listOrdersBySequence(network.chain.State()); {
 	case kind == 3 && len(orders) > 0:
 		return g.drawAmendment(network, orders)
+	case kind == 5:
+		return g.drawLadder(orders)
 	case kind == 4:
 		return g.drawTrader(), g.drawTimedOrder(network)
 	default:

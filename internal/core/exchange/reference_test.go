@@ -103,6 +103,9 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 		isAccepted = r.cancelOrders(func(order exchange.Order) bool { return order.Owner == sender && order.ID == operation.ID })
 	case protocol.ReplaceOrder:
 		isAccepted = r.replaceOrder(sender, operation)
+	case protocol.ReplaceLadder:
+		r.replaceLadder(sender, operation)
+		isAccepted = true
 	case protocol.CancelAll:
 		isAccepted = r.cancelOrders(func(order exchange.Order) bool {
 			return order.Owner == sender && (operation.Market == protocol.AllMarkets || operation.Market == order.Market)
@@ -144,6 +147,14 @@ func (r *reference) replaceOrder(sender ledger.Address, request protocol.Replace
 		return false
 	}
 	order.Quantity -= min(order.Quantity, kept.Quantity)
+	resting := protocol.PlaceOrder{
+		ID: replaced.ID, Market: replaced.Market, Side: replaced.Side, TimeInForce: replaced.TimeInForce,
+		Price: replaced.Price, Quantity: min(order.Quantity, replaced.Remaining), ExpiryHeight: replaced.ExpiryHeight,
+	}
+	if request.Keeps.Has(protocol.KeepFills) && order == resting && kept.ExpiryTimeMs == replaced.ExpiryTimeMs {
+		r.shrinkOrder(replaced, order.Quantity)
+		return order.Price*order.Quantity >= unit || order.Quantity == replaced.Remaining
+	}
 	r.removeOrder(replaced)
 	return r.placeOrder(sender, order, kept)
 }

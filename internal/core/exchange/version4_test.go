@@ -61,7 +61,7 @@ func TestReducedBidKeepsItsPriorityAndAForkRestoresIt(t *testing.T) {
 	original, _ := network.chain.State().GetOrder(newNumberedAddress(0), id)
 	reduction := network.applyBlock(network.newBid(4, replaytest.ASHUSD, 250, unit)).Orders[0]
 	require.Equal(t, []uint64{original.Sequence, 14_900 * unit, 14_900 * unit, 100 * unit, uint64(event.OrderOpen)},
-		[]uint64{reduction.Sequence, reduction.Quantity, reduction.Remaining, reduction.DisplacedQuantity, uint64(reduction.Status)})
+		[]uint64{reduction.Sequence, reduction.Quantity, reduction.Remaining, reduction.ReducedQuantity, uint64(reduction.Status)})
 	network.Fork(1)
 	network.applyBlock()
 	restored, _ := network.chain.State().GetOrder(newNumberedAddress(0), id)

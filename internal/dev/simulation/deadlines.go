@@ -59,6 +59,7 @@ func (c *checker) checkDeadlines() {
 	if c.isAborted || c.head.Theft != nil { // A theft freezes the state.
 		return
 	}
+	c.countQuotes()
 	timestampMs := c.head.Source.TimestampMs
 	for index := range c.head.Orders {
 		order := &c.head.Orders[index]

@@ -21,6 +21,7 @@ var traderAttacks = []fault{
 	{"attack_flood", 1, (*simulation).floodState},
 	{"attack_obstruct_taker", 2, (*simulation).obstructTaker},
 	{"attack_switched_asks", 1, (*simulation).sendSwitchedAsks},
+	{"ladders", 5, (*simulation).sendLadders},
 	{"deadlines", 5, (*simulation).sendDeadlines},
 	{"ledger_clock_jump", 1, (*simulation).jumpLedgerClock},
 }

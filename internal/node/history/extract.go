@@ -191,7 +191,9 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 				Deposit: getNumbered(records.Deposits, effect.depositNumber),
 				Payout:  getNumbered(records.Queued, effect.payoutNumber),
 			}
-			if order := getNumbered(e.Orders, effect.orderNumber); order != nil {
+			if ladder := getNumbered(e.Ladders, effect.ladderNumber); ladder != nil {
+				operation.Ladder = new(ladder.LadderResult) // A copy does not keep the block's other ladders alive.
+			} else if order := getNumbered(e.Orders, effect.orderNumber); order != nil {
 				operation.HasOrder, operation.OrderID, operation.OrderSequence = true, order.ID, order.Sequence
 			} else {
 				operation.CancelledCount = int(effect.cancelledCount)
@@ -217,9 +219,9 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 
 // operationEffect names the events of one ledger operation by index plus one; 0 stands for none.
 type operationEffect struct {
-	orderNumber, depositNumber, payoutNumber int32
-	cancelledCount                           int32
-	reason                                   protocol.Reason
+	orderNumber, ladderNumber, depositNumber, payoutNumber int32
+	cancelledCount                                         int32
+	reason                                                 protocol.Reason
 }
 
 func getNumbered[T any](list []T, number int32) *T {
@@ -250,11 +252,15 @@ func (e extractor) indexEffects() [][]operationEffect {
 		return &effects[cause.TransactionIndex][cause.OperationIndex]
 	}
 	for index := range e.Orders {
-		if order := &e.Orders[index]; order.IsNew || (order.Reason == protocol.ReasonCancelled && e.isOnlyOrderOfCause(index)) {
+		if order := &e.Orders[index]; order.IsNew || order.IsAmendedInPlace ||
+			(order.Reason == protocol.ReasonCancelled && e.isOnlyOrderOfCause(index)) {
 			getEffect(order.Cause).orderNumber = int32(index + 1)
 		} else if order.Reason == protocol.ReasonCancelled {
 			getEffect(order.Cause).cancelledCount++
 		}
+	}
+	for index := range e.Ladders {
+		getEffect(e.Ladders[index].Cause).ladderNumber = int32(index + 1)
 	}
 	for index, deposit := range e.Deposits {
 		getEffect(deposit.Cause).depositNumber = int32(index + 1)

@@ -75,7 +75,7 @@ func (b *indexBuilder) addTrading(records *Records) {
 	for index := range records.Orders {
 		if order := &records.Orders[index]; order.Status != event.OrderOpen {
 			b.addEntry(tableOrdersByOwner, encodeOrderSubject(order.Owner, order.ID), records.getPosition(index), order)
-		} else if order.DisplacedQuantity > 0 {
+		} else if order.ReducedQuantity > 0 && !order.IsAmendedInPlace {
 			b.addEntry(tableReductionsByOwner, order.Owner[:], records.getPosition(index), order)
 		}
 	}

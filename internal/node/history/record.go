@@ -274,13 +274,15 @@ func (t *Transaction) codeFields(c *coder) {
 type Operation struct {
 	Index int
 	Request
-	// HasOrder is set if the operation placed, or cancelled alone, the order with OrderID and OrderSequence.
+	// HasOrder is set if the operation placed, reduced, or cancelled alone, the order with OrderID and OrderSequence.
 	HasOrder      bool
 	OrderID       uint64
 	OrderSequence uint64
 	// CancelledCount is the number of orders that the operation cancelled, if that exceeds one. Releases up to 5461ec3 stored none.
 	CancelledCount int
-	Deposit        *Deposit
+	// Ladder is set for an accepted protocol.ReplaceLadder. It is immutable.
+	Ladder  *event.LadderResult
+	Deposit *Deposit
 	// Payout is the payout that the operation queued or, in a custody transaction, paid.
 	Payout *Payout
 }
@@ -290,6 +292,7 @@ const (
 	orderTagNone uint8 = iota
 	orderTagOne
 	orderTagCount
+	orderTagLadder
 )
 
 func (o *Operation) codeFields(c *coder) {
@@ -300,6 +303,8 @@ func (o *Operation) codeFields(c *coder) {
 		tag = orderTagOne
 	} else if o.CancelledCount > 0 {
 		tag = orderTagCount
+	} else if o.Ladder != nil {
+		tag = orderTagLadder
 	}
 	switch c.codeUint8s(&tag); tag {
 	case orderTagNone:
@@ -310,9 +315,25 @@ func (o *Operation) codeFields(c *coder) {
 		c.codeUints(&o.OrderID, &o.OrderSequence)
 	case orderTagCount:
 		c.codeCounts(&o.CancelledCount)
+	case orderTagLadder:
+		codeLadder(c, &o.Ladder)
 	default:
-		c.reader.Failf("order tag is %d, expected at most %d", tag, orderTagCount)
+		c.reader.Failf("order tag is %d, expected at most %d", tag, orderTagLadder)
 	}
 	codeOptional(c, &o.Deposit)
 	codeOptional(c, &o.Payout)
+}
+
+func codeLadder(c *coder, field **event.LadderResult) {
+	if c.reader != nil {
+		*field = new(event.LadderResult)
+	}
+	ladder := *field
+	c.codeUints(&ladder.FirstID)
+	c.codeCounts(&ladder.ClosedCount)
+	if c.reader != nil {
+		ladder.Outcomes = protocol.ReadQuoteOutcomes(c.reader, ladder.FirstID)
+	} else {
+		c.buffer = protocol.AppendQuoteOutcomes(c.buffer, ladder.FirstID, ladder.Outcomes)
+	}
 }

@@ -146,6 +146,7 @@ func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 		a.auditLimit(events)
 		a.checkTrades(events.Trades)
 		a.auditExpiries(events)
+		a.auditLadders(events)
 		a.Balances.applyTrades(events.Trades)
 		a.Balances.applyAccountFees(events.AccountFees)
 		a.checkFeeShares(parent)

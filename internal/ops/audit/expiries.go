@@ -93,12 +93,7 @@ func setOrDelete[K, V comparable](values map[K]V, key K, value V) {
 
 // auditExpiries checks that no order of an earlier block trades after its expiry time or its account's switch.
 func (a *Auditor) auditExpiries(events *event.Block) {
-	book, lastEarlierSequence := &a.Expiries, events.OrderCount
-	for index := range events.Orders {
-		if order := &events.Orders[index]; order.IsNew {
-			lastEarlierSequence = min(lastEarlierSequence, order.Sequence-1)
-		}
-	}
+	book, lastEarlierSequence := &a.Expiries, findFirstNewSequence(events)-1
 	for index := range events.Trades {
 		maker := &events.Trades[index].Maker
 		for _, timeMs := range []uint64{book.OrderTimes[maker.OrderSequence], book.Switches[maker.Owner].TimeMs} {

@@ -50,9 +50,21 @@ func (n *Network) newRandomTransaction(random *rand.Rand) ledger.IncludedTransac
 		return n.NewOperations(sender, protocol.CancelOrder{ID: random.Uint64N(orderIDCount)})
 	case 5:
 		return n.NewOperations(sender, protocol.ReplaceOrder{ID: random.Uint64N(orderIDCount), Order: newRandomOrder(random)})
+	case 6:
+		return n.NewOperations(sender, newRandomLadder(random))
 	default:
 		return n.NewOperations(sender, newRandomOrder(random), newRandomOrder(random))
 	}
+}
+
+// newRandomLadder is for a market with few other orders, because it closes those of its sender.
+func newRandomLadder(random *rand.Rand) protocol.ReplaceLadder {
+	ladder := protocol.ReplaceLadder{Market: replaytest.ORECoin, FirstID: random.Uint64N(orderIDCount)}
+	for level := range random.Uint64N(4) {
+		ladder.Bids = append(ladder.Bids, protocol.Quote{Price: 3_900 - 50*level, Quantity: 500 << random.IntN(2)})
+		ladder.Asks = append(ladder.Asks, protocol.Quote{Price: 4_000 + 50*level, Quantity: 500 << random.IntN(2)})
+	}
+	return ladder
 }
 
 func newRandomOrder(random *rand.Rand) protocol.PlaceOrder {

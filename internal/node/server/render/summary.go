@@ -26,13 +26,26 @@ func GetRequestKind(request history.Request) string {
 // outcome is that of a data operation.
 func (r Renderer) SummarizeOutcome(outcome api.OperationOutcome, operation protocol.Operation) string {
 	summary := api.SummarizeEffects(outcome)
-	if summary == "" {
+	if ladder, isLadder := operation.(protocol.ReplaceLadder); isLadder && summary == "" {
+		summary = r.describeLadder(ladder.Market, outcome)
+	} else if summary == "" {
 		summary = r.describeApplied(outcome.Kind, operation)
 	}
 	if coverage := describeCoverage(outcome); coverage != "" {
 		summary += " " + coverage
 	}
 	return summary
+}
+
+func (r Renderer) describeLadder(market protocol.MarketID, outcome api.OperationOutcome) string {
+	rejectedCount := 0
+	for _, quote := range outcome.Quotes {
+		if quote.Status == protocol.QuoteRejected.String() {
+			rejectedCount++
+		}
+	}
+	return fmt.Sprintf("The ladder of account %s in %s was replaced. Quotes accepted: %d, rejected: %d.",
+		outcome.Account, r.FormatMarket(market), len(outcome.Quotes)-rejectedCount, rejectedCount)
 }
 
 // describeCoverage names the account of a cancel-all or a dead-man switch, and the number of orders that it covers.

@@ -1,0 +1,80 @@
+package exchange_test
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// newAskLadder returns a ladder in KAL/COIN with asks at 4, 5 and so on. A quantity of 0 skips a price.
+func newAskLadder(firstID uint64, quantities ...uint64) protocol.ReplaceLadder {
+	ladder := protocol.ReplaceLadder{FirstID: firstID}
+	for index, quantity := range quantities {
+		if quantity > 0 {
+			ladder.Asks = append(ladder.Asks, protocol.Quote{Price: uint64(4+index) * unit, Quantity: quantity * unit})
+		}
+	}
+	return ladder
+}
+
+func TestLadderReportsEachQuote(t *testing.T) {
+	network, maker := newTestNetwork(t, newAmendmentGenesis(protocol.LadderRulesVersion)), newNumberedAddress(0)
+	network.applyAccepted(network.NewOperations(maker, newAskLadder(10, 0, 5, 5, 5, 5)), network.newBid(1, replaytest.KALCoin, 4*unit, 8*unit))
+	ladder := newAskLadder(20, 3, 5, 4, 6, 0, replaytest.TokenBalance)
+	block := network.applyBlock(network.NewOperations(maker, ladder))
+	require.Equal(t, event.LadderResult{FirstID: 20, ClosedCount: 2, Outcomes: []protocol.QuoteOutcome{
+		{OrderID: 20, Status: protocol.QuoteMatched, FilledQuantity: 2 * unit},
+		{OrderID: 10, Status: protocol.QuoteKept},
+		{OrderID: 11, Status: protocol.QuoteReduced},
+		{OrderID: 23, Status: protocol.QuotePlaced},
+		{OrderID: 24, Status: protocol.QuoteRejected, Reason: protocol.ReasonInsufficientBalance},
+	}}, block.Ladders[0].LadderResult)
+}
+
+func TestLadderIsTheWholeBookAfterAnUnknownFillAndAFork(t *testing.T) {
+	network, maker := newTestNetwork(t, newAmendmentGenesis(protocol.LadderRulesVersion)), newNumberedAddress(0)
+	network.applyAccepted(network.NewOperations(maker, newAskLadder(10, 5, 5, 5)))
+	network.applyAccepted(network.NewOperations(maker, newAskLadder(20, 0, 0, 0, 5)))
+	network.Fork(1)
+	// The fork has restored the first ladder, and this bid fills one of its asks and a part of the next.
+	network.applyBlock(network.newBid(1, replaytest.KALCoin, 5*unit, 35*unit), network.NewOperations(maker, newAskLadder(30, 5, 5)))
+	var actual []protocol.Quote
+	for _, order := range listOrdersBySequence(network.chain.State()) {
+		actual = append(actual, protocol.Quote{Price: order.Price, Quantity: order.Remaining})
+	}
+	require.Equal(t, newAskLadder(30, 5, 5).Asks, actual)
+}
+
+func TestReductionKeepsTimePriority(t *testing.T) {
+	newAmendment := func(quantity uint64) protocol.ReplaceOrder {
+		return protocol.ReplaceOrder{ID: 10, Order: protocol.PlaceOrder{ID: 10, Side: protocol.Sell, Quantity: quantity * unit}, Keeps: protocol.KeepAllTerms}
+	}
+	for name, test := range map[string]struct {
+		operation  protocol.Operation
+		makerIndex int
+	}{
+		"equal quote":       {newAskLadder(20, 5), 0},
+		"smaller quote":     {newAskLadder(20, 4, 1), 0},
+		"larger quote":      {newAskLadder(20, 6), 1},
+		"equal amendment":   {newAmendment(5), 0},
+		"smaller amendment": {newAmendment(4), 0},
+		"larger amendment":  {newAmendment(6), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t, newAmendmentGenesis(protocol.LadderRulesVersion))
+			network.applyAccepted(
+				network.NewOperations(newNumberedAddress(0), newAskLadder(10, 5)), network.NewOperations(newNumberedAddress(1), newAskLadder(10, 5)))
+			block := network.applyBlock(network.NewOperations(newNumberedAddress(0), test.operation), network.newBid(2, replaytest.KALCoin, 4*unit, 4*unit))
+			require.Equal(t, newNumberedAddress(test.makerIndex), block.Trades[0].Maker.Owner)
+		})
+	}
+}
+
+func TestLadderIsMalformedUnderVersion4(t *testing.T) {
+	network := newTestNetwork(t, newAmendmentGenesis(4))
+	block := network.applyBlock(network.NewOperations(newNumberedAddress(0), newAskLadder(10, 5)))
+	require.Equal(t, protocol.ReasonMalformedOperation, block.Rejections[0].Reason)
+}
