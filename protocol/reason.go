@@ -60,6 +60,7 @@ const (
 	ReasonStateFull
 	ReasonBookFull
 	ReasonClockAhead
+	ReasonMatchingPaused
 )
 
 var reasonNames = enumNames[Reason]{
@@ -117,6 +118,7 @@ var reasonNames = enumNames[Reason]{
 	ReasonStateFull:           "state_full",
 	ReasonBookFull:            "book_full",
 	ReasonClockAhead:          "clock_ahead",
+	ReasonMatchingPaused:      "matching_paused",
 }
 
 func (r Reason) String() string { return reasonNames.format(r) }

@@ -100,6 +100,13 @@ type Rules struct {
 	HasAmendments bool
 	// HasLadders enables ReplaceLadder.
 	HasLadders bool
+	// PausesAfterHalt: no order trades in the first blocks after a halt of the ledger.
+	PausesAfterHalt bool
+	// AdmitsBidsWithoutQuorum: while a majority reports at least half of a stale price, bids may grow to half of the limit.
+	AdmitsBidsWithoutQuorum bool
+	// PacesRefunds: limit refunds leave slots to other transfers while their deadline allows it, and precede
+	// a rotation only if it lowers the collateral.
+	PacesRefunds bool
 }
 
 func newRulesV1() Rules {
@@ -166,6 +173,10 @@ func newRulesV5() Rules {
 	rules.HasProfiles = true
 	rules.HasDeadlines = true
 	rules.HasAmendments = true
+	rules.HasLadders = true
+	rules.PausesAfterHalt = true
+	rules.AdmitsBidsWithoutQuorum = true
+	rules.PacesRefunds = true
 	rules.NamesOwners = true
 	rules.HasOutcomeChain = true
 	return rules

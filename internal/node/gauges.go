@@ -5,7 +5,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
-	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
@@ -44,7 +43,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addSigners(signers, &status)
 	sink.addMembership(signers)
 	sink.addProposals(signers, status.SigningKey)
-	sink.addPayouts(stats, signers.Height())
+	sink.addPayouts(stats, signers.Height(), signers.Profile())
 	addGauge(sink, "kaldera_oldest_batch_age_blocks", batchAgeBlocks,
 		"Blocks since the oldest outstanding batch was sealed.")
 	addGauge(sink, "kaldera_limit_collateral", exposure.Collateral, "The limit, in base units of the bond asset.")
@@ -159,17 +158,18 @@ func (s metricSink) addSigners(signers *registry.Registry, status *server.NodeSt
 	addGauge(s, "kaldera_fresh_feeds", signers.CountFreshFeeds(), "Signers whose price feed counts toward the median.")
 }
 
-func computeRefundSlackBlocks(stats payout.Stats, height uint64) int {
+func computeRefundSlackBlocks(stats payout.Stats, height uint64, profile ledger.Profile) int {
+	deadlineBlocks := int(profile.CountBlocks(payout.RefundDeadlineMs))
 	if stats.UnpaidLimitRefunds == 0 {
-		return exchange.RefundDeadlineBlocks
+		return deadlineBlocks
 	}
 	transferCount := stats.OutstandingTransfers + stats.QueuedLimitRefunds
 	drainBlocks := (transferCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax
-	return exchange.RefundDeadlineBlocks - int(height-stats.OldestLimitRefundHeight) - drainBlocks
+	return deadlineBlocks - int(height-stats.OldestLimitRefundHeight) - drainBlocks
 }
 
-func (s metricSink) addPayouts(stats payout.Stats, height uint64) {
-	addGauge(s, "kaldera_refund_deadline_slack_blocks", computeRefundSlackBlocks(stats, height),
+func (s metricSink) addPayouts(stats payout.Stats, height uint64, profile ledger.Profile) {
+	addGauge(s, "kaldera_refund_deadline_slack_blocks", computeRefundSlackBlocks(stats, height, profile),
 		"Blocks by which the limit refunds beat their deadline if every block is full of payouts.")
 	addGauge(s, "kaldera_limit_refunds_unpaid", stats.UnpaidLimitRefunds, "Limit refunds that are queued or sealed.")
 	addGauge(s, "kaldera_payouts_queued", stats.QueuedLimitRefunds+stats.QueuedOthers, "Payouts that are not sealed yet.")

@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -52,7 +53,7 @@ func TestRefundSlackCountsElapsedAndRemainingBlocks(t *testing.T) {
 			OutstandingTransfers: testCase.outstanding, QueuedLimitRefunds: testCase.queued,
 			UnpaidLimitRefunds: testCase.outstanding + testCase.queued, OldestLimitRefundHeight: 100,
 		}
-		if actual := computeRefundSlackBlocks(stats, uint64(100+testCase.ageBlocks)); actual != testCase.expected {
+		if actual := computeRefundSlackBlocks(stats, uint64(100+testCase.ageBlocks), ledger.ProfileStandard); actual != testCase.expected {
 			t.Errorf("slack of %+v is %d", testCase, actual)
 		}
 	}

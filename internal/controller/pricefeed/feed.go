@@ -81,7 +81,7 @@ func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
 
 func (f *Feed) measureSpread(block *event.Block, state *exchange.State, market protocol.MarketID) priceRange {
 	// Nobody can take the quotes of a market that does not match.
-	if state.IsCustodyFrozen() || state.Signers().GetMarketRules(market).IsHalted {
+	if state.IsMatchingStopped() || state.Signers().GetMarketRules(market).IsHalted {
 		return unbounded
 	}
 	spread := unbounded

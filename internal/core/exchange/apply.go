@@ -34,7 +34,7 @@ type executor struct {
 	agedBids       restingBidTotals
 	recentBids     recentBidIndex
 	standingQuotes standingQuotes
-	// isMatchingStopped is set while custody is frozen.
+	// isMatchingStopped is set while custody is frozen, and after a halt.
 	isMatchingStopped bool
 	// hasDueSwitches is set if triggerDueSwitches has left a due switch.
 	hasDueSwitches bool
@@ -128,6 +128,9 @@ func (x *executor) beginTrading(block PreparedBlock) {
 		operationCount = block.weight
 	}
 	x.reserveEvents(2*operationCount - block.operationCount) // A quote usually closes one order and places another.
+	if x.rules.PausesAfterHalt {
+		x.detectHalt()
+	}
 	if x.rules.HasDeadlines {
 		x.timestampMs = x.events.Source.TimestampMs
 	}
@@ -135,7 +138,7 @@ func (x *executor) beginTrading(block PreparedBlock) {
 	for market := range protocol.MarketID(len(x.markets)) {
 		x.marketRules[market] = x.registry.GetMarketRules(market)
 	}
-	x.isMatchingStopped = x.IsCustodyFrozen()
+	x.isMatchingStopped = x.IsMatchingStopped()
 	x.initialOrderCount = x.book.Len()
 	x.limit = x.computeLimit()
 	x.remainingPriorHeld = x.accounts.sumHeld()

@@ -154,7 +154,7 @@ func TestSwitchWithAHeightReplacesOneWithATime(t *testing.T) {
 	n.applyBlock(n.NewOperations(deadlineOwner, standingAsk,
 		protocol.ScheduleCancelAll{Deadline: protocol.NewDeadline(n.NextTimestampMs(), 60*secondMs)}, protocol.ScheduleCancelAll{Height: 9}))
 	n.ClockOffsetMs = dayMs
-	require.Equal(t, 1, len(n.applyBlock(n.NewOperations(deadlineTaker, takingBid)).Trades))
+	require.Equal(t, 0, len(n.applyBlock().Orders))
 }
 
 // A block triggers one switch in order. The others are found through the book, or wait for their account's next operation.

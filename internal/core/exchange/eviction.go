@@ -7,14 +7,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
-)
-
-const (
-	// RefundDeadlineBlocks is the number of blocks within which an excess over the limit is to be refunded.
-	RefundDeadlineBlocks = 40
-	refundTransfersMax   = RefundDeadlineBlocks * ledger.TransfersPerBlockMax
 )
 
 // evictBids closes bids until the held value is within the limit, and queues their refunds. An

@@ -24,7 +24,7 @@ func TestLadderReportsEachQuote(t *testing.T) {
 	network, maker := newTestNetwork(t, newAmendmentGenesis(protocol.LadderRulesVersion)), newNumberedAddress(0)
 	network.applyAccepted(network.NewOperations(maker, newAskLadder(10, 0, 5, 5, 5, 5)), network.newBid(1, replaytest.KALCoin, 4*unit, 8*unit))
 	ladder := newAskLadder(20, 3, 5, 4, 6, 0, replaytest.TokenBalance)
-	block := network.applyBlock(network.NewOperations(maker, ladder))
+	block := network.applyUnchecked(network.NewOperations(maker, ladder))
 	require.Equal(t, event.LadderResult{FirstID: 20, ClosedCount: 2, Outcomes: []protocol.QuoteOutcome{
 		{OrderID: 20, Status: protocol.QuoteMatched, FilledQuantity: 2 * unit},
 		{OrderID: 10, Status: protocol.QuoteKept},
@@ -40,7 +40,7 @@ func TestLadderIsTheWholeBookAfterAnUnknownFillAndAFork(t *testing.T) {
 	network.applyAccepted(network.NewOperations(maker, newAskLadder(20, 0, 0, 0, 5)))
 	network.Fork(1)
 	// The fork has restored the first ladder, and this bid fills one of its asks and a part of the next.
-	network.applyBlock(network.newBid(1, replaytest.KALCoin, 5*unit, 35*unit), network.NewOperations(maker, newAskLadder(30, 5, 5)))
+	network.applyUnchecked(network.newBid(1, replaytest.KALCoin, 5*unit, 35*unit), network.NewOperations(maker, newAskLadder(30, 5, 5)))
 	var actual []protocol.Quote
 	for _, order := range listOrdersBySequence(network.chain.State()) {
 		actual = append(actual, protocol.Quote{Price: order.Price, Quantity: order.Remaining})
@@ -67,7 +67,7 @@ func TestReductionKeepsTimePriority(t *testing.T) {
 			network := newTestNetwork(t, newAmendmentGenesis(protocol.LadderRulesVersion))
 			network.applyAccepted(
 				network.NewOperations(newNumberedAddress(0), newAskLadder(10, 5)), network.NewOperations(newNumberedAddress(1), newAskLadder(10, 5)))
-			block := network.applyBlock(network.NewOperations(newNumberedAddress(0), test.operation), network.newBid(2, replaytest.KALCoin, 4*unit, 4*unit))
+			block := network.applyUnchecked(network.NewOperations(newNumberedAddress(0), test.operation), network.newBid(2, replaytest.KALCoin, 4*unit, 4*unit))
 			require.Equal(t, newNumberedAddress(test.makerIndex), block.Trades[0].Maker.Owner)
 		})
 	}
@@ -75,6 +75,6 @@ func TestReductionKeepsTimePriority(t *testing.T) {
 
 func TestLadderIsMalformedUnderVersion4(t *testing.T) {
 	network := newTestNetwork(t, newAmendmentGenesis(4))
-	block := network.applyBlock(network.NewOperations(newNumberedAddress(0), newAskLadder(10, 5)))
+	block := network.applyUnchecked(network.NewOperations(newNumberedAddress(0), newAskLadder(10, 5)))
 	require.Equal(t, protocol.ReasonMalformedOperation, block.Rejections[0].Reason)
 }

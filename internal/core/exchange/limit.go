@@ -113,7 +113,18 @@ func (x *executor) updateHeldValueMax() {
 	if x.restrictions.staleValueEnd == 0 {
 		x.restrictions.staleValueEnd = x.limit.computeHeldValue(x.accounts) + 1
 	}
-	x.heldValueMax = min(x.heldValueMax, x.restrictions.staleValueEnd-1)
+	staleValueMax := x.restrictions.staleValueEnd - 1
+	if x.rules.AdmitsBidsWithoutQuorum {
+		// Half of the limit is within the collateral at half of the price. What bids have gained stays admitted without
+		// the majority, or else a new bid would have to displace the difference.
+		halfLimit := x.limit.collateral / 2
+		staleValueMax = max(staleValueMax, min(halfLimit, x.limit.computeHeldValue(x.accounts)))
+		x.restrictions.staleValueEnd = staleValueMax + 1
+		if x.undo.summary.registry.IsHalfPriceConfirmed() {
+			staleValueMax = max(staleValueMax, halfLimit)
+		}
+	}
+	x.heldValueMax = min(x.heldValueMax, staleValueMax)
 }
 
 // admitBid returns why bid, which holds amount of coin, cannot rest. Otherwise it displaces the bids that

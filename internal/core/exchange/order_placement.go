@@ -146,7 +146,10 @@ func (x *executor) checkPreconditions(order *book.Order) protocol.Reason {
 	case order.TimeInForce == protocol.PostOnly && x.matcher.wouldTrade(order):
 		return protocol.ReasonWouldTrade
 	case x.isMatchingStopped && x.findMaker(order) != book.NoSlot:
-		return protocol.ReasonCustodyFrozen
+		if x.IsCustodyFrozen() {
+			return protocol.ReasonCustodyFrozen
+		}
+		return protocol.ReasonMatchingPaused
 	case order.TimeInForce == protocol.FillOrKill && !x.canFillCompletely(order):
 		return protocol.ReasonNotFilled
 	default:

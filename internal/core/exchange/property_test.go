@@ -170,6 +170,9 @@ func applyRandomBlock(
 	g operationGenerator, network *testNetwork, model *reference, transactions []ledger.IncludedTransaction,
 ) *event.Block {
 	network.ClockOffsetMs += drawFrom[int64](g.T, "clock jump", 0, 0, 0, 0, 5_000, -2_999)
+	if network.Height() == 7 {
+		network.ClockOffsetMs += drawFrom[int64](g.T, "halt", 0, 0, 12_000)
+	}
 	model.beginBlock(network.NextTimestampMs())
 	var rejected, expectedRejected []int
 	for range rapid.IntRange(10, 25).Draw(g.T, "operation count") {

@@ -27,6 +27,8 @@ type reference struct {
 	lastSequence uint64
 	height       uint64
 	timestampMs  uint64
+	// pausedBlockCount counts this block and the later ones of a pause after a halt.
+	pausedBlockCount int
 	// standing is what the orders before firstSequence held before the block, less what it has cancelled or filled.
 	standing      [protocol.AssetsMax]uint64
 	firstSequence uint64
@@ -67,6 +69,9 @@ func (r *reference) clone() reference {
 }
 
 func (r *reference) beginBlock(timestampMs uint64) {
+	if r.pausedBlockCount--; r.height > 0 && timestampMs >= r.timestampMs+15_000 {
+		r.pausedBlockCount = 7
+	}
 	r.height, r.timestampMs = r.height+1, timestampMs
 	r.standing = r.sumHeld(r.orders)
 	r.firstSequence = r.lastSequence + 1
@@ -244,7 +249,8 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 		return order.Owner == sender && order.ID == taker.ID
 	})
 	isExpired := taker.ExpiryHeight != 0 && taker.ExpiryHeight < r.height
-	if isDuplicate || isExpired || valuationPrice*taker.Quantity < unit || r.available[from] < amount {
+	isPaused := r.pausedBlockCount > 0 && len(makers) > 0
+	if isDuplicate || isExpired || isPaused || valuationPrice*taker.Quantity < unit || r.available[from] < amount {
 		return false
 	}
 	taker.Quantity += kept.Quantity
@@ -385,6 +391,9 @@ func (r *reference) endBlock(prices [protocol.MarketsMax]uint64) {
 	r.recordBoundary()
 	basePrices := prices
 	for market, entry := range r.genesis.Markets {
+		if r.pausedBlockCount > 0 {
+			break
+		}
 		if entry.Token == replaytest.KAL {
 			basePrices[market] = min(basePrices[market], r.standingAsks[market])
 		}

@@ -39,6 +39,8 @@ type summary struct {
 	checkpoint protocol.Checkpoint
 	// timestampMs is that of the block, or 0 under rules without deadlines.
 	timestampMs uint64
+	// pauseLastHeight is the last block of the latest pause after a halt, or 0.
+	pauseLastHeight uint64
 	// orderCount and tradeCount are also the latest sequence numbers.
 	orderCount     uint64
 	tradeCount     uint64
@@ -77,6 +79,9 @@ func (s *summary) appendExtension(buffer []byte) []byte {
 	if s.getRules().HasOutcomeChain {
 		buffer = s.outcomes.appendTo(buffer)
 	}
+	if s.getRules().PausesAfterHalt {
+		buffer = codec.AppendUint(buffer, s.pauseLastHeight)
+	}
 	return buffer
 }
 
@@ -87,6 +92,9 @@ func (s *summary) readExtension(reader *codec.Reader) {
 	}
 	if s.getRules().HasOutcomeChain {
 		s.outcomes.readFrom(reader)
+	}
+	if s.getRules().PausesAfterHalt {
+		s.pauseLastHeight = reader.ReadUint()
 	}
 }
 

@@ -30,6 +30,11 @@ type harness struct {
 	paid                  []Payout
 	// isVersion3 selects rules version 3 instead of the newest.
 	isVersion3 bool
+	profile    ledger.Profile
+	// isUnpaced seals limit refunds as the newest rules do once their deadline is near.
+	isUnpaced bool
+	// signingBlocks is the number of blocks that every batch misses.
+	signingBlocks uint64
 }
 
 func newHarness() *harness { return &harness{Outbox: NewOutbox(testGenesis)} }
@@ -38,6 +43,7 @@ func newHarness() *harness { return &harness{Outbox: NewOutbox(testGenesis)} }
 type blockInput struct {
 	areOutcomesDue   bool
 	isOutage, rotate bool
+	keepsCollateral  bool
 	payouts          []Payout
 	// depositCount transfers of other accounts compete for the slots that custody leaves.
 	depositCount int
@@ -60,14 +66,17 @@ func (h *harness) getRules() *protocol.Rules {
 	if h.isVersion3 {
 		return protocol.GetRules(3)
 	}
-	return protocol.GetRules(protocol.SupportedRulesVersion)
+	rules := *protocol.GetRules(protocol.SupportedRulesVersion)
+	rules.PacesRefunds = !h.isUnpaced
+	return &rules
 }
 
 // applyBlock returns the block's undo record and the number of transfers that it paid.
 func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 	h.height++
 	undo, paidCount := h.BeginBlock(), 0
-	for !input.isOutage && len(h.outstanding) > 0 && paidCount+len(h.outstanding[0].Payouts) <= ledger.TransfersPerBlockMax {
+	for !input.isOutage && len(h.outstanding) > 0 && paidCount+len(h.outstanding[0].Payouts) <= ledger.TransfersPerBlockMax &&
+		h.outstanding[0].Transaction.Anchor.Height+h.signingBlocks < h.height {
 		batch, _ := h.MatchExecuted(h.outstanding[0].ID)
 		h.paid, paidCount = append(h.paid, batch.Payouts...), paidCount+len(batch.Payouts)
 	}
@@ -80,7 +89,7 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 		}
 	}
 	h.EnqueueLimitRefunds(refunds)
-	request := SealRequest{Anchor: ledger.BlockRef{Height: h.height, Hash: ledger.Hash{1}}, Authority: testAuthority}
+	request := SealRequest{Anchor: ledger.BlockRef{Height: h.height, Hash: ledger.Hash{1}}, Authority: testAuthority, Profile: h.profile}
 	if h.minPayoutRunLength++; paidCount < BusyBlockPayoutsMin {
 		h.minPayoutRunLength = 0
 	}
@@ -96,7 +105,7 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 		request.Checkpoint.Height, request.Outcomes.Chain, request.AreOutcomesDue = h.height, ledger.Hash{1}, true
 	}
 	if input.rotate {
-		request.NextAuthority = nextAuthority
+		request.NextAuthority, request.LowersCollateral = nextAuthority, !input.keepsCollateral
 	}
 	h.Seal(request)
 	return undo, paidCount

@@ -89,6 +89,7 @@ func TestQueueStaysShortWhileWithdrawalsAndDepositsFit(t *testing.T) {
 
 func TestLimitRefundsUseTheReserve(t *testing.T) {
 	h := newHarness()
+	h.isUnpaced = true
 	for range 6 {
 		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 600, 0, 1, 1), depositCount: 100})
 	}

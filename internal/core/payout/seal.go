@@ -19,7 +19,8 @@ const (
 
 // SealRequest is the input of Seal.
 type SealRequest struct {
-	Rules *protocol.Rules
+	Rules   *protocol.Rules
+	Profile ledger.Profile
 	// Anchor is the block being applied.
 	Anchor             ledger.BlockRef
 	AnchorTransactions []ledger.IncludedTransaction
@@ -32,6 +33,8 @@ type SealRequest struct {
 	Authority        *ledger.Authority
 	// NextAuthority is nil unless a rotation is due.
 	NextAuthority *ledger.Authority
+	// LowersCollateral is set if the set of NextAuthority has less collateral than that of Authority.
+	LowersCollateral bool
 	// Checkpoint, unless it is zero, is that of Anchor's parent, and every batch carries it.
 	Checkpoint protocol.Checkpoint
 	// IsCheckpointDue asks for a batch even if there is nothing to pay.
@@ -43,7 +46,7 @@ type SealRequest struct {
 }
 
 // Seal seals one block's batches and returns them: a rotation if one is due; every full batch of
-// limit refunds; then at most one block's worth of transfers from both queues.
+// limit refunds that cannot be paced; then at most one block's worth of transfers from both queues.
 //
 // A batch is full when it fills a ledger block, up to its reserve, together with the outstanding batches before it.
 // Cutting batches there lets a backlog drain with no other unused transfer slot (journal/batch-packing.md).
@@ -51,20 +54,24 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 	firstIndex := len(o.outstanding)
 	o.outstanding = slices.Clip(o.outstanding)
 	if request.NextAuthority != nil {
-		if request.Rules.RotatesBehindRefunds {
+		// A suspension must not turn a paced eviction into a backlog, nor wait behind one.
+		if request.Rules.RotatesBehindRefunds && (request.LowersCollateral || !request.Rules.PacesRefunds) {
 			o.sealAllLimitRefunds(request)
 		}
 		o.appendBatch(request, nil)
 		request.AuthorityVersion++
 		request.Authority, request.NextAuthority = request.NextAuthority, nil
 	}
-	for o.countLimitRefunds() >= o.countFreeSlots() {
+	for o.countLimitRefunds() >= o.countFreeSlots() && !o.canPaceRefunds(&request) {
 		o.appendBatch(request, o.takeLimitRefunds(o.countFreeSlots()))
 	}
 	o.queueNewRefunds()
-	if request.Rules.ReservesDepositSlots {
+	switch {
+	case o.countLimitRefunds() >= o.countFreeSlots():
+		o.sealPacedRefunds(request)
+	case request.Rules.ReservesDepositSlots:
 		o.sealQueuedPayouts(request)
-	} else {
+	default:
 		o.sealQueuedPayoutsV2(request)
 	}
 	if len(o.outstanding) == firstIndex && o.needsCheckpointBatch(&request) {
@@ -104,7 +111,7 @@ func (o *Outbox) sealQueuedPayouts(request SealRequest) {
 		if blockIndex >= outstandingBlocksMax || count < countMin || (count < fullCount && len(o.outstanding) >= outstandingBatchesMax) {
 			return
 		}
-		o.appendBatch(request, o.dequeuePayouts(count))
+		o.appendBatch(request, o.dequeuePayouts(refundCount, count-refundCount))
 		sealedCount += count
 	}
 }
@@ -118,7 +125,7 @@ func (o *Outbox) sealAllLimitRefunds(request SealRequest) {
 
 // takeLimitRefunds removes count limit refunds: the queued ones, and then those of this block.
 func (o *Outbox) takeLimitRefunds(count int) []Payout {
-	queued := o.dequeuePayouts(min(count, o.queue.limitRefunds.Len()))
+	queued := o.dequeuePayouts(min(count, o.queue.limitRefunds.Len()), 0)
 	taken := slices.Clip(o.newRefunds[:count-len(queued)])
 	o.newRefunds = o.newRefunds[len(taken):]
 	if len(queued) == 0 {
@@ -127,12 +134,11 @@ func (o *Outbox) takeLimitRefunds(count int) []Payout {
 	return append(queued, taken...)
 }
 
-// dequeuePayouts removes count payouts, limit refunds first. The other slots alternate between the
+// dequeuePayouts removes refundCount limit refunds and otherCount other payouts. Their slots alternate between the
 // round robin, so that nothing starves, and the largest amount, so that dust from any number of
 // accounts cannot delay a real withdrawal.
-func (o *Outbox) dequeuePayouts(count int) []Payout {
-	payouts := make([]Payout, count)
-	refundCount := o.queue.limitRefunds.Len()
+func (o *Outbox) dequeuePayouts(refundCount, otherCount int) []Payout {
+	payouts := make([]Payout, refundCount+otherCount)
 	for index := range payouts {
 		var next indexItem
 		switch {

@@ -46,6 +46,7 @@ func TestOnlyFullBatchesFollowThirtyTwoOutstandingOnes(t *testing.T) {
 
 func TestOnlyFullBatchesOfLimitRefundsFollowTwoThousandOutstandingTransfers(t *testing.T) {
 	h := newHarness()
+	h.isUnpaced = true
 	h.sealBlock(SealRequest{}, 2_000, 0)
 	require.Equal(t, []int{}, h.sealBlock(SealRequest{}, 499, 500))
 	require.Equal(t, Stats{
@@ -145,6 +146,7 @@ func TestRefundsAreSortedByAmountAndThenByWholeID(t *testing.T) {
 
 func TestQueuedLimitRefundsCanExceedTheFreeSlots(t *testing.T) {
 	h := newHarness()
+	h.isUnpaced = true
 	for _, count := range append([]int{100, 400}, slices.Repeat([]int{1}, 31)...) {
 		h.sealBlock(SealRequest{NextAuthority: nextAuthority}, count, 0)
 	}

@@ -13,7 +13,8 @@ func (o *Outbox) sealQueuedPayoutsV2(request SealRequest) {
 		if count == 0 || (count < freeSlots && len(o.outstanding) >= outstandingBatchesMax) {
 			return
 		}
-		o.appendBatch(request, o.dequeuePayouts(count))
+		refundCount := min(count, o.countLimitRefunds())
+		o.appendBatch(request, o.dequeuePayouts(refundCount, count-refundCount))
 		budget -= count
 	}
 }

@@ -61,6 +61,27 @@ func (r *Registry) isGenesisPriceFresh() bool { return r.height-r.startHeight < 
 // last complete block.
 func (r *Registry) IsPriceStale() bool { return r.isPriceStale }
 
+// IsHalfPriceConfirmed reports whether over half of the elected weight reports at least half of each price that values the
+// collateral. Such a majority only admits bids: if it could also lower a price, half of it could pin that price near zero.
+func (r *Registry) IsHalfPriceConfirmed() bool {
+	feeds := r.collectFreshFeeds()
+	for index, market := range r.catalog.Markets {
+		if market.Token != r.catalog.BondAsset {
+			continue
+		}
+		var weight uint64
+		for _, feed := range feeds {
+			if 2*feed.prices[index] >= r.prices[index] {
+				weight += feed.weight
+			}
+		}
+		if 2*weight <= r.Elected().TotalWeight {
+			return false
+		}
+	}
+	return true
+}
+
 // CountFreshFeeds returns the number of elected signers whose feed counts toward the median.
 func (r *Registry) CountFreshFeeds() int { return len(r.collectFreshFeeds()) }
 

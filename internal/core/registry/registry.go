@@ -288,10 +288,12 @@ func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) 
 // of that block's EndBlock.
 func (r *Registry) NewSealRequest(rotationDue bool) payout.SealRequest {
 	request := payout.SealRequest{Rules: r.Rules(), MinPayoutRunLength: int(r.minPayoutRunLength), ExcessPayoutRunLength: int(r.excessPayoutRunLength)}
+	request.Profile = r.Profile()
 	signers := r.Sealing()
 	if rotationDue {
 		request.NextAuthority = &signers.Authority
 		signers, _ = r.FindSet(signers.Version - 1)
+		request.LowersCollateral = r.Sealing().Collateral < signers.Collateral
 	}
 	request.AuthorityVersion, request.Authority = signers.Version, &signers.Authority
 	return request

@@ -35,6 +35,7 @@ type books struct {
 	TradeKeys  tradeKeyBook
 	Expiries   expiryBook
 	Prices     bondPrices
+	Pause      matchingPause
 	// OutcomeChains holds the outcome chain's value after the head's parent and after the head.
 	OutcomeChains [ledger.FinalityDepth]ledger.Hash
 	// Parameters holds the parameters of the latest audited block.
@@ -145,6 +146,7 @@ func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 		a.auditGovernance()
 		a.auditLimit(events)
 		a.checkTrades(events.Trades)
+		a.checkPause(events)
 		a.auditExpiries(events)
 		a.auditLadders(events)
 		a.Balances.applyTrades(events.Trades)
@@ -167,6 +169,7 @@ func (a *Auditor) auditGovernance() {
 
 func (a *Auditor) auditLimit(events *event.Block) {
 	previous, previousHeld := a.Prices, a.Bids.HeldTotals
+	previousCollateral := a.Custody.computeCollateral()
 	a.updatePrices()
 	a.applyOrders(events.Orders, a.Prices.ByCoin == previous.ByCoin && a.getRules().hasGuarantees)
 	a.recordSealedBatches(events.Sealed)
@@ -174,7 +177,7 @@ func (a *Auditor) auditLimit(events *event.Block) {
 	a.checkLimit()
 	a.checkStake()
 	if a.getRules().hasGuarantees {
-		a.checkStaleGrowth(&previous, &previousHeld)
+		a.checkStaleGrowth(&previous, &previousHeld, previousCollateral)
 		a.recordControlEvidence()
 	}
 }

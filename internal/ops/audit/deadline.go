@@ -8,8 +8,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// RefundDeadlineBlocks is the time within which P2 promises a limit refund.
-const RefundDeadlineBlocks = 40
+// RefundDeadlineMs is the time within which P2 promises a limit refund.
+const RefundDeadlineMs = 120 * ledger.SecondMs
 
 // listedHeightsMax bounds the blocks that a violation names.
 const listedHeightsMax = 10
@@ -42,20 +42,24 @@ func (a *Auditor) listEvictions(records []*PayoutRecord) []eviction {
 	return evictions
 }
 
+func (a *Auditor) countDeadlineBlocks() int {
+	return int(a.genesis.Profile().CountBlocks(RefundDeadlineMs))
+}
+
 // checkRefundDeadline checks P2: each block by which an eviction's last refund is late needs a cause.
 func (d *delayAnalysis) checkRefundDeadline(log *violationLog, evicted eviction, sum *totals) {
 	evidence := &sum.Refunds
 	evidence.EvictionCount++
 	evidence.RefundCount += evicted.refundCount
 	evidence.RefundsPerEvictionMax = max(evidence.RefundsPerEvictionMax, evicted.refundCount)
-	lateBlocks := int(evicted.lastPaidHeight-evicted.height) - RefundDeadlineBlocks
+	lateBlocks := int(evicted.lastPaidHeight-evicted.height) - d.countDeadlineBlocks()
 	if lateBlocks <= 0 {
 		return
 	}
 	causes, unexplainedHeights := d.listLostBlocks(evicted)
 	missed := MissedDeadline{
 		Height: evicted.height, RefundCount: evicted.refundCount, LatencyBlocks: evicted.lastPaidHeight - evicted.height,
-		DeadlineBlocks: RefundDeadlineBlocks, LateBlocksByCause: map[DelayCause]int{},
+		DeadlineBlocks: d.countDeadlineBlocks(), LateBlocksByCause: map[DelayCause]int{},
 	}
 	for _, cause := range causes[:min(len(causes), lateBlocks)] {
 		missed.LateBlocksByCause[cause]++
@@ -108,7 +112,7 @@ func (d *delayAnalysis) listLostBlocks(evicted eviction) (causes []DelayCause, u
 		}
 	}
 	const slotsPerBlock = ledger.TransfersPerBlockMax
-	for slot := RefundDeadlineBlocks * slotsPerBlock; slot < evicted.refundCount+earlierSlots; slot += slotsPerBlock {
+	for slot := d.countDeadlineBlocks() * slotsPerBlock; slot < evicted.refundCount+earlierSlots; slot += slotsPerBlock {
 		if slot < evicted.refundCount {
 			causes = append(causes, CauseVolume)
 		} else {

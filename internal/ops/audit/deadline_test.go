@@ -65,7 +65,7 @@ func TestTwentyThousandRefundsHaveNoSlack(t *testing.T) {
 func TestUnpaidRefundIsLateOnceItsLastBlockIsFinal(t *testing.T) {
 	f := newFixture(t)
 	f.evictTraders(1)
-	f.produceEmptyBlocks(RefundDeadlineBlocks - 1)
+	f.produceEmptyBlocks(refundDeadlineBlocks - 1)
 	f.expectViolations(Conditions{})
 	f.produceEmptyBlocks(1)
 	f.expectViolations(Conditions{}, lateViolation)
@@ -89,11 +89,11 @@ func TestTheftStopsTheDeadlineButHidesNoEarlierViolation(t *testing.T) {
 func TestEachLateBlockNeedsItsOwnCause(t *testing.T) {
 	f := newFixture(t)
 	custody := f.genesis.Custody.Address
-	f.evictTraders(ledger.TransfersPerBlockMax)
+	f.evictTraders(ledger.TransfersPerBlockMax - 1)
 	for range 2 {
-		f.produceBlock(f.NewDeposit(alice, replaytest.USD, 1, ""))
+		f.produceBlock(f.NewDeposit(alice, replaytest.USD, 1, ""), f.NewDeposit(bob, replaytest.USD, 1, ""))
 	}
-	f.produceEmptyBlocks(RefundDeadlineBlocks - 1)
+	f.produceEmptyBlocks(refundDeadlineBlocks - 1)
 	f.drainBatches()
 	for cause, conditions := range map[DelayCause]Conditions{
 		CauseFork:       {Forks: []ledgerapi.Fork{{FirstHeight: 2, TipHeight: 4}}},

@@ -165,7 +165,9 @@ func (d *delayAnalysis) countUnusedSlots(block *blockSummary) int {
 	return ledger.TransfersPerBlockMax - block.TransferCount
 }
 
-// listStallHeights returns, in ascending order, each height that ends stallBlocksMax blocks in which custody neither paid
+func (a *Auditor) countStallBlocks() uint64 { return a.genesis.Profile().CountBlocks(stallMsMax) }
+
+// listStallHeights returns, in ascending order, each height that ends the blocks of stallMsMax in which custody neither paid
 // nor had a reason not to.
 func (d *delayAnalysis) listStallHeights() (heights []uint64) {
 	startHeight := d.Blocks[0].Height
@@ -174,16 +176,16 @@ func (d *delayAnalysis) listStallHeights() (heights []uint64) {
 		// Forks go on throughout a stall, so they do not end one.
 		if cause := d.explainBlock(block); block.PayoutCount > 0 || (cause != CauseUnexplained && cause != CauseFork) {
 			startHeight = block.Height
-		} else if block.Height >= startHeight+stallBlocksMax {
+		} else if block.Height >= startHeight+d.countStallBlocks() {
 			heights = append(heights, block.Height)
 		}
 	}
 	return heights
 }
 
-// hasStalled reports whether record has waited through stallBlocksMax such blocks, whether or not it was paid later.
+// hasStalled reports whether record has waited through stallMsMax of such blocks, whether or not it was paid later.
 func (d *delayAnalysis) hasStalled(record *PayoutRecord) bool {
-	firstHeight, endHeight := record.CauseHeight+stallBlocksMax, cmp.Or(record.PaidHeight, d.getHead().Height+1)
+	firstHeight, endHeight := record.CauseHeight+d.countStallBlocks(), cmp.Or(record.PaidHeight, d.getHead().Height+1)
 	if firstHeight >= endHeight {
 		return false
 	}

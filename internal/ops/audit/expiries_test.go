@@ -29,7 +29,7 @@ func TestEffectAfterASignedTimeIsReported(t *testing.T) {
 			f := newFixture(t)
 			f.produceBlock(f.NewOperations(alice, newOperations(protocol.NewDeadline(f.NextTimestampMs(), 600_000))...))
 			order, _ := f.chain.State().GetOrder(alice, ask.ID)
-			for _, expected := range [][]string{nil, {"P3 after its deadline"}} {
+			for _, expected := range [][]string{nil, {"P3 after its deadline", "P3 after a halt"}} {
 				f.modifyEvents = func(events *event.Block) {
 					events.Trades = []event.Trade{{Maker: event.TradeParty{Owner: alice, OrderSequence: order.Sequence}, Taker: event.TradeParty{Owner: bob}}}
 				}

@@ -14,6 +14,9 @@ import (
 // operatorCount gives a limit of 10,000 KAL, which is 10,000 USD at the initial price, and a threshold of 3 nodes.
 const operatorCount = 4
 
+// These are the durations of the standard profile.
+const refundDeadlineBlocks, stallBlocksMax = 40, 100
+
 var (
 	alice = replaytest.TraderAddress(0)
 	bob   = replaytest.TraderAddress(1)

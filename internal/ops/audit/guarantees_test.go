@@ -275,7 +275,7 @@ func TestLateRefundNamesALagThatIsNoExcuse(t *testing.T) {
 	f := newFixture(t)
 	f.evictTraders(1)
 	f.lagBlocks = 1
-	f.produceEmptyBlocks(RefundDeadlineBlocks)
+	f.produceEmptyBlocks(refundDeadlineBlocks)
 	f.expectViolations(Conditions{}, "P2 blocks [3 (lag) 4 (lag)")
 }
 

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"math/big"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -70,23 +71,32 @@ func (a *Auditor) computeValue(coins *amounts, prices *bondPrices) *big.Rat {
 	return value
 }
 
-// checkStaleGrowth checks that the bids did not grow beyond their value when the price became stale. The
-// arguments describe the parent block. The state machine rounds the value of each coin to a base unit.
-func (a *Auditor) checkStaleGrowth(prices *bondPrices, held *amounts) {
+// checkStaleGrowth checks that the bids did not grow beyond their value when the price became stale, or beyond half of the
+// limit while a majority confirms half of the price. The arguments describe the parent block.
+// The state machine rounds the value of each coin to a base unit.
+func (a *Auditor) checkStaleGrowth(prices *bondPrices, held *amounts, collateral uint64) {
 	if !prices.IsStale {
 		a.Bids.ValueWhenStale = nil
 		return
 	}
 	valueMax := a.computeValue(held, prices)
 	a.Bids.ValueWhenStale = cmp.Or(a.Bids.ValueWhenStale, valueMax)
-	if a.Bids.ValueWhenStale.Cmp(valueMax) > 0 {
-		valueMax = a.Bids.ValueWhenStale
+	if a.getRules().admitsBidsWithoutQuorum {
+		halfLimit := new(big.Rat).SetUint64(collateral / 2)
+		admitted := slices.MinFunc([]*big.Rat{valueMax, halfLimit}, (*big.Rat).Cmp)
+		a.Bids.ValueWhenStale = selectGreater(a.Bids.ValueWhenStale, admitted)
+		if prices.IsHalfConfirmed {
+			valueMax = selectGreater(valueMax, halfLimit)
+		}
 	}
+	valueMax = selectGreater(valueMax, a.Bids.ValueWhenStale)
 	growth := new(big.Rat).Sub(a.computeValue(&a.Bids.HeldTotals, prices), valueMax)
 	if growth.Cmp(big.NewRat(protocol.AssetsMax, 1)) > 0 {
 		a.addViolation(PromiseLimit, "open bids grew by %s base units of the bond asset while the price was stale", growth.FloatString(0))
 	}
 }
+
+func selectGreater(a, b *big.Rat) *big.Rat { return slices.MaxFunc([]*big.Rat{a, b}, (*big.Rat).Cmp) }
 
 // checkLimit checks P1.
 func (a *Auditor) checkLimit() {

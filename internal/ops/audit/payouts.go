@@ -8,8 +8,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// stallBlocksMax is the number of blocks after which custody's unexplained silence counts as a loss.
-const stallBlocksMax = 100
+// stallMsMax is the time after which custody's unexplained silence counts as a loss.
+const stallMsMax = 5 * ledger.MinuteMs
 
 // payoutRegister is every payout that the ledger's operations and the evictions made custody owe.
 type payoutRegister struct {

@@ -24,17 +24,23 @@ type rules struct {
 	retainsSuspendedKeys bool
 	// namesOwners says whether a rotation names the owner of each seat.
 	namesOwners bool
+	// pausesAfterHalt says whether matching pauses after a halt of the ledger.
+	pausesAfterHalt bool
+	// admitsBidsWithoutQuorum says whether a majority's feeds let bids grow at a stale price.
+	admitsBidsWithoutQuorum bool
 	// findVoidBallots returns the ballots that a block's decisions void, or nil if a decision needs a void ballot.
 	findVoidBallots func(*Auditor, []membershipDecision) ballotPredicate
 }
 
 var currentRules = rules{
-	namesOwners:          true,
-	retainsSuspendedKeys: true,
-	findVoidBallots:      (*Auditor).findVoidBallots,
-	hasGuarantees:        true,
-	riseNeedsQuorum:      true,
-	parseMemo:            protocol.ParseDepositMemo,
+	namesOwners:             true,
+	pausesAfterHalt:         true,
+	admitsBidsWithoutQuorum: true,
+	retainsSuspendedKeys:    true,
+	findVoidBallots:         (*Auditor).findVoidBallots,
+	hasGuarantees:           true,
+	riseNeedsQuorum:         true,
+	parseMemo:               protocol.ParseDepositMemo,
 	computeWeightMax: func(previous, _ *signerSet, parameters protocol.Parameters) uint64 {
 		return cmp.Or(parameters[protocol.WeightMax], previous.WeightMax)
 	},
@@ -47,7 +53,7 @@ var currentRules = rules{
 
 var rulesV4 = func() rules {
 	changed := currentRules
-	changed.namesOwners = false
+	changed.namesOwners, changed.pausesAfterHalt, changed.admitsBidsWithoutQuorum = false, false, false
 	return changed
 }()
 

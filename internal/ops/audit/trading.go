@@ -53,3 +53,24 @@ func (a *Auditor) checkFee(party *event.TradeParty, received, basisPoints uint64
 			party.Owner, party.Fee, received, basisPoints)
 	}
 }
+
+// matchingPause follows the halts of the ledger.
+type matchingPause struct {
+	// TimestampMs is that of the latest block whose rules pause after a halt, and LastHeight the last block of the latest pause.
+	TimestampMs, LastHeight uint64
+}
+
+// checkPause checks that no order trades in a block that ends a halt, or in the 6 blocks and 9 s of blocks after it.
+func (a *Auditor) checkPause(events *event.Block) {
+	if !a.getRules().pausesAfterHalt {
+		return
+	}
+	header := &events.Source.Header
+	if gapMs := max(15*ledger.SecondMs, 5*header.IntervalMs); a.Pause.TimestampMs != 0 && header.TimestampMs >= a.Pause.TimestampMs+gapMs {
+		a.Pause.LastHeight = header.Height + max(6, a.genesis.Profile().CountBlocks(9*ledger.SecondMs))
+	}
+	a.Pause.TimestampMs = header.TimestampMs
+	if header.Height <= a.Pause.LastHeight && len(events.Trades) > 0 {
+		a.addViolation(PromiseDeposits, "orders were matched in the pause after a halt, which ends with block %d", a.Pause.LastHeight)
+	}
+}

@@ -45,24 +45,22 @@ func (n *Network) newRandomTransaction(random *rand.Rand) ledger.IncludedTransac
 	case 2:
 		return n.NewOperations(sender, protocol.TransferToken{Asset: replaytest.ORE, Amount: random.Uint64N(100), To: other})
 	case 3:
-		return n.NewTransaction(sender, ledger.Operation{Data: []byte("malformed")})
+		return n.NewTransaction(sender, ledger.Operation{Data: []byte("malformed")}, protocol.WrapOperations(newLadder(n.Height()))[0])
 	case 4:
 		return n.NewOperations(sender, protocol.CancelOrder{ID: random.Uint64N(orderIDCount)})
 	case 5:
 		return n.NewOperations(sender, protocol.ReplaceOrder{ID: random.Uint64N(orderIDCount), Order: newRandomOrder(random)})
-	case 6:
-		return n.NewOperations(sender, newRandomLadder(random))
 	default:
 		return n.NewOperations(sender, newRandomOrder(random), newRandomOrder(random))
 	}
 }
 
-// newRandomLadder is for a market with few other orders, because it closes those of its sender.
-func newRandomLadder(random *rand.Rand) protocol.ReplaceLadder {
-	ladder := protocol.ReplaceLadder{Market: replaytest.ORECoin, FirstID: random.Uint64N(orderIDCount)}
-	for level := range random.Uint64N(4) {
-		ladder.Bids = append(ladder.Bids, protocol.Quote{Price: 3_900 - 50*level, Quantity: 500 << random.IntN(2)})
-		ladder.Asks = append(ladder.Asks, protocol.Quote{Price: 4_000 + 50*level, Quantity: 500 << random.IntN(2)})
+// newLadder is for a market with few other orders, because it closes those of its sender.
+func newLadder(height uint64) protocol.ReplaceLadder {
+	ladder := protocol.ReplaceLadder{Market: replaytest.ORECoin, FirstID: 7 * height % orderIDCount}
+	for level := range height % 4 {
+		ladder.Bids = append(ladder.Bids, protocol.Quote{Price: 3_900 - 50*level, Quantity: 500 << (height % 3)})
+		ladder.Asks = append(ladder.Asks, protocol.Quote{Price: 4_000 + 50*level, Quantity: 500 << (height % 2)})
 	}
 	return ladder
 }

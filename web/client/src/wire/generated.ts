@@ -360,6 +360,7 @@ export interface components {
     Genesis: {
       allocations: components["schemas"]["Allocation"][];
       assets: components["schemas"]["Asset"][];
+      block_interval_ms?: number;
       bond_asset: number;
       chain_id: string;
       custody: components["schemas"]["Custody"];
@@ -574,7 +575,7 @@ export interface components {
       start_height: number;
     };
     OperationOutcome: {
-      /** @description The account that a trade-only key named. Always set for cancel_all and schedule_cancel_all. */
+      /** @description The account that a trade-only key named. Always set for cancel_all, replace_ladder and schedule_cancel_all. */
       account?: string;
       deposit?: components["schemas"]["Deposit"];
       index: number;
@@ -583,9 +584,11 @@ export interface components {
       /** @example place_order */
       kind: string;
       order?: components["schemas"]["Order"];
-      /** @description The orders that a cancel_all cancelled, or the account's open orders after a schedule_cancel_all. 0 if either was rejected. */
+      /** @description The orders that a cancel_all or a replace_ladder cancelled, or the account's open orders after a schedule_cancel_all. 0 if the operation was rejected. */
       order_count?: number;
       payout?: components["schemas"]["Payout"];
+      /** @description What a replace_ladder did with each quote, bids first. */
+      quotes?: components["schemas"]["QuoteOutcome"][];
       reason?: components["schemas"]["Reason"];
       /** @enum {string} */
       status: "applied" | "rejected";
@@ -1169,6 +1172,23 @@ export interface components {
       /** @description Queued withdrawals and deposit refunds. */
       withdrawal_count: number;
     };
+    QuoteOutcome: {
+      /** @description What a matched quote traded. */
+      filled?: string;
+      /** @description The earlier order's id if the status is kept or reduced. */
+      order_id: string;
+      price: string;
+      quantity: string;
+      /** @description Why the quote was rejected, or why its remainder does not rest. */
+      reason?: components["schemas"]["Reason"];
+      /** @enum {string} */
+      side: "buy" | "sell";
+      /**
+       * @description A matched quote is a new order that traded at once or could not rest.
+       * @enum {string}
+       */
+      status: "placed" | "kept" | "reduced" | "matched" | "rejected";
+    };
     Reason: {
       /** @example insufficient_balance */
       code: string;
@@ -1627,6 +1647,7 @@ export type Preflight = components["schemas"]["Preflight"];
 export type Proposal = components["schemas"]["Proposal"];
 export type ProposalSummary = components["schemas"]["ProposalSummary"];
 export type Queue = components["schemas"]["Queue"];
+export type QuoteOutcome = components["schemas"]["QuoteOutcome"];
 export type Reason = components["schemas"]["Reason"];
 export type Receipt = components["schemas"]["Receipt"];
 export type Refund = components["schemas"]["Refund"];
