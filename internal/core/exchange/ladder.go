@@ -21,14 +21,16 @@ func (x *executor) replaceLadder(request *protocol.ReplaceLadder) protocol.Reaso
 	result := event.Ladder{Cause: x.cause, Owner: x.sender.owner, Market: request.Market}
 	result.FirstID, result.Outcomes = request.FirstID, make([]protocol.QuoteOutcome, request.CountQuotes())
 	// Each visited order closes or takes a quote, so the visits need no budget.
-	for slot := x.book.FindOldest(x.sender.account, request.Market); slot != book.NoSlot; {
-		next := x.book.FindNewerInAccount(slot)
+	x.cancelledSlots = x.book.AppendByAccount(x.cancelledSlots[:0], x.sender.account, request.Market)
+	slices.Reverse(x.cancelledSlots) // The oldest order at a price takes its quote.
+	closed := x.cancelledSlots[:0]
+	for _, slot := range x.cancelledSlots {
 		if !x.tryKeepQuote(slot, request, result.Outcomes) {
-			x.closeOrder(slot, protocol.ReasonReplaced)
-			result.ClosedCount++
+			closed = append(closed, slot)
 		}
-		slot = next
 	}
+	x.closeOrders(closed, protocol.ReasonReplaced)
+	result.ClosedCount = len(closed)
 	for index := range result.Outcomes {
 		if result.Outcomes[index].Status == protocol.QuotePlaced {
 			result.Outcomes[index] = x.placeQuote(request.GetOrder(index))

@@ -6,6 +6,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -77,4 +78,42 @@ func TestLadderIsMalformedUnderVersion4(t *testing.T) {
 	network := newTestNetwork(t, newAmendmentGenesis(4))
 	block := network.applyUnchecked(network.NewOperations(newNumberedAddress(0), newAskLadder(10, 5)))
 	require.Equal(t, protocol.ReasonMalformedOperation, block.Rejections[0].Reason)
+}
+
+// BenchmarkRequote applies blocks in which 1,000 makers replace 100 asks each.
+func BenchmarkRequote(b *testing.B) {
+	const makerCount, quoteCount = 1_000, 100
+	for _, test := range []struct {
+		name      string
+		isLadder  bool
+		priceStep uint64
+	}{{"replacements", false, 1}, {"ladders", true, 1}, {"ladders that shift by one level", true, 2}} {
+		b.Run(test.name, func(b *testing.B) {
+			network, sizeBytes := newTestNetwork(b, newFundedGenesis(makerCount, newNumberedAddress)), 0
+			produceBlock := func(round uint64, isLadder bool) []byte {
+				transactions := make([]ledger.IncludedTransaction, makerCount)
+				for maker := range transactions {
+					ladder, operations := protocol.ReplaceLadder{FirstID: round * quoteCount}, []protocol.Operation{}
+					for index := range uint64(quoteCount) {
+						ladder.Asks = append(ladder.Asks, protocol.Quote{Price: 4*unit + 2*index + round%2*test.priceStep, Quantity: unit})
+						operations = append(operations, protocol.ReplaceOrder{ID: ladder.FirstID + index - quoteCount, Order: ladder.GetOrder(int(index))})
+					}
+					if isLadder {
+						operations = []protocol.Operation{ladder}
+					}
+					transactions[maker] = network.NewOperations(newNumberedAddress(maker), operations...)
+				}
+				return network.Produce(transactions...)
+			}
+			require.Value(network.chain.Apply(produceBlock(0, true)))
+			for round := uint64(1); b.Loop(); round++ {
+				b.StopTimer()
+				encoded := produceBlock(round, test.isLadder)
+				b.StartTimer()
+				require.Equal(b, 0, len(require.Value(network.chain.Apply(encoded)).Rejections))
+				sizeBytes = len(encoded)
+			}
+			b.ReportMetric(float64(sizeBytes)/makerCount/quoteCount, "bytes/quote")
+		})
+	}
 }

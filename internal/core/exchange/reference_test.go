@@ -158,7 +158,7 @@ func (r *reference) replaceOrder(sender ledger.Address, request protocol.Replace
 	}
 	if request.Keeps.Has(protocol.KeepFills) && order == resting && kept.ExpiryTimeMs == replaced.ExpiryTimeMs {
 		r.shrinkOrder(replaced, order.Quantity)
-		return order.Price*order.Quantity >= unit || order.Quantity == replaced.Remaining
+		return order.Price*order.Quantity >= unit
 	}
 	r.removeOrder(replaced)
 	return r.placeOrder(sender, order, kept)
