@@ -164,7 +164,7 @@ func TestFortyThousandWithdrawalsUseNearlyEverySlot(t *testing.T) {
 }
 
 func TestTwentyThousandRefundsTakeFortyBlocksUnderEndlessDust(t *testing.T) {
-	n := newMassRefundNetwork(t, 3, 40)
+	n := newMassRefundNetwork(t, 3, 40, protocol.SupportedRulesVersion)
 	n.queueDust(6_000)
 	n.produceBlocks(8)
 	n.requireStormLatency(40, 40)

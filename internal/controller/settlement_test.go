@@ -81,7 +81,8 @@ func TestQueueDrainsAfterAnOutageLongerThanAnyTimeout(t *testing.T) {
 
 func TestBatchesOfOneEvictionDrainAtOneABlockThroughRestarts(t *testing.T) {
 	t.Parallel()
-	const batchCount, traderCount = 6, 6 * ledger.TransfersPerBlockMax
+	const batchCount, batchLength = 6, 400 // So few refunds leave 100 slots a block.
+	const traderCount = batchCount * batchLength
 	n := startTestNetwork(t, workload.NewGenesis(traderCount, 1_000*workload.Unit, 4, 5_000*workload.Unit))
 	for trader := range traderCount {
 		n.submitLine(workload.Line{Op: workload.OpRawDeposit, Trader: trader, Amount: 12 * workload.Unit, Memo: "buy 3 KAL @ 4"})
@@ -92,10 +93,10 @@ func TestBatchesOfOneEvictionDrainAtOneABlockThroughRestarts(t *testing.T) {
 	}
 	n.produceBlocks(2)
 	paidCount := n.countPayouts(1)
-	for index := range batchCount - paidCount/ledger.TransfersPerBlockMax {
+	for index := range batchCount - paidCount/batchLength {
 		n.restartLedger()
 		n.restartNodes(n.nodes[index%len(n.nodes)])
-		n.requirePayouts(ledger.TransfersPerBlockMax)
+		n.requirePayouts(batchLength)
 	}
 	n.requirePayouts(0)
 	if n.countPayouts(1) != traderCount {

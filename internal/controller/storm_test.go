@@ -13,10 +13,12 @@ import (
 var stormBatchCount = flag.Int("storm-batches", 3, "number of full batches in the storm with slow signers")
 
 // newMassRefundNetwork returns a network in which the refunds of all bids would fill batchCount batches.
-func newMassRefundNetwork(t *testing.T, nodeCount, batchCount int) *testNetwork {
+func newMassRefundNetwork(t *testing.T, nodeCount, batchCount int, rulesVersion uint64) *testNetwork {
 	t.Parallel()
 	traderCount := batchCount * ledger.TransfersPerBlockMax
-	n := startTestNetwork(t, workload.NewGenesis(traderCount, 1_000*workload.Unit, nodeCount, 100_000*workload.Unit))
+	genesis := workload.NewGenesis(traderCount, 1_000*workload.Unit, nodeCount, 100_000*workload.Unit)
+	genesis.Parameters = map[string]uint64{"rules_version": rulesVersion}
+	n := startTestNetwork(t, genesis)
 	for trader := range traderCount {
 		n.submitLine(workload.Line{Op: workload.OpRawDeposit, Trader: trader, Amount: 12 * workload.Unit, Memo: "buy 3 KAL @ 4"})
 	}
@@ -48,10 +50,11 @@ func (n *testNetwork) requireStormLatency(batchCount, latencyMax int) {
 }
 
 // The delay does not depend on the size of the storm, so a small one covers every phase of the suspension.
+// Rules version 4 seals it as later versions seal a storm that has no slack.
 func TestStormWhileSignersBecomeSlowCostsTwoBlocks(t *testing.T) {
 	for slowBlockCount, delayMax := range []int{2, 2, 2, 2, 2, 0} {
 		t.Run(fmt.Sprint("after ", slowBlockCount, " slow blocks"), func(t *testing.T) {
-			n := newMassRefundNetwork(t, 10, *stormBatchCount)
+			n := newMassRefundNetwork(t, 10, *stormBatchCount, 4)
 			setBlockDelay(n.selectPercent(30), 150)
 			for range slowBlockCount {
 				n.sealWithdrawals(1)
@@ -61,8 +64,14 @@ func TestStormWhileSignersBecomeSlowCostsTwoBlocks(t *testing.T) {
 	}
 }
 
+func TestFullStormWhileSignersBecomeSlowCostsTwoBlocks(t *testing.T) {
+	n := newMassRefundNetwork(t, 10, 40, protocol.SupportedRulesVersion)
+	setBlockDelay(n.selectPercent(30), 150)
+	n.requireStormLatency(40, 42)
+}
+
 func TestStormWithoutPeerLinksCostsOneBlock(t *testing.T) {
-	n := newMassRefundNetwork(t, 3, 40)
+	n := newMassRefundNetwork(t, 3, 40, protocol.SupportedRulesVersion)
 	n.cutLinks(linkSilent, func(int, int) bool { return true })
 	n.requireStormLatency(40, 41)
 }

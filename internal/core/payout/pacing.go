@@ -22,7 +22,7 @@ func (o *Outbox) canPaceRefunds(request *SealRequest) bool {
 	}
 	causeHeight := request.Anchor.Height
 	if oldest, found := o.queue.limitRefunds.Min(); found {
-		causeHeight = oldest.CauseHeight
+		causeHeight = oldest.entry.CauseHeight
 	}
 	blockCount := countBlocks(o.countPassedSlots(), ledger.TransfersPerBlockMax) + countBlocks(o.countLimitRefunds(), pacedRefundsPerBlock)
 	return request.Anchor.Height+blockCount <= causeHeight+2*request.Profile.CountBlocks(RefundDeadlineMs)/3

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -63,7 +64,9 @@ func (b *builder) addBookForDrop(divisor uint64, selectOwner func(order int) int
 		}
 	}
 	blockCount := countBlocks(ownerCount)
-	return storm{readyBlock: blockCount + 2 + ledger.FinalityDepth, refundCount: ownerCount, drainBlocks: blockCount}
+	// Refunds take only 400 slots a block while they still end within two thirds of their deadline.
+	pacedBlocks := min((ownerCount+399)/400, 2*int(b.base.Genesis.Profile.CountBlocks(payout.RefundDeadlineMs))/3)
+	return storm{readyBlock: blockCount + 2 + ledger.FinalityDepth, refundCount: ownerCount, drainBlocks: max(blockCount, pacedBlocks)}
 }
 
 func selectDistinctOwner(order int) int { return order }

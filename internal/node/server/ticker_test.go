@@ -35,6 +35,9 @@ func TestTickerOpensAtADailyCloseOnceItsMinuteIsDeleted(t *testing.T) {
 	n := startTestNode(t, func(options *Options) { options.HistoryBytesMax = 16 << 10 }) // Each block closes a segment.
 	n.publishTrade()
 	n.ClockOffsetMs = 100 * int64(history.Day)
+	for range 7 { // No order trades in the pause after such a gap.
+		n.publishBlock()
+	}
 	n.publishBlock(n.NewOperations(seller, newOrder(3, protocol.Sell, 3_900, 1_000)))
 	for range 2 * ledger.FinalityDepth {
 		n.publishBlock()
