@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/internal/dev/simulation"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -42,6 +44,7 @@ The same seed always gives the same run.`,
 	command.Flags().Uint64Var(&flags.options.CoalitionPercent, "coalition-percent", 0,
 		"the largest `percent` of the weight that colludes (default: none, or 35 to 90, by seed)")
 	command.Flags().BoolVar(&flags.isVerbose, "verbose", false, "print every block and fault of one seed on standard error")
+	addProfileFlag(command, &flags.options.Profile, "of the networks")
 	command.MarkFlagsMutuallyExclusive("seeds", "verbose")
 	return command
 }
@@ -60,6 +63,9 @@ func runSimulation(command *cobra.Command, flags simulateFlags) error {
 	if options.CoalitionPercent > 100 {
 		return fmt.Errorf("--coalition-percent is %d, expected at most 100", options.CoalitionPercent)
 	}
+	if options.Profile == ledger.ProfileFast && options.RulesVersion+options.CoalitionPercent != 0 {
+		return errors.New("--profile fast takes neither --rules-version nor --coalition-percent")
+	}
 	if flags.isVerbose {
 		options.Log = command.ErrOrStderr()
 	}
@@ -74,8 +80,8 @@ func runSimulation(command *cobra.Command, flags simulateFlags) error {
 	}
 	if summary.FailureCount > 0 {
 		return addHint(fmt.Errorf("%d of %d seeds failed", summary.FailureCount, summary.SeedCount),
-			fmt.Sprintf("`kaldera simulate --seed %d --nodes %d --rules-version %d --coalition-percent %d --verbose` repeats the first",
-				summary.Failures[0].Seed, options.NodeCount, options.RulesVersion, options.CoalitionPercent))
+			fmt.Sprintf("`kaldera simulate --profile %s --seed %d --nodes %d --rules-version %d --coalition-percent %d --verbose` repeats the first",
+				options.Profile, summary.Failures[0].Seed, options.NodeCount, options.RulesVersion, options.CoalitionPercent))
 	}
 	return err
 }

@@ -75,7 +75,7 @@ func (p *process) updateStream() {
 		return
 	}
 	p.stream = new(stream)
-	p.stream.deliverInput(p, p.nowMs, p.controller.HandleLedgerConnect)
+	p.stream.deliverInput(p, p.nowMs+p.drawLedgerDelayMs(), p.controller.HandleLedgerConnect)
 	p.streamBlocks(p.ledger.blocks[p.engine.GetHeights().Final+1:])
 }
 
@@ -95,7 +95,7 @@ func (p *process) streamBlocks(blocks []*ledgersim.Block) {
 		}
 	}
 	// The height stands for a probe, which can succeed although the stream then fails.
-	current.deliverInput(p, p.transmitUpdates(updates), func() {
+	current.deliverInput(p, p.transmitUpdates(updates)+p.drawStreamDelayMs(), func() {
 		if head.GetEpoch() > 0 { // Otherwise the engine has no use for it.
 			requireValue(p.engine.HandleLedgerHead(head.Encoded))
 		}
@@ -122,7 +122,7 @@ func (p *process) transmitUpdates(updates []shard.Update) (sentAtMs uint64) {
 			sizeBytes += len(update.AppendTo(nil))
 		}
 	}
-	return p.shards.transmitBytes(sizeBytes, p.nowMs)
+	return p.transmitBytes(&p.shards.uplink, sizeBytes)
 }
 
 // runEngine offers the queued updates to the engine and carries out its output.

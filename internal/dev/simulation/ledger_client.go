@@ -50,9 +50,9 @@ func (p *process) queryAccount(address ledger.Address) {
 // the reply is lost, handleReply gets the zero value at the timeout. A request outlives its sender.
 func callLedger[Reply any](p *process, serveRequest func() Reply, handleReply func(Reply)) {
 	timeoutAtMs := p.nowMs + requestTimeoutMs
-	p.scheduleAfter(p.drawDelayMs(), func() {
+	p.scheduleAfter(p.drawLedgerDelayMs(), func() {
 		var reply Reply
-		replyAtMs := p.nowMs + p.drawDelayMs()
+		replyAtMs := p.nowMs + p.drawLedgerDelayMs()
 		switch {
 		case !p.canReachLedger():
 		case p.drawPercent(p.lossPercent):

@@ -74,7 +74,7 @@ func (s *simulation) startProcessWithChain(node *node, chain *replay.Chain) {
 		simulation: s, node: node, controller: controller.New(config, chain),
 		connections: make([]connection, s.nodeCountMax), submittedAtMs: map[uint64]uint64{},
 	}
-	engineConfig := delivery.Config{ChainID: s.network.ChainID, Verifier: s.verifier, Keys: node.listPublicKeys()}
+	engineConfig := delivery.Config{ChainID: s.network.ChainID, Profile: s.options.Profile, Verifier: s.verifier, Keys: node.listPublicKeys()}
 	node.process.engine = delivery.New(engineConfig, node.process.controller.GetDeliveryView())
 	node.process.reporter = resumption.New(resumption.Config{
 		ChainID: s.network.ChainID, ProducerKey: s.ledger.producer.PublicKey(), Keys: node.keys, GetView: node.process.controller.GetResumptionView,

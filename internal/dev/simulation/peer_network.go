@@ -13,19 +13,22 @@ type channel struct {
 	lastDeliveryMs uint64
 }
 
-func (c *channel) deliverInput(to *process, sentAtMs uint64, input func()) {
-	c.lastDeliveryMs = max(c.lastDeliveryMs, sentAtMs+to.drawDelayMs())
+func (c *channel) deliverInput(to *process, arrivalMs uint64, input func()) {
+	c.lastDeliveryMs = max(c.lastDeliveryMs, arrivalMs)
 	to.scheduleAt(c.lastDeliveryMs, func() { to.handleInput(input) })
 }
 
-// uplink is a machine's 100 Mbit/s link, which sends in first-in, first-out order.
+// uplink is a machine's link of 100 Mbit/s, or 1 Gbit/s in the fast profile, which sends in first-in, first-out order.
 type uplink struct{ idleAtUs uint64 }
 
 // transmitBytes returns the time at which the last of sizeBytes has been sent.
-func (u *uplink) transmitBytes(sizeBytes int, nowMs uint64) (sentAtMs uint64) {
-	const bitsPerUs = 100
-	u.idleAtUs = max(u.idleAtUs, nowMs*1000) + uint64(sizeBytes)*8/bitsPerUs
-	return u.idleAtUs / 1000
+func (s *simulation) transmitBytes(link *uplink, sizeBytes int) (sentAtMs uint64) {
+	bitsPerUs := uint64(100)
+	if s.regions != nil {
+		bitsPerUs = 1_000
+	}
+	link.idleAtUs = max(link.idleAtUs, s.nowMs*1000) + uint64(sizeBytes)*8/bitsPerUs
+	return link.idleAtUs / 1000
 }
 
 func (s *simulation) drawDelayMs() uint64 {
@@ -78,7 +81,7 @@ func (p *process) updateConnection(remote *node) {
 		return
 	}
 	if oldKey := link.peerKey; link.peer != nil {
-		link.inbound.deliverInput(p, p.nowMs, func() {
+		link.inbound.deliverInput(p, p.nowMs+p.drawPeerDelayMs(remote), func() {
 			p.controller.HandlePeerDisconnect(oldKey)
 			p.engine.SetConnected(oldKey, false)
 		})
@@ -87,7 +90,7 @@ func (p *process) updateConnection(remote *node) {
 	if peer != nil {
 		key := peer.identityKey
 		link.peerKey, link.localKey = key, p.identityKey
-		link.inbound.deliverInput(p, p.nowMs, func() {
+		link.inbound.deliverInput(p, p.nowMs+p.drawPeerDelayMs(remote), func() {
 			p.controller.HandlePeerConnect(key)
 			p.engine.SetConnected(key, true)
 		})
@@ -105,7 +108,7 @@ func (p *process) sendMessage(to ledger.PublicKey, payload []byte, getHandler fu
 		}
 		remoteEnd := &link.peer.connections[p.node.index]
 		senderKey := remoteEnd.peerKey
-		remoteEnd.inbound.deliverInput(link.peer, p.uplink.transmitBytes(len(payload), p.nowMs), func() {
+		remoteEnd.inbound.deliverInput(link.peer, p.transmitBytes(&p.uplink, len(payload))+p.drawPeerDelayMs(link.peer.node), func() {
 			if err := getHandler(link.peer)(senderKey, payload); err != nil {
 				p.reportViolation("node %d sent a malformed message: %v", p.node.index, err)
 			}

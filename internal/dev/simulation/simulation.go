@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/dev/regions"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
@@ -36,6 +37,9 @@ const (
 
 // Options adjusts a run. The zero value lets the seed decide everything.
 type Options struct {
+	// Profile selects the kind of run. In the fast profile, equal signers in its regions go through fastPhases, and of the other
+	// options only NodeCount and Log apply.
+	Profile ledger.Profile
 	// NodeCount, unless 0, is the number of genesis signers.
 	NodeCount int
 	// RulesVersion, unless 0, is the rules version of the whole run. By default it is the newest,
@@ -75,6 +79,8 @@ type simulation struct {
 	nodes           []*node
 	traffic         *traffic
 	checker         *checker
+	// regions is nil unless the run has the fast profile.
+	regions *regionModel
 	// resumption is nil unless the ledger waits for reports.
 	resumption *resumptionState
 	// lossPercent of the peer messages, ledger requests and ledger replies are lost.
@@ -107,7 +113,11 @@ func Run(seed uint64, options Options) (result Result) {
 		s.reportViolation("setup: %v", err)
 		return result
 	}
-	s.runPhases()
+	if s.regions != nil {
+		s.runFastPhases()
+	} else {
+		s.runPhases()
+	}
 	return result
 }
 
@@ -117,8 +127,14 @@ func newSimulation(seed uint64, options Options, result *Result) *simulation {
 }
 
 func (s *simulation) buildNetwork(seed uint64) (err error) {
-	genesis := s.drawGenesis(s.drawInitialRulesVersion())
-	s.waitForFinality = s.drawPercent(5)
+	var genesis workload.Genesis
+	if s.options.Profile == ledger.ProfileFast {
+		genesis, s.blockApplyMs = s.newFastGenesis(), fastBlockApplyMs
+		s.regions = &regionModel{Topology: regions.Fast, nodeCount: len(genesis.Bonds), cutOffRegion: -1}
+	} else {
+		genesis = s.drawGenesis(s.drawInitialRulesVersion())
+		s.waitForFinality = s.drawPercent(5)
+	}
 	s.network, err = workload.NewNetwork(genesis, seed)
 	if err != nil {
 		return err
@@ -128,6 +144,9 @@ func (s *simulation) buildNetwork(seed uint64) (err error) {
 		return err
 	}
 	s.shards = shardServer{blockBytesMin: drawElement(s, 0, 1_000, shard.BlockBytesMin), sets: map[ledger.Hash]*shard.Set{}}
+	if s.regions != nil {
+		s.shards.blockBytesMin = shard.GetBlockBytesMin(ledger.ProfileFast)
+	}
 	s.verifier = cachingVerifier{requireValue(replay.NewVerifier(s.network.Exchange)), map[string]*replay.VerifiedBlock{}}
 	s.checker, err = newChecker(s, genesis.NoCustodyPriority)
 	if err != nil {
@@ -146,10 +165,10 @@ func (s *simulation) startNodes(signerCount int) {
 	for range signerCount {
 		s.addNode()
 	}
-	if s.options.CoalitionPercent != 0 || (!s.options.LosesKeys && s.drawPercent(50)) {
+	if s.regions == nil && (s.options.CoalitionPercent != 0 || (!s.options.LosesKeys && s.drawPercent(50))) {
 		s.drawCoalition(cmp.Or(s.options.CoalitionPercent, drawElement[uint64](s, 35, safePercent, safePercent, safeUnsuspendedPercent, 90)))
 	}
-	if !s.coalition.exists() {
+	if s.regions == nil && !s.coalition.exists() {
 		for range candidateCount {
 			s.addNode()
 		}
@@ -213,6 +232,11 @@ func (s *simulation) runBlockInterval() {
 		return
 	}
 	s.checker.checkProgress()
+	s.produceBlock()
+}
+
+// produceBlock extends the chain, checks the new blocks and streams them.
+func (s *simulation) produceBlock() {
 	s.traffic.submitTransactions(s.ledger.Ledger)
 	owners := s.ledger.GetAccount(s.network.Custody).Authority
 	extension := s.ledger.produceBlocks(s.nowMs)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 var seedCount = flag.Uint64("seeds", 2, "the number of seeds in each round of TestSeedsKeepEveryPromise")
@@ -48,5 +50,18 @@ func TestRunSeedsStopsWithItsContext(t *testing.T) {
 	if summary, err := RunSeeds(ctx, 1, 1_000_000, Options{}, func(Result) {}); !errors.Is(err, context.Canceled) ||
 		summary.SeedCount != 0 {
 		t.Errorf("RunSeeds ran %d seeds and returned %v", summary.SeedCount, err)
+	}
+}
+
+func TestFastProfileKeepsItsLatenciesInRegions(t *testing.T) {
+	t.Parallel()
+	result := Run(1, Options{Profile: ledger.ProfileFast, NodeCount: 12})
+	if len(result.Violations) > 0 {
+		t.Error(strings.Join(result.Violations, "\n"))
+	}
+	for _, name := range []string{"healthy_batches_in_01_blocks", "lost_leader_region_batches_in_02_blocks", "partition_posted_signatures"} {
+		if result.Counts[name] == 0 {
+			t.Errorf("the run has no %s", name)
+		}
 	}
 }
