@@ -1,0 +1,56 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// The constants are times, so they suit a processor of any speed (journal/trader-stream.md).
+const (
+	// drainDuration is the time in which the delay should return to its target. It exceeds the round trip of credit.
+	drainDuration = 700 * time.Millisecond
+	// smoothingDuration is the time constant of the measured service rate.
+	smoothingDuration = 500 * time.Millisecond
+	// probeDuration is the time without delay after which the total is e times the service rate. The exponent grows with
+	// the square of that time, so a short gap in an overload admits little more, and the limit ends about a second after it.
+	probeDuration = 600 * time.Millisecond
+)
+
+// capacity derives the total rate to admit from the rate at which the node has served work.
+type capacity struct {
+	// servedCost over servedSeconds is the service rate. Work that arrives in one second while the delay grows by d takes 1+d to serve.
+	servedCost, servedSeconds float64
+	delay                     time.Duration
+	// spareSeconds is the time since the delay exceeded its target, weighted by how far it was below.
+	spareSeconds float64
+}
+
+// update returns the total rate to admit, after a period in which work of admittedCost arrived and waited for delay.
+func (c *capacity) update(limits *Limits, elapsed, delay time.Duration, admittedCost float64) float64 {
+	decay := math.Exp(-elapsed.Seconds() / smoothingDuration.Seconds())
+	c.servedCost = decay*c.servedCost + admittedCost
+	c.servedSeconds, c.delay = decay*c.servedSeconds+max(0, (elapsed+delay-c.delay).Seconds()), delay
+	if c.spareSeconds += elapsed.Seconds() * (1 - float64(delay)/float64(limits.DelayTarget)); delay > limits.DelayTarget {
+		c.spareSeconds = 0
+	}
+	serviceRate := max(limits.TotalPerSecondMin, c.servedCost/max(c.servedSeconds, elapsed.Seconds()))
+	exponent := (limits.DelayTarget-delay).Seconds()/drainDuration.Seconds() + math.Pow(c.spareSeconds/probeDuration.Seconds(), 2)
+	return max(limits.TotalPerSecondMin, serviceRate*math.Exp(exponent))
+}
+
+// computeFairLevel returns the level at which the demands, each capped at that level, add up to total. Besides demands, which
+// it sorts, unboundedCount clients take any level. The result is infinite if total covers every demand.
+func computeFairLevel(total float64, demands []float64, unboundedCount int) float64 {
+	slices.Sort(demands)
+	for index, demand := range demands {
+		if level := total / float64(len(demands)-index+unboundedCount); level <= demand {
+			return level
+		}
+		total -= demand
+	}
+	if unboundedCount == 0 {
+		return math.Inf(1)
+	}
+	return total / float64(unboundedCount)
+}

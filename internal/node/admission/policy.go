@@ -1,0 +1,186 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// Class is a kind of work. A busy node slows the classes in this order.
+type Class int
+
+// The classes. The cost of a transaction is its size in bytes, and that of a read is 1.
+const (
+	// ClassCostlyRead is the reads that need a worker, such as those of the history.
+	ClassCostlyRead Class = iota
+	// ClassOrder is the transactions that are not urgent.
+	ClassOrder
+	// ClassRead is the cheap reads, which precede and confirm cancels and withdrawals.
+	ClassRead
+	// ClassUrgent is the transactions for which api.IsUrgent holds.
+	ClassUrgent
+	// ClassExit is the withdrawals and cancellations of all orders that ClassUrgent has refused, at a cost of 1. No delay slows it.
+	ClassExit
+	classCount
+)
+
+const (
+	// orderBytes is the size of a transaction with one order.
+	orderBytes = 160
+	// orderBytesPerRequest converts a client's limit on requests to its limit on transactions. The default of 200 gives
+	// 4 MB a second: 200,000 replacements, or 25,000 signed orders.
+	orderBytesPerRequest = 20_000
+	// OverdraftBytes is the debt up to which a client's orders are taken without credit, because a cancel waits behind them.
+	// It covers the orders that a busy client has in flight when it loses its node.
+	OverdraftBytes = 400 * orderBytes
+	// sampleInterval is the time between two measurements of the Delays.
+	sampleInterval = 10 * time.Millisecond
+	// crowdClientCount is the number of exhausted clients from which a refusal should not send its client to another node.
+	crowdClientCount = 50
+)
+
+// Delays says for how long work waits now.
+type Delays struct {
+	// Processor is the wait of any input, Queue that of a transaction for the ledger, and UrgentQueue that of an urgent one.
+	Processor, Queue, UrgentQueue time.Duration
+}
+
+// Options configures a Policy.
+type Options struct {
+	Profile              ledger.Profile
+	RequestsPerSecondMax int
+	// GetDelays is called at most once in 10 ms, and only while the Policy is used.
+	GetDelays func() Delays
+}
+
+// Policy is the Shares of a node, with a lock and a clock. It is safe for concurrent use.
+type Policy struct {
+	getDelays    func() Delays
+	retryWaitMax time.Duration
+	// awaited wakes Run.
+	awaited wait.Signal
+
+	mutex      sync.Mutex
+	shares     [classCount]*Share
+	sampleTime time.Time
+	delays     Delays
+}
+
+// NewPolicy returns a Policy. It calls no callback of AwaitCredit until it is used again or runs.
+func NewPolicy(options Options) *Policy {
+	interval := time.Duration(options.Profile.IntervalMs()) * time.Millisecond
+	p := &Policy{getDelays: options.GetDelays, retryWaitMax: max(interval, time.Second), awaited: wait.NewSignal()}
+	bytesPerSecond := float64(options.RequestsPerSecondMax) * orderBytesPerRequest
+	// The request limit of each address bounds reads, so their limit here only scales the burst.
+	const readsPerSecondMax = 1e6
+	for class, limits := range [classCount]Limits{
+		ClassCostlyRead: {readsPerSecondMax, readsPerSecondMax, 100, 40 * time.Millisecond},
+		ClassOrder:      {bytesPerSecond, bytesPerSecond / 2, 200 * orderBytes, min(interval/4, 125*time.Millisecond)},
+		ClassRead:       {readsPerSecondMax, readsPerSecondMax, 1000, 600 * time.Millisecond},
+		ClassUrgent:     {bytesPerSecond, bytesPerSecond, 1000 * orderBytes, 600 * time.Millisecond},
+		ClassExit:       {0.1, 3, math.Inf(1), time.Hour},
+	} {
+		p.shares[class] = NewShare(limits, time.Now())
+	}
+	return p
+}
+
+// lock acquires the mutex, with every Share at most sampleInterval old.
+func (p *Policy) lock() {
+	p.mutex.Lock()
+	now := time.Now()
+	if now.Sub(p.sampleTime) < sampleInterval {
+		return
+	}
+	// The measurement takes other locks, for which the other callers must not wait.
+	p.sampleTime = now
+	p.mutex.Unlock()
+	delays := p.getDelays()
+	p.mutex.Lock()
+	p.delays, now = delays, time.Now()
+	for class, delay := range [classCount]time.Duration{
+		ClassCostlyRead: delays.Processor, ClassOrder: max(delays.Processor, delays.Queue),
+		ClassRead: delays.Processor, ClassUrgent: max(delays.Processor, delays.UrgentQueue),
+	} {
+		p.shares[class].Advance(now, delay)
+	}
+}
+
+// Run calls the callbacks of AwaitCredit on time, until ctx ends.
+func (p *Policy) Run(ctx context.Context) {
+	for p.awaited.Receive(ctx) {
+		for isAwaited := true; isAwaited && wait.Sleep(ctx, sampleInterval); {
+			p.lock()
+			isAwaited = p.shares[ClassOrder].CountExhausted() > 0
+			p.mutex.Unlock()
+		}
+	}
+}
+
+// Refusal says why a client's work is not admitted.
+type Refusal struct {
+	// RetryAfter is the expected time until the client has a balance.
+	RetryAfter time.Duration
+	// IsOverload is set unless the client has exceeded its own limit.
+	IsOverload bool
+	// IsCrowded is set if so many clients are refused that their failovers would overload the other nodes.
+	IsCrowded bool
+}
+
+// Admit charges cost to client if its balance in class exceeds -overdraft, and otherwise returns a Refusal.
+func (p *Policy) Admit(class Class, client string, cost, overdraft float64) *Refusal {
+	p.lock()
+	defer p.mutex.Unlock()
+	share := p.shares[class]
+	if share.GetBalance(client) > -overdraft {
+		share.Charge(client, cost)
+		return nil
+	}
+	// The jitter keeps the clients with a long wait from returning together.
+	waitMax := p.retryWaitMax + rand.N(p.retryWaitMax/3)
+	return &Refusal{RetryAfter: share.EstimateWait(client, waitMax), IsOverload: share.GetFraction() < 1, IsCrowded: share.CountExhausted() >= crowdClientCount}
+}
+
+// GetCredit returns the bytes of orders that client may send now.
+func (p *Policy) GetCredit(client string) int {
+	p.lock()
+	defer p.mutex.Unlock()
+	return int(math.Ceil(max(0, p.shares[ClassOrder].GetBalance(client))))
+}
+
+// AwaitCredit calls wake once, as soon as GetCredit is positive. wake must not block or use the Policy.
+func (p *Policy) AwaitCredit(client string, wake func()) {
+	p.lock()
+	defer p.mutex.Unlock()
+	p.shares[ClassOrder].AwaitBalance(client, wake)
+	p.awaited.Send()
+}
+
+// LimitOrders caps the bytes of orders that all clients together get in one second. Infinity removes the cap.
+func (p *Policy) LimitOrders(bytesPerSecond float64) {
+	p.lock()
+	defer p.mutex.Unlock()
+	p.shares[ClassOrder].LimitTotal(bytesPerSecond)
+}
+
+// CountSlowedClients returns the number of clients that wait for a balance in class because the node is busy.
+func (p *Policy) CountSlowedClients(class Class) int {
+	p.lock()
+	defer p.mutex.Unlock()
+	if p.shares[class].GetFraction() == 1 {
+		return 0
+	}
+	return p.shares[class].CountExhausted()
+}
+
+// GetDelays returns the latest result of Options.GetDelays.
+func (p *Policy) GetDelays() Delays {
+	p.lock()
+	defer p.mutex.Unlock()
+	return p.delays
+}

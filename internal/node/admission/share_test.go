@@ -1,0 +1,172 @@
+package admission
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+)
+
+var testLimits = Limits{ClientPerSecondMax: 4e6, ClientBurstMax: 2e6, TotalPerSecondMin: 32_000, DelayTarget: 62 * time.Millisecond}
+
+// modelClient offers transactions of sizeBytes at random times, and sends them while it has credit.
+type modelClient struct {
+	key                  string
+	perSecond, sizeBytes float64
+	backlogCount         int
+	isWaiting            bool
+	// transitBytes have credit, but have not reached the node.
+	transitBytes float64
+	sentBytes    float64
+}
+
+// nodeModel is a Share in front of a queue that drains at bytesPerSecond. A transaction reaches the queue lagSteps after its credit.
+type nodeModel struct {
+	*Share
+	random                                   *rand.Rand
+	clients                                  []*modelClient
+	now                                      time.Time
+	bytesPerSecond, queuedBytes, servedBytes float64
+	inTransit                                [][]*modelClient
+	delays                                   []time.Duration
+}
+
+func newNodeModel(bytesPerSecond float64, lagSteps int) *nodeModel {
+	return &nodeModel{
+		Share: NewShare(testLimits, time.Time{}), random: rand.New(rand.NewPCG(1, 0)), bytesPerSecond: bytesPerSecond, inTransit: make([][]*modelClient, lagSteps),
+	}
+}
+
+func (m *nodeModel) addClients(count int, perSecond, sizeBytes float64) []*modelClient {
+	for range count {
+		m.clients = append(m.clients, &modelClient{key: strconv.Itoa(len(m.clients)), perSecond: perSecond, sizeBytes: sizeBytes})
+	}
+	return m.clients[len(m.clients)-count:]
+}
+
+// run returns the used part of the capacity, and the 99th percentile of the delay.
+func (m *nodeModel) run(duration time.Duration) (utilization float64, delayP99 time.Duration) {
+	m.servedBytes, m.delays = 0, nil
+	for _, client := range m.clients {
+		client.sentBytes = 0
+	}
+	for range duration / sampleInterval {
+		m.now = m.now.Add(sampleInterval)
+		m.delays = append(m.delays, time.Duration(m.queuedBytes/m.bytesPerSecond*float64(time.Second)))
+		m.Advance(m.now, m.delays[len(m.delays)-1])
+		var senders []*modelClient
+		for _, client := range m.clients {
+			senders = m.stepClient(client, senders)
+		}
+		for _, client := range m.inTransit[0] {
+			m.Charge(client.key, client.sizeBytes)
+			m.queuedBytes, client.transitBytes = m.queuedBytes+client.sizeBytes, client.transitBytes-client.sizeBytes
+			client.sentBytes += client.sizeBytes
+		}
+		m.inTransit = append(m.inTransit[1:], senders)
+		served := min(m.queuedBytes, m.bytesPerSecond*sampleInterval.Seconds())
+		m.queuedBytes, m.servedBytes = m.queuedBytes-served, m.servedBytes+served
+	}
+	slices.Sort(m.delays)
+	return m.servedBytes / m.bytesPerSecond / duration.Seconds(), m.delays[len(m.delays)*99/100]
+}
+
+// stepClient appends client to senders for each transaction that it sends.
+func (m *nodeModel) stepClient(client *modelClient, senders []*modelClient) []*modelClient {
+	client.backlogCount += int(client.perSecond*sampleInterval.Seconds() + m.random.Float64())
+	for ; client.backlogCount > 0 && !client.isWaiting; client.backlogCount-- {
+		if balance := m.GetBalance(client.key); balance <= client.transitBytes {
+			client.isWaiting = balance <= 0
+			m.AwaitBalance(client.key, func() { client.isWaiting = false })
+			break
+		}
+		senders, client.transitBytes = append(senders, client), client.transitBytes+client.sizeBytes
+	}
+	return senders
+}
+
+func TestThreeTimesTheCapacityKeepsThroughputAndAShortQueue(t *testing.T) {
+	const capacityBytes = 400_000
+	for name, addClients := range map[string]func(*nodeModel){
+		"traders": func(m *nodeModel) { m.addClients(5000, 1.5, 160) },
+		"makers":  func(m *nodeModel) { m.addClients(5, 300, 800) },
+		"both":    func(m *nodeModel) { m.addClients(2000, 0.5, 160); m.addClients(5, 260, 800) },
+	} {
+		for _, lagSteps := range []int{1, 15} {
+			m := newNodeModel(capacityBytes, lagSteps)
+			addClients(m)
+			_, onsetDelay := m.run(6 * time.Second)
+			utilization, delay := m.run(10 * time.Second)
+			t.Log(name, lagSteps, onsetDelay, utilization, delay)
+			if utilization < 0.95 || delay > 250*time.Millisecond {
+				t.Errorf("%s with a lag of %d steps: utilization is %.3f and the delay %s, expected 0.95 and 250ms", name, lagSteps, utilization, delay)
+			}
+		}
+	}
+}
+
+func TestOverloadSlowsOnlyTheBusiestClientsAndEndsWithItsCause(t *testing.T) {
+	m := newNodeModel(400_000, 1)
+	traders, makers := m.addClients(500, 1, 160), m.addClients(2, 1000, 800)
+	m.run(10 * time.Second)
+	for _, trader := range traders {
+		require.Equal(t, 0, trader.backlogCount)
+	}
+	m.run(5 * time.Second)
+	if ratio := makers[0].sentBytes / makers[1].sentBytes; math.Abs(ratio-1) > 0.05 {
+		t.Errorf("the ratio of the makers' bytes is %.2f, expected 1", ratio)
+	}
+	m.bytesPerSecond *= 100
+	m.run(1500 * time.Millisecond)
+	require.Equal(t, 1, m.GetFraction())
+}
+
+func TestLightTrafficPassesAtAnyDelay(t *testing.T) {
+	share, now := NewShare(testLimits, time.Time{}), time.Time{}
+	for step := range 1000 {
+		now = now.Add(sampleInterval)
+		share.Advance(now, time.Hour)
+		client := strconv.Itoa(step % 7)
+		if balance := share.GetBalance(client); balance <= 0 {
+			t.Fatalf("the balance at step %d is %f", step, balance)
+		}
+		share.Charge(client, orderBytes)
+	}
+}
+
+func TestLimitTotalCapsAnIdleNode(t *testing.T) {
+	m := newNodeModel(1e9, 1)
+	m.addClients(300, 10, 160)
+	m.addClients(3, 500, 800)
+	m.LimitTotal(200_000)
+	m.run(2 * time.Second)
+	if utilization, _ := m.run(5 * time.Second); math.Abs(utilization*1e9/200_000-1) > 0.1 {
+		t.Errorf("the total is %.0f bytes a second, expected 200000", utilization*1e9)
+	}
+}
+
+func TestWindowKeepsFullBlocksFullAndTheMempoolShort(t *testing.T) {
+	const blockBytes, transitBlocks = 300_000, 1
+	window, mempoolBytes, includedTotal := NewWindow(1), 0, 0
+	inTransit := make([]int, transitBlocks+1)
+	for height := range 200 {
+		pendingBytes := mempoolBytes + inTransit[0] + inTransit[1]
+		mempoolBytes += inTransit[0]
+		included := min(mempoolBytes, blockBytes)
+		mempoolBytes -= included
+		window.RecordBlock(pendingBytes, mempoolBytes)
+		inTransit = append(inTransit[1:], min(3*blockBytes, window.GetRoom(pendingBytes-included)))
+		if height >= 20 {
+			if includedTotal += included; mempoolBytes > blockBytes {
+				t.Fatalf("block %d leaves %d bytes in the mempool, expected at most %d", height, mempoolBytes, blockBytes)
+			}
+		}
+	}
+	if utilization := float64(includedTotal) / (180 * blockBytes); utilization < 0.95 {
+		t.Errorf("utilization is %.3f, expected 0.95", utilization)
+	}
+}
