@@ -15,7 +15,7 @@ const (
 	messageUpdate
 )
 
-// Greeting is a node's first message. It holds what a client needs to sign its first order.
+// Greeting is a node's first message. It identifies the network.
 type Greeting struct {
 	Version         int            `json:"version"`
 	GenesisHash     ledger.Hash    `json:"genesis_hash"`
@@ -26,9 +26,6 @@ type Greeting struct {
 	BlockIntervalMs uint64         `json:"block_interval_ms"`
 	// HeartbeatMs is the time within which an Update follows a RequestSubmit.
 	HeartbeatMs uint64 `json:"heartbeat_ms"`
-	// Accounts and Markets answer the query parameters account and market. An item that the node cannot read at once is absent.
-	Accounts []api.LedgerAccount `json:"accounts,omitempty"`
-	Markets  []api.MarketQuote   `json:"markets,omitempty"`
 }
 
 // Encode returns the message that holds g.

@@ -11,8 +11,6 @@ const (
 	Path = "/v1/trader-stream"
 	// Version is the value of Greeting.Version.
 	Version = 1
-	// GreetingItemsMax bounds the values of each of the query parameters account and market.
-	GreetingItemsMax = 16
 	// InitialCreditBytes is the credit limit before the first Update.
 	InitialCreditBytes = 16 << 10
 	// RequestsMax and RequestMessageBytesMax bound one message of a client.
@@ -44,7 +42,15 @@ const (
 	FlagJSON SubmitFlags = 1 << iota
 	// FlagMempool asks for an Update as soon as the ledger has admitted the transaction.
 	FlagMempool
+	// FlagPriceGuard has the node decline, with CodeFarPrice, a new transaction that places a limit order more than the
+	// price band through the market.
+	FlagPriceGuard
+
+	flagsMax = FlagJSON | FlagMempool | FlagPriceGuard
 )
+
+// CodeFarPrice is the Decline.Code for FlagPriceGuard.
+const CodeFarPrice = "far_price"
 
 // Request is one item of a client's message.
 type Request struct {
@@ -77,8 +83,8 @@ func DecodeRequests(message []byte) ([]Request, error) {
 		request.Kind, request.Tag = RequestKind(reader.ReadUint8()), readTag(reader)
 		switch request.Kind {
 		case RequestSubmit:
-			if request.Flags = SubmitFlags(reader.ReadUint8()); request.Flags > FlagJSON|FlagMempool {
-				reader.Failf("submit flags are %d, the maximum is %d", request.Flags, FlagJSON|FlagMempool)
+			if request.Flags = SubmitFlags(reader.ReadUint8()); request.Flags > flagsMax {
+				reader.Failf("submit flags are %d, the maximum is %d", request.Flags, flagsMax)
 			}
 			request.Transaction = reader.ReadBytes("transaction", RequestMessageBytesMax)
 		case RequestRelease:

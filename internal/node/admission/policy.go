@@ -79,7 +79,7 @@ func NewPolicy(options Options) *Policy {
 	// The request limit of each address bounds reads, so their limit here only scales the burst.
 	const readsPerSecondMax = 1e6
 	for class, limits := range [classCount]Limits{
-		ClassCostlyRead: {readsPerSecondMax, readsPerSecondMax, 100, 40 * time.Millisecond},
+		ClassCostlyRead: {readsPerSecondMax, readsPerSecondMax / 4, 100, 40 * time.Millisecond},
 		ClassOrder:      {bytesPerSecond, bytesPerSecond / 2, 200 * orderBytes, min(interval/4, 125*time.Millisecond)},
 		ClassRead:       {readsPerSecondMax, readsPerSecondMax, 1000, 600 * time.Millisecond},
 		ClassUrgent:     {bytesPerSecond, bytesPerSecond, 1000 * orderBytes, 600 * time.Millisecond},
@@ -168,14 +168,11 @@ func (p *Policy) LimitOrders(bytesPerSecond float64) {
 	p.shares[ClassOrder].LimitTotal(bytesPerSecond)
 }
 
-// CountSlowedClients returns the number of clients that wait for a balance in class because the node is busy.
-func (p *Policy) CountSlowedClients(class Class) int {
+// GetAdmittedShare is Share.GetAdmittedShare for orders.
+func (p *Policy) GetAdmittedShare() float64 {
 	p.lock()
 	defer p.mutex.Unlock()
-	if p.shares[class].GetFraction() == 1 {
-		return 0
-	}
-	return p.shares[class].CountExhausted()
+	return p.shares[ClassOrder].GetAdmittedShare()
 }
 
 // GetDelays returns the latest result of Options.GetDelays.

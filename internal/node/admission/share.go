@@ -122,6 +122,14 @@ func (s *Share) updateRate(elapsed time.Duration) {
 // GetFraction returns the part of ClientPerSecondMax that each client gets now.
 func (s *Share) GetFraction() float64 { return s.rate / s.limits.ClientPerSecondMax }
 
+// GetAdmittedShare returns the part of the active clients that do not wait for a balance because the node is busy.
+func (s *Share) GetAdmittedShare() float64 {
+	if s.GetFraction() == 1 {
+		return 1
+	}
+	return 1 - float64(len(s.exhausted))/float64(max(1, len(s.active), len(s.exhausted)))
+}
+
 // CountExhausted returns the number of clients whose balance is not positive.
 func (s *Share) CountExhausted() int { return len(s.exhausted) }
 

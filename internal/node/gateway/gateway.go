@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/accounts"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
@@ -32,7 +33,6 @@ type Ledger interface {
 
 // Gateway connects the parts. It is safe for concurrent use.
 type Gateway struct {
-	Verifier  forwarder.BatchVerifier
 	Forwarder *forwarder.Forwarder
 	Outcomes  *outcomes.Index
 	Accounts  accounts.Table
@@ -41,6 +41,9 @@ type Gateway struct {
 	ledger   Ledger
 	logger   *slog.Logger
 	isActive atomic.Bool
+	// blockTime is when the last block arrived, or nil.
+	blockTime atomic.Pointer[time.Time]
+	branch    atomic.Pointer[outcomes.Branch]
 	// unloaded wakes loadAccounts.
 	unloaded wait.Signal
 }
@@ -48,8 +51,10 @@ type Gateway struct {
 // New returns a Gateway that ignores blocks until Activate.
 func New(genesis *protocol.Genesis, base Ledger, logger *slog.Logger) *Gateway {
 	g := &Gateway{Outcomes: outcomes.NewIndex(genesis), ledger: base, logger: logger, unloaded: wait.NewSignal()}
+	g.Accounts.Profile = genesis.Profile()
+	g.branch.Store(new(outcomes.Branch))
 	g.Forwarder = forwarder.New(forwarder.Options{
-		ChainID: genesis.ChainID, Ledger: base, FindHeight: g.Outcomes.FindHeight, GetAccount: g.Accounts.GetAccount,
+		ChainID: genesis.ChainID, Profile: genesis.Profile(), Ledger: base, FindHeight: g.Outcomes.FindHeight, GetAccount: g.Accounts.GetAccount,
 		HandleChange: g.handleStateChange, Logger: logger,
 	})
 	return g
@@ -57,8 +62,8 @@ func New(genesis *protocol.Genesis, base Ledger, logger *slog.Logger) *Gateway {
 
 // handleStateChange leaves an included transaction to AddBlock. Otherwise a block would wake all of its requests at
 // once, and under the Forwarder's lock.
-func (g *Gateway) handleStateChange(id ledger.Hash) {
-	if g.Outcomes.FindHeight(id) == 0 {
+func (g *Gateway) handleStateChange(id ledger.Hash, stage api.Stage) {
+	if stage != api.StageIncluded || g.Outcomes.FindHeight(id) == 0 {
 		g.Watchers.wakeOne(id)
 	}
 }
@@ -72,6 +77,7 @@ func (g *Gateway) Activate() {
 
 // AddBlock must follow each block that the node applies, in order.
 func (g *Gateway) AddBlock(update chainfeed.Update) {
+	g.blockTime.Store(new(time.Now()))
 	if !g.isActive.Load() {
 		return
 	}
@@ -79,6 +85,7 @@ func (g *Gateway) AddBlock(update chainfeed.Update) {
 	g.Accounts.AddBlock(update.Source, update.BlockHash)
 	changedIDs, isContinuous := g.Outcomes.AddBlock(update)
 	g.Forwarder.HandleBlock(update.Height)
+	g.branch.Store(g.Outcomes.CopyBranch())
 	if isContinuous {
 		g.Watchers.wakeEach(changedIDs)
 	} else {
@@ -87,6 +94,17 @@ func (g *Gateway) AddBlock(update chainfeed.Update) {
 	if !g.Accounts.IsLoaded() {
 		g.unloaded.Send()
 	}
+}
+
+// GetBranch returns the newest blocks that the Forwarder has seen.
+func (g *Gateway) GetBranch() *outcomes.Branch { return g.branch.Load() }
+
+// GetBlockSilence returns the time since the last block, or 0 before the first.
+func (g *Gateway) GetBlockSilence() time.Duration {
+	if blockTime := g.blockTime.Load(); blockTime != nil {
+		return time.Since(*blockTime)
+	}
+	return 0
 }
 
 // Run calls the ledger until ctx ends.

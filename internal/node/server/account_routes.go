@@ -16,7 +16,7 @@ func (s *Server) registerAccountRoutes() {
 		operation{fromState, prefix + "balances", "get-balances", "Exchange balances"})
 	registerOperation(s, tag, s.getControls,
 		operation{fromState, prefix + "controls", "get-controls", "Trade-only keys and the dead-man switch"})
-	registerOperation(s, tag, (&preflightRoute{Server: s}).getPreflight,
+	registerOperation(s, tag, s.getPreflight,
 		operation{fromState, prefix + "preflight", preflightOperationID, "What a client checks before it signs"})
 	registerOperation(s, tag, s.getPortfolio,
 		operation{fromHistory, prefix + "portfolio", "get-portfolio", "What a trading screen shows of the account"})

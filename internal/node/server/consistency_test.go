@@ -87,7 +87,7 @@ func TestDroppedTransactionEndsItsResponseAsUnknown(t *testing.T) {
 		n.loadSellerWallet(n.getHeadRef(), 0)
 		response := n.startSubmission(api.StageFinal, signSellerOperation(5, protocol.NoOp{}))
 		response.expectUpdate(ledgerRoundTrip, api.StageMempool)
-		for range ledger.GapBlocksMax {
+		for range ledger.ProfileStandard.CountBlocks(ledger.GapMsMax) {
 			n.publishSigned()
 		}
 		require.Equal(t, 0, response.expectUpdate(0, api.StageUnknown).NextUpdateMs)
@@ -205,7 +205,7 @@ func TestDroppedTransactionIsReportedWithoutTheLedger(t *testing.T) {
 		n.loadSellerWallet(n.getHeadRef(), 0)
 		response := n.startSubmission(api.StageFinal, signSellerOperation(5, protocol.NoOp{}))
 		response.expectUpdate(ledgerRoundTrip, api.StageMempool)
-		for range ledger.GapBlocksMax {
+		for range ledger.ProfileStandard.CountBlocks(ledger.GapMsMax) {
 			n.publishSigned()
 		}
 		require.Equal(n.t, 0, response.expectUpdate(0, api.StageUnknown).NextUpdateMs)

@@ -35,13 +35,15 @@ func (s *Server) PublishBlock(block *event.Block) {
 func (s *Server) followChain(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, run := range []func(context.Context){s.trackTransactions, s.gateway.Run, s.indexBlocks, s.history.Run} {
+	for _, run := range []func(context.Context){s.trackTransactions, s.gateway.Run, s.policy.Run, s.refreshMarketQuotes, s.indexBlocks, s.history.Run} {
 		group.Go(func() { run(ctx) })
 	}
 }
 
 // trackTransactions passes each block to the gateway until ctx ends. Only on a signer does it wait for settlement.
 func (s *Server) trackTransactions(ctx context.Context) {
+	silenceTimer := time.AfterFunc(s.getSilenceMax(), s.traders.hub.WakeSessions)
+	defer silenceTimer.Stop()
 	for {
 		update, isOpen := s.gatewayBlocks.Next(ctx)
 		if !isOpen || (!s.options.IsGateway && s.options.Gate.Wait(ctx) != nil) {
@@ -51,6 +53,8 @@ func (s *Server) trackTransactions(ctx context.Context) {
 			s.gateway.Activate()
 		}
 		panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(update) })
+		s.traders.hub.WakeSessions()
+		silenceTimer.Reset(s.getSilenceMax() + viewLifetime) // The sessions then report that the node is stale.
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"math"
 	"net/http"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -30,11 +29,8 @@ const (
 	// waitOutcomesPerRequest converts a client's request rate to the operations' outcomes that its waits may report. A wait
 	// costs one request, but many can name the same transaction of 2,048 operations.
 	waitOutcomesPerRequest = 100
-	// costValueRead lets each of a client's subscribersPerClientMax pages have two changed topics in every block.
+	// costValueRead lets each of a client's subscribersPerClientMax pages have two changed topics in every block of any profile.
 	costValueRead = 2
-	// A client's urgent transactions may lend their priority to carriedPerSecond others. The burst covers the orders that a
-	// busy client has in flight when it loses its node.
-	carriedPerSecond, carriedBurst = 10, 400
 	// uploadBytesMax bounds the bodies of all requests in progress.
 	uploadBytesMax = 32 * requestBytesMax
 	// downloadBytesMax bounds the response bodies that wait for their clients to read them. The limit on connections
@@ -62,14 +58,8 @@ type clientLimits struct {
 
 	trustedProxies               []netip.Prefix
 	requestRate, waitOutcomeRate clientRate
-	// signatureRate is apart from requestRate. Otherwise a client's retries could take every token, and leave none for
-	// the transactions that they carry.
-	signatureRate clientRate
 	// valueRate limits the reads that a client's portfolio and history topics cause after their first.
 	valueRate clientRate
-	// carriedRate and exitCarriedRate limit the transactions that get the priority of a later one. They are apart, so
-	// that a client's cancels cannot use up what its withdrawal or its cancellation of all orders needs.
-	carriedRate, exitCarriedRate clientRate
 	// subscribers and waits count each client's stream connections and waiting requests, and never evict one.
 	subscribers, waits *httpserve.Budget
 	allSubscribers     *semaphore.Weighted
@@ -94,16 +84,13 @@ func (r clientRate) tryCharge(sender client, cost int) bool {
 	return r.single.Allow(sender.key, cost)
 }
 
-func newClientLimits(options Options) *clientLimits {
+func newClientLimits(options Options, profile ledger.Profile) *clientLimits {
 	rate := cmp.Or(options.RequestsPerSecondMax, DefaultRequestsPerSecondMax)
 	subscribersMax := int64(cmp.Or(options.SubscribersMax, DefaultSubscribersMax))
 	return &clientLimits{
 		trustedProxies:  options.TrustedProxies,
 		requestRate:     newClientRate(rate, requestBurstMin),
-		signatureRate:   newClientRate(rate, requestSignaturesMax),
-		valueRate:       newClientRate(rate, costMax),
-		carriedRate:     newClientRate(carriedPerSecond, carriedBurst),
-		exitCarriedRate: newClientRate(carriedPerSecond, carriedBurst),
+		valueRate:       newClientRate(rate*int(profile.CountBlocks(ledger.DefaultIntervalMs)), costMax),
 		waitOutcomeRate: newClientRate(rate*waitOutcomesPerRequest, ledger.OperationsMax),
 		subscribers:     httpserve.NewBudget(math.MaxInt),
 		waits:           httpserve.NewBudget(math.MaxInt),
@@ -142,7 +129,7 @@ func (l *clientLimits) identifyClient(request *http.Request) client {
 	return sender
 }
 
-func (c client) newRateLimitError(cause string) error {
+func (c client) newRateLimitError(cause string) *api.Error {
 	if c.proxyWarning != "" {
 		cause += " (" + c.proxyWarning + ")"
 	}
@@ -155,23 +142,6 @@ func (l *clientLimits) chargeClient(sender client, cost int) error {
 		return sender.newRateLimitError("exceeded its request rate; retry after the time in Retry-After")
 	}
 	return nil
-}
-
-// chargeSignatures takes count from the client's limit on the signatures of new transactions, or returns an error.
-func (l *clientLimits) chargeSignatures(sender client, count int) error {
-	if !l.signatureRate.tryCharge(sender, count) {
-		return sender.newRateLimitError("exceeded its rate of signatures; retry after the time in Retry-After")
-	}
-	return nil
-}
-
-// tryInheritPriority reports whether count transactions that are not urgent get the priority of the urgent one with
-// lastOperations. A no-op lowers no risk, so it carries none.
-func (l *clientLimits) tryInheritPriority(sender client, count int, lastOperations []ledger.Operation) bool {
-	if !slices.ContainsFunc(lastOperations, func(operation ledger.Operation) bool { return !isNoOp(operation) }) {
-		return false
-	}
-	return l.carriedRate.tryCharge(sender, count) || (slices.ContainsFunc(lastOperations, isWithdrawOrCancelAll) && l.exitCarriedRate.tryCharge(sender, count))
 }
 
 func (c client) scaleLimit(limit int) int {

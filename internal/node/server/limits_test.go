@@ -15,6 +15,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -88,7 +89,7 @@ func TestRateLimitAppliesToEachClientOfTrustedProxy(t *testing.T) {
 
 func TestForwardedHeaderOfUntrustedPeerIsIgnored(t *testing.T) {
 	request := &http.Request{RemoteAddr: "192.0.2.1:5000", Header: http.Header{"X-Forwarded-For": {"127.0.0.1"}}}
-	require.Equal(t, true, newClientLimits(Options{}).identifyClient(request) == client{key: "192.0.2.1"})
+	require.Equal(t, true, newClientLimits(Options{}, ledger.ProfileStandard).identifyClient(request) == client{key: "192.0.2.1"})
 }
 
 func TestIgnorableQueryParameterIsRefused(t *testing.T) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -22,6 +23,27 @@ func (s *Server) getNodeStatus() NodeStatus {
 	status.hasResumed = s.options.Gate.CountPauses(time.Now()) > confirmedPauseCount
 	status.isStarved = s.options.Gate.IsStarved()
 	return status
+}
+
+// getBlockInterval returns the pace of the ledger, which differs from the profile's only in tests.
+func (s *Server) getBlockInterval() time.Duration {
+	intervalMs := s.options.Genesis.Profile().IntervalMs()
+	if head := s.recentBlocks.GetBranch().GetHead(); head != nil {
+		intervalMs = cmp.Or(head.IntervalMs, intervalMs)
+	}
+	return time.Duration(intervalMs) * time.Millisecond
+}
+
+// getSilenceMax returns the time without a block after which the clients of the trader stream should try another node.
+func (s *Server) getSilenceMax() time.Duration {
+	const silentBlockCount = 3
+	return silentBlockCount * max(s.getBlockInterval(), time.Duration(s.options.Genesis.Profile().IntervalMs())*time.Millisecond)
+}
+
+// isLedgerSilent reports whether the node's transactions have had no answer for longer than an election of the ledger's leader.
+func (s *Server) isLedgerSilent() bool {
+	const electionDurationMax = 3 * time.Second
+	return s.gateway.Forwarder.GetLedgerSilence() > min(electionDurationMax, s.getSilenceMax())
 }
 
 // confirmHeights ends the staleness that follows each pause. Only a query made after the pause shows the

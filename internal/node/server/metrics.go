@@ -84,8 +84,11 @@ func (s *Server) newGatewayCollectors() []prometheus.Collector {
 			Name: "kaldera_api_input_delay_seconds", Help: "How long a request waits in its socket for processor time.",
 		}, func() float64 { return s.delayProbe.GetDelay().Seconds() }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "kaldera_api_admitted_share", Help: "The share of the clients for whose orders the node has processor time.",
-		}, func() float64 { return s.overload.computeAdmittedShare(classPreflight) }),
+			Name: "kaldera_api_admitted_share", Help: "The share of the active clients whose orders do not wait for credit.",
+		}, s.policy.GetAdmittedShare),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kaldera_trader_streams", Help: "Open trader streams.",
+		}, func() float64 { return float64(s.traders.openCount.Load()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "kaldera_gateway_resubmissions_total", Help: "Transactions sent again after a fork, a failover or an omission.",
 		}, func() float64 { return float64(getStats().ResubmissionCount) }),

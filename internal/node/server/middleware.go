@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/admission"
 )
 
 // contentSecurityPolicy lets the page load from and talk to its own origin only, since it holds keys.
@@ -22,7 +23,7 @@ type clientContextKey struct{}
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header.Set("X-Content-Type-Options", "nosniff")
-	if s.overload.isSignerOverloaded() {
+	if s.isSignerOverloaded() {
 		header.Set("Connection", "close")
 	}
 	// Any origin may call the API: its data is public, and a transaction carries its own signature.
@@ -67,7 +68,7 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	sender := getClient(request.Context())
 	err := s.limits.chargeClient(sender, costAdmission+computeBodyCost(request))
 	if err == nil && request.URL.Path != "/v1/status" {
-		err = cmp.Or(s.overload.admitRequest(classifyOperation(ctx), sender), s.shedRequest(request.Context(), false))
+		err = cmp.Or(s.admitRead(ctx, sender), s.shedRequest(request.Context(), false))
 	}
 	if err == nil {
 		err = validateQuery(request.URL.RawQuery, ctx.Operation().Parameters)
@@ -85,11 +86,15 @@ func (s *Server) admitOperation(ctx huma.Context, next func(huma.Context)) {
 	}
 }
 
-func classifyOperation(ctx huma.Context) requestClass {
+// admitRead refuses the read that precedes an order together with the order. An order that was never signed costs one
+// request less, and leaves no gap in its lane.
+func (s *Server) admitRead(ctx huma.Context, sender client) error {
 	if ctx.Operation().OperationID == preflightOperationID && ctx.Query("market") != "" {
-		return classPreflight
+		if err := s.admitOrderRequest(sender, 0); err != nil {
+			return err
+		}
 	}
-	return classUrgent
+	return s.admitWork(admission.ClassRead, sender, 1, 0)
 }
 
 func computeBodyCost(request *http.Request) int {

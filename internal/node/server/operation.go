@@ -176,7 +176,7 @@ func (s *Server) runOnWorker(ctx context.Context, workers *semaphore.Weighted, w
 	}
 	defer workers.Release(1)
 	if workers == s.workers {
-		if err := s.overload.waitForBulkCapacity(queueCtx); err != nil {
+		if err := s.admitCostlyRead(queueCtx); err != nil {
 			return err
 		}
 	}

@@ -1,65 +1,24 @@
 package server
 
 import (
-	"context"
-	"encoding/json"
-	"errors"
+	"cmp"
 	"fmt"
 	"math"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
-	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/admission"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
-func TestEachRouteHasItsOverloadClass(t *testing.T) {
-	var delay atomic.Int64
-	n := startTestNode(t, withRealLedger(t, nil), withShortWaitTimeout, func(options *Options) {
-		options.getInputDelay = func() time.Duration { return time.Duration(delay.Load()) }
-	})
-	n.server.overload.bulkRate.SetBurst(0)
-	var sequence uint64
-	submitOperation := func(operation protocol.Operation) int {
-		sequence++
-		request := api.SubmissionRequest{Transactions: [][]byte{signSellerOperation(sequence, operation).Encode()}, Until: api.StageQueued}
-		return n.postJSON(api.SubmissionsPath, request).statusCode
-	}
-	for _, isSigning := range []bool{true, false} {
-		n.status.Store(&NodeStatus{State: api.StateLive, Signing: isSigning})
-		// With an hour of delay, only a class whose minimum rate has tokens passes.
-		delay.Store(int64(time.Hour))
-		for passingClass := range classCount {
-			for class, minRate := range n.server.overload.minRates {
-				minRate.SetBurst(0)
-				if requestClass(class) >= passingClass {
-					minRate.SetLimit(math.MaxInt64)
-					minRate.SetBurst(math.MaxInt32)
-				}
-			}
-			expected := append(slices.Repeat([]int{http.StatusServiceUnavailable}, 1+int(passingClass)), http.StatusOK, http.StatusOK, http.StatusOK)
-			require.Equal(t, expected[:1+classCount], []int{
-				n.sendRequest(http.MethodGet, "/v1/markets/KAL-COIN/trades", "").statusCode,
-				n.sendRequest(http.MethodGet, fmt.Sprintf("/v1/accounts/%s/preflight?market=KAL-COIN", replaytest.TraderAddress(0)), "").statusCode,
-				submitOperation(newOrder(1, protocol.Sell, 1, 1)), submitOperation(protocol.CancelOrder{}),
-			})
-		}
-		response, err := http.Get(n.url + "/v1/status")
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, []any{http.StatusOK, isSigning}, []any{response.StatusCode, response.Close})
-	}
-}
 
 // panickingBackend fails in every private replay.
 type panickingBackend struct {
@@ -98,184 +57,134 @@ func TestServerOutlivesPanicsOfItsReplays(t *testing.T) {
 	require.Equal(t, 3, backend.panicCount.Load())
 }
 
-// overloadFixture is an overloadControl on a fake clock.
-type overloadFixture struct {
-	*overloadControl
-	delay                        time.Duration
-	isSigner, isOutOfConnections bool
+// testClientKey is the address of the requests of httptest.
+const testClientKey = "192.0.2.1"
+
+func (n *steppedNode) exhaustBalance(class admission.Class) {
+	n.server.policy.Admit(class, testClientKey, 1e12, math.Inf(1))
 }
 
-func runWithOverloadControl(t *testing.T, test func(*testing.T, *overloadFixture)) {
-	synctest.Test(t, func(t *testing.T) {
-		f := new(overloadFixture)
-		f.overloadControl = newOverloadControl(
-			func() time.Duration { return f.delay }, func() bool { return f.isSigner }, func() bool { return f.isOutOfConnections })
-		f.samplePressure()
-		test(t, f)
+// floodNode offers class far more than its minimum, from many clients, while input waits for delay.
+func (n *steppedNode) floodNode(class admission.Class, delay time.Duration) {
+	n.inputDelay.Store(int64(delay))
+	for range 300 {
+		time.Sleep(10 * time.Millisecond)
+		for index := range 100 {
+			n.server.policy.Admit(class, fmt.Sprint(index), 1000, 0)
+		}
+	}
+}
+
+func TestEachRouteHasItsAdmissionClass(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		sequence := uint64(0)
+		submit := func(operation protocol.Operation) *openResponse {
+			sequence++
+			return n.startSubmission(api.StageQueued, signSellerOperation(sequence, operation))
+		}
+		routes := []func() *openResponse{
+			func() *openResponse { return n.startRequest("/v1/markets/KAL-COIN/trades", nil) },
+			func() *openResponse {
+				return n.startRequest(fmt.Sprintf("/v1/accounts/%s/preflight?market=KAL-COIN", buyer), nil)
+			},
+			func() *openResponse { return submit(newOrder(1, protocol.Sell, 1, 1)) },
+			func() *openResponse { return n.startRequest(fmt.Sprintf("/v1/accounts/%s/preflight", buyer), nil) },
+			func() *openResponse { return submit(protocol.CancelOrder{}) },
+			func() *openResponse { return submit(sellerWithdrawal) },
+		}
+		for class, refusedCount := range []int{1, 3, 4, 5, 6} {
+			n.exhaustBalance(admission.Class(class))
+			for index, request := range routes {
+				response := request()
+				<-response.flushed
+				if isRefused := response.Code != http.StatusOK; isRefused != (index < refusedCount) {
+					t.Errorf("with class %d exhausted, route %d has status %d", class, index, response.Code)
+				}
+			}
+		}
+		require.Equal(t, api.StateLive, readNext[api.Status](n.startRequest("/v1/status", nil)).State)
 	})
 }
 
-func (f *overloadFixture) removeMinRates() {
-	for _, minRate := range f.minRates {
-		minRate.SetBurst(0)
-	}
-}
-
-// countAdmitted sends one request of class from each of clientCount clients.
-func (f *overloadFixture) countAdmitted(class requestClass, clientCount int) (admittedCount int) {
-	for index := range clientCount {
-		if f.admitRequest(class, client{key: fmt.Sprint(index)}) == nil {
-			admittedCount++
-		}
-	}
-	return admittedCount
-}
-
-// admitEachClass reports whether a preflight, an order and a cancel are admitted.
-func (f *overloadFixture) admitEachClass() []bool {
-	return []bool{
-		f.admitRequest(classPreflight, client{}) == nil,
-		f.admitSubmission(client{}, false, false) == nil,
-		f.admitSubmission(client{}, true, false) == nil,
-	}
-}
-
-func TestOverloadRefusesHistoryThenOrdersThenCancels(t *testing.T) {
-	runWithOverloadControl(t, func(t *testing.T, f *overloadFixture) {
-		f.bulkRate.SetBurst(0)
-		ended, cancel := context.WithCancel(t.Context())
-		cancel()
-		for isSigner, delayDivisor := range map[bool]time.Duration{false: 1, true: signerDelayFactor} {
-			for delayUs, isRefused := range map[time.Duration]bool{39_999: false, 40_001: true} {
-				f.isSigner, f.delay = isSigner, delayUs*time.Microsecond/delayDivisor
-				require.Equal(t, isRefused, hasCode(f.waitForBulkCapacity(ended), api.CodeOverloaded))
-			}
-			for delayUs, shedClassCount := range map[time.Duration]int{124_999: 0, 125_001: 1, 212_499: 1, 212_501: 2, 874_999: 2, 875_001: 3} {
-				f.isSigner, f.delay = isSigner, delayUs*time.Microsecond/delayDivisor
-				for class := range classCount {
-					require.Equal(t, int(class) < shedClassCount, f.computeAdmittedShare(class) < 1)
+func TestDelaySlowsCostlyReadsThenOrdersThenCancels(t *testing.T) {
+	for _, step := range []struct {
+		class             admission.Class
+		isSigner          bool
+		passing, refusing time.Duration
+	}{
+		{admission.ClassCostlyRead, false, 10 * time.Millisecond, 120 * time.Millisecond},
+		{admission.ClassOrder, false, 50 * time.Millisecond, 200 * time.Millisecond},
+		{admission.ClassOrder, true, 15 * time.Millisecond, 70 * time.Millisecond},
+		{admission.ClassUrgent, false, backlogDelayMax, 900 * time.Millisecond},
+	} {
+		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+			n.status.Store(&NodeStatus{State: api.StateLive, Signing: step.isSigner})
+			for index, delay := range []time.Duration{step.passing, step.refusing, 0} {
+				n.floodNode(step.class, delay)
+				refusal := n.server.policy.Admit(step.class, "0", 10_000, 0)
+				refusal = cmp.Or(refusal, n.server.policy.Admit(step.class, "0", 1, 0))
+				if (refusal != nil) != (index == 1) {
+					t.Errorf("class %d at a delay of %s: the refusal is %+v", step.class, delay, refusal)
 				}
 			}
+		})
+	}
+}
+
+func TestFloodedNodeAdmitsAnIdleClientAWithdrawalAndARepetition(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.floodNode(admission.ClassOrder, time.Minute)
+		cancel := signSellerOperation(0, protocol.CancelOrder{})
+		update := n.startSubmission(api.StageFinal, cancel).expectUpdate(ledgerRoundTrip, api.StageMempool)
+		require.Equal(t, 8000, update.NextUpdateMs)
+		n.exhaustBalance(admission.ClassUrgent)
+		n.startSubmission(api.StageQueued, signSellerOperation(1, protocol.CancelOrder{})).expectError(api.CodeOverloaded, "")
+		n.startSubmission(api.StageQueued, cancel).expectUpdate(0, api.StageMempool)
+		withdrawnCount := 0
+		for range 10 {
+			response := n.startSubmission(api.StageQueued, signSellerOperation(uint64(1+withdrawnCount), sellerWithdrawal))
+			if <-response.flushed; response.Code == http.StatusOK {
+				withdrawnCount++
+			}
+			time.Sleep(2 * time.Second)
+		}
+		require.Equal(t, 5, withdrawnCount) // A burst of three, and one in each 10 s.
+	})
+}
+
+func TestOnlyACrowdedNodePausesOrders(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		order := signSellerOperation(1, newOrder(1, protocol.Sell, 1, 1))
+		n.exhaustBalance(admission.ClassOrder)
+		refusal := readNext[api.Error](n.startSubmission(api.StageQueued, order))
+		require.Equal(t, "rate_limited false", fmt.Sprint(refusal.Code, " ", refusal.PauseOrders))
+		n.floodNode(admission.ClassOrder, time.Minute)
+		refusal = readNext[api.Error](n.startSubmission(api.StageQueued, order))
+		require.Equal(t, "overloaded true", fmt.Sprint(refusal.Code, " ", refusal.PauseOrders))
+		update := readNext[api.SubmissionUpdate](n.startSubmission(api.StageQueued, signSellerOperation(0, protocol.CancelOrder{})))
+		if update.PauseOrdersMs < 3000 || update.PauseOrdersMs > 4000 {
+			t.Errorf("pause_orders_ms is %d, expected 3000 to 4000", update.PauseOrdersMs)
 		}
 	})
 }
 
 func TestOrdersYieldConnectionsToCancels(t *testing.T) {
-	runWithOverloadControl(t, func(t *testing.T, f *overloadFixture) {
-		f.isOutOfConnections = true
-		require.Equal(t, []bool{false, false, true}, f.admitEachClass())
-		f.isOutOfConnections = false
-		require.Equal(t, []bool{true, true, true}, f.admitEachClass())
+	runWithSteppedNode(t, func(_ *testing.T, n *steppedNode) {
+		n.server.limits.heldConnections.Store(httpserve.DefaultConnectionsMax)
+		n.startSubmission(api.StageQueued, signSellerOperation(0, newOrder(1, protocol.Sell, 1, 1))).expectError(api.CodeOverloaded, "connections")
+		n.startSubmission(api.StageQueued, signSellerOperation(0, protocol.CancelOrder{})).expectUpdate(0, api.StageQueued)
 	})
 }
 
-func TestNoBacklogOfOutcomesOrConnectionsRefusesACancel(t *testing.T) {
-	runWithOverloadControl(t, func(t *testing.T, f *overloadFixture) {
-		for step := range 6000 {
-			f.isSigner = step >= 3000
-			f.delay = f.limitBacklogDelay(time.Hour)
-			time.Sleep(10 * time.Millisecond)
-			require.Equal(t, 1, f.computeAdmittedShare(classUrgent))
-		}
-	})
-}
-
-func TestEachClientMayExitAtAnyDelay(t *testing.T) {
-	runWithOverloadControl(t, func(t *testing.T, f *overloadFixture) {
-		f.removeMinRates()
-		f.delay = time.Hour
-		require.Equal(t, true, hasCode(f.admitSubmission(client{key: "flooder"}, true, false), api.CodeOverloaded))
-		for index := range exitsPerClientBurst + 1 {
-			require.Equal(t, index < exitsPerClientBurst, f.admitSubmission(client{key: "flooder"}, true, true) == nil)
-		}
-		require.NoError(t, f.admitSubmission(client{key: "other"}, true, true))
-		f.delay = 0
-		time.Sleep(time.Second)
-		require.Equal(t, []bool{true, true, true}, f.admitEachClass())
-	})
-}
-
-func TestMinimumRateCarriesABurstAndLightTrafficThroughAnyDelay(t *testing.T) {
-	runWithOverloadControl(t, func(t *testing.T, f *overloadFixture) {
-		const clientCount = 1000
-		require.Equal(t, clientCount, f.countAdmitted(classOrder, clientCount))
-		f.delay = time.Hour
-		require.Equal(t, burstSeconds*classLimits[classOrder].perSecondMin, f.countAdmitted(classOrder, clientCount))
-		time.Sleep(time.Second)
-		require.Equal(t, classLimits[classOrder].perSecondMin, f.countAdmitted(classOrder, clientCount))
-	})
-}
-
-func TestEachClientGetsOneTurnOfEqualLengthInARotation(t *testing.T) {
-	const share, stepCount = 0.25, 160
-	runWithOverloadControl(t, func(t *testing.T, f *overloadFixture) {
-		f.removeMinRates()
-		var startSteps []int
-		for index := range 20 {
-			sender, admittedCount := client{key: fmt.Sprint(index)}, 0
-			retryTime, wasAdmitted := time.Now(), f.computeRetryDelay(classOrder, sender, share) == 0
-			for step := range stepCount {
-				time.Sleep(rotationPeriod / stepCount)
-				retryDelay := f.computeRetryDelay(classOrder, sender, share)
-				require.Equal(t, true, retryDelay < retryDelayBase+retryDelayJitter)
-				if retryDelay == 0 {
-					admittedCount++
-				}
-				if retryDelay == 0 && !wasAdmitted {
-					require.Equal(t, false, time.Until(retryTime) > time.Millisecond)
-					startSteps = append(startSteps, step)
-				}
-				retryTime, wasAdmitted = time.Now().Add(retryDelay), retryDelay == 0
-			}
-			require.Equal(t, []int{share * stepCount, index + 1}, []int{admittedCount, len(startSteps)})
-		}
-		require.Equal(t, true, len(slices.Compact(startSteps)) > 1)
-	})
-}
-
-func TestSharedAddressIsNotRefusedAsAWhole(t *testing.T) {
-	runWithOverloadControl(t, func(t *testing.T, f *overloadFixture) {
-		f.removeMinRates()
-		results := map[bool]bool{}
-		for range 100 {
-			results[f.computeRetryDelay(classOrder, client{key: "proxy", isShared: true}, 0.5) == 0] = true
-		}
-		require.Equal(t, 2, len(results))
-	})
-}
-
-func TestRefusalsCauseFailoversAtBoundedRateAndThenPauses(t *testing.T) {
-	runWithOverloadControl(t, func(t *testing.T, f *overloadFixture) {
-		f.removeMinRates()
-		f.delay = time.Hour
-		for _, failoverCount := range []int{burstSeconds * failoversPerSecond, failoversPerSecond} {
-			for index := range 2 * failoverCount {
-				require.Equal(t, index >= failoverCount, f.computeOrderPause(client{}) > 0)
-				refusal, _ := errors.AsType[*api.Error](f.admitRequest(classPreflight, client{}))
-				require.Equal(t, index >= failoverCount, refusal.PauseOrders)
-			}
+func TestFloodedSignerClosesEachConnection(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.inputDelay.Store(int64(signerFloodDelay))
+		for isSigning, expected := range map[bool]string{true: "close", false: ""} {
+			n.status.Store(&NodeStatus{State: api.StateLive, Signing: isSigning})
 			time.Sleep(time.Second)
+			response := n.startRequest("/v1/status", nil)
+			<-response.flushed
+			require.Equal(t, expected, response.Header().Get("Connection"))
 		}
-	})
-}
-
-func TestFirstUpdateOfAnOverloadedNodePausesOrders(t *testing.T) {
-	n := startTestNode(t, withRealLedger(t, nil), func(options *Options) { options.getInputDelay = func() time.Duration { return time.Hour } })
-	n.server.overload.minRates[classPreflight].SetBurst(0)
-	n.server.overload.failoverRate.SetBurst(0)
-	request := api.SubmissionRequest{Transactions: [][]byte{signSellerOperation(0, protocol.CancelOrder{}).Encode()}, Until: api.StageQueued}
-	var update api.SubmissionUpdate
-	require.NoError(t, json.Unmarshal(n.postJSON(api.SubmissionsPath, request).body, &update))
-	require.Equal(t, true, update.PauseOrdersMs > 0)
-}
-
-func TestRetriesLeaveAClientItsRateOfSignatures(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limits, sender := newClientLimits(Options{}), client{key: "trader"}
-		for range burstSeconds * DefaultRequestsPerSecondMax {
-			require.NoError(t, limits.chargeClient(sender, 1))
-		}
-		require.NoError(t, limits.chargeSignatures(sender, burstSeconds*DefaultRequestsPerSecondMax))
-		require.ErrorContains(t, limits.chargeSignatures(sender, 1), "rate of signatures")
 	})
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // findProgress returns the state of the transaction of current, and sets current.isPolled. It returns nil if the
@@ -290,10 +289,7 @@ func (s *Server) renderOutcome(id ledger.Hash, outcome *outcomes.Outcome) *api.T
 		effect, paid := outcome.Effects[index], outcome.Operations[index].Payout
 		if effect.Order != nil {
 			order = new(renderer.RenderOrder(*effect.Order))
-			// An amended order's fills may be from earlier blocks.
-			request, _ := outcome.Operations[index].DecodeOperation(outcome.Sender)
-			replacement, _ := request.(protocol.ReplaceOrder)
-			if order.Status == api.OrderOpen && effect.Order.Remaining < effect.Order.Quantity && !replacement.Keeps.Has(protocol.KeepFills) {
+			if outcome.HasLastFill(index) {
 				order.LastFill = new(renderer.RenderInclusion(effect.Order.Origin))
 			}
 		}

@@ -98,7 +98,7 @@ func TestChangeOfTheFirstTransactionIsSentWhileTheLastIsUnchanged(t *testing.T) 
 		unsigned.Signatures = nil
 		response := n.startSubmission(api.StageFinal, withdrawal, unsigned)
 		update := response.expectUpdate(ledgerRoundTrip, api.StageMempool, api.StageRefused)
-		require.Equal(t, updateIntervalInitial-updateMargin, computeHeartbeatDelay(update))
+		require.Equal(t, n.server.traders.hub.GetHeartbeat()-updateMargin, computeHeartbeatDelay(update))
 		n.startSubmission(api.StageMempool, withdrawal).expectUpdate(0, api.StageMempool)
 		n.publishSigned(withdrawal)
 		response.expectUpdate(0, api.StageIncluded)

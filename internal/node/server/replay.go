@@ -9,12 +9,13 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
-	// restoredBlocksMax and restoreTimeout bound the replay that lets streams resume from before a restart.
-	restoredBlocksMax = 4096
-	restoreTimeout    = time.Minute
+	// restoredMsMax, in blocks of the profile, and restoreTimeout bound the replay that lets streams resume from before a restart.
+	restoredMsMax  = 4096 * ledger.DefaultIntervalMs
+	restoreTimeout = time.Minute
 	// These bound its wait for the replays that it cancels. A verification may be loading or saving a state.
 	verificationEndTimeout = 30 * time.Second
 	replayEndTimeout       = 3 * time.Second
@@ -46,8 +47,8 @@ func (s *Server) replayRecords(parentHeight, lastHeight uint64, handle func(*his
 		}
 	}
 	// An outage must not expire a recent cursor, so the replay starts again after it. It holds no state meanwhile.
-	// A replay above restoredBlocksMax must not preempt another.
-	for lastHeight-s.options.Backend.FindSnapshotHeight(parentHeight) <= restoredBlocksMax {
+	// A replay above restoredMsMax must not preempt another.
+	for lastHeight-s.options.Backend.FindSnapshotHeight(parentHeight) <= s.options.Genesis.Profile().CountBlocks(restoredMsMax) {
 		var hasOutage bool
 		s.verificationSlot.RunUrgentReplay(verificationEndTimeout, func() {
 			s.replaySlot.RunUrgentReplay(replayEndTimeout, func() { hasOutage = s.replayUntilOutage(parentHeight, lastHeight, handleOnce) })
@@ -76,7 +77,7 @@ func (s *Server) replayUntilOutage(parentHeight, lastHeight uint64, handle func(
 	defer cancel(nil)
 	replayer, err := s.newReplayer(parentHeight)
 	// LoadChain skips an invalid snapshot, so the chain can start below FindSnapshotHeight.
-	if err != nil || lastHeight-replayer.Chain.Head().Height > restoredBlocksMax {
+	if err != nil || lastHeight-replayer.Chain.Head().Height > s.options.Genesis.Profile().CountBlocks(restoredMsMax) {
 		return false
 	}
 	go func() {

@@ -105,6 +105,7 @@ func TestStreamRestorePreemptsABackfillWhichThenStartsAgain(t *testing.T) {
 }
 
 func TestStreamRestoreAboveItsBlockLimitPreemptsNoReplay(t *testing.T) {
+	const restoredBlocksMax = restoredMsMax / ledger.DefaultIntervalMs
 	for blockCount, expectsPreemption := range map[uint64]bool{restoredBlocksMax: true, restoredBlocksMax + 1: false} {
 		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 			lastHeight := n.Genesis.Start.Height + blockCount

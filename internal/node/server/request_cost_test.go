@@ -39,7 +39,7 @@ func TestClientThatDoesNotRetryKeepsNoReplayFromOthers(t *testing.T) {
 
 func TestCostliestRequestFitsTheBurstOfEveryRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limits := newClientLimits(Options{RequestsPerSecondMax: 1})
+		limits := newClientLimits(Options{RequestsPerSecondMax: 1}, ledger.ProfileStandard)
 		for _, cost := range []int{costAdmission, costMax, detailFillsMax / detailFillsPerCost} {
 			require.NoError(t, limits.chargeClient(client{key: "client"}, cost))
 		}

@@ -36,6 +36,7 @@ func (s *Server) registerRoutes() {
 	s.registerSubmissionRoutes()
 	s.registerCoinGeckoRoutes()
 	s.registerStreamRoute()
+	s.registerTraderStreamRoute()
 	correctSchemas(schemas)
 
 	encodeDocument := sync.OnceValues(func() ([]byte, error) { return json.Marshal(s.api.OpenAPI()) })
@@ -84,14 +85,22 @@ func (s *Server) registerStreamRoute() {
 	s.registerHandler("GET "+api.StreamPath, costState, s.serveStream)
 }
 
-func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) error {
+// checkUpgrade returns an error unless the node can serve request as a WebSocket.
+func (s *Server) checkUpgrade(request *http.Request) error {
 	if _, err := s.getServingStatus(); err != nil {
 		return err
 	}
 	if !request.ProtoAtLeast(1, 1) || !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") ||
 		!strings.Contains(strings.ToLower(strings.Join(request.Header.Values("Connection"), ",")), "upgrade") {
 		return render.NewError(api.CodeUpgradeRequired, "%s is a WebSocket, but the request asks for no upgrade; "+
-			"a reverse proxy must use HTTP/1.1 and forward the Upgrade and Connection headers", api.StreamPath)
+			"a reverse proxy must use HTTP/1.1 and forward the Upgrade and Connection headers", request.URL.Path)
+	}
+	return nil
+}
+
+func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.checkUpgrade(request); err != nil {
+		return err
 	}
 	sender := getClient(request.Context())
 	release, err := s.limits.admitSubscriber(sender)

@@ -23,6 +23,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/node/admission"
 	"github.com/kaldera-market/kaldera/internal/node/background"
 	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/gateway"
@@ -87,7 +88,7 @@ type Options struct {
 	historyCloseTimeout time.Duration
 	// getTime, unless nil, replaces the clock with which statements compare the time of a block.
 	getTime func() time.Time
-	// getInputDelay, unless nil, replaces the measurement of overload.
+	// getInputDelay, unless nil, replaces the measurement of the wait for the processor.
 	getInputDelay func() time.Duration
 }
 
@@ -96,22 +97,23 @@ type Server struct {
 	options     Options
 	genesisHash ledger.Hash
 	// descriptor is the encoded protocol.Network whose hash is networkID.
-	descriptor                   []byte
-	networkID                    ledger.Hash
-	history                      *history.Store
-	feed                         chainfeed.Feed
-	gatewayBlocks, historyBlocks *chainfeed.Subscription
-	hub                          *stream.Hub
-	limits                       *clientLimits
-	overload                     *overloadControl
-	delayProbe                   priority.DelayProbe
-	listener                     pacedListener
-	metrics                      *metrics
-	mux                          *http.ServeMux
-	api                          huma.API
-	gateway                      *gateway.Gateway
-	ledgerProxy                  *ledgerProxy
-	replaySlot                   *background.Slot
+	descriptor                                []byte
+	networkID                                 ledger.Hash
+	history                                   *history.Store
+	feed                                      chainfeed.Feed
+	gatewayBlocks, historyBlocks, quoteBlocks *chainfeed.Subscription
+	hub                                       *stream.Hub
+	limits                                    *clientLimits
+	policy                                    *admission.Policy
+	traders                                   traderStreams
+	delayProbe                                priority.DelayProbe
+	listener                                  pacedListener
+	metrics                                   *metrics
+	mux                                       *http.ServeMux
+	api                                       huma.API
+	gateway                                   *gateway.Gateway
+	ledgerProxy                               *ledgerProxy
+	replaySlot                                *background.Slot
 	// verificationSlot is separate, because a backfill that waits for disk space keeps replaySlot.
 	verificationSlot *background.Slot
 	// workers bounds the costly reads that run at once. Lookups of transactions have lookupWorkers, so that
@@ -127,6 +129,7 @@ type Server struct {
 	confirmedPauseCount atomic.Uint64
 	reportedHeight      monotonicHeight
 
+	marketQuotes        atomic.Pointer[marketQuotes]
 	reserves            atomic.Pointer[api.Reserves]
 	recentBlocks        prover.RecentBlocks
 	inclusions          *prover.Inclusions
@@ -157,7 +160,7 @@ func New(options Options) (*Server, error) {
 		genesisHash:      network.GenesisHash,
 		descriptor:       network.Encode(),
 		networkID:        network.ComputeID(),
-		limits:           newClientLimits(options),
+		limits:           newClientLimits(options, options.Genesis.Profile()),
 		mux:              http.NewServeMux(),
 		workers:          semaphore.NewWeighted(workerCount),
 		lookupWorkers:    semaphore.NewWeighted(workerCount),
@@ -167,12 +170,14 @@ func New(options Options) (*Server, error) {
 	s.gatewayBlocks = s.feed.Subscribe(gatewayBacklogWeightMax)
 	// Outcomes are more urgent, and a client that finds its transaction in the history must also find its effect on the wallet.
 	s.historyBlocks = s.gatewayBlocks.Handled.Subscribe(historyBacklogWeightMax)
+	s.quoteBlocks = s.feed.Subscribe(0)
 	s.inclusions = prover.NewInclusions(network, &s.recentBlocks)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if options.getInputDelay == nil {
-		options.getInputDelay = s.measureDelay
+		s.options.getInputDelay = s.delayProbe.GetDelay
 	}
-	s.overload = newOverloadControl(options.getInputDelay, func() bool { return !options.IsGateway && options.Backend.GetStatus().Signing }, s.limits.lacksConnections)
+	s.policy = s.newAdmissionPolicy()
+	s.traders.hub = s.newSessionHub()
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
 	s.books, _ = lru.New[bookKey, encodedBook](cachedBooksMax) // It fails only for a size below 1.
 	s.pendingTransactions, _ = lru.New[pendingKey, struct{}](pendingTransactionsMax)
@@ -212,7 +217,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() { s.followChain(ctx) })
 	group.Go(func() { s.publishValues(ctx, s.hub.PublishSharedValues) })
 	group.Go(func() { s.publishValues(ctx, s.hub.PublishAccountValues) })
-	s.listener.Listener, s.listener.isFlooded = listener, s.overload.isSignerOverloaded
+	s.listener.Listener, s.listener.isFlooded = listener, s.isSignerOverloaded
 	connectionsMax := httpserve.DefaultConnectionsMax
 	if s.options.IsGateway {
 		// Each trader with a stream also has a connection for requests.

@@ -60,15 +60,25 @@ func (l *steppedLedger) GetCommittedAccount(ctx context.Context, address ledger.
 type steppedNode struct {
 	*testNode
 	base *steppedLedger
+	// inputDelay is the time.Duration for which input waits for the processor.
+	inputDelay atomic.Int64
 }
 
 func runWithSteppedNode(t *testing.T, run func(*testing.T, *steppedNode)) {
-	network := historytest.NewNetwork(t)
+	runWithProfile(t, ledger.ProfileStandard, run)
+}
+
+func runWithProfile(t *testing.T, profile ledger.Profile, run func(*testing.T, *steppedNode)) {
+	genesis := replaytest.NewGenesis(historytest.OperatorCount, historytest.TraderCount)
+	genesis.SetProfile(profile)
+	network := historytest.NewNetworkFromGenesis(t, genesis)
+	network.IntervalMs = profile.IntervalMs()
 	synctest.Test(t, func(t *testing.T) {
 		n := &steppedNode{testNode: newTestNode(t, network)}
 		n.base = &steppedLedger{stubLedger: n.ledger}
 		n.base.code.Store(ledger.SubmitAccepted)
 		n.options.Ledger = n.base
+		n.options.getInputDelay = func() time.Duration { return time.Duration(n.inputDelay.Load()) }
 		n.server = require.Value(New(n.options))
 		n.server.limits.setConnectionCapacity(httpserve.DefaultConnectionsMax)
 		var running sync.WaitGroup

@@ -12,15 +12,16 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// refreshIntervalBlocks is the age at which a value with a queue position, or from an incomplete history, is read again.
-const refreshIntervalBlocks = 20
+// refreshIntervalMs is the age at which a value with a queue position, or from an incomplete history, is read again.
+const refreshIntervalMs = ledger.MinuteMs
 
 // newAccountValueReader returns the reader of a portfolio or history topic. It competes for a worker like a request.
 func (s *Server) newAccountValueReader(subject stream.Subject) stream.ValueReader {
 	var cache closureCache
 	return func(ctx context.Context) (value stream.Value, err error) {
 		nextCache := cache
-		err = s.runOnWorker(ctx, s.workers, func(context.Context) error {
+		// One read serves every subscriber of the topic.
+		err = s.runOnWorker(context.WithValue(ctx, clientContextKey{}, client{key: "topics", isShared: true}), s.workers, func(context.Context) error {
 			value, err = readHistory(s, 0, func(r *historyReader) (stream.Value, error) {
 				var content api.StreamMessage
 				if subject.Prefix == api.TopicPortfolioPrefix {
@@ -62,7 +63,7 @@ func (r *historyReader) computeExpiryHeight(content *api.StreamMessage) uint64 {
 	isUnpaid := func(payout api.Payout) bool { return payout.Status != api.PayoutPaid }
 	isComplete := r.view.GetCoverage(history.ClassBlocks, history.ClassFunds, history.ClassTrades, history.ClassOrders).Complete
 	if !isComplete || (content.History != nil && slices.ContainsFunc(content.History.Payouts, isUnpaid)) {
-		heights = append(heights, r.asOf.Height+refreshIntervalBlocks)
+		heights = append(heights, r.asOf.Height+r.server.options.Genesis.Profile().CountBlocks(refreshIntervalMs))
 	}
 	if portfolio := content.Portfolio; portfolio != nil {
 		// The table may be loaded, or the node may reach its block, without a block that concerns the account.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 type testStream struct {
@@ -189,7 +190,7 @@ func TestSubscribersBeyondLimitAreRefused(t *testing.T) {
 }
 
 func TestStreamsLeaveConnectionsForOrders(t *testing.T) {
-	limits := newClientLimits(Options{})
+	limits := newClientLimits(Options{}, ledger.ProfileStandard)
 	limits.setConnectionCapacity(1000)
 	for range 850 {
 		require.Value(limits.admitSubscriber(client{isShared: true}))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -11,7 +12,6 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -23,33 +23,18 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func TestFloodedNodeAdmitsItsMinimumRateAWithdrawalAndARepetition(t *testing.T) {
-	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
-		n.server.overload = newOverloadControl(func() time.Duration { return time.Minute }, func() bool { return false }, func() bool { return false })
-		time.Sleep(time.Minute)
-		cancel := signSellerOperation(0, protocol.CancelOrder{})
-		update := n.startSubmission(api.StageFinal, cancel).expectUpdate(ledgerRoundTrip, api.StageMempool)
-		require.Equal(t, overloadedUpdateInterval-updateMargin, computeHeartbeatDelay(update))
-		n.server.overload.minRates[classUrgent].SetBurst(0)
-		n.startSubmission(api.StageQueued, signSellerOperation(1, protocol.CancelOrder{})).expectError(api.CodeOverloaded, "")
-		n.startSubmission(api.StageQueued, cancel).expectUpdate(0, api.StageMempool)
-		n.startSubmission(api.StageQueued, signSellerOperation(1, sellerWithdrawal)).expectUpdate(0, api.StageQueued)
-	})
-}
-
 type closedListener struct{ net.Listener }
 
 func (closedListener) Accept() (net.Conn, error) { return nil, net.ErrClosed }
 
 func TestSignerPacesNewConnectionsOnlyDuringAndShortlyAfterAFlood(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var delay time.Duration
-		control := newOverloadControl(func() time.Duration { return delay }, func() bool { return true }, nil)
-		listener := &pacedListener{Listener: closedListener{}, isFlooded: control.isSignerOverloaded}
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.status.Store(&NodeStatus{State: api.StateLive, Signing: true})
+		listener := &pacedListener{Listener: closedListener{}, isFlooded: n.server.isSignerOverloaded}
 		for _, step := range []struct{ delay, elapsed, expected time.Duration }{
 			{0, 0, 0}, {time.Minute, time.Minute, floodedAcceptInterval}, {0, time.Second, floodedAcceptInterval}, {0, time.Second, 0},
 		} {
-			delay = step.delay
+			n.inputDelay.Store(int64(step.delay))
 			time.Sleep(step.elapsed)
 			startTime := time.Now()
 			_, err := listener.Accept()
@@ -102,25 +87,29 @@ func TestLedgersFailureIsNeitherAnAnswerNorCached(t *testing.T) {
 
 func TestUrgentTransactionCarriesOnlyItsClientsAllowanceOfOrders(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
-		n.server.overload.lacksConnections = func() bool { return true }
+		n.server.policy.LimitOrders(0)
+		n.server.limits.setConnectionCapacity(-8)
 		sequence := uint64(0)
 		isAdmitted := func(orderCount int, last protocol.Operation) bool {
 			var transactions [][]byte
 			for _, operation := range append(slices.Repeat([]protocol.Operation{newOrder(1, protocol.Sell, 4000, 1000)}, orderCount), last) {
 				transactions, sequence = append(transactions, signSellerOperation(sequence, operation).Encode()), sequence+1
 			}
-			time.Sleep(time.Duration(len(transactions)) * time.Second / DefaultRequestsPerSecondMax)
+			time.Sleep(time.Second)
 			_, err := n.server.forwardTransactions(newClientContext(t, "client"), transactions, false)
 			require.Equal(t, true, err == nil || hasCode(err, api.CodeOverloaded))
 			return err == nil
 		}
 		require.Equal(t, []bool{false, true}, []bool{isAdmitted(1, protocol.NoOp{}), isAdmitted(0, protocol.NoOp{})})
-		for _, expected := range []bool{true, true, true, true, false} {
-			require.Equal(t, expected, isAdmitted(api.SubmitTransactionsMax-1, protocol.CancelOrder{}))
+		carriedCount := 0
+		for carriedCount < 1000 && isAdmitted(api.SubmitTransactionsMax-1, protocol.CancelOrder{}) {
+			carriedCount += api.SubmitTransactionsMax - 1
 		}
-		require.Equal(t, true, isAdmitted(0, protocol.CancelOrder{}))
-		require.Equal(t, true, isAdmitted(api.SubmitTransactionsMax-1, protocol.CancelAll{}))
-		time.Sleep(10 * time.Second)
+		if carriedCount < 300 || carriedCount > 800 {
+			t.Errorf("cancels carried %d orders, expected 300 to 800", carriedCount)
+		}
+		require.Equal(t, []bool{true, true}, []bool{isAdmitted(0, protocol.CancelOrder{}), isAdmitted(api.SubmitTransactionsMax-1, protocol.CancelAll{})})
+		n.server.policy.LimitOrders(math.Inf(1))
 		require.Equal(t, true, isAdmitted(api.SubmitTransactionsMax-1, protocol.CancelOrder{}))
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/node/admission"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -205,13 +206,13 @@ func TestWalletComesFromTheTableOnlyWhileThatIsCurrent(t *testing.T) {
 	})
 }
 
-func TestOnlyNewTransactionsCountTowardAClientsSignatures(t *testing.T) {
+func TestOnlyNewTransactionsCountTowardAClientsRate(t *testing.T) {
 	runWithSteppedNode(t, func(_ *testing.T, n *steppedNode) {
-		n.server.limits.signatureRate = newClientRate(1, 2)
 		held, unsigned := signSellerOperation(0, protocol.NoOp{}), signSellerOperation(1, protocol.NoOp{})
 		unsigned.Signatures = nil
 		n.startSubmission(api.StageQueued, held, unsigned).expectUpdate(0, api.StageQueued, api.StageRefused)
-		n.startSubmission(api.StageQueued, unsigned).expectError(api.CodeRateLimited, "signatures")
+		n.exhaustBalance(admission.ClassUrgent)
+		n.startSubmission(api.StageQueued, unsigned).expectError(api.CodeRateLimited, "rate of transactions")
 		n.startSubmission(api.StageQueued, slices.Repeat([]*ledger.SignedTransaction{held}, api.SubmitTransactionsMax)...).
 			expectUpdate(0, slices.Repeat([]api.Stage{api.StageQueued}, api.SubmitTransactionsMax)...)
 	})

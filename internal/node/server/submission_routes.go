@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"reflect"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/admission"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
@@ -148,41 +150,73 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 		return nil, err
 	}
 	s.gateway.Activate()
-	s.gateway.Verifier.VerifyTransactions(slices.DeleteFunc(slices.Clone(request.Transactions), s.gateway.Forwarder.IsHeld))
-	receipts, err := s.gateway.Forwarder.Submit(request)
-	if err != nil {
-		return nil, s.overload.newOverloadError(err.Error()+", so nothing was submitted", 0)
+	receipts, err := s.enqueueRequest(ctx, request)
+	switch {
+	case err == nil:
+		return receipts, nil
+	case errors.Is(err, ctx.Err()):
+		return nil, newLedgerUnavailableError()
+	default:
+		return nil, render.NewError(api.CodeOverloaded, "%v, so nothing was submitted; retry or use another node", err)
 	}
-	return receipts, nil
+}
+
+// enqueueRequest is Forwarder.Submit with the signatures verified in a batch.
+func (s *Server) enqueueRequest(ctx context.Context, request forwarder.Request) ([]forwarder.Receipt, error) {
+	if !slices.ContainsFunc(request.Transactions, func(transaction *forwarder.Transaction) bool { return !s.gateway.Forwarder.IsHeld(transaction) }) {
+		return s.gateway.Forwarder.Submit(request)
+	}
+	type result struct {
+		receipts []forwarder.Receipt
+		err      error
+	}
+	results := make(chan result, 1)
+	s.gateway.Forwarder.Enqueue(request, func(receipts []forwarder.Receipt, err error) { results <- result{receipts, err} })
+	select {
+	case submitted := <-results:
+		return submitted.receipts, submitted.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // admitTransactions applies the limits of the client and of the node. They count only the transactions that the node
 // does not hold yet, so that a client which repeats its requests in an overload does not lock itself out.
 func (s *Server) admitTransactions(sender client, request *forwarder.Request) error {
-	signatureCount, deferrableCount := 0, 0
+	signatureCount, orderBytes, urgentBytes := 0, 0, 0
 	for _, transaction := range request.Transactions {
-		if !s.gateway.Forwarder.IsHeld(transaction) {
-			signatureCount += max(1, len(transaction.Signed.Signatures))
-			if !transaction.IsUrgent {
-				deferrableCount++
-			}
+		if s.gateway.Forwarder.IsHeld(transaction) {
+			continue
+		}
+		if signatureCount += max(1, len(transaction.Signed.Signatures)); transaction.IsUrgent {
+			urgentBytes += transaction.EncodedBytes
+		} else {
+			orderBytes += transaction.EncodedBytes
 		}
 	}
+	if signatureCount > requestSignaturesMax {
+		return render.NewError(api.CodeTooLarge, "the transactions have %d signatures, the maximum is %d", signatureCount, requestSignaturesMax)
+	}
+	last := request.Transactions[len(request.Transactions)-1]
+	// A no-op lowers no risk, so it carries no order.
+	carriesOrders := last.IsUrgent && slices.ContainsFunc(last.Signed.Transaction.Operations, func(operation ledger.Operation) bool { return !isNoOp(operation) })
 	switch {
 	case signatureCount == 0:
 		return nil
-	case signatureCount > requestSignaturesMax:
-		return render.NewError(api.CodeTooLarge, "the transactions have %d signatures, the maximum is %d", signatureCount, requestSignaturesMax)
-	default:
-		lastOperations := request.Transactions[len(request.Transactions)-1].Signed.Transaction.Operations
-		if deferrableCount > 0 && request.IsUrgent() {
-			request.IsDeferrable = !s.limits.tryInheritPriority(sender, deferrableCount, lastOperations)
+	case !last.IsUrgent || (orderBytes > 0 && !carriesOrders):
+		request.IsDeferrable = true
+		return s.admitOrderRequest(sender, orderBytes+urgentBytes)
+	case orderBytes > 0:
+		// A client's cancels cannot use up what its withdrawal or its cancellation of all orders needs.
+		overdraftBytes := float64(admission.OverdraftBytes)
+		if slices.ContainsFunc(last.Signed.Transaction.Operations, isWithdrawOrCancelAll) {
+			overdraftBytes *= 2
 		}
-		if err := s.overload.admitSubmission(sender, request.IsUrgent(), slices.ContainsFunc(lastOperations, isWithdrawOrCancelAll)); err != nil {
+		if err := s.admitOrders(sender, orderBytes, overdraftBytes); err != nil {
 			return err
 		}
-		return s.limits.chargeSignatures(sender, signatureCount)
 	}
+	return s.admitUrgent(sender, urgentBytes, 0, last)
 }
 
 // isWithdrawOrCancelAll reports whether operation withdraws or cancels all orders, which a trader rarely needs to repeat.

@@ -21,22 +21,19 @@ import (
 const (
 	// firstUpdateDelay is how long the first update waits for the ledger's answer, which saves one write.
 	firstUpdateDelay = api.FirstUpdateMsMax * time.Millisecond / 2
-	// The time between two updates is an eighth of the time waited so far, within these bounds.
-	updateIntervalInitial = 2 * time.Second
+	// The time between two updates is an eighth of the time waited so far, from the trader stream's heartbeat up to updateIntervalMax.
 	updateIntervalMax     = 20 * time.Second
 	updateIntervalDivisor = 8
-	// nextBlockUpdateInterval follows the update that reports stage mempool. The next block of 3 s normally brings another,
-	// so no heartbeat is needed. A client then detects a dead node as late as if it had died just after one heartbeat.
-	nextBlockUpdateInterval = 2*updateIntervalInitial - updateMargin
-	// finalityUpdateInterval covers the blocks until finality. A node that dies in them delays no order and no payment.
-	finalityUpdateInterval = 8 * time.Second
-	// overloadedUpdateInterval spares most heartbeats, and keeps clients from leaving a node that is merely late.
-	overloadedUpdateInterval = 8 * time.Second
+	// The update that reports stage mempool promises the next within nextBlockHeartbeats, because the next block normally
+	// brings one. A client then detects a dead node as late as if it had died just after one heartbeat.
+	nextBlockHeartbeats = 2
+	// finalityHeartbeats covers the blocks until finality. A node that dies in them delays no order and no payment.
+	finalityHeartbeats = 4
+	// overloadedHeartbeats spares most heartbeats, and keeps clients from leaving a node that is merely late.
+	overloadedHeartbeats = 4
 	// updateMargin is how much earlier than promised a heartbeat is due, since a busy node's timers are late.
 	updateMargin       = 200 * time.Millisecond
 	updateWriteTimeout = 15 * time.Second
-	// ledgerSilenceMax exceeds an election of the ledger's leader. After it, clients should try another node.
-	ledgerSilenceMax = 3 * time.Second
 )
 
 // transactionWait is the wait of one request for one transaction.
@@ -131,6 +128,7 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 	}
 	startTime, heartbeat := time.Now(), time.NewTimer(firstUpdateDelay)
 	defer heartbeat.Stop()
+	heartbeatInterval := w.server.traders.hub.GetHeartbeat()
 	if w.until == api.StageQueued {
 		w.startHistorySearch(false)
 	}
@@ -147,14 +145,14 @@ func (w *waiter) run(ctx context.Context, send func(*api.SubmissionUpdate) error
 			return send(w.takeUpdate(0))
 		}
 		if isDue || (summary.hasUnsent && (w.hasSent || !summary.hasQueued)) {
-			interval := summary.computeUpdateInterval(time.Since(startTime))
-			if w.server.overload.isShedding() {
-				interval = max(interval, overloadedUpdateInterval)
+			interval := summary.computeUpdateInterval(time.Since(startTime), heartbeatInterval)
+			if w.server.isShedding() {
+				interval = max(interval, overloadedHeartbeats*heartbeatInterval)
 			}
 			if err := send(w.takeUpdate(interval)); err != nil {
 				return err
 			}
-			heartbeat.Reset(interval - updateMargin)
+			heartbeat.Reset(interval - min(updateMargin, interval/10))
 			isDue = false
 		}
 		if !summary.hasPolled {
@@ -195,13 +193,13 @@ type waitSummary struct {
 }
 
 // computeUpdateInterval returns the time within which an update promises the next, once the request has waited for elapsed.
-func (s waitSummary) computeUpdateInterval(elapsed time.Duration) time.Duration {
-	intervalMin := updateIntervalInitial
+func (s waitSummary) computeUpdateInterval(elapsed, heartbeat time.Duration) time.Duration {
+	intervalMin := heartbeat
 	switch {
 	case s.isSettled:
-		intervalMin = finalityUpdateInterval
+		intervalMin = finalityHeartbeats * heartbeat
 	case s.hasUnsent && !s.needsHeartbeats:
-		intervalMin = nextBlockUpdateInterval
+		intervalMin = nextBlockHeartbeats*heartbeat - updateMargin
 	}
 	return min(max(elapsed/updateIntervalDivisor, intervalMin), updateIntervalMax)
 }
@@ -307,7 +305,7 @@ func (w *waiter) takeUpdate(interval time.Duration) *api.SubmissionUpdate {
 	}
 	update := &api.SubmissionUpdate{AsOf: status.newAsOf(status.Head, status.Final.Height), NextUpdateMs: uint64(interval.Milliseconds())}
 	// A fork in progress is no reason to leave the node.
-	update.Stale = !status.isCurrent() || w.server.gateway.Forwarder.GetLedgerSilence() > ledgerSilenceMax
+	update.Stale = !status.isCurrent() || w.server.isLedgerSilent()
 	if status.Settlement.State != api.SettlementPaying {
 		update.Settlement = status.Settlement
 	}
@@ -334,7 +332,7 @@ func (s *Server) streamUpdates(writer http.ResponseWriter, request *http.Request
 	writer.Header().Set("Content-Type", api.SubmissionContentType)
 	// By default nginx holds a response back until its buffer is full.
 	writer.Header().Set("X-Accel-Buffering", "no")
-	orderPause := s.overload.computeOrderPause(getClient(request.Context()))
+	orderPause := s.computeOrderPause(getClient(request.Context()))
 	err := w.run(request.Context(), func(update *api.SubmissionUpdate) error {
 		update.PauseOrdersMs, orderPause = uint64(orderPause.Milliseconds()), 0
 		// A deadline that has passed cannot be extended, so this one lasts beyond the next update.

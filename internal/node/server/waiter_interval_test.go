@@ -21,8 +21,8 @@ func expectPromises(t *testing.T, server *Server, waits []transactionWait, expec
 	w := &waiter{server: server, waits: waits, until: api.StageFinal}
 	for _, expectedMs := range []int64{expectedFirstMs, expectedSecondMs} {
 		summary := require.Value(w.refreshWaits(newClientContext(t, "client")))
-		require.Equal(t, expectedMs, summary.computeUpdateInterval(0).Milliseconds())
-		require.Equal(t, 20*time.Second, summary.computeUpdateInterval(time.Hour))
+		require.Equal(t, expectedMs, summary.computeUpdateInterval(0, 2*time.Second).Milliseconds())
+		require.Equal(t, 20*time.Second, summary.computeUpdateInterval(time.Hour, 2*time.Second))
 		w.takeUpdate(0)
 	}
 }

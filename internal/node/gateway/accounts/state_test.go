@@ -32,3 +32,5 @@ func TestTableOfAnOrphanOrOfTooOldABlockIsDiscarded(t *testing.T) {
 		require.Equal(t, false, f.table.IsLoaded())
 	}
 }
+
+const recentBlocksMax = downloadMsMax / ledger.DefaultIntervalMs

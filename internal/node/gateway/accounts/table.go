@@ -8,11 +8,14 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// recentBlocksMax is the number of blocks that may pass while the ledger's table is being downloaded.
-const recentBlocksMax = 12
+// downloadMsMax is the time whose blocks are kept, because they may pass while the ledger's table is being downloaded.
+const downloadMsMax = 36 * ledger.SecondMs
 
 // Table is the ledger's accounts. It is safe for concurrent use, and its zero value needs a Load.
 type Table struct {
+	// Profile must be set before the first block.
+	Profile ledger.Profile
+
 	mutex sync.RWMutex
 	// recent ends with the node's head, and each block is the parent of the next.
 	recent []*blockChanges
@@ -57,7 +60,7 @@ func (t *Table) AddBlock(block *ledger.Block, hash ledger.Hash) {
 			t.state.revertBlock(replaced)
 		}
 	}
-	t.recent = slices.Concat(t.recent[max(0, keptCount-recentBlocksMax+1):keptCount], []*blockChanges{changes})
+	t.recent = slices.Concat(t.recent[max(0, keptCount-int(t.Profile.CountBlocks(downloadMsMax))+1):keptCount], []*blockChanges{changes})
 	if t.state != nil {
 		t.advanceState()
 	}

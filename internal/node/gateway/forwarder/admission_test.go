@@ -16,30 +16,30 @@ func newFiller(sizeBytes int) []ledger.Operation {
 	return slices.Repeat([]ledger.Operation{{Data: make([]byte, ledger.DataBytesMax)}}, sizeBytes/ledger.DataBytesMax)
 }
 
-func TestSlowLedgerRefusesOrdersAndSendsCancelsFirst(t *testing.T) {
+func (f *fixture) expectQueueDelay(isExpected bool) {
+	f.t.Helper()
+	if _, delay, _ := f.GetDelays(); (delay > 0) != isExpected {
+		f.t.Fatalf("the queue's delay is %s, but a delay is expected: %t", delay, isExpected)
+	}
+}
+
+func TestSlowLedgerReportsADelayAndGetsCancelsFirst(t *testing.T) {
 	const fillerCount = 40
 	runWithFixture(t, fillerCount+2, func(f *fixture) {
 		for keyIndex := range fillerCount {
 			f.submitOne(f.signOperations(keyIndex, 0, newFiller(batchBytesMax)))
 		}
 		predecessor, otherSenderOrder := f.submitOne(f.signOperations(fillerCount, 0, order)), f.submitOne(f.signOperations(fillerCount+1, 0, order))
-		time.Sleep(fairShareDelay + roundTrip)
-		require.Value(f.submitRequest("heavy", f.signOperations(0, 1, newFiller(batchBytesMax)), f.signOperations(0, 2, newFiller(batchBytesMax)),
-			f.signOperations(0, 3, newFiller(batchBytesMax))))
-		f.expectRefusal(ErrQueueDelay, "heavy", f.signOperations(0, 4, order))
-		f.expectRefusal(nil, "light", f.signOperations(1, 1, order))
-
-		time.Sleep(queueDelayMax - fairShareDelay)
-		f.expectRefusal(ErrQueueDelay, "light", f.signOperations(1, 2, order))
-		f.expectRefusal(nil, "light", f.signOperations(1, 1, order))
+		time.Sleep(3 * roundTrip)
+		f.expectQueueDelay(true)
 		urgent := f.submitOne(f.signOperations(fillerCount, 1, cancel))
-		time.Sleep(2 * roundTrip)
+		time.Sleep(2*roundTrip + standard.batchInterval)
 		f.expectStage(api.StageMempool, predecessor, urgent)
 		f.expectStage(api.StageQueued, otherSenderOrder)
 
 		time.Sleep(blockInterval)
 		f.expectStage(api.StageMempool, otherSenderOrder)
-		f.expectRefusal(nil, "light", f.signOperations(1, 2, order))
+		f.expectQueueDelay(false)
 	})
 }
 
@@ -49,9 +49,10 @@ func TestElectionIsNoOverload(t *testing.T) {
 		f.useLedger(func() { f.extraDelay = blockInterval })
 		for keyIndex := range accountCount {
 			f.expectRefusal(nil, strconv.Itoa(keyIndex), f.signOperations(keyIndex, 0, order))
-			time.Sleep(2 * batchInterval)
+			f.expectQueueDelay(false)
+			time.Sleep(2 * standard.batchInterval)
 			if keyIndex == accountCount/2 {
-				require.Equal(f.t, true, f.GetLedgerSilence() > 2*queueDelayMax)
+				require.Equal(f.t, true, f.GetLedgerSilence() > 1500*time.Millisecond)
 				f.useLedger(func() { f.extraDelay = 0 })
 			}
 		}
@@ -69,6 +70,7 @@ func TestOneClientCannotFillThePool(t *testing.T) {
 		}
 		require.ErrorContains(f.t, err, ErrClientShare.Error())
 		require.Equal(f.t, true, f.GetStats().MemoryBytes <= memoryBytesMax/deferrableShareDivisor)
+		f.expectRefusal(ErrClientShare, "second address", f.signOperations(0, 1000, filler))
 		f.expectRefusal(nil, "other", f.signOperations(1, 0, filler))
 		f.expectRefusal(nil, "filler", f.signOperations(1, 1, cancel))
 	})
@@ -77,7 +79,7 @@ func TestOneClientCannotFillThePool(t *testing.T) {
 func TestOverdueLaneTakesOnlyCancelsAndItsMissingPredecessor(t *testing.T) {
 	runWithFixture(t, 2, func(f *fixture) {
 		f.submitOne(f.signOperations(0, 1, order))
-		f.produceBlocks(omissionBlocks)
+		f.produceBlocks(standard.omissionBlocks)
 		f.expectRefusal(nil, "", f.signOperations(0, 2, order))
 		f.produceBlocks(1)
 		f.expectRefusal(ErrLaneOverdue, "", f.signOperations(0, 3, order))
@@ -92,10 +94,11 @@ func TestOverdueLaneTakesOnlyCancelsAndItsMissingPredecessor(t *testing.T) {
 func TestSlowAnswersToLightTrafficAreNoOverload(t *testing.T) {
 	const accountCount = 300
 	runWithFixture(t, accountCount, func(f *fixture) {
-		f.useLedger(func() { f.extraDelay = 2 * queueDelayMax })
+		f.useLedger(func() { f.extraDelay = 1500 * time.Millisecond })
 		for index := range 4 * accountCount {
 			f.expectRefusal(nil, "", f.signOperations(index%accountCount, uint64(index/accountCount), order))
-			time.Sleep(batchInterval / 4)
+			f.expectQueueDelay(false)
+			time.Sleep(standard.batchInterval / 4)
 		}
 	})
 }
@@ -106,6 +109,7 @@ func TestBacklogOfAnOutageIsNoOverload(t *testing.T) {
 		f.setFault(losesRequests)
 		for keyIndex := range accountCount {
 			f.expectRefusal(nil, strconv.Itoa(keyIndex), f.signOperations(keyIndex, 0, newFiller(batchBytesMax/2)))
+			f.expectQueueDelay(false)
 			time.Sleep(submissionInterval)
 			if keyIndex == accountCount/2 {
 				f.setFault(noFault)
@@ -118,14 +122,14 @@ func TestBacklogOfAnOutageIsNoOverload(t *testing.T) {
 func TestLedgerThatStaysSlowGetsOneCatchUp(t *testing.T) {
 	const fillerCount = 40
 	runWithFixture(t, fillerCount+1, func(f *fixture) {
-		f.useLedger(func() { f.extraDelay = 2 * outageThreshold })
+		f.useLedger(func() { f.extraDelay = 2 * standard.outageThreshold })
 		for keyIndex := range fillerCount {
 			f.submitOne(f.signOperations(keyIndex, 0, newFiller(batchBytesMax)))
 		}
-		time.Sleep(catchUpDuration)
-		f.expectRefusal(nil, "light", f.signOperations(fillerCount, 0, order))
-		time.Sleep(catchUpDuration)
-		f.expectRefusal(ErrQueueDelay, "light", f.signOperations(fillerCount, 1, order))
+		time.Sleep(standard.catchUpDuration)
+		f.expectQueueDelay(false)
+		time.Sleep(standard.catchUpDuration)
+		f.expectQueueDelay(true)
 	})
 }
 
@@ -143,6 +147,7 @@ func TestResubmissionsAfterAForkAreNoOverload(t *testing.T) {
 		f.HandleBlock(1) // An empty block replaces the first.
 		for keyIndex := range laneCount {
 			f.expectRefusal(nil, "heavy", f.signOperations(keyIndex, 1, order))
+			f.expectQueueDelay(false)
 			time.Sleep(roundTrip / 2)
 		}
 	})

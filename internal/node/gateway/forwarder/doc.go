@@ -1,4 +1,4 @@
-// Package forwarder delivers traders' transactions to the ledger. It sends them in batches, each lane in order,
+// Package forwarder delivers traders' transactions to the ledger. It verifies and sends them in batches,
 // keeps them until they are final, and submits them again after a fork, a ledger failover or an omission.
 //
 // The pool holds the state and makes every decision, with time as an input. The Forwarder adds the lock, the

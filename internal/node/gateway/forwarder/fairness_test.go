@@ -34,13 +34,13 @@ func TestOverdueTransactionsOfOneClientDelayNoOtherClient(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		f.produceBlocks(retryBlocksMax - 1)
+		f.produceBlocks(standard.retryBlocksMax - 1)
 		nextSequence := uint64(0)
 		expectPromptAdmission := func() {
 			for range 4 {
 				receipt := f.submitOne(f.signOperations(laneCount, nextSequence, order))
 				nextSequence++
-				time.Sleep(2*roundTrip + 2*batchInterval)
+				time.Sleep(2*roundTrip + 2*standard.batchInterval)
 				f.expectStage(api.StageMempool, receipt)
 			}
 		}
@@ -54,7 +54,7 @@ func TestOverdueTransactionsOfOneClientDelayNoOtherClient(t *testing.T) {
 		f.produceBlocks(1)
 		f.useLedger(func() { f.arrivals = nil })
 		time.Sleep(blockInterval)
-		f.useLedger(func() { require.Equal(f.t, overdueBytesPerBlockMax/fillerBytes, len(f.arrivals)) })
+		f.useLedger(func() { require.Equal(f.t, standard.overdueBytesPerBlockMax/fillerBytes, len(f.arrivals)) })
 	})
 }
 
@@ -76,14 +76,14 @@ func TestStatusQueriesOfOneClientDelayNoOtherClient(t *testing.T) {
 }
 
 func TestOverdueTransactionsThatLedgerLostNeedNoFurtherBlock(t *testing.T) {
-	const accountCount = 3 * overdueBytesPerBlockMax / batchBytesMax
+	accountCount := 3 * standard.overdueBytesPerBlockMax / batchBytesMax
 	runWithFixture(t, accountCount, func(f *fixture) {
 		f.setFault(losesMempool)
 		var receipts []Receipt
 		for keyIndex := range accountCount {
 			receipts = append(receipts, f.submitOne(f.signOperations(keyIndex, 0, newFiller(batchBytesMax))))
 		}
-		f.produceBlocks(omissionBlocks + 1)
+		f.produceBlocks(standard.omissionBlocks + 1)
 		f.setFault(noFault)
 		f.HandleLedgerConnect()
 		time.Sleep(blockInterval)
@@ -91,7 +91,7 @@ func TestOverdueTransactionsThatLedgerLostNeedNoFurtherBlock(t *testing.T) {
 	})
 }
 
-func TestClientThatDelaysUrgentQueueIsRefusedItsCancels(t *testing.T) {
+func TestUrgentBacklogHasItsOwnDelay(t *testing.T) {
 	const laneCount, otherClientCount = 40, 3
 	withdrawal := protocol.WrapOperations(protocol.Withdraw{Memo: strings.Repeat("m", protocol.WithdrawalMemoBytesMax)})
 	runWithFixture(t, laneCount+otherClientCount, func(f *fixture) {
@@ -101,8 +101,8 @@ func TestClientThatDelaysUrgentQueueIsRefusedItsCancels(t *testing.T) {
 		for index := range otherClientCount {
 			f.submitOne(f.signOperations(laneCount+index, 0, order))
 		}
-		time.Sleep(fairShareDelay + 2*roundTrip)
-		f.expectRefusal(ErrQueueDelay, "filler", f.signOperations(0, 1, cancel))
-		f.expectRefusal(nil, "other", f.signOperations(laneCount, 1, cancel))
+		time.Sleep(3 * roundTrip)
+		_, _, urgentDelay := f.GetDelays()
+		require.Equal(f.t, 2*roundTrip, urgentDelay.Truncate(2*roundTrip))
 	})
 }

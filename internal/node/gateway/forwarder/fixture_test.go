@@ -26,6 +26,8 @@ const (
 )
 
 var (
+	standard = newLimits(ledger.ProfileStandard)
+
 	order  = protocol.WrapOperations(protocol.PlaceOrder{ID: 1, Price: 1, Quantity: 1})
 	cancel = protocol.WrapOperations(protocol.CancelOrder{ID: 1})
 )
@@ -70,7 +72,7 @@ func runWithLedgerOptions(t *testing.T, accountCount int, options ledgersim.Opti
 		f := &fixture{t: t, keys: keys[1:], random: rand.New(rand.NewPCG(1, 0)), heights: map[ledger.Hash]uint64{}}
 		f.ledger = require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), options))
 		f.Forwarder = New(Options{
-			ChainID: ledgertest.ChainID, Ledger: f, FindHeight: f.findHeight, HandleChange: func(ledger.Hash) {},
+			ChainID: ledgertest.ChainID, Ledger: f, FindHeight: f.findHeight, HandleChange: func(ledger.Hash, api.Stage) {},
 			GetAccount: func(address ledger.Address) (account ledger.Account, _ bool) {
 				f.useLedger(func() { account = f.ledger.GetAccount(address) })
 				return account, true

@@ -22,13 +22,14 @@ type Ledger interface {
 // Options configures a Forwarder. Its functions are called under the Forwarder's lock.
 type Options struct {
 	ChainID ledger.ChainID
+	Profile ledger.Profile
 	Ledger  Ledger
 	// FindHeight returns the height of the node's recent block that includes a transaction, or 0.
 	FindHeight func(id ledger.Hash) uint64
 	// GetAccount returns an account at the node's head, and whether the node knows it.
 	GetAccount func(address ledger.Address) (ledger.Account, bool)
 	// HandleChange is called after the State of a transaction has changed.
-	HandleChange func(id ledger.Hash)
+	HandleChange func(id ledger.Hash, stage api.Stage)
 	Logger       *slog.Logger
 }
 
@@ -37,6 +38,7 @@ type Forwarder struct {
 	options Options
 	// queued wakes sendBatches, and consumed wakes confirmEntries.
 	queued, consumed wait.Signal
+	intake           intake
 
 	mutex sync.Mutex
 	pool  *pool
@@ -45,7 +47,7 @@ type Forwarder struct {
 // New returns a Forwarder. It sends nothing until Run.
 func New(options Options) *Forwarder {
 	return &Forwarder{
-		options: options, queued: wait.NewSignal(), consumed: wait.NewSignal(), pool: newPool(options),
+		options: options, queued: wait.NewSignal(), consumed: wait.NewSignal(), intake: intake{added: wait.NewSignal()}, pool: newPool(options),
 	}
 }
 
@@ -60,6 +62,10 @@ type Request struct {
 	ReplacesHeld bool
 	// IsDeferrable denies the request the priority of its last transaction.
 	IsDeferrable bool
+	// HasWindow says that the caller bounds the client's transactions that wait for block space.
+	HasWindow bool
+	// HandleChange, unless nil, gets each new State of the transactions that the request adds. It is called under the Forwarder's lock.
+	HandleChange func(State)
 }
 
 // IsUrgent reports whether the last transaction is urgent. The others may be its predecessors.
@@ -104,9 +110,14 @@ func (r Receipt) GetResult() ledger.SubmitResult {
 // Submit verifies the signatures of a request's transactions, queues those that it does not hold yet, and returns a
 // receipt for each. After an error, which says why there is no room, it has queued none.
 func (f *Forwarder) Submit(request Request) ([]Receipt, error) {
+	defer f.queued.Send()
+	return f.addRequest(request)
+}
+
+func (f *Forwarder) addRequest(request Request) ([]Receipt, error) {
 	receipts := make([]Receipt, len(request.Transactions))
 	for index, transaction := range request.Transactions {
-		if f.IsHeld(transaction) {
+		if !transaction.hasValidSignatures && f.IsHeld(transaction) {
 			continue
 		}
 		if refusal := transaction.verifySignatures(f.options.ChainID); refusal.Code != "" {
@@ -116,13 +127,13 @@ func (f *Forwarder) Submit(request Request) ([]Receipt, error) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	var added []*Transaction
+	added, now := make([]*Transaction, 0, 4), time.Now()
 	for index, transaction := range request.Transactions {
 		if receipts[index].entry == nil && f.pool.entries[transaction.digest] == nil {
 			added = append(added, transaction)
 		}
 	}
-	if err := f.pool.checkCapacity(request.ClientKey, added, request.IsUrgent()); err != nil {
+	if err := f.pool.checkCapacity(&request, added); err != nil {
 		return nil, err
 	}
 	for index, transaction := range request.Transactions {
@@ -131,12 +142,11 @@ func (f *Forwarder) Submit(request Request) ([]Receipt, error) {
 			if replaced := f.pool.entries[transaction.digest]; replaced != nil && request.ReplacesHeld && !replaced.isBusy {
 				f.pool.removeEntry(replaced)
 			}
-			held = f.pool.addEntry(transaction, request.ClientKey, time.Now())
+			held = f.pool.addEntry(transaction, &request, now)
 			held.isRetried = held.isRetried || request.WaitsForMempool
 		}
 		receipts[index] = Receipt{entry: held, stageAtSubmission: held.Stage}
 	}
-	f.queued.Send()
 	return receipts, nil
 }
 
@@ -227,6 +237,21 @@ func (f *Forwarder) GetStats() Stats {
 		HeldCount: len(f.pool.entries), QueuedCount: f.pool.queue.entryCount + f.pool.overdueQueue.entryCount, MemoryBytes: f.pool.memoryBytes,
 		ResubmissionCount: f.pool.resubmissionCount, QueueDelay: f.pool.queue.getDelay(time.Now()),
 	}
+}
+
+// GetDelays returns for how long transactions wait: for their verification, for a ledger that is too slow, and the urgent ones for that ledger.
+func (f *Forwarder) GetDelays() (verification, queue, urgentQueue time.Duration) {
+	f.mutex.Lock()
+	queue, urgentQueue = f.pool.getDelays()
+	f.mutex.Unlock()
+	return max(0, f.intake.getDelay(time.Now())-f.pool.batchInterval), queue, urgentQueue
+}
+
+// GetRoom returns the memory that further orders of a client may take.
+func (f *Forwarder) GetRoom(clientKey string) int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return (memoryBytesMax-f.pool.memoryBytes)/deferrableShareDivisor - f.pool.clientBytes[clientKey]
 }
 
 // GetLedgerSilence returns for how long the ledger has left every batch unanswered. It takes no lock.

@@ -11,22 +11,22 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-func TestBatchesOverlapAndKeepEachLaneInOrder(t *testing.T) {
+func TestBatchesOverlapAndKeepEachLaneOfTransfersInOrder(t *testing.T) {
 	const accountCount, transactionCount = 200, 800
 	runWithFixture(t, accountCount, func(f *fixture) {
 		var receipts []Receipt
 		sequences := make([]uint64, accountCount)
 		for index := range transactionCount {
 			keyIndex := index / 2 % accountCount * (index % 2) // Half are of one account.
-			receipts = append(receipts, f.submitOne(f.signOperations(keyIndex, sequences[keyIndex], order)))
+			receipts = append(receipts, f.submitOne(f.signOperations(keyIndex, sequences[keyIndex], ledgertest.NewTransfers(1, ledger.Address{1}, 1))))
 			sequences[keyIndex]++
 			time.Sleep(time.Millisecond)
 			// A lane that is idle waits for no earlier batch.
-			if earlier := index - int((roundTrip+2*batchInterval)/time.Millisecond); earlier > 1 && earlier < accountCount && earlier%2 == 1 {
+			if earlier := index - int((roundTrip+2*standard.batchInterval)/time.Millisecond); earlier > 1 && earlier < accountCount && earlier%2 == 1 {
 				f.expectStage(api.StageMempool, receipts[earlier])
 			}
 		}
-		time.Sleep(2 * (roundTrip + batchInterval))
+		time.Sleep(2 * (roundTrip + standard.batchInterval))
 		f.expectStage(api.StageMempool, receipts...)
 		nextSequences := map[ledger.Address]uint64{}
 		for _, arrived := range f.arrivals {
@@ -39,6 +39,20 @@ func TestBatchesOverlapAndKeepEachLaneInOrder(t *testing.T) {
 		account := ledger.Account{Address: f.keys[0].Address()}
 		f.AdvancePendingSequences(&account)
 		require.Equal(f.t, sequences[0], account.PendingSequences[0])
+	})
+}
+
+func TestOrderDoesNotWaitForTheAnswerToItsPredecessor(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		var receipts []Receipt
+		for sequence := range uint64(10) {
+			receipts = append(receipts, f.submitOne(f.signOperations(0, sequence, order)))
+			time.Sleep(standard.batchInterval)
+		}
+		time.Sleep(roundTrip)
+		f.expectStage(api.StageMempool, receipts...)
+		f.produceBlocks(1)
+		f.expectStage(api.StageIncluded, receipts...)
 	})
 }
 
@@ -58,7 +72,7 @@ func TestEveryTransactionBecomesFinalDespiteForksAndLostMessages(t *testing.T) {
 			}
 		}
 		f.setFault(noFault)
-		f.produceBlocks(retryBlocksMax + 1 + ledger.FinalityDepth)
+		f.produceBlocks(standard.retryBlocksMax + 1 + ledger.FinalityDepth)
 		for _, receipt := range receipts {
 			status, _ := f.GetTransactionStatus(t.Context(), receipt.entry.ID)
 			require.Equal(f.t, true, status.Height > 0 && status.Height == receipt.GetState().IncludedHeight)
@@ -78,7 +92,7 @@ func TestForkAndFailoverCostNoFurtherBlock(t *testing.T) {
 		var receipts []Receipt
 		for keyIndex := range f.keys {
 			receipts = append(receipts, f.submitOne(f.signOperations(keyIndex, 0, order)))
-			time.Sleep(batchInterval) // Some are answered before the failover, and others after it.
+			time.Sleep(standard.batchInterval) // Some are answered before the failover, and others after it.
 		}
 		f.setFault(noFault)
 		f.HandleLedgerConnect()
@@ -147,7 +161,7 @@ func TestForgeryNeitherDisplacesNorFailsTheRealTransaction(t *testing.T) {
 		f.AdvancePendingSequences(&account)
 		require.Equal(f.t, 0, account.PendingSequences[0])
 		receipt := f.submitOne(authentic)
-		time.Sleep(roundTrip + 2*batchInterval)
+		time.Sleep(roundTrip + 2*standard.batchInterval)
 		f.expectStage(api.StageMempool, receipt)
 		require.Equal(f.t, api.StageMempool, f.FindState(authentic.ComputeID()).Stage)
 		submitForgeries()
@@ -159,9 +173,9 @@ func TestForgeryNeitherDisplacesNorFailsTheRealTransaction(t *testing.T) {
 func TestOrdersThatCrashedClientLeftBehindGapNeverExecute(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
 		abandoned := require.Value(f.submitRequest("crashed", f.signOperations(0, 1, order), f.signOperations(0, 2, order)))
-		f.produceBlocks(ledger.GapBlocksMax)
+		f.produceBlocks(standard.gapBlocksMax)
 		restarted := require.Value(f.submitRequest("restarted", f.signOperations(0, 0, cancel), f.signOperations(0, 1, cancel)))
-		f.produceBlocks(retryBlocksMax)
+		f.produceBlocks(standard.retryBlocksMax)
 		f.expectStage(api.StageIncluded, restarted...)
 		f.expectStage(api.StageUnknown, abandoned...)
 		require.Equal(f.t, len(restarted), len(f.heights))

@@ -15,25 +15,18 @@ import (
 )
 
 const (
-	// batchInterval is the least time between two batches. A transaction that finds the Forwarder idle is sent at once.
-	batchInterval        = 20 * time.Millisecond
 	batchTransactionsMax = 1024
 	batchBytesMax        = 128 << 10
-	// inFlightBytesMax carries 12,000 orders a second over a round trip of 220 ms. A larger window would move the
-	// queue to the ledger, where urgent transactions cannot pass it.
-	inFlightBytesMax   = 512 << 10
-	inFlightBatchesMax = 16
-	statusQueriesMax   = 16
-	// failureDelay is how long the entries of a failed batch wait. They keep their part of the window meanwhile.
-	failureDelay   = 200 * time.Millisecond
-	callTimeout    = 5 * time.Second
-	expiryInterval = time.Minute
+	statusQueriesMax     = 16
+	callTimeout          = 5 * time.Second
+	expiryInterval       = time.Minute
 )
 
 // Run calls the ledger until ctx ends.
 func (f *Forwarder) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() { f.verifyRequests(ctx) })
 	group.Go(func() { f.sendBatches(ctx) })
 	group.Go(func() { f.confirmEntries(ctx) })
 	for wait.Sleep(ctx, expiryInterval) {
@@ -44,7 +37,7 @@ func (f *Forwarder) Run(ctx context.Context) {
 func (f *Forwarder) sendBatches(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	window, failureWarning := semaphore.NewWeighted(inFlightBytesMax), rate.Sometimes{Interval: time.Minute}
+	window, failureWarning := semaphore.NewWeighted(int64(f.pool.inFlightBytesMax)), rate.Sometimes{Interval: time.Minute}
 	// The batch is chosen only once the window has room, so that it has the urgent entries that arrived meanwhile.
 	for f.queued.Receive(ctx) && window.Acquire(ctx, batchBytesMax) == nil {
 		f.mutex.Lock()
@@ -54,17 +47,20 @@ func (f *Forwarder) sendBatches(ctx context.Context) {
 			window.Release(batchBytesMax)
 			continue
 		}
-		windowBytes := int64(min(max(taken.encodedBytes, inFlightBytesMax/inFlightBatchesMax), batchBytesMax))
+		windowBytes := int64(min(max(taken.encodedBytes, f.pool.inFlightBytesMax/f.pool.inFlightBatchesMax), batchBytesMax))
 		window.Release(batchBytesMax - windowBytes)
 		calls.Go(func() {
 			defer window.Release(windowBytes)
 			results, err := f.submitBatch(ctx, taken)
-			if err != nil && wait.Sleep(ctx, failureDelay) {
+			if err != nil && wait.Sleep(ctx, f.pool.failureDelay) {
 				failureWarning.Do(func() { f.options.Logger.Warn("forwarding transactions to the ledger failed; retrying", "error", err) })
 			}
 			f.updatePool(func(now time.Time) { f.pool.recordResults(taken, results, now) })
 		})
-		wait.Sleep(ctx, batchInterval)
+		if taken.encodedBytes < batchBytesMax && len(taken.entries) < batchTransactionsMax {
+			// The intake paces new transactions, so this pause ends before its next batch.
+			wait.Sleep(ctx, f.pool.batchInterval*7/8)
+		}
 		f.queued.Send()
 	}
 }

@@ -26,6 +26,8 @@ type entry struct {
 	publishedState atomic.Pointer[State]
 	clientKey      string
 	admittedTime   time.Time
+	// handleChange is Request.HandleChange.
+	handleChange func(State)
 	// isHeld is set while the entry is in pool.entries.
 	isHeld bool
 	// isBusy is set while the entry is in the queue, in a batch, or in a status query.
@@ -53,17 +55,18 @@ type entry struct {
 
 // pool is the state of a Forwarder. It is not safe for concurrent use.
 type pool struct {
+	limits
 	// findHeight returns the height of the node's recent block that includes a transaction, or 0.
 	findHeight func(ledger.Hash) uint64
 	getAccount func(ledger.Address) (ledger.Account, bool)
 	// handleChange is called after the State of a transaction has changed.
-	handleChange func(ledger.Hash)
+	handleChange func(ledger.Hash, api.Stage)
 
 	// entries is indexed by Transaction.digest.
 	entries map[ledger.Hash]*entry
 	// entriesByID holds, of the entries with one id, the one that has come furthest.
 	entriesByID map[ledger.Hash]*entry
-	// refusals holds by id the refusals of authentic entries since the last block, and in the block before.
+	// refusals holds by id the refusals of authentic entries in this period of refusalRetentionBlocks, and in the one before.
 	refusals [2]map[ledger.Hash]State
 	// absentIDs holds the ids that a status query has found in no block, in this expiryInterval and in the one before.
 	absentIDs [2]map[ledger.Hash]bool
@@ -75,6 +78,7 @@ type pool struct {
 	laneHeads   map[laneKey]*entry
 	memoryBytes int
 	clientBytes map[string]int
+	signerBytes map[ledger.PublicKey]int
 
 	queue queue
 	// overdueQueue holds the entries that more than omissionBlocks have omitted. One client can accumulate megabytes
@@ -98,6 +102,7 @@ type pool struct {
 
 func newPool(options Options) *pool {
 	return &pool{
+		limits: newLimits(options.Profile), signerBytes: make(map[ledger.PublicKey]int),
 		findHeight: options.FindHeight, getAccount: options.GetAccount, handleChange: options.HandleChange, freeSequences: make(map[slot]uint64),
 		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
 		refusals:      [2]map[ledger.Hash]State{{}, {}},
@@ -109,17 +114,21 @@ func newPool(options Options) *pool {
 }
 
 // addEntry returns the entry of a transaction with valid signatures, which it creates unless the pool holds one.
-func (p *pool) addEntry(transaction *Transaction, clientKey string, now time.Time) *entry {
+func (p *pool) addEntry(transaction *Transaction, request *Request, now time.Time) *entry {
 	if held := p.entries[transaction.digest]; held != nil {
 		return held
 	}
-	added := &entry{Transaction: transaction, State: State{Stage: api.StageQueued}, clientKey: clientKey, admittedTime: now, isHeld: true}
+	added := &entry{
+		Transaction: transaction, State: State{Stage: api.StageQueued}, clientKey: request.ClientKey, handleChange: request.HandleChange,
+		admittedTime: now, isHeld: true,
+	}
 	p.entries[added.digest] = added
 	if p.entriesByID[added.ID] == nil {
 		p.entriesByID[added.ID] = added
 	}
-	p.memoryBytes += added.getMemoryBytes()
-	p.clientBytes[clientKey] += added.getMemoryBytes()
+	p.memoryBytes += added.GetMemoryBytes()
+	p.clientBytes[added.clientKey] += added.GetMemoryBytes()
+	p.signerBytes[added.getLaneKey().signer] += added.GetMemoryBytes()
 	if height := p.findHeight(added.ID); height != 0 {
 		p.markIncluded(added, height)
 	} else {
@@ -137,14 +146,16 @@ func (p *pool) removeEntry(removed *entry) {
 	if removed.wasAdmitted {
 		subtractCount(p.admittedSlots, removed.getSlot(), 1)
 	}
-	p.memoryBytes -= removed.getMemoryBytes()
-	subtractCount(p.clientBytes, removed.clientKey, removed.getMemoryBytes())
+	p.memoryBytes -= removed.GetMemoryBytes()
+	subtractCount(p.clientBytes, removed.clientKey, removed.GetMemoryBytes())
+	subtractCount(p.signerBytes, removed.getLaneKey().signer, removed.GetMemoryBytes())
 }
 
 func subtractCount[K comparable](counts map[K]int, key K, amount int) {
-	counts[key] -= amount
-	if counts[key] == 0 {
+	if remaining := counts[key] - amount; remaining == 0 {
 		delete(counts, key)
+	} else {
+		counts[key] = remaining
 	}
 }
 
@@ -159,7 +170,7 @@ func (p *pool) queueEntry(queued *entry, now time.Time) {
 		p.resubmissionCount++
 	}
 	queued.isBusy = true
-	if queued.waitedBlocks > omissionBlocks {
+	if queued.waitedBlocks > p.omissionBlocks {
 		p.overdueQueue.pushEntry(queued, now)
 	} else {
 		p.queue.pushEntry(queued, now)
@@ -174,7 +185,10 @@ func (p *pool) setState(changed *entry, state State) {
 	if changed.State != state {
 		changed.State = state
 		changed.publishedState.Store(&state)
-		p.handleChange(changed.ID)
+		p.handleChange(changed.ID, state.Stage)
+		if changed.handleChange != nil {
+			changed.handleChange(state)
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ func newSteppedPool() *steppedPool {
 	p.forwarder = New(Options{
 		ChainID: ledgertest.ChainID, FindHeight: func(id ledger.Hash) uint64 { return p.heights[id] },
 		GetAccount:   func(ledger.Address) (ledger.Account, bool) { return p.account, true },
-		HandleChange: func(ledger.Hash) { p.changeCount++ },
+		HandleChange: func(ledger.Hash, api.Stage) { p.changeCount++ },
 	})
 	p.pool = p.forwarder.pool
 	return p
@@ -133,7 +133,7 @@ func TestForgeryThatLedgerCallsPendingLeavesNoRefusalOfTheID(t *testing.T) {
 			p.recordResult(forgery.entry, ledger.SubmitResult{Code: pending})
 			expected = api.StageMempool
 		}
-		forgery.entry.refusedBlocks = refusalBlocksMax
+		forgery.entry.refusedBlocks = standard.refusalBlocksMax
 		p.recordResult(forgery.entry, ledger.SubmitResult{Code: unauthorized})
 		require.Equal(t, expected, p.findState(forgery.entry.ID).Stage)
 	}
@@ -143,7 +143,7 @@ func TestRefusalOfOnceAcceptedSignaturesIsReportedByID(t *testing.T) {
 	p := newSteppedPool()
 	refused := p.submitOrder(0).entry
 	for _, code := range []ledger.SubmitCode{ledger.SubmitAccepted, ledger.SubmitAlreadyPending, ledger.SubmitUnauthorized} {
-		refused.refusedBlocks = refusalBlocksMax
+		refused.refusedBlocks = standard.refusalBlocksMax
 		p.recordResult(refused, ledger.SubmitResult{Code: code})
 	}
 	require.Equal(t, api.StageRefused, p.findState(refused.ID).Stage)
@@ -166,12 +166,12 @@ func TestOnlyConsecutiveRefusalsEndAnAdmittedTransaction(t *testing.T) {
 	for _, isIncluded := range []bool{false, true} {
 		p := newSteppedPool()
 		receipt := p.submitOrder(0)
-		receipt.entry.refusedBlocks = refusalBlocksMax
+		receipt.entry.refusedBlocks = standard.refusalBlocksMax
 		if isIncluded {
 			p.addBlocks(1, receipt)
 		} else {
 			p.startBatch(t)(ledger.SubmitAccepted)
-			p.addBlocks(refusalBlocksMax)
+			p.addBlocks(standard.refusalBlocksMax)
 		}
 		p.dropHead()
 		p.startBatch(t)(ledger.SubmitInsufficientFunds)
@@ -185,7 +185,7 @@ func TestOnlyConsecutiveRefusalsEndAnAdmittedTransaction(t *testing.T) {
 func TestForkResubmitsAPendingTransaction(t *testing.T) {
 	p := newSteppedPool()
 	p.submitOrder(0)
-	p.addBlocks(ledger.GapBlocksMax) // The ledger has not seen it, so these blocks omit nothing.
+	p.addBlocks(standard.gapBlocksMax) // The ledger has not seen it, so these blocks omit nothing.
 	p.startBatch(t)(ledger.SubmitAccepted)
 	p.dropHead()
 	require.Equal(t, 1, p.queue.entryCount)
@@ -205,10 +205,10 @@ func TestGapIsJudgedAnewInEachBlockAndOnlyForAdmittedTransactions(t *testing.T) 
 	admitted, waiting := p.submitOrder(1), p.submitOrder(3)
 	waiting.entry.isRetried = true
 	p.startBatch(t)(ledger.SubmitAccepted, ledger.SubmitMempoolFull)
-	p.addBlocks(ledger.GapBlocksMax)
+	p.addBlocks(standard.gapBlocksMax)
 	require.Equal(t, 2, len(p.entries))
 	p.account.Sequences[0] = 0
-	p.addBlocks(ledger.GapBlocksMax - 1)
+	p.addBlocks(standard.gapBlocksMax - 1)
 	require.Equal(t, api.StageMempool, admitted.GetState().Stage)
 	p.addBlocks(1)
 	require.Equal(t, api.StageUnknown, admitted.GetState().Stage)
@@ -220,17 +220,17 @@ func TestOnlyTheFirstTransactionOfALaneMakesItOverdue(t *testing.T) {
 	second.entry.isRetried = true
 	p.startBatch(t)(ledger.SubmitMempoolFull)
 	replacement := []*Transaction{second.GetTransaction()}
-	require.NoError(t, p.checkCapacity("", replacement, false))
+	require.NoError(t, p.checkOrders("", replacement))
 	first := p.submitOrder(0)
 	first.entry.isRetried = true
 	p.startBatch(t)(ledger.SubmitMempoolFull)
-	require.ErrorContains(t, p.checkCapacity("", replacement, false), ErrLaneOverdue.Error())
+	require.ErrorContains(t, p.checkOrders("", replacement), ErrLaneOverdue.Error())
 	p.addBlocks(1)
 	p.startBatch(t)(ledger.SubmitAlreadyPending, ledger.SubmitAlreadyPending)
-	require.NoError(t, p.checkCapacity("", replacement, false))
-	p.addBlocks(omissionBlocks)
+	require.NoError(t, p.checkOrders("", replacement))
+	p.addBlocks(standard.omissionBlocks)
 	p.startBatch(t)(ledger.SubmitAccepted, ledger.SubmitAccepted) // The ledger had lost them.
-	require.NoError(t, p.checkCapacity("", replacement, false))
+	require.NoError(t, p.checkOrders("", replacement))
 	p.addBlocks(1, first, second)
 	require.Equal(t, 0, len(p.laneHeads))
 }
@@ -238,8 +238,8 @@ func TestOnlyTheFirstTransactionOfALaneMakesItOverdue(t *testing.T) {
 func TestOneRequestCannotExceedAClientsShare(t *testing.T) {
 	p := newSteppedPool()
 	transaction := p.submitOrder(0).GetTransaction()
-	added := slices.Repeat([]*Transaction{transaction}, memoryBytesMax/deferrableShareDivisor/transaction.getMemoryBytes()+1)
-	require.ErrorContains(t, p.checkCapacity("other", added, false), ErrClientShare.Error())
+	added := slices.Repeat([]*Transaction{transaction}, memoryBytesMax/deferrableShareDivisor/transaction.GetMemoryBytes()+1)
+	require.ErrorContains(t, p.checkOrders("other", added), ErrClientShare.Error())
 }
 
 func TestLaneIsUrgentOnlyWhileItHoldsACancelAndOtherwiseKeepsItsTurn(t *testing.T) {
@@ -262,26 +262,26 @@ func TestOverdueBudgetCountsOnlyIneffectiveRetriesWithinTheBatchSize(t *testing.
 	p.submitOrder(1)
 	p.startBatch(t)(ledger.SubmitAccepted, ledger.SubmitAccepted)
 	for _, held := range p.entries {
-		held.waitedBlocks = omissionBlocks + 1
+		held.waitedBlocks = standard.omissionBlocks + 1
 	}
 	p.resubmitAll(time.Now())
 	prompt := p.submitAs(forgerKey, 0, cancel)
-	taken := p.takeBatch(batchTransactionsMax, prompt.entry.encodedBytes+overdue.entry.encodedBytes, time.Now())
+	taken := p.takeBatch(batchTransactionsMax, prompt.entry.EncodedBytes+overdue.entry.EncodedBytes, time.Now())
 	p.recordResults(taken, []ledger.SubmitResult{{Code: ledger.SubmitAccepted}, {Code: ledger.SubmitAlreadyPending}}, time.Now())
-	require.Equal(t, []int{overdue.entry.encodedBytes, 1}, []int{p.overdueBytes, p.forwarder.GetStats().QueuedCount})
+	require.Equal(t, []int{overdue.entry.EncodedBytes, 1}, []int{p.overdueBytes, p.forwarder.GetStats().QueuedCount})
 }
 
 func TestFailedBatchIsRetriedAfterADelay(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
 		f.setFault(losesRequests)
 		f.submitOne(f.signOperations(0, 0, order))
-		time.Sleep(5*(roundTrip+failureDelay) - 1)
+		time.Sleep(5*(roundTrip+standard.failureDelay) - 1)
 		f.useLedger(func() { require.Equal(f.t, 5, f.batchCount) })
 	})
 }
 
 func TestConcurrentCallsToASilentLedgerAreBounded(t *testing.T) {
-	runWithFixture(t, 2*inFlightBatchesMax, func(f *fixture) {
+	runWithFixture(t, 2*standard.inFlightBatchesMax, func(f *fixture) {
 		f.useLedger(func() { f.statusDelay = callTimeout })
 		block, receipts := f.resumeIncluded()
 		// One more entry waits for its turn outside the queue.
@@ -291,24 +291,31 @@ func TestConcurrentCallsToASilentLedgerAreBounded(t *testing.T) {
 		f.useLedger(func() { f.extraDelay, f.batchCount = callTimeout, 0 })
 		for keyIndex := range f.keys {
 			f.submitOne(f.signOperations(keyIndex, 1, order))
-			time.Sleep(2 * batchInterval)
+			time.Sleep(2 * standard.batchInterval)
 		}
-		f.useLedger(func() { require.Equal(f.t, true, f.batchCount <= inFlightBatchesMax) })
+		f.useLedger(func() { require.Equal(f.t, true, f.batchCount <= standard.inFlightBatchesMax) })
 		f.applyBlocks(block) // The remaining queries become unnecessary.
 		time.Sleep(callTimeout)
 		f.expectStage(api.StageIncluded, receipts...)
 	})
 }
 
-func TestHeavyClientsCancelPassesADelayOfOrdersOnly(t *testing.T) {
+func (p *pool) checkOrders(clientKey string, added []*Transaction) error {
+	return p.checkCapacity(&Request{ClientKey: clientKey, Transactions: added}, added)
+}
+
+func TestOnlyABacklogHasADelayAndOnlyACancelAnUrgentOne(t *testing.T) {
 	p := newSteppedPool()
-	added := []*Transaction{p.submitOrder(0).GetTransaction()}
-	p.clientBytes["second"], p.clientBytes["third"], p.lastAnswerTime = 0, 0, time.Now().Add(queueDelayMax)
-	require.NoError(t, p.checkCapacity("", added, false)) // One round trip sends this queue.
-	p.queue.encodedBytes += inFlightBytesMax
-	require.ErrorContains(t, p.checkCapacity("", added, false), ErrQueueDelay.Error())
-	require.NoError(t, p.checkCapacity("", added, true))
+	p.submitOrder(0)
+	p.lastAnswerTime = p.queue.deferrableLanes.Front().Value.(*lane).readyTime.Add(time.Second)
+	expectDelays := func(expected ...time.Duration) {
+		delay, urgentDelay := p.getDelays()
+		require.Equal(t, expected, []time.Duration{delay, urgentDelay})
+	}
+	expectDelays(0, 0) // One round trip sends this queue.
+	p.queue.encodedBytes += standard.inFlightBytesMax
+	expectDelays(time.Second, 0)
 	p.submitAs(forgerKey, 0, cancel)
-	p.queue.urgentLanes.Front().Value.(*lane).readyTime = p.lastAnswerTime
-	require.NoError(t, p.checkCapacity("", added, true))
+	p.queue.urgentLanes.Front().Value.(*lane).readyTime = p.lastAnswerTime.Add(-time.Millisecond)
+	expectDelays(time.Second, time.Millisecond)
 }

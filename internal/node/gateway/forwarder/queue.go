@@ -5,6 +5,8 @@ import (
 	"container/list"
 	"slices"
 	"time"
+
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // lane is the entries of one laneKey that wait to be sent.
@@ -14,9 +16,11 @@ type lane struct {
 	// waiting is in ascending order of sequence numbers.
 	waiting     []*entry
 	urgentCount int
-	// isInFlight holds the lane back until the ledger has answered, because concurrent batches can arrive in any order.
-	isInFlight bool
-	// position is the lane's element of readyList. Both are nil while it is in flight.
+	// batchCount counts the batches in flight that have entries of the lane. They can arrive in any order, which the ledger's
+	// mempool repairs. But a transfer may fund the next one and an authority may sign it, so isOrdered then holds the lane back.
+	batchCount int
+	isOrdered  bool
+	// position is the lane's element of readyList. Both are nil while it is empty or held back.
 	position  *list.Element
 	readyList *list.List
 	readyTime time.Time
@@ -44,7 +48,7 @@ func (q *queue) pushEntry(added *entry, now time.Time) {
 	key := added.getLaneKey()
 	target := q.lanes[key]
 	if target == nil {
-		target = &lane{key: key, owner: q}
+		target = &lane{key: key, owner: q, isOrdered: !q.prefersUrgent}
 		q.lanes[key] = target
 	}
 	// Among equal sequence numbers the first to arrive stays first, as it would at the ledger.
@@ -55,8 +59,11 @@ func (q *queue) pushEntry(added *entry, now time.Time) {
 	if added.IsUrgent {
 		target.urgentCount++
 	}
+	target.isOrdered = target.isOrdered || slices.ContainsFunc(added.Signed.Transaction.Operations, func(operation ledger.Operation) bool {
+		return operation.Kind() != ledger.KindData
+	})
 	q.entryCount++
-	q.encodedBytes += added.encodedBytes
+	q.encodedBytes += added.EncodedBytes
 	q.scheduleLane(target, now)
 }
 
@@ -65,7 +72,7 @@ func (q *queue) scheduleLane(target *lane, now time.Time) {
 	if target.urgentCount > 0 && q.prefersUrgent {
 		readyList = &q.urgentLanes
 	}
-	if target.isInFlight || target.readyList == readyList {
+	if (target.isOrdered && target.batchCount > 0) || target.readyList == readyList {
 		return
 	}
 	if target.readyList != nil {
@@ -80,18 +87,22 @@ func (q *queue) fillBatch(taken *batch, countMax, bytesMax int) {
 	for _, readyList := range []*list.List{&q.urgentLanes, &q.deferrableLanes} {
 		for readyList.Len() > 0 && hasRoom() {
 			source := readyList.Remove(readyList.Front()).(*lane)
-			source.position, source.readyList, source.isInFlight = nil, nil, true
+			source.position, source.readyList = nil, nil
+			source.batchCount++
 			taken.lanes = append(taken.lanes, source)
 			for ; len(source.waiting) > 0 && hasRoom(); source.waiting = source.waiting[1:] {
 				first := source.waiting[0]
 				taken.entries = append(taken.entries, first)
-				taken.encodedBytes += first.encodedBytes
+				taken.encodedBytes += first.EncodedBytes
 				first.isAnswerOutdated = false
 				q.entryCount--
-				q.encodedBytes -= first.encodedBytes
+				q.encodedBytes -= first.EncodedBytes
 				if first.IsUrgent {
 					source.urgentCount--
 				}
+			}
+			if len(source.waiting) > 0 {
+				q.scheduleLane(source, source.readyTime) // The rest has waited as long.
 			}
 		}
 	}
@@ -100,21 +111,22 @@ func (q *queue) fillBatch(taken *batch, countMax, bytesMax int) {
 // releaseLanes makes the lanes of a finished batch ready again.
 func (b *batch) releaseLanes(now time.Time) {
 	for _, released := range b.lanes {
-		released.isInFlight = false
-		if len(released.waiting) == 0 {
-			delete(released.owner.lanes, released.key)
-		} else {
+		if released.batchCount--; len(released.waiting) > 0 {
 			released.owner.scheduleLane(released, now)
+		} else if released.batchCount == 0 {
+			delete(released.owner.lanes, released.key)
 		}
 	}
 }
 
 // getDelay returns for how long the oldest ready lane had waited at the given time.
-func (q *queue) getDelay(at time.Time) (delay time.Duration) {
-	for _, oldest := range []*list.Element{q.urgentLanes.Front(), q.deferrableLanes.Front()} {
-		if oldest != nil {
-			delay = max(delay, at.Sub(oldest.Value.(*lane).readyTime))
-		}
+func (q *queue) getDelay(at time.Time) time.Duration {
+	return max(getListDelay(&q.urgentLanes, at), getListDelay(&q.deferrableLanes, at))
+}
+
+func getListDelay(lanes *list.List, at time.Time) time.Duration {
+	if oldest := lanes.Front(); oldest != nil {
+		return max(0, at.Sub(oldest.Value.(*lane).readyTime))
 	}
-	return delay
+	return 0
 }

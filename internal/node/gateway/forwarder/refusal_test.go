@@ -93,14 +93,14 @@ func TestAdmittedTransactionIsRefusedOnlyAfterSeveralBlocks(t *testing.T) {
 		time.Sleep(time.Second)
 		f.setFault(noFault)
 		f.HandleLedgerConnect()
-		f.produceBlocks(refusalBlocksMax)
+		f.produceBlocks(standard.refusalBlocksMax)
 		f.expectStage(api.StageQueued, receipt)
 		f.produceBlocks(1)
 		require.Equal(f.t, ledger.SubmitInsufficientFunds, receipt.GetResult().Code)
 		require.Equal(f.t, api.StageRefused, f.FindState(overdraft.ComputeID()).Stage)
 		f.produceBlocks(1)
 		require.Equal(f.t, api.StageUnknown, f.FindState(overdraft.ComputeID()).Stage)
-		require.Equal(f.t, 1+refusalBlocksMax, f.GetStats().ResubmissionCount)
+		require.Equal(f.t, 1+standard.refusalBlocksMax, int(f.GetStats().ResubmissionCount))
 	})
 }
 
@@ -111,13 +111,14 @@ func TestFullMempoolIsRetriedOnlyForClientThatWaits(t *testing.T) {
 		}
 		setHold(true)
 		f.submitOne(f.signOperations(0, 0, newFiller(batchBytesMax)))
+		time.Sleep(roundTrip) // The next batch could overtake this one.
 		waiting := f.submitOne(f.signOperations(0, 1, newFiller(batchBytesMax)))
 		polled := require.Value(DecodeTransaction(f.signOperations(0, 2, newFiller(batchBytesMax)).Encode()))
 		refused := require.Value(f.Submit(Request{Transactions: []*Transaction{polled}}))[0]
 		time.Sleep(time.Second)
 		f.expectStage(api.StageRefused, refused)
 		f.expectRefusal(ErrLaneOverdue, "", f.signOperations(0, 2, order))
-		f.produceBlocks(2 * refusalBlocksMax)
+		f.produceBlocks(2 * standard.refusalBlocksMax)
 		f.expectStage(api.StageQueued, waiting)
 		setHold(false)
 		f.produceBlocks(2)

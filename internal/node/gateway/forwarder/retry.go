@@ -7,19 +7,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const (
-	// omissionBlocks is how many blocks may omit an admitted transaction before it is submitted again. The delay
-	// then doubles up to retryBlocksMax, because a deposit may rightly wait long for the transfer cap.
-	omissionBlocks = 2
-	retryBlocksMax = 16
-	// refusalBlocksMax is how long the ledger may refuse a transaction that it admitted before. A fork that drops
-	// a transaction may also drop the transfer that funded it, whose sender needs time to resubmit.
-	refusalBlocksMax = 6
-	// holdTimeout ends the delivery of a transaction that no block includes.
-	holdTimeout = time.Hour
-	// overdueBytesPerBlockMax bounds the resubmissions from pool.overdueQueue that the ledger does not newly admit.
-	overdueBytesPerBlockMax = 512 << 10
-)
+// holdTimeout ends the delivery of a transaction that no block includes.
+const holdTimeout = time.Hour
 
 // takeBatch returns the next batch to submit, or nil.
 func (p *pool) takeBatch(countMax, bytesMax int, now time.Time) *batch {
@@ -27,7 +16,7 @@ func (p *pool) takeBatch(countMax, bytesMax int, now time.Time) *batch {
 	p.queue.fillBatch(taken, countMax, bytesMax)
 	taken.firstOverdueIndex = len(taken.entries)
 	promptBytes := taken.encodedBytes
-	p.overdueQueue.fillBatch(taken, countMax, min(bytesMax, promptBytes+overdueBytesPerBlockMax-p.overdueBytes))
+	p.overdueQueue.fillBatch(taken, countMax, min(bytesMax, promptBytes+p.overdueBytesPerBlockMax-p.overdueBytes))
 	p.overdueBytes += taken.encodedBytes - promptBytes
 	if len(taken.entries) == 0 {
 		return nil
@@ -48,7 +37,7 @@ func (p *pool) recordResults(finished *batch, results []ledger.SubmitResult, now
 			p.recordResult(submitted, results[index])
 		}
 		if index >= finished.firstOverdueIndex && (results == nil || results[index].Code == ledger.SubmitAccepted) {
-			p.overdueBytes = max(0, p.overdueBytes-submitted.encodedBytes)
+			p.overdueBytes = max(0, p.overdueBytes-submitted.EncodedBytes)
 		}
 		if results == nil || isOutdated {
 			p.queueEntry(submitted, now)
@@ -65,7 +54,7 @@ func (p *pool) recordResult(submitted *entry, result ledger.SubmitResult) {
 			p.entriesByID[submitted.ID] = submitted
 		}
 		submitted.refusedBlocks = 0
-		submitted.retryWaitedBlocks = submitted.waitedBlocks + min(max(submitted.waitedBlocks, omissionBlocks), retryBlocksMax)
+		submitted.retryWaitedBlocks = submitted.waitedBlocks + min(max(submitted.waitedBlocks, p.omissionBlocks), p.retryBlocksMax)
 		p.setState(submitted, State{Stage: api.StageMempool, Result: result})
 	case result.Code == ledger.SubmitSequenceConsumed:
 		submitted.isBusy, submitted.unconfirmedResult = true, result
@@ -77,7 +66,7 @@ func (p *pool) recordResult(submitted *entry, result ledger.SubmitResult) {
 
 // recordRefusal ends the delivery of refused, or leaves it for the next block to queue.
 func (p *pool) recordRefusal(refused *entry, result ledger.SubmitResult) {
-	isRetried := refused.wasAdmitted && refused.refusedBlocks < refusalBlocksMax
+	isRetried := refused.wasAdmitted && refused.refusedBlocks < p.refusalBlocksMax
 	// Blocks also end sequence_too_high, but the ledger gives that answer before it checks whose key signed.
 	if result.Code == ledger.SubmitMempoolFull {
 		isRetried, refused.refusedBlocks = refused.wasAdmitted || refused.isRetried, 0
@@ -108,7 +97,9 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 	}
 	p.updateAbsentIDs(height > p.headHeight+1)
 	p.headHeight, p.overdueBytes = height, 0
-	p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
+	if height%p.refusalRetentionBlocks == 0 {
+		p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
+	}
 	clear(p.laneHeads)
 	clear(p.freeSequences)
 	for _, held := range p.entries {
@@ -141,7 +132,7 @@ func (p *pool) recordOmission(omitted *entry, now time.Time) {
 	if omitted.gapBlocks++; !p.isBehindGap(omitted) {
 		omitted.gapBlocks = 0
 	}
-	if omitted.gapBlocks >= ledger.GapBlocksMax {
+	if omitted.gapBlocks >= p.gapBlocksMax {
 		p.abandonEntry(omitted)
 		return
 	}

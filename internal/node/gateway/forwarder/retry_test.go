@@ -56,7 +56,7 @@ func TestLaneOfWaitingTransfersIsNeitherClosedNorAbandoned(t *testing.T) {
 			}
 			f.useLedger(func() { require.NoError(f.t, f.ledger.SetHold(f.keys[0].Address(), true)) })
 			receipts := require.Value(f.submitRequest("", f.signOperations(0, 1, transfer), f.signOperations(0, 2, transfer)))
-			f.produceBlocks(ledger.GapBlocksMax + 1)
+			f.produceBlocks(standard.gapBlocksMax + 1)
 			f.expectStage(api.StageMempool, receipts...)
 			f.expectRefusal(nil, "", f.signOperations(0, 3, transfer))
 		})
@@ -66,16 +66,16 @@ func TestLaneOfWaitingTransfersIsNeitherClosedNorAbandoned(t *testing.T) {
 func TestManyClientsCannotFillThePool(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
 		transaction := require.Value(DecodeTransaction(f.signOperations(0, 0, make([]ledger.Operation, ledger.OperationsMax)).Encode()))
-		require.Equal(f.t, true, transaction.getMemoryBytes() > ledger.OperationsMax*operationOverheadBytes)
+		require.Equal(f.t, true, transaction.GetMemoryBytes() > ledger.OperationsMax*operationOverheadBytes)
 		p := newPool(f.options)
 		for _, clientKey := range "abcdefghijklmnopqrst" {
-			for p.checkCapacity(string(clientKey), []*Transaction{transaction}, false) == nil {
-				p.memoryBytes += transaction.getMemoryBytes()
-				p.clientBytes[string(clientKey)] += transaction.getMemoryBytes()
+			for p.checkOrders(string(clientKey), []*Transaction{transaction}) == nil {
+				p.memoryBytes += transaction.GetMemoryBytes()
+				p.clientBytes[string(clientKey)] += transaction.GetMemoryBytes()
 			}
 		}
 		require.Equal(f.t, true, p.memoryBytes < memoryBytesMax)
-		require.NoError(f.t, p.checkCapacity("other", []*Transaction{transaction}, false))
+		require.NoError(f.t, p.checkOrders("other", []*Transaction{transaction}))
 	})
 }
 

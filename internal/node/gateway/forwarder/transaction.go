@@ -20,10 +20,11 @@ type Transaction struct {
 	Signed *ledger.SignedTransaction
 	// IsUrgent is the result of api.IsUrgent.
 	IsUrgent bool
+	// EncodedBytes is the size of the signed form.
+	EncodedBytes int
 	// digest covers the signatures too.
-	digest       ledger.Hash
-	encodedBytes int
-	// hasValidSignatures is set by a BatchVerifier.
+	digest ledger.Hash
+	// hasValidSignatures is set by verifyBatch.
 	hasValidSignatures bool
 }
 
@@ -35,12 +36,13 @@ func DecodeTransaction(encoded []byte) (*Transaction, error) {
 	}
 	return &Transaction{
 		ID: signed.ComputeID(), Signed: signed, IsUrgent: api.IsUrgent(signed.Transaction.Operations),
-		digest: sha256.Sum256(encoded), encodedBytes: len(encoded),
+		digest: sha256.Sum256(encoded), EncodedBytes: len(encoded),
 	}, nil
 }
 
-func (t *Transaction) getMemoryBytes() int {
-	return entryOverheadBytes + 2*t.encodedBytes + operationOverheadBytes*len(t.Signed.Transaction.Operations)
+// GetMemoryBytes estimates the memory that t takes while a Forwarder holds it.
+func (t *Transaction) GetMemoryBytes() int {
+	return entryOverheadBytes + 2*t.EncodedBytes + operationOverheadBytes*len(t.Signed.Transaction.Operations)
 }
 
 // verifySignatures returns the refusal that the ledger would give whatever its state, or the zero value.

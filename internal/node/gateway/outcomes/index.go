@@ -12,8 +12,10 @@ import (
 
 // Bounds on an Index. What it lacks, the history store has.
 const (
-	// blocksMin keeps a block until two blocks after it became final.
+	// A block of any size stays until two blocks after it became final, and for failoverMs, in which the clients of
+	// a lost node repeat their transactions. Each search for an absent transaction visits up to blocksMax blocks.
 	blocksMin  = ledger.FinalityDepth + 2
+	failoverMs = 2500
 	blocksMax  = 32
 	recordsMax = 200_000
 	// retainedOperationsMax bounds the operations of the transactions that wait for a payment.
@@ -215,11 +217,11 @@ func (x *Index) forgetPayouts(payouts []history.Payout) {
 }
 
 func (x *Index) trimBlocks() {
-	recordCount := 0
+	recordCount, keptCountMin := 0, max(blocksMin, int(x.genesis.Profile().CountBlocks(failoverMs)))
 	for _, kept := range x.blocks {
 		recordCount += kept.recordCount
 	}
-	for len(x.blocks) > blocksMax || (len(x.blocks) > blocksMin && recordCount > recordsMax) {
+	for len(x.blocks) > blocksMax || (len(x.blocks) > keptCountMin && recordCount > recordsMax) {
 		recordCount -= x.blocks[0].recordCount
 		x.forgetPayouts(x.blocks[0].Paid)
 		x.blocks = slices.Delete(x.blocks, 0, 1)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -16,6 +17,18 @@ type Outcome struct {
 	Effects     []Effect
 	Head        protocol.Checkpoint
 	FinalHeight uint64
+}
+
+// HasLastFill reports whether the operation at index left an open order whose newest fill is in the same block.
+func (o *Outcome) HasLastFill(index int) bool {
+	order := o.Effects[index].Order
+	if order == nil || order.Status != event.OrderOpen || order.Remaining == order.Quantity {
+		return false
+	}
+	// An amended order's fills may be from earlier blocks.
+	request, _ := o.Operations[index].DecodeOperation(o.Sender)
+	replacement, _ := request.(protocol.ReplaceOrder)
+	return !replacement.Keeps.Has(protocol.KeepFills)
 }
 
 // Effect is what one operation created.

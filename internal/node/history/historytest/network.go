@@ -42,6 +42,11 @@ func NewNetwork(t testing.TB) *Network { return NewNetworkWithRules(t, protocol.
 func NewNetworkWithRules(t testing.TB, rulesVersion uint64) *Network {
 	genesis := replaytest.NewGenesis(OperatorCount, TraderCount)
 	genesis.Parameters[protocol.RulesVersion] = rulesVersion
+	return NewNetworkFromGenesis(t, genesis)
+}
+
+// NewNetworkFromGenesis returns a network at the start block of genesis.
+func NewNetworkFromGenesis(t testing.TB, genesis *protocol.Genesis) *Network {
 	chain, err := replay.New(genesis)
 	if err != nil {
 		t.Fatal(err)

@@ -1,6 +1,8 @@
 package forwarder
 
 import (
+	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -17,30 +19,29 @@ func (f *fixture) decodeOrders(count int) (transactions []*Transaction) {
 	return transactions
 }
 
-// verifyConcurrently passes each transaction to verifier in its own call, and returns the time until all have returned.
-func verifyConcurrently(verifier *BatchVerifier, transactions []*Transaction) time.Duration {
+// enqueueEach passes each transaction to Enqueue in its own request, and returns the time until all have a receipt.
+func (f *fixture) enqueueEach(transactions []*Transaction) ([]Receipt, time.Duration) {
 	var calls sync.WaitGroup
-	startTime := time.Now()
+	receipts, startTime := make([]Receipt, len(transactions)), time.Now()
 	for index := range transactions {
-		calls.Go(func() { verifier.VerifyTransactions(transactions[index : index+1]) })
+		calls.Add(1)
+		f.Enqueue(Request{Transactions: transactions[index : index+1]}, func(added []Receipt, _ error) {
+			receipts[index] = added[0]
+			calls.Done()
+		})
 	}
 	calls.Wait()
-	return time.Since(startTime)
+	return receipts, time.Since(startTime)
 }
 
-func TestVerificationWaitsOnlyForAPartialBatchAfterARecentOne(t *testing.T) {
+func TestVerificationWaitsOnlyAfterARecentOne(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
-		var verifier BatchVerifier
-		for _, step := range []struct {
-			transactionCount int
-			expectedDelay    time.Duration
-		}{{1, 0}, {3, verificationInterval}, {verificationSignaturesMax, 0}, {verificationSignaturesMax + 1, verificationInterval}} {
-			transactions := f.decodeOrders(step.transactionCount)
-			require.Equal(f.t, step.expectedDelay, verifyConcurrently(&verifier, transactions))
-			for _, transaction := range transactions {
-				require.Equal(f.t, true, transaction.hasValidSignatures)
-			}
-		}
+		transactions := f.decodeOrders(4 + runtime.GOMAXPROCS(0)*verificationBatchSize)
+		_, firstDelay := f.enqueueEach(transactions[:1])
+		_, secondDelay := f.enqueueEach(transactions[1:4])
+		_, backlogDelay := f.enqueueEach(transactions[4:])
+		require.Equal(f.t, []time.Duration{0, standard.batchInterval, standard.batchInterval}, []time.Duration{firstDelay, secondDelay, backlogDelay})
+		require.Equal(f.t, -1, slices.IndexFunc(transactions, func(verified *Transaction) bool { return !verified.hasValidSignatures }))
 	})
 }
 
@@ -60,8 +61,8 @@ func TestForgeryIsTheOnlyRefusalOfItsBatch(t *testing.T) {
 			runWithFixture(t, 1, func(f *fixture) {
 				transactions := f.decodeOrders(3)
 				forge(transactions[2].Signed)
-				verifyConcurrently(&BatchVerifier{closeTime: time.Now()}, transactions)
-				receipts := require.Value(f.Submit(Request{ClientKey: "client", Transactions: transactions}))
+				f.enqueueEach(transactions[:1]) // The next two then share a batch.
+				receipts, _ := f.enqueueEach(transactions)
 				f.produceBlocks(1)
 				f.expectStage(api.StageIncluded, receipts[:2]...)
 				require.Equal(f.t, ledger.SubmitUnauthorized, receipts[2].GetResult().Code)

@@ -1,0 +1,88 @@
+package session
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
+)
+
+// jsonWait is a call of Client.Wait. The session's mutex guards it.
+type jsonWait struct {
+	cancel context.CancelFunc
+	// unsent is the newest line, unless the client has it.
+	unsent []byte
+	// isLast is set if no line follows unsent.
+	isLast bool
+}
+
+// startJSONWait does nothing while the client has too many waits. The end of each one, and each heartbeat, tries again.
+func (s *Session) startJSONWait(current *transactionWait) {
+	release, err := s.client.ReserveWait()
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	current.json = &jsonWait{cancel: cancel}
+	go func() {
+		defer s.changed.Send()
+		defer release()
+		err := errPanic
+		panics.CatchAndLog(s.hub.options.Logger, "wait for a streamed transaction", func() {
+			err = s.client.Wait(ctx, current.receipt, func(line *api.SubmissionUpdate) error { return s.recordLine(current, line) })
+		})
+		if err != nil && !errors.Is(err, context.Canceled) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			current.decline = render.NewError(api.CodeLedgerUnavailable, "the transaction was submitted, but the wait failed: %v", err)
+		}
+	}()
+}
+
+func (s *Session) recordLine(current *transactionWait, line *api.SubmissionUpdate) error {
+	if len(line.Transactions) == 0 {
+		return nil // The session has its own heartbeat.
+	}
+	encoded, err := json.Marshal(line)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !current.hasEnded {
+		s.setJSON(current.json, encoded)
+		current.json.isLast = line.Transactions[0].Done || line.Transactions[0].Stage == api.StageUnknown
+		s.changed.Send()
+	}
+	return nil
+}
+
+// setJSON replaces the unsent line of target.
+func (s *Session) setJSON(target *jsonWait, line []byte) {
+	s.jsonBytes += len(line) - len(target.unsent)
+	target.unsent = line
+	switch needsReservation := s.jsonBytes > unreservedBytesMax; {
+	case needsReservation && s.jsonReservation == nil:
+		s.jsonReservation = s.reserveUnsent(s.jsonBytes)
+	case needsReservation:
+		s.jsonReservation.Resize(s.jsonBytes)
+	case s.jsonReservation != nil:
+		s.jsonReservation.Release()
+		s.jsonReservation = nil
+	}
+}
+
+func (b *updateBuilder) takeJSON(current *transactionWait) {
+	if current.json.unsent == nil || !b.hasRoom() {
+		return
+	}
+	b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementJSON, JSON: current.json.unsent})
+	b.statementBytes += len(current.json.unsent)
+	if b.setJSON(current.json, nil); current.json.isLast {
+		b.endWait(current)
+	}
+}

@@ -1,0 +1,84 @@
+package session
+
+import (
+	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/outcomes"
+	"github.com/kaldera-market/kaldera/internal/node/history"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The greatest encoded sizes of the outcome of an operation and of a quote.
+const operationBytesMax, quoteBytesMax = 70, 12
+
+var orderStatuses = [...]traderstream.OrderStatus{
+	event.OrderOpen: traderstream.OrderOpen, event.OrderFilled: traderstream.OrderFilled, event.OrderCancelled: traderstream.OrderCancelled,
+}
+
+// hasCompactOutcome reports whether traderstream.BuildLookup can describe each operation of transaction.
+func hasCompactOutcome(transaction *forwarder.Transaction) bool {
+	for _, operation := range transaction.Signed.Transaction.Operations {
+		decoded, _ := protocol.DecodeOperation(operation.Data)
+		if delegated, isDelegated := decoded.(protocol.Delegated); isDelegated {
+			decoded = delegated.Operation
+		}
+		switch decoded.(type) {
+		case protocol.PlaceOrder, protocol.ReplaceOrder, protocol.CancelOrder, protocol.ReplaceLadder, protocol.NoOp:
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// convertOutcome fails if only JSON can describe outcome.
+func (b *updateBuilder) convertOutcome(outcome *outcomes.Outcome, transaction *forwarder.Transaction) (_ traderstream.Outcome, isCompact bool) {
+	if len(outcome.Operations) != len(transaction.Signed.Transaction.Operations) {
+		return traderstream.Outcome{}, false // The exchange is frozen.
+	}
+	compact := traderstream.Outcome{
+		Height: outcome.Height, TimestampMs: outcome.TimestampMs, Operations: make([]traderstream.OperationOutcome, len(outcome.Operations)),
+	}
+	for index := range outcome.Operations {
+		operation, effect, converted := &outcome.Operations[index], &outcome.Effects[index], &compact.Operations[index]
+		// A refund has payments to follow, and the explanation of a deadline names two times.
+		if effect.Queued != nil || operation.Reason == protocol.ReasonExpired || operation.Reason == protocol.ReasonClockAhead {
+			return traderstream.Outcome{}, false
+		}
+		converted.Reason = b.defineReason(operation.Reason)
+		if effect.Order != nil {
+			b.convertOrder(converted, effect.Order)
+			converted.Order.HasLastFill = outcome.HasLastFill(index)
+		} else if operation.Reason != protocol.ReasonNone {
+			_, account := operation.DecodeOperation(outcome.Sender)
+			rejection := history.Rejection{Sender: outcome.Sender, Account: account, Request: operation.Request}
+			if order, found := rejection.GetOrder(b.view.CountMarkets()); found {
+				b.convertOrder(converted, &order)
+			}
+		}
+		b.statementBytes += operationBytesMax + quoteBytesMax*len(converted.Quotes)
+	}
+	return compact, true
+}
+
+func (b *updateBuilder) convertOrder(converted *traderstream.OperationOutcome, order *history.Order) {
+	converted.Form, converted.Order = traderstream.FormOrder, traderstream.Order{
+		ID: order.ID, Market: order.Market, Side: order.Side, Type: order.Type, TimeInForce: order.TimeInForce,
+		Status: orderStatuses[order.Status], Reason: b.defineReason(order.Reason),
+		Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining, ExpiryHeight: order.ExpiryHeight, ExpiryTimeMs: order.ExpiryTimeMs,
+	}
+	if order.IsRejected {
+		converted.Order.Status = traderstream.OrderRejected
+	}
+}
+
+// defineReason adds the definition of reason to the update unless the client has it, and returns reason.
+func (b *updateBuilder) defineReason(reason protocol.Reason) protocol.Reason {
+	if word, bit := &b.sent.reasons[reason/64], uint64(1)<<(reason%64); reason != protocol.ReasonNone && *word&bit == 0 {
+		*word, b.isDue = *word|bit, true
+		b.update.Reasons = append(b.update.Reasons, traderstream.ReasonDefinition{Number: reason, Reason: *render.ExplainReason(reason)})
+	}
+	return reason
+}

@@ -1,0 +1,166 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/internal/node/admission"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+// unreservedBytesMax is the size up to which the limit on connections bounds unsent updates.
+const unreservedBytesMax = 16 << 10
+
+// The causes for which the node ends a session.
+var (
+	ErrProtocol = errors.New("protocol error")
+	ErrSyncing  = errors.New("this node is syncing")
+	ErrSlow     = errors.New("the client reads too slowly")
+	errPanic    = errors.New("the session failed; the node's log has the cause")
+)
+
+// Connection carries the messages of a Session.
+type Connection interface {
+	// ReadMessage returns the next message, which is valid until the next call.
+	ReadMessage() ([]byte, error)
+	// WriteMessage fails if the client does not read for long.
+	WriteMessage(message []byte) error
+	// Close ends the calls in progress, and tells the client the cause.
+	Close(cause error)
+}
+
+// Session is one connection.
+type Session struct {
+	hub    *Hub
+	client Client
+	// ctx ends with the session, and end ends it.
+	ctx context.Context
+	end context.CancelCauseFunc
+	// changed wakes the writer.
+	changed wait.Signal
+
+	mutex sync.Mutex
+	// waits is in the order of submission. The writer removes those that have ended.
+	waits      []*transactionWait
+	waitsByTag map[uint64]*transactionWait
+	credit     credit
+	// promiseTime is when the next update is due, and timer wakes the writer then.
+	promiseTime time.Time
+	timer       *time.Timer
+	// jsonBytes is the size of the JSON statements in waits, and jsonReservation, unless nil, covers it.
+	jsonBytes       int
+	jsonReservation *httpserve.Reservation
+	sent            sentState
+}
+
+// sentState is what the client knows besides its transactions.
+type sentState struct {
+	status  []byte
+	isStale bool
+	// reasons has one bit for each protocol.Reason that has been defined.
+	reasons [4]uint64
+}
+
+// Serve runs a session after its greeting, until ctx ends or the connection fails. It closes connection and returns the cause.
+func (h *Hub) Serve(ctx context.Context, connection Connection, client Client) error {
+	s := &Session{hub: h, client: client, changed: wait.NewSignal(), waitsByTag: make(map[uint64]*transactionWait)}
+	s.credit = credit{
+		window:     admission.NewWindow(h.options.Profile),
+		limitBytes: traderstream.InitialCreditBytes, grantedBytesMax: traderstream.InitialCreditBytes,
+	}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	s.timer = time.AfterFunc(0, s.changed.Send)
+	context.AfterFunc(s.ctx, func() {
+		s.changed.Send()
+		connection.Close(context.Cause(s.ctx))
+	})
+	var writer sync.WaitGroup
+	writer.Go(func() { s.runUntilError(func() error { return s.writeUpdates(connection) }) })
+	s.runUntilError(func() error { return s.readRequests(connection) })
+	writer.Wait()
+	s.releaseResources()
+	return context.Cause(s.ctx)
+}
+
+func (s *Session) runUntilError(run func() error) {
+	err := errPanic
+	panics.CatchAndLog(s.hub.options.Logger, "serve a trader stream", func() { err = run() })
+	s.end(err)
+}
+
+// releaseResources drops the waits too, because the forwarder refers to the session until its transactions are final.
+func (s *Session) releaseResources() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.timer.Stop()
+	for _, open := range s.waits {
+		s.endWait(open)
+	}
+	s.waits = nil
+	s.hub.setWaiting(s, false)
+}
+
+func (s *Session) readRequests(connection Connection) error {
+	for {
+		message, err := connection.ReadMessage()
+		if err != nil {
+			return err
+		}
+		requests, err := traderstream.DecodeRequests(message)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrProtocol, err)
+		}
+		for _, request := range requests {
+			if err := s.handleRequest(request); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// buffers holds *updateBuffer. An idle session has none.
+var buffers = sync.Pool{New: func() any { return new(updateBuffer) }}
+
+type updateBuffer struct {
+	update  traderstream.Update
+	message []byte
+}
+
+func (s *Session) writeUpdates(connection Connection) error {
+	// The end of ctx also sends the signal, which spares each wake a select.
+	for <-s.changed; s.ctx.Err() == nil; <-s.changed {
+		view := s.hub.options.GetView()
+		if view.IsSyncing {
+			return ErrSyncing
+		}
+		if err := s.writeUpdate(connection, view); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) writeUpdate(connection Connection, view *View) error {
+	buffer := buffers.Get().(*updateBuffer)
+	defer buffers.Put(buffer)
+	if !s.buildUpdate(&buffer.update, view, time.Now()) {
+		return nil
+	}
+	buffer.message = buffer.update.AppendTo(buffer.message[:0])
+	clear(buffer.update.Statements)
+	if len(buffer.message) > unreservedBytesMax {
+		defer s.reserveUnsent(len(buffer.message)).Release()
+	}
+	return connection.WriteMessage(buffer.message)
+}
+
+// reserveUnsent ends the session if all together exceed unsentBytesMax and its client holds the most.
+func (s *Session) reserveUnsent(sizeBytes int) *httpserve.Reservation {
+	return s.hub.unsent.Reserve(s.client.Key, sizeBytes, func() { s.end(ErrSlow) })
+}

@@ -1,0 +1,210 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// finalityHeartbeatFactor lengthens the heartbeat while only finality is awaited. A node that dies then delays no order.
+	finalityHeartbeatFactor = 4
+	// idleHeartbeat keeps proxies from closing the connection.
+	idleHeartbeat = 15 * time.Second
+	// A heartbeat is due this part of its interval earlier than promised, since a busy node's timers are late.
+	heartbeatMarginDivisor = 16
+	// statementBytesMax is the size from which further outcomes wait for the next update, which follows at once.
+	statementBytesMax = 2 << 20
+)
+
+// waitSummary describes the waits of a session at one head.
+type waitSummary struct {
+	// isDue is set if the client must get this update now.
+	isDue bool
+	// hasUnsettled is set if a transaction is not included, or has JSON statements.
+	hasUnsettled, hasInclusion bool
+	// Of the orders, pendingBytes are in no block, omittedBytes of those should have been in the head, and
+	// includedBytes are in this update.
+	pendingBytes, omittedBytes, includedBytes int
+	// heldBytes is the forwarder's memory for the transactions, and statementBytes the estimated size of the update.
+	heldBytes, statementBytes int
+}
+
+// updateBuilder builds one update, under the session's mutex.
+type updateBuilder struct {
+	*Session
+	waitSummary
+	update *traderstream.Update
+	view   *View
+	// unreported holds the waits whose stage mempool the update reports only if it is due anyway.
+	unreported []*transactionWait
+}
+
+// buildUpdate reports whether the client needs an update, which it then records as sent.
+func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*update = traderstream.Update{Statements: update.Statements[:0]}
+	b := updateBuilder{Session: s, update: update, view: view}
+	for _, open := range s.waits {
+		if !open.hasEnded {
+			b.refreshWait(open)
+		}
+	}
+	hadWaits := len(s.waits) > 0
+	if s.waits = slices.DeleteFunc(s.waits, func(open *transactionWait) bool { return open.hasEnded }); hadWaits && len(s.waits) == 0 {
+		s.hub.setWaiting(s, false)
+	}
+	roomBytes := s.computeRoom(view, &b.waitSummary)
+	hasNewStatus := !bytes.Equal(view.Status, s.sent.status)
+	if !b.isDue && now.Before(s.promiseTime) && !hasNewStatus && view.AsOf.Stale == s.sent.isStale && !s.credit.isWorthSending(roomBytes) {
+		return false
+	}
+	for _, admitted := range b.unreported {
+		b.addStatement(admitted, traderstream.Statement{Kind: traderstream.StatementMempool})
+	}
+	s.credit.grant(roomBytes)
+	interval := idleHeartbeat
+	if b.hasUnsettled || roomBytes == 0 {
+		interval = s.hub.heartbeat
+	} else if len(s.waits) > 0 {
+		interval = finalityHeartbeatFactor * s.hub.heartbeat
+	}
+	s.promiseUpdate(now, interval)
+	update.IsStale, update.Height, update.FinalHeight, update.BlockHash = view.AsOf.Stale, view.AsOf.Height, view.AsOf.FinalHeight, view.AsOf.BlockHash
+	update.NextUpdateMs, update.CreditLimitBytes, update.RulesDigest = uint64(interval.Milliseconds()), s.credit.limitBytes, view.RulesDigest
+	if b.hasInclusion {
+		update.SignedHead = view.SignedHead
+	}
+	if hasNewStatus {
+		update.Status = view.Status
+	}
+	s.sent.status, s.sent.isStale = view.Status, view.AsOf.Stale
+	return true
+}
+
+func (s *Session) promiseUpdate(now time.Time, interval time.Duration) {
+	interval -= interval / heartbeatMarginDivisor
+	s.promiseTime = now.Add(interval)
+	s.timer.Reset(interval)
+}
+
+func (b *updateBuilder) addStatement(subject *transactionWait, statement traderstream.Statement) {
+	statement.Tag, subject.sentKind = subject.tag, statement.Kind
+	b.update.Statements, b.isDue = append(b.update.Statements, statement), true
+}
+
+// hasRoom reports whether the update takes another outcome, and otherwise schedules the next update.
+func (b *updateBuilder) hasRoom() bool {
+	if b.statementBytes >= statementBytesMax {
+		b.changed.Send()
+	}
+	return b.statementBytes < statementBytesMax
+}
+
+// refreshWait adds at most one statement.
+func (b *updateBuilder) refreshWait(current *transactionWait) {
+	if current.decline != nil {
+		decline := traderstream.Decline{RetryAfterMs: current.decline.RetryAfterMs, Code: current.decline.Code, Detail: current.decline.Detail}
+		b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementDeclined, Decline: decline})
+		b.endWait(current)
+		return
+	}
+	b.heldBytes += current.transaction.GetMemoryBytes()
+	if !b.isIncluded(current) {
+		state := current.getState()
+		if !b.includeOutcome(current, state) {
+			b.refreshUnsettled(current, state)
+			b.hasUnsettled = b.hasUnsettled || !current.hasEnded
+			return
+		}
+	}
+	if current.includedIn.Height <= b.view.FinalHeight {
+		b.isDue = true
+		b.endWait(current)
+	}
+}
+
+// isIncluded reports whether the client's last statement is an inclusion that still holds.
+func (b *updateBuilder) isIncluded(current *transactionWait) bool {
+	return current.sentKind == traderstream.StatementIncluded && b.view.GetBlockHash(current.includedIn.Height) == current.includedIn.Hash
+}
+
+// includeOutcome reports whether it has added the statement of an inclusion.
+func (b *updateBuilder) includeOutcome(current *transactionWait, state forwarder.State) bool {
+	// The forwarder can be ahead of the view, whose next head then wakes the session.
+	if current.needsJSON || state.Stage != api.StageIncluded || state.IncludedHeight > b.view.AsOf.Height || !b.hasRoom() {
+		return false
+	}
+	outcome, found := b.view.Find(current.transaction.ID, state.IncludedHeight)
+	var compact traderstream.Outcome
+	if found {
+		compact, found = b.convertOutcome(&outcome, current.transaction)
+	}
+	if current.needsJSON = !found; !found {
+		return false
+	}
+	b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementIncluded, Outcome: compact})
+	current.includedIn, current.mempoolHeight = ledger.BlockRef{Height: outcome.Height, Hash: b.view.GetBlockHash(outcome.Height)}, 0
+	b.hasInclusion, b.includedBytes = true, b.includedBytes+current.getOrderBytes()
+	return true
+}
+
+// refreshUnsettled is refreshWait for a transaction that has no binary outcome at this head.
+func (b *updateBuilder) refreshUnsettled(current *transactionWait, state forwarder.State) {
+	switch state.Stage {
+	case api.StageQueued, api.StageMempool:
+		b.countPending(current, state)
+	case api.StageRefused, api.StageUnknown:
+		current.needsJSON = true
+	}
+	if current.needsJSON && current.hasReceipt && current.json == nil {
+		b.startJSONWait(current)
+	}
+	switch isInMempool := state.Stage == api.StageMempool && !current.needsJSON; {
+	case current.sentKind == traderstream.StatementIncluded,
+		current.sentKind == traderstream.StatementMempool && state.Stage == api.StageQueued:
+		b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementQueued})
+		b.changed.Send() // The statement that follows the revocation may be ready.
+	case current.json != nil:
+		b.takeJSON(current)
+	case isInMempool && current.sentKind != traderstream.StatementMempool:
+		b.unreported, b.isDue = append(b.unreported, current), b.isDue || current.reportsMempool
+	}
+}
+
+// countPending counts a transaction as omitted if the mempool had it before the head's parent arrived, or has no room for it.
+func (b *updateBuilder) countPending(current *transactionWait, state forwarder.State) {
+	if state.Stage == api.StageMempool && current.mempoolHeight == 0 {
+		current.mempoolHeight = b.view.AsOf.Height
+		if b.view.AsOf.Height == b.credit.windowHeight { // It was admitted after that block arrived.
+			current.mempoolHeight++
+		}
+	}
+	b.pendingBytes += current.getOrderBytes()
+	isOmitted := state.Stage == api.StageMempool && current.mempoolHeight < b.view.AsOf.Height
+	// A transfer may rightly wait long for the transfer cap.
+	if (isOmitted || state.Result.Code == ledger.SubmitMempoolFull) && current.transaction.Signed.Transaction.CountTransfers() == 0 {
+		b.omittedBytes += current.getOrderBytes()
+	}
+}
+
+func (w *transactionWait) getState() forwarder.State {
+	if !w.hasReceipt {
+		return forwarder.State{Stage: api.StageQueued}
+	}
+	return w.receipt.GetState()
+}
+
+// getOrderBytes returns the size of the transaction, or 0 if it needs no credit.
+func (w *transactionWait) getOrderBytes() int {
+	if w.transaction.IsUrgent {
+		return 0
+	}
+	return w.transaction.EncodedBytes
+}

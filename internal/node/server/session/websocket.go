@@ -1,0 +1,84 @@
+package session
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/kaldera-market/kaldera/api/traderstream"
+)
+
+const (
+	writeTimeout = 15 * time.Second
+	// closeReasonBytesMax is the limit of RFC 6455, section 5.5.
+	closeReasonBytesMax = 123
+	// keptReadBytesMax bounds the read buffer that an idle connection keeps.
+	keptReadBytesMax = 4 << 10
+)
+
+// WebSocket is the Connection of a client.
+type WebSocket struct {
+	library *websocket.Conn
+	message bytes.Buffer
+	// writeTimer closes the connection during a write that takes writeTimeout.
+	writeTimer *time.Timer
+}
+
+// Accept upgrades request to a WebSocket, or answers it and returns an error. The result does not refer to the request.
+func Accept(writer http.ResponseWriter, request *http.Request) (*WebSocket, error) {
+	// Any origin may connect: a transaction carries its own signature, and no request carries ambient credentials.
+	library, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	if err != nil {
+		return nil, err
+	}
+	library.SetReadLimit(traderstream.RequestMessageBytesMax)
+	return &WebSocket{library: library, writeTimer: time.AfterFunc(writeTimeout, func() { _ = library.CloseNow() })}, nil
+}
+
+// ReadMessage implements Connection.
+func (w *WebSocket) ReadMessage() ([]byte, error) {
+	if w.message.Reset(); w.message.Cap() > keptReadBytesMax {
+		w.message = bytes.Buffer{}
+	}
+	messageType, reader, err := w.library.Reader(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	if messageType != websocket.MessageBinary {
+		return nil, fmt.Errorf("%w: the message is text, expected binary", ErrProtocol)
+	}
+	_, err = w.message.ReadFrom(reader)
+	return w.message.Bytes(), err
+}
+
+// WriteMessage implements Connection. It uses one timer, because a context for each write would cost a microsecond.
+func (w *WebSocket) WriteMessage(message []byte) error {
+	w.writeTimer.Reset(writeTimeout)
+	err := w.library.Write(context.Background(), websocket.MessageBinary, message)
+	if !w.writeTimer.Stop() {
+		return ErrSlow
+	}
+	return err
+}
+
+// Close implements Connection.
+func (w *WebSocket) Close(cause error) {
+	status, reason := websocket.StatusGoingAway, cause.Error()
+	switch {
+	case errors.Is(cause, ErrSlow):
+		_ = w.library.CloseNow() // A close frame would wait behind the unread updates.
+		return
+	case errors.Is(cause, ErrProtocol):
+		status = websocket.StatusProtocolError
+	case errors.Is(cause, ErrSyncing):
+		status = websocket.StatusTryAgainLater
+	}
+	// The library closes the socket within 10 s even if the handshake fails.
+	_ = w.library.Close(status, strings.ToValidUTF8(reason[:min(len(reason), closeReasonBytesMax)], ""))
+}

@@ -1,0 +1,166 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
+	"github.com/kaldera-market/kaldera/internal/node/server/session"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
+)
+
+// viewLifetime bounds how late a session learns of a change other than a block.
+const viewLifetime = 25 * time.Millisecond
+
+// traderStreams is the state of the route traderstream.Path.
+type traderStreams struct {
+	hub *session.Hub
+	// openCount counts the open sessions, and totalCount all so far.
+	openCount, totalCount atomic.Int64
+
+	viewMutex sync.Mutex
+	view      atomic.Pointer[timedView]
+}
+
+type timedView struct {
+	session.View
+	expiryTime time.Time
+}
+
+func (s *Server) newSessionHub() *session.Hub {
+	return session.NewHub(session.Options{
+		Profile: s.options.Genesis.Profile(), Forwarder: s.gateway.Forwarder, Policy: s.policy, Logger: s.options.Logger,
+		GetView: s.getSessionView, CheckPrices: s.checkPrices,
+		IsKnown: func(transaction *forwarder.Transaction) bool {
+			return s.gateway.Forwarder.IsHeld(transaction) || s.gateway.Outcomes.FindHeight(transaction.ID) != 0
+		},
+	})
+}
+
+func (s *Server) registerTraderStreamRoute() {
+	description := describeOperation[api.Error](s, "Streams", operation{
+		pattern: "GET " + traderstream.Path, id: "open-trader-stream", summary: "Binary WebSocket: send signed transactions, receive their outcomes",
+	})
+	description.Responses = map[string]*huma.Response{"101": {Description: "The WebSocket"}, "default": description.Responses["default"]}
+	s.api.OpenAPI().AddOperation(&description)
+	s.registerHandler("GET "+traderstream.Path, costState, s.serveTraderStream)
+}
+
+func (s *Server) serveTraderStream(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.checkUpgrade(request); err != nil {
+		return err
+	}
+	if err := s.shedRequest(request.Context(), false); err != nil {
+		return err
+	}
+	if s.limits.lacksConnections() {
+		return newConnectionsError()
+	}
+	s.gateway.Activate()
+	greeting, err := s.encodeGreeting()
+	if err != nil {
+		return err
+	}
+	connection, err := session.Accept(writer, request)
+	if err != nil {
+		return nil //nolint:nilerr // Accept has answered.
+	}
+	sender := getClient(request.Context())
+	// Returning frees the stack, the buffers and the headers of the request.
+	go panics.CatchAndLog(s.options.Logger, "serve a trader stream", func() {
+		defer s.limits.holdConnection()()
+		s.traders.openCount.Add(1)
+		defer s.traders.openCount.Add(-1)
+		_ = connection.WriteMessage(greeting) // After a failure, the session's first read fails too.
+		cause := s.traders.hub.Serve(context.WithValue(s.lifetime, clientContextKey{}, sender), connection, s.newSessionClient(sender))
+		if errors.Is(cause, session.ErrSlow) {
+			s.metrics.slowSubscribers.Inc()
+		}
+	})
+	return nil
+}
+
+func (s *Server) encodeGreeting() ([]byte, error) {
+	markets, err := s.getMarketQuotes()
+	if err != nil {
+		return nil, err
+	}
+	genesis := s.options.Genesis
+	greeting := traderstream.Greeting{
+		Version: traderstream.Version, GenesisHash: s.genesisHash, NetworkID: s.networkID, ChainID: genesis.ChainID,
+		CustodyAddress: genesis.Custody.Address, RulesVersion: markets.rulesVersion,
+		BlockIntervalMs: uint64(s.getBlockInterval().Milliseconds()), HeartbeatMs: uint64(s.traders.hub.GetHeartbeat().Milliseconds()),
+	}
+	return greeting.Encode()
+}
+
+func (s *Server) newSessionClient(sender client) session.Client {
+	flow := client{key: sender.key, proxyWarning: sender.proxyWarning}
+	if number := s.traders.totalCount.Add(1); sender.isShared {
+		flow.key = fmt.Sprint(sender.key, "#", number) // Each connection stands for one of the address's clients.
+	}
+	return session.Client{
+		Key: flow.key,
+		Admit: func(transaction *forwarder.Transaction, overdraftBytes float64) error {
+			if transaction.IsUrgent {
+				return s.admitUrgent(flow, transaction.EncodedBytes, overdraftBytes, transaction)
+			}
+			return s.admitOrders(flow, transaction.EncodedBytes, overdraftBytes)
+		},
+		ReserveWait: func() (func(), error) { return s.limits.admitWait(sender) },
+		Wait: func(ctx context.Context, receipt forwarder.Receipt, send func(*api.SubmissionUpdate) error) error {
+			w := waiter{server: s, waits: newReceiptWaits([]forwarder.Receipt{receipt}), until: api.StageFinal}
+			return w.run(ctx, send)
+		},
+	}
+}
+
+// getSessionView implements session.Options.GetView.
+func (s *Server) getSessionView() *session.View {
+	isCurrent := func(view *timedView) bool {
+		return view != nil && view.Branch == s.gateway.GetBranch() && time.Now().Before(view.expiryTime)
+	}
+	if view := s.traders.view.Load(); isCurrent(view) {
+		return &view.View
+	}
+	s.traders.viewMutex.Lock()
+	defer s.traders.viewMutex.Unlock()
+	view := s.traders.view.Load()
+	if !isCurrent(view) {
+		view = &timedView{s.buildSessionView(), time.Now().Add(viewLifetime)}
+		s.traders.view.Store(view)
+	}
+	return &view.View
+}
+
+func (s *Server) buildSessionView() session.View {
+	node, branch := s.getNodeStatus(), s.gateway.GetBranch()
+	view := session.View{Branch: branch, SignedHead: s.getSignedHead(), IsSyncing: node.State == api.StateSyncing}
+	if view.AsOf = node.newAsOf(node.Head, node.Final.Height); !branch.Head.IsZero() {
+		view.AsOf = node.newAsOf(branch.Head, branch.FinalHeight)
+	}
+	// A fork in progress is no reason to leave the node.
+	view.AsOf.Stale = !node.isCurrent() || s.isLedgerSilent() || s.gateway.GetBlockSilence() > s.getSilenceMax()
+	if markets := s.marketQuotes.Load(); markets != nil {
+		view.RulesDigest = markets.rulesDigest
+	}
+	status := traderstream.Status{State: node.State, Halt: node.Halt, Settlement: node.Settlement}
+	if node.State != api.StateLive {
+		status.Detail = node.Detail
+	}
+	if status.Settlement.State == api.SettlementPaying { // The other fields change with most blocks.
+		status.Settlement = api.Settlement{State: api.SettlementPaying, PriceStale: node.Settlement.PriceStale}
+	}
+	view.Status, _ = json.Marshal(status) // No field can fail.
+	return view
+}
