@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -52,10 +53,12 @@ func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address
 	}
 	nodes := *c
 	nodes.caller.ObserveHead = sender.heads.Observe
-	return &Trader{
+	trader := &Trader{
 		client: &nodes, sender: sender, keyAddress: keyAddress, network: network, options: options,
 		observedHeight: c.heightMin, preflightsByMarket: map[string]preflight{},
-	}, nil
+	}
+	trader.nextOrderID.Store(reservedOrderIDMin + rand.Uint64N(reservedOrderIDRange))
+	return trader, nil
 }
 
 // readFreshAccount reads an account whose key another process holds.

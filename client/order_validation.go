@@ -31,7 +31,8 @@ func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpo
 	if err != nil {
 		return operation, err
 	}
-	err = t.checkOrder(ctx, catalog.FormatMarket(marketID), !order.AllowFarPrice, &operation, func(state preflight) error {
+	canReuse := func(old preflight) bool { return order.AllowFarPrice && t.canReusePreflight(old, operation) }
+	err = t.checkOrder(ctx, catalog.FormatMarket(marketID), canReuse, func(state preflight) error {
 		rules, err := t.parseMarketRules(marketID, &state.Market.Market)
 		if err != nil {
 			return err

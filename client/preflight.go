@@ -28,6 +28,8 @@ type preflight struct {
 	committedAmounts [protocol.AssetsMax]uint64
 }
 
+func (p preflight) isYoungerThan(age time.Duration) bool { return time.Since(p.requestTime) < age }
+
 func (p preflight) getStatus() *api.Status {
 	return &api.Status{State: p.State, AsOf: p.AsOf, Detail: p.Detail, Halt: p.Halt, Settlement: p.Settlement}
 }
@@ -98,16 +100,14 @@ func (t *Trader) forgetPreflights() {
 }
 
 // checkOrder calls check with a preflight of market. An order executes in a later block than any preflight describes, so
-// one of the last block interval is as good as a new one. Only a new one may fail the check. A successful check sets *order.
-// An older preflight can serve only a check without needsPrices.
-func (t *Trader) checkOrder(
-	ctx context.Context, market string, needsPrices bool, order *protocol.PlaceOrder, check func(preflight) error,
-) error {
+// one of the last block interval is as good as a new one. Only a new one may fail the check.
+// An older preflight that has passed the check also serves if canReuse accepts it.
+func (t *Trader) checkOrder(ctx context.Context, market string, canReuse func(preflight) bool, check func(preflight) error) error {
 	t.mutex.Lock()
 	cached, isCached := t.preflightsByMarket[market]
-	isRecent := isCached && cached.Height >= t.observedHeight && time.Since(cached.requestTime) < t.sender.blockInterval
+	isRecent := isCached && cached.Height >= t.observedHeight && cached.isYoungerThan(t.sender.blockInterval)
 	t.mutex.Unlock()
-	if isCached && check(cached) == nil && (isRecent || (!needsPrices && t.canReusePreflight(cached, *order))) {
+	if isCached && check(cached) == nil && (isRecent || canReuse(cached)) {
 		return nil
 	}
 	startTime := time.Now()
@@ -134,7 +134,7 @@ func (t *Trader) canReusePreflight(old preflight, order protocol.PlaceOrder) boo
 	asset, amount := t.computeRequiredFunds(order)
 	t.mutex.Lock()
 	amount += t.orderedAmounts[asset] - old.committedAmounts[asset]
-	isValid := old.requestTime.After(t.reuseStartTime) && time.Since(old.requestTime) < liveStatusTime
+	isValid := old.requestTime.After(t.reuseStartTime) && old.isYoungerThan(liveStatusTime)
 	t.mutex.Unlock()
 	return isValid && nodepool.IsCurrent(old.getStatus()) && order.Type == protocol.LimitOrder && t.checkPrice(order, old.Market, 0) == nil &&
 		old.checkAvailable(t.network.Catalog.Assets[asset], min(amount, math.MaxUint64/reuseBalanceDivisor)*reuseBalanceDivisor) == nil

@@ -67,6 +67,10 @@ func cancelsOrderOf(request Request, call *traderCall) bool {
 			if cancel.Market == protocol.AllMarkets || slices.Contains(call.markets, cancel.Market) {
 				return true
 			}
+		case protocol.ReplaceLadder:
+			if slices.Contains(call.markets, cancel.Market) {
+				return true
+			}
 		case protocol.CancelOrder:
 			if slices.Contains(call.placedIDs, cancel.ID) {
 				return true

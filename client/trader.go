@@ -48,6 +48,7 @@ type Trader struct {
 	preflightReads singleflight.Group
 	// rulesVersion is the highest that a node has reported.
 	rulesVersion atomic.Uint64
+	nextOrderID  atomic.Uint64
 
 	mutex sync.Mutex
 	// observedHeight is the newest block that an outcome has reflected and that a signed header confirms.
@@ -145,11 +146,15 @@ func (t *Trader) executeOperations(ctx context.Context, options sendOptions, ope
 			if operation.Order.ID != operation.ID {
 				options.placedIDs = append(options.placedIDs, operation.Order.ID)
 			}
+		case protocol.ReplaceLadder:
+			if operation.CountQuotes() > 0 {
+				options.markets = append(options.markets, operation.Market)
+			}
 		case protocol.Withdraw:
 			hasWithdrawal = true
 		}
 	}
-	options.isOrder = len(options.placedIDs)+len(options.replacedIDs) > 0 && !hasWithdrawal
+	options.isOrder = len(options.markets)+len(options.replacedIDs) > 0 && !hasWithdrawal
 	operations, err := t.delegateOperations(operations)
 	if err != nil {
 		return nil, err

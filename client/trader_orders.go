@@ -49,6 +49,8 @@ type OrderChange struct {
 	Price         string
 	Quantity      string
 	AllowFarPrice bool
+	// isReduction makes it an error if Quantity is not below the order's.
+	isReduction bool
 }
 
 // PlaceOrder checks order against the market's rules, its prices and the balance, and places it.
@@ -77,8 +79,8 @@ func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionL
 	return outcome, err
 }
 
-// ReplaceOrder atomically changes the price or quantity of an open order. The order keeps its other terms and
-// loses its time priority. Without a Price, the call first waits for a block to include the key's pending transactions.
+// ReplaceOrder atomically changes the price or quantity of an open order. The order keeps its other terms, and loses its
+// time priority unless only its quantity falls. Without a Price, the call first waits for a block to include the key's pending transactions.
 func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange) (*api.TransactionLookup, error) {
 	defer t.endPreflightReuse()
 	for {
@@ -89,6 +91,17 @@ func (t *Trader) ReplaceOrder(ctx context.Context, id uint64, change OrderChange
 			return nil, nodepool.GetContextError(ctx)
 		}
 	}
+}
+
+// ReduceOrder lowers the quantity of an open order, which includes what it has filled. The order keeps its time priority.
+func (t *Trader) ReduceOrder(ctx context.Context, id uint64, quantity string) (*api.TransactionLookup, error) {
+	if quantity == "" {
+		return nil, errors.New("quantity is empty, expected a decimal number")
+	}
+	if err := t.checkRulesVersion(ctx, protocol.AmendmentRulesVersion, "a reduction"); err != nil {
+		return nil, err
+	}
+	return t.ReplaceOrder(ctx, id, OrderChange{Quantity: quantity, isReduction: true})
 }
 
 func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderChange) (*api.TransactionLookup, error) {
@@ -117,7 +130,7 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 	}
 	openQuantity, purpose := current.Remaining, remainderOrder
 	if change.Quantity != "" {
-		if openQuantity, purpose, err = t.computeOpenQuantity(current, change.Quantity); err != nil {
+		if openQuantity, purpose, err = t.computeOpenQuantity(current, change); err != nil {
 			return nil, err
 		}
 	}
@@ -156,9 +169,9 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 	return t.executeOperations(ctx, options, replacement)
 }
 
-// computeOpenQuantity returns what remains of current if its quantity becomes quantityText.
-func (t *Trader) computeOpenQuantity(current *api.Order, quantityText string) (string, orderPurpose, error) {
-	catalog := &t.network.Catalog
+// computeOpenQuantity returns what remains of current after change, which has a quantity.
+func (t *Trader) computeOpenQuantity(current *api.Order, change OrderChange) (string, orderPurpose, error) {
+	catalog, quantityText := &t.network.Catalog, change.Quantity
 	market, err := catalog.FindMarket(current.Market)
 	if err != nil {
 		return "", 0, err
@@ -166,8 +179,12 @@ func (t *Trader) computeOpenQuantity(current *api.Order, quantityText string) (s
 	token := catalog.Markets[market].Token
 	quantity, quantityErr := catalog.ParseAmount(token, quantityText)
 	filled, filledErr := catalog.ParseAmount(token, current.Filled)
-	if err := cmp.Or(quantityErr, filledErr); err != nil {
+	previous, previousErr := catalog.ParseAmount(token, current.Quantity)
+	if err := cmp.Or(quantityErr, filledErr, previousErr); err != nil {
 		return "", 0, fmt.Errorf("quantity: %w", err)
+	}
+	if change.isReduction && quantity >= previous {
+		return "", 0, fmt.Errorf("quantity %s must be below the %s of order %d", quantityText, current.Quantity, current.ID)
 	}
 	if quantity <= filled {
 		return "", 0, fmt.Errorf("quantity %s must exceed the %s that order %d has filled", quantityText, current.Filled, current.ID)

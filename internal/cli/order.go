@@ -20,10 +20,11 @@ const allowFarPriceUsage = "accept a price that is beyond the price band, and so
 func newOrderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "order",
-		Short:   "Place or replace an order",
+		Short:   "Place, replace or reduce orders",
 		Example: "  kaldera order buy 10 KAL/COIN --price 3.9\n  kaldera order sell 5 KAL/COIN --market",
 	}
-	command.AddCommand(newPlaceOrderCommand(protocol.Buy), newPlaceOrderCommand(protocol.Sell), newReplaceOrderCommand())
+	command.AddCommand(newPlaceOrderCommand(protocol.Buy), newPlaceOrderCommand(protocol.Sell), newReplaceOrderCommand(),
+		newReduceOrderCommand(), newLadderCommand())
 	return command
 }
 
@@ -78,7 +79,7 @@ func newReplaceOrderCommand() *cobra.Command {
 		Use:   "replace ID",
 		Short: "Change the price or quantity of an open order",
 		Long: `Cancel an open order and place its replacement in one step; either both happen or neither.
-The order keeps its id, its fills and its other terms, and loses its time priority.`,
+The order keeps its id, its fills and its other terms, and loses its time priority unless only its quantity falls.`,
 		Example: "  kaldera order replace 7 --price 3.95\n  kaldera order replace 7 --quantity 20",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -93,6 +94,56 @@ The order keeps its id, its fills and its other terms, and loses its time priori
 			return nil, err
 		}
 		return trader.ReplaceOrder(ctx, id, change)
+	})
+}
+
+func newReduceOrderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "reduce ID QUANTITY",
+		Short:   "Lower the quantity of an open order, which keeps its time priority",
+		Long:    "Lower the quantity of an open order, which keeps its time priority. QUANTITY includes what the order has filled.",
+		Example: "  kaldera order reduce 7 5",
+		Args:    cobra.ExactArgs(2),
+	}
+	return runTransaction(allowTradeKeys(command), func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
+		id, err := parseOrderID(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		return trader.ReduceOrder(ctx, id, arguments[1])
+	})
+}
+
+func newLadderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "ladder MARKET (--bid QUANTITY@PRICE | --ask QUANTITY@PRICE)...",
+		Short: "Replace all of your orders in a market with a ladder of quotes",
+		Long: `Make the quotes your only orders in MARKET. An open order keeps its id and its time priority if a quote has
+its price and at most its remainder; every other is cancelled. The exchange accepts or rejects each quote by itself.`,
+		Example:           "  kaldera order ladder KAL/COIN --bid 10@3.95 --bid 20@3.9 --ask 10@4.05 --post-only",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeArgument(0, completeFromCatalog(listMarketSymbols)),
+	}
+	var ladder client.Ladder
+	flags := command.Flags()
+	for name, quotes := range map[string]*[]client.Quote{"bid": &ladder.Bids, "ask": &ladder.Asks} {
+		flags.Func(name, "one "+name+" as `QUANTITY@PRICE`; repeat it for each level", func(text string) error {
+			quantity, price, found := strings.Cut(text, "@")
+			if !found {
+				return errors.New("expected QUANTITY@PRICE, such as 10@3.95")
+			}
+			*quotes = append(*quotes, client.Quote{Price: price, Quantity: quantity})
+			return nil
+		})
+	}
+	isPostOnly := flags.Bool("post-only", false, "reject each quote that would trade at once")
+	flags.BoolVar(&ladder.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
+	command.MarkFlagsOneRequired("bid", "ask")
+	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
+		if ladder.Market = arguments[0]; *isPostOnly {
+			ladder.TimeInForce = protocol.PostOnly
+		}
+		return trader.ReplaceLadder(ctx, ladder)
 	})
 }
 
