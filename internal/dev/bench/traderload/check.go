@@ -78,7 +78,7 @@ func startChainReplay(
 
 // replayBlocks returns errChainRead once the block at c.lastHeight is final, and every payout is paid.
 func (c *finalChain) replayBlocks(ctx context.Context, base *ledgerhttp.Client, config *Config, startHeight uint64) error {
-	for _, index := range config.listTraderIndexes() {
+	for _, index := range append(config.listTraderIndexes(), config.listMakerIndexes()...) {
 		c.indexesByAddress[workload.DeriveKey(config.Seed, workload.RoleTrader, index).Address()] = index
 	}
 	chain, err := replay.New(c.genesis)
@@ -110,6 +110,12 @@ func (c *finalChain) addOperations(block *event.Block) {
 			rejections[deposit.Cause.TransactionIndex] = deposit.RefundReason.String()
 		}
 	}
+	for index := range block.Ladders {
+		ladder := &block.Ladders[index]
+		if traderIndex, isOwn := c.indexesByAddress[ladder.Owner]; isOwn {
+			c.getExecution(callKey{traderIndex, kindLadder, ladder.FirstID}).Quotes = summarizeExecutedQuotes(&c.genesis.Catalog, ladder)
+		}
+	}
 	for index := range block.Source.Transactions {
 		transaction := &block.Source.Transactions[index]
 		traderIndex, isOwn := c.indexesByAddress[transaction.Sender]
@@ -134,6 +140,8 @@ func identifyCall(traderIndex int, operation ledger.Operation) (callKey, bool) {
 	switch decoded := decoded.(type) {
 	case protocol.PlaceOrder:
 		return callKey{traderIndex, kindOrder, decoded.ID}, true
+	case protocol.ReplaceLadder:
+		return callKey{traderIndex, kindLadder, decoded.FirstID}, true
 	case protocol.CancelOrder:
 		return callKey{traderIndex, kindCancel, decoded.ID}, true
 	case protocol.Withdraw:

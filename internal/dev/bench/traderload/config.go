@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	TradersMax = 1 << 17
 	// traderRateMax is the most calls that one trader starts in a second.
 	traderRateMax     = 50
+	makerRateMax      = 10_000_000
 	gatewaysPerTrader = 3
 	durationMax       = 24 * time.Hour
 )
@@ -44,6 +46,12 @@ type Load struct {
 	BurstDuration  time.Duration `json:"burst_duration_ns"`
 	DepositRate    int           `json:"deposit_rate"`
 	WithdrawalRate int           `json:"withdrawal_rate"`
+	// MakerCount makers replace MakerRate quotes a second together, in calls of LadderQuoteCount quotes.
+	MakerCount       int `json:"maker_count"`
+	MakerRate        int `json:"maker_rate"`
+	LadderQuoteCount int `json:"ladder_quote_count"`
+	// TradersPerConnection traders share one client, with its connections and its forwarded address. 0 stands for 1.
+	TradersPerConnection int `json:"traders_per_connection"`
 	// WithdrawAll makes every trader withdraw once more, at a random time within Duration.
 	WithdrawAll bool `json:"withdraw_all"`
 	// OpenStreams gives every trader the stream and the reads of an open web page.
@@ -83,6 +91,12 @@ func (l *Load) Validate() error {
 	case min(l.OrderRate, l.BurstRate, l.DepositRate, l.WithdrawalRate) < 0 ||
 		max(l.OrderRate, l.BurstRate, l.DepositRate, l.WithdrawalRate) > rateMax:
 		return fmt.Errorf("a rate is outside 0 to %d, which is half of what %d traders may send", rateMax, l.TraderCount)
+	case l.MakerRate < 0 || l.MakerRate > makerRateMax || l.TradersPerConnection < 0:
+		return fmt.Errorf("the maker rate is %d with %d traders on a connection, expected 0 to %d and no negative count",
+			l.MakerRate, l.TradersPerConnection, makerRateMax)
+	case l.MakerRate > 0 && (l.MakerCount < 1 || l.MakerCount > MakersMax || l.LadderQuoteCount < 2 || l.LadderQuoteCount > protocol.LadderQuotesMax):
+		return fmt.Errorf("found %d makers with %d quotes in a ladder, expected 1 to %d and 2 to %d",
+			l.MakerCount, l.LadderQuoteCount, MakersMax, protocol.LadderQuotesMax)
 	case l.BurstRate > 0 && (l.BurstStart < 0 || l.BurstDuration <= 0 || l.BurstStart+l.BurstDuration > l.Duration):
 		return fmt.Errorf("the burst of %s from %s on is not within the duration %s", l.BurstDuration, l.BurstStart, l.Duration)
 	}
@@ -119,6 +133,14 @@ func listURLs(gateways []Gateway) (urls []string) {
 func (c *Config) listTraderIndexes() (indexes []int) {
 	for index := c.ShardIndex; index < c.TraderCount; index += c.ShardCount {
 		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// listMakerIndexes returns the trader indexes of the shard's makers.
+func (c *Config) listMakerIndexes() (indexes []int) {
+	for makerIndex := c.ShardIndex; makerIndex < c.MakerCount && c.MakerRate > 0; makerIndex += c.ShardCount {
+		indexes = append(indexes, c.getMakerTraderIndex(makerIndex))
 	}
 	return indexes
 }

@@ -23,7 +23,7 @@ func NewGenesis(traderCount, signerCount int) (workload.Genesis, error) {
 			traderCount, signerCount, TradersMax, protocol.SignersMax)
 	}
 	bond := workload.Amount(traderCount * collateralPerTrader / (signerCount / 2))
-	genesis := workload.NewGenesis(traderCount+largeBidderCount, exchangeBalance, signerCount, bond)
+	genesis := workload.NewGenesis(traderCount+largeBidderCount+MakersMax, exchangeBalance, signerCount, bond)
 	genesis.Deposits = map[string]workload.Amount{"COIN": exchangeBalance, transferCoin: exchangeBalance}
 	for coin := range genesis.Deposits {
 		genesis.Balances[coin] = ledgerCoinBalance

@@ -29,6 +29,9 @@ type Report struct {
 	CallCount       int64   `json:"call_count"`
 	ErrorCount      int64   `json:"error_count"`
 	RequestsPerCall float64 `json:"requests_per_call"`
+	// QuoteCount counts the quotes whose outcomes reached their makers, and RejectedQuoteCount those that the exchange rejected.
+	QuoteCount         int64 `json:"quote_count"`
+	RejectedQuoteCount int64 `json:"rejected_quote_count"`
 
 	Calls callsByKind `json:"calls"`
 	// Regions divides Calls by the region of the traders, if they have one.
@@ -175,6 +178,8 @@ func (r *Report) addCall(record *callRecord) {
 	first, last := &r.Timeline[record.ScheduledOffset/intervalDuration], &r.Timeline[max(record.EndOffset, 0)/intervalDuration]
 	latency := record.EndOffset - record.ScheduledOffset
 	first.StartedCount++
+	r.QuoteCount += int64(record.Result.Quotes.QuoteCount)
+	r.RejectedQuoteCount += int64(record.Result.Quotes.RejectedCount)
 	if record.ErrorCause == "" {
 		last.CompletedCount++
 		first.LatencyMs.addDuration(latency)
@@ -250,6 +255,8 @@ func (r *Report) Merge(other *Report) error {
 	r.RefundBlocks.merge(other.RefundBlocks)
 	r.WithdrawalHeights.merge(other.WithdrawalHeights)
 	r.PaymentHeights.merge(other.PaymentHeights)
+	r.QuoteCount += other.QuoteCount
+	r.RejectedQuoteCount += other.RejectedQuoteCount
 	r.CheckedCount += other.CheckedCount
 	r.ChangedByForkCount += other.ChangedByForkCount
 	r.ViolationCount += other.ViolationCount

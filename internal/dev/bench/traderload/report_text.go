@@ -23,6 +23,10 @@ func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "\n%d of %d shards: %d calls, %.0f completed for each second of load, %d errors, %.2f HTTP requests a call\n",
 		len(r.ShardIndexes), r.ShardCount, r.CallCount, float64(r.CallCount-r.ErrorCount)/r.Load.Duration.Seconds(),
 		r.ErrorCount, r.RequestsPerCall)
+	if r.Load.MakerRate > 0 {
+		fmt.Fprintf(output, "The makers got the outcomes of %.0f quotes for each second of load; %d quotes were rejected.\n",
+			float64(r.QuoteCount)/r.Load.Duration.Seconds(), r.RejectedQuoteCount)
+	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Calls)) {
 		writeCounts(output, string(kind)+" rejected", r.Calls[kind].Rejections)
 		writeCounts(output, string(kind)+" FAILED", r.Calls[kind].Errors)
@@ -76,7 +80,7 @@ func (r *Report) writeDistributions(output io.Writer) {
 				values.FindPercentile(50), values.FindPercentile(99), values.FindPercentile(100))
 		}
 	}
-	for _, kind := range []callKind{kindOrder, kindCancel, kindDeposit, kindWithdrawal} {
+	for _, kind := range []callKind{kindOrder, kindCancel, kindLadder, kindDeposit, kindWithdrawal} {
 		writeRow(string(kind)+", ms", r.Calls[kind].LatencyMs)
 	}
 	for _, region := range slices.Sorted(maps.Keys(r.Regions)) {

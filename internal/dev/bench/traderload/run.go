@@ -140,7 +140,7 @@ func (c *Config) computeProcessCount() int {
 	if c.OpenStreams {
 		connectionsPerTrader += pageConnectionCount
 	}
-	connectionCount := (c.TraderCount*connectionsPerTrader + max(c.OrderRate, c.BurstRate)*callSecondsMax) / c.ShardCount
+	connectionCount := (c.TraderCount*connectionsPerTrader/max(c.TradersPerConnection, 1) + max(c.OrderRate, c.BurstRate)*callSecondsMax) / c.ShardCount
 	return min(1+int(uint64(connectionCount)/limit.Cur), c.TraderCount/c.ShardCount)
 }
 

@@ -13,6 +13,7 @@ type callKind string
 const (
 	kindOrder      callKind = "order"
 	kindCancel     callKind = "cancel"
+	kindLadder     callKind = "ladder"
 	kindDeposit    callKind = "deposit"
 	kindWithdrawal callKind = "withdrawal"
 
@@ -75,6 +76,12 @@ func buildSchedule(config *Config) []arrival {
 	b.addPoissonArrivals(kindOrder, orderRates, 0, burstStart)
 	b.addPoissonArrivals(kindOrder, computeZipfRates(config.TraderCount, config.BurstRate), burstStart, burstEnd)
 	b.addPoissonArrivals(kindOrder, orderRates, burstEnd, config.Duration)
+	for _, traderIndex := range config.listMakerIndexes() {
+		rate := config.computeLadderRate(traderIndex - config.getMakerTraderIndex(0))
+		for seconds := b.random.ExpFloat64() / rate; seconds < config.Duration.Seconds(); seconds += b.random.ExpFloat64() / rate {
+			b.arrivals = append(b.arrivals, arrival{time.Duration(seconds * float64(time.Second)), traderIndex, kindLadder})
+		}
+	}
 	slices.SortFunc(b.arrivals, func(a, b arrival) int { return cmp.Compare(a.offset, b.offset) })
 	return b.arrivals
 }

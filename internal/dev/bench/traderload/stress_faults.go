@@ -1,6 +1,7 @@
 package traderload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -22,7 +23,7 @@ const (
 
 // crashMarket lowers the price of KAL by two thirds, in one step a second, while signers fail.
 func (n *localNetwork) crashMarket(ctx context.Context) error {
-	delayMs := uint64(n.config.BlockInterval.Milliseconds()) * 3 / 2
+	delayMs := uint64(cmp.Or(n.config.BlockInterval, devnet.GetBlockInterval(n.config.Profile)).Milliseconds()) * 3 / 2
 	for index, node := range n.listSpreadSigners(crashSignerPercent) {
 		if index%2 == 0 {
 			node.Kill()

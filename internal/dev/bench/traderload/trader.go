@@ -39,7 +39,7 @@ const (
 type callKey struct {
 	TraderIndex int
 	Kind        callKind
-	// Tag is the order id, or the amount. No trader uses one twice for a kind.
+	// Tag is the order id, a ladder's first id, or the amount. No trader uses one twice for a kind.
 	Tag uint64
 }
 
@@ -50,6 +50,7 @@ type callResult struct {
 	Rejection     string
 	PaymentID     ledger.Hash
 	PaymentHeight uint64
+	Quotes        quoteSummary
 }
 
 // callRecord is one call as its trader saw it. Its offsets count from the start of the run.
@@ -72,6 +73,7 @@ type trader struct {
 	nextOrderID   uint64
 	transferCount uint64
 	openOrderIDs  []uint64
+	ladderCounts  [protocol.MarketsMax]uint8
 }
 
 // forwardingTransport adds what a reverse proxy would, and counts the requests.
@@ -96,10 +98,12 @@ func formatForwardedAddress(traderIndex int) string {
 type callFunc func(context.Context) (*api.TransactionLookup, error)
 
 // planCall draws the details of a call of the given kind.
-func (t *trader) planCall(kind callKind, asksOnly bool) (callKey, callFunc) {
+func (t *trader) planCall(kind callKind, load *Load) (callKey, callFunc) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
+	case kind == kindLadder:
+		return t.planLadder(load.LadderQuoteCount)
 	case kind != kindOrder:
 		t.transferCount++
 		amount := transferAmountMin + t.transferCount
@@ -115,7 +119,7 @@ func (t *trader) planCall(kind callKind, asksOnly bool) (callKey, callFunc) {
 		t.openOrderIDs = t.openOrderIDs[1:]
 		return callKey{t.index, kindCancel, id}, func(ctx context.Context) (*api.TransactionLookup, error) { return t.CancelOrder(ctx, id) }
 	default:
-		order := t.drawOrder(asksOnly)
+		order := t.drawOrder(load.AsksOnly)
 		return callKey{t.index, kindOrder, order.ID}, func(ctx context.Context) (*api.TransactionLookup, error) {
 			return t.placeOrder(ctx, order)
 		}
@@ -170,7 +174,7 @@ func (r *callRecord) setOutcome(outcome *api.TransactionLookup, err error) {
 	_, r.IsUnconfirmed = errors.AsType[*client.UnconfirmedError](err)
 	switch {
 	case err == nil || isRejected:
-		r.Result = callResult{TransactionID: outcome.ID, Height: outcome.Inclusion.Height}
+		r.Result = callResult{TransactionID: outcome.ID, Height: outcome.Inclusion.Height, Quotes: summarizeReportedQuotes(outcome.Operations[0].Quotes)}
 		if isRejected {
 			r.Result.Rejection = rejection.Reason.Code
 		}

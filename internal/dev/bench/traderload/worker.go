@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,7 +32,7 @@ const (
 	garbageBytes     = 4 << 30
 	defaultGCPercent = 100
 	// orderIDBits separates the order ids of runs that start at different heights.
-	orderIDBits = 24
+	orderIDBits = 32
 )
 
 // WorkerArguments makes the kaldera binary call RunWorker.
@@ -102,41 +103,49 @@ func (w *worker) connectTraders(ctx context.Context) error {
 	normalDuration := computeConnectDuration(w.Config.TraderCount)
 	// After a slow setup the traders connect up to twice as fast, so that the load still starts on time.
 	duration := min(max(w.Config.StartTime.Sub(startTime)-startMargin, normalDuration/2), normalDuration)
-	for _, index := range w.Config.listTraderIndexes() {
-		wait.Sleep(ctx, time.Until(startTime.Add(duration*time.Duration(index)/time.Duration(w.Config.TraderCount))))
-		added := &trader{
-			index: index, random: rand.New(rand.NewPCG(w.Config.Seed+w.StartHeight, uint64(index))), nextOrderID: w.StartHeight << orderIDBits,
+	connections := slices.Collect(slices.Chunk(w.Config.listMakerIndexes(), 1))
+	connections = slices.AppendSeq(connections, slices.Chunk(w.Config.listTraderIndexes(), max(w.Config.TradersPerConnection, 1)))
+	for position, indexes := range connections {
+		wait.Sleep(ctx, time.Until(startTime.Add(duration*time.Duration(position)/time.Duration(len(connections)))))
+		var added []*trader
+		for _, index := range indexes {
+			w.tradersByIndex[index] = &trader{
+				index: index, random: rand.New(rand.NewPCG(w.Config.Seed+w.StartHeight, uint64(index))), nextOrderID: w.StartHeight << orderIDBits,
+			}
+			added = append(added, w.tradersByIndex[index])
 		}
-		w.tradersByIndex[index] = added
-		group.Go(func() error { return w.connectTrader(ctx, added) })
+		group.Go(func() error { return w.connectGroup(ctx, added) })
 	}
 	return group.Wait()
 }
 
-func (w *worker) connectTrader(ctx context.Context, connected *trader) error {
-	urls := listURLs(w.Config.selectGateways(connected.index))
+// connectGroup connects traders through one client.
+func (w *worker) connectGroup(ctx context.Context, traders []*trader) error {
+	urls, transport := listURLs(w.Config.selectGateways(traders[0].index)), httpclient.NewTransport()
+	transport.Proxy = nil
 	nodes, err := client.New(urls...)
 	if err != nil {
 		return err
 	}
 	newHTTPClient := func(transport *http.Transport, requestCount *atomic.Int64) *http.Client {
-		return &http.Client{Transport: forwardingTransport{transport, formatForwardedAddress(connected.index), requestCount}}
+		return &http.Client{Transport: forwardingTransport{transport, formatForwardedAddress(traders[0].index), requestCount}}
 	}
-	key, transport := workload.DeriveKey(w.Config.Seed, workload.RoleTrader, connected.index), httpclient.NewTransport()
-	transport.Proxy = nil
-	if pages := &w.counters.pages; w.Config.OpenStreams {
-		// A browser opens a new connection for a WebSocket, and shares the others between a page's reads and its calls.
-		err = (&page{
-			address: key.Address().String(), marketSeed: connected.random.Int(), urls: urls, recorder: pages,
-			httpClient: newHTTPClient(transport, &pages.requestCount), streamClient: newHTTPClient(transport.Clone(), &pages.requestCount),
-		}).open(ctx)
-	}
-	if err == nil {
-		connected.Trader, err = nodes.WithNetworkID(w.Config.NetworkID).WithHTTPClient(newHTTPClient(transport, &w.counters.callRequestCount)).
-			NewTrader(ctx, key, client.TraderOptions{Confirmation: client.ConfirmIncluded})
-	}
-	if err != nil {
-		return fmt.Errorf("connect trader %d: %w", connected.index, err)
+	nodes = nodes.WithNetworkID(w.Config.NetworkID).WithHTTPClient(newHTTPClient(transport, &w.counters.callRequestCount))
+	for _, connected := range traders {
+		key := workload.DeriveKey(w.Config.Seed, workload.RoleTrader, connected.index)
+		if pages := &w.counters.pages; w.Config.OpenStreams {
+			// A browser opens a new connection for a WebSocket, and shares the others between a page's reads and its calls.
+			err = (&page{
+				address: key.Address().String(), marketSeed: connected.random.Int(), urls: urls, recorder: pages,
+				httpClient: newHTTPClient(transport, &pages.requestCount), streamClient: newHTTPClient(transport.Clone(), &pages.requestCount),
+			}).open(ctx)
+		}
+		if err == nil {
+			connected.Trader, err = nodes.NewTrader(ctx, key, client.TraderOptions{Confirmation: client.ConfirmIncluded})
+		}
+		if err != nil {
+			return fmt.Errorf("connect trader %d: %w", connected.index, err)
+		}
 	}
 	return nil
 }
@@ -177,7 +186,7 @@ func (w *worker) runCalls(ctx context.Context, arrivals []arrival) *workerOutput
 func (w *worker) runCall(ctx context.Context, scheduled arrival) callRecord {
 	ctx, cancel := context.WithTimeout(ctx, w.Config.CallTimeout)
 	defer cancel()
-	key, call := w.tradersByIndex[scheduled.traderIndex].planCall(scheduled.kind, w.Config.AsksOnly)
+	key, call := w.tradersByIndex[scheduled.traderIndex].planCall(scheduled.kind, &w.Config.Load)
 	outcome, err := call(ctx)
 	record := callRecord{Key: key, ScheduledOffset: scheduled.offset, EndOffset: time.Since(w.Config.StartTime)}
 	record.setOutcome(outcome, err)
