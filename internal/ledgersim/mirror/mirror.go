@@ -186,6 +186,7 @@ func (m *Mirror) newUpstreamProxy() *httputil.ReverseProxy {
 		Rewrite: func(forwarded *httputil.ProxyRequest) {
 			forwarded.Out.Header["X-Forwarded-For"] = append([]string{}, forwarded.In.Header["X-Forwarded-For"]...)
 			forwarded.SetXForwarded()
+			forwarded.Out.Header.Add("Via", "1.1 kaldera-mirror")
 		},
 		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, _ error) {
 			cause := cmp.Or(context.Cause(request.Context()), errUpstreamUnreachable)

@@ -93,6 +93,12 @@ func (handoverError) Error() string { return ErrLeadershipEnded.Error() }
 
 func (handoverError) Unwrap() error { return ErrLeadershipEnded }
 
+// IsHandedOver reports whether l has ended because this replica, its leader, has passed it to another.
+func (l *Leadership) IsHandedOver() bool {
+	_, found := errors.AsType[handoverError](context.Cause(l.Lifetime))
+	return found
+}
+
 // TakeSuccessor returns the replica to which this one has handed over its last Leadership. It finds that once, from the end of the Lifetime on.
 func (g *Group) TakeSuccessor() (index int, found bool) {
 	last := g.lastLocal.Load()

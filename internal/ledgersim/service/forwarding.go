@@ -66,12 +66,14 @@ func (f *forwarder) requireLeadership(next http.Handler) http.HandlerFunc {
 
 // limitToLeadership returns a context that also ends with leadership.
 func limitToLeadership(ctx context.Context, leadership *replication.Leadership) (_ context.Context, release func()) {
-	cause := httpapi.ErrLeaderLost
-	if leadership.IsLocal {
-		cause = replication.ErrLeadershipEnded
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(leadership.Lifetime, func() { cancel(cause) })
+	stop := context.AfterFunc(leadership.Lifetime, func() {
+		cause := httpapi.ErrLeaderLost
+		if leadership.IsLocal && !leadership.IsHandedOver() { // It may be cut off, so its clients move to another replica.
+			cause = replication.ErrLeadershipEnded
+		}
+		cancel(cause)
+	})
 	return ctx, func() {
 		stop()
 		cancel(nil)

@@ -29,6 +29,7 @@ func TestSuccessorReceivesTheMempool(t *testing.T) {
 		return require.Value(successor.Client.GetStats(t.Context())).PendingCount == len(payments)
 	})
 	require.NoError(t, f.Client.SetHold(t.Context(), payments[0].Transaction.Sender, false))
+	require.Equal(t, []bool{false, true}, []bool{require.Value(f.Client.GetInfo(t.Context())).IsLeader, require.Value(successor.Client.GetInfo(t.Context())).IsLeader})
 	head := require.Value(f.Client.Step(t.Context()))
 	for _, payment := range payments {
 		f.ExpectStatus(payment, ledgerapi.StateIncluded, head.Height)

@@ -28,12 +28,14 @@ func (q queryRoutes) getInfo(request *http.Request) (ledger.Info, error) {
 	return details.Info, err
 }
 
-func (q queryRoutes) getDetails(*http.Request) (ledgerapi.Details, error) {
+func (q queryRoutes) getDetails(request *http.Request) (ledgerapi.Details, error) {
 	details := q.genesis
 	head := q.feed.GetStreamTips()[0].GetHead()
 	details.Head = head.Ref()
 	details.SignedHead = ledger.CutSignedHeader(head.Encoded)
 	details.BlockIntervalMs, details.HasAdmin = uint64(q.config.BlockInterval.Milliseconds()), q.config.EnableAdmin
+	leadership, _ := q.group.GetLeadership()
+	details.IsLeader = leadership != nil && leadership.IsLocal && request.Header.Get("Via") == "" // A mirror sets that header.
 	return details, nil
 }
 

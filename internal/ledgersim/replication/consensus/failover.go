@@ -13,8 +13,6 @@ const (
 	// and FastElectionTicks the lower one.
 	ElectionTicks     = 20
 	FastElectionTicks = 10
-	// timeoutRoundTrips covers TCP's retransmission of a lost heartbeat, and a queue that is still growing.
-	timeoutRoundTrips = 2
 )
 
 // computeTimeoutTicks returns the silence of the leader with leaderID after which this replica votes for another.
@@ -22,7 +20,9 @@ func (n *Node) computeTimeoutTicks(leaderID uint64) int {
 	if !n.storage.config.IsFast {
 		return ElectionTicks
 	}
-	floorTicks := int(timeoutRoundTrips*n.paths[leaderID-1].RoundTripPeak/TickInterval) + 1
+	// The floor covers TCP's retransmission of a lost heartbeat, and a queue that doubles.
+	path := n.paths[leaderID-1]
+	floorTicks := int(max(2*path.RoundTripMin, 2*path.RoundTripPeak-path.RoundTripMin)/TickInterval) + 1
 	return min(max(FastElectionTicks, floorTicks), ElectionTicks)
 }
 
@@ -30,7 +30,8 @@ func (n *Node) computeTimeoutTicks(leaderID uint64) int {
 // campaign at once, and the tieBreaker selects the one that is nearest to a majority. Later campaigns use Raft's random
 // timeout, because fixed turns can repeat a failure without end.
 //
-// The campaign follows the timeout by one tick, so that the other followers have timed out when its request arrives.
+// The campaign follows the timeout by one tick, so that the other followers have timed out when its request arrives. One whose
+// timeout is longer ignores the request, and answers it at that timeout.
 func (n *Node) detectLostLeader() error {
 	status, isCampaignDue := n.raft.BasicStatus(), n.isCampaignDue
 	n.isCampaignDue = false
@@ -40,7 +41,10 @@ func (n *Node) detectLostLeader() error {
 		return n.raft.Campaign()
 	case status.Lead != raft.None && n.appendGate.heartbeatAgeTicks >= n.computeTimeoutTicks(status.Lead):
 		n.isCampaignDue = true
-		return n.raft.ForgetLeader()
+		if err := n.raft.ForgetLeader(); err != nil || n.earlyRequest == nil {
+			return err
+		}
+		return n.Step(n.earlyRequest)
 	}
 	return nil
 }

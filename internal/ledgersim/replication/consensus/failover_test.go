@@ -98,27 +98,20 @@ func TestLostSuccessorCostsOneElection(t *testing.T) {
 	}
 }
 
-func TestFastTimeoutHasAFloorOfTwoRoundTrips(t *testing.T) {
-	for roundTripPeak, expectedTicks := range map[time.Duration]int{0: 10, 220 * time.Millisecond: 10, 340 * time.Millisecond: 14, time.Minute: 20} {
+func TestFollowerAnswersAnEarlyPreVoteAtATimeoutThatFollowsTheRoundTrips(t *testing.T) {
+	const ms = time.Millisecond
+	for path, expectedTicks := range map[consensus.Path]int{
+		{RoundTripMin: 220 * ms, RoundTripPeak: 300 * ms}: 10, {RoundTripMin: 340 * ms, RoundTripPeak: 340 * ms}: 14,
+		{RoundTripMin: 70 * ms, RoundTripPeak: 400 * ms}: 15, {RoundTripPeak: time.Minute}: 20,
+	} {
 		n := newDrivenNodeOfProfile(t, true)
-		n.SetPaths(consensus.Paths{1: {RoundTripPeak: roundTripPeak}})
+		n.SetPaths(consensus.Paths{1: path})
 		n.receiveMessage(newMessage(raftpb.MsgHeartbeat, 2, 3))
-		require.NoError(t, n.advanceTicks(expectedTicks-1))
 		n.receiveMessage(newMessage(raftpb.MsgPreVote, 3, 4))
-		for _, sent := range n.sent {
-			if sent.GetType() == raftpb.MsgPreVote || sent.GetType() == raftpb.MsgPreVoteResp {
-				t.Errorf("the follower sent %s before tick %d", sent.GetType(), expectedTicks)
-			}
+		tickCount := 0
+		for ; n.takeSent(raftpb.MsgPreVoteResp) == nil && tickCount <= consensus.ElectionTicks; tickCount++ {
+			require.NoError(t, n.advanceTicks(1))
 		}
-		if tickCount := n.countTicksUntilPreVote(); tickCount > 2 {
-			t.Errorf("the pre-vote took %d ticks after tick %d, expected at most 2", tickCount, expectedTicks-1)
-		}
+		require.Equal(t, expectedTicks, tickCount)
 	}
-}
-
-func TestOutrankedPreCandidateReceivesTheRequestAgain(t *testing.T) {
-	n, request := newDrivenNode(t), newMessage(raftpb.MsgPreVote, 3, 4)
-	n.countTicksUntilPreVote()
-	n.receiveMessage(request)
-	require.Equal(t, 3, n.takeSent(raftpb.MsgPreVote).GetTo())
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -63,7 +62,9 @@ type Node struct {
 	paths           Paths
 	// isCampaignDue is set for the one tick after the leader's timeout.
 	isCampaignDue bool
-	disk          diskLoad
+	// earlyRequest is the last MsgPreVote since the leader's last heartbeat, or nil.
+	earlyRequest *raftpb.Message
+	disk         diskLoad
 	// diskReports is indexed by Raft id.
 	diskReports      map[uint64]diskReport
 	handover         Handover
@@ -110,12 +111,15 @@ func (n *Node) Tick() error {
 	} else if n.leaderlessTicks > leaderlessTicksMax {
 		return &RejoinError{reason: fmt.Sprintf("no replica has led for %d ticks", leaderlessTicksMax), isLeaderless: true}
 	}
+	if err := n.detectLostLeader(); err != nil {
+		return err
+	}
 	if n.raft.BasicStatus().RaftState == raft.StatePreCandidate {
 		n.raft.Tick() // This halves the delay before a failed pre-vote is repeated. It shortens no vote, which waits for disks.
 	}
 	n.raft.Tick()
 	n.checkDisk()
-	return cmp.Or(n.detectLostLeader(), n.checkHandover())
+	return n.checkHandover()
 }
 
 // Step handles a message from another replica.
@@ -135,8 +139,11 @@ func (n *Node) Step(message *raftpb.Message) error {
 		reason := fmt.Sprintf("the directory lacks entry %d, which the replica has acknowledged", message.GetCommit())
 		return &RejoinError{reason: reason, isRolledBack: true}
 	case !n.tieBreaker.admitsIncoming(message):
-		n.ready.Messages = append(n.ready.Messages, n.tieBreaker.repeatRequest(message)...)
 		return nil
+	case kind == raftpb.MsgPreVote && status.Lead != raft.None:
+		n.earlyRequest = message
+	case kind == raftpb.MsgHeartbeat:
+		n.earlyRequest = nil
 	case kind == raftpb.MsgHeartbeatResp:
 		n.recordDiskReport(message)
 	case kind == raftpb.MsgAppResp:

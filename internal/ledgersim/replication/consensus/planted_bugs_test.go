@@ -24,7 +24,7 @@ var (
 // About one seed in a thousand stalls, so its search starts near one.
 var fixedElectionTurns = []overlaytest.Edit{
 	{Path: "node.go", Original: "type Node struct {", Replacement: "type Node struct {\nheartbeatAgeTicks, lastLeaderID int"},
-	{Path: "node.go", Original: "n.detectLostLeader(), ", Replacement: ""},
+	{Path: "node.go", Original: "n.detectLostLeader()", Replacement: "error(nil)"},
 	{Path: "node.go", Original: "n.raft.Tick() // This halves", Replacement: "// This halves"},
 	{Path: "node.go", Original: "	n.raft.Tick()\n", Replacement: `
 		if n.raft.BasicStatus().RaftState == raft.StateLeader {

@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // tieBreakTicks exceeds a round trip between continents.
 const tieBreakTicks = 6
 
 // tieBreaker lets only one of several simultaneous pre-candidates go on, because each split vote costs another timeout
-// (journal/ledger-replication.md). It only drops or repeats pre-vote messages, and only briefly, so Raft's safety and its
+// (journal/ledger-replication.md). It only drops pre-vote messages, and only briefly, so Raft's safety and its
 // random timing are unaffected.
 type tieBreaker struct {
 	tickCount uint64
@@ -70,15 +69,4 @@ func outranks(request, other *raftpb.Message) bool {
 		rankOrder = 0
 	}
 	return cmp.Or(rankOrder, cmp.Compare(request.GetFrom(), other.GetFrom())) < 0
-}
-
-// repeatRequest answers a request that admitsIncoming has dropped with the own one. Its sender may have ignored the first copy,
-// if that arrived before its timeout.
-func (b *tieBreaker) repeatRequest(dropped *raftpb.Message) []*raftpb.Message {
-	if dropped.GetType() != raftpb.MsgPreVote {
-		return nil
-	}
-	repeated := proto.CloneOf(b.ownRequest)
-	repeated.To = new(dropped.GetFrom())
-	return []*raftpb.Message{repeated}
 }
