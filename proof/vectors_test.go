@@ -25,7 +25,10 @@ var (
 type vectorFile struct {
 	Genesis     *protocol.Genesis `json:"genesis"`
 	GenesisHash ledger.Hash       `json:"genesis_hash"`
-	Cases       []vector          `json:"cases"`
+	// FastDescriptor and FastGenesisHash are those of Genesis with the interval of the fast profile.
+	FastDescriptor  []byte      `json:"fast_descriptor"`
+	FastGenesisHash ledger.Hash `json:"fast_genesis_hash"`
+	Cases           []vector    `json:"cases"`
 }
 
 type vector struct {
@@ -57,6 +60,9 @@ func buildVectors(t testing.TB) vectorFile {
 	network, forgedNetwork := buildChain(7_500), buildChain(999_999_000)
 	genesis, valid, forged := network.chain.Genesis(), network.requestProof(owner), forgedNetwork.requestProof(owner)
 	file := vectorFile{Genesis: genesis, GenesisHash: genesis.ComputeHash()}
+	fast := *genesis
+	fast.SetProfile(ledger.ProfileFast)
+	file.FastDescriptor, file.FastGenesisHash = fast.DescribeNetwork().Encode(), fast.ComputeHash()
 	addCase := func(name, errorName string, modify func(*testCase)) {
 		added := vector{Name: name, Error: errorName, testCase: network.requestProof(owner)}
 		modify(&added.testCase)

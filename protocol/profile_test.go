@@ -29,6 +29,12 @@ func TestParametersLastEquallyLongInEveryProfile(t *testing.T) {
 	require.Equal(t, 9*ledger.SecondMs, listValues(protocol.LagBlocksMax, ledger.ProfileFast)[0])
 }
 
+func TestPeriodIsFormattedInItsLargestExactUnit(t *testing.T) {
+	for blockCount, expected := range map[uint64]string{1: "1 block (250ms)", 360: "360 blocks (90s)", 2_419_200: "2419200 blocks (7d)"} {
+		require.Equal(t, expected, protocol.FormatPeriod(blockCount, ledger.ProfileFast))
+	}
+}
+
 func TestVoteKeepsTheMinimumDurationUnlessTheGenesisIsShorter(t *testing.T) {
 	genesis := protocol.NewParameters(ledger.ProfileFast)
 	require.ErrorContains(t, protocol.LagBlocksMax.ValidateVotedValue(23, &genesis, ledger.ProfileFast), "expected 24 to 144")

@@ -10,6 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ops/launch"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func newGenesisCommand() *cobra.Command {
@@ -123,9 +124,12 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 	fmt.Fprintf(output, "Operators     %d, threshold %s of weight %s\n",
 		summary.OperatorCount, summary.Threshold, summary.TotalWeight)
 	fmt.Fprintf(output, "Limit         %s %s\nAccounts      %d\n", summary.Limit, summary.BondAsset, summary.AccountCount)
-	for _, name := range listParameterNames() {
-		if value, isChanged := summary.ChangedParameters[name]; isChanged {
-			fmt.Fprintf(output, "Parameter     %s = %d\n", name, value)
+	fmt.Fprintf(output, "Profile       %s, a block every %d ms\n", summary.Profile, summary.Profile.IntervalMs())
+	for parameter := range protocol.ParameterCount {
+		if value, isChanged := summary.ChangedParameters[parameter.String()]; isChanged && parameter.IsPeriod() {
+			fmt.Fprintf(output, "Parameter     %s = %s\n", parameter, protocol.FormatPeriod(value, summary.Profile))
+		} else if isChanged {
+			fmt.Fprintf(output, "Parameter     %s = %d\n", parameter, value)
 		}
 	}
 	fmt.Fprintln(output)
@@ -134,7 +138,7 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 	})
 	printCatalog(output, summary)
 	if !summary.HasCustodyPriority {
-		fmt.Fprintln(output, "\nThe ledger gives custody no priority, so deposits can delay limit refunds beyond 40 blocks.")
+		fmt.Fprintln(output, "\nThe ledger gives custody no priority, so deposits can delay limit refunds beyond their deadline.")
 	}
 	if report := summary.Restitution; report != nil {
 		printRestitution(output, report, summary.BondAsset)

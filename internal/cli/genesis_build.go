@@ -28,7 +28,7 @@ func (f *launchFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.fundingKeyPath, "funding-key", "",
 		"key `file` that pays one base unit to each operator key without a ledger account")
 	flags.StringVar(&f.outputPath, "output", "genesis.json", "`file` to create")
-	flags.StringToStringVar(&f.parameters, "parameter", nil, "override a parameter: `NAME=VALUE` (repeatable)")
+	flags.StringToStringVar(&f.parameters, "parameter", nil, "override a parameter: `NAME=VALUE`, where a period may be a time such as 7d (repeatable)")
 	flags.StringToStringVar(&f.prices, "price", nil, "override an initial reference price: `MARKET=PRICE` (repeatable)")
 	addProfileFlag(command, &f.profile, "that the ledger must have, if given")
 	flags.Lookup("profile").DefValue = ""
@@ -40,8 +40,15 @@ func (f *launchFlags) loadOptions(command *cobra.Command, entryPaths []string) (
 		Parameters: map[protocol.Parameter]uint64{}, Prices: f.prices, IsDryRun: f.isDryRun, Profile: selectProfile(command, f.profile),
 		ReportProgress: func(step string) { printNotice(command, "%s", step) },
 	}
+	options.Ledger, err = ledgerhttp.NewClient(f.ledgerURL)
+	if err != nil {
+		return nil, err
+	}
 	for name, text := range f.parameters {
-		parameter, value, err := parseParameterValue(name, text)
+		parameter, value, err := parseParameterValue(name, text, func() (ledger.Profile, error) {
+			info, err := options.Ledger.GetInfo(command.Context())
+			return info.Profile, err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -56,10 +63,6 @@ func (f *launchFlags) loadOptions(command *cobra.Command, entryPaths []string) (
 		return nil, err
 	}
 	options.FundingKey, err = loadOptionalKey(f.fundingKeyPath)
-	if err != nil {
-		return nil, err
-	}
-	options.Ledger, err = ledgerhttp.NewClient(f.ledgerURL)
 	return options, err
 }
 

@@ -95,9 +95,9 @@ func newVoteCommand() *cobra.Command {
 		Long: `Vote to set PARAMETER to the integer VALUE from a future block on. The change passes if the threshold
 casts identical votes within a day, and before that block. A large change, or one that concerns traders'
 safety, must pass notice_blocks before it. bond_min, custody_cap and weight_max are in base units of the
-bond asset: with 3 decimals, 5000000 means 5000.
+bond asset: with 3 decimals, 5000000 means 5000. A parameter that counts blocks also takes a time, such as 10m.
 Without --activation-height, a vote joins the open proposal with the same PARAMETER and VALUE.`,
-		Example: `  kaldera operator vote taker_fee_basis_points 25 --activation-in 28800 --key owner.key
+		Example: `  kaldera operator vote taker_fee_basis_points 25 --activation-in 1d --key owner.key
   kaldera operator vote taker_fee_basis_points 25 --key owner.key`,
 		Args: cobra.ExactArgs(2),
 		ValidArgsFunction: completeArgument(0,
@@ -105,7 +105,9 @@ Without --activation-height, a vote joins the open proposal with the same PARAME
 	}
 	activation := addActivationFlags(command)
 	return runVote(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
-		parameter, value, err := parseParameterValue(arguments[0], arguments[1])
+		parameter, value, err := parseParameterValue(arguments[0], arguments[1], func() (ledger.Profile, error) {
+			return admin.GetProfile(ctx, owner.Client())
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -119,8 +121,8 @@ func newMarketVoteCommand() *cobra.Command {
 		Short: "Vote to halt or resume a market, or to change its sizes",
 		Long: `Vote on the rules of MARKET from a future block on. The halt and the sizes are separate votes, and sizes
 without a flag keep their present values. A change passes if the threshold casts identical votes within a
-day, and before that block. Leave the other owners enough time: 1200 blocks are an hour, and 28800 a day.`,
-		Example: `  kaldera operator vote-market ORE/USD --halt --activation-in 4800 --key owner.key
+day, and before that block. Leave the other owners enough time.`,
+		Example: `  kaldera operator vote-market ORE/USD --halt --activation-in 4h --key owner.key
   kaldera operator vote-market ORE/USD --resume --tick-size 0.01 --key owner.key`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -148,8 +150,11 @@ func addActivationFlags(command *cobra.Command) *admin.Activation {
 	activation := new(admin.Activation)
 	command.Flags().Uint64Var(&activation.Height, "activation-height", 0,
 		"first `block` with the change (default: the open proposal's)")
-	command.Flags().Uint32Var(&activation.DelayBlocks, "activation-in", 0,
-		"if no such proposal is open, open one that activates after this many `blocks`")
+	command.Flags().Func("activation-in", "if no such proposal is open, open one that activates after this `period`: "+periodSyntax,
+		func(text string) (err error) {
+			activation.Delay, err = parsePeriod(text)
+			return err
+		})
 	command.MarkFlagsMutuallyExclusive("activation-height", "activation-in")
 	return activation
 }
@@ -179,14 +184,23 @@ func listParameterNames() (names []string) {
 	return names
 }
 
-func parseParameterValue(name, text string) (protocol.Parameter, uint64, error) {
+// parseParameterValue calls getProfile only to convert a time to blocks.
+func parseParameterValue(name, text string, getProfile func() (ledger.Profile, error)) (protocol.Parameter, uint64, error) {
 	parameter, err := protocol.ParseParameter(name)
 	if err != nil {
 		return 0, 0, err
 	}
 	value, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
+	if err == nil {
+		return parameter, value, nil
+	}
+	if !parameter.IsPeriod() {
 		return 0, 0, fmt.Errorf("value %.40q of %s is not an unsigned integer: %w", text, parameter, errors.Unwrap(err))
 	}
-	return parameter, value, nil
+	period, err := parsePeriod(text)
+	if err != nil {
+		return 0, 0, fmt.Errorf("%s: %w", parameter, err)
+	}
+	profile, err := getProfile()
+	return parameter, admin.CountBlocks(period, profile), err
 }

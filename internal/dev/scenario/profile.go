@@ -62,8 +62,8 @@ func stretchBlock(block workload.Block, scale uint64) []workload.Block {
 			offset = uint64(index) * scale / uint64(len(block.Lines))
 		} else if line.Control != nil {
 			line.Control = stretchControl(line.Op, *line.Control, scale)
-			// A probe reads the network at the same time, but a measurement covers all blocks of the interval.
-			if metrics[line.Metric].measure != nil {
+			// A measurement covers all blocks of the interval, but the payouts of its later ones stand for those of the next block.
+			if metrics[line.Metric].measure != nil && line.Metric != metricPayoutCount {
 				offset = scale - 1
 			}
 		}

@@ -35,6 +35,9 @@ type Diagnosis struct {
 	asOf api.AsOf
 }
 
+// nodeLagMsMax is how far a node may be behind the ledger without a finding.
+const nodeLagMsMax = 6 * ledger.SecondMs
+
 // Diagnose examines the operator whose owner key or signing key has the given address. The zero
 // address selects the signing key of the answering node.
 func Diagnose(ctx context.Context, nodes *client.Client, address ledger.Address) (*Diagnosis, error) {
@@ -152,6 +155,7 @@ func (d *Diagnosis) addFinding(code, problem, action string) {
 }
 
 func (d *Diagnosis) examineNode() {
+	intervalMs := *cmp.Or(d.Node.BlockIntervalMs, new(uint64))
 	switch node := d.Node; {
 	case node.State == api.StateHalted:
 		d.addFinding("halted", fmt.Sprintf("The node halted at block %d: %s.", node.Height, node.Detail),
@@ -159,7 +163,7 @@ func (d *Diagnosis) examineNode() {
 	case node.State == api.StateSyncing:
 		d.addFinding("syncing", fmt.Sprintf("The node is at block %d and does not sign yet: %s.", node.Height, node.Detail),
 			"Wait. If the height does not rise, check ledger.urls in node.toml and the node's log.")
-	case node.LedgerHeight > node.Height+ledger.FinalityDepth:
+	case node.LedgerHeight > node.Height+ledger.CountBlocks(nodeLagMsMax, intervalMs):
 		d.addFinding("behind", fmt.Sprintf("The node is %d blocks behind the ledger.", node.LedgerHeight-node.Height),
 			lagAction)
 	}

@@ -58,13 +58,8 @@ func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, erro
 	}
 	g := &Governance{Signers: signers, Parameters: network.Parameters, catalog: &network.Catalog}
 	g.OpenProposals, g.BlockInterval = listTallies(signers), time.Duration(network.BlockIntervalMs)*time.Millisecond
-	// A node of a release without descriptors has no other profile either.
-	if len(network.Descriptor) > 0 {
-		described, err := protocol.DecodeNetwork(network.Descriptor)
-		if err != nil {
-			return nil, err
-		}
-		g.Profile = described.Profile
+	if g.Profile, err = decodeProfile(network); err != nil {
+		return nil, err
 	}
 	err = errors.Join(g.parseWeights(),
 		parseParameters(network.Parameters, &g.parameters), parseParameters(signers.GenesisParameters, &g.genesisParameters))
@@ -76,6 +71,26 @@ func GetGovernance(ctx context.Context, nodes *client.Client) (*Governance, erro
 	g.MarketProposals = listProposals(g, func(voter *api.Operator) []api.MarketChange { return voter.MarketVotes },
 		func(change api.MarketChange, weight string) MarketProposal { return MarketProposal{change, weight} })
 	return g, nil
+}
+
+// GetProfile returns the profile of the network that nodes serve.
+func GetProfile(ctx context.Context, nodes *client.Client) (ledger.Profile, error) {
+	network, err := nodes.GetNetwork(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return decodeProfile(network)
+}
+
+func decodeProfile(network *api.Network) (ledger.Profile, error) {
+	if len(network.Descriptor) == 0 {
+		return ledger.ProfileStandard, nil // A release without descriptors has no other.
+	}
+	described, err := protocol.DecodeNetwork(network.Descriptor)
+	if err != nil {
+		return 0, err
+	}
+	return described.Profile, nil
 }
 
 func (g *Governance) parseWeights() error {

@@ -10,6 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -17,11 +18,16 @@ import (
 var ErrActivationHeightRequired = errors.New("the vote needs an activation height")
 
 // Activation says when a vote takes effect. Only identical votes add up, so a vote without Height joins
-// the open proposal for the same change. If there is none, a non-zero DelayBlocks opens one, and
+// the open proposal for the same change. If there is none, a non-zero Delay opens one, and
 // otherwise the vote repeats the same change that has passed.
 type Activation struct {
-	Height      uint64
-	DelayBlocks uint32
+	Height uint64
+	Delay  client.Period
+}
+
+// CountBlocks returns the length of period in the blocks of profile.
+func CountBlocks(period client.Period, profile ledger.Profile) uint64 {
+	return uint64(period.BlockCount) + profile.CountBlocks(uint64(period.Duration.Milliseconds()))
 }
 
 // CastVote sends owner's vote to set parameter to value, unless the vote cannot pass or is premature.
@@ -71,7 +77,7 @@ func (g *Governance) buildVote(parameter protocol.Parameter, value uint64, activ
 
 // listRepeatableChanges returns a copy of the scheduled changes, unless activation asks for a height of its own.
 func listRepeatableChanges[C any](scheduled []C, activation Activation) []C {
-	if activation.DelayBlocks > 0 {
+	if activation.Delay != (client.Period{}) {
 		return nil
 	}
 	return slices.Clone(scheduled)
@@ -226,15 +232,15 @@ func (g *Governance) resolveActivation(activation Activation, proposedHeights []
 	case height != 0:
 	case len(proposedHeights) == 1:
 		height = proposedHeights[0]
-	case len(proposedHeights) == 0 && activation.DelayBlocks > 0:
-		height = g.Height + uint64(activation.DelayBlocks)
+	case len(proposedHeights) == 0 && activation.Delay != (client.Period{}):
+		height = g.Height + CountBlocks(activation.Delay, g.Profile)
 	default:
 		return 0, fmt.Errorf("%d open proposals are identical, so %w; the current height is %d",
 			len(proposedHeights), ErrActivationHeightRequired, g.Height)
 	}
 	if heightMin := g.Height + 1 + noticeBlocks; height < heightMin {
-		return 0, fmt.Errorf("activation height %d is below %d: the last vote must precede it by %d blocks, and the next block is %d",
-			height, heightMin, noticeBlocks, g.Height+1)
+		return 0, fmt.Errorf("activation height %d is below %d: the last vote must precede it by %s, and the next block is %d",
+			height, heightMin, protocol.FormatPeriod(noticeBlocks, g.Profile), g.Height+1)
 	}
 	return height, nil
 }

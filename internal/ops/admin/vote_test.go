@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -26,9 +27,9 @@ func newTestGovernance(supporterCount int) *Governance {
 }
 
 func TestPrematureRulesVersionVoteIsRefused(t *testing.T) {
-	_, err := newTestGovernance(3).buildVote(protocol.RulesVersion, nextRulesVersion, Activation{DelayBlocks: 30_000})
+	_, err := newTestGovernance(3).buildVote(protocol.RulesVersion, nextRulesVersion, Activation{Delay: client.Period{BlockCount: 30_000}})
 	require.ErrorContains(t, err, "premature: nodes with weight 3.000")
-	_, err = newTestGovernance(4).buildVote(protocol.RulesVersion, nextRulesVersion, Activation{DelayBlocks: 30_000})
+	_, err = newTestGovernance(4).buildVote(protocol.RulesVersion, nextRulesVersion, Activation{Delay: client.Period{BlockCount: 30_000}})
 	require.NoError(t, err)
 }
 
@@ -44,7 +45,7 @@ func TestVoteForRulesVersion5WaitsForHeaderVersion2(t *testing.T) {
 
 func TestVoteThatCannotPassIsRefusedWithItsCause(t *testing.T) {
 	g := newTestGovernance(0)
-	_, err := g.buildVote(protocol.UnbondingBlocks, 1, Activation{DelayBlocks: 30_000})
+	_, err := g.buildVote(protocol.UnbondingBlocks, 1, Activation{Delay: client.Period{BlockCount: 30_000}})
 	require.ErrorContains(t, err, "at least its genesis value 201600")
 	_, err = g.buildVote(protocol.BondMin, 1, Activation{Height: 28_900})
 	require.ErrorContains(t, err, "28900 is below 28901")
@@ -64,7 +65,7 @@ func TestMarketVoteKeepsOtherRulesAndJoinsTheIdenticalProposal(t *testing.T) {
 		Market: 1, Rules: protocol.MarketRules{TickSize: 50, LotSize: 10, OrderValueMin: 1_000}, ActivationHeight: 160,
 	}}, vote)
 	for _, lotSize := range []string{"0", "0.0001", "1,5"} {
-		_, err := g.buildMarketVotes(markets, MarketChange{Market: "KAL/USD", LotSize: lotSize}, Activation{DelayBlocks: 9})
+		_, err := g.buildMarketVotes(markets, MarketChange{Market: "KAL/USD", LotSize: lotSize}, Activation{Delay: client.Period{BlockCount: 9}})
 		require.ErrorContains(t, err, "lot size")
 	}
 }
@@ -75,7 +76,7 @@ func TestHaltAndSizesGetSeparateVotes(t *testing.T) {
 	markets[1] = api.Market{Symbol: "KAL/USD", Halted: true, TickSize: "0.001", LotSize: "0.010", OrderValueMin: "1.000"}
 	g.MarketProposals = []MarketProposal{{MarketChange: api.MarketChange{Market: "KAL/USD", Subject: api.MarketSubjectHalt, ActivationHeight: 150}}}
 	sizes := protocol.MarketVote{Market: 1, Rules: protocol.MarketRules{TickSize: 50, LotSize: 10, OrderValueMin: 1_000}, ActivationHeight: 109}
-	change, activation := MarketChange{Market: "KAL/USD", TickSize: "0.05"}, Activation{DelayBlocks: 9}
+	change, activation := MarketChange{Market: "KAL/USD", TickSize: "0.05"}, Activation{Delay: client.Period{BlockCount: 9}}
 	require.Equal(t, []protocol.Operation{sizes}, require.Value(g.buildMarketVotes(markets, change, activation)))
 	change.IsHalted = new(false)
 	require.Equal(t, []protocol.Operation{protocol.NewHaltVote(1, false, 150), sizes}, require.Value(g.buildMarketVotes(markets, change, activation)))
@@ -98,7 +99,7 @@ func TestActivationDelayReschedulesAPassedChange(t *testing.T) {
 	g.ScheduledMarketChanges = []api.MarketChange{{Market: "KAL/USD", Subject: api.MarketSubjectHalt, Halted: true, ActivationHeight: 4_900}}
 	markets := make([]api.Market, len(g.catalog.Markets))
 	markets[1].Symbol = "KAL/USD"
-	for activation, expected := range map[Activation]uint64{{}: 4_900, {DelayBlocks: 25}: 125} {
+	for activation, expected := range map[Activation]uint64{{}: 4_900, {Delay: client.Period{BlockCount: 25}}: 125} {
 		require.Equal(t, expected, require.Value(g.buildVote(protocol.CustodyCap, 7, activation)).ActivationHeight)
 		require.Equal(t, []protocol.Operation{protocol.NewHaltVote(1, true, expected)},
 			require.Value(g.buildMarketVotes(markets, MarketChange{Market: "KAL/USD", IsHalted: new(true)}, activation)))

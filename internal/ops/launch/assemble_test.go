@@ -30,8 +30,12 @@ type launchFixture struct {
 
 // newLaunchFixture returns valid inputs for a ledger on which only Alice and Bob have accounts.
 func newLaunchFixture(t *testing.T) *launchFixture {
+	return newProfileFixture(t, ledger.ProfileStandard)
+}
+
+func newProfileFixture(t *testing.T, profile ledger.Profile) *launchFixture {
 	server := ledgertest.Start(t, &ledgersim.Genesis{
-		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),
+		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: replaytest.ProducerKey().PublicKey(), Profile: profile,
 		Coins: []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
 		Accounts: []ledgersim.GenesisAccount{
 			{Address: alice, Balances: []uint64{0, 100}}, {Address: bob, Balances: []uint64{100}},

@@ -20,6 +20,7 @@ type Summary struct {
 	Hash          ledger.Hash    `json:"genesis_hash,omitzero"`
 	StartHeight   uint64         `json:"start_height"`
 	ChainID       ledger.ChainID `json:"chain_id"`
+	Profile       ledger.Profile `json:"profile"`
 	Custody       ledger.Address `json:"custody_address"`
 	OperatorCount int            `json:"operator_count"`
 	AccountCount  int            `json:"account_count"`
@@ -88,7 +89,7 @@ func Verify(ctx context.Context, base ledgerapi.Client, genesis *protocol.Genesi
 func summarizeGenesis(genesis *protocol.Genesis, details *ledgerapi.Details) *Summary {
 	set, bondAsset := registry.NewGenesisSet(genesis), genesis.BondAsset
 	summary := &Summary{
-		Genesis: genesis, ChainID: genesis.ChainID, Custody: genesis.Custody.Address,
+		Genesis: genesis, ChainID: genesis.ChainID, Profile: genesis.Profile(), Custody: genesis.Custody.Address,
 		OperatorCount: len(genesis.Operators), AccountCount: len(genesis.Allocations),
 		BondAsset:          genesis.Assets[bondAsset].Symbol,
 		TotalWeight:        genesis.FormatAmount(bondAsset, set.TotalWeight),

@@ -1,11 +1,15 @@
 // Checks the client against the vectors of the Go package proof.
 
+import { base64, hex } from "@scure/base";
+import { computeDigest } from "../src/ledger/codec.js";
 import { readFileSync } from "node:fs";
 import fc from "fast-check";
 import { expect, onTestFinished, test, vi } from "vitest";
 import {
   BadResponse,
+  countBlocks,
   decodeGenesis,
+  openNetwork,
   InvalidProof,
   StaleProof,
   type VerifiedBalances,
@@ -24,9 +28,13 @@ interface ProofCase {
   expected?: VerifiedBalances;
 }
 
-const vectors: { genesis: object; genesis_hash: string; cases: ProofCase[] } = JSON.parse(
-  readFileSync(new URL("../../../proof/testdata/vectors.json", import.meta.url), "utf8"),
-);
+const vectors: {
+  genesis: object;
+  genesis_hash: string;
+  fast_genesis_hash: string;
+  fast_descriptor: string;
+  cases: ProofCase[];
+} = JSON.parse(readFileSync(new URL("../../../proof/testdata/vectors.json", import.meta.url), "utf8"));
 const genesisText = JSON.stringify(vectors.genesis);
 const genesis = decodeGenesis(genesisText);
 const [validCase] = vectors.cases;
@@ -37,6 +45,15 @@ function verifyCase({ address, proof, certificate, now_ms }: ProofCase): Verifie
 
 test("a genesis has the hash that Go computes, also after a byte order mark", () => {
   expect(decodeGenesis(`\ufeff${genesisText}`).hash).toBe(vectors.genesis_hash);
+});
+
+test("a fast genesis and its descriptor name their interval", () => {
+  const decodeWith = (intervalMs: number) =>
+    decodeGenesis(JSON.stringify({ ...JSON.parse(genesisText), block_interval_ms: intervalMs }));
+  expect(decodeWith(3000)).toEqual(genesis);
+  expect(decodeWith(250)).toMatchObject({ hash: vectors.fast_genesis_hash, blockIntervalMs: 250 });
+  const networkId = hex.encode(computeDigest("kaldera/network", "", base64.decode(vectors.fast_descriptor)));
+  expect(countBlocks(openNetwork(networkId, vectors.fast_descriptor), 126_000)).toBe(504);
 });
 
 test("a genesis keeps integers above 2^53 exact, and names a missing field", () => {

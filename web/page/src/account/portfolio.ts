@@ -25,9 +25,7 @@ export function useWallet(address: string | undefined, awaitsTransfer: boolean):
   const query = useQuery(
     async () => (readAddress ? client.api.getLedgerAccount(readAddress) : undefined),
     [readAddress],
-    readAddress
-      ? { account: readAddress, intervalBlocks: awaitsTransfer ? 0 : BACKGROUND_SCHEDULE.intervalBlocks }
-      : {},
+    readAddress ? { account: readAddress, intervalMs: awaitsTransfer ? 0 : BACKGROUND_SCHEDULE.intervalMs } : {},
   );
   return readAddress || !address ? query : { data: portfolio?.wallet && { ...portfolio.wallet, address }, error };
 }

@@ -13,10 +13,10 @@ import { Field } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { Panel } from "../components/Panel";
 import { type Column, Table } from "../components/Table";
-import { formatCount, formatDateTime, formatDecimal, formatInteger } from "../format";
+import { formatDateTime, formatDecimal, formatInteger } from "../format";
 import { stallReason } from "../state/settlement";
 import { getTradingClient } from "../state/traders";
-import { getNetwork, NODE_URL, status } from "../state/node";
+import { formatBlockDuration, getNetwork, NODE_URL, status } from "../state/node";
 import { useTask } from "./task";
 
 const GENESIS_BYTES_MAX = 256 * 2 ** 20;
@@ -95,7 +95,7 @@ function AbsenceNotice({ absence }: { absence: Absence }): VNode {
   const intervalBlocks = Number(getNetwork().parameters.checkpoint_interval_blocks);
   return (
     <Notice tone="neutral">
-      <strong>No proof yet.</strong> {fact} The operators sign one every {formatCount(intervalBlocks, "block")}, so try
+      <strong>No proof yet.</strong> {fact} The operators sign one every {formatBlockDuration(intervalBlocks)}, so try
       again shortly{absence === "no_account" && " after your first deposit"}.
     </Notice>
   );

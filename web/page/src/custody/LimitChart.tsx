@@ -6,20 +6,20 @@ import { convertToChartTime, createPriceFormat, getThemeColor, useChart } from "
 import { Panel } from "../components/Panel";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
 import { RadioGroup } from "../components/RadioGroup";
-import { formatInteger } from "../format";
-import { client, getCatalog } from "../state/node";
+import { client, getCatalog, getProfileIntervalMs } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 
 const PRICE_PANE_INDEX = 1;
 const SAMPLE_COUNT = 300;
-/** The keys are the number of blocks between samples. */
-const RANGE_LABELS = { "1": "300 blocks", "10": formatInteger(3000), "100": formatInteger(30_000) };
+/** The keys are the milliseconds between samples. */
+const RANGE_LABELS = { "3000": "15 minutes", "24000": "2 hours", "288000": "1 day" };
 
 export function LimitChart(): VNode {
-  const [step, setStep] = useState<keyof typeof RANGE_LABELS>("1");
+  const [stepMs, setStepMs] = useState<keyof typeof RANGE_LABELS>("3000");
   const query = useQuery(
-    () => client.api.listLimitSamples({ step: Number(step), limit: SAMPLE_COUNT }),
-    [step],
+    () =>
+      client.api.listLimitSamples({ step: Math.ceil(Number(stepMs) / getProfileIntervalMs()), limit: SAMPLE_COUNT }),
+    [stepMs],
     FOREGROUND_SCHEDULE,
   );
   const { containerRef, series } = useChart(addSeries);
@@ -40,9 +40,7 @@ export function LimitChart(): VNode {
   return (
     <Panel
       title="Limit, open bids and prices"
-      aside={
-        <RadioGroup label="Range in blocks" appearance="tabs" options={RANGE_LABELS} value={step} onChange={setStep} />
-      }
+      aside={<RadioGroup label="Range" appearance="tabs" options={RANGE_LABELS} value={stepMs} onChange={setStepMs} />}
     >
       <div class="chart limit-chart">
         <div

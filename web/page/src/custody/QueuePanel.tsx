@@ -4,8 +4,8 @@ import { Detail } from "../components/Layout";
 import { Panel } from "../components/Panel";
 import { QueryResult } from "../components/QueryResult";
 import { Table } from "../components/Table";
-import { formatCount, formatInteger, MISSING_VALUE } from "../format";
-import { client, isCurrent, isLedgerIdle } from "../state/node";
+import { formatInteger, MISSING_VALUE } from "../format";
+import { client, formatBlockDuration, isCurrent, isLedgerIdle } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { stallReason } from "../state/settlement";
 
@@ -23,7 +23,7 @@ export function QueuePanel(): VNode {
               <Detail label="Refunds awaiting a batch">{formatInteger(queue.limit_refund_count)}</Detail>
               <Detail label="Withdrawals awaiting a batch">{formatInteger(queue.withdrawal_count)}</Detail>
               <Detail label="Age of oldest batch">
-                {oldestBatch ? formatCount(queue.height - oldestBatch.sealed_height, "block") : MISSING_VALUE}
+                {oldestBatch ? formatBlockDuration(queue.height - oldestBatch.sealed_height) : MISSING_VALUE}
               </Detail>
               <Detail label="Time to pay all">{describeDrainTime(queue.drain_blocks)}</Detail>
             </dl>
@@ -42,5 +42,5 @@ export function QueuePanel(): VNode {
 
 function describeDrainTime(blockCount: number): string {
   if (stallReason.value) return "Unknown: stalled";
-  return isCurrent.value && !isLedgerIdle.value ? formatCount(blockCount, "block") : "Unknown";
+  return isCurrent.value && !isLedgerIdle.value ? formatBlockDuration(blockCount) : "Unknown";
 }

@@ -8,7 +8,7 @@ import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
 import { Amount, FutureBlock, LookupLink, UntrustedText } from "../components/Text";
 import { decodeUnits, formatCode, formatCount, formatInteger, MISSING_VALUE } from "../format";
-import { client, getCatalog, getNetwork, status } from "../state/node";
+import { client, formatBlockDuration, getCatalog, getNetwork, status } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { isPriceStale } from "../state/settlement";
 import { describeChange } from "./decisions";
@@ -143,7 +143,7 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
       isNumeric: true,
       renderCell: (operator) =>
         operator.heartbeat_height > 0
-          ? `${formatCount(height - operator.heartbeat_height, "block")} ago`
+          ? `${formatBlockDuration(height - operator.heartbeat_height)} ago`
           : MISSING_VALUE,
     },
     {

@@ -1,7 +1,15 @@
 // The connection to the node that serves the page. The node pushes its status, which is polled only during a silence.
 
-import { Catalog, PublicClient, TransactionFailed, type wire } from "@kaldera/client";
+import {
+  Catalog,
+  openNetwork,
+  PublicClient,
+  STANDARD_INTERVAL_MS,
+  TransactionFailed,
+  type wire,
+} from "@kaldera/client";
 import { batch, computed, signal } from "@preact/signals";
+import { formatCount, formatDuration } from "../format";
 import { createCoalescedTask } from "./coalesce";
 
 /** The node pushes its status at least this often, also while no block arrives. */
@@ -209,6 +217,28 @@ function applyStatus(next: wire.Status): void {
     if (hasNewBlock) blockRevision.value++;
     if (needsReload && previous) reloadRevision.value++;
   });
+}
+
+let profileIntervalMs: number | undefined;
+
+/** Returns the block interval from which the network's periods derive. Only a test runs its ledger at another pace. */
+export function getProfileIntervalMs(): number {
+  const current = network.peek();
+  if (current?.descriptor) {
+    profileIntervalMs ??= openNetwork(current.network_id, current.descriptor).blockIntervalMs ?? STANDARD_INTERVAL_MS;
+  }
+  return profileIntervalMs ?? STANDARD_INTERVAL_MS;
+}
+
+/** Returns the time of the blocks that last durationMs at the interval of the profile. */
+export function scaleToLedgerPace(durationMs: number): number {
+  return (durationMs * getBlockIntervalMs()) / getProfileIntervalMs();
+}
+
+/** Returns the time that blockCount blocks take, or their number if the ledger has no fixed interval. */
+export function formatBlockDuration(blockCount: number): string {
+  const intervalMs = getBlockIntervalMs();
+  return intervalMs > 0 ? formatDuration(blockCount * intervalMs) : formatCount(blockCount, "block");
 }
 
 /** Returns 0 for a ledger that is stepped manually. */

@@ -4,12 +4,12 @@ import { subscribeToAccount } from "./account-changes";
 import { createCoalescedTask } from "./coalesce";
 import {
   blockRevision,
-  getBlockIntervalMs,
   isLive,
   isPolling,
   isVisible,
   pollStartMs,
   reloadRevision,
+  scaleToLedgerPace,
   status,
 } from "./node";
 import { findProvisionalParts } from "./provisional";
@@ -22,9 +22,9 @@ export const ACCOUNT_AGE_MS_MAX = 5000;
 export const LATE_ACCOUNT_ERROR = "The node is late in reading this account.";
 
 /** For data that no stream topic covers, in a view that the user has opened to watch it. */
-export const FOREGROUND_SCHEDULE = { intervalBlocks: 3 };
+export const FOREGROUND_SCHEDULE = { intervalMs: 9000 };
 /** For data that can change without a message of the account's topic, but rarely does. */
-export const BACKGROUND_SCHEDULE = { intervalBlocks: 20 };
+export const BACKGROUND_SCHEDULE = { intervalMs: 60_000 };
 
 /** After a failed refresh both fields are set: data is then the last successful result. */
 export interface Query<T> {
@@ -36,8 +36,8 @@ export interface Query<T> {
 export interface Schedule<T = unknown> {
   /** After each block or fork that changes this account. Data that is ACCOUNT_AGE_MS_MAX late gets an error. */
   account?: string;
-  /** After a block, but no sooner than the time of this many blocks after the last read. */
-  intervalBlocks?: number;
+  /** After a block, but no sooner than this time, at the pace of the ledger, after the last read. */
+  intervalMs?: number;
   /** Whenever this number changes. */
   revision?: number;
   /** With the backoff of a failed read, if this returns true for the data. Its identity must be stable. */
@@ -52,13 +52,13 @@ export function useQuery<T>(loadData: () => Promise<T>, dependencies: unknown[],
   // eslint-disable-next-line react-hooks/exhaustive-deps -- The rule checks the callers of useQuery instead.
   const loader = useCallback(loadData, dependencies);
   const [state, setState] = useState<Query<T> & { loader?: unknown }>({});
-  const { account, intervalBlocks, revision, needsRetry } = schedule;
+  const { account, intervalMs, revision, needsRetry } = schedule;
   useEffect(
     () =>
-      startQuery(loader, { account, intervalBlocks, needsRetry }, (result) =>
+      startQuery(loader, { account, intervalMs, needsRetry }, (result) =>
         setState((previous) => ({ ...(previous.loader === loader && previous), ...result, loader })),
       ),
-    [loader, account, intervalBlocks, revision, needsRetry],
+    [loader, account, intervalMs, revision, needsRetry],
   );
   return state.loader === loader ? state : {};
 }
@@ -114,11 +114,11 @@ export function startQuery<T>(
   };
   const hasNewFinalRecord = (): boolean => provisional.heightMin <= (status.peek()?.final_height ?? 0);
   const handleBlock = (): void => {
-    const { intervalBlocks = provisional.hasQueuePosition ? BACKGROUND_SCHEDULE.intervalBlocks : undefined } = schedule;
+    const { intervalMs = provisional.hasQueuePosition ? BACKGROUND_SCHEDULE.intervalMs : undefined } = schedule;
     if (hasNewFinalRecord()) requestReload();
-    if (intervalBlocks === undefined || failureCount > 0 || loadTimeMs === Infinity) return;
+    if (intervalMs === undefined || failureCount > 0 || loadTimeMs === Infinity) return;
     clearTimeout(reloadTimer);
-    reloadTimer = window.setTimeout(requestReload, loadTimeMs + intervalBlocks * getBlockIntervalMs() - Date.now());
+    reloadTimer = window.setTimeout(requestReload, loadTimeMs + scaleToLedgerPace(intervalMs) - Date.now());
   };
   // A signal calls a new subscriber at once, so the last subscription makes the first read.
   const subscriptions = [

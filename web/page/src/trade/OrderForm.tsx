@@ -1,4 +1,12 @@
-import { buildOrder, formatAmount, type MarketRules, type OrderFields, type OrderType } from "@kaldera/client";
+import {
+  buildOrder,
+  type Deadline,
+  formatAmount,
+  type MarketRules,
+  type OrderFields,
+  type OrderType,
+  type TradingClient,
+} from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { findAvailable, type Holdings } from "../account/portfolio";
@@ -10,6 +18,7 @@ import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
 import { SignButton } from "../components/SignButton";
 import { Amount } from "../components/Text";
+import { fetchTimeEnd } from "../controls/DurationFields";
 import { formatBasisPoints, formatDecimal, formatUnits } from "../format";
 import { fetchCurrentHeight } from "../state/node";
 import type { ResetFields } from "../state/retained";
@@ -17,7 +26,7 @@ import { isCustodyFrozen } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
 import { formatDecimalField } from "../validation";
 import { buildPreviewContext, type MarketData } from "./market-data";
-import { type OrderInput, type ParsedOrder, parseOrderInput, TIME_IN_FORCE_LABELS } from "./order-input";
+import { type Lifetime, type OrderInput, type ParsedOrder, parseOrderInput, TIME_IN_FORCE_LABELS } from "./order-input";
 import { canRest, computeQuantityMax, type PreviewContext } from "./order-preview";
 
 const SIDE_LABELS = { buy: "Buy", sell: "Sell" };
@@ -33,8 +42,8 @@ interface OrderFormProps extends Pick<SectionProps, "input" | "updateInput"> {
 /** An order as it was when the form was submitted, so that a block cannot change it during its review. */
 interface OrderDraft {
   order: OrderFields;
-  /** It counts from the block at which the order is signed. */
-  lifetimeBlocks: number | undefined;
+  /** It starts when the order is signed. */
+  lifetime: Lifetime | undefined;
   title: string;
   risks: string[];
 }
@@ -59,12 +68,13 @@ export function OrderForm({ data, holdings, input, updateInput, resetInput }: Or
   const parsed = parseOrderInput(input, context);
   const section = { input, parsed, context, updateInput };
   const refusal = findRefusal(market, parsed);
-  const submitDraft = ({ title, order, lifetimeBlocks }: OrderDraft): void =>
+  const submitDraft = ({ title, order, lifetime }: OrderDraft): void =>
     submitTransaction(
       title,
       async (trader) => {
-        const expiryHeight = lifetimeBlocks ? (await fetchCurrentHeight()) + lifetimeBlocks : 0;
-        return trader.submitOperations({ kind: "place_order", order: { ...order, expiryHeight } });
+        const end = lifetime ? await fetchLifetimeEnd(trader, lifetime) : 0;
+        const expiry = typeof end === "number" ? { expiryHeight: end } : { deadline: end };
+        return trader.submitOperations({ kind: "place_order", order: { ...order, ...expiry } });
       },
       order,
     );
@@ -124,6 +134,11 @@ export function OrderForm({ data, holdings, input, updateInput, resetInput }: Or
   );
 }
 
+async function fetchLifetimeEnd(trader: TradingClient, lifetime: Lifetime): Promise<Deadline | number> {
+  if ("durationMs" in lifetime) return fetchTimeEnd(trader, lifetime.durationMs);
+  return (await fetchCurrentHeight()) + lifetime.blockCount;
+}
+
 function findRefusal(market: MarketRules, { preview }: ParsedOrder): string | undefined {
   if (market.isHalted) return "This market is halted";
   return isCustodyFrozen.value && preview?.takerQuantity ? "Trading has stopped" : undefined;
@@ -140,7 +155,7 @@ function buildDraft({ input, parsed, context: { market } }: SectionProps): Order
   });
   const priceLabel = input.type === "limit" ? formatUnits(order.price, market.coin) : "market";
   const title = `${SIDE_LABELS[input.side]} ${formatUnits(order.quantity, market.token)} at ${priceLabel}`;
-  return { order, lifetimeBlocks: parsed.lifetimeBlocks.value, title, risks: parsed.risks };
+  return { order, lifetime: parsed.lifetime.value, title, risks: parsed.risks };
 }
 
 function TermFields(section: SectionProps): VNode {
@@ -176,12 +191,11 @@ function TermFields(section: SectionProps): VNode {
           onChange={(timeInForce) => updateInput({ timeInForce })}
         />
         <Field
-          label="Expiry in blocks"
-          inputMode="numeric"
-          placeholder={hasLifetime ? "Never" : undefined}
+          label="Expires in"
+          placeholder={hasLifetime ? "Never, or 15m, 2h, 7d" : undefined}
           disabled={!hasLifetime}
           value={hasLifetime ? input.lifetimeText : ""}
-          error={parsed.lifetimeBlocks.error}
+          error={parsed.lifetime.error}
           onChange={(lifetimeText) => updateInput({ lifetimeText })}
         />
       </div>

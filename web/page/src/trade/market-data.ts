@@ -49,7 +49,7 @@ export function useMarketData(
   const allLevels = useQuery(
     async () => (needsDepth ? client.api.getBook(symbol, BOOK_DEPTH) : undefined),
     [symbol, needsDepth],
-    { intervalBlocks: needsDepth ? 0 : undefined },
+    { intervalMs: needsDepth ? 0 : undefined },
   );
   const ownOrders = useOwnOrders(address, symbol);
   const [levels, depthMax] = allLevels.data ? [allLevels.data, BOOK_DEPTH] : [bestLevels.data, STREAM_DEPTH];

@@ -7,12 +7,13 @@ import {
   type TimeInForce,
   validateOrderValue,
 } from "@kaldera/client";
-import { formatUnits } from "../format";
+import { formatUnits, UNIT_DURATIONS_MS } from "../format";
 import { parseCount, type Parsed, parseDecimalField, parseField } from "../validation";
 import { canRest, type OrderPreview, type PreviewContext, previewOrder } from "./order-preview";
 import { listRisks } from "./order-risks";
 
-const LIFETIME_BLOCKS_MAX = 99_999_999;
+const LIFETIME_COUNT_MAX = 99_999_999;
+const LIFETIME_UNITS = { m: "minute", h: "hour", d: "day" } as const;
 const IMMEDIATE_LABELS = { IOC: "Immediate or cancel", FOK: "Fill or kill" };
 
 export const TIME_IN_FORCE_LABELS = {
@@ -32,10 +33,12 @@ export interface OrderInput {
   lifetimeText: string;
 }
 
+export type Lifetime = { durationMs: number } | { blockCount: number };
+
 export interface ParsedOrder {
   price: Parsed<bigint>;
   quantity: Parsed<bigint>;
-  lifetimeBlocks: Parsed<number>;
+  lifetime: Parsed<Lifetime>;
   preview?: OrderPreview;
   /** The order needs a confirmation unless this is empty. */
   risks: string[];
@@ -58,7 +61,7 @@ export function parseOrderInput(input: OrderInput, context: PreviewContext): Par
     input.type === "market"
       ? { value: 0n }
       : parseDecimalField(input.priceText, market.coin.decimals, (text) => parsePrice(market, text));
-  const lifetimeBlocks = canRest(input.timeInForce) ? parseField(input.lifetimeText, parseLifetime) : {};
+  const lifetime = canRest(input.timeInForce) ? parseField(input.lifetimeText, parseLifetime) : {};
   let preview: OrderPreview | undefined;
   const quantity = parseDecimalField(input.amountText, market.token.decimals, (text) => {
     const units = parseQuantity(market, text);
@@ -74,11 +77,17 @@ export function parseOrderInput(input: OrderInput, context: PreviewContext): Par
     }
     return units;
   });
-  const isValid = price.value !== undefined && quantity.value !== undefined && !lifetimeBlocks.error;
+  const isValid = price.value !== undefined && quantity.value !== undefined && !lifetime.error;
   const risks = preview && isValid ? listRisks(input, preview, context) : [];
-  return { price, quantity, lifetimeBlocks, preview, risks, isValid };
+  return { price, quantity, lifetime, preview, risks, isValid };
 }
 
-function parseLifetime(text: string): number {
-  return parseCount(text, LIFETIME_BLOCKS_MAX, "blocks");
+/** Accepts a time such as "15m", "12h" or "30d", or a number of blocks. */
+function parseLifetime(text: string): Lifetime {
+  const [, countText, symbol] = /^(.*\d) ?([mhd])$/.exec(text) ?? [];
+  if (countText === undefined) {
+    return { blockCount: parseCount(text, LIFETIME_COUNT_MAX, "blocks, or a time such as 15m, 12h or 30d") };
+  }
+  const unit = LIFETIME_UNITS[symbol as keyof typeof LIFETIME_UNITS];
+  return { durationMs: parseCount(countText, LIFETIME_COUNT_MAX, `${unit}s`) * UNIT_DURATIONS_MS[unit] };
 }
