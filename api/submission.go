@@ -91,7 +91,9 @@ func isDeferrable(operation ledger.Operation) bool {
 	if delegated, isDelegated := decoded.(protocol.Delegated); isDelegated {
 		decoded = delegated.Operation
 	}
-	switch decoded.(type) {
+	switch decoded := decoded.(type) {
+	case protocol.ReplaceLadder:
+		return len(decoded.Bids)+len(decoded.Asks) > 0
 	case protocol.CancelOrder, protocol.CancelAll, protocol.ScheduleCancelAll, protocol.RevokeTradeKey, protocol.Withdraw, protocol.NoOp:
 		return false
 	default:

@@ -51,7 +51,7 @@ var exampleUpdates = []traderstream.Update{
 						ID: 8, TimeInForce: protocol.PostOnly, Status: traderstream.OrderRejected, Reason: protocol.ReasonWouldTrade,
 						Price: 5, Quantity: 6, Remaining: 6, ExpiryHeight: 2000,
 					}},
-					{Form: traderstream.FormQuotes, FirstID: 100, Quotes: []protocol.QuoteOutcome{
+					{Form: traderstream.FormQuotes, FirstID: 100, ClosedCount: 3, Quotes: []protocol.QuoteOutcome{
 						{OrderID: 100}, {OrderID: 90, Status: protocol.QuoteKept}, {OrderID: 102, Status: protocol.QuoteMatched, FilledQuantity: 200},
 						{OrderID: 103, Status: protocol.QuoteRejected, Reason: protocol.ReasonWouldTrade},
 					}},

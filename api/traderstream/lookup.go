@@ -1,6 +1,7 @@
 package traderstream
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -78,10 +79,31 @@ func (c *LookupContext) fillOperation(result *api.OperationOutcome, outcome *Ope
 			return err
 		}
 	}
-	if result.Summary = api.SummarizeEffects(*result); result.Summary == "" {
+	result.Summary = api.SummarizeEffects(*result)
+	if ladder, isLadder := operation.(protocol.ReplaceLadder); isLadder {
+		return c.fillLadder(result, outcome, ladder)
+	}
+	if result.Summary == "" {
 		result.Summary = fmt.Sprintf("The %s was applied.", api.DescribeKind(result.Kind))
 	}
 	return nil
+}
+
+func (c *LookupContext) fillLadder(result *api.OperationOutcome, outcome *OperationOutcome, ladder protocol.ReplaceLadder) (err error) {
+	result.Account, result.OrderCount = cmp.Or(result.Account, c.Transaction.Sender), new(int(outcome.ClosedCount))
+	if result.Reason != nil {
+		return nil
+	}
+	if quoteCount := len(ladder.Bids) + len(ladder.Asks); outcome.Form != FormQuotes || len(outcome.Quotes) != quoteCount || int(ladder.Market) >= len(c.Catalog.Markets) {
+		return fmt.Errorf("it has form %d and %d quotes, but the ladder has %d quotes in market %d", outcome.Form, len(outcome.Quotes), quoteCount, ladder.Market)
+	}
+	result.Quotes = api.BuildQuoteOutcomes(c.Catalog, ladder, outcome.Quotes, func(number protocol.Reason) *api.Reason {
+		reason, undefinedErr := c.findReason(number)
+		err = cmp.Or(err, undefinedErr)
+		return reason
+	})
+	result.Summary = api.SummarizeLadder(*result, c.Catalog.FormatMarket(ladder.Market))
+	return err
 }
 
 func (c *LookupContext) buildOrder(order *Order, inclusion *api.Inclusion) (*api.Order, error) {

@@ -29,9 +29,9 @@ type OperationOutcome struct {
 	Reason protocol.Reason
 	Form   Form
 	Order  Order
-	// FirstID is that of a ladder, and Quotes has one entry for each of its quotes.
-	FirstID uint64
-	Quotes  []protocol.QuoteOutcome
+	// FirstID is that of a ladder, ClosedCount is the number of orders that it closed, and Quotes has one entry for each quote.
+	FirstID, ClosedCount uint64
+	Quotes               []protocol.QuoteOutcome
 }
 
 // OrderStatus is the number of an api.Order's Status.
@@ -68,7 +68,8 @@ func (o *Outcome) appendTo(buffer []byte) []byte {
 		case FormOrder:
 			buffer = operation.Order.appendTo(buffer)
 		case FormQuotes:
-			buffer = protocol.AppendQuoteOutcomes(codec.AppendUint(buffer, operation.FirstID), operation.FirstID, operation.Quotes)
+			buffer = codec.AppendUint(codec.AppendUint(buffer, operation.FirstID), operation.ClosedCount)
+			buffer = protocol.AppendQuoteOutcomes(buffer, operation.FirstID, operation.Quotes)
 		}
 	}
 	return buffer
@@ -85,7 +86,7 @@ func (o *OperationOutcome) readFrom(reader *codec.Reader) {
 	case FormOrder:
 		o.Order.readFrom(reader)
 	case FormQuotes:
-		o.FirstID = reader.ReadUint()
+		o.FirstID, o.ClosedCount = reader.ReadUint(), reader.ReadUint()
 		o.Quotes = protocol.ReadQuoteOutcomes(reader, o.FirstID)
 	default:
 		reader.Failf("outcome form is %d, the maximum is %d", o.Form, FormQuotes)

@@ -159,6 +159,13 @@ func TestCompactOutcomesEqualThoseOfHTTP(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		postOnly := newOrder(5, protocol.Sell, 4_000, 1_000_000)
 		postOnly.TimeInForce = protocol.PostOnly
+		newLadder := func(firstID uint64, prices ...uint64) protocol.ReplaceLadder {
+			ladder := protocol.ReplaceLadder{Market: replaytest.KALCoin, FirstID: firstID}
+			for _, price := range prices {
+				ladder.Asks = append(ladder.Asks, protocol.Quote{Price: price, Quantity: 1_000_000 + price%2*(1<<50)})
+			}
+			return ladder
+		}
 		transactions := []*ledger.SignedTransaction{
 			signSellerOperations(0, postOnly),
 			signSellerOperations(1, newOrder(1, protocol.Sell, 4_000, 1_000_000)),
@@ -167,13 +174,14 @@ func TestCompactOutcomesEqualThoseOfHTTP(t *testing.T) {
 				protocol.CancelOrder{ID: 4}, protocol.CancelOrder{ID: 99}, newOrder(2, protocol.Sell, 4_100, 1_000_000)),
 			signSellerOperations(4, protocol.NoOp{Nonce: 1}),
 			signSellerOperations(5, protocol.Delegated{Account: buyer, Operation: protocol.CancelOrder{ID: 1}}),
+			signSellerOperations(6, newLadder(10, 4_000, 4_300, 4_301), newLadder(20, 4_300, 4_400), protocol.ReplaceLadder{Market: 9}),
 		}
 		s := n.openSession(t)
 		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 9_000_000, ""), n.NewOperations(buyer, newOrder(1, protocol.Buy, 4_000, 2_000_000)))
 		s.submit(0, transactions...)
 		n.publishSigned(transactions...)
 		time.Sleep(time.Second)
-		for index, statement := range s.expectStatements("0:included 1:included 2:included 3:included 4:included 5:included") {
+		for index, statement := range s.expectStatements("0:included 1:included 2:included 3:included 4:included 5:included 6:included") {
 			id := transactions[index].ComputeID()
 			expected := readNext[api.SubmissionUpdate](n.startSubmission(api.StageIncluded, transactions[index])).Transactions[0].Outcome
 			actual := require.Value(traderstream.BuildLookup(&statement.Outcome, traderstream.LookupContext{

@@ -27,7 +27,7 @@ func GetRequestKind(request history.Request) string {
 func (r Renderer) SummarizeOutcome(outcome api.OperationOutcome, operation protocol.Operation) string {
 	summary := api.SummarizeEffects(outcome)
 	if ladder, isLadder := operation.(protocol.ReplaceLadder); isLadder && summary == "" {
-		summary = r.describeLadder(ladder.Market, outcome)
+		summary = api.SummarizeLadder(outcome, r.FormatMarket(ladder.Market))
 	} else if summary == "" {
 		summary = r.describeApplied(outcome.Kind, operation)
 	}
@@ -35,17 +35,6 @@ func (r Renderer) SummarizeOutcome(outcome api.OperationOutcome, operation proto
 		summary += " " + coverage
 	}
 	return summary
-}
-
-func (r Renderer) describeLadder(market protocol.MarketID, outcome api.OperationOutcome) string {
-	rejectedCount := 0
-	for _, quote := range outcome.Quotes {
-		if quote.Status == protocol.QuoteRejected.String() {
-			rejectedCount++
-		}
-	}
-	return fmt.Sprintf("The ladder of account %s in %s was replaced. Quotes accepted: %d, rejected: %d.",
-		outcome.Account, r.FormatMarket(market), len(outcome.Quotes)-rejectedCount, rejectedCount)
 }
 
 // describeCoverage names the account of a cancel-all or a dead-man switch, and the number of orders that it covers.

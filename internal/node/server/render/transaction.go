@@ -71,27 +71,12 @@ func (r Renderer) renderOperation(
 	if ladder, isLadder := decoded.(protocol.ReplaceLadder); isLadder {
 		outcome.Account, outcome.OrderCount = account, new(0)
 		if operation.Ladder != nil {
-			outcome.Quotes, *outcome.OrderCount = r.RenderQuotes(ladder, operation.Ladder.Outcomes), operation.Ladder.ClosedCount
+			outcome.Quotes = api.BuildQuoteOutcomes(r.Catalog, ladder, operation.Ladder.Outcomes, ExplainReason)
+			*outcome.OrderCount = operation.Ladder.ClosedCount
 		}
 	}
 	outcome.Summary = r.SummarizeOutcome(outcome, decoded)
 	return outcome
-}
-
-// RenderQuotes combines the quotes of ladder with their outcomes.
-func (r Renderer) RenderQuotes(ladder protocol.ReplaceLadder, outcomes []protocol.QuoteOutcome) []api.QuoteOutcome {
-	quotes := make([]api.QuoteOutcome, len(outcomes))
-	for index, outcome := range outcomes {
-		order := ladder.GetOrder(index)
-		quotes[index] = api.QuoteOutcome{
-			OrderID: outcome.OrderID, Side: order.Side.String(), Price: r.FormatPrice(order.Market, order.Price),
-			Quantity: r.FormatQuantity(order.Market, order.Quantity), Status: outcome.Status.String(), Reason: ExplainReason(outcome.Reason),
-		}
-		if outcome.Status == protocol.QuoteMatched {
-			quotes[index].Filled = r.FormatQuantity(order.Market, outcome.FilledQuantity)
-		}
-	}
-	return quotes
 }
 
 // setOrderCount says how many orders a cancel-all or a dead-man switch covers, so that its sender notices a wrong account.

@@ -48,7 +48,12 @@ func (b *updateBuilder) convertOutcome(outcome *outcomes.Outcome, transaction *f
 			return traderstream.Outcome{}, false
 		}
 		converted.Reason = b.defineReason(operation.Reason)
-		if effect.Order != nil {
+		if ladder := operation.Ladder; ladder != nil {
+			converted.Form, converted.FirstID, converted.ClosedCount, converted.Quotes = traderstream.FormQuotes, ladder.FirstID, uint64(ladder.ClosedCount), ladder.Outcomes
+			for quoteIndex := range ladder.Outcomes {
+				b.defineReason(ladder.Outcomes[quoteIndex].Reason)
+			}
+		} else if effect.Order != nil {
 			b.convertOrder(converted, effect.Order)
 			converted.Order.HasLastFill = outcome.HasLastFill(index)
 		} else if operation.Reason != protocol.ReasonNone {
