@@ -1,0 +1,124 @@
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/internal/util/strictjson"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// FormatVersion is the value of Deployment.Version.
+const FormatVersion = 1
+
+// CoinCount is the number of tokens that a custody contract holds.
+const CoinCount = 2
+
+// blocksPerHeightMax bounds the headers and receipts that one height needs.
+const blocksPerHeightMax = 64
+
+// Deployment holds every input of derivation besides the EVM chain. All derivers of a network have the same one.
+type Deployment struct {
+	Version uint64 `json:"version"`
+	// ChainNumber is the id of the EVM chain.
+	ChainNumber uint64         `json:"chain_number"`
+	Custody     common.Address `json:"custody"`
+	Coins       []Coin         `json:"coins"`
+	// BlocksPerHeight EVM blocks form a ledger block. Height h ends with the EVM block h * BlocksPerHeight.
+	BlocksPerHeight uint64 `json:"blocks_per_height"`
+	// IntervalMs is the expected time between two heights.
+	IntervalMs uint64 `json:"interval_ms"`
+	// Start is the last height that ends before the contract's creation, and StartTimeMs is its timestamp.
+	Start       ledger.BlockRef `json:"start"`
+	StartTimeMs uint64          `json:"start_time_ms"`
+	// Authority is that of the contract's constructor.
+	Authority ledger.Authority `json:"authority"`
+}
+
+// Coin is an ERC-20 token without transfer fees and without rebasing.
+type Coin struct {
+	// Symbol and Decimals are the ledger's.
+	Symbol   string         `json:"symbol"`
+	Decimals uint8          `json:"decimals"`
+	Token    common.Address `json:"token"`
+	// Scale is the number of the token's base units in one base unit of the ledger.
+	Scale uint64 `json:"scale,string"`
+}
+
+// ScaleAmount converts base units of the ledger to those of the token.
+func (c *Coin) ScaleAmount(amount uint64) *big.Int {
+	return new(big.Int).Mul(new(big.Int).SetUint64(amount), new(big.Int).SetUint64(c.Scale))
+}
+
+// ConvertAmount converts base units of the token to those of the ledger, rounded down and at most math.MaxUint64.
+func (c *Coin) ConvertAmount(amount *big.Int) uint64 {
+	if quotient := new(big.Int).Div(amount, new(big.Int).SetUint64(c.Scale)); quotient.IsUint64() {
+		return quotient.Uint64()
+	}
+	return math.MaxUint64
+}
+
+// GetChainID returns the id of the derived ledger.
+func (d *Deployment) GetChainID() ledger.ChainID {
+	return ledger.FormatEVMChainID(d.ChainNumber, ledger.Address(d.Custody))
+}
+
+// FindCoin returns the index in d.Coins of the coin with the given symbol, or -1.
+func (d *Deployment) FindCoin(symbol string) int {
+	return slices.IndexFunc(d.Coins, func(coin Coin) bool { return coin.Symbol == symbol })
+}
+
+// Load reads and validates the JSON file at path.
+func Load(path string) (*Deployment, error) {
+	encoded, err := fileio.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := Decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return loaded, nil
+}
+
+// Decode parses and validates the JSON form of a deployment.
+func Decode(encoded []byte) (*Deployment, error) {
+	decoded := new(Deployment)
+	if err := strictjson.Decode(encoded, decoded); err != nil {
+		return nil, err
+	}
+	return decoded, decoded.validate()
+}
+
+func (d *Deployment) validate() error {
+	switch {
+	case d.Version != FormatVersion:
+		return fmt.Errorf("version %d is not supported, expected %d", d.Version, FormatVersion)
+	case !d.GetChainID().IsEVM():
+		return fmt.Errorf("chain_number is %d, expected a positive number of at most 15 digits", d.ChainNumber)
+	case d.BlocksPerHeight == 0 || d.BlocksPerHeight > blocksPerHeightMax:
+		return fmt.Errorf("blocks_per_height is %d, expected 1 to %d", d.BlocksPerHeight, blocksPerHeightMax)
+	case d.IntervalMs == 0 || d.IntervalMs > math.MaxInt32:
+		return fmt.Errorf("interval_ms is %d, expected 1 to %d", d.IntervalMs, math.MaxInt32)
+	case d.Start.Hash.IsZero() || d.Start.Height > math.MaxInt64/2/blocksPerHeightMax:
+		return errors.New("start has no hash, or a height that no EVM chain reaches")
+	case len(d.Coins) != CoinCount:
+		return fmt.Errorf("coins has %d elements, expected %d", len(d.Coins), CoinCount)
+	case d.Coins[0].Symbol == d.Coins[1].Symbol || d.Coins[0].Token == d.Coins[1].Token:
+		return errors.New("the coins have the same symbol or the same token")
+	case !d.Authority.HasOwners():
+		return errors.New("authority names no owners")
+	}
+	for _, coin := range d.Coins {
+		if coin.Scale == 0 || coin.Symbol == "" || len(coin.Symbol) > ledger.CoinBytesMax {
+			return fmt.Errorf("coin %.20q has scale %d, expected a positive scale and a symbol of 1 to %d bytes", coin.Symbol, coin.Scale, ledger.CoinBytesMax)
+		}
+	}
+	return d.Authority.Validate()
+}

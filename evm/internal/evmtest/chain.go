@@ -1,0 +1,114 @@
+package evmtest
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kaldera-market/kaldera/evm/internal/geth"
+	"github.com/kaldera-market/kaldera/evm/internal/wallet"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+)
+
+// WalletCount is the number of funded wallets of a Chain.
+const WalletCount = 24
+
+// FindGeth returns the path of the geth that go.mod pins. The go command builds it into its cache if necessary.
+var FindGeth = sync.OnceValue(func() string {
+	return strings.TrimSpace(string(require.Value(exec.Command("go", "tool", "-n", "geth").Output())))
+})
+
+// Chain is a geth process that runs until its test ends.
+type Chain struct {
+	*geth.Consensus
+	// SocketPath serves every API, and subscriptions.
+	SocketPath string
+	Wallets    [WalletCount]*wallet.Wallet
+	t          testing.TB
+}
+
+// DeriveWalletKey returns the key of the wallet at index of every Chain.
+func DeriveWalletKey(index int) *ecdsa.PrivateKey {
+	return require.Value(crypto.ToECDSA(crypto.Keccak256(fmt.Append(nil, "evmtest/wallet/", index))))
+}
+
+// StartChain returns a chain that has only its genesis block.
+func StartChain(t testing.TB) *Chain {
+	t.Helper()
+	// The path of t.TempDir can exceed the limit of a Unix socket.
+	directory := require.Value(os.MkdirTemp("", "geth")) //nolint:usetesting // See above.
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	options := geth.Options{Executable: FindGeth(), Directory: directory, SocketPath: filepath.Join(directory, "geth.ipc")}
+	var accounts []common.Address
+	for index := range WalletCount {
+		accounts = append(accounts, crypto.PubkeyToAddress(DeriveWalletKey(index).PublicKey))
+	}
+	require.NoError(t, geth.Initialize(options, accounts))
+	command, output := geth.BuildCommand(options), new(bytes.Buffer)
+	command.Stderr, command.SysProcAttr = output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		_, _ = command.Process.Kill(), command.Wait() // Wait reports the signal.
+		if t.Failed() {
+			t.Logf("geth's log:\n%s", output)
+		}
+	})
+	c := &Chain{SocketPath: options.SocketPath, t: t}
+	waittest.WaitUntil(t, "geth answers", func() bool {
+		c.Consensus, _ = geth.Connect(t.Context(), options.SocketPath)
+		return c.Consensus != nil
+	})
+	t.Cleanup(c.Close)
+	for index := range c.Wallets {
+		c.Wallets[index] = wallet.New(c.Client, geth.ChainNumber, DeriveWalletKey(index), wallet.DevelopmentFees)
+	}
+	return c
+}
+
+// SignCall returns a transaction of sender with the highest gas limit, and does not broadcast it.
+func (c *Chain) SignCall(sender *wallet.Wallet, recipient common.Address, input []byte) *types.Transaction {
+	return require.Value(sender.SignCall(c.t.Context(), &recipient, params.MaxTxGas, input))
+}
+
+// MineTransactions appends a block with exactly transactions, and returns their receipts.
+func (c *Chain) MineTransactions(transactions ...*types.Transaction) []*types.Receipt {
+	c.t.Helper()
+	require.NoError(c.t, c.ProduceBlockWith(c.t.Context(), transactions...))
+	return require.Value(c.LoadHeadReceipts(c.t.Context()))
+}
+
+// MineCall appends a block with one call, which must succeed.
+func (c *Chain) MineCall(sender *wallet.Wallet, recipient common.Address, input []byte) *types.Receipt {
+	c.t.Helper()
+	receipt := c.MineTransactions(c.SignCall(sender, recipient, input))[0]
+	require.Equal(c.t, types.ReceiptStatusSuccessful, receipt.Status)
+	return receipt
+}
+
+// MineEmptyBlocks appends count blocks without transactions.
+func (c *Chain) MineEmptyBlocks(count int) {
+	c.t.Helper()
+	for range count {
+		require.NoError(c.t, c.ProduceBlockWith(c.t.Context()))
+	}
+}
+
+// ReplaceBlocks replaces the top depth blocks by depth+1 empty ones.
+func (c *Chain) ReplaceBlocks(depth int) {
+	c.t.Helper()
+	require.NoError(c.t, c.RemoveBlocks(c.t.Context(), uint64(depth)))
+	c.MineEmptyBlocks(depth + 1)
+}

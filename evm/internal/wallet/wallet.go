@@ -1,0 +1,137 @@
+package wallet
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+// unfinalizedCountMax bounds the transactions that a Wallet keeps.
+const unfinalizedCountMax = 256
+
+// ErrFull means that the chain has not finalized the wallet's earlier transactions.
+var ErrFull = fmt.Errorf("the wallet has %d transactions that are not finalized", unfinalizedCountMax)
+
+// Endpoint is the part of an ethclient.Client that a Wallet uses.
+type Endpoint interface {
+	NonceAt(ctx context.Context, account common.Address, number *big.Int) (uint64, error)
+	PendingNonceAt(ctx context.Context, account common.Address) (uint64, error)
+	SendTransaction(ctx context.Context, transaction *types.Transaction) error
+}
+
+// Fees holds prices for each unit of gas, in wei. A transaction pays the base fee and Tip, up to Cap.
+type Fees struct{ Tip, Cap uint64 }
+
+// DevelopmentFees suit a chain whose coin has no value.
+var DevelopmentFees = Fees{Tip: params.GWei, Cap: 10_000 * params.GWei}
+
+// Wallet is not thread-safe.
+type Wallet struct {
+	Address common.Address
+	Fees    Fees
+
+	endpoint  Endpoint
+	key       *ecdsa.PrivateKey
+	signer    types.Signer
+	nextNonce uint64
+	hasNonce  bool
+	// unfinalized is in ascending order of nonces.
+	unfinalized []*types.Transaction
+}
+
+// New returns the wallet of key on the EVM chain chainNumber.
+func New(endpoint Endpoint, chainNumber uint64, key *ecdsa.PrivateKey, fees Fees) *Wallet {
+	return &Wallet{
+		Address: crypto.PubkeyToAddress(key.PublicKey), Fees: fees, endpoint: endpoint, key: key,
+		signer: types.LatestSignerForChainID(new(big.Int).SetUint64(chainNumber)),
+	}
+}
+
+// SignCall returns a transaction with the next nonce. A nil recipient creates a contract. The wallet keeps the result for
+// RepeatMissing, so the caller must respect the chain's limits on gas and size.
+func (w *Wallet) SignCall(ctx context.Context, recipient *common.Address, gasLimit uint64, input []byte) (*types.Transaction, error) {
+	if !w.hasNonce || len(w.unfinalized) >= unfinalizedCountMax {
+		if _, err := w.loadNonces(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if len(w.unfinalized) >= unfinalizedCountMax {
+		return nil, ErrFull
+	}
+	transaction, err := types.SignNewTx(w.key, w.signer, &types.DynamicFeeTx{
+		ChainID: w.signer.ChainID(), Nonce: w.nextNonce, To: recipient, Gas: gasLimit, Data: input,
+		GasTipCap: new(big.Int).SetUint64(w.Fees.Tip), GasFeeCap: new(big.Int).SetUint64(w.Fees.Cap),
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.nextNonce++
+	w.unfinalized = append(w.unfinalized, transaction)
+	return transaction, nil
+}
+
+// SendCall is SignCall, and broadcasts the result. If it returns both a transaction and an error, the transaction may
+// still execute, and RepeatMissing sends it again.
+func (w *Wallet) SendCall(ctx context.Context, recipient *common.Address, gasLimit uint64, input []byte) (*types.Transaction, error) {
+	transaction, err := w.SignCall(ctx, recipient, gasLimit, input)
+	if err != nil {
+		return nil, err
+	}
+	return transaction, w.sendTransaction(ctx, transaction)
+}
+
+func (w *Wallet) sendTransaction(ctx context.Context, transaction *types.Transaction) error {
+	// geth updates its pending nonce in the background, so a repetition may find the transaction pending or executed.
+	// JSON-RPC has no codes for these two answers.
+	err := w.endpoint.SendTransaction(ctx, transaction)
+	if err != nil && !strings.Contains(err.Error(), "already known") && !strings.Contains(err.Error(), "nonce too low") {
+		return fmt.Errorf("send nonce %d of %s: %w", transaction.Nonce(), w.Address, err)
+	}
+	return nil
+}
+
+// RepeatMissing broadcasts the transactions that the endpoint has lost or refused. One of them would block all later ones.
+func (w *Wallet) RepeatMissing(ctx context.Context) error {
+	if len(w.unfinalized) == 0 {
+		return nil
+	}
+	pendingNonce, err := w.loadNonces(ctx)
+	if err != nil {
+		return err
+	}
+	for _, transaction := range w.unfinalized {
+		if transaction.Nonce() >= pendingNonce {
+			if err := w.sendTransaction(ctx, transaction); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// loadNonces forgets the finalized transactions, and returns the first nonce that is neither executed nor in the mempool.
+func (w *Wallet) loadNonces(ctx context.Context) (pendingNonce uint64, err error) {
+	finalizedNonce, finalizedErr := w.endpoint.NonceAt(ctx, w.Address, big.NewInt(int64(rpc.FinalizedBlockNumber)))
+	pendingNonce, pendingErr := w.endpoint.PendingNonceAt(ctx, w.Address)
+	if err := errors.Join(finalizedErr, pendingErr); err != nil {
+		return 0, fmt.Errorf("load the nonces of %s: %w", w.Address, err)
+	}
+	w.unfinalized = slices.DeleteFunc(w.unfinalized, func(sent *types.Transaction) bool { return sent.Nonce() < finalizedNonce })
+	w.nextNonce, w.hasNonce = max(w.nextNonce, pendingNonce), true
+	return pendingNonce, nil
+}
+
+// IsUnfinalized reports whether the wallet still keeps its transaction with nonce.
+func (w *Wallet) IsUnfinalized(nonce uint64) bool {
+	return len(w.unfinalized) > 0 && nonce >= w.unfinalized[0].Nonce()
+}
