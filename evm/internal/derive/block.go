@@ -1,0 +1,178 @@
+package derive
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/kaldera-market/kaldera/evm/contracts"
+	"github.com/kaldera-market/kaldera/evm/internal/deployment"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The limits of one height.
+const (
+	// OperationBytesMax is the budget of bundled transactions, wallets' operations and memos. Those beyond it are skipped.
+	OperationBytesMax = ledger.DefaultBlockBytesMax
+	// SignaturesMax is the budget of signatures, valid or not. A secp256k1 signature counts as EVMSignatureCost.
+	SignaturesMax    = 20_000
+	EVMSignatureCost = 5
+
+	// The logs that move coins or keys have budgets that take over 400 million gas to exhaust, which no chain sells in a
+	// height. With OperationBytesMax, they keep a block below ledger.BlockBytesMax and ledger.OperationsPerBlockMax even
+	// if a token or an endpoint invents logs.
+	batchBytesMax      = 6 << 20
+	batchCountMax      = 2_000
+	depositCountMax    = 200_000
+	substituteCountMax = 20_000
+
+	// includedBytes exceeds a transaction's length prefix and signer bitmap.
+	includedBytes = 20
+)
+
+// singleSigner is the bitmap of an account without an authority.
+var singleSigner = ledger.SignerBitmap{1}
+
+// Input is what the EVM chain holds for one height.
+type Input struct {
+	// Origin and TimestampMs are those of the height's last EVM block.
+	Origin      ledger.Hash
+	TimestampMs uint64
+	// Receipts holds the logs of each EVM transaction, in order.
+	Receipts [][]*types.Log
+}
+
+// IsRelevant reports whether BuildBlock can depend on entry.
+func IsRelevant(deployed *deployment.Deployment, entry *types.Log) bool {
+	_, _, isIncoming := decodeIncomingTransfer(deployed, entry)
+	return isIncoming || entry.Address == deployed.Custody
+}
+
+type builder struct {
+	*deployment.Deployment
+	chainID ledger.ChainID
+	custody ledger.Address
+	tables  Tables
+	tip     Tip
+	block   ledger.Block
+	// lastDeposit is the latest transfer into custody of the current EVM transaction, unless a memo has used it.
+	lastDeposit *deposit
+	// hasKeyChange is set by any log that may have changed tip.Keys.
+	hasKeyChange bool
+	// The rest counts toward the limits.
+	operationBytes, signatureCount, batchBytes, batchCount, depositCount, substituteCount int
+}
+
+// BuildBlock returns the unsigned child of parent and the state after it, and applies it to tables.
+func BuildBlock(deployed *deployment.Deployment, tables Tables, parent Tip, input Input) (*ledger.Block, Tip) {
+	b := &builder{Deployment: deployed, chainID: deployed.GetChainID(), custody: ledger.Address(deployed.Custody), tables: tables, tip: parent}
+	b.tip.Height, b.tip.Hash, b.tip.TimestampMs = parent.Height+1, input.Origin, max(parent.TimestampMs, input.TimestampMs)
+	b.block.Header = ledger.Header{
+		Height: b.tip.Height, Parent: parent.Hash, Origin: input.Origin, TimestampMs: b.tip.TimestampMs, IntervalMs: deployed.IntervalMs,
+	}
+	for _, logs := range input.Receipts {
+		b.lastDeposit = nil
+		for _, entry := range logs {
+			b.applyLog(entry)
+		}
+	}
+	if b.hasKeyChange {
+		b.tip.Keys.Substitutes = b.listSubstitutes()
+		if b.tip.AuthorityVersion != parent.AuthorityVersion || !maps.Equal(b.tip.Keys.Substitutes, parent.Keys.Substitutes) {
+			b.tip.KeysHeight = b.tip.Height
+		}
+	}
+	return &b.block, b.tip
+}
+
+func (b *builder) applyLog(entry *types.Log) {
+	if coinIndex, transfer, isIncoming := decodeIncomingTransfer(b.Deployment, entry); isIncoming {
+		b.applyDeposit(coinIndex, transfer)
+	}
+	if entry.Address != b.Custody {
+		return
+	}
+	switch event := contracts.DecodeCustodyLog(entry).(type) {
+	case *contracts.MemoAttached:
+		b.applyMemo(event)
+	case *contracts.OperationSent:
+		b.applyWalletOperation(ledger.Address(event.Sender), event.Operation)
+	case *contracts.BundlePosted:
+		b.applyBundle(event.Bundle)
+	case *contracts.SubstituteNamed:
+		b.applySubstitute(event)
+	case *contracts.BatchAccepted:
+		b.applyBatch(event)
+	}
+}
+
+// includeTransaction consumes the next sequence number of transaction's lane, which must be the one that it names.
+func (b *builder) includeTransaction(transaction ledger.Transaction) {
+	b.tables.SetSequence(Lane{transaction.Sender, transaction.Lane}, transaction.Sequence+1)
+	b.block.Transactions = append(b.block.Transactions, ledger.IncludedTransaction{Transaction: transaction, Signers: singleSigner})
+}
+
+// newWalletTransaction returns the transaction of an operation that the EVM has authenticated. The EVM's nonce already
+// prevents a replay, so the sequence number only makes the id unique.
+func (b *builder) newWalletTransaction(sender ledger.Address, operation ledger.Operation) ledger.Transaction {
+	lane := Lane{sender, protocol.LaneTransfer}
+	return ledger.Transaction{Sender: sender, Lane: lane.Index, Sequence: b.tables.GetSequence(lane), Operations: []ledger.Operation{operation}}
+}
+
+// isWallet reports whether address can be the sender of a deposit or an operation. Nodes take any transaction of
+// custody for a batch.
+func (b *builder) isWallet(address ledger.Address) bool {
+	return !address.IsZero() && address != b.custody
+}
+
+func (b *builder) applyWalletOperation(sender ledger.Address, payload []byte) {
+	if !b.isWallet(sender) || len(payload) > ledger.DataBytesMax {
+		return
+	}
+	transaction := b.newWalletTransaction(sender, ledger.Operation{Data: payload})
+	if protocol.SumWeights(transaction.Operations) <= ledger.OperationsMax && reserveBudget(&b.operationBytes, ComputeCost(&transaction), OperationBytesMax) {
+		b.includeTransaction(transaction)
+	}
+}
+
+func (b *builder) applySubstitute(event *contracts.SubstituteNamed) {
+	owner := ledger.Address(event.Owner)
+	if !b.isWallet(owner) || !reserveBudget(&b.substituteCount, 1, substituteCountMax) {
+		return
+	}
+	operation := &ledger.SetSubstituteKey{
+		Account: b.custody, Key: ledger.NewEVMPublicKey(ledger.Address(event.Key)), Proof: ledger.Signature(slices.Concat(event.ProofR[:], event.ProofS[:])),
+	}
+	b.includeTransaction(b.newWalletTransaction(owner, ledger.Operation{Substitute: operation}))
+	b.tables.SetSubstitute(owner, operation.Key)
+	b.hasKeyChange = true
+}
+
+func (b *builder) listSubstitutes() (substitutes ledger.Substitutes) {
+	for _, seat := range b.tip.Keys.Authority.Keys {
+		if key := b.tables.GetSubstitute(seat.Owner); !key.IsZero() {
+			if substitutes == nil {
+				substitutes = ledger.Substitutes{}
+			}
+			substitutes[seat.Owner] = key
+		}
+	}
+	return substitutes
+}
+
+// ComputeCost returns the bytes that transaction counts toward a budget. As on the simulated ledger, each unit of
+// weight counts at least ledger.OperationBytesMin, which bounds the nodes' work.
+func ComputeCost(transaction *ledger.Transaction) int {
+	return max(len(transaction.AppendTo(nil))+includedBytes, ledger.OperationBytesMin*protocol.SumWeights(transaction.Operations))
+}
+
+// reserveBudget adds cost to used and returns true, unless the sum would exceed limit.
+func reserveBudget(used *int, cost, limit int) bool {
+	if *used+cost > limit {
+		return false
+	}
+	*used += cost
+	return true
+}

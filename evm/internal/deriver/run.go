@@ -1,0 +1,132 @@
+package deriver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/event"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/kaldera-market/kaldera/evm/internal/follower"
+	"github.com/kaldera-market/kaldera/evm/internal/geth"
+	"github.com/kaldera-market/kaldera/evm/internal/relay"
+	"github.com/kaldera-market/kaldera/evm/internal/server"
+	"github.com/kaldera-market/kaldera/evm/internal/store"
+	"github.com/kaldera-market/kaldera/evm/internal/wallet"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// responseBytesMax holds the receipts of a block of 500 million gas that has only logs.
+	responseBytesMax = 1 << 30
+	connectTimeout   = 30 * time.Second
+	// resubscribeDelayMax bounds the time without announcements after an outage. The follower polls meanwhile.
+	resubscribeDelayMax = 2 * time.Second
+	announcementsMax    = 256
+)
+
+// Options configures Run.
+type Options struct {
+	Directory string
+	// Endpoint is a WebSocket URL or the path of a Unix socket, because the relay needs subscriptions.
+	Endpoint string
+	// Owner is relay.Options.Owner.
+	Owner    ledger.Address
+	Listener net.Listener
+	Logger   *slog.Logger
+}
+
+// Run derives and serves the chain until ctx ends. It closes options.Listener.
+func Run(ctx context.Context, options Options) (err error) {
+	defer options.Listener.Close()
+	files, err := LoadFiles(options.Directory)
+	if err != nil {
+		return err
+	}
+	if number := files.Deployment.ChainNumber; number != geth.ChainNumber {
+		return fmt.Errorf("chain_number is %d, but only the development chain %d is supported: the relay has no fee market and charges nobody", number, geth.ChainNumber)
+	}
+	endpoint, err := connectEndpoint(ctx, options.Endpoint, files.Deployment.ChainNumber)
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	chain, err := store.Open(vfs.Default, filepath.Join(options.Directory, StoreDirectoryName), files.Deployment, files.ProducerKey)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, chain.Close()) }()
+	mempool := relay.New(chain, endpoint, relay.Options{Owner: options.Owner, BundleKey: files.BundleKey, BatchKey: files.BatchKey, Fees: wallet.DevelopmentFees})
+	head, _ := chain.GetHead()
+	options.Logger.Info("deriver started", "chain_id", files.Deployment.GetChainID(), "height", head.Height, "address", options.Listener.Addr())
+
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	newBlock := wait.NewSignal()
+	group.Go(func() { follower.New(endpoint, chain).Run(ctx, newBlock, options.Logger) })
+	group.Go(func() { mempool.Run(ctx, options.Logger) })
+	group.Go(func() { followAnnouncements(ctx, endpoint, func(*types.Header) { newBlock.Send() }, "newHeads") })
+	group.Go(func() {
+		followAnnouncements(ctx, endpoint, func(observed *types.Transaction) {
+			if err := mempool.ObserveTransaction(observed); err != nil {
+				options.Logger.Error("reading the store failed", "error", err)
+			}
+		}, "newPendingTransactions", true)
+	})
+	return httpserve.Serve(ctx, options.Listener, server.NewHandler(chain, endpoint, mempool))
+}
+
+func connectEndpoint(ctx context.Context, address string, chainNumber uint64) (*ethclient.Client, error) {
+	if strings.HasPrefix(address, "http") {
+		return nil, errors.New("the EVM endpoint must be a ws:// or wss:// URL or a Unix socket, because HTTP has no subscriptions")
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	connection, err := rpc.DialOptions(ctx, address, rpc.WithWebsocketMessageSizeLimit(responseBytesMax))
+	if err != nil {
+		return nil, fmt.Errorf("connect to the EVM endpoint: %w", err)
+	}
+	endpoint := ethclient.NewClient(connection)
+	actual, err := endpoint.ChainID(ctx)
+	if err == nil && (!actual.IsUint64() || actual.Uint64() != chainNumber) {
+		err = fmt.Errorf("it has chain id %d, expected %d", actual, chainNumber)
+	}
+	if err != nil {
+		endpoint.Close()
+		return nil, fmt.Errorf("check the EVM endpoint: %w", err)
+	}
+	return endpoint, nil
+}
+
+// followAnnouncements calls handle with each notification of eth_subscribe until ctx ends. Some may be lost.
+func followAnnouncements[Value any](ctx context.Context, endpoint *ethclient.Client, handle func(*Value), arguments ...any) {
+	announcements := make(chan *Value, announcementsMax)
+	subscription := event.Resubscribe(resubscribeDelayMax, func(ctx context.Context) (event.Subscription, error) {
+		return endpoint.Client().EthSubscribe(ctx, announcements, arguments...)
+	})
+	defer subscription.Unsubscribe()
+	for {
+		select {
+		case value := <-announcements:
+			if value != nil {
+				handle(value)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

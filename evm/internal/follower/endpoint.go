@@ -1,0 +1,83 @@
+package follower
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/ethereum/go-ethereum/trie"
+
+	"github.com/kaldera-market/kaldera/evm/internal/derive"
+)
+
+// callTimeout ends a call that an endpoint never answers.
+const callTimeout = 30 * time.Second
+
+// Endpoint is the part of an ethclient.Client that a Follower uses. It has no log filter, whose result nothing could check.
+type Endpoint interface {
+	HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error)
+	HeaderByHash(ctx context.Context, hash common.Hash) (*types.Header, error)
+	BlockReceipts(ctx context.Context, block rpc.BlockNumberOrHash) ([]*types.Receipt, error)
+}
+
+// fetchHeader returns the header with a number, or with a tag such as rpc.FinalizedBlockNumber.
+func (f *Follower) fetchHeader(ctx context.Context, number rpc.BlockNumber) (*types.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	header, err := f.endpoint.HeaderByNumber(ctx, big.NewInt(number.Int64()))
+	if err != nil {
+		return nil, fmt.Errorf("fetch header %s: %w", number, err)
+	}
+	if !header.Number.IsInt64() || (number >= 0 && header.Number.Int64() != number.Int64()) {
+		return nil, fmt.Errorf("header %s has the number %d", number, header.Number)
+	}
+	return header, nil
+}
+
+func (f *Follower) fetchParent(ctx context.Context, child *types.Header) (*types.Header, error) {
+	parent, isCached := f.headers.Get(child.ParentHash)
+	if !isCached {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		var err error
+		if parent, err = f.endpoint.HeaderByHash(ctx, child.ParentHash); err != nil {
+			return nil, fmt.Errorf("fetch the parent of header %d: %w", child.Number, err)
+		}
+	}
+	if parent.Hash() != child.ParentHash || !parent.Number.IsInt64() || parent.Number.Int64() != child.Number.Int64()-1 {
+		return nil, fmt.Errorf("the parent of header %d has number %d and hash %s, expected hash %s", child.Number, parent.Number, parent.Hash(), child.ParentHash)
+	}
+	f.headers.Add(child.ParentHash, parent)
+	return parent, nil
+}
+
+// fetchLogs returns the relevant logs of each of the block's transactions that has any.
+func (f *Follower) fetchLogs(ctx context.Context, header *types.Header) (logs [][]*types.Log, err error) {
+	if header.ReceiptHash == types.EmptyReceiptsHash {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	receipts, err := f.endpoint.BlockReceipts(ctx, rpc.BlockNumberOrHashWithHash(header.Hash(), false))
+	if err != nil {
+		return nil, fmt.Errorf("fetch the receipts of block %d: %w", header.Number, err)
+	}
+	if slices.ContainsFunc(receipts, func(receipt *types.Receipt) bool { return receipt == nil || slices.Contains(receipt.Logs, nil) }) {
+		return nil, fmt.Errorf("a receipt or a log of block %d is null", header.Number)
+	}
+	if root := types.DeriveSha(types.Receipts(receipts), trie.NewStackTrie(nil)); root != header.ReceiptHash {
+		return nil, fmt.Errorf("the receipts of block %d have root %s, expected %s", header.Number, root, header.ReceiptHash)
+	}
+	for _, receipt := range receipts {
+		relevant := slices.DeleteFunc(slices.Clone(receipt.Logs), func(entry *types.Log) bool { return !derive.IsRelevant(f.store.Deployment, entry) })
+		if len(relevant) > 0 {
+			logs = append(logs, relevant)
+		}
+	}
+	return logs, nil
+}

@@ -1,0 +1,243 @@
+package relay
+
+import (
+	"bytes"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kaldera-market/kaldera/evm/contracts"
+	"github.com/kaldera-market/kaldera/evm/internal/deployment"
+	"github.com/kaldera-market/kaldera/evm/internal/derive"
+	"github.com/kaldera-market/kaldera/evm/internal/store"
+	"github.com/kaldera-market/kaldera/internal/controller/cosign"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// The parts of a batch's gas limit. An estimate would find the limit at which the contract accepts the batch and pays nobody.
+const (
+	// batchBaseGas covers 128 signatures, their substitutes and the contract's reserve for its last transfer.
+	batchBaseGas = 2_000_000
+	// rotationGas covers the end of 256 substitutes.
+	rotationGas = 8_000_000
+	// transferGas is twice what a new holder of a stablecoin costs.
+	transferGas = 60_000
+)
+
+// carriersMax bounds the observed copies of one sequence number.
+const carriersMax = 4
+
+// callID names one call that custody needs: the executeBatch or a resumeBatch of the batch with that id.
+type callID struct {
+	batchID  ledger.Hash
+	isResume bool
+}
+
+// carrier is a valid EVM transaction that makes a call.
+type carrier struct {
+	callID
+	anchor ledger.BlockRef
+	hash   common.Hash
+	sender common.Address
+	nonce  uint64
+}
+
+// batchSlot is what the pool knows about one of custody's sequence numbers.
+type batchSlot struct {
+	// batch is nil unless a node has submitted one. It is immutable.
+	batch *ledger.SignedTransaction
+	id    ledger.Hash
+	// carriers holds other relays' transactions. Once one has failed, none is awaited any more, so a stranger who sends
+	// and then cancels a copy delays a batch by one block at most.
+	carriers         []carrier
+	hasFailedCarrier bool
+}
+
+type batchPool struct {
+	// slots holds cosign.BatchesMax sequence numbers from custody's next one on, and the one before, which may be incomplete.
+	slots map[uint64]*batchSlot
+}
+
+func newBatchPool() batchPool { return batchPool{slots: map[uint64]*batchSlot{}} }
+
+func (p *batchPool) ensureSlot(sequence uint64) *batchSlot {
+	if p.slots[sequence] == nil {
+		p.slots[sequence] = new(batchSlot)
+	}
+	return p.slots[sequence]
+}
+
+func (p *batchPool) hasBatch(id ledger.Hash) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(p.slots)), func(slot *batchSlot) bool { return slot.batch != nil && slot.id == id })
+}
+
+func (p *batchPool) findPendingSequence(view *store.View) uint64 {
+	isOnChain := func(observed carrier) bool { return view.GetBlockHash(observed.anchor.Height) == observed.anchor.Hash }
+	sequence := view.Head.Sequence
+	for slot := p.slots[sequence]; slot != nil && (slot.batch != nil || slices.ContainsFunc(slot.carriers, isOnChain)); slot = p.slots[sequence] {
+		sequence++
+	}
+	return sequence
+}
+
+func (p *batchPool) pruneEntries(view *store.View) {
+	for sequence, slot := range p.slots {
+		if sequence+1 < view.Head.Sequence {
+			delete(p.slots, sequence)
+		} else if slot.batch != nil && checkBatch(view, slot.batch) != nil {
+			slot.batch = nil
+		}
+	}
+}
+
+// checkBatch applies the contract's checks that depend on its state, given that every signature is valid.
+func checkBatch(view *store.View, signed *ledger.SignedTransaction) *derive.Refusal {
+	transaction, head := &signed.Transaction, &view.Head
+	switch {
+	case transaction.Sequence < head.Sequence:
+		return derive.NewRefusal(ledger.SubmitSequenceConsumed, "sequence is %d, but custody is at %d", transaction.Sequence, head.Sequence)
+	case transaction.Sequence-head.Sequence >= cosign.BatchesMax:
+		return derive.NewRefusal(ledger.SubmitSequenceTooHigh, "sequence is %d, expected less than %d", transaction.Sequence, head.Sequence+cosign.BatchesMax)
+	case transaction.Anchor.Hash.IsZero() || view.GetBlockHash(transaction.Anchor.Height) != transaction.Anchor.Hash:
+		return derive.NewRefusal(ledger.SubmitUnknownAnchor, "block %d is not %s", transaction.Anchor.Height, transaction.Anchor.Hash)
+	}
+	return checkWeight(head, signed)
+}
+
+func checkWeight(head *derive.Tip, signed *ledger.SignedTransaction) *derive.Refusal {
+	if version := signed.Transaction.AuthorityVersion; version != head.AuthorityVersion {
+		return derive.NewRefusal(ledger.SubmitWrongAuthority, "authority version is %d, expected %d; a batch behind a rotation waits for its block", version, head.AuthorityVersion)
+	}
+	keys, authority := make([]ledger.PublicKey, len(signed.Signatures)), head.Keys.Authority
+	for index, signature := range signed.Signatures {
+		keys[index] = signature.Key
+	}
+	if weight := authority.SumWeight(contracts.CountSigners(authority, head.Keys.Substitutes, keys)); weight < authority.Threshold {
+		return derive.NewRefusal(ledger.SubmitUnauthorized, "signatures have weight %d, the threshold is %d", weight, authority.Threshold)
+	}
+	return nil
+}
+
+// checkShape applies the contract's checks that depend on the batch alone, so that the relay pays for no call that must revert.
+func checkShape(deployed *deployment.Deployment, transaction *ledger.Transaction) *derive.Refusal {
+	isValid := transaction.Lane == protocol.LaneTransfer && transaction.ExpiryHeight == 0 && transaction.ExpiryTimeMs == 0 &&
+		transaction.CountTransfers() <= ledger.TransfersPerBlockMax
+	for index, operation := range transaction.Operations {
+		switch operation.Kind() {
+		case ledger.KindTransfer:
+			isValid = isValid && operation.Transfer.Amount > 0 && deployed.FindCoin(operation.Transfer.Coin) >= 0
+		case ledger.KindSetAuthority:
+			isValid = isValid && index == 0 && operation.Authority.HasOwners() && operation.Authority.Validate() == nil &&
+				!slices.ContainsFunc(operation.Authority.Keys, func(seat ledger.WeightedKey) bool { return !seat.Key.IsEVM() })
+		case ledger.KindSetSubstituteKey:
+			isValid = false
+		}
+	}
+	if !isValid {
+		return derive.NewRefusal(ledger.SubmitMalformed,
+			"custody executes only lane 0 without an expiry: a rotation to secp256k1 keys with owners, up to %d transfers of its coins, and data", ledger.TransfersPerBlockMax)
+	}
+	return nil
+}
+
+// addBatch takes a batch whose signatures are valid. As on the simulated ledger, a duplicate adds its signatures, so that
+// an owner who withdraws its substitute removes only its own weight.
+func (p *batchPool) addBatch(view *store.View, deployed *deployment.Deployment, signed *ledger.SignedTransaction, id ledger.Hash) *derive.Refusal {
+	if refusal := checkShape(deployed, &signed.Transaction); refusal != nil {
+		return refusal
+	}
+	if refusal := checkBatch(view, signed); refusal != nil {
+		return refusal
+	}
+	slot, keys := p.ensureSlot(signed.Transaction.Sequence), view.Head.Keys
+	merged := *signed
+	var result *derive.Refusal
+	if slot.batch != nil {
+		if slot.id != id {
+			return derive.NewRefusal(ledger.SubmitSequenceConflict, "pending transaction %s has sequence %d", slot.id, signed.Transaction.Sequence)
+		}
+		merged.Signatures, result = slices.Concat(slot.batch.Signatures, signed.Signatures), derive.NewRefusal(ledger.SubmitAlreadyPending, "")
+	}
+	isListed := map[ledger.PublicKey]bool{}
+	merged.Signatures = slices.DeleteFunc(slices.Clone(merged.Signatures), func(signature ledger.KeySignature) bool {
+		_, counts := keys.Authority.FindSeat(signature.Key, keys.Substitutes)
+		isRepeated := isListed[signature.Key]
+		isListed[signature.Key] = true
+		return isRepeated || !counts
+	})
+	if size := len(contracts.EncodeBatchCall(&merged, keys.Authority)); size > inputBytesMax {
+		return derive.NewRefusal(ledger.SubmitMalformed, "the call of the batch has %d bytes, the maximum is %d", size, inputBytesMax)
+	}
+	slot.batch, slot.id = &merged, id
+	return result
+}
+
+func computeGasLimit(transaction *ledger.Transaction, input []byte) uint64 {
+	gas := batchBaseGas + calldataByteGas*uint64(len(input)) + transferGas*uint64(transaction.CountTransfers())
+	if transaction.Operations[0].Authority != nil {
+		gas += rotationGas
+	}
+	return min(gas, params.MaxTxGas)
+}
+
+// ObserveTransaction takes a transaction that has entered the endpoint's mempool. It counts as another relay's copy of
+// a call only if it is as likely to succeed as the own one would be.
+func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
+	fees := r.sender.wallet.Fees
+	if observed.To() == nil || *observed.To() != r.custody || observed.Value().Sign() != 0 ||
+		observed.GasTipCapIntCmp(new(big.Int).SetUint64(fees.Tip)) < 0 || observed.GasFeeCapIntCmp(new(big.Int).SetUint64(fees.Cap)) < 0 {
+		return nil
+	}
+	sender, err := types.Sender(types.LatestSignerForChainID(new(big.Int).SetUint64(r.store.Deployment.ChainNumber)), observed)
+	head, _ := r.store.GetHead()
+	transaction, call := r.decodeCall(&head, observed.Data())
+	if err != nil || sender == r.sender.wallet.Address || transaction == nil || observed.Gas() < computeCallGas(transaction, call, observed.Data()) {
+		return nil
+	}
+	return r.readPools(func(view *store.View) {
+		if transaction.Sequence+1-view.Head.Sequence > cosign.BatchesMax {
+			return
+		}
+		if slot := r.batches.ensureSlot(transaction.Sequence); !slot.hasFailedCarrier {
+			added := carrier{callID: call, anchor: transaction.Anchor, hash: observed.Hash(), sender: sender, nonce: observed.Nonce()}
+			slot.carriers = append(slot.carriers[max(0, len(slot.carriers)+1-carriersMax):], added)
+		}
+	})
+}
+
+func computeCallGas(transaction *ledger.Transaction, call callID, input []byte) uint64 {
+	if call.isResume { // The transfers have already cost more than computeGasLimit allows.
+		return params.MaxTxGas
+	}
+	return computeGasLimit(transaction, input)
+}
+
+// decodeCall returns the batch of an input that this relay could have sent itself, or nil.
+func (r *Relay) decodeCall(head *derive.Tip, input []byte) (*ledger.Transaction, callID) {
+	encoded, signatures, err := contracts.DecodeBatchCall(input)
+	if err != nil {
+		return nil, callID{}
+	}
+	transaction, err := ledger.DecodeTransaction(encoded)
+	if err != nil || common.Address(transaction.Sender) != r.custody || len(signatures) > 2*ledger.AuthorityKeysMax {
+		return nil, callID{}
+	}
+	signed := &ledger.SignedTransaction{ChainID: r.chainID, Transaction: *transaction}
+	call := callID{batchID: signed.ComputeID(), isResume: bytes.Equal(input, contracts.EncodeResumeCall(transaction))}
+	for _, signature := range signatures {
+		key, isValid := ledger.RecoverEVMKey(call.batchID, signature)
+		if !isValid {
+			return nil, callID{}
+		}
+		signed.Signatures = append(signed.Signatures, ledger.KeySignature{Key: key, Signature: signature})
+	}
+	if call.isResume || (checkWeight(head, signed) == nil && bytes.Equal(input, contracts.EncodeBatchCall(signed, head.Keys.Authority))) {
+		return transaction, call
+	}
+	return nil, callID{}
+}

@@ -1,0 +1,249 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/kaldera-market/kaldera/evm/contracts"
+	"github.com/kaldera-market/kaldera/evm/internal/derive"
+	"github.com/kaldera-market/kaldera/evm/internal/store"
+	"github.com/kaldera-market/kaldera/evm/internal/wallet"
+	"github.com/kaldera-market/kaldera/internal/controller/cosign"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// turnsPerHeight gives a relay 150 ms at the standard interval, for its transaction to reach the next one's endpoint.
+	turnsPerHeight = 20
+	// sharedTurnCount is the number of turns after the collectors', which all other relays share.
+	sharedTurnCount = 8
+)
+
+// batchSender is the state that only the caller of SendBatches uses.
+type batchSender struct {
+	wallet *wallet.Wallet
+	// sentNonces holds the own transaction of each call, until a finalized block has consumed its nonce.
+	sentNonces map[callID]uint64
+	// waitingCall has been ready to send since waitingTime.
+	waitingCall callID
+	waitingTime time.Time
+	// completeHead is the last derived block at which custody had no incomplete batch.
+	completeHead ledger.BlockRef
+	// proofNonce is that of the last recordBlockHash, if hasProof is set.
+	proofNonce uint64
+	hasProof   bool
+}
+
+// call is one transaction that custody needs.
+type call struct {
+	callID
+	transaction *ledger.Transaction
+	input       []byte
+}
+
+// step is one run of SendBatches, which reads the contract at one EVM block.
+type step struct {
+	*Relay
+	head     derive.Tip
+	latest   *types.Header
+	contract contracts.View
+}
+
+// SendBatches sends the calls that the next EVM block can execute and that no transaction in the mempool makes. If the
+// turn of this relay has not come at the time now, it returns the time until then.
+func (r *Relay) SendBatches(ctx context.Context, now time.Time) (turnDelay time.Duration, err error) {
+	s := step{Relay: r}
+	var isIdle bool
+	err = r.readPools(func(view *store.View) {
+		s.head, isIdle = view.Head, r.batches.findPendingSequence(view) == view.Head.Sequence
+	})
+	if err = errors.Join(err, r.sender.wallet.RepeatMissing(ctx)); err != nil || (isIdle && r.sender.completeHead == s.head.BlockRef) {
+		return 0, err
+	}
+	maps.DeleteFunc(r.sender.sentNonces, func(_ callID, nonce uint64) bool { return !r.sender.wallet.IsUnfinalized(nonce) })
+	if s.latest, err = r.endpoint.HeaderByNumber(ctx, nil); err != nil {
+		return 0, fmt.Errorf("fetch the latest header: %w", err)
+	}
+	s.contract = contracts.View{Caller: r.endpoint, Artifact: contracts.Custody, Address: r.custody, BlockHash: s.latest.Hash()}
+	sequence, sequenceErr := contracts.ReadValue[uint64](ctx, s.contract, "nextSequence")
+	resumeOffset, offsetErr := contracts.ReadValue[uint32](ctx, s.contract, "resumeOffset")
+	if err := errors.Join(sequenceErr, offsetErr); err != nil {
+		return 0, err
+	}
+	if resumeOffset > 0 {
+		return s.resumeBatch(ctx, now, sequence-1)
+	}
+	r.sender.completeHead = s.head.BlockRef
+	return s.sendNextBatches(ctx, now, sequence)
+}
+
+// resumeBatch takes the batch from the derived chain, so that any relay can complete it.
+func (s *step) resumeBatch(ctx context.Context, now time.Time, sequence uint64) (time.Duration, error) {
+	if s.head.Sequence != sequence+1 {
+		return 0, nil
+	}
+	var encoded []byte
+	if err := s.store.Read(func(view *store.View) { encoded = view.GetBlock(s.head.BatchHeight) }); err != nil {
+		return 0, err
+	}
+	block, err := ledger.DecodeBlock(encoded)
+	if err != nil {
+		return 0, err
+	}
+	for _, included := range block.Transactions {
+		if common.Address(included.Sender) == s.custody && included.Sequence == sequence {
+			resume := call{callID{included.ComputeID(s.chainID), true}, &included.Transaction, contracts.EncodeResumeCall(&included.Transaction)}
+			_, turnDelay, err := s.sendCall(ctx, now, resume, true)
+			return turnDelay, err
+		}
+	}
+	return 0, nil
+}
+
+// sendNextBatches sends as many transfers as a block of the simulated ledger holds. That is about the gas of one EVM
+// transaction, so a later batch could find its predecessor incomplete.
+func (s *step) sendNextBatches(ctx context.Context, now time.Time, firstSequence uint64) (time.Duration, error) {
+	transferCount := 0
+	for sequence := firstSequence; ; sequence++ {
+		s.mutex.Lock()
+		var slot batchSlot
+		if stored := s.batches.slots[sequence]; stored != nil {
+			slot = *stored
+		}
+		s.mutex.Unlock()
+		if slot.batch == nil {
+			// Nodes take an observed copy for pending, so one that has failed must be forgotten.
+			isCarried, err := s.checkCarriers(ctx, sequence, func(observed carrier) bool { return !observed.isResume }, sequence == firstSequence)
+			if !isCarried {
+				return 0, err
+			}
+			continue
+		}
+		transaction := &slot.batch.Transaction
+		if transferCount += transaction.CountTransfers(); transferCount > ledger.TransfersPerBlockMax || transaction.AuthorityVersion != s.head.AuthorityVersion {
+			return 0, nil
+		}
+		next := call{callID{batchID: slot.id}, transaction, contracts.EncodeBatchCall(slot.batch, s.head.Keys.Authority)}
+		if isCarried, turnDelay, err := s.sendCall(ctx, now, next, sequence == firstSequence); !isCarried {
+			return turnDelay, err
+		}
+	}
+}
+
+// sendCall reports whether a transaction in the mempool makes the call, after sending one if it is this relay's turn.
+func (s *step) sendCall(ctx context.Context, now time.Time, next call, isFirst bool) (isCarried bool, turnDelay time.Duration, err error) {
+	sender := &s.sender
+	if nonce, isSent := sender.sentNonces[next.callID]; isSent {
+		if isPending, err := s.isOwnNoncePending(ctx, nonce); isPending || err != nil {
+			return isPending, 0, err
+		}
+	}
+	isSameCall := func(observed carrier) bool { return observed.callID == next.callID }
+	if isCarried, err := s.checkCarriers(ctx, next.transaction.Sequence, isSameCall, isFirst); isCarried || err != nil {
+		sender.waitingCall = callID{}
+		return isCarried, 0, err
+	}
+	if sender.waitingCall != next.callID {
+		sender.waitingCall, sender.waitingTime = next.callID, now
+	}
+	turnDuration := time.Duration(s.store.Deployment.IntervalMs) * time.Millisecond / turnsPerHeight
+	if turnDelay := sender.waitingTime.Add(time.Duration(s.computeTurn(next.transaction)) * turnDuration).Sub(now); turnDelay > 0 {
+		return false, turnDelay, nil
+	}
+	if !next.isResume {
+		if isAnchored, err := s.checkAnchor(ctx, next.transaction.Anchor); !isAnchored {
+			return false, 0, err
+		}
+	}
+	// A block that has arrived during this step may have executed the call, and taken its copy out of the mempool.
+	if latest, err := s.endpoint.HeaderByNumber(ctx, nil); err != nil || latest.Hash() != s.latest.Hash() {
+		s.batchChange.Send()
+		return false, 0, err
+	}
+	sent, err := sender.wallet.SendCall(ctx, &s.custody, computeCallGas(next.transaction, next.callID, next.input), next.input)
+	if sent != nil {
+		sender.sentNonces[next.callID], sender.waitingCall = sent.Nonce(), callID{}
+	}
+	return err == nil, 0, err
+}
+
+func (s *step) isOwnNoncePending(ctx context.Context, nonce uint64) (bool, error) {
+	nextNonce, err := s.endpoint.NonceAtHash(ctx, s.sender.wallet.Address, s.latest.Hash())
+	if err != nil {
+		return false, fmt.Errorf("fetch the nonce of %s: %w", s.sender.wallet.Address, err)
+	}
+	return nonce >= nextNonce, nil
+}
+
+// checkCarriers reports whether one of the selected carriers of sequence can still execute, and forgets those that cannot.
+// The carrier of the contract's next call must not wait behind another transaction of its sender, which may never execute.
+func (s *step) checkCarriers(ctx context.Context, sequence uint64, isSelected func(carrier) bool, isFirst bool) (isCarried bool, err error) {
+	s.mutex.Lock()
+	slot := s.batches.slots[sequence]
+	var carriers []carrier
+	if slot != nil {
+		carriers = slices.DeleteFunc(slices.Clone(slot.carriers), func(observed carrier) bool { return !isSelected(observed) })
+	}
+	s.mutex.Unlock()
+	for _, observed := range carriers {
+		nextNonce, err := s.endpoint.NonceAtHash(ctx, observed.sender, s.latest.Hash())
+		if err != nil {
+			return false, fmt.Errorf("fetch the nonce of %s: %w", observed.sender, err)
+		}
+		// If a block after s.latest has the transaction, the next step sees its result.
+		_, _, err = s.endpoint.TransactionByHash(ctx, observed.hash)
+		if err != nil && !errors.Is(err, ethereum.NotFound) && observed.nonce >= nextNonce {
+			return false, fmt.Errorf("fetch transaction %s: %w", observed.hash, err)
+		}
+		if err == nil && (observed.nonce == nextNonce || (observed.nonce > nextNonce && !isFirst)) {
+			return true, nil
+		}
+		s.mutex.Lock()
+		slot.carriers = slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other == observed })
+		// A resumeBatch that has executed has made progress, and another may be needed.
+		slot.hasFailedCarrier = slot.hasFailedCarrier || !observed.isResume || err != nil || observed.nonce >= nextNonce
+		s.mutex.Unlock()
+	}
+	return false, nil
+}
+
+// computeTurn orders the collectors of the sealing block first, and then those of the latest recovery round.
+func (s *step) computeTurn(transaction *ledger.Transaction) (turn int) {
+	authority := s.head.Keys.Authority
+	ownSeat, isSeated := authority.FindOwner(s.owner)
+	for _, hash := range []ledger.Hash{transaction.Anchor.Hash, s.head.Hash} {
+		collectors := cosign.SelectCollectors(authority, hash)
+		for seat := range authority.Keys {
+			if !collectors.Has(seat) {
+				continue
+			}
+			if isSeated && seat == ownSeat {
+				return turn
+			}
+			turn++
+		}
+	}
+	return turn + int(s.sender.wallet.Address[0])%sharedTurnCount
+}
+
+// checkAnchor reports whether the contract will find anchor. If only its age prevents that, it starts to prove it.
+func (s *step) checkAnchor(ctx context.Context, anchor ledger.BlockRef) (isKnown bool, err error) {
+	number := anchor.Height * s.store.Deployment.BlocksPerHeight
+	if number >= s.latest.Number.Uint64() { // A call cannot read the hash of its own block.
+		return common.Hash(anchor.Hash) == s.latest.Hash(), nil
+	}
+	hash, err := contracts.ReadValue[[32]byte](ctx, s.contract, "getBlockHash", new(big.Int).SetUint64(number))
+	if err != nil || hash != [32]byte{} {
+		return hash == anchor.Hash, err
+	}
+	return false, s.proveBlockHash(ctx, number)
+}

@@ -1,0 +1,175 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kaldera-market/kaldera/evm/contracts"
+	"github.com/kaldera-market/kaldera/evm/internal/derive"
+	"github.com/kaldera-market/kaldera/evm/internal/store"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// poolBytesMax bounds the pending transactions of each class, and so what the relay pays for in a height: 10 million gas.
+	poolBytesMax = 256 << 10
+	// bundleBytesMax leaves room for the encoding of the call.
+	bundleBytesMax = inputBytesMax - 128
+	// calldataByteGas is the floor of EIP-7623 for a nonzero byte, which exceeds the cost of logging it.
+	calldataByteGas = params.TxTokenPerNonZeroByte * params.TxCostFloorPerToken
+	bundleBaseGas   = params.TxGas + 10_000
+)
+
+// The classes of a bundled transaction, in the order of posting. Traders cannot crowd out a signer's heartbeats and posts.
+const (
+	classSigner = iota
+	classPublic
+	classCount
+)
+
+type bundleEntry struct {
+	signed  *ledger.SignedTransaction
+	id      ledger.Hash
+	encoded []byte
+	class   int
+	// admissionIndex orders the entries, and admissionHeight is the head at that time.
+	admissionIndex, admissionHeight uint64
+	isPosted                        bool
+}
+
+// bundlePool holds each transaction until a block includes it, or for ledger.GapBlocksMax blocks.
+type bundlePool struct {
+	// head is the block for which the pool was last pruned.
+	head           ledger.BlockRef
+	lanes          map[derive.Lane]map[uint64]*bundleEntry
+	ids            map[ledger.Hash]bool
+	classBytes     [classCount]int
+	admissionCount uint64
+}
+
+func newBundlePool() bundlePool {
+	return bundlePool{lanes: map[derive.Lane]map[uint64]*bundleEntry{}, ids: map[ledger.Hash]bool{}}
+}
+
+func checkNextBlock(view *store.View, signed *ledger.SignedTransaction) *derive.Refusal {
+	return derive.CheckBundled(signed, view, view.Head.Height+1, view.Head.TimestampMs)
+}
+
+func (p *bundlePool) addTransaction(view *store.View, signed *ledger.SignedTransaction, id ledger.Hash) *derive.Refusal {
+	lane, sequence := derive.Lane{Address: signed.Transaction.Sender, Index: signed.Transaction.Lane}, signed.Transaction.Sequence
+	switch next, occupant := view.GetSequence(lane), p.lanes[lane][sequence]; {
+	case sequence < next:
+		return derive.NewRefusal(ledger.SubmitSequenceConsumed, "sequence is %d, but lane %d is at %d", sequence, lane.Index, next)
+	case p.ids[id]:
+		return derive.NewRefusal(ledger.SubmitAlreadyPending, "")
+	case occupant != nil:
+		return derive.NewRefusal(ledger.SubmitSequenceConflict, "pending transaction %s has sequence %d", occupant.id, sequence)
+	}
+	if refusal := checkNextBlock(view, signed); refusal != nil {
+		return refusal
+	}
+	entry := &bundleEntry{
+		signed: signed, id: id, encoded: contracts.AppendToBundle(nil, signed), class: classPublic,
+		admissionIndex: p.admissionCount, admissionHeight: view.Head.Height,
+	}
+	if _, isSigner := view.Head.Keys.Authority.FindSeat(signed.Signatures[0].Key, view.Head.Keys.Substitutes); isSigner {
+		entry.class = classSigner
+	}
+	switch {
+	case len(entry.encoded) > bundleBytesMax:
+		return derive.NewRefusal(ledger.SubmitMalformed, "transaction has %d bytes, but a bundle holds %d", len(entry.encoded), bundleBytesMax)
+	case p.classBytes[entry.class]+len(entry.encoded) > poolBytesMax:
+		return derive.NewRefusal(ledger.SubmitMempoolFull, "the relay's pending transactions exceed %d bytes; retry after a block", poolBytesMax)
+	case p.lanes[lane] == nil:
+		p.lanes[lane] = map[uint64]*bundleEntry{}
+	}
+	p.lanes[lane][sequence], p.ids[id] = entry, true
+	p.classBytes[entry.class] += len(entry.encoded)
+	p.admissionCount++
+	return nil
+}
+
+func (p *bundlePool) findPendingSequence(view *store.View, lane derive.Lane) uint64 {
+	sequence := view.GetSequence(lane)
+	for p.lanes[lane][sequence] != nil {
+		sequence++
+	}
+	return sequence
+}
+
+func (p *bundlePool) pruneEntries(view *store.View) {
+	p.head = view.Head.BlockRef
+	for lane, entries := range p.lanes {
+		next := view.GetSequence(lane)
+		for sequence, entry := range entries {
+			if sequence < next || view.Head.Height >= entry.admissionHeight+ledger.GapBlocksMax || checkNextBlock(view, entry.signed) != nil {
+				delete(entries, sequence)
+				delete(p.ids, entry.id)
+				p.classBytes[entry.class] -= len(entry.encoded)
+			}
+		}
+		// Derivation skips a transaction behind a gap, so it must be posted again once the gap is filled.
+		gap := p.findPendingSequence(view, lane)
+		for sequence, entry := range entries {
+			entry.isPosted = entry.isPosted && sequence < gap
+		}
+		if len(entries) == 0 {
+			delete(p.lanes, lane)
+		}
+	}
+}
+
+// listUnposted returns the entries to post, by class and then by admission, but each after its predecessor in the lane.
+func (p *bundlePool) listUnposted(view *store.View) []*bundleEntry {
+	type rankedEntry struct {
+		*bundleEntry
+		class int
+		index uint64
+	}
+	var ranked []rankedEntry
+	for lane, entries := range p.lanes {
+		var last rankedEntry
+		for sequence := view.GetSequence(lane); entries[sequence] != nil; sequence++ {
+			if entry := entries[sequence]; !entry.isPosted {
+				last = rankedEntry{entry, max(last.class, entry.class), max(last.index, entry.admissionIndex)}
+				ranked = append(ranked, last)
+			}
+		}
+	}
+	slices.SortStableFunc(ranked, func(a, b rankedEntry) int {
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.index, b.index))
+	})
+	unposted := make([]*bundleEntry, len(ranked))
+	for index, entry := range ranked {
+		unposted[index] = entry.bundleEntry
+	}
+	return unposted
+}
+
+// PostBundles sends every transaction whose predecessors are executed or posted.
+func (r *Relay) PostBundles(ctx context.Context) error {
+	var unposted []*bundleEntry
+	if err := r.readPools(func(view *store.View) { unposted = r.bundles.listUnposted(view) }); err != nil {
+		return err
+	}
+	err := r.bundleWallet.RepeatMissing(ctx)
+	for err == nil && len(unposted) > 0 {
+		var bundle []byte
+		count := 0
+		for ; count < len(unposted) && len(bundle)+len(unposted[count].encoded) <= bundleBytesMax; count++ {
+			bundle = append(bundle, unposted[count].encoded...)
+		}
+		input := contracts.Custody.EncodeCall("postBundle", bundle)
+		sent, sendErr := r.bundleWallet.SendCall(ctx, &r.custody, bundleBaseGas+calldataByteGas*uint64(len(input)), input)
+		r.mutex.Lock()
+		for _, entry := range unposted[:count] {
+			entry.isPosted = sent != nil
+		}
+		r.mutex.Unlock()
+		unposted, err = unposted[count:], sendErr
+	}
+	return err
+}
