@@ -2,11 +2,13 @@
 
 NPM := npm --prefix web
 WEB_DEPENDENCIES := web/node_modules/.package-lock.json
+CONTRACT_DEPENDENCIES := evm/contracts/node_modules/.package-lock.json
 SCRIPTS_DIRECTORY := internal/dev/knownbugs/testdata
 # A parallel test runs up to five replicas, whose timeouts expire if every CPU has a test of every package.
 GO_TEST := cpu_count=$$(nproc); go test -timeout 30m -p $$((cpu_count / 4 + 3)) -parallel $$((cpu_count < 4 ? cpu_count : 4))
 
 .PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-known-bugs
+.PHONY: build-evm devnet-evm contracts check-contracts test-evm
 
 build: page
 	go build -o bin/kaldera ./cmd/kaldera
@@ -59,3 +61,23 @@ test-nginx: page
 # Runs each open bug's script as an expected failure. Needs root, Python 3, iproute2 and nftables.
 test-known-bugs: build
 	go test -v -count 1 -timeout 60m -tags knownbugs ./internal/dev/knownbugs
+
+# evm/ is a module of its own, so that kaldera does not link go-ethereum. geth needs a C compiler.
+build-evm: build
+	go -C evm build -o ../bin/ ./cmd/kaldera-evm github.com/ethereum/go-ethereum/cmd/geth
+
+devnet-evm: build-evm
+	bin/kaldera devnet --evm --dir devnet-evm $(DEVNET_FLAGS)
+
+# Compiles evm/contracts/*.sol into the committed files of evm/contracts/build.
+contracts: $(CONTRACT_DEPENDENCIES)
+	node evm/contracts/compile.js
+
+check-contracts: $(CONTRACT_DEPENDENCIES)
+	node evm/contracts/compile.js --check
+
+$(CONTRACT_DEPENDENCIES): evm/contracts/package-lock.json
+	npm --prefix evm/contracts ci --no-audit --no-fund --ignore-scripts
+
+test-evm:
+	cd evm; $(GO_TEST) ./...

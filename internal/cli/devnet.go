@@ -41,6 +41,7 @@ and the same directory resumes the same chain.`,
 	flags.Float64Var(&options.ForkProbability, "fork-probability", 0.01, "share of blocks that fork, from 0 to 1")
 	flags.IntVar(&options.LedgerPort, "ledger-port", 0, "port of the ledger (default: 8600, or any if that is in use)")
 	flags.IntVar(&options.APIPort, "api-port", 0, "port of node 0's API and page (default: 8700, or any if that is in use)")
+	flags.Bool(evmFlag, false, "settle on geth in place of the simulated ledger, with 25 nodes by default; needs make build-evm")
 	flags.BoolVar(&options.HasTraffic, "traffic", true, "send demo traffic")
 	return command
 }
@@ -64,6 +65,9 @@ func runDevnet(command *cobra.Command, options devnet.RunOptions) (err error) {
 	options.Executable, err = os.Executable()
 	if err != nil {
 		return err
+	}
+	if isEVM, _ := command.Flags().GetBool(evmFlag); isEVM {
+		return executeEVMDevnet(command, options)
 	}
 	options.OnCrash = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
 	options.OnReady = func(manifest *devnet.Manifest, replayOnlyDetail string) error {

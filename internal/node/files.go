@@ -43,6 +43,9 @@ func (p *process) loadFiles() (err error) {
 	if err != nil {
 		return fmt.Errorf("%w; genesis_file must hold the network's genesis", err)
 	}
+	for index, key := range p.keys {
+		p.keys[index] = key.DeriveSigningKey(p.genesis.ChainID)
+	}
 	p.genesisHash = p.genesis.ComputeHash()
 	if expected := p.Config.GenesisHash; expected != "" && !strings.EqualFold(expected, p.genesisHash.String()) {
 		return fmt.Errorf("%s has hash %s, but genesis_hash is %s", p.Config.GenesisFile, p.genesisHash, expected)

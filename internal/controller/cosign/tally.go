@@ -156,7 +156,7 @@ func (t *tally) verifyCandidates(selected []*candidate, counters *Counters) {
 	var batched []*candidate
 	for _, entry := range selected {
 		key := t.getKey(entry.keyIndex)
-		if entry.sender.isTrusted() {
+		if entry.sender.isTrusted() && !key.IsEVM() {
 			verifier.Add(key[:], t.batch.ID[:], entry.signature[:])
 			batched = append(batched, entry)
 		} else if !t.failedSenders[entry.sender] {

@@ -50,7 +50,12 @@ type connection struct {
 }
 
 // SetConnected reports that a connection to a peer has opened or closed. Either way, messages in transit are lost.
+//
+// On an EVM chain an Engine has no peers, because each operator's deriver signs the blocks with its own key.
 func (e *Engine) SetConnected(key ledger.PublicKey, isConnected bool) {
+	if e.config.ChainID.IsEVM() {
+		return
+	}
 	changed := cmp.Or(e.peersByKey[key], &peer{key: key, isElected: e.view.Sources[key] != nil})
 	e.announcer.lastConnectionID++
 	changed.connection = connection{connectionID: e.announcer.lastConnectionID}

@@ -57,6 +57,8 @@ type definition struct {
 	Purpose Purpose          `json:"purpose"`
 	Seed    uint64           `json:"seed,string"`
 	Genesis workload.Genesis `json:"genesis"`
+	// IsEVM is set if geth is the base ledger.
+	IsEVM bool `json:"is_evm,omitempty"`
 	// IsInitialized is set once all files exist and before any process starts. Until then the
 	// directory holds no chain, so an interrupted start may begin again.
 	IsInitialized bool        `json:"is_initialized"`
@@ -112,6 +114,8 @@ func (d *directory) selectDefinition(initial definition) error {
 	case err != nil:
 		return err
 	case !stored.IsInitialized, stored.Purpose == PurposeScenario && initial.Purpose == PurposeScenario:
+	case stored.IsEVM != initial.IsEVM:
+		return fmt.Errorf("%s holds a network whose is_evm is %t; add or omit --evm to resume it, or choose another --dir", d.path, stored.IsEVM)
 	case initial.Purpose == PurposeDevnet && stored.Purpose != PurposeHosts:
 		d.definition = stored
 		d.definition.Purpose = PurposeDevnet

@@ -16,6 +16,8 @@ type Manifest struct {
 	// Nodes lists the nodes that have been started.
 	Nodes   []ManifestNode   `json:"nodes"`
 	Traders []ledger.Address `json:"traders"`
+	// EVM is nil on the simulated ledger.
+	EVM *ManifestEVM `json:"evm,omitempty"`
 }
 
 // ManifestNode describes a node or a ledger replica, and its latest process.
@@ -30,7 +32,7 @@ type ManifestNode struct {
 func (c *Cluster) SaveManifest() (*Manifest, error) {
 	manifest := &Manifest{
 		Version: manifestVersion, NetworkID: c.NetworkID, LedgerURL: c.LedgerURL(),
-		CustodyAddress: c.Network.Custody, Traders: c.Network.Traders,
+		CustodyAddress: c.Network.Custody, Traders: c.Network.Traders, Nodes: c.listManifestNodes(),
 	}
 	for _, replica := range c.listRunningReplicas() {
 		manifest.LedgerPID = replica.process.command.Process.Pid
@@ -38,12 +40,14 @@ func (c *Cluster) SaveManifest() (*Manifest, error) {
 			Index: replica.index, APIURL: replica.formatURL(replica.port), PID: manifest.LedgerPID, Directory: replica.directory,
 		})
 	}
+	return manifest, c.directory.saveJSON(ManifestFileName, manifest)
+}
+
+func (c *Cluster) listManifestNodes() (nodes []ManifestNode) {
 	for _, node := range c.nodes {
 		if node.HasStarted() {
-			manifest.Nodes = append(manifest.Nodes, ManifestNode{
-				Index: node.Index, APIURL: node.URL, PID: node.process.command.Process.Pid, Directory: node.joinPath(),
-			})
+			nodes = append(nodes, ManifestNode{Index: node.Index, APIURL: node.URL, PID: node.process.command.Process.Pid, Directory: node.joinPath()})
 		}
 	}
-	return manifest, c.directory.saveJSON(ManifestFileName, manifest)
+	return nodes
 }

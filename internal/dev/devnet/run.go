@@ -73,9 +73,8 @@ func Run(ctx context.Context, options RunOptions) error {
 }
 
 func (c *Cluster) serve(ctx context.Context, options RunOptions) error {
-	if options.NodeCount != 0 && options.NodeCount != len(c.nodes) {
-		return fmt.Errorf("the devnet in %s has %d nodes, not %d; omit --nodes to resume it, or choose another --dir",
-			c.directory.path, len(c.nodes), options.NodeCount)
+	if err := c.checkNodeCount(options.NodeCount); err != nil {
+		return err
 	}
 	if options.LedgerReplicaCount != 0 && options.LedgerReplicaCount != len(c.replicas) {
 		return fmt.Errorf("the devnet in %s has %d ledger replicas, not %d; omit --ledger-replicas to resume it, or choose another --dir",
@@ -103,5 +102,13 @@ func (c *Cluster) serve(ctx context.Context, options RunOptions) error {
 		return c.sendDemoTraffic(ctx)
 	}
 	<-ctx.Done()
+	return nil
+}
+
+func (c *Cluster) checkNodeCount(requested int) error {
+	if requested != 0 && requested != len(c.nodes) {
+		return fmt.Errorf("the devnet in %s has %d nodes, not %d; omit --nodes to resume it, or choose another --dir",
+			c.directory.path, len(c.nodes), requested)
+	}
 	return nil
 }

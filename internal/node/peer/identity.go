@@ -68,6 +68,10 @@ func newCredentials(key *ledger.PrivateKey, genesisHash ledger.Hash) (*credentia
 	privateKey := ed25519.NewKeyFromSeed(seed[:])
 	local := identity{key: key.PublicKey(), instance: mathrand.Uint64()}
 	template := &x509.Certificate{SerialNumber: new(big.Int).SetUint64(local.instance)}
+	if local.key.IsEVM() {
+		signature := key.Sign(computeBindingDigest(privateKey.Public().(ed25519.PublicKey)))
+		template.SubjectKeyId = signature[:]
+	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
@@ -82,6 +86,12 @@ func newCredentials(key *ledger.PrivateKey, genesisHash ledger.Hash) (*credentia
 		messageProtocols: messageProtocols,
 		streamProtocol:   fmt.Sprintf("kaldera-stream/%d/%s", streamProtocolVersion, genesisHash),
 	}, nil
+}
+
+// computeBindingDigest returns what a secp256k1 key, which TLS cannot use, signs to name the key of its certificate.
+// The signature is the certificate's subject key identifier.
+func computeBindingDigest(certificateKey ed25519.PublicKey) ledger.Hash {
+	return ledger.ComputeDigest("kaldera/tls-key", "", certificateKey)
 }
 
 // newTLSConfig returns the configuration of either side. The handshake fails unless both sides name
@@ -120,5 +130,12 @@ func readIdentity(state tls.ConnectionState) (identity, error) {
 	if !isEd25519 {
 		return identity{}, fmt.Errorf("certificate has key type %T, expected Ed25519", certificate.PublicKey)
 	}
-	return identity{key: ledger.PublicKey(key), instance: certificate.SerialNumber.Uint64()}, nil
+	remote := identity{key: ledger.PublicKey(key), instance: certificate.SerialNumber.Uint64()}
+	if binding := certificate.SubjectKeyId; len(binding) == len(ledger.Signature{}) {
+		var isValid bool
+		if remote.key, isValid = ledger.RecoverEVMKey(computeBindingDigest(key), ledger.Signature(binding)); !isValid {
+			return identity{}, errors.New("certificate has an invalid secp256k1 signature of its key")
+		}
+	}
+	return remote, nil
 }

@@ -20,7 +20,15 @@ import (
 
 const testMessageBytesMax = 32 << 10
 
-func deriveKey(index int) *ledger.PrivateKey { return ledger.NewPrivateKey(ledger.Seed{byte(index)}) }
+// firstEVMKeyIndex and the indexes above it select secp256k1 keys.
+const firstEVMKeyIndex = 200
+
+func deriveKey(index int) *ledger.PrivateKey {
+	if index >= firstEVMKeyIndex {
+		return ledger.NewEVMPrivateKey(ledger.Seed{byte(index)})
+	}
+	return ledger.NewPrivateKey(ledger.Seed{byte(index)})
+}
 
 // testNode is a running Transport that echoes streams and refuses the message "malformed".
 type testNode struct {

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+
+	"github.com/kaldera-market/kaldera/evm/internal/deriver"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func newRunCommand() *cobra.Command {
+	var options deriver.Options
+	var listenAddress, ownerText string
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Derive ledger blocks from an EVM chain, serve them, and relay the nodes' transactions",
+		Long: `Run one operator's deriver. DIR holds deployment.json, producer.key, bundle.key and batch.key. The API has no
+authentication and its relay pays the fees, so only the operator's own nodes may reach it.`,
+		Example: "  kaldera-evm run --dir devnet-evm/nodes/0/deriver --rpc ws://127.0.0.1:8545",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if ownerText != "" && !common.IsHexAddress(ownerText) {
+				return fmt.Errorf("--owner is %.60q, expected 0x and 40 hexadecimal digits", ownerText)
+			}
+			options.Owner, options.Logger = ledger.Address(common.HexToAddress(ownerText)), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			if options.Listener, err = net.Listen("tcp", listenAddress); err != nil {
+				return err
+			}
+			return deriver.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", ".", "`directory` of the deployment, the keys and the store")
+	flags.StringVar(&options.Endpoint, "rpc", "ws://127.0.0.1:8545", "WebSocket `URL` or Unix socket of an EVM node")
+	flags.StringVar(&listenAddress, "listen", "127.0.0.1:8600", "`address` of the ledger API")
+	flags.StringVar(&ownerText, "owner", "", "`address` of the seat's owner, which sets the relay's turn to send a batch")
+	return command
+}

@@ -1,0 +1,240 @@
+package evmnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kaldera-market/kaldera/evm/internal/deployment"
+	"github.com/kaldera-market/kaldera/evm/internal/deriver"
+	"github.com/kaldera-market/kaldera/evm/internal/geth"
+	"github.com/kaldera-market/kaldera/internal/dev/devnet"
+	"github.com/kaldera-market/kaldera/internal/node/config"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	preferredRPCPort     = 8545
+	deriverDirectoryName = "deriver"
+	walletKeyFileName    = "wallet.key"
+	// blockIntervalMinMs leaves the relays' turns longer than the wakeup of a process.
+	blockIntervalMinMs = 100
+)
+
+// Options configures a Network. BlockInterval of 0 selects that of the stored devnet, or the standard one.
+type Options struct {
+	devnet.RunOptions
+	DeriverExecutable, GethExecutable string
+}
+
+// Network is a started devnet that produces a block only when the caller asks Chain for one.
+// Its methods must not be called concurrently.
+type Network struct {
+	*devnet.EVMCluster
+	Chain      *geth.Consensus
+	Deployment *deployment.Deployment
+	// Genesis is the copy of node 0.
+	Genesis *protocol.Genesis
+	// Derivers is indexed like the nodes.
+	Derivers []*Deriver
+
+	options     Options
+	geth        geth.Options
+	gethProcess devnet.Process
+}
+
+// Deriver is one operator's deriver, and its latest process.
+type Deriver struct {
+	devnet.Process
+	*ledgerhttp.Client
+	URL, Directory string
+	address        string
+}
+
+// Start creates or resumes the devnet in options.Directory, and returns once every node is live.
+func Start(ctx context.Context, options Options) (*Network, error) {
+	if interval := options.BlockInterval; interval != 0 && interval.Milliseconds() < blockIntervalMinMs {
+		return nil, fmt.Errorf("block interval is %s, expected at least %dms on geth", interval, blockIntervalMinMs)
+	}
+	if _, err := exec.LookPath(options.GethExecutable); err != nil {
+		return nil, fmt.Errorf("%w; `make build-evm` builds geth", err)
+	}
+	cluster, err := devnet.OpenEVM(options.RunOptions)
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{EVMCluster: cluster, options: options}
+	if err := n.startProcesses(ctx); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+func (n *Network) startProcesses(ctx context.Context) error {
+	if err := n.startGeth(ctx); err != nil {
+		return err
+	}
+	if !n.IsInitialized() {
+		if err := n.deployNetwork(ctx); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(n.loadFiles(), n.SaveDefinition()); err != nil {
+		return err
+	}
+	for index := range n.Nodes() {
+		if err := n.addDeriver(index); err != nil {
+			return err
+		}
+	}
+	for _, started := range n.Derivers {
+		if err := started.waitUntilServing(ctx); err != nil {
+			return err
+		}
+	}
+	return n.StartNodes(ctx)
+}
+
+func (n *Network) startGeth(ctx context.Context) (err error) {
+	// A path in the devnet's directory could exceed the limit of a Unix socket.
+	socketDirectory, err := os.MkdirTemp("", "kaldera-geth")
+	if err != nil {
+		return err
+	}
+	n.geth = geth.Options{Executable: n.options.GethExecutable, Directory: n.JoinLedgerPath(), SocketPath: filepath.Join(socketDirectory, "geth.ipc")}
+	if n.geth.Port, err = n.ClaimPort(preferredRPCPort); err != nil {
+		return err
+	}
+	if !n.IsInitialized() {
+		if err := geth.Initialize(n.geth, n.listWallets()); err != nil {
+			return err
+		}
+	}
+	if n.gethProcess, err = n.StartProcess("geth", n.JoinLedgerPath("geth.log"), geth.BuildCommand(n.geth)); err != nil {
+		return err
+	}
+	return n.gethProcess.WaitUntil(ctx, func(ctx context.Context) (err error) {
+		if n.Chain == nil {
+			if n.Chain, err = geth.Connect(ctx, n.geth.SocketPath); err != nil {
+				return err
+			}
+		}
+		return geth.CheckPort(ctx, n.geth.Port)
+	})
+}
+
+func (n *Network) loadFiles() error {
+	files, err := deriver.LoadFiles(n.JoinNodePath(0, deriverDirectoryName))
+	if err != nil {
+		return err
+	}
+	n.Deployment = files.Deployment
+	if requested := n.options.BlockInterval; requested != 0 && uint64(requested.Milliseconds()) != n.Deployment.IntervalMs {
+		return fmt.Errorf("the devnet in %s has a block interval of %s, not %s; omit --block-interval to resume it, or choose another --dir",
+			n.options.Directory, n.getBlockInterval(), requested)
+	}
+	n.Genesis, err = config.LoadGenesis(n.JoinNodePath(0, config.NewDefault().GenesisFile))
+	return err
+}
+
+func (n *Network) getBlockInterval() time.Duration {
+	return time.Duration(n.Deployment.IntervalMs) * time.Millisecond
+}
+
+func (n *Network) addDeriver(index int) (err error) {
+	port := n.GetLedgerPort()
+	if index > 0 {
+		if port, err = n.ClaimPort(0); err != nil {
+			return err
+		}
+	}
+	added := &Deriver{Directory: n.JoinNodePath(index, deriverDirectoryName), address: fmt.Sprint("127.0.0.1:", port)}
+	added.URL = "http://" + added.address
+	if added.Client, err = ledgerhttp.NewClient(added.URL); err != nil {
+		return err
+	}
+	n.Derivers = append(n.Derivers, added)
+	return cmp.Or(n.SaveNodeConfig(index, added.URL), n.startDeriver(index))
+}
+
+func (n *Network) startDeriver(index int) (err error) {
+	started := n.Derivers[index]
+	command := exec.Command(n.options.DeriverExecutable, "run", "--dir", started.Directory, "--listen", started.address,
+		"--rpc", fmt.Sprint("ws://127.0.0.1:", n.geth.Port), "--owner", n.DeriveAddress(RoleOwner, index).Hex())
+	// With a process for each operator, more threads only add wakeups.
+	command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
+	started.Process, err = n.StartProcess(fmt.Sprint("deriver ", index), filepath.Join(started.Directory, "deriver.log"), command)
+	return err
+}
+
+func (d *Deriver) waitUntilServing(ctx context.Context) error {
+	return d.WaitUntil(ctx, func(ctx context.Context) error {
+		_, err := d.GetInfo(ctx)
+		return err
+	})
+}
+
+// RestartDeriver kills the deriver at index if it runs, and starts it again.
+func (n *Network) RestartDeriver(ctx context.Context, index int) error {
+	n.Derivers[index].Kill()
+	if err := n.startDeriver(index); err != nil {
+		return err
+	}
+	return n.Derivers[index].waitUntilServing(ctx)
+}
+
+// BuildManifest returns devnet.json without its nodes. The network id is that of node 0, because it covers the deriver's key.
+func (n *Network) BuildManifest() *devnet.Manifest {
+	manifest := &devnet.Manifest{
+		NetworkID: n.Genesis.DescribeNetwork().ComputeID(), LedgerURL: n.Derivers[0].URL, LedgerPID: n.Derivers[0].GetPID(),
+		CustodyAddress: ledger.Address(n.Deployment.Custody),
+		EVM: &devnet.ManifestEVM{
+			RPCURL: fmt.Sprint("http://127.0.0.1:", n.geth.Port), Custody: n.Deployment.Custody.Hex(), Coins: map[string]string{},
+			WalletKeyFile: n.JoinLedgerPath(walletKeyFileName), GethPID: n.gethProcess.GetPID(),
+		},
+	}
+	for _, coin := range n.Deployment.Coins {
+		manifest.EVM.Coins[coin.Symbol] = coin.Token.Hex()
+	}
+	for index, started := range n.Derivers {
+		entry := devnet.ManifestNode{Index: index, APIURL: started.URL, PID: started.GetPID(), Directory: started.Directory}
+		manifest.LedgerReplicas = append(manifest.LedgerReplicas, entry)
+	}
+	for index := range n.Network.Traders {
+		address := n.DeriveAddress(RoleTrader, index)
+		manifest.Traders, manifest.EVM.Traders = append(manifest.Traders, ledger.Address(address)), append(manifest.EVM.Traders, address.Hex())
+	}
+	return manifest
+}
+
+func (n *Network) listWallets() []common.Address {
+	wallets := []common.Address{n.DeriveAddress(roleDeployer, 0), n.DeriveAddress(RoleUser, 0)}
+	for index := range n.Nodes() {
+		wallets = append(wallets, n.DeriveAddress(RoleOwner, index), n.DeriveAddress(roleBundleRelay, index), n.DeriveAddress(roleBatchRelay, index))
+	}
+	for index := range n.Network.Traders {
+		wallets = append(wallets, n.DeriveAddress(RoleTrader, index))
+	}
+	return wallets
+}
+
+// Close stops every process.
+func (n *Network) Close() error {
+	if n.Chain != nil {
+		n.Chain.Close()
+	}
+	err := n.EVMCluster.Close()
+	if n.geth.SocketPath != "" {
+		err = errors.Join(err, os.RemoveAll(filepath.Dir(n.geth.SocketPath)))
+	}
+	return err
+}
