@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -12,12 +11,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const (
-	shutdownTimeout = time.Minute
-	openOrdersMax   = 10_000
-)
+const shutdownTimeout = time.Minute
 
-// maker compares its open orders with the expected quotes after every block and corrects them.
+// maker replaces its ladder of quotes after every block.
 type maker struct {
 	*quoter
 	trader *client.Trader
@@ -64,7 +60,7 @@ func (m *maker) followBlocks(ctx context.Context) error {
 			continue
 		}
 		m.height = message.Height
-		// A failed update needs no recovery, because the next block starts from the exchange's state.
+		// A failed update needs no recovery, because the next block replaces every quote.
 		if err := m.updateQuotes(ctx); err != nil && ctx.Err() == nil {
 			m.logger.Warn("update failed", "height", m.height, "error", err)
 		}
@@ -78,18 +74,14 @@ func (m *maker) updateQuotes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	updates, err := m.listUpdates(ctx, nodes)
+	ladder, err := m.prepareLadder(ctx, nodes)
 	if err != nil {
 		return err
 	}
-	operations = append(operations, updates...)
-	if len(operations) == 0 {
-		return nil
-	}
-	outcome, err := m.trader.Execute(ctx, operations...)
-	if outcome != nil {
+	outcome, err := m.trader.Execute(ctx, append(operations, ladder)...)
+	if err == nil {
 		m.height = max(m.height, outcome.Height)
-		m.logger.Info("sent an update", "height", m.height, "operation_count", len(operations))
+		m.logger.Info("sent an update", "height", m.height, "summary", outcome.Operations[len(operations)].Summary)
 	}
 	return err
 }
@@ -109,30 +101,15 @@ func (m *maker) listRenewal(ctx context.Context, nodes *client.Client) ([]protoc
 	return []protocol.Operation{expiry.NewSwitch()}, err
 }
 
-func (m *maker) listUpdates(ctx context.Context, nodes *client.Client) ([]protocol.Operation, error) {
+func (m *maker) prepareLadder(ctx context.Context, nodes *client.Client) (protocol.ReplaceLadder, error) {
 	rules, err := m.trader.GetMarketRules(ctx, m.marketID)
-	if err != nil {
-		return nil, err
+	if err != nil || rules.IsHalted {
+		return protocol.ReplaceLadder{Market: m.marketID}, err // Quotes that rest through a halt would be stale when it ends.
 	}
 	fairPrice, err := m.getFairPrice(ctx, nodes)
-	if err != nil {
-		return nil, err
-	}
-	open, err := client.CollectPages(openOrdersMax, func(page client.PageRequest) (*api.Page[api.Order], error) {
-		return nodes.ListOrders(ctx, m.trader.Address(), client.OrderFilter{Market: m.market}, page)
-	})
-	switch {
-	case err != nil:
-		return nil, err
-	case !rules.IsHalted:
-		expiry, err := m.trader.ResolvePeriod(ctx, m.convertToPeriod(quoteLifetimeBlocks))
-		return m.planUpdates(open, fairPrice, rules.TickSize, expiry), err
-	case len(open.Items) > 0:
-		// Quotes that rest through a halt would be stale when it ends.
-		return []protocol.Operation{protocol.CancelAll{Market: m.marketID}}, nil
-	default:
-		return nil, nil
-	}
+	ladder := m.buildLadder(fairPrice, rules.TickSize)
+	ladder.FirstID = m.trader.ReserveOrderIDs(ladder.CountQuotes())
+	return ladder, err
 }
 
 // getFairPrice returns the price to quote around, in base units of the coin.
@@ -162,19 +139,5 @@ func (m *maker) cancelQuotes(ctx context.Context) error {
 	if err := m.setSwitch(ctx, 0); err != nil {
 		return err
 	}
-	return ignoreRejectedQuotes(m.trader.WaitAllFinal(ctx))
-}
-
-// ignoreRejectedQuotes removes from the result of WaitAllFinal the updates that a fork has turned into rejections, or the reverse.
-// Later updates and the cancel-all have replaced them.
-func ignoreRejectedQuotes(err error) error {
-	joined, isJoined := err.(interface{ Unwrap() []error })
-	if !isJoined {
-		return err
-	}
-	return errors.Join(slices.DeleteFunc(slices.Clone(joined.Unwrap()), func(failure error) bool {
-		rejection, isRejected := errors.AsType[*client.RejectedError](failure)
-		return errors.Is(failure, client.ErrExecutedAfterRejection) ||
-			(isRejected && slices.Contains([]string{"place_order", "replace_order", "cancel_order"}, rejection.Kind))
-	})...)
+	return m.trader.WaitAllFinal(ctx)
 }

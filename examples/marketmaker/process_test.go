@@ -100,12 +100,12 @@ func TestDelegatedMakerSurvivesFaultsAndItsStatementReconciles(t *testing.T) {
 	stepUntilBook(quotes)
 	network.Nodes()[0].Resume()
 
-	t.Log("the maker is killed, and the switch cancels its newest quote before that expires")
+	t.Log("the maker is killed, and the switch cancels its quotes")
 	trade(protocol.Buy, "5", "4.04")
+	open := require.Value(observer.ListOrders(ctx, owner.Address(), client.OrderFilter{}, client.PageRequest{}))
 	require.NoError(t, process.Kill())
 	stepUntilBook("[] []")
-	const bestAskID = 101
-	ask := require.Value(observer.LookupOrder(ctx, owner.Address(), bestAskID)).Order
+	ask := require.Value(observer.LookupOrder(ctx, owner.Address(), open.Items[0].ID)).Order
 	require.Equal(t, protocol.ReasonScheduledCancel.String(), ask.Reason.Code)
 
 	// The maker bought 15 KAL for 59.2 COIN and sold 10 for 40.4, and paid 0.1% of what it received.

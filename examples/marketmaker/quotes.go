@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -13,8 +11,6 @@ const (
 	levelCountMax = 50
 	// cancelAfterBlocksMin leaves a renewal, which is sent at half of the period, time to survive a fork.
 	cancelAfterBlocksMin = 10
-	// Quotes also expire, because another program of the account may keep renewing its switch.
-	quoteLifetimeBlocks = 40
 )
 
 // strategy is the maker's configuration.
@@ -56,47 +52,28 @@ func newQuoter(catalog *protocol.Catalog, settings strategy) (*quoter, error) {
 	return &quoter{strategy: settings, catalog: catalog, marketID: marketID, quantityUnits: quantityUnits}, err
 }
 
-// newQuote returns the order for one side and level, with its price rounded away from fairPrice.
+// buildLadder returns the quotes around fairPrice, with each price rounded away from it.
 //
-// The id depends only on the market, side and level. If a fork drops a quote, both its resubmission
-// and the maker's next update place it; the exchange rejects the second as a duplicate, so the
-// position is never doubled.
-func (q *quoter) newQuote(side protocol.Side, level, fairPrice, tickSize uint64, expiry client.Expiry) protocol.PlaceOrder {
-	offset := level * q.stepBasisPoints
-	tickCount := protocol.MulDivCeil(fairPrice, protocol.BasisPointsPerUnit+offset,
-		protocol.BasisPointsPerUnit*tickSize)
-	if side == protocol.Buy {
-		tickCount = protocol.MulDivFloor(fairPrice, protocol.BasisPointsPerUnit-offset,
-			protocol.BasisPointsPerUnit*tickSize)
+// A ladder says which orders should be open, not what should change. So it needs no read of the open orders, and neither a
+// fill nor a fork can make it double a quote. A quote that has not changed keeps its time priority.
+func (q *quoter) buildLadder(fairPrice, tickSize uint64) protocol.ReplaceLadder {
+	ladder := protocol.ReplaceLadder{Market: q.marketID, TimeInForce: protocol.PostOnly}
+	for level := uint64(1); level <= q.levelCount; level++ {
+		offset, divisor := level*q.stepBasisPoints, protocol.BasisPointsPerUnit*tickSize
+		ladder.Bids = q.appendQuote(ladder.Bids, tickSize*protocol.MulDivFloor(fairPrice, protocol.BasisPointsPerUnit-offset, divisor))
+		ladder.Asks = q.appendQuote(ladder.Asks, tickSize*protocol.MulDivCeil(fairPrice, protocol.BasisPointsPerUnit+offset, divisor))
 	}
-	return protocol.PlaceOrder{
-		ID: 1000*uint64(q.marketID) + 100*uint64(side) + level, Market: q.marketID,
-		Side: side, TimeInForce: protocol.PostOnly,
-		Price: tickCount * tickSize, Quantity: q.quantityUnits, ExpiryHeight: expiry.Height, Deadline: expiry.Deadline,
-	}
+	return ladder
 }
 
-// planUpdates returns the operations that turn the open orders into the expected quotes.
-func (q *quoter) planUpdates(open *api.Page[api.Order], fairPrice, tickSize uint64, expiry client.Expiry) (operations []protocol.Operation) {
-	ordersByID := map[uint64]api.Order{}
-	for _, order := range open.Items {
-		ordersByID[order.ID] = order
+// appendQuote merges the levels that round to one price, and omits those that round to 0.
+func (q *quoter) appendQuote(quotes []protocol.Quote, price uint64) []protocol.Quote {
+	switch last := len(quotes) - 1; {
+	case price == 0:
+	case last >= 0 && quotes[last].Price == price:
+		quotes[last].Quantity += q.quantityUnits
+	default:
+		quotes = append(quotes, protocol.Quote{Price: price, Quantity: q.quantityUnits})
 	}
-	market := q.catalog.Markets[q.marketID]
-	for level := uint64(1); level <= q.levelCount; level++ {
-		for _, side := range []protocol.Side{protocol.Buy, protocol.Sell} {
-			quote := q.newQuote(side, level, fairPrice, tickSize, expiry)
-			switch order, isOpen := ordersByID[quote.ID]; {
-			case !isOpen:
-				operations = append(operations, quote)
-			case order.Price != q.catalog.FormatAmount(market.Coin, quote.Price),
-				order.Remaining != q.catalog.FormatAmount(market.Token, quote.Quantity),
-				order.ExpiryHeight < open.Height+quoteLifetimeBlocks/2:
-				// Cancels go first, so that no new quote crosses a stale one. Unlike a rejected replace,
-				// a rejected placement then leaves no order at the old price.
-				operations = append([]protocol.Operation{protocol.CancelOrder{ID: quote.ID}}, append(operations, quote)...)
-			}
-		}
-	}
-	return operations
+	return quotes
 }
