@@ -54,6 +54,8 @@ const (
 	syncing
 	overstatesSequences
 	reportsRejections
+	// hasMovedPrices declines each order on its stream that asks for the price guard.
+	hasMovedPrices
 	// enforcesMinHeight refuses a read whose min_height is above its head.
 	enforcesMinHeight
 	// omitsChanges reports only its head after the first block, like a node whose outcomes lag behind its blocks.

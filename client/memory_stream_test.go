@@ -125,6 +125,12 @@ func (s *memoryStream) buildUpdate(ctx context.Context, behavior nodeBehavior, h
 		CreditLimitBytes: uint64(cmp.Or(s.node.creditBytes.Load(), 1<<30)), Status: []byte(`{"state":"live"}`),
 	}
 	for tag, w := range s.waits {
+		if behavior == hasMovedPrices && w.flags&traderstream.FlagPriceGuard != 0 {
+			decline := traderstream.Decline{Code: traderstream.CodeFarPrice, Detail: "the market is at 8"}
+			update.Statements = append(update.Statements, traderstream.Statement{Tag: tag, Kind: traderstream.StatementDeclined, Decline: decline})
+			delete(s.waits, tag)
+			continue
+		}
 		progress, err := s.getProgress(ctx, behavior, w.signed)
 		if err != nil {
 			continue

@@ -25,13 +25,22 @@ const (
 	remainderOrder
 )
 
-func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpose) (operation protocol.PlaceOrder, err error) {
+// buildOrder sets options.needsPriceGuard if it has checked the price only against an old preflight.
+func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpose, options *sendOptions) (operation protocol.PlaceOrder, err error) {
 	catalog := &t.network.Catalog
 	marketID, err := catalog.FindMarket(normalizeMarket(order.Market))
 	if err != nil {
 		return operation, err
 	}
-	canReuse := func(old preflight) bool { return order.AllowFarPrice && t.canReusePreflight(old, operation) }
+	canReuse := func(old preflight) bool {
+		if !t.sender.hasLiveStream() {
+			return order.AllowFarPrice && t.canReusePreflight(old, operation, liveStatusTime)
+		}
+		// A node guards only the price of a new order.
+		isReused := (order.AllowFarPrice || purpose == newOrder) && t.canReusePreflight(old, operation, streamPreflightTime)
+		options.needsPriceGuard = isReused && !order.AllowFarPrice
+		return isReused
+	}
 	err = t.checkOrder(ctx, catalog.FormatMarket(marketID), canReuse, func(state preflight) error {
 		rules, err := t.parseMarketRules(marketID, &state.Market.Market)
 		if err != nil {

@@ -18,6 +18,9 @@ import (
 // Any other request to a halted exchange moves no funds.
 const liveStatusTime = time.Minute
 
+// streamPreflightTime is how long a preflight can serve orders while a stream reports the state of the exchange.
+const streamPreflightTime = 10 * time.Minute
+
 // reuseBalanceDivisor is the part of a balance that orders may take from an old preflight. The rest covers their fees.
 const reuseBalanceDivisor = 2
 
@@ -125,18 +128,17 @@ func (t *Trader) checkOrder(ctx context.Context, market string, canReuse func(pr
 	return check(current)
 }
 
-// canReusePreflight reports whether old suffices for order. Its price must not have crossed the book then.
-// The balance must be ample even if every order since then still holds its funds.
-func (t *Trader) canReusePreflight(old preflight, order protocol.PlaceOrder) bool {
+// canReusePreflight reports whether old suffices for order. The balance must be ample even if every order since then still holds its funds.
+func (t *Trader) canReusePreflight(old preflight, order protocol.PlaceOrder, ageMax time.Duration) bool {
 	if t.options.Confirmation == ConfirmSubmitted {
 		return false // Neither the Trader nor its caller would see the rejections that an outdated preflight causes.
 	}
 	asset, amount := t.computeRequiredFunds(order)
 	t.mutex.Lock()
 	amount += t.orderedAmounts[asset] - old.committedAmounts[asset]
-	isValid := old.requestTime.After(t.reuseStartTime) && old.isYoungerThan(liveStatusTime)
+	isValid := old.requestTime.After(t.reuseStartTime) && old.isYoungerThan(ageMax)
 	t.mutex.Unlock()
-	return isValid && nodepool.IsCurrent(old.getStatus()) && order.Type == protocol.LimitOrder && t.checkPrice(order, old.Market, 0) == nil &&
+	return isValid && nodepool.IsCurrent(old.getStatus()) && order.Type == protocol.LimitOrder &&
 		old.checkAvailable(t.network.Catalog.Assets[asset], min(amount, math.MaxUint64/reuseBalanceDivisor)*reuseBalanceDivisor) == nil
 }
 
@@ -189,7 +191,7 @@ func (t *Trader) checkExchange(ctx context.Context, operations []ledger.Operatio
 	t.mutex.Lock()
 	isKnownLive := time.Since(t.liveTime) < liveStatusTime
 	t.mutex.Unlock()
-	if isKnownLive && !isDeposit {
+	if !isDeposit && (isKnownLive || t.sender.hasLiveStream()) {
 		return nil
 	}
 	current, err := t.readPreflight(ctx, preflightRequest{needsCurrent: isDeposit})

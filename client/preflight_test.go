@@ -13,7 +13,7 @@ import (
 )
 
 // A memoryNode reports a balance of 1,000 KAL and a price of 4.
-func TestOldPreflightServesOnlyARestingOrderWithAmpleFunds(t *testing.T) {
+func TestOldPreflightServesOnlyALimitOrderWithAmpleFunds(t *testing.T) {
 	newAsk := func(price, quantity string) Order {
 		return Order{Market: "KAL/COIN", Side: protocol.Sell, Price: price, Quantity: quantity, AllowFarPrice: true}
 	}
@@ -28,7 +28,7 @@ func TestOldPreflightServesOnlyARestingOrderWithAmpleFunds(t *testing.T) {
 		"after a cancel":            {first: small, second: small, between: protocol.CancelOrder{ID: 1}},
 		"half of the balance":       {first: newAsk("5", "300"), second: newAsk("5", "200")},
 		"over half of the balance":  {first: newAsk("5", "300"), second: newAsk("5", "200.001"), expectedReadCount: 1},
-		"crossing order":            {first: small, second: newAsk("3.999", "1"), expectedReadCount: 1},
+		"crossing order":            {first: small, second: newAsk("3.999", "1")},
 		"market order":              {first: small, second: market, expectedReadCount: 1},
 		"after a market order":      {first: market, second: small, expectedReadCount: 1},
 		"after unchecked operation": {first: small, second: small, between: protocol.ClaimFees{}, expectedReadCount: 1},

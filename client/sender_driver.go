@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -16,6 +17,9 @@ import (
 
 // senderCodes lists the refusals that a no-op of the same sender would get too.
 var senderCodes = []ledger.SubmitCode{ledger.SubmitUnknownAccount, ledger.SubmitUnauthorized, ledger.SubmitWrongChain}
+
+// declineErrors holds the error of a call whose transaction was abandoned because nodes declined it with that code.
+var declineErrors = map[ledger.SubmitCode]error{api.CodeOverloaded: ErrOverloaded, traderstream.CodeFarPrice: ErrFarPrice}
 
 // driver is the part of a Sender that carries out the decisions of its submit.Machine. The Sender's mutex guards it.
 type driver struct {
@@ -124,8 +128,8 @@ func (s *Sender) applyEntryOutput(e *entry, output submit.Output) {
 	case submit.OutputFinal:
 		s.endEntry(e, cmp.Or(e.proved, e.claimed), nil)
 	case submit.OutputFailed:
-		if output.Code == api.CodeOverloaded {
-			s.endEntry(e, nil, fmt.Errorf("%w, so a no-op has taken its sequence number: %v", ErrOverloaded, e.problem)) //nolint:errorlint // Only ErrOverloaded describes the call.
+		if cause := declineErrors[output.Code]; cause != nil {
+			s.endEntry(e, nil, fmt.Errorf("%w, so a no-op has taken its sequence number: %s", cause, e.refusals[output.Code]))
 			return
 		}
 		message := cmp.Or(e.refusals[output.Code], fmt.Sprintf("a final block has given sequence number %d to another transaction", e.transaction.Sequence))

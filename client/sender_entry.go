@@ -39,7 +39,7 @@ type entry struct {
 
 	// claimed is a node's last outcome, or nil. proved replaces it once receipts have been verified.
 	claimed, proved *api.TransactionLookup
-	// refusals holds the ledger's last message for each code. problem is the last failure of a request or of a verification.
+	// refusals holds the last message of the ledger or of a node for each code. problem is the last failure of a verification.
 	refusals map[ledger.SubmitCode]string
 	problem  error
 	// hasFailed is set once it can never execute.

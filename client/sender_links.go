@@ -67,6 +67,14 @@ func (s *Sender) getLink(node int) transport.Link {
 	return s.nodes[node].link
 }
 
+// hasLiveStream reports whether the selected node has a connected stream, on which it says that it is live and current.
+func (s *Sender) hasLiveStream() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	link := s.nodes[s.client.caller.GetSelected()].link
+	return link != nil && link.IsLive()
+}
+
 func (s *Sender) sendEntries(node int, ids []ledger.Hash) {
 	transactions := make([]*transport.Transaction, 0, len(ids))
 	for _, id := range ids {
@@ -79,6 +87,9 @@ func (s *Sender) sendEntries(node int, ids []ledger.Hash) {
 		}
 		if e.attempts != nil || (e.call != nil && e.call.awaitsMempool) {
 			transaction.Flags |= traderstream.FlagMempool
+		}
+		if e.call != nil && e.call.needsPriceGuard {
+			transaction.Flags |= traderstream.FlagPriceGuard
 		}
 		e.node, e.wasSent = node, true
 		if e.claimed == nil && s.client != nil && hasDeposit(s.network, e.transaction.Operations) && time.Since(e.startTime) > max(s.blockInterval, time.Second) {
@@ -163,6 +174,20 @@ func (s *Sender) applyFailure(node int, ids []ledger.Hash, failure submit.Failur
 	if s.isClosed {
 		return
 	}
+	if failure.Code == traderstream.CodeFarPrice {
+		ids = slices.DeleteFunc(ids, func(id ledger.Hash) bool {
+			e := s.entries[id]
+			if e == nil || e.call == nil || !e.call.needsPriceGuard {
+				return false
+			}
+			s.recordRefusal(e, &api.Refusal{Code: traderstream.CodeFarPrice, Message: err.Error()})
+			s.machine.Abandon(id, node, traderstream.CodeFarPrice)
+			return true
+		})
+		if len(ids) == 0 {
+			return
+		}
+	}
 	problem := err
 	if s.client != nil {
 		problem = fmt.Errorf("%w: %s: %v", ErrUnavailable, s.client.caller.GetRedactedURL(node), err) //nolint:errorlint // As in a read.
@@ -180,8 +205,8 @@ func (s *Sender) applyFailure(node int, ids []ledger.Hash, failure submit.Failur
 		if e == nil {
 			continue
 		}
-		if e.markAttempted(); !nodepool.IsOverloaded(e.problem) {
-			e.problem = err
+		if e.markAttempted(); failure.Kind == submit.FailureDeclined {
+			s.recordRefusal(e, &api.Refusal{Code: api.CodeOverloaded, Message: err.Error()})
 		}
 		if e.call != nil && s.stats.SubmitError != nil {
 			e.publishProgress(Progress{Err: problem, Settlement: e.call.progress.Settlement})

@@ -18,6 +18,8 @@ import (
 type sendOptions struct {
 	// isOrder is set if the call fails with ErrOverloaded once it has waited orderTimeout for capacity.
 	isOrder bool
+	// needsPriceGuard asks the node to compare the price with its own, because the Trader has only old ones.
+	needsPriceGuard bool
 	// placedIDs and replacedIDs list the ids of the transaction's orders.
 	placedIDs, replacedIDs []uint64
 	// markets lists the markets in which it places orders.

@@ -56,7 +56,8 @@ type OrderChange struct {
 // PlaceOrder checks order against the market's rules, its prices and the balance, and places it.
 func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionLookup, error) {
 	order.ID = cmp.Or(order.ID, generatedOrderIDMin+rand.Uint64N(9*generatedOrderIDMin))
-	operation, err := t.buildOrder(ctx, order, newOrder)
+	var options sendOptions
+	operation, err := t.buildOrder(ctx, order, newOrder, &options)
 	if err == nil && order.ExpiresIn != (Period{}) {
 		var expiry Expiry
 		if expiry, err = t.ResolvePeriod(ctx, order.ExpiresIn); operation.ExpiryHeight == 0 || (0 < expiry.Height && expiry.Height < operation.ExpiryHeight) {
@@ -71,9 +72,9 @@ func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionL
 		return t.Execute(ctx, operation)
 	}
 	t.addOrderFunds(&t.orderedAmounts, operation)
-	outcome, err := t.executeOperations(ctx, sendOptions{}, operation)
+	outcome, err := t.executeOperations(ctx, options, operation)
 	t.addOrderFunds(&t.committedAmounts, operation)
-	if _, isRejected := errors.AsType[*RejectedError](err); isRejected {
+	if _, isRejected := errors.AsType[*RejectedError](err); isRejected || errors.Is(err, ErrFarPrice) {
 		t.endPreflightReuse()
 	}
 	return outcome, err
@@ -138,7 +139,7 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 		ID: id, Market: current.Market, Side: side, TimeInForce: timeInForce, ExpiryHeight: current.ExpiryHeight,
 		Price: cmp.Or(change.Price, current.Price), Quantity: openQuantity,
 		AllowFarPrice: change.AllowFarPrice || change.Price == "",
-	}, purpose)
+	}, purpose, &options)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -158,5 +159,38 @@ func TestTraderMovesFromHTTPToAStreamThatHasBecomeAvailable(t *testing.T) {
 		require.Equal(t, 0, f.countRequests())
 		f.base.produceBlocks(finalBlocks)
 		require.Equal(t, SenderStats{FinalCount: 3}, f.sender.GetStats())
+	})
+}
+
+func TestOrderOnAStreamNeedsNoReadAndItsNodeJudgesItsPrice(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.startOrder()
+		f.base.produceBlocks(int(2 * liveStatusTime.Milliseconds() / testBlockIntervalMs))
+		f.countRequests()
+		getError := f.startOrder()
+		f.base.produceBlocks(1)
+		require.NoError(t, getError())
+		require.Equal(t, 0, f.countRequests())
+
+		f.setBehaviors(hasMovedPrices)
+		getError = f.startOrder()
+		requirePending(t, getError) // The node may have kept the order.
+		f.base.produceBlocks(finalBlocks)
+		require.ErrorContains(t, getError(), ErrFarPrice.Error())
+		require.ErrorContains(t, getError(), "the market is at 8")
+		f.requireExecuted("PlaceOrder", "PlaceOrder", "NoOp")
+	})
+}
+
+func TestSenderKeepsItsDebtBoundedUnlessACancelFollows(t *testing.T) {
+	runWithStreams(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.nodes[0].creditBytes.Store(1)
+		const requestCount = 12
+		filler := Request{Key: f.key, Lane: protocol.LaneData, Operations: slices.Repeat([]ledger.Operation{{Data: make([]byte, 4096)}}, 32)}
+		go f.sender.Send(t.Context(), slices.Repeat([]Request{filler}, requestCount)...) //nolint:errcheck // The counts show its effect.
+		synctest.Wait()
+		require.Equal(t, 8, f.nodes[0].submissionCount.Load())
+		f.startCancel()
+		require.Equal(t, requestCount+1, f.nodes[0].submissionCount.Load())
 	})
 }

@@ -211,6 +211,14 @@ func (m *Machine) startVerification(e *entry, node int, claim Verdict) {
 	m.emit(Output{Type: OutputVerify, ID: e.ID, Node: node, Claim: claim})
 }
 
+// Abandon replaces a transaction that node has declined, at the driver's own request, with a no-op.
+func (m *Machine) Abandon(id ledger.Hash, node int, code ledger.SubmitCode) {
+	if e := m.entries[id]; e != nil && e.link == &m.links[node] {
+		m.schedule(e, m.now+m.config.RetryDelay)
+		m.abandonEntry(e, code)
+	}
+}
+
 // abandonEntry tries to take the sequence number of e with a no-op, so that e can be reported as failed.
 func (m *Machine) abandonEntry(e *entry, code ledger.SubmitCode) {
 	e.cause = cmp.Or(e.cause, code)

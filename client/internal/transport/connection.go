@@ -28,6 +28,10 @@ const (
 	announcedTimeMax = 20 * time.Second
 	// roundTripTimeMax bounds what a slow handshake adds to the response time.
 	roundTripTimeMax = 500 * time.Millisecond
+	// Resubmissions and the transactions of Sender.Send ask for no credit. They wait in the queue beyond overdraftBytes of debt,
+	// unless an urgent one follows, and beyond writtenCountMax. A node would decline them soon after either.
+	overdraftBytes  = 1 << 20
+	writtenCountMax = 60_000
 	// requestBytesOverhead exceeds what a request adds to its transaction.
 	requestBytesOverhead = 16
 )
@@ -65,6 +69,9 @@ type connection struct {
 	// usedCreditBytes counts what is written as the node does, and the rest by Transaction.SizeBytes.
 	usedCreditBytes, creditLimitBytes uint64
 	creditQueue                       []*streamLink
+	// queuedBytes is the part of usedCreditBytes in queue, and lastUrgentTag that of the last urgent follow.
+	queuedBytes, lastUrgentTag uint64
+	writtenCount               int
 	// status is nil before the first update.
 	status  *traderstream.Status
 	isStale bool
@@ -95,6 +102,9 @@ func (c *connection) addFollow(link *streamLink, transaction *Transaction) {
 	added := &follow{Transaction: transaction, link: link, tag: c.lastTag}
 	c.follows[added.tag], link.follows[added.ID], c.activeLinks[link] = added, added, true
 	c.queue, c.usedCreditBytes = append(c.queue, added), c.usedCreditBytes+added.getCreditBytes(added.SizeBytes)
+	if c.queuedBytes += added.getCreditBytes(added.SizeBytes); added.IsUrgent {
+		c.lastUrgentTag = added.tag
+	}
 	if c.unincludedCount++; c.unincludedCount == 1 && c.status != nil {
 		c.watchdog.Reset(c.responseTime + deadConnectionMargin)
 	}
@@ -105,14 +115,19 @@ func (c *connection) releaseFollow(released *follow) {
 	if c.removeFollow(released); released.isWritten {
 		c.releasedTags = append(c.releasedTags, released.tag)
 		c.hasRequests.Send()
-	} else if c.usedCreditBytes -= released.getCreditBytes(released.SizeBytes); len(c.queue) > 2*len(c.follows) {
+		return
+	}
+	creditBytes := released.getCreditBytes(released.SizeBytes)
+	if c.usedCreditBytes, c.queuedBytes = c.usedCreditBytes-creditBytes, c.queuedBytes-creditBytes; len(c.queue) > 2*len(c.follows) {
 		c.queue = slices.DeleteFunc(c.queue, func(queued *follow) bool { return c.follows[queued.tag] == nil })
 	}
 }
 
 func (c *connection) removeFollow(removed *follow) {
 	c.setIncluded(removed, true)
-	delete(c.follows, removed.tag)
+	if delete(c.follows, removed.tag); removed.isWritten {
+		c.writtenCount--
+	}
 	if delete(removed.link.follows, removed.ID); len(removed.link.follows) == 0 {
 		delete(c.activeLinks, removed.link)
 	}
@@ -245,12 +260,17 @@ func (c *connection) takeRequests() (releases []traderstream.Request, follows []
 	const followCountMax = 256
 	byteCount := (len(releases) + 1) * requestBytesOverhead
 	for ; len(c.queue) > 0 && len(follows) < followCountMax; c.queue[0], c.queue = nil, c.queue[1:] {
-		if next := c.queue[0]; c.follows[next.tag] != nil {
-			if byteCount += next.SizeBytes + requestBytesOverhead; byteCount > traderstream.RequestMessageBytesMax && len(follows) > 0 {
-				break
-			}
-			next.isWritten, follows = true, append(follows, next)
+		next := c.queue[0]
+		if c.follows[next.tag] == nil {
+			continue
 		}
+		isInDebt := c.usedCreditBytes-c.queuedBytes > min(c.creditLimitBytes, c.usedCreditBytes)+overdraftBytes && next.tag > c.lastUrgentTag
+		byteCount += next.SizeBytes + requestBytesOverhead
+		if isInDebt || c.writtenCount >= writtenCountMax || (byteCount > traderstream.RequestMessageBytesMax && len(follows) > 0) {
+			break
+		}
+		next.isWritten, follows = true, append(follows, next)
+		c.writtenCount, c.queuedBytes = c.writtenCount+1, c.queuedBytes-next.getCreditBytes(next.SizeBytes)
 	}
 	return releases, follows
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -75,7 +74,7 @@ func newRequestLink(run requestFunc, limits requestLimits, handler Handler) *req
 	return link
 }
 
-func (l *requestLink) GetStatus() *traderstream.Status { return nil }
+func (l *requestLink) IsLive() bool { return false }
 
 func (l *requestLink) Close() { l.stop() }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -149,13 +148,11 @@ func (l *streamLink) GetResponseTime() time.Duration {
 	}
 }
 
-func (l *streamLink) GetStatus() *traderstream.Status {
+func (l *streamLink) IsLive() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.connection == nil || l.connection.isStale {
-		return nil
-	}
-	return l.connection.status
+	c := l.connection
+	return c != nil && c.status != nil && c.status.State == api.StateLive && !c.isStale
 }
 
 // Close ends the connection with its last Link.

@@ -23,8 +23,8 @@ type Link interface {
 	HasCredit() bool
 	// GetResponseTime returns the time within which an update follows a Send.
 	GetResponseTime() time.Duration
-	// GetStatus returns what a stream says of its node. It is nil without a connection, and while the node is stale.
-	GetStatus() *traderstream.Status
+	// IsLive reports whether it has a connected stream, whose node says that it is live and current.
+	IsLive() bool
 	// Close releases everything. The Handler may still get calls that had begun.
 	Close()
 }

@@ -106,8 +106,9 @@ func (r *updateReader) applyUpdate(update *traderstream.Update) error {
 func (r *updateReader) applyStatement(statement *traderstream.Statement, update *traderstream.Update) error {
 	r.stream.mutex.Lock()
 	f := r.follows[statement.Tag]
+	isFollowed := f != nil && f.isWritten
 	r.stream.mutex.Unlock()
-	if f == nil {
+	if !isFollowed {
 		return nil
 	}
 	switch delete(r.outcomes, f); statement.Kind {
@@ -141,8 +142,11 @@ func (r *updateReader) applyStatement(statement *traderstream.Statement, update 
 // convertDecline returns the error of the same answer over HTTP.
 func convertDecline(decline traderstream.Decline) *api.Error {
 	answer := &api.Error{Status: http.StatusServiceUnavailable, Code: decline.Code, Detail: decline.Detail, RetryAfterMs: decline.RetryAfterMs}
-	if decline.Code == api.CodeTooLarge || decline.Code == api.CodeInvalidRequest {
+	switch decline.Code {
+	case api.CodeTooLarge, api.CodeInvalidRequest:
 		answer.Status = http.StatusRequestEntityTooLarge // A message has no interrupted uploads.
+	case api.CodeLedgerUnavailable:
+		answer.Status = http.StatusBadGateway
 	}
 	return answer
 }
@@ -208,7 +212,9 @@ func (r *updateReader) callHandlers(update *traderstream.Update) {
 func (r *updateReader) selectRecipients(update *traderstream.Update) api.SubmissionUpdate {
 	r.stream.mutex.Lock()
 	defer r.stream.mutex.Unlock()
-	r.creditLimitBytes, r.isStale = update.CreditLimitBytes, update.IsStale
+	if r.creditLimitBytes, r.isStale = update.CreditLimitBytes, update.IsStale; len(r.queue) > 0 {
+		r.hasRequests.Send()
+	}
 	nextTime := convertAnnouncedTime(update.NextUpdateMs)
 	if r.unincludedCount > 0 { // The node may have written update before a request arrived.
 		nextTime = min(nextTime, r.responseTime)
