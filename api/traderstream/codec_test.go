@@ -46,6 +46,7 @@ var exampleUpdates = []traderstream.Update{
 					{},
 					{Form: traderstream.FormOrder, Order: traderstream.Order{
 						ID: 7, Market: 1, Side: protocol.Sell, HasLastFill: true, Price: 1_500_000, Quantity: 900, Remaining: 400, ExpiryTimeMs: 1_800_000_060_000,
+						OtherCause: &ledger.Hash{8},
 					}},
 					{Reason: protocol.ReasonWouldTrade, Form: traderstream.FormOrder, Order: traderstream.Order{
 						ID: 8, TimeInForce: protocol.PostOnly, Status: traderstream.OrderRejected, Reason: protocol.ReasonWouldTrade,

@@ -120,6 +120,10 @@ func (c *LookupContext) buildOrder(order *Order, inclusion *api.Inclusion) (*api
 		Remaining:    c.Catalog.FormatAmount(market.Token, order.Remaining),
 		ExpiryHeight: order.ExpiryHeight, ExpiryTimeMs: order.ExpiryTimeMs, Status: order.Status.String(), Reason: reason,
 	}
+	if order.OtherCause != nil {
+		inclusion = new(*inclusion)
+		inclusion.TransactionID = *order.OtherCause
+	}
 	if order.Status != OrderOpen {
 		built.Closed = inclusion
 	} else if order.HasLastFill {

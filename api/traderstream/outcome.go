@@ -58,6 +58,9 @@ type Order struct {
 	HasLastFill                bool
 	Price, Quantity, Remaining uint64
 	ExpiryHeight, ExpiryTimeMs uint64
+	// OtherCause is nil unless the order's closure or last fill has another cause than its own transaction. It is then the id
+	// of that transaction, or zero if none caused it.
+	OtherCause *ledger.Hash
 }
 
 func (o *Outcome) appendTo(buffer []byte) []byte {
@@ -99,6 +102,9 @@ func (o *Order) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{o.Price, o.Quantity, o.Remaining, o.ExpiryHeight, o.ExpiryTimeMs} {
 		buffer = codec.AppendUint(buffer, value)
 	}
+	if buffer = codec.AppendBool(buffer, o.OtherCause != nil); o.OtherCause != nil {
+		buffer = append(buffer, o.OtherCause[:]...)
+	}
 	return buffer
 }
 
@@ -109,6 +115,10 @@ func (o *Order) readFrom(reader *codec.Reader) {
 		Status: readOrderStatus(reader), Reason: protocol.Reason(reader.ReadUint8()), HasLastFill: reader.ReadBool(),
 		Price: reader.ReadUint(), Quantity: reader.ReadUint(), Remaining: reader.ReadUint(),
 		ExpiryHeight: reader.ReadUint(), ExpiryTimeMs: reader.ReadUint(),
+	}
+	if reader.ReadBool() {
+		o.OtherCause = new(ledger.Hash)
+		reader.ReadFixed(o.OtherCause[:])
 	}
 	if o.Side > protocol.Sell || o.Type > protocol.MarketOrder || o.TimeInForce > protocol.PostOnly || o.Remaining > o.Quantity {
 		reader.Failf("order has side %s, type %s, time in force %s, and %d of %d remaining", o.Side, o.Type, o.TimeInForce, o.Remaining, o.Quantity)

@@ -11,7 +11,7 @@ import (
 )
 
 // The greatest encoded sizes of the outcome of an operation and of a quote.
-const operationBytesMax, quoteBytesMax = 70, 12
+const operationBytesMax, quoteBytesMax = 104, 12
 
 var orderStatuses = [...]traderstream.OrderStatus{
 	event.OrderOpen: traderstream.OrderOpen, event.OrderFilled: traderstream.OrderFilled, event.OrderCancelled: traderstream.OrderCancelled,
@@ -56,6 +56,9 @@ func (b *updateBuilder) convertOutcome(outcome *outcomes.Outcome, transaction *f
 		} else if effect.Order != nil {
 			b.convertOrder(converted, effect.Order)
 			converted.Order.HasLastFill = outcome.HasLastFill(index)
+			if effect.Order.TransactionID != transaction.ID && (effect.Order.Status != event.OrderOpen || converted.Order.HasLastFill) {
+				converted.Order.OtherCause = &effect.Order.TransactionID
+			}
 		} else if operation.Reason != protocol.ReasonNone {
 			_, account := operation.DecodeOperation(outcome.Sender)
 			rejection := history.Rejection{Sender: outcome.Sender, Account: account, Request: operation.Request}
