@@ -13,7 +13,7 @@ type Limit struct {
 	CustodyCap       string            `json:"custody_cap,omitempty" doc:"A deposit that would raise custody_value above it is refunded."`
 	CustodyValue     string            `json:"custody_value" doc:"The value of all coins that custody owes."`
 	Prices           map[string]string `json:"prices" doc:"Reference prices by market symbol."`
-	PriceStale       bool              `json:"price_stale" doc:"Too little weight reports prices, so open bids may not grow."`
+	PriceStale       bool              `json:"price_stale" doc:"Too little weight reports prices, so open bids may grow to at most half of the limit."`
 	Assets           []AssetExposure   `json:"assets"`
 }
 

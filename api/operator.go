@@ -45,6 +45,8 @@ type Operator struct {
 	Owner             ledger.Address    `json:"owner"`
 	SigningKey        ledger.PublicKey  `json:"signing_key,omitzero"`
 	Endpoint          string            `json:"endpoint"`
+	Region            string            `json:"region,omitempty" doc:"As the operator declares it."`
+	Provider          string            `json:"provider,omitempty" doc:"As the operator declares it."`
 	Bond              string            `json:"bond"`
 	IsSigner          bool              `json:"is_signer" doc:"Whether the operator is in the active set."`
 	Weight            string            `json:"weight" doc:"The weight in the active set."`

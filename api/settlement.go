@@ -24,6 +24,15 @@ type Settlement struct {
 	ThresholdBasisPoints uint64           `json:"threshold_basis_points" doc:"The share that a payout must exceed."`
 	MissingSigners       []ledger.Address `json:"missing_signers,omitempty" doc:"Owners whose signatures a stall lacks."`
 	WithholdingSigners   []ledger.Address `json:"withholding_signers,omitempty" doc:"Missing signers that send healthy heartbeats."`
-	PriceStale           bool             `json:"price_stale" doc:"Too little weight reports prices, so open bids may not grow."`
+	PriceStale           bool             `json:"price_stale" doc:"Too little weight reports prices, so open bids may grow to at most half of the limit."`
+	MatchingPaused       bool             `json:"matching_paused,omitempty" doc:"The ledger has resumed after a halt, and no order trades in the next block."`
+	Concentrations       []Concentration  `json:"concentrations,omitempty" doc:"The declared regions and providers whose loss would stop payouts, the heaviest first."`
 	DeliveryLate         bool             `json:"delivery_late,omitempty" doc:"Blocks take over half an interval to reach this node, so payouts may be late."`
+}
+
+// Concentration is the signers that have declared one region or one provider.
+type Concentration struct {
+	Kind        string `json:"kind" enum:"region,provider"`
+	Name        string `json:"name" example:"eu-west"`
+	BasisPoints uint64 `json:"basis_points" doc:"Their share of the active weight."`
 }

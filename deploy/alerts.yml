@@ -97,7 +97,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Too little weight reports prices, so the limit uses old prices and open bids may not grow.
+          summary: Too little weight reports prices, so the limit uses old prices and new bids may not rest.
           action: Contact the silent operators in /v1/signers.
 
       - alert: KalderaSignerAbsent
@@ -114,6 +114,14 @@ groups:
         annotations:
           summary: Over half of the suspension budget is in use. Beyond the budget, payouts wait for slow signers.
           action: Follow "Absent signer" in docs/runbook.md.
+
+      - alert: KalderaSignersConcentrated
+        expr: last_over_time(kaldera_location_stops_payouts[20s]) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Losing the {{ $labels.kind }} {{ $labels.name }} would stop payouts.
+          action: Find its signers with `kaldera operator list`, and agree on which of them move.
 
   - name: kaldera-governance
     rules:

@@ -40,3 +40,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="KalderaNodeDown"}', value: 1}
           - {labels: '{alertname="KalderaNodeRestarting"}', value: 1}
+
+  - name: only a location whose loss stops payouts is reported
+    interval: 10s
+    input_series:
+      - series: kaldera_location_stops_payouts{kind="region", name="eu-west"}
+        values: 1x40
+      - series: kaldera_location_stops_payouts{kind="provider", name="acme"}
+        values: 0x40
+    promql_expr_test:
+      - expr: count by (name) (ALERTS{alertstate="firing", alertname="KalderaSignersConcentrated"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{name="eu-west"}', value: 1}

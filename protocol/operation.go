@@ -59,6 +59,7 @@ const (
 	kindAnnounceSupport   = 35
 	kindPostSignatures    = 36
 	kindSetCrossRates     = 37
+	kindSetLocation       = 38
 )
 
 // EncodeOperation returns the payload of the ledger data operation that carries operation.
@@ -151,6 +152,8 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return readHeartbeat(reader)
 	case kindSetEndpoint:
 		return SetEndpoint{Endpoint: reader.ReadString("endpoint", EndpointBytesMax)}
+	case kindSetLocation:
+		return SetLocation{ReadLocation(reader)}
 	case kindPriceFeed:
 		return PriceFeed{Prices: reader.ReadUints("prices", MarketsMax)}
 	case kindAnnounceSupport:

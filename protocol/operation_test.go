@@ -30,6 +30,7 @@ func listSampleOperations() []protocol.Operation {
 		protocol.Approve{Candidate: ledger.Address{13}, Revoke: true},
 		protocol.Vote{Parameter: protocol.BondMin, Value: 14, ActivationHeight: 15},
 		protocol.Heartbeat{FinalHeight: 16, StateHash: ledger.Hash{17}},
+		protocol.SetLocation{Location: protocol.Location{Region: "eu-west", Provider: "acme"}},
 		protocol.SetEndpoint{Endpoint: "localhost:18"}, protocol.PriceFeed{Prices: []uint64{19, 0}},
 		protocol.SetCrossRates{Rates: []protocol.CrossRate{{}, {
 			PricePair: protocol.PricePair{Price: 1, SourcePrice: 2}, Quoted: protocol.PricePair{Price: 3, SourcePrice: 4},

@@ -100,6 +100,8 @@ type Rules struct {
 	HasAmendments bool
 	// HasLadders enables ReplaceLadder.
 	HasLadders bool
+	// HasLocations enables SetLocation.
+	HasLocations bool
 	// PausesAfterHalt: no order trades in the first blocks after a halt of the ledger.
 	PausesAfterHalt bool
 	// AdmitsBidsWithoutQuorum: while a majority reports at least half of a stale price, bids may grow to half of the limit.
@@ -174,6 +176,7 @@ func newRulesV5() Rules {
 	rules.HasDeadlines = true
 	rules.HasAmendments = true
 	rules.HasLadders = true
+	rules.HasLocations = true
 	rules.PausesAfterHalt = true
 	rules.AdmitsBidsWithoutQuorum = true
 	rules.PacesRefunds = true
@@ -213,6 +216,8 @@ func (r *Rules) DefinesOperation(operation Operation) bool {
 		return r.HasAmendments || operation.Keeps == 0
 	case ReplaceLadder:
 		return r.HasLadders
+	case SetLocation:
+		return r.HasLocations
 	case SetCrossRates:
 		return r.HasCrossRates
 	default:

@@ -81,5 +81,7 @@ func newNodeInitCommand() *cobra.Command {
 		"`host:port` of the API, the metrics and the web page")
 	flags.StringVar(&settings.Peer.Listen, "peer-listen", settings.Peer.Listen, "`host:port` on which other nodes connect")
 	flags.StringVar(&settings.Peer.Endpoint, "endpoint", "", "`host:port` that other nodes dial (default --peer-listen)")
+	flags.StringVar(&settings.Region, "region", "", "`name` of this machine's region, which the node publishes")
+	flags.StringVar(&settings.Provider, "provider", "", "`name` of this machine's hosting provider, which the node publishes")
 	return command
 }

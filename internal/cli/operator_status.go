@@ -151,11 +151,11 @@ func printGovernance(output io.Writer, governance *admin.Governance) {
 		"Block %d, authority version %d: %d signers with weight %s, of which %s is healthy; the threshold is %s\n\n",
 		governance.Height, active.AuthorityVersion, active.SignerCount,
 		active.TotalWeight, governance.HealthyWeight, active.Threshold)
-	const header = "OWNER\tSTANDING\tHEALTH\tBOND\tWEIGHT\tENDPOINT\tAPPROVED\tRULES"
+	const header = "OWNER\tSTANDING\tHEALTH\tBOND\tWEIGHT\tENDPOINT\tAPPROVED\tRULES\tREGION\tPROVIDER"
 	printTable(output, header, governance.Operators, func(operator api.Operator) []any {
 		return []any{
 			operator.Owner, operator.Standing.Code, formatHealth(operator), operator.Bond, operator.Weight, operator.Endpoint,
-			operator.ApprovedBond, operator.SupportedRulesVersion,
+			operator.ApprovedBond, operator.SupportedRulesVersion, operator.Region, operator.Provider,
 		}
 	})
 	fmt.Fprintln(output)

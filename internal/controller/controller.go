@@ -25,6 +25,8 @@ type Config struct {
 	Keys []*ledger.PrivateKey
 	// Endpoint, unless empty, is published whenever the chain has another one for this operator.
 	Endpoint string
+	// Location is published whenever the chain has another one for this operator.
+	Location protocol.Location
 	// WaitForFinality delays each signature until the sealing block is final. Turn it on for a ledger
 	// that does not enforce anchors, where it is the only protection against paying for an orphaned
 	// cause. It is off because it adds 2 blocks to every payout, which breaks the 40-block refund

@@ -105,6 +105,9 @@ func (c *Controller) submitHeartbeat(account *ledger.Account) {
 	if c.config.Endpoint != "" && c.config.Endpoint != operator.Endpoint {
 		operations = append(operations, protocol.SetEndpoint{Endpoint: c.config.Endpoint})
 	}
+	if c.config.Location != operator.Location && c.getRegistry().Rules().HasLocations {
+		operations = append(operations, protocol.SetLocation{Location: c.config.Location})
+	}
 	c.submitOperations(key, account, protocol.LaneNode, operations, c.finishHeartbeat)
 }
 

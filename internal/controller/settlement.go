@@ -70,6 +70,8 @@ func (c *Controller) GetSettlement() api.Settlement {
 		SignedBasisPoints:    protocol.MulDivFloor(evidence.weight, protocol.BasisPointsPerUnit, signers.Active().TotalWeight),
 		ThresholdBasisPoints: signers.Active().GetThresholdBasisPoints(),
 		PriceStale:           signers.IsPriceStale(),
+		MatchingPaused:       state.CountPausedBlocks() > 0,
+		Concentrations:       listCriticalConcentrations(signers),
 	}
 	if batches := state.Payouts().Outstanding(); len(batches) > 0 {
 		settlement.OldestBatchAgeBlocks = c.chain.Head().Height - batches[0].Transaction.Anchor.Height
@@ -96,6 +98,17 @@ func (c *Controller) GetSettlement() api.Settlement {
 	settlement.MissingSigners = evidence.missing
 	settlement.WithholdingSigners = evidence.withholding
 	return settlement
+}
+
+// listCriticalConcentrations returns the regions and the providers whose loss would stop payouts.
+func listCriticalConcentrations(signers *registry.Registry) (critical []api.Concentration) {
+	for _, group := range signers.ListConcentrations() {
+		if group.StopsPayouts {
+			basisPoints := protocol.MulDivFloor(group.Weight, protocol.BasisPointsPerUnit, signers.Active().TotalWeight)
+			critical = append(critical, api.Concentration{Kind: group.Kind, Name: group.Name, BasisPoints: min(basisPoints, protocol.BasisPointsPerUnit)})
+		}
+	}
+	return critical
 }
 
 // signingEvidence is what the chain shows of the active set's signing.

@@ -75,3 +75,14 @@ func TestStormWithoutPeerLinksCostsOneBlock(t *testing.T) {
 	n.cutLinks(linkSilent, func(int, int) bool { return true })
 	n.requireStormLatency(40, 41)
 }
+
+func TestStormThatOnlySubstitutesCanSignLosesNoBlock(t *testing.T) {
+	n := newMassRefundNetwork(t, 3, 40, protocol.SupportedRulesVersion)
+	key := n.deriveNewKey(0)
+	n.nameSubstitute(0, key)
+	n.restartWithKey(0, key)
+	for n.produceBlocks(4); len(n.getLastState().Payouts().Outstanding()) > 0; {
+		n.produceBlocks(1)
+	}
+	n.requireStormLatency(40, 40)
+}

@@ -125,7 +125,16 @@ func (s metricSink) addMembership(signers *registry.Registry) {
 	addGauge(s, "kaldera_suspension_budget_ratio", computeRatio(signers.ComputeSuspensionBudget(elected)),
 		"Share of the elected weight that may be suspended.")
 	addGauge(s, "kaldera_signer_absent_blocks_max", absentBlocksMax, "Longest time for which an elected signer has not been healthy.")
+	s.addConcentrations(signers)
 	addGauge(s, "kaldera_price_stale", convertBool(signers.IsPriceStale()), "1 if too little weight reports the bond asset's price.")
+}
+
+func (s metricSink) addConcentrations(signers *registry.Registry) {
+	description := prometheus.NewDesc("kaldera_location_stops_payouts",
+		"1 if the signers outside a declared region or provider lack the threshold.", []string{"kind", "name"}, nil)
+	for _, group := range signers.ListConcentrations() {
+		s <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, convertBool(group.StopsPayouts), group.Kind, group.Name)
+	}
 }
 
 func (s metricSink) addSigners(signers *registry.Registry, status *server.NodeStatus) {

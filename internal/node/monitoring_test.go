@@ -19,7 +19,9 @@ import (
 
 func TestAlertRulesAndDocsNameOnlyMetricsThatExist(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t, 2)
+	network := newNetwork(t, 2)
+	network.nodes[0].config.Region = "eu-west"
+	network.startNodes()
 	network.requestWithdrawal()
 	network.expectPaymentInNextBlock()
 	network.nodes[1].stop()

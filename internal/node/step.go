@@ -16,6 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/ledgerclient"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // stepRunner is the signing path. It passes blocks, peer messages and the ledger's answers to the controller,
@@ -62,6 +63,7 @@ type stepRunner struct {
 func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
 	settings := controller.Config{
 		Genesis: r.genesis, Keys: r.keys, Endpoint: r.Config.Peer.GetEndpoint(), WaitForFinality: r.Config.WaitForFinality,
+		Location:   protocol.Location{Region: r.Config.Region, Provider: r.Config.Provider},
 		SavedHeads: r.getHeadsFile().Load(), EpochMin: r.Config.EpochMin,
 	}
 	if r.savedHalt != nil {

@@ -16,6 +16,6 @@
 // When no collector hears a threshold, the signers post their signatures on the ledger. The next block
 // delivers them to every node, which costs one block and needs no peer link.
 //
-// A seat's substitute key signs like the seat's own. Collectors count such signatures only from the first recovery
-// round on, so an owner that changes its substitute cannot affect a batch that the seats' own keys can pay.
+// A seat's substitute key signs like the seat's own. Collectors count such signatures only once the batch is overdue,
+// so an owner that changes its substitute cannot affect a batch that the seats' own keys can pay.
 package cosign

@@ -65,7 +65,7 @@ type entry struct {
 	isMissingRotation bool
 	// isOverdue makes this node a collector until the next block.
 	isOverdue bool
-	// usesSubstitutes is set by the first recovery round.
+	// usesSubstitutes is set once the batch is overdue, or by a recovery round.
 	usesSubstitutes bool
 	// withdrawableSignatures holds this node's last submission, if it needed substitutes.
 	withdrawableSignatures []ledger.KeySignature

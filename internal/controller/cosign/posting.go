@@ -44,7 +44,7 @@ func (p *Pool) HandleOverdueBatches(nextSequence, pendingSequence uint64) {
 			// The mempool has batches for two more blocks, so a post after the next block is still on time.
 			return
 		default:
-			entry.isOverdue = true
+			entry.isOverdue, entry.usesSubstitutes = true, true
 			entry.requestPost()
 		}
 	}

@@ -93,6 +93,9 @@ func (r *Registry) appendOperatorExtension(buffer []byte, o *Operator) []byte {
 	if r.Rules().HasCrossRates {
 		buffer = protocol.AppendCrossRates(buffer, o.CrossRates)
 	}
+	if r.Rules().HasLocations {
+		buffer = o.Location.AppendTo(buffer)
+	}
 	return buffer
 }
 
@@ -107,6 +110,9 @@ func (r *Registry) readOperatorExtension(reader *codec.Reader, o *Operator) {
 	}
 	if r.Rules().HasCrossRates {
 		o.CrossRates = protocol.ReadCrossRates(reader)
+	}
+	if r.Rules().HasLocations {
+		o.Location = protocol.ReadLocation(reader)
 	}
 }
 

@@ -12,6 +12,7 @@ type Operator struct {
 	// zero until the owner names one.
 	Member
 	Endpoint string
+	Location protocol.Location
 
 	// IsApproved is set permanently by the first admission. The operator may have signed since, so its
 	// bond returns only after the unbonding period.

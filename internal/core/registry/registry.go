@@ -184,6 +184,11 @@ func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, ba
 		if sender != operator.Owner {
 			return r.applySetCrossRates(operator, operation)
 		}
+	case protocol.SetLocation:
+		if sender != operator.Owner {
+			r.modifyOperator(operator).Location = operation.Location
+			return protocol.ReasonNone
+		}
 	case protocol.AnnounceSupport:
 		if sender != operator.Owner {
 			r.modifyOperator(operator).SupportedRulesVersion = operation.RulesVersion

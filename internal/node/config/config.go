@@ -30,6 +30,8 @@ type Config struct {
 	DataDirectory    string   `toml:"data_directory"`
 	WaitForFinality  bool     `toml:"wait_for_finality"`
 	EpochMin         uint64   `toml:"epoch_min"`
+	Region           string   `toml:"region"`
+	Provider         string   `toml:"provider"`
 	// FaultsFile has no effect. It is accepted so that the node directories of version 1 scenarios open.
 	FaultsFile string `toml:"faults_file"`
 	// IsGateway marks a node whose only job is to serve traders.

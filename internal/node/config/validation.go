@@ -63,6 +63,9 @@ func (c *Config) validate(lineNumbers map[string]int) error {
 	v.checkOptionalText("genesis_hash", c.GenesisHash, isHash, "64 hexadecimal digits")
 	v.checkText("key_file", c.KeyFile, isNotEmpty, "a path")
 	v.checkText("data_directory", c.DataDirectory, isNotEmpty, "a path")
+	expectedName := fmt.Sprintf("at most %d lowercase letters, digits and hyphens", protocol.LocationNameBytesMax)
+	v.checkText("region", c.Region, protocol.IsLocationName, expectedName)
+	v.checkText("provider", c.Provider, protocol.IsLocationName, expectedName)
 
 	urlCount := len(c.Ledger.URLs)
 	v.checkSetting("ledger.urls", fmt.Sprintf("a list of %d", urlCount), urlCount > 0 && urlCount <= ledgerURLsMax,

@@ -44,6 +44,7 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 	weight, standing := signers.Active().GetWeight(operator.Owner), signers.GetStatus(operator)
 	rendered := api.Operator{
 		Owner: operator.Owner, SigningKey: operator.SigningKey, Endpoint: operator.Endpoint,
+		Region: operator.Location.Region, Provider: operator.Location.Provider,
 		Bond: r.formatBond(operator.Bond), IsSigner: weight > 0, Weight: r.formatBond(weight),
 		Standing: api.Reason{Code: string(standing), Explanation: standingExplanations[standing]},
 		Health:   signers.GetHealth(operator).String(), HeartbeatHeight: operator.HeartbeatHeight,

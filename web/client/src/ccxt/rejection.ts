@@ -43,7 +43,9 @@ export function convertRejection(
 ): ExchangeError {
   const code = outcome.is_unused_account ? "unused_account" : (reason?.code ?? "unknown");
   if (code === "insufficient_balance") return new InsufficientFunds(summary, code, transactionId);
-  if (code === "market_halted" || code === "custody_frozen") return new MarketClosed(summary, code, transactionId);
+  if (["market_halted", "custody_frozen", "matching_paused"].includes(code)) {
+    return new MarketClosed(summary, code, transactionId);
+  }
   const ErrorClass = ORDER_TERM_CODES.includes(code) && kind.endsWith("_order") ? InvalidOrder : CLASSES.get(code);
   if (!ErrorClass) return new OperationRejected(summary, code, transactionId);
   return Object.assign(new ErrorClass(summary, 0, code), { transactionId });

@@ -260,6 +260,14 @@ export interface components {
       owed: string;
       shortfall: string;
     };
+    Concentration: {
+      /** @description Their share of the active weight. */
+      basis_points: number;
+      /** @enum {string} */
+      kind: "region" | "provider";
+      /** @example eu-west */
+      name: string;
+    };
     Controls: {
       address: string;
       block_hash: string;
@@ -473,7 +481,7 @@ export interface components {
       held_value: string;
       /** @description The sum of the smallest half of the signers' bonds. */
       limit: string;
-      /** @description Too little weight reports prices, so open bids may not grow. */
+      /** @description Too little weight reports prices, so open bids may grow to at most half of the limit. */
       price_stale: boolean;
       /** @description Reference prices by market symbol. */
       prices: {
@@ -641,6 +649,10 @@ export interface components {
       lag_blocks: number;
       market_votes: components["schemas"]["MarketChange"][];
       owner: string;
+      /** @description As the operator declares it. */
+      provider?: string;
+      /** @description As the operator declares it. */
+      region?: string;
       /** @description The end of a suspended signer's cooldown. */
       return_height?: number;
       /** @description It equals signing_key unless another key has the seat, or gets it by a sealed rotation. */
@@ -1273,15 +1285,19 @@ export interface components {
       };
     };
     Settlement: {
+      /** @description The declared regions and providers whose loss would stop payouts, the heaviest first. */
+      concentrations?: components["schemas"]["Concentration"][];
       /** @description Blocks take over half an interval to reach this node, so payouts may be late. */
       delivery_late?: boolean;
       /** @example 60% of the weight signs, over 70% is needed */
       detail?: string;
+      /** @description The ledger has resumed after a halt, and no order trades in the next block. */
+      matching_paused?: boolean;
       /** @description Owners whose signatures a stall lacks. */
       missing_signers?: string[];
       /** @description Blocks since the oldest unpaid batch was sealed. */
       oldest_batch_age_blocks: number;
-      /** @description Too little weight reports prices, so open bids may not grow. */
+      /** @description Too little weight reports prices, so open bids may grow to at most half of the limit. */
       price_stale: boolean;
       /** @description The share of the active weight that is known to sign. */
       signed_basis_points: number;
@@ -1593,6 +1609,7 @@ export type CoinGeckoTicker = components["schemas"]["CoinGeckoTicker"];
 export type CoinGeckoTrade = components["schemas"]["CoinGeckoTrade"];
 export type CoinGeckoTrades = components["schemas"]["CoinGeckoTrades"];
 export type CoinReserve = components["schemas"]["CoinReserve"];
+export type Concentration = components["schemas"]["Concentration"];
 export type Controls = components["schemas"]["Controls"];
 export type Coverage = components["schemas"]["Coverage"];
 export type Custody = components["schemas"]["Custody"];

@@ -21,6 +21,12 @@ export function SettlementBanner(): VNode | null {
           <AddressList label="Missing signers" addresses={missing} />
         </Notice>
       )}
+      {status.value?.settlement?.matching_paused && (
+        <Notice tone="warning">
+          <strong>Trading is paused for some seconds.</strong> The ledger has resumed after a halt. You can cancel,
+          withdraw and place orders that rest.
+        </Notice>
+      )}
       {isPriceStale.value && (
         <Notice tone="warning">
           <strong>The reference price is stale.</strong> Too few <a href="#/operators">operators</a> report prices, so
