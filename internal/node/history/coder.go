@@ -38,6 +38,15 @@ func (c *coder) codeUints(fields ...*uint64) {
 	}
 }
 
+// codeDifference codes field as its signed distance from base, which wraps around.
+func (c *coder) codeDifference(field *uint64, base uint64) {
+	difference := int64(*field - base)
+	zigzag := uint64(difference<<1 ^ difference>>63)
+	if c.codeUints(&zigzag); c.reader != nil {
+		*field = base + (zigzag>>1 ^ -(zigzag & 1))
+	}
+}
+
 func (c *coder) codeCounts(fields ...*int) {
 	for _, field := range fields {
 		if c.reader != nil {

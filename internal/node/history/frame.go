@@ -81,7 +81,11 @@ func (b *frameBuilder) addEntry(t table, subject []byte, position Position, valu
 	encoded := b.buffer[offset:]
 	binary.LittleEndian.PutUint32(encoded, uint32(len(encoded)))
 	binary.LittleEndian.PutUint32(encoded[4:], crc32.Checksum(encoded[entryHeaderBytes:], castagnoli))
-	b.keys = appendKeys(b.keys, t, subject, offset)
+	if group, isGroup := value.(*orderGroup); isGroup {
+		b.keys = group.appendKeys(b.keys, offset)
+	} else {
+		b.keys = appendKeys(b.keys, t, subject, offset)
+	}
 }
 
 // takeFrame returns a copy of the frame and empties b.

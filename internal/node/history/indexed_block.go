@@ -72,8 +72,12 @@ func (b *indexBuilder) addTrading(records *Records) {
 		fill := &records.Fills[index]
 		b.addEntry(tableFillsByOwner, encodeOrderSubject(fill.Owner, fill.OrderSequence), records.getPosition(index), fill)
 	}
-	for index := range records.Orders {
-		if order := &records.Orders[index]; order.Status != event.OrderOpen {
+	for index := 0; index < len(records.Orders); index++ {
+		order := &records.Orders[index]
+		if group := orderGroup(records.Orders[index : index+measureOrderGroup(records.Orders[index:])]); len(group) > 1 {
+			b.addEntry(tableOrderGroups, order.Owner[:], records.getPosition(index), new(group))
+			index += len(group) - 1
+		} else if order.Status != event.OrderOpen {
 			b.addEntry(tableOrdersByOwner, encodeOrderSubject(order.Owner, order.ID), records.getPosition(index), order)
 		} else if order.ReducedQuantity > 0 && !order.IsAmendedInPlace {
 			b.addEntry(tableReductionsByOwner, order.Owner[:], records.getPosition(index), order)

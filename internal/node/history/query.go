@@ -166,10 +166,16 @@ func (v *View) FindLastClosedOrder(owner ledger.Address, id uint64) (Order, bool
 	return findFirst[Order](v, span{table: tableOrdersByOwner, subject: encodeOrderSubject(owner, id), upper: Newest})
 }
 
-// skippedOrdersMax bounds the records that FindClosedOrder skips in one view. It exceeds the orders of 12 full blocks.
+// skippedOrdersMax bounds the orders that searches by id skip in one view. It exceeds the orders of 12 full blocks.
 const skippedOrdersMax = 1 << 20
 
-var errSkippedOrdersMax = errors.New("too many closed orders share the order id")
+var errSkippedOrdersMax = errors.New("too many closed orders share the order id or lie close to it")
+
+// countSkippedOrders reports whether the view may read on.
+func (v *View) countSkippedOrders(orderCount int) bool {
+	v.skippedOrderCount += orderCount
+	return v.skippedOrderCount <= skippedOrdersMax || v.checkRead(errSkippedOrdersMax)
+}
 
 type orderSearch struct {
 	owner            ledger.Address
@@ -199,8 +205,7 @@ func (v *View) FindClosedOrder(owner ledger.Address, id, sequence, placedHeight 
 			order, found, end = closed, closed.Sequence == sequence, position
 			break
 		}
-		if v.skippedOrderCount++; v.skippedOrderCount > skippedOrdersMax {
-			v.checkRead(errSkippedOrdersMax)
+		if !v.countSkippedOrders(1) {
 			break
 		}
 	}

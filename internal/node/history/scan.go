@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"sort"
+
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // typicalEntryBytes lets one read return most entries whole.
@@ -175,35 +177,61 @@ func (s scanner) scanSegment(selected *segment) bool {
 	return true
 }
 
-func (s scanner) scanRun(keys run, seed uint64, log io.ReaderAt) bool {
-	lowestKey := hashSubject(seed, s.table, s.subject)
+// keyCursor iterates over the keys of one subject's hash, in the order of the scan.
+type keyCursor struct{ index, remainingCount, step int }
+
+func (c *keyCursor) advance(keyCount int) {
+	c.index, c.remainingCount = c.index+keyCount*c.step, c.remainingCount-keyCount
+}
+
+func (s scanner) readEntry(keys run, index int, log io.ReaderAt) entry {
+	stored, _, err := s.entries.readEntry(log, int64(keys.getKey(index)&offsetMask))
+	s.checkRead(err)
+	return stored
+}
+
+// seekSpan returns a cursor at the first key from lowestKey on whose entry has reached the span.
+func (s scanner) seekSpan(keys run, lowestKey indexKey, log io.ReaderAt) keyCursor {
 	start, end := keys.searchKey(lowestKey), keys.searchKey(lowestKey|offsetMask)
-	// readStep returns an entry with the subject's hash, counted in the order of the scan.
-	readStep := func(step int) entry {
-		index := end - 1 - step
-		if s.isAscending {
-			index = start + step
-		}
-		stored, _, err := s.entries.readEntry(log, int64(keys.getKey(index)&offsetMask))
-		s.checkRead(err)
-		return stored
+	cursor := keyCursor{end - 1, end - start, -1}
+	if s.isAscending {
+		cursor = keyCursor{start, end - start, 1}
 	}
-	hasReachedSpan := func(step int) bool {
+	hasReachedSpan := func(keyCount int) bool {
+		stored := s.readEntry(keys, cursor.index+keyCount*cursor.step, log)
 		if s.isAscending {
-			return !readStep(step).position.isBelow(s.lower)
+			return !stored.getLastPosition().isBelow(s.lower)
 		}
-		return readStep(step).position.isBelow(s.upper)
+		return stored.position.isBelow(s.upper)
 	}
-	step := 0
 	if start < end && !hasReachedSpan(0) {
-		step = sort.Search(end-start, hasReachedSpan)
+		cursor.advance(sort.Search(end-start, hasReachedSpan))
 	}
-	for ; step < end-start; step++ {
-		stored := readStep(step)
-		if s.err != nil || stored.position.isBelow(s.lower) || !stored.position.isBelow(s.upper) {
-			break
+	return cursor
+}
+
+// scanRun merges the subject's own entries with the groups that may hold its order id. A log is in the order of positions.
+func (s scanner) scanRun(keys run, seed uint64, log io.ReaderAt) bool {
+	own, groups := s.seekSpan(keys, hashSubject(seed, s.table, s.subject), log), keyCursor{}
+	if id, hasID := s.getOrderID(); hasID {
+		groups = s.seekSpan(keys, hashSubject(seed, tableOrderGroups, encodeBucketSubject(ledger.Address(s.subject), id)), log)
+	}
+	for own.remainingCount+groups.remainingCount > 0 {
+		next := &own
+		if own.remainingCount == 0 ||
+			(groups.remainingCount > 0 && (keys.getKey(groups.index)&offsetMask < keys.getKey(own.index)&offsetMask) == s.isAscending) {
+			next = &groups
 		}
-		if stored.table == s.table && bytes.HasPrefix(stored.subject, s.subject) && !s.yield(stored.position, stored.value) {
+		stored := s.readEntry(keys, next.index, log)
+		next.advance(1)
+		switch {
+		case s.err != nil || stored.getLastPosition().isBelow(s.lower) || !stored.position.isBelow(s.upper):
+			return s.err == nil
+		case stored.table == tableOrderGroups && s.table == tableOrdersByOwner:
+			if bytes.HasPrefix(s.subject, stored.subject) && !s.yieldGroup(&stored) {
+				return false
+			}
+		case stored.table == s.table && bytes.HasPrefix(stored.subject, s.subject) && !s.yield(stored.position, stored.value):
 			return false
 		}
 	}

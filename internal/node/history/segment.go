@@ -124,7 +124,13 @@ func (s *segment) indexLog(log []byte) {
 		if err != nil || stored.position.Height != height {
 			break
 		}
-		keys = appendKeys(keys, stored.table, stored.subject, offset)
+		if group := new(orderGroup); stored.table != tableOrderGroups {
+			keys = appendKeys(keys, stored.table, stored.subject, offset)
+		} else if decodeRecord(stored.value, group) == nil {
+			keys = group.appendKeys(keys, offset)
+		} else {
+			break
+		}
 		offset += size
 		if stored.table == tableTradesByMarket {
 			trades = append(trades, Trade{})

@@ -61,6 +61,7 @@ const (
 	tableOtherTransactionsByID table = 0x33
 	tableReductionsByOwner     table = 0x34
 	tableFailures              table = 0x35
+	tableOrderGroups           table = 0x36
 )
 
 func (t table) getClass() Class { return Class(t >> 4) }

@@ -17,7 +17,7 @@ type View struct {
 	err      error
 	entries  entryReader
 	files    [classCount]*segmentFiles
-	// orderCursors and skippedOrderCount belong to FindClosedOrder.
+	// orderCursors and skippedOrderCount belong to the searches for a closed order.
 	orderCursors      map[orderSearch]orderCursor
 	skippedOrderCount int
 }
