@@ -1,8 +1,6 @@
 package node
 
 import (
-	"path/filepath"
-
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kaldera-market/kaldera/internal/node/server"
@@ -32,7 +30,8 @@ func (n *node) createServer() (*server.Server, error) {
 		Registerer:           n.metrics.registry,
 		Logger:               n.Logger,
 		Version:              n.Version,
-		HistoryDirectory:     filepath.Join(n.Config.DataDirectory, "history"),
+		HistoryDirectory:     n.Config.JoinHistoryPath(),
+		OmitsTradingHistory:  !n.Config.API.HasTradingHistory,
 		HistoryBytesMax:      uint64(n.Config.API.HistoryMiBMax) << 20,
 		RequestsPerSecondMax: n.Config.API.RequestsPerSecondMax,
 		TrustedProxies:       n.Config.API.TrustedProxies,

@@ -70,6 +70,7 @@ func (d *directory) saveNodeKeys(network *workload.Network, index int) error {
 func (d *directory) newNodeConfig(waitForFinality bool) *config.Config {
 	nodeConfig := config.NewDefault()
 	nodeConfig.WaitForFinality = waitForFinality
+	nodeConfig.API.HasTradingHistory = d.definition.Purpose != PurposeBench // Its traders use gateways.
 	d.setNodePaths(nodeConfig)
 	return nodeConfig
 }

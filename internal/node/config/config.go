@@ -57,6 +57,15 @@ type API struct {
 	TrustedProxies       []netip.Prefix `toml:"trusted_proxies"`
 	SubscribersMax       int            `toml:"subscribers_max"`
 	HistoryMiBMax        uint32         `toml:"history_mib_max"`
+	HasTradingHistory    bool           `toml:"trading_history"`
+}
+
+// JoinHistoryPath returns the directory of the history. One without trading has its own, so that a complete one never gets hidden gaps.
+func (c *Config) JoinHistoryPath() string {
+	if c.API.HasTradingHistory {
+		return filepath.Join(c.DataDirectory, "history")
+	}
+	return filepath.Join(c.DataDirectory, "funds-history")
 }
 
 // Peer configures the connections to other nodes.
@@ -102,7 +111,7 @@ func NewDefault() *Config {
 		KeyFile:       "signing.key",
 		DataDirectory: "data",
 		Ledger:        Ledger{URLs: []string{ledgerhttp.DefaultURL}},
-		API:           API{Listen: "127.0.0.1:8700", RequestsPerSecondMax: 200, SubscribersMax: 10_000, HistoryMiBMax: 32 << 10},
+		API:           API{Listen: "127.0.0.1:8700", RequestsPerSecondMax: 200, SubscribersMax: 10_000, HistoryMiBMax: 32 << 10, HasTradingHistory: true},
 		Peer:          Peer{Listen: "127.0.0.1:8900"},
 		Price:         Price{File: "prices.toml"},
 		Log:           Log{Level: "info", Format: "text"},

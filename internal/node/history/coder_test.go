@@ -13,7 +13,7 @@ func newEmptyRecords() []record {
 	return []record{
 		new(Block), new(Trade), new(Fill), new(Order), new(Deposit), new(TokenTransfer), new(Payout),
 		new(Rejection), new(Transaction), new(Candle), new(manifest), new(Adjustment), new(indexHeader), new(candleFile),
-		new(orderGroup),
+		&orderGroup{{}},
 	}
 }
 

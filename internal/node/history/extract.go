@@ -41,6 +41,8 @@ type extractor struct {
 	*event.Block
 	transactionIDs []ledger.Hash
 	marketCount    int
+	// omitsTrading is Options.OmitsTrading.
+	omitsTrading bool
 }
 
 func newExtractor(genesis *protocol.Genesis, block *event.Block) extractor {
@@ -60,14 +62,12 @@ func (e extractor) getOrigin(cause event.Cause) Origin {
 }
 
 func (e extractor) extractRecords() *Records {
-	records := &Records{Parent: e.Source.Parent, Orders: make([]Order, 0, len(e.Orders)+len(e.Rejections))}
-	records.Queued = make([]Payout, 0, len(e.Queued))
-	e.extractRejections(records)
-	e.extractTrades(records)
-	e.extractAdjustments(records)
-	for _, order := range e.Orders {
-		records.Orders = append(records.Orders, Order{Origin: e.getOrigin(order.Cause), Order: order})
+	records := &Records{Parent: e.Source.Parent, Queued: make([]Payout, 0, len(e.Queued))}
+	if !e.omitsTrading {
+		e.extractOrders(records)
+		e.extractTrades(records)
 	}
+	e.extractAdjustments(records)
 	for _, deposit := range e.Deposits {
 		records.Deposits = append(records.Deposits, Deposit{e.getOrigin(deposit.Cause), deposit})
 	}
@@ -88,6 +88,14 @@ func (e extractor) extractRecords() *Records {
 		Collateral: e.Exposure.Collateral, HeldValue: e.Exposure.HeldValue, Prices: e.Exposure.Prices, OrderCount: e.OrderCount,
 	}
 	return records
+}
+
+func (e extractor) extractOrders(records *Records) {
+	records.Orders = make([]Order, 0, len(e.Orders)+len(e.Rejections))
+	e.extractRejections(records)
+	for _, order := range e.Orders {
+		records.Orders = append(records.Orders, Order{Origin: e.getOrigin(order.Cause), Order: order})
+	}
 }
 
 func (e extractor) extractTrades(records *Records) {

@@ -126,6 +126,8 @@ func (b *indexBuilder) addTransactions(e extractor, records *Records) {
 		t := tableOtherTransactionsByID
 		if transfersTokens[index] || slices.ContainsFunc(transaction.Operations, movesCoins) {
 			t = tableFundsTransactionsByID
+		} else if e.omitsTrading {
+			return
 		}
 		b.addEntry(t, e.transactionIDs[index][:transactionSubjectSize], records.getPosition(index), transaction)
 	})

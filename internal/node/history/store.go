@@ -35,7 +35,11 @@ type Options struct {
 	Directory string
 	// BytesMax bounds the stored records and their indexes.
 	BytesMax uint64
-	Genesis  *protocol.Genesis
+	// OmitsTrading stores no record of ClassTrades or ClassOrders, and reports all their heights as missing. It is off because the
+	// API then lacks trades and closed orders. It saves a signer that serves no traders most of the history's processor time and disk
+	// space; see journal/history-of-makers.md. A Directory must always be opened with the same value.
+	OmitsTrading bool
+	Genesis      *protocol.Genesis
 	// LoadChain returns a new chain whose head is final and at or below heightMax, for a backfill.
 	LoadChain func(ctx context.Context, heightMax uint64) (*replay.Chain, error)
 	// FollowBlocks is the method of ledger.Client.
@@ -114,13 +118,23 @@ func (s *Store) Run(ctx context.Context) {
 	}
 }
 
-// IndexBlock makes the block that extract returns readable, without touching the disk. One goroutine calls it, in the
-// order in which the node applies blocks; forks, gaps and repeats are all allowed.
-func (s *Store) IndexBlock(extract func() Extraction) {
+// IndexBlock makes block readable, without touching the disk. extract returns the result of ExtractBlock, which other consumers
+// share. One goroutine calls it, in the order in which the node applies blocks; forks, gaps and repeats are all allowed.
+func (s *Store) IndexBlock(block *event.Block, extract func() Extraction) {
+	if s.options.OmitsTrading {
+		extract = func() Extraction { return s.extractBlock(block) }
+	}
 	// A block that fails is a gap, which the coverage reports and a backfill tries again.
 	if !panics.CatchAndLog(s.options.Logger, "index a block", func() { s.addRecentBlock(extract()) }) {
 		s.builder = indexBuilder{}
 	}
+}
+
+// extractBlock returns the records that the store keeps.
+func (s *Store) extractBlock(block *event.Block) Extraction {
+	source := newExtractor(s.options.Genesis, block)
+	source.omitsTrading = s.options.OmitsTrading
+	return Extraction{Records: source.extractRecords(), extractor: source}
 }
 
 func (s *Store) addRecentBlock(extraction Extraction) {

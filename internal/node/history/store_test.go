@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -217,5 +219,32 @@ func TestBackfillWaitsForAnotherReplayAndThenRestoresWhatThatOmitted(t *testing.
 		require.Equal(t, 0, h.backfillCount.Load())
 		isFinished.Store(true)
 		h.expectCompleteHistory()
+	})
+}
+
+func TestStoreWithoutTradingKeepsFundsAndReportsTheRestAsMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 1)
+		h.options.OmitsTrading = true
+		h.startStore()
+		h.skipBlocks(10)
+		h.publishBlocks(10)
+		h.waitUntilSaved()
+		require.Equal(t, 0, h.store.CountUnsavedBlocks())
+		h.readView(func(view *View) {
+			expected := make(listing)
+			for _, block := range h.Events {
+				listEvents(expected, view, block)
+			}
+			maps.DeleteFunc(expected, func(name string, _ []string) bool {
+				list, _, _ := strings.Cut(name, " ")
+				return slices.Contains([]string{"trades", "fills", "orders", "rejections"}, list)
+			})
+			require.Equal(t, expected, listView(view))
+			require.Equal(t, 0, len(view.GetCoverage(ClassBlocks, ClassFunds).Missing))
+			for _, class := range []Class{ClassTrades, ClassOrders} {
+				require.Equal(t, []api.HeightRange{{From: 1, To: h.Height()}}, view.GetCoverage(class).Missing)
+			}
+		})
 	})
 }

@@ -33,6 +33,8 @@ var classSharePercent = [classCount]uint64{ClassBlocks: 10, ClassFunds: 45, Clas
 
 var classNames = [classCount]string{ClassBlocks: "blocks", ClassFunds: "funds", ClassTrades: "trades", ClassOrders: "orders"}
 
+func (c Class) isTrading() bool { return c == ClassTrades || c == ClassOrders }
+
 // computeShare returns the part of bytesMax that other classes cannot take from c.
 func (c Class) computeShare(bytesMax uint64) uint64 { return bytesMax / 100 * classSharePercent[c] }
 

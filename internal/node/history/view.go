@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 )
@@ -46,6 +47,14 @@ func (s *Store) GetCoverage() api.Coverage {
 	return s.newView().GetCoverage(ClassBlocks, ClassFunds, ClassTrades, ClassOrders)
 }
 
+// CountUnsavedBlocks returns the number of blocks that remain to be backfilled.
+func (s *Store) CountUnsavedBlocks() (blockCount uint64) {
+	for _, gap := range s.findGaps(s.recent.Load()) {
+		blockCount += gap.To - gap.From + 1
+	}
+	return blockCount
+}
+
 // Head returns the last block of the view.
 func (v *View) Head() Block { return v.recent.head }
 
@@ -75,6 +84,9 @@ func (v *View) GetCoverage(classes ...Class) api.Coverage {
 		}
 	}
 	coverage.Missing = v.manifest.saved.findMissing(min(lowestRetained, coverage.RetainedFrom), v.recent.getFirstHeight())
+	if v.options.OmitsTrading && slices.ContainsFunc(classes, Class.isTrading) {
+		coverage.Missing = heightSet(nil).findMissing(v.options.Genesis.Start.Height+1, v.Head().Height+1)
+	}
 	coverage.Complete = len(coverage.Missing) == 0
 	return coverage
 }

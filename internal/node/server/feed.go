@@ -73,6 +73,6 @@ func (s *Server) indexBlocks(ctx context.Context) {
 			_, indexed := s.history.GetHead()
 			s.hub.PublishRecords(extraction.Records, func(visit func(ledger.Address)) { visitParties(extraction, visit) }, indexed)
 		})
-		s.history.IndexBlock(update.Extract)
+		s.history.IndexBlock(update.Block.Block, update.Extract)
 	}
 }

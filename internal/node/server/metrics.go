@@ -46,7 +46,7 @@ func (s *Server) registerMetrics() (*metrics, error) {
 	for _, collector := range append(s.newGatewayCollectors(),
 		m.requests, m.errors, m.requestSeconds, m.subscribers, m.slowSubscribers,
 		newGauge("kaldera_history_height", "The last block that history has indexed.", s.getHistoryHeight),
-		newGauge("kaldera_history_missing_blocks", "Blocks that history has yet to backfill.", s.countMissingBlocks),
+		newGauge("kaldera_history_missing_blocks", "Blocks that history has yet to backfill.", s.history.CountUnsavedBlocks),
 		newGauge("kaldera_history_bytes", "Size of the stored history.", s.history.GetStoredBytes),
 		newGauge("kaldera_starved", "1 while the node lacks processor time and sheds all but signing.", func() uint64 {
 			if s.options.Gate.IsStarved() {
@@ -101,11 +101,4 @@ func (s *Server) newGatewayCollectors() []prometheus.Collector {
 func (s *Server) getHistoryHeight() uint64 {
 	head, _ := s.history.GetHead()
 	return head.Height
-}
-
-func (s *Server) countMissingBlocks() (count uint64) {
-	for _, missing := range s.history.GetCoverage().Missing {
-		count += missing.To - missing.From + 1
-	}
-	return count
 }

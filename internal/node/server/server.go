@@ -76,6 +76,8 @@ type Options struct {
 	Version    string
 
 	HistoryBytesMax uint64
+	// OmitsTradingHistory is history.Options.OmitsTrading.
+	OmitsTradingHistory bool
 	// RequestsPerSecondMax applies to each client address.
 	RequestsPerSecondMax int
 	SubscribersMax       int
@@ -185,7 +187,7 @@ func New(options Options) (*Server, error) {
 		panics.CatchAndLog(options.Logger, "restore stream updates", func() { s.replayRecords(parentHeight, lastHeight, handle) })
 	})
 	s.history = history.New(history.Options{
-		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, Genesis: options.Genesis,
+		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, OmitsTrading: options.OmitsTradingHistory, Genesis: options.Genesis,
 		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks, IsOtherReplayRunning: options.IsVerifyingSnapshot,
 		CloseTimeout: options.historyCloseTimeout, ReplaySlot: s.replaySlot,
 		Gate: options.Gate, Logger: options.Logger,
