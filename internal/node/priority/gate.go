@@ -11,6 +11,9 @@ import (
 // so a node that lacks blocks, and not processor time, sheds nothing.
 const backlogTimeout = 100 * time.Millisecond
 
+// overloadDuration of an unbroken backlog shows that the node lacks processor time, although it may use all that it gets.
+const overloadDuration = 2 * time.Second
+
 // Gate is closed while settlement needs the processor: during a block, between the blocks of a backlog, and
 // while the process is starved. It is safe for concurrent use. The zero value is open, and a nil Gate never closes.
 type Gate struct {
@@ -18,13 +21,15 @@ type Gate struct {
 	// its clients. Set it before Run.
 	IgnoresStarvation bool
 
-	// isStarved is written under mutex, and read without it for every request.
-	isStarved atomic.Bool
-	lastProbe atomic.Pointer[probe]
+	// isStarved and isOverloaded are written under mutex, and read without it for every request.
+	isStarved, isOverloaded atomic.Bool
+	lastProbe               atomic.Pointer[probe]
 
 	mutex      sync.Mutex
 	isSettling bool
-	blockCount uint64
+	// settlingStart is when isSettling was last set.
+	settlingStart time.Time
+	blockCount    uint64
 	// opened is nil while the gate is open, and is closed when it opens.
 	opened chan struct{}
 }
@@ -32,7 +37,9 @@ type Gate struct {
 // BeginBlock closes the gate until EndBlock.
 func (g *Gate) BeginBlock() {
 	g.update(func() {
-		g.isSettling = true
+		if !g.isSettling {
+			g.isSettling, g.settlingStart = true, time.Now()
+		}
 		g.blockCount++
 	})
 }
@@ -44,6 +51,7 @@ func (g *Gate) EndBlock(hasBacklog bool) {
 		if !hasBacklog {
 			return
 		}
+		g.isOverloaded.Store(!g.IgnoresStarvation && time.Since(g.settlingStart) >= overloadDuration)
 		blockCount := g.blockCount
 		time.AfterFunc(backlogTimeout, func() {
 			g.update(func() { g.isSettling = g.isSettling && g.blockCount != blockCount })
@@ -55,6 +63,9 @@ func (g *Gate) update(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	change()
+	if !g.isSettling {
+		g.isOverloaded.Store(false)
+	}
 	switch isClosed := g.isSettling || g.isStarved.Load(); {
 	case isClosed && g.opened == nil:
 		g.opened = make(chan struct{})

@@ -34,6 +34,22 @@ func TestGateStaysClosedThroughBacklog(t *testing.T) {
 	})
 }
 
+func TestUnbrokenBacklogIsStarvationUntilTheNodeCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signer, gateway := new(Gate), &Gate{IgnoresStarvation: true}
+		for index, block := range []struct{ hasBacklog, isStarved bool }{{true, false}, {true, true}, {true, true}, {false, false}, {true, false}} {
+			signer.BeginBlock()
+			gateway.BeginBlock()
+			time.Sleep(overloadDuration / 2)
+			signer.EndBlock(block.hasBacklog)
+			gateway.EndBlock(block.hasBacklog)
+			if signer.IsStarved() != block.isStarved || gateway.IsStarved() {
+				t.Errorf("after block %d, IsStarved is %t for a signer and %t for a gateway", index, signer.IsStarved(), gateway.IsStarved())
+			}
+		}
+	})
+}
+
 func TestOnlyRepeatedDenialIsStarvation(t *testing.T) {
 	// Each letter is one probe: on time, denied the processor, or late because the process itself was busy.
 	for probes, isStarved := range map[string]bool{

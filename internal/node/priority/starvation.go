@@ -67,8 +67,8 @@ func (g *Gate) updateStarvation(deniedProbes uint8, interval, elapsed, cpuTime t
 	return deniedProbes
 }
 
-// IsStarved reports whether the process is repeatedly denied the processor.
-func (g *Gate) IsStarved() bool { return g.isStarved.Load() }
+// IsStarved reports whether the process is repeatedly denied the processor, or has not caught up for overloadDuration.
+func (g *Gate) IsStarved() bool { return g.isStarved.Load() || g.isOverloaded.Load() }
 
 // CountPauses returns how often the process has been paused. It counts a pause even before Run has woken from it.
 func (g *Gate) CountPauses(now time.Time) uint64 {
