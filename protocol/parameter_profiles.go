@@ -7,7 +7,7 @@ import (
 )
 
 // fastDefaults holds the defaults of ledger.ProfileFast that differ other than by the block interval.
-var fastDefaults = map[Parameter]uint64{AccountsMax: 3_000_000, OrdersMax: 1_000_000, SnapshotIntervalOperations: 6_000_000}
+var fastDefaults = map[Parameter]uint64{AccountsMax: 3_000_000, OrdersMax: 1_000_000, SnapshotIntervalOperations: 1_000_000}
 
 // IsPeriod reports whether p counts blocks. Its default and its range then last equally long in every profile.
 func (p Parameter) IsPeriod() bool { return strings.Contains(p.String(), "blocks") }

@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	// snapshotGainMsMin is the part of the chain that a snapshot must skip to be worth its transfer.
-	snapshotGainMsMin = 96 * ledger.SecondMs
+	// To be worth its transfer, a snapshot must skip snapshotGainBlocksMin, and the blocks of snapshotGainMsMin if those are more.
+	snapshotGainBlocksMin = 32
+	snapshotGainMsMin     = 24 * ledger.SecondMs
 	// snapshotPeersPerAttempt signers, drawn at random, are asked in each attempt, and all seeds and URLs.
 	snapshotPeersPerAttempt = 8
 	fetchBackoffInitial     = 100 * time.Millisecond
@@ -60,7 +61,7 @@ func (r *recovery) isFarBehind(status controller.Status) bool {
 }
 
 func (r *recovery) computeSnapshotHeightMin(headHeight uint64) uint64 {
-	return headHeight + r.genesis.Profile().CountBlocks(snapshotGainMsMin)
+	return headHeight + max(snapshotGainBlocksMin, r.genesis.Profile().CountBlocks(snapshotGainMsMin))
 }
 
 func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) error {

@@ -69,7 +69,7 @@ func TestPeerThatRestartedFromASnapshotRelaysTheBlocksBeforeIt(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, 4)
 	connectedNodes, relayedNode := network.nodes[:3], network.nodes[3]
-	network.produceBlocks(snapshotIntervalBlocks - snapshotGainMsMin/ledger.DefaultIntervalMs/2) // The lag stays too small for a snapshot fetch.
+	network.produceBlocks(snapshotIntervalBlocks - snapshotGainBlocksMin/2) // The lag stays too small for a snapshot fetch.
 	network.waitForAgreement(network.nodes...)
 	isolation := fault.Settings{LedgerDisconnected: true}
 	for index := range connectedNodes {
