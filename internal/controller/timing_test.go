@@ -3,7 +3,9 @@ package controller_test
 import (
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/controller/distance"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func TestTimeoutsFollowTheIntervalOfTheLastHeader(t *testing.T) {
@@ -13,4 +15,40 @@ func TestTimeoutsFollowTheIntervalOfTheLastHeader(t *testing.T) {
 		n.applyBlock()
 		require.Equal(t, expectedMs, n.GetDeliveryView().TimeoutMs)
 	}
+}
+
+// measureRoundTrip lets one elected peer answer the node's probe after roundTripMs.
+func (n *scriptedNode) measureRoundTrip(roundTripMs uint64) {
+	peer := distance.New(func(ledger.PublicKey) bool { return true })
+	peer.SetConnected(getSignerKey(0), true)
+	n.HandlePeerConnect(getSignerKey(1))
+	require.NoError(n.t, peer.HandleMessage(getSignerKey(0), n.TakeOutput().DistanceMessages[0].Payload, 0))
+	n.AdvanceTime(roundTripMs)
+	require.NoError(n.t, n.HandleDistanceMessage(getSignerKey(1), peer.TakeMessages(0)[0].Payload))
+}
+
+func TestRoundTripsLengthenTimeoutsOnlyUpToThoseOfTheDefaultInterval(t *testing.T) {
+	for _, test := range []struct{ intervalMs, roundTripMs, expectedMs uint64 }{{250, 10, 62}, {250, 80, 160}, {250, 9_000, 750}, {3_000, 9_000, 750}} {
+		n := newLiveNode(t, 0)
+		n.producer.IntervalMs = test.intervalMs
+		n.measureRoundTrip(test.roundTripMs)
+		n.applyBlock()
+		require.Equal(t, test.expectedMs, n.GetDeliveryView().TimeoutMs)
+	}
+}
+
+func TestNodeWaitsForDistantCollectorsBeforeItPostsAndThenSpacesItsPosts(t *testing.T) {
+	const intervalMs, roundTripMs = 250, 150 // The collectors get two blocks.
+	n := newLiveNode(t, 0)
+	n.producer.IntervalMs = intervalMs
+	n.measureRoundTrip(roundTripMs)
+	var postedCounts []uint64
+	for blockIndex := range uint64(7) {
+		n.AdvanceTime((blockIndex + 1) * intervalMs)
+		n.sealRefunds(1)
+		n.runAt(0)
+		n.runAt((blockIndex+2)*intervalMs - 1)
+		postedCounts = append(postedCounts, n.GetCounters().SignaturesPosted)
+	}
+	require.Equal(t, []uint64{0, 0, 0, 4, 4, 6, 6}, postedCounts)
 }

@@ -22,19 +22,20 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		shardKeys = nil
 	}
 	return r.Environment.NewFollower(r.ledger, ledgerclient.FollowerConfig{
-		Verifier:             verifier,
-		ProbeInterval:        time.Second,
-		Logger:               r.Logger,
-		ChainID:              r.genesis.ChainID,
-		Profile:              r.genesis.Profile(),
-		Keys:                 shardKeys,
-		CheckIdentity:        func(info *ledger.Info) error { return CompareIdentity(r.genesis, info) },
-		GetView:              r.getDeliveryView,
-		HandleBlock:          r.handleBlock,
-		HandleHead:           func(height uint64) { r.runStep(func() { r.observeLedgerHeight(height) }) },
-		HandleFirstAnswer:    func() { r.runStep(r.controller.OpenStartHeight) },
-		HandleInitialProbe:   func() { r.runStep(r.controller.FixStartHeight) },
-		HandleInitialFailure: r.awaitLivePeer,
+		Verifier:              verifier,
+		ProbeInterval:         time.Second,
+		Logger:                r.Logger,
+		ChainID:               r.genesis.ChainID,
+		Profile:               r.genesis.Profile(),
+		Keys:                  shardKeys,
+		CheckIdentity:         func(info *ledger.Info) error { return CompareIdentity(r.genesis, info) },
+		GetView:               r.getDeliveryView,
+		HandleBlock:           r.handleBlock,
+		HandleHead:            func(height uint64) { r.runStep(func() { r.observeLedgerHeight(height) }) },
+		HandleFirstAnswer:     func() { r.runStep(r.controller.OpenStartHeight) },
+		HandleInitialProbe:    func() { r.runStep(r.controller.FixStartHeight) },
+		HandleInitialFailure:  r.awaitLivePeer,
+		HandleLeaderRoundTrip: func(roundTripMs uint64) { r.runStep(func() { r.controller.SetLeaderRoundTrip(roundTripMs) }) },
 		HandleConnect: func() {
 			r.runStep(r.controller.HandleLedgerConnect)
 			r.afterLedgerConnect()

@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -46,5 +47,24 @@ func TestSelectCollectorsDrawsByWeight(t *testing.T) {
 	}
 	if missCount > 1 || len(drawnKeys) != len(authority.Keys) {
 		t.Errorf("%d of %d draws had only light keys, and %d keys were ever drawn", missCount, drawCount, len(drawnKeys))
+	}
+}
+
+func TestCollectorsNearTheLeaderAreAddedAndNoDrawnOneIsRemoved(t *testing.T) {
+	authority := newSignerSet(100).authority
+	for _, nearKeyCount := range []int{0, 1, 25, 100} {
+		pool := Pool{IsNearLeader: func(key ledger.PublicKey) bool {
+			index, _ := authority.FindKey(key)
+			return index < nearKeyCount
+		}}
+		for height := range uint64(200) {
+			drawn, selected := listIndexes(SelectCollectors(authority, computeBlockHash(height))), pool.selectCollectors(authority, computeBlockHash(height))
+			drawnNearCount, _ := slices.BinarySearch(drawn, nearKeyCount)
+			nearCount, _ := slices.BinarySearch(listIndexes(selected), nearKeyCount)
+			lacksDrawn := slices.ContainsFunc(drawn, func(index int) bool { return !selected.Has(index) })
+			if lacksDrawn || nearCount != max(drawnNearCount, min(NearCollectorCount, nearKeyCount)) {
+				t.Fatalf("with %d near keys, the draw %v became %v", nearKeyCount, drawn, listIndexes(selected))
+			}
+		}
 	}
 }

@@ -43,6 +43,9 @@ type FollowerConfig struct {
 	HandleInitialProbe func()
 	// HandleInitialFailure, unless nil, follows the first attempt if all endpoints fail.
 	HandleInitialFailure func()
+	// HandleLeaderRoundTrip, unless nil, follows each probe of the active endpoint. It gets the round trip through that endpoint to
+	// the ledger's leader, or math.MaxUint64 if that is unknown.
+	HandleLeaderRoundTrip func(roundTripMs uint64)
 	// HandleConnect reports a new block stream. The ledger may have restarted and lost its mempool.
 	HandleConnect func()
 	// HandleReport receives the latest report whenever it changes.

@@ -3,6 +3,8 @@ package ledgerclient
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +16,11 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
-const silentProbesMax = 5
+const (
+	silentProbesMax = 5
+	// An endpoint's round trip is the least among its last roundTripSamplesMax probes.
+	roundTripSamplesMax = 4
+)
 
 var errFailback = errors.New("a preferred endpoint is available again")
 
@@ -67,8 +73,15 @@ func (f *Follower) probeInitialHead(ctx context.Context) {
 // queryHeadHeight passes endpoint's signed head to the engine, and returns its height. Only block 0 needs no signature.
 func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Client) (uint64, error) {
 	info, err := endpoint.GetInfo(ctx)
-	if err == nil && f.config.CheckIdentity != nil {
-		err = f.config.CheckIdentity(&info)
+	if err != nil {
+		return 0, err
+	}
+	return f.verifyHead(&info)
+}
+
+func (f *Follower) verifyHead(info *ledger.Info) (_ uint64, err error) {
+	if f.config.CheckIdentity != nil {
+		err = f.config.CheckIdentity(info)
 	}
 	if err != nil || info.Head.Height == 0 {
 		return 0, err
@@ -80,9 +93,26 @@ func (f *Follower) queryHeadHeight(ctx context.Context, endpoint ledgerapi.Clien
 
 func (f *Follower) probeEndpoint(ctx context.Context, index int) {
 	var reportedEpoch, reportedHeight uint64
+	var roundTrips []time.Duration
 	warning := rate.Sometimes{Interval: time.Hour}
 	for wait.Sleep(ctx, f.config.ProbeInterval) {
-		height, err := callEndpoint(ctx, f.client, index, f.queryHeadHeight)
+		leaderRoundTripMs := uint64(math.MaxUint64)
+		height, err := callEndpoint(ctx, f.client, index, func(ctx context.Context, endpoint ledgerapi.Client) (uint64, error) {
+			startTime := time.Now()
+			info, err := endpoint.GetInfo(ctx)
+			if err != nil {
+				return 0, err
+			}
+			roundTrips = append(roundTrips[max(0, len(roundTrips)+1-roundTripSamplesMax):], time.Since(startTime))
+			if info.LeaderRoundTripMs != nil {
+				leaderRoundTripMs = uint64(slices.Min(roundTrips).Milliseconds()) + min(*info.LeaderRoundTripMs, math.MaxUint32)
+			}
+			return f.verifyHead(&info)
+		})
+		// A node that streams from another replica gets its blocks too late to collect early.
+		if f.config.HandleLeaderRoundTrip != nil && int32(index) == f.client.activeIndex.Load() {
+			f.config.HandleLeaderRoundTrip(leaderRoundTripMs)
+		}
 		if errors.Is(err, ErrWrongLedger) {
 			warning.Do(func() {
 				f.config.Logger.Error("ignoring an entry of ledger.urls", "ledger", f.client.hosts[index], "error", err)

@@ -261,3 +261,21 @@ func TestFollowerWaitsForAnEndpointAndThenReportsItsHead(t *testing.T) {
 		require.Equal(t, 1, s.endpoints[0].streamCount.Load())
 	})
 }
+
+func TestLeaderRoundTripGoesThroughTheActiveEndpoint(t *testing.T) {
+	for expectedMs, reportedMs := range map[uint64]*uint64{3: new(uint64(0)), 73: new(uint64(70)), math.MaxUint64: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScriptedFollower(producerKey, 2)
+			s.endpoints[0].probeDuration, s.endpoints[0].leaderRoundTripMs = 3*time.Millisecond, reportedMs
+			s.endpoints[1].probeDuration, s.endpoints[1].leaderRoundTripMs = 9*time.Millisecond, new(uint64(0))
+			var roundTripMs atomic.Uint64
+			s.config.HandleLeaderRoundTrip = roundTripMs.Store
+			s.startTasks(t)
+			advanceClock(1500 * time.Millisecond)
+			require.Equal(t, expectedMs, roundTripMs.Load())
+			s.endpoints[0].isDown.Store(true)
+			advanceClock(time.Second)
+			require.Equal(t, math.MaxUint64, roundTripMs.Load())
+		})
+	}
+}

@@ -58,9 +58,14 @@ type scriptedEndpoint struct {
 	fetchShards             func(context.Context, shard.Request, func(shard.Update) error) error
 	headHeight, streamCount atomic.Uint64
 	isDown                  atomic.Bool
+	// probeDuration is the time that GetInfo takes.
+	probeDuration     time.Duration
+	leaderRoundTripMs *uint64
 }
 
 func (e *scriptedEndpoint) GetInfo(context.Context) (info ledger.Info, err error) {
+	time.Sleep(e.probeDuration)
+	info.LeaderRoundTripMs = e.leaderRoundTripMs
 	if info.Head.Height = e.headHeight.Load(); e.isDown.Load() {
 		err = io.EOF
 	}
