@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -91,6 +92,8 @@ type connections struct {
 	streams transport.Streams
 	// heads maps each network id to its *verify.Heads.
 	heads sync.Map
+	// lastNetwork lets the Traders that connect together share one read, and its memory.
+	lastNetwork atomic.Pointer[sharedNetwork]
 }
 
 func (c *connections) getHeads(networkID ledger.Hash, verifier *proof.Verifier) *verify.Heads {

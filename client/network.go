@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
@@ -134,4 +135,39 @@ func (t *Trader) checkRulesVersion(ctx context.Context, versionMin uint64, purpo
 func getRulesVersion(network *api.Network) uint64 {
 	version, _ := strconv.ParseUint(network.Parameters[protocol.RulesVersion.String()], 10, 32)
 	return version
+}
+
+// sharedNetworkTime is how long new Traders reuse the network that one has read.
+const sharedNetworkTime = time.Second
+
+// sharedNetwork is the result of GetNetwork, through the nodes of pool, at readTime.
+type sharedNetwork struct {
+	*api.Network
+	pool      *nodepool.Pool
+	networkID ledger.Hash
+	readTime  time.Time
+}
+
+// getSharedNetwork is GetNetwork with a result that must not be modified.
+func (c *Client) getSharedNetwork(ctx context.Context) (*api.Network, error) {
+	last := c.connections.lastNetwork.Load()
+	if last != nil && last.networkID == c.networkID && (last.pool == c.caller.Pool || !c.networkID.IsZero()) &&
+		len(last.Descriptor) > 0 && last.Height >= c.heightMin && time.Since(last.readTime) < sharedNetworkTime {
+		return last.Network, nil
+	}
+	network, err := c.GetNetwork(ctx)
+	if err == nil {
+		c.connections.lastNetwork.Store(&sharedNetwork{network, c.caller.Pool, c.networkID, time.Now()})
+	}
+	return network, err
+}
+
+// readProfile returns the standard profile if no node names one.
+func (c *Client) readProfile(ctx context.Context) (profile ledger.Profile) {
+	if network, err := c.getSharedNetwork(ctx); err == nil {
+		if verifier, _ := c.verifyNetwork(new(*network)); verifier != nil {
+			profile = verifier.Network().Profile
+		}
+	}
+	return profile
 }

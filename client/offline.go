@@ -42,7 +42,7 @@ func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address
 	}
 	retrying := *c
 	retrying.caller.RetryBudget = traderRetryBudget
-	network, err := retrying.GetNetwork(ctx)
+	network, err := retrying.getSharedNetwork(ctx)
 	if err != nil {
 		return nil, err
 	}

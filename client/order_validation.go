@@ -32,37 +32,45 @@ func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpo
 	if err != nil {
 		return operation, err
 	}
-	canReuse := func(old preflight) bool {
-		if !t.sender.hasLiveStream() {
-			return order.AllowFarPrice && t.canReusePreflight(old, operation, liveStatusTime)
-		}
-		// A node guards only the price of a new order.
-		isReused := (order.AllowFarPrice || purpose == newOrder) && t.canReusePreflight(old, operation, streamPreflightTime)
-		options.needsPriceGuard = isReused && !order.AllowFarPrice
-		return isReused
+	check := func(state preflight) (err error) {
+		operation, err = t.validateOrder(order, marketID, purpose, state)
+		return err
 	}
-	err = t.checkOrder(ctx, catalog.FormatMarket(marketID), canReuse, func(state preflight) error {
-		rules, err := t.parseMarketRules(marketID, &state.Market.Market)
-		if err != nil {
-			return err
-		}
-		if purpose == remainderOrder {
-			rules.LotSize, rules.OrderValueMin = 1, 0
-		}
-		operation, err = t.parseOrder(order, marketID, rules)
-		if err == nil && order.Type == protocol.LimitOrder && !order.AllowFarPrice {
-			err = t.checkPrice(operation, state.Market, state.Market.PriceBandBasisPoints)
-		}
-		if err != nil || purpose != newOrder {
-			return err
-		}
-		asset, amount := t.computeRequiredFunds(operation)
-		if operation.Side == protocol.Buy {
-			amount = max(amount, rules.OrderValueMin)
-		}
-		return state.checkAvailable(catalog.Assets[asset], amount)
-	})
+	// With a stream, the node judges the price of a new order, and any preflight can supply the balances.
+	symbol, needsPrices := catalog.FormatMarket(marketID), !order.AllowFarPrice
+	if old := t.combinePreflights(symbol); old.Preflight != nil && purpose == newOrder && t.sender.hasLiveStream() &&
+		check(old) == nil && t.canReusePreflight(old, operation, streamPreflightTime) {
+		options.needsPriceGuard = needsPrices
+		return operation, nil
+	}
+	err = t.checkOrder(ctx, symbol, func(old preflight) bool { return !needsPrices && t.canReusePreflight(old, operation, liveStatusTime) }, check)
 	return operation, err
+}
+
+// validateOrder uses the rules of the genesis, and checks no price, if state has no market.
+func (t *Trader) validateOrder(order Order, marketID protocol.MarketID, purpose orderPurpose, state preflight) (operation protocol.PlaceOrder, err error) {
+	market := &t.network.Catalog.Markets[marketID]
+	rules := protocol.MarketRules{TickSize: market.TickSize, LotSize: market.LotSize, OrderValueMin: market.OrderValueMin}
+	if state.Market != nil {
+		if rules, err = t.parseMarketRules(marketID, &state.Market.Market); err != nil {
+			return operation, err
+		}
+	}
+	if purpose == remainderOrder {
+		rules.LotSize, rules.OrderValueMin = 1, 0
+	}
+	operation, err = t.parseOrder(order, marketID, rules)
+	if err == nil && order.Type == protocol.LimitOrder && !order.AllowFarPrice && state.Market != nil {
+		err = t.checkPrice(operation, state.Market, state.Market.PriceBandBasisPoints)
+	}
+	if err != nil || purpose != newOrder {
+		return operation, err
+	}
+	asset, amount := t.computeRequiredFunds(operation)
+	if operation.Side == protocol.Buy {
+		amount = max(amount, rules.OrderValueMin)
+	}
+	return operation, state.checkAvailable(t.network.Catalog.Assets[asset], amount)
 }
 
 // computeRequiredFunds returns what order offers, without fees. The amount of a market order to buy is 0.

@@ -82,7 +82,9 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.preflightsByMarket[request.market] = result
+	if t.preflightsByMarket[request.market] = result; !result.requestTime.Before(t.lastPreflight.requestTime) {
+		t.lastPreflight = result
+	}
 	t.liveTime = time.Time{}
 	if result.State == api.StateLive {
 		t.liveTime = result.requestTime
@@ -98,8 +100,23 @@ func (t *Trader) isOtherCustody(address ledger.Address) bool {
 func (t *Trader) forgetPreflights() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.client.connections.lastNetwork.Store(nil)
 	clear(t.preflightsByMarket)
-	t.liveTime = time.Time{}
+	t.lastPreflight, t.liveTime = preflight{}, time.Time{}
+}
+
+// combinePreflights returns the newest preflight, with the last one's part for market or with none. It is zero before the first.
+func (t *Trader) combinePreflights(market string) preflight {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	combined := t.lastPreflight
+	if combined.Preflight != nil {
+		combined.Preflight = new(*combined.Preflight)
+		if combined.Market = nil; t.preflightsByMarket[market].Preflight != nil {
+			combined.Market = t.preflightsByMarket[market].Market
+		}
+	}
+	return combined
 }
 
 // checkOrder calls check with a preflight of market. An order executes in a later block than any preflight describes, so

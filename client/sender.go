@@ -151,6 +151,10 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 			return nil, err
 		}
 		s.client, s.network, s.heads = &nodes, &network, nodes.connections.getHeads(network.NetworkID, s.verifier)
+		if s.verifier != nil { // All Senders of the network then share one catalog.
+			s.verifier = s.heads.GetVerifier()
+			network.Catalog = s.verifier.Network().Catalog
+		}
 		nodes.caller.ObserveHead = s.heads.Observe
 		config.NodeCount = nodes.caller.Len()
 	case transport.Ledger:

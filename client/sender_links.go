@@ -71,8 +71,7 @@ func (s *Sender) getLink(node int) transport.Link {
 func (s *Sender) hasLiveStream() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	link := s.nodes[s.client.caller.GetSelected()].link
-	return link != nil && link.IsLive()
+	return !s.isClosed && s.getLink(s.client.caller.GetSelected()).IsLive()
 }
 
 func (s *Sender) sendEntries(node int, ids []ledger.Hash) {

@@ -24,8 +24,8 @@ import (
 
 const (
 	streamProbeInterval = time.Second
-	// cursorMarginBlocks exceeds the lag of a current node.
-	cursorMarginBlocks    = 20
+	// The blocks of cursorMarginMs exceed the lag of a current node.
+	cursorMarginMs        = 60_000
 	healthCheckInterval   = 10 * time.Second
 	reconnectDelayInitial = 50 * time.Millisecond
 	topicRetryDelay       = time.Second
@@ -134,7 +134,8 @@ func (c *Client) checkCursorHeights(ctx context.Context, index int, cursors map[
 		block, _ := api.ParseStreamCursor(cursor) // An empty cursor has the height 0.
 		heightMax = max(heightMax, block.Height)
 	}
-	if status, err := c.getNodeStatus(ctx, index); err == nil && nodepool.IsCurrent(status) && status.Height+cursorMarginBlocks < heightMax {
+	status, err := c.getNodeStatus(ctx, index)
+	if err == nil && nodepool.IsCurrent(status) && status.Height < heightMax && status.Height+c.readProfile(ctx).CountBlocks(cursorMarginMs) < heightMax {
 		return &api.Error{Status: http.StatusGone, Code: api.CodeCursorExpired, Detail: fmt.Sprintf(
 			"the cursor is at block %d, but current nodes have block %d; reload and subscribe without a cursor", heightMax, status.Height)}
 	}

@@ -55,6 +55,8 @@ type Trader struct {
 	observedHeight uint64
 	// preflightsByMarket holds the last preflight of each market symbol.
 	preflightsByMarket map[string]preflight
+	// lastPreflight is the newest of any market, or zero.
+	lastPreflight preflight
 	// liveTime is when a preflight last found the exchange running.
 	liveTime time.Time
 	// orderedAmounts sums the funds of all limit orders by asset, and committedAmounts of those whose call has returned.

@@ -170,6 +170,9 @@ func TestOrderOnAStreamNeedsNoReadAndItsNodeJudgesItsPrice(t *testing.T) {
 		getError := f.startOrder()
 		f.base.produceBlocks(1)
 		require.NoError(t, getError())
+		f.startCall(func() (*api.TransactionLookup, error) {
+			return f.PlaceOrder(t.Context(), Order{Market: "KAL/USD", Side: protocol.Sell, Price: "4", Quantity: "1"})
+		})
 		require.Equal(t, 0, f.countRequests())
 
 		f.setBehaviors(hasMovedPrices)
@@ -178,7 +181,7 @@ func TestOrderOnAStreamNeedsNoReadAndItsNodeJudgesItsPrice(t *testing.T) {
 		f.base.produceBlocks(finalBlocks)
 		require.ErrorContains(t, getError(), ErrFarPrice.Error())
 		require.ErrorContains(t, getError(), "the market is at 8")
-		f.requireExecuted("PlaceOrder", "PlaceOrder", "NoOp")
+		f.requireExecuted("PlaceOrder", "PlaceOrder", "PlaceOrder", "NoOp")
 	})
 }
 

@@ -22,6 +22,9 @@ type Heads struct {
 // NewHeads returns the Heads of verifier's network. With a nil verifier, it accepts no header.
 func NewHeads(verifier *proof.Verifier) *Heads { return &Heads{verifier: verifier} }
 
+// GetVerifier returns the argument of NewHeads.
+func (h *Heads) GetVerifier() *proof.Verifier { return h.verifier }
+
 // Observe ignores a signedHeader that is invalid or not newer, and verifies the signature of each head only once.
 func (h *Heads) Observe(signedHeader []byte) {
 	if h.verifier == nil || len(signedHeader) == 0 {
