@@ -28,6 +28,8 @@ type Block struct {
 	// Sealed lists the batches that this block sealed, and Executed those that it included.
 	Sealed   []*payout.Batch
 	Executed []*payout.Batch
+	// Outstanding lists the batches that the ledger has yet to execute after the block, oldest first.
+	Outstanding []*payout.Batch
 	// Outcomes is nil unless the block extended the outcome chain.
 	Outcomes *Outcomes
 	// Exposure is the limit and the funds that it bounds, after the block.

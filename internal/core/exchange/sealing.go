@@ -17,6 +17,7 @@ func (x *executor) sealBatches(isRotationDue bool) {
 		request.AreOutcomesDue = x.outcomes.isBatchDue && x.checkpoint.Height%x.registry.Profile().CountBlocks(outcomeBatchIntervalMs) == 0
 	}
 	x.events.Sealed = x.outbox.Seal(request)
+	x.events.Outstanding = x.outbox.Outstanding()
 	if len(x.events.Sealed) > 0 {
 		x.outcomes.isBatchDue = false
 	}

@@ -95,6 +95,9 @@ func (n *Node) Resume() {
 	n.isPaused = false
 }
 
+// GetPID returns the id of the node's latest process. The node must have started.
+func (n *Node) GetPID() int { return n.process.command.Process.Pid }
+
 // HasStarted reports whether the node has ever had a process.
 func (n *Node) HasStarted() bool { return n.process != nil }
 

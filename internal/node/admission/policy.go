@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -65,16 +66,18 @@ type Policy struct {
 	// awaited wakes Run.
 	awaited wait.Signal
 
-	mutex      sync.Mutex
-	shares     [classCount]*Share
-	sampleTime time.Time
-	delays     Delays
+	mutex        sync.Mutex
+	shares       [classCount]*Share
+	backpressure *Backpressure
+	sampleTime   time.Time
+	delays       Delays
 }
 
 // NewPolicy returns a Policy. It calls no callback of AwaitCredit until it is used again or runs.
 func NewPolicy(options Options) *Policy {
 	interval := time.Duration(options.Profile.IntervalMs()) * time.Millisecond
 	p := &Policy{getDelays: options.GetDelays, retryWaitMax: max(interval, time.Second), awaited: wait.NewSignal()}
+	p.backpressure = NewBackpressure(options.Profile, time.Now())
 	bytesPerSecond := float64(options.RequestsPerSecondMax) * orderBytesPerRequest
 	// The request limit of each address bounds reads, so their limit here only scales the burst.
 	const readsPerSecondMax = 1e6
@@ -139,6 +142,9 @@ func (p *Policy) Admit(class Class, client string, cost, overdraft float64) *Ref
 	share := p.shares[class]
 	if share.GetBalance(client) > -overdraft {
 		share.Charge(client, cost)
+		if class == ClassOrder {
+			p.backpressure.RecordOrders(cost)
+		}
 		return nil
 	}
 	// The jitter keeps the clients with a long wait from returning together.
@@ -166,6 +172,23 @@ func (p *Policy) LimitOrders(bytesPerSecond float64) {
 	p.lock()
 	defer p.mutex.Unlock()
 	p.shares[ClassOrder].LimitTotal(bytesPerSecond)
+}
+
+// ObserveBlock passes each new head to the Backpressure, which caps the orders of all clients together.
+func (p *Policy) ObserveBlock(block *event.Block) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previousLimit := p.backpressure.GetLimit()
+	if p.backpressure.ObserveBlock(block, time.Now()); p.backpressure.GetLimit() != previousLimit {
+		p.shares[ClassOrder].LimitTotal(p.backpressure.GetLimit())
+	}
+}
+
+// GetOrderLimit is Backpressure.GetLimit.
+func (p *Policy) GetOrderLimit() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.backpressure.GetLimit()
 }
 
 // GetAdmittedShare is Share.GetAdmittedShare for orders.

@@ -52,6 +52,7 @@ func (s *Server) trackTransactions(ctx context.Context) {
 		if s.options.IsGateway && s.options.Backend.GetStatus().State == api.StateLive {
 			s.gateway.Activate()
 		}
+		s.policy.ObserveBlock(update.Block.Block)
 		panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(update) })
 		s.traders.hub.WakeSessions()
 		silenceTimer.Reset(s.getSilenceMax() + viewLifetime) // The sessions then report that the node is stale.

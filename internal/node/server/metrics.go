@@ -87,6 +87,9 @@ func (s *Server) newGatewayCollectors() []prometheus.Collector {
 			Name: "kaldera_api_admitted_share", Help: "The share of the active clients whose orders do not wait for credit.",
 		}, s.policy.GetAdmittedShare),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kaldera_api_order_bytes_per_second_max", Help: "The rate of orders that the node admits while signers lag; otherwise infinite.",
+		}, s.policy.GetOrderLimit),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kaldera_trader_streams", Help: "Open trader streams.",
 		}, func() float64 { return float64(s.traders.openCount.Load()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{

@@ -22,6 +22,7 @@ var faultsByName = map[string]func(*localNetwork, context.Context) error{
 	"kill-leader":    (*localNetwork).DestroyLedgerLeader,
 	"lose-region":    (*localNetwork).loseRegion,
 	"kill-signers":   (*localNetwork).killSigners,
+	"starve-signers": (*localNetwork).starveSigners,
 	faultCutRegion:   (*localNetwork).cutRegion,
 	BidsForCrash:     (*localNetwork).crashMarket,
 	faultBankRun:     (*localNetwork).wipeRegion,

@@ -57,6 +57,12 @@ function SignerNotices({ signers }: { signers: wire.Signers }): VNode {
           lost.
         </Notice>
       )}
+      {status.value?.settlement?.concentrations?.map(({ kind, name, basis_points: basisPoints }) => (
+        <Notice key={`${kind} ${name}`} tone="warning">
+          Signers with {basisPoints / 100}% of the weight have declared the {kind} <UntrustedText text={name} />. Losing
+          it would stop payouts.
+        </Notice>
+      ))}
       {signers.pending && (
         <Notice tone="neutral">
           A rotation to {formatCount(signers.pending.signer_count, "signer")} is in progress.
@@ -163,6 +169,10 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
           {returnHeight > height && <p class="hint">until {formatInteger(returnHeight)} or later</p>}
         </span>
       ),
+    },
+    {
+      header: "Location",
+      renderCell: ({ region, provider }) => <UntrustedText text={[region, provider].filter(Boolean).join(", ")} />,
     },
     {
       header: "Endpoint",

@@ -1,0 +1,111 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// journal/backpressure.md has the measurements behind these values.
+const (
+	// lateBlocksMin missed blocks make a batch late. A fork, posted signatures or waiting for finality cost fewer.
+	lateBlocksMin = 4
+	// The limit falls by lagDecrease in each block that raises the lag, and by backlogDecrease while a long lag only lasts.
+	lagDecrease, backlogDecrease = 0.75, 0.95
+	// orderBytesPerSecondMin is what the clients of each node get although signers withhold: about 400 orders a second.
+	orderBytesPerSecondMin = 64 << 10
+	// After recoveryMs of punctual batches, or recoveryBlocksMin, the limit is e times higher. The exponent grows with the
+	// square of that time, so the limit stays near the signers' capacity for a while, but ends soon after its cause.
+	recoveryMs, recoveryBlocksMin = 5 * ledger.SecondMs, 6
+	// unusedLimitFactor times the admitted rate is a limit that restricts nobody.
+	unusedLimitFactor = 4
+	// Signers that execute no batch for outageMs are absent, and fewer orders would not help them.
+	outageMs = 30 * ledger.SecondMs
+	// rateDecay is the part of the admitted rate's samples that each block keeps.
+	rateDecay = 0.75
+	// missedHeightsMax bounds the measured lag.
+	missedHeightsMax = 1024
+)
+
+// Backpressure limits the new orders of one node while custody's batches are late. Signers must replay a block before they can
+// sign its batch, so only smaller blocks let slow ones catch up. Every node sees the same batches, and so lowers its own rate in
+// the same proportion. It takes time as an input, and is not safe for concurrent use.
+type Backpressure struct {
+	outageBlocks   int
+	recoveryBlocks float64
+
+	// missedHeights lists the blocks that had room for the oldest outstanding batch, and follow the block that sealed it.
+	missedHeights []uint64
+	// idleBlocks counts the blocks since a batch executed or none was outstanding, and punctualBlocks those since one was nearly late.
+	idleBlocks, punctualBlocks int
+	// admittedBytes over admittedSeconds is the recent rate of orders.
+	admittedBytes, admittedSeconds float64
+	blockTime                      time.Time
+	limit                          float64
+}
+
+// NewBackpressure returns a Backpressure without a limit.
+func NewBackpressure(profile ledger.Profile, now time.Time) *Backpressure {
+	return &Backpressure{
+		outageBlocks: int(profile.CountBlocks(outageMs)), recoveryBlocks: float64(max(recoveryBlocksMin, profile.CountBlocks(recoveryMs))),
+		blockTime: now, limit: math.Inf(1),
+	}
+}
+
+// RecordOrders counts orders that the node has admitted.
+func (b *Backpressure) RecordOrders(sizeBytes float64) { b.admittedBytes += sizeBytes }
+
+// GetLimit returns the bytes of orders that the node may admit in one second, or infinity.
+func (b *Backpressure) GetLimit() float64 { return b.limit }
+
+// ObserveBlock updates the limit for a new head. Forks and gaps are allowed.
+func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time) {
+	b.admittedSeconds += now.Sub(b.blockTime).Seconds()
+	admittedRate := b.admittedBytes / max(b.admittedSeconds, time.Millisecond.Seconds())
+	b.admittedBytes, b.admittedSeconds, b.blockTime = rateDecay*b.admittedBytes, rateDecay*b.admittedSeconds, now
+
+	previousLag := len(b.missedHeights)
+	lag := b.updateLag(block)
+	if b.idleBlocks > b.outageBlocks {
+		lag = 0
+	}
+	if b.punctualBlocks++; lag >= lateBlocksMin-1 {
+		b.punctualBlocks = 0
+	}
+	switch {
+	case lag < lateBlocksMin:
+		b.limit *= math.Exp(float64(2*b.punctualBlocks+1) / (b.recoveryBlocks * b.recoveryBlocks))
+		if b.limit > unusedLimitFactor*max(admittedRate, orderBytesPerSecondMin) {
+			b.limit = math.Inf(1)
+		}
+	case lag > previousLag:
+		b.limit = max(orderBytesPerSecondMin, lagDecrease*min(b.limit, admittedRate))
+	case lag == previousLag && lag > 2*lateBlocksMin:
+		b.limit = max(orderBytesPerSecondMin, backlogDecrease*min(b.limit, admittedRate))
+	}
+}
+
+// updateLag returns the number of blocks that the oldest outstanding batch has missed. A block whose transfer slots custody has
+// filled does not count, because a backlog of payouts says nothing about the signers.
+func (b *Backpressure) updateLag(block *event.Block) int {
+	if b.idleBlocks++; len(block.Executed) > 0 || len(block.Outstanding) == 0 {
+		b.idleBlocks = 0
+	}
+	if len(block.Outstanding) == 0 {
+		b.missedHeights = b.missedHeights[:0]
+		return 0
+	}
+	oldest := block.Outstanding[0]
+	sealedHeight, transferCount := oldest.Transaction.Anchor.Height, len(oldest.Payouts)
+	for _, executed := range block.Executed {
+		transferCount += len(executed.Payouts)
+	}
+	b.missedHeights = slices.DeleteFunc(b.missedHeights, func(height uint64) bool { return height <= sealedHeight || height >= block.Height })
+	if sealedHeight < block.Height && transferCount <= ledger.TransfersPerBlockMax {
+		b.missedHeights = append(b.missedHeights[max(0, len(b.missedHeights)+1-missedHeightsMax):], block.Height)
+	}
+	return len(b.missedHeights)
+}
