@@ -19,10 +19,20 @@ type Hash [sha256.Size]byte
 func ComputeDigest(kind string, chainID ChainID, fields ...[]byte) Hash {
 	preimage := codec.AppendBytes(make([]byte, 0, 256), kind)
 	preimage = codec.AppendBytes(preimage, chainID)
+	hasher := sha256.New()
 	for _, field := range fields {
-		preimage = codec.AppendBytes(preimage, field)
+		if preimage = codec.AppendCount(preimage, len(field)); len(field) <= cap(preimage)-len(preimage) {
+			preimage = append(preimage, field...)
+		} else { // A copy of a long field would cost as much as hashing it.
+			hasher.Write(preimage)
+			hasher.Write(field)
+			preimage = preimage[:0]
+		}
 	}
-	return sha256.Sum256(preimage)
+	hasher.Write(preimage)
+	var digest Hash
+	hasher.Sum(digest[:0])
+	return digest
 }
 
 // IsZero reports whether h is the zero value, which stands for no hash.

@@ -61,9 +61,7 @@ func (b *Book) runLevelPass(work *batch) {
 	dense.ProcessInStages(0, work.count,
 		func(step int) {
 			entry := work.getEntry(step)
-			dense.Prefetch(&b.getNode(entry.slot).inLevel)
-			dense.Prefetch(&b.getNode(entry.inLevel.older).inLevel)
-			dense.Prefetch(&b.getNode(entry.inLevel.newer).inLevel)
+			b.prefetchLinks(entry.slot, entry.inLevel)
 			if work.isUndo {
 				b.levels.idByKey.Prefetch(dense.ComputeHash(entry.getLevelKey()))
 			}
@@ -85,12 +83,20 @@ func (b *Book) runAccountPass(work *batch) {
 		func(step int) {
 			entry := work.getEntry(step)
 			b.accounts.lists.PrefetchHeaders(int(entry.Account), 1)
-			dense.Prefetch(&b.getNode(entry.slot).inAccount)
-			dense.Prefetch(&b.getNode(entry.inAccount.older).inAccount)
-			dense.Prefetch(&b.getNode(entry.inAccount.newer).inAccount)
+			if work.isUndo || entry.inAccount != (links{}) {
+				b.prefetchLinks(entry.slot, entry.inAccount)
+			}
 		},
 		func(step int) { b.accounts.lists.PrefetchValues(int(work.getEntry(step).Account)) },
 		func(step int) { b.updateAccountLists(work.getEntry(step), work.isUndo) })
+}
+
+func (b *Book) prefetchLinks(slot Slot, neighbours links) {
+	for _, linked := range [...]Slot{slot, neighbours.older, neighbours.newer} {
+		if linked != NoSlot {
+			dense.Prefetch(&b.getNode(linked).nodeLinks)
+		}
+	}
 }
 
 func (b *Book) runIDPass(work *batch) {

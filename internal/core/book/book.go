@@ -27,6 +27,10 @@ type Book struct {
 // node is the content of one slot and its position in the indexes. That position is undefined for an empty slot.
 type node struct {
 	Order
+	nodeLinks
+}
+
+type nodeLinks struct {
 	level levelID
 	// inLevel links the orders at one price, and inAccount those of one account in one market.
 	inLevel   links

@@ -64,6 +64,11 @@ func (l *ladder) insertAt(pageIndex, offset int, rank uint64, id levelID) {
 func (l *ladder) removeAt(pageIndex, offset int) {
 	page := l.pages[pageIndex]
 	page.copyTail(offset, page, offset+1)
+	if pageIndex == 0 && page.length == 0 && len(l.pages) > 1 { // A sweep would otherwise move every pointer for each page.
+		l.pages[0] = nil
+		l.pages, l.separators = l.pages[1:], l.separators[1:]
+		return
+	}
 	if page.length <= ladderPageLength/2 {
 		l.mergeIfSparse(pageIndex)
 		l.mergeIfSparse(pageIndex - 1)
@@ -91,6 +96,16 @@ func (l *ladder) findFirst() (id levelID, found bool) {
 		return 0, false
 	}
 	return l.pages[0].ids[0], true
+}
+
+// appendFirst appends the first count levels, or all if there are fewer.
+func (l *ladder) appendFirst(ids []levelID, count int) []levelID {
+	for pageIndex := 0; pageIndex < len(l.pages) && count > 0; pageIndex++ {
+		page := l.pages[pageIndex]
+		ids = append(ids, page.ids[:min(count, page.length)]...)
+		count -= page.length
+	}
+	return ids
 }
 
 // listBelow returns some of the levels that immediately precede rank, in ascending order, and at least one if any does.

@@ -7,6 +7,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// levelsPerPrefetch levels are loaded at once by the loops that visit many.
+const levelsPerPrefetch = 16
+
 // levelID is an index into levelTable.levels. No result depends on its value.
 type levelID uint32
 
@@ -139,7 +142,6 @@ func (b *Book) CountEmptyLevels() int { return len(b.levels.emptiedIDs) }
 // FreeEmptyLevels makes the memory of the levels without orders available to new levels. No result depends on it, and it
 // may run concurrently with ComputeRoot.
 func (b *Book) FreeEmptyLevels() {
-	const levelsPerPrefetch = 16
 	table := b.levels
 	for ids := range slices.Chunk(table.emptiedIDs, levelsPerPrefetch) {
 		table.prefetchLevels(ids)

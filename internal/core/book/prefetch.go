@@ -63,10 +63,7 @@ func (b *Book) PrefetchRecords(p *Prediction) {
 // PrefetchNeighbours loads the list elements that the removal and the insertion relink.
 func (b *Book) PrefetchNeighbours(p *Prediction) {
 	if removed := b.getNode(p.removedSlot); !removed.isEmpty() {
-		dense.Prefetch(&b.getNode(removed.inLevel.older).inLevel)
-		dense.Prefetch(&b.getNode(removed.inLevel.newer).inLevel)
-		dense.Prefetch(&b.getNode(removed.inAccount.older).inAccount)
-		dense.Prefetch(&b.getNode(removed.inAccount.newer).inAccount)
+		b.prefetchLinkedNodes(removed)
 		dense.Prefetch(b.levels.get(removed.level))
 	}
 	if p.insertedHash != 0 {
@@ -77,33 +74,79 @@ func (b *Book) PrefetchNeighbours(p *Prediction) {
 	}
 }
 
-// PrefetchRemoval and then PrefetchAccountLists load everything that removing the order in slot modifies.
-func (b *Book) PrefetchRemoval(slot Slot) {
-	b.slotByID.Prefetch(dense.ComputeHash(b.Get(slot).getKey()))
-	b.accounts.lists.PrefetchHeaders(int(b.Get(slot).Account), 1)
-	b.PrefetchNeighbours(&Prediction{removedSlot: slot})
+// PrefetchCountMax is the number of orders whose cache misses one call of PrefetchRemovals overlaps.
+const PrefetchCountMax = 32
+
+// PrefetchRemovals loads everything that removing up to PrefetchCountMax orders modifies.
+//
+// A prefetch that misses the TLB blocks the processor until the page is found, unless others follow within a few instructions.
+// So each structure has its own short loop (journal/mass-closures.md).
+func (b *Book) PrefetchRemovals(slots []Slot) {
+	for _, slot := range slots {
+		dense.Prefetch(b.getNode(slot))
+	}
+	var hashes [PrefetchCountMax]dense.KeyHash
+	for index, slot := range slots {
+		hashes[index] = dense.ComputeHash(b.Get(slot).getKey())
+	}
+	for _, hash := range hashes[:len(slots)] {
+		b.slotByID.Prefetch(hash)
+	}
+	for _, slot := range slots {
+		node := b.getNode(slot)
+		b.accounts.lists.PrefetchHeaders(int(node.Account), 1)
+		dense.Prefetch(b.levels.get(node.level))
+	}
+	for _, slot := range slots {
+		b.prefetchLinkedNodes(b.getNode(slot))
+	}
+	for _, slot := range slots {
+		b.PrefetchAccountLists(b.Get(slot).Account)
+	}
+}
+
+func (b *Book) prefetchLinkedNodes(node *node) {
+	for _, neighbour := range [...]Slot{node.inLevel.older, node.inLevel.newer, node.inAccount.older, node.inAccount.newer} {
+		if neighbour != NoSlot {
+			dense.Prefetch(&b.getNode(neighbour).nodeLinks)
+		}
+	}
 }
 
 // PrefetchAccountLists loads the ends of the lists of account's orders.
 func (b *Book) PrefetchAccountLists(account AccountID) { b.accounts.lists.PrefetchValues(int(account)) }
 
-// PredictMakers returns the two orders that trade after the best one of side, or NoSlot, and loads the third
-// and the level after its own. If it precedes each removal of the best order, it reads only loaded memory.
-func (b *Book) PredictMakers(market protocol.MarketID, side protocol.Side) (first, second Slot) {
-	var slots [4]Slot
-	count := 0
-	for id := range b.levels.ladders[market][side].all() {
-		if count == len(slots) {
-			dense.Prefetch(b.levels.get(id))
-			break
-		}
-		slots[count] = b.levels.get(id).oldest
-		for count++; count < len(slots) && b.getNode(slots[count-1]).inLevel.newer != NoSlot; count++ {
-			slots[count] = b.getNode(slots[count-1]).inLevel.newer
+// AppendBest appends the orders of one side in priority order, until slots is full or has PrefetchCountMax more.
+func (b *Book) AppendBest(slots []Slot, market protocol.MarketID, side protocol.Side) []Slot {
+	countMax := min(PrefetchCountMax, cap(slots)-len(slots))
+	ids := b.levels.ladders[market][side].appendFirst(make([]levelID, 0, PrefetchCountMax), countMax)
+	for _, id := range ids {
+		dense.Prefetch(b.levels.get(id))
+	}
+	orderCount := 0
+	for index := 0; index < len(ids) && orderCount < countMax; index++ {
+		level := b.levels.get(ids[index])
+		dense.Prefetch(b.getNode(level.oldest))
+		orderCount += int(level.orderCount)
+	}
+	for _, id := range ids {
+		for slot := b.levels.get(id).oldest; slot != NoSlot; slot = b.getNode(slot).inLevel.newer {
+			if slots, countMax = append(slots, slot), countMax-1; countMax == 0 {
+				return slots
+			}
 		}
 	}
-	dense.Prefetch(b.getNode(slots[3]))
-	return slots[1], slots[2]
+	return slots
+}
+
+// prefetchNewest loads the newest order of each of ids.
+func (b *Book) prefetchNewest(ids []levelID) {
+	for _, id := range ids {
+		dense.Prefetch(b.levels.get(id))
+	}
+	for _, id := range ids {
+		dense.Prefetch(b.getNode(b.levels.get(id).newest))
+	}
 }
 
 // prefetchLevels loads what FreeEmptyLevels reads for each of ids.
@@ -111,9 +154,13 @@ func (t *levelTable) prefetchLevels(ids []levelID) {
 	for _, id := range ids {
 		dense.Prefetch(t.get(id))
 	}
+	hashes := make([]dense.KeyHash, 0, levelsPerPrefetch)
 	for _, id := range ids {
 		if level := t.get(id); level.orderCount == 0 {
-			t.idByKey.Prefetch(dense.ComputeHash(level.levelKey))
+			hashes = append(hashes, dense.ComputeHash(level.levelKey))
 		}
+	}
+	for _, hash := range hashes {
+		t.idByKey.Prefetch(hash)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math"
 
-	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -26,7 +25,7 @@ func (b *Book) FindBest(market protocol.MarketID, side protocol.Side) Slot {
 
 // FindWorst returns the newest order at the worst price of one side of a market, or NoSlot.
 func (b *Book) FindWorst(market protocol.MarketID, side protocol.Side) Slot {
-	return b.findNewestBelow(&b.levels.ladders[market][side], math.MaxUint64)
+	return b.findNewestOfLast(b.levels.ladders[market][side].listBelow(math.MaxUint64))
 }
 
 // FindNextBetter returns the order that trades immediately before the one in slot, or NoSlot.
@@ -35,26 +34,22 @@ func (b *Book) FindNextBetter(slot Slot) Slot {
 	if node.inLevel.older != NoSlot {
 		return node.inLevel.older
 	}
-	return b.findNewestBelow(&b.levels.ladders[node.Market][node.Side], computeRank(node.Side, node.Price))
+	ids := b.levels.ladders[node.Market][node.Side].listBelow(computeRank(node.Side, node.Price))
+	if len(ids)%levelsPerPrefetch == 0 { // Callers usually continue to the better levels.
+		b.prefetchNewest(ids[max(0, len(ids)-levelsPerPrefetch):])
+	}
+	return b.findNewestOfLast(ids)
 }
 
-// findNewestBelow returns the newest order of the level that precedes rank, or NoSlot. Its callers usually continue
-// to the better levels, so it runs one stage of prefetching for each of two.
-func (b *Book) findNewestBelow(levels *ladder, rank uint64) Slot {
-	const prefetchDistance = 3
-	ids := levels.listBelow(rank)
-	last := len(ids) - 1
-	if last < 0 {
+func (b *Book) findNewestOfLast(ids []levelID) Slot {
+	if len(ids) == 0 {
 		return NoSlot
 	}
-	dense.Prefetch(b.levels.get(ids[max(0, last-2*prefetchDistance)]))
-	dense.Prefetch(b.getNode(b.levels.get(ids[max(0, last-prefetchDistance)]).newest))
-	return b.levels.get(ids[last]).newest
+	return b.levels.get(ids[len(ids)-1]).newest
 }
 
 // AppendNextBetter appends the order in slot and the results of FindNextBetter, until slots is full or the side ends.
 func (b *Book) AppendNextBetter(slots []Slot, slot Slot) []Slot {
-	const levelsPerPrefetch = 32
 	var ids []levelID
 	for slot != NoSlot && len(slots) < cap(slots) {
 		slots = append(slots, slot)
@@ -64,10 +59,8 @@ func (b *Book) AppendNextBetter(slots []Slot, slot Slot) []Slot {
 		}
 		if len(ids) == 0 {
 			ids = b.levels.ladders[node.Market][node.Side].listBelow(computeRank(node.Side, node.Price))
-			ids = ids[max(0, len(ids)-levelsPerPrefetch):]
-			dense.ProcessInStages(0, len(ids),
-				func(index int) { dense.Prefetch(b.levels.get(ids[index])) },
-				func(index int) { dense.Prefetch(b.getNode(b.levels.get(ids[index]).newest)) })
+			ids = ids[max(0, len(ids)-PrefetchCountMax):]
+			b.prefetchNewest(ids)
 		}
 		if last := len(ids) - 1; last >= 0 {
 			slot, ids = b.levels.get(ids[last]).newest, ids[:last]

@@ -46,6 +46,21 @@ func Reserve[List ~[]T, T any](list List) List {
 	return list
 }
 
+// Grow returns a copy of list with capacity for addedCount more elements. It multiplies the capacity by 8 up to
+// likelyLengthMax, and by 1.25 beyond, so all copies together move few elements and little stays unused.
+//
+// Every core writes a part of the new memory, because its page faults can take longer than computing the elements.
+func Grow[T any](list []T, addedCount, likelyLengthMax int) []T {
+	const elementsPerTask = 1 << 14
+	length := len(list)
+	grown := make([]T, max(length+addedCount, length+length/4, min(8*length, likelyLengthMax)))
+	ProcessInParallel(len(grown), elementsPerTask, func(first, end int) {
+		copiedCount := copy(grown[first:end], list[min(first, length):])
+		clear(grown[first+copiedCount : end])
+	})
+	return grown[:length]
+}
+
 // AppendElement extends list by one element and returns it. The caller must set all of its fields.
 //
 // Appending a composite literal builds it on the stack and copies it with wider loads, which wait until all

@@ -2,6 +2,7 @@ package dense
 
 import (
 	"math/rand/v2"
+	"runtime/debug"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/hugepage"
@@ -26,4 +27,21 @@ func BenchmarkCacheMiss(b *testing.B) {
 			line = lines[line][0]
 		}
 	})
+}
+
+// BenchmarkFirstWrite times the page faults of 64 MiB that the process has returned to the system, as it has the memory for
+// the events of an exceptional block.
+func BenchmarkFirstWrite(b *testing.B) {
+	hugepage.AdviseHeap()
+	const sizeBytes = 64 << 20
+	b.SetBytes(sizeBytes)
+	for b.Loop() {
+		b.StopTimer()
+		debug.FreeOSMemory()
+		b.StartTimer()
+		memory := make([]byte, sizeBytes)
+		for offset := 0; offset < sizeBytes; offset += 64 {
+			memory[offset] = 1
+		}
+	}
 }

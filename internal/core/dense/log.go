@@ -25,15 +25,32 @@ func (l *Log[T]) At(index int) *T {
 
 // Append adds one entry and returns it. The caller must set all of its fields.
 func (l *Log[T]) Append() *T {
-	l.Grow(1)
+	if l.length == len(l.chunks)*logChunkLength {
+		l.addChunks(1 + len(l.chunks)/8)
+	}
+	l.length++
 	return l.At(l.length - 1)
 }
 
 // Grow adds count entries. The caller must set all of their fields.
 func (l *Log[T]) Grow(count int) {
-	for l.length += count; len(l.chunks)*logChunkLength < l.length; {
-		l.chunks = append(l.chunks, make([]T, logChunkLength))
+	l.length += count
+	if missingCount := (l.length+logChunkLength-1)/logChunkLength - len(l.chunks); missingCount > 0 {
+		l.addChunks(missingCount)
 	}
+}
+
+// addChunks divides the page faults of many chunks among the cores.
+func (l *Log[T]) addChunks(count int) {
+	const chunksPerTask = 16
+	l.chunks = append(l.chunks, make([][]T, count)...)
+	added := l.chunks[len(l.chunks)-count:]
+	ProcessInParallel(count, chunksPerTask, func(first, end int) {
+		for index := first; index < end; index++ {
+			added[index] = make([]T, logChunkLength)
+			clear(added[index])
+		}
+	})
 }
 
 // Truncate removes the entries at or above length, and keeps their memory.

@@ -48,6 +48,8 @@ type executor struct {
 	expectedEventCount int
 	// cancelledSlots is a buffer for cancelAccountOrders.
 	cancelledSlots []book.Slot
+	// makerPrefetches is indexed by market and side.
+	makerPrefetches [protocol.MarketsMax][2]makerPrefetch
 	// fees sums this block's trading fees by asset, until the registry takes them.
 	fees [protocol.AssetsMax]uint64
 	// failedVisitCounts counts the resting orders that each account's failed FOK orders have reached.

@@ -13,15 +13,18 @@ type workLimits struct {
 	allowanceCount int
 	// trimCount is how far trimOrders lowers the number of orders below that of the parent block.
 	trimCount int
+	// concurrentClosureCountMin is the number of orders from which closeOrders uses every core. No result depends on it.
+	concurrentClosureCountMin int
 	workLimitsV2
 }
 
 var blockWorkLimits = workLimits{
-	switchCount:      32_768,
-	failedVisitCount: 1_048_576,
-	allowanceCount:   16_384,
-	trimCount:        32_768,
-	workLimitsV2:     blockWorkLimitsV2,
+	switchCount:               32_768,
+	failedVisitCount:          1_048_576,
+	allowanceCount:            16_384,
+	trimCount:                 32_768,
+	concurrentClosureCountMin: 1_024,
+	workLimitsV2:              blockWorkLimitsV2,
 }
 
 func (l *workLimits) computeAllowance(operationCount int) int {

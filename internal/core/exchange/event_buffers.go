@@ -1,6 +1,9 @@
 package exchange
 
-import "github.com/kaldera-market/kaldera/internal/core/event"
+import (
+	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+)
 
 // Consumers read a block's events as slices, so those cannot grow in chunks. They are sized for an ordinary block, and
 // grow in few steps toward what closing the whole book would need.
@@ -17,22 +20,13 @@ func (x *executor) reserveEvents(operationCount int) {
 // reserveOrderEvents makes room for count more order events.
 func (x *executor) reserveOrderEvents(count int) {
 	if count > cap(x.events.Orders)-len(x.events.Orders) {
-		x.events.Orders = growList(x.events.Orders, count+x.expectedEventCount, x.initialOrderCount+x.expectedEventCount)
+		x.events.Orders = dense.Grow(x.events.Orders, count+max(0, x.expectedEventCount-len(x.events.Orders)), x.initialOrderCount+x.expectedEventCount)
 	}
 }
 
 // reserveTradeEvent makes room for one more trade.
 func (x *executor) reserveTradeEvent() {
 	if len(x.events.Trades) == cap(x.events.Trades) {
-		x.events.Trades = growList(x.events.Trades, 1, x.initialOrderCount+x.expectedEventCount)
+		x.events.Trades = dense.Grow(x.events.Trades, 1, x.initialOrderCount+x.expectedEventCount)
 	}
-}
-
-// growList returns a copy of list with room for addedCount more. It multiplies the capacity by 4 up to likelyLengthMax, and
-// by 1.25 beyond, so all copies together move few elements, and a block that closes every order leaves little unused.
-func growList[T any](list []T, addedCount, likelyLengthMax int) []T {
-	length := len(list)
-	grown := make([]T, length, max(length+addedCount, length+length/4, min(4*length, likelyLengthMax)))
-	copy(grown, list)
-	return grown
 }

@@ -40,26 +40,25 @@ func (x *executor) evictBids() {
 
 func (x *executor) queueLimitRefunds(refunds []holding) {
 	const refundsPerTask = 256
-	payouts := make([]payout.Payout, len(refunds))
+	queuedCount := len(x.events.Queued)
+	x.events.Queued = dense.Grow(x.events.Queued, len(refunds), 0)[:queuedCount+len(refunds)]
+	queued := x.events.Queued[queuedCount:]
 	height := x.checkpoint.Height
 	dense.ProcessInParallel(len(refunds), refundsPerTask, func(first, end int) {
-		for offset, refund := range refunds[first:end] {
-			x.accounts.balances.PrefetchHeaders(int(refunds[min(first+offset+prefetchDistance, end-1)].account), 1)
-			owner := x.accounts.getOwner(refund.account)
-			coin := protocol.AssetID(refund.coin)
-			payouts[first+offset] = payout.Payout{
+		prefetchOwner := func(index int) { x.accounts.balances.PrefetchHeaders(int(refunds[index].account), 1) }
+		dense.ProcessInStages(first, end, prefetchOwner, func(index int) {
+			owner, coin := x.accounts.getOwner(refunds[index].account), protocol.AssetID(refunds[index].coin)
+			queued[index] = event.QueuedPayout{Cause: event.NoCause, Payout: payout.Payout{
 				ID:   protocol.ComputeLimitRefundID(x.chainID, height, owner, coin),
 				Kind: protocol.LimitRefund, Owner: owner, To: owner, Asset: coin,
-				Amount: refund.amount, CauseHeight: height,
-			}
-		}
+				Amount: refunds[index].amount, CauseHeight: height,
+			}}
+		})
 	})
-	payouts = x.outbox.EnqueueLimitRefunds(payouts)
-	queuedCount := len(x.events.Queued)
-	x.events.Queued = growList(x.events.Queued, len(payouts), 0)[:queuedCount+len(payouts)]
-	dense.ProcessInParallel(len(payouts), refundsPerTask, func(first, end int) {
+	sorted := x.outbox.EnqueueLimitRefunds(len(queued), func(index int) *payout.Payout { return &queued[index].Payout })
+	dense.ProcessInParallel(len(sorted), refundsPerTask, func(first, end int) {
 		for index := first; index < end; index++ {
-			x.events.Queued[queuedCount+index] = event.QueuedPayout{Cause: event.NoCause, Payout: payouts[index]}
+			queued[index].Payout = sorted[index]
 		}
 	})
 }

@@ -99,17 +99,19 @@ func (p *evictionPlan) addCandidates(held *coinAmounts, valueMax uint64) {
 	keys := make([]holdingKey, 0, keysPerPrefetch)
 	for p.limit.sumValues(held) > valueMax {
 		if len(p.candidates)+keysPerPrefetch > cap(p.candidates) {
-			p.candidates = growList(p.candidates, keysPerPrefetch, p.book.Len()+keysPerPrefetch)
-			p.holdings = slices.Grow(p.holdings, cap(p.candidates)-len(p.candidates))
+			p.candidates = dense.Grow(p.candidates, keysPerPrefetch, p.book.Len()+keysPerPrefetch)
+			p.holdings = dense.Grow(p.holdings, cap(p.candidates)-len(p.candidates), 0)
 			p.holdingIndexes.Reserve(cap(p.holdings))
 		}
 		for keys = keys[:0]; len(keys) < keysPerPrefetch && p.limit.sumValues(held) > valueMax; {
 			slot := p.remainingBids.takeNext()
 			coin, amount := p.computeOrderHold(p.book.Get(slot))
 			keys = append(keys, holdingKey{p.book.Get(slot).Account, uint32(coin)})
-			p.holdingIndexes.Prefetch(dense.ComputeHash(keys[len(keys)-1]))
 			p.candidates = append(p.candidates, candidateBid{amount: amount, slot: slot, coin: coin})
 			held[coin] -= amount
+		}
+		for _, key := range keys {
+			p.holdingIndexes.Prefetch(dense.ComputeHash(key))
 		}
 		for offset, key := range keys {
 			p.addToHolding(&p.candidates[len(p.candidates)-len(keys)+offset], key)

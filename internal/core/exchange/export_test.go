@@ -1,7 +1,7 @@
 package exchange
 
 // SetWorkLimits sets every shared budget to count and each operation's allowance to its minimum, so that a
-// few orders exhaust them.
+// few orders exhaust them. Every closure of a list of orders then takes the path of a long list.
 func (s *State) SetWorkLimits(count int) {
 	s.workLimits = workLimits{
 		switchCount: 1, failedVisitCount: count, trimCount: count,

@@ -32,6 +32,9 @@ func (x *executor) replaceLadder(request *protocol.ReplaceLadder) protocol.Reaso
 	x.closeOrders(closed, protocol.ReasonReplaced)
 	result.ClosedCount = len(closed)
 	for index := range result.Outcomes {
+		if index%book.PrefetchCountMax == 0 {
+			x.prefetchQuotes(request, result.Outcomes, index)
+		}
 		if result.Outcomes[index].Status == protocol.QuotePlaced {
 			result.Outcomes[index] = x.placeQuote(request.GetOrder(index))
 		}

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -17,24 +19,25 @@ func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) {
 // closeOrders has the result of closeOrder for each of slots. The balances, the events and each index of the book depend only
 // on the list of orders, so many orders are closed in concurrent passes (journal/mass-closures.md).
 func (x *executor) closeOrders(slots []book.Slot, cancelReason protocol.Reason) {
-	const batchLengthMin = 8
-	if len(slots) < batchLengthMin {
-		for _, slot := range slots {
-			x.prefetchRemoval(slot)
-		}
-		for _, slot := range slots {
-			x.prefetchAccountLists(x.book.Get(slot).Account)
-		}
-		for _, slot := range slots {
-			x.closeOrder(slot, cancelReason)
+	const eventsPerTask = 4096
+	if len(slots) < x.workLimits.concurrentClosureCountMin {
+		for batch := range slices.Chunk(slots, book.PrefetchCountMax) {
+			x.prefetchRemovals(batch)
+			for _, slot := range batch {
+				x.closeOrder(slot, cancelReason)
+			}
 		}
 		return
 	}
 	x.book.RemoveAll(slots, func(removed *book.RemovedOrders) {
 		x.reserveOrderEvents(removed.Len())
-		dense.ProcessInStages(0, removed.Len(),
-			func(index int) { x.accounts.balances.PrefetchHeaders(int(removed.At(index).Account), 1) },
-			func(index int) { x.emitOrder(removed.At(index), cancelReason) })
+		emitted := x.events.Orders[len(x.events.Orders):][:removed.Len()]
+		x.events.Orders = x.events.Orders[:len(x.events.Orders)+len(emitted)]
+		dense.ProcessInParallel(len(emitted), eventsPerTask, func(first, end int) {
+			dense.ProcessInStages(first, end,
+				func(index int) { x.accounts.balances.PrefetchHeaders(int(removed.At(index).Account), 1) },
+				func(index int) { x.describeOrderEvent(&emitted[index], removed.At(index), cancelReason) })
+		})
 	}, func(removed *book.RemovedOrders) {
 		dense.ProcessInStages(0, removed.Len(),
 			func(index int) { x.accounts.balances.PrefetchHeaders(int(removed.At(index).Account), 1) },

@@ -250,14 +250,19 @@ func (s *State) computeOrderHold(order *book.Order) (protocol.AssetID, uint64) {
 // emitOrder records the state of order. cancelReason is ReasonNone unless its remainder is cancelled.
 // The result is valid until the next call.
 func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *event.Order {
+	x.reserveOrderEvents(1)
+	emitted := dense.AppendElement(&x.events.Orders)
+	x.describeOrderEvent(emitted, order, cancelReason)
+	return emitted
+}
+
+func (x *executor) describeOrderEvent(emitted *event.Order, order *book.Order, cancelReason protocol.Reason) {
 	status := event.OrderOpen
 	if order.Remaining == 0 {
 		status = event.OrderFilled
 	} else if cancelReason != protocol.ReasonNone {
 		status = event.OrderCancelled
 	}
-	x.reserveOrderEvents(1)
-	emitted := dense.AppendElement(&x.events.Orders)
 	*emitted = event.Order{Status: status, Reason: cancelReason}
 	emitted.Cause = x.cause
 	emitted.Owner = x.getOwner(order.Account)
@@ -265,7 +270,6 @@ func (x *executor) emitOrder(order *book.Order, cancelReason protocol.Reason) *e
 	emitted.Market, emitted.Side, emitted.Price = order.Market, order.Side, order.Price
 	emitted.Quantity, emitted.Remaining = order.Quantity, order.Remaining
 	emitted.TimeInForce, emitted.ExpiryHeight, emitted.ExpiryTimeMs = order.TimeInForce, order.ExpiryHeight, order.ExpiryTimeMs
-	return emitted
 }
 
 // getOwner returns the owner of account. For the sender's account it avoids a cache miss.

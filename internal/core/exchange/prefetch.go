@@ -34,23 +34,48 @@ func (x *executor) prefetchAhead(chunk []instruction, index int) {
 	}
 }
 
-// prefetchMakers precedes the removal of the best order of side. It runs one stage for each of the next ones.
+// prefetchQuotes loads what placing a batch of the quotes of request, from first on, modifies.
+func (x *executor) prefetchQuotes(request *protocol.ReplaceLadder, outcomes []protocol.QuoteOutcome, first int) {
+	predictions := make([]book.Prediction, 0, book.PrefetchCountMax)
+	for index := first; index < min(first+book.PrefetchCountMax, len(outcomes)); index++ {
+		if quote := request.GetOrder(index); outcomes[index].Status == protocol.QuotePlaced {
+			predictions = append(predictions, book.Prediction{})
+			predictions[len(predictions)-1].AddInsertion(x.sender.account, &quote)
+		}
+	}
+	for index := range predictions {
+		x.book.PrefetchEntries(&predictions[index])
+	}
+	for index := range predictions {
+		x.book.PrefetchRecords(&predictions[index])
+	}
+}
+
+// makerPrefetch is the progress of prefetchMakers on one side of a market, in one block.
+type makerPrefetch struct{ loadedCount, nextCount uint8 }
+
+// prefetchMakers precedes the removal of the best order of side. It loads the next makers in batches, which double while
+// the block removes more, so a single fill costs nothing more.
 func (x *executor) prefetchMakers(market protocol.MarketID, side protocol.Side) {
-	first, second := x.book.PredictMakers(market, side)
-	x.prefetchRemoval(second)
-	x.prefetchAccountLists(x.book.Get(first).Account)
+	progress := &x.makerPrefetches[market][side]
+	if progress.loadedCount == 0 {
+		var buffer [book.PrefetchCountMax]book.Slot
+		progress.nextCount = min(max(1, 2*progress.nextCount), book.PrefetchCountMax)
+		progress.loadedCount = progress.nextCount
+		x.prefetchRemovals(x.book.AppendBest(buffer[:0:progress.nextCount], market, side))
+	}
+	progress.loadedCount--
 }
 
-// prefetchAccountLists is the stage after prefetchRemoval.
-func (s *State) prefetchAccountLists(account book.AccountID) {
-	s.book.PrefetchAccountLists(account)
-	s.accounts.balances.PrefetchValues(int(account))
-}
-
-// prefetchRemoval overlaps the cache misses of closing the order in slot, except those that depend on its account's record.
-func (s *State) prefetchRemoval(slot book.Slot) {
-	s.book.PrefetchRemoval(slot)
-	s.accounts.prefetchAccounts(int(s.book.Get(slot).Account), 1)
+// prefetchRemovals overlaps the cache misses of closing up to book.PrefetchCountMax orders.
+func (s *State) prefetchRemovals(slots []book.Slot) {
+	s.book.PrefetchRemovals(slots)
+	for _, slot := range slots {
+		s.accounts.balances.PrefetchHeaders(int(s.book.Get(slot).Account), 1)
+	}
+	for _, slot := range slots {
+		s.accounts.balances.PrefetchValues(int(s.book.Get(slot).Account))
+	}
 }
 
 // prefetchSections loads the trade keys of count accounts, whose records must be loaded.

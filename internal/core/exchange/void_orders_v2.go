@@ -135,8 +135,7 @@ func (x *executorV2) tryCompleteCancels(account book.AccountID) bool {
 func (x *executorV2) tryCloseOrder(source *budget, slot book.Slot, reason protocol.Reason) bool {
 	isReserved := x.reserveRemoval(source, x.book.Get(slot))
 	if isReserved {
-		x.prefetchRemoval(slot)
-		x.closeOrder(slot, reason)
+		x.closeOrders([]book.Slot{slot}, reason)
 	}
 	return isReserved
 }

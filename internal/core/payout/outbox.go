@@ -89,10 +89,10 @@ func (o *Outbox) Enqueue(payout Payout) {
 	o.unpaid[payout.Asset] += payout.Amount
 }
 
-// EnqueueLimitRefunds queues the refunds of one eviction behind those of earlier evictions,
+// EnqueueLimitRefunds queues copies of the count refunds of one eviction behind those of earlier evictions,
 // largest first. It returns them in that order, which the caller must not modify. Seal must follow in the same block.
-func (o *Outbox) EnqueueLimitRefunds(refunds []Payout) []Payout {
-	refunds = sortRefunds(refunds)
+func (o *Outbox) EnqueueLimitRefunds(count int, getRefund func(index int) *Payout) []Payout {
+	refunds := sortRefunds(count, getRefund)
 	o.queueNewRefunds()
 	for index := range refunds {
 		o.unpaid[refunds[index].Asset] += refunds[index].Amount
@@ -102,20 +102,22 @@ func (o *Outbox) EnqueueLimitRefunds(refunds []Payout) []Payout {
 	return refunds
 }
 
-// sortRefunds returns a copy of refunds by descending amount, and then by ID.
-func sortRefunds(refunds []Payout) []Payout {
+// sortRefunds returns copies of count refunds by descending amount, and then by ID.
+func sortRefunds(count int, getRefund func(index int) *Payout) []Payout {
 	const prefixBits, refundsPerTask = 20, 4096
-	entries := make([]dense.SortEntry, len(refunds))
-	for index := range refunds {
-		prefix := getIDPrefix(&refunds[index].ID) >> (32 - prefixBits)
-		entries[index] = dense.SortEntry{Major: ^refunds[index].Amount, Minor: uint64(prefix), Value: uint32(index)}
-	}
+	entries := make([]dense.SortEntry, count)
+	dense.ProcessInParallel(count, refundsPerTask, func(first, end int) {
+		for index := first; index < end; index++ {
+			refund := getRefund(index)
+			entries[index] = dense.SortEntry{Major: ^refund.Amount, Minor: uint64(getIDPrefix(&refund.ID) >> (32 - prefixBits)), Value: uint32(index)}
+		}
+	})
 	dense.SortEntries(entries)
-	sorted := make([]Payout, len(refunds))
-	dense.ProcessInParallel(len(sorted), refundsPerTask, func(first, end int) {
+	sorted := make([]Payout, count)
+	dense.ProcessInParallel(count, refundsPerTask, func(first, end int) {
 		dense.ProcessInStages(first, end,
-			func(index int) { dense.Prefetch(&refunds[entries[index].Value]) },
-			func(index int) { sorted[index] = refunds[entries[index].Value] })
+			func(index int) { dense.Prefetch(getRefund(int(entries[index].Value))) },
+			func(index int) { sorted[index] = *getRefund(int(entries[index].Value)) })
 	})
 	for first, end := 0, 0; first < len(entries); first = end {
 		for end < len(entries) && entries[end].Major == entries[first].Major && entries[end].Minor == entries[first].Minor {

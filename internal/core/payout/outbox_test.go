@@ -88,7 +88,7 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 			h.Enqueue(payout)
 		}
 	}
-	h.EnqueueLimitRefunds(refunds)
+	h.enqueueRefunds(refunds)
 	request := SealRequest{Anchor: ledger.BlockRef{Height: h.height, Hash: ledger.Hash{1}}, Authority: testAuthority, Profile: h.profile}
 	if h.minPayoutRunLength++; paidCount < BusyBlockPayoutsMin {
 		h.minPayoutRunLength = 0
@@ -284,7 +284,7 @@ func FuzzReadOutbox(f *testing.F) {
 	h := newHarness()
 	h.applyBlock(blockInput{rotate: true, payouts: h.newPayouts(protocol.Withdrawal, 2, 0, 2, 1)})
 	h.Enqueue(h.newPayouts(protocol.Withdrawal, 1, 0, 1, 1)[0])
-	h.EnqueueLimitRefunds(h.newPayouts(protocol.LimitRefund, 1, 0, 1, 1))
+	h.enqueueRefunds(h.newPayouts(protocol.LimitRefund, 1, 0, 1, 1))
 	seed, seedHash := h.AppendTo(nil), h.ComputeHash()
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -294,4 +294,8 @@ func FuzzReadOutbox(f *testing.F) {
 			t.Fatalf("hash and content of %x disagree on whether it equals the seed", encoded)
 		}
 	})
+}
+
+func (h *harness) enqueueRefunds(refunds []Payout) {
+	h.EnqueueLimitRefunds(len(refunds), func(index int) *Payout { return &refunds[index] })
 }

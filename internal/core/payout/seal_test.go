@@ -19,7 +19,7 @@ func (h *harness) sealBlock(request SealRequest, refundCount, withdrawalCount in
 	for _, withdrawal := range h.newPayouts(protocol.Withdrawal, withdrawalCount, 0, 1, 1) {
 		h.Enqueue(withdrawal)
 	}
-	h.EnqueueLimitRefunds(h.newPayouts(protocol.LimitRefund, refundCount, 0, 1, 1))
+	h.enqueueRefunds(h.newPayouts(protocol.LimitRefund, refundCount, 0, 1, 1))
 	h.height++
 	request.Authority, request.Rules = testAuthority, h.getRules()
 	counts := []int{}
@@ -141,7 +141,7 @@ func TestRefundsAreSortedByAmountAndThenByWholeID(t *testing.T) {
 	expected := slices.SortedFunc(slices.Values(refunds), func(a, b Payout) int {
 		return cmp.Or(cmp.Compare(b.Amount, a.Amount), bytes.Compare(a.ID[:], b.ID[:]))
 	})
-	require.Equal(t, expected, sortRefunds(refunds))
+	require.Equal(t, expected, sortRefunds(len(refunds), func(index int) *Payout { return &refunds[index] }))
 }
 
 func TestQueuedLimitRefundsCanExceedTheFreeSlots(t *testing.T) {
@@ -150,7 +150,7 @@ func TestQueuedLimitRefundsCanExceedTheFreeSlots(t *testing.T) {
 	for _, count := range append([]int{100, 400}, slices.Repeat([]int{1}, 31)...) {
 		h.sealBlock(SealRequest{NextAuthority: nextAuthority}, count, 0)
 	}
-	h.EnqueueLimitRefunds(h.newPayouts(protocol.LimitRefund, 50, 0, 1, 1))
+	h.enqueueRefunds(h.newPayouts(protocol.LimitRefund, 50, 0, 1, 1))
 	require.Equal(t, []int{}, h.sealBlock(SealRequest{}, 50, 0))
 	h.MatchExecuted(h.Outstanding()[0].ID)
 	require.Equal(t, []int{69}, h.sealBlock(SealRequest{}, 0, 0))

@@ -18,6 +18,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/core/testnet"
 	"github.com/kaldera-market/kaldera/internal/util/hugepage"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -32,22 +33,23 @@ const (
 	newOrderID = 1 << 23
 )
 
-// The flags size BenchmarkFullState. The defaults are those of a network.
 var (
-	ordersMax        = flag.Int("orders-max", int(protocol.NewDefaultParameters()[protocol.OrdersMax]), "number of resting orders")
-	accountsMax      = flag.Int("accounts-max", int(protocol.NewDefaultParameters()[protocol.AccountsMax]), "number of accounts")
-	tradeKeyCount    = flag.Int("trade-key-count", protocol.TradeKeysMax, "number of trade keys of each account")
-	operationsMax    = flag.Int("operations-max", ledger.DefaultBlockBytesMax/ledger.OperationBytesMin, "number of operations in a full block")
-	profileDirectory = flag.String("profile-directory", "", "directory that receives a CPU profile of each timed step")
+	profile          ledger.Profile
+	tradeKeyCount    = flag.Int("trade-key-count", protocol.TradeKeysMax, "number of trade keys of each account of a full state")
+	profileDirectory = flag.String("pprof-directory", "", "directory that receives a CPU profile of each timed step")
 )
+
+func init() {
+	flag.TextVar(&profile, "profile", ledger.ProfileStandard, "profile whose maximums a full state has")
+}
 
 // fullChain has the maximum of accounts, each with the maximum of trade keys and a switch, and of orders. All orders
 // are bids, which fill the limit. Each has its own owner and price level, and a deadline.
 type fullChain struct {
 	loadedChain
-	accountCount int
-	// height is that of the full state. The orders expire two blocks later, at dueTimeMs, and the switches are due 1 ms earlier.
-	height, dueTimeMs uint64
+	accountCount, orderCount int
+	// height is that of the full state. The orders expire in block dueHeight, at dueTimeMs, and the switches are due 1 ms earlier.
+	height, dueHeight, dueTimeMs uint64
 }
 
 // operationSource returns the sender and the operation at index in a block.
@@ -57,7 +59,7 @@ type operationSource func(index int) (trader int, operation protocol.Operation)
 func (c *fullChain) newScatteredOrder(side protocol.Side, id int) protocol.PlaceOrder {
 	// The bids expire at the start of their block, and the asks at its end.
 	return protocol.PlaceOrder{
-		ID: uint64(id), Side: side, Quantity: orderQuantity, ExpiryHeight: c.height + 2, Deadline: c.newDeadline(c.dueTimeMs + uint64(side)),
+		ID: uint64(id), Side: side, Quantity: orderQuantity, ExpiryHeight: c.dueHeight, Deadline: c.newDeadline(c.dueTimeMs + uint64(side)),
 		Price: uint64(side)*midPrice + 1 + uint64(id)*0x9E3779B1%(midPrice-1),
 	}
 }
@@ -79,15 +81,18 @@ func (c *fullChain) listAllocations() []protocol.Allocation {
 	return allocations
 }
 
-func newFullChain(b *testing.B) *fullChain {
+// newFullChain returns the full state of the selected profile. Its deadlines are due dueBlockCount blocks later.
+func newFullChain(b *testing.B, dueBlockCount uint64) *fullChain {
 	genesis := replaytest.NewGenesis(protocol.SignersMax, 0)
-	c := &fullChain{accountCount: *accountsMax, height: 1_000}
-	genesis.Parameters[protocol.OrdersMax] = uint64(*ordersMax)
-	genesis.Parameters[protocol.AccountsMax] = 2 * uint64(*accountsMax) // No balance could pay the opening fees of the last accounts.
+	genesis.SetProfile(profile)
+	genesis.Parameters = testnet.NewParameters(profile)
+	c := &fullChain{accountCount: int(genesis.Parameters[protocol.AccountsMax]), orderCount: int(genesis.Parameters[protocol.OrdersMax]), height: 1_000}
+	c.dueHeight = c.height + dueBlockCount
+	genesis.Parameters[protocol.AccountsMax] *= 2 // No balance could pay the opening fees of the last accounts.
 	genesis.Parameters[protocol.FeedFreshBlocks] = 2 * c.height
 	genesis.Markets[replaytest.KALCoin].InitialPrice = midPrice
 	var bidValue uint64
-	for id := range *ordersMax {
+	for id := range c.orderCount {
 		bidValue += c.newScatteredOrder(protocol.Buy, id).Price
 	}
 	for index := range genesis.Operators {
@@ -97,8 +102,8 @@ func newFullChain(b *testing.B) *fullChain {
 	genesis.Operators[0].Owner = computeTraderAddress(0)
 	c.Chain, c.producer = require.Value(replay.New(genesis)), replaytest.NewProducer(genesis)
 	genesis.Allocations = nil
-	c.dueTimeMs = c.producer.NextTimestampMs() + (c.height+1)*ledger.DefaultIntervalMs
-	c.applyOperations(b, *ordersMax, func(id int) (int, protocol.Operation) {
+	c.dueTimeMs = c.producer.NextTimestampMs() + (c.dueHeight-1)*ledger.DefaultIntervalMs
+	c.applyOperations(b, c.orderCount, func(id int) (int, protocol.Operation) {
 		return c.scatterTrader(id), c.newScatteredOrder(protocol.Buy, id)
 	})
 	c.applyOperations(b, c.accountCount**tradeKeyCount, func(index int) (int, protocol.Operation) {
@@ -144,6 +149,12 @@ func newTaker(timeInForce protocol.TimeInForce, orderCount uint64) protocol.Plac
 	}
 }
 
+// countBlockOperations returns the number of operations, other than long ladders, that fill a block.
+func countBlockOperations() int { return profile.BlockBytesMax() / profile.OperationBytesMin() }
+
+// ladderQuoteCount is the length of the ladders that fill a block by their weight.
+const ladderQuoteCount = 100
+
 type blockKind struct {
 	name   string
 	source operationSource
@@ -154,14 +165,14 @@ func (c *fullChain) listBlockKinds() []blockKind {
 	// sendFromOwners makes the owner of each bid id send newOperation(id).
 	sendFromOwners := func(newOperation func(id int) protocol.Operation) operationSource {
 		return func(index int) (int, protocol.Operation) {
-			id := index * 154_501 % *ordersMax
+			id := index * 154_501 % c.orderCount
 			return c.scatterTrader(id), newOperation(id)
 		}
 	}
 	// sendFromOthers makes other accounts the senders, which adds to those that the switches or an eviction modify.
 	sendFromOthers := func(newOperation func(id int) protocol.Operation) operationSource {
 		return func(index int) (int, protocol.Operation) {
-			return c.scatterTrader(*ordersMax + index), newOperation(index)
+			return c.scatterTrader(c.orderCount + index), newOperation(index)
 		}
 	}
 	repeat := func(operation protocol.Operation) operationSource {
@@ -173,15 +184,22 @@ func (c *fullChain) listBlockKinds() []blockKind {
 		ask.Quantity = 1
 		return ask
 	}
-	sweptCount := uint64(*ordersMax / *operationsMax + 1)
+	sweptCount := uint64(c.orderCount/countBlockOperations() + 1)
 	var bestID int
-	for id := range *ordersMax {
+	for id := range c.orderCount {
 		if c.newScatteredOrder(protocol.Buy, id).Price > c.newScatteredOrder(protocol.Buy, bestID).Price {
 			bestID = id
 		}
 	}
 	return []blockKind{
 		{"place_and_trim", sendFromOthers(func(id int) protocol.Operation { return newAsk(id) })},
+		{"ladder_and_trim", sendFromOthers(func(id int) protocol.Operation {
+			ladder := protocol.ReplaceLadder{FirstID: newOrderID}
+			for index := range uint64(ladderQuoteCount) {
+				ladder.Asks = append(ladder.Asks, protocol.Quote{Price: newAsk(id).Price + 1_000*index, Quantity: 1})
+			}
+			return ladder
+		})},
 		{"cancel", sendFromOwners(func(id int) protocol.Operation { return protocol.CancelOrder{ID: uint64(id)} })},
 		{"replace", sendFromOwners(func(id int) protocol.Operation { return protocol.ReplaceOrder{ID: uint64(id), Order: newAsk(id)} })},
 		{"amend", sendFromOwners(func(id int) protocol.Operation {
@@ -196,14 +214,14 @@ func (c *fullChain) listBlockKinds() []blockKind {
 		// Each replace removes the best bid, fails as a FOK order, and restores the bid.
 		{"failing_replace", func(index int) (int, protocol.Operation) {
 			if index%2 == 0 {
-				return c.scatterTrader(*ordersMax + index), newTaker(protocol.FillOrKill, 2_000)
+				return c.scatterTrader(c.orderCount + index), newTaker(protocol.FillOrKill, 2_000)
 			}
 			return c.scatterTrader(bestID), protocol.ReplaceOrder{ID: uint64(bestID), Order: newTaker(protocol.FillOrKill, 2_000)}
 		}},
 		// FOK orders exhaust the failed visits, and then refill the priority cache that each fill must update.
 		{"cached_sweep", func(index int) (int, protocol.Operation) {
 			if index < 1_100 || index%64 == 0 {
-				return c.scatterTrader(*ordersMax + index), newTaker(protocol.FillOrKill, 2_000)
+				return c.scatterTrader(c.orderCount + index), newTaker(protocol.FillOrKill, 2_000)
 			}
 			return repeat(newTaker(protocol.GoodTillCancelled, sweptCount))(index)
 		}},
@@ -211,7 +229,7 @@ func (c *fullChain) listBlockKinds() []blockKind {
 		{"displace", repeat(protocol.PlaceOrder{ID: newOrderID, Price: midPrice, Quantity: sweptCount * orderQuantity / 2})},
 		// This bid holds 24% of the limit, and the bids that it may displace hold 13%.
 		{"failing_displacement", func(int) (int, protocol.Operation) {
-			return 0, protocol.PlaceOrder{ID: newOrderID, Price: midPrice * 4 / 10, Quantity: uint64(*ordersMax) * orderQuantity * 3 / 10}
+			return 0, protocol.PlaceOrder{ID: newOrderID, Price: midPrice * 4 / 10, Quantity: uint64(c.orderCount) * orderQuantity * 3 / 10}
 		}},
 		{"grant_trade_key", repeat(c.newGrant(0))},
 		{"schedule_cancel_all", sendFromOthers(func(id int) protocol.Operation {
@@ -230,10 +248,10 @@ func (c *fullChain) listBlockKinds() []blockKind {
 	}
 }
 
-// newPriceFall returns the feeds after which the limit holds almost no bid.
-func (c *fullChain) newPriceFall() (feeds []ledger.IncludedTransaction) {
+// newPriceFeeds returns the feeds that set the price of KAL in both coins.
+func (c *fullChain) newPriceFeeds(price uint64) (feeds []ledger.IncludedTransaction) {
 	for _, operator := range c.Genesis().Operators {
-		feeds = append(feeds, c.producer.NewOperations(operator.Owner, protocol.PriceFeed{Prices: []uint64{1, 1, 0, 0, 0, 0}}))
+		feeds = append(feeds, c.producer.NewOperations(operator.Owner, protocol.PriceFeed{Prices: []uint64{price, price, 0, 0, 0, 0}}))
 	}
 	return feeds
 }
@@ -306,7 +324,7 @@ func (c *fullChain) timeSnapshot(b *testing.B) {
 // BenchmarkFullState times the most expensive blocks of each kind, from bytes to state hash, on a full state.
 func BenchmarkFullState(b *testing.B) {
 	hugepage.AdviseHeap() // As in a node.
-	c := newFullChain(b)
+	c := newFullChain(b, 2)
 	b.Run("snapshot", func(b *testing.B) {
 		runtime.GC()
 		var memory runtime.MemStats
@@ -322,13 +340,51 @@ func BenchmarkFullState(b *testing.B) {
 					if kind.source == nil {
 						return c.producer.Produce(feeds...)
 					}
-					return c.producer.Produce(append(c.newTransactions(0, *operationsMax, kind.source), feeds...)...)
+					_, operation := kind.source(0)
+					count := min(countBlockOperations(), profile.BlockOperationsMax()/protocol.SumWeights(protocol.WrapOperations(operation)))
+					return c.producer.Produce(append(c.newTransactions(0, count, kind.source), feeds...)...)
 				})
 			})
 		}
 		timeVariant("alone", 1, 0)
 		timeVariant("all_switches_due", 2, -1)
 		timeVariant("all_expiries_due", 2, 0)
-		timeVariant("full_eviction", 1, 0, c.newPriceFall()...)
+		timeVariant("full_eviction", 1, 0, c.newPriceFeeds(1)...)
 	}
+}
+
+// BenchmarkCrash times 120 blocks on a full state. In each, 25,000 different traders replace a bid, the ledger executes
+// the oldest batches, and the price falls. The blocks together evict about 100,000 bids.
+func BenchmarkCrash(b *testing.B) {
+	const blockCount, operationCount, evictedCount = 120, 25_000, 100_000
+	hugepage.AdviseHeap()
+	c := newFullChain(b, 10*blockCount)
+	// The bids' prices are uniform, so the lowest fraction f of them hold the fraction f*f of the coins.
+	exposure := c.State().GetExposure()
+	fullPrice := float64(exposure.Held[replaytest.Coin]) * 1_000 / float64(exposure.Collateral)
+	var durations []time.Duration
+	refundCount := 0
+	measureStep(b, "total-", func() {
+		for block := range blockCount {
+			fraction := float64(block+1) / blockCount * evictedCount / float64(c.orderCount)
+			transactions := c.newTransactions(block*operationCount, (block+1)*operationCount, func(index int) (int, protocol.Operation) {
+				id := index * 154_501 % c.orderCount
+				return c.scatterTrader(id), protocol.ReplaceOrder{ID: uint64(id), Order: c.newScatteredOrder(protocol.Buy, id)}
+			})
+			transferCount := 0
+			for _, batch := range c.State().Payouts().Outstanding() {
+				if transferCount += len(batch.Payouts); transferCount <= ledger.TransfersPerBlockMax {
+					transactions = append(transactions, replaytest.IncludeBatch(batch))
+				}
+			}
+			encoded := c.producer.Produce(append(transactions, c.newPriceFeeds(uint64(fullPrice*(1-fraction*fraction)))...)...)
+			startTime := time.Now()
+			refundCount += len(c.applyBlock(b, encoded).Queued)
+			durations = append(durations, time.Since(startTime))
+		}
+	})
+	slices.Sort(durations)
+	b.ReportMetric(durations[blockCount/2].Seconds()*1e3, "median-ms")
+	b.ReportMetric(durations[blockCount*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(float64(refundCount), "refunds")
 }
