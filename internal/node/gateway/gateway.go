@@ -54,7 +54,7 @@ func New(genesis *protocol.Genesis, base Ledger, logger *slog.Logger) *Gateway {
 	g.Accounts.Profile = genesis.Profile()
 	g.branch.Store(new(outcomes.Branch))
 	g.Forwarder = forwarder.New(forwarder.Options{
-		ChainID: genesis.ChainID, Profile: genesis.Profile(), Ledger: base, FindHeight: g.Outcomes.FindHeight, GetAccount: g.Accounts.GetAccount,
+		ChainID: genesis.ChainID, Profile: genesis.Profile(), Ledger: base, FindHeight: g.Outcomes.FindHeightFrom, GetSequence: g.Accounts.GetSequence,
 		HandleChange: g.handleStateChange, Logger: logger,
 	})
 	return g

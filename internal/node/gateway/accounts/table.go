@@ -104,6 +104,20 @@ func (t *Table) GetAccount(address ledger.Address) (account ledger.Account, isKn
 	return account, exists || t.state.IsComplete
 }
 
+// GetSequence is GetAccount for the next sequence number of one lane.
+func (t *Table) GetSequence(address ledger.Address, lane uint8) (sequence uint64, isKnown bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.state == nil {
+		return 0, false
+	}
+	index, exists := t.state.indexes[address]
+	if !exists {
+		return 0, t.state.IsComplete
+	}
+	return t.state.Accounts[index].Sequences[lane], true
+}
+
 // GetFinalCounters returns the next sequence number of a lane, and the account's authority version, after the last final
 // block. Both are 0 if the table lacks the account or a block that is not final.
 func (t *Table) GetFinalCounters(address ledger.Address, lane uint8) (sequence, authorityVersion uint64) {

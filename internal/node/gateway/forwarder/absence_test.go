@@ -10,7 +10,7 @@ import (
 
 func TestAbsenceLastsUntilABlockMayIncludeTheTransaction(t *testing.T) {
 	absentID, includedID, heightsByID := ledger.Hash{1}, ledger.Hash{2}, map[ledger.Hash]uint64{}
-	f := &Forwarder{pool: newPool(Options{FindHeight: func(id ledger.Hash) uint64 { return heightsByID[id] }})}
+	f := &Forwarder{pool: newPool(Options{FindHeight: func(id ledger.Hash, _ uint64) uint64 { return heightsByID[id] }})}
 	requireAbsenceAfter := func(height uint64, expected ...bool) {
 		t.Helper()
 		f.pool.handleBlock(height, time.Now())

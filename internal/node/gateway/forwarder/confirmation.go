@@ -89,7 +89,7 @@ func (p *pool) updateAbsentIDs(hasSkippedBlocks bool) {
 	}
 	for _, ids := range p.absentIDs {
 		for id := range ids {
-			if hasSkippedBlocks || p.findHeight(id) != 0 {
+			if hasSkippedBlocks || p.findHeight(id, 0) != 0 {
 				delete(ids, id)
 			}
 		}

@@ -73,9 +73,9 @@ func runWithLedgerOptions(t *testing.T, accountCount int, options ledgersim.Opti
 		f.ledger = require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), options))
 		f.Forwarder = New(Options{
 			ChainID: ledgertest.ChainID, Ledger: f, FindHeight: f.findHeight, HandleChange: func(ledger.Hash, api.Stage) {},
-			GetAccount: func(address ledger.Address) (account ledger.Account, _ bool) {
-				f.useLedger(func() { account = f.ledger.GetAccount(address) })
-				return account, true
+			GetSequence: func(address ledger.Address, lane uint8) (sequence uint64, _ bool) {
+				f.useLedger(func() { sequence = f.ledger.GetAccount(address).Sequences[lane] })
+				return sequence, true
 			},
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		})
@@ -92,8 +92,11 @@ func (f *fixture) useLedger(use func()) {
 
 func (f *fixture) setFault(fault linkFault) { f.useLedger(func() { f.fault = fault }) }
 
-func (f *fixture) findHeight(id ledger.Hash) (height uint64) {
+func (f *fixture) findHeight(id ledger.Hash, heightMin uint64) (height uint64) {
 	f.useLedger(func() { height = f.heights[id] })
+	if height < heightMin {
+		return 0
+	}
 	return height
 }
 

@@ -24,10 +24,11 @@ type Options struct {
 	ChainID ledger.ChainID
 	Profile ledger.Profile
 	Ledger  Ledger
-	// FindHeight returns the height of the node's recent block that includes a transaction, or 0.
-	FindHeight func(id ledger.Hash) uint64
-	// GetAccount returns an account at the node's head, and whether the node knows it.
-	GetAccount func(address ledger.Address) (ledger.Account, bool)
+	// FindHeight returns the height of the node's recent block that includes a transaction, or 0. It need not
+	// search the blocks below heightMin.
+	FindHeight func(id ledger.Hash, heightMin uint64) uint64
+	// GetSequence returns the next sequence number of a lane at the node's head, and whether the node knows it.
+	GetSequence func(address ledger.Address, lane uint8) (uint64, bool)
 	// HandleChange is called after the State of a transaction has changed.
 	HandleChange func(id ledger.Hash, stage api.Stage)
 	Logger       *slog.Logger
@@ -47,7 +48,7 @@ type Forwarder struct {
 // New returns a Forwarder. It sends nothing until Run.
 func New(options Options) *Forwarder {
 	return &Forwarder{
-		options: options, queued: wait.NewSignal(), consumed: wait.NewSignal(), intake: intake{added: wait.NewSignal()}, pool: newPool(options),
+		options: options, queued: wait.NewSignal(), consumed: wait.NewSignal(), intake: newIntake(), pool: newPool(options),
 	}
 }
 
@@ -176,9 +177,7 @@ func (f *Forwarder) IsPending(id ledger.Hash) bool {
 	if held.wasAdmitted {
 		return true
 	}
-	position := held.getSlot()
-	account, isKnown := f.pool.getAccount(position.sender)
-	return isKnown && position.sequence >= account.Sequences[position.lane]
+	return f.pool.isUnused(held.getSlot())
 }
 
 // WasAbsentOnLedger reports whether a recent answer of the ledger shows that no block included the transaction with that id

@@ -8,24 +8,34 @@ import (
 	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
-// verificationBatchSize is the number of transactions in one equation. Larger ones are hardly cheaper.
-const verificationBatchSize = 256
+const (
+	// verificationBatchSize is the number of transactions in one equation. Larger ones are hardly cheaper.
+	verificationBatchSize = 256
+	// expandedKeysMax bounds the decompressed keys, each of which takes 1.5 kB and saves a quarter of a verification.
+	expandedKeysMax = 1 << 15
+)
 
 // intake holds the requests that wait for the verification of their signatures. Verifying those of many requests in one
 // equation halves its cost. The callers' admission bounds it.
 type intake struct {
 	// added wakes verifyRequests.
 	added wait.Signal
+	keys  *cache.Verifier
 
 	mutex sync.Mutex
 	// requests is in the order of arrival, so that a cancel reaches the ledger with the earlier orders of its lane.
 	requests         []pendingRequest
 	transactionCount int
+}
+
+func newIntake() intake {
+	return intake{added: wait.NewSignal(), keys: cache.NewVerifier(cache.NewLRUCache(expandedKeysMax))}
 }
 
 type pendingRequest struct {
@@ -81,7 +91,7 @@ func (f *Forwarder) verifyRequests(ctx context.Context) {
 		}
 		var workers sync.WaitGroup
 		for batch := range slices.Chunk(f.removeHeld(unverified), verificationBatchSize) {
-			workers.Go(func() { verifyBatch(batch) })
+			workers.Go(func() { f.intake.verifyBatch(batch) })
 		}
 		workers.Wait()
 		for _, request := range requests {
@@ -101,12 +111,12 @@ func (f *Forwarder) removeHeld(transactions []*Transaction) []*Transaction {
 }
 
 // verifyBatch spares addRequest the verification of transactions, unless one of them is a forgery.
-func verifyBatch(transactions []*Transaction) {
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(transactions)).ForceNoPublicKeyExpansion()
+func (i *intake) verifyBatch(transactions []*Transaction) {
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(transactions))
 	for _, transaction := range transactions {
 		for index := range transaction.Signed.Signatures {
 			signature := &transaction.Signed.Signatures[index]
-			verifier.Add(signature.Key[:], transaction.ID[:], signature.Signature[:])
+			i.keys.Add(verifier, signature.Key[:], transaction.ID[:], signature.Signature[:])
 		}
 	}
 	if verifier.VerifyBatchOnly(nil) {

@@ -56,9 +56,9 @@ type entry struct {
 // pool is the state of a Forwarder. It is not safe for concurrent use.
 type pool struct {
 	limits
-	// findHeight returns the height of the node's recent block that includes a transaction, or 0.
-	findHeight func(ledger.Hash) uint64
-	getAccount func(ledger.Address) (ledger.Account, bool)
+	// findHeight and getSequence are those of Options.
+	findHeight  func(id ledger.Hash, heightMin uint64) uint64
+	getSequence func(ledger.Address, uint8) (uint64, bool)
 	// handleChange is called after the State of a transaction has changed.
 	handleChange func(ledger.Hash, api.Stage)
 
@@ -103,7 +103,7 @@ type pool struct {
 func newPool(options Options) *pool {
 	return &pool{
 		limits: newLimits(options.Profile), signerBytes: make(map[ledger.PublicKey]int),
-		findHeight: options.FindHeight, getAccount: options.GetAccount, handleChange: options.HandleChange, freeSequences: make(map[slot]uint64),
+		findHeight: options.FindHeight, getSequence: options.GetSequence, handleChange: options.HandleChange, freeSequences: make(map[slot]uint64),
 		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
 		refusals:      [2]map[ledger.Hash]State{{}, {}},
 		absentIDs:     [2]map[ledger.Hash]bool{{}, {}},
@@ -129,12 +129,23 @@ func (p *pool) addEntry(transaction *Transaction, request *Request, now time.Tim
 	p.memoryBytes += added.GetMemoryBytes()
 	p.clientBytes[added.clientKey] += added.GetMemoryBytes()
 	p.signerBytes[added.getLaneKey().signer] += added.GetMemoryBytes()
-	if height := p.findHeight(added.ID); height != 0 {
+	// Each searched block costs a cache miss. A transaction with an unused number can only be in a block that a fork is replacing.
+	heightMin := uint64(0)
+	if p.isUnused(added.getSlot()) {
+		heightMin = ledger.ComputeFinalHeight(p.headHeight) + 1
+	}
+	if height := p.findHeight(added.ID, heightMin); height != 0 {
 		p.markIncluded(added, height)
 	} else {
 		p.queueEntry(added, now)
 	}
 	return added
+}
+
+// isUnused reports whether the node knows that none of its blocks has a transaction at position.
+func (p *pool) isUnused(position slot) bool {
+	sequence, isKnown := p.getSequence(position.sender, position.lane)
+	return isKnown && position.sequence >= sequence
 }
 
 func (p *pool) removeEntry(removed *entry) {

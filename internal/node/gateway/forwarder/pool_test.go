@@ -27,8 +27,8 @@ var senderKey, forgerKey = ledgertest.NewKey(1), ledgertest.NewKey(2)
 func newSteppedPool() *steppedPool {
 	p := &steppedPool{heights: map[ledger.Hash]uint64{}}
 	p.forwarder = New(Options{
-		ChainID: ledgertest.ChainID, FindHeight: func(id ledger.Hash) uint64 { return p.heights[id] },
-		GetAccount:   func(ledger.Address) (ledger.Account, bool) { return p.account, true },
+		ChainID: ledgertest.ChainID, FindHeight: func(id ledger.Hash, _ uint64) uint64 { return p.heights[id] },
+		GetSequence:  func(_ ledger.Address, lane uint8) (uint64, bool) { return p.account.Sequences[lane], true },
 		HandleChange: func(ledger.Hash, api.Stage) { p.changeCount++ },
 	})
 	p.pool = p.forwarder.pool

@@ -36,7 +36,7 @@ func TestStatusFromBeforeForkIsIgnored(t *testing.T) {
 		require.Equal(f.t, true, f.produceDropFork(1) > 0)
 		f.produceBlocks(1)
 		for _, receipt := range receipts {
-			require.Equal(f.t, f.findHeight(receipt.entry.ID), receipt.GetState().IncludedHeight)
+			require.Equal(f.t, f.findHeight(receipt.entry.ID, 0), receipt.GetState().IncludedHeight)
 		}
 		f.expectStage(api.StageIncluded, receipts...)
 	})
@@ -79,7 +79,7 @@ func TestFirstBlockOfDeepForkRevokesEveryLaterInclusion(t *testing.T) {
 		f.produceBlocks(1)
 		replacements, _ := f.forkLedger(2)
 		f.applyBlocks(replacements[0])
-		revoked := slices.DeleteFunc(receipts, func(receipt Receipt) bool { return f.findHeight(receipt.entry.ID) != 0 })
+		revoked := slices.DeleteFunc(receipts, func(receipt Receipt) bool { return f.findHeight(receipt.entry.ID, 0) != 0 })
 		require.Equal(f.t, true, len(revoked) > 0)
 		f.expectStage(api.StageQueued, revoked...)
 	})
@@ -123,7 +123,7 @@ func TestFullMempoolIsRetriedOnlyForClientThatWaits(t *testing.T) {
 		setHold(false)
 		f.produceBlocks(2)
 		f.expectStage(api.StageIncluded, waiting)
-		require.Equal(f.t, 0, f.findHeight(polled.ID))
+		require.Equal(f.t, 0, f.findHeight(polled.ID, 0))
 	})
 }
 
@@ -164,7 +164,7 @@ func FuzzDecodeTransaction(f *testing.F) {
 		if err != nil {
 			return
 		}
-		forwarder := New(Options{ChainID: ledgertest.ChainID, FindHeight: func(ledger.Hash) uint64 { return 0 }})
+		forwarder := newSteppedPool().forwarder
 		receipt := require.Value(forwarder.Submit(Request{Transactions: []*Transaction{transaction}}))[0]
 		if stage := receipt.GetState().Stage; stage != api.StageRefused && transaction.ID != signed.ComputeID() {
 			t.Errorf("a transaction that no key signed for this chain has stage %s", stage)

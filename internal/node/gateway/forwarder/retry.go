@@ -95,6 +95,10 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 	if height > p.headHeight+1 {
 		firstUncertainHeight = ledger.ComputeFinalHeight(p.headHeight) + 1
 	}
+	searchedHeightMin := uint64(0)
+	if isContinuous { // Each entry has been searched for in the earlier blocks.
+		searchedHeightMin = height
+	}
 	p.updateAbsentIDs(height > p.headHeight+1)
 	p.headHeight, p.overdueBytes = height, 0
 	if height%p.refusalRetentionBlocks == 0 {
@@ -110,7 +114,7 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 			}
 			continue
 		}
-		switch includedHeight := p.findHeight(held.ID); {
+		switch includedHeight := p.findHeight(held.ID, searchedHeightMin); {
 		case includedHeight != 0:
 			p.markIncluded(held, includedHeight)
 		case isFork || isReplaced:
@@ -191,11 +195,11 @@ func (p *pool) isBehindGap(held *entry) bool {
 	laneStart := slot{sender: position.sender, lane: position.lane}
 	freeSequence, found := p.freeSequences[laneStart]
 	if !found {
-		account, isKnown := p.getAccount(position.sender)
+		nextSequence, isKnown := p.getSequence(position.sender, position.lane)
 		if !isKnown {
 			return false
 		}
-		freeSequence = p.findFreeSequence(slot{position.sender, position.lane, account.Sequences[position.lane]})
+		freeSequence = p.findFreeSequence(slot{position.sender, position.lane, nextSequence})
 		p.freeSequences[laneStart] = freeSequence
 	}
 	return held.wasAdmitted && position.sequence > freeSequence

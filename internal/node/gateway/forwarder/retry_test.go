@@ -52,7 +52,7 @@ func TestLaneOfWaitingTransfersIsNeitherClosedNorAbandoned(t *testing.T) {
 			f.submitOne(f.signOperations(0, 0, transfer))
 			f.produceBlocks(1)
 			if !isAccountKnown {
-				f.pool.getAccount = func(ledger.Address) (ledger.Account, bool) { return ledger.Account{}, false }
+				f.pool.getSequence = func(ledger.Address, uint8) (uint64, bool) { return 0, false }
 			}
 			f.useLedger(func() { require.NoError(f.t, f.ledger.SetHold(f.keys[0].Address(), true)) })
 			receipts := require.Value(f.submitRequest("", f.signOperations(0, 1, transfer), f.signOperations(0, 2, transfer)))

@@ -66,7 +66,7 @@ func (x *Index) Find(id ledger.Hash) (outcome Outcome, found bool) {
 	if retained := x.retained[id]; retained != nil {
 		outcome = Outcome{Transaction: retained.Transaction, Effects: slices.Clone(retained.Effects)}
 	} else {
-		including, transaction := x.findInBlocks(id)
+		including, transaction := x.findInBlocks(id, 0)
 		// The payments of a transaction that exceeded retainedOperationsMax are not tracked.
 		if including == nil || including.hasQueuedPayout(x.genesis, transaction) {
 			return Outcome{}, false
@@ -78,22 +78,27 @@ func (x *Index) Find(id ledger.Hash) (outcome Outcome, found bool) {
 }
 
 // FindHeight returns the height of the block that includes the transaction with that id, or 0.
-func (x *Index) FindHeight(id ledger.Hash) uint64 { return x.findTransaction(id).Height }
+func (x *Index) FindHeight(id ledger.Hash) uint64 { return x.FindHeightFrom(id, 0) }
+
+// FindHeightFrom is FindHeight without a search of the blocks below heightMin.
+func (x *Index) FindHeightFrom(id ledger.Hash, heightMin uint64) uint64 {
+	return x.findTransaction(id, heightMin).Height
+}
 
 // CountOperations returns the number of entries that the outcome of the transaction with that id lists, or 0.
 func (x *Index) CountOperations(id ledger.Hash) int {
-	transaction := x.findTransaction(id)
+	transaction := x.findTransaction(id, 0)
 	return len(transaction.Operations) + len(transaction.WalletTransfers)
 }
 
 // findTransaction returns the zero value if no block includes the transaction with that id.
-func (x *Index) findTransaction(id ledger.Hash) history.Transaction {
+func (x *Index) findTransaction(id ledger.Hash, heightMin uint64) history.Transaction {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if retained := x.retained[id]; retained != nil {
 		return retained.Transaction
 	}
-	if _, transaction := x.findInBlocks(id); transaction != nil {
+	if _, transaction := x.findInBlocks(id, heightMin); transaction != nil {
 		return *transaction
 	}
 	return history.Transaction{}
@@ -116,8 +121,11 @@ func (x *Index) GetFinalHeight() uint64 {
 	return x.finalHeight
 }
 
-func (x *Index) findInBlocks(id ledger.Hash) (*block, *history.Transaction) {
+func (x *Index) findInBlocks(id ledger.Hash, heightMin uint64) (*block, *history.Transaction) {
 	for _, candidate := range slices.Backward(x.blocks) {
+		if candidate.Block.Height < heightMin {
+			break
+		}
 		if index, found := candidate.indexes[id]; found {
 			return candidate, &candidate.transactions[index]
 		}

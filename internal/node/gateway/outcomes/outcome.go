@@ -43,13 +43,17 @@ type Effect struct {
 
 // block is the transactions of one block.
 type block struct {
-	*history.Records
+	// These fields are those of history.Records, whose other lists would take far more memory.
+	Block        history.Block
+	Parent       ledger.Hash
+	Queued, Paid []history.Payout
+
 	ids          []ledger.Hash
 	transactions []history.Transaction
 	indexes      map[ledger.Hash]int32
-	// lastOrderIndexes holds, by order sequence number, the index of the order's last event in Orders.
-	lastOrderIndexes map[uint64]int32
-	limitRefunds     map[limitRefundKey]*history.Payout
+	// orders holds, by sequence number, the last event of each order that an operation names. A ladder names none.
+	orders       map[uint64]*history.Order
+	limitRefunds map[limitRefundKey]*history.Payout
 	// recordCount is proportional to the memory of the block.
 	recordCount int
 }
@@ -62,19 +66,15 @@ type limitRefundKey struct {
 
 func newBlock(extraction history.Extraction) *block {
 	b := &block{
-		Records: extraction.Records, ids: extraction.GetTransactionIDs(), transactions: extraction.BuildTransactions(),
-		lastOrderIndexes: make(map[uint64]int32, len(extraction.Orders)), limitRefunds: make(map[limitRefundKey]*history.Payout),
-		recordCount: extraction.Count() + extraction.GetSource().CountOperations(),
+		Block: extraction.Block, Parent: extraction.Parent, Queued: extraction.Queued, Paid: extraction.Paid,
+		ids: extraction.GetTransactionIDs(), transactions: extraction.BuildTransactions(), limitRefunds: make(map[limitRefundKey]*history.Payout),
 	}
 	b.indexes = make(map[ledger.Hash]int32, len(b.ids))
 	for index, id := range b.ids {
 		b.indexes[id] = int32(index)
 	}
-	for index := range b.Orders {
-		if order := &b.Orders[index]; !order.IsRejected {
-			b.lastOrderIndexes[order.Sequence] = int32(index)
-		}
-	}
+	b.copyNamedOrders(extraction.Orders)
+	b.recordCount = 1 + len(b.ids) + len(b.orders) + len(b.Queued) + len(b.Paid) + extraction.GetSource().CountOperations() + b.countQuotes()/quotesPerRecord
 	for index := range b.Queued {
 		if queued := &b.Queued[index]; queued.Kind == protocol.LimitRefund {
 			b.limitRefunds[limitRefundKey{queued.Owner, queued.Asset}] = queued
@@ -83,13 +83,48 @@ func newBlock(extraction history.Extraction) *block {
 	return b
 }
 
+// quotesPerRecord is the number of quotes' outcomes that take the memory of one record.
+const quotesPerRecord = 6
+
+func (b *block) countQuotes() (count int) {
+	for index := range b.transactions {
+		for _, operation := range b.transactions[index].Operations {
+			if operation.Ladder != nil {
+				count += len(operation.Ladder.Outcomes)
+			}
+		}
+	}
+	return count
+}
+
+func (b *block) copyNamedOrders(events []history.Order) {
+	var sequences []uint64
+	for index := range b.transactions {
+		for _, operation := range b.transactions[index].Operations {
+			if operation.HasOrder {
+				sequences = append(sequences, operation.OrderSequence)
+			}
+		}
+	}
+	b.orders = make(map[uint64]*history.Order, len(sequences))
+	copies := make([]history.Order, len(sequences))
+	for index, sequence := range sequences {
+		b.orders[sequence] = &copies[index]
+	}
+	for index := range events {
+		if named := b.orders[events[index].Sequence]; named != nil && !events[index].IsRejected {
+			*named = events[index]
+		}
+	}
+}
+
 // getEffect returns the effect of one operation of sender, without its payment.
 func (b *block) getEffect(genesis *protocol.Genesis, sender ledger.Address, operation *history.Operation) (effect Effect) {
 	if sender != genesis.Custody.Address {
 		effect.Queued = operation.Payout
 	}
 	if operation.HasOrder {
-		effect.Order = &b.Orders[b.lastOrderIndexes[operation.OrderSequence]]
+		effect.Order = b.orders[operation.OrderSequence]
 		if effect.Order.Reason == protocol.ReasonEvicted {
 			effect.Queued = b.limitRefunds[limitRefundKey{effect.Order.Owner, genesis.Markets[effect.Order.Market].Coin}]
 		}

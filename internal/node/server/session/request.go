@@ -24,6 +24,8 @@ type transactionWait struct {
 	// receipt is set, with hasReceipt, once the forwarder has the transaction.
 	receipt    forwarder.Receipt
 	hasReceipt bool
+	// orderBytes is the size of transaction, or 0 if that needs no credit. memoryBytes is what it takes in the forwarder.
+	orderBytes, memoryBytes int
 	// decline, unless nil, is the last statement.
 	decline *api.Error
 	// reportsMempool is traderstream.FlagMempool. needsJSON stays set once it is.
@@ -72,6 +74,9 @@ func (s *Session) admitTransaction(added *transactionWait, request traderstream.
 		return render.NewError(api.CodeInvalidRequest, "%v", err)
 	}
 	added.transaction, added.needsJSON = transaction, request.Flags&traderstream.FlagJSON != 0 || !hasCompactOutcome(transaction)
+	if added.memoryBytes = transaction.GetMemoryBytes(); !transaction.IsUrgent {
+		added.orderBytes = transaction.EncodedBytes
+	}
 	if err := s.client.Admit(transaction, overdraftBytes); err != nil && !s.hub.options.Forwarder.IsHeld(transaction) {
 		return err
 	}

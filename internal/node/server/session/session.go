@@ -63,6 +63,8 @@ type Session struct {
 type sentState struct {
 	status  []byte
 	isStale bool
+	// lacksFinality is set if a wait has ended at a final height that the client has yet to get.
+	lacksFinality bool
 	// reasons has one bit for each protocol.Reason that has been defined.
 	reasons [4]uint64
 }
