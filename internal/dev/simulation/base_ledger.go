@@ -30,8 +30,10 @@ func newBaseLedger(network *workload.Network) (*baseLedger, error) {
 	l.options = ledgersim.Options{
 		Seed:          network.Seed,
 		Profile:       network.Ledger.Profile,
-		BlockBytesMax: blockBytesMax,
 		FindFinalHash: func(height uint64) (ledger.Hash, bool) { return l.blocks[height].Hash, true },
+	}
+	if l.options.Profile == ledger.ProfileStandard {
+		l.options.BlockBytesMax = blockBytesMax
 	}
 	var err error
 	l.Ledger, err = ledgersim.New(network.Ledger, l.producer, l.options)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
@@ -17,8 +18,9 @@ const (
 	// fastBlockApplyMs is the time in which a node applies a block of the profile's load.
 	fastBlockApplyMs = 20
 	// A fault lasts fastPhaseBlocks, far less than the silence period. Its bounds apply from fastOnsetBlocks on.
-	fastPhaseBlocks = 28
-	fastOnsetBlocks = 8
+	fastPhaseBlocks      = 28
+	fastOnsetBlocks      = 8
+	fastShortPhaseBlocks = 6
 	// fastRecoveryBlocks follow each repair.
 	fastRecoveryBlocks = 16
 	// electionBlocks pass without a block after the loss of the ledger's leader.
@@ -35,6 +37,8 @@ type fastPhase struct {
 	// latencyBlocksMax bounds the blocks from a batch's sealing to its execution, or is 0 if no threshold works. The blocks
 	// of a fork appear at once, so they are exempt.
 	latencyBlocksMax uint64
+	// isShort is set for a phase whose blocks are costly to simulate.
+	isShort bool
 	// allowsPosts is set if the collectors may fail.
 	allowsPosts bool
 }
@@ -45,6 +49,7 @@ var fastPhases = []fastPhase{
 	{name: "lost_region", start: func(s *simulation) { s.cutOffRegion(1 + s.random.IntN(len(s.regions.Names)-1)) }, latencyBlocksMax: 2},
 	{name: "lost_leader_region", start: func(s *simulation) { s.cutOffRegion(s.regions.leaderRegion) }, latencyBlocksMax: 2},
 	{name: "forks", start: func(*simulation) {}, beforeBlock: (*simulation).drawFork, latencyBlocksMax: 1},
+	{name: "filler", start: func(*simulation) {}, beforeBlock: (*simulation).fillBlock, latencyBlocksMax: 2, isShort: true},
 	{name: "relayed_signers", start: (*simulation).relayHalfOfTheNodes, latencyBlocksMax: 2},
 	{name: "partition", start: (*simulation).partitionNodes, latencyBlocksMax: 8, allowsPosts: true},
 	{name: "no_threshold", start: func(s *simulation) { s.silenceNodes(s.drawFaultyNodes(len(s.nodes) / 5)) }, allowsPosts: true},
@@ -93,6 +98,20 @@ func (s *simulation) drawFork() {
 	}
 }
 
+// fillBlock offers the ledger almost a whole block of incompressible data.
+func (s *simulation) fillBlock() {
+	const transactionOperationCount = 32
+	source := rand.NewChaCha8(s.ledger.Head().Hash)
+	for index := range ledger.ProfileFast.BlockBytesMax() / (transactionOperationCount * ledger.DataBytesMax) {
+		operations := make([]ledger.Operation, transactionOperationCount)
+		for operationIndex := range operations {
+			operations[operationIndex].Data = make([]byte, ledger.DataBytesMax)
+			_, _ = source.Read(operations[operationIndex].Data) // It cannot fail.
+		}
+		s.traffic.addTransaction(s.network.TraderKey(traderCount+index%attackerCount), operations)
+	}
+}
+
 func (s *simulation) relayHalfOfTheNodes() {
 	for _, index := range s.random.Perm(len(s.nodes))[:len(s.nodes)/2] {
 		s.nodes[index].isLedgerDisconnected = true
@@ -123,11 +142,15 @@ func (s *simulation) runFastPhase(phase *fastPhase) {
 	startHeight, suspendedCountBefore := s.ledger.Head().Height, len(s.getRegistry().Sealing().Suspended)
 	phase.start(s)
 	s.updateConnections()
-	s.runFastBlocks(fastOnsetBlocks, phase.beforeBlock)
+	onsetBlocks, blockCount := fastOnsetBlocks, fastPhaseBlocks
+	if phase.isShort {
+		onsetBlocks, blockCount = 0, fastShortPhaseBlocks
+	}
+	s.runFastBlocks(onsetBlocks, phase.beforeBlock)
 	postCountBefore := s.countPosts()
-	for range fastPhaseBlocks {
+	for range blockCount {
 		s.runFastBlocks(1, phase.beforeBlock)
-		s.checkFastBlock(phase, startHeight+fastOnsetBlocks)
+		s.checkFastBlock(phase, startHeight+uint64(onsetBlocks))
 	}
 	postCount := s.countPosts() - postCountBefore
 	s.result.Counts[phase.name+"_posted_signatures"] += postCount

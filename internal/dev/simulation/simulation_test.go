@@ -59,7 +59,7 @@ func TestFastProfileKeepsItsLatenciesInRegions(t *testing.T) {
 	if len(result.Violations) > 0 {
 		t.Error(strings.Join(result.Violations, "\n"))
 	}
-	for _, name := range []string{"healthy_batches_in_01_blocks", "lost_leader_region_batches_in_02_blocks", "partition_posted_signatures"} {
+	for _, name := range []string{"healthy_batches_in_01_blocks", "lost_leader_region_batches_in_02_blocks", "partition_posted_signatures", "sharded_blocks"} {
 		if result.Counts[name] == 0 {
 			t.Errorf("the run has no %s", name)
 		}
