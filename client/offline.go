@@ -46,6 +46,10 @@ func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address
 	if err != nil {
 		return nil, err
 	}
+	// No EVM key controls an Ed25519 address, so no call may make it a recipient, or suggest that.
+	if err := network.ChainID.RefuseIfEVM("an account of this client"); err != nil {
+		return nil, fmt.Errorf("%w; only an EVM wallet can own one there", err)
+	}
 	info := ledger.Info{ChainID: network.ChainID, BlockIntervalMs: network.BlockIntervalMs}
 	sender, err := newSender(ctx, retrying.NewLedgerProxy(network), info, options.SenderOptions)
 	if err != nil {

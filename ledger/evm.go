@@ -32,6 +32,14 @@ func FormatEVMChainID(chainNumber uint64, custody Address) ChainID {
 // operator's deriver signs the blocks with a producer key of its own.
 func (c ChainID) IsEVM() bool { return evmChainIDPattern.MatchString(string(c)) }
 
+// RefuseIfEVM returns an error that names feature, which only the simulated ledger has, if c IsEVM.
+func (c ChainID) RefuseIfEVM(feature string) error {
+	if c.IsEVM() {
+		return fmt.Errorf("%s is not available on an EVM chain", feature)
+	}
+	return nil
+}
+
 // NewEVMPublicKey returns the secp256k1 key that controls address.
 func NewEVMPublicKey(address Address) PublicKey {
 	return PublicKey(append([]byte(evmKeyPrefix), address[:]...))

@@ -58,6 +58,9 @@ func (f *verifyFlags) printVerifiedBalances(command *cobra.Command, nodes *clien
 	if err != nil {
 		return err
 	}
+	if err := genesis.ChainID.RefuseIfEVM("--verify"); err != nil {
+		return err
+	}
 	balances, err := f.verifyLatestBalances(command, nodes, proof.NewVerifier(genesis), address)
 	if err != nil {
 		return fmt.Errorf("no balance is proved: %v", err) //nolint:errorlint // The hint for an unreachable node would mislead.

@@ -58,6 +58,8 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("profile %s needs version %d, found %d", g.Profile, ledger.Version2, g.Version)
 	case !chainIDPattern.MatchString(string(g.ChainID)):
 		return fmt.Errorf("chain id %.80q is not 1 to %d visible ASCII characters", g.ChainID, ledger.ChainIDBytesMax)
+	case g.ChainID.IsEVM():
+		return fmt.Errorf("chain id %q names a custody contract on an EVM chain", g.ChainID)
 	case g.ProducerKey.IsZero():
 		return errors.New("producer key is missing")
 	case len(g.Coins) == 0 || len(g.Coins) > CoinsMax:

@@ -15,6 +15,7 @@ func TestInvalidGenesisIsRejected(t *testing.T) {
 	for expected, modify := range map[string]func(*ledgersim.Genesis){
 		"version 3":         func(g *ledgersim.Genesis) { g.Version = 3 },
 		"chain id":          func(g *ledgersim.Genesis) { g.ChainID = "two words" },
+		"EVM chain":         func(g *ledgersim.Genesis) { g.ChainID = ledger.FormatEVMChainID(1, ledger.Address{1}) },
 		"the genesis names": func(g *ledgersim.Genesis) { g.ProducerKey[0] ^= 1 },
 		"0 coins":           func(g *ledgersim.Genesis) { g.Coins = nil },
 		"is duplicated":     func(g *ledgersim.Genesis) { g.Coins = append(g.Coins, g.Coins[0]) },

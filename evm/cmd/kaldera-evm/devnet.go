@@ -63,7 +63,7 @@ func printGuide(output io.Writer, manifest *devnet.Manifest, options evmnet.Opti
   A funded wallet   %s
   All URLs and pids %s
 
-A deposit is an ERC-20 transfer to the contract. The CLI and the page only read this network:
+A deposit is an ERC-20 transfer to the contract. The page does not support this network, and the CLI only reads it:
 
   %[8]s book KAL/COIN --node %[2]s
   %[8]s balance %[9]s --node %[2]s

@@ -115,7 +115,7 @@ func (n *Network) startGeth(ctx context.Context) (err error) {
 		return err
 	}
 	if !n.IsInitialized() {
-		if err := geth.Initialize(n.geth, n.listWallets()); err != nil {
+		if err := geth.Initialize(n.geth, geth.NewGenesis(n.listWallets())); err != nil {
 			return err
 		}
 	}

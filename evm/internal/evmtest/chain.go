@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
@@ -46,7 +47,7 @@ func DeriveWalletKey(index int) *ecdsa.PrivateKey {
 }
 
 // StartChain returns a chain that has only its genesis block.
-func StartChain(t testing.TB) *Chain {
+func StartChain(t testing.TB, modifiers ...func(*core.Genesis)) *Chain {
 	t.Helper()
 	// The path of t.TempDir can exceed the limit of a Unix socket.
 	directory := require.Value(os.MkdirTemp("", "geth")) //nolint:usetesting // See above.
@@ -56,7 +57,11 @@ func StartChain(t testing.TB) *Chain {
 	for index := range WalletCount {
 		accounts = append(accounts, crypto.PubkeyToAddress(DeriveWalletKey(index).PublicKey))
 	}
-	require.NoError(t, geth.Initialize(options, accounts))
+	genesis := geth.NewGenesis(accounts)
+	for _, modify := range modifiers {
+		modify(genesis)
+	}
+	require.NoError(t, geth.Initialize(options, genesis))
 	command, output := geth.BuildCommand(options), new(bytes.Buffer)
 	command.Stderr, command.SysProcAttr = output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, command.Start())
@@ -73,9 +78,14 @@ func StartChain(t testing.TB) *Chain {
 	})
 	t.Cleanup(c.Close)
 	for index := range c.Wallets {
-		c.Wallets[index] = wallet.New(c.Client, geth.ChainNumber, DeriveWalletKey(index), wallet.DevelopmentFees)
+		c.Wallets[index] = c.NewWallet(index)
 	}
 	return c
+}
+
+// NewWallet returns the wallet at index without the nonces that it has used but no block has.
+func (c *Chain) NewWallet(index int) *wallet.Wallet {
+	return wallet.New(c.Client, geth.ChainNumber, DeriveWalletKey(index), wallet.DevelopmentFees)
 }
 
 // SignCall returns a transaction of sender with the highest gas limit, and does not broadcast it.

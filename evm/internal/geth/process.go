@@ -38,13 +38,18 @@ type Options struct {
 	Port int
 }
 
-// Initialize creates a chain with the Osaka rules in options.Directory, on which each of accounts can pay any fee.
-func Initialize(options Options, accounts []common.Address) error {
+// NewGenesis returns a chain with the Osaka rules, on which each of accounts can pay any fee.
+func NewGenesis(accounts []common.Address) *core.Genesis {
 	genesis := core.DeveloperGenesisBlock(blockGasLimit, nil)
 	genesis.Config.BogotaTime = nil
 	for _, account := range accounts {
 		genesis.Alloc[account] = types.Account{Balance: new(big.Int).Lsh(big.NewInt(1), 100)}
 	}
+	return genesis
+}
+
+// Initialize creates a chain in options.Directory.
+func Initialize(options Options, genesis *core.Genesis) error {
 	encoded, err := json.Marshal(genesis)
 	if err != nil {
 		return err

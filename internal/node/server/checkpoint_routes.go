@@ -80,6 +80,9 @@ func (s *Server) getBalanceProof(_ context.Context, input *proofInput) (api.Bala
 }
 
 func (s *Server) getCertifiedState(minHeight uint64) (*prover.CertifiedState, error) {
+	if err := s.options.Genesis.ChainID.RefuseIfEVM("a balance proof"); err != nil {
+		return nil, render.NewError(api.CodeNotFound, "%v", err)
+	}
 	status, err := s.getServingStatus()
 	if err != nil {
 		return nil, err

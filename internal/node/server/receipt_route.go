@@ -41,6 +41,10 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 	if input.Sender.IsZero() && (input.Lane != 0 || input.Sequence != 0) {
 		return api.Receipt{}, render.NewError(api.CodeInvalidRequest, "lane and sequence require sender")
 	}
+	// The headers would have only the signature of this operator's own deriver.
+	if err := s.options.Genesis.ChainID.RefuseIfEVM("a receipt"); err != nil {
+		return api.Receipt{}, render.NewError(api.CodeNoReceipt, "%v", err)
+	}
 	deadline := time.After(input.getTimeout())
 	search := new(receiptSearch)
 	for isLast := input.TimeoutMs == 0; ; {

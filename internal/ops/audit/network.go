@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func startNetworkAudit(ctx context.Context, network Network) (run *networkAudit,
 		}
 	}
 	run.details, err = run.ledger.GetDetails(ctx)
-	if err != nil {
+	if err = cmp.Or(err, run.details.ChainID.RefuseIfEVM("the audit")); err != nil {
 		return nil, err
 	}
 	if run.Genesis == nil {

@@ -55,6 +55,8 @@ func ProveNodeKey(ctx context.Context, settings *config.Config, owner ledger.Add
 // Validate returns an error unless the holder of p.SigningKey made p.
 func (p *KeyProof) Validate() error {
 	switch {
+	case p.ChainID.IsEVM():
+		return p.ChainID.RefuseIfEVM("a key proof file")
 	case p.Version != formatVersion:
 		return fmt.Errorf("version %d is not supported, expected %d", p.Version, formatVersion)
 	case p.SigningKey.Address() == p.Owner:

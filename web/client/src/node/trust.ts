@@ -5,6 +5,7 @@ import type * as wire from "../wire/index.js";
 
 /** A node could replay any older header. */
 const HEAD_AGE_MS_MAX = 300_000;
+const EVM_CHAIN_ID_PATTERN = /^eip155-[1-9]\d{0,14}-[0-9a-f]{40}$/;
 
 export interface TrustOptions {
   /** The id that the venue has published. Payments need it, unless every node is on loopback or serves the page. */
@@ -41,9 +42,13 @@ export class Trust {
   }
 
   /** Returns the descriptor in a node's response. It throws InvalidProof if that contradicts the options. */
-  checkNetwork({ network_id, descriptor, custody_address }: wire.Network): NetworkDescriptor | undefined {
+  checkNetwork({ chain_id, network_id, descriptor, custody_address }: wire.Network): NetworkDescriptor | undefined {
     const networkId = this.#networkId ?? network_id;
     const network = networkId ? openNetwork(networkId, descriptor) : undefined;
+    // No EVM key controls the address of an Ed25519 key, so coins that a user sent to it would be lost.
+    if (EVM_CHAIN_ID_PATTERN.test(network?.chainId ?? chain_id)) {
+      throw new BadRequest("this client is not available on an EVM chain; only an EVM wallet can own an account there");
+    }
     const actual = network?.custodyAddress ?? custody_address;
     if (actual === (this.#custodyAddress ?? actual)) return network;
     throw new InvalidProof(`it reports custody address ${actual}, expected ${this.#custodyAddress}`);
