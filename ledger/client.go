@@ -44,8 +44,6 @@ type Info struct {
 	Head    BlockRef `json:"head"`
 	// SignedHead is CutSignedHeader of the head block. Without it, a client must download the block to verify Head.
 	SignedHead []byte `json:"signed_head,omitempty"`
-	// LeaderRoundTripMs is the endpoint's round trip to the replica that admits transactions, or nil if that is unknown.
-	LeaderRoundTripMs *uint64 `json:"leader_round_trip_ms,omitempty"`
 	// IsLeader is set if the server that answered leads the replicas. A mirror never sets it.
 	IsLeader bool `json:"is_leader,omitempty"`
 }

@@ -43,8 +43,8 @@ type FollowerConfig struct {
 	HandleInitialProbe func()
 	// HandleInitialFailure, unless nil, follows the first attempt if all endpoints fail.
 	HandleInitialFailure func()
-	// HandleLeaderRoundTrip, unless nil, follows each probe of the active endpoint. It gets the round trip through that endpoint to
-	// the ledger's leader, or math.MaxUint64 if that is unknown.
+	// HandleLeaderRoundTrip, unless nil, follows each probe of the active endpoint. It gets the round trip to that endpoint or to
+	// the ledger's leader, whichever is longer, or math.MaxUint64 if no endpoint leads.
 	HandleLeaderRoundTrip func(roundTripMs uint64)
 	// HandleConnect reports a new block stream. The ledger may have restarted and lost its mempool.
 	HandleConnect func()
@@ -82,6 +82,8 @@ type Follower struct {
 	report    delivery.Report
 	fetches   []*delivery.Fetch
 	delay     delayTracker
+	// distances is indexed like the endpoints of client.
+	distances []endpointDistance
 	// headHeight is the highest height of a header that the producer signed in headEpoch.
 	headEpoch, headHeight uint64
 	// consumed is the last block that the consumer received in this session, or zero.
@@ -102,7 +104,8 @@ func NewFollower(client *Client, config FollowerConfig) *Follower {
 	f := &Follower{
 		client: client, config: config, startTime: time.Now(), headKnown: make(chan struct{}),
 		blockSignal: wait.NewSignal(), heightSignal: wait.NewSignal(), fetchSignal: wait.NewSignal(), reportSignal: wait.NewSignal(),
-		engine: delivery.New(engineConfig, delivery.View{}), endSession: func() {}, endStream: func(error) {},
+		distances: make([]endpointDistance, len(client.endpoints)),
+		engine:    delivery.New(engineConfig, delivery.View{}), endSession: func() {}, endStream: func(error) {},
 	}
 	f.wakeTimer = time.AfterFunc(time.Hour, func() { f.runStep(func() {}) })
 	f.wakeTimer.Stop()

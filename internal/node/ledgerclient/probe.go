@@ -3,8 +3,6 @@ package ledgerclient
 import (
 	"context"
 	"errors"
-	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,11 +14,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
-const (
-	silentProbesMax = 5
-	// An endpoint's round trip is the least among its last roundTripSamplesMax probes.
-	roundTripSamplesMax = 4
-)
+const silentProbesMax = 5
 
 var errFailback = errors.New("a preferred endpoint is available again")
 
@@ -93,26 +87,19 @@ func (f *Follower) verifyHead(info *ledger.Info) (_ uint64, err error) {
 
 func (f *Follower) probeEndpoint(ctx context.Context, index int) {
 	var reportedEpoch, reportedHeight uint64
-	var roundTrips []time.Duration
 	warning := rate.Sometimes{Interval: time.Hour}
 	for wait.Sleep(ctx, f.config.ProbeInterval) {
-		leaderRoundTripMs := uint64(math.MaxUint64)
+		isLeader, roundTrip := false, callTimeout
 		height, err := callEndpoint(ctx, f.client, index, func(ctx context.Context, endpoint ledgerapi.Client) (uint64, error) {
 			startTime := time.Now()
 			info, err := endpoint.GetInfo(ctx)
 			if err != nil {
 				return 0, err
 			}
-			roundTrips = append(roundTrips[max(0, len(roundTrips)+1-roundTripSamplesMax):], time.Since(startTime))
-			if info.LeaderRoundTripMs != nil {
-				leaderRoundTripMs = uint64(slices.Min(roundTrips).Milliseconds()) + min(*info.LeaderRoundTripMs, math.MaxUint32)
-			}
+			isLeader, roundTrip = info.IsLeader, time.Since(startTime)
 			return f.verifyHead(&info)
 		})
-		// A node that streams from another replica gets its blocks too late to collect early.
-		if f.config.HandleLeaderRoundTrip != nil && int32(index) == f.client.activeIndex.Load() {
-			f.config.HandleLeaderRoundTrip(leaderRoundTripMs)
-		}
+		f.recordProbe(index, isLeader && err == nil, roundTrip)
 		if errors.Is(err, ErrWrongLedger) {
 			warning.Do(func() {
 				f.config.Logger.Error("ignoring an entry of ledger.urls", "ledger", f.client.hosts[index], "error", err)

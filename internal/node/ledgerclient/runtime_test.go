@@ -262,19 +262,20 @@ func TestFollowerWaitsForAnEndpointAndThenReportsItsHead(t *testing.T) {
 	})
 }
 
-func TestLeaderRoundTripGoesThroughTheActiveEndpoint(t *testing.T) {
-	for expectedMs, reportedMs := range map[uint64]*uint64{3: new(uint64(0)), 73: new(uint64(70)), math.MaxUint64: nil} {
+func TestLeaderRoundTripCountsTheActiveEndpointAndEndsWithTheLeader(t *testing.T) {
+	for leaderIndex, expectedMs := range []uint64{5, 5, 70} {
 		synctest.Test(t, func(t *testing.T) {
-			s := newScriptedFollower(producerKey, 2)
-			s.endpoints[0].probeDuration, s.endpoints[0].leaderRoundTripMs = 3*time.Millisecond, reportedMs
-			s.endpoints[1].probeDuration, s.endpoints[1].leaderRoundTripMs = 9*time.Millisecond, new(uint64(0))
+			s := newScriptedFollower(producerKey, 3)
+			for index, durationMs := range []time.Duration{5, 2, 70} {
+				s.endpoints[index].probeDuration, s.endpoints[index].isLeader = durationMs*time.Millisecond, index == leaderIndex
+			}
 			var roundTripMs atomic.Uint64
 			s.config.HandleLeaderRoundTrip = roundTripMs.Store
 			s.startTasks(t)
-			advanceClock(1500 * time.Millisecond)
+			advanceClock(2500 * time.Millisecond)
 			require.Equal(t, expectedMs, roundTripMs.Load())
-			s.endpoints[0].isDown.Store(true)
-			advanceClock(time.Second)
+			s.endpoints[leaderIndex].isDown.Store(true)
+			advanceClock(2 * time.Second)
 			require.Equal(t, math.MaxUint64, roundTripMs.Load())
 		})
 	}

@@ -59,13 +59,13 @@ type scriptedEndpoint struct {
 	headHeight, streamCount atomic.Uint64
 	isDown                  atomic.Bool
 	// probeDuration is the time that GetInfo takes.
-	probeDuration     time.Duration
-	leaderRoundTripMs *uint64
+	probeDuration time.Duration
+	isLeader      bool
 }
 
 func (e *scriptedEndpoint) GetInfo(context.Context) (info ledger.Info, err error) {
 	time.Sleep(e.probeDuration)
-	info.LeaderRoundTripMs = e.leaderRoundTripMs
+	info.IsLeader = e.isLeader
 	if info.Head.Height = e.headHeight.Load(); e.isDown.Load() {
 		err = io.EOF
 	}
