@@ -12,8 +12,6 @@ const (
 	sampleMs = 3 * ledger.SecondMs
 	// WindowSamples is the length of the median's window. A majority of it is a minute.
 	WindowSamples = 41
-	// WindowBlocks is the length of the window in the standard profile.
-	WindowBlocks = WindowSamples
 )
 
 // sample describes consecutive blocks. The zero value stands for blocks that were not all added.

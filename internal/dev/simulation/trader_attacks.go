@@ -68,7 +68,7 @@ func (s *simulation) occupyLimit(*node) {
 
 // sendSwitchedAsks places, in each of many blocks, a large ask that a dead-man switch cancels before the next block.
 func (s *simulation) sendSwitchedAsks(*node) {
-	for offset := range s.random.Uint64N(pricefeed.WindowBlocks) {
+	for offset := range s.random.Uint64N(pricefeed.WindowSamples) {
 		s.scheduleAfter(offset*blockIntervalMs, func() {
 			ask := s.traffic.newAttackOrder(0, protocol.Sell, 1_000*workload.Unit, initialCollateral)
 			s.traffic.sendAsAttacker(2, ask, protocol.ScheduleCancelAll{Height: s.ledger.Head().Height + 2})

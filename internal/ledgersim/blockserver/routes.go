@@ -230,7 +230,7 @@ func (r blockResponse) writeScheduled(block *ledgersim.Block, write func(io.Writ
 	if lagBlocks > ledger.FinalityDepth {
 		privateBytes = len(block.Encoded)
 	}
-	return r.writeDownload(r.client.SelectBlockClass(lagBlocks), privateBytes, write)
+	return r.writeDownload(r.client.SelectBlockClass(lagBlocks, r.encoder.getProfile()), privateBytes, write)
 }
 
 func (r blockResponse) writeDownload(class egress.Class, privateBytes int, write func(io.Writer) error) error {
@@ -248,7 +248,8 @@ func (r Routes) ServeDownload(writer http.ResponseWriter, request *http.Request,
 	response := r.newResponse(writer, request, blockQuery{})
 	defer response.Close()
 	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
-	_ = response.writeDownload(response.client.SelectBlockClass(httpapi.ListedLagBlocksMax), len(content), func(output io.Writer) error { // A failure closes the connection.
+	class := response.client.SelectBlockClass(ledger.FinalityDepth+1, r.encoder.getProfile())
+	_ = response.writeDownload(class, len(content), func(output io.Writer) error { // A failure closes the connection.
 		_, err := output.Write(content)
 		return err
 	})

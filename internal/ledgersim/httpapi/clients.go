@@ -12,9 +12,9 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// ListedLagBlocksMax is how far behind the head a listed client keeps its class, so that it can catch up after an
+// ListedLagMsMax is how far behind the head a listed client keeps its class, so that it can catch up after an
 // outage. A download of the whole chain would suspend every public client for its duration.
-const ListedLagBlocksMax = 40
+const ListedLagMsMax = 2 * ledger.MinuteMs
 
 // ClientIdentity is what a server knows about the sender of a request.
 type ClientIdentity struct {
@@ -57,9 +57,9 @@ func NewScheduledWriter(scheduler *egress.Scheduler, writer http.ResponseWriter,
 }
 
 // SelectBlockClass returns the class in which the client receives a block that is lagBlocks below the head.
-func (c ClientIdentity) SelectBlockClass(lagBlocks uint64) egress.Class {
+func (c ClientIdentity) SelectBlockClass(lagBlocks uint64, profile ledger.Profile) egress.Class {
 	switch {
-	case lagBlocks <= ledger.FinalityDepth, c.Class == egress.ClassListed && lagBlocks <= ListedLagBlocksMax:
+	case lagBlocks <= ledger.FinalityDepth, c.Class == egress.ClassListed && lagBlocks <= profile.CountBlocks(ListedLagMsMax):
 		return c.Class
 	case c.Class == egress.ClassPublic:
 		return egress.ClassHistory

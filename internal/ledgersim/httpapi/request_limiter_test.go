@@ -57,9 +57,11 @@ func TestOldBlocksHaveALowerClass(t *testing.T) {
 		egress.ClassListed: {egress.ClassListed, egress.ClassListed, egress.ClassPublic},
 		egress.ClassPublic: {egress.ClassPublic, egress.ClassHistory, egress.ClassHistory},
 	} {
-		selectClass := ClientIdentity{Class: class}.SelectBlockClass
+		selectClass := func(lagBlocks uint64) egress.Class {
+			return ClientIdentity{Class: class}.SelectBlockClass(lagBlocks, ledger.ProfileFast)
+		}
 		require.Equal(t, expected,
-			[]egress.Class{selectClass(ledger.FinalityDepth), selectClass(ledger.FinalityDepth + 1), selectClass(ListedLagBlocksMax + 1)})
+			[]egress.Class{selectClass(ledger.FinalityDepth), selectClass(480), selectClass(481)})
 	}
 }
 

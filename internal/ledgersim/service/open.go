@@ -110,6 +110,7 @@ func (r *replica) loadContents() (err error) {
 	if err := r.config.applyProfile(r.genesis.Profile); err != nil {
 		return err
 	}
+	r.snapshots.profile = r.genesis.Profile
 	r.credentials.ChainID = r.genesis.ChainID
 	if r.genesis.HasFaucet {
 		r.faucetKey, err = keyfile.Load(r.directory.JoinPath(datadir.FaucetKeyFileName))

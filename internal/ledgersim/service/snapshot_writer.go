@@ -6,18 +6,21 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// A snapshot is due after this many blocks or block bytes, which bounds the replay of a restart.
+// A snapshot is due after the blocks of snapshotIntervalMs, or after the bytes of the full blocks of snapshotIntervalMsMin.
+// That bounds the replay of a restart.
 const (
-	snapshotIntervalBlocks = 1024
-	snapshotIntervalBytes  = 64 << 20
+	snapshotIntervalMs    = 3_072 * ledger.SecondMs
+	snapshotIntervalMsMin = 48 * ledger.SecondMs
 )
 
 // snapshotWriter saves snapshots in the background. Its caller serializes the calls.
 type snapshotWriter struct {
-	chain  *store.Chain
-	logger *slog.Logger
+	chain   *store.Chain
+	logger  *slog.Logger
+	profile ledger.Profile
 	// blockCount and blockBytes measure the chain since the last snapshot.
 	blockCount int
 	blockBytes int
@@ -30,7 +33,8 @@ func (w *snapshotWriter) countBlock(encoded []byte) {
 }
 
 func (w *snapshotWriter) saveIfDue(source *ledgersim.Ledger) {
-	if w.blockCount < snapshotIntervalBlocks && w.blockBytes < snapshotIntervalBytes {
+	intervalBytes := int(w.profile.CountBlocks(snapshotIntervalMsMin)) * w.profile.BlockBytesMax()
+	if w.blockCount < int(w.profile.CountBlocks(snapshotIntervalMs)) && w.blockBytes < intervalBytes {
 		return
 	}
 	w.waitUntilSaved()
