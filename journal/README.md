@@ -108,4 +108,5 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
 - [independent-check.md](independent-check.md): the black-box check of the promises, and its runs
 - [correctness-round.md](correctness-round.md): the regressions that fixes caused, and the checks that changed with them
+- [profiles.md](profiles.md): periods that last equally long at 3 s and at 250 ms
 - [ci-jobs.md](ci-jobs.md): parallel jobs in CI, and tests without the race detector

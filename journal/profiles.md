@@ -1,0 +1,54 @@
+# Profiles
+
+## Problem
+
+Every period was a number of 3-second blocks. At 250 ms, seven days of unbonding lasted 14 hours, the price could fall 30% in 2.5 s, heartbeats and
+checkpoints cost twelve times as much in a second, and a lost region suspended six signers.
+
+## Where the interval lives
+
+| Option | Why not |
+|---|---|
+| Periods in ledger time | A halt or a wrong clock would use up notice and unbonding. |
+| The interval of each header | It is the pace of a run. Tests shorten it to pass through the same block counts sooner, and a producer could shorten every period with it. |
+| Any interval in the genesis | Caps on bytes and operations do not follow from an interval, and nobody would test the other values. |
+
+So a genesis names the interval of one of two profiles, and `Profile.CountBlocks` converts a duration. The ledger's block 0 has the same interval in its header, so its hash
+commits to it. The standard value is never encoded: old genesis hashes, network ids and manifests' checksums stay.
+
+A genesis may go down to the block counts that are the minimums in `standard`, because test traces need them. `genesis assemble` and votes keep the minimum durations.
+
+## What multiplying by twelve got wrong
+
+My first plan was to scale each constant. Four rules had no constant to scale, because they meant 3 s by "one block". I found them by reading, not in a run.
+
+- **Shortfall.** Any missed block counted. Without one region every batch can take two blocks, so a shortfall would never end, and the first partial set of posts would
+  suspend the distant signers. It now starts once a batch has been missed for 3 s (`TestBatchesThatEachMissAFewBlocksSuspendNobody`).
+- **Lag.** An election needs a threshold that lags no more than the present one. In 250 ms units distance is lag, so a leave or a return could wait for ever.
+  Lags are compared in units of 3 s (`TestLagWithinARoundTripBlocksNoLeave`).
+- **Confirmations and price steps** made every node send a heartbeat in each block. They are now at least 3 s apart.
+- **Forced batches.** One rejected withdrawal in each block forced a batch in each. They are sealed only at multiples of 3 s, so on an exchange without payouts a deposit's receipt waits up to 3 s longer.
+
+## Per-block state
+
+| State | Scaled | Chosen |
+|---|---|---|
+| Price window | 492 samples, sorted four times a block for each market: by computation over 144 times the work in a second | 41 samples of 3 s. A sample is the widest spread of its blocks, which is what "stood throughout the block" meant. |
+| Export's price history | 691,201 prices a market | One sample in 3 s |
+| State hashes for heartbeats | 147 hashes, 4.7 kB copied and hashed in each block | The same |
+| Streams' cursor window | 3,072 blocks | Still 256 blocks, or 64 s. It is a bound on memory, and an expired cursor only costs a new subscription. |
+
+## The cap on operations
+
+The producer counted each operation as at least 48 bytes, so one resource enforced both caps. I first kept that, and counted a ladder as one operation. But a quote can take
+2 bytes, so a standard block could have held two million. Charging 12 bytes a quote bounds them, but then 100,000 quotes and 7,500 transactions need about 1.8 MB of the 1.6.
+So weight is a third resource beside bytes and transfers, and each share of a congested block applies to both (`TestFastBlockHoldsAQuarterSecondOfThePeakLoad`).
+The ledger must read a ladder's two counts for that. Without ladders the new cap never binds, so `standard` selects the same transactions as before.
+
+## Keeping it so
+
+`TestEveryFixedBlockCountHasAReason` reads the Go and TypeScript source, and fails for a new constant in blocks until it is a duration or has a reason in a list. It cannot see a
+rule that says "the next block", like the four above. `TestPeriodsLastEquallyLongInEveryProfile` times the registry's rules in both profiles.
+
+Scenarios about periods run in `fast` with each block stretched to twelve, under the default parameters. Running their own heights with shortened parameters would have been quicker, and would have
+tested no conversion.
