@@ -124,7 +124,7 @@ var sentinelErrors = []struct {
 	{client.ErrUnavailable, "unavailable", "name a live node with --node or " +
 		nodeURLVariable + ", or start one with `kaldera devnet`"},
 	{launch.ErrKeyProofRequired, "", "check --key; a new operator runs `kaldera operator key-proof` and adds --proof FILE"},
-	{admin.ErrActivationHeightRequired, "", "open a proposal with --activation-in BLOCKS, " +
+	{admin.ErrActivationHeightRequired, "", "open a proposal with --activation-in PERIOD, " +
 		"or choose one with --activation-height"},
 	{launch.ErrCustodyKeyRequired, "", "add --custody-key FILE, or --dry-run to only check the inputs"},
 	{launch.ErrFundingKeyRequired, "", "add --funding-key with any key that has coins on the ledger"},
