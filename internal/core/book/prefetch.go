@@ -10,7 +10,7 @@ import (
 //
 // An operation follows three dependent references into hundreds of megabytes: key to index entry,
 // entry to record, record to neighbours. PrefetchEntries, PrefetchRecords and PrefetchNeighbours each
-// start loading one of them, so the caller runs them in that order with other work in between.
+// start loading one of them, so the caller runs each for a batch of operations before the next.
 type Prediction struct {
 	removedHash dense.KeyHash
 	removedSlot Slot
@@ -65,6 +65,10 @@ func (b *Book) PrefetchNeighbours(p *Prediction) {
 	if removed := b.getNode(p.removedSlot); !removed.isEmpty() {
 		b.prefetchLinkedNodes(removed)
 		dense.Prefetch(b.levels.get(removed.level))
+		if removed.ExpiryHeight != 0 && p.insertedHash != 0 { // The inserted order usually takes this slot.
+			b.expiries.Prefetch(int(p.removedSlot))
+			b.expiryTimes.Prefetch(int(p.removedSlot))
+		}
 	}
 	if p.insertedHash != 0 {
 		dense.Prefetch(&b.getNode(b.FindNewest(p.account, p.market)).inAccount)

@@ -39,6 +39,13 @@ func (d *Deadlines) Add(index int, deadline uint64) {
 	}
 }
 
+// Prefetch starts loading what Add reads first.
+func (d *Deadlines) Prefetch(index int) {
+	if group := index / deadlineFanOut; group < len(d.levels[0]) {
+		Prefetch(&d.levels[0][group])
+	}
+}
+
 func (d *Deadlines) extend(index int) {
 	for depth := 0; depth < len(d.levels); depth++ {
 		index /= deadlineFanOut

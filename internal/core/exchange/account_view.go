@@ -34,6 +34,7 @@ func (v *accountView) recordPrevious(entry *balanceLogEntry) {
 
 // appendPart reads the live owners, since an account's owner never changes.
 func (v *accountView) appendPart(buffer []byte, part int) []byte {
+	const prefetchDistance = 8
 	first := part * recordsPerPart
 	var restored [recordsPerPart][]storedBalance
 	for _, entry := range slices.Backward(v.overwritten[part]) {
@@ -48,7 +49,7 @@ func (v *accountView) appendPart(buffer []byte, part int) []byte {
 		}
 	}
 	for index := first; index < min(first+recordsPerPart, v.accountCount); index++ {
-		v.table.balances.PrefetchValues(index + 2*prefetchDistance)
+		v.table.balances.PrefetchValues(index + prefetchDistance)
 		balances := v.table.balances.Get(index)
 		if restored[index-first] != nil {
 			balances = slices.DeleteFunc(restored[index-first], func(balance storedBalance) bool { return balance.isEmpty() })

@@ -88,6 +88,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 	}
 	dense.RunTasks(s.book.CountEmptyLevels(), s.book.FreeEmptyLevels, func() { s.checkpoint.StateHash = s.computeHash() })
 
+	s.previousOrderEventCount = len(x.events.Orders)
 	x.events.Checkpoint = s.checkpoint
 	x.events.OrderCount = s.orderCount
 	x.events.Theft = s.theft
@@ -129,7 +130,8 @@ func (x *executor) beginTrading(block PreparedBlock) {
 	if x.rules.HasLadders {
 		operationCount = block.weight
 	}
-	x.reserveEvents(2*operationCount - block.operationCount) // A quote usually closes one order and places another.
+	x.operationCount += uint64(operationCount - block.operationCount) // Snapshots are spaced by work, so each quote counts.
+	x.reserveEvents(2*operationCount - block.operationCount)          // A quote usually closes one order and places another.
 	if x.rules.PausesAfterHalt {
 		x.detectHalt()
 	}
@@ -170,9 +172,12 @@ func (x *executor) applyTransactions(block PreparedBlock) {
 		accountCount: book.AccountID(x.accounts.count()),
 	}
 	decoder.decodeConcurrently(func(chunk []instruction) {
-		for index := range chunk {
-			x.prefetchAhead(chunk, index)
-			x.applyInstruction(&chunk[index])
+		for first := 0; first < len(chunk); first += instructionsPerPrefetch {
+			batch := chunk[first:min(first+instructionsPerPrefetch, len(chunk))]
+			x.prefetchInstructions(batch)
+			for index := range batch {
+				x.applyInstruction(&batch[index])
+			}
 		}
 		x.events.OperationCount += len(chunk)
 		if x.serveReads != nil {

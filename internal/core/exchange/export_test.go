@@ -8,3 +8,8 @@ func (s *State) SetWorkLimits(count int) {
 		workLimitsV2: workLimitsV2{fillCount: count, closureCount: count, cleanupCount: count},
 	}
 }
+
+// SetConcurrentClosureCountMin selects how closeOrders processes a list of count or more orders.
+func (s *State) SetConcurrentClosureCountMin(count int) {
+	s.workLimits.concurrentClosureCountMin = count
+}

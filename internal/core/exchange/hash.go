@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -15,14 +16,18 @@ func (s *State) computeHash() ledger.Hash {
 
 // listHashFields returns the preimage of the state hash. Balance proofs fix the order of the first five fields.
 func (s *State) listHashFields() [][]byte {
-	accountsRoot, ordersRoot := s.accounts.computeRoot(s.HasCheckpoints()), s.book.ComputeRoot()
-	outboxHash, registryHash := s.outbox.ComputeHash(), s.registry.ComputeHash()
+	var accountsRoot, ordersRoot, controlsRoot, outboxHash, registryHash ledger.Hash
+	// Each tree uses every core for its wide levels, and the others fill the cores during its narrow ones.
+	dense.RunTasks(s.accounts.tree.CountDirtyWords(),
+		func() { accountsRoot = s.accounts.computeRoot(s.HasCheckpoints()) },
+		func() { ordersRoot = s.book.ComputeRoot() },
+		func() { controlsRoot = s.controls.computeRoot() },
+		func() { outboxHash, registryHash = s.outbox.ComputeHash(), s.registry.ComputeHash() })
 	fields := [][]byte{
 		s.genesisHash[:], codec.AppendUint(nil, s.checkpoint.Height), s.checkpoint.BlockHash[:], s.appendScalars(nil),
 		accountsRoot[:], ordersRoot[:], outboxHash[:], registryHash[:],
 	}
 	if s.getRules().HasExtendedEncoding {
-		controlsRoot := s.controls.computeRoot()
 		fields = append(fields, s.appendExtension(controlsRoot[:]))
 	}
 	return fields

@@ -6,31 +6,27 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// prefetchDistance is the number of instructions that take longer to apply than one cache miss.
-const prefetchDistance = 4
+// instructionsPerPrefetch instructions modify about as many cache lines as the first-level cache holds.
+const instructionsPerPrefetch = 32
 
-// prefetchAhead runs one stage of book.Prediction for each of three instructions after index, so
-// that their cache misses overlap with matching. It modifies no state.
-func (x *executor) prefetchAhead(chunk []instruction, index int) {
-	if ahead := index + 4*prefetchDistance; ahead < len(chunk) {
-		dense.Prefetch(&chunk[ahead]) // Another core wrote it.
-	}
-	if ahead := index + 3*prefetchDistance; ahead < len(chunk) {
-		dense.PrefetchBoxed(chunk[ahead].operation)
-		x.book.PrefetchEntries(&chunk[ahead].prediction)
-		if account := chunk[ahead].sender.account; account != noAccount {
-			x.accounts.balances.PrefetchHeaders(int(account), 1)
-			if x.hasDueSwitches {
-				x.controls.records.PrefetchRange(int(account), 1)
-			}
+// prefetchInstructions runs each stage of book.Prediction for all of batch, so that their cache misses overlap. It
+// modifies no state.
+func (x *executor) prefetchInstructions(batch []instruction) {
+	dense.PrefetchSlice(batch) // Another core wrote it.
+	for index := range batch {
+		dense.PrefetchBoxed(batch[index].operation)
+		x.book.PrefetchEntries(&batch[index].prediction)
+		x.accounts.balances.PrefetchHeaders(int(batch[index].sender.account), 1)
+		if x.hasDueSwitches {
+			x.controls.records.PrefetchRange(int(batch[index].sender.account), 1)
 		}
 	}
-	if ahead := index + 2*prefetchDistance; ahead < len(chunk) {
-		x.book.PrefetchRecords(&chunk[ahead].prediction)
-		x.accounts.balances.PrefetchValues(int(chunk[ahead].sender.account))
+	for index := range batch {
+		x.book.PrefetchRecords(&batch[index].prediction)
+		x.accounts.balances.PrefetchValues(int(batch[index].sender.account))
 	}
-	if ahead := index + prefetchDistance; ahead < len(chunk) {
-		x.book.PrefetchNeighbours(&chunk[ahead].prediction)
+	for index := range batch {
+		x.book.PrefetchNeighbours(&batch[index].prediction)
 	}
 }
 

@@ -29,6 +29,8 @@ type State struct {
 	// undoRecords holds the record of each non-final height h at index h % FinalityDepth.
 	undoRecords [ledger.FinalityDepth]undoRecord
 	undoDepth   int
+	// previousOrderEventCount is that of the last applied block. It only sizes a buffer.
+	previousOrderEventCount int
 	// serveReads is the argument of InterleaveReads, or nil.
 	serveReads func(AccountReader)
 }

@@ -55,6 +55,14 @@ func (t *Tree) MarkDirty(index int) {
 	t.levels[0].markDirty(uint(index) / leavesPerBucket)
 }
 
+// CountDirtyWords returns a lower bound of the number of buckets that ComputeRoot will rehash.
+func (t *Tree) CountDirtyWords() int {
+	if len(t.levels) == 0 {
+		return 0
+	}
+	return len(t.levels[0].dirtyWords)
+}
+
 // ComputeRoot rehashes the dirty slots and returns the root, which is zero if every slot is empty.
 // Slots at or above leafCount are empty.
 func (t *Tree) ComputeRoot(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
