@@ -1,7 +1,7 @@
 package exchange
 
 import (
-	"slices"
+	"encoding/binary"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -54,6 +54,9 @@ const (
 // the encoding, and so the hash, that it had before the rules had deadlines.
 const timesFlag = 0x40
 
+// sectionsCapacity bytes of the stack hold the sections of any record without a deferred cancel.
+const sectionsCapacity = 384
+
 // emptySections stands in for nil sections.
 var emptySections = make([]byte, sectionsHeaderLength+1)
 
@@ -62,22 +65,27 @@ func (r *controlRecord) pack() packedControls {
 	if len(r.TradeKeys) == 0 && r.controlRecordV2.isEmpty() {
 		return packed
 	}
-	const keyBytesMax = ledger.AddressSize + 10
-	const _ = uint8(protocol.TradeKeysMax * keyBytesMax) // The header has one byte for this length.
-	sections := make([]byte, sectionsHeaderLength, 512)
-	sections[countAndFlagOffset] = byte(len(r.TradeKeys))
+	sections := make([]byte, sectionsHeaderLength, sectionsCapacity)
 	for index := range r.TradeKeys {
 		sections = codec.AppendUint(append(sections, r.TradeKeys[index].Key[:]...), r.TradeKeys[index].ExpiryHeight)
 	}
-	keysEnd := len(sections)
+	keysEnd, hasKeyTime := len(sections), false
 	for _, key := range r.TradeKeys {
-		if sections = codec.AppendUint(sections, key.ExpiryTimeMs); key.ExpiryTimeMs != 0 {
-			sections[countAndFlagOffset] |= timesFlag
-		}
+		sections, hasKeyTime = codec.AppendUint(sections, key.ExpiryTimeMs), hasKeyTime || key.ExpiryTimeMs != 0
+	}
+	packed.sections = finishSections(sections, len(r.TradeKeys), keysEnd, hasKeyTime, &r.controlRecordV2)
+	return packed
+}
+
+// finishSections returns a copy of sections, which ends with the keys' times, with its header and with recordV2.
+func finishSections(sections []byte, keyCount, keysEnd int, hasKeyTime bool, recordV2 *controlRecordV2) []byte {
+	const _ = uint8(protocol.TradeKeysMax * (ledger.AddressSize + binary.MaxVarintLen64)) // Each length has one byte.
+	if sections[countAndFlagOffset] = byte(keyCount); hasKeyTime {
+		sections[countAndFlagOffset] |= timesFlag
 	}
 	sections[keysLengthOffset], sections[timesLengthOffset] = byte(keysEnd-sectionsHeaderLength), byte(len(sections)-keysEnd)
-	packed.sections = slices.Clone(r.controlRecordV2.appendTo(sections))
-	return packed
+	sections = recordV2.appendTo(sections)
+	return append(make([]byte, 0, len(sections)), sections...)
 }
 
 func (p *packedControls) isEmpty() bool { return p.cancelAllHeight == 0 && p.sections == nil }
@@ -134,31 +142,44 @@ func (p *packedControls) appendTo(buffer []byte) []byte {
 	return append(buffer, recordV2...)
 }
 
+// readControls is the inverse of appendTo. It copies the keys instead of encoding them again, since they can be most of a snapshot.
 func readControls(reader *codec.Reader, marketCount int) packedControls {
-	var tradeKeys [protocol.TradeKeysMax]TradeKey
-	record := controlRecord{Controls: Controls{CancelAllHeight: reader.ReadUint()}}
+	packed := packedControls{cancelAllHeight: reader.ReadUint()}
 	countAndFlag := reader.ReadUint8()
 	keyCount := countAndFlag &^ timesFlag
 	if keyCount > protocol.TradeKeysMax {
 		reader.Failf("control record has %d trade keys, the maximum is %d", keyCount, protocol.TradeKeysMax)
 		return packedControls{}
 	}
-	record.TradeKeys = tradeKeys[:keyCount]
-	for index := range record.TradeKeys {
-		reader.ReadFixed(tradeKeys[index].Key[:])
-		tradeKeys[index].ExpiryHeight = reader.ReadUint()
+	sections, start := make([]byte, sectionsHeaderLength, sectionsCapacity), *reader
+	for range keyCount {
+		reader.ReadFixed(new(ledger.Address)[:])
+		reader.ReadUint()
 	}
-	if countAndFlag&timesFlag != 0 {
-		record.CancelAllTimeMs = reader.ReadUint()
-		hasTime := record.CancelAllTimeMs != 0
-		for index := range record.TradeKeys {
-			tradeKeys[index].ExpiryTimeMs = reader.ReadUint()
-			hasTime = hasTime || tradeKeys[index].ExpiryTimeMs != 0
+	sections = appendConsumed(sections, &start, reader)
+	keysEnd, hasKeyTime := len(sections), false
+	if countAndFlag&timesFlag == 0 {
+		sections = append(sections, make([]byte, keyCount)...)
+	} else {
+		packed.cancelAllTimeMs = reader.ReadUint()
+		start = *reader
+		for range keyCount {
+			hasKeyTime = reader.ReadUint() != 0 || hasKeyTime
 		}
-		if !hasTime {
+		if sections = appendConsumed(sections, &start, reader); !hasKeyTime && packed.cancelAllTimeMs == 0 {
 			reader.Failf("control record has the flag of times, and every time is 0")
 		}
 	}
-	record.controlRecordV2 = readControlRecordV2(reader, marketCount)
-	return record.pack()
+	if recordV2 := readControlRecordV2(reader, marketCount); keyCount > 0 || !recordV2.isEmpty() {
+		packed.sections = finishSections(sections, int(keyCount), keysEnd, hasKeyTime, &recordV2)
+	}
+	return packed
+}
+
+// appendConsumed appends the bytes that reader has read since start was copied from it.
+func appendConsumed(buffer []byte, start, reader *codec.Reader) []byte {
+	length := len(buffer)
+	buffer = append(buffer, make([]byte, start.Len()-reader.Len())...)
+	start.ReadFixed(buffer[length:])
+	return buffer
 }

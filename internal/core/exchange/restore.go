@@ -27,18 +27,26 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	dense.RunTasks(s.accounts.count(), func() {
 		checkNextCount(reader, "order slots", genesis.ComputeRecordCountMax(protocol.OrdersMax))
 		s.book = book.Read(reader, s.accounts.count(), len(s.markets))
+	}, func() { duplicate = s.accounts.indexOwners() })
+	isBookValid := reader.Err() == nil
+	dense.RunTasks(s.accounts.count(), func() {
 		if isExtended {
 			s.readExtension(reader)
 			s.controls.readFrom(reader, s.accounts.count(), len(s.markets))
 		}
-	}, func() { duplicate = s.accounts.indexOwners() })
+	}, func() {
+		if isBookValid { // The other cores hash while one decodes the controls.
+			s.restoreHolds()
+			s.accounts.computeRoot(s.HasCheckpoints())
+			s.book.ComputeRoot()
+		}
+	})
 	if duplicate != noAccount {
 		return nil, fmt.Errorf("decode snapshot: %w: account %s is duplicated", codec.ErrMalformed, s.accounts.getOwner(duplicate))
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
 	}
-	s.restoreHolds()
 	if actual := s.computeHash(); actual != s.checkpoint.StateHash {
 		return nil, fmt.Errorf("snapshot of height %d claims state hash %s, "+
 			"but its content has %s: it is corrupted or of another genesis",
