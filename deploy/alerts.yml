@@ -101,7 +101,7 @@ groups:
           action: Contact the silent operators in /v1/signers.
 
       - alert: KalderaSignerAbsent
-        expr: kaldera_signer_absent_blocks_max > 28800
+        expr: kaldera_signer_absent_blocks_max * kaldera_profile_interval_seconds > 86400
         labels: {severity: warning}
         annotations:
           summary: An elected signer has been silent or lagging for a day. Nothing unseats it automatically.
@@ -133,7 +133,7 @@ groups:
           action: Review it with `kaldera operator list`. Do nothing to oppose it.
 
       - alert: KalderaBallotDeadlineNear
-        expr: kaldera_proposal_deadline_blocks < 4800 and kaldera_proposal_weight_ratio > 0.3 and kaldera_proposal_own_ballot_missing == 1
+        expr: kaldera_proposal_deadline_blocks < on(job, instance) group_left 14400 / kaldera_profile_interval_seconds and kaldera_proposal_weight_ratio > 0.3 and kaldera_proposal_own_ballot_missing == 1
         labels: {severity: warning}
         annotations:
           summary: The proposal "{{ $labels.proposal }}" has over 30% of the weight, and its deadline is in {{ $value }} blocks.
@@ -172,7 +172,7 @@ groups:
           action: The detail field of /v1/status gives the reason.
 
       - alert: KalderaLagging
-        expr: last_over_time(kaldera_lag_blocks[20s]) > 2 and last_over_time(kaldera_live[20s]) == 1
+        expr: last_over_time(kaldera_lag_blocks[20s]) * last_over_time(kaldera_profile_interval_seconds[20s]) > 6 and last_over_time(kaldera_live[20s]) == 1
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -53,3 +53,25 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{name="eu-west"}', value: 1}
+
+  - name: thresholds in blocks follow the profile's interval
+    interval: 5s
+    input_series:
+      - {series: 'kaldera_profile_interval_seconds{instance="standard"}', values: 3x30}
+      - {series: 'kaldera_profile_interval_seconds{instance="fast"}', values: 0.25x30}
+      - {series: 'kaldera_live{instance="standard"}', values: 1x30}
+      - {series: 'kaldera_live{instance="fast"}', values: 1x30}
+      - {series: 'kaldera_lag_blocks{instance="standard"}', values: 3x30}
+      - {series: 'kaldera_lag_blocks{instance="fast"}', values: 24x30}
+      - {series: 'kaldera_signer_absent_blocks_max{instance="standard"}', values: 28801x30}
+      - {series: 'kaldera_signer_absent_blocks_max{instance="fast"}', values: 345600x30}
+      - {series: 'kaldera_proposal_deadline_blocks{instance="fast",proposal="a"}', values: 57599x30}
+      - {series: 'kaldera_proposal_weight_ratio{instance="fast",proposal="a"}', values: 0.5x30}
+      - {series: 'kaldera_proposal_own_ballot_missing{instance="fast",proposal="a"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertname=~"Kaldera(Lagging|SignerAbsent|BallotDeadlineNear)",alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="KalderaLagging",instance="standard"}', value: 1}
+          - {labels: '{alertname="KalderaSignerAbsent",instance="standard"}', value: 1}
+          - {labels: '{alertname="KalderaBallotDeadlineNear",instance="fast"}', value: 1}

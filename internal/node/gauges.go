@@ -41,6 +41,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		}
 	})
 	sink.addSigners(signers, &status)
+	addGauge(sink, "kaldera_profile_interval_seconds", float64(signers.Profile().IntervalMs())/ledger.SecondMs,
+		"Block interval of the network's profile, which converts a number of blocks to a time.")
 	sink.addMembership(signers)
 	sink.addProposals(signers, status.SigningKey)
 	sink.addPayouts(stats, signers.Height(), signers.Profile())

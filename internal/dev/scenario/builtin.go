@@ -101,6 +101,9 @@ func (s Builtin) HasTrading() bool { return s.Shape.ZipfExponent != 0 }
 
 // GenerateFor is Generate for a network of profile.
 func (s Builtin) GenerateFor(profile ledger.Profile, seed uint64) (*workload.Trace, error) {
+	if slices.Contains(blockCountedScenarios, s.Name) {
+		return s.buildTrace(profile, seed)
+	}
 	trace, err := s.Generate(seed)
 	switch {
 	case err != nil:
@@ -108,8 +111,6 @@ func (s Builtin) GenerateFor(profile ledger.Profile, seed uint64) (*workload.Tra
 	case trace.Genesis.Profile == profile:
 	case trace.Genesis.Profile != ledger.ProfileStandard:
 		return nil, fmt.Errorf("scenario %s needs profile %s", s.Name, trace.Genesis.Profile)
-	case slices.Contains(blockCountedScenarios, s.Name):
-		trace.Genesis.Profile = profile
 	default:
 		trace = stretchTrace(trace, profile)
 	}
@@ -118,6 +119,10 @@ func (s Builtin) GenerateFor(profile ledger.Profile, seed uint64) (*workload.Tra
 
 // Generate returns the scenario's trace. The seed selects the traffic and the nodes that fail.
 func (s Builtin) Generate(seed uint64) (*workload.Trace, error) {
+	return s.buildTrace(ledger.ProfileStandard, seed)
+}
+
+func (s Builtin) buildTrace(profile ledger.Profile, seed uint64) (*workload.Trace, error) {
 	if err := s.validateShape(); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", s.Name, err)
 	}
@@ -125,7 +130,7 @@ func (s Builtin) Generate(seed uint64) (*workload.Trace, error) {
 	if s.HasTrading() {
 		b.base = workload.GenerateTrading(s.Shape, seed)
 	}
-	b.base.Genesis.FillerAccounts = s.Shape.FillerAccounts
+	b.base.Genesis.Profile, b.base.Genesis.FillerAccounts = profile, s.Shape.FillerAccounts
 	if s.addLines != nil {
 		s.addLines(b)
 	} else if s.Shape.TransfersPerBlock > 0 {

@@ -43,12 +43,12 @@ func addFiller(b *builder) {
 	const downloadCount, recoveryBlocks = 50, 6
 	last := b.shape.CountSetupBlocks() + b.shape.Blocks
 	phaseBlocks := max(last/5, 2)
-	b.base.Genesis.LedgerLinkMbitPerSecond = 100
+	b.base.Genesis.LedgerLinkMbitPerSecond = map[ledger.Profile]uint32{ledger.ProfileStandard: 100, ledger.ProfileFast: 1_000}[b.base.Genesis.Profile]
 	for index, control := range []workload.Control{{Count: 1}, {Count: b.shape.FillerAccounts}, {Count: 1, Mode: "orders"}} {
 		first := (1 + index) * phaseBlocks
 		b.addControl(first, workload.OpFiller, control)
 		// An order is less than half as large as it counts toward the cap.
-		b.expectAtLeast(metricBlockBytes, first+1, first+phaseBlocks, phaseBlocks*ledger.DefaultBlockBytesMax/3)
+		b.expectAtLeast(metricBlockBytes, first+1, first+phaseBlocks, phaseBlocks*b.base.Genesis.Profile.BlockBytesMax()/3)
 	}
 	b.addControl(4*phaseBlocks, workload.OpFiller, workload.Control{})
 	b.addControl(4*phaseBlocks, workload.OpDownload, workload.Control{Count: downloadCount})

@@ -174,13 +174,21 @@ func addSellOffRefundStorm(b *builder) {
 // next block one of those leaves and dies, and a 30th node becomes slow.
 func addAllFailures(b *builder) {
 	s := b.addStormBook(selectDistinctOwner)
-	drop, recovered := s.readyBlock, s.readyBlock+1+lagRecoveryBlocks
-	b.addSlowNodes(max(1, drop-8), b.selectGroup(0), slowDelayMs)
-	b.addPriceDrop(s, 0)
+	profile := b.base.Genesis.Profile
+	drop, recovered := s.readyBlock, s.readyBlock+1+max(lagRecoveryBlocks, int(profile.CountBlocks(ledger.MinuteMs)))
+	delayMs := slowDelayMs * profile.IntervalMs() / ledger.DefaultIntervalMs
+	b.addSlowNodes(max(1, drop-8), b.selectGroup(0), delayMs)
+	if profile == ledger.ProfileStandard {
+		b.addPriceDrop(s, 0)
+		b.expect(metricUnusedSlots, drop, drop+s.drainBlocks, 0)
+		b.expectAtLeast(metricDeadSignerTransfers, drop, drop+s.drainBlocks, s.refundCount)
+	} else {
+		// Paced refunds are not all signed before the node dies, so the later ones wait for slow nodes.
+		b.addPriceDrop(s, int(profile.CountBlocks(payout.RefundDeadlineMs))-s.drainBlocks)
+		b.expectAtLeast(metricDeadSignerTransfers, drop, drop+s.drainBlocks, 1)
+	}
 	b.addLeaveAndKill(drop+1, b.selectLastNode())
-	b.addSlowNodes(drop+1, b.selectBlockingGroup(), slowDelayMs)
-	b.expect(metricUnusedSlots, drop, drop+s.drainBlocks, 0)
-	b.expectAtLeast(metricDeadSignerTransfers, drop, drop+s.drainBlocks, s.refundCount)
+	b.addSlowNodes(drop+1, b.selectBlockingGroup(), delayMs)
 	for block := drop + s.drainBlocks + 10; block <= recovered+10; block++ {
 		b.addTransfer(block, workload.OpWithdraw, block%b.shape.Traders, unit)
 	}

@@ -12,7 +12,7 @@ import (
 // blockCountedScenarios are about transfer slots, forks or a load for each block, so they keep their heights in every profile.
 var blockCountedScenarios = []string{
 	"steady", "day", "large", "deep", "refund-storm", "refund-storm-zipf", "refund-storm-forks", "refund-storm-no-priority",
-	"ledger-failover", "split-forks", "filler", "signer-rotation", "signer-rotation-forks",
+	"ledger-failover", "split-forks", "filler", "signer-rotation", "signer-rotation-forks", "all-failures",
 }
 
 // delayMetrics count blocks that a fault delays.
