@@ -23,7 +23,9 @@ A genesis may go down to the block counts that are the minimums in `standard`, b
 My first plan was to scale each constant. Four rules had no constant to scale, because they meant 3 s by "one block". I found them by reading, not in a run.
 
 - **Shortfall.** Any missed block counted. Without one region every batch can take two blocks, so a shortfall would never end, and the first partial set of posts would
-  suspend the distant signers. It now starts once a batch has been missed for 3 s (`TestBatchesThatEachMissAFewBlocksSuspendNobody`).
+  suspend the distant signers. It now starts once a batch has been missed for 2 s, and suspends after 6 s (`TestBatchesThatEachMissAFewBlocksSuspendNobody`).
+  With 3 s, signers that need 1.5 intervals a block took too long to fall that far behind: `slow-30` rotated after 22 s or more, and allows 21.
+  The cost is that a threshold which is steadily less than 2 s late is never suspended.
 - **Lag.** An election needs a threshold that lags no more than the present one. In 250 ms units distance is lag, so a leave or a return could wait for ever.
   Lags are compared in units of 3 s (`TestLagWithinARoundTripBlocksNoLeave`).
 - **Confirmations and price steps** made every node send a heartbeat in each block. They are now at least 3 s apart.

@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// postDeadlineMs is the time from a batch's block until its posts are late. Blocks that miss a younger batch are no
-	// shortfall, because distant signers may need several short blocks for every batch.
+	// postDeadlineMs is the time from a batch's block until its posts are late.
 	postDeadlineMs = 3 * ledger.SecondMs
-	// suspensionShortfallMs is how long a shortfall must continue after its first block. A brief network delay suspends nobody.
-	suspensionShortfallMs = 3 * ledger.SecondMs
+	// shortfallAgeMs is how long blocks must miss a batch before they count as a shortfall. Distant signers may need
+	// several short blocks for every batch.
+	shortfallAgeMs = 2 * ledger.SecondMs
+	// suspensionDelayMs is the least time from a batch's block to a suspension. A brief network delay suspends nobody.
+	suspensionDelayMs = 6 * ledger.SecondMs
 	// outstandingRotationsMax bounds the suspensions that queue behind one another.
 	outstandingRotationsMax = 16
 	// Each suspension within backoffResetMs of the end of the last cooldown doubles the cooldown, at
@@ -86,7 +88,7 @@ func (r *Registry) suspendLateSigners() *Set {
 // slow signer's late post does not make the suspension too small. If those are too few, as after
 // congestion, it relies on all posts.
 func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bool) {
-	if r.shortfallBlocks <= r.profile.CountBlocks(suspensionShortfallMs) || !r.hasShortfall() {
+	if r.profile.CountBlocks(shortfallAgeMs)+r.shortfallBlocks <= r.profile.CountBlocks(suspensionDelayMs) || !r.hasShortfall() {
 		return nil, false
 	}
 	deadlineHeight := r.outstanding[0].Transaction.Anchor.Height + r.profile.CountBlocks(postDeadlineMs)
@@ -130,7 +132,7 @@ func (r *Registry) listSettlementCounters() []*uint64 {
 	return counters
 }
 
-// hasShortfall reports whether blocks have missed a batch for postDeadlineMs, and its posts are below the threshold.
+// hasShortfall reports whether blocks have missed a batch for shortfallAgeMs, and its posts are below the threshold.
 func (r *Registry) hasShortfall() bool {
 	var weight uint64
 	for _, operator := range r.operators {
@@ -138,7 +140,7 @@ func (r *Registry) hasShortfall() bool {
 			weight += r.active.GetKeyWeight(operator.Owner)
 		}
 	}
-	return r.missedBlocks >= r.profile.CountBlocks(postDeadlineMs) && weight < r.active.Authority.Threshold
+	return r.missedBlocks >= r.profile.CountBlocks(shortfallAgeMs) && weight < r.active.Authority.Threshold
 }
 
 func (r *Registry) newPostClassifier(deadlineHeight uint64) func(*Operator) timeliness {
