@@ -24,7 +24,6 @@ My first plan was to scale each constant. Four rules had no constant to scale, b
 
 - **Shortfall.** Any missed block counted. Without one region every batch can take two blocks, so a shortfall would never end, and the first partial set of posts would
   suspend the distant signers. It now starts once a batch has been missed for 2 s, and suspends after 6 s (`TestBatchesThatEachMissAFewBlocksSuspendNobody`).
-  With 3 s, signers that need 1.5 intervals a block took too long to fall that far behind: `slow-30` rotated after 22 s or more, and allows 21.
   The cost is that a threshold which is steadily less than 2 s late is never suspended.
 - **Lag.** An election needs a threshold that lags no more than the present one. In 250 ms units distance is lag, so a leave or a return could wait for ever.
   Lags are compared in units of 3 s (`TestLagWithinARoundTripBlocksNoLeave`).
@@ -54,3 +53,9 @@ rule that says "the next block", like the four above. `TestPeriodsLastEquallyLon
 
 Scenarios about periods run in `fast` with each block stretched to twelve, under the default parameters. Running their own heights with shortened parameters would have been quicker, and would have
 tested no conversion.
+
+## Open
+
+`slow-30` fails in `fast`, with 10 nodes. Signers that need 1.5 intervals a block are replaced after 26 s, and the scenario allows 21. Payouts take at most 7 s meanwhile.
+I guessed that the shortfall began too late, and lowered its start from 3 s to 2 s. That did not help this scenario: its batches are 3 s apart, and each young batch resets the count.
+Keeping the count while a young batch is missed is untried.
