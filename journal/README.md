@@ -32,6 +32,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [other-sidechains.md](other-sidechains.md): settlement and rotation in HoneyComb, VSC and Capitalisk DEX
 - [outcome-chain.md](outcome-chain.md): the outcomes that batches commit to, and forced batches
 - [node-epochs.md](node-epochs.md): a node's reports, and its order of epochs
+- [fast-signers.md](fast-signers.md): timeouts, collectors, delivery and catch-up at 250 ms
 - [saved-heads.md](saved-heads.md): when a node writes and syncs its newest headers
 
 ## Exchange and state

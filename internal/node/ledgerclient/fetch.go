@@ -13,8 +13,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
-// slowFetchDurationMin keeps one large block of a short interval from moving the stream to a distant replica.
-const slowFetchDurationMin = time.Second
+// slowFetchThreshold keeps one large block of a short interval from moving the stream to a distant replica.
+const slowFetchThreshold = time.Second
 
 // runFetches keeps one call running for each of the engine's fetches.
 func (f *Follower) runFetches(ctx context.Context) {
@@ -53,7 +53,7 @@ func (f *Follower) fetchShards(ctx context.Context, request *delivery.Fetch) {
 	err := f.fetchFromEndpoint(ctx, int(index), request)
 	f.runStep(func() {
 		hasFailed := f.engine.FinishFetch(request) && ctx.Err() == nil // The engine cancels the fetch of an orphan.
-		if hasFailed || time.Since(startTime) > max(f.delay.limit, slowFetchDurationMin) {
+		if hasFailed || time.Since(startTime) > max(f.delay.limit, slowFetchThreshold) {
 			f.fetchOffset.CompareAndSwap(offset, (offset+1)%endpointCount)
 			f.config.Logger.Debug("fetching shards failed or was slow", "ledger", f.client.hosts[index], "height", request.Block.Height, "error", err)
 		} else if offset != 0 && index != f.client.activeIndex.Load() {
