@@ -22,6 +22,25 @@ func (n *scriptedNode) findCollector() int {
 	})
 }
 
+// listCollectedSequences returns the outstanding batches for which their own block or the head draws the signer at signerIndex.
+func (n *scriptedNode) listCollectedSequences(signerIndex int) (sequences []uint64) {
+	for _, batch := range n.Chain().State().Payouts().Outstanding() {
+		index, isMember := batch.Authority.FindKey(getSignerKey(signerIndex))
+		sealing, recovery := cosign.SelectCollectors(batch.Authority, batch.Transaction.Anchor.Hash), cosign.SelectCollectors(batch.Authority, n.Chain().Head().BlockHash)
+		if isMember && (sealing.Has(index) || recovery.Has(index)) {
+			sequences = append(sequences, batch.Transaction.Sequence)
+		}
+	}
+	return sequences
+}
+
+func listSequences(shares []cosign.Share) (sequences []uint64) {
+	for _, share := range shares {
+		sequences = append(sequences, share.Sequence)
+	}
+	return sequences
+}
+
 func TestReconnectedPeerIsSentItsSharesAndAttestationsAgainUnderEitherKey(t *testing.T) {
 	const newKeyIndex = 20
 	n := newLiveNode(t, 0)
@@ -34,7 +53,8 @@ func TestReconnectedPeerIsSentItsSharesAndAttestationsAgainUnderEitherKey(t *tes
 	for _, keyIndex := range []int{newKeyIndex, collector, collector} {
 		n.HandlePeerConnect(getSignerKey(keyIndex))
 		before, content := n.GetCounters(), n.takeContent(keyIndex)
-		require.Equal(t, []int{1, 1}, []int{len(content.Shares), len(content.Attestations)})
+		require.Equal(t, n.listCollectedSequences(collector), listSequences(content.Shares))
+		require.Equal(t, 1, len(content.Attestations))
 		require.Equal(t, before.MessagesSent+1, n.GetCounters().MessagesSent)
 		require.Equal(t, before.BytesSent+uint64(len(content.Encode())), n.GetCounters().BytesSent)
 	}

@@ -37,7 +37,7 @@ func TestOnlyDrawnCollectorsTryOneBatchBehindAMissingRotation(t *testing.T) {
 	set := newSignerSet(25)
 	batches, collector := set.sealSmallBatches(3), set.findCollector(1)
 	outsider := set.newOutsiderPool(batches).entries[0].ownKeyIndex
-	rotation, transfer := []ledger.Operation{{Authority: set.authority}}, batches[0].Transaction.Operations
+	rotation, transfer, payouts := []ledger.Operation{{Authority: set.authority}}, batches[0].Transaction.Operations, batches[0].Payouts
 	for _, test := range []struct {
 		first           []ledger.Operation
 		keyIndex        int
@@ -52,7 +52,10 @@ func TestOnlyDrawnCollectorsTryOneBatchBehindAMissingRotation(t *testing.T) {
 		{rotation, outsider, 1, 1, [2][]uint64{{1, 2}}},
 		{transfer, outsider, 1, 0, [2][]uint64{{1, 2}}},
 	} {
-		batches[0].Transaction.Operations = test.first
+		batches[0].Transaction.Operations, batches[0].Payouts = test.first, payouts
+		if test.first[0].Authority != nil {
+			batches[0].Payouts = nil
+		}
 		batches[0].ID = batches[0].Transaction.ComputeID(replaytest.ChainID)
 		pool := set.newPool(test.keyIndex, batches)
 		set.addShares(pool, set.listOthers(test.keyIndex), batches[test.firstComplete:]...)
