@@ -13,8 +13,9 @@ const (
 	Version = 1
 	// InitialCreditBytes is the credit limit before the first Update.
 	InitialCreditBytes = 16 << 10
-	// RequestsMax and RequestMessageBytesMax bound one message of a client.
-	RequestsMax            = 4096
+	// RequestsMax bounds the requests in one message of a client.
+	RequestsMax = 4096
+	// RequestMessageBytesMax bounds the size of that message.
 	RequestMessageBytesMax = 1 << 20
 	// NodeMessageBytesMax bounds one message of a node.
 	NodeMessageBytesMax = 16 << 20

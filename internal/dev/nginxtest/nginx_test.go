@@ -21,7 +21,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/cli/clitest"
 	"github.com/kaldera-market/kaldera/internal/dev/devnet/devnettest"
@@ -125,6 +128,9 @@ func TestNetworkBehindNginx(t *testing.T) {
 			restartNodeWithLedgerURL(t, network, ledgerURL)
 			checkWithdrawal(t, network, nodes)
 			checkStream(t, network, nodes, test.hasWebSockets)
+			if test.hasWebSockets {
+				checkTraderStream(t, nodeURL)
+			}
 			checkLedger(t, network, ledgerURL)
 			checkPage(t, nodeURL)
 		})
@@ -173,6 +179,28 @@ func checkStream(t *testing.T, network *devnettest.Network, nodes *client.Client
 		}
 		network.Step()
 	}
+}
+
+// checkTraderStream uses no client, which would fall back to HTTP.
+func checkTraderStream(t *testing.T, nodeURL string) {
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	defer cancel()
+	connection, _, err := websocket.Dial(ctx, nodeURL+traderstream.Path, nil) //nolint:bodyclose // The library closes it.
+	require.NoError(t, err)
+	defer connection.CloseNow()
+	readMessage := func() []byte {
+		_, message, err := connection.Read(ctx)
+		require.NoError(t, err)
+		return message
+	}
+	require.Value(traderstream.DecodeGreeting(readMessage()))
+	largest := traderstream.Request{Kind: traderstream.RequestSubmit, Transaction: make([]byte, traderstream.RequestMessageBytesMax-16)}
+	require.NoError(t, connection.Write(ctx, websocket.MessageBinary, traderstream.AppendRequests(nil, []traderstream.Request{largest})))
+	var statements []traderstream.Statement
+	for len(statements) == 0 {
+		statements = require.Value(traderstream.DecodeUpdate(readMessage())).Statements
+	}
+	require.Equal(t, api.CodeInvalidRequest, statements[0].Decline.Code)
 }
 
 // hangTimeout only ends a test that would hang.

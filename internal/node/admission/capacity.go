@@ -15,14 +15,20 @@ const (
 	// probeDuration is the time without delay after which the total is e times the service rate. The exponent grows with
 	// the square of that time, so a short gap in an overload admits little more, and the limit ends about a second after it.
 	probeDuration = 600 * time.Millisecond
+	// At spareDurationMax the limit ends. A delay above the target takes that time away spareLossFactor times as fast, so
+	// that one slow garbage collection limits nobody.
+	spareDurationMax = 1200 * time.Millisecond
+	spareLossFactor  = 3
 )
 
 // capacity derives the total rate to admit from the rate at which the node has served work.
 type capacity struct {
-	// servedCost over servedSeconds is the service rate. Work that arrives in one second while the delay grows by d takes 1+d to serve.
+	// servedCost over servedSeconds is the measured rate. Work that arrives in one second while the delay grows by d takes 1+d to serve.
 	servedCost, servedSeconds float64
 	delay                     time.Duration
-	// spareSeconds is the time since the delay exceeded its target, weighted by how far it was below.
+	// serviceRate falls only while work waits, because a rate that the limit itself has lowered says nothing about the node.
+	serviceRate float64
+	// spareSeconds is the recent time with a delay below the target, weighted by how far it was below.
 	spareSeconds float64
 }
 
@@ -31,12 +37,20 @@ func (c *capacity) update(limits *Limits, elapsed, delay time.Duration, admitted
 	decay := math.Exp(-elapsed.Seconds() / smoothingDuration.Seconds())
 	c.servedCost = decay*c.servedCost + admittedCost
 	c.servedSeconds, c.delay = decay*c.servedSeconds+max(0, (elapsed+delay-c.delay).Seconds()), delay
-	if c.spareSeconds += elapsed.Seconds() * (1 - float64(delay)/float64(limits.DelayTarget)); delay > limits.DelayTarget {
-		c.spareSeconds = 0
+	spareChange := elapsed.Seconds() * (1 - float64(delay)/float64(limits.DelayTarget))
+	measuredRate := max(limits.TotalPerSecondMin, c.servedCost/max(c.servedSeconds, elapsed.Seconds()))
+	if delay > limits.DelayTarget {
+		spareChange *= spareLossFactor
+		c.serviceRate += (measuredRate - c.serviceRate) * min(1, -spareChange/smoothingDuration.Seconds())
 	}
-	serviceRate := max(limits.TotalPerSecondMin, c.servedCost/max(c.servedSeconds, elapsed.Seconds()))
+	c.serviceRate = max(c.serviceRate, measuredRate)
+	c.spareSeconds = min(max(c.spareSeconds+spareChange, 0), spareDurationMax.Seconds())
 	exponent := (limits.DelayTarget-delay).Seconds()/drainDuration.Seconds() + math.Pow(c.spareSeconds/probeDuration.Seconds(), 2)
-	return max(limits.TotalPerSecondMin, serviceRate*math.Exp(exponent))
+	if c.spareSeconds == spareDurationMax.Seconds() {
+		c.serviceRate = measuredRate
+		return math.Inf(1)
+	}
+	return max(limits.TotalPerSecondMin, c.serviceRate*math.Exp(exponent))
 }
 
 // computeFairLevel returns the level at which the demands, each capped at that level, add up to total. Besides demands, which

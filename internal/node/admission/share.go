@@ -64,7 +64,7 @@ type Share struct {
 // NewShare returns a Share whose buckets are full.
 func NewShare(limits Limits, now time.Time) *Share {
 	s := &Share{
-		limits: limits, capacity: capacity{spareSeconds: math.Inf(1)}, totalPerSecondMax: math.Inf(1),
+		limits: limits, capacity: capacity{spareSeconds: spareDurationMax.Seconds()}, totalPerSecondMax: math.Inf(1),
 		random: rand.New(rand.NewPCG(0, 0)), rate: limits.ClientPerSecondMax, advanceTime: now, periodTime: now,
 	}
 	s.buckets, _ = simplelru.NewLRU(bucketsMax, func(_ string, forgotten *bucket) { // It fails only for a size below 1.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 var testLimits = Limits{ClientPerSecondMax: 4e6, ClientBurstMax: 2e6, TotalPerSecondMin: 32_000, DelayTarget: 62 * time.Millisecond}
@@ -99,9 +100,8 @@ func TestThreeTimesTheCapacityKeepsThroughputAndAShortQueue(t *testing.T) {
 		for _, lagSteps := range []int{1, 15} {
 			m := newNodeModel(capacityBytes, lagSteps)
 			addClients(m)
-			_, onsetDelay := m.run(6 * time.Second)
+			m.run(6 * time.Second)
 			utilization, delay := m.run(10 * time.Second)
-			t.Log(name, lagSteps, onsetDelay, utilization, delay)
 			if utilization < 0.95 || delay > 250*time.Millisecond {
 				t.Errorf("%s with a lag of %d steps: utilization is %.3f and the delay %s, expected 0.95 and 250ms", name, lagSteps, utilization, delay)
 			}
@@ -123,6 +123,17 @@ func TestOverloadSlowsOnlyTheBusiestClientsAndEndsWithItsCause(t *testing.T) {
 	m.bytesPerSecond *= 100
 	m.run(1500 * time.Millisecond)
 	require.Equal(t, 1, m.GetFraction())
+}
+
+func TestShortStallSlowsNoClient(t *testing.T) {
+	m := newNodeModel(400_000, 1)
+	m.addClients(1000, 1.5, 160)
+	m.run(2 * time.Second)
+	m.queuedBytes += 0.12 * m.bytesPerSecond
+	for range 20 {
+		m.run(controlPeriod)
+		require.Equal(t, 0, m.CountExhausted())
+	}
 }
 
 func TestLightTrafficPassesAtAnyDelay(t *testing.T) {
@@ -149,16 +160,25 @@ func TestLimitTotalCapsAnIdleNode(t *testing.T) {
 	}
 }
 
+func TestWindowRecoversFromOneOmittedOrder(t *testing.T) {
+	window := NewWindow(ledger.ProfileStandard)
+	initialRoom := window.GetRoom(0)
+	window.RecordBlock(10, orderBytes, orderBytes)
+	require.Equal(t, orderBytes/2, window.GetRoom(0))
+	window.RecordBlock(10+recoveryBlockCount, 0, 0)
+	require.Equal(t, initialRoom, window.GetRoom(0))
+}
+
 func TestWindowKeepsFullBlocksFullAndTheMempoolShort(t *testing.T) {
 	const blockBytes, transitBlocks = 300_000, 1
-	window, mempoolBytes, includedTotal := NewWindow(1), 0, 0
+	window, mempoolBytes, includedTotal := NewWindow(ledger.ProfileFast), 0, 0
 	inTransit := make([]int, transitBlocks+1)
 	for height := range 200 {
 		pendingBytes := mempoolBytes + inTransit[0] + inTransit[1]
 		mempoolBytes += inTransit[0]
 		included := min(mempoolBytes, blockBytes)
 		mempoolBytes -= included
-		window.RecordBlock(pendingBytes, mempoolBytes)
+		window.RecordBlock(uint64(height), pendingBytes, mempoolBytes)
 		inTransit = append(inTransit[1:], min(3*blockBytes, window.GetRoom(pendingBytes-included)))
 		if height >= 20 {
 			if includedTotal += included; mempoolBytes > blockBytes {

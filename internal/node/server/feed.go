@@ -35,7 +35,7 @@ func (s *Server) PublishBlock(block *event.Block) {
 func (s *Server) followChain(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, run := range []func(context.Context){s.trackTransactions, s.gateway.Run, s.policy.Run, s.refreshMarketQuotes, s.indexBlocks, s.history.Run} {
+	for _, run := range []func(context.Context){s.trackTransactions, s.gateway.Run, s.policy.Run, s.traders.hub.Run, s.refreshMarketQuotes, s.indexBlocks, s.history.Run} {
 		group.Go(func() { run(ctx) })
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// The wait of a block's outcomes counts for a tenth, because they all become ready at once.
 	wakeDelayDivisor = 10
+	// A stream's outcomes take a tenth of the time of a request's, and their wait counts for half.
+	streamWakeDelayDivisor = 2
 	// backlogDelayMax bounds what the outcomes, the verification and the accept queue count for. None gets an urgent request refused.
 	backlogDelayMax = 400 * time.Millisecond
 	// signerDelayFactor multiplies the delay of a node for whose signatures payouts wait.
@@ -46,9 +48,10 @@ func (s *Server) measureDelays() admission.Delays {
 	verificationDelay, queueDelay, urgentQueueDelay := s.gateway.Forwarder.GetDelays()
 	// A flooded signer paces its accept queue, so that queue alone must not make it count as flooded.
 	backlogDelay := factor * max(s.gateway.Watchers.GetWakeDelay()/wakeDelayDivisor, s.listener.getAcceptDelay(), verificationDelay)
+	orderDelay := max(queueDelay, verificationDelay) + s.traders.hub.GetWakeDelay()/streamWakeDelayDivisor
 	return admission.Delays{
 		Processor: max(factor*s.options.getInputDelay(), min(backlogDelay, backlogDelayMax)),
-		Queue:     max(queueDelay, verificationDelay), UrgentQueue: max(urgentQueueDelay, verificationDelay/2),
+		Queue:     orderDelay, UrgentQueue: max(urgentQueueDelay, verificationDelay/2),
 	}
 }
 

@@ -113,8 +113,8 @@ func TestDelaySlowsCostlyReadsThenOrdersThenCancels(t *testing.T) {
 		passing, refusing time.Duration
 	}{
 		{admission.ClassCostlyRead, false, 10 * time.Millisecond, 120 * time.Millisecond},
-		{admission.ClassOrder, false, 50 * time.Millisecond, 200 * time.Millisecond},
-		{admission.ClassOrder, true, 15 * time.Millisecond, 70 * time.Millisecond},
+		{admission.ClassOrder, false, 50 * time.Millisecond, 390 * time.Millisecond},
+		{admission.ClassOrder, true, 15 * time.Millisecond, 130 * time.Millisecond},
 		{admission.ClassUrgent, false, backlogDelayMax, 900 * time.Millisecond},
 	} {
 		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {

@@ -71,11 +71,11 @@ func (s *Server) serveTraderStream(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	connection, err := session.Accept(writer, request)
+	sender := getClient(request.Context())
+	connection, err := session.Accept(writer, request, func() bool { return s.limits.chargeClient(sender, costState) == nil })
 	if err != nil {
 		return nil //nolint:nilerr // Accept has answered.
 	}
-	sender := getClient(request.Context())
 	// Returning frees the stack, the buffers and the headers of the request.
 	go panics.CatchAndLog(s.options.Logger, "serve a trader stream", func() {
 		defer s.limits.holdConnection()()
@@ -117,7 +117,8 @@ func (s *Server) newSessionClient(sender client) session.Client {
 			}
 			return s.admitOrders(flow, transaction.EncodedBytes, overdraftBytes)
 		},
-		ReserveWait: func() (func(), error) { return s.limits.admitWait(sender) },
+		ChargeUnadmitted: func(cost int) bool { return s.limits.waitOutcomeRate.tryCharge(sender, cost) },
+		ReserveWait:      func() (func(), error) { return s.limits.admitWait(sender) },
 		Wait: func(ctx context.Context, receipt forwarder.Receipt, send func(*api.SubmissionUpdate) error) error {
 			w := waiter{server: s, waits: newReceiptWaits([]forwarder.Receipt{receipt}), until: api.StageFinal}
 			return w.run(ctx, send)

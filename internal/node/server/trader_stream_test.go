@@ -357,6 +357,21 @@ func TestPriceGuardDeclinesOnlyANewFarOrder(t *testing.T) {
 	})
 }
 
+func TestFloodOfRequestsWithoutEffectEndsTheStream(t *testing.T) {
+	for _, request := range []traderstream.Request{
+		{Kind: traderstream.RequestRelease}, {Kind: traderstream.RequestSubmit}, {Kind: traderstream.RequestSubmit, Transaction: signSellerAsk(0).Encode()},
+	} {
+		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+			n.server.limits.waitOutcomeRate = newClientRate(1, 10)
+			n.exhaustBalance(admission.ClassOrder)
+			s := n.openSession(t)
+			s.requests <- traderstream.AppendRequests(nil, slices.Repeat([]traderstream.Request{request}, 11))
+			synctest.Wait()
+			require.ErrorContains(t, s.cause, session.ErrFlood.Error())
+		})
+	}
+}
+
 func TestSyncingNodeEndsItsStreams(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		s := n.openSession(t)

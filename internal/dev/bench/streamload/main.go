@@ -53,7 +53,7 @@ func main() {
 	definition := require.Value(traderload.NewGenesis(max(*traderCount, 8000), 2))
 	definition.Profile, definition.LedgerReplicas = ledger.ProfileFast, 1
 	directory := require.Value(os.MkdirTemp("", "streamload"))
-	defer os.RemoveAll(directory)
+	defer func() { require.Value(0, os.RemoveAll(directory)) }()
 	cluster := require.Value(devnet.Open(devnet.Options{
 		Directory: directory + "/network", Executable: *executable, Purpose: devnet.PurposeBench, Genesis: definition, Seed: 1,
 		OnCrash: func(err error) { fmt.Println(err) },

@@ -64,7 +64,7 @@ func (s *Session) computeRoom(view *View, summary *waitSummary) uint64 {
 	c, options := &s.credit, &s.hub.options
 	if view.AsOf.Height > c.windowHeight {
 		c.windowHeight = view.AsOf.Height
-		c.window.RecordBlock(summary.pendingBytes+summary.includedBytes, summary.omittedBytes)
+		c.window.RecordBlock(c.windowHeight, summary.pendingBytes+summary.includedBytes, summary.omittedBytes)
 	}
 	balance := options.Policy.GetCredit(s.client.Key)
 	if balance == 0 && !c.isAwaited.Swap(true) {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -14,14 +15,17 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/outcomes"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
 	// unsentBytesMax bounds the large updates and the JSON statements that wait for their clients to read them.
 	unsentBytesMax = 256 << 20
-	// wakeChunkSize is the number of sessions whose updates take about a millisecond to send.
-	wakeChunkSize = 64
+	// wakeChunkSize is the number of sessions whose updates take a few milliseconds to send.
+	wakeChunkSize = 256
+	// wakeDelayLifetime covers two short blocks. A long block's outcomes leave most of its interval to new orders.
+	wakeDelayLifetime = 500 * time.Millisecond
 )
 
 // View is the node at one head. It is immutable.
@@ -57,6 +61,8 @@ type Client struct {
 	Key string
 	// Admit charges the client for transaction, or returns an *api.Error. The debt from an order may grow to overdraftBytes.
 	Admit func(transaction *forwarder.Transaction, overdraftBytes float64) error
+	// ChargeUnadmitted charges the client for the input that Admit does not cover, and reports whether that is within its limit.
+	ChargeUnadmitted func(cost int) bool
 	// ReserveWait counts one call of Wait until release is called. It fails while the client has too many.
 	ReserveWait func() (release func(), err error)
 	// Wait passes each line of a wait for the finality of receipt to send.
@@ -68,6 +74,9 @@ type Hub struct {
 	options   Options
 	heartbeat time.Duration
 	unsent    *httpserve.Budget
+	// changed wakes Run.
+	changed  wait.Signal
+	lastPass atomic.Pointer[wakePass]
 
 	mutex sync.Mutex
 	// waiting holds the sessions that have transactions. An idle one costs nothing in a block.
@@ -78,24 +87,49 @@ type Hub struct {
 func NewHub(options Options) *Hub {
 	// A heartbeat is due only if an outcome is late. With the client's margin of 500 ms, the shorter one finds a dead node in 0.9 s.
 	heartbeat := min(time.Duration(options.Profile.IntervalMs())*time.Millisecond*8/5, 2*time.Second)
-	return &Hub{options: options, heartbeat: heartbeat, unsent: httpserve.NewBudget(unsentBytesMax), waiting: make(map[*Session]struct{})}
+	return &Hub{
+		options: options, heartbeat: heartbeat, unsent: httpserve.NewBudget(unsentBytesMax), changed: wait.NewSignal(),
+		waiting: make(map[*Session]struct{}),
+	}
 }
 
 // GetHeartbeat returns the time within which an update follows a submission.
 func (h *Hub) GetHeartbeat() time.Duration { return h.heartbeat }
 
-// WakeSessions must follow each change of the head of Options.GetView. It wakes those that have transactions.
-func (h *Hub) WakeSessions() {
-	h.mutex.Lock()
-	sessions := slices.AppendSeq(make([]*Session, 0, len(h.waiting)), maps.Keys(h.waiting))
-	h.mutex.Unlock()
-	for chunk := range slices.Chunk(sessions, wakeChunkSize) {
-		for _, session := range chunk {
-			session.changed.Send()
+// WakeSessions must follow each change of the head of Options.GetView. Run then wakes the sessions that have transactions.
+func (h *Hub) WakeSessions() { h.changed.Send() }
+
+// Run wakes sessions until ctx ends. If blocks arrive faster than that, one update covers several.
+func (h *Hub) Run(ctx context.Context) {
+	for h.changed.Receive(ctx) {
+		startTime := time.Now()
+		h.mutex.Lock()
+		sessions := slices.AppendSeq(make([]*Session, 0, len(h.waiting)), maps.Keys(h.waiting))
+		h.mutex.Unlock()
+		for chunk := range slices.Chunk(sessions, wakeChunkSize) {
+			for _, session := range chunk {
+				session.changed.Send()
+			}
+			// Waking thousands at once would put each new request behind them in the scheduler's queue.
+			runtime.Gosched()
 		}
-		// Waking thousands at once would put each new request behind them in the scheduler's queue.
-		runtime.Gosched()
+		endTime := time.Now()
+		h.lastPass.Store(&wakePass{endTime.Sub(startTime), endTime})
 	}
+}
+
+// wakePass is one visit of the sessions by Run.
+type wakePass struct {
+	duration time.Duration
+	endTime  time.Time
+}
+
+// GetWakeDelay returns the mean time for which the outcomes of a recent block waited to be sent.
+func (h *Hub) GetWakeDelay() time.Duration {
+	if pass := h.lastPass.Load(); pass != nil && time.Since(pass.endTime) < wakeDelayLifetime {
+		return pass.duration / 2
+	}
+	return 0
 }
 
 func (h *Hub) setWaiting(session *Session, isWaiting bool) {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -43,11 +44,16 @@ func (s *Session) handleRequest(request traderstream.Request) error {
 	if request.Kind == traderstream.RequestRelease {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		if s.waitsByTag[request.Tag] == nil && !s.client.ChargeUnadmitted(1) {
+			return ErrFlood
+		}
 		s.endWait(s.waitsByTag[request.Tag])
 		return nil
 	}
 	added := &transactionWait{tag: request.Tag, reportsMempool: request.Flags&traderstream.FlagMempool != 0}
-	if err := s.admitTransaction(added, request); err != nil {
+	if err := s.admitTransaction(added, request); errors.Is(err, ErrFlood) {
+		return err
+	} else if err != nil {
 		added.decline = convertError(err)
 	}
 	if err := s.addWait(added); err != nil || added.decline != nil {
@@ -71,19 +77,29 @@ func (s *Session) admitTransaction(added *transactionWait, request traderstream.
 	transaction, err := forwarder.DecodeTransaction(bytes.Clone(request.Transaction))
 	overdraftBytes := s.recordSubmission(len(request.Transaction), err == nil && transaction.IsUrgent)
 	if err != nil {
-		return render.NewError(api.CodeInvalidRequest, "%v", err)
+		return cmp.Or(s.chargeUnadmitted(request), error(render.NewError(api.CodeInvalidRequest, "%v", err)))
 	}
 	added.transaction, added.needsJSON = transaction, request.Flags&traderstream.FlagJSON != 0 || !hasCompactOutcome(transaction)
 	if added.memoryBytes = transaction.GetMemoryBytes(); !transaction.IsUrgent {
 		added.orderBytes = transaction.EncodedBytes
 	}
-	if err := s.client.Admit(transaction, overdraftBytes); err != nil && !s.hub.options.Forwarder.IsHeld(transaction) {
-		return err
+	if err := s.client.Admit(transaction, overdraftBytes); err != nil {
+		if floodErr := s.chargeUnadmitted(request); floodErr != nil || !s.hub.options.Forwarder.IsHeld(transaction) {
+			return cmp.Or(floodErr, err)
+		}
 	}
 	if request.Flags&traderstream.FlagPriceGuard != 0 {
 		if err := s.hub.options.CheckPrices(transaction); err != nil && !s.hub.options.IsKnown(transaction) {
 			return err
 		}
+	}
+	return nil
+}
+
+func (s *Session) chargeUnadmitted(request traderstream.Request) error {
+	const bytesPerCost = 256
+	if !s.client.ChargeUnadmitted(1 + len(request.Transaction)/bytesPerCost) {
+		return ErrFlood
 	}
 	return nil
 }

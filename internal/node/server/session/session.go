@@ -20,6 +20,7 @@ const unreservedBytesMax = 16 << 10
 // The causes for which the node ends a session.
 var (
 	ErrProtocol = errors.New("protocol error")
+	ErrFlood    = errors.New("the client sends too many requests that have no effect")
 	ErrSyncing  = errors.New("this node is syncing")
 	ErrSlow     = errors.New("the client reads too slowly")
 	errPanic    = errors.New("the session failed; the node's log has the cause")
@@ -117,6 +118,9 @@ func (s *Session) readRequests(connection Connection) error {
 		requests, err := traderstream.DecodeRequests(message)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrProtocol, err)
+		}
+		if len(requests) == 0 && !s.client.ChargeUnadmitted(1) {
+			return ErrFlood
 		}
 		for _, request := range requests {
 			if err := s.handleRequest(request); err != nil {

@@ -31,9 +31,12 @@ type WebSocket struct {
 }
 
 // Accept upgrades request to a WebSocket, or answers it and returns an error. The result does not refer to the request.
-func Accept(writer http.ResponseWriter, request *http.Request) (*WebSocket, error) {
+// allowPing reports whether to answer a ping.
+func Accept(writer http.ResponseWriter, request *http.Request, allowPing func() bool) (*WebSocket, error) {
 	// Any origin may connect: a transaction carries its own signature, and no request carries ambient credentials.
-	library, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	library, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
+		InsecureSkipVerify: true, OnPingReceived: func(context.Context, []byte) bool { return allowPing() },
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -76,6 +79,8 @@ func (w *WebSocket) Close(cause error) {
 		return
 	case errors.Is(cause, ErrProtocol):
 		status = websocket.StatusProtocolError
+	case errors.Is(cause, ErrFlood):
+		status = websocket.StatusPolicyViolation
 	case errors.Is(cause, ErrSyncing):
 		status = websocket.StatusTryAgainLater
 	}
