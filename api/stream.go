@@ -58,11 +58,24 @@ const (
 
 // StreamRequest is a message from the client.
 type StreamRequest struct {
-	Type  string `json:"type" enum:"subscribe,unsubscribe"`
-	Topic string `json:"topic"`
+	Type  string `json:"type" enum:"subscribe,unsubscribe,differences"`
+	Topic string `json:"topic,omitempty"`
 	// Cursor resumes after the topic's last message, which any node may have sent.
 	Cursor string `json:"cursor,omitempty"`
 }
+
+// RequestDifferences is a StreamRequest without a topic or an answer. The node may then send the topics that belong to no account as binary messages:
+//
+//	form (1), size of the JSON text (4, big-endian), size of the topic (1), topic, the JSON text in raw DEFLATE (RFC 1951)
+//
+// With StreamFormDifference, the preset dictionary is the text of that topic's previous binary message on the connection.
+const RequestDifferences = "differences"
+
+// The forms of a binary message.
+const (
+	StreamFormWhole      = 0
+	StreamFormDifference = 1
+)
 
 // The values of StreamMessage.Type.
 const (
@@ -70,7 +83,7 @@ const (
 	MessageSubscribed   = "subscribed"
 	MessageUnsubscribed = "unsubscribed"
 	// MessageSnapshot replaces the client's book. One precedes the first update of a book topic,
-	// also after a rollback. In a value topic, it replaces the previous value.
+	// also after a rollback, and one replaces the updates that a slow subscriber has not received. In a value topic, it replaces the previous value.
 	MessageSnapshot = "snapshot"
 	// MessageUpdate holds all that block Height changed in the topic.
 	MessageUpdate = "update"

@@ -1,6 +1,7 @@
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import type { PrivateKey, wire } from "@kaldera/client";
+import { DifferenceDecoder } from "../client/src/node/difference-decoder.js";
 import { type BrowserContextOptions, chromium, type Locator, type Page } from "playwright-core";
 import { expect, onTestFinished } from "vitest";
 import which from "which";
@@ -129,13 +130,13 @@ export class TradingPage {
     await this.page.reload();
   }
 
-  /** Reloads the page, and lets editMessage change each message of its stream in place. */
-  async reloadWithEditedStream(editMessage: (message: wire.StreamMessage) => void): Promise<void> {
+  /** Reloads the page, and lets editMessage change each message of its stream in place, or drop it by returning false. */
+  async reloadWithEditedStream(editMessage: (message: wire.StreamMessage) => unknown): Promise<void> {
     await this.page.routeWebSocket("**/v1/stream", (socket) => {
-      socket.connectToServer().onMessage((text) => {
-        const message = JSON.parse(String(text));
-        editMessage(message);
-        socket.send(JSON.stringify(message));
+      const decoder = new DifferenceDecoder();
+      socket.connectToServer().onMessage((data) => {
+        const message = JSON.parse(typeof data === "string" ? data : decoder.decodeMessage(data));
+        if (editMessage(message) !== false) socket.send(JSON.stringify(message));
       });
     });
     await this.page.reload();

@@ -27,12 +27,7 @@ test("a distant price needs a confirmation without a book, without asks, and aga
     await app.findButton("Close").click();
   };
   let withholdsBook = true;
-  await app.page.routeWebSocket("**/v1/stream", (socket) => {
-    socket.connectToServer().onMessage((message) => {
-      if (!withholdsBook || !JSON.parse(String(message)).book) socket.send(message);
-    });
-  });
-  await app.page.reload();
+  await app.reloadWithEditedStream((message) => !withholdsBook || !message.book);
   await app.openMarket("ASH/COIN");
   await app.fillFields({ Price: "10", Amount: "2" });
   await app.findButton("Buy ASH").click();

@@ -260,7 +260,8 @@ test("a page loads with two reads and one stream, and reconnects without a read"
     const [server, topics] = [socket.connectToServer(), [] as string[]];
     streams.push({ topics, close: () => socket.close() });
     socket.onMessage((text) => {
-      topics.push(JSON.parse(String(text)).topic);
+      const { topic } = JSON.parse(String(text));
+      if (topic) topics.push(topic);
       server.send(text);
     });
   });

@@ -130,7 +130,8 @@ export async function startFakeNode(handleRequest: RequestHandler = () => ({})):
     countRequests: () => requestCount,
     async receiveStreamRequest(expectsStatus = false) {
       const [request, socket] = (await streamRequests.next()).value;
-      if ((request.topic === "status") !== expectsStatus) return this.receiveStreamRequest(expectsStatus);
+      const isSkipped = request.type === "differences" || (request.topic === "status") !== expectsStatus;
+      if (isSkipped) return this.receiveStreamRequest(expectsStatus);
       const sendMessage: ReceivedRequest["sendMessage"] = (type, height, fields) => {
         const position = { height, final_height: height - 2, cursor: `${height}:hash` };
         socket.send(JSON.stringify({ type, topic: request.topic, ...position, ...fields }));

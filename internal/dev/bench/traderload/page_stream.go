@@ -81,6 +81,7 @@ func (s *pageStream) readMessages(ctx context.Context) (err error) {
 	}
 	defer s.connection.CloseNow()
 	s.connection.SetReadLimit(pageMessageBytesMax)
+	s.sendRequests(ctx, api.RequestDifferences, "")
 	s.sendRequests(ctx, api.RequestSubscribe, api.TopicStatus, api.TopicBlocks)
 	select {
 	case <-s.networkLoaded:
@@ -93,10 +94,15 @@ func (s *pageStream) readMessages(ctx context.Context) (err error) {
 	s.sendRequests(ctx, api.RequestSubscribe, s.awaitedTopics...)
 	for err == nil {
 		var message []byte
-		if _, message, err = s.connection.Read(ctx); err == nil {
+		var messageType websocket.MessageType
+		if messageType, message, err = s.connection.Read(ctx); err == nil {
 			idleTimer.Reset(pageIdleTimeout)
 			s.recorder.messageCount.Add(1)
-			err = s.handleMessage(ctx, message)
+			if messageType == websocket.MessageBinary {
+				err = s.handleBinaryMessage(message)
+			} else {
+				err = s.handleMessage(ctx, message)
+			}
 			s.isConnecting.Store(false)
 		}
 	}
@@ -109,6 +115,27 @@ func (s *pageStream) sendRequests(ctx context.Context, requestType string, topic
 	}
 }
 
+// handleBinaryMessage reads only the topic. The first binary message of an awaited topic is its snapshot.
+func (s *pageStream) handleBinaryMessage(encoded []byte) error {
+	const topicOffset = 6
+	if len(encoded) < topicOffset || len(encoded) < topicOffset+int(encoded[topicOffset-1]) {
+		return fmt.Errorf("the gateway sent a binary message of only %d bytes", len(encoded))
+	}
+	s.recordSnapshot(encoded[topicOffset:][:encoded[topicOffset-1]])
+	return nil
+}
+
+func (s *pageStream) recordSnapshot(topic []byte) {
+	if string(topic) == api.TopicStatus {
+		s.statusPushed.Send()
+	}
+	if index := slices.Index(s.awaitedTopics, string(topic)); index >= 0 {
+		if s.awaitedTopics = slices.Delete(s.awaitedTopics, index, index+1); len(s.awaitedTopics) == 0 {
+			s.recorder.updateReport(func(report *Pages) { report.LoadMs.addDuration(time.Since(s.loadTime)) })
+		}
+	}
+}
+
 func (s *pageStream) handleMessage(ctx context.Context, encoded []byte) error {
 	// Each message starts with {"type":"TYPE","topic":"TOPIC".
 	const typeIndex, topicIndex = 3, 7
@@ -117,14 +144,10 @@ func (s *pageStream) handleMessage(ctx context.Context, encoded []byte) error {
 		return fmt.Errorf("the gateway sent %s", encoded[max(0, bytes.Index(encoded, []byte(`"code"`))):])
 	}
 	messageType, topic := string(parts[typeIndex]), parts[topicIndex]
-	if index := slices.Index(s.awaitedTopics, string(topic)); index >= 0 && messageType == api.MessageSnapshot {
-		if s.awaitedTopics = slices.Delete(s.awaitedTopics, index, index+1); len(s.awaitedTopics) == 0 {
-			s.recorder.updateReport(func(report *Pages) { report.LoadMs.addDuration(time.Since(s.loadTime)) })
-		}
+	if messageType == api.MessageSnapshot {
+		s.recordSnapshot(topic)
 	}
 	switch isOwn := bytes.Contains(topic, []byte(s.address)); {
-	case messageType == api.MessageSnapshot && string(topic) == api.TopicStatus:
-		s.statusPushed.Send()
 	case messageType == api.MessageUpdate && isOwn:
 		s.ordersChanged.Send()
 	case messageType == api.MessageSnapshot && isOwn:

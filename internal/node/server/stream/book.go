@@ -28,7 +28,8 @@ func (b *book) encodeLevels(renderer render.Renderer, t topic, messageType strin
 
 func (b *book) getSnapshot(renderer render.Renderer, t topic) outgoingMessage {
 	if b.snapshot.text == nil {
-		b.snapshot = newSharedMessage(b.encodeLevels(renderer, t, api.MessageSnapshot, b.depth))
+		b.snapshot = newSharedMessage(t.name, b.encodeLevels(renderer, t, api.MessageSnapshot, b.depth), outgoingMessage{})
+		b.snapshot.shared.isState = true
 	}
 	return b.snapshot
 }

@@ -2,7 +2,11 @@ package stream
 
 import (
 	"bytes"
+	"compress/flate"
+	"encoding/binary"
 	"encoding/hex"
+	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -44,4 +48,34 @@ func TestBroadcastArrivesIntactWithAndWithoutCompression(t *testing.T) {
 		}
 		require.NoError(t, connection.CloseNow())
 	}
+}
+
+func decodeBinaryMessage(t *testing.T, encoded, base []byte) (form byte, text []byte) {
+	if encoded[0] == api.StreamFormWhole {
+		base = nil
+	}
+	text = require.Value(io.ReadAll(flate.NewReaderDict(bytes.NewReader(encoded[6+encoded[5]:]), base)))
+	require.Equal(t, len(text), int(binary.BigEndian.Uint32(encoded[1:])))
+	return encoded[0], text
+}
+
+func TestDifferenceIsSentOnlyToAClientThatHasItsBase(t *testing.T) {
+	noise := make([]byte, 2000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	source, connection := &channel{topic: topic{name: api.TopicStatus}}, &Connection{lastIDsByTopic: map[string]uint64{}}
+	connection.acceptsDifferences.Store(true)
+	var forms, base []byte
+	for index := range 6 {
+		message := source.prepareBroadcast(fmt.Appendf(nil, "%d %x", index, noise))
+		if index == 0 || index == 3 { // The client subscribes late, and later misses a conflated message.
+			continue
+		}
+		_, payload := connection.selectForm(message)
+		form, text := decodeBinaryMessage(t, payload, base)
+		require.Equal(t, string(message.text), string(text))
+		if forms, base = append(forms, form), text; form == api.StreamFormDifference && len(payload) > 100 {
+			t.Errorf("the difference of one character has %d bytes", len(payload))
+		}
+	}
+	require.Equal(t, []byte{api.StreamFormWhole, api.StreamFormDifference, api.StreamFormWhole, api.StreamFormDifference}, forms)
 }

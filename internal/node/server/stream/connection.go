@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/coder/websocket"
 )
@@ -17,8 +18,8 @@ const (
 	writeBufferBytes = 64 << 10
 	// controlBufferBytes holds a control frame, which is all that the WebSocket library writes, or a few requests.
 	controlBufferBytes = 512
-	// These are the first byte of a frame that holds a whole text message (RFC 6455, section 5.2, and RFC 7692).
-	textFrame, compressedTextFrame = 0b1000_0001, 0b1100_0001
+	// These are the first byte of a frame that holds a whole message (RFC 6455, section 5.2, and RFC 7692).
+	textFrame, compressedTextFrame, binaryFrame = 0b1000_0001, 0b1100_0001, 0b1000_0010
 )
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
@@ -32,6 +33,9 @@ type Connection struct {
 	acceptsCompression bool
 	allowRequest       RequestLimiter
 	allowRead          func() bool
+	acceptsDifferences atomic.Bool
+	// lastIDsByTopic has the id of each topic's last binary message.
+	lastIDsByTopic map[string]uint64
 }
 
 // Accept upgrades request to a WebSocket, or answers it and returns an error. The result does not refer to the request.
@@ -50,7 +54,26 @@ func Accept(
 		return nil, err
 	}
 	acceptsCompression := strings.HasPrefix(writer.Header().Get("Sec-WebSocket-Extensions"), "permessage-deflate")
-	return &Connection{library, socket, clientKey, acceptsCompression, allowRequest, allowRead}, nil
+	return &Connection{
+		library: library, socket: socket, clientKey: clientKey, acceptsCompression: acceptsCompression,
+		allowRequest: allowRequest, allowRead: allowRead, lastIDsByTopic: map[string]uint64{},
+	}, nil
+}
+
+// selectForm returns the shortest form of message that the client can decode.
+func (c *Connection) selectForm(message outgoingMessage) (firstByte byte, payload []byte) {
+	switch shared := message.shared; {
+	case shared != nil && c.acceptsDifferences.Load():
+		hasBase := shared.baseID != 0 && shared.baseID == c.lastIDsByTopic[shared.topicName]
+		if c.lastIDsByTopic[shared.topicName] = shared.id; hasBase {
+			return binaryFrame, shared.getDifference()
+		}
+		return binaryFrame, shared.getWhole()
+	case shared != nil && c.acceptsCompression && len(message.text) >= compressedBytesMin:
+		return compressedTextFrame, shared.getCompressed()
+	default:
+		return textFrame, message.text
+	}
 }
 
 // writeMessages makes one system call for each writeBufferBytes.
@@ -61,10 +84,7 @@ func (c *Connection) writeMessages(messages []outgoingMessage) error {
 	defer c.socket.mutex.Unlock()
 	buffer.Reset(c.socket.Conn)
 	for _, message := range messages {
-		firstByte, payload := byte(textFrame), message.text
-		if c.acceptsCompression && message.getCompressed != nil {
-			firstByte, payload = compressedTextFrame, message.getCompressed()
-		}
+		firstByte, payload := c.selectForm(message)
 		// Flush returns the first error of these writes.
 		_, _ = buffer.Write(appendFrameHeader(buffer.AvailableBuffer(), firstByte, len(payload)))
 		_, _ = buffer.Write(payload)

@@ -12,6 +12,8 @@ const (
 	// queuedMessagesMax leaves room to resume every topic from the start of the window.
 	queuedMessagesMax = topicsPerSubscriberMax * (windowBlocksMax + 32)
 	writeTimeout      = 15 * time.Second
+	// backlogMessagesMin is the length of a queue from which books and values are conflated. It exceeds what a fork sends a page.
+	backlogMessagesMin = 32
 )
 
 // ErrSlowSubscriber is the result of ServeConnection for a client that did not read its messages in time.
@@ -37,6 +39,17 @@ func (h *Hub) queueOutgoing(s *subscriber, message outgoingMessage) {
 	default:
 		h.scheduleDelivery(s)
 	}
+}
+
+// dropStates removes the unsent states of a topic from a backlog, and reports whether there were any.
+func (s *subscriber) dropStates(topicName string) bool {
+	length := len(s.queue)
+	if length >= backlogMessagesMin {
+		s.queue = slices.DeleteFunc(s.queue, func(m outgoingMessage) bool {
+			return m.shared != nil && m.shared.isState && m.shared.topicName == topicName
+		})
+	}
+	return len(s.queue) < length
 }
 
 func (h *Hub) releaseHeldSubscribers() {

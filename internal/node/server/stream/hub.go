@@ -70,6 +70,8 @@ type channel struct {
 	subscribers map[*subscriber]struct{}
 	// idleBlockCount counts the blocks since the last message.
 	idleBlockCount int
+	// lastBroadcast is the base of the next difference of a topic that belongs to no account.
+	lastBroadcast outgoingMessage
 	// book is nil while the subscribers of a book topic need a snapshot.
 	book *book
 
@@ -146,12 +148,25 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 			}
 		}
 		if channel.idleBlockCount >= progressIntervalBlocks && !h.isAheadOfWindow(channel) {
-			h.broadcastMessage(channel, h.encodePosition(channel.topic, api.MessageProgress, head.getRef()))
+			h.broadcastProgress(channel, head.getRef())
 		}
 	}
 	h.sharedValuesOutdated.Send()
 	close(h.advanced)
 	h.advanced = make(chan struct{})
+}
+
+// broadcastProgress treats the progress of a book as its state, so that it never follows an update that was dropped.
+func (h *Hub) broadcastProgress(c *channel, head ledger.BlockRef) {
+	if text := h.encodePosition(c.topic, api.MessageProgress, head); c.book != nil {
+		h.broadcastBook(c, text)
+	} else {
+		h.broadcastMessage(c, text)
+	}
+}
+
+func (h *Hub) broadcastBook(c *channel, text []byte) {
+	h.broadcastState(c, text, func(outgoingMessage) outgoingMessage { return c.book.getSnapshot(h.renderer, c.topic) })
 }
 
 // rewindTo tells the subscribers that the next block follows parent, unless parent is the head.
@@ -177,8 +192,9 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 		"this node cannot continue the stream after block %d; resume on another node, or reload and subscribe without a cursor",
 		h.window.getHead().Height)
 	for _, channel := range h.channels {
-		h.broadcastMessage(channel, encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: channel.name, Error: gap}))
+		message := encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: channel.name, Error: gap})
 		for subscriber := range channel.subscribers {
+			h.queueMessage(subscriber, message)
 			h.removeSubscription(subscriber, channel.name)
 		}
 	}
@@ -202,22 +218,44 @@ func (h *Hub) refreshBook(channel *channel) {
 		return // Updates ascend. A fork ends above the branch that it replaces, and its tip sends the difference.
 	}
 	current := &book{asOf: asOf, depth: depth}
-	h.broadcastMessage(channel, current.encodeChange(h.renderer, channel.topic, channel.book))
-	channel.book = current
+	change := current.encodeChange(h.renderer, channel.topic, channel.book)
+	if channel.book = current; change != nil {
+		h.broadcastBook(channel, change)
+	}
 }
 
-// broadcastMessage queues text, unless it is nil, for every subscriber of c, and returns what it queued.
-func (h *Hub) broadcastMessage(c *channel, text []byte) outgoingMessage {
-	message := outgoingMessage{text: text}
-	if text == nil {
-		return message
-	}
+// prepareBroadcast returns text as the next message of c.
+func (c *channel) prepareBroadcast(text []byte) outgoingMessage {
 	c.idleBlockCount = 0
-	if c.Prefix != api.TopicAccountPrefix && !c.IsAccountValue() {
-		message = newSharedMessage(text)
+	if c.Prefix == api.TopicAccountPrefix || c.IsAccountValue() {
+		return outgoingMessage{text: text}
 	}
+	c.lastBroadcast = newSharedMessage(c.name, text, c.lastBroadcast)
+	return c.lastBroadcast
+}
+
+// broadcastMessage queues text, unless it is nil, for every subscriber of c.
+func (h *Hub) broadcastMessage(c *channel, text []byte) {
+	if text == nil {
+		return
+	}
+	message := c.prepareBroadcast(text)
 	for subscriber := range c.subscribers {
 		h.queueOutgoing(subscriber, message)
+	}
+}
+
+// broadcastState queues text, which brings a book or a shared value up to date, and returns it. A subscriber with a backlog
+// instead gets the result of getSnapshot, in place of the topic's messages that it has not received.
+func (h *Hub) broadcastState(c *channel, text []byte, getSnapshot func(broadcast outgoingMessage) outgoingMessage) outgoingMessage {
+	message := c.prepareBroadcast(text)
+	message.shared.isState = true
+	for subscriber := range c.subscribers {
+		if subscriber.dropStates(c.name) {
+			h.queueOutgoing(subscriber, getSnapshot(message))
+		} else {
+			h.queueOutgoing(subscriber, message)
+		}
 	}
 	return message
 }

@@ -26,7 +26,7 @@ func (s Subject) getMemoryBytes() int {
 
 // getMemoryBytes is 0 for a message that all subscribers of a shared topic refer to.
 func (m outgoingMessage) getMemoryBytes() int {
-	if m.getCompressed != nil {
+	if m.shared != nil {
 		return 0
 	}
 	return len(m.text)

@@ -30,11 +30,12 @@ const (
 // subscriber is one connection.
 type subscriber struct {
 	// writeMessages may block. It is never called concurrently.
-	writeMessages    func(messages []outgoingMessage) error
-	disconnect       context.CancelCauseFunc
-	watchTransaction TransactionWatcher
-	allowRead        func() bool
-	reservation      *httpserve.Reservation
+	writeMessages      func(messages []outgoingMessage) error
+	disconnect         context.CancelCauseFunc
+	watchTransaction   TransactionWatcher
+	allowRead          func() bool
+	acceptsDifferences *atomic.Bool
+	reservation        *httpserve.Reservation
 	// hasWritten is set by each delivery, and cleared when a ping is due.
 	hasWritten atomic.Bool
 	// hasBacklog is set by each delivery that leaves messages in the queue, and cleared when a ping is due.
@@ -57,7 +58,7 @@ type subscriber struct {
 
 func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([]outgoingMessage) error) *subscriber {
 	return &subscriber{
-		writeMessages: writeMessages, disconnect: disconnect, allowRead: func() bool { return true },
+		writeMessages: writeMessages, disconnect: disconnect, allowRead: func() bool { return true }, acceptsDifferences: new(atomic.Bool),
 		channels: make(map[string]*channel), watches: make(map[string]context.CancelFunc),
 	}
 }
@@ -73,7 +74,7 @@ func (h *Hub) ServeConnection(ctx context.Context, connection *Connection, watch
 	// Ending ctx ends Read, which closes the connection and so ends a blocked write.
 	ctx, disconnect := context.WithCancelCause(ctx)
 	s := newSubscriber(disconnect, connection.writeMessages)
-	s.watchTransaction, s.allowRead = watchTransaction, connection.allowRead
+	s.watchTransaction, s.allowRead, s.acceptsDifferences = watchTransaction, connection.allowRead, &connection.acceptsDifferences
 	h.reserveMemory(s, connection.clientKey)
 	defer s.reservation.Release()
 	defer h.removeSubscriber(s)
@@ -117,6 +118,9 @@ func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, 
 	var request api.StreamRequest
 	err := json.Unmarshal(encoded, &request, json.RejectUnknownMembers(true))
 	t, topicErr := parseTopic(h.catalog, request.Topic)
+	if request == (api.StreamRequest{Type: api.RequestDifferences}) {
+		topicErr = nil
+	}
 	readsHistory := request.Type == api.RequestSubscribe && (t.IsAccountValue() || t.Prefix == api.TopicCandlesPrefix)
 	err = cmp.Or(allowRequest(request.Cursor != "" || readsHistory), err, topicErr)
 	if err == nil {
@@ -144,8 +148,11 @@ func (h *Hub) executeRequest(ctx context.Context, s *subscriber, t topic, reques
 	case api.RequestUnsubscribe:
 		h.unsubscribe(s, t)
 		return nil
+	case api.RequestDifferences:
+		s.acceptsDifferences.Store(true)
+		return nil
 	default:
-		return fmt.Errorf("request type %.40q is unknown, expected subscribe or unsubscribe", request.Type)
+		return fmt.Errorf("request type %.40q is unknown, expected subscribe, unsubscribe or differences", request.Type)
 	}
 }
 

@@ -72,7 +72,7 @@ func (c *channel) encodeSnapshot(value Value) []byte {
 // broadcastSnapshot does nothing if snapshot is nil.
 func (h *Hub) broadcastSnapshot(c *channel, snapshot []byte) {
 	if snapshot != nil {
-		c.snapshot = h.broadcastMessage(c, snapshot)
+		c.snapshot = h.broadcastState(c, snapshot, func(broadcast outgoingMessage) outgoingMessage { return broadcast })
 	}
 }
 

@@ -1,6 +1,7 @@
 import { WebSocket } from "isows";
 import { BadRequest, convertRefusal } from "../errors.js";
 import type * as wire from "../wire/index.js";
+import { DifferenceDecoder } from "./difference-decoder.js";
 import { isRetryableStatus, type NodePool } from "./pool.js";
 import { addJitter } from "./retry.js";
 import { isSelectable } from "./status.js";
@@ -113,6 +114,7 @@ export class StreamConnection {
   #openSocket(): void {
     const url = this.#selectUrl();
     const socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/stream`);
+    socket.binaryType = "arraybuffer";
     const reconnect = (): void => this.#scheduleReconnect(url);
     this.#socket = socket;
     this.#openTimeMs = Date.now();
@@ -129,9 +131,10 @@ export class StreamConnection {
     socket.onerror = () => undefined;
     let hasSubscribed = false;
     const assembler = new UpdateAssembler();
-    socket.onmessage = (event: MessageEvent<string>) => {
+    const decoder = new DifferenceDecoder();
+    socket.onmessage = (event: MessageEvent<string | ArrayBuffer>) => {
       this.#openTimeMs = 0;
-      const message = parseMessage(event.data);
+      const message = parseMessage(event.data, decoder);
       hasSubscribed ||= message?.type === "subscribed";
       if (message?.error?.status === 429 && (hasSubscribed || this.pool.nodeCount === 1)) {
         return this.#repeatRequest(message.topic);
@@ -164,6 +167,7 @@ export class StreamConnection {
     if (result !== "current" && result !== "stale") return this.#scheduleReconnect(url);
     this.#refusedUrls.clear();
     this.#nodeState = result;
+    this.#sendRequest({ type: "differences" });
     if (!this.#subscriptions.has("status")) this.#sendRequest({ type: "subscribe", topic: "status" });
     this.#subscriptions.forEach((subscription) => this.#sendSubscribe(subscription));
   }
@@ -264,8 +268,9 @@ export class StreamConnection {
   }
 }
 
-function parseMessage(text: string): wire.StreamMessage | undefined {
+function parseMessage(data: string | ArrayBuffer, decoder: DifferenceDecoder): wire.StreamMessage | undefined {
   try {
+    const text = typeof data === "string" ? data : decoder.decodeMessage(new Uint8Array(data));
     return JSON.parse(text) as wire.StreamMessage;
   } catch {
     return undefined;

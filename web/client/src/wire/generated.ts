@@ -1573,9 +1573,9 @@ export interface components {
     };
     StreamRequest: {
       cursor?: string;
-      topic: string;
+      topic?: string;
       /** @enum {string} */
-      type: "subscribe" | "unsubscribe";
+      type: "subscribe" | "unsubscribe" | "differences";
     };
   };
   responses: never;
