@@ -108,3 +108,32 @@ concluded that streams do not work, and started to poll everything.
 A reconnection needs no request, because the status names the genesis and the candles are a topic. The status repeats every 5 s, so that a late block
 does not make every page poll. When the gateway was killed and restarted, all 15,250 pages were complete again within 32 s, three would have polled,
 and no call failed. On one machine, the 3,989 pages of a killed gateway moved to two others within 0.85 s.
+
+## Differences at 250 ms
+
+At 250 ms a page took 3.4 kB for each block, so 1 Gbit/s held 9,000 pages.
+
+| Option | Result |
+|---|---|
+| Send the status and the overview once a second | Not built. It computes to 1.2 kB, but the page would show a fill up to four blocks late. |
+| JSON merge patches | Not built. A patch replaces a whole array, and the tickers, trades and levels are arrays. |
+| A binary encoding for each topic | Not built. Every field would be written twice more, in Go and in TypeScript. |
+| `permessage-deflate` with context takeover | Not built. Its window belongs to a connection, so each message would be compressed for each page. |
+| **DEFLATE with the topic's previous message as the dictionary** | Chosen. It is one encoding for all subscribers, works for every topic, and leaves the JSON unchanged. |
+
+The first version asked for differences in the URL's query. Every page failed, because a node refuses unknown query parameters, as the last release does too. A request
+on the open connection gets only an error message from such a node.
+
+`kaldera bench traders --profile fast --traders 6000 --rate 300 --gateway-count 1 --signers 2 --streams`, one run each on a busy machine, with 12 s of the gateway's profile.
+The bytes are all loopback traffic, divided by pages and blocks. In the first run the generator was a limit, because it inflated each message; it now reads only the topic.
+
+| For each page and block | Before | After |
+|---|---|---|
+| Bytes | 3,448 | 1,109 |
+| Queueing, µs | 3.5 | 1.4 |
+| Delivery without its `write`, µs | 3.2 | 3.0 |
+| `write`, µs | 15 | 21 |
+
+The `write` became slower, not faster. On loopback it includes the receiver's TCP stack and the waking of the generator, which is now mostly asleep; we did not confirm that cause.
+**25,000 pages are not shown.** They compute to 890 Mbit/s, and leave 20 µs for each, which this `write` alone exceeds. The machine also allows only 20,000 file descriptors.
+The roofline is one `write` for each page and block, so the next step is to measure that call across a real link.

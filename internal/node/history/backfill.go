@@ -93,7 +93,7 @@ func (w *writer) fillGaps(ctx context.Context, firstHeight uint64) {
 
 func (w *writer) restoreBlock(ctx context.Context, block *event.Block) {
 	if !w.manifest.Load().saved.contains(block.Height) && w.options.Gate.Wait(ctx) == nil {
-		extraction := w.extractBlock(block)
+		extraction := w.ExtractBlock(block)
 		w.saveBlock(ctx, w.backfillBuilder.indexBlock(extraction.extractor, extraction.Records))
 	}
 }

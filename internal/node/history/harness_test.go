@@ -52,7 +52,7 @@ func newHarness(t *testing.T, seed uint64) *harness {
 }
 
 func (s *Store) indexEvents(block *event.Block) {
-	s.IndexBlock(block, func() Extraction { return ExtractBlock(s.options.Genesis, block) })
+	s.IndexBlock(func() Extraction { return s.ExtractBlock(block) })
 }
 
 // runStore runs store until stop is called or the test ends.

@@ -13,7 +13,7 @@ func TestBlockWhoseIndexingPanicsIsBackfilled(t *testing.T) {
 		h.startStore()
 		h.publishBlocks(4)
 		h.ApplyBlock()
-		h.store.IndexBlock(nil, func() Extraction { panic("faulty indexer") })
+		h.store.IndexBlock(func() Extraction { panic("faulty indexer") })
 		h.publishBlocks(7)
 		h.expectCompleteHistory()
 		require.Equal(t, true, h.backfillCount.Load() > 0)

@@ -118,20 +118,17 @@ func (s *Store) Run(ctx context.Context) {
 	}
 }
 
-// IndexBlock makes block readable, without touching the disk. extract returns the result of ExtractBlock, which other consumers
-// share. One goroutine calls it, in the order in which the node applies blocks; forks, gaps and repeats are all allowed.
-func (s *Store) IndexBlock(block *event.Block, extract func() Extraction) {
-	if s.options.OmitsTrading {
-		extract = func() Extraction { return s.extractBlock(block) }
-	}
+// IndexBlock makes the block that extract returns readable, without touching the disk. With OmitsTrading, extract must call
+// s.ExtractBlock. One goroutine calls it, in the order in which the node applies blocks; forks, gaps and repeats are all allowed.
+func (s *Store) IndexBlock(extract func() Extraction) {
 	// A block that fails is a gap, which the coverage reports and a backfill tries again.
 	if !panics.CatchAndLog(s.options.Logger, "index a block", func() { s.addRecentBlock(extract()) }) {
 		s.builder = indexBuilder{}
 	}
 }
 
-// extractBlock returns the records that the store keeps.
-func (s *Store) extractBlock(block *event.Block) Extraction {
+// ExtractBlock returns the records that the store keeps.
+func (s *Store) ExtractBlock(block *event.Block) Extraction {
 	source := newExtractor(s.options.Genesis, block)
 	source.omitsTrading = s.options.OmitsTrading
 	return Extraction{Records: source.extractRecords(), extractor: source}

@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
+	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -69,11 +70,15 @@ func (s *Server) indexBlocks(ctx context.Context) {
 		if len(update.Sealed) >= massRefundBatchCount && !s.options.IsGateway {
 			s.historyBlocks.WaitForBlock(ctx, massRefundDelay)
 		}
+		extract := update.Extract
+		if s.options.OmitsTradingHistory {
+			extract = sync.OnceValue(func() history.Extraction { return s.history.ExtractBlock(update.Block.Block) })
+		}
 		panics.CatchAndLog(s.options.Logger, "publish stream updates", func() {
-			extraction := update.Extract()
+			extraction := extract()
 			_, indexed := s.history.GetHead()
 			s.hub.PublishRecords(extraction.Records, func(visit func(ledger.Address)) { visitParties(extraction, visit) }, indexed)
 		})
-		s.history.IndexBlock(update.Block.Block, update.Extract)
+		s.history.IndexBlock(extract)
 	}
 }

@@ -31,7 +31,7 @@ func newAbsenceError(subject string, lookup api.Lookup) error {
 	switch {
 	case !lookup.History.Complete:
 		return render.NewError(api.CodeHistoryUnavailable,
-			"%s was not found, but this node lacks part of the history; retry or use another node", subject)
+			"%s was not found, but this node is backfilling or does not keep that history; retry or use another node", subject)
 	case lookup.History.Pruned:
 		return render.NewError(api.CodeNotFound, "%s is not in blocks %d to %d, and this node has deleted older records",
 			subject, lookup.History.RetainedFrom, lookup.Height)

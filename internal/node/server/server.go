@@ -186,6 +186,7 @@ func New(options Options) (*Server, error) {
 	s.hub = stream.NewHub(options.Genesis, s.readDepth, func(parentHeight, lastHeight uint64, handle func(*history.Records)) {
 		panics.CatchAndLog(options.Logger, "restore stream updates", func() { s.replayRecords(parentHeight, lastHeight, handle) })
 	})
+	s.hub.LacksTrading = options.OmitsTradingHistory
 	s.history = history.New(history.Options{
 		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, OmitsTrading: options.OmitsTradingHistory, Genesis: options.Genesis,
 		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks, IsOtherReplayRunning: options.IsVerifyingSnapshot,

@@ -164,7 +164,7 @@ func TestInvalidStreamRequestKeepsConnection(t *testing.T) {
 	for request, detail := range map[any]string{
 		"text":                 "unmarshal JSON string",
 		struct{ Depth int }{5}: "Depth",
-		api.StreamRequest{Type: "follow", Topic: "blocks"}:                            "expected subscribe or unsubscribe",
+		api.StreamRequest{Type: "follow", Topic: "blocks"}:                            "expected subscribe, unsubscribe or differences",
 		api.StreamRequest{Type: api.RequestSubscribe, Topic: "candles"}:               "expected blocks, book:MARKET",
 		api.StreamRequest{Type: api.RequestSubscribe, Topic: "book:KAL/EUR"}:          "expected one of KAL/COIN",
 		api.StreamRequest{Type: api.RequestSubscribe, Topic: "account:kal1"}:          "expected 42",

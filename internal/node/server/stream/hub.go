@@ -26,6 +26,9 @@ type PartyVisitor func(visit func(ledger.Address))
 
 // Hub turns blocks into messages and queues them for subscribers. It is safe for concurrent use.
 type Hub struct {
+	// LacksTrading says that the records have no orders and no trades. It must be set before the first subscription.
+	LacksTrading bool
+
 	readDepth   DepthReader
 	replay      Replayer
 	catalog     *protocol.Catalog

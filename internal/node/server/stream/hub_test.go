@@ -1,10 +1,12 @@
 package stream
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -14,6 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -323,5 +326,19 @@ func TestFailedRestoreIsRepeatedAfterADelay(t *testing.T) {
 			}
 			time.Sleep(restoreRetryDelay / 2)
 		}
+	})
+}
+
+func TestHubWithoutTradingRefusesTheTopicsThatWouldBeIncomplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub, owner := newTestHub(), replaytest.TraderAddress(0).String()
+		hub.LacksTrading = true
+		client := newTestClient(t, hub)
+		for _, topic := range []string{"trades:KAL/COIN", "account:" + owner, "portfolio:" + owner, "history:" + owner + ":fills", "blocks"} {
+			client.subscribeTo(topic, "")
+		}
+		synctest.Wait()
+		require.Equal(t, []string{"blocks"}, slices.Collect(maps.Keys(client.channels)))
+		require.Equal(t, 4, bytes.Count(bytes.Join(client.received, nil), []byte(api.CodeHistoryUnavailable)))
 	})
 }

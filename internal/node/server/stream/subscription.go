@@ -21,6 +21,9 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursorText 
 	if t.Prefix == api.TopicTransactionPrefix {
 		return h.subscribeToTransaction(ctx, s, t)
 	}
+	if h.LacksTrading && (t.Prefix == api.TopicTradesPrefix || t.Prefix == api.TopicAccountPrefix || t.IsAccountValue()) {
+		return render.NewError(api.CodeHistoryUnavailable, "this node has api.trading_history = false, so it serves no %s; use a gateway", t.name)
+	}
 	var seen *cursor
 	if cursorText != "" && t.Prefix != api.TopicBookPrefix && !t.isValue() {
 		parsed, err := h.parseCursor(cursorText)
