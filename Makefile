@@ -64,7 +64,8 @@ test-known-bugs: build
 
 # evm/ is a module of its own, so that kaldera does not link go-ethereum. geth needs a C compiler.
 build-evm: build
-	go -C evm build -o ../bin/ ./cmd/kaldera-evm github.com/ethereum/go-ethereum/cmd/geth
+	go -C evm build -o ../bin/kaldera-evm ./cmd/kaldera-evm
+	install "$$(go -C evm tool -n geth)" bin/geth
 
 devnet-evm: build-evm
 	bin/kaldera devnet --evm --dir devnet-evm $(DEVNET_FLAGS)
@@ -79,5 +80,7 @@ check-contracts: $(CONTRACT_DEPENDENCIES)
 $(CONTRACT_DEPENDENCIES): evm/contracts/package-lock.json
 	npm --prefix evm/contracts ci --no-audit --no-fund --ignore-scripts
 
+# The first line builds geth once for all packages. The linter runs vet, which would also analyze go-ethereum here.
 test-evm:
-	cd evm; $(GO_TEST) ./...
+	go -C evm tool -n geth
+	cd evm; $(GO_TEST) -vet off ./...

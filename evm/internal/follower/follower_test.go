@@ -74,6 +74,15 @@ func (d *deriver) listBlocks() (blocks []*ledger.Block) {
 	return blocks
 }
 
+func (d *deriver) listHashes() (hashes []string) {
+	require.NoError(d.t, d.Read(func(view *store.View) {
+		for height := d.Deployment.Start.Height; height <= view.Head.Height; height++ {
+			hashes = append(hashes, view.GetBlockHash(height).String())
+		}
+	}))
+	return hashes
+}
+
 func (d *deriver) listTransactions() (transactions []ledger.IncludedTransaction) {
 	for _, block := range d.listBlocks() {
 		transactions = append(transactions, block.Transactions...)
@@ -152,12 +161,12 @@ func TestDeriversAgreeDespiteForksAndRestarts(t *testing.T) {
 				if index == 1 {
 					d.restart(c.Client)
 				}
-				before := d.listBlocks()
+				before := d.listHashes()
 				require.NoError(t, d.catchUp())
-				after := d.listBlocks()
+				after := d.listHashes()
 				finalCount := max(1, len(before)-ledger.FinalityDepth)
 				require.Equal(t, before[:finalCount], after[:finalCount])
-				if before[len(before)-1].Origin != after[len(before)-1].Origin {
+				if before[len(before)-1] != after[len(before)-1] {
 					rollbackCount++
 				}
 			}

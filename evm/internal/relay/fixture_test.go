@@ -84,7 +84,7 @@ func (e endpoint) SendTransaction(_ context.Context, transaction *types.Transact
 }
 
 func (e endpoint) PendingNonceAt(ctx context.Context, account common.Address) (uint64, error) {
-	nonce, err := e.Endpoint.NonceAt(ctx, account, nil)
+	nonce, err := e.NonceAt(ctx, account, nil)
 	for _, transaction := range e.pending {
 		if getSender(transaction) == account && transaction.Nonce() == nonce {
 			nonce++
@@ -93,7 +93,7 @@ func (e endpoint) PendingNonceAt(ctx context.Context, account common.Address) (u
 	return nonce, err
 }
 
-func (e endpoint) TransactionByHash(ctx context.Context, hash common.Hash) (*types.Transaction, bool, error) {
+func (e endpoint) TransactionByHash(_ context.Context, hash common.Hash) (*types.Transaction, bool, error) {
 	if index := slices.IndexFunc(e.pending, func(transaction *types.Transaction) bool { return transaction.Hash() == hash }); index >= 0 {
 		return e.pending[index], true, nil
 	}
