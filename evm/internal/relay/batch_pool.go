@@ -47,15 +47,20 @@ type carrier struct {
 	nonce  uint64
 }
 
+func (c *carrier) isOnChain(view *store.View) bool {
+	return view.GetBlockHash(c.anchor.Height) == c.anchor.Hash
+}
+
 // batchSlot is what the pool knows about one of custody's sequence numbers.
 type batchSlot struct {
 	// batch is nil unless a node has submitted one. It is immutable.
 	batch *ledger.SignedTransaction
 	id    ledger.Hash
-	// carriers holds other relays' transactions. Once one has failed, none is awaited any more, so a stranger who sends
-	// and then cancels a copy delays a batch by one block at most.
-	carriers         []carrier
-	hasFailedCarrier bool
+	// carriers holds other relays' transactions.
+	carriers []carrier
+	// failedCall is the last call of the own chain whose carrier has vanished or reverted. No other carrier of it is awaited,
+	// so a stranger who sends and then cancels a copy delays a batch by one block at most.
+	failedCall callID
 }
 
 type batchPool struct {
@@ -77,7 +82,7 @@ func (p *batchPool) hasBatch(id ledger.Hash) bool {
 }
 
 func (p *batchPool) findPendingSequence(view *store.View) uint64 {
-	isOnChain := func(observed carrier) bool { return view.GetBlockHash(observed.anchor.Height) == observed.anchor.Hash }
+	isOnChain := func(observed carrier) bool { return observed.isOnChain(view) }
 	sequence := view.Head.Sequence
 	for slot := p.slots[sequence]; slot != nil && (slot.batch != nil || slices.ContainsFunc(slot.carriers, isOnChain)); slot = p.slots[sequence] {
 		sequence++
@@ -203,7 +208,7 @@ func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
 		if transaction.Sequence+1-view.Head.Sequence > cosign.BatchesMax {
 			return
 		}
-		if slot := r.batches.ensureSlot(transaction.Sequence); !slot.hasFailedCarrier {
+		if slot := r.batches.ensureSlot(transaction.Sequence); slot.failedCall != call {
 			added := carrier{callID: call, anchor: transaction.Anchor, hash: observed.Hash(), sender: sender, nonce: observed.Nonce()}
 			slot.carriers = append(slot.carriers[max(0, len(slot.carriers)+1-carriersMax):], added)
 		}

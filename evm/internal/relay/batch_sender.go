@@ -207,11 +207,17 @@ func (s *step) checkCarriers(ctx context.Context, sequence uint64, isSelected fu
 		if err == nil && (observed.nonce == nextNonce || (observed.nonce > nextNonce && !isFirst)) {
 			return true, nil
 		}
-		s.mutex.Lock()
-		slot.carriers = slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other == observed })
-		// A resumeBatch that has executed has made progress, and another may be needed.
-		slot.hasFailedCarrier = slot.hasFailedCarrier || !observed.isResume || err != nil || observed.nonce >= nextNonce
-		s.mutex.Unlock()
+		// A carrier behind another transaction is refused at once, so it has delayed nothing.
+		hasFailed := err != nil || observed.nonce < nextNonce
+		err = s.readPools(func(view *store.View) {
+			slot.carriers = slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other == observed })
+			if hasFailed && observed.isOnChain(view) {
+				slot.failedCall = observed.callID
+			}
+		})
+		if err != nil {
+			return false, err
+		}
 	}
 	return false, nil
 }

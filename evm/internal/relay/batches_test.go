@@ -215,3 +215,22 @@ func TestRelayProvesAnAnchorThatHasLeftTheWindow(t *testing.T) {
 	require.Equal(t, 1, f.minePending())
 	f.expectPaid(0, 1)
 }
+
+func TestOrphanedCopyDoesNotEndTheTurnsOfItsReplacement(t *testing.T) {
+	f := newFixture(t)
+	f.expectCode(0, f.sealPayouts(1).Sign(), ledger.SubmitAccepted)
+	f.runTurns(0)
+	require.NoError(t, f.RemoveBlocks(t.Context(), 1))
+	f.MineEmptyBlocks(1)
+	require.Equal(t, types.ReceiptStatusFailed, f.MineTransactions(f.pending...)[0].Status)
+	f.pending = nil
+	f.runTurns(1, 2, 3)
+	f.deriveBlocks()
+	f.Sequence--
+	replacement := f.sealPayouts(1)
+	for _, index := range []int{1, 2, 3} {
+		f.expectCode(index, replacement.Sign(), ledger.SubmitAccepted)
+	}
+	f.runTurns(1, 2, 3)
+	require.Equal(t, 1, f.minePending())
+}
