@@ -58,6 +58,7 @@ With every write and sync of one of three signers delayed by 12 s, all payouts t
 **Wrong guess:** scaling the 32 blocks that a snapshot must skip to 384 kept a wiped signer from fetching any. With 2.25 million accounts, 990,000 orders and 25,000 operations a second, it
 replayed all 411 blocks on two cores, was live after 18 s, and reached the head after 21 s. A block took it 52 ms, so the 960 blocks between two snapshots would have taken 50 s.
 The profile now takes a snapshot after a million operations, which is every 30 or 60 s at that load, and a node fetches one that skips 96 blocks.
+On a quieter machine, a wiped signer then loaded 89 MB in 1.6 s on loopback, replayed 171 blocks, and was live after 5.7 s. Each figure is one run.
 
 The same run showed a stream moving through all five replicas, because a fetch of shards counted as slow after 125 ms. That limit now has a floor of 1 s.
 
@@ -75,8 +76,12 @@ includes the replicas' changes of the same time. "Without" is the same commit wi
 | 48 | Healthy | 135, 204 | All |
 | 48 | Healthy, without near collectors | 128, 200 | All |
 | 48 | Region A cut off | 270, 335 | 2 blocks at most; no suspension |
+| 48 | Region A cut off, without the floor in round trips | 277, 472 | 2 blocks at most; no suspension |
+| 48 | 29% killed | 174, 212 | All |
+| 100 | Healthy, with every status to every peer | 276, 1197 | 29.0% |
 
 **Near collectors showed no gain.** At this load a collector in B or D also makes the next block, and only one draw in ten lacks one in A. Their 70 ms of margin are computed, not measured.
+The gains of whole blocks and of the three smaller cuts of the fixed cost were not measured.
 
 `kaldera simulate --profile fast --nodes 100 --seeds 2`, with 20 ms for each replay, gave these batches by latency. Nobody was suspended, and only the partition caused posts.
 
