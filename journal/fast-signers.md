@@ -78,7 +78,7 @@ includes the replicas' changes of the same time. "Without" is the same commit wi
 | 48 | Region A cut off | 270, 335 | 2 blocks at most; no suspension |
 | 48 | Region A cut off, without the floor in round trips | 277, 472 | 2 blocks at most; no suspension |
 | 48 | 29% killed | 174, 212 | All |
-| 100 | Healthy, with every status to every peer | 276, 1197 | 29.0% |
+| 100 | Healthy, with every status to every peer; a build may have shared its cores, so the difference is not evidence | 276, 1197 | 29.0% |
 
 **Near collectors showed no gain.** At this load a collector in B or D also makes the next block, and only one draw in ten lacks one in A. Their 70 ms of margin are computed, not measured.
 The gains of whole blocks and of the three smaller cuts of the fixed cost were not measured.
