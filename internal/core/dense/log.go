@@ -28,6 +28,9 @@ func (l *Log[T]) Append() *T {
 	if l.length == len(l.chunks)*logChunkLength {
 		l.addChunks(1 + len(l.chunks)/8)
 	}
+	// As in AppendElement, a store that misses the cache would delay the caller's next loads.
+	const prefetchDistance = 16
+	Prefetch(l.At(min(l.length+prefetchDistance, len(l.chunks)*logChunkLength-1)))
 	l.length++
 	return l.At(l.length - 1)
 }

@@ -131,11 +131,7 @@ func (t *accountTable) readFrom(reader *codec.Reader, hasFeeRemainders bool) {
 		}
 		t.balances.Extend(index + 1)
 		*t.balances.GetHeader(index) = owner
-		t.balances.Set(index, balances)
-		for _, balance := range balances {
-			t.totals[balance.asset].Available += balance.Available
-		}
-		t.tree.MarkDirty(index)
+		t.initializeBalances(book.AccountID(index), balances)
 	}
 }
 

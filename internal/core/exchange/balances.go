@@ -71,6 +71,15 @@ func (t *accountTable) deleteIfEmpty(account book.AccountID, stored *storedBalan
 	}
 }
 
+// initializeBalances gives a new account its available balances, without an undo log entry. None may be empty.
+func (t *accountTable) initializeBalances(account book.AccountID, balances []storedBalance) {
+	t.balances.Set(int(account), balances)
+	for _, balance := range balances {
+		t.totals[balance.asset].Available += balance.Available
+	}
+	t.tree.MarkDirty(int(account))
+}
+
 // store sets a balance without recording it in the undo log.
 func (t *accountTable) store(account book.AccountID, balance storedBalance) {
 	stored, offset := t.locateBalance(account, balance.asset)

@@ -117,11 +117,16 @@ func New(genesis *protocol.Genesis) *State {
 	s.book = book.New(len(s.markets))
 	s.outbox = payout.NewOutbox(genesis)
 	s.registry = registry.NewRegistry(genesis)
+	s.accounts.idByOwner.Reserve(len(genesis.Allocations))
+	var balances []storedBalance
 	for _, allocation := range genesis.Allocations {
-		account := s.accounts.create(allocation.Owner)
+		balances = balances[:0]
 		for asset, amount := range allocation.Balances {
-			s.accounts.store(account, storedBalance{Balance: Balance{Available: amount}, asset: protocol.AssetID(asset)})
+			if amount > 0 {
+				balances = append(balances, storedBalance{Balance: Balance{Available: amount}, asset: protocol.AssetID(asset)})
+			}
 		}
+		s.accounts.initializeBalances(s.accounts.create(allocation.Owner), balances)
 	}
 	s.initializeTotals()
 	s.checkpoint.StateHash = s.computeHash()
