@@ -41,6 +41,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [displacement.md](displacement.md): displacement, and eviction that fits the refund deadline
 - [bounded-work.md](bounded-work.md): bounds on a block's work and on the state, and what exhausting them costs
 - [bounded-book.md](bounded-book.md): a book that one block can clear, instead of void orders
+- [mass-closures.md](mass-closures.md): blocks that close a million orders, and sparse balances
 - [rounding.md](rounding.md): rounding, fees, and operations that cost nothing to send
 - [trade-keys.md](trade-keys.md): what a stolen trade-only key can do
 - [replay-pipeline.md](replay-pipeline.md): replay speed and its roofline

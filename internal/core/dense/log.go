@@ -69,7 +69,10 @@ func (l *Log[T]) Reset() {
 // All iterates from the oldest entry to the newest.
 func (l *Log[T]) All() iter.Seq[*T] {
 	return func(yield func(*T) bool) {
-		for index := 0; index < l.length && yield(l.At(index)); index++ {
+		for index := range l.length {
+			if !yield(l.At(index)) {
+				return
+			}
 		}
 	}
 }

@@ -38,7 +38,9 @@ type balanceLogEntry struct {
 // searchAsset returns where asset is or belongs in balances.
 func searchAsset(balances []storedBalance, asset protocol.AssetID) (offset int, found bool) {
 	// The assets are distinct and ascending, so none is at an offset above its id.
-	for offset = min(len(balances)-1, int(asset)); offset >= 0 && balances[offset].asset > asset; offset-- {
+	offset = min(len(balances)-1, int(asset))
+	for offset >= 0 && balances[offset].asset > asset {
+		offset--
 	}
 	if offset >= 0 && balances[offset].asset == asset {
 		return offset, true

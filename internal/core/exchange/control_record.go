@@ -62,7 +62,7 @@ var emptySections = make([]byte, sectionsHeaderLength+1)
 
 func (r *controlRecord) pack() packedControls {
 	packed := packedControls{cancelAllHeight: r.CancelAllHeight, cancelAllTimeMs: r.CancelAllTimeMs}
-	if len(r.TradeKeys) == 0 && r.controlRecordV2.isEmpty() {
+	if len(r.TradeKeys) == 0 && len(r.deferred) == 0 {
 		return packed
 	}
 	sections := make([]byte, sectionsHeaderLength, sectionsCapacity)
