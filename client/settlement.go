@@ -23,7 +23,7 @@ func DescribeSettlement(settlement api.Settlement) string {
 		problems = append(problems, "payouts are stalled and matching has stopped: "+settlement.Detail)
 	}
 	if settlement.PriceStale {
-		problems = append(problems, "the reference price is stale: too few signers report prices, so open bids may not grow")
+		problems = append(problems, "the reference price is stale: too few signers report prices, so new bids may not rest")
 	}
 	return strings.Join(problems, "; ")
 }

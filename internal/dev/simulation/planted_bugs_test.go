@@ -63,7 +63,7 @@ var plantedBugs = []struct {
 		{"internal/ledgersim/signatures.go", "e.addSigner(index, stored.key)", "e.addSigner((index+1)%len(e.authority.Keys), stored.key)"},
 	}},
 	{"collectors_ignore_substitutes", `P6: batch|` + violationUnusedPosts, []edit{
-		{"internal/controller/cosign/pool.go", "entry.usesSubstitutes = true", ""},
+		{"internal/controller/cosign/submission.go", "!e.usesSubstitutes ||", "true ||"},
 	}},
 	{"seated_substitute_stays_in_the_rules", violationUnknownSubstitute, []edit{
 		{"internal/core/registry/substitutes.go", "r.endSubstitutes(authority, operation.Authority)", "_ = authority"},

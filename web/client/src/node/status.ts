@@ -13,7 +13,7 @@ export function describeSettlement(settlement?: wire.Settlement): string | undef
     problems.push(`payouts are stalled and matching has stopped: ${settlement.detail}`);
   }
   if (settlement?.price_stale) {
-    problems.push("the reference price is stale: too few signers report prices, so open bids may not grow");
+    problems.push("the reference price is stale: too few signers report prices, so new bids may not rest");
   }
   return problems.join("; ") || undefined;
 }

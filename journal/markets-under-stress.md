@@ -1,0 +1,58 @@
+# Markets under stress
+
+Three failures of rules version 4 lost no money, but failed the traders. Each has one rule in version 5.
+
+## After a halt
+
+After a halt of a minute, takers filled 22 of 40 asks that had been cancelled 30 s before the takers bid. The order in which delayed transactions arrive is arbitrary.
+
+| Option | Judgement |
+|---|---|
+| Run cancels before other operations in every block | Not built. A trader could keep takers from a standing quote, which breaks G5. |
+| Pause matching for 9 s of ledger time | Not built. After one block that is dated a day ahead, time stands still and the pause lasts a day. |
+| Pause for a number of blocks | Chosen. It costs one height in the state. |
+
+The gap must also be five intervals of the header. Otherwise a ledger with 12 s blocks would pause after each missed slot. While ledger time stands still, no halt is detected.
+The price feed and the eviction treat a paused block like a frozen one, because nobody could take its quotes.
+
+## Without a price quorum
+
+Two minutes after 36% of the weight was lost, 3,960 of 5,645 bids were rejected. A majority that reports at least half of the stale price now admits bids up to half of the
+limit, which the bonds cover at that half. It cannot move the price: the median of 51% is set by 26%, which could pin it at 0.001.
+
+If the cap fell back when the majority went silent, the next bid would have to displace everything above it. So the cap keeps what the bids have gained.
+
+## Paced refunds
+
+Withdrawals waited behind every limit refund: 121 blocks in `scenario run crash --nodes 8`, which could also evict only 60,000 bids.
+
+| Option | Judgement |
+|---|---|
+| Seal all batches of 400 at once | Not built. A second eviction cannot use their free slots, and takes 44 blocks. |
+| Seal a batch of 400 only for the next block | Chosen for `standard`. In `fast`, signing can take two blocks, which halves the rate until the slack is gone; then everything is sealed at once. |
+| Seal one batch a block, up to 750 ms ahead | Chosen. That is one block in `standard` and three in `fast`, where a second eviction can lose one block of 480. |
+
+Full batches are sealed only until the rest can be paced, so 11,000 refunds take 26 blocks and hold a withdrawal for 7, instead of 22.
+
+Version 4 sealed every refund ahead of any rotation. A crash with dead signers causes suspensions, and each would have ended the pacing. G2 needs that order only when the
+collateral falls, so other rotations now go first.
+
+| `scenario run crash --nodes 8`, one run | Before | After |
+|---|---|---|
+| Refunds | 60,000 | 99,889, the last after 164 of 480 blocks |
+| Longest wait of a withdrawal | 121 blocks | 4 blocks, with 6 forks |
+
+It costs refunds time. Up to 10,400 take a quarter longer, even if nobody uses the slots. While signing takes two blocks in `standard`, they come at half the rate: 1,500 took at least 7
+blocks instead of 5. So the test of a small storm with slow signers now runs under version 4, whose sealing is that of an unpaced storm, and a new one has 20,000 refunds under version 5.
+
+## 20,000 refunds with substitute keys
+
+They took 41 blocks. Collectors counted a substitute's signature only after a block had missed the batch. They now do so once it is overdue in the mempool, within the same interval:
+`TestStormThatOnlySubstitutesCanSignLosesNoBlock`. My first version of that test passed without the fix, because an earlier batch had just missed a block.
+
+## Locations
+
+Nothing showed that one region held 36% of the weight. Each node now publishes the region and the provider of its `node.toml`, so the declaration moves with the signing key.
+The warning compares the other keys with the threshold, instead of using a fixed share. Nothing verifies a declaration, and undeclared signers count as independent.
+
+The first version kept the operators' cached digests when their encoding gained the location, so a snapshot after the activation did not match its hash. Seed 20 of the simulation found that.
