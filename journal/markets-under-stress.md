@@ -15,6 +15,8 @@ After a halt of a minute, takers filled 22 of 40 asks that had been cancelled 30
 The gap must also be five intervals of the header. Otherwise a ledger with 12 s blocks would pause after each missed slot. While ledger time stands still, no halt is detected.
 The price feed and the eviction treat a paused block like a frozen one, because nobody could take its quotes.
 
+In one run on real processes, with three replicas stopped for 45 s, takers filled none of the 40 asks, against 24 under version 4. The pause rejected 21 of their bids, and the other 19 came after the cancels.
+
 ## Without a price quorum
 
 Two minutes after 36% of the weight was lost, 3,960 of 5,645 bids were rejected. A majority that reports at least half of the stale price now admits bids up to half of the

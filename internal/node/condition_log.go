@@ -27,7 +27,7 @@ func (l *conditionLog) logChanges(logger *slog.Logger, settlement api.Settlement
 	}
 	switch {
 	case settlement.PriceStale && !l.settlement.PriceStale:
-		logger.Warn("the reference price is stale, so open bids may not grow")
+		logger.Warn("the reference price is stale, so new bids may not rest")
 	case !settlement.PriceStale && l.settlement.PriceStale:
 		logger.Info("the reference price is current again")
 	}

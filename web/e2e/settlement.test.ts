@@ -149,3 +149,14 @@ test("a withholding signer is named in the banner and among the operators", asyn
     .poll(() => app.readRows("Bonded operators"))
     .toContainEqual(expect.stringMatching(`${owner.slice(-6)}.* Withholding`));
 });
+
+test("the page shows a pause after a halt, and a region whose loss would stop payouts", async () => {
+  const status = await (await fetch(`${devnet.nodeUrl}/v1/status`)).json();
+  const concentrations = [{ kind: "region", name: "eu-west", basis_points: 3_600 }];
+  Object.assign(status.settlement, { matching_paused: true, concentrations });
+  const app = await openPage(`${devnet.nodeUrl}/#/operators`);
+  await app.page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await app.reloadWithEditedStream((message) => (message.status &&= status));
+  await app.waitForText("Trading is paused");
+  await app.waitForText("36% of the weight have declared the region eu-west");
+});
