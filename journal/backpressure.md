@@ -1,0 +1,39 @@
+# Backpressure
+
+## Problem
+
+With over 36% of the weight slow, suspensions cannot restore a threshold, and payouts fell behind without bound while trading went on at full rate.
+A signer must replay every operation before it can sign, so only smaller blocks help it.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Reject orders in the state machine | Not built. Signers would still receive, decode and hash them. |
+| Let the ledger select fewer orders | Designed, not built. A held order blocks the cancel behind it in its lane, so a cancel must pull its predecessors in. Most orders are cancelled, so that undoes the limit. The ledger also cannot see a batch until it is signed. |
+| Lower the gateways' credit | Chosen. A refused order is never signed, so nothing waits behind it. Every node reads the lag from its own state, so none needs to talk to another. |
+
+The cost is that transactions sent straight to the ledger escape the limit. It was never a defence: cancels are unlimited anyway.
+
+The lag counts only blocks that had room for the oldest batch, so a backlog of refunds sets no limit. The rate falls only while the lag grows, because the signers
+are still working through the large blocks when the small ones arrive. A cut in every late block would take the rate to its floor each time.
+
+## Results
+
+`kaldera bench traders --profile fast --traders 2000 --traders-per-connection 10 --rate 1500 --maker-rate 50000 --signers 9 --gateway-count 2 --duration 30s --fault starve-signers --fault-at 2s --timeout 15s`,
+on 11 cores of a busy machine. From the seventh second, four of the nine signers are stopped whenever they exceed half of the processor time that they had needed. One commit ran twice without the limit and three times with it, alternately:
+
+| | Without | With |
+|---|---|---|
+| Withdrawal p99, s | 9.6 and 10.7, growing with the run | 2.5, 2.9 and 2.3 |
+| Cancel p99, s | 0.36 and 0.58 | 0.50, 0.43 and 0.36 |
+| Quotes a second | 50,300 | 36,200 to 37,600 |
+| Orders refused as overloaded | None | 7,363 to 8,248, about a quarter |
+| Deposits that the client refused because payouts stalled | 193 and 294 | None |
+
+An order without credit waits up to 10 s in the client before it fails. Deposits share the orders' credit, so their p99 was 10 s too, and one timed out.
+
+That is half of the profile's peak. At 100,000 operations a second, the two gateways and the generator were overloaded on those cores even without the fault, so those runs show nothing about the signers.
+
+In the model of `TestBackpressureBoundsTheLagOfSlowSignersAndThenEnds`, signers at half speed make a batch wait at most 11 blocks, and 36% of the orders are admitted, where 44% would fit.
+At a quarter of the speed, the wait reaches 26 blocks, which misses 5 s. I had guessed 18. The limit added about 150 lines and deleted none.
