@@ -26,6 +26,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [three-regions.md](three-regions.md): lag, partitions and the breaking load on 100 machines
 - [full-load.md](full-load.md): full blocks and 40,000 real clients on 100 machines
 - [restart.md](restart.md): restarting a slow signer
+- [backpressure.md](backpressure.md): admitting fewer orders while signers lag
 - [load-shedding.md](load-shedding.md): putting settlement first on a starved node
 - [block-distribution.md](block-distribution.md): whole blocks, a tree and erasure-coded shards
 - [peer-transport.md](peer-transport.md): connections to peers and to the ledger
@@ -40,6 +41,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [book-layout.md](book-layout.md): the order book's data structures
 - [displacement.md](displacement.md): displacement, and eviction that fits the refund deadline
 - [bounded-work.md](bounded-work.md): bounds on a block's work and on the state, and what exhausting them costs
+- [ladders.md](ladders.md): replacing all of a maker's quotes with one operation
+- [markets-under-stress.md](markets-under-stress.md): the pause after a halt, bids without a price quorum, paced refunds, and locations
 - [bounded-book.md](bounded-book.md): a book that one block can clear, instead of void orders
 - [mass-closures.md](mass-closures.md): blocks that close a million orders, and sparse balances
 - [rounding.md](rounding.md): rounding, fees, and operations that cost nothing to send
