@@ -64,6 +64,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [statements.md](statements.md): statements and the reserves report
 - [gateway.md](gateway.md): submitting once, waiting for the outcome, and what a gateway can carry
 - [gateway-cost.md](gateway-cost.md): the processor time of a call
+- [trader-stream.md](trader-stream.md): one WebSocket for each trader, credit, and one chain feed
 - [gateway-overload.md](gateway-overload.md): refusing load without a collapse
 - [request-limits.md](request-limits.md): limits on concurrent requests
 - [client-resubmission.md](client-resubmission.md): executing a request at most once
