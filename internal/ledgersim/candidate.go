@@ -73,6 +73,12 @@ func (c *Candidate) GetMemoryBytes() int { return c.entry.memoryBytes }
 // IsPriority reports whether screening found that the named sender is a priority account.
 func (c *Candidate) IsPriority() bool { return c.isPriority }
 
+// IsRefused reports whether a stage has refused the transaction.
+func (c *Candidate) IsRefused() bool { return c.refusal != nil }
+
+// Sender returns the account that the transaction names as its sender.
+func (c *Candidate) Sender() ledger.Address { return c.entry.Sender }
+
 // Anchor returns the transaction's anchor.
 func (c *Candidate) Anchor() ledger.BlockRef { return c.entry.Anchor }
 
@@ -98,10 +104,15 @@ func (l *Ledger) SubmitTrusted(transactions ...*ledger.SignedTransaction) []ledg
 }
 
 func (l *Ledger) admitTrusted(candidates []Candidate) []ledger.SubmitResult {
+	TrustCandidates(candidates)
+	return l.AdmitCandidates(candidates)
+}
+
+// TrustCandidates replaces VerifyCandidates for signatures that are known to be valid.
+func TrustCandidates(candidates []Candidate) {
 	for index := range candidates {
 		candidates[index].isVerified = true
 	}
-	return l.AdmitCandidates(candidates)
 }
 
 // copyCandidates goes through the wire form, so that the decoder's limits apply and the mempool

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -50,16 +51,16 @@ func (a *admission) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		httpapi.WriteError(writer, httpapi.NewBadRequest(fmt.Errorf("read the request body: %w", err)))
 		return
 	}
-	transactions, err := ledgerapi.SplitSubmission(body)
-	// A result for each of them would take a hundred times the memory and the bandwidth that the body was charged for.
-	if len(transactions) > 1+len(body)/signatureBytes {
-		err = fmt.Errorf("submission has %d transactions in %d bytes, but a signature alone takes %d", len(transactions), len(body), signatureBytes)
-	}
+	transactions, err := splitSubmission(body)
 	if err != nil {
 		httpapi.WriteError(writer, httpapi.NewBadRequest(err))
 		return
 	}
-	results, err := a.submitEncoded(request.Context(), httpapi.GetClient(request), transactions)
+	var results []ledger.SubmitResult
+	err = a.useCandidates(request.Context(), httpapi.GetClient(request), transactions, func(ctx context.Context, candidates []ledgersim.Candidate) (err error) {
+		results, err = a.admitCandidates(ctx, candidates)
+		return err
+	})
 	encodeResults := ledgerapi.EncodeResults
 	if request.URL.Query().Get("results") == ledgerapi.CompactResults {
 		encodeResults = ledgerapi.EncodeCompactResults
@@ -67,9 +68,19 @@ func (a *admission) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	httpapi.WriteBytes(writer, encodeResults(results), err)
 }
 
-// submitEncoded offers a client's encoded signed transactions to the mempool in order. It holds the
-// mutex only to screen and to admit them.
-func (a *admission) submitEncoded(ctx context.Context, client httpapi.ClientIdentity, transactions [][]byte) ([]ledger.SubmitResult, error) {
+func splitSubmission(body []byte) ([][]byte, error) {
+	transactions, err := ledgerapi.SplitSubmission(body)
+	// A result for each of them would take a hundred times the memory and the bandwidth that the body was charged for.
+	if len(transactions) > 1+len(body)/signatureBytes {
+		err = fmt.Errorf("submission has %d transactions in %d bytes, but a signature alone takes %d", len(transactions), len(body), signatureBytes)
+	}
+	return transactions, err
+}
+
+// useCandidates decodes transactions and calls use, within the memory budget of client.
+func (a *admission) useCandidates(
+	ctx context.Context, client httpapi.ClientIdentity, transactions [][]byte, use func(context.Context, []ledgersim.Candidate) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	memory := a.candidateMemory[client.Class].Reserve(client.Key, 0, func() { cancel(httpserve.ErrEvicted) })
@@ -81,8 +92,41 @@ func (a *admission) submitEncoded(ctx context.Context, client httpapi.ClientIden
 		memoryBytes += candidates[index].GetMemoryBytes()
 		memory.Resize(memoryBytes)
 		if ctx.Err() != nil {
-			return nil, httpapi.WithStatus(context.Cause(ctx), http.StatusServiceUnavailable)
+			return httpapi.WithStatus(context.Cause(ctx), http.StatusServiceUnavailable)
 		}
+	}
+	return use(ctx, candidates)
+}
+
+// verifySubmission reports whether every signature in the body of a submission is valid. A follower calls it to spare its leader
+// over half of a transaction's cost. It leaves a priority account's transactions to the leader, which skips their duplicates and their queue.
+func (a *admission) verifySubmission(ctx context.Context, client httpapi.ClientIdentity, body []byte) (isVerified bool) {
+	transactions, err := splitSubmission(body)
+	if err != nil || client.Class == egress.ClassSigner {
+		return false
+	}
+	_ = a.useCandidates(ctx, client, transactions, func(ctx context.Context, candidates []ledgersim.Candidate) error { // The leader reports any error.
+		hasPriority := slices.ContainsFunc(candidates, func(candidate ledgersim.Candidate) bool {
+			return slices.Contains(a.replica.genesis.PriorityAccounts, candidate.Sender())
+		})
+		isVerified = !hasPriority && a.verifier.verifyCandidates(ctx, candidates) == nil &&
+			!slices.ContainsFunc(candidates, func(candidate ledgersim.Candidate) bool { return candidate.IsRefused() })
+		return nil
+	})
+	return isVerified
+}
+
+// verifiedKey marks the context of a submission for which another replica's verifySubmission was true. No client can set it.
+type verifiedKey struct{}
+
+func markVerified(ctx context.Context) context.Context {
+	return context.WithValue(ctx, verifiedKey{}, true)
+}
+
+// admitCandidates offers candidates to the mempool in order. It holds the mutex only to screen and to admit them.
+func (a *admission) admitCandidates(ctx context.Context, candidates []ledgersim.Candidate) ([]ledger.SubmitResult, error) {
+	if ctx.Value(verifiedKey{}) != nil {
+		ledgersim.TrustCandidates(candidates)
 	}
 	_, uncommittedAtScreening, err := readLedger(&a.replica.state, func(current *ledgersim.Ledger) struct{} {
 		current.ScreenCandidates(candidates)

@@ -23,6 +23,7 @@ const (
 	replicaIndexHeader  = "Kaldera-Replica-Index"
 	appliedIndexHeader  = "Kaldera-Applied-Index"
 	uploadRateHeader    = "Kaldera-Upload-Rate"
+	verifiedHeader      = "Kaldera-Signatures-Verified"
 )
 
 const forwardingRetryDelay = 250 * time.Millisecond
@@ -35,16 +36,17 @@ type forwarder struct {
 	replica *replica
 	// leaderRoutes needs the mempool.
 	leaderRoutes http.Handler
+	admission    *admission
 	// uploads admits this replica's share, which the leader's uploadShares assigns.
 	uploads      *ingress.Queue
 	uploadShares *ingress.Shares
 	slots        httpapi.LeaderSlots
 }
 
-func newForwarder(local *replica, leaderRoutes http.Handler) *forwarder {
+func newForwarder(local *replica, leaderRoutes http.Handler, admit *admission) *forwarder {
 	bytesPerSecond := local.config.computeUploadRate()
 	return &forwarder{
-		replica: local, leaderRoutes: leaderRoutes, slots: httpapi.NewLeaderSlots(),
+		replica: local, leaderRoutes: leaderRoutes, admission: admit, slots: httpapi.NewLeaderSlots(),
 		uploads: ingress.NewQueue(bytesPerSecond), uploadShares: ingress.NewShares(bytesPerSecond, local.peers.CountReplicas()),
 	}
 }
@@ -139,6 +141,7 @@ func (f *forwarder) forwardRequest(leadership *replication.Leadership, request *
 	ctx, release := limitToLeadership(ctx, leadership)
 	defer release()
 	peers := f.replica.peers
+	isVerified := request.URL.Path == httpapi.SubmissionPath && f.admission.verifySubmission(ctx, httpapi.GetClient(request), body)
 	if err := f.replica.egress.ReserveBytes(ctx, httpapi.SelectRequestClass(request), httpapi.HeaderBytesTypical+len(body)); err != nil {
 		return nil, err
 	}
@@ -152,6 +155,7 @@ func (f *forwarder) forwardRequest(leadership *replication.Leadership, request *
 	}
 	forwarded.Header.Set(clientAddressHeader, request.RemoteAddr)
 	forwarded.Header.Set(replicaIndexHeader, strconv.Itoa(peers.Index))
+	forwarded.Header.Set(verifiedHeader, strconv.FormatBool(isVerified))
 	response, err := httpapi.FetchResponse(peers, forwarded)
 	// A replica that no longer leads, or is closing, assigns no rate.
 	if err != nil || (response.StatusCode == http.StatusServiceUnavailable && response.Header().Get(uploadRateHeader) == "") {
@@ -180,6 +184,9 @@ func (f *forwarder) serveForwarded(writer http.ResponseWriter, request *http.Req
 	}
 	ctx, release := limitToLeadership(request.Context(), leadership)
 	defer release()
+	if request.Header.Get(verifiedHeader) == strconv.FormatBool(true) {
+		ctx = markVerified(ctx)
+	}
 	response := httpapi.BufferResponse(f.leaderRoutes, request.WithContext(ctx))
 	err = f.replica.egress.ReserveBytes(ctx, httpapi.SelectRequestClass(request), httpapi.HeaderBytesTypical+response.Len())
 	if err != nil || leadership.Lifetime.Err() != nil || f.replica.group.Lifetime().Err() != nil {

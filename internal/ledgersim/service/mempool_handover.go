@@ -64,7 +64,7 @@ func (r *replica) acceptMempool(admit http.Handler) http.HandlerFunc {
 		for timeout := time.After(r.peers.ElectionWaitTimeout); ; {
 			leadership, changed := r.group.GetLeadership()
 			if leadership != nil && leadership.IsLocal {
-				admit.ServeHTTP(writer, request)
+				admit.ServeHTTP(writer, request.WithContext(markVerified(request.Context())))
 				return
 			}
 			select {

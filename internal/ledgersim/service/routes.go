@@ -20,7 +20,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	querySlots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	admit := newAdmission(p.replica)
 	leaderRoutes := p.newLeaderRoutes(queries, querySlots, admit)
-	leader := newForwarder(p.replica, p.replica.confirmReads(leaderRoutes))
+	leader := newForwarder(p.replica, p.replica.confirmReads(leaderRoutes), admit)
 	clientRoutes, chainRoutes := http.NewServeMux(), newChainRoutes(blocks, queries, querySlots)
 	serveFromChain := leader.requireLeadership(p.replica.confirmReads(chainRoutes))
 
