@@ -54,6 +54,7 @@ type Peers struct {
 	transport   *http.Transport
 	dialer      *tcpsocket.Dialer
 	datagramKey datagramKey
+	payloads    payloadCache
 }
 
 // NewPeers does not connect. Using producerKey for TLS is safe: a block's signature covers a 32-byte digest,

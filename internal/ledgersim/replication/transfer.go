@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coder/websocket"
@@ -28,8 +29,7 @@ const (
 
 // transfer is the entries of one append on their way to one follower.
 type transfer struct {
-	payloadID       payloadID
-	payload         []byte
+	compressedEntries
 	term, lastIndex uint64
 	// isCommitted is set for a follower that catches up. The others have these entries.
 	isCommitted bool
@@ -37,9 +37,31 @@ type transfer struct {
 	acknowledge context.CancelFunc
 }
 
-func compressMessage(message *raftpb.Message) ([]byte, error) {
-	encoded, err := proto.Marshal(message)
-	return compression.Compress(encoded), err
+// payloadCache compresses the entries of an append once for all followers. The zero value is ready for concurrent use.
+type payloadCache struct {
+	mutex sync.Mutex
+	// A leader's term and a range of indexes determine the entries.
+	key      [3]uint64
+	compress func() (compressedEntries, error)
+}
+
+type compressedEntries struct {
+	payloadID payloadID
+	payload   []byte
+}
+
+func (c *payloadCache) compressEntries(message *raftpb.Message) (compressedEntries, error) {
+	c.mutex.Lock()
+	if key, entries := [...]uint64{message.GetTerm(), message.GetIndex(), uint64(len(message.Entries))}, message.Entries; key != c.key {
+		c.key, c.compress = key, sync.OnceValues(func() (compressedEntries, error) {
+			encoded, err := proto.Marshal(&raftpb.Message{Entries: entries})
+			payload := compression.Compress(encoded)
+			return compressedEntries{sha256.Sum256(payload), payload}, err
+		})
+	}
+	compress := c.compress
+	c.mutex.Unlock()
+	return compress()
 }
 
 // writeAppend passes large entries to writeTransfers, so that a later append, which announces the commit, need not wait for them.
@@ -48,8 +70,8 @@ func (l *link) writeAppend(ctx context.Context, connection *websocket.Conn, mess
 	started := &transfer{term: message.GetTerm(), lastIndex: message.GetIndex() + uint64(len(message.Entries))}
 	var payloadErr, messageErr error
 	if proto.Size(message) >= transferBytesMin {
-		started.payload, payloadErr = compressMessage(&raftpb.Message{Entries: message.Entries})
-		started.payloadID, started.isCommitted = sha256.Sum256(started.payload), message.GetCommit() >= started.lastIndex
+		started.compressedEntries, payloadErr = l.peers.payloads.compressEntries(message)
+		started.isCommitted = message.GetCommit() >= started.lastIndex
 		start.kind, start.payloadID, message.Entries = kindTransferStart, started.payloadID, nil
 	}
 	start.data, messageErr = proto.Marshal(message)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kaldera-market/kaldera/internal/util/compression"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
@@ -67,7 +68,7 @@ func newAppendFrame(kind frameKind, id payloadID, index uint64) frame {
 func TestReceiverKeepsTheOrderOfAppendsAndDropsAnAbandonedOne(t *testing.T) {
 	inbox, leader, follower := make(chan *raftpb.Message, queuedMessagesMax), new(websocket.Conn), new(websocket.Conn)
 	r, id := newReceiver(nil, inbox), payloadID{1}
-	payload := require.Value(compressMessage(&raftpb.Message{Entries: []*raftpb.Entry{{Data: []byte("block")}}}))
+	payload := require.Value(new(payloadCache).compressEntries(&raftpb.Message{Entries: []*raftpb.Entry{{Data: []byte("block")}}})).payload
 	lastChunk := frame{kind: kindChunk, payloadID: id, chunkIndex: 1, chunkCount: 2, data: payload[4:]}
 	for _, step := range []struct {
 		connection *websocket.Conn
@@ -99,7 +100,7 @@ func TestReceiverKeepsTheOrderOfAppendsAndDropsAnAbandonedOne(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	chunk := frame{kind: kindChunk, payloadID: payloadID{1}, chunkCount: 1, route: []byte{7, 0}, data: require.Value(compressMessage(nil))}
+	chunk := frame{kind: kindChunk, payloadID: payloadID{1}, chunkCount: 1, route: []byte{7, 0}, data: compression.Compress(nil)}
 	f.Add(newAppendFrame(kindTransferStart, chunk.payloadID, 1).encode(), chunk.encode())
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := newReceiver(make([]*link, 3), nil)
