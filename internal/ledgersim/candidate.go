@@ -76,6 +76,9 @@ func (c *Candidate) IsPriority() bool { return c.isPriority }
 // IsRefused reports whether a stage has refused the transaction.
 func (c *Candidate) IsRefused() bool { return c.refusal != nil }
 
+// ID returns the transaction's id.
+func (c *Candidate) ID() ledger.Hash { return c.entry.id }
+
 // Sender returns the account that the transaction names as its sender.
 func (c *Candidate) Sender() ledger.Address { return c.entry.Sender }
 

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
@@ -25,6 +26,9 @@ const (
 	signaturesPerBatchMax = 1024
 )
 
+// duplicateTimeout is all that a forged copy of a batch can delay the real one.
+const duplicateTimeout = 10 * time.Millisecond
+
 // signatureBytes is less than any valid transaction takes.
 const signatureBytes = len(ledger.PublicKey{}) + len(ledger.Signature{})
 
@@ -37,6 +41,8 @@ type admission struct {
 	replica         *replica
 	candidateMemory httpapi.ClassBudgets
 	verifier        *verifier
+	// priorityAdmissions holds a channel that closes at its end for each priority transaction that is being admitted, by its id.
+	priorityAdmissions sync.Map
 }
 
 func newAdmission(local *replica) *admission {
@@ -128,10 +134,18 @@ func (a *admission) admitCandidates(ctx context.Context, candidates []ledgersim.
 	if ctx.Value(verifiedKey{}) != nil {
 		ledgersim.TrustCandidates(candidates)
 	}
-	_, uncommittedAtScreening, err := readLedger(&a.replica.state, func(current *ledgersim.Ledger) struct{} {
+	screenCandidates := func(current *ledgersim.Ledger) struct{} {
 		current.ScreenCandidates(candidates)
 		return struct{}{}
-	})
+	}
+	_, uncommittedAtScreening, err := readLedger(&a.replica.state, screenCandidates)
+	if err == nil && len(candidates) == 1 && candidates[0].IsPriority() {
+		endAdmission, hasWaited := a.waitForDuplicate(candidates[0].ID())
+		defer endAdmission()
+		if hasWaited {
+			_, uncommittedAtScreening, err = readLedger(&a.replica.state, screenCandidates)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -148,6 +162,24 @@ func (a *admission) admitCandidates(ctx context.Context, candidates []ledgersim.
 		err = cmp.Or(uncommittedAtScreening.waitForCommit(ctx), uncommitted.waitForCommit(ctx))
 	}
 	return results, err
+}
+
+// waitForDuplicate waits for another admission of the priority transaction with id, if one is in progress. Collectors send many
+// copies of a batch at once, and each would cost the verification of a threshold of signatures.
+func (a *admission) waitForDuplicate(id ledger.Hash) (endAdmission func(), hasWaited bool) {
+	ended := make(chan struct{})
+	other, isDuplicate := a.priorityAdmissions.LoadOrStore(id, ended)
+	if !isDuplicate {
+		return func() {
+			a.priorityAdmissions.Delete(id)
+			close(ended)
+		}, false
+	}
+	select {
+	case <-other.(chan struct{}):
+	case <-time.After(duplicateTimeout):
+	}
+	return func() {}, true
 }
 
 // mayDependOnHead reports whether result is a refusal that could be false if the head is not committed. An

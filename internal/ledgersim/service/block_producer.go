@@ -120,7 +120,9 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 		return build(current)
 	}
 	commitUpdate := func(update store.Update) error {
-		if slices.ContainsFunc(update.Branch, func(block *ledgersim.Block) bool { return len(block.Encoded) >= shard.BlockBytesMin }) {
+		// In the fast profile, a commit lasts for a large part of the interval, and mostly waits for a round trip.
+		isLarge := func(block *ledgersim.Block) bool { return len(block.Encoded) >= shard.BlockBytesMin }
+		if b.replica.genesis.Profile != ledger.ProfileFast && slices.ContainsFunc(update.Branch, isLarge) {
 			// The block's copies have the link to themselves, except for the signers that still lack the block before it.
 			defer b.replica.egress.SuspendBelow(egress.ClassSigner)()
 		}
