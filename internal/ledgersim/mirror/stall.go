@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	stallCheckInterval = time.Second
+	// stallCheckIntervalMax applies unless the profile's block interval is shorter.
+	stallCheckIntervalMax = time.Second
 	// stallChecksMax checks in a row must show another upstream ahead of a stream that delivers nothing.
 	stallChecksMax = 3
 	// frameProgressBytesMin is the growth of a frame between two checks that counts as delivery.
@@ -20,7 +21,8 @@ const (
 func (m *Mirror) detectStalls(ctx context.Context, index int) {
 	var height uint64
 	var frameBytes int64
-	for checkCount := 0; wait.Sleep(ctx, stallCheckInterval); {
+	interval := min(stallCheckIntervalMax, time.Duration(m.genesis.Profile.IntervalMs())*time.Millisecond)
+	for checkCount := 0; wait.Sleep(ctx, interval); {
 		previousHeight, previousBytes := height, frameBytes
 		height, frameBytes = m.feed.GetTip().GetHead().Height, m.frameProgress.GetReceivedBytes()
 		if index == m.upstream.GetActiveIndex() || height != previousHeight || frameBytes >= previousBytes+frameProgressBytesMin {

@@ -46,9 +46,14 @@ func (m *Mirror) Run(ctx context.Context) error {
 		}
 	}
 	for {
+		startHeight := m.feed.GetTip().GetHead().Height
 		hasConnected, err := m.followUpstream(ctx)
 		if !hasConnected {
 			m.markUnreachable()
+		}
+		// The replica holds the next request until it has a leader again.
+		if errors.Is(err, ledgerhttp.ErrLeaderChanged) && m.feed.GetTip().GetHead().Height > startHeight {
+			continue
 		}
 		if !wait.Sleep(ctx, reconnectDelay) {
 			return nil

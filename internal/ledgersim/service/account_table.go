@@ -11,8 +11,11 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+// accountTableAgeMs bounds the time for which clients can make the ledger copy its accounts, with its mutex held.
+const accountTableAgeMs = ledger.DefaultIntervalMs
+
 // newAccountTableHandler serves this replica's accounts, from which a gateway continues with the blocks.
-// It encodes them at most once for each block.
+// It encodes them at most once in the blocks of accountTableAgeMs, unless a fork replaces their block.
 func (q queryRoutes) newAccountTableHandler(blocks blockserver.Routes) http.HandlerFunc {
 	var mutex sync.Mutex
 	var cachedBlock ledger.BlockRef
@@ -20,7 +23,7 @@ func (q queryRoutes) newAccountTableHandler(blocks blockserver.Routes) http.Hand
 	encodeTable := func(ctx context.Context) ([]byte, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if cachedBlock != q.feed.GetTip().GetHead().Ref() {
+		if !q.isRecentBlock(cachedBlock) {
 			table, uncommitted, err := readLedger(&q.state, (*ledgersim.Ledger).CopyAccountTable)
 			if uncommitted != nil {
 				err = uncommitted.waitForCommit(ctx)
@@ -40,4 +43,13 @@ func (q queryRoutes) newAccountTableHandler(blocks blockserver.Routes) http.Hand
 		}
 		blocks.ServeDownload(writer, request, encoded)
 	}
+}
+
+func (q queryRoutes) isRecentBlock(block ledger.BlockRef) bool {
+	tip := q.feed.GetTip()
+	if tip.GetHead().Height-block.Height >= q.genesis.Profile.CountBlocks(accountTableAgeMs) {
+		return false
+	}
+	hash, err := q.describeChain(tip).FindHash(block.Height)
+	return err == nil && hash == block.Hash
 }

@@ -47,6 +47,21 @@ func TestLargeSubmissionKeepsItsOrderAndItsResultsAligned(t *testing.T) {
 	}
 }
 
+func TestNoReplicaAdmitsAForgeryThatClaimsToBeVerified(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	for index, server := range f.Servers {
+		valid := ledgertest.SignOperations(f.Keys[2], 0, uint64(index), ledgertest.NewData(""))
+		forged := ledgertest.SignOperations(f.Keys[2], 1, 0, ledgertest.NewData(""))
+		forged.Signatures = valid.Signatures
+		body := ledgerapi.AppendToSubmission(ledgerapi.AppendToSubmission(nil, valid.Encode()), forged.Encode())
+		request := servicetest.NewLocalRequest("POST /v1/transactions", string(body))
+		request.Header.Set("Kaldera-Signatures-Verified", "true")
+		results := require.Value(ledgerapi.DecodeResults(servicetest.RecordResponse(server.Handler(), request).Body.Bytes()))
+		require.Equal(t, []ledger.SubmitCode{ledger.SubmitAccepted, ledger.SubmitUnauthorized}, []ledger.SubmitCode{results[0].Code, results[1].Code})
+	}
+}
+
 func TestConcurrentDuplicatesAreAdmittedAndTimedOnce(t *testing.T) {
 	f := servicetest.NewFixture(t, 2, service.Config{})
 	transaction := ledger.Transaction{
