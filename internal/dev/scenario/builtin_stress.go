@@ -21,7 +21,7 @@ func addCrash(b *builder) {
 	failed := b.nodes[:b.shape.Nodes/4]
 	b.addFault(first, workload.OpKill, failed[len(failed)/2:]...)
 	if slow := failed[:len(failed)/2]; len(slow) > 0 {
-		b.addSlowNodes(first, slow, uint64(ledger.ProfileFast.IntervalMs())*3/2)
+		b.addSlowNodes(first, slow, ledger.ProfileFast.IntervalMs()*3/2)
 	}
 	for step := uint64(1); step <= stepCount; step++ {
 		block, price := first+countFastBlocks(step), unit-unit*(divisor-1)*step/(divisor*stepCount)

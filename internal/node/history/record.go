@@ -299,11 +299,12 @@ func (o *Operation) codeFields(c *coder) {
 	c.codeCounts(&o.Index)
 	o.Request.codeFields(c)
 	var tag uint8
-	if o.HasOrder {
+	switch {
+	case o.HasOrder:
 		tag = orderTagOne
-	} else if o.CancelledCount > 0 {
+	case o.CancelledCount > 0:
 		tag = orderTagCount
-	} else if o.Ladder != nil {
+	case o.Ladder != nil:
 		tag = orderTagLadder
 	}
 	switch c.codeUint8s(&tag); tag {
