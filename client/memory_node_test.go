@@ -31,7 +31,7 @@ const (
 
 	// These repeat limits of package submit and of the API, which the documents promise.
 	inclusionStallBlocks = 3
-	paymentStallBlocks   = 32
+	paymentStallBlocks   = 33
 	lingerRequestCount   = 4
 	nextUpdateMsMax      = 20_000
 	retryAfterMsMax      = 30_000

@@ -197,3 +197,16 @@ func TestSenderKeepsItsDebtBoundedUnlessACancelFollows(t *testing.T) {
 		require.Equal(t, requestCount+1, f.nodes[0].submissionCount.Load())
 	})
 }
+
+func TestSendOnAStreamReturnsWhileTheLedgerIsDown(t *testing.T) {
+	runWithStreams(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.overstateSequence(0)
+		f.base.setFaults(true, false)
+		getError := f.startCall(func() (*api.TransactionLookup, error) {
+			_, err := f.sender.Send(t.Context(), NewDataRequest(f.key, protocol.CancelOrder{ID: 1}))
+			return nil, err
+		})
+		time.Sleep(time.Second)
+		require.NoError(t, getError())
+	})
+}

@@ -18,6 +18,7 @@ import {
   TradingClient,
 } from "@kaldera/client";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { Trust } from "../client/src/node/trust.js";
 import { isReachable, registerDevnet, runCommand } from "./devnet.js";
 
 const devnet = registerDevnet();
@@ -30,6 +31,69 @@ function collectStream<T>(stream: AsyncIterable<T>): T[] {
   })();
   return items;
 }
+
+/** Makes clients submit over HTTP until the test ends, so that a test can intercept their requests. */
+function refuseStreams(): void {
+  const spy = vi.spyOn(Trust.prototype, "acceptsNetworkId").mockReturnValue(false);
+  onTestFinished(() => spy.mockRestore());
+}
+
+test("ladders and orders travel on the trader stream, whose compact outcomes equal the node's lookups", async () => {
+  const symbol = "ASH/USD";
+  const signer = devnet.deriveTraderKey(3);
+  const records: SubmissionRecord[] = [];
+  const maker = devnet.createClient(signer, undefined, { beforeSubmit: (record) => void records.push(record) });
+  const submissions: Submission[] = [];
+  const requests = vi.spyOn(globalThis, "fetch");
+  onTestFinished(() => requests.mockRestore());
+  const execute = async <T>(call: Promise<T>): Promise<T> => {
+    const result = await devnet.stepUntilSettled(call);
+    submissions.push(maker.resumeSubmission(records.at(-1) as SubmissionRecord));
+    await devnet.stepUntilSettled(maker.waitUntilFinal());
+    const { outcome } = (submissions.at(-1) as Submission).progress;
+    const { operations, inclusion, summary } = (await maker.api.findTransaction(outcome?.id ?? "")) ?? {};
+    expect(outcome).toEqual(expect.objectContaining({ operations, inclusion, summary }));
+    return result;
+  };
+  const first = await execute(
+    maker.replaceLadder(
+      symbol,
+      [],
+      [
+        ["9", "10"],
+        ["7", "10"],
+        ["8", "10"],
+      ],
+    ),
+  );
+  const [{ order_id: keptId }, { order_id: reducedId }] = first.quotes;
+  const second = await execute(
+    maker.replaceLadder(
+      symbol,
+      [["1", "10"]],
+      [
+        ["7", "10"],
+        ["8", "4"],
+      ],
+      { postOnly: true },
+    ),
+  );
+  expect(second).toMatchObject({
+    cancelledCount: 1,
+    quotes: [
+      { side: "buy", status: "rejected", reason: { code: "insufficient_balance" } },
+      { order_id: keptId, status: "kept" },
+      { order_id: reducedId, status: "reduced", quantity: "4.000" },
+    ],
+  });
+  expect(await execute(maker.reduceOrder(keptId, "6"))).toMatchObject({ id: keptId, remaining: "6.000" });
+  await expect(maker.reduceOrder(keptId, "7")).rejects.toThrow("must be below the 6.000");
+  const ask = { symbol, type: "limit", side: "sell", amount: "1", price: "9" } as const;
+  await execute(maker.createOrders([{ ...ask, params: { timeInForce: "IOC" } }, { ...ask, side: "buy" }, ask]));
+  await execute(maker.cancelOrders([keptId, "1"]));
+  expect(await execute(maker.replaceLadder(symbol, [], []))).toMatchObject({ quotes: [], cancelledCount: 2 });
+  expect(requests.mock.calls.filter(([url]) => String(url).endsWith("/v1/submissions"))).toEqual([]);
+});
 
 test("orders and market data have CCXT's structures", async () => {
   const symbol = "KAL/COIN";
@@ -234,6 +298,7 @@ test("a revocation that is called after the grant of a new key ends that grant, 
   });
   onTestFinished(() => owner.close());
   // No submission reaches the node before the revocation has.
+  refuseStreams();
   const sendRequest = globalThis.fetch;
   const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (url, init) => {
     if (String(url).endsWith("/v1/submissions")) await owner.api.submitTransactions([(await revocation).encoded]);
@@ -253,6 +318,7 @@ test.each(["its own client", "a resumed record"])(
     onTestFinished(() => owner.close());
     // The grant, which is the only transaction with a transfer, reaches no node until isDelivered is set.
     let [isDelivered, grantBytes] = [false, ""];
+    refuseStreams();
     const sendRequest = globalThis.fetch;
     const spy = vi.spyOn(globalThis, "fetch").mockImplementation(async (url, init) => {
       const transactions: string[] = init?.body ? (JSON.parse(String(init.body)).transactions ?? []) : [];

@@ -8,9 +8,16 @@ import { registerDevnet } from "./devnet.js";
 
 const devnet = registerDevnet();
 
-async function openFundsView(): Promise<{ app: TradingPage; client: TradingClient }> {
+/** With "http", no tab gets a trader stream, so that a test can intercept the submissions. */
+async function openFundsView(
+  transport: "stream" | "http" = "stream",
+): Promise<{ app: TradingPage; client: TradingClient }> {
   const { key, client } = await devnet.createFundedAccount();
   const app = await openPage(devnet.nodeUrl);
+  if (transport === "http") {
+    await app.page.context().routeWebSocket("**/v1/trader-stream", (socket) => socket.close());
+    await app.page.reload();
+  }
   await app.importKey(key);
   await app.openView("Funds");
   return { app, client };
@@ -89,7 +96,7 @@ test("a fork that removes the user's order also removes its fill, and the order 
 });
 
 test("a withdrawal whose reply is lost is paid once", async () => {
-  const { app } = await openFundsView();
+  const { app } = await openFundsView("http");
   await app.page.route("**/v1/submissions", async (route) => {
     await route.fetch({ postData: { ...route.request().postDataJSON(), until: "mempool" } });
     await route.abort();
@@ -101,7 +108,7 @@ test("a withdrawal whose reply is lost is paid once", async () => {
 });
 
 test("a withdrawal that never reached the node is resubmitted after a reload, without the key", async () => {
-  const { app } = await openFundsView();
+  const { app } = await openFundsView("http");
   await app.page.route("**/v1/submissions", (route) => route.abort());
   await app.submitWithdrawal("5.000");
   await app.waitForText("Outcome unknown; do not repeat");
@@ -112,7 +119,7 @@ test("a withdrawal that never reached the node is resubmitted after a reload, wi
 });
 
 test("a stored withdrawal whose record is damaged is shown as unknown", async () => {
-  const { app } = await openFundsView();
+  const { app } = await openFundsView("http");
   await app.page.route("**/v1/submissions", (route) => route.abort());
   const transactionId = await app.submitWithdrawal("5.000");
   await app.page.evaluate((id) => {
@@ -125,7 +132,7 @@ test("a stored withdrawal whose record is damaged is shown as unknown", async ()
 });
 
 test("a payment whose tab closes while it is sending is tracked by the next tab, which warns of a repeat", async () => {
-  const { app } = await openFundsView();
+  const { app } = await openFundsView("http");
   const forwarding = new Promise((resolve) => {
     void app.page.route("**/v1/submissions", (route) => {
       resolve(route.fetch({ postData: { ...route.request().postDataJSON(), until: "mempool" } }));
@@ -150,7 +157,7 @@ test("a payment whose tab closes while it is sending is tracked by the next tab,
 });
 
 test("a repeated deposit needs a confirmation while the first is unconfirmed", async () => {
-  const { app } = await openFundsView();
+  const { app } = await openFundsView("http");
   await app.page.route("**/v1/submissions", (route) => route.abort());
   for (let index = 0; index < 2; index++) {
     await app.fillFields({ Amount: "5" });
@@ -172,7 +179,7 @@ test("a repeated deposit needs a confirmation while the first is unconfirmed", a
 });
 
 test("a payment that one tab gives up is not shown as failed while a second tab can execute it", async () => {
-  const { app } = await openFundsView();
+  const { app } = await openFundsView("http");
   // The node declines the first tab's payment and its no-op. It has accepted the second tab's copy.
   const refusal = { status: 503, json: { code: "overloaded", detail: "busy" } };
   const declinedTransactions = new Set<string>();
@@ -201,7 +208,7 @@ test("a payment that one tab gives up is not shown as failed while a second tab 
 });
 
 test("an order that has executed is not shown as failed although its repeated request is declined", async () => {
-  const { app } = await openFundsView();
+  const { app } = await openFundsView("http");
   await app.openView("Trade");
   await app.openMarket("ASH/COIN");
   const declineRepetition = async (route: Route): Promise<void> => {
@@ -215,7 +222,7 @@ test("an order that has executed is not shown as failed although its repeated re
 });
 
 test("six tabs that follow a pending withdrawal leave a connection for other requests", async () => {
-  const { app } = await openFundsView();
+  const { app } = await openFundsView("http");
   await app.submitWithdrawal("5.000");
   for (let index = 1; index < 6; index++) {
     const tab = new TradingPage(await app.page.context().newPage());

@@ -16,9 +16,10 @@ const (
 
 	// A node may withhold a transaction, its payment or its blocks. These limits and Config.InclusionBlocksMax double each time
 	// that a transaction reaches one, because a long queue looks the same.
-	paymentBlocksMax = 32
-	blockTimeout     = 10 * time.Second
-	stallFactorMax   = 32
+	// paymentStallRatio is how much longer than its inclusion a transaction may wait for its final stage.
+	paymentStallRatio = 11
+	blockTimeout      = 10 * time.Second
+	stallFactorMax    = 32
 )
 
 // stallWatch holds the first and the highest block that node has reported for a transaction, and when the latter arrived.
@@ -156,7 +157,7 @@ func (m *Machine) detectStall(e *entry, height uint64) bool {
 	m.watchHeight(e, height)
 	watch, blockCountMax := &e.watch, m.config.InclusionBlocksMax
 	if e.isIncluded {
-		blockCountMax = paymentBlocksMax
+		blockCountMax *= paymentStallRatio
 	}
 	lacksBlocks := m.config.NodeCount > 1 && m.now-watch.heightTime >= blockTimeout*time.Duration(watch.factor)
 	if height-min(height, watch.startHeight) < blockCountMax*watch.factor && !lacksBlocks {

@@ -45,6 +45,8 @@ type follow struct {
 	tag  uint64
 	// isWritten is set once it has left the queue, and isIncluded while the node says that a block holds it.
 	isWritten, isIncluded bool
+	// writeTime is zero once it has had a statement, and unless it has traderstream.FlagMempool.
+	writeTime time.Time
 }
 
 // connection is one WebSocket of a stream, whose mutex guards it.
@@ -65,6 +67,8 @@ type connection struct {
 	queue        []*follow
 	releasedTags []uint64
 	hasRequests  wait.Signal
+	// unanswered lists the follows that have had a writeTime, in that order.
+	unanswered []*follow
 
 	// usedCreditBytes counts what is written as the node does, and the rest by Transaction.SizeBytes.
 	usedCreditBytes, creditLimitBytes uint64
@@ -270,6 +274,9 @@ func (c *connection) takeRequests() (releases []traderstream.Request, follows []
 			break
 		}
 		next.isWritten, follows = true, append(follows, next)
+		if next.Flags&traderstream.FlagMempool != 0 {
+			next.writeTime, c.unanswered = time.Now(), append(c.unanswered, next)
+		}
 		c.writtenCount, c.queuedBytes = c.writtenCount+1, c.queuedBytes-next.getCreditBytes(next.SizeBytes)
 	}
 	return releases, follows

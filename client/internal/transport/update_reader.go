@@ -90,7 +90,7 @@ func (r *updateReader) applyUpdate(update *traderstream.Update) error {
 		}
 		mayFinalize = mayFinalize || (statement.Kind == traderstream.StatementIncluded && statement.Outcome.Height <= update.FinalHeight)
 	}
-	if !mayFinalize {
+	if r.reportQueued(); !mayFinalize {
 		return nil
 	}
 	for f, outcome := range r.outcomes {
@@ -139,6 +139,18 @@ func (r *updateReader) applyStatement(statement *traderstream.Statement, update 
 	return nil
 }
 
+// reportQueued answers those who wait for the mempool while the ledger is slow or down. A node does not acknowledge a request,
+// but it would have declined it by now.
+func (r *updateReader) reportQueued() {
+	r.stream.mutex.Lock()
+	defer r.stream.mutex.Unlock()
+	for ; len(r.unanswered) > 0 && time.Since(r.unanswered[0].writeTime) >= r.responseTime/2; r.unanswered[0], r.unanswered = nil, r.unanswered[1:] {
+		if f := r.unanswered[0]; !f.writeTime.IsZero() && r.follows[f.tag] != nil {
+			r.progress[f.link] = append(r.progress[f.link], api.TransactionProgress{ID: f.ID, Stage: api.StageQueued})
+		}
+	}
+}
+
 // convertDecline returns the error of the same answer over HTTP.
 func convertDecline(decline traderstream.Decline) *api.Error {
 	answer := &api.Error{Status: http.StatusServiceUnavailable, Code: decline.Code, Detail: decline.Detail, RetryAfterMs: decline.RetryAfterMs}
@@ -172,7 +184,7 @@ func (r *updateReader) report(f *follow, progress api.TransactionProgress) {
 	if r.follows[f.tag] == nil {
 		return
 	}
-	r.progress[f.link] = append(r.progress[f.link], progress)
+	r.progress[f.link], f.writeTime = append(r.progress[f.link], progress), time.Time{}
 	if r.setIncluded(f, progress.Outcome != nil); progress.Stage == api.StageFinal || progress.Stage == api.StageRefused {
 		r.removeFollow(f)
 	}

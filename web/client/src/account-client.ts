@@ -41,9 +41,8 @@ import type {
   Transaction,
 } from "./ccxt/structures.js";
 import { ClaimChecker, RECEIPT_WAIT_MS, ReceiptUnavailable } from "./delivery/claims.js";
-import { HttpTransport } from "./delivery/http-transport.js";
+import { NodeTransport } from "./delivery/node-transport.js";
 import type { RecordContent } from "./delivery/record.js";
-import { countBlocks } from "./delivery/sender.js";
 import type { SubmissionRecord } from "./delivery/submission.js";
 import { SubmissionTracker } from "./delivery/tracker.js";
 import {
@@ -62,7 +61,7 @@ import { computeRetryDelayMs, waitForDelay } from "./node/retry.js";
 import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
 import { type VerifiedBalances, verifyBalances } from "./proof/balance.js";
-import type { Genesis } from "./proof/genesis.js";
+import { countBlocks, type Genesis } from "./proof/genesis.js";
 import { FINALITY_DEPTH } from "./proof/header.js";
 import { computePayoutId } from "./protocol/operation.js";
 import { parseOrderId } from "./protocol/order.js";
@@ -283,7 +282,7 @@ export class AccountClient extends PublicClient {
         }
         const height = payout ? undefined : await this.checkMissingPayout(id);
         missingSinceHeight = height === undefined ? undefined : (missingSinceHeight ?? height);
-        const blockCountMax = countBlocks(this.pool.trust, MISSING_PAYOUT_MS_MAX);
+        const blockCountMax = countBlocks(this.pool.trust.network ?? {}, MISSING_PAYOUT_MS_MAX);
         if (height !== undefined && height - (missingSinceHeight ?? height) >= blockCountMax) {
           this.pool.reportFailure(this.pool.currentUrl);
           throw new KalderaError(
@@ -399,7 +398,7 @@ export class AccountClient extends PublicClient {
       checkRecord: (record: SubmissionRecord, content: RecordContent) => this.#checkRecord(record, content),
       isHalted: async () => Boolean((await this.api.getStatus()).halt?.transaction_id),
     };
-    const transport = new HttpTransport(this.pool, this.trackerOptions.openRequestsMax);
+    const transport = new NodeTransport(this.pool, () => this.loadNetwork(), this.trackerOptions.openRequestsMax);
     return new SubmissionTracker(sender, this.pool, transport, exchange, this.trackerOptions);
   }
 

@@ -69,7 +69,7 @@ export class SigningClient extends AccountClient {
 
   /** Submits operations in one transaction, without waiting for a block. Each succeeds or fails by itself. */
   submitOperations(...operations: Operation[]): Promise<Submission> {
-    return this.buildAndSubmit(() => operations).then((submission) => this.waitUntilSent(submission));
+    return this.buildAndSubmit(() => operations, false).then((submission) => this.waitUntilSent(submission));
   }
 
   /** Returns a deadline durationMs from now, for an order, a grant or the switch. No node can move it. */
@@ -148,7 +148,7 @@ export class SigningClient extends AccountClient {
   }
 
   /** Resolves once the transaction is signed. Call it before any await, so that concurrent calls keep their order. */
-  protected buildAndSubmit(build: Builder<Operation[]>): Promise<Submission> {
+  protected buildAndSubmit(build: Builder<Operation[]>, awaitsBlock = true): Promise<Submission> {
     return this.submitTransaction(async (network) => {
       const operations = await build(network);
       const wrapped = operations.map((operation) => wrapOperation(this.#prepareOperation(operation)));
@@ -156,7 +156,7 @@ export class SigningClient extends AccountClient {
       const requiresLane = operations.some(
         ({ kind }) => !["grant_trade_key", "revoke_trade_key", "nonce"].includes(kind),
       );
-      return { operations: wrapped, requiresLane };
+      return { operations: wrapped, requiresLane, awaitsBlock };
     });
   }
 
@@ -249,7 +249,7 @@ export class SigningClient extends AccountClient {
 }
 
 function isTradingKind(kind: string): boolean {
-  return /_order$|cancel_all$/.test(kind);
+  return /_order$|_ladder$|cancel_all$/.test(kind);
 }
 
 function hasEnded({ state }: Submission): boolean {

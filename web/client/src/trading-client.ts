@@ -10,6 +10,7 @@ import {
 } from "./ccxt/arguments.js";
 import { convertDeposit, convertOrder, convertPayout, convertTokenTransfer } from "./ccxt/convert.js";
 import { buildAmendment, buildReplacement, parseEdit } from "./ccxt/edit.js";
+import { type LadderLevel, type LadderParams, type LadderResult, parseLadder } from "./ccxt/ladder.js";
 import { convertRejection } from "./ccxt/rejection.js";
 import type { Cancellation, Finality, Order, RejectedOrder, Transaction, TransferEntry } from "./ccxt/structures.js";
 import type { Submission } from "./delivery/submission.js";
@@ -27,6 +28,7 @@ import type { LedgerOperation } from "./ledger/transaction.js";
 import { ignoreHistoryUnavailable } from "./node/pool.js";
 import { type Decimal, parseAmount } from "./protocol/amount.js";
 import type { Catalog, MarketRules } from "./protocol/catalog.js";
+import { LADDER_RULES_VERSION } from "./protocol/ladder.js";
 import {
   ALL_MARKETS,
   AMENDMENT_RULES_VERSION,
@@ -38,10 +40,13 @@ import {
   type Side,
   wrapOperation,
 } from "./protocol/operation.js";
-import { buildOrder, parseOrderId } from "./protocol/order.js";
+import { buildOrder, generateOrderId, parseOrderId } from "./protocol/order.js";
 import { buildTokenTransfer, buildWithdrawal, validateRecipient } from "./protocol/payment.js";
 import { type Builder, type OutcomeConverter, SigningClient } from "./signing-client.js";
 import type * as wire from "./wire/index.js";
+
+/** A vote on a market can cause these rejections. */
+const RULE_REASONS = ["invalid_price", "invalid_quantity", "below_minimum", "market_halted"];
 
 /** The arguments of createOrder, for createOrders. */
 export interface OrderArguments {
@@ -60,6 +65,7 @@ export interface OrderArguments {
 export class TradingClient extends SigningClient {
   /** Set by a rejected order, whose cause may be a vote that changed the rules of its market. */
   #mayHaveOutdatedRules = false;
+  #nextQuoteId = generateOrderId();
 
   async createOrder(
     symbol: string,
@@ -117,6 +123,55 @@ export class TradingClient extends SigningClient {
       const lookup = await this.retryDeclinedRead(() => this.api.findOrder(this.address, edit.id.toString()));
       return buildReplacement(catalog.getMarket(symbol), edit, lookup?.order);
     }, extractOrder);
+  }
+
+  /** Lowers the amount of an open order, which includes what it has filled. The order keeps its time priority. */
+  async reduceOrder(id: string, amount: Decimal, params?: NoParams): Promise<Order> {
+    parseParams(params);
+    return this.#executeOperation(async ({ catalog }) => {
+      await this.#requireRules(AMENDMENT_RULES_VERSION, "reduceOrder");
+      const order = (await this.retryDeclinedRead(() => this.api.findOrder(this.address, parseOrderId(id).toString())))
+        ?.order;
+      if (order?.status !== "open") throw new OrderNotFound(`no open order has id ${id}; nothing was changed`);
+      const { type, side, market: symbol } = order;
+      const edit = await this.#applyMarketRules(() => parseEdit(catalog.getMarket(symbol), id, { type, side, amount }));
+      const { quantity } = edit.order;
+      if (quantity > 0n && quantity < parseAmount(order.quantity, catalog.getMarket(symbol).token.decimals)) {
+        return buildAmendment(edit);
+      }
+      throw new InvalidOrder(`amount ${amount} must be below the ${order.quantity} of order ${id}`);
+    }, extractOrder);
+  }
+
+  /**
+   * Makes bids and asks the account's only orders in the market. An open order keeps its id and its time priority if a
+   * level has its price and at most its remainder. The exchange accepts or rejects each quote by itself.
+   */
+  async replaceLadder(
+    symbol: string,
+    bids: LadderLevel[],
+    asks: LadderLevel[],
+    params?: Optional<LadderParams>,
+  ): Promise<LadderResult> {
+    const build: Builder<Operation> = async () => {
+      await this.#requireRules(LADDER_RULES_VERSION, "replaceLadder");
+      const ladder = await this.#applyMarketRules((catalog) =>
+        parseLadder(
+          bids?.length || asks?.length ? getOpenMarket(catalog, symbol) : catalog.getMarket(symbol),
+          bids,
+          asks,
+          params,
+        ),
+      );
+      const firstId = this.#nextQuoteId;
+      this.#nextQuoteId += BigInt(bids.length + asks.length);
+      return { kind: "replace_ladder", firstId, ...ladder };
+    };
+    return this.#executeOperation(
+      build,
+      ({ quotes = [], order_count: cancelledCount = 0 }, { inclusion }) =>
+        inclusion && { ...inclusion, quotes, cancelledCount },
+    );
   }
 
   /** An id is unique in an account, so symbol is optional. It costs a request that checks the order's market. */
@@ -255,6 +310,10 @@ export class TradingClient extends SigningClient {
     );
   }
 
+  async #requireRules(version: number, methodName: string): Promise<void> {
+    if (!(await this.hasRulesVersion(version))) throw new NotSupported(`${methodName} needs rules version ${version}`);
+  }
+
   /** Reads inside the builder, so that the grant keeps its position among concurrent calls. */
   #signTradeKeyGrant(keyId: string, getExpiry: Builder<number | Deadline>): Promise<Submission> {
     const key = parseTradeKey(keyId, this.address);
@@ -307,7 +366,9 @@ export class TradingClient extends SigningClient {
     convert: OutcomeConverter<T>,
   ): Promise<T[]> {
     return super.waitForOutcomes(submission, count, (outcome, lookup) => {
-      this.#mayHaveOutdatedRules ||= outcome.order?.status === "rejected";
+      this.#mayHaveOutdatedRules ||=
+        outcome.order?.status === "rejected" ||
+        !!outcome.quotes?.some(({ reason }) => RULE_REASONS.includes(reason?.code ?? ""));
       return convert(outcome, lookup);
     });
   }

@@ -110,7 +110,7 @@ export async function startFakeNode(handleRequest: RequestHandler = () => ({})):
     }
     response.writeHead(getHttpStatus(body)).end(JSON.stringify(body));
   });
-  const streamServer = new WebSocketServer({ server }).on("connection", (socket) =>
+  const streamServer = new WebSocketServer({ server, path: "/v1/stream" }).on("connection", (socket) =>
     socket.on("message", (data) => server.emit("stream-request", JSON.parse(String(data)), socket)),
   );
   const streamRequests = on(server, "stream-request");

@@ -3,12 +3,14 @@
 import { readFileSync } from "node:fs";
 import { hex } from "@scure/base";
 import { expect, test } from "vitest";
+import { readQuotes } from "../src/delivery/stream-codec.js";
 import { BadRequest } from "../src/errors.js";
 import { parseAddress } from "../src/ledger/address.js";
+import { ByteReader } from "../src/ledger/codec.js";
 import { decodeKeyFile } from "../src/ledger/key.js";
 import { type LedgerTransaction, signTransaction } from "../src/ledger/transaction.js";
 import { formatAmount, parseAmount } from "../src/protocol/amount.js";
-import { computePayoutId, encodeOperation, type Operation } from "../src/protocol/operation.js";
+import { computePayoutId, encodeOperation, type Operation, summarizeOperation } from "../src/protocol/operation.js";
 
 interface Vectors {
   chainId: string;
@@ -16,6 +18,7 @@ interface Vectors {
   addresses: { text: string; bytes?: string }[];
   amounts: { text: string; decimals: number; units?: string; formatted?: string }[];
   operations: { operation: object; encoded: string }[];
+  ladders: { firstId: string; encoded: string; encodedOutcomes: string; outcomes: Record<string, string>[] }[];
   transactions: { transaction: object; id: string; encoded: string; payoutIdOfLast: string }[];
 }
 
@@ -27,7 +30,7 @@ const key = decodeKeyFile(vectors.key.file);
 /** Converts the fields that JSON holds as strings to bigint and Uint8Array. */
 function reviveFields(input: object): unknown {
   return JSON.parse(JSON.stringify(input), (field, value) => {
-    if (["id", "price", "quantity", "amount", "nonce"].includes(field)) return BigInt(value);
+    if (["id", "firstId", "price", "quantity", "amount", "nonce"].includes(field)) return BigInt(value);
     return field === "payload" ? hex.decode(value) : value;
   });
 }
@@ -57,6 +60,19 @@ test.each(vectors.amounts)("amount $text with $decimals decimals", ({ text, deci
 
 test.each(vectors.operations)("operation $operation.kind", ({ operation, encoded }) => {
   expect(hex.encode(encodeOperation(reviveFields(operation) as Operation))).toBe(encoded);
+});
+
+test.each(vectors.ladders)("ladder $firstId", ({ encoded, encodedOutcomes, outcomes, ...fields }) => {
+  const ladder = reviveFields({ kind: "replace_ladder", ...fields }) as Operation;
+  expect(hex.encode(encodeOperation(ladder))).toBe(encoded);
+  expect(ladder).toMatchObject(summarizeOperation(hex.decode(encoded)).ladder ?? expect.unreachable());
+  expect(readQuotes(new ByteReader(hex.decode(encodedOutcomes)), BigInt(fields.firstId))).toMatchObject(
+    outcomes.map(({ orderId, status, filledQuantity }) => ({
+      orderId: BigInt(orderId),
+      status,
+      filled: BigInt(filledQuantity),
+    })),
+  );
 });
 
 test.each(vectors.transactions)("transaction $id", async (vector) => {

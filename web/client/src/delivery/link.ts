@@ -7,6 +7,8 @@ export interface LinkTransaction {
   content: RecordContent;
   /** Whether a node has taken it, or has left it unanswered. */
   mayBeHeld: boolean;
+  /** Whether its caller waits for the admission to the mempool. */
+  awaitsMempool: boolean;
 }
 
 /** One sender's way to one node. Its methods never call its handler before they return. */

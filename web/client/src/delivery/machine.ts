@@ -10,7 +10,7 @@ const SILENCE_MARGIN_MS = 500;
 const SILENCE_MARGIN_MS_MAX = 10_000;
 // A node may withhold a transaction, its payment or its blocks. These limits and inclusionBlocksMax double each time
 // that a transaction reaches one, because a long queue looks the same.
-const PAYMENT_BLOCKS_MAX = 32;
+const PAYMENT_STALL_RATIO = 11;
 const BLOCK_TIMEOUT_MS = 10_000;
 const STALL_FACTOR_MAX = 32;
 const UNCONFIRMED_TIMEOUT_MS = 30_000;
@@ -261,7 +261,8 @@ export class DeliveryMachine {
 
   #detectStall(entry: Entry, node: number, height: number): boolean {
     const [watch, { stallFactor }] = [this.#watchHeight(entry, node, height), entry];
-    const blockCountMax = entry.inclusionHead === undefined ? this.config.inclusionBlocksMax : PAYMENT_BLOCKS_MAX;
+    const blockCountMax =
+      this.config.inclusionBlocksMax * (entry.inclusionHead === undefined ? 1 : PAYMENT_STALL_RATIO);
     const lacksBlocks = this.config.nodeCount > 1 && this.#nowMs - watch.timeMs >= BLOCK_TIMEOUT_MS * stallFactor;
     if (height - watch.startHeight < blockCountMax * stallFactor && !lacksBlocks) return false;
     [entry.watch, entry.stallFactor] = [undefined, Math.min(STALL_FACTOR_MAX, 2 * stallFactor)];
@@ -282,9 +283,9 @@ export class DeliveryMachine {
     if (++entry.refusalCount < Math.min(2, this.config.nodeCount)) return;
     const mayBeFunded = height >= entry.refusalHeight && height - entry.refusalHeight < this.config.refusalBlocksMax;
     // The ledger would refuse a no-op with a number that is too high as well.
-    if (code === "sequence_too_high" && !entry.isKeyless)
+    if (code === "sequence_too_high" && !entry.isKeyless) {
       this.#outputs.push({ type: "read_account", lane: entry.lane });
-    else if (entry.kind === "no_op") this.#removeEntry(entry, { type: "failed", id: entry.id, code });
+    } else if (entry.kind === "no_op") this.#removeEntry(entry, { type: "failed", id: entry.id, code });
     else if (!entry.wasAdmitted || !mayBeFunded) this.#abandonEntry(entry, code);
   }
 
@@ -499,8 +500,9 @@ function getDeadlineMs({ entries, deadlineMs }: Link): number {
 /** Keeps the positions of the lanes, and sorts the entries of each by sequence number. */
 function sortEntries(entries: Entry[]): Entry[] {
   const descending = new Map(entries.map(({ lane }) => [lane, [] as Entry[]]));
-  for (const entry of entries.toSorted((left, right) => right.sequence - left.sequence))
+  for (const entry of entries.toSorted((left, right) => right.sequence - left.sequence)) {
     descending.get(entry.lane)?.push(entry);
+  }
   entries.forEach(({ lane }, index) => (entries[index] = descending.get(lane)?.pop() as Entry));
   return entries;
 }

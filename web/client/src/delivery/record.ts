@@ -19,24 +19,35 @@ export interface Content extends Pick<Delivery, "kind" | "isPayment"> {
   isDeposit: boolean;
   /** The key of each grant and revocation. */
   tradeKeys: string[];
+  /** One for each operation. */
+  summaries: OperationSummary[];
+  /** The number of operations, where a ladder counts its quotes. */
+  weight: number;
   /** The operations that place orders, and those that cancel them. */
   placements: OperationSummary[];
   cancels: OperationSummary[];
 }
 
 export function classifyOperations(operations: TransactionSummary["operations"], custodyAddress?: string): Content {
-  const summaries = operations.map((entry) => (entry.kind === "data" ? summarizeOperation(entry.payload) : entry));
-  const selectKinds = (...names: string[]) =>
-    summaries.filter(({ kind }) => names.includes(kind ?? "")) as OperationSummary[];
-  const kinds = summaries.map(({ kind }) => kind ?? "malformed").filter((kind) => kind !== "nonce");
+  const summaries = operations.map((entry) => (entry.kind === "data" ? summarizeOperation(entry.payload) : {}));
+  const quoteCounts = summaries.map(({ ladder }) => ladder && ladder.bids.length + ladder.asks.length);
+  // A ladder without quotes only cancels.
+  const allKinds = operations.map(({ kind }, index) =>
+    kind !== "data" ? kind : quoteCounts[index] === 0 ? "cancel_all" : (summaries[index]?.kind ?? "malformed"),
+  );
+  const selectKinds = (...names: string[]): OperationSummary[] =>
+    summaries.filter((_, index) => names.includes(allKinds[index] as string));
+  const kinds = allKinds.filter((kind) => kind !== "nonce");
   const hasOnly = (names: string[]): boolean => kinds.every((kind) => names.includes(kind));
   return {
     kind: hasOnly([]) ? "no_op" : hasOnly(URGENT_KINDS) ? "urgent" : "other",
     isPayment: kinds.some((kind) => PAYMENT_KINDS.includes(kind)),
     isProtective: hasOnly(PROTECTIVE_KINDS),
     isDeposit: operations.some((entry) => entry.kind === "transfer" && entry.to === (custodyAddress ?? entry.to)),
-    tradeKeys: summaries.flatMap((entry) => ("key" in entry && entry.key) || []),
-    placements: selectKinds("place_order"),
+    tradeKeys: summaries.flatMap(({ key }) => key ?? []),
+    summaries,
+    weight: quoteCounts.reduce<number>((sum, count) => sum + (count || 1), 0),
+    placements: selectKinds("place_order", "replace_ladder"),
     cancels: selectKinds("cancel_order", "cancel_all"),
   };
 }

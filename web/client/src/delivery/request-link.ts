@@ -105,8 +105,9 @@ export class RequestLink implements Link {
     if (!this.#requests.has(request)) return;
     const transactions = update.transactions?.filter(({ id }) => request.transactions.has(id)) ?? [];
     transactions.forEach(validateProgress);
-    for (const { id, stage } of transactions)
+    for (const { id, stage } of transactions) {
       if (stage === "final" || stage === "refused") request.transactions.delete(id);
+    }
     // After the last line, reading to the end of the body lets the connection be reused.
     if (request.transactions.size === 0) this.#requests.delete(request);
     if (request.transactions.size === 0 && update.next_update_ms) request.controller.abort();
@@ -126,8 +127,9 @@ export class RequestLink implements Link {
 export function validateProgress({ stage, outcome }: wire.TransactionProgress): void {
   // This also throws if operations is not a list of objects.
   const isMalformed = outcome ? outcome.operations.some(({ status }) => !status) : false;
-  if (isMalformed || (stage === "final" && !outcome?.inclusion?.final))
+  if (isMalformed || (stage === "final" && !outcome?.inclusion?.final)) {
     throw new NetworkError("an outcome is malformed");
+  }
 }
 
 /**

@@ -6,6 +6,7 @@ import { type LedgerOperation, type LedgerTransaction, signTransaction } from ".
 import type { NodeApi } from "../node/api.js";
 import { retryDeclinedRead, type RetryPolicy } from "../node/retry.js";
 import type { Trust } from "../node/trust.js";
+import { countBlocks } from "../proof/genesis.js";
 import { LANE_DATA, LANE_TRANSFER, wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
 import { classifyOperations, createRecord } from "./record.js";
@@ -14,8 +15,6 @@ import { type LaneFiller, type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } fro
 
 /** A transaction expires after this time, so that an outage cannot execute it hours later. */
 const VALIDITY_MS = 600_000;
-/** Headers of version 1 name no interval. */
-const STANDARD_INTERVAL_MS = 3000;
 /** The ledger allows 2,048, and one is the nonce. */
 const OPERATIONS_MAX = 2047;
 const NONCE_BYTES = 7;
@@ -28,6 +27,8 @@ export interface TransactionRequest {
   operations: LedgerOperation[];
   /** Whether it has an operation that keeps its call order only in the usual lane. */
   requiresLane?: boolean;
+  /** Whether the caller needs no progress before a block has the transaction. */
+  awaitsBlock?: boolean;
 }
 
 export interface SenderOptions extends RetryPolicy {
@@ -60,17 +61,17 @@ export class TransactionSender implements LaneFiller {
    * that an urgent one overtakes those that wait for credit. */
   sendTransaction(pendingRequest: Promise<TransactionRequest>): Promise<Submission> {
     const preparation = pendingRequest.then(async (request) => {
-      const { length } = request.operations;
-      if (length === 0 || length > OPERATIONS_MAX) {
-        throw new BadRequest(`the call has ${length} operations, expected 1 to ${OPERATIONS_MAX}`);
-      }
       const content = classifyOperations(request.operations);
+      const length = content.weight;
+      if (length === 0 || length > OPERATIONS_MAX) {
+        throw new BadRequest(`the call has ${length} operations and quotes, expected 1 to ${OPERATIONS_MAX}`);
+      }
       if (content.isPayment) this.trust.requireIdentity();
       const isBusy = performance.now() - this.#signatureMs < BUSY_INTERVAL_MS && this.tracker.isDelivering();
       return { ...request, content, account: (isBusy && this.#account) || (await this.#readAccount()) };
     });
     const sign = async (): Promise<Submission> => {
-      const { operations, requiresLane, content, account } = await preparation;
+      const { operations, requiresLane, awaitsBlock, content, account } = await preparation;
       const { tradeKeys, isProtective } = content;
       const inFlightCount = this.tracker.listInFlight().length;
       if (inFlightCount >= TRACKED_TRANSACTIONS_MAX) {
@@ -85,7 +86,7 @@ export class TransactionSender implements LaneFiller {
       }
       const sequence = this.tracker.machine.getNextSequence(lane, account.pending_sequences[lane] ?? 0);
       const expiry = isProtective ? { expiryHeight: 0 } : computeExpiry(this.trust, account, VALIDITY_MS);
-      return this.#signAndTrack({ lane, sequence, operations, ...expiry }, account);
+      return this.#signAndTrack({ lane, sequence, operations, ...expiry }, account, awaitsBlock);
     };
     // The object keeps the promise of the signature from delaying later calls.
     const queueing = Promise.allSettled([this.#previousCall, preparation]).then(async () => {
@@ -144,6 +145,7 @@ export class TransactionSender implements LaneFiller {
   async #signAndTrack(
     fields: Omit<LedgerTransaction, "sender" | "authorityVersion">,
     { authority_version: authorityVersion }: wire.LedgerAccount,
+    awaitsBlock = false,
   ): Promise<Submission> {
     const { chainId, custodyAddress } = await this.options.loadTarget();
     this.tracker.setBlockInterval(this.trust.getHead()?.intervalMs ?? 0);
@@ -154,7 +156,7 @@ export class TransactionSender implements LaneFiller {
     if (fields.operations.length === 0) record.isNoOp = true;
     await this.options.beforeSubmit?.(record);
     this.#signatureMs = performance.now();
-    return this.tracker.trackRecord(record, true);
+    return this.tracker.trackRecord(record, true, awaitsBlock);
   }
 }
 
@@ -168,15 +170,11 @@ export function computeExpiry(
   validityMs: number,
 ): Pick<LedgerTransaction, "expiryHeight" | "expiryTimeMs"> {
   const [head, nowMs] = [trust.getHead(), Date.now()];
-  const blockCount = countBlocks(trust, validityMs);
+  const blockCount = countBlocks({ blockIntervalMs: head?.intervalMs || undefined }, validityMs);
   if (!trust.network || head?.intervalMs === 0) return { expiryHeight: (head ?? account).height + blockCount };
   if (!head || head.timestampMs <= nowMs) return { expiryHeight: 0, expiryTimeMs: nowMs + validityMs };
   // Ledger time stands still after a block that was dated ahead.
   return { expiryHeight: head.height + blockCount, expiryTimeMs: head.timestampMs + validityMs };
-}
-
-export function countBlocks(trust: Trust, durationMs: number): number {
-  return Math.ceil(durationMs / (trust.getHead()?.intervalMs || STANDARD_INTERVAL_MS));
 }
 
 /** Without it, equal calls of two clients with one key would share an id, and both would report one execution. */

@@ -51,6 +51,7 @@ interface Tracked {
   submission: Submission;
   content: RecordContent;
   needsExchangeCheck: boolean;
+  awaitsMempool: boolean;
   /** It counts the attempts, so that a check can tell whether its own is still the last. */
   sendCount: number;
   /** The last statement of a node, of which a payment's submission omits the finality until it is verified. */
@@ -117,7 +118,7 @@ export class SubmissionTracker {
     return new Promise((resolve, reject) => {
       this.nodes.closeSignal.throwIfAborted();
       const deadlineMs = performance.now() + this.options.creditTimeoutMs;
-      this.#waitingCalls.add({ content, sign, deadlineMs, resolve: resolve as (result: unknown) => void, reject });
+      this.#waitingCalls.add({ content, sign, deadlineMs, resolve: resolve, reject });
       this.#requestCredit();
     });
   }
@@ -149,8 +150,8 @@ export class SubmissionTracker {
     return inFlight.map(({ content }) => content).filter(({ kind }) => kind !== "no_op");
   }
 
-  /** isNew means that nobody has sent the bytes yet. */
-  trackRecord(record: SubmissionRecord, isNew = false): Submission {
+  /** isNew means that nobody has sent the bytes yet, and awaitsBlock that earlier progress is not needed. */
+  trackRecord(record: SubmissionRecord, isNew = false, awaitsBlock = false): Submission {
     this.nodes.closeSignal.throwIfAborted();
     const content = decodeRecord(record, this.sender);
     const { id, lane, sequence, kind, isPayment } = content;
@@ -161,6 +162,7 @@ export class SubmissionTracker {
       submission,
       content,
       needsExchangeCheck: !isNew,
+      awaitsMempool: !awaitsBlock,
       sendCount: 0,
       refusals: new Map(),
       unavailableCount: 0,
@@ -301,7 +303,8 @@ export class SubmissionTracker {
   #passToLink(node: number, members: Tracked[]): void {
     for (const tracked of members) tracked.needsExchangeCheck = tracked.content.isDeposit;
     this.#getLink(node).send(
-      members.map(({ submission, content }) => ({
+      members.map(({ submission, content, awaitsMempool }) => ({
+        awaitsMempool,
         encoded: submission.record.encoded,
         content,
         mayBeHeld: isSent(submission),

@@ -8,6 +8,19 @@ import { deriveAddress, formatGrantId } from "./address.js";
 // This enables the synchronous API, which does not depend on WebCrypto.
 ed25519.hashes.sha512 = sha512;
 
+/** The part of node:crypto that signs. */
+interface NodeCrypto {
+  createPrivateKey(options: { key: Uint8Array; format: "der"; type: "pkcs8" }): object;
+  sign(algorithm: null, message: Uint8Array, key: object): Uint8Array;
+}
+
+/** Node.js signs much faster than JavaScript does. A browser's WebCrypto is asynchronous. */
+const nodeCrypto = (
+  globalThis as { process?: { getBuiltinModule?(name: string): NodeCrypto } }
+).process?.getBuiltinModule?.("node:crypto");
+/** It precedes a seed in the PKCS #8 form of an Ed25519 key. */
+const PKCS8_PREFIX = hex.decode("302e020100300506032b657004220420");
+
 const SEED_BYTES = 32;
 export const PUBLIC_KEY_BYTES = 32;
 export const SIGNATURE_BYTES = 64;
@@ -50,6 +63,7 @@ export class PrivateKey implements Signer {
   /** For a trade-only key, what its account passes to grantTradeKey. It names both addresses. */
   readonly grantId: string | undefined;
   readonly #seed: Uint8Array;
+  #nodeKey: object | undefined;
 
   constructor(seed: Uint8Array, account?: string) {
     this.#seed = Uint8Array.from(requireBytes("seed", seed, SEED_BYTES));
@@ -60,7 +74,13 @@ export class PrivateKey implements Signer {
   }
 
   signDigest(digest: Uint8Array): Uint8Array {
-    return ed25519.sign(digest, this.#seed);
+    if (!nodeCrypto) return ed25519.sign(digest, this.#seed);
+    this.#nodeKey ??= nodeCrypto.createPrivateKey({
+      key: concatBytes(PKCS8_PREFIX, this.#seed),
+      format: "der",
+      type: "pkcs8",
+    });
+    return Uint8Array.from(nodeCrypto.sign(null, digest, this.#nodeKey));
   }
 
   /** Returns this key as a trade-only key of account, unless it already acts for account. */

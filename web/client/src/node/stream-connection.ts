@@ -1,5 +1,6 @@
 import { WebSocket } from "isows";
 import { BadRequest, convertRefusal } from "../errors.js";
+import { countBlocks } from "../proof/genesis.js";
 import type * as wire from "../wire/index.js";
 import { DifferenceDecoder } from "./difference-decoder.js";
 import { isRetryableStatus, type NodePool } from "./pool.js";
@@ -15,7 +16,7 @@ const RECONNECT_DELAY_MS_MAX = 3000;
 const CONNECT_DURATION_MS_MAX = 30_000;
 /** A live node sends its status with each 3-second block, so it is never probed. */
 const PROBE_INTERVAL_MS = 3500;
-const CURRENT_LAG_BLOCKS_MAX = 20;
+const CURRENT_LAG_MS_MAX = 60_000;
 
 /** stale is set while the last status of the sending node is not current. */
 export type MarkedMessage = wire.StreamMessage & { stale?: boolean };
@@ -220,7 +221,10 @@ export class StreamConnection {
   /** A node may have invented the cursor of topic. A current node that is far below it would never reach it. */
   #isCursorUnreachable(topic: string): boolean {
     const cursorHeight = Number.parseInt(this.#subscriptions.get(topic)?.cursor ?? "");
-    return this.#nodeState === "current" && cursorHeight > this.#nodeHeight + CURRENT_LAG_BLOCKS_MAX;
+    return (
+      this.#nodeState === "current" &&
+      cursorHeight > this.#nodeHeight + countBlocks(this.pool.trust.network ?? {}, CURRENT_LAG_MS_MAX)
+    );
   }
 
   #scheduleReconnect(failedUrl: string): void {

@@ -54,6 +54,10 @@ export class Trust {
     throw new InvalidProof(`it reports custody address ${actual}, expected ${this.#custodyAddress}`);
   }
 
+  acceptsNetworkId(networkId: string): boolean {
+    return networkId === (this.#networkId ?? networkId);
+  }
+
   /** A node that supplied the network id could name its own custody account, and forge every receipt. */
   requireIdentity(ErrorClass: new (message: string) => Error = BadRequest): void {
     if (this.#networkId || this.trustsNodes) return;

@@ -7,6 +7,7 @@ import { parseAddress } from "../ledger/address.js";
 import { ByteReader, computeDigest, encodeBytes, encodeUint } from "../ledger/codec.js";
 import type { LedgerOperation } from "../ledger/transaction.js";
 import { readAddress } from "../ledger/transaction-reader.js";
+import { encodeLadder, type LadderFields, readLadder } from "./ladder.js";
 
 /** The lane of transfers, which may wait for the ledger's transfer cap. */
 export const LANE_TRANSFER = 0;
@@ -40,13 +41,21 @@ const KINDS = {
   schedule_cancel_all: 10,
   delegated: 11,
   nonce: 12,
+  replace_ladder: 15,
 };
-const DELEGABLE_KINDS = ["place_order", "cancel_order", "cancel_all", "replace_order", "schedule_cancel_all"];
+const DELEGABLE_KINDS = [
+  "place_order",
+  "cancel_order",
+  "cancel_all",
+  "replace_order",
+  "replace_ladder",
+  "schedule_cancel_all",
+];
 
 // The index of each name is its wire value.
-const SIDES = ["buy", "sell"] as const;
-const ORDER_TYPES = ["limit", "market"] as const;
-const TIMES_IN_FORCE = ["GTC", "IOC", "FOK", "POST_ONLY"] as const;
+export const SIDES = ["buy", "sell"] as const;
+export const ORDER_TYPES = ["limit", "market"] as const;
+export const TIMES_IN_FORCE = ["GTC", "IOC", "FOK", "POST_ONLY"] as const;
 
 export type Side = (typeof SIDES)[number];
 export type OrderType = (typeof ORDER_TYPES)[number];
@@ -81,6 +90,8 @@ export type Operation =
   | { kind: "cancel_all"; market: number }
   /** keeps is a sum of KEPT_TERMS, and makes the operation an amendment, which needs rules version 5. */
   | { kind: "replace_order"; id: bigint; order: OrderFields; keeps?: number }
+  /** It makes its quotes the only orders in its market, and needs rules version 5. */
+  | ({ kind: "replace_ladder" } & LadderFields)
   | { kind: "withdraw"; asset: number; amount: bigint; to: string; memo: string }
   | { kind: "transfer_token"; asset: number; amount: bigint; to: string }
   /** The key may trade for the sender until deadline, or up to and including block expiryHeight. */
@@ -129,26 +140,37 @@ export interface OperationSummary {
   /** Of a new order, or of what a cancel selects. */
   id?: bigint;
   market?: number;
+  ladder?: ReturnType<typeof readLadder>;
+  /** The account that a trade-only key names. */
+  account?: string;
 }
 
 /** Summarizes the operation in payload, or the one that it delegates. A malformed one has no kind. */
 export function summarizeOperation(payload: Uint8Array): OperationSummary {
   const reader = new ByteReader(payload.subarray(1));
   try {
-    let value = reader.readByte();
-    if (value === KINDS.delegated) [, value] = [readAddress(reader), reader.readByte()];
-    if (value === KIND_DEADLINE) [, , value] = [reader.readUint(), reader.readUint(), reader.readByte()];
-    if (value === KIND_AMENDMENT) value = KINDS.replace_order;
-    const kind = (Object.keys(KINDS) as Operation["kind"][]).find((name) => KINDS[name] === value);
-    if (kind === "grant_trade_key" || kind === "revoke_trade_key") return { kind, key: readAddress(reader) };
-    if (kind === "place_order") return { kind, id: reader.readUint(), market: reader.readByte() };
-    if (kind === "cancel_order") return { kind, id: reader.readUint() };
-    if (kind === "cancel_all") return { kind, market: reader.readByte() };
-    if (kind !== "withdraw" && kind !== "transfer_token") return { kind };
-    return { kind, asset: reader.readByte(), amount: reader.readUint(), to: readAddress(reader) };
+    const value = reader.readByte();
+    if (value !== KINDS.delegated) return readSummary(reader, value);
+    return { account: readAddress(reader), ...readSummary(reader, reader.readByte()) };
   } catch {
     return {};
   }
+}
+
+function readSummary(reader: ByteReader, value: number): OperationSummary {
+  if (value === KIND_DEADLINE) [, , value] = [reader.readUint(), reader.readUint(), reader.readByte()];
+  if (value === KIND_AMENDMENT) value = KINDS.replace_order;
+  const kind = (Object.keys(KINDS) as Operation["kind"][]).find((name) => KINDS[name] === value);
+  if (kind === "replace_ladder") {
+    const ladder = readLadder(reader);
+    return { kind, market: ladder.market, ladder };
+  }
+  if (kind === "grant_trade_key" || kind === "revoke_trade_key") return { kind, key: readAddress(reader) };
+  if (kind === "place_order") return { kind, id: reader.readUint(), market: reader.readByte() };
+  if (kind === "cancel_order") return { kind, id: reader.readUint() };
+  if (kind === "cancel_all") return { kind, market: reader.readByte() };
+  if (kind !== "withdraw" && kind !== "transfer_token") return { kind };
+  return { kind, asset: reader.readByte(), amount: reader.readUint(), to: readAddress(reader) };
 }
 
 /** Returns the id of the withdrawal or deposit refund that one ledger operation causes. */
@@ -173,6 +195,8 @@ function encodeFields(operation: Operation): Uint8Array[] {
       return [Uint8Array.of(operation.market)];
     case "replace_order":
       return [encodeUint(operation.id), ...encodeOrder(operation.order)];
+    case "replace_ladder":
+      return [encodeLadder(operation)];
     case "withdraw":
       return [...encodePayment(operation), encodeBytes(operation.memo)];
     case "transfer_token":

@@ -101,6 +101,6 @@ function parseMultiple(field: string, text: Decimal, asset: AssetRules, step: bi
 }
 
 /** Ids from 1 to 2^48 stay below those of memo orders, which start at 2^52. */
-function generateOrderId(): bigint {
+export function generateOrderId(): bigint {
   return BigInt(`0x${hex.encode(randomBytes(6))}`) + 1n;
 }

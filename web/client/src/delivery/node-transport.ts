@@ -1,10 +1,12 @@
 import type { NodePool } from "../node/pool.js";
 import { waitForDelay } from "../node/retry.js";
+import type { NetworkRules } from "../public-client.js";
 import type * as wire from "../wire/index.js";
 import { ClaimChecker } from "./claims.js";
 import type { Link, LinkHandler, Transport } from "./link.js";
 import type { RecordContent } from "./record.js";
 import { RequestLink } from "./request-link.js";
+import { StreamLink } from "./stream-link.js";
 
 /** A browser has six HTTP/1.1 connections to a node for all its tabs. The others stay free for short requests. */
 const SLOT_COUNT = 3;
@@ -12,20 +14,26 @@ const CHECKS_MAX = 16;
 /** Without a slot, a submission is repeated at this interval. */
 const POLL_INTERVAL_MS = 2000;
 
-/** Uses one HTTP request for each submission and each receipt. */
-export class HttpTransport implements Transport {
+/** Submits on each node's trader stream, or else in HTTP requests, and reads receipts. */
+export class NodeTransport implements Transport {
   /** The last check of each queue. The queues bound the number of open requests for receipts. */
   readonly #checks: Promise<unknown>[] = [];
   #checkCount = 0;
 
   constructor(
     private readonly pool: NodePool,
+    private readonly loadNetwork: () => Promise<NetworkRules>,
     private readonly openRequestsMax: number,
   ) {}
 
   createLink(node: number, handler: LinkHandler): Link {
     const url = this.pool.urls[node] as string;
-    return new RequestLink((encoded, signal) => this.#readUpdates(url, encoded, signal), this.openRequestsMax, handler);
+    const fallback = new RequestLink(
+      (encoded, signal) => this.#readUpdates(url, encoded, signal),
+      this.openRequestsMax,
+      handler,
+    );
+    return new StreamLink(this.pool, url, this.loadNetwork, fallback, handler);
   }
 
   checkClaim(node: number, content: RecordContent, hasFailed: boolean, lookup?: wire.TransactionLookup): Promise<void> {
