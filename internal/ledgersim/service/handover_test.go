@@ -18,11 +18,11 @@ func TestSuccessorReceivesTheMempool(t *testing.T) {
 	require.NoError(t, f.Client.SetHold(t.Context(), payments[0].Transaction.Sender, true))
 	waittest.WaitUntil(t, "the suggested replica leads", func() bool {
 		for range consensus.FastElectionTicks / 2 {
-			f.Servers[leader].Producer.SuggestLeader(followers[1])
+			f.Servers[leader].SuggestLeader(followers[1])
 			f.SendTick(leader)
 		}
 		// A commit shows the leader its majority, and lets it hand over. It fails from then on.
-		_, _ = f.Servers[leader].Producer.Step()
+		_, _ = f.Servers[leader].Step()
 		return require.Value(successor.Client.GetReplicaStatus(t.Context())).IsLeader
 	})
 	waittest.WaitUntil(t, "the successor has the transactions", func() bool {

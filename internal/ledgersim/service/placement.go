@@ -44,7 +44,7 @@ func (r *replica) suggestLeaders(ctx context.Context) {
 	// A replica saves at most twice its round trip to the leader, so those of one site need no comparison.
 	paths, accounts := r.group.MeasurePaths(), r.signers.getCurrent().accounts
 	if len(accounts) == 0 || !slices.ContainsFunc(paths[:], func(path consensus.Path) bool {
-		return path.IsAnswering && 2*path.RoundTripMin >= consensus.GainMin
+		return path.IsAnswering && 2*path.RoundTripMin >= consensus.RequiredGain
 	}) {
 		return
 	}

@@ -9,9 +9,9 @@ import (
 const (
 	// TickInterval is the time between two calls of Node.Tick.
 	TickInterval = 50 * time.Millisecond
-	// ElectionTicks is the silence after which a follower considers its leader lost. With Config.IsFast it is the upper bound,
-	// and FastElectionTicks the lower one.
-	ElectionTicks     = 20
+	// ElectionTicks is the silence after which a follower considers its leader lost. With Config.IsFast it is the upper bound.
+	ElectionTicks = 20
+	// FastElectionTicks is the lower bound of that silence with Config.IsFast.
 	FastElectionTicks = 10
 )
 

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// The leadership moves only to a replica that saves GainMin, and its own cost divided by gainDivisor.
-	GainMin     = 10 * time.Millisecond
-	gainDivisor = 10
+	// RequiredGain is the least that a replica must save to receive the leadership. It must also save its cost divided by gainDivisor.
+	RequiredGain = 10 * time.Millisecond
+	gainDivisor  = 10
 	// A replica must be nearer for nearerTicksMin without a pause. One that has led before needs returnTicksMin, so that a
 	// replica which fails again and again takes the leadership at most once a minute.
 	nearerTicksMin = 3 * ElectionTicks
@@ -39,7 +39,7 @@ func ListNearerReplicas(leaderIndex int, distances []Distances, custody ledger.A
 	costs := make([]time.Duration, len(distances))
 	for index := range distances {
 		costs[index] = computeCost(index, distances, custody, authority.Threshold+margin)
-		if leaderCost < unreachable && leaderCost-costs[index] >= max(GainMin, costs[index]/gainDivisor) {
+		if leaderCost < unreachable && leaderCost-costs[index] >= max(RequiredGain, costs[index]/gainDivisor) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -63,7 +63,7 @@ func sendBeforeWrite(messageType string) []overlaytest.Edit {
 		}`)
 }
 
-const lostBlock = "published block replaced|conflict with committed entry"
+const lostBlock = "published block replaced|conflict with committed entry|logs have diverged"
 
 var plantedBugs = []struct {
 	name      string
