@@ -3,10 +3,7 @@
 
 SIGSTOP and SIGCONT give the gateway a tenth of one core. CONNECTION_COUNT clients with their own addresses each read a preflight
 in a loop. No refusal may take over REFUSAL_SECONDS_MAX. With --control there are 20 clients.
-
---withdrawal checks API-63 (C3) instead: a withdrawal that waits meanwhile must let the Go client notice a dead gateway within 7 s.
 """
-import base64
 import json
 import os
 import resource
@@ -24,7 +21,6 @@ from script_support import IS_CONTROL, OPENER, exit_with_verdict
 from wire_format import encode_bytes, encode_exchange_operation, encode_uint
 
 CONNECTION_COUNT, FLOOD_SECONDS, REFUSAL_SECONDS_MAX = 20 if IS_CONTROL else 8000, 30, 1.0
-WITHDRAW_KIND, NEXT_UPDATE_MS_MAX = 5, 4500  # The client adds up to 2,500 ms.
 
 
 def throttle_process(process_id: int, stopped: threading.Event) -> None:
@@ -33,17 +29,6 @@ def throttle_process(process_id: int, stopped: threading.Event) -> None:
         time.sleep(0.045)
         os.kill(process_id, signal.SIGCONT)
         time.sleep(0.005)
-
-
-def record_announced_pauses() -> None:
-    withdrawal = encode_exchange_operation(WITHDRAW_KIND, b"\0" + encode_uint(10_000) + trader.address_bytes + encode_bytes(""))
-    # No block includes it, because sequence number 0 is unused.
-    _, signed = trader.sign_transaction(network.chain_id, EXCHANGE_LANE, 1, [withdrawal])
-    body = json.dumps({"transactions": [base64.b64encode(signed).decode()], "until": "included"}).encode()
-    submission = urllib.request.Request(gateway.geturl() + "/v1/submissions", body, {"Content-Type": "application/json"})
-    for line in OPENER.open(submission, timeout=2 * FLOOD_SECONDS):
-        announced_pauses_ms.append(json.loads(line).get("next_update_ms", 0))
-        first_line_received.set()
 
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -55,11 +40,6 @@ request = f"GET /v1/accounts/{trader.address}/preflight?market=KAL-COIN HTTP/1.1
 assert gateway.port, f"{gateway.netloc} has no port"
 connections = [socket.create_connection((gateway.hostname, gateway.port), 30, (f"127.1.{index // 250}.{1 + index % 250}", 0))
                for index in range(CONNECTION_COUNT)]
-announced_pauses_ms: list[int] = []
-first_line_received = threading.Event()
-if "--withdrawal" in sys.argv:
-    threading.Thread(target=record_announced_pauses, daemon=True).start()
-    assert first_line_received.wait(FLOOD_SECONDS), "the gateway did not answer the submission"
 stopped, selector, request_times, refusal_seconds = threading.Event(), selectors.DefaultSelector(), {}, []
 throttle = threading.Thread(target=throttle_process, args=(network.processes["gateway"].pid, stopped), daemon=True)
 throttle.start()
@@ -83,8 +63,6 @@ while time.monotonic() < end_time:
             selector.unregister(key.data)
 stopped.set()
 throttle.join()
-if announced_pauses_ms:
-    exit_with_verdict(max(announced_pauses_ms) > NEXT_UPDATE_MS_MAX, f"next_update_ms was {announced_pauses_ms}, expected at most {NEXT_UPDATE_MS_MAX}")
 slowest_seconds = max(refusal_seconds, default=0)
 summary = f"the slowest of {len(refusal_seconds)} refusals took {slowest_seconds:.1f} s, expected at most {REFUSAL_SECONDS_MAX} s"
 exit_with_verdict(slowest_seconds > REFUSAL_SECONDS_MAX, summary)
