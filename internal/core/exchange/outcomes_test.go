@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -56,6 +57,24 @@ func TestFinalPaymentWithoutAPayoutForcesOneBatch(t *testing.T) {
 			}
 			require.Equal(t, test.expected, heights)
 		})
+	}
+}
+
+func TestPaymentWithoutAPayoutForcesNoBatchOnAnEVMChain(t *testing.T) {
+	genesis := newFundedGenesis(2, newNumberedAddress)
+	genesis.ChainID = ledger.FormatEVMChainID(1337, genesis.Custody.Address)
+	for index := range genesis.Operators {
+		genesis.Operators[index].SigningKey = ledger.NewEVMPublicKey(ledger.Address{byte(index + 1)})
+	}
+	state := exchange.New(genesis)
+	for height := range uint64(7) {
+		withdrawal := ledger.Transaction{Sender: newNumberedAddress(99), Sequence: height, Operations: protocol.WrapOperations(protocol.Withdraw{})}
+		block := &ledger.Block{
+			Header:       ledger.Header{Height: height + 1, IntervalMs: ledger.DefaultIntervalMs},
+			Transactions: []ledger.IncludedTransaction{{Transaction: withdrawal}},
+		}
+		applied := require.Value(state.Apply(exchange.PrepareBlock(block, genesis.Custody.Address), ledger.Hash{byte(height + 1)}))
+		require.Equal(t, []int{1, 0}, []int{len(applied.Rejections), len(applied.Sealed)})
 	}
 }
 

@@ -14,7 +14,9 @@ func (x *executor) sealBatches(isRotationDue bool) {
 	request.Checkpoint, request.IsCheckpointDue = x.getParentCheckpoint()
 	if x.rules.HasOutcomeChain {
 		request.Outcomes = x.extendOutcomeChain()
-		request.AreOutcomesDue = x.outcomes.isBatchDue && x.checkpoint.Height%x.registry.Profile().CountBlocks(outcomeBatchIntervalMs) == 0
+		// On an EVM chain each batch costs gas, so outcomes wait for the next payout or checkpoint.
+		request.AreOutcomesDue = x.outcomes.isBatchDue && x.checkpoint.Height%x.registry.Profile().CountBlocks(outcomeBatchIntervalMs) == 0 &&
+			!x.chainID.IsEVM()
 	}
 	x.events.Sealed = x.outbox.Seal(request)
 	x.events.Outstanding = x.outbox.Outstanding()
