@@ -12,13 +12,18 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// The limits of one height.
+// The limits of one height. The first logs get the budgets, so exhausting OperationBytesMax or SignaturesMax must cost about
+// as much gas as filling the chain's blocks. Otherwise anyone could cheaply censor every withdrawal and cancel.
 const (
 	// OperationBytesMax is the budget of bundled transactions, wallets' operations and memos. Those beyond it are skipped.
 	OperationBytesMax = ledger.DefaultBlockBytesMax
-	// SignaturesMax is the budget of signatures, valid or not. A secp256k1 signature counts as EVMSignatureCost.
-	SignaturesMax    = 20_000
-	EVMSignatureCost = 5
+	// SignaturesMax is the budget of signatures, valid or not.
+	SignaturesMax = 20_000
+	// paidWeight is that of the largest heartbeat. Even the shortest log pays the gas for its cost in bytes.
+	paidWeight = 5
+	// unpaidBytesMax is the budget of the cost that exceeds both a transaction's length and paidWeight. A few bytes can declare
+	// any weight, so this budget is cheap to exhaust, and only transactions with many operations or quotes depend on it.
+	unpaidBytesMax = OperationBytesMax / 2
 
 	// The logs that move coins or keys have budgets that take over 400 million gas to exhaust, which no chain sells in a
 	// height. With OperationBytesMax, they keep a block below ledger.BlockBytesMax and ledger.OperationsPerBlockMax even
@@ -62,7 +67,7 @@ type builder struct {
 	// hasKeyChange is set by any log that may have changed tip.Keys.
 	hasKeyChange bool
 	// The rest counts toward the limits.
-	operationBytes, signatureCount, batchBytes, batchCount, depositCount, substituteCount int
+	operationBytes, unpaidBytes, signatureCount, batchBytes, batchCount, depositCount, substituteCount int
 }
 
 // BuildBlock returns the unsigned child of parent and the state after it, and applies it to tables.
@@ -132,9 +137,17 @@ func (b *builder) applyWalletOperation(sender ledger.Address, payload []byte) {
 		return
 	}
 	transaction := b.newWalletTransaction(sender, ledger.Operation{Data: payload})
-	if protocol.SumWeights(transaction.Operations) <= ledger.OperationsMax && reserveBudget(&b.operationBytes, ComputeCost(&transaction), OperationBytesMax) {
+	if protocol.SumWeights(transaction.Operations) <= ledger.OperationsMax && b.reserveOperations(&transaction) {
 		b.includeTransaction(transaction)
 	}
+}
+
+// reserveOperations adds the cost of transaction to the budgets and returns true, unless it would exceed one.
+func (b *builder) reserveOperations(transaction *ledger.Transaction) bool {
+	cost := ComputeCost(transaction)
+	paidCost := min(cost, max(countBytes(transaction), paidWeight*ledger.OperationBytesMin))
+	return b.operationBytes+paidCost <= OperationBytesMax && reserveBudget(&b.unpaidBytes, cost-paidCost, unpaidBytesMax) &&
+		reserveBudget(&b.operationBytes, paidCost, OperationBytesMax)
 }
 
 func (b *builder) applySubstitute(event *contracts.SubstituteNamed) {
@@ -165,7 +178,11 @@ func (b *builder) listSubstitutes() (substitutes ledger.Substitutes) {
 // ComputeCost returns the bytes that transaction counts toward a budget. As on the simulated ledger, each unit of
 // weight counts at least ledger.OperationBytesMin, which bounds the nodes' work.
 func ComputeCost(transaction *ledger.Transaction) int {
-	return max(len(transaction.AppendTo(nil))+includedBytes, ledger.OperationBytesMin*protocol.SumWeights(transaction.Operations))
+	return max(countBytes(transaction), ledger.OperationBytesMin*protocol.SumWeights(transaction.Operations))
+}
+
+func countBytes(transaction *ledger.Transaction) int {
+	return len(transaction.AppendTo(nil)) + includedBytes
 }
 
 // reserveBudget adds cost to used and returns true, unless the sum would exceed limit.

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"github.com/kaldera-market/kaldera/evm/contracts"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -72,22 +75,33 @@ func checkOperation(operation *ledger.Operation, key ledger.PublicKey) *Refusal 
 	return nil
 }
 
-// applyBundle skips each transaction that breaks a rule, because anyone can post any bytes.
+// applyBundle skips each transaction that breaks a rule, because anyone can post any bytes. An invalid signature ends the
+// bundle: no relay posts one, and a forger then pays for a whole log for each signature of the budget.
 func (b *builder) applyBundle(bundle []byte) {
 	for signed := range contracts.DecodeBundle(b.chainID, bundle) {
-		transaction, signature := &signed.Transaction, &signed.Signatures[0]
+		transaction := &signed.Transaction
 		if !b.isWallet(transaction.Sender) || transaction.Sequence != b.tables.GetSequence(Lane{transaction.Sender, transaction.Lane}) ||
 			CheckBundled(signed, b.tables, b.tip.Height, b.tip.TimestampMs) != nil {
 			continue
 		}
-		cost, signatureCost := ComputeCost(transaction), 1
-		if signature.Key.IsEVM() {
-			signatureCost = EVMSignatureCost
+		if !reserveBudget(&b.signatureCount, 1, SignaturesMax) || !VerifySignature(signed.ComputeID(), signed.Signatures[0]) {
+			return
 		}
-		if b.operationBytes+cost <= OperationBytesMax && reserveBudget(&b.signatureCount, signatureCost, SignaturesMax) &&
-			signature.Key.Verify(signed.ComputeID(), signature.Signature) {
-			b.operationBytes += cost
+		if b.reserveOperations(transaction) {
 			b.includeTransaction(*transaction)
 		}
 	}
+}
+
+// VerifySignature is ledger.PublicKey.Verify. For a secp256k1 key it uses the C library of the EVM's ecrecover, which is
+// about as fast as Ed25519, so that one budget fits both kinds.
+func VerifySignature(digest ledger.Hash, signed ledger.KeySignature) bool {
+	if !signed.Key.IsEVM() {
+		return signed.Key.Verify(digest, signed.Signature)
+	}
+	// EIP-2098 stores the recovery id in the top bit of s.
+	expanded := append(signed.Signature[:], signed.Signature[common.HashLength]>>7)
+	expanded[common.HashLength] &= 0x7f
+	key, err := crypto.SigToPub(digest[:], expanded)
+	return err == nil && ledger.Address(crypto.PubkeyToAddress(*key)) == signed.Key.Address()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kaldera-market/kaldera/evm/internal/derive"
 	"github.com/kaldera-market/kaldera/evm/internal/evmtest"
@@ -157,7 +158,6 @@ func TestBundleSkipsEachInvalidTransaction(t *testing.T) {
 		"expiry height":     func(x *ledger.Transaction) { x.ExpiryHeight-- },
 		"expiry time":       func(x *ledger.Transaction) { x.ExpiryTimeMs-- },
 		"anchor":            func(x *ledger.Transaction) { x.Anchor.Hash[1]++ },
-		"sender":            func(x *ledger.Transaction) { x.Sender[0]++ },
 		"no operations":     func(x *ledger.Transaction) { x.Operations = nil },
 		"weight": func(x *ledger.Transaction) {
 			ladder := protocol.ReplaceLadder{FirstID: 1, Bids: []protocol.Quote{{Price: 2, Quantity: 1}, {Price: 1, Quantity: 1}}}
@@ -168,9 +168,13 @@ func TestBundleSkipsEachInvalidTransaction(t *testing.T) {
 		transaction.ExpiryHeight, transaction.ExpiryTimeMs, transaction.Anchor = c.tip.Height+1, c.tip.TimestampMs+3000, c.tip.BlockRef
 		valid, otherChain := ledger.SignTransaction(c.GetChainID(), transaction, tradeKey), ledger.SignTransaction("other", transaction, tradeKey)
 		otherChain.Transaction.Operations = protocol.WrapOperations(protocol.NoOp{})
+		otherSender := transaction
+		otherSender.Sender[0]++
+		otherSender.Operations = otherChain.Transaction.Operations
 		transaction.Operations = protocol.WrapOperations(protocol.NoOp{Nonce: 1})
 		modify(&transaction)
-		transactions := c.deriveLogs(c.NewBundleLog(ledger.SignTransaction(c.GetChainID(), transaction, tradeKey), otherChain, valid, valid))
+		transactions := c.deriveLogs(c.NewBundleLog(otherChain), c.NewBundleLog(ledger.SignTransaction(c.GetChainID(), otherSender, tradeKey)),
+			c.NewBundleLog(ledger.SignTransaction(c.GetChainID(), transaction, tradeKey), valid, valid))
 		if len(transactions) != 1 || transactions[0].ComputeID(c.GetChainID()) != valid.ComputeID() {
 			t.Errorf("invalid %s: block has %+v, expected only the valid transaction", name, transactions)
 		}
@@ -234,9 +238,61 @@ func TestLimitsSkipOperationsButNoDepositBatchOrSubstitute(t *testing.T) {
 	// Invalid signatures cost as much as valid ones. The budget starts anew in the next height.
 	forged, valid := evmtest.SignOperations(c.GetChainID(), c.Signers.Keys[0], 0, protocol.NoOp{}), late[0]
 	forged.Signatures[0].Signature = ledger.Signature{}
-	forgeries := slices.Repeat([]*ledger.SignedTransaction{forged}, derive.SignaturesMax/derive.EVMSignatureCost)
-	require.Equal(t, 0, len(c.deriveLogs(c.NewBundleLog(forgeries...), valid)))
-	require.Equal(t, 1, len(c.deriveLogs(c.NewBundleLog(forgeries[1:]...), valid)))
+	forgeries := slices.Repeat([]*types.Log{c.NewBundleLog(forged)}, derive.SignaturesMax)
+	require.Equal(t, 0, len(c.deriveReceipts(forgeries, []*types.Log{valid})))
+	require.Equal(t, 1, len(c.deriveReceipts(forgeries[1:], []*types.Log{valid})))
+}
+
+// Each of these logs costs under 2,000 gas, and declares the weight of 510 operations.
+func TestDeclaredWeightCrowdsOutNoSingleOperation(t *testing.T) {
+	c := newChain(t)
+	heavy := append(protocol.EncodeOperation(protocol.ReplaceLadder{})[:2], math.MaxUint8, math.MaxUint8)
+	filler := slices.Repeat([]*types.Log{c.NewCustodyLog("OperationSent", attacker, heavy)}, 200)
+	for weight := range byte(math.MaxUint8) { // They take the remainder of the budget.
+		filler = append(filler, c.NewCustodyLog("OperationSent", attacker, append(heavy[:2:2], math.MaxUint8-weight, 0)))
+	}
+	signer := c.Signers.Keys[0]
+	transactions := c.deriveReceipts(filler, []*types.Log{
+		c.NewCustodyLog("OperationSent", victim, protocol.EncodeOperation(protocol.Withdraw{Amount: 1, To: ledger.Address(victim)})),
+		c.NewBundleLog(evmtest.SignOperations(c.GetChainID(), tradeKey, 0, delegatedCancel),
+			evmtest.SignOperations(c.GetChainID(), signer, 0, protocol.Heartbeat{}, protocol.NoOp{}, protocol.NoOp{}, protocol.NoOp{}, protocol.NoOp{})),
+	})
+	var senders []ledger.Address
+	weight := 0
+	for _, transaction := range transactions {
+		senders, weight = append(senders, transaction.Sender), weight+ledger.SumWeights(transaction.Operations)
+	}
+	require.Equal(t, []ledger.Address{ledger.Address(attacker), ledger.Address(victim), tradeKey.Address(), signer.Address()}, slices.Compact(senders))
+	if weightMax := derive.OperationBytesMax / ledger.OperationBytesMin; weight > weightMax {
+		t.Fatalf("block has weight %d, expected at most %d", weight, weightMax)
+	}
+}
+
+func TestForgedSignaturesOfOneBundleCrowdOutNoOtherBundle(t *testing.T) {
+	c := newChain(t)
+	forged := evmtest.SignOperations(c.GetChainID(), c.Signers.Keys[0], 0, protocol.NoOp{})
+	forged.Signatures[0].Signature = ledger.Signature{}
+	forgeries := c.NewBundleLog(slices.Repeat([]*ledger.SignedTransaction{forged}, derive.SignaturesMax)...)
+	require.Equal(t, 1, len(c.deriveLogs(forgeries, c.NewBundleLog(evmtest.SignOperations(c.GetChainID(), tradeKey, 0, delegatedCancel)))))
+}
+
+func FuzzVerifySignatureAgreesWithTheLedger(f *testing.F) {
+	digest, order := ledger.Hash{7}, crypto.S256().Params().N
+	for seed := range byte(4) {
+		signature := ledger.NewEVMPrivateKey(ledger.Seed{seed}).Sign(digest)
+		for _, edge := range []*big.Int{new(big.Int), big.NewInt(1), order, new(big.Int).Rsh(order, 1), new(big.Int).Add(new(big.Int).Rsh(order, 1), big.NewInt(1))} {
+			f.Add(signature[:32], common.BigToHash(edge).Bytes())
+			f.Add(common.BigToHash(edge).Bytes(), signature[32:])
+		}
+		f.Add(signature[:32], signature[32:])
+	}
+	f.Fuzz(func(t *testing.T, r, parityAndS []byte) {
+		signature := ledger.Signature(slices.Concat(common.BytesToHash(r).Bytes(), common.BytesToHash(parityAndS).Bytes()))
+		recovered, _ := ledger.RecoverEVMKey(digest, signature)
+		for _, key := range []ledger.PublicKey{ledger.NewEVMPublicKey(recovered.Address()), ledger.NewEVMPublicKey(ledger.Address{})} {
+			require.Equal(t, key.Verify(digest, signature), derive.VerifySignature(digest, ledger.KeySignature{Key: key, Signature: signature}))
+		}
+	})
 }
 
 func TestLargestPossibleBlockDecodes(t *testing.T) {

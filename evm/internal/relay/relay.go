@@ -121,7 +121,7 @@ func checkSignatures(signed *ledger.SignedTransaction, id ledger.Hash, chainID l
 		return derive.NewRefusal(ledger.SubmitWrongChain, "chain id is %q, expected %q", signed.ChainID, chainID)
 	}
 	for _, signature := range signed.Signatures {
-		if !signature.Key.Verify(id, signature.Signature) {
+		if !derive.VerifySignature(id, signature) {
 			return derive.NewRefusal(ledger.SubmitUnauthorized, "signature of key %s is invalid", signature.Key)
 		}
 	}
