@@ -113,3 +113,19 @@ func TestTradersCannotCrowdOutASigner(t *testing.T) {
 	require.Equal(t, 2, f.minePending())
 	require.Equal(t, count, f.getSequence(tradeLane))
 }
+
+func TestRestartedRelayFillsTheNonceOfALostTransaction(t *testing.T) {
+	f := newFixture(t)
+	f.expectCode(0, f.signNoOp(0, 0), ledger.SubmitAccepted)
+	require.NoError(t, f.relays[0].PostBundles(t.Context()))
+	f.relays[0] = f.newRelay(0)
+	f.expectCode(0, f.signNoOp(0, 0), ledger.SubmitAccepted)
+	require.NoError(t, f.relays[0].PostBundles(t.Context()))
+
+	// The endpoint loses both transactions, and only the previous process had the first.
+	f.pending = nil
+	require.NoError(t, f.relays[0].PostBundles(t.Context()))
+	require.Equal(t, 2, len(f.pending))
+	require.Equal(t, 2, f.mineBundles())
+	require.Equal(t, 1, f.getSequence(tradeLane))
+}

@@ -59,13 +59,17 @@ func newFixture(t *testing.T, modifiers ...func(*core.Genesis)) *fixture {
 	f.store = require.Value(store.Open(vfs.NewMem(), "store", f.Deployment, ledger.NewPrivateKey(ledger.Seed{1})))
 	t.Cleanup(func() { require.NoError(t, f.store.Close()) })
 	f.follower = follower.New(f.Client, f.store)
-	for index, seat := range f.Authority.Keys {
-		f.relays = append(f.relays, relay.New(f.store, endpoint{f.Client, f}, relay.Options{
-			Owner: seat.Owner, BundleKey: evmtest.DeriveWalletKey(10 + index), BatchKey: evmtest.DeriveWalletKey(20 + index), Fees: wallet.DevelopmentFees,
-		}))
+	for index := range seatCount {
+		f.relays = append(f.relays, f.newRelay(index))
 	}
 	f.deriveBlocks()
 	return f
+}
+
+func (f *fixture) newRelay(index int) *relay.Relay {
+	return relay.New(f.store, endpoint{f.Client, f}, relay.Options{
+		Owner: f.Authority.Keys[index].Owner, BundleKey: evmtest.DeriveWalletKey(10 + index), BatchKey: evmtest.DeriveWalletKey(20 + index), Fees: wallet.DevelopmentFees,
+	})
 }
 
 func getSender(transaction *types.Transaction) common.Address {

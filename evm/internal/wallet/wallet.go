@@ -68,16 +68,20 @@ func (w *Wallet) SignCall(ctx context.Context, recipient *common.Address, gasLim
 	if len(w.unfinalized) >= unfinalizedCountMax {
 		return nil, ErrFull
 	}
-	transaction, err := types.SignNewTx(w.key, w.signer, &types.DynamicFeeTx{
-		ChainID: w.signer.ChainID(), Nonce: w.nextNonce, To: recipient, Gas: gasLimit, Data: input,
-		GasTipCap: new(big.Int).SetUint64(w.Fees.Tip), GasFeeCap: new(big.Int).SetUint64(w.Fees.Cap),
-	})
+	transaction, err := w.signTransaction(w.nextNonce, recipient, gasLimit, input)
 	if err != nil {
 		return nil, err
 	}
 	w.nextNonce++
 	w.unfinalized = append(w.unfinalized, transaction)
 	return transaction, nil
+}
+
+func (w *Wallet) signTransaction(nonce uint64, recipient *common.Address, gasLimit uint64, input []byte) (*types.Transaction, error) {
+	return types.SignNewTx(w.key, w.signer, &types.DynamicFeeTx{
+		ChainID: w.signer.ChainID(), Nonce: nonce, To: recipient, Gas: gasLimit, Data: input,
+		GasTipCap: new(big.Int).SetUint64(w.Fees.Tip), GasFeeCap: new(big.Int).SetUint64(w.Fees.Cap),
+	})
 }
 
 // SendCall is SignCall, and broadcasts the result. If it returns both a transaction and an error, the transaction may
@@ -109,14 +113,25 @@ func (w *Wallet) RepeatMissing(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, transaction := range w.unfinalized {
-		if transaction.Nonce() >= pendingNonce {
-			if err := w.sendTransaction(ctx, transaction); err != nil {
-				return err
-			}
+	if w.nextNonce-pendingNonce > 2*unfinalizedCountMax { // More than this wallet and that of the previous process can have sent.
+		return fmt.Errorf("the endpoint expects nonce %d of %s, but has reported %d before; restart with a correct endpoint", pendingNonce, w.Address, w.nextNonce)
+	}
+	for nonce := pendingNonce; nonce < w.nextNonce && err == nil; nonce++ {
+		var transaction *types.Transaction
+		if transaction, err = w.restoreTransaction(nonce); err == nil {
+			err = w.sendTransaction(ctx, transaction)
 		}
 	}
-	return nil
+	return err
+}
+
+// restoreTransaction returns the kept transaction with nonce. If a previous process has used the nonce, it returns a
+// transaction without an effect.
+func (w *Wallet) restoreTransaction(nonce uint64) (*types.Transaction, error) {
+	if index := slices.IndexFunc(w.unfinalized, func(sent *types.Transaction) bool { return sent.Nonce() == nonce }); index >= 0 {
+		return w.unfinalized[index], nil
+	}
+	return w.signTransaction(nonce, &w.Address, params.TxGas, nil)
 }
 
 // loadNonces forgets the finalized transactions, and returns the first nonce that is neither executed nor in the mempool.
