@@ -36,6 +36,8 @@ contract Custody {
     uint256 private constant TRANSFER_GAS_MAX = 400_000;
     // Covers the 1/64 that a call retains, the record of a refusal, and the end of payTransfers.
     uint256 private constant RESERVE_GAS = 250_000;
+    // An incomplete batch makes the later ones of its block revert, so only a caller with this much gas may cause one.
+    uint256 private constant INCOMPLETE_GAS_MIN = 8_000_000;
     uint256 private constant KEY_PREFIX = uint256(bytes32("evm-address:"));
     bytes4 private constant TRANSFER_SELECTOR = bytes4(keccak256("transfer(address,uint256)"));
     address private constant HISTORY_CONTRACT = 0x0000F90827F1C53a10cb7A02335B175320002935; // EIP-2935
@@ -108,8 +110,7 @@ contract Custody {
         require(token == firstToken || token == secondToken, "token is not a listed coin");
         require(amount >= (token == firstToken ? firstScale : secondScale), "amount is below one base unit");
         require(memo.length <= MEMO_BYTES_MAX, "memo exceeds 2048 bytes");
-        bytes memory input = abi.encodeWithSignature("transferFrom(address,address,uint256)", msg.sender, this, amount);
-        require(callToken(token, input, gasleft()), "transferFrom failed");
+        require(callToken(token, abi.encodeWithSignature("transferFrom(address,address,uint256)", msg.sender, this, amount), gasleft()), "transferFrom failed");
         emit MemoAttached(msg.sender, token, amount, memo);
     }
 
@@ -127,16 +128,16 @@ contract Custody {
     /// `signatures` holds two words for each EIP-2098 signature of the transaction's id, in ascending order of their keys.
     function executeBatch(bytes memory transaction, Authority calldata authority, bytes32[] calldata signatures) external nonReentrant {
         require(resumeOffset == 0, "previous batch is incomplete");
-        uint256 offset = checkHeader(transaction);
+        uint256 initialGas = gasleft();
+        (uint256 count, uint256 offset) = readUint(transaction, checkHeader(transaction));
         bytes32 id = computeDigest("ledger/transaction", transaction);
         emit BatchAccepted(verifySignatures(id, authority, signatures), transaction);
         nextSequence++;
-        uint256 count;
-        (count, offset) = readUint(transaction, offset);
         require(count > 0 && count <= OPERATIONS_MAX, "operation count is out of range");
         // Only the first operation may be a rotation, so that none waits for a resumeBatch.
         if (readFixed(transaction, offset, 1) == KIND_SET_AUTHORITY) (offset, count) = (rotateAuthority(transaction, offset + 1, authority.owners), count - 1);
         require(payTransfers(transaction, offset) == count, "wrong operation count");
+        require(resumeOffset == 0 || initialGas >= INCOMPLETE_GAS_MIN, "gas is too low for the batch");
         if (resumeOffset > 0) incompleteBatchId = id;
     }
 
@@ -168,8 +169,7 @@ contract Custody {
     }
 
     function getBlockHash(uint256 number) public view returns (bytes32 hash) {
-        hash = blockhash(number);
-        if (hash != 0) return hash;
+        if ((hash = blockhash(number)) != 0) return hash;
         (bool isSuccess, bytes memory output) = HISTORY_CONTRACT.staticcall(abi.encode(number));
         if (isSuccess && output.length == 32) hash = bytes32(output);
         return hash != 0 ? hash : recordedHashes[number];

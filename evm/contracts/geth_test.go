@@ -200,25 +200,40 @@ func TestGasStaysWithin15PercentOfTheReference(t *testing.T) {
 	checkGas("deposit", c.MineCall(c.Wallets[2], coin.Token, coin.EncodeTransfer(c.Custody.Custody, 1e6)).GasUsed, 41_200)
 }
 
+// An incomplete batch makes the later ones of its block revert, so it must not be cheap to cause one.
+func TestSubmitterWithLittleGasLeavesNoBatchIncomplete(t *testing.T) {
+	t.Parallel()
+	c := deployFundedCustody(t, evmtest.StartChain(t), 4)
+	var transactions []*types.Transaction
+	for _, count := range []int{1, 300} {
+		input := c.SealBatch(c.NewPayouts(evmtest.StableCoin, 0, count, payoutAmount)...).EncodeCall()
+		transactions = append(transactions, require.Value(c.Wallets[2].SignCall(t.Context(), &c.Custody.Custody, 300_000+20_000*uint64(count), input)),
+			c.SignCall(c.Wallets[1], c.Custody.Custody, input))
+	}
+	c.MineTransactions(transactions...)
+	c.expectPaymentCount(evmtest.StableCoin, 0, 2)
+	c.expectPaymentCount(evmtest.StableCoin, 299, 1)
+}
+
 func TestNoGasLimitTurnsAPaymentIntoARefusal(t *testing.T) {
 	t.Parallel()
 	c := deployFundedCustody(t, evmtest.StartChain(t), 4)
-	batch := c.SealBatch(c.NewPayouts(evmtest.StableCoin, 0, 30, payoutAmount)...)
+	batch := c.SealBatch(c.NewPayouts(evmtest.StableCoin, 0, 300, payoutAmount)...)
 	next := c.SealBatch(c.NewPayouts(evmtest.StableCoin, 0, 1, payoutAmount)...)
 	mineWithGas := func(gasLimit uint64, input []byte) {
 		transaction := require.Value(c.Wallets[1].SignCall(t.Context(), &c.Custody.Custody, gasLimit, input))
 		require.Equal(t, types.ReceiptStatusSuccessful, c.MineTransactions(transaction)[0].Status)
 	}
-	mineWithGas(300_000, batch.EncodeCall())
-	c.expectPaymentCount(evmtest.StableCoin, 0, 0)
+	mineWithGas(8_700_000, batch.EncodeCall())
+	c.expectPaymentCount(evmtest.StableCoin, 299, 0)
 	c.expectRevert(next.EncodeCall(), "previous batch is incomplete")
 	c.expectRevert(contracts.EncodeResumeCall(&next.Transaction), "transaction is not the incomplete batch")
 	resume := contracts.EncodeResumeCall(&batch.Transaction)
-	for gasLimit := uint64(700_000); c.isIncomplete(); gasLimit = min(gasLimit+37_000, params.MaxTxGas) {
+	for gasLimit := uint64(1_050_000); c.isIncomplete(); gasLimit = min(gasLimit+37_000, params.MaxTxGas) {
 		mineWithGas(gasLimit, resume)
 	}
 	c.expectRevert(resume, "transaction is not the incomplete batch")
-	for index := range 30 {
+	for index := range 300 {
 		c.expectPaymentCount(evmtest.StableCoin, index, 1)
 		recipient := common.Address(evmtest.DeriveAddress("recipient", index))
 		claimable := require.Value(contracts.ReadValue[*big.Int](t.Context(), c.GetView(), "claimable", c.Coins[evmtest.StableCoin].Token, recipient))

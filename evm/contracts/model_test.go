@@ -27,7 +27,14 @@ const (
 	faultReenters
 )
 
-const recipientCount = 5
+const (
+	recipientCount = 5
+	// incompleteGasMin exceeds the contract's INCOMPLETE_GAS_MIN by the gas before its check.
+	incompleteGasMin = 8_050_000
+	// costlyTransferCount transfers to costlyRecipient exhaust their gas, and leave about 700,000 of incompleteGasMin.
+	costlyTransferCount = 18
+	costlyRecipient     = recipientCount
+)
 
 // holding is what one recipient has of one coin.
 type holding struct {
@@ -40,7 +47,7 @@ type custodyModel struct {
 	*machine
 	signers           *evmtest.SignerSet
 	sequence, version uint64
-	holdings          [2][recipientCount]holding
+	holdings          [2][recipientCount + 1]holding
 	// latest is the last accepted batch, and unprocessed holds its operations from the contract's resumeOffset on.
 	latest      ledger.Transaction
 	unprocessed []ledger.Operation
@@ -48,8 +55,8 @@ type custodyModel struct {
 
 func getRecipient(index int) common.Address { return common.Address{0xaa, byte(index)} }
 
-func drawGasLimit(t *rapid.T) uint64 {
-	return rapid.OneOf(rapid.Just(params.MaxTxGas), rapid.Uint64Range(400_000, 1_600_000)).Draw(t, "gas limit")
+func drawGasLimit(t *rapid.T, gasMin uint64) uint64 {
+	return rapid.OneOf(rapid.Just(params.MaxTxGas), rapid.Uint64Range(gasMin, gasMin+1_200_000)).Draw(t, "gas limit")
 }
 
 func (m *custodyModel) drawHolding(t *rapid.T) (coinIndex, recipientIndex int) {
@@ -104,12 +111,17 @@ func (m *custodyModel) ExecuteBatch(t *rapid.T) {
 	batch := ledger.Transaction{
 		Sender: ledger.Address(m.Custody), Sequence: m.sequence, AuthorityVersion: m.version, Anchor: m.getAnchor(), Operations: m.drawOperations(t),
 	}
+	gasLimit := drawGasLimit(t, incompleteGasMin)
+	if gasLimit < params.MaxTxGas {
+		costly := ledger.Operation{Transfer: &ledger.Transfer{To: ledger.Address(getRecipient(costlyRecipient)), Coin: m.Coins[faultyCoin].Symbol, Amount: 1}}
+		batch.Operations = append(slices.Repeat([]ledger.Operation{costly}, costlyTransferCount), batch.Operations...)
+	}
 	next, unprocessed := m.signers, batch.Operations
 	if rapid.IntRange(0, 5).Draw(t, "rotation") == 0 {
 		next = evmtest.NewSignerSet(rapid.IntRange(0, 4).Draw(t, "first signer"), rapid.IntRange(1, 5).Draw(t, "signer count"))
 		batch.Operations = slices.Concat([]ledger.Operation{{Authority: next.Authority}}, batch.Operations)
 	}
-	isValid, gasLimit := len(m.unprocessed) == 0, drawGasLimit(t)
+	isValid := len(m.unprocessed) == 0
 	if rapid.IntRange(0, 3).Draw(t, "has defect") == 3 {
 		rapid.SampledFrom(defects).Draw(t, "defect")(&batch)
 		isValid, gasLimit = false, params.MaxTxGas
@@ -163,7 +175,7 @@ func (m *custodyModel) processOperations(t *rapid.T, gasLimit uint64) {
 }
 
 func (m *custodyModel) ResumeBatch(t *rapid.T) {
-	batch, gasLimit, isValid := m.latest, drawGasLimit(t), len(m.unprocessed) > 0
+	batch, gasLimit, isValid := m.latest, drawGasLimit(t, 400_000), len(m.unprocessed) > 0
 	if rapid.IntRange(0, 3).Draw(t, "is altered") == 3 {
 		batch.Operations, isValid = slices.Concat(batch.Operations, m.drawOperations(t)), false
 	}
@@ -242,6 +254,11 @@ func (m *custodyModel) Check(t *rapid.T) {
 func checkCustodyModel(t *rapid.T) {
 	signers := evmtest.NewSignerSet(0, 4)
 	model := &custodyModel{machine: newMachine(signers.Authority, rapid.Uint64Range(1, 3).Draw(t, "blocks per height")), signers: signers}
+	model.holdings[faultyCoin][costlyRecipient].isRefused = true
+	input := contracts.FaultyToken.EncodeCall("setFault", getRecipient(costlyRecipient), faultExhaustsGas)
+	if _, err := model.sendTransaction(ledger.Address{1}, model.Coins[faultyCoin].Token, params.MaxTxGas, input); err != nil {
+		t.Fatal(err)
+	}
 	t.Repeat(rapid.StateMachineActions(model))
 }
 

@@ -19,15 +19,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// The parts of a batch's gas limit. An estimate would find the limit at which the contract accepts the batch and pays nobody.
-const (
-	// batchBaseGas covers 128 signatures, their substitutes and the contract's reserve for its last transfer.
-	batchBaseGas = 2_000_000
-	// rotationGas covers the end of 256 substitutes.
-	rotationGas = 8_000_000
-	// transferGas is twice what a new holder of a stablecoin costs.
-	transferGas = 60_000
-)
+// batchGas is the gas limit of each batch and each resumption. A transaction pays only for the gas that it uses, and the
+// contract leaves a batch incomplete only for a caller that offers about half of this.
+const batchGas = params.MaxTxGas
 
 // carriersMax bounds the observed copies of one sequence number.
 const carriersMax = 4
@@ -182,26 +176,20 @@ func (p *batchPool) addBatch(view *store.View, deployed *deployment.Deployment, 
 	return result
 }
 
-func computeGasLimit(transaction *ledger.Transaction, input []byte) uint64 {
-	gas := batchBaseGas + calldataByteGas*uint64(len(input)) + transferGas*uint64(transaction.CountTransfers())
-	if transaction.Operations[0].Authority != nil {
-		gas += rotationGas
-	}
-	return min(gas, params.MaxTxGas)
-}
-
 // ObserveTransaction takes a transaction that has entered the endpoint's mempool. It counts as another relay's copy of
 // a call only if it is as likely to succeed as the own one would be.
 func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
 	fees := r.sender.wallet.Fees
-	if observed.To() == nil || *observed.To() != r.custody || observed.Value().Sign() != 0 ||
+	// A blob's fee could keep the transaction in the mempool, and an access list could consume its gas.
+	if observed.Type() != types.DynamicFeeTxType || len(observed.AccessList()) > 0 || observed.Gas() < batchGas ||
+		observed.To() == nil || *observed.To() != r.custody || observed.Value().Sign() != 0 ||
 		observed.GasTipCapIntCmp(new(big.Int).SetUint64(fees.Tip)) < 0 || observed.GasFeeCapIntCmp(new(big.Int).SetUint64(fees.Cap)) < 0 {
 		return nil
 	}
 	sender, err := types.Sender(types.LatestSignerForChainID(new(big.Int).SetUint64(r.store.Deployment.ChainNumber)), observed)
 	head, _ := r.store.GetHead()
 	transaction, call := r.decodeCall(&head, observed.Data())
-	if err != nil || sender == r.sender.wallet.Address || transaction == nil || observed.Gas() < computeCallGas(transaction, call, observed.Data()) {
+	if err != nil || sender == r.sender.wallet.Address || transaction == nil {
 		return nil
 	}
 	return r.readPools(func(view *store.View) {
@@ -213,13 +201,6 @@ func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
 			slot.carriers = append(slot.carriers[max(0, len(slot.carriers)+1-carriersMax):], added)
 		}
 	})
-}
-
-func computeCallGas(transaction *ledger.Transaction, call callID, input []byte) uint64 {
-	if call.isResume { // The transfers have already cost more than computeGasLimit allows.
-		return params.MaxTxGas
-	}
-	return computeGasLimit(transaction, input)
 }
 
 // decodeCall returns the batch of an input that this relay could have sent itself, or nil.

@@ -169,7 +169,7 @@ func (s *step) sendCall(ctx context.Context, now time.Time, next call, isFirst b
 		s.batchChange.Send()
 		return false, 0, err
 	}
-	sent, err := sender.wallet.SendCall(ctx, &s.custody, computeCallGas(next.transaction, next.callID, next.input), next.input)
+	sent, err := sender.wallet.SendCall(ctx, &s.custody, batchGas, next.input)
 	if sent != nil {
 		sender.sentNonces[next.callID], sender.waitingCall = sent.Nonce(), callID{}
 	}

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"github.com/kaldera-market/kaldera/evm/contracts"
 	"github.com/kaldera-market/kaldera/evm/internal/derive"
@@ -90,6 +92,14 @@ func TestStrangerCannotHoldABatchBack(t *testing.T) {
 		"low tip": func(b *evmtest.Batch) *types.Transaction {
 			return f.SignCall(f.Wallets[2], f.Custody.Custody, b.EncodeCall())
 		},
+		// It can stay in the mempool for good, while it appears to outbid the relays.
+		"blob without a fee": func(b *evmtest.Batch) *types.Transaction {
+			model := signCopy(params.MaxTxGas, b.EncodeCall())
+			return types.MustSignNewTx(evmtest.DeriveWalletKey(1), types.LatestSignerForChainID(model.ChainId()), &types.BlobTx{
+				Nonce: model.Nonce(), To: *model.To(), Gas: model.Gas(), Data: model.Data(), BlobHashes: []common.Hash{{1}},
+				ChainID: uint256.MustFromBig(model.ChainId()), GasTipCap: uint256.MustFromBig(model.GasTipCap()), GasFeeCap: uint256.MustFromBig(model.GasFeeCap()),
+			})
+		},
 		"behind another one": func(b *evmtest.Batch) *types.Transaction {
 			signCopy(0, nil)
 			return signCopy(params.MaxTxGas, b.EncodeCall())
@@ -124,7 +134,7 @@ func TestStrangerCannotHoldABatchBack(t *testing.T) {
 	f.runTurns(2)
 	f.pending = f.pending[1:]
 	require.Equal(t, 1, f.minePending())
-	f.expectPaid(0, 6)
+	f.expectPaid(0, 7)
 }
 
 func TestRelayRepeatsATransactionThatWasRefusedDroppedOrOrphaned(t *testing.T) {
@@ -155,19 +165,19 @@ func TestRelayRepeatsATransactionThatWasRefusedDroppedOrOrphaned(t *testing.T) {
 
 func TestAnyRelayCompletesAnIncompleteBatchOnce(t *testing.T) {
 	f := newFixture(t)
-	batch, next := f.sealPayouts(100), f.sealPayouts(1)
-	f.pending = append(f.pending, require.Value(f.Wallets[1].SignCall(t.Context(), &f.Custody.Custody, 1_500_000, batch.EncodeCall())))
+	batch, next := f.sealPayouts(400), f.sealPayouts(1)
+	f.pending = append(f.pending, require.Value(f.Wallets[1].SignCall(t.Context(), &f.Custody.Custody, 9_000_000, batch.EncodeCall())))
 	f.expectCode(3, next.Sign(), ledger.SubmitAccepted)
 	f.minePending()
 	f.expectPaid(0, 1)
-	f.expectPaid(99, 0)
+	f.expectPaid(399, 0)
 	f.runTurns(1, 2, 3)
 	require.Equal(t, contracts.EncodeResumeCall(&batch.Transaction), f.pending[0].Data())
 	require.Equal(t, 1, f.minePending())
 	f.runTurns(1, 2, 3)
 	require.Equal(t, 1, f.minePending())
 	f.expectPaid(0, 2)
-	f.expectPaid(99, 1)
+	f.expectPaid(399, 1)
 }
 
 func TestWithdrawnSubstituteRemovesOnlyItsOwnWeight(t *testing.T) {
