@@ -84,7 +84,7 @@ var plantedBugs = []struct {
 	{"the unapplied tail is not adopted", replaceText("status.go", "if log.HasEntry(s.applied) {", "if s.config.ReplicaCount == 1 && log.HasEntry(s.applied) {"), outcomeSearch, lostBlock + "|no progress"},
 	{"one round of queries", replaceText("resume.go", `return wrapNotJoined(cause, fmt.Errorf("it asks the nodes to confirm block %d", proposed.chain.Head.Height))`, "open = proposed"), joinTests, "FAIL: TestProposalPassesOnly"},
 	{"a read does not wait for its entries", replaceText("reads.go", "read.commitIndex > appliedIndex", "false"), causeSearch, "stale read"},
-	{"a read omits what only a follower has committed", replaceText("acknowledgements.go", "message.Index = new(n.lastIndex)", ""), []string{"-run", "FollowersPublish"}, "stale read"},
+	{"a read omits what only a follower has committed", replaceText("acknowledgements.go", "message.Index = new(n.lastIndex)", ""), causeSearch, "stale read"},
 	{"half of the replicas commit", replaceText("acknowledgements.go", "Max-1-replicaCount/2]", "Max-replicaCount/2]"), lostBlockSearch, lostBlock},
 	{"reports have no nonce", replaceText("proposal.go", "report.Nonce != open.nonce", "false"), restoreSearch, "final block replaced"},
 	{"a timeout replaces the threshold", replaceText("proposal.go", "< progress.Threshold:", "< progress.Threshold && open.age < SeatTimeout:"), restoreSearch, "final block replaced"},
