@@ -46,10 +46,10 @@ type Network struct {
 	Genesis *protocol.Genesis
 	// Derivers is indexed like the nodes.
 	Derivers []*Deriver
+	Geth     devnet.Process
 
-	options     Options
-	geth        geth.Options
-	gethProcess devnet.Process
+	options Options
+	geth    geth.Options
 }
 
 // Deriver is one operator's deriver, and its latest process.
@@ -119,10 +119,10 @@ func (n *Network) startGeth(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if n.gethProcess, err = n.StartProcess("geth", n.JoinLedgerPath("geth.log"), geth.BuildCommand(n.geth)); err != nil {
+	if n.Geth, err = n.StartProcess("geth", n.JoinLedgerPath("geth.log"), geth.BuildCommand(n.geth)); err != nil {
 		return err
 	}
-	return n.gethProcess.WaitUntil(ctx, func(ctx context.Context) (err error) {
+	err = n.Geth.WaitUntil(ctx, func(ctx context.Context) (err error) {
 		if n.Chain == nil {
 			if n.Chain, err = geth.Connect(ctx, n.geth.SocketPath); err != nil {
 				return err
@@ -130,6 +130,10 @@ func (n *Network) startGeth(ctx context.Context) (err error) {
 		}
 		return geth.CheckPort(ctx, n.geth.Port)
 	})
+	if err != nil {
+		return err
+	}
+	return n.Chain.OpenBlockLog(ctx, n.JoinLedgerPath("blocks.jsonl"))
 }
 
 func (n *Network) loadFiles() error {
@@ -199,7 +203,7 @@ func (n *Network) BuildManifest() *devnet.Manifest {
 		CustodyAddress: ledger.Address(n.Deployment.Custody),
 		EVM: &devnet.ManifestEVM{
 			RPCURL: fmt.Sprint("http://127.0.0.1:", n.geth.Port), Custody: n.Deployment.Custody.Hex(), Coins: map[string]string{},
-			WalletKeyFile: n.JoinLedgerPath(walletKeyFileName), GethPID: n.gethProcess.GetPID(),
+			WalletKeyFile: n.JoinLedgerPath(walletKeyFileName), GethPID: n.Geth.GetPID(),
 		},
 	}
 	for _, coin := range n.Deployment.Coins {

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,6 +66,8 @@ type network struct {
 	*evmnet.Network
 	t    *testing.T
 	user *wallet.Wallet
+	// Close may be called again.
+	Close func() error
 }
 
 func startNetwork(t *testing.T, directory string) *network {
@@ -76,7 +79,7 @@ func startNetwork(t *testing.T, directory string) *network {
 		},
 	})
 	require.NoError(t, err)
-	n := &network{Network: started, t: t, user: started.NewWallet(evmnet.RoleUser, 0)}
+	n := &network{Network: started, t: t, user: started.NewWallet(evmnet.RoleUser, 0), Close: sync.OnceValue(started.Close)}
 	t.Cleanup(func() { require.NoError(t, n.Close()) })
 	return n
 }
@@ -326,5 +329,26 @@ func TestToolsThatNeedTheSimulatedLedgerRefuse(t *testing.T) {
 		body := require.Value(io.ReadAll(response.Body))
 		require.NoError(t, response.Body.Close())
 		require.ErrorContains(t, errors.New(string(body)), "is not available on an EVM chain")
+	}
+}
+
+func TestKilledGethLosesNoBlock(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	n := startNetwork(t, directory)
+	n.depositUSD(125 * usd)
+	n.stepUntil("the deposit is credited", func() bool { return n.getBalance(n.Nodes()[0].Client, n.user.Address, usdAsset) == "125.000000" })
+	for range 2 {
+		require.NoError(t, n.Chain.RemoveBlocks(t.Context(), 1))
+		for range 2 * ledger.FinalityDepth {
+			require.NoError(t, n.Chain.ProduceBlock(t.Context()))
+		}
+		n.stepBlock()
+		expected := n.getHeadRef()
+		n.Geth.Kill()
+		require.NoError(t, n.Close())
+		n = startNetwork(t, directory)
+		require.Equal(t, expected, n.getHeadRef())
+		n.stepBlock()
 	}
 }

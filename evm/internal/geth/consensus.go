@@ -3,6 +3,7 @@ package geth
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math/big"
 	"time"
@@ -24,9 +25,11 @@ type Consensus struct {
 	// FinalityLag is the number of descendants with which a new block finalizes its ancestor.
 	FinalityLag     uint64
 	head, finalized *types.Header
+	// logPath is empty until OpenBlockLog.
+	logPath string
 }
 
-// Connect continues the chain of the geth process at socketPath.
+// Connect continues the chain of the geth process at socketPath. A chain that must survive a restart also needs OpenBlockLog.
 func Connect(ctx context.Context, socketPath string) (*Consensus, error) {
 	connection, err := rpc.DialIPC(ctx, socketPath)
 	if err != nil {
@@ -44,11 +47,9 @@ func (c *Consensus) loadForkChoice(ctx context.Context) (err error) {
 	if c.head, err = c.HeaderByNumber(ctx, nil); err != nil {
 		return err
 	}
-	c.finalized = c.head
-	if c.head.Number.Sign() > 0 {
-		if c.finalized, err = c.HeaderByNumber(ctx, big.NewInt(int64(rpc.FinalizedBlockNumber))); err != nil {
-			return err
-		}
+	// geth may have lost its finalized tag. The block log or the next block sets it again.
+	if c.finalized, err = c.HeaderByNumber(ctx, new(big.Int)); err != nil {
+		return err
 	}
 	return c.updateForkChoice(ctx)
 }
@@ -92,26 +93,37 @@ func (c *Consensus) appendBlock(ctx context.Context, transactions *[]hexutil.Byt
 	if err := c.Client.Client().CallContext(ctx, &envelope, "testing_buildBlockV1", c.head.Hash(), attributes, transactions, nil); err != nil {
 		return fmt.Errorf("build a child of block %d: %w", c.head.Number, err)
 	}
-	requests := make([]hexutil.Bytes, len(envelope.Requests))
-	for index, request := range envelope.Requests {
-		requests[index] = request
+	record := &blockRecord{Payload: envelope.ExecutionPayload, Requests: []hexutil.Bytes{}, FinalizedHash: c.finalized.Hash()}
+	for _, request := range envelope.Requests {
+		record.Requests = append(record.Requests, request)
 	}
-	var status engine.PayloadStatusV1
-	err := c.Client.Client().CallContext(ctx, &status, "engine_newPayloadV4", envelope.ExecutionPayload, []common.Hash{}, common.Hash{}, requests)
-	if err != nil {
-		return fmt.Errorf("import a child of block %d: %w", c.head.Number, err)
-	}
-	head, err := c.HeaderByHash(ctx, envelope.ExecutionPayload.BlockHash)
-	if err != nil {
-		return fmt.Errorf("load block %d with status %s: %w", envelope.ExecutionPayload.Number, status.Status, err)
-	}
-	finalized := c.finalized
-	if number := head.Number.Uint64(); c.FinalityLag == 0 {
-		finalized = head
-	} else if number > finalized.Number.Uint64()+c.FinalityLag {
-		if finalized, err = c.HeaderByNumber(ctx, new(big.Int).SetUint64(number-c.FinalityLag)); err != nil {
+	if number := record.Payload.Number; c.FinalityLag == 0 {
+		record.FinalizedHash = record.Payload.BlockHash
+	} else if number > c.finalized.Number.Uint64()+c.FinalityLag {
+		finalized, err := c.HeaderByNumber(ctx, new(big.Int).SetUint64(number-c.FinalityLag))
+		if err != nil {
 			return err
 		}
+		record.FinalizedHash = finalized.Hash()
+	}
+	if c.logPath != "" {
+		if err := appendRecord(c.logPath, record); err != nil {
+			return err
+		}
+	}
+	return c.importBlock(ctx, record)
+}
+
+// importBlock makes the block of record the head.
+func (c *Consensus) importBlock(ctx context.Context, record *blockRecord) error {
+	var status engine.PayloadStatusV1
+	if err := c.Client.Client().CallContext(ctx, &status, "engine_newPayloadV4", record.Payload, []common.Hash{}, common.Hash{}, record.Requests); err != nil {
+		return fmt.Errorf("import block %d: %w", record.Payload.Number, err)
+	}
+	head, headErr := c.HeaderByHash(ctx, record.Payload.BlockHash)
+	finalized, finalizedErr := c.HeaderByHash(ctx, record.FinalizedHash)
+	if err := errors.Join(headErr, finalizedErr); err != nil {
+		return fmt.Errorf("load block %d with status %s: %w", record.Payload.Number, status.Status, err)
 	}
 	c.head, c.finalized = head, finalized
 	return c.updateForkChoice(ctx)

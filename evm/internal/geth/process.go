@@ -76,7 +76,7 @@ func BuildCommand(options Options) *exec.Cmd {
 	command := exec.Command(options.Executable,
 		"--config", filepath.Join(options.Directory, configFileName), "--datadir", options.Directory,
 		"--networkid", strconv.Itoa(ChainNumber), "--syncmode", "full", "--cache", "256",
-		// An archive writes the state of every block, so a killed process loses no finalized block.
+		// An archive writes the state of every block, so a killed process has the state of each block that it still has.
 		"--gcmode", "archive", "--state.scheme", "hash", "--history.logs.disable",
 		"--nodiscover", "--maxpeers", "0", "--nat", "none",
 		"--ipcpath", options.SocketPath, "--authrpc.addr", "127.0.0.1", "--authrpc.port", "0",
