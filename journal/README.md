@@ -100,6 +100,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [ledger-fast-blocks.md](ledger-fast-blocks.md): failover, leader placement and admission with 250 ms blocks
 - [ledger-restore.md](ledger-restore.md): rebuilding a replica from a mirror
 - [block-time.md](block-time.md): bounding block time by the signers' clocks
+- [evm-contract.md](evm-contract.md): the custody contract, secp256k1 keys and gas
+- [evm-deriver.md](evm-deriver.md): deriving blocks from an EVM chain, the relay, and what remains
 - [header-upgrade.md](header-upgrade.md): switching a running ledger to header version 2
 
 ## Verification
