@@ -14,6 +14,9 @@ import (
 const (
 	// starvedRequestsPerSecondMax is what all clients together get from a starved node, besides its status and probes.
 	starvedRequestsPerSecondMax = 10
+	// electionDurationMax is the shortest silence of the ledger that makes a node stale. Every node sees an election, so a client that
+	// left its node during one would only try the others, possibly in the lost region, and then stay with a more distant one.
+	electionDurationMax = 3 * time.Second
 )
 
 func (s *Server) getNodeStatus() NodeStatus {
@@ -37,13 +40,13 @@ func (s *Server) getBlockInterval() time.Duration {
 // getSilenceMax returns the time without a block after which the clients of the trader stream should try another node.
 func (s *Server) getSilenceMax() time.Duration {
 	const silentBlockCount = 3
-	return silentBlockCount * max(s.getBlockInterval(), time.Duration(s.options.Genesis.Profile().IntervalMs())*time.Millisecond)
+	interval := max(s.getBlockInterval(), time.Duration(s.options.Genesis.Profile().IntervalMs())*time.Millisecond)
+	return max(silentBlockCount*interval, electionDurationMax)
 }
 
 // isLedgerSilent reports whether the node's transactions have had no answer for longer than an election of the ledger's leader.
 func (s *Server) isLedgerSilent() bool {
-	const electionDurationMax = 3 * time.Second
-	return s.gateway.Forwarder.GetLedgerSilence() > min(electionDurationMax, s.getSilenceMax())
+	return s.gateway.Forwarder.GetLedgerSilence() > electionDurationMax
 }
 
 // confirmHeights ends the staleness that follows each pause. Only a query made after the pause shows the

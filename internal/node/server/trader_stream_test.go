@@ -276,7 +276,7 @@ func TestWithdrawalAndRefusalAreStreamedAsJSON(t *testing.T) {
 
 func TestHeartbeatReportsAGatewayWithoutBlocks(t *testing.T) {
 	for profile, expected := range map[ledger.Profile][2]time.Duration{
-		ledger.ProfileStandard: {1875 * time.Millisecond, 9025 * time.Millisecond}, ledger.ProfileFast: {375 * time.Millisecond, 775 * time.Millisecond},
+		ledger.ProfileStandard: {1875 * time.Millisecond, 9025 * time.Millisecond}, ledger.ProfileFast: {375 * time.Millisecond, 3025 * time.Millisecond},
 	} {
 		runWithProfile(t, profile, func(t *testing.T, n *steppedNode) {
 			n.publishSigned()
