@@ -35,10 +35,10 @@ const (
 
 	// gapLengthMax is the longest gap that the ledger lets a sender fill.
 	gapLengthMax = 1<<16 - 1
-	// A node may keep a transaction out of inclusionBlocksMin blocks, and out of as many as come within inclusionTimeMin, which
+	// A node may keep a transaction out of inclusionBlocksMin blocks, and out of as many as come within inclusionTimeFloor, which
 	// exceeds the round trips to the ledger.
 	inclusionBlocksMin = 3
-	inclusionTimeMin   = 1500 * time.Millisecond
+	inclusionTimeFloor = 1500 * time.Millisecond
 )
 
 // Ledger is what a Sender needs from the base ledger. A *ledgerhttp.Client implements it directly,
@@ -139,7 +139,7 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 		GetResponseTime: func(node int) time.Duration { return s.getLink(node).GetResponseTime() },
 	}
 	if info.BlockIntervalMs != 0 {
-		config.InclusionBlocksMax = max(inclusionBlocksMin, uint64(inclusionTimeMin/blockInterval))
+		config.InclusionBlocksMax = max(inclusionBlocksMin, uint64(inclusionTimeFloor/blockInterval))
 	}
 	// The sender of a funding transfer that a fork has dropped needs the time to resubmit it.
 	s.droppedBlockCount = 2 * config.InclusionBlocksMax
