@@ -113,7 +113,7 @@ func formatStatus(status string, reason *api.Reason) string {
 
 func printCoverage(output io.Writer, coverage *api.Coverage) {
 	if coverage != nil && !coverage.Complete {
-		fmt.Fprintln(output, "This node lacks part of the history, so records may be missing.")
+		fmt.Fprintln(output, "This node is backfilling or does not keep part of the history, so records may be missing.")
 	}
 }
 

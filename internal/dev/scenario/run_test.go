@@ -154,7 +154,7 @@ func TestInvalidInputStartsNothing(t *testing.T) {
 		"neither a file nor a built-in scenario": {"stedy"},
 		"--blocks does not apply":                {"refund-storm", "--blocks", "5"},
 		"nodes is 2, expected 4 to 100":          {"quorum-loss", "--nodes", "2"},
-		"block interval is 0s":                   {"steady", "--block-interval", "0s"},
+		"expected at least 1ms":                  {"steady", "--block-interval", "0s"},
 	} {
 		directory := filepath.Join(t.TempDir(), "run")
 		var stdout, stderr strings.Builder

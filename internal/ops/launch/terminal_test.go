@@ -201,7 +201,7 @@ func (term *terminal) followPage(name string) {
 }
 
 // activationDelayPattern matches the voting periods of hours, whose blocks a test cannot produce.
-var activationDelayPattern = regexp.MustCompile(`--activation-in \d+`)
+var activationDelayPattern = regexp.MustCompile(`--activation-in \w+`)
 
 func (term *terminal) loadKey(path string) *ledger.PrivateKey {
 	return require.Value(keyfile.Load(filepath.Join(term.directory, path)))
