@@ -23,7 +23,7 @@ A genesis may go down to the block counts that are the minimums in `standard`, b
 My first plan was to scale each constant. Four rules had no constant to scale, because they meant 3 s by "one block". I found them by reading, not in a run.
 
 - **Shortfall.** Any missed block counted. Without one region every batch can take two blocks, so a shortfall would never end, and the first partial set of posts would
-  suspend the distant signers. It now starts once a batch has been missed for 2 s, and suspends after 6 s (`TestBatchesThatEachMissAFewBlocksSuspendNobody`).
+  suspend the distant signers. It now ends when a batch executes within 2 s, and suspends after 6 s (`TestBatchesThatEachMissAFewBlocksSuspendNobody`).
   The cost is that a threshold which is steadily less than 2 s late is never suspended.
 - **Lag.** An election needs a threshold that lags no more than the present one. In 250 ms units distance is lag, so a leave or a return could wait for ever.
   Lags are compared in units of 3 s (`TestLagWithinARoundTripBlocksNoLeave`).
@@ -54,8 +54,15 @@ rule that says "the next block", like the four above. `TestPeriodsLastEquallyLon
 Scenarios about periods run in `fast` with each block stretched to twelve, under the default parameters. Running their own heights with shortened parameters would have been quicker, and would have
 tested no conversion.
 
-## Open
+## Independent test
 
-`slow-30` fails in `fast`, with 10 nodes. Signers that need 1.5 intervals a block are replaced after 26 s, and the scenario allows 21. Payouts take at most 7 s meanwhile.
-I guessed that the shortfall began too late, and lowered its start from 3 s to 2 s. That did not help this scenario: its batches are 3 s apart, and each young batch resets the count.
-Keeping the count while a young batch is missed is untried.
+`slow-30` failed in `fast`, with 10 nodes: signers that need 1.5 intervals a block were replaced after 26 s, where the scenario allows 21. The first rule counted a block only
+once its oldest batch was 2 s old, so each next batch reset the count. Lowering that age from 3 s had not helped.
+
+| Option | Suspension is sealed after | Judgement |
+|---|---|---|
+| Count only blocks whose batch is 2 s old | 72 blocks, in `TestShortfallContinuesWhileTheNextBatchIsYoung` | The defect. |
+| Keep that count while a young batch is missed | 56 blocks, by computation | Not built. The scenario needs 55. Where every block misses some batch, brief delays would add up for ever. |
+| Count every missed block, and reset at a punctual batch | 48 blocks | Chosen. `standard` has no such batch, so it is unchanged. `TestPunctualBatchEndsAShortfall` covers the brief delays. |
+
+The scenario then passed in one run. It fails while other work shares the cores, because the blocks then take so long that the slow nodes keep up.

@@ -59,7 +59,11 @@ func (r *Registry) RecordSettlement(executed, outstanding []*payout.Batch) {
 		}
 	}
 	if len(executed) > 0 {
-		r.dropPostsThrough(executed[len(executed)-1].Transaction.Sequence)
+		newest := &executed[len(executed)-1].Transaction
+		r.dropPostsThrough(newest.Sequence)
+		if r.height-newest.Anchor.Height < r.profile.CountBlocks(lateBatchMs) { // Never in the standard profile.
+			r.shortfallBlocks = 0
+		}
 	}
 	// Other senders' transfers do not reduce the room: custody has priority, and anyone can send them.
 	if len(outstanding) == 0 || r.paidCount+len(outstanding[0].Payouts) > ledger.TransfersPerBlockMax {

@@ -121,3 +121,52 @@ func TestConfirmationIsDueAtOnceAndThenEveryThreeSeconds(t *testing.T) {
 		require.Equal(t, []uint64{0, 3_000, 6_000}, timesMs)
 	}
 }
+
+// runDelayedBatches seals a batch every spacingBlocks for blockCount blocks, and executes each after getDelayBlocks of its
+// offset from the first block. All signers but three post at once. It returns the offset of the first suspension, or blockCount.
+func (n *network) runDelayedBatches(blockCount, spacingBlocks uint64, getDelayBlocks func(offset uint64) uint64) uint64 {
+	firstHeight := n.height
+	for offset := range blockCount {
+		if offset%spacingBlocks == 0 {
+			batch := n.sealUnpaidBatch(1)
+			batch.Transaction.Sequence = offset / spacingBlocks
+			n.postSignatures(n.nodes[3:], batch)
+		} else {
+			n.advanceBlocks(1)
+		}
+		if n.hasSuspendedSigner() {
+			return offset
+		}
+		executedCount := 0
+		for _, batch := range n.unpaid {
+			if sealHeight := batch.Transaction.Anchor.Height; n.height < sealHeight+getDelayBlocks(sealHeight-firstHeight) {
+				break
+			}
+			executedCount++
+		}
+		if executedCount > 0 {
+			n.RecordSettlement(n.unpaid[:executedCount], n.unpaid[executedCount:])
+			n.unpaid = n.unpaid[executedCount:]
+		}
+	}
+	return blockCount
+}
+
+// Signers that need 1.5 intervals a block are late without interruption from block 25, but execute a batch every 18 blocks.
+func TestShortfallContinuesWhileTheNextBatchIsYoung(t *testing.T) {
+	t.Parallel()
+	n := newProfileNetwork(t, ledger.ProfileFast, repeatBond(10, testBond), nil)
+	require.Equal(t, 48, n.runDelayedBatches(100, 12, func(offset uint64) uint64 { return offset/2 + 1 }))
+}
+
+// Every block misses a batch, and a delay of 3 s recurs every 10 s.
+func TestPunctualBatchEndsAShortfall(t *testing.T) {
+	t.Parallel()
+	n := newProfileNetwork(t, ledger.ProfileFast, repeatBond(10, testBond), nil)
+	require.Equal(t, 200, n.runDelayedBatches(200, 1, func(offset uint64) uint64 {
+		if offset%40 == 30 {
+			return 12
+		}
+		return 2
+	}))
+}

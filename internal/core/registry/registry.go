@@ -59,7 +59,7 @@ type Registry struct {
 	// missedBlocks counts the consecutive blocks that had room for the oldest batch and did not execute it.
 	missedBlocks uint64
 	// shortfallBlocks counts the consecutive blocks that missed a batch whose posts were below the threshold.
-	// A block without room for the oldest batch leaves it unchanged.
+	// A block without room for the oldest batch leaves it unchanged, and a punctual batch resets it.
 	shortfallBlocks uint64
 	// minPayoutRunLength is payout.SealRequest.MinPayoutRunLength, up to payout.PayoutRunLengthMax.
 	minPayoutRunLength uint64

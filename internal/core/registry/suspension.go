@@ -12,10 +12,9 @@ import (
 const (
 	// postDeadlineMs is the time from a batch's block until its posts are late.
 	postDeadlineMs = 3 * ledger.SecondMs
-	// shortfallAgeMs is how long blocks must miss a batch before they count as a shortfall. Distant signers may need
-	// several short blocks for every batch.
-	shortfallAgeMs = 2 * ledger.SecondMs
-	// suspensionDelayMs is the least time from a batch's block to a suspension. A brief network delay suspends nobody.
+	// A batch that executes within lateBatchMs of its block is punctual. Distant signers may need several short blocks for every batch.
+	lateBatchMs = 2 * ledger.SecondMs
+	// suspensionDelayMs is the least duration of a shortfall before a suspension. A brief network delay suspends nobody.
 	suspensionDelayMs = 6 * ledger.SecondMs
 	// outstandingRotationsMax bounds the suspensions that queue behind one another.
 	outstandingRotationsMax = 16
@@ -88,7 +87,7 @@ func (r *Registry) suspendLateSigners() *Set {
 // slow signer's late post does not make the suspension too small. If those are too few, as after
 // congestion, it relies on all posts.
 func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bool) {
-	if r.profile.CountBlocks(shortfallAgeMs)+r.shortfallBlocks <= r.profile.CountBlocks(suspensionDelayMs) || !r.hasShortfall() {
+	if r.shortfallBlocks < r.profile.CountBlocks(suspensionDelayMs) || r.missedBlocks < r.profile.CountBlocks(lateBatchMs) || !r.hasShortfall() {
 		return nil, false
 	}
 	deadlineHeight := r.outstanding[0].Transaction.Anchor.Height + r.profile.CountBlocks(postDeadlineMs)
@@ -99,7 +98,7 @@ func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bo
 	return r.planSuspension(r.newPostClassifier(r.height), coversThreshold)
 }
 
-// updateSettlementCounters continues a shortfall across batches, because signers that are only a little slow
+// updateSettlementCounters continues a shortfall across late batches, because signers that are only a little slow
 // complete the first batch before it misses a second block. It also continues across a block that had no room for
 // the next batch, or a queue of full batches would hide slow signers.
 func (r *Registry) updateSettlementCounters() {
@@ -132,7 +131,7 @@ func (r *Registry) listSettlementCounters() []*uint64 {
 	return counters
 }
 
-// hasShortfall reports whether blocks have missed a batch for shortfallAgeMs, and its posts are below the threshold.
+// hasShortfall reports whether the block has missed a batch whose posts are below the threshold.
 func (r *Registry) hasShortfall() bool {
 	var weight uint64
 	for _, operator := range r.operators {
@@ -140,7 +139,7 @@ func (r *Registry) hasShortfall() bool {
 			weight += r.active.GetKeyWeight(operator.Owner)
 		}
 	}
-	return r.missedBlocks >= r.profile.CountBlocks(shortfallAgeMs) && weight < r.active.Authority.Threshold
+	return r.missedBlocks > 0 && weight < r.active.Authority.Threshold
 }
 
 func (r *Registry) newPostClassifier(deadlineHeight uint64) func(*Operator) timeliness {
