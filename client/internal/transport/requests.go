@@ -55,6 +55,8 @@ type requestLink struct {
 	lacksCredit  bool
 	// isFailing is set if a request has ended without an answer, and none has had one since. One transaction then tests the node.
 	isFailing bool
+	// unreportedCount is the number of failed transactions of which the handler has not yet heard. They still use credit.
+	unreportedCount int
 }
 
 type request struct {
@@ -85,7 +87,7 @@ func (l *requestLink) GetResponseTime() time.Duration {
 func (l *requestLink) HasCredit() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	unansweredCount := len(l.queue)
+	unansweredCount := len(l.queue) + l.unreportedCount
 	for open := range l.requests {
 		if !open.isAnswered {
 			unansweredCount += open.followedCount
@@ -248,9 +250,13 @@ func (l *requestLink) reportFailure(ended *request, err error) {
 			l.release(transaction.ID)
 		}
 	}
+	l.unreportedCount += len(ids)
 	l.mutex.Unlock()
 	if len(ids) > 0 && l.lifetime.Err() == nil {
 		l.handler.HandleFailure(ids, err)
+		l.mutex.Lock()
+		l.unreportedCount -= len(ids)
+		l.mutex.Unlock()
 		l.handler.HandleCredit()
 	}
 }
