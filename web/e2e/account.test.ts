@@ -193,6 +193,7 @@ test("midnight separates dates and statements, and a trade leaves the statistics
   const maker = devnet.createClient(devnet.deriveTraderKey(0));
   const tradeAt = async (timestampMs: number, amount: string, price: string): Promise<void> => {
     await devnet.produceBlock(timestampMs);
+    await devnet.produceBlocks(7); // No order trades in the blocks after a halt.
     await devnet.stepUntilSettled(maker.createOrder("ORE/COIN", "limit", "sell", amount, price));
     await devnet.stepUntilSettled(
       client.createOrder("ORE/COIN", "limit", "buy", amount, price).then(() => client.waitUntilFinal()),
