@@ -50,10 +50,14 @@ func TestReconnectedPeerIsSentItsSharesAndAttestationsAgainUnderEitherKey(t *tes
 	n.replaceKey(collector, newKeyIndex)
 	n.applyBlock()
 	n.runAt(1_500)
+	expectedSequences := n.listCollectedSequences(collector)
+	if len(expectedSequences) == 0 {
+		t.Fatalf("signer %d collects no outstanding batch, expected at least one", collector)
+	}
 	for _, keyIndex := range []int{newKeyIndex, collector, collector} {
 		n.HandlePeerConnect(getSignerKey(keyIndex))
 		before, content := n.GetCounters(), n.takeContent(keyIndex)
-		require.Equal(t, n.listCollectedSequences(collector), listSequences(content.Shares))
+		require.Equal(t, expectedSequences, listSequences(content.Shares))
 		require.Equal(t, 1, len(content.Attestations))
 		require.Equal(t, before.MessagesSent+1, n.GetCounters().MessagesSent)
 		require.Equal(t, before.BytesSent+uint64(len(content.Encode())), n.GetCounters().BytesSent)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -51,19 +52,40 @@ func newForwarder(local *replica, leaderRoutes http.Handler, admit *admission) *
 	}
 }
 
-// requireLeadership serves a request only for as long as the Leadership lasts. So the clients of a replica that is
-// cut off leave it, and the end of every block stream tells the submitters that the mempool may be lost.
-func (f *forwarder) requireLeadership(next http.Handler) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		leadership, err := f.replica.group.WaitForLeadership(request.Context())
-		if err != nil {
-			httpapi.WriteError(writer, httpapi.WithStatus(err, http.StatusServiceUnavailable))
-			return
-		}
+// serveFromChain serves a confirmed read only for as long as the Leadership lasts. So the clients of a replica that is
+// cut off leave it, and the end of every block stream tells the submitters that the mempool may be lost. Like serveAtLeader,
+// it repeats a confirmation that a change of leader interrupts.
+func (f *forwarder) serveFromChain(next http.Handler) http.HandlerFunc {
+	serveInLeadership := func(writer http.ResponseWriter, request *http.Request, leadership *replication.Leadership) error {
 		ctx, release := limitToLeadership(request.Context(), leadership)
 		defer release()
-		next.ServeHTTP(writer, request.WithContext(ctx))
+		request = request.WithContext(ctx)
+		err := f.replica.confirmRead(request)
+		if err == nil {
+			next.ServeHTTP(writer, request)
+		}
+		return err
 	}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		for deadline := f.computeRetryDeadline(); ; {
+			leadership, err := f.replica.group.WaitForLeadership(request.Context())
+			if err == nil {
+				err = serveInLeadership(writer, request, leadership)
+			}
+			if err == nil {
+				return
+			}
+			if !errors.Is(err, replication.ErrLeadershipEnded) || time.Now().After(deadline) {
+				httpapi.WriteError(writer, httpapi.WithStatus(err, http.StatusServiceUnavailable))
+				return
+			}
+		}
+	}
+}
+
+// computeRetryDeadline returns the time until which a request that arrives now may be repeated.
+func (f *forwarder) computeRetryDeadline() time.Time {
+	return time.Now().Add(f.replica.peers.ElectionWaitTimeout + leaderLossDelay)
 }
 
 // limitToLeadership returns a context that also ends with leadership.
@@ -87,7 +109,7 @@ func limitToLeadership(ctx context.Context, leadership *replication.Leadership) 
 func (f *forwarder) serveAtLeader(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body) // The guard has buffered it.
 	isIdempotent := request.Method == http.MethodGet || request.URL.Path == httpapi.SubmissionPath
-	for deadline := time.Now().Add(f.replica.peers.ElectionWaitTimeout + leaderLossDelay); ; {
+	for deadline := f.computeRetryDeadline(); ; {
 		leadership, err := f.replica.group.WaitForLeadership(request.Context())
 		if err != nil {
 			httpapi.WriteError(writer, httpapi.WithStatus(err, http.StatusServiceUnavailable))

@@ -180,6 +180,13 @@ func TestIsolatedLeaderPublishesNothingAndDiscardsItsBlock(t *testing.T) {
 	require.Equal(t, 0, custody.Sequences[0])
 }
 
+func TestReadThatALeaderChangeInterruptsIsRepeated(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	leader, followers := f.waitForRoles()
+	f.SetIsolated(leader, true)
+	require.Equal(t, "attached", string(require.Value(f.Servers[followers[0]].Client.GetAttachment(t.Context()))))
+}
+
 func TestMovedDirectoriesResumeTogetherButNeverAlone(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	f.waitForRoles()

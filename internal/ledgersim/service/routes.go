@@ -22,7 +22,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	leaderRoutes := p.newLeaderRoutes(queries, querySlots, admit)
 	leader := newForwarder(p.replica, p.replica.confirmReads(leaderRoutes), admit)
 	clientRoutes, chainRoutes := http.NewServeMux(), newChainRoutes(blocks, queries, querySlots)
-	serveFromChain := leader.requireLeadership(p.replica.confirmReads(chainRoutes))
+	serveFromChain := leader.serveFromChain(chainRoutes)
 
 	dispatcher := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch _, pattern := leaderRoutes.Handler(request); {
