@@ -1,7 +1,9 @@
 package dense
 
 import (
+	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 )
@@ -10,13 +12,20 @@ import (
 // cover 0 to count, and returns when all calls have. A small count uses no other goroutine.
 //
 // Workers take ranges from a shared counter, so a core that is busy elsewhere delays nothing.
+// If a call panics, ProcessInParallel panics after the others have returned, so its caller can recover and unlock.
 func ProcessInParallel(count, rangeLength int, process func(first, end int)) {
 	if count <= rangeLength {
 		process(0, count)
 		return
 	}
 	var takenCount atomic.Int64
+	var firstPanic atomic.Pointer[string]
 	processRanges := func() {
+		defer func() {
+			if value := recover(); value != nil {
+				firstPanic.CompareAndSwap(nil, new(fmt.Sprintf("%v\n%s", value, debug.Stack())))
+			}
+		}()
 		for {
 			first := int(takenCount.Add(int64(rangeLength))) - rangeLength
 			if first >= count {
@@ -31,6 +40,9 @@ func ProcessInParallel(count, rangeLength int, process func(first, end int)) {
 	}
 	processRanges()
 	workers.Wait()
+	if message := firstPanic.Load(); message != nil {
+		panic(*message)
+	}
 }
 
 // parallelRecordCountMin records take longer to process than another core takes to wake.
