@@ -57,7 +57,7 @@ func (b *Book) runBatch(work batch, otherTasks ...func()) {
 }
 
 func (b *Book) runLevelPass(work *batch) {
-	b.levels.deferLadderUpdates(work.count)
+	const flushedCountMin = 1024
 	dense.ProcessInStages(0, work.count,
 		func(step int) {
 			entry := work.getEntry(step)
@@ -75,7 +75,9 @@ func (b *Book) runLevelPass(work *batch) {
 			}
 		},
 		func(step int) { b.updateLevels(work.getEntry(step), work.isUndo) })
-	b.levels.updateLadders()
+	if work.count >= flushedCountMin { // The other passes run meanwhile.
+		b.levels.flushLadders()
+	}
 }
 
 func (b *Book) runAccountPass(work *batch) {

@@ -9,7 +9,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// Book holds the resting orders of all markets. Methods that do not modify it may run concurrently, unless they say otherwise.
+// Book holds the resting orders of all markets. After FinishModifications, methods that do not modify it may run
+// concurrently, unless they say otherwise.
 type Book struct {
 	nodes     dense.Array[node]
 	allocator slotAllocator

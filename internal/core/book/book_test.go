@@ -208,7 +208,7 @@ func TestEmptyLevelIsReusedUnlessItWasFilledAgain(t *testing.T) {
 	for _, price := range []uint64{1, 1, 2, 3, 3, 4} {
 		b.Remove(b.FindBest(0, protocol.Buy))
 		insertBid(price)
-		b.FreeEmptyLevels()
+		b.FinishModifications()
 		require.Equal(t, []Level{{Price: price, Quantity: 1, OrderCount: 1}}, b.GetDepth(0, protocol.Buy, 2))
 		require.Equal(t, 1, b.levels.levels.Len()-len(b.levels.freeIDs))
 	}

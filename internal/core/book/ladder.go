@@ -134,13 +134,18 @@ func (l *ladder) toggle(rank uint64, id levelID) {
 	}
 }
 
-// toggleAll is toggle for the rank in Minor and the id in Value of each of sorted. For many, it rebuilds the pages in one pass.
+// toggleEach is toggle for the rank in Minor and the id in Value of each of entries.
+func (l *ladder) toggleEach(entries []dense.SortEntry) {
+	for index := range entries {
+		l.toggle(entries[index].Minor, levelID(entries[index].Value))
+	}
+}
+
+// toggleAll is toggleEach for entries in ascending order. For many, it rebuilds the pages in one pass.
 func (l *ladder) toggleAll(sorted []dense.SortEntry) {
-	const togglesPerPageMin = 4
+	const togglesPerPageMin = 16
 	if len(sorted) <= togglesPerPageMin*len(l.pages) {
-		for _, entry := range sorted {
-			l.toggle(entry.Minor, levelID(entry.Value))
-		}
+		l.toggleEach(sorted)
 		return
 	}
 	var merged ladder

@@ -41,18 +41,16 @@ type levelTable struct {
 	freeIDs []levelID
 	idByKey dense.Index[levelKey]
 	// ladders maps computeRank(price) to the level, for each market and side.
-	ladders [][2]ladder
+	ladders [][2]deferredLadder
 	// bidValues sums price times remainder over the bids of each market.
 	bidValues [protocol.MarketsMax]wideSum
 	// emptiedIDs lists the levels whose wasEmptied is set. Such a level leaves its ladder at once, but keeps its id
-	// until FreeEmptyLevels, which can prefetch the index entries. A level that is filled again by then keeps its entry.
+	// until FinishModifications, which can prefetch the index entries. A level that is filled again by then keeps its entry.
 	emptiedIDs []levelID
-	// toggles, unless it is nil, collects the levels that must enter or leave a ladder, until updateLadders.
-	toggles []dense.SortEntry
 }
 
 func newLevelTable(marketCount int) *levelTable {
-	table := &levelTable{ladders: make([][2]ladder, marketCount)}
+	table := &levelTable{ladders: make([][2]deferredLadder, marketCount)}
 	table.idByKey = dense.NewIndex(func(id uint32) levelKey { return table.get(levelID(id)).levelKey })
 	return table
 }
@@ -112,37 +110,24 @@ func (t *levelTable) markEmptied(id levelID, order *Order) {
 }
 
 func (t *levelTable) toggleInLadder(id levelID, order *Order) {
-	rank := computeRank(order.Side, order.Price)
-	if t.toggles == nil {
-		t.ladders[order.Market][order.Side].toggle(rank, id)
-	} else {
-		t.toggles = append(t.toggles, dense.SortEntry{Major: 2*uint64(order.Market) + uint64(order.Side), Minor: rank, Value: uint32(id)})
+	t.ladders[order.Market][order.Side].toggle(computeRank(order.Side, order.Price), id)
+}
+
+func (t *levelTable) flushLadders() {
+	for market := range t.ladders {
+		t.ladders[market][protocol.Buy].flush()
+		t.ladders[market][protocol.Sell].flush()
 	}
 }
 
-// deferLadderUpdates precedes count modifications. The ladders are outdated from then until updateLadders.
-func (t *levelTable) deferLadderUpdates(count int) {
-	const deferredCountMin = 256
-	if count >= deferredCountMin {
-		t.toggles = make([]dense.SortEntry, 0, count)
-	}
-}
-
-func (t *levelTable) updateLadders() {
-	dense.SortEntries(t.toggles)
-	for _, toggles := range dense.SplitByMajor(t.toggles) {
-		t.ladders[toggles[0].Major/2][toggles[0].Major%2].toggleAll(toggles)
-	}
-	t.toggles = nil
-}
-
-// CountEmptyLevels returns the number of levels that FreeEmptyLevels would visit.
+// CountEmptyLevels returns the number of levels that FinishModifications would visit.
 func (b *Book) CountEmptyLevels() int { return len(b.levels.emptiedIDs) }
 
-// FreeEmptyLevels makes the memory of the levels without orders available to new levels. No result depends on it, and it
-// may run concurrently with ComputeRoot.
-func (b *Book) FreeEmptyLevels() {
+// FinishModifications must follow any modification before queries run concurrently, because until then a query may update
+// a ladder. It also frees the levels without orders. No result depends on it, and it may run concurrently with ComputeRoot.
+func (b *Book) FinishModifications() {
 	table := b.levels
+	table.flushLadders()
 	for ids := range slices.Chunk(table.emptiedIDs, levelsPerPrefetch) {
 		table.prefetchLevels(ids)
 		for _, id := range ids {

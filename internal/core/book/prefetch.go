@@ -123,7 +123,7 @@ func (b *Book) PrefetchAccountLists(account AccountID) { b.accounts.lists.Prefet
 // AppendBest appends the orders of one side in priority order, until slots is full or has PrefetchCountMax more.
 func (b *Book) AppendBest(slots []Slot, market protocol.MarketID, side protocol.Side) []Slot {
 	countMax := min(PrefetchCountMax, cap(slots)-len(slots))
-	ids := b.levels.ladders[market][side].appendFirst(make([]levelID, 0, PrefetchCountMax), countMax)
+	ids := b.levels.ladders[market][side].flush().appendFirst(make([]levelID, 0, PrefetchCountMax), countMax)
 	for _, id := range ids {
 		dense.Prefetch(b.levels.get(id))
 	}
@@ -153,7 +153,7 @@ func (b *Book) prefetchNewest(ids []levelID) {
 	}
 }
 
-// prefetchLevels loads what FreeEmptyLevels reads for each of ids.
+// prefetchLevels loads what FinishModifications reads for each of ids.
 func (t *levelTable) prefetchLevels(ids []levelID) {
 	for _, id := range ids {
 		dense.Prefetch(t.get(id))

@@ -25,7 +25,7 @@ func (b *Book) FindBest(market protocol.MarketID, side protocol.Side) Slot {
 
 // FindWorst returns the newest order at the worst price of one side of a market, or NoSlot.
 func (b *Book) FindWorst(market protocol.MarketID, side protocol.Side) Slot {
-	return b.findNewestOfLast(b.levels.ladders[market][side].listBelow(math.MaxUint64))
+	return b.findNewestOfLast(b.levels.ladders[market][side].flush().listBelow(math.MaxUint64))
 }
 
 // FindNextBetter returns the order that trades immediately before the one in slot, or NoSlot.
@@ -34,7 +34,7 @@ func (b *Book) FindNextBetter(slot Slot) Slot {
 	if node.inLevel.older != NoSlot {
 		return node.inLevel.older
 	}
-	ids := b.levels.ladders[node.Market][node.Side].listBelow(computeRank(node.Side, node.Price))
+	ids := b.levels.ladders[node.Market][node.Side].flush().listBelow(computeRank(node.Side, node.Price))
 	if len(ids)%levelsPerPrefetch == 0 { // Callers usually continue to the better levels.
 		b.prefetchNewest(ids[max(0, len(ids)-levelsPerPrefetch):])
 	}
@@ -58,7 +58,7 @@ func (b *Book) AppendNextBetter(slots []Slot, slot Slot) []Slot {
 			continue
 		}
 		if len(ids) == 0 {
-			ids = b.levels.ladders[node.Market][node.Side].listBelow(computeRank(node.Side, node.Price))
+			ids = b.levels.ladders[node.Market][node.Side].flush().listBelow(computeRank(node.Side, node.Price))
 			ids = ids[max(0, len(ids)-PrefetchCountMax):]
 			b.prefetchNewest(ids)
 		}
@@ -79,7 +79,7 @@ func (b *Book) SumBidValues(market protocol.MarketID, tokenScale uint64) uint64 
 // must not be modified meanwhile.
 func (b *Book) ScanByPriority(market protocol.MarketID, side protocol.Side) iter.Seq[*Order] {
 	return func(yield func(*Order) bool) {
-		for id := range b.levels.ladders[market][side].all() {
+		for id := range b.levels.ladders[market][side].flush().all() {
 			for slot := b.levels.get(id).oldest; slot != NoSlot; slot = b.getNode(slot).inLevel.newer {
 				if !yield(b.Get(slot)) {
 					return
@@ -91,7 +91,7 @@ func (b *Book) ScanByPriority(market protocol.MarketID, side protocol.Side) iter
 
 // GetDepth returns the best levelCountMax levels of one side of a market, best first.
 func (b *Book) GetDepth(market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
-	ladder := &b.levels.ladders[market][side]
+	ladder := b.levels.ladders[market][side].flush()
 	depth := make([]Level, 0, max(0, min(levelCountMax, len(ladder.pages)*ladderPageLength)))
 	for id := range ladder.all() {
 		if len(depth) >= levelCountMax {

@@ -33,7 +33,7 @@ func (b *Book) FindFillingOrder(taker *Order, visitedCountMax int) (slot Slot, u
 	cache := &b.priorityCaches[taker.Market][side]
 	if !cache.isComplete && len(cache.entries) < visitedCountMax {
 		*cache = priorityCache{entries: cache.entries[:0], lengthMax: visitedCountMax + priorityCacheSpareCount}
-		b.fillPriorityCache(cache, &b.levels.ladders[taker.Market][side])
+		b.fillPriorityCache(cache, b.levels.ladders[taker.Market][side].flush())
 	}
 	visitedCount = sort.Search(min(len(cache.entries), visitedCountMax), func(index int) bool {
 		return computeRank(side, b.Get(cache.entries[index].slot).Price) > computeRank(side, taker.Price)

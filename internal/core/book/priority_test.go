@@ -40,7 +40,7 @@ func TestEmptiedLevelsDoNotAccumulate(t *testing.T) {
 	for price := range uint64(100) {
 		b.Insert(&Order{Sequence: 1, Price: price + 1, Remaining: 1})
 		b.Remove(1)
-		b.FreeEmptyLevels()
+		b.FinishModifications()
 	}
 	require.Equal(t, 1, b.levels.levels.Len())
 }

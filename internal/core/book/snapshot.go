@@ -77,10 +77,9 @@ func (b *Book) buildIndexes(bySequence []dense.SortEntry) (repeated Slot) {
 			func(index int) { add(index, Slot(bySequence[index].Value), b.Get(Slot(bySequence[index].Value))) })
 	}
 	dense.RunTasks(len(bySequence), func() {
-		b.levels.deferLadderUpdates(len(bySequence))
 		runPass(func(order *Order) { b.levels.idByKey.Prefetch(dense.ComputeHash(order.getLevelKey())) },
 			func(_ int, slot Slot, order *Order) { b.appendToLevel(slot, order) })
-		b.levels.updateLadders()
+		b.levels.flushLadders()
 	}, func() {
 		runPass(func(order *Order) { b.accounts.lists.PrefetchHeaders(int(order.Account), 1) },
 			func(_ int, slot Slot, order *Order) { b.appendToAccount(slot, order) })

@@ -174,7 +174,7 @@ func (s *State) Rollback() {
 	dense.RunTasks(record.orders.Len()+record.balances.Len()+record.controls.Len(),
 		func() {
 			s.book.Revert(&record.orders, 0)
-			s.book.FreeEmptyLevels()
+			s.book.FinishModifications()
 		},
 		func() { s.outbox.Rollback(record.outbox) },
 		func() { s.accounts.revert(&record.balances, 0, record.accountCount) },

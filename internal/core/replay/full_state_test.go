@@ -353,7 +353,7 @@ func BenchmarkFullState(b *testing.B) {
 	}
 }
 
-// BenchmarkCrash times 120 blocks on a full state. In each, 25,000 different traders replace a bid, the ledger executes
+// BenchmarkCrash times 120 blocks on a full state. In each, 25,000 different traders lower a bid, the ledger executes
 // the oldest batches, and the price falls. The blocks together evict about 100,000 bids.
 func BenchmarkCrash(b *testing.B) {
 	const blockCount, operationCount, evictedCount = 120, 25_000, 100_000
@@ -369,7 +369,9 @@ func BenchmarkCrash(b *testing.B) {
 			fraction := float64(block+1) / blockCount * evictedCount / float64(c.orderCount)
 			transactions := c.newTransactions(block*operationCount, (block+1)*operationCount, func(index int) (int, protocol.Operation) {
 				id := index * 154_501 % c.orderCount
-				return c.scatterTrader(id), protocol.ReplaceOrder{ID: uint64(id), Order: c.newScatteredOrder(protocol.Buy, id)}
+				bid := c.newScatteredOrder(protocol.Buy, id)
+				bid.Price -= min(bid.Price-1, uint64(1+block))
+				return c.scatterTrader(id), protocol.ReplaceOrder{ID: uint64(id), Order: bid}
 			})
 			transferCount := 0
 			for _, batch := range c.State().Payouts().Outstanding() {

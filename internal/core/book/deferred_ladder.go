@@ -1,0 +1,64 @@
+package book
+
+import "github.com/kaldera-market/kaldera/internal/core/dense"
+
+// deferredLadder is a ladder whose toggles wait until a query depends on them. The zero value is empty.
+//
+// Most operations ask only for the best level. A block's toggles behind it are then applied in ascending order while the
+// state is hashed, and a level that leaves and returns costs no search (journal/mass-closures.md).
+type deferredLadder struct {
+	applied ladder
+	// toggles has the rank in Minor and the id in Value. The id of a rank must not change before flush.
+	toggles []dense.SortEntry
+	// toggledRankMin is the lowest rank in toggles, if that is not empty.
+	toggledRankMin uint64
+}
+
+func (d *deferredLadder) toggle(rank uint64, id levelID) {
+	if len(d.toggles) == 0 || rank < d.toggledRankMin {
+		d.toggledRankMin = rank
+	}
+	entry := dense.AppendElement(&d.toggles)
+	entry.Major, entry.Minor, entry.Value = 0, rank, uint32(id)
+}
+
+func (d *deferredLadder) findFirst() (id levelID, found bool) {
+	if len(d.toggles) > 0 && (len(d.applied.pages) == 0 || d.toggledRankMin <= d.applied.pages[0].ranks[0]) {
+		d.applyToggles()
+	}
+	return d.applied.findFirst()
+}
+
+// flush returns the ladder with every toggle applied. It writes nothing if there is none.
+func (d *deferredLadder) flush() *ladder {
+	if len(d.toggles) > 0 {
+		d.applyToggles()
+	}
+	return &d.applied
+}
+
+func (d *deferredLadder) applyToggles() {
+	const sortedCountMin, retainedCountMax = 1024, 1 << 17
+	if len(d.toggles) < sortedCountMin {
+		d.applied.toggleEach(d.toggles)
+	} else {
+		dense.SortEntries(d.toggles)
+		d.applied.toggleAll(deleteEqualPairs(d.toggles))
+	}
+	if d.toggles = d.toggles[:0]; cap(d.toggles) > retainedCountMax {
+		d.toggles = nil
+	}
+}
+
+// deleteEqualPairs removes the toggles of sorted that undo each other.
+func deleteEqualPairs(sorted []dense.SortEntry) []dense.SortEntry {
+	kept := sorted[:0]
+	for _, entry := range sorted {
+		if last := len(kept) - 1; last >= 0 && kept[last].Minor == entry.Minor {
+			kept = kept[:last]
+		} else {
+			kept = append(kept, entry)
+		}
+	}
+	return kept
+}
