@@ -1,7 +1,6 @@
 package book
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -23,7 +22,6 @@ type accountIndex struct {
 	// the common case, is in the header instead.
 	lists   dense.Lists[[1]accountList, accountList]
 	samples *btree.BTreeG[sample]
-	seed    maphash.Seed
 }
 
 type accountList struct {
@@ -43,7 +41,7 @@ func newAccountIndex() accountIndex {
 		return a.listKey < b.listKey || (a.listKey == b.listKey && a.sequence < b.sequence)
 	}
 	samples := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
-	return accountIndex{samples: samples, seed: maphash.MakeSeed()}
+	return accountIndex{samples: samples}
 }
 
 func computeListKey(account AccountID, market protocol.MarketID) uint64 {
@@ -123,8 +121,8 @@ func (x *accountIndex) deleteList(account AccountID, lists []accountList, offset
 	}
 }
 
-func (x *accountIndex) isSampled(sequence uint64) bool {
-	return maphash.Comparable(x.seed, sequence)%ordersPerSample == 0
+func isSampled(sequence uint64) bool {
+	return dense.HashWords(sequence, 0)%ordersPerSample == 0
 }
 
 // appendToAccount makes the order in slot the newest of its list.
@@ -137,7 +135,7 @@ func (b *Book) linkToAccount(slot Slot, order *Order, list *accountList, neighbo
 	b.getNode(slot).inAccount = neighbours
 	b.setAccountNeighbours(list, neighbours, slot, slot)
 	list.orderCount++
-	if b.accounts.isSampled(order.Sequence) {
+	if isSampled(order.Sequence) {
 		b.accounts.samples.Set(sample{computeListKey(order.Account, order.Market), order.Sequence, slot})
 	}
 }
@@ -152,7 +150,7 @@ func (b *Book) unlinkFromAccount(slot Slot, order *Order) {
 		b.setAccountNeighbours(list, neighbours, neighbours.newer, neighbours.older)
 		list.orderCount--
 	}
-	if b.accounts.isSampled(order.Sequence) {
+	if isSampled(order.Sequence) {
 		b.accounts.samples.Delete(sample{listKey: computeListKey(order.Account, order.Market), sequence: order.Sequence})
 	}
 }

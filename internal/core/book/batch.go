@@ -63,14 +63,14 @@ func (b *Book) runLevelPass(work *batch) {
 			entry := work.getEntry(step)
 			b.prefetchLinks(entry.slot, entry.inLevel)
 			if work.isUndo {
-				b.levels.idByKey.Prefetch(dense.ComputeHash(entry.getLevelKey()))
+				b.levels.idByKey.Prefetch(entry.getLevelKey().computeHash())
 			}
 		},
 		func(step int) {
 			entry := work.getEntry(step)
 			if entry.kind != removal || !work.isUndo {
 				b.levels.levels.PrefetchRange(int(b.getNode(entry.slot).level), 1)
-			} else if id, found := b.levels.idByKey.Predict(dense.ComputeHash(entry.getLevelKey())); found {
+			} else if id, found := b.levels.idByKey.Predict(entry.getLevelKey().computeHash()); found {
 				dense.Prefetch(b.levels.get(levelID(id)))
 			}
 		},
@@ -103,7 +103,7 @@ func (b *Book) prefetchLinks(slot Slot, neighbours links) {
 
 func (b *Book) runIDPass(work *batch) {
 	dense.ProcessInStages(0, work.count,
-		func(step int) { b.slotByID.Prefetch(dense.ComputeHash(work.getEntry(step).getKey())) },
+		func(step int) { b.slotByID.Prefetch(work.getEntry(step).getKey().computeHash()) },
 		func(step int) { b.updateIDIndex(work.getEntry(step), work.isUndo) })
 }
 

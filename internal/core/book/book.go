@@ -43,6 +43,8 @@ type links struct{ older, newer Slot }
 
 type orderKey struct{ account, id uint64 }
 
+func (k orderKey) computeHash() dense.KeyHash { return dense.HashWords(k.account, k.id) }
+
 func (o *Order) getKey() orderKey { return orderKey{uint64(o.Account), o.ID} }
 
 // New returns an empty book for marketCount markets.
@@ -51,7 +53,7 @@ func New(marketCount int) *Book {
 		levels:   newLevelTable(marketCount),
 		accounts: newAccountIndex(),
 	}
-	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() })
+	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() }, orderKey.computeHash)
 	book.expiries = book.newExpiryIndex(func(order *Order) uint64 { return order.ExpiryHeight })
 	book.expiryTimes = book.newExpiryIndex(func(order *Order) uint64 { return order.ExpiryTimeMs })
 	book.tree.PrefetchLeaves = book.nodes.PrefetchRange

@@ -96,7 +96,7 @@ func TestRevertAndReadRestoreEveryIndexAndTheNextSlot(t *testing.T) {
 	})
 }
 
-// The counts cross the thresholds of deferred ladder updates and of concurrent passes.
+// The counts cross the threshold of concurrent passes.
 func TestRemoveAllAndItsUndoAgreeWithSingleRemovals(t *testing.T) {
 	for seed, count := range []int{0, 1, 2, 30, 30, 30, 900, 6_000, 6_000} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))

@@ -22,11 +22,15 @@ func (d *deferredLadder) toggle(rank uint64, id levelID) {
 	entry.Major, entry.Minor, entry.Value = 0, rank, uint32(id)
 }
 
-func (d *deferredLadder) findFirst() (id levelID, found bool) {
-	if len(d.toggles) > 0 && (len(d.applied.pages) == 0 || d.toggledRankMin <= d.applied.pages[0].ranks[0]) {
+// findFirst returns the first level, if its rank is at most rankMax.
+func (d *deferredLadder) findFirst(rankMax uint64) (id levelID, found bool) {
+	if len(d.toggles) > 0 && d.toggledRankMin <= rankMax && (len(d.applied.pages) == 0 || d.toggledRankMin <= d.applied.pages[0].ranks[0]) {
 		d.applyToggles()
 	}
-	return d.applied.findFirst()
+	if len(d.applied.pages) == 0 || d.applied.pages[0].ranks[0] > rankMax {
+		return 0, false
+	}
+	return d.applied.pages[0].ids[0], true
 }
 
 // flush returns the ladder with every toggle applied. It writes nothing if there is none.

@@ -91,13 +91,6 @@ func (l *ladder) mergeIfSparse(pageIndex int) {
 	}
 }
 
-func (l *ladder) findFirst() (id levelID, found bool) {
-	if len(l.pages) == 0 {
-		return 0, false
-	}
-	return l.pages[0].ids[0], true
-}
-
 // appendFirst appends the first count levels, or all if there are fewer.
 func (l *ladder) appendFirst(ids []levelID, count int) []levelID {
 	for pageIndex := 0; pageIndex < len(l.pages) && count > 0; pageIndex++ {

@@ -15,10 +15,11 @@ type levelID uint32
 
 type levelKey struct {
 	price uint64
-	// ladder identifies the market and the side. It is as wide as price, so that the key has no
-	// padding and is hashed in one step.
+	// ladder identifies the market and the side.
 	ladder uint64
 }
+
+func (k levelKey) computeHash() dense.KeyHash { return dense.HashWords(k.price, k.ladder) }
 
 func (o *Order) getLevelKey() levelKey {
 	return levelKey{o.Price, uint64(o.Market)<<8 | uint64(o.Side)}
@@ -51,7 +52,7 @@ type levelTable struct {
 
 func newLevelTable(marketCount int) *levelTable {
 	table := &levelTable{ladders: make([][2]deferredLadder, marketCount)}
-	table.idByKey = dense.NewIndex(func(id uint32) levelKey { return table.get(levelID(id)).levelKey })
+	table.idByKey = dense.NewIndex(func(id uint32) levelKey { return table.get(levelID(id)).levelKey }, levelKey.computeHash)
 	return table
 }
 

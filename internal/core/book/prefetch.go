@@ -24,14 +24,14 @@ type Prediction struct {
 
 // AddRemoval predicts the removal of account's order id.
 func (p *Prediction) AddRemoval(account AccountID, id uint64) {
-	p.account, p.removedHash = account, dense.ComputeHash(orderKey{uint64(account), id})
+	p.account, p.removedHash = account, orderKey{uint64(account), id}.computeHash()
 }
 
 // AddInsertion predicts the insertion of account's request, which need not be valid.
 func (p *Prediction) AddInsertion(account AccountID, request *protocol.PlaceOrder) {
 	order := Order{Account: account, ID: request.ID, Market: request.Market, Side: request.Side, Price: request.Price}
-	p.insertedHash = dense.ComputeHash(order.getKey())
-	p.levelHash = dense.ComputeHash(order.getLevelKey())
+	p.insertedHash = order.getKey().computeHash()
+	p.levelHash = order.getLevelKey().computeHash()
 	p.account, p.market = account, request.Market
 }
 
@@ -53,6 +53,7 @@ func (b *Book) PrefetchRecords(p *Prediction) {
 	if slot, found := b.slotByID.Predict(p.removedHash); found {
 		p.removedSlot = Slot(slot)
 		dense.Prefetch(b.getNode(p.removedSlot))
+		dense.Prefetch(&b.allocator.levels[0][slot/64])
 	}
 	if id, found := b.levels.idByKey.Predict(p.levelHash); found {
 		p.level, p.hasLevel = levelID(id), true
@@ -91,7 +92,7 @@ func (b *Book) PrefetchRemovals(slots []Slot) {
 	}
 	var hashes [PrefetchCountMax]dense.KeyHash
 	for index, slot := range slots {
-		hashes[index] = dense.ComputeHash(b.Get(slot).getKey())
+		hashes[index] = b.Get(slot).getKey().computeHash()
 	}
 	for _, hash := range hashes[:len(slots)] {
 		b.slotByID.Prefetch(hash)
@@ -161,7 +162,7 @@ func (t *levelTable) prefetchLevels(ids []levelID) {
 	hashes := make([]dense.KeyHash, 0, levelsPerPrefetch)
 	for _, id := range ids {
 		if level := t.get(id); level.orderCount == 0 {
-			hashes = append(hashes, dense.ComputeHash(level.levelKey))
+			hashes = append(hashes, level.computeHash())
 		}
 	}
 	for _, hash := range hashes {

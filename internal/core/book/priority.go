@@ -17,7 +17,16 @@ type Level struct {
 
 // FindBest returns the oldest order at the best price of one side of a market, or NoSlot.
 func (b *Book) FindBest(market protocol.MarketID, side protocol.Side) Slot {
-	if id, found := b.levels.ladders[market][side].findFirst(); found {
+	return b.findBestUpToRank(market, side, math.MaxUint64)
+}
+
+// FindBestWithin is FindBest among the orders whose price is limitPrice or better.
+func (b *Book) FindBestWithin(market protocol.MarketID, side protocol.Side, limitPrice uint64) Slot {
+	return b.findBestUpToRank(market, side, computeRank(side, limitPrice))
+}
+
+func (b *Book) findBestUpToRank(market protocol.MarketID, side protocol.Side, rankMax uint64) Slot {
+	if id, found := b.levels.ladders[market][side].findFirst(rankMax); found {
 		return b.levels.get(id).oldest
 	}
 	return NoSlot

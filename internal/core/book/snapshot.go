@@ -77,7 +77,7 @@ func (b *Book) buildIndexes(bySequence []dense.SortEntry) (repeated Slot) {
 			func(index int) { add(index, Slot(bySequence[index].Value), b.Get(Slot(bySequence[index].Value))) })
 	}
 	dense.RunTasks(len(bySequence), func() {
-		runPass(func(order *Order) { b.levels.idByKey.Prefetch(dense.ComputeHash(order.getLevelKey())) },
+		runPass(func(order *Order) { b.levels.idByKey.Prefetch(order.getLevelKey().computeHash()) },
 			func(_ int, slot Slot, order *Order) { b.appendToLevel(slot, order) })
 		b.levels.flushLadders()
 	}, func() {
@@ -85,7 +85,7 @@ func (b *Book) buildIndexes(bySequence []dense.SortEntry) (repeated Slot) {
 			func(_ int, slot Slot, order *Order) { b.appendToAccount(slot, order) })
 	}, func() {
 		b.slotByID.Reserve(len(bySequence))
-		runPass(func(order *Order) { b.slotByID.Prefetch(dense.ComputeHash(order.getKey())) },
+		runPass(func(order *Order) { b.slotByID.Prefetch(order.getKey().computeHash()) },
 			func(index int, slot Slot, order *Order) {
 				if (index > 0 && order.Sequence == bySequence[index-1].Minor) || b.Find(order.Account, order.ID) != NoSlot {
 					repeated = slot

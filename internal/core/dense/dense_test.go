@@ -11,7 +11,7 @@ import (
 func TestIndexAgreesWithAMap(t *testing.T) {
 	for _, keyCount := range []uint32{12, 5_000} {
 		random, isPresent := rand.New(rand.NewPCG(1, 2)), map[uint32]bool{}
-		index := NewIndex(func(position uint32) uint32 { return ^position })
+		index := NewIndex(func(position uint32) uint32 { return ^position }, ComputeHash)
 		for range 100_000 {
 			position := random.Uint32N(keyCount)
 			actual, found := index.Find(^position)
@@ -32,7 +32,7 @@ func TestIndexAgreesWithAMap(t *testing.T) {
 
 // 300,000 keys have about 20 pairs with the same 31-bit hash.
 func TestIndexDistinguishesKeysWithEqualHashes(t *testing.T) {
-	index := NewIndex(func(position uint32) uint32 { return position })
+	index := NewIndex(func(position uint32) uint32 { return position }, ComputeHash)
 	for key := range uint32(300_000) {
 		if position, found := index.Find(key); found {
 			t.Fatalf("absent key %d was found at position %d", key, position)

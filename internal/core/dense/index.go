@@ -1,9 +1,6 @@
 package dense
 
-import (
-	"hash/maphash"
-	"math/bits"
-)
+import "math/bits"
 
 const indexLengthMin = 16
 
@@ -13,9 +10,10 @@ const indexLengthMin = 16
 // It is a hash table with linear probing, at most half full. Its seed is private to the process, so
 // no input can provoke collisions. It offers no iteration, so no result depends on that seed.
 type Index[Key comparable] struct {
-	entries []indexEntry
-	count   int
-	getKey  func(position uint32) Key
+	entries     []indexEntry
+	count       int
+	getKey      func(position uint32) Key
+	computeHash func(Key) KeyHash
 }
 
 type indexEntry struct {
@@ -24,19 +22,9 @@ type indexEntry struct {
 	position uint32
 }
 
-// KeyHash is the hash of a key. The zero value stands for no key.
-type KeyHash uint32
-
-var hashSeed = maphash.MakeSeed()
-
-// ComputeHash returns the hash of key in this process.
-func ComputeHash[Key comparable](key Key) KeyHash {
-	return KeyHash(maphash.Comparable(hashSeed, key)) | 1<<31
-}
-
-// NewIndex returns an empty index of the records whose keys getKey returns.
-func NewIndex[Key comparable](getKey func(position uint32) Key) Index[Key] {
-	return Index[Key]{entries: make([]indexEntry, indexLengthMin), getKey: getKey}
+// NewIndex returns an empty index of the records whose keys getKey returns. computeHash calls ComputeHash or HashWords.
+func NewIndex[Key comparable](getKey func(position uint32) Key, computeHash func(Key) KeyHash) Index[Key] {
+	return Index[Key]{entries: make([]indexEntry, indexLengthMin), getKey: getKey, computeHash: computeHash}
 }
 
 // Len returns the number of keys.
@@ -49,7 +37,7 @@ func (x *Index[Key]) getEntry(probe KeyHash) *indexEntry {
 
 // Find returns the position of the record with key, or 0 and false.
 func (x *Index[Key]) Find(key Key) (position uint32, found bool) {
-	hash := ComputeHash(key)
+	hash := x.computeHash(key)
 	for probe := hash; ; probe++ {
 		if entry := x.getEntry(probe); entry.hash == 0 || (entry.hash == hash && x.getKey(entry.position) == key) {
 			return entry.position, entry.hash != 0
@@ -61,7 +49,7 @@ func (x *Index[Key]) Find(key Key) (position uint32, found bool) {
 func (x *Index[Key]) Insert(key Key, position uint32) {
 	x.count++
 	x.Reserve(x.count)
-	x.insertEntry(indexEntry{ComputeHash(key), position})
+	x.insertEntry(indexEntry{x.computeHash(key), position})
 }
 
 // Reserve makes the table large enough for count keys.
@@ -88,7 +76,7 @@ func (x *Index[Key]) insertEntry(entry indexEntry) {
 
 // Delete removes key, which must be present with position.
 func (x *Index[Key]) Delete(key Key, position uint32) {
-	deleted := indexEntry{ComputeHash(key), position}
+	deleted := indexEntry{x.computeHash(key), position}
 	gap := deleted.hash
 	for ; *x.getEntry(gap) != deleted; gap++ {
 		if x.getEntry(gap).hash == 0 {

@@ -92,10 +92,12 @@ func (t *accountTable) store(account book.AccountID, balance storedBalance) {
 	t.deleteIfEmpty(account, stored, offset)
 }
 
-// isLogged reports whether the undo log has recorded stored since the last savepoint, so that another entry is redundant.
+// isLogged reports whether a recent undo entry after the last savepoint records stored, so that another is redundant.
 func (t *accountTable) isLogged(account book.AccountID, stored *storedBalance) bool {
+	// Reading an older entry would miss the cache, which costs more than appending a redundant one.
+	const recentEntryCount = 64
 	index := int(stored.logIndex - t.logIndexBase)
-	if index < t.savepointLength || index >= t.undoLog.Len() {
+	if index < max(t.savepointLength, t.undoLog.Len()-recentEntryCount) || index >= t.undoLog.Len() {
 		return false
 	}
 	entry := t.undoLog.At(index)

@@ -49,7 +49,7 @@ type evictionPlan struct {
 
 func (x *executor) newEvictionPlan() *evictionPlan {
 	plan := &evictionPlan{executor: x, remainingBids: x.newEvictionQueue()}
-	plan.holdingIndexes = dense.NewIndex(func(index uint32) holdingKey { return plan.holdings[index].holdingKey })
+	plan.holdingIndexes = dense.NewIndex(func(index uint32) holdingKey { return plan.holdings[index].holdingKey }, dense.ComputeHash)
 	return plan
 }
 

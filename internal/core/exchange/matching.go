@@ -45,11 +45,7 @@ func (x *executor) tryMatchMaker(taker *book.Order, slot book.Slot) bool {
 
 // findMaker returns the best resting order whose price taker accepts, or NoSlot.
 func (x *executor) findMaker(taker *book.Order) book.Slot {
-	slot := x.book.FindBest(taker.Market, taker.Side.Opposite())
-	if slot != book.NoSlot && isWithinLimitPrice(taker.Side, taker.Price, x.book.Get(slot).Price) {
-		return slot
-	}
-	return book.NoSlot
+	return x.book.FindBestWithin(taker.Market, taker.Side.Opposite(), taker.Price)
 }
 
 // reduceMaker subtracts a filled quantity from a resting order and releases the funds that the
