@@ -15,18 +15,21 @@ import (
 // Class is a kind of work. A busy node slows the classes in this order.
 type Class int
 
-// The classes. The cost of a transaction is its size in bytes, and that of a read is 1.
+// The classes. The cost of a read is 1.
 const (
 	// ClassCostlyRead is the reads that need a worker, such as those of the history.
 	ClassCostlyRead Class = iota
-	// ClassOrder is the transactions that are not urgent.
+	// ClassOrder is the transactions that ClassUrgent has not admitted, at a cost of their size in bytes.
 	ClassOrder
 	// ClassRead is the cheap reads, which precede and confirm cancels and withdrawals.
 	ClassRead
-	// ClassUrgent is the transactions for which api.IsUrgent holds.
+	// ClassUrgent is the transactions for which api.IsUrgent holds, up to a client's request rate. Each signature costs 1.
 	ClassUrgent
-	// ClassExit is the withdrawals and cancellations of all orders that ClassUrgent has refused, at a cost of 1. No delay slows it.
+	// ClassExit is the withdrawals and cancellations of all orders that both have refused, at a cost of 1. No delay slows it.
 	ClassExit
+	// ClassForgery is the signatures of the transactions that failed verification, each of which takes as long as four valid ones.
+	// While a client has no balance in it, the node verifies none of its transactions. No delay slows it.
+	ClassForgery
 	classCount
 )
 
@@ -78,15 +81,17 @@ func NewPolicy(options Options) *Policy {
 	interval := time.Duration(options.Profile.IntervalMs()) * time.Millisecond
 	p := &Policy{getDelays: options.GetDelays, retryWaitMax: max(interval, time.Second), awaited: wait.NewSignal()}
 	p.backpressure = NewBackpressure(options.Profile, time.Now())
-	bytesPerSecond := float64(options.RequestsPerSecondMax) * orderBytesPerRequest
+	requestsPerSecond := float64(options.RequestsPerSecondMax)
+	bytesPerSecond := requestsPerSecond * orderBytesPerRequest
 	// The request limit of each address bounds reads, so their limit here only scales the burst.
 	const readsPerSecondMax = 1e6
 	for class, limits := range [classCount]Limits{
 		ClassCostlyRead: {readsPerSecondMax, readsPerSecondMax / 4, 100, 40 * time.Millisecond},
 		ClassOrder:      {bytesPerSecond, bytesPerSecond / 2, 200 * orderBytes, min(interval/4, 125*time.Millisecond)},
 		ClassRead:       {readsPerSecondMax, readsPerSecondMax, 1000, 600 * time.Millisecond},
-		ClassUrgent:     {bytesPerSecond, bytesPerSecond, 1000 * orderBytes, 600 * time.Millisecond},
+		ClassUrgent:     {requestsPerSecond, 2 * requestsPerSecond, 1000, 600 * time.Millisecond},
 		ClassExit:       {0.1, 3, math.Inf(1), time.Hour},
+		ClassForgery:    {requestsPerSecond, 2 * requestsPerSecond, math.Inf(1), time.Hour},
 	} {
 		p.shares[class] = NewShare(limits, time.Now())
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -77,13 +78,31 @@ func (s *Server) admitOrders(sender client, sizeBytes int, overdraftBytes float6
 	return s.admitWork(admission.ClassOrder, sender, float64(sizeBytes), overdraftBytes)
 }
 
-// admitUrgent charges sender for urgent transactions, of which last ends the request.
-func (s *Server) admitUrgent(sender client, sizeBytes int, overdraftBytes float64, last *forwarder.Transaction) error {
-	err := s.admitWork(admission.ClassUrgent, sender, float64(sizeBytes), overdraftBytes)
+// admitUrgent charges sender for urgent transactions, of which last ends the request. Beyond its request rate they count as
+// orders, so one client's cancels cannot take the other clients' share.
+func (s *Server) admitUrgent(sender client, signatureCount, sizeBytes int, overdraftBytes float64, last *forwarder.Transaction) error {
+	if s.admitWork(admission.ClassUrgent, sender, float64(signatureCount+sizeBytes/bodyBytesPerCost), 0) == nil {
+		return nil
+	}
+	err := s.admitOrders(sender, sizeBytes, overdraftBytes)
 	if err != nil && slices.ContainsFunc(last.Signed.Transaction.Operations, isWithdrawOrCancelAll) && s.admitWork(admission.ClassExit, sender, 1, 0) == nil {
 		return nil
 	}
 	return err
+}
+
+// checkForgeries returns an error while sender has exceeded its rate of invalid signatures.
+func (s *Server) checkForgeries(sender client) error {
+	return s.admitWork(admission.ClassForgery, sender, 0, 0)
+}
+
+// chargeForgeries charges sender for those of receipts whose verification has failed.
+func (s *Server) chargeForgeries(sender client, receipts []forwarder.Receipt) {
+	for _, receipt := range receipts {
+		if receipt.IsForged() {
+			_ = s.admitWork(admission.ClassForgery, sender, float64(receipt.GetTransaction().CountSignatures()), math.Inf(1)) // It admits any debt.
+		}
+	}
 }
 
 // admitOrderRequest is admitOrders for an HTTP request, whose wait would take one of the connections that cancels need.

@@ -64,13 +64,21 @@ func (n *steppedNode) exhaustBalance(class admission.Class) {
 	n.server.policy.Admit(class, testClientKey, 1e12, math.Inf(1))
 }
 
+// getFloodCost returns what a client can spend in class every 10 ms within its own limit.
+func getFloodCost(class admission.Class) float64 {
+	if class == admission.ClassUrgent {
+		return 1
+	}
+	return 1000
+}
+
 // floodNode offers class far more than its minimum, from many clients, while input waits for delay.
 func (n *steppedNode) floodNode(class admission.Class, delay time.Duration) {
 	n.inputDelay.Store(int64(delay))
 	for range 300 {
 		time.Sleep(10 * time.Millisecond)
 		for index := range 100 {
-			n.server.policy.Admit(class, fmt.Sprint(index), 1000, 0)
+			n.server.policy.Admit(class, fmt.Sprint(index), getFloodCost(class), 0)
 		}
 	}
 }
@@ -121,7 +129,7 @@ func TestDelaySlowsCostlyReadsThenOrdersThenCancels(t *testing.T) {
 			n.status.Store(&NodeStatus{State: api.StateLive, Signing: step.isSigner})
 			for index, delay := range []time.Duration{step.passing, step.refusing, 0} {
 				n.floodNode(step.class, delay)
-				refusal := n.server.policy.Admit(step.class, "0", 10_000, 0)
+				refusal := n.server.policy.Admit(step.class, "0", 100*getFloodCost(step.class), 0)
 				refusal = cmp.Or(refusal, n.server.policy.Admit(step.class, "0", 1, 0))
 				if (refusal != nil) != (index == 1) {
 					t.Errorf("class %d at a delay of %s: the refusal is %+v", step.class, delay, refusal)
@@ -138,6 +146,7 @@ func TestFloodedNodeAdmitsAnIdleClientAWithdrawalAndARepetition(t *testing.T) {
 		update := n.startSubmission(api.StageFinal, cancel).expectUpdate(ledgerRoundTrip, api.StageMempool)
 		require.Equal(t, 8000, update.NextUpdateMs)
 		n.exhaustBalance(admission.ClassUrgent)
+		n.exhaustBalance(admission.ClassOrder)
 		n.startSubmission(api.StageQueued, signSellerOperation(1, protocol.CancelOrder{})).expectError(api.CodeOverloaded, "")
 		n.startSubmission(api.StageQueued, cancel).expectUpdate(0, api.StageMempool)
 		withdrawnCount := 0

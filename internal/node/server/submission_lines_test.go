@@ -212,6 +212,7 @@ func TestOnlyNewTransactionsCountTowardAClientsRate(t *testing.T) {
 		unsigned.Signatures = nil
 		n.startSubmission(api.StageQueued, held, unsigned).expectUpdate(0, api.StageQueued, api.StageRefused)
 		n.exhaustBalance(admission.ClassUrgent)
+		n.exhaustBalance(admission.ClassOrder)
 		n.startSubmission(api.StageQueued, unsigned).expectError(api.CodeRateLimited, "rate of transactions")
 		n.startSubmission(api.StageQueued, slices.Repeat([]*ledger.SignedTransaction{held}, api.SubmitTransactionsMax)...).
 			expectUpdate(0, slices.Repeat([]api.Stage{api.StageQueued}, api.SubmitTransactionsMax)...)

@@ -150,7 +150,7 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 		return nil, err
 	}
 	s.gateway.Activate()
-	receipts, err := s.enqueueRequest(ctx, request)
+	receipts, err := s.enqueueRequest(ctx, sender, request)
 	switch {
 	case err == nil:
 		return receipts, nil
@@ -162,7 +162,7 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 }
 
 // enqueueRequest is Forwarder.Submit with the signatures verified in a batch.
-func (s *Server) enqueueRequest(ctx context.Context, request forwarder.Request) ([]forwarder.Receipt, error) {
+func (s *Server) enqueueRequest(ctx context.Context, sender client, request forwarder.Request) ([]forwarder.Receipt, error) {
 	if !slices.ContainsFunc(request.Transactions, func(transaction *forwarder.Transaction) bool { return !s.gateway.Forwarder.IsHeld(transaction) }) {
 		return s.gateway.Forwarder.Submit(request)
 	}
@@ -171,7 +171,13 @@ func (s *Server) enqueueRequest(ctx context.Context, request forwarder.Request) 
 		err      error
 	}
 	results := make(chan result, 1)
-	s.gateway.Forwarder.Enqueue(request, func(receipts []forwarder.Receipt, err error) { results <- result{receipts, err} })
+	handle := func(receipts []forwarder.Receipt, err error) {
+		s.chargeForgeries(sender, receipts)
+		results <- result{receipts, err}
+	}
+	if err := s.gateway.Forwarder.Enqueue(ctx, request, handle); err != nil {
+		return nil, err
+	}
 	select {
 	case submitted := <-results:
 		return submitted.receipts, submitted.err
@@ -183,13 +189,13 @@ func (s *Server) enqueueRequest(ctx context.Context, request forwarder.Request) 
 // admitTransactions applies the limits of the client and of the node. They count only the transactions that the node
 // does not hold yet, so that a client which repeats its requests in an overload does not lock itself out.
 func (s *Server) admitTransactions(sender client, request *forwarder.Request) error {
-	signatureCount, orderBytes, urgentBytes := 0, 0, 0
+	signatureCount, orderBytes, urgentBytes, urgentSignatureCount := 0, 0, 0, 0
 	for _, transaction := range request.Transactions {
 		if s.gateway.Forwarder.IsHeld(transaction) {
 			continue
 		}
-		if signatureCount += max(1, len(transaction.Signed.Signatures)); transaction.IsUrgent {
-			urgentBytes += transaction.EncodedBytes
+		if signatureCount += transaction.CountSignatures(); transaction.IsUrgent {
+			urgentBytes, urgentSignatureCount = urgentBytes+transaction.EncodedBytes, urgentSignatureCount+transaction.CountSignatures()
 		} else {
 			orderBytes += transaction.EncodedBytes
 		}
@@ -200,9 +206,11 @@ func (s *Server) admitTransactions(sender client, request *forwarder.Request) er
 	last := request.Transactions[len(request.Transactions)-1]
 	// A no-op lowers no risk, so it carries no order.
 	carriesOrders := last.IsUrgent && slices.ContainsFunc(last.Signed.Transaction.Operations, func(operation ledger.Operation) bool { return !isNoOp(operation) })
-	switch {
+	switch err := s.checkForgeries(sender); {
 	case signatureCount == 0:
 		return nil
+	case err != nil:
+		return err
 	case !last.IsUrgent || (orderBytes > 0 && !carriesOrders):
 		request.IsDeferrable = true
 		return s.admitOrderRequest(sender, orderBytes+urgentBytes)
@@ -216,7 +224,7 @@ func (s *Server) admitTransactions(sender client, request *forwarder.Request) er
 			return err
 		}
 	}
-	return s.admitUrgent(sender, urgentBytes, 0, last)
+	return s.admitUrgent(sender, urgentSignatureCount, urgentBytes, 0, last)
 }
 
 // isWithdrawOrCancelAll reports whether operation withdraws or cancels all orders, which a trader rarely needs to repeat.

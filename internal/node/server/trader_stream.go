@@ -42,7 +42,9 @@ func (s *Server) newSessionHub() *session.Hub {
 		Profile: s.options.Genesis.Profile(), Forwarder: s.gateway.Forwarder, Policy: s.policy, Logger: s.options.Logger,
 		GetView: s.getSessionView, CheckPrices: s.checkPrices,
 		IsKnown: func(transaction *forwarder.Transaction) bool {
-			return s.gateway.Forwarder.IsHeld(transaction) || s.gateway.Outcomes.FindHeight(transaction.ID) != 0
+			signed := &transaction.Signed.Transaction
+			nextSequence, _ := s.gateway.Accounts.GetFinalCounters(signed.Sender, signed.Lane)
+			return signed.Sequence < nextSequence || s.gateway.Forwarder.IsHeld(transaction) || s.gateway.Outcomes.FindHeight(transaction.ID) != 0
 		},
 	})
 }
@@ -112,11 +114,15 @@ func (s *Server) newSessionClient(sender client) session.Client {
 	return session.Client{
 		Key: flow.key,
 		Admit: func(transaction *forwarder.Transaction, overdraftBytes float64) error {
+			if err := s.checkForgeries(flow); err != nil {
+				return err
+			}
 			if transaction.IsUrgent {
-				return s.admitUrgent(flow, transaction.EncodedBytes, overdraftBytes, transaction)
+				return s.admitUrgent(flow, transaction.CountSignatures(), transaction.EncodedBytes, overdraftBytes, transaction)
 			}
 			return s.admitOrders(flow, transaction.EncodedBytes, overdraftBytes)
 		},
+		ChargeForgeries:  func(receipts []forwarder.Receipt) { s.chargeForgeries(flow, receipts) },
 		ChargeUnadmitted: func(cost int) bool { return s.limits.waitOutcomeRate.tryCharge(sender, cost) },
 		ReserveWait:      func() (func(), error) { return s.limits.admitWait(sender) },
 		Wait: func(ctx context.Context, receipt forwarder.Receipt, send func(*api.SubmissionUpdate) error) error {

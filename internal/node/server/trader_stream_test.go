@@ -322,6 +322,52 @@ func TestOrderFarBeyondCreditIsDeclinedUnlessHeld(t *testing.T) {
 	})
 }
 
+func TestCancelsBeyondTheRequestRateUseTheShareOfOrders(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s := n.openSession(t)
+		n.exhaustBalance(admission.ClassOrder)
+		n.server.policy.Admit(admission.ClassUrgent, testClientKey, 2*DefaultRequestsPerSecondMax-1, 0)
+		s.submit(0, signSellerOperation(0, protocol.CancelOrder{}), signSellerOperation(1, protocol.CancelOrder{}))
+		s.expectStatements("1:rate_limited")
+	})
+}
+
+func TestForgeriesBeyondTheRequestRateDeclineAClientsTransactions(t *testing.T) {
+	forged := signSellerAsk(0)
+	forged.Signatures[0].Signature[40]++
+	for _, usesStream := range []bool{true, false} {
+		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+			s := n.openSession(t)
+			n.server.policy.Admit(admission.ClassForgery, testClientKey, 2*DefaultRequestsPerSecondMax-1, 0)
+			if usesStream {
+				s.submit(0, forged)
+				s.expectStatements("0:json-refused")
+			} else {
+				n.startSubmission(api.StageQueued, forged).expectUpdate(0, api.StageRefused)
+			}
+			s.submit(0, signSellerAsk(1))
+			s.expectStatements("1:rate_limited")
+			n.startSubmission(api.StageQueued, signSellerAsk(1)).expectError(api.CodeRateLimited, "")
+		})
+	}
+}
+
+func TestRepetitionsBeyondTheMemoryBoundEndTheStream(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s := n.openSession(t)
+		n.server.limits.waitOutcomeRate = newClientRate(1e6, 1)
+		large := signSellerOperations(0, slices.Repeat([]protocol.Operation{protocol.NoOp{}}, ledger.OperationsMax)...).Encode()
+		for tag := range uint64(2500) { // Each counts for over 256 KiB.
+			select {
+			case s.requests <- traderstream.AppendRequests(nil, []traderstream.Request{{Kind: traderstream.RequestSubmit, Tag: tag, Transaction: large}}):
+			case <-s.closed:
+			}
+		}
+		synctest.Wait()
+		require.ErrorContains(t, s.cause, session.ErrSlow.Error())
+	})
+}
+
 func TestOmittedOrdersEndAStreamsCredit(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		s, orders, sentBytes := n.openSession(t), []*ledger.SignedTransaction{signSellerAsk(0), signSellerAsk(1)}, uint64(0)
@@ -353,6 +399,18 @@ func TestPriceGuardDeclinesOnlyANewFarOrder(t *testing.T) {
 		s.submit(0, far)
 		time.Sleep(ledgerRoundTrip)
 		s.submit(traderstream.FlagPriceGuard, far)
+		s.expectStatements("")
+
+		// An old block may include this one, and its client could then neither learn the outcome nor replace it with a no-op.
+		n.server.gateway.Accounts.Load(&ledgerapi.AccountTable{
+			Block:    ledger.BlockRef{Height: n.GetStatus().Head.Height, Hash: n.GetStatus().Head.BlockHash},
+			Accounts: []ledgerapi.AccountState{{Address: seller, Sequences: [ledger.LaneCount]uint64{3}}},
+		})
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		s.readStatements()
+		s.submit(traderstream.FlagPriceGuard, signSellerOperation(2, newOrder(1, protocol.Sell, 100, 1_000_000)))
 		s.expectStatements("")
 	})
 }

@@ -84,6 +84,9 @@ type Receipt struct {
 // GetTransaction returns the transaction.
 func (r Receipt) GetTransaction() *Transaction { return r.entry.Transaction }
 
+// IsForged reports whether the node's own verification has refused the transaction.
+func (r Receipt) IsForged() bool { return r.entry.isForged }
+
 // GetState returns the current state of the transaction. It takes no lock, because thousands of requests call it after
 // a block, and new submissions and the batches to the ledger would wait behind them.
 func (r Receipt) GetState() State {
@@ -122,7 +125,7 @@ func (f *Forwarder) addRequest(request Request) ([]Receipt, error) {
 			continue
 		}
 		if refusal := transaction.verifySignatures(f.options.ChainID); refusal.Code != "" {
-			receipts[index].entry = &entry{Transaction: transaction}
+			receipts[index].entry = &entry{Transaction: transaction, isForged: true}
 			receipts[index].entry.publishedState.Store(&State{Stage: api.StageRefused, Result: refusal})
 		}
 	}

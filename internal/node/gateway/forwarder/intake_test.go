@@ -1,10 +1,12 @@
 package forwarder
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -25,10 +27,10 @@ func (f *fixture) enqueueEach(transactions []*Transaction) ([]Receipt, time.Dura
 	receipts, startTime := make([]Receipt, len(transactions)), time.Now()
 	for index := range transactions {
 		calls.Add(1)
-		f.Enqueue(Request{Transactions: transactions[index : index+1]}, func(added []Receipt, _ error) {
+		require.NoError(f.t, f.Enqueue(context.Background(), Request{Transactions: transactions[index : index+1]}, func(added []Receipt, _ error) {
 			receipts[index] = added[0]
 			calls.Done()
-		})
+		}))
 	}
 	calls.Wait()
 	return receipts, time.Since(startTime)
@@ -42,6 +44,38 @@ func TestVerificationWaitsOnlyAfterARecentOne(t *testing.T) {
 		_, backlogDelay := f.enqueueEach(transactions[4:])
 		require.Equal(f.t, []time.Duration{0, standard.batchInterval, standard.batchInterval}, []time.Duration{firstDelay, secondDelay, backlogDelay})
 		require.Equal(f.t, -1, slices.IndexFunc(transactions, func(verified *Transaction) bool { return !verified.hasValidSignatures }))
+	})
+}
+
+func TestBurstOfOneClientDelaysAnotherByOneBatch(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		transactions := f.decodeOrders(2 + 3*verificationBatchSize)
+		f.enqueueEach(transactions[:1]) // The next verification is due after batchInterval.
+		var burst sync.WaitGroup
+		burstCount, precedingCount := 0, make(chan int, 1)
+		burst.Go(func() {
+			for index := 2; index < len(transactions); index++ {
+				_ = f.Enqueue(context.Background(), Request{ClientKey: "busy", Transactions: transactions[index : index+1]}, func([]Receipt, error) { burstCount++ })
+			}
+		})
+		synctest.Wait()
+		require.NoError(f.t, f.Enqueue(context.Background(), Request{ClientKey: "idle", Transactions: transactions[1:2]}, func([]Receipt, error) { precedingCount <- burstCount }))
+		require.Equal(f.t, verificationBatchSize, <-precedingCount)
+		burst.Wait()
+	})
+}
+
+func TestSecondForgeryOfAClientFailsNoOtherClientsBatch(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		transactions := f.decodeOrders(3)
+		transactions[0].Signed.Signatures[0].Signature[40]++
+		transactions[1].Signed.Signatures[0].Signature[40]++
+		f.enqueueEach(transactions[:1])
+		require.NoError(f.t, f.Enqueue(context.Background(), Request{ClientKey: "honest", Transactions: transactions[2:]}, func([]Receipt, error) {}))
+		f.enqueueEach(transactions[1:2])
+		if !transactions[2].hasValidSignatures {
+			f.t.Error("the honest client's signature was verified by itself, expected a batch")
+		}
 	})
 }
 

@@ -28,6 +28,8 @@ type entry struct {
 	admittedTime   time.Time
 	// handleChange is Request.HandleChange.
 	handleChange func(State)
+	// isForged is set if verifySignatures has refused the transaction. The pool never holds such an entry.
+	isForged bool
 	// isHeld is set while the entry is in pool.entries.
 	isHeld bool
 	// isBusy is set while the entry is in the queue, in a batch, or in a status query.

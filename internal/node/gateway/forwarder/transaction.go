@@ -45,6 +45,9 @@ func (t *Transaction) GetMemoryBytes() int {
 	return entryOverheadBytes + 2*t.EncodedBytes + operationOverheadBytes*len(t.Signed.Transaction.Operations)
 }
 
+// CountSignatures returns the cost of verifying t, which is at least 1.
+func (t *Transaction) CountSignatures() int { return max(1, len(t.Signed.Signatures)) }
+
 // verifySignatures returns the refusal that the ledger would give whatever its state, or the zero value.
 // One invalid signature would make the ledger's leader verify its whole batch a second time.
 func (t *Transaction) verifySignatures(chainID ledger.ChainID) ledger.SubmitResult {

@@ -74,7 +74,7 @@ func (s *Session) computeRoom(view *View, summary *waitSummary) uint64 {
 		})
 	}
 	roomBytes := min(balance, c.window.GetRoom(summary.pendingBytes), (waitsMax/2-len(s.waits))*waitBytesMin)
-	if summary.heldBytes > heldBytesThreshold {
+	if s.memoryBytes > heldBytesThreshold {
 		roomBytes = min(roomBytes, options.Forwarder.GetRoom(s.client.Key)/memoryPerByteMax)
 	}
 	return uint64(max(0, roomBytes))

@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// unsentBytesMax bounds the large updates and the JSON statements that wait for their clients to read them.
-	unsentBytesMax = 256 << 20
+	// memoryBytesMax bounds what the sessions keep: transactions, JSON statements and large updates. It is twice the forwarder's bound,
+	// which covers neither a repetition nor a transaction that the forwarder has dropped.
+	memoryBytesMax = 512 << 20
 	// wakeChunkSize is the number of sessions whose updates take a few milliseconds to send.
 	wakeChunkSize = 256
 	// wakeDelayLifetime covers two short blocks. A long block's outcomes leave most of its interval to new orders.
@@ -50,7 +51,7 @@ type Options struct {
 	GetView func() *View
 	// CheckPrices returns an error if a limit order of transaction is far through the market.
 	CheckPrices func(transaction *forwarder.Transaction) error
-	// IsKnown reports whether the node holds transaction or has it in a recent block.
+	// IsKnown reports whether the node holds transaction, or a final block has consumed its sequence number.
 	IsKnown func(transaction *forwarder.Transaction) bool
 	Logger  *slog.Logger
 }
@@ -61,6 +62,8 @@ type Client struct {
 	Key string
 	// Admit charges the client for transaction, or returns an *api.Error. The debt from an order may grow to overdraftBytes.
 	Admit func(transaction *forwarder.Transaction, overdraftBytes float64) error
+	// ChargeForgeries follows the verification of each transaction.
+	ChargeForgeries func(receipts []forwarder.Receipt)
 	// ChargeUnadmitted charges the client for the input that Admit does not cover, and reports whether that is within its limit.
 	ChargeUnadmitted func(cost int) bool
 	// ReserveWait counts one call of Wait until release is called. It fails while the client has too many.
@@ -73,7 +76,7 @@ type Client struct {
 type Hub struct {
 	options   Options
 	heartbeat time.Duration
-	unsent    *httpserve.Budget
+	memory    *httpserve.Budget
 	// changed wakes Run.
 	changed  wait.Signal
 	lastPass atomic.Pointer[wakePass]
@@ -88,7 +91,7 @@ func NewHub(options Options) *Hub {
 	// A heartbeat is due only if an outcome is late. With the client's margin of 500 ms, the shorter one finds a dead node in 0.9 s.
 	heartbeat := min(time.Duration(options.Profile.IntervalMs())*time.Millisecond*8/5, 2*time.Second)
 	return &Hub{
-		options: options, heartbeat: heartbeat, unsent: httpserve.NewBudget(unsentBytesMax), changed: wait.NewSignal(),
+		options: options, heartbeat: heartbeat, memory: httpserve.NewBudget(memoryBytesMax), changed: wait.NewSignal(),
 		waiting: make(map[*Session]struct{}),
 	}
 }

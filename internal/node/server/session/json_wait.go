@@ -63,17 +63,8 @@ func (s *Session) recordLine(current *transactionWait, line *api.SubmissionUpdat
 
 // setJSON replaces the unsent line of target.
 func (s *Session) setJSON(target *jsonWait, line []byte) {
-	s.jsonBytes += len(line) - len(target.unsent)
+	s.addMemory(len(line) - len(target.unsent))
 	target.unsent = line
-	switch needsReservation := s.jsonBytes > unreservedBytesMax; {
-	case needsReservation && s.jsonReservation == nil:
-		s.jsonReservation = s.reserveUnsent(s.jsonBytes)
-	case needsReservation:
-		s.jsonReservation.Resize(s.jsonBytes)
-	case s.jsonReservation != nil:
-		s.jsonReservation.Release()
-		s.jsonReservation = nil
-	}
 }
 
 func (b *updateBuilder) takeJSON(current *transactionWait) {

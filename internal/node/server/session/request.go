@@ -60,7 +60,7 @@ func (s *Session) handleRequest(request traderstream.Request) error {
 		s.changed.Send()
 		return err
 	}
-	s.hub.options.Forwarder.Enqueue(forwarder.Request{
+	return s.hub.options.Forwarder.Enqueue(s.ctx, forwarder.Request{
 		ClientKey: s.client.Key, Transactions: []*forwarder.Transaction{added.transaction}, WaitsForMempool: true, HasWindow: true,
 		HandleChange: func(state forwarder.State) {
 			if isNewsBetweenBlocks(state, added.reportsMempool) {
@@ -68,7 +68,6 @@ func (s *Session) handleRequest(request traderstream.Request) error {
 			}
 		},
 	}, func(receipts []forwarder.Receipt, err error) { s.recordReceipt(added, receipts, err) })
-	return nil
 }
 
 // admitTransaction sets added.transaction, and returns why the node declines it.
@@ -115,6 +114,7 @@ func (s *Session) addWait(added *transactionWait) error {
 		s.hub.setWaiting(s, true)
 	}
 	s.waits, s.waitsByTag[added.tag] = append(s.waits, added), added
+	s.addMemory(added.memoryBytes)
 	if now := time.Now(); s.promiseTime.Sub(now) > s.hub.heartbeat {
 		s.promiseUpdate(now, s.hub.heartbeat)
 	}
@@ -138,6 +138,7 @@ func (s *Session) endWait(ended *transactionWait) {
 }
 
 func (s *Session) recordReceipt(submitted *transactionWait, receipts []forwarder.Receipt, err error) {
+	s.client.ChargeForgeries(receipts)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
-// unreservedBytesMax is the size up to which the limit on connections bounds unsent updates.
+// unreservedBytesMax is the size up to which the limit on connections bounds a session's memory.
 const unreservedBytesMax = 16 << 10
 
 // The causes for which the node ends a session.
@@ -22,7 +22,7 @@ var (
 	ErrProtocol = errors.New("protocol error")
 	ErrFlood    = errors.New("the client sends too many requests that have no effect")
 	ErrSyncing  = errors.New("this node is syncing")
-	ErrSlow     = errors.New("the client reads too slowly")
+	ErrSlow     = errors.New("the client reads too slowly, or holds too much memory")
 	errPanic    = errors.New("the session failed; the node's log has the cause")
 )
 
@@ -54,10 +54,10 @@ type Session struct {
 	// promiseTime is when the next update is due, and timer wakes the writer then.
 	promiseTime time.Time
 	timer       *time.Timer
-	// jsonBytes is the size of the JSON statements in waits, and jsonReservation, unless nil, covers it.
-	jsonBytes       int
-	jsonReservation *httpserve.Reservation
-	sent            sentState
+	// memoryBytes is what the transactions and the JSON statements in waits take, and reservation, unless nil, covers it.
+	memoryBytes int
+	reservation *httpserve.Reservation
+	sent        sentState
 }
 
 // sentState is what the client knows besides its transactions.
@@ -106,6 +106,7 @@ func (s *Session) releaseResources() {
 		s.endWait(open)
 	}
 	s.waits = nil
+	s.addMemory(-s.memoryBytes)
 	s.hub.setWaiting(s, false)
 }
 
@@ -161,12 +162,27 @@ func (s *Session) writeUpdate(connection Connection, view *View) error {
 	buffer.message = buffer.update.AppendTo(buffer.message[:0])
 	clear(buffer.update.Statements)
 	if len(buffer.message) > unreservedBytesMax {
-		defer s.reserveUnsent(len(buffer.message)).Release()
+		defer s.reserveMemory(len(buffer.message)).Release()
 	}
 	return connection.WriteMessage(buffer.message)
 }
 
-// reserveUnsent ends the session if all together exceed unsentBytesMax and its client holds the most.
-func (s *Session) reserveUnsent(sizeBytes int) *httpserve.Reservation {
-	return s.hub.unsent.Reserve(s.client.Key, sizeBytes, func() { s.end(ErrSlow) })
+// reserveMemory ends the session if all together exceed memoryBytesMax and its client holds the most.
+func (s *Session) reserveMemory(sizeBytes int) *httpserve.Reservation {
+	return s.hub.memory.Reserve(s.client.Key, sizeBytes, func() { s.end(ErrSlow) })
+}
+
+// addMemory changes memoryBytes by differenceBytes. It needs the mutex.
+func (s *Session) addMemory(differenceBytes int) {
+	s.memoryBytes += differenceBytes
+	switch needsReservation := s.memoryBytes > unreservedBytesMax; {
+	case differenceBytes == 0:
+	case needsReservation && s.reservation == nil:
+		s.reservation = s.reserveMemory(s.memoryBytes)
+	case needsReservation:
+		s.reservation.Resize(s.memoryBytes)
+	case s.reservation != nil:
+		s.reservation.Release()
+		s.reservation = nil
+	}
 }

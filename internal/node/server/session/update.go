@@ -32,8 +32,8 @@ type waitSummary struct {
 	// Of the orders, pendingBytes are in no block, omittedBytes of those should have been in the head, and
 	// includedBytes are in this update.
 	pendingBytes, omittedBytes, includedBytes int
-	// heldBytes is the forwarder's memory for the transactions, and statementBytes the estimated size of the update.
-	heldBytes, statementBytes int
+	// statementBytes is the estimated size of the update.
+	statementBytes int
 }
 
 // updateBuilder builds one update, under the session's mutex.
@@ -52,11 +52,16 @@ func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.
 	defer s.mutex.Unlock()
 	*update = traderstream.Update{Statements: update.Statements[:0]}
 	b := updateBuilder{Session: s, update: update, view: view}
+	endedBytes := 0
 	for _, open := range s.waits {
 		if !open.hasEnded {
 			b.refreshWait(open)
 		}
+		if open.hasEnded {
+			endedBytes += open.memoryBytes
+		}
 	}
+	s.addMemory(-endedBytes)
 	hadWaits := len(s.waits) > 0
 	if s.waits = slices.DeleteFunc(s.waits, func(open *transactionWait) bool { return open.hasEnded }); hadWaits && len(s.waits) == 0 {
 		s.hub.setWaiting(s, false)
@@ -118,7 +123,6 @@ func (b *updateBuilder) refreshWait(current *transactionWait) {
 		b.endWait(current)
 		return
 	}
-	b.heldBytes += current.memoryBytes
 	if !b.isIncluded(current) {
 		state := current.getState()
 		if !b.includeOutcome(current, state) {
