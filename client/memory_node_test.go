@@ -51,6 +51,8 @@ const (
 	// announcesPause admits every request, and asks for a pause in its updates.
 	announcesPause
 	limitsRate
+	// lacksConnections refuses only a stream.
+	lacksConnections
 	syncing
 	overstatesSequences
 	reportsRejections

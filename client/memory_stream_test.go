@@ -56,6 +56,8 @@ func (m *memoryNodes) serveStream(request *http.Request, node *memoryNode) (*htt
 		return newJSONResponse(http.StatusNotFound, api.Error{Code: api.CodeNotFound})
 	} else if nodeBehavior(node.behavior.Load()) == refusesConnections {
 		return nil, errDial
+	} else if nodeBehavior(node.behavior.Load()) == lacksConnections {
+		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded})
 	}
 	node.connectionCount.Add(1)
 	clientEnd, serverEnd := net.Pipe()

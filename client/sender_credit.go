@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -48,36 +50,68 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 			s.machine.RequestCredit(&submit.Ticket{Deadline: call.deadline, Call: call})
 			return nil
 		}
-		// The cancel would find nothing, and the order would then outlive it.
-		s.failWaitingCalls(errOvertaken, func(waiting *traderCall) bool { return waiting.isOrder && cancelsOrderOf(request, waiting) })
+		// A cancel or a revocation would find nothing, and the order or the grant would then outlive it.
+		operations := sync.OnceValue(func() []protocol.Operation { return decodeOperations(request.Operations) })
+		s.failWaitingCalls(errOvertaken, func(waiting *traderCall) bool { return waiting.isSupersededBy(operations()) })
 		s.startCall(call)
 		return nil
 	})
 }
 
-// cancelsOrderOf reports whether request could cancel an order of call, if that had executed first.
-func cancelsOrderOf(request Request, call *traderCall) bool {
-	for _, operation := range request.Operations {
-		decoded, _ := protocol.DecodeOperation(operation.Data)
-		if delegated, isDelegated := decoded.(protocol.Delegated); isDelegated {
-			decoded = delegated.Operation
-		}
-		switch cancel := decoded.(type) {
-		case protocol.CancelAll:
-			if cancel.Market == protocol.AllMarkets || slices.Contains(call.markets, cancel.Market) {
-				return true
-			}
-		case protocol.ReplaceLadder:
-			if slices.Contains(call.markets, cancel.Market) {
-				return true
-			}
-		case protocol.CancelOrder:
-			if slices.Contains(call.placedIDs, cancel.ID) {
-				return true
-			}
+// decodeOperations returns the operations that the exchange sees, without their delegation. One that it ignores is nil.
+func decodeOperations(operations []ledger.Operation) []protocol.Operation {
+	decoded := make([]protocol.Operation, len(operations))
+	for index, operation := range operations {
+		decoded[index], _ = protocol.DecodeOperation(operation.Data)
+		if delegated, isDelegated := decoded[index].(protocol.Delegated); isDelegated {
+			decoded[index] = delegated.Operation
 		}
 	}
-	return false
+	return decoded
+}
+
+// isSupersededBy reports whether an operation of later would undo one of call, if that had executed first.
+func (c *traderCall) isSupersededBy(later []protocol.Operation) bool {
+	if c.operations == nil {
+		c.operations = decodeOperations(c.request.Operations)
+	}
+	return slices.ContainsFunc(later, func(urgent protocol.Operation) bool {
+		return slices.ContainsFunc(c.operations, func(earlier protocol.Operation) bool { return supersedes(urgent, earlier) })
+	})
+}
+
+func supersedes(urgent, earlier protocol.Operation) bool {
+	switch earlier := earlier.(type) {
+	case protocol.PlaceOrder:
+		return cancelsOrders(urgent, earlier.Market, earlier.ID, 1)
+	case protocol.ReplaceOrder: // With the same id, it is rejected after the cancel.
+		cancel, isCancel := urgent.(protocol.CancelOrder)
+		return isCancel && cancel.ID == earlier.Order.ID && cancel.ID != earlier.ID
+	case protocol.ReplaceLadder:
+		return earlier.CountQuotes() > 0 && cancelsOrders(urgent, earlier.Market, earlier.FirstID, earlier.CountQuotes())
+	case protocol.GrantTradeKey:
+		revocation, isRevocation := urgent.(protocol.RevokeTradeKey)
+		return isRevocation && revocation.Key == earlier.Key
+	case protocol.ScheduleCancelAll:
+		_, isSwitch := urgent.(protocol.ScheduleCancelAll)
+		return isSwitch
+	default:
+		return false
+	}
+}
+
+// cancelsOrders reports whether urgent cancels any of count orders in market, whose ids start at firstID.
+func cancelsOrders(urgent protocol.Operation, market protocol.MarketID, firstID uint64, count int) bool {
+	switch cancel := urgent.(type) {
+	case protocol.CancelAll:
+		return cancel.Market == protocol.AllMarkets || cancel.Market == market
+	case protocol.ReplaceLadder:
+		return cancel.Market == market
+	case protocol.CancelOrder:
+		return cancel.ID-firstID < uint64(count)
+	default:
+		return false
+	}
 }
 
 // startCall gives call its sequence number. It needs the mutex.

@@ -138,25 +138,23 @@ func isCancel(operation protocol.Operation) bool {
 }
 
 func (t *Trader) executeOperations(ctx context.Context, options sendOptions, operations ...protocol.Operation) (*api.TransactionLookup, error) {
-	hasWithdrawal := false
+	hasWithdrawal, hasQuotes := false, false
 	for _, operation := range operations {
 		switch operation := operation.(type) {
 		case protocol.PlaceOrder:
-			options.placedIDs, options.markets = append(options.placedIDs, operation.ID), append(options.markets, operation.Market)
+			options.placedIDs = append(options.placedIDs, operation.ID)
 		case protocol.ReplaceOrder:
 			options.replacedIDs = append(options.replacedIDs, operation.ID)
 			if operation.Order.ID != operation.ID {
 				options.placedIDs = append(options.placedIDs, operation.Order.ID)
 			}
 		case protocol.ReplaceLadder:
-			if operation.CountQuotes() > 0 {
-				options.markets = append(options.markets, operation.Market)
-			}
+			hasQuotes = hasQuotes || operation.CountQuotes() > 0
 		case protocol.Withdraw:
 			hasWithdrawal = true
 		}
 	}
-	options.isOrder = len(options.markets)+len(options.replacedIDs) > 0 && !hasWithdrawal
+	options.isOrder = (hasQuotes || len(options.placedIDs)+len(options.replacedIDs) > 0) && !hasWithdrawal
 	operations, err := t.delegateOperations(operations)
 	if err != nil {
 		return nil, err

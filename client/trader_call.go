@@ -22,8 +22,6 @@ type sendOptions struct {
 	needsPriceGuard bool
 	// placedIDs and replacedIDs list the ids of the transaction's orders.
 	placedIDs, replacedIDs []uint64
-	// markets lists the markets in which it places orders.
-	markets []protocol.MarketID
 	// ignoresUnknownOrder makes that rejection of a cancel_all count as a success.
 	ignoresUnknownOrder bool
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
@@ -34,6 +32,8 @@ type sendOptions struct {
 type traderCall struct {
 	sendOptions
 	request Request
+	// operations is nil until isSupersededBy has decoded those of request.
+	operations []protocol.Operation
 	// awaitsMempool is set if the caller must hear of the admission to the mempool.
 	awaitsMempool bool
 	// formatErr says why the ledger would find request malformed, and deadline ends the wait of an order for capacity.

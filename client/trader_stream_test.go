@@ -97,6 +97,37 @@ func TestOrdersWaitForCreditWithoutDelayingACancel(t *testing.T) {
 	})
 }
 
+func TestUrgentCallFailsTheWaitingCallThatWouldOutliveIt(t *testing.T) {
+	ladder := protocol.ReplaceLadder{FirstID: 10, Asks: []protocol.Quote{{Price: 1, Quantity: 1}, {Price: 2, Quantity: 1}}}
+	for _, step := range []struct {
+		waiting           []protocol.Operation
+		unrelated, urgent protocol.Operation
+	}{
+		{[]protocol.Operation{ladder}, protocol.CancelOrder{ID: 12}, protocol.CancelOrder{ID: 11}},
+		{[]protocol.Operation{protocol.GrantTradeKey{Key: ledger.Address{1}, ExpiryHeight: 99}}, protocol.RevokeTradeKey{Key: ledger.Address{2}}, protocol.RevokeTradeKey{Key: ledger.Address{1}}},
+		{[]protocol.Operation{ladder, protocol.ScheduleCancelAll{}}, protocol.CancelAll{Market: 1}, protocol.ScheduleCancelAll{}},
+	} {
+		runWithStreams(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+			f.nodes[0].creditBytes.Store(1)
+			require.NoError(t, f.startOrder()())
+			getError := f.startCall(func() (*api.TransactionLookup, error) { return f.Execute(t.Context(), step.waiting...) })
+			require.NoError(t, f.startOperation(step.unrelated)())
+			requirePending(t, getError)
+			require.NoError(t, f.startOperation(step.urgent)())
+			require.ErrorContains(t, getError(), errOvertaken.Error())
+		})
+	}
+}
+
+func TestCancelUsesHTTPIfEveryNodeLacksConnectionsForAStream(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(lacksConnections, lacksConnections, lacksConnections)
+		getError := f.startCancel()
+		f.base.produceBlocks(1)
+		require.NoError(t, getError())
+	})
+}
+
 func TestCreditCountsTheBytesThatTheNodeCounts(t *testing.T) {
 	runWithStreams(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
 		require.NoError(t, errors.Join(f.startCancel()(), f.startOperation(protocol.PlaceOrder{})()))

@@ -155,10 +155,12 @@ func (c *connection) run(ctx context.Context) {
 	}
 	c.cancel(err)
 	c.watchdog.Stop()
-	// Whatever else fails the handshake, such as a proxy or an older node, may still pass HTTP requests.
+	// Whatever else fails the handshake, such as a proxy or an older node, may still pass HTTP requests. So does a node that
+	// lacks the capacity for a stream, because only a request can show that it carries a cancel.
 	answer, isAnswer := errors.AsType[*api.Error](err)
 	isNodeFailure := Classify(err).Kind == submit.FailureDeclined || (isAnswer && answer.Status >= http.StatusInternalServerError)
-	c.end(context.Cause(ctx), !isOpen && !isNodeFailure)
+	lacksCapacity := isAnswer && (answer.Code == api.CodeOverloaded || answer.Code == api.CodeRateLimited)
+	c.end(context.Cause(ctx), !isOpen && (lacksCapacity || !isNodeFailure))
 }
 
 // open returns the socket after its greeting. The end of ctx closes it.

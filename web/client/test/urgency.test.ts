@@ -1,5 +1,7 @@
 import { expect, test, vi } from "vitest";
+import { classifyOperations, type Content, supersedesCall } from "../src/delivery/record.js";
 import { generateKey, type SubmissionRecord, type TradingClient } from "../src/index.js";
+import { type Operation, wrapOperation } from "../src/protocol/operation.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { createClient, createErrorBody, startFakeNode } from "./fake-node.js";
 
@@ -44,4 +46,30 @@ test.each<[string, (client: TradingClient) => Promise<unknown>, string | undefin
 
   (await createDelayedClient()).resumeSubmission(record);
   await vi.waitFor(() => expect(submitted, "the resumed transaction").toContain(record.encoded), WAIT_OPTIONS);
+});
+
+const LADDER: Operation = {
+  kind: "replace_ladder",
+  market: 0,
+  timeInForce: "GTC",
+  firstId: 10n,
+  bids: [{ price: 1n, quantity: 1n }],
+  asks: [{ price: 2n, quantity: 1n }],
+};
+const SWITCH: Operation = { kind: "schedule_cancel_all", height: 5 };
+
+test.each<[Operation[], Operation, Operation]>([
+  [[LADDER], { kind: "cancel_order", id: 12n }, { kind: "cancel_order", id: 11n }],
+  [
+    [{ kind: "grant_trade_key", key: OTHER_ADDRESS, expiryHeight: 99 }],
+    { kind: "revoke_trade_key", key: generateKey().address },
+    { kind: "revoke_trade_key", key: OTHER_ADDRESS },
+  ],
+  [[LADDER, SWITCH], { kind: "cancel_all", market: 1 }, SWITCH],
+])("an urgent call supersedes the waiting call that would outlive it (%#)", (waiting, unrelated, urgent) => {
+  const classify = (operations: Operation[]): Content => classifyOperations(operations.map(wrapOperation));
+  expect([unrelated, urgent].map((later) => supersedesCall(classify([later]), classify(waiting)))).toEqual([
+    false,
+    true,
+  ]);
 });

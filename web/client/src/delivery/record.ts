@@ -52,13 +52,21 @@ export function classifyOperations(operations: TransactionSummary["operations"],
   };
 }
 
-/** Reports whether later could cancel an order of earlier, if that had executed first. */
-export function cancelsOrderOf(later: Content, earlier: Content): boolean {
-  return later.cancels.some(({ id, market }) =>
-    earlier.placements.some((order) =>
-      id === undefined ? market === ALL_MARKETS || market === order.market : id === order.id,
-    ),
+/** Reports whether an operation of the urgent call later would undo one of earlier, if that had executed first. */
+export function supersedesCall(later: Content, earlier: Content): boolean {
+  const setsSwitch = ({ summaries }: Content): boolean => summaries.some(({ kind }) => kind === "schedule_cancel_all");
+  return (
+    later.cancels.some((cancel) => earlier.placements.some((placement) => cancelsPlacement(cancel, placement))) ||
+    later.tradeKeys.some((key) => earlier.tradeKeys.includes(key)) ||
+    (setsSwitch(later) && setsSwitch(earlier))
   );
+}
+
+function cancelsPlacement({ id, market }: OperationSummary, placement: OperationSummary): boolean {
+  if (id === undefined) return market === ALL_MARKETS || market === placement.market;
+  if (!placement.ladder) return id === placement.id;
+  const { firstId, bids, asks } = placement.ladder;
+  return id >= firstId && id - firstId < bids.length + asks.length;
 }
 
 export type RecordContent = Content & ReturnType<typeof readEnvelope>;

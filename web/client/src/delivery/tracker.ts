@@ -6,7 +6,7 @@ import { ReceiptUnavailable, removeFinality } from "./claims.js";
 import type { Link, Transport } from "./link.js";
 import { DeliveryMachine, SEQUENCE_TAKEN_CODES } from "./machine.js";
 import type { ErrorInput, Input, Output, Ticket, Verdict } from "./messages.js";
-import { cancelsOrderOf, type Content, decodeRecord, type RecordContent } from "./record.js";
+import { supersedesCall, type Content, decodeRecord, type RecordContent } from "./record.js";
 import { isSent, Submission, type SubmissionProgress, type SubmissionRecord } from "./submission.js";
 
 /** The sender signs nothing beyond this number in flight. As many again may wait for their payouts or receipts. */
@@ -126,10 +126,10 @@ export class SubmissionTracker {
   /** Calls sign after the earlier calls that have credit, and before the others. It fails those that would outlive its cancels. */
   async signUrgently<T>(content: Content, sign: () => Promise<T>): Promise<T> {
     while (this.#signing) await this.#signing;
-    const message = "a later call cancelled the order while it waited for capacity, so nothing was sent";
+    const message = "a later call cancelled it while it waited for capacity, so nothing was sent";
     const signing = this.#startSigning(sign);
     for (const call of this.#waitingCalls) {
-      if (cancelsOrderOf(content, call.content)) this.#failCall(call, new TransactionFailed(message, "overloaded"));
+      if (supersedesCall(content, call.content)) this.#failCall(call, new TransactionFailed(message, "overloaded"));
     }
     return signing;
   }

@@ -48,9 +48,9 @@ export function encodeLadder({ market, timeInForce, firstId, bids, asks }: Ladde
 }
 
 /** Reads the quotes that follow a ladder's kind. */
-export function readLadder(reader: ByteReader): Pick<LadderFields, "market" | "bids" | "asks"> {
+export function readLadder(reader: ByteReader): Pick<LadderFields, "market" | "firstId" | "bids" | "asks"> {
   const [bidCount, askCount, market] = [reader.readByte(), reader.readByte(), reader.readByte(), reader.readByte()];
-  reader.readUint(); // The first id.
+  const firstId = reader.readUint();
   const readQuotes = (length: number, direction: bigint): QuoteFields[] => {
     let price = 0n;
     return Array.from({ length }, (_, index) => ({
@@ -58,7 +58,7 @@ export function readLadder(reader: ByteReader): Pick<LadderFields, "market" | "b
       quantity: reader.readUint(),
     }));
   };
-  return { market, bids: readQuotes(bidCount, -1n), asks: readQuotes(askCount, 1n) };
+  return { market, firstId, bids: readQuotes(bidCount, -1n), asks: readQuotes(askCount, 1n) };
 }
 
 /** Each price after the first is its distance from the previous one. */
