@@ -50,11 +50,16 @@ func (n *testNetwork) requireStormLatency(batchCount, latencyMax int) {
 }
 
 // The delay does not depend on the size of the storm, so a small one covers every phase of the suspension.
-// Rules version 4 seals it as later versions seal a storm that has no slack.
+// The newest rules pace a small storm, so it runs under version 4. CI runs a full one under the newest rules.
 func TestStormWhileSignersBecomeSlowCostsTwoBlocks(t *testing.T) {
+	const pacedBatchesMax = 26
+	rulesVersion := uint64(protocol.SupportedRulesVersion)
+	if *stormBatchCount <= pacedBatchesMax {
+		rulesVersion = 4
+	}
 	for slowBlockCount, delayMax := range []int{2, 2, 2, 2, 2, 0} {
 		t.Run(fmt.Sprint("after ", slowBlockCount, " slow blocks"), func(t *testing.T) {
-			n := newMassRefundNetwork(t, 10, *stormBatchCount, 4)
+			n := newMassRefundNetwork(t, 10, *stormBatchCount, rulesVersion)
 			setBlockDelay(n.selectPercent(30), 150)
 			for range slowBlockCount {
 				n.sealWithdrawals(1)
@@ -64,10 +69,11 @@ func TestStormWhileSignersBecomeSlowCostsTwoBlocks(t *testing.T) {
 	}
 }
 
-func TestFullStormWhileSignersBecomeSlowCostsTwoBlocks(t *testing.T) {
-	n := newMassRefundNetwork(t, 10, 40, protocol.SupportedRulesVersion)
+// 10,000 refunds are paced to 25 blocks. Slow signers use up the one block of slack, so full batches must take over.
+func TestPacedStormWhileSignersBecomeSlowEndsInTwoThirdsOfTheDeadline(t *testing.T) {
+	n := newMassRefundNetwork(t, 10, 20, protocol.SupportedRulesVersion)
 	setBlockDelay(n.selectPercent(30), 150)
-	n.requireStormLatency(40, 42)
+	n.requireStormLatency(20, 26)
 }
 
 func TestStormWithoutPeerLinksCostsOneBlock(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	largeTraderCount = 4
 	// competingTransfersPerBlock deposits, and as many withdrawals, arrive during a storm.
 	competingTransfersPerBlock = 25
+	// Refunds take only pacedRefundsPerBlock slots while they still end within two thirds of their deadline.
+	pacedRefundsPerBlock = 400
 )
 
 // storm describes a book that a price drop will evict.
@@ -64,8 +66,7 @@ func (b *builder) addBookForDrop(divisor uint64, selectOwner func(order int) int
 		}
 	}
 	blockCount := countBlocks(ownerCount)
-	// Refunds take only 400 slots a block while they still end within two thirds of their deadline.
-	pacedBlocks := min((ownerCount+399)/400, 2*int(b.base.Genesis.Profile.CountBlocks(payout.RefundDeadlineMs))/3)
+	pacedBlocks := min((ownerCount+pacedRefundsPerBlock-1)/pacedRefundsPerBlock, 2*int(b.base.Genesis.Profile.CountBlocks(payout.RefundDeadlineMs))/3)
 	return storm{readyBlock: blockCount + 2 + ledger.FinalityDepth, refundCount: ownerCount, drainBlocks: max(blockCount, pacedBlocks)}
 }
 
@@ -178,14 +179,14 @@ func addAllFailures(b *builder) {
 	drop, recovered := s.readyBlock, s.readyBlock+1+max(lagRecoveryBlocks, int(profile.CountBlocks(ledger.MinuteMs)))
 	delayMs := slowDelayMs * profile.IntervalMs() / ledger.DefaultIntervalMs
 	b.addSlowNodes(max(1, drop-8), b.selectGroup(0), delayMs)
+	b.addPriceDrop(s, 0)
 	if profile == ledger.ProfileStandard {
-		b.addPriceDrop(s, 0)
 		b.expect(metricUnusedSlots, drop, drop+s.drainBlocks, 0)
 		b.expectAtLeast(metricDeadSignerTransfers, drop, drop+s.drainBlocks, s.refundCount)
 	} else {
-		// Paced refunds are not all signed before the node dies, so the later ones wait for slow nodes.
-		b.addPriceDrop(s, int(profile.CountBlocks(payout.RefundDeadlineMs))-s.drainBlocks)
-		b.expectAtLeast(metricDeadSignerTransfers, drop, drop+s.drainBlocks, 1)
+		// Paced refunds are not all signed before the node dies, so the later ones wait for slow nodes. Its leave then
+		// seals the rest in full batches, which regain that time.
+		b.expectAtLeast(metricDeadSignerTransfers, drop, drop+s.drainBlocks, min(s.refundCount, pacedRefundsPerBlock))
 	}
 	b.addLeaveAndKill(drop+1, b.selectLastNode())
 	b.addSlowNodes(drop+1, b.selectBlockingGroup(), delayMs)
