@@ -53,7 +53,7 @@ in D, B and C after 37, 42 and 77 ms. The notice arrives after 105, 110 and 145 
 - **Reads.** A follower can publish an entry above the leader's commit index. So the leader answers a read with its last index. In `standard` that would make a query wait
   up to a second for a full block, to save 40 to 75 ms of 3,000. So that profile shares no acknowledgements.
 - **Resuming (G8).** A follower could receive a delayed entry and a forgotten acknowledgement after it has reported its log. So when all replicas answer, a resume
-  waits until each has left its group, which takes up to 6 s. This was found by reading, and has a scripted test.
+  waits until each has left its group, which takes up to 9 s. This was found by reading, and has a scripted test.
 
 The pause after a commit was half of the interval, which gave a median gap of 296 ms without region A. It is now an eighth in `fast`, and the median is 250 ms.
 
@@ -91,7 +91,9 @@ With 9.6 MB a second of incompressible filler for 10 s, the gaps were at most 28
 
 ## Checks
 
-The fault simulation now also has handovers and slow disks. 200 seeds lost no block and always resumed.
+The fault simulation now also has handovers and slow disks. Seeds 0 to 199 passed, but seed 1133 stalled. With one replica down, the other two left Raft in turns, each
+after 6 s without a leader, and waited for the dead one's answer. That period was fixed, so they never overlapped for long enough. It is now random when it repeats.
+Seeds 1100 to 1349 then passed. The planted bug of fixed election turns was no longer found within 200 s of seeds, so a plant of the fixed period replaced it.
 Three replicas of 5461ec3 were replaced one at a time, and the leader was paused after each step. Blocks continued in every mixture.
 
 ## What remains

@@ -19,6 +19,9 @@ const (
 	commitTicksMax = 600
 	// leaderlessTicksMax ends a Node without a leader, so that Join finds out whether its group still has a majority.
 	leaderlessTicksMax = 6 * ElectionTicks
+	// A Node that follows such an end waits up to leaderlessJitterTicksMax longer. Join waits for the replicas that are down, so with
+	// a fixed period the others could take turns outside Raft, and never hold an election together.
+	leaderlessJitterTicksMax = 3 * ElectionTicks
 
 	appendBytesMax      = 1 << 20
 	inflightMessagesMax = 64
@@ -86,8 +89,13 @@ func NewNode(storage *Storage, nonce uint64) (*Node, error) {
 	if err == nil && storage.config.ReplicaCount == 1 {
 		err = node.Campaign()
 	}
+	var jitterTicks int
+	if storage.wasLeaderless {
+		jitterTicks = int(nonce % leaderlessJitterTicksMax)
+	}
 	return &Node{
-		storage: storage, raft: node, applied: storage.applied, reads: readTracker{nonce: nonce}, diskReports: map[uint64]diskReport{},
+		leaderlessTicks: -jitterTicks,
+		storage:         storage, raft: node, applied: storage.applied, reads: readTracker{nonce: nonce}, diskReports: map[uint64]diskReport{},
 	}, err
 }
 
@@ -107,8 +115,9 @@ func (n *Node) Tick() error {
 		return &RejoinError{reason: fmt.Sprintf("an entry was not applied within %d ticks", commitTicksMax)}
 	}
 	if n.leaderlessTicks++; n.raft.BasicStatus().Lead != raft.None {
-		n.leaderlessTicks = 0
+		n.leaderlessTicks, n.storage.wasLeaderless = 0, false
 	} else if n.leaderlessTicks > leaderlessTicksMax {
+		n.storage.wasLeaderless = true
 		return &RejoinError{reason: fmt.Sprintf("no replica has led for %d ticks", leaderlessTicksMax), isLeaderless: true}
 	}
 	if err := n.detectLostLeader(); err != nil {

@@ -5,7 +5,6 @@ package consensus_test
 import (
 	"os/exec"
 	"regexp"
-	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/overlaytest"
@@ -19,36 +18,6 @@ var (
 	joinTests       = []string{"-run", "Barrier|RoundAfter|WatermarkIsOld"}
 	restoreSearch   = []string{"-run", "RestoredMajorities", "-seeds", "500"}
 )
-
-// fixedElectionTurns replaces Raft's random timeout: the replica after the last leader campaigns first.
-// About one seed in a thousand stalls, so its search starts near one.
-var fixedElectionTurns = []overlaytest.Edit{
-	{Path: "node.go", Original: "type Node struct {", Replacement: "type Node struct {\nheartbeatAgeTicks, lastLeaderID int"},
-	{Path: "node.go", Original: "n.detectLostLeader()", Replacement: "error(nil)"},
-	{Path: "node.go", Original: "n.raft.Tick() // This halves", Replacement: "// This halves"},
-	{Path: "node.go", Original: "	n.raft.Tick()\n", Replacement: `
-		if n.raft.BasicStatus().RaftState == raft.StateLeader {
-			n.raft.Tick()
-			return nil
-		}
-		n.heartbeatAgeTicks++
-		count := n.storage.config.ReplicaCount
-		if n.heartbeatAgeTicks == 15 {
-			return n.raft.ForgetLeader()
-		} else if n.heartbeatAgeTicks > 15+(n.storage.config.Index+count-n.lastLeaderID)%count*4 {
-			n.heartbeatAgeTicks = -10
-			return n.raft.Campaign()
-		}
-	`},
-	{Path: "node.go", Original: "	switch kind := message.GetType(); {", Replacement: `
-		if message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= status.GetTerm() {
-			n.heartbeatAgeTicks, n.lastLeaderID = 0, int(message.GetFrom())
-		} else if message.GetType() == raftpb.MsgVote && message.GetTerm() > status.GetTerm() {
-			n.heartbeatAgeTicks = 0
-		}
-		switch kind := message.GetType(); {`},
-	{Path: "tie_breaker.go", Original: "tieBreakTicks = 6", Replacement: "tieBreakTicks = 0"},
-}
 
 func replaceText(path, original, replacement string) []overlaytest.Edit {
 	return []overlaytest.Edit{{Path: path, Original: original, Replacement: replacement}}
@@ -72,7 +41,7 @@ var plantedBugs = []struct {
 	expected  string
 }{
 	{"an old disk is trusted", replaceText("watermark.go", "	switch {", "switch {\ncase state.HasHadLeader && applied.Index >= state.Compacted.Index:"), lostBlockSearch, lostBlock},
-	{"fixed election turns", fixedElectionTurns, append(slices.Clone(outcomeSearch), "-first-seed", "1120"), "no progress"},
+	{"replicas leave Raft with a fixed period", replaceText("node.go", "-jitterTicks,", "0 * jitterTicks,"), []string{"-run", "TakeTurns"}, "no progress"},
 	{"the vote is not stored", replaceText("storage.go", "err = log.SaveState()", ""), causeSearch, "lacks the replica's vote"},
 	{"the log is not synced", replaceText("../../store/raft_log.go", "Commit(pebble.Sync)", "Commit(pebble.NoSync)"), outcomeSearch, lostBlock + "|no progress"},
 	{"a vote precedes its write", sendBeforeWrite("MsgVoteResp"), causeSearch, "unsaved vote"},

@@ -29,6 +29,9 @@ func TestRandomFaultsReplaceNoBlockAndLeaveALeader(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) { simulateFaults(t, seed) })
 }
 
+// Two of three replicas run, and each leaves Raft just when the other would campaign.
+func TestReplicasThatTakeTurnsOutsideRaftStillElectALeader(t *testing.T) { simulateFaults(t, 1133) }
+
 func TestSeedDeterminesTheHistory(t *testing.T) {
 	for seed := range uint64(3) {
 		require.Equal(t, simulateFaults(t, seed).head.Block, simulateFaults(t, seed).head.Block)

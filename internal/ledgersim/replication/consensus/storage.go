@@ -63,6 +63,8 @@ type Storage struct {
 	hasJoined atomic.Bool
 	// hasLed marks each replica that a Node of this process has known as the leader. Only the present Node uses it.
 	hasLed [replicaCountMax]bool
+	// wasLeaderless is set from the end of a Node for lack of a leader until there is one. Only the present Node uses it.
+	wasLeaderless bool
 
 	// mutex guards the writes to config.Log and the fields below.
 	mutex     sync.Mutex
