@@ -157,6 +157,21 @@ func (p *Policy) Admit(class Class, client string, cost, overdraft float64) *Ref
 	return &Refusal{RetryAfter: share.EstimateWait(client, waitMax), IsOverload: share.GetFraction() < 1, IsCrowded: share.CountExhausted() >= crowdClientCount}
 }
 
+// RecordLadders tells the Backpressure of the ladders among admitted operations, whose size understates their work.
+func (p *Policy) RecordLadders(operations []ledger.Operation) {
+	const quoteBytesMin = 2 // A malformed ladder can declare more quotes than it holds.
+	quoteCount := 0
+	for index := range operations {
+		payload := operations[index].Data
+		quoteCount += min(ledger.ComputeWeight(payload)-1, len(payload)/quoteBytesMin)
+	}
+	if quoteCount > 0 {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.backpressure.RecordQuotes(quoteCount)
+	}
+}
+
 // GetCredit returns the bytes of orders that client may send now.
 func (p *Policy) GetCredit(client string) int {
 	p.lock()

@@ -149,6 +149,11 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 	if err := s.admitTransactions(sender, &request); err != nil {
 		return nil, err
 	}
+	for _, transaction := range request.Transactions {
+		if !transaction.IsUrgent && !s.gateway.Forwarder.IsHeld(transaction) {
+			s.policy.RecordLadders(transaction.Signed.Transaction.Operations)
+		}
+	}
 	s.gateway.Activate()
 	receipts, err := s.enqueueRequest(ctx, sender, request)
 	switch {

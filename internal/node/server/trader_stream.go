@@ -120,7 +120,11 @@ func (s *Server) newSessionClient(sender client) session.Client {
 			if transaction.IsUrgent {
 				return s.admitUrgent(flow, transaction.CountSignatures(), transaction.EncodedBytes, overdraftBytes, transaction)
 			}
-			return s.admitOrders(flow, transaction.EncodedBytes, overdraftBytes)
+			err := s.admitOrders(flow, transaction.EncodedBytes, overdraftBytes)
+			if err == nil {
+				s.policy.RecordLadders(transaction.Signed.Transaction.Operations)
+			}
+			return err
 		},
 		ChargeForgeries:  func(receipts []forwarder.Receipt) { s.chargeForgeries(flow, receipts) },
 		ChargeUnadmitted: func(cost int) bool { return s.limits.waitOutcomeRate.tryCharge(sender, cost) },
