@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -165,11 +166,22 @@ func runOrder(command *cobra.Command, send sendAction) *cobra.Command {
 		}{outcome, fills}
 		printSuccess(command, outcome.ID, result, func(output io.Writer) {
 			printOutcome(output, outcome)
+			for _, operation := range outcome.Operations {
+				if len(operation.Quotes) > 0 {
+					printQuotes(output, operation.Quotes)
+				}
+			}
 			if len(fills) > 0 {
 				printFills(output, fills)
 			}
 		})
 		return nil
+	})
+}
+
+func printQuotes(output io.Writer, quotes []api.QuoteOutcome) {
+	printTable(output, "ID\tSIDE\tPRICE\tQUANTITY\tFILLED\tSTATUS", quotes, func(quote api.QuoteOutcome) []any {
+		return []any{quote.OrderID, quote.Side, quote.Price, quote.Quantity, cmp.Or(quote.Filled, "-"), formatStatus(quote.Status, quote.Reason)}
 	})
 }
 
