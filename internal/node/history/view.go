@@ -69,7 +69,7 @@ func (v *View) getRetainedFrom(class Class) uint64 {
 }
 
 // GetCoverage says for which blocks the view has the records of all of classes. Missing has the gaps of any of
-// them, so it may reach below RetainedFrom.
+// them, so it may reach below RetainedFrom. No class stands for the candles, which outlast the trades that they summarize.
 func (v *View) GetCoverage(classes ...Class) api.Coverage {
 	coverage := api.Coverage{RetainedFrom: v.options.Genesis.Start.Height + 1}
 	lowestRetained := uint64(math.MaxUint64)
@@ -84,7 +84,7 @@ func (v *View) GetCoverage(classes ...Class) api.Coverage {
 		}
 	}
 	coverage.Missing = v.manifest.saved.findMissing(min(lowestRetained, coverage.RetainedFrom), v.recent.getFirstHeight())
-	if v.options.OmitsTrading && slices.ContainsFunc(classes, Class.isTrading) {
+	if v.options.OmitsTrading && (len(classes) == 0 || slices.ContainsFunc(classes, Class.isTrading)) {
 		coverage.Missing = heightSet(nil).findMissing(v.options.Genesis.Start.Height+1, v.Head().Height+1)
 	}
 	coverage.Complete = len(coverage.Missing) == 0

@@ -132,6 +132,9 @@ func convertStatementError(err error) error {
 }
 
 func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter, work *statements, input *statementInput) error {
+	if s.options.OmitsTradingHistory {
+		return render.NewError(api.CodeHistoryUnavailable, "this node has api.trading_history = false, so it serves no statements; use a gateway")
+	}
 	var period statementPeriod
 	err := s.executeOperation(ctx, fromHistory, costStatement, func(context.Context) (err error) {
 		period, err = readHistory(s, input.MinHeight, input.resolvePeriod)

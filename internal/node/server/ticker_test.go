@@ -50,3 +50,13 @@ func TestTickerOpensAtADailyCloseOnceItsMinuteIsDeleted(t *testing.T) {
 	ticker := getJSON[api.Page[api.Ticker]](n, "/v1/tickers?min_height=%d", n.Height()).Items[0]
 	require.Equal(t, []string{"4.100", "3.900"}, []string{ticker.Open, ticker.Last})
 }
+
+func TestNodeWithoutTradingHistoryReportsNoVolumeAsComplete(t *testing.T) {
+	n := startTestNode(t, func(options *Options) { options.OmitsTradingHistory = true })
+	n.publishTrade()
+	for _, path := range []string{"/v1/tickers?", "/v1/markets/KAL-COIN/candles?interval=1m&", "/v1/markets/KAL-COIN/trades?"} {
+		if page := getJSON[api.Page[any]](n, "%smin_height=%d", path, n.Height()); page.History.Complete {
+			t.Errorf("%s reports a complete history", path)
+		}
+	}
+}
