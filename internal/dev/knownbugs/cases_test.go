@@ -43,12 +43,12 @@ func loadCases(t *testing.T) (cases []bugCase) {
 	return cases
 }
 
-func TestReadmeListsEveryCaseAsAKnownIssue(t *testing.T) {
-	_, section, _ := strings.Cut(string(require.Value(os.ReadFile(repositoryDirectory+"/README.md"))), "\n## Known issues\n")
-	listedIDs := bugIDPattern.FindAllString(section, -1)
+func TestKnownIssuesListEveryCase(t *testing.T) {
+	page := string(require.Value(os.ReadFile(repositoryDirectory + "/docs/known-issues.md")))
+	listedIDs := bugIDPattern.FindAllString(page, -1)
 	for _, bug := range loadCases(t) {
 		if bug.expectation != expectPass && !slices.Contains(listedIDs, bug.id) {
-			t.Errorf("the known issues of README.md lack %s", bug.id)
+			t.Errorf("docs/known-issues.md lacks %s", bug.id)
 		}
 	}
 }
