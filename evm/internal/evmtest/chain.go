@@ -39,6 +39,8 @@ type Chain struct {
 	SocketPath string
 	Wallets    [WalletCount]*wallet.Wallet
 	t          testing.TB
+	options    geth.Options
+	command    *exec.Cmd
 }
 
 // DeriveWalletKey returns the key of the wallet at index of every Chain.
@@ -62,25 +64,40 @@ func StartChain(t testing.TB, modifiers ...func(*core.Genesis)) *Chain {
 		modify(genesis)
 	}
 	require.NoError(t, geth.Initialize(options, genesis))
-	command, output := geth.BuildCommand(options), new(bytes.Buffer)
+	c := &Chain{SocketPath: options.SocketPath, t: t, options: options}
+	c.startGeth()
+	return c
+}
+
+func (c *Chain) startGeth() {
+	c.t.Helper()
+	command, output := geth.BuildCommand(c.options), new(bytes.Buffer)
 	command.Stderr, command.SysProcAttr = output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, command.Start())
-	t.Cleanup(func() {
+	require.NoError(c.t, command.Start())
+	c.t.Cleanup(func() {
 		_, _ = command.Process.Kill(), command.Wait() // Wait reports the signal.
-		if t.Failed() {
-			t.Logf("geth's log:\n%s", output)
+		if c.t.Failed() {
+			c.t.Logf("geth's log:\n%s", output)
 		}
 	})
-	c := &Chain{SocketPath: options.SocketPath, t: t}
-	waittest.WaitUntil(t, "geth answers", func() bool {
-		c.Consensus, _ = geth.Connect(t.Context(), options.SocketPath)
+	c.command = command
+	waittest.WaitUntil(c.t, "geth answers", func() bool {
+		c.Consensus, _ = geth.Connect(c.t.Context(), c.SocketPath)
 		return c.Consensus != nil
 	})
-	t.Cleanup(c.Close)
+	c.t.Cleanup(c.Close)
 	for index := range c.Wallets {
 		c.Wallets[index] = c.NewWallet(index)
 	}
-	return c
+}
+
+// RestartGeth stops geth cleanly, calls modify with its directory, and starts it again.
+func (c *Chain) RestartGeth(modify func(directory string)) {
+	c.t.Helper()
+	require.NoError(c.t, c.command.Process.Signal(syscall.SIGTERM))
+	require.NoError(c.t, c.command.Wait())
+	modify(c.options.Directory)
+	c.startGeth()
 }
 
 // NewWallet returns the wallet at index without the nonces that it has used but no block has.

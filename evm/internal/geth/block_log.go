@@ -10,7 +10,6 @@ import (
 	"os"
 	"slices"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -55,7 +54,7 @@ func (c *Consensus) OpenBlockLog(ctx context.Context, path string) error {
 	return fileio.Save(path, bytes.Join(lines, nil), 0o600)
 }
 
-// selectRecords returns the last record, which has the fork choice, after those of its ancestors that geth lacks.
+// selectRecords returns the last record, which has the fork choice, after those of its ancestors whose state geth lacks.
 // It leaves out the orphans, which geth deletes by itself.
 func (c *Consensus) selectRecords(ctx context.Context, content []byte) (lines [][]byte, records []*blockRecord, err error) {
 	all := bytes.SplitAfter(content, []byte("\n"))
@@ -69,8 +68,9 @@ func (c *Consensus) selectRecords(ctx context.Context, content []byte) (lines []
 			continue
 		}
 		lines, records = slices.Insert(lines, 0, line), slices.Insert(records, 0, record)
-		if _, err := c.HeaderByHash(ctx, record.Payload.ParentHash); !errors.Is(err, ethereum.NotFound) {
-			return lines, records, err
+		// geth writes a block before its state. Any other failure only selects more records.
+		if _, err := c.BalanceAtHash(ctx, common.Address{}, record.Payload.ParentHash); err == nil {
+			break
 		}
 	}
 	return lines, records, nil
