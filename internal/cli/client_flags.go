@@ -59,10 +59,21 @@ func addMissingKeyHint(err error) error {
 	return err
 }
 
+// parseQueriedAddress also takes the 0x form, which is all that an EVM wallet shows. It checks no checksum of that form, so
+// it must not parse a recipient.
+func parseQueriedAddress(text string) (address ledger.Address, err error) {
+	digits, isEVMForm := strings.CutPrefix(text, "0x")
+	if !isEVMForm {
+		return ledger.ParseAddress(text)
+	}
+	err = ledger.DecodeHex("the address after 0x", address[:], []byte(digits))
+	return address, err
+}
+
 // resolveAddress returns the address that the optional argument or --account names, or else the key's account.
 func (f *keyFlag) resolveAddress(arguments []string) (ledger.Address, error) {
 	if len(arguments) > 0 {
-		return ledger.ParseAddress(arguments[0])
+		return parseQueriedAddress(arguments[0])
 	}
 	if !f.account.IsZero() {
 		return f.account, nil

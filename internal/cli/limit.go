@@ -9,7 +9,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/ledger"
 )
 
 func newLimitCommand() *cobra.Command {
@@ -43,7 +42,7 @@ func fetchLimit(ctx context.Context, nodes *client.Client, arguments []string) (
 	if len(arguments) == 0 {
 		return nodes.GetLimit(ctx)
 	}
-	account, err := ledger.ParseAddress(arguments[0])
+	account, err := parseQueriedAddress(arguments[0])
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ balances, open orders and latest activity.`,
 		"for an account, show this `number` of rows of each list")
 	return runWithClient(runner.command, func(nodes *client.Client, arguments []string) error {
 		runner.nodes = nodes
-		if len(arguments) == 0 || strings.HasPrefix(strings.ToLower(arguments[0]), "kal1") {
+		if len(arguments) == 0 || strings.HasPrefix(strings.ToLower(arguments[0]), "kal1") || strings.HasPrefix(arguments[0], "0x") {
 			return runner.showAccount(arguments)
 		}
 		return runner.showRecord(arguments[0])

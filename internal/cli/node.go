@@ -51,6 +51,10 @@ func newNodeInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// The genesis may be copied later, and "node run" reports an invalid one.
+			if genesis, err := config.LoadGenesis(genesisFile); err == nil {
+				key = key.DeriveSigningKey(genesis.ChainID)
+			}
 			result := nodeInitResult{
 				ConfigFile: filepath.Join(directory, config.FileName), KeyFile: filepath.Join(directory, settings.KeyFile),
 				SigningKey: key.PublicKey(), SigningAddress: key.Address(), Endpoint: settings.Peer.GetEndpoint(),

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -28,6 +29,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -303,10 +305,23 @@ func TestUnsealedBatchHaltsEveryNode(t *testing.T) {
 }
 
 func runKaldera(ctx context.Context, arguments ...string) error {
-	if output, err := exec.CommandContext(ctx, filepath.Join(binaryDirectory, "kaldera"), arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, output)
+	_, err := readKalderaOutput(ctx, arguments...)
+	return err
+}
+
+func readKalderaOutput(ctx context.Context, arguments ...string) (string, error) {
+	output, err := exec.CommandContext(ctx, filepath.Join(binaryDirectory, "kaldera"), arguments...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("%w: %s", err, output)
 	}
-	return nil
+	return string(output), nil
+}
+
+func (n *network) expectKalderaOutput(expected fmt.Stringer, arguments ...string) {
+	n.t.Helper()
+	if output := require.Value(readKalderaOutput(n.t.Context(), arguments...)); !strings.Contains(output, expected.String()) {
+		n.t.Errorf("output of %v is %q, expected it to contain %s", arguments, output, expected)
+	}
 }
 
 func TestToolsThatNeedTheSimulatedLedgerRefuse(t *testing.T) {
@@ -323,6 +338,13 @@ func TestToolsThatNeedTheSimulatedLedgerRefuse(t *testing.T) {
 	} {
 		require.ErrorContains(t, runKaldera(t.Context(), arguments...), "is not available on an EVM chain")
 	}
+	for _, command := range []string{"balance", "lookup"} {
+		n.expectKalderaOutput(ledger.Address(n.user.Address), command, n.user.Address.Hex(), "--node", nodeURL)
+	}
+	nodeDirectory := t.TempDir()
+	require.NoError(t, keyfile.Save(filepath.Join(nodeDirectory, "signing.key"), ledger.NewPrivateKey(ledger.Seed{1})))
+	n.expectKalderaOutput(ledger.NewEVMPrivateKey(ledger.Seed{1}).PublicKey(),
+		"node", "init", "--dir", nodeDirectory, "--genesis", n.JoinNodePath(0, "genesis.json"), "--ledger", n.Derivers[0].URL)
 	for _, path := range []string{"/v1/transactions/" + ledger.Hash{1}.String() + "/receipt", "/v1/accounts/" + ledger.Address{1}.String() + "/proof"} {
 		response, err := http.Get(nodeURL + path)
 		require.NoError(t, err)
