@@ -38,7 +38,7 @@ groups:
         expr: kaldera_refund_deadline_slack_blocks < 0
         labels: {severity: critical}
         annotations:
-          summary: The limit refunds cannot all be paid within 40 blocks.
+          summary: The limit refunds cannot all be paid within 120 s.
           action: Check the threshold margin and the forks. The refunds are late, not lost.
 
       - alert: KalderaRefundConditionsUnmet
@@ -46,7 +46,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: 20,000 limit refunds would take more than 40 blocks.
+          summary: The largest limit refunds would take more than 120 s.
           action: Give custody priority on the ledger and turn wait_for_finality off, or silence this alert.
 
       - alert: KalderaPayoutsStalled
