@@ -100,7 +100,7 @@ func VerifySignature(digest ledger.Hash, signed ledger.KeySignature) bool {
 		return signed.Key.Verify(digest, signed.Signature)
 	}
 	// EIP-2098 stores the recovery id in the top bit of s.
-	expanded := append(signed.Signature[:], signed.Signature[common.HashLength]>>7)
+	expanded := slices.Concat(signed.Signature[:], []byte{signed.Signature[common.HashLength] >> 7})
 	expanded[common.HashLength] &= 0x7f
 	key, err := crypto.SigToPub(digest[:], expanded)
 	return err == nil && ledger.Address(crypto.PubkeyToAddress(*key)) == signed.Key.Address()

@@ -246,7 +246,7 @@ func TestLimitsSkipOperationsButNoDepositBatchOrSubstitute(t *testing.T) {
 // Each of these logs costs under 2,000 gas, and declares the weight of 510 operations.
 func TestDeclaredWeightCrowdsOutNoSingleOperation(t *testing.T) {
 	c := newChain(t)
-	heavy := append(protocol.EncodeOperation(protocol.ReplaceLadder{})[:2], math.MaxUint8, math.MaxUint8)
+	heavy := slices.Concat(protocol.EncodeOperation(protocol.ReplaceLadder{})[:2], []byte{math.MaxUint8, math.MaxUint8})
 	filler := slices.Repeat([]*types.Log{c.NewCustodyLog("OperationSent", attacker, heavy)}, 200)
 	for weight := range byte(math.MaxUint8) { // They take the remainder of the budget.
 		filler = append(filler, c.NewCustodyLog("OperationSent", attacker, append(heavy[:2:2], math.MaxUint8-weight, 0)))
