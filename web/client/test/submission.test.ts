@@ -282,6 +282,23 @@ test("a sequence number that another program's pending transaction uses is skipp
   expect((await fixture.sendTransaction()).record.sequence).toBe(1);
 });
 
+test("two clients that alternate on one key within a second use each sequence number once", async () => {
+  const ledger = new FakeLedger();
+  const fixtures = [new Fixture(ledger), new Fixture(ledger)];
+  const sequences: number[] = [];
+  for (const fixture of [...fixtures, ...fixtures]) sequences.push((await fixture.sendTransaction()).record.sequence);
+  expect(sequences).toEqual([0, 1, 2, 3]);
+});
+
+test("a call that overlaps another does not read the account", async () => {
+  const fixture = new Fixture();
+  const getLedgerAccount = vi.spyOn(fixture.ledger, "getLedgerAccount");
+  fixture.gateways.faults[0] = "overloaded";
+  await fixture.sendTransaction();
+  expect((await fixture.sendTransaction(true)).record.sequence).toBe(1);
+  expect(getLedgerAccount).toHaveBeenCalledTimes(1);
+});
+
 test("another process resumes a stored record after the first one closed", async () => {
   const fixture = new Fixture();
   const submission = await fixture.sendTransaction();

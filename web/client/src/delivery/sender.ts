@@ -18,8 +18,11 @@ const VALIDITY_MS = 600_000;
 /** The ledger allows 2,048, and one is the nonce. */
 const OPERATIONS_MAX = 2047;
 const NONCE_BYTES = 7;
-/** A call that follows a signature within this time needs no read. Another program could hardly use the key in between. */
-const BUSY_INTERVAL_MS = 1000;
+/**
+ * A call that overlaps another, and follows a signature within this time, reuses the last read of the account. Every
+ * other call reads, because another process may have used the key since the previous call returned.
+ */
+const ACCOUNT_REUSE_MS = 1000;
 
 type AccountReader = Pick<NodeApi, "getLedgerAccount">;
 
@@ -67,8 +70,9 @@ export class TransactionSender implements LaneFiller {
         throw new BadRequest(`the call has ${length} operations and quotes, expected 1 to ${OPERATIONS_MAX}`);
       }
       if (content.isPayment) this.trust.requireIdentity();
-      const isBusy = performance.now() - this.#signatureMs < BUSY_INTERVAL_MS && this.tracker.isDelivering();
-      return { ...request, content, account: (isBusy && this.#account) || (await this.#readAccount()) };
+      const isRecent = performance.now() - this.#signatureMs < ACCOUNT_REUSE_MS;
+      const reusesAccount = isRecent && !this.tracker.needsFreshAccount && this.tracker.hasPendingCall();
+      return { ...request, content, account: (reusesAccount && this.#account) || (await this.#readAccount()) };
     });
     const sign = async (): Promise<Submission> => {
       const { operations, requiresLane, awaitsBlock, content, account } = await preparation;

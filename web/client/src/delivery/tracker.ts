@@ -139,9 +139,11 @@ export class SubmissionTracker {
     return [...this.#tracked.values()];
   }
 
-  /** Reports whether it follows a transaction, and no refusal has shown that another program uses the key. */
-  isDelivering(): boolean {
-    return this.#tracked.size > 0 && !this.needsFreshAccount;
+  /** Reports whether a transaction has not reached the stage that its call awaits. */
+  hasPendingCall(): boolean {
+    return [...this.#tracked.values()].some(({ submission, awaitsMempool }) =>
+      awaitsMempool ? !isSent(submission) : submission.state.status === "pending",
+    );
   }
 
   /** The calls' transactions that no node has reported in a final block. */
