@@ -119,6 +119,8 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.IntVar(&settings.BlockBytesMax, "block-bytes-max", 0,
 		"cap on a block in `bytes`; a larger block needs faster links and nodes (default: that of the profile)")
 	flags.BoolVar(&settings.IsManual, "manual", false, "produce blocks only on step and fork; implies --admin")
+	flags.DurationVar(&settings.StepGapMax, "step-gap-max", 0,
+		"with --manual, the most by which a block's timestamp follows its parent's (default: no limit)")
 	flags.BoolVar(&settings.EnableAdmin, "admin", false, "accept step, fork and hold from this machine")
 	flags.Float64Var(&settings.ForkProbability, "fork-probability", 0,
 		"chance that a timed block is a fork")

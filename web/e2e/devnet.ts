@@ -100,7 +100,8 @@ export class Devnet {
 
   async startLedger(): Promise<void> {
     const flags = [`--dir=${join(this.directory, "ledger")}`, `--listen=${new URL(this.manifest.ledger_url).host}`];
-    this.manifest.ledger_pid = this.#spawnCommand("ledger", "run", "--manual", ...flags);
+    // A gap of 15 s, as while browsers start on a busy machine, would count as a halt and pause matching.
+    this.manifest.ledger_pid = this.#spawnCommand("ledger", "run", "--manual", "--step-gap-max=14s", ...flags);
     await vi.waitUntil(() => isReachable(`${this.manifest.ledger_url}/v1/info`), WAIT_OPTIONS);
   }
 

@@ -92,6 +92,10 @@ func (b *blockProducer) extendChain(
 		b.replica.snapshots.saveIfDue(current)
 		cutTime = time.Now()
 		timestampMs := uint64(b.replica.computeBlockTime().UnixMilli())
+		// The genesis block may have the timestamp 0.
+		if gapMax, head := b.replica.config.StepGapMax, b.replica.feed.GetTip().GetHead(); gapMax > 0 && head.Height > 0 {
+			timestampMs = min(timestampMs, head.TimestampMs+uint64(gapMax.Milliseconds()))
+		}
 		extension, err = produce(current, timestampMs)
 		return store.Update{Extension: extension}, err
 	})

@@ -37,6 +37,9 @@ type Config struct {
 	BlockBytesMax int
 	// IsManual leaves block production to Step and Fork.
 	IsManual bool
+	// StepGapMax, unless 0, bounds the time between a block's timestamp and its parent's. The exchange then
+	// takes no delay of a test for a halt of the ledger. It needs IsManual.
+	StepGapMax time.Duration
 	// ForkProbability is the chance that a timed block is a fork of depth 1 or 2.
 	ForkProbability float64
 	// ForkMode is the mode of those forks; default ledgerapi.ForkReorder.
@@ -66,6 +69,8 @@ func (c *Config) applyDefaults() error {
 	switch {
 	case !(c.ForkProbability >= 0 && c.ForkProbability <= 1):
 		return fmt.Errorf("fork probability is %g, expected 0 to 1", c.ForkProbability)
+	case c.StepGapMax < 0 || (c.StepGapMax > 0 && !c.IsManual):
+		return fmt.Errorf("step gap maximum is %s, expected 0, or a positive duration on a manual ledger", c.StepGapMax)
 	case c.FaucetAmount > faucetAmountMax:
 		return fmt.Errorf("faucet amount is %d, the maximum is %d", c.FaucetAmount, faucetAmountMax)
 	}

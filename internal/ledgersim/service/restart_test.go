@@ -171,6 +171,22 @@ func TestStepFarIntoTheFutureIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, response.StatusCode)
 }
 
+func TestStepGapMaxBoundsTheTimestampsOfStepsAndForks(t *testing.T) {
+	f := servicetest.NewFixture(t, 2, service.Config{IsManual: true, StepGapMax: time.Millisecond})
+	getTimestampMs := func() uint64 {
+		return require.Value(ledger.DecodeHeader(require.Value(f.Client.GetInfo(t.Context())).SignedHead)).TimestampMs
+	}
+	require.Value(f.Step())
+	startMs := getTimestampMs()
+	if startMs < ledger.DayMs {
+		t.Fatalf("the first timestamp is %d, expected the current time", startMs)
+	}
+	time.Sleep(5 * time.Millisecond)
+	require.Value(f.Step())
+	require.Value(f.Fork(1, ledgerapi.ForkReorder))
+	require.Equal(t, startMs+2, getTimestampMs())
+}
+
 func fetchMetrics(t *testing.T, server *ledgertest.Server) string {
 	response, err := http.Get(server.URL + "/metrics")
 	require.NoError(t, err)
