@@ -162,6 +162,9 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 	}
 	if rulesErr == nil {
 		replacement.Keeps, replacement.Order.ExpiryHeight = protocol.KeepAllTerms, 0
+		if change.isReduction { // Another process or key may lower the quantity after the read.
+			replacement.Keeps = protocol.KeepReductionTerms
+		}
 		token := t.network.Catalog.Markets[operation.Market].Token
 		if replacement.Order.Quantity, err = t.network.Catalog.ParseAmount(token, cmp.Or(change.Quantity, "0")); err != nil {
 			return nil, err

@@ -141,7 +141,7 @@ func describeEnd(deadline protocol.Deadline, height uint64) string {
 }
 
 func describeKeptTerms(keeps protocol.KeptTerms) (text string) {
-	for index, name := range []string{"market and side", "fills, which the quantity includes", "time in force instead", "expiry instead"} {
+	for index, name := range []string{"market and side", "fills, which the quantity includes", "time in force instead", "expiry instead", "time priority, or else change nothing"} {
 		if keeps.Has(1 << index) {
 			text += "; keep its " + name
 		}

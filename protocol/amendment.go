@@ -19,9 +19,13 @@ const (
 	KeepTimeInForce
 	// KeepExpiry keeps the expiry height and time. The new order must name neither.
 	KeepExpiry
+	// KeepTimePriority rejects the operation as ReasonInvalidQuantity unless it only keeps or lowers the quantity.
+	KeepTimePriority
 
 	// KeepAllTerms changes only a price and a quantity that are not 0.
 	KeepAllTerms = KeepMarketAndSide | KeepFills | KeepTimeInForce | KeepExpiry
+	// KeepReductionTerms is the only valid set with KeepTimePriority.
+	KeepReductionTerms = KeepAllTerms | KeepTimePriority
 )
 
 // Has reports whether k includes term.
@@ -31,8 +35,8 @@ func (k KeptTerms) Has(term KeptTerms) bool { return k&term != 0 }
 func readAmendment(reader *codec.Reader, deadline Deadline) ReplaceOrder {
 	amendment := ReplaceOrder{Keeps: KeptTerms(reader.ReadUint8()), ID: reader.ReadUint(), Order: readPlaceOrder(reader, deadline)}
 	switch keeps := amendment.Keeps; {
-	case keeps > KeepAllTerms || !keeps.Has(KeepMarketAndSide):
-		reader.Failf("kept terms are %d, expected an odd number up to %d", keeps, KeepAllTerms)
+	case keeps != KeepReductionTerms && (keeps > KeepAllTerms || !keeps.Has(KeepMarketAndSide)):
+		reader.Failf("kept terms are %d, expected an odd number up to %d, or %d", keeps, KeepAllTerms, KeepReductionTerms)
 	case keeps.Has(KeepExpiry) && (amendment.Order.ExpiryHeight != 0 || !deadline.IsZero()):
 		reader.Failf("the amendment keeps the expiry and also names one")
 	case keeps.Has(KeepFills) && amendment.Order.ID != amendment.ID:

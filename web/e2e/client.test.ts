@@ -88,6 +88,12 @@ test("ladders and orders travel on the trader stream, whose compact outcomes equ
   });
   expect(await execute(maker.reduceOrder(keptId, "6"))).toMatchObject({ id: keptId, remaining: "6.000" });
   await expect(maker.reduceOrder(keptId, "7")).rejects.toThrow("must be below the 6.000");
+  const reductions = Promise.allSettled([maker.reduceOrder(keptId, "3"), maker.reduceOrder(keptId, "5")]);
+  expect(await execute(reductions)).toMatchObject([
+    { value: { remaining: "3.000" } },
+    { reason: { name: "InvalidOrder" } },
+  ]);
+  expect(await maker.fetchOrder(keptId)).toMatchObject({ remaining: "3.000" });
   const ask = { symbol, type: "limit", side: "sell", amount: "1", price: "9" } as const;
   await execute(maker.createOrders([{ ...ask, params: { timeInForce: "IOC" } }, { ...ask, side: "buy" }, ask]));
   await execute(maker.cancelOrders([keptId, "1"]));

@@ -74,6 +74,18 @@ func TestReductionKeepsTimePriority(t *testing.T) {
 	}
 }
 
+func TestReductionCannotRaiseQuantity(t *testing.T) {
+	newReduction := func(quantity uint64) protocol.ReplaceOrder {
+		return protocol.ReplaceOrder{ID: 10, Order: protocol.PlaceOrder{ID: 10, Side: protocol.Sell, Quantity: quantity * unit}, Keeps: protocol.KeepReductionTerms}
+	}
+	network, maker := newTestNetwork(t, newAmendmentGenesis(protocol.LadderRulesVersion)), newNumberedAddress(0)
+	network.applyAccepted(network.NewOperations(maker, newAskLadder(10, 5)))
+	block := network.applyUnchecked(network.NewOperations(maker, newReduction(2), newReduction(4)))
+	require.Equal(t, 1, len(block.Rejections))
+	require.Equal(t, protocol.ReasonInvalidQuantity, block.Rejections[0].Reason)
+	require.Equal[uint64](t, 2*unit, listOrdersBySequence(network.chain.State())[0].Remaining)
+}
+
 func TestLadderIsMalformedUnderVersion4(t *testing.T) {
 	network := newTestNetwork(t, newAmendmentGenesis(4))
 	block := network.applyUnchecked(network.NewOperations(newNumberedAddress(0), newAskLadder(10, 5)))

@@ -38,6 +38,9 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 		}
 		return reason
 	}
+	if request.Keeps.Has(protocol.KeepTimePriority) {
+		return protocol.ReasonInvalidQuantity
+	}
 	reason = x.runAtomically(func() protocol.Reason {
 		x.closeOrder(slot, protocol.ReasonReplaced)
 		x.events.Orders[len(x.events.Orders)-1].HasFillsCarriedOver = inherited.filledQuantity > 0

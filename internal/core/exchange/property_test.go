@@ -68,7 +68,7 @@ func (g operationGenerator) drawTimedOrder(network *testNetwork) protocol.PlaceO
 func (g operationGenerator) drawAmendment(network *testNetwork, orders []exchange.Order) (ledger.Address, protocol.Operation) {
 	filledOrders := slices.DeleteFunc(slices.Clone(orders), func(order exchange.Order) bool { return order.Remaining == order.Quantity })
 	amended, order := drawFrom(g.T, "amended order", slices.Concat(filledOrders, filledOrders, orders)...), g.drawTimedOrder(network)
-	keeps := drawFrom(g.T, "kept terms", protocol.KeepAllTerms, rapid.Map(rapid.Uint8Max(uint8(protocol.KeepAllTerms)),
+	keeps := drawFrom(g.T, "kept terms", protocol.KeepAllTerms, protocol.KeepReductionTerms, rapid.Map(rapid.Uint8Max(uint8(protocol.KeepAllTerms)),
 		func(bits uint8) protocol.KeptTerms { return protocol.KeptTerms(bits) | protocol.KeepMarketAndSide }).Draw(g.T, "bits"))
 	order.Market, order.Side = drawFrom(g.T, "market", amended.Market, amended.Market, order.Market), amended.Side
 	order.Price = drawFrom(g.T, "new price", order.Price, protocol.CurrentPrice)

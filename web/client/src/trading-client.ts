@@ -137,7 +137,8 @@ export class TradingClient extends SigningClient {
       const edit = await this.#applyMarketRules(() => parseEdit(catalog.getMarket(symbol), id, { type, side, amount }));
       const { quantity } = edit.order;
       if (quantity > 0n && quantity < parseAmount(order.quantity, catalog.getMarket(symbol).token.decimals)) {
-        return buildAmendment(edit);
+        // An earlier call may lower the quantity after the read, so the exchange repeats this check.
+        return buildAmendment(edit, true);
       }
       throw new InvalidOrder(`amount ${amount} must be below the ${order.quantity} of order ${id}`);
     }, extractOrder);

@@ -21,7 +21,7 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonInvalidAmount:      "The amount is zero or above the maximum.",
 	protocol.ReasonInvalidPrice: "A limit price must be a positive multiple of the tick size, " +
 		"and a market order has no price.",
-	protocol.ReasonInvalidQuantity:     "The quantity, less the fills that an amendment keeps, must be a positive multiple of the lot size.",
+	protocol.ReasonInvalidQuantity:     "The quantity, less the fills that an amendment keeps, must be a positive multiple of the lot size. A reduction cannot raise it.",
 	protocol.ReasonInvalidTimeInForce:  "This order type does not allow this time in force.",
 	protocol.ReasonInvalidRecipient:    "The address is custody or zero, or is the sender of a token transfer or a grant.",
 	protocol.ReasonNotACoin:            "Only coins can be withdrawn. Tokens stay on the exchange.",

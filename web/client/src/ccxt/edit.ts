@@ -50,8 +50,12 @@ export function parseEdit(
 }
 
 /** The exchange resolves the kept terms, so the operation needs no read and no fill can outdate it. */
-export function buildAmendment({ id, order, keepsTimeInForce, keepsExpiry }: OrderEdit): Operation {
+export function buildAmendment(
+  { id, order, keepsTimeInForce, keepsExpiry }: OrderEdit,
+  isReduction = false,
+): Operation {
   const keeps =
+    (isReduction ? KEPT_TERMS.timePriority : 0) |
     KEPT_TERMS.marketAndSide |
     (order.id === id ? KEPT_TERMS.fills : 0) |
     (keepsTimeInForce ? KEPT_TERMS.timeInForce : 0) |

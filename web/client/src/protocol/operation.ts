@@ -19,7 +19,7 @@ export const ALL_MARKETS = 0xff;
 export const DEADLINE_RULES_VERSION = 5;
 
 /** The terms that an amendment takes from the order when it executes. Every amendment has marketAndSide. */
-export const KEPT_TERMS = { marketAndSide: 1, fills: 2, timeInForce: 4, expiry: 8 };
+export const KEPT_TERMS = { marketAndSide: 1, fills: 2, timeInForce: 4, expiry: 8, timePriority: 16 };
 /** The first rules version that accepts an amendment. */
 export const AMENDMENT_RULES_VERSION = 5;
 
