@@ -64,7 +64,7 @@ type VerifiedRun struct {
 
 var claims = []Claim{
 	{ID: "P1", Statement: "Funds in open orders stay within the collateral limit"},
-	{ID: "P2", Statement: "Any excess is refunded within 40 blocks"},
+	{ID: "P2", Statement: "Any excess is refunded within 120 s of blocks (40 in the standard profile)"},
 	{ID: "P3", Statement: "Every deposit is credited or refunded exactly once"},
 	{ID: "P4", Statement: "Nothing leaves custody without threshold signatures of the replayed state"},
 	{ID: "P5", Statement: "All live nodes publish the same state hashes"},

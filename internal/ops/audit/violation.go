@@ -16,7 +16,7 @@ type Promise string
 const (
 	// PromiseLimit says that the coins in open bids are within the collateral limit at every block boundary.
 	PromiseLimit Promise = "P1"
-	// PromiseRefundDeadline says that any excess is refunded on the ledger within 40 blocks.
+	// PromiseRefundDeadline says that any excess is refunded on the ledger within 120 s of blocks.
 	PromiseRefundDeadline Promise = "P2"
 	// PromiseDeposits says that every deposit is credited or refunded exactly once, so every unit is accounted for.
 	PromiseDeposits Promise = "P3"
