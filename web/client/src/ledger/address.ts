@@ -56,3 +56,8 @@ export function parseAddress(text: string): Uint8Array {
   }
   return bech32.fromWords(decoded.words);
 }
+
+/** On such a chain no EVM key controls the address of an Ed25519 key, so coins that a user sent to it would be lost. */
+export function isEvmChainId(chainId: string): boolean {
+  return /^eip155-[1-9]\d{0,14}-[0-9a-f]{40}$/.test(chainId);
+}

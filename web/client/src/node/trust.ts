@@ -1,11 +1,11 @@
 import { BadRequest, InvalidProof } from "../errors.js";
+import { isEvmChainId } from "../ledger/address.js";
 import { decodeSignedHeader, type Header } from "../proof/header.js";
 import { type NetworkDescriptor, openNetwork } from "../proof/network.js";
 import type * as wire from "../wire/index.js";
 
 /** A node could replay any older header. */
 const HEAD_AGE_MS_MAX = 300_000;
-const EVM_CHAIN_ID_PATTERN = /^eip155-[1-9]\d{0,14}-[0-9a-f]{40}$/;
 
 export interface TrustOptions {
   /** The id that the venue has published. Payments need it, unless every node is on loopback or serves the page. */
@@ -45,8 +45,7 @@ export class Trust {
   checkNetwork({ chain_id, network_id, descriptor, custody_address }: wire.Network): NetworkDescriptor | undefined {
     const networkId = this.#networkId ?? network_id;
     const network = networkId ? openNetwork(networkId, descriptor) : undefined;
-    // No EVM key controls the address of an Ed25519 key, so coins that a user sent to it would be lost.
-    if (EVM_CHAIN_ID_PATTERN.test(network?.chainId ?? chain_id)) {
+    if (isEvmChainId(network?.chainId ?? chain_id)) {
       throw new BadRequest("this client is not available on an EVM chain; only an EVM wallet can own an account there");
     }
     const actual = network?.custodyAddress ?? custody_address;

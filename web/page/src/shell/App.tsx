@@ -1,3 +1,4 @@
+import { isEvmChainId } from "@kaldera/client";
 import type { FunctionComponent, VNode } from "preact";
 import { useEffect, useErrorBoundary } from "preact/hooks";
 import { ClosureNotice } from "../account/ClosureNotice";
@@ -28,6 +29,15 @@ const VIEWS: { name: string; label: string; Content: FunctionComponent<{ argumen
 ];
 
 export function App(): VNode {
+  if (network.value && isEvmChainId(network.value.chain_id)) {
+    return (
+      <main>
+        <Notice tone="negative">
+          This page is not available on an EVM chain; only an EVM wallet can own an account there.
+        </Notice>
+      </main>
+    );
+  }
   return (
     <>
       <header class="app-header">
