@@ -55,6 +55,29 @@ Each of 22 faults, planted by hand in the contract, the derivation, the store an
 
 The module has 4,400 lines of Go, and 3,300 of tests.
 
+Its CI job uses 784 CPU seconds with a cold cache. On 3 cores of a busy machine it took 347 s: 232 for the build, 16 for solc, 35 for the linter and 64 for the tests.
+
+## Independent test
+
+A second reader audited the contract, the deriver and the relay, and then ran 7 operators on one geth with 1 s blocks, three times for 130 steps. Each run had about 2,470 withdrawals to distinct recipients
+(two bursts of 1,100 with the longest memos), 21 to 24 reorgs, 6 to 9 kills of geth that lost its mempool, 15 to 24 of derivers and 17 to 23 of nodes, some with deleted data, four replaced keys with substitutes, and a departure.
+geth's token logs showed each withdrawal paid once, custody held exactly what the exchange owed, and all derivers had the same block bodies. Reverted calls took 7 to 21% of settlement's gas under these faults.
+
+The reading found no way to repeat or redirect a payment, or to pay below the threshold. These defects were reproduced and fixed.
+
+| Defect | Fix |
+|---|---|
+| 171 operations of 4 bytes that declare a weight of 510, for 766,000 gas, took all but 8 KB of the byte budget. A few more made the deriver skip every later withdrawal, cancel and heartbeat of the height. | Cost beyond a transaction's length and a weight of 5 has its own budget. The worst block has half as many operations again. |
+| One bundle with 4,000 forged secp256k1 signatures exhausted the signature budget. | An invalid signature ends its bundle. The C library verifies in 80 µs instead of 254, against 65 for Ed25519, so each signature counts as 1. |
+| Anyone could submit a batch with little gas. It was accepted and paid nobody, and the block's later batches reverted. | An incomplete batch needs 8 million gas. Relays always offer the maximum, which deleted their estimate. A higher floor could block custody for good after a repricing. |
+| A blob transaction counted as another relay's copy, although its blob fee can keep it in the mempool. Shown with the tests' mempool only. | Only a plain dynamic-fee transaction counts. |
+| After a relay restarted and geth lost its mempool, the relay's transactions waited behind a nonce that only the previous process had known. | The wallet fills the gap with empty transactions. |
+| Each deposit or rejected withdrawal forced a batch. | None is forced on an EVM chain. |
+| A kill between geth's writes of a block and of its state made the devnet fail at every start. | The replay starts at the last block with a state. Twenty further kills all resumed. |
+| The page bypassed its client's refusal, and offered keys and deposit instructions. `node init` printed an Ed25519 key. The CLI called a `0x` address mistyped. | The page refuses; the other two work. |
+
+By the gas schedule, exhausting the byte or the signature budget now costs over 30 million gas; that was not measured. Not run: a limit eviction, and a lying endpoint beyond the follower's own tests.
+
 ## What remains
 
 | Part | Missing |
@@ -64,4 +87,4 @@ The module has 4,400 lines of Go, and 3,300 of tests.
 | Fees | The two voted fees; a rising tip; refusing accounts that cannot pay; claiming refused payments; metrics and alerts of the deriver; other chains' headers and receipts, and their id |
 | Not run | Separate geth processes; 100 nodes; competing traffic; a refund storm of 20,000; more than one block in a height with nodes |
 
-A batch behind a rotation is refused until the rotation's block, which costs one block. Fillers can exhaust a height's budget, which has no reserve for signers.
+A batch behind a rotation is refused until the rotation's block, which costs one block. Fillers can exhaust a height's budget, which has no reserve for signers. That of ladders costs under a million gas.
