@@ -8,10 +8,11 @@ const allocatorDepth = 6
 // slotAllocator finds the lowest empty slot in constant time. A bit of level 0 is set if its slot
 // is occupied, and a bit of a higher level is set if the word below it has every bit set.
 type slotAllocator struct {
-	levels [allocatorDepth][]uint64
+	levels      [allocatorDepth][]uint64
+	lowestEmpty Slot
 }
 
-func (a *slotAllocator) findLowestEmpty() Slot {
+func (a *slotAllocator) searchLowestEmpty() Slot {
 	index := 0
 	for depth := allocatorDepth - 1; depth >= 0; depth-- {
 		offset := 0
@@ -31,12 +32,16 @@ func (a *slotAllocator) markOccupied(slot Slot) {
 		word := &a.levels[depth][index/64]
 		*word |= 1 << (index % 64)
 		if ^*word != 0 {
-			return
+			break
 		}
+	}
+	if slot == a.lowestEmpty {
+		a.lowestEmpty = a.searchLowestEmpty()
 	}
 }
 
 func (a *slotAllocator) markEmpty(slot Slot) {
+	a.lowestEmpty = min(a.lowestEmpty, slot)
 	for depth, index := 0, uint(slot); depth < allocatorDepth; depth, index = depth+1, index/64 {
 		word := &a.levels[depth][index/64]
 		wasFull := ^*word == 0

@@ -92,14 +92,16 @@ func (b *Book) All() iter.Seq2[Slot, *Order] {
 
 // Insert adds order, whose Sequence must exceed that of every resting order.
 func (b *Book) Insert(order *Order) {
-	slot := b.allocator.findLowestEmpty()
+	slot := b.allocator.lowestEmpty
 	b.nodes.Extend(int(slot) + 1)
-	*b.undoLog.entries.Append() = undoEntry{Order: *order, slot: slot, kind: insertion}
+	entry := b.undoLog.entries.Append()
+	entry.Order, entry.slot, entry.kind = *order, slot, insertion
+	entry.inLevel, entry.inAccount, entry.reducedQuantity = links{}, links{}, 0
 	b.slotByID.Insert(order.getKey(), uint32(slot))
 	b.appendToLevel(slot, order)
 	b.appendToAccount(slot, order)
 	b.fillSlot(slot, order)
-	b.nodes.PrefetchRange(int(b.allocator.findLowestEmpty()), 1)
+	b.nodes.PrefetchRange(int(b.allocator.lowestEmpty), 1)
 }
 
 // Reduce subtracts quantity, which must be less than the remainder, from the order in slot.

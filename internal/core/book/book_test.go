@@ -70,7 +70,7 @@ func TestRevertAndReadRestoreEveryIndexAndTheNextSlot(t *testing.T) {
 		reverted := New(testMarketCount)
 		reverted.StartUndoLog(&first)
 		modifyRandomly(reverted, random, 1, rapid.IntRange(0, 500).Draw(t, "kept count"))
-		indexes, root, nextSlot := listIndexes(reverted), reverted.ComputeRoot(), reverted.allocator.findLowestEmpty()
+		indexes, root, nextSlot := listIndexes(reverted), reverted.ComputeRoot(), reverted.allocator.lowestEmpty
 
 		snapshot := reverted.CaptureSnapshot(rapid.IntRange(1, 50).Draw(t, "slots per part"))
 		reverted.StartUndoLog(&second)
@@ -89,7 +89,7 @@ func TestRevertAndReadRestoreEveryIndexAndTheNextSlot(t *testing.T) {
 		}
 		for name, b := range map[string]*Book{"reverted": reverted, "decoded": decoded} {
 			if !slices.Equal(listIndexes(b), indexes) || b.ComputeRoot() != root ||
-				b.allocator.findLowestEmpty() != nextSlot {
+				b.allocator.lowestEmpty != nextSlot {
 				t.Fatalf("%s book differs from the original", name)
 			}
 		}
@@ -166,7 +166,7 @@ func TestAllocatorReturnsTheLowestEmptySlot(t *testing.T) {
 	const slotCount = 64*64*64 + 5
 	var allocator slotAllocator
 	allocateSlot := func(expected Slot) {
-		if actual := allocator.findLowestEmpty(); actual != expected {
+		if actual := allocator.lowestEmpty; actual != expected {
 			t.Fatalf("lowest empty slot is %d, expected %d", actual, expected)
 		}
 		allocator.markOccupied(expected)

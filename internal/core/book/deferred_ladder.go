@@ -42,16 +42,17 @@ func (d *deferredLadder) flush() *ladder {
 }
 
 func (d *deferredLadder) applyToggles() {
-	const sortedCountMin, retainedCountMax = 1024, 1 << 17
+	const sortedCountMin = 1024
 	if len(d.toggles) < sortedCountMin {
-		d.applied.toggleEach(d.toggles)
-	} else {
-		dense.SortEntries(d.toggles)
-		d.applied.toggleAll(deleteEqualPairs(d.toggles))
+		for index := range d.toggles {
+			d.applied.toggle(d.toggles[index].Minor, levelID(d.toggles[index].Value))
+		}
+		d.toggles = d.toggles[:0]
+		return
 	}
-	if d.toggles = d.toggles[:0]; cap(d.toggles) > retainedCountMax {
-		d.toggles = nil
-	}
+	dense.SortEntries(d.toggles)
+	d.applied.toggleAll(deleteEqualPairs(d.toggles))
+	d.toggles = nil // Otherwise every ladder could keep the memory of its largest block.
 }
 
 // deleteEqualPairs removes the toggles of sorted that undo each other.

@@ -120,6 +120,10 @@ func (l *ladder) toggle(rank uint64, id levelID) {
 		l.pages = append(l.pages, new(ladderPage))
 	}
 	pageIndex, offset := l.searchRank(rank)
+	l.toggleAt(pageIndex, offset, rank, id)
+}
+
+func (l *ladder) toggleAt(pageIndex, offset int, rank uint64, id levelID) {
 	if page := l.pages[pageIndex]; offset < page.length && page.ranks[offset] == rank {
 		l.removeAt(pageIndex, offset)
 	} else {
@@ -127,18 +131,42 @@ func (l *ladder) toggle(rank uint64, id levelID) {
 	}
 }
 
-// toggleEach is toggle for the rank in Minor and the id in Value of each of entries.
-func (l *ladder) toggleEach(entries []dense.SortEntry) {
-	for index := range entries {
-		l.toggle(entries[index].Minor, levelID(entries[index].Value))
+// toggleInPlace is toggleAll without a copy. It passes each page once, and prefetches the page of a later entry.
+func (l *ladder) toggleInPlace(sorted []dense.SortEntry) {
+	const prefetchDistance = 6
+	pageIndex, prefetchedIndex := 0, 0
+	for index, entry := range sorted {
+		if len(l.pages) == 0 {
+			l.pages = append(l.pages, new(ladderPage))
+		}
+		if later := l.seekPage(prefetchedIndex, sorted[min(index+prefetchDistance, len(sorted)-1)].Minor); later != prefetchedIndex {
+			prefetchedIndex = later
+			dense.Prefetch(l.pages[later])
+		}
+		pageIndex = l.seekPage(pageIndex, entry.Minor)
+		page := l.pages[pageIndex]
+		offset, _ := slices.BinarySearch(page.ranks[:page.length], entry.Minor)
+		l.toggleAt(pageIndex, offset, entry.Minor, levelID(entry.Value))
 	}
 }
 
-// toggleAll is toggleEach for entries in ascending order. For many, it rebuilds the pages in one pass.
+// seekPage returns the page of rank, in time proportional to its distance from pageIndex, which need not exist.
+func (l *ladder) seekPage(pageIndex int, rank uint64) int {
+	pageIndex = min(pageIndex, len(l.separators))
+	for pageIndex > 0 && rank < l.separators[pageIndex-1] {
+		pageIndex--
+	}
+	for pageIndex < len(l.separators) && rank >= l.separators[pageIndex] {
+		pageIndex++
+	}
+	return pageIndex
+}
+
+// toggleAll is toggle for the rank in Minor and the id in Value of each of sorted. For many, it rebuilds the pages in one pass.
 func (l *ladder) toggleAll(sorted []dense.SortEntry) {
 	const togglesPerPageMin = 16
 	if len(sorted) <= togglesPerPageMin*len(l.pages) {
-		l.toggleEach(sorted)
+		l.toggleInPlace(sorted)
 		return
 	}
 	var merged ladder

@@ -92,7 +92,7 @@ func isWithdrawnInFull(deposit *event.Deposit, command protocol.Operation) bool 
 // sumClaims returns the amount of coin in balances, open orders and unclaimed fees.
 func (x *executor) sumClaims(coin protocol.AssetID) uint64 {
 	total := x.accounts.totals[coin]
-	return total.Available + total.Held + x.fees[coin] + x.registry.UnclaimedFees()[coin]
+	return total.Available + total.Held + x.fees[coin] + x.registry.SumUnclaimedFees(coin)
 }
 
 func (x *executor) exceedsCustodyCap(deposit *event.Deposit) bool {

@@ -51,12 +51,18 @@ func creditFees(operator *Operator, balances Balances) {
 }
 
 // UnclaimedFees returns all fees that have not reached an owner's balance, indexed by AssetID.
-func (r *Registry) UnclaimedFees() [protocol.AssetsMax]uint64 {
-	fees := r.feePool
-	for _, operator := range r.operators {
-		for asset, amount := range &operator.Fees {
-			fees[asset] += amount
-		}
+func (r *Registry) UnclaimedFees() (fees [protocol.AssetsMax]uint64) {
+	for asset := range fees {
+		fees[asset] = r.SumUnclaimedFees(protocol.AssetID(asset))
 	}
 	return fees
+}
+
+// SumUnclaimedFees returns the element of UnclaimedFees for asset.
+func (r *Registry) SumUnclaimedFees(asset protocol.AssetID) uint64 {
+	sum := r.feePool[asset]
+	for index := range r.operators {
+		sum += r.operators[index].Fees[asset]
+	}
+	return sum
 }
