@@ -114,6 +114,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [delivery-review.md](delivery-review.md): the independent review of block delivery
 - [submission-review.md](submission-review.md): the independent review of gateways and clients
 - [trader-benchmark.md](trader-benchmark.md): timing independent traders
+- [release-comparisons.md](release-comparisons.md): measurements of earlier releases against each other
 - [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
 - [independent-check.md](independent-check.md): the black-box check of the promises, and its runs
 - [correctness-round.md](correctness-round.md): the regressions that fixes caused, and the checks that changed with them
