@@ -28,6 +28,9 @@ func NewWindow(profile ledger.Profile) Window {
 // GetRoom returns the credit of a connection whose orders of pendingBytes wait for a block.
 func (w *Window) GetRoom(pendingBytes int) int { return max(0, w.sizeBytes-pendingBytes) }
 
+// ExtendRecovery keeps the growth slow in the block at height. Doubling would overshoot the capacity of a node that has just lagged.
+func (w *Window) ExtendRecovery(height uint64) { w.recoveryHeight = max(w.recoveryHeight, height+1) }
+
 // RecordBlock follows the block at height, before which pendingBytes were waiting. omittedBytes of those were in the mempool in time,
 // but are not in the block.
 func (w *Window) RecordBlock(height uint64, pendingBytes, omittedBytes int) {

@@ -49,11 +49,22 @@ func (s *Server) measureDelays() admission.Delays {
 	verificationDelay, queueDelay, urgentQueueDelay := s.gateway.Forwarder.GetDelays()
 	// A flooded signer paces its accept queue, so that queue alone must not make it count as flooded.
 	backlogDelay := factor * max(s.gateway.Watchers.GetWakeDelay()/wakeDelayDivisor, s.listener.getAcceptDelay(), verificationDelay)
-	orderDelay := max(queueDelay, verificationDelay) + s.traders.hub.GetWakeDelay()/streamWakeDelayDivisor
+	orderDelay := max(queueDelay, verificationDelay, s.measureReplayDelay()) + s.traders.hub.GetWakeDelay()/streamWakeDelayDivisor
 	return admission.Delays{
 		Processor: max(factor*s.options.getInputDelay(), min(backlogDelay, backlogDelayMax)),
 		Queue:     orderDelay, UrgentQueue: max(urgentQueueDelay, verificationDelay/2),
 	}
+}
+
+// measureReplayDelay returns by how much a block waits longer for its outcomes than one interval, within which a node keeps pace.
+func (s *Server) measureReplayDelay() time.Duration {
+	status := s.options.Backend.GetStatus()
+	headHeight := cmp.Or(s.gateway.GetBranch().Head.Height, status.Head.Height)
+	if status.State != api.StateLive { // Fewer orders would not help it.
+		headHeight = status.LedgerHeight
+	}
+	interval := time.Duration(s.options.Genesis.Profile().IntervalMs()) * time.Millisecond
+	return s.replayLag.Measure(time.Now(), headHeight, status.LedgerHeight, interval)
 }
 
 // admitWork charges sender in class, or returns the error for its refusal.

@@ -197,3 +197,14 @@ func TestFloodedSignerClosesEachConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestReplayLagCountsAsADelayOfOrdersOnALiveNode(t *testing.T) {
+	for state, expected := range map[api.NodeState]time.Duration{api.StateLive: time.Second, api.StateHalted: 0} {
+		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+			n.status.Store(&NodeStatus{State: state, LedgerHeight: 100})
+			n.server.measureDelays()
+			time.Sleep(4 * time.Second)
+			require.Equal(t, admission.Delays{Queue: expected}, n.server.measureDelays())
+		})
+	}
+}

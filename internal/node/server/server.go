@@ -107,6 +107,7 @@ type Server struct {
 	hub                                       *stream.Hub
 	limits                                    *clientLimits
 	policy                                    *admission.Policy
+	replayLag                                 admission.LagMeter
 	traders                                   traderStreams
 	delayProbe                                priority.DelayProbe
 	listener                                  pacedListener

@@ -162,6 +162,7 @@ func (s *Server) buildSessionView() session.View {
 	}
 	// A fork in progress is no reason to leave the node.
 	view.AsOf.Stale = !node.isCurrent() || s.isLedgerSilent() || s.gateway.GetBlockSilence() > s.getSilenceMax()
+	view.HasLagged = s.replayLag.HasLagged(time.Now())
 	if markets := s.marketQuotes.Load(); markets != nil {
 		view.RulesDigest = markets.rulesDigest
 	}

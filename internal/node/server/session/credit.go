@@ -64,6 +64,9 @@ func (s *Session) computeRoom(view *View, summary *waitSummary) uint64 {
 	c, options := &s.credit, &s.hub.options
 	if view.AsOf.Height > c.windowHeight {
 		c.windowHeight = view.AsOf.Height
+		if view.HasLagged {
+			c.window.ExtendRecovery(c.windowHeight)
+		}
 		c.window.RecordBlock(c.windowHeight, summary.pendingBytes+summary.includedBytes, summary.omittedBytes)
 	}
 	balance := options.Policy.GetCredit(s.client.Key)

@@ -38,6 +38,8 @@ type View struct {
 	// Status is the JSON form of a traderstream.Status.
 	Status      []byte
 	RulesDigest uint64
+	// HasLagged is the result of admission.LagMeter.HasLagged.
+	HasLagged bool
 	// IsSyncing ends every session, because the node no longer follows its transactions.
 	IsSyncing bool
 }
