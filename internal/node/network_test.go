@@ -107,7 +107,7 @@ func newNetwork(t *testing.T, nodeCount int) *testNetwork {
 
 // openLedger gives the ledger a new URL.
 func (n *testNetwork) openLedger() {
-	n.ledger = ledgertest.Open(n.t, n.ledgerDirectory, service.Config{IsManual: true, EnableAdmin: true})
+	n.ledger = ledgertest.Open(n.t, n.ledgerDirectory, service.Config{IsManual: true, EnableAdmin: true, StepGapMax: ledgertest.StepGapMax})
 }
 
 func startNetwork(t *testing.T, nodeCount int) *testNetwork {

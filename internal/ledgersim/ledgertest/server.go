@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
+
+// StepGapMax keeps a slow test from looking like a halt of the ledger, after which matching pauses.
+const StepGapMax = 14 * time.Second
 
 // Server is a ledger in a temporary directory that listens on loopback.
 type Server struct {
@@ -24,7 +28,7 @@ func Start(t testing.TB, genesis *ledgersim.Genesis, options service.InitOptions
 	if err := service.Init(directory, genesis, options); err != nil {
 		t.Fatal(err)
 	}
-	return Open(t, directory, service.Config{IsManual: true, EnableAdmin: true})
+	return Open(t, directory, service.Config{IsManual: true, EnableAdmin: true, StepGapMax: StepGapMax})
 }
 
 // GetWatermarkDirectory returns the default of Open, which is deleted together with a directory from TempDir.

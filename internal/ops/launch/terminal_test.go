@@ -80,7 +80,7 @@ func (p ports) runCommand(arguments []string) int {
 	var stderr io.Writer = os.Stderr
 	switch name := strings.Join(arguments[:2], " "); name {
 	case "ledger run":
-		arguments = append(arguments, "--manual", "--block-interval=400ms", "--listen",
+		arguments = append(arguments, "--manual", "--step-gap-max=14s", "--block-interval=400ms", "--listen",
 			strings.TrimPrefix(p.getLedgerURL(), "http://"))
 	case "node run":
 	default:
