@@ -99,7 +99,8 @@ func RunLocal(ctx context.Context, config Config, local LocalConfig, hooks Hooks
 		return nil, err
 	}
 	defer func() { err = errors.Join(cmp.Or(context.Cause(ctx), err), network.Close()) }()
-	config.LedgerURLs = []string{network.LedgerURL()}
+	// The proxy at LedgerURL would stay with a replica that a fault has cut off from the others.
+	config.LedgerURLs = network.ListReplicaURLs(0)
 	config.Gateways, err = network.startProcesses(ctx, local.GatewayCount)
 	if err == nil && local.State != (State{}) {
 		hooks.ReportPhase("building the state")
