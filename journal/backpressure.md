@@ -37,3 +37,10 @@ That is half of the profile's peak. At 100,000 operations a second, the two gate
 
 In the model of `TestBackpressureBoundsTheLagOfSlowSignersAndThenEnds`, signers at half speed make a batch wait at most 11 blocks, and 36% of the orders are admitted, where 44% would fit.
 At a quarter of the speed, the wait reaches 26 blocks, which misses 5 s. I had guessed 18. The limit added about 150 lines and deleted none.
+
+## Independent test
+
+The floor counted bytes, and a quote has 3.4. So it admitted 19,000 quotes a second on each node, and with five gateways the limit could not have lowered the peak at all. The 36,200 to 37,600 above
+are about the floor of two gateways. The floor now falls with the share of quotes among the admitted bytes, to 3,200 a second, as many as replacements (`TestFloorAdmitsAsManyQuotesAsReplacements`). The benchmark was not repeated.
+
+Charging each quote to the client's credit would also make the clients' shares fair by work. It was not built, because both clients count their credit in bytes.

@@ -28,3 +28,8 @@ reads that maker's groups, so it shares the bound of a million skipped orders. A
 `api.trading_history = false` drops the trades and the orders, and keeps blocks and funds. We rejected having no store at all: receipts, block hashes and the
 operator's own commands need those two classes, and they cost little. The dropped classes are reported as missing, not as pruned, because a ticker with a pruned
 history counts as complete and would have shown a volume of 0. The default stays on, because every node serves the page.
+
+## Independent test
+
+The commands of the launch and operator guides worked against signers without a trading history, in the `fast` profile. But their tickers and candles did show a volume of 0 as complete:
+they ask for the coverage of no class, which the omission skipped (`TestNodeWithoutTradingHistoryReportsNoVolumeAsComplete`). A statement failed with the advice to retry; its error now names the setting.

@@ -40,3 +40,10 @@ I expected ladders to be much cheaper than replacements, but closing and placing
 ledger's caps. Counting a ladder as one would have let a block of 4 MiB hold two million quotes. The gain in time comes from the quotes that stay.
 
 An outcome takes 1 byte for a placed quote, and 2 or 3 for a kept one. Latency is that of any other operation. The encoding and the execution added about 330 lines and deleted 15.
+
+## Independent test
+
+By reading, no quote avoids the checks of an ordinary order, and a kept or reduced order gains nothing. A ladder cannot be nested or wrapped so that its weight is missed, and the price feed subtracts reductions.
+On a `fast` devnet with a fork after a quarter of the blocks, 40 ladders of 24 quotes closed 411 orders. Three nodes listed the same ones, one of them after losing its data. The statement added up, and the audit passed.
+
+`kaldera order ladder` only counted the rejected quotes. It now prints each quote's id, status and reason.

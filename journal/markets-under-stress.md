@@ -58,3 +58,15 @@ Nothing showed that one region held 36% of the weight. Each node now publishes t
 The warning compares the other keys with the threshold, instead of using a fixed share. Nothing verifies a declaration, and undeclared signers count as independent.
 
 The first version kept the operators' cached digests when their encoding gained the location, so a snapshot after the activation did not match its hash. Seed 20 of the simulation found that.
+
+## Independent test
+
+**Halts.** In `fast`, the ledger was stopped for 20 s, and killed for 135 s. Six Go clients sent cancels, empty ladders and a cancel behind an order meanwhile. All arrived within two blocks of the restart, and a waiting taker filled nothing.
+
+**Scenarios.** The seven `refund-storm` scenarios and `slow-36` passed with 10 nodes. `all-failures` passed with 20 in both profiles. It fails with 10, whatever the rules:
+after the leave, one of nine signers exceeds the suspension budget. There it passes only if blocks take so long that the slow nodes keep up.
+
+**Replaced tests.** Two were weaker than their predecessors.
+
+- Moving the slow-signer storm to version 4 also moved CI's run of 20,000 refunds, so five of its six phases no longer ran under version 5. They do again, within the same limits. A paced storm of 10,000 has its own test.
+- `all-failures` allowed 480 blocks in `fast`, and one transfer with the dead signer's signature. It took 43 and 44 blocks, with 425 transfers, and now allows 50 and requires 400.
