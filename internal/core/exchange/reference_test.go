@@ -160,6 +160,9 @@ func (r *reference) replaceOrder(sender ledger.Address, request protocol.Replace
 		r.shrinkOrder(replaced, order.Quantity)
 		return order.Price*order.Quantity >= unit
 	}
+	if request.Keeps.Has(protocol.KeepTimePriority) {
+		return false
+	}
 	r.removeOrder(replaced)
 	return r.placeOrder(sender, order, kept)
 }
