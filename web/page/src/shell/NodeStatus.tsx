@@ -90,9 +90,9 @@ export function HistoryBanner(): VNode | null {
   if (status.value?.history.complete !== false || status.value.state === "syncing") return null;
   return (
     <Notice tone="warning">
-      <strong>History is incomplete.</strong> This node is still indexing earlier blocks, so last prices, statistics,
-      charts, lists, lookups and notices of closed orders may lack records. Balances, open orders and books are
-      complete.
+      <strong>History is incomplete.</strong> This node is still indexing or keeps no trades, so last prices,
+      statistics, charts, lists, lookups and notices of closed orders may lack records. Balances, open orders and books
+      are complete.
     </Notice>
   );
 }
