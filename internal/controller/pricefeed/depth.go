@@ -33,14 +33,19 @@ type bookChange struct {
 	quantity         int64
 }
 
-// blockChanges holds one block's changes in execution order, indexed by market and side.
-type blockChanges [protocol.MarketsMax][2][]bookChange
+// blockChanges holds one block's changes.
+type blockChanges struct {
+	// bySide is indexed by market and side, and each list is in execution order.
+	bySide [protocol.MarketsMax][2][]bookChange
+	// levelBuffer is reused, because a book of dust makes every block read all of its levels.
+	levelBuffer []exchange.Level
+}
 
 // loadBlock replaces the content of c and reuses its memory.
 func (c *blockChanges) loadBlock(block *event.Block) {
-	for market := range c {
-		for side := range c[market] {
-			c[market][side] = c[market][side][:0]
+	for market := range c.bySide {
+		for side := range c.bySide[market] {
+			c.bySide[market][side] = c.bySide[market][side][:0]
 		}
 	}
 	trades := block.Trades
@@ -63,7 +68,7 @@ func (c *blockChanges) loadBlock(block *event.Block) {
 }
 
 func (c *blockChanges) addChange(cause event.Cause, market protocol.MarketID, side protocol.Side, price uint64, quantity int64) {
-	c[market][side] = append(c[market][side], bookChange{cause.TransactionIndex, computeRank(side, price), quantity})
+	c.bySide[market][side] = append(c.bySide[market][side], bookChange{cause.TransactionIndex, computeRank(side, price), quantity})
 }
 
 // findStandingPrice returns the best limit price at which a taker could have traded quantity with side
@@ -75,9 +80,15 @@ func (c *blockChanges) findStandingPrice(
 	state *exchange.State, market protocol.MarketID, side protocol.Side, quantity uint64,
 ) (price uint64, found bool) {
 	for _, levelCountMax := range searchLevelCounts {
-		levels := state.GetDepth(market, side, levelCountMax)
+		levels := state.ReadDepth(c.levelBuffer, market, side, levelCountMax)
+		c.levelBuffer = levels
+		var total uint64
+		for index := range levels {
+			total += min(levels[index].Quantity, protocol.AmountMax)
+			levels[index].Quantity = total
+		}
 		isComplete := len(levels) < levelCountMax
-		history := sideHistory{side: side, levels: levels, changes: c[market][side]}
+		history := sideHistory{side: side, levels: levels, changes: c.bySide[market][side]}
 		// The search must end at the last level that was read. It would revert a placement beyond that level
 		// without having counted the order, and so subtract it from the better quotes.
 		worst := computeRank(side, worstPrices[side])
@@ -97,7 +108,7 @@ func (c *blockChanges) findStandingPrice(
 // sideHistory is one side of a market during one block.
 type sideHistory struct {
 	side protocol.Side
-	// levels holds the best price levels after the block, best first.
+	// levels holds the best price levels after the block, best first. Each Quantity includes the better levels.
 	levels  []exchange.Level
 	changes []bookChange
 }
@@ -120,11 +131,8 @@ func (h *sideHistory) searchPrice(worst rank, quantity uint64) uint64 {
 // transaction boundary. It starts after the block and reverts the changes.
 func (h *sideHistory) hasStandingQuantity(limit rank, quantity uint64) bool {
 	surplus := -int64(quantity)
-	for _, level := range h.levels {
-		if computeRank(h.side, level.Price) > limit {
-			break
-		}
-		surplus += int64(min(level.Quantity, protocol.AmountMax))
+	if count := sort.Search(len(h.levels), func(index int) bool { return computeRank(h.side, h.levels[index].Price) > limit }); count > 0 {
+		surplus += int64(h.levels[count-1].Quantity)
 	}
 	for end := len(h.changes); end > 0 && surplus >= 0; {
 		transactionIndex := h.changes[end-1].transactionIndex

@@ -229,7 +229,7 @@ func TestReducedBidCountsAsALossOfDepth(t *testing.T) {
 	t.Parallel()
 	var changes blockChanges
 	changes.loadBlock(&event.Block{Orders: []event.Order{{Market: kalUSD, Price: 5, Remaining: 7, ReducedQuantity: 3}}})
-	require.Equal(t, true, slices.Equal([]bookChange{{rank: -5, quantity: -3}}, changes[kalUSD][protocol.Buy]))
+	require.Equal(t, true, slices.Equal([]bookChange{{rank: -5, quantity: -3}}, changes.bySide[kalUSD][protocol.Buy]))
 }
 
 func TestReportThatIsIncludedLateLosesNoRise(t *testing.T) {

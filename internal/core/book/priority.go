@@ -3,7 +3,9 @@ package book
 import (
 	"iter"
 	"math"
+	"slices"
 
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -100,14 +102,22 @@ func (b *Book) ScanByPriority(market protocol.MarketID, side protocol.Side) iter
 
 // GetDepth returns the best levelCountMax levels of one side of a market, best first.
 func (b *Book) GetDepth(market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
-	ladder := b.levels.ladders[market][side].flush()
-	depth := make([]Level, 0, max(0, min(levelCountMax, len(ladder.pages)*ladderPageLength)))
-	for id := range ladder.all() {
-		if len(depth) >= levelCountMax {
-			break
+	return b.ReadDepth([]Level{}, market, side, levelCountMax)
+}
+
+// ReadDepth is GetDepth into the memory of buffer.
+func (b *Book) ReadDepth(buffer []Level, market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
+	pages := b.levels.ladders[market][side].flush().pages
+	depth := slices.Grow(buffer[:0], max(0, min(levelCountMax, len(pages)*ladderPageLength)))
+	for index := 0; index < len(pages) && len(depth) < levelCountMax; index++ {
+		ids := pages[index].ids[:min(pages[index].length, levelCountMax-len(depth))]
+		for _, id := range ids {
+			dense.Prefetch(b.levels.get(id))
 		}
-		level := b.levels.get(id)
-		depth = append(depth, Level{Price: level.price, Quantity: level.quantity.saturate(), OrderCount: int(level.orderCount)})
+		for _, id := range ids {
+			level := b.levels.get(id)
+			depth = append(depth, Level{Price: level.price, Quantity: level.quantity.saturate(), OrderCount: int(level.orderCount)})
+		}
 	}
 	return depth
 }

@@ -134,6 +134,11 @@ func (s *State) GetDepth(market protocol.MarketID, side protocol.Side, levelCoun
 	return s.book.GetDepth(market, side, levelCountMax)
 }
 
+// ReadDepth is GetDepth for an existing market, into the memory of buffer.
+func (s *State) ReadDepth(buffer []Level, market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
+	return s.book.ReadDepth(buffer, market, side, levelCountMax)
+}
+
 // GetExposure returns the limit and the funds that the exchange owes.
 func (s *State) GetExposure() event.Exposure {
 	limit := s.computeLimit()
