@@ -92,3 +92,7 @@ The gains of whole blocks and of the three smaller cuts of the fixed cost were n
 | Region A lost | 0 | 52 | 0 |
 | Forks in 10% of the blocks, each paid in the first ordinary block | 48 | 5 | 6 |
 | Peers partitioned | 0 | 20 | 31 |
+
+## Independent test
+
+The runs on real processes are in [ledger-fast-blocks.md](ledger-fast-blocks.md#independent-test). `scripts/check-upgrade` from 5461ec3 passed with 7 nodes and 1 s blocks, and all 113 withdrawals took one block.

@@ -98,7 +98,43 @@ Three replicas of 5461ec3 were replaced one at a time, and the leader was paused
 
 ## What remains
 
-- After region A is cut off, the next block comes in 1.3 s, but order p99 elsewhere was 3.3 s. The cause is not established. Followers serve 330 ms after the leader, and their connections to it are new.
+- After an election without region A, followers serve 330 ms after the leader, and their connections to it are new.
 - With blocks of about 0.8 MB, compression delays the first byte by 9 to 25 ms, and the followers publish after 130 ms.
 - A deposed leader with an uncommitted block replays from its snapshot, and a snapshot pauses the leader. Neither was timed on a large state.
 - Nothing here ran with 100 real signers, on real disks or on limited links.
+
+## Independent test
+
+Unless noted, each figure is one run of `bench traders --regions --profile fast` with 12 signers, 4 gateways and 113 calls a second, on three cores of a busy machine.
+
+**No published block was lost.** Five replicas and five nodes ran behind proxies that delayed and stalled single connections. In turn the leader was killed, paused, wiped or given an old disk,
+two replicas got old disks, three were rebooted, and all lost power, also with an old disk or together with the nodes. In 20 faults without forks, no replica showed two blocks at one height and no node rolled back.
+The audit found no violation there, in 19 faults with forks, or in 22 in `standard` during which the replicas of 5461ec3 were replaced. No node halted. A power loss here was SIGKILL and a deleted watermark, so no unsynced write was dropped.
+
+| Case | Longest gap between blocks | Order p99 in the worst region that is not cut off | Failed calls |
+|---|---|---|---|
+| Region A cut off, before the first fix below | 1.4, 1.9 s | 4.7, 3.3 s | 0 |
+| Region A cut off | 1.2, 1.2, 1.4 s | 1.9, 1.9, 2.2 s | 0 |
+| The same with forks in 20% of the blocks, beside a build | 2.0 s | 3.7 s | 0 |
+| The same with blocks of about 768 KiB; payouts took up to 8 blocks | 1.6 s | 3.3 s | 0 |
+| Region C cut off | 0.26 s | 0.36 s | 0 |
+| The leader killed, with forks in 10% | 1.1 s | 2.0 s | 0 |
+| The leader paused for 4 s, with forks in 5% | 1.5 s | 3.5 s | 0 |
+| 29% of the signers killed, with forks in 5% | 0.27 s | 0.49 s | 0 |
+| A filler with 3.4 MB a second and 8 signers; payouts took up to 4 blocks, and there was no election | 1.3 s | 2.3 s | 0 |
+
+**What broke**
+
+- A gateway called itself stale after three intervals, which is shorter than an election. Its clients then tried the other gateways, the lost region's among them, and stayed in another region.
+  That limit now has a floor of 3 s. A gateway that alone loses the ledger therefore keeps its clients for 3 s instead of 0.75.
+- A read of the chain got 503 if the leadership ended during its confirmation, also in a handover. That can explain a start of the benchmark that failed in `GetAttachment`,
+  because the first handover comes at that time. The replica now repeats the confirmation.
+- The benchmark read the final chain through a proxy that stayed with a replica of the lost region.
+
+**Not fixed**
+
+- A node leaves a silent replica only after 2 to 3 s, in either profile. That is the 3.5 s of the paused leader.
+- In one of three runs with forks in 30% and both replicas of A paused for 2 s, blocks came up to 5.7 s apart for 35 s, with three changes of leader and an order p99 of 18 s. No call failed or was wrong.
+  The machine lost up to 28% of its processor time to its host in the other two, which is a suspect and no proof.
+- The filler's rows miss their targets. On three cores they do not show what a real network would do.
+- The planted bug "fixed election turns" was replaced by one with another cause, so no planted bug shows that the simulation still finds a livelock of deterministic campaigns.
