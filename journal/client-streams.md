@@ -17,7 +17,7 @@ Over HTTP, 200 unanswered transactions stand in for credit. Go and TypeScript no
 | What Go clients share | A `Sender`; the connection | The connection and the verified header. Each `Trader` keeps its own `Close`, options and failover. |
 | A cancel that overtakes its own order | Let the order follow; fail all waiting orders; fail those that it covers | The last. The first leaves an order open after a cancel-all. |
 | The far-price check without a read | Old prices; pushed quotes; the node checks | The node. Old prices miss a move, and pushes wake every idle connection. A declined order then costs a no-op. |
-| TypeScript's read of the sequence number | Always; never; not within a second of a call | The last, because tabs and processes share keys. A slow caller still reads. |
+| TypeScript's read of the sequence number | Always; never; not within a second of a call | The last at first. The independent test narrowed it to calls that overlap. |
 
 Only the choices were built.
 
@@ -49,3 +49,15 @@ A single TypeScript order took 2.6 ms with a signature in JavaScript, which is w
 
 An overloaded order now fails after up to 10 s instead of at once, and a signed one only when its no-op is final. In return no failure rests on a node's word.
 The clients did not shrink: the HTTP path remains, and each language gained a stream and TypeScript a copy of the summaries.
+
+## Independent test
+
+| Finding | Cause | Fix |
+|---|---|---|
+| The browser test of a split failed on a busy machine | No stale outcome: the gateway did send the second outcome at the same height. Starting six browsers took over 15 s, so the next manual block ended a halt, and the order was rejected as `matching_paused`. | `ledger run --manual --step-gap-max`, in every browser test. It is no default, because ledger time would fall behind a person who steps by hand. |
+| Concurrent reductions raised an order again | Each client compared the quantity with a read. Go waited for its own key's transactions, but not for another key's. | The kept term for time priority makes the exchange reject the operation (`TestReductionCannotRaiseQuantity`). |
+| Two TypeScript clients that took turns on one key signed the same sequence number | A call within a second of the previous one skipped the read. | Only a call that overlaps another skips it. A caller that awaits each call pays one read for each again. |
+
+What held, on a devnet with 250 ms blocks of which a tenth forked, with two clients on one key and different nodes: 40 alternating orders all executed.
+Of 104 overlapping orders, 25 threw `TransactionFailed`, and the open orders were exactly the other 79. All of 60 orders executed through a killed node.
+The page placed an order with an expiry, cancelled it and withdrew. Against nodes of 5461ec3, the client deposited, traded, edited and withdrew.
