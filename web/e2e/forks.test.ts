@@ -1,7 +1,7 @@
-import { buildOrder, type Operation } from "@kaldera/client";
-import { expect, test } from "vitest";
+import { buildOrder, type Operation, type wire } from "@kaldera/client";
+import { expect, test, vi } from "vitest";
 import { openPage, openPageWithKey } from "./browser.js";
-import { registerDevnet } from "./devnet.js";
+import { registerDevnet, WAIT_OPTIONS } from "./devnet.js";
 
 const devnet = registerDevnet();
 
@@ -80,13 +80,18 @@ test("pages on both branches of a split call neither fill final, and then agree 
   for (const url of [...signerUrls.slice(1), await devnet.startGateway(), await devnet.startGateway()]) {
     await addViewer(url);
   }
-  const countFills = async (url: string): Promise<number> =>
-    (await (await fetch(`${url}/v1/accounts/${key.address}/fills`)).json()).items.length;
-  const countBranches = async (nodeUrls: string[]): Promise<number> => {
-    const fetchBlockHash = async (url: string): Promise<string> =>
-      (await (await fetch(`${url}/v1/accounts/${key.address}/fills`)).json()).block_hash;
-    return new Set(await Promise.all(nodeUrls.map(fetchBlockHash))).size;
+  /** The reads wait for the ledger's height, because a gateway or a history may lag behind the signers' status. */
+  const fetchFillPages = async (nodeUrls: string[]): Promise<wire.Page<unknown>[]> => {
+    const { head } = await (await fetch(`${devnet.manifest.ledger_url}/v1/info`)).json();
+    const fetchPage = async (url: string): Promise<wire.Page<unknown>> => {
+      const page = await (await fetch(`${url}/v1/accounts/${key.address}/fills`)).json();
+      expect(page.height).toBe(head.height);
+      return page;
+    };
+    return vi.waitFor(() => Promise.all(nodeUrls.map(fetchPage)), WAIT_OPTIONS);
   };
+  const countBranches = async (nodeUrls: string[]): Promise<number> =>
+    new Set((await fetchFillPages(nodeUrls)).map((page) => page.block_hash)).size;
   const fetchStateHash = async (url: string): Promise<string> =>
     (await (await fetch(`${url}/v1/status`)).json()).state_hash;
   let [splitCount, finalCount] = [0, 0];
@@ -117,25 +122,28 @@ test("pages on both branches of a split call neither fill final, and then agree 
     await expect.poll(async () => new Set(await Promise.all(signerUrls.map(fetchStateHash))).size).toBe(1);
     // The first two gateways share a branch only if a block stream has reconnected.
     while ((await countBranches(urls)) === 1) await addViewer(await devnet.startGateway());
-    const branchCounts = await Promise.all(urls.map(countFills));
+    const branchCounts = (await fetchFillPages(urls)).map(({ items }) => items.length);
     for (const [index, viewer] of apps.entries()) {
       const provisionalRows = Array(branchCounts[index] - finalCount).fill(expect.stringMatching(/not yet final$/));
       const finalRows = Array(finalCount).fill(expect.stringMatching(/Filled$/));
       await expect.poll(() => viewer.readRows("Fills")).toEqual([...provisionalRows, ...finalRows]);
     }
-    const waitForNotice = (label: string, isFilled: boolean): Promise<void> => {
-      const fills = isFilled ? `${quantity} filled at an average price of 1.000` : "0.000 filled";
-      return app
+    const [unfilledText, filledText] = ["with 0.000 filled.", `with ${quantity} filled at an average price of 1.000.`];
+    const readNotice = (label: string, pattern: string): Promise<string> =>
+      app
         .findActivity(title)
-        .filter({ hasText: new RegExp(`^${label}.*with ${fills}\\.`) })
-        .waitFor();
-    };
-    await waitForNotice("Included, not yet final", branchCounts[0] > finalCount);
+        .filter({ hasText: new RegExp(`^${label}.*(${pattern})`) })
+        .innerText();
+    await readNotice("Included, not yet final", branchCounts[0] > finalCount ? filledText : unfilledText);
 
+    // The notice of a success is dismissed after 4 s, so the wait precedes the blocks.
+    const finalNotice = readNotice("Final", `${unfilledText}|${filledText}`);
     await devnet.produceBlocks(kind === "cancel" ? 1 : 2);
+    const finalText = await finalNotice;
+    await fetchFillPages(urls);
     const hasWon = (await client.fetchMyTrades()).length > finalCount;
     if (kind !== "cancel") expect(hasWon).toBe(kind === "anchored cancel");
-    await waitForNotice("Final", hasWon);
+    expect(finalText).toContain(hasWon ? filledText : unfilledText);
     finalCount += Number(hasWon);
     for (const viewer of apps) {
       await expect

@@ -14,7 +14,7 @@ const RECONNECT_DELAY_MS_MIN = 100;
 const RECONNECT_DELAY_MS_MAX = 3000;
 /** A longer attempt is more likely blocked than waiting in the queue of a busy node. */
 const CONNECT_DURATION_MS_MAX = 30_000;
-/** A live node sends its status with each 3-second block, so it is never probed. */
+/** A live node sends its status with each block, at most 3 s apart, so it is never probed. */
 const PROBE_INTERVAL_MS = 3500;
 const CURRENT_LAG_MS_MAX = 60_000;
 
