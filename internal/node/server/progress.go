@@ -160,8 +160,8 @@ func (s *Server) findProgressInHistory(ctx context.Context, current *transaction
 	switch {
 	case includedHeight == 0 && lookup.Status == api.TransactionUnknown:
 		return &api.TransactionProgress{ID: current.id, Stage: api.StageUnknown}, nil
-	case err != nil && current.stage != "" && (hasCode(err, api.CodeOverloaded) || hasCode(err, api.CodeRateLimited)):
-		return nil, nil
+	case (current.stage != "" || includedHeight != 0) && (hasCode(err, api.CodeOverloaded) || hasCode(err, api.CodeRateLimited)):
+		return postponeOutcome(current), nil
 	case hasCode(err, api.CodeNotFound) && 0 < includedHeight && includedHeight < min(lookup.History.RetainedFrom, lookup.FinalHeight):
 		// A page that was closed before finality resumes its wait weeks later, and must be able to end it.
 		lookup.Status = api.TransactionIncluded

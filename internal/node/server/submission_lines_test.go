@@ -245,6 +245,22 @@ func TestTransactionOfTheHistoryBecomesFinalWithItsBlockAndOutlastsARateLimit(t 
 	})
 }
 
+// Otherwise concurrent requests with many old transactions use up the rate limit together, and all fail at each attempt.
+func TestRateLimitPostponesTheFirstStageOfAnOldTransaction(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		for isCharged := true; isCharged; {
+			isCharged = n.server.limits.requestRate.tryCharge(client{key: testClientKey}, 1)
+		}
+		current := &transactionWait{id: computeID(n.Events[0].Source.Transactions[0])}
+		for _, expected := range []api.Stage{api.StageMempool, api.StageIncluded} {
+			progress, err := n.server.findProgressInHistory(newClientContext(t, testClientKey), current, n.Events[0].Height)
+			require.NoError(t, err)
+			require.Equal(t, expected, progress.Stage)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestUnsentStageIsReadAgainAtANewHead(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		signed := signSellerOperation(0, protocol.NoOp{})
