@@ -42,6 +42,9 @@ const (
 	// OverdraftBytes is the debt up to which a client's orders are taken without credit, because a cancel waits behind them.
 	// It covers the orders that a busy client has in flight when it loses its node.
 	OverdraftBytes = 400 * orderBytes
+	// creditBytesMin is the credit of a client with any balance, unless that exceeds its share of a second. Its orders then share a read
+	// and a write, and its debt delays the next credit accordingly.
+	creditBytesMin = 3 * orderBytes
 	// sampleInterval is the time between two measurements of the Delays.
 	sampleInterval = 10 * time.Millisecond
 	// crowdClientCount is the number of exhausted clients from which a refusal should not send its client to another node.
@@ -176,7 +179,12 @@ func (p *Policy) RecordLadders(operations []ledger.Operation) {
 func (p *Policy) GetCredit(client string) int {
 	p.lock()
 	defer p.mutex.Unlock()
-	return int(math.Ceil(max(0, p.shares[ClassOrder].GetBalance(client))))
+	share := p.shares[ClassOrder]
+	balance := share.GetBalance(client)
+	if balance <= 0 {
+		return 0
+	}
+	return int(math.Ceil(max(balance, min(creditBytesMin, 2*share.getBurst()))))
 }
 
 // AwaitCredit calls wake once, as soon as GetCredit is positive. wake must not block or use the Policy.
