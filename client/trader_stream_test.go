@@ -220,7 +220,8 @@ func TestSenderKeepsItsDebtBoundedUnlessACancelFollows(t *testing.T) {
 	runWithStreams(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 		f.nodes[0].creditBytes.Store(1)
 		const requestCount = 12
-		filler := Request{Key: f.key, Lane: protocol.LaneData, Operations: slices.Repeat([]ledger.Operation{{Data: make([]byte, 4096)}}, 32)}
+		// Eight exceed the overdraft whether or not the first update has lowered the initial credit yet.
+		filler := Request{Key: f.key, Lane: protocol.LaneData, Operations: slices.Repeat([]ledger.Operation{{Data: make([]byte, 4096)}}, 33)}
 		go f.sender.Send(t.Context(), slices.Repeat([]Request{filler}, requestCount)...) //nolint:errcheck // The counts show its effect.
 		synctest.Wait()
 		require.Equal(t, 8, f.nodes[0].submissionCount.Load())
