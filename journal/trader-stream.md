@@ -89,3 +89,37 @@ the forwarder's lock, 30 to 45 ms at 17,000 calls a second. The forwarder encode
 
 Verification and forwarding add up to 10 ms in `fast` and 20 in `standard`, as one phase-locked step instead of two. An address can now make a node verify 25,000 signatures a second instead of 200,
 until the node is busy and shares fall. Decompressed keys take up to 48 MB. The change adds about 3,000 lines besides tests, and deletes 600.
+
+## Independent test
+
+Real processes on a busy machine, with 30 Go traders that send ladders, orders, cancels and withdrawals. Each call was compared with the final chain by its
+executions and, if it waited for finality, its height. The figures are single runs unless several are listed.
+
+**What held.** No call executed twice, failed and then executed, or reported a replaced block as final, in over 150,000 calls. The runs combined forks in
+5 to 30% of the blocks with gateways that were killed, paused, restarted and wiped, a lost leader, and a paused and a killed ledger, in both profiles.
+In `fast` they also covered a failover of 60,000 quotes a second to a restarted gateway, blocks of 48,000 operations, a proxy without WebSockets,
+a reader that never reads, and floods on a signer. The CLI failed over in both directions between a gateway of 5461ec3 and a new one.
+
+| What broke | Cause | Change | After |
+|---|---|---|---|
+| One address sent 20,000 cancels a second. Everybody's cancels took up to 10.7 s if they were forged, 4.5 s from an unknown account, and 3.8 s if valid. | The intake was one queue, and urgent work was slowed only at 0.6 s, long after all orders. | A client has one batch in the intake. Its cancels beyond 200 a second count as orders. | 0.36, 0.33 and 0.63 s |
+| A forger still took 1.3 cores, and failed every other client's batch. | A forgery cost only its bytes. | 200 invalid signatures a second, in a batch of their own. | 98% are declined unverified |
+| Calls hung for 90 s after an overload over HTTP. | A rate limit on one old outcome failed its whole request, at each attempt. | The outcome is postponed. | No call hung |
+| Makers at 1,500,000 quotes a second kept the gateway 6 to 18 blocks behind. | Admission did not see the replay's lag. | The lag is a delay of orders, and windows grow slowly for 10 s after it. | Cancel p50 from 1.45 to 0.52 s; from 245,000 to 327,000 quotes a second |
+| A cancel overtook the waiting ladder with its quote, a revocation its grant, and a dead-man switch an earlier one. | Both clients compared only single orders. | The waiting call fails unsigned. | |
+| The Go client could not cancel if every node refused its stream for overload. | A handshake cannot be urgent. | It uses HTTP. | |
+| Repetitions of a held transaction had no memory bound. | Only the forwarder's copy was counted. | Sessions count their transactions, within 512 MiB. | |
+| The price guard could decline an old, executed order at each attempt. | It knew only recent blocks. | It passes a consumed sequence number. | |
+
+The last four came from reading, and were reproduced only in tests. The lag as a delay did not suffice alone: the limit ended while the gateway caught up, and doubling windows overshot again.
+Counting the replay's busy time would react sooner, but would let a filler throttle every gateway. The first step into such an overload still delays outcomes by 5 s,
+because 60 initial windows hold a million quotes.
+
+**Larger credit.** With 4,000 traders and 45,000 calls a second offered, alternately:
+
+| Least credit | Calls a second | Time for a call | Cancel p99 |
+|---|---|---|---|
+| One order | 12,600, 13,100, 20,300, 19,200 and 18,500 | 147, 152, 98, 105 and 109 µs | 1.25, 0.88, 0.58, 0.78 and 0.73 s |
+| Three orders (chosen) | 16,700, 12,600, 26,700, 25,800 and 23,000 | 107, 116, 74, 75 and 85 µs | 0.82, 1.40, 0.76, 0.80 and 0.69 s |
+
+Eight orders raised the cancels' p99 to 3.0 and 3.3 s at 60,000 offered. The capacity was not measured beside these runs, so the target of 95% is not confirmed.
