@@ -65,7 +65,7 @@ compression: 3.1 million for the accounts, 10.4 million for their controls, and 
 
 The replay figures are nine alternating runs each of a recording by release 5461ec3, whose hashes all match. An earlier series of three had medians of 590 and 570. The new build also has the other changes of
 rules version 5, but its profile suggests the sparse lists: a balance is now two dependent loads, and an account's second market moves its list. `BenchmarkCrash` gives every bid its own level and every operation its own trader,
-and a seventh of its time is the search in a ladder of a million levels. The batch closure, the deadline trees and the sparse lists were timed together.
+and a seventh of its time was the search in a ladder of a million levels. The independent test below followed up on both. The batch closure, the deadline trees and the sparse lists were timed together.
 
 ## What failed
 
@@ -83,3 +83,40 @@ and a seventh of its time is the search in a ladder of a million levels. The bat
 - Nothing bounds the number of balances but accounts times assets. Listings need such a bound, since dust can fill them.
 - A displacement visits every market, and a replace copies two arrays with an element for each market. Both are small at 16 markets.
 - A fork that replaces one of these blocks with another costs the undo and the block.
+
+## Independent test
+
+### What held
+
+A compiler overlay set every task length, chunk length and threshold of the concurrent paths to at most 8. Under `-race` on four threads, that build passed the recorded hashes of rules versions 1 to 4,
+the reference models with their forks and snapshots, and the tests of the book and the payouts. Six simulations gave the same report with it as the ordinary build on one thread. 24 simulations in `standard` and 12 in `fast` passed.
+Ten blocks of `BenchmarkFullState` had the same checksums before and after the first two changes in the table below.
+
+### What broke
+
+- A panic in a worker ended the process, although a background replay recovers from one. `ProcessInParallel` now raises it in its caller.
+- A whole node with a million levels of dust spent 45% of its time in the price feed, 31% in the collector and 12% on its blocks. No benchmark of `Apply` includes the feed.
+  It still reads every level of a side that is too thin, in every block. A total for each page of a ladder would end that.
+
+### Speed
+
+Elapsed times varied by a factor of 1.5 between minutes, so the builds ran **at the same time**. Samples of `perf record -e cpu-clock` in the matching loop, without page faults, then repeated within 3%.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| A ladder defers the updates behind its best level, and applies them in order | `BenchmarkCrash`, median and p99, with the next two rows | 108 and 137 ms | 78 and 108 ms; the target of 80 is **missed** |
+| `isLogged` reads only the last 64 entries; a taker compares with the ladder's first rank; keys of two words are hashed in registers | Samples in `bench replay`; 5,410 before the sparse lists | 6,430 | 5,830 |
+| The allocator keeps its lowest empty slot; a deposit sums the fees of one asset | The same | 5,830 | 5,550 |
+| All three rows | 100,000 quotes in `BenchmarkRequote` | 110 ms | 99 ms |
+| The feed prefetches levels, reuses their memory and sums them once | `BenchmarkDustLevels` | 176 ms, 36 MiB | 75 ms, none |
+
+`bench replay` now has a median of 1,048 thousand operations a second, against 964 before the sparse lists, in six pairs whose ranges overlap: it has fewer page faults. `BenchmarkCrash` now lowers each price,
+since a level that leaves and returns costs nothing. The most expensive blocks did not change measurably, and the list of deferred updates adds 67 MiB to what an eviction allocates.
+
+Prefetching in a sliding window of 2 to 16 operations, as before the batches, gained nothing. Nor did a second bitmap in place of the Merkle tree's list of dirty words.
+
+### Memory
+
+`scripts/bench-full-state` ran once in `fast`, with 3 million accounts of 8 trade keys, a million orders and over 300,000 queued payouts. Both nodes, the ledger and the driver shared three cores.
+The nodes peaked at 3.48 and 3.62 GiB, near the runtime's limit of 3.5 GiB; the second was also backfilling its history. They fell 1,800 blocks behind and had not reached the eviction, which allocates 0.9 GiB.
+**So 4 GiB is not shown for the eviction or for a start from a snapshot.** The script now waits for the node before it reports.
