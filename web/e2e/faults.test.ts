@@ -172,9 +172,11 @@ test("a repeated deposit needs a confirmation while the first is unconfirmed", a
   }
   await app.waitForText("This would be a second one");
   expect(await app.findActivity("Deposit 5.000 COIN").count()).toBe(1);
+  // The client signs no deposit during the retry delay that follows a failed request.
+  await app.page.unrouteAll({ behavior: "wait" });
+  await app.waitForText("In the mempool");
   await app.findButton("Deposit 5.000 COIN").click();
   await expect.poll(() => app.findActivity("Deposit 5.000 COIN").count()).toBe(2);
-  await app.page.unrouteAll({ behavior: "wait" });
   await devnet.stepUntil(async () => (await app.readRows("Ledger wallet")).includes("COIN | 890.000"));
 });
 
