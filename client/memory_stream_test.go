@@ -52,11 +52,12 @@ type memoryWait struct {
 }
 
 func (m *memoryNodes) serveStream(request *http.Request, node *memoryNode) (*http.Response, error) {
-	if !m.hasStreams {
+	switch behavior := nodeBehavior(node.behavior.Load()); {
+	case !m.hasStreams:
 		return newJSONResponse(http.StatusNotFound, api.Error{Code: api.CodeNotFound})
-	} else if nodeBehavior(node.behavior.Load()) == refusesConnections {
+	case behavior == refusesConnections:
 		return nil, errDial
-	} else if nodeBehavior(node.behavior.Load()) == lacksConnections {
+	case behavior == lacksConnections:
 		return newJSONResponse(http.StatusServiceUnavailable, api.Error{Code: api.CodeOverloaded})
 	}
 	node.connectionCount.Add(1)
