@@ -1,8 +1,11 @@
-import { type Submission, type SubmissionRecord, TradingClient } from "@kaldera/client";
+import { type Submission, type SubmissionRecord, TradingClient, TransactionFailed } from "@kaldera/client";
 import { createSigner, getTradedAccount } from "../keys/session";
 import { getNetwork, NODE_URL } from "./node";
 
 type SignatureHandler = (record: SubmissionRecord) => void;
+
+/** For how long a call waits for credit while no later call waits behind it. It exceeds the client's retry delays. */
+const LAST_CALL_TIMEOUT_MS = 30_000;
 
 const tradingClients = new Map<string, TradingClient>();
 let previousSigning: Promise<unknown> = Promise.resolve();
@@ -36,16 +39,26 @@ export function submitWithKey(
   onSigned: SignatureHandler,
 ): Promise<Submission> {
   let endTurn: (value?: unknown) => void;
-  const submitting = previousSigning.then(() => {
+  let isSigned = false;
+  const submitting = previousSigning.then(async () => {
     handleSignature = (record) => {
+      isSigned = true;
       onSigned(record);
       endTurn();
     };
-    return submit(getTradingClient(keyAddress));
+    for (const deadlineMs = performance.now() + LAST_CALL_TIMEOUT_MS; ;) {
+      try {
+        return await submit(getTradingClient(keyAddress));
+      } catch (error) {
+        const lacksCredit = !isSigned && error instanceof TransactionFailed && error.code === "overloaded";
+        if (!lacksCredit || previousSigning !== signing || performance.now() > deadlineMs) throw error;
+      }
+    }
   });
-  previousSigning = new Promise((resolve) => {
+  const signing: Promise<unknown> = new Promise((resolve) => {
     endTurn = resolve;
     submitting.catch(resolve);
   });
+  previousSigning = signing;
   return submitting;
 }

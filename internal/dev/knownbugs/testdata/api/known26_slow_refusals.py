@@ -4,21 +4,18 @@
 SIGSTOP and SIGCONT give the gateway a tenth of one core. CONNECTION_COUNT clients with their own addresses each read a preflight
 in a loop. No refusal may take over REFUSAL_SECONDS_MAX. With --control there are 20 clients.
 """
-import json
 import os
 import resource
 import selectors
 import signal
 import socket
-import sys
 import threading
 import time
 import urllib.parse
 import urllib.request
 
-from kaldera_test_support import EXCHANGE_LANE, Account, Network
-from script_support import IS_CONTROL, OPENER, exit_with_verdict
-from wire_format import encode_bytes, encode_exchange_operation, encode_uint
+from kaldera_test_support import Account, Network
+from script_support import IS_CONTROL, exit_with_verdict
 
 CONNECTION_COUNT, FLOOD_SECONDS, REFUSAL_SECONDS_MAX = 20 if IS_CONTROL else 8000, 30, 1.0
 
