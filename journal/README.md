@@ -60,6 +60,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [api-reads.md](api-reads.md): serving reads beside the replay
 - [history-store.md](history-store.md): the history's storage and retention
 - [history-of-makers.md](history-of-makers.md): ladders in the history, and signers without trading history
+- [emulated-regions.md](emulated-regions.md): four regions on one machine, and the first results at 250 ms
 - [streams.md](streams.md): streams that stay exact across forks and nodes
 - [statements.md](statements.md): statements and the reserves report
 - [gateway.md](gateway.md): submitting once, waiting for the outcome, and what a gateway can carry
