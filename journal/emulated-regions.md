@@ -31,8 +31,9 @@ The `standard` profile lost nothing. With `--traders 10000 --rate 3000 --signers
 
 ## What failed
 
-- `--fault crash` with 100,000 traders, `--idle-accounts 2000000` and `--idle-orders 800000` was still building its state after 220 s, and was stopped. The cause is unknown.
-  So the crash has run with real clients only at 8,000 traders and 500 calls a second.
+- `--fault crash` with 100,000 traders, `--idle-accounts 2000000` and `--idle-orders 800000` was still building its state after 220 s, and was stopped. We suspected a hang, or a rate limit
+  outside loopback. Without regions it finishes in 143 s, so it is slow on loopback too; the cause is unknown. The crash has therefore run with regions or with the large state, never with both.
+  Both runs had `--rate 12000 --maker-rate 88000 --traders-per-connection 10 --duration 36s`.
 - With region A cut off, payouts took up to 4 blocks. The remaining regions hold 75% of the weight, so nearly every signer is needed, across the 220 ms round trip.
   The cut was the only fault in which signing during the commit computes to a gain, of 85 ms.
 
