@@ -74,8 +74,8 @@ func (a Address) MarshalText() ([]byte, error) {
 	return []byte(text), err
 }
 
-// UnmarshalText implements encoding.TextUnmarshaler.
+// UnmarshalText implements encoding.TextUnmarshaler. It also takes the 0x form, which the API of an EVM network returns.
 func (a *Address) UnmarshalText(text []byte) (err error) {
-	*a, err = ParseAddress(string(text))
+	*a, err = ParseAnyAddress(string(text))
 	return err
 }

@@ -3,10 +3,10 @@ package ledger
 import (
 	"fmt"
 	"regexp"
+	"strconv"
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa"
-	"golang.org/x/crypto/sha3"
 )
 
 // evmKeyPrefix and an EVM address fill the PublicKey of a secp256k1 key. A signature determines its key, so the address
@@ -20,7 +20,7 @@ const (
 	parityIndex = 32
 )
 
-var evmChainIDPattern = regexp.MustCompile(`^eip155-[1-9][0-9]{0,14}-[0-9a-f]{40}$`)
+var evmChainIDPattern = regexp.MustCompile(`^eip155-([1-9][0-9]{0,14})-[0-9a-f]{40}$`)
 
 // FormatEVMChainID returns the id of the ledger that derives from the contract custody on the EVM chain chainNumber.
 // It names the contract, so no signature is valid for two deployments.
@@ -31,6 +31,14 @@ func FormatEVMChainID(chainNumber uint64, custody Address) ChainID {
 // IsEVM reports whether c is a result of FormatEVMChainID. On such a ledger, signing keys are secp256k1 keys, and each
 // operator's deriver signs the blocks with a producer key of its own.
 func (c ChainID) IsEVM() bool { return evmChainIDPattern.MatchString(string(c)) }
+
+// GetEVMChainNumber returns the id of the EVM chain that c names, or 0 unless c IsEVM.
+func (c ChainID) GetEVMChainNumber() (chainNumber uint64) {
+	if match := evmChainIDPattern.FindStringSubmatch(string(c)); match != nil {
+		chainNumber, _ = strconv.ParseUint(match[1], 10, 64) // The pattern allows at most 15 digits.
+	}
+	return chainNumber
+}
 
 // RefuseIfEVM returns an error that names feature, which only the simulated ledger has, if c IsEVM.
 func (c ChainID) RefuseIfEVM(feature string) error {
@@ -64,9 +72,8 @@ func NewEVMPrivateKey(seed Seed) *PrivateKey {
 }
 
 func convertEVMKey(key *secp256k1.PublicKey) PublicKey {
-	hasher := sha3.NewLegacyKeccak256()
-	hasher.Write(key.SerializeUncompressed()[1:])
-	return NewEVMPublicKey(Address(hasher.Sum(nil)[hasher.Size()-AddressSize:]))
+	digest := ComputeKeccak(key.SerializeUncompressed()[1:])
+	return NewEVMPublicKey(Address(digest[len(digest)-AddressSize:]))
 }
 
 // signWithEVMKey returns a deterministic signature in the form of EIP-2098, which has the 64 bytes of an Ed25519 signature.
