@@ -13,7 +13,8 @@ import (
 const (
 	packetBytesMax = 60_000
 	// queuedPacketsMax bounds the packets in flight from one region to another. More wait in the sender's device.
-	queuedPacketsMax = 1 << 16
+	// Newer kernels accept no larger txqueuelen.
+	queuedPacketsMax = 1<<15 - 1
 
 	ipv4HeaderBytes = 20
 	// regionByteOffset is the offset of the destination address's third byte in an IPv4 header.
