@@ -44,6 +44,8 @@ type Info struct {
 	Head    BlockRef `json:"head"`
 	// SignedHead is CutSignedHeader of the head block. Without it, a client must download the block to verify Head.
 	SignedHead []byte `json:"signed_head,omitempty"`
+	// EVM is set by a deriver.
+	EVM *EVMParameters `json:"evm,omitempty"`
 	// IsLeader is set if the server that answered leads the replicas. A mirror never sets it.
 	IsLeader bool `json:"is_leader,omitempty"`
 }

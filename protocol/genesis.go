@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,9 +19,12 @@ const typicalAmountBytes = 4
 
 // Genesis is the state of the exchange after the ledger block Start. Amounts are in base units.
 type Genesis struct {
-	Version     uint64           `json:"version"`
-	ChainID     ledger.ChainID   `json:"chain_id"`
-	ProducerKey ledger.PublicKey `json:"producer_key"`
+	Version uint64         `json:"version"`
+	ChainID ledger.ChainID `json:"chain_id"`
+	// ProducerKey signs the blocks. On an EVM chain it is each operator's own, and comes from WithDeriverKey.
+	ProducerKey ledger.PublicKey `json:"producer_key,omitzero" optional:"true"`
+	// EVM is set exactly if ChainID.IsEVM.
+	EVM *ledger.EVMParameters `json:"evm,omitempty" optional:"true"`
 	// Start is a final block. Replay begins with its child.
 	Start   ledger.BlockRef `json:"start"`
 	Custody Custody         `json:"custody"`
@@ -77,6 +81,9 @@ func decodeValidGenesis(encoded []byte) (*Genesis, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
+	if genesis.EVM != nil && !genesis.ProducerKey.IsZero() {
+		return nil, errors.New("invalid genesis: on an EVM chain, producer_key is a setting of each node")
+	}
 	return genesis, nil
 }
 
@@ -103,10 +110,7 @@ func appendProfile(buffer []byte, profile ledger.Profile) []byte {
 
 // ComputeHash returns the hash that operators publish. It does not depend on JSON formatting.
 func (g *Genesis) ComputeHash() ledger.Hash {
-	buffer := codec.AppendUint(nil, g.Version)
-	if !g.ChainID.IsEVM() { // Otherwise each operator's copy names the key of its own deriver.
-		buffer = append(buffer, g.ProducerKey[:]...)
-	}
+	buffer := appendLedgerIdentity(codec.AppendUint(nil, g.Version), g.ProducerKey, g.EVM)
 	buffer = append(codec.AppendUint(buffer, g.Start.Height), g.Start.Hash[:]...)
 	buffer = codec.AppendUint(append(buffer, g.Custody.Address[:]...), g.Custody.Sequence)
 	buffer = g.appendTo(codec.AppendUint(buffer, g.Custody.AuthorityVersion))

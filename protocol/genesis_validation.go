@@ -30,8 +30,6 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("version %d is not supported, expected %d", g.Version, GenesisFormatVersion)
 	case g.ChainID == "" || len(g.ChainID) > ledger.ChainIDBytesMax:
 		return fmt.Errorf("chain_id has %d bytes, expected 1 to %d", len(g.ChainID), ledger.ChainIDBytesMax)
-	case g.ProducerKey.IsZero():
-		return errors.New("producer_key is missing")
 	case g.Start.Hash.IsZero():
 		return errors.New("start.hash is missing")
 	case g.Custody.Address.IsZero():
@@ -43,8 +41,8 @@ func (g *Genesis) Validate() error {
 	if err := g.validateParameters(); err != nil {
 		return err
 	}
-	if g.ChainID.IsEVM() && !g.Parameters.GetRules().NamesOwners {
-		return fmt.Errorf("%s is %d, but the custody contract needs rules that name the seats' owners", RulesVersion, g.Parameters[RulesVersion])
+	if err := g.validateLedgerIdentity(); err != nil {
+		return err
 	}
 	if err := g.validateOperators(); err != nil {
 		return err

@@ -10,8 +10,11 @@ import (
 // Network is the part of a genesis that a client needs to sign payments and verify receipts. Its hash is the network id,
 // so a client that has the id from a trusted source can take the rest from any node.
 type Network struct {
-	ChainID        ledger.ChainID
-	ProducerKey    ledger.PublicKey
+	ChainID ledger.ChainID
+	// ProducerKey is no part of the descriptor if EVM is set.
+	ProducerKey ledger.PublicKey
+	// EVM is set exactly if ChainID.IsEVM.
+	EVM            *ledger.EVMParameters
 	CustodyAddress ledger.Address
 	// StartHeight is the last block in which custody may have been under the control of one key.
 	StartHeight uint64
@@ -23,14 +26,14 @@ type Network struct {
 // DescribeNetwork returns the Network of g. It hashes all of g, so callers keep the result.
 func (g *Genesis) DescribeNetwork() *Network {
 	return &Network{
-		ChainID: g.ChainID, ProducerKey: g.ProducerKey, CustodyAddress: g.Custody.Address,
+		ChainID: g.ChainID, ProducerKey: g.ProducerKey, EVM: g.EVM, CustodyAddress: g.Custody.Address,
 		StartHeight: g.Start.Height, GenesisHash: g.ComputeHash(), Catalog: g.Catalog, Profile: g.Profile(),
 	}
 }
 
 // Encode returns the network's descriptor.
 func (n *Network) Encode() []byte {
-	buffer := append(codec.AppendBytes(nil, n.ChainID), n.ProducerKey[:]...)
+	buffer := appendLedgerIdentity(codec.AppendBytes(nil, n.ChainID), n.ProducerKey, n.EVM)
 	buffer = codec.AppendUint(append(buffer, n.CustodyAddress[:]...), n.StartHeight)
 	return appendProfile(n.Catalog.appendTo(append(buffer, n.GenesisHash[:]...)), n.Profile)
 }
@@ -44,7 +47,11 @@ func (n *Network) ComputeID() ledger.Hash {
 func DecodeNetwork(descriptor []byte) (*Network, error) {
 	reader := codec.NewReader(descriptor)
 	network := &Network{ChainID: ledger.ChainID(reader.ReadString("chain id", ledger.ChainIDBytesMax))}
-	reader.ReadFixed(network.ProducerKey[:])
+	if network.ChainID.IsEVM() {
+		network.EVM = ledger.ReadEVMParameters(reader)
+	} else {
+		reader.ReadFixed(network.ProducerKey[:])
+	}
 	reader.ReadFixed(network.CustodyAddress[:])
 	network.StartHeight = reader.ReadUint()
 	reader.ReadFixed(network.GenesisHash[:])

@@ -33,6 +33,7 @@ starts from another node's snapshot, which it verifies. It logs to standard erro
 	flags.StringVar(&settings.GenesisFile, "genesis", "", "the network's genesis `file`")
 	flags.StringVar(&settings.GenesisHash, "genesis-hash", "", "the published `hash` that the genesis must have")
 	flags.StringSliceVar(&settings.Ledger.URLs, "ledger", nil, "`URL` of a ledger replica or mirror, the nearest first; repeat it")
+	addProducerKeyFlag(command, settings)
 	flags.StringSliceVar(&settings.Snapshot.URLs, "snapshot-url", nil, "API `URL` of a node to start from, which needs no trust; repeat it")
 	flags.StringVar(&settings.API.Listen, "listen", settings.API.Listen, "`host:port` of the API, the metrics and the web page")
 	flags.Func("trusted-proxy", "`CIDR` of reverse proxies whose X-Forwarded-For names the client (repeatable)",

@@ -22,6 +22,10 @@ func addNodeDirectoryFlag(command *cobra.Command, directory *string) {
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 }
 
+func addProducerKeyFlag(command *cobra.Command, settings *config.Config) {
+	command.Flags().StringVar(&settings.Ledger.ProducerKey, "producer-key", "", "on an EVM chain, the public `key` of your own deriver")
+}
+
 type nodeInitResult struct {
 	ConfigFile     string           `json:"config_file"`
 	KeyFile        string           `json:"key_file"`
@@ -79,6 +83,7 @@ func newNodeInitCommand() *cobra.Command {
 	flags.StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default DIR/genesis.json)")
 	flags.StringArrayVar(&settings.Ledger.URLs, "ledger", settings.Ledger.URLs,
 		"`URL` of the ledger; repeat it in order of preference")
+	addProducerKeyFlag(command, settings)
 	flags.StringArrayVar(&settings.Snapshot.URLs, "snapshot-url", nil,
 		"API `URL` of a node to start from, which needs no trust; repeat it for more")
 	flags.StringVar(&settings.API.Listen, "api-listen", settings.API.Listen,

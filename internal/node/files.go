@@ -43,6 +43,9 @@ func (p *process) loadFiles() (err error) {
 	if err != nil {
 		return fmt.Errorf("%w; genesis_file must hold the network's genesis", err)
 	}
+	if p.genesis, err = p.Config.Ledger.ApplyProducerKey(p.genesis); err != nil {
+		return err
+	}
 	for index, key := range p.keys {
 		p.keys[index] = key.DeriveSigningKey(p.genesis.ChainID)
 	}

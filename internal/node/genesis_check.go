@@ -94,6 +94,7 @@ func CompareIdentity(genesis *protocol.Genesis, info *ledger.Info) error {
 	}
 	return cmp.Or(
 		compareValues("chain_id", genesis.ChainID, info.ChainID),
+		compareValues("evm", fmt.Sprint(genesis.EVM), fmt.Sprint(info.EVM)),
 		compareValues("producer_key", genesis.ProducerKey, info.ProducerKey),
 		compareValues("the profile (block_interval_ms)", genesis.Profile(), info.Profile),
 	)

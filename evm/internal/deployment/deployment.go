@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -18,10 +19,7 @@ import (
 const FormatVersion = 1
 
 // CoinCount is the number of tokens that a custody contract holds.
-const CoinCount = 2
-
-// blocksPerHeightMax bounds the headers and receipts that one height needs.
-const blocksPerHeightMax = 64
+const CoinCount = ledger.EVMCoinCount
 
 // Deployment holds every input of derivation besides the EVM chain. All derivers of a network have the same one.
 type Deployment struct {
@@ -69,6 +67,15 @@ func (d *Deployment) GetChainID() ledger.ChainID {
 	return ledger.FormatEVMChainID(d.ChainNumber, ledger.Address(d.Custody))
 }
 
+// DescribeParameters returns the part of d that the genesis repeats.
+func (d *Deployment) DescribeParameters() *ledger.EVMParameters {
+	parameters := &ledger.EVMParameters{BlocksPerHeight: d.BlocksPerHeight}
+	for _, coin := range d.Coins {
+		parameters.Coins = append(parameters.Coins, ledger.EVMCoin{Symbol: coin.Symbol, Token: ledger.Address(coin.Token), Scale: coin.Scale})
+	}
+	return parameters
+}
+
 // FindCoin returns the index in d.Coins of the coin with the given symbol, or -1.
 func (d *Deployment) FindCoin(symbol string) int {
 	return slices.IndexFunc(d.Coins, func(coin Coin) bool { return coin.Symbol == symbol })
@@ -102,23 +109,12 @@ func (d *Deployment) validate() error {
 		return fmt.Errorf("version %d is not supported, expected %d", d.Version, FormatVersion)
 	case !d.GetChainID().IsEVM():
 		return fmt.Errorf("chain_number is %d, expected a positive number of at most 15 digits", d.ChainNumber)
-	case d.BlocksPerHeight == 0 || d.BlocksPerHeight > blocksPerHeightMax:
-		return fmt.Errorf("blocks_per_height is %d, expected 1 to %d", d.BlocksPerHeight, blocksPerHeightMax)
 	case d.IntervalMs == 0 || d.IntervalMs > math.MaxInt32:
 		return fmt.Errorf("interval_ms is %d, expected 1 to %d", d.IntervalMs, math.MaxInt32)
-	case d.Start.Hash.IsZero() || d.Start.Height > math.MaxInt64/2/blocksPerHeightMax:
+	case d.Start.Hash.IsZero() || d.Start.Height > math.MaxInt64/2/ledger.EVMBlocksPerHeightMax:
 		return errors.New("start has no hash, or a height that no EVM chain reaches")
-	case len(d.Coins) != CoinCount:
-		return fmt.Errorf("coins has %d elements, expected %d", len(d.Coins), CoinCount)
-	case d.Coins[0].Symbol == d.Coins[1].Symbol || d.Coins[0].Token == d.Coins[1].Token:
-		return errors.New("the coins have the same symbol or the same token")
 	case !d.Authority.HasOwners():
 		return errors.New("authority names no owners")
 	}
-	for _, coin := range d.Coins {
-		if coin.Scale == 0 || coin.Symbol == "" || len(coin.Symbol) > ledger.CoinBytesMax {
-			return fmt.Errorf("coin %.20q has scale %d, expected a positive scale and a symbol of 1 to %d bytes", coin.Symbol, coin.Scale, ledger.CoinBytesMax)
-		}
-	}
-	return d.Authority.Validate()
+	return cmp.Or(d.DescribeParameters().Validate(), d.Authority.Validate())
 }

@@ -45,7 +45,7 @@ type Input struct {
 	// Origin and TimestampMs are those of the height's last EVM block.
 	Origin      ledger.Hash
 	TimestampMs uint64
-	// Receipts holds the logs of each EVM transaction, in order.
+	// Receipts holds the logs of each EVM transaction, in order. Of a log's derived fields, only BlockNumber and Index count.
 	Receipts [][]*types.Log
 }
 
@@ -64,6 +64,8 @@ type builder struct {
 	block   ledger.Block
 	// lastDeposit is the latest transfer into custody of the current EVM transaction, unless a memo has used it.
 	lastDeposit *deposit
+	// logSequence is the sequence number of a wallet's transaction that derives from the current log.
+	logSequence uint64
 	// hasKeyChange is set by any log that may have changed tip.Keys.
 	hasKeyChange bool
 	// The rest counts toward the limits.
@@ -93,6 +95,7 @@ func BuildBlock(deployed *deployment.Deployment, tables Tables, parent Tip, inpu
 }
 
 func (b *builder) applyLog(entry *types.Log) {
+	b.logSequence = ledger.ComputeEVMSequence(entry.BlockNumber, uint64(entry.Index))
 	if coinIndex, transfer, isIncoming := decodeIncomingTransfer(b.Deployment, entry); isIncoming {
 		b.applyDeposit(coinIndex, transfer)
 	}
@@ -113,17 +116,14 @@ func (b *builder) applyLog(entry *types.Log) {
 	}
 }
 
-// includeTransaction consumes the next sequence number of transaction's lane, which must be the one that it names.
 func (b *builder) includeTransaction(transaction ledger.Transaction) {
-	b.tables.SetSequence(Lane{transaction.Sender, transaction.Lane}, transaction.Sequence+1)
 	b.block.Transactions = append(b.block.Transactions, ledger.IncludedTransaction{Transaction: transaction, Signers: singleSigner})
 }
 
 // newWalletTransaction returns the transaction of an operation that the EVM has authenticated. The EVM's nonce already
-// prevents a replay, so the sequence number only makes the id unique.
+// prevents a replay, so the sequence number only makes the id unique, and no lane consumes it.
 func (b *builder) newWalletTransaction(sender ledger.Address, operation ledger.Operation) ledger.Transaction {
-	lane := Lane{sender, protocol.LaneTransfer}
-	return ledger.Transaction{Sender: sender, Lane: lane.Index, Sequence: b.tables.GetSequence(lane), Operations: []ledger.Operation{operation}}
+	return ledger.Transaction{Sender: sender, Lane: protocol.LaneTransfer, Sequence: b.logSequence, Operations: []ledger.Operation{operation}}
 }
 
 // isWallet reports whether address can be the sender of a deposit or an operation. Nodes take any transaction of

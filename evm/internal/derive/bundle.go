@@ -88,6 +88,7 @@ func (b *builder) applyBundle(bundle []byte) {
 			return
 		}
 		if b.reserveOperations(transaction) {
+			b.tables.SetSequence(Lane{transaction.Sender, transaction.Lane}, transaction.Sequence+1)
 			b.includeTransaction(*transaction)
 		}
 	}

@@ -56,6 +56,9 @@ func (c *chain) GetBlockHash(height uint64) (hash ledger.Hash) {
 func (c *chain) deriveReceipts(receipts ...[]*types.Log) []ledger.IncludedTransaction {
 	c.t.Helper()
 	input := derive.Input{Origin: ledger.Hash{byte(c.tip.Height + 1)}, TimestampMs: c.tip.TimestampMs + 3000, Receipts: receipts}
+	for index, entry := range slices.Concat(receipts...) {
+		entry.BlockNumber, entry.Index = c.tip.Height+1, uint(index)
+	}
 	block, tip := derive.BuildBlock(c.Deployment, c, c.tip, input)
 	decoded, err := ledger.DecodeBlock(block.Sign(c.GetChainID(), producerKey))
 	require.NoError(c.t, err)
@@ -95,7 +98,7 @@ func TestOnlyATransferOfAListedCoinByAWalletIsADeposit(t *testing.T) {
 		c.NewDepositLog(0, victim, big.NewInt(3e9-1)), c.NewDepositLog(0, victim, big.NewInt(3e9-1)))
 	expected := ledger.Transfer{To: ledger.Address(c.Custody), Coin: "COIN", Amount: 2}
 	require.Equal(t, []ledger.Transfer{expected, expected}, listTransfers(transactions))
-	require.Equal(t, []uint64{0, 1}, []uint64{transactions[0].Sequence, transactions[1].Sequence})
+	require.Equal(t, []uint64{11<<24 + 7, 11<<24 + 8}, []uint64{transactions[0].Sequence, transactions[1].Sequence})
 	require.Equal(t, 2, len(transactions))
 	require.Equal(t, [2]uint64{4, 0}, c.tip.Balances)
 }

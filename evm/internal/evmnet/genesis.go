@@ -125,11 +125,11 @@ func (n *Network) deployNetwork(ctx context.Context) (err error) {
 		return err
 	}
 	genesis.ChainID, genesis.Start, genesis.Custody = n.Deployment.GetChainID(), n.Deployment.Start, protocol.Custody{Address: ledger.Address(n.Deployment.Custody)}
+	genesis.ProducerKey, genesis.EVM = ledger.PublicKey{}, n.Deployment.DescribeParameters()
 	for index := range n.Nodes() {
 		files := deriver.Files{
 			Deployment: n.Deployment, ProducerKey: keyfile.Generate(), BundleKey: n.DeriveKey(roleBundleRelay, index), BatchKey: n.DeriveKey(roleBatchRelay, index),
 		}
-		genesis.ProducerKey = files.ProducerKey.PublicKey()
 		err := cmp.Or(n.SaveNodeFiles(index, genesis), files.Save(n.JoinNodePath(index, deriverDirectoryName)),
 			deriver.SaveWalletKey(n.JoinNodePath(index, "owner.key"), n.DeriveKey(RoleOwner, index)))
 		if err != nil {

@@ -42,8 +42,7 @@ type Network struct {
 	*devnet.EVMCluster
 	Chain      *geth.Consensus
 	Deployment *deployment.Deployment
-	// Genesis is the copy of node 0.
-	Genesis *protocol.Genesis
+	Genesis    *protocol.Genesis
 	// Derivers is indexed like the nodes.
 	Derivers []*Deriver
 	Geth     devnet.Process
@@ -57,6 +56,7 @@ type Deriver struct {
 	devnet.Process
 	*ledgerhttp.Client
 	URL, Directory string
+	ProducerKey    ledger.PublicKey
 	address        string
 }
 
@@ -166,8 +166,12 @@ func (n *Network) addDeriver(index int) (err error) {
 	if added.Client, err = ledgerhttp.NewClient(added.URL); err != nil {
 		return err
 	}
-	n.Derivers = append(n.Derivers, added)
-	return cmp.Or(n.SaveNodeConfig(index, added.URL), n.startDeriver(index))
+	files, err := deriver.LoadFiles(added.Directory)
+	if err != nil {
+		return err
+	}
+	added.ProducerKey, n.Derivers = files.ProducerKey.PublicKey(), append(n.Derivers, added)
+	return cmp.Or(n.SaveNodeConfig(index, added.URL, added.ProducerKey), n.startDeriver(index))
 }
 
 func (n *Network) startDeriver(index int) (err error) {
@@ -196,7 +200,7 @@ func (n *Network) RestartDeriver(ctx context.Context, index int) error {
 	return n.Derivers[index].waitUntilServing(ctx)
 }
 
-// BuildManifest returns devnet.json without its nodes. The network id is that of node 0, because it covers the deriver's key.
+// BuildManifest returns devnet.json without its nodes.
 func (n *Network) BuildManifest() *devnet.Manifest {
 	manifest := &devnet.Manifest{
 		NetworkID: n.Genesis.DescribeNetwork().ComputeID(), LedgerURL: n.Derivers[0].URL, LedgerPID: n.Derivers[0].GetPID(),

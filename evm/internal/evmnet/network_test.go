@@ -107,7 +107,9 @@ func (n *network) stepBlock() {
 	stateHashes := map[ledger.Hash]bool{}
 	for _, node := range n.Nodes() {
 		if node.IsRunning() {
-			if status := n.waitForHead(node.Client); status.Halt == nil {
+			status := n.waitForHead(node.Client)
+			require.Equal(n.t, n.Genesis.DescribeNetwork().ComputeID(), status.NetworkID)
+			if status.Halt == nil {
 				stateHashes[status.StateHash] = true
 			}
 		}
@@ -164,7 +166,7 @@ func (n *network) expectSettled() {
 func (n *network) startGateway(directory string) (*client.Client, devnet.Process) {
 	address := fmt.Sprint("127.0.0.1:", require.Value(n.ClaimPort(0)))
 	command := exec.Command(filepath.Join(binaryDirectory, "kaldera"), "gateway", "--dir", directory, "--listen", address,
-		"--genesis", n.JoinNodePath(1, "genesis.json"), "--ledger", n.Derivers[1].URL)
+		"--genesis", n.JoinNodePath(1, "genesis.json"), "--ledger", n.Derivers[1].URL, "--producer-key", n.Derivers[1].ProducerKey.String())
 	process := require.Value(n.StartProcess("the gateway", filepath.Join(n.t.TempDir(), "gateway.log"), command))
 	return require.Value(client.New("http://" + address)), process
 }

@@ -73,8 +73,15 @@ func (f *Follower) fetchLogs(ctx context.Context, header *types.Header) (logs []
 	if root := types.DeriveSha(types.Receipts(receipts), trie.NewStackTrie(nil)); root != header.ReceiptHash {
 		return nil, fmt.Errorf("the receipts of block %d have root %s, expected %s", header.Number, root, header.ReceiptHash)
 	}
+	var logIndex uint
 	for _, receipt := range receipts {
-		relevant := slices.DeleteFunc(slices.Clone(receipt.Logs), func(entry *types.Log) bool { return !derive.IsRelevant(f.store.Deployment, entry) })
+		var relevant []*types.Log
+		for _, entry := range receipt.Logs {
+			if derive.IsRelevant(f.store.Deployment, entry) { // The root does not cover the position that the endpoint states.
+				relevant = append(relevant, &types.Log{Address: entry.Address, Topics: entry.Topics, Data: entry.Data, BlockNumber: header.Number.Uint64(), Index: logIndex})
+			}
+			logIndex++
+		}
 		if len(relevant) > 0 {
 			logs = append(logs, relevant)
 		}

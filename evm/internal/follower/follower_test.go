@@ -119,11 +119,14 @@ func TestEveryCallOfTheContractDerivesToItsTransaction(t *testing.T) {
 	c.MineCall(sender, c.Custody, batch.EncodeCall(c.Signers.Keys[1:]...))
 
 	var expected []ledger.IncludedTransaction
-	for sequence, operation := range []ledger.Operation{
+	// The Approval log precedes the second deposit's.
+	firstNumber := c.Head().Number.Uint64() - 4
+	sequences := []uint64{firstNumber << 24, firstNumber<<24 + 2, (firstNumber + 1) << 24, (firstNumber + 2) << 24}
+	for index, operation := range []ledger.Operation{
 		{Transfer: &ledger.Transfer{To: custody, Coin: "USD", Amount: 5}}, {Transfer: &ledger.Transfer{To: custody, Coin: "COIN", Amount: 7, Memo: "cancel all"}},
 		{Data: grant}, {Substitute: naming},
 	} {
-		transaction := ledger.Transaction{Sender: ledger.Address(sender.Address), Sequence: uint64(sequence), Operations: []ledger.Operation{operation}}
+		transaction := ledger.Transaction{Sender: ledger.Address(sender.Address), Sequence: sequences[index], Operations: []ledger.Operation{operation}}
 		expected = append(expected, ledger.IncludedTransaction{Transaction: transaction, Signers: ledger.SignerBitmap{1}})
 	}
 	expected = append(expected, ledger.IncludedTransaction{Transaction: bundled.Transaction, Signers: ledger.SignerBitmap{1}},

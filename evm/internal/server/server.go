@@ -113,7 +113,7 @@ func parseHeight(name, text string) (uint64, error) {
 
 func (s *server) getInfo(*http.Request) (ledger.Info, error) {
 	deployed := s.store.Deployment
-	info := ledger.Info{ChainID: deployed.GetChainID(), ProducerKey: s.store.GetProducerKey(), BlockIntervalMs: deployed.IntervalMs}
+	info := ledger.Info{ChainID: deployed.GetChainID(), ProducerKey: s.store.GetProducerKey(), BlockIntervalMs: deployed.IntervalMs, EVM: deployed.DescribeParameters()}
 	for _, coin := range deployed.Coins {
 		info.Coins = append(info.Coins, ledger.Coin{Symbol: coin.Symbol, Decimals: coin.Decimals})
 	}

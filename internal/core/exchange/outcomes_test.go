@@ -62,10 +62,7 @@ func TestFinalPaymentWithoutAPayoutForcesOneBatch(t *testing.T) {
 
 func TestPaymentWithoutAPayoutForcesNoBatchOnAnEVMChain(t *testing.T) {
 	genesis := newFundedGenesis(2, newNumberedAddress)
-	genesis.ChainID = ledger.FormatEVMChainID(1337, genesis.Custody.Address)
-	for index := range genesis.Operators {
-		genesis.Operators[index].SigningKey = ledger.NewEVMPublicKey(ledger.Address{byte(index + 1)})
-	}
+	replaytest.ConvertToEVM(genesis)
 	state := exchange.New(genesis)
 	for height := range uint64(7) {
 		withdrawal := ledger.Transaction{Sender: newNumberedAddress(99), Sequence: height, Operations: protocol.WrapOperations(protocol.Withdraw{})}

@@ -14,6 +14,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -116,7 +117,7 @@ func (c *EVMCluster) GetPeerEndpoint(index int) string {
 	return formatAddress(loopbackHost, c.cluster.directory.definition.Nodes[index].Peer)
 }
 
-// SaveNodeFiles writes a new node's signing key, and its own copy of the genesis.
+// SaveNodeFiles writes a new node's signing key, and a copy of the genesis.
 func (c *EVMCluster) SaveNodeFiles(index int, genesis *protocol.Genesis) error {
 	defaults, d := config.NewDefault(), c.cluster.directory
 	if err := keyfile.Save(c.JoinNodePath(index, defaults.KeyFile), c.Network.SigningKey(index)); err != nil {
@@ -126,7 +127,7 @@ func (c *EVMCluster) SaveNodeFiles(index int, genesis *protocol.Genesis) error {
 }
 
 // SaveNodeConfig writes a node's addresses. It keeps other settings that the user has edited.
-func (c *EVMCluster) SaveNodeConfig(index int, ledgerURL string) error {
+func (c *EVMCluster) SaveNodeConfig(index int, ledgerURL string, producerKey ledger.PublicKey) error {
 	nodeConfig, err := config.Load(c.JoinNodePath(index))
 	if errors.Is(err, fs.ErrNotExist) {
 		nodeConfig = config.NewDefault()
@@ -134,7 +135,7 @@ func (c *EVMCluster) SaveNodeConfig(index int, ledgerURL string) error {
 		return err
 	}
 	c.cluster.directory.setNodePaths(nodeConfig)
-	nodeConfig.GenesisFile, nodeConfig.Ledger.URLs = config.NewDefault().GenesisFile, []string{ledgerURL}
+	nodeConfig.GenesisFile, nodeConfig.Ledger.URLs, nodeConfig.Ledger.ProducerKey = config.NewDefault().GenesisFile, []string{ledgerURL}, producerKey.String()
 	nodeConfig.API.Listen = formatAddress(loopbackHost, c.cluster.directory.definition.Nodes[index].API)
 	nodeConfig.Peer.Listen = c.GetPeerEndpoint(index)
 	return config.Save(c.JoinNodePath(index), nodeConfig)

@@ -48,6 +48,8 @@ type Config struct {
 // Ledger lists the base ledger's endpoints in order of preference.
 type Ledger struct {
 	URLs []string `toml:"urls"`
+	// ProducerKey is the public key of the operator's deriver, on an EVM chain.
+	ProducerKey string `toml:"producer_key"`
 }
 
 // API configures the HTTP server of the API, the metrics and the web page.

@@ -73,6 +73,7 @@ func (c *Config) validate(lineNumbers map[string]int) error {
 	for _, ledgerURL := range c.Ledger.URLs {
 		v.checkURL("ledger.urls", ledgerURL)
 	}
+	v.checkOptionalText("ledger.producer_key", c.Ledger.ProducerKey, isHash, "64 hexadecimal digits")
 
 	v.checkText("api.listen", c.API.Listen, isHostPort, expectedHostPort)
 	checkPositive(v, "api.requests_per_second_max", c.API.RequestsPerSecondMax)

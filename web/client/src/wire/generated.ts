@@ -322,6 +322,15 @@ export interface components {
       timestamp_ms: number;
       transaction_id?: string;
     };
+    EVMCoin: {
+      scale: string;
+      symbol: string;
+      token: string;
+    };
+    EVMParameters: {
+      blocks_per_height: number;
+      coins: components["schemas"]["EVMCoin"][];
+    };
     Error: {
       /** @example not_found */
       code: string;
@@ -372,12 +381,13 @@ export interface components {
       bond_asset: number;
       chain_id: string;
       custody: components["schemas"]["Custody"];
+      evm?: components["schemas"]["EVMParameters"];
       markets: components["schemas"]["CatalogMarket"][];
       operators: components["schemas"]["GenesisOperator"][];
       parameters: {
         [key: string]: number;
       };
-      producer_key: string;
+      producer_key?: string;
       start: components["schemas"]["BlockRef"];
       version: number;
     };
@@ -1614,6 +1624,8 @@ export type Controls = components["schemas"]["Controls"];
 export type Coverage = components["schemas"]["Coverage"];
 export type Custody = components["schemas"]["Custody"];
 export type Deposit = components["schemas"]["Deposit"];
+export type EVMCoin = components["schemas"]["EVMCoin"];
+export type EVMParameters = components["schemas"]["EVMParameters"];
 export type Error = components["schemas"]["Error"];
 export type Eviction = components["schemas"]["Eviction"];
 export type FaucetRequest = components["schemas"]["FaucetRequest"];
