@@ -32,6 +32,7 @@ type TransactionLookup struct {
 	Status          string             `json:"status" enum:"pending,included"`
 	Inclusion       *Inclusion         `json:"inclusion,omitempty"`
 	Sender          ledger.Address     `json:"sender,omitzero"`
+	TradeKey        ledger.Address     `json:"trade_key,omitzero" doc:"Replaces sender on an EVM chain if a trade-only key sent the transaction."`
 	Operations      []OperationOutcome `json:"operations"`
 	WalletTransfers []WalletTransfer   `json:"wallet_transfers,omitempty" doc:"Its transfers to accounts other than custody."`
 	Theft           *Theft             `json:"theft,omitempty" doc:"Present if the transaction is a theft from custody, or if the exchange ignored it because of one."`

@@ -22,6 +22,7 @@ type Status struct {
 	StateHash     ledger.Hash      `json:"state_hash"`
 	GenesisHash   ledger.Hash      `json:"genesis_hash,omitzero"`
 	NetworkID     ledger.Hash      `json:"network_id,omitzero"`
+	ChainID       ledger.ChainID   `json:"chain_id,omitzero"`
 	LedgerHeight  uint64           `json:"ledger_height" doc:"The ledger's head, as last reported to this node."`
 	SigningKey    ledger.PublicKey `json:"signing_key,omitzero"`
 	Signing       bool             `json:"signing" doc:"Whether the node signs batches now."`

@@ -65,7 +65,7 @@ func (s *Server) renderStatus() api.Status {
 	node := s.getNodeStatus()
 	status := api.Status{
 		State: node.getReportedState(), AsOf: node.newAsOf(node.Head, node.Final.Height), StateHash: node.Head.StateHash, GenesisHash: s.genesisHash,
-		NetworkID: s.networkID, LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing,
+		NetworkID: s.networkID, ChainID: s.options.Genesis.ChainID, LedgerHeight: node.LedgerHeight, SigningKey: node.SigningKey, Signing: node.Signing,
 		Settlement:    node.Settlement,
 		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
 		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,

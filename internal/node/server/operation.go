@@ -105,7 +105,7 @@ func registerOperation[I, O any](s *Server, tag string, handle func(context.Cont
 		err := s.executeWithTimeout(ctx, timeout, route.source, cost, func(ctx context.Context) error {
 			output, err := handle(ctx, input)
 			if err == nil {
-				body, err = encodeOutput(output)
+				body, err = s.encodeOutput(output)
 			}
 			return err
 		})
@@ -125,11 +125,12 @@ func registerOperation[I, O any](s *Server, tag string, handle func(context.Cont
 	})
 }
 
-func encodeOutput(output any) ([]byte, error) {
+func (s *Server) encodeOutput(output any) ([]byte, error) {
 	if cached, isEncoded := output.(interface{ getEncoded() []byte }); isEncoded {
 		return cached.getEncoded(), nil
 	}
-	return json.Marshal(output)
+	encoded, err := json.Marshal(output)
+	return api.FormatAccounts(s.options.Genesis.ChainID, encoded), err
 }
 
 // executeOperation charges the client and calls attempt. While that fails with api.CodeBehind, it

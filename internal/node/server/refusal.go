@@ -54,6 +54,10 @@ func (s *Server) recordRefusal(err error, header http.Header) *api.Error {
 		refusal.RetryAfterMs = cmp.Or(refusal.RetryAfterMs, drawRetryAfterMs())
 		header.Set("Retry-After", strconv.FormatUint((refusal.RetryAfterMs+999)/1000, 10))
 	}
+	if detail := string(api.FormatAccounts(s.options.Genesis.ChainID, []byte(refusal.Detail))); detail != refusal.Detail {
+		refusal = new(*refusal)
+		refusal.Detail = detail
+	}
 	s.metrics.errors.WithLabelValues(refusal.Code).Inc()
 	return refusal
 }

@@ -245,7 +245,7 @@ func (s *Server) completeReplay(
 			return encoded, true, err
 		}
 	}
-	return replay.result.EncodeCSV(&s.options.Genesis.Catalog), false, nil
+	return replay.result.EncodeCSV(s.options.Genesis.ChainID, &s.options.Genesis.Catalog), false, nil
 }
 
 // readStatement reads period from the history. Unless earlier is nil, the result is earlier extended by period.
@@ -263,7 +263,7 @@ func (s *Server) readStatement(ctx context.Context, work *statements, period sta
 	if err != nil {
 		return nil, err
 	}
-	return result.EncodeCSV(&s.options.Genesis.Catalog), nil
+	return result.EncodeCSV(s.options.Genesis.ChainID, &s.options.Genesis.Catalog), nil
 }
 
 // joinReplay returns the replay for request, and starts it if none runs and the client is next. A repetition keeps its turn.

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -39,7 +38,7 @@ type timedView struct {
 
 func (s *Server) newSessionHub() *session.Hub {
 	return session.NewHub(session.Options{
-		Profile: s.options.Genesis.Profile(), Forwarder: s.gateway.Forwarder, Policy: s.policy, Logger: s.options.Logger,
+		ChainID: s.options.Genesis.ChainID, Profile: s.options.Genesis.Profile(), Forwarder: s.gateway.Forwarder, Policy: s.policy, Logger: s.options.Logger,
 		GetView: s.getSessionView, CheckPrices: s.checkPrices,
 		IsKnown: func(transaction *forwarder.Transaction) bool {
 			signed := &transaction.Signed.Transaction
@@ -103,7 +102,8 @@ func (s *Server) encodeGreeting() ([]byte, error) {
 		CustodyAddress: genesis.Custody.Address, RulesVersion: markets.rulesVersion,
 		BlockIntervalMs: uint64(s.getBlockInterval().Milliseconds()), HeartbeatMs: uint64(s.traders.hub.GetHeartbeat().Milliseconds()),
 	}
-	return greeting.Encode()
+	encoded, err := greeting.Encode()
+	return api.FormatAccounts(genesis.ChainID, encoded), err
 }
 
 func (s *Server) newSessionClient(sender client) session.Client {
@@ -173,6 +173,6 @@ func (s *Server) buildSessionView() session.View {
 	if status.Settlement.State == api.SettlementPaying { // The other fields change with most blocks.
 		status.Settlement = api.Settlement{State: api.SettlementPaying, PriceStale: node.Settlement.PriceStale}
 	}
-	view.Status, _ = json.Marshal(status) // No field can fail.
+	view.Status, _ = s.encodeOutput(status) // No field can fail.
 	return view
 }

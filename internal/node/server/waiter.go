@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -338,7 +337,7 @@ func (s *Server) streamUpdates(writer http.ResponseWriter, request *http.Request
 		// A deadline that has passed cannot be extended, so this one lasts beyond the next update.
 		timeout := updateWriteTimeout + time.Duration(update.NextUpdateMs)*time.Millisecond
 		_ = controller.SetWriteDeadline(time.Now().Add(timeout)) // It fails only if no write can block.
-		line, err := json.Marshal(update)
+		line, err := s.encodeOutput(update)
 		if err != nil {
 			return err
 		}

@@ -164,6 +164,10 @@ func (f *Forwarder) removeHeld(transactions []*Transaction) []*Transaction {
 
 // verifyBatch spares addRequest the verification of transactions, unless one of them is a forgery.
 func (i *intake) verifyBatch(transactions []*Transaction) {
+	// A wallet's secp256k1 signature would fail the whole batch.
+	transactions = slices.DeleteFunc(slices.Clone(transactions), func(transaction *Transaction) bool {
+		return len(transaction.Signed.Signatures) > 0 && transaction.Signed.Signatures[0].Key.IsEVM()
+	})
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(transactions))
 	for _, transaction := range transactions {
 		for index := range transaction.Signed.Signatures {

@@ -60,9 +60,9 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 		}
 		return fmt.Sprintf("All open orders in %s were cancelled.", r.FormatMarket(operation.Market))
 	case protocol.GrantTradeKey:
-		return fmt.Sprintf("%s may trade for the account until %s.", operation.Key, api.DescribeDeadline(operation.Deadline, operation.ExpiryHeight))
+		return fmt.Sprintf("Key %s may trade for the account until %s.", operation.Key, api.DescribeDeadline(operation.Deadline, operation.ExpiryHeight))
 	case protocol.RevokeTradeKey:
-		return fmt.Sprintf("%s may no longer trade for the account.", operation.Key)
+		return fmt.Sprintf("Key %s may no longer trade for the account.", operation.Key)
 	case protocol.ScheduleCancelAll:
 		if operation == (protocol.ScheduleCancelAll{}) {
 			return "The scheduled cancellation of all orders was removed."

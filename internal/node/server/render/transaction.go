@@ -32,6 +32,10 @@ func (r Renderer) RenderTransaction(
 	lookup.Operations = make([]api.OperationOutcome, len(transaction.Operations))
 	for index := range transaction.Operations {
 		lookup.Operations[index] = r.renderOperation(lookup.ID, transaction, index, resolveUsage, resolveEffect)
+		// api.FormatAccounts would give a sender the form of a recipient.
+		if account := lookup.Operations[index].Account; !account.IsZero() && account != transaction.Sender && r.ChainID.IsEVM() {
+			lookup.Sender, lookup.TradeKey = ledger.Address{}, transaction.Sender
+		}
 	}
 	lookup.WalletTransfers = MapList(transaction.WalletTransfers, r.RenderWalletTransfer)
 	lookup.Summary = api.SummarizeTransaction(*lookup)

@@ -46,6 +46,7 @@ type View struct {
 
 // Options configures a Hub.
 type Options struct {
+	ChainID   ledger.ChainID
 	Profile   ledger.Profile
 	Forwarder *forwarder.Forwarder
 	Policy    *admission.Policy

@@ -51,6 +51,7 @@ func (s *Session) recordLine(current *transactionWait, line *api.SubmissionUpdat
 	if err != nil {
 		return err
 	}
+	encoded = api.FormatAccounts(s.hub.options.ChainID, encoded)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !current.hasEnded {

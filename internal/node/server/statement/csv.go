@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -16,7 +17,7 @@ var columnNames = []string{
 }
 
 // EncodeCSV returns the opening balance of each asset, the movements and the closing balances.
-func (s *Statement) EncodeCSV(catalog *protocol.Catalog) []byte {
+func (s *Statement) EncodeCSV(chainID ledger.ChainID, catalog *protocol.Catalog) []byte {
 	var encoded bytes.Buffer
 	writeRow := func(cells ...string) {
 		encoded.WriteString(strings.Join(cells, ",") + strings.Repeat(",", len(columnNames)-len(cells)) + "\n")
@@ -30,13 +31,13 @@ func (s *Statement) EncodeCSV(catalog *protocol.Catalog) []byte {
 	writeRow(columnNames...)
 	writeBalances("opening_balance", s.FromMs, s.openingHeight, s.opening)
 	for index := range s.movements {
-		writeRow(s.movements[index].formatCells(catalog)...)
+		writeRow(s.movements[index].formatCells(chainID, catalog)...)
 	}
 	writeBalances("closing_balance", s.ToMs, s.closingHeight, s.closing)
 	return encoded.Bytes()
 }
 
-func (m *movement) formatCells(catalog *protocol.Catalog) []string {
+func (m *movement) formatCells(chainID ledger.ChainID, catalog *protocol.Catalog) []string {
 	amount := catalog.FormatAmount(m.asset, m.amount)
 	if m.isDebit {
 		amount = "-" + amount
@@ -55,7 +56,7 @@ func (m *movement) formatCells(catalog *protocol.Catalog) []string {
 		memo = encodeTextCell(protocol.PayoutMemo{Kind: m.payout.Kind, ID: m.payout.ID, Text: m.payout.Memo}.String())
 	}
 	if !m.counterparty.IsZero() {
-		counterparty = m.counterparty.String()
+		counterparty = chainID.FormatAddress(m.counterparty)
 	}
 	if !m.TransactionID.IsZero() {
 		transactionID = m.TransactionID.String()

@@ -58,7 +58,7 @@ func (b *block) getUpdate(t topic) [][]byte {
 	}
 	message := t.newMessage(api.MessageUpdate, b.getRef(), b.renderer.FinalHeight)
 	message.Block, message.Trades, message.Account = content.Block, content.Trades, content.Account
-	b.updates[t.name] = encodeUpdate(message)
+	b.updates[t.name] = render.MapList(encodeUpdate(message), t.formatAccounts)
 	return b.updates[t.name]
 }
 

@@ -31,6 +31,7 @@ type Hub struct {
 
 	readDepth   DepthReader
 	replay      Replayer
+	chainID     ledger.ChainID
 	catalog     *protocol.Catalog
 	startHeight uint64
 	// nodeHeight is the node's head, which the hub lacks while streams wait for the processor.
@@ -102,6 +103,7 @@ func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *
 		readDepth:     readDepth,
 		catalog:       &genesis.Catalog,
 		startHeight:   genesis.Start.Height,
+		chainID:       genesis.ChainID,
 		renderer:      render.Renderer{Catalog: &genesis.Catalog, ChainID: genesis.ChainID, FinalHeight: genesis.Start.Height},
 		window:        window{base: genesis.Start},
 		advanced:      make(chan struct{}),

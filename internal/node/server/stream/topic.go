@@ -31,6 +31,7 @@ type topic struct {
 	// name is the canonical text.
 	name          string
 	transactionID ledger.Hash
+	chainID       ledger.ChainID
 }
 
 var selectorsByPrefix = map[string][]string{
@@ -38,7 +39,8 @@ var selectorsByPrefix = map[string][]string{
 	api.TopicHistoryPrefix: {api.ListOrders, api.ListFills, api.ListDeposits, api.ListTokenTransfers, api.ListPayouts, api.ListRejections},
 }
 
-func parseTopic(catalog *protocol.Catalog, text string) (parsed topic, err error) {
+func parseTopic(chainID ledger.ChainID, catalog *protocol.Catalog, text string) (parsed topic, err error) {
+	parsed.chainID = chainID
 	split := strings.IndexByte(text, ':') + 1
 	parsed.Prefix = cmp.Or(text[:split], text)
 	argument, suffix := text[split:], ""
@@ -56,7 +58,7 @@ func parseTopic(catalog *protocol.Catalog, text string) (parsed topic, err error
 		parsed.Market, err = render.ParseMarket(catalog, argument)
 		parsed.name = parsed.Prefix + catalog.FormatMarket(parsed.Market) + suffix
 	case api.TopicAccountPrefix, api.TopicPortfolioPrefix, api.TopicHistoryPrefix:
-		parsed.Owner, err = ledger.ParseAddress(argument)
+		parsed.Owner, err = ledger.ParseAnyAddress(argument)
 	case api.TopicTransactionPrefix:
 		err = ledger.DecodeHex("transaction id", parsed.transactionID[:], []byte(argument))
 	default:
@@ -87,6 +89,9 @@ func (t topic) newMessage(messageType string, block ledger.BlockRef, finalHeight
 		Type: messageType, Topic: t.name, Cursor: position.String(), Height: block.Height, FinalHeight: finalHeight,
 	}
 }
+
+// formatAccounts modifies and returns a message of t.
+func (t topic) formatAccounts(encoded []byte) []byte { return api.FormatAccounts(t.chainID, encoded) }
 
 func encodeMessage(message api.StreamMessage) []byte {
 	encoded, _ := json.Marshal(message) // No field of a StreamMessage can fail to encode.

@@ -24,7 +24,7 @@ func (h *Hub) subscribeToTransaction(ctx context.Context, s *subscriber, t topic
 	}))
 	sendMessage := func(message api.StreamMessage, isLast bool) {
 		message.Topic = t.name
-		encoded := encodeMessage(message)
+		encoded := t.formatAccounts(encodeMessage(message))
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		if ctx.Err() != nil {

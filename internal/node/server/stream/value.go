@@ -66,7 +66,7 @@ func (c *channel) encodeSnapshot(value Value) []byte {
 	message, asOf := value.Content, value.AsOf
 	message.Type, message.Topic, message.Height, message.FinalHeight = api.MessageSnapshot, c.name, asOf.Height, asOf.FinalHeight
 	message.Cursor = api.NewStreamCursor(asOf).String()
-	return encodeMessage(message)
+	return c.formatAccounts(encodeMessage(message))
 }
 
 // broadcastSnapshot does nothing if snapshot is nil.

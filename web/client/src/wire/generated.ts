@@ -1380,6 +1380,7 @@ export interface components {
       block_hash: string;
       /** @description As in /v1/network, but absent if unknown. The ledger may restart with another. */
       block_interval_ms?: number;
+      chain_id?: string;
       /** @description Why the node is not live, is stale or is not signing. */
       detail?: string;
       /** @description Whether the block at height is final. */
@@ -1553,6 +1554,8 @@ export interface components {
       summary: string;
       /** @description Present if the transaction is a theft from custody, or if the exchange ignored it because of one. */
       theft?: components["schemas"]["Theft"];
+      /** @description Replaces sender on an EVM chain if a trade-only key sent the transaction. */
+      trade_key?: string;
       /** @description Its transfers to accounts other than custody. */
       wallet_transfers?: components["schemas"]["WalletTransfer"][];
     };
