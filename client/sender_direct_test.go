@@ -109,3 +109,41 @@ func TestReconnectedSenderDownloadsOnlyNewAndReplacedBlocks(t *testing.T) {
 	expectStream(4)
 	require.Equal(t, 1, sender.GetStats().PendingCount)
 }
+
+// slowLedger answers the first submission only after the Sender has followed blockCount further blocks.
+type slowLedger struct {
+	*ledgerhttp.Client
+	server          *ledgertest.Server
+	blockCount      int
+	followedHeights chan uint64
+	requestCount    *atomic.Int64
+}
+
+func (l slowLedger) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	results, err := l.Client.SubmitTransactions(ctx, transactions...)
+	if l.requestCount.Add(1) > 1 {
+		return results, err
+	}
+	for range l.blockCount {
+		for head := require.Value(l.server.Step()); <-l.followedHeights < head.Height; {
+		}
+	}
+	return results, err
+}
+
+func (l slowLedger) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
+	return l.Client.FollowBlocks(ctx, fromHeight, func(update ledger.BlockUpdate) error {
+		err := handle(update)
+		l.followedHeights <- require.Value(ledger.DecodeHeader(update.Encoded)).Height
+		return err
+	})
+}
+
+func TestSenderFindsAnInclusionThatPrecedesTheAnswerByManyBlocks(t *testing.T) {
+	const blockCount = 20
+	server, keys := startLedgerServer(t, 1)
+	base := slowLedger{server.Client, server, blockCount, make(chan uint64, blockCount), new(atomic.Int64)}
+	submission := require.Value(startSender(t, base, SenderOptions{}).Send(t.Context(), NewDataRequest(keys[0], protocol.NoOp{})))[0]
+	require.Equal(t, 1, require.Value(submission.WaitFinal(t.Context())))
+	require.Equal(t, 1, base.requestCount.Load())
+}

@@ -50,6 +50,7 @@ type Direct struct {
 func NewDirect(base Ledger, info ledger.Info) *Direct {
 	direct := &Direct{ledger: base, chainID: info.ChainID, chain: followedChain{
 		headHeight: info.Head.Height, heights: map[ledger.Hash]uint64{}, causes: map[ledger.Hash]*refusalCause{},
+		watchCounts: map[ledger.Hash]int{},
 	}}
 	direct.changed.Store(struct{}{})
 	return direct
@@ -74,6 +75,8 @@ func (d *Direct) NewLink(handler Handler) Link {
 
 // follow is a requestFunc. Like a node, it submits again whenever the mempool may have lost transactions.
 func (d *Direct) follow(ctx context.Context, transactions []*Transaction, handle func(*api.SubmissionUpdate)) error {
+	d.addWatches(transactions, 1)
+	defer d.addWatches(transactions, -1)
 	waits := make([]*directWait, len(transactions))
 	for index, transaction := range transactions {
 		waits[index] = &directWait{signed: transaction.Sign(), id: transaction.ID, wasSent: transaction.IsRepeated}
@@ -96,6 +99,12 @@ func (d *Direct) follow(ctx context.Context, transactions []*Transaction, handle
 			return ctx.Err()
 		}
 	}
+}
+
+func (d *Direct) addWatches(transactions []*Transaction, change int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.chain.addWatches(transactions, change)
 }
 
 // reportInclusions returns the update that lists the waits whose block or finality has changed.

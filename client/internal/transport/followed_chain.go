@@ -20,8 +20,11 @@ type followedChain struct {
 	// headHeight is the highest head that the ledger has reported, which the last of blocks may not have reached.
 	headHeight uint64
 	blocks     []followedBlock
-	// heights indexes the transactions of blocks.
+	// heights indexes the transactions of blocks, and the older ones of watchCounts.
 	heights map[ledger.Hash]uint64
+	// watchCounts counts the open requests of each transaction. A request reads heights only between its calls to the ledger,
+	// which may take any number of blocks.
+	watchCounts map[ledger.Hash]int
 	// causes holds, for a refused transaction, a block whose descendants cannot include it.
 	causes map[ledger.Hash]*refusalCause
 	// resetCount counts the forks and reconnections, after which the mempool may lack transactions.
@@ -61,7 +64,9 @@ func (c *followedChain) addBlock(added followedBlock) {
 	c.blocks = slices.DeleteFunc(c.blocks, func(block followedBlock) bool {
 		isKept := block.Height < added.Height && block.Height+followedBlocksMax > added.Height
 		for index := 0; !isKept && index < len(block.transactionIDs); index++ {
-			delete(c.heights, block.transactionIDs[index])
+			if id := block.transactionIDs[index]; block.Height >= added.Height || c.watchCounts[id] == 0 {
+				delete(c.heights, id)
+			}
 		}
 		return !isKept
 	})
@@ -76,6 +81,19 @@ func (c *followedChain) addBlock(added followedBlock) {
 		}
 		return time.Since(cause.readTime) > causeLifetime
 	})
+}
+
+// addWatches adds change, which is 1 or -1, to the number of open requests of each of transactions.
+func (c *followedChain) addWatches(transactions []*Transaction, change int) {
+	for _, transaction := range transactions {
+		id := transaction.ID
+		if c.watchCounts[id] += change; c.watchCounts[id] == 0 {
+			delete(c.watchCounts, id)
+			if c.heights[id]+followedBlocksMax <= c.getLastBlock().Height {
+				delete(c.heights, id)
+			}
+		}
+	}
 }
 
 // checkCause reports whether the transaction with id has a cause, and whether that is final.
