@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -83,12 +84,13 @@ func (r *stepRunner) handleBlock(ctx context.Context, verified *replay.VerifiedB
 	}
 	r.metrics.observeStage(stageSign, appliedTime)
 	r.metrics.observeBlock(block, ledgerHeight, receiveTime)
-	r.Logger.Debug("applied a block", "height", block.Height, "operations", block.OperationCount,
-		"sealed", len(block.Sealed), "executed", len(block.Executed), "state_hash", block.StateHash)
+	level, message := slog.LevelDebug, "applied a block"
 	if len(verified.Encoded()) >= shard.GetBlockBytesMin(r.genesis.Profile()) && block.Height > ledger.ComputeFinalHeight(ledgerHeight) {
-		r.Logger.Info("applied a large block", "height", block.Height, "bytes", len(verified.Encoded()), "block_unix_ms", block.Source.TimestampMs,
-			"received_unix_ms", receiveTime.UnixMilli(), "applied_unix_ms", appliedTime.UnixMilli(), "signed_unix_ms", time.Now().UnixMilli())
+		level, message = slog.LevelInfo, "applied a large block"
 	}
+	r.Logger.Log(ctx, level, message, "height", block.Height, "operations", block.OperationCount, "bytes", len(verified.Encoded()),
+		"sealed", len(block.Sealed), "executed", len(block.Executed), "state_hash", block.StateHash, "block_unix_ms", block.Source.TimestampMs,
+		"received_unix_ms", receiveTime.UnixMilli(), "applied_unix_ms", appliedTime.UnixMilli(), "signed_unix_ms", time.Now().UnixMilli())
 	r.afterBlock(chain, block, ledgerHeight)
 	return nil
 }

@@ -22,7 +22,8 @@ func (r *stepRunner) submitTransactions(ctx context.Context, submission controll
 	case submission.HoldsBatches():
 		r.metrics.observeStage(stageSubmit, start)
 		r.Logger.Debug("submitted batches", "first_sequence", submission.Transactions[0].Transaction.Sequence,
-			"count", len(results), "first_code", results[0].Code)
+			"count", len(results), "first_code", results[0].Code, "anchor_height", submission.Transactions[0].Transaction.Anchor.Height,
+			"sent_unix_ms", start.UnixMilli())
 	case results[0].Code == ledger.SubmitUnknownAccount:
 		r.submitWarning.Do(func() {
 			r.Logger.Warn("the signing key has no ledger account, so heartbeats are refused; transfer any amount to it",

@@ -246,6 +246,8 @@ func (f *Follower) consumeBlocks(ctx context.Context) error {
 			f.config.Logger.Info("assembled a block", "height", block.Source().Height, "bytes", block.Manifest.BlockBytes,
 				"compressed_bytes", block.Manifest.PayloadBytes, "first_shard_unix_ms", f.convertTime(block.FirstDataAtMs).UnixMilli(),
 				"last_shard_unix_ms", f.convertTime(block.CompletedAtMs).UnixMilli())
+		} else {
+			f.config.Logger.Debug("received a block", "height", block.Source().Height, "arrived_unix_ms", f.convertTime(block.CompletedAtMs).UnixMilli())
 		}
 		if err := f.config.HandleBlock(ctx, block.VerifiedBlock, headHeight); err != nil {
 			return err
