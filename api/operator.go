@@ -19,6 +19,7 @@ type Signers struct {
 	ScheduledMarketChanges []MarketChange    `json:"scheduled_market_changes"`
 	OpenProposals          []Proposal        `json:"open_proposals" doc:"The one with the most weight comes first."`
 	GenesisParameters      map[string]string `json:"genesis_parameters" doc:"The values that votes on safety cannot weaken."`
+	PooledFees             map[string]string `json:"pooled_fees" doc:"The fees that are not yet distributed, by asset symbol. Zeros are omitted."`
 	Theft                  *Theft            `json:"theft,omitempty"`
 }
 
@@ -61,6 +62,9 @@ type Operator struct {
 	BondReleaseHeight uint64            `json:"bond_release_height,omitempty"`
 	Votes             []ParameterChange `json:"votes" doc:"The open votes. Each expires a day after it was cast."`
 	Fees              map[string]string `json:"fees" doc:"Unclaimed fees by asset symbol."`
+	EarnsFees         bool              `json:"earns_fees" doc:"Whether it would share in a distribution now. From rules version 5, that takes a healthy seat."`
+	EarnedFees        map[string]string `json:"earned_fees" doc:"All its shares under rules version 5, claimed or not, by asset symbol. Zeros are omitted."`
+	MissedFees        map[string]string `json:"missed_fees" doc:"The shares that it lost while it was elected but unhealthy or suspended. Zeros are omitted."`
 	FeedPrices        map[string]string `json:"feed_prices" doc:"The last price feed, by market symbol."`
 	FeedHeight        uint64            `json:"feed_height"`
 

@@ -8,10 +8,13 @@ import (
 	"github.com/kaldera-market/kaldera/codec"
 )
 
-// Bounds on a Catalog.
+// Bounds on a Catalog. It begins with the primary assets and markets, which every rules version knows. Every coin is primary.
 const (
-	AssetsMax  = 8
-	MarketsMax = 16
+	PrimaryAssetsMax  = 8
+	PrimaryMarketsMax = 16
+	AssetsMax         = 128
+	// MarketsMax leaves the last MarketID to AllMarkets.
+	MarketsMax = 255
 )
 
 var symbolPattern = regexp.MustCompile(`^[A-Z][A-Z0-9]{0,11}$`)
@@ -78,7 +81,7 @@ func NewDefaultCatalog() Catalog {
 
 // FindAsset returns the asset with the given symbol, in any letter case.
 func (c *Catalog) FindAsset(symbol string) (AssetID, error) {
-	names := make(enumNames[AssetID], 0, AssetsMax)
+	names := make(enumNames[AssetID], 0, len(c.Assets))
 	for _, asset := range c.Assets {
 		names = append(names, asset.Symbol)
 	}
@@ -93,7 +96,7 @@ func (c *Catalog) FindCoin(symbol string) (AssetID, bool) {
 
 // FindMarket returns the market with the given symbol, such as "KAL/COIN", in any letter case.
 func (c *Catalog) FindMarket(symbol string) (MarketID, error) {
-	names := make(enumNames[MarketID], 0, MarketsMax)
+	names := make(enumNames[MarketID], 0, len(c.Markets))
 	for index := range c.Markets {
 		names = append(names, c.FormatMarket(MarketID(index)))
 	}
@@ -128,9 +131,9 @@ func (c *Catalog) ParseAmount(asset AssetID, text string) (uint64, error) {
 
 // Validate returns an error that names the first invalid asset or market.
 func (c *Catalog) Validate() error {
-	if len(c.Assets) > AssetsMax || len(c.Markets) == 0 || len(c.Markets) > MarketsMax {
+	if len(c.Assets) > PrimaryAssetsMax || len(c.Markets) == 0 || len(c.Markets) > PrimaryMarketsMax {
 		return fmt.Errorf("found %d assets and %d markets, expected at most %d and 1 to %d",
-			len(c.Assets), len(c.Markets), AssetsMax, MarketsMax)
+			len(c.Assets), len(c.Markets), PrimaryAssetsMax, PrimaryMarketsMax)
 	}
 	if !c.IsToken(c.BondAsset) {
 		return fmt.Errorf("bond_asset %d is not the index of a token", c.BondAsset)

@@ -67,7 +67,7 @@ func AppendCrossRates(buffer []byte, rates []CrossRate) []byte {
 
 // ReadCrossRates reads the result of AppendCrossRates and reports errors through reader.
 func ReadCrossRates(reader *codec.Reader) (rates []CrossRate) {
-	for range reader.ReadCount("cross rates", MarketsMax) {
+	for range reader.ReadCount("cross rates", PrimaryMarketsMax) {
 		var rate CrossRate
 		for _, price := range rate.listPrices() {
 			*price = reader.ReadUint()

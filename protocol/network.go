@@ -81,14 +81,14 @@ func readProfile(reader *codec.Reader) ledger.Profile {
 
 func readCatalog(reader *codec.Reader) Catalog {
 	const marketSizeCount = 4
-	catalog := Catalog{Assets: make([]Asset, reader.ReadCount("assets", AssetsMax))}
+	catalog := Catalog{Assets: make([]Asset, reader.ReadCount("assets", PrimaryAssetsMax))}
 	for index := range catalog.Assets {
 		catalog.Assets[index] = Asset{
 			Symbol: reader.ReadString("symbol", ledger.CoinBytesMax), Decimals: reader.ReadUint8(),
 			IsCoin: reader.ReadBool(), WithdrawalMin: reader.ReadUint(),
 		}
 	}
-	catalog.Markets = make([]Market, reader.ReadCount("markets", MarketsMax))
+	catalog.Markets = make([]Market, reader.ReadCount("markets", PrimaryMarketsMax))
 	for index := range catalog.Markets {
 		market := Market{Token: AssetID(reader.ReadUint8()), Coin: AssetID(reader.ReadUint8())}
 		if count := reader.ReadUint(); count != marketSizeCount {

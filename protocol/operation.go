@@ -155,7 +155,7 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 	case kindSetLocation:
 		return SetLocation{ReadLocation(reader)}
 	case kindPriceFeed:
-		return PriceFeed{Prices: reader.ReadUints("prices", MarketsMax)}
+		return PriceFeed{Prices: reader.ReadUints("prices", PrimaryMarketsMax)}
 	case kindAnnounceSupport:
 		return AnnounceSupport{RulesVersion: reader.ReadUint()}
 	case kindPostSignatures:

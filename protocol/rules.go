@@ -109,6 +109,8 @@ type Rules struct {
 	// PacesRefunds: limit refunds leave slots to other transfers while their deadline allows it, and precede
 	// a rotation only if it lowers the collateral.
 	PacesRefunds bool
+	// PaysOnlyHealthySigners: fees go to the healthy signers, and each operator has totals of its earned and missed fees.
+	PaysOnlyHealthySigners bool
 }
 
 func newRulesV1() Rules {
@@ -180,6 +182,7 @@ func newRulesV5() Rules {
 	rules.PausesAfterHalt = true
 	rules.AdmitsBidsWithoutQuorum = true
 	rules.PacesRefunds = true
+	rules.PaysOnlyHealthySigners = true
 	rules.NamesOwners = true
 	rules.HasOutcomeChain = true
 	return rules

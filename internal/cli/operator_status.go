@@ -94,6 +94,7 @@ func printDiagnosis(output io.Writer, diagnosis *admin.Diagnosis) {
 		}
 		fmt.Fprintf(output, "Standing     %s, bond %s, weight %s\n", operator.Standing.Code, operator.Bond, operator.Weight)
 		fmt.Fprintf(output, "Health       %s\nFees         %s\n", formatHealth(*operator), formatAmounts(operator.Fees))
+		fmt.Fprintf(output, "Earned       %s\nMissed       %s\n", formatAmounts(operator.EarnedFees), formatAmounts(operator.MissedFees))
 	}
 	if len(diagnosis.Findings) == 0 {
 		fmt.Fprintln(output, "\nThe operator is elected and its node is signing.")

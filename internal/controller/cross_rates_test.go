@@ -222,10 +222,10 @@ func TestRestartMovesNoPriceIfAConfiguredPriceIsOutsideItsQuotes(t *testing.T) {
 				n.replaceQuotes(test.market, test.bidPrice, test.askPrice)
 				n.configurePrice(test.market, test.price)
 				n.produceBlocks(100)
-				expected := n.Chain().State().Signers().Prices()
+				expected := *n.Chain().State().Signers().Prices()
 				n.restartFromSnapshot(len(n.blocks) - replayedCount)
 				n.produceBlocks(2 * pricefeed.WindowSamples)
-				require.Equal(t, expected, n.Chain().State().Signers().Prices())
+				require.Equal(t, expected, *n.Chain().State().Signers().Prices())
 			})
 		}
 	}

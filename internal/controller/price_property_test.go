@@ -17,10 +17,10 @@ var priceSeedCount = flag.Uint64("price-seeds", 12, "the number of seeds of each
 
 // produceUntilStable returns the reference prices once they have been constant for a window and two reports.
 func (n *soleSigner) produceUntilStable() [protocol.MarketsMax]uint64 {
-	prices, heightMax := n.Chain().State().Signers().Prices(), len(n.blocks)+2_000
+	prices, heightMax := *n.Chain().State().Signers().Prices(), len(n.blocks)+2_000
 	for stableCount := 0; stableCount < pricefeed.WindowSamples+20; stableCount++ {
 		n.produceBlocks(1)
-		if current := n.Chain().State().Signers().Prices(); current != prices {
+		if current := *n.Chain().State().Signers().Prices(); current != prices {
 			prices, stableCount = current, 0
 		}
 		if len(n.blocks) > heightMax {
@@ -131,7 +131,7 @@ func TestClearingAPriceChangesNoPrice(t *testing.T) {
 				n.replaceQuotes(market, 0, 0)
 				n.produceBlocks(pricefeed.WindowSamples/2 + 1)
 			}
-			prices := early.Chain().State().Signers().Prices()
+			prices := *early.Chain().State().Signers().Prices()
 			require.Equal(t, prices, early.produceUntilStable())
 			if market == replaytest.KALUSD { // Its own quote may have moved the cleared price.
 				late.configureUSDPrice(prices[market])

@@ -39,7 +39,7 @@ func (c *Controller) isPriceStepUnreported() bool {
 func (c *Controller) buildPriceReport(operator *registry.Operator) []protocol.Operation {
 	c.updateFeed() // The feed's step bounds end at its latest sample.
 	rates := c.feed.ComputeCrossRates(c.getRegistry(), operator, c.heartbeat.priceOverrides)
-	prices := c.feed.ComputePrices(&rates, c.getRegistry().Prices(), operator.FeedHeight)
+	prices := c.feed.ComputePrices(&rates, *c.getRegistry().Prices(), operator.FeedHeight)
 	for market := range prices {
 		if price, found := c.heartbeat.priceOverrides[protocol.MarketID(market)]; found {
 			prices[market] = price

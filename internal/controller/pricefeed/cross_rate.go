@@ -13,7 +13,7 @@ import (
 const narrowSpreadBasisPointsMax = 2_500
 
 // CrossRates is indexed by market.
-type CrossRates [protocol.MarketsMax]protocol.CrossRate
+type CrossRates [protocol.PrimaryMarketsMax]protocol.CrossRate
 
 func (rates *CrossRates) listSpreads() *marketSpreads {
 	var spreads marketSpreads
@@ -68,7 +68,7 @@ func (f *Feed) findSourceMarket(market int) int {
 // ComputeCrossRates returns the rates of operator's next report. They follow from those of its last report, which is in signers.
 // configuredPrices holds the prices that the node reports instead of the feed's.
 func (f *Feed) ComputeCrossRates(signers *registry.Registry, operator *registry.Operator, configuredPrices map[protocol.MarketID]uint64) CrossRates {
-	rates, references := CrossRates{}, signers.Prices()
+	rates, references := CrossRates{}, *signers.Prices()
 	copy(rates[:], operator.CrossRates)
 	reports, quorum := signers.ListCrossRateReports(operator.FeedHeight)
 	previous, spreads := rates, rates.listSpreads()

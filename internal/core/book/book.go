@@ -21,8 +21,9 @@ type Book struct {
 	expiries, expiryTimes dense.Deadlines
 	tree                  merkle.Tree
 	undoLog               *UndoLog
-	// priorityCaches is indexed by market and side.
-	priorityCaches [protocol.MarketsMax][2]priorityCache
+	// priorityCaches is indexed by market and side. All are empty unless hasPriorityCache.
+	priorityCaches   [protocol.MarketsMax][2]priorityCache
+	hasPriorityCache bool
 }
 
 // node is the content of one slot and its position in the indexes. That position is undefined for an empty slot.

@@ -32,6 +32,7 @@ func (b *Book) FindFillingOrder(taker *Order, visitedCountMax int) (slot Slot, u
 	side := taker.Side.Opposite()
 	cache := &b.priorityCaches[taker.Market][side]
 	if !cache.isComplete && len(cache.entries) < visitedCountMax {
+		b.hasPriorityCache = true
 		*cache = priorityCache{entries: cache.entries[:0], lengthMax: visitedCountMax + priorityCacheSpareCount}
 		b.fillPriorityCache(cache, b.levels.ladders[taker.Market][side].flush())
 	}

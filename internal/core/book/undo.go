@@ -48,7 +48,10 @@ func (l *UndoLog) Len() int { return l.entries.Len() }
 func (b *Book) StartUndoLog(log *UndoLog) {
 	log.entries.Reset()
 	b.undoLog = log
-	clear(b.priorityCaches[:])
+	if b.hasPriorityCache {
+		clear(b.priorityCaches[:])
+		b.hasPriorityCache = false
+	}
 }
 
 // Revert undoes the modifications in log after the first length. Every newer log must already be reverted.

@@ -11,12 +11,9 @@ import (
 // A leaf and a snapshot have fields for each of the first denseAssetCount assets of an account. They name any later asset only
 // if the account has it, so a new asset changes no leaf, and costs nothing in the accounts that lack it.
 
-// denseAssetCountMax is the number of assets that the released formats allow.
-const denseAssetCountMax = 8
-
 // splitBalances returns one balance for each of the first denseCount assets, and the other balances. It may use scratch,
 // which must be zero.
-func splitBalances(balances []storedBalance, denseCount int, scratch *[denseAssetCountMax]storedBalance) (denseBalances, sparseBalances []storedBalance) {
+func splitBalances(balances []storedBalance, denseCount int, scratch *[protocol.PrimaryAssetsMax]storedBalance) (denseBalances, sparseBalances []storedBalance) {
 	if len(balances) >= denseCount && int(balances[denseCount-1].asset) == denseCount-1 {
 		return balances[:denseCount], balances[denseCount:]
 	}
@@ -29,7 +26,7 @@ func splitBalances(balances []storedBalance, denseCount int, scratch *[denseAsse
 // appendLeaf appends the leaf that package proof decodes. The held amounts follow from the orders, but with
 // them one path proves the whole balance.
 func (t *accountTable) appendLeaf(buffer []byte, index int) []byte {
-	denseBalances, sparseBalances := splitBalances(t.balances.Get(index), t.denseAssetCount, new([denseAssetCountMax]storedBalance))
+	denseBalances, sparseBalances := splitBalances(t.balances.Get(index), t.denseAssetCount, new([protocol.PrimaryAssetsMax]storedBalance))
 	buffer = append(buffer, t.balances.GetHeader(index)[:]...)
 	for asset := range denseBalances {
 		buffer = codec.AppendUint(buffer, denseBalances[asset].Available)
@@ -62,7 +59,7 @@ func (t *accountTable) getFormat(hasFeeRemainders bool) accountFormat {
 
 // appendBalances appends balances, of which none is empty.
 func (f accountFormat) appendBalances(buffer []byte, balances []storedBalance) []byte {
-	denseBalances, sparseBalances := splitBalances(balances, f.denseAssetCount, new([denseAssetCountMax]storedBalance))
+	denseBalances, sparseBalances := splitBalances(balances, f.denseAssetCount, new([protocol.PrimaryAssetsMax]storedBalance))
 	for asset := range denseBalances {
 		buffer = f.appendBalance(buffer, &denseBalances[asset])
 	}

@@ -36,7 +36,7 @@ type accountTable struct {
 }
 
 func newAccountTable(assetCount int) *accountTable {
-	table := &accountTable{denseAssetCount: min(assetCount, denseAssetCountMax), totals: make([]Balance, assetCount)}
+	table := &accountTable{denseAssetCount: min(assetCount, protocol.PrimaryAssetsMax), totals: make([]Balance, assetCount)}
 	table.idByOwner = dense.NewIndex(func(account uint32) ledger.Address { return table.getOwner(book.AccountID(account)) }, dense.ComputeHash)
 	table.tree.PrefetchLeaves, table.tree.PrefetchReferents = table.prefetchAccounts, table.prefetchBalances
 	return table

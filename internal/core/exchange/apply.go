@@ -24,7 +24,7 @@ type executor struct {
 	cause       event.Cause
 	sender      trader
 	parameters  protocol.Parameters
-	marketRules [protocol.MarketsMax]protocol.MarketRules
+	marketRules []protocol.MarketRules
 	limit       limit
 	// heldValueMax is the held value up to which bids are admitted, and admissionLimit that value at a fresh price.
 	heldValueMax, admissionLimit uint64
@@ -32,6 +32,7 @@ type executor struct {
 	remainingPriorHeld coinAmounts
 	// agedBids rested during the whole previous block, so any of its transactions could have taken them.
 	agedBids       restingBidTotals
+	bidReleases    bidReleaseLog
 	recentBids     recentBidIndex
 	standingQuotes standingQuotes
 	// isMatchingStopped is set while custody is frozen, and after a halt.
@@ -115,7 +116,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	x.updateStandingQuotes()
 
 	x.registry.RecordSubstitutes(block.Source.Transactions)
-	isRotationDue := x.registry.EndBlock(x.fees, operatorBalances{x})
+	isRotationDue := x.registry.EndBlock(x.fees[:len(x.catalog.Assets)], operatorBalances{x})
 	x.limit = x.computeLimit()
 	x.evictBids()
 	x.sealBatches(isRotationDue)
@@ -139,9 +140,7 @@ func (x *executor) beginTrading(block PreparedBlock) {
 		x.timestampMs = x.events.Source.TimestampMs
 	}
 	x.matcher, x.resourceBounds = x.newMatcher(operationCount), x.newResourceBounds(operationCount)
-	for market := range protocol.MarketID(len(x.markets)) {
-		x.marketRules[market] = x.registry.GetMarketRules(market)
-	}
+	x.marketRules = x.registry.ListMarketRules()
 	x.isMatchingStopped = x.IsMatchingStopped()
 	x.initialOrderCount = x.book.Len()
 	x.limit = x.computeLimit()
@@ -272,15 +271,16 @@ func (x *executor) runAtomically(apply func() protocol.Reason) protocol.Reason {
 	orderLogLength := x.undo.orders.Len()
 	orderEventCount := len(x.events.Orders)
 	remainingPriorHeld := x.remainingPriorHeld
-	agedBids, earlierBids := x.agedBids, x.restrictions.earlierBids
+	releaseCount := x.bidReleases.begin()
 	reason := apply()
 	if reason != protocol.ReasonNone {
 		x.book.Revert(&x.undo.orders, orderLogLength)
 		x.accounts.revert(&x.undo.balances, balanceLogLength, accountCount)
 		x.events.Orders = x.events.Orders[:orderEventCount]
 		x.remainingPriorHeld = remainingPriorHeld
-		x.agedBids, x.restrictions.earlierBids = agedBids, earlierBids
+		x.revertBidReleases(releaseCount)
 	}
+	x.bidReleases.end()
 	return reason
 }
 

@@ -77,7 +77,7 @@ func TestSparseBalancesSurviveSavepointsUndoAndASnapshot(t *testing.T) {
 }
 
 func TestLaterAssetChangesOnlyTheLeavesOfItsHolders(t *testing.T) {
-	small, large := newSparseTable(denseAssetCountMax), newSparseTable(sparseAssetCount)
+	small, large := newSparseTable(protocol.PrimaryAssetsMax), newSparseTable(sparseAssetCount)
 	require.Equal(t, small.computeRoot(true), large.computeRoot(true))
 	large.addAvailable(1, 100, 7)
 	large.holdFunds(1, 100, 2)
@@ -86,13 +86,13 @@ func TestLaterAssetChangesOnlyTheLeavesOfItsHolders(t *testing.T) {
 }
 
 func FuzzReadBalances(f *testing.F) {
-	f.Add(append(make([]byte, 2*denseAssetCountMax), 2, 9, 1, 0, 101, 0, 1))
-	f.Add(append(make([]byte, 2*denseAssetCountMax), 2, 9, 1, 0, 9, 1, 0))
-	f.Add(append(make([]byte, 2*denseAssetCountMax), 1, 102, 1, 0))
-	f.Add(append(make([]byte, 2*denseAssetCountMax), 1, 9, 1, 0x90, 0x4e))
+	f.Add(append(make([]byte, 2*protocol.PrimaryAssetsMax), 2, 9, 1, 0, 101, 0, 1))
+	f.Add(append(make([]byte, 2*protocol.PrimaryAssetsMax), 2, 9, 1, 0, 9, 1, 0))
+	f.Add(append(make([]byte, 2*protocol.PrimaryAssetsMax), 1, 102, 1, 0))
+	f.Add(append(make([]byte, 2*protocol.PrimaryAssetsMax), 1, 9, 1, 0x90, 0x4e))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		reader := codec.NewReader(encoded)
-		balances := accountFormat{sparseAssetCount, denseAssetCountMax, true}.readBalances(reader, nil)
+		balances := accountFormat{sparseAssetCount, protocol.PrimaryAssetsMax, true}.readBalances(reader, nil)
 		for index, balance := range balances {
 			isOrdered := index == 0 || balances[index-1].asset < balance.asset
 			if reader.Err() == nil && (!isOrdered || balance.isEmpty() || balance.asset >= sparseAssetCount || balance.feeRemainder >= protocol.BasisPointsPerUnit) {

@@ -31,7 +31,7 @@ type workBudget struct {
 	fills, closures, displacements budget
 	// Half of cleanupCount is reserved for takers by market and side, so that void orders obstruct no other
 	// book. What they leave returns to cleanup at the end of the block.
-	cleanupBySide [protocol.MarketsMax][2]budget
+	cleanupBySide [protocol.PrimaryMarketsMax][2]budget
 	cleanup       budget
 	// bulkRemovalCount is the number of removals that closures and cleanup have paid for.
 	bulkRemovalCount int

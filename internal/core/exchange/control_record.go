@@ -118,7 +118,7 @@ func (p *packedControls) appendTradeKeys(tradeKeys []TradeKey) []TradeKey {
 
 func (p *packedControls) unpackV2() controlRecordV2 {
 	_, _, _, recordV2 := p.splitSections()
-	return readControlRecordV2(codec.NewReader(recordV2), protocol.MarketsMax)
+	return readControlRecordV2(codec.NewReader(recordV2), protocol.PrimaryMarketsMax)
 }
 
 // unpack returns a record that shares no memory with p.

@@ -17,7 +17,7 @@ type CustodyWatch struct {
 	UnsealedCount uint64
 	FirstUnsealed *event.Theft
 	// UnsealedAmounts sums their transfers by asset.
-	UnsealedAmounts [protocol.AssetsMax]uint64
+	UnsealedAmounts [protocol.PrimaryAssetsMax]uint64
 
 	state       *State
 	outstanding []*payout.Batch

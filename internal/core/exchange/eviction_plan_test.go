@@ -22,7 +22,7 @@ func TestEvictionSparesTheSmallestHoldingsOnlyUntilItsRefundsFit(t *testing.T) {
 		transfersMax int
 		expected     []book.Slot
 	}{{4_000, 2, []book.Slot{6, 5, 4}}, {4_000, 1, []book.Slot{5, 4}}, {5_000, 1, []book.Slot{2, 1}}, {9_000, 1, []book.Slot{5, 4, 2, 1}}} {
-		x := &executor{State: state, limit: state.computeLimit()}
+		x := &executor{State: state, limit: state.computeLimit(), marketRules: state.registry.ListMarketRules()}
 		x.rules, x.matcher = state.getRules(), x
 		x.limit.collateral = state.GetExposure().HeldValue - test.excess
 		var slots []book.Slot

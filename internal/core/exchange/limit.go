@@ -51,7 +51,7 @@ func (l *limit) computeValue(
 }
 
 // coinAmounts is indexed by AssetID. The elements of tokens are ignored.
-type coinAmounts [protocol.AssetsMax]uint64
+type coinAmounts [protocol.PrimaryAssetsMax]uint64
 
 func (l *limit) indexBondPrices() (prices coinAmounts) {
 	for _, entry := range l.bondPrices {
@@ -75,7 +75,7 @@ func (l *limit) convertToCoin(coin protocol.AssetID, value uint64) uint64 {
 }
 
 func (t *accountTable) sumHeld() (held coinAmounts) {
-	for asset, total := range t.totals {
+	for asset, total := range t.totals[:t.denseAssetCount] {
 		held[asset] = total.Held
 	}
 	return held

@@ -86,7 +86,7 @@ func (n *testNetwork) applyBlock(transactions ...ledger.IncludedTransaction) *ev
 
 // newPriceFeeds returns a feed from every operator that changes the price of one market.
 func (n *testNetwork) newPriceFeeds(market protocol.MarketID, price uint64) (transactions []ledger.IncludedTransaction) {
-	prices := n.chain.State().Signers().Prices()
+	prices := *n.chain.State().Signers().Prices()
 	prices[market] = price
 	for _, operator := range n.genesis.Operators {
 		transactions = append(transactions,

@@ -58,15 +58,14 @@ func (x *executor) isOfThisBlock(order *book.Order) bool {
 }
 
 func (x *executor) lowerRemainingPriorHeld(order *book.Order, asset protocol.AssetID, released uint64) {
-	if !x.isOfThisBlock(order) {
+	if order.Side == protocol.Buy && !x.isOfThisBlock(order) {
 		x.remainingPriorHeld[asset] -= released
 	}
 }
 
 func (x *executor) releaseOrderFunds(order *book.Order, asset protocol.AssetID, amount uint64) {
 	x.accounts.releaseFunds(order.Account, asset, amount)
-	x.agedBids.recordRelease(order, amount)
-	x.restrictions.earlierBids.recordRelease(order, amount)
+	x.recordBidRelease(order, amount)
 }
 
 func (x *executor) cancelOrder(id uint64) protocol.Reason {

@@ -145,10 +145,11 @@ func (s *State) GetExposure() event.Exposure {
 	exposure := event.Exposure{
 		Collateral: limit.collateral,
 		HeldValue:  limit.computeHeldValue(s.accounts),
-		Prices:     s.registry.Prices(),
-		Unpaid:     s.outbox.Unpaid(),
+		Prices:     *s.registry.Prices(),
 		Fees:       s.registry.UnclaimedFees(),
 	}
+	unpaid := s.outbox.Unpaid()
+	copy(exposure.Unpaid[:], unpaid[:])
 	for asset, total := range s.accounts.totals {
 		exposure.Idle[asset], exposure.Held[asset] = total.Available, total.Held
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // SumRefundsBeforeRotation returns the limit refunds that precede the oldest outstanding rotation, indexed by AssetID.
-func (o *Outbox) SumRefundsBeforeRotation() (amounts [protocol.AssetsMax]uint64) {
+func (o *Outbox) SumRefundsBeforeRotation() (amounts [protocol.PrimaryAssetsMax]uint64) {
 	for _, batch := range o.outstanding[:max(0, slices.IndexFunc(o.outstanding, (*Batch).IsRotation))] {
 		for index := range batch.Payouts {
 			if payout := &batch.Payouts[index]; payout.Kind == protocol.LimitRefund {

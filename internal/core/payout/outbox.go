@@ -34,7 +34,7 @@ type summary struct {
 	// outstanding is in sequence order. Its elements are never overwritten, so copies stay valid.
 	outstanding []*Batch
 	// unpaid sums the queued and the outstanding payouts by asset.
-	unpaid [protocol.AssetsMax]uint64
+	unpaid [protocol.PrimaryAssetsMax]uint64
 }
 
 // Undo reverses the changes of one block.

@@ -37,7 +37,7 @@ func (o *Outbox) Outstanding() []*Batch { return o.outstanding }
 func (o *Outbox) NextSequence() uint64 { return o.nextSequence }
 
 // Unpaid returns the sum of all payouts in the outbox, indexed by AssetID.
-func (o *Outbox) Unpaid() [protocol.AssetsMax]uint64 { return o.unpaid }
+func (o *Outbox) Unpaid() [protocol.PrimaryAssetsMax]uint64 { return o.unpaid }
 
 // GetStats returns the outbox's counts, in time proportional to the outstanding transfers.
 func (o *Outbox) GetStats() Stats {

@@ -38,7 +38,7 @@ func (r *Registry) AppendTo(buffer []byte) []byte {
 }
 
 func (r *Registry) appendHeader(buffer []byte) []byte {
-	buffer = appendFields(appendFields(buffer, r.listLeadingFields()), r.listIntegerFields())
+	buffer = appendPrimaryAmounts(appendFields(appendFields(buffer, r.listLeadingFields()), r.listIntegerFields()), r.feePool)
 	for _, hash := range r.recentHashes {
 		buffer = append(buffer, hash[:]...)
 	}
@@ -51,6 +51,7 @@ func ReadRegistry(reader *codec.Reader, genesis *protocol.Genesis) *Registry {
 	r := newEmptyRegistry(genesis)
 	readFields(reader, r.listLeadingFields())
 	readFields(reader, r.listIntegerFields())
+	r.feePool = readPrimaryAmounts(reader)
 	r.parameters.ResetUndefined()
 	for market, price := range r.prices[:len(r.catalog.Markets)] {
 		if price == 0 {
@@ -78,20 +79,36 @@ func (r *Registry) listLeadingFields() []*uint64 {
 
 func (r *Registry) listIntegerFields() []*uint64 {
 	fields := make([]*uint64, 0, 64)
-	for _, values := range [][]uint64{r.parameters[protocol.RulesVersion+1 : r.parameters.CountDefined()], r.prices[:], r.feePool[:]} {
+	for _, values := range [][]uint64{r.parameters[protocol.RulesVersion+1 : r.parameters.CountDefined()], r.prices[:protocol.PrimaryMarketsMax]} {
 		fields = appendPointers(fields, values)
 	}
 	return fields
 }
 
 func (o *Operator) listIntegerFields() []*uint64 {
-	return appendPointers(append(make([]*uint64, 0, 16), &o.Bond, &o.LeaveHeight, &o.ReleaseHeight,
-		&o.CooldownEndHeight, &o.HeartbeatHeight, &o.HealthSinceHeight, &o.LagBlocks, &o.FeedHeight), o.Fees[:])
+	return []*uint64{
+		&o.Bond, &o.LeaveHeight, &o.ReleaseHeight, &o.CooldownEndHeight, &o.HeartbeatHeight, &o.HealthSinceHeight, &o.LagBlocks, &o.FeedHeight,
+	}
+}
+
+func appendPrimaryAmounts(buffer []byte, amounts Amounts) []byte {
+	for asset := range protocol.AssetID(protocol.PrimaryAssetsMax) {
+		buffer = codec.AppendUint(buffer, amounts.Get(asset))
+	}
+	return buffer
+}
+
+func readPrimaryAmounts(reader *codec.Reader) Amounts {
+	var amounts [protocol.PrimaryAssetsMax]uint64
+	for asset := range amounts {
+		amounts[asset] = reader.ReadUint()
+	}
+	return newAmounts(amounts[:])
 }
 
 func (r *Registry) appendOperator(buffer []byte, o *Operator) []byte {
 	buffer = append(append(append(buffer, o.Owner[:]...), o.SigningKey[:]...), byte(o.ReportedHealth))
-	buffer = codec.AppendBytes(appendFields(buffer, o.listIntegerFields()), o.Endpoint)
+	buffer = codec.AppendBytes(appendPrimaryAmounts(appendFields(buffer, o.listIntegerFields()), o.Fees), o.Endpoint)
 	buffer = codec.AppendCount(o.appendAdmission(buffer), len(o.Approvals))
 	for _, approval := range o.Approvals {
 		buffer = append(buffer, approval.Voter[:]...)
@@ -116,6 +133,7 @@ func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	o.setSigningKey(o.SigningKey)
 	o.ReportedHealth = readHealth(reader, o.Owner)
 	readFields(reader, o.listIntegerFields())
+	o.Fees = readPrimaryAmounts(reader)
 	o.Endpoint = reader.ReadString("endpoint", protocol.EndpointBytesMax)
 	if admission := reader.ReadUint(); admission > 0 {
 		o.IsApproved, o.rateLimitHeight = true, admission-1
@@ -124,7 +142,7 @@ func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	for index := range o.Approvals {
 		reader.ReadFixed(o.Approvals[index].Voter[:])
 	}
-	o.Feed = reader.ReadUints("feed", protocol.MarketsMax)
+	o.Feed = reader.ReadUints("feed", protocol.PrimaryMarketsMax)
 	o.Votes = newOpenVotes(readVotes(reader))
 	r.readOperatorExtension(reader, o)
 	return o

@@ -96,6 +96,9 @@ func (r *Registry) appendOperatorExtension(buffer []byte, o *Operator) []byte {
 	if r.Rules().HasLocations {
 		buffer = o.Location.AppendTo(buffer)
 	}
+	if r.Rules().PaysOnlyHealthySigners {
+		buffer = codec.AppendUints(codec.AppendUints(buffer, o.EarnedFees), o.MissedFees)
+	}
 	return buffer
 }
 
@@ -113,6 +116,10 @@ func (r *Registry) readOperatorExtension(reader *codec.Reader, o *Operator) {
 	}
 	if r.Rules().HasLocations {
 		o.Location = protocol.ReadLocation(reader)
+	}
+	if r.Rules().PaysOnlyHealthySigners {
+		o.EarnedFees = newAmounts(reader.ReadUints("earned fees", protocol.AssetsMax))
+		o.MissedFees = newAmounts(reader.ReadUints("missed fees", protocol.AssetsMax))
 	}
 }
 

@@ -58,8 +58,11 @@ type Operator struct {
 	SupportedRulesVersion uint64
 	// posts holds the signatures of outstanding batches that the operator has posted.
 	posts []post
-	// Fees holds the unclaimed fees, indexed by AssetID.
-	Fees [protocol.AssetsMax]uint64
+	// Fees holds the unclaimed fees.
+	Fees Amounts
+	// EarnedFees sums the operator's shares, claimed or not. MissedFees sums those that it would have received as an elected
+	// signer if it had been healthy and active. Both count only under protocol.Rules.PaysOnlyHealthySigners.
+	EarnedFees, MissedFees Amounts
 
 	// signingAddress caches SigningKey.Address().
 	signingAddress ledger.Address

@@ -43,11 +43,21 @@ func (r *Registry) updatePrices() {
 		if weight >= quorum {
 			median := findQuantile(prices, (weight+1)/2)
 			quorumPrice := findQuantile(prices, weight-quorum+1)
-			r.prices[index] = min(median, max(r.prices[index], quorumPrice))
+			r.setPrice(index, min(median, max(r.prices[index], quorumPrice)))
 		} else if market.Token == r.catalog.BondAsset && !r.isGenesisPriceFresh() {
 			r.isPriceStale = true
 		}
 	}
+}
+
+func (r *Registry) setPrice(market int, price uint64) {
+	if r.prices[market] == price {
+		return
+	}
+	if !r.hasChangedPrices {
+		r.prices, r.hasChangedPrices = new(*r.prices), true
+	}
+	r.prices[market] = price
 }
 
 func (r *Registry) computePriceQuorum() uint64 {

@@ -45,7 +45,7 @@ func TestPeriodsLastEquallyLongInEveryProfile(t *testing.T) {
 		}},
 		"fees": {ledger.MinuteMs, func(n *network) uint64 {
 			n.fees[0] = 1_000
-			return n.measureTimeUntil(func() bool { return n.feePool[0] == 0 && n.fees[0] == 0 })
+			return n.measureTimeUntil(func() bool { return n.feePool.Get(0) == 0 && n.fees[0] == 0 })
 		}},
 		"rotation request": {5 * ledger.MinuteMs, func(n *network) uint64 {
 			for range rotationRequestsMax {

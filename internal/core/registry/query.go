@@ -104,8 +104,8 @@ func (r *Registry) FindSet(version uint64) (*Set, bool) {
 // either set may control custody, so the lower collateral applies.
 func (r *Registry) Collateral() uint64 { return min(r.active.Collateral, r.Sealing().Collateral) }
 
-// Prices returns the reference price of each market, indexed by MarketID.
-func (r *Registry) Prices() [protocol.MarketsMax]uint64 { return r.prices }
+// Prices returns the reference price of each market, indexed by MarketID. The result is immutable.
+func (r *Registry) Prices() *[protocol.MarketsMax]uint64 { return r.prices }
 
 // Parameters returns the parameters in force at r's height.
 func (r *Registry) Parameters() protocol.Parameters { return r.parameters }
@@ -123,6 +123,9 @@ func (r *Registry) GenesisParameters() protocol.Parameters { return *r.genesisPa
 func (r *Registry) GetMarketRules(market protocol.MarketID) protocol.MarketRules {
 	return r.markets[market]
 }
+
+// ListMarketRules returns GetMarketRules for each market. The slice is immutable.
+func (r *Registry) ListMarketRules() []protocol.MarketRules { return r.markets }
 
 // BuildCatalog returns the genesis catalog with the market sizes that are in force at r's height.
 func (r *Registry) BuildCatalog() protocol.Catalog {

@@ -34,14 +34,16 @@ type Registry struct {
 	parameters protocol.Parameters
 	// scheduled holds the passed votes that are not yet active, at most one for each parameter.
 	scheduled []protocol.Vote
-	markets   [protocol.MarketsMax]protocol.MarketRules
+	// markets is indexed by MarketID, and immutable.
+	markets []protocol.MarketRules
 	// scheduledMarkets holds the passed market votes that are not yet active, at most one for each market's
 	// halt and one for its sizes.
 	scheduledMarkets []protocol.MarketVote
-	prices           [protocol.MarketsMax]uint64
-	isPriceStale     bool
+	// prices is immutable unless hasChangedPrices.
+	prices       *[protocol.MarketsMax]uint64
+	isPriceStale bool
 	// feePool holds the fees that are not yet distributed.
-	feePool [protocol.AssetsMax]uint64
+	feePool Amounts
 	// recentHashes holds the state hash of height h at index h % len(recentHashes). BeginBlock copies it.
 	recentHashes []ledger.Hash
 	// outageHeight is the last block in which the live weight was below the threshold.
@@ -86,6 +88,7 @@ type blockScope struct {
 	// parentSet was in force before the block.
 	parentSet             *Set
 	hasChangedSubstitutes bool
+	hasChangedPrices      bool
 }
 
 // NewRegistry returns the registry at the start block of a valid genesis.
@@ -123,6 +126,7 @@ func newEmptyRegistry(genesis *protocol.Genesis) *Registry {
 		profile: genesis.Profile(), genesisParameters: &parameters,
 	}
 	r.recentHashes = make([]ledger.Hash, countRecentHashes(r.profile))
+	r.markets, r.prices = make([]protocol.MarketRules, len(catalog.Markets)), new([protocol.MarketsMax]uint64)
 	for index, market := range catalog.Markets {
 		r.markets[index] = protocol.MarketRules{
 			TickSize: market.TickSize, LotSize: market.LotSize, OrderValueMin: market.OrderValueMin,
@@ -265,7 +269,7 @@ func (r *Registry) CompleteRotation() {
 
 // EndBlock takes the block's trading fees and updates approvals, votes, bonds, prices and the
 // signer set. If it returns true, the caller must seal the rotation to Sealing.
-func (r *Registry) EndBlock(fees [protocol.AssetsMax]uint64, balances Balances) (rotationDue bool) {
+func (r *Registry) EndBlock(fees []uint64, balances Balances) (rotationDue bool) {
 	r.accrueFees(fees)
 	r.tallyApprovals()
 	r.tallyVotes()

@@ -74,7 +74,7 @@ func (r *Registry) updatePricesV1() {
 	feeds := r.collectFreshFeeds()
 	for market := range r.catalog.Markets {
 		if prices, hasQuorum := r.collectPricesV1(feeds, market); hasQuorum {
-			r.prices[market] = sortAndFindMedian(prices)
+			r.setPrice(market, sortAndFindMedian(prices))
 		}
 	}
 }

@@ -154,6 +154,7 @@ func (r *Registry) activateParameterChanges(headerVersion uint8) {
 func (r *Registry) activateMarketChanges() {
 	for _, change := range r.scheduledMarkets {
 		if change.ActivationHeight == r.height {
+			r.markets = slices.Clone(r.markets)
 			r.applyMarketVote(&r.markets[change.Market], change)
 		}
 	}

@@ -85,7 +85,7 @@ func (e extractor) extractRecords() *Records {
 	records.Block = Block{
 		Checkpoint: e.Checkpoint, TimestampMs: e.Source.TimestampMs,
 		OperationCount: e.OperationCount, TradeCount: len(e.Trades), PaidCount: len(records.Paid),
-		Collateral: e.Exposure.Collateral, HeldValue: e.Exposure.HeldValue, Prices: e.Exposure.Prices, OrderCount: e.OrderCount,
+		Collateral: e.Exposure.Collateral, HeldValue: e.Exposure.HeldValue, Prices: [protocol.PrimaryMarketsMax]uint64(e.Exposure.Prices[:]), OrderCount: e.OrderCount,
 	}
 	return records
 }

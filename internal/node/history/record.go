@@ -34,8 +34,8 @@ type Block struct {
 	PaidCount      int
 	Collateral     uint64
 	HeldValue      uint64
-	// Prices holds the reference price of each market.
-	Prices [protocol.MarketsMax]uint64
+	// Prices holds the reference price of each primary market.
+	Prices [protocol.PrimaryMarketsMax]uint64
 	// OrderCount is the sequence number of the last order that was accepted up to this block.
 	OrderCount uint64
 }

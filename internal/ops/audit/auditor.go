@@ -10,8 +10,11 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// amounts holds base units, indexed by protocol.AssetID.
-type amounts = [protocol.AssetsMax]uint64
+// amounts holds base units of the primary assets, and allAmounts those of every asset. Both are indexed by protocol.AssetID.
+type (
+	amounts    = [protocol.PrimaryAssetsMax]uint64
+	allAmounts = [protocol.AssetsMax]uint64
+)
 
 // Auditor audits one exchange block by block. It performs no I/O and is not safe for concurrent use.
 type Auditor struct {
@@ -151,7 +154,7 @@ func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 		a.auditLadders(events)
 		a.Balances.applyTrades(events.Trades)
 		a.Balances.applyAccountFees(events.AccountFees)
-		a.checkFeeShares(parent)
+		a.checkFeeShares(parent, &events.Source.Header)
 		a.checkChangedBalances()
 		a.checkConservation(&events.Exposure)
 		a.deleteFormerOperators()

@@ -14,8 +14,47 @@ type traderAccount struct {
 	// Totals is kept modulo 2^64, so the order of a block's entries does not matter and an overdraft
 	// shows as a value above protocol.AmountMax.
 	Totals amounts
+	// LaterTotals continues Totals.
+	LaterTotals laterAmounts
 	// WithdrawalEnds holds, by lane, the position after the account's last withdrawal. It outlasts the payouts' records.
 	WithdrawalEnds map[uint8]lanePosition
+}
+
+// laterAmounts holds the amounts that are not zero of the assets beyond an array of type amounts.
+type laterAmounts map[protocol.AssetID]uint64
+
+func addAmount(first *amounts, later *laterAmounts, asset protocol.AssetID, amount uint64) {
+	if int(asset) < len(first) {
+		first[asset] += amount
+		return
+	}
+	if *later == nil {
+		*later = laterAmounts{}
+	}
+	if (*later)[asset] += amount; (*later)[asset] == 0 {
+		delete(*later, asset)
+	}
+}
+
+func joinAmounts(first *amounts, later laterAmounts) (joined allAmounts) {
+	copy(joined[:], first[:])
+	for asset, amount := range later {
+		joined[asset] = amount
+	}
+	return joined
+}
+
+func (a *traderAccount) add(asset protocol.AssetID, amount uint64) {
+	addAmount(&a.Totals, &a.LaterTotals, asset, amount)
+}
+func (a *traderAccount) listTotals() allAmounts { return joinAmounts(&a.Totals, a.LaterTotals) }
+
+func (s *balanceSheet) addOperatorFunds(asset protocol.AssetID, amount uint64) {
+	addAmount(&s.OperatorFunds, &s.LaterOperatorFunds, asset, amount)
+}
+
+func (s *balanceSheet) listOperatorFunds() allAmounts {
+	return joinAmounts(&s.OperatorFunds, s.LaterOperatorFunds)
 }
 
 // balanceSheet is the audit's own account of who owns what.
@@ -25,13 +64,17 @@ type balanceSheet struct {
 	// changed lists the accounts that the current block has touched.
 	changed []*traderAccount
 	// OperatorFunds is all bonds and unclaimed fees, and OperatorOwners who could draw on them before the current block.
-	OperatorFunds  amounts
-	OperatorOwners []ledger.Address
+	OperatorFunds      amounts
+	LaterOperatorFunds laterAmounts
+	OperatorOwners     []ledger.Address
 }
 
 func (s *balanceSheet) applyGenesis(genesis *protocol.Genesis) {
 	for _, allocation := range genesis.Allocations {
-		copy(s.ensureAccount(allocation.Owner).Totals[:], allocation.Balances)
+		account := s.ensureAccount(allocation.Owner)
+		for asset, amount := range allocation.Balances {
+			account.add(protocol.AssetID(asset), amount)
+		}
 	}
 	for _, operator := range genesis.Operators {
 		s.OperatorFunds[genesis.BondAsset] += operator.Bond
@@ -50,7 +93,7 @@ func (s *balanceSheet) ensureAccount(owner ledger.Address) *traderAccount {
 
 func (s *balanceSheet) creditAccount(owner ledger.Address, asset protocol.AssetID, amount uint64) {
 	account := s.ensureAccount(owner)
-	account.Totals[asset] += amount
+	account.add(asset, amount)
 	if !account.isChanged {
 		account.isChanged = true
 		s.changed = append(s.changed, account)
@@ -71,15 +114,15 @@ func (s *balanceSheet) applyTrades(trades []event.Trade) {
 		s.creditAccount(seller.Owner, market.Coin, trade.Value-seller.Fee)
 		s.debitAccount(seller.Owner, market.Token, trade.Quantity)
 		s.creditAccount(buyer.Owner, market.Token, trade.Quantity-buyer.Fee)
-		s.OperatorFunds[market.Coin] += seller.Fee
-		s.OperatorFunds[market.Token] += buyer.Fee
+		s.addOperatorFunds(market.Coin, seller.Fee)
+		s.addOperatorFunds(market.Token, buyer.Fee)
 	}
 }
 
 func (s *balanceSheet) applyAccountFees(fees []event.AccountFee) {
 	for _, fee := range fees {
 		s.debitAccount(fee.Owner, fee.Asset, fee.Amount)
-		s.OperatorFunds[fee.Asset] += fee.Amount
+		s.addOperatorFunds(fee.Asset, fee.Amount)
 	}
 }
 
@@ -87,7 +130,7 @@ func (s *balanceSheet) applyAccountFees(fees []event.AccountFee) {
 func (a *Auditor) checkChangedBalances() {
 	a.checkOperatorFunds()
 	for _, account := range a.Balances.changed {
-		a.compareAccount(a.Log, account.Totals, a.chain.State().GetAccount(account.owner))
+		a.compareAccount(a.Log, account.listTotals(), a.chain.State().GetAccount(account.owner))
 		account.isChanged = false
 	}
 	a.Evidence.P3.BalanceComparisonCount += len(a.Balances.changed)
@@ -98,7 +141,7 @@ func (a *Auditor) checkChangedBalances() {
 // the bonds and fees, since those have no events, and checks that the bonds and fees changed by as much.
 func (a *Auditor) checkOperatorFunds() {
 	sheet, state := &a.Balances, a.chain.State()
-	actualFunds := state.Signers().UnclaimedFees()
+	actualFunds, assetCount := state.Signers().UnclaimedFees(), len(state.Catalog().Assets)
 	var owners []ledger.Address
 	for _, operator := range state.Signers().Operators() {
 		actualFunds[a.genesis.BondAsset] += operator.Bond
@@ -106,31 +149,36 @@ func (a *Auditor) checkOperatorFunds() {
 	}
 	for _, owner := range append(sheet.OperatorOwners, owners...) {
 		account, actual := sheet.ensureAccount(owner), state.GetAccount(owner).SumBalances()
-		for asset := range actual {
-			sheet.OperatorFunds[asset] -= actual[asset] - account.Totals[asset]
+		booked := account.listTotals()
+		for asset := range protocol.AssetID(assetCount) {
+			if change := actual[asset] - booked[asset]; change != 0 {
+				sheet.addOperatorFunds(asset, -change)
+				account.add(asset, change)
+			}
 		}
-		account.Totals = actual
 	}
-	if actualFunds != sheet.OperatorFunds {
+	if expectedFunds := sheet.listOperatorFunds(); actualFunds != expectedFunds {
 		a.addViolation(PromiseDeposits, "bonds and unclaimed fees are %v base units by asset, expected %v",
-			actualFunds, sheet.OperatorFunds)
+			actualFunds[:assetCount], expectedFunds[:assetCount])
+		for asset := range protocol.AssetID(assetCount) {
+			sheet.addOperatorFunds(asset, actualFunds[asset]-expectedFunds[asset])
+		}
 	}
-	sheet.OperatorFunds = actualFunds
 	sheet.OperatorOwners = owners
 }
 
 // checkAllBalances also finds a change to an account that no operation or trade touched.
 func (a *Auditor) checkAllBalances(log *violationLog) {
 	for actual := range a.chain.State().Accounts() {
-		var expected amounts
+		var expected allAmounts
 		if account := a.Balances.Accounts[actual.Owner]; account != nil {
-			expected = account.Totals
+			expected = account.listTotals()
 		}
 		a.compareAccount(log, expected, actual)
 	}
 }
 
-func (a *Auditor) compareAccount(log *violationLog, expected amounts, account exchange.Account) {
+func (a *Auditor) compareAccount(log *violationLog, expected allAmounts, account exchange.Account) {
 	actual := account.SumBalances()
 	for asset := range protocol.AssetID(len(a.genesis.Assets)) {
 		if expected[asset] > protocol.AmountMax {

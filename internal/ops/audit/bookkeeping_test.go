@@ -153,6 +153,22 @@ func TestFeesOfAnotherOperatorAreReported(t *testing.T) {
 	f.expectViolations(Conditions{}, "P3 received fees of 0.251 KAL, expected a share of at most 0.250 KAL")
 }
 
+func TestFeesOfASilentSignerAreReported(t *testing.T) {
+	f := newFixture(t)
+	f.silentNodeCount = operatorCount
+	f.produceEmptyBlocks(30)
+	f.produceBlock(
+		f.NewOperations(bob, protocol.PlaceOrder{Market: replaytest.KALUSD, Side: protocol.Sell, Price: 1_000, Quantity: 500_000}),
+		f.NewDeposit(alice, replaytest.USD, 900_000, "buy 500 KAL @ 1"))
+	f.modifyEvents = func(*event.Block) {
+		f.getRegistry().Operators()[0].Fees = []uint64{replaytest.KAL: 1}
+		f.getRegistry().PooledFees()[replaytest.KAL]--
+	}
+	// The operation gives the block its own copy of the operator.
+	f.produceBlock(f.NewOperations(f.getRegistry().Operators()[0].Owner, protocol.SetEndpoint{Endpoint: "host:1"}))
+	f.expectViolations(Conditions{}, "P3 received fees of 0.001 KAL, expected a share of at most 0.000 KAL")
+}
+
 func TestWithdrawalThatIsRepeatedAfterACompactionIsReported(t *testing.T) {
 	f := newFixture(t)
 	request := protocol.Withdraw{Asset: replaytest.USD, Amount: 2_000, To: alice}

@@ -91,7 +91,7 @@ func (a *Auditor) checkStaleGrowth(prices *bondPrices, held *amounts, collateral
 	}
 	valueMax = selectGreater(valueMax, a.Bids.ValueWhenStale)
 	growth := new(big.Rat).Sub(a.computeValue(&a.Bids.HeldTotals, prices), valueMax)
-	if growth.Cmp(big.NewRat(protocol.AssetsMax, 1)) > 0 {
+	if growth.Cmp(big.NewRat(protocol.PrimaryAssetsMax, 1)) > 0 {
 		a.addViolation(PromiseLimit, "open bids grew by %s base units of the bond asset while the price was stale", growth.FloatString(0))
 	}
 }

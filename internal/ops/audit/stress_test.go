@@ -47,7 +47,7 @@ func TestBidsWithoutAQuorumAreAllowedUpToHalfOfTheLimit(t *testing.T) {
 		for !f.Prices.IsStale {
 			f.produceBlock()
 		}
-		prices := f.getRegistry().Prices()
+		prices := *f.getRegistry().Prices()
 		for index := range test.reportCount {
 			f.produceBlock(f.NewOperations(replaytest.OwnerKey(index).Address(), protocol.PriceFeed{Prices: prices[:len(f.genesis.Markets)]}))
 		}

@@ -75,7 +75,7 @@ func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
 			if err == nil && events.Theft != nil {
 				f.recordTransfers(block, events.Executed)
 			} else if err == nil {
-				f.prices.addPrices(f.chain.State().Signers().Prices())
+				f.prices.addPrices(*f.chain.State().Signers().Prices())
 			}
 			return err
 		}
@@ -172,8 +172,8 @@ func (f *frozenExchange) sumHoldings() balanceSheet {
 	for _, operator := range registry.Operators() {
 		signerWeights.add(operator.Owner, registry.Active().GetWeight(operator.Owner))
 		for asset := range holdings {
-			holdings[asset].add(operator.Owner, operator.Fees[asset])
-			undistributedFees[asset] -= operator.Fees[asset]
+			holdings[asset].add(operator.Owner, operator.Fees.Get(protocol.AssetID(asset)))
+			undistributedFees[asset] -= operator.Fees.Get(protocol.AssetID(asset))
 		}
 	}
 	for asset := range holdings {

@@ -72,7 +72,7 @@ func newRandomOrder(random *rand.Rand) protocol.PlaceOrder {
 		replaytest.KALCoin,
 		replaytest.KALCoin,
 		replaytest.ORECoin,
-		protocol.MarketsMax,
+		protocol.PrimaryMarketsMax,
 	}
 	side := protocol.Side(random.IntN(2))
 	return protocol.PlaceOrder{

@@ -19,6 +19,7 @@ func (r Renderer) RenderSigners(asOf api.AsOf, signers *registry.Registry, opera
 		ScheduledMarketChanges: r.renderMarketVotes(signers, signers.ScheduledMarketChanges()),
 		OpenProposals:          r.renderProposals(signers),
 		GenesisParameters:      FormatParameters(signers.GenesisParameters()),
+		PooledFees:             r.renderAmounts(signers.PooledFees()),
 		Elected:                r.renderSet(signers.Elected()),
 		SuspendedWeight:        r.formatBond(signers.Elected().TotalWeight - signers.Active().TotalWeight),
 		SuspendedWeightMax:     r.formatBond(signers.ComputeSuspensionBudget(signers.Elected())),
@@ -49,7 +50,8 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 		Standing: api.Reason{Code: string(standing), Explanation: standingExplanations[standing]},
 		Health:   signers.GetHealth(operator).String(), HeartbeatHeight: operator.HeartbeatHeight,
 		LagBlocks: operator.LagBlocks, HashAgreement: api.HashUnknown, BondReleaseHeight: operator.ReleaseHeight,
-		Votes: MapList(registry.ListVotes(operator.Votes), renderVote), Fees: make(map[string]string, len(r.Assets)),
+		Votes: MapList(registry.ListVotes(operator.Votes), renderVote), Fees: r.renderAmounts(operator.Fees),
+		EarnsFees: signers.GetEarningWeight(operator) > 0, EarnedFees: r.renderAmounts(operator.EarnedFees), MissedFees: r.renderAmounts(operator.MissedFees),
 		FeedPrices: r.renderPrices(operator.Feed), FeedHeight: operator.FeedHeight,
 		ElectedWeight: r.formatBond(signers.Elected().GetWeight(operator.Owner)),
 		ApprovedBond:  r.formatBond(operator.GetCountedBond()), AbsentBlocks: signers.CountAbsentBlocks(operator),
@@ -68,7 +70,18 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 		rendered.ApprovalWeight = r.formatBond(signers.SumBallotWeight(operator.Approvals, operator.Bond))
 	}
 	for index, asset := range r.Assets {
-		rendered.Fees[asset.Symbol] = protocol.FormatAmount(operator.Fees[index], asset.Decimals)
+		rendered.Fees[asset.Symbol] = protocol.FormatAmount(operator.Fees.Get(protocol.AssetID(index)), asset.Decimals)
+	}
+	return rendered
+}
+
+// renderAmounts omits the zeros.
+func (r Renderer) renderAmounts(amounts registry.Amounts) map[string]string {
+	rendered := map[string]string{}
+	for index, amount := range amounts {
+		if amount > 0 {
+			rendered[r.Assets[index].Symbol] = r.FormatAmount(protocol.AssetID(index), amount)
+		}
 	}
 	return rendered
 }

@@ -628,6 +628,12 @@ export interface components {
       bond_release_height?: number;
       /** @description Whether the operator's node is the answering node or its peer. */
       connected: boolean;
+      /** @description All its shares under rules version 5, claimed or not, by asset symbol. Zeros are omitted. */
+      earned_fees: {
+        [key: string]: string;
+      };
+      /** @description Whether it would share in a distribution now. From rules version 5, that takes a healthy seat. */
+      earns_fees: boolean;
       /** @description The weight in votes, which a suspended signer keeps. */
       elected_weight: string;
       endpoint: string;
@@ -658,6 +664,10 @@ export interface components {
       /** @description The lag that the last heartbeat showed. */
       lag_blocks: number;
       market_votes: components["schemas"]["MarketChange"][];
+      /** @description The shares that it lost while it was elected but unhealthy or suspended. Zeros are omitted. */
+      missed_fees: {
+        [key: string]: string;
+      };
       owner: string;
       /** @description As the operator declares it. */
       provider?: string;
@@ -1351,6 +1361,10 @@ export interface components {
       operators: components["schemas"]["Operator"][];
       /** @description The set that the newest outstanding rotation installs. */
       pending?: components["schemas"]["SignerSet"];
+      /** @description The fees that are not yet distributed, by asset symbol. Zeros are omitted. */
+      pooled_fees: {
+        [key: string]: string;
+      };
       /** @description Votes that have passed and are not yet active. */
       scheduled_changes: components["schemas"]["ParameterChange"][];
       scheduled_market_changes: components["schemas"]["MarketChange"][];

@@ -12,6 +12,7 @@ import { client, formatBlockDuration, getCatalog, getNetwork, status } from "../
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { isPriceStale } from "../state/settlement";
 import { describeChange } from "./decisions";
+import { FeeAmounts } from "./FeeAmounts";
 import { formatShare, ProposalsPanel } from "./ProposalsPanel";
 import { TheftNotice } from "./TheftNotice";
 
@@ -169,6 +170,16 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
           {returnHeight > height && <p class="hint">until {formatInteger(returnHeight)} or later</p>}
         </span>
       ),
+    },
+    {
+      header: "Fees earned",
+      isNumeric: true,
+      renderCell: (operator) => <FeeAmounts amounts={operator.earned_fees} />,
+    },
+    {
+      header: "Fees missed",
+      isNumeric: true,
+      renderCell: (operator) => <FeeAmounts amounts={operator.missed_fees} />,
     },
     {
       header: "Location",
