@@ -37,7 +37,7 @@ type Delegated struct {
 // IsDelegable reports whether a trade-only key may send operation. No such operation names a recipient.
 func IsDelegable(operation Operation) bool {
 	switch operation.(type) {
-	case PlaceOrder, CancelOrder, CancelAll, ReplaceOrder, ReplaceLadder, ScheduleCancelAll:
+	case PlaceOrder, CancelOrder, CancelAll, ReplaceOrder, ReplaceLadder, Swap, ScheduleCancelAll:
 		return true
 	default:
 		return false

@@ -60,6 +60,7 @@ const (
 	kindPostSignatures    = 36
 	kindSetCrossRates     = 37
 	kindSetLocation       = 38
+	kindSwap              = 40
 )
 
 // EncodeOperation returns the payload of the ledger data operation that carries operation.
@@ -114,6 +115,8 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return readAmendment(reader, Deadline{})
 	case kindReplaceLadder:
 		return readLadder(reader)
+	case kindSwap:
+		return readSwap(reader)
 	case kindWithdraw:
 		return readWithdraw(reader)
 	case kindTransferToken:

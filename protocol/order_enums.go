@@ -18,7 +18,15 @@ const (
 	LimitOrder OrderType = iota
 	// MarketOrder trades within PriceBandBasisPoints of the best opposite price and never rests.
 	MarketOrder
+	// StopOrder holds its funds outside the book until its Stop triggers, and then becomes a LimitOrder at its price.
+	StopOrder
+	// OCOOrder (one cancels the other) rests at its price until its Stop triggers. Its remainder then becomes a LimitOrder
+	// at Stop.StopLimitPrice.
+	OCOOrder
 )
+
+// HasStop reports whether an order of type t waits for a trigger.
+func (t OrderType) HasStop() bool { return t >= StopOrder }
 
 // TimeInForce says what happens to the quantity that does not trade at once.
 type TimeInForce uint8
@@ -37,7 +45,7 @@ const (
 
 var (
 	sideNames        = enumNames[Side]{"buy", "sell"}
-	orderTypeNames   = enumNames[OrderType]{"limit", "market"}
+	orderTypeNames   = enumNames[OrderType]{"limit", "market", "stop", "oco"}
 	timeInForceNames = enumNames[TimeInForce]{"GTC", "IOC", "FOK", "POST_ONLY"}
 )
 

@@ -61,6 +61,9 @@ const (
 	ReasonBookFull
 	ReasonClockAhead
 	ReasonMatchingPaused
+	ReasonTriggered
+	ReasonInvalidRoute
+	ReasonMinimumNotMet
 )
 
 var reasonNames = enumNames[Reason]{
@@ -119,6 +122,9 @@ var reasonNames = enumNames[Reason]{
 	ReasonBookFull:            "book_full",
 	ReasonClockAhead:          "clock_ahead",
 	ReasonMatchingPaused:      "matching_paused",
+	ReasonTriggered:           "triggered",
+	ReasonInvalidRoute:        "invalid_route",
+	ReasonMinimumNotMet:       "minimum_not_met",
 }
 
 func (r Reason) String() string { return reasonNames.format(r) }

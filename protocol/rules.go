@@ -100,6 +100,8 @@ type Rules struct {
 	HasAmendments bool
 	// HasLadders enables ReplaceLadder.
 	HasLadders bool
+	// HasStops enables StopOrder and OCOOrder, and HasSwaps enables Swap.
+	HasStops, HasSwaps bool
 	// HasLocations enables SetLocation.
 	HasLocations bool
 	// PausesAfterHalt: no order trades in the first blocks after a halt of the ledger.
@@ -215,8 +217,12 @@ func (r *Rules) DefinesOperation(operation Operation) bool {
 		return r.HasControls && r.DefinesOperation(operation.Operation)
 	case GrantTradeKey, RevokeTradeKey, ScheduleCancelAll:
 		return r.HasControls
+	case PlaceOrder:
+		return r.HasStops || !operation.Type.HasStop()
 	case ReplaceOrder:
-		return r.HasAmendments || operation.Keeps == 0
+		return (r.HasAmendments || operation.Keeps == 0) && (r.HasStops || !operation.Order.Type.HasStop())
+	case Swap:
+		return r.HasSwaps
 	case ReplaceLadder:
 		return r.HasLadders
 	case SetLocation:

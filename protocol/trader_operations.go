@@ -36,6 +36,8 @@ type PlaceOrder struct {
 	ExpiryHeight uint64
 	// Deadline, unless zero, ends the order if it comes before ExpiryHeight.
 	Deadline Deadline
+	// Stop is encoded only if Type has one. TimeInForce then applies after the trigger, and is GoodTillCancelled or ImmediateOrCancel.
+	Stop
 }
 
 // CancelOrder cancels the sender's open order ID.
@@ -45,6 +47,7 @@ type CancelOrder struct{ ID uint64 }
 type CancelAll struct{ Market MarketID }
 
 // ReplaceOrder cancels the sender's open order ID and places Order. Either both happen or neither.
+// In the same market and side, any Order but a market order keeps the terms of the replaced Stop that it does not name.
 type ReplaceOrder struct {
 	ID    uint64
 	Order PlaceOrder
@@ -82,7 +85,10 @@ func (o PlaceOrder) appendTo(buffer []byte) []byte {
 func (o PlaceOrder) appendFields(buffer []byte) []byte {
 	buffer = append(codec.AppendUint(buffer, o.ID), byte(o.Market), byte(o.Side), byte(o.Type), byte(o.TimeInForce))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, o.Price), o.Quantity)
-	return codec.AppendUint(buffer, o.ExpiryHeight)
+	if buffer = codec.AppendUint(buffer, o.ExpiryHeight); o.Type.HasStop() {
+		return AppendStop(buffer, o.Type, o.Stop)
+	}
+	return buffer
 }
 
 func readPlaceOrder(reader *codec.Reader, deadline Deadline) PlaceOrder {
@@ -97,7 +103,10 @@ func readPlaceOrder(reader *codec.Reader, deadline Deadline) PlaceOrder {
 		ExpiryHeight: reader.ReadUint(),
 		Deadline:     deadline,
 	}
-	if order.Side > Sell || order.Type > MarketOrder || order.TimeInForce > PostOnly {
+	if order.Type.HasStop() {
+		order.Stop = ReadStop(reader, order.Type)
+	}
+	if order.Side > Sell || order.Type > OCOOrder || order.TimeInForce > PostOnly {
 		reader.Failf("order has side %s, type %s and time in force %s", order.Side, order.Type, order.TimeInForce)
 	}
 	return order

@@ -51,12 +51,13 @@ func (c *blockChanges) loadBlock(block *event.Block) {
 	trades := block.Trades
 	for index := range block.Orders {
 		order := &block.Orders[index]
-		// Every trade has the cause of its taker's order event.
-		for ; len(trades) > 0 && trades[0].Cause == order.Cause; trades = trades[1:] {
+		// The cause would not identify the taker: a triggered stop shares its own with the expiries at the start of the block.
+		for ; len(trades) > 0 && trades[0].Taker.OrderSequence == order.Sequence; trades = trades[1:] {
 			trade := &trades[0]
 			c.addChange(trade.Cause, trade.Market, trade.TakerSide.Opposite(), trade.Price, -int64(trade.Quantity))
 		}
 		switch {
+		case order.Type == protocol.StopOrder: // Nobody can take it.
 		case order.IsNew && order.Status == event.OrderOpen:
 			c.addChange(order.Cause, order.Market, order.Side, order.Price, int64(order.Remaining))
 		case !order.IsNew && order.Status == event.OrderCancelled:

@@ -118,6 +118,7 @@ func (e *undoEntry) isDetaching(isUndo bool) bool { return !isUndo || e.kind == 
 
 func (b *Book) updateLevels(entry *undoEntry, isUndo bool) {
 	switch {
+	case !entry.hasLevel():
 	case entry.isDetaching(isUndo):
 		b.unlinkFromLevel(entry.slot, &entry.Order)
 	case entry.kind == removal:

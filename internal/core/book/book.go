@@ -17,6 +17,7 @@ type Book struct {
 	slotByID  dense.Index[orderKey]
 	levels    *levelTable
 	accounts  accountIndex
+	stops     stopIndex
 	// expiries indexes each slot's ExpiryHeight, and expiryTimes its ExpiryTimeMs.
 	expiries, expiryTimes dense.Deadlines
 	tree                  merkle.Tree
@@ -33,6 +34,7 @@ type node struct {
 }
 
 type nodeLinks struct {
+	// level and inLevel are undefined for an order without a level.
 	level levelID
 	// inLevel links the orders at one price, and inAccount those of one account in one market.
 	inLevel   links
@@ -53,6 +55,7 @@ func New(marketCount int) *Book {
 	book := &Book{
 		levels:   newLevelTable(marketCount),
 		accounts: newAccountIndex(),
+		stops:    newStopIndex(),
 	}
 	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() }, orderKey.computeHash)
 	book.expiries = book.newExpiryIndex(func(order *Order) uint64 { return order.ExpiryHeight })
@@ -110,7 +113,9 @@ func (b *Book) Reduce(slot Slot, quantity uint64) {
 	node, entry := b.getNode(slot), b.undoLog.entries.Append()
 	entry.set(reduction, slot, node)
 	entry.reducedQuantity = quantity
-	b.levels.adjustQuantity(node.level, &node.Order, 0, quantity)
+	if node.hasLevel() {
+		b.levels.adjustQuantity(node.level, &node.Order, 0, quantity)
+	}
 	node.Remaining -= quantity
 	b.updatePriorityCache(slot, &node.Order, node.Remaining)
 	b.tree.MarkDirty(int(slot))
@@ -138,6 +143,9 @@ func (b *Book) fillSlot(slot Slot, order *Order) {
 	b.updatePriorityCache(slot, order, order.Remaining)
 	b.expiries.Add(int(slot), order.ExpiryHeight)
 	b.expiryTimes.Add(int(slot), order.ExpiryTimeMs)
+	if order.HasStop() {
+		b.stops.add(slot, order)
+	}
 	b.allocator.markOccupied(slot)
 	b.tree.MarkDirty(int(slot))
 }
@@ -146,6 +154,9 @@ func (b *Book) fillSlot(slot Slot, order *Order) {
 func (b *Book) clearSlot(slot Slot) {
 	order := b.Get(slot)
 	b.updatePriorityCache(slot, order, 0)
+	if order.HasStop() {
+		b.stops.remove(order)
+	}
 	b.allocator.markEmpty(slot)
 	b.tree.MarkDirty(int(slot))
 	*order = Order{}

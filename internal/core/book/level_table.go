@@ -43,7 +43,7 @@ type levelTable struct {
 	idByKey dense.Index[levelKey]
 	// ladders maps computeRank(price) to the level, for each market and side.
 	ladders [][2]deferredLadder
-	// bidValues sums price times remainder over the bids of each market.
+	// bidValues sums price times remainder over the bids of each market that have no stop.
 	bidValues [protocol.MarketsMax]wideSum
 	// emptiedIDs lists the levels whose wasEmptied is set. Such a level leaves its ladder at once, but keeps its id
 	// until FinishModifications, which can prefetch the index entries. A level that is filled again by then keeps its entry.
@@ -96,7 +96,7 @@ func (t *levelTable) allocate(key levelKey) levelID {
 // adjustQuantity changes the total quantity of the level of order.
 func (t *levelTable) adjustQuantity(id levelID, order *Order, added, subtracted uint64) {
 	t.get(id).quantity.adjust(1, added, subtracted)
-	if order.Side == protocol.Buy {
+	if order.Side == protocol.Buy && !order.HasStop() {
 		t.bidValues[order.Market].adjust(order.Price, added, subtracted)
 	}
 }

@@ -28,30 +28,52 @@ type Order struct {
 	ExpiryHeight uint64
 	// ExpiryTimeMs, unless 0, is the timestamp from which no block trades the order.
 	ExpiryTimeMs uint64
-	Account      AccountID
-	Market       protocol.MarketID
-	Side         protocol.Side
-	TimeInForce  protocol.TimeInForce
+	protocol.Stop
+	Account     AccountID
+	Market      protocol.MarketID
+	Side        protocol.Side
+	TimeInForce protocol.TimeInForce
+	Type        protocol.OrderType
 }
+
+// HasStop reports whether o waits for a trigger.
+func (o *Order) HasStop() bool { return o.Type.HasStop() }
+
+// GetHoldPrice returns the highest price that a bid can pay.
+func (o *Order) GetHoldPrice() uint64 { return max(o.Price, o.StopLimitPrice) }
+
+// hasLevel reports whether a taker can trade with o.
+func (o *Order) hasLevel() bool { return o.Type != protocol.StopOrder }
 
 func (o *Order) isEmpty() bool { return o.Sequence == 0 }
 
 // orderBytesMin is the size of the encoding of the zero Order.
 const orderBytesMin = 10
 
-// expiryTimeFlag is set in the encoded TimeInForce if ExpiryTimeMs follows. An order without one keeps the encoding,
-// and so the hash, that it had before the rules had deadlines.
-const expiryTimeFlag = 0x80
+// These flags of the encoded TimeInForce announce optional fields. An order without them keeps the encoding, and so the
+// hash, that it had before the rules had those fields.
+const (
+	expiryTimeFlag = 0x80
+	// stopFlag stands for Type and Stop.
+	stopFlag = 0x40
+)
 
 func (o *Order) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, o.ID), o.Sequence)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, o.Price), o.Quantity)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, o.Remaining), o.ExpiryHeight)
 	buffer = append(codec.AppendUint(buffer, uint64(o.Account)), byte(o.Market), byte(o.Side))
-	if o.ExpiryTimeMs == 0 {
-		return append(buffer, byte(o.TimeInForce))
+	flagsOffset := len(buffer)
+	buffer = append(buffer, byte(o.TimeInForce))
+	if o.ExpiryTimeMs != 0 {
+		buffer[flagsOffset] |= expiryTimeFlag
+		buffer = codec.AppendUint(buffer, o.ExpiryTimeMs)
 	}
-	return codec.AppendUint(append(buffer, byte(o.TimeInForce)|expiryTimeFlag), o.ExpiryTimeMs)
+	if o.TriggerPrice != 0 {
+		buffer[flagsOffset] |= stopFlag
+		buffer = protocol.AppendStop(append(buffer, byte(o.Type)), o.Type, o.Stop)
+	}
+	return buffer
 }
 
 // readOrder decodes the zero Order or one whose account, market and side exist.
@@ -70,6 +92,12 @@ func readOrder(reader *codec.Reader, accountCount, marketCount int) Order {
 		order.TimeInForce &^= expiryTimeFlag
 		if order.ExpiryTimeMs = reader.ReadUint(); order.ExpiryTimeMs == 0 {
 			reader.Failf("order %+v has the flag of an expiry time, and the time 0", order)
+		}
+	}
+	if order.TimeInForce&stopFlag != 0 {
+		order.TimeInForce, order.Type = order.TimeInForce&^stopFlag, protocol.OrderType(reader.ReadUint8())
+		if order.Stop = protocol.ReadStop(reader, order.Type); order.TriggerPrice == 0 || order.Type > protocol.OCOOrder {
+			reader.Failf("order %+v has the flag of a stop, and an invalid trigger price or type", order)
 		}
 	}
 	if order == (Order{}) && account == 0 {

@@ -65,7 +65,7 @@ func (b *Book) PrefetchRecords(p *Prediction) {
 func (b *Book) PrefetchNeighbours(p *Prediction) {
 	if removed := b.getNode(p.removedSlot); !removed.isEmpty() {
 		b.prefetchLinkedNodes(removed)
-		dense.Prefetch(b.levels.get(removed.level))
+		b.prefetchLevelOf(removed)
 		if removed.ExpiryHeight != 0 && p.insertedHash != 0 { // The inserted order usually takes this slot.
 			b.expiries.Prefetch(int(p.removedSlot))
 			b.expiryTimes.Prefetch(int(p.removedSlot))
@@ -100,13 +100,19 @@ func (b *Book) PrefetchRemovals(slots []Slot) {
 	for _, slot := range slots {
 		node := b.getNode(slot)
 		b.accounts.lists.PrefetchHeaders(int(node.Account), 1)
-		dense.Prefetch(b.levels.get(node.level))
+		b.prefetchLevelOf(node)
 	}
 	for _, slot := range slots {
 		b.prefetchLinkedNodes(b.getNode(slot))
 	}
 	for _, slot := range slots {
 		b.PrefetchAccountLists(b.Get(slot).Account)
+	}
+}
+
+func (b *Book) prefetchLevelOf(node *node) {
+	if node.hasLevel() {
+		dense.Prefetch(b.levels.get(node.level))
 	}
 }
 

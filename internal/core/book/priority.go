@@ -80,7 +80,7 @@ func (b *Book) AppendNextBetter(slots []Slot, slot Slot) []Slot {
 	return slots
 }
 
-// SumBidValues returns the sum of price times remainder over the bids of market, divided by tokenScale
+// SumBidValues returns the sum of price times remainder over the bids of market that have no stop, divided by tokenScale
 // and saturated at 2^64-1.
 func (b *Book) SumBidValues(market protocol.MarketID, tokenScale uint64) uint64 {
 	return b.levels.bidValues[market].divide(tokenScale)
@@ -124,8 +124,10 @@ func (b *Book) ReadDepth(buffer []Level, market protocol.MarketID, side protocol
 
 // appendToLevel makes the order in slot the newest at its price.
 func (b *Book) appendToLevel(slot Slot, order *Order) {
-	id := b.levels.findOrCreate(order)
-	b.linkToLevel(slot, order, id, links{older: b.levels.get(id).newest})
+	if order.hasLevel() {
+		id := b.levels.findOrCreate(order)
+		b.linkToLevel(slot, order, id, links{older: b.levels.get(id).newest})
+	}
 }
 
 func (b *Book) linkToLevel(slot Slot, order *Order, id levelID, neighbours links) {
@@ -137,6 +139,9 @@ func (b *Book) linkToLevel(slot Slot, order *Order, id levelID, neighbours links
 }
 
 func (b *Book) unlinkFromLevel(slot Slot, order *Order) {
+	if !order.hasLevel() {
+		return
+	}
 	node := b.getNode(slot)
 	level := b.levels.get(node.level)
 	b.setLevelNeighbours(level, node.inLevel, node.inLevel.newer, node.inLevel.older)

@@ -4,25 +4,40 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // priorityCacheSpareCount is the number of removals between two rebuilds of a priorityCache.
 const priorityCacheSpareCount = 512
 
 // priorityCache copies the best orders of one side into an array, which is much faster to scan than the linked nodes. It exists from
-// the first FindFillingOrder of a block to the next StartUndoLog. The zero value is empty, and no result depends on its length.
+// the first ListOffers of a block to the next StartUndoLog. The zero value is empty, and no result depends on its length.
 type priorityCache struct {
 	// entries is a prefix of ScanByPriority.
-	entries []priorityEntry
+	entries []Offer
 	// isComplete is set if entries holds the whole side.
 	isComplete bool
 	lengthMax  int
 }
 
-type priorityEntry struct {
-	remaining uint64
-	account   AccountID
-	slot      Slot
+// Offer is what a taker needs to know of a resting order.
+type Offer struct {
+	Price, Remaining uint64
+	Account          AccountID
+	slot             Slot
+}
+
+// ListOffers returns the first countMax orders of ScanByPriority. It needs exclusive access, like a modification, which
+// invalidates the result.
+func (b *Book) ListOffers(market protocol.MarketID, side protocol.Side, countMax int) []Offer {
+	cache := &b.priorityCaches[market][side]
+	if !cache.isComplete && len(cache.entries) < countMax {
+		b.hasPriorityCache = true
+		*cache = priorityCache{entries: cache.entries[:0], lengthMax: countMax + priorityCacheSpareCount}
+		b.fillPriorityCache(cache, b.levels.ladders[market][side].flush())
+	}
+	return cache.entries[:min(len(cache.entries), countMax)]
 }
 
 // FindFillingOrder scans at most visitedCountMax resting orders within the price of taker, and skips those of its account. It returns the
@@ -30,24 +45,17 @@ type priorityEntry struct {
 // It needs exclusive access, like a modification.
 func (b *Book) FindFillingOrder(taker *Order, visitedCountMax int) (slot Slot, unfilledQuantity uint64, visitedCount int) {
 	side := taker.Side.Opposite()
-	cache := &b.priorityCaches[taker.Market][side]
-	if !cache.isComplete && len(cache.entries) < visitedCountMax {
-		b.hasPriorityCache = true
-		*cache = priorityCache{entries: cache.entries[:0], lengthMax: visitedCountMax + priorityCacheSpareCount}
-		b.fillPriorityCache(cache, b.levels.ladders[taker.Market][side].flush())
-	}
-	visitedCount = sort.Search(min(len(cache.entries), visitedCountMax), func(index int) bool {
-		return computeRank(side, b.Get(cache.entries[index].slot).Price) > computeRank(side, taker.Price)
-	})
+	offers := b.ListOffers(taker.Market, side, visitedCountMax)
+	visitedCount = sort.Search(len(offers), func(index int) bool { return computeRank(side, offers[index].Price) > computeRank(side, taker.Price) })
 	unfilledQuantity, account := taker.Remaining, taker.Account
-	for index, entry := range cache.entries[:visitedCount] {
-		if entry.account == account {
+	for index, entry := range offers[:visitedCount] {
+		if entry.Account == account {
 			continue
 		}
-		if entry.remaining >= unfilledQuantity {
+		if entry.Remaining >= unfilledQuantity {
 			return entry.slot, unfilledQuantity, index + 1
 		}
-		unfilledQuantity -= entry.remaining
+		unfilledQuantity -= entry.Remaining
 	}
 	return NoSlot, unfilledQuantity, visitedCount
 }
@@ -58,7 +66,7 @@ func (b *Book) fillPriorityCache(cache *priorityCache, levels *ladder) {
 			if len(cache.entries) == cache.lengthMax {
 				return
 			}
-			cache.entries = append(cache.entries, priorityEntry{b.Get(slot).Remaining, b.Get(slot).Account, slot})
+			cache.entries = append(cache.entries, Offer{b.Get(slot).Price, b.Get(slot).Remaining, b.Get(slot).Account, slot})
 		}
 	}
 	cache.isComplete = true
@@ -67,7 +75,7 @@ func (b *Book) fillPriorityCache(cache *priorityCache, levels *ladder) {
 // updatePriorityCache records the new remainder of the order in slot, which is 0 for a removal.
 func (b *Book) updatePriorityCache(slot Slot, order *Order, remaining uint64) {
 	cache := &b.priorityCaches[order.Market][order.Side]
-	if cache.lengthMax == 0 {
+	if cache.lengthMax == 0 || !order.hasLevel() {
 		return
 	}
 	rank := computeRank(order.Side, order.Price)
@@ -79,9 +87,9 @@ func (b *Book) updatePriorityCache(slot Slot, order *Order, remaining uint64) {
 	case found && remaining == 0:
 		cache.entries = slices.Delete(cache.entries, index, index+1)
 	case found:
-		cache.entries[index].remaining = remaining
+		cache.entries[index].Remaining = remaining
 	case index < len(cache.entries) || cache.isComplete:
-		cache.entries = slices.Insert(cache.entries, index, priorityEntry{remaining, order.Account, slot})
+		cache.entries = slices.Insert(cache.entries, index, Offer{order.Price, remaining, order.Account, slot})
 		if len(cache.entries) > cache.lengthMax {
 			cache.entries, cache.isComplete = cache.entries[:cache.lengthMax], false
 		}

@@ -20,6 +20,7 @@ type Block struct {
 	Orders          []Order
 	Trades          []Trade
 	Ladders         []Ladder
+	Swaps           []Swap
 	TokenTransfers  []TokenTransfer
 	AccountFees     []AccountFee
 	OperatorChanges []OperatorChange
@@ -49,7 +50,7 @@ func (c Cause) IsBefore(other Cause) bool {
 	return c.TransactionIndex < other.TransactionIndex || (c.TransactionIndex == other.TransactionIndex && c.OperationIndex < other.OperationIndex)
 }
 
-// NoCause is the Cause of an expiry, a scheduled cancel or an eviction, which no single operation triggers.
+// NoCause is the Cause of an expiry, a scheduled cancel, a stop's trigger or an eviction, which no single operation causes.
 var NoCause = Cause{TransactionIndex: -1, OperationIndex: -1}
 
 // Deposit is a transfer into custody.
@@ -87,7 +88,7 @@ type Order struct {
 	Reason      protocol.Reason
 	// IsNew marks the first event of an order.
 	IsNew bool
-	// HasFillsCarriedOver marks the closure of an order with fills by an amendment, whose new order counts them too.
+	// HasFillsCarriedOver marks the closure of an order with fills by an amendment or a trigger, whose new order counts them too.
 	HasFillsCarriedOver bool
 	// IsAmendedInPlace marks an order that its owner reduced, possibly by 0. Any other reduction is a displacement.
 	IsAmendedInPlace bool
@@ -102,6 +103,23 @@ type Order struct {
 	ExpiryTimeMs uint64
 	// ReducedQuantity is what this event took, without a trade, from an order that stays open.
 	ReducedQuantity uint64
+	// A trigger closes its order with protocol.ReasonTriggered, and places a protocol.LimitOrder with the same ID and TriggerPrice.
+	protocol.Stop
+}
+
+// Swap is an accepted protocol.Swap. Its legs have order and trade events with its Cause.
+type Swap struct {
+	Cause Cause
+	Owner ledger.Address
+	SwapResult
+}
+
+// SwapResult is what a swap changed in its owner's balances.
+type SwapResult struct {
+	// Spent is of the first leg's input, and Received of the last leg's output, net of fees.
+	Spent, Received uint64
+	// Remainder is what the second leg left of the first one's output.
+	Remainder uint64
 }
 
 // Ladder is an accepted protocol.ReplaceLadder. The orders that it closed, reduced or placed have events with its Cause.

@@ -53,7 +53,7 @@ type executor struct {
 	makerPrefetches [protocol.MarketsMax][2]makerPrefetch
 	// fees sums this block's trading fees by asset, until the registry takes them.
 	fees [protocol.AssetsMax]uint64
-	// failedVisitCounts counts the resting orders that each account's failed FOK orders have reached.
+	// failedVisitCounts counts the resting orders that each account's failed FOK orders and swaps have reached.
 	failedVisitCounts map[book.AccountID]int
 	// identified is the latest transaction whose id was needed, and transactionID is that id.
 	identified    *ledger.IncludedTransaction
@@ -112,6 +112,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	x.matcher.triggerDueSwitches()
 	x.applyTransactions(block)
 	x.clearCause()
+	x.triggerStops()
 	x.matcher.endTrading()
 	x.updateStandingQuotes()
 
@@ -244,6 +245,8 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 		return x.replaceOrder(&operation)
 	case protocol.ReplaceLadder:
 		return x.replaceLadder(&operation)
+	case protocol.Swap:
+		return x.applySwap(&operation)
 	case protocol.Withdraw:
 		return x.withdrawCoins(&operation)
 	case protocol.TransferToken:

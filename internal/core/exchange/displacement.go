@@ -21,6 +21,8 @@ type displacement struct {
 	remainingAgedBids restingBidTotals
 	// skippedCount is the number of visited bids that are not in slots.
 	skippedCount int
+	// hasBuyStops is set once addBuyStops has run.
+	hasBuyStops bool
 }
 
 type bidReduction struct {
@@ -54,7 +56,7 @@ func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
 
 func (d *displacement) isSufficient() bool { return d.limit.sumValues(&d.held) <= d.heldValueMax }
 
-// addDisplaceableBids adds distant bids before near ones. Half of the limit is divided equally among the
+// addDisplaceableBids adds buy stops, then distant bids, then near ones. Half of the limit is divided equally among the
 // markets, and a market below that share may take from the others.
 func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 	share := d.heldValueMax / uint64(2*len(d.markets))
@@ -65,6 +67,9 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 	bandEdge := d.computeBandEdge(protocol.Sell, bid.Price)
 	placedAmount := d.marketAmounts[bid.Market] - min(d.marketAmounts[bid.Market], d.restrictions.earlierBids.amounts[bid.Market])
 
+	if isNear || isBelowShare {
+		d.addBuyStops()
+	}
 	d.addBidsBelow(bid.Market, min(bandEdge, nearPriceMin), 0)
 	for market := range protocol.MarketID(len(d.markets)) {
 		if market != bid.Market && (isNear || isBelowShare) {
@@ -79,6 +84,16 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 	// Within its share, a market's bids of this block count as one bid, so the first does not exclude the others.
 	if isNear && staysWithinShare && !d.fitsWithStandingBids(bid.Market, placedAmount+amount) {
 		d.addBidsBelow(d.findFullestMarket(), unaffordable, share)
+	}
+}
+
+// addBuyStops adds the newest buy stops while more are needed. Their coins are at no risk, like those of a distant bid.
+func (d *displacement) addBuyStops() {
+	d.hasBuyStops = true
+	for slot := range d.book.ScanBuyStops() {
+		if d.isSufficient() || !d.tryAddBid(slot, d.book.Get(slot).Remaining) {
+			return
+		}
 	}
 }
 
@@ -100,7 +115,11 @@ func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin
 			return
 		}
 		_, amount := d.computeOrderHold(order)
+		if order.HasStop() {
+			amount = 0 // marketAmounts excludes it.
+		}
 		switch quantity := d.computeDisplacedQuantity(order, valueMin); {
+		case order.HasStop() && d.hasBuyStops: // It is in slots.
 		case quantity > 0:
 			if !d.tryAddBid(slot, quantity) {
 				return

@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"container/heap"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -11,11 +12,12 @@ import (
 // bidsPerRead bids of one market are read from the book at once, so that their cache misses overlap.
 const bidsPerRead = 128
 
-// evictionQueue merges the bids of all markets in eviction order: the lowest fraction of the market's base price first, and the
-// newest on a tie. It is a heap of the markets that have a bid left.
+// evictionQueue merges the bids of all markets in eviction order: the buy stops from the newest, then the lowest fraction of
+// the market's base price, and the newest on a tie. It is a heap of the markets that have a bid left.
 type evictionQueue struct {
-	book    *book.Book
-	markets []*marketBids
+	book     *book.Book
+	buyStops []book.Slot
+	markets  []*marketBids
 }
 
 // marketBids is the remaining bids of one market. slots has the lowest of them, and is not empty.
@@ -26,7 +28,7 @@ type marketBids struct {
 }
 
 func (x *executor) newEvictionQueue() evictionQueue {
-	queue := evictionQueue{book: x.book}
+	queue := evictionQueue{book: x.book, buyStops: slices.Collect(x.book.ScanBuyStops())}
 	for market := range protocol.MarketID(len(x.markets)) {
 		if slot := x.book.FindWorst(market, protocol.Buy); slot != book.NoSlot {
 			heap.Push(&queue, &marketBids{basePrice: x.computeEvictionBase(market), slots: []book.Slot{slot}})
@@ -36,7 +38,18 @@ func (x *executor) newEvictionQueue() evictionQueue {
 }
 
 // takeNext removes the first bid of a queue that is not empty.
-func (q *evictionQueue) takeNext() book.Slot {
+func (q *evictionQueue) takeNext() (slot book.Slot) {
+	if len(q.buyStops) > 0 {
+		slot, q.buyStops = q.buyStops[0], q.buyStops[1:]
+		return slot
+	}
+	for slot = q.takeLowest(); q.book.Get(slot).HasStop(); { // buyStops had it.
+		slot = q.takeLowest()
+	}
+	return slot
+}
+
+func (q *evictionQueue) takeLowest() book.Slot {
 	bids := q.markets[0]
 	slot := bids.slots[0]
 	if bids.slots = bids.slots[1:]; len(bids.slots) == 0 {

@@ -1,6 +1,9 @@
 package exchange
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
 
 // No cancel can reach a halted ledger, and afterwards takers' orders may arrive before the cancels that were sent earlier.
 // So matching pauses until those have had time to arrive (journal/markets-under-stress.md).
@@ -29,4 +32,12 @@ func (s *State) CountPausedBlocks() uint64 {
 // IsMatchingStopped reports whether a frozen custody or the pause after a halt keeps orders from trading in the state's block.
 func (s *State) IsMatchingStopped() bool {
 	return s.IsCustodyFrozen() || (s.pauseLastHeight != 0 && s.checkpoint.Height <= s.pauseLastHeight)
+}
+
+// explainStoppedMatching returns the reason for an order that would trade while IsMatchingStopped.
+func (s *State) explainStoppedMatching() protocol.Reason {
+	if s.IsCustodyFrozen() {
+		return protocol.ReasonCustodyFrozen
+	}
+	return protocol.ReasonMatchingPaused
 }

@@ -56,7 +56,7 @@ func findQuote(request *protocol.ReplaceLadder, side protocol.Side, price uint64
 func (x *executor) tryKeepQuote(slot book.Slot, request *protocol.ReplaceLadder, outcomes []protocol.QuoteOutcome) bool {
 	order := x.book.Get(slot)
 	index, found := findQuote(request, order.Side, order.Price)
-	if !found || outcomes[index].Status != protocol.QuotePlaced || order.ExpiryHeight != 0 { // A time implies a height.
+	if !found || outcomes[index].Status != protocol.QuotePlaced || order.HasStop() || order.ExpiryHeight != 0 { // A time implies a height.
 		return false
 	}
 	switch quote := request.GetOrder(index); {

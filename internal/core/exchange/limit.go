@@ -134,7 +134,7 @@ func (x *executor) admitBid(bid *book.Order, coin protocol.AssetID, amount uint6
 	isWithinShare := x.limit.computeValue(getAccountHeld, coin, amount) <= x.limit.accountShare
 	heldValue := x.limit.computeValue(x.accounts.getTotalHeld, coin, amount)
 	isWithinLimit := heldValue <= x.heldValueMax
-	if !isWithinLimit && isWithinShare && x.rules.HasDisplacement {
+	if !isWithinLimit && isWithinShare && x.rules.HasDisplacement && !bid.HasStop() {
 		isWithinLimit = x.tryDisplaceBids(bid, amount)
 	}
 	switch {

@@ -36,7 +36,7 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedT
 	order := &x.taker
 	*order = book.Order{
 		ID: request.ID, Sequence: x.orderCount + 1, Account: x.sender.account,
-		Market: request.Market, Side: request.Side, TimeInForce: request.TimeInForce,
+		Market: request.Market, Side: request.Side, TimeInForce: request.TimeInForce, Type: request.Type, Stop: request.Stop,
 		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity,
 	}
 	order.ExpiryHeight, order.ExpiryTimeMs = x.resolveExpiry(request.Deadline, request.ExpiryHeight)
@@ -50,6 +50,9 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedT
 	if reason := x.checkPreconditions(order); reason != protocol.ReasonNone {
 		return reason
 	}
+	if order.HasStop() {
+		return x.placeStop(order)
+	}
 
 	eventCount := len(x.events.Orders)
 	cancelReason := x.matcher.matchOrder(order)
@@ -58,7 +61,7 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedT
 	}
 	x.orderCount++
 	accepted := x.emitOrder(order, cancelReason)
-	accepted.IsNew, accepted.Type, accepted.Price = true, request.Type, request.Price
+	accepted.IsNew, accepted.Price = true, request.Price
 	return protocol.ReasonNone
 }
 
@@ -89,6 +92,8 @@ func (x *executor) validateOrder(request *protocol.PlaceOrder, exemptions sizeEx
 		return protocol.ReasonNone
 	case isMarketOrder || !isValidAmount(request.Price) || request.Price%market.TickSize != 0:
 		return protocol.ReasonInvalidPrice
+	case request.Type.HasStop():
+		return x.validateStop(request, exemptions)
 	default:
 		return x.validateOrderValue(request.Market, request.Price, request.Quantity, exemptions)
 	}
@@ -143,13 +148,12 @@ func (x *executor) checkPreconditions(order *book.Order) protocol.Reason {
 		return protocol.ReasonDuplicateOrderID
 	case x.accounts.getBalance(order.Account, asset).Available < amount:
 		return protocol.ReasonInsufficientBalance
-	case order.TimeInForce == protocol.PostOnly && x.matcher.wouldTrade(order):
+	case order.Type == protocol.StopOrder:
+		return protocol.ReasonNone
+	case (order.TimeInForce == protocol.PostOnly || order.Type == protocol.OCOOrder) && x.matcher.wouldTrade(order):
 		return protocol.ReasonWouldTrade
 	case x.isMatchingStopped && x.findMaker(order) != book.NoSlot:
-		if x.IsCustodyFrozen() {
-			return protocol.ReasonCustodyFrozen
-		}
-		return protocol.ReasonMatchingPaused
+		return x.explainStoppedMatching()
 	case order.TimeInForce == protocol.FillOrKill && !x.canFillCompletely(order):
 		return protocol.ReasonNotFilled
 	default:
@@ -161,8 +165,7 @@ func (x *executor) wouldTrade(taker *book.Order) bool { return x.findMaker(taker
 
 // canFillCompletely reports whether matchOrder would complete taker within the bound for FOK orders.
 func (x *executor) canFillCompletely(taker *book.Order) bool {
-	visitedCountMax := max(FillOrKillOrdersMin, FillOrKillOrdersMax-x.failedVisitCounts[taker.Account])
-	availableCount := x.failedVisits.countAvailable()
+	visitedCountMax, availableCount := x.countAllowedVisits(taker.Account), x.failedVisits.countAvailable()
 	var isFilled bool
 	var visitedCount int
 	if x.rules.FillOrKillIgnoresSharedBudget && availableCount < visitedCountMax {
@@ -171,10 +174,19 @@ func (x *executor) canFillCompletely(taker *book.Order) bool {
 		isFilled, visitedCount = x.matcher.simulateMatching(taker, min(visitedCountMax, availableCount))
 	}
 	if !isFilled {
-		x.failedVisitCounts[taker.Account] += visitedCount
-		x.failedVisits.spend(min(visitedCount, availableCount))
+		x.chargeFailedVisits(taker.Account, visitedCount)
 	}
 	return isFilled
+}
+
+// countAllowedVisits returns the number of resting orders that a FOK order or a swap of account may reach.
+func (x *executor) countAllowedVisits(account book.AccountID) int {
+	return max(FillOrKillOrdersMin, FillOrKillOrdersMax-x.failedVisitCounts[account])
+}
+
+func (x *executor) chargeFailedVisits(account book.AccountID, visitedCount int) {
+	x.failedVisitCounts[account] += visitedCount
+	x.failedVisits.spend(min(visitedCount, x.failedVisits.countAvailable()))
 }
 
 // simulateCachedMatching has the result of simulateMatching. Its visits are cheap enough to need no shared budget, but it slows
@@ -224,7 +236,13 @@ func (x *executor) restRemainder(order *book.Order) protocol.Reason {
 		return protocol.ReasonNotFilled
 	case x.markets[order.Market].isUnfillable(order.Side, order.Price, order.Remaining):
 		return protocol.ReasonBelowMinimum
+	default:
+		return x.insertOrder(order)
 	}
+}
+
+// insertOrder holds the funds of order and adds it to the book, or returns why it is not admitted.
+func (x *executor) insertOrder(order *book.Order) protocol.Reason {
 	asset, amount := x.computeOrderHold(order)
 	if reason := x.matcher.admitOrder(order, asset, amount); reason != protocol.ReasonNone {
 		return reason
@@ -244,7 +262,7 @@ func (x *executor) admitOrder(order *book.Order, asset protocol.AssetID, amount 
 }
 
 func (s *State) computeOrderHold(order *book.Order) (protocol.AssetID, uint64) {
-	return s.markets[order.Market].computeHold(order.Side, order.Price, order.Remaining)
+	return s.markets[order.Market].computeHold(order.Side, order.GetHoldPrice(), order.Remaining)
 }
 
 // emitOrder records the state of order. cancelReason is ReasonNone unless its remainder is cancelled.
@@ -270,6 +288,7 @@ func (x *executor) describeOrderEvent(emitted *event.Order, order *book.Order, c
 	emitted.Market, emitted.Side, emitted.Price = order.Market, order.Side, order.Price
 	emitted.Quantity, emitted.Remaining = order.Quantity, order.Remaining
 	emitted.TimeInForce, emitted.ExpiryHeight, emitted.ExpiryTimeMs = order.TimeInForce, order.ExpiryHeight, order.ExpiryTimeMs
+	emitted.Type, emitted.Stop = order.Type, order.Stop
 }
 
 // getOwner returns the owner of account. For the sender's account it avoids a cache miss.

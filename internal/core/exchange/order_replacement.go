@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"cmp"
+
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -55,7 +57,8 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 // isReduction reports whether request, with its kept terms filled in, changes only the remainder of replaced, and does not raise it.
 func isReduction(request *protocol.ReplaceOrder, replaced *book.Order, inherited inheritedTerms) bool {
 	order := &request.Order
-	if !request.Keeps.Has(protocol.KeepFills) || order.Type != protocol.LimitOrder || order.Price != replaced.Price {
+	if !request.Keeps.Has(protocol.KeepFills) || order.Type != replaced.Type || order.Price != replaced.Price ||
+		(replaced.HasStop() && order.Stop != replaced.Stop) {
 		return false
 	}
 	return order.Quantity <= replaced.Remaining && order.TimeInForce == replaced.TimeInForce &&
@@ -78,13 +81,17 @@ func (x *executor) reduceOrder(slot book.Slot, quantity uint64) *event.Order {
 // computePartialRelease returns the funds that order no longer needs without quantity.
 func (x *executor) computePartialRelease(order *book.Order, quantity uint64) (asset protocol.AssetID, released uint64) {
 	asset, held := x.computeOrderHold(order)
-	_, stillHeld := x.markets[order.Market].computeHold(order.Side, order.Price, order.Remaining-quantity)
+	_, stillHeld := x.markets[order.Market].computeHold(order.Side, order.GetHoldPrice(), order.Remaining-quantity)
 	return asset, held - stillHeld
 }
 
-// inheritTerms fills in the price and the quantity that order keeps of replaced, which has the same market and side.
+// inheritTerms fills in the price, the quantity and the stop that order keeps of replaced, which has the same market and side.
 func (x *executor) inheritTerms(order *protocol.PlaceOrder, replaced *book.Order) sizeExemptions {
-	if order.Price == protocol.CurrentPrice && order.Type == protocol.LimitOrder && x.rules.ReplaceKeepsPrice {
+	if replaced.HasStop() && order.Type != protocol.MarketOrder { // Otherwise a change of its price would trade a stop at once.
+		order.Type = max(order.Type, replaced.Type)
+		order.TriggerPrice, order.StopLimitPrice = cmp.Or(order.TriggerPrice, replaced.TriggerPrice), cmp.Or(order.StopLimitPrice, replaced.StopLimitPrice)
+	}
+	if order.Price == protocol.CurrentPrice && order.Type != protocol.MarketOrder && x.rules.ReplaceKeepsPrice {
 		order.Price = replaced.Price
 	}
 	if order.Quantity == protocol.RemainingQuantity {

@@ -39,6 +39,24 @@ func (x *executor) prefetchQuotes(request *protocol.ReplaceLadder, outcomes []pr
 			predictions[len(predictions)-1].AddInsertion(x.sender.account, &quote)
 		}
 	}
+	x.prefetchPredictions(predictions)
+}
+
+// prefetchInsertions loads what placing up to book.PrefetchCountMax orders modifies.
+func (x *executor) prefetchInsertions(orders []book.Order) {
+	predictions := make([]book.Prediction, len(orders), book.PrefetchCountMax)
+	for index := range orders {
+		order := &orders[index]
+		predictions[index].AddInsertion(order.Account, &protocol.PlaceOrder{ID: order.ID, Market: order.Market, Side: order.Side, Price: order.Price})
+		x.accounts.balances.PrefetchHeaders(int(order.Account), 1)
+	}
+	x.prefetchPredictions(predictions)
+	for index := range orders {
+		x.accounts.balances.PrefetchValues(int(orders[index].Account))
+	}
+}
+
+func (x *executor) prefetchPredictions(predictions []book.Prediction) {
 	for index := range predictions {
 		x.book.PrefetchEntries(&predictions[index])
 	}

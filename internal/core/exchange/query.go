@@ -47,6 +47,8 @@ type Order struct {
 	Held         uint64
 	ExpiryHeight uint64
 	ExpiryTimeMs uint64
+	Type         protocol.OrderType
+	protocol.Stop
 }
 
 // Level summarizes the open orders at one price.
@@ -192,6 +194,6 @@ func (s *State) describeOrder(order *book.Order) Order {
 		Owner: s.accounts.getOwner(order.Account), ID: order.ID, Sequence: order.Sequence,
 		Market: order.Market, Side: order.Side, TimeInForce: order.TimeInForce,
 		Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining,
-		Held: held, ExpiryHeight: order.ExpiryHeight, ExpiryTimeMs: order.ExpiryTimeMs,
+		Held: held, ExpiryHeight: order.ExpiryHeight, ExpiryTimeMs: order.ExpiryTimeMs, Type: order.Type, Stop: order.Stop,
 	}
 }

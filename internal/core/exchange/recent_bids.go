@@ -7,7 +7,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// recentBid refers to a bid that is not aged. It is outdated while its slot holds no order with its sequence.
+// recentBid refers to a bid that is not aged and has no stop. It is outdated while its slot holds no order with its sequence.
 type recentBid struct {
 	price, sequence uint64
 	slot            book.Slot
@@ -46,7 +46,7 @@ func (x *executor) newRecentBid(slot book.Slot) recentBid {
 
 // indexRecentOrder must follow each insertion of order into the book, including a rollback's.
 func (x *executor) indexRecentOrder(order *book.Order) {
-	if bids := x.recentBids.heaps[order.Market]; bids != nil && order.Side == protocol.Buy {
+	if bids := x.recentBids.heaps[order.Market]; bids != nil && order.Side == protocol.Buy && !order.HasStop() {
 		heap.Push(bids, x.newRecentBid(x.book.Find(order.Account, order.ID)))
 	}
 }
@@ -62,7 +62,7 @@ func (x *executor) loadRecentBids(market protocol.MarketID) *recentBidHeap {
 	if x.recentBids.heaps[market] == nil {
 		sorted := new(recentBidHeap)
 		for slot := x.book.FindWorst(market, protocol.Buy); slot != book.NoSlot; slot = x.book.FindNextBetter(slot) {
-			if !x.agedBids.containsOrder(x.book.Get(slot)) {
+			if bid := x.book.Get(slot); !x.agedBids.containsOrder(bid) && !bid.HasStop() {
 				sorted.bids = append(sorted.bids, x.newRecentBid(slot))
 			}
 		}

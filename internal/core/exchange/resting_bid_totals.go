@@ -8,7 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// restingBidTotals tracks what remains of the bids that rested at the start of one block. The zero value has no bid.
+// restingBidTotals tracks what remains of the bids without a stop that rested at the start of one block. The zero value has no bid.
 type restingBidTotals struct {
 	lastSequence uint64
 	// amounts has their coins by market. Each order can contribute one base unit of rounding error.
@@ -24,7 +24,7 @@ func (s *State) captureRestingBidTotals() restingBidTotals {
 }
 
 func (c *restingBidTotals) containsOrder(order *book.Order) bool {
-	return order.Side == protocol.Buy && order.Sequence <= c.lastSequence
+	return order.Side == protocol.Buy && order.Sequence <= c.lastSequence && !order.HasStop()
 }
 
 // recordRelease subtracts amount, which order no longer holds, if order is one of the bids.

@@ -51,6 +51,7 @@ type summary struct {
 	theft          *event.Theft
 	restrictions   restrictions
 	outcomes       outcomeChain
+	stopWatches    stopWatches
 	expectedTotals ledgerTotals
 }
 
@@ -84,6 +85,9 @@ func (s *summary) appendExtension(buffer []byte) []byte {
 	if s.getRules().PausesAfterHalt {
 		buffer = codec.AppendUint(buffer, s.pauseLastHeight)
 	}
+	if s.getRules().HasStops {
+		buffer = s.stopWatches.appendTo(buffer)
+	}
 	return buffer
 }
 
@@ -97,6 +101,9 @@ func (s *summary) readExtension(reader *codec.Reader) {
 	}
 	if s.getRules().PausesAfterHalt {
 		s.pauseLastHeight = reader.ReadUint()
+	}
+	if s.getRules().HasStops {
+		s.stopWatches = readStopWatches(reader, s.countWindowBlocks())
 	}
 }
 

@@ -66,7 +66,7 @@ func (x *executor) trimOrders() {
 // its own price costs nothing.
 func (m *market) computeOrderSize(order *book.Order, referencePrice uint64) uint64 {
 	if order.Side == protocol.Buy {
-		return m.computeValueCeil(order.Price, order.Remaining)
+		return m.computeValueCeil(order.GetHoldPrice(), order.Remaining)
 	}
 	return m.computeValueFloor(min(order.Price, referencePrice), order.Remaining)
 }

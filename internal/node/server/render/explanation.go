@@ -72,6 +72,9 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonStateFull:        "The exchange is nearly full, and the amount is too small for a new order or account.",
 	protocol.ReasonBookFull:         "The order book was full, and this was one of its smallest orders. The funds are back in the balance.",
 	protocol.ReasonClockAhead:       "The sender's clock is more than five minutes ahead of the ledger's.",
+	protocol.ReasonTriggered:        "The price reached the trigger, and a limit order with the same id took over.",
+	protocol.ReasonInvalidRoute:     "A swap needs one or two different markets, each of which trades the asset that reaches it.",
+	protocol.ReasonMinimumNotMet:    "The swap would have received less than its minimum, so nothing was traded.",
 	protocol.ReasonScheduledCancel:  "The account's dead-man switch was not renewed in time.",
 }
 
