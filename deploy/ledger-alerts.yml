@@ -70,3 +70,34 @@ groups:
         annotations:
           summary: This machine's clock has jumped, or differs from the ledger's time.
           action: Correct the clock now. A single replica dates its blocks by it after 5 minutes.
+
+      - alert: KalderaLedgerDiskFilling
+        expr: >-
+          kaldera_replica_disk_free_bytes < 0.15 * kaldera_replica_disk_size_bytes
+          or predict_linear(kaldera_replica_disk_free_bytes[1h], 86400) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica's disk is over 85% full, or will be full within a day.
+          action: Free space, enlarge the disk or move the replica.
+
+      - alert: KalderaLedgerDiskLow
+        expr: kaldera_replica_disk_low == 1 or kaldera_replica_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The replica's disk is below its reserve. Once it is full, the replica stores no block.
+          action: Free space or enlarge the disk. The replica continues without a restart.
+
+      - alert: KalderaLedgerRestricted
+        expr: kaldera_replica_restricted == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger refuses orders and deposits for lack of disk space.
+          action: Free space on the leader and on a majority of the replicas.
+
+      - alert: KalderaLedgerAccountsNearLimit
+        expr: kaldera_replica_accounts_ratio > 0.75
+        labels: {severity: warning}
+        annotations:
+          summary: The ledger has three quarters of its maximum of accounts. At the maximum, it refuses new addresses.
+          action: Restart each replica with a higher --accounts-max. A million accounts take 400 MiB of memory.

@@ -105,6 +105,7 @@ const (
 	SubmitExpired           SubmitCode = "expired"
 	SubmitInsufficientFunds SubmitCode = "insufficient_funds"
 	SubmitMempoolFull       SubmitCode = "mempool_full"
+	SubmitLedgerFull        SubmitCode = "ledger_full"
 )
 
 // SubmitResult is the outcome of submitting one transaction.

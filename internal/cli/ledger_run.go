@@ -9,9 +9,12 @@ import (
 	"net/http"
 	"net/netip"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/mirror"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
@@ -19,6 +22,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/tcpsocket"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // ledgerService is a producer or a mirror.
@@ -104,11 +108,14 @@ func newLedgerRunCommand() *cobra.Command {
 			if err := bindReplicaAddress(command, &settings.Membership, replicaListenAddress); err != nil {
 				return err
 			}
-			producer, err := service.Open(command.Context(), server.directory, settings)
-			if err != nil {
-				return err
-			}
-			return server.runService(command, producer, settings.Logger)
+			settings.FileSystem, settings.InspectData = diskspace.NewFileSystem(vfs.Default, settings.Logger), protocol.InspectOperation
+			return settings.FileSystem.RunUntilStopped(command.Context(), func() error {
+				producer, err := service.Open(command.Context(), server.directory, settings)
+				if err != nil {
+					return err
+				}
+				return server.runService(command, producer, settings.Logger)
+			})
 		},
 	}
 	server.addTo(command, &settings.Limits, ledgerhttp.DefaultAddress)
@@ -118,6 +125,9 @@ func newLedgerRunCommand() *cobra.Command {
 	addBlockIntervalFlag(command, &settings.BlockInterval)
 	flags.IntVar(&settings.BlockBytesMax, "block-bytes-max", 0,
 		"cap on a block in `bytes`; a larger block needs faster links and nodes (default: that of the profile)")
+	flags.Uint64Var(&settings.DiskReserveBytes, "disk-reserve", 0,
+		"free `bytes` below which only custody, signers, cancels and withdrawals are admitted (default: 2 GiB, at most a quarter of the disk)")
+	flags.IntVar(&settings.AccountsMax, "accounts-max", ledgersim.DefaultAccountsMax, "`count` of accounts from which no new address is admitted")
 	flags.BoolVar(&settings.IsManual, "manual", false, "produce blocks only on step and fork; implies --admin")
 	flags.DurationVar(&settings.StepGapMax, "step-gap-max", 0,
 		"with --manual, the most by which a block's timestamp follows its parent's (default: no limit)")

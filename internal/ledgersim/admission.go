@@ -38,7 +38,10 @@ func (l *Ledger) screenCandidate(offered *entry) *refusal {
 		offered.senderIndex = pending.senderIndex
 		return nil
 	}
-	return l.screenEntry(offered)
+	if refused := l.screenEntry(offered); refused != nil {
+		return refused
+	}
+	return l.checkStorageLimits(offered)
 }
 
 // AdmitCandidates adds verified candidates to the mempool in order and returns one result for each.

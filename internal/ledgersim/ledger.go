@@ -28,6 +28,10 @@ type Options struct {
 	MempoolBytesMax int
 	// FreeKeysMax is the number of authority keys in the state, beyond one for each account, from which each block adds few.
 	FreeKeysMax int
+	// AccountsMax is the result of CountAccounts from which only priority accounts enlarge the state. The default is DefaultAccountsMax.
+	AccountsMax int
+	// InspectData is optional. Without it, no data operation is an exit.
+	InspectData InspectData
 	// FindFinalHash, if set, returns the hash of a final block that the caller has stored. The
 	// Ledger then discards old blocks, so its memory does not grow with the chain.
 	FindFinalHash func(height uint64) (hash ledger.Hash, found bool)
@@ -55,6 +59,8 @@ type Ledger struct {
 	hasPriorityAccount bool
 	split              split
 	branchMin          uint64
+	isRestricted       bool
+	signerAccounts     signerAccounts
 	// headerVersion is that of the next block. It never decreases, so a fork that replaces the first version 2 block keeps the switch.
 	headerVersion uint8
 	slotRound     slotRound
@@ -86,6 +92,7 @@ func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, option
 	options.MempoolBytesMax = cmp.Or(options.MempoolBytesMax, mempoolBlockCount*max(options.BlockBytesMax, ledger.DefaultBlockBytesMax))
 	options.IntervalMs = cmp.Or(options.IntervalMs, options.Profile.IntervalMs())
 	options.FreeKeysMax = cmp.Or(options.FreeKeysMax, defaultFreeKeysMax)
+	options.AccountsMax = cmp.Or(options.AccountsMax, DefaultAccountsMax)
 	created := &Ledger{
 		options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}, headerVersion: final.Version(),
 	}

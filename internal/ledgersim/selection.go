@@ -60,7 +60,7 @@ type selection struct {
 func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 	s := selection{
 		schedule: l.buildSchedule(timestampMs), state: l.state, round: &l.slotRound, operationBytesMin: l.options.Profile.OperationBytesMin(),
-		remaining: newShare(l.options.BlockBytesMax-binary.MaxVarintLen32, ledger.TransfersPerBlockMax),
+		remaining: newShare(l.getBlockBytesMax()-binary.MaxVarintLen32, ledger.TransfersPerBlockMax),
 	}
 	s.selectInOrder(s.priority, unlimitedShare, capacity{})
 	isUncongested := s.remaining.canHold(s.ordinarySize)
@@ -73,7 +73,7 @@ func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 	} else {
 		reserveAccounts, owners := l.listReserveAccounts()
 		s.selectSubstitutions(owners)
-		s.selectReserves(reserveAccounts, l.options.BlockBytesMax/blockFractionDivisor)
+		s.selectReserves(reserveAccounts, l.getBlockBytesMax()/blockFractionDivisor)
 		if !l.hasPriorityAccount {
 			s.selectEarliestTransfers()
 		}
@@ -81,7 +81,7 @@ func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 		if (l.Head().Height+1)%arrivalOrderInterval == 0 {
 			laneUseMax = smallShareBytes
 		}
-		s.selectByBalanceAndAge(l.options.BlockBytesMax/ledger.TransfersPerBlockMax, laneUseMax)
+		s.selectByBalanceAndAge(l.getBlockBytesMax()/ledger.TransfersPerBlockMax, laneUseMax)
 	}
 	var entries []*entry
 	for _, index := range slices.Concat(s.priority, s.ordinary) {

@@ -11,10 +11,13 @@ instead, and caused OPS-33. Its lower threshold of 250,000 for accounts without 
 
 **Tests.** `TestFullLedgerAddsFewKeysInEachBlockAndRefusesNoAuthority`.
 
-**Still open.** The state has no total bound. Each block can also create 500 accounts: `peers7_unbounded_accounts.py` created 1,000,000 in 2,000 blocks,
-which is 100 minutes, and the replica's peak memory rose from 184 to 726 MiB. A cap would let a stranger lock new traders out for good. So would a
-price that rises with the count, because coins can be passed on and used again. An empty account cannot be deleted, since its sequence numbers prevent
-replays. A bound needs a fee or a locked reserve, which is a feature.
+**The total bound.** Each block could also create 500 accounts: 1,000,000 in 2,000 blocks raised a replica's peak memory from 184 to 726 MiB. `--accounts-max` now refuses
+what enlarges the state, including a withdrawal that names a new address, because custody's payout cannot be refused. It is mempool policy, so every stored chain replays.
+Its test is `TestOnlyCustodyEnlargesAFullStateWhichStillReplays`. At the maximum, a custody account without priority waits for the operator too.
+
+**Still open.** A stranger can use up the maximum, and lock new traders out until the operator raises it; `peers7_unbounded_accounts.py` now shows that. Before, the same traffic ended every replica, and with it
+withdrawals. A price that rises with the count does not help, because coins can be passed on and used again. An empty account cannot be deleted, since its sequence numbers prevent
+replays. A remedy needs a fee or a locked reserve.
 
 **Failed attempt.** A prototype kept the accounts and their index in mapped files, which the kernel can evict. At 3,300,000 accounts, anonymous memory was 436 MiB instead of 2,389,
 beside 660 MiB of file pages. It still grew by 94 bytes for each account, presumably because a snapshot is encoded and stored as one buffer. So that is no bound.

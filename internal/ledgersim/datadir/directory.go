@@ -77,6 +77,8 @@ type Directory struct {
 	Path  string
 	lock  *flock.Flock
 	Chain *store.Chain
+	// FileSystem holds the databases. It may be replaced before OpenChain.
+	FileSystem vfs.FS
 }
 
 // IsInitialized reports whether directory holds a ledger or a mirror.
@@ -102,7 +104,7 @@ func Lock(path string) (*Directory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create the ledger directory: %w", err)
 	}
-	directory := &Directory{Path: path, lock: flock.New(filepath.Join(path, lockFileName))}
+	directory := &Directory{Path: path, FileSystem: vfs.Default, lock: flock.New(filepath.Join(path, lockFileName))}
 	isLocked, err := directory.lock.TryLock()
 	if err != nil {
 		return nil, fmt.Errorf("lock ledger directory %s: %w", path, err)
@@ -115,7 +117,7 @@ func Lock(path string) (*Directory, error) {
 
 // OpenChain passes onCorruption to store.OpenChain.
 func (d *Directory) OpenChain(onCorruption func(error)) (err error) {
-	d.Chain, err = store.OpenChain(vfs.Default, d.JoinPath(ChainDirectoryName), onCorruption)
+	d.Chain, err = store.OpenChain(d.FileSystem, d.JoinPath(ChainDirectoryName), onCorruption)
 	return err
 }
 

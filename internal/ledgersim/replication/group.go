@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
@@ -27,8 +29,11 @@ const (
 
 // Config holds the parts of a Group.
 type Config struct {
-	// Directory holds the Raft log.
-	Directory    string
+	// Directory holds the Raft log, on FileSystem or by default the operating system's.
+	Directory  string
+	FileSystem vfs.FS
+	// Disk measures the space that this replica reports to the others. It is optional.
+	Disk         *diskspace.Monitor
 	Peers        *Peers
 	StateMachine consensus.StateMachine
 	Watermarks   consensus.WatermarkStore
@@ -88,7 +93,8 @@ type Group struct {
 
 // Open loads the Raft log and binds the replica's address. Start begins to replicate.
 func Open(config Config) (*Group, error) {
-	log, err := store.OpenRaftLog(vfs.Default, config.Directory)
+	config.Disk = cmp.Or(config.Disk, new(diskspace.Monitor))
+	log, err := store.OpenRaftLog(cmp.Or(config.FileSystem, vfs.Default), config.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -228,6 +234,17 @@ func (g *Group) IsVoting() bool { return g.isVoting.Load() }
 
 // IsConnected reports whether the other replica at index answers. It must follow Start.
 func (g *Group) IsConnected(index int) bool { return g.links[index].isConnected.Load() }
+
+// HasMajorityWithSpace reports whether a majority remains without the other replicas that last reported a low disk.
+func (g *Group) HasMajorityWithSpace() bool {
+	count := g.Peers.CountReplicas()
+	for _, index := range g.Peers.ListOtherIndexes() {
+		if g.links[index].isDiskLow.Load() {
+			count--
+		}
+	}
+	return count > g.Peers.CountReplicas()/2
+}
 
 // Close stops replication and releases the log. It must be called once.
 func (g *Group) Close() error {

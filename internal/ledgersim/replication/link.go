@@ -46,6 +46,8 @@ type link struct {
 	appends     chan *raftpb.Message
 	controls    chan *raftpb.Message
 	isConnected atomic.Bool
+	// isDiskLow is that of the replica's last timedStatus.
+	isDiskLow atomic.Bool
 	// allLinks is Group.links.
 	allLinks []*link
 	// roundTripMin is the shortest time.Duration of a ping on the current connection.

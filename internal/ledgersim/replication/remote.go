@@ -38,6 +38,7 @@ type timedStatus struct {
 	TimeMs int64 `json:"time_ms"`
 	// HasAppliedEntry is always set. Without it, a replica of release 5461ec3 assumes that this one stores no incarnations.
 	HasAppliedEntry bool `json:"has_applied_entry"`
+	IsDiskLow       bool `json:"is_disk_low,omitempty"`
 }
 
 func (r remoteReplicas) fetchJSON(ctx context.Context, index int, path string, result any) error {
@@ -59,6 +60,7 @@ func (r remoteReplicas) QueryStatuses(ctx context.Context, incarnation uint64) (
 			err = errors.Join(err, queryErr)
 			if queryErr == nil {
 				statuses = append(statuses, status.Status)
+				r.links[index].isDiskLow.Store(status.IsDiskLow)
 				r.clock.recordPeerTime(index, status.TimeMs, time.Since(r.startTime))
 			}
 		})
@@ -91,7 +93,7 @@ func (g *Group) serveStatus(writer http.ResponseWriter, request *http.Request) {
 		httpserve.WriteError(writer, http.StatusInternalServerError, err.Error())
 		return
 	}
-	httpserve.WriteJSON(writer, http.StatusOK, timedStatus{g.storage.GetStatus(), time.Now().UnixMilli(), true})
+	httpserve.WriteJSON(writer, http.StatusOK, timedStatus{g.storage.GetStatus(), time.Now().UnixMilli(), true, g.Disk.GetUsage().IsLow})
 }
 
 func (g *Group) serveBarrier(writer http.ResponseWriter, _ *http.Request) {

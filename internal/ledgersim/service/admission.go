@@ -135,6 +135,7 @@ func (a *admission) admitCandidates(ctx context.Context, candidates []ledgersim.
 		ledgersim.TrustCandidates(candidates)
 	}
 	screenCandidates := func(current *ledgersim.Ledger) struct{} {
+		current.SetRestricted(a.replica.isRestricted())
 		current.ScreenCandidates(candidates)
 		return struct{}{}
 	}

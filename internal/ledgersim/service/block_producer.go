@@ -96,7 +96,9 @@ func (b *blockProducer) extendChain(
 		if gapMax, head := b.replica.config.StepGapMax, b.replica.feed.GetTip().GetHead(); gapMax > 0 && head.Height > 0 {
 			timestampMs = min(timestampMs, head.TimestampMs+uint64(gapMax.Milliseconds()))
 		}
+		current.SetRestricted(b.replica.isRestricted())
 		extension, err = produce(current, timestampMs)
+		b.replica.accountCount.Store(int64(current.CountAccounts()))
 		return store.Update{Extension: extension}, err
 	})
 	if err != nil {

@@ -6,6 +6,10 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -57,6 +61,13 @@ type Config struct {
 	WatermarkDirectory string
 	// Witness is the account whose seats report on a proposal; default the priority account with an explicit authority that has sent last.
 	Witness ledger.Address
+	// FileSystem holds the databases; by default it wraps the operating system's.
+	FileSystem *diskspace.FileSystem
+	// DiskReserveBytes is diskspace.Monitor.ReserveBytes.
+	DiskReserveBytes uint64
+	// AccountsMax and InspectData are as in ledgersim.Options.
+	AccountsMax int
+	InspectData ledgersim.InspectData
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -66,7 +77,11 @@ func (c *Config) applyDefaults() error {
 	c.ForkMode = cmp.Or(c.ForkMode, ledgerapi.ForkReorder)
 	c.FaucetAmount = cmp.Or(c.FaucetAmount, DefaultFaucetAmount)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.FileSystem = cmp.Or(c.FileSystem, diskspace.NewFileSystem(vfs.Default, c.Logger))
+	c.AccountsMax = cmp.Or(c.AccountsMax, ledgersim.DefaultAccountsMax)
 	switch {
+	case c.AccountsMax < 0:
+		return fmt.Errorf("the maximum of accounts is %d, expected a positive number", c.AccountsMax)
 	case !(c.ForkProbability >= 0 && c.ForkProbability <= 1):
 		return fmt.Errorf("fork probability is %g, expected 0 to 1", c.ForkProbability)
 	case c.StepGapMax < 0 || (c.StepGapMax > 0 && !c.IsManual):

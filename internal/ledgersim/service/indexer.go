@@ -32,8 +32,9 @@ const (
 // indexer keeps a store.Index up to date as one more subscriber of the feed, so that indexing never
 // delays a block. It rebuilds an index that fails.
 type indexer struct {
-	feed      *feed.Feed
-	directory string
+	feed       *feed.Feed
+	fileSystem vfs.FS
+	directory  string
 	// index is nil while none is open. feed.CommitMutex guards the field.
 	index *store.Index
 	// indexedHeight is the height of the last indexed block. It falls during a fork or a rebuild.
@@ -43,9 +44,9 @@ type indexer struct {
 	stopped            chan struct{}
 }
 
-func startIndexer(directory string, blocks *feed.Feed, logger *slog.Logger) *indexer {
+func startIndexer(fileSystem vfs.FS, directory string, blocks *feed.Feed, logger *slog.Logger) *indexer {
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &indexer{feed: blocks, directory: directory, cancel: cancel, stopped: make(chan struct{})}
+	started := &indexer{feed: blocks, fileSystem: fileSystem, directory: directory, cancel: cancel, stopped: make(chan struct{})}
 	started.indexedHeight.Store(0)
 	go started.maintainIndex(ctx, logger)
 	return started
@@ -76,7 +77,7 @@ func (i *indexer) maintainIndex(ctx context.Context, logger *slog.Logger) {
 func (i *indexer) runIndex(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	index, err := store.OpenIndex(vfs.Default, i.directory, i.feed.Chain, i.feed.ChainID, cancel)
+	index, err := store.OpenIndex(i.fileSystem, i.directory, i.feed.Chain, i.feed.ChainID, cancel)
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,16 @@ func (r *replica) newMetricsHandler() http.Handler {
 	})
 	addGauge("clock_offset_seconds", "This machine's time less the time that it would give a block.", nil,
 		func() float64 { return time.Since(r.limitTime(r.group.GetAgreedTime())).Seconds() })
+	addGauge("disk_free_bytes", "The space that the file system of the directory has left.", nil, func() float64 { return float64(r.disk.GetUsage().FreeBytes) })
+	addGauge("disk_size_bytes", "The size of that file system.", nil, func() float64 { return float64(r.disk.GetUsage().TotalBytes) })
+	addGauge("disk_low", "1 while the free space is below --disk-reserve.", nil, func() float64 { return convertToGauge(r.disk.GetUsage().IsLow) })
+	addGauge("disk_full", "1 while a write waits for space.", nil, func() float64 { return convertToGauge(r.config.FileSystem.IsFull()) })
+	addGauge("restricted", "1 while this replica leads and admits only custody, signers, cancels and withdrawals.", nil, func() float64 {
+		leadership, _ := r.group.GetLeadership()
+		return convertToGauge(leadership != nil && leadership.IsLocal && r.isRestricted())
+	})
+	addGauge("accounts_ratio", "The ledger's accounts as a part of --accounts-max.", nil,
+		func() float64 { return float64(r.accountCount.Load()) / float64(r.config.AccountsMax) })
 	for _, index := range r.peers.ListOtherIndexes() {
 		addGauge("peer_connected", "1 while the other replica at address answers this one.",
 			prometheus.Labels{"address": r.peers.Addresses[index]}, func() float64 { return convertToGauge(r.group.IsConnected(index)) })

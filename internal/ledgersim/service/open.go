@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
@@ -49,8 +50,10 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	if err != nil {
 		return nil, err
 	}
+	data.FileSystem = config.FileSystem
 	opened := &replica{
 		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: data,
+		disk: &diskspace.Monitor{FileSystem: config.FileSystem, Directory: directory, ReserveBytes: config.DiskReserveBytes},
 	}
 	opened.egress, opened.signers = egress.NewReplicaScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
 	opened.state.reportPanic = opened.reportPanic
@@ -59,7 +62,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		return opened.group.GetAgreedTime().Add(-time.Duration(opened.clockCheck.leadNs.Load()))
 	})
 	opened.encoder = blockserver.NewEncoder(opened.signers.encodeShards, func() ledger.Profile { return opened.genesis.Profile }, opened.timings, config.Logger)
-	err = opened.openOrReplace(datadir.ManifestFileName, checkManifest)
+	err = cmp.Or(opened.checkDisk(), opened.openOrReplace(datadir.ManifestFileName, checkManifest))
 	if err == nil {
 		err = opened.openOrReplace(datadir.ChainDirectoryName, func() error { return opened.openChain(ctx) })
 	}
@@ -139,7 +142,7 @@ func (r *replica) openGroup() error {
 	r.group, err = replication.Open(replication.Config{
 		Directory: r.directory.JoinPath(datadir.RaftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
 		Watermarks: watermark, IsFirstStart: isFirstStart, ObjectionWindow: objectionWindow, HeadAgeMax: headAgeMax,
-		IsFast: r.genesis.Profile == ledger.ProfileFast,
+		IsFast: r.genesis.Profile == ledger.ProfileFast, FileSystem: r.config.FileSystem, Disk: r.disk,
 		Egress: r.egress, SaturationBytesPerSecond: saturationShare * r.config.computePacingRateMin(), Logger: r.config.Logger,
 	})
 	return err
@@ -168,7 +171,7 @@ func (r *replica) recoverLedger() error {
 	}
 	options := ledgersim.Options{
 		Seed: r.config.Seed, Profile: r.genesis.Profile, IntervalMs: uint64(r.config.BlockInterval.Milliseconds()),
-		BlockBytesMax: r.config.BlockBytesMax, FindFinalHash: r.findFinalHash,
+		BlockBytesMax: r.config.BlockBytesMax, FindFinalHash: r.findFinalHash, AccountsMax: r.config.AccountsMax, InspectData: r.config.InspectData,
 	}
 	r.state.ledger, err = ledgersim.DecodeSnapshot(snapshot, r.producerKey, options)
 	if err != nil {
@@ -184,6 +187,7 @@ func (r *replica) recoverLedger() error {
 		}
 		r.snapshots.countBlock(encoded)
 	}
+	r.accountCount.Store(int64(r.state.ledger.CountAccounts()))
 	holds, err := chain.LoadHolds()
 	r.state.ledger.RestoreHolds(holds)
 	return err

@@ -42,7 +42,7 @@ func (p *Producer) Close() (err error) {
 func startProducer(opened *replica) *Producer {
 	p := &Producer{
 		blockProducer: &blockProducer{opened}, replica: opened, requests: httpapi.NewRequestTracker(),
-		indexer: startIndexer(opened.directory.JoinPath(datadir.IndexDirectoryName), opened.feed, opened.config.Logger),
+		indexer: startIndexer(opened.config.FileSystem, opened.directory.JoinPath(datadir.IndexDirectoryName), opened.feed, opened.config.Logger),
 	}
 	opened.genesisState.loaded = make(chan struct{})
 	forClients, forReplicas := p.newHandlers()
@@ -50,5 +50,6 @@ func startProducer(opened *replica) *Producer {
 	opened.group.Start(forReplicas)
 	p.tasks.Go(opened.loadGenesisState)
 	p.tasks.Go(opened.runLeaderDuties)
+	p.tasks.Go(opened.runDiskChecks)
 	return p
 }

@@ -3,10 +3,12 @@ package service
 import (
 	"context"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
@@ -17,12 +19,15 @@ import (
 
 // replica is one Raft member's copy of the ledger, on disk and in memory. It makes no blocks and serves no client.
 type replica struct {
-	config       Config
-	startTime    time.Time
-	genesis      ledgerapi.Details
-	producerKey  *ledger.PrivateKey
-	faucetKey    *ledger.PrivateKey
-	directory    *datadir.Directory
+	config      Config
+	startTime   time.Time
+	genesis     ledgerapi.Details
+	producerKey *ledger.PrivateKey
+	faucetKey   *ledger.PrivateKey
+	directory   *datadir.Directory
+	disk        *diskspace.Monitor
+	// accountCount is ledgersim.Ledger.CountAccounts at the last update.
+	accountCount atomic.Int64
 	feed         *feed.Feed
 	peers        *replication.Peers
 	group        *replication.Group

@@ -48,6 +48,7 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 			return err
 		}
 		m.snapshots.saveIfDue(m.state.ledger)
+		m.accountCount.Store(int64(m.state.ledger.CountAccounts()))
 		return nil
 	})
 }

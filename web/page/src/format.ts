@@ -23,6 +23,7 @@ const FAILURE_EXPLANATIONS = new Map([
   ["wrong_authority_version", "The keys of this ledger account have changed."],
   ["insufficient_funds", "Your ledger wallet does not hold this amount, after the transfers that are still waiting."],
   ["expired", "No block included it in time, and none can any more. You can try again."],
+  ["ledger_full", "The ledger is short of space. You can still cancel orders and withdraw."],
   ["mempool_full", "The ledger has no room for it now. You can try again."],
   ["overloaded", "The node was too busy to accept it. You can try again."],
   ["settlement_stalled", "Payouts have just stalled or the price is stale, so the deposit was not sent."],

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""PEERS-7 (G7, L10): dust must not buy an unlimited number of ledger accounts, which every replica keeps in memory.
+"""PEERS-7 (G7, L10): dust must not use up the ledger's accounts, which locks new addresses out.
 
 One sender pays 0.001 COIN to 500 new addresses in each block. Admin steps save time. --control pays the same 500 addresses each time.
 """
@@ -9,9 +9,9 @@ from ledger_harness import Cluster, fetch_json, sign_transaction, submit_transac
 from script_support import IS_CONTROL, exit_with_verdict
 from wire_format import Key, encode_transfer, format_address
 
-BLOCK_COUNT, TRANSFER_COUNT = 2000, 500
+BLOCK_COUNT, TRANSFER_COUNT, ACCOUNTS_MAX = 200, 500, 50_000
 funder = Key()
-cluster = Cluster(1, ["--manual"])
+cluster = Cluster(1, ["--manual", "--accounts-max", str(ACCOUNTS_MAX)])
 cluster.init_ledger([funder.address], coin_count=BLOCK_COUNT)
 cluster.start_replicas()
 recipients: set[bytes] = set()
@@ -29,4 +29,4 @@ assert fetch_json(f"{cluster.urls[0]}/v1/accounts/{format_address(next(iter(reci
 with open(f"/proc/{cluster.processes['ledger0'].pid}/status") as file:
     peak_mib = next(int(line.split()[1]) for line in file if line.startswith("VmHWM:")) >> 10
 summary = f"{sequence + 1} blocks created {len(recipients)} accounts, and the replica's peak memory was {peak_mib} MiB"
-exit_with_verdict(len(recipients) == BLOCK_COUNT * TRANSFER_COUNT, summary)
+exit_with_verdict(code == "ledger_full", summary)
