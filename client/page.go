@@ -25,12 +25,20 @@ type PageRequest struct {
 	Limit int
 	// Cursor is the NextCursor of the previous page.
 	Cursor string
+	// FromMs and ToMs, unless zero, bound the time of a list from the history. Both are inclusive.
+	FromMs, ToMs uint64
+	// IsOldestFirst reverses a list from the history. Keep it for every page.
+	IsOldestFirst bool
 	// ancestor, unless zero, is a block that must be on the chain of the page.
 	ancestor ledger.BlockRef
 }
 
 func (p PageRequest) encodeQuery() url.Values {
-	return setQuery(setQuery(url.Values{}, "limit", p.Limit), "cursor", p.Cursor)
+	query := setQuery(setQuery(url.Values{}, "limit", p.Limit), "cursor", p.Cursor)
+	if p.IsOldestFirst {
+		query.Set("sort", "oldest")
+	}
+	return setQuery(setQuery(query, "from_ms", p.FromMs), "to_ms", p.ToMs)
 }
 
 // setQuery sets a parameter unless value is the zero value, and returns query.

@@ -64,6 +64,9 @@ type SenderOptions struct {
 	// off because each call then waits for finality and for custody's next batch, up to ten blocks more. Turn it on if the nodes are
 	// not yours and a false order would cost you. See journal/client-verification.md.
 	RequireReceipts bool
+	// ReserveSequence, if set, is called before a request is sent with that sequence number. A program that stores a bound
+	// there knows after a crash which numbers may still execute. An error fails the request unsent. It must not call the Sender.
+	ReserveSequence func(sender ledger.Address, lane uint8, sequence uint64) error
 	// ConfirmOnSecondNode is the former name of RequireReceipts.
 	ConfirmOnSecondNode bool
 }
@@ -282,9 +285,15 @@ func (s *Sender) newRequestEntry(request Request) *entry {
 }
 
 func (s *Sender) startRequestEntry(e *entry, formatErr error) {
+	var reservationErr error
+	if reserve := s.options.ReserveSequence; reserve != nil {
+		reservationErr = reserve(e.transaction.Sender, e.transaction.Lane, e.transaction.Sequence)
+	}
 	switch s.stats.PendingCount++; {
 	case formatErr != nil:
 		s.endEntry(e, nil, &RefusedError{Code: ledger.SubmitMalformed, Message: formatErr.Error()})
+	case reservationErr != nil:
+		s.endEntry(e, nil, reservationErr)
 	case s.accounts[e.transaction.Sender].isMissing: // Nothing could revoke it once sent, since such a sender cannot send a no-op either.
 		message := fmt.Sprintf("account %s does not exist; send it a transfer first", e.transaction.Sender)
 		s.endEntry(e, nil, &RefusedError{Code: ledger.SubmitUnknownAccount, Message: message})

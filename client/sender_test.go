@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -242,5 +243,25 @@ func TestSendBlocksAtPendingMax(t *testing.T) {
 		sendRequests(t, sender, payment)
 		base.produceBlocks(finalBlocks)
 		requireReceived(t, base, 3)
+	})
+}
+
+func TestRequestIsSentOnlyAfterItsSequenceNumberIsReserved(t *testing.T) {
+	errDiskFull, reserved := errors.New("the disk is full"), []uint64{}
+	reserve := func(_ ledger.Address, _ uint8, sequence uint64) error {
+		if reserved = append(reserved, sequence); len(reserved) == 2 {
+			return errDiskFull
+		}
+		return nil
+	}
+	runWithSenderOptions(t, SenderOptions{ReserveSequence: reserve}, func(t *testing.T, base *memoryLedger, newSender func() *Sender) {
+		reserved = nil
+		submissions := sendRequests(t, newSender(), newPayment(0, recipientIndex, 1), newPayment(0, recipientIndex, 10), newPayment(0, recipientIndex, 100))
+		base.produceBlocks(finalBlocks)
+		requireFinal(t, base, submissions[0], submissions[2])
+		if err := submissions[1].Err(); !errors.Is(err, errDiskFull) || !slices.Equal(reserved, []uint64{0, 1, 1}) {
+			t.Fatalf("the error is %v after the reservations %v, expected %v after [0 1 1]", err, reserved, errDiskFull)
+		}
+		requireReceived(t, base, 101)
 	})
 }
