@@ -12,6 +12,8 @@ import (
 type Client interface {
 	ledger.Client
 	shard.Source
+	// Ping returns nil if the endpoint's own process answers, which it does without a leader too.
+	Ping(ctx context.Context) error
 	// GetDetails returns the ledger's identity, head, special accounts and optional features.
 	GetDetails(ctx context.Context) (Details, error)
 	// GetAttachment returns the document that was stored with the ledger's genesis, or ledger.ErrNotFound.
@@ -39,3 +41,6 @@ type Client interface {
 	// RequestFunds asks a development ledger's faucet for coins.
 	RequestFunds(ctx context.Context, address ledger.Address) (ledger.SubmitResult, error)
 }
+
+// PingPath is the route of Client.Ping. Its answer is empty.
+const PingPath = "/v1/ping"

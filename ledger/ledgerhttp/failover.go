@@ -56,6 +56,13 @@ func (c *Client) ActivateURL(ctx context.Context, index int, heightMin uint64, i
 	return true
 }
 
+// ReplaceURL activates the base URL at newIndex if the one at oldIndex is active, and interrupts the requests to that one.
+func (c *Client) ReplaceURL(oldIndex, newIndex int) {
+	if active := c.active.Load(); active.index == oldIndex && c.active.CompareAndSwap(active, c.newEndpoint(newIndex)) {
+		active.cancel()
+	}
+}
+
 // abandonEndpoint activates the URL after failed, unless another request has done so.
 func (c *Client) abandonEndpoint(failed *endpoint) {
 	if len(c.baseURLs) > 1 {

@@ -15,6 +15,12 @@ func (c *Client) GetInfo(ctx context.Context) (ledger.Info, error) {
 	return getJSON[ledger.Info](ctx, c, "/v1/info")
 }
 
+// Ping implements ledgerapi.Client.
+func (c *Client) Ping(ctx context.Context) error {
+	_, err := c.fetchBytes(ctx, http.MethodGet, ledgerapi.PingPath, nil, 0)
+	return err
+}
+
 // GetDetails returns the ledger's identity, head, special accounts and optional features.
 func (c *Client) GetDetails(ctx context.Context) (ledgerapi.Details, error) {
 	return getJSON[ledgerapi.Details](ctx, c, "/v1/details")

@@ -35,8 +35,17 @@ type RequestLimiter struct {
 // WrapRoutes also refuses a browser's cross-origin POST, so that a web page cannot use the faucet or the admin
 // API of a ledger on loopback.
 func (g RequestLimiter) WrapRoutes(routes http.Handler) http.Handler {
-	routes = http.NewCrossOriginProtection().Handler(g.limitUploads(g.scheduleResponses(routes)))
+	routes = http.NewCrossOriginProtection().Handler(g.limitUploads(g.scheduleResponses(answerPings(routes))))
 	return g.Requests.TrackRequests(WithClient(g.limitRequests(routes), g.Limits, g.Credentials))
+}
+
+// answerPings shows that this process runs, so it waits for no leader and no upstream.
+func answerPings(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet || request.URL.Path != ledgerapi.PingPath {
+			next.ServeHTTP(writer, request)
+		}
+	}
 }
 
 func (g RequestLimiter) limitRequests(next http.Handler) http.HandlerFunc {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/liveness"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 const (
@@ -43,4 +45,27 @@ func (m *Mirror) detectStalls(ctx context.Context, index int) {
 			m.config.Logger.Warn("the upstream's block stream stalled; moving to an upstream that is ahead", "height", height)
 		}
 	}
+}
+
+// detectSilence leaves an upstream that has stopped without waiting for another's block, so the move overlaps an election.
+func (m *Mirror) detectSilence(ctx context.Context) {
+	interval := time.Duration(m.genesis.Profile.IntervalMs()) * time.Millisecond
+	if interval > liveness.IntervalMax {
+		return
+	}
+	upstreams := make([]*ledgerhttp.Client, len(m.config.UpstreamURLs))
+	for index, url := range m.config.UpstreamURLs {
+		upstreams[index], _ = ledgerhttp.NewClient(url) // Open has validated it.
+	}
+	liveness.Monitor{
+		ServerCount: len(upstreams), Interval: interval, GetActiveIndex: m.upstream.GetActiveIndex,
+		GetProgress: func() liveness.Progress {
+			return liveness.Progress{ItemCount: m.feed.GetTip().GetHead().Height, PartialBytes: m.frameProgress.GetReceivedBytes()}
+		},
+		Ping: func(ctx context.Context, index int) error { return upstreams[index].Ping(ctx) },
+		Replace: func(oldIndex, newIndex int) {
+			m.upstream.ReplaceURL(oldIndex, newIndex)
+			m.config.Logger.Warn("the upstream is silent; moving to one that answers", "upstream_index", newIndex)
+		},
+	}.Run(ctx)
 }

@@ -41,6 +41,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 		tasks.Go(func() { m.pollHeads(ctx, url) })
 	}
 	if len(m.config.UpstreamURLs) > 1 {
+		tasks.Go(func() { m.detectSilence(ctx) })
 		for index := range m.config.UpstreamURLs {
 			tasks.Go(func() { m.detectStalls(ctx, index) })
 		}

@@ -31,6 +31,8 @@ type Client struct {
 	// hosts names the endpoints in logs, without the credentials that a URL may hold.
 	hosts       []string
 	activeIndex atomic.Int32
+	// switched, unless nil, is closed when a failure changes activeIndex.
+	switched atomic.Pointer[chan struct{}]
 	// wrongIndexes holds the indexes of the endpoints that failed their last identity check.
 	wrongIndexes sync.Map
 	// headHeight is the Follower's highest signed height.
@@ -78,14 +80,32 @@ func startCall[T any](ctx context.Context, c *Client, index int, request Request
 	}()
 }
 
+func (c *Client) announceSwitch() {
+	if switched := c.switched.Swap(nil); switched != nil {
+		close(*switched)
+	}
+}
+
+// watchSwitch returns a channel that the next announceSwitch closes.
+func (c *Client) watchSwitch() <-chan struct{} {
+	for {
+		if switched := c.switched.Load(); switched != nil {
+			return *switched
+		}
+		c.switched.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
 // callInTurn returns the first success. It adds the next endpoint after each failure, and whenever
-// hedgeDelay passes without an answer.
+// hedgeDelay passes without an answer. It adds an endpoint that becomes active at once.
 func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, hedgeDelay time.Duration, request Request[T]) (result T, err error) {
-	outcomes := make(chan outcome[T], len(c.endpoints))
+	outcomes, isCalled := make(chan outcome[T], len(c.endpoints)), make([]bool, len(c.endpoints))
 	var failures []error
-	for offset := 0; len(failures) < len(c.endpoints); offset++ {
-		if offset < len(c.endpoints) {
-			startCall(ctx, c, (firstIndex+offset)%len(c.endpoints), request, outcomes)
+	for index := firstIndex; len(failures) < len(c.endpoints); {
+		switched := c.watchSwitch()
+		if !isCalled[index] {
+			isCalled[index] = true
+			startCall(ctx, c, index, request, outcomes)
 		}
 		select {
 		case finished := <-outcomes:
@@ -94,6 +114,14 @@ func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, hedgeDela
 			}
 			failures = append(failures, finished.err)
 		case <-time.After(hedgeDelay):
+		case <-switched:
+			index = int(c.activeIndex.Load())
+			continue
+		}
+		for range isCalled {
+			if isCalled[index] {
+				index = (index + 1) % len(isCalled)
+			}
 		}
 	}
 	return result, errors.Join(failures...)

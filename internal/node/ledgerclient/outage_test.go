@@ -155,3 +155,22 @@ func TestLagOfAStreamIsDetectedWhileTheLedgersClockIsAhead(t *testing.T) {
 		})
 	}
 }
+
+// The clock is simulated, so the duration is exact.
+func TestFastFollowerMovesItsStreamAndSubmissionsPastStoppedEndpointsDuringAnElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScriptedFollower(senderKey, 3)
+		s.config.Profile = ledger.ProfileFast
+		s.startTasks(t)
+		advanceClock(3 * time.Second)
+		require.Equal(t, 0, s.client.StreamFailures.Load()) // No block has come, but the endpoint answers.
+		s.endpoints[0].streamBlocks(1)
+		s.endpoints[0].isStopped.Store(true)
+		s.endpoints[1].isStopped.Store(true)
+		startTime := time.Now()
+		require.Value(s.client.SubmitTransactions(t.Context()))
+		require.Equal(t, time.Second, time.Since(startTime))
+		s.endpoints[2].streamBlocks(2)
+		require.Equal(t, []uint64{2, 1, 0}, []uint64{s.consumedHeight.Load(), s.client.StreamFailures.Load(), s.endpoints[1].streamCount.Load()})
+	})
+}

@@ -32,6 +32,7 @@ func (f *Follower) MonitorEndpoints(ctx context.Context) {
 	for index := range f.client.endpoints {
 		probes.Go(func() { f.probeEndpoint(ctx, index) })
 	}
+	probes.Go(func() { f.detectSilence(ctx) })
 	f.detectStalls(ctx)
 }
 

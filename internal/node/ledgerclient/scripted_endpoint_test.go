@@ -58,6 +58,8 @@ type scriptedEndpoint struct {
 	fetchShards             func(context.Context, shard.Request, func(shard.Update) error) error
 	headHeight, streamCount atomic.Uint64
 	isDown                  atomic.Bool
+	// isStopped leaves pings and submissions unanswered.
+	isStopped atomic.Bool
 	// probeDuration is the time that GetInfo takes.
 	probeDuration time.Duration
 	isLeader      bool
@@ -71,6 +73,17 @@ func (e *scriptedEndpoint) GetInfo(context.Context) (info ledger.Info, err error
 	}
 	info.SignedHead = ledger.CutSignedHeader(scriptedChain[info.Head.Height].encoded)
 	return info, err
+}
+
+func (e *scriptedEndpoint) Ping(ctx context.Context) error {
+	if e.isStopped.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (e *scriptedEndpoint) SubmitTransactions(ctx context.Context, _ ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	return nil, e.Ping(ctx)
 }
 
 func (e *scriptedEndpoint) GetBlock(_ context.Context, height uint64) ([]byte, error) {

@@ -3,9 +3,12 @@ package ledgerclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/controller/delivery"
+	"github.com/kaldera-market/kaldera/internal/util/liveness"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -105,4 +108,27 @@ func (d *stallDetector) checkSpeed(lagBlocks uint64, isBehind bool) (isTooSlow b
 		d.slowCount++
 	}
 	return isTooSlow
+}
+
+var errSilentEndpoint = errors.New("the endpoint does not answer, and another does")
+
+// detectSilence leaves an endpoint that has stopped without waiting for another's block, so the move overlaps an election.
+func (f *Follower) detectSilence(ctx context.Context) {
+	interval := time.Duration(f.config.Profile.IntervalMs()) * time.Millisecond
+	if interval > liveness.IntervalMax {
+		return
+	}
+	liveness.Monitor{
+		ServerCount: len(f.client.endpoints), Interval: interval, GetActiveIndex: func() int { return int(f.client.activeIndex.Load()) },
+		GetProgress: func() liveness.Progress {
+			return liveness.Progress{ItemCount: f.GetHeights().Stream, PartialBytes: f.frameProgress.GetReceivedBytes()}
+		},
+		Ping: func(ctx context.Context, index int) error {
+			if _, isWrong := f.client.wrongIndexes.Load(index); isWrong {
+				return ErrWrongLedger
+			}
+			return f.client.endpoints[index].Ping(ctx)
+		},
+		Replace: func(oldIndex, newIndex int) { f.replaceEndpoint(oldIndex, newIndex, errSilentEndpoint) },
+	}.Run(ctx)
 }

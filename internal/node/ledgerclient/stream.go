@@ -114,9 +114,16 @@ func (f *Follower) recordUpdateAge(update shard.Update) (isOutdated bool) {
 // abandonEndpoint activates the endpoint after index, unless another is active already. The order is
 // fixed, so no claim of a lying endpoint can keep an honest one from its turn.
 func (f *Follower) abandonEndpoint(index int) {
+	f.replaceEndpoint(index, (index+1)%len(f.client.endpoints), nil)
+}
+
+// replaceEndpoint ends the stream with cause, and moves it and the unanswered calls to newIndex, unless oldIndex has been left already.
+func (f *Follower) replaceEndpoint(oldIndex, newIndex int, cause error) {
 	f.mutex.Lock() // considerFailback must not see the switch without its failure.
 	defer f.mutex.Unlock()
-	if f.client.activeIndex.CompareAndSwap(int32(index), int32((index+1)%len(f.client.endpoints))) {
+	if f.client.activeIndex.CompareAndSwap(int32(oldIndex), int32(newIndex)) {
+		f.endStream(cause)
+		f.client.announceSwitch()
 		f.client.StreamFailures.Add(1)
 		f.fetchOffset.Store(0)
 		f.failback.RecordFailure(time.Now())

@@ -20,6 +20,7 @@ var faultsByName = map[string]func(*localNetwork, context.Context) error{
 	"kill-gateway":   func(n *localNetwork, _ context.Context) error { n.gateways[0].Kill(); return nil },
 	"pause-gateway":  func(n *localNetwork, _ context.Context) error { n.gateways[0].Pause(); return nil },
 	"kill-leader":    (*localNetwork).DestroyLedgerLeader,
+	"pause-leader":   (*localNetwork).pauseLeader,
 	"lose-region":    (*localNetwork).loseRegion,
 	"kill-signers":   (*localNetwork).killSigners,
 	"starve-signers": (*localNetwork).starveSigners,
@@ -55,6 +56,17 @@ func (n *localNetwork) listSpreadSigners(percent int) (selected []*devnet.Node) 
 
 func (n *localNetwork) killSigners(context.Context) error {
 	return devnet.RunOnNodes(n.listSpreadSigners(failedSignerPercent), func(node *devnet.Node) error { node.Kill(); return nil })
+}
+
+// pauseLeader lasts until the load ends.
+func (n *localNetwork) pauseLeader(ctx context.Context) error {
+	resume, err := n.PauseLedgerLeader(ctx)
+	if err != nil {
+		return err
+	}
+	defer resume()
+	wait.Sleep(ctx, time.Until(n.endTime))
+	return ctx.Err()
 }
 
 // cutRegion lasts until the load ends.
