@@ -87,6 +87,7 @@ func (c *Client) verifyNetwork(network *api.Network) (*proof.Verifier, error) {
 		return nil, fmt.Errorf("%w: %s", ErrOtherExchange, err.Error())
 	}
 	described := verifier.Network()
+	c.caller.SetProfile(described.Profile)
 	network.NetworkID, network.ChainID, network.GenesisHash = id, described.ChainID, described.GenesisHash
 	network.StartHeight, network.CustodyAddress, network.Catalog = described.StartHeight, described.CustodyAddress, described.Catalog
 	return verifier, nil

@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/proof"
 )
 
 // partitionedNodes answers from the host "stale" with a stale status, and never from any other host.
@@ -56,4 +57,20 @@ func TestEachNodeThatGoesSilentAfterALineIsLeftInTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReceiptRequestLeavesANodeThatHasGoneSilent(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.reportedResources = func(request *http.Request) any {
+			if request.URL.Host != "0" {
+				return nil
+			}
+			<-request.Context().Done()
+			return api.Error{Status: http.StatusServiceUnavailable, Code: api.CodeSyncing}
+		}
+		startTime := time.Now()
+		_, err := f.sender.fetchReceipt(t.Context(), 0, proof.Query{Slot: new(proof.Slot)}, api.PartFinal, 0)
+		require.Equal(t, true, err != nil)
+		require.Equal(t, nodepool.RequestProbeDelay+nodepool.ProbeTimeout, time.Since(startTime)) // The clock is simulated.
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/proof"
 )
 
@@ -33,6 +34,10 @@ func (s *Sender) fetchReceipt(ctx context.Context, index int, query proof.Query,
 	}
 	ctx, cancel := context.WithTimeout(ctx, waitTime+nodepool.RequestTimeout)
 	defer cancel()
+	// A payment takes a block, and is final FinalityDepth blocks later.
+	usualWaitTime := time.Duration((1+ledger.FinalityDepth)*s.verifier.Network().Profile.IntervalMs()) * time.Millisecond
+	ctx, stopWatching := s.client.caller.WatchRequest(ctx, index, min(waitTime, usualWaitTime))
+	defer stopWatching()
 	parameters := url.Values{
 		"sender": {query.Slot.Sender.String()}, "lane": {fmt.Sprint(query.Slot.Lane)}, "sequence": {fmt.Sprint(query.Slot.Sequence)},
 		"operation": {fmt.Sprint(query.OperationIndex)}, "until": {string(part)}, "timeout_ms": {fmt.Sprint(waitTime.Milliseconds())},

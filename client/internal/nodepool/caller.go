@@ -65,10 +65,13 @@ type RawBody struct {
 func (c Caller) CallNode(ctx context.Context, index int, request Call) error {
 	requestCtx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	requestCtx, stopWatching := c.WatchNode(requestCtx, index, RequestProbeDelay,
-		func(context.Context) bool { return c.isSendingUpdates(index) || c.pauseTime.isWithin(OverloadMemory) })
+	requestCtx, stopWatching := c.WatchRequest(requestCtx, index, 0)
 	defer stopWatching()
+	startTime := time.Now()
 	err := c.RoundTrip(requestCtx, index, request)
+	if err == nil {
+		c.recordResponseTime(index, time.Since(startTime))
+	}
 	if c.NeedsRoute {
 		err = CheckRouteExists(err)
 	}

@@ -19,7 +19,7 @@ const (
 	SilenceMemory = 30 * time.Second
 	// OverloadMemory is how long after a pause a slow answer means load and causes no probes, each of which needs a connection.
 	OverloadMemory = 30 * time.Second
-	// updateMemory is how long a submission's update shows that its node is alive.
+	// updateMemory is how long, at most, a submission's update shows that its node is alive.
 	updateMemory = 1250 * time.Millisecond
 )
 
@@ -31,6 +31,8 @@ type Pool struct {
 	hasAnswered  atomic.Bool
 	pauseTime    timestamp
 	isLoopback   bool
+	// profile is a ledger.Profile.
+	profile atomic.Uint32
 }
 
 type node struct {
@@ -38,6 +40,8 @@ type node struct {
 	url, redactedURL string
 	// updateTime is when it last sent a current update of a submission. silenceTime is zero if it has answered since.
 	updateTime, silenceTime timestamp
+	// responseTime is the peak of its recent response times, or zero before the first.
+	responseTime atomic.Int64
 }
 
 // timestamp is a time in Unix nanoseconds, or zero.
@@ -113,7 +117,7 @@ func (p *Pool) RecordUpdate(index int) {
 }
 
 func (p *Pool) isSendingUpdates(index int) bool {
-	return p.nodes[index].updateTime.isWithin(updateMemory)
+	return p.nodes[index].updateTime.isWithin(p.ComputeTimeout(index, updateMemory))
 }
 
 func (p *Pool) markSilent(index int) {

@@ -14,7 +14,7 @@ import (
 // requests, so the client leaves a silent node early only for one that has answered a probe. A busy node looks the
 // same at first, and probes add to its load, so they back off and a Pool runs one round of them at a time.
 const (
-	// RequestProbeDelay is how long a request may take before its node is probed, for at most ProbeTimeout.
+	// RequestProbeDelay is how long a request may take before its node is probed, for at most ProbeTimeout. Pool.ComputeTimeout shortens both.
 	RequestProbeDelay = time.Second
 	probeDelayMax     = 8 * time.Second
 	ProbeTimeout      = 750 * time.Millisecond
@@ -24,6 +24,12 @@ const (
 )
 
 var errUnresponsive = errors.New("the node is unresponsive or stale, and another node is live")
+
+// WatchRequest is WatchNode for a request that the node may hold for holdTime.
+func (c Caller) WatchRequest(ctx context.Context, index int, holdTime time.Duration) (context.Context, func()) {
+	return c.WatchNode(ctx, index, holdTime+c.ComputeTimeout(index, RequestProbeDelay),
+		func(context.Context) bool { return c.isSendingUpdates(index) || c.pauseTime.isWithin(OverloadMemory) })
+}
 
 // WatchNode returns a context that ends with errUnresponsive once another node has replaced the node at index.
 // It calls isKnownLive after initialDelay, and probes only if that returns false.
@@ -89,7 +95,7 @@ func (c Caller) FindReplacement(ctx context.Context, index int, acceptsStale boo
 // the probes, so these outlast ctx.
 func (c Caller) replaceNode(ctx context.Context, index int) bool {
 	shared := context.WithoutCancel(ctx)
-	err := c.probeNode(shared, index, ProbeTimeout)
+	err := c.probeNode(shared, index, c.ComputeTimeout(index, ProbeTimeout))
 	if err == nil || ctx.Err() != nil {
 		return false
 	}

@@ -84,7 +84,7 @@ type connection struct {
 func startConnection(s *stream) *connection {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	c := &connection{
-		stream: s, cancel: cancel, responseTime: connectTime, follows: map[uint64]*follow{}, activeLinks: map[*streamLink]bool{},
+		stream: s, cancel: cancel, responseTime: s.computeConnectTime(), follows: map[uint64]*follow{}, activeLinks: map[*streamLink]bool{},
 		hasRequests: wait.NewSignal(), creditLimitBytes: traderstream.InitialCreditBytes,
 		watchdog: time.AfterFunc(handshakeTimeout, func() { cancel(errSilentConnection) }),
 	}

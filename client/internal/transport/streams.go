@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// connectTime is the response time of a stream without a connection. It covers the handshakes with another region.
-	connectTime = 1750 * time.Millisecond
+	// connectTimeMax bounds the response time of a stream without a connection. It covers the handshakes with another region.
+	connectTimeMax = 1750 * time.Millisecond
 	// upgradeRetryDelay is how long a node whose stream was unavailable gets HTTP requests before the next attempt.
 	upgradeRetryDelay = 30 * time.Second
 )
@@ -42,6 +42,10 @@ type stream struct {
 	connection *connection
 	// upgradeTime, unless it is zero, means that the Links use HTTP. From then on, they also try to connect.
 	upgradeTime time.Time
+}
+
+func (s *stream) computeConnectTime() time.Duration {
+	return s.caller.ComputeTimeout(s.node, connectTimeMax)
 }
 
 // streamLink is the Link on a stream.
@@ -142,7 +146,7 @@ func (l *streamLink) GetResponseTime() time.Duration {
 	case l.usesHTTP():
 		return l.getFallback().GetResponseTime()
 	case l.connection == nil:
-		return connectTime
+		return l.computeConnectTime()
 	default:
 		return l.connection.responseTime
 	}
