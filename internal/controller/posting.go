@@ -27,6 +27,8 @@ type poster struct {
 	// skipsCheck is set if a timeout of the own stream has delayed the head block. The check would then leave too
 	// little of the interval for the post.
 	skipsCheck bool
+	// isPartitioned is the result of lacksConnectedThreshold at the head.
+	isPartitioned bool
 
 	// key is the sender, from its account query to the result of the submission.
 	key          *ledger.PrivateKey
@@ -38,7 +40,9 @@ type poster struct {
 // back-to-back blocks would otherwise postpone forever. So does a Syncing node, because the head at which it
 // starts to sign may be most of an interval old.
 func (c *Controller) scheduleMempoolCheck() {
-	if c.poster.skipsCheck && c.isCaughtUp() {
+	// At a long interval, a post after the check still reaches the next block.
+	c.poster.isPartitioned = c.countCollectionBlocks() > 0 && c.state == Live && c.isCaughtUp() && c.lacksConnectedThreshold()
+	if c.poster.isPartitioned || (c.poster.skipsCheck && c.isCaughtUp()) {
 		c.poster.skipsCheck = false
 		c.pool.RequestPosts()
 	}
@@ -51,6 +55,22 @@ func (c *Controller) scheduleMempoolCheck() {
 	case c.poster.checkAtMs == 0:
 		c.poster.checkAtMs = earliestMs
 	}
+}
+
+// lacksConnectedThreshold reports whether this node and its connected peers cannot sign the oldest batch. Waiting for the
+// collectors would then only delay the posts.
+func (c *Controller) lacksConnectedThreshold() bool {
+	batches := c.listSignableBatches()
+	if len(batches) == 0 {
+		return false
+	}
+	var weight uint64
+	for _, member := range batches[0].Authority.Keys {
+		if c.hasKey(member.Key) || c.findConnectedPeer(member.Key) != nil {
+			weight += member.Weight
+		}
+	}
+	return weight < batches[0].Authority.Threshold
 }
 
 // queryMempool asks for custody's pending sequence number if a collector needs it or the check is due.
@@ -121,7 +141,9 @@ func (c *Controller) finishPost(isSuccessful bool) {
 	c.poster.key = nil
 	if isSuccessful {
 		// One post covers all batches that are sealed meanwhile, so a short interval causes no more posts than the round trips allow.
-		c.poster.retryDelayMs, c.poster.retryAtMs = 0, c.nowMs+c.countCollectionBlocks()*c.getIntervalMs()
+		if c.poster.retryDelayMs, c.poster.retryAtMs = 0, c.nowMs; !c.poster.isPartitioned {
+			c.poster.retryAtMs += c.countCollectionBlocks() * c.getIntervalMs()
+		}
 		return
 	}
 	c.poster.retryDelayMs = backoff.ComputeNext(c.poster.retryDelayMs, postRetryDelayMsMin, postRetryDelayMsMax)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -54,10 +55,12 @@ func (c *Controller) HandleDistanceMessage(from ledger.PublicKey, payload []byte
 }
 
 func (c *Controller) isNearLeader(key ledger.PublicKey) bool {
-	for _, own := range c.config.Keys {
-		if own.PublicKey() == key {
-			return c.distances.IsNearLeader()
-		}
+	if c.hasKey(key) {
+		return c.distances.IsNearLeader()
 	}
 	return c.distances.IsPeerNearLeader(key)
+}
+
+func (c *Controller) hasKey(key ledger.PublicKey) bool {
+	return slices.ContainsFunc(c.config.Keys, func(own *ledger.PrivateKey) bool { return own.PublicKey() == key })
 }

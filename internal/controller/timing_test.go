@@ -37,12 +37,15 @@ func TestRoundTripsLengthenTimeoutsOnlyUpToThoseOfTheDefaultInterval(t *testing.
 	}
 }
 
-func TestNodeWaitsForDistantCollectorsBeforeItPostsAndThenSpacesItsPosts(t *testing.T) {
-	const intervalMs, roundTripMs = 250, 150 // The collectors get two blocks.
+// countPostsAfterEachBlock lets seven fast blocks each seal a batch that no collector submits. The collectors get two blocks.
+func countPostsAfterEachBlock(t *testing.T, isPartitioned bool) (postedCounts []uint64) {
+	const intervalMs, roundTripMs = 250, 150
 	n := newLiveNode(t, 0)
 	n.producer.IntervalMs = intervalMs
 	n.measureRoundTrip(roundTripMs)
-	var postedCounts []uint64
+	for index := 2; index < len(n.Chain().State().Signers().Active().Authority.Keys) && !isPartitioned; index++ {
+		n.HandlePeerConnect(getSignerKey(index))
+	}
 	for blockIndex := range uint64(7) {
 		n.AdvanceTime((blockIndex + 1) * intervalMs)
 		n.sealRefunds(1)
@@ -50,5 +53,13 @@ func TestNodeWaitsForDistantCollectorsBeforeItPostsAndThenSpacesItsPosts(t *test
 		n.runAt((blockIndex+2)*intervalMs - 1)
 		postedCounts = append(postedCounts, n.GetCounters().SignaturesPosted)
 	}
-	require.Equal(t, []uint64{0, 0, 0, 4, 4, 6, 6}, postedCounts)
+	return postedCounts
+}
+
+func TestNodeWaitsForDistantCollectorsBeforeItPostsAndThenSpacesItsPosts(t *testing.T) {
+	require.Equal(t, []uint64{0, 0, 0, 4, 4, 6, 6}, countPostsAfterEachBlock(t, false))
+}
+
+func TestNodeWithoutAConnectedThresholdPostsEachSignatureAtOnce(t *testing.T) {
+	require.Equal(t, []uint64{1, 2, 3, 4, 5, 6, 7}, countPostsAfterEachBlock(t, true))
 }

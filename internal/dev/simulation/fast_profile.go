@@ -51,7 +51,7 @@ var fastPhases = []fastPhase{
 	{name: "forks", start: func(*simulation) {}, beforeBlock: (*simulation).drawFork, latencyBlocksMax: 1},
 	{name: "filler", start: func(*simulation) {}, beforeBlock: (*simulation).fillBlock, latencyBlocksMax: 2, isShort: true},
 	{name: "relayed_signers", start: (*simulation).relayHalfOfTheNodes, latencyBlocksMax: 2},
-	{name: "partition", start: (*simulation).partitionNodes, latencyBlocksMax: 8, allowsPosts: true},
+	{name: "partition", start: (*simulation).partitionNodes, latencyBlocksMax: 2, allowsPosts: true},
 	{name: "no_threshold", start: func(s *simulation) { s.silenceNodes(s.drawFaultyNodes(len(s.nodes) / 5)) }, allowsPosts: true},
 }
 
