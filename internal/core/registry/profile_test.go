@@ -170,3 +170,12 @@ func TestPunctualBatchEndsAShortfall(t *testing.T) {
 		return 2
 	}))
 }
+
+// Nodes admit fewer orders once a batch has missed four blocks, so no steady delay of that length may last.
+func TestSteadyDelayOfOneSecondSuspends(t *testing.T) {
+	t.Parallel()
+	for delayBlocks, expectsSuspension := range map[uint64]bool{3: false, 5: true} {
+		n := newProfileNetwork(t, ledger.ProfileFast, repeatBond(10, testBond), nil)
+		require.Equal(t, expectsSuspension, n.runDelayedBatches(100, 1, func(uint64) uint64 { return delayBlocks }) < 100)
+	}
+}

@@ -12,8 +12,9 @@ import (
 const (
 	// postDeadlineMs is the time from a batch's block until its posts are late.
 	postDeadlineMs = 3 * ledger.SecondMs
-	// A batch that executes within lateBatchMs of its block is punctual. Distant signers may need several short blocks for every batch.
-	lateBatchMs = 2 * ledger.SecondMs
+	// A batch that executes within lateBatchMs of its block is punctual. Distant signers may need up to three short blocks for every batch.
+	// It is below the lag at which nodes admit fewer orders, or signers could keep that limit low and never be suspended.
+	lateBatchMs = ledger.SecondMs
 	// suspensionDelayMs is the least duration of a shortfall before a suspension. A brief network delay suspends nobody.
 	suspensionDelayMs = 6 * ledger.SecondMs
 	// outstandingRotationsMax bounds the suspensions that queue behind one another.
