@@ -102,7 +102,12 @@ const (
 	PayoutQueued = "queued"
 	// PayoutSealed is in a batch that waits for signatures or for a block.
 	PayoutSealed = "sealed"
-	PayoutPaid   = "paid"
+	// PayoutAccepted is in a batch that the custody contract of an EVM chain has accepted, and waits for its resumeBatch.
+	PayoutAccepted = "accepted"
+	// PayoutRefused waits for the contract's claimPayment, because the token has refused its transfer.
+	PayoutRefused = "refused"
+	// PayoutPaid has reached its recipient.
+	PayoutPaid = "paid"
 )
 
 // Payout is a ledger transfer that custody owes or has made.
@@ -114,7 +119,7 @@ type Payout struct {
 	Asset         string            `json:"asset"`
 	Amount        string            `json:"amount"`
 	Memo          string            `json:"memo,omitempty"`
-	Status        string            `json:"status" enum:"queued,sealed,paid"`
+	Status        string            `json:"status" enum:"queued,sealed,accepted,refused,paid" doc:"Only an EVM chain has accepted, which waits for gas, and refused, which waits for claimPayment."`
 	Cause         Inclusion         `json:"cause" doc:"Where it was queued; only the height if timestamp_ms is 0."`
 	QueuePosition int               `json:"queue_position,omitempty" doc:"Position among the unpaid payouts, from 1."`
 	BatchID       ledger.Hash       `json:"batch_id,omitzero" doc:"The ledger transaction that pays or will pay."`

@@ -75,9 +75,12 @@ type Queue struct {
 	LimitRefundCount int        `json:"limit_refund_count" doc:"Queued limit refunds, which go first."`
 	WithdrawalCount  int        `json:"withdrawal_count" doc:"Queued withdrawals and deposit refunds."`
 	SealedCount      int        `json:"sealed_count" doc:"Payouts in outstanding batches."`
+	AcceptedCount    int        `json:"accepted_count,omitempty" doc:"On an EVM chain, payouts that wait for resumeBatch."`
+	RefusedCount     int        `json:"refused_count,omitempty" doc:"On an EVM chain, payouts that wait for claimPayment."`
 	DrainBlocks      int        `json:"drain_blocks" doc:"The blocks that all of them need at the ledger's transfer cap."`
 	Batches          []Batch    `json:"batches" doc:"Outstanding batches, in sequence."`
 	Next             []Payout   `json:"next" doc:"The first unpaid payouts."`
+	Deferred         []Payout   `json:"deferred,omitempty" doc:"The first accepted and refused payouts."`
 	History          Coverage   `json:"history" doc:"While it is incomplete, the cause of a payout may have only its height."`
 }
 

@@ -10,8 +10,9 @@ const CertificateBytesMax = ledger.BlockBytesMax * 3 / 2
 
 // Certificate shows that custody published a checkpoint in a final block. Package proof verifies it.
 type Certificate struct {
-	Block       []byte   `json:"block" doc:"The encoded block that holds the custody transaction."`
-	Descendants [][]byte `json:"descendants" doc:"The signed headers of the next two blocks."`
+	Block       []byte          `json:"block,omitempty" doc:"The encoded block that holds the custody transaction."`
+	Descendants [][]byte        `json:"descendants,omitempty" doc:"The signed headers of the next two blocks."`
+	EVM         *EVMCertificate `json:"evm,omitempty" doc:"On an EVM chain, in place of the other fields."`
 }
 
 // BalanceProof links one account's balances to the state hash of a checkpoint. Package proof verifies it.

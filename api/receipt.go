@@ -30,6 +30,7 @@ type Receipt struct {
 	Conflict    *InclusionProof `json:"conflict,omitempty" doc:"Another final transaction with the same sender, lane and sequence number."`
 	Outcome     *OutcomeProof   `json:"outcome,omitempty" doc:"Which of the transaction's operations took effect."`
 	Payment     *InclusionProof `json:"payment,omitempty" doc:"The final custody transaction that pays the operation's withdrawal or refund."`
+	EVMPayment  *EVMPayment     `json:"evm_payment,omitempty" doc:"On an EVM chain, in place of payment. It needs no other part."`
 	Detail      string          `json:"detail,omitempty" doc:"Why the requested part is absent."`
 }
 
@@ -42,9 +43,10 @@ type InclusionProof struct {
 
 // OutcomeProof links an outcome page to the value of the outcome chain that a batch has published.
 type OutcomeProof struct {
-	Page     []byte         `json:"page"`
-	Path     []ledger.Hash  `json:"path" doc:"The siblings from the page to the root of the block's pages."`
-	Previous ledger.Hash    `json:"previous" doc:"The chain's value before the transaction's block."`
-	Links    []ledger.Hash  `json:"links" doc:"The links of the later blocks that the batch covers."`
-	Batch    InclusionProof `json:"batch" doc:"It has one header, because the batch need not be final."`
+	Page     []byte          `json:"page"`
+	Path     []ledger.Hash   `json:"path" doc:"The siblings from the page to the root of the block's pages."`
+	Previous ledger.Hash     `json:"previous" doc:"The chain's value before the transaction's block."`
+	Links    []ledger.Hash   `json:"links" doc:"The links of the later blocks that the batch covers."`
+	Batch    InclusionProof  `json:"batch,omitzero" optional:"true" doc:"It has one header, because the batch need not be final."`
+	EVMBatch *EVMCertificate `json:"evm_batch,omitempty" doc:"On an EVM chain, in place of batch."`
 }

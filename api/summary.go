@@ -73,6 +73,10 @@ func SummarizePayout(payout Payout) string {
 			subject, payout.BatchID, describeBlock(*payout.Payment))
 	case payout.Status == PayoutPaid:
 		return subject + " was paid in a block that this node's history does not have yet."
+	case payout.Status == PayoutAccepted:
+		return subject + " is not paid yet: the contract has accepted its batch, and needs another transaction to complete it."
+	case payout.Status == PayoutRefused:
+		return subject + " is not paid: the token refused the transfer. Once the token allows it, anyone can call the contract's claimPayment for that address."
 	case payout.Status == PayoutSealed:
 		return fmt.Sprintf("%s is at position %d, in a sealed batch that waits for signatures or a block.",
 			subject, payout.QueuePosition)

@@ -96,3 +96,12 @@ func ReadEVMParameters(reader *codec.Reader) *EVMParameters {
 	}
 	return parameters
 }
+
+// ComputeContentHash returns a hash that covers every field of h, given its blockHash. The hash of a derived block is that
+// of an EVM block, so it covers none. The result is the same for every deriver.
+func (h *Header) ComputeContentHash(chainID ChainID, blockHash Hash) Hash {
+	if h.Origin.IsZero() {
+		return blockHash
+	}
+	return h.computeSignedDigest(chainID)
+}

@@ -2,6 +2,7 @@ package proof
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -35,7 +36,14 @@ type Balances struct {
 func (v *Verifier) VerifyBalances(
 	owner ledger.Address, claim *api.BalanceProof, certificate *api.Certificate, now time.Time,
 ) (*Balances, error) {
-	header, err := v.VerifyCheckpoint(claim.Checkpoint, certificate)
+	return v.VerifyBalancesContext(context.Background(), owner, claim, certificate, now)
+}
+
+// VerifyBalancesContext is VerifyBalances with the context of the requests to an EVM endpoint.
+func (v *Verifier) VerifyBalancesContext(
+	ctx context.Context, owner ledger.Address, claim *api.BalanceProof, certificate *api.Certificate, now time.Time,
+) (*Balances, error) {
+	header, err := v.VerifyCheckpointContext(ctx, claim.Checkpoint, certificate)
 	if err != nil {
 		return nil, err
 	}

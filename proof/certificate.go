@@ -2,6 +2,7 @@ package proof
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 
@@ -12,9 +13,14 @@ import (
 
 // VerifyCheckpoint checks that custody published checkpoint in a final block, and returns that block's header.
 func (v *Verifier) VerifyCheckpoint(checkpoint protocol.Checkpoint, certificate *api.Certificate) (ledger.Header, error) {
-	block, err := v.decodeFinalBlock(certificate)
+	return v.VerifyCheckpointContext(context.Background(), checkpoint, certificate)
+}
+
+// VerifyCheckpointContext is VerifyCheckpoint with the context of the requests to an EVM endpoint.
+func (v *Verifier) VerifyCheckpointContext(ctx context.Context, checkpoint protocol.Checkpoint, certificate *api.Certificate) (ledger.Header, error) {
+	block, err := v.openCertificate(ctx, certificate)
 	if err != nil {
-		return ledger.Header{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return ledger.Header{}, classifyError(err)
 	}
 	// Up to the start block, one key may have controlled the custody account.
 	if start := v.network.StartHeight; checkpoint.Height < start || checkpoint.Height >= block.Height {
@@ -31,6 +37,18 @@ func (v *Verifier) VerifyCheckpoint(checkpoint protocol.Checkpoint, certificate 
 			ErrInvalid, block.Height, checkpoint.StateHash, checkpoint.Height)
 	}
 	return block.Header, nil
+}
+
+// openCertificate returns the final block of certificate. On an EVM chain it has only the named batch.
+func (v *Verifier) openCertificate(ctx context.Context, certificate *api.Certificate) (*ledger.Block, error) {
+	if v.network.EVM == nil {
+		return v.decodeFinalBlock(certificate)
+	}
+	batch, err := v.loadBatch(ctx, certificate.EVM)
+	if err != nil {
+		return nil, err
+	}
+	return &ledger.Block{Header: batch.Header, Transactions: []ledger.IncludedTransaction{{Transaction: *batch.Transaction}}}, nil
 }
 
 func (v *Verifier) decodeFinalBlock(certificate *api.Certificate) (*ledger.Block, error) {

@@ -7,5 +7,7 @@
 // threshold of the moment, so a block that holds one certifies it, however often the signers have changed. A result
 // therefore trusts the ledger's producer and the signing threshold, as custody itself does, and not the node that served it.
 //
+// On an EVM chain a result trusts the verifier's own EVM endpoint in place of a producer. See Verifier.WithEVMEndpoint.
+//
 // Nothing proves an absence: neither that an account does not exist, nor that a transaction has expired unexecuted.
 package proof

@@ -51,11 +51,15 @@ func (v *Verifier) findCustodyOperation(
 }
 
 func (v *Verifier) verifyLeaf(claim *api.InclusionProof, descendantCount int) (ledger.Header, error) {
+	verifyHeaders := v.verifyHeaders
+	if v.network.EVM != nil { // The caller authenticates the header through the outcome chain.
+		descendantCount, verifyHeaders = 0, decodeDerivedHeader
+	}
 	if len(claim.Headers) != 1+descendantCount || len(claim.Path) > ledger.MerklePathLengthMax {
 		return ledger.Header{}, fmt.Errorf("found %d headers and %d siblings, expected %d and at most %d",
 			len(claim.Headers), len(claim.Path), 1+descendantCount, ledger.MerklePathLengthMax)
 	}
-	header, err := v.verifyHeaders(claim.Headers...)
+	header, err := verifyHeaders(claim.Headers...)
 	if err != nil {
 		return ledger.Header{}, err
 	}
@@ -67,4 +71,12 @@ func (v *Verifier) verifyLeaf(claim *api.InclusionProof, descendantCount int) (l
 		return ledger.Header{}, fmt.Errorf("the path leads to root %s, but block %d has %s", root, header.Height, header.BodyHash)
 	}
 	return header, nil
+}
+
+func decodeDerivedHeader(signedHeaders ...[]byte) (ledger.Header, error) {
+	header, err := ledger.DecodeHeader(signedHeaders[0])
+	if err == nil && header.Origin.IsZero() {
+		err = fmt.Errorf("block %d does not derive from an EVM block", header.Height)
+	}
+	return header, err
 }

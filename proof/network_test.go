@@ -78,7 +78,7 @@ func (n *testNetwork) requestProof(owner ledger.Address) testCase {
 	certificate, _ := state.FindCertificate(claim.Checkpoint.Height)
 	received := testCase{Address: owner, NowMs: int64(n.head.TimestampMs)}
 	require.NoError(n.t, json.Unmarshal(require.Value(json.Marshal(claim)), &received.Proof))
-	require.NoError(n.t, json.Unmarshal(require.Value(certificate.Encode()), &received.Certificate))
+	require.NoError(n.t, json.Unmarshal(require.Value(certificate.Encode(claim.Checkpoint.Height)), &received.Certificate))
 	return received
 }
 

@@ -1,12 +1,14 @@
 package proof
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/evmrpc"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -45,7 +47,10 @@ type Result struct {
 	// never execute: a node can hide an executed transaction, and show a header past its expiry.
 	Conflict *Included
 	Outcome  *Outcome
-	Payment  *Payment
+	// Payment can be set without Transaction on an EVM chain.
+	Payment *Payment
+	// Refusal is a transfer that the token of an EVM chain has refused. A later claimPayment may have paid it.
+	Refusal *Payment
 }
 
 // Outcome is what the exchange did with a final transaction.
@@ -56,23 +61,45 @@ type Outcome struct {
 
 // Payment is the final transfer out of custody that the queried operation caused.
 type Payment struct {
-	// Included is the batch that holds Transfer.
+	// Included is the batch that holds Transfer. On an EVM chain, its Header has only the Height, the TimestampMs and the
+	// Origin of the payment, which can be later than the batch.
 	Included
 	Kind     protocol.PayoutKind
 	PayoutID protocol.PayoutID
 	Transfer ledger.Transfer
+	// EVMTransactionHash names the call that has paid or refused Transfer.
+	EVMTransactionHash evmrpc.Hash
+}
+
+// matchTransfer reports whether operation pays p.PayoutID, in which case it has set Kind and Transfer.
+func (p *Payment) matchTransfer(operation ledger.Operation) bool {
+	if operation.Transfer == nil {
+		return false
+	}
+	memo, err := protocol.ParsePayoutMemo(operation.Transfer.Memo)
+	p.Kind, p.Transfer = memo.Kind, *operation.Transfer
+	return err == nil && memo.ID == p.PayoutID
 }
 
 // VerifyReceipt returns what receipt proves about query. If any part is invalid, it returns only an error.
 func (v *Verifier) VerifyReceipt(query Query, receipt *api.Receipt) (*Result, error) {
-	result, err := v.verifyParts(query, receipt)
+	return v.VerifyReceiptContext(context.Background(), query, receipt)
+}
+
+// VerifyReceiptContext is VerifyReceipt with the context of the requests to an EVM endpoint.
+func (v *Verifier) VerifyReceiptContext(ctx context.Context, query Query, receipt *api.Receipt) (*Result, error) {
+	verifyParts := v.verifyParts
+	if v.network.EVM != nil {
+		verifyParts = v.verifyEVMParts
+	}
+	result, err := verifyParts(ctx, query, receipt)
 	if err != nil {
-		return nil, fmt.Errorf("%w: receipt of transaction %s: %w", ErrInvalid, query.ID, err)
+		return nil, classifyError(fmt.Errorf("receipt of transaction %s: %w", query.ID, err))
 	}
 	return result, nil
 }
 
-func (v *Verifier) verifyParts(query Query, receipt *api.Receipt) (result *Result, err error) {
+func (v *Verifier) verifyParts(ctx context.Context, query Query, receipt *api.Receipt) (result *Result, err error) {
 	result = new(Result)
 	switch {
 	case receipt.Transaction != nil && receipt.Conflict != nil:
@@ -85,7 +112,7 @@ func (v *Verifier) verifyParts(query Query, receipt *api.Receipt) (result *Resul
 		result.Transaction, err = v.verifyTransaction(query.ID, receipt.Transaction)
 	}
 	if err == nil && receipt.Outcome != nil {
-		result.Outcome, err = v.verifyOutcome(result.Transaction, receipt.Outcome)
+		result.Outcome, err = v.verifyOutcome(ctx, result.Transaction, receipt.Outcome)
 	}
 	if err == nil && receipt.Payment != nil {
 		result.Payment, err = v.verifyPayment(query, receipt.Payment)
@@ -113,14 +140,7 @@ func (v *Verifier) verifyConflict(query Query, claim *api.InclusionProof) (*Incl
 
 func (v *Verifier) verifyPayment(query Query, claim *api.InclusionProof) (*Payment, error) {
 	payment := &Payment{PayoutID: protocol.ComputePayoutID(v.network.ChainID, query.ID, query.OperationIndex)}
-	batch, err := v.findCustodyOperation(claim, ledger.FinalityDepth, func(operation ledger.Operation) bool {
-		if operation.Transfer == nil {
-			return false
-		}
-		memo, err := protocol.ParsePayoutMemo(operation.Transfer.Memo)
-		payment.Kind, payment.Transfer = memo.Kind, *operation.Transfer
-		return err == nil && memo.ID == payment.PayoutID
-	})
+	batch, err := v.findCustodyOperation(claim, ledger.FinalityDepth, payment.matchTransfer)
 	if err != nil {
 		return nil, fmt.Errorf("payment %s: %w", payment.PayoutID, err)
 	}
@@ -130,21 +150,19 @@ func (v *Verifier) verifyPayment(query Query, claim *api.InclusionProof) (*Payme
 
 // verifyOutcome needs no descendants of the batch: the ledger includes it only with the signatures of the threshold,
 // and they sign the chain's value for a block that was already final.
-func (v *Verifier) verifyOutcome(included *Included, claim *api.OutcomeProof) (*Outcome, error) {
+func (v *Verifier) verifyOutcome(ctx context.Context, included *Included, claim *api.OutcomeProof) (*Outcome, error) {
 	if len(claim.Links) > api.OutcomeLinksMax || len(claim.Path) > ledger.MerklePathLengthMax {
 		return nil, fmt.Errorf("outcome has %d links and %d siblings, the maxima are %d and %d",
 			len(claim.Links), len(claim.Path), api.OutcomeLinksMax, ledger.MerklePathLengthMax)
 	}
 	chainID := v.network.ChainID
-	link := protocol.ComputeOutcomeLinkOfRoot(chainID, included.Header.ComputeHash(chainID), ledger.FoldMerklePath(claim.Page, claim.Path))
+	contentHash := included.Header.ComputeContentHash(chainID, included.Header.ComputeHash(chainID))
+	link := protocol.ComputeOutcomeLinkOfRoot(chainID, contentHash, ledger.FoldMerklePath(claim.Page, claim.Path))
 	expected := protocol.OutcomeCommitment{Height: included.Header.Height + uint64(len(claim.Links)), Chain: claim.Previous}
 	for _, link := range slices.Concat([]ledger.Hash{link}, claim.Links) {
 		expected.Chain = protocol.ExtendOutcomeChain(chainID, expected.Chain, link)
 	}
-	if _, err := v.findCustodyOperation(&claim.Batch, 0, func(operation ledger.Operation) bool {
-		commitment, isCommitment := protocol.DecodeOutcomeData(operation.Data)
-		return isCommitment && commitment == expected
-	}); err != nil {
+	if err := v.verifyCommitment(ctx, claim, expected); err != nil {
 		return nil, fmt.Errorf("batch with outcome chain %s at height %d: %w", expected.Chain, expected.Height, err)
 	}
 	pageIndex, failures, err := protocol.DecodeOutcomePage(claim.Page)
@@ -156,4 +174,20 @@ func (v *Verifier) verifyOutcome(included *Included, claim *api.OutcomeProof) (*
 	}
 	isForeign := func(failure protocol.Failure) bool { return failure.TransactionIndex != included.Index }
 	return &Outcome{Failures: append([]protocol.Failure(nil), slices.DeleteFunc(failures, isForeign)...)}, nil
+}
+
+func (v *Verifier) verifyCommitment(ctx context.Context, claim *api.OutcomeProof, expected protocol.OutcomeCommitment) error {
+	isExpected := func(operation ledger.Operation) bool {
+		commitment, isCommitment := protocol.DecodeOutcomeData(operation.Data)
+		return isCommitment && commitment == expected
+	}
+	if v.network.EVM == nil {
+		_, err := v.findCustodyOperation(&claim.Batch, 0, isExpected)
+		return err
+	}
+	batch, err := v.loadBatch(ctx, claim.EVMBatch)
+	if err == nil && !slices.ContainsFunc(batch.Transaction.Operations, isExpected) {
+		err = fmt.Errorf("batch %s has another commitment", batch.ID)
+	}
+	return err
 }

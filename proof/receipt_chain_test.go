@@ -56,8 +56,11 @@ func (c *scriptedChain) addBlockWithInterval(intervalMs uint64, failures []proto
 	for _, transaction := range transactions {
 		added.Transactions = append(added.Transactions, ledger.IncludedTransaction{Transaction: transaction, Signers: ledger.SignerBitmap{1}})
 	}
+	if c.network.EVM != nil {
+		added.Origin = ledger.Hash{byte(height)}
+	}
 	added.Sign(chainID, producerKey)
-	added.link = protocol.ComputeOutcomeLink(chainID, added.ComputeHash(chainID), len(transactions), failures)
+	added.link = protocol.ComputeOutcomeLink(chainID, added.ComputeContentHash(chainID, added.ComputeHash(chainID)), len(transactions), failures)
 	added.chain = protocol.ExtendOutcomeChain(chainID, parent.chain, added.link)
 	c.blocks = append(c.blocks, added)
 	return height

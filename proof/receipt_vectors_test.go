@@ -66,6 +66,7 @@ type resultVector struct {
 	ConflictID ledger.Hash      `json:"conflict_id,omitzero"`
 	Failures   *[]failureVector `json:"failures,omitempty"`
 	Payment    *paymentVector   `json:"payment,omitempty"`
+	Refusal    *paymentVector   `json:"refusal,omitempty"`
 }
 
 type failureVector struct {
@@ -100,12 +101,15 @@ func (v *receiptVector) verifyReceipt(verifier *Verifier) (*resultVector, error)
 			*actual.Failures = append(*actual.Failures, failureVector{failure.OperationIndex, failure.Reason.String(), failure.IsRefunded})
 		}
 	}
-	if paid := result.Payment; paid != nil {
-		actual.Payment = &paymentVector{
-			paid.Header.Height, paid.Kind.String(), paid.Transfer.To, paid.Transfer.Coin, strconv.FormatUint(paid.Transfer.Amount, 10),
-		}
-	}
+	actual.Payment, actual.Refusal = newPaymentVector(result.Payment), newPaymentVector(result.Refusal)
 	return actual, nil
+}
+
+func newPaymentVector(paid *Payment) *paymentVector {
+	if paid == nil {
+		return nil
+	}
+	return &paymentVector{paid.Header.Height, paid.Kind.String(), paid.Transfer.To, paid.Transfer.Coin, strconv.FormatUint(paid.Transfer.Amount, 10)}
 }
 
 // The heights of receiptScript's main chain.
@@ -356,16 +360,24 @@ func loadReceiptVectors(t testing.TB) (file receiptVectorFile, verifier *Verifie
 	return file, require.Value(OpenNetwork(file.NetworkID, file.Descriptor))
 }
 
-func TestReceiptVectors(t *testing.T) {
-	actual := append(require.Value(json.MarshalIndent(buildReceiptVectors(t), "", " ")), '\n')
+func compareVectorFile(t *testing.T, path string, vectors any) {
+	actual := append(require.Value(json.MarshalIndent(vectors, "", " ")), '\n')
 	if *shouldUpdate {
-		require.NoError(t, os.WriteFile(receiptVectorsPath, actual, 0o644))
+		require.NoError(t, os.WriteFile(path, actual, 0o644))
 	}
-	if !slices.Equal(actual, require.Value(os.ReadFile(receiptVectorsPath))) {
-		t.Fatalf("a format differs from %s", receiptVectorsPath)
+	if !slices.Equal(actual, require.Value(os.ReadFile(path))) {
+		t.Fatalf("a format differs from %s", path)
 	}
+}
+
+func TestReceiptVectors(t *testing.T) {
+	compareVectorFile(t, receiptVectorsPath, buildReceiptVectors(t))
 	file, verifier := loadReceiptVectors(t)
-	for _, vector := range file.Cases {
+	checkReceiptVectors(t, verifier, file.Cases)
+}
+
+func checkReceiptVectors(t *testing.T, verifier *Verifier, cases []receiptVector) {
+	for _, vector := range cases {
 		t.Run(vector.Name, func(t *testing.T) {
 			result, err := vector.verifyReceipt(verifier)
 			if vector.Expected == nil && (!errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), vector.GoError)) {

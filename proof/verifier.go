@@ -14,11 +14,17 @@ var (
 	ErrInvalid = errors.New("invalid proof")
 	// ErrStale means that the input proves a state that is not recent.
 	ErrStale = errors.New("stale proof")
+	// ErrNoEVMEndpoint means that the network is on an EVM chain, and the Verifier is no result of WithEVMEndpoint.
+	ErrNoEVMEndpoint = errors.New("a proof on an EVM chain needs an EVM endpoint")
+	// ErrUnavailable means that the EVM endpoint has failed, or has not finalized a height of the input. A later attempt can succeed.
+	ErrUnavailable = errors.New("the proof cannot be checked yet")
 )
 
 // Verifier verifies proofs about one network. It is safe for concurrent use.
 type Verifier struct {
 	network *protocol.Network
+	// loadHeight reads an EVM chain. It may be nil.
+	loadHeight heightLoader
 }
 
 // NewVerifier returns the Verifier of a valid genesis, which must come from a trusted source.
@@ -54,6 +60,9 @@ func (v *Verifier) VerifyHead(signedHeader []byte) (ledger.Header, error) {
 // verifyChain returns the first of consecutive signed headers. No fork replaces a block with ledger.FinalityDepth descendants.
 // It ignores what follows a signature, so an element may be a whole block.
 func (v *Verifier) verifyChain(signedHeaders [][]byte) (ledger.Header, error) {
+	if v.network.ProducerKey.IsZero() {
+		return ledger.Header{}, errors.New("an EVM chain has no producer key, so no signed header proves anything")
+	}
 	var first, parent ledger.Header
 	for index, encoded := range signedHeaders {
 		header, err := ledger.VerifyHeader(encoded, v.network.ChainID, v.network.ProducerKey)
@@ -78,4 +87,12 @@ func (v *Verifier) verifyHeaders(signedHeaders ...[]byte) (ledger.Header, error)
 		}
 	}
 	return v.verifyChain(signedHeaders)
+}
+
+// classifyError wraps ErrInvalid around err, unless the EVM endpoint is its cause.
+func classifyError(err error) error {
+	if err == nil || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNoEVMEndpoint) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrInvalid, err)
 }

@@ -1,7 +1,6 @@
 pragma solidity 0.8.37;
 
 /// A weighted multisig account that holds two ERC-20 coins, and an inbox for the exchange.
-///
 /// It executes the base ledger's own transactions (docs/protocol.md), with the checks of the simulated ledger, and
 /// interprets no memo and no data. It has no owner and no upgrade path. It has no external audit.
 contract Custody {
@@ -24,9 +23,7 @@ contract Custody {
         address previousKey;
     }
 
-    uint256 private constant KIND_TRANSFER = 1;
-    uint256 private constant KIND_DATA = 2;
-    uint256 private constant KIND_SET_AUTHORITY = 3;
+    enum Kind { None, Transfer, Data, SetAuthority }
     uint256 private constant SEATS_MAX = 128;
     uint256 private constant TRANSFERS_MAX = 500;
     uint256 private constant OPERATIONS_MAX = 2048;
@@ -59,6 +56,7 @@ contract Custody {
     uint64 public authorityVersion;
     /// The offset of the first unprocessed operation in the latest batch, or 0 once that batch is complete.
     uint32 public resumeOffset;
+    uint32 private processedCount; // Counts the transfers of the latest batch that are paid or refused.
     uint64 private substituteCount;
     bytes32 private seatsHash;
     bytes32 private ownersHash;
@@ -69,8 +67,9 @@ contract Custody {
     bool private transient isLocked;
 
     event BatchAccepted(uint256 signerBitmap, bytes transaction);
-    event BatchCompleted(uint64 sequence);
-    event PaymentRefused(address indexed token, address indexed recipient, uint256 amount);
+    event TransfersProcessed(uint256 sequence, uint256 firstIndex, uint256 endIndex);
+    event PaymentRefused(address indexed token, address indexed recipient, uint256 amount, uint256 sequence, uint256 index);
+    event PaymentClaimed(address indexed token, address indexed recipient, uint256 amount, uint256 sequence, uint256 endIndex);
     event SubstituteNamed(address owner, address key, bytes32 proofR, bytes32 proofS);
     event BundlePosted(address indexed poster, bytes bundle);
     event OperationSent(address sender, bytes operation);
@@ -132,10 +131,10 @@ contract Custody {
         (uint256 count, uint256 offset) = readUint(transaction, checkHeader(transaction));
         bytes32 id = computeDigest("ledger/transaction", transaction);
         emit BatchAccepted(verifySignatures(id, authority, signatures), transaction);
-        nextSequence++;
+        (nextSequence, processedCount) = (nextSequence + 1, 0);
         require(count > 0 && count <= OPERATIONS_MAX, "operation count is out of range");
         // Only the first operation may be a rotation, so that none waits for a resumeBatch.
-        if (readFixed(transaction, offset, 1) == KIND_SET_AUTHORITY) (offset, count) = (rotateAuthority(transaction, offset + 1, authority.owners), count - 1);
+        if (readFixed(transaction, offset, 1) == uint8(Kind.SetAuthority)) (offset, count) = (rotateAuthority(transaction, offset + 1, authority.owners), count - 1);
         require(payTransfers(transaction, offset) == count, "wrong operation count");
         require(resumeOffset == 0 || initialGas >= INCOMPLETE_GAS_MIN, "gas is too low for the batch");
         if (resumeOffset > 0) incompleteBatchId = id;
@@ -153,6 +152,7 @@ contract Custody {
         require(amount > 0, "claimable amount is 0");
         delete claimable[token][recipient];
         require(callToken(token, abi.encodeWithSelector(TRANSFER_SELECTOR, recipient, amount), gasleft()), "transfer failed");
+        emit PaymentClaimed(token, recipient, amount, nextSequence - 1, processedCount);
     }
 
     /// Keeps the hash of block `number - headers.length` beyond the window of BLOCKHASH and EIP-2935.
@@ -228,14 +228,13 @@ contract Custody {
     }
 
     /// Installs the authority at `offset`, ends the substitutes of the seats that leave, and returns the offset after it.
-    function rotateAuthority(bytes memory transaction, uint256 offset, uint256[] calldata owners) private returns (uint256) {
+    function rotateAuthority(bytes memory transaction, uint256 offset, uint256[] calldata owners) private returns (uint256 end) {
         require(keccak256(abi.encodePacked(owners)) == ownersHash, "wrong owners");
         authorityVersion++;
-        offset = installAuthority(transaction, offset);
+        end = installAuthority(transaction, offset);
         for (uint256 index; substituteCount > 0 && index < owners.length; index++) {
             if (!isMarked(bytes32(uint256(authorityVersion)), owners[index])) replaceSubstitute(owners[index], address(0));
         }
-        return offset;
     }
 
     /// Stores the hashes of the encoded authority at `offset`, marks its owners, and ends each substitute that it seats.
@@ -298,11 +297,12 @@ contract Custody {
             assembly ("memory-safe") { mstore(add(input, 36), shr(96, record)) mstore(add(input, 68), amount) }
             if (!callToken(token, input, TRANSFER_GAS_MAX)) {
                 claimable[token][address(uint160(record >> 96))] += amount;
-                emit PaymentRefused(token, address(uint160(record >> 96)), amount);
+                emit PaymentRefused(token, address(uint160(record >> 96)), amount, nextSequence - 1, processedCount + index);
             }
         }
         resumeOffset = index < transferCount ? uint24(records[index] >> 72) : 0;
-        if (resumeOffset == 0) emit BatchCompleted(nextSequence - 1);
+        if (index > 0) emit TransfersProcessed(nextSequence - 1, processedCount, processedCount + index);
+        processedCount += uint32(index);
         return operationCount;
     }
 
@@ -313,12 +313,12 @@ contract Custody {
             records = new uint256[](TRANSFERS_MAX);
             for (; offset < input.length; count++) {
                 (uint256 head, uint256 size) = (readFixed(input, offset, 22), 0);
-                if (head >> 168 == KIND_DATA) {
+                if (head >> 168 == uint8(Kind.Data)) {
                     (size, offset) = readUint(input, offset + 1);
                     require(size <= DATA_BYTES_MAX, "data exceeds 4096 bytes");
                 } else {
                     uint256 tag = readFixed(input, offset + 21, (head & 0xff) + 1);
-                    require(head >> 168 == KIND_TRANSFER && (tag == firstTag || tag == secondTag), "unknown operation or coin");
+                    require(head >> 168 == uint8(Kind.Transfer) && (tag == firstTag || tag == secondTag), "unknown operation or coin");
                     uint256 record = head >> 8 << 96 | offset << 72 | (tag == firstTag ? 0 : 1 << 64);
                     (head, offset) = readUint(input, offset + 22 + (head & 0xff));
                     (size, offset) = readUint(input, offset);

@@ -16,6 +16,15 @@ type (
 		SignerBitmap *big.Int
 		Transaction  []byte
 	}
+	// TransfersProcessed follows the transfers from FirstIndex to EndIndex-1 of one call.
+	TransfersProcessed struct{ Sequence, FirstIndex, EndIndex *big.Int }
+	// PaymentRefused precedes the TransfersProcessed of its call.
+	PaymentRefused struct{ Amount, Sequence, Index *big.Int }
+	// PaymentClaimed is the log of claimPayment, with its indexed fields.
+	PaymentClaimed struct {
+		Token, Recipient           common.Address
+		Amount, Sequence, EndIndex *big.Int
+	}
 	// SubstituteNamed is the log of setSubstituteKey.
 	SubstituteNamed struct {
 		Owner, Key     common.Address
@@ -55,6 +64,15 @@ func DecodeCustodyLog(entry *types.Log) any {
 	switch event.Name {
 	case "BatchAccepted":
 		decoded = new(BatchAccepted)
+	case "TransfersProcessed":
+		decoded = new(TransfersProcessed)
+	case "PaymentRefused":
+		decoded = new(PaymentRefused)
+	case "PaymentClaimed":
+		if len(entry.Topics) != 3 {
+			return nil
+		}
+		decoded = &PaymentClaimed{Token: common.BytesToAddress(entry.Topics[1][:]), Recipient: common.BytesToAddress(entry.Topics[2][:])}
 	case "SubstituteNamed":
 		decoded = new(SubstituteNamed)
 	case "BundlePosted":

@@ -35,10 +35,6 @@ const (
 // fetchSnapshots looks for another node's snapshot whenever this one is far behind. Replay and signing go on
 // meanwhile, so the node follows whichever is faster, and a failure here costs nothing.
 func (r *recovery) fetchSnapshots(ctx context.Context) {
-	if r.genesis.ChainID.IsEVM() { // Another node's certificate has the signatures of another deriver.
-		r.Logger.Info("snapshots of other nodes are not available on an EVM chain, so a node that is behind replays every block")
-		return
-	}
 	httpClient := httpclient.New()
 	defer httpClient.CloseIdleConnections()
 	notice := rate.Sometimes{Interval: time.Hour}
@@ -67,6 +63,7 @@ func (r *recovery) computeSnapshotHeightMin(headHeight uint64) uint64 {
 func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) error {
 	chain, err := r.checkpoints.snapshots.FetchChain(ctx, snapshot.FetchRequest{
 		Sources:      r.drawSnapshotSources(httpClient),
+		Ledger:       r.ledger,
 		CheckEpoch:   r.checkSnapshotEpoch,
 		RestoreLock:  &r.steps.catchUpMutex,
 		GetHeightMin: func() uint64 { return r.computeSnapshotHeightMin(r.status.GetStatus().Head.Height) },

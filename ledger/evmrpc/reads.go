@@ -76,9 +76,10 @@ func (c *Client) GetFinalizedReceipt(ctx context.Context, hash Hash) (*Receipt, 
 	return nil, nil, fmt.Errorf("transaction %s is %w", hash, ErrNotFinalized)
 }
 
-// ListLogs returns the logs of contract in the blocks from firstNumber to lastNumber whose topics start with topics.
-func (c *Client) ListLogs(ctx context.Context, contract ledger.Address, firstNumber, lastNumber uint64, topics ...Hash) (logs []Log, err error) {
-	filter := map[string]any{"address": Data(contract[:]), "fromBlock": Quantity(firstNumber), "toBlock": Quantity(lastNumber), "topics": append([]Hash{}, topics...)}
+// ListLogs returns the logs of contract in the blocks from firstNumber to lastNumber. Each element of topics lists
+// the accepted values of one topic, and nil accepts all.
+func (c *Client) ListLogs(ctx context.Context, contract ledger.Address, firstNumber, lastNumber uint64, topics ...[]Hash) (logs []Log, err error) {
+	filter := map[string]any{"address": Data(contract[:]), "fromBlock": Quantity(firstNumber), "toBlock": Quantity(lastNumber), "topics": append([][]Hash{}, topics...)}
 	err = c.Call(ctx, &logs, "eth_getLogs", filter)
 	return logs, err
 }
@@ -88,3 +89,12 @@ func (c *Client) CallContract(ctx context.Context, contract ledger.Address, inpu
 	err = c.Call(ctx, &output, "eth_call", map[string]Data{"to": contract[:], "data": input}, tag)
 	return output, err
 }
+
+// ConvertAddressToTopic returns the topic of an indexed address.
+func ConvertAddressToTopic(address ledger.Address) (topic Hash) {
+	copy(topic[len(topic)-len(address):], address[:])
+	return topic
+}
+
+// ConvertToAddress returns the address of an indexed topic.
+func (h Hash) ConvertToAddress() ledger.Address { return ledger.Address(h[len(h)-ledger.AddressSize:]) }

@@ -32,6 +32,7 @@ const (
 	batchCountMax      = 2_000
 	depositCountMax    = 200_000
 	substituteCountMax = 20_000
+	reportBytesMax     = 3 << 19
 
 	// includedBytes exceeds a transaction's length prefix and signer bitmap.
 	includedBytes = 20
@@ -64,12 +65,14 @@ type builder struct {
 	block   ledger.Block
 	// lastDeposit is the latest transfer into custody of the current EVM transaction, unless a memo has used it.
 	lastDeposit *deposit
+	// refusedIndexes holds the refusals since the latest TransfersProcessed of the current EVM transaction.
+	refusedIndexes []int
 	// logSequence is the sequence number of a wallet's transaction that derives from the current log.
 	logSequence uint64
 	// hasKeyChange is set by any log that may have changed tip.Keys.
 	hasKeyChange bool
 	// The rest counts toward the limits.
-	operationBytes, unpaidBytes, signatureCount, batchBytes, batchCount, depositCount, substituteCount int
+	operationBytes, unpaidBytes, signatureCount, batchBytes, batchCount, depositCount, substituteCount, reportBytes int
 }
 
 // BuildBlock returns the unsigned child of parent and the state after it, and applies it to tables.
@@ -80,7 +83,7 @@ func BuildBlock(deployed *deployment.Deployment, tables Tables, parent Tip, inpu
 		Height: b.tip.Height, Parent: parent.Hash, Origin: input.Origin, TimestampMs: b.tip.TimestampMs, IntervalMs: deployed.IntervalMs,
 	}
 	for _, logs := range input.Receipts {
-		b.lastDeposit = nil
+		b.lastDeposit, b.refusedIndexes = nil, nil
 		for _, entry := range logs {
 			b.applyLog(entry)
 		}
@@ -113,6 +116,12 @@ func (b *builder) applyLog(entry *types.Log) {
 		b.applySubstitute(event)
 	case *contracts.BatchAccepted:
 		b.applyBatch(event)
+	case *contracts.PaymentRefused:
+		b.applyRefusal(event)
+	case *contracts.TransfersProcessed:
+		b.applyTransfers(event)
+	case *contracts.PaymentClaimed:
+		b.applyClaim(event)
 	}
 }
 

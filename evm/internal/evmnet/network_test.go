@@ -2,11 +2,8 @@ package evmnet_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"math/big"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -334,7 +331,6 @@ func TestToolsThatNeedTheSimulatedLedgerRefuse(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"faucet", "--key", keyPath, "--node", nodeURL},
 		{"withdraw", "1", "USD", "--key", keyPath, "--node", nodeURL},
-		{"audit", "--ledger", n.Derivers[0].URL},
 		{"balance", ledger.Address(n.user.Address).String(), "--verify", "--genesis", n.JoinNodePath(0, "genesis.json"), "--node", nodeURL},
 		{"operator", "key-proof", "--dir", n.JoinNodePath(0), "--owner", ledger.Address(n.user.Address).String()},
 	} {
@@ -347,13 +343,6 @@ func TestToolsThatNeedTheSimulatedLedgerRefuse(t *testing.T) {
 	require.NoError(t, keyfile.Save(filepath.Join(nodeDirectory, "signing.key"), ledger.NewPrivateKey(ledger.Seed{1})))
 	n.expectKalderaOutput(ledger.NewEVMPrivateKey(ledger.Seed{1}).PublicKey(),
 		"node", "init", "--dir", nodeDirectory, "--genesis", n.JoinNodePath(0, "genesis.json"), "--ledger", n.Derivers[0].URL)
-	for _, path := range []string{"/v1/transactions/" + ledger.Hash{1}.String() + "/receipt", "/v1/accounts/" + ledger.Address{1}.String() + "/proof"} {
-		response, err := http.Get(nodeURL + path)
-		require.NoError(t, err)
-		body := require.Value(io.ReadAll(response.Body))
-		require.NoError(t, response.Body.Close())
-		require.ErrorContains(t, errors.New(string(body)), "is not available on an EVM chain")
-	}
 }
 
 func TestKilledGethLosesNoBlock(t *testing.T) {

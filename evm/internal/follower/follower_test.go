@@ -131,6 +131,8 @@ func TestEveryCallOfTheContractDerivesToItsTransaction(t *testing.T) {
 	}
 	expected = append(expected, ledger.IncludedTransaction{Transaction: bundled.Transaction, Signers: ledger.SignerBitmap{1}},
 		ledger.IncludedTransaction{Transaction: batch.Transaction, Signers: ledger.SignerBitmap{0b1110}})
+	report := protocol.NewReportTransaction(ledger.ComputeEVMSequence(c.Head().Number.Uint64(), 3), protocol.TransferReport{EndIndex: 2})
+	expected = append(expected, ledger.IncludedTransaction{Transaction: report, Signers: ledger.SignerBitmap{1}})
 	d := newDeriver(t, c, 0)
 	require.NoError(t, d.catchUp())
 	require.Equal(t, expected, d.listTransactions())

@@ -3,7 +3,9 @@ package server
 import (
 	"cmp"
 	"io"
+	"math"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/kaldera-market/kaldera/evm/internal/store"
@@ -26,6 +28,24 @@ func (s *server) getBlock(request *http.Request) (encoded []byte, err error) {
 		return nil, newNotFound("block %d is not in the derived chain, which starts at height %d", height, s.store.Deployment.Start.Height)
 	}
 	return encoded, err
+}
+
+// getHeads returns the signed headers that end at the requested height, or at the head if that is lower.
+func (s *server) getHeads(request *http.Request) (heads ledgerapi.SignedHeads, err error) {
+	lastHeight, err := parseHeight("height", cmp.Or(request.URL.Query().Get("height"), strconv.FormatUint(math.MaxUint64, 10)))
+	if err != nil {
+		return heads, err
+	}
+	err = s.store.Read(func(view *store.View) {
+		lastHeight = min(lastHeight, view.Head.Height)
+		for height := s.store.ComputeFinalHeight(lastHeight); height <= lastHeight; height++ {
+			heads.Headers = append(heads.Headers, ledger.TrimSignedHeader(view.GetBlock(height)))
+		}
+	})
+	if err == nil && len(heads.Headers) == 0 {
+		return heads, newNotFound("block %d is not in the derived chain, which starts at height %d", lastHeight, s.store.Deployment.Start.Height)
+	}
+	return heads, err
 }
 
 // cursor is the position of one block stream.

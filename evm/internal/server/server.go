@@ -41,6 +41,7 @@ func NewHandler(chain *store.Store, caller contracts.Caller, mempool Mempool) ht
 	routes.Handle("GET /v1/details", handleJSON(s.getDetails))
 	routes.HandleFunc("GET /v1/blocks", s.serveStream)
 	routes.Handle("GET /v1/blocks/{height}", s.handleBytes(s.getBlock))
+	routes.Handle("GET /v1/heads", handleJSON(s.getHeads))
 	routes.Handle("GET /v1/accounts", s.handleBytes(s.getAccountTable))
 	routes.Handle("GET /v1/accounts/{address}", handleJSON(s.getAccount))
 	routes.Handle("GET /v1/accounts/{address}/committed", handleJSON(s.getCommittedAccount))

@@ -29,6 +29,10 @@ type Block struct {
 	// Sealed lists the batches that this block sealed, and Executed those that it included.
 	Sealed   []*payout.Batch
 	Executed []*payout.Batch
+	// Payments lists the transfers that reached their recipients. Only on an EVM chain can they differ from those of Executed.
+	Payments []payout.Payment
+	// Deferrals lists the payouts that the token refused in this block, and those that it left in an incomplete batch of Executed.
+	Deferrals []payout.Deferral
 	// Outstanding lists the batches that the ledger has yet to execute after the block, oldest first.
 	Outstanding []*payout.Batch
 	// Outcomes is nil unless the block extended the outcome chain.

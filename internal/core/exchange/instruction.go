@@ -100,6 +100,9 @@ func decodeChunks(
 ) []instruction {
 	for transactionIndex := range block.Transactions {
 		transaction := &block.Transactions[transactionIndex]
+		if protocol.IsReportTransaction(&transaction.Transaction) {
+			continue
+		}
 		for operationIndex := range transaction.Operations {
 			decoded := instruction{sender: trader{owner: transaction.Sender}}
 			decoded.cause = event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}

@@ -57,9 +57,10 @@ func isReceiptAwaited(current *instruction, reason protocol.Reason) bool {
 // zero if the chain began after that block.
 func (x *executor) extendOutcomeChain() protocol.OutcomeCommitment {
 	height, failures := x.checkpoint.Height, listFailures(x.events)
+	contentHash := x.events.Source.ComputeContentHash(x.chainID, x.checkpoint.BlockHash)
 	outcomes := &event.Outcomes{
 		Previous: x.outcomes.recent[(height-1)%ledger.FinalityDepth].value,
-		Link:     protocol.ComputeOutcomeLink(x.chainID, x.checkpoint.BlockHash, len(x.events.Source.Transactions), failures),
+		Link:     protocol.ComputeOutcomeLink(x.chainID, contentHash, len(x.events.Source.Transactions), failures),
 		Failures: failures,
 	}
 	x.events.Outcomes = outcomes

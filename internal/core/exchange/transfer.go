@@ -25,7 +25,8 @@ func (x *executor) withdrawCoins(request *protocol.Withdraw) protocol.Reason {
 		return protocol.ReasonInvalidRecipient
 	case len(request.Memo) > protocol.WithdrawalMemoBytesMax:
 		return protocol.ReasonMemoTooLong
-	case !x.hasPayoutCapacity(sender, request.Asset, request.Amount):
+	case !x.hasPayoutCapacity(sender, request.Asset, request.Amount),
+		!x.outbox.HasRefusalCapacity(sender, request.To, request.Asset, x.parameters[protocol.PayoutQueueMax]):
 		return protocol.ReasonPayoutQueueFull
 	}
 	if !x.accounts.tryDebit(x.sender.account, request.Asset, request.Amount) {

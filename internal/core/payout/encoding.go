@@ -20,7 +20,7 @@ func (o *Outbox) ComputeHash() ledger.Hash {
 		buffer = append(buffer, batch.digest[:]...)
 	}
 	queueRoot := o.queue.computeRoot()
-	return ledger.ComputeDigest("kaldera/outbox", o.chainID, buffer, queueRoot[:])
+	return ledger.ComputeDigest("kaldera/outbox", o.chainID, o.appendDeferrals(buffer, true), queueRoot[:])
 }
 
 // AppendTo appends the encoding of the outbox to buffer, for a snapshot.
@@ -33,7 +33,7 @@ func (o *Outbox) AppendTo(buffer []byte) []byte {
 	for e := range o.queue.scanEntries {
 		buffer = e.appendTo(buffer)
 	}
-	return buffer
+	return o.appendDeferrals(buffer, false)
 }
 
 func (o *Outbox) appendCounters(buffer []byte) []byte {
@@ -66,6 +66,7 @@ func ReadOutbox(reader *codec.Reader, genesis *protocol.Genesis) *Outbox {
 		sequences[e.sequence] = true
 		o.queue.insert(e)
 	}
+	o.readDeferrals(reader, 2*genesis.ComputeRecordCountMax(protocol.PayoutQueueMax))
 	for payout := range o.All() {
 		o.unpaid[payout.Asset] += payout.Amount
 	}

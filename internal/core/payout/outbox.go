@@ -8,7 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// Outbox holds every payout that the ledger has not executed. Its read methods are safe for
+// Outbox holds every payout that has not reached its recipient. Its read methods are safe for
 // concurrent use between blocks.
 type Outbox struct {
 	chainID ledger.ChainID
@@ -35,6 +35,9 @@ type summary struct {
 	outstanding []*Batch
 	// unpaid sums the queued and the outstanding payouts by asset.
 	unpaid [protocol.PrimaryAssetsMax]uint64
+	// refused is nil on the simulated ledger, which defers no payment.
+	refused    *refusedSet
+	incomplete incompleteBatch
 }
 
 // Undo reverses the changes of one block.
@@ -46,13 +49,17 @@ type Undo struct {
 
 // NewOutbox returns the empty outbox of genesis.
 func NewOutbox(genesis *protocol.Genesis) *Outbox {
-	return &Outbox{
+	o := &Outbox{
 		chainID: genesis.ChainID,
 		custody: genesis.Custody.Address,
 		catalog: genesis.Catalog,
 		summary: summary{nextSequence: genesis.Custody.Sequence},
 		queue:   newQueue(),
 	}
+	if genesis.EVM != nil {
+		o.refused = newEmptyRefusedSet()
+	}
+	return o
 }
 
 // BeginBlock must precede a block's changes. It returns the record that collects their inverse.

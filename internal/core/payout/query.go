@@ -17,6 +17,8 @@ type Stats struct {
 	// earliest CauseHeight among them, or 0.
 	UnpaidLimitRefunds      int
 	OldestLimitRefundHeight uint64
+	// AcceptedCount and RefusedCount count the payouts of ListAccepted and ScanRefused.
+	AcceptedCount, RefusedCount int
 }
 
 // Location is where an unpaid payout waits.
@@ -27,6 +29,8 @@ type Location struct {
 	// TransfersAhead is exact for a sealed payout. For a queued one it is its position in the round
 	// robin: a large amount can be paid sooner, and a later limit refund goes ahead of it.
 	TransfersAhead int
+	// Deferral is set, in place of Batch and TransfersAhead, once the custody contract has accepted the batch.
+	Deferral *Deferral
 }
 
 // Outstanding returns the sealed batches that the ledger has not executed, in sequence order.
@@ -36,7 +40,7 @@ func (o *Outbox) Outstanding() []*Batch { return o.outstanding }
 // NextSequence returns the custody sequence number that the next batch takes.
 func (o *Outbox) NextSequence() uint64 { return o.nextSequence }
 
-// Unpaid returns the sum of all payouts in the outbox, indexed by AssetID.
+// Unpaid returns the sum of the queued and the sealed payouts, indexed by AssetID.
 func (o *Outbox) Unpaid() [protocol.PrimaryAssetsMax]uint64 { return o.unpaid }
 
 // GetStats returns the outbox's counts, in time proportional to the outstanding transfers.
@@ -46,6 +50,8 @@ func (o *Outbox) GetStats() Stats {
 		QueuedOthers:         o.queue.byRound.Len(),
 		OutstandingBatches:   len(o.outstanding),
 		OutstandingTransfers: o.countOutstandingTransfers(),
+		AcceptedCount:        len(o.incomplete.Payouts),
+		RefusedCount:         o.CountRefused(),
 	}
 	addRefunds := func(count int, causeHeight uint64) {
 		if stats.UnpaidLimitRefunds == 0 {
@@ -78,10 +84,13 @@ func (o *Outbox) Find(id protocol.PayoutID) (Location, bool) {
 		}
 		transfersAhead += len(batch.Payouts)
 	}
+	if deferral := o.findDeferral(id); deferral != nil {
+		return Location{Payout: deferral.Payout, Deferral: deferral}, true
+	}
 	return Location{}, false
 }
 
-// All iterates over every unpaid payout in the order of Location.TransfersAhead.
+// All iterates over every queued and sealed payout in the order of Location.TransfersAhead.
 func (o *Outbox) All() iter.Seq[Payout] {
 	return func(yield func(Payout) bool) {
 		for _, batch := range o.outstanding {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -21,8 +22,10 @@ type Records struct {
 	TokenTransfers []TokenTransfer
 	Queued         []Payout
 	Paid           []Payout
-	Rejections     []Rejection
-	Adjustments    []Adjustment
+	// Deferrals is not stored, because the state has each until its payment.
+	Deferrals   []payout.Deferral
+	Rejections  []Rejection
+	Adjustments []Adjustment
 }
 
 // Count returns the number of records, the block's own included.
@@ -62,7 +65,7 @@ func (e extractor) getOrigin(cause event.Cause) Origin {
 }
 
 func (e extractor) extractRecords() *Records {
-	records := &Records{Parent: e.Source.Parent, Queued: make([]Payout, 0, len(e.Queued))}
+	records := &Records{Parent: e.Source.Parent, Deferrals: e.Deferrals, Queued: make([]Payout, 0, len(e.Queued))}
 	if !e.omitsTrading {
 		e.extractOrders(records)
 		e.extractTrades(records)
@@ -77,9 +80,9 @@ func (e extractor) extractRecords() *Records {
 	for _, queued := range e.Queued {
 		records.Queued = append(records.Queued, Payout{e.getOrigin(queued.Cause), queued.Payout})
 	}
-	for _, batch := range e.Executed {
-		for index, paid := range batch.Payouts {
-			records.Paid = append(records.Paid, Payout{Origin{e.Height, e.Source.TimestampMs, batch.ID, index}, paid})
+	for _, payment := range e.Payments {
+		for offset, paid := range payment.Payouts {
+			records.Paid = append(records.Paid, Payout{Origin{e.Height, e.Source.TimestampMs, payment.BatchID, payment.FirstIndex + offset}, paid})
 		}
 	}
 	records.Block = Block{
@@ -181,15 +184,16 @@ func (r *Rejection) GetOrder(marketCount int) (order Order, found bool) {
 // result of extractRecords. visit must not keep transaction.
 func (e extractor) extractTransactions(records *Records, visit func(index int, transaction *Transaction)) {
 	effects := e.indexEffects()
-	executed, paid := e.Executed, records.Paid
+	executed := e.Executed
 	transaction := Transaction{Height: e.Height, TimestampMs: e.Source.TimestampMs}
 	for transactionIndex := range e.Source.Transactions {
 		source := &e.Source.Transactions[transactionIndex]
 		isBatch := len(executed) > 0 && executed[0].ID == e.transactionIDs[transactionIndex]
+		var batch *payout.Batch
 		if isBatch {
-			executed = executed[1:]
-		} else if e.Theft != nil {
-			continue // The exchange is frozen and executes nothing else.
+			batch, executed = executed[0], executed[1:]
+		} else if e.Theft != nil || protocol.IsReportTransaction(&source.Transaction) {
+			continue // A frozen exchange executes nothing else, and a report requests nothing.
 		}
 		transaction.Sender = source.Sender
 		transaction.Operations, transaction.WalletTransfers = transaction.Operations[:0], nil
@@ -207,7 +211,7 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 				operation.CancelledCount = int(effect.cancelledCount)
 			}
 			if isBatch && operation.Kind == ledger.KindTransfer {
-				operation.Payout, paid = &paid[0], paid[1:]
+				operation.Payout = &Payout{Origin{e.Height, e.Source.TimestampMs, batch.ID, index}, batch.Payouts[index]}
 			}
 			if isBatch && operation.Kind == ledger.KindData {
 				continue // A batch's checkpoint requests nothing.

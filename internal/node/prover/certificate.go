@@ -14,8 +14,8 @@ import (
 // Certificate is a final block in which custody published checkpoints. It is immutable.
 type Certificate struct {
 	Checkpoints []protocol.Checkpoint
-	// Encode returns the JSON form of the api.Certificate, which only the first call computes.
-	Encode func() ([]byte, error)
+	// Encode returns the JSON form of the api.Certificate of the element of Checkpoints at height. It encodes a block only once.
+	Encode func(height uint64) ([]byte, error)
 }
 
 // Certifier finds the certificates in a sequence of applied blocks. The zero value is ready for use.
@@ -28,6 +28,8 @@ type nonFinalBlock struct {
 	source      *ledger.Block
 	hash        ledger.Hash
 	checkpoints []protocol.Checkpoint
+	// batchIDs is indexed like checkpoints.
+	batchIDs []ledger.Hash
 }
 
 // ObserveBlock returns the certificate of the block that head makes final. It has no checkpoints if there is none.
@@ -35,7 +37,7 @@ func (c *Certifier) ObserveBlock(head *event.Block) Certificate {
 	added := nonFinalBlock{source: head.Source, hash: head.BlockHash}
 	for _, batch := range head.Executed {
 		if !batch.Checkpoint.IsZero() {
-			added.checkpoints = append(added.checkpoints, batch.Checkpoint)
+			added.checkpoints, added.batchIDs = append(added.checkpoints, batch.Checkpoint), append(added.batchIDs, batch.ID)
 		}
 	}
 	parentIndex := slices.IndexFunc(c.nonFinal, func(block nonFinalBlock) bool { return block.hash == head.Source.Parent })
@@ -45,11 +47,20 @@ func (c *Certifier) ObserveBlock(head *event.Block) Certificate {
 	}
 	final := c.nonFinal[0]
 	c.nonFinal = slices.Delete(c.nonFinal, 0, 1)
+	if !final.source.Origin.IsZero() {
+		return Certificate{Checkpoints: final.checkpoints, Encode: final.encodeEVMCertificate}
+	}
 	var descendants [][]byte
 	for _, block := range c.nonFinal {
 		descendants = append(descendants, block.source.EncodeHeader())
 	}
-	return Certificate{Checkpoints: final.checkpoints, Encode: sync.OnceValues(func() ([]byte, error) {
+	encodeBlock := sync.OnceValues(func() ([]byte, error) {
 		return json.Marshal(api.Certificate{Block: final.source.Encode(), Descendants: descendants})
-	})}
+	})
+	return Certificate{Checkpoints: final.checkpoints, Encode: func(uint64) ([]byte, error) { return encodeBlock() }}
+}
+
+func (b nonFinalBlock) encodeEVMCertificate(height uint64) ([]byte, error) {
+	batchID := b.batchIDs[slices.IndexFunc(b.checkpoints, func(checkpoint protocol.Checkpoint) bool { return checkpoint.Height == height })]
+	return json.Marshal(api.Certificate{EVM: &api.EVMCertificate{Height: b.source.Height, BatchID: batchID}})
 }

@@ -84,10 +84,9 @@ func (p *Inclusions) ProveFinal(ctx context.Context, archive Archive, location L
 	return p.buildProof(ctx, archive, location, ledgerapi.SignedHeadsMax)
 }
 
-// ProveIncluded returns the proof that a block, which may not be final, holds the transaction at location.
-func (p *Inclusions) ProveIncluded(ctx context.Context, archive Archive, location Location) (*api.InclusionProof, error) {
-	claim, _, err := p.buildProof(ctx, archive, location, 1)
-	return claim, err
+// ProveIncluded is ProveFinal without the descendants' headers, so the block need not be final.
+func (p *Inclusions) ProveIncluded(ctx context.Context, archive Archive, location Location) (*api.InclusionProof, int, error) {
+	return p.buildProof(ctx, archive, location, 1)
 }
 
 func (p *Inclusions) buildProof(ctx context.Context, archive Archive, location Location, headerCount int) (*api.InclusionProof, int, error) {

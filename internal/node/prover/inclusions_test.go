@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -83,7 +84,9 @@ func TestOnlyAFinalBlockOfTheCurrentBranchIsProved(t *testing.T) {
 	orphan := chain.addBlock(0)
 	chain.addBlock(0)
 	expectOtherBranch(orphan)
-	require.Equal(t, 1, len(require.Value(chain.proofs.ProveIncluded(t.Context(), chain, orphan)).Headers))
+	included, _, err := chain.proofs.ProveIncluded(t.Context(), chain, orphan)
+	require.NoError(t, err)
+	require.Equal(t, 1, len(included.Headers))
 
 	orphanedBlock := chain.blocks[orphan.Height-1]
 	chain.Fork(2)
@@ -114,15 +117,20 @@ func BenchmarkFullBlock(b *testing.B) {
 			new(RecentBlocks).AddBlock(block, ledger.Hash{})
 		}
 	})
+	proveIncluded := func(proofs *Inclusions) *api.InclusionProof {
+		claim, _, err := proofs.ProveIncluded(b.Context(), chain, location)
+		require.NoError(b, err)
+		return claim
+	}
 	b.Run("first", func(b *testing.B) {
 		for b.Loop() {
-			require.Value(NewInclusions(chain.proofs.network, &chain.recent).ProveIncluded(b.Context(), chain, location))
+			proveIncluded(NewInclusions(chain.proofs.network, &chain.recent))
 		}
 	})
 	b.Run("later", func(b *testing.B) {
-		claim := require.Value(chain.proofs.ProveIncluded(b.Context(), chain, location))
+		claim := proveIncluded(chain.proofs)
 		for b.Loop() {
-			require.Value(chain.proofs.ProveIncluded(b.Context(), chain, location))
+			proveIncluded(chain.proofs)
 		}
 		b.ReportMetric(float64(len(require.Value(json.Marshal(claim)))), "json_bytes")
 	})

@@ -15,11 +15,11 @@ type CommittedOutcomes struct {
 	Batch    Location
 }
 
-// BuildProof returns the proof for the block's transaction at transactionIndex. batch proves the inclusion of c.Batch.
-func (c *CommittedOutcomes) BuildProof(transactionIndex int, batch *api.InclusionProof) *api.OutcomeProof {
+// BuildProof returns the proof for the block's transaction at transactionIndex. The caller adds that of c.Batch.
+func (c *CommittedOutcomes) BuildProof(transactionIndex int) *api.OutcomeProof {
 	pageIndex := transactionIndex / protocol.OutcomePageLength
 	return &api.OutcomeProof{
 		Page: c.Pages[pageIndex], Path: ledger.BuildMerklePath(protocol.HashOutcomePages(c.Pages), pageIndex),
-		Previous: c.Previous, Links: c.Links, Batch: *batch,
+		Previous: c.Previous, Links: c.Links,
 	}
 }

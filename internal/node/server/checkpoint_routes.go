@@ -80,9 +80,6 @@ func (s *Server) getBalanceProof(_ context.Context, input *proofInput) (api.Bala
 }
 
 func (s *Server) getCertifiedState(minHeight uint64) (*prover.CertifiedState, error) {
-	if err := s.options.Genesis.ChainID.RefuseIfEVM("a balance proof"); err != nil {
-		return nil, render.NewError(api.CodeNotFound, "%v", err)
-	}
 	status, err := s.getServingStatus()
 	if err != nil {
 		return nil, err
@@ -118,7 +115,7 @@ func (s *Server) getCertificate(_ context.Context, input *certificateInput) (enc
 	if !found {
 		return nil, render.NewError(api.CodeNotFound, "block %d is not one of the two newest checkpoints; request a new proof", input.Height)
 	}
-	return certificate.Encode()
+	return certificate.Encode(input.Height)
 }
 
 func (s *Server) listSnapshots(context.Context, *struct{}) (api.Snapshots, error) {

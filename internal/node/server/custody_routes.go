@@ -77,14 +77,20 @@ func (s *Server) getQueue(_ context.Context, input *queueInput) (api.Queue, erro
 		var stats payout.Stats
 		var batches []*payout.Batch
 		var locations []payout.Location
+		var deferrals []payout.Deferral
 		r.readState(func(state *exchange.State) {
 			outbox := state.Payouts()
 			stats, batches, locations = outbox.GetStats(), outbox.Outstanding(), copyLocations(outbox, input.Limit)
+			deferrals = copyDeferrals(outbox, input.Limit)
 		})
 		unpaidCount := stats.QueuedLimitRefunds + stats.QueuedOthers + stats.OutstandingTransfers
 		return api.Queue{
 			AsOf: r.asOf, LimitRefundCount: stats.QueuedLimitRefunds, WithdrawalCount: stats.QueuedOthers,
 			SealedCount: stats.OutstandingTransfers, Batches: render.MapList(batches, r.RenderBatch),
+			AcceptedCount: stats.AcceptedCount, RefusedCount: stats.RefusedCount,
+			Deferred: render.MapList(deferrals, func(deferral payout.Deferral) api.Payout {
+				return r.RenderDeferredPayout(r.findCause(deferral.Payout), &deferral)
+			}),
 			Settlement:  s.getNodeStatus().Settlement,
 			History:     r.view.GetCoverage(history.ClassFunds),
 			DrainBlocks: (unpaidCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax,
@@ -110,6 +116,16 @@ func copyLocations(outbox *payout.Outbox, countMax int) (locations []payout.Loca
 		}
 	}
 	return locations
+}
+
+func copyDeferrals(outbox *payout.Outbox, countMax int) []payout.Deferral {
+	deferrals := outbox.ListAccepted()
+	for refused := range outbox.ScanRefused {
+		if deferrals = append(deferrals, refused); len(deferrals) >= countMax {
+			break
+		}
+	}
+	return deferrals[:min(len(deferrals), countMax)]
 }
 
 type signersInput struct{ HeightInput }

@@ -42,6 +42,9 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 		return postponeOutcome(current), nil
 	}
 	if outcome, found := s.gateway.Outcomes.Find(current.id); found {
+		if genesis := s.options.Genesis; genesis.EVM != nil && outcome.Sender == genesis.Custody.Address {
+			return s.findProgressInHistory(ctx, current, outcome.Height) // The index does not follow a batch's deferred payments.
+		}
 		return newIncludedProgress(s.renderOutcome(current.id, &outcome)), nil
 	}
 	progress := &api.TransactionProgress{ID: current.id, Stage: state.Stage}

@@ -41,10 +41,6 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 	if input.Sender.IsZero() && (input.Lane != 0 || input.Sequence != 0) {
 		return api.Receipt{}, render.NewError(api.CodeInvalidRequest, "lane and sequence require sender")
 	}
-	// The headers would have only the signature of this operator's own deriver.
-	if err := s.options.Genesis.ChainID.RefuseIfEVM("a receipt"); err != nil {
-		return api.Receipt{}, render.NewError(api.CodeNoReceipt, "%v", err)
-	}
 	deadline := time.After(input.getTimeout())
 	search := new(receiptSearch)
 	for isLast := input.TimeoutMs == 0; ; {
@@ -85,6 +81,10 @@ func (r *receiptSearch) buildReceipt(ctx context.Context, pending error) (receip
 		receipt.Detail = pending.Error()
 	}
 	archive := chargedArchive{r.Server, getClient(ctx)}
+	if r.options.Genesis.EVM != nil {
+		err = r.addEVMParts(ctx, archive, &receipt)
+		return receipt, convertProverError(err)
+	}
 	if r.conflict != nil {
 		receipt.Conflict, _, err = r.inclusions.ProveFinal(ctx, archive, *r.conflict)
 	}
@@ -101,8 +101,9 @@ func (r *receiptSearch) buildReceipt(ctx context.Context, pending error) (receip
 		}
 	}
 	if r.outcomes != nil {
-		if batch, err := r.inclusions.ProveIncluded(ctx, archive, r.outcomes.Batch); err == nil {
-			receipt.Outcome = r.outcomes.BuildProof(transactionIndex, batch)
+		if batch, _, err := r.inclusions.ProveIncluded(ctx, archive, r.outcomes.Batch); err == nil {
+			receipt.Outcome = r.outcomes.BuildProof(transactionIndex)
+			receipt.Outcome.Batch = *batch
 		} else if r.until == api.PartOutcome {
 			return receipt, convertProverError(err)
 		}

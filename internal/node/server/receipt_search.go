@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -34,19 +35,25 @@ type receiptSearch struct {
 	// until is input.Until, except that the outcome stands in for the payment of an operation that causes none.
 	until                          api.ReceiptPart
 	transaction, conflict, payment *prover.Location
-	outcomes                       *prover.CommittedOutcomes
+	// outcomes is that of the transaction's block or, on an EVM chain, of the conflict's.
+	outcomes   *prover.CommittedOutcomes
+	evmPayment *api.EVMPayment
 }
 
 // findParts returns why the requested part is absent. That is a pendingError if a later block can bring it.
 func (r *receiptSearch) findParts(ctx context.Context) error {
 	r.until = r.input.Until
-	if err := r.findTransaction(ctx); err != nil || r.conflict != nil {
+	isEVM := r.options.Genesis.EVM != nil
+	if err := r.findTransaction(ctx); err != nil || (r.conflict != nil && !isEVM) {
 		return err
+	}
+	if isEVM && (r.until == api.PartFinal || r.conflict != nil) { // Only the outcome chain authenticates a derived block.
+		r.until = api.PartOutcome
 	}
 	var outcomeErr, paymentErr error
 	err := r.runOnWorker(ctx, r.lookupWorkers, func(ctx context.Context) error {
 		if r.history.Read(func(view *history.View) { paymentErr, outcomeErr = r.findPayment(view), r.findOutcomes(ctx, view) }) != nil {
-			r.payment, r.outcomes = nil, nil
+			r.payment, r.evmPayment, r.outcomes = nil, nil, nil
 			return render.NewError(api.CodeHistoryUnavailable, "this node cannot read its history; retry or use another node")
 		}
 		return nil
@@ -122,6 +129,9 @@ func (r *receiptSearch) findConflict(consumedHeight uint64) error {
 }
 
 func (r *receiptSearch) findPayment(view *history.View) error {
+	if r.transaction == nil {
+		return nil
+	}
 	height, coverage := r.transaction.Height, view.GetCoverage(history.ClassFunds)
 	id := protocol.ComputePayoutID(r.options.Genesis.ChainID, r.input.ID, r.input.OperationIndex)
 	if view.FinalHeight() < height {
@@ -136,8 +146,14 @@ func (r *receiptSearch) findPayment(view *history.View) error {
 		}
 	}
 	paid, isPaid := view.FindPaidPayout(id, height)
+	isFinal := isPaid && paid.Height <= view.FinalHeight()
+	if r.options.Genesis.EVM != nil {
+		if result, found := r.findEVMResult(view, id, paid, isFinal); found {
+			return r.setEVMPayment(view, result)
+		}
+	}
 	switch {
-	case isPaid && paid.Height <= view.FinalHeight():
+	case isFinal:
 		r.payment = &prover.Location{Height: paid.Height, ID: paid.TransactionID}
 		return nil
 	case !isPaid && (!coverage.HasHeight(height) || hasGapAbove(coverage, height)):
@@ -148,7 +164,7 @@ func (r *receiptSearch) findPayment(view *history.View) error {
 }
 
 func (r *receiptSearch) findOutcomes(ctx context.Context, view *history.View) error {
-	height := r.transaction.Height
+	height := cmp.Or(r.transaction, r.conflict).Height
 	if view.FinalHeight() < height {
 		return r.explainFuture("this node has not indexed block %d", height)
 	}
@@ -178,7 +194,11 @@ func (r *receiptSearch) findOutcomes(ctx context.Context, view *history.View) er
 // findCommitment returns the first batch that commits to the block at height, and the links up to its commitment.
 func (r *receiptSearch) findCommitment(view *history.View, height uint64) (*prover.CommittedOutcomes, error) {
 	links := []ledger.Hash{}
-	for next := height + 1; next <= view.Head().Height; next++ {
+	lastHeight := view.Head().Height
+	if r.options.Genesis.EVM != nil { // A verifier reads only finalized logs.
+		lastHeight = view.FinalHeight()
+	}
+	for next := height + 1; next <= lastHeight; next++ {
 		if len(links) == api.OutcomeLinksMax {
 			return nil, render.NewError(api.CodeNoReceipt, "no batch committed to block %d within %d blocks", height, api.OutcomeLinksMax)
 		}

@@ -91,13 +91,15 @@ func (r *historyReader) findRefund(order *api.Order) *api.Payout {
 func (r *historyReader) resolveEffect(
 	id ledger.Hash, transaction *history.Transaction, operation history.Operation, account ledger.Address,
 ) (*api.Order, *api.Payout) {
-	switch {
+	switch isBatch := transaction.Sender == r.server.options.Genesis.Custody.Address; {
 	case operation.HasOrder:
 		order := r.findPlacedOrder(account, operation, transaction.Height)
 		return order, r.findRefund(order)
 	case operation.Payout == nil:
 		return nil, nil
-	case transaction.Sender == r.server.options.Genesis.Custody.Address:
+	case isBatch && r.server.options.Genesis.EVM != nil: // The contract may have deferred the payment.
+		return nil, new(r.resolveQueuedPayout(r.findCause(operation.Payout.Payout)))
+	case isBatch:
 		return nil, new(r.RenderPaidPayout(r.findCause(operation.Payout.Payout), new(transaction.GetOrigin(id, operation.Index))))
 	default:
 		return nil, new(r.resolveQueuedPayout(*operation.Payout))

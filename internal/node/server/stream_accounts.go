@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/node/server/stream"
@@ -60,7 +61,7 @@ func findExpiryTime(portfolio *api.Portfolio) (timeMs uint64) {
 // computeExpiryHeight returns the stream.Value.ExpiryHeight of content.
 func (r *historyReader) computeExpiryHeight(content *api.StreamMessage) uint64 {
 	var heights []uint64
-	isUnpaid := func(payout api.Payout) bool { return payout.Status != api.PayoutPaid }
+	isUnpaid := func(owed api.Payout) bool { return owed.Status != api.PayoutPaid && owed.Status != api.PayoutRefused }
 	isComplete := r.view.GetCoverage(history.ClassBlocks, history.ClassFunds, history.ClassTrades, history.ClassOrders).Complete
 	if !isComplete || (content.History != nil && slices.ContainsFunc(content.History.Payouts, isUnpaid)) {
 		heights = append(heights, r.asOf.Height+r.server.options.Genesis.Profile().CountBlocks(refreshIntervalMs))
@@ -121,6 +122,7 @@ func visitParties(block history.Extraction, visit func(ledger.Address)) {
 	visitOwners(block.TokenTransfers, visit, func(transfer *history.TokenTransfer) ledger.Address { return transfer.To })
 	visitOwners(block.Queued, visit, func(queued *history.Payout) ledger.Address { return queued.Owner })
 	visitOwners(block.Paid, visit, func(paid *history.Payout) ledger.Address { return paid.Owner })
+	visitOwners(block.Deferrals, visit, func(deferral *payout.Deferral) ledger.Address { return deferral.Owner })
 	visitOwners(block.Rejections, visit, func(rejection *history.Rejection) ledger.Address { return rejection.Account })
 	visitOwners(block.Adjustments, visit, func(adjustment *history.Adjustment) ledger.Address { return adjustment.Owner })
 	// Wallets, trade-only keys and the dead-man switch change without a record.

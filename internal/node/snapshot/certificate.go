@@ -1,7 +1,9 @@
 package snapshot
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -17,12 +19,12 @@ import (
 const certificateExtension = ".certificate"
 
 // verifyCertificate returns the header of the certificate's block.
-func (s *Store) verifyCertificate(checkpoint protocol.Checkpoint, encoded []byte) (ledger.Header, error) {
+func verifyCertificate(ctx context.Context, verifier *proof.Verifier, checkpoint protocol.Checkpoint, encoded []byte) (ledger.Header, error) {
 	var certificate api.Certificate
 	if err := json.Unmarshal(encoded, &certificate); err != nil {
 		return ledger.Header{}, fmt.Errorf("decode certificate: %w", err)
 	}
-	return proof.NewVerifier(s.genesis).VerifyCheckpoint(checkpoint, &certificate)
+	return verifier.VerifyCheckpointContext(ctx, checkpoint, &certificate)
 }
 
 // indexCertificate fails unless the file at path certifies a stored snapshot.
@@ -35,7 +37,8 @@ func (s *Store) indexCertificate(path string) error {
 		if err != nil {
 			return err
 		}
-		if _, err := s.verifyCertificate(checkpoint, encoded); err != nil {
+		// That of an EVM chain was checked before it was saved, and its recipients check it again.
+		if _, err := verifyCertificate(context.Background(), proof.NewVerifier(s.genesis), checkpoint, encoded); err != nil && !errors.Is(err, proof.ErrNoEVMEndpoint) {
 			return err
 		}
 		s.markCertified(checkpoint.Height, len(encoded))
@@ -51,7 +54,7 @@ func (s *Store) saveCertificate(certificate prover.Certificate) error {
 		if isCertified(stored) || !slices.Contains(certificate.Checkpoints, stored.Checkpoint) {
 			continue
 		}
-		encoded, err := certificate.Encode()
+		encoded, err := certificate.Encode(stored.Height)
 		if err != nil {
 			return err
 		}

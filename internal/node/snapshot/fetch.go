@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/proof"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -33,6 +34,8 @@ type FetchRequest struct {
 	Sources []Source
 	// GetHeightMin returns the lowest useful height, which rises while the caller replays.
 	GetHeightMin func() uint64
+	// Ledger is required on an EVM chain. It is the node's own deriver, in whose blocks a certificate is checked.
+	Ledger proof.BlockSource
 	// CheckEpoch, unless nil, returns an error for the header of a certificate's block that the ledger may have lost.
 	CheckEpoch func(context.Context, ledger.Header) error
 	// RestoreLock is held while a state is decoded and hashed, and never while waiting for a source.
@@ -85,7 +88,7 @@ func (s *Service) fetchCandidate(ctx context.Context, request *FetchRequest, c c
 	if err != nil {
 		return nil, err
 	}
-	certifying, err := s.store.verifyCertificate(c.Checkpoint, certificate)
+	certifying, err := verifyCertificate(ctx, proof.NewVerifier(s.store.genesis).WithDeriver(request.Ledger), c.Checkpoint, certificate)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +123,7 @@ func (s *Service) storeFetched(checkpoint protocol.Checkpoint, state, certificat
 	})
 	s.enqueueCertificate(prover.Certificate{
 		Checkpoints: []protocol.Checkpoint{checkpoint},
-		Encode:      func() ([]byte, error) { return certificate, nil },
+		Encode:      func(uint64) ([]byte, error) { return certificate, nil },
 	})
 }
 

@@ -23,6 +23,8 @@ type Auditor struct {
 	books
 	// pinnedCheckpoints has a key for each height that a node has published. A compaction stores that block's checkpoint there.
 	pinnedCheckpoints map[uint64]*protocol.Checkpoint
+	// tokenTransfers sums the base units that a tokenLogCheck has yet to compare. It is nil without one.
+	tokenTransfers map[tokenTransfer]uint64
 }
 
 // books is all that the audit has computed by itself. The exported fields of it and its parts are
@@ -33,6 +35,7 @@ type books struct {
 	Bids       bidBook
 	Custody    custodyAccount
 	Payouts    payoutRegister
+	Deferrals  deferralBook
 	Agreement  agreementLog
 	Governance ballotBook
 	TradeKeys  tradeKeyBook

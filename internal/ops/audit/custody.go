@@ -124,10 +124,11 @@ func (a *Auditor) auditCustodyTransaction(transaction *ledger.IncludedTransactio
 		a.addViolation(PromiseCustody, "custody transaction %s with sequence %d is not the next sealed batch",
 			id, transaction.Sequence)
 	}
+	a.startBatch(&transaction.Transaction)
 	for _, operation := range transaction.Operations {
 		switch operation.Kind() {
 		case ledger.KindTransfer:
-			a.auditPayment(operation.Transfer)
+			a.acceptTransfer(a.auditPayment(operation.Transfer))
 		case ledger.KindSetAuthority:
 			a.Custody.AuthorityVersion++
 			a.Custody.Authorities[a.Custody.AuthorityVersion] = operation.Authority

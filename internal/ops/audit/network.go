@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/pipeline"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/evmrpc"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -31,6 +31,8 @@ type Network struct {
 	Genesis *protocol.Genesis
 	// Conditions gets its forks, holds and custody priority from the ledger.
 	Conditions Conditions
+	// EVMEndpoint is required on an EVM chain, where LedgerURL is a deriver. The tokens' logs come from it.
+	EVMEndpoint *evmrpc.Client
 	// Transfers receives every transfer of the final chain as JSON Lines.
 	Transfers io.Writer
 	// StatePath, unless empty, is the file from which the audit resumes if it exists, and to which it is saved.
@@ -49,6 +51,10 @@ type networkAudit struct {
 	nodes   *client.Client
 	details ledgerapi.Details
 	auditor *Auditor
+	// finalHeight is the last block of the audit.
+	finalHeight uint64
+	// tokenLogs is nil on the simulated ledger.
+	tokenLogs *tokenLogCheck
 }
 
 // AuditNetwork audits a running network up to the block that is final when it starts. An error means
@@ -71,8 +77,11 @@ func AuditNetwork(ctx context.Context, network Network) (*Report, error) { //nol
 			return nil, err
 		}
 	}
+	if run.Genesis.EVM != nil {
+		run.tokenLogs = newTokenLogCheck(run.auditor, run.EVMEndpoint)
+	}
 	// A replay that is interrupted is saved too, so that the next audit continues it.
-	if err := errors.Join(run.replayFinalBlocks(ctx), run.saveState()); err != nil {
+	if err := errors.Join(run.replayFinalBlocks(ctx), run.saveState(ctx)); err != nil {
 		return nil, err
 	}
 	if run.auditor.getHead().Height > run.Genesis.Start.Height {
@@ -99,7 +108,7 @@ func startNetworkAudit(ctx context.Context, network Network) (run *networkAudit,
 		}
 	}
 	run.details, err = run.ledger.GetDetails(ctx)
-	if err = cmp.Or(err, run.details.ChainID.RefuseIfEVM("the audit")); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if run.Genesis == nil {
@@ -107,6 +116,10 @@ func startNetworkAudit(ctx context.Context, network Network) (run *networkAudit,
 		if err != nil {
 			return nil, fmt.Errorf("get the exchange's genesis: %w", err)
 		}
+	}
+	run.finalHeight = ledger.ComputeFinalHeight(run.details.Head.Height)
+	if err := run.connectEVM(ctx); err != nil {
+		return nil, err
 	}
 	if run.Genesis.ChainID != run.details.ChainID || run.Genesis.ProducerKey != run.details.ProducerKey {
 		return nil, fmt.Errorf("the genesis is for chain %q with producer %s, but the ledger is chain %q with producer %s",
@@ -143,25 +156,22 @@ func (n *networkAudit) createAuditor(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if finalHeight := n.getFinalHeight(); finalHeight < n.Genesis.Start.Height {
+	if n.finalHeight < n.Genesis.Start.Height {
 		return fmt.Errorf("the genesis starts at block %d, but the ledger's final height is %d",
-			n.Genesis.Start.Height, finalHeight)
+			n.Genesis.Start.Height, n.finalHeight)
 	}
 	if err := n.checkCustodyAccount(ctx); err != nil {
 		return err
 	}
-	return n.saveState()
+	return n.saveState(ctx)
 }
 
-func (n *networkAudit) saveState() error {
-	if n.StatePath == "" {
-		return nil
+// saveState first compares the tokens' logs, because a resumed audit does not check the earlier blocks again.
+func (n *networkAudit) saveState(ctx context.Context) error {
+	if err := n.tokenLogs.compareLogs(ctx); err != nil || n.StatePath == "" {
+		return err
 	}
 	return fileio.SaveStream(n.StatePath, 0o644, n.auditor.encodeState)
-}
-
-func (n *networkAudit) getFinalHeight() uint64 {
-	return ledger.ComputeFinalHeight(n.details.Head.Height)
 }
 
 func (n *networkAudit) fetchGenesis(ctx context.Context) (*protocol.Genesis, error) {
@@ -179,14 +189,16 @@ func (n *networkAudit) fetchGenesis(ctx context.Context) (*protocol.Genesis, err
 }
 
 func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
-	savedHeight, finalHeight := n.auditor.getHead().Height, n.getFinalHeight()
+	savedHeight, finalHeight := n.auditor.getHead().Height, n.finalHeight
 	if finalHeight < savedHeight {
 		return fmt.Errorf("%s is at block %d, but the ledger's final height is %d", n.StatePath, savedHeight, finalHeight)
 	}
 	firstHeight := savedHeight + 1
 	var transfers *transferWriter
 	if n.Transfers != nil {
-		firstHeight = 1
+		if firstHeight = 1; n.Genesis.EVM != nil {
+			firstHeight = n.Genesis.Start.Height + 1
+		}
 		transfers = newTransferWriter(n.Transfers, n.details)
 	}
 	verifier := n.auditor.chain.Verifier()
@@ -202,7 +214,7 @@ func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
 	return pipeline.Run(ctx, verifyBlocks, func(verified *replay.VerifiedBlock) error {
 		block := verified.Source()
 		if block.Height > savedHeight {
-			if err := n.auditBlock(verified); err != nil {
+			if err := n.auditBlock(ctx, verified); err != nil {
 				return err
 			}
 		}
@@ -216,9 +228,14 @@ func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
 	})
 }
 
-func (n *networkAudit) auditBlock(verified *replay.VerifiedBlock) error {
+func (n *networkAudit) auditBlock(ctx context.Context, verified *replay.VerifiedBlock) error {
 	if err := n.auditor.applyVerifiedBlock(verified); err != nil {
 		return err
+	}
+	if n.tokenLogs.isDue() {
+		if err := n.tokenLogs.compareLogs(ctx); err != nil {
+			return err
+		}
 	}
 	if !n.KeepsAllRecords {
 		n.auditor.compactHistory(n.Conditions)
@@ -226,7 +243,7 @@ func (n *networkAudit) auditBlock(verified *replay.VerifiedBlock) error {
 	if verified.Source().Height%saveIntervalBlocks != 0 {
 		return nil
 	}
-	return n.saveState()
+	return n.saveState(ctx)
 }
 
 // checkCustodyAccount checks the ledger's record of custody at the latest audited block.
@@ -243,6 +260,9 @@ func (n *networkAudit) checkCustodyAccount(ctx context.Context) error {
 
 func (n *networkAudit) fetchConditions(ctx context.Context) (err error) {
 	n.Conditions.LacksCustodyPriority = !slices.Contains(n.details.PriorityAccounts, n.Genesis.Custody.Address)
+	if n.Genesis.EVM != nil { // Observers see different reorgs, so a deriver lists none.
+		return nil
+	}
 	n.Conditions.Forks, err = n.ledger.ListForks(ctx)
 	if err != nil {
 		return err

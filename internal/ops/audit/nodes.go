@@ -132,7 +132,7 @@ func (n *networkAudit) fetchHashes(ctx context.Context, nodeURL string) (publish
 	if expected := n.Genesis.ComputeHash(); !status.GenesisHash.IsZero() && status.GenesisHash != expected {
 		return published, fmt.Errorf("it belongs to the exchange with genesis hash %s, expected %s", status.GenesisHash, expected)
 	}
-	lastHeight := min(n.getFinalHeight(), status.FinalHeight)
+	lastHeight := min(n.finalHeight, status.FinalHeight)
 	published.attestations, err = fetchAttestations(ctx, node, lastHeight+1)
 	for height := lastHeight; height > n.Genesis.Start.Height && lastHeight-height < blocksPerNodeMax; height-- {
 		block, blockErr := node.GetBlock(ctx, height)

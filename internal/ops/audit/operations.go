@@ -35,6 +35,10 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 			a.auditCustodyTransaction(source.transaction)
 			continue
 		}
+		if protocol.IsReportTransaction(&source.transaction.Transaction) {
+			a.auditReport(protocol.DecodePaymentReport(&source.transaction.Transaction))
+			continue
+		}
 		if source.transaction.Lane == protocol.LaneSignatures {
 			a.Custody.recordPosts(source.transaction, a.getRegistry())
 		}
@@ -61,6 +65,7 @@ func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transf
 	asset, isCoin := a.genesis.FindCoin(transfer.Coin)
 	if isCoin {
 		a.Custody.Balances[asset] += transfer.Amount
+		a.recordTokenTransfer(tokenTransfer{Coin: transfer.Coin, Wallet: sender, IsDeposit: true}, transfer.Amount)
 	}
 	switch {
 	case a.hasTheft():

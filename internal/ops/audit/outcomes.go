@@ -31,7 +31,8 @@ func (a *Auditor) extendOutcomeChain(events *event.Block) {
 	if len(isRefunded) > 0 {
 		a.addViolation(PromiseDeposits, "the outcome pages lack %d refunded deposits, so their receipts would show a credit", len(isRefunded))
 	}
-	link := protocol.ComputeOutcomeLink(a.genesis.ChainID, events.BlockHash, len(events.Source.Transactions), failures)
+	contentHash := events.Source.ComputeContentHash(a.genesis.ChainID, events.BlockHash)
+	link := protocol.ComputeOutcomeLink(a.genesis.ChainID, contentHash, len(events.Source.Transactions), failures)
 	chains := &a.OutcomeChains
 	a.getHead().FinalOutcomeChain = chains[0]
 	chains[0], chains[1] = chains[1], protocol.ExtendOutcomeChain(a.genesis.ChainID, chains[1], link)

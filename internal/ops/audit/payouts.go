@@ -78,8 +78,8 @@ func (r *payoutRegister) addCoveredValue(refund *PayoutRecord, value uint64) {
 	r.UnpaidCoveredValue += value
 }
 
-// auditPayment matches a transfer out of custody, by its memo, with a payout that is still owed.
-func (a *Auditor) auditPayment(transfer *ledger.Transfer) {
+// auditPayment matches a transfer out of custody, by its memo, with a payout that is still owed. Otherwise it returns nil.
+func (a *Auditor) auditPayment(transfer *ledger.Transfer) *PayoutRecord {
 	head := a.getHead()
 	head.PayoutCount++
 	a.Evidence.P4.TransferCount++
@@ -93,18 +93,23 @@ func (a *Auditor) auditPayment(transfer *ledger.Transfer) {
 		a.addViolation(PromiseCustody,
 			"custody paid %d base units of %q to %s with memo %.80q, which names no payout that is owed",
 			transfer.Amount, transfer.Coin, transfer.To, transfer.Memo)
-	case record.PaidHeight != 0:
+	case record.PaidHeight != 0 || slices.Contains(a.Deferrals.Accepted, record.ID):
 		a.addViolation(getPromise(record.Kind), "%s %s was paid again; block %d paid it first",
 			record.Kind, record.ID, record.PaidHeight)
 	case !isCoin || asset != record.Asset || transfer.Amount != record.Amount || transfer.To != record.To:
 		a.addViolation(PromiseCustody, "%s %s paid %d base units of %q to %s, expected %s to %s", record.Kind, record.ID,
 			transfer.Amount, transfer.Coin, transfer.To, a.formatAmount(record.Asset, record.Amount), record.To)
 	default:
-		record.PaidHeight = head.Height
 		head.PaidPriorityHeights = append(head.PaidPriorityHeights, record.getPriorityHeight())
-		a.Payouts.UnpaidCount--
 		a.Payouts.UnpaidCoveredValue -= record.CoveredValue
+		return record
 	}
+	return nil
+}
+
+func (a *Auditor) markPaid(record *PayoutRecord) {
+	record.PaidHeight = a.getHead().Height
+	a.Payouts.UnpaidCount--
 }
 
 // checkUnpaidPayouts tells lost payouts from those that are still in flight.
@@ -112,6 +117,9 @@ func (a *Auditor) checkUnpaidPayouts(log *violationLog, delays *delayAnalysis) {
 	isInOutbox := map[protocol.PayoutID]bool{}
 	for unpaid := range a.chain.State().Payouts().All() {
 		isInOutbox[unpaid.ID] = true
+	}
+	for _, accepted := range a.chain.State().Payouts().ListAccepted() {
+		isInOutbox[accepted.ID] = true
 	}
 	for _, record := range a.Payouts.Records {
 		var reason string

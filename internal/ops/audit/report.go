@@ -28,6 +28,8 @@ type Report struct {
 	PayoutCount       int `json:"payout_count"`
 	UnpaidPayoutCount int `json:"unpaid_payout_count"`
 	EvictedOrderCount int `json:"evicted_order_count"`
+	// RefusedPayouts are among the unpaid ones. They are no violation, because P6 depends on the token.
+	RefusedPayouts []RefusedPayout `json:"refused_payouts,omitempty"`
 
 	WithdrawalLatencyBlocks Latency `json:"withdrawal_latency_blocks"`
 	// RefundLatencyBlocks covers limit refunds.
@@ -77,6 +79,8 @@ type PayoutRecord struct {
 	// SealedHeight and PaidHeight are 0 until that has happened.
 	SealedHeight uint64
 	PaidHeight   uint64
+	// IsRefused means that PaidHeight is the block in which the token refused the transfer, and made it claimable.
+	IsRefused bool
 	// CoveredValue is what G2 covers: the value, in the bond asset, of a limit refund that no price change caused.
 	CoveredValue uint64
 	// IsForkAffected means that a block after the cause, up to the payment, is in a replacement branch.
@@ -149,6 +153,8 @@ type CustodyEvidence struct {
 	TransferCount             int     `json:"transfer_count"`
 	CheckpointCount           int     `json:"checkpoint_count"`
 	WeightToThresholdRatioMin float64 `json:"weight_to_threshold_ratio_min"`
+	// TokenLogCount counts the tokens' logs of deposits and payments that an EVM endpoint has supplied.
+	TokenLogCount int `json:"token_log_count,omitempty"`
 }
 
 // AgreementEvidence is the evidence for P5.
@@ -171,6 +177,8 @@ type PayoutEvidence struct {
 	// TransfersInFlightAtRotationMax counts the old set's unexecuted transfers when a rotation was sealed.
 	TransfersInFlightAtRotationMax int                `json:"transfers_in_flight_at_rotation_max"`
 	UnusedSlotsByCause             map[DelayCause]int `json:"unused_slots_by_cause"`
+	// ClaimedCount counts the refused payouts that claimPayment has paid. The latencies omit them.
+	ClaimedCount int `json:"claimed_count,omitempty"`
 }
 
 // ControlEvidence is the evidence for G1.

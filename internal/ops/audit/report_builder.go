@@ -19,7 +19,9 @@ func (a *Auditor) BuildReport(conditions Conditions) *Report {
 		RotationCount:     int(a.Custody.AuthorityVersion - a.genesis.Custody.AuthorityVersion),
 		SignerCount:       head.SignerCount,
 		SuspendedCount:    head.SuspendedCount,
-		UnpaidPayoutCount: a.Payouts.UnpaidCount,
+		PayoutCount:       a.Evidence.P6.ClaimedCount,
+		UnpaidPayoutCount: a.Payouts.UnpaidCount + len(a.Deferrals.Refused),
+		RefusedPayouts:    slices.Clone(a.Deferrals.Refused),
 		Rejections:        maps.Clone(a.Rejections),
 		Evidence:          a.Evidence,
 	}
@@ -32,6 +34,7 @@ func (a *Auditor) BuildReport(conditions Conditions) *Report {
 	// After a theft, which is already a violation, honest nodes rightly stop paying.
 	if !a.hasTheft() {
 		a.checkUnpaidPayouts(log, delays)
+		a.checkRefusedPayouts(log)
 	}
 	sum := a.Compacted.clone()
 	delays.addToTotals(&sum, log, head.Height)

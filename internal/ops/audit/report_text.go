@@ -24,6 +24,13 @@ func (r *Report) WriteText(output io.Writer) {
 	for _, nodeURL := range slices.Sorted(maps.Keys(r.Evidence.P5.UnavailableNodes)) {
 		fmt.Fprintf(output, "Node %s was not checked: %q\n", nodeURL, r.Evidence.P5.UnavailableNodes[nodeURL])
 	}
+	if count := r.Evidence.P4.TokenLogCount; count > 0 {
+		fmt.Fprintf(output, "Token logs compared: %d\n", count)
+	}
+	for _, refused := range r.RefusedPayouts {
+		fmt.Fprintf(output, "Payout %s of %d base units of %s to %s is unpaid: the token refused it in block %d\n",
+			refused.ID, refused.Amount, refused.Coin, refused.To.FormatEVM(), refused.Height)
+	}
 	r.writeMissedDeadlines(output)
 	switch {
 	case len(r.Violations) > 0:

@@ -65,7 +65,7 @@ func (d *delayAnalysis) addToTotals(sum *totals, log *violationLog, lastHeight u
 	}
 	records := d.Payouts.listRecordsUpTo(lastHeight)
 	for _, record := range records {
-		if record.PaidHeight == 0 {
+		if record.PaidHeight == 0 || record.IsRefused {
 			continue
 		}
 		sum.PaidCounts[latencyClass{record.Kind, d.isForkAffected(record), record.PaidHeight - record.CauseHeight}]++

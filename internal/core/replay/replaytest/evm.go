@@ -18,3 +18,8 @@ func ConvertToEVM(genesis *protocol.Genesis) {
 		genesis.Operators[index].SigningKey = ledger.NewEVMPublicKey(ledger.Address{byte(index + 1)})
 	}
 }
+
+// NewReport returns the transaction in which a deriver states report.
+func (p *Producer) NewReport(report protocol.PaymentReport) ledger.IncludedTransaction {
+	return p.NewTransaction(ledger.Address{}, protocol.NewReportTransaction(0, report).Operations...)
+}

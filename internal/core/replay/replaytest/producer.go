@@ -53,6 +53,9 @@ func (p *Producer) Produce(transactions ...ledger.IncludedTransaction) []byte {
 		Height: height, Parent: p.hashes[len(p.hashes)-1],
 		TimestampMs: p.NextTimestampMs(), Branch: p.forkCount, IntervalMs: p.IntervalMs,
 	}}
+	if p.genesis.EVM != nil {
+		block.Origin, block.Branch = block.ComputeHash(p.genesis.ChainID), 0
+	}
 	encoded := block.Sign(p.genesis.ChainID, ProducerKey())
 	p.hashes = append(p.hashes, block.ComputeHash(p.genesis.ChainID))
 	return encoded

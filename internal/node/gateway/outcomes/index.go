@@ -166,11 +166,16 @@ func (x *Index) AddBlock(update chainfeed.Update) (changedIDs []ledger.Hash, isC
 	return changedIDs, keptCount > 0
 }
 
-// appendAffectedIDs appends the transactions that b includes or pays.
+// appendAffectedIDs appends the transactions that b includes, or whose payout it pays or defers.
 func (x *Index) appendAffectedIDs(ids []ledger.Hash, b *block) []ledger.Hash {
 	for index := range b.Paid {
 		for _, paid := range x.causes[b.Paid[index].ID] {
 			ids = append(ids, paid.outcome.id)
+		}
+	}
+	for index := range b.Deferrals {
+		for _, deferred := range x.causes[b.Deferrals[index].ID] {
+			ids = append(ids, deferred.outcome.id)
 		}
 	}
 	return append(ids, b.ids...)

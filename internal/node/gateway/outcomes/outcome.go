@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -47,6 +48,7 @@ type block struct {
 	Block        history.Block
 	Parent       ledger.Hash
 	Queued, Paid []history.Payout
+	Deferrals    []payout.Deferral
 
 	ids          []ledger.Hash
 	transactions []history.Transaction
@@ -66,7 +68,7 @@ type limitRefundKey struct {
 
 func newBlock(extraction history.Extraction) *block {
 	b := &block{
-		Block: extraction.Block, Parent: extraction.Parent, Queued: extraction.Queued, Paid: extraction.Paid,
+		Block: extraction.Block, Parent: extraction.Parent, Queued: extraction.Queued, Paid: extraction.Paid, Deferrals: extraction.Deferrals,
 		ids: extraction.GetTransactionIDs(), transactions: extraction.BuildTransactions(), limitRefunds: make(map[limitRefundKey]*history.Payout),
 	}
 	b.indexes = make(map[ledger.Hash]int32, len(b.ids))

@@ -164,6 +164,9 @@ func (r Renderer) RenderQueuedPayout(queued history.Payout) api.Payout {
 
 // RenderUnpaidPayout converts a payout that waits at location.
 func (r Renderer) RenderUnpaidPayout(queued history.Payout, location payout.Location) api.Payout {
+	if location.Deferral != nil {
+		return r.RenderDeferredPayout(queued, location.Deferral)
+	}
 	rendered := r.RenderQueuedPayout(queued)
 	rendered.QueuePosition = location.TransfersAhead + 1
 	if location.Batch != nil {

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -75,7 +76,7 @@ func (b *block) renderTrades(t topic) (trades []api.Trade) {
 type ownerIndex map[ledger.Address][]int32
 
 type accountIndex struct {
-	orders, fills, deposits, transfers, paid, queued, rejections ownerIndex
+	orders, fills, deposits, transfers, paid, deferrals, queued, rejections ownerIndex
 }
 
 // indexByOwner lists each record under the two addresses of getOwners, which may be equal.
@@ -100,6 +101,7 @@ func newAccountIndex(records *history.Records) *accountIndex {
 		deposits:   indexByOwner(records.Deposits, func(d *history.Deposit) (_, _ address) { return d.From, d.Beneficiary }),
 		transfers:  indexByOwner(records.TokenTransfers, func(t *history.TokenTransfer) (_, _ address) { return t.From, t.To }),
 		paid:       indexByOwner(records.Paid, getPayoutOwner),
+		deferrals:  indexByOwner(records.Deferrals, func(d *payout.Deferral) (_, _ address) { return d.Owner, d.Owner }),
 		queued:     indexByOwner(records.Queued, getPayoutOwner),
 		rejections: indexByOwner(records.Rejections, func(r *history.Rejection) (_, _ address) { return r.Sender, r.Account }),
 	}
@@ -117,12 +119,16 @@ func (b *block) renderAccountEvents(owner ledger.Address) *api.AccountEvents {
 	paid := renderSelected(b.Paid, b.accounts.paid[owner], func(paid history.Payout) api.Payout {
 		return b.renderer.RenderPaidPayout(render.AttachCauseHeight(paid.Payout), &paid.Origin)
 	})
+	deferred := renderSelected(b.Deferrals, b.accounts.deferrals[owner], func(deferral payout.Deferral) api.Payout {
+		return b.renderer.RenderDeferredPayout(render.AttachCauseHeight(deferral.Payout), &deferral)
+	})
+	queued := renderSelected(b.Queued, b.accounts.queued[owner], b.renderer.RenderQueuedPayout)
 	events := api.AccountEvents{
 		Orders:         renderSelected(b.Orders, b.accounts.orders[owner], b.renderer.RenderOrder),
 		Fills:          renderSelected(b.Fills, b.accounts.fills[owner], b.renderer.RenderFill),
 		Deposits:       renderSelected(b.Deposits, b.accounts.deposits[owner], b.renderer.RenderDeposit),
 		TokenTransfers: renderSelected(b.TokenTransfers, b.accounts.transfers[owner], b.renderer.RenderTokenTransfer),
-		Payouts:        append(paid, renderSelected(b.Queued, b.accounts.queued[owner], b.renderer.RenderQueuedPayout)...),
+		Payouts:        append(append(deferred, paid...), queued...), // A block can refuse a payout and then pay its claim.
 		Rejections:     renderSelected(b.Rejections, b.accounts.rejections[owner], b.renderer.RenderRejection),
 	}
 	if countRecords(&api.StreamMessage{Account: &events}) == 0 {

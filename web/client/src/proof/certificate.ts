@@ -18,6 +18,7 @@ const LEAF_BYTES_MIN = 4096;
 
 /** Checks that custody published checkpoint in a final block, and returns that block's header. */
 export function verifyCheckpoint(genesis: Genesis, checkpoint: wire.Checkpoint, certificate: wire.Certificate): Header {
+  if (!certificate.block || !certificate.descendants) throw new Error("the certificate has no block");
   const reader = new ByteReader(base64.decode(certificate.block));
   const header = readSignedHeader(genesis, reader);
   if (certificate.descendants.length !== FINALITY_DEPTH) throw new Error(`a block needs ${FINALITY_DEPTH} descendants`);

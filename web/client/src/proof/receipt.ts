@@ -136,6 +136,7 @@ function verifyOutcome(
     decodeHash(previous),
   );
   const commitment = concatBytes(COMMITMENT_PREFIX, encodeUint(header.height + laterLinks.length), chain);
+  if (!batch) throw new Error("its outcome has no batch");
   const isCommitted = openInclusion(network, batch, 0)
     .flatMap(({ sender, operations }) => (sender === custodyAddress ? operations : []))
     .some((operation) => operation.kind === "data" && isEqualBytes(operation.payload, commitment));

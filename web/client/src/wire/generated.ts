@@ -152,9 +152,11 @@ export interface components {
     };
     Certificate: {
       /** @description The encoded block that holds the custody transaction. */
-      block: string;
+      block?: string;
       /** @description The signed headers of the next two blocks. */
-      descendants: string[];
+      descendants?: string[];
+      /** @description On an EVM chain, in place of the other fields. */
+      evm?: components["schemas"]["EVMCertificate"];
     };
     Checkpoint: {
       block_hash: string;
@@ -322,6 +324,12 @@ export interface components {
       timestamp_ms: number;
       transaction_id?: string;
     };
+    EVMCertificate: {
+      /** @description The id of the ledger transaction in the log. */
+      batch_id: string;
+      /** @description The height whose EVM blocks have the log. */
+      height: number;
+    };
     EVMCoin: {
       scale: string;
       symbol: string;
@@ -330,6 +338,11 @@ export interface components {
     EVMParameters: {
       blocks_per_height: number;
       coins: components["schemas"]["EVMCoin"][];
+    };
+    EVMPayment: {
+      batch: components["schemas"]["EVMCertificate"];
+      /** @description The height in which the token paid or refused the transfer. */
+      height: number;
     };
     Error: {
       /** @example not_found */
@@ -759,7 +772,9 @@ export interface components {
     };
     OutcomeProof: {
       /** @description It has one header, because the batch need not be final. */
-      batch: components["schemas"]["InclusionProof"];
+      batch?: components["schemas"]["InclusionProof"];
+      /** @description On an EVM chain, in place of batch. */
+      evm_batch?: components["schemas"]["EVMCertificate"];
       /** @description The links of the later blocks that the batch covers. */
       links: string[];
       page: string;
@@ -1046,8 +1061,11 @@ export interface components {
       payment?: components["schemas"]["Inclusion"];
       /** @description Position among the unpaid payouts, from 1. */
       queue_position?: number;
-      /** @enum {string} */
-      status: "queued" | "sealed" | "paid";
+      /**
+       * @description Only an EVM chain has accepted, which waits for gas, and refused, which waits for claimPayment.
+       * @enum {string}
+       */
+      status: "queued" | "sealed" | "accepted" | "refused" | "paid";
       to: string;
     };
     PayoutLookup: {
@@ -1178,9 +1196,13 @@ export interface components {
       voided_count: number;
     };
     Queue: {
+      /** @description On an EVM chain, payouts that wait for resumeBatch. */
+      accepted_count?: number;
       /** @description Outstanding batches, in sequence. */
       batches: components["schemas"]["Batch"][];
       block_hash: string;
+      /** @description The first accepted and refused payouts. */
+      deferred?: components["schemas"]["Payout"][];
       /** @description The blocks that all of them need at the ledger's transfer cap. */
       drain_blocks: number;
       /** @description Whether the block at height is final. */
@@ -1195,6 +1217,8 @@ export interface components {
       limit_refund_count: number;
       /** @description The first unpaid payouts. */
       next: components["schemas"]["Payout"][];
+      /** @description On an EVM chain, payouts that wait for claimPayment. */
+      refused_count?: number;
       /** @description Payouts in outstanding batches. */
       sealed_count: number;
       /** @description As in the status. */
@@ -1232,6 +1256,8 @@ export interface components {
       conflict?: components["schemas"]["InclusionProof"];
       /** @description Why the requested part is absent. */
       detail?: string;
+      /** @description On an EVM chain, in place of payment. It needs no other part. */
+      evm_payment?: components["schemas"]["EVMPayment"];
       /** @description Whether the block at height is final. */
       final: boolean;
       /** @description No fork can change a block at or below this height. */
@@ -1641,8 +1667,10 @@ export type Controls = components["schemas"]["Controls"];
 export type Coverage = components["schemas"]["Coverage"];
 export type Custody = components["schemas"]["Custody"];
 export type Deposit = components["schemas"]["Deposit"];
+export type EVMCertificate = components["schemas"]["EVMCertificate"];
 export type EVMCoin = components["schemas"]["EVMCoin"];
 export type EVMParameters = components["schemas"]["EVMParameters"];
+export type EVMPayment = components["schemas"]["EVMPayment"];
 export type Error = components["schemas"]["Error"];
 export type Eviction = components["schemas"]["Eviction"];
 export type FaucetRequest = components["schemas"]["FaucetRequest"];

@@ -1,0 +1,144 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/evmrpc"
+)
+
+// tokenLogBlocksMax is the range of one request for logs, which providers limit.
+const tokenLogBlocksMax = 500
+
+var transferTopic = evmrpc.ComputeTopic("Transfer(address,address,uint256)")
+
+// tokenTransfer identifies the transfers of one coin between custody and one wallet, in one direction and one height.
+type tokenTransfer struct {
+	Height    uint64
+	Coin      string
+	Wallet    ledger.Address
+	IsDeposit bool
+}
+
+// recordTokenTransfer notes that the tokens' logs must show amount base units in the block under audit.
+func (a *Auditor) recordTokenTransfer(transfer tokenTransfer, amount uint64) {
+	if a.tokenTransfers != nil {
+		transfer.Height = a.getHead().Height
+		a.tokenTransfers[transfer] += amount
+	}
+}
+
+// tokenLogCheck compares the audited deposits and payments with the tokens' own logs, so that it trusts no deriver
+// with them. A nil one compares nothing.
+type tokenLogCheck struct {
+	*Auditor
+	endpoint *evmrpc.Client
+	// checkedHeight is the last height that has been compared.
+	checkedHeight uint64
+}
+
+// connectEVM accepts the deriver's key, and ends the audit at a block that the endpoint has finalized.
+func (n *networkAudit) connectEVM(ctx context.Context) error {
+	switch {
+	case n.Genesis.EVM == nil && n.EVMEndpoint == nil:
+		return nil
+	case n.Genesis.EVM == nil:
+		return fmt.Errorf("--evm-rpc is only for an EVM chain, but the genesis is for chain %q", n.Genesis.ChainID)
+	case n.EVMEndpoint == nil:
+		return errors.New("the audit of an EVM chain needs --evm-rpc URL, an endpoint of your choice that supplies the tokens' logs")
+	}
+	if err := n.EVMEndpoint.CheckChain(ctx, n.Genesis.ChainID); err != nil {
+		return err
+	}
+	finalized, err := n.EVMEndpoint.GetTaggedHeader(ctx, evmrpc.TagFinalized)
+	if err != nil {
+		return err
+	}
+	n.Genesis = n.Genesis.WithDeriverKey(n.details.ProducerKey)
+	n.finalHeight = max(n.Genesis.Start.Height, min(n.finalHeight, uint64(finalized.Number)/n.Genesis.EVM.BlocksPerHeight))
+	return nil
+}
+
+// newTokenLogCheck covers the blocks that auditor applies from now on.
+func newTokenLogCheck(auditor *Auditor, endpoint *evmrpc.Client) *tokenLogCheck {
+	auditor.tokenTransfers = map[tokenTransfer]uint64{}
+	return &tokenLogCheck{auditor, endpoint, auditor.getHead().Height}
+}
+
+// isDue reports whether the unchecked heights fill a request.
+func (c *tokenLogCheck) isDue() bool {
+	return c != nil && (c.getHead().Height-c.checkedHeight+1)*c.genesis.EVM.BlocksPerHeight > tokenLogBlocksMax
+}
+
+// compareLogs checks the heights up to the head, which the endpoint must have finalized.
+func (c *tokenLogCheck) compareLogs(ctx context.Context) error {
+	if c == nil || c.getHead().Height == c.checkedHeight {
+		return nil
+	}
+	head := c.getHead()
+	firstNumber, _ := c.genesis.EVM.GetBlockRange(c.checkedHeight + 1)
+	_, lastNumber := c.genesis.EVM.GetBlockRange(head.Height)
+	header, err := c.endpoint.GetHeader(ctx, lastNumber)
+	if err != nil {
+		return err
+	}
+	if ledger.Hash(header.Hash) != head.Checkpoint.BlockHash {
+		return fmt.Errorf("the EVM endpoint has block %d with hash %s, but the deriver has %s: one of them is on a false branch", lastNumber, header.Hash, head.Checkpoint.BlockHash)
+	}
+	logged := map[tokenTransfer]uint64{}
+	custody := evmrpc.ConvertAddressToTopic(c.genesis.Custody.Address)
+	for _, coin := range c.genesis.EVM.Coins {
+		for _, topics := range [][][]evmrpc.Hash{{{transferTopic}, {custody}}, {{transferTopic}, nil, {custody}}} {
+			logs, err := c.endpoint.ListLogs(ctx, coin.Token, firstNumber, lastNumber, topics...)
+			if err != nil {
+				return err
+			}
+			for _, entry := range logs {
+				c.addLog(logged, coin, entry)
+			}
+		}
+	}
+	c.reportDifferences(logged)
+	clear(c.tokenTransfers)
+	c.checkedHeight = head.Height
+	return nil
+}
+
+// addLog omits a mint, a transfer from custody to itself and a remainder below one base unit, none of which is a deposit.
+func (c *tokenLogCheck) addLog(logged map[tokenTransfer]uint64, coin ledger.EVMCoin, entry evmrpc.Log) {
+	if len(entry.Topics) != 3 {
+		return
+	}
+	sender, recipient := entry.Topics[1].ConvertToAddress(), entry.Topics[2].ConvertToAddress()
+	transfer := tokenTransfer{Height: c.genesis.EVM.ComputeHeight(uint64(entry.BlockNumber)), Coin: coin.Symbol, Wallet: recipient}
+	if recipient == c.genesis.Custody.Address {
+		transfer.Wallet, transfer.IsDeposit = sender, true
+	}
+	amount := new(big.Int).Div(new(big.Int).SetBytes(entry.Data), new(big.Int).SetUint64(coin.Scale))
+	if sender != recipient && !sender.IsZero() && amount.Sign() > 0 {
+		logged[transfer] += amount.Uint64()
+		c.Evidence.P4.TokenLogCount++
+	}
+}
+
+func (c *tokenLogCheck) reportDifferences(logged map[tokenTransfer]uint64) {
+	for transfer := range c.tokenTransfers {
+		logged[transfer] += 0
+	}
+	maps.DeleteFunc(logged, func(transfer tokenTransfer, amount uint64) bool { return c.tokenTransfers[transfer] == amount })
+	compareTransfers := func(a, b tokenTransfer) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) }
+	for _, transfer := range slices.SortedFunc(maps.Keys(logged), compareTransfers) {
+		promise, direction := PromiseCustody, "to"
+		if transfer.IsDeposit {
+			promise, direction = PromiseDeposits, "from"
+		}
+		c.Log.addViolation(promise, transfer.Height, "the token's logs show %d base units of %s %s %s, expected %d",
+			logged[transfer], transfer.Coin, direction, transfer.Wallet.FormatEVM(), c.tokenTransfers[transfer])
+	}
+}
