@@ -3,11 +3,13 @@
 NPM := npm --prefix web
 WEB_DEPENDENCIES := web/node_modules/.package-lock.json
 CONTRACT_DEPENDENCIES := evm/contracts/node_modules/.package-lock.json
+CCXT_DIRECTORY := internal/connect/testdata/ccxt
+CCXT_DEPENDENCIES := $(CCXT_DIRECTORY)/node_modules/.package-lock.json
 SCRIPTS_DIRECTORY := internal/dev/knownbugs/testdata
 # A parallel test runs up to five replicas, whose timeouts expire if every CPU has a test of every package.
 GO_TEST := cpu_count=$$(nproc); go test -timeout 30m -p $$((cpu_count / 4 + 3)) -parallel $$((cpu_count < 4 ? cpu_count : 4))
 
-.PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-known-bugs
+.PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-ccxt test-known-bugs
 .PHONY: build-evm devnet-evm contracts check-contracts test-evm
 
 build: page
@@ -57,6 +59,13 @@ $(WEB_DEPENDENCIES): web/package-lock.json
 # Needs nginx on PATH.
 test-nginx: page
 	go test -count 1 -tags nginx ./internal/dev/nginxtest
+
+# Runs the unmodified ccxt package against "kaldera connect".
+test-ccxt: $(CCXT_DEPENDENCIES)
+	go test -count 1 -tags ccxt -run CCXT ./internal/connect
+
+$(CCXT_DEPENDENCIES): $(CCXT_DIRECTORY)/package-lock.json
+	npm --prefix $(CCXT_DIRECTORY) ci --no-audit --no-fund --ignore-scripts
 
 # Runs each open bug's script as an expected failure. Needs root, Python 3, iproute2 and nftables.
 test-known-bugs: build

@@ -13,7 +13,7 @@ var commandGroups = []struct {
 	names []string
 }{
 	{"Account", []string{"key", "faucet", "deposit", "withdraw", "transfer", "balance", "lookup", "statement", "tx"}},
-	{"Trading", []string{"order", "cancel", "cancel-after", "trade-key", "orders", "markets", "book", "trades", "limit", "reserves"}},
+	{"Trading", []string{"order", "cancel", "cancel-after", "trade-key", "connect", "orders", "markets", "book", "trades", "limit", "reserves"}},
 	{"Operating", []string{"node", "gateway", "operator", "genesis", "audit"}},
 	{"Development", []string{"devnet", "ledger", "scenario", "simulate", "bench"}},
 }

@@ -31,17 +31,17 @@ const (
 // Network is a running cluster that stops when its test ends.
 type Network struct {
 	*devnet.Cluster
-	t *testing.T
+	t testing.TB
 }
 
 // Start returns a network of nodeCount live nodes with equal bonds.
-func Start(t *testing.T, nodeCount int) *Network {
+func Start(t testing.TB, nodeCount int) *Network {
 	t.Helper()
 	return StartWithGenesis(t, workload.NewGenesis(TraderCount, traderBalance, nodeCount, operatorBond))
 }
 
 // StartWithGenesis returns a network with a live node for each operator of genesis.
-func StartWithGenesis(t *testing.T, genesis workload.Genesis) *Network {
+func StartWithGenesis(t testing.TB, genesis workload.Genesis) *Network {
 	t.Helper()
 	network := &Network{t: t}
 	executable, err := os.Executable()

@@ -1,0 +1,207 @@
+package account
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	retryDelay = time.Second
+	// statusAgeMax is how long a node's status counts. A node repeats it every api.StatusIntervalMax.
+	statusAgeMax = 2 * api.StatusIntervalMax
+	// networkIDDigitCount is the length of the prefix that names a network's directory.
+	networkIDDigitCount = 16
+)
+
+var (
+	// ErrUnknownOutcome means that an operation may have executed, or still may.
+	ErrUnknownOutcome = errors.New("no final block is known to have decided the request")
+	// ErrNotCurrent means that the connector is starting or reaches no current node. Nothing was sent.
+	ErrNotCurrent = errors.New("the connector does not have the current state of the exchange")
+)
+
+// Options configures an Account.
+type Options struct {
+	// Directory has a store for each network.
+	Directory string
+	Key       *ledger.PrivateKey
+	// Account is zero if Key trades for its own address.
+	Account ledger.Address
+	// CancelAfter is the period of the dead-man switch. Zero leaves the switch alone.
+	CancelAfter time.Duration
+	// ObserveChanges and ObserveBalances receive what has become final, in order. They must not block or call the Account.
+	ObserveChanges  func([]Change)
+	ObserveBalances func([]api.Balance)
+	Logger          *slog.Logger
+}
+
+// State is what an Account knows besides its Store.
+type State struct {
+	// Markets follows the votes.
+	Markets []api.Market
+	// Balances are those of the final block balanceHeight, or nil.
+	Balances      []api.Balance
+	balanceHeight uint64
+	// The store has every event up to appliedHeight, the last of which is at changedHeight.
+	appliedHeight, changedHeight uint64
+	// currentTime is when a current node last sent its status, or zero.
+	currentTime time.Time
+	// isFenced is set once no transaction of an earlier process can execute.
+	isFenced bool
+}
+
+// Account trades for one account, and reports only its final state. It is safe for concurrent use.
+type Account struct {
+	*Store
+	options Options
+	logger  *slog.Logger
+	nodes   *client.Client
+	trader  *client.Trader
+	// Cancels have their own queue, because a transaction without orders needs no credit.
+	orderQueue, cancelQueue chan *request
+	// awaitedOrders has the OrderKey of each PlaceOrder in progress.
+	awaitedOrders sync.Map
+	// activity is sent for each sign of the bot. hasOrdered is set once the dead-man switch has an order to protect.
+	activity   wait.Signal
+	hasOrdered atomic.Bool
+	stop       context.CancelFunc
+	workers    sync.WaitGroup
+
+	stateMutex sync.Mutex
+	state      wait.Value[State]
+}
+
+// Open loads the account's store and starts to follow the exchange. ctx bounds only the connection; call Close to stop.
+func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Account, err error) {
+	a := &Account{
+		options: options, logger: options.Logger, nodes: nodes, activity: wait.NewSignal(),
+		orderQueue: make(chan *request, PendingCountMax), cancelQueue: make(chan *request, PendingCountMax),
+	}
+	traderOptions := client.TraderOptions{Account: options.Account}
+	traderOptions.IsKeyShared = true
+	traderOptions.ReserveSequence = func(sender ledger.Address, lane uint8, sequence uint64) error {
+		return a.reserveSequence(sender, lane, sequence)
+	}
+	if a.trader, err = nodes.NewTrader(ctx, options.Key, traderOptions); err != nil {
+		return nil, err
+	}
+	markets, err := nodes.ListMarkets(ctx)
+	if err == nil {
+		err = a.checkOptions(ctx)
+	}
+	if err == nil {
+		directory := filepath.Join(options.Directory, a.trader.Network().NetworkID.String()[:networkIDDigitCount])
+		a.Store, err = openStore(vfs.Default, directory, a.trader.Address(), options.Key.Address())
+	}
+	if err != nil {
+		a.trader.Close()
+		return nil, err
+	}
+	a.observeChanges = options.ObserveChanges
+	a.state.Store(State{Markets: markets.Items})
+	earlierOrders, earlierBound := a.ListLiveOrders(""), a.sequenceBound
+	a.hasOrdered.Store(slices.ContainsFunc(earlierOrders, func(order Order) bool { return order.ClientID != "" }))
+	ctx, a.stop = context.WithCancel(context.WithoutCancel(ctx))
+	a.workers.Go(func() { a.followAccount(ctx) })
+	a.workers.Go(func() { a.followVenue(ctx) })
+	a.workers.Go(func() { a.settleEarlierProcess(ctx, earlierBound, earlierOrders) })
+	a.workers.Go(func() { a.sendRequests(ctx, a.orderQueue) })
+	a.workers.Go(func() { a.sendRequests(ctx, a.cancelQueue) })
+	a.workers.Go(func() { a.renewSwitch(ctx) })
+	return a, nil
+}
+
+func (a *Account) checkOptions(ctx context.Context) error {
+	if keyAddress := a.options.Key.Address(); a.trader.Address() != keyAddress {
+		controls, err := a.nodes.GetControls(ctx, a.trader.Address())
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(controls.TradeKeys, func(granted api.TradeKey) bool { return granted.Key == keyAddress }) {
+			return fmt.Errorf("account %s has not granted the key %s, or the grant has ended; see `kaldera trade-key grant`", a.trader.Address(), keyAddress)
+		}
+	}
+	return a.checkSwitchPeriod(ctx)
+}
+
+// Close stops at once. The next Open settles the orders that are pending.
+func (a *Account) Close() error {
+	a.stop()
+	a.trader.Close()
+	a.workers.Wait()
+	return a.database.Close()
+}
+
+// Address returns the address of the account.
+func (a *Account) Address() ledger.Address { return a.trader.Address() }
+
+func (a *Account) updateState(modify func(*State)) {
+	a.stateMutex.Lock()
+	defer a.stateMutex.Unlock()
+	state, _ := a.state.Load()
+	modify(&state)
+	a.state.Store(state)
+}
+
+// GetMarkets returns the newest markets, which the caller must not modify.
+func (a *Account) GetMarkets() []api.Market {
+	state, _ := a.state.Load()
+	return state.Markets
+}
+
+func (a *Account) waitForState(ctx context.Context, isAwaited func(*State) bool) (State, error) {
+	for {
+		state, changed := a.state.Load()
+		if isAwaited(&state) {
+			return state, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return state, ErrNotCurrent
+		}
+	}
+}
+
+func (s *State) isNodeCurrent() bool { return time.Since(s.currentTime) < statusAgeMax }
+
+// WaitUntilNodeCurrent waits until a current node answers.
+func (a *Account) WaitUntilNodeCurrent(ctx context.Context) error {
+	_, err := a.waitForState(ctx, (*State).isNodeCurrent)
+	return err
+}
+
+// WaitUntilCurrent waits until the store follows a current node.
+func (a *Account) WaitUntilCurrent(ctx context.Context) error {
+	_, err := a.waitForState(ctx, func(state *State) bool { return state.Balances != nil && state.isNodeCurrent() })
+	return err
+}
+
+// WaitUntilReady waits until the store is current and orders are sent at once.
+func (a *Account) WaitUntilReady(ctx context.Context) error {
+	_, err := a.waitForState(ctx, func(state *State) bool { return state.isFenced && state.Balances != nil && state.isNodeCurrent() })
+	return err
+}
+
+// GetBalances returns final balances that reflect everything that the store had when the call began.
+func (a *Account) GetBalances(ctx context.Context) ([]api.Balance, error) {
+	start, _ := a.state.Load()
+	state, err := a.waitForState(ctx, func(state *State) bool {
+		return state.Balances != nil && state.balanceHeight >= start.changedHeight && state.isNodeCurrent()
+	})
+	return state.Balances, err
+}

@@ -1,0 +1,11 @@
+// Package account keeps a durable copy of one account's final state, and sends its orders at most once. It knows nothing of Binance.
+//
+// It has three invariants:
+//
+//   - Only final blocks reach the store and the balances, so no reader sees what a fork can undo.
+//   - An order is on disk as pending before its transaction is sent, and its client id is refused from then on.
+//   - Every sequence number in use is below a bound on disk. A restart consumes all numbers below that bound, so an order that
+//     is still pending afterwards can never execute.
+//
+// journal/binance-connector.md has the reasons.
+package account

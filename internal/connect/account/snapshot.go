@@ -1,0 +1,161 @@
+package account
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// initialRecordCount is the number of fills, and of closed orders, with which a new store starts.
+	initialRecordCount = 10_000
+	// reloadRecordCountMax bounds each list that fills a gap, so that the store can keep both.
+	reloadRecordCountMax = RecordCountMax / 2
+	pageSize             = 1000
+)
+
+// snapshot has every order that is open in its block, each as of a block from firstHeight to that one. Some may have closed since.
+type snapshot struct {
+	api.AsOf
+	firstHeight uint64
+	openOrders  []api.Order
+}
+
+func (s *snapshot) getBlock() ledger.BlockRef {
+	return ledger.BlockRef{Height: s.Height, Hash: s.BlockHash}
+}
+
+func (a *Account) readSnapshot(ctx context.Context) (*snapshot, error) {
+	result, nodes := new(snapshot), a.nodes.WithMinHeight(a.getBlock().Height)
+	orders, err := client.CollectPages(math.MaxInt, func(request client.PageRequest) (*api.Page[api.Order], error) {
+		page, err := nodes.ListOrders(ctx, a.trader.Address(), client.OrderFilter{}, request)
+		if err == nil {
+			result.AsOf = page.AsOf // The pages of the result are on one chain, so the finality of the last implies that of all.
+		}
+		return page, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the open orders: %w", err)
+	}
+	result.firstHeight, result.openOrders = orders.Height, orders.Items
+	slices.Reverse(result.openOrders)
+	return result, nil
+}
+
+// gap is the final blocks above afterHeight, up to lastHeight.
+type gap struct {
+	afterHeight, lastHeight uint64
+	recordCountMax          int
+}
+
+// readGap returns the records of a history list that are in g, oldest first. isComplete is false if older ones may be missing.
+func readGap[T any](g gap, getHeight func(*T) uint64, list func(client.PageRequest) (*api.Page[T], error)) (records []T, isComplete bool, err error) {
+	for request, hasMore := (client.PageRequest{Limit: pageSize}), true; hasMore; {
+		page, err := list(request)
+		if err != nil {
+			return nil, false, err
+		}
+		coverage := cmp.Or(page.History, new(api.Coverage))
+		if slices.ContainsFunc(coverage.Missing, func(r api.HeightRange) bool { return r.To > g.afterHeight && r.From <= g.lastHeight }) {
+			return nil, false, fmt.Errorf("the node is still restoring its history of blocks %d to %d", g.afterHeight+1, g.lastHeight)
+		}
+		request.Cursor, hasMore = page.NextCursor, page.NextCursor != ""
+		isComplete = !coverage.Pruned || coverage.RetainedFrom <= g.afterHeight+1
+		for index := range page.Items {
+			switch height := getHeight(&page.Items[index]); {
+			case height <= g.afterHeight:
+				hasMore = false
+			case height > g.lastHeight:
+			case len(records) == g.recordCountMax:
+				hasMore, isComplete = false, false
+			default:
+				records = append(records, page.Items[index])
+			}
+		}
+	}
+	slices.Reverse(records)
+	return records, isComplete, nil
+}
+
+// applySnapshot advances the store to the block of s, which is final, through the node's history.
+func (a *Account) applySnapshot(ctx context.Context, s *snapshot) error {
+	missed := gap{afterHeight: a.getBlock().Height, lastHeight: s.Height, recordCountMax: reloadRecordCountMax}
+	if missed.afterHeight == 0 {
+		missed.recordCountMax = initialRecordCount
+	}
+	// A node with this height has the snapshot's block, and no other branch.
+	nodes, owner := a.nodes.WithMinHeight(s.Height+ledger.FinalityDepth), a.trader.Address()
+	fills, hasAllFills, err := readGap(missed, func(fill *api.Fill) uint64 { return fill.Height },
+		func(request client.PageRequest) (*api.Page[api.Fill], error) {
+			return nodes.ListFills(ctx, owner, request)
+		})
+	if err != nil {
+		return fmt.Errorf("read the fills: %w", err)
+	}
+	closedOrders, hasAllOrders, err := readGap(missed, func(order *api.Order) uint64 { return cmp.Or(order.Closed, new(api.Inclusion)).Height },
+		func(request client.PageRequest) (*api.Page[api.Order], error) {
+			return nodes.ListOrders(ctx, owner, client.OrderFilter{IsClosed: true}, request)
+		})
+	if err != nil {
+		return fmt.Errorf("read the closed orders: %w", err)
+	}
+	if missed.afterHeight > 0 && (!hasAllFills || !hasAllOrders) {
+		a.logger.Warn("the history lacks some fills or orders; a statement has all fills", "after_height", missed.afterHeight, "last_height", s.Height)
+	}
+	a.updateState(func(state *State) { state.changedHeight = s.Height })
+	return a.applyHistory(s, closedOrders, fills, hasAllOrders)
+}
+
+// applyHistory is applyBlocks for the records between the store's block and that of latest. It closes, as lost, each order whose
+// outcome they may lack.
+func (s *Store) applyHistory(latest *snapshot, closedOrders []api.Order, fills []api.Fill, hasAllOrders bool) error {
+	isListed, closureHeights := map[OrderKey]bool{}, map[OrderKey]uint64{}
+	for _, order := range closedOrders {
+		if key := (OrderKey{order.Market, order.ID}); order.Status != api.OrderRejected {
+			isListed[key], closureHeights[key] = true, order.Closed.Height
+		}
+	}
+	// Between two pages, a listed order may have closed or traded. So the fills count, unless some are missing.
+	filledByOrder, err := s.sumFills(fills)
+	if err != nil {
+		return err
+	}
+	events := closedOrders
+	for _, order := range latest.openOrders {
+		key := OrderKey{order.Market, order.ID}
+		if closureHeights[key] == 0 && isAmountLess(order.Filled, filledByOrder[key]) {
+			order.Filled = filledByOrder[key]
+		}
+		if closureHeights[key] <= latest.firstHeight {
+			isListed[key], events = true, append(events, order)
+		}
+	}
+	return s.applyBlocks(latest.getBlock(), events, fills, func(u *update) {
+		for _, key := range slices.SortedFunc(maps.Keys(s.liveOrders), func(a, b OrderKey) int { return cmp.Compare(a.ID, b.ID) }) {
+			if order := u.loadOrder(key); !isListed[key] && (order.Status == api.OrderOpen || (order.Status == StatusPending && !hasAllOrders)) {
+				u.closeOrder(order, StatusLost)
+			}
+		}
+	})
+}
+
+// sumFills returns what each order of fills has filled with them.
+func (s *Store) sumFills(fills []api.Fill) (filledByOrder map[OrderKey]string, err error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	filledByOrder = map[OrderKey]string{}
+	for _, fill := range fills {
+		key := OrderKey{fill.Market, fill.OrderID}
+		if filledByOrder[key], err = addAmounts(cmp.Or(filledByOrder[key], s.liveOrders[key].Filled, "0"), fill.Quantity); err != nil {
+			return nil, err
+		}
+	}
+	return filledByOrder, nil
+}

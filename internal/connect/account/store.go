@@ -1,0 +1,227 @@
+package account
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// RecordCountMax is the number of closed orders and fills that a store keeps.
+	RecordCountMax = 1_000_000
+	// PendingCountMax bounds the pending orders.
+	PendingCountMax = 65_536
+
+	storeVersion = 1
+	// sequenceReservationSize is the number of transactions for each write of the bound, and so of the no-ops at a restart.
+	sequenceReservationSize = 32
+	bloomBitsPerKey         = 10
+)
+
+// The first byte of each key. A market is followed by a zero byte, and numbers are big-endian.
+const (
+	prefixMetadata      = 'm'
+	prefixSequenceBound = 's'
+	prefixOrder         = 'o' // market, order id: Order
+	prefixLiveOrder     = 'l' // market, order id: the order's key
+	prefixOrderByTime   = 't' // market, time, order id: the order's key
+	prefixClientID      = 'c' // client id: the order's key
+	prefixFill          = 'f' // market, trade id: api.Fill
+	prefixFillByTime    = 'u' // market, time, trade id: the fill's key
+	prefixFillByOrder   = 'g' // market, order id, trade id: the fill's key
+	prefixRetention     = 'r' // index: the key of a closed order or a fill
+)
+
+var (
+	// ErrDuplicateClientID means that an earlier order with the client id has executed, or still may.
+	ErrDuplicateClientID = errors.New("an earlier order has the same client id")
+	// ErrBusy means that too many requests are in progress. Nothing was sent.
+	ErrBusy = fmt.Errorf("%d requests already wait for a block", PendingCountMax)
+)
+
+type metadata struct {
+	Version int            `json:"version"`
+	Account ledger.Address `json:"account"`
+	Key     ledger.Address `json:"key"`
+	// Block is the last final block that the records reflect, or zero.
+	Block       ledger.BlockRef `json:"block"`
+	LastOrderID uint64          `json:"last_order_id"`
+	// The retention queue has the indexes above DeletedCount, up to RetainedCount.
+	DeletedCount  uint64 `json:"deleted_count"`
+	RetainedCount uint64 `json:"retained_count"`
+}
+
+// Store holds an account's orders and fills. It is safe for concurrent use.
+type Store struct {
+	database       *pebble.DB
+	recordCountMax uint64
+	// observeChanges is called in commit order, with publicationMutex.
+	observeChanges   func([]Change)
+	publicationMutex sync.Mutex
+
+	mutex        sync.RWMutex
+	metadata     metadata
+	liveOrders   map[OrderKey]Order
+	pendingCount int
+	// orderSignals has a channel, which the order's next change closes, for each live order that a caller waits for.
+	orderSignals map[OrderKey]chan struct{}
+
+	sequenceMutex sync.Mutex
+	sequenceBound uint64
+}
+
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+func openStore(fileSystem vfs.FS, directory string, account, key ledger.Address) (*Store, error) {
+	options := &pebble.Options{FS: fileSystem, Logger: quietLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatNewest}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, fmt.Errorf("open %s, which only one connector can use at a time: %w", directory, err)
+	}
+	s := &Store{
+		database: database, recordCountMax: RecordCountMax, observeChanges: func([]Change) {},
+		metadata:   metadata{Version: storeVersion, Account: account, Key: key},
+		liveOrders: map[OrderKey]Order{}, orderSignals: map[OrderKey]chan struct{}{},
+	}
+	if err = s.load(); err == nil && (s.metadata.Account != account || s.metadata.Key != key) {
+		err = fmt.Errorf("it belongs to key %s of account %s, expected key %s of account %s", s.metadata.Key, s.metadata.Account, key, account)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("read %s: %w", directory, err), database.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) load() error {
+	_, metadataErr := readRecord(s.database, []byte{prefixMetadata}, &s.metadata)
+	_, boundErr := readRecord(s.database, []byte{prefixSequenceBound}, &s.sequenceBound)
+	if err := errors.Join(metadataErr, boundErr); err != nil {
+		return err
+	}
+	if s.metadata.Version != storeVersion {
+		return fmt.Errorf("its format has version %d, expected %d", s.metadata.Version, storeVersion)
+	}
+	keys := keyRange{lower: []byte{prefixLiveOrder}, upper: []byte{prefixLiveOrder + 1}}
+	return scanRecords(s.database, keys, func(order Order) bool {
+		s.setLiveOrder(order)
+		return true
+	})
+}
+
+func encodeKey(prefix byte, market string, numbers ...uint64) []byte {
+	key := append(append([]byte{prefix}, market...), 0)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+func (k OrderKey) encode() []byte { return encodeKey(prefixOrder, k.Market, k.ID) }
+
+func readValue(reader pebble.Reader, key []byte) (value []byte, found bool, err error) {
+	borrowed, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	return append(value, borrowed...), true, closer.Close()
+}
+
+func readRecord(reader pebble.Reader, key []byte, record any) (found bool, err error) {
+	value, found, err := readValue(reader, key)
+	if !found || err != nil {
+		return false, err
+	}
+	return true, json.Unmarshal(value, record)
+}
+
+func readOrderByClientID(reader pebble.Reader, clientID string) (order Order, found bool, err error) {
+	key, found, err := readValue(reader, encodeKey(prefixClientID, clientID))
+	if found && err == nil {
+		found, err = readRecord(reader, key, &order)
+	}
+	return order, found, err
+}
+
+// setLiveOrder updates the memory after a commit. It needs the mutex.
+func (s *Store) setLiveOrder(order Order) {
+	key := order.GetKey()
+	if s.liveOrders[key].Status == StatusPending {
+		s.pendingCount--
+	}
+	if order.Status == StatusPending {
+		s.pendingCount++
+	}
+	if s.liveOrders[key] = order; !order.IsLive() {
+		delete(s.liveOrders, key)
+	}
+	if signal := s.orderSignals[key]; signal != nil {
+		close(signal)
+		delete(s.orderSignals, key)
+	}
+}
+
+// addPendingOrder gives order its id and stores it. It is durable only after syncWrites.
+func (s *Store) addPendingOrder(order Order) (Order, error) {
+	_, err := s.commitUpdate(func(u *update) error {
+		if s.pendingCount >= PendingCountMax {
+			return ErrBusy
+		}
+		// The time keeps the id distinct from those of a deleted store. It stays below the 2^52 of memo orders until the year 2112.
+		u.metadata.LastOrderID = max(u.metadata.LastOrderID+1, order.CreatedMs*1000)
+		order.ID, order.Status, order.Filled, order.FilledValue, order.UpdatedMs = u.metadata.LastOrderID, StatusPending, "0", "0", order.CreatedMs
+		if order.ClientID == "" {
+			order.ClientID = fmt.Sprint(order.ID)
+		}
+		earlier, found, err := readOrderByClientID(u.batch, order.ClientID)
+		if err != nil {
+			return err
+		} else if found && earlier.Status != api.OrderRejected {
+			return ErrDuplicateClientID
+		}
+		u.setValue(encodeKey(prefixClientID, order.ClientID), order.GetKey().encode())
+		u.saveOrder(order)
+		return nil
+	})
+	return order, err
+}
+
+func (s *Store) syncWrites() error { return s.database.LogData(nil, pebble.Sync) }
+
+// reserveSequence is a client.SenderOptions.ReserveSequence.
+func (s *Store) reserveSequence(_ ledger.Address, lane uint8, sequence uint64) error {
+	s.sequenceMutex.Lock()
+	defer s.sequenceMutex.Unlock()
+	if lane != protocol.LaneData {
+		return fmt.Errorf("the lane is %d, expected %d", lane, protocol.LaneData)
+	}
+	if sequence < s.sequenceBound {
+		return nil
+	}
+	bound := sequence + sequenceReservationSize
+	if err := s.database.Set([]byte{prefixSequenceBound}, fmt.Append(nil, bound), pebble.Sync); err != nil {
+		return err
+	}
+	s.sequenceBound = bound
+	return nil
+}
+
+func (s *Store) getBlock() ledger.BlockRef {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.metadata.Block
+}

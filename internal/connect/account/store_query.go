@@ -1,0 +1,182 @@
+package account
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kaldera-market/kaldera/api"
+)
+
+// Query selects records of one market. The result is oldest first. With FromID or FromMs it has the first CountMax records that
+// match, and otherwise the last.
+type Query struct {
+	Market string
+	// FromID is the least id of an order or a trade.
+	FromID *uint64
+	// FromMs and ToMs are inclusive.
+	FromMs, ToMs *uint64
+	// OrderID selects the fills of one order.
+	OrderID  *uint64
+	CountMax int
+}
+
+type keyRange struct {
+	// upper is exclusive.
+	lower, upper []byte
+	isReversed   bool
+}
+
+// scanRecords calls visit with the record of each key or index entry in keys, until it returns false.
+func scanRecords[T any](database *pebble.DB, keys keyRange, visit func(T) bool) (err error) {
+	snapshot := database.NewSnapshot()
+	defer snapshot.Close()
+	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper})
+	if err != nil {
+		return err
+	}
+	start, advance := iterator.First, iterator.Next
+	if keys.isReversed {
+		start, advance = iterator.Last, iterator.Prev
+	}
+	for isValid := start(); isValid; isValid = advance() {
+		var record T
+		if prefix := keys.lower[0]; prefix == prefixOrder || prefix == prefixFill {
+			err = json.Unmarshal(iterator.Value(), &record)
+		} else {
+			_, err = readRecord(snapshot, iterator.Value(), &record)
+		}
+		if err != nil || !visit(record) {
+			break
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func getBound(bound *uint64, defaultValue uint64) uint64 { return *cmp.Or(bound, &defaultValue) }
+
+// newKeyRange returns the keys whose numbers start with fixedNumbers, and continue with one from first to last.
+func newKeyRange(prefix byte, market string, first, last uint64, fixedNumbers ...uint64) keyRange {
+	const beyondLastKey = math.MaxUint64
+	return keyRange{
+		lower: encodeKey(prefix, market, slices.Concat(fixedNumbers, []uint64{first})...),
+		upper: encodeKey(prefix, market, slices.Concat(fixedNumbers, []uint64{last, beyondLastKey, beyondLastKey})...),
+	}
+}
+
+// listRecords returns those of the records in keys that getTimeMs accepts and that are within the period of query.
+func listRecords[T any](s *Store, query Query, keys keyRange, getTimeMs func(*T) (uint64, bool)) ([]T, error) {
+	records, fromMs, toMs := []T{}, getBound(query.FromMs, 0), getBound(query.ToMs, math.MaxUint64)
+	if fromMs > toMs {
+		return records, nil
+	}
+	keys.isReversed = query.FromID == nil && query.FromMs == nil
+	err := scanRecords(s.database, keys, func(record T) bool {
+		if timeMs, isListed := getTimeMs(&record); isListed && fromMs <= timeMs && timeMs <= toMs {
+			records = append(records, record)
+		}
+		return len(records) < query.CountMax
+	})
+	if keys.isReversed {
+		slices.Reverse(records)
+	}
+	return records, err
+}
+
+func (q *Query) selectKeys(idPrefix, timePrefix byte) keyRange {
+	if q.FromID != nil {
+		return newKeyRange(idPrefix, q.Market, *q.FromID, math.MaxUint64)
+	}
+	return newKeyRange(timePrefix, q.Market, getBound(q.FromMs, 0), getBound(q.ToMs, math.MaxUint64))
+}
+
+// ListFills returns the fills that query selects.
+func (s *Store) ListFills(query Query) ([]api.Fill, error) {
+	keys := query.selectKeys(prefixFill, prefixFillByTime)
+	if query.OrderID != nil {
+		keys = newKeyRange(prefixFillByOrder, query.Market, getBound(query.FromID, 0), math.MaxUint64, *query.OrderID)
+	}
+	return listRecords(s, query, keys, func(fill *api.Fill) (uint64, bool) { return fill.TimestampMs, true })
+}
+
+// ListOrderFills returns the fills that make up order.Filled. It returns none if they exceed countMax, or if the store lacks one.
+func (s *Store) ListOrderFills(order *Order, countMax int) ([]api.Fill, error) {
+	fills, err := s.ListFills(Query{Market: order.Market, OrderID: &order.ID, FromID: new(uint64), CountMax: countMax})
+	filled := "0"
+	for index := 0; index < len(fills) && err == nil; index++ {
+		if filled, err = addAmounts(filled, fills[index].Quantity); filled == order.Filled {
+			return fills[:index+1], nil
+		}
+	}
+	return nil, err
+}
+
+// ListOrders returns the orders that query selects by their id or their creation, except for pending and lost ones.
+func (s *Store) ListOrders(query Query) ([]Order, error) {
+	return listRecords(s, query, query.selectKeys(prefixOrder, prefixOrderByTime), func(order *Order) (uint64, bool) {
+		return order.CreatedMs, order.Status != StatusPending && order.Status != StatusLost
+	})
+}
+
+// ListLiveOrders returns the pending and open orders of market, or of all markets if it is empty, by id.
+func (s *Store) ListLiveOrders(market string) []Order {
+	s.mutex.RLock()
+	var orders []Order
+	for key, order := range s.liveOrders {
+		if market == "" || key.Market == market {
+			orders = append(orders, order)
+		}
+	}
+	s.mutex.RUnlock()
+	slices.SortFunc(orders, func(a, b Order) int { return cmp.Compare(a.ID, b.ID) })
+	return orders
+}
+
+// FindOrder returns the order with key.
+func (s *Store) FindOrder(key OrderKey) (order Order, found bool, err error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if order, found = s.liveOrders[key]; !found {
+		found, err = readRecord(s.database, key.encode(), &order)
+	}
+	return order, found, err
+}
+
+// FindOrderByClientID returns the newest order with clientID.
+func (s *Store) FindOrderByClientID(clientID string) (order Order, found bool, err error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return readOrderByClientID(s.database, clientID)
+}
+
+// waitForOrder returns the order with key once it is closed or isAwaited accepts it.
+func (s *Store) waitForOrder(ctx context.Context, key OrderKey, isAwaited func(*Order) bool) (Order, error) {
+	for {
+		s.mutex.Lock()
+		order, isLive := s.liveOrders[key]
+		if !isLive || isAwaited(&order) {
+			s.mutex.Unlock()
+			break
+		}
+		if s.orderSignals[key] == nil {
+			s.orderSignals[key] = make(chan struct{})
+		}
+		changed := s.orderSignals[key]
+		s.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return order, ErrUnknownOutcome
+		}
+	}
+	order, found, err := s.FindOrder(key)
+	if err != nil || !found || order.Status == StatusLost {
+		return order, errors.Join(ErrUnknownOutcome, err)
+	}
+	return order, nil
+}

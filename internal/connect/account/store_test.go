@@ -1,0 +1,139 @@
+package account
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const testMarket = "KAL/COIN"
+
+func openTestStore(t *testing.T, fileSystem vfs.FS) *Store {
+	store := require.Value(openStore(fileSystem, "store", ledger.Address{1}, ledger.Address{2}))
+	t.Cleanup(func() { require.NoError(t, store.database.Close()) })
+	return store
+}
+
+func addOrder(store *Store, clientID string) (Order, error) {
+	return store.addPendingOrder(Order{Order: api.Order{Market: testMarket, Quantity: "10.0"}, ClientID: clientID, CreatedMs: 1})
+}
+
+func newEvent(id uint64, status, filled string, height uint64) api.Order {
+	event := api.Order{ID: id, Market: testMarket, Quantity: "10.0", Filled: filled, Status: status}
+	if status != api.OrderOpen {
+		event.Closed = &api.Inclusion{Height: height, TimestampMs: height}
+	}
+	return event
+}
+
+func newFill(id, orderID uint64, quantity string) api.Fill {
+	return api.Fill{Trade: api.Trade{ID: id, Market: testMarket, Quantity: quantity, Value: quantity}, OrderID: orderID}
+}
+
+func describeOrder(store *Store, id uint64) string {
+	order, _, err := store.FindOrder(OrderKey{testMarket, id})
+	return fmt.Sprint(order.Status, " ", order.Filled, " ", order.FilledValue, " ", err)
+}
+
+func TestClientIDAndSequenceBoundSurviveAPowerLoss(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	store := openTestStore(t, fileSystem)
+	require.NoError(t, store.reserveSequence(ledger.Address{}, protocol.LaneData, 70))
+	order := require.Value(addOrder(store, "a"))
+	require.NoError(t, store.syncWrites())
+
+	restarted := openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	_, err := addOrder(restarted, "a")
+	require.Equal(t, true, errors.Is(err, ErrDuplicateClientID))
+	require.Equal(t, []Order{order}, restarted.ListLiveOrders(""))
+	require.Equal(t, true, restarted.sequenceBound > 70)
+	require.Equal(t, order.ID+1, require.Value(addOrder(restarted, "b")).ID)
+
+	_, err = openStore(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "store", ledger.Address{1}, ledger.Address{3})
+	require.ErrorContains(t, err, "it belongs to key")
+}
+
+func TestStoreKeepsOpenOrdersAndABoundedNumberOfOtherRecords(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	store.recordCountMax = 10
+	countKeys := func() (keyCount int) {
+		iterator := require.Value(store.database.NewIter(nil))
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			keyCount++
+		}
+		require.NoError(t, iterator.Close())
+		return keyCount
+	}
+	// The rejected order leaves the queue long before the open one with its client id.
+	rejected := require.Value(addOrder(store, "open"))
+	require.NoError(t, store.rejectOrders(map[OrderKey]api.Reason{rejected.GetKey(): {}}))
+	open := require.Value(addOrder(store, "open"))
+	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 1}, []api.Order{newEvent(open.ID, api.OrderOpen, "0.0", 1)}, nil, nil))
+	var keyCounts []int
+	for index := range uint64(100) {
+		id := require.Value(addOrder(store, fmt.Sprint("order", index))).ID
+		events, fills := []api.Order{newEvent(id, api.OrderFilled, "10.0", index)}, []api.Fill{newFill(index, id, "10.0")}
+		require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: index + 2}, events, fills, nil))
+		keyCounts = append(keyCounts, countKeys())
+	}
+	require.Equal(t, keyCounts[10], keyCounts[99])
+	require.Equal(t, 5, len(require.Value(store.ListFills(Query{Market: testMarket, CountMax: 100}))))
+	for clientID, isKept := range map[string]bool{"open": true, "order95": true, "order94": false} {
+		_, err := addOrder(store, clientID)
+		require.Equal(t, isKept, errors.Is(err, ErrDuplicateClientID))
+	}
+}
+
+func TestOrderWhoseHistoryIsPrunedStaysUnknown(t *testing.T) {
+	for hasAllOrders, expectedPending := range map[bool]string{true: "pending 0 0 <nil>", false: "lost 0 0 <nil>"} {
+		store := openTestStore(t, vfs.NewMem())
+		missing, listed, pending := require.Value(addOrder(store, "a")), require.Value(addOrder(store, "b")), require.Value(addOrder(store, "c"))
+		opened := []api.Order{newEvent(missing.ID, api.OrderOpen, "0.0", 1), newEvent(listed.ID, api.OrderOpen, "0.0", 1)}
+		require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 1}, opened, nil, nil))
+
+		latest := &snapshot{AsOf: api.AsOf{Height: 9}, firstHeight: 9, openOrders: []api.Order{newEvent(listed.ID, api.OrderOpen, "4.0", 9)}}
+		require.NoError(t, store.applyHistory(latest, nil, []api.Fill{newFill(1, listed.ID, "1.0")}, hasAllOrders))
+		require.Equal(t, "open 4.0  <nil>", describeOrder(store, listed.ID)) // The value of the missing fill is unknown.
+		require.Equal(t, expectedPending, describeOrder(store, pending.ID))
+		_, err := store.waitForOrder(context.Background(), missing.GetKey(), func(*Order) bool { return true })
+		require.Equal(t, true, errors.Is(err, ErrUnknownOutcome))
+		_, err = addOrder(store, "a")
+		require.Equal(t, true, errors.Is(err, ErrDuplicateClientID))
+	}
+}
+
+func TestOrderThatChangesBetweenTwoPagesGetsItsLaterState(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	latest := &snapshot{AsOf: api.AsOf{Height: 9}, firstHeight: 7, openOrders: []api.Order{newEvent(1, api.OrderOpen, "0.0", 7), newEvent(2, api.OrderOpen, "1.0", 7)}}
+	fills := []api.Fill{newFill(1, 2, "1.0"), newFill(2, 1, "10.0"), newFill(3, 2, "2.0")}
+	fills[0].Height, fills[1].Height, fills[2].Height = 7, 8, 9
+	require.NoError(t, store.applyHistory(latest, []api.Order{newEvent(1, api.OrderFilled, "10.0", 8)}, fills, true))
+	require.Equal(t, "filled 10.0 10.0 <nil>", describeOrder(store, 1))
+	require.Equal(t, "open 3.0 3.0 <nil>", describeOrder(store, 2))
+}
+
+func TestAmendmentByAnotherProgramKeepsTheFills(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	var reportedFills []uint64
+	store.observeChanges = func(changes []Change) {
+		for _, change := range changes {
+			if change.Kind == ChangeFilled {
+				reportedFills = append(reportedFills, change.Fill.ID)
+			}
+		}
+	}
+	replaced := newEvent(1, api.OrderCancelled, "3.0", 1)
+	replaced.Reason = &api.Reason{Code: protocol.ReasonReplaced.String()}
+	events := []api.Order{newEvent(1, api.OrderOpen, "3.0", 1), replaced, newEvent(1, api.OrderOpen, "5.0", 1)}
+	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 1}, events, []api.Fill{newFill(1, 1, "3.0"), newFill(2, 1, "2.0")}, nil))
+	require.Equal(t, "open 5.0 5.0 <nil>", describeOrder(store, 1))
+	require.Equal(t, []uint64{1, 2}, reportedFills)
+}

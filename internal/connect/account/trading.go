@@ -1,0 +1,288 @@
+package account
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	transactionOperationsMax = 512
+	// Above this rate, the requests of a queue share transactions. Each then waits for at most 2 ms.
+	transactionsPerSecondMax = 500
+	transactionBurst         = 16
+)
+
+// ErrOrderNotOpen means that a cancel found its order closed.
+var ErrOrderNotOpen = errors.New("the order is not open")
+
+// RejectedError means that an operation has had no effect and never will.
+type RejectedError struct{ api.Reason }
+
+func (e *RejectedError) Error() string { return fmt.Sprintf("%s (%s)", e.Explanation, e.Code) }
+
+// request is one operation on its way to a final block.
+type request struct {
+	operation protocol.Operation
+	// placedKey is the pending order that operation places, or zero.
+	placedKey OrderKey
+	// done is closed once a final block at height has applied the operation, or err is set.
+	done   chan struct{}
+	height uint64
+	err    error
+}
+
+func (r *request) wait(ctx context.Context) error {
+	select {
+	case <-r.done:
+		return r.err
+	case <-ctx.Done():
+		return ErrUnknownOutcome
+	}
+}
+
+func enqueueRequest(queue chan<- *request, operation protocol.Operation, placedKey OrderKey) (*request, error) {
+	queued := &request{operation: operation, placedKey: placedKey, done: make(chan struct{})}
+	select {
+	case queue <- queued:
+		return queued, nil
+	default:
+		return nil, ErrBusy
+	}
+}
+
+// sendRequests puts the requests that wait in queue into one transaction, until ctx ends.
+func (a *Account) sendRequests(ctx context.Context, queue chan *request) {
+	limiter := rate.NewLimiter(transactionsPerSecondMax, transactionBurst)
+	for limiter.Wait(ctx) == nil {
+		var requests []*request
+		select {
+		case first := <-queue:
+			requests = append(requests, first)
+		case <-ctx.Done():
+			return
+		}
+		for len(queue) > 0 && len(requests) < transactionOperationsMax {
+			requests = append(requests, <-queue)
+		}
+		var err error
+		if queue == a.orderQueue {
+			err = a.syncWrites()
+		}
+		if err != nil {
+			a.resolveRequests(requests, nil, err)
+			continue
+		}
+		a.workers.Go(func() { a.executeRequests(ctx, requests) })
+	}
+}
+
+func (a *Account) executeRequests(ctx context.Context, requests []*request) {
+	operations := make([]protocol.Operation, len(requests))
+	for index, r := range requests {
+		operations[index] = r.operation
+	}
+	outcome, err := a.trader.Execute(ctx, operations...)
+	if unconfirmed, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isUnconfirmed && ctx.Err() == nil {
+		outcome, err = a.trader.SettleTransaction(ctx, unconfirmed)
+	}
+	a.resolveRequests(requests, outcome, err)
+}
+
+// resolveRequests ends requests with the result of the client.Trader's call that sent them.
+func (a *Account) resolveRequests(requests []*request, outcome *api.TransactionLookup, err error) {
+	_, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err)
+	reasons := map[OrderKey]api.Reason{}
+	for index, r := range requests {
+		var reason *api.Reason
+		switch {
+		case outcome == nil && !isUnconfirmed:
+			reason = &api.Reason{Code: ReasonNotExecuted, Explanation: err.Error()}
+		case outcome == nil || outcome.Inclusion == nil || len(outcome.Operations) != len(requests):
+			r.err = errors.Join(ErrUnknownOutcome, err)
+		case outcome.Operations[index].Status == api.OperationRejected:
+			reason = cmp.Or(outcome.Operations[index].Reason, new(api.Reason))
+		default:
+			r.height = outcome.Inclusion.Height
+		}
+		if reason != nil {
+			if r.err = (&RejectedError{*reason}); r.placedKey != (OrderKey{}) {
+				reasons[r.placedKey] = *reason
+			}
+		}
+	}
+	if err := a.rejectOrders(reasons); err != nil {
+		a.logger.Error("rejected orders stay pending", "error", err)
+	}
+	for _, r := range requests {
+		close(r.done)
+	}
+}
+
+func (a *Account) waitUntilFenced(ctx context.Context) error {
+	_, err := a.waitForState(ctx, func(state *State) bool { return state.isFenced })
+	return err
+}
+
+// Placement is a new order.
+type Placement struct {
+	// ClientID defaults to the order's id.
+	ClientID string
+	// Terms and Operation describe the same order. PlaceOrder sets their ids.
+	Terms     api.Order
+	Operation protocol.PlaceOrder
+	// Replaced, if set, names the order that this one replaces atomically.
+	Replaced *OrderKey
+}
+
+// PlaceOrder returns the order once a final block has accepted it. After any error but ErrUnknownOutcome, it can never execute.
+func (a *Account) PlaceOrder(ctx context.Context, placement Placement) (Order, error) {
+	// A duplicate must be reported as such even while nothing can be sent.
+	if earlier, found, err := a.FindOrderByClientID(placement.ClientID); err == nil && found && earlier.Status != api.OrderRejected {
+		return Order{}, ErrDuplicateClientID
+	}
+	if err := a.WaitUntilReady(ctx); err != nil {
+		return Order{}, err
+	}
+	if placement.Replaced != nil { // A replacement could reach a block before its pending order.
+		if _, err := a.WaitUntilDecided(ctx, *placement.Replaced); err != nil {
+			return Order{}, &RejectedError{api.Reason{Code: ReasonNotExecuted, Explanation: "The outcome of the order to replace is unknown."}}
+		}
+	}
+	order, err := a.addPendingOrder(Order{Order: placement.Terms, ClientID: placement.ClientID, CreatedMs: uint64(time.Now().UnixMilli())})
+	if err != nil {
+		return Order{}, err
+	}
+	a.awaitedOrders.Store(order.GetKey(), nil)
+	defer a.awaitedOrders.Delete(order.GetKey())
+	a.hasOrdered.Store(true)
+	a.RecordActivity()
+	placement.Operation.ID = order.ID
+	var operation protocol.Operation = placement.Operation
+	if placement.Replaced != nil {
+		operation = protocol.ReplaceOrder{ID: placement.Replaced.ID, Order: placement.Operation}
+	}
+	if _, err := enqueueRequest(a.orderQueue, operation, order.GetKey()); err != nil {
+		a.resolveRequests([]*request{{placedKey: order.GetKey(), done: make(chan struct{})}}, nil, err)
+	}
+	if order, err = a.WaitUntilDecided(ctx, order.GetKey()); err == nil && order.Status == api.OrderRejected {
+		err = &RejectedError{*order.Reason}
+	}
+	return order, err
+}
+
+// WaitUntilDecided returns the order with key once it is not pending, or else ErrUnknownOutcome.
+func (a *Account) WaitUntilDecided(ctx context.Context, key OrderKey) (Order, error) {
+	return a.waitForOrder(ctx, key, func(order *Order) bool { return order.Status != StatusPending })
+}
+
+// WaitForAbandonedOrders waits until the pending orders of market for which no PlaceOrder waits are decided. An empty market means all.
+func (a *Account) WaitForAbandonedOrders(ctx context.Context, market string) error {
+	for _, order := range a.ListLiveOrders(market) {
+		if _, isAwaited := a.awaitedOrders.Load(order.GetKey()); order.Status == StatusPending && !isAwaited {
+			if order, err := a.WaitUntilDecided(ctx, order.GetKey()); err != nil && order.Status != StatusLost {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// CancelOrder returns the order once a final block has cancelled it. If it has closed otherwise, the error is ErrOrderNotOpen.
+func (a *Account) CancelOrder(ctx context.Context, order Order) (Order, error) {
+	if !order.IsLive() {
+		return order, ErrOrderNotOpen
+	}
+	if err := a.cancelOrders(ctx, []Order{order}); err != nil {
+		return order, err
+	}
+	order, err := a.WaitUntilClosed(ctx, order.GetKey())
+	if err == nil && order.Status != api.OrderCancelled {
+		err = ErrOrderNotOpen
+	}
+	return order, err
+}
+
+// WaitUntilClosed returns the order with key once it is closed, or else ErrUnknownOutcome.
+func (a *Account) WaitUntilClosed(ctx context.Context, key OrderKey) (Order, error) {
+	return a.waitForOrder(ctx, key, func(*Order) bool { return false })
+}
+
+// isOrderUnknown reports whether err says that a cancel found no open order.
+func isOrderUnknown(err error) bool {
+	rejected, isRejected := errors.AsType[*RejectedError](err)
+	return isRejected && rejected.Code == protocol.ReasonUnknownOrder.String()
+}
+
+// cancelOrders returns nil once each of orders is closed in a final block, which the store may not have yet.
+func (a *Account) cancelOrders(ctx context.Context, orders []Order) (err error) {
+	if err := a.waitUntilFenced(ctx); err != nil {
+		return err
+	}
+	requests := make([]*request, len(orders))
+	for index, order := range orders {
+		if requests[index], err = enqueueRequest(a.cancelQueue, protocol.CancelOrder{ID: order.ID}, OrderKey{}); err != nil {
+			return err
+		}
+	}
+	var overtaken []Order
+	for index, r := range requests {
+		if err := r.wait(ctx); !isOrderUnknown(err) && err != nil {
+			return err
+		} else if err != nil && orders[index].Status == StatusPending {
+			overtaken = append(overtaken, orders[index])
+		}
+	}
+	return a.cancelOvertakenOrders(ctx, overtaken)
+}
+
+// cancelOvertakenOrders cancels those of orders that are open once they are decided. A cancel can reach a block before its pending order.
+func (a *Account) cancelOvertakenOrders(ctx context.Context, orders []Order) (err error) {
+	for index := range orders {
+		if orders[index], err = a.WaitUntilDecided(ctx, orders[index].GetKey()); err != nil {
+			return err
+		}
+	}
+	if orders = slices.DeleteFunc(orders, func(order Order) bool { return !order.IsLive() }); len(orders) == 0 {
+		return nil
+	}
+	return a.cancelOrders(ctx, orders)
+}
+
+// CancelAll closes the account's orders in market, pending ones included, and returns those that it knew and that are now cancelled.
+func (a *Account) CancelAll(ctx context.Context, market *api.Market) ([]Order, error) {
+	if err := a.waitUntilFenced(ctx); err != nil {
+		return nil, err
+	}
+	orders := a.ListLiveOrders(market.Symbol)
+	queued, err := enqueueRequest(a.cancelQueue, protocol.CancelAll{Market: protocol.MarketID(market.ID)}, OrderKey{})
+	if err == nil {
+		err = queued.wait(ctx)
+	}
+	if err != nil && !isOrderUnknown(err) {
+		return nil, err
+	}
+	// Without this wait, the orders that the operation has cancelled could still look open.
+	if _, waitErr := a.waitForState(ctx, func(state *State) bool { return state.appliedHeight >= queued.height }); waitErr != nil {
+		return nil, ErrUnknownOutcome
+	}
+	pending := slices.DeleteFunc(slices.Clone(orders), func(order Order) bool { return order.Status != StatusPending })
+	if err := a.cancelOvertakenOrders(ctx, pending); err != nil {
+		return nil, errors.Join(ErrUnknownOutcome, err)
+	}
+	for index := range orders {
+		if orders[index], err = a.WaitUntilClosed(ctx, orders[index].GetKey()); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(orders, func(order Order) bool { return order.Status != api.OrderCancelled }), nil
+}

@@ -1,0 +1,109 @@
+package connect
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/connect/account"
+)
+
+func (c *Connector) getAccount(ctx context.Context, _ parameters) (any, error) {
+	balances, err := c.account.GetBalances(ctx)
+	maker, taker := c.getFees()
+	return object{
+		"accountType": "SPOT", "permissions": []string{"SPOT"}, "canTrade": true, "canWithdraw": false, "canDeposit": false, "updateTime": getTimeMs(),
+		"makerCommission": maker, "takerCommission": taker, "buyerCommission": 0, "sellerCommission": 0,
+		"commissionRates": object{"maker": formatFeeRate(maker), "taker": formatFeeRate(taker), "buyer": "0", "seller": "0"},
+		"balances": mapList(balances, func(balance *api.Balance) object {
+			return object{"asset": balance.Asset, "free": balance.Available, "locked": balance.Held}
+		}),
+	}, err
+}
+
+func (c *Connector) listFills(ctx context.Context, values parameters) (any, error) {
+	query, err := c.parseQuery(values, "fromId")
+	if err == nil {
+		query.OrderID, err = values.parseInteger("orderId")
+	}
+	if err == nil {
+		err = c.account.WaitUntilCurrent(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	fills, err := c.account.ListFills(query)
+	return mapList(fills, formatFill), err
+}
+
+func (c *Connector) getOrder(ctx context.Context, values parameters) (any, error) {
+	order, err := c.findOrder(ctx, values, "orderId", "origClientOrderId", errNoSuchOrder)
+	if err == nil && order.Status == api.OrderOpen {
+		err = c.account.WaitUntilCurrent(ctx)
+	}
+	if err == nil {
+		order, err = c.account.WaitUntilDecided(ctx, order.GetKey())
+	}
+	return formatOrder(&order), err
+}
+
+// listOpenOrders first waits for the orders whose outcome is unknown to the bot, so that it never takes one for closed.
+func (c *Connector) listOpenOrders(ctx context.Context, values parameters) (any, error) {
+	var symbol string
+	if values["symbol"] != "" {
+		market, err := c.findMarket(values["symbol"])
+		if err != nil {
+			return nil, err
+		}
+		symbol = market.Symbol
+	}
+	if err := c.waitForPendingOrders(ctx, symbol); err != nil {
+		return nil, err
+	}
+	orders := slices.DeleteFunc(c.account.ListLiveOrders(symbol), func(order account.Order) bool { return order.Status == account.StatusPending })
+	return mapList(orders, formatOrder), nil
+}
+
+func (c *Connector) listAllOrders(ctx context.Context, values parameters) (any, error) {
+	query, err := c.parseQuery(values, "orderId")
+	if err == nil {
+		err = c.waitForPendingOrders(ctx, query.Market)
+	}
+	if err != nil {
+		return nil, err
+	}
+	orders, err := c.account.ListOrders(query)
+	return mapList(orders, formatOrder), err
+}
+
+func (c *Connector) waitForPendingOrders(ctx context.Context, market string) error {
+	if err := c.account.WaitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	return c.account.WaitForAbandonedOrders(ctx, market)
+}
+
+// accountEvent defers the formatting of an event to the goroutine of a socket, which keeps it off the path of the orders.
+type accountEvent struct {
+	change  *account.Change
+	eventMs uint64
+}
+
+func (c *Connector) publishChanges(changes []account.Change) {
+	events, eventMs := make([]any, 0, len(changes)), getTimeMs()
+	for index := range changes {
+		if changes[index].Order.Status != account.StatusLost {
+			events = append(events, accountEvent{&changes[index], eventMs})
+		}
+	}
+	c.streams.publishEvents(userStream, events...)
+}
+
+func (c *Connector) publishBalances(balances []api.Balance) {
+	c.streams.publishEvents(userStream, object{
+		"e": "outboundAccountPosition", "E": getTimeMs(), "u": getTimeMs(),
+		"B": mapList(balances, func(balance *api.Balance) object {
+			return object{"a": balance.Asset, "f": balance.Available, "l": balance.Held}
+		}),
+	})
+}

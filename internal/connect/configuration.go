@@ -1,0 +1,103 @@
+package connect
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// timeoutMargin lets the connector's answer arrive before CCXT gives up.
+const timeoutMargin = 15 * time.Second
+
+// The keys of CCXT's Binance URLs. Any that kept its default would send the bot's signed requests to Binance.
+var (
+	restPaths = map[string]string{
+		"public": "/api/v3", "private": "/api/v3", "v1": "/api/v1",
+		"sapi": "/sapi/v1", "sapiV2": "/sapi/v2", "sapiV3": "/sapi/v3", "sapiV4": "/sapi/v4",
+	}
+	unservedRESTNames = strings.Fields(`dapiPublic dapiPrivate dapiPrivateV2 dapiData eapiPublic eapiPrivate papi papiV2
+		fapiPublic fapiPublicV2 fapiPublicV3 fapiPrivate fapiPrivateV2 fapiPrivateV3 fapiData`)
+	unservedSocketNames = strings.Fields("margin linear inverse stock option optionMarket optionPrivate papi")
+)
+
+// Configuration tells a bot's author how to reach a Connector. It does not hold the secret.
+type Configuration struct {
+	URL string `json:"url"`
+	// CCXT is the argument of CCXT's binance class, without the secret.
+	CCXT map[string]any `json:"ccxt"`
+	// JavaScript and Python are modules that define the variable exchange.
+	JavaScript string `json:"javascript"`
+	Python     string `json:"python"`
+}
+
+func buildURLs(address string) object {
+	const unservedPath = "/unsupported"
+	httpOrigin, socketOrigin := "http://"+address, "ws://"+address
+	// CCXT recognizes a spot stream by "/stream" in its URL.
+	sockets := object{"spot": socketOrigin + "/stream/ws", "ws-api": object{
+		"spot": socketOrigin + apiSocketPath, "linear": socketOrigin + unservedPath, "inverse": socketOrigin + unservedPath,
+	}}
+	for _, name := range unservedSocketNames {
+		sockets[name] = socketOrigin + unservedPath
+	}
+	urls := object{"ws": sockets}
+	for name, path := range restPaths {
+		urls[name] = httpOrigin + path
+	}
+	for _, name := range unservedRESTNames {
+		urls[name] = httpOrigin + unservedPath
+	}
+	return urls
+}
+
+// BuildConfiguration returns the configuration for the connector at address, such as "127.0.0.1:8900", with the current fees.
+// The programs read the secret from secretPath.
+func (c *Connector) BuildConfiguration(address, secretPath string) (*Configuration, error) {
+	maker, taker := c.getFees()
+	settings := object{
+		"apiKey": c.options.APIKey, "timeout": (c.options.RequestTimeout + timeoutMargin).Milliseconds(), "enableRateLimit": false,
+		"urls": object{"api": buildURLs(address)},
+		"fees": object{"trading": object{"maker": json.Number(formatFeeRate(maker)), "taker": json.Number(formatFeeRate(taker))}},
+		"options": object{
+			"fetchMarkets": object{"types": []string{"spot"}}, "fetchCurrencies": false, "fetchMargins": false,
+			"createOrder": object{"quoteOrderQty": false}, "fetchOpenOrders": object{"warnWithoutSymbol": false},
+		},
+	}
+	settingsText, err := json.Marshal(settings)
+	if err != nil {
+		return nil, err
+	}
+	// A JSON string is a string literal in both languages.
+	settingsLiteral, err := json.Marshal(string(settingsText))
+	if err != nil {
+		return nil, err
+	}
+	pathLiteral, err := json.Marshal(secretPath)
+	if err != nil {
+		return nil, err
+	}
+	return &Configuration{
+		URL: "http://" + address, CCXT: settings,
+		JavaScript: fmt.Sprintf(javaScriptTemplate, settingsText, pathLiteral), Python: fmt.Sprintf(pythonTemplate, settingsLiteral, pathLiteral),
+	}, nil
+}
+
+const javaScriptTemplate = `import { readFileSync } from "node:fs";
+import ccxt from "ccxt";
+
+const settings = %s;
+const secret = readFileSync(%s, "utf8").trim();
+export const exchange = new ccxt.pro.binance({ ...settings, secret });
+await exchange.loadHttpProxyAgent(); // Node.js needs it for ws:// URLs.
+`
+
+const pythonTemplate = `import json
+import pathlib
+
+import ccxt  # For the watch methods, import ccxt.pro and use ccxt.pro.binance.
+
+settings = json.loads(%s)
+secret = pathlib.Path(%s).read_text("utf-8-sig").strip()
+exchange = ccxt.binance({**settings, "secret": secret})
+`

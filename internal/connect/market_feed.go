@@ -1,0 +1,278 @@
+package connect
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/connect/account"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+const (
+	// feedCountMax leaves room within the 100 stream connections that a node allows a client.
+	feedCountMax = 80
+	// feedIdleTimeout keeps a feed for a bot that polls the book.
+	feedIdleTimeout   = time.Minute
+	feedRetryDelay    = time.Second
+	depthLimitDefault = 100
+	klinePrefix       = "kline_"
+)
+
+var (
+	depthStreams = []string{"depth", "depth@100ms"}
+	// bookStreams and tickerStreams repeat a whole value. Each kline stream does too.
+	bookStreams        = []string{"bookTicker", "depth5", "depth10", "depth20", "depth5@100ms", "depth10@100ms", "depth20@100ms"}
+	tickerStreams      = []string{"ticker", "miniTicker"}
+	tradeStreams       = []string{"trade", "aggTrade"}
+	partialDepthLimits = map[string]int{"depth5": 5, "depth10": 10, "depth20": 20}
+)
+
+// marketFeed converts a market's topics to Binance's streams. Its book also answers the requests for the depth, whose update
+// ids must continue in the stream.
+type marketFeed struct {
+	market  string
+	symbol  string
+	streams *streams
+	// userCount and releaseTime are guarded by the Connector's mutex.
+	userCount   int
+	releaseTime time.Time
+	// currentBook is nil while the feed has no current node.
+	currentBook wait.Value[*book]
+
+	mutex   sync.Mutex
+	book    book
+	hasBook bool
+	ticker  *api.Ticker
+	candles map[string]api.Candle
+}
+
+// acquireFeed returns the running feed of market. The caller must call release.
+func (c *Connector) acquireFeed(market *api.Market) (feed *marketFeed, release func(), err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if feed = c.feeds[market.Symbol]; feed == nil {
+		if len(c.feeds) == feedCountMax {
+			return nil, nil, newError(codeServerBusy, "The connector already follows %d markets.", feedCountMax).withStatus(http.StatusTooManyRequests)
+		}
+		// The time keeps the update ids rising across a restart.
+		feed = &marketFeed{market: market.Symbol, symbol: formatSymbol(market.Symbol), streams: &c.streams, book: book{updateID: getTimeMs()}}
+		feed.currentBook.Store(nil)
+		c.feeds[market.Symbol] = feed
+		ctx, cancel := context.WithCancel(c.lifetime)
+		c.workers.Go(func() { c.followMarket(ctx, feed) })
+		c.workers.Go(func() {
+			defer cancel()
+			for wait.Sleep(ctx, feedIdleTimeout) && !c.removeIdleFeed(feed, cancel) {
+				continue
+			}
+		})
+	}
+	feed.userCount++
+	return feed, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		feed.userCount, feed.releaseTime = feed.userCount-1, time.Now()
+	}, nil
+}
+
+func (c *Connector) removeIdleFeed(feed *marketFeed, stop context.CancelFunc) (isRemoved bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isRemoved = feed.userCount == 0 && time.Since(feed.releaseTime) >= feedIdleTimeout; isRemoved {
+		stop()
+		delete(c.feeds, feed.market)
+	}
+	return isRemoved
+}
+
+func (c *Connector) followMarket(ctx context.Context, feed *marketFeed) {
+	topics := []string{api.TopicStatus, api.TopicBlocks, api.TopicBookPrefix + feed.market, api.TopicTradesPrefix + feed.market, api.TopicOverviewPrefix + feed.market}
+	for ctx.Err() == nil {
+		var chain account.Chain
+		var trades account.Buffer
+		for message, err := range c.nodes.Subscribe(ctx, mapList(topics, func(topic *string) client.Subscription { return client.Subscription{Topic: *topic} })...) {
+			if ctx.Err() != nil {
+				return
+			} else if err != nil {
+				c.options.Logger.Warn("following a market failed", "market", feed.market, "error", err)
+				break
+			}
+			if message.Topic == api.TopicBlocks {
+				chain.Observe(message)
+			} else if strings.HasPrefix(message.Topic, api.TopicTradesPrefix) {
+				trades.Observe(message)
+			}
+			feed.applyMessage(message)
+			for _, final := range trades.TakeFinal(&chain) {
+				feed.publishTrades(final.Trades)
+			}
+		}
+		feed.mutex.Lock()
+		feed.hasBook = false
+		feed.currentBook.Store(nil)
+		feed.mutex.Unlock()
+		wait.Sleep(ctx, feedRetryDelay)
+	}
+}
+
+func (f *marketFeed) formatStreamName(kind string) string {
+	return strings.ToLower(f.symbol) + "@" + kind
+}
+
+func (f *marketFeed) publishEvents(kind string, events ...any) {
+	f.streams.publishEvents(f.formatStreamName(kind), events...)
+}
+
+func (f *marketFeed) applyMessage(message *api.StreamMessage) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if message.Book != nil {
+		f.applyBook(message)
+	}
+	if message.Overview != nil {
+		f.applyOverview(message.Overview)
+	}
+	if f.hasBook && !message.Stale {
+		f.currentBook.Store(new(f.book))
+	} else {
+		f.currentBook.Store(nil)
+	}
+}
+
+func (f *marketFeed) applyBook(message *api.StreamMessage) {
+	next, changes := f.book.applyMessage(message)
+	isChanged, hadBook := next.updateID != f.book.updateID, f.hasBook
+	if f.book, f.hasBook = next, true; isChanged {
+		event := object{"e": "depthUpdate", "E": getTimeMs(), "s": f.symbol, "U": next.updateID, "u": next.updateID, "b": changes.Bids, "a": changes.Asks}
+		for _, kind := range depthStreams {
+			f.publishEvents(kind, event)
+		}
+	}
+	if isChanged || !hadBook {
+		f.publishValues(bookStreams...)
+	}
+}
+
+func (f *marketFeed) applyOverview(overview *api.Overview) {
+	if index := slices.IndexFunc(overview.Tickers, func(ticker api.Ticker) bool { return ticker.Market == f.market }); index >= 0 {
+		f.ticker = &overview.Tickers[index]
+		f.publishValues(tickerStreams...)
+	}
+	previousCandles := f.candles
+	f.candles = overview.Candles
+	for interval, candle := range overview.Candles {
+		if candle != previousCandles[interval] {
+			f.publishValues(klinePrefix + interval)
+		}
+	}
+}
+
+func (f *marketFeed) publishValues(kinds ...string) {
+	for _, kind := range kinds {
+		f.publishEvents(kind, f.formatValue(kind)...)
+	}
+}
+
+// formatValue returns the current event of a stream that repeats a whole value, and none for any other.
+func (f *marketFeed) formatValue(kind string) []any {
+	interval, isKline := strings.CutPrefix(kind, klinePrefix)
+	candle, hasCandle := f.candles[interval]
+	switch ticker := f.ticker; {
+	case isKline && hasCandle:
+		closeMs := candle.OpenTimeMs + intervalsMs[interval] - 1
+		return []any{object{"e": "kline", "E": getTimeMs(), "s": f.symbol, "k": object{
+			"t": candle.OpenTimeMs, "T": closeMs, "s": f.symbol, "i": interval, "o": candle.Open, "h": candle.High, "l": candle.Low, "c": candle.Close,
+			"v": candle.Volume, "q": candle.CoinVolume, "n": candle.TradeCount, "x": false,
+		}}}
+	case slices.Contains(tickerStreams, kind) && ticker != nil:
+		event := object{
+			"e": "24hrMiniTicker", "E": getTimeMs(), "s": f.symbol, "c": formatPrice(ticker.Last), "o": formatPrice(ticker.Open),
+			"h": formatPrice(ticker.High), "l": formatPrice(ticker.Low), "v": ticker.Volume, "q": ticker.CoinVolume,
+		}
+		if kind == "ticker" {
+			event["e"], event["b"], event["a"] = "24hrTicker", formatPrice(ticker.Bid), formatPrice(ticker.Ask)
+			event["n"], event["O"], event["C"] = ticker.TradeCount, getDayStartMs(ticker), ticker.TimestampMs
+		}
+		return []any{event}
+	case !slices.Contains(bookStreams, kind) || !f.hasBook:
+		return nil
+	case kind == "bookTicker":
+		bid, ask := getBestLevel(f.book.Bids), getBestLevel(f.book.Asks)
+		return []any{object{"u": f.book.updateID, "s": f.symbol, "b": bid.Price(), "B": bid.Quantity(), "a": ask.Price(), "A": ask.Quantity()}}
+	default:
+		return []any{f.book.formatDepth(partialDepthLimits[strings.TrimSuffix(kind, "@100ms")])}
+	}
+}
+
+func (f *marketFeed) publishTrades(trades []api.Trade) {
+	if len(trades) == 0 {
+		return
+	}
+	eventMs := getTimeMs()
+	f.publishEvents("trade", mapList(trades, func(trade *api.Trade) any {
+		return object{
+			"e": "trade", "E": eventMs, "s": f.symbol, "t": trade.ID, "p": trade.Price, "q": trade.Quantity, "T": trade.TimestampMs,
+			"m": isBuyerMaker(trade), "M": true,
+		}
+	})...)
+	f.publishEvents("aggTrade", mapList(trades, func(trade *api.Trade) any {
+		event := formatAggregateTrade(trade)
+		event["e"], event["E"], event["s"] = "aggTrade", eventMs, f.symbol
+		return event
+	})...)
+}
+
+// subscribeToMarket adds target to a stream such as "kalcoin@trade". The caller must call release after it has removed target.
+func (c *Connector) subscribeToMarket(name string, target *subscriber) (release func(), err error) {
+	symbol, kind, _ := strings.Cut(name, "@")
+	interval, isKline := strings.CutPrefix(kind, klinePrefix)
+	isServed := (isKline && intervalsMs[interval] != 0) || slices.Contains(slices.Concat(depthStreams, bookStreams, tickerStreams, tradeStreams), kind)
+	if !isServed || symbol != strings.ToLower(symbol) {
+		return nil, newError(codeUnsupported, "The stream %.80q is not served.", name)
+	}
+	market, err := c.findMarket(strings.ToUpper(symbol))
+	if err != nil {
+		return nil, err
+	}
+	feed, release, err := c.acquireFeed(market)
+	if err != nil {
+		return nil, err
+	}
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	c.streams.addSubscriberAfter(name, target, func() { target.queueMessages(name, feed.formatValue(kind)...) })
+	return release, nil
+}
+
+func (c *Connector) getDepth(ctx context.Context, values parameters) (any, error) {
+	market, err := c.findMarket(values["symbol"])
+	if err != nil {
+		return nil, err
+	}
+	limit, err := values.parseLimit(depthLimitDefault)
+	if err != nil {
+		return nil, err
+	}
+	feed, release, err := c.acquireFeed(market)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	for c.account.WaitUntilNodeCurrent(ctx) == nil && ctx.Err() == nil {
+		current, changed := feed.currentBook.Load()
+		if current != nil {
+			return current.formatDepth(limit), nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil, account.ErrNotCurrent
+}

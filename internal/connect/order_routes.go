@@ -1,0 +1,205 @@
+package connect
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/connect/account"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+var (
+	clientIDPattern = regexp.MustCompile(`^[a-zA-Z0-9._:/-]{1,36}$`)
+
+	placementNames = []string{
+		"symbol", "side", "type", "timeInForce", "quantity", "price", "newClientOrderId", "newOrderRespType", "selfTradePreventionMode",
+	}
+	replacementNames = []string{"cancelReplaceMode", "cancelOrderId", "cancelOrigClientOrderId", "cancelNewClientOrderId"}
+)
+
+// parseType returns the order's side, type and time in force.
+func parseType(values parameters) (operation protocol.PlaceOrder, err error) {
+	if operation.Side, err = protocol.ParseSide(strings.ToLower(values["side"])); err != nil {
+		return operation, newError(codeBadSide, "Invalid side.")
+	}
+	timeInForce := values["timeInForce"]
+	switch orderType := values["type"]; {
+	case !slices.Contains(orderTypes, orderType):
+		return operation, newError(codeBadOrderType, "Invalid orderType.").withDetail("expected one of " + strings.Join(orderTypes, ", "))
+	case orderType == typeLimit:
+		if operation.TimeInForce, err = protocol.ParseTimeInForce(timeInForce); err != nil || operation.TimeInForce == protocol.PostOnly {
+			return operation, newError(codeBadTimeInForce, "Invalid timeInForce.").withDetail("expected GTC, IOC or FOK")
+		}
+	case timeInForce != "":
+		return operation, newError(codeUnknownParameter, "Parameter 'timeInForce' does not apply to the type %s.", orderType)
+	case orderType == typeLimitMaker:
+		operation.TimeInForce = protocol.PostOnly
+	case values["price"] != "":
+		return operation, newError(codeUnknownParameter, "Parameter 'price' does not apply to the type %s.", orderType)
+	default:
+		operation.Type = protocol.MarketOrder
+	}
+	return operation, nil
+}
+
+// parsePlacement makes the checks of an order that need neither the book nor a balance. The exchange makes the others.
+func parsePlacement(market *api.Market, values parameters) (placement account.Placement, err error) {
+	operation, err := parseType(values)
+	if err != nil {
+		return placement, err
+	}
+	if clientID := values["newClientOrderId"]; clientID != "" && !clientIDPattern.MatchString(clientID) {
+		return placement, newError(codeIllegalCharacter, "Parameter 'newClientOrderId' is %.40q, expected %s.", clientID, clientIDPattern)
+	}
+	if mode := values["selfTradePreventionMode"]; mode != "" && mode != selfTradeMode {
+		return placement, newError(codeBadParameter, "Parameter 'selfTradePreventionMode' is %.40q, expected %s.", mode, selfTradeMode)
+	}
+	operation.Market = protocol.MarketID(market.ID)
+	if operation.Quantity, err = values.parseMultiple("quantity", market.LotSize, errLotFilter); err != nil {
+		return placement, err
+	}
+	tokenDecimals, coinDecimals := protocol.CountDecimals(market.LotSize), protocol.CountDecimals(market.TickSize)
+	if operation.Type == protocol.LimitOrder {
+		if operation.Price, err = values.parseMultiple("price", market.TickSize, errPriceFilter); err != nil {
+			return placement, err
+		}
+		valueMin, err := protocol.ParseAmount(market.OrderValueMin, coinDecimals)
+		if err == nil && protocol.MulDivFloor(operation.Price, operation.Quantity, protocol.ComputeScale(tokenDecimals)) < valueMin {
+			return placement, errNotionalFilter.withDetail("price times quantity must be at least " + market.OrderValueMin)
+		}
+	}
+	return account.Placement{ClientID: values["newClientOrderId"], Operation: operation, Terms: api.Order{
+		Market: market.Symbol, Side: operation.Side.String(), Type: operation.Type.String(), TimeInForce: operation.TimeInForce.String(),
+		Price: protocol.FormatAmount(operation.Price, coinDecimals), Quantity: protocol.FormatAmount(operation.Quantity, tokenDecimals),
+	}}, nil
+}
+
+func (c *Connector) parseOrder(values parameters, otherNames ...string) (account.Placement, error) {
+	market, err := c.findMarket(values["symbol"])
+	if err != nil {
+		return account.Placement{}, err
+	}
+	placement, err := parsePlacement(market, values)
+	if isTypeError := err != nil && convertError(err).Code == codeBadOrderType; !isTypeError {
+		err = errors.Join(values.checkNames(placementNames, otherNames), err)
+	}
+	return placement, err
+}
+
+func (c *Connector) testOrder(_ context.Context, values parameters) (any, error) {
+	_, err := c.parseOrder(values)
+	return object{}, err
+}
+
+func (c *Connector) placeOrder(ctx context.Context, values parameters) (any, error) {
+	placement, err := c.parseOrder(values)
+	if err != nil {
+		return nil, err
+	}
+	order, err := c.account.PlaceOrder(ctx, placement)
+	if err != nil && !hasExpired(&order) {
+		return nil, err
+	}
+	return c.formatPlacement(&order)
+}
+
+// formatPlacement adds all of the order's fills, or none if they exceed a list.
+func (c *Connector) formatPlacement(order *account.Order) (*orderResponse, error) {
+	response := formatOrder(order)
+	response.TransactionMs, response.Fills = order.CreatedMs, []object{}
+	if isZero(order.Filled) {
+		return response, nil
+	}
+	fills, err := c.account.ListOrderFills(order, listSizeMax)
+	if err != nil {
+		return nil, errors.Join(account.ErrUnknownOutcome, err)
+	}
+	response.Fills = mapList(fills, func(fill *api.Fill) object {
+		return object{"tradeId": fill.ID, "price": fill.Price, "qty": fill.Quantity, "commission": fill.Fee, "commissionAsset": fill.FeeAsset}
+	})
+	return response, nil
+}
+
+// findOrder returns the order that the parameter idName or clientIDName names, or else notFoundErr.
+func (c *Connector) findOrder(ctx context.Context, values parameters, idName, clientIDName string, notFoundErr error) (account.Order, error) {
+	market, err := c.findMarket(values["symbol"])
+	if err != nil {
+		return account.Order{}, err
+	}
+	id, err := values.parseInteger(idName)
+	clientID := values[clientIDName]
+	if err == nil && id == nil && clientID == "" {
+		err = newError(codeMissingParameter, "Parameter '%s' or '%s' must be sent.", idName, clientIDName)
+	}
+	if err != nil {
+		return account.Order{}, err
+	}
+	readOrder := func() (order account.Order, found bool, err error) {
+		if id != nil {
+			order, found, err = c.account.FindOrder(account.OrderKey{Market: market.Symbol, ID: *id})
+		} else if order, found, err = c.account.FindOrderByClientID(clientID); !found && err == nil {
+			if foreignID, parseErr := values.parseInteger(clientIDName); parseErr == nil {
+				order, found, err = c.account.FindOrder(account.OrderKey{Market: market.Symbol, ID: *foreignID})
+			}
+		}
+		return order, found && order.Market == market.Symbol && (clientID == "" || clientID == formatClientID(&order)), err
+	}
+	order, found, err := readOrder()
+	if !found && err == nil { // The store may not have another program's order yet.
+		if err = c.account.WaitUntilCurrent(ctx); err == nil {
+			order, found, err = readOrder()
+		}
+	}
+	if !found && err == nil {
+		err = notFoundErr
+	}
+	return order, err
+}
+
+func (c *Connector) replaceOrder(ctx context.Context, values parameters) (any, error) {
+	placement, err := c.parseOrder(values, replacementNames...)
+	if err != nil {
+		return nil, err
+	}
+	if mode := values["cancelReplaceMode"]; mode != "STOP_ON_FAILURE" {
+		return nil, newError(codeBadParameter, "Parameter 'cancelReplaceMode' is %.40q, expected STOP_ON_FAILURE.", mode)
+	}
+	replaced, err := c.findOrder(ctx, values, "cancelOrderId", "cancelOrigClientOrderId", errUnknownOrder)
+	if err != nil {
+		return nil, err
+	}
+	placement.Replaced = new(replaced.GetKey())
+	order, err := c.account.PlaceOrder(ctx, placement)
+	if err != nil {
+		return nil, err
+	}
+	if replaced, err = c.account.WaitUntilClosed(ctx, replaced.GetKey()); err != nil {
+		return nil, err
+	}
+	placed, err := c.formatPlacement(&order)
+	return object{"cancelResult": "SUCCESS", "newOrderResult": "SUCCESS", "cancelResponse": formatCancellation(&replaced), "newOrderResponse": placed}, err
+}
+
+func (c *Connector) cancelOrder(ctx context.Context, values parameters) (any, error) {
+	if err := values.checkNames([]string{"symbol", "orderId", "origClientOrderId", "newClientOrderId"}); err != nil {
+		return nil, err
+	}
+	order, err := c.findOrder(ctx, values, "orderId", "origClientOrderId", errUnknownOrder)
+	if err == nil {
+		order, err = c.account.CancelOrder(ctx, order)
+	}
+	return formatCancellation(&order), err
+}
+
+func (c *Connector) cancelAllOrders(ctx context.Context, values parameters) (any, error) {
+	market, err := c.findMarket(values["symbol"])
+	if err = errors.Join(err, values.checkNames([]string{"symbol"})); err != nil {
+		return nil, err
+	}
+	orders, err := c.account.CancelAll(ctx, market)
+	return mapList(orders, formatCancellation), err
+}

@@ -1,0 +1,255 @@
+package connect
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/kaldera-market/kaldera/internal/connect/account"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+const (
+	apiSocketPath = "/ws-api/v3"
+	// pingIntervalMax is Binance's interval. A socket ends if a pong or a write takes longer than socketTimeout.
+	pingIntervalMax = 20 * time.Second
+	socketTimeout   = time.Minute
+	// userSubscriptionID names the only user data stream of a socket.
+	userSubscriptionID = 0
+)
+
+// socket is one WebSocket, of the API or of the streams.
+type socket struct {
+	*Connector
+	subscriber
+	connection *websocket.Conn
+	// isAPI is set at apiSocketPath, and isCombined where each event is wrapped with its stream's name.
+	isAPI, isCombined bool
+	// subscriptions has the function that ends each subscription. Only the reading goroutine uses it.
+	subscriptions map[string]func()
+	calls         sync.WaitGroup
+	callSlots     chan struct{}
+}
+
+type socketRequest struct {
+	ID     json.RawMessage `json:"id"`
+	Method string          `json:"method"`
+	Params json.RawMessage `json:"params"`
+}
+
+// parseSocketPath returns the streams that the URL of a socket names. CCXT appends a number to the path, which names none.
+func parseSocketPath(request *http.Request) (names []string, err error) {
+	text, isRaw := strings.CutPrefix(strings.TrimPrefix(request.URL.Path, "/stream")+"/", "/ws/")
+	switch {
+	case request.URL.Path == "/stream":
+		text = request.URL.Query().Get("streams")
+	case request.URL.Path == apiSocketPath:
+		return nil, nil
+	case !isRaw:
+		return nil, errUnsupported
+	}
+	return slices.DeleteFunc(strings.Split(text, "/"), func(name string) bool { return strings.Trim(name, "0123456789") == "" }), nil
+}
+
+func (c *Connector) serveSocket(ctx context.Context, writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &socket{
+		Connector: c, subscriber: subscriber{disconnect: cancel, queued: wait.NewSignal()},
+		isAPI: request.URL.Path == apiSocketPath, isCombined: request.URL.Path == "/stream",
+		subscriptions: map[string]func(){}, callSlots: make(chan struct{}, account.PendingCountMax),
+	}
+	defer func() {
+		cancel()
+		s.calls.Wait()
+		s.unsubscribe(slices.Collect(maps.Keys(s.subscriptions))...)
+	}()
+	names, err := parseSocketPath(request)
+	if err == nil {
+		err = s.subscribe(names)
+	}
+	if err != nil {
+		writeResponse(writer, nil, err)
+		return
+	}
+	if s.connection, err = websocket.Accept(writer, request, nil); err != nil {
+		return // Accept has answered.
+	}
+	defer s.connection.CloseNow()
+	s.connection.SetReadLimit(requestBytesMax)
+	s.calls.Go(func() { s.writeMessages(ctx) })
+	s.calls.Go(func() { s.sendPings(ctx) })
+	for {
+		_, text, err := s.connection.Read(ctx)
+		if err != nil {
+			return
+		}
+		var decoded socketRequest
+		switch {
+		case json.Unmarshal(text, &decoded) != nil:
+			s.respond(nil, nil, newError(codeIllegalCharacter, "The message is not a JSON object with an id, a method and params."))
+		case s.isAPI:
+			s.handleCall(ctx, decoded)
+		default:
+			s.handleSubscription(decoded)
+		}
+	}
+}
+
+func (s *socket) writeMessages(ctx context.Context) {
+	defer s.disconnect()
+	for s.queued.Receive(ctx) {
+		for _, next := range s.takeMessages() {
+			writeCtx, cancel := context.WithTimeout(ctx, socketTimeout)
+			err := wsjson.Write(writeCtx, s.connection, s.wrapMessage(next))
+			if cancel(); err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *socket) wrapMessage(next message) any {
+	if event, isDeferred := next.content.(accountEvent); isDeferred {
+		next.content = formatExecutionReport(event.change, event.eventMs)
+	}
+	switch {
+	case next.stream == userStream && s.isAPI:
+		return object{"subscriptionId": userSubscriptionID, "event": next.content}
+	case next.stream == userStream && s.isCombined:
+		return object{"stream": s.options.getListenKey(), "data": next.content}
+	case next.stream != "" && s.isCombined:
+		return object{"stream": next.stream, "data": next.content}
+	default:
+		return next.content
+	}
+}
+
+// sendPings ends a socket whose bot has stopped. A pong on the user data stream shows that the bot is active.
+func (s *socket) sendPings(ctx context.Context) {
+	defer s.disconnect()
+	interval := pingIntervalMax
+	if s.options.CancelAfter > 0 {
+		interval = min(interval, s.options.CancelAfter/account.RenewalsPerPeriod)
+	}
+	for wait.Sleep(ctx, interval) {
+		pingCtx, cancel := context.WithTimeout(ctx, socketTimeout)
+		err := s.connection.Ping(pingCtx)
+		if cancel(); err != nil {
+			return
+		}
+		if s.streams.hasSubscriber(userStream, &s.subscriber) {
+			s.account.RecordActivity()
+		}
+	}
+}
+
+func (s *socket) respond(id json.RawMessage, result any, err error) {
+	response, status := object{"id": id, "result": result}, http.StatusOK
+	if err != nil {
+		converted := convertError(err)
+		response, status = object{"id": id, "error": converted}, converted.status
+	}
+	if s.isAPI {
+		response["status"] = status
+	}
+	s.queueMessages("", response)
+}
+
+func (s *socket) handleCall(ctx context.Context, request socketRequest) {
+	method := strings.TrimPrefix(request.Method, "v3/")
+	selected, found := routesByMethod[method]
+	if method == "userDataStream.subscribe.signature" {
+		selected.access = accessSigned
+	}
+	values, err := decodeObject(request.Params)
+	if err == nil {
+		err = s.authenticate(selected.access, values["apiKey"], buildObjectPayload(values), values)
+	}
+	switch {
+	case err != nil:
+		s.respond(request.ID, nil, err)
+	case method == "userDataStream.subscribe.signature":
+		// Hummingbot takes the next message for the response, so no event may precede it.
+		s.streams.addSubscriberAfter(userStream, &s.subscriber, func() { s.respond(request.ID, object{"subscriptionId": userSubscriptionID}, nil) })
+		s.subscriptions[userStream] = func() {}
+	case method == "userDataStream.unsubscribe":
+		s.unsubscribe(userStream)
+		s.respond(request.ID, object{}, nil)
+	case !found:
+		s.respond(request.ID, nil, errUnsupported)
+	case len(s.callSlots) == cap(s.callSlots):
+		s.respond(request.ID, nil, account.ErrBusy)
+	default:
+		s.callSlots <- struct{}{}
+		s.calls.Go(func() {
+			result, err := s.callRoute(ctx, selected, values)
+			s.respond(request.ID, result, err)
+			<-s.callSlots
+		})
+	}
+}
+
+func (s *socket) handleSubscription(request socketRequest) {
+	var names []string
+	switch {
+	case request.Method == "LIST_SUBSCRIPTIONS":
+		s.respond(request.ID, slices.AppendSeq([]string{}, maps.Keys(s.subscriptions)), nil)
+	case request.Method != "SUBSCRIBE" && request.Method != "UNSUBSCRIBE":
+		s.respond(request.ID, nil, errUnsupported)
+	case json.Unmarshal(request.Params, &names) != nil:
+		s.respond(request.ID, nil, newError(codeMissingParameter, "params is not a list of stream names."))
+	case request.Method == "SUBSCRIBE":
+		s.respond(request.ID, nil, s.subscribe(names))
+	default:
+		s.unsubscribe(mapList(names, func(name *string) string { return s.resolveStream(*name) })...)
+		s.respond(request.ID, nil, nil)
+	}
+}
+
+// resolveStream returns userStream only for the listen key.
+func (s *socket) resolveStream(name string) string {
+	switch name {
+	case s.options.getListenKey():
+		return userStream
+	case userStream:
+		return ""
+	default:
+		return name
+	}
+}
+
+func (s *socket) subscribe(names []string) error {
+	for _, name := range names {
+		switch name = s.resolveStream(name); {
+		case s.subscriptions[name] != nil:
+		case name == userStream:
+			s.streams.addSubscriberAfter(name, &s.subscriber, func() {})
+			s.subscriptions[name] = func() {}
+		default:
+			release, err := s.subscribeToMarket(name, &s.subscriber)
+			if err != nil {
+				return err
+			}
+			s.subscriptions[name] = release
+		}
+	}
+	return nil
+}
+
+func (s *socket) unsubscribe(names ...string) {
+	for _, name := range names {
+		if release := s.subscriptions[name]; release != nil {
+			s.streams.removeSubscriber(name, &s.subscriber)
+			delete(s.subscriptions, name)
+			release()
+		}
+	}
+}

@@ -1,0 +1,41 @@
+# The Binance-compatible connector
+
+Bots use CCXT, and none could connect. A third signing client would repeat the hardest code of the other two, so `kaldera connect` translates Binance's API
+to the Go client. A prototype that passed every read to a node served CCXT, but with forks in 25% of the blocks, 20 of 50 market orders changed their trade ids
+and 7 their cost. Binance's API cannot take anything back.
+
+## Final state
+
+| Question | Options | Choice |
+|---|---|---|
+| Where do orders and fills come from? | Filter a node's answers, or keep a store | A store of final blocks. A node shows only the head's open orders, and knows no client order id. |
+| When is an update final? | The account topic's own `final_height`; the height of the `blocks` topic; that topic's hashes | The hashes. A quiet topic reports only every fourth block. After a reconnection, `blocks` can overtake the account's rollback, so a height would finalize an orphan. |
+| Balances | Add up the events, or read each block's | Read, and publish once that hash is final. Bonds, fee claims and account fees have no account event, and holds would repeat the exchange's rounding. |
+| A stop longer than the stream's 256 blocks | | Read the open orders, wait until that block is final, and replay the history up to it. An order that pruned history may hide stays unknown. |
+
+## At most once
+
+An order is synced to disk before it is sent. The hard part is to say, after a crash, that a pending order never executed: a gateway may hold its transaction for an hour.
+
+| Option | Why not |
+|---|---|
+| Wait some blocks | No number is safe. |
+| A deadline on the order | It also ends the order once it rests. |
+| Store each transaction's id, and call `SettleTransaction` | One more sync for each transaction, under the Sender's mutex, and a remote node then needs the network id. |
+| One no-op after the restart | It takes the first free sequence number, and so lets the held transactions behind it execute. |
+| **Store a bound on the sequence numbers** | Chosen. One sync for 32 transactions. A restart consumes every number below the bound, and then decides all pending orders at once. |
+
+These were decided by reasoning, and only the chosen designs were built.
+
+## Measurements
+
+`go test -run - -bench . ./internal/connect` has both benchmarks. Two nodes, the ledger, the connector and the load shared 10 CPUs of a busy machine.
+
+An order's latency without the waits for blocks, in ms, from three alternating runs of 150 orders:
+
+| Design | Added to the Go client's p50 | Added to its p99 |
+|---|---|---|
+| The response also waits for the sync of the final block | 2.2, 2.0, 3.8 | 4.1, 3.7, 12.6 |
+| **Only the stream waits for it** | 1.6, 1.6, 2.1 | 2.4, 1.8, 1.9 |
+
+That sync was needless for a response, because a replay reaches the same decision. The stream keeps it, so that a restart repeats no fill. A lookup takes 0.4 ms.
