@@ -2,8 +2,10 @@ package forwarder
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -103,4 +105,41 @@ func TestForgeryIsTheOnlyRefusalOfItsBatch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// addBacklog adds one order for each of clientCount clients, which are named by their index.
+func addBacklog(queue *intake, clientCount int) {
+	for index := range clientCount {
+		queue.tryAdd(pendingRequest{Request: Request{ClientKey: fmt.Sprint(index), Transactions: []*Transaction{{Signed: new(ledger.SignedTransaction)}}}})
+	}
+}
+
+func TestCancelsPassABacklogWithTheirClientsOrdersButLeaveItHalfOfEachBatch(t *testing.T) {
+	queue := new(newIntake())
+	addBacklog(queue, 8)
+	for _, client := range []string{"6", "7"} {
+		queue.tryAdd(pendingRequest{Request: Request{ClientKey: client, Transactions: []*Transaction{{Signed: new(ledger.SignedTransaction), IsUrgent: true}}}})
+	}
+	for _, expected := range []string{"6 6! 0 1 ", "7 7! 2 3 ", "4 5 ", ""} {
+		taken, _, _ := queue.takeRequests(nil, 4)
+		var actual strings.Builder
+		for _, request := range taken {
+			actual.WriteString(request.ClientKey + map[bool]string{false: " ", true: "! "}[request.IsUrgent()])
+		}
+		require.Equal(t, expected, actual.String())
+	}
+}
+
+func TestVerificationDelayFallsWithTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchSize, batchDuration = 100, 125 * time.Millisecond
+		queue := new(newIntake())
+		addBacklog(queue, 4*batchSize)
+		for remainingCount := time.Duration(3); remainingCount >= 0; remainingCount-- {
+			_, signatureCount, _ := queue.takeRequests(nil, batchSize)
+			time.Sleep(batchDuration)
+			queue.recordBatch(signatureCount, batchDuration)
+			require.Equal(t, remainingCount*batchDuration, queue.getDelay(time.Now()).Round(time.Millisecond))
+		}
+	})
 }
