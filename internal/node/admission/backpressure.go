@@ -15,10 +15,8 @@ const (
 	lateBlocksMin = 4
 	// The limit falls by lagDecrease in each block that raises the lag, and by backlogDecrease while a long lag only lasts.
 	lagDecrease, backlogDecrease = 0.75, 0.95
-	// orderBytesPerSecondMin is what the clients of each node get although signers withhold: about 400 orders a second.
+	// orderBytesPerSecondMin is what the clients of each node get although signers withhold: about 400 orders or 3,200 quotes a second.
 	orderBytesPerSecondMin = 64 << 10
-	// Each further quote of a ladder adds quoteWorkBytes to its size for that floor, because it costs a signer as much as a replacement.
-	quoteWorkBytes = 17
 	// After recoveryMs of punctual batches, or recoveryBlocksMin, the limit is e times higher. The exponent grows with the
 	// square of that time, so the limit stays near the signers' capacity for a while, but ends soon after its cause.
 	recoveryMs, recoveryBlocksMin = 5 * ledger.SecondMs, 6
@@ -45,10 +43,8 @@ type Backpressure struct {
 	idleBlocks, punctualBlocks int
 	// admittedBytes over admittedSeconds is the recent rate of orders.
 	admittedBytes, admittedSeconds float64
-	// admittedQuotes decays like admittedBytes.
-	admittedQuotes float64
-	blockTime      time.Time
-	limit          float64
+	blockTime                      time.Time
+	limit                          float64
 }
 
 // NewBackpressure returns a Backpressure without a limit.
@@ -62,14 +58,6 @@ func NewBackpressure(profile ledger.Profile, now time.Time) *Backpressure {
 // RecordOrders counts orders that the node has admitted.
 func (b *Backpressure) RecordOrders(sizeBytes float64) { b.admittedBytes += sizeBytes }
 
-// RecordQuotes counts the quotes of admitted ladders, less one for each ladder.
-func (b *Backpressure) RecordQuotes(count int) { b.admittedQuotes += float64(count) }
-
-// computeFloor returns the bytes a second in which the recent orders have the work of orderBytesPerSecondMin.
-func (b *Backpressure) computeFloor() float64 {
-	return orderBytesPerSecondMin / (1 + quoteWorkBytes*b.admittedQuotes/max(1, b.admittedBytes))
-}
-
 // GetLimit returns the bytes of orders that the node may admit in one second, or infinity.
 func (b *Backpressure) GetLimit() float64 { return b.limit }
 
@@ -78,7 +66,6 @@ func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time) {
 	b.admittedSeconds += now.Sub(b.blockTime).Seconds()
 	admittedRate := b.admittedBytes / max(b.admittedSeconds, time.Millisecond.Seconds())
 	b.admittedBytes, b.admittedSeconds, b.blockTime = rateDecay*b.admittedBytes, rateDecay*b.admittedSeconds, now
-	b.admittedQuotes *= rateDecay
 
 	previousLag := len(b.missedHeights)
 	lag := b.updateLag(block)
@@ -95,9 +82,9 @@ func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time) {
 			b.limit = math.Inf(1)
 		}
 	case lag > previousLag:
-		b.limit = max(b.computeFloor(), lagDecrease*min(b.limit, admittedRate))
+		b.limit = max(orderBytesPerSecondMin, lagDecrease*min(b.limit, admittedRate))
 	case lag == previousLag && lag > 2*lateBlocksMin:
-		b.limit = max(b.computeFloor(), backlogDecrease*min(b.limit, admittedRate))
+		b.limit = max(orderBytesPerSecondMin, backlogDecrease*min(b.limit, admittedRate))
 	}
 }
 

@@ -84,17 +84,6 @@ func TestWithholdingSignersLeaveTheFloor(t *testing.T) {
 	}
 }
 
-// A quote has a sixth of the bytes of a replacement. With a floor in bytes alone, five gateways would admit the whole peak.
-func TestFloorAdmitsAsManyQuotesAsReplacements(t *testing.T) {
-	const quoteBytes = 3.4
-	m := newSignerModel(ledger.ProfileFast)
-	for range 100 {
-		m.RecordQuotes(int(min(m.GetLimit(), peakBytesPerSecond) * m.interval.Seconds() / quoteBytes))
-		m.produceBlocks(1, 0)
-	}
-	require.Equal(t, 32, int(m.GetLimit()/quoteBytes/100))
-}
-
 func TestOutageEndsTheLimitUntilTheSignersCatchUp(t *testing.T) {
 	m := newSignerModel(ledger.ProfileFast)
 	m.produceBlocks(m.outageBlocks+3*int(m.recoveryBlocks), 0)

@@ -19,7 +19,7 @@ type Class int
 const (
 	// ClassCostlyRead is the reads that need a worker, such as those of the history.
 	ClassCostlyRead Class = iota
-	// ClassOrder is the transactions that ClassUrgent has not admitted, at a cost of their size in bytes.
+	// ClassOrder is the transactions that ClassUrgent has not admitted, at a cost of their forwarder.Transaction.WorkBytes.
 	ClassOrder
 	// ClassRead is the cheap reads, which precede and confirm cancels and withdrawals.
 	ClassRead
@@ -158,21 +158,6 @@ func (p *Policy) Admit(class Class, client string, cost, overdraft float64) *Ref
 	// The jitter keeps the clients with a long wait from returning together.
 	waitMax := p.retryWaitMax + rand.N(p.retryWaitMax/3)
 	return &Refusal{RetryAfter: share.EstimateWait(client, waitMax), IsOverload: share.GetFraction() < 1, IsCrowded: share.CountExhausted() >= crowdClientCount}
-}
-
-// RecordLadders tells the Backpressure of the ladders among admitted operations, whose size understates their work.
-func (p *Policy) RecordLadders(operations []ledger.Operation) {
-	const quoteBytesMin = 2 // A malformed ladder can declare more quotes than it holds.
-	quoteCount := 0
-	for index := range operations {
-		payload := operations[index].Data
-		quoteCount += min(ledger.ComputeWeight(payload)-1, len(payload)/quoteBytesMin)
-	}
-	if quoteCount > 0 {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.backpressure.RecordQuotes(quoteCount)
-	}
 }
 
 // GetCredit returns the bytes of orders that client may send now.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 var testLimits = Limits{ClientPerSecondMax: 4e6, ClientBurstMax: 2e6, TotalPerSecondMin: 32_000, DelayTarget: 62 * time.Millisecond}
@@ -188,5 +189,18 @@ func TestWindowKeepsFullBlocksFullAndTheMempoolShort(t *testing.T) {
 	}
 	if utilization := float64(includedTotal) / (180 * blockBytes); utilization < 0.95 {
 		t.Errorf("utilization is %.3f, expected 0.95", utilization)
+	}
+}
+
+func TestBlockIsHalfFullByItsQuotesOrItsBytes(t *testing.T) {
+	ladder := protocol.ReplaceLadder{Asks: make([]protocol.Quote, 100)}
+	for index := range ladder.Asks {
+		ladder.Asks[index] = protocol.Quote{Price: uint64(1 + index), Quantity: 1}
+	}
+	for halfCount, operations := range map[int][]ledger.Operation{667: protocol.WrapOperations(ladder), 800: {{Data: make([]byte, 1000)}}} {
+		for _, count := range []int{halfCount - 1, halfCount} {
+			transactions := slices.Repeat([]ledger.IncludedTransaction{{Transaction: ledger.Transaction{Operations: operations}}}, count)
+			require.Equal(t, count == halfCount, IsHalfFull(&ledger.Block{Transactions: transactions}, ledger.ProfileFast))
+		}
 	}
 }

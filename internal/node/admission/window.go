@@ -28,7 +28,8 @@ func NewWindow(profile ledger.Profile) Window {
 // GetRoom returns the credit of a connection whose orders of pendingBytes wait for a block.
 func (w *Window) GetRoom(pendingBytes int) int { return max(0, w.sizeBytes-pendingBytes) }
 
-// ExtendRecovery keeps the growth slow in the block at height. Doubling would overshoot the capacity of a node that has just lagged.
+// ExtendRecovery keeps the growth slow in the block at height. Doubling would overshoot the capacity of a node that has just lagged,
+// or that of the blocks once IsHalfFull. The omissions would show that only two doublings later.
 func (w *Window) ExtendRecovery(height uint64) { w.recoveryHeight = max(w.recoveryHeight, height+1) }
 
 // RecordBlock follows the block at height, before which pendingBytes were waiting. omittedBytes of those were in the mempool in time,
@@ -47,4 +48,17 @@ func (w *Window) RecordBlock(height uint64, pendingBytes, omittedBytes int) {
 	default:
 		w.sizeBytes = max(w.initialBytes, w.sizeBytes)
 	}
+}
+
+// IsHalfFull reports whether block uses half of the profile's bytes or operations.
+func IsHalfFull(block *ledger.Block, profile ledger.Profile) bool {
+	weight, sizeBytes := 0, 0
+	for index := range block.Transactions {
+		operations := block.Transactions[index].Operations
+		weight += ledger.SumWeights(operations)
+		for operationIndex := range operations {
+			sizeBytes += max(len(operations[operationIndex].Data), profile.OperationBytesMin())
+		}
+	}
+	return 2*weight >= profile.BlockOperationsMax() || 2*sizeBytes >= profile.BlockBytesMax()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/node/admission"
 	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
@@ -54,6 +55,7 @@ func (s *Server) trackTransactions(ctx context.Context) {
 			s.gateway.Activate()
 		}
 		s.policy.ObserveBlock(update.Block.Block)
+		s.traders.isHeadHalfFull.Store(admission.IsHalfFull(update.Source, s.options.Genesis.Profile()))
 		panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(update) })
 		s.traders.hub.WakeSessions()
 		silenceTimer.Reset(s.getSilenceMax() + viewLifetime) // The sessions then report that the node is stale.

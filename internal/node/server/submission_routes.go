@@ -149,11 +149,6 @@ func (s *Server) forwardTransactions(ctx context.Context, encoded [][]byte, wait
 	if err := s.admitTransactions(sender, &request); err != nil {
 		return nil, err
 	}
-	for _, transaction := range request.Transactions {
-		if !transaction.IsUrgent && !s.gateway.Forwarder.IsHeld(transaction) {
-			s.policy.RecordLadders(transaction.Signed.Transaction.Operations)
-		}
-	}
 	s.gateway.Activate()
 	receipts, err := s.enqueueRequest(ctx, sender, request)
 	switch {
@@ -200,9 +195,9 @@ func (s *Server) admitTransactions(sender client, request *forwarder.Request) er
 			continue
 		}
 		if signatureCount += transaction.CountSignatures(); transaction.IsUrgent {
-			urgentBytes, urgentSignatureCount = urgentBytes+transaction.EncodedBytes, urgentSignatureCount+transaction.CountSignatures()
+			urgentBytes, urgentSignatureCount = urgentBytes+transaction.WorkBytes, urgentSignatureCount+transaction.CountSignatures()
 		} else {
-			orderBytes += transaction.EncodedBytes
+			orderBytes += transaction.WorkBytes
 		}
 	}
 	if signatureCount > requestSignaturesMax {

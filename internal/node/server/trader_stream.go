@@ -26,6 +26,7 @@ type traderStreams struct {
 	hub *session.Hub
 	// openCount counts the open sessions, and totalCount all so far.
 	openCount, totalCount atomic.Int64
+	isHeadHalfFull        atomic.Bool
 
 	viewMutex sync.Mutex
 	view      atomic.Pointer[timedView]
@@ -118,13 +119,9 @@ func (s *Server) newSessionClient(sender client) session.Client {
 				return err
 			}
 			if transaction.IsUrgent {
-				return s.admitUrgent(flow, transaction.CountSignatures(), transaction.EncodedBytes, overdraftBytes, transaction)
+				return s.admitUrgent(flow, transaction.CountSignatures(), transaction.WorkBytes, overdraftBytes, transaction)
 			}
-			err := s.admitOrders(flow, transaction.EncodedBytes, overdraftBytes)
-			if err == nil {
-				s.policy.RecordLadders(transaction.Signed.Transaction.Operations)
-			}
-			return err
+			return s.admitOrders(flow, transaction.WorkBytes, overdraftBytes)
 		},
 		ChargeForgeries:  func(receipts []forwarder.Receipt) { s.chargeForgeries(flow, receipts) },
 		ChargeUnadmitted: func(cost int) bool { return s.limits.waitOutcomeRate.tryCharge(sender, cost) },
@@ -162,7 +159,7 @@ func (s *Server) buildSessionView() session.View {
 	}
 	// A fork in progress is no reason to leave the node.
 	view.AsOf.Stale = !node.isCurrent() || s.isLedgerSilent() || s.gateway.GetBlockSilence() > s.getSilenceMax()
-	view.HasLagged = s.replayLag.HasLagged(time.Now())
+	view.IsNearCapacity = s.traders.isHeadHalfFull.Load() || s.replayLag.HasLagged(time.Now())
 	if markets := s.marketQuotes.Load(); markets != nil {
 		view.RulesDigest = markets.rulesDigest
 	}

@@ -24,7 +24,6 @@ import (
 )
 
 const (
-	warmUpDuration = 4 * time.Second
 	schedulerCount = 4
 	// transactionRateMax caps the busiest traders' share of Zipf's law.
 	transactionRateMax = 100
@@ -37,6 +36,7 @@ var (
 	quoteCount    = flag.Int("quotes", 0, "quotes in each transaction, as one ladder; 0 sends single orders")
 	cancelRate    = flag.Float64("cancel-rate", 50, "further cancels a second, which never wait for credit")
 	usesHTTP      = flag.Bool("http", false, "use POST /v1/submissions")
+	warmUp        = flag.Duration("warm-up", 4*time.Second, "length of the load before the measurement")
 	duration      = flag.Duration("duration", 8*time.Second, "length of the measurement")
 )
 
@@ -65,13 +65,13 @@ func main() {
 	for index := range traders {
 		traders[index] = connectTrader(url, cluster.Network.Exchange, index)
 	}
-	endTime := time.Now().Add(warmUpDuration + *duration)
+	endTime := time.Now().Add(*warmUp + *duration)
 	rates := divideRate(*operationRate/float64(max(1, *quoteCount)), len(traders))
 	for range schedulerCount {
 		go scheduleCalls(rates, *operationRate/float64(max(1, *quoteCount))/schedulerCount, endTime, func(index int) { traders[index].offerOrder() })
 	}
 	go scheduleCalls(rates, *cancelRate, endTime, func(index int) { traders[index].sendCancel() })
-	time.Sleep(warmUpDuration)
+	time.Sleep(*warmUp)
 	fmt.Println("measuring")
 	measureGateway(url)
 }

@@ -14,6 +14,9 @@ const (
 	operationOverheadBytes = 128
 )
 
+// quoteWorkBytes is the difference in size between a replacement and a typical quote.
+const quoteWorkBytes = 17
+
 // Transaction is a decoded submission. It is immutable once it is submitted.
 type Transaction struct {
 	ID     ledger.Hash
@@ -22,6 +25,8 @@ type Transaction struct {
 	IsUrgent bool
 	// EncodedBytes is the size of the signed form.
 	EncodedBytes int
+	// WorkBytes is EncodedBytes with each quote of a ladder counted as a replacement, which costs a signer as much.
+	WorkBytes int
 	// digest covers the signatures too.
 	digest ledger.Hash
 	// hasValidSignatures is set by verifyBatch.
@@ -37,7 +42,18 @@ func DecodeTransaction(encoded []byte) (*Transaction, error) {
 	return &Transaction{
 		ID: signed.ComputeID(), Signed: signed, IsUrgent: api.IsUrgent(signed.Transaction.Operations),
 		digest: sha256.Sum256(encoded), EncodedBytes: len(encoded),
+		WorkBytes: len(encoded) + quoteWorkBytes*countFurtherQuotes(signed.Transaction.Operations),
 	}, nil
+}
+
+// countFurtherQuotes returns the quotes of the ladders among operations, less one for each ladder.
+func countFurtherQuotes(operations []ledger.Operation) (count int) {
+	const quoteBytesMin = 2 // A malformed ladder can declare more quotes than it holds.
+	for index := range operations {
+		payload := operations[index].Data
+		count += min(ledger.ComputeWeight(payload)-1, len(payload)/quoteBytesMin)
+	}
+	return count
 }
 
 // GetMemoryBytes estimates the memory that t takes while a Forwarder holds it.

@@ -1,9 +1,11 @@
 package session
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/kaldera-market/kaldera/internal/node/admission"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
 )
 
 const (
@@ -16,6 +18,9 @@ const (
 	memoryPerByteMax   = 32
 	// waitBytesMin is the least that one more wait is assumed to take, so that credit never exceeds waitsMax.
 	waitBytesMin = 128
+	// A new connection is assumed to send ladders, whose work is workPerByteInitial times their size. Each order keeps workDecay of that history.
+	workPerByteInitial = 6
+	workDecay          = 0.875
 )
 
 // credit is the flow control of one session. Its counters are bytes of transactions that are not urgent.
@@ -27,11 +32,21 @@ type credit struct {
 	// limitBytes is the limit that the client knows, which was roomBytes above submittedBytes when it was sent.
 	limitBytes, roomBytes uint64
 	grantedBytesMax       uint64
+	// recentWorkBytes over recentBytes converts the work that the policy and window count into the bytes that the client counts.
+	recentWorkBytes, recentBytes float64
 	// isAwaited is set while the admission policy has a callback of the session.
 	isAwaited atomic.Bool
 }
 
 func (c *credit) getRemaining() uint64 { return c.limitBytes - min(c.limitBytes, c.submittedBytes) }
+
+// convertWork returns the size of the connection's orders that have workBytes. It is positive if that is.
+func (c *credit) convertWork(workBytes int) int {
+	if c.recentBytes == 0 {
+		return (workBytes + workPerByteInitial - 1) / workPerByteInitial
+	}
+	return int(math.Ceil(float64(workBytes) * c.recentBytes / c.recentWorkBytes))
+}
 
 func (c *credit) isRunningLow() bool { return 2*c.getRemaining() < c.roomBytes }
 
@@ -45,16 +60,20 @@ func (c *credit) grant(roomBytes uint64) {
 	c.grantedBytesMax = max(c.grantedBytesMax, c.limitBytes)
 }
 
-// recordSubmission counts a transaction, and returns the debt up to which the node takes it.
-func (s *Session) recordSubmission(sizeBytes int, isUrgent bool) (overdraftBytes float64) {
+// recordSubmission counts a transaction, which is nil if it is malformed, and returns the debt up to which the node takes it.
+func (s *Session) recordSubmission(sizeBytes int, transaction *forwarder.Transaction) (overdraftBytes float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	overdraftBytes = admission.OverdraftBytes
-	if !isUrgent {
-		if s.credit.submittedBytes < s.credit.grantedBytesMax {
-			overdraftBytes = grantedOverdraftBytes
-		}
-		s.credit.submittedBytes += uint64(sizeBytes)
+	if transaction != nil && transaction.IsUrgent {
+		return overdraftBytes
+	}
+	c := &s.credit
+	if c.submittedBytes < c.grantedBytesMax {
+		overdraftBytes = grantedOverdraftBytes
+	}
+	if c.submittedBytes += uint64(sizeBytes); transaction != nil {
+		c.recentWorkBytes, c.recentBytes = workDecay*c.recentWorkBytes+float64(transaction.WorkBytes), workDecay*c.recentBytes+float64(sizeBytes)
 	}
 	return overdraftBytes
 }
@@ -64,7 +83,7 @@ func (s *Session) computeRoom(view *View, summary *waitSummary) uint64 {
 	c, options := &s.credit, &s.hub.options
 	if view.AsOf.Height > c.windowHeight {
 		c.windowHeight = view.AsOf.Height
-		if view.HasLagged {
+		if view.IsNearCapacity {
 			c.window.ExtendRecovery(c.windowHeight)
 		}
 		c.window.RecordBlock(c.windowHeight, summary.pendingBytes+summary.includedBytes, summary.omittedBytes)
@@ -76,7 +95,7 @@ func (s *Session) computeRoom(view *View, summary *waitSummary) uint64 {
 			s.changed.Send()
 		})
 	}
-	roomBytes := min(balance, c.window.GetRoom(summary.pendingBytes), (waitsMax/2-len(s.waits))*waitBytesMin)
+	roomBytes := min(c.convertWork(min(balance, c.window.GetRoom(summary.pendingBytes))), (waitsMax/2-len(s.waits))*waitBytesMin)
 	if s.memoryBytes > heldBytesThreshold {
 		roomBytes = min(roomBytes, options.Forwarder.GetRoom(s.client.Key)/memoryPerByteMax)
 	}

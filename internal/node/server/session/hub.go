@@ -38,8 +38,8 @@ type View struct {
 	// Status is the JSON form of a traderstream.Status.
 	Status      []byte
 	RulesDigest uint64
-	// HasLagged is the result of admission.LagMeter.HasLagged.
-	HasLagged bool
+	// IsNearCapacity is set if the node has lagged recently, or twice the orders of the head would not fit in a block.
+	IsNearCapacity bool
 	// IsSyncing ends every session, because the node no longer follows its transactions.
 	IsSyncing bool
 }

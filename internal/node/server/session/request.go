@@ -25,7 +25,7 @@ type transactionWait struct {
 	// receipt is set, with hasReceipt, once the forwarder has the transaction.
 	receipt    forwarder.Receipt
 	hasReceipt bool
-	// orderBytes is the size of transaction, or 0 if that needs no credit. memoryBytes is what it takes in the forwarder.
+	// orderBytes is the WorkBytes of transaction, or 0 if that needs no credit. memoryBytes is what it takes in the forwarder.
 	orderBytes, memoryBytes int
 	// decline, unless nil, is the last statement.
 	decline *api.Error
@@ -74,13 +74,13 @@ func (s *Session) handleRequest(request traderstream.Request) error {
 func (s *Session) admitTransaction(added *transactionWait, request traderstream.Request) error {
 	// The copy keeps one small transaction from retaining a large message.
 	transaction, err := forwarder.DecodeTransaction(bytes.Clone(request.Transaction))
-	overdraftBytes := s.recordSubmission(len(request.Transaction), err == nil && transaction.IsUrgent)
+	overdraftBytes := s.recordSubmission(len(request.Transaction), transaction)
 	if err != nil {
 		return cmp.Or(s.chargeUnadmitted(request), error(render.NewError(api.CodeInvalidRequest, "%v", err)))
 	}
 	added.transaction, added.needsJSON = transaction, request.Flags&traderstream.FlagJSON != 0 || !hasCompactOutcome(transaction)
 	if added.memoryBytes = transaction.GetMemoryBytes(); !transaction.IsUrgent {
-		added.orderBytes = transaction.EncodedBytes
+		added.orderBytes = transaction.WorkBytes
 	}
 	if err := s.client.Admit(transaction, overdraftBytes); err != nil {
 		if floodErr := s.chargeUnadmitted(request); floodErr != nil || !s.hub.options.Forwarder.IsHeld(transaction) {

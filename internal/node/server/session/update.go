@@ -29,7 +29,7 @@ type waitSummary struct {
 	isDue bool
 	// hasUnsettled is set if a transaction is not included, or has JSON statements.
 	hasUnsettled, hasInclusion bool
-	// Of the orders, pendingBytes are in no block, omittedBytes of those should have been in the head, and
+	// Of the orders' work, pendingBytes are in no block, omittedBytes of those should have been in the head, and
 	// includedBytes are in this update.
 	pendingBytes, omittedBytes, includedBytes int
 	// statementBytes is the estimated size of the update.
