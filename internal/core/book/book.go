@@ -25,6 +25,8 @@ type Book struct {
 	// priorityCaches is indexed by market and side. All are empty unless hasPriorityCache.
 	priorityCaches   [protocol.MarketsMax][2]priorityCache
 	hasPriorityCache bool
+	// sideOrderCounts is indexed by market and side.
+	sideOrderCounts [protocol.MarketsMax][2]int32
 }
 
 // node is the content of one slot and its position in the indexes. That position is undefined for an empty slot.
@@ -68,6 +70,11 @@ func New(marketCount int) *Book {
 
 // Len returns the number of resting orders.
 func (b *Book) Len() int { return b.slotByID.Len() }
+
+// CountSideOrders returns the number of resting orders on one side of market, stop orders included.
+func (b *Book) CountSideOrders(market protocol.MarketID, side protocol.Side) int {
+	return int(b.sideOrderCounts[market][side])
+}
 
 // CountSlots returns a number above every occupied slot. Get accepts every slot below it.
 func (b *Book) CountSlots() int { return b.nodes.Len() }
@@ -140,6 +147,7 @@ func (b *Book) Remove(slot Slot) {
 // fillSlot stores order in slot, and updates everything but the id index, the levels and the account lists.
 func (b *Book) fillSlot(slot Slot, order *Order) {
 	*b.Get(slot) = *order
+	b.sideOrderCounts[order.Market][order.Side]++
 	b.updatePriorityCache(slot, order, order.Remaining)
 	b.expiries.Add(int(slot), order.ExpiryHeight)
 	b.expiryTimes.Add(int(slot), order.ExpiryTimeMs)
@@ -153,6 +161,7 @@ func (b *Book) fillSlot(slot Slot, order *Order) {
 // clearSlot is the inverse of fillSlot.
 func (b *Book) clearSlot(slot Slot) {
 	order := b.Get(slot)
+	b.sideOrderCounts[order.Market][order.Side]--
 	b.updatePriorityCache(slot, order, 0)
 	if order.HasStop() {
 		b.stops.remove(order)

@@ -1,29 +1,9 @@
 package exchange
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/kaldera-market/kaldera/internal/core/book"
-	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
-
-// trimCandidate is a resting order whose size is coinAmount / bondPrice.
-type trimCandidate struct {
-	coinAmount uint64
-	bondPrice  uint64
-	sequence   uint64
-	slot       book.Slot
-}
-
-// compareTrimCandidates sorts from the smallest order, and from the newest on a tie.
-func compareTrimCandidates(a, b trimCandidate) int {
-	if bySize := compareFractions(a.coinAmount, a.bondPrice, b.coinAmount, b.bondPrice); bySize != 0 {
-		return bySize
-	}
-	return cmp.Compare(b.sequence, a.sequence)
-}
 
 // trimOrders closes the smallest orders while more than orders_max rest. It scans the book, because an index
 // by size would slow down every block (journal/bounded-book.md).
@@ -36,25 +16,17 @@ func (x *executor) trimOrders() {
 	if excessCount <= 0 {
 		return
 	}
-	var sides [protocol.MarketsMax][2]smallestOrders
+	selector := trimSelector{book: x.book, markets: make([]trimMarket, len(x.markets))}
 	referencePrices, bondPrices := x.registry.Prices(), x.limit.indexBondPrices()
-	for slot, order := range x.book.All() {
-		coinAmount := x.markets[order.Market].computeOrderSize(order, referencePrices[order.Market])
-		sides[order.Market][order.Side].addCandidate(dense.SortEntry{Major: coinAmount, Minor: ^order.Sequence, Value: uint32(slot)}, excessCount)
-	}
-	shareCount := ordersMax / (4 * len(x.markets))
-	var closed []trimCandidate
-	for index, market := range x.markets {
-		for _, side := range sides[index] {
-			closableCount := min(excessCount, max(0, side.orderCount-shareCount))
-			closed = slices.Grow(closed, closableCount)
-			for _, entry := range side.keepSmallest(closableCount) {
-				closed = append(closed, trimCandidate{entry.Major, bondPrices[market.Coin], ^entry.Minor, book.Slot(entry.Value)})
-			}
+	for index := range x.markets {
+		shareCount := ordersMax / (4 * len(x.markets))
+		market := trimMarket{market: &x.markets[index], referencePrice: referencePrices[index], bondPrice: bondPrices[x.markets[index].Coin]}
+		for side := range market.closableCounts {
+			market.closableCounts[side] = max(0, x.book.CountSideOrders(protocol.MarketID(index), protocol.Side(side))-shareCount)
 		}
+		selector.markets[index] = market
 	}
-	slices.SortFunc(closed, compareTrimCandidates)
-	closed = closed[:excessCount]
+	closed := selector.selectSmallest(excessCount)
 	slots := make([]book.Slot, len(closed))
 	for index := range closed {
 		slots[index] = closed[index].slot
@@ -69,32 +41,4 @@ func (m *market) computeOrderSize(order *book.Order, referencePrice uint64) uint
 		return m.computeValueCeil(order.GetHoldPrice(), order.Remaining)
 	}
 	return m.computeValueFloor(min(order.Price, referencePrice), order.Remaining)
-}
-
-// smallestOrders selects the smallest orders of one side without sorting them all.
-type smallestOrders struct {
-	// A candidate has its coins in Major, the complement of its sequence in Minor, and its slot in Value.
-	candidates []dense.SortEntry
-	// threshold, unless its slot is NoSlot, is the largest order that can still be selected.
-	threshold  dense.SortEntry
-	orderCount int
-}
-
-// addCandidate counts candidate, and stores it if it may be among the selectedCountMax smallest.
-func (s *smallestOrders) addCandidate(candidate dense.SortEntry, selectedCountMax int) {
-	s.orderCount++
-	if book.Slot(s.threshold.Value) != book.NoSlot && dense.CompareKeys(candidate, s.threshold) > 0 {
-		return
-	}
-	s.candidates = append(dense.Reserve(s.candidates), candidate)
-	if len(s.candidates) == 2*selectedCountMax {
-		s.threshold = s.keepSmallest(selectedCountMax)[selectedCountMax-1]
-	}
-}
-
-// keepSmallest drops all but count candidates, and returns those in ascending order.
-func (s *smallestOrders) keepSmallest(count int) []dense.SortEntry {
-	dense.SortEntries(s.candidates)
-	s.candidates = s.candidates[:count]
-	return s.candidates
 }
