@@ -64,9 +64,12 @@ func (k *PrivateKey) DeriveSigningKey(chainID ChainID) *PrivateKey {
 	return NewEVMPrivateKey(k.Seed())
 }
 
+// DeriveEVMSecret returns the secret of NewEVMPrivateKey, in the form that wallets import.
+func DeriveEVMSecret(seed Seed) Hash { return ComputeDigest("ledger/secp256k1-key", "", seed[:]) }
+
 // NewEVMPrivateKey derives a secp256k1 key from seed.
 func NewEVMPrivateKey(seed Seed) *PrivateKey {
-	secret := ComputeDigest("ledger/secp256k1-key", "", seed[:])
+	secret := DeriveEVMSecret(seed)
 	key := secp256k1.PrivKeyFromBytes(secret[:])
 	return &PrivateKey{seed: seed, public: convertEVMKey(key.PubKey()), evmKey: key}
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -24,6 +23,7 @@ DIR receives devnet.json, transfers.jsonl, scenario-report.json and the logs. Th
 earlier scenario in DIR.`,
 		Example: `  kaldera scenario run steady --dir /tmp/steady
   kaldera scenario run quorum-loss --nodes 10 --block-interval 100ms --dir /tmp/quorum
+  kaldera scenario run signer-rotation --evm --nodes 25 --dir /tmp/rotation
   kaldera scenario run trace.jsonl --dir /tmp/trace --json`,
 	}
 	source := addTraceFlags(command)
@@ -37,18 +37,22 @@ earlier scenario in DIR.`,
 			return err
 		}
 		options.Seed, options.OnProgress = source.seed, newBlockProgress(command)
+		if isEVM, _ := command.Flags().GetBool(evmFlag); isEVM {
+			return executeEVMScenario(command, trace, options)
+		}
 		printNotice(command, "Starting the ledger and %d nodes in %s", len(trace.Genesis.Bonds), options.Directory)
 		report, err := scenario.Run(command.Context(), trace, options)
 		if err != nil {
 			return err
 		}
 		return errors.Join(printResult(command, report, report.WriteText),
-			checkViolations(report.ViolationCount, options.Directory))
+			scenario.CheckViolations(report.ViolationCount, options.Directory))
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "directory of the network and the results")
 	addBlockIntervalFlag(command, &options.BlockInterval)
 	flags.BoolVar(&options.WaitForFinality, "wait-for-finality", false, "make the nodes sign only final blocks")
+	flags.Bool(evmFlag, false, "settle on geth, under competing traffic, in place of the simulated ledger; needs make build-evm")
 	flags.BoolVar(&options.IsLockstep, "lockstep", false, lockstepUsage)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
@@ -76,7 +80,7 @@ another, in about 15 minutes. The exit code is 1 if there is a violation.`,
 				return err
 			}
 			return errors.Join(printResult(command, result, result.WriteText),
-				checkViolations(result.ViolationCount, result.Directory))
+				scenario.CheckViolations(result.ViolationCount, result.Directory))
 		},
 	}
 	flags := command.Flags()
@@ -88,11 +92,4 @@ another, in about 15 minutes. The exit code is 1 if there is a violation.`,
 	flags.DurationVar(&options.BlockInterval, "block-interval", scenario.VerifyBlockInterval, "time between blocks")
 	flags.BoolVar(&options.IsLockstep, "lockstep", false, lockstepUsage)
 	return command
-}
-
-func checkViolations(violationCount int, directory string) error {
-	if violationCount == 0 {
-		return nil
-	}
-	return fmt.Errorf("violations: %d; the logs are in %s", violationCount, directory)
 }

@@ -23,10 +23,9 @@ func newDevnetCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.DeriverExecutable, err = os.Executable(); err != nil {
+			if options.Executables, err = findExecutables(); err != nil {
 				return err
 			}
-			options.GethExecutable = filepath.Join(filepath.Dir(options.DeriverExecutable), "geth")
 			options.OnCrash = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
 			options.OnReady = func(manifest *devnet.Manifest, _ string) error {
 				if isJSON {
@@ -50,6 +49,12 @@ func newDevnetCommand() *cobra.Command {
 	flags.BoolVar(&options.HasTraffic, "traffic", true, "send demo traffic")
 	flags.BoolVar(&isJSON, "json", false, "print devnet.json")
 	return command
+}
+
+// findExecutables returns this program, and the geth beside it.
+func findExecutables() (evmnet.Executables, error) {
+	path, err := os.Executable()
+	return evmnet.Executables{DeriverExecutable: path, GethExecutable: filepath.Join(filepath.Dir(path), "geth")}, err
 }
 
 func printGuide(output io.Writer, manifest *devnet.Manifest, options evmnet.Options) {

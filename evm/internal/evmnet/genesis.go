@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ecdsa"
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/evm/internal/geth"
 	"github.com/kaldera-market/kaldera/evm/internal/wallet"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -31,8 +31,8 @@ const (
 	// RoleUser has one key, which the devnet saves for its user.
 	RoleUser        Role = "user"
 	roleDeployer    Role = "deployer"
-	roleBundleRelay Role = "bundle-relay"
-	roleBatchRelay  Role = "batch-relay"
+	RoleBundleRelay Role = "bundle-relay"
+	RoleBatchRelay  Role = "batch-relay"
 )
 
 const (
@@ -44,8 +44,13 @@ const (
 
 // DeriveKey returns an EVM key of the devnet.
 func (n *Network) DeriveKey(role Role, index int) *ecdsa.PrivateKey {
-	// It fails for one hash in 2^128.
-	return crypto.ToECDSAUnsafe(crypto.Keccak256(fmt.Appendf(nil, "kaldera-devnet/%d/%s/%d", n.Network.Seed, role, index)))
+	return ConvertKey(workload.DeriveKey(n.Network.Seed, workload.Role(role), index))
+}
+
+// ConvertKey returns the key of ledger.NewEVMPrivateKey for the seed of key.
+func ConvertKey(key *ledger.PrivateKey) *ecdsa.PrivateKey {
+	secret := ledger.DeriveEVMSecret(key.Seed())
+	return crypto.ToECDSAUnsafe(secret[:]) // It fails for one hash in 2^128.
 }
 
 // DeriveAddress returns the address of DeriveKey.
@@ -124,19 +129,24 @@ func (n *Network) deployNetwork(ctx context.Context) (err error) {
 	if err := deployer.DeployCustody(ctx, n.Deployment); err != nil {
 		return err
 	}
+	return n.saveOperatorFiles(genesis)
+}
+
+// saveOperatorFiles makes genesis name n.Deployment.
+func (n *Network) saveOperatorFiles(genesis *protocol.Genesis) error {
 	genesis.ChainID, genesis.Start, genesis.Custody = n.Deployment.GetChainID(), n.Deployment.Start, protocol.Custody{Address: ledger.Address(n.Deployment.Custody)}
 	genesis.ProducerKey, genesis.EVM = ledger.PublicKey{}, n.Deployment.DescribeParameters()
 	for index := range n.Nodes() {
 		files := deriver.Files{
-			Deployment: n.Deployment, ProducerKey: keyfile.Generate(), BundleKey: n.DeriveKey(roleBundleRelay, index), BatchKey: n.DeriveKey(roleBatchRelay, index),
+			Deployment: n.Deployment, ProducerKey: keyfile.Generate(), BundleKey: n.DeriveKey(RoleBundleRelay, index), BatchKey: n.DeriveKey(RoleBatchRelay, index),
 		}
-		err := cmp.Or(n.SaveNodeFiles(index, genesis), files.Save(n.JoinNodePath(index, deriverDirectoryName)),
+		err := cmp.Or(files.Save(n.JoinNodePath(index, deriverDirectoryName)),
 			deriver.SaveWalletKey(n.JoinNodePath(index, "owner.key"), n.DeriveKey(RoleOwner, index)))
 		if err != nil {
 			return err
 		}
 	}
-	return deriver.SaveWalletKey(n.JoinLedgerPath(walletKeyFileName), n.DeriveKey(RoleUser, 0))
+	return cmp.Or(n.SaveGenesis(genesis), deriver.SaveWalletKey(n.JoinLedgerPath(walletKeyFileName), n.DeriveKey(RoleUser, 0)))
 }
 
 func (n *Network) mintCoins(ctx context.Context, minter *wallet.Wallet) error {

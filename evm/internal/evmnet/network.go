@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
 
 	"github.com/kaldera-market/kaldera/evm/internal/deployment"
 	"github.com/kaldera-market/kaldera/evm/internal/deriver"
@@ -33,7 +34,20 @@ const (
 // Options configures a Network. BlockInterval of 0 selects that of the stored devnet, or the standard one.
 type Options struct {
 	devnet.RunOptions
-	DeriverExecutable, GethExecutable string
+	Executables
+}
+
+// Executables holds the paths of kaldera-evm and geth.
+type Executables struct{ DeriverExecutable, GethExecutable string }
+
+func (e Executables) checkOptions(interval time.Duration) error {
+	if interval != 0 && interval.Milliseconds() < blockIntervalMinMs {
+		return fmt.Errorf("block interval is %s, expected at least %dms on geth", interval, blockIntervalMinMs)
+	}
+	if _, err := exec.LookPath(e.GethExecutable); err != nil {
+		return fmt.Errorf("%w; `make build-evm` builds geth", err)
+	}
+	return nil
 }
 
 // Network is a started devnet that produces a block only when the caller asks Chain for one.
@@ -62,25 +76,26 @@ type Deriver struct {
 
 // Start creates or resumes the devnet in options.Directory, and returns once every node is live.
 func Start(ctx context.Context, options Options) (*Network, error) {
-	if interval := options.BlockInterval; interval != 0 && interval.Milliseconds() < blockIntervalMinMs {
-		return nil, fmt.Errorf("block interval is %s, expected at least %dms on geth", interval, blockIntervalMinMs)
-	}
-	if _, err := exec.LookPath(options.GethExecutable); err != nil {
-		return nil, fmt.Errorf("%w; `make build-evm` builds geth", err)
+	if err := options.checkOptions(options.BlockInterval); err != nil {
+		return nil, err
 	}
 	cluster, err := devnet.OpenEVM(options.RunOptions)
 	if err != nil {
 		return nil, err
 	}
 	n := &Network{EVMCluster: cluster, options: options}
-	if err := n.startProcesses(ctx); err != nil {
+	return n.closeAfterError(n.startProcesses(ctx))
+}
+
+func (n *Network) closeAfterError(err error) (*Network, error) {
+	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil
 }
 
 func (n *Network) startProcesses(ctx context.Context) error {
-	if err := n.startGeth(ctx); err != nil {
+	if err := n.startGeth(ctx, geth.NewGenesis(n.listWallets())); err != nil {
 		return err
 	}
 	if !n.IsInitialized() {
@@ -88,6 +103,13 @@ func (n *Network) startProcesses(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := n.startDerivers(ctx); err != nil {
+		return err
+	}
+	return n.StartNodes(ctx)
+}
+
+func (n *Network) startDerivers(ctx context.Context) error {
 	if err := cmp.Or(n.loadFiles(), n.SaveDefinition()); err != nil {
 		return err
 	}
@@ -101,21 +123,22 @@ func (n *Network) startProcesses(ctx context.Context) error {
 			return err
 		}
 	}
-	return n.StartNodes(ctx)
+	return nil
 }
 
-func (n *Network) startGeth(ctx context.Context) (err error) {
+// startGeth uses genesis only for a new network.
+func (n *Network) startGeth(ctx context.Context, genesis *core.Genesis) (err error) {
 	// A path in the devnet's directory could exceed the limit of a Unix socket.
 	socketDirectory, err := os.MkdirTemp("", "kaldera-geth")
 	if err != nil {
 		return err
 	}
-	n.geth = geth.Options{Executable: n.options.GethExecutable, Directory: n.JoinLedgerPath(), SocketPath: filepath.Join(socketDirectory, "geth.ipc")}
+	n.geth = geth.Options{Executable: n.options.GethExecutable, Directory: n.JoinLedgerPath(), SocketPath: filepath.Join(socketDirectory, "geth.ipc"), GasLimit: genesis.GasLimit}
 	if n.geth.Port, err = n.ClaimPort(preferredRPCPort); err != nil {
 		return err
 	}
 	if !n.IsInitialized() {
-		if err := geth.Initialize(n.geth, geth.NewGenesis(n.listWallets())); err != nil {
+		if err := geth.Initialize(n.geth, genesis); err != nil {
 			return err
 		}
 	}
@@ -146,7 +169,7 @@ func (n *Network) loadFiles() error {
 		return fmt.Errorf("the devnet in %s has a block interval of %s, not %s; omit --block-interval to resume it, or choose another --dir",
 			n.options.Directory, n.getBlockInterval(), requested)
 	}
-	n.Genesis, err = config.LoadGenesis(n.JoinNodePath(0, config.NewDefault().GenesisFile))
+	n.Genesis, err = config.LoadGenesis(n.GetGenesisPath())
 	return err
 }
 
@@ -200,13 +223,16 @@ func (n *Network) RestartDeriver(ctx context.Context, index int) error {
 	return n.Derivers[index].waitUntilServing(ctx)
 }
 
+// GetRPCURL returns geth's public endpoint.
+func (n *Network) GetRPCURL() string { return fmt.Sprint("http://127.0.0.1:", n.geth.Port) }
+
 // BuildManifest returns devnet.json without its nodes.
 func (n *Network) BuildManifest() *devnet.Manifest {
 	manifest := &devnet.Manifest{
 		NetworkID: n.Genesis.DescribeNetwork().ComputeID(), LedgerURL: n.Derivers[0].URL, LedgerPID: n.Derivers[0].GetPID(),
 		CustodyAddress: ledger.Address(n.Deployment.Custody),
 		EVM: &devnet.ManifestEVM{
-			RPCURL: fmt.Sprint("http://127.0.0.1:", n.geth.Port), Custody: n.Deployment.Custody.Hex(), Coins: map[string]string{},
+			RPCURL: n.GetRPCURL(), Custody: n.Deployment.Custody.Hex(), Coins: map[string]string{},
 			WalletKeyFile: n.JoinLedgerPath(walletKeyFileName), GethPID: n.Geth.GetPID(),
 		},
 	}
@@ -224,11 +250,16 @@ func (n *Network) BuildManifest() *devnet.Manifest {
 	return manifest
 }
 
-func (n *Network) listWallets() []common.Address {
+func (n *Network) listOperatorWallets() []common.Address {
 	wallets := []common.Address{n.DeriveAddress(roleDeployer, 0), n.DeriveAddress(RoleUser, 0)}
 	for index := range n.Nodes() {
-		wallets = append(wallets, n.DeriveAddress(RoleOwner, index), n.DeriveAddress(roleBundleRelay, index), n.DeriveAddress(roleBatchRelay, index))
+		wallets = append(wallets, n.DeriveAddress(RoleOwner, index), n.DeriveAddress(RoleBundleRelay, index), n.DeriveAddress(RoleBatchRelay, index))
 	}
+	return wallets
+}
+
+func (n *Network) listWallets() []common.Address {
+	wallets := n.listOperatorWallets()
 	for index := range n.Network.Traders {
 		wallets = append(wallets, n.DeriveAddress(RoleTrader, index))
 	}

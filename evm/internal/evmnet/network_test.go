@@ -71,7 +71,7 @@ type network struct {
 
 func startNetwork(t *testing.T, directory string) *network {
 	started, err := evmnet.Start(t.Context(), evmnet.Options{
-		DeriverExecutable: filepath.Join(binaryDirectory, "kaldera-evm"), GethExecutable: filepath.Join(binaryDirectory, "geth"),
+		Executables: evmnet.Executables{DeriverExecutable: filepath.Join(binaryDirectory, "kaldera-evm"), GethExecutable: filepath.Join(binaryDirectory, "geth")},
 		RunOptions: devnet.RunOptions{
 			Directory: directory, Executable: filepath.Join(binaryDirectory, "kaldera"), NodeCount: nodeCount, BlockInterval: blockInterval,
 			OnCrash: func(err error) { t.Error(err) },
@@ -163,7 +163,7 @@ func (n *network) expectSettled() {
 func (n *network) startGateway(directory string) (*client.Client, devnet.Process) {
 	address := fmt.Sprint("127.0.0.1:", require.Value(n.ClaimPort(0)))
 	command := exec.Command(filepath.Join(binaryDirectory, "kaldera"), "gateway", "--dir", directory, "--listen", address,
-		"--genesis", n.JoinNodePath(1, "genesis.json"), "--ledger", n.Derivers[1].URL, "--producer-key", n.Derivers[1].ProducerKey.String())
+		"--genesis", n.GetGenesisPath(), "--ledger", n.Derivers[1].URL, "--producer-key", n.Derivers[1].ProducerKey.String())
 	process := require.Value(n.StartProcess("the gateway", filepath.Join(n.t.TempDir(), "gateway.log"), command))
 	return require.Value(client.New("http://" + address)), process
 }
@@ -331,7 +331,7 @@ func TestToolsThatNeedTheSimulatedLedgerRefuse(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"faucet", "--key", keyPath, "--node", nodeURL},
 		{"withdraw", "1", "USD", "--key", keyPath, "--node", nodeURL},
-		{"balance", ledger.Address(n.user.Address).String(), "--verify", "--genesis", n.JoinNodePath(0, "genesis.json"), "--node", nodeURL},
+		{"balance", ledger.Address(n.user.Address).String(), "--verify", "--genesis", n.GetGenesisPath(), "--node", nodeURL},
 		{"operator", "key-proof", "--dir", n.JoinNodePath(0), "--owner", ledger.Address(n.user.Address).String()},
 	} {
 		require.ErrorContains(t, runKaldera(t.Context(), arguments...), "is not available on an EVM chain")
@@ -342,7 +342,7 @@ func TestToolsThatNeedTheSimulatedLedgerRefuse(t *testing.T) {
 	nodeDirectory := t.TempDir()
 	require.NoError(t, keyfile.Save(filepath.Join(nodeDirectory, "signing.key"), ledger.NewPrivateKey(ledger.Seed{1})))
 	n.expectKalderaOutput(ledger.NewEVMPrivateKey(ledger.Seed{1}).PublicKey(),
-		"node", "init", "--dir", nodeDirectory, "--genesis", n.JoinNodePath(0, "genesis.json"), "--ledger", n.Derivers[0].URL)
+		"node", "init", "--dir", nodeDirectory, "--genesis", n.GetGenesisPath(), "--ledger", n.Derivers[0].URL)
 }
 
 func TestKilledGethLosesNoBlock(t *testing.T) {

@@ -36,6 +36,8 @@ type Options struct {
 	SocketPath string
 	// Port, unless 0, serves the public API on loopback, over HTTP and WebSocket.
 	Port int
+	// GasLimit, unless 0, is the value toward which each block moves its gas limit.
+	GasLimit uint64
 }
 
 // NewGenesis returns a chain with the Osaka rules, on which each of accounts can pay any fee.
@@ -81,6 +83,9 @@ func BuildCommand(options Options) *exec.Cmd {
 		"--nodiscover", "--maxpeers", "0", "--nat", "none",
 		"--ipcpath", options.SocketPath, "--authrpc.addr", "127.0.0.1", "--authrpc.port", "0",
 		"--rpc.txfeecap", "0", "--datadir.minfreedisk", "0", "--verbosity", "2")
+	if options.GasLimit != 0 {
+		command.Args = append(command.Args, "--miner.gaslimit", strconv.FormatUint(options.GasLimit, 10))
+	}
 	if port := strconv.Itoa(options.Port); options.Port != 0 {
 		command.Args = append(command.Args, "--http", "--http.addr", "127.0.0.1", "--http.port", port, "--ws", "--ws.addr", "127.0.0.1", "--ws.port", port)
 	}

@@ -96,12 +96,15 @@ func (w *Wallet) SendCall(ctx context.Context, recipient *common.Address, gasLim
 
 func (w *Wallet) sendTransaction(ctx context.Context, transaction *types.Transaction) error {
 	// geth updates its pending nonce in the background, so a repetition may find the transaction pending or executed.
-	// JSON-RPC has no codes for these two answers.
-	err := w.endpoint.SendTransaction(ctx, transaction)
-	if err != nil && !strings.Contains(err.Error(), "already known") && !strings.Contains(err.Error(), "nonce too low") {
+	if err := w.endpoint.SendTransaction(ctx, transaction); err != nil && !IsRepetition(err) {
 		return fmt.Errorf("send nonce %d of %s: %w", transaction.Nonce(), w.Address, err)
 	}
 	return nil
+}
+
+// IsRepetition reports whether an endpoint has refused a transaction as pending or executed. JSON-RPC has no codes for that.
+func IsRepetition(err error) bool {
+	return strings.Contains(err.Error(), "already known") || strings.Contains(err.Error(), "nonce too low")
 }
 
 // RepeatMissing broadcasts the transactions that the endpoint has lost or refused. One of them would block all later ones.

@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -59,8 +60,33 @@ func OpenEVM(options RunOptions) (*EVMCluster, error) {
 	if err := shape.Validate(); err != nil {
 		return nil, err
 	}
+	return openEVMCluster(Options{
+		Directory: options.Directory, Executable: options.Executable, Purpose: PurposeDevnet, Genesis: newDemoGenesis(shape.Nodes), Seed: rand.Uint64(),
+		OnCrash: options.OnCrash, LedgerPort: options.LedgerPort, APIPort: options.APIPort,
+	}, options.NodeCount)
+}
+
+// OpenEVMScenario is OpenEVM for a new network, whose Network has secp256k1 keys. Its nodes share one price file.
+func OpenEVMScenario(options Options) (*EVMCluster, error) {
+	c, err := openEVMCluster(options, 0)
+	if err != nil {
+		return nil, err
+	}
+	c.Network.ConvertKeysToEVM()
+	for index, node := range c.Nodes() {
+		node.SigningKey = c.Network.SigningKey(index)
+	}
+	d := c.cluster.directory
+	if err := config.SavePrices(d.joinPath(pricesFileName), d.listInitialPrices(c.Network)); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// openEVMCluster refuses to resume a network of another size than nodeCount, unless that is 0.
+func openEVMCluster(options Options, nodeCount int) (*EVMCluster, error) {
 	d, err := openDirectory(options.Directory, definition{
-		Purpose: PurposeDevnet, IsEVM: true, Seed: rand.Uint64(), Genesis: newDemoGenesis(shape.Nodes), Nodes: make([]nodePorts, shape.Nodes),
+		Purpose: options.Purpose, IsEVM: true, Seed: options.Seed, Genesis: options.Genesis, Nodes: make([]nodePorts, len(options.Genesis.Bonds)),
 	})
 	if err != nil {
 		return nil, err
@@ -69,17 +95,23 @@ func OpenEVM(options RunOptions) (*EVMCluster, error) {
 	if err != nil {
 		return nil, errors.Join(err, d.lock.Close())
 	}
-	c := &Cluster{directory: d, group: group, options: Options{
-		Executable: options.Executable, Purpose: PurposeDevnet, Genesis: d.definition.Genesis, OnCrash: options.OnCrash,
-		LedgerPort: options.LedgerPort, APIPort: options.APIPort,
-	}}
+	options.Genesis = d.definition.Genesis
+	c := &Cluster{directory: d, group: group, options: options}
 	if c.Network, err = workload.NewNetwork(d.definition.Genesis, d.definition.Seed); err == nil {
-		err = cmp.Or(c.claimPorts(), c.checkNodeCount(options.NodeCount))
+		err = cmp.Or(c.claimPorts(), c.checkNodeCount(nodeCount))
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return &EVMCluster{Network: c.Network, cluster: c}, nil
+}
+
+// GetCluster returns the cluster of the nodes. Its methods for the simulated ledger must not be called.
+func (c *EVMCluster) GetCluster() *Cluster { return c.cluster }
+
+// SetScenarioLedger makes the cluster follow deriver, whose key genesis has.
+func (c *EVMCluster) SetScenarioLedger(deriver *ledgerhttp.Client, genesis *protocol.Genesis) {
+	c.cluster.Ledger, c.Network.Exchange, c.Network.ChainID, c.Network.Custody = deriver, genesis, genesis.ChainID, genesis.Custody.Address
 }
 
 // Nodes returns the nodes by index. The caller must not modify the slice.
@@ -117,25 +149,28 @@ func (c *EVMCluster) GetPeerEndpoint(index int) string {
 	return formatAddress(loopbackHost, c.cluster.directory.definition.Nodes[index].Peer)
 }
 
-// SaveNodeFiles writes a new node's signing key, and a copy of the genesis.
-func (c *EVMCluster) SaveNodeFiles(index int, genesis *protocol.Genesis) error {
-	defaults, d := config.NewDefault(), c.cluster.directory
-	if err := keyfile.Save(c.JoinNodePath(index, defaults.KeyFile), c.Network.SigningKey(index)); err != nil {
-		return err
+// SaveGenesis writes the genesis of a new network, and each node's signing key.
+func (c *EVMCluster) SaveGenesis(genesis *protocol.Genesis) error {
+	err := c.cluster.directory.saveJSON(genesisFileName, genesis)
+	for index := range c.Nodes() {
+		err = cmp.Or(err, keyfile.Save(c.JoinNodePath(index, config.NewDefault().KeyFile), ledger.NewPrivateKey(c.Network.SigningKey(index).Seed())))
 	}
-	return (&directory{path: d.joinNodePath(index)}).saveJSON(defaults.GenesisFile, genesis)
+	return err
 }
+
+// GetGenesisPath returns the file of SaveGenesis.
+func (c *EVMCluster) GetGenesisPath() string { return c.cluster.directory.joinPath(genesisFileName) }
 
 // SaveNodeConfig writes a node's addresses. It keeps other settings that the user has edited.
 func (c *EVMCluster) SaveNodeConfig(index int, ledgerURL string, producerKey ledger.PublicKey) error {
 	nodeConfig, err := config.Load(c.JoinNodePath(index))
 	if errors.Is(err, fs.ErrNotExist) {
-		nodeConfig = config.NewDefault()
+		nodeConfig = c.cluster.directory.newNodeConfig(c.cluster.options.WaitForFinality)
 	} else if err != nil {
 		return err
 	}
 	c.cluster.directory.setNodePaths(nodeConfig)
-	nodeConfig.GenesisFile, nodeConfig.Ledger.URLs, nodeConfig.Ledger.ProducerKey = config.NewDefault().GenesisFile, []string{ledgerURL}, producerKey.String()
+	nodeConfig.Ledger.URLs, nodeConfig.Ledger.ProducerKey = []string{ledgerURL}, producerKey.String()
 	nodeConfig.API.Listen = formatAddress(loopbackHost, c.cluster.directory.definition.Nodes[index].API)
 	nodeConfig.Peer.Listen = c.GetPeerEndpoint(index)
 	return config.Save(c.JoinNodePath(index), nodeConfig)
@@ -163,12 +198,17 @@ func (c *EVMCluster) StartNodes(ctx context.Context) error {
 	return c.cluster.waitUntilReady(ctx)
 }
 
-// SaveManifest waits until the nodes accept deposits, and then writes manifest with its version and its nodes to devnet.json.
+// SaveManifest waits until the nodes accept deposits, and then calls WriteManifest.
 func (c *EVMCluster) SaveManifest(ctx context.Context, manifest *Manifest) error {
 	waitForSettlement(ctx, c.cluster.nodes, settlementBaseTimeout)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	return c.WriteManifest(manifest)
+}
+
+// WriteManifest writes manifest with its version and its nodes to devnet.json.
+func (c *EVMCluster) WriteManifest(manifest *Manifest) error {
 	manifest.Version, manifest.Nodes = manifestVersion, c.cluster.listManifestNodes()
 	return c.cluster.directory.saveJSON(ManifestFileName, manifest)
 }
@@ -180,7 +220,10 @@ func (c *EVMCluster) NewDemoGenerator(height uint64) *workload.Generator {
 
 // Close stops every process, geth last, and releases the ports and the directory.
 func (c *EVMCluster) Close() error {
-	err := os.RemoveAll(c.cluster.directory.joinPath(ManifestFileName))
+	var err error
+	if c.cluster.options.Purpose == PurposeDevnet {
+		err = os.RemoveAll(c.cluster.directory.joinPath(ManifestFileName))
+	}
 	_ = RunOnNodes(c.cluster.nodes, func(node *Node) error { node.process.stop(syscall.SIGTERM); return nil }) // It never fails.
 	for _, started := range slices.Backward(c.processes) {
 		started.stop(syscall.SIGTERM)

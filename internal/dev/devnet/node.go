@@ -121,7 +121,7 @@ func (n *Node) ReplaceKey(key *ledger.PrivateKey) error {
 	n.Kill()
 	n.SigningKey = key
 	path := n.joinPath(config.NewDefault().KeyFile)
-	return errors.Join(os.Remove(path), keyfile.Save(path, key))
+	return errors.Join(os.Remove(path), keyfile.Save(path, ledger.NewPrivateKey(key.Seed())))
 }
 
 func (n *Node) joinPath(names ...string) string {

@@ -19,7 +19,7 @@ var forkModes = map[string]ledgerapi.ForkMode{
 }
 
 func (r *runner) playTrace(ctx context.Context, trace *workload.Trace) error {
-	r.load = newBackgroundLoad(r.cluster.ListReplicaURLs(0), r.options.Seed)
+	r.load = newBackgroundLoad(r.base.ListLedgerURLs(), r.options.Seed)
 	defer r.load.stopAll()
 	for block, err := range trace.Blocks {
 		if err != nil {
@@ -107,7 +107,7 @@ func (r *runner) setPrices(height uint64) error {
 // produceBlock extends the chain by one height, with a fork if lines has one, and replays the result.
 func (r *runner) produceBlock(ctx context.Context, lines []workload.Line, record blockRecord) error {
 	depth, mode := r.selectFork(lines)
-	if err := r.extendLedger(ctx, depth, mode); err != nil {
+	if err := r.base.ExtendChain(ctx, depth, mode); err != nil {
 		return err
 	}
 	r.report.Timing.addInterval(time.Since(r.producedAt))

@@ -21,7 +21,10 @@ func (r *runner) completeReport(ctx context.Context) error {
 		LedgerURL: r.cluster.LedgerURL(), Genesis: r.cluster.Network.Exchange, Conditions: r.buildConditions(),
 		KeepsAllRecords: true,
 	}
-	var err error
+	err := r.base.DescribeChain(ctx, &network, r.report)
+	if err != nil {
+		return err
+	}
 	network.NodeURLs, err = r.recoverRunningNodes(ctx)
 	if err != nil {
 		return err
@@ -45,7 +48,7 @@ func (r *runner) completeReport(ctx context.Context) error {
 	for _, crash := range r.crashes {
 		r.report.addViolation("crash", r.getHeadHeight(), "%v", crash)
 	}
-	manifest, err := r.cluster.SaveManifest()
+	manifest, err := r.base.SaveManifest()
 	r.report.NodeCount = len(manifest.Nodes)
 	return errors.Join(err, r.cluster.SaveReport(r.report))
 }

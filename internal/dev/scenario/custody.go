@@ -10,7 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// replayCustody submits the recent custody transactions again. Ed25519 is deterministic, so signing
+// replayCustody submits the recent custody transactions again. Both kinds of signature are deterministic, so signing
 // with the keys that the block names reproduces the original signatures.
 func (r *runner) replayCustody(ctx context.Context, record *blockRecord) error {
 	for _, batch := range r.observer.recentBatches {
@@ -19,11 +19,11 @@ func (r *runner) replayCustody(ctx context.Context, record *blockRecord) error {
 			keys[index] = r.signingKeys[signer]
 		}
 		signed := ledger.SignTransaction(r.cluster.Network.ChainID, batch.Transaction, keys...)
-		results, err := r.cluster.Ledger.SubmitTransactions(ctx, signed)
+		isAccepted, err := r.base.ReplayBatch(ctx, signed, batch.Authority)
 		if err != nil {
 			return err
 		}
-		if results[0].IsPending() {
+		if isAccepted {
 			r.report.addViolation("F3", r.getHeadHeight(),
 				"the ledger accepted custody transaction %s of block %d again", batch.ID, batch.height)
 		} else {

@@ -56,7 +56,7 @@ func (r *runner) applyLine(ctx context.Context, line *workload.Line, record *blo
 	case workload.OpDestroyLedgerLeader:
 		return r.destroyLedgerLeader(ctx)
 	case workload.OpHoldCustody, workload.OpReleaseCustody:
-		return r.cluster.Ledger.SetHold(ctx, r.cluster.Network.Custody, line.Op == workload.OpHoldCustody)
+		return r.base.SetHold(ctx, line.Op == workload.OpHoldCustody)
 	case workload.OpReplayCustody:
 		return r.replayCustody(ctx, record)
 	case workload.OpSteal:

@@ -45,9 +45,10 @@ func (r *runner) destroyLedgerLeader(ctx context.Context) error {
 	return r.waitForNextBlock(ctx)
 }
 
-// extendLedger produces the next block, as a fork if depth is not 0. An overloaded machine can cause an
-// election, after which only the head tells whether the request took effect.
-func (r *runner) extendLedger(ctx context.Context, depth uint64, mode ledgerapi.ForkMode) error {
+// ExtendChain allows for an election, which an overloaded machine can cause. After one, only the head tells whether the
+// request took effect.
+func (l simulatedLedger) ExtendChain(ctx context.Context, depth uint64, mode ledgerapi.ForkMode) error {
+	r := l.runner
 	err := r.requestBlock(ctx, depth, mode)
 	for range extendAttemptsMax {
 		if refusal, found := errors.AsType[*ledgerhttp.StatusError](err); !found || refusal.StatusCode != http.StatusServiceUnavailable {

@@ -3,9 +3,11 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -60,7 +62,7 @@ func (r *runner) waitForStartedNodes(ctx context.Context) error {
 		}
 	}
 	r.startedNodes = nil
-	_, err := r.cluster.SaveManifest()
+	_, err := r.base.SaveManifest()
 	return err
 }
 
@@ -91,13 +93,11 @@ func (r *runner) waitForHealthyNodes(ctx context.Context) error {
 	if r.options.WaitForFinality {
 		signedHeight = ledger.ComputeFinalHeight(signedHeight)
 	}
-	for _, batch := range r.observer.chain.State().Payouts().Outstanding() {
-		if batch.Transaction.Anchor.Height > signedHeight {
-			break
-		}
-		if err := r.waitForCustodySequence(ctx, batch.Transaction.Sequence); err != nil {
-			return fmt.Errorf("wait for custody transaction %d to enter the mempool: %w", batch.Transaction.Sequence, err)
-		}
+	batches := slices.DeleteFunc(slices.Clone(r.observer.chain.State().Payouts().Outstanding()), func(batch *payout.Batch) bool {
+		return batch.Transaction.Anchor.Height > signedHeight
+	})
+	if err := r.base.WaitForBatches(ctx, batches); err != nil {
+		return fmt.Errorf("wait for %d custody transactions to enter the mempool: %w", len(batches), err)
 	}
 	return nil
 }
@@ -142,10 +142,10 @@ func (r *runner) hasHandledHead(status *api.Status) bool {
 	return status.State == api.StateHalted || status.State == api.StateLive && status.Height >= r.getHeadHeight()
 }
 
-func (r *runner) waitForCustodySequence(ctx context.Context, sequence uint64) error {
+// PollUntil calls check until it reports true or fails, or until ctx ends.
+func PollUntil(ctx context.Context, check func() (bool, error)) error {
 	for {
-		account, err := r.cluster.Ledger.GetAccount(ctx, r.cluster.Network.Custody)
-		if err != nil || account.PendingSequences[protocol.LaneTransfer] > sequence {
+		if isMet, err := check(); isMet || err != nil {
 			return err
 		}
 		if !wait.Sleep(ctx, pollInterval) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
@@ -68,11 +69,12 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 	if p.report.FirstHeight <= height {
 		return nil, fmt.Errorf("first height is %d, but the ledger is already at %d", p.report.FirstHeight, height)
 	}
-	p.submitter, err = newSubmitter(ctx, ledgerClient, network)
+	sender, err := client.NewSender(ctx, ledgerClient, senderOptions)
 	if err != nil {
 		return nil, err
 	}
-	defer p.sender.Close()
+	defer sender.Close()
+	p.submitter = newSubmitter(sender, network)
 	p.load = newBackgroundLoad(options.LedgerURLs, options.Seed)
 	defer p.load.stopAll()
 	for block, err := range trace.WithLines(network.CandidateBonds).Blocks {
@@ -86,7 +88,7 @@ func Play(ctx context.Context, trace *workload.Trace, options PlayOptions) (*Pla
 			options.OnProgress(block.Height, tracePlan.lastHeight)
 		}
 	}
-	if err := p.sender.WaitAllFinal(ctx); err != nil {
+	if err := sender.WaitAllFinal(ctx); err != nil {
 		return nil, err
 	}
 	p.load.stopAll()

@@ -14,7 +14,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // collectStatuses returns the status of each of nodes that answers.
@@ -94,13 +93,14 @@ func (r *runner) countWithholdingSigners(ctx context.Context) (count int, err er
 
 // countSignedTransfers counts the payouts whose batch is in the mempool with a threshold of signatures.
 func (r *runner) countSignedTransfers(ctx context.Context) (count int, err error) {
-	custody, err := r.cluster.Ledger.GetAccount(ctx, r.cluster.Network.Custody)
 	for _, batch := range r.observer.chain.State().Payouts().Outstanding() {
-		if batch.Transaction.Sequence < custody.PendingSequences[protocol.LaneTransfer] {
+		if isPending, err := r.base.IsBatchPending(ctx, batch); err != nil {
+			return 0, err
+		} else if isPending {
 			count += len(batch.Payouts)
 		}
 	}
-	return count, err
+	return count, nil
 }
 
 // newPrometheusMetric counts the nodes whose Prometheus sample of that name is above zero. It shows

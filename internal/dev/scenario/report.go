@@ -28,6 +28,8 @@ type Report struct {
 	SkippedLines []string `json:"skipped_lines,omitempty"`
 	// ResubmittedCount counts the trace's transactions that a fork or a ledger restart dropped.
 	ResubmittedCount int `json:"resubmitted_count"`
+	// EVM is nil on the simulated ledger.
+	EVM *EVMReport `json:"evm,omitempty"`
 }
 
 // Timing compares the configured block interval with the measured one.
@@ -78,6 +80,9 @@ func (r *Report) WriteText(output io.Writer) {
 func (r *Report) writeExpectations(output io.Writer) {
 	fmt.Fprintf(output, "%d nodes on %d cores, %d final blocks, %d ms apart on average\n",
 		r.NodeCount, r.Timing.CoreCount, r.FinalHeight, r.Timing.BlockIntervalMsMean)
+	if r.EVM != nil {
+		r.EVM.writeText(output)
+	}
 	for _, expectation := range r.Expectations {
 		fmt.Fprintf(output, "  %s  %s\n", formatOutcome(expectation.IsMet), expectation)
 	}
@@ -97,4 +102,12 @@ func formatOutcome(hasPassed bool) string {
 		return "PASS"
 	}
 	return "FAIL"
+}
+
+// CheckViolations returns the error with which a command ends after violationCount violations.
+func CheckViolations(violationCount int, directory string) error {
+	if violationCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("violations: %d; the logs are in %s", violationCount, directory)
 }

@@ -25,6 +25,8 @@ type Options struct {
 	// tests and small machines. It is off by default because latency in blocks then says nothing
 	// about real time. See journal/scenarios.md.
 	IsLockstep bool
+	// OpenEVM, if set, replaces the simulated ledger by an EVM chain.
+	OpenEVM func(context.Context, devnet.Options) (BaseLedger, error)
 	// OnProgress, if set, is called after each block. Blocks above lastHeight wait for the payouts.
 	OnProgress func(height, lastHeight uint64)
 }
@@ -33,6 +35,7 @@ type Options struct {
 type runner struct {
 	options      Options
 	plan         *plan
+	base         BaseLedger
 	cluster      *devnet.Cluster
 	submitter    *submitter
 	load         *backgroundLoad
@@ -74,23 +77,19 @@ func Run(ctx context.Context, trace *workload.Trace, options Options) (_ *Report
 	if err != nil {
 		return nil, err
 	}
-	r.cluster, err = devnet.Open(devnet.Options{
-		Directory: options.Directory, Executable: options.Executable, Purpose: devnet.PurposeScenario,
-		Genesis: trace.Genesis, Seed: options.Seed, BlockInterval: options.BlockInterval,
-		WaitForFinality: options.WaitForFinality, OnCrash: r.recordCrash,
-	})
-	if err != nil {
+	if err := r.openBaseLedger(ctx, trace); err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, r.cluster.Close()) }()
+	defer func() { err = errors.Join(err, r.base.Close()) }()
 	if err := r.startNetwork(ctx); err != nil {
 		return nil, err
 	}
-	r.submitter, err = newSubmitter(ctx, r.cluster.Ledger, r.cluster.Network)
+	sender, err := r.base.NewSender(ctx, senderOptions)
 	if err != nil {
 		return nil, err
 	}
-	defer r.submitter.sender.Close()
+	defer sender.Close()
+	r.submitter = newSubmitter(sender, r.cluster.Network)
 	r.submitter.translator.IsNodeDown = r.isNodeDown
 	if err := r.playTrace(ctx, trace.WithLines(r.cluster.Network.CandidateBonds)); err != nil {
 		return nil, err
@@ -103,6 +102,26 @@ func Run(ctx context.Context, trace *workload.Trace, options Options) (_ *Report
 	}
 	// The data of a hundred nodes takes gigabytes, and each node can recompute it from the ledger.
 	return r.report, devnet.RunOnNodes(r.cluster.Nodes(), (*devnet.Node).WipeData)
+}
+
+func (r *runner) openBaseLedger(ctx context.Context, trace *workload.Trace) (err error) {
+	options := devnet.Options{
+		Directory: r.options.Directory, Executable: r.options.Executable, Purpose: devnet.PurposeScenario,
+		Genesis: trace.Genesis, Seed: r.options.Seed, BlockInterval: r.options.BlockInterval,
+		WaitForFinality: r.options.WaitForFinality, OnCrash: r.recordCrash,
+	}
+	if r.options.OpenEVM == nil {
+		r.base = simulatedLedger{r}
+		r.cluster, err = devnet.Open(options)
+		return err
+	}
+	if err := checkEVMTrace(trace.WithContext(ctx)); err != nil {
+		return err
+	}
+	if r.base, err = r.options.OpenEVM(ctx, options); err == nil {
+		r.cluster = r.base.GetCluster()
+	}
+	return err
 }
 
 func (r *runner) startNetwork(ctx context.Context) (err error) {
@@ -119,11 +138,11 @@ func (r *runner) startNetwork(ctx context.Context) (err error) {
 	if err := r.setPrices(1); err != nil {
 		return err
 	}
-	if err := r.cluster.Start(ctx); err != nil {
+	if err := r.base.StartNetwork(ctx); err != nil {
 		return err
 	}
 	r.producedAt = time.Now()
-	_, err = r.cluster.SaveManifest()
+	_, err = r.base.SaveManifest()
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 type submitter struct {
 	network    *workload.Network
 	translator *workload.Translator
-	sender     *client.Sender
+	sender     Sender
 	// hasSent is indexed by trader.
 	hasSent []bool
 	// skippedLineCount counts the lines that never reached the sender.
@@ -37,16 +36,11 @@ type sentLine struct {
 	submission *client.Submission
 }
 
+var senderOptions = client.SenderOptions{PendingMax: pendingTransactionsMax}
+
 // newSubmitter returns a submitter for a ledger on which no trader of network has sent a transaction.
-func newSubmitter(ctx context.Context, ledgerClient *ledgerhttp.Client, network *workload.Network) (*submitter, error) {
-	sender, err := client.NewSender(ctx, ledgerClient, client.SenderOptions{PendingMax: pendingTransactionsMax})
-	if err != nil {
-		return nil, err
-	}
-	return &submitter{
-		network: network, translator: workload.NewTranslator(network),
-		sender: sender, hasSent: make([]bool, len(network.Traders)),
-	}, nil
+func newSubmitter(sender Sender, network *workload.Network) *submitter {
+	return &submitter{network: network, translator: workload.NewTranslator(network), sender: sender, hasSent: make([]bool, len(network.Traders))}
 }
 
 // submitLines returns once the ledger has answered for the transactions of lines.

@@ -26,8 +26,11 @@ func ParseSeed(chainID ledger.ChainID) (seed uint64, err error) {
 	return seed, nil
 }
 
-// IsTestNetwork reports whether anyone can derive the producer key of genesis from its chain id.
+// IsTestNetwork reports whether anyone can derive the producer key of genesis from its chain id, or whether it settles on a development chain.
 func IsTestNetwork(genesis *protocol.Genesis) bool {
+	if genesis.EVM != nil {
+		return genesis.ChainID.GetEVMChainNumber() == developmentChainNumber
+	}
 	seed, err := ParseSeed(genesis.ChainID)
 	return err == nil && genesis.ProducerKey == DeriveKey(seed, RoleProducer, 0).PublicKey()
 }
@@ -113,7 +116,7 @@ func (n *Network) FindGenesisOperator(node int) *protocol.GenesisOperator {
 
 // DeriveReplacementKey returns the signing key that a replace_key line registers.
 func (n *Network) DeriveReplacementKey(line *Line) *ledger.PrivateKey {
-	return DeriveKey(n.Seed, RoleSigning, int(line.Block)*NodesMax+line.Node)
+	return DeriveKey(n.Seed, RoleSigning, int(line.Block)*NodesMax+line.Node).DeriveSigningKey(n.ChainID)
 }
 
 func (n *Network) addOperators(bonds []Amount) {

@@ -128,9 +128,13 @@ func (a *Auditor) checkWithdrawalOrder(source *operationContext) {
 	if account.WithdrawalEnds == nil {
 		account.WithdrawalEnds = map[uint8]lanePosition{}
 	}
-	end := account.WithdrawalEnds[transaction.Lane]
+	lane := transaction.Lane
+	if a.genesis.EVM != nil && transaction.Sequence >= ledger.ComputeEVMSequence(1, 0) {
+		lane = ledger.LaneCount // A wallet's logs are numbered apart from the transactions that its key sends in bundles.
+	}
+	end := account.WithdrawalEnds[lane]
 	if cmp.Or(cmp.Compare(transaction.Sequence, end.Sequence), cmp.Compare(source.operationIndex, end.OperationIndex)) >= 0 {
-		account.WithdrawalEnds[transaction.Lane] = lanePosition{transaction.Sequence, source.operationIndex + 1}
+		account.WithdrawalEnds[lane] = lanePosition{transaction.Sequence, source.operationIndex + 1}
 	} else if a.Payouts.byID[a.computePayoutID(source)] == nil {
 		a.addViolation(getPromise(protocol.Withdrawal), "a withdrawal of %s has sequence %d of lane %d, which was already used",
 			transaction.Sender, transaction.Sequence, transaction.Lane)
