@@ -30,6 +30,8 @@ const (
 	crashLargePricePercent = 90
 
 	operationsPerRequest = 1000
+	operationsPerGroup   = 250_000
+	requestsPerGroup     = 20_000
 	idleCountMax         = 20_000_000
 )
 
@@ -91,13 +93,30 @@ func BuildState(ctx context.Context, ledgerURLs []string, seed uint64, traderCou
 		return 0, err
 	}
 	defer sender.Close()
-	submissions, err := sender.Send(ctx, b.requests...)
-	for _, submission := range submissions {
-		if _, err := submission.WaitFinal(ctx); err != nil {
-			return 0, err
+	return b.bidCount, sendInGroups(ctx, sender, b.requests)
+}
+
+// sendInGroups keeps two groups of requests pending, until all are final. A full mempool would refuse some, and the Sender's
+// retries of those take minutes.
+func sendInGroups(ctx context.Context, sender *client.Sender, requests []client.Request) error {
+	var pending []*client.Submission
+	for len(requests)+len(pending) > 0 {
+		count := 0
+		for operationCount := 0; count < min(len(requests), requestsPerGroup) && operationCount < operationsPerGroup; count++ {
+			operationCount += len(requests[count].Operations)
 		}
+		sent, err := sender.Send(ctx, requests[:count]...)
+		if err != nil {
+			return err
+		}
+		for _, submission := range pending {
+			if _, err := submission.WaitFinal(ctx); err != nil {
+				return err
+			}
+		}
+		requests, pending = requests[count:], sent
 	}
-	return b.bidCount, err
+	return nil
 }
 
 func (b *stateBuilder) addOperations(traderIndex int, operations ...protocol.Operation) {
