@@ -25,6 +25,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [signature-routes.md](signature-routes.md): paying through partitions and lag, and a fixed 64% threshold as the alternative
 - [three-regions.md](three-regions.md): lag, partitions and the breaking load on 100 machines
 - [full-load.md](full-load.md): full blocks and 40,000 real clients on 100 machines
+- [time-breakdown.md](time-breakdown.md): where the time goes in the fast profile on 125 machines, and the hard cases
 - [restart.md](restart.md): restarting a slow signer
 - [backpressure.md](backpressure.md): admitting fewer orders while signers lag
 - [load-shedding.md](load-shedding.md): putting settlement first on a starved node

@@ -102,3 +102,17 @@ seed 64 reports an obstructed taker. Such a seed took up to 5 GB with the usual 
 
 - Larger orders can trim a side down to its 10,416 largest. That takes a full book, and orders that each count for more than the closed ones.
 - Anyone can still use up the failed visits of a block. A FOK order then reaches only 16 orders. Other orders are not affected.
+
+## Trimming in every block
+
+A venue whose book stays at `orders_max` trims in every block. With a million orders that took 33 to 72 ms on [separate machines](time-breakdown.md), which was half of the replay.
+We had assumed that the scan was the cost. But it was the sorting: most orders tied in size, and the newer one counts as smaller, so in slot order each displaced an earlier candidate.
+With 200 markets, the final sort would also have had 400 times the excess.
+
+| Option | Verdict |
+|---|---|
+| Trim below the bound, so that most blocks skip it | Not built. It closes more orders, and the blocks that do trim still make the p99. |
+| Keep the candidates between blocks | Not built. An ask's size follows the reference price, so a falling price would empty that cache in a crash. |
+| **A sample gives a threshold, and one parallel scan collects the orders below it** | Built, with the same results. `BenchmarkSelectSmallestOfAMillionOrders` takes 7 ms for 500 or 5,000 orders and 15 ms for 100,000, on a busy machine. |
+
+The scan reads 104 MB, so it is within about twice the memory's limit. Whoever places small orders in the sampled slots causes up to three more scans, and large ones there cause one sort of the book.

@@ -40,3 +40,4 @@ The `standard` profile lost nothing. With `--traders 10000 --rate 3000 --signers
 ## Left for separate machines
 
 Do the targets hold with 1 Gbit/s links, real disks, four cores for each signer, 100,000 connections and the full state? One machine has neither the memory for 100 such states nor the cores for the peak.
+[time-breakdown.md](time-breakdown.md) has the answer.

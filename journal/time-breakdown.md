@@ -1,0 +1,60 @@
+# Where the time goes
+
+**Question.** Do the `fast` targets hold on separate machines, with limited links, real disks, 100,000 connections and the full state? If not, what is the limit?
+
+## Method
+
+125 virtual machines in the four regions of the profile: 100 signers and 12 gateways with 4 cores, and 5 replicas and 8 generators with 8. Each link carries 1 Gbit/s.
+The links are software tunnels with an MTU of 60,000 bytes, which use the machines' own cores. Processors differ by up to a factor of 2, and the host took up to half of some machines' time.
+Each of 100,000 traders has its own client and connection. The state has 2.25 million accounts, because the opening fee refused the rest of 2.9 million, and 0.97 to 1 million orders.
+**Each figure is one run**, and later runs follow earlier ones on the same chain.
+
+The commands are those of [the benchmark on several machines](../docs/trader-benchmark.md#on-several-machines). The clocks were set to within 1.5 ms. Stages come from the nodes' debug logs, through
+`go run ./internal/dev/bench/blocktimes`, and from the replicas' `/v1/timings`. Processor, link and disk use come from `/proc`, read once a second.
+
+**The limit** counts only round trips and the interval. With the leader in A, a commit is known in D, B, A and C after 37, 42, 70 and 77 ms, and a threshold's signatures reach A after 82.
+An order from C takes 75 ms to the leader, waits up to 250 for a block, and 77 for its commit: 402. A withdrawal takes one more block: 652.
+
+## First table: d583a5c8
+
+Times are milliseconds, as the median and the slowest 1%. A stage counts from the block's timestamp.
+
+| | Limit | 25,000 operations a second | Peak: 100,000 | 400,000 quotes and 7,500 calls |
+|---|---|---|---|---|
+| Withdrawal, slowest region | 527, 652 | 630, 850 | 1,060, **10,510** | 1,190, **7,220** |
+| Order, slowest region | 277, 402 | 370, 580 | 580, **15,000** | 640, **5,270** |
+| Payouts in 1 block | | 100% | **17%** | **0%** |
+| The leader has built the block | 0 | 2, 6 | 6, 20 | 3, 8 |
+| It has committed it | 70 | 88, 106 | 102, 130 | 97, 124 |
+| Arrived at half of the signers | 42 | 83, 113 | 127, 156 | 113, 143 |
+| At 90% | 77 | 103, 219 | 158, 235 | 136, 293 |
+| At the last | 77 | 114, 227 | 169, 245 | 152, 310 |
+| Signed by half | 42 | 98, 124 | 199, 267 | 287, 372 |
+| By 90% | 77 | 116, 231 | 238, 354 | 1,441, 2,311 |
+| By the last | 77 | 142, 267 | 328, 1,240 | 7,375, 9,037 |
+| The batch is in the mempool | 82 | 138, 191 | 273, 357 | 443, 565 |
+| First 90%: waiting for the commit and the block | | 82 (88%) | 126 (63%) | 113 (34%) |
+| Verifying, or behind an earlier block | | 1 | 2 | 57 (17%) |
+| Computing: applying and signing | | 10 (11%) | 73 (36%) | 167 (50%) |
+| Last 10%: the block came late | | 89%, three quarters of them in C | 53%, mostly in C | 0% |
+| A slower machine | | 11% | 47% | 100% |
+| A signer's cores, of 4; Mbit/s sent; disk busy | | 0.13; 1; 1% | 0.41; 1; 0% | 0.82; 1; 1% |
+| A gateway's | | 0.52; 8; 1% | 1.25; 22; 3% | 1.59; 11; 1% |
+| The leader's, of 8 | | 0.89; 54; 2% | 1.45; 175; 4% | 1.10; 154; 2% |
+| The replica in B | | 0.58; 76; 1% | 1.02; 262; 2% | 0.75; 228; 2% |
+| Failed calls | | 0 of 309,375 | 5 of 892,931 | 39 of 346,618 |
+
+No call had a wrong answer. Signing waits for no disk. The first load meets its targets, at 1.3 times the limit for a withdrawal. Its machines mostly wait for round trips.
+
+### The hard cases
+
+| Case | Result | Cause |
+|---|---|---|
+| The book is at `orders_max` | A block of the first load takes 44 ms instead of 10 | Every block scanned the book on one core, and sorted each side's candidates many times. That was half of the replay at the peak and with 400,000 quotes. |
+| The first 15 s of the peak | Order p99 of 4 to 15 s, against 1.5 s afterwards | Each trader's first call made HTTP requests. One generator in C was also 2 s late. |
+| 75,000 calls a second | **Collapse:** 12,500 a second completed, and 80,000 cancels failed | Clients left slow gateways, which then spent their time on new connections and reads, and replayed seconds late. The generators saturated too. |
+| The leader is killed, at the first load | The next block after 1.09 s; order p99 3.3 s; one failed call | The median order took 530 ms even before the kill, so something had not recovered from the collapse. |
+| Region A is cut off, at the first load | The next block after 1.4 s; payouts in 2 blocks; order p99 2.5 s in B, but 8.6 s and 101 failed calls in C | Gateways' reads timed out on healthy replicas. |
+| The crash at the peak, without forks | The batch after 284, 430 ms | The clients' figures were lost, because the generators' replay of the earlier runs had not finished. |
+
+A follower sends each block to 25 signers and 5 others. At the peak that takes 45 to 55 ms of its link, and is the largest part of the waiting after the round trips.
