@@ -20,6 +20,9 @@ func listSampleOperations() []protocol.Operation {
 	return []protocol.Operation{
 		timed, protocol.Delegated{Account: ledger.Address{1}, Operation: protocol.ReplaceOrder{ID: 4, Order: timed}},
 		protocol.GrantTradeKey{Key: ledger.Address{2}, Deadline: timed.Deadline}, protocol.ScheduleCancelAll{Deadline: timed.Deadline},
+		protocol.PlaceOrder{Type: protocol.StopOrder, Stop: protocol.Stop{TriggerPrice: 300}, Deadline: timed.Deadline},
+		protocol.ReplaceOrder{Order: protocol.PlaceOrder{Type: protocol.OCOOrder, Stop: protocol.Stop{TriggerPrice: 300, StopLimitPrice: 290}}},
+		protocol.Delegated{Operation: protocol.Swap{ID: 5, Asset: 1, Amount: 200, Minimum: 100, Markets: []protocol.MarketID{1, 0}}},
 		sampleLadder, protocol.Delegated{Operation: protocol.ReplaceLadder{}},
 		order, protocol.CancelOrder{ID: 3}, protocol.CancelAll{Market: protocol.AllMarkets},
 		protocol.ReplaceOrder{ID: 4, Order: order},

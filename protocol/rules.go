@@ -180,6 +180,8 @@ func newRulesV5() Rules {
 	rules.HasDeadlines = true
 	rules.HasAmendments = true
 	rules.HasLadders = true
+	rules.HasStops = true
+	rules.HasSwaps = true
 	rules.HasLocations = true
 	rules.PausesAfterHalt = true
 	rules.AdmitsBidsWithoutQuorum = true

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"flag"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -131,6 +132,13 @@ func buildOperationVectors(to ledger.Address) (vectors []vector) {
 	for _, order := range orders {
 		appendVector(order, vector{"kind": "place_order", "order": buildOrderVector(order)})
 	}
+	stop, stopFields := orders[0], buildOrderVector(orders[0])
+	stop.Type, stop.TriggerPrice, stopFields["triggerPrice"] = protocol.StopOrder, 126, "126"
+	appendVector(stop, vector{"kind": "place_order", "order": maps.Clone(stopFields)})
+	stop.Type, stop.StopLimitPrice, stopFields["stopLimitPrice"] = protocol.OCOOrder, 200, "200"
+	appendVector(stop, vector{"kind": "place_order", "order": stopFields})
+	appendVector(protocol.Swap{ID: 300, Asset: 1, Amount: 50_000, Minimum: 199, Markets: []protocol.MarketID{1, 200}},
+		vector{"kind": "swap", "id": "300", "asset": 1, "amount": "50000", "minimum": "199", "markets": []int{1, 200}})
 	appendVector(protocol.CancelOrder{ID: 300}, vector{"kind": "cancel_order", "id": "300"})
 	appendVector(protocol.CancelAll{Market: protocol.AllMarkets},
 		vector{"kind": "cancel_all", "market": protocol.AllMarkets})

@@ -152,7 +152,7 @@ func (b *Book) fillSlot(slot Slot, order *Order) {
 	b.expiries.Add(int(slot), order.ExpiryHeight)
 	b.expiryTimes.Add(int(slot), order.ExpiryTimeMs)
 	if order.HasStop() {
-		b.stops.add(slot, order)
+		b.stops.recordChange(slot, order, false)
 	}
 	b.allocator.markOccupied(slot)
 	b.tree.MarkDirty(int(slot))
@@ -164,7 +164,7 @@ func (b *Book) clearSlot(slot Slot) {
 	b.sideOrderCounts[order.Market][order.Side]--
 	b.updatePriorityCache(slot, order, 0)
 	if order.HasStop() {
-		b.stops.remove(order)
+		b.stops.recordChange(slot, order, true)
 	}
 	b.allocator.markEmpty(slot)
 	b.tree.MarkDirty(int(slot))

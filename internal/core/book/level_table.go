@@ -121,12 +121,13 @@ func (t *levelTable) flushLadders() {
 	}
 }
 
-// CountEmptyLevels returns the number of levels that FinishModifications would visit.
-func (b *Book) CountEmptyLevels() int { return len(b.levels.emptiedIDs) }
+// CountUnfinished returns the number of levels and stops that FinishModifications would visit.
+func (b *Book) CountUnfinished() int { return len(b.levels.emptiedIDs) + len(b.stops.changes) }
 
 // FinishModifications must follow any modification before queries run concurrently, because until then a query may update
 // a ladder. It also frees the levels without orders. No result depends on it, and it may run concurrently with ComputeRoot.
 func (b *Book) FinishModifications() {
+	b.stops.flush()
 	table := b.levels
 	table.flushLadders()
 	for ids := range slices.Chunk(table.emptiedIDs, levelsPerPrefetch) {

@@ -80,6 +80,7 @@ func (b *Book) buildIndexes(bySequence []dense.SortEntry) (repeated Slot) {
 		runPass(func(order *Order) { b.levels.idByKey.Prefetch(order.getLevelKey().computeHash()) },
 			func(_ int, slot Slot, order *Order) { b.appendToLevel(slot, order) })
 		b.levels.flushLadders()
+		b.stops.flush()
 	}, func() {
 		runPass(func(order *Order) { b.accounts.lists.PrefetchHeaders(int(order.Account), 1) },
 			func(_ int, slot Slot, order *Order) { b.appendToAccount(slot, order) })

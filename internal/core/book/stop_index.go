@@ -2,6 +2,7 @@ package book
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -15,6 +16,13 @@ type stopIndex struct {
 	byTrigger *btree.BTreeG[stopEntry]
 	// buysBySequence has the buy stops of all markets.
 	buysBySequence *btree.Map[uint64, Slot]
+	// changes wait until a query or FinishModifications, as the toggles of a deferredLadder do.
+	changes []stopChange
+}
+
+type stopChange struct {
+	stopEntry
+	isRemoval bool
 }
 
 type stopEntry struct {
@@ -31,7 +39,7 @@ func newStopIndex() stopIndex {
 		}
 		return a.rank < b.rank || (a.rank == b.rank && a.sequence < b.sequence)
 	}
-	return stopIndex{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), new(btree.Map[uint64, Slot])}
+	return stopIndex{byTrigger: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), buysBySequence: new(btree.Map[uint64, Slot])}
 }
 
 // newStopEntry returns the position before every stop with these terms.
@@ -39,47 +47,79 @@ func newStopEntry(market protocol.MarketID, side protocol.Side, triggerPrice uin
 	return stopEntry{group: uint32(market)<<1 | uint32(side), rank: computeRank(side.Opposite(), triggerPrice)}
 }
 
-// add has no effect if x has order.
-func (x *stopIndex) add(slot Slot, order *Order) {
+// recordChange adds or removes order. Adding it again has no effect.
+func (x *stopIndex) recordChange(slot Slot, order *Order, isRemoval bool) {
 	entry := newStopEntry(order.Market, order.Side, order.TriggerPrice)
 	entry.sequence, entry.slot = order.Sequence, slot
-	if x.byTrigger.Set(entry); order.Side == protocol.Buy {
-		x.buysBySequence.Set(order.Sequence, slot)
-	}
+	x.changes = append(dense.Reserve(x.changes), stopChange{entry, isRemoval})
 }
 
-func (x *stopIndex) remove(order *Order) {
-	entry := newStopEntry(order.Market, order.Side, order.TriggerPrice)
-	entry.sequence = order.Sequence
-	if x.byTrigger.Delete(entry); order.Side == protocol.Buy {
-		x.buysBySequence.Delete(order.Sequence)
+// flush returns x with every change applied. It writes nothing if there is none.
+func (x *stopIndex) flush() *stopIndex {
+	if len(x.changes) == 0 {
+		return x
+	}
+	// In the order of a tree's keys, most steps find their nodes in the CPU cache.
+	x.visitChanges(func(entry stopEntry) (major, minor uint64) { return uint64(entry.group), entry.rank }, func(change stopChange) {
+		if change.isRemoval {
+			x.byTrigger.Delete(change.stopEntry)
+		} else {
+			x.byTrigger.Set(change.stopEntry)
+		}
+	})
+	x.changes = slices.DeleteFunc(x.changes, func(change stopChange) bool { return protocol.Side(change.group&1) == protocol.Sell })
+	x.visitChanges(func(entry stopEntry) (major, minor uint64) { return 0, entry.sequence }, func(change stopChange) {
+		if change.isRemoval {
+			x.buysBySequence.Delete(change.sequence)
+		} else {
+			x.buysBySequence.Set(change.sequence, change.slot)
+		}
+	})
+	x.changes = nil
+	return x
+}
+
+// visitChanges calls visit in ascending order of getKey, and for equal keys in the order of recordChange.
+func (x *stopIndex) visitChanges(getKey func(stopEntry) (major, minor uint64), visit func(stopChange)) {
+	sorted := make([]dense.SortEntry, len(x.changes))
+	for index := range sorted {
+		sorted[index].Major, sorted[index].Minor = getKey(x.changes[index].stopEntry)
+		sorted[index].Value = uint32(index)
+	}
+	dense.SortEntries(sorted)
+	for _, entry := range sorted {
+		visit(x.changes[entry.Value])
 	}
 }
 
 // CountStops returns the number of orders that wait for a trigger.
-func (b *Book) CountStops() int { return b.stops.byTrigger.Len() }
-
-// visitReached calls visit, until it returns false, with the stops of side whose trigger a quote of that side at price reaches.
-func (x *stopIndex) visitReached(market protocol.MarketID, side protocol.Side, price uint64, visit func(stopEntry) bool) {
-	last := newStopEntry(market, side, price)
-	x.byTrigger.Ascend(stopEntry{group: last.group}, func(entry stopEntry) bool {
-		return entry.group == last.group && entry.rank <= last.rank && visit(entry)
-	})
-}
+func (b *Book) CountStops() int { return b.stops.flush().byTrigger.Len() }
 
 // HasReachedStop reports whether a quote of side at price reaches the trigger of a stop of that side.
 func (b *Book) HasReachedStop(market protocol.MarketID, side protocol.Side, price uint64) (found bool) {
-	b.stops.visitReached(market, side, price, func(stopEntry) bool {
-		found = true
+	last := newStopEntry(market, side, price)
+	b.stops.flush().byTrigger.Ascend(stopEntry{group: last.group}, func(first stopEntry) bool {
+		found = first.group == last.group && first.rank <= last.rank
 		return false
 	})
 	return found
 }
 
-// AppendReachedStops appends the stops of HasReachedStop up to sequenceMax, with the sequence in Minor and the slot in Value.
-func (b *Book) AppendReachedStops(stops []dense.SortEntry, market protocol.MarketID, side protocol.Side, price, sequenceMax uint64) []dense.SortEntry {
-	b.stops.visitReached(market, side, price, func(entry stopEntry) bool {
-		if entry.sequence <= sequenceMax {
+// StopRange selects the stops of one side up to SequenceMax whose trigger a quote of that side at Price reaches.
+type StopRange struct{ Price, SequenceMax uint64 }
+
+// AppendStopsInRanges appends each stop that one of ranges selects, with its sequence in Minor and its slot in Value. ranges
+// must be in ascending order of SequenceMax.
+func (b *Book) AppendStopsInRanges(stops []dense.SortEntry, market protocol.MarketID, side protocol.Side, ranges []StopRange) []dense.SortEntry {
+	group := newStopEntry(market, side, 0).group
+	b.stops.flush().byTrigger.Ascend(stopEntry{group: group}, func(entry stopEntry) bool {
+		for len(ranges) > 0 && entry.rank > computeRank(side.Opposite(), ranges[len(ranges)-1].Price) {
+			ranges = ranges[:len(ranges)-1]
+		}
+		if entry.group != group || len(ranges) == 0 {
+			return false
+		}
+		if entry.sequence <= ranges[len(ranges)-1].SequenceMax {
 			stops = append(dense.Reserve(stops), dense.SortEntry{Minor: entry.sequence, Value: uint32(entry.slot)})
 		}
 		return true
@@ -90,7 +130,7 @@ func (b *Book) AppendReachedStops(stops []dense.SortEntry, market protocol.Marke
 // AppendStops appends at most countMax of the orders of market that FindBest and FindWorst cannot reach.
 func (b *Book) AppendStops(slots []Slot, market protocol.MarketID, countMax int) []Slot {
 	lengthMax := len(slots) + countMax
-	b.stops.byTrigger.Ascend(stopEntry{group: uint32(market) << 1}, func(entry stopEntry) bool {
+	b.stops.flush().byTrigger.Ascend(stopEntry{group: uint32(market) << 1}, func(entry stopEntry) bool {
 		if entry.group>>1 != uint32(market) || len(slots) >= lengthMax {
 			return false
 		}
@@ -105,6 +145,6 @@ func (b *Book) AppendStops(slots []Slot, market protocol.MarketID, countMax int)
 // ScanBuyStops iterates over the bids that wait for a trigger, newest first. The book must not be modified meanwhile.
 func (b *Book) ScanBuyStops() iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
-		b.stops.buysBySequence.Reverse(func(_ uint64, slot Slot) bool { return yield(slot) })
+		b.stops.flush().buysBySequence.Reverse(func(_ uint64, slot Slot) bool { return yield(slot) })
 	}
 }

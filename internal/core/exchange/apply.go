@@ -87,7 +87,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 		s.registry = nextRegistry
 		x.executeBlock(prepared)
 	}
-	dense.RunTasks(s.book.CountEmptyLevels(), s.book.FinishModifications, func() { s.checkpoint.StateHash = s.computeHash() })
+	dense.RunTasks(s.book.CountUnfinished(), s.book.FinishModifications, func() { s.checkpoint.StateHash = s.computeHash() })
 
 	s.previousOrderEventCount = len(x.events.Orders)
 	x.events.Checkpoint = s.checkpoint

@@ -13,16 +13,22 @@ type workLimits struct {
 	allowanceCount int
 	// trimCount is how far trimOrders lowers the number of orders below that of the parent block.
 	trimCount int
+	// triggerCount is the number of stops that a block executes.
+	triggerCount int
 	// concurrentClosureCountMin is the number of orders from which closeOrders uses every core. No result depends on it.
 	concurrentClosureCountMin int
 	workLimitsV2
 }
+
+// TriggersPerBlockMax bounds the stops that one block executes.
+const TriggersPerBlockMax = 32_768
 
 var blockWorkLimits = workLimits{
 	switchCount:               32_768,
 	failedVisitCount:          1_048_576,
 	allowanceCount:            16_384,
 	trimCount:                 32_768,
+	triggerCount:              TriggersPerBlockMax,
 	concurrentClosureCountMin: 1_024,
 	workLimitsV2:              blockWorkLimitsV2,
 }

@@ -2,6 +2,7 @@ package exchange_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -53,12 +54,21 @@ func (m cancellationModel) checkOperation(t *rapid.T, block *event.Block, index 
 	}
 }
 
+// checkTriggers follows the stops that block triggered after its operations.
+func (m cancellationModel) checkTriggers(t *rapid.T, block *event.Block) {
+	if first := slices.IndexFunc(block.Orders, func(order event.Order) bool { return order.Reason == protocol.ReasonTriggered }); first >= 0 {
+		for _, order := range block.Orders[first:] {
+			m.checkOrderEvent(t, order)
+		}
+	}
+}
+
 func (m cancellationModel) checkOrderEvent(t *rapid.T, order event.Order) {
 	_, isTradable := m.tradable[order.Sequence]
 	if (order.TimeInForce == protocol.FillOrKill && order.Status != event.OrderFilled) ||
 		(order.TimeInForce == protocol.PostOnly && order.IsNew && order.Remaining != order.Quantity) ||
-		(order.Reason == protocol.ReasonReplaced && !isTradable) {
-		t.Fatalf("order %+v breaks its time in force, or was replaced after its cancellation", order)
+		((order.Reason == protocol.ReasonReplaced || order.Reason == protocol.ReasonTriggered) && !isTradable) {
+		t.Fatalf("order %+v breaks its time in force, or was replaced or triggered after its cancellation", order)
 	}
 	delete(m.tradable, order.Sequence)
 	if order.Status == event.OrderOpen {
@@ -113,6 +123,7 @@ func (n *cancellationNetwork) applyRandomBlock() (openCount int) {
 	for index, operation := range operations {
 		model.checkOperation(n.generator.T, block, index, operation)
 	}
+	model.checkTriggers(n.generator.T, block)
 	maps.DeleteFunc(model.tradable, func(_ uint64, order event.Order) bool { return order.ExpiryHeight == block.Height })
 	openCount = len(model.tradable)
 	model.beginBlock(block.Height + 1)

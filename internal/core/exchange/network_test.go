@@ -219,8 +219,9 @@ func (n *testNetwork) checkBooks() {
 		}
 	}
 	for order := range state.Orders() {
-		key := levelKey{Market: order.Market, Side: order.Side, Price: order.Price}
-		fromOrders[key] += min(order.Remaining, math.MaxUint64-fromOrders[key])
+		if key := (levelKey{Market: order.Market, Side: order.Side, Price: order.Price}); order.Type != protocol.StopOrder {
+			fromOrders[key] += min(order.Remaining, math.MaxUint64-fromOrders[key])
+		}
 	}
 	if !maps.Equal(fromDepth, fromOrders) {
 		n.t.Fatalf("the depth has the levels %v, expected %v", fromDepth, fromOrders)

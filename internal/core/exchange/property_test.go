@@ -41,7 +41,7 @@ func (g operationGenerator) drawCoin() protocol.AssetID {
 func (g operationGenerator) drawOrder(height uint64) protocol.PlaceOrder {
 	order := protocol.PlaceOrder{
 		ID:     g.drawOrderID(),
-		Market: drawFrom(g.T, "market", replaytest.KALCoin, replaytest.KALCoin, replaytest.ORECoin, replaytest.ASHUSD),
+		Market: drawFrom(g.T, "market", replaytest.KALCoin, replaytest.KALCoin, replaytest.ORECoin, replaytest.ASHUSD, replaytest.KALUSD),
 		Side:   drawFrom(g.T, "side", protocol.Buy, protocol.Sell),
 		TimeInForce: drawFrom(g.T, "time in force", 0, 0, 0, 0,
 			protocol.ImmediateOrCancel, protocol.FillOrKill, protocol.PostOnly),
@@ -51,6 +51,9 @@ func (g operationGenerator) drawOrder(height uint64) protocol.PlaceOrder {
 	}
 	if order.Type == protocol.LimitOrder {
 		order.Price = g.prices.Draw(g.T, "price")
+	}
+	if drawFrom(g.T, "has a stop", false, false, false, true) {
+		return g.drawStop(order)
 	}
 	return order
 }
@@ -86,11 +89,13 @@ func (g operationGenerator) drawOrderID() uint64 { return rapid.Uint64Max(30).Dr
 
 // drawTransaction returns a sender and its operation for the next block of network.
 func (g operationGenerator) drawTransaction(network *testNetwork) (ledger.Address, protocol.Operation) {
-	switch kind, orders := rapid.IntRange(0, 6).Draw(g.T, "kind"), listOrdersBySequence(network.chain.State()); {
+	switch kind, orders := rapid.IntRange(0, 9).Draw(g.T, "kind"), listOrdersBySequence(network.chain.State()); {
 	case kind == 3 && len(orders) > 0:
 		return g.drawAmendment(network, orders)
 	case kind == 5:
 		return g.drawLadder(orders)
+	case kind == 8:
+		return g.drawTrader(), g.drawSwap()
 	case kind == 4:
 		return g.drawTrader(), g.drawTimedOrder(network)
 	default:
@@ -151,6 +156,8 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 			amounts: rapid.Uint64Range(1, 20*unit),
 		}
 		network, models := newTestNetwork(t, genesis), []reference{newReference(genesis)}
+		models[0].triggerCount = drawFrom(t, "trigger count", 1, 2, models[0].triggerCount)
+		network.chain.State().SetTriggerCount(models[0].triggerCount)
 		for range 10 {
 			var transactions []ledger.IncludedTransaction
 			if !drawFork(t, network) && rapid.Bool().Draw(t, "executes batches") {
@@ -161,7 +168,7 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 			compareWithReference(t, network.chain.State(), events, &model)
 			models = append(models[:network.Height()], model)
 		}
-		checkOtherNodesAgree(t, network)
+		checkOtherNodesAgree(t, network, models[0].triggerCount)
 	})
 }
 
@@ -232,10 +239,11 @@ func compareWithReference(t *rapid.T, state *exchange.State, events *event.Block
 
 // checkOtherNodesAgree replays the final branch on a node that saw no fork and that restarts from a
 // snapshot at a random height.
-func checkOtherNodesAgree(t *rapid.T, network *testNetwork) {
+func checkOtherNodesAgree(t *rapid.T, network *testNetwork, triggerCount int) {
 	restartHeight := rapid.Uint64Range(1, network.Height()).Draw(t, "restart height")
 	chain, err := replay.New(network.genesis)
 	for height := uint64(1); height <= network.Height() && err == nil; height++ {
+		chain.State().SetTriggerCount(triggerCount)
 		_, err = chain.Apply(network.observations[height].encodedBlock)
 		if expected, _ := network.chain.GetCheckpoint(height); err != nil || chain.Head() != expected {
 			t.Fatalf("second node is at %+v with error %v, expected %+v", chain.Head(), err, expected)
@@ -285,6 +293,6 @@ func TestInvariantsHoldForExtremeAmountsAndMemos(t *testing.T) {
 			network.applyBlock(
 				append(transactions, network.newPriceFeeds(replaytest.KALCoin, values.Draw(t, "feed price"))...)...)
 		}
-		checkOtherNodesAgree(t, network)
+		checkOtherNodesAgree(t, network, exchange.TriggersPerBlockMax)
 	})
 }

@@ -15,7 +15,7 @@ type referenceCohort struct {
 
 func (r *reference) captureCohort() referenceCohort {
 	cohort := referenceCohort{lastSequence: r.lastSequence}
-	for _, order := range r.listOtherBids(exchange.Order{}) {
+	for _, order := range slices.DeleteFunc(r.listOtherBids(exchange.Order{}), hasStop) {
 		cohort.amounts[order.Market] += order.Price * order.Remaining
 	}
 	for market := range cohort.amounts {
@@ -29,7 +29,7 @@ func (r *reference) recordRelease(order exchange.Order, amount uint64) {
 		r.standing[from.Asset] -= amount
 	}
 	for index, cohort := range r.cohorts {
-		if order.Side == protocol.Buy && order.Sequence <= cohort.lastSequence {
+		if order.Side == protocol.Buy && order.Sequence <= cohort.lastSequence && !hasStop(order) {
 			r.cohorts[index].amounts[order.Market] -= min(cohort.amounts[order.Market], amount)
 		}
 	}
@@ -40,7 +40,7 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 	before := r.clone()
 	from, amount := r.computeHold(bid)
 	amounts := make([]uint64, len(r.genesis.Markets))
-	for _, order := range r.listOtherBids(bid) {
+	for _, order := range slices.DeleteFunc(r.listOtherBids(bid), hasStop) {
 		amounts[order.Market] += order.Price * order.Remaining
 	}
 	getValue := func(market protocol.MarketID, addedAmount uint64) uint64 {
@@ -52,7 +52,9 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		for _, order := range r.listOtherBids(bid) {
 			if r.computeHeldValue(r.orders) > r.getCollateral() && isSelected(order) {
 				r.removeOrder(order)
-				amounts[order.Market] -= min(amounts[order.Market], order.Held*unit)
+				if !hasStop(order) {
+					amounts[order.Market] -= min(amounts[order.Market], order.Held*unit)
+				}
 			}
 		}
 	}
@@ -62,6 +64,11 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 	takesNear := !r.isDistant(bid) && getValue(bid.Market, amount) <= share
 	isOutbid := func(order exchange.Order) bool {
 		return order.Market == bid.Market && r.isBelowBand(order.Price, bid.Price)
+	}
+	for _, order := range slices.Backward(r.selectOrders(hasStop)) {
+		if takesDistant && order.Side == protocol.Buy && r.computeHeldValue(r.orders) > r.getCollateral() {
+			r.removeOrder(order)
+		}
 	}
 	displace(func(order exchange.Order) bool { return isOutbid(order) && r.isDistant(order) })
 	displace(func(order exchange.Order) bool {
@@ -114,7 +121,9 @@ func (r *reference) reduceBid(bid exchange.Order, quantity uint64) {
 
 // listOtherBids sorts by market, then from the lowest price, then from the newest.
 func (r *reference) listOtherBids(bid exchange.Order) []exchange.Order {
-	bids := r.selectOrders(func(order exchange.Order) bool { return order.Side == protocol.Buy && order.Sequence != bid.Sequence })
+	bids := r.selectOrders(func(order exchange.Order) bool {
+		return order.Side == protocol.Buy && order.Sequence != bid.Sequence && isInBook(order)
+	})
 	slices.SortFunc(bids, func(a, b exchange.Order) int {
 		return cmp.Or(cmp.Compare(a.Market, b.Market), cmp.Compare(a.Price, b.Price), cmp.Compare(b.Sequence, a.Sequence))
 	})
@@ -128,7 +137,7 @@ func (r *reference) isBelowBand(price, marketPrice uint64) bool {
 func (r *reference) isDistant(bid exchange.Order) bool {
 	marketPrice := r.prices[bid.Market]
 	for _, order := range r.orders {
-		if order.Market == bid.Market && order.Side == protocol.Sell {
+		if order.Market == bid.Market && order.Side == protocol.Sell && isInBook(order) {
 			marketPrice = min(marketPrice, order.Price)
 		}
 	}

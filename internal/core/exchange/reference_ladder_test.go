@@ -29,7 +29,7 @@ func (r *reference) replaceLadder(sender ledger.Address, ladder protocol.Replace
 	for _, order := range r.selectOrders(func(order exchange.Order) bool { return order.Owner == sender && order.Market == ladder.Market }) {
 		index := slices.IndexFunc(quotes, func(quote protocol.PlaceOrder) bool {
 			isValidSize := quote.Quantity == order.Remaining || (quote.Quantity < order.Remaining && quote.Price*quote.Quantity >= unit)
-			return quote.Side == order.Side && quote.Price == order.Price && isValidSize && order.ExpiryHeight+order.ExpiryTimeMs == 0
+			return quote.Side == order.Side && quote.Price == order.Price && isValidSize && order.ExpiryHeight+order.ExpiryTimeMs == 0 && !order.Type.HasStop()
 		})
 		if index < 0 {
 			r.removeOrder(order)

@@ -36,6 +36,9 @@ type reference struct {
 	cohorts [2]referenceCohort
 	// standingBids and standingAsks have each market's worst best price between the block's operations.
 	standingBids, standingAsks [protocol.MarketsMax]uint64
+	// dueStops has the sequence numbers of the stops that have become due, and a block executes triggerCount of them.
+	dueStops     []uint64
+	triggerCount int
 	// trades and limitRefunds are those of the current block.
 	trades       []referenceTrade
 	limitRefunds map[holding]uint64
@@ -49,7 +52,7 @@ type holding struct {
 type referenceTrade struct{ MakerSequence, TakerSequence, Price, Quantity, Value uint64 }
 
 func newReference(genesis *protocol.Genesis) reference {
-	r := reference{genesis: genesis, available: map[holding]uint64{}, exactFees: map[holding]uint64{}}
+	r := reference{genesis: genesis, triggerCount: exchange.TriggersPerBlockMax, available: map[holding]uint64{}, exactFees: map[holding]uint64{}}
 	for index, market := range genesis.Markets {
 		r.prices[index] = market.InitialPrice
 	}
@@ -86,7 +89,7 @@ func (r *reference) beginBlock(timestampMs uint64) {
 func (r *reference) recordBoundary() {
 	for market := range protocol.MarketID(len(r.genesis.Markets)) {
 		bestBid, bestAsk := uint64(0), protocol.AmountMax
-		for _, order := range r.selectOrders(func(order exchange.Order) bool { return order.Market == market }) {
+		for _, order := range r.selectOrders(func(order exchange.Order) bool { return order.Market == market && isInBook(order) }) {
 			if order.Side == protocol.Buy {
 				bestBid = max(bestBid, order.Price)
 			} else {
@@ -111,6 +114,8 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 	case protocol.ReplaceLadder:
 		r.replaceLadder(sender, operation)
 		isAccepted = true
+	case protocol.Swap:
+		isAccepted = r.applySwap(sender, operation)
 	case protocol.CancelAll:
 		isAccepted = r.cancelOrders(func(order exchange.Order) bool {
 			return order.Owner == sender && (operation.Market == protocol.AllMarkets || operation.Market == order.Market)
@@ -145,8 +150,9 @@ func (r *reference) replaceOrder(sender ledger.Address, request protocol.Replace
 	}
 	if order.Market == replaced.Market && order.Side == replaced.Side {
 		order.Quantity = cmp.Or(order.Quantity, kept.Quantity+replaced.Remaining)
-		if order.Type == protocol.LimitOrder {
+		if order.Type != protocol.MarketOrder {
 			order.Price = cmp.Or(order.Price, replaced.Price)
+			keepStop(&order, replaced)
 		}
 	} else if request.Keeps != 0 {
 		return false
@@ -156,9 +162,10 @@ func (r *reference) replaceOrder(sender ledger.Address, request protocol.Replace
 		ID: replaced.ID, Market: replaced.Market, Side: replaced.Side, TimeInForce: replaced.TimeInForce,
 		Price: replaced.Price, Quantity: min(order.Quantity, replaced.Remaining), ExpiryHeight: replaced.ExpiryHeight,
 	}
+	keepStop(&resting, replaced)
 	if request.Keeps.Has(protocol.KeepFills) && order == resting && kept.ExpiryTimeMs == replaced.ExpiryTimeMs {
 		r.shrinkOrder(replaced, order.Quantity)
-		return order.Price*order.Quantity >= unit
+		return min(order.Price, cmp.Or(order.StopLimitPrice, order.Price))*order.Quantity >= unit
 	}
 	if request.Keeps.Has(protocol.KeepTimePriority) {
 		return false
@@ -178,7 +185,7 @@ func divideCeil(dividend, divisor uint64) uint64 { return (dividend + divisor - 
 func (r *reference) computeHold(order exchange.Order) (holding, uint64) {
 	market := r.genesis.Markets[order.Market]
 	if order.Side == protocol.Buy {
-		return holding{order.Owner, market.Coin}, divideCeil(order.Price*order.Remaining, unit)
+		return holding{order.Owner, market.Coin}, divideCeil(max(order.Price, order.StopLimitPrice)*order.Remaining, unit)
 	}
 	return holding{order.Owner, market.Token}, order.Remaining
 }
@@ -231,11 +238,10 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 		taker.ExpiryHeight = min(lastHeight, cmp.Or(request.ExpiryHeight, lastHeight))
 		taker.ExpiryTimeMs = min(deadline.TimeMs, r.timestampMs+deadline.DurationMs)
 	}
-	direction := 1 - 2*int(taker.Side)
-	makers := r.selectOrders(func(order exchange.Order) bool {
-		return order.Market == taker.Market && order.Side != taker.Side
-	})
-	slices.SortStableFunc(makers, func(a, b exchange.Order) int { return direction * cmp.Compare(a.Price, b.Price) })
+	if request.Type.HasStop() {
+		taker.Type, taker.Stop = request.Type, request.Stop
+	}
+	makers := r.listMakers(taker)
 	valuationPrice := request.Price
 	if request.Type == protocol.MarketOrder {
 		if len(makers) == 0 || request.TimeInForce == protocol.PostOnly {
@@ -244,19 +250,20 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 		valuationPrice = makers[0].Price
 		taker.Price = r.computeMarketOrderPrice(taker, valuationPrice)
 	}
-	makers = slices.DeleteFunc(makers, func(maker exchange.Order) bool {
-		return direction*cmp.Compare(maker.Price, taker.Price) > 0
-	})
+	makers = selectWithinPrice(makers, taker)
 	from, amount := r.computeHold(taker)
 	isDuplicate := slices.ContainsFunc(r.orders, func(order exchange.Order) bool {
 		return order.Owner == sender && order.ID == taker.ID
 	})
 	isExpired := taker.ExpiryHeight != 0 && taker.ExpiryHeight < r.height
-	isPaused := r.pausedBlockCount > 0 && len(makers) > 0
+	isPaused := r.pausedBlockCount > 0 && len(makers) > 0 && isInBook(taker)
 	if isDuplicate || isExpired || isPaused || valuationPrice*taker.Quantity < unit || r.available[from] < amount {
 		return false
 	}
 	taker.Quantity += kept.Quantity
+	if hasStop(taker) {
+		return r.placeStop(taker, makers)
+	}
 	r.matchOrder(&taker, makers)
 	switch {
 	case taker.TimeInForce == protocol.PostOnly &&
@@ -265,13 +272,33 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 	case taker.TimeInForce == protocol.ImmediateOrCancel || request.Type == protocol.MarketOrder:
 		return true
 	}
+	return r.admitOrder(taker) || len(makers) > 0
+}
+
+// listMakers returns the orders opposite taker, in priority order.
+func (r *reference) listMakers(taker exchange.Order) []exchange.Order {
+	makers := r.selectOrders(func(order exchange.Order) bool {
+		return order.Market == taker.Market && order.Side != taker.Side && isInBook(order)
+	})
+	slices.SortStableFunc(makers, func(a, b exchange.Order) int { return (1 - 2*int(taker.Side)) * cmp.Compare(a.Price, b.Price) })
+	return makers
+}
+
+func selectWithinPrice(makers []exchange.Order, taker exchange.Order) []exchange.Order {
+	return slices.DeleteFunc(makers, func(maker exchange.Order) bool {
+		return (1-2*int(taker.Side))*cmp.Compare(maker.Price, taker.Price) > 0
+	})
+}
+
+// admitOrder rests the remainder of taker, unless it is a bid that exceeds the limit or its account's share.
+func (r *reference) admitOrder(taker exchange.Order) bool {
 	r.restOrder(taker)
-	ownOrders := r.selectOrders(func(order exchange.Order) bool { return order.Owner == sender })
+	ownOrders := r.selectOrders(func(order exchange.Order) bool { return order.Owner == taker.Owner })
 	accountShare := r.getCollateral() * r.genesis.Parameters[protocol.AccountShareBasisPoints] / protocol.BasisPointsPerUnit
 	if taker.Side == protocol.Buy &&
-		(r.computeHeldValue(ownOrders) > accountShare || !r.displaceBids(taker)) {
+		(r.computeHeldValue(ownOrders) > accountShare || (hasStop(taker) && r.computeHeldValue(r.orders) > r.getCollateral()) || !r.displaceBids(taker)) {
 		r.removeOrder(taker)
-		return len(makers) > 0
+		return false
 	}
 	return true
 }
@@ -385,8 +412,9 @@ func (r *reference) trimOrders() {
 	}
 }
 
-// endBlock expires and trims orders, adopts the new reference prices and evicts bids.
+// endBlock triggers stops, expires and trims orders, adopts the new reference prices and evicts bids.
 func (r *reference) endBlock(prices [protocol.MarketsMax]uint64) {
+	r.triggerStops()
 	r.cancelOrders(func(order exchange.Order) bool { return order.ExpiryHeight == r.height })
 	r.trimOrders()
 	r.prices = prices
@@ -402,7 +430,12 @@ func (r *reference) endBlock(prices [protocol.MarketsMax]uint64) {
 		}
 		basePrices[market] = max(basePrices[market], r.standingBids[market])
 	}
-	computeFraction := func(bid exchange.Order) float64 { return float64(bid.Price) / float64(basePrices[bid.Market]) }
+	computeFraction := func(bid exchange.Order) float64 {
+		if hasStop(bid) {
+			return 0
+		}
+		return float64(bid.Price) / float64(basePrices[bid.Market])
+	}
 	slices.Reverse(bids)
 	slices.SortStableFunc(bids, func(a, b exchange.Order) int { return cmp.Compare(computeFraction(a), computeFraction(b)) })
 	for ; r.computeHeldValue(r.orders) > r.getCollateral(); bids = bids[1:] {

@@ -2,9 +2,11 @@ package exchange
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -13,48 +15,69 @@ import (
 // the stop's own block. A trade or a quote of the other side would not do: in an empty book, anyone can make one at any price
 // for nothing (journal/stop-orders.md).
 
-// stopWatches lists, in ascending order, the sides whose best quote reaches a trigger. Only those cost time in a block that
-// has no event in their market. The list and its readings are immutable between blocks.
+// stopWatches lists, in ascending order, the sides that have a due stop or whose best quote reaches a trigger. Only those cost
+// time in a block that has no event in their market. The list and its parts are immutable between blocks.
 type stopWatches []stopWatch
 
 type stopWatch struct {
 	market protocol.MarketID
 	side   protocol.Side
-	// readings has one entry for each of the latest consecutive blocks with a standing quote, and fewer than a window.
-	readings []stopReading
-}
-
-type stopReading struct {
-	standingPrice uint64
-	// priorOrderCount is the last sequence number before the block.
-	priorOrderCount uint64
+	// readings has the stops that each of the latest consecutive blocks has counted for, and is shorter than a window.
+	readings []book.StopRange
+	// dueRanges has the stops that are due and have not executed.
+	dueRanges []book.StopRange
 }
 
 func (s *summary) countWindowBlocks() int {
 	return int(s.registry.Profile().CountBlocks(protocol.StopWindowMs))
 }
 
-// advanceStopWatches adds the block to each watch, and returns the due stops as book.AppendReachedStops does.
-func (x *executor) advanceStopWatches() (due []dense.SortEntry) {
+func (x *executor) canTrade(market protocol.MarketID) bool {
+	return !x.isMatchingStopped && !x.marketRules[market].IsHalted
+}
+
+// advanceStopWatches adds the block to each watch.
+func (x *executor) advanceStopWatches() {
 	x.stopWatches = slices.Clone(x.stopWatches)
 	for index := range x.stopWatches {
 		watch := &x.stopWatches[index]
 		price := x.standingQuotes.prices[watch.market][watch.side]
-		if price == 0 || x.isMatchingStopped || x.marketRules[watch.market].IsHalted {
+		if price == 0 || !x.canTrade(watch.market) {
 			watch.readings = nil
 			continue
 		}
-		watch.readings = append(slices.Clip(watch.readings), stopReading{price, x.undo.summary.orderCount})
+		watch.readings = append(slices.Clip(watch.readings), book.StopRange{Price: price, SequenceMax: x.undo.summary.orderCount})
 		if len(watch.readings) < x.countWindowBlocks() {
 			continue
 		}
+		intersection := watch.readings[0]
 		for _, reading := range watch.readings {
-			if isWithinLimitPrice(watch.side, price, reading.standingPrice) {
-				price = reading.standingPrice
+			if isWithinLimitPrice(watch.side, intersection.Price, reading.Price) {
+				intersection.Price = reading.Price
 			}
 		}
-		due = x.book.AppendReachedStops(due, watch.market, watch.side, price, watch.readings[0].priorOrderCount)
-		watch.readings = watch.readings[1:]
+		watch.readings, watch.dueRanges = watch.readings[1:], append(slices.Clip(watch.dueRanges), intersection)
+	}
+}
+
+// takeDueStops returns the stops that the block executes, oldest first and as book.AppendStopsInRanges does. It drops the ranges
+// that have no other stop.
+func (x *executor) takeDueStops() (due []dense.SortEntry) {
+	for _, watch := range x.stopWatches {
+		if x.canTrade(watch.market) {
+			due = x.book.AppendStopsInRanges(due, watch.market, watch.side, watch.dueRanges)
+		}
+	}
+	dense.SortEntries(due)
+	firstWaitingSequence := uint64(math.MaxUint64)
+	if countMax := x.workLimits.triggerCount; len(due) > countMax {
+		due, firstWaitingSequence = due[:countMax], due[countMax].Minor
+	}
+	for index := range x.stopWatches {
+		watch := &x.stopWatches[index]
+		watch.dueRanges = slices.DeleteFunc(slices.Clone(watch.dueRanges), func(stops book.StopRange) bool {
+			return (x.canTrade(watch.market) && stops.SequenceMax < firstWaitingSequence) || !x.book.HasReachedStop(watch.market, watch.side, stops.Price)
+		})
 	}
 	return due
 }
@@ -73,7 +96,7 @@ func (x *executor) selectStopWatches() {
 	}
 	x.stopWatches = slices.DeleteFunc(x.stopWatches, func(watch stopWatch) bool {
 		bestPrice := x.book.Get(x.book.FindBest(watch.market, watch.side)).Price
-		return bestPrice == 0 || !x.book.HasReachedStop(watch.market, watch.side, bestPrice)
+		return len(watch.dueRanges) == 0 && (bestPrice == 0 || !x.book.HasReachedStop(watch.market, watch.side, bestPrice))
 	})
 	slices.SortFunc(x.stopWatches, func(a, b stopWatch) int { return cmp.Or(cmp.Compare(a.market, b.market), cmp.Compare(a.side, b.side)) })
 }
@@ -81,9 +104,12 @@ func (x *executor) selectStopWatches() {
 func (w stopWatches) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, len(w))
 	for _, watch := range w {
-		buffer = codec.AppendCount(append(buffer, byte(watch.market), byte(watch.side)), len(watch.readings))
-		for _, reading := range watch.readings {
-			buffer = codec.AppendUint(codec.AppendUint(buffer, reading.standingPrice), reading.priorOrderCount)
+		buffer = append(buffer, byte(watch.market), byte(watch.side))
+		for _, ranges := range [][]book.StopRange{watch.readings, watch.dueRanges} {
+			buffer = codec.AppendCount(buffer, len(ranges))
+			for _, stops := range ranges {
+				buffer = codec.AppendUint(codec.AppendUint(buffer, stops.Price), stops.SequenceMax)
+			}
 		}
 	}
 	return buffer
@@ -95,10 +121,15 @@ func readStopWatches(reader *codec.Reader, windowBlockCount int) (watches stopWa
 		if int(watch.market) >= protocol.MarketsMax || watch.side > protocol.Sell {
 			reader.Failf("stop watch has market %d and side %d", watch.market, watch.side)
 		}
-		for range reader.ReadCount("stop readings", windowBlockCount-1) {
-			watch.readings = append(watch.readings, stopReading{reader.ReadUint(), reader.ReadUint()})
-		}
+		watch.readings, watch.dueRanges = readStopRanges(reader, windowBlockCount-1), readStopRanges(reader, reader.Len()/2)
 		watches = append(watches, watch)
 	}
 	return watches
+}
+
+func readStopRanges(reader *codec.Reader, countMax int) (ranges []book.StopRange) {
+	for count := reader.ReadCount("stop ranges", countMax); len(ranges) < count && reader.Err() == nil; {
+		ranges = append(ranges, book.StopRange{Price: reader.ReadUint(), SequenceMax: reader.ReadUint()})
+	}
+	return ranges
 }

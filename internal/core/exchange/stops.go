@@ -39,16 +39,16 @@ func (x *executor) placeStop(order *book.Order) protocol.Reason {
 	return protocol.ReasonNone
 }
 
-// triggerStops follows the operations of the block. It executes every stop that is due, oldest first, so no stop waits for
-// another. That needs no budget: each order triggers once, and no trigger makes another stop due in the same block.
+// triggerStops follows the operations of the block. It executes the oldest stops that are due, up to triggerCount. The others
+// stay due. So only older stops delay a stop, each of them once, and fewer than orders_max exist.
 func (x *executor) triggerStops() {
 	if x.book.CountStops() == 0 {
 		x.stopWatches = nil
 		return
 	}
 	x.updateStandingQuotes()
-	due := x.advanceStopWatches()
-	dense.SortEntries(due)
+	x.advanceStopWatches()
+	due := x.takeDueStops()
 	slots, orders := make([]book.Slot, len(due)), make([]book.Order, len(due))
 	dense.ProcessInStages(0, len(due),
 		func(index int) { dense.Prefetch(x.book.Get(book.Slot(due[index].Value))) },

@@ -16,7 +16,7 @@ func (x *executor) applySwap(request *protocol.Swap) protocol.Reason {
 	if reason != protocol.ReasonNone {
 		return reason
 	}
-	planner := swapPlanner{State: x.State, account: x.sender.account, visitedCountMax: x.countAllowedVisits(x.sender.account)}
+	planner := swapPlanner{State: x.State, account: x.sender.account, visitedCountMax: min(SwapOrdersMax, x.countAllowedVisits(x.sender.account))}
 	planner.usesCache = x.failedVisits.countAvailable() < planner.visitedCountMax
 	legs, reason := planner.planLegs(make([]PlannedLeg, 0, protocol.SwapMarketsMax), route, request.Amount)
 	if reason == protocol.ReasonNone && legs[len(legs)-1].Received < request.Minimum {

@@ -6,6 +6,10 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// SwapOrdersMax bounds the resting orders that the legs of a swap reach together. It is below FillOrKillOrdersMax because each
+// visit takes a division (journal/swaps.md).
+const SwapOrdersMax = 250
+
 // PlannedLeg is the order that one leg of a swap would place, and its result.
 type PlannedLeg struct {
 	protocol.SwapLeg
@@ -32,7 +36,7 @@ func (s *State) QuoteSwap(owner ledger.Address, asset protocol.AssetID, amount u
 	if reason != protocol.ReasonNone {
 		return nil, reason
 	}
-	planner := swapPlanner{State: s, account: s.accounts.find(owner), visitedCountMax: FillOrKillOrdersMax}
+	planner := swapPlanner{State: s, account: s.accounts.find(owner), visitedCountMax: SwapOrdersMax}
 	legs, reason := planner.planLegs(nil, route, amount)
 	for index := range legs {
 		if leg := &legs[index]; leg.Side == protocol.Buy {

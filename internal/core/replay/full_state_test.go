@@ -27,8 +27,9 @@ import (
 
 const (
 	// The bids of a fullChain are below midPrice, and the asks above it. Prices are distinct.
-	midPrice      = 1 << 24
-	orderQuantity = 1_000
+	midPrice        = 1 << 24
+	triggerPriceMax = midPrice + midPrice/16
+	orderQuantity   = 1_000
 	// newOrderID is above the id of every resting order.
 	newOrderID = 1 << 23
 )
@@ -50,6 +51,10 @@ type fullChain struct {
 	accountCount, orderCount int
 	// height is that of the full state. The orders expire in block dueHeight, at dueTimeMs, and the switches are due 1 ms earlier.
 	height, dueHeight, dueTimeMs uint64
+	// hasStops links each bid to a stop, so that it is in every index.
+	hasStops bool
+	// trigger, if set, is the only operation of the first block after the full state.
+	trigger protocol.Operation
 }
 
 // operationSource returns the sender and the operation at index in a block.
@@ -62,6 +67,15 @@ func (c *fullChain) newScatteredOrder(side protocol.Side, id int) protocol.Place
 		ID: uint64(id), Side: side, Quantity: orderQuantity, ExpiryHeight: c.dueHeight, Deadline: c.newDeadline(c.dueTimeMs + uint64(side)),
 		Price: uint64(side)*midPrice + 1 + uint64(id)*0x9E3779B1%(midPrice-1),
 	}
+}
+
+// newRestingBid returns the bid id of the full state. A bid at triggerPriceMax reaches its trigger, if it has one.
+func (c *fullChain) newRestingBid(id int) protocol.PlaceOrder {
+	bid := c.newScatteredOrder(protocol.Buy, id)
+	if c.hasStops {
+		bid.Type, bid.TriggerPrice, bid.StopLimitPrice = protocol.OCOOrder, triggerPriceMax-uint64(id)*0x85EBCA6B%(triggerPriceMax-midPrice), max(1, bid.Price-1)
+	}
+	return bid
 }
 
 // newDeadline returns a deadline whose block count is distant, so that it has an entry in both indexes.
@@ -82,11 +96,11 @@ func (c *fullChain) listAllocations() []protocol.Allocation {
 }
 
 // newFullChain returns the full state of the selected profile. Its deadlines are due dueBlockCount blocks later.
-func newFullChain(b *testing.B, dueBlockCount uint64) *fullChain {
+func newFullChain(b *testing.B, dueBlockCount uint64, hasStops bool) *fullChain {
 	genesis := replaytest.NewGenesis(protocol.SignersMax, 0)
 	genesis.SetProfile(profile)
 	genesis.Parameters = testnet.NewParameters(profile)
-	c := &fullChain{accountCount: int(genesis.Parameters[protocol.AccountsMax]), orderCount: int(genesis.Parameters[protocol.OrdersMax]), height: 1_000}
+	c := &fullChain{accountCount: int(genesis.Parameters[protocol.AccountsMax]), orderCount: int(genesis.Parameters[protocol.OrdersMax]), height: 1_000, hasStops: hasStops}
 	c.dueHeight = c.height + dueBlockCount
 	genesis.Parameters[protocol.AccountsMax] *= 2 // No balance could pay the opening fees of the last accounts.
 	genesis.Parameters[protocol.FeedFreshBlocks] = 2 * c.height
@@ -104,7 +118,7 @@ func newFullChain(b *testing.B, dueBlockCount uint64) *fullChain {
 	genesis.Allocations = nil
 	c.dueTimeMs = c.producer.NextTimestampMs() + (c.dueHeight-1)*ledger.DefaultIntervalMs
 	c.applyOperations(b, c.orderCount, func(id int) (int, protocol.Operation) {
-		return c.scatterTrader(id), c.newScatteredOrder(protocol.Buy, id)
+		return c.scatterTrader(id), c.newRestingBid(id)
 	})
 	c.applyOperations(b, c.accountCount**tradeKeyCount, func(index int) (int, protocol.Operation) {
 		return index / *tradeKeyCount, c.newGrant(index % *tradeKeyCount)
@@ -147,6 +161,11 @@ func newTaker(timeInForce protocol.TimeInForce, orderCount uint64) protocol.Plac
 	return protocol.PlaceOrder{
 		ID: newOrderID, Side: protocol.Sell, TimeInForce: timeInForce, Price: 1, Quantity: orderCount * orderQuantity,
 	}
+}
+
+// newSwap returns a swap that can fill orderCount bids.
+func newSwap(orderCount uint64) protocol.Swap {
+	return protocol.Swap{ID: newOrderID, Asset: replaytest.KAL, Amount: orderCount * orderQuantity, Minimum: 1, Markets: []protocol.MarketID{replaytest.KALCoin}}
 }
 
 // countBlockOperations returns the number of operations, other than long ladders, that fill a block.
@@ -225,6 +244,13 @@ func (c *fullChain) listBlockKinds() []blockKind {
 			}
 			return repeat(newTaker(protocol.GoodTillCancelled, sweptCount))(index)
 		}},
+		{"place_stop_and_trim", sendFromOthers(func(id int) protocol.Operation {
+			stop := newAsk(id)
+			stop.Type, stop.TriggerPrice, stop.StopLimitPrice = protocol.OCOOrder, stop.Price-midPrice, stop.Price
+			return stop
+		})},
+		{"swap", repeat(newSwap(sweptCount))},
+		{"failing_swap", repeat(newSwap(2_000))},
 		{"cancel_all", repeat(protocol.CancelAll{Market: protocol.AllMarkets})},
 		{"displace", repeat(protocol.PlaceOrder{ID: newOrderID, Price: midPrice, Quantity: sweptCount * orderQuantity / 2})},
 		// This bid holds 24% of the limit, and the bids that it may displace hold 13%.
@@ -260,7 +286,11 @@ func (c *fullChain) newPriceFeeds(price uint64) (feeds []ledger.IncludedTransact
 func (c *fullChain) returnToFullState(b *testing.B, depth int) {
 	c.producer.ClockOffsetMs = 0
 	c.producer.Fork(int(c.producer.Height() - c.height))
-	c.applyBlock(b, c.producer.Produce())
+	if c.trigger != nil {
+		c.applyBlock(b, c.producer.Produce(c.producer.NewOperations(computeTraderAddress(0), c.trigger)))
+	} else {
+		c.applyBlock(b, c.producer.Produce())
+	}
 	c.producer.Fork(2 - depth)
 }
 
@@ -324,7 +354,11 @@ func (c *fullChain) timeSnapshot(b *testing.B) {
 // BenchmarkFullState times the most expensive blocks of each kind, from bytes to state hash, on a full state.
 func BenchmarkFullState(b *testing.B) {
 	hugepage.AdviseHeap() // As in a node.
-	c := newFullChain(b, 2)
+	b.Run("bids", func(b *testing.B) { newFullChain(b, 2, false).timeEveryBlock(b) })
+	b.Run("stops", func(b *testing.B) { newFullChain(b, 3, true).timeEveryBlock(b) })
+}
+
+func (c *fullChain) timeEveryBlock(b *testing.B) {
 	b.Run("snapshot", func(b *testing.B) {
 		runtime.GC()
 		var memory runtime.MemStats
@@ -347,9 +381,16 @@ func BenchmarkFullState(b *testing.B) {
 			})
 		}
 		timeVariant("alone", 1, 0)
-		timeVariant("all_switches_due", 2, -1)
-		timeVariant("all_expiries_due", 2, 0)
 		timeVariant("full_eviction", 1, 0, c.newPriceFeeds(1)...)
+		dueOffsetMs := int64(c.dueHeight-c.height-2) * ledger.DefaultIntervalMs
+		timeVariant("all_switches_due", 2, dueOffsetMs-1)
+		timeVariant("all_expiries_due", 2, dueOffsetMs)
+		if c.hasStops {
+			c.trigger = protocol.PlaceOrder{ID: newOrderID + 1, Price: triggerPriceMax, Quantity: 100 * orderQuantity}
+			timeVariant("all_triggered", 2, 0)
+			timeVariant("all_triggered_and_evicted", 2, 0, c.newPriceFeeds(1)...)
+			c.trigger = nil
+		}
 	}
 }
 
@@ -358,7 +399,7 @@ func BenchmarkFullState(b *testing.B) {
 func BenchmarkCrash(b *testing.B) {
 	const blockCount, operationCount, evictedCount = 120, 25_000, 100_000
 	hugepage.AdviseHeap()
-	c := newFullChain(b, 10*blockCount)
+	c := newFullChain(b, 10*blockCount, false)
 	// The bids' prices are uniform, so the lowest fraction f of them hold the fraction f*f of the coins.
 	exposure := c.State().GetExposure()
 	fullPrice := float64(exposure.Held[replaytest.Coin]) * 1_000 / float64(exposure.Collateral)
