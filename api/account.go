@@ -34,7 +34,7 @@ type Order struct {
 	ID           uint64     `json:"id,string" doc:"The id that the trader chose."`
 	Market       string     `json:"market"`
 	Side         string     `json:"side" enum:"buy,sell"`
-	Type         string     `json:"type" enum:"limit,market"`
+	Type         string     `json:"type" enum:"limit,market,stop,oco" doc:"A stop waits outside the book for its trigger. An oco rests at its price until then."`
 	TimeInForce  string     `json:"time_in_force" enum:"GTC,IOC,FOK,POST_ONLY"`
 	Price        string     `json:"price"`
 	Quantity     string     `json:"quantity"`
@@ -45,6 +45,9 @@ type Order struct {
 	Status       string     `json:"status" enum:"open,filled,cancelled,rejected"`
 	Reason       *Reason    `json:"reason,omitempty"`
 	Closed       *Inclusion `json:"closed,omitempty" doc:"Where the order was filled, cancelled or rejected."`
+	// A trigger closes its order with the reason triggered, and places a limit order with the same id and TriggerPrice.
+	TriggerPrice   string `json:"trigger_price,omitempty" doc:"A limit order has it if the trigger of a stop or an oco placed it."`
+	StopLimitPrice string `json:"stop_limit_price,omitempty" doc:"The limit price of an oco after its trigger."`
 	// RefundID names the payout that returns the coins of an evicted bid.
 	RefundID protocol.PayoutID `json:"refund_id,omitzero"`
 

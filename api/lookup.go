@@ -64,7 +64,7 @@ const (
 type OperationOutcome struct {
 	Index int `json:"index"`
 	// Kind is deposit, payout, rotation, malformed, or the operation's name in snake case: place_order,
-	// cancel_order, cancel_all, replace_order, replace_ladder, withdraw, transfer_token, bond, vote and so on.
+	// cancel_order, cancel_all, replace_order, replace_ladder, swap, withdraw, transfer_token, bond, vote and so on.
 	Kind            string         `json:"kind" example:"place_order"`
 	Account         ledger.Address `json:"account,omitzero" doc:"The account that a trade-only key named. Always set for cancel_all, replace_ladder and schedule_cancel_all."`
 	Status          string         `json:"status" enum:"applied,rejected"`
@@ -73,6 +73,7 @@ type OperationOutcome struct {
 	Deposit         *Deposit       `json:"deposit,omitempty"`
 	Order           *Order         `json:"order,omitempty"`
 	Quotes          []QuoteOutcome `json:"quotes,omitempty" doc:"What a replace_ladder did with each quote, bids first."`
+	Swap            *SwapOutcome   `json:"swap,omitempty"`
 	TokenTransfer   *TokenTransfer `json:"token_transfer,omitempty"`
 	Payout          *Payout        `json:"payout,omitempty"`
 	OrderCount      *int           `json:"order_count,omitempty" doc:"The orders that a cancel_all or a replace_ladder cancelled, or the account's open orders after a schedule_cancel_all. 0 if the operation was rejected."`

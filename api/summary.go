@@ -32,6 +32,7 @@ var kindNouns = map[string]string{
 	"place_order":         "order",
 	"replace_order":       "replacement",
 	"replace_ladder":      "ladder",
+	"swap":                "swap",
 	"cancel_order":        "cancellation",
 	"cancel_all":          "cancellation",
 	"withdraw":            "withdrawal",
@@ -91,16 +92,20 @@ func SummarizePayout(payout Payout) string {
 func SummarizeOrder(order Order, refund *Payout) string {
 	state := "is open"
 	if order.Closed != nil {
-		state = fmt.Sprintf("was %s in %s", order.Status, describeBlock(*order.Closed))
+		status := order.Status
+		if order.Reason != nil && order.Reason.Code == protocol.ReasonTriggered.String() {
+			status = order.Reason.Code
+		}
+		state = fmt.Sprintf("was %s in %s", status, describeBlock(*order.Closed))
 	}
 	price := order.Price
 	if order.Type == protocol.MarketOrder.String() {
 		price = "market"
-	} else if order.TimeInForce == protocol.ImmediateOrCancel.String() || order.TimeInForce == protocol.FillOrKill.String() {
+	} else if order.TriggerPrice == "" && (order.TimeInForce == protocol.ImmediateOrCancel.String() || order.TimeInForce == protocol.FillOrKill.String()) {
 		price += " or better" // The page sends a market order as such an order, whose limit is far from the price paid.
 	}
 	summary := appendReason(fmt.Sprintf("Order %d (%s %s %s at %s) %s, with %s filled.",
-		order.ID, order.Side, order.Quantity, order.Market, price, state, order.Filled), order.Reason)
+		order.ID, order.Side, order.Quantity, order.Market, price+describeStop(order), state, order.Filled), order.Reason)
 	if order.Closed == nil && order.LastFill != nil {
 		summary += " Its last fill is in " + describeBlock(*order.LastFill) + "."
 	}
@@ -110,7 +115,25 @@ func SummarizeOrder(order Order, refund *Payout) string {
 	return summary
 }
 
-// SummarizeEffects describes the rejection, deposit, order, transfer and payout of outcome. It returns "" if there is none.
+// describeStop returns what follows the price in the description of order.
+func describeStop(order Order) string {
+	direction := "falls"
+	if order.Side == protocol.Buy.String() {
+		direction = "rises"
+	}
+	switch {
+	case order.TriggerPrice == "":
+		return ""
+	case order.Type == protocol.StopOrder.String():
+		return fmt.Sprintf(" once the price %s to %s", direction, order.TriggerPrice)
+	case order.Type == protocol.OCOOrder.String():
+		return fmt.Sprintf(", or at %s once the price %s to %s", order.StopLimitPrice, direction, order.TriggerPrice)
+	default:
+		return ", triggered at " + order.TriggerPrice
+	}
+}
+
+// SummarizeEffects describes the rejection, deposit, order, swap, transfer and payout of outcome. It returns "" if there is none.
 func SummarizeEffects(outcome OperationOutcome) string {
 	var sentences []string
 	if deposit := outcome.Deposit; deposit != nil && deposit.Status == DepositCredited {
@@ -124,6 +147,9 @@ func SummarizeEffects(outcome OperationOutcome) string {
 	}
 	if order := outcome.Order; order != nil && order.Status != OrderRejected {
 		sentences = append(sentences, SummarizeOrder(*order, nil))
+	}
+	if outcome.Swap != nil {
+		sentences = append(sentences, summarizeSwap(outcome.Swap))
 	}
 	if transfer := outcome.TokenTransfer; transfer != nil {
 		sentences = append(sentences, fmt.Sprintf("%s %s was transferred to %s.", transfer.Amount, transfer.Asset, transfer.To))

@@ -60,8 +60,15 @@ func (t *Trader) validateOrder(order Order, marketID protocol.MarketID, purpose 
 		rules.LotSize, rules.OrderValueMin = 1, 0
 	}
 	operation, err = t.parseOrder(order, marketID, rules)
-	if err == nil && order.Type == protocol.LimitOrder && !order.AllowFarPrice && state.Market != nil {
+	if err == nil {
+		err = t.parseStop(order, &operation, rules)
+	}
+	switch {
+	case err != nil || order.AllowFarPrice || state.Market == nil:
+	case operation.Type == protocol.LimitOrder:
 		err = t.checkPrice(operation, state.Market, state.Market.PriceBandBasisPoints)
+	case operation.Type.HasStop():
+		err = t.checkStopPrices(operation, state.Market)
 	}
 	if err != nil || purpose != newOrder {
 		return operation, err
@@ -77,6 +84,7 @@ func (t *Trader) validateOrder(order Order, marketID protocol.MarketID, purpose 
 func (t *Trader) computeRequiredFunds(order protocol.PlaceOrder) (asset protocol.AssetID, amount uint64) {
 	market := t.network.Catalog.Markets[order.Market]
 	if order.Side == protocol.Buy {
+		order.Price = max(order.Price, order.StopLimitPrice)
 		return market.Coin, t.computeValue(order)
 	}
 	return market.Token, order.Quantity
@@ -98,6 +106,9 @@ func (t *Trader) parseOrder(
 		return operation, fmt.Errorf("quantity: %w", err)
 	}
 	if order.Type == protocol.MarketOrder {
+		if order.TriggerPrice != "" {
+			return operation, errors.New("a stop needs a limit price, and so cannot be a market order")
+		}
 		if order.Price != "" || order.TimeInForce == protocol.PostOnly {
 			return operation, errors.New("a market order has no price and cannot be POST_ONLY")
 		}
@@ -140,11 +151,15 @@ func (t *Trader) checkPrice(order protocol.PlaceOrder, quote *api.MarketQuote, b
 	if err != nil {
 		return fmt.Errorf("node returned an invalid price: %w", err)
 	}
-	band := protocol.MulDivCeil(marketPrice, min(bandBasisPoints, protocol.BasisPointsPerUnit), protocol.BasisPointsPerUnit)
-	if (order.Side == protocol.Buy && order.Price > marketPrice+band) ||
-		(order.Side == protocol.Sell && order.Price+band < marketPrice) {
+	if isBeyondBand(order.Side, order.Price, marketPrice, bandBasisPoints) {
 		return fmt.Errorf("%w: the order would %s at %s while the market is at %s",
 			ErrFarPrice, order.Side, t.formatFunds(coin, order.Price), t.formatFunds(coin, marketPrice))
 	}
 	return nil
+}
+
+// isBeyondBand reports whether price is more than bandBasisPoints worse for side than basePrice.
+func isBeyondBand(side protocol.Side, price, basePrice, bandBasisPoints uint64) bool {
+	band := protocol.MulDivCeil(basePrice, min(bandBasisPoints, protocol.BasisPointsPerUnit), protocol.BasisPointsPerUnit)
+	return (side == protocol.Buy && price > basePrice+band) || (side == protocol.Sell && price+band < basePrice)
 }

@@ -150,6 +150,8 @@ func (t *Trader) executeOperations(ctx context.Context, options sendOptions, ope
 			}
 		case protocol.ReplaceLadder:
 			hasQuotes = hasQuotes || operation.CountQuotes() > 0
+		case protocol.Swap:
+			options.placedIDs = append(options.placedIDs, operation.ID)
 		case protocol.Withdraw:
 			hasWithdrawal = true
 		}

@@ -24,7 +24,7 @@ var marketSeparators = strings.NewReplacer("-", "/", "_", "/")
 // normalizeMarket converts the forms that the HTTP API accepts, such as "kal-coin", to "KAL/COIN".
 func normalizeMarket(market string) string { return strings.ToUpper(marketSeparators.Replace(market)) }
 
-// Order describes a new order. Price and Quantity are decimal text.
+// Order describes a new order. Its prices and Quantity are decimal text.
 type Order struct {
 	// ID must differ from the ids of the trader's open orders; 0 generates one.
 	ID          uint64
@@ -35,6 +35,12 @@ type Order struct {
 	// Price is in coins per token. A market order has none.
 	Price    string
 	Quantity string
+	// TriggerPrice makes a limit order a stop order, which holds its funds and waits. A sell is placed at Price once asks at or
+	// below TriggerPrice have stood for 3 s, and a buy once bids at or above it have. TimeInForce must be GTC or IOC.
+	TriggerPrice string
+	// StopLimitPrice, with TriggerPrice, links the stop to a limit order: the order rests at Price, and the trigger moves its
+	// remainder to StopLimitPrice.
+	StopLimitPrice string
 	// ExpiryHeight is the last block in which the order can trade; 0 never expires.
 	ExpiryHeight uint64
 	// ExpiresIn, unless it is zero, ends the order that long after the call. The earlier of the two applies.
@@ -43,12 +49,14 @@ type Order struct {
 	AllowFarPrice bool
 }
 
-// OrderChange describes a replacement. An empty Price or Quantity keeps the order's. Quantity includes what the order
+// OrderChange describes a replacement. An empty field keeps the order's. Quantity includes what the order
 // has filled, so a fill that precedes the replacement is not traded again.
 type OrderChange struct {
-	Price         string
-	Quantity      string
-	AllowFarPrice bool
+	Price    string
+	Quantity string
+	// TriggerPrice and StopLimitPrice change an order that waits for a trigger. Without them, it keeps its stop.
+	TriggerPrice, StopLimitPrice string
+	AllowFarPrice                bool
 	// isReduction makes it an error if Quantity is not below the order's.
 	isReduction bool
 }
@@ -56,6 +64,11 @@ type OrderChange struct {
 // PlaceOrder checks order against the market's rules, its prices and the balance, and places it.
 func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionLookup, error) {
 	order.ID = cmp.Or(order.ID, generatedOrderIDMin+rand.Uint64N(9*generatedOrderIDMin))
+	if order.TriggerPrice != "" {
+		if err := t.checkRulesVersion(ctx, protocol.StopRulesVersion, "a stop order"); err != nil {
+			return nil, err
+		}
+	}
 	var options sendOptions
 	operation, err := t.buildOrder(ctx, order, newOrder, &options)
 	if err == nil && order.ExpiresIn != (Period{}) {
@@ -135,11 +148,15 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 			return nil, err
 		}
 	}
-	operation, err := t.buildOrder(ctx, Order{
+	changed := Order{
 		ID: id, Market: current.Market, Side: side, TimeInForce: timeInForce, ExpiryHeight: current.ExpiryHeight,
 		Price: cmp.Or(change.Price, current.Price), Quantity: openQuantity,
-		AllowFarPrice: change.AllowFarPrice || change.Price == "",
-	}, purpose, &options)
+		AllowFarPrice: change.AllowFarPrice || change.Price+change.TriggerPrice+change.StopLimitPrice == "",
+	}
+	if err := changed.applyStopChange(current, change); err != nil {
+		return nil, err
+	}
+	operation, err := t.buildOrder(ctx, changed, purpose, &options)
 	if err != nil {
 		return nil, err
 	}
@@ -160,6 +177,7 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 	if change.Price == "" {
 		replacement.Order.Price = protocol.CurrentPrice
 	}
+	omitUnchangedStop(&replacement.Order, change)
 	if rulesErr == nil {
 		replacement.Keeps, replacement.Order.ExpiryHeight = protocol.KeepAllTerms, 0
 		if change.isReduction { // Another process or key may lower the quantity after the read.

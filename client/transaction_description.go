@@ -77,6 +77,8 @@ func (f *TransactionFile) describeOperation(operation protocol.Operation) string
 	case protocol.ReplaceOrder:
 		return fmt.Sprintf("Replace order %d by %s (a quantity of 0 keeps the remainder, and a limit price of 0 the price)%s",
 			operation.ID, f.describeOrder(operation.Order), describeKeptTerms(operation.Keeps))
+	case protocol.Swap:
+		return f.describeSwap(operation)
 	case protocol.CancelOrder:
 		return fmt.Sprint("Cancel order ", operation.ID)
 	case protocol.ScheduleCancelAll:
@@ -165,9 +167,28 @@ func (f *TransactionFile) describeOrder(order protocol.PlaceOrder) string {
 	if order.ExpiryHeight != 0 || !order.Deadline.IsZero() {
 		expiry = "valid up to " + describeEnd(order.Deadline, order.ExpiryHeight)
 	}
+	prices := f.describeUnits(market.Coin, order.Price)
+	if order.Type.HasStop() {
+		prices += ", with trigger price " + f.describeUnits(market.Coin, order.TriggerPrice)
+	}
+	if order.Type == protocol.OCOOrder {
+		prices += " and stop limit price " + f.describeUnits(market.Coin, order.StopLimitPrice)
+	}
 	return fmt.Sprintf("%s order %d in %s to %s %s at %s, %s, %s", order.Type, order.ID, f.describeMarket(order.Market),
-		order.Side, f.describeUnits(market.Token, order.Quantity), f.describeUnits(market.Coin, order.Price),
-		order.TimeInForce, expiry)
+		order.Side, f.describeUnits(market.Token, order.Quantity), prices, order.TimeInForce, expiry)
+}
+
+func (f *TransactionFile) describeSwap(swap protocol.Swap) string {
+	legs, reason := f.Catalog.ResolveRoute(nil, swap.Asset, swap.Markets)
+	if reason != protocol.ReasonNone {
+		return fmt.Sprintf("Swap %+v on an invalid route", swap)
+	}
+	markets := make([]string, len(legs))
+	for index, leg := range legs {
+		markets[index] = f.describeMarket(leg.Market)
+	}
+	return fmt.Sprintf("Swap %s through %s for at least %s, with first order id %d", f.describeAmount(swap.Asset, swap.Amount),
+		strings.Join(markets, " and "), f.describeUnits(legs[len(legs)-1].Output, swap.Minimum), swap.ID)
 }
 
 func (f *TransactionFile) describeMarketVote(vote protocol.MarketVote) string {

@@ -99,6 +99,14 @@ func printOrders(output io.Writer, orders []api.Order) {
 		if order.Type == "market" {
 			price = order.Type
 		}
+		switch {
+		case order.StopLimitPrice != "":
+			price += fmt.Sprintf(" (or %s, trigger %s)", order.StopLimitPrice, order.TriggerPrice)
+		case order.Type == "stop":
+			price += fmt.Sprintf(" (trigger %s)", order.TriggerPrice)
+		case order.TriggerPrice != "":
+			price += fmt.Sprintf(" (triggered at %s)", order.TriggerPrice)
+		}
 		status := formatStatus(order.Status, order.Reason)
 		return []any{order.ID, order.Market, order.Side, price, order.Quantity, order.Filled, order.TimeInForce, status}
 	})

@@ -30,17 +30,27 @@ func newOrderCommand() *cobra.Command {
 }
 
 func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
+	prices := [][]string{protocol.Buy: {"4.2", "4.3", "3.5"}, protocol.Sell: {"3.8", "3.7", "4.5"}}[side]
 	command := &cobra.Command{
 		Use:   side.String() + " QUANTITY MARKET (--price PRICE | --market)",
 		Short: "Place an order to " + side.String() + " tokens",
+		Long: "Place an order to " + side.String() + ` tokens.
+
+With --trigger-price it is a stop order, which holds its funds and waits. A sell is placed at --price once asks at or below
+the trigger price have stood for 3 s, and a buy once bids at or above it have. With --stop-limit-price too, the order
+rests at --price meanwhile, and the trigger moves what remains of it to the stop limit price.`,
 		Example: fmt.Sprintf(`  kaldera order %[1]s 10 KAL/COIN --price 4
   kaldera order %[1]s 10 KAL/COIN --market
-  kaldera order %[1]s 10 KAL/COIN --price 4 --time-in-force POST_ONLY --expires-in 5m --id 7`, side),
+  kaldera order %[1]s 10 KAL/COIN --price 4 --time-in-force POST_ONLY --expires-in 5m --id 7
+  kaldera order %[1]s 10 KAL/COIN --trigger-price %[2]s --price %[3]s
+  kaldera order %[1]s 10 KAL/COIN --price %[4]s --trigger-price %[2]s --stop-limit-price %[3]s`, side, prices[0], prices[1], prices[2]),
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listMarketSymbols)),
 	}
 	order, flags := client.Order{Side: side}, command.Flags()
 	flags.StringVar(&order.Price, "price", "", "limit `price` in coins per token")
+	flags.StringVar(&order.TriggerPrice, "trigger-price", "", "make it a stop order, which waits for this `price`")
+	flags.StringVar(&order.StopLimitPrice, "stop-limit-price", "", "rest at --price, and move to this `price` at the trigger (one cancels the other)")
 	isMarketOrder := flags.Bool("market", false, "trade at once at the best prices, within the price band")
 	timeInForce := flags.String("time-in-force", "GTC",
 		"`policy` for the part that does not trade at once: GTC, IOC, FOK or POST_ONLY")
@@ -60,6 +70,9 @@ func newPlaceOrderCommand(side protocol.Side) *cobra.Command {
 	flags.BoolVar(&order.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
 	completeFlag(command, "time-in-force", "GTC", "IOC", "FOK", "POST_ONLY")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if order.TriggerPrice != "" && order.Price == "" {
+			return errors.New("a stop order needs --price PRICE, the worst price that it accepts")
+		}
 		if *isMarketOrder == (order.Price != "") {
 			return errors.New("an order needs exactly one of --price PRICE and --market")
 		}
@@ -87,8 +100,10 @@ The order keeps its id, its fills and its other terms, and loses its time priori
 	var change client.OrderChange
 	command.Flags().StringVar(&change.Price, "price", "", "new limit `price` (default: unchanged)")
 	command.Flags().StringVar(&change.Quantity, "quantity", "", "new `quantity`, including what is filled (default: unchanged)")
+	command.Flags().StringVar(&change.TriggerPrice, "trigger-price", "", "new trigger `price` of a stop or oco order (default: unchanged)")
+	command.Flags().StringVar(&change.StopLimitPrice, "stop-limit-price", "", "new limit `price` of an oco order after its trigger (default: unchanged)")
 	command.Flags().BoolVar(&change.AllowFarPrice, "allow-far-price", false, allowFarPriceUsage)
-	command.MarkFlagsOneRequired("price", "quantity")
+	command.MarkFlagsOneRequired("price", "quantity", "trigger-price", "stop-limit-price")
 	return runOrder(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		id, err := parseOrderID(arguments[0])
 		if err != nil {

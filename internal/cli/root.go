@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevnetCommand(), newScenarioCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand())
-	root.AddCommand(newOrderCommand(), newCancelCommand(), newOrdersCommand(), newBalanceCommand(), newLookupCommand())
+	root.AddCommand(newOrderCommand(), newSwapCommand(), newQuoteCommand(), newCancelCommand(), newOrdersCommand(), newBalanceCommand(), newLookupCommand())
 	root.AddCommand(newTradeKeyCommand(), newCancelAfterCommand(), newOfflineCommand(), newStatementCommand(), newConnectCommand())
 	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand(), newReservesCommand())
 	root.AddCommand(newGenesisCommand(), newOperatorCommand(), newVersionCommand())

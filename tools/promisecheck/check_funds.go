@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -142,7 +143,7 @@ func (c *checker) collectLimits() map[uint64]*api.Limit {
 // computeHeld returns the coins that the remainder of bid holds.
 func (c *checker) computeHeld(bid api.Order) (coin string, amount int64) {
 	token, coin := splitMarket(bid.Market)
-	return coin, divideCeil(parseUnits(bid.Remaining)*parseUnits(bid.Price), c.getScale(token))
+	return coin, divideCeil(parseUnits(bid.Remaining)*max(parseUnits(bid.Price), parseUnits(bid.StopLimitPrice)), c.getScale(token))
 }
 
 // checkLimit values the open bids that the traders saw, and compares them with the collateral of the elected set.
@@ -187,6 +188,9 @@ func (c *checker) checkLimit(r *result) {
 // checkTrades requires two matching sides for each trade, within the price and quantity that each trader signed.
 func (c *checker) checkTrades(r *result) {
 	orders, filled, sideSums := c.collectOrders(), map[orderKey]int64{}, map[api.Trade]int64{}
+	triggeredStops, isLinked := c.collectStops()
+	r.evidence["triggered_stops"] = len(triggeredStops)
+	c.checkSwaps(r)
 	for _, accounts := range c.accountEvents {
 		for owner, events := range accounts {
 			for _, fill := range events.Fills {
@@ -201,6 +205,13 @@ func (c *checker) checkTrades(r *result) {
 				filled[key] += quantity
 				// A memo order has no entry.
 				if order, found := orders[key]; found {
+					stop, isTriggered := triggeredStops[key]
+					isTriggered = isTriggered && (fill.Height > stop.Closed.Height || (fill.Height == stop.Closed.Height && fill.TransactionID.IsZero()))
+					if isTriggered { // A replacement may have kept the stop limit price of an earlier order.
+						order.Price = cmp.Or(order.StopLimitPrice, uint64(parseUnits(stop.StopLimitPrice)), order.Price)
+					}
+					r.require(isTriggered || order.Type != protocol.StopOrder || isLinked[key],
+						"trade %d precedes the trigger of order %+v", fill.ID, order)
 					isWithinPrice := order.Type == protocol.MarketOrder || getDirection(fill)*(int64(order.Price)-price) >= 0
 					r.require(isWithinPrice && fill.Side == order.Side.String() && filled[key] <= int64(order.Quantity) &&
 						(order.ExpiryHeight == 0 || fill.Height <= order.ExpiryHeight), "trade %d violates order %+v",

@@ -139,6 +139,8 @@ func (g *generator) generateOperation() protocol.Operation {
 	market, recipient := selectOne(g.random, g.genesis.Markets...), selectOne(g.random, g.keys...).Address()
 	amount, recentOrderID := 1+g.random.Uint64N(withdrawalAmountMax), g.lastOrderID-g.random.Uint64N(min(g.lastOrderID, 5)+1)
 	switch percentile := g.random.IntN(100); {
+	case percentile < 3:
+		return g.generateSwap()
 	case percentile < 60:
 		return g.generateOrder()
 	case percentile < 65 && g.lastOrder.ID != 0:
@@ -180,9 +182,26 @@ func (g *generator) generateOrder() protocol.PlaceOrder {
 	case 3:
 		// A trader sends an order about every second block, so this height is past for some and near for others.
 		order.ExpiryHeight = 1 + g.random.Uint64N(40+4*g.lastOrderID)
+	case 4:
+		order.Type, order.TriggerPrice = selectOne(g.random, protocol.StopOrder, protocol.OCOOrder), basePrice*(97+g.random.Uint64N(7))/100
+		if order.Type == protocol.OCOOrder {
+			order.StopLimitPrice = basePrice * (95 + g.random.Uint64N(11)) / 100
+		}
 	}
 	g.lastOrder = order
 	return order
+}
+
+// generateSwap returns a swap between any two assets, whose minimum is often out of reach.
+func (g *generator) generateSwap() protocol.Swap {
+	input := g.random.IntN(len(g.genesis.Assets))
+	output := (input + 1 + g.random.IntN(len(g.genesis.Assets)-1)) % len(g.genesis.Assets)
+	swap := protocol.Swap{
+		ID: g.lastOrderID + 1, Asset: protocol.AssetID(input), Amount: 1 + g.random.Uint64N(orderQuantityMax),
+		Markets: selectOne(g.random, g.genesis.ListRoutes(protocol.AssetID(input), protocol.AssetID(output))...),
+	}
+	swap.Minimum, g.lastOrderID = 1+g.random.Uint64N(swap.Amount), g.lastOrderID+protocol.SwapMarketsMax
+	return swap
 }
 
 // generateAmendment names at most the quantity of the last order, whose terms therefore still bound all fills with its id.

@@ -60,10 +60,11 @@ func (c *checker) checkDeadlines() {
 		return
 	}
 	c.countQuotes()
+	c.countStopsAndSwaps()
 	timestampMs := c.head.Source.TimestampMs
 	for index := range c.head.Orders {
 		order := &c.head.Orders[index]
-		if order.HasFillsCarriedOver {
+		if order.HasFillsCarriedOver && order.Reason == protocol.ReasonReplaced {
 			c.result.Counts["orders_amended_after_a_fill"]++
 		}
 		if order.Reason == protocol.ReasonExpired && order.ExpiryTimeMs != 0 {

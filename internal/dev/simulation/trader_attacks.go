@@ -23,6 +23,7 @@ var traderAttacks = []fault{
 	{"attack_switched_asks", 1, (*simulation).sendSwitchedAsks},
 	{"ladders", 5, (*simulation).sendLadders},
 	{"deadlines", 5, (*simulation).sendDeadlines},
+	{"stops_and_swaps", 5, (*simulation).sendStopsAndSwaps},
 	{"ledger_clock_jump", 1, (*simulation).jumpLedgerClock},
 }
 
@@ -54,15 +55,17 @@ func (t *traffic) addSelfTrade(height uint64) {
 	t.sendFundedBid(1, bid)
 }
 
-// occupyLimit fills what is left of the limit with bids at a hundredth of one market's price, in ever smaller pieces.
+// occupyLimit fills what is left of the limit with bids or buy stops at a hundredth of one market's price, in ever smaller pieces.
 func (s *simulation) occupyLimit(*node) {
 	catalog, prices := &s.network.Exchange.Catalog, s.getRegistry().Prices()
 	market := protocol.MarketID(s.random.IntN(len(catalog.Markets)))
 	bondMarket, _ := catalog.FindPair(catalog.BondAsset, catalog.Markets[market].Coin)
-	price := max(1, prices[market]/100)
+	price, orderType := max(1, prices[market]/100), drawElement(s, protocol.LimitOrder, protocol.StopOrder)
 	for piece := range 4 * attackerCount {
 		quantity := protocol.MulDivFloor(s.getRegistry().Collateral(), prices[bondMarket], price) >> (2 + piece/2)
-		s.traffic.sendFundedBid(piece%attackerCount, protocol.PlaceOrder{ID: s.random.Uint64(), Market: market, Price: price, Quantity: quantity})
+		s.traffic.sendFundedBid(piece%attackerCount, protocol.PlaceOrder{
+			ID: s.random.Uint64(), Market: market, Type: orderType, Price: price, Quantity: quantity, Stop: protocol.Stop{TriggerPrice: protocol.AmountMax},
+		})
 	}
 }
 

@@ -12,6 +12,7 @@ type Op uint8
 const (
 	OpOrder Op = iota
 	OpCancel
+	OpSwap
 	OpDeposit
 	OpRawDeposit
 	OpWithdraw
@@ -72,12 +73,16 @@ const (
 	fieldDepth
 	fieldMetric
 	fieldCount
+	fieldMarkets
+	fieldMinimum
+	// fieldTriggerPrice is optional for an order.
+	fieldTriggerPrice
 )
 
 // fieldNames is indexed by bit position.
 var fieldNames = [...]string{
 	"trader", "node", "id", "asset", "market", "side", "amount", "price", "quantity", "time_in_force", "memo",
-	"delay_ms", "nodes", "sides", "depth", "metric", "count",
+	"delay_ms", "nodes", "sides", "depth", "metric", "count", "markets", "minimum", "trigger_price",
 }
 
 var opSpecs = [opCount]struct {
@@ -88,6 +93,7 @@ var opSpecs = [opCount]struct {
 		"order", fieldTrader | fieldID | fieldMarket | fieldSide | fieldPrice | fieldQuantity | fieldTimeInForce,
 	},
 	OpCancel:              {"cancel", fieldTrader | fieldID},
+	OpSwap:                {"swap", fieldTrader | fieldMarkets | fieldAsset | fieldAmount | fieldMinimum},
 	OpDeposit:             {"deposit", fieldTrader | fieldAsset | fieldAmount},
 	OpRawDeposit:          {"raw_deposit", fieldTrader | fieldAsset | fieldAmount | fieldMemo},
 	OpWithdraw:            {"withdraw", fieldTrader | fieldAsset | fieldAmount},

@@ -32,29 +32,32 @@ var marketSymbols = func() (symbols []string) {
 
 // record is the JSON form of a Line. A nil pointer is an absent field.
 type record struct {
-	Block       uint64         `json:"block"`
-	Op          string         `json:"op"`
-	Trader      *int           `json:"trader,omitzero"`
-	Node        *int           `json:"node,omitzero"`
-	ID          jsontext.Value `json:"id,omitzero"`
-	Asset       *string        `json:"asset,omitzero"`
-	Market      *string        `json:"market,omitzero"`
-	Side        *string        `json:"side,omitzero"`
-	Amount      *Amount        `json:"amount,omitzero"`
-	Price       *Amount        `json:"price,omitzero"`
-	Quantity    *Amount        `json:"quantity,omitzero"`
-	TimeInForce *string        `json:"time_in_force,omitzero"`
-	Memo        *string        `json:"memo,omitzero"`
-	DelayMs     *uint64        `json:"delay_ms,omitzero"`
-	Nodes       *[]int         `json:"nodes,omitzero"`
-	Sides       *[][]int       `json:"sides,omitzero"`
-	Depth       *int           `json:"depth,omitzero"`
-	Count       *int           `json:"count,omitzero"`
-	Metric      *string        `json:"metric,omitzero"`
-	Mode        string         `json:"mode,omitzero"`
-	FromBlock   uint64         `json:"from_block,omitzero"`
-	Min         *uint64        `json:"min,omitzero"`
-	Max         *uint64        `json:"max,omitzero"`
+	Block        uint64         `json:"block"`
+	Op           string         `json:"op"`
+	Trader       *int           `json:"trader,omitzero"`
+	Node         *int           `json:"node,omitzero"`
+	ID           jsontext.Value `json:"id,omitzero"`
+	Asset        *string        `json:"asset,omitzero"`
+	Market       *string        `json:"market,omitzero"`
+	Side         *string        `json:"side,omitzero"`
+	Amount       *Amount        `json:"amount,omitzero"`
+	Price        *Amount        `json:"price,omitzero"`
+	Quantity     *Amount        `json:"quantity,omitzero"`
+	TriggerPrice *Amount        `json:"trigger_price,omitzero"`
+	Markets      *[]string      `json:"markets,omitzero"`
+	Minimum      *Amount        `json:"minimum,omitzero"`
+	TimeInForce  *string        `json:"time_in_force,omitzero"`
+	Memo         *string        `json:"memo,omitzero"`
+	DelayMs      *uint64        `json:"delay_ms,omitzero"`
+	Nodes        *[]int         `json:"nodes,omitzero"`
+	Sides        *[][]int       `json:"sides,omitzero"`
+	Depth        *int           `json:"depth,omitzero"`
+	Count        *int           `json:"count,omitzero"`
+	Metric       *string        `json:"metric,omitzero"`
+	Mode         string         `json:"mode,omitzero"`
+	FromBlock    uint64         `json:"from_block,omitzero"`
+	Min          *uint64        `json:"min,omitzero"`
+	Max          *uint64        `json:"max,omitzero"`
 	// Note is a comment for readers.
 	Note jsontext.Value `json:"note,omitzero"`
 }
@@ -125,6 +128,7 @@ func decodeLine(encoded []byte) (Line, error) {
 		Quantity:    uint64(readField(reader, fieldQuantity, r.Quantity)),
 		Memo:        readField(reader, fieldMemo, r.Memo),
 	}
+	r.readStopAndSwap(reader, &line)
 	if op.IsControl() {
 		line.Control = &Control{
 			Nodes:   readField(reader, fieldNodes, r.Nodes),
@@ -150,6 +154,22 @@ func decodeLine(encoded []byte) (Line, error) {
 		}
 	}
 	return line, line.validate()
+}
+
+func (r *record) readStopAndSwap(reader *fieldReader, line *Line) {
+	if r.TriggerPrice != nil && line.Op == OpOrder {
+		line.Type, line.TriggerPrice = protocol.StopOrder, uint64(*r.TriggerPrice)
+	} else if r.TriggerPrice != nil {
+		reader.unexpected |= fieldTriggerPrice
+	}
+	symbols, minimum := readField(reader, fieldMarkets, r.Markets), readField(reader, fieldMinimum, r.Minimum)
+	if line.Op != OpSwap {
+		return
+	}
+	line.Swap = &SwapTerms{Minimum: uint64(minimum)}
+	for _, symbol := range symbols[:min(len(symbols), protocol.SwapMarketsMax+1)] { // A longer route is malformed too.
+		line.Swap.Markets = append(line.Swap.Markets, readSymbol(reader, fieldMarkets, &symbol, findMarket))
+	}
 }
 
 func (f field) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(f))] }
@@ -222,6 +242,15 @@ func newRecord(line *Line) record {
 	}
 	if op.has(fieldID) {
 		r.ID = strconv.AppendUint(nil, line.ID, 10)
+	}
+	if line.Type == protocol.StopOrder {
+		r.TriggerPrice = new(Amount(line.TriggerPrice))
+	}
+	if line.Swap != nil {
+		r.Markets, r.Minimum = new([]string{}), new(Amount(line.Swap.Minimum))
+		for _, market := range line.Swap.Markets {
+			*r.Markets = append(*r.Markets, formatMarket(market))
+		}
 	}
 	if line.Control != nil {
 		r.Nodes = writeField(op, fieldNodes, line.Nodes)

@@ -47,15 +47,26 @@ type Line struct {
 	Market      protocol.MarketID
 	Side        protocol.Side
 	TimeInForce protocol.TimeInForce
-	Trader      int
-	Node        int
-	ID          uint64
-	Amount      uint64
-	Price       uint64
-	Quantity    uint64
-	Memo        string
+	// Type is protocol.StopOrder for an order with a trigger price, and otherwise protocol.LimitOrder.
+	Type         protocol.OrderType
+	Trader       int
+	Node         int
+	ID           uint64
+	Amount       uint64
+	Price        uint64
+	Quantity     uint64
+	TriggerPrice uint64
+	Memo         string
+	// Swap is set exactly for OpSwap.
+	Swap *SwapTerms
 	// Control is set exactly when Op.IsControl. It is a pointer to keep the other lines small.
 	*Control
+}
+
+// SwapTerms holds the fields that only a swap has.
+type SwapTerms struct {
+	Markets []protocol.MarketID
+	Minimum uint64
 }
 
 // Control holds the fields of a fault or an expectation.

@@ -12,6 +12,9 @@ import (
 // trader's lines in order even when a deposit waits for the transfer cap or a fork drops it.
 const Lane = protocol.LaneTransfer
 
+// swapOrderID is the first order id of every swap line. It is arbitrary, so that no order line is likely to have it.
+const swapOrderID = 7_193_846_502_817_364
+
 // Request is the content of one ledger transaction.
 type Request struct {
 	Key        *ledger.PrivateKey
@@ -116,7 +119,11 @@ func (t *Translator) buildTraderOperations(line *Line) []ledger.Operation {
 	case OpOrder:
 		return protocol.WrapOperations(protocol.PlaceOrder{
 			ID: line.ID, Market: line.Market, Side: line.Side, TimeInForce: line.TimeInForce,
-			Price: line.Price, Quantity: line.Quantity,
+			Price: line.Price, Quantity: line.Quantity, Type: line.Type, Stop: protocol.Stop{TriggerPrice: line.TriggerPrice},
+		})
+	case OpSwap:
+		return protocol.WrapOperations(protocol.Swap{
+			ID: swapOrderID, Asset: line.Asset, Amount: line.Amount, Minimum: line.Swap.Minimum, Markets: line.Swap.Markets,
 		})
 	case OpCancel:
 		return protocol.WrapOperations(protocol.CancelOrder{ID: line.ID})

@@ -176,7 +176,7 @@ func (r *Rejection) GetOrder(marketCount int) (order Order, found bool) {
 		Owner: r.Account, Market: placement.Market, Side: placement.Side, Type: placement.Type,
 		TimeInForce: placement.TimeInForce, Status: event.OrderCancelled, Reason: r.Reason, ID: placement.ID,
 		Price: placement.Price, Quantity: placement.Quantity, Remaining: placement.Quantity,
-		ExpiryHeight: placement.ExpiryHeight, ExpiryTimeMs: placement.Deadline.TimeMs,
+		ExpiryHeight: placement.ExpiryHeight, ExpiryTimeMs: placement.Deadline.TimeMs, Stop: placement.Stop,
 	}}, true
 }
 
@@ -205,6 +205,8 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 			}
 			if ladder := getNumbered(e.Ladders, effect.ladderNumber); ladder != nil {
 				operation.Ladder = new(ladder.LadderResult) // A copy does not keep the block's other ladders alive.
+			} else if swap := getNumbered(e.Swaps, effect.swapNumber); swap != nil {
+				operation.Swap = new(swap.SwapResult)
 			} else if order := getNumbered(e.Orders, effect.orderNumber); order != nil {
 				operation.HasOrder, operation.OrderID, operation.OrderSequence = true, order.ID, order.Sequence
 			} else {
@@ -231,9 +233,9 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 
 // operationEffect names the events of one ledger operation by index plus one; 0 stands for none.
 type operationEffect struct {
-	orderNumber, ladderNumber, depositNumber, payoutNumber int32
-	cancelledCount                                         int32
-	reason                                                 protocol.Reason
+	orderNumber, ladderNumber, swapNumber, depositNumber, payoutNumber int32
+	cancelledCount                                                     int32
+	reason                                                             protocol.Reason
 }
 
 func getNumbered[T any](list []T, number int32) *T {
@@ -273,6 +275,9 @@ func (e extractor) indexEffects() [][]operationEffect {
 	}
 	for index := range e.Ladders {
 		getEffect(e.Ladders[index].Cause).ladderNumber = int32(index + 1)
+	}
+	for index := range e.Swaps {
+		getEffect(e.Swaps[index].Cause).swapNumber = int32(index + 1)
 	}
 	for index, deposit := range e.Deposits {
 		getEffect(deposit.Cause).depositNumber = int32(index + 1)

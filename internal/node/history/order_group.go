@@ -26,7 +26,7 @@ func measureOrderGroup(orders []Order) (length int) {
 	for ; length < min(len(orders), orderGroupLengthMax); length++ {
 		order, first := &orders[length], &orders[0]
 		if order.Reason != protocol.ReasonReplaced || order.Status != event.OrderCancelled || order.IsRejected || order.HasFillsCarriedOver ||
-			order.ExpiryHeight != 0 || order.ExpiryTimeMs != 0 || order.Cause != first.Cause || order.Owner != first.Owner ||
+			order.ExpiryHeight != 0 || order.ExpiryTimeMs != 0 || order.TriggerPrice != 0 || order.Cause != first.Cause || order.Owner != first.Owner ||
 			order.Market != first.Market || order.Type != first.Type || order.TimeInForce != first.TimeInForce {
 			break
 		}

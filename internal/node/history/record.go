@@ -112,13 +112,16 @@ type Order struct {
 func (o *Order) codeFields(c *coder) {
 	o.Origin.codeFields(c)
 	c.codeFixed(o.Owner[:])
-	hasExpiryTime := o.ExpiryTimeMs != 0
-	c.codeFlags(&o.IsRejected, &hasExpiryTime, &o.HasFillsCarriedOver)
+	hasExpiryTime, hasStop := o.ExpiryTimeMs != 0, o.Stop != protocol.Stop{}
+	c.codeFlags(&o.IsRejected, &hasExpiryTime, &o.HasFillsCarriedOver, &hasStop)
 	c.codeUint8s((*uint8)(&o.Market), (*uint8)(&o.Side), (*uint8)(&o.Type), (*uint8)(&o.TimeInForce),
 		(*uint8)(&o.Status), (*uint8)(&o.Reason))
 	c.codeUints(&o.ID, &o.Sequence, &o.Price, &o.Quantity, &o.Remaining, &o.ExpiryHeight)
 	if hasExpiryTime {
 		c.codeUints(&o.ExpiryTimeMs)
+	}
+	if hasStop {
+		c.codeUints(&o.TriggerPrice, &o.StopLimitPrice)
 	}
 }
 
@@ -281,7 +284,9 @@ type Operation struct {
 	// CancelledCount is the number of orders that the operation cancelled, if that exceeds one. Releases up to 5461ec3 stored none.
 	CancelledCount int
 	// Ladder is set for an accepted protocol.ReplaceLadder. It is immutable.
-	Ladder  *event.LadderResult
+	Ladder *event.LadderResult
+	// Swap is set for an accepted protocol.Swap. It is immutable.
+	Swap    *event.SwapResult
 	Deposit *Deposit
 	// Payout is the payout that the operation queued or, in a custody transaction, paid.
 	Payout *Payout
@@ -293,6 +298,7 @@ const (
 	orderTagOne
 	orderTagCount
 	orderTagLadder
+	orderTagSwap
 )
 
 func (o *Operation) codeFields(c *coder) {
@@ -306,6 +312,8 @@ func (o *Operation) codeFields(c *coder) {
 		tag = orderTagCount
 	case o.Ladder != nil:
 		tag = orderTagLadder
+	case o.Swap != nil:
+		tag = orderTagSwap
 	}
 	switch c.codeUint8s(&tag); tag {
 	case orderTagNone:
@@ -318,8 +326,13 @@ func (o *Operation) codeFields(c *coder) {
 		c.codeCounts(&o.CancelledCount)
 	case orderTagLadder:
 		codeLadder(c, &o.Ladder)
+	case orderTagSwap:
+		if c.reader != nil {
+			o.Swap = new(event.SwapResult)
+		}
+		c.codeUints(&o.Swap.Spent, &o.Swap.Received, &o.Swap.Remainder)
 	default:
-		c.reader.Failf("order tag is %d, expected at most %d", tag, orderTagLadder)
+		c.reader.Failf("order tag is %d, expected at most %d", tag, orderTagSwap)
 	}
 	codeOptional(c, &o.Deposit)
 	codeOptional(c, &o.Payout)

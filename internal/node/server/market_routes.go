@@ -20,6 +20,8 @@ func (s *Server) registerMarketRoutes() {
 		operation{fromHistory, "GET /v1/markets/{market}/trades", "list-trades", "Trades, newest first"})
 	registerOperation(s, tag, s.listCandles,
 		operation{fromHistory, "GET /v1/markets/{market}/candles", "list-candles", "Candles, newest first"})
+	registerOperation(s, tag, s.getSwapQuote,
+		operation{fromState, "GET /v1/swap-quote", "get-swap-quote", "What a swap of one asset for another would receive"})
 	registerOperation(s, tag, s.listTickers,
 		operation{fromHistory, "GET /v1/tickers", "list-tickers", "The last 24 hours of every market"})
 }

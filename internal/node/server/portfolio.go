@@ -20,7 +20,7 @@ const (
 )
 
 var closureReasons = []protocol.Reason{
-	protocol.ReasonEvicted, protocol.ReasonDisplaced, protocol.ReasonScheduledCancel, protocol.ReasonBookFull,
+	protocol.ReasonEvicted, protocol.ReasonDisplaced, protocol.ReasonScheduledCancel, protocol.ReasonBookFull, protocol.ReasonTriggered,
 }
 
 type portfolioInput struct {

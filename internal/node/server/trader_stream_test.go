@@ -274,6 +274,24 @@ func TestWithdrawalAndRefusalAreStreamedAsJSON(t *testing.T) {
 	})
 }
 
+func TestTransactionsThatConcernAStopAreStreamedAsJSON(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, stop := n.openSession(t), newOrder(1, protocol.Sell, 3_700, 1_000_000)
+		stop.Type, stop.TriggerPrice = protocol.StopOrder, 3_800
+		transactions := []*ledger.SignedTransaction{signSellerOperation(0, stop), signSellerOperation(1, protocol.CancelOrder{ID: 1})}
+		s.submit(0, transactions...)
+		time.Sleep(time.Second)
+		s.readStatements()
+		n.publishSigned(transactions...)
+		time.Sleep(time.Second)
+		statements := s.readStatements()
+		require.Equal(t, 2, len(statements))
+		for _, statement := range statements {
+			require.Equal(t, true, strings.Contains(string(statement.JSON), `"trigger_price":"3.800"`))
+		}
+	})
+}
+
 func TestHeartbeatReportsAGatewayWithoutBlocks(t *testing.T) {
 	for profile, expected := range map[ledger.Profile][2]time.Duration{
 		ledger.ProfileStandard: {1875 * time.Millisecond, 9025 * time.Millisecond}, ledger.ProfileFast: {375 * time.Millisecond, 3025 * time.Millisecond},

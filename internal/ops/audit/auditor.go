@@ -40,6 +40,7 @@ type books struct {
 	Governance ballotBook
 	TradeKeys  tradeKeyBook
 	Expiries   expiryBook
+	Stops      stopBook
 	Prices     bondPrices
 	Pause      matchingPause
 	// OutcomeChains holds the outcome chain's value after the head's parent and after the head.
@@ -65,6 +66,7 @@ func newEmptyBooks(catalog *protocol.Catalog) books {
 		Agreement:  newAgreementLog(),
 		TradeKeys:  tradeKeyBook{},
 		Expiries:   newExpiryBook(),
+		Stops:      newStopBook(),
 		Governance: newBallotBook(),
 		Rejections: map[string]int{},
 		Compacted:  newTotals(),
@@ -154,6 +156,8 @@ func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 		a.checkTrades(events.Trades)
 		a.checkPause(events)
 		a.auditExpiries(events)
+		a.auditStops(events)
+		a.auditSwaps(events)
 		a.auditLadders(events)
 		a.Balances.applyTrades(events.Trades)
 		a.Balances.applyAccountFees(events.AccountFees)

@@ -23,6 +23,8 @@ type expiryBook struct {
 	newSwitches   map[ledger.Address]timedSwitch
 	// keepsExpiry marks the amendments whose order takes the time of the one that they close.
 	keepsExpiry map[event.Cause]bool
+	// triggeredTimes holds the times that the block's triggers pass on to their orders.
+	triggeredTimes map[orderKey]uint64
 }
 
 // timedSwitch triggers in the first block that reaches either field. The zero value is no switch.
@@ -34,7 +36,7 @@ func newExpiryBook() expiryBook {
 
 func (b *expiryBook) startBlock(header ledger.Header) {
 	b.header, b.newOrderTimes, b.newSwitches = header, map[event.Cause]uint64{}, map[ledger.Address]timedSwitch{}
-	b.keepsExpiry = map[event.Cause]bool{}
+	b.keepsExpiry, b.triggeredTimes = map[event.Cause]bool{}, map[orderKey]uint64{}
 }
 
 // computeEndTime returns the time at which a deadline of the block under audit passes, or 0 if there is none.
@@ -104,7 +106,11 @@ func (a *Auditor) auditExpiries(events *event.Block) {
 		}
 	}
 	for index := range events.Orders {
-		book.recordOrder(&events.Orders[index])
+		order := &events.Orders[index]
+		if order.Reason == protocol.ReasonTriggered && (book.hasPassed(book.OrderTimes[order.Sequence]) || book.hasPassed(book.Switches[order.Owner].TimeMs)) {
+			a.addViolation(PromiseDeposits, "stop %d of %s triggered at time_ms %d, after its deadline", order.ID, order.Owner, book.header.TimestampMs)
+		}
+		book.recordOrder(order)
 	}
 	for account, scheduled := range book.newSwitches {
 		setOrDelete(book.Switches, account, scheduled)
@@ -121,8 +127,13 @@ func (b *expiryBook) recordOrder(order *event.Order) {
 	if order.Reason == protocol.ReasonReplaced && b.keepsExpiry[order.Cause] {
 		setOrDelete(b.newOrderTimes, order.Cause, b.OrderTimes[order.Sequence])
 	}
+	if order.Reason == protocol.ReasonTriggered {
+		setOrDelete(b.triggeredTimes, orderKey{order.Owner, order.ID}, b.OrderTimes[order.Sequence])
+	}
 	if order.Status != event.OrderOpen {
 		delete(b.OrderTimes, order.Sequence)
+	} else if order.IsNew && order.Cause == event.NoCause {
+		setOrDelete(b.OrderTimes, order.Sequence, b.triggeredTimes[orderKey{order.Owner, order.ID}])
 	} else if order.IsNew {
 		setOrDelete(b.OrderTimes, order.Sequence, b.newOrderTimes[order.Cause])
 	}

@@ -28,11 +28,7 @@ func (a *Auditor) auditLadders(events *event.Block) {
 	firstSequence := findFirstNewSequence(events)
 	for index := range events.Ladders {
 		result := &events.Ladders[index]
-		operation, _ := protocol.DecodeOperation(events.Source.Transactions[result.Cause.TransactionIndex].Operations[result.Cause.OperationIndex].Data)
-		if delegated, isDelegated := operation.(protocol.Delegated); isDelegated {
-			operation = delegated.Operation
-		}
-		request, _ := operation.(protocol.ReplaceLadder)
+		request, _ := decodeCause(events, result.Cause).(protocol.ReplaceLadder)
 		a.checkLadder(result, request, firstSequence)
 		for _, outcome := range result.Outcomes {
 			if outcome.Status == protocol.QuoteRejected {
@@ -40,6 +36,18 @@ func (a *Auditor) auditLadders(events *event.Block) {
 			}
 		}
 	}
+}
+
+// decodeCause returns the ledger's operation at cause without its delegation, or nil.
+func decodeCause(events *event.Block, cause event.Cause) protocol.Operation {
+	if uint(cause.TransactionIndex) >= uint(len(events.Source.Transactions)) { // Such as event.NoCause.
+		return nil
+	}
+	operation, _ := protocol.DecodeOperation(events.Source.Transactions[cause.TransactionIndex].Operations[cause.OperationIndex].Data)
+	if delegated, isDelegated := operation.(protocol.Delegated); isDelegated {
+		return delegated.Operation
+	}
+	return operation
 }
 
 // findFirstNewSequence returns the lowest sequence number that no order of an earlier block has.

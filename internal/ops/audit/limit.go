@@ -39,7 +39,7 @@ func (a *Auditor) applyOrders(orders []event.Order, areRefundsCovered bool) {
 		coin, heldBefore := a.genesis.Markets[order.Market].Coin, a.Bids.HeldBySequence[order.Sequence]
 		a.Bids.HeldTotals[coin] -= heldBefore
 		if order.Status == event.OrderOpen {
-			held := a.computeHeldCoins(order.Market, order.Price, order.Remaining)
+			held := a.computeHeldCoins(order.Market, max(order.Price, order.StopLimitPrice), order.Remaining)
 			a.Bids.HeldBySequence[order.Sequence] = held
 			a.Bids.HeldTotals[coin] += held
 			continue
@@ -120,7 +120,7 @@ func (a *Auditor) checkAllBids(log *violationLog) {
 	for order := range a.chain.State().Orders() {
 		if order.Side == protocol.Buy {
 			coin := a.genesis.Markets[order.Market].Coin
-			heldTotals[coin] += a.computeHeldCoins(order.Market, order.Price, order.Remaining)
+			heldTotals[coin] += a.computeHeldCoins(order.Market, max(order.Price, order.StopLimitPrice), order.Remaining)
 		}
 	}
 	if heldTotals != a.Bids.HeldTotals {

@@ -23,6 +23,7 @@ export { LADDER_QUOTES_MAX, type LadderFields, type QuoteFields } from "./protoc
 export * from "./protocol/operation.js";
 export * from "./protocol/order.js";
 export * from "./protocol/payment.js";
+export * from "./protocol/swap.js";
 export * from "./public-client.js";
 export type { TradingClientOptions } from "./signing-client.js";
 export * from "./trading-client.js";

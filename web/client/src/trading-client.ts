@@ -1,6 +1,7 @@
 import type { DepositParams } from "./account-client.js";
 import type { NoParams, Optional, OrderParams, WithdrawParams } from "./ccxt/arguments.js";
 import {
+  parseFlag,
   parseOrderParams,
   parseParams,
   parseWithdrawalTag,
@@ -12,7 +13,15 @@ import { convertDeposit, convertOrder, convertPayout, convertTokenTransfer } fro
 import { buildAmendment, buildReplacement, parseEdit } from "./ccxt/edit.js";
 import { type LadderLevel, type LadderParams, type LadderResult, parseLadder } from "./ccxt/ladder.js";
 import { convertRejection } from "./ccxt/rejection.js";
-import type { Cancellation, Finality, Order, RejectedOrder, Transaction, TransferEntry } from "./ccxt/structures.js";
+import type {
+  Cancellation,
+  Finality,
+  Order,
+  RejectedOrder,
+  SwapResult,
+  Transaction,
+  TransferEntry,
+} from "./ccxt/structures.js";
 import type { Submission } from "./delivery/submission.js";
 import {
   BadRequest,
@@ -38,10 +47,12 @@ import {
   type OrderFields,
   type OrderType,
   type Side,
+  STOP_RULES_VERSION,
   wrapOperation,
 } from "./protocol/operation.js";
 import { buildOrder, generateOrderId, parseOrderId } from "./protocol/order.js";
 import { buildTokenTransfer, buildWithdrawal, validateRecipient } from "./protocol/payment.js";
+import { buildSwap, SWAP_RULES_VERSION, type SwapParams } from "./protocol/swap.js";
 import { type Builder, type OutcomeConverter, SigningClient } from "./signing-client.js";
 import type * as wire from "./wire/index.js";
 
@@ -79,6 +90,7 @@ export class TradingClient extends SigningClient {
       const order = await this.#applyMarketRules((catalog) =>
         parseOrder(catalog, { symbol, type, side, amount, price, params }),
       );
+      await this.#requireStopRules([order]);
       return { kind: "place_order", order };
     }, extractOrder);
   }
@@ -90,6 +102,7 @@ export class TradingClient extends SigningClient {
     const submission = await this.buildAndSubmit(async () => {
       requireList("orders", orders);
       const parsed = await this.#applyMarketRules((catalog) => orders.map((order) => parseOrder(catalog, order)));
+      await this.#requireStopRules(parsed);
       ids.push(...parsed.map(({ id }) => id.toString()));
       return parsed.map((order) => ({ kind: "place_order", order }));
     });
@@ -114,6 +127,7 @@ export class TradingClient extends SigningClient {
         parseEdit(getOpenMarket(catalog, symbol), id, { type, side, amount, price, params }),
       );
       if (await this.hasRulesVersion(AMENDMENT_RULES_VERSION)) return buildAmendment(edit);
+      await this.#requireStopRules([edit.order]);
       // A replacement repeats the expiry that the node reports, so a node must not feign the old rules.
       if (!this.pool.trust.acceptsOldRules()) {
         throw new NotSupported(
@@ -133,7 +147,7 @@ export class TradingClient extends SigningClient {
       const order = (await this.retryDeclinedRead(() => this.api.findOrder(this.address, parseOrderId(id).toString())))
         ?.order;
       if (order?.status !== "open") throw new OrderNotFound(`no open order has id ${id}; nothing was changed`);
-      const { type, side, market: symbol } = order;
+      const [type, { side, market: symbol }] = ["limit", order] as const;
       const edit = await this.#applyMarketRules(() => parseEdit(catalog.getMarket(symbol), id, { type, side, amount }));
       const { quantity } = edit.order;
       if (quantity > 0n && quantity < parseAmount(order.quantity, catalog.getMarket(symbol).token.decimals)) {
@@ -172,6 +186,34 @@ export class TradingClient extends SigningClient {
       build,
       ({ quotes = [], order_count: cancelledCount = 0 }, { inclusion }) =>
         inclusion && { ...inclusion, quotes, cancelledCount },
+    );
+  }
+
+  /**
+   * Spends at most amount of fromCode for toCode, through one or two markets. It receives at least its minimum, or
+   * trades nothing. What whole lots leave of fromCode and of the middle asset stays in the balance.
+   */
+  async createSwap(
+    fromCode: string,
+    toCode: string,
+    amount: Decimal,
+    params?: Optional<SwapParams>,
+  ): Promise<SwapResult> {
+    const options = parseParams(params, ["via", "minimum", "slippageBasisPoints", "allowFarPrice"]);
+    parseFlag("allowFarPrice", options.allowFarPrice);
+    if (options.minimum !== undefined && options.slippageBasisPoints !== undefined) {
+      throw new BadRequest("minimum conflicts with slippageBasisPoints");
+    }
+    return this.#executeOperation(
+      async ({ catalog }) => {
+        const [from, to] = [catalog.getAsset(fromCode), catalog.getAsset(toCode)];
+        parseAmount(amount, from.decimals);
+        await this.#requireRules(SWAP_RULES_VERSION, "createSwap");
+        const query = { from: from.symbol, to: to.symbol, amount, via: options.via, address: this.address };
+        const quote = await this.retryDeclinedRead(() => this.api.getSwapQuote(query));
+        return buildSwap(catalog, { ...options, from, to, amount }, quote);
+      },
+      ({ swap }, { inclusion }) => inclusion && swap && { ...inclusion, ...swap },
     );
   }
 
@@ -313,6 +355,12 @@ export class TradingClient extends SigningClient {
 
   async #requireRules(version: number, methodName: string): Promise<void> {
     if (!(await this.hasRulesVersion(version))) throw new NotSupported(`${methodName} needs rules version ${version}`);
+  }
+
+  async #requireStopRules(orders: OrderFields[]): Promise<void> {
+    if (orders.some((order) => order.triggerPrice ?? order.stopLimitPrice)) {
+      await this.#requireRules(STOP_RULES_VERSION, "a stop order");
+    }
   }
 
   /** Reads inside the builder, so that the grant keeps its position among concurrent calls. */

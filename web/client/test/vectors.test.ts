@@ -30,7 +30,12 @@ const key = decodeKeyFile(vectors.key.file);
 /** Converts the fields that JSON holds as strings to bigint and Uint8Array. */
 function reviveFields(input: object): unknown {
   return JSON.parse(JSON.stringify(input), (field, value) => {
-    if (["id", "firstId", "price", "quantity", "amount", "nonce"].includes(field)) return BigInt(value);
+    if (
+      ["id", "firstId", "price", "quantity", "amount", "nonce", "triggerPrice", "stopLimitPrice", "minimum"].includes(
+        field,
+      )
+    )
+      return BigInt(value);
     return field === "payload" ? hex.decode(value) : value;
   });
 }

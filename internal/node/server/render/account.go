@@ -37,7 +37,7 @@ func (r Renderer) RenderOpenOrder(order exchange.Order) api.Order {
 // ConvertOpenOrder returns a resting order as a record without an origin.
 func ConvertOpenOrder(order exchange.Order) history.Order {
 	return history.Order{Order: event.Order{
-		ID: order.ID, Market: order.Market, Side: order.Side, Type: protocol.LimitOrder, TimeInForce: order.TimeInForce,
+		ID: order.ID, Market: order.Market, Side: order.Side, Type: order.Type, Stop: order.Stop, TimeInForce: order.TimeInForce,
 		Status: event.OrderOpen, Price: order.Price, Quantity: order.Quantity, Remaining: order.Remaining,
 		ExpiryHeight: order.ExpiryHeight, ExpiryTimeMs: order.ExpiryTimeMs, Owner: order.Owner, Sequence: order.Sequence,
 	}}
@@ -53,6 +53,12 @@ func (r Renderer) RenderOrder(order history.Order) api.Order {
 		Remaining:    r.FormatQuantity(order.Market, order.Remaining),
 		ExpiryHeight: order.ExpiryHeight, ExpiryTimeMs: order.ExpiryTimeMs,
 		Status: orderStatusNames[order.Status], Reason: ExplainReason(order.Reason),
+	}
+	if order.TriggerPrice != 0 {
+		rendered.TriggerPrice = r.FormatPrice(order.Market, order.TriggerPrice)
+	}
+	if order.StopLimitPrice != 0 {
+		rendered.StopLimitPrice = r.FormatPrice(order.Market, order.StopLimitPrice)
 	}
 	if order.Status != event.OrderOpen {
 		rendered.Closed = new(r.RenderInclusion(order.Origin))

@@ -19,8 +19,8 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonUnknownAsset:       "The exchange does not list this asset.",
 	protocol.ReasonUnknownMarket:      "The exchange does not list this market.",
 	protocol.ReasonInvalidAmount:      "The amount is zero or above the maximum.",
-	protocol.ReasonInvalidPrice: "A limit price must be a positive multiple of the tick size, " +
-		"and a market order has no price.",
+	protocol.ReasonInvalidPrice: "A price must be a positive multiple of the tick size, and a market order has none. " +
+		"An oco order sells above its trigger price and buys below it.",
 	protocol.ReasonInvalidQuantity:     "The quantity, less the fills that an amendment keeps, must be a positive multiple of the lot size. A reduction cannot raise it.",
 	protocol.ReasonInvalidTimeInForce:  "This order type does not allow this time in force.",
 	protocol.ReasonInvalidRecipient:    "The address is custody or zero, or is the sender of a token transfer or a grant.",
@@ -31,9 +31,9 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonDuplicateOrderID:    "The account already has an open order with this id.",
 	protocol.ReasonUnknownOrder:        "The account has no open order with this id. It may already be filled or cancelled.",
 	protocol.ReasonExpired:             "The time or the height of the order's expiry, the grant's end or the dead-man switch has passed.",
-	protocol.ReasonWouldTrade:          "The post-only order would have traded immediately.",
-	protocol.ReasonNotFilled: "The book had too little quantity within the order's price, " +
-		"and the order may not rest.",
+	protocol.ReasonWouldTrade:          "The post-only or oco order would have traded immediately.",
+	protocol.ReasonNotFilled: "The book had too little quantity for the order or the swap within its terms, " +
+		"and the rest may not wait in the book.",
 	protocol.ReasonNoLiquidity:  "The other side of the book was empty.",
 	protocol.ReasonSelfTrade:    "The order would have traded with another order of the same account.",
 	protocol.ReasonCancelled:    "The owner cancelled the order.",

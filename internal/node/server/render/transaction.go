@@ -79,6 +79,9 @@ func (r Renderer) renderOperation(
 			*outcome.OrderCount = operation.Ladder.ClosedCount
 		}
 	}
+	if swap, isSwap := decoded.(protocol.Swap); isSwap && operation.Swap != nil {
+		outcome.Swap = r.renderSwap(swap, operation.Swap)
+	}
 	outcome.Summary = r.SummarizeOutcome(outcome, decoded)
 	return outcome
 }

@@ -24,8 +24,16 @@ func hasCompactOutcome(transaction *forwarder.Transaction) bool {
 		if delegated, isDelegated := decoded.(protocol.Delegated); isDelegated {
 			decoded = delegated.Operation
 		}
-		switch decoded.(type) {
-		case protocol.PlaceOrder, protocol.ReplaceOrder, protocol.CancelOrder, protocol.ReplaceLadder, protocol.NoOp:
+		switch decoded := decoded.(type) {
+		case protocol.PlaceOrder:
+			if decoded.Type.HasStop() {
+				return false
+			}
+		case protocol.ReplaceOrder:
+			if decoded.Order.Type.HasStop() {
+				return false
+			}
+		case protocol.CancelOrder, protocol.ReplaceLadder, protocol.NoOp:
 		default:
 			return false
 		}
@@ -45,6 +53,9 @@ func (b *updateBuilder) convertOutcome(outcome *outcomes.Outcome, transaction *f
 		operation, effect, converted := &outcome.Operations[index], &outcome.Effects[index], &compact.Operations[index]
 		// A refund has payments to follow, and the explanation of a deadline names two times.
 		if effect.Queued != nil || operation.Reason == protocol.ReasonExpired || operation.Reason == protocol.ReasonClockAhead {
+			return traderstream.Outcome{}, false
+		}
+		if effect.Order != nil && effect.Order.TriggerPrice != 0 { // A cancel or a replacement names only its id.
 			return traderstream.Outcome{}, false
 		}
 		converted.Reason = b.defineReason(operation.Reason)

@@ -37,6 +37,10 @@ export interface OrderParams {
   expiryHeight?: Optional<number>;
   /** No block with this time, in Unix milliseconds, or a later one trades the order. */
   expiryTimeMs?: Optional<number>;
+  /** Makes a limit order a stop order: a sell waits for asks at or below this price for 3 s, a buy for bids at or above it. */
+  triggerPrice?: Optional<string>;
+  /** With triggerPrice, the order rests at its price, and the trigger moves its remainder to this one. */
+  stopLimitPrice?: Optional<string>;
 }
 
 export interface WithdrawParams {
@@ -114,14 +118,23 @@ export function parseHistoryRange([since, limit, params]: HistoryArguments): His
 
 export function parseOrderParams(
   params: Optional<OrderParams>,
-): Pick<OrderRequest, "id" | "timeInForce" | "expiryHeight" | "deadline"> {
-  const names = ["clientOrderId", "timeInForce", "postOnly", "expiryHeight", "expiryTimeMs"] as const;
+): Pick<OrderRequest, "id" | "timeInForce" | "expiryHeight" | "deadline" | "triggerPrice" | "stopLimitPrice"> {
+  const names = [
+    "clientOrderId",
+    "timeInForce",
+    "postOnly",
+    "expiryHeight",
+    "expiryTimeMs",
+    "triggerPrice",
+    "stopLimitPrice",
+  ] as const;
   const {
     clientOrderId: id,
     timeInForce,
     postOnly,
     expiryHeight,
     expiryTimeMs,
+    ...stop
   } = parseParams(params, names, InvalidOrder);
   if (parseFlag("postOnly", postOnly) && timeInForce !== undefined && timeInForce !== "GTC" && timeInForce !== "PO") {
     throw new InvalidOrder(`postOnly conflicts with timeInForce ${timeInForce}`);
@@ -129,7 +142,13 @@ export function parseOrderParams(
   const [timeMs, nowMs] = [parseInteger("expiryTimeMs", expiryTimeMs, 1), Date.now()];
   if (timeMs && timeMs <= nowMs) throw new InvalidOrder(`expiryTimeMs is ${timeMs}, but this clock shows ${nowMs}`);
   const deadline = timeMs ? { timeMs, durationMs: timeMs - nowMs } : undefined;
-  return { id, expiryHeight, deadline, timeInForce: postOnly || timeInForce === "PO" ? "POST_ONLY" : timeInForce };
+  return {
+    ...stop,
+    id,
+    expiryHeight,
+    deadline,
+    timeInForce: postOnly || timeInForce === "PO" ? "POST_ONLY" : timeInForce,
+  };
 }
 
 /** Releases of CCXT 4.5 pass the tag before params or in params. */

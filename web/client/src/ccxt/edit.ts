@@ -4,7 +4,14 @@ import { InvalidOrder, OrderNotFound } from "../errors.js";
 import { type Decimal, parseAmount } from "../protocol/amount.js";
 import type { MarketRules } from "../protocol/catalog.js";
 import { KEPT_TERMS, type Operation, type OrderFields, type OrderType, type Side } from "../protocol/operation.js";
-import { copyExpiryHeight, parseOrderId, parsePrice, parseQuantity, resolveTimeInForce } from "../protocol/order.js";
+import {
+  copyExpiryHeight,
+  parseOrderId,
+  parsePrice,
+  parseQuantity,
+  parseStop,
+  resolveTimeInForce,
+} from "../protocol/order.js";
 import type * as wire from "../wire/index.js";
 import { isPresent, type Optional, type OrderParams, parseOrderParams } from "./arguments.js";
 
@@ -33,7 +40,7 @@ export function parseEdit(
   id: string,
   { type, side, amount, price, params }: EditArguments,
 ): OrderEdit {
-  const { id: newId = id, timeInForce, expiryHeight, deadline } = parseOrderParams(params);
+  const { id: newId = id, timeInForce, expiryHeight, deadline, ...stop } = parseOrderParams(params);
   const order: OrderFields = {
     id: parseOrderId(newId),
     market: market.id,
@@ -44,6 +51,7 @@ export function parseEdit(
     quantity: isPresent(amount) ? parseQuantity(market, amount) : UNCHANGED,
     expiryHeight: expiryHeight ?? 0,
     deadline,
+    ...parseStop(market, { type, timeInForce, ...stop }),
   };
   const keepsTimeInForce = type === "limit" && timeInForce === undefined && !isPresent(params?.postOnly);
   return { id: parseOrderId(id), order, keepsTimeInForce, keepsExpiry: expiryHeight === undefined && !deadline };

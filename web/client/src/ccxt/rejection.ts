@@ -24,6 +24,7 @@ const CLASSES = new Map<string, ErrorClass>([
   ["would_trade", OrderImmediatelyFillable],
   ["not_filled", OrderNotFillable],
   ["no_liquidity", OrderNotFillable],
+  ["minimum_not_met", OrderNotFillable],
 ]);
 
 /** These reasons name an order's own terms, unless they reject a payment. */

@@ -139,6 +139,10 @@ export interface Order extends Finality, Execution {
   timeInForce: "GTC" | "IOC" | "FOK" | "PO";
   postOnly: boolean;
   price?: Decimal;
+  /** A trigger cancels its stop, with the reason "triggered", and places an order with the same id and isTriggered. */
+  triggerPrice?: Decimal;
+  stopLimitPrice?: Decimal;
+  isTriggered?: boolean;
   amount: Decimal;
   filled: Decimal;
   remaining: Decimal;
@@ -147,6 +151,9 @@ export interface Order extends Finality, Execution {
   lastUpdateTimestamp?: number;
   info: wire.Order;
 }
+
+/** The result of createSwap. */
+export type SwapResult = Finality & wire.SwapOutcome;
 
 /** The result of cancelAllOrders or cancelAllOrdersAfter. */
 export interface Cancellation extends Finality {

@@ -68,6 +68,17 @@ export class NodeApi {
     return this.#read(`${formatMarketPath(market)}/book`, { depth });
   }
 
+  /** via is the middle asset, and address the account whose own orders do not count. */
+  getSwapQuote(query: {
+    from: string;
+    to: string;
+    amount: string;
+    via?: string;
+    address?: string;
+  }): Promise<wire.SwapQuote> {
+    return this.#read("/v1/swap-quote", query);
+  }
+
   listTrades(market: string, query?: PageQuery): Promise<wire.Page<wire.Trade>> {
     return this.#read(`${formatMarketPath(market)}/trades`, query);
   }

@@ -23,6 +23,11 @@ export const KEPT_TERMS = { marketAndSide: 1, fills: 2, timeInForce: 4, expiry: 
 /** The first rules version that accepts an amendment. */
 export const AMENDMENT_RULES_VERSION = 5;
 
+/** The first rules version that accepts a triggerPrice. */
+export const STOP_RULES_VERSION = 5;
+/** The wire values that replace the type of a limit order with a trigger price, and with a stop limit price. */
+const [TYPE_STOP, TYPE_OCO] = [2, 3];
+
 /** The kind byte of a replace_order that has kept terms. */
 const KIND_AMENDMENT = 14;
 const FORMAT_VERSION = 1;
@@ -42,6 +47,7 @@ const KINDS = {
   delegated: 11,
   nonce: 12,
   replace_ladder: 15,
+  swap: 40,
 };
 const DELEGABLE_KINDS = [
   "place_order",
@@ -49,6 +55,7 @@ const DELEGABLE_KINDS = [
   "cancel_all",
   "replace_order",
   "replace_ladder",
+  "swap",
   "schedule_cancel_all",
 ];
 
@@ -81,6 +88,10 @@ export interface OrderFields {
   /** The last block in which the order can trade; 0 never expires. */
   expiryHeight: number;
   deadline?: Deadline;
+  /** It makes a limit order a stop order. A replacement keeps the old order's unless it names another. */
+  triggerPrice?: bigint;
+  /** It links the stop to a limit order, which rests at price until the trigger moves it to this price. */
+  stopLimitPrice?: bigint;
 }
 
 /** An instruction to the exchange. Assets and markets are indexes into the catalog. */
@@ -92,6 +103,8 @@ export type Operation =
   | { kind: "replace_order"; id: bigint; order: OrderFields; keeps?: number }
   /** It makes its quotes the only orders in its market, and needs rules version 5. */
   | ({ kind: "replace_ladder" } & LadderFields)
+  /** It spends amount of asset in one or two markets for at least minimum. Its orders have the ids from id on. */
+  | { kind: "swap"; id: bigint; asset: number; amount: bigint; minimum: bigint; markets: number[] }
   | { kind: "withdraw"; asset: number; amount: bigint; to: string; memo: string }
   | { kind: "transfer_token"; asset: number; amount: bigint; to: string }
   /** The key may trade for the sender until deadline, or up to and including block expiryHeight. */
@@ -197,6 +210,11 @@ function encodeFields(operation: Operation): Uint8Array[] {
       return [encodeUint(operation.id), ...encodeOrder(operation.order)];
     case "replace_ladder":
       return [encodeLadder(operation)];
+    case "swap": {
+      const { id, asset, amount, minimum, markets } = operation;
+      const amounts = [amount, minimum, markets.length].map(encodeUint);
+      return [encodeUint(id), Uint8Array.of(asset), ...amounts, Uint8Array.from(markets)];
+    }
     case "withdraw":
       return [...encodePayment(operation), encodeBytes(operation.memo)];
     case "transfer_token":
@@ -230,13 +248,20 @@ export function validateOrderEnums({
 }
 
 function encodeOrder(order: OrderFields): Uint8Array[] {
+  const { triggerPrice, stopLimitPrice } = order;
+  const stopPrices = stopLimitPrice ? [triggerPrice ?? 0n, stopLimitPrice] : triggerPrice ? [triggerPrice] : [];
+  if (stopPrices.length > 0 && order.type !== "limit") throw new BadRequest("only a limit order can have a stop");
   const enumBytes = Uint8Array.of(
     order.market,
     encodeEnum("side", SIDES, order.side),
-    encodeEnum("type", ORDER_TYPES, order.type),
+    stopLimitPrice ? TYPE_OCO : triggerPrice ? TYPE_STOP : encodeEnum("type", ORDER_TYPES, order.type),
     encodeEnum("timeInForce", TIMES_IN_FORCE, order.timeInForce),
   );
-  return [encodeUint(order.id), enumBytes, ...[order.price, order.quantity, order.expiryHeight].map(encodeUint)];
+  return [
+    encodeUint(order.id),
+    enumBytes,
+    ...[order.price, order.quantity, order.expiryHeight, ...stopPrices].map(encodeUint),
+  ];
 }
 
 function encodeEnum(field: string, names: readonly string[], name: string): number {

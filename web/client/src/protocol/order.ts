@@ -24,6 +24,8 @@ export interface OrderRequest {
   /** The last block in which the order can trade. By default it never expires. */
   expiryHeight?: number;
   deadline?: OrderFields["deadline"];
+  triggerPrice?: Decimal;
+  stopLimitPrice?: Decimal;
 }
 
 export function buildOrder(market: MarketRules, request: OrderRequest): OrderFields {
@@ -32,11 +34,53 @@ export function buildOrder(market: MarketRules, request: OrderRequest): OrderFie
   const id = request.id === undefined ? generateOrderId() : parseOrderId(request.id);
   const quantity = parseQuantity(market, request.amount);
   const order = { id, market: market.id, side, type, timeInForce, price: 0n, quantity, expiryHeight, deadline };
+  const stop = parseStop(market, request);
   if (type === "market") return order;
   if (request.price === undefined) throw new InvalidOrder("a limit order needs a price");
   const price = parsePrice(market, request.price);
   validateOrderValue(market, price, quantity);
-  return { ...order, price };
+  if (stop.stopLimitPrice) {
+    if (!stop.triggerPrice) throw new InvalidOrder("stopLimitPrice needs a triggerPrice");
+    validateOrderValue(market, stop.stopLimitPrice, quantity);
+    validateLinkedPrice(side, price, stop.triggerPrice);
+  }
+  return { ...order, price, ...stop };
+}
+
+/** Returns only the prices that request has. */
+export function parseStop(
+  market: MarketRules,
+  {
+    type,
+    timeInForce = "GTC",
+    triggerPrice,
+    stopLimitPrice,
+  }: Pick<OrderRequest, "type" | "timeInForce" | "triggerPrice" | "stopLimitPrice">,
+): Pick<OrderFields, "triggerPrice" | "stopLimitPrice"> {
+  if (triggerPrice === undefined && stopLimitPrice === undefined) return {};
+  if (type === "market") throw new InvalidOrder("a stop needs a limit price, and so cannot be a market order");
+  if (timeInForce !== "GTC" && timeInForce !== "IOC") {
+    throw new InvalidOrder(`a stop has timeInForce ${timeInForce}, expected GTC or IOC`);
+  }
+  const parse = (field: string, text: Decimal): bigint => parseMultiple(field, text, market.coin, market.tickSize);
+  return {
+    ...(triggerPrice !== undefined && { triggerPrice: parse("triggerPrice", triggerPrice) }),
+    ...(stopLimitPrice !== undefined && { stopLimitPrice: parse("stopLimitPrice", stopLimitPrice) }),
+  };
+}
+
+/** Reports whether a quote of side at price reaches the trigger of a stop of that side. */
+export function reachesTrigger(side: Side, price: bigint, triggerPrice: bigint): boolean {
+  return side === "sell" ? price <= triggerPrice : price >= triggerPrice;
+}
+
+/** The limit order of a linked pair must not trigger its own stop. */
+export function validateLinkedPrice(side: Side, price: bigint, triggerPrice: bigint): void {
+  if (reachesTrigger(side, price, triggerPrice)) {
+    throw new InvalidOrder(
+      `the price of an order to ${side} must be ${side === "sell" ? "above" : "below"} its trigger price`,
+    );
+  }
 }
 
 /** Returns the order's time in force, after it has checked the terms that depend on the order's type. */

@@ -169,10 +169,10 @@ export interface components {
       markets: string[];
       order_count: number;
       /**
-       * @description A reduced bid stays open.
+       * @description A reduced bid stays open. A triggered stop continues as a limit order with the same id.
        * @enum {string}
        */
-      reason: "evicted" | "displaced" | "scheduled_cancel" | "book_full" | "reduced";
+      reason: "evicted" | "displaced" | "scheduled_cancel" | "book_full" | "reduced" | "triggered";
       /** @description The payouts that return the coins of evicted bids. */
       refund_ids?: string[];
       timestamp_ms: number;
@@ -624,6 +624,7 @@ export interface components {
       /** @enum {string} */
       status: "applied" | "rejected";
       summary: string;
+      swap?: components["schemas"]["SwapOutcome"];
       token_transfer?: components["schemas"]["TokenTransfer"];
     };
     Operator: {
@@ -746,10 +747,17 @@ export interface components {
       side: "buy" | "sell";
       /** @enum {string} */
       status: "open" | "filled" | "cancelled" | "rejected";
+      /** @description The limit price of an oco after its trigger. */
+      stop_limit_price?: string;
       /** @enum {string} */
       time_in_force: "GTC" | "IOC" | "FOK" | "POST_ONLY";
-      /** @enum {string} */
-      type: "limit" | "market";
+      /** @description A limit order has it if the trigger of a stop or an oco placed it. */
+      trigger_price?: string;
+      /**
+       * @description A stop waits outside the book for its trigger. An oco rests at its price until then.
+       * @enum {string}
+       */
+      type: "limit" | "market" | "stop" | "oco";
     };
     OrderLookup: {
       block_hash: string;
@@ -1516,6 +1524,54 @@ export interface components {
       id: string;
       message?: string;
     };
+    SwapLeg: {
+      /** @description In the received asset. */
+      fee: string;
+      market: string;
+      /** @description Net of the fee. */
+      received: string;
+      received_asset: string;
+      /** @description What whole lots leave of the spent asset. It stays in the balance. */
+      remainder: string;
+      /** @enum {string} */
+      side: "buy" | "sell";
+      spent: string;
+      spent_asset: string;
+    };
+    SwapOutcome: {
+      markets: string[];
+      /** @description Net of fees. */
+      received: string;
+      received_asset: string;
+      /** @description What the second leg left of the middle asset. It stays in the balance. */
+      remainder?: string;
+      remainder_asset?: string;
+      spent: string;
+      spent_asset: string;
+    };
+    SwapQuote: {
+      amount: string;
+      block_hash: string;
+      /** @description Whether the block at height is final. */
+      final: boolean;
+      /** @description No fork can change a block at or below this height. */
+      final_height: number;
+      from: string;
+      /** @description The last block that this response reflects. */
+      height: number;
+      /** @description The shortfall exceeds the price band. */
+      is_far_price?: boolean;
+      legs: components["schemas"]["SwapLeg"][];
+      /** @description Why no route can take the amount. The quote then has no legs. */
+      reason?: components["schemas"]["Reason"];
+      /** @description Of the asset to, net of fees. */
+      received?: string;
+      /** @description How much less the swap receives than at the reference prices without fees. */
+      shortfall_basis_points: number;
+      /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
+      stale?: boolean;
+      to: string;
+    };
     Theft: {
       final: boolean;
       height: number;
@@ -1742,6 +1798,9 @@ export type SubmissionUpdate = components["schemas"]["SubmissionUpdate"];
 export type SubmitRequest = components["schemas"]["SubmitRequest"];
 export type SubmitResponse = components["schemas"]["SubmitResponse"];
 export type SubmitResult = components["schemas"]["SubmitResult"];
+export type SwapLeg = components["schemas"]["SwapLeg"];
+export type SwapOutcome = components["schemas"]["SwapOutcome"];
+export type SwapQuote = components["schemas"]["SwapQuote"];
 export type Theft = components["schemas"]["Theft"];
 export type Ticker = components["schemas"]["Ticker"];
 export type TokenTransfer = components["schemas"]["TokenTransfer"];

@@ -30,6 +30,11 @@ const CLOSURE_TEXTS: Record<wire.Closure["reason"], [noun: string, participle: s
     "cancelled",
     "Your dead-man switch was not renewed in time. The funds are back in your exchange balance.",
   ],
+  triggered: [
+    "stop",
+    "triggered",
+    "Each became a limit order with the same id. Your orders and fills show what it did.",
+  ],
   book_full: [
     "order",
     "cancelled",

@@ -15,6 +15,7 @@ import { OrderDetails } from "../lookup/RecordDetails";
 import { getCatalog, isLive } from "../state/node";
 import { useRetainedState } from "../state/retained";
 import { ChangePriceDialog } from "../trade/ChangePriceDialog";
+import { ChangeStopDialog } from "../trade/ChangeStopDialog";
 import { CancelAllDialog } from "./CancelAllDialog";
 import { buildClosedOrderColumns, buildOpenOrderColumns, FILL_COLUMNS } from "./order-columns";
 import { usePortfolio } from "./portfolio";
@@ -91,6 +92,7 @@ function AccountOrders({ address, viewedMarket }: AccountProps & { viewedMarket?
 
 function OpenOrders(props: ListProps): VNode {
   const [changedOrder, setChangedOrder] = useState<wire.Order>();
+  const ChangeDialog = changedOrder?.type === "limit" ? ChangePriceDialog : ChangeStopDialog;
   const actionColumn: Column<wire.Order> = {
     header: "Action",
     isNumeric: true,
@@ -127,7 +129,7 @@ function OpenOrders(props: ListProps): VNode {
         columns={columns}
       />
       {changedOrder && (
-        <ChangePriceDialog address={props.address} order={changedOrder} onClose={() => setChangedOrder(undefined)} />
+        <ChangeDialog address={props.address} order={changedOrder} onClose={() => setChangedOrder(undefined)} />
       )}
     </>
   );

@@ -7,7 +7,7 @@ import { stallReason } from "../state/settlement";
 const ORDER_TONES = { open: "neutral", filled: "positive", cancelled: "neutral", rejected: "negative" } as const;
 
 /** These reasons are a status by themselves. */
-const STATUS_REASONS = ["cancelled", "replaced", "expired", "evicted", "displaced"];
+const STATUS_REASONS = ["cancelled", "replaced", "expired", "evicted", "displaced", "triggered"];
 const REASON_LABELS: Record<string, string> = {
   not_filled: "too little liquidity",
   self_trade: "crossed your own order",

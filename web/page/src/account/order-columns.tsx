@@ -76,10 +76,26 @@ function renderTime(inclusion: wire.Inclusion | undefined): ComponentChildren {
   return inclusion ? <Timestamp inclusion={inclusion} /> : "Details";
 }
 
+/** Says what the trigger of an order with a trigger price does, or has done. */
+export function describeStop({ type, side, trigger_price: trigger = "", stop_limit_price: limit }: wire.Order): string {
+  if (type === "limit") return `Triggered at ${formatDecimal(trigger)}`;
+  const condition = `${side === "sell" ? "≤" : "≥"} ${formatDecimal(trigger)}`;
+  return limit ? `or ${formatDecimal(limit)} on stop ${condition}` : `on stop ${condition}`;
+}
+
 function buildTermColumns(field: "remaining" | "filled"): Column<wire.Order>[] {
   return [
     ...MARKET_COLUMNS,
-    { header: "Limit", isNumeric: true, renderCell: formatLimitPrice },
+    {
+      header: "Limit",
+      isNumeric: true,
+      renderCell: (order) => (
+        <>
+          {formatLimitPrice(order)}
+          {order.trigger_price && <div class="muted">{describeStop(order)}</div>}
+        </>
+      ),
+    },
     AMOUNT_COLUMN,
     {
       header: capitalizeText(field),

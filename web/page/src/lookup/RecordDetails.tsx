@@ -1,5 +1,6 @@
 import { formatPayoutMemo, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
+import { describeStop } from "../account/order-columns";
 import { DepositStatus, FillFinality, OrderStatus, PayoutStatus } from "../account/StatusBadges";
 import { OutcomeBadge } from "../components/Badge";
 import { Detail } from "../components/Layout";
@@ -7,6 +8,7 @@ import { Panel } from "../components/Panel";
 import { type Column, Table } from "../components/Table";
 import { Amount, FutureBlock, LookupLink, PastBlock, SideLabel, UntrustedText } from "../components/Text";
 import {
+  capitalizeText,
   formatCode,
   formatDecimal,
   formatInteger,
@@ -107,6 +109,7 @@ export function OrderDetails({ order }: { order: wire.Order }): VNode {
           <SideLabel side={order.side} />
         </Detail>
         <Detail label="Limit price">{formatLimitPrice(order)}</Detail>
+        {order.trigger_price && <Detail label="Stop">{capitalizeText(describeStop(order))}</Detail>}
         <Detail label="Filled">
           {formatDecimal(order.filled)} of {formatDecimal(order.quantity)} <FillFinality order={order} />
         </Detail>

@@ -14,6 +14,7 @@ import { LookupView } from "../lookup/LookupView";
 import { OperatorsView } from "../operators/OperatorsView";
 import { network, status } from "../state/node";
 import { formatViewUrl, route } from "../state/route";
+import { SwapView } from "../swap/SwapView";
 import { TradeView } from "../trade/TradeView";
 import { ActivityList } from "./ActivityList";
 import { HistoryBanner, NodeBanner, NodeIndicator, ProxyNotice } from "./NodeStatus";
@@ -21,6 +22,7 @@ import { SettlementBanner } from "./SettlementBanner";
 
 const VIEWS: { name: string; label: string; Content: FunctionComponent<{ argument: string }> }[] = [
   { name: "trade", label: "Trade", Content: TradeView },
+  { name: "swap", label: "Swap", Content: SwapView },
   { name: "funds", label: "Funds", Content: FundsView },
   { name: "account", label: "Account", Content: AccountView },
   { name: "lookup", label: "Lookup", Content: LookupView },

@@ -117,9 +117,9 @@ export function listPendingOrders(account: string | undefined, market: number): 
 
 function convertPendingOrder(
   account: string,
-  { id, market, side, price, timeInForce }: OrderFields,
+  { id, market, side, price, timeInForce, triggerPrice, stopLimitPrice }: OrderFields,
 ): PendingOrder | undefined {
-  if (timeInForce === "IOC" || timeInForce === "FOK") return undefined;
+  if (timeInForce === "IOC" || timeInForce === "FOK" || (triggerPrice && !stopLimitPrice)) return undefined;
   return { account, market, side, id: String(id), price: String(price) };
 }
 

@@ -47,7 +47,7 @@ function summarizeOrder(order: wire.Order, height: number, averagePrice: string 
     return `The order was placed in block ${formatInteger(height)}. What has happened to it since is not yet final.`;
   }
   const state = order.closed
-    ? `was ${order.status} in block ${formatInteger(order.closed.height)}`
+    ? `was ${order.reason?.code === "triggered" ? "triggered" : order.status} in block ${formatInteger(order.closed.height)}`
     : `was placed in block ${formatInteger(height)}`;
   const price = averagePrice ? ` at an average price of ${formatDecimal(averagePrice)}` : "";
   const fills =

@@ -57,7 +57,7 @@ export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialog
     }
     return newPrice;
   });
-  const terms = { side: order.side, type: order.type, timeInForce: order.time_in_force, price, quantity };
+  const terms = { side: order.side, type: "limit" as const, timeInForce: order.time_in_force, price, quantity };
   const preview = price === oldPrice ? undefined : previewOrder(terms, context);
   const risks = preview ? listRisks(terms, preview, context) : [];
 

@@ -1,12 +1,4 @@
-import {
-  buildOrder,
-  type Deadline,
-  formatAmount,
-  type MarketRules,
-  type OrderFields,
-  type OrderType,
-  type TradingClient,
-} from "@kaldera/client";
+import { buildOrder, formatAmount, type MarketRules, type OrderType, STOP_RULES_VERSION } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { findAvailable, type Holdings } from "../account/portfolio";
@@ -18,34 +10,33 @@ import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
 import { SignButton } from "../components/SignButton";
 import { Amount } from "../components/Text";
-import { fetchTimeEnd } from "../controls/DurationFields";
 import { formatBasisPoints, formatDecimal, formatUnits } from "../format";
-import { fetchCurrentHeight } from "../state/node";
+import { getNetwork } from "../state/node";
 import type { ResetFields } from "../state/retained";
 import { isCustodyFrozen } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
 import { formatDecimalField } from "../validation";
 import { buildPreviewContext, type MarketData } from "./market-data";
-import { type Lifetime, type OrderInput, type ParsedOrder, parseOrderInput, TIME_IN_FORCE_LABELS } from "./order-input";
+import { addExpiry } from "./order-expiry";
+import {
+  type OrderDraft,
+  type OrderInput,
+  type ParsedOrder,
+  parseOrderInput,
+  TIME_IN_FORCE_LABELS,
+} from "./order-input";
 import { canRest, computeQuantityMax, type PreviewContext } from "./order-preview";
+import { StopForm } from "./StopForm";
 
 const SIDE_LABELS = { buy: "Buy", sell: "Sell" };
 const TYPE_LABELS = { limit: "Limit", market: "Market" };
+const STOP_TYPE_LABELS = { stop: "Stop", oco: "OCO" };
 const BALANCE_PERCENTAGES = [25n, 50n, 100n];
 
 interface OrderFormProps extends Pick<SectionProps, "input" | "updateInput"> {
   data: MarketData;
   holdings: Holdings | undefined;
   resetInput: ResetFields<OrderInput>;
-}
-
-/** An order as it was when the form was submitted, so that a block cannot change it during its review. */
-interface OrderDraft {
-  order: OrderFields;
-  /** It starts when the order is signed. */
-  lifetime: Lifetime | undefined;
-  title: string;
-  risks: string[];
 }
 
 interface SectionProps {
@@ -58,8 +49,12 @@ interface SectionProps {
 export function OrderForm({ data, holdings, input, updateInput, resetInput }: OrderFormProps): VNode {
   const { market } = data;
   const [reviewedDraft, setReviewedDraft] = useState<OrderDraft>();
-  const selectType = (type: OrderType): void =>
-    updateInput({ type, timeInForce: input.otherTimeInForce, otherTimeInForce: input.timeInForce });
+  const hasStops = Number(getNetwork().parameters.rules_version) >= STOP_RULES_VERSION;
+  const selectType = (type: OrderType | "stop" | "oco"): void => {
+    if (type === "stop" || type === "oco") return updateInput({ stopType: type });
+    const exchanged = { type, timeInForce: input.otherTimeInForce, otherTimeInForce: input.timeInForce };
+    updateInput({ stopType: undefined, ...(type !== input.type && exchanged) });
+  };
   const { isSubmitting, submitTransaction } = useActivitySubmitter("order", () => resetInput({ amountText: "" }));
   const context = buildPreviewContext(
     data,
@@ -71,22 +66,30 @@ export function OrderForm({ data, holdings, input, updateInput, resetInput }: Or
   const submitDraft = ({ title, order, lifetime }: OrderDraft): void =>
     submitTransaction(
       title,
-      async (trader) => {
-        const end = lifetime ? await fetchLifetimeEnd(trader, lifetime) : 0;
-        const expiry = typeof end === "number" ? { expiryHeight: end } : { deadline: end };
-        return trader.submitOperations({ kind: "place_order", order: { ...order, ...expiry } });
-      },
+      async (trader) =>
+        trader.submitOperations({ kind: "place_order", order: await addExpiry(trader, order, lifetime) }),
       order,
     );
 
   function submitForm(event: SubmitEvent): void {
     event.preventDefault();
-    if (!parsed.isValid) return;
-    const draft = buildDraft(section);
+    if (parsed.isValid) reviewOrSubmit(buildDraft(section));
+  }
+
+  function reviewOrSubmit(draft: OrderDraft): void {
     if (draft.risks.length > 0) setReviewedDraft(draft);
     else submitDraft(draft);
   }
 
+  const sideSelector = (
+    <RadioGroup
+      label="Side"
+      appearance="segments"
+      options={SIDE_LABELS}
+      value={input.side}
+      onChange={(side) => updateInput({ side })}
+    />
+  );
   return (
     <Panel
       title="New order"
@@ -95,30 +98,36 @@ export function OrderForm({ data, holdings, input, updateInput, resetInput }: Or
         <RadioGroup
           label="Order type"
           appearance="tabs"
-          options={TYPE_LABELS}
-          value={input.type}
+          options={{ ...TYPE_LABELS, ...(hasStops && STOP_TYPE_LABELS) }}
+          value={input.stopType ?? input.type}
           onChange={selectType}
         />
       }
     >
-      <form class="form" onSubmit={submitForm}>
-        <RadioGroup
-          label="Side"
-          appearance="segments"
-          options={SIDE_LABELS}
-          value={input.side}
-          onChange={(side) => updateInput({ side })}
-        />
-        <TermFields {...section} />
-        <OrderSummary {...section} />
-        <SignButton
-          label={refusal ?? `${SIDE_LABELS[input.side]} ${market.token.symbol}`}
-          appearance={input.side}
-          isDelegable
-          isEnabled={parsed.isValid && !refusal && !isSubmitting}
-        />
-        <WarningList warnings={[...parsed.risks, parsed.preview?.warning]} />
-      </form>
+      {input.stopType ? (
+        <StopForm
+          input={input}
+          context={context}
+          isSubmitting={isSubmitting}
+          updateInput={updateInput}
+          onSubmit={reviewOrSubmit}
+        >
+          {sideSelector}
+        </StopForm>
+      ) : (
+        <form class="form" onSubmit={submitForm}>
+          {sideSelector}
+          <TermFields {...section} />
+          <OrderSummary {...section} />
+          <SignButton
+            label={refusal ?? `${SIDE_LABELS[input.side]} ${market.token.symbol}`}
+            appearance={input.side}
+            isDelegable
+            isEnabled={parsed.isValid && !refusal && !isSubmitting}
+          />
+          <WarningList warnings={[...parsed.risks, parsed.preview?.warning]} />
+        </form>
+      )}
       {reviewedDraft && (
         <ConfirmDialog
           title="Check this order"
@@ -132,11 +141,6 @@ export function OrderForm({ data, holdings, input, updateInput, resetInput }: Or
       )}
     </Panel>
   );
-}
-
-async function fetchLifetimeEnd(trader: TradingClient, lifetime: Lifetime): Promise<Deadline | number> {
-  if ("durationMs" in lifetime) return fetchTimeEnd(trader, lifetime.durationMs);
-  return (await fetchCurrentHeight()) + lifetime.blockCount;
 }
 
 function findRefusal(market: MarketRules, { preview }: ParsedOrder): string | undefined {

@@ -24,7 +24,7 @@ export interface MarketData {
   market: MarketRules;
   /** A side with depthMax levels may have more. */
   book: Query<wire.Levels & { depthMax: number }>;
-  /** The open orders of the account. They are incomplete if the page has a next_cursor. */
+  /** The orders of the account that the book has. They are incomplete if the page has a next_cursor. */
   pendingOrders: PendingOrder[];
   ownOrders: Query<OrderPage>;
   overview: Query<wire.Overview>;
@@ -51,7 +51,8 @@ export function useMarketData(
     [symbol, needsDepth],
     { intervalMs: needsDepth ? 0 : undefined },
   );
-  const ownOrders = useOwnOrders(address, symbol);
+  const { data: orders, error } = useOwnOrders(address, symbol);
+  const ownOrders = { data: orders && { ...orders, items: orders.items.filter(({ type }) => type !== "stop") }, error };
   const [levels, depthMax] = allLevels.data ? [allLevels.data, BOOK_DEPTH] : [bestLevels.data, STREAM_DEPTH];
   const book = { data: levels && { ...levels, depthMax }, error: allLevels.error ?? bestLevels.error };
   return { market, book, ownOrders, overview, pendingOrders: listPendingOrders(address, market.id) };

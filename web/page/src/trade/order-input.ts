@@ -1,5 +1,6 @@
 import {
   BadRequest,
+  type OrderFields,
   type OrderType,
   parsePrice,
   parseQuantity,
@@ -31,9 +32,22 @@ export interface OrderInput {
   priceText: string;
   amountText: string;
   lifetimeText: string;
+  /** If it is set, the form places such an order, and type and timeInForce wait for its return. */
+  stopType?: "stop" | "oco";
+  triggerText: string;
+  stopLimitText: string;
 }
 
 export type Lifetime = { durationMs: number } | { blockCount: number };
+
+/** An order as it was when the form was submitted, so that a block cannot change it during its review. */
+export interface OrderDraft {
+  order: OrderFields;
+  /** It starts when the order is signed. */
+  lifetime: Lifetime | undefined;
+  title: string;
+  risks: string[];
+}
 
 export interface ParsedOrder {
   price: Parsed<bigint>;
@@ -53,6 +67,8 @@ export const EMPTY_ORDER_INPUT: OrderInput = {
   priceText: "",
   amountText: "",
   lifetimeText: "",
+  triggerText: "",
+  stopLimitText: "",
 };
 
 export function parseOrderInput(input: OrderInput, context: PreviewContext): ParsedOrder {
@@ -83,7 +99,7 @@ export function parseOrderInput(input: OrderInput, context: PreviewContext): Par
 }
 
 /** Accepts a time such as "15m", "12h" or "30d", or a number of blocks. */
-function parseLifetime(text: string): Lifetime {
+export function parseLifetime(text: string): Lifetime {
   const [, countText, symbol] = /^(.*\d) ?([mhd])$/.exec(text) ?? [];
   if (countText === undefined) {
     return { blockCount: parseCount(text, LIFETIME_COUNT_MAX, "blocks, or a time such as 15m, 12h or 30d") };

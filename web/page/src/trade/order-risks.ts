@@ -5,7 +5,7 @@ import { computePercentage, decodeUnits, formatCount, formatDecimal, formatUnits
 import { acceptsPrice, type Benchmark, type OrderPreview, type OrderTerms, type PreviewContext } from "./order-preview";
 
 /** A price needs a confirmation if it is worse than a benchmark by more than this. */
-const LOSS_PERCENT_MAX = 5n;
+export const LOSS_PERCENT_MAX = 5n;
 /** A price that is better than a benchmark by this factor is probably a misplaced decimal point. */
 const PRICE_FACTOR_MAX = 5n;
 /** With fewer trades, a stray one could be the median. */
