@@ -114,6 +114,7 @@ linters:
           files: ["**/internal/ledgersim/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/kaldera-market/kaldera/internal/archive$
             - github.com/kaldera-market/kaldera/internal/ledgersim
             - github.com/kaldera-market/kaldera/internal/util
           deny:

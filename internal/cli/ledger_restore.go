@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/pruning"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 )
 
@@ -14,12 +15,13 @@ func newLedgerRestoreCommand() *cobra.Command {
 	var options service.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore",
-		Short: "Rebuild a replica from a mirror's blocks, after every replica is lost",
-		Long: `Rebuild a replica from a mirror's blocks, after every replica is lost.
+		Short: "Rebuild a replica from a mirror or an archive, after every replica is lost",
+		Long: `Rebuild a replica from a mirror or an archive, after every replica is lost.
+Name both if you have both: the mirror has the newest blocks, and the archive those that the mirror has pruned.
 
 The directory must hold only the ledger's producer.key, and the mirror must be stopped. Afterwards,
 start this replica, the other replicas with only producer.key, and the mirror.`,
-		Example: "  kaldera ledger restore --dir ledger --from mirror",
+		Example: "  kaldera ledger restore --dir ledger --from mirror --archive /srv/archive",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			head, err := service.Restore(command.Context(), directory, options)
@@ -34,10 +36,12 @@ start this replica, the other replicas with only producer.key, and the mirror.`,
 	}
 	addLedgerDirectoryFlag(command, &directory)
 	addWatermarkDirectoryFlag(command, &options.WatermarkDirectory)
-	command.Flags().StringVar(&options.MirrorDirectory, "from", "", "`directory` of a stopped mirror (required)")
+	command.Flags().StringVar(&options.MirrorDirectory, "from", "", "`directory` of a stopped mirror")
+	addArchiveFlag(command, &options.Archive)
+	command.Flags().DurationVar(&options.Retention, "retention", pruning.DefaultRetention, "ledger time for which the archive's blocks are also stored in the directory")
 	command.Flags().StringVar(&options.BackupDirectory, "backup", "",
 		"a replica's `directory` of any age, for a mirror that lacks the file genesis-state")
-	cobra.CheckErr(command.MarkFlagRequired("from"))
+	command.MarkFlagsOneRequired("from", "archive")
 	cobra.CheckErr(command.MarkFlagDirname("from"))
 	return command
 }

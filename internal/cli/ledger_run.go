@@ -119,6 +119,7 @@ func newLedgerRunCommand() *cobra.Command {
 		},
 	}
 	server.addTo(command, &settings.Limits, ledgerhttp.DefaultAddress)
+	addPruningFlags(command, &settings.Pruning)
 	addWatermarkDirectoryFlag(command, &settings.WatermarkDirectory)
 	addForkModeFlag(command, "fork-mode", &settings.ForkMode)
 	flags := command.Flags()
@@ -199,6 +200,7 @@ func newLedgerMirrorCommand() *cobra.Command {
 	}
 	server.addTo(command, &settings.Limits, "127.0.0.1:8601")
 	addLedgerURLsFlag(command, &settings.UpstreamURLs)
+	addPruningFlags(command, &settings.Pruning)
 	command.Flags().Func("producer-key",
 		"public `key` that must sign the blocks (default: the one that the ledger names on the first run)",
 		func(text string) error { return settings.ProducerKey.UnmarshalText([]byte(text)) })

@@ -45,6 +45,9 @@ type TransactionStatus struct {
 	State TransactionState `json:"state"`
 	// Height is the including block, in StateIncluded and StateFinal.
 	Height uint64 `json:"height,omitempty"`
+	// SearchedFrom, unless 0, makes StateUnknown inconclusive: the ledger's index has expired below that height, and an earlier
+	// block may include the transaction. It is 0 if the sequence number of WithSequence rules that out.
+	SearchedFrom uint64 `json:"searched_from,omitempty"`
 }
 
 // Transfer is an executed transfer operation. Amount is in base units.
@@ -65,6 +68,8 @@ type TransferPage struct {
 	Transfers []Transfer `json:"transfers"`
 	// NextCursor requests the older transfers. It is empty on the last page.
 	NextCursor string `json:"next_cursor,omitempty"`
+	// SearchedFrom is set on the last page if the ledger's index has expired below that height.
+	SearchedFrom uint64 `json:"searched_from,omitempty"`
 }
 
 // FaucetRequest is the body of POST /v1/faucet.

@@ -42,9 +42,9 @@ func (e *StatusError) Error() string {
 	return fmt.Sprintf("ledger answered %d %s: %q", e.StatusCode, http.StatusText(e.StatusCode), e.Message)
 }
 
-// Is reports whether target is ErrNotFound and the status is 404.
+// Is reports whether target is ErrNotFound and the status is 404, or ledgerapi.ErrPruned and the status is 410.
 func (e *StatusError) Is(target error) bool {
-	return target == ErrNotFound && e.StatusCode == http.StatusNotFound
+	return (target == ErrNotFound && e.StatusCode == http.StatusNotFound) || (target == ledgerapi.ErrPruned && e.StatusCode == http.StatusGone)
 }
 
 // Client reaches a ledger. It is safe for concurrent use and never sends a request twice to one endpoint.

@@ -77,7 +77,11 @@ func (c *Client) ListTransfers(
 
 // GetTransactionStatus locates a transaction. One that the ledger does not have is in StateUnknown.
 func (c *Client) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
-	return getJSON[ledgerapi.TransactionStatus](ctx, c, "/v1/transactions/"+id.String())
+	path := "/v1/transactions/" + id.String()
+	if used, found := ledgerapi.FindSequence(ctx); found {
+		path += fmt.Sprintf("?sender=%s&lane=%d&sequence=%d", used.Sender, used.Lane, used.Sequence)
+	}
+	return getJSON[ledgerapi.TransactionStatus](ctx, c, path)
 }
 
 // ListForks returns every fork of the chain, oldest first.

@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
@@ -31,15 +29,15 @@ type Routes struct {
 	encoder   *Encoder
 	egress    *egress.Scheduler
 	Downloads httpapi.ClassBudgets
-	// Public clients have their own blockLoader slot, so that they cannot delay a signer or a mirror that catches up.
-	publicSlot, privilegedSlot *semaphore.Weighted
+	// Public clients have their own slots, so that they cannot delay a signer or a mirror that catches up.
+	publicSlots, privilegedSlots loaderSlots
 }
 
 // NewRoutes returns the routes for the blocks of a feed.
 func NewRoutes(blocks *feed.Feed, encoder *Encoder, scheduler *egress.Scheduler) Routes {
 	return Routes{
 		feed: blocks, encoder: encoder, egress: scheduler, Downloads: httpapi.NewClassBudgets(downloadBytesMax),
-		publicSlot: semaphore.NewWeighted(1), privilegedSlot: semaphore.NewWeighted(1),
+		publicSlots: newLoaderSlots(), privilegedSlots: newLoaderSlots(),
 	}
 }
 
@@ -83,6 +81,9 @@ func (r blockResponse) loadBlock(ref ledger.BlockRef) (*ledgersim.Block, error) 
 		}
 	}
 	encoded, err := r.loader.loadBlock(r.feed.GetStreamTips()[0], ref.Height)
+	if errors.Is(err, feed.ErrArchiveUnavailable) {
+		err = httpapi.WithStatus(err, http.StatusServiceUnavailable)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -114,11 +115,16 @@ func (r Routes) ServeStream(writer http.ResponseWriter, request *http.Request) {
 	if query.format == ledgerapi.FormatShards && request.URL.Query().Has(ledgerapi.DifferencesParameter) {
 		writeUpdate = (&forkStream{blockResponse: response}).writeUpdate
 	}
+	hasStarted := false
 	sendUpdate := func(update ledger.BlockUpdate) error {
-		writeErr = writeUpdate(update)
+		hasStarted, writeErr = true, writeUpdate(update)
 		return writeErr
 	}
-	_ = r.feed.FollowBlocks(request.Context(), r.feed.AssignView(), response.loader.loadBlock, fromHeight, query.afterHash, sendUpdate)
+	err := r.feed.FollowBlocks(request.Context(), r.feed.AssignView(), response.loader.loadBlock, fromHeight, query.afterHash, sendUpdate)
+	if response.loader.releaseSlot(); !hasStarted && errors.Is(err, feed.ErrArchiveUnavailable) {
+		httpapi.WriteError(writer, httpapi.WithStatus(err, http.StatusServiceUnavailable))
+		return
+	}
 	if errors.Is(context.Cause(request.Context()), httpapi.ErrLeaderLost) {
 		writer.Header().Set(http.TrailerPrefix+ledgerapi.LeaderChangedTrailer, "true")
 		// After a failed write, the frame would become part of an incomplete one.
@@ -143,9 +149,9 @@ func (r Routes) newResponse(writer http.ResponseWriter, request *http.Request, q
 	httpserve.LimitUnsentBytes(request)
 	// Each block has its own class, which replaces that of the whole response.
 	writer = writer.(httpapi.ScheduledResponse).ResponseWriter
-	client, loader := httpapi.GetClient(request), &blockLoader{ctx: request.Context(), feed: r.feed, slot: r.privilegedSlot}
+	client, loader := httpapi.GetClient(request), &blockLoader{ctx: request.Context(), feed: r.feed, slots: r.privilegedSlots}
 	if client.Class == egress.ClassPublic {
-		loader.slot = r.publicSlot
+		loader.slots = r.publicSlots
 	}
 	return blockResponse{
 		Routes: r, writer: writer, scheduled: httpapi.NewScheduledWriter(r.egress, writer, request), loader: loader, client: client, query: query,

@@ -2,9 +2,11 @@ package datadir
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
+	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -28,16 +30,27 @@ func (d *Directory) LoadGenesisState(details ledgerapi.Details) ([]byte, error) 
 }
 
 // EnsureGenesisState is LoadGenesisState for a replica's directory. If the file is missing or damaged, it derives and saves it,
-// which reads every block up to the snapshot.
-func (d *Directory) EnsureGenesisState(ctx context.Context, details ledgerapi.Details) ([]byte, error) {
-	if encoded, err := d.LoadGenesisState(details); err == nil {
+// which reads every block up to the snapshot. A pruned chain takes it from archives instead.
+func (d *Directory) EnsureGenesisState(ctx context.Context, details ledgerapi.Details, archives ...archive.Store) ([]byte, error) {
+	encoded, err := d.LoadGenesisState(details)
+	if err == nil {
 		return encoded, nil
+	}
+	if d.Chain.GetFirstHeight() > 0 {
+		for _, source := range archives {
+			encoded, archiveErr := d.LoadArchivedGenesisState(ctx, details, source)
+			if archiveErr == nil {
+				return encoded, d.SaveFile(GenesisStateFileName, encoded)
+			}
+			err = errors.Join(err, archiveErr)
+		}
+		return nil, fmt.Errorf("the chain is pruned, and no archive has supplied the genesis state: %w", err)
 	}
 	snapshot, err := d.Chain.LoadSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := ledgersim.DeriveGenesisState(ctx, snapshot, details.ProducerKey, details.GenesisAuthorities, d.Chain.LoadBlock)
+	encoded, err = ledgersim.DeriveGenesisState(ctx, snapshot, details.ProducerKey, details.GenesisAuthorities, d.Chain.LoadBlock)
 	if err != nil {
 		return nil, fmt.Errorf("derive the genesis state: %w", err)
 	}

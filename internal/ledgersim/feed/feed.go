@@ -44,6 +44,8 @@ func (t Tip) attachBranch(branch []*ledgersim.Block) Tip {
 type Feed struct {
 	ChainID ledger.ChainID
 	Chain   *store.Chain
+	// Archives is set before the feed is served, or stays nil.
+	Archives *Archives
 	// StoredTip ends with the stored head.
 	StoredTip wait.Value[Tip]
 	// streamTips holds what each half of the clients' streams sees. It has a block from its commit on, which is

@@ -52,6 +52,8 @@ func WriteError(writer http.ResponseWriter, err error) {
 		statusCode = reported.statusCode
 	} else if errors.Is(err, store.ErrNotFound) {
 		statusCode = http.StatusNotFound
+	} else if errors.Is(err, store.ErrPruned) {
+		statusCode = http.StatusGone
 	} else if IsLeadershipError(err) {
 		statusCode = http.StatusServiceUnavailable
 	}

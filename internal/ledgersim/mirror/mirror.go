@@ -12,6 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
@@ -19,6 +22,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/pruning"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -37,6 +41,7 @@ type Config struct {
 	// key that the upstream names on the first run.
 	ProducerKey ledger.PublicKey
 	Limits      httpapi.Limits
+	Pruning     pruning.Config
 	// Logger is optional.
 	Logger *slog.Logger
 	// SilenceTimeout is the time after which a new mirror counts an upstream as silent; default 1 s.
@@ -50,6 +55,7 @@ type Mirror struct {
 	genesis      ledgerapi.Details
 	directory    *datadir.Directory
 	feed         *feed.Feed
+	pruner       *pruning.Pruner
 	requests     *httpapi.RequestTracker
 	timings      *feed.Timings
 	oldFollowers blockserver.OldFollowers
@@ -85,7 +91,7 @@ func Open(ctx context.Context, directory string, config Config) (*Mirror, error)
 
 // newMirror returns a Mirror without a directory.
 func newMirror(config Config) (mirror *Mirror, err error) {
-	if err := config.Limits.ApplyDefaults(); err != nil {
+	if err := cmp.Or(config.Limits.ApplyDefaults(), config.Pruning.ApplyDefaults()); err != nil {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -118,10 +124,18 @@ func (m *Mirror) loadContents(ctx context.Context) (err error) {
 		if err := m.saveGenesis(ctx); err != nil {
 			return err
 		}
+		if len(m.config.Pruning.Archives) > 0 {
+			if err := m.skipArchivedBlocks(ctx); err != nil {
+				m.config.Logger.Warn("cannot start after the archived blocks, so the mirror copies all", "error", err)
+			}
+		}
 	}
 	m.isContradicted.Store(m.directory.HasEntry(datadir.ContradictionFileName))
-	m.feed, err = feed.Load(m.directory.Chain, m.genesis.ChainID)
-	return err
+	if m.feed, err = feed.Load(m.directory.Chain, m.genesis.ChainID); err != nil {
+		return err
+	}
+	m.pruner = pruning.New(m.requests.Lifetime, m.config.Pruning, m.directory, m.genesis, m.feed, m.config.Logger)
+	return nil
 }
 
 func (m *Mirror) saveGenesis(ctx context.Context) error {
@@ -166,6 +180,11 @@ func (m *Mirror) Handler() http.Handler {
 		blocks.ServeBlock(writer, request)
 	})
 	routes.Handle("GET /v1/timings", httpapi.HandleCostlyJSON(semaphore.NewWeighted(1), m.timings.ListTimings))
+	routes.Handle("GET /metrics", m.newMetricsHandler())
+	if len(m.config.Pruning.Archives) > 0 {
+		routes.HandleFunc(blockserver.ArchivePattern, blocks.ServeArchiveFile)
+	}
+	routes.Handle(ledgerapi.BackupPath, httpapi.NewRefusalHandler(http.StatusNotFound, "a mirror makes no backup; use a replica's URL"))
 	routes.Handle("/v1/admin/", httpapi.NewRefusalHandler(http.StatusNotFound, "a mirror has no admin API; use the producer's URL"))
 	proxy := m.newUpstreamProxy()
 	routes.Handle("/v1/", proxy)
@@ -176,6 +195,13 @@ func (m *Mirror) Handler() http.Handler {
 		routes.Handle(pattern, leaderProxy)
 	}
 	return m.guardRoutes(routes, scheduler)
+}
+
+func (m *Mirror) newMetricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.pruner.RegisterMetrics(registry)
+	return httpapi.SerializeHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 }
 
 func (m *Mirror) newUpstreamProxy() *httputil.ReverseProxy {

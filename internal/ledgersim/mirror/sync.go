@@ -37,6 +37,8 @@ func (m *Mirror) Run(ctx context.Context) error {
 	tasks.Go(func() { m.refreshSignerKeys(ctx) })
 	tasks.Go(func() { m.reportOldFollowers(ctx) })
 	tasks.Go(func() { m.maintainRestoreFiles(ctx) })
+	tasks.Go(func() { m.copyEarlierHeaders(ctx) })
+	tasks.Go(func() { m.pruner.Run(ctx) })
 	for _, url := range m.config.UpstreamURLs {
 		tasks.Go(func() { m.pollHeads(ctx, url) })
 	}

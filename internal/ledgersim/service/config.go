@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/pruning"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -55,6 +56,7 @@ type Config struct {
 	// FaucetAmount is the number of whole units of each coin in one faucet transfer.
 	FaucetAmount uint64
 	Limits       httpapi.Limits
+	Pruning      pruning.Config
 	// Membership names the replicas; by default this is the only one.
 	Membership replication.Membership
 	// WatermarkDirectory must be cleared by a reboot; default replication.GetDefaultWatermarkDirectory.
@@ -89,7 +91,7 @@ func (c *Config) applyDefaults() error {
 	case c.FaucetAmount > faucetAmountMax:
 		return fmt.Errorf("faucet amount is %d, the maximum is %d", c.FaucetAmount, faucetAmountMax)
 	}
-	return cmp.Or(c.ForkMode.Validate(), c.Membership.Validate(), c.Limits.ApplyDefaults())
+	return cmp.Or(c.ForkMode.Validate(), c.Membership.Validate(), c.Limits.ApplyDefaults(), c.Pruning.ApplyDefaults())
 }
 
 // applyProfile fills and validates the fields of c that depend on the genesis, which a new replica must copy first.

@@ -19,7 +19,7 @@ type genesisState struct {
 func (r *replica) loadGenesisState() {
 	defer close(r.genesisState.loaded)
 	lifetime := r.group.Lifetime()
-	r.genesisState.encoded, r.genesisState.err = r.directory.EnsureGenesisState(lifetime, r.genesis)
+	r.genesisState.encoded, r.genesisState.err = r.directory.EnsureGenesisState(lifetime, r.genesis, r.config.Pruning.Archives...)
 	if r.genesisState.err != nil && lifetime.Err() == nil {
 		r.config.Logger.Error("mirrors cannot copy the genesis state from this replica", "error", r.genesisState.err)
 	}

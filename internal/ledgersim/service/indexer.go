@@ -35,6 +35,8 @@ type indexer struct {
 	feed       *feed.Feed
 	fileSystem vfs.FS
 	directory  string
+	// generationMs is store.Index.GenerationMs.
+	generationMs uint64
 	// index is nil while none is open. feed.CommitMutex guards the field.
 	index *store.Index
 	// indexedHeight is the height of the last indexed block. It falls during a fork or a rebuild.
@@ -44,9 +46,9 @@ type indexer struct {
 	stopped            chan struct{}
 }
 
-func startIndexer(fileSystem vfs.FS, directory string, blocks *feed.Feed, logger *slog.Logger) *indexer {
+func startIndexer(fileSystem vfs.FS, directory string, blocks *feed.Feed, generationMs uint64, logger *slog.Logger) *indexer {
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &indexer{feed: blocks, fileSystem: fileSystem, directory: directory, cancel: cancel, stopped: make(chan struct{})}
+	started := &indexer{feed: blocks, fileSystem: fileSystem, directory: directory, generationMs: generationMs, cancel: cancel, stopped: make(chan struct{})}
 	started.indexedHeight.Store(0)
 	go started.maintainIndex(ctx, logger)
 	return started
@@ -82,6 +84,7 @@ func (i *indexer) runIndex(ctx context.Context) error {
 		return err
 	}
 	defer index.Close()
+	index.GenerationMs = i.generationMs
 	i.setIndex(index)
 	defer i.setIndex(nil)
 	cancel(i.indexBlocks(ctx))
@@ -101,6 +104,12 @@ func (i *indexer) indexBlocks(ctx context.Context) error {
 		return err
 	}
 	fromHeight := ledger.ComputeFinalHeight(lastHeight) + 1
+	// An older index fails at its first pruned block, and is deleted.
+	if firstHeight := i.feed.Chain.GetFirstHeight(); lastHeight == 0 && firstHeight > fromHeight {
+		if fromHeight, err = firstHeight, i.index.Restart(firstHeight); err != nil {
+			return err
+		}
+	}
 	return i.feed.FollowBlocks(ctx, i.feed.StoredTip.Load, i.feed.LoadBlock, fromHeight, ledger.Hash{}, func(update ledger.BlockUpdate) error {
 		if update.Encoded == nil {
 			return nil

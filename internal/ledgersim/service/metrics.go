@@ -24,6 +24,7 @@ func convertToGauge(isSet bool) float64 {
 func (r *replica) newMetricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r.pruner.RegisterMetrics(registry)
 	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
 		options := prometheus.GaugeOpts{Name: "kaldera_replica_" + name, Help: help, ConstLabels: labels}
 		registry.MustRegister(prometheus.NewGaugeFunc(options, read))

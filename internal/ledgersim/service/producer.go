@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/pruning"
 )
 
 // Producer is one replica of a ledger with its HTTP API. It is safe for concurrent use. Step, Fork, StartSplit
@@ -42,13 +43,17 @@ func (p *Producer) Close() (err error) {
 func startProducer(opened *replica) *Producer {
 	p := &Producer{
 		blockProducer: &blockProducer{opened}, replica: opened, requests: httpapi.NewRequestTracker(),
-		indexer: startIndexer(opened.config.FileSystem, opened.directory.JoinPath(datadir.IndexDirectoryName), opened.feed, opened.config.Logger),
+		indexer: startIndexer(opened.config.FileSystem, opened.directory.JoinPath(datadir.IndexDirectoryName), opened.feed, opened.config.Pruning.ComputeGenerationMs(), opened.config.Logger),
 	}
+	opened.pruner = pruning.New(opened.group.Lifetime(), opened.config.Pruning, opened.directory, opened.genesis, opened.feed, opened.config.Logger)
 	opened.genesisState.loaded = make(chan struct{})
 	forClients, forReplicas := p.newHandlers()
 	p.handler = forClients
 	opened.group.Start(forReplicas)
-	p.tasks.Go(opened.loadGenesisState)
+	p.tasks.Go(func() {
+		opened.loadGenesisState() // Its derivation needs every block.
+		opened.pruner.Run(opened.group.Lifetime())
+	})
 	p.tasks.Go(opened.runLeaderDuties)
 	p.tasks.Go(opened.runDiskChecks)
 	return p

@@ -5,7 +5,9 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
@@ -156,23 +158,47 @@ func (q queryRoutes) getTransactionStatus(request *http.Request) (ledgerapi.Tran
 	if err := ledger.DecodeHex("transaction id", status.ID[:], []byte(request.PathValue("id"))); err != nil {
 		return status, httpapi.NewBadRequest(err)
 	}
-	isPending, uncommitted, err := readLedger(&q.state, func(current *ledgersim.Ledger) bool { return current.IsPending(status.ID) })
+	used, err := parseSequenceRef(request.URL.Query())
+	if err != nil {
+		return status, err
+	}
+	isSequenceUnused := false
+	isPending, uncommitted, err := readLedger(&q.state, func(current *ledgersim.Ledger) bool {
+		isSequenceUnused = used != nil && current.GetAccount(used.Sender).Sequences[used.Lane] <= used.Sequence
+		return current.IsPending(status.ID)
+	})
 	if isPending || err != nil || (!q.isStored(uncommitted) && uncommitted.includesTransaction(q.genesis.ChainID, status.ID)) {
 		return status, err
 	}
 	err = q.indexer.readIndex(request.Context(), func(index *store.Index, finalHeight uint64) error {
-		height, found, err := index.FindTransaction(status.ID)
+		location, err := index.FindTransaction(status.ID, used)
 		switch {
-		case !found:
-			status.State, status.Height = ledgerapi.StateUnknown, 0
-		case height <= finalHeight:
-			status.State, status.Height = ledgerapi.StateFinal, height
+		case !location.IsFound && isSequenceUnused:
+			status.State = ledgerapi.StateUnknown
+		case !location.IsFound:
+			status.State, status.SearchedFrom = ledgerapi.StateUnknown, location.SearchedFrom
+		case location.Height <= finalHeight:
+			status.State, status.Height = ledgerapi.StateFinal, location.Height
 		default:
-			status.State, status.Height = ledgerapi.StateIncluded, height
+			status.State, status.Height = ledgerapi.StateIncluded, location.Height
 		}
 		return err
 	})
 	return status, err
+}
+
+// parseSequenceRef returns nil if query names no sender.
+func parseSequenceRef(query url.Values) (*ledgerapi.SequenceRef, error) {
+	if !query.Has("sender") {
+		return nil, nil
+	}
+	sender, senderErr := ledger.ParseAddress(query.Get("sender"))
+	lane, laneErr := strconv.ParseUint(query.Get("lane"), 10, 8)
+	sequence, sequenceErr := strconv.ParseUint(query.Get("sequence"), 10, 64)
+	if cmp.Or(senderErr, laneErr, sequenceErr) != nil || lane >= ledger.LaneCount {
+		return nil, httpapi.NewStatusError(http.StatusBadRequest, "expected sender as an address, with a lane below %d and a sequence number", ledger.LaneCount)
+	}
+	return &ledgerapi.SequenceRef{Sender: sender, Lane: uint8(lane), Sequence: sequence}, nil
 }
 
 func (q queryRoutes) listForks(request *http.Request) ([]ledgerapi.Fork, error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/pruning"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -29,6 +30,7 @@ type replica struct {
 	// accountCount is ledgersim.Ledger.CountAccounts at the last update.
 	accountCount atomic.Int64
 	feed         *feed.Feed
+	pruner       *pruning.Pruner
 	peers        *replication.Peers
 	group        *replication.Group
 	egress       *egress.Scheduler

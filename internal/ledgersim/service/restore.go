@@ -1,16 +1,21 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/pruning"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -29,7 +34,11 @@ const (
 
 // RestoreOptions names the sources of Restore. No process may use them.
 type RestoreOptions struct {
+	// One of MirrorDirectory and Archive may be absent.
 	MirrorDirectory string
+	Archive         archive.Store
+	// Retention is as in pruning.Config.
+	Retention time.Duration
 	// BackupDirectory, if set, is a replica's directory of any age. It supplies the genesis state, the attachment and the faucet's key.
 	BackupDirectory string
 	// WatermarkDirectory is as in Config.
@@ -45,32 +54,30 @@ func Restore(ctx context.Context, directory string, options RestoreOptions) (led
 	return head, err
 }
 
-// rebuildDirectory makes directory, which holds only the producer key, a replica with every block of a mirror, and returns its head.
+// rebuildDirectory makes directory, which holds only the producer key, a replica with every block of its sources, and returns its head.
 // It verifies and executes each block. The replica is unconfirmed, so the ledger resumes only as after a power loss.
 func rebuildDirectory(ctx context.Context, directory string, options RestoreOptions) (_ ledger.BlockRef, err error) {
 	producerKey, err := keyfile.Load(filepath.Join(directory, datadir.ProducerKeyFileName))
 	if err != nil {
 		return ledger.BlockRef{}, fmt.Errorf("the directory needs a copy of the ledger's %s: %w", datadir.ProducerKeyFileName, err)
 	}
-	source, details, err := openRestoreSource(options.MirrorDirectory, true)
+	source, err := openSource(ctx, options)
+	defer func() { err = errors.Join(err, source.Close()) }()
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	defer func() { err = errors.Join(err, source.Close()) }()
+	details := source.details
 	if actual := producerKey.PublicKey(); actual != details.ProducerKey {
-		return ledger.BlockRef{}, fmt.Errorf("%s holds key %s, but the mirror's blocks have key %s", datadir.ProducerKeyFileName, actual, details.ProducerKey)
-	}
-	if source.HasEntry(datadir.ContradictionFileName) {
-		return ledger.BlockRef{}, fmt.Errorf("the ledger has abandoned blocks of the mirror in %s; use another mirror", source.Path)
+		return ledger.BlockRef{}, fmt.Errorf("%s holds key %s, but the blocks have key %s", datadir.ProducerKeyFileName, actual, details.ProducerKey)
 	}
 	files := InitOptions{ProducerKey: producerKey}
-	encodedState, err := loadRestoreFiles(ctx, source, details, options.BackupDirectory, &files)
+	encodedState, err := loadRestoreFiles(ctx, source, options.BackupDirectory, &files)
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	genesis, err := source.DecodeGenesisState(details, encodedState)
+	genesis, err := source.decodeGenesisState(encodedState)
 	if err != nil {
-		return ledger.BlockRef{}, fmt.Errorf("the backup and the mirror belong to different ledgers: %w", err)
+		return ledger.BlockRef{}, fmt.Errorf("the backup and the blocks belong to different ledgers: %w", err)
 	}
 	target, err := datadir.Open(directory)
 	if err != nil {
@@ -84,7 +91,7 @@ func rebuildDirectory(ctx context.Context, directory string, options RestoreOpti
 		return ledger.BlockRef{}, err
 	}
 	head, err := replaceChain(target, func(chain *store.Chain) (ledger.BlockRef, error) {
-		return replayChain(ctx, source.Chain, chain, genesis, producerKey)
+		return replayChain(ctx, source, chain, genesis, files, cmp.Or(options.Retention, pruning.DefaultRetention))
 	})
 	if err != nil {
 		return ledger.BlockRef{}, err
@@ -92,7 +99,7 @@ func rebuildDirectory(ctx context.Context, directory string, options RestoreOpti
 	if err := errors.Join(saveOptions(target, files), renewInstanceID(target), target.SaveFile(datadir.GenesisStateFileName, encodedState)); err != nil {
 		return ledger.BlockRef{}, err
 	}
-	if err := target.SaveManifest(describeGenesis(genesis, details.Head, files), false); err != nil {
+	if err := target.SaveManifest(describeGenesis(genesis, source.first.Ref(), files), false); err != nil {
 		return ledger.BlockRef{}, err
 	}
 	return head, os.Remove(target.JoinPath(restoreMarkerName))
@@ -111,16 +118,9 @@ func openRestoreSource(path string, isMirror bool) (*datadir.Directory, ledgerap
 }
 
 // loadRestoreFiles returns the genesis state, and sets the attachment and the faucet's key of files.
-func loadRestoreFiles(
-	ctx context.Context, source *datadir.Directory, details ledgerapi.Details, backupPath string, files *InitOptions,
-) (encodedState []byte, err error) {
+func loadRestoreFiles(ctx context.Context, source *restoreSource, backupPath string, files *InitOptions) (encodedState []byte, err error) {
 	if backupPath == "" {
-		if encodedState, err = source.LoadGenesisState(details); err != nil {
-			return nil, fmt.Errorf("the mirror lacks the genesis state; pass --backup with a replica's directory of any age: %w", err)
-		}
-		if details.HasAttachment {
-			files.Attachment, err = os.ReadFile(source.JoinPath(datadir.AttachmentFileName))
-		}
+		encodedState, files.Attachment, err = source.loadConstantFiles(ctx)
 		return encodedState, err
 	}
 	backup, details, err := openRestoreSource(backupPath, false)
@@ -161,44 +161,52 @@ func replaceChain(d *datadir.Directory, fill func(*store.Chain) (ledger.BlockRef
 	return head, os.Rename(restoredPath, path) // Saving the manifest syncs the directory.
 }
 
-// replayChain executes the blocks of source, and saves them in target with their accounts' records and a snapshot.
-func replayChain(ctx context.Context, source, target *store.Chain, genesis *ledgersim.Genesis, producerKey *ledger.PrivateKey) (ledger.BlockRef, error) {
-	headHeight, heightErr := source.LoadHeadHeight()
-	encoded, err := source.LoadBlock(0)
-	if err := errors.Join(heightErr, err); err != nil {
-		return ledger.BlockRef{}, err
-	}
-	first, _, err := ledgersim.VerifyBlock(genesis.ChainID, genesis.ProducerKey, encoded)
-	if err != nil {
-		return ledger.BlockRef{}, err
-	}
+// replayChain executes the blocks of source, and saves them in target with their accounts' records and a snapshot. It prunes the
+// archive's blocks that are older than retention as it goes, so the disk need not hold the whole chain.
+func replayChain(
+	ctx context.Context, source *restoreSource, target *store.Chain, genesis *ledgersim.Genesis, files InitOptions, retention time.Duration,
+) (ledger.BlockRef, error) {
 	// A replay checks no anchor. The option keeps the ledger from holding every block.
 	options := ledgersim.Options{FindFinalHash: func(uint64) (ledger.Hash, bool) { return ledger.Hash{}, false }}
-	replayed, err := ledgersim.NewFromBlock(genesis, first, producerKey, options)
+	replayed, err := ledgersim.NewFromBlock(genesis, source.first, files.ProducerKey, options)
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	batch, batchBytes := []*ledgersim.Block{first}, 0
-	for height := uint64(1); height <= headHeight; height++ {
-		if encoded, err = source.LoadBlock(height); err == nil {
-			err = replayed.ReplayBlock(encoded)
+	priorityAccounts := describeGenesis(genesis, source.first.Ref(), files).PriorityAccounts
+	batch, batchBytes := []*ledgersim.Block{source.first}, 0
+	saveBatch := func() error {
+		if err := target.SaveUpdate(store.Update{Extension: ledgersim.Extension{Branch: batch}}); err != nil {
+			return err
 		}
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return ledger.BlockRef{}, fmt.Errorf("restore block %d: %w", height, err)
+		last := batch[len(batch)-1]
+		batch, batchBytes = nil, 0
+		if last.TimestampMs+uint64(retention.Milliseconds()) > source.archived.TimestampMs {
+			return nil
+		}
+		return target.Prune(min(ledger.ComputeFinalHeight(last.Height), source.getArchivedEnd()), priorityAccounts)
+	}
+	var saveErr error
+	err = source.readBlocks(ctx, func(encoded []byte) error {
+		if batchBytes >= restoreBatchBytes || len(batch) == restoreBatchBlocks {
+			if saveErr = saveBatch(); saveErr != nil {
+				return saveErr
+			}
+		}
+		height := replayed.Head().Height + 1
+		if err := replayed.ReplayBlock(slices.Clone(encoded)); err != nil {
+			return fmt.Errorf("restore block %d: %w", height, err)
 		}
 		block, found := replayed.GetBlock(height)
 		if !found {
-			return ledger.BlockRef{}, fmt.Errorf("the mirror's block %d has height %d", height, replayed.Head().Height)
-		}
-		if batchBytes >= restoreBatchBytes || len(batch) == restoreBatchBlocks {
-			if err := target.SaveUpdate(store.Update{Extension: ledgersim.Extension{Branch: batch}}); err != nil {
-				return ledger.BlockRef{}, err
-			}
-			batch, batchBytes = nil, 0
+			return fmt.Errorf("the source's block %d has height %d", height, replayed.Head().Height)
 		}
 		batch, batchBytes = append(batch, block), batchBytes+len(encoded)
+		return nil
+	})
+	if err = cmp.Or(saveErr, err); err == nil { // The archive is not to blame for the own disk.
+		err = saveBatch()
 	}
-	if err := target.SaveUpdate(store.Update{Extension: ledgersim.Extension{Branch: batch}}); err != nil {
+	if err != nil {
 		return ledger.BlockRef{}, err
 	}
 	return replayed.Head(), target.SaveSnapshot(replayed.EncodeSnapshot())

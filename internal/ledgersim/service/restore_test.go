@@ -107,10 +107,10 @@ func TestRestoreRefusesAnotherKeyAnExistingLedgerAndAnotherBackup(t *testing.T) 
 	lost, other := createLostLedger(t), servicetest.NewFixture(t, 4, service.Config{IsManual: true})
 	require.NoError(t, other.Close())
 	for expected, test := range map[string]struct{ directory, backupDirectory string }{
-		"the mirror's blocks have key": {createKeyDirectory(t, lost.Keys[0]), ""},
-		"already holds a ledger":       {lost.Directory, ""},
-		"needs a copy":                 {t.TempDir(), ""},
-		"different ledgers":            {createKeyDirectory(t, ledgertest.NewProducerKey()), other.Directory},
+		"the blocks have key":    {createKeyDirectory(t, lost.Keys[0]), ""},
+		"already holds a ledger": {lost.Directory, ""},
+		"needs a copy":           {t.TempDir(), ""},
+		"different ledgers":      {createKeyDirectory(t, ledgertest.NewProducerKey()), other.Directory},
 	} {
 		_, err := service.Restore(t.Context(), test.directory, service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory, BackupDirectory: test.backupDirectory})
 		require.ErrorContains(t, err, expected)

@@ -41,10 +41,14 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	clientRoutes.Handle("/v1/admin/", requireLocalAdmin(dispatcher))
 	clientRoutes.Handle("/", dispatcher)
 
-	replicaRoutes := http.NewServeMux()
-	replicaRoutes.HandleFunc(chainCopyPath, func(writer http.ResponseWriter, request *http.Request) {
+	serveChainCopy := func(writer http.ResponseWriter, request *http.Request) {
 		p.replica.serveChainCopy(writer, request, blocks.Downloads[egress.ClassListed])
-	})
+	}
+	clientRoutes.Handle("GET "+ledgerapi.BackupPath, p.replica.newBackupHandler(serveChainCopy))
+	clientRoutes.HandleFunc(blockserver.ArchivePattern, blocks.ServeArchiveFile)
+
+	replicaRoutes := http.NewServeMux()
+	replicaRoutes.HandleFunc(chainCopyPath, serveChainCopy)
 	replicaRoutes.Handle(signerClocksPath, httpapi.HandleJSON(p.replica.listSignerClocks))
 	replicaRoutes.Handle(distancesPath, httpapi.HandleJSON(p.replica.getDistances))
 	replicaRoutes.Handle(mempoolPath, p.replica.acceptMempool(admit))
@@ -73,6 +77,7 @@ func newChainRoutes(blocks blockserver.Routes, queries queryRoutes, querySlots *
 	routes.Handle("GET /v1/accounts/{address}/at/{height}", httpapi.HandleJSON(queries.getAccountAt))
 	routes.Handle("GET /v1/accounts/{address}/transfers", queries.indexer.requireIndex(httpapi.HandleCostlyJSON(querySlots, queries.listTransfers)))
 	routes.Handle("GET /v1/heads", httpapi.HandleCostlyJSON(querySlots, queries.getHeads))
+	routes.Handle("GET /v1/headers", httpapi.HandleCostlyJSON(querySlots, blocks.ListHeaders))
 	routes.Handle("GET /v1/forks", httpapi.HandleCostlyJSON(querySlots, queries.listForks))
 	routes.Handle("GET /v1/holds", httpapi.HandleCostlyJSON(semaphore.NewWeighted(1), queries.listHolds))
 	return routes

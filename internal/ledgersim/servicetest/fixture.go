@@ -152,7 +152,7 @@ func (f *Fixture) ProduceBlocksAt(count int, timestamp time.Time) {
 // FetchHeads returns the signed headers at heights.
 func (f *Fixture) FetchHeads(heights ...uint64) (heads ledgerapi.SignedHeads) {
 	for _, height := range heights {
-		heads.Headers = append(heads.Headers, ledger.CutSignedHeader(require.Value(f.Client.GetBlock(f.T.Context(), height))))
+		heads.Headers = append(heads.Headers, ledger.TrimSignedHeader(require.Value(f.Client.GetBlock(f.T.Context(), height))))
 	}
 	return heads
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,9 +24,12 @@ type accountRecord struct {
 
 func buildAuthorityKey(hash ledger.Hash) []byte { return append([]byte{prefixAuthority}, hash[:]...) }
 
-func putAccounts(batch *pebble.Batch, block *ledgersim.Block) error {
+func (c *Chain) putAccounts(batch *pebble.Batch, block *ledgersim.Block) error {
 	for _, account := range block.AuthorityAccounts {
 		hash := ledger.Hash(sha256.Sum256(account.Authority.AppendTo(nil)))
+		if c.savedAuthorities != nil {
+			c.savedAuthorities[hash] = true
+		}
 		_, err := loadBytes(batch, buildAuthorityKey(hash))
 		if errors.Is(err, ErrNotFound) {
 			err = putJSON(batch, buildAuthorityKey(hash), account.Authority)
@@ -68,13 +72,18 @@ func (c *Chain) LoadAccountAt(address ledger.Address, height uint64) (ledger.Acc
 		return ledger.Account{}, err
 	}
 	record, err := c.findAccountRecord(address, height)
+	if err == nil {
+		err = loadJSON(c.database, buildAuthorityKey(record.AuthorityHash), &record.Account.Authority)
+	}
+	// This check comes last, because Prune may have deleted records during the reads.
+	if pruned := c.pruning.Load(); height < pruned.FirstHeight && !slices.Contains(pruned.RetainedAccounts, address) {
+		err = ErrPruned
+	}
 	if err != nil {
 		return ledger.Account{}, fmt.Errorf("account %s with an explicit authority at height %d: %w", address, height, err)
 	}
-	account := record.Account
-	account.Height = height
-	err = loadJSON(c.database, buildAuthorityKey(record.AuthorityHash), &account.Authority)
-	return account, err
+	record.Account.Height = height
+	return record.Account, nil
 }
 
 func (c *Chain) findAccountRecord(address ledger.Address, height uint64) (*accountRecord, error) {

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,13 +31,16 @@ const (
 	prefixImport
 )
 
-// headerBytesMax is enough of an encoded block for ledger.DecodeHeader.
-const headerBytesMax = ledger.SignedHeaderBytesMax - len(ledger.Signature{})
-
 // Chain stores blocks, forks, holds, one snapshot, and the history of the accounts with an explicit
 // authority. It is safe for concurrent use with one writer.
 type Chain struct {
 	database *pebble.DB
+	pruning  atomic.Pointer[pruning]
+	// pruningMutex serializes the changes of pruning. It lets Prune run beside the writer.
+	pruningMutex sync.Mutex
+	// updateMutex is held during SaveUpdate. It guards savedAuthorities, which is nil except during deleteUnusedAuthorities.
+	updateMutex      sync.Mutex
+	savedAuthorities map[ledger.Hash]bool
 }
 
 // OpenChain opens or creates the chain in directory. A write that a crash interrupted is absent as a whole.
@@ -51,9 +56,11 @@ func OpenChain(fileSystem vfs.FS, directory string, onCorruption func(error)) (*
 		return nil, err
 	}
 	chain := &Chain{database: database}
-	if err := errors.Join(chain.discardImport(), chain.migrateSnapshot()); err != nil {
+	pruned, err := loadPruning(database)
+	if err := errors.Join(err, chain.discardImport(), chain.migrateSnapshot()); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
+	chain.pruning.Store(pruned)
 	return chain, nil
 }
 
@@ -70,14 +77,13 @@ type Update struct {
 
 // SaveUpdate stores update in one synced write.
 func (c *Chain) SaveUpdate(update Update) error {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
 	batch := c.database.NewIndexedBatch()
 	defer batch.Close()
 	var err error
 	for _, block := range update.Branch {
-		err = errors.Join(err,
-			batch.Set(buildKey(prefixBlock, nil, block.Height), block.Encoded, nil),
-			batch.Set(buildKey(prefixHeader, nil, block.Height), block.Encoded[:min(len(block.Encoded), headerBytesMax)], nil),
-			putAccounts(batch, block))
+		err = errors.Join(err, putBlock(batch, block), c.putAccounts(batch, block))
 	}
 	if update.Fork != nil {
 		err = errors.Join(err, putJSON(batch, buildKey(prefixFork, nil, update.Fork.TipHeight), update.Fork))
@@ -95,6 +101,12 @@ func (c *Chain) SaveUpdate(update Update) error {
 		return fmt.Errorf("save the chain: %w", err)
 	}
 	return nil
+}
+
+func putBlock(batch *pebble.Batch, block *ledgersim.Block) error {
+	return errors.Join(
+		batch.Set(buildKey(prefixBlock, nil, block.Height), block.Encoded, nil),
+		batch.Set(buildKey(prefixHeader, nil, block.Height), ledger.TrimSignedHeader(block.Encoded), nil))
 }
 
 // LoadHeadHeight returns the height of the newest block.
@@ -115,6 +127,9 @@ func (c *Chain) LoadHeadHeight() (uint64, error) {
 // LoadBlock returns the encoded block at height.
 func (c *Chain) LoadBlock(height uint64) ([]byte, error) {
 	encoded, err := loadBytes(c.database, buildKey(prefixBlock, nil, height))
+	if errors.Is(err, ErrNotFound) && height < c.GetFirstHeight() {
+		return nil, fmt.Errorf("block %d is %w", height, ErrPruned)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("block %d: %w", height, err)
 	}
@@ -123,9 +138,9 @@ func (c *Chain) LoadBlock(height uint64) ([]byte, error) {
 
 // LoadHeader returns the header of the block at height without reading its body.
 func (c *Chain) LoadHeader(height uint64) (ledger.Header, error) {
-	encoded, err := loadBytes(c.database, buildKey(prefixHeader, nil, height))
+	encoded, err := c.loadHeaderRecord(height)
 	if err != nil {
-		return ledger.Header{}, fmt.Errorf("block %d: %w", height, err)
+		return ledger.Header{}, err
 	}
 	return ledger.DecodeHeader(encoded)
 }

@@ -9,6 +9,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
 )
 
 const (
@@ -35,6 +37,10 @@ func (c *Chain) Export(output io.Writer, fromHeight uint64) error {
 	if _, err := loadBytes(view, []byte{prefixImport}); !errors.Is(err, ErrNotFound) {
 		return errors.Join(errors.New("cannot export a chain during an import"), err)
 	}
+	pruned, err := exportPruning(output, view, fromHeight)
+	if err != nil {
+		return err
+	}
 	iterator, err := view.NewIter(nil)
 	if err != nil {
 		return err
@@ -49,14 +55,19 @@ func (c *Chain) Export(output io.Writer, fromHeight uint64) error {
 			continue
 		}
 		lastHeight = max(lastHeight, height)
-		if key[0] != prefixSnapshot {
-			err = writeRecord(output, key, iterator.Value())
+		switch {
+		case key[0] == prefixPruning:
 			iterator.Next()
-		} else {
-			if fromHeight == 0 || lastHeight > fromHeight+replayedBlocksMax {
+		case key[0] == prefixBlock && 0 < height && height < pruned.FirstHeight:
+			iterator.SeekGE(buildKey(prefixBlock, nil, pruned.FirstHeight))
+		case key[0] == prefixSnapshot:
+			if fromHeight == 0 || lastHeight > fromHeight+replayedBlocksMax || fromHeight < pruned.FirstHeight {
 				err = exportSnapshot(output, view)
 			}
 			iterator.SeekGE([]byte{prefixSnapshot + 1})
+		default:
+			err = writeRecord(output, key, iterator.Value())
+			iterator.Next()
 		}
 		if err != nil {
 			return err
@@ -66,6 +77,16 @@ func (c *Chain) Export(output io.Writer, fromHeight uint64) error {
 		return err
 	}
 	return writeRecord(output, nil, nil)
+}
+
+// exportPruning writes the pruning record if the importer will lack bodies. It precedes the blocks, whose gap it explains.
+func exportPruning(output io.Writer, view pebble.Reader, fromHeight uint64) (*pruning, error) {
+	pruned, err := loadPruning(view)
+	if err != nil || pruned.FirstHeight <= fromHeight {
+		return pruned, err
+	}
+	encoded, _ := json.Marshal(pruned) // No field can fail to encode.
+	return pruned, writeRecord(output, []byte{prefixPruning}, encoded)
 }
 
 // exportSnapshot writes the snapshot as one record, which every release can import.
@@ -106,6 +127,8 @@ func readRecord(input io.Reader) (key, value []byte, err error) {
 // Import adds the output of Export, unless that is from an older chain or would leave a gap.
 // After an error or a crash, the chain is as it was before.
 func (c *Chain) Import(input io.Reader) error {
+	c.pruningMutex.Lock()
+	defer c.pruningMutex.Unlock()
 	headHeight, err := c.LoadHeadHeight()
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
@@ -148,9 +171,15 @@ func (c *Chain) importRecords(input io.Reader, headHeight uint64, positionMin Po
 		if height, _ := parseKeyHeight(key); height > headHeight {
 			batch = appended
 		}
-		if key[0] == prefixSnapshot {
-			err = putSnapshot(batch, value)
-		} else {
+		switch key[0] {
+		case prefixPruning:
+			err = json.Unmarshal(value, &heights.pruning)
+		case prefixSnapshot:
+			// The own snapshot stays if the blocks after an older one are pruned here.
+			if height, _ := ledgersim.DecodeSnapshotHeight(value); height+1 >= c.GetFirstHeight() {
+				err = putSnapshot(batch, value)
+			}
+		default:
 			err = batch.Set(key, value, nil)
 		}
 		if err != nil {
@@ -163,8 +192,8 @@ func (c *Chain) importRecords(input io.Reader, headHeight uint64, positionMin Po
 			appended.Reset()
 		}
 	}
-	if heights.blocks != heights.headers {
-		return fmt.Errorf("the source has blocks %+v, but headers %+v", heights.blocks, heights.headers)
+	if err := heights.checkComplete(); err != nil {
+		return err
 	}
 	if imported.Index < positionMin.Index {
 		return fmt.Errorf("the source ends at Raft entry %d, and this chain at %d", imported.Index, positionMin.Index)
@@ -172,13 +201,34 @@ func (c *Chain) importRecords(input io.Reader, headHeight uint64, positionMin Po
 	if err := errors.Join(overwritten.Apply(appended, nil), overwritten.Delete([]byte{prefixImport}, nil)); err != nil {
 		return err
 	}
-	return overwritten.Commit(pebble.Sync)
+	if heights.pruning.FirstHeight == 0 {
+		return overwritten.Commit(pebble.Sync)
+	}
+	// The own bodies that were not final may be orphans. The final ones stay until an archive is known to have them.
+	firstKey, endKey := buildKey(prefixBlock, nil, max(1, heights.headers.first)), buildKey(prefixBlock, nil, heights.pruning.FirstHeight)
+	if err := overwritten.DeleteRange(firstKey, endKey, nil); err != nil {
+		return err
+	}
+	return c.commitPruning(overwritten, heights.pruning)
 }
 
 // importedHeights checks that the imported blocks and headers are consecutive, and start at firstMax or below.
 type importedHeights struct {
 	firstMax        uint64
 	blocks, headers struct{ first, count uint64 }
+	// pruning is the source's, if that omits bodies.
+	pruning pruning
+}
+
+func (h *importedHeights) checkComplete() error {
+	blocks := h.blocks
+	if h.headers.first <= blocks.first && blocks.first <= h.pruning.FirstHeight {
+		blocks.first, blocks.count = h.headers.first, blocks.count+blocks.first-h.headers.first
+	}
+	if blocks != h.headers {
+		return fmt.Errorf("the source has blocks %+v, but headers %+v", h.blocks, h.headers)
+	}
+	return nil
 }
 
 func (h *importedHeights) addKey(key []byte) error {
@@ -192,6 +242,9 @@ func (h *importedHeights) addKey(key []byte) error {
 	}
 	if heights.count == 0 {
 		heights.first = min(height, h.firstMax)
+	}
+	if next := heights.first + heights.count; key[0] == prefixBlock && 0 < next && next < h.pruning.FirstHeight {
+		heights.count += h.pruning.FirstHeight - next
 	}
 	if expected := heights.first + heights.count; height != expected {
 		return fmt.Errorf("the source lacks block %d", expected)

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // The key prefixes of an Index.
@@ -30,6 +33,13 @@ type Index struct {
 	database *pebble.DB
 	chain    *Chain
 	chainID  ledger.ChainID
+	// GenerationMs, unless 0, is the ledger time after which SaveBlock starts a generation. An older one expires once its blocks are pruned.
+	GenerationMs uint64
+	// generations is in ascending order, and not empty. Only the writer changes it, under generationsMutex.
+	generations      []generation
+	generationsMutex sync.RWMutex
+	// markedLanes holds lanes that markSequence has recorded in the newest generation.
+	markedLanes map[laneID]bool
 }
 
 // OpenIndex opens or creates the index of chain in directory. After an error, or once the index has called
@@ -44,7 +54,11 @@ func OpenIndex(
 	if err != nil {
 		return nil, err
 	}
-	return &Index{database: database, chain: chain, chainID: chainID}, nil
+	index := &Index{database: database, chain: chain, chainID: chainID, markedLanes: map[laneID]bool{}}
+	if err := index.loadGenerations(); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return index, nil
 }
 
 // Close releases the database.
@@ -77,14 +91,20 @@ func (i *Index) LoadHeight() (height uint64, err error) {
 
 // SaveBlock indexes a block of the Chain. Indexing a block again is harmless.
 func (i *Index) SaveBlock(block *ledger.Block) error {
+	current, err := i.updateGenerations(&block.Header)
+	if err != nil {
+		return err
+	}
 	batch := i.database.NewBatch()
 	defer batch.Close()
 	location := codec.AppendUint(codec.AppendUint(nil, block.Height), block.Branch)
-	transfers := transferWriter{batch: batch, header: block.Header}
+	transfers := transferWriter{batch: batch, header: block.Header, generation: current}
+	prefix := current.buildPrefix(prefixTransaction)
 	for index := range block.Transactions {
 		transaction := &block.Transactions[index].Transaction
 		id := transaction.ComputeID(i.chainID)
-		err := errors.Join(batch.Set(buildTransactionKey(id), location, nil), transfers.putTransaction(id, transaction))
+		err := errors.Join(batch.Set(buildTransactionKey(prefix, id), location, nil), transfers.putTransaction(id, transaction),
+			i.markSequence(batch, current, block.Height, transaction))
 		if err != nil {
 			return err
 		}
@@ -96,13 +116,38 @@ func (i *Index) SaveBlock(block *ledger.Block) error {
 	return batch.Commit(pebble.NoSync)
 }
 
-func buildTransactionKey(id ledger.Hash) []byte {
-	return append(append(make([]byte, 0, 1+transactionKeyBytes), prefixTransaction), id[:transactionKeyBytes]...)
+func buildTransactionKey(prefix []byte, id ledger.Hash) []byte {
+	return slices.Concat(prefix, id[:transactionKeyBytes])
 }
 
-// FindTransaction returns the height of the block that includes the transaction, if one does.
-func (i *Index) FindTransaction(id ledger.Hash) (height uint64, found bool, err error) {
-	location, err := loadBytes(i.database, buildTransactionKey(id))
+// Location is the result of a search for a transaction.
+type Location struct {
+	IsFound bool
+	Height  uint64
+	// SearchedFrom is ledgerapi.TransactionStatus.SearchedFrom.
+	SearchedFrom uint64
+}
+
+// FindTransaction locates the block that includes the transaction. used, unless nil, is the transaction's sequence number.
+func (i *Index) FindTransaction(id ledger.Hash, used *ledgerapi.SequenceRef) (Location, error) {
+	i.generationsMutex.RLock()
+	defer i.generationsMutex.RUnlock()
+	for _, searched := range slices.Backward(i.generations) {
+		if height, found, err := i.findInGeneration(searched, id); found || err != nil {
+			return Location{IsFound: found, Height: height}, err
+		}
+	}
+	firstHeight := i.generations[0].FirstHeight
+	if firstHeight > 0 && used != nil {
+		if isCovered, err := i.coversSequence(*used); isCovered || err != nil {
+			return Location{}, err
+		}
+	}
+	return Location{SearchedFrom: firstHeight}, nil
+}
+
+func (i *Index) findInGeneration(searched generation, id ledger.Hash) (height uint64, found bool, err error) {
+	location, err := loadBytes(i.database, buildTransactionKey(searched.buildPrefix(prefixTransaction), id))
 	if errors.Is(err, ErrNotFound) {
 		return 0, false, nil
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +26,7 @@ type transferRecord struct {
 type transferWriter struct {
 	batch         *pebble.Batch
 	header        ledger.Header
+	generation    generation
 	transferCount uint64
 }
 
@@ -41,7 +43,7 @@ func (w *transferWriter) putTransaction(id ledger.Hash, transaction *ledger.Tran
 		position := w.header.Height*ledger.TransfersPerBlockMax + w.transferCount
 		w.transferCount++
 		for _, address := range []ledger.Address{record.From, record.To} {
-			if err := putJSON(w.batch, buildKey(prefixTransfer, address[:], position), record); err != nil {
+			if err := putJSON(w.batch, w.generation.buildKey(prefixTransfer, address[:], position), record); err != nil {
 				return err
 			}
 		}
@@ -53,31 +55,49 @@ func (w *transferWriter) putTransaction(id ledger.Hash, transaction *ledger.Tran
 // endPosition, newest first. NextCursor is the decimal endPosition of the next page. IsFinal is not set.
 func (i *Index) LoadTransfers(address ledger.Address, endPosition uint64, countMax int) (ledgerapi.TransferPage, error) {
 	page := ledgerapi.TransferPage{Transfers: []ledgerapi.Transfer{}}
-	iterator, err := i.database.NewIter(&pebble.IterOptions{
-		LowerBound: buildKey(prefixTransfer, address[:], 0),
-		UpperBound: buildKey(prefixTransfer, address[:], endPosition),
-	})
+	i.generationsMutex.RLock()
+	defer i.generationsMutex.RUnlock()
+	pageBytes := 0
+	for _, searched := range slices.Backward(i.generations) {
+		firstPosition := searched.FirstHeight * ledger.TransfersPerBlockMax
+		if firstPosition >= endPosition {
+			continue
+		}
+		bounds := &pebble.IterOptions{
+			LowerBound: searched.buildKey(prefixTransfer, address[:], firstPosition), UpperBound: searched.buildKey(prefixTransfer, address[:], endPosition),
+		}
+		if err := i.appendTransfers(&page, &pageBytes, bounds, countMax); err != nil || page.NextCursor != "" {
+			return page, err
+		}
+		endPosition = firstPosition
+	}
+	page.SearchedFrom = i.generations[0].FirstHeight
+	return page, nil
+}
+
+// appendTransfers adds the transfers within bounds to page, and sets its NextCursor if one does not fit.
+func (i *Index) appendTransfers(page *ledgerapi.TransferPage, pageBytes *int, bounds *pebble.IterOptions, countMax int) error {
+	iterator, err := i.database.NewIter(bounds)
 	if err != nil {
-		return page, err
+		return err
 	}
 	defer iterator.Close()
-	pageBytes := 0
 	for iterator.Last(); iterator.Valid(); iterator.Prev() {
 		var record transferRecord
 		if err := json.Unmarshal(iterator.Value(), &record); err != nil {
-			return page, fmt.Errorf("decode a transfer of %s: %w", address, err)
+			return fmt.Errorf("decode an indexed transfer: %w", err)
 		}
 		switch isCurrent, err := i.chain.isCurrent(record.Height, record.Branch); {
 		case err != nil:
-			return page, err
+			return err
 		case !isCurrent:
-		case len(page.Transfers) == countMax || pageBytes >= pageBytesMax:
+		case len(page.Transfers) == countMax || *pageBytes >= pageBytesMax:
 			page.NextCursor = strconv.FormatUint(parseKeyNumber(iterator.Key())+1, 10)
-			return page, nil
+			return nil
 		default:
 			page.Transfers = append(page.Transfers, record.Transfer)
-			pageBytes += len(iterator.Value())
+			*pageBytes += len(iterator.Value())
 		}
 	}
-	return page, iterator.Error()
+	return iterator.Error()
 }

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -87,7 +89,11 @@ func verifyPartialManifest(fileSystem vfs.FS, directory string) error {
 	}
 	levels, err := database.SSTables()
 	skipValue := func(uint64, []byte) error { return nil }
-	if err := errors.Join(err, scanHeights(database, prefixHeader, skipValue), scanHeights(database, prefixBlock, skipValue), database.Close()); err != nil {
+	pruned, pruningErr := loadPruning(database)
+	if err = errors.Join(err, pruningErr); err == nil {
+		err = errors.Join(scanHeights(database, prefixHeader, pruned.FirstHeaderHeight, skipValue), scanHeights(database, prefixBlock, pruned.FirstHeight, skipValue))
+	}
+	if err := errors.Join(err, database.Close()); err != nil {
 		return err
 	}
 	isListed := map[string]bool{}
@@ -103,14 +109,13 @@ func verifyPartialManifest(fileSystem vfs.FS, directory string) error {
 	return err
 }
 
-// scanHeights passes each record with prefix to visit, and fails unless their heights are consecutive from 0.
-func scanHeights(database *pebble.DB, prefix byte, visit func(height uint64, value []byte) error) error {
-	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+// scanHeights passes each record with prefix to visit, and fails unless their heights are consecutive from height.
+func scanHeights(database *pebble.DB, prefix byte, height uint64, visit func(height uint64, value []byte) error) error {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: buildKey(prefix, nil, height), UpperBound: []byte{prefix + 1}})
 	if err != nil {
 		return err
 	}
 	defer iterator.Close()
-	var height uint64
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		if actual := parseKeyNumber(iterator.Key()); actual != height {
 			return fmt.Errorf("%w: the chain lacks blocks %d to %d", errCorrupt, height, actual-1)
@@ -123,17 +128,34 @@ func scanHeights(database *pebble.DB, prefix byte, visit func(height uint64, val
 	return iterator.Error()
 }
 
-// VerifyHeaders checks that the stored headers form one chain from block 0 to the head.
+// VerifyHeaders checks that the headers of the blocks that are not pruned form one chain up to the head.
 func (c *Chain) VerifyHeaders(chainID ledger.ChainID) error {
+	return c.verifyHeaderRange(context.Background(), chainID, c.GetFirstHeight(), math.MaxUint64)
+}
+
+// VerifyPrunedHeaders checks the other headers, whose number grows with the chain's age.
+func (c *Chain) VerifyPrunedHeaders(ctx context.Context, chainID ledger.ChainID) error {
+	return c.verifyHeaderRange(ctx, chainID, c.GetFirstHeaderHeight(), c.GetFirstHeight())
+}
+
+var errRangeEnded = errors.New("the range has ended")
+
+func (c *Chain) verifyHeaderRange(ctx context.Context, chainID ledger.ChainID, firstHeight, lastHeight uint64) error {
 	var parent ledger.Hash
-	return scanHeights(c.database, prefixHeader, func(height uint64, encoded []byte) error {
+	err := scanHeights(c.database, prefixHeader, firstHeight, func(height uint64, encoded []byte) error {
 		header, err := ledger.DecodeHeader(encoded)
-		if err != nil || (height > 0 && header.Parent != parent) {
+		if err != nil || (height > firstHeight && header.Parent != parent) {
 			return fmt.Errorf("%w: stored block %d is not a child of the block before it", errCorrupt, height)
 		}
-		parent = header.ComputeHash(chainID)
-		return nil
+		if parent = header.ComputeHash(chainID); height == lastHeight {
+			return errRangeEnded
+		}
+		return ctx.Err()
 	})
+	if errors.Is(err, errRangeEnded) {
+		return nil
+	}
+	return err
 }
 
 // VerifyRecords reads every record, so that Pebble checks its checksum.

@@ -1,0 +1,2 @@
+// Package archivetest damages archives in the ways that every reader must survive.
+package archivetest
