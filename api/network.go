@@ -100,7 +100,7 @@ type LedgerAccount struct {
 
 // The values of LedgerTransaction.Status.
 const (
-	// TransactionUnknown means never submitted, expired or dropped by a fork. Submitting again is safe.
+	// TransactionUnknown means never submitted, expired or dropped by a fork, unless SearchedFrom is set. Submitting again is safe.
 	TransactionUnknown  = "unknown"
 	TransactionPending  = "pending"
 	TransactionIncluded = "included"
@@ -113,6 +113,7 @@ type LedgerTransaction struct {
 	IncludedHeight uint64      `json:"included_height,omitempty"`
 	Final          bool        `json:"final" doc:"Whether the block at included_height is final."`
 	Height         uint64      `json:"height" doc:"The ledger's head."`
+	SearchedFrom   uint64      `json:"searched_from,omitempty" doc:"With status unknown: the ledger's index has expired below this height, so an earlier block may include the transaction."`
 }
 
 // SubmitTransactionsMax caps SubmitRequest.Transactions.

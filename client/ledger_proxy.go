@@ -66,7 +66,7 @@ func (r ledgerProxy) GetTransactionStatus(ctx context.Context, id ledger.Hash) (
 	status := ledgerapi.TransactionStatus{ID: id, State: ledgerapi.StatePending, Height: transaction.IncludedHeight}
 	switch {
 	case transaction.Status == api.TransactionUnknown:
-		status.State = ledgerapi.StateUnknown
+		status.State, status.SearchedFrom = ledgerapi.StateUnknown, transaction.SearchedFrom
 	case transaction.Status == api.TransactionIncluded && transaction.Final:
 		status.State = ledgerapi.StateFinal
 	case transaction.Status == api.TransactionIncluded:

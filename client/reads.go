@@ -142,6 +142,14 @@ func (c *Client) LookupTransaction(ctx context.Context, id ledger.Hash) (*api.Tr
 	return lookup, err
 }
 
+// LookupTransactionAt is LookupTransaction for a transaction in the block at height, which a statement lists. It also works after
+// the node and the ledger have pruned their records, and may then take as long as a replay from the nearest snapshot.
+func (c *Client) LookupTransactionAt(ctx context.Context, id ledger.Hash, height uint64) (*api.TransactionLookup, error) {
+	view := *c
+	view.caller.RetryBudget = traderRetryBudget
+	return readState[api.TransactionLookup](ctx, &view, transactionsPath+"/"+id.String(), url.Values{"height": {fmt.Sprint(height)}})
+}
+
 // LookupPayout returns the state of a withdrawal or a refund.
 func (c *Client) LookupPayout(ctx context.Context, id protocol.PayoutID) (*api.PayoutLookup, error) {
 	return readRecord[api.PayoutLookup](ctx, c.getPruningCheckClient(), "/v1/payouts/"+id.String())

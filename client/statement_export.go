@@ -22,9 +22,9 @@ const (
 )
 
 // ExportStatement returns, as CSV, every change of owner's balances in the final blocks from start up to but
-// excluding end, between the opening and closing balances. A node that has pruned the period replays the ledger,
-// which can take hours; observeProgress, unless nil, is called meanwhile.
-// It joins several responses if the period has more rows than one holds. While no node can answer, it retries for a minute.
+// excluding end, between the opening and closing balances. A node that has pruned the period replays the ledger
+// from the nearest archived snapshot, or else from the genesis; observeProgress, unless nil, is called meanwhile.
+// It joins several responses if the period has more rows than one holds, or needs a long replay. While no node can answer, it retries for a minute.
 func (c *Client) ExportStatement(
 	ctx context.Context, owner ledger.Address, start, end time.Time, observeProgress func(api.StatementProgress),
 ) ([]byte, error) {

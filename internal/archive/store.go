@@ -29,7 +29,7 @@ const (
 	// FileBytesMax bounds every file, before and after its decompression.
 	FileBytesMax = 2 << 30
 	// idleTimeout ends a download that makes no progress.
-	idleTimeout = 30 * time.Second
+	idleTimeout = 10 * time.Second
 )
 
 var errIdle = fmt.Errorf("no data for %s", idleTimeout)

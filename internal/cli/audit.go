@@ -11,12 +11,16 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"github.com/kaldera-market/kaldera/internal/archive/location"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/ops/audit"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 )
 
-const auditProgressInterval = 2 * time.Second
+const (
+	auditProgressInterval = 2 * time.Second
+	auditWorkersMax       = 1024
+)
 
 type auditFlags struct {
 	network       audit.Network
@@ -56,6 +60,12 @@ The exit status is not 0 if a promise is violated or the audit cannot be complet
 		"the exchange's genesis `file` (default: from the ledger or a node)")
 	flags.StringVar(&settings.transfersPath, "transfers", "", "write every final transfer to this `file` as JSON Lines")
 	flags.StringVar(&settings.network.StatePath, "state", "", "resume from this `file` if it exists, and save the audit to it")
+	flags.Func("archive", "`location` of an archive, from which ranges are audited in parallel (default: the one that the ledger passes on)",
+		func(text string) (err error) {
+			settings.network.Archive, err = location.Open(text)
+			return err
+		})
+	flags.IntVar(&settings.network.WorkerCount, "workers", 0, "`number` of ranges to audit at once, each with its own copy of the state (default: one for each core)")
 	flags.BoolVar(&conditions.WaitsForFinality, "waits-for-finality", false,
 		"declare that the nodes sign only final blocks")
 	flags.Func("outage", "declare that no threshold was live for blocks `FIRST-LAST` (repeatable)",
@@ -84,6 +94,10 @@ func (f *auditFlags) auditNetwork(command *cobra.Command) (report *audit.Report,
 			return nil, err
 		}
 	}
+	if f.network.WorkerCount < 0 || f.network.WorkerCount > auditWorkersMax {
+		return nil, fmt.Errorf("--workers is %d, expected 1 to %d", f.network.WorkerCount, auditWorkersMax)
+	}
+	f.network.OnRefusal = func(err error) { printNotice(command, "The audit continues without a file: %v", err) }
 	sampler := rate.Sometimes{Interval: auditProgressInterval}
 	f.network.OnProgress = func(height, finalHeight uint64) {
 		sampler.Do(func() { printNotice(command, "Auditing block %d of %d.", height, finalHeight) })

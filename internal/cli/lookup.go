@@ -19,6 +19,7 @@ type lookupRunner struct {
 	nodes        *client.Client
 	key          keyFlag
 	itemCountMax int
+	height       uint64
 }
 
 func newLookupCommand() *cobra.Command {
@@ -35,6 +36,7 @@ balances, open orders and latest activity.`,
 	runner.key.registerAccount(runner.command)
 	runner.command.Flags().IntVar(&runner.itemCountMax, "limit", 10,
 		"for an account, show this `number` of rows of each list")
+	runner.command.Flags().Uint64Var(&runner.height, "height", 0, "for a transaction whose records are pruned, the `height` of its block, which a statement lists")
 	return runWithClient(runner.command, func(nodes *client.Client, arguments []string) error {
 		runner.nodes = nodes
 		if len(arguments) == 0 || strings.HasPrefix(strings.ToLower(arguments[0]), "kal1") || strings.HasPrefix(arguments[0], "0x") {
@@ -62,7 +64,13 @@ func (r *lookupRunner) showRecord(text string) error {
 }
 
 func (r *lookupRunner) showTransaction(id ledger.Hash) error {
-	outcome, err := r.nodes.LookupTransaction(r.command.Context(), id)
+	var outcome *api.TransactionLookup
+	var err error
+	if r.height == 0 {
+		outcome, err = r.nodes.LookupTransaction(r.command.Context(), id)
+	} else {
+		outcome, err = r.nodes.LookupTransactionAt(r.command.Context(), id, r.height)
+	}
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func newStatementCommand() *cobra.Command {
 		Short: "Print an account's fills, fees and transfers as CSV",
 		Long: `Print every change of an account's balances in the final blocks of a period, between the opening
 and closing balances. Both dates are included and in UTC. An RFC 3339 time is also accepted; the period then
-ends just before --to. If the node has pruned the period, it replays the ledger, which can take hours.`,
+ends just before --to. If the node has pruned the period, it replays it from the nearest archived snapshot, or else from the genesis.`,
 		Example: "  kaldera statement --from 2026-01-01 --to 2026-12-31 > 2026.csv",
 		Args:    cobra.MaximumNArgs(1),
 	}

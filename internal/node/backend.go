@@ -22,6 +22,7 @@ func (n *node) createServer() (*server.Server, error) {
 		Ledger:               n.ledger,
 		Balances:             &n.checkpoints.balances,
 		Snapshots:            n.checkpoints.snapshots,
+		Archive:              n.checkpoints.archive,
 		IsGateway:            n.Config.IsGateway,
 		IsVerifyingSnapshot:  n.recovery.isVerifyingSnapshot,
 		Gate:                 &n.gate,

@@ -61,13 +61,17 @@ func (r *recovery) computeSnapshotHeightMin(headHeight uint64) uint64 {
 }
 
 func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) error {
-	chain, err := r.checkpoints.snapshots.FetchChain(ctx, snapshot.FetchRequest{
+	request := snapshot.FetchRequest{
 		Sources:      r.drawSnapshotSources(httpClient),
 		Ledger:       r.ledger,
 		CheckEpoch:   r.checkSnapshotEpoch,
 		RestoreLock:  &r.steps.catchUpMutex,
 		GetHeightMin: func() uint64 { return r.computeSnapshotHeightMin(r.status.GetStatus().Head.Height) },
-	})
+	}
+	chain, err := r.checkpoints.snapshots.FetchChain(ctx, request)
+	if errors.Is(err, snapshot.ErrUnavailable) && !r.steps.follower.IsLedgerUnreachable() { // The archive's snapshots are older than those of the nodes.
+		chain, err = r.checkpoints.snapshots.FetchArchivedChain(ctx, r.checkpoints.archive, request)
+	}
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/archive"
+	"github.com/kaldera-market/kaldera/internal/archive/snapshots"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
@@ -16,6 +18,7 @@ import (
 type checkpointRecorder struct {
 	*process
 	store        *snapshot.Store
+	archive      snapshots.Finder
 	snapshots    *snapshot.Service
 	certifier    prover.Certifier
 	balances     prover.Balances
@@ -33,10 +36,21 @@ func newCheckpointRecorder(p *process, chain *chainGuard) *checkpointRecorder {
 		return isMember
 	}
 	return &checkpointRecorder{
-		process: p, store: store,
+		process: p, store: store, archive: p.newArchiveFinder(),
 		snapshots:    snapshot.NewService(store, snapshot.Options{ChainLock: lock, IsElected: isElected}),
 		resumePoints: snapshot.NewResumePoints(filepath.Join(p.Config.DataDirectory, "resume"), store, lock),
 	}
+}
+
+// newArchiveFinder searches the archives that the ledger's endpoints pass on.
+func (p *process) newArchiveFinder() snapshots.Finder {
+	finder := snapshots.Finder{Genesis: p.genesis, Logger: p.Logger}
+	for _, url := range p.Config.Ledger.URLs {
+		if !p.genesis.ChainID.IsEVM() {
+			finder.Stores = append(finder.Stores, archive.NewLedgerStore(url))
+		}
+	}
+	return finder
 }
 
 // backgroundChainLock is the chain's read lock for work that waits while settlement needs the processor.

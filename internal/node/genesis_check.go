@@ -60,11 +60,7 @@ func CheckGenesis(ctx context.Context, endpoint ledgerapi.Client, genesis *proto
 	if err := CompareIdentity(genesis, &details.Info); err != nil {
 		return details, err
 	}
-	encoded, err := endpoint.GetBlock(ctx, genesis.Start.Height)
-	if err != nil {
-		return details, err
-	}
-	header, err := ledger.DecodeHeader(encoded)
+	header, err := fetchStartHeader(ctx, endpoint, genesis)
 	if err != nil {
 		return details, err
 	}
@@ -72,10 +68,34 @@ func CheckGenesis(ctx context.Context, endpoint ledgerapi.Client, genesis *proto
 		return details, err
 	}
 	custody, err := endpoint.GetAccountAt(ctx, genesis.Custody.Address, genesis.Start.Height)
+	if errors.Is(err, ledgerapi.ErrPruned) { // A ledger keeps only the records of priority accounts. This check passed at the launch.
+		return details, nil
+	}
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) { // An account without an authority is not found.
 		return details, err
 	}
 	return details, compareCustody(genesis, &custody)
+}
+
+// fetchStartHeader reads no body from a ledger that prunes, so that an outage of its archive keeps no node from starting.
+func fetchStartHeader(ctx context.Context, endpoint ledgerapi.Client, genesis *protocol.Genesis) (ledger.Header, error) {
+	if genesis.ChainID.IsEVM() { // A deriver serves only whole blocks.
+		encoded, err := endpoint.GetBlock(ctx, genesis.Start.Height)
+		if err != nil {
+			return ledger.Header{}, err
+		}
+		return ledger.DecodeHeader(encoded)
+	}
+	heads, err := endpoint.GetHeads(ctx, genesis.Start.Height)
+	if err != nil {
+		return ledger.Header{}, err
+	}
+	for _, encoded := range heads.Headers {
+		if header, err := ledger.DecodeHeader(encoded); err != nil || header.Height == genesis.Start.Height {
+			return header, err
+		}
+	}
+	return ledger.Header{}, fmt.Errorf("block %d: %w", genesis.Start.Height, ledger.ErrNotFound)
 }
 
 // CompareIdentity returns an error unless info describes the ledger that genesis names.

@@ -178,9 +178,11 @@ func (d *Direct) checkRefusal(ctx context.Context, w *directWait, answer *api.Tr
 	d.mutex.Lock()
 	hasCause, isCauseFinal := d.chain.checkCause(w.id)
 	d.mutex.Unlock()
-	switch status, err := d.ledger.GetTransactionStatus(ctx, w.id); {
+	switch status, err := d.ledger.GetTransactionStatus(ledgerapi.WithTransaction(ctx, &w.signed.Transaction), w.id); {
 	case err != nil:
 		return err
+	case status.SearchedFrom > 0:
+		return fmt.Errorf("this or another transaction has used the sequence number below block %d, where the ledger's index has expired", status.SearchedFrom)
 	case status.State == ledgerapi.StateFinal:
 		*answer = w.reportInclusion(api.StageFinal, status.Height)
 	case status.State != ledgerapi.StateUnknown:

@@ -61,7 +61,7 @@ type Snapshot struct {
 	// Certifying is the header of the block in which custody published the state's hash.
 	Certifying ledger.Header
 	Entry      archive.Entry
-	StateBytes int
+	*File
 }
 
 // Load returns the snapshot of entry if its certificate, its state and the entry's height and time all agree.
@@ -92,7 +92,7 @@ func verifyFile(encoded []byte, genesis *protocol.Genesis, entry archive.Entry) 
 	if err := json.Unmarshal(file.Certificate, &certificate); err != nil {
 		return nil, fmt.Errorf("decode certificate: %w", err)
 	}
-	snapshot := &Snapshot{Entry: entry, StateBytes: len(file.State)}
+	snapshot := &Snapshot{Entry: entry, File: file}
 	if snapshot.Certifying, err = proof.NewVerifier(genesis).VerifyCheckpoint(file.Checkpoint, &certificate); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -150,3 +151,8 @@ func (s *Store) GetHead() (head Block, replaced <-chan struct{}) {
 
 // GetStoredBytes returns the size that Options.BytesMax bounds.
 func (s *Store) GetStoredBytes() uint64 { return s.manifest.Load().sumBytes() }
+
+// NewInMemory returns a Store that keeps every block of IndexBlock, and must not run. The caller bounds the blocks.
+func NewInMemory(genesis *protocol.Genesis, logger *slog.Logger) *Store {
+	return New(Options{Genesis: genesis, Logger: logger, unsavedBytesMax: math.MaxInt})
+}

@@ -128,7 +128,8 @@ func (s *Server) readLedgerAccount(ctx context.Context, input *ledgerAccountInpu
 }
 
 type ledgerTransactionInput struct {
-	ID ledger.Hash `path:"id"`
+	ID     ledger.Hash `path:"id"`
+	Height uint64      `query:"height" doc:"The block that includes the transaction. With it, the node also finds one whose records are pruned."`
 }
 
 // pendingKey names a transaction that the ledger reported as pending while the node's head was headHash.
@@ -147,7 +148,7 @@ func (s *Server) getLedgerTransaction(ctx context.Context, input *ledgerTransact
 		if err != nil {
 			return api.LedgerTransaction{}, err
 		}
-		return s.queryLedgerTransaction(ctx, input.ID, details.Head.Height)
+		return s.locateOnLedger(ctx, input, details.Head.Height)
 	}
 	pending := api.LedgerTransaction{ID: input.ID, Status: api.TransactionPending, Height: max(node.LedgerHeight, node.Head.Height)}
 	isQueued := s.gateway.Forwarder.FindState(input.ID).Stage == api.StageQueued
@@ -170,7 +171,7 @@ func (s *Server) getLedgerTransaction(ctx context.Context, input *ledgerTransact
 	if s.pendingTransactions.Contains(key) {
 		return pending, nil
 	}
-	transaction, err := s.queryLedgerTransaction(ctx, input.ID, pending.Height)
+	transaction, err := s.locateOnLedger(ctx, input, pending.Height)
 	if isQueued && transaction.Status == api.TransactionUnknown {
 		return pending, nil
 	}
@@ -190,6 +191,7 @@ func (s *Server) queryLedgerTransaction(ctx context.Context, id ledger.Hash, hea
 	if status.State == ledgerapi.StateFinal {
 		transaction.Status, transaction.Final = api.TransactionIncluded, true
 	}
+	transaction.SearchedFrom = status.SearchedFrom
 	return transaction, err
 }
 

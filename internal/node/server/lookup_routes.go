@@ -120,6 +120,7 @@ func (s *Server) getPayout(_ context.Context, input *payoutInput) (api.PayoutLoo
 type transactionInput struct {
 	HeightInput
 	ID       ledger.Hash       `path:"id"`
+	Height   uint64            `query:"height" doc:"The block that includes the transaction. With it, the node also finds one whose records are pruned."`
 	PayoutID protocol.PayoutID `query:"payout_id" doc:"List only the operation that queued or paid this payout."`
 }
 
@@ -141,7 +142,7 @@ func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (a
 	}
 	lookup, err := s.readTransaction(ctx, input)
 	if err == nil && lookup.Inclusion == nil {
-		err = s.completeFromLedger(ctx, &lookup)
+		err = s.completeFromLedger(ctx, input, &lookup)
 	}
 	return lookup, err
 }
@@ -166,7 +167,7 @@ func (r *historyReader) findTransaction(sender client, id ledger.Hash, payoutID 
 		ID:         id,
 		Operations: []api.OperationOutcome{},
 	}
-	transaction, found := r.view.FindTransaction(id)
+	transaction, found := r.listViews()[0].FindTransaction(id)
 	if !found {
 		return lookup, nil
 	}
@@ -188,7 +189,7 @@ func (r *historyReader) findTransaction(sender client, id ledger.Hash, payoutID 
 }
 
 // completeFromLedger explains why history does not have a transaction.
-func (s *Server) completeFromLedger(ctx context.Context, lookup *api.TransactionLookup) error {
+func (s *Server) completeFromLedger(ctx context.Context, input *transactionInput, lookup *api.TransactionLookup) error {
 	theft, err := s.readTheft()
 	if err != nil {
 		return err
@@ -198,7 +199,13 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 		lookup.Theft, lookup.Summary = theft, api.SummarizeTheft(*theft)
 		return nil
 	}
-	status, err := s.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: lookup.ID})
+	status, err := s.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: lookup.ID, Height: input.Height})
+	isReplayed := err == nil && status.Final && status.IncludedHeight == input.Height && isPruned(lookup.History, input.Height) && input.Height > s.options.Genesis.Start.Height
+	if isReplayed {
+		if found, err := s.completeFromPast(ctx, input, lookup); found || err != nil {
+			return err
+		}
+	}
 	if err == nil && theft != nil && status.IncludedHeight >= theft.Height {
 		lookup.Theft = theft
 	}
@@ -207,6 +214,10 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 		return err
 	case status.Status == api.TransactionUnknown:
 		lookup.Status = api.TransactionUnknown
+		if status.SearchedFrom > 0 && lookup.History.Complete {
+			return render.NewError(api.CodeNotFound, "transaction %s is not in blocks %d to %d; to find an older one, name its block with query.height",
+				lookup.ID, status.SearchedFrom, lookup.Height)
+		}
 		return newAbsenceError("transaction "+lookup.ID.String(), lookup.Lookup)
 	case status.Status == api.TransactionPending:
 		lookup.Status, lookup.Summary = api.TransactionPending, s.summarizePending(lookup.ID)
@@ -218,7 +229,7 @@ func (s *Server) completeFromLedger(ctx context.Context, lookup *api.Transaction
 		if status.Final && s.getNodeStatus().State == api.StateHalted {
 			return s.completeWalletTransfer(ctx, lookup, height)
 		}
-	case !lookup.History.HasHeight(height):
+	case !lookup.History.HasHeight(height) && !isReplayed:
 		return newAbsenceError(fmt.Sprintf("the outcome of transaction %s in block %d", lookup.ID, height), lookup.Lookup)
 	default:
 		lookup.Status, lookup.Inclusion = api.TransactionIncluded, &api.Inclusion{
@@ -270,6 +281,11 @@ func (s *Server) completeWalletTransfer(ctx context.Context, lookup *api.Transac
 		lookup.Inclusion = &api.Inclusion{Height: height, TimestampMs: block.TimestampMs, Final: true, TransactionID: lookup.ID}
 		return nil
 	})
+}
+
+// isPruned reports whether retention has deleted records of the block at height.
+func isPruned(coverage api.Coverage, height uint64) bool {
+	return coverage.Pruned && height < coverage.RetainedFrom
 }
 
 // hasGapAbove reports whether a block above height remains to be backfilled.

@@ -66,7 +66,9 @@ func readHead[S exchange.AccountReader, T any](
 // historyReader reads the history and the state as of one block.
 type historyReader struct {
 	render.Renderer
-	view   *history.View
+	view *history.View
+	// past, unless nil, has pruned blocks that a replay has restored for this request.
+	past   *history.View
 	asOf   api.AsOf
 	server *Server
 	// stateErr is set once the state has been at another block than the view.
@@ -76,6 +78,14 @@ type historyReader struct {
 	// sender, unless nil, pays for those fills. rateErr is set once it has exceeded its rate limit.
 	sender  *client
 	rateErr error
+}
+
+// listViews returns the views in which to search for a record.
+func (r *historyReader) listViews() []*history.View {
+	if r.past == nil {
+		return []*history.View{r.view}
+	}
+	return []*history.View{r.past, r.view}
 }
 
 // readHistory calls read once the history has reached minHeight and the node's head, so that it

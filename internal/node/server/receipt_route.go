@@ -24,6 +24,7 @@ func (s *Server) registerReceiptRoute() {
 
 type receiptInput struct {
 	ID             ledger.Hash     `path:"id"`
+	Height         uint64          `query:"height" doc:"The block that includes the transaction. With it, the node also finds one whose records are pruned."`
 	OperationIndex int             `query:"operation" minimum:"0" maximum:"2047" doc:"The withdrawal or deposit whose payment to prove."`
 	Sender         ledger.Address  `query:"sender" doc:"With lane and sequence: also look for another transaction with that sequence number."`
 	Lane           uint8           `query:"lane" maximum:"3"`
@@ -49,7 +50,7 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 		if err != nil {
 			return api.Receipt{}, err
 		}
-		search = &receiptSearch{Server: s, input: input, status: status, isUnknownToLedger: search.isUnknownToLedger}
+		search = &receiptSearch{Server: s, input: input, status: status, isUnknownToLedger: search.isUnknownToLedger, searchedFrom: search.searchedFrom}
 		err = search.findParts(ctx)
 		if _, isPending := errors.AsType[pendingError](err); err == nil || (isPending && isLast) {
 			return search.buildReceipt(ctx, err)

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -10,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -32,6 +34,8 @@ type receiptSearch struct {
 	status NodeStatus
 	// isUnknownToLedger is the ledger's last answer during the request.
 	isUnknownToLedger bool
+	// searchedFrom is api.LedgerTransaction.SearchedFrom of that answer.
+	searchedFrom uint64
 	// until is input.Until, except that the outcome stands in for the payment of an operation that causes none.
 	until                          api.ReceiptPart
 	transaction, conflict, payment *prover.Location
@@ -50,14 +54,21 @@ func (r *receiptSearch) findParts(ctx context.Context) error {
 	if isEVM && (r.until == api.PartFinal || r.conflict != nil) { // Only the outcome chain authenticates a derived block.
 		r.until = api.PartOutcome
 	}
+	source, err := r.selectHistory(ctx)
+	if err != nil {
+		return err
+	}
 	var outcomeErr, paymentErr error
-	err := r.runOnWorker(ctx, r.lookupWorkers, func(ctx context.Context) error {
-		if r.history.Read(func(view *history.View) { paymentErr, outcomeErr = r.findPayment(view), r.findOutcomes(ctx, view) }) != nil {
+	err = r.runOnWorker(ctx, r.lookupWorkers, func(ctx context.Context) error {
+		if source.Read(func(view *history.View) { paymentErr, outcomeErr = r.findPayment(view), r.findOutcomes(ctx, view) }) != nil {
 			r.payment, r.evmPayment, r.outcomes = nil, nil, nil
 			return render.NewError(api.CodeHistoryUnavailable, "this node cannot read its history; retry or use another node")
 		}
 		return nil
 	})
+	if source != r.history {
+		outcomeErr, paymentErr = convertPendingInPast(outcomeErr), convertPendingInPast(paymentErr)
+	}
 	switch {
 	case r.until == api.PartFinal:
 		return nil
@@ -70,12 +81,31 @@ func (r *receiptSearch) findParts(ctx context.Context) error {
 	}
 }
 
+// selectHistory replays the transaction's block if its records are pruned, the client has named it, and the receipt needs them.
+func (r *receiptSearch) selectHistory(ctx context.Context) (*history.Store, error) {
+	height := r.input.Height
+	if r.until == api.PartFinal || r.transaction == nil || r.transaction.Height != height || height <= r.options.Genesis.Start.Height ||
+		!isPruned(r.history.GetCoverage(), height) {
+		return r.history, nil
+	}
+	return r.loadPastWindow(ctx, height)
+}
+
+// convertPendingInPast returns err unless that awaits a block after a pastWindow, which exists already.
+func convertPendingInPast(err error) error {
+	if _, isPending := errors.AsType[pendingError](err); isPending {
+		return render.NewError(api.CodeNoReceipt, "that part of the receipt is not in the blocks that this node has replayed after the transaction's; use a node with a longer history")
+	}
+	return err
+}
+
 func (r *receiptSearch) findTransaction(ctx context.Context) error {
 	// The account comes first: if its sequence number is consumed, a later answer of the ledger includes the consumer.
 	var account ledger.Account
 	var accountErr error
 	if !r.input.Sender.IsZero() {
 		account, accountErr = r.readLedgerAccount(ctx, &ledgerAccountInput{AddressInput: AddressInput{Address: r.input.Sender}})
+		ctx = ledgerapi.WithSequence(ctx, ledgerapi.SequenceRef{Sender: r.input.Sender, Lane: r.input.Lane, Sequence: r.input.Sequence})
 	}
 	found, err := r.locateTransaction(ctx)
 	switch {
@@ -88,6 +118,8 @@ func (r *receiptSearch) findTransaction(ctx context.Context) error {
 		return newPendingError("block %d holds the transaction, and is not final", found.IncludedHeight)
 	case accountErr == nil && account.Sequences[r.input.Lane] > r.input.Sequence:
 		return r.runOnWorker(ctx, r.lookupWorkers, func(context.Context) error { return r.findConflict(account.Height) })
+	case r.searchedFrom > 0:
+		return newPendingError("no block from %d on holds the transaction; to find an older one, name its block with query.height", r.searchedFrom)
 	default:
 		return newPendingError("no block holds the transaction")
 	}
@@ -98,8 +130,8 @@ func (r *receiptSearch) locateTransaction(ctx context.Context) (api.LedgerTransa
 	if r.isUnknownToLedger && r.status.isCurrent() && r.gateway.Outcomes.FindHeight(r.input.ID) == 0 {
 		return api.LedgerTransaction{Status: api.TransactionUnknown}, nil
 	}
-	found, err := r.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: r.input.ID})
-	r.isUnknownToLedger = found.Status == api.TransactionUnknown
+	found, err := r.getLedgerTransaction(ctx, &ledgerTransactionInput{ID: r.input.ID, Height: r.input.Height})
+	r.isUnknownToLedger, r.searchedFrom = found.Status == api.TransactionUnknown, found.SearchedFrom
 	return found, err
 }
 
@@ -121,6 +153,10 @@ func (r *receiptSearch) findConflict(consumedHeight uint64) error {
 		searchedHeight = head.Height
 	}
 	isTooOld := consumer == nil && searchedHeight >= consumedHeight
+	if r.searchedFrom > 0 && isTooOld {
+		return render.NewError(api.CodeNoReceipt, "this or another transaction has used sequence number %d of lane %d below block %d; name its block with query.height",
+			r.input.Sequence, r.input.Lane, r.searchedFrom)
+	}
 	if r.isUnknownToLedger && (isTooOld || r.status.State == api.StateHalted) {
 		return render.NewError(api.CodeNoReceipt, "another transaction has sequence number %d of lane %d, but this node lacks its block",
 			r.input.Sequence, r.input.Lane)

@@ -33,8 +33,10 @@ func (r *historyReader) findCause(owed payout.Payout) history.Payout {
 
 // resolveQueuedPayout returns the current status of a payout from the record of its cause.
 func (r *historyReader) resolveQueuedPayout(queued history.Payout) api.Payout {
-	if paid, found := r.view.FindPaidPayout(queued.ID, queued.CauseHeight); found {
-		return r.RenderPaidPayout(queued, &paid.Origin)
+	for _, view := range r.listViews() {
+		if paid, found := view.FindPaidPayout(queued.ID, queued.CauseHeight); found {
+			return r.RenderPaidPayout(queued, &paid.Origin)
+		}
 	}
 	if location, found := r.findUnpaidPayout(queued.ID); found {
 		return r.RenderUnpaidPayout(queued, location)
@@ -73,8 +75,10 @@ func (r *historyReader) findPlacedOrder(owner ledger.Address, operation history.
 		order.LastFill = r.findLastFill(render.ConvertOpenOrder(open))
 		return &order
 	}
-	if closed, found := r.view.FindClosedOrder(owner, operation.OrderID, operation.OrderSequence, height); found {
-		return new(r.RenderOrder(closed))
+	for _, view := range r.listViews() {
+		if closed, found := view.FindClosedOrder(owner, operation.OrderID, operation.OrderSequence, height); found {
+			return new(r.RenderOrder(closed))
+		}
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/archive/snapshots"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/admission"
@@ -60,6 +61,8 @@ type Options struct {
 	Balances         *prover.Balances
 	Snapshots        SnapshotSource
 	HistoryDirectory string
+	// Archive supplies the states from which old blocks are replayed. It may have no stores.
+	Archive snapshots.Finder
 
 	// Page holds the web page, with index.html at its root.
 	Page fs.FS
@@ -117,6 +120,7 @@ type Server struct {
 	gateway                                   *gateway.Gateway
 	ledgerProxy                               *ledgerProxy
 	replaySlot                                *background.Slot
+	pastWindows                               pastWindows
 	// verificationSlot is separate, because a backfill that waits for disk space keeps replaySlot.
 	verificationSlot *background.Slot
 	// workers bounds the costly reads that run at once. Lookups of transactions have lookupWorkers, so that
@@ -256,5 +260,5 @@ func (s *Server) loadBackfillChain(ctx context.Context, heightMax uint64) (*repl
 	if err := s.options.Gate.Wait(ctx); err != nil {
 		return nil, err
 	}
-	return s.options.Backend.LoadChain(heightMax)
+	return s.loadNearestChain(ctx, heightMax)
 }

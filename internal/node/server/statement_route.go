@@ -145,6 +145,13 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 	}
 	encoded, err := s.readStatement(ctx, work, period, nil)
 	timeout := time.After(s.options.waitTimeout)
+	if errors.Is(err, statement.ErrPruned) && !work.isReplaying(input.getRequest()) {
+		splitCtx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
+		defer cancel()
+		if err := s.splitReplay(splitCtx, period); err != nil {
+			return err
+		}
+	}
 	for needsReplay, isRepeat := errors.Is(err, statement.ErrPruned), false; needsReplay; isRepeat = true {
 		replay, startErr := s.joinReplay(work, getClient(ctx).key, input.getRequest(), period, isRepeat)
 		if startErr != nil {
@@ -300,6 +307,12 @@ func (s *Server) joinReplay(
 	return work.replay, nil
 }
 
+func (w *statements) isReplaying(request statement.Request) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.replay != nil && w.replay.request == request
+}
+
 func (w *statements) releaseReplay(finished *statementReplay) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -310,9 +323,9 @@ func (w *statements) releaseReplay(finished *statementReplay) {
 }
 
 func (s *Server) replayStatement(ctx context.Context, period statementPeriod, observeHeight func(uint64)) (*statement.Statement, error) {
-	replayer, err := s.newReplayer(s.options.Genesis.Start.Height)
+	chain, err := s.loadChainBefore(ctx, period)
 	if err != nil {
 		return nil, render.NewError(api.CodeHistoryUnavailable, "this node cannot start a replay; retry or use another node")
 	}
-	return statement.Replay(ctx, replayer, period.Request, period.finalHeight, observeHeight)
+	return statement.Replay(ctx, s.wrapChain(chain), period.Request, period.finalHeight, observeHeight)
 }

@@ -32,7 +32,7 @@ func (a *Archiver) openSnapshotRecorder(ctx context.Context, writer *archive.Sta
 		return opened, err
 	}
 	opened.chain = newest.Chain
-	writer.Resume(newest.Entry, newest.StateBytes)
+	writer.Resume(newest.Entry, len(newest.State))
 	return opened, nil
 }
 
@@ -63,7 +63,7 @@ func (r *snapshotRecorder) SaveDueState(ctx context.Context) (err error) {
 	if r.captured = nil; !slices.Contains(r.certificate.Checkpoints, captured.Checkpoint) {
 		return nil
 	}
-	if captured.Certificate, err = r.certificate.Encode(); err != nil {
+	if captured.Certificate, err = r.certificate.Encode(captured.Checkpoint.Height); err != nil {
 		return err
 	}
 	return r.writer.AppendState(ctx, r.capturedEntry, captured.Encode(), len(captured.State))

@@ -7,8 +7,10 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/pipeline"
@@ -39,8 +41,14 @@ type Network struct {
 	StatePath string
 	// KeepsAllRecords makes Report.Payouts and Report.Blocks complete. Memory then grows with the chain.
 	KeepsAllRecords bool
-	// OnProgress is called after each block.
+	// Archive defaults to the one that the ledger passes on. It needs no trust, and only saves time.
+	Archive archive.Store
+	// WorkerCount bounds the ranges that are audited at once, each with its own copy of the state; default GOMAXPROCS.
+	WorkerCount int
+	// OnProgress is called after each block. height counts the blocks of all ranges.
 	OnProgress func(height, finalHeight uint64)
+	// OnRefusal is called with each file of the archive that the audit does without.
+	OnRefusal func(error)
 }
 
 // networkAudit is one run of AuditNetwork.
@@ -55,6 +63,11 @@ type networkAudit struct {
 	finalHeight uint64
 	// tokenLogs is nil on the simulated ledger.
 	tokenLogs *tokenLogCheck
+	// archivedEnd is the result of findArchivedEnd.
+	archivedEnd uint64
+	// callbackMutex serializes the callbacks, and guards progressHeight.
+	callbackMutex  sync.Mutex
+	progressHeight uint64
 }
 
 // AuditNetwork audits a running network up to the block that is final when it starts. An error means
@@ -100,6 +113,9 @@ func startNetworkAudit(ctx context.Context, network Network) (run *networkAudit,
 	run.ledger, err = ledgerhttp.NewClient(run.LedgerURL)
 	if err != nil {
 		return nil, err
+	}
+	if run.Archive == nil {
+		run.Archive = archive.NewLedgerStore(run.LedgerURL)
 	}
 	if len(run.NodeURLs) > 0 {
 		run.nodes, err = client.New(run.NodeURLs...)
@@ -193,6 +209,13 @@ func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
 	if finalHeight < savedHeight {
 		return fmt.Errorf("%s is at block %d, but the ledger's final height is %d", n.StatePath, savedHeight, finalHeight)
 	}
+	if n.Genesis.EVM == nil { // An EVM chain has no archive.
+		n.archivedEnd, n.progressHeight = n.findArchivedEnd(ctx), savedHeight
+		if err := n.auditRanges(ctx); err != nil {
+			return err
+		}
+	}
+	savedHeight = n.auditor.getHead().Height
 	firstHeight := savedHeight + 1
 	var transfers *transferWriter
 	if n.Transfers != nil {
@@ -202,14 +225,9 @@ func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
 		transfers = newTransferWriter(n.Transfers, n.details)
 	}
 	verifier := n.auditor.chain.Verifier()
+	n.progressHeight = firstHeight - 1
 	verifyBlocks := func(ctx context.Context, queue *pipeline.Queue[*replay.VerifiedBlock]) error {
-		return ledger.FollowBlockRange(ctx, n.ledger, firstHeight, finalHeight, func(_ *ledger.Header, encoded []byte) error {
-			verified, err := verifier.VerifyBlock(encoded)
-			if err != nil {
-				return err
-			}
-			return queue.Push(ctx, verified)
-		})
+		return n.readBlocks(ctx, verifier, firstHeight, finalHeight, func(verified *replay.VerifiedBlock) error { return queue.Push(ctx, verified) })
 	}
 	return pipeline.Run(ctx, verifyBlocks, func(verified *replay.VerifiedBlock) error {
 		block := verified.Source()
@@ -218,9 +236,7 @@ func (n *networkAudit) replayFinalBlocks(ctx context.Context) error {
 				return err
 			}
 		}
-		if n.OnProgress != nil {
-			n.OnProgress(block.Height, finalHeight)
-		}
+		n.reportProgress()
 		if transfers == nil {
 			return nil
 		}
@@ -250,6 +266,10 @@ func (n *networkAudit) auditBlock(ctx context.Context, verified *replay.Verified
 func (n *networkAudit) checkCustodyAccount(ctx context.Context) error {
 	height := n.auditor.getHead().Height
 	account, err := n.ledger.GetAccountAt(ctx, n.Genesis.Custody.Address, height)
+	// A ledger prunes the records of a custody account without priority. A wrong start would still show at the final height.
+	if errors.Is(err, ledgerapi.ErrPruned) && height < n.finalHeight {
+		return nil
+	}
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return fmt.Errorf("get the custody account at height %d: %w", height, err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -52,6 +53,7 @@ func OpenRecorder(ctx context.Context, genesis *protocol.Genesis, base ledgerapi
 	if r.source.details, err = base.GetDetails(ctx); err != nil {
 		return nil, err
 	}
+	r.source.finalHeight = ledger.ComputeFinalHeight(r.source.details.Head.Height)
 	writer.LoadNewest(ctx, logger, func(archive.Entry) bool { return true }, func(entry archive.Entry) (bool, error) {
 		loaded, stateBytes, err := loadArchivedState(ctx, writer.Series, genesis, entry)
 		if err == nil {

@@ -58,7 +58,7 @@ func (p *pool) recordStatus(queried *entry, status ledgerapi.TransactionStatus, 
 	}
 	wasUnknown := queried.wasStatusUnknown
 	queried.wasStatusUnknown = status.State == ledgerapi.StateUnknown
-	if queried.wasStatusUnknown {
+	if queried.wasStatusUnknown && status.SearchedFrom == 0 {
 		p.absentIDs[0][queried.ID] = true
 	}
 	// A fork between the two answers may have dropped the transaction itself, so a refusal needs both of them twice.
@@ -68,6 +68,8 @@ func (p *pool) recordStatus(queried *entry, status ledgerapi.TransactionStatus, 
 	}
 	p.setState(queried, State{Stage: queried.Stage, Result: queried.unconfirmedResult})
 	switch {
+	case status.SearchedFrom > 0: // A pruned block may include this very transaction, so a refusal could make its sender pay twice.
+		p.abandonEntry(queried)
 	case queried.wasStatusUnknown:
 		p.recordRefusal(queried, queried.Result)
 	case status.State == ledgerapi.StateIncluded || status.State == ledgerapi.StateFinal:

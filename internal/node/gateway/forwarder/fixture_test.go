@@ -55,6 +55,8 @@ type fixture struct {
 	fault       linkFault
 	extraDelay  time.Duration
 	statusDelay time.Duration
+	// searchedFrom is the height below which the ledger's index has expired.
+	searchedFrom uint64
 	// arrivals holds the transactions in the order in which they reached the ledger, in batchCount calls.
 	arrivals   []*ledger.SignedTransaction
 	batchCount int
@@ -128,8 +130,8 @@ func (f *fixture) SubmitTransactions(ctx context.Context, transactions ...*ledge
 func (f *fixture) GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error) {
 	status, responseDelay := ledgerapi.TransactionStatus{State: ledgerapi.StateUnknown}, time.Duration(0)
 	f.useLedger(func() {
-		responseDelay = f.statusDelay
-		for height := range f.ledger.Head().Height + 1 {
+		responseDelay, status.SearchedFrom = f.statusDelay, f.searchedFrom
+		for height := f.searchedFrom; height <= f.ledger.Head().Height; height++ {
 			block, _ := f.ledger.GetBlock(height)
 			for _, transaction := range require.Value(ledger.DecodeBlock(block.Encoded)).Transactions {
 				if transaction.ComputeID(ledgertest.ChainID) == id {

@@ -93,7 +93,7 @@ func (f *Forwarder) confirmEntries(ctx context.Context) {
 		queries.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
-			status, err := f.options.Ledger.GetTransactionStatus(ctx, queried.ID)
+			status, err := f.options.Ledger.GetTransactionStatus(ledgerapi.WithTransaction(ctx, &queried.Signed.Transaction), queried.ID)
 			if err != nil {
 				status = ledgerapi.TransactionStatus{}
 			}

@@ -17,9 +17,14 @@ const MovementsMax = 150_000
 type TooLargeError struct {
 	// SplitMs divides the period into two that each have a movement. It is 0 if one millisecond alone has too many.
 	SplitMs uint64
+	// IsReplay says that the cause is instead the length of the replay, which a snapshot at SplitMs divides.
+	IsReplay bool
 }
 
 func (e *TooLargeError) Error() string {
+	if e.IsReplay {
+		return fmt.Sprintf("the period needs a long replay; ask for the periods before and from the time %d", e.SplitMs)
+	}
 	if e.SplitMs == 0 {
 		return fmt.Sprintf("one block time of the period has more than %d rows; read the account's fills instead", MovementsMax)
 	}
