@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// archiveGainBlocksMin is the replay that an archived snapshot must save over a local one to be worth its download.
-	archiveGainBlocksMin = 16
+	// archiveGainMsMin is the replay that an archived snapshot must save over a local one to be worth its download.
+	archiveGainMsMin = 48 * ledger.SecondMs
 	// A statement's replay is split at the first archived snapshot after partBlockBytes of blocks, or the last one within partMsMax.
 	partBlockBytes = 256 << 20
 	partMsMax      = 3 * 24 * 3600 * ledger.SecondMs
@@ -36,7 +36,7 @@ func (s *Server) findArchivedChain(ctx context.Context, query snapshots.Query) *
 
 // loadNearestChain returns the chain of the newest local or archived snapshot at or below heightMax, or of the genesis.
 func (s *Server) loadNearestChain(ctx context.Context, heightMax uint64) (*replay.Chain, error) {
-	heightMin := s.options.Backend.FindSnapshotHeight(heightMax) + archiveGainBlocksMin
+	heightMin := s.options.Backend.FindSnapshotHeight(heightMax) + s.options.Genesis.Profile().CountBlocks(archiveGainMsMin)
 	if heightMin <= heightMax {
 		if chain := s.findArchivedChain(ctx, snapshots.Query{HeightMin: heightMin, HeightMax: heightMax, TimestampMsMax: math.MaxUint64}); chain != nil {
 			return chain, nil

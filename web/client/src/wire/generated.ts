@@ -472,6 +472,8 @@ export interface components {
       height: number;
       id: string;
       included_height?: number;
+      /** @description With status unknown: the ledger's index has expired below this height, so an earlier block may include the transaction. */
+      searched_from?: number;
       /** @enum {string} */
       status: "unknown" | "pending" | "included";
     };
