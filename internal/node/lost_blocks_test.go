@@ -205,7 +205,7 @@ func TestNodeBehindALaggingMirrorFollowsAPeerBeforeTheNextBlock(t *testing.T) {
 		writer.Header().Set("Content-Type", "application/json")
 		_, _ = writer.Write(oldInfo)
 	})
-	for _, pattern := range []string{"/v1/details", "/v1/accounts/", fmt.Sprint("/v1/blocks/", network.genesis.Start.Height)} {
+	for _, pattern := range []string{"/v1/details", "/v1/accounts/", "/v1/heads"} {
 		routes.Handle(pattern, leader)
 	}
 	mirror := httptest.NewServer(routes)
