@@ -83,8 +83,8 @@ By the gas schedule, exhausting the byte or the signature budget now costs over 
 | Part | Missing |
 |---|---|
 | Wallets | Accounts in the clients, the CLI and the page; `0x` addresses in the API; a wallet's transfers; launch and operator commands for EVM owners; a public command that deploys |
-| Proofs | Certificates that name a log, for receipts, balance proofs and snapshots; one network id for all operators; the audit and `scenario run --evm`; a start without old receipts; a batch's completion and refused payments in the API |
+| Proofs | A deriver that starts without old receipts |
 | Fees | The two voted fees; a rising tip; refusing accounts that cannot pay; claiming refused payments; metrics and alerts of the deriver; other chains' headers and receipts, and their id |
-| Not run | Separate geth processes; 100 nodes; competing traffic; a refund storm of 20,000; more than one block in a height with nodes |
+| Not run | Separate geth processes; 100 nodes; more than one block in a height with nodes |
 
 A batch behind a rotation is refused until the rotation's block, which costs one block. Fillers can exhaust a height's budget, which has no reserve for signers. That of ladders costs under a million gas.

@@ -1,6 +1,7 @@
 package contracts
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -84,6 +85,15 @@ func DecodeBatchCall(input []byte) (transaction []byte, signatures []ledger.Sign
 		signatures = append(signatures, ledger.Signature(slices.Concat(words[0][:], words[1][:])))
 	}
 	return arguments.Transaction, signatures, nil
+}
+
+// batchInputPrefixes start the JSON strings of the inputs that DecodeBatchCall accepts.
+var batchInputPrefixes = [...][]byte{fmt.Appendf(nil, `"0x%x`, Custody.ABI.Methods["executeBatch"].ID), fmt.Appendf(nil, `"0x%x`, Custody.ABI.Methods["resumeBatch"].ID)}
+
+// MayCallBatch reports whether the JSON form of an EVM transaction can have an input that DecodeBatchCall accepts. It spares
+// the decoding of a whole chain's mempool.
+func MayCallBatch(encoded []byte) bool {
+	return bytes.Contains(encoded, batchInputPrefixes[0]) || bytes.Contains(encoded, batchInputPrefixes[1])
 }
 
 // CountSigners returns the seats of authority for which the contract counts the signatures of keys.

@@ -2,6 +2,7 @@ package deriver
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/event"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/kaldera-market/kaldera/evm/contracts"
 	"github.com/kaldera-market/kaldera/evm/internal/follower"
 	"github.com/kaldera-market/kaldera/evm/internal/geth"
 	"github.com/kaldera-market/kaldera/evm/internal/relay"
@@ -81,7 +83,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	group.Go(func() { mempool.Run(ctx, options.Logger) })
 	group.Go(func() { followAnnouncements(ctx, endpoint, func(*types.Header) { newBlock.Send() }, "newHeads") })
 	group.Go(func() {
-		followAnnouncements(ctx, endpoint, func(observed *types.Transaction) {
+		followAnnouncements(ctx, endpoint, func(announced *json.RawMessage) {
+			observed := new(types.Transaction)
+			if !contracts.MayCallBatch(*announced) || observed.UnmarshalJSON(*announced) != nil {
+				return
+			}
 			if err := mempool.ObserveTransaction(observed); err != nil {
 				options.Logger.Error("reading the store failed", "error", err)
 			}

@@ -46,10 +46,8 @@ type tokenLogCheck struct {
 // connectEVM accepts the deriver's key, and ends the audit at a block that the endpoint has finalized.
 func (n *networkAudit) connectEVM(ctx context.Context) error {
 	switch {
-	case n.Genesis.EVM == nil && n.EVMEndpoint == nil:
-		return nil
 	case n.Genesis.EVM == nil:
-		return fmt.Errorf("--evm-rpc is only for an EVM chain, but the genesis is for chain %q", n.Genesis.ChainID)
+		return nil
 	case n.EVMEndpoint == nil:
 		return errors.New("the audit of an EVM chain needs --evm-rpc URL, an endpoint of your choice that supplies the tokens' logs")
 	}

@@ -1,0 +1,34 @@
+# Payments, proofs and scenarios on an EVM chain
+
+## A payout's state
+
+The nodes took an executed batch for paid. The contract can run out of gas, and a token can refuse a transfer, so the API showed coins as paid that were still in custody.
+
+**Invariant:** a payout leaves the state only when its coins have moved. The API already relied on that for a payment that its history lacks.
+
+| Option | Result |
+|---|---|
+| Derive the batch only once it is complete | Thieves could hide a batch by leaving it incomplete, and refusals would remain. Not built. |
+| Keep refusals in the history alone | A node that starts from a snapshot would call a refused payout paid, and a claim names no owner for the streams. Not built. |
+| The deriver reports each call and each claim, and the outbox keeps the rest | Built. The history, the streams and the receipts follow from one list of payments. |
+
+Only a claim removes a refused payout, and a blocklisted address never gets one. A bound like the queue's, one more for each account, fails because accounts are cheap. So at the bound an account
+may withdraw only to itself, which needs the key of a refused address to add an entry.
+
+`PaymentClaimed` states how far the contract has come. A verifier then needs the logs of one height to know that a claim covers a transfer, and no search for the refusal.
+
+## Certificates
+
+I planned to name a log by its EVM transaction hash. The receipts root does not cover that hash, so a deriver would have had to fetch and hash every transaction of the chain, or trust its endpoint.
+A height and a batch id are already in the node's history, and `eth_getLogs` needs no transaction index. The verifier gets the hash from its own endpoint.
+
+A derived block's hash is the EVM block's, so it covers no transaction. A node could have put an invented deposit under the true hash and the true outcome page. The outcome link therefore takes the
+header's digest. That also puts each body into the state hash, so derivers that disagree show at once.
+
+A wallet's transaction had the next sequence number of its lane. Its sender could not compute the id, so a node could have shown an earlier, equal deposit. The number is now the log's position.
+
+A node checks a snapshot's certificate in its own deriver's blocks, which needs no further setting. A deriver still starts from the contract's creation.
+
+## Scenarios
+
+The runner, the traces and the expectations are those of the simulator. geth's genesis holds the contracts, so that block N of a trace is EVM block N; an offset would have touched every metric.
