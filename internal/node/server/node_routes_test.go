@@ -62,7 +62,7 @@ func TestSyncingNodeServesNoState(t *testing.T) {
 
 	fillParameters := strings.NewReplacer("{address}", buyer.String(), "{market}", "KAL-COIN", "{height}", "1",
 		"orderbook", "orderbook?ticker_id=KAL_COIN", "historical_trades", "historical_trades?ticker_id=KAL_COIN",
-		"orders/{id}", "orders/1", "payouts/{id}", "payouts/"+protocol.PayoutID{}.String(), "{id}", ledger.Hash{}.String())
+		"swap-quote", "swap-quote?from=COIN&to=USD&amount=1", "orders/{id}", "orders/1", "payouts/{id}", "payouts/"+protocol.PayoutID{}.String(), "{id}", ledger.Hash{}.String())
 	for path, item := range n.server.api.OpenAPI().Paths {
 		if item.Get != nil && item.Get.Tags[0] != "Node" && item.Get.Tags[0] != "Ledger" && path != "/v1/coingecko/pairs" {
 			n.expectError(fillParameters.Replace(path), http.StatusServiceUnavailable, api.CodeSyncing, "block 2 of 90")
