@@ -56,7 +56,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON object on standard output")
-	root.AddCommand(requireDirectoryOwner(newLedgerCommand()), newAuditCommand())
+	root.AddCommand(requireDirectoryOwner(newLedgerCommand()), newArchiveCommand(), newAuditCommand())
 	root.AddCommand(newNodeCommand(), newGatewayCommand())
 	root.AddCommand(newDevnetCommand(), newScenarioCommand())
 	root.AddCommand(newBenchCommand())

@@ -88,7 +88,7 @@ func (r *replica) openChain(ctx context.Context) error {
 	if err := r.directory.OpenChain(r.newCorruptionHandler()); err != nil {
 		return err
 	}
-	r.snapshots = snapshotWriter{chain: r.directory.Chain, logger: r.config.Logger}
+	r.snapshots = snapshotWriter{chain: r.directory.Chain, generationMs: r.config.Pruning.ComputeGenerationMs(), logger: r.config.Logger}
 	_, err := r.directory.Chain.LoadHeadHeight()
 	if !datadir.IsInitialized(r.directory.Path) || (isReplicated && (errors.Is(err, store.ErrNotFound) || r.hasDamagedFiles())) {
 		err = r.copyDirectory(ctx)

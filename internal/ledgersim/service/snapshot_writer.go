@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"log/slog"
 	"sync"
 
@@ -21,6 +22,8 @@ type snapshotWriter struct {
 	chain   *store.Chain
 	logger  *slog.Logger
 	profile ledger.Profile
+	// generationMs, unless 0, shortens the interval for a short retention, because no block after the snapshot is pruned.
+	generationMs uint64
 	// blockCount and blockBytes measure the chain since the last snapshot.
 	blockCount int
 	blockBytes int
@@ -34,7 +37,8 @@ func (w *snapshotWriter) countBlock(encoded []byte) {
 
 func (w *snapshotWriter) saveIfDue(source *ledgersim.Ledger) {
 	intervalBytes := int(w.profile.CountBlocks(snapshotIntervalMsMin)) * w.profile.BlockBytesMax()
-	if w.blockCount < int(w.profile.CountBlocks(snapshotIntervalMs)) && w.blockBytes < intervalBytes {
+	intervalMs := min(snapshotIntervalMs, cmp.Or(w.generationMs, snapshotIntervalMs))
+	if w.blockCount < int(w.profile.CountBlocks(intervalMs)) && w.blockBytes < intervalBytes {
 		return
 	}
 	w.waitUntilSaved()
