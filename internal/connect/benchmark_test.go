@@ -143,13 +143,21 @@ func (f *fixture) newSocketOrderSender() orderSender {
 			replies.(chan reply) <- next
 		}
 	}()
+	// Thousands of goroutines that write in turn would be slower than the connector.
+	requests := make(chan []byte, account.PendingCountMax)
+	f.t.Cleanup(func() { close(requests) })
+	go func() {
+		for request := range requests {
+			if err := connection.Write(f.t.Context(), websocket.MessageText, request); err != nil {
+				panic(err)
+			}
+		}
+	}()
 	return func(form string) (int, string) {
 		values, replies := require.Value(decodeForm(fmt.Sprintf("%s&apiKey=key&timestamp=%d", form, getTimeMs()))), make(chan reply, 1)
 		values["signature"] = testCredentials.computeSignature(buildObjectPayload(values))
 		repliesByID.Store(values["newClientOrderId"], replies)
-		if err := wsjson.Write(f.t.Context(), connection, object{"id": values["newClientOrderId"], "method": "order.place", "params": values}); err != nil {
-			return 0, err.Error()
-		}
+		requests <- require.Value(json.Marshal(object{"id": values["newClientOrderId"], "method": "order.place", "params": values}))
 		received := <-replies
 		return received.Status, string(received.Error)
 	}

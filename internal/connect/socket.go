@@ -163,20 +163,22 @@ func (s *socket) respond(id json.RawMessage, result any, err error) {
 	s.queueMessages("", response)
 }
 
+func (s *socket) authenticateCall(required access, request socketRequest) (parameters, error) {
+	values, err := decodeObject(request.Params)
+	if err != nil {
+		return nil, err
+	}
+	return values, s.authenticate(required, values["apiKey"], buildObjectPayload(values), values)
+}
+
 func (s *socket) handleCall(ctx context.Context, request socketRequest) {
 	method := strings.TrimPrefix(request.Method, "v3/")
-	selected, found := routesByMethod[method]
-	if method == "userDataStream.subscribe.signature" {
-		selected.access = accessSigned
-	}
-	values, err := decodeObject(request.Params)
-	if err == nil {
-		err = s.authenticate(selected.access, values["apiKey"], buildObjectPayload(values), values)
-	}
-	switch {
-	case err != nil:
-		s.respond(request.ID, nil, err)
+	switch selected, found := routesByMethod[method]; {
 	case method == "userDataStream.subscribe.signature":
+		if _, err := s.authenticateCall(accessSigned, request); err != nil {
+			s.respond(request.ID, nil, err)
+			return
+		}
 		// Hummingbot takes the next message for the response, so no event may precede it.
 		s.streams.addSubscriberAfter(userStream, &s.subscriber, func() { s.respond(request.ID, object{"subscriptionId": userSubscriptionID}, nil) })
 		s.subscriptions[userStream] = func() {}
@@ -190,7 +192,11 @@ func (s *socket) handleCall(ctx context.Context, request socketRequest) {
 	default:
 		s.callSlots <- struct{}{}
 		s.calls.Go(func() {
-			result, err := s.callRoute(ctx, selected, values)
+			var result any
+			values, err := s.authenticateCall(selected.access, request)
+			if err == nil {
+				result, err = s.callRoute(ctx, selected, values)
+			}
 			s.respond(request.ID, result, err)
 			<-s.callSlots
 		})

@@ -148,8 +148,8 @@ func (s *Store) applyHistory(latest *snapshot, closedOrders []api.Order, fills [
 
 // sumFills returns what each order of fills has filled with them.
 func (s *Store) sumFills(fills []api.Fill) (filledByOrder map[OrderKey]string, err error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	filledByOrder = map[OrderKey]string{}
 	for _, fill := range fills {
 		key := OrderKey{fill.Market, fill.OrderID}

@@ -69,7 +69,10 @@ type Store struct {
 	observeChanges   func([]Change)
 	publicationMutex sync.Mutex
 
-	mutex        sync.RWMutex
+	// updateMutex is held while an update is prepared, and mutex while it is committed. Either allows a read of the fields below,
+	// except for orderSignals.
+	updateMutex  sync.Mutex
+	mutex        sync.Mutex
 	metadata     metadata
 	liveOrders   map[OrderKey]Order
 	pendingCount int
@@ -221,7 +224,7 @@ func (s *Store) reserveSequence(_ ledger.Address, lane uint8, sequence uint64) e
 }
 
 func (s *Store) getBlock() ledger.BlockRef {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.metadata.Block
 }

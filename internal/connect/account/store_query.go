@@ -125,32 +125,26 @@ func (s *Store) ListOrders(query Query) ([]Order, error) {
 
 // ListLiveOrders returns the pending and open orders of market, or of all markets if it is empty, by id.
 func (s *Store) ListLiveOrders(market string) []Order {
-	s.mutex.RLock()
+	s.mutex.Lock()
 	var orders []Order
 	for key, order := range s.liveOrders {
 		if market == "" || key.Market == market {
 			orders = append(orders, order)
 		}
 	}
-	s.mutex.RUnlock()
+	s.mutex.Unlock()
 	slices.SortFunc(orders, func(a, b Order) int { return cmp.Compare(a.ID, b.ID) })
 	return orders
 }
 
 // FindOrder returns the order with key.
 func (s *Store) FindOrder(key OrderKey) (order Order, found bool, err error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if order, found = s.liveOrders[key]; !found {
-		found, err = readRecord(s.database, key.encode(), &order)
-	}
+	found, err = readRecord(s.database, key.encode(), &order)
 	return order, found, err
 }
 
 // FindOrderByClientID returns the newest order with clientID.
 func (s *Store) FindOrderByClientID(clientID string) (order Order, found bool, err error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
 	return readOrderByClientID(s.database, clientID)
 }
 

@@ -28,8 +28,8 @@ type update struct {
 
 // commitUpdate does not wait for the disk. If a crash loses a decision, the order is live again and gets the same one.
 func (s *Store) commitUpdate(modify func(*update) error) ([]Change, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
 	u := &update{batch: s.database.NewIndexedBatch(), metadata: s.metadata, nowMs: uint64(time.Now().UnixMilli())}
 	defer u.batch.Close()
 	if err := modify(u); err != nil {
@@ -38,7 +38,10 @@ func (s *Store) commitUpdate(modify func(*update) error) ([]Change, error) {
 	for u.metadata.RetainedCount-u.metadata.DeletedCount > s.recordCountMax && u.err == nil {
 		u.deleteOldestRecord()
 	}
-	if u.setRecord([]byte{prefixMetadata}, u.metadata); u.err == nil {
+	u.setRecord([]byte{prefixMetadata}, u.metadata)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if u.err == nil {
 		u.err = u.batch.Commit(pebble.NoSync)
 	}
 	if u.err != nil {
