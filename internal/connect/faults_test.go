@@ -61,7 +61,7 @@ func TestBotSeesNothingOfATradeThatAForkUndoes(t *testing.T) {
 func TestUnknownOrderExecutesOnceAcrossARestart(t *testing.T) {
 	f := newFixture(t, 0)
 	order, lookup := formatLimitOrder("once", "SELL", "10", "4"), "GET order?symbol=KALCOIN&origClientOrderId=once"
-	requireError(t, http.StatusServiceUnavailable, codeTimeout, f.callWithTimeout(order))
+	requireError(t, http.StatusServiceUnavailable, codeTimeout, f.abandonOrder("once", "SELL", "10", "4"))
 	f.waitForMempool(f.options.Key)
 	requireUnknown := func() {
 		t.Helper()
@@ -83,12 +83,14 @@ func TestUnknownOrderExecutesOnceAcrossARestart(t *testing.T) {
 func TestOrderThatARestartCallsRejectedCanNeverExecute(t *testing.T) {
 	f := newFixture(t, 0)
 	for _, clientID := range []string{"first", "second", "third"} {
-		requireError(t, http.StatusServiceUnavailable, codeTimeout, f.callWithTimeout(formatLimitOrder(clientID, "SELL", "10", "4")))
+		requireError(t, http.StatusServiceUnavailable, codeTimeout, f.abandonOrder(clientID, "SELL", "10", "4"))
 	}
 	f.waitForMempool(f.options.Key)
 	f.stopConnector()
-	// The node and the mempool lose the transactions, but the connector cannot know that no copy remains.
-	f.Nodes()[0].Kill()
+	// The nodes and the mempool lose the transactions, but the connector cannot know that no copy remains.
+	for _, node := range f.Nodes() {
+		node.Kill()
+	}
 	f.KillLedger()
 	require.NoError(t, f.StartLedger(t.Context()))
 	require.NoError(t, f.Nodes()[0].Restart())
@@ -109,7 +111,7 @@ func TestOrderThatARestartCallsRejectedCanNeverExecute(t *testing.T) {
 func TestCancelsCoverAnOrderThatIsStillPending(t *testing.T) {
 	f := newFixture(t, 0)
 	for clientID, cancel := range map[string]string{"one": "DELETE order?symbol=KALCOIN&origClientOrderId=one", "all": "DELETE openOrders?symbol=KALCOIN"} {
-		requireError(t, http.StatusServiceUnavailable, codeTimeout, f.callWithTimeout(formatLimitOrder(clientID, "SELL", "10", "4")))
+		requireError(t, http.StatusServiceUnavailable, codeTimeout, f.abandonOrder(clientID, "SELL", "10", "4"))
 		require.Equal(t, clientID+" CANCELED", f.callWithBlocks("%s", cancel).selectFields("origClientOrderId status"))
 		require.Equal(t, 0, f.countOpenOrders())
 	}
@@ -122,7 +124,7 @@ func TestLongStopIsFilledFromTheHistory(t *testing.T) {
 	f.placeLimitOrder("partial", "SELL", "10", "4.1")
 	cancelledID := f.placeLimitOrder("cancelled", "BUY", "10", "3").selectFields("orderId")
 	f.takeOrder(protocol.Buy, "4", "4")
-	requireError(t, http.StatusServiceUnavailable, codeTimeout, f.callWithTimeout(formatLimitOrder("unknown", "BUY", "1", "3.5")))
+	requireError(t, http.StatusServiceUnavailable, codeTimeout, f.abandonOrder("unknown", "BUY", "1", "3.5"))
 	f.waitForMempool(f.options.Key)
 	f.stopConnector()
 	f.takeOrder(protocol.Buy, "9", "4.1")

@@ -193,6 +193,23 @@ func (f *fixture) callWithTimeout(target string) response {
 	return response{recorder.Code, decodeJSON(recorder.Body.Bytes())}
 }
 
+// abandonOrder ends the wait of a limit order once that is pending, as RequestTimeout does. It produces no block.
+func (f *fixture) abandonOrder(clientID, side, quantity, price string) response {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	recorder, done := httptest.NewRecorder(), make(chan struct{})
+	go func() {
+		defer close(done)
+		f.connector.ServeHTTP(recorder, newSignedRequest(ctx, f.server.URL, formatLimitOrder(clientID, side, quantity, price)))
+	}()
+	f.waitUntil("the order is pending", func() bool {
+		_, found, _ := f.connector.account.FindOrderByClientID(clientID)
+		return found
+	})
+	cancel()
+	<-done
+	return response{recorder.Code, decodeJSON(recorder.Body.Bytes())}
+}
+
 func formatLimitOrder(clientID, side, quantity, price string) string {
 	return fmt.Sprintf("POST order?symbol=KALCOIN&type=LIMIT&timeInForce=GTC&newClientOrderId=%s&side=%s&quantity=%s&price=%s", clientID, side, quantity, price)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -45,16 +46,18 @@ func getPeriod(query account.Query) (fromMs, toMs uint64) {
 }
 
 // readHistory is readCurrent for a list that must have no gap.
-func readHistory[T any](ctx context.Context, c *Connector, read func() (*api.Page[T], error)) (*api.Page[T], error) {
-	page, err := readCurrent(ctx, c, read)
-	if err == nil && page.History != nil && !page.History.Complete {
-		err = errors.New("the node is still restoring its history")
-	}
-	return page, err
+func readHistory[T any](ctx context.Context, read func() (*api.Page[T], error)) (*api.Page[T], error) {
+	return readCurrent(ctx, func() (*api.Page[T], error) {
+		page, err := read()
+		if err == nil && page.History != nil && !page.History.Complete {
+			err = fmt.Errorf("%w that has restored its history", client.ErrUnavailable)
+		}
+		return page, err
+	})
 }
 
 func (c *Connector) readTradePage(ctx context.Context, market string, request client.PageRequest) (*api.Page[api.Trade], error) {
-	return readHistory(ctx, c, func() (*api.Page[api.Trade], error) { return c.nodes.ListTrades(ctx, market, request) })
+	return readHistory(ctx, func() (*api.Page[api.Trade], error) { return c.nodes.ListTrades(ctx, market, request) })
 }
 
 // findTradeTime returns the last time up to which all trades of market have a lower id than id. A node lists trades only by time, so
@@ -156,7 +159,7 @@ func (c *Connector) listKlines(ctx context.Context, values parameters) (any, err
 		return nil, newError(codeBadInterval, "Invalid interval.").withDetail("expected 1m, 5m, 15m, 1h, 4h or 1d")
 	}
 	readCandles := func(request client.PageRequest) (*api.Page[api.Candle], error) {
-		return readHistory(ctx, c, func() (*api.Page[api.Candle], error) {
+		return readHistory(ctx, func() (*api.Page[api.Candle], error) {
 			return c.nodes.ListCandles(ctx, query.Market, values["interval"], request)
 		})
 	}

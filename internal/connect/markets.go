@@ -4,19 +4,25 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
 	basisPointDecimals = 4
 	// bookReadsMax bounds the concurrent reads of one request.
-	bookReadsMax = 8
+	bookReadsMax   = 8
+	readRetryDelay = 250 * time.Millisecond
 	// selfTradeMode is Binance's name for the exchange's rule: the resting order is cancelled.
 	selfTradeMode = "EXPIRE_MAKER"
 )
@@ -116,15 +122,17 @@ func (c *Connector) listTradeFees(_ context.Context, values parameters) (any, er
 	}), err
 }
 
-// readCurrent returns the result of read, unless a stale node has answered.
-func readCurrent[T interface{ GetAsOf() api.AsOf }](ctx context.Context, c *Connector, read func() (T, error)) (result T, err error) {
-	if err := c.account.WaitUntilNodeCurrent(ctx); err != nil {
-		return result, err
+// readCurrent repeats read while no node answers, or only a stale one.
+func readCurrent[T interface{ GetAsOf() api.AsOf }](ctx context.Context, read func() (T, error)) (T, error) {
+	for {
+		result, err := read()
+		if err == nil && result.GetAsOf().Stale {
+			err = fmt.Errorf("%w that is current, and one is at block %d", client.ErrUnavailable, result.GetAsOf().Height)
+		}
+		if !errors.Is(err, client.ErrUnavailable) || !wait.Sleep(ctx, readRetryDelay) {
+			return result, err
+		}
 	}
-	if result, err = read(); err == nil && result.GetAsOf().Stale {
-		err = newError(codeDisconnected, "The node is behind, at block %d.", result.GetAsOf().Height).withStatus(errUnknownOutcome.status)
-	}
-	return result, err
 }
 
 // selectShape returns the only item if values names one symbol, and otherwise the list.
@@ -140,7 +148,7 @@ func (c *Connector) listTickers(ctx context.Context, values parameters, format f
 	if err != nil {
 		return nil, err
 	}
-	page, err := readCurrent(ctx, c, func() (*api.Page[api.Ticker], error) { return c.nodes.ListTickers(ctx) })
+	page, err := readCurrent(ctx, func() (*api.Page[api.Ticker], error) { return c.nodes.ListTickers(ctx) })
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +200,7 @@ func (c *Connector) listBookTickers(ctx context.Context, values parameters) (any
 	readers.SetLimit(bookReadsMax)
 	for index, market := range markets {
 		readers.Go(func() error {
-			book, err := readCurrent(ctx, c, func() (*api.Book, error) { return c.nodes.GetBook(ctx, market.Symbol, 1) })
+			book, err := readCurrent(ctx, func() (*api.Book, error) { return c.nodes.GetBook(ctx, market.Symbol, 1) })
 			if err != nil {
 				return err
 			}

@@ -58,7 +58,7 @@ func TestRoutesOfHummingbot(t *testing.T) {
 	require.Equal(t, "515.984 0.000, 996.000 0.000", formatBalances(f.callWithBlocks("GET account")))
 	f.waitUntil("the stream has the balances", func() bool {
 		events := user.listMessages("e", "outboundAccountPosition")
-		return strings.Contains(selectFields(events[len(events)-1].(object)["B"], "a f l"), "KAL 996.000 0.000")
+		return len(events) > 0 && strings.Contains(selectFields(events[len(events)-1].(object)["B"], "a f l"), "KAL 996.000 0.000")
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -71,6 +72,8 @@ type Account struct {
 	logger  *slog.Logger
 	nodes   *client.Client
 	trader  *client.Trader
+	// execute is executeOperations, except in tests.
+	execute func(context.Context, []protocol.Operation) (*api.TransactionLookup, error)
 	// Cancels have their own queue, because a transaction without orders needs no credit.
 	orderQueue, cancelQueue chan *request
 	// awaitedOrders has the OrderKey of each PlaceOrder in progress.
@@ -111,7 +114,7 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Accoun
 		a.trader.Close()
 		return nil, err
 	}
-	a.observeChanges = options.ObserveChanges
+	a.observeChanges, a.execute = options.ObserveChanges, a.executeOperations
 	a.state.Store(State{Markets: markets.Items})
 	earlierOrders, earlierBound := a.ListLiveOrders(""), a.sequenceBound
 	a.hasOrdered.Store(slices.ContainsFunc(earlierOrders, func(order Order) bool { return order.ClientID != "" }))

@@ -46,7 +46,6 @@ func (a *Account) renewSwitch(ctx context.Context) {
 		_, err := a.trader.CancelAllAfterPeriod(renewalCtx, client.Period{Duration: period})
 		if _, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); err != nil && !isUnconfirmed && ctx.Err() == nil {
 			a.logger.Warn("renewing the dead-man switch failed", "error", err)
-			a.activity.Send()
 		}
 		<-renewalCtx.Done()
 		cancel()

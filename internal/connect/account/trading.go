@@ -91,11 +91,16 @@ func (a *Account) executeRequests(ctx context.Context, requests []*request) {
 	for index, r := range requests {
 		operations[index] = r.operation
 	}
+	outcome, err := a.execute(ctx, operations)
+	a.resolveRequests(requests, outcome, err)
+}
+
+func (a *Account) executeOperations(ctx context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
 	outcome, err := a.trader.Execute(ctx, operations...)
 	if unconfirmed, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isUnconfirmed && ctx.Err() == nil {
-		outcome, err = a.trader.SettleTransaction(ctx, unconfirmed)
+		return a.trader.SettleTransaction(ctx, unconfirmed)
 	}
-	a.resolveRequests(requests, outcome, err)
+	return outcome, err
 }
 
 // resolveRequests ends requests with the result of the client.Trader's call that sent them.

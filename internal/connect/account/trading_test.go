@@ -1,0 +1,120 @@
+package account
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// sentTransaction waits for the test to send its result, which is a protocol.Reason or an error.
+type sentTransaction struct {
+	operations []protocol.Operation
+	result     chan any
+}
+
+// startScriptedAccount returns a ready Account, and its transactions.
+func startScriptedAccount(t *testing.T, fileSystem vfs.FS) (*Account, <-chan sentTransaction) {
+	a := &Account{Store: openTestStore(t, fileSystem), orderQueue: make(chan *request, 8), cancelQueue: make(chan *request, 8)}
+	a.state.Store(State{Balances: []api.Balance{}, isFenced: true, currentTime: time.Now()})
+	transactions := make(chan sentTransaction)
+	a.execute = func(_ context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
+		sent := sentTransaction{operations, make(chan any)}
+		transactions <- sent
+		outcome := api.OperationOutcome{Status: api.OperationApplied}
+		switch result := (<-sent.result).(type) {
+		case error:
+			return nil, result
+		case protocol.Reason:
+			if result != protocol.ReasonNone {
+				outcome = api.OperationOutcome{Status: api.OperationRejected, Reason: &api.Reason{Code: result.String()}}
+			}
+		}
+		return &api.TransactionLookup{Inclusion: &api.Inclusion{}, Operations: []api.OperationOutcome{outcome}}, nil
+	}
+	a.workers.Go(func() { a.sendRequests(t.Context(), a.orderQueue) })
+	a.workers.Go(func() { a.sendRequests(t.Context(), a.cancelQueue) })
+	t.Cleanup(a.workers.Wait)
+	return a, transactions
+}
+
+func startCall(call func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	return result
+}
+
+func startOrder(ctx context.Context, a *Account) <-chan error {
+	return startCall(func() error {
+		_, err := a.PlaceOrder(ctx, Placement{ClientID: "a", Terms: api.Order{Market: testMarket, Quantity: "10.0"}})
+		return err
+	})
+}
+
+func TestOrderIsOnDiskBeforeItIsSent(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	a, transactions := startScriptedAccount(t, fileSystem)
+	placed := startOrder(t.Context(), a)
+	sent := <-transactions
+	_, err := addOrder(openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})), "a")
+	sent.result <- protocol.ReasonWouldTrade
+	require.ErrorContains(t, <-placed, "would_trade")
+	require.Equal(t, true, errors.Is(err, ErrDuplicateClientID))
+}
+
+func TestOnlyAnOrderThatCanNeverExecuteFreesItsClientID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, transactions := startScriptedAccount(t, vfs.NewMem())
+		placed := startOrder(t.Context(), a)
+		(<-transactions).result <- client.ErrOverloaded
+		require.ErrorContains(t, <-placed, ReasonNotExecuted)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		placed = startOrder(ctx, a)
+		(<-transactions).result <- &client.UnconfirmedError{Cause: client.ErrUnavailable}
+		require.Equal(t, true, errors.Is(<-placed, ErrUnknownOutcome))
+		require.Equal(t, true, errors.Is(<-startOrder(t.Context(), a), ErrDuplicateClientID))
+	})
+}
+
+func TestCancelThatOvertakesItsOrderIsRepeated(t *testing.T) {
+	for name, cancelOrder := range map[string]func(context.Context, *Account, Order) error{
+		"one": func(ctx context.Context, a *Account, order Order) error {
+			_, err := a.CancelOrder(ctx, order)
+			return err
+		},
+		"all": func(ctx context.Context, a *Account, _ Order) error {
+			_, err := a.CancelAll(ctx, &api.Market{Symbol: testMarket})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a, transactions := startScriptedAccount(t, vfs.NewMem())
+				placed, placement := startOrder(t.Context(), a), <-transactions
+				order := a.ListLiveOrders("")[0]
+				cancelled := startCall(func() error { return cancelOrder(t.Context(), a, order) })
+				(<-transactions).result <- protocol.ReasonUnknownOrder
+				placement.result <- protocol.ReasonNone
+				require.NoError(t, a.applyBlocks(ledger.BlockRef{Height: 1}, []api.Order{newEvent(order.ID, api.OrderOpen, "0.0", 1)}, nil, nil))
+				require.NoError(t, <-placed)
+
+				repeated := <-transactions
+				repeated.result <- protocol.ReasonNone
+				require.Equal(t, []protocol.Operation{protocol.CancelOrder{ID: order.ID}}, repeated.operations)
+				require.NoError(t, a.applyBlocks(ledger.BlockRef{Height: 2}, []api.Order{newEvent(order.ID, api.OrderCancelled, "0.0", 2)}, nil, nil))
+				require.NoError(t, <-cancelled)
+			})
+		})
+	}
+}
