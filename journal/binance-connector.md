@@ -39,3 +39,13 @@ An order's latency without the waits for blocks, in ms, from three alternating r
 | **Only the stream waits for it** | 1.6, 1.6, 2.1 | 2.4, 1.8, 1.9 |
 
 That sync was needless for a response, because a replay reaches the same decision. The stream keeps it, so that a restart repeats no fill. A lookup takes 0.4 ms.
+
+Scheduled orders for 15 s, each its own request, all of which became final and reached the user data stream:
+
+| Orders a second | Blocks | Requests | p50 | p99 |
+|---|---|---|---|---|
+| 2,000 | 250 ms | HTTP | 0.68 s | 0.79 to 0.80 s, in three runs |
+| 2,000 | 3 s | One WebSocket | 7.9 s | 9.3 to 9.4 s, in two runs |
+
+Finality alone takes two to three intervals. Loads of 6,000 to 8,000 a second on one WebSocket failed, with a load average of 20 to 55: requests were refused as busy or too old.
+A profile showed waits for the store's mutex, so updates are now prepared outside it, and a socket's signatures are verified in parallel. Neither change was measured by itself, and the limit is unknown.

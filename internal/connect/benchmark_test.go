@@ -74,7 +74,7 @@ func BenchmarkAddedLatency(b *testing.B) {
 }
 
 // BenchmarkConcurrentOrders sends each order as its own request, on a schedule. An order's latency counts from its scheduled time
-// until its final result. Run it with -benchtime 1x. The loads with over 9,000 orders in progress use one WebSocket,
+// until its final result. Run it with -benchtime 1x. The load with 18,000 orders in progress uses one WebSocket,
 // because both ends of as many HTTP connections need more file descriptors than many systems allow.
 func BenchmarkConcurrentOrders(b *testing.B) {
 	const durationSeconds = 15
@@ -82,7 +82,7 @@ func BenchmarkConcurrentOrders(b *testing.B) {
 		ordersPerSecond int
 		blockInterval   time.Duration
 		usesSocket      bool
-	}{{2000, 250 * time.Millisecond, false}, {2000, 3 * time.Second, true}, {4000, 250 * time.Millisecond, true}} {
+	}{{2000, 250 * time.Millisecond, false}, {2000, 3 * time.Second, true}} {
 		b.Run(fmt.Sprintf("rate=%d/interval=%s/socket=%t", load.ordersPerSecond, load.blockInterval, load.usesSocket), func(b *testing.B) {
 			f := newFixture(b, time.Hour)
 			user := f.openUserStream()

@@ -15,6 +15,7 @@ const (
 	typeLimit      = "LIMIT"
 	typeLimitMaker = "LIMIT_MAKER"
 	typeMarket     = "MARKET"
+	typeStopLimit  = "STOP_LOSS_LIMIT"
 
 	statusNew      = "NEW"
 	statusCanceled = "CANCELED"
@@ -24,7 +25,7 @@ const (
 	noOrderList = -1
 )
 
-var orderTypes = []string{typeLimit, typeLimitMaker, typeMarket}
+var orderTypes = []string{typeLimit, typeLimitMaker, typeMarket, typeStopLimit}
 
 // hasExpired reports whether order has ended unfilled by its own terms. The exchange rejects a fill-or-kill order, or a market order
 // without liquidity, that Binance accepts and lets expire.
@@ -62,6 +63,8 @@ func formatType(order *account.Order) (orderType, timeInForce string) {
 	switch {
 	case order.Type == protocol.MarketOrder.String():
 		return typeMarket, protocol.GoodTillCancelled.String()
+	case order.TriggerPrice != "" && order.Type != protocol.OCOOrder.String():
+		return typeStopLimit, order.TimeInForce
 	case order.TimeInForce == protocol.PostOnly.String():
 		return typeLimitMaker, protocol.GoodTillCancelled.String()
 	default:
@@ -80,6 +83,7 @@ type orderResponse struct {
 	// OriginalClientOrderID is set in the response to a cancel.
 	OriginalClientOrderID string `json:"origClientOrderId,omitempty"`
 	Price                 string `json:"price"`
+	StopPrice             string `json:"stopPrice,omitempty"`
 	Quantity              string `json:"origQty"`
 	Filled                string `json:"executedQty"`
 	FilledValue           string `json:"cummulativeQuoteQty,omitempty"`
@@ -102,7 +106,8 @@ func formatOrder(order *account.Order) *orderResponse {
 		Symbol: formatSymbol(order.Market), OrderID: order.ID, OrderListID: noOrderList, ClientOrderID: formatClientID(order),
 		Price: formatPrice(order.Price), Quantity: order.Quantity, Filled: order.Filled, FilledValue: order.FilledValue,
 		Status: formatStatus(order), Side: strings.ToUpper(order.Side), CreatedMs: order.CreatedMs, UpdatedMs: order.UpdatedMs,
-		IsWorking: true, SelfTradeMode: selfTradeMode, Reason: cmp.Or(order.Reason, new(api.Reason)).Code,
+		StopPrice: order.TriggerPrice, IsWorking: order.Type != protocol.StopOrder.String(),
+		SelfTradeMode: selfTradeMode, Reason: cmp.Or(order.Reason, new(api.Reason)).Code,
 	}
 	response.Type, response.TimeInForce = formatType(order)
 	return response
@@ -129,8 +134,8 @@ func formatExecutionReport(change *account.Change, eventMs uint64) object {
 	order := formatOrder(&change.Order)
 	report := object{
 		"e": "executionReport", "E": eventMs, "s": order.Symbol, "i": order.OrderID, "g": noOrderList, "c": order.ClientOrderID, "C": "",
-		"S": order.Side, "o": order.Type, "f": order.TimeInForce, "q": order.Quantity, "p": order.Price, "P": "0", "V": selfTradeMode,
-		"X": order.Status, "r": "NONE", "z": order.Filled, "O": order.CreatedMs, "T": order.UpdatedMs, "w": change.Order.IsLive(),
+		"S": order.Side, "o": order.Type, "f": order.TimeInForce, "q": order.Quantity, "p": order.Price, "P": formatPrice(order.StopPrice), "V": selfTradeMode,
+		"X": order.Status, "r": "NONE", "z": order.Filled, "O": order.CreatedMs, "T": order.UpdatedMs, "w": order.IsWorking && change.Order.IsLive(),
 		"t": -1, "l": "0", "L": "0", "Y": "0", "n": "0", "N": nil, "m": false,
 	}
 	if order.FilledValue != "" {

@@ -16,7 +16,7 @@ var (
 	clientIDPattern = regexp.MustCompile(`^[a-zA-Z0-9._:/-]{1,36}$`)
 
 	placementNames = []string{
-		"symbol", "side", "type", "timeInForce", "quantity", "price", "newClientOrderId", "newOrderRespType", "selfTradePreventionMode",
+		"symbol", "side", "type", "timeInForce", "quantity", "price", "stopPrice", "newClientOrderId", "newOrderRespType", "selfTradePreventionMode",
 	}
 	replacementNames = []string{"cancelReplaceMode", "cancelOrderId", "cancelOrigClientOrderId", "cancelNewClientOrderId"}
 )
@@ -30,6 +30,14 @@ func parseType(values parameters) (operation protocol.PlaceOrder, err error) {
 	switch orderType := values["type"]; {
 	case !slices.Contains(orderTypes, orderType):
 		return operation, newError(codeBadOrderType, "Invalid orderType.").withDetail("expected one of " + strings.Join(orderTypes, ", "))
+	case orderType == typeStopLimit:
+		operation.Type = protocol.StopOrder
+		if operation.TimeInForce, err = protocol.ParseTimeInForce(timeInForce); err != nil ||
+			(operation.TimeInForce != protocol.GoodTillCancelled && operation.TimeInForce != protocol.ImmediateOrCancel) {
+			return operation, newError(codeBadTimeInForce, "Invalid timeInForce.").withDetail("expected GTC or IOC")
+		}
+	case values["stopPrice"] != "":
+		return operation, newError(codeUnknownParameter, "Parameter 'stopPrice' does not apply to the type %s.", orderType)
 	case orderType == typeLimit:
 		if operation.TimeInForce, err = protocol.ParseTimeInForce(timeInForce); err != nil || operation.TimeInForce == protocol.PostOnly {
 			return operation, newError(codeBadTimeInForce, "Invalid timeInForce.").withDetail("expected GTC, IOC or FOK")
@@ -63,7 +71,14 @@ func parsePlacement(market *api.Market, values parameters) (placement account.Pl
 		return placement, err
 	}
 	tokenDecimals, coinDecimals := protocol.CountDecimals(market.LotSize), protocol.CountDecimals(market.TickSize)
-	if operation.Type == protocol.LimitOrder {
+	var triggerPrice string
+	if operation.Type == protocol.StopOrder {
+		if operation.TriggerPrice, err = values.parseMultiple("stopPrice", market.TickSize, errPriceFilter); err != nil {
+			return placement, err
+		}
+		triggerPrice = protocol.FormatAmount(operation.TriggerPrice, coinDecimals)
+	}
+	if operation.Type != protocol.MarketOrder {
 		if operation.Price, err = values.parseMultiple("price", market.TickSize, errPriceFilter); err != nil {
 			return placement, err
 		}
@@ -75,10 +90,37 @@ func parsePlacement(market *api.Market, values parameters) (placement account.Pl
 	return account.Placement{ClientID: values["newClientOrderId"], Operation: operation, Terms: api.Order{
 		Market: market.Symbol, Side: operation.Side.String(), Type: operation.Type.String(), TimeInForce: operation.TimeInForce.String(),
 		Price: protocol.FormatAmount(operation.Price, coinDecimals), Quantity: protocol.FormatAmount(operation.Quantity, tokenDecimals),
+		TriggerPrice: triggerPrice,
 	}}, nil
 }
 
-func (c *Connector) parseOrder(values parameters, otherNames ...string) (account.Placement, error) {
+// checkTrigger refuses a stop whose trigger the book has already reached, as Binance does. Freqtrade then sells at once.
+func (c *Connector) checkTrigger(ctx context.Context, placement *account.Placement) error {
+	if placement.Operation.Type != protocol.StopOrder {
+		return nil
+	}
+	if err := c.account.CheckClientID(placement.ClientID); err != nil {
+		return err // Any other error would say that the earlier order has failed.
+	}
+	book, err := readCurrent(ctx, func() (*api.Book, error) { return c.nodes.GetBook(ctx, placement.Terms.Market, 1) })
+	if err != nil {
+		return errNotExecuted.withDetail(err.Error())
+	}
+	isSell, levels := placement.Operation.Side == protocol.Sell, book.Bids
+	if isSell {
+		levels = book.Asks
+	}
+	if len(levels) == 0 {
+		return nil
+	}
+	price, err := protocol.ParseAmount(levels[0].Price(), protocol.CountDecimals(placement.Terms.TriggerPrice))
+	if trigger := placement.Operation.TriggerPrice; err == nil && (price == trigger || (price < trigger) == isSell) {
+		return newError(codeOrderRejected, "Stop price would trigger immediately.")
+	}
+	return err
+}
+
+func (c *Connector) parseOrder(ctx context.Context, values parameters, otherNames ...string) (account.Placement, error) {
 	market, err := c.findMarket(values["symbol"])
 	if err != nil {
 		return account.Placement{}, err
@@ -87,16 +129,19 @@ func (c *Connector) parseOrder(values parameters, otherNames ...string) (account
 	if isTypeError := err != nil && convertError(err).Code == codeBadOrderType; !isTypeError {
 		err = errors.Join(values.checkNames(placementNames, otherNames), err)
 	}
+	if err == nil {
+		err = c.checkTrigger(ctx, &placement)
+	}
 	return placement, err
 }
 
-func (c *Connector) testOrder(_ context.Context, values parameters) (any, error) {
-	_, err := c.parseOrder(values)
+func (c *Connector) testOrder(ctx context.Context, values parameters) (any, error) {
+	_, err := c.parseOrder(ctx, values)
 	return object{}, err
 }
 
 func (c *Connector) placeOrder(ctx context.Context, values parameters) (any, error) {
-	placement, err := c.parseOrder(values)
+	placement, err := c.parseOrder(ctx, values)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +206,7 @@ func (c *Connector) findOrder(ctx context.Context, values parameters, idName, cl
 }
 
 func (c *Connector) replaceOrder(ctx context.Context, values parameters) (any, error) {
-	placement, err := c.parseOrder(values, replacementNames...)
+	placement, err := c.parseOrder(ctx, values, replacementNames...)
 	if err != nil {
 		return nil, err
 	}

@@ -123,6 +123,23 @@ func TestOrderTypesAndRejections(t *testing.T) {
 	require.ErrorContains(t, err, "has not granted")
 }
 
+func TestTriggeredStopStaysOneOrder(t *testing.T) {
+	f := newFixture(t, 0)
+	user := f.openUserStream()
+	quote := func(side protocol.Side, price string) {
+		order := client.Order{Market: testMarket, Side: side, Quantity: "2", Price: price}
+		f.execute(func() (*api.TransactionLookup, error) { return f.taker.PlaceOrder(t.Context(), order) })
+	}
+	const stop = "POST order?symbol=KALCOIN&side=SELL&type=STOP_LOSS_LIMIT&timeInForce=GTC&quantity=5&price=3.7&stopPrice=3.9&newClientOrderId="
+	require.Equal(t, "STOP_LOSS_LIMIT NEW 3.900 false", f.callWithBlocks(stop+"stop").selectFields("type status stopPrice isWorking"))
+	quote(protocol.Buy, "3.8")
+	quote(protocol.Sell, "3.85")
+	user.stepUntilEvents("executionReport", "c o x X P z", "stop STOP_LOSS_LIMIT NEW NEW 3.900 0, stop STOP_LOSS_LIMIT TRADE PARTIALLY_FILLED 3.900 2.000")
+	require.Equal(t, "stop STOP_LOSS_LIMIT 7.600 true", f.call("GET openOrders").selectFields("clientOrderId type cummulativeQuoteQty isWorking"))
+	require.Equal(t, "Stop price would trigger immediately.", f.call(stop+"late").selectFields("msg"))
+	require.Equal(t, "Duplicate order sent.", f.call(stop+"stop").selectFields("msg"))
+}
+
 func TestInvalidRequestsAreRefusedAndSendNothing(t *testing.T) {
 	f := newFixture(t, 0)
 	const order = "POST order?symbol=KALCOIN&side=BUY&type=LIMIT&timeInForce=GTC"

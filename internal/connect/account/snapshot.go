@@ -118,7 +118,7 @@ func (a *Account) applySnapshot(ctx context.Context, s *snapshot) error {
 func (s *Store) applyHistory(latest *snapshot, closedOrders []api.Order, fills []api.Fill, hasAllOrders bool) error {
 	isListed, closureHeights := map[OrderKey]bool{}, map[OrderKey]uint64{}
 	for _, order := range closedOrders {
-		if key := (OrderKey{order.Market, order.ID}); order.Status != api.OrderRejected {
+		if key := (OrderKey{order.Market, order.ID}); order.Status != api.OrderRejected && !isTrigger(order) {
 			isListed[key], closureHeights[key] = true, order.Closed.Height
 		}
 	}

@@ -178,6 +178,15 @@ func (s *Store) setLiveOrder(order Order) {
 	}
 }
 
+// CheckClientID returns ErrDuplicateClientID if an order with clientID has executed, or still may.
+func (s *Store) CheckClientID(clientID string) error {
+	earlier, found, err := s.FindOrderByClientID(clientID)
+	if err == nil && found && earlier.Status != api.OrderRejected {
+		return ErrDuplicateClientID
+	}
+	return err
+}
+
 // addPendingOrder gives order its id and stores it. It is durable only after syncWrites.
 func (s *Store) addPendingOrder(order Order) (Order, error) {
 	_, err := s.commitUpdate(func(u *update) error {
@@ -190,11 +199,8 @@ func (s *Store) addPendingOrder(order Order) (Order, error) {
 		if order.ClientID == "" {
 			order.ClientID = fmt.Sprint(order.ID)
 		}
-		earlier, found, err := readOrderByClientID(u.batch, order.ClientID)
-		if err != nil {
+		if err := s.CheckClientID(order.ClientID); err != nil {
 			return err
-		} else if found && earlier.Status != api.OrderRejected {
-			return ErrDuplicateClientID
 		}
 		u.setValue(encodeKey(prefixClientID, order.ClientID), order.GetKey().encode())
 		u.saveOrder(order)

@@ -185,8 +185,16 @@ func (s *Store) applyBlocks(block ledger.BlockRef, orders []api.Order, fills []a
 	})
 }
 
+// isTrigger reports whether event closes a stop only because a limit order with the same id continues it.
+func isTrigger(event api.Order) bool {
+	return event.Reason != nil && event.Reason.Code == protocol.ReasonTriggered.String()
+}
+
 // applyOrderEvent advances an order to the state event, through the first of its fills, and returns the others.
 func (u *update) applyOrderEvent(event api.Order, fills []*api.Fill) []*api.Fill {
+	if isTrigger(event) {
+		return fills
+	}
 	order := u.loadOrder(OrderKey{event.Market, event.ID})
 	if event.Status == api.OrderRejected {
 		u.rejectOrder(order, *cmp.Or(event.Reason, new(api.Reason)))
@@ -196,7 +204,7 @@ func (u *update) applyOrderEvent(event api.Order, fills []*api.Fill) []*api.Fill
 	if order.Status != api.OrderOpen {
 		order = u.acceptOrder(order, event, fills)
 	}
-	order.Quantity = event.Quantity
+	order.Quantity, order.Type = event.Quantity, event.Type
 	for ; len(fills) > 0 && isAmountLess(order.Filled, event.Filled); fills = fills[1:] {
 		u.recordError(order.addFill(fills[0]))
 		u.changes = append(u.changes, Change{Kind: ChangeFilled, Order: order, Fill: fills[0]})

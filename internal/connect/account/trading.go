@@ -152,8 +152,8 @@ type Placement struct {
 // PlaceOrder returns the order once a final block has accepted it. After any error but ErrUnknownOutcome, it can never execute.
 func (a *Account) PlaceOrder(ctx context.Context, placement Placement) (Order, error) {
 	// A duplicate must be reported as such even while nothing can be sent.
-	if earlier, found, err := a.FindOrderByClientID(placement.ClientID); err == nil && found && earlier.Status != api.OrderRejected {
-		return Order{}, ErrDuplicateClientID
+	if err := a.CheckClientID(placement.ClientID); err != nil {
+		return Order{}, err
 	}
 	if err := a.WaitUntilReady(ctx); err != nil {
 		return Order{}, err

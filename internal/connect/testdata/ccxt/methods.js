@@ -77,6 +77,11 @@ for (const ticker of [await exchange.fetchTicker(SYMBOL), (await exchange.fetchT
 }
 assert.deepEqual((await exchange.fetchOrders(SYMBOL, 0)).map((order) => order.status), ["canceled", "canceled", "closed"]);
 
+// This is Freqtrade's stoploss on the exchange.
+const stop = await exchange.createOrder(SYMBOL, "stop_loss_limit", "sell", 2, 3.4, { stopPrice: 3.5 });
+assertFields(await exchange.fetchOrder(stop.id, SYMBOL), { status: "open", triggerPrice: 3.5, price: 3.4 });
+assertFields(await exchange.cancelOrder(stop.id, SYMBOL), { status: "canceled" });
+
 const socketOrder = await exchange.createOrderWs(SYMBOL, "limit", "sell", 1, 5);
 assertFields(await exchange.fetchOrderWs(socketOrder.id, SYMBOL), { status: "open", price: 5 });
 assert.deepEqual((await exchange.cancelAllOrders(SYMBOL)).map((order) => order.id), [socketOrder.id]);
