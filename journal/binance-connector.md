@@ -49,3 +49,6 @@ Scheduled orders for 15 s, each its own request, all of which became final and r
 
 Finality alone takes two to three intervals. Loads of 6,000 to 8,000 a second on one WebSocket failed, with a load average of 20 to 55: requests were refused as busy or too old.
 A profile showed waits for the store's mutex, so updates are now prepared outside it, and a socket's signatures are verified in parallel. Neither change was measured by itself, and the limit is unknown.
+
+The load average was about 20 in the tables' runs. At 93, the Go client's own p50 rose from about 4.4 to 15.3 ms, and the connector added 6.3 ms to it and 9.6 ms to the p99.
+Both loads of 2,000 a second still completed, with a p99 of 0.95 s and 10.6 s.
