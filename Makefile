@@ -9,7 +9,7 @@ SCRIPTS_DIRECTORY := internal/dev/knownbugs/testdata
 # A parallel test runs up to five replicas, whose timeouts expire if every CPU has a test of every package.
 GO_TEST := cpu_count=$$(nproc); go test -timeout 30m -p $$((cpu_count / 4 + 3)) -parallel $$((cpu_count < 4 ? cpu_count : 4))
 
-.PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-ccxt test-known-bugs
+.PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-s3 test-ccxt test-known-bugs
 .PHONY: build-evm devnet-evm contracts check-contracts test-evm
 
 build: page
@@ -59,6 +59,10 @@ $(WEB_DEPENDENCIES): web/package-lock.json
 # Needs nginx on PATH.
 test-nginx: page
 	go test -count 1 -tags nginx ./internal/dev/nginxtest
+
+# Needs SeaweedFS's weed on PATH.
+test-s3:
+	go test -count 1 -tags s3 -run S3 ./internal/archive/location
 
 # Runs the unmodified ccxt package against "kaldera connect".
 test-ccxt: $(CCXT_DEPENDENCIES)

@@ -1,6 +1,6 @@
 # Run with: promtool test rules deploy/alerts_test.yml
 # A failed scrape ends every series of its target, as the value "stale" does here.
-rule_files: [alerts.yml, ledger-alerts.yml]
+rule_files: [alerts.yml, archive-alerts.yml, ledger-alerts.yml]
 evaluation_interval: 10s
 tests:
   - name: failed scrapes do not reset the timer of a starved node
@@ -75,3 +75,19 @@ tests:
           - {labels: '{alertname="KalderaLagging",instance="standard"}', value: 1}
           - {labels: '{alertname="KalderaSignerAbsent",instance="standard"}', value: 1}
           - {labels: '{alertname="KalderaBallotDeadlineNear",instance="fast"}', value: 1}
+
+  - name: a new archive raises no alert, and one that stays invalid does
+    interval: 1m
+    input_series:
+      - {series: 'kaldera_pruning_failing{instance="new"}', values: 1x20 0x20}
+      - {series: 'kaldera_pruning_failing{instance="damaged"}', values: 1x10 stale 1x30}
+      - {series: 'kaldera_pruning_read_failures_total{instance="damaged"}', values: 0x30 1x10}
+      - {series: 'kaldera_pruning_archive_lag_seconds{instance="new"}', values: 600x40}
+      - {series: 'kaldera_pruning_archive_lag_seconds{instance="behind"}', values: 3000+60x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertname=~"Kaldera(Prun|Archive).*",alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="KalderaPruningStopped",instance="damaged"}', value: 1}
+          - {labels: '{alertname="KalderaPrunedBlockUnreadable",instance="damaged"}', value: 1}
+          - {labels: '{alertname="KalderaArchiveBehind",instance="behind"}', value: 1}

@@ -139,9 +139,12 @@ export class NodeApi {
     return { lookup: await Promise.any(lookups).catch(() => undefined), retainedFrom: status?.history.retained_from };
   }
 
-  /** With payoutId, it lists only the operation that queued or paid that payout. */
-  findTransaction(id: string, payoutId?: string): Promise<wire.TransactionLookup | undefined> {
-    return this.#find(formatPath("transactions", id), { payout_id: payoutId });
+  /**
+   * With payoutId, it lists only the operation that queued or paid that payout. With the height of its block, which a
+   * statement lists, it also finds a transaction whose records are pruned.
+   */
+  findTransaction(id: string, payoutId?: string, height?: number): Promise<wire.TransactionLookup | undefined> {
+    return this.#find(formatPath("transactions", id), { payout_id: payoutId, height });
   }
 
   findPayout(id: string): Promise<wire.PayoutLookup | undefined> {
