@@ -25,6 +25,7 @@ type AssetExposure struct {
 	Idle   string `json:"idle" doc:"In available balances."`
 	Unpaid string `json:"unpaid" doc:"In queued and sealed payouts."`
 	Fees   string `json:"fees" doc:"Accrued to operators and unclaimed."`
+	Total  string `json:"total" doc:"The sum of these. For a token other than the bond asset, it is the supply."`
 }
 
 // LimitSample is the limit and the funds held after one block, in the bond asset.

@@ -9,10 +9,15 @@ type Market struct {
 	TickSize            string `json:"tick_size"`
 	LotSize             string `json:"lot_size"`
 	OrderValueMin       string `json:"order_value_min"`
-	Halted              bool   `json:"halted" doc:"Whether a vote has stopped new orders. Cancels still work."`
+	Halted              bool   `json:"halted" doc:"Whether the market accepts no new orders, for the reason in status. Cancels still work."`
 	ReferencePrice      string `json:"reference_price" doc:"The median of the signers' price feeds."`
 	MakerFeeBasisPoints uint64 `json:"maker_fee_basis_points"`
 	TakerFeeBasisPoints uint64 `json:"taker_fee_basis_points"`
+
+	Status           string `json:"status" enum:"open,halted,scheduled,delisted"`
+	OpeningHeight    uint64 `json:"opening_height,omitempty" doc:"The block in which a scheduled market opens."`
+	DelistingHeight  uint64 `json:"delisting_height,omitempty" doc:"The block in which a passed vote closes the market and its orders."`
+	LimitBasisPoints uint64 `json:"limit_basis_points,omitempty" doc:"The part of the limit that the bids of an open listed market may hold."`
 }
 
 // Level is a price and the total quantity that rests at it.

@@ -63,7 +63,7 @@ type Network struct {
 	CustodyAddress  ledger.Address `json:"custody_address"`
 	BlockIntervalMs uint64         `json:"block_interval_ms" doc:"0 if unknown, or if the ledger is stepped manually."`
 	HasFaucet       bool           `json:"has_faucet"`
-	// Catalog is as in genesis: amounts are in base units, and an index is the id in an operation.
+	// Catalog grows with each listing. Its amounts are in base units, and an index is the id in an operation.
 	Catalog    protocol.Catalog  `json:"catalog"`
 	Parameters map[string]string `json:"parameters" doc:"The current integer value of each parameter, by name."`
 }

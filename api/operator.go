@@ -17,6 +17,9 @@ type Signers struct {
 	SuspendedWeight        string            `json:"suspended_weight"`
 	SuspendedWeightMax     string            `json:"suspended_weight_max" doc:"The weight that may be suspended at once."`
 	ScheduledMarketChanges []MarketChange    `json:"scheduled_market_changes"`
+	ScheduledListings      []Listing         `json:"scheduled_listings"`
+	ScheduledDelistings    []Delisting       `json:"scheduled_delistings"`
+	ListedBasisPoints      uint64            `json:"listed_basis_points" doc:"The part of the limit that the open and the scheduled listed markets have, of at most 5,000."`
 	OpenProposals          []Proposal        `json:"open_proposals" doc:"The one with the most weight comes first."`
 	GenesisParameters      map[string]string `json:"genesis_parameters" doc:"The values that votes on safety cannot weaken."`
 	PooledFees             map[string]string `json:"pooled_fees" doc:"The fees that are not yet distributed, by asset symbol. Zeros are omitted."`
@@ -61,7 +64,7 @@ type Operator struct {
 	ApprovalWeight    string            `json:"approval_weight,omitempty" doc:"The weight that approves a bond above approved_bond."`
 	BondReleaseHeight uint64            `json:"bond_release_height,omitempty"`
 	Votes             []ParameterChange `json:"votes" doc:"The open votes. Each expires a day after it was cast."`
-	Fees              map[string]string `json:"fees" doc:"Unclaimed fees by asset symbol."`
+	Fees              map[string]string `json:"fees" doc:"Unclaimed fees by asset symbol. A listed token without any is omitted."`
 	EarnsFees         bool              `json:"earns_fees" doc:"Whether it would share in a distribution now. From rules version 5, that takes a healthy seat."`
 	EarnedFees        map[string]string `json:"earned_fees" doc:"All its shares under rules version 5, claimed or not, by asset symbol. Zeros are omitted."`
 	MissedFees        map[string]string `json:"missed_fees" doc:"The shares that it lost while it was elected but unhealthy or suspended. Zeros are omitted."`

@@ -24,6 +24,7 @@ type BalanceProof struct {
 	Siblings       [][]ledger.Hash `json:"siblings" doc:"The three other children at each level, from the bucket upward."`
 	Scalars        []byte          `json:"scalars" doc:"The field of the state hash that precedes the root of the accounts."`
 	TrailingFields [][]byte        `json:"trailing_fields" doc:"The fields of the state hash that follow that root."`
+	Listings       []byte          `json:"listings,omitempty" doc:"The encoding of the listed tokens and markets, if there are any."`
 }
 
 // Snapshot describes a state that a node serves. Nothing in it is verified.

@@ -130,11 +130,12 @@ type StreamMessage struct {
 type Rules struct {
 	Parameters map[string]string `json:"parameters" doc:"The current integer value of each parameter, by name."`
 	Markets    []Market          `json:"markets"`
+	AssetCount int               `json:"asset_count" doc:"The number of assets in the catalog, which a listing raises."`
 }
 
 // Overview is what a trading screen shows beside a market's book. Its size does not depend on the traffic.
 type Overview struct {
-	Tickers []Ticker          `json:"tickers" doc:"One for every market."`
+	Tickers []Ticker          `json:"tickers" doc:"One for every primary market, and for this one."`
 	Trades  []Trade           `json:"trades" doc:"The market's last 20 trades, newest first."`
 	Candles map[string]Candle `json:"candles" doc:"The market's newest candle of each interval."`
 	History *Coverage         `json:"history,omitempty" doc:"Present while the node backfills its history: tickers, trades and candles may lack the missing blocks."`

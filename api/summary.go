@@ -37,6 +37,7 @@ var kindNouns = map[string]string{
 	"cancel_all":          "cancellation",
 	"withdraw":            "withdrawal",
 	"transfer_token":      "transfer",
+	"issue_token":         "issuance",
 	"grant_trade_key":     "grant",
 	"revoke_trade_key":    "revocation",
 	"schedule_cancel_all": "dead-man switch",

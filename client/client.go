@@ -92,6 +92,8 @@ type connections struct {
 	streams transport.Streams
 	// heads maps each network id to its *verify.Heads.
 	heads sync.Map
+	// catalogs maps each catalogKey to its *protocol.LatestCatalog.
+	catalogs sync.Map
 	// lastNetwork lets the Traders that connect together share one read, and its memory.
 	lastNetwork atomic.Pointer[sharedNetwork]
 }

@@ -55,17 +55,25 @@ func (c *Client) IsLoopback() bool { return c.caller.IsLoopback() }
 func (c *Client) acceptsNodeWord() bool { return c.trustsNodes || c.networkID.IsZero() }
 
 // GetNetwork returns the chain id, custody address, assets, markets and parameters. All but the parameters are verified against the
-// id of WithNetworkID; if no node serves that network, the error is ErrOtherExchange.
+// id of WithNetworkID; if no node serves that network, the error is ErrOtherExchange. With that id, the catalog has a listed
+// token or market only once a receipt proves it.
 func (c *Client) GetNetwork(ctx context.Context) (*api.Network, error) {
 	network, err := nodepool.ReadPreferred(ctx, c.caller, c.formatTarget("/v1/network", url.Values{}), func(network *api.Network) bool {
-		_, err := c.verifyNetwork(network)
+		_, err := c.verifyNetwork(new(*network))
 		return err == nil && !network.Stale
 	})
-	if err == nil {
-		_, err = c.verifyNetwork(network)
-	}
 	if err != nil {
 		return nil, err
+	}
+	claimedEntryCount := network.Catalog.CountEntries()
+	verifier, err := c.verifyNetwork(network)
+	if err != nil {
+		return nil, err
+	}
+	if !c.acceptsNodeWord() {
+		latest := c.getLatestCatalog(network.NetworkID, verifier)
+		c.proveListings(ctx, latest, verifier, claimedEntryCount)
+		network.Catalog = *latest.Get()
 	}
 	return network, nil
 }
@@ -86,10 +94,13 @@ func (c *Client) verifyNetwork(network *api.Network) (*proof.Verifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrOtherExchange, err.Error())
 	}
-	described := verifier.Network()
+	described, latest := verifier.Network(), c.getLatestCatalog(id, verifier)
+	if c.acceptsNodeWord() {
+		latest.ObserveClaim(&network.Catalog)
+	}
 	c.caller.SetProfile(described.Profile)
 	network.NetworkID, network.ChainID, network.GenesisHash = id, described.ChainID, described.GenesisHash
-	network.StartHeight, network.CustodyAddress, network.Catalog = described.StartHeight, described.CustodyAddress, described.Catalog
+	network.StartHeight, network.CustodyAddress, network.Catalog = described.StartHeight, described.CustodyAddress, *latest.Get()
 	return verifier, nil
 }
 

@@ -97,7 +97,7 @@ func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 	}
 	return &SignatureRequiredError{File: &TransactionFile{
 		SignedTransaction: &ledger.SignedTransaction{ChainID: t.network.ChainID, Transaction: transaction},
-		Catalog:           t.network.Catalog,
+		Catalog:           *t.Catalog(),
 		CustodyAddress:    t.network.CustodyAddress,
 		isVerified:        true,
 	}}
@@ -106,7 +106,7 @@ func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 // SubmitFile sends a transaction file that any key signed elsewhere, and waits for the outcome like the other methods.
 // It returns ErrOtherExchange for a file that was built before a relaunch.
 func (t *Trader) SubmitFile(ctx context.Context, file *TransactionFile) (*api.TransactionLookup, error) {
-	if err := file.VerifyExchange(t.network.ChainID, t.network.CustodyAddress, &t.network.Catalog); err != nil {
+	if err := file.VerifyExchange(t.network.ChainID, t.network.CustodyAddress, t.Catalog()); err != nil {
 		return nil, err
 	}
 	return t.submitSigned(ctx, file.SignedTransaction)
@@ -194,7 +194,7 @@ func (t *Trader) checkAdmissible(transaction *ledger.Transaction, account *api.L
 	case !account.Exists:
 		return &RefusedError{Code: ledger.SubmitUnknownAccount, Message: fmt.Sprintf("account %s does not exist", transaction.Sender)}
 	}
-	for _, asset := range t.network.Catalog.Assets {
+	for _, asset := range t.Catalog().Assets {
 		balance, err := protocol.ParseAmount(cmp.Or(account.Balances[asset.Symbol], "0"), asset.Decimals)
 		if err != nil {
 			return fmt.Errorf("node returned an invalid ledger balance of %s: %w", asset.Symbol, err)

@@ -27,8 +27,7 @@ const (
 
 // buildOrder sets options.needsPriceGuard if it has checked the price only against an old preflight.
 func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpose, options *sendOptions) (operation protocol.PlaceOrder, err error) {
-	catalog := &t.network.Catalog
-	marketID, err := catalog.FindMarket(normalizeMarket(order.Market))
+	marketID, err := t.FindMarket(ctx, order.Market)
 	if err != nil {
 		return operation, err
 	}
@@ -37,7 +36,7 @@ func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpo
 		return err
 	}
 	// With a stream, the node judges the price of a new order, and any preflight can supply the balances.
-	symbol, needsPrices := catalog.FormatMarket(marketID), !order.AllowFarPrice
+	symbol, needsPrices := t.Catalog().FormatMarket(marketID), !order.AllowFarPrice
 	if old := t.combinePreflights(symbol); old.Preflight != nil && purpose == newOrder && t.sender.hasLiveStream() &&
 		check(old) == nil && t.canReusePreflight(old, operation, streamPreflightTime) {
 		options.needsPriceGuard = needsPrices
@@ -47,12 +46,15 @@ func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpo
 	return operation, err
 }
 
-// validateOrder uses the rules of the genesis, and checks no price, if state has no market.
+// validateOrder uses the rules of the catalog, and checks no price, if state has no market.
 func (t *Trader) validateOrder(order Order, marketID protocol.MarketID, purpose orderPurpose, state preflight) (operation protocol.PlaceOrder, err error) {
-	market := &t.network.Catalog.Markets[marketID]
+	market := t.Catalog().Markets[marketID]
 	rules := protocol.MarketRules{TickSize: market.TickSize, LotSize: market.LotSize, OrderValueMin: market.OrderValueMin}
 	if state.Market != nil {
 		if rules, err = t.parseMarketRules(marketID, &state.Market.Market); err != nil {
+			return operation, err
+		}
+		if err := checkMarketOpen(&state.Market.Market); err != nil {
 			return operation, err
 		}
 	}
@@ -77,12 +79,12 @@ func (t *Trader) validateOrder(order Order, marketID protocol.MarketID, purpose 
 	if operation.Side == protocol.Buy {
 		amount = max(amount, rules.OrderValueMin)
 	}
-	return operation, state.checkAvailable(t.network.Catalog.Assets[asset], amount)
+	return operation, state.checkAvailable(t.Catalog().Assets[asset], amount)
 }
 
 // computeRequiredFunds returns what order offers, without fees. The amount of a market order to buy is 0.
 func (t *Trader) computeRequiredFunds(order protocol.PlaceOrder) (asset protocol.AssetID, amount uint64) {
-	market := t.network.Catalog.Markets[order.Market]
+	market := t.Catalog().Markets[order.Market]
 	if order.Side == protocol.Buy {
 		order.Price = max(order.Price, order.StopLimitPrice)
 		return market.Coin, t.computeValue(order)
@@ -98,9 +100,9 @@ func (t *Trader) parseOrder(
 		TimeInForce: order.TimeInForce, ExpiryHeight: order.ExpiryHeight,
 	}
 	if rules.IsHalted {
-		return operation, fmt.Errorf("%w %s", ErrMarketHalted, t.network.Catalog.FormatMarket(marketID))
+		return operation, fmt.Errorf("%w %s", ErrMarketHalted, t.Catalog().FormatMarket(marketID))
 	}
-	market := t.network.Catalog.Markets[marketID]
+	market := t.Catalog().Markets[marketID]
 	operation.Quantity, err = t.parseMultiple(market.Token, order.Quantity, rules.LotSize)
 	if err != nil {
 		return operation, fmt.Errorf("quantity: %w", err)
@@ -127,7 +129,7 @@ func (t *Trader) parseOrder(
 }
 
 func (t *Trader) parseMultiple(asset protocol.AssetID, text string, increment uint64) (uint64, error) {
-	amount, err := t.network.Catalog.ParseAmount(asset, text)
+	amount, err := t.Catalog().ParseAmount(asset, text)
 	if err == nil && (amount == 0 || amount%increment != 0) {
 		return 0, fmt.Errorf("%s is not a positive multiple of %s", text, t.formatFunds(asset, increment))
 	}
@@ -136,7 +138,7 @@ func (t *Trader) parseMultiple(asset protocol.AssetID, text string, increment ui
 
 // computeValue returns price times quantity in base units of the coin, rounded down.
 func (t *Trader) computeValue(order protocol.PlaceOrder) uint64 {
-	token := t.network.Catalog.Assets[t.network.Catalog.Markets[order.Market].Token]
+	token := t.Catalog().Assets[t.Catalog().Markets[order.Market].Token]
 	return protocol.MulDivFloor(order.Price, order.Quantity, protocol.ComputeScale(token.Decimals))
 }
 
@@ -146,8 +148,8 @@ func (t *Trader) checkPrice(order protocol.PlaceOrder, quote *api.MarketQuote, b
 	if order.Side == protocol.Sell {
 		oppositePrice = quote.Bid
 	}
-	coin := t.network.Catalog.Markets[order.Market].Coin
-	marketPrice, err := t.network.Catalog.ParseAmount(coin, cmp.Or(oppositePrice, quote.ReferencePrice))
+	coin := t.Catalog().Markets[order.Market].Coin
+	marketPrice, err := t.Catalog().ParseAmount(coin, cmp.Or(oppositePrice, quote.ReferencePrice))
 	if err != nil {
 		return fmt.Errorf("node returned an invalid price: %w", err)
 	}

@@ -156,7 +156,7 @@ func (t *Trader) canReusePreflight(old preflight, order protocol.PlaceOrder, age
 	isValid := old.requestTime.After(t.reuseStartTime) && old.isYoungerThan(ageMax)
 	t.mutex.Unlock()
 	return isValid && nodepool.IsCurrent(old.getStatus()) && order.Type == protocol.LimitOrder &&
-		old.checkAvailable(t.network.Catalog.Assets[asset], min(amount, math.MaxUint64/reuseBalanceDivisor)*reuseBalanceDivisor) == nil
+		old.checkAvailable(t.Catalog().Assets[asset], min(amount, math.MaxUint64/reuseBalanceDivisor)*reuseBalanceDivisor) == nil
 }
 
 // addOrderFunds adds what a limit order offers to totals, which is t.orderedAmounts or t.committedAmounts.
@@ -192,7 +192,11 @@ func (t *Trader) joinPreflight(ctx context.Context, market string) (preflight, e
 
 // checkAvailable returns an *InsufficientFundsError unless the available balance is at least required base units.
 func (p preflight) checkAvailable(asset protocol.Asset, required uint64) error {
-	available, err := protocol.ParseAmount(p.Available[asset.Symbol], asset.Decimals)
+	text, found := p.Available[asset.Symbol]
+	if !found && asset.IsListed() {
+		text = "0"
+	}
+	available, err := protocol.ParseAmount(text, asset.Decimals)
 	if err != nil {
 		return fmt.Errorf("node returned an invalid balance of %s: %w", asset.Symbol, err)
 	}

@@ -106,7 +106,12 @@ func (s *Sender) proveOutcome(
 	ctx context.Context, index int, query proof.Query, result *proof.Result, claimed *api.TransactionLookup, reportDelay func(api.Settlement),
 ) (*api.TransactionLookup, error) {
 	includesPayouts := reportDelay != nil
-	evidence := verify.NewEvidence(s.verifier.Network(), result, claimed, s.options.requiresReceipts())
+	network := *s.verifier.Network()
+	if verify.NeedsLaterCatalog(s.catalog.Get(), result.Transaction.Transaction) {
+		_ = s.refreshCatalog(ctx, s.client) // Otherwise the outcome names the token by its id.
+	}
+	network.Catalog = *s.catalog.Get()
+	evidence := verify.NewEvidence(&network, result, claimed, s.options.requiresReceipts())
 	exhaustedNodes, lacksReceipts := map[int]bool{}, true
 	for need, found := evidence.FindNeed(includesPayouts); found; {
 		query.OperationIndex = need.OperationIndex

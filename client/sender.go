@@ -20,6 +20,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/proof"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -98,9 +99,10 @@ type Sender struct {
 	droppedBlockCount uint64
 	// direct is nil if the Sender uses nodes.
 	direct *transport.Direct
-	// client and network are nil if direct is set. verifier is also nil if network has no descriptor.
+	// client, network and catalog are nil if direct is set. verifier is also nil if network has no descriptor.
 	client   *Client
 	network  *api.Network
+	catalog  *protocol.LatestCatalog
 	verifier *proof.Verifier
 	heads    *verify.Heads
 	// salt is the ExpiryHeight of every request. Without it, equal requests that two processes send with one key would
@@ -154,9 +156,9 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 			return nil, err
 		}
 		s.client, s.network, s.heads = &nodes, &network, nodes.connections.getHeads(network.NetworkID, s.verifier)
-		if s.verifier != nil { // All Senders of the network then share one catalog.
+		if s.catalog = protocol.NewLatestCatalog(&network.Catalog); s.verifier != nil {
 			s.verifier = s.heads.GetVerifier()
-			network.Catalog = s.verifier.Network().Catalog
+			s.catalog = nodes.getLatestCatalog(network.NetworkID, s.verifier)
 		}
 		nodes.caller.ObserveHead = s.heads.Observe
 		config.NodeCount = nodes.caller.Len()

@@ -21,7 +21,7 @@ func (t *Trader) parseStop(order Order, operation *protocol.PlaceOrder, rules pr
 	case order.TimeInForce != protocol.GoodTillCancelled && order.TimeInForce != protocol.ImmediateOrCancel:
 		return fmt.Errorf("a stop has time in force %s, expected GTC or IOC", order.TimeInForce)
 	}
-	coin := t.network.Catalog.Markets[operation.Market].Coin
+	coin := t.Catalog().Markets[operation.Market].Coin
 	operation.Type = protocol.StopOrder
 	if operation.TriggerPrice, err = t.parseMultiple(coin, order.TriggerPrice, rules.TickSize); err != nil {
 		return fmt.Errorf("trigger price: %w", err)
@@ -43,8 +43,8 @@ func (t *Trader) parseStop(order Order, operation *protocol.PlaceOrder, rules pr
 // checkStopPrices returns ErrFarPrice if the market has already reached the trigger of order, or if its limit price after the
 // trigger is more than the price band beyond it. The first is usually a stop on the wrong side.
 func (t *Trader) checkStopPrices(order protocol.PlaceOrder, quote *api.MarketQuote) error {
-	coin := t.network.Catalog.Markets[order.Market].Coin
-	bestPrice, err := t.network.Catalog.ParseAmount(coin, cmp.Or([]string{protocol.Buy: quote.Bid, protocol.Sell: quote.Ask}[order.Side], "0"))
+	coin := t.Catalog().Markets[order.Market].Coin
+	bestPrice, err := t.Catalog().ParseAmount(coin, cmp.Or([]string{protocol.Buy: quote.Bid, protocol.Sell: quote.Ask}[order.Side], "0"))
 	if err != nil {
 		return fmt.Errorf("node returned an invalid price: %w", err)
 	}

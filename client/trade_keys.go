@@ -78,7 +78,7 @@ func (t *Trader) buildAccountCreation(ctx context.Context, address ledger.Addres
 	if err != nil {
 		return nil, err
 	}
-	for _, asset := range t.network.Catalog.Assets {
+	for _, asset := range t.Catalog().Assets {
 		if wallet.Balances[asset.Symbol] > 0 {
 			return []ledger.Operation{{Transfer: &ledger.Transfer{To: address, Coin: asset.Symbol, Amount: 1}}}, nil
 		}
@@ -87,7 +87,7 @@ func (t *Trader) buildAccountCreation(ctx context.Context, address ledger.Addres
 	if err != nil {
 		return nil, err
 	}
-	for index, asset := range t.network.Catalog.Assets {
+	for index, asset := range t.Catalog().Assets {
 		if amount := max(asset.WithdrawalMin, 1); asset.IsCoin && current.checkAvailable(asset, amount) == nil {
 			return protocol.WrapOperations(protocol.Withdraw{Asset: protocol.AssetID(index), Amount: amount, To: address}), nil
 		}

@@ -38,11 +38,11 @@ func (e *InsufficientFundsError) Error() string {
 // Deposit moves coins from the ledger to the exchange. memo is empty or a deposit memo, such as
 // "buy 100 KAL @ 0.25". While payouts stall or the price is stale, it returns ErrSettlementStalled.
 func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (*api.TransactionLookup, error) {
-	coin, amount, err := t.parseCoins(funds)
+	coin, amount, err := t.parseCoins(ctx, funds)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := protocol.ParseDepositMemo(&t.network.Catalog, coin, memo); err != nil {
+	if _, err := protocol.ParseDepositMemo(t.Catalog(), coin, memo); err != nil {
 		return nil, err
 	}
 	return t.transferCoins(ctx, coin, ledger.Transfer{To: t.network.CustodyAddress, Amount: amount, Memo: memo})
@@ -53,11 +53,11 @@ func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (*api.Tr
 func (t *Trader) Withdraw(
 	ctx context.Context, funds Funds, recipient ledger.Address, memo string,
 ) (*api.TransactionLookup, error) {
-	coin, amount, err := t.parseCoins(funds)
+	coin, amount, err := t.parseCoins(ctx, funds)
 	if err != nil {
 		return nil, err
 	}
-	switch amountMin := t.network.Catalog.Assets[coin].WithdrawalMin; {
+	switch amountMin := t.Catalog().Assets[coin].WithdrawalMin; {
 	case amount < amountMin:
 		return nil, fmt.Errorf("%s is below the minimum withdrawal of %s",
 			t.formatFunds(coin, amount), t.formatFunds(coin, amountMin))
@@ -75,7 +75,7 @@ func (t *Trader) Withdraw(
 // Transfer pays another account: tokens from the balance on the exchange, and coins from the
 // balance on the ledger.
 func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Address) (*api.TransactionLookup, error) {
-	asset, amount, err := t.parseFunds(funds)
+	asset, amount, err := t.parseFunds(ctx, funds)
 	switch {
 	case err != nil:
 		return nil, err
@@ -83,7 +83,7 @@ func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Add
 		return nil, fmt.Errorf("recipient %s is the zero address or the sender", recipient)
 	case recipient == t.network.CustodyAddress:
 		return nil, errors.New("the recipient is the custody address, which accepts only deposits")
-	case t.network.Catalog.IsCoin(asset):
+	case t.Catalog().IsCoin(asset):
 		return t.transferCoins(ctx, asset, ledger.Transfer{To: recipient, Amount: amount})
 	}
 	if err := t.CheckAvailable(ctx, asset, amount); err != nil {
@@ -103,7 +103,7 @@ func (t *Trader) transferCoins(
 	if err != nil {
 		return nil, err
 	}
-	asset := t.network.Catalog.Assets[coin]
+	asset := t.Catalog().Assets[coin]
 	balance, err := protocol.ParseAmount(current.LedgerAccount.Balances[asset.Symbol], asset.Decimals)
 	switch {
 	case err != nil:
@@ -127,34 +127,34 @@ func (t *Trader) CheckAvailable(ctx context.Context, assetID protocol.AssetID, r
 	if err != nil {
 		return err
 	}
-	return current.checkAvailable(t.network.Catalog.Assets[assetID], required)
+	return current.checkAvailable(t.Catalog().Assets[assetID], required)
 }
 
 // parseFunds begins every request that moves funds, which a trade-only key cannot send.
-func (t *Trader) parseFunds(funds Funds) (protocol.AssetID, uint64, error) {
+func (t *Trader) parseFunds(ctx context.Context, funds Funds) (protocol.AssetID, uint64, error) {
 	if t.isDelegated() {
 		return 0, 0, ErrTradeOnlyKey
 	}
-	asset, err := t.network.Catalog.FindAsset(funds.Asset)
+	asset, err := t.FindAsset(ctx, funds.Asset)
 	if err != nil {
 		return 0, 0, err
 	}
-	amount, err := t.network.Catalog.ParseAmount(asset, funds.Amount)
+	amount, err := t.Catalog().ParseAmount(asset, funds.Amount)
 	if err == nil && amount == 0 {
 		err = errors.New("amount is 0, expected a positive number")
 	}
 	return asset, amount, err
 }
 
-func (t *Trader) parseCoins(funds Funds) (protocol.AssetID, uint64, error) {
-	asset, amount, err := t.parseFunds(funds)
-	if err == nil && !t.network.Catalog.IsCoin(asset) {
+func (t *Trader) parseCoins(ctx context.Context, funds Funds) (protocol.AssetID, uint64, error) {
+	asset, amount, err := t.parseFunds(ctx, funds)
+	if err == nil && !t.Catalog().IsCoin(asset) {
 		err = fmt.Errorf("%s is a token, which exists only on the exchange; only coins can be deposited or withdrawn",
-			t.network.Catalog.Assets[asset].Symbol)
+			t.Catalog().Assets[asset].Symbol)
 	}
 	return asset, amount, err
 }
 
 func (t *Trader) formatFunds(asset protocol.AssetID, amount uint64) string {
-	return t.network.Catalog.FormatAmount(asset, amount) + " " + t.network.Catalog.Assets[asset].Symbol
+	return t.Catalog().FormatAmount(asset, amount) + " " + t.Catalog().Assets[asset].Symbol
 }

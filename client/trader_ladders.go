@@ -56,8 +56,7 @@ func (t *Trader) ReserveOrderIDs(count int) uint64 {
 }
 
 func (t *Trader) buildLadder(ctx context.Context, ladder Ladder) (operation protocol.ReplaceLadder, err error) {
-	catalog := &t.network.Catalog
-	if operation.Market, err = catalog.FindMarket(normalizeMarket(ladder.Market)); err != nil {
+	if operation.Market, err = t.FindMarket(ctx, ladder.Market); err != nil {
 		return operation, err
 	}
 	operation.TimeInForce, operation.FirstID = ladder.TimeInForce, t.ReserveOrderIDs(len(ladder.Bids)+len(ladder.Asks))
@@ -66,7 +65,7 @@ func (t *Trader) buildLadder(ctx context.Context, ladder Ladder) (operation prot
 	}
 	// A maker cannot wait for a read in each block. It chooses its prices itself, so the check only has to catch a typo.
 	canReuse := func(old preflight) bool { return old.isYoungerThan(liveStatusTime) }
-	err = t.checkOrder(ctx, catalog.FormatMarket(operation.Market), canReuse, func(state preflight) error {
+	err = t.checkOrder(ctx, t.Catalog().FormatMarket(operation.Market), canReuse, func(state preflight) error {
 		rules, err := t.parseMarketRules(operation.Market, &state.Market.Market)
 		if err != nil {
 			return err

@@ -144,7 +144,7 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 	}
 	openQuantity, purpose := current.Remaining, remainderOrder
 	if change.Quantity != "" {
-		if openQuantity, purpose, err = t.computeOpenQuantity(current, change); err != nil {
+		if openQuantity, purpose, err = t.computeOpenQuantity(ctx, current, change); err != nil {
 			return nil, err
 		}
 	}
@@ -183,8 +183,8 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 		if change.isReduction { // Another process or key may lower the quantity after the read.
 			replacement.Keeps = protocol.KeepReductionTerms
 		}
-		token := t.network.Catalog.Markets[operation.Market].Token
-		if replacement.Order.Quantity, err = t.network.Catalog.ParseAmount(token, cmp.Or(change.Quantity, "0")); err != nil {
+		token := t.Catalog().Markets[operation.Market].Token
+		if replacement.Order.Quantity, err = t.Catalog().ParseAmount(token, cmp.Or(change.Quantity, "0")); err != nil {
 			return nil, err
 		}
 	}
@@ -192,9 +192,9 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 }
 
 // computeOpenQuantity returns what remains of current after change, which has a quantity.
-func (t *Trader) computeOpenQuantity(current *api.Order, change OrderChange) (string, orderPurpose, error) {
-	catalog, quantityText := &t.network.Catalog, change.Quantity
-	market, err := catalog.FindMarket(current.Market)
+func (t *Trader) computeOpenQuantity(ctx context.Context, current *api.Order, change OrderChange) (string, orderPurpose, error) {
+	market, err := t.FindMarket(ctx, current.Market)
+	catalog, quantityText := t.Catalog(), change.Quantity
 	if err != nil {
 		return "", 0, err
 	}
@@ -229,7 +229,7 @@ func (t *Trader) CancelOrder(ctx context.Context, id uint64) (*api.TransactionLo
 func (t *Trader) CancelAll(ctx context.Context, market string) (_ *api.TransactionLookup, err error) {
 	operation := protocol.CancelAll{Market: protocol.AllMarkets}
 	if market != "" {
-		operation.Market, err = t.network.Catalog.FindMarket(normalizeMarket(market))
+		operation.Market, err = t.FindMarket(ctx, market)
 		if err != nil {
 			return nil, err
 		}

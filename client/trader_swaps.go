@@ -51,9 +51,8 @@ func (t *Trader) Swap(ctx context.Context, swap Swap) (*api.TransactionLookup, e
 }
 
 func (t *Trader) buildSwap(ctx context.Context, swap Swap) (operation protocol.Swap, err error) {
-	catalog := &t.network.Catalog
-	from, fromErr := catalog.FindAsset(swap.From)
-	to, toErr := catalog.FindAsset(swap.To)
+	from, fromErr := t.FindAsset(ctx, swap.From)
+	to, toErr := t.FindAsset(ctx, swap.To)
 	if err := cmp.Or(fromErr, toErr); err != nil {
 		return operation, err
 	}
@@ -65,7 +64,7 @@ func (t *Trader) buildSwap(ctx context.Context, swap Swap) (operation protocol.S
 	if err != nil {
 		return operation, err
 	}
-	if err := state.checkAvailable(catalog.Assets[from], operation.Amount); err != nil {
+	if err := state.checkAvailable(t.Catalog().Assets[from], operation.Amount); err != nil {
 		return operation, err
 	}
 	quote, err := t.getRetryingClient().GetSwapQuote(ctx, t.Address(), swap)
@@ -75,7 +74,7 @@ func (t *Trader) buildSwap(ctx context.Context, swap Swap) (operation protocol.S
 	if quote.Reason != nil {
 		return operation, fmt.Errorf("%w (%s): %s", ErrNoSwapRoute, quote.Reason.Code, quote.Reason.Explanation)
 	}
-	if operation.Markets, err = parseRoute(catalog, quote, from, to); err != nil {
+	if operation.Markets, err = parseRoute(t.Catalog(), quote, from, to); err != nil {
 		return operation, err
 	}
 	operation.Minimum, err = t.computeSwapMinimum(swap, quote, to)
@@ -98,7 +97,7 @@ func parseRoute(catalog *protocol.Catalog, quote *api.SwapQuote, from, to protoc
 }
 
 func (t *Trader) computeSwapMinimum(swap Swap, quote *api.SwapQuote, to protocol.AssetID) (uint64, error) {
-	quoted, err := t.network.Catalog.ParseAmount(to, quote.Received)
+	quoted, err := t.Catalog().ParseAmount(to, quote.Received)
 	if err != nil {
 		return 0, fmt.Errorf("node returned an invalid quote: %w", err)
 	}

@@ -72,6 +72,8 @@ func (f *TransactionFile) describeOperation(operation protocol.Operation) string
 			f.describeAmount(operation.Asset, operation.Amount), operation.To, operation.Memo)
 	case protocol.TransferToken:
 		return fmt.Sprintf("Transfer %s to %s", f.describeAmount(operation.Asset, operation.Amount), operation.To)
+	case protocol.IssueToken:
+		return "Issue " + f.describeAmount(operation.Asset, operation.Amount)
 	case protocol.PlaceOrder:
 		return "Place " + f.describeOrder(operation)
 	case protocol.ReplaceOrder:
@@ -130,9 +132,29 @@ func (f *TransactionFile) describeOperatorOperation(operation protocol.Operation
 		return fmt.Sprintf("Vote to set %s to %s from block %d", operation.Parameter, value, operation.ActivationHeight)
 	case protocol.MarketVote:
 		return fmt.Sprintf("Vote for %s from block %d", f.describeMarketVote(operation), operation.ActivationHeight)
+	case protocol.ListingVote:
+		return f.describeListingVote(&operation)
+	case protocol.DelistingVote:
+		return fmt.Sprintf("Vote to delist %s in block %d", f.describeMarket(operation.Market), operation.ActivationHeight)
 	default:
 		return fmt.Sprintf("AN OPERATION THAT ONLY A NODE SENDS: %T %+v", operation, operation)
 	}
+}
+
+func (f *TransactionFile) describeListingVote(vote *protocol.ListingVote) string {
+	text := fmt.Sprintf("Vote to list %q from block %d", vote.Symbol, vote.ActivationHeight)
+	if token := vote.Token; !token.IsZero() {
+		text += fmt.Sprintf(", with %d decimals, issuer %s, an initial supply of %s and a maximum of %s", token.Decimals, token.Issuer,
+			protocol.FormatAmount(token.InitialSupply, token.Decimals), protocol.FormatAmount(token.SupplyMax, token.Decimals))
+	}
+	for index, terms := range vote.Markets {
+		if coin := protocol.AssetID(index); !terms.IsZero() {
+			text += fmt.Sprintf("; a market at %s with tick %s, a lot of %d base units, minimum %s and %d basis points of the limit",
+				f.describeAmount(coin, terms.InitialPrice), f.describeAmount(coin, terms.TickSize), terms.LotSize,
+				f.describeAmount(coin, terms.OrderValueMin), terms.LimitBasisPoints)
+		}
+	}
+	return text
 }
 
 func describeEnd(deadline protocol.Deadline, height uint64) string {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
@@ -35,23 +34,20 @@ type TransactionFile struct {
 var ErrOtherExchange = errors.New("the transaction is not for this exchange")
 
 // VerifyExchange returns ErrOtherExchange unless f was built for the exchange with these trusted values.
+// It drops the listings that catalog lacks, so DescribeOperations names those by their ids.
 func (f *TransactionFile) VerifyExchange(chainID ledger.ChainID, custody ledger.Address, catalog *protocol.Catalog) error {
 	switch {
 	case f.ChainID != chainID:
 		return fmt.Errorf("%w: its chain id is %q, expected %q", ErrOtherExchange, f.ChainID, chainID)
 	case f.CustodyAddress != custody:
 		return fmt.Errorf("%w: its custody address is %s, expected %s", ErrOtherExchange, f.CustodyAddress, custody)
-	case !hasSameSymbols(&f.Catalog, catalog):
+	}
+	common := f.Catalog.Truncate(min(len(f.Catalog.Assets), len(catalog.Assets)), min(len(f.Catalog.Markets), len(catalog.Markets)))
+	if !catalog.Extends(&common) || f.Catalog.CountPrimaryAssets() != catalog.CountPrimaryAssets() || f.Catalog.CountPrimaryMarkets() != catalog.CountPrimaryMarkets() {
 		return fmt.Errorf("%w: its catalog differs", ErrOtherExchange)
 	}
-	f.isVerified = true
+	f.Catalog, f.isVerified = common, true
 	return nil
-}
-
-// hasSameSymbols reports whether a and b give an operation the same meaning. It ignores the sizes that a vote can change.
-func hasSameSymbols(a, b *protocol.Catalog) bool {
-	return a.BondAsset == b.BondAsset && slices.Equal(a.Assets, b.Assets) &&
-		slices.EqualFunc(a.Markets, b.Markets, func(a, b protocol.Market) bool { return a.Token == b.Token && a.Coin == b.Coin })
 }
 
 // encodedTransactionFile is the JSON form. It has no readable copy of the operations, which could differ from

@@ -47,10 +47,11 @@ func (v *Verifier) VerifyBalancesContext(
 	if err != nil {
 		return nil, err
 	}
-	if err := v.checkStateHash(claim); err != nil {
+	catalog, err := v.checkStateHash(claim)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	balances, err := v.decodeBalances(owner, claim.Leaves)
+	balances, err := decodeBalances(catalog, owner, claim.Leaves)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -81,43 +82,52 @@ func (v *Verifier) checkRecency(checkpoint protocol.Checkpoint, header ledger.He
 	return nil
 }
 
-func (v *Verifier) checkStateHash(claim *api.BalanceProof) error {
+// checkStateHash returns the catalog of the state that claim describes.
+func (v *Verifier) checkStateHash(claim *api.BalanceProof) (*protocol.Catalog, error) {
 	accountsRoot, err := computeAccountsRoot(claim)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	checkpoint := claim.Checkpoint
-	fields := [][]byte{
-		v.network.GenesisHash[:], codec.AppendUint(nil, checkpoint.Height), checkpoint.BlockHash[:], claim.Scalars, accountsRoot[:],
+	fields, err := v.checkStateFields(claim.Checkpoint, append([][]byte{claim.Scalars, accountsRoot[:]}, claim.TrailingFields...))
+	if err != nil {
+		return nil, err
 	}
-	actual := ledger.ComputeDigest(protocol.StateDigestKind, v.network.ChainID, append(fields, claim.TrailingFields...)...)
-	if actual != checkpoint.StateHash {
-		return fmt.Errorf("the path leads to state hash %s, expected %s: it is altered or of another genesis",
-			actual, checkpoint.StateHash)
-	}
-	return nil
+	return v.decodeListings(fields, claim.Listings)
 }
 
-// decodeBalances reads owner's leaf: the address, the available amount of each asset, then the held amount of each.
-func (v *Verifier) decodeBalances(owner ledger.Address, leaves [][]byte) ([]api.Balance, error) {
+// decodeBalances reads owner's leaf: the address, then the available amounts, the held amounts and the fee remainders of the primary
+// assets, then the id and those three values of each listed token that the account has.
+func decodeBalances(catalog *protocol.Catalog, owner ledger.Address, leaves [][]byte) ([]api.Balance, error) {
 	index := slices.IndexFunc(leaves, func(leaf []byte) bool { return bytes.HasPrefix(leaf, owner[:]) })
 	if index < 0 {
 		return nil, fmt.Errorf("no leaf belongs to %s", owner)
 	}
+	var balances []api.Balance
+	addBalance := func(asset protocol.AssetID, available, held uint64) {
+		balances = append(balances, api.Balance{
+			Asset: catalog.Assets[asset].Symbol, Available: catalog.FormatAmount(asset, available),
+			Held: catalog.FormatAmount(asset, held), Total: catalog.FormatAmount(asset, available+held),
+		})
+	}
 	reader := codec.NewReader(leaves[index][len(owner):])
-	available := make([]uint64, len(v.network.Catalog.Assets))
+	available := make([]uint64, catalog.CountPrimaryAssets())
 	for asset := range available {
 		available[asset] = reader.ReadUint()
 	}
-	var balances []api.Balance
-	for index, asset := range v.network.Catalog.Assets {
-		held := reader.ReadUint()
-		balances = append(balances, api.Balance{
-			Asset:     asset.Symbol,
-			Available: protocol.FormatAmount(available[index], asset.Decimals),
-			Held:      protocol.FormatAmount(held, asset.Decimals),
-			Total:     protocol.FormatAmount(available[index]+held, asset.Decimals),
-		})
+	for asset := range available {
+		addBalance(protocol.AssetID(asset), available[asset], reader.ReadUint())
+	}
+	for range available {
+		reader.ReadUint()
+	}
+	for reader.Err() == nil && reader.Len() > 0 {
+		token, tokenAvailable, held, _ := protocol.AssetID(reader.ReadUint8()), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+		if !catalog.IsToken(token) {
+			return nil, fmt.Errorf("the leaf of %s has asset %d, which is no token of the catalog", owner, token)
+		}
+		if tokenAvailable+held > 0 {
+			addBalance(token, tokenAvailable, held)
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode the leaf of %s: %w", owner, err)

@@ -38,6 +38,6 @@ func TestCheckpointLiesFromTheStartBlockToBelowItsOwnBlock(t *testing.T) {
 
 func TestTruncatedLeafProvesNoBalance(t *testing.T) {
 	owner := getAddress(0)
-	_, err := NewVerifier(newNetwork(t, 1).chain.Genesis()).decodeBalances(owner, [][]byte{owner[:]})
+	_, err := decodeBalances(&newNetwork(t, 1).chain.Genesis().Catalog, owner, [][]byte{owner[:]})
 	require.ErrorContains(t, err, "decode the leaf")
 }

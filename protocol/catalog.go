@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // Bounds on a Catalog. It begins with the primary assets and markets, which every rules version knows. Every coin is primary.
@@ -16,6 +18,8 @@ const (
 	// MarketsMax leaves the last MarketID to AllMarkets.
 	MarketsMax = 255
 )
+
+const symbolBytesMax = 12
 
 var symbolPattern = regexp.MustCompile(`^[A-Z][A-Z0-9]{0,11}$`)
 
@@ -32,6 +36,9 @@ type Asset struct {
 	IsCoin   bool   `json:"is_coin" optional:"true"`
 	// WithdrawalMin is the smallest withdrawal of a coin.
 	WithdrawalMin uint64 `json:"withdrawal_min,string"`
+	// Issuer can raise the supply of a listed token up to SupplyMax. A primary asset has neither.
+	Issuer    ledger.Address `json:"issuer,omitzero" optional:"true"`
+	SupplyMax uint64         `json:"supply_max,omitzero,string" optional:"true"`
 }
 
 // Market trades a token against a coin.
@@ -45,9 +52,11 @@ type Market struct {
 	OrderValueMin uint64 `json:"order_value_min,string"`
 	// InitialPrice is the reference price until the feeds set another.
 	InitialPrice uint64 `json:"initial_price,string"`
+	// LimitBasisPoints is the part of the limit that the bids of a listed market may hold. It is 0 for a primary market.
+	LimitBasisPoints uint64 `json:"limit_basis_points,omitzero" optional:"true"`
 }
 
-// Catalog lists the assets and markets of an exchange. It never changes after genesis.
+// Catalog lists the assets and markets of an exchange. A listing appends to it, and no entry changes or leaves.
 type Catalog struct {
 	Assets  []Asset  `json:"assets"`
 	Markets []Market `json:"markets"`
@@ -81,6 +90,9 @@ func NewDefaultCatalog() Catalog {
 
 // FindAsset returns the asset with the given symbol, in any letter case.
 func (c *Catalog) FindAsset(symbol string) (AssetID, error) {
+	if index := slices.IndexFunc(c.Assets, func(asset Asset) bool { return strings.EqualFold(asset.Symbol, symbol) }); index >= 0 {
+		return AssetID(index), nil
+	}
 	names := make(enumNames[AssetID], 0, len(c.Assets))
 	for _, asset := range c.Assets {
 		names = append(names, asset.Symbol)
@@ -96,6 +108,12 @@ func (c *Catalog) FindCoin(symbol string) (AssetID, bool) {
 
 // FindMarket returns the market with the given symbol, such as "KAL/COIN", in any letter case.
 func (c *Catalog) FindMarket(symbol string) (MarketID, error) {
+	tokenSymbol, coinSymbol, _ := strings.Cut(symbol, "/")
+	for index := range c.Markets {
+		if market := &c.Markets[index]; strings.EqualFold(c.Assets[market.Token].Symbol, tokenSymbol) && strings.EqualFold(c.Assets[market.Coin].Symbol, coinSymbol) {
+			return MarketID(index), nil
+		}
+	}
 	names := make(enumNames[MarketID], 0, len(c.Markets))
 	for index := range c.Markets {
 		names = append(names, c.FormatMarket(MarketID(index)))
@@ -105,8 +123,8 @@ func (c *Catalog) FindMarket(symbol string) (MarketID, error) {
 
 // FindPair returns the market that trades token against coin.
 func (c *Catalog) FindPair(token, coin AssetID) (MarketID, bool) {
-	for index, market := range c.Markets {
-		if market.Token == token && market.Coin == coin {
+	for index := range c.Markets {
+		if market := &c.Markets[index]; market.Token == token && market.Coin == coin {
 			return MarketID(index), true
 		}
 	}
@@ -131,43 +149,69 @@ func (c *Catalog) ParseAmount(asset AssetID, text string) (uint64, error) {
 
 // Validate returns an error that names the first invalid asset or market.
 func (c *Catalog) Validate() error {
-	if len(c.Assets) > PrimaryAssetsMax || len(c.Markets) == 0 || len(c.Markets) > PrimaryMarketsMax {
-		return fmt.Errorf("found %d assets and %d markets, expected at most %d and 1 to %d",
-			len(c.Assets), len(c.Markets), PrimaryAssetsMax, PrimaryMarketsMax)
+	primary := c.SelectPrimary()
+	if len(primary.Assets) > PrimaryAssetsMax || len(primary.Markets) == 0 || len(primary.Markets) > PrimaryMarketsMax {
+		return fmt.Errorf("found %d assets and %d markets, expected at most %d and 1 to %d; further ones must be listed, with supply_max or limit_basis_points",
+			len(primary.Assets), len(primary.Markets), PrimaryAssetsMax, PrimaryMarketsMax)
 	}
-	if !c.IsToken(c.BondAsset) {
-		return fmt.Errorf("bond_asset %d is not the index of a token", c.BondAsset)
+	if len(c.Assets) > AssetsMax || len(c.Markets) > MarketsMax {
+		return fmt.Errorf("found %d assets and %d markets, expected at most %d and %d", len(c.Assets), len(c.Markets), AssetsMax, MarketsMax)
+	}
+	if !primary.IsToken(c.BondAsset) {
+		return fmt.Errorf("bond_asset %d is not the index of a token with a fixed supply", c.BondAsset)
 	}
 	for index, asset := range c.Assets {
-		if first, _ := c.FindAsset(asset.Symbol); int(first) != index || !symbolPattern.MatchString(asset.Symbol) {
-			return fmt.Errorf("asset symbol %.40q is duplicated or does not match %s", asset.Symbol, symbolPattern)
+		if first, _ := c.FindAsset(asset.Symbol); int(first) != index {
+			return fmt.Errorf("asset symbol %.40q is duplicated", asset.Symbol)
 		}
-		if asset.Decimals > DecimalsMax {
-			return fmt.Errorf("asset %s has %d decimals, the maximum is %d", asset.Symbol, asset.Decimals, DecimalsMax)
+		if err := asset.validateSymbolAndDecimals(); err != nil {
+			return err
 		}
-		if _, found := c.FindPair(c.BondAsset, AssetID(index)); asset.IsCoin && !found {
+		if err := asset.validateListing(); err != nil && (index >= len(primary.Assets) || !asset.Issuer.IsZero()) {
+			return err
+		}
+		if _, found := primary.FindPair(c.BondAsset, AssetID(index)); asset.IsCoin && !found {
 			return fmt.Errorf("coin %s has no market against the bond asset, which the limit needs", asset.Symbol)
 		}
 	}
-	return c.validateMarkets()
+	return c.validateMarkets(&primary)
 }
 
-func (c *Catalog) validateMarkets() error {
+func (a *Asset) validateSymbolAndDecimals() error {
+	if !symbolPattern.MatchString(a.Symbol) {
+		return fmt.Errorf("asset symbol %.40q does not match %s", a.Symbol, symbolPattern)
+	}
+	if a.Decimals > DecimalsMax {
+		return fmt.Errorf("asset %s has %d decimals, the maximum is %d", a.Symbol, a.Decimals, DecimalsMax)
+	}
+	return nil
+}
+
+func (c *Catalog) validateMarkets(primary *Catalog) error {
 	for index, market := range c.Markets {
 		if first, _ := c.FindPair(market.Token, market.Coin); int(first) != index ||
 			!c.IsToken(market.Token) || !c.IsCoin(market.Coin) {
 			return fmt.Errorf("market %d (token %d, coin %d) is duplicated or does not pair a token with a coin",
 				index, market.Token, market.Coin)
 		}
-		for _, value := range []uint64{market.TickSize, market.LotSize, market.OrderValueMin, market.InitialPrice} {
-			if value == 0 || value > AmountMax {
-				return fmt.Errorf("market %s: tick_size, lot_size, "+
-					"order_value_min and initial_price must be 1 to %d, found %d",
-					c.FormatMarket(MarketID(index)), AmountMax, value)
-			}
+		if !market.hasValidTerms() {
+			return newTermsError(c.FormatMarket(MarketID(index)))
+		}
+		if !market.IsListed() && (index >= len(primary.Markets) || !primary.IsToken(market.Token)) {
+			return fmt.Errorf("market %s needs limit_basis_points, because its token or an earlier market is listed", c.FormatMarket(MarketID(index)))
 		}
 	}
 	return nil
+}
+
+func (m *Market) hasValidTerms() bool {
+	return min(m.TickSize, m.LotSize, m.OrderValueMin, m.InitialPrice) > 0 &&
+		max(m.TickSize, m.LotSize, m.OrderValueMin, m.InitialPrice) <= AmountMax && m.LimitBasisPoints <= ListedBasisPointsMax
+}
+
+func newTermsError(market string) error {
+	return fmt.Errorf("market %s: tick_size, lot_size, order_value_min and initial_price must be 1 to %d, "+
+		"and limit_basis_points of a listed market 1 to %d", market, AmountMax, ListedBasisPointsMax)
 }
 
 // IsCoin reports whether asset exists and is a coin.
@@ -180,7 +224,9 @@ func (c *Catalog) IsToken(asset AssetID) bool {
 	return int(asset) < len(c.Assets) && !c.Assets[asset].IsCoin
 }
 
+// appendTo appends the primary entries.
 func (c *Catalog) appendTo(buffer []byte) []byte {
+	c = new(c.SelectPrimary())
 	buffer = codec.AppendCount(buffer, len(c.Assets))
 	for _, asset := range c.Assets {
 		buffer = append(codec.AppendBytes(buffer, asset.Symbol), asset.Decimals)

@@ -21,5 +21,10 @@ func (n enumNames[T]) parse(field, text string) (T, error) {
 			return T(index), nil
 		}
 	}
-	return 0, fmt.Errorf("%s %.40q is unknown, expected one of %s", field, text, strings.Join(n, ", "))
+	const shownCountMax = 32
+	expected := strings.Join(n[:min(len(n), shownCountMax)], ", ")
+	if len(n) > shownCountMax {
+		expected += fmt.Sprintf(" and %d more", len(n)-shownCountMax)
+	}
+	return 0, fmt.Errorf("%s %.40q is unknown, expected one of %s", field, text, expected)
 }

@@ -58,7 +58,7 @@ type GenesisOperator struct {
 // Allocation is the initial exchange balances of one trader.
 type Allocation struct {
 	Owner ledger.Address `json:"owner"`
-	// Balances has one amount for each asset, indexed by AssetID.
+	// Balances has one amount for each asset, indexed by AssetID. It may end before any listed token.
 	Balances []uint64 `json:"balances"`
 }
 
@@ -120,9 +120,13 @@ func (g *Genesis) ComputeHash() ledger.Hash {
 		buffer = codec.AppendBytes(codec.AppendUint(buffer, operator.Bond), operator.Endpoint)
 	}
 	buffer = codec.AppendCount(buffer, len(g.Allocations))
-	buffer = slices.Grow(buffer, len(g.Allocations)*(ledger.AddressSize+typicalAmountBytes*len(g.Assets)))
+	buffer = slices.Grow(buffer, len(g.Allocations)*(ledger.AddressSize+typicalAmountBytes*g.CountPrimaryAssets()))
 	for _, allocation := range g.Allocations {
 		buffer = codec.AppendUints(append(buffer, allocation.Owner[:]...), allocation.Balances)
 	}
-	return ledger.ComputeDigest("kaldera/genesis", g.ChainID, appendProfile(buffer, g.Profile()))
+	fields := [][]byte{appendProfile(buffer, g.Profile())}
+	if g.HasListings() {
+		fields = append(fields, g.AppendListings(nil))
+	}
+	return ledger.ComputeDigest("kaldera/genesis", g.ChainID, fields...)
 }

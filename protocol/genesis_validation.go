@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -44,6 +45,9 @@ func (g *Genesis) Validate() error {
 	if err := g.validateLedgerIdentity(); err != nil {
 		return err
 	}
+	if err := g.validateListings(); err != nil {
+		return err
+	}
 	if err := g.validateOperators(); err != nil {
 		return err
 	}
@@ -63,6 +67,25 @@ func (g *Genesis) validateParameters() error {
 	if profile != ledger.ProfileStandard && !g.Parameters.GetRules().HasProfiles {
 		return fmt.Errorf("block_interval_ms is %d, but %s %d supports only %d",
 			g.BlockIntervalMs, RulesVersion, g.Parameters[RulesVersion], ledger.DefaultIntervalMs)
+	}
+	return nil
+}
+
+func (g *Genesis) validateListings() error {
+	if g.HasListings() && !g.Parameters.GetRules().HasListings {
+		return fmt.Errorf("%s is %d, which has no listed tokens or markets", RulesVersion, g.Parameters[RulesVersion])
+	}
+	var basisPoints uint64
+	for _, market := range g.Markets {
+		basisPoints += market.LimitBasisPoints
+	}
+	if basisPoints > ListedBasisPointsMax {
+		return fmt.Errorf("the markets' limit_basis_points sum to %d, the maximum is %d", basisPoints, ListedBasisPointsMax)
+	}
+	for _, asset := range g.Assets {
+		if asset.Issuer == g.Custody.Address {
+			return fmt.Errorf("the issuer of %s is the custody address", asset.Symbol)
+		}
 	}
 	return nil
 }
@@ -97,19 +120,20 @@ func (g *Genesis) validateOperators() error {
 
 func (g *Genesis) validateAllocations() error {
 	owners := make(map[ledger.Address]bool, len(g.Allocations))
+	primaryCount := g.CountPrimaryAssets()
 	for index, allocation := range g.Allocations {
 		owners[allocation.Owner] = true
 		if len(owners) == index || allocation.Owner.IsZero() || allocation.Owner == g.Custody.Address {
 			return fmt.Errorf("allocation owner %s is duplicated, missing or the custody address", allocation.Owner)
 		}
-		if len(allocation.Balances) != len(g.Assets) {
+		if len(allocation.Balances) < primaryCount || len(allocation.Balances) > len(g.Assets) {
 			return fmt.Errorf("allocation of %s has %d balances, expected %d",
 				allocation.Owner, len(allocation.Balances), len(g.Assets))
 		}
 	}
 	for asset, supply := range g.ComputeSupplies() {
-		if supply > AmountMax {
-			return fmt.Errorf("supply of %s exceeds %d base units", g.Assets[asset].Symbol, AmountMax)
+		if supplyMax := cmp.Or(g.Assets[asset].SupplyMax, AmountMax); supply > supplyMax {
+			return fmt.Errorf("supply of %s exceeds %d base units", g.Assets[asset].Symbol, supplyMax)
 		}
 	}
 	return nil

@@ -19,15 +19,16 @@ type Network struct {
 	// StartHeight is the last block in which custody may have been under the control of one key.
 	StartHeight uint64
 	GenesisHash ledger.Hash
-	Catalog     Catalog
-	Profile     ledger.Profile
+	// Catalog has the primary assets and markets. A state hash proves the listed ones.
+	Catalog Catalog
+	Profile ledger.Profile
 }
 
 // DescribeNetwork returns the Network of g. It hashes all of g, so callers keep the result.
 func (g *Genesis) DescribeNetwork() *Network {
 	return &Network{
 		ChainID: g.ChainID, ProducerKey: g.ProducerKey, EVM: g.EVM, CustodyAddress: g.Custody.Address,
-		StartHeight: g.Start.Height, GenesisHash: g.ComputeHash(), Catalog: g.Catalog, Profile: g.Profile(),
+		StartHeight: g.Start.Height, GenesisHash: g.ComputeHash(), Catalog: g.SelectPrimary(), Profile: g.Profile(),
 	}
 }
 

@@ -53,6 +53,9 @@ const (
 	kindExpel             = 22
 	kindMarketVote        = 23
 	kindApproveBond       = 24
+	kindListingVote       = 25
+	kindDelistingVote     = 26
+	kindIssueToken        = 27
 	kindHeartbeat         = 32
 	kindSetEndpoint       = 33
 	kindPriceFeed         = 34
@@ -60,6 +63,7 @@ const (
 	kindPostSignatures    = 36
 	kindSetCrossRates     = 37
 	kindSetLocation       = 38
+	kindListedPriceFeed   = 39
 	kindSwap              = 40
 )
 
@@ -151,6 +155,14 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return Expel{Owner: readAddress(reader), Revoke: reader.ReadBool()}
 	case kindMarketVote:
 		return MarketVote{Market: MarketID(reader.ReadUint8()), Rules: ReadMarketRules(reader), ActivationHeight: reader.ReadUint()}
+	case kindListingVote:
+		return ReadListingVote(reader)
+	case kindDelistingVote:
+		return DelistingVote{Market: MarketID(reader.ReadUint8()), ActivationHeight: reader.ReadUint()}
+	case kindIssueToken:
+		return IssueToken{Asset: AssetID(reader.ReadUint8()), Amount: reader.ReadUint()}
+	case kindListedPriceFeed:
+		return ListedPriceFeed{Prices: ReadMarketPrices(reader)}
 	case kindHeartbeat:
 		return readHeartbeat(reader)
 	case kindSetEndpoint:

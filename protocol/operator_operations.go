@@ -51,7 +51,7 @@ type Heartbeat struct {
 // SetEndpoint (sent by a signing key or an owner) publishes the host:port that peers dial.
 type SetEndpoint struct{ Endpoint string }
 
-// PriceFeed (sent by a signing key or an owner) reports one price for each market, indexed by
+// PriceFeed (sent by a signing key or an owner) reports one price for each primary market, indexed by
 // MarketID. A price of 0 abstains for that market.
 type PriceFeed struct{ Prices []uint64 }
 

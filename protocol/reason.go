@@ -61,6 +61,12 @@ const (
 	ReasonBookFull
 	ReasonClockAhead
 	ReasonMatchingPaused
+	ReasonMarketClosed
+	ReasonDelisted
+	ReasonMarketLimit
+	ReasonNotIssuer
+	ReasonSupplyLimit
+	ReasonHoldersFull
 	ReasonTriggered
 	ReasonInvalidRoute
 	ReasonMinimumNotMet
@@ -122,6 +128,12 @@ var reasonNames = enumNames[Reason]{
 	ReasonBookFull:            "book_full",
 	ReasonClockAhead:          "clock_ahead",
 	ReasonMatchingPaused:      "matching_paused",
+	ReasonMarketClosed:        "market_closed",
+	ReasonDelisted:            "delisted",
+	ReasonMarketLimit:         "market_limit",
+	ReasonNotIssuer:           "not_issuer",
+	ReasonSupplyLimit:         "supply_limit",
+	ReasonHoldersFull:         "holders_full",
 	ReasonTriggered:           "triggered",
 	ReasonInvalidRoute:        "invalid_route",
 	ReasonMinimumNotMet:       "minimum_not_met",

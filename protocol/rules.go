@@ -113,6 +113,8 @@ type Rules struct {
 	PacesRefunds bool
 	// PaysOnlyHealthySigners: fees go to the healthy signers, and each operator has totals of its earned and missed fees.
 	PaysOnlyHealthySigners bool
+	// HasListings enables ListingVote, DelistingVote, IssueToken and ListedPriceFeed.
+	HasListings bool
 }
 
 func newRulesV1() Rules {
@@ -227,6 +229,8 @@ func (r *Rules) DefinesOperation(operation Operation) bool {
 		return r.HasSwaps
 	case ReplaceLadder:
 		return r.HasLadders
+	case ListingVote, DelistingVote, IssueToken, ListedPriceFeed:
+		return r.HasListings
 	case SetLocation:
 		return r.HasLocations
 	case SetCrossRates:

@@ -2,6 +2,7 @@ package traderstream
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -34,6 +35,13 @@ type LookupContext struct {
 	AsOf        api.AsOf
 	ID          ledger.Hash
 	Transaction *ledger.Transaction
+}
+
+// ErrUnknownMarket means that an outcome needs a later catalog than LookupContext.Catalog.
+var ErrUnknownMarket = errors.New("the catalog lacks the market")
+
+func (c *LookupContext) newMarketError(market protocol.MarketID) error {
+	return fmt.Errorf("%w: market is %d, but the catalog has %d markets", ErrUnknownMarket, market, len(c.Catalog.Markets))
 }
 
 // BuildLookup returns the lookup that the HTTP routes report for outcome, without its History. It fails if outcome
@@ -94,7 +102,10 @@ func (c *LookupContext) fillLadder(result *api.OperationOutcome, outcome *Operat
 	if result.Reason != nil {
 		return nil
 	}
-	if quoteCount := len(ladder.Bids) + len(ladder.Asks); outcome.Form != FormQuotes || len(outcome.Quotes) != quoteCount || int(ladder.Market) >= len(c.Catalog.Markets) {
+	if int(ladder.Market) >= len(c.Catalog.Markets) {
+		return c.newMarketError(ladder.Market)
+	}
+	if quoteCount := len(ladder.Bids) + len(ladder.Asks); outcome.Form != FormQuotes || len(outcome.Quotes) != quoteCount {
 		return fmt.Errorf("it has form %d and %d quotes, but the ladder has %d quotes in market %d", outcome.Form, len(outcome.Quotes), quoteCount, ladder.Market)
 	}
 	result.Quotes = api.BuildQuoteOutcomes(c.Catalog, ladder, outcome.Quotes, func(number protocol.Reason) *api.Reason {
@@ -108,7 +119,7 @@ func (c *LookupContext) fillLadder(result *api.OperationOutcome, outcome *Operat
 
 func (c *LookupContext) buildOrder(order *Order, inclusion *api.Inclusion) (*api.Order, error) {
 	if int(order.Market) >= len(c.Catalog.Markets) {
-		return nil, fmt.Errorf("market is %d, but the catalog has %d markets", order.Market, len(c.Catalog.Markets))
+		return nil, c.newMarketError(order.Market)
 	}
 	market := &c.Catalog.Markets[order.Market]
 	reason, err := c.findReason(order.Reason)

@@ -113,6 +113,7 @@ var sentinelErrors = []struct {
 	{client.ErrFarPrice, protocol.ReasonPriceOutOfBand.String(), "correct --price, or add --allow-far-price if it is intended"},
 	{client.ErrSettlementStalled, "settlement_stalled", "you may be unable to withdraw; wait, or add --" + allowStalledFlag},
 	{client.ErrMarketHalted, protocol.ReasonMarketHalted.String(), haltedMarketHint},
+	{client.ErrMarketClosed, protocol.ReasonMarketClosed.String(), closedMarketHint},
 	{client.ErrTradeOnlyKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
 	{keyfile.ErrTradeKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
 	{client.ErrNetworkIDRequired, "network_id_required", "get the id from the network's operators, and pass it once as --" + networkIDFlag},
@@ -148,6 +149,7 @@ const (
 	sharedKeyHint     = "another program used this key at the same time; nothing was executed, so run the command again"
 	unusedAccountCode = "unused_account"
 	unusedAccountHint = "if --key is a trade-only key, add --account with the address that granted it"
+	closedMarketHint  = "`kaldera markets` shows which markets are open"
 	haltedMarketHint  = "you can still cancel; `kaldera markets` shows which markets are open"
 )
 
@@ -192,6 +194,10 @@ var rejectionHints = func() map[string]string {
 	add("`kaldera limit ADDRESS` shows how much of the account limit your bids use", protocol.ReasonAccountLimit)
 	add("try again once your queued payout is paid; `kaldera lookup` shows it", protocol.ReasonPayoutQueueFull)
 	add(haltedMarketHint, protocol.ReasonMarketHalted)
+	add(closedMarketHint, protocol.ReasonMarketClosed)
+	add("bid for less, or offer a better price than the market's worst bids", protocol.ReasonMarketLimit)
+	add("`kaldera tokens` shows each token's issuer and supply", protocol.ReasonNotIssuer, protocol.ReasonSupplyLimit)
+	add("try again later, or use an account that already holds the token", protocol.ReasonHoldersFull)
 	add("`kaldera trade-key list ACCOUNT` shows the keys that have not expired",
 		protocol.ReasonNotAuthorized, protocol.ReasonTradeKeysFull, protocol.ReasonUnknownTradeKey)
 	add("check this machine's clock, or use a longer period, such as a larger --expires-in", protocol.ReasonExpired)

@@ -49,14 +49,10 @@ func printMarkets(output io.Writer, markets []api.Market, tickersByMarket map[st
 	const header = "MARKET\tBID\tASK\tLAST\t24H VOLUME\tREFERENCE\tTICK\tLOT\tMIN VALUE\tMAKER/TAKER FEE\tSTATE"
 	printTable(output, header, markets, func(market api.Market) []any {
 		ticker := tickersByMarket[market.Symbol]
-		state := "open"
-		if market.Halted {
-			state = "halted"
-		}
 		return []any{
 			market.Symbol, cmp.Or(ticker.Bid, "-"), cmp.Or(ticker.Ask, "-"), cmp.Or(ticker.Last, "-"), ticker.Volume,
 			market.ReferencePrice, market.TickSize, market.LotSize, market.OrderValueMin,
-			fmt.Sprintf("%d/%d bp", market.MakerFeeBasisPoints, market.TakerFeeBasisPoints), state,
+			fmt.Sprintf("%d/%d bp", market.MakerFeeBasisPoints, market.TakerFeeBasisPoints), describeMarketStatus(market),
 		}
 	})
 }

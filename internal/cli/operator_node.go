@@ -85,12 +85,17 @@ exchange uses the median of all signers' feeds.`,
 			if err != nil {
 				return err
 			}
+			if _, unlisted := config.SplitUnlistedPrices(file.Catalog, map[string]string{arguments[0]: ""}); len(unlisted) > 0 {
+				if err := file.LoadListings(command.Context()); err != nil {
+					return fmt.Errorf("the genesis lacks market %.40q, and the node did not report its listings: %w", arguments[0], err)
+				}
+			}
 			prices, err := file.SetPrice(arguments[0], strings.Join(arguments[1:], ""))
 			if err != nil {
 				return err
 			}
 			return printResult(command, map[string]any{"price_file": file.Path, "prices": prices}, func(output io.Writer) {
-				printTable(output, "MARKET\tPRICE", listMarketSymbols(file.Catalog), func(market string) []any {
+				printTable(output, "MARKET\tPRICE", file.ListMarkets(prices), func(market string) []any {
 					return []any{market, cmp.Or(prices[market], "(price.url or standing quotes)")}
 				})
 			})

@@ -18,7 +18,7 @@ func printProposals(output io.Writer, governance *admin.Governance, listDetails 
 		return append(describeTally(governance, tally), listDetails(tally)...)
 	}
 	tallies := governance.OpenProposals
-	if len(tallies)+len(governance.ScheduledChanges)+len(governance.ScheduledMarketChanges) > 0 {
+	if len(tallies)+len(governance.ScheduledChanges)+len(governance.ScheduledMarketChanges)+len(governance.ScheduledListings)+len(governance.ScheduledDelistings) > 0 {
 		fmt.Fprintln(output)
 	}
 	for index, tally := range tallies {
@@ -35,6 +35,12 @@ func printProposals(output io.Writer, governance *admin.Governance, listDetails 
 	}
 	for _, change := range governance.ScheduledMarketChanges {
 		fmt.Fprintln(output, "Passed:", describeMarketChange(change))
+	}
+	for _, listing := range governance.ScheduledListings {
+		fmt.Fprintln(output, "Passed:", describeListing(listing))
+	}
+	for _, delisting := range governance.ScheduledDelistings {
+		fmt.Fprintln(output, "Passed:", describeDelisting(delisting))
 	}
 }
 
@@ -83,6 +89,10 @@ func describeProposal(governance *admin.Governance, proposal api.Proposal) strin
 		return describeParameterChange(governance, *proposal.ParameterChange)
 	case proposal.MarketChange != nil:
 		return describeMarketChange(*proposal.MarketChange)
+	case proposal.Listing != nil:
+		return describeListing(*proposal.Listing)
+	case proposal.Delisting != nil:
+		return describeDelisting(*proposal.Delisting)
 	case proposal.Kind == api.ProposalApproval:
 		return fmt.Sprintf("approval of %s with bond %s", proposal.Owner, proposal.Bond)
 	default:

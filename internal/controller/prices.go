@@ -45,5 +45,9 @@ func (c *Controller) buildPriceReport(operator *registry.Operator) []protocol.Op
 			prices[market] = price
 		}
 	}
-	return []protocol.Operation{protocol.PriceFeed{Prices: prices}, protocol.SetCrossRates{Rates: rates[:len(prices)]}}
+	report := []protocol.Operation{protocol.PriceFeed{Prices: prices}, protocol.SetCrossRates{Rates: rates[:len(prices)]}}
+	if listed := c.feed.ComputeListedPrices(c.getRegistry().Prices(), c.heartbeat.priceOverrides, operator.FeedHeight); len(listed) > 0 {
+		report = append(report, protocol.ListedPriceFeed{Prices: listed})
+	}
+	return report
 }

@@ -34,7 +34,7 @@ func (h *haltHandler) watchCustody(ctx context.Context, chain *replay.Chain, hal
 		previousCount := watch.UnsealedCount
 		watch.ObserveFinalBlock(final)
 		if watch.UnsealedCount > previousCount {
-			updated := addOutflow(halt, watch, &h.genesis.Catalog)
+			updated := addOutflow(halt, watch, new(h.genesis.SelectPrimary()))
 			h.status.haltWithOutflow.Store(updated)
 			h.Logger.Error("custody sent a transaction after the halt", "height", final.Height, "detail", updated.Detail)
 		}

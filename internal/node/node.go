@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/headstore"
 	"github.com/kaldera-market/kaldera/internal/node/server"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // Options is what the command line passes to a node.
@@ -113,7 +115,10 @@ func (n *node) createParts() error {
 	n.status.getEndpointHeight = func() uint64 { return n.steps.follower.GetHeights().Endpoint }
 	n.status.getDeliveryDelay = n.steps.follower.GetExcessiveDelay
 	n.status.publishInitialStatus()
-	n.prices, err = newPriceSources(n.Config.Price, &n.genesis.Catalog, n.Logger)
+	n.prices, err = newPriceSources(n.Config.Price, func() (*protocol.Catalog, bool) {
+		status := n.status.status.Load()
+		return cmp.Or(status.Catalog, &n.genesis.Catalog), status.State == api.StateLive
+	}, n.Logger)
 	if err != nil {
 		return err
 	}

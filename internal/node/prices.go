@@ -30,8 +30,9 @@ type marketPrices = map[protocol.MarketID]uint64
 
 // priceSources reads the prices that override the default feed.
 type priceSources struct {
-	config     config.Price
-	catalog    *protocol.Catalog
+	config config.Price
+	// getCatalog returns the node's present catalog, and whether the node has caught up with the listings.
+	getCatalog func() (catalog *protocol.Catalog, isCurrent bool)
 	logger     *slog.Logger
 	httpClient *http.Client
 	// reloadSignal makes watchFile read the file again.
@@ -44,9 +45,9 @@ type priceSources struct {
 }
 
 // newPriceSources fails if the price file is invalid. Later, an invalid file keeps the previous prices.
-func newPriceSources(settings config.Price, catalog *protocol.Catalog, logger *slog.Logger) (*priceSources, error) {
+func newPriceSources(settings config.Price, getCatalog func() (*protocol.Catalog, bool), logger *slog.Logger) (*priceSources, error) {
 	s := &priceSources{
-		config: settings, catalog: catalog, logger: logger, httpClient: httpclient.New(),
+		config: settings, getCatalog: getCatalog, logger: logger, httpClient: httpclient.New(),
 		reloadSignal: wait.NewSignal(), warning: rate.Sometimes{Interval: time.Minute},
 	}
 	return s, s.loadFile()
@@ -77,7 +78,12 @@ func (s *priceSources) loadFile() error {
 	if err != nil {
 		return err
 	}
-	prices, err := config.ParsePrices(s.catalog, texts)
+	catalog, isCurrent := s.getCatalog()
+	texts, unlistedMarkets := config.SplitUnlistedPrices(catalog, texts)
+	if len(unlistedMarkets) > 0 && isCurrent {
+		s.reportFailure(fmt.Errorf("%s: the markets %.40q are not listed, so their prices are ignored", s.config.File, unlistedMarkets))
+	}
+	prices, err := config.ParsePrices(catalog, texts)
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.config.File, err)
 	}
@@ -124,7 +130,8 @@ func (s *priceSources) queryURL(ctx context.Context) (marketPrices, error) {
 		return nil, err
 	}
 	defer body.Close()
-	return decodePriceResponse(s.catalog, body)
+	catalog, _ := s.getCatalog()
+	return decodePriceResponse(catalog, body)
 }
 
 func (s *priceSources) reportFailure(err error) {

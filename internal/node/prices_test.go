@@ -46,7 +46,7 @@ func TestFileOverridesURLAndAFailingURLExpires(t *testing.T) {
 	settings := config.Price{URL: source.URL + "/?key=secret", File: filepath.Join(t.TempDir(), "prices.toml")}
 	require.NoError(t, config.SavePrices(settings.File, map[string]string{"KAL/COIN": "3"}))
 	var log strings.Builder
-	sources, err := newPriceSources(settings, &testCatalog, slog.New(slog.NewTextHandler(&log, nil)))
+	sources, err := newPriceSources(settings, func() (*protocol.Catalog, bool) { return &testCatalog, true }, slog.New(slog.NewTextHandler(&log, nil)))
 	require.NoError(t, err)
 	expected := marketPrices{replaytest.KALCoin: 3_000, replaytest.KALUSD: 1_005}
 	for failureCount := 0; failureCount <= pricePollFailuresMax; isFailing.Store(true) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -58,6 +59,10 @@ func formatProposalLabel(catalog *protocol.Catalog, operation protocol.Operation
 			label += fmt.Sprintf(" sizes=%d/%d/%d", ballot.Rules.TickSize, ballot.Rules.LotSize, ballot.Rules.OrderValueMin)
 		}
 		label += fmt.Sprintf(" from %d", ballot.ActivationHeight)
+	case protocol.ListingVote:
+		label = fmt.Sprintf("list %s from %d (%.8x)", ballot.Symbol, ballot.ActivationHeight, sha256.Sum256(protocol.EncodeOperation(ballot)))
+	case protocol.DelistingVote:
+		label = fmt.Sprintf("delist %s from %d", catalog.FormatMarket(ballot.Market), ballot.ActivationHeight)
 	}
 	return label
 }

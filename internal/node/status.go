@@ -89,6 +89,7 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	status.Settlement = source.GetSettlement()
 	status.Head = current.Head
 	status.Final = current.Final
+	status.Catalog = source.Chain().State().Catalog()
 	status.LedgerHeight = current.LedgerHeight
 	status.IsRelayed = current.IsRelayed
 	status.IsReplayOnly = current.IsReplayOnly

@@ -7,6 +7,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -33,6 +34,8 @@ type stream struct {
 	caller  nodepool.Caller
 	node    int
 	network *api.Network
+	// catalog only names the markets of outcomes, which are the node's word anyway.
+	catalog *protocol.LatestCatalog
 	// linkCount is guarded by the mutex of Streams.
 	linkCount int
 
@@ -71,7 +74,7 @@ func (s *Streams) NewLink(caller nodepool.Caller, node int, network *api.Network
 		s.streams = map[streamKey]*stream{}
 	}
 	if s.streams[key] == nil {
-		s.streams[key] = &stream{caller: caller, node: node, network: network}
+		s.streams[key] = &stream{caller: caller, node: node, network: network, catalog: protocol.NewLatestCatalog(&network.Catalog)}
 	}
 	s.streams[key].linkCount++
 	return &streamLink{

@@ -13,7 +13,9 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // broadcastInterval is how often a link without statements hears of a head that has not changed.
@@ -169,13 +171,28 @@ func (r *updateReader) reportOutcome(f *follow, outcome *traderstream.Outcome, u
 		progress.Stage = api.StageFinal
 		delete(r.outcomes, f)
 	}
-	progress.Outcome, err = traderstream.BuildLookup(outcome, traderstream.LookupContext{
-		Catalog: &r.stream.network.Catalog, Reasons: r.reasons, AsOf: update.GetAsOf(), ID: f.ID, Transaction: &f.Sign().Transaction,
-	})
+	known := traderstream.LookupContext{
+		Catalog: r.stream.catalog.Get(), Reasons: r.reasons, AsOf: update.GetAsOf(), ID: f.ID, Transaction: &f.Sign().Transaction,
+	}
+	if progress.Outcome, err = traderstream.BuildLookup(outcome, known); errors.Is(err, traderstream.ErrUnknownMarket) {
+		if known.Catalog, err = r.refreshCatalog(); err == nil {
+			progress.Outcome, err = traderstream.BuildLookup(outcome, known)
+		}
+	}
 	if err == nil {
 		r.report(f, progress)
 	}
 	return err
+}
+
+// refreshCatalog delays the stream by one request to its node, once for each listing. The caller's timeout bounds that.
+func (r *updateReader) refreshCatalog() (*protocol.Catalog, error) {
+	var network api.Network
+	if err := r.stream.caller.CallNode(context.Background(), r.stream.node, nodepool.Call{Target: "/v1/network", Response: &network}); err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	r.stream.catalog.ObserveClaim(&network.Catalog)
+	return r.stream.catalog.Get(), nil
 }
 
 func (r *updateReader) report(f *follow, progress api.TransactionProgress) {

@@ -46,6 +46,15 @@ func NewEvidence(network *protocol.Network, result *proof.Result, claimed *api.T
 	return evidence
 }
 
+// NeedsLaterCatalog reports whether transaction transfers a token that catalog lacks.
+func NeedsLaterCatalog(catalog *protocol.Catalog, transaction *ledger.Transaction) bool {
+	return slices.ContainsFunc(transaction.Operations, func(operation ledger.Operation) bool {
+		decoded, _ := protocol.DecodeOperation(operation.Data)
+		transfer, isTransfer := decoded.(protocol.TransferToken)
+		return isTransfer && int(transfer.Asset) >= len(catalog.Assets)
+	})
+}
+
 // Add records the answer to a query for the operation at operationIndex.
 func (e *Evidence) Add(operationIndex int, result *proof.Result) {
 	e.outcome, e.payments[operationIndex] = cmp.Or(e.outcome, result.Outcome), cmp.Or(e.payments[operationIndex], result.Payment)
@@ -230,7 +239,10 @@ func (e *Evidence) addFunds(built *api.OperationOutcome, request protocol.Deposi
 	if transfer, isTransfer := request.Operation.(protocol.TransferToken); isTransfer && built.Reason == nil {
 		built.TokenTransfer = &api.TokenTransfer{
 			Inclusion: inclusion, OperationIndex: built.Index, From: sender, To: transfer.To,
-			Asset: catalog.Assets[transfer.Asset].Symbol, Amount: catalog.FormatAmount(transfer.Asset, transfer.Amount),
+			Asset: fmt.Sprint("base units of asset ", transfer.Asset), Amount: strconv.FormatUint(transfer.Amount, 10),
+		}
+		if catalog.IsToken(transfer.Asset) {
+			built.TokenTransfer.Asset, built.TokenTransfer.Amount = catalog.Assets[transfer.Asset].Symbol, catalog.FormatAmount(transfer.Asset, transfer.Amount)
 		}
 	}
 	if payment := e.payments[built.Index]; payment != nil {

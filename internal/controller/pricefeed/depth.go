@@ -68,6 +68,10 @@ func (c *blockChanges) loadBlock(block *event.Block) {
 	}
 }
 
+func (c *blockChanges) hasChanges(market protocol.MarketID) bool {
+	return len(c.bySide[market][protocol.Buy])+len(c.bySide[market][protocol.Sell]) > 0
+}
+
 func (c *blockChanges) addChange(cause event.Cause, market protocol.MarketID, side protocol.Side, price uint64, quantity int64) {
 	c.bySide[market][side] = append(c.bySide[market][side], bookChange{cause.TransactionIndex, computeRank(side, price), quantity})
 }

@@ -43,11 +43,15 @@ type (
 // A block that was not added is no evidence for a move. So after a restart or a snapshot load the
 // feed repeats the reference prices until a majority of a whole window contradicts them.
 type Feed struct {
-	catalog *protocol.Catalog
+	// catalog has the primary markets, and allMarkets is the catalog of the latest block.
+	catalog, allMarkets *protocol.Catalog
+	// listedQuotes has the last measurement of each listed market, at the index of its id.
+	listedQuotes []listedQuote
 	// stepBlocks is stepMs in blocks.
 	stepBlocks uint64
-	// height is that of the latest block.
-	height uint64
+	// height and blockHash are those of the latest block.
+	height    uint64
+	blockHash ledger.Hash
 	// blocks has a sample of each recent block, and window one of each sampleMs.
 	blocks, window sampleRing
 	changes        blockChanges
@@ -58,7 +62,7 @@ func New(genesis *protocol.Genesis) *Feed {
 	profile := genesis.Profile()
 	stepBlocks := profile.CountBlocks(stepMs)
 	return &Feed{
-		catalog: &genesis.Catalog, stepBlocks: stepBlocks,
+		catalog: new(genesis.SelectPrimary()), allMarkets: &genesis.Catalog, stepBlocks: stepBlocks,
 		blocks: newSampleRing(stepBlocks+ledger.FinalityDepth, 1), window: newSampleRing(WindowSamples, profile.CountBlocks(sampleMs)),
 	}
 }
@@ -69,51 +73,69 @@ func (f *Feed) CountWindowBlocks() uint64 { return (WindowSamples+1)*f.window.bl
 // AddBlock samples block, which must be the latest block of state.
 func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
 	f.changes.loadBlock(block)
-	added := sample{height: block.Height, referencePrices: block.Exposure.Prices}
+	f.allMarkets = block.Catalog
+	added := f.blocks.locateSample(block.Height)
+	added.height, added.referencePrices = block.Height, block.Exposure.Prices
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
-		added.spreads[market] = f.measureSpread(block, state, market)
+		added.spreads[market] = f.measureSpread(state, market, f.computeDepths(state, market, &block.Exposure))
 	}
-	*f.blocks.locateSample(block.Height), f.height = added, block.Height
+	f.measureListedSpreads(block, state, &added.spreads)
+	f.height, f.blockHash = block.Height, block.BlockHash
 	if blockCount := f.window.blocksPerSample; block.Height%blockCount == 0 {
-		*f.window.locateSample(block.Height) = f.blocks.mergeSamples(block.Height, blockCount)
+		*f.window.locateSample(block.Height) = f.blocks.mergeSamples(block.Height, blockCount, len(f.allMarkets.Markets))
 	}
 }
 
-func (f *Feed) measureSpread(block *event.Block, state *exchange.State, market protocol.MarketID) priceRange {
-	// Nobody can take the quotes of a market that does not match.
-	if state.IsMatchingStopped() || state.Signers().GetMarketRules(market).IsHalted {
-		return unbounded
-	}
+// depths holds the quantity that must stand on each side of a market, indexed by side. It is zero if the market does not match.
+type depths [2]uint64
+
+func (f *Feed) measureSpread(state *exchange.State, market protocol.MarketID, required depths) priceRange {
 	spread := unbounded
-	bidQuantity := f.computeQuantity(market, bidDepthBasisPoints, &block.Exposure)
-	if price, found := f.changes.findStandingPrice(state, market, protocol.Buy, bidQuantity); found {
+	if required == (depths{}) {
+		return spread
+	}
+	if price, found := f.changes.findStandingPrice(state, market, protocol.Buy, required[protocol.Buy]); found {
 		spread.low = price
 	}
-	askQuantity := f.computeQuantity(market, askDepthBasisPoints, &block.Exposure)
-	if price, found := f.changes.findStandingPrice(state, market, protocol.Sell, askQuantity); found {
+	if price, found := f.changes.findStandingPrice(state, market, protocol.Sell, required[protocol.Sell]); found {
 		spread.high = price
 	}
 	return spread
 }
 
-// computeQuantity returns the quantity, at least 1, of a market's token that is worth basisPoints of
-// the collateral at the reference prices.
-func (f *Feed) computeQuantity(marketID protocol.MarketID, basisPoints uint64, exposure *event.Exposure) uint64 {
-	market := f.catalog.Markets[marketID]
-	quantity := protocol.MulDivFloor(exposure.Collateral, basisPoints, protocol.BasisPointsPerUnit)
+// computeDepths scales the depths of a listed market by its reserved share, relative to that of a primary one.
+func (f *Feed) computeDepths(state *exchange.State, market protocol.MarketID, exposure *event.Exposure) depths {
+	// Nobody can take the quotes of a market that does not match.
+	if state.IsMatchingStopped() || state.Signers().GetMarketRules(market).IsHalted {
+		return depths{}
+	}
+	collateral := exposure.Collateral
+	if primaryCount := len(f.catalog.Markets); int(market) >= primaryCount {
+		basisPoints := state.Signers().GetMarketStatus(market).LimitBasisPoints * uint64(primaryCount)
+		collateral = protocol.MulDivFloor(collateral, min(basisPoints, protocol.BasisPointsPerUnit), protocol.BasisPointsPerUnit)
+	}
+	return depths{
+		protocol.Buy:  f.computeQuantity(market, protocol.MulDivFloor(collateral, bidDepthBasisPoints, protocol.BasisPointsPerUnit), exposure),
+		protocol.Sell: f.computeQuantity(market, protocol.MulDivFloor(collateral, askDepthBasisPoints, protocol.BasisPointsPerUnit), exposure),
+	}
+}
+
+// computeQuantity returns the quantity, at least 1, of a market's token that is worth value of the bond asset at the reference prices.
+func (f *Feed) computeQuantity(marketID protocol.MarketID, value uint64, exposure *event.Exposure) uint64 {
+	market, quantity := &f.allMarkets.Markets[marketID], value
 	if market.Token != f.catalog.BondAsset {
 		bondMarket, _ := f.catalog.FindPair(f.catalog.BondAsset, market.Coin) // A valid catalog has one for each coin.
-		coinAmount := protocol.MulDivFloor(quantity, exposure.Prices[bondMarket], f.computeScale(f.catalog.BondAsset))
+		coinAmount := protocol.MulDivFloor(value, exposure.Prices[bondMarket], f.computeScale(f.catalog.BondAsset))
 		quantity = protocol.MulDivFloor(coinAmount, f.computeScale(market.Token), exposure.Prices[marketID])
 	}
 	return min(max(quantity, 1), protocol.AmountMax)
 }
 
 func (f *Feed) computeScale(asset protocol.AssetID) uint64 {
-	return protocol.ComputeScale(f.catalog.Assets[asset].Decimals)
+	return protocol.ComputeScale(f.allMarkets.Assets[asset].Decimals)
 }
 
-// ComputePrices returns one price for each market, given the result of ComputeCrossRates, the current reference prices and
+// ComputePrices returns one price for each primary market, given the result of ComputeCrossRates, the current reference prices and
 // the block of the node's previous report.
 //
 // Each token has one value: its source market's reference price, clamped to the quotes of all its markets. No other
@@ -191,7 +213,9 @@ func (f *Feed) computeMedianSpread(missingSpread priceRange, getSpread func(*sam
 func (f *Feed) computeStepRange(market int, reference, reportHeight, blockCount uint64) priceRange {
 	lowest, highest := reference, reference
 	for stored := range f.blocks.iterateSamples(f.height, blockCount) {
-		lowest, highest = min(lowest, stored.referencePrices[market]), max(highest, stored.referencePrices[market])
+		if price := stored.referencePrices[market]; price != 0 { // It is 0 before the market's listing.
+			lowest, highest = min(lowest, price), max(highest, price)
+		}
 	}
 	low := highest - protocol.MulDivFloor(highest, fallBasisPointsMax, protocol.BasisPointsPerUnit)
 	high := lowest + f.computeRiseMax(lowest, reportHeight)

@@ -45,7 +45,7 @@ func TestSampleWithAMissingBlockIsNoEvidence(t *testing.T) {
 	for _, height := range []uint64{2, 3, 4} {
 		*blocks.locateSample(height) = sample{height: height, spreads: marketSpreads{{low: height, high: 10 + height}}}
 	}
-	merged := blocks.mergeSamples(4, 3)
+	merged := blocks.mergeSamples(4, 3, protocol.MarketsMax)
 	require.Equal(t, []uint64{4, 2, 14}, []uint64{merged.height, merged.spreads[0].low, merged.spreads[0].high})
-	require.Equal(t, 0, blocks.mergeSamples(4, 4).height)
+	require.Equal(t, 0, blocks.mergeSamples(4, 4, protocol.MarketsMax).height)
 }

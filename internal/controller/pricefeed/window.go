@@ -52,11 +52,11 @@ func (r *sampleRing) iterateSamples(headHeight, sampleCount uint64) iter.Seq[*sa
 }
 
 // mergeSamples returns one sample for the sampleCount samples that end with the one at lastHeight.
-func (r *sampleRing) mergeSamples(lastHeight, sampleCount uint64) sample {
+func (r *sampleRing) mergeSamples(lastHeight, sampleCount uint64, marketCount int) sample {
 	merged, missingCount := *r.locateSample(lastHeight), sampleCount
 	for stored := range r.iterateSamples(lastHeight, sampleCount) {
 		missingCount--
-		for market, spread := range &stored.spreads {
+		for market, spread := range stored.spreads[:marketCount] {
 			widest := &merged.spreads[market]
 			widest.low, widest.high = min(widest.low, spread.low), max(widest.high, spread.high)
 		}

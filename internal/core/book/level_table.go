@@ -44,7 +44,8 @@ type levelTable struct {
 	// ladders maps computeRank(price) to the level, for each market and side.
 	ladders [][2]deferredLadder
 	// bidValues sums price times remainder over the bids of each market that have no stop.
-	bidValues [protocol.MarketsMax]wideSum
+	bidValues      [protocol.MarketsMax]wideSum
+	changedMarkets MarketSet
 	// emptiedIDs lists the levels whose wasEmptied is set. Such a level leaves its ladder at once, but keeps its id
 	// until FinishModifications, which can prefetch the index entries. A level that is filled again by then keeps its entry.
 	emptiedIDs []levelID
@@ -96,6 +97,7 @@ func (t *levelTable) allocate(key levelKey) levelID {
 // adjustQuantity changes the total quantity of the level of order.
 func (t *levelTable) adjustQuantity(id levelID, order *Order, added, subtracted uint64) {
 	t.get(id).quantity.adjust(1, added, subtracted)
+	t.changedMarkets.Add(order.Market)
 	if order.Side == protocol.Buy && !order.HasStop() {
 		t.bidValues[order.Market].adjust(order.Price, added, subtracted)
 	}

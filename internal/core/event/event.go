@@ -24,6 +24,7 @@ type Block struct {
 	TokenTransfers  []TokenTransfer
 	AccountFees     []AccountFee
 	OperatorChanges []OperatorChange
+	Issuances       []Issuance
 	Rejections      []Rejection
 	Queued          []QueuedPayout
 	// Sealed lists the batches that this block sealed, and Executed those that it included.
@@ -35,6 +36,8 @@ type Block struct {
 	Deferrals []payout.Deferral
 	// Outstanding lists the batches that the ledger has yet to execute after the block, oldest first.
 	Outstanding []*payout.Batch
+	// Catalog is that of the state after the block, and immutable.
+	Catalog *protocol.Catalog
 	// Outcomes is nil unless the block extended the outcome chain.
 	Outcomes *Outcomes
 	// Exposure is the limit and the funds that it bounds, after the block.
@@ -176,8 +179,16 @@ type TokenTransfer struct {
 	Amount uint64
 }
 
-// AccountFee is the fee for opening an account while the account table is nearly full. Owner pays it out
-// of the Deposit or the TokenTransfer with the same Cause, whose Amount includes it.
+// Issuance adds to the supply of a listed token and to the balance of its issuer. The initial supply has NoCause.
+type Issuance struct {
+	Cause  Cause
+	Issuer ledger.Address
+	Asset  protocol.AssetID
+	Amount uint64
+}
+
+// AccountFee is the fee for opening an account, or a balance of a listed token, while that table is nearly full. Owner pays
+// it out of the Deposit, the TokenTransfer or the trades with the same Cause, whose amounts include it.
 type AccountFee struct {
 	Cause  Cause
 	Owner  ledger.Address

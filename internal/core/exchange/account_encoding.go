@@ -53,8 +53,8 @@ type accountFormat struct {
 	hasFeeRemainders            bool
 }
 
-func (t *accountTable) getFormat(hasFeeRemainders bool) accountFormat {
-	return accountFormat{len(t.totals), t.denseAssetCount, hasFeeRemainders}
+func (t *accountTable) getFormat(assetCount int, hasFeeRemainders bool) accountFormat {
+	return accountFormat{assetCount, t.denseAssetCount, hasFeeRemainders}
 }
 
 // appendBalances appends balances, of which none is empty.
@@ -117,8 +117,7 @@ func (f accountFormat) readBalance(reader *codec.Reader, asset int) storedBalanc
 }
 
 // readFrom fills an empty table, except for idByOwner, which indexOwners builds.
-func (t *accountTable) readFrom(reader *codec.Reader, hasFeeRemainders bool) {
-	format := t.getFormat(hasFeeRemainders)
+func (t *accountTable) readFrom(reader *codec.Reader, format accountFormat) {
 	var balances []storedBalance
 	for index := range reader.ReadCount("accounts", reader.Len()/ledger.AddressSize) {
 		var owner ledger.Address

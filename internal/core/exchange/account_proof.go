@@ -15,7 +15,9 @@ type AccountProver struct {
 	Accounts   *merkle.Prover
 	// Scalars precedes the accounts' root in the preimage of the state hash, and TrailingFields follow it.
 	Scalars        []byte
+	AccountsRoot   []byte
 	TrailingFields [][]byte
+	Catalog        *protocol.Catalog
 }
 
 // CaptureAccountProver copies the accounts that differ from previous, which may be nil, and shares the others.
@@ -24,6 +26,8 @@ func (s *State) CaptureAccountProver(previous *merkle.Prover) *AccountProver {
 	return &AccountProver{
 		Checkpoint:     s.checkpoint,
 		Accounts:       s.accounts.tree.CaptureProver(previous, s.accounts.balances.CountOwners(), s.accounts.appendLeaf),
+		Catalog:        s.catalog,
+		AccountsRoot:   fields[accountsRootField],
 		Scalars:        fields[accountsRootField-1],
 		TrailingFields: fields[accountsRootField+1:],
 	}

@@ -13,6 +13,7 @@ import (
 type AccountReader interface {
 	Checkpoint() protocol.Checkpoint
 	FinalHeight() uint64
+	Catalog() *protocol.Catalog
 	GetBalances(owner ledger.Address) [protocol.AssetsMax]Balance
 	GetOrder(owner ledger.Address, id uint64) (Order, bool)
 	ListOrders(owner ledger.Address, market protocol.MarketID, beforeSequence uint64, countMax int) []Order
@@ -44,6 +45,7 @@ type parentReader struct {
 }
 
 func (p *parentReader) Checkpoint() protocol.Checkpoint { return p.undo.summary.checkpoint }
+func (p *parentReader) Catalog() *protocol.Catalog      { return p.undo.summary.catalog }
 func (p *parentReader) FinalHeight() uint64             { return p.finalHeight }
 
 func (p *parentReader) getBook() book.Previous {

@@ -16,9 +16,9 @@ type accountView struct {
 	overwritten [][]balanceLogEntry
 }
 
-func newAccountView(table *accountTable, hasFeeRemainders bool) *accountView {
+func newAccountView(table *accountTable, format accountFormat) *accountView {
 	return &accountView{
-		table: table, format: table.getFormat(hasFeeRemainders), accountCount: table.count(),
+		table: table, format: format, accountCount: table.count(),
 		overwritten: make([][]balanceLogEntry, (table.count()+recordsPerPart-1)/recordsPerPart),
 	}
 }

@@ -16,7 +16,7 @@ const noAccount book.AccountID = math.MaxUint32
 
 // accountTable holds the balances. An address gets the next AccountID when it is first credited.
 type accountTable struct {
-	// denseAssetCount is part of the encodings, and never changes.
+	// denseAssetCount is the number of primary assets. It is part of the encodings, and never changes.
 	denseAssetCount int
 	// ownersMutex guards the headers of balances, and idByOwner, against the goroutine of an instructionDecoder.
 	ownersMutex sync.RWMutex
@@ -24,9 +24,12 @@ type accountTable struct {
 	// balances has each account's owner, and its balances that are not empty, in ascending order of asset.
 	balances dense.Lists[ledger.Address, storedBalance]
 	// totals is indexed by AssetID.
-	totals  []Balance
-	tree    merkle.Tree
-	undoLog *balanceLog
+	totals [protocol.AssetsMax]Balance
+	// holderCounts has the number of stored balances of each asset from denseAssetCount on, and sparseBalanceCount their sum.
+	holderCounts       [protocol.AssetsMax]int
+	sparseBalanceCount int
+	tree               merkle.Tree
+	undoLog            *balanceLog
 	// logIndexBase grows with each undo log, so that isLogged rarely reads an entry for an outdated hint.
 	logIndexBase uint32
 	// savepointLength is the length of undoLog at the last markSavepoint.
@@ -35,8 +38,8 @@ type accountTable struct {
 	hasLongLeaves bool
 }
 
-func newAccountTable(assetCount int) *accountTable {
-	table := &accountTable{denseAssetCount: min(assetCount, protocol.PrimaryAssetsMax), totals: make([]Balance, assetCount)}
+func newAccountTable(denseAssetCount int) *accountTable {
+	table := &accountTable{denseAssetCount: denseAssetCount}
 	table.idByOwner = dense.NewIndex(func(account uint32) ledger.Address { return table.getOwner(book.AccountID(account)) }, dense.ComputeHash)
 	table.tree.PrefetchLeaves, table.tree.PrefetchReferents = table.prefetchAccounts, table.prefetchBalances
 	return table

@@ -34,6 +34,7 @@ type executor struct {
 	agedBids       restingBidTotals
 	bidReleases    bidReleaseLog
 	recentBids     recentBidIndex
+	bidIndex       bidIndex
 	standingQuotes standingQuotes
 	// isMatchingStopped is set while custody is frozen, and after a halt.
 	isMatchingStopped bool
@@ -85,6 +86,8 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 	// After a theft the balances are no longer backed, so they stay as the previous block left them.
 	if s.theft == nil {
 		s.registry = nextRegistry
+		s.adoptCatalog()
+		s.book.ExtendMarkets(len(s.markets))
 		x.executeBlock(prepared)
 	}
 	dense.RunTasks(s.book.CountUnfinished(), s.book.FinishModifications, func() { s.checkpoint.StateHash = s.computeHash() })
@@ -92,7 +95,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 	s.previousOrderEventCount = len(x.events.Orders)
 	x.events.Checkpoint = s.checkpoint
 	x.events.OrderCount = s.orderCount
-	x.events.Theft = s.theft
+	x.events.Theft, x.events.Catalog = s.theft, s.catalog
 	x.events.Exposure = s.GetExposure()
 	s.advanceTotals(x.events)
 	if err := s.checkInvariants(&x.events.Exposure); err != nil {
@@ -108,6 +111,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	if x.undo.summary.getRules().BudgetsRemovals && !x.rules.BudgetsRemovals {
 		x.closeVoidOrdersV2()
 	}
+	x.applyListingChanges()
 	x.closeOrdersExpiredByTime()
 	x.matcher.triggerDueSwitches()
 	x.applyTransactions(block)
@@ -120,6 +124,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	isRotationDue := x.registry.EndBlock(x.fees[:len(x.catalog.Assets)], operatorBalances{x})
 	x.limit = x.computeLimit()
 	x.evictBids()
+	x.enforceMarketLimits()
 	x.sealBatches(isRotationDue)
 }
 
@@ -251,6 +256,8 @@ func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason 
 		return x.withdrawCoins(&operation)
 	case protocol.TransferToken:
 		return x.transferTokens(&operation)
+	case protocol.IssueToken:
+		return x.issueToken(&operation)
 	case protocol.GrantTradeKey:
 		return x.grantTradeKey(&operation)
 	case protocol.RevokeTradeKey:

@@ -64,11 +64,13 @@ func (t *accountTable) locateBalance(account book.AccountID, asset protocol.Asse
 	if found {
 		return &balances[offset], offset
 	}
+	t.countHolder(asset, 1)
 	return t.balances.Insert(int(account), offset, storedBalance{asset: asset}), offset
 }
 
 func (t *accountTable) deleteIfEmpty(account book.AccountID, stored *storedBalance, offset int) {
 	if stored.isEmpty() {
+		t.countHolder(stored.asset, -1)
 		t.balances.Delete(int(account), offset)
 	}
 }
@@ -78,6 +80,7 @@ func (t *accountTable) initializeBalances(account book.AccountID, balances []sto
 	t.balances.Set(int(account), balances)
 	for _, balance := range balances {
 		t.totals[balance.asset].Available += balance.Available
+		t.countHolder(balance.asset, 1)
 	}
 	t.tree.MarkDirty(int(account))
 }

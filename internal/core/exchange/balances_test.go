@@ -18,7 +18,7 @@ const sparseAssetCount, sparseAccountCount = 102, 3
 type availableAmounts [sparseAccountCount][sparseAssetCount]uint64
 
 func newSparseTable(assetCount int) *accountTable {
-	table := newAccountTable(assetCount)
+	table := newAccountTable(min(assetCount, protocol.PrimaryAssetsMax))
 	table.startUndoLog(new(balanceLog))
 	for index := range byte(sparseAccountCount) {
 		table.create(ledger.Address{1, index})
@@ -52,7 +52,7 @@ func TestSparseBalancesSurviveSavepointsUndoAndASnapshot(t *testing.T) {
 	var model availableAmounts
 	for range 200 {
 		model.modifyRandomly(table, random)
-		initial, initialRoot, view := model, table.computeRoot(true), newAccountView(table, true)
+		initial, initialRoot, view := model, table.computeRoot(true), newAccountView(table, table.getFormat(sparseAssetCount, true))
 		table.startUndoLog(table.undoLog)
 		model.modifyRandomly(table, random)
 		reverted, savepoint := model, table.markSavepoint()
@@ -64,8 +64,8 @@ func TestSparseBalancesSurviveSavepointsUndoAndASnapshot(t *testing.T) {
 		for entry := range table.undoLog.All() {
 			view.recordPrevious(entry)
 		}
-		decoded, reader := newAccountTable(sparseAssetCount), codec.NewReader(view.appendPart(codec.AppendCount(nil, sparseAccountCount), 0))
-		decoded.readFrom(reader, true)
+		decoded, reader := newAccountTable(protocol.PrimaryAssetsMax), codec.NewReader(view.appendPart(codec.AppendCount(nil, sparseAccountCount), 0))
+		decoded.readFrom(reader, view.format)
 		require.NoError(t, reader.Finish())
 		table.revert(table.undoLog, 0, sparseAccountCount)
 		for _, restored := range []*accountTable{table, decoded} {

@@ -58,17 +58,21 @@ func (x *executor) computeOpeningFee(owner ledger.Address, asset protocol.AssetI
 	if x.accounts.count() < x.accountCapacity.freeCount || x.accounts.find(owner) != noAccount {
 		return 0
 	}
+	if x.catalog.Assets[asset].IsListed() {
+		return unaffordable // It costs its issuer nothing.
+	}
 	return x.accountCapacity.computePrice(x.accounts.count(), x.computeMinimumOrderFunds(asset)/openingFeeDivisor)
 }
 
 // computeMinimumOrderFunds returns the amount of asset in a minimum order of its first market, or 0.
-func (x *executor) computeMinimumOrderFunds(asset protocol.AssetID) uint64 {
-	for index, market := range x.markets {
-		switch valueMin := x.marketRules[index].OrderValueMin; asset {
+func (s *State) computeMinimumOrderFunds(asset protocol.AssetID) uint64 {
+	rules := s.registry.ListMarketRules()
+	for index := range s.markets {
+		switch market := &s.markets[index]; asset {
 		case market.Coin:
-			return valueMin
+			return rules[index].OrderValueMin
 		case market.Token:
-			return protocol.MulDivFloor(valueMin, market.tokenScale, x.registry.Prices()[index])
+			return protocol.MulDivFloor(rules[index].OrderValueMin, market.tokenScale, s.registry.Prices()[index])
 		}
 	}
 	return 0

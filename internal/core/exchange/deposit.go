@@ -56,7 +56,7 @@ func (x *executor) applyMemo(deposit *event.Deposit, text string) protocol.Reaso
 	if x.rules.AcceptsBech32m {
 		parseMemo = protocol.ParseDepositMemoV1
 	}
-	memo, err := parseMemo(&x.catalog, deposit.Asset, text)
+	memo, err := parseMemo(x.catalog, deposit.Asset, text)
 	switch {
 	case err != nil:
 		return protocol.ReasonUnreadableMemo
@@ -89,7 +89,7 @@ func isWithdrawnInFull(deposit *event.Deposit, command protocol.Operation) bool 
 	return isWithdraw && withdraw.Asset == deposit.Asset && withdraw.Amount >= deposit.Amount
 }
 
-// sumClaims returns the amount of coin in balances, open orders and unclaimed fees.
+// sumClaims returns the amount of an asset in balances, open orders and unclaimed fees.
 func (x *executor) sumClaims(coin protocol.AssetID) uint64 {
 	total := x.accounts.totals[coin]
 	return total.Available + total.Held + x.fees[coin] + x.registry.SumUnclaimedFees(coin)

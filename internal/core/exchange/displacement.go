@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"math"
+
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -14,11 +16,12 @@ type displacement struct {
 	reductions []bidReduction
 	// held is what bids would hold with the new bid and without those in slots.
 	held coinAmounts
-	// cursors has each market's lowest bid that was not visited, and marketAmounts the coins from there up.
-	cursors       [protocol.MarketsMax]book.Slot
-	marketAmounts [protocol.MarketsMax]uint64
-	// remainingAgedBids is agedBids without those in slots.
-	remainingAgedBids restingBidTotals
+	// marketExcess is the coins by which the new bid's market would exceed its own limit.
+	marketExcess uint64
+	// isWithinMarket is set while only marketExcess counts.
+	isWithinMarket bool
+	// passedStops has the bids with a stop that were added while isWithinMarket.
+	passedStops map[book.Slot]bool
 	// skippedCount is the number of visited bids that are not in slots.
 	skippedCount int
 	// hasBuyStops is set once addBuyStops has run.
@@ -30,17 +33,15 @@ type bidReduction struct {
 	quantity uint64
 }
 
-// tryDisplaceBids closes worse bids until bid, which holds amount, fits under the limit, and reports whether
-// it does. The coins return to their owners' balances.
+// tryDisplaceBids closes worse bids until bid, which holds amount, fits under the limit and under that of its market, and reports
+// whether it does. The coins return to their owners' balances.
 //
 // If the bid does not fit, the visited bids are charged to failedVisits and stay open. Once that budget is too
 // small they are closed anyway, so that failures can neither repeat the work nor obstruct a later bid.
-func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
-	plan := displacement{executor: x, held: x.accounts.sumHeld(), marketAmounts: x.captureRestingBidTotals().amounts, remainingAgedBids: x.agedBids}
+func (x *executor) tryDisplaceBids(bid *book.Order, amount, marketExcess uint64) bool {
+	x.refreshBidIndex()
+	plan := displacement{executor: x, held: x.accounts.sumHeld(), marketExcess: marketExcess}
 	plan.held[x.markets[bid.Market].Coin] += amount
-	for market := range protocol.MarketID(len(x.markets)) {
-		plan.cursors[market] = x.book.FindWorst(market, protocol.Buy)
-	}
 	plan.addDisplaceableBids(bid, amount)
 	isSufficient := plan.isSufficient()
 	x.failedVisits.spend(plan.skippedCount)
@@ -54,25 +55,41 @@ func (x *executor) tryDisplaceBids(bid *book.Order, amount uint64) bool {
 	return isSufficient
 }
 
-func (d *displacement) isSufficient() bool { return d.limit.sumValues(&d.held) <= d.heldValueMax }
+func (d *displacement) isSufficient() bool {
+	return d.marketExcess == 0 && (d.isWithinMarket || d.limit.sumValues(&d.held) <= d.heldValueMax)
+}
 
-// addDisplaceableBids adds buy stops, then distant bids, then near ones. Half of the limit is divided equally among the
-// markets, and a market below that share may take from the others.
+// addDisplaceableBids adds buy stops, then distant bids, then near ones. A market below its reserved share may
+// take from the others.
 func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
-	share := d.heldValueMax / uint64(2*len(d.markets))
+	share := d.computeReservedShare(bid.Market)
 	nearPriceMin := d.computeNearPriceMin(bid.Market)
 	isNear := bid.Price >= nearPriceMin
 	isBelowShare := d.computeMarketValue(bid.Market, 0) < share
 	staysWithinShare := d.computeMarketValue(bid.Market, amount) <= share
 	bandEdge := d.computeBandEdge(protocol.Sell, bid.Price)
-	placedAmount := d.marketAmounts[bid.Market] - min(d.marketAmounts[bid.Market], d.restrictions.earlierBids.amounts[bid.Market])
+	marketAmount, earlierAmount := d.bidIndex.entries[bid.Market].amount, d.restrictions.earlierBids.amounts[bid.Market]
+	placedAmount := marketAmount - min(marketAmount, earlierAmount)
 
+	if d.marketExcess > 0 {
+		d.isWithinMarket = true
+		d.addBidsBelow(bid.Market, min(bandEdge, nearPriceMin), 0)
+		if d.computeExcess(bid.Market, earlierAmount+amount) > 0 {
+			d.addBidsBelow(bid.Market, bandEdge, 0)
+		}
+		if d.isWithinMarket = false; d.marketExcess > 0 {
+			return
+		}
+	}
 	if isNear || isBelowShare {
 		d.addBuyStops()
 	}
 	d.addBidsBelow(bid.Market, min(bandEdge, nearPriceMin), 0)
-	for market := range protocol.MarketID(len(d.markets)) {
-		if market != bid.Market && (isNear || isBelowShare) {
+	for market := range d.bidIndex.distant.All() {
+		if (!isNear && !isBelowShare) || d.isSufficient() {
+			break
+		}
+		if market != bid.Market {
 			d.addBidsBelow(market, d.computeNearPriceMin(market), 0)
 		}
 	}
@@ -83,7 +100,22 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 	}
 	// Within its share, a market's bids of this block count as one bid, so the first does not exclude the others.
 	if isNear && staysWithinShare && !d.fitsWithStandingBids(bid.Market, placedAmount+amount) {
-		d.addBidsBelow(d.findFullestMarket(), unaffordable, share)
+		d.addSurplusBids()
+	}
+}
+
+// addSurplusBids adds bids of the markets that exceed their reserved shares the most. Among the primary markets alone, the
+// first has enough for any share. Each listed market can divide that surplus further, but the primary ones together keep enough.
+func (d *displacement) addSurplusBids() {
+	primaryCount := d.registry.CountPrimaryMarkets()
+	for range min(primaryCount, 1+len(d.markets)-primaryCount) {
+		fullest := d.bidIndex.findFullestMarket()
+		if d.isSufficient() || d.bidIndex.surpluses[fullest] < 0 {
+			return
+		}
+		d.addBidsBelow(fullest, unaffordable, d.computeReservedShare(fullest))
+		d.bidIndex.visited.Add(fullest)
+		d.bidIndex.surpluses[fullest] = math.MinInt64
 	}
 }
 
@@ -91,7 +123,7 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 func (d *displacement) addBuyStops() {
 	d.hasBuyStops = true
 	for slot := range d.book.ScanBuyStops() {
-		if d.isSufficient() || !d.tryAddBid(slot, d.book.Get(slot).Remaining) {
+		if !d.passedStops[slot] && (d.isSufficient() || !d.tryAddBid(slot, d.book.Get(slot).Remaining)) {
 			return
 		}
 	}
@@ -108,15 +140,21 @@ func (d *displacement) fitsWithStandingBids(market protocol.MarketID, amount uin
 // The aged bids alone keep valueMin too. Otherwise higher bids that rest only across a
 // block boundary, where nobody can take them, could supply valueMin and expose every other bid.
 func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin uint64) {
+	entry := &d.bidIndex.entries[market]
+	if entry.cursor == book.NoSlot || d.book.Get(entry.cursor).Price >= priceEnd {
+		return
+	}
+	d.bidIndex.visited.Add(market)
+	defer d.updateSurplus(market)
 	var skippedAgedAmount uint64
-	for slot := d.cursors[market]; slot != book.NoSlot; slot = d.cursors[market] {
+	for slot := entry.cursor; slot != book.NoSlot; slot = entry.cursor {
 		order := d.book.Get(slot)
 		if order.Price >= priceEnd || d.isSufficient() || d.computeMarketValue(market, 0) < valueMin {
 			return
 		}
 		_, amount := d.computeOrderHold(order)
 		if order.HasStop() {
-			amount = 0 // marketAmounts excludes it.
+			amount = 0 // entry.amount excludes it.
 		}
 		switch quantity := d.computeDisplacedQuantity(order, valueMin); {
 		case order.HasStop() && d.hasBuyStops: // It is in slots.
@@ -135,8 +173,8 @@ func (d *displacement) addBidsBelow(market protocol.MarketID, priceEnd, valueMin
 				skippedAgedAmount += amount
 			}
 		}
-		d.marketAmounts[market] -= min(d.marketAmounts[market], amount)
-		d.cursors[market] = d.book.FindNextBetter(slot)
+		entry.amount -= min(entry.amount, amount)
+		entry.cursor = d.book.FindNextBetter(slot)
 	}
 }
 
@@ -151,6 +189,12 @@ func (d *displacement) tryAddBid(slot book.Slot, quantity uint64) bool {
 	default:
 		return false
 	}
+	if d.isWithinMarket && bid.HasStop() {
+		if d.passedStops == nil {
+			d.passedStops = map[book.Slot]bool{}
+		}
+		d.passedStops[slot] = true
+	}
 	d.recordRelease(bid, quantity)
 	return true
 }
@@ -158,7 +202,10 @@ func (d *displacement) tryAddBid(slot book.Slot, quantity uint64) bool {
 func (d *displacement) recordRelease(bid *book.Order, quantity uint64) {
 	coin, released := d.computePartialRelease(bid, quantity)
 	d.held[coin] -= released
-	d.remainingAgedBids.recordRelease(bid, released)
+	if entry := &d.bidIndex.entries[bid.Market]; d.agedBids.containsOrder(bid) {
+		entry.agedAmount -= min(entry.agedAmount, released)
+	}
+	d.marketExcess = d.lowerExcess(d.marketExcess, bid)
 }
 
 // computeDisplacedQuantity returns the whole remainder of bid if its market keeps valueMin without it. Otherwise it returns
@@ -171,9 +218,9 @@ func (d *displacement) computeDisplacedQuantity(bid *book.Order, valueMin uint64
 		return bid.Remaining
 	}
 	coin, amount := d.computeOrderHold(bid)
-	marketAmount := d.marketAmounts[bid.Market]
+	marketAmount := d.bidIndex.entries[bid.Market].amount
 	if d.agedBids.containsOrder(bid) {
-		marketAmount = min(marketAmount, d.remainingAgedBids.amounts[bid.Market])
+		marketAmount = min(marketAmount, d.bidIndex.entries[bid.Market].agedAmount)
 	}
 	surplus := marketAmount - min(marketAmount, d.limit.convertToCoin(coin, valueMin))
 	if amount <= surplus {
@@ -187,20 +234,6 @@ func (d *displacement) computeDisplacedQuantity(bid *book.Order, valueMin uint64
 
 // reserveDisplacement reports whether the block may displace one more bid. It always may.
 func (x *executor) reserveDisplacement(*book.Order) bool { return true }
-
-func (d *displacement) findFullestMarket() (fullest protocol.MarketID) {
-	for market := range protocol.MarketID(len(d.markets)) {
-		if d.computeMarketValue(market, 0) > d.computeMarketValue(fullest, 0) {
-			fullest = market
-		}
-	}
-	return fullest
-}
-
-// computeMarketValue returns the value of the coins in the remaining bids of market plus addedAmount.
-func (d *displacement) computeMarketValue(market protocol.MarketID, addedAmount uint64) uint64 {
-	return d.limit.convert(d.markets[market].Coin, d.marketAmounts[market]+addedAmount)
-}
 
 // computeNearPriceMin returns the lowest price of a near bid. The best ask covers a reference price that lags a
 // fall, and the reference price a thin market in which one trader sets the best ask.

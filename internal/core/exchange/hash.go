@@ -14,7 +14,7 @@ func (s *State) computeHash() ledger.Hash {
 	return ledger.ComputeDigest(protocol.StateDigestKind, s.chainID, s.listHashFields()...)
 }
 
-// listHashFields returns the preimage of the state hash. Balance proofs fix the order of the first five fields.
+// listHashFields returns the preimage of the state hash. Balance proofs fix the order of the first five fields, and protocol.ListingsHashField.
 func (s *State) listHashFields() [][]byte {
 	var accountsRoot, ordersRoot, controlsRoot, outboxHash, registryHash ledger.Hash
 	// Each tree uses every core for its wide levels, and the others fill the cores during its narrow ones.
@@ -29,6 +29,10 @@ func (s *State) listHashFields() [][]byte {
 	}
 	if s.getRules().HasExtendedEncoding {
 		fields = append(fields, s.appendExtension(controlsRoot[:]))
+	}
+	if s.getRules().HasListings {
+		digest := s.registry.GetListingsDigest()
+		fields = append(fields, digest[:])
 	}
 	return fields
 }

@@ -37,10 +37,13 @@ func (s *State) initializeTotals() {
 	s.expectedTotals = s.deriveTotals(&exposure)
 }
 
-// advanceTotals applies the transfers of block into and out of custody.
+// advanceTotals applies the transfers of block into and out of custody, and its issuances.
 func (s *State) advanceTotals(block *event.Block) {
 	for index := range block.Deposits {
 		s.expectedTotals.supplies[block.Deposits[index].Asset] += block.Deposits[index].Amount
+	}
+	for _, issuance := range block.Issuances {
+		s.expectedTotals.supplies[issuance.Asset] += issuance.Amount
 	}
 	for _, batch := range block.Executed {
 		s.expectedTotals.custodySequence++
@@ -57,7 +60,14 @@ func (s *State) advanceTotals(block *event.Block) {
 // numbers of accounts and orders.
 func (s *State) checkInvariants(exposure *event.Exposure) error {
 	if actual := s.deriveTotals(exposure); actual != s.expectedTotals {
-		return fmt.Errorf("the state accounts for %+v, but the ledger implies %+v", actual, s.expectedTotals)
+		count, expected := len(s.catalog.Assets), &s.expectedTotals
+		return fmt.Errorf("the state accounts for supplies %v and custody sequence %d, but the ledger implies %v and %d",
+			actual.supplies[:count], actual.custodySequence, expected.supplies[:count], expected.custodySequence)
+	}
+	for asset := s.accounts.denseAssetCount; asset < len(s.catalog.Assets); asset++ {
+		if supply, token := s.expectedTotals.supplies[asset], &s.catalog.Assets[asset]; supply > token.SupplyMax {
+			return fmt.Errorf("the supply of %s is %d, the maximum is %d", token.Symbol, supply, token.SupplyMax)
+		}
 	}
 	if exposure.HeldValue > exposure.Collateral {
 		return fmt.Errorf("held value %d exceeds the collateral %d", exposure.HeldValue, exposure.Collateral)

@@ -25,7 +25,7 @@ func (s *State) computeLimit() limit {
 	accountShare := protocol.MulDivFloor(collateral, shareBasisPoints, protocol.BasisPointsPerUnit)
 	result := limit{collateral: collateral, accountShare: accountShare}
 	prices := s.registry.Prices()
-	for index, market := range s.markets {
+	for index, market := range s.markets[:s.registry.CountPrimaryMarkets()] {
 		if market.Token == s.catalog.BondAsset {
 			result.bondScale = market.tokenScale
 			result.bondPrices = append(result.bondPrices, coinPrice{market.Coin, prices[index]})
@@ -133,15 +133,21 @@ func (x *executor) admitBid(bid *book.Order, coin protocol.AssetID, amount uint6
 	getAccountHeld := func(asset protocol.AssetID) uint64 { return x.accounts.getBalance(bid.Account, asset).Held }
 	isWithinShare := x.limit.computeValue(getAccountHeld, coin, amount) <= x.limit.accountShare
 	heldValue := x.limit.computeValue(x.accounts.getTotalHeld, coin, amount)
-	isWithinLimit := heldValue <= x.heldValueMax
+	var marketExcess uint64
+	if !bid.HasStop() {
+		marketExcess = x.computeMarketExcess(bid.Market, amount)
+	}
+	isWithinLimit := heldValue <= x.heldValueMax && marketExcess == 0
 	if !isWithinLimit && isWithinShare && x.rules.HasDisplacement && !bid.HasStop() {
-		isWithinLimit = x.tryDisplaceBids(bid, amount)
+		isWithinLimit = x.tryDisplaceBids(bid, amount, marketExcess)
 	}
 	switch {
 	case isWithinLimit && isWithinShare:
 		return protocol.ReasonNone
 	case isWithinLimit:
 		return protocol.ReasonAccountLimit
+	case marketExcess > 0:
+		return protocol.ReasonMarketLimit
 	case heldValue > x.admissionLimit:
 		return protocol.ReasonCustodyLimit
 	default:

@@ -50,6 +50,10 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedT
 	if reason := x.checkPreconditions(order); reason != protocol.ReasonNone {
 		return reason
 	}
+	holderFee, reason := x.checkNewHolder(order)
+	if reason != protocol.ReasonNone {
+		return reason
+	}
 	if order.HasStop() {
 		return x.placeStop(order)
 	}
@@ -59,6 +63,7 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedT
 	if hasEffect := len(x.events.Orders) > eventCount; !hasEffect && isRefusal(cancelReason) {
 		return cancelReason
 	}
+	x.chargeHolderFee(x.markets[order.Market].Token, holderFee)
 	x.orderCount++
 	accepted := x.emitOrder(order, cancelReason)
 	accepted.IsNew, accepted.Price = true, request.Price
@@ -68,7 +73,7 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedT
 // isRefusal reports whether a bound of the exchange, and not the order's own terms, cancelled a remainder.
 func isRefusal(cancelReason protocol.Reason) bool {
 	return cancelReason == protocol.ReasonCustodyLimit || cancelReason == protocol.ReasonAccountLimit ||
-		cancelReason == protocol.ReasonPriceStale || isRefusalV2(cancelReason)
+		cancelReason == protocol.ReasonPriceStale || cancelReason == protocol.ReasonMarketLimit || isRefusalV2(cancelReason)
 }
 
 // validateOrder makes the checks that depend on neither the account nor the book.
@@ -81,7 +86,7 @@ func (x *executor) validateOrder(request *protocol.PlaceOrder, exemptions sizeEx
 	expiryReason := x.validateExpiry(request.Deadline, request.ExpiryHeight)
 	switch {
 	case market.IsHalted:
-		return protocol.ReasonMarketHalted
+		return x.explainHalt(request.Market)
 	case !isValidAmount(request.Quantity) || (request.Quantity%market.LotSize != 0 && !exemptions.fromLotSize):
 		return protocol.ReasonInvalidQuantity
 	case expiryReason != protocol.ReasonNone:

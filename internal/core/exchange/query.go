@@ -60,8 +60,8 @@ func (s *State) Checkpoint() protocol.Checkpoint { return s.checkpoint }
 // GenesisHash returns the hash of the genesis from which the state descends.
 func (s *State) GenesisHash() ledger.Hash { return s.genesisHash }
 
-// Catalog returns the assets and markets, which the caller must not modify.
-func (s *State) Catalog() *protocol.Catalog { return &s.catalog }
+// Catalog returns the assets and markets, which are immutable. A later block may have more.
+func (s *State) Catalog() *protocol.Catalog { return s.catalog }
 
 // Signers returns the operators, parameters and prices. The result is immutable.
 func (s *State) Signers() *registry.Registry { return s.registry }
@@ -152,7 +152,7 @@ func (s *State) GetExposure() event.Exposure {
 	}
 	unpaid := s.outbox.Unpaid()
 	copy(exposure.Unpaid[:], unpaid[:])
-	for asset, total := range s.accounts.totals {
+	for asset, total := range s.accounts.totals[:len(s.catalog.Assets)] {
 		exposure.Idle[asset], exposure.Held[asset] = total.Available, total.Held
 	}
 	return exposure

@@ -51,7 +51,7 @@ func (x *executor) indexRecentOrder(order *book.Order) {
 	}
 }
 
-// loadRecentBids returns a heap with every bid of market that is not aged, and possibly outdated or duplicate entries. An operation may call it once.
+// loadRecentBids returns a heap with every bid of market that is not aged, and possibly outdated or duplicate entries. An operation may call it once for each market.
 func (x *executor) loadRecentBids(market protocol.MarketID) *recentBidHeap {
 	for _, entry := range x.recentBids.popped {
 		if x.newRecentBid(entry.slot) == entry {
@@ -74,9 +74,9 @@ func (x *executor) loadRecentBids(market protocol.MarketID) *recentBidHeap {
 // addRecentBids continues addBidsBelow once the block cannot pay for more skips. It cannot tell which unvisited aged bids
 // are above a recent one, so the recent bids alone keep valueMin. skippedAgedAmount is the coins of the aged bids that were skipped.
 func (d *displacement) addRecentBids(market protocol.MarketID, valueMin, skippedAgedAmount uint64) {
-	agedAmount := d.remainingAgedBids.amounts[market]
-	d.marketAmounts[market] -= min(d.marketAmounts[market], agedAmount-min(agedAmount, skippedAgedAmount))
-	bids, cursor := d.loadRecentBids(market), d.newRecentBid(d.cursors[market])
+	totals := &d.bidIndex.entries[market]
+	totals.amount -= min(totals.amount, totals.agedAmount-min(totals.agedAmount, skippedAgedAmount))
+	bids, cursor := d.loadRecentBids(market), d.newRecentBid(totals.cursor)
 	for bids.Len() > 0 && !d.isSufficient() {
 		entry := heap.Pop(bids).(recentBid)
 		for bids.Len() > 0 && bids.bids[0] == entry {
@@ -92,6 +92,6 @@ func (d *displacement) addRecentBids(market protocol.MarketID, valueMin, skipped
 			return
 		}
 		_, amount := d.computeOrderHold(bid)
-		d.marketAmounts[market] -= min(d.marketAmounts[market], amount)
+		totals.amount -= min(totals.amount, amount)
 	}
 }

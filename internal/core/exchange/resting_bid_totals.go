@@ -93,3 +93,17 @@ func readRestingBidTotals(reader *codec.Reader) restingBidTotals {
 	}
 	return totals
 }
+
+// appendLaterAmounts appends the amounts that appendTo omits.
+func (c *restingBidTotals) appendLaterAmounts(buffer []byte, marketCount int) []byte {
+	for market := protocol.PrimaryMarketsMax; market < marketCount; market++ {
+		buffer = codec.AppendUint(buffer, c.amounts[market])
+	}
+	return buffer
+}
+
+func (c *restingBidTotals) readLaterAmounts(reader *codec.Reader, marketCount int) {
+	for market := protocol.PrimaryMarketsMax; market < marketCount; market++ {
+		c.amounts[market] = reader.ReadUint()
+	}
+}

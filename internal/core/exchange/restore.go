@@ -19,10 +19,11 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	s.checkpoint = protocol.ReadCheckpoint(reader)
 	s.readScalars(reader)
 	s.registry = registry.ReadRegistry(reader, genesis)
+	s.adoptCatalog()
 	s.outbox = payout.ReadOutbox(reader, genesis)
 	isExtended := reader.Err() == nil && s.getRules().HasExtendedEncoding
 	checkNextCount(reader, "accounts", genesis.ComputeRecordCountMax(protocol.AccountsMax))
-	s.accounts.readFrom(reader, isExtended)
+	s.accounts.readFrom(reader, s.accounts.getFormat(len(s.catalog.Assets), isExtended))
 	var duplicate book.AccountID
 	dense.RunTasks(s.accounts.count(), func() {
 		checkNextCount(reader, "order slots", genesis.ComputeRecordCountMax(protocol.OrdersMax))
@@ -32,7 +33,7 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 	dense.RunTasks(s.accounts.count(), func() {
 		if isExtended {
 			s.readExtension(reader)
-			s.controls.readFrom(reader, s.accounts.count(), len(s.markets))
+			s.controls.readFrom(reader, s.accounts.count(), s.registry.CountPrimaryMarkets())
 		}
 	}, func() {
 		if isBookValid { // The other cores hash while one decodes the controls.

@@ -7,7 +7,7 @@ import (
 
 // computeDisplacedQuantityV3 takes every bid whole, except an aged one once the aged bids hold less than valueMin.
 func (d *displacement) computeDisplacedQuantityV3(bid *book.Order, valueMin uint64) uint64 {
-	if d.agedBids.containsOrder(bid) && d.limit.convert(d.markets[bid.Market].Coin, d.remainingAgedBids.amounts[bid.Market]) < valueMin {
+	if d.agedBids.containsOrder(bid) && d.limit.convert(d.markets[bid.Market].Coin, d.bidIndex.entries[bid.Market].agedAmount) < valueMin {
 		return 0
 	}
 	return bid.Remaining

@@ -57,7 +57,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 		Checkpoint:     s.checkpoint,
 		state:          s,
 		prefix:         codec.AppendCount(prefix, s.accounts.count()),
-		accounts:       newAccountView(s.accounts, s.getRules().HasExtendedEncoding),
+		accounts:       newAccountView(s.accounts, s.accounts.getFormat(len(s.catalog.Assets), s.getRules().HasExtendedEncoding)),
 		book:           s.book.CaptureSnapshot(recordsPerPart),
 		controlsPrefix: controlsPrefix,
 		controls:       dense.NewView(records, records.Len(), recordsPerPart, getRecord),

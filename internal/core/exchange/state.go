@@ -17,8 +17,6 @@ type State struct {
 	chainID     ledger.ChainID
 	genesisHash ledger.Hash
 	custody     ledger.Address
-	catalog     protocol.Catalog
-	markets     []market
 	workLimits  workLimits
 
 	summary
@@ -48,6 +46,9 @@ type summary struct {
 	tradeCount     uint64
 	operationCount uint64
 	registry       *registry.Registry
+	// catalog is that of registry, and markets is derived from it.
+	catalog        *protocol.Catalog
+	markets        []market
 	theft          *event.Theft
 	restrictions   restrictions
 	outcomes       outcomeChain
@@ -85,6 +86,9 @@ func (s *summary) appendExtension(buffer []byte) []byte {
 	if s.getRules().PausesAfterHalt {
 		buffer = codec.AppendUint(buffer, s.pauseLastHeight)
 	}
+	if s.getRules().HasListings {
+		buffer = s.restrictions.earlierBids.appendLaterAmounts(buffer, len(s.markets))
+	}
 	if s.getRules().HasStops {
 		buffer = s.stopWatches.appendTo(buffer)
 	}
@@ -101,6 +105,9 @@ func (s *summary) readExtension(reader *codec.Reader) {
 	}
 	if s.getRules().PausesAfterHalt {
 		s.pauseLastHeight = reader.ReadUint()
+	}
+	if s.getRules().HasListings {
+		s.restrictions.earlierBids.readLaterAmounts(reader, len(s.markets))
 	}
 	if s.getRules().HasStops {
 		s.stopWatches = readStopWatches(reader, s.countWindowBlocks())
@@ -121,9 +128,10 @@ type undoRecord struct {
 func New(genesis *protocol.Genesis) *State {
 	s := newEmptyState(genesis)
 	s.checkpoint = protocol.Checkpoint{Height: genesis.Start.Height, BlockHash: genesis.Start.Hash}
+	s.registry = registry.NewRegistry(genesis)
+	s.adoptCatalog()
 	s.book = book.New(len(s.markets))
 	s.outbox = payout.NewOutbox(genesis)
-	s.registry = registry.NewRegistry(genesis)
 	s.accounts.idByOwner.Reserve(len(genesis.Allocations))
 	var balances []storedBalance
 	for _, allocation := range genesis.Allocations {
@@ -145,11 +153,9 @@ func newEmptyState(genesis *protocol.Genesis) *State {
 		chainID:     genesis.ChainID,
 		genesisHash: genesis.ComputeHash(),
 		custody:     genesis.Custody.Address,
-		catalog:     genesis.Catalog,
-		markets:     newMarkets(&genesis.Catalog),
 		workLimits:  blockWorkLimits,
 		controls:    newControlTable(),
-		accounts:    newAccountTable(len(genesis.Assets)),
+		accounts:    newAccountTable(genesis.CountPrimaryAssets()),
 	}
 }
 

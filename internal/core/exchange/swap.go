@@ -64,6 +64,7 @@ func (x *executor) executeLeg(leg *PlannedLeg, id uint64) (spent uint64) {
 	tradeCount := len(x.events.Trades)
 	placed := x.emitOrder(&x.taker, x.matchOrder(&x.taker))
 	placed.IsNew, placed.Price = true, 0
+	x.chargeHolderFee(leg.Output, leg.holderFee)
 	if leg.Side == protocol.Sell {
 		return leg.Quantity
 	}

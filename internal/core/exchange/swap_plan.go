@@ -18,6 +18,8 @@ type PlannedLeg struct {
 	Spent, Received, Fee uint64
 	// worstPrice is that of the last resting order that the leg reaches.
 	worstPrice uint64
+	// holderFee is the part of Fee that pays for a new balance.
+	holderFee uint64
 }
 
 // swapPlanner predicts a swap without modifying the State. The legs have different markets and outputs, so neither changes
@@ -66,7 +68,7 @@ func (p *swapPlanner) planLeg(leg *PlannedLeg, amount uint64) protocol.Reason {
 	rules := p.registry.GetMarketRules(leg.Market)
 	switch {
 	case rules.IsHalted:
-		return protocol.ReasonMarketHalted
+		return p.explainHalt(leg.Market)
 	case p.IsMatchingStopped():
 		return p.explainStoppedMatching()
 	case p.book.FindBest(leg.Market, leg.Side.Opposite()) == book.NoSlot:
@@ -93,6 +95,10 @@ func (p *swapPlanner) planLeg(leg *PlannedLeg, amount uint64) protocol.Reason {
 		carried = uint64(p.accounts.getBalance(p.account, leg.Output).feeRemainder)
 	}
 	leg.Fee, _ = computeFee(proceeds, p.registry.Parameters()[protocol.TakerFeeBasisPoints], carried)
+	if leg.holderFee = p.computeHolderFee(p.account, leg.Output); !isHolderFeeAffordable(leg.holderFee, proceeds) {
+		return protocol.ReasonHoldersFull
+	}
+	leg.Fee += leg.holderFee
 	leg.Received = proceeds - leg.Fee
 	return protocol.ReasonNone
 }

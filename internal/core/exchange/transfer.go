@@ -55,6 +55,11 @@ func (x *executor) transferTokens(request *protocol.TransferToken) protocol.Reas
 	if fee >= request.Amount {
 		return protocol.ReasonStateFull
 	}
+	if x.catalog.Assets[request.Asset].IsListed() {
+		if fee += x.computeHolderFee(x.accounts.find(request.To), request.Asset); fee >= request.Amount {
+			return protocol.ReasonHoldersFull
+		}
+	}
 	if !x.accounts.tryDebit(x.sender.account, request.Asset, request.Amount) {
 		return protocol.ReasonInsufficientBalance
 	}

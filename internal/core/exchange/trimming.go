@@ -19,7 +19,7 @@ func (x *executor) trimOrders() {
 	selector := trimSelector{book: x.book, markets: make([]trimMarket, len(x.markets))}
 	referencePrices, bondPrices := x.registry.Prices(), x.limit.indexBondPrices()
 	for index := range x.markets {
-		shareCount := ordersMax / (4 * len(x.markets))
+		shareCount := x.countProtectedOrders(protocol.MarketID(index), ordersMax)
 		market := trimMarket{market: &x.markets[index], referencePrice: referencePrices[index], bondPrice: bondPrices[x.markets[index].Coin]}
 		for side := range market.closableCounts {
 			market.closableCounts[side] = max(0, x.book.CountSideOrders(protocol.MarketID(index), protocol.Side(side))-shareCount)

@@ -52,7 +52,7 @@ func NewOutbox(genesis *protocol.Genesis) *Outbox {
 	o := &Outbox{
 		chainID: genesis.ChainID,
 		custody: genesis.Custody.Address,
-		catalog: genesis.Catalog,
+		catalog: genesis.SelectPrimary(),
 		summary: summary{nextSequence: genesis.Custody.Sequence},
 		queue:   newQueue(),
 	}

@@ -31,7 +31,7 @@ func (r *Registry) applyBond(
 			return protocol.ReasonOperatorsFull
 		}
 	}
-	if !balances.Debit(sender, r.catalog.BondAsset, bond.Amount) {
+	if !balances.Debit(sender, r.primary.BondAsset, bond.Amount) {
 		return protocol.ReasonInsufficientBalance
 	}
 	if displaced != nil {
@@ -87,7 +87,7 @@ func (r *Registry) releaseBonds(balances Balances) {
 }
 
 func (r *Registry) releaseOperator(operator *Operator, balances Balances) {
-	balances.Credit(operator.Owner, r.catalog.BondAsset, operator.Bond)
+	balances.Credit(operator.Owner, r.primary.BondAsset, operator.Bond)
 	creditFees(operator, balances)
 	r.setSubstitute(operator.Owner, ledger.PublicKey{})
 	index, _ := r.searchOperators(operator.Owner)

@@ -7,7 +7,7 @@ import (
 )
 
 func (r *Registry) applySetCrossRates(operator *Operator, operation protocol.SetCrossRates) protocol.Reason {
-	if len(operation.Rates) != len(r.catalog.Markets) {
+	if len(operation.Rates) != len(r.primary.Markets) {
 		return protocol.ReasonUnknownMarket
 	}
 	r.modifyOperator(operator).CrossRates = slices.Clone(operation.Rates)
@@ -26,7 +26,7 @@ func (r *Registry) ListCrossRateReports(height uint64) (reports []CrossRateRepor
 	elected, freshBlocks := r.Elected(), r.computeFreshBlocks()
 	for _, operator := range r.operators {
 		weight, rates := elected.GetWeight(operator.Owner), operator.CrossRates
-		if weight > 0 && len(rates) == len(r.catalog.Markets) && operator.FeedHeight+freshBlocks > height {
+		if weight > 0 && len(rates) == len(r.primary.Markets) && operator.FeedHeight+freshBlocks > height {
 			reports = append(reports, CrossRateReport{rates, weight})
 		}
 	}

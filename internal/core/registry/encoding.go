@@ -53,7 +53,7 @@ func ReadRegistry(reader *codec.Reader, genesis *protocol.Genesis) *Registry {
 	readFields(reader, r.listIntegerFields())
 	r.feePool = readPrimaryAmounts(reader)
 	r.parameters.ResetUndefined()
-	for market, price := range r.prices[:len(r.catalog.Markets)] {
+	for market, price := range r.prices[:len(r.primary.Markets)] {
 		if price == 0 {
 			reader.Failf("market %d has price 0", market)
 		}

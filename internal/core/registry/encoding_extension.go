@@ -14,22 +14,27 @@ func (r *Registry) computeHash(common []byte) ledger.Hash {
 		return r.computeHashV1(common)
 	}
 	appendDigest := func(set *Set, buffer []byte) []byte { return append(buffer, set.digest[:]...) }
-	return ledger.ComputeDigest("kaldera/registry/2", r.chainID, r.appendExtensionWith(common, appendDigest))
+	buffer := r.appendExtensionWith(common, appendDigest)
+	if r.Rules().HasListings {
+		buffer = r.appendListedValues(append(buffer, r.table.digest[:]...))
+	}
+	return ledger.ComputeDigest("kaldera/registry/2", r.chainID, buffer)
 }
 
 func (r *Registry) appendExtension(buffer []byte) []byte {
 	if !r.Rules().HasExtendedEncoding {
 		return r.appendExtensionV1(buffer)
 	}
-	return r.appendExtensionWith(buffer, (*Set).appendTo)
+	if buffer = r.appendExtensionWith(buffer, (*Set).appendTo); r.Rules().HasListings {
+		buffer = r.appendListedValues(r.table.appendTo(buffer))
+	}
+	return buffer
 }
 
 func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byte) []byte) []byte {
 	buffer = appendFields(codec.AppendUint(buffer, r.dueHeight), r.listSettlementCounters())
 	buffer = codec.AppendUints(codec.AppendBool(buffer, r.isPriceStale), r.admissionHeights)
-	for _, market := range r.markets[:len(r.catalog.Markets)] {
-		buffer = market.AppendTo(buffer)
-	}
+	buffer = r.table.appendPrimaryRules(buffer)
 	buffer = codec.AppendCount(appendMarketVotes(buffer, r.scheduledMarkets), len(r.pending))
 	for _, set := range r.Sets() {
 		if r.Rules().RetainsSuspendedKeys {
@@ -55,10 +60,7 @@ func (r *Registry) readExtension(reader *codec.Reader) {
 	readFields(reader, r.listSettlementCounters())
 	r.isPriceStale = reader.ReadBool()
 	r.admissionHeights = reader.ReadUints("admission heights", protocol.SignersMax)
-	for market := range r.catalog.Markets {
-		r.markets[market] = protocol.ReadMarketRules(reader)
-		checkSizes(reader, r.markets[market])
-	}
+	r.table = r.table.readPrimaryRules(reader)
 	r.scheduledMarkets = readMarketVotes(reader)
 	sets := make([]*Set, 1+reader.ReadCount("outstanding rotations", outstandingRotationsMax))
 	for index := range sets {
@@ -80,6 +82,10 @@ func (r *Registry) readExtension(reader *codec.Reader) {
 	if r.Rules().NamesOwners {
 		r.readSubstitutes(reader)
 	}
+	if r.Rules().HasListings {
+		r.table = r.table.readFrom(reader)
+		r.readListedValues(reader)
+	}
 }
 
 func (r *Registry) appendOperatorExtension(buffer []byte, o *Operator) []byte {
@@ -98,6 +104,9 @@ func (r *Registry) appendOperatorExtension(buffer []byte, o *Operator) []byte {
 	}
 	if r.Rules().PaysOnlyHealthySigners {
 		buffer = codec.AppendUints(codec.AppendUints(buffer, o.EarnedFees), o.MissedFees)
+	}
+	if r.Rules().HasListings {
+		buffer = o.appendListingFields(buffer)
 	}
 	return buffer
 }
@@ -120,6 +129,9 @@ func (r *Registry) readOperatorExtension(reader *codec.Reader, o *Operator) {
 	if r.Rules().PaysOnlyHealthySigners {
 		o.EarnedFees = newAmounts(reader.ReadUints("earned fees", protocol.AssetsMax))
 		o.MissedFees = newAmounts(reader.ReadUints("missed fees", protocol.AssetsMax))
+	}
+	if r.Rules().HasListings {
+		o.readListingFields(reader)
 	}
 }
 

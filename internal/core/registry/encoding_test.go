@@ -19,7 +19,7 @@ func TestReadRegistryNamesTheInvalidField(t *testing.T) {
 		{newNetwork, "health 4", func(r *Registry) { r.operators[0].ReportedHealth = Diverged + 1 }},
 		{newNetwork, "is empty", func(r *Registry) { r.active.Members = nil }},
 		{newNetwork, "weight cap of 0", func(r *Registry) { r.active.WeightMax = 0 }},
-		{newNetwork, "size outside", func(r *Registry) { r.markets[0].LotSize = 0 }},
+		{newNetwork, "size outside", func(r *Registry) { r.table.markets[0].rules.LotSize = 0 }},
 		{newNetworkV1, "version 0, expected 1", func(r *Registry) { r.pending = []*Set{r.active} }},
 	} {
 		n := test.newNetwork(t, 2)

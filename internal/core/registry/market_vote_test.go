@@ -49,5 +49,5 @@ func TestMarketVotesOfVersion2KeepTheirEffectAfterTheUpgrade(t *testing.T) {
 	n.applyAsOwners(n.nodes[2:3], protocol.NewHaltVote(2, true, 9))
 	n.applyAsOwners(n.nodes[3:], protocol.MarketVote{Market: 2, Rules: votedSizes, ActivationHeight: 9})
 	n.advanceBlocks(2)
-	require.Equal(t, []protocol.MarketRules{haltedVotedSizes, votedSizes, haltedVotedSizes}, n.markets[:3])
+	require.Equal(t, []protocol.MarketRules{haltedVotedSizes, votedSizes, haltedVotedSizes}, n.ListMarketRules()[:3])
 }

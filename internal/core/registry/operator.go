@@ -48,12 +48,17 @@ type Operator struct {
 	// Feed holds the prices reported in block FeedHeight, indexed by MarketID.
 	Feed       []uint64
 	FeedHeight uint64
+	// ListedFeed extends Feed, which has only the primary markets.
+	ListedFeed []protocol.MarketPrice
 	// CrossRates holds the content of the last SetCrossRates.
 	CrossRates []protocol.CrossRate
 	// Votes holds at most one open vote for each parameter.
 	Votes []OpenVote[protocol.Vote]
 	// MarketVotes holds at most one open vote for each subject of a market.
 	MarketVotes []OpenVote[protocol.MarketVote]
+	// listingVotes holds at most one open vote for each symbol, and delistingVotes one for each market.
+	listingVotes   []OpenVote[listingBallot]
+	delistingVotes []OpenVote[protocol.DelistingVote]
 	// SupportedRulesVersion is the version that the signing key announced last, or 0.
 	SupportedRulesVersion uint64
 	// posts holds the signatures of outstanding batches that the operator has posted.

@@ -7,14 +7,14 @@ import (
 )
 
 func (r *Registry) applyPriceFeed(operator *Operator, feed protocol.PriceFeed) protocol.Reason {
-	if len(feed.Prices) != len(r.catalog.Markets) {
+	if len(feed.Prices) != len(r.primary.Markets) {
 		return protocol.ReasonUnknownMarket
 	}
 	if slices.Max(feed.Prices) > protocol.AmountMax {
 		return protocol.ReasonInvalidPrice
 	}
 	operator = r.modifyOperator(operator)
-	operator.Feed, operator.FeedHeight = slices.Clone(feed.Prices), r.height
+	operator.Feed, operator.ListedFeed, operator.FeedHeight = slices.Clone(feed.Prices), nil, r.height
 	return protocol.ReasonNone
 }
 
@@ -31,23 +31,31 @@ func (r *Registry) updatePrices() {
 	quorum := r.computePriceQuorum()
 	prices := make([]weightedValue, 0, protocol.SignersMax)
 	r.isPriceStale = false
-	for index, market := range r.catalog.Markets {
+	for index, market := range r.primary.Markets {
 		prices = prices[:0]
-		var weight uint64
 		for _, feed := range feeds {
 			if feed.prices[index] != 0 {
 				prices = append(prices, weightedValue{feed.prices[index], feed.weight})
-				weight += feed.weight
 			}
 		}
-		if weight >= quorum {
-			median := findQuantile(prices, (weight+1)/2)
-			quorumPrice := findQuantile(prices, weight-quorum+1)
-			r.setPrice(index, min(median, max(r.prices[index], quorumPrice)))
-		} else if market.Token == r.catalog.BondAsset && !r.isGenesisPriceFresh() {
+		if hasQuorum := r.updatePrice(index, prices, quorum); !hasQuorum && market.Token == r.primary.BondAsset && !r.isGenesisPriceFresh() {
 			r.isPriceStale = true
 		}
 	}
+	r.updateListedPrices(feeds, quorum)
+}
+
+func (r *Registry) updatePrice(market int, prices []weightedValue, quorum uint64) (hasQuorum bool) {
+	var weight uint64
+	for _, price := range prices {
+		weight += price.weight
+	}
+	if weight >= quorum {
+		median := findQuantile(prices, (weight+1)/2)
+		quorumPrice := findQuantile(prices, weight-quorum+1)
+		r.setPrice(market, min(median, max(r.prices[market], quorumPrice)))
+	}
+	return weight >= quorum
 }
 
 func (r *Registry) setPrice(market int, price uint64) {
@@ -75,8 +83,8 @@ func (r *Registry) IsPriceStale() bool { return r.isPriceStale }
 // collateral. Such a majority only admits bids: if it could also lower a price, half of it could pin that price near zero.
 func (r *Registry) IsHalfPriceConfirmed() bool {
 	feeds := r.collectFreshFeeds()
-	for index, market := range r.catalog.Markets {
-		if market.Token != r.catalog.BondAsset {
+	for index, market := range r.primary.Markets {
+		if market.Token != r.primary.BondAsset {
 			continue
 		}
 		var weight uint64
@@ -96,8 +104,9 @@ func (r *Registry) IsHalfPriceConfirmed() bool {
 func (r *Registry) CountFreshFeeds() int { return len(r.collectFreshFeeds()) }
 
 type weightedFeed struct {
-	prices []uint64
-	weight uint64
+	prices       []uint64
+	listedPrices []protocol.MarketPrice
+	weight       uint64
 }
 
 // computeFreshBlocks returns for how long a feed counts. A node sends its feed with its heartbeat, so
@@ -114,7 +123,7 @@ func (r *Registry) collectFreshFeeds() []weightedFeed {
 			continue
 		}
 		if weight := elected.GetWeight(operator.Owner); weight > 0 {
-			feeds = append(feeds, weightedFeed{operator.Feed, weight})
+			feeds = append(feeds, weightedFeed{operator.Feed, operator.ListedFeed, weight})
 		}
 	}
 	return feeds

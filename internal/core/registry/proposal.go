@@ -11,7 +11,7 @@ import (
 // Proposal is a decision that has not passed, and that has open or recently voided ballots.
 type Proposal struct {
 	// Operation is what a supporter sends: an ApproveBond for the smallest bond that all ballots cover,
-	// an Expel, a Vote or a MarketVote.
+	// an Expel, a Vote, a MarketVote, a ListingVote or a DelistingVote.
 	Operation protocol.Operation
 	// Voters lists the elected owners whose ballots count, and Weight is their sum.
 	Voters []ledger.Address
@@ -26,7 +26,8 @@ type Proposal struct {
 
 // ListProposals returns the proposals, the one with the most weight first. No rule depends on it.
 func (r *Registry) ListProposals() []*Proposal {
-	proposals := slices.Concat(listVoteProposals(r, parameterVotes), listVoteProposals(r, marketVotes))
+	proposals := slices.Concat(listVoteProposals(r, parameterVotes), listVoteProposals(r, marketVotes),
+		listVoteProposals(r, listingVotes), listVoteProposals(r, delistingVotes))
 	for _, operator := range r.operators {
 		if approvals := operator.Approvals; len(approvals)+len(operator.voidedApprovals) > 0 {
 			if len(approvals) == 0 {
@@ -44,10 +45,7 @@ func (r *Registry) ListProposals() []*Proposal {
 	return slices.DeleteFunc(proposals, func(proposal *Proposal) bool { return len(proposal.Voters)+len(proposal.VoidedVoters) == 0 })
 }
 
-func listVoteProposals[V interface {
-	comparable
-	protocol.Operation
-}](r *Registry, kind voteKind[V]) (proposals []*Proposal) {
+func listVoteProposals[V comparable](r *Registry, kind voteKind[V]) (proposals []*Proposal) {
 	var votes []V
 	ballots := map[V][]Ballot{}
 	for _, voter := range r.operators {
@@ -59,7 +57,7 @@ func listVoteProposals[V interface {
 		}
 	}
 	for _, vote := range votes {
-		proposals = append(proposals, r.buildProposal(vote, ballots[vote], nil))
+		proposals = append(proposals, r.buildProposal(kind.getOperation(vote), ballots[vote], nil))
 	}
 	return proposals
 }
@@ -94,6 +92,10 @@ func (r *Registry) computeDeadline(ballot protocol.Operation, castHeight uint64)
 		return min(lastHeight, vote.ActivationHeight-r.computeNoticeBlocks(vote))
 	case protocol.MarketVote:
 		return min(lastHeight, vote.ActivationHeight-1)
+	case protocol.ListingVote:
+		return min(lastHeight, vote.ActivationHeight-r.ComputeListingNoticeBlocks())
+	case protocol.DelistingVote:
+		return min(lastHeight, vote.ActivationHeight-r.ComputeListingNoticeBlocks())
 	default:
 		return lastHeight
 	}

@@ -110,6 +110,9 @@ func (r *Registry) Prices() *[protocol.MarketsMax]uint64 { return r.prices }
 // Parameters returns the parameters in force at r's height.
 func (r *Registry) Parameters() protocol.Parameters { return r.parameters }
 
+// GetParameter returns one element of Parameters.
+func (r *Registry) GetParameter(parameter protocol.Parameter) uint64 { return r.parameters[parameter] }
+
 // ScheduledChanges returns the passed votes that are not yet active. The slice is immutable.
 func (r *Registry) ScheduledChanges() []protocol.Vote { return r.scheduled }
 
@@ -119,20 +122,20 @@ func (r *Registry) Profile() ledger.Profile { return r.profile }
 // GenesisParameters returns the parameters that the chain started with.
 func (r *Registry) GenesisParameters() protocol.Parameters { return *r.genesisParameters }
 
-// GetMarketRules returns the rules of an existing market that are in force at r's height.
+// GetMarketRules returns the rules of an existing market that are in force at r's height. A closed market counts as halted.
 func (r *Registry) GetMarketRules(market protocol.MarketID) protocol.MarketRules {
-	return r.markets[market]
+	return r.table.effectiveRules[market]
 }
 
 // ListMarketRules returns GetMarketRules for each market. The slice is immutable.
-func (r *Registry) ListMarketRules() []protocol.MarketRules { return r.markets }
+func (r *Registry) ListMarketRules() []protocol.MarketRules { return r.table.effectiveRules }
 
-// BuildCatalog returns the genesis catalog with the market sizes that are in force at r's height.
+// BuildCatalog returns Catalog with the market sizes that are in force at r's height.
 func (r *Registry) BuildCatalog() protocol.Catalog {
-	catalog := *r.catalog
+	catalog := *r.Catalog()
 	catalog.Markets = slices.Clone(catalog.Markets)
 	for index := range catalog.Markets {
-		market, current := &catalog.Markets[index], r.markets[index]
+		market, current := &catalog.Markets[index], r.table.effectiveRules[index]
 		market.TickSize, market.LotSize, market.OrderValueMin = current.TickSize, current.LotSize, current.OrderValueMin
 	}
 	return catalog

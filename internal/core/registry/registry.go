@@ -22,9 +22,10 @@ type Balances interface {
 
 // Registry is the operators' state at one height.
 type Registry struct {
-	chainID     ledger.ChainID
-	custody     ledger.Address
-	catalog     *protocol.Catalog
+	chainID ledger.ChainID
+	custody ledger.Address
+	// primary has the primary assets and markets, and table also the listed ones.
+	primary     *protocol.Catalog
 	startHeight uint64
 	profile     ledger.Profile
 	// genesisParameters holds the values that a vote cannot weaken.
@@ -34,8 +35,7 @@ type Registry struct {
 	parameters protocol.Parameters
 	// scheduled holds the passed votes that are not yet active, at most one for each parameter.
 	scheduled []protocol.Vote
-	// markets is indexed by MarketID, and immutable.
-	markets []protocol.MarketRules
+	table     *marketTable
 	// scheduledMarkets holds the passed market votes that are not yet active, at most one for each market's
 	// halt and one for its sizes.
 	scheduledMarkets []protocol.MarketVote
@@ -89,6 +89,8 @@ type blockScope struct {
 	parentSet             *Set
 	hasChangedSubstitutes bool
 	hasChangedPrices      bool
+	delistedMarkets       []protocol.MarketID
+	initialSupplies       []protocol.IssueToken
 }
 
 // NewRegistry returns the registry at the start block of a valid genesis.
@@ -122,16 +124,11 @@ func newEmptyRegistry(genesis *protocol.Genesis) *Registry {
 	catalog, parameters := genesis.Catalog, genesis.Parameters
 	parameters.ResetUndefined()
 	r := &Registry{
-		chainID: genesis.ChainID, custody: genesis.Custody.Address, catalog: &catalog, startHeight: genesis.Start.Height,
+		chainID: genesis.ChainID, custody: genesis.Custody.Address, primary: new(catalog.SelectPrimary()), startHeight: genesis.Start.Height,
 		profile: genesis.Profile(), genesisParameters: &parameters,
 	}
 	r.recentHashes = make([]ledger.Hash, countRecentHashes(r.profile))
-	r.markets, r.prices = make([]protocol.MarketRules, len(catalog.Markets)), new([protocol.MarketsMax]uint64)
-	for index, market := range catalog.Markets {
-		r.markets[index] = protocol.MarketRules{
-			TickSize: market.TickSize, LotSize: market.LotSize, OrderValueMin: market.OrderValueMin,
-		}
-	}
+	r.table, r.prices = newMarketTable(catalog), new([protocol.MarketsMax]uint64)
 	return r
 }
 
@@ -150,6 +147,7 @@ func (r *Registry) BeginBlock(parentStateHash ledger.Hash, headerVersion uint8) 
 			ErrUpgradeRequired, next.height, version, protocol.SupportedRulesVersion)
 	}
 	next.migrateState(r)
+	next.activateListingChanges()
 	next.activateMarketChanges()
 	return &next, nil
 }
@@ -179,6 +177,8 @@ func (r *Registry) Apply(sender ledger.Address, operation protocol.Operation, ba
 		return r.applySetEndpoint(operator, operation)
 	case protocol.PriceFeed:
 		return r.applyPriceFeed(operator, operation)
+	case protocol.ListedPriceFeed:
+		return r.applyListedPriceFeed(operator, operation)
 	case protocol.Heartbeat:
 		// A heartbeat proves that the signing key is available, so the owner cannot send it.
 		if sender != operator.Owner {
@@ -251,6 +251,10 @@ func (r *Registry) applyBallot(voter *Operator, operation protocol.Operation) pr
 		return parameterVotes.applyVote(r, voter, operation)
 	case protocol.MarketVote:
 		return marketVotes.applyVote(r, voter, operation)
+	case protocol.ListingVote:
+		return r.applyListingVote(voter, operation)
+	case protocol.DelistingVote:
+		return delistingVotes.applyVote(r, voter, operation)
 	case protocol.Approve:
 		return r.applyApproveV1(voter, operation)
 	default:

@@ -8,7 +8,7 @@ func (r *Registry) Rules() *protocol.Rules { return r.parameters.GetRules() }
 // migrateState derives the state that r's rules have and those of previous, its parent, lack.
 func (r *Registry) migrateState(previous *Registry) {
 	before, after := previous.Rules(), r.Rules()
-	if !before.HasLocations && after.HasLocations || !before.PaysOnlyHealthySigners && after.PaysOnlyHealthySigners {
+	if before.HasLocations != after.HasLocations || before.PaysOnlyHealthySigners != after.PaysOnlyHealthySigners || before.HasListings != after.HasListings {
 		for _, operator := range r.operators {
 			r.modifyOperator(operator) // Its encoding gains a field, so its digest is outdated.
 		}

@@ -72,7 +72,7 @@ func (r *Registry) tallyApprovalsV1() {
 // the signers have one.
 func (r *Registry) updatePricesV1() {
 	feeds := r.collectFreshFeeds()
-	for market := range r.catalog.Markets {
+	for market := range r.primary.Markets {
 		if prices, hasQuorum := r.collectPricesV1(feeds, market); hasQuorum {
 			r.setPrice(market, sortAndFindMedian(prices))
 		}
@@ -82,8 +82,8 @@ func (r *Registry) updatePricesV1() {
 // lacksPriceQuorumV1 counts the feeds again, because a version 1 state does not record a stale price.
 func (r *Registry) lacksPriceQuorumV1() bool {
 	feeds := r.collectFreshFeeds()
-	for index, market := range r.catalog.Markets {
-		if _, hasQuorum := r.collectPricesV1(feeds, index); !hasQuorum && market.Token == r.catalog.BondAsset {
+	for index, market := range r.primary.Markets {
+		if _, hasQuorum := r.collectPricesV1(feeds, index); !hasQuorum && market.Token == r.primary.BondAsset {
 			return !r.isGenesisPriceFresh()
 		}
 	}

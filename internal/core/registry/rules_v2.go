@@ -23,7 +23,7 @@ func (r *Registry) splitMarketVotesV2(previous *Registry) {
 
 // splitMarketVoteV2 returns one vote for each subject that vote changes.
 func (r *Registry) splitMarketVoteV2(vote protocol.MarketVote) (votes []protocol.MarketVote) {
-	current := r.markets[vote.Market]
+	current := r.table.markets[vote.Market].rules
 	if vote.Rules.IsHalted != current.IsHalted {
 		votes = append(votes, protocol.NewHaltVote(vote.Market, vote.Rules.IsHalted, vote.ActivationHeight))
 	}

@@ -45,7 +45,7 @@ func (r *Registry) lowersRulesVersion(vote protocol.Vote) bool {
 }
 
 func (r *Registry) canMarketVotePass(vote protocol.MarketVote) bool {
-	return int(vote.Market) < len(r.catalog.Markets) && r.isValidMarketVote(vote) && vote.ActivationHeight > r.height
+	return int(vote.Market) < len(r.Catalog().Markets) && r.isValidMarketVote(vote) && vote.ActivationHeight > r.height
 }
 
 // subjectsPerMarket counts a market's halt and its sizes. A vote on one never changes the other.
@@ -77,11 +77,12 @@ func hasValidSizes(market protocol.MarketRules) bool {
 		max(market.TickSize, market.LotSize, market.OrderValueMin) <= protocol.AmountMax
 }
 
-// voteKind describes the votes on parameters, or those on markets.
+// voteKind describes the votes on one kind of subject.
 type voteKind[V comparable] struct {
 	selectVotes    func(*Operator) *[]OpenVote[V]
 	canPass        func(*Registry, V) bool
 	hasSameSubject func(a, b V) bool
+	getOperation   func(V) protocol.Operation
 }
 
 var (
@@ -89,11 +90,13 @@ var (
 		selectVotes:    func(voter *Operator) *[]OpenVote[protocol.Vote] { return &voter.Votes },
 		canPass:        (*Registry).canVotePass,
 		hasSameSubject: func(a, b protocol.Vote) bool { return a.Parameter == b.Parameter },
+		getOperation:   func(vote protocol.Vote) protocol.Operation { return vote },
 	}
 	marketVotes = voteKind[protocol.MarketVote]{
 		selectVotes:    func(voter *Operator) *[]OpenVote[protocol.MarketVote] { return &voter.MarketVotes },
 		canPass:        (*Registry).canMarketVotePass,
 		hasSameSubject: func(a, b protocol.MarketVote) bool { return a.Market == b.Market && a.IsHaltVote() == b.IsHaltVote() },
+		getOperation:   func(vote protocol.MarketVote) protocol.Operation { return vote },
 	}
 )
 
@@ -111,6 +114,7 @@ func (k voteKind[V]) applyVote(r *Registry, voter *Operator, vote V) protocol.Re
 func (r *Registry) tallyVotes() {
 	r.scheduled = parameterVotes.tallyVotes(r, r.scheduled)
 	r.scheduledMarkets = marketVotes.tallyVotes(r, r.scheduledMarkets)
+	r.tallyListingVotes()
 }
 
 // tallyVotes returns scheduled with each vote that has the threshold of the elected weight, and drops
@@ -152,15 +156,17 @@ func (r *Registry) activateParameterChanges(headerVersion uint8) {
 }
 
 func (r *Registry) activateMarketChanges() {
+	isDue := func(change protocol.MarketVote) bool { return change.ActivationHeight == r.height }
+	if !slices.ContainsFunc(r.scheduledMarkets, isDue) {
+		return
+	}
+	table := r.table.clone()
 	for _, change := range r.scheduledMarkets {
-		if change.ActivationHeight == r.height {
-			r.markets = slices.Clone(r.markets)
-			r.applyMarketVote(&r.markets[change.Market], change)
+		if isDue(change) {
+			r.applyMarketVote(&table.markets[change.Market].rules, change)
 		}
 	}
-	r.scheduledMarkets = cloneWithout(r.scheduledMarkets, func(change protocol.MarketVote) bool {
-		return change.ActivationHeight == r.height
-	})
+	r.table, r.scheduledMarkets = table.seal(), cloneWithout(r.scheduledMarkets, isDue)
 }
 
 // acceptsHeader reports whether rules version can start in a block with headerVersion. An unknown version always can,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -54,6 +55,21 @@ func SavePrices(path string, prices map[string]string) error {
 		return err
 	}
 	return fileio.SavePublic(path, append([]byte(pricesHeader), text...))
+}
+
+// SplitUnlistedPrices separates the markets that catalog lacks but a listing could add, because their coin exists.
+func SplitUnlistedPrices(catalog *protocol.Catalog, texts map[string]string) (others map[string]string, unlistedMarkets []string) {
+	others = map[string]string{}
+	for symbol, text := range texts {
+		_, coin, _ := strings.Cut(strings.ToUpper(symbol), "/")
+		_, isCoin := catalog.FindCoin(coin)
+		if _, err := catalog.FindMarket(symbol); err != nil && isCoin {
+			unlistedMarkets = append(unlistedMarkets, symbol)
+		} else {
+			others[symbol] = text
+		}
+	}
+	return others, unlistedMarkets
 }
 
 // ParsePrices converts decimal text by market symbol to base units by market.

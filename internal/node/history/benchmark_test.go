@@ -31,7 +31,8 @@ func newReplacementBlock(random *rand.Rand, height uint64, operationCount int) *
 		)
 	}
 	block := &event.Block{
-		Source: &ledger.Block{Header: ledger.Header{Height: height, TimestampMs: 1_800_000_000_000 + 3000*height}},
+		Catalog: benchmarkCatalog,
+		Source:  &ledger.Block{Header: ledger.Header{Height: height, TimestampMs: 1_800_000_000_000 + 3000*height}},
 	}
 	block.Height, block.OperationCount = height, operationCount
 	binary.BigEndian.PutUint64(block.BlockHash[:], height)
@@ -117,7 +118,7 @@ func BenchmarkStore(b *testing.B) {
 
 // BenchmarkIndexBlock times the steps between a block's events and its being readable.
 func BenchmarkIndexBlock(b *testing.B) {
-	random, eviction := rand.NewChaCha8([32]byte{}), &event.Block{Source: new(ledger.Block)}
+	random, eviction := rand.NewChaCha8([32]byte{}), &event.Block{Catalog: benchmarkCatalog, Source: new(ledger.Block)}
 	for sequence := range uint64(20_000) {
 		refund := event.QueuedPayout{Cause: event.NoCause}
 		_, _ = random.Read(refund.Owner[:])
@@ -166,3 +167,5 @@ func sumFileSizes(b *testing.B, directory string) (sizeBytes int64) {
 	}
 	return sizeBytes
 }
+
+var benchmarkCatalog = &replaytest.NewGenesis(1, 0).Catalog

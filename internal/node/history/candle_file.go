@@ -112,11 +112,19 @@ func (f *candleFile) codeFields(c *coder) {
 	}
 }
 
+// getCandleFiles also accepts a series of a market that was listed after m was saved.
+func (m *manifest) getCandleFiles(s series) []uint64 {
+	if int(s) >= len(m.candleFiles) {
+		return nil
+	}
+	return m.candleFiles[s]
+}
+
 // loadCandleFile returns an empty file if none exists and layout lists none.
 func loadCandleFile(directory string, layout *manifest, s series, number uint64) (*candleFile, error) {
 	file := &candleFile{candleFileID: candleFileID{s, number}}
 	err := loadFile(s.getPath(directory, number), file)
-	if errors.Is(err, fs.ErrNotExist) && !slices.Contains(layout.candleFiles[s], number) {
+	if errors.Is(err, fs.ErrNotExist) && !slices.Contains(layout.getCandleFiles(s), number) {
 		return file, nil
 	}
 	if count, expected := file.merged.countHeights(), layout.mergedCounts[file.candleFileID]; err == nil && count < expected {
@@ -160,6 +168,7 @@ func (f *candleFile) addSegment(open *segment) error {
 // that have expired and that next no longer lists.
 func saveCandles(directory string, open *segment, next *manifest) (expiredPaths []string, err error) {
 	next.candleFiles, next.mergedCounts = slices.Clone(next.candleFiles), maps.Clone(next.mergedCounts)
+	next.candleFiles = append(next.candleFiles, make([][]uint64, max(0, len(open.candles)-len(next.candleFiles)))...)
 	for s := range series(len(open.candles)) {
 		for _, number := range open.candles.listFileNumbers(s) {
 			file, err := loadCandleFile(directory, next, s, number)
@@ -208,26 +217,28 @@ func (v *View) ListCandles(query CandleQuery) (candles []Candle) {
 	return candles
 }
 
-// summarizeUnsaved returns the candles of the recent blocks that neither the view's segments nor merged has.
+// summarizeUnsaved returns the candles of s from the recent blocks that neither the view's segments nor merged has.
 // A candle file can be newer than the view's manifest.
-func (v *View) summarizeUnsaved(merged heightSet) (unsaved openCandles) {
+func (v *View) summarizeUnsaved(s series, merged heightSet) (unsaved openCandles, unsavedSeries series) {
+	market := int(s) / len(intervalLengths)
 	for _, block := range v.recent.blocks {
-		if !v.manifest.classes[ClassTrades].hasWritten(block.Height) && !merged.contains(block.Height) {
-			unsaved = unsaved.addBlock(block.TimestampMs, block.candles)
+		if market < len(block.candles) && !v.manifest.classes[ClassTrades].hasWritten(block.Height) && !merged.contains(block.Height) {
+			unsaved = unsaved.addBlock(block.TimestampMs, block.candles[market:market+1])
 		}
 	}
-	return unsaved
+	return unsaved, s % series(len(intervalLengths))
 }
 
 func (v *View) listCandleFiles(s series) []uint64 {
-	numbers := v.summarizeUnsaved(nil).listFileNumbers(s)
+	unsaved, unsavedSeries := v.summarizeUnsaved(s, nil)
+	numbers := unsaved.listFileNumbers(unsavedSeries)
 	if v.manifest == closedManifest {
 		return numbers
 	}
 	for _, open := range v.manifest.classes[ClassTrades].segments {
 		numbers = append(numbers, open.candles.listFileNumbers(s)...)
 	}
-	return mergeNumbers(v.manifest.candleFiles[s], numbers...)
+	return mergeNumbers(v.manifest.getCandleFiles(s), numbers...)
 }
 
 // loadCandles returns the candles of one file, merged with those that are still in memory.
@@ -241,7 +252,8 @@ func (v *View) loadCandles(s series, number uint64) []Candle {
 	for _, open := range v.manifest.classes[ClassTrades].segments {
 		v.checkRead(file.addSegment(open))
 	}
-	for candle := range v.summarizeUnsaved(file.merged).listCandles(s) {
+	unsaved, unsavedSeries := v.summarizeUnsaved(s, file.merged)
+	for candle := range unsaved.listCandles(unsavedSeries) {
 		file.addCandle(candle)
 	}
 	return file.candles

@@ -14,8 +14,10 @@ import (
 type Records struct {
 	Block  Block
 	Parent ledger.Hash
-	Trades []Trade
-	Fills  []Fill
+	// Catalog is that of the state after the block. It is not stored.
+	Catalog *protocol.Catalog
+	Trades  []Trade
+	Fills   []Fill
 	// Orders holds the rejected orders and then every event of the accepted ones.
 	Orders         []Order
 	Deposits       []Deposit
@@ -53,7 +55,7 @@ func newExtractor(genesis *protocol.Genesis, block *event.Block) extractor {
 	for index := range transactionIDs {
 		transactionIDs[index] = block.Source.Transactions[index].ComputeID(genesis.ChainID)
 	}
-	return extractor{Block: block, transactionIDs: transactionIDs, marketCount: len(genesis.Markets)}
+	return extractor{Block: block, transactionIDs: transactionIDs, marketCount: len(block.Catalog.Markets)}
 }
 
 func (e extractor) getOrigin(cause event.Cause) Origin {
@@ -65,7 +67,7 @@ func (e extractor) getOrigin(cause event.Cause) Origin {
 }
 
 func (e extractor) extractRecords() *Records {
-	records := &Records{Parent: e.Source.Parent, Deferrals: e.Deferrals, Queued: make([]Payout, 0, len(e.Queued))}
+	records := &Records{Parent: e.Source.Parent, Catalog: e.Catalog, Deferrals: e.Deferrals, Queued: make([]Payout, 0, len(e.Queued))}
 	if !e.omitsTrading {
 		e.extractOrders(records)
 		e.extractTrades(records)
@@ -123,6 +125,10 @@ func (e extractor) extractAdjustments(records *Records) {
 	for _, fee := range e.AccountFees {
 		records.Adjustments = append(records.Adjustments,
 			Adjustment{e.getOrigin(fee.Cause), fee.Owner, AdjustmentAccountFee, fee.Asset, fee.Amount})
+	}
+	for _, issuance := range e.Issuances {
+		records.Adjustments = append(records.Adjustments,
+			Adjustment{e.getOrigin(issuance.Cause), issuance.Issuer, AdjustmentIssuance, issuance.Asset, issuance.Amount})
 	}
 	for _, change := range e.OperatorChanges {
 		kind := AdjustmentFeeClaim

@@ -160,6 +160,7 @@ const (
 	AdjustmentBond
 	AdjustmentBondRelease
 	AdjustmentFeeClaim
+	AdjustmentIssuance
 )
 
 // Adjustment is a change of a balance that is neither a trade nor a transfer.

@@ -112,6 +112,21 @@ func (s *CertifiedState) BuildProof(owner ledger.Address, accountIndex int) (api
 	}
 	return api.BalanceProof{
 		Checkpoint: s.Checkpoint, BucketIndex: uint64(path.BucketIndex), Leaves: path.Leaves, Siblings: path.Siblings,
-		Scalars: s.Scalars, TrailingFields: s.TrailingFields,
+		Scalars: s.Scalars, TrailingFields: s.TrailingFields, Listings: s.encodeListings(),
 	}, true
+}
+
+func (s *CertifiedState) encodeListings() []byte {
+	if !s.Catalog.HasListings() {
+		return nil
+	}
+	return s.Catalog.AppendListings(nil)
+}
+
+// BuildListingReceipt returns the receipt of s's listings without its batch, and the location of that.
+func (s *CertifiedState) BuildListingReceipt() (api.ListingReceipt, Location) {
+	certificate := s.certificates[s.Checkpoint.Height]
+	return api.ListingReceipt{
+		Listings: s.Catalog.AppendListings(nil), Checkpoint: s.Checkpoint, Fields: append([][]byte{s.Scalars, s.AccountsRoot}, s.TrailingFields...),
+	}, Location{Height: certificate.height, ID: certificate.batchIDs[slices.Index(certificate.Checkpoints, s.Checkpoint)]}
 }

@@ -14,6 +14,9 @@ import (
 // Certificate is a final block in which custody published checkpoints. It is immutable.
 type Certificate struct {
 	Checkpoints []protocol.Checkpoint
+	// height is that of the block, and batchIDs is indexed like Checkpoints.
+	height   uint64
+	batchIDs []ledger.Hash
 	// Encode returns the JSON form of the api.Certificate of the element of Checkpoints at height. It encodes a block only once.
 	Encode func(height uint64) ([]byte, error)
 }
@@ -48,7 +51,7 @@ func (c *Certifier) ObserveBlock(head *event.Block) Certificate {
 	final := c.nonFinal[0]
 	c.nonFinal = slices.Delete(c.nonFinal, 0, 1)
 	if !final.source.Origin.IsZero() {
-		return Certificate{Checkpoints: final.checkpoints, Encode: final.encodeEVMCertificate}
+		return Certificate{Checkpoints: final.checkpoints, height: final.source.Height, batchIDs: final.batchIDs, Encode: final.encodeEVMCertificate}
 	}
 	var descendants [][]byte
 	for _, block := range c.nonFinal {
@@ -57,7 +60,7 @@ func (c *Certifier) ObserveBlock(head *event.Block) Certificate {
 	encodeBlock := sync.OnceValues(func() ([]byte, error) {
 		return json.Marshal(api.Certificate{Block: final.source.Encode(), Descendants: descendants})
 	})
-	return Certificate{Checkpoints: final.checkpoints, Encode: func(uint64) ([]byte, error) { return encodeBlock() }}
+	return Certificate{Checkpoints: final.checkpoints, height: final.source.Height, batchIDs: final.batchIDs, Encode: func(uint64) ([]byte, error) { return encodeBlock() }}
 }
 
 func (b nonFinalBlock) encodeEVMCertificate(height uint64) ([]byte, error) {

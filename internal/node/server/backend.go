@@ -32,8 +32,10 @@ type Backend interface {
 
 // NodeStatus is the node's part of api.Status. It is immutable once returned.
 type NodeStatus struct {
-	State        api.NodeState
-	Head, Final  protocol.Checkpoint
+	State       api.NodeState
+	Head, Final protocol.Checkpoint
+	// Catalog is that of the state at Head, or nil before that is loaded.
+	Catalog      *protocol.Catalog
 	LedgerHeight uint64
 	SigningKey   ledger.PublicKey
 	Signing      bool

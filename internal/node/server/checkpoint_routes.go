@@ -36,6 +36,9 @@ func (s *Server) registerCheckpointRoutes() {
 	registerOperation(s, tag, s.getBalanceProof, operation{
 		fromState, "GET /v1/accounts/{address}/proof", "get-balance-proof", "The Merkle path of an account at a recent checkpoint",
 	})
+	registerOperation(s, tag, s.getListingReceipt, operation{
+		fromState, "GET /v1/listings/receipt", "get-listing-receipt", "The proof of the listed tokens and markets",
+	})
 	registerOperation(s, tag, s.getCertificate, operation{
 		fromState, "GET /v1/checkpoints/{height}/certificate", "get-certificate", "The final block that holds a proof's checkpoint",
 	})
@@ -77,6 +80,20 @@ func (s *Server) getBalanceProof(_ context.Context, input *proofInput) (api.Bala
 			input.Address, certified.Checkpoint.Height)
 	}
 	return claim, nil
+}
+
+func (s *Server) getListingReceipt(ctx context.Context, _ *struct{}) (api.ListingReceipt, error) {
+	certified, err := s.getCertifiedState(0)
+	if err != nil {
+		return api.ListingReceipt{}, err
+	}
+	receipt, location := certified.BuildListingReceipt()
+	if s.options.Genesis.EVM != nil {
+		receipt.EVM = &api.EVMCertificate{Height: location.Height, BatchID: location.ID}
+	} else {
+		receipt.Batch, _, err = s.inclusions.ProveIncluded(ctx, chargedArchive{s, getClient(ctx)}, location)
+	}
+	return receipt, convertProverError(err)
 }
 
 func (s *Server) getCertifiedState(minHeight uint64) (*prover.CertifiedState, error) {

@@ -34,18 +34,18 @@ func (s *Server) registerCoinGeckoRoutes() {
 }
 
 func (s *Server) getCoinGeckoPair(market protocol.Market) api.CoinGeckoPair {
-	token, coin := s.options.Genesis.Assets[market.Token].Symbol, s.options.Genesis.Assets[market.Coin].Symbol
+	token, coin := s.getCatalog().Assets[market.Token].Symbol, s.getCatalog().Assets[market.Coin].Symbol
 	return api.CoinGeckoPair{TickerID: token + "_" + coin, PoolID: token + "_" + coin, Base: token, Target: coin}
 }
 
 func (s *Server) listCoinGeckoPairs(context.Context, *struct{}) ([]api.CoinGeckoPair, error) {
-	return render.MapList(s.options.Genesis.Markets, s.getCoinGeckoPair), nil
+	return render.MapList(s.getCatalog().Markets, s.getCoinGeckoPair), nil
 }
 
 func (s *Server) listCoinGeckoTickers(ctx context.Context, input *HeightInput) (tickers []api.CoinGeckoTicker, err error) {
 	page, err := s.listTickers(ctx, input)
 	for market, ticker := range page.Items {
-		pair := s.getCoinGeckoPair(s.options.Genesis.Markets[market])
+		pair := s.getCoinGeckoPair(s.getCatalog().Markets[market])
 		tickers = append(tickers, api.CoinGeckoTicker{
 			AsOf:           page.AsOf,
 			History:        *page.History,

@@ -27,6 +27,7 @@ const (
 
 // PublishBlock must follow each block that the node applies, in order. It never blocks.
 func (s *Server) PublishBlock(block *event.Block) {
+	s.hub.Catalog.Observe(block.Catalog)
 	s.reportedHeight.raise(block.Height)
 	s.hub.SetNodeHeight(block.Height)
 	s.recentBlocks.AddBlock(block.Source, block.BlockHash)

@@ -114,7 +114,7 @@ type MarketInput struct {
 }
 
 func (s *Server) parseMarket(symbol string) (protocol.MarketID, error) {
-	return render.ParseMarket(&s.options.Genesis.Catalog, symbol)
+	return render.ParseMarket(s.getCatalog(), symbol)
 }
 
 // parseMarketFilter returns protocol.AllMarkets for an empty symbol.

@@ -22,6 +22,7 @@ const (
 func (s *Server) getNodeStatus() NodeStatus {
 	confirmedPauseCount, reportedHeight := s.confirmedPauseCount.Load(), s.reportedHeight.Load()
 	status := s.options.Backend.GetStatus()
+	s.hub.Catalog.Observe(status.Catalog)
 	status.reportedHeight, status.heightMax = reportedHeight, &s.reportedHeight
 	status.hasResumed = s.options.Gate.CountPauses(time.Now()) > confirmedPauseCount
 	status.isStarved = s.options.Gate.IsStarved()

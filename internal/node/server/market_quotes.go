@@ -34,8 +34,9 @@ func (s *Server) getMarketQuotes() (*marketQuotes, error) {
 }
 
 func (s *Server) readMarketQuotes(minHeight uint64) (*marketQuotes, error) {
-	depths := make([]render.Depth, len(s.options.Genesis.Markets))
+	var depths []render.Depth
 	signers, asOf, err := readState(s, minHeight, func(state *exchange.State) *registry.Registry {
+		depths = make([]render.Depth, len(state.Catalog().Markets))
 		for market := range depths {
 			depths[market] = render.CopyDepth(state, protocol.MarketID(market), 1)
 		}
@@ -60,6 +61,7 @@ func (s *Server) readMarketQuotes(minHeight uint64) (*marketQuotes, error) {
 		quotes.oppositePrices = append(quotes.oppositePrices, [2]uint64{protocol.Buy: cmp.Or(ask, referencePrice), protocol.Sell: cmp.Or(bid, referencePrice)})
 		_, _ = fmt.Fprintln(digest, quotes.rulesVersion, quote.PriceBandBasisPoints, signers.GetMarketRules(market)) // A hash takes every write.
 	}
+	_, _ = fmt.Fprintln(digest, len(signers.Catalog().Assets))
 	quotes.rulesDigest = uint64(digest.Sum32())
 	s.marketQuotes.Store(quotes)
 	return quotes, nil

@@ -7,7 +7,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func (s *Server) registerMarketRoutes() {
@@ -32,9 +31,7 @@ func (s *Server) listMarkets(_ context.Context, input *HeightInput) (api.Page[ap
 	if err != nil {
 		return page, err
 	}
-	for market := range protocol.MarketID(len(s.options.Genesis.Markets)) {
-		page.Items = append(page.Items, s.newRenderer(asOf).RenderMarket(market, registry))
-	}
+	page.Items = s.newRenderer(asOf).RenderMarkets(registry)
 	return page, nil
 }
 

@@ -39,6 +39,7 @@ func correctSchemas(schemas huma.Registry) {
 		}
 		for _, field := range reflect.VisibleFields(schemas.TypeFromRef("#/components/schemas/" + name)) {
 			if property, isQuoted := strings.CutSuffix(field.Tag.Get("json"), ",string"); isQuoted {
+				property, _, _ = strings.Cut(property, ",")
 				schema.Properties[property] = &huma.Schema{
 					Type:        huma.TypeString,
 					Pattern:     "^[0-9]+$",

@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func newBehindError(height, expectedHeight uint64) error {
@@ -15,8 +16,11 @@ func newBehindError(height, expectedHeight uint64) error {
 		"this node has block %d and the response needs block %d; retry or use another node", height, expectedHeight)
 }
 
+// getCatalog has every asset and market of a block that the server has published or read, and of the head of any status.
+func (s *Server) getCatalog() *protocol.Catalog { return s.hub.Catalog.Get() }
+
 func (s *Server) newRenderer(asOf api.AsOf) render.Renderer {
-	return render.Renderer{Catalog: &s.options.Genesis.Catalog, ChainID: s.options.Genesis.ChainID, FinalHeight: asOf.FinalHeight}
+	return render.Renderer{Catalog: s.getCatalog(), ChainID: s.options.Genesis.ChainID, FinalHeight: asOf.FinalHeight}
 }
 
 // getServingStatus returns an error while the node is syncing: its state is then valid but old.
@@ -53,6 +57,7 @@ func readHead[S exchange.AccountReader, T any](
 	// The node may have started a replay from genesis since it reported status.
 	minHeight = max(minHeight, status.Final.Height)
 	access(func(state S) {
+		s.hub.Catalog.Observe(state.Catalog())
 		asOf = status.newAsOf(state.Checkpoint(), state.FinalHeight())
 		if asOf.Height < minHeight {
 			err = newBehindError(asOf.Height, minHeight)

@@ -136,16 +136,16 @@ type Server struct {
 	confirmedPauseCount atomic.Uint64
 	reportedHeight      monotonicHeight
 
-	marketQuotes        atomic.Pointer[marketQuotes]
-	reserves            atomic.Pointer[api.Reserves]
-	recentBlocks        prover.RecentBlocks
-	inclusions          *prover.Inclusions
-	getStartCheckpoint  func() (protocol.Checkpoint, error)
-	ledgerDetails       atomic.Pointer[ledgerapi.Details]
-	ledgerDetailsCall   singleflight.Group
-	books               *lru.Cache[bookKey, encodedBook]
-	pendingTransactions *lru.Cache[pendingKey, struct{}]
-	tickers             atomic.Pointer[api.Page[api.Ticker]]
+	marketQuotes            atomic.Pointer[marketQuotes]
+	reserves                atomic.Pointer[api.Reserves]
+	recentBlocks            prover.RecentBlocks
+	inclusions              *prover.Inclusions
+	getStartCheckpoint      func() (protocol.Checkpoint, error)
+	ledgerDetails           atomic.Pointer[ledgerapi.Details]
+	ledgerDetailsCall       singleflight.Group
+	books                   *lru.Cache[bookKey, encodedBook]
+	pendingTransactions     *lru.Cache[pendingKey, struct{}]
+	tickers, primaryTickers atomic.Pointer[api.Page[api.Ticker]]
 }
 
 // New returns a Server. It performs no I/O until Run.

@@ -252,7 +252,7 @@ func (s *Server) completeReplay(
 			return encoded, true, err
 		}
 	}
-	return replay.result.EncodeCSV(s.options.Genesis.ChainID, &s.options.Genesis.Catalog), false, nil
+	return replay.result.EncodeCSV(s.options.Genesis.ChainID, s.getCatalog()), false, nil
 }
 
 // readStatement reads period from the history. Unless earlier is nil, the result is earlier extended by period.
@@ -263,14 +263,14 @@ func (s *Server) readStatement(ctx context.Context, work *statements, period sta
 		return nil, render.NewError(api.CodeOverloaded, "this node is busy with other statements; retry or use another node")
 	}
 	defer work.reading.Release(1)
-	result, err := statement.ReadHistory(ctx, s.history, s.options.Gate, s.options.Genesis, period.Request, period.anchor)
+	result, err := statement.ReadHistory(ctx, s.history, s.options.Gate, s.options.Genesis, s.getCatalog(), period.Request, period.anchor)
 	if err == nil && earlier != nil {
 		result, err = earlier.Extend(result)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return result.EncodeCSV(s.options.Genesis.ChainID, &s.options.Genesis.Catalog), nil
+	return result.EncodeCSV(s.options.Genesis.ChainID, s.getCatalog()), nil
 }
 
 // joinReplay returns the replay for request, and starts it if none runs and the client is next. A repetition keeps its turn.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -19,7 +20,7 @@ func (s *Server) newValueReader(subject stream.Subject) stream.ValueReader {
 	if subject.IsAccountValue() {
 		return s.newAccountValueReader(subject)
 	}
-	return func(ctx context.Context) (value stream.Value, err error) {
+	return func(context.Context) (value stream.Value, err error) {
 		switch subject.Prefix {
 		case api.TopicStatus:
 			status := s.renderStatus()
@@ -29,7 +30,7 @@ func (s *Server) newValueReader(subject stream.Subject) stream.ValueReader {
 		case api.TopicCandlesPrefix:
 			value, err = s.readEarlierCandles(subject.Market, history.Intervals[subject.Selector])
 		default:
-			value.Content, value.AsOf, err = s.readOverview(ctx, subject.Market)
+			value.Content, value.AsOf, err = s.readOverview(subject.Market)
 		}
 		return value, err
 	}
@@ -57,15 +58,14 @@ func (s *Server) readRules() (api.StreamMessage, api.AsOf, error) {
 	if err != nil {
 		return api.StreamMessage{}, asOf, err
 	}
-	rules := &api.Rules{Parameters: render.FormatParameters(registry.Parameters())}
-	for market := range protocol.MarketID(len(s.options.Genesis.Markets)) {
-		rules.Markets = append(rules.Markets, s.newRenderer(asOf).RenderMarket(market, registry))
+	rules := &api.Rules{
+		Parameters: render.FormatParameters(registry.Parameters()), Markets: s.newRenderer(asOf).RenderMarkets(registry), AssetCount: len(registry.Catalog().Assets),
 	}
 	return api.StreamMessage{Rules: rules}, asOf, nil
 }
 
-func (s *Server) readOverview(ctx context.Context, market protocol.MarketID) (message api.StreamMessage, asOf api.AsOf, err error) {
-	tickers, err := s.listTickers(ctx, new(HeightInput))
+func (s *Server) readOverview(market protocol.MarketID) (message api.StreamMessage, asOf api.AsOf, err error) {
+	tickers, err := s.readTickers(0, &s.primaryTickers, s.options.Genesis.CountPrimaryMarkets())
 	if err != nil {
 		return message, asOf, err
 	}
@@ -77,6 +77,9 @@ func (s *Server) readOverview(ctx context.Context, market protocol.MarketID) (me
 		overview := &api.Overview{
 			Tickers: tickers.Items, Candles: make(map[string]api.Candle),
 			Trades: render.MapList(r.view.ListTrades(market, newest, nil).Records, r.RenderTrade),
+		}
+		if int(market) >= len(tickers.Items) {
+			overview.Tickers = append(slices.Clip(tickers.Items), r.computeTicker(market))
 		}
 		// The tickers come from an earlier view, and a backfill may have ended since.
 		if overview.History = r.getIncompleteCoverage(); !tickers.History.Complete {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync/atomic"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -15,20 +16,24 @@ import (
 // tickerMinutes is the number of one-minute candles in a ticker, the current one included.
 const tickerMinutes = 24 * 60
 
-// listTickers computes the tickers once for each block, unless a backfill may still change them.
 func (s *Server) listTickers(_ context.Context, input *HeightInput) (api.Page[api.Ticker], error) {
-	page, err := readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Ticker], error) {
-		if cached := s.tickers.Load(); cached != nil && cached.AsOf == r.asOf && cached.History.Complete {
+	return s.readTickers(input.MinHeight, &s.tickers, protocol.MarketsMax)
+}
+
+// readTickers computes those of the first marketCountMax markets once for each block, unless a backfill may still change them.
+func (s *Server) readTickers(minHeight uint64, cache *atomic.Pointer[api.Page[api.Ticker]], marketCountMax int) (api.Page[api.Ticker], error) {
+	page, err := readHistory(s, minHeight, func(r *historyReader) (api.Page[api.Ticker], error) {
+		if cached := cache.Load(); cached != nil && cached.AsOf == r.asOf && cached.History.Complete {
 			return *cached, nil
 		}
 		page := api.Page[api.Ticker]{AsOf: r.asOf, History: new(r.view.GetCoverage())}
-		for market := range protocol.MarketID(len(r.Markets)) {
+		for market := range protocol.MarketID(min(len(r.Markets), marketCountMax)) {
 			page.Items = append(page.Items, r.computeTicker(market))
 		}
 		return page, nil
 	})
 	if err == nil {
-		s.tickers.Store(&page)
+		cache.Store(&page)
 	}
 	return page, err
 }

@@ -79,7 +79,7 @@ func TestMarketRoutesDescribeTrade(t *testing.T) {
 
 	require.Equal(t, api.Market{
 		Symbol: "ORE/USD", ID: 3, Token: "ORE", Coin: "USD", TickSize: "0.001", LotSize: "0.001", OrderValueMin: "0.001",
-		ReferencePrice: "0.500", MakerFeeBasisPoints: 10, TakerFeeBasisPoints: 20,
+		ReferencePrice: "0.500", MakerFeeBasisPoints: 10, TakerFeeBasisPoints: 20, Status: "open",
 	}, getJSON[api.Page[api.Market]](n, "/v1/markets").Items[3])
 
 	n.publishBlock()

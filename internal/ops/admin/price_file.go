@@ -2,14 +2,17 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/gofrs/flock"
 
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -19,6 +22,8 @@ import (
 type PriceFile struct {
 	Path    string
 	Catalog *protocol.Catalog
+	// apiAddress is where the node listens.
+	apiAddress string
 }
 
 // OpenPriceFile returns the price file of the node in directory. The file need not exist.
@@ -39,7 +44,7 @@ func OpenPriceFile(directory string) (*PriceFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the catalog of %s: %w", settings.GenesisFile, err)
 	}
-	return &PriceFile{Path: settings.Price.File, Catalog: catalog}, nil
+	return &PriceFile{Path: settings.Price.File, Catalog: catalog, apiAddress: settings.API.Listen}, nil
 }
 
 // decodeGenesisCatalog stops before the allocations, which take seconds and a gigabyte to decode for a
@@ -60,6 +65,32 @@ func decodeGenesisCatalog(decoder *json.Decoder) (*protocol.Catalog, error) {
 		delete(missingFields, name)
 	}
 	return catalog, catalog.Validate()
+}
+
+// LoadListings adds the listed markets to Catalog. It asks the node, which must be running.
+func (f *PriceFile) LoadListings(ctx context.Context) error {
+	nodes, err := client.New("http://" + f.apiAddress)
+	if err != nil {
+		return err
+	}
+	network, err := nodes.GetNetwork(ctx)
+	if err == nil {
+		f.Catalog = &network.Catalog
+	}
+	return err
+}
+
+// ListMarkets returns the primary markets, and then the others that prices names.
+func (f *PriceFile) ListMarkets(prices map[string]string) (symbols []string) {
+	for market := range protocol.MarketID(f.Catalog.CountPrimaryMarkets()) {
+		symbols = append(symbols, f.Catalog.FormatMarket(market))
+	}
+	for _, symbol := range slices.Sorted(maps.Keys(prices)) {
+		if !slices.Contains(symbols, symbol) {
+			symbols = append(symbols, symbol)
+		}
+	}
+	return symbols
 }
 
 // SetPrice saves the decimal price of a market, or removes it if price is empty. It returns all of
@@ -84,7 +115,8 @@ func (f *PriceFile) SetPrice(marketSymbol, price string) (map[string]string, err
 	if price != "" {
 		prices[marketSymbol] = price
 	}
-	if _, err := config.ParsePrices(f.Catalog, prices); err != nil {
+	listedPrices, _ := config.SplitUnlistedPrices(f.Catalog, prices)
+	if _, err := config.ParsePrices(f.Catalog, listedPrices); err != nil {
 		return nil, err
 	}
 	return prices, config.SavePrices(f.Path, prices)

@@ -169,8 +169,8 @@ func (g *Governance) buildMarketVotes(markets []api.Market, change MarketChange,
 	if err != nil {
 		return nil, err
 	}
-	if len(markets) != len(g.catalog.Markets) {
-		return nil, fmt.Errorf("the node lists %d markets, expected %d", len(markets), len(g.catalog.Markets))
+	if len(markets) <= int(id) {
+		return nil, fmt.Errorf("the node lists %d markets, expected more than %d", len(markets), id)
 	}
 	var votes []protocol.Operation
 	for _, ballot := range listMarketBallots(&markets[id], change) {

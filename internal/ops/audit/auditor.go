@@ -38,6 +38,7 @@ type books struct {
 	Deferrals  deferralBook
 	Agreement  agreementLog
 	Governance ballotBook
+	Listings   listingBook
 	TradeKeys  tradeKeyBook
 	Expiries   expiryBook
 	Stops      stopBook
@@ -57,10 +58,10 @@ type books struct {
 	Declared  declarations
 }
 
-func newEmptyBooks(catalog *protocol.Catalog) books {
+func newEmptyBooks() books {
 	return books{
 		Log:        newViolationLog(),
-		Balances:   balanceSheet{catalog: catalog, Accounts: map[ledger.Address]*traderAccount{}},
+		Balances:   balanceSheet{Accounts: map[ledger.Address]*traderAccount{}},
 		Bids:       bidBook{HeldBySequence: map[uint64]uint64{}},
 		Payouts:    payoutRegister{byID: map[protocol.PayoutID]*PayoutRecord{}},
 		Agreement:  newAgreementLog(),
@@ -68,6 +69,7 @@ func newEmptyBooks(catalog *protocol.Catalog) books {
 		Expiries:   newExpiryBook(),
 		Stops:      newStopBook(),
 		Governance: newBallotBook(),
+		Listings:   newListingBook(),
 		Rejections: map[string]int{},
 		Compacted:  newTotals(),
 	}
@@ -99,8 +101,9 @@ func New(genesis *protocol.Genesis) (*Auditor, error) {
 	if err != nil {
 		return nil, err
 	}
-	auditor := &Auditor{genesis: genesis, chain: chain, books: newEmptyBooks(&genesis.Catalog)}
+	auditor := &Auditor{genesis: genesis, chain: chain, books: newEmptyBooks()}
 	auditor.Balances.applyGenesis(genesis)
+	copy(auditor.Listings.Supplies[:], genesis.ComputeSupplies())
 	auditor.Custody = newCustodyAccount(genesis)
 	for _, market := range genesis.Markets {
 		if market.Token == genesis.BondAsset {
@@ -152,14 +155,16 @@ func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 	if !a.hasTheft() {
 		a.extendOutcomeChain(events)
 		a.auditGovernance()
+		a.auditListings(parent)
 		a.auditLimit(events)
+		a.checkMarketLimits(events.Orders)
 		a.checkTrades(events.Trades)
 		a.checkPause(events)
 		a.auditExpiries(events)
 		a.auditStops(events)
 		a.auditSwaps(events)
 		a.auditLadders(events)
-		a.Balances.applyTrades(events.Trades)
+		a.Balances.applyTrades(a.getCatalog(), events.Trades)
 		a.Balances.applyAccountFees(events.AccountFees)
 		a.checkFeeShares(parent, &events.Source.Header)
 		a.checkChangedBalances()
@@ -236,5 +241,5 @@ func (a *Auditor) addViolation(promise Promise, format string, arguments ...any)
 }
 
 func (a *Auditor) formatAmount(asset protocol.AssetID, amount uint64) string {
-	return a.genesis.FormatAmount(asset, amount) + " " + a.genesis.Assets[asset].Symbol
+	return a.getCatalog().FormatAmount(asset, amount) + " " + a.getCatalog().Assets[asset].Symbol
 }

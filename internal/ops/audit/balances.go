@@ -59,7 +59,6 @@ func (s *balanceSheet) listOperatorFunds() allAmounts {
 
 // balanceSheet is the audit's own account of who owns what.
 type balanceSheet struct {
-	catalog  *protocol.Catalog
 	Accounts map[ledger.Address]*traderAccount
 	// changed lists the accounts that the current block has touched.
 	changed []*traderAccount
@@ -104,9 +103,9 @@ func (s *balanceSheet) debitAccount(owner ledger.Address, asset protocol.AssetID
 	s.creditAccount(owner, asset, -amount)
 }
 
-func (s *balanceSheet) applyTrades(trades []event.Trade) {
+func (s *balanceSheet) applyTrades(catalog *protocol.Catalog, trades []event.Trade) {
 	for _, trade := range trades {
-		market, buyer, seller := s.catalog.Markets[trade.Market], trade.Taker, trade.Maker
+		market, buyer, seller := catalog.Markets[trade.Market], trade.Taker, trade.Maker
 		if trade.TakerSide == protocol.Sell {
 			buyer, seller = seller, buyer
 		}
@@ -180,7 +179,7 @@ func (a *Auditor) checkAllBalances(log *violationLog) {
 
 func (a *Auditor) compareAccount(log *violationLog, expected allAmounts, account exchange.Account) {
 	actual := account.SumBalances()
-	for asset := range protocol.AssetID(len(a.genesis.Assets)) {
+	for asset := range protocol.AssetID(len(a.getCatalog().Assets)) {
 		if expected[asset] > protocol.AmountMax {
 			log.addViolation(PromiseDeposits, a.getHead().Height, "account %s is overdrawn by %s",
 				account.Owner, a.formatAmount(asset, -expected[asset]))

@@ -19,7 +19,7 @@ type bidBook struct {
 
 // computeHeldCoins returns price times quantity, rounded up to a base unit of the coin.
 func (a *Auditor) computeHeldCoins(market protocol.MarketID, price, quantity uint64) uint64 {
-	tokenScale := protocol.ComputeScale(a.genesis.Assets[a.genesis.Markets[market].Token].Decimals)
+	tokenScale := protocol.ComputeScale(a.getCatalog().Assets[a.getCatalog().Markets[market].Token].Decimals)
 	held := multiplyExactly(price, quantity)
 	held.Add(held, new(big.Int).SetUint64(tokenScale-1))
 	return held.Quo(held, new(big.Int).SetUint64(tokenScale)).Uint64()
@@ -36,7 +36,7 @@ func (a *Auditor) applyOrders(orders []event.Order, areRefundsCovered bool) {
 		if order.Side != protocol.Buy {
 			continue
 		}
-		coin, heldBefore := a.genesis.Markets[order.Market].Coin, a.Bids.HeldBySequence[order.Sequence]
+		coin, heldBefore := a.getCatalog().Markets[order.Market].Coin, a.Bids.HeldBySequence[order.Sequence]
 		a.Bids.HeldTotals[coin] -= heldBefore
 		if order.Status == event.OrderOpen {
 			held := a.computeHeldCoins(order.Market, max(order.Price, order.StopLimitPrice), order.Remaining)
@@ -119,7 +119,7 @@ func (a *Auditor) checkAllBids(log *violationLog) {
 	var heldTotals amounts
 	for order := range a.chain.State().Orders() {
 		if order.Side == protocol.Buy {
-			coin := a.genesis.Markets[order.Market].Coin
+			coin := a.getCatalog().Markets[order.Market].Coin
 			heldTotals[coin] += a.computeHeldCoins(order.Market, max(order.Price, order.StopLimitPrice), order.Remaining)
 		}
 	}

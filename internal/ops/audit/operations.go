@@ -79,7 +79,7 @@ func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transf
 		})
 	default:
 		a.Evidence.P3.CreditedCount++
-		memo, err := a.getRules().parseMemo(&a.genesis.Catalog, asset, transfer.Memo)
+		memo, err := a.getRules().parseMemo(a.getCatalog(), asset, transfer.Memo)
 		if err != nil || source.isRejected {
 			memo = protocol.DepositMemo{}
 		}
@@ -102,6 +102,10 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 	case protocol.TransferToken:
 		a.Balances.debitAccount(sender, operation.Asset, operation.Amount)
 		a.Balances.creditAccount(operation.To, operation.Asset, operation.Amount)
+	case protocol.IssueToken:
+		a.applyIssuance(sender, operation)
+	case protocol.ListingVote, protocol.DelistingVote:
+		a.recordListingBallot(sender, operation)
 	case protocol.GrantTradeKey:
 		a.TradeKeys[tradeKey{sender, operation.Key}] = a.Expiries.computeLastHeight(operation)
 	case protocol.RevokeTradeKey:

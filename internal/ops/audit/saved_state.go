@@ -117,7 +117,7 @@ func decodeState(genesis *protocol.Genesis, input io.ReadSeeker) (*Auditor, erro
 	if header != stateHeader {
 		return nil, checkOutdatedState(genesis, input)
 	}
-	saved := savedState{Books: newEmptyBooks(&genesis.Catalog)}
+	saved := savedState{Books: newEmptyBooks()}
 	if err := gob.NewDecoder(input).Decode(&saved); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -41,16 +42,25 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 		return nil, err
 	}
 	summary.Restitution = report
-	return summary, checkTokensConserved(halted, genesis)
+	return summary, checkTokensConserved(halted, frozen.chain.State().GetExposure(), genesis)
 }
 
-// newSuccessorGenesis returns the frozen catalog and parameters, the median prices, and the newest rules, since earlier rules have known faults.
+// newSuccessorGenesis returns the frozen catalog without its closed markets, the parameters, the median prices of the primary
+// markets, and the newest rules, since earlier rules have known faults.
 func newSuccessorGenesis(frozen *frozenExchange) *protocol.Genesis {
 	registry := frozen.chain.State().Signers()
 	genesis := &protocol.Genesis{Catalog: registry.BuildCatalog(), Parameters: registry.Parameters()}
 	genesis.SetProfile(registry.Profile())
-	for index := range genesis.Markets {
-		genesis.Markets[index].InitialPrice = frozen.prices.computeMedian(index)
+	markets := genesis.Markets
+	genesis.Markets = nil
+	for index, market := range markets {
+		status := registry.GetMarketStatus(protocol.MarketID(index))
+		if market.InitialPrice, market.LimitBasisPoints = registry.Prices()[index], status.LimitBasisPoints; !market.IsListed() && !status.IsClosed {
+			market.InitialPrice = frozen.prices.computeMedian(index)
+		}
+		if !status.IsClosed {
+			genesis.Markets = append(genesis.Markets, market)
+		}
 	}
 	// Before version 3, the default of orders_max exceeded what a node can apply within a block interval.
 	if parameters := &genesis.Parameters; parameters[protocol.RulesVersion] < 3 {
@@ -95,9 +105,13 @@ func (o *Options) replayUntil(ctx context.Context, frozen *frozenExchange, final
 	})
 }
 
-func checkTokensConserved(halted, successor *protocol.Genesis) error {
-	before, after := halted.ComputeSupplies(), successor.ComputeSupplies()
-	for index, asset := range halted.Assets {
+func checkTokensConserved(halted *protocol.Genesis, frozen event.Exposure, successor *protocol.Genesis) error {
+	before, after := make([]uint64, len(successor.Assets)), successor.ComputeSupplies()
+	copy(before, halted.ComputeSupplies())
+	for index, asset := range successor.Assets {
+		if asset.IsListed() {
+			before[index] = frozen.Idle[index] + frozen.Held[index] + frozen.Fees[index]
+		}
 		if !asset.IsCoin && before[index] != after[index] {
 			return fmt.Errorf("the export changes the supply of %s from %d to %d base units",
 				asset.Symbol, before[index], after[index])

@@ -23,7 +23,7 @@ type priceHistory struct {
 
 func newPriceHistory(genesis *protocol.Genesis) *priceHistory {
 	history := &priceHistory{blocksPerSample: genesis.Profile().CountBlocks(priceSampleIntervalMs)}
-	for _, market := range genesis.Markets {
+	for _, market := range genesis.SelectPrimary().Markets {
 		history.prices = append(history.prices, slices.Repeat([]uint64{market.InitialPrice}, priceSampleCount))
 	}
 	return history

@@ -48,9 +48,9 @@ type CoinReport struct {
 type restitution struct {
 	state *exchange.State
 	theft *event.Theft
-	// markets has the successor's initial prices, which value the claims.
-	markets []protocol.Market
-	thieves []ledger.Address
+	// successor has the initial prices that value the claims.
+	successor *protocol.Catalog
+	thieves   []ledger.Address
 	// thiefAddresses has the thieves and the addresses of their signing keys.
 	thiefAddresses []ledger.Address
 	balances       balanceSheet
@@ -75,7 +75,7 @@ const (
 func computeRestitution(frozen *frozenExchange, paidIn balanceSheet, successor *protocol.Genesis) *restitution {
 	r := &restitution{
 		state: frozen.chain.State(), theft: frozen.getTheft(), thieves: frozen.thieves, balances: frozen.sumHoldings(),
-		markets: successor.Markets, priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
+		successor: &successor.Catalog, priceProduct: big.NewInt(1), claimValues: weights{}, lossValues: [trancheCount]weights{{}, {}},
 	}
 	r.thiefAddresses = slices.Concat(r.thieves, r.listThiefSigningAddresses())
 	var coins []protocol.AssetID
@@ -175,8 +175,8 @@ func (r *restitution) restoreCoins(coin protocol.AssetID, claims [trancheCount]a
 
 // getBondPrice returns the successor's initial price of the bond asset in coin.
 func (r *restitution) getBondPrice(coin protocol.AssetID) *big.Int {
-	market, _ := r.state.Catalog().FindPair(r.state.Catalog().BondAsset, coin) // Catalog.Validate requires this market.
-	return new(big.Int).SetUint64(r.markets[market].InitialPrice)
+	market, _ := r.successor.FindPair(r.successor.BondAsset, coin) // Catalog.Validate requires this market.
+	return new(big.Int).SetUint64(r.successor.Markets[market].InitialPrice)
 }
 
 // computeUnitValue returns the value of one base unit of coin.
@@ -244,7 +244,7 @@ func (r *restitution) buildReport() *RestitutionReport {
 	catalog, theft := r.state.Catalog(), r.theft
 	var reopenedMarkets []string
 	for market := range protocol.MarketID(len(catalog.Markets)) {
-		if r.state.Signers().GetMarketRules(market).IsHalted {
+		if r.state.Signers().GetMarketRules(market).IsHalted && !r.state.Signers().GetMarketStatus(market).IsClosed {
 			reopenedMarkets = append(reopenedMarkets, catalog.FormatMarket(market))
 		}
 	}

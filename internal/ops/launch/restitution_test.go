@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -74,7 +75,7 @@ func (f *theftFixture) export(coinsPaidIn uint64) *restitution {
 	result := computeRestitution(f.frozen, paidIn, successor)
 	err := result.debitBonds(successor.Operators)
 	successor.Allocations = result.balances.listAllocations()
-	err = errors.Join(err, checkTokensConserved(f.genesis, successor))
+	err = errors.Join(err, checkTokensConserved(f.genesis, event.Exposure{}, successor))
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -502,7 +502,7 @@ export class AccountClient extends PublicClient {
   }
 
   async #createAssetFilter(code?: Optional<string>): Promise<(record: { asset: string }) => boolean> {
-    const asset = isPresent(code) ? (await this.loadNetwork()).catalog.getAsset(code) : undefined;
+    const asset = isPresent(code) ? await this.loadAssetRules(code) : undefined;
     return (record) => asset === undefined || record.asset === asset.symbol;
   }
 }

@@ -39,6 +39,7 @@ import type {
 } from "./ccxt/structures.js";
 import {
   BadResponse,
+  BadSymbol,
   ExchangeError,
   HistoryIncomplete,
   ignoreNetworkError,
@@ -52,7 +53,8 @@ import { isSelectable } from "./node/status.js";
 import { NodeStream, type ResumeOptions, type WatchOptions } from "./node/stream.js";
 import type { TrackerOptions } from "./delivery/tracker.js";
 import type { Decimal } from "./protocol/amount.js";
-import { Catalog, type MarketRules } from "./protocol/catalog.js";
+import { verifyListings } from "./proof/receipt.js";
+import { type AssetRules, Catalog, type MarketRules } from "./protocol/catalog.js";
 import type * as wire from "./wire/index.js";
 
 const DEFAULT_RETRY_DELAY_MS = 500;
@@ -79,6 +81,8 @@ export interface NetworkRules {
   chainId: string;
   custodyAddress: string;
   catalog: Catalog;
+  /** Adds to catalog the tokens and markets that were listed since. */
+  loadListings: () => Promise<void>;
 }
 
 /** Reads and streams market data. It needs no key. */
@@ -97,6 +101,7 @@ export class PublicClient {
   /** The catalog of #network, for the synchronous methods. */
   #catalog: Catalog | undefined;
   #marketsRequest: Promise<wire.Page<wire.Market>> | undefined;
+  #listingsRequest: Promise<void> | undefined;
 
   constructor(options: PublicClientOptions) {
     parseParams(options, [
@@ -198,10 +203,11 @@ export class PublicClient {
     parseParams(params);
     const { catalog } = await this.loadNetwork();
     const markets = isPresent(symbols)
-      ? requireList("symbols", symbols).map((symbol) => catalog.getMarket(symbol))
+      ? await Promise.all(requireList("symbols", symbols).map((symbol) => this.loadMarketRules(symbol)))
       : catalog.markets;
     const tickers: Record<string, Ticker> = {};
     const page = await this.api.listTickers();
+    if (!isPresent(symbols) && page.items.length > catalog.markets.length) await this.#loadListings(catalog);
     for (const ticker of page.items) {
       const market = markets.find(({ symbol }) => symbol === ticker.market);
       if (market) tickers[market.symbol] = convertTicker(ticker, market.coin.decimals, page);
@@ -307,7 +313,11 @@ export class PublicClient {
   }
 
   protected async loadMarketRules(symbol: string): Promise<MarketRules> {
-    return (await this.loadNetwork()).catalog.getMarket(symbol);
+    return this.#findInCatalog((catalog) => catalog.getMarket(symbol));
+  }
+
+  protected async loadAssetRules(code: string): Promise<AssetRules> {
+    return this.#findInCatalog((catalog) => catalog.getAsset(code));
   }
 
   /** Returns the catalog with the rules that are in force now. */
@@ -409,6 +419,49 @@ export class PublicClient {
     }
   }
 
+  /** Asks the nodes for new listings before it reports an unknown symbol. */
+  async #findInCatalog<T>(find: (catalog: Catalog) => T): Promise<T> {
+    const { catalog } = await this.loadNetwork();
+    try {
+      return find(catalog);
+    } catch (error) {
+      if (!(error instanceof BadSymbol)) throw error;
+    }
+    await this.#loadListings(catalog);
+    return find(catalog);
+  }
+
+  /** Concurrent calls share their requests. */
+  #loadListings(catalog: Catalog): Promise<void> {
+    return (this.#listingsRequest ??= this.api
+      .getNetwork()
+      .then((reported) => this.#adoptListings(catalog, reported))
+      .finally(() => (this.#listingsRequest = undefined)));
+  }
+
+  /** With a network id, a listing that no node proves stays unknown. The newest have a receipt after the next checkpoint. */
+  async #adoptListings(catalog: Catalog, reported: wire.Network): Promise<void> {
+    const { network, needsListingReceipts } = this.pool.trust;
+    if (
+      !catalog.isExtendedBy(reported.catalog) ||
+      reported.genesis_hash !== (network?.genesisHash ?? reported.genesis_hash)
+    ) {
+      return;
+    }
+    const listed =
+      network && needsListingReceipts
+        ? await this.pool
+            .readFromOneNode(async (get) =>
+              verifyListings(network, await get<wire.ListingReceipt>("/v1/listings/receipt")),
+            )
+            .catch(() => undefined)
+        : reported.catalog;
+    if (!listed || !catalog.isExtendedBy(listed)) return;
+    catalog.extend(listed);
+    network?.catalog.assets.push(...listed.assets.slice(network.catalog.assets.length));
+    network?.catalog.markets.push(...listed.markets.slice(network.catalog.markets.length));
+  }
+
   #getLoadedCatalog(): Catalog {
     if (!this.#catalog) throw new ExchangeError("markets are not loaded; await loadMarkets() first");
     return this.#catalog;
@@ -423,6 +476,7 @@ export class PublicClient {
   async #fetchMarketRules(catalog: Catalog): Promise<wire.Market[]> {
     this.#marketsRequest ??= this.api.listMarkets().finally(() => (this.#marketsRequest = undefined));
     const { items } = await this.#marketsRequest;
+    if (items.length > catalog.markets.length) await this.#loadListings(catalog);
     catalog.updateRules(items);
     return items;
   }
@@ -432,9 +486,10 @@ export class PublicClient {
     const verified = (this.pool.trust.network = this.pool.trust.checkNetwork(reported));
     const claimed = { chainId: reported.chain_id, custodyAddress: reported.custody_address, catalog: reported.catalog };
     const { chainId, custodyAddress, catalog } = verified ?? claimed;
-    this.#catalog = new Catalog(catalog);
+    const loaded = (this.#catalog = new Catalog(catalog));
+    await this.#adoptListings(loaded, reported);
     // A syncing node serves no markets, and must still forward a cancel. An order fetches the rules again.
-    await this.#fetchMarketRules(this.#catalog).catch(ignoreNetworkError);
-    return { chainId, custodyAddress, catalog: this.#catalog };
+    await this.#fetchMarketRules(loaded).catch(ignoreNetworkError);
+    return { chainId, custodyAddress, catalog: loaded, loadListings: () => this.#loadListings(loaded) };
   }
 }

@@ -25,6 +25,7 @@ import type {
 import type { Submission } from "./delivery/submission.js";
 import {
   BadRequest,
+  BadSymbol,
   InsufficientFunds,
   InvalidOrder,
   KalderaError,
@@ -51,13 +52,13 @@ import {
   wrapOperation,
 } from "./protocol/operation.js";
 import { buildOrder, generateOrderId, parseOrderId } from "./protocol/order.js";
-import { buildTokenTransfer, buildWithdrawal, validateRecipient } from "./protocol/payment.js";
+import { buildIssuance, buildTokenTransfer, buildWithdrawal, validateRecipient } from "./protocol/payment.js";
 import { buildSwap, SWAP_RULES_VERSION, type SwapParams } from "./protocol/swap.js";
 import { type Builder, type OutcomeConverter, SigningClient } from "./signing-client.js";
 import type * as wire from "./wire/index.js";
 
 /** A vote on a market can cause these rejections. */
-const RULE_REASONS = ["invalid_price", "invalid_quantity", "below_minimum", "market_halted"];
+const RULE_REASONS = ["invalid_price", "invalid_quantity", "below_minimum", "market_halted", "market_closed"];
 
 /** The arguments of createOrder, for createOrders. */
 export interface OrderArguments {
@@ -206,7 +207,7 @@ export class TradingClient extends SigningClient {
     }
     return this.#executeOperation(
       async ({ catalog }) => {
-        const [from, to] = [catalog.getAsset(fromCode), catalog.getAsset(toCode)];
+        const [from, to] = await Promise.all([this.loadAssetRules(fromCode), this.loadAssetRules(toCode)]);
         parseAmount(amount, from.decimals);
         await this.#requireRules(SWAP_RULES_VERSION, "createSwap");
         const query = { from: from.symbol, to: to.symbol, amount, via: options.via, address: this.address };
@@ -347,9 +348,18 @@ export class TradingClient extends SigningClient {
       throw new BadRequest(`fromAccount is ${JSON.stringify(fromAccount)}, expected ${this.address}`);
     }
     return this.#executeOperation(
-      ({ catalog, custodyAddress }) =>
-        buildTokenTransfer(custodyAddress, { asset: catalog.getAsset(code), amount, to: toAccount }),
+      async ({ custodyAddress }) =>
+        buildTokenTransfer(custodyAddress, { asset: await this.loadAssetRules(code), amount, to: toAccount }),
       ({ token_transfer }) => token_transfer && convertTokenTransfer(token_transfer),
+    );
+  }
+
+  /** Adds amount to the supply of a listed token, and to the balance of its issuer, which this account must be. */
+  async issue(code: string, amount: Decimal, params?: NoParams): Promise<wire.OperationOutcome> {
+    parseParams(params);
+    return this.#executeOperation(
+      async () => buildIssuance(this.address, await this.loadAssetRules(code), amount),
+      (outcome) => outcome,
     );
   }
 
@@ -402,7 +412,7 @@ export class TradingClient extends SigningClient {
     try {
       if (!this.#mayHaveOutdatedRules) return parse(catalog);
     } catch (error) {
-      if (!(error instanceof InvalidOrder || error instanceof MarketClosed)) throw error;
+      if (!(error instanceof InvalidOrder || error instanceof MarketClosed || error instanceof BadSymbol)) throw error;
     }
     await this.refreshCatalog();
     this.#mayHaveOutdatedRules = false;
@@ -454,6 +464,10 @@ function parseOrder(catalog: Catalog, order: OrderArguments): OrderFields {
 
 function getOpenMarket(catalog: Catalog, symbol: string): MarketRules {
   const market = catalog.getMarket(symbol);
+  if (market.status === "scheduled" || market.status === "delisted") {
+    const state = market.status === "delisted" ? "is delisted" : `opens in block ${market.openingHeight}`;
+    throw new MarketClosed(`market ${market.symbol} ${state}`, "market_closed");
+  }
   if (market.isHalted) throw new MarketClosed(`the operators have halted market ${market.symbol}`, "market_halted");
   return market;
 }

@@ -35,7 +35,7 @@ func (b *Branch) findBlock(height uint64) *block {
 }
 
 // CountMarkets requires a block.
-func (b *Branch) CountMarkets() int { return len(b.genesis.Markets) }
+func (b *Branch) CountMarkets() int { return len(b.blocks[len(b.blocks)-1].Catalog.Markets) }
 
 // GetBlockHash returns the hash of the block at height, or zero if b lacks it.
 func (b *Branch) GetBlockHash(height uint64) ledger.Hash {

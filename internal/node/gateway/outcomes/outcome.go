@@ -47,6 +47,7 @@ type block struct {
 	// These fields are those of history.Records, whose other lists would take far more memory.
 	Block        history.Block
 	Parent       ledger.Hash
+	Catalog      *protocol.Catalog
 	Queued, Paid []history.Payout
 	Deferrals    []payout.Deferral
 
@@ -68,7 +69,7 @@ type limitRefundKey struct {
 
 func newBlock(extraction history.Extraction) *block {
 	b := &block{
-		Block: extraction.Block, Parent: extraction.Parent, Queued: extraction.Queued, Paid: extraction.Paid, Deferrals: extraction.Deferrals,
+		Block: extraction.Block, Parent: extraction.Parent, Catalog: extraction.Catalog, Queued: extraction.Queued, Paid: extraction.Paid, Deferrals: extraction.Deferrals,
 		ids: extraction.GetTransactionIDs(), transactions: extraction.BuildTransactions(), limitRefunds: make(map[limitRefundKey]*history.Payout),
 	}
 	b.indexes = make(map[ledger.Hash]int32, len(b.ids))
@@ -128,7 +129,7 @@ func (b *block) getEffect(genesis *protocol.Genesis, sender ledger.Address, oper
 	if operation.HasOrder {
 		effect.Order = b.orders[operation.OrderSequence]
 		if effect.Order.Reason == protocol.ReasonEvicted {
-			effect.Queued = b.limitRefunds[limitRefundKey{effect.Order.Owner, genesis.Markets[effect.Order.Market].Coin}]
+			effect.Queued = b.limitRefunds[limitRefundKey{effect.Order.Owner, b.Catalog.Markets[effect.Order.Market].Coin}]
 		}
 	}
 	return effect

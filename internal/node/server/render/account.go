@@ -16,15 +16,18 @@ var orderStatusNames = [...]string{
 	event.OrderOpen: api.OrderOpen, event.OrderFilled: api.OrderFilled, event.OrderCancelled: api.OrderCancelled,
 }
 
-// RenderBalances returns one balance for each asset.
+// RenderBalances returns one balance for each primary asset, and for each listed token that account has.
 func (r Renderer) RenderBalances(account exchange.Account) []api.Balance {
-	balances := make([]api.Balance, len(r.Assets))
-	for index := range balances {
+	balances := make([]api.Balance, 0, protocol.PrimaryAssetsMax)
+	for index := range r.Assets {
 		asset, balance := protocol.AssetID(index), account.Balances[index]
-		balances[index] = api.Balance{
+		if balance == (exchange.Balance{}) && r.Assets[index].IsListed() {
+			continue
+		}
+		balances = append(balances, api.Balance{
 			Asset: r.Assets[asset].Symbol, Available: r.FormatAmount(asset, balance.Available),
 			Held: r.FormatAmount(asset, balance.Held), Total: r.FormatAmount(asset, balance.Available+balance.Held),
-		}
+		})
 	}
 	return balances
 }

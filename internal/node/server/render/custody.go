@@ -17,7 +17,7 @@ func (r Renderer) formatBond(amount uint64) string { return r.FormatAmount(r.Bon
 
 // renderPrices returns the non-zero prices by market symbol.
 func (r Renderer) renderPrices(prices []uint64) map[string]string {
-	rendered := make(map[string]string, len(r.Markets))
+	rendered := map[string]string{}
 	for index, price := range prices[:min(len(prices), len(r.Markets))] {
 		if market := protocol.MarketID(index); price > 0 {
 			rendered[r.FormatMarket(market)] = r.FormatPrice(market, price)
@@ -44,6 +44,7 @@ func (r Renderer) RenderLimit(asOf api.AsOf, exposure event.Exposure, signers *r
 			Asset: asset.Symbol, IsCoin: asset.IsCoin,
 			Held: r.FormatAmount(id, exposure.Held[id]), Idle: r.FormatAmount(id, exposure.Idle[id]),
 			Unpaid: r.FormatAmount(id, exposure.Unpaid[id]), Fees: r.FormatAmount(id, exposure.Fees[id]),
+			Total: r.FormatAmount(id, exposure.Held[id]+exposure.Idle[id]+exposure.Unpaid[id]+exposure.Fees[id]),
 		})
 	}
 	return limit
@@ -69,7 +70,7 @@ func (r Renderer) RenderLimitSample(block history.Block) api.LimitSample {
 // RenderEviction explains why the block after evicted bids. before is its parent.
 func (r Renderer) RenderEviction(before, after history.Block) api.Eviction {
 	var causes []string
-	for index, market := range r.Markets {
+	for index, market := range r.Markets[:r.CountPrimaryMarkets()] {
 		if id := protocol.MarketID(index); market.Token == r.BondAsset && after.Prices[id] < before.Prices[id] {
 			causes = append(causes, fmt.Sprintf("The reference price of %s fell from %s to %s.",
 				r.FormatMarket(id), r.FormatPrice(id, before.Prices[id]), r.FormatPrice(id, after.Prices[id])))

@@ -55,13 +55,15 @@ func (r Renderer) RenderBlock(block history.Block) api.Block {
 func (r Renderer) RenderMarket(id protocol.MarketID, signers *registry.Registry) api.Market {
 	market, rules := r.Markets[id], signers.GetMarketRules(id)
 	parameters := signers.Parameters()
-	return api.Market{
+	rendered := api.Market{
 		Symbol: r.FormatMarket(id), ID: uint8(id), Token: r.Assets[market.Token].Symbol, Coin: r.Assets[market.Coin].Symbol,
 		TickSize: r.FormatPrice(id, rules.TickSize), LotSize: r.FormatQuantity(id, rules.LotSize), Halted: rules.IsHalted,
 		OrderValueMin: r.FormatPrice(id, rules.OrderValueMin), ReferencePrice: r.FormatPrice(id, signers.Prices()[id]),
 		MakerFeeBasisPoints: parameters[protocol.MakerFeeBasisPoints],
 		TakerFeeBasisPoints: parameters[protocol.TakerFeeBasisPoints],
 	}
+	r.addMarketStatus(&rendered, signers)
+	return rendered
 }
 
 // Depth holds price levels by protocol.Side, best first.

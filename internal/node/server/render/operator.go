@@ -17,6 +17,9 @@ func (r Renderer) RenderSigners(asOf api.AsOf, signers *registry.Registry, opera
 		ScheduledChanges: MapList(signers.ScheduledChanges(), renderVote),
 
 		ScheduledMarketChanges: r.renderMarketVotes(signers, signers.ScheduledMarketChanges()),
+		ScheduledListings:      r.renderScheduledListings(signers),
+		ScheduledDelistings:    MapList(signers.ScheduledDelistings(), r.renderDelisting),
+		ListedBasisPoints:      signers.SumCommittedBasisPoints(),
 		OpenProposals:          r.renderProposals(signers),
 		GenesisParameters:      FormatParameters(signers.GenesisParameters()),
 		PooledFees:             r.renderAmounts(signers.PooledFees()),
@@ -69,7 +72,10 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 	if operator.Bond > operator.ApprovedBond {
 		rendered.ApprovalWeight = r.formatBond(signers.SumBallotWeight(operator.Approvals, operator.Bond))
 	}
-	for index, asset := range r.Assets {
+	for _, entry := range operator.ListedFeed {
+		rendered.FeedPrices[r.FormatMarket(entry.Market)] = r.FormatPrice(entry.Market, entry.Price)
+	}
+	for index, asset := range r.Assets[:r.CountPrimaryAssets()] {
 		rendered.Fees[asset.Symbol] = protocol.FormatAmount(operator.Fees.Get(protocol.AssetID(index)), asset.Decimals)
 	}
 	return rendered

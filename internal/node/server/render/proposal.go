@@ -25,6 +25,10 @@ func (r Renderer) renderProposals(signers *registry.Registry) []api.Proposal {
 			rendered.Kind, rendered.ParameterChange = api.ProposalParameter, new(renderVote(operation))
 		case protocol.MarketVote:
 			rendered.Kind, rendered.MarketChange = api.ProposalMarket, new(r.renderMarketVote(signers, operation))
+		case protocol.ListingVote:
+			rendered.Kind, rendered.Listing = api.ProposalListing, new(r.renderListing(signers, operation))
+		case protocol.DelistingVote:
+			rendered.Kind, rendered.Delisting = api.ProposalDelisting, new(r.renderDelisting(operation))
 		}
 		return rendered
 	})

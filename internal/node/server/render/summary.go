@@ -97,6 +97,12 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 	case protocol.Vote:
 		return fmt.Sprintf("The vote to set %s to %s from block %d was recorded.",
 			operation.Parameter, r.FormatParameter(operation.Parameter, operation.Value), operation.ActivationHeight)
+	case protocol.ListingVote:
+		return fmt.Sprintf("The vote to list %s from block %d was recorded.", operation.Symbol, operation.ActivationHeight)
+	case protocol.DelistingVote:
+		return fmt.Sprintf("The vote to delist %s in block %d was recorded.", r.FormatMarket(operation.Market), operation.ActivationHeight)
+	case protocol.IssueToken:
+		return fmt.Sprintf("%s %s was issued.", r.FormatAmount(operation.Asset, operation.Amount), r.Assets[operation.Asset].Symbol)
 	case protocol.ClaimFees:
 		return "The operator's fees were moved to its exchange balance."
 	default:

@@ -16,14 +16,25 @@ var columnNames = []string{
 	"time", "height", "type", "asset", "amount", "balance", "market", "price", "counterparty", "reference", "transaction_id", "memo",
 }
 
-// EncodeCSV returns the opening balance of each asset, the movements and the closing balances.
+// EncodeCSV returns the opening balance of each asset, the movements and the closing balances. It omits the listed
+// tokens that the account did not have in the period.
 func (s *Statement) EncodeCSV(chainID ledger.ChainID, catalog *protocol.Catalog) []byte {
 	var encoded bytes.Buffer
 	writeRow := func(cells ...string) {
 		encoded.WriteString(strings.Join(cells, ",") + strings.Repeat(",", len(columnNames)-len(cells)) + "\n")
 	}
+	var isUsed [protocol.AssetsMax]bool
+	for asset, amount := range s.opening {
+		isUsed[asset] = amount > 0
+	}
+	for index := range s.movements {
+		isUsed[s.movements[index].asset] = true
+	}
 	writeBalances := func(kind string, timeMs, height uint64, totals Totals) {
 		for asset := range protocol.AssetID(len(catalog.Assets)) {
+			if catalog.Assets[asset].IsListed() && !isUsed[asset] {
+				continue
+			}
 			writeRow(formatTime(timeMs), strconv.FormatUint(height, 10), kind, catalog.Assets[asset].Symbol, "",
 				catalog.FormatAmount(asset, totals[asset]))
 		}

@@ -32,7 +32,7 @@ type Anchor struct {
 // ReadHistory derives a statement from the movements between the start of the period and anchor, which is not
 // below its end. It holds no view for longer than one page, and waits at gate before each.
 func ReadHistory(
-	ctx context.Context, store *history.Store, gate *priority.Gate, genesis *protocol.Genesis, request Request, anchor Anchor,
+	ctx context.Context, store *history.Store, gate *priority.Gate, genesis *protocol.Genesis, catalog *protocol.Catalog, request Request, anchor Anchor,
 ) (*Statement, error) {
 	s := &Statement{Request: request, opening: anchor.Totals, closing: anchor.Totals}
 	readView := func(read func(*history.View)) error {
@@ -62,7 +62,7 @@ func ReadHistory(
 			}
 			var records history.Records
 			err = readView(func(view *history.View) { next = readPage(view, request.Owner, query, &records) })
-			err = cmp.Or(err, s.revertMovements(listMovements(&genesis.Catalog, request.Owner, &records)))
+			err = cmp.Or(err, s.revertMovements(listMovements(catalog, request.Owner, &records)))
 		}
 	}
 	s.sortMovements()

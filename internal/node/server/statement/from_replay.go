@@ -64,7 +64,7 @@ func (s *Statement) addBlock(genesis *protocol.Genesis, block *event.Block, tota
 		return nil
 	}
 	s.closingHeight = block.Height
-	for _, moved := range listMovements(&genesis.Catalog, s.Owner, history.ExtractRecords(genesis, block)) {
+	for _, moved := range listMovements(block.Catalog, s.Owner, history.ExtractRecords(genesis, block)) {
 		s.closing[moved.asset] += moved.getChange()
 		s.movements = append(s.movements, moved)
 	}

@@ -155,6 +155,7 @@ var adjustmentEffects = map[history.AdjustmentKind]struct {
 	history.AdjustmentBond:        {"bond", true},
 	history.AdjustmentBondRelease: {"bond_release", false},
 	history.AdjustmentFeeClaim:    {"fee_claim", false},
+	history.AdjustmentIssuance:    {"issuance", false},
 }
 
 // appendFill appends what the owner of fill paid, what it received, and the fee on that.

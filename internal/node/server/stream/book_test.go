@@ -44,7 +44,7 @@ func TestSlowSubscriberGetsAConflatedBookThatIsRightAfterEveryMessage(t *testing
 			for _, level := range levels.Asks {
 				asks[level.Price()] = level.Quantity()
 			}
-			maps.DeleteFunc(asks, func(_, quantity string) bool { return quantity == hub.catalog.FormatAmount(0, 0) })
+			maps.DeleteFunc(asks, func(_, quantity string) bool { return quantity == hub.Catalog.Get().FormatAmount(0, 0) })
 			return asks
 		}
 		asks, message := map[string]string{}, api.StreamMessage{}
@@ -57,7 +57,7 @@ func TestSlowSubscriberGetsAConflatedBookThatIsRightAfterEveryMessage(t *testing
 			if message.Book != nil {
 				applyLevels(asks, message.Book)
 			}
-			require.Equal(t, applyLevels(map[string]string{}, new(hub.renderer.RenderLevels(0, depths[message.Height]))), asks)
+			require.Equal(t, applyLevels(map[string]string{}, new(hub.getRenderer().RenderLevels(0, depths[message.Height]))), asks)
 		}
 		if len(client.received) > 5*backlogMessagesMin || message.Height != blockCount {
 			t.Errorf("the client got %d messages up to block %d, expected few up to block %d", len(client.received), message.Height, blockCount)

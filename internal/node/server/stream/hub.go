@@ -28,11 +28,12 @@ type PartyVisitor func(visit func(ledger.Address))
 type Hub struct {
 	// LacksTrading says that the records have no orders and no trades. It must be set before the first subscription.
 	LacksTrading bool
+	// Catalog must have observed the catalog of a block before its records are published.
+	Catalog *protocol.LatestCatalog
 
 	readDepth   DepthReader
 	replay      Replayer
 	chainID     ledger.ChainID
-	catalog     *protocol.Catalog
 	startHeight uint64
 	// nodeHeight is the node's head, which the hub lacks while streams wait for the processor.
 	nodeHeight atomic.Uint64
@@ -101,10 +102,10 @@ func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *
 		memory:        httpserve.NewBudget(memoryBytesMax),
 		replay:        replay,
 		readDepth:     readDepth,
-		catalog:       &genesis.Catalog,
+		Catalog:       protocol.NewLatestCatalog(&genesis.Catalog),
 		startHeight:   genesis.Start.Height,
 		chainID:       genesis.ChainID,
-		renderer:      render.Renderer{Catalog: &genesis.Catalog, ChainID: genesis.ChainID, FinalHeight: genesis.Start.Height},
+		renderer:      render.Renderer{ChainID: genesis.ChainID, FinalHeight: genesis.Start.Height},
 		window:        window{base: genesis.Start},
 		advanced:      make(chan struct{}),
 		indexed:       indexed,
@@ -118,6 +119,13 @@ func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *
 	}
 }
 
+// getRenderer requires the mutex.
+func (h *Hub) getRenderer() render.Renderer {
+	renderer := h.renderer
+	renderer.Catalog = h.Catalog.Get()
+	return renderer
+}
+
 // PublishRecords queues the messages of the node's new head block. indexed closes once a ValueReader sees that block.
 func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor, indexed <-chan struct{}) {
 	h.mutex.Lock()
@@ -126,7 +134,7 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 	defer func() { h.isPublishingBlock = false }()
 	h.rewindTo(ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent})
 	h.renderer.FinalHeight = max(h.renderer.FinalHeight, ledger.ComputeFinalHeight(records.Block.Height))
-	head := &block{Records: records, renderer: h.renderer, updates: make(map[string][][]byte), visitParties: visitParties}
+	head := &block{Records: records, renderer: h.getRenderer(), updates: make(map[string][][]byte), visitParties: visitParties}
 	h.window.addBlock(head)
 	for _, channels := range h.accountValues {
 		for _, c := range channels {
@@ -171,7 +179,7 @@ func (h *Hub) broadcastProgress(c *channel, head ledger.BlockRef) {
 }
 
 func (h *Hub) broadcastBook(c *channel, text []byte) {
-	h.broadcastState(c, text, func(outgoingMessage) outgoingMessage { return c.book.getSnapshot(h.renderer, c.topic) })
+	h.broadcastState(c, text, func(outgoingMessage) outgoingMessage { return c.book.getSnapshot(h.getRenderer(), c.topic) })
 }
 
 // rewindTo tells the subscribers that the next block follows parent, unless parent is the head.
@@ -223,7 +231,7 @@ func (h *Hub) refreshBook(channel *channel) {
 		return // Updates ascend. A fork ends above the branch that it replaces, and its tip sends the difference.
 	}
 	current := &book{asOf: asOf, depth: depth}
-	change := current.encodeChange(h.renderer, channel.topic, channel.book)
+	change := current.encodeChange(h.getRenderer(), channel.topic, channel.book)
 	if channel.book = current; change != nil {
 		h.broadcastBook(channel, change)
 	}

@@ -58,7 +58,7 @@ func (h *Hub) restoreWindow(parentHeight, baseHeight uint64) {
 			past.base = ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent}
 		}
 		finalHeight := h.computeFinalHeight(records.Block.Height)
-		renderer := render.Renderer{Catalog: h.catalog, ChainID: h.renderer.ChainID, FinalHeight: finalHeight}
+		renderer := render.Renderer{Catalog: h.Catalog.Get(), ChainID: h.renderer.ChainID, FinalHeight: finalHeight}
 		past.addBlock(&block{Records: records, renderer: renderer, updates: make(map[string][][]byte)})
 	})
 	h.mutex.Lock()

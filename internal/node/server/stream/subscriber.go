@@ -117,7 +117,7 @@ func (s *subscriber) schedulePing(ctx context.Context, sendPing func(context.Con
 func (h *Hub) handleRequest(ctx context.Context, s *subscriber, encoded []byte, allowRequest RequestLimiter) {
 	var request api.StreamRequest
 	err := json.Unmarshal(encoded, &request, json.RejectUnknownMembers(true))
-	t, topicErr := parseTopic(h.chainID, h.catalog, request.Topic)
+	t, topicErr := parseTopic(h.chainID, h.Catalog.Get(), request.Topic)
 	if request == (api.StreamRequest{Type: api.RequestDifferences}) {
 		topicErr = nil
 	}

@@ -134,7 +134,7 @@ func (h *Hub) addSubscription(s *subscriber, t topic) {
 	s.chargeMemory(t.getMemoryBytes())
 	switch {
 	case target.book != nil:
-		h.queueOutgoing(s, target.book.getSnapshot(h.renderer, t))
+		h.queueOutgoing(s, target.book.getSnapshot(h.getRenderer(), t))
 	case t.Prefix == api.TopicBookPrefix:
 		h.refreshBook(target)
 	case t.Prefix == api.TopicStatus: // The last snapshot may precede a pause of the process, and would not say stale.

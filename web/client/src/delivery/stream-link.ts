@@ -192,6 +192,8 @@ class Connection implements Link {
         if (this.#context) this.#applyUpdate(decodeUpdate(new Uint8Array(data)), this.#context);
         else this.#applyGreeting(new Uint8Array(data), network);
       } catch (error) {
+        // An outcome may name a market that was listed since. The next connection then knows it.
+        if (error instanceof RangeError) network.loadListings().catch(() => undefined);
         this.end(new NetworkError("the node's stream is malformed", { cause: error }));
       }
     };

@@ -41,6 +41,11 @@ export class Trust {
     return (this.#networkId ?? this.#custodyAddress) !== undefined;
   }
 
+  /** Whether a listed token or market counts only once a receipt proves it. */
+  get needsListingReceipts(): boolean {
+    return this.#networkId !== undefined && !this.trustsNodes;
+  }
+
   /** Returns the descriptor in a node's response. It throws InvalidProof if that contradicts the options. */
   checkNetwork({ chain_id, network_id, descriptor, custody_address }: wire.Network): NetworkDescriptor | undefined {
     const networkId = this.#networkId ?? network_id;

@@ -2,15 +2,15 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
-import { base64 } from "@scure/base";
 import { getErrorMessage, InvalidProof, StaleProof } from "../errors.js";
 import { parseAddress } from "../ledger/address.js";
-import { ByteReader, computeDigest, encodeBytes, encodeUint, isEqualBytes } from "../ledger/codec.js";
+import { ByteReader, encodeBytes, isEqualBytes } from "../ledger/codec.js";
 import { formatAmount } from "../protocol/amount.js";
 import type * as wire from "../wire/index.js";
 import { verifyCheckpoint } from "./certificate.js";
 import { countBlocks, type Genesis } from "./genesis.js";
 import { decodeHash } from "./header.js";
+import { decodeField, type Listings, openState } from "./listing.js";
 
 /** The greatest age of the block that holds a checkpoint, and the longest delay, counted in blocks, between the two. */
 const AGE_MS_MAX = 180_000;
@@ -46,7 +46,12 @@ export function verifyBalances(
     if (!Number.isSafeInteger(height)) throw new Error("checkpoint height is not an integer");
     const header = verifyCheckpoint(genesis, proof.checkpoint, certificate);
     const leaves = proof.leaves.map(decodeField);
-    verifyStateHash(genesis, proof, computeAccountsRoot(proof, leaves));
+    const fields = [
+      decodeField(proof.scalars),
+      computeAccountsRoot(proof, leaves),
+      ...proof.trailing_fields.map(decodeField),
+    ];
+    const listings = openState({ ...genesis, genesisHash: genesis.hash }, proof.checkpoint, fields, proof.listings);
     const certification = { certified_height: header.height, certified_timestamp_ms: header.timestampMs };
     verified = {
       height,
@@ -54,18 +59,13 @@ export function verifyBalances(
       state_hash,
       ...certification,
       address,
-      balances: decodeBalances(genesis, owner, leaves),
+      balances: decodeBalances(genesis, listings, owner, leaves),
     };
   } catch (error) {
     throw new InvalidProof(`invalid proof: ${getErrorMessage(error)}`, { cause: error });
   }
   verifyRecency(verified, countBlocks(genesis, DELAY_MS_MAX), nowMs);
   return verified;
-}
-
-/** Go encodes an empty field as null. */
-function decodeField(encoded: string | null): Uint8Array {
-  return base64.decode(encoded ?? "");
 }
 
 function verifyRecency(verified: VerifiedBalances, delayBlocksMax: number, nowMs: number): void {
@@ -102,34 +102,28 @@ function computeAccountsRoot(proof: wire.BalanceProof, leaves: Uint8Array[]): Ui
   return sha256(concatBytes(Uint8Array.of(PREFIX_ROOT, levels.length), hash));
 }
 
-function verifyStateHash(genesis: Genesis, proof: wire.BalanceProof, accountsRoot: Uint8Array): void {
-  const { height, block_hash, state_hash } = proof.checkpoint;
-  const fields = [
-    decodeHash(genesis.hash),
-    encodeUint(height),
-    decodeHash(block_hash),
-    decodeField(proof.scalars),
-    accountsRoot,
-  ];
-  const actual = computeDigest("kaldera/state", genesis.chainId, ...fields, ...proof.trailing_fields.map(decodeField));
-  if (!isEqualBytes(actual, decodeHash(state_hash))) {
-    throw new Error(`the path does not lead to state hash ${state_hash}: it is altered or of another genesis`);
-  }
-}
-
-/** A leaf holds the address, the available amount of each asset, and then the held amount of each. */
-function decodeBalances({ assets }: Genesis, owner: Uint8Array, leaves: Uint8Array[]): wire.Balance[] {
+/**
+ * A leaf holds the address, then the available amounts, the held amounts and the fee remainders of the primary assets,
+ * then the id and those three values of each listed token that the account has.
+ */
+function decodeBalances(genesis: Genesis, listings: Listings, owner: Uint8Array, leaves: Uint8Array[]): wire.Balance[] {
   const leaf = leaves.find((candidate) => isEqualBytes(candidate.subarray(0, owner.length), owner));
   if (!leaf) throw new Error("no leaf belongs to the address");
   const reader = new ByteReader(leaf.subarray(owner.length));
-  const holdings = assets.map((asset) => ({ ...asset, available: reader.readUint() }));
-  return holdings.map(({ symbol, decimals, available }) => {
-    const held = reader.readUint();
-    return {
-      asset: symbol,
-      available: formatAmount(available, decimals),
-      held: formatAmount(held, decimals),
-      total: formatAmount(available + held, decimals),
-    };
-  });
+  const holdings = genesis.assets
+    .map((asset) => ({ ...asset, available: reader.readUint() }))
+    .map((holding) => ({ ...holding, held: reader.readUint() }));
+  genesis.assets.forEach(() => reader.readUint());
+  while (reader.hasRemainder) {
+    const token = listings.assets[reader.readByte() - genesis.assets.length];
+    const [available, held] = [reader.readUint(), reader.readUint(), reader.readUint()];
+    if (!token) throw new Error("the leaf has a token that is not listed");
+    if (available + held > 0n) holdings.push({ ...token, available, held });
+  }
+  return holdings.map(({ symbol, decimals, available, held }) => ({
+    asset: symbol,
+    available: formatAmount(available, decimals),
+    held: formatAmount(held, decimals),
+    total: formatAmount(available + held, decimals),
+  }));
 }

@@ -16,6 +16,11 @@ const CHECKPOINT_PREFIX = Uint8Array.of(1, 64);
 /** A leaf ends with the entry that brings its entries to this size. */
 const LEAF_BYTES_MIN = 4096;
 
+/** Returns the payload of the data operation with which a batch publishes a checkpoint. */
+export function encodeCheckpoint({ height, block_hash, state_hash }: wire.Checkpoint): Uint8Array {
+  return concatBytes(CHECKPOINT_PREFIX, encodeUint(height), decodeHash(block_hash), decodeHash(state_hash));
+}
+
 /** Checks that custody published checkpoint in a final block, and returns that block's header. */
 export function verifyCheckpoint(genesis: Genesis, checkpoint: wire.Checkpoint, certificate: wire.Certificate): Header {
   if (!certificate.block || !certificate.descendants) throw new Error("the certificate has no block");
@@ -28,12 +33,12 @@ export function verifyCheckpoint(genesis: Genesis, checkpoint: wire.Checkpoint, 
   if (!isEqualBytes(header.intervalMs ? computeMerkleRoot(splitBody(body)) : sha256(body), header.bodyHash)) {
     throw new Error(`block ${header.height} has another body than its header names`);
   }
-  const { height, block_hash, state_hash } = checkpoint;
+  const { height } = checkpoint;
   // Up to the start block, one key may have controlled the custody account.
   if (height < genesis.startHeight || height >= header.height) {
     throw new Error(`checkpoint height is ${height}, expected ${genesis.startHeight} to ${header.height - 1}`);
   }
-  const payload = concatBytes(CHECKPOINT_PREFIX, encodeUint(height), decodeHash(block_hash), decodeHash(state_hash));
+  const payload = encodeCheckpoint(checkpoint);
   const bodyReader = new ByteReader(body);
   const matches = bodyReader.readList(() => {
     const { sender, operations } = readTransaction(

@@ -12,6 +12,7 @@ export interface Genesis {
   producerKey: string;
   startHeight: number;
   custodyAddress: string;
+  /** The primary assets. A proof supplies the listed tokens. */
   assets: { symbol: string; decimals: number }[];
   /** The interval from which the network's periods in blocks derive. It is absent if it is STANDARD_INTERVAL_MS. */
   blockIntervalMs?: number;
@@ -34,28 +35,38 @@ export function decodeGenesis(text: string): Genesis {
     const root = new JsonValue(JSON.parse(quoteLargeIntegers(text.trim())));
     const chainId = root.getField("chain_id").readString();
     const writer = new ByteWriter();
-    encodeGenesis(root, writer);
+    const [assets, listedTokens] = splitListed(root.getField("assets"), "supply_max");
+    const [markets, listedMarkets] = splitListed(root.getField("markets"), "limit_basis_points");
+    encodeGenesis(root.replaceFields({ assets, markets }), writer);
+    const listings = new ByteWriter();
+    encodeListings(root.replaceFields({ assets: listedTokens, markets: listedMarkets }), listings);
+    const hasListings = listedTokens.length + listedMarkets.length > 0;
     const blockIntervalMs = Number(root.findField("block_interval_ms")?.readInteger() ?? 0) || STANDARD_INTERVAL_MS;
     const isStandard = blockIntervalMs === STANDARD_INTERVAL_MS;
     if (!isStandard) writer.writeUint(blockIntervalMs);
     return {
       ...(!isStandard && { blockIntervalMs }),
-      hash: hex.encode(computeDigest("kaldera/genesis", chainId, writer.copyBytes())),
+      hash: hex.encode(
+        computeDigest("kaldera/genesis", chainId, writer.copyBytes(), ...(hasListings ? [listings.copyBytes()] : [])),
+      ),
       chainId,
       producerKey: root.getField("producer_key").readString(),
       startHeight: Number(root.getField("start").getField("height").readInteger()),
       custodyAddress: root.getField("custody").getField("address").readString().toLowerCase(),
-      assets: root
-        .getField("assets")
-        .listItems()
-        .map((asset) => ({
-          symbol: asset.getField("symbol").readString(),
-          decimals: Number(asset.getField("decimals").readInteger()),
-        })),
+      assets: assets.map((asset) => ({
+        symbol: asset.getField("symbol").readString(),
+        decimals: Number(asset.getField("decimals").readInteger()),
+      })),
     };
   } catch (error) {
     throw new BadRequest(`genesis: ${getErrorMessage(error)}`);
   }
+}
+
+/** Separates the primary entries of a list from the listed ones, whose field listedName is not 0. */
+function splitListed(list: JsonValue, listedName: string): [primary: JsonValue[], listed: JsonValue[]] {
+  const isListed = (item: JsonValue): boolean => (item.findField(listedName)?.readInteger() ?? 0) > 0;
+  return [list.listItems().filter((item) => !isListed(item)), list.listItems().filter(isListed)];
 }
 
 function quoteLargeIntegers(text: string): string {
@@ -84,6 +95,12 @@ class JsonValue {
 
   findField(name: string): JsonValue | undefined {
     return Object.hasOwn(this.value as object, name) ? this.getField(name) : undefined;
+  }
+
+  /** Returns a copy of this object in which each of lists replaces the field of its name. */
+  replaceFields(lists: Record<string, JsonValue[]>): JsonValue {
+    const entries = Object.entries(lists).map(([name, items]) => [name, items.map(({ value }) => value)]);
+    return new JsonValue({ ...(this.value as object), ...Object.fromEntries(entries) }, this.parent, this.key);
   }
 
   countFields(): number {
@@ -172,5 +189,28 @@ const encodeGenesis = createObjectEncoder({
   ),
   allocations: createListEncoder(
     createObjectEncoder({ owner: encodeAddress, balances: createListEncoder(encodeInteger) }),
+  ),
+});
+
+/** Mirrors Catalog.AppendListings. */
+const encodeListings = createObjectEncoder({
+  assets: createListEncoder(
+    createObjectEncoder({
+      symbol: encodeString,
+      decimals: encodeInteger,
+      issuer: encodeAddress,
+      supply_max: encodeInteger,
+    }),
+  ),
+  markets: createListEncoder(
+    createObjectEncoder({
+      token: encodeInteger,
+      coin: encodeInteger,
+      tick_size: encodeInteger,
+      lot_size: encodeInteger,
+      order_value_min: encodeInteger,
+      initial_price: encodeInteger,
+      limit_basis_points: encodeInteger,
+    }),
   ),
 });

@@ -8,6 +8,8 @@ import type { Genesis } from "./genesis.js";
 
 /** The constants that a network id fixes. */
 export interface NetworkDescriptor extends Omit<Genesis, "hash" | "assets"> {
+  genesisHash: string;
+  /** It has the primary assets and markets, and then the listings that the client has adopted. */
   catalog: wire.Catalog;
 }
 
@@ -22,7 +24,7 @@ export function openNetwork(networkId: string, descriptor = ""): NetworkDescript
   }
   const [chainId, producerKey] = [reader.readText(), hex.encode(reader.readFixed(PUBLIC_KEY_BYTES))];
   const [custodyAddress, startHeight] = [readAddress(reader), reader.readNumber()];
-  reader.readFixed(HASH_BYTES); // The genesis hash.
+  const genesisHash = hex.encode(reader.readFixed(HASH_BYTES));
   const assets = reader.readList(() => ({
     symbol: reader.readText(),
     decimals: reader.readByte(),
@@ -37,5 +39,5 @@ export function openNetwork(networkId: string, descriptor = ""): NetworkDescript
   });
   const catalog = { assets, markets, bond_asset: reader.readByte() };
   const profile = reader.hasRemainder && { blockIntervalMs: reader.readNumber() };
-  return { chainId, producerKey, custodyAddress, startHeight, catalog, ...profile };
+  return { chainId, producerKey, custodyAddress, startHeight, genesisHash, catalog, ...profile };
 }

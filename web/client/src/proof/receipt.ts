@@ -10,6 +10,8 @@ import { computePayoutId } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
 import { decodeHash, decodeSignedHeader, FINALITY_DEPTH, foldMerklePath, type Header } from "./header.js";
 import { verifyDescendants } from "./header.js";
+import { encodeCheckpoint } from "./certificate.js";
+import { decodeField, openState } from "./listing.js";
 import type { NetworkDescriptor } from "./network.js";
 
 /** The format version and the kind of custody's data operation. */
@@ -77,6 +79,32 @@ export function verifyReceipt(network: NetworkDescriptor, query: ReceiptQuery, r
   return proven;
 }
 
+/** Returns the catalog with the listings that receipt proves, or throws InvalidProof. An old receipt can lack the newest. */
+export function verifyListings(network: NetworkDescriptor, receipt: wire.ListingReceipt): wire.Catalog {
+  try {
+    const { batch, checkpoint, fields, listings } = receipt;
+    if (!batch || !hasCustodyPayload(network, batch, encodeCheckpoint(checkpoint))) {
+      throw new Error(`no custody transaction has the checkpoint of height ${checkpoint.height}`);
+    }
+    const listed = openState(network, checkpoint, fields.map(decodeField), listings);
+    const { assets, markets, bond_asset } = network.catalog;
+    return {
+      assets: [...assets.filter((asset) => !asset.supply_max), ...listed.assets],
+      markets: [...markets.filter((market) => !market.limit_basis_points), ...listed.markets],
+      bond_asset,
+    };
+  } catch (error) {
+    throw new InvalidProof(`invalid receipt of the listings: ${getErrorMessage(error)}`, { cause: error });
+  }
+}
+
+/** Whether batch, which need not be final, has a data operation of custody with payload. */
+function hasCustodyPayload(network: NetworkDescriptor, batch: wire.InclusionProof, payload: Uint8Array): boolean {
+  return openInclusion(network, batch, 0)
+    .flatMap(({ sender, operations }) => (sender === network.custodyAddress ? operations : []))
+    .some((operation) => operation.kind === "data" && isEqualBytes(operation.payload, payload));
+}
+
 /** Returns the transfer with which one of transactions pays the payout from custody. */
 export function findPayment(
   { custodyAddress }: NetworkDescriptor,
@@ -127,7 +155,7 @@ function verifyOutcome(
   { header, index }: IncludedTransaction,
   { page, path, previous, links, batch }: wire.OutcomeProof,
 ): ProvenReceipt["failures"] {
-  const { chainId, custodyAddress } = network;
+  const { chainId } = network;
   const [reader, laterLinks] = [new ByteReader(base64.decode(page)), links ?? []];
   if (laterLinks.length > LINK_COUNT_MAX) throw new Error(`it has more than ${LINK_COUNT_MAX} links`);
   const ownLink = computeDigest("kaldera/block-outcomes", chainId, header.hash, foldMerklePath(reader.input, path));
@@ -137,10 +165,9 @@ function verifyOutcome(
   );
   const commitment = concatBytes(COMMITMENT_PREFIX, encodeUint(header.height + laterLinks.length), chain);
   if (!batch) throw new Error("its outcome has no batch");
-  const isCommitted = openInclusion(network, batch, 0)
-    .flatMap(({ sender, operations }) => (sender === custodyAddress ? operations : []))
-    .some((operation) => operation.kind === "data" && isEqualBytes(operation.payload, commitment));
-  if (!isCommitted) throw new Error(`no custody transaction commits to these outcomes of block ${header.height}`);
+  if (!hasCustodyPayload(network, batch, commitment)) {
+    throw new Error(`no custody transaction commits to these outcomes of block ${header.height}`);
+  }
   if (reader.readNumber() !== Math.floor(index / PAGE_TRANSACTION_COUNT)) {
     throw new Error(`its page lacks the transaction with index ${index}`);
   }

@@ -47,6 +47,7 @@ const KINDS = {
   delegated: 11,
   nonce: 12,
   replace_ladder: 15,
+  issue_token: 27,
   swap: 40,
 };
 const DELEGABLE_KINDS = [
@@ -107,6 +108,7 @@ export type Operation =
   | { kind: "swap"; id: bigint; asset: number; amount: bigint; minimum: bigint; markets: number[] }
   | { kind: "withdraw"; asset: number; amount: bigint; to: string; memo: string }
   | { kind: "transfer_token"; asset: number; amount: bigint; to: string }
+  | { kind: "issue_token"; asset: number; amount: bigint }
   /** The key may trade for the sender until deadline, or up to and including block expiryHeight. */
   | { kind: "grant_trade_key"; key: string; expiryHeight: number; deadline?: Deadline }
   | { kind: "revoke_trade_key"; key: string }
@@ -219,6 +221,8 @@ function encodeFields(operation: Operation): Uint8Array[] {
       return [...encodePayment(operation), encodeBytes(operation.memo)];
     case "transfer_token":
       return encodePayment(operation);
+    case "issue_token":
+      return [Uint8Array.of(operation.asset), encodeUint(operation.amount)];
     case "grant_trade_key":
       return [parseAddress(operation.key), encodeUint(operation.expiryHeight)];
     case "revoke_trade_key":

@@ -44,6 +44,15 @@ export function buildTokenTransfer(custodyAddress: string, { asset, amount, to }
   return { kind: "transfer_token", asset: asset.id, amount: parsePaymentAmount(asset, amount), to };
 }
 
+export function buildIssuance(sender: string, asset: AssetRules, amount: Decimal): Operation {
+  if (asset.issuer !== sender) {
+    throw new BadRequest(
+      asset.issuer ? `the issuer of ${asset.symbol} is ${asset.issuer}` : `${asset.symbol} has no issuer`,
+    );
+  }
+  return { kind: "issue_token", asset: asset.id, amount: parsePaymentAmount(asset, amount) };
+}
+
 /** Converts text to a positive number of base units that is at least amountMin. */
 export function parsePaymentAmount(asset: AssetRules, text: Decimal, amountMin = 0n): bigint {
   const amount = parseAmount(text, asset.decimals);

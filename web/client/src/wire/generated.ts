@@ -30,6 +30,8 @@ export interface components {
     Asset: {
       decimals: number;
       is_coin: boolean;
+      issuer?: string;
+      supply_max?: string;
       symbol: string;
       withdrawal_min: string;
     };
@@ -42,6 +44,8 @@ export interface components {
       /** @description In available balances. */
       idle: string;
       is_coin: boolean;
+      /** @description The sum of these. For a token other than the bond asset, it is the supply. */
+      total: string;
       /** @description In queued and sealed payouts. */
       unpaid: string;
     };
@@ -64,6 +68,8 @@ export interface components {
       checkpoint: components["schemas"]["Checkpoint"];
       /** @description The four accounts of the bucket. An unused slot is empty. */
       leaves: string[];
+      /** @description The encoding of the listed tokens and markets, if there are any. */
+      listings?: string;
       /** @description The field of the state hash that precedes the root of the accounts. */
       scalars: string;
       /** @description The three other children at each level, from the bucket upward. */
@@ -145,6 +151,7 @@ export interface components {
     CatalogMarket: {
       coin: number;
       initial_price: string;
+      limit_basis_points?: number;
       lot_size: string;
       order_value_min: string;
       tick_size: string;
@@ -172,7 +179,15 @@ export interface components {
        * @description A reduced bid stays open. A triggered stop continues as a limit order with the same id.
        * @enum {string}
        */
-      reason: "evicted" | "displaced" | "scheduled_cancel" | "book_full" | "reduced" | "triggered";
+      reason:
+        | "evicted"
+        | "displaced"
+        | "scheduled_cancel"
+        | "book_full"
+        | "delisted"
+        | "market_limit"
+        | "reduced"
+        | "triggered";
       /** @description The payouts that return the coins of evicted bids. */
       refund_ids?: string[];
       timestamp_ms: number;
@@ -307,6 +322,11 @@ export interface components {
       address: string;
       authority_version: number;
       sequence: number;
+    };
+    Delisting: {
+      activation_height: number;
+      /** @example GEM/COIN */
+      market: string;
     };
     Deposit: {
       amount: string;
@@ -527,17 +547,54 @@ export interface components {
       timestamp_ms: number;
       transaction_id?: string;
     };
+    Listing: {
+      activation_height: number;
+      /** @description Each opens, or gets these sizes and this part of the limit if it is open. */
+      markets: components["schemas"]["ListingMarket"][];
+      /** @description Absent if the token was listed before. */
+      new_token?: components["schemas"]["TokenTerms"];
+      /** @example GEM */
+      token: string;
+    };
+    ListingMarket: {
+      coin: string;
+      initial_price: string;
+      /** @description The part of the limit that its bids may hold. It is 0 for a primary market. */
+      limit_basis_points: number;
+      lot_size: string;
+      order_value_min: string;
+      tick_size: string;
+    };
+    ListingReceipt: {
+      /** @description The custody transaction with the checkpoint. It has one header, because no fork changes a catalog. */
+      batch?: components["schemas"]["InclusionProof"];
+      checkpoint: components["schemas"]["Checkpoint"];
+      /** @description It replaces batch on an EVM chain. */
+      evm?: components["schemas"]["EVMCertificate"];
+      /** @description The fields of the state hash that follow the block hash. */
+      fields: string[];
+      /** @description The encoding of the listed tokens and markets. */
+      listings: string;
+    };
     Market: {
       coin: string;
-      /** @description Whether a vote has stopped new orders. Cancels still work. */
+      /** @description The block in which a passed vote closes the market and its orders. */
+      delisting_height?: number;
+      /** @description Whether the market accepts no new orders, for the reason in status. Cancels still work. */
       halted: boolean;
       /** @description The market id in an operation. */
       id: number;
+      /** @description The part of the limit that the bids of an open listed market may hold. */
+      limit_basis_points?: number;
       lot_size: string;
       maker_fee_basis_points: number;
+      /** @description The block in which a scheduled market opens. */
+      opening_height?: number;
       order_value_min: string;
       /** @description The median of the signers' price feeds. */
       reference_price: string;
+      /** @enum {string} */
+      status: "open" | "halted" | "scheduled" | "delisted";
       /** @example KAL/COIN */
       symbol: string;
       taker_fee_basis_points: number;
@@ -564,16 +621,24 @@ export interface components {
       ask?: string;
       bid?: string;
       coin: string;
-      /** @description Whether a vote has stopped new orders. Cancels still work. */
+      /** @description The block in which a passed vote closes the market and its orders. */
+      delisting_height?: number;
+      /** @description Whether the market accepts no new orders, for the reason in status. Cancels still work. */
       halted: boolean;
       /** @description The market id in an operation. */
       id: number;
+      /** @description The part of the limit that the bids of an open listed market may hold. */
+      limit_basis_points?: number;
       lot_size: string;
       maker_fee_basis_points: number;
+      /** @description The block in which a scheduled market opens. */
+      opening_height?: number;
       order_value_min: string;
       price_band_basis_points: number;
       /** @description The median of the signers' price feeds. */
       reference_price: string;
+      /** @enum {string} */
+      status: "open" | "halted" | "scheduled" | "delisted";
       /** @example KAL/COIN */
       symbol: string;
       taker_fee_basis_points: number;
@@ -662,7 +727,7 @@ export interface components {
       feed_prices: {
         [key: string]: string;
       };
-      /** @description Unclaimed fees by asset symbol. */
+      /** @description Unclaimed fees by asset symbol. A listed token without any is omitted. */
       fees: {
         [key: string]: string;
       };
@@ -811,7 +876,7 @@ export interface components {
       };
       /** @description Present while the node backfills its history: tickers, trades and candles may lack the missing blocks. */
       history?: components["schemas"]["Coverage"];
-      /** @description One for every market. */
+      /** @description One for every primary market, and for this one. */
       tickers: components["schemas"]["Ticker"][];
       /** @description The market's last 20 trades, newest first. */
       trades: components["schemas"]["Trade"][];
@@ -1182,8 +1247,10 @@ export interface components {
       bond?: string;
       /** @description The last block in which it can pass with all those ballots. */
       deadline_height?: number;
+      delisting?: components["schemas"]["Delisting"];
       /** @enum {string} */
-      kind: "approval" | "expulsion" | "parameter" | "market";
+      kind: "approval" | "expulsion" | "parameter" | "market" | "listing" | "delisting";
+      listing?: components["schemas"]["Listing"];
       market_change?: components["schemas"]["MarketChange"];
       /** @description The operator to approve or to expel. */
       owner?: string;
@@ -1334,6 +1401,8 @@ export interface components {
       stale?: boolean;
     };
     Rules: {
+      /** @description The number of assets in the catalog, which a listing raises. */
+      asset_count: number;
       markets: components["schemas"]["Market"][];
       /** @description The current integer value of each parameter, by name. */
       parameters: {
@@ -1392,6 +1461,8 @@ export interface components {
       healthy_weight: string;
       /** @description The last block that this response reflects. */
       height: number;
+      /** @description The part of the limit that the open and the scheduled listed markets have, of at most 5,000. */
+      listed_basis_points: number;
       /** @description The one with the most weight comes first. */
       open_proposals: components["schemas"]["Proposal"][];
       operators: components["schemas"]["Operator"][];
@@ -1403,6 +1474,8 @@ export interface components {
       };
       /** @description Votes that have passed and are not yet active. */
       scheduled_changes: components["schemas"]["ParameterChange"][];
+      scheduled_delistings: components["schemas"]["Delisting"][];
+      scheduled_listings: components["schemas"]["Listing"][];
       scheduled_market_changes: components["schemas"]["MarketChange"][];
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
@@ -1599,6 +1672,13 @@ export interface components {
       /** @description In the token. */
       volume: string;
     };
+    TokenTerms: {
+      decimals: number;
+      /** @description What the issuer receives at the activation. */
+      initial_supply: string;
+      issuer: string;
+      supply_max: string;
+    };
     TokenTransfer: {
       amount: string;
       asset: string;
@@ -1724,6 +1804,7 @@ export type Concentration = components["schemas"]["Concentration"];
 export type Controls = components["schemas"]["Controls"];
 export type Coverage = components["schemas"]["Coverage"];
 export type Custody = components["schemas"]["Custody"];
+export type Delisting = components["schemas"]["Delisting"];
 export type Deposit = components["schemas"]["Deposit"];
 export type EVMCertificate = components["schemas"]["EVMCertificate"];
 export type EVMCoin = components["schemas"]["EVMCoin"];
@@ -1745,6 +1826,9 @@ export type LedgerTransaction = components["schemas"]["LedgerTransaction"];
 export type Levels = components["schemas"]["Levels"];
 export type Limit = components["schemas"]["Limit"];
 export type LimitSample = components["schemas"]["LimitSample"];
+export type Listing = components["schemas"]["Listing"];
+export type ListingMarket = components["schemas"]["ListingMarket"];
+export type ListingReceipt = components["schemas"]["ListingReceipt"];
 export type Market = components["schemas"]["Market"];
 export type MarketChange = components["schemas"]["MarketChange"];
 export type MarketQuote = components["schemas"]["MarketQuote"];
@@ -1805,6 +1889,7 @@ export type SwapOutcome = components["schemas"]["SwapOutcome"];
 export type SwapQuote = components["schemas"]["SwapQuote"];
 export type Theft = components["schemas"]["Theft"];
 export type Ticker = components["schemas"]["Ticker"];
+export type TokenTerms = components["schemas"]["TokenTerms"];
 export type TokenTransfer = components["schemas"]["TokenTransfer"];
 export type Trade = components["schemas"]["Trade"];
 export type TradeKey = components["schemas"]["TradeKey"];

@@ -10,6 +10,7 @@ import { client, getCatalog } from "../state/node";
 import { useQuery } from "../state/query";
 
 const EVERY_MARKET = "all markets";
+const NEWEST_ORDER_COUNT = 500;
 
 interface CancelAllDialogProps {
   address: string;
@@ -20,7 +21,9 @@ interface CancelAllDialogProps {
 
 export function CancelAllDialog({ address, initialMarket = "", onClose }: CancelAllDialogProps): VNode {
   const [scope, setScope] = useState(initialMarket);
-  const query = useQuery(() => countOrdersByScope(address), [address], { account: address });
+  const query = useQuery(() => countOrdersByScope(address, initialMarket), [address, initialMarket], {
+    account: address,
+  });
   const orderCount = query.data?.get(scope) ?? 0;
   const scopeLabels: Record<string, string> = {};
   for (const [name, count] of query.data ?? []) {
@@ -57,8 +60,19 @@ async function countOpenOrders(address: string, market?: string): Promise<number
   return (await client.api.listAccountRecords(address, "orders", { market, limit: 1 })).total_count ?? 0;
 }
 
-async function countOrdersByScope(address: string): Promise<Map<string, number>> {
-  const markets = [...getCatalog().markets.map(({ symbol }) => symbol), undefined];
+/** Of the listed markets, which can be hundreds, it counts only initialMarket and those of the newest orders. */
+async function countOrdersByScope(address: string, initialMarket: string): Promise<Map<string, number>> {
+  const all = getCatalog().markets;
+  const newest = all.some(({ limitBasisPoints }) => limitBasisPoints)
+    ? (await client.api.listAccountRecords(address, "orders", { limit: NEWEST_ORDER_COUNT })).items
+    : [];
+  const symbols = all
+    .filter(
+      ({ symbol, limitBasisPoints }) =>
+        !limitBasisPoints || symbol === initialMarket || newest.some(({ market }) => market === symbol),
+    )
+    .map(({ symbol }) => symbol);
+  const markets = [...symbols, undefined];
   const entries = markets.map(
     async (market) => [market ?? EVERY_MARKET, await countOpenOrders(address, market)] as const,
   );

@@ -35,6 +35,12 @@ const CLOSURE_TEXTS: Record<wire.Closure["reason"], [noun: string, participle: s
     "triggered",
     "Each became a limit order with the same id. Your orders and fills show what it did.",
   ],
+  delisted: ["order", "closed", "The operators delisted the market. The funds are back in your exchange balance."],
+  market_limit: [
+    "bid",
+    "closed",
+    "The market's part of the custody limit fell below its open bids. The coins are back in your exchange balance.",
+  ],
   book_full: [
     "order",
     "cancelled",

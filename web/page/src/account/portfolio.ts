@@ -31,7 +31,11 @@ export function useWallet(address: string | undefined, awaitsTransfer: boolean):
 }
 
 export function findAvailable(holdings: Holdings | undefined, asset: string): string | undefined {
-  return holdings?.balances.find((balance) => balance.asset === asset)?.available;
+  // An account's balances omit the listed tokens that it lacks. Without an account there are none.
+  return (
+    holdings?.balances.find((balance) => balance.asset === asset)?.available ??
+    (holdings?.balances.length ? "0" : undefined)
+  );
 }
 
 function createPortfolioSource(address: string): TopicSource<wire.Portfolio> {

@@ -7,8 +7,10 @@ import { View } from "../components/Layout";
 import { Panel } from "../components/Panel";
 import { RadioGroup } from "../components/RadioGroup";
 import { accountAddress } from "../keys/session";
+import { getCatalog } from "../state/node";
 import { useRetainedState } from "../state/retained";
 import { DepositForm } from "./DepositForm";
+import { IssueForm } from "./IssueForm";
 import { PaymentForm } from "./PaymentForm";
 import { WalletPanel } from "./WalletPanel";
 
@@ -21,7 +23,10 @@ export function FundsView(): VNode {
   const wallet = useWallet(address, awaitsTransfer);
   const walletBalances = wallet.data?.exists ? JSON.stringify(wallet.data.balances) : wallet.data && "none";
   useEffect(() => setAwaitsTransfer(walletBalances === "none"), [walletBalances]);
-  const [action, setAction] = useRetainedState<keyof typeof ACTION_LABELS>("funds tab", "deposit");
+  const [selectedAction, setAction] = useRetainedState<string>("funds tab", "deposit");
+  const issuedTokens = getCatalog().assets.filter(({ issuer }) => issuer && issuer === address);
+  const actionLabels: Record<string, string> = { ...ACTION_LABELS, ...(issuedTokens.length > 0 && { issue: "Issue" }) };
+  const action = selectedAction in actionLabels ? selectedAction : "deposit";
   return (
     <View
       title="Funds"
@@ -35,11 +40,13 @@ export function FundsView(): VNode {
         <Panel
           title="Move funds"
           header={
-            <RadioGroup label="Action" appearance="tabs" options={ACTION_LABELS} value={action} onChange={setAction} />
+            <RadioGroup label="Action" appearance="tabs" options={actionLabels} value={action} onChange={setAction} />
           }
         >
           {action === "deposit" ? (
             <DepositForm key={address} address={address} wallet={wallet.data} />
+          ) : action === "issue" && address ? (
+            <IssueForm key={address} address={address} tokens={issuedTokens} />
           ) : (
             <PaymentForm
               key={`${address}/${action}`}

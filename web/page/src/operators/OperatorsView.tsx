@@ -69,7 +69,12 @@ function SignerNotices({ signers }: { signers: wire.Signers }): VNode {
           A rotation to {formatCount(signers.pending.signer_count, "signer")} is in progress.
         </Notice>
       )}
-      {[...signers.scheduled_changes, ...signers.scheduled_market_changes].map((change, index) => (
+      {[
+        ...signers.scheduled_changes,
+        ...signers.scheduled_market_changes,
+        ...signers.scheduled_listings,
+        ...signers.scheduled_delistings,
+      ].map((change, index) => (
         <Notice key={index} tone="neutral">
           The operators have voted to {describeChange(change)} at <FutureBlock height={change.activation_height} />.
         </Notice>

@@ -51,8 +51,16 @@ function ProposalDetails({
   );
 }
 
-function ProposalSubject({ kind, owner, bond, parameter_change, market_change }: wire.Proposal): VNode {
-  const change = parameter_change ?? market_change;
+function ProposalSubject({
+  kind,
+  owner,
+  bond,
+  parameter_change,
+  market_change,
+  listing,
+  delisting,
+}: wire.Proposal): VNode {
+  const change = parameter_change ?? market_change ?? listing ?? delisting;
   if (change) {
     return (
       <>

@@ -71,6 +71,8 @@ const catalog = computed(() => {
   return current;
 });
 const requestPoll = createCoalescedTask(pollStatus);
+const requestListings = createCoalescedTask(loadListings);
+let reportedAssetCount = 0;
 let pollTimer: number | undefined;
 let streamHeight = -1;
 let pushCount = 0;
@@ -122,6 +124,7 @@ async function followStatus(): Promise<void> {
     batch(() => (isPolling.value = isStreamSilent.value = isPollPostponed.value = false));
     applyStatus(pushed);
     if (network.value) schedulePoll();
+    requestListings();
   }
 }
 
@@ -136,9 +139,19 @@ async function followRules(): Promise<void> {
     if (!rules) continue;
     batch(() => {
       markets.value = rules.markets;
+      reportedAssetCount = rules.asset_count;
       network.value = { ...getNetwork(), parameters: rules.parameters };
     });
+    requestListings();
   }
+}
+
+/** Reads the catalog again if the rules show a listing that it lacks. After a failure, the next block tries again. */
+async function loadListings(): Promise<void> {
+  const known = network.value?.catalog;
+  if (!known || (markets.value.length <= known.markets.length && reportedAssetCount <= known.assets.length)) return;
+  const loaded = await client.api.getNetwork().catch(() => undefined);
+  if (loaded && getCatalog().isExtendedBy(loaded.catalog)) network.value = { ...getNetwork(), catalog: loaded.catalog };
 }
 
 function schedulePoll(backoffMs = 0): void {
@@ -171,7 +184,12 @@ async function pollStatus(): Promise<void> {
     proxyWarning.value = polled.proxy_warning;
     if (pushCount === previousPushCount) applyStatus(polled);
     pollStartMs.value = startMs;
-    if (!network.value || needsRules) network.value = await client.api.getNetwork();
+    if (!network.value || needsRules) {
+      const loaded = await client.api.getNetwork();
+      // A node that syncs reports the catalog of the genesis.
+      const keepsCatalog = network.value && polled.state === "syncing";
+      network.value = keepsCatalog ? { ...loaded, catalog: getNetwork().catalog } : loaded;
+    }
     if (needsRules && polled.state !== "syncing") markets.value = (await client.api.listMarkets()).items;
     needsBackoff = wasStatusLate;
   } catch {

@@ -22,6 +22,7 @@ import { submitActivity } from "../state/activity";
 import { getCatalog, getNetwork } from "../state/node";
 import { formatDecimalField, parseDecimalField } from "../validation";
 import { buildPreviewContext, useMarketData, useOverview } from "./market-data";
+import { describeMarketRefusal } from "./MarketNotices";
 import { previewOrder } from "./order-preview";
 import { listRisks } from "./order-risks";
 
@@ -43,7 +44,7 @@ export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialog
   const oldPrice = decodeUnits(order.price);
   const current = context.ownOrders.find(({ id, side }) => id === order.id && side === order.side);
   const refusal = market.isHalted
-    ? "This market is halted"
+    ? describeMarketRefusal(market)
     : context.isComplete && !current && "This order is no longer open";
   const quantity = decodeUnits((current ?? order).remaining);
   const { value: price = oldPrice, error } = parseDecimalField(priceText, market.coin.decimals, (text) => {

@@ -17,6 +17,7 @@ import { isCustodyFrozen } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
 import { formatDecimalField } from "../validation";
 import { buildPreviewContext, type MarketData } from "./market-data";
+import { describeMarketRefusal } from "./MarketNotices";
 import { addExpiry } from "./order-expiry";
 import {
   type OrderDraft,
@@ -144,7 +145,7 @@ export function OrderForm({ data, holdings, input, updateInput, resetInput }: Or
 }
 
 function findRefusal(market: MarketRules, { preview }: ParsedOrder): string | undefined {
-  if (market.isHalted) return "This market is halted";
+  if (market.isHalted) return describeMarketRefusal(market);
   return isCustodyFrozen.value && preview?.takerQuantity ? "Trading has stopped" : undefined;
 }
 

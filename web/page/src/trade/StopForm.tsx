@@ -6,6 +6,7 @@ import { WarningList } from "../components/Notice";
 import { SignButton } from "../components/SignButton";
 import { capitalizeText, formatUnits } from "../format";
 import { parseDecimalField, parseField } from "../validation";
+import { describeMarketRefusal } from "./MarketNotices";
 import { type OrderDraft, type OrderInput, parseLifetime } from "./order-input";
 import type { PreviewContext } from "./order-preview";
 import { computeStopHold, listStopRisks, parseStopInput } from "./stop-input";
@@ -90,7 +91,7 @@ export function StopForm({ input, context, isSubmitting, updateInput, onSubmit, 
       </dl>
       <StopExplanation {...input} />
       <SignButton
-        label={market.isHalted ? "This market is halted" : `${capitalizeText(side)} ${market.token.symbol} on a stop`}
+        label={describeMarketRefusal(market) ?? `${capitalizeText(side)} ${market.token.symbol} on a stop`}
         appearance={side}
         isDelegable
         isEnabled={terms !== undefined && !market.isHalted && !isSubmitting}

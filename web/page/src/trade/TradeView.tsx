@@ -4,7 +4,6 @@ import { useRef } from "preact/hooks";
 import { BalancesPanel } from "../account/BalancesPanel";
 import { useHoldings } from "../account/portfolio";
 import { OrdersPanel } from "../account/OrdersPanel";
-import { Notice } from "../components/Notice";
 import { accountAddress } from "../keys/session";
 import { getCatalog } from "../state/node";
 import { useRetainedFields } from "../state/retained";
@@ -13,6 +12,7 @@ import { BookPanel, DEFAULT_BOOK_VIEW, showsDistantLevels } from "./BookPanel";
 import { CandleChart } from "./CandleChart";
 import { type MarketData, useMarketData, useOverview } from "./market-data";
 import { MarketSelector, MarketStatistics } from "./MarketHeader";
+import { MarketNotices } from "./MarketNotices";
 import { EMPTY_ORDER_INPUT } from "./order-input";
 import { OrderForm } from "./OrderForm";
 import { TradesPanel } from "./TradesPanel";
@@ -23,7 +23,7 @@ export function TradeView({ argument }: { argument: string }): VNode {
     ? markets.find(({ symbol }) => symbol === argument.toUpperCase().replace("-", "/"))
     : markets[0];
   const overview = useOverview((market ?? markets[0])?.symbol ?? "");
-  // Every overview has all tickers, so they stay while that of another market loads.
+  // Every overview has the tickers of the primary markets, so they stay while that of another market loads.
   const lastTickers = useRef<wire.Ticker[]>([]);
   lastTickers.current = overview.data?.tickers ?? lastTickers.current;
   const tickers = Object.fromEntries(
@@ -35,12 +35,7 @@ export function TradeView({ argument }: { argument: string }): VNode {
   return (
     <div class="trade-view">
       <MarketSelector selected={market} tickers={tickers} />
-      {market?.isHalted && (
-        <Notice tone="negative">
-          <strong>The operators have halted {market.symbol}.</strong> No order can be placed or filled. You can still
-          cancel.
-        </Notice>
-      )}
+      {market && <MarketNotices market={market} />}
       {market ? (
         <div class="trade-layout" key={market.symbol}>
           <MarketStatistics market={market} ticker={tickers[market.symbol]} />
