@@ -17,6 +17,7 @@ import (
 	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/evmrpc"
 	"github.com/kaldera-market/kaldera/proof"
 )
 
@@ -49,6 +50,8 @@ type Client struct {
 	// networkID is zero unless the user has given it.
 	networkID   ledger.Hash
 	trustsNodes bool
+	// evmEndpoint is nil unless the user has given one.
+	evmEndpoint *evmrpc.Client
 	// unconfirmedIDs holds the last transactions whose calls returned an *UnconfirmedError, and that have not failed since.
 	unconfirmedIDs *lru.Cache[ledger.Hash, struct{}]
 }

@@ -75,6 +75,7 @@ func isRecent(head *ledger.Header) bool {
 
 // GetCurrentHeight returns the newest signed height that a live and current node shows, and waits for up to a minute for such
 // a node. A node cannot overstate it, but can understate it, so prefer a Period to a height that is computed from it.
+// On an EVM chain it is the node's word.
 func (t *Trader) GetCurrentHeight(ctx context.Context) (uint64, error) {
 	head, err := t.readCurrentHead(ctx)
 	return head.Height, err
@@ -118,6 +119,9 @@ func (t *Trader) getHead(claimedHeight uint64) (ledger.Header, error) {
 	switch {
 	case found:
 		return head, nil
+	case t.network.ChainID.IsEVM(): // No client can verify a header there, so periods count on the clock and the genesis.
+		intervalMs := t.sender.verifier.Network().Profile.IntervalMs()
+		return ledger.Header{Height: min(claimedHeight, saltHeightMin), TimestampMs: uint64(time.Now().UnixMilli()), IntervalMs: intervalMs}, nil
 	case t.client.acceptsNodeWord():
 		return ledger.Header{Height: min(claimedHeight, saltHeightMin)}, nil // A sum must not overflow to 0, which means no deadline.
 	default:

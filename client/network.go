@@ -81,7 +81,7 @@ func (c *Client) GetNetwork(ctx context.Context) (*api.Network, error) {
 // verifyNetwork overwrites the fields of network that its descriptor holds. The Verifier is nil for a node of 5461ec3, which has none.
 func (c *Client) verifyNetwork(network *api.Network) (*proof.Verifier, error) {
 	if len(network.Descriptor) == 0 {
-		if !c.acceptsNodeWord() {
+		if !c.acceptsNodeWord() || network.ChainID.IsEVM() {
 			return nil, fmt.Errorf("%w: the node is of a release without network ids, so nothing shows that it serves network %s", ErrOutdatedRules, c.networkID)
 		}
 		if err := network.Catalog.Validate(); err != nil {

@@ -34,6 +34,19 @@ func (e *SignatureRequiredError) Error() string {
 // NewOfflineTrader returns a Trader for a key that is on another machine. Its methods make their usual checks
 // and then return a *SignatureRequiredError. Sign its file there, and pass it to SubmitFile.
 func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address, options TraderOptions) (*Trader, error) {
+	trader, err := c.connectTrader(ctx, keyAddress, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := trader.network.ChainID.RefuseIfEVM("a transaction file"); err != nil {
+		trader.Close()
+		return nil, err
+	}
+	return trader, nil
+}
+
+// connectTrader returns a Trader without a key.
+func (c *Client) connectTrader(ctx context.Context, keyAddress ledger.Address, options TraderOptions) (*Trader, error) {
 	if options.Confirmation > ConfirmSubmitted {
 		return nil, fmt.Errorf("options.Confirmation is %d, expected ConfirmFinal, ConfirmIncluded or ConfirmSubmitted", options.Confirmation)
 	}
@@ -46,9 +59,8 @@ func (c *Client) NewOfflineTrader(ctx context.Context, keyAddress ledger.Address
 	if err != nil {
 		return nil, err
 	}
-	// No EVM key controls an Ed25519 address, so no call may make it a recipient, or suggest that.
-	if err := network.ChainID.RefuseIfEVM("an account of this client"); err != nil {
-		return nil, fmt.Errorf("%w; only an EVM wallet can own one there", err)
+	if options.requiresReceipts() && network.ChainID.IsEVM() && c.evmEndpoint == nil {
+		return nil, fmt.Errorf("options.RequireReceipts: %w", ErrEVMEndpointRequired)
 	}
 	info := ledger.Info{ChainID: network.ChainID, BlockIntervalMs: network.BlockIntervalMs}
 	sender, err := newSender(ctx, retrying.NewLedgerProxy(network), info, options.SenderOptions)

@@ -53,6 +53,7 @@ func (e *RejectedError) Error() string {
 type UnconfirmedError struct {
 	TransactionID ledger.Hash
 	// ChainID, Sender, Lane and Sequence name the sequence number, of which the ledger executes only one transaction.
+	// For a wallet's EVM transaction, TransactionID is its hash, Lane is 0 and Sequence is its nonce.
 	ChainID  ledger.ChainID
 	Sender   ledger.Address
 	Lane     uint8
@@ -108,6 +109,11 @@ func interpretOutcome(identity UnconfirmedError, original *api.TransactionLookup
 		}
 		outcome.Summary = fmt.Sprintf("No order was open in account %s.", cmp.Or(rejected.Account, identity.Sender))
 		rejected.Summary = outcome.Summary
+	}
+	for _, operation := range outcome.Operations {
+		if payout := operation.Payout; payout != nil && payout.Status == api.PayoutRefused && outcome.Inclusion.Final {
+			return &outcome, fmt.Errorf("%w: %s %s to %s", ErrPaymentRefused, payout.Amount, payout.Asset, payout.To.FormatEVM())
+		}
 	}
 	return &outcome, nil
 }

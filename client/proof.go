@@ -15,10 +15,16 @@ const certificateTimeout = time.Minute
 
 // GetVerifiedBalances returns the exchange balances of address at a recent checkpoint, which is normally 4 to 13
 // blocks old. It trusts no node: after a refusal or a bad proof it asks the next one. With WithMinHeight, the
-// checkpoint must be at least at that height.
+// checkpoint must be at least at that height. On an EVM chain it needs WithEVMEndpoint.
 //
 // Its error wraps ErrUnavailable and the last node's failure, such as proof.ErrInvalid or proof.ErrStale.
 func (c *Client) GetVerifiedBalances(ctx context.Context, verifier *proof.Verifier, address ledger.Address) (*proof.Balances, error) {
+	if verifier.Network().EVM != nil {
+		if c.evmEndpoint == nil {
+			return nil, ErrEVMEndpointRequired
+		}
+		verifier = verifier.WithEVMEndpoint(c.evmEndpoint)
+	}
 	var lastFailure error
 	balances, err := nodepool.TryEachNode(ctx, c.caller, func(index int) (*proof.Balances, error) {
 		balances, err := c.verifyNodeBalances(ctx, index, verifier, address)
@@ -61,5 +67,5 @@ func (c *Client) verifyNodeBalances(
 	if err := view.caller.CallNode(ctx, index, nodepool.Call{Target: target, Response: &certificate}); err != nil {
 		return nil, err
 	}
-	return verifier.VerifyBalances(address, &claim, &certificate, time.Now())
+	return verifier.VerifyBalancesContext(ctx, address, &claim, &certificate, time.Now())
 }

@@ -29,7 +29,7 @@ var (
 
 // fetchReceipt returns what the node at index proves about query, after it has waited up to waitTime for part.
 func (s *Sender) fetchReceipt(ctx context.Context, index int, query proof.Query, part api.ReceiptPart, waitTime time.Duration) (*proof.Result, error) {
-	if s.verifier == nil {
+	if s.verifier == nil || (s.chainID.IsEVM() && s.client.evmEndpoint == nil) {
 		return nil, errNoReceipt
 	}
 	ctx, cancel := context.WithTimeout(ctx, waitTime+nodepool.RequestTimeout)
@@ -50,7 +50,11 @@ func (s *Sender) fetchReceipt(ctx context.Context, index int, query proof.Query,
 	} else if err != nil {
 		return nil, err
 	}
-	return s.verifier.VerifyReceipt(query, receipt)
+	result, err := s.verifier.WithEVMEndpoint(s.client.evmEndpoint).VerifyReceiptContext(ctx, query, receipt)
+	if err == nil && result.Refusal != nil {
+		err = s.dropClaimedRefusal(ctx, result)
+	}
+	return result, err
 }
 
 // startVerification answers a submit.OutputVerify. It needs the mutex.
@@ -77,6 +81,9 @@ func (s *Sender) startVerification(e *entry, node int, claim submit.Verdict) {
 // verifyClaim checks what node has said of e, with the outcome claimed. It returns an error with VerdictUnproven, and with
 // VerdictExecuted if the outcome is unknown. It reads only the constant fields of e.
 func (s *Sender) verifyClaim(e *entry, node int, claim submit.Verdict, claimed *api.TransactionLookup) (submit.Verdict, *api.TransactionLookup, error) {
+	if !e.needsReceipt && s.chainID.IsEVM() { // A receipt would wait for custody's next batch, and a node can always deny having one.
+		return claim, claimed, nil
+	}
 	query := proof.NewQuery(s.chainID, &e.transaction)
 	switch result, err := s.fetchReceipt(s.lifetime, node, query, api.PartFinal, receiptWaitTime); {
 	case errors.Is(err, errNoReceipt) && (!e.needsReceipt || s.client.acceptsNodeWord()):
@@ -105,13 +112,31 @@ func (s *Sender) verifyClaim(e *entry, node int, claim submit.Verdict, claimed *
 func (s *Sender) proveOutcome(
 	ctx context.Context, index int, query proof.Query, result *proof.Result, claimed *api.TransactionLookup, reportDelay func(api.Settlement),
 ) (*api.TransactionLookup, error) {
-	includesPayouts := reportDelay != nil
+	evidence := s.newEvidence(ctx, result, claimed, s.options.requiresReceipts())
+	switch lacksReceipts, err := s.completeEvidence(ctx, index, query, evidence, reportDelay); {
+	case err == nil:
+		return evidence.BuildOutcome(), nil
+	case lacksReceipts && s.client.acceptsNodeWord() && claimed != nil && claimed.Inclusion.Final:
+		return claimed, nil
+	default:
+		return nil, err
+	}
+}
+
+func (s *Sender) newEvidence(ctx context.Context, result *proof.Result, claimed *api.TransactionLookup, provesAll bool) *verify.Evidence {
 	network := *s.verifier.Network()
 	if verify.NeedsLaterCatalog(s.catalog.Get(), result.Transaction.Transaction) {
 		_ = s.refreshCatalog(ctx, s.client) // Otherwise the outcome names the token by its id.
 	}
 	network.Catalog = *s.catalog.Get()
-	evidence := verify.NewEvidence(&network, result, claimed, s.options.requiresReceipts())
+	return verify.NewEvidence(&network, result, claimed, provesAll)
+}
+
+// completeEvidence adds receipts to evidence until it needs none. With an error, lacksReceipts says that every node has denied having one.
+func (s *Sender) completeEvidence(
+	ctx context.Context, index int, query proof.Query, evidence *verify.Evidence, reportDelay func(api.Settlement),
+) (lacksReceipts bool, _ error) {
+	includesPayouts := reportDelay != nil
 	exhaustedNodes, lacksReceipts := map[int]bool{}, true
 	for need, found := evidence.FindNeed(includesPayouts); found; {
 		query.OperationIndex = need.OperationIndex
@@ -131,19 +156,15 @@ func (s *Sender) proveOutcome(
 		if errors.Is(err, errNoReceipt) || errors.Is(err, proof.ErrInvalid) {
 			exhaustedNodes[index], lacksReceipts = true, lacksReceipts && errors.Is(err, errNoReceipt)
 		}
-		switch {
-		case len(exhaustedNodes) < len(s.nodes):
-		case lacksReceipts && s.client.acceptsNodeWord() && claimed != nil && claimed.Inclusion.Final:
-			return claimed, nil
-		default:
-			return nil, err
+		if len(exhaustedNodes) == len(s.nodes) {
+			return lacksReceipts, err
 		}
 		if !wait.Sleep(ctx, cmp.Or(nodepool.GetRetryAfter(err), s.options.PollInterval)) {
-			return nil, nodepool.GetContextError(ctx)
+			return false, nodepool.GetContextError(ctx)
 		}
 		for index = (index + 1) % len(s.nodes); exhaustedNodes[index]; {
 			index = (index + 1) % len(s.nodes)
 		}
 	}
-	return evidence.BuildOutcome(), nil
+	return false, nil
 }

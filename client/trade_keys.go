@@ -70,6 +70,9 @@ func (t *Trader) GrantTradeKeyFor(ctx context.Context, key ledger.Address, perio
 
 // buildAccountCreation returns the operation that creates the ledger account of address, or nothing if it exists.
 func (t *Trader) buildAccountCreation(ctx context.Context, address ledger.Address) ([]ledger.Operation, error) {
+	if t.network.ChainID.IsEVM() { // Every address can send there. A node that denied it could have coins paid to an Ed25519 address.
+		return nil, nil
+	}
 	account, err := t.Ledger().GetAccount(ctx, address)
 	if err != nil || account.Exists {
 		return nil, err
@@ -97,8 +100,11 @@ func (t *Trader) buildAccountCreation(ctx context.Context, address ledger.Addres
 
 // RevokeTradeKey ends the grant to the key with the given address. The account's open orders stay.
 func (t *Trader) RevokeTradeKey(ctx context.Context, key ledger.Address) (*api.TransactionLookup, error) {
-	// A grant that creates the key's account is in the transfer lane, and a revocation in the data lane can overtake it.
 	revocation := protocol.RevokeTradeKey{Key: key}
+	if t.wallet != nil {
+		return t.Execute(ctx, revocation)
+	}
+	// A grant that creates the key's account is in the transfer lane, and a revocation in the data lane can overtake it.
 	if t.selectTradeKeyLane(key, protocol.LaneData) == protocol.LaneData {
 		outcome, err := t.Execute(ctx, revocation)
 		if rejection, isRejected := errors.AsType[*RejectedError](err); !isRejected || rejection.Reason.Code != protocol.ReasonUnknownTradeKey.String() {

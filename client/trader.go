@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/evmwallet"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -35,14 +36,17 @@ type TraderOptions struct {
 // withdrawal or a refund. The type of an error says what happened:
 //
 //   - *RejectedError: the exchange rejected an operation, for good unless Provisional is set. The outcome is returned too.
+//   - ErrPaymentRefused: the payout is claimable. The outcome is returned too.
 //   - *UnconfirmedError: the transaction may still execute.
 //   - any other error, such as *RefusedError or ErrOverloaded: nothing was executed.
 type Trader struct {
 	client *Client
 	sender *Sender
 	// key is nil if it is on another machine.
-	key            *ledger.PrivateKey
-	keyAddress     ledger.Address
+	key        *ledger.PrivateKey
+	keyAddress ledger.Address
+	// wallet is nil unless key is that of an EVM wallet, and owns the account.
+	wallet         *evmwallet.Wallet
 	network        *api.Network
 	options        TraderOptions
 	preflightReads singleflight.Group
@@ -67,12 +71,22 @@ type Trader struct {
 }
 
 // NewTrader connects key to the exchange. ctx bounds only the connection; call Close to stop.
+//
+// On an EVM chain, key is a wallet's or a trade-only key. A wallet sends its payments, grants and revocations as EVM
+// transactions, which need WithEVMEndpoint and gas.
 func (c *Client) NewTrader(ctx context.Context, key *ledger.PrivateKey, options TraderOptions) (*Trader, error) {
-	trader, err := c.NewOfflineTrader(ctx, key.Address(), options)
+	trader, err := c.connectTrader(ctx, key.Address(), options)
 	if err != nil {
 		return nil, err
 	}
-	trader.key = key
+	if err := checkKeyType(trader.network.ChainID, key, options.Account); err != nil {
+		trader.Close()
+		return nil, err
+	}
+	if trader.key = key; key.PublicKey().IsEVM() && !trader.isDelegated() {
+		contract := evmwallet.Contract{Network: trader.sender.verifier.Network(), Endpoint: c.evmEndpoint}
+		trader.wallet = &evmwallet.Wallet{Contract: contract, Key: key, PollInterval: trader.sender.options.PollInterval}
+	}
 	return trader, nil
 }
 
@@ -105,9 +119,10 @@ func (t *Trader) Client() *Client {
 }
 
 // observeHeight makes later reads reflect the block that an outcome names, and returns the height that it has adopted. Only a signed
-// header raises it, because a false height would fail every read. A node without a descriptor sends no headers.
+// header raises it, because a false height would fail every read. A node without a descriptor sends no headers, and on an EVM chain
+// no client can verify one.
 func (t *Trader) observeHeight(height uint64) uint64 {
-	if head, _ := t.sender.heads.GetNewest(); t.sender.verifier != nil {
+	if head, _ := t.sender.heads.GetNewest(); t.sender.verifier != nil && !t.network.ChainID.IsEVM() {
 		height = min(height, head.Height)
 	}
 	t.mutex.Lock()

@@ -54,6 +54,8 @@ type traderCall struct {
 // Progress is the state of a transaction whose outcome is not yet settled.
 type Progress struct {
 	TransactionID ledger.Hash
+	// IsEVMTransaction is set if TransactionID is the hash of a wallet's EVM transaction.
+	IsEVMTransaction bool
 	// Stage and Outcome are provisional. They are zero while no node answers, which Err then explains.
 	Stage   api.Stage
 	Outcome *api.TransactionLookup
@@ -111,6 +113,12 @@ func (t *Trader) newCall(options sendOptions) *traderCall {
 func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendOptions) (outcome *api.TransactionLookup, err error) {
 	if t.key == nil {
 		return nil, t.requestSignature(ctx, request)
+	}
+	if t.wallet != nil {
+		if slices.ContainsFunc(request.Operations, needsEVMTransaction) {
+			return t.executeWithWallet(ctx, request.Operations)
+		}
+		request.Lane = max(request.Lane, protocol.LaneData) // The wallet's EVM transactions take protocol.LaneTransfer.
 	}
 	call := t.newCall(options)
 	if err := t.sender.sendCall(ctx, call, request); err != nil {

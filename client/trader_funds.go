@@ -42,7 +42,7 @@ func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (*api.Tr
 	if err != nil {
 		return nil, err
 	}
-	if _, err := protocol.ParseDepositMemo(t.Catalog(), coin, memo); err != nil {
+	if _, err := t.parseDepositMemo(coin, memo); err != nil {
 		return nil, err
 	}
 	return t.transferCoins(ctx, coin, ledger.Transfer{To: t.network.CustodyAddress, Amount: amount, Memo: memo})

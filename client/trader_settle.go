@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/proof"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const settlementPollsPerBlock = 3
@@ -30,6 +31,9 @@ var errNeverExecutes = errors.New("the transaction can never execute")
 // the transaction can never execute, so the request is safe to repeat. Every other error is an *UnconfirmedError.
 // As in CancelAll, a cancellation of all orders that finds none is no error.
 func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *UnconfirmedError) (*api.TransactionLookup, error) {
+	if t.wallet != nil && unconfirmed.Lane == protocol.LaneTransfer && unconfirmed.Sender == t.keyAddress && unconfirmed.ChainID == t.network.ChainID {
+		return t.settleWalletTransaction(ctx, unconfirmed)
+	}
 	identity := *unconfirmed
 	outcome, err := t.findFinalOutcome(ctx, &identity)
 	if err != nil && !errors.Is(err, errNeverExecutes) {

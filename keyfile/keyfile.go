@@ -1,6 +1,7 @@
 package keyfile
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/hex"
@@ -27,7 +28,7 @@ type keyFile struct {
 	Version int            `json:"version"`
 	Address ledger.Address `json:"address"`
 	Seed    string         `json:"seed"`
-	Account ledger.Address `json:"account,omitzero"`
+	Account string         `json:"account,omitzero"`
 }
 
 // Generate returns a new random key.
@@ -39,18 +40,28 @@ func Generate() *ledger.PrivateKey {
 
 // Save writes key to a new file with mode 0600 and syncs it. It never overwrites a file.
 func Save(path string, key *ledger.PrivateKey) error {
-	return saveFile(path, key, keyFile{Version: ownerKeyVersion})
+	return saveFile(path, encodeKey(key, ownerKeyVersion, ""))
 }
 
 // SaveTradeKey is Save for a trade-only key, whose file names the account for which it acts.
 func SaveTradeKey(path string, key *ledger.PrivateKey, account ledger.Address) error {
+	return saveTradeKey(path, key, account, account.String())
+}
+
+func saveTradeKey(path string, key *ledger.PrivateKey, account ledger.Address, accountText string) error {
 	if account.IsZero() || account == key.Address() {
 		return fmt.Errorf("save key: account %s is the zero address or that of the key", account)
 	}
-	return saveFile(path, key, keyFile{Version: tradeKeyVersion, Account: account})
+	return saveFile(path, encodeKey(key, tradeKeyVersion, accountText))
 }
 
-func saveFile(path string, key *ledger.PrivateKey, contents keyFile) error {
+func encodeKey(key *ledger.PrivateKey, version int, accountText string) []byte {
+	seed := key.Seed()
+	encoded, _ := json.Marshal(keyFile{Version: version, Address: key.Address(), Seed: hex.EncodeToString(seed[:]), Account: accountText}) // No field can fail.
+	return encoded
+}
+
+func saveFile(path string, line []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return fmt.Errorf("save key: %w", err)
 	}
@@ -63,9 +74,7 @@ func saveFile(path string, key *ledger.PrivateKey, contents keyFile) error {
 	if err != nil {
 		return fmt.Errorf("save key: %w", err)
 	}
-	seed := key.Seed()
-	contents.Address, contents.Seed = key.Address(), hex.EncodeToString(seed[:])
-	err = json.NewEncoder(file).Encode(contents)
+	_, err = file.Write(append(line, '\n'))
 	err = errors.Join(err, file.Sync(), file.Close(), directory.Sync())
 	if err != nil {
 		return fmt.Errorf("save key: %w", errors.Join(err, os.Remove(path)))
@@ -73,12 +82,15 @@ func saveFile(path string, key *ledger.PrivateKey, contents keyFile) error {
 	return nil
 }
 
-// Load reads the file of a key that acts for its own address. It refuses a file that other users can access, and that of
+// Load reads the file of an Ed25519 key that acts for its own address. It refuses a file that other users can access, and that of
 // a trade-only key, whose account the caller would lose.
 func Load(path string) (*ledger.PrivateKey, error) {
 	key, account, err := LoadWithAccount(path, ledger.Address{})
 	if err == nil && !account.IsZero() {
 		return nil, fmt.Errorf("key file %s: %w of account %s", path, ErrTradeKey, account)
+	}
+	if err == nil && key.PublicKey().IsEVM() {
+		return nil, fmt.Errorf("key file %s holds the key of an EVM wallet, expected an Ed25519 key", path)
 	}
 	return key, err
 }
@@ -86,7 +98,7 @@ func Load(path string) (*ledger.PrivateKey, error) {
 // ErrTradeKey means that Load was given the file of a trade-only key, which only LoadWithAccount reads.
 var ErrTradeKey = errors.New("it holds a trade-only key")
 
-// LoadWithAccount reads any key file, and returns the value for TraderOptions.Account: the account that the file names, or else
+// LoadWithAccount reads any key file, also a wallet's, and returns the value for TraderOptions.Account: the account that the file names, or else
 // expectedAccount. That may be zero, and must not contradict the file.
 func LoadWithAccount(path string, expectedAccount ledger.Address) (*ledger.PrivateKey, ledger.Address, error) {
 	file, err := openPrivateFile(path)
@@ -125,10 +137,17 @@ func decodeKey(input io.Reader) (key *ledger.PrivateKey, account ledger.Address,
 	if err != nil {
 		return nil, account, err
 	}
+	if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+		key, err = decodeWalletKey(text)
+		return key, account, err
+	}
 	// An unknown field, such as a label, cannot change the key, and must not lock its owner out. In version 1, account is one.
 	var contents struct {
 		keyFile
 		Account json.RawMessage `json:"account"`
+	}
+	if isKeystore(text) {
+		return nil, account, errors.New("it is an encrypted keystore, expected a wallet's secret as 64 hexadecimal digits")
 	}
 	if err := json.Unmarshal(text, &contents); err != nil {
 		return nil, account, err

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -72,6 +73,16 @@ func NewEVMPrivateKey(seed Seed) *PrivateKey {
 	secret := DeriveEVMSecret(seed)
 	key := secp256k1.PrivKeyFromBytes(secret[:])
 	return &PrivateKey{seed: seed, public: convertEVMKey(key.PubKey()), evmKey: key}
+}
+
+// NewWalletKey returns the secp256k1 key whose secret is that of an EVM wallet. Its Seed is that secret.
+func NewWalletKey(secret Seed) (*PrivateKey, error) {
+	var scalar secp256k1.ModNScalar
+	if overflows := scalar.SetByteSlice(secret[:]); overflows || scalar.IsZero() {
+		return nil, errors.New("the secret is 0, or not below the order of secp256k1")
+	}
+	key := secp256k1.NewPrivateKey(&scalar)
+	return &PrivateKey{seed: secret, public: convertEVMKey(key.PubKey()), evmKey: key}, nil
 }
 
 func convertEVMKey(key *secp256k1.PublicKey) PublicKey {

@@ -16,6 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/evmrpc"
 	"github.com/kaldera-market/kaldera/proof"
 )
 
@@ -38,6 +39,7 @@ func (f *verifyFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.genesisPath, "genesis", "", "with --verify, the network's genesis `file`, from a source that you trust")
 	flags.DurationVar(&f.checkpointWait, "wait", defaultCheckpointWait,
 		"with --verify, how long to wait for a checkpoint that includes the latest change of the balances")
+	addEVMEndpointFlag(command)
 }
 
 func (f *verifyFlags) validateFlags(command *cobra.Command) error {
@@ -58,11 +60,14 @@ func (f *verifyFlags) printVerifiedBalances(command *cobra.Command, nodes *clien
 	if err != nil {
 		return err
 	}
-	if err := genesis.ChainID.RefuseIfEVM("--verify"); err != nil {
+	endpoint, err := loadEVMEndpoint(command)
+	if err != nil {
 		return err
 	}
-	balances, err := f.verifyLatestBalances(command, nodes, proof.NewVerifier(genesis), address)
-	if err != nil {
+	balances, err := f.verifyLatestBalances(command, nodes.WithEVMEndpoint(endpoint), proof.NewVerifier(genesis), address)
+	if errors.Is(err, client.ErrEVMEndpointRequired) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("no balance is proved: %v", err) //nolint:errorlint // The hint for an unreachable node would mislead.
 	}
 	return printResult(command, balances, func(output io.Writer) {
@@ -113,7 +118,7 @@ func waitForProof(ctx context.Context, nodes *client.Client, verifier *proof.Ver
 
 func isBehind(err error) bool {
 	answer, isAnswer := errors.AsType[*api.Error](err)
-	return isAnswer && answer.Code == api.CodeBehind
+	return (isAnswer && answer.Code == api.CodeBehind) || errors.Is(err, evmrpc.ErrNotFinalized)
 }
 
 // hasChanged takes nil for an address that had no account at the checkpoint.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,12 +24,14 @@ const (
 
 // keyFlag is the --key flag.
 type keyFlag struct {
-	path string
+	command *cobra.Command
+	path    string
 	// account is the --account flag, or zero.
 	account ledger.Address
 }
 
 func (f *keyFlag) register(command *cobra.Command) {
+	f.command = command
 	defaultPath := os.Getenv(keyFileVariable)
 	if directory, err := os.UserConfigDir(); err == nil {
 		defaultPath = cmp.Or(defaultPath, filepath.Join(directory, "kaldera", "key.json"))
@@ -59,21 +62,10 @@ func addMissingKeyHint(err error) error {
 	return err
 }
 
-// parseQueriedAddress also takes the 0x form, which is all that an EVM wallet shows. It checks no checksum of that form, so
-// it must not parse a recipient.
-func parseQueriedAddress(text string) (address ledger.Address, err error) {
-	digits, isEVMForm := strings.CutPrefix(text, "0x")
-	if !isEVMForm {
-		return ledger.ParseAddress(text)
-	}
-	err = ledger.DecodeHex("the address after 0x", address[:], []byte(digits))
-	return address, err
-}
-
 // resolveAddress returns the address that the optional argument or --account names, or else the key's account.
 func (f *keyFlag) resolveAddress(arguments []string) (ledger.Address, error) {
 	if len(arguments) > 0 {
-		return parseQueriedAddress(arguments[0])
+		return parseAccount(f.command, arguments[0])
 	}
 	if !f.account.IsZero() {
 		return f.account, nil
@@ -81,6 +73,9 @@ func (f *keyFlag) resolveAddress(arguments []string) (ledger.Address, error) {
 	key, account, err := f.loadKeyWithAccount()
 	if err != nil {
 		return ledger.Address{}, err
+	}
+	if account.IsZero() && !key.PublicKey().IsEVM() && getChainID(f.command).IsEVM() { // Its address must not be shown in the 0x form.
+		return account, fmt.Errorf("%w, and key %s names no account", client.ErrWalletRequired, key.Address())
 	}
 	return cmp.Or(account, key.Address()), nil
 }
@@ -99,6 +94,9 @@ func runWithClient(command *cobra.Command, run func(nodes *client.Client, argume
 		}
 		// If no node answers, run reports that, or waits.
 		if status, err := nodes.SelectLiveNode(command.Context()); err == nil {
+			if err := selectChain(command, status.ChainID); err != nil {
+				return err
+			}
 			printStatusWarning(command, status)
 		}
 		return run(nodes, arguments)
@@ -136,6 +134,6 @@ func addAddressFlag(command *cobra.Command, address *ledger.Address, name, usage
 		if err == nil && address.IsZero() {
 			return errors.New("no key controls the zero address")
 		}
-		return err
+		return cmp.Or(err, command.Flags().SetAnnotation(name, addressTextAnnotation, []string{text}))
 	})
 }

@@ -116,6 +116,9 @@ var sentinelErrors = []struct {
 	{client.ErrMarketClosed, protocol.ReasonMarketClosed.String(), closedMarketHint},
 	{client.ErrTradeOnlyKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
 	{keyfile.ErrTradeKey, protocol.ReasonNotAuthorized.String(), "use the account's own key"},
+	{client.ErrWalletRequired, "wallet_required", "name a wallet's key file with --key, create one with `kaldera key new --evm`, or add --account for a trade-only key"},
+	{client.ErrEVMEndpointRequired, "evm_endpoint_required", "name one that you trust with --" + evmEndpointFlag + " or " + evmEndpointVariable},
+	{client.ErrPaymentRefused, "payment_refused", "do not repeat the command; once the token allows it, run `kaldera claim COIN --to ADDRESS`"},
 	{client.ErrNetworkIDRequired, "network_id_required", "get the id from the network's operators, and pass it once as --" + networkIDFlag},
 	{client.ErrOutdatedRules, "outdated_rules", "until the network is upgraded, add --" + trustNodeFlag +
 		" if you accept the node's word, and give any period in blocks"},

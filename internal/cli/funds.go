@@ -84,7 +84,7 @@ accounts; to pay coins from your exchange balance, use withdraw --to.`,
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listAssetSymbols)),
 	}
 	return runTransaction(addAnnotation(command, paymentAnnotation), func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
-		recipient, err := ledger.ParseAddress(arguments[2])
+		recipient, err := parseAccount(command, arguments[2])
 		if err != nil {
 			return nil, fmt.Errorf("recipient: %w", err)
 		}

@@ -18,3 +18,11 @@ func TestLimitShowsAnAccountsUsage(t *testing.T) {
 	s.requireOutput(0, "limit "+s.Network.Network.TraderKey(0).Address().String(), "Account's bids 3.000 KAL")
 	s.requireOutput(0, "limit $OTHER", "In open bids +3.000 KAL.*Account's bids 0.000 KAL")
 }
+
+func TestSimulatedLedgerRefusesWalletsAndTheirAddresses(t *testing.T) {
+	s := startTraderSession(t)
+	address := s.requireOutput(0, "key new --evm --key $NEW_KEY", `0x\w{40}`)[0]
+	s.requireOutput(1, "withdraw 5 COIN --to "+address, "--to: address")
+	s.requireOutput(1, "transfer 5 KAL "+address, "recipient: address")
+	s.requireOutput(1, "faucet --key $NEW_KEY", "is no EVM chain")
+}

@@ -12,7 +12,7 @@ var commandGroups = []struct {
 	title string
 	names []string
 }{
-	{"Account", []string{"key", "faucet", "deposit", "withdraw", "transfer", "balance", "lookup", "statement", "tx"}},
+	{"Account", []string{"key", "faucet", "deposit", "withdraw", "transfer", "claim", "balance", "lookup", "statement", "tx"}},
 	{"Trading", []string{"order", "cancel", "cancel-after", "trade-key", "connect", "orders", "markets", "book", "trades", "limit", "reserves"}},
 	{"Operating", []string{"node", "gateway", "operator", "genesis", "audit"}},
 	{"Development", []string{"devnet", "ledger", "scenario", "simulate", "bench"}},

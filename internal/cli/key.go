@@ -20,23 +20,41 @@ func newKeyCommand() *cobra.Command {
 
 func newKeyNewCommand() *cobra.Command {
 	var flag keyFlag
+	var isWallet bool
 	command := &cobra.Command{
 		Use:   "new",
 		Short: "Create a key file",
 		Long: `Create a key file that only you can read. An existing file is never overwritten.
 Back it up: whoever has the file controls the funds, and nothing can replace it.`,
-		Example: "  kaldera key new\n  kaldera key new --key owner.key",
+		Example: "  kaldera key new\n  kaldera key new --key owner.key\n  kaldera key new --evm --key wallet.key",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			key := keyfile.Generate()
-			if err := keyfile.Save(flag.path, key); err != nil {
+			key, err := createKeyFile(flag.path, isWallet)
+			if err != nil {
 				return addExistingKeyHint(err)
 			}
-			return printKey(command, flag.path, key, ledger.Address{})
+			return printKey(command, flag.path, key, ledger.Address{}, "")
 		},
 	}
 	flag.register(command)
+	command.Flags().BoolVar(&isWallet, evmFlag, false, "create the key of an EVM wallet, which an account on an EVM chain needs")
 	return command
+}
+
+func createKeyFile(path string, isWallet bool) (*ledger.PrivateKey, error) {
+	if isWallet {
+		return keyfile.CreateWallet(path)
+	}
+	key := keyfile.Generate()
+	return key, keyfile.Save(path, key)
+}
+
+// formatKeyAddress returns the address of key in the form of the ledger on which key can spend a payment.
+func formatKeyAddress(key *ledger.PrivateKey) string {
+	if key.PublicKey().IsEVM() {
+		return key.Address().FormatEVM()
+	}
+	return key.Address().String()
 }
 
 func newKeyShowCommand() *cobra.Command {
@@ -56,10 +74,16 @@ func newKeyShowCommand() *cobra.Command {
 				return printGrantID(command, flag.path, keyfile.GrantID{Key: key.Address(), Account: account})
 			}
 			if isAddressOnly {
-				result := map[string]ledger.Address{"address": key.Address()}
-				return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, key.Address()) })
+				result := map[string]string{"address": formatKeyAddress(key)}
+				return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, result["address"]) })
 			}
-			return printKey(command, flag.path, key, account)
+			var accountText string
+			if !account.IsZero() {
+				if accountText, err = keyfile.LoadAccountText(flag.path); err != nil {
+					return err
+				}
+			}
+			return printKey(command, flag.path, key, account, accountText)
 		},
 	}
 	flag.register(command)
@@ -76,17 +100,17 @@ func addExistingKeyHint(err error) error {
 	return err
 }
 
-// printKey prints the account and the grant id too, unless account is zero.
-func printKey(command *cobra.Command, path string, key *ledger.PrivateKey, account ledger.Address) error {
-	result := map[string]any{"address": key.Address(), "public_key": key.PublicKey(), "key_file": path}
+// printKey prints accountText and the grant id too, unless account is zero.
+func printKey(command *cobra.Command, path string, key *ledger.PrivateKey, account ledger.Address, accountText string) error {
+	result := map[string]any{"address": formatKeyAddress(key), "public_key": key.PublicKey(), "key_file": path}
 	grantID := keyfile.GrantID{Key: key.Address(), Account: account}
 	if !account.IsZero() {
-		result["account"], result["grant_id"] = account, grantID.String()
+		result["account"], result["grant_id"] = accountText, grantID.String()
 	}
 	return printResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "Address     %s\nPublic key  %s\nKey file    %s\n", key.Address(), key.PublicKey(), path)
+		fmt.Fprintf(output, "Address     %s\nPublic key  %s\nKey file    %s\n", result["address"], key.PublicKey(), path)
 		if !account.IsZero() {
-			fmt.Fprintf(output, "Trades for  %s\nGrant id    %s\n", account, grantID)
+			fmt.Fprintf(output, "Trades for  %s\nGrant id    %s\n", accountText, grantID)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 
@@ -22,7 +21,7 @@ With an address, also show how much of the account limit its bids use.`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	return runWithClient(command, func(nodes *client.Client, arguments []string) error {
-		limit, err := fetchLimit(command.Context(), nodes, arguments)
+		limit, err := fetchLimit(command, nodes, arguments)
 		if err != nil {
 			return err
 		}
@@ -38,11 +37,12 @@ With an address, also show how much of the account limit its bids use.`,
 	})
 }
 
-func fetchLimit(ctx context.Context, nodes *client.Client, arguments []string) (*api.Limit, error) {
+func fetchLimit(command *cobra.Command, nodes *client.Client, arguments []string) (*api.Limit, error) {
+	ctx := command.Context()
 	if len(arguments) == 0 {
 		return nodes.GetLimit(ctx)
 	}
-	account, err := parseQueriedAddress(arguments[0])
+	account, err := parseAccount(command, arguments[0])
 	if err != nil {
 		return nil, err
 	}

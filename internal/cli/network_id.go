@@ -28,11 +28,30 @@ func addNetworkFlags(command *cobra.Command) {
 	command.Flags().String(networkIDFlag, "",
 		"`id` of the network, from its operators; a payment through a remote node needs it once for each key (env "+networkIDVariable+")")
 	command.Flags().Bool(trustNodeFlag, false, "take the nodes' word for the network id, and for a payment that has no receipt")
+	addEVMEndpointFlag(command)
 }
 
 // connectToNetwork returns the result of connect for the network that the user means. Its id comes from --network-id, else from
 // beside the key file at keyPath, else from a loopback node. keyPath is "" for a command without a key.
 func connectToNetwork(
+	command *cobra.Command, nodes *client.Client, keyPath string, connect func(*client.Client) (*client.Trader, error),
+) (*client.Trader, error) {
+	endpoint, err := loadEVMEndpoint(command)
+	if err != nil {
+		return nil, err
+	}
+	trader, err := connectWithNetworkID(command, nodes.WithEVMEndpoint(endpoint), keyPath, connect)
+	if err != nil {
+		return nil, err
+	}
+	if err := selectChain(command, trader.Network().ChainID); err != nil { // Unlike the status, this chain id is verified.
+		trader.Close()
+		return nil, err
+	}
+	return trader, nil
+}
+
+func connectWithNetworkID(
 	command *cobra.Command, nodes *client.Client, keyPath string, connect func(*client.Client) (*client.Trader, error),
 ) (*client.Trader, error) {
 	// addNetworkFlags has defined both flags.

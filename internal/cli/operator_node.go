@@ -32,7 +32,11 @@ operator replace-key. The file holds no secret.`,
 			}
 			settings.KeyFile = cmp.Or(signingKeyPath, settings.KeyFile)
 			proof, err := launch.SaveNewJSON(outputPath, func() (*launch.KeyProof, error) {
-				return launch.ProveNodeKey(command.Context(), settings, owner)
+				proof, err := launch.ProveNodeKey(command.Context(), settings, owner)
+				if err != nil {
+					return nil, err
+				}
+				return proof, selectChain(command, proof.ChainID)
 			})
 			if err != nil {
 				return err

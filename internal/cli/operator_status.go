@@ -34,7 +34,7 @@ address, and say what to do about each problem. Then list the open proposals, an
 	return runWithClient(command, func(nodes *client.Client, arguments []string) (err error) {
 		var address ledger.Address
 		if len(arguments) > 0 {
-			address, err = parseQueriedAddress(arguments[0])
+			address, err = parseAccount(command, arguments[0])
 			if err != nil {
 				return err
 			}

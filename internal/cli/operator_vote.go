@@ -34,7 +34,7 @@ of the elected weight has approved. An operator who leaves needs a new approval.
 	isRevocation := command.Flags().Bool("revoke", false, "take back approvals that have not passed yet")
 	command.MarkFlagsMutuallyExclusive("bond", "revoke")
 	return runVote(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
-		operators, err := parseOwnerAddresses(arguments)
+		operators, err := parseOwnerAddresses(command, arguments)
 		if err != nil {
 			return nil, err
 		}
@@ -62,7 +62,7 @@ An expulsion can lower the limit and evict bids.
 	}
 	isRevocation := command.Flags().Bool("revoke", false, "take back the support")
 	return runVote(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
-		operators, err := parseOwnerAddresses(arguments)
+		operators, err := parseOwnerAddresses(command, arguments)
 		if err != nil {
 			return nil, err
 		}
@@ -74,9 +74,9 @@ An expulsion can lower the limit and evict bids.
 	})
 }
 
-func parseOwnerAddresses(arguments []string) (owners []ledger.Address, _ error) {
+func parseOwnerAddresses(command *cobra.Command, arguments []string) (owners []ledger.Address, _ error) {
 	for index, argument := range arguments {
-		owner, err := ledger.ParseAddress(argument)
+		owner, err := parseAccount(command, argument)
 		if err != nil {
 			return nil, fmt.Errorf("argument %d: %w", index+1, err)
 		}

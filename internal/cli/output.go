@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -22,6 +23,15 @@ const (
 
 // printResult writes result as one JSON object if --json is set, and otherwise calls printText.
 func printResult(command *cobra.Command, result any, printText func(output io.Writer)) error {
+	return printFormattedResult(command, result, func(output io.Writer) {
+		var text bytes.Buffer
+		printText(&text)
+		fmt.Fprintf(output, "%s", api.FormatAccounts(getChainID(command), text.Bytes()))
+	})
+}
+
+// printFormattedResult is printResult for a printText that chooses the form of each address itself.
+func printFormattedResult(command *cobra.Command, result any, printText func(output io.Writer)) error {
 	if described, hasAsOf := result.(interface{ GetAsOf() api.AsOf }); hasAsOf && described.GetAsOf().Stale {
 		printNotice(command, "warning: this answer is stale: it reflects block %d, and later blocks may exist", described.GetAsOf().Height)
 	}
@@ -36,14 +46,16 @@ func printResult(command *cobra.Command, result any, printText func(output io.Wr
 		return err
 	}
 	command.Root().Annotations[resultPrintedAnnotation] = "true"
-	encoder := json.NewEncoder(command.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(result)
+	encoded, err := json.MarshalIndent(result, "", "  ")
+	if err == nil {
+		_, err = command.OutOrStdout().Write(append(api.FormatAccounts(getChainID(command), encoded), '\n'))
+	}
+	return err
 }
 
 // printNotice writes one line of progress or advice on standard error.
 func printNotice(command *cobra.Command, format string, arguments ...any) {
-	fmt.Fprintln(command.ErrOrStderr(), sanitizeText(fmt.Sprintf(format, arguments...)))
+	fmt.Fprintln(command.ErrOrStderr(), sanitizeText(string(api.FormatAccounts(getChainID(command), fmt.Appendf(nil, format, arguments...)))))
 }
 
 // newStagePrinter returns a function that prints a notice unless it is empty or repeats the last one.

@@ -60,7 +60,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newNodeCommand(), newGatewayCommand())
 	root.AddCommand(newDevnetCommand(), newScenarioCommand())
 	root.AddCommand(newBenchCommand())
-	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand())
+	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand(), newClaimCommand())
 	root.AddCommand(newOrderCommand(), newSwapCommand(), newQuoteCommand(), newCancelCommand(), newOrdersCommand(), newBalanceCommand(), newLookupCommand())
 	root.AddCommand(newTradeKeyCommand(), newCancelAfterCommand(), newOfflineCommand(), newStatementCommand(), newConnectCommand())
 	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand(), newReservesCommand())

@@ -40,10 +40,14 @@ works once the account's owner has passed that id to trade-key grant.`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			key := keyfile.Generate()
-			if err := keyfile.SaveTradeKey(path, key, account); err != nil {
+			saveKey, accountText := keyfile.SaveTradeKey, account.String()
+			if strings.HasPrefix(getAddressText(command, "account"), "0x") {
+				saveKey, accountText = keyfile.SaveEVMTradeKey, account.FormatEVM()
+			}
+			if err := saveKey(path, key, account); err != nil {
 				return addExistingKeyHint(err)
 			}
-			return printKey(command, path, key, account)
+			return printKey(command, path, key, account, accountText)
 		},
 	}
 	command.Flags().StringVar(&path, "key", "", "new key `file`")
@@ -124,12 +128,12 @@ func newListTradeKeysCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, controls, func(output io.Writer) { printControls(output, controls) })
+		return printFormattedResult(command, controls, func(output io.Writer) { printControls(output, getChainID(command), controls) })
 	})
 }
 
-func printControls(output io.Writer, controls *api.Controls) {
-	fmt.Fprintf(output, "%s at block %d\n", controls.Address, controls.Height)
+func printControls(output io.Writer, chainID ledger.ChainID, controls *api.Controls) {
+	fmt.Fprintf(output, "%s at block %d\n", chainID.FormatAddress(controls.Address), controls.Height)
 	printTable(output, "TRADE KEY\tLAST BLOCK\tENDS BY", controls.TradeKeys, func(grant api.TradeKey) []any {
 		if grant.ExpiryTimeMs == 0 {
 			return []any{grant.Key, grant.ExpiryHeight, "-"}

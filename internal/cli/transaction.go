@@ -244,7 +244,11 @@ func newProgressPrinter(command *cobra.Command) func(client.Progress) {
 	printStage := newStagePrinter(command)
 	printWarning := newStagePrinter(command)
 	return func(progress client.Progress) {
-		printID("sent transaction " + progress.TransactionID.String())
+		if progress.IsEVMTransaction {
+			printID("sent EVM transaction 0x" + progress.TransactionID.String())
+		} else {
+			printID("sent transaction " + progress.TransactionID.String())
+		}
 		printStage(describeStage(progress))
 		if problem := client.DescribeSettlement(progress.Settlement); problem != "" {
 			printWarning("warning: " + problem)
@@ -260,6 +264,8 @@ func describeStage(progress client.Progress) string {
 		return "queued at the node; the ledger does not have it yet"
 	case outcome.Inclusion == nil:
 		return ""
+	case progress.IsEVMTransaction && outcome.Inclusion.Final:
+		return fmt.Sprintf("final in block %d; waiting for the custody batch that proves its outcome", outcome.Inclusion.Height)
 	case len(outcome.Operations) == 0 || outcome.Operations[0].Payout == nil:
 		return fmt.Sprintf("included in block %d; waiting for finality", outcome.Inclusion.Height)
 	}

@@ -23,8 +23,8 @@ type Evidence struct {
 	network  *protocol.Network
 	included *proof.Included
 	outcome  *proof.Outcome
-	// payments is indexed by operation.
-	payments map[int]*proof.Payment
+	// payments and refusals are indexed by operation. A refusal is a payment that a token has refused, and that is still claimable.
+	payments, refusals map[int]*proof.Payment
 	// claimed is a node's outcome, and claims its operations by index. It supplies only orders, the explanation of a proved
 	// reason, and the results that need no receipt.
 	claimed *api.TransactionLookup
@@ -36,12 +36,9 @@ type Evidence struct {
 // NewEvidence starts from result, which proves the transaction and answers a query for its first operation. claimed may be nil.
 func NewEvidence(network *protocol.Network, result *proof.Result, claimed *api.TransactionLookup, provesAll bool) *Evidence {
 	evidence := &Evidence{
-		network: network, included: result.Transaction, payments: map[int]*proof.Payment{}, provesAll: provesAll,
-		claimed: cmp.Or(claimed, new(api.TransactionLookup)), claims: map[int]api.OperationOutcome{},
+		network: network, included: result.Transaction, payments: map[int]*proof.Payment{}, refusals: map[int]*proof.Payment{}, provesAll: provesAll,
 	}
-	for _, claim := range evidence.claimed.Operations {
-		evidence.claims[claim.Index] = claim
-	}
+	evidence.SetClaim(cmp.Or(claimed, new(api.TransactionLookup)))
 	evidence.Add(0, result)
 	return evidence
 }
@@ -55,9 +52,18 @@ func NeedsLaterCatalog(catalog *protocol.Catalog, transaction *ledger.Transactio
 	})
 }
 
+// SetClaim replaces the node's outcome. Unless provesAll is set, FindNeed may then need more.
+func (e *Evidence) SetClaim(claimed *api.TransactionLookup) {
+	e.claimed, e.claims = claimed, map[int]api.OperationOutcome{}
+	for _, claim := range claimed.Operations {
+		e.claims[claim.Index] = claim
+	}
+}
+
 // Add records the answer to a query for the operation at operationIndex.
 func (e *Evidence) Add(operationIndex int, result *proof.Result) {
 	e.outcome, e.payments[operationIndex] = cmp.Or(e.outcome, result.Outcome), cmp.Or(e.payments[operationIndex], result.Payment)
+	e.refusals[operationIndex] = result.Refusal
 }
 
 // FindNeed returns what must still be proved. Without includesPayouts, an accepted withdrawal or a refund may be unpaid,
@@ -66,13 +72,13 @@ func (e *Evidence) FindNeed(includesPayouts bool) (need Need, found bool) {
 	for index, operation := range e.included.Transaction.Operations {
 		decoded, _ := protocol.DecodeOperation(operation.Data)
 		_, isWithdrawal := decoded.(protocol.Withdraw)
-		switch isPaid := e.payments[index] != nil; {
+		switch isPaid := e.payments[index] != nil || e.refusals[index] != nil; {
 		case isWithdrawal && isPaid: // The payment shows that the withdrawal was accepted.
 		case isWithdrawal && e.outcome == nil: // A node answers this with the outcome if that is a rejection.
 			return Need{api.PartPayment, index}, true
 		case e.outcome == nil && e.needsOutcome(index):
 			return Need{api.PartOutcome, index}, true
-		case !isPaid && e.causesPayout(index) && (includesPayouts || isPaymentFinal(e.claims[index].Payout)):
+		case !isPaid && e.CausesPayout(index) && (includesPayouts || isPaymentFinal(e.claims[index].Payout)):
 			return Need{api.PartPayment, index}, true
 		}
 	}
@@ -145,7 +151,8 @@ func (e *Evidence) parseRequest(index int) protocol.DepositMemo {
 	return memo
 }
 
-func (e *Evidence) causesPayout(index int) bool {
+// CausesPayout reports whether the operation at index is a withdrawal or a refund, as far as the receipts show.
+func (e *Evidence) CausesPayout(index int) bool {
 	_, isWithdrawal := e.parseRequest(index).Operation.(protocol.Withdraw)
 	failure := e.findFailure(index)
 	return failure.IsRefunded || (isWithdrawal && failure.Reason == protocol.ReasonNone)
@@ -166,7 +173,7 @@ func (e *Evidence) BuildOutcome() *api.TransactionLookup {
 		} else if transfer != nil || operation.Kind() == ledger.KindData {
 			outcome.Operations = append(outcome.Operations, e.buildOperation(index, e.claims[index]))
 		}
-		if payment := e.payments[index]; payment != nil {
+		if payment := cmp.Or(e.payments[index], e.refusals[index]); payment != nil {
 			outcome.FinalHeight = max(outcome.FinalHeight, payment.Header.Height)
 		}
 	}
@@ -174,7 +181,7 @@ func (e *Evidence) BuildOutcome() *api.TransactionLookup {
 	if height := outcome.FinalHeight + ledger.FinalityDepth; outcome.Height != height {
 		outcome.Height, outcome.BlockHash = height, ledger.Hash{}
 	}
-	outcome.Summary = api.SummarizeTransaction(*outcome)
+	outcome.Summary = e.formatAccounts(api.SummarizeTransaction(*outcome))
 	return outcome
 }
 
@@ -207,10 +214,17 @@ func (e *Evidence) buildOperation(index int, claim api.OperationOutcome) api.Ope
 	}
 	e.addFunds(&built, request, failure)
 	built.Summary = cmp.Or(api.SummarizeEffects(built), fmt.Sprintf("The %s was applied.", api.DescribeKind(built.Kind)))
-	if built.Payout != nil && built.Payout.Payment == nil {
+	if payment := e.payments[index]; payment != nil && e.network.ChainID.IsEVM() {
+		built.Summary += fmt.Sprintf(" Its EVM transaction is %s.", payment.EVMTransactionHash)
+	} else if built.Payout != nil && built.Payout.Status == api.PayoutQueued {
 		built.Summary += " It may have been paid since, but no receipt shows that yet."
 	}
+	built.Summary = e.formatAccounts(built.Summary)
 	return built
+}
+
+func (e *Evidence) formatAccounts(text string) string {
+	return string(api.FormatAccounts(e.network.ChainID, []byte(text)))
 }
 
 // addFunds sets the deposit, the token transfer and the payout of built.
@@ -248,6 +262,8 @@ func (e *Evidence) addFunds(built *api.OperationOutcome, request protocol.Deposi
 	if payment := e.payments[built.Index]; payment != nil {
 		payout.Status, payout.BatchID, payout.Payment = api.PayoutPaid, payment.ID, new(describeInclusion(&payment.Included))
 		payout.To, payout.Asset, payout.Amount = payment.Transfer.To, payment.Transfer.Coin, e.formatAmount(&payment.Transfer)
+	} else if refusal := e.refusals[built.Index]; refusal != nil {
+		payout.Status, payout.BatchID = api.PayoutRefused, refusal.ID
 	}
 	if payout.Kind != "" {
 		built.Payout = &payout

@@ -309,7 +309,7 @@ func runKaldera(ctx context.Context, arguments ...string) error {
 }
 
 func readKalderaOutput(ctx context.Context, arguments ...string) (string, error) {
-	output, err := exec.CommandContext(ctx, filepath.Join(binaryDirectory, "kaldera"), arguments...).CombinedOutput()
+	output, err := newKalderaCommand(ctx, arguments...).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("%w: %s", err, output)
 	}
@@ -323,22 +323,9 @@ func (n *network) expectKalderaOutput(expected fmt.Stringer, arguments ...string
 	}
 }
 
-func TestToolsThatNeedTheSimulatedLedgerRefuse(t *testing.T) {
+func TestNodeInitPrintsTheKeyOfAnEVMChain(t *testing.T) {
 	t.Parallel()
-	n, keyPath := startNetwork(t, t.TempDir()), filepath.Join(t.TempDir(), "trader.key")
-	nodeURL := n.Nodes()[0].URL
-	require.NoError(t, runKaldera(t.Context(), "key", "new", "--key", keyPath))
-	for _, arguments := range [][]string{
-		{"faucet", "--key", keyPath, "--node", nodeURL},
-		{"withdraw", "1", "USD", "--key", keyPath, "--node", nodeURL},
-		{"balance", ledger.Address(n.user.Address).String(), "--verify", "--genesis", n.GetGenesisPath(), "--node", nodeURL},
-		{"operator", "key-proof", "--dir", n.JoinNodePath(0), "--owner", ledger.Address(n.user.Address).String()},
-	} {
-		require.ErrorContains(t, runKaldera(t.Context(), arguments...), "is not available on an EVM chain")
-	}
-	for _, command := range []string{"balance", "lookup"} {
-		n.expectKalderaOutput(ledger.Address(n.user.Address), command, n.user.Address.Hex(), "--node", nodeURL)
-	}
+	n := startNetwork(t, t.TempDir())
 	nodeDirectory := t.TempDir()
 	require.NoError(t, keyfile.Save(filepath.Join(nodeDirectory, "signing.key"), ledger.NewPrivateKey(ledger.Seed{1})))
 	n.expectKalderaOutput(ledger.NewEVMPrivateKey(ledger.Seed{1}).PublicKey(),

@@ -75,10 +75,18 @@ func RegisterKey(
 		return nil, err
 	}
 	operations := append(protocol.WrapOperations(preceding...), protocol.WrapOperations(proof.newOperation())...)
+	substitute := ledger.Operation{Substitute: &ledger.SetSubstituteKey{Account: owner.Network().CustodyAddress, Key: proof.SigningKey, Proof: proof.Proof}}
+	if owner.Network().ChainID.IsEVM() { // Only the owner's own EVM transaction names a substitute. Repeating it changes nothing.
+		_, err := owner.ExecuteRequest(ctx, protocol.LaneTransfer, substitute)
+		if _, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isUnconfirmed { // Settling it would not register the key.
+			return nil, fmt.Errorf("name the substitute key: %s; nothing else was sent, so repeat the request", err.Error())
+		} else if err != nil {
+			return nil, err
+		}
+		return owner.ExecuteRequest(ctx, protocol.LaneData, operations...)
+	}
 	if HasSubstitutes(owner.Network()) {
-		operations = append(operations, ledger.Operation{
-			Substitute: &ledger.SetSubstituteKey{Account: owner.Network().CustodyAddress, Key: proof.SigningKey, Proof: proof.Proof},
-		})
+		operations = append(operations, substitute)
 	}
 	signingAccount, err := owner.Ledger().GetAccount(ctx, proof.SigningKey.Address())
 	if err != nil {

@@ -30,7 +30,7 @@ type KeyProof struct {
 func NewKeyProof(
 	chainID ledger.ChainID, owner ledger.Address, signingKey *ledger.PrivateKey, endpoint string,
 ) (*KeyProof, error) {
-	operation := protocol.NewSetSigningKey(chainID, owner, signingKey)
+	operation := protocol.NewSetSigningKey(chainID, owner, signingKey.DeriveSigningKey(chainID))
 	proof := &KeyProof{
 		Version: formatVersion, ChainID: chainID, Owner: owner, SigningKey: operation.Key,
 		Proof: operation.Proof, Endpoint: endpoint,
@@ -55,8 +55,6 @@ func ProveNodeKey(ctx context.Context, settings *config.Config, owner ledger.Add
 // Validate returns an error unless the holder of p.SigningKey made p.
 func (p *KeyProof) Validate() error {
 	switch {
-	case p.ChainID.IsEVM():
-		return p.ChainID.RefuseIfEVM("a key proof file")
 	case p.Version != formatVersion:
 		return fmt.Errorf("version %d is not supported, expected %d", p.Version, formatVersion)
 	case p.SigningKey.Address() == p.Owner:
