@@ -110,7 +110,8 @@ var sentinelErrors = []struct {
 }{
 	{launch.ErrKeyInUse, protocol.ReasonKeyInUse.String(), "nothing was bonded; make a proof of another key"},
 	{launch.ErrBondedWithoutKey, "partially_executed", "do not repeat the bond; register a key with `kaldera operator replace-key`"},
-	{client.ErrFarPrice, protocol.ReasonPriceOutOfBand.String(), "correct --price, or add --allow-far-price if it is intended"},
+	{client.ErrFarPrice, protocol.ReasonPriceOutOfBand.String(), "correct the price or the amount, or add --allow-far-price if it is intended"},
+	{client.ErrNoSwapRoute, protocol.ReasonNotFilled.String(), "nothing was sent; `kaldera quote` and `kaldera book` show what the markets offer"},
 	{client.ErrSettlementStalled, "settlement_stalled", "you may be unable to withdraw; wait, or add --" + allowStalledFlag},
 	{client.ErrMarketHalted, protocol.ReasonMarketHalted.String(), haltedMarketHint},
 	{client.ErrMarketClosed, protocol.ReasonMarketClosed.String(), closedMarketHint},

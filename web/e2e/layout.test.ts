@@ -36,7 +36,7 @@ test.each([
   { name: "phone-dark", colorScheme: "dark", ...PHONE_OPTIONS },
 ] as const)("on $name every view fits the width and passes the accessibility rules", async ({ name, ...options }) => {
   const app = await openPageWithKey(devnet.nodeUrl, devnet.deriveTraderKey(0), options);
-  for (const view of ["Trade", "Funds", "Account", "Lookup", "Custody", "Operators"]) {
+  for (const view of ["Trade", "Swap", "Funds", "Account", "Lookup", "Custody", "Operators"]) {
     await app.openView(view);
     await expect.poll(() => app.page.getByText("Loading…").count()).toBe(0);
     await app.saveScreenshot(`${name}-${view.toLowerCase()}`);
