@@ -19,6 +19,11 @@ const (
 	// that one slow garbage collection limits nobody.
 	spareDurationMax = 1200 * time.Millisecond
 	spareLossFactor  = 3
+	// While a crowd waits for credit, the spare time stops at crowdSpareDurationMax, which about doubles the rate. The crowd's debts
+	// hide its demand for a while, and it then returns all at once.
+	crowdSpareDurationMax = 500 * time.Millisecond
+	// decreaseWeightMin lets the service rate follow a node that has lost nearly all of its capacity.
+	decreaseWeightMin = 0.02
 )
 
 // capacity derives the total rate to admit from the rate at which the node has served work.
@@ -33,7 +38,7 @@ type capacity struct {
 }
 
 // update returns the total rate to admit, after a period in which work of admittedCost arrived and waited for delay.
-func (c *capacity) update(limits *Limits, elapsed, delay time.Duration, admittedCost float64) float64 {
+func (c *capacity) update(limits *Limits, elapsed, delay time.Duration, admittedCost float64, hasCrowd bool) float64 {
 	decay := math.Exp(-elapsed.Seconds() / smoothingDuration.Seconds())
 	c.servedCost = decay*c.servedCost + admittedCost
 	c.servedSeconds, c.delay = decay*c.servedSeconds+max(0, (elapsed+delay-c.delay).Seconds()), delay
@@ -41,10 +46,16 @@ func (c *capacity) update(limits *Limits, elapsed, delay time.Duration, admitted
 	measuredRate := max(limits.TotalPerSecondMin, c.servedCost/max(c.servedSeconds, elapsed.Seconds()))
 	if delay > limits.DelayTarget {
 		spareChange *= spareLossFactor
-		c.serviceRate += (measuredRate - c.serviceRate) * min(1, -spareChange/smoothingDuration.Seconds())
+		// While little is admitted, the delay is that of a backlog, and its noise would pass for the rate.
+		weight := min(1, max(decreaseWeightMin, admittedCost/elapsed.Seconds()/max(c.serviceRate, measuredRate)))
+		c.serviceRate += (measuredRate - c.serviceRate) * weight * min(1, -spareChange/smoothingDuration.Seconds())
 	}
 	c.serviceRate = max(c.serviceRate, measuredRate)
-	c.spareSeconds = min(max(c.spareSeconds+spareChange, 0), spareDurationMax.Seconds())
+	spareSecondsMax := spareDurationMax.Seconds()
+	if hasCrowd {
+		spareSecondsMax = max(c.spareSeconds, crowdSpareDurationMax.Seconds())
+	}
+	c.spareSeconds = min(max(c.spareSeconds+spareChange, 0), spareSecondsMax)
 	exponent := (limits.DelayTarget-delay).Seconds()/drainDuration.Seconds() + math.Pow(c.spareSeconds/probeDuration.Seconds(), 2)
 	if c.spareSeconds == spareDurationMax.Seconds() {
 		c.serviceRate = measuredRate

@@ -93,7 +93,7 @@ func (s *Share) Advance(now time.Time, delay time.Duration) {
 }
 
 func (s *Share) updateRate(elapsed time.Duration) {
-	total := min(s.totalPerSecondMax, s.capacity.update(&s.limits, elapsed, s.delaySum/time.Duration(s.delayCount), s.periodCost))
+	total := min(s.totalPerSecondMax, s.capacity.update(&s.limits, elapsed, s.delaySum/time.Duration(s.delayCount), s.periodCost, len(s.exhausted) >= crowdClientCount))
 	rate := s.limits.ClientPerSecondMax
 	if total < rate*float64(len(s.active)+len(s.exhausted)+1) {
 		demands, unboundedCount := make([]float64, 0, len(s.active)), len(s.exhausted)
