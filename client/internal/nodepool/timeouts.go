@@ -6,13 +6,17 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// timeoutResponseTimes covers the handshakes of a new connection.
-const timeoutResponseTimes = 3
+const (
+	// timeoutIntervalPercent gives a read and its probe together about as long as a stream's heartbeat and its margin.
+	timeoutIntervalPercent = 160
+	// timeoutResponseTimes covers the handshakes of a new connection.
+	timeoutResponseTimes = 3
+)
 
 // SetProfile sets the network's profile, which is the standard one until then.
 func (p *Pool) SetProfile(profile ledger.Profile) { p.profile.Store(uint32(profile)) }
 
-// ComputeTimeout returns how long the node at index may be silent: a block interval and a few of its own recent response times, so a
+// ComputeTimeout returns how long the node at index may be silent: over a block interval, and a few of its own recent response times, so a
 // distant or busy node gets longer. The result is at most timeoutMax, which a node that has never answered gets.
 func (p *Pool) ComputeTimeout(index int, timeoutMax time.Duration) time.Duration {
 	responseTime := time.Duration(p.nodes[index].responseTime.Load())
@@ -20,7 +24,7 @@ func (p *Pool) ComputeTimeout(index int, timeoutMax time.Duration) time.Duration
 		return timeoutMax
 	}
 	interval := time.Duration(ledger.Profile(p.profile.Load()).IntervalMs()) * time.Millisecond
-	return min(interval+timeoutResponseTimes*responseTime, timeoutMax)
+	return min(interval*timeoutIntervalPercent/100+timeoutResponseTimes*responseTime, timeoutMax)
 }
 
 // recordResponseTime halves the peak at each quicker response. Of concurrent calls, one may be lost.

@@ -20,5 +20,5 @@ func TestTimeoutFollowsTheBlockIntervalAndThePeakResponseTime(t *testing.T) {
 		pool.recordResponseTime(0, responseTime)
 		timeouts = append(timeouts, pool.ComputeTimeout(0, time.Second))
 	}
-	require.Equal(t, []time.Duration{280 * ms, time.Second, 850 * ms, 550 * ms}, timeouts)
+	require.Equal(t, []time.Duration{430 * ms, time.Second, time.Second, 700 * ms}, timeouts)
 }

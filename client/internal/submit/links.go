@@ -16,6 +16,12 @@ const (
 	// silenceMargin is by how much an update may be later than announced. Each round of failures doubles it, up to silenceMarginMax.
 	silenceMargin    = 500 * time.Millisecond
 	silenceMarginMax = 10 * time.Second
+	// So do the first silenceCountMax silent nodes, until none has been for silenceMemory. Several within that time are busy rather than dead,
+	// and each move costs the next one a connection and the resubmissions.
+	silenceMemory   = 30 * time.Second
+	silenceCountMax = 2
+	// A tick that is over tickDelayMax late shows that the client itself is busy, so updates may wait in its sockets.
+	tickDelayMax = 50 * time.Millisecond
 )
 
 // link is the transactions that one node follows.
@@ -28,6 +34,8 @@ type link struct {
 	deferred map[*entry]api.TransactionProgress
 	// deadline is when the node counts as silent.
 	deadline time.Duration
+	// isExtended is set if a late tick has postponed deadline since the last update.
+	isExtended bool
 	// leaveTime is when it is left for being stale, or Never.
 	leaveTime time.Duration
 	// height is that of the last update, and heightTime when it last changed.
@@ -176,7 +184,28 @@ func (m *Machine) computeDeadline(announcedTime time.Duration) time.Duration {
 	case m.config.HasNoHeartbeats:
 		return Never
 	case m.config.NodeCount > 1:
-		margin = min(margin, silenceMargin<<min(m.failureCount/m.config.NodeCount, doublingsMax))
+		margin = min(margin, silenceMargin<<min(max(m.failureCount/m.config.NodeCount, m.countRecentSilences()), doublingsMax))
 	}
 	return m.now + announcedTime + margin
+}
+
+func (m *Machine) countRecentSilences() int {
+	if m.now-m.silenceTime >= silenceMemory {
+		return 0
+	}
+	return m.silenceCount
+}
+
+// leaveIfSilent fails the entries of l once its deadline has passed.
+func (m *Machine) leaveIfSilent(l *link) {
+	switch tickDelay := m.now - l.getDeadline(); {
+	case tickDelay < 0:
+	case tickDelay > tickDelayMax && !l.isExtended:
+		l.deadline, l.isExtended = m.now+min(2*tickDelay, silenceMarginMax), true
+	default:
+		m.silenceCount, m.silenceTime, l.isExtended = min(m.countRecentSilences()+1, silenceCountMax), m.now, false
+		entries := l.listEntries()
+		m.releaseEntries(l.node, entries)
+		m.failEntries(l.node, entries, Failure{Kind: FailureLost})
+	}
 }

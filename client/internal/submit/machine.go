@@ -58,6 +58,9 @@ type Machine struct {
 
 	// failureCount is the number of consecutive attempts that have failed since a transaction last reached a block.
 	failureCount int
+	// silenceCount counts the nodes that were left for silence, each within silenceMemory of the last. The newest was at silenceTime.
+	silenceCount int
+	silenceTime  time.Duration
 	// retryTime ends the delay that follows a round of failures.
 	retryTime time.Duration
 	creditQueue
@@ -158,11 +161,7 @@ func (m *Machine) Remove(id ledger.Hash) {
 // Tick acts on the time. Only it sends, so that concurrent calls share a message.
 func (m *Machine) Tick() {
 	for node := range m.links {
-		if m.links[node].getDeadline() <= m.now {
-			entries := m.links[node].listEntries()
-			m.releaseEntries(node, entries)
-			m.failEntries(node, entries, Failure{Kind: FailureLost})
-		}
+		m.leaveIfSilent(&m.links[node])
 	}
 	if m.reportTime <= m.now {
 		m.reportTime = Never

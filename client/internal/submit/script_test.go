@@ -136,6 +136,8 @@ func (r *scriptRunner) applyInput(line string) (outputs []string) {
 			r.Tick()
 		}
 		r.SetTime(endTime)
+	case "sleep":
+		r.SetTime(r.now + time.Duration(require.Value(strconv.Atoi(r.words[0])))*time.Millisecond)
 	case "update":
 		r.ApplyUpdate(r.parseNode(), r.parseUpdate())
 	case "error":

@@ -34,6 +34,7 @@ type stallWatch struct {
 func (m *Machine) ApplyUpdate(node int, update *api.SubmissionUpdate) {
 	l := &m.links[node]
 	l.deadline = m.computeDeadline(time.Duration(min(update.NextUpdateMs, updateIntervalMsMax)) * time.Millisecond)
+	l.isExtended = false
 	failureCount := m.failureCount
 	if update.PauseOrdersMs > 0 {
 		m.startPause(time.Duration(min(update.PauseOrdersMs, updateIntervalMsMax)) * time.Millisecond)

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -67,6 +69,8 @@ type connection struct {
 	queue        []*follow
 	releasedTags []uint64
 	hasRequests  wait.Signal
+	// lastWriteTime is when a follow last left queue.
+	lastWriteTime time.Time
 	// unanswered lists the follows that have had a writeTime, in that order.
 	unanswered []*follow
 
@@ -90,6 +94,10 @@ func startConnection(s *stream) *connection {
 	}
 	go c.run(ctx)
 	return c
+}
+
+func (c *connection) isLive() bool {
+	return c.status != nil && c.status.State == api.StateLive && !c.isStale
 }
 
 func (c *connection) hasCredit() bool { return c.usedCreditBytes < c.creditLimitBytes }
@@ -158,9 +166,15 @@ func (c *connection) run(ctx context.Context) {
 	// Whatever else fails the handshake, such as a proxy or an older node, may still pass HTTP requests. So does a node that
 	// lacks the capacity for a stream, because only a request can show that it carries a cancel.
 	answer, isAnswer := errors.AsType[*api.Error](err)
-	isNodeFailure := Classify(err).Kind == submit.FailureDeclined || (isAnswer && answer.Status >= http.StatusInternalServerError)
+	isNodeFailure := Classify(err).Kind == submit.FailureDeclined || (isAnswer && answer.Status >= http.StatusInternalServerError) ||
+		(isConnectionFailure(ctx, err) && c.stream.wasRecentlyLive())
 	lacksCapacity := isAnswer && (answer.Code == api.CodeOverloaded || answer.Code == api.CodeRateLimited)
 	c.end(context.Cause(ctx), !isOpen && (lacksCapacity || !isNodeFailure))
+}
+
+// isConnectionFailure reports whether the handshake that ended with err got no answer.
+func isConnectionFailure(ctx context.Context, err error) bool {
+	return errors.Is(context.Cause(ctx), errSilentConnection) || errors.Is(err, io.EOF) || errors.As(err, new(*net.OpError))
 }
 
 // open returns the socket after its greeting. The end of ctx closes it.
@@ -280,6 +294,9 @@ func (c *connection) takeRequests() (releases []traderstream.Request, follows []
 			next.writeTime, c.unanswered = time.Now(), append(c.unanswered, next)
 		}
 		c.writtenCount, c.queuedBytes = c.writtenCount+1, c.queuedBytes-next.getCreditBytes(next.SizeBytes)
+	}
+	if len(follows) > 0 {
+		c.lastWriteTime = time.Now()
 	}
 	return releases, follows
 }

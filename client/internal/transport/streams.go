@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -15,12 +16,16 @@ const (
 	connectTimeMax = 1750 * time.Millisecond
 	// upgradeRetryDelay is how long a node whose stream was unavailable gets HTTP requests before the next attempt.
 	upgradeRetryDelay = 30 * time.Second
+	// liveMemory covers the heartbeat of an idle stream, and a failover after it.
+	liveMemory = 30 * time.Second
 )
 
 // Streams holds at most one connection to each node, which any number of Links share. The zero value is ready for use.
 type Streams struct {
 	mutex   sync.Mutex
 	streams map[streamKey]*stream
+	// liveTimes holds, by network id, the stream.liveTime that all of its streams share.
+	liveTimes map[ledger.Hash]*atomic.Pointer[time.Time]
 }
 
 type streamKey struct {
@@ -36,6 +41,8 @@ type stream struct {
 	network *api.Network
 	// catalog only names the markets of outcomes, which are the node's word anyway.
 	catalog *protocol.LatestCatalog
+	// liveTime is when any node of network last said on a stream that it is live and current, or nil.
+	liveTime *atomic.Pointer[time.Time]
 	// linkCount is guarded by the mutex of Streams.
 	linkCount int
 
@@ -45,6 +52,13 @@ type stream struct {
 	connection *connection
 	// upgradeTime, unless it is zero, means that the Links use HTTP. From then on, they also try to connect.
 	upgradeTime time.Time
+}
+
+// wasRecentlyLive reports whether streams have just worked. A node that is slow to accept one is then no reason for HTTP requests,
+// each of which would cost it more.
+func (s *stream) wasRecentlyLive() bool {
+	liveTime := s.liveTime.Load()
+	return liveTime != nil && time.Since(*liveTime) < liveMemory
 }
 
 func (s *stream) computeConnectTime() time.Duration {
@@ -71,10 +85,15 @@ func (s *Streams) NewLink(caller nodepool.Caller, node int, network *api.Network
 	defer s.mutex.Unlock()
 	key := streamKey{caller.GetURL(node), network.NetworkID}
 	if s.streams == nil {
-		s.streams = map[streamKey]*stream{}
+		s.streams, s.liveTimes = map[streamKey]*stream{}, map[ledger.Hash]*atomic.Pointer[time.Time]{}
+	}
+	if s.liveTimes[key.networkID] == nil {
+		s.liveTimes[key.networkID] = new(atomic.Pointer[time.Time])
 	}
 	if s.streams[key] == nil {
-		s.streams[key] = &stream{caller: caller, node: node, network: network, catalog: protocol.NewLatestCatalog(&network.Catalog)}
+		s.streams[key] = &stream{
+			caller: caller, node: node, network: network, catalog: protocol.NewLatestCatalog(&network.Catalog), liveTime: s.liveTimes[key.networkID],
+		}
 	}
 	s.streams[key].linkCount++
 	return &streamLink{
@@ -92,16 +111,25 @@ func (l *streamLink) getFallback() Link {
 	return l.fallback
 }
 
+func (l *streamLink) Connect() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.connect()
+}
+
+func (l *streamLink) connect() {
+	if !l.isClosed && l.connection == nil && !time.Now().Before(l.upgradeTime) {
+		l.connection = startConnection(l.stream)
+	}
+}
+
 func (l *streamLink) Send(transactions []*Transaction) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
 		return
 	}
-	if l.connection == nil && !time.Now().Before(l.upgradeTime) {
-		l.connection = startConnection(l.stream)
-	}
-	if l.usesHTTP() {
+	if l.connect(); l.usesHTTP() {
 		l.getFallback().Send(transactions)
 		return
 	}
@@ -158,8 +186,10 @@ func (l *streamLink) GetResponseTime() time.Duration {
 func (l *streamLink) IsLive() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	c := l.connection
-	return c != nil && c.status != nil && c.status.State == api.StateLive && !c.isStale
+	if c := l.connection; c != nil && c.status != nil {
+		return c.isLive()
+	}
+	return !l.usesHTTP() && l.wasRecentlyLive()
 }
 
 // Close ends the connection with its last Link.

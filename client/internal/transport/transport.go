@@ -23,7 +23,7 @@ type Link interface {
 	HasCredit() bool
 	// GetResponseTime returns the time within which an update follows a Send.
 	GetResponseTime() time.Duration
-	// IsLive reports whether it has a connected stream, whose node says that it is live and current.
+	// IsLive reports whether its stream says that the node is live and current. Until that has connected, another node's stream counts.
 	IsLive() bool
 	// Close releases everything. The Handler may still get calls that had begun.
 	Close()

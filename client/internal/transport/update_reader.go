@@ -244,8 +244,13 @@ func (r *updateReader) selectRecipients(update *traderstream.Update) api.Submiss
 	if r.creditLimitBytes, r.isStale = update.CreditLimitBytes, update.IsStale; len(r.queue) > 0 {
 		r.hasRequests.Send()
 	}
+	if r.isLive() {
+		r.stream.liveTime.Store(new(time.Now()))
+	} else if r.status != nil && r.status.State == api.StateHalted {
+		r.stream.liveTime.Store(nil)
+	}
 	nextTime := convertAnnouncedTime(update.NextUpdateMs)
-	if r.unincludedCount > 0 { // The node may have written update before a request arrived.
+	if r.unincludedCount > 0 && (len(r.queue) > 0 || time.Since(r.lastWriteTime) < r.responseTime) { // The node may have written update before a request arrived.
 		nextTime = min(nextTime, r.responseTime)
 	}
 	r.watchdog.Reset(nextTime + deadConnectionMargin)

@@ -123,6 +123,7 @@ class ScriptRunner {
     if (command === "credit") this.#credits[node] = (this.#credits[node] ?? 0) + options.getNumber("amount");
     if (command === "config") this.#machine = createMachine(options, this.#credits);
     else if (command === "select") this.#machine.node = Number(words[0]);
+    else if (command === "sleep") this.#nowMs += Number(words[0]);
     else if (command === "wait") return this.#advanceClock(Number(words[0])).map(formatOutput);
     else if (command === "next_sequence") {
       return [`sequence ${this.#machine.getNextSequence(options.getNumber("lane", 1), options.getNumber("sequence"))}`];

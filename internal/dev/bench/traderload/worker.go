@@ -143,6 +143,9 @@ func (w *worker) connectGroup(ctx context.Context, traders []*trader) error {
 		if err == nil {
 			connected.Trader, err = nodes.NewTrader(ctx, key, client.TraderOptions{Confirmation: client.ConfirmIncluded})
 		}
+		if err == nil {
+			err = connected.Connect(ctx)
+		}
 		if err != nil {
 			return fmt.Errorf("connect trader %d: %w", connected.index, err)
 		}

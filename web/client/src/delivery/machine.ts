@@ -8,6 +8,11 @@ const UPDATE_INTERVAL_MS_MAX = 20_000;
 /** By how much an update may be later than announced. Each round of failures doubles it. */
 const SILENCE_MARGIN_MS = 500;
 const SILENCE_MARGIN_MS_MAX = 10_000;
+/** Each silent node doubles the margin until none has been for this time. Several are busy rather than dead. */
+const SILENCE_MEMORY_MS = 30_000;
+const SILENCE_COUNT_MAX = 2;
+/** A later tick shows that the client itself is busy, so updates may wait in its sockets. */
+const TICK_DELAY_MS_MAX = 50;
 // A node may withhold a transaction, its payment or its blocks. These limits and inclusionBlocksMax double each time
 // that a transaction reaches one, because a long queue looks the same.
 const PAYMENT_STALL_RATIO = 11;
@@ -70,6 +75,8 @@ interface Link {
   entries: Set<Entry>;
   /** When the node counts as silent. */
   deadlineMs: number;
+  /** Set if a late tick has postponed deadlineMs since the last update. */
+  isExtended?: boolean;
   /** When it is left for being stale. */
   leaveMs: number;
   /** Statements that revoke an inclusion without a higher block. A node does not repeat them once it has one. */
@@ -102,6 +109,8 @@ export class DeliveryMachine {
   readonly #finalSequences = new Map<number, number>();
   /** The number of consecutive attempts that have failed since a transaction last reached a block. */
   #failureCount = 0;
+  /** The nodes that were left for silence, each within SILENCE_MEMORY_MS of the last, and the time of the newest. */
+  #silences = { count: 0, timeMs: 0 };
   /** The end of the delay that follows a round of failures. */
   #retryMs = 0;
   #nowMs = 0;
@@ -159,10 +168,7 @@ export class DeliveryMachine {
   }
 
   #applyTick(): void {
-    for (const link of this.#links) {
-      if (getDeadlineMs(link) > this.#nowMs) continue;
-      this.#failEntries(link.node, this.#releaseEntries(link, [...link.entries]), { kind: "lost" });
-    }
+    for (const link of this.#links) this.#leaveIfSilent(link);
     for (const entry of this.#timed) {
       if (entry.unconfirmed && entry.unconfirmed.timeMs <= this.#nowMs) this.#reportUnconfirmed(entry);
     }
@@ -186,6 +192,22 @@ export class DeliveryMachine {
     }
   }
 
+  #leaveIfSilent(link: Link): void {
+    const tickDelayMs = this.#nowMs - getDeadlineMs(link);
+    if (tickDelayMs < 0) return;
+    link.isExtended = tickDelayMs > TICK_DELAY_MS_MAX && !link.isExtended;
+    if (link.isExtended) {
+      link.deadlineMs = this.#nowMs + Math.min(2 * tickDelayMs, SILENCE_MARGIN_MS_MAX);
+      return;
+    }
+    this.#silences = { count: Math.min(this.#countRecentSilences() + 1, SILENCE_COUNT_MAX), timeMs: this.#nowMs };
+    this.#failEntries(link.node, this.#releaseEntries(link, [...link.entries]), { kind: "lost" });
+  }
+
+  #countRecentSilences(): number {
+    return this.#nowMs - this.#silences.timeMs < SILENCE_MEMORY_MS ? this.#silences.count : 0;
+  }
+
   #serveTickets(): void {
     for (const ticket of this.#credit.takeExpired(this.#nowMs)) this.#outputs.push({ type: "no_credit", ticket });
     if (this.#credit.takeNodeChange(this.#nowMs, this.config.nodeCount > 1)) this.#leaveNode(this.node);
@@ -197,6 +219,7 @@ export class DeliveryMachine {
 
   #applyUpdate(link: Link, { height, nextUpdateMs = 0, pauseMs, isStale, statements }: UpdateInput): void {
     link.deadlineMs = this.#computeDeadlineMs(Math.min(nextUpdateMs, UPDATE_INTERVAL_MS_MAX));
+    link.isExtended = false;
     const failureCount = this.#failureCount;
     if (pauseMs) this.#credit.startPause(this.#nowMs, Math.min(pauseMs, UPDATE_INTERVAL_MS_MAX));
     for (const entry of link.entries) if (entry.watch?.node !== link.node) this.#watchHeight(entry, link.node, height);
@@ -488,7 +511,8 @@ export class DeliveryMachine {
   /** A link that is slow to every node, or to the only one, gets a longer margin. */
   #computeDeadlineMs(announcedMs: number): number {
     const { nodeCount } = this.config;
-    const factor = nodeCount === 1 ? Infinity : 2 ** Math.floor(this.#failureCount / nodeCount);
+    const doublingCount = Math.max(Math.floor(this.#failureCount / nodeCount), this.#countRecentSilences());
+    const factor = nodeCount === 1 ? Infinity : 2 ** doublingCount;
     return this.#nowMs + announcedMs + Math.min(SILENCE_MARGIN_MS_MAX, SILENCE_MARGIN_MS * factor);
   }
 }
