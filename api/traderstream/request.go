@@ -11,8 +11,9 @@ const (
 	Path = "/v1/trader-stream"
 	// Version is the value of Greeting.Version.
 	Version = 1
-	// InitialCreditBytes is the credit limit before the first Update.
-	InitialCreditBytes = 16 << 10
+	// InitialCreditBytes is the credit limit before the first Update, which follows the greeting at once. More would let
+	// the clients of a busy node evade its limit by connecting to another.
+	InitialCreditBytes = 1 << 10
 	// RequestsMax bounds the requests in one message of a client.
 	RequestsMax = 4096
 	// RequestMessageBytesMax bounds the size of that message.

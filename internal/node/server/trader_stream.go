@@ -18,8 +18,12 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 )
 
-// viewLifetime bounds how late a session learns of a change other than a block.
-const viewLifetime = 25 * time.Millisecond
+const (
+	// viewLifetime bounds how late a session learns of a change other than a block.
+	viewLifetime = 25 * time.Millisecond
+	// streamLagMsMax is the lag up to which a stream is not stale, even if that exceeds lagBlocksMax.
+	streamLagMsMax = 3000
+)
 
 // traderStreams is the state of the route traderstream.Path.
 type traderStreams struct {
@@ -158,7 +162,13 @@ func (s *Server) buildSessionView() session.View {
 		view.AsOf = node.newAsOf(branch.Head, branch.FinalHeight)
 	}
 	// A fork in progress is no reason to leave the node.
+	// Neither is a brief lag. Its usual cause is a load that every node replays, to which the clients' moves would add.
+	if node.LedgerHeight <= node.Head.Height+s.options.Genesis.Profile().CountBlocks(streamLagMsMax) {
+		node.LedgerHeight, node.isCatchingUp = node.Head.Height, false
+	}
 	view.AsOf.Stale = !node.isCurrent() || s.isLedgerSilent() || s.gateway.GetBlockSilence() > s.getSilenceMax()
+	delays := s.policy.GetDelays()
+	view.Delay = max(delays.Processor, delays.Queue)
 	view.IsNearCapacity = s.traders.isHeadHalfFull.Load() || s.replayLag.HasLagged(time.Now())
 	if markets := s.marketQuotes.Load(); markets != nil {
 		view.RulesDigest = markets.rulesDigest

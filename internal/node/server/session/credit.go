@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/internal/node/admission"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
 )
@@ -50,10 +51,14 @@ func (c *credit) convertWork(workBytes int) int {
 
 func (c *credit) isRunningLow() bool { return 2*c.getRemaining() < c.roomBytes }
 
-// isWorthSending reports whether a limit of roomBytes above submittedBytes more than doubles the client's credit.
+// isWorthSending reports whether a limit of roomBytes above submittedBytes more than doubles the client's credit, or revokes a large one.
 func (c *credit) isWorthSending(roomBytes uint64) bool {
-	return roomBytes > 2*c.getRemaining() && (c.isRunningLow() || c.getRemaining() == 0)
+	return (roomBytes > 2*c.getRemaining() && (c.isRunningLow() || c.getRemaining() == 0)) || (roomBytes == 0 && c.isRevocable())
 }
+
+// isRevocable reports whether the client has so much credit that it must learn at once when the policy has none. The credit of
+// the idle connections adds up to many seconds of the node's capacity.
+func (c *credit) isRevocable() bool { return c.getRemaining() > traderstream.InitialCreditBytes }
 
 func (c *credit) grant(roomBytes uint64) {
 	c.limitBytes, c.roomBytes = c.submittedBytes+roomBytes, roomBytes
@@ -92,7 +97,7 @@ func (s *Session) computeRoom(view *View, summary *waitSummary) uint64 {
 	if balance == 0 && !c.isAwaited.Swap(true) {
 		options.Policy.AwaitCredit(s.client.Key, func() {
 			c.isAwaited.Store(false)
-			s.changed.Send()
+			s.scheduleWake()
 		})
 	}
 	roomBytes := min(c.convertWork(min(balance, c.window.GetRoom(summary.pendingBytes))), (waitsMax/2-len(s.waits))*waitBytesMin)

@@ -23,8 +23,9 @@ const (
 	// memoryBytesMax bounds what the sessions keep: transactions, JSON statements and large updates. It is twice the forwarder's bound,
 	// which covers neither a repetition nor a transaction that the forwarder has dropped.
 	memoryBytesMax = 512 << 20
-	// wakeChunkSize is the number of sessions whose updates take a few milliseconds to send.
-	wakeChunkSize = 256
+	// wakeChunkSize is below the 61 goroutines after which Go's scheduler resumes one that has yielded. A larger chunk would
+	// lengthen the run queue, in which each step of an order and of a block waits.
+	wakeChunkSize = 32
 	// wakeDelayLifetime covers two short blocks. A long block's outcomes leave most of its interval to new orders.
 	wakeDelayLifetime = 500 * time.Millisecond
 )
@@ -40,6 +41,8 @@ type View struct {
 	RulesDigest uint64
 	// IsNearCapacity is set if the node has lagged recently, or twice the orders of the head would not fit in a block.
 	IsNearCapacity bool
+	// Delay is for how long an order waits in the node.
+	Delay time.Duration
 	// IsSyncing ends every session, because the node no longer follows its transactions.
 	IsSyncing bool
 }
@@ -81,12 +84,15 @@ type Hub struct {
 	heartbeat time.Duration
 	memory    *httpserve.Budget
 	// changed wakes Run.
-	changed  wait.Signal
-	lastPass atomic.Pointer[wakePass]
+	changed    wait.Signal
+	hasNewHead atomic.Bool
+	lastPass   atomic.Pointer[wakePass]
 
 	mutex sync.Mutex
 	// waiting holds the sessions that have transactions. An idle one costs nothing in a block.
 	waiting map[*Session]struct{}
+	// scheduled lists the sessions of scheduleWake.
+	scheduled []*Session
 }
 
 // NewHub returns a Hub without sessions.
@@ -103,24 +109,41 @@ func NewHub(options Options) *Hub {
 func (h *Hub) GetHeartbeat() time.Duration { return h.heartbeat }
 
 // WakeSessions must follow each change of the head of Options.GetView. Run then wakes the sessions that have transactions.
-func (h *Hub) WakeSessions() { h.changed.Send() }
+func (h *Hub) WakeSessions() {
+	h.hasNewHead.Store(true)
+	h.changed.Send()
+}
+
+// scheduleWake makes Run wake s. Heartbeats and credit use it, because they become due for thousands of sessions at once.
+func (s *Session) scheduleWake() {
+	if h := s.hub; !s.isScheduled.Swap(true) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.scheduled = append(h.scheduled, s)
+		h.changed.Send()
+	}
+}
 
 // Run wakes sessions until ctx ends. If blocks arrive faster than that, one update covers several.
 func (h *Hub) Run(ctx context.Context) {
 	for h.changed.Receive(ctx) {
-		startTime := time.Now()
+		startTime, hasNewHead := time.Now(), h.hasNewHead.Swap(false)
 		h.mutex.Lock()
-		sessions := slices.AppendSeq(make([]*Session, 0, len(h.waiting)), maps.Keys(h.waiting))
+		sessions := h.scheduled
+		if h.scheduled = nil; hasNewHead {
+			sessions = slices.AppendSeq(slices.Grow(sessions, len(h.waiting)), maps.Keys(h.waiting))
+		}
 		h.mutex.Unlock()
 		for chunk := range slices.Chunk(sessions, wakeChunkSize) {
 			for _, session := range chunk {
+				session.isScheduled.Store(false)
 				session.changed.Send()
 			}
-			// Waking thousands at once would put each new request behind them in the scheduler's queue.
 			runtime.Gosched()
 		}
-		endTime := time.Now()
-		h.lastPass.Store(&wakePass{endTime.Sub(startTime), endTime})
+		if endTime := time.Now(); hasNewHead {
+			h.lastPass.Store(&wakePass{endTime.Sub(startTime), endTime})
+		}
 	}
 }
 

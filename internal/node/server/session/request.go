@@ -118,7 +118,7 @@ func (s *Session) addWait(added *transactionWait) error {
 	if now := time.Now(); s.promiseTime.Sub(now) > s.hub.heartbeat {
 		s.promiseUpdate(now, s.hub.heartbeat)
 	}
-	if s.credit.isRunningLow() {
+	if s.credit.isRunningLow() || (s.credit.isRevocable() && s.hub.options.Policy.GetCredit(s.client.Key) == 0) {
 		s.changed.Send()
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api/traderstream"
@@ -45,6 +46,8 @@ type Session struct {
 	end context.CancelCauseFunc
 	// changed wakes the writer.
 	changed wait.Signal
+	// isScheduled is set from scheduleWake until the Hub sends changed.
+	isScheduled atomic.Bool
 
 	mutex sync.Mutex
 	// waits is in the order of submission. The writer removes those that have ended.
@@ -78,7 +81,7 @@ func (h *Hub) Serve(ctx context.Context, connection Connection, client Client) e
 		limitBytes: traderstream.InitialCreditBytes, grantedBytesMax: traderstream.InitialCreditBytes,
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
-	s.timer = time.AfterFunc(0, s.changed.Send)
+	s.timer = time.AfterFunc(0, s.scheduleWake)
 	context.AfterFunc(s.ctx, func() {
 		s.changed.Send()
 		connection.Close(context.Cause(s.ctx))

@@ -12,9 +12,13 @@ import (
 )
 
 const (
-	// finalityHeartbeatFactor lengthens the heartbeat while only finality or credit is awaited. An overloaded node
+	// finalityHeartbeatFactor lengthens the heartbeat while only finality is awaited. An overloaded node
 	// has thousands of such sessions.
 	finalityHeartbeatFactor = 4
+	// The heartbeat is at least heartbeatDelayFactor times View.Delay, up to busyHeartbeatMax. While outcomes are late, every session
+	// needs heartbeats, and at the usual rate those alone could keep a node from catching up.
+	heartbeatDelayFactor = 4
+	busyHeartbeatMax     = 4 * time.Second
 	// idleHeartbeat keeps proxies from closing the connection.
 	idleHeartbeat = 15 * time.Second
 	// A heartbeat is due this part of its interval earlier than promised, since a busy node's timers are late.
@@ -77,11 +81,11 @@ func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.
 		b.addStatement(admitted, traderstream.Statement{Kind: traderstream.StatementMempool})
 	}
 	s.credit.grant(roomBytes)
-	interval := idleHeartbeat
+	interval, heartbeat := idleHeartbeat, max(s.hub.heartbeat, min(heartbeatDelayFactor*view.Delay, busyHeartbeatMax))
 	if b.hasUnsettled {
-		interval = s.hub.heartbeat
-	} else if len(s.waits) > 0 || roomBytes == 0 {
-		interval = finalityHeartbeatFactor * s.hub.heartbeat
+		interval = heartbeat
+	} else if len(s.waits) > 0 {
+		interval = min(finalityHeartbeatFactor*heartbeat, 2*busyHeartbeatMax)
 	}
 	s.promiseUpdate(now, interval)
 	update.IsStale, update.Height, update.FinalHeight, update.BlockHash = view.AsOf.Stale, view.AsOf.Height, view.AsOf.FinalHeight, view.AsOf.BlockHash

@@ -7,7 +7,7 @@ import type * as wire from "../wire/index.js";
 
 export const STREAM_PATH = "/v1/trader-stream";
 /** The credit limit before the first update. */
-export const INITIAL_CREDIT_BYTES = 16_384;
+export const INITIAL_CREDIT_BYTES = 1024;
 /** It asks for an update as soon as the ledger has admitted the transaction. */
 export const FLAG_MEMPOOL = 2;
 const VERSION = 1;

@@ -108,6 +108,7 @@ class Connection implements Link {
   #usedCreditBytes = 0;
   #creditLimitBytes = INITIAL_CREDIT_BYTES;
   #responseMs = CONNECT_MS;
+  #lastWriteMs = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #hasEnded = false;
 
@@ -167,7 +168,8 @@ class Connection implements Link {
 
   #submit(tag: number, follow: Follow): void {
     const { bytes, awaitsMempool } = follow;
-    if (awaitsMempool) follow.writeMs = performance.now();
+    this.#lastWriteMs = performance.now();
+    if (awaitsMempool) follow.writeMs = this.#lastWriteMs;
     this.#socket?.send(encodeRequests([{ tag, flags: awaitsMempool ? FLAG_MEMPOOL : 0, transaction: bytes }]));
   }
 
@@ -249,8 +251,9 @@ class Connection implements Link {
       }
     }
     // The node may have written update before a request arrived.
-    const awaitsBlock = [...this.#follows.values()].some(({ isIncluded }) => !isIncluded);
-    const nextUpdateMs = Math.min(update.nextUpdateMs, awaitsBlock ? this.#responseMs : ANNOUNCED_MS_MAX);
+    const mayLackRequest =
+      nowMs - this.#lastWriteMs < this.#responseMs && [...this.#follows.values()].some(({ isIncluded }) => !isIncluded);
+    const nextUpdateMs = Math.min(update.nextUpdateMs, mayLackRequest ? this.#responseMs : ANNOUNCED_MS_MAX);
     if (this.#follows.size > 0) this.#setTimeout(nextUpdateMs + DEAD_CONNECTION_MARGIN_MS);
     this.#creditLimitBytes = update.creditLimitBytes;
     this.handler.handleUpdate({ ...asOf, transactions, next_update_ms: nextUpdateMs });
