@@ -96,6 +96,13 @@ func TestProofsAndTheAuditNeedOnlyTheNetworkIDAndAnEndpoint(t *testing.T) {
 	altered.EVMEndpoint = n.openAlteredEndpoint(require.Value(n.openEndpoint().GetTaggedHeader(t.Context(), evmrpc.TagFinalized)).Hash.String(), evmrpc.Hash{1}.String())
 	_, err := audit.AuditNetwork(t.Context(), altered)
 	require.ErrorContains(t, err, "false branch")
+
+	arguments := []string{"audit", "--ledger", n.Derivers[0].URL, "--node", n.Nodes()[1].URL, "--state", filepath.Join(t.TempDir(), "audit.state")}
+	require.ErrorContains(t, runKaldera(t.Context(), arguments...), "needs --evm-rpc")
+	for range 2 { // The second audit resumes.
+		require.Equal(t, true, strings.Contains(require.Value(readKalderaOutput(t.Context(), append(arguments, "--evm-rpc", n.GetRPCURL())...)), "Token logs compared: 3\n"))
+		n.stepBlock()
+	}
 }
 
 func TestEmptyNodeLoadsTheSnapshotOfAnOperatorWithAnotherDeriver(t *testing.T) {
