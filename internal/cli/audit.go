@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +15,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/ops/audit"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
-	"github.com/kaldera-market/kaldera/ledger/evmrpc"
 )
 
 const (
@@ -29,7 +26,6 @@ type auditFlags struct {
 	network       audit.Network
 	genesisPath   string
 	transfersPath string
-	evmURL        string
 }
 
 func newAuditCommand() *cobra.Command {
@@ -62,7 +58,7 @@ The exit status is not 0 if a promise is violated or the audit cannot be complet
 		"`URL` of a node whose attestations are compared (repeatable)")
 	flags.StringVar(&settings.genesisPath, "genesis", "",
 		"the exchange's genesis `file` (default: from the ledger or a node)")
-	flags.StringVar(&settings.evmURL, "evm-rpc", "", "on an EVM chain, the `URL` of the JSON-RPC endpoint whose token logs are compared (env KALDERA_EVM_RPC)")
+	addEVMEndpointFlag(command)
 	flags.StringVar(&settings.transfersPath, "transfers", "", "write every final transfer to this `file` as JSON Lines")
 	flags.StringVar(&settings.network.StatePath, "state", "", "resume from this `file` if it exists, and save the audit to it")
 	flags.Func("archive", "`location` of an archive, from which ranges are audited in parallel (default: the one that the ledger passes on)",
@@ -103,10 +99,8 @@ func (f *auditFlags) auditNetwork(command *cobra.Command) (report *audit.Report,
 		return nil, fmt.Errorf("--workers is %d, expected 1 to %d", f.network.WorkerCount, auditWorkersMax)
 	}
 	f.network.OnRefusal = func(err error) { printNotice(command, "The audit continues without a file: %v", err) }
-	if rawURL := cmp.Or(f.evmURL, os.Getenv("KALDERA_EVM_RPC")); rawURL != "" {
-		if f.network.EVMEndpoint, err = evmrpc.New(rawURL, nil); err != nil {
-			return nil, err
-		}
+	if f.network.EVMEndpoint, err = loadEVMEndpoint(command); err != nil {
+		return nil, err
 	}
 	sampler := rate.Sometimes{Interval: auditProgressInterval}
 	f.network.OnProgress = func(height, finalHeight uint64) {

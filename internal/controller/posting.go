@@ -29,6 +29,8 @@ type poster struct {
 	skipsCheck bool
 	// isPartitioned is the result of lacksConnectedThreshold at the head.
 	isPartitioned bool
+	// acceptedSequence is the ledger.Account.AcceptedSequence of the latest check.
+	acceptedSequence uint64
 
 	// key is the sender, from its account query to the result of the submission.
 	key          *ledger.PrivateKey
@@ -89,6 +91,7 @@ func (c *Controller) queryMempool() {
 			custody = new(ledger.Account)
 		}
 		pendingSequence := custody.PendingSequences[protocol.LaneTransfer]
+		c.poster.acceptedSequence = custody.AcceptedSequence
 		c.pool.HandlePendingSequence(pendingSequence)
 		// A batch that was sealed after the query is not overdue.
 		if isCheck && pendingSequence < endSequence {

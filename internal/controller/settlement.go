@@ -46,6 +46,13 @@ func (c *Controller) updateMissedBlocks(head *event.Block, startsBranch bool) {
 	c.missedBlocks = head.Height - min(head.Height, c.excusedHeight)
 }
 
+// isBatchOverdue reports whether blocks have missed the oldest batch for stallMs. On an EVM chain whose finality lags, the
+// contract accepts a batch several heights before a derived block shows that.
+func (c *Controller) isBatchOverdue() bool {
+	batches := c.listSignableBatches()
+	return c.missedBlocks >= c.countBlocks(stallMs) && (len(batches) == 0 || batches[0].Transaction.Sequence >= c.poster.acceptedSequence)
+}
+
 // GetHaltedSettlement is GetSettlement for a node that has halted, also in an earlier run.
 func (c *Controller) GetHaltedSettlement() api.Settlement {
 	if c.chain.State().Theft() == nil {
@@ -84,7 +91,7 @@ func (c *Controller) GetSettlement() api.Settlement {
 		settlement.State = api.SettlementStalled
 		settlement.Detail = protocol.CheckSignedRules(signers.Parameters()[protocol.RulesVersion]).Error()
 		return settlement
-	case lacksThreshold || c.missedBlocks >= c.countBlocks(stallMs):
+	case lacksThreshold || c.isBatchOverdue():
 		settlement.State = api.SettlementStalled
 	default:
 		return settlement
@@ -122,7 +129,7 @@ type signingEvidence struct {
 // collectEvidence uses the posts during a stall, and otherwise the heartbeats.
 func (c *Controller) collectEvidence() signingEvidence {
 	signers := c.getRegistry()
-	hasPosts := c.missedBlocks >= c.countBlocks(stallMs)
+	hasPosts := c.isBatchOverdue()
 	evidence := signingEvidence{predicate: "sends heartbeats"}
 	if hasPosts {
 		evidence.predicate = "signs"

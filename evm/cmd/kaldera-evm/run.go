@@ -6,15 +6,20 @@ import (
 	"net"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/evm/internal/deriver"
+	"github.com/kaldera-market/kaldera/evm/internal/wallet"
 	"github.com/kaldera-market/kaldera/ledger"
 )
+
+const feeCapGweiMax = 1_000_000
 
 func newRunCommand() *cobra.Command {
 	var options deriver.Options
 	var listenAddress, ownerText string
+	var tipGwei, feeCapGwei float64
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Derive ledger blocks from an EVM chain, serve them, and relay the nodes' transactions",
@@ -26,6 +31,10 @@ authentication and its relay pays the fees, so only the operator's own nodes may
 			if ownerText != "" && !common.IsHexAddress(ownerText) {
 				return fmt.Errorf("--owner is %.60q, expected 0x and 40 hexadecimal digits", ownerText)
 			}
+			if !(tipGwei*params.GWei >= 1 && 4*tipGwei <= feeCapGwei && feeCapGwei <= feeCapGweiMax) {
+				return fmt.Errorf("--tip-gwei is %g and --fee-cap-gwei %g, expected a tip of at least 1 wei, and a cap from 4 tips to %d", tipGwei, feeCapGwei, feeCapGweiMax)
+			}
+			options.Fees = wallet.Fees{Tip: uint64(tipGwei * params.GWei), Cap: uint64(feeCapGwei * params.GWei)}
 			options.Owner, options.Logger = ledger.Address(common.HexToAddress(ownerText)), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			if options.Listener, err = net.Listen("tcp", listenAddress); err != nil {
 				return err
@@ -38,5 +47,7 @@ authentication and its relay pays the fees, so only the operator's own nodes may
 	flags.StringVar(&options.Endpoint, "rpc", "ws://127.0.0.1:8545", "WebSocket `URL` or Unix socket of an EVM node")
 	flags.StringVar(&listenAddress, "listen", "127.0.0.1:8600", "`address` of the ledger API")
 	flags.StringVar(&ownerText, "owner", "", "`address` of the seat's owner, which sets the relay's turn to send a batch")
+	flags.Float64Var(&tipGwei, "tip-gwei", 1, "least tip of a bundle, for each unit of gas; a batch offers twice as much")
+	flags.Float64Var(&feeCapGwei, "fee-cap-gwei", 1000, "most that the relay pays for a unit of gas, base fee and tip together")
 	return command
 }

@@ -22,7 +22,7 @@ const (
 	// paidWeight is that of the largest heartbeat. Even the shortest log pays the gas for its cost in bytes.
 	paidWeight = 5
 	// unpaidBytesMax is the budget of the cost that exceeds both a transaction's length and paidWeight. A few bytes can declare
-	// any weight, so this budget is cheap to exhaust, and only transactions with many operations or quotes depend on it.
+	// any weight, so this budget is cheap to exhaust, and only large transactions without ComputePadding depend on it.
 	unpaidBytesMax = OperationBytesMax / 2
 
 	// The logs that move coins or keys have budgets that take over 400 million gas to exhaust, which no chain sells in a
@@ -146,17 +146,26 @@ func (b *builder) applyWalletOperation(sender ledger.Address, payload []byte) {
 		return
 	}
 	transaction := b.newWalletTransaction(sender, ledger.Operation{Data: payload})
-	if protocol.SumWeights(transaction.Operations) <= ledger.OperationsMax && b.reserveOperations(&transaction) {
+	if protocol.SumWeights(transaction.Operations) <= ledger.OperationsMax && b.reserveOperations(&transaction, new(0)) {
 		b.includeTransaction(transaction)
 	}
 }
 
-// reserveOperations adds the cost of transaction to the budgets and returns true, unless it would exceed one.
-func (b *builder) reserveOperations(transaction *ledger.Transaction) bool {
-	cost := ComputeCost(transaction)
-	paidCost := min(cost, max(countBytes(transaction), paidWeight*ledger.OperationBytesMin))
-	return b.operationBytes+paidCost <= OperationBytesMax && reserveBudget(&b.unpaidBytes, cost-paidCost, unpaidBytesMax) &&
-		reserveBudget(&b.operationBytes, paidCost, OperationBytesMax)
+// reserveOperations adds the cost of transaction to the budgets and returns true, unless it would exceed one. It takes
+// what it can from paddingBytes, the unused zeros at the end of the transaction's bundle.
+func (b *builder) reserveOperations(transaction *ledger.Transaction, paddingBytes *int) bool {
+	cost, unpaidCost := ComputeCost(transaction), ComputePadding(transaction)
+	if unpaidCost <= *paddingBytes {
+		*paddingBytes, unpaidCost = *paddingBytes-unpaidCost, 0
+	}
+	return b.operationBytes+cost-unpaidCost <= OperationBytesMax && reserveBudget(&b.unpaidBytes, unpaidCost, unpaidBytesMax) &&
+		reserveBudget(&b.operationBytes, cost-unpaidCost, OperationBytesMax)
+}
+
+// ComputePadding returns the part of transaction's cost that its own length does not pay for. A bundle that ends with as many
+// zeros pays gas for it, and so does not depend on the cheap budget of unpaidBytesMax.
+func ComputePadding(transaction *ledger.Transaction) int {
+	return max(0, ComputeCost(transaction)-max(countBytes(transaction), paidWeight*ledger.OperationBytesMin))
 }
 
 func (b *builder) applySubstitute(event *contracts.SubstituteNamed) {

@@ -78,6 +78,7 @@ func checkOperation(operation *ledger.Operation, key ledger.PublicKey) *Refusal 
 // applyBundle skips each transaction that breaks a rule, because anyone can post any bytes. An invalid signature ends the
 // bundle: no relay posts one, and a forger then pays for a whole log for each signature of the budget.
 func (b *builder) applyBundle(bundle []byte) {
+	paddingBytes := len(bundle) - len(bytes.TrimRight(bundle, "\x00"))
 	for signed := range contracts.DecodeBundle(b.chainID, bundle) {
 		transaction := &signed.Transaction
 		if !b.isWallet(transaction.Sender) || transaction.Sequence != b.tables.GetSequence(Lane{transaction.Sender, transaction.Lane}) ||
@@ -87,7 +88,7 @@ func (b *builder) applyBundle(bundle []byte) {
 		if !reserveBudget(&b.signatureCount, 1, SignaturesMax) || !VerifySignature(signed.ComputeID(), signed.Signatures[0]) {
 			return
 		}
-		if b.reserveOperations(transaction) {
+		if b.reserveOperations(transaction, &paddingBytes) {
 			b.tables.SetSequence(Lane{transaction.Sender, transaction.Lane}, transaction.Sequence+1)
 			b.includeTransaction(*transaction)
 		}

@@ -2,9 +2,7 @@ package derive
 
 import (
 	"math"
-	"regexp"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,11 +15,6 @@ import (
 
 // UnreadableMemo replaces a memo that must not run. It is no command, so the exchange refunds the deposit to its sender.
 const UnreadableMemo = "unreadable"
-
-var (
-	ledgerAddressPattern = regexp.MustCompile(`(?i)kal1[0-9a-z]{38}`)
-	evmAddressPattern    = regexp.MustCompile(`\b0x[0-9a-fA-F]{40}\b`)
-)
 
 // deposit is a derived transfer and the log that it comes from.
 type deposit struct {
@@ -64,22 +57,8 @@ func (b *builder) applyMemo(event *contracts.MemoAttached) {
 	// Without its memo, the deposit could be credited to another account than its sender has asked for.
 	last.derived.Memo = UnreadableMemo
 	if len(event.Memo) <= ledger.MemoBytesMax && utf8.Valid(event.Memo) && reserveBudget(&b.operationBytes, len(event.Memo), OperationBytesMax) {
-		last.derived.Memo = convertAddresses(string(event.Memo))
+		if converted, err := ledger.ConvertEVMMemo(string(event.Memo)); err == nil {
+			last.derived.Memo = converted
+		}
 	}
-}
-
-// convertAddresses replaces each 0x address in memo by the ledger's text of the same bytes, which has the same length.
-// It refuses the ledger's own form, because users know it only for Ed25519 keys, whose addresses no EVM key controls.
-func convertAddresses(memo string) string {
-	isReadable := !ledgerAddressPattern.MatchString(memo)
-	memo = evmAddressPattern.ReplaceAllStringFunc(memo, func(text string) string {
-		address := common.HexToAddress(text)
-		// EIP-55: an address in mixed case carries a checksum.
-		isReadable = isReadable && (text == strings.ToLower(text) || text == address.Hex())
-		return ledger.Address(address).String()
-	})
-	if !isReadable {
-		return UnreadableMemo
-	}
-	return memo
 }

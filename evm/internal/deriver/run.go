@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -46,6 +47,7 @@ type Options struct {
 	Endpoint string
 	// Owner is relay.Options.Owner.
 	Owner    ledger.Address
+	Fees     wallet.Fees
 	Listener net.Listener
 	Logger   *slog.Logger
 }
@@ -58,7 +60,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	if number := files.Deployment.ChainNumber; number != geth.ChainNumber {
-		return fmt.Errorf("chain_number is %d, but only the development chain %d is supported: the relay has no fee market and charges nobody", number, geth.ChainNumber)
+		return fmt.Errorf("chain_number is %d, but only the development chain %d is supported: the relay charges nobody for its gas", number, geth.ChainNumber)
 	}
 	endpoint, err := connectEndpoint(ctx, options.Endpoint, files.Deployment.ChainNumber)
 	if err != nil {
@@ -70,7 +72,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, chain.Close()) }()
-	mempool := relay.New(chain, endpoint, relay.Options{Owner: options.Owner, BundleKey: files.BundleKey, BatchKey: files.BatchKey, Fees: wallet.DevelopmentFees})
+	mempool := relay.New(chain, endpoint, relay.Options{Owner: options.Owner, BundleKey: files.BundleKey, BatchKey: files.BatchKey, Fees: options.Fees})
 	head, _ := chain.GetHead()
 	options.Logger.Info("deriver started", "chain_id", files.Deployment.GetChainID(), "height", head.Height, "address", options.Listener.Addr())
 
@@ -93,7 +95,10 @@ func Run(ctx context.Context, options Options) (err error) {
 			}
 		}, "newPendingTransactions", true)
 	})
-	return httpserve.Serve(ctx, options.Listener, server.NewHandler(chain, endpoint, mempool))
+	routes := http.NewServeMux()
+	routes.Handle("/", server.NewHandler(chain, endpoint, mempool))
+	routes.Handle("GET /metrics", newMetricsHandler(chain, endpoint, files, options.Fees))
+	return httpserve.Serve(ctx, options.Listener, routes)
 }
 
 func connectEndpoint(ctx context.Context, address string, chainNumber uint64) (*ethclient.Client, error) {

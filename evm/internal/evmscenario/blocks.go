@@ -32,16 +32,15 @@ func (c *chain) produceBlock(ctx context.Context) error {
 	if err := c.Chain.Client.Client().CallContext(ctx, &content, "txpool_content"); err != nil {
 		return err
 	}
-	var pending []*types.Transaction
+	var queues [][]*types.Transaction
 	for sender, transactions := range content["pending"] {
 		if c.roles[sender] != roleBatchRelay {
-			pending = slices.AppendSeq(pending, maps.Values(transactions))
+			queues = append(queues, slices.SortedFunc(maps.Values(transactions), func(a, b *types.Transaction) int { return cmp.Compare(a.Nonce(), b.Nonce()) }))
 		}
 	}
-	// Each sender has one tip, so this keeps its nonces in order.
-	slices.SortFunc(pending, func(a, b *types.Transaction) int { return cmp.Or(b.GasTipCapCmp(a), cmp.Compare(a.Nonce(), b.Nonce())) })
+	slices.SortFunc(queues, func(a, b []*types.Transaction) int { return b[0].GasTipCapCmp(a[0]) })
 	remainingGas := c.Chain.Head().GasLimit
-	return c.produceBlockFrom(ctx, pending, map[common.Address]bool{}, func(transaction *types.Transaction) bool {
+	return c.produceBlockFrom(ctx, slices.Concat(queues...), map[common.Address]bool{}, func(transaction *types.Transaction) bool {
 		fits := transaction.Gas() <= remainingGas
 		if fits {
 			remainingGas -= transaction.Gas()

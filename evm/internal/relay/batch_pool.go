@@ -14,6 +14,7 @@ import (
 	"github.com/kaldera-market/kaldera/evm/internal/deployment"
 	"github.com/kaldera-market/kaldera/evm/internal/derive"
 	"github.com/kaldera-market/kaldera/evm/internal/store"
+	"github.com/kaldera-market/kaldera/evm/internal/wallet"
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -36,7 +37,7 @@ type callID struct {
 type carrier struct {
 	callID
 	anchor ledger.BlockRef
-	hash   common.Hash
+	fees   wallet.Fees
 	sender common.Address
 	nonce  uint64
 }
@@ -179,11 +180,10 @@ func (p *batchPool) addBatch(view *store.View, deployed *deployment.Deployment, 
 // ObserveTransaction takes a transaction that has entered the endpoint's mempool. It counts as another relay's copy of
 // a call only if it is as likely to succeed as the own one would be.
 func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
-	fees := r.sender.wallet.Fees
+	fees := wallet.GetFees(observed)
 	// A blob's fee could keep the transaction in the mempool, and an access list could consume its gas.
 	if observed.Type() != types.DynamicFeeTxType || len(observed.AccessList()) > 0 || observed.Gas() < batchGas ||
-		observed.To() == nil || *observed.To() != r.custody || observed.Value().Sign() != 0 ||
-		observed.GasTipCapIntCmp(new(big.Int).SetUint64(fees.Tip)) < 0 || observed.GasFeeCapIntCmp(new(big.Int).SetUint64(fees.Cap)) < 0 {
+		observed.To() == nil || *observed.To() != r.custody || observed.Value().Sign() != 0 || fees.Tip < r.sender.wallet.Fees.Tip {
 		return nil
 	}
 	sender, err := types.Sender(types.LatestSignerForChainID(new(big.Int).SetUint64(r.store.Deployment.ChainNumber)), observed)
@@ -197,8 +197,11 @@ func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
 			return
 		}
 		if slot := r.batches.ensureSlot(transaction.Sequence); slot.failedCall != call {
-			added := carrier{callID: call, anchor: transaction.Anchor, hash: observed.Hash(), sender: sender, nonce: observed.Nonce()}
-			slot.carriers = append(slot.carriers[max(0, len(slot.carriers)+1-carriersMax):], added)
+			added := carrier{callID: call, anchor: transaction.Anchor, fees: fees, sender: sender, nonce: observed.Nonce()}
+			others := slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other.sender == sender && other.nonce == added.nonce })
+			if slot.carriers = append(others[max(0, len(others)+1-carriersMax):], added); slot.batch != nil {
+				r.batchChange.Send() // This relay may have sent a duplicate.
+			}
 		}
 	})
 }

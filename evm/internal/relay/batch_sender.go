@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -24,6 +23,8 @@ import (
 const (
 	// turnsPerHeight gives a relay 150 ms at the standard interval, for its transaction to reach the next one's endpoint.
 	turnsPerHeight = 20
+	// firstTurnFactor lengthens the first turn, in which almost every batch is sent. Its node may also be later than the others.
+	firstTurnFactor = 4
 	// sharedTurnCount is the number of turns after the collectors', which all other relays share.
 	sharedTurnCount = 8
 )
@@ -31,8 +32,8 @@ const (
 // batchSender is the state that only the caller of SendBatches uses.
 type batchSender struct {
 	wallet *wallet.Wallet
-	// sentNonces holds the own transaction of each call, until a finalized block has consumed its nonce.
-	sentNonces map[callID]uint64
+	// sentCalls holds the own transaction of each call, until it is cancelled or a finalized block has consumed its nonce.
+	sentCalls map[callID]sentCall
 	// waitingCall has been ready to send since waitingTime.
 	waitingCall callID
 	waitingTime time.Time
@@ -66,10 +67,13 @@ func (r *Relay) SendBatches(ctx context.Context, now time.Time) (turnDelay time.
 	err = r.readPools(func(view *store.View) {
 		s.head, isIdle = view.Head, r.batches.findPendingSequence(view) == view.Head.Sequence
 	})
-	if err = errors.Join(err, r.sender.wallet.RepeatMissing(ctx)); err != nil || (isIdle && r.sender.completeHead == s.head.BlockRef) {
+	if err != nil || (isIdle && r.sender.completeHead == s.head.BlockRef && r.sender.wallet.IsIdle()) {
 		return 0, err
 	}
-	maps.DeleteFunc(r.sender.sentNonces, func(_ callID, nonce uint64) bool { return !r.sender.wallet.IsUnfinalized(nonce) })
+	if err := errors.Join(r.sender.wallet.RepeatMissing(ctx), r.sender.wallet.UpdateFees(ctx, r.store.Deployment.BlocksPerHeight)); err != nil {
+		return 0, err
+	}
+	maps.DeleteFunc(r.sender.sentCalls, func(_ callID, sent sentCall) bool { return !r.sender.wallet.IsUnfinalized(sent.nonce) })
 	if s.latest, err = r.endpoint.HeaderByNumber(ctx, nil); err != nil {
 		return 0, fmt.Errorf("fetch the latest header: %w", err)
 	}
@@ -77,6 +81,10 @@ func (r *Relay) SendBatches(ctx context.Context, now time.Time) (turnDelay time.
 	sequence, sequenceErr := contracts.ReadValue[uint64](ctx, s.contract, "nextSequence")
 	resumeOffset, offsetErr := contracts.ReadValue[uint32](ctx, s.contract, "resumeOffset")
 	if err := errors.Join(sequenceErr, offsetErr); err != nil {
+		return 0, err
+	}
+	r.acceptedSequence.Store(sequence)
+	if err := s.cancelUselessCalls(ctx, sequence, resumeOffset > 0); err != nil {
 		return 0, err
 	}
 	if resumeOffset > 0 {
@@ -142,8 +150,8 @@ func (s *step) sendNextBatches(ctx context.Context, now time.Time, firstSequence
 // sendCall reports whether a transaction in the mempool makes the call, after sending one if it is this relay's turn.
 func (s *step) sendCall(ctx context.Context, now time.Time, next call, isFirst bool) (isCarried bool, turnDelay time.Duration, err error) {
 	sender := &s.sender
-	if nonce, isSent := sender.sentNonces[next.callID]; isSent {
-		if isPending, err := s.isOwnNoncePending(ctx, nonce); isPending || err != nil {
+	if sent, isSent := sender.sentCalls[next.callID]; isSent {
+		if isPending, err := s.isOwnNoncePending(ctx, sent.nonce); isPending || err != nil {
 			return isPending, 0, err
 		}
 	}
@@ -156,7 +164,8 @@ func (s *step) sendCall(ctx context.Context, now time.Time, next call, isFirst b
 		sender.waitingCall, sender.waitingTime = next.callID, now
 	}
 	turnDuration := time.Duration(s.store.Deployment.IntervalMs) * time.Millisecond / turnsPerHeight
-	if turnDelay := sender.waitingTime.Add(time.Duration(s.computeTurn(next.transaction)) * turnDuration).Sub(now); turnDelay > 0 {
+	turn := s.computeTurn(next.transaction)
+	if turnDelay := sender.waitingTime.Add(time.Duration(turn+min(turn, 1)*(firstTurnFactor-1)) * turnDuration).Sub(now); turnDelay > 0 {
 		return false, turnDelay, nil
 	}
 	if !next.isResume {
@@ -171,7 +180,7 @@ func (s *step) sendCall(ctx context.Context, now time.Time, next call, isFirst b
 	}
 	sent, err := sender.wallet.SendCall(ctx, &s.custody, batchGas, next.input)
 	if sent != nil {
-		sender.sentNonces[next.callID], sender.waitingCall = sent.Nonce(), callID{}
+		sender.sentCalls[next.callID], sender.waitingCall = sentCall{sent.Nonce(), next.transaction.Sequence, next.transaction.Anchor}, callID{}
 	}
 	return err == nil, 0, err
 }
@@ -199,16 +208,17 @@ func (s *step) checkCarriers(ctx context.Context, sequence uint64, isSelected fu
 		if err != nil {
 			return false, fmt.Errorf("fetch the nonce of %s: %w", observed.sender, err)
 		}
-		// If a block after s.latest has the transaction, the next step sees its result.
-		_, _, err = s.endpoint.TransactionByHash(ctx, observed.hash)
-		if err != nil && !errors.Is(err, ethereum.NotFound) && observed.nonce >= nextNonce {
-			return false, fmt.Errorf("fetch transaction %s: %w", observed.hash, err)
+		// The nonce outlasts a replacement with higher fees. If a block after s.latest has it, the next step sees the result.
+		pendingNonce, err := s.endpoint.PendingNonceAt(ctx, observed.sender)
+		if err != nil {
+			return false, fmt.Errorf("fetch the pending nonce of %s: %w", observed.sender, err)
 		}
-		if err == nil && (observed.nonce == nextNonce || (observed.nonce > nextNonce && !isFirst)) {
+		isPending := nextNonce <= observed.nonce && observed.nonce < pendingNonce
+		if isPending && (observed.nonce == nextNonce || !isFirst) && s.sender.wallet.IsCompetitive(observed.fees) {
 			return true, nil
 		}
-		// A carrier behind another transaction is refused at once, so it has delayed nothing.
-		hasFailed := err != nil || observed.nonce < nextNonce
+		// A carrier that is outbid or behind another transaction is refused at once, so it has delayed nothing.
+		hasFailed := !isPending && observed.nonce <= nextNonce
 		err = s.readPools(func(view *store.View) {
 			slot.carriers = slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other == observed })
 			if hasFailed && observed.isOnChain(view) {

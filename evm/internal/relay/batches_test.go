@@ -3,7 +3,6 @@ package relay_test
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -151,8 +150,8 @@ func TestRelayRepeatsATransactionThatWasRefusedDroppedOrOrphaned(t *testing.T) {
 	f.pending = nil
 	f.minePending()
 	f.runTurns(0)
-	if len(first) != 1 || !slices.Equal(first, f.pending) {
-		t.Fatalf("mempool had %v and then %v, expected the same single transaction", first, f.pending)
+	if len(first) != 1 || len(f.pending) != 1 || first[0].Nonce() != f.pending[0].Nonce() {
+		t.Fatalf("mempool had %v and then %v, expected a single transaction with the same nonce", first, f.pending)
 	}
 	f.minePending()
 	f.ReplaceBlocks(1)

@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -34,7 +35,9 @@ type bundleEntry struct {
 	signed  *ledger.SignedTransaction
 	id      ledger.Hash
 	encoded []byte
-	class   int
+	// paddedBytes adds the zeros that pay for the transaction's weight.
+	paddedBytes int
+	class       int
 	// admissionIndex orders the entries, and admissionHeight is the head at that time.
 	admissionIndex, admissionHeight uint64
 	isPosted                        bool
@@ -75,19 +78,20 @@ func (p *bundlePool) addTransaction(view *store.View, signed *ledger.SignedTrans
 		signed: signed, id: id, encoded: contracts.AppendToBundle(nil, signed), class: classPublic,
 		admissionIndex: p.admissionCount, admissionHeight: view.Head.Height,
 	}
+	entry.paddedBytes = len(entry.encoded) + derive.ComputePadding(&signed.Transaction)
 	if _, isSigner := view.Head.Keys.Authority.FindSeat(signed.Signatures[0].Key, view.Head.Keys.Substitutes); isSigner {
 		entry.class = classSigner
 	}
 	switch {
-	case len(entry.encoded) > bundleBytesMax:
-		return derive.NewRefusal(ledger.SubmitMalformed, "transaction has %d bytes, but a bundle holds %d", len(entry.encoded), bundleBytesMax)
-	case p.classBytes[entry.class]+len(entry.encoded) > poolBytesMax:
+	case entry.paddedBytes > bundleBytesMax:
+		return derive.NewRefusal(ledger.SubmitMalformed, "transaction needs %d bytes, but a bundle holds %d", entry.paddedBytes, bundleBytesMax)
+	case p.classBytes[entry.class]+entry.paddedBytes > poolBytesMax:
 		return derive.NewRefusal(ledger.SubmitMempoolFull, "the relay's pending transactions exceed %d bytes; retry after a block", poolBytesMax)
 	case p.lanes[lane] == nil:
 		p.lanes[lane] = map[uint64]*bundleEntry{}
 	}
 	p.lanes[lane][sequence], p.ids[id] = entry, true
-	p.classBytes[entry.class] += len(entry.encoded)
+	p.classBytes[entry.class] += entry.paddedBytes
 	p.admissionCount++
 	return nil
 }
@@ -108,7 +112,7 @@ func (p *bundlePool) pruneEntries(view *store.View) {
 			if sequence < next || view.Head.Height >= entry.admissionHeight+ledger.GapBlocksMax || checkNextBlock(view, entry.signed) != nil {
 				delete(entries, sequence)
 				delete(p.ids, entry.id)
-				p.classBytes[entry.class] -= len(entry.encoded)
+				p.classBytes[entry.class] -= entry.paddedBytes
 			}
 		}
 		// Derivation skips a transaction behind a gap, so it must be posted again once the gap is filled.
@@ -155,14 +159,17 @@ func (r *Relay) PostBundles(ctx context.Context) error {
 	if err := r.readPools(func(view *store.View) { unposted = r.bundles.listUnposted(view) }); err != nil {
 		return err
 	}
-	err := r.bundleWallet.RepeatMissing(ctx)
+	if len(unposted) == 0 && r.bundleWallet.IsIdle() {
+		return nil
+	}
+	err := errors.Join(r.bundleWallet.RepeatMissing(ctx), r.bundleWallet.UpdateFees(ctx, r.store.Deployment.BlocksPerHeight))
 	for err == nil && len(unposted) > 0 {
 		var bundle []byte
-		count := 0
-		for ; count < len(unposted) && len(bundle)+len(unposted[count].encoded) <= bundleBytesMax; count++ {
-			bundle = append(bundle, unposted[count].encoded...)
+		count, paddedBytes := 0, 0
+		for ; count < len(unposted) && paddedBytes+unposted[count].paddedBytes <= bundleBytesMax; count++ {
+			bundle, paddedBytes = append(bundle, unposted[count].encoded...), paddedBytes+unposted[count].paddedBytes
 		}
-		input := contracts.Custody.EncodeCall("postBundle", bundle)
+		input := contracts.Custody.EncodeCall("postBundle", append(bundle, make([]byte, paddedBytes-len(bundle))...))
 		sent, sendErr := r.bundleWallet.SendCall(ctx, &r.custody, bundleBaseGas+calldataByteGas*uint64(len(input)), input)
 		r.mutex.Lock()
 		for _, entry := range unposted[:count] {

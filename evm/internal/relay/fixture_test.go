@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -26,7 +25,7 @@ import (
 const (
 	seatCount = 4
 	// turnDuration is that of the standard interval. With seatCount seats, all are collectors and seat i has turn i.
-	turnDuration = 150 * time.Millisecond
+	turnDuration, firstTurnDuration = 150 * time.Millisecond, 600 * time.Millisecond
 	// lastTurnDelay exceeds the turn of any relay.
 	lastTurnDelay = time.Minute
 )
@@ -83,6 +82,11 @@ func (e endpoint) SendTransaction(_ context.Context, transaction *types.Transact
 	if slices.Contains(e.pending, transaction) {
 		return errors.New("already known")
 	}
+	if index := e.findPending(getSender(transaction), transaction.Nonce()); index >= 0 {
+		if old, fees := wallet.GetFees(e.pending[index]), wallet.GetFees(transaction); fees.Tip*10 < old.Tip*11 || fees.Cap*10 < old.Cap*11 {
+			return errors.New("replacement transaction underpriced")
+		}
+	}
 	e.broadcastTransaction(transaction)
 	return nil
 }
@@ -97,15 +101,16 @@ func (e endpoint) PendingNonceAt(ctx context.Context, account common.Address) (u
 	return nonce, err
 }
 
-func (e endpoint) TransactionByHash(_ context.Context, hash common.Hash) (*types.Transaction, bool, error) {
-	if index := slices.IndexFunc(e.pending, func(transaction *types.Transaction) bool { return transaction.Hash() == hash }); index >= 0 {
-		return e.pending[index], true, nil
-	}
-	return nil, false, ethereum.NotFound
+func (f *fixture) findPending(sender common.Address, nonce uint64) int {
+	return slices.IndexFunc(f.pending, func(pending *types.Transaction) bool { return getSender(pending) == sender && pending.Nonce() == nonce })
 }
 
 func (f *fixture) broadcastTransaction(transaction *types.Transaction) {
-	f.pending = append(f.pending, transaction)
+	if index := f.findPending(getSender(transaction), transaction.Nonce()); index >= 0 {
+		f.pending[index] = transaction
+	} else {
+		f.pending = append(f.pending, transaction)
+	}
 	for _, observer := range f.relays {
 		require.NoError(f.t, observer.ObserveTransaction(transaction))
 	}
@@ -140,7 +145,7 @@ func (f *fixture) expectCode(relayIndex int, signed *ledger.SignedTransaction, e
 // only the turns order them.
 func (f *fixture) runTurns(relayIndexes ...int) {
 	f.t.Helper()
-	for _, delay := range []time.Duration{0, turnDuration, turnDuration, turnDuration, lastTurnDelay} {
+	for _, delay := range []time.Duration{0, firstTurnDuration, turnDuration, turnDuration, lastTurnDelay} {
 		f.now = f.now.Add(delay)
 		for _, index := range slices.Backward(relayIndexes) {
 			require.Value(f.relays[index].SendBatches(f.t.Context(), f.now))

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/big"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,6 +27,8 @@ const (
 	stepTimeout = 30 * time.Second
 	// bundlesPerHeight trades an order's delay against the 21,000 gas of each EVM transaction.
 	bundlesPerHeight = 6
+	// batchTipFactor lets a batch outbid the bundles, which can fill a block.
+	batchTipFactor = 2
 	// inputBytesMax keeps an EVM transaction below the 128 KiB that geth's mempool accepts.
 	inputBytesMax = 127 << 10
 )
@@ -36,7 +39,6 @@ type Endpoint interface {
 	contracts.Caller
 	HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error)
 	NonceAtHash(ctx context.Context, account common.Address, blockHash common.Hash) (uint64, error)
-	TransactionByHash(ctx context.Context, hash common.Hash) (transaction *types.Transaction, isPending bool, err error)
 }
 
 // Options configures a Relay.
@@ -58,6 +60,8 @@ type Relay struct {
 	batchChange  wait.Signal
 	bundleWallet *wallet.Wallet
 	sender       batchSender
+	// acceptedSequence is the contract's next sequence number at the latest EVM block that SendBatches has read.
+	acceptedSequence atomic.Uint64
 
 	// mutex guards the pools. It follows the lock of store.Read.
 	mutex   sync.Mutex
@@ -68,12 +72,12 @@ type Relay struct {
 // New returns a relay with an empty mempool.
 func New(chain *store.Store, endpoint Endpoint, options Options) *Relay {
 	deployed := chain.Deployment
-	// A batch outbids the bundles, which can fill a block.
-	batchFees := wallet.Fees{Tip: min(2*options.Fees.Tip, options.Fees.Cap), Cap: options.Fees.Cap}
+	batchWallet := wallet.New(endpoint, deployed.ChainNumber, options.BatchKey, options.Fees)
+	batchWallet.Fees.Tip, batchWallet.TipFactor = min(batchTipFactor*options.Fees.Tip, options.Fees.Cap), batchTipFactor
 	return &Relay{
 		store: chain, endpoint: endpoint, chainID: deployed.GetChainID(), custody: deployed.Custody, owner: options.Owner,
 		batchChange: wait.NewSignal(), bundleWallet: wallet.New(endpoint, deployed.ChainNumber, options.BundleKey, options.Fees),
-		sender:  batchSender{wallet: wallet.New(endpoint, deployed.ChainNumber, options.BatchKey, batchFees), sentNonces: map[callID]uint64{}},
+		sender:  batchSender{wallet: batchWallet, sentCalls: map[callID]sentCall{}},
 		bundles: newBundlePool(), batches: newBatchPool(),
 	}
 }
@@ -139,6 +143,10 @@ func (r *Relay) FindPendingSequence(view *store.View, lane derive.Lane) uint64 {
 	}
 	return r.bundles.findPendingSequence(view, lane)
 }
+
+// GetAcceptedSequence returns the number of batches that the contract has accepted. While the chain's finality lags, that
+// includes some that no derived block has yet.
+func (r *Relay) GetAcceptedSequence() uint64 { return r.acceptedSequence.Load() }
 
 // IsPending reports whether the mempool holds the transaction with id.
 func (r *Relay) IsPending(id ledger.Hash) bool {

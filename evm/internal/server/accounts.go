@@ -51,6 +51,7 @@ func (s *server) describeAccount(view *store.View, address ledger.Address) ledge
 	}
 	if s.isCustody(address) {
 		account = s.describeCustody(view.Head)
+		account.AcceptedSequence = s.mempool.GetAcceptedSequence()
 	}
 	for index := range uint8(ledger.LaneCount) {
 		account.PendingSequences[index] = s.mempool.FindPendingSequence(view, derive.Lane{Address: address, Index: index})

@@ -24,6 +24,8 @@ type Mempool interface {
 	// FindPendingSequence returns the first sequence number of lane that is neither executed in view nor pending.
 	FindPendingSequence(view *store.View, lane derive.Lane) uint64
 	IsPending(id ledger.Hash) bool
+	// GetAcceptedSequence returns the value of ledger.Account.AcceptedSequence.
+	GetAcceptedSequence() uint64
 }
 
 type server struct {

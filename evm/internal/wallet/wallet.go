@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -26,19 +28,16 @@ var ErrFull = fmt.Errorf("the wallet has %d transactions that are not finalized"
 type Endpoint interface {
 	NonceAt(ctx context.Context, account common.Address, number *big.Int) (uint64, error)
 	PendingNonceAt(ctx context.Context, account common.Address) (uint64, error)
+	FeeHistory(ctx context.Context, blockCount uint64, lastBlock *big.Int, percentiles []float64) (*ethereum.FeeHistory, error)
 	SendTransaction(ctx context.Context, transaction *types.Transaction) error
 }
-
-// Fees holds prices for each unit of gas, in wei. A transaction pays the base fee and Tip, up to Cap.
-type Fees struct{ Tip, Cap uint64 }
-
-// DevelopmentFees suit a chain whose coin has no value.
-var DevelopmentFees = Fees{Tip: params.GWei, Cap: 10_000 * params.GWei}
 
 // Wallet is not thread-safe.
 type Wallet struct {
 	Address common.Address
 	Fees    Fees
+	// TipFactor, unless 0, multiplies the tip with which the wallet outbids a congested block.
+	TipFactor uint64
 
 	endpoint  Endpoint
 	key       *ecdsa.PrivateKey
@@ -46,7 +45,15 @@ type Wallet struct {
 	nextNonce uint64
 	hasNonce  bool
 	// unfinalized is in ascending order of nonces.
-	unfinalized []*types.Transaction
+	unfinalized []*sentTransaction
+	// market is nil until UpdateFees.
+	market *market
+}
+
+type sentTransaction struct {
+	*types.Transaction
+	// number is that of the latest block at the time of signing.
+	number uint64
 }
 
 // New returns the wallet of key on the EVM chain chainNumber.
@@ -68,20 +75,24 @@ func (w *Wallet) SignCall(ctx context.Context, recipient *common.Address, gasLim
 	if len(w.unfinalized) >= unfinalizedCountMax {
 		return nil, ErrFull
 	}
-	transaction, err := w.signTransaction(w.nextNonce, recipient, gasLimit, input)
+	transaction, err := w.signTransaction(w.nextNonce, w.getOffer(), recipient, gasLimit, input)
 	if err != nil {
 		return nil, err
 	}
 	w.nextNonce++
 	w.unfinalized = append(w.unfinalized, transaction)
-	return transaction, nil
+	return transaction.Transaction, nil
 }
 
-func (w *Wallet) signTransaction(nonce uint64, recipient *common.Address, gasLimit uint64, input []byte) (*types.Transaction, error) {
-	return types.SignNewTx(w.key, w.signer, &types.DynamicFeeTx{
+func (w *Wallet) signTransaction(nonce uint64, fees Fees, recipient *common.Address, gasLimit uint64, input []byte) (sent *sentTransaction, err error) {
+	if sent = new(sentTransaction); w.market != nil {
+		sent.number = w.market.number
+	}
+	sent.Transaction, err = types.SignNewTx(w.key, w.signer, &types.DynamicFeeTx{
 		ChainID: w.signer.ChainID(), Nonce: nonce, To: recipient, Gas: gasLimit, Data: input,
-		GasTipCap: new(big.Int).SetUint64(w.Fees.Tip), GasFeeCap: new(big.Int).SetUint64(w.Fees.Cap),
+		GasTipCap: new(big.Int).SetUint64(fees.Tip), GasFeeCap: new(big.Int).SetUint64(fees.Cap),
 	})
+	return sent, err
 }
 
 // SendCall is SignCall, and broadcasts the result. If it returns both a transaction and an error, the transaction may
@@ -120,21 +131,26 @@ func (w *Wallet) RepeatMissing(ctx context.Context) error {
 		return fmt.Errorf("the endpoint expects nonce %d of %s, but has reported %d before; restart with a correct endpoint", pendingNonce, w.Address, w.nextNonce)
 	}
 	for nonce := pendingNonce; nonce < w.nextNonce && err == nil; nonce++ {
-		var transaction *types.Transaction
-		if transaction, err = w.restoreTransaction(nonce); err == nil {
-			err = w.sendTransaction(ctx, transaction)
+		var kept *sentTransaction
+		if kept, err = w.restoreTransaction(nonce); err == nil {
+			err = w.sendTransaction(ctx, kept.Transaction)
 		}
 	}
 	return err
 }
 
-// restoreTransaction returns the kept transaction with nonce. If a previous process has used the nonce, it returns a
-// transaction without an effect.
-func (w *Wallet) restoreTransaction(nonce uint64) (*types.Transaction, error) {
-	if index := slices.IndexFunc(w.unfinalized, func(sent *types.Transaction) bool { return sent.Nonce() == nonce }); index >= 0 {
-		return w.unfinalized[index], nil
+// restoreTransaction returns the kept transaction with nonce. If a previous process has used the nonce, it keeps and returns
+// a transaction without an effect.
+func (w *Wallet) restoreTransaction(nonce uint64) (*sentTransaction, error) {
+	index, found := slices.BinarySearchFunc(w.unfinalized, nonce, func(sent *sentTransaction, nonce uint64) int { return cmp.Compare(sent.Nonce(), nonce) })
+	if !found {
+		empty, err := w.signTransaction(nonce, w.getOffer(), &w.Address, params.TxGas, nil)
+		if err != nil {
+			return nil, err
+		}
+		w.unfinalized = slices.Insert(w.unfinalized, index, empty)
 	}
-	return w.signTransaction(nonce, &w.Address, params.TxGas, nil)
+	return w.unfinalized[index], nil
 }
 
 // loadNonces forgets the finalized transactions, and returns the first nonce that is neither executed nor in the mempool.
@@ -144,10 +160,13 @@ func (w *Wallet) loadNonces(ctx context.Context) (pendingNonce uint64, err error
 	if err := errors.Join(finalizedErr, pendingErr); err != nil {
 		return 0, fmt.Errorf("load the nonces of %s: %w", w.Address, err)
 	}
-	w.unfinalized = slices.DeleteFunc(w.unfinalized, func(sent *types.Transaction) bool { return sent.Nonce() < finalizedNonce })
+	w.unfinalized = slices.DeleteFunc(w.unfinalized, func(sent *sentTransaction) bool { return sent.Nonce() < finalizedNonce })
 	w.nextNonce, w.hasNonce = max(w.nextNonce, pendingNonce), true
 	return pendingNonce, nil
 }
+
+// IsIdle reports whether a finalized block has each of the wallet's transactions.
+func (w *Wallet) IsIdle() bool { return len(w.unfinalized) == 0 }
 
 // IsUnfinalized reports whether the wallet still keeps its transaction with nonce.
 func (w *Wallet) IsUnfinalized(nonce uint64) bool {

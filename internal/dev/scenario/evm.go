@@ -14,9 +14,9 @@ import (
 type EVMReport struct {
 	BaseFeeWeiMin uint64 `json:"base_fee_wei_min"`
 	BaseFeeWeiMax uint64 `json:"base_fee_wei_max"`
-	// SettlementGas is that of the relays' batch keys, and RevertedGas the part of it whose calls reverted.
+	// SettlementGas is that of the relays' batch keys, and WastedGas the part of it that reverted or cancelled a call.
 	SettlementGas uint64 `json:"settlement_gas"`
-	RevertedGas   uint64 `json:"reverted_gas"`
+	WastedGas     uint64 `json:"wasted_gas"`
 	// BundleGas is that of the relays' bundle keys, WalletGas that of the traders and the owners, and CompetingGas the rest.
 	BundleGas    uint64 `json:"bundle_gas"`
 	WalletGas    uint64 `json:"wallet_gas"`
@@ -25,8 +25,8 @@ type EVMReport struct {
 
 func (r *EVMReport) writeText(output io.Writer) {
 	const million, weiPerGwei = 1e6, 1e9
-	fmt.Fprintf(output, "Base fee %.2f to %.2f gwei. Million gas: settlement %.1f (%.1f reverted), bundles %.1f, wallets %.1f, competing %.1f\n",
-		float64(r.BaseFeeWeiMin)/weiPerGwei, float64(r.BaseFeeWeiMax)/weiPerGwei, float64(r.SettlementGas)/million, float64(r.RevertedGas)/million,
+	fmt.Fprintf(output, "Base fee %.2f to %.2f gwei. Million gas: settlement %.1f (%.1f wasted), bundles %.1f, wallets %.1f, competing %.1f\n",
+		float64(r.BaseFeeWeiMin)/weiPerGwei, float64(r.BaseFeeWeiMax)/weiPerGwei, float64(r.SettlementGas)/million, float64(r.WastedGas)/million,
 		float64(r.BundleGas)/million, float64(r.WalletGas)/million, float64(r.CompetingGas)/million)
 }
 

@@ -1,0 +1,131 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+)
+
+const (
+	// raisePercent exceeds replacementPercentMin, which geth requires of both fees of a replacement.
+	raisePercent, replacementPercentMin = 115, 110
+	// A block is congested from this share of its gas limit on. A transaction then outbids marginalPercentile of its gas.
+	congestedRatioMin  = 0.8
+	marginalPercentile = 25
+	// baseFeeFactor covers six full blocks.
+	baseFeeFactor = 2
+)
+
+// Fees holds prices for each unit of gas, in wei. A transaction pays the base fee and at least Tip, up to Cap.
+type Fees struct{ Tip, Cap uint64 }
+
+// DevelopmentFees suit a chain whose coin has no value.
+var DevelopmentFees = Fees{Tip: params.GWei, Cap: 10_000 * params.GWei}
+
+// market is the price of the block after number.
+type market struct {
+	number, baseFee uint64
+	// marginalTip is 0 unless the latest block was congested.
+	marginalTip uint64
+}
+
+// convertPrice saturates at a price whose products fit 64 bits.
+func convertPrice(price *big.Int) uint64 {
+	const priceMax = math.MaxUint64 >> 12
+	if price == nil || !price.IsUint64() {
+		return priceMax
+	}
+	return min(price.Uint64(), priceMax)
+}
+
+// getOffer returns the fees of a new transaction. Until UpdateFees, the wallet offers its whole cap and never replaces.
+func (w *Wallet) getOffer() Fees {
+	if w.market == nil {
+		return w.Fees
+	}
+	// One replacement or cancellation remains possible.
+	capMax := w.Fees.Cap / raisePercent * 100
+	tip := min(capMax, max(w.Fees.Tip, w.market.marginalTip*raisePercent/100*max(1, w.TipFactor)))
+	return Fees{Tip: tip, Cap: min(capMax, baseFeeFactor*w.market.baseFee+tip)}
+}
+
+// IsCompetitive reports whether fees pay the market's price, or as much as this wallet offers.
+func (w *Wallet) IsCompetitive(fees Fees) bool {
+	offer := w.getOffer()
+	return fees.Tip >= min(offer.Tip, w.market.marginalTip) && fees.Cap >= min(offer.Cap, w.market.baseFee+w.market.marginalTip)
+}
+
+// GetFees returns what transaction offers.
+func GetFees(transaction *types.Transaction) Fees {
+	return Fees{Tip: convertPrice(transaction.GasTipCap()), Cap: convertPrice(transaction.GasFeeCap())}
+}
+
+// UpdateFees reads the market, and replaces each transaction that blockCount blocks have left out by one with higher fees.
+// That includes those of a previous process, which it cancels.
+func (w *Wallet) UpdateFees(ctx context.Context, blockCount uint64) error {
+	history, err := w.endpoint.FeeHistory(ctx, 1, nil, []float64{marginalPercentile})
+	if err != nil {
+		return fmt.Errorf("fetch the fee history: %w", err)
+	}
+	if len(history.BaseFee) != 2 || len(history.GasUsedRatio) != 1 || len(history.Reward) != 1 || len(history.Reward[0]) != 1 {
+		return errors.New("the fee history does not describe one block")
+	}
+	previous := w.market
+	w.market = &market{number: convertPrice(history.OldestBlock), baseFee: convertPrice(history.BaseFee[1])}
+	if history.GasUsedRatio[0] >= congestedRatioMin {
+		w.market.marginalTip = convertPrice(history.Reward[0][0])
+	}
+	if len(w.unfinalized) == 0 || (previous != nil && previous.number == w.market.number) {
+		return nil
+	}
+	nextNonce, err := w.endpoint.NonceAt(ctx, w.Address, nil)
+	if err != nil {
+		return fmt.Errorf("load the nonce of %s: %w", w.Address, err)
+	}
+	for nonce := max(nextNonce, w.nextNonce-min(w.nextNonce, 2*unfinalizedCountMax)); nonce < w.nextNonce && err == nil; nonce++ {
+		var kept *sentTransaction
+		if kept, err = w.restoreTransaction(nonce); err == nil && kept.number+blockCount <= w.market.number {
+			_, err = w.replaceTransaction(ctx, kept, kept.Transaction)
+		}
+	}
+	return err
+}
+
+// CancelCall replaces the transaction with nonce by one without an effect. It does nothing if the cap forbids that.
+func (w *Wallet) CancelCall(ctx context.Context, nonce uint64) (isReplaced bool, err error) {
+	kept, err := w.restoreTransaction(nonce)
+	if err != nil {
+		return false, err
+	}
+	return w.replaceTransaction(ctx, kept, types.NewTx(&types.DynamicFeeTx{To: &w.Address, Gas: params.TxGas}))
+}
+
+// replaceTransaction gives the nonce of kept to the call of model.
+func (w *Wallet) replaceTransaction(ctx context.Context, kept *sentTransaction, model *types.Transaction) (isReplaced bool, err error) {
+	old, offer := GetFees(kept.Transaction), w.getOffer()
+	raised := Fees{Tip: max(old.Tip*raisePercent/100+1, offer.Tip), Cap: min(w.Fees.Cap, max(old.Cap*raisePercent/100+1, offer.Cap))}
+	if raised.Cap*replacementPercentMin/100 > w.Fees.Cap { // No later replacement is possible, so this one offers all.
+		raised.Tip = raised.Cap
+	}
+	if raised.Tip = min(raised.Tip, raised.Cap); raised.Cap*100 < old.Cap*replacementPercentMin || raised.Tip*100 < old.Tip*replacementPercentMin {
+		return false, nil
+	}
+	replacement, err := w.signTransaction(kept.Nonce(), raised, model.To(), model.Gas(), model.Data())
+	if err != nil {
+		return false, err
+	}
+	// A previous process may have offered more, which the next replacements approach. After any other refusal, as for a low
+	// balance, the mempool still has the old transaction, so the fees must not rise.
+	if err := w.sendTransaction(ctx, replacement.Transaction); err != nil && !strings.Contains(err.Error(), "replacement transaction underpriced") {
+		return false, err
+	}
+	w.unfinalized[slices.Index(w.unfinalized, kept)] = replacement
+	return true, nil
+}
