@@ -35,7 +35,8 @@ func (c *chain) DescribeChain(ctx context.Context, network *audit.Network, repor
 
 func (c *chain) addGas(ctx context.Context, report *scenario.EVMReport, height uint64) error {
 	var receipts []struct {
-		From, To        common.Address
+		From            common.Address
+		To              *common.Address
 		GasUsed, Status hexutil.Uint64
 	}
 	if err := c.Chain.Client.Client().CallContext(ctx, &receipts, "eth_getBlockReceipts", hexutil.Uint64(height)); err != nil {
@@ -47,7 +48,7 @@ func (c *chain) addGas(ctx context.Context, report *scenario.EVMReport, height u
 	for _, receipt := range receipts {
 		senderRole := c.roles[receipt.From]
 		if *totals[senderRole] += uint64(receipt.GasUsed); senderRole == roleBatchRelay &&
-			(uint64(receipt.Status) != types.ReceiptStatusSuccessful || receipt.To == receipt.From) {
+			(uint64(receipt.Status) != types.ReceiptStatusSuccessful || receipt.To != nil && *receipt.To == receipt.From) {
 			report.WastedGas += uint64(receipt.GasUsed)
 		}
 	}
