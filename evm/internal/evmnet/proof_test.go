@@ -3,7 +3,6 @@ package evmnet_test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/big"
@@ -79,8 +78,9 @@ func TestProofsAndTheAuditNeedOnlyTheNetworkIDAndAnEndpoint(t *testing.T) {
 	var claim api.BalanceProof
 	var certificate api.Certificate
 	n.stepUntil("a checkpoint has the deposit", func() bool {
-		_, err := n.Nodes()[1].Client.GetVerifiedBalances(t.Context(), proof.NewVerifier(n.Genesis), user)
-		return errors.Is(err, proof.ErrNoEVMEndpoint)
+		response := require.Value(http.Get(n.Nodes()[1].URL + "/v1/accounts/" + user.String() + "/proof"))
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode == http.StatusOK
 	})
 	require.NoError(t, json.Unmarshal(n.fetchBody(1, "/v1/accounts/"+user.String()+"/proof"), &claim))
 	require.NoError(t, json.Unmarshal(n.fetchBody(1, fmt.Sprint("/v1/checkpoints/", claim.Checkpoint.Height, "/certificate")), &certificate))
