@@ -39,7 +39,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: This replica cannot reach {{ $labels.address }}.
-          action: Check that replica, the firewall, and that both have the same --replicas.
+          action: Check that replica and the firewall. If its machine is gone, use kaldera ledger replicas move.
 
       - alert: KalderaLedgerReplicaNotVoting
         expr: last_over_time(kaldera_replica_voting[20s]) == 0
@@ -101,3 +101,11 @@ groups:
         annotations:
           summary: The ledger has three quarters of its maximum of accounts. At the maximum, it refuses new addresses.
           action: Restart each replica with a higher --accounts-max. A million accounts take 400 MiB of memory.
+
+      - alert: KalderaLedgerChangeUnfinished
+        expr: kaldera_replica_learners > 0 or (kaldera_replica_voters % 2 == 0)
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: A new replica does not vote yet, or the number of voters is even, which tolerates no more failures than one fewer.
+          action: Repeat the kaldera ledger replicas command, or remove a replica.

@@ -20,7 +20,8 @@ func newLedgerCommand() *cobra.Command {
 		Short: "Create, run, mirror and control the simulated base ledger",
 	}
 	command.AddCommand(newLedgerInitCommand(), newLedgerRunCommand(), newLedgerMirrorCommand(),
-		newLedgerRecoverCommand(), newLedgerRestoreCommand(), newLedgerBackupCommand(), newLedgerUpgradeCommand(), newLedgerStepCommand(), newLedgerForkCommand())
+		newLedgerRecoverCommand(), newLedgerRestoreCommand(), newLedgerBackupCommand(), newLedgerUpgradeCommand(),
+		newLedgerReplicasCommand(), newLedgerStepCommand(), newLedgerForkCommand())
 	return command
 }
 

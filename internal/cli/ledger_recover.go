@@ -60,6 +60,8 @@ The command refuses a directory that lacks a block that a given node has.`,
 	addWatermarkDirectoryFlag(command, &options.WatermarkDirectory)
 	flags := command.Flags()
 	flags.IntVar(&replicaIndex, "replica-index", 0, "`index` of this replica, if the ledger has several")
+	flags.BoolVar(&options.ResetsMembers, "reset-replicas", false, "forget the replicas, so that this one starts as index 0 of any --replicas, and the others start empty")
+	command.MarkFlagsMutuallyExclusive("reset-replicas", "replica-index")
 	flags.StringArrayVar(&headsPaths, "heads", nil, "ledger-heads.json `file` from a node's data directory (repeatable)")
 	flags.StringSliceVar(&nodeURLs, "node", nil, "`URL` of a live node whose blocks the directory must hold (repeatable)")
 	flags.BoolVar(&options.Waivers.Reports, "without-nodes", false, "resume without the signers' reports; a node that has more blocks can still object")

@@ -100,7 +100,8 @@ func newLedgerRunCommand() *cobra.Command {
 		Example: `  kaldera ledger run --dir ledger
   kaldera ledger run --dir ledger --block-interval 500ms --fork-probability 0.1 --fork-mode drop
   kaldera ledger run --dir ledger --manual
-  kaldera ledger run --dir ledger --replicas alpha:8610,beta:8610,gamma:8610 --replica-index 0`,
+  kaldera ledger run --dir ledger --replicas alpha:8610,beta:8610,gamma:8610 --replica-index 0
+  kaldera ledger run --dir ledger --join alpha:8610,beta:8610 --replica-address delta:8610`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings.EnableAdmin = settings.EnableAdmin || settings.IsManual
@@ -142,16 +143,20 @@ func newLedgerRunCommand() *cobra.Command {
 		"`host:port` at which each of 3 or 5 replicas accepts the others; the same list on all (default: one replica)")
 	flags.IntVar(&settings.Membership.Index, "replica-index", 0, "`index` of this replica in --replicas, from 0")
 	flags.StringVar(&replicaListenAddress, "replica-listen", "",
-		"`host:port` to bind for the other replicas (default: this replica's entry in --replicas)")
+		"`host:port` to bind for the other replicas (default: this replica's own address)")
 	flags.Func("witness", "`address` of the account whose signers must confirm the ledger's head after a power loss "+
 		"(default: the priority account with an authority that has sent last)", func(text string) error { return settings.Witness.UnmarshalText([]byte(text)) })
+	flags.StringSliceVar(&settings.Membership.Contacts, "join", nil, "`host:port` of one or more replicas of a running ledger, to which this one is added")
+	flags.StringVar(&settings.Membership.Address, "replica-address", "", "with --join, the `host:port` at which this replica accepts the others")
 	command.MarkFlagsRequiredTogether("replicas", "replica-index")
+	command.MarkFlagsRequiredTogether("join", "replica-address")
+	command.MarkFlagsMutuallyExclusive("replicas", "join")
 	return command
 }
 
 // bindReplicaAddress sets membership.Listener if the ledger has several replicas.
 func bindReplicaAddress(command *cobra.Command, membership *replication.Membership, listenAddress string) (err error) {
-	if membership.CountReplicas() == 1 {
+	if membership.IsSingle() && !command.Flags().Changed("join") {
 		// An empty shell variable must not start a second producer.
 		if command.Flags().Changed("replicas") || listenAddress != "" {
 			return fmt.Errorf("--replicas has %d addresses, expected 3 or 5", len(membership.Addresses))
@@ -160,6 +165,9 @@ func bindReplicaAddress(command *cobra.Command, membership *replication.Membersh
 	}
 	if err := membership.Validate(); err != nil {
 		return err
+	}
+	if membership.IsSingle() {
+		return errors.New("--join and --replica-address are empty")
 	}
 	if listenAddress == "" {
 		listenAddress = membership.SelectListenAddress(net.LookupIP)

@@ -147,6 +147,7 @@ func (n *node) handleLedgerHeight(status controller.Status) {
 // startParts loads the state and starts everything that drives the controller. The ledger's endpoints are
 // used only once one confirms the genesis. Peers may relay blocks before that: they have the same genesis.
 func (n *node) startParts(peerListener net.Listener) error {
+	n.startDiscovery()
 	frozen := n.loadFrozenState()
 	n.status.hasFrozenState = frozen.chain != nil
 	chain, err := n.checkpoints.loadInitialChain(frozen.chain)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/priority"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -45,6 +47,17 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 		return p.Environment.NewLedgerClient(url, p.genesis.ChainID)
 	})
 	return p, err
+}
+
+// startDiscovery keeps the ledger reachable when its replicas move.
+func (p *process) startDiscovery() {
+	discovery := &ledgerhttp.Discovery{
+		ChainID: p.genesis.ChainID, Producer: p.genesis.ProducerKey, URLs: p.Config.Ledger.URLs,
+		Path: filepath.Join(p.Config.DataDirectory, ledgerhttp.DiscoveryFileName), Logger: p.Logger, HandleURLs: p.ledger.SetDiscoveredURLs,
+	}
+	discovery.Load()
+	p.startTask(discovery.Run)
+	p.startTask(p.ledger.RetryConfiguredURLs)
 }
 
 // startTask runs a task that cannot fail on a goroutine that Run waits for.

@@ -14,6 +14,12 @@ type Client interface {
 	shard.Source
 	// Ping returns nil if the endpoint's own process answers, which it does without a leader too.
 	Ping(ctx context.Context) error
+	// SetDiscoveredURLs names replicas that the client may use in place of its own URL, for as long as that fails.
+	SetDiscoveredURLs(urls []string)
+	// IsFirstURLActive reports whether the client uses its own URL.
+	IsFirstURLActive() bool
+	// ReturnToFirstURL reports whether the client has returned to its own URL, which must have the block at heightMin.
+	ReturnToFirstURL(ctx context.Context, heightMin uint64) bool
 	// GetDetails returns the ledger's identity, head, special accounts and optional features.
 	GetDetails(ctx context.Context) (Details, error)
 	// GetAttachment returns the document that was stored with the ledger's genesis, or ledger.ErrNotFound.

@@ -32,7 +32,7 @@ func (t proxyTransport) RoundTrip(request *http.Request) (*http.Response, error)
 			return response, nil
 		}
 		attempt.release()
-		if attempt.endpoint.lifetime.Err() == nil || !isRepeatable || attemptCount == len(t.client.baseURLs) {
+		if attempt.endpoint.lifetime.Err() == nil || !isRepeatable || attemptCount >= len(t.client.ListURLs()) {
 			return nil, err
 		}
 		if body != nil {

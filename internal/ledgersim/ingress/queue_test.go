@@ -87,7 +87,7 @@ func TestBusyReplicasTogetherUseTheLeadersRate(t *testing.T) {
 	for busyCount := 1; busyCount <= 3; busyCount++ {
 		t.Run(fmt.Sprint(busyCount), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				shares, upload := NewShares(bytesPerSecond, 3), Upload{BodyBytes: 100_000}
+				shares, upload := NewShares(bytesPerSecond, func() int { return 3 }), Upload{BodyBytes: 100_000}
 				var counters []*atomic.Int64
 				for index := range busyCount {
 					queue := NewQueue(bytesPerSecond)

@@ -13,16 +13,17 @@ const averagingTime = time.Second
 // leave, and at least an equal part. It is safe for concurrent use.
 type Shares struct {
 	totalBytesPerSecond int
+	countReplicas       func() int
 
 	mutex sync.Mutex
 	// bytesPerSecond holds each replica's moving average at updateTime.
-	bytesPerSecond []float64
+	bytesPerSecond map[int]float64
 	updateTime     time.Time
 }
 
-// NewShares returns the Shares of replicaCount replicas.
-func NewShares(totalBytesPerSecond, replicaCount int) *Shares {
-	return &Shares{totalBytesPerSecond: totalBytesPerSecond, bytesPerSecond: make([]float64, replicaCount), updateTime: time.Now()}
+// NewShares returns the Shares of as many replicas as countReplicas returns.
+func NewShares(totalBytesPerSecond int, countReplicas func() int) *Shares {
+	return &Shares{totalBytesPerSecond: totalBytesPerSecond, countReplicas: countReplicas, bytesPerSecond: map[int]float64{}, updateTime: time.Now()}
 }
 
 // RecordUpload counts a body that the replica at replicaIndex has admitted, and returns the rate for its Queue.
@@ -39,5 +40,5 @@ func (s *Shares) RecordUpload(replicaIndex, bodyBytes int) (bytesPerSecond int) 
 		}
 	}
 	s.bytesPerSecond[replicaIndex] += float64(bodyBytes) / averagingTime.Seconds()
-	return max(int(unused), s.totalBytesPerSecond/len(s.bytesPerSecond))
+	return max(int(unused), s.totalBytesPerSecond/s.countReplicas())
 }

@@ -2,6 +2,7 @@ package ledgertest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -20,6 +21,8 @@ import (
 	"github.com/kaldera-market/kaldera/keyfile"
 )
 
+const machinesMax = 8
+
 // ReplicaSet is a replicated ledger in this process, whose replicas can be stopped and cut off.
 //
 // Raft's clock runs only from a fault until WaitForLeader returns, and a ping times out only if its link is cut.
@@ -35,9 +38,11 @@ type ReplicaSet struct {
 	// FailedDialCount counts the dials to a stopped or isolated replica.
 	FailedDialCount atomic.Int64
 
-	t         testing.TB
-	config    service.Config
-	addresses []string
+	t      testing.TB
+	config service.Config
+	// addresses has room for the replicas of AddMachine, which follow the first initialCount.
+	addresses    []string
+	initialCount int
 	// listenAddresses changes with each start, so that no port has to stay free meanwhile.
 	listenAddresses []atomic.Pointer[string]
 	isIsolated      []atomic.Bool
@@ -48,11 +53,13 @@ type ReplicaSet struct {
 // NewReplicaSet returns count stopped replicas. Replica 0 has the ledger in directory, and the others only its key.
 func NewReplicaSet(t testing.TB, directory string, count int, config service.Config) *ReplicaSet {
 	set := &ReplicaSet{
-		Servers: make([]*Server, count), Directories: make([]string, count), t: t, config: config,
-		listenAddresses: make([]atomic.Pointer[string], count), isIsolated: make([]atomic.Bool, count), ticks: make([]chan time.Time, count),
+		Servers: make([]*Server, count), Directories: make([]string, count), t: t, config: config, initialCount: count,
+		listenAddresses: make([]atomic.Pointer[string], machinesMax), isIsolated: make([]atomic.Bool, machinesMax), ticks: make([]chan time.Time, machinesMax),
+	}
+	for index := range machinesMax {
+		set.addresses = append(set.addresses, fmt.Sprintf("replica%d.invalid:1", index))
 	}
 	for index := range count {
-		set.addresses = append(set.addresses, fmt.Sprintf("replica%d.invalid:1", index))
 		set.Directories[index] = directory
 		set.WatermarkDirectories = append(set.WatermarkDirectories, t.TempDir())
 		if index > 0 {
@@ -61,6 +68,19 @@ func NewReplicaSet(t testing.TB, directory string, count int, config service.Con
 	}
 	return set
 }
+
+// AddMachine returns the index of a stopped replica with only the producer key of the replica at sourceIndex. It starts with all earlier
+// ones as its contacts, and Start returns once it has been added to the ledger.
+func (s *ReplicaSet) AddMachine(sourceIndex int) (index int) {
+	index = len(s.Servers)
+	s.Servers, s.Directories = append(s.Servers, nil), append(s.Directories, s.Directories[sourceIndex])
+	s.WatermarkDirectories = append(s.WatermarkDirectories, s.t.TempDir())
+	s.ReplaceDisk(index)
+	return index
+}
+
+// GetAddress returns the address at which the replica at index accepts the others.
+func (s *ReplicaSet) GetAddress(index int) string { return s.addresses[index] }
 
 // ReplaceDisk gives a stopped replica a directory that holds only the producer key.
 func (s *ReplicaSet) ReplaceDisk(index int) {
@@ -86,13 +106,16 @@ func (s *ReplicaSet) CreateConfig(index int) service.Config {
 	config := s.config
 	config.WatermarkDirectory = s.WatermarkDirectories[index]
 	config.Membership = replication.Membership{
-		Addresses: s.addresses, Index: index, ElectionWaitTimeout: s.config.Membership.ElectionWaitTimeout,
+		Addresses: s.addresses[:s.initialCount], Index: index, ElectionWaitTimeout: s.config.Membership.ElectionWaitTimeout,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return s.dialReplica(ctx, index, slices.Index(s.addresses, address))
 		},
 		WithPingTimeout: func(ctx context.Context, toIndex int, timeout time.Duration) (context.Context, context.CancelFunc) {
 			return s.withPingTimeout(ctx, index, toIndex, timeout)
 		},
+	}
+	if membership := &config.Membership; index >= s.initialCount {
+		membership.Addresses, membership.Index, membership.Address, membership.Contacts = nil, 0, s.addresses[index], s.addresses[:index]
 	}
 	config.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("replica", index)
 	return config
@@ -192,6 +215,9 @@ func (s *ReplicaSet) withPingTimeout(ctx context.Context, fromIndex, toIndex int
 func (s *ReplicaSet) dialReplica(ctx context.Context, fromIndex, toIndex int) (net.Conn, error) {
 	isCut := func() bool { return s.isLinkCut(fromIndex, toIndex) }
 	s.DialCount.Add(1)
+	if toIndex < 0 {
+		return nil, errors.New("the address is unknown")
+	}
 	address := s.listenAddresses[toIndex].Load()
 	if address == nil || isCut() {
 		s.FailedDialCount.Add(1)

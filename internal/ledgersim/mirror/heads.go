@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 // headsHopCountMax bounds the copies of a request among mirrors that list each other.
@@ -26,13 +25,6 @@ func (m *Mirror) addEvidenceRoutes(routes *http.ServeMux, slots httpapi.LeaderSl
 // newBroadcastProxy sends a request to all upstreams at once, and answers with the first verdict. The active upstream of proxy
 // may be a silent one for as long as a proposal is open.
 func (m *Mirror) newBroadcastProxy(proxy *httputil.ReverseProxy) http.HandlerFunc {
-	var proxies []*httputil.ReverseProxy
-	for _, url := range m.config.UpstreamURLs {
-		upstream, _ := ledgerhttp.NewClient(url) // Open has validated it.
-		proxies = append(proxies, &httputil.ReverseProxy{
-			Transport: upstream.NewProxyTransport(func(*http.Request) bool { return false }), Rewrite: proxy.Rewrite, ErrorHandler: proxy.ErrorHandler,
-		})
-	}
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if hops := strings.Join(request.Header["X-Forwarded-For"], ","); strings.Count(hops, ",")+1 >= headsHopCountMax {
 			proxy.ServeHTTP(writer, request)
@@ -43,14 +35,18 @@ func (m *Mirror) newBroadcastProxy(proxy *httputil.ReverseProxy) http.HandlerFun
 		ctx, cancel := context.WithTimeout(context.Background(), httpapi.ForwardingTimeout)
 		defer cancel()
 		defer context.AfterFunc(request.Context(), cancel)()
-		responses := make(chan *httpapi.BufferedResponse, len(proxies))
-		for _, upstream := range proxies {
+		upstreams := *m.upstreams.Load()
+		responses := make(chan *httpapi.BufferedResponse, len(upstreams))
+		for _, client := range upstreams {
+			upstream := &httputil.ReverseProxy{
+				Transport: client.NewProxyTransport(func(*http.Request) bool { return false }), Rewrite: proxy.Rewrite, ErrorHandler: proxy.ErrorHandler,
+			}
 			forwarded := request.Clone(ctx)
 			forwarded.Body = io.NopCloser(bytes.NewReader(body))
 			go func() { responses <- httpapi.BufferResponse(upstream, forwarded) }()
 		}
 		var response *httpapi.BufferedResponse
-		for range proxies {
+		for range upstreams {
 			response = <-responses
 			if code := response.StatusCode; code == http.StatusOK || code == http.StatusConflict || code == http.StatusBadRequest {
 				break

@@ -50,8 +50,10 @@ type Config struct {
 
 // Mirror keeps a verified copy of a ledger's blocks, serves them, and forwards all other requests.
 type Mirror struct {
-	config       Config
-	upstream     *ledgerhttp.Client
+	config   Config
+	upstream *ledgerhttp.Client
+	// upstreams holds a client for each URL of upstream.
+	upstreams    atomic.Pointer[[]*ledgerhttp.Client]
 	genesis      ledgerapi.Details
 	directory    *datadir.Directory
 	feed         *feed.Feed
@@ -103,6 +105,7 @@ func newMirror(config Config) (mirror *Mirror, err error) {
 	if err != nil {
 		return nil, err
 	}
+	mirror.updateUpstreams()
 	return mirror, nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/liveness"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 const (
@@ -53,10 +52,7 @@ func (m *Mirror) detectSilence(ctx context.Context) {
 	if interval > liveness.IntervalMax {
 		return
 	}
-	upstreams := make([]*ledgerhttp.Client, len(m.config.UpstreamURLs))
-	for index, url := range m.config.UpstreamURLs {
-		upstreams[index], _ = ledgerhttp.NewClient(url) // Open has validated it.
-	}
+	upstreams := *m.upstreams.Load()
 	liveness.Monitor{
 		ServerCount: len(upstreams), Interval: interval, GetActiveIndex: m.upstream.GetActiveIndex,
 		GetProgress: func() liveness.Progress {

@@ -39,15 +39,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 	tasks.Go(func() { m.maintainRestoreFiles(ctx) })
 	tasks.Go(func() { m.copyEarlierHeaders(ctx) })
 	tasks.Go(func() { m.pruner.Run(ctx) })
-	for _, url := range m.config.UpstreamURLs {
-		tasks.Go(func() { m.pollHeads(ctx, url) })
-	}
-	if len(m.config.UpstreamURLs) > 1 {
-		tasks.Go(func() { m.detectSilence(ctx) })
-		for index := range m.config.UpstreamURLs {
-			tasks.Go(func() { m.detectStalls(ctx, index) })
-		}
-	}
+	tasks.Go(func() { m.watchUpstreams(ctx) })
 	for {
 		startHeight := m.feed.GetTip().GetHead().Height
 		hasConnected, err := m.followUpstream(ctx)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
@@ -41,6 +42,12 @@ func (c *agreedClock) recordPeerTime(index int, timeMs int64, uptime time.Durati
 	c.peerOriginsMs[index] = timeMs - uptime.Milliseconds()
 }
 
+func (c *agreedClock) keepVoters(members consensus.Members) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.peerOriginsMs, func(index int, _ int64) bool { return !members.IsVoter(index) })
+}
+
 func (c *agreedClock) countPeerSamples() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -63,7 +70,10 @@ func (c *agreedClock) computeTime(uptime time.Duration) time.Time {
 
 func (g *Group) sampleClocks(ctx context.Context) {
 	g.clock.recordOwnTime(time.Now().UnixMilli(), time.Since(g.startTime))
-	_, _ = remoteReplicas{g}.QueryStatuses(ctx, 0) // A replica that does not answer keeps its last sample.
+	members := g.Peers.GetMembers()
+	// A replica that does not answer keeps its last sample.
+	_, _ = remoteReplicas{g}.QueryStatuses(ctx, g.Peers.ListOthers(), consensus.Announcement{Members: members})
+	g.clock.keepVoters(members)
 }
 
 func (g *Group) runClockSampling(ctx context.Context) error {
@@ -76,7 +86,7 @@ func (g *Group) runClockSampling(ctx context.Context) error {
 // ComputeBlockTime is GetAgreedTime for the leader. One that started before the other replicas can be elected before
 // it has sampled their clocks. It asks only once, so that a silent replica delays only one block.
 func (g *Group) ComputeBlockTime() time.Time {
-	if g.clock.countPeerSamples() < g.Peers.CountReplicas()/2 {
+	if g.clock.countPeerSamples() < g.Peers.CountVoters()/2 {
 		g.lateSampling.Do(func() { g.sampleClocks(g.lifetime) })
 	}
 	return g.GetAgreedTime()

@@ -84,11 +84,14 @@ func (g *Group) runCongestionDetection(ctx context.Context) error {
 // measureMajoritySilence returns the time for which too few replicas for a majority have answered a ping in time.
 func (g *Group) measureMajoritySilence() time.Duration {
 	var silences []time.Duration
-	for _, index := range g.Peers.ListOtherIndexes() {
-		silences = append(silences, time.Since(*g.links[index].timelyPongTime.Load()))
+	voters := g.Peers.GetMembers().ListVoters()
+	for _, index := range voters {
+		if index != g.Peers.Index {
+			silences = append(silences, time.Since(*g.links[index].timelyPongTime.Load()))
+		}
 	}
 	slices.Sort(silences)
-	return silences[len(silences)/2-1]
+	return silences[len(voters)/2-1]
 }
 
 // mayBeCongested reports whether a burst can still explain the silence of l's replica. This bounds the effect of

@@ -1,4 +1,4 @@
-// Package replication orders the ledger's commands on one, three or five replicas. A command is applied only
+// Package replication orders the ledger's commands on one replica, or on three to five. A command is applied only
 // after a majority has synced it.
 //
 // Package consensus makes every decision. This package gives it a clock, goroutines for the disk (session.go),

@@ -64,9 +64,9 @@ func (e *echoRecord) getArrivalTime() time.Time {
 // sendProbes runs until ctx ends. A probe's Index counts the probes, and its Commit is the result of getDatagramSequence.
 func (g *Group) sendProbes(ctx context.Context) error {
 	for probeIndex := uint64(1); wait.Sleep(ctx, TickInterval); probeIndex++ {
-		for _, index := range g.Peers.ListOtherIndexes() {
+		for _, other := range g.Peers.ListOthers() {
 			g.sendDatagram(&raftpb.Message{
-				Type: probeType.Enum(), From: new(uint64(g.Peers.Index + 1)), To: new(uint64(index + 1)),
+				Type: probeType.Enum(), From: new(uint64(g.Peers.Index + 1)), To: new(uint64(other.Index + 1)),
 				Index: &probeIndex, Commit: new(g.getDatagramSequence()),
 			})
 		}
@@ -84,10 +84,10 @@ func (g *Group) handleEcho(sender *link, echo *raftpb.Message) {
 // isInboundLinkClear reports whether enough replicas for a majority have a clear path.
 func (g *Group) isInboundLinkClear() bool {
 	clearCount := 0
-	for _, index := range g.Peers.ListOtherIndexes() {
+	for _, index := range g.Peers.ListOtherVoters() {
 		if g.links[index].echoes.isPathClear() {
 			clearCount++
 		}
 	}
-	return clearCount >= g.Peers.CountReplicas()/2
+	return clearCount >= g.Peers.CountVoters()/2
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -124,6 +125,12 @@ type positionStateMachine struct {
 	positions []wait.Value[store.Position]
 	index     int
 }
+
+func (*positionStateMachine) LoadMembers() (consensus.Members, error) {
+	return consensus.Members{}, nil
+}
+
+func (*positionStateMachine) ApplyMembers(consensus.Members) error { return errors.ErrUnsupported }
 
 func (m *positionStateMachine) LoadPosition() (store.Position, error) {
 	position, _ := m.positions[m.index].Load()

@@ -5,13 +5,14 @@ import (
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 )
 
 const (
 	// chunkBytes takes 5 ms at 100 Mbit/s, which is what each forwarding replica adds to a transfer.
 	chunkBytes      = 56 << 10
 	chunkCountMax   = messageBytesMax / chunkBytes
-	replicaCountMax = 5
+	replicaCountMax = consensus.MembersMax
 )
 
 type frameKind uint8

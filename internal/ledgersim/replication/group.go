@@ -60,7 +60,7 @@ type Group struct {
 	clock     *agreedClock
 	// lateSampling is for ComputeBlockTime.
 	lateSampling sync.Once
-	// links is indexed like Membership.Addresses, and nil at this replica's index.
+	// links has an element for every possible index, and nil at this replica's. Only those of members are connected.
 	links    []*link
 	inbox    chan *raftpb.Message
 	receiver *receiver
@@ -77,6 +77,7 @@ type Group struct {
 	// stepDownTerms holds the term of a local Leadership that must end.
 	stepDownTerms chan uint64
 	suggestions   chan []int
+	yieldRequests chan struct{}
 	// lastLocal is the last local Leadership, until TakeSuccessor has found its successor.
 	lastLocal atomic.Pointer[Leadership]
 
@@ -99,10 +100,15 @@ func Open(config Config) (*Group, error) {
 		return nil, err
 	}
 	g := &Group{
-		Config: config, log: log, links: make([]*link, config.Peers.CountReplicas()),
+		Config: config, log: log, links: make([]*link, consensus.IndexCount),
 		inbox: make(chan *raftpb.Message, queuedMessagesMax), proposals: make(chan *proposal), reads: newReadScheduler(),
-		stepDownTerms: make(chan uint64, 1), suggestions: make(chan []int, 1),
+		stepDownTerms: make(chan uint64, 1), suggestions: make(chan []int, 1), yieldRequests: make(chan struct{}, 1),
 		startTime: time.Now(), clock: newAgreedClock(time.Now()), keepalives: make(chan *raftpb.Message, queuedMessagesMax),
+	}
+	for index := range g.links {
+		if index != g.Peers.Index && !g.isSingle() {
+			g.links[index] = newLink(g.Peers, g.Egress, g.links, index)
+		}
 	}
 	g.receiver = newReceiver(g.links, g.inbox)
 	g.receiver.keepalives = g.keepalives
@@ -119,17 +125,21 @@ func Open(config Config) (*Group, error) {
 	return g, nil
 }
 
-func (g *Group) isSingle() bool { return g.Peers.CountReplicas() == 1 }
+func (g *Group) isSingle() bool { return g.Peers.IsSingle() }
+
+func (g *Group) sendsKeepalives() bool { return g.Peers.Datagrams != nil || g.Peers.DialContext == nil }
 
 func (g *Group) openStorage() (err error) {
 	g.storage, err = consensus.OpenStorage(consensus.Config{
-		Index: g.Peers.Index, ReplicaCount: g.Peers.CountReplicas(), Log: g.log, Watermarks: g.Watermarks,
+		Index: g.Peers.Index, Address: g.Peers.GetAddress(), ReplicaCount: g.Peers.CountVoters(), Addresses: g.Peers.Addresses,
+		Log: g.log, Watermarks: g.Watermarks,
 		StateMachine: proposalApplier{g.StateMachine, g}, IsFirstStart: g.IsFirstStart,
 		GetTime: time.Now, ObjectionWindow: g.ObjectionWindow, HeadAgeMax: g.HeadAgeMax, IsFast: g.IsFast,
 	})
 	if err != nil {
 		return err
 	}
+	g.Peers.storage = g.storage
 	g.appliedIndex.Store(g.storage.GetStatus().AppliedIndex)
 	if g.isSingle() {
 		return g.storage.CheckAlone()
@@ -139,16 +149,8 @@ func (g *Group) openStorage() (err error) {
 
 // Start replicates until Close. The other replicas reach handler through their Peers.
 func (g *Group) Start(handler http.Handler) {
-	for _, index := range g.Peers.ListOtherIndexes() {
-		g.links[index] = newLink(g.Peers, g.Egress, g.links, index)
-	}
-	for _, index := range g.Peers.ListOtherIndexes() {
-		g.tasks.Go(func() error {
-			g.links[index].maintainConnections(g.lifetime, g.Logger)
-			return nil
-		})
-	}
 	if !g.isSingle() {
+		g.tasks.Go(func() error { return g.runLinks(g.lifetime) })
 		routes := http.NewServeMux()
 		routes.HandleFunc(messagesPath, g.receiveMessages)
 		routes.HandleFunc(statusPath, g.serveStatus)
@@ -162,14 +164,8 @@ func (g *Group) Start(handler http.Handler) {
 		g.tasks.Go(func() error { return g.receiveDatagrams(g.lifetime) })
 		g.tasks.Go(func() error { return g.sendProbes(g.lifetime) })
 	}
-	if !g.isSingle() && (g.Peers.Datagrams != nil || g.Peers.DialContext == nil) {
+	if !g.isSingle() && g.sendsKeepalives() {
 		g.tasks.Go(func() error { return g.runCongestionDetection(g.lifetime) })
-		for _, index := range g.Peers.ListOtherIndexes() {
-			g.tasks.Go(func() error {
-				g.links[index].maintainSpareConnections(g.lifetime)
-				return nil
-			})
-		}
 	}
 	g.tasks.Go(func() error { return g.runClockSampling(g.lifetime) })
 	g.tasks.Go(g.runSessions)
@@ -187,6 +183,8 @@ func (g *Group) runSessions() error {
 			return nil
 		case !errors.As(err, &rejoin):
 			return err
+		case rejoin.IsRemoved:
+			g.leadership.Store(leadershipState{}) // Its clients must not wait for an election.
 		}
 		g.Logger.Warn("joining the other replicas again", "reason", err)
 	}
@@ -203,6 +201,9 @@ func (g *Group) joinGroup(ctx context.Context, rejoin *consensus.RejoinError) er
 			return err
 		}
 		logSampler.Do(func() { g.Logger.Warn("this replica does not take part yet", "reason", err) })
+		if errors.Is(err, consensus.ErrNotMember) {
+			wait.Sleep(ctx, statusTimeout)
+		}
 	}
 }
 
@@ -232,18 +233,18 @@ func (g *Group) SubmitReport(report consensus.Report) error { return g.storage.S
 // IsVoting reports whether this replica takes part in Raft.
 func (g *Group) IsVoting() bool { return g.isVoting.Load() }
 
-// IsConnected reports whether the other replica at index answers. It must follow Start.
+// IsConnected reports whether the other replica at index answers.
 func (g *Group) IsConnected(index int) bool { return g.links[index].isConnected.Load() }
 
 // HasMajorityWithSpace reports whether a majority remains without the other replicas that last reported a low disk.
 func (g *Group) HasMajorityWithSpace() bool {
-	count := g.Peers.CountReplicas()
-	for _, index := range g.Peers.ListOtherIndexes() {
+	count := g.Peers.CountVoters()
+	for _, index := range g.Peers.ListOtherVoters() {
 		if g.links[index].isDiskLow.Load() {
 			count--
 		}
 	}
-	return count > g.Peers.CountReplicas()/2
+	return count > g.Peers.CountVoters()/2
 }
 
 // Close stops replication and releases the log. It must be called once.

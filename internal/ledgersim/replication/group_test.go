@@ -150,7 +150,7 @@ func TestBarrierAndTailRoutesReturnTheirEntriesOrAnError(t *testing.T) {
 func TestClocksAreSampledPeriodically(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		leader, _ := electLeader(t)
-		for _, index := range leader.Peers.ListOtherIndexes() {
+		for _, index := range leader.Peers.ListOtherVoters() {
 			leader.clock.recordPeerTime(index, wrongTime.UnixMilli(), 0)
 		}
 		time.Sleep(clockSampleInterval)

@@ -112,21 +112,27 @@ func (g *Group) TakeSuccessor() (index int, found bool) {
 type proposal struct {
 	term    uint64
 	command []byte
-	apply   func(store.Position) error
-	result  chan error
+	// change, unless nil, replaces command. apply is then called only if the entry has become an empty one.
+	change *consensus.Change
+	apply  func(store.Position) error
+	result chan error
 }
 
 // Commit replicates command under a local Leadership. Once a majority has synced it, apply is called in
 // place of StateMachine.ApplyCommand, and Commit returns its result. After ErrLeadershipEnded, apply is
 // never called, and ApplyCommand receives the command if it is committed after all.
 func (g *Group) Commit(leadership *Leadership, command []byte, apply func(store.Position) error) error {
+	return g.commitProposal(leadership, &proposal{command: command, apply: apply})
+}
+
+func (g *Group) commitProposal(leadership *Leadership, proposed *proposal) error {
 	g.proposalMutex.Lock()
 	defer g.proposalMutex.Unlock()
 	// No proposal follows an abandoned one in its term. So the next entry of that term is the pending one.
 	if leadership.Lifetime.Err() != nil {
 		return ErrLeadershipEnded
 	}
-	proposed := &proposal{term: leadership.Term, command: command, apply: apply, result: make(chan error, 1)}
+	proposed.term, proposed.result = leadership.Term, make(chan error, 1)
 	g.pendingProposal.Store(proposed)
 	select {
 	case g.proposals <- proposed:
@@ -150,15 +156,28 @@ type proposalApplier struct {
 	group *Group
 }
 
-func (a proposalApplier) ApplyCommand(position store.Position, command []byte) (err error) {
+func (a proposalApplier) ApplyCommand(position store.Position, command []byte) error {
+	return a.applyEntry(position, func(own *proposal) error {
+		if own != nil {
+			return own.apply(position)
+		}
+		return a.group.StateMachine.ApplyCommand(position, command)
+	})
+}
+
+func (a proposalApplier) ApplyMembers(members consensus.Members) error {
+	return a.applyEntry(members.Position, func(*proposal) error { return a.group.StateMachine.ApplyMembers(members) })
+}
+
+// applyEntry passes the pending proposal to apply if the entry at position is that one, and otherwise nil.
+func (a proposalApplier) applyEntry(position store.Position, apply func(own *proposal) error) error {
 	g := a.group
 	pending := g.pendingProposal.Load()
 	isOwn := pending != nil && pending.term == position.Term && g.pendingProposal.CompareAndSwap(pending, nil)
-	if isOwn {
-		err = pending.apply(position)
-	} else {
-		err = g.StateMachine.ApplyCommand(position, command)
+	if !isOwn {
+		pending = nil
 	}
+	err := apply(pending)
 	if err == nil {
 		g.appliedIndex.Store(position.Index)
 	}

@@ -46,6 +46,7 @@ type link struct {
 	appends     chan *raftpb.Message
 	controls    chan *raftpb.Message
 	isConnected atomic.Bool
+	isLearner   atomic.Bool
 	// isDiskLow is that of the replica's last timedStatus.
 	isDiskLow atomic.Bool
 	// allLinks is Group.links.
@@ -107,7 +108,9 @@ func (l *link) maintainConnections(ctx context.Context, logger *slog.Logger) {
 		if !wait.Sleep(ctx, redialDelay) {
 			return
 		}
-		logSampler.Do(func() { logger.Warn("cannot reach a replica", "address", l.peers.Addresses[l.index], "error", err) })
+		if member, found := l.peers.GetMembers().FindIndex(l.index); found {
+			logSampler.Do(func() { logger.Warn("cannot reach a replica", "address", member.Address, "error", err) })
+		}
 	}
 }
 
@@ -124,7 +127,7 @@ func (l *link) runConnections(ctx context.Context) error {
 	}
 	defer controls.CloseNow()
 	if l.peers.Datagrams != nil {
-		address, err := net.ResolveUDPAddr("udp", l.peers.dialer.GetConnectedAddress(l.peers.Addresses[l.index]))
+		address, err := net.ResolveUDPAddr("udp", l.peers.dialer.GetConnectedAddress(l.peers.findAddress(l.index)))
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -10,13 +11,17 @@ import (
 	"time"
 )
 
-// Membership names the replicas of a ledger. The zero value is a single replica that uses no network.
+// Membership names the replicas of a ledger's first start, or the way to a running ledger. A stored consensus.Members replaces it.
+// The zero value is a single replica that uses no network.
 type Membership struct {
 	// Addresses holds the host:port at which each replica accepts the others. All replicas have the same list.
 	Addresses []string
 	// Index is the index of this replica in Addresses.
 	Index int
-	// Listener accepts the other replicas. The default listens on Addresses[Index].
+	// Address and Contacts replace Addresses and Index for a replica that is added later. It copies the ledger from one of Contacts.
+	Address  string
+	Contacts []string
+	// Listener accepts the other replicas. The default listens at GetAddress.
 	Listener net.Listener
 	// Datagrams carries the keepalives of a congested replica. The default is UDP at Listener's address.
 	// A replica with DialContext and without Datagrams sends no keepalives at all.
@@ -33,10 +38,26 @@ type Membership struct {
 	WithPingTimeout func(ctx context.Context, index int, timeout time.Duration) (context.Context, context.CancelFunc)
 }
 
-// CountReplicas returns 1, 3 or 5 for a valid Membership.
-func (m Membership) CountReplicas() int { return max(1, len(m.Addresses)) }
+// IsSingle reports whether the replica has no peers.
+func (m Membership) IsSingle() bool { return len(m.Addresses) <= 1 && m.Address == "" }
 
-// ValidateReplicaCount returns an error unless a ledger can have count replicas.
+// GetAddress returns the address at which this replica accepts the others.
+func (m Membership) GetAddress() string {
+	if m.Address != "" || len(m.Addresses) == 0 {
+		return m.Address
+	}
+	return m.Addresses[m.Index]
+}
+
+// IsAddress reports whether address is a host and a port.
+func IsAddress(address string) bool {
+	const addressBytesMax = 260
+	host, portText, _ := net.SplitHostPort(address) // After an error, host is empty.
+	port, err := strconv.ParseUint(portText, 10, 16)
+	return err == nil && port != 0 && host != "" && !strings.ContainsAny(host, " /@") && len(address) <= addressBytesMax
+}
+
+// ValidateReplicaCount returns an error unless a ledger can start with count replicas.
 func ValidateReplicaCount(count int) error {
 	if count != 1 && count != 3 && count != 5 {
 		return fmt.Errorf("the number of ledger replicas is %d, expected 1, 3 or 5", count)
@@ -46,30 +67,30 @@ func ValidateReplicaCount(count int) error {
 
 // Validate returns an error that names the first invalid field of m.
 func (m Membership) Validate() error {
-	for index, address := range m.Addresses {
-		host, portText, _ := net.SplitHostPort(address) // After an error, host is empty.
-		port, err := strconv.ParseUint(portText, 10, 16)
-		if err != nil || port == 0 || host == "" || strings.ContainsAny(host, " /@") {
+	addresses, count := m.Addresses, max(1, len(m.Addresses))
+	if m.Address != "" || len(m.Contacts) > 0 {
+		if len(m.Addresses) > 0 || len(m.Contacts) == 0 {
+			return errors.New("a replica that joins needs its own address and that of a member, and no list of replicas")
+		}
+		addresses = append([]string{m.Address}, m.Contacts...)
+	}
+	for index, address := range addresses {
+		if !IsAddress(address) {
 			return fmt.Errorf("replica address %d is not a host and port such as alpha:8610", index)
 		}
-		if slices.Index(m.Addresses, address) != index {
+		if slices.Index(addresses, address) != index {
 			return fmt.Errorf("replica address %.80q is listed twice", address)
 		}
 	}
-	if m.Index < 0 || m.Index >= m.CountReplicas() {
-		return fmt.Errorf("replica index is %d, expected 0 to %d", m.Index, m.CountReplicas()-1)
+	if m.Index < 0 || m.Index >= count {
+		return fmt.Errorf("replica index is %d, expected 0 to %d", m.Index, count-1)
 	}
-	return ValidateReplicaCount(m.CountReplicas())
+	return ValidateReplicaCount(count)
 }
 
-// ListOtherIndexes returns the index of every replica but this one.
-func (m Membership) ListOtherIndexes() (indexes []int) {
-	for index := range m.Addresses {
-		if index != m.Index {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
+// ListContacts returns the addresses of the other replicas that m names.
+func (m Membership) ListContacts() []string {
+	return slices.DeleteFunc(slices.Concat(m.Addresses, m.Contacts), func(address string) bool { return address == m.GetAddress() })
 }
 
 // SelectListenAddress returns this replica's address. If that is a name which resolves to loopback although another
@@ -80,8 +101,8 @@ func (m Membership) SelectListenAddress(lookupIP func(host string) ([]net.IP, er
 		ips, _ := lookupIP(host)                 // A name that does not resolve is not loopback.
 		return !slices.ContainsFunc(ips, net.IP.IsLoopback)
 	}
-	own := m.Addresses[m.Index]
-	if host, port, _ := net.SplitHostPort(own); net.ParseIP(host) == nil && host != "localhost" && !isRemote(own) && slices.ContainsFunc(m.Addresses, isRemote) {
+	own := m.GetAddress()
+	if host, port, _ := net.SplitHostPort(own); net.ParseIP(host) == nil && host != "localhost" && !isRemote(own) && slices.ContainsFunc(m.ListContacts(), isRemote) {
 		return ":" + port
 	}
 	return own

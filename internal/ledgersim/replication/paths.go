@@ -27,9 +27,9 @@ func (p *recentPeak) addSample(sample time.Duration, now time.Time) (peak time.D
 	return max(p.current, p.previous)
 }
 
-// MeasurePaths returns the results of the pings to the other replicas. It must follow Start.
+// MeasurePaths returns the results of the pings to the other voters. It must follow Start.
 func (g *Group) MeasurePaths() (paths consensus.Paths) {
-	for _, index := range g.Peers.ListOtherIndexes() {
+	for _, index := range g.Peers.ListOtherVoters() {
 		measured := g.links[index]
 		paths[index] = consensus.Path{
 			IsAnswering:  time.Since(*measured.timelyPongTime.Load()) < pongAgeMax,

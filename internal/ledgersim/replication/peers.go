@@ -21,6 +21,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/tcpsocket"
@@ -31,6 +32,7 @@ const (
 	certificateName = "replica.kaldera.invalid"
 	// recipientHeader names the replica that the sender means to reach, which exposes differing Memberships.
 	recipientHeader = "Kaldera-Replica"
+	changedSuffix   = " of a changed membership"
 	dialTimeout     = 2 * time.Second
 	// responseIdleTimeout is the longest pause in a response of any length.
 	responseIdleTimeout = 10 * time.Second
@@ -42,7 +44,7 @@ const (
 	ForwardedRequestsMax = 640
 	// connectionsPerPeerMax adds Raft's links, spare connections and queries.
 	connectionsPerPeerMax = ForwardedRequestsMax + 64
-	// replicaConnectionsMax is the number of connections that a replica accepts from up to four others.
+	// replicaConnectionsMax is the number of connections that a replica accepts from four others. During a move, the further ones share them.
 	replicaConnectionsMax = 4 * connectionsPerPeerMax
 )
 
@@ -55,6 +57,9 @@ type Peers struct {
 	dialer      *tcpsocket.Dialer
 	datagramKey datagramKey
 	payloads    payloadCache
+	adopted     consensus.Members
+	// storage is set by Open.
+	storage *consensus.Storage
 }
 
 // NewPeers does not connect. Using producerKey for TLS is safe: a block's signature covers a 32-byte digest,
@@ -112,7 +117,7 @@ func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, er
 // bindSockets opens the default Listener and Datagrams. Raft works without the latter, as it does behind a firewall for UDP.
 func (p *Peers) bindSockets(logger *slog.Logger) (err error) {
 	if p.Listener == nil {
-		p.Listener, err = net.Listen("tcp", p.Addresses[p.Index])
+		p.Listener, err = net.Listen("tcp", p.GetAddress())
 	}
 	if err != nil || p.Datagrams != nil || p.DialContext != nil {
 		return err
@@ -128,10 +133,14 @@ func (p *Peers) Close() { p.transport.CloseIdleConnections() }
 
 // GetURL returns the base URL of the replica at index, for use with RoundTrip.
 func (p *Peers) GetURL(index int) *url.URL {
-	return &url.URL{Scheme: "https", Host: p.Addresses[index]}
+	return &url.URL{Scheme: "https", Host: p.findAddress(index)}
 }
 
+// describeRecipient names all replicas only while the flags do, because members apply a change at different times.
 func (p *Peers) describeRecipient(address string) string {
+	if len(p.Addresses) == 0 || p.GetMembers().IsChanged() {
+		return address + changedSuffix
+	}
 	return address + " of " + strings.Join(p.Addresses, ",")
 }
 
@@ -153,22 +162,27 @@ func (p *Peers) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // Fetch requests path from the replica at index and passes the body of a successful response to read.
 func (p *Peers) Fetch(ctx context.Context, index int, path string, read func(io.Reader) error) error {
+	return p.FetchAddress(ctx, p.findAddress(index), path, read)
+}
+
+// FetchAddress is Fetch for the replica at address.
+func (p *Peers) FetchAddress(ctx context.Context, address, path string, read func(io.Reader) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	idleTimer := time.AfterFunc(responseIdleTimeout, cancel)
 	defer idleTimer.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.GetURL(index).String()+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
 	if err != nil {
 		return err
 	}
 	response, err := p.RoundTrip(request)
 	if err != nil {
-		return fmt.Errorf("reach replica %s: %w", p.Addresses[index], err)
+		return fmt.Errorf("reach replica %s: %w", address, err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, errorBytesMax)) // A partial message is still useful.
-		return fmt.Errorf("replica %s answered %s", p.Addresses[index], bytes.TrimSpace(message))
+		return fmt.Errorf("replica %s answered %s", address, bytes.TrimSpace(message))
 	}
 	body := httpclient.NewTimedReader(response.Body, idleTimer, responseIdleTimeout)
 	if err := read(body); err != nil {
@@ -181,9 +195,10 @@ func (p *Peers) Fetch(ctx context.Context, index int, path string, read func(io.
 
 // serveReplicas serves handler to the other replicas until ctx ends.
 func (p *Peers) serveReplicas(ctx context.Context, handler http.Handler) error {
-	actual := p.describeRecipient(p.Addresses[p.Index])
 	checkRecipient := func(writer http.ResponseWriter, request *http.Request) {
-		if expected := request.Header.Get(recipientHeader); expected != actual {
+		expected, actual := request.Header.Get(recipientHeader), p.describeRecipient(p.GetAddress())
+		isChanged := strings.HasSuffix(expected, changedSuffix) || strings.HasSuffix(actual, changedSuffix)
+		if expected != actual && (!isChanged || !strings.HasPrefix(expected, p.GetAddress()+" of ")) {
 			httpserve.WriteError(writer, http.StatusConflict, fmt.Sprintf("this replica is %s, not %s", actual, expected))
 			return
 		}

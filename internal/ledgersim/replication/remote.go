@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -16,16 +17,18 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
-	statusPath       = "/raft/status"
-	barrierPath      = "/raft/barrier"
-	tailPath         = "/raft/tail"
-	tailQuery        = "index=%d&term=%d"
-	incarnationQuery = "index=%d&incarnation=%d"
-	tailBytesMax     = 1 << 30
-	statusTimeout    = 2 * time.Second
+	statusPath            = "/raft/status"
+	barrierPath           = "/raft/barrier"
+	tailPath              = "/raft/tail"
+	tailQuery             = "index=%d&term=%d"
+	incarnationQuery      = "index=%d&incarnation=%d"
+	announcementParameter = "announcement"
+	tailBytesMax          = 1 << 30
+	statusTimeout         = 2 * time.Second
 )
 
 // remoteReplicas is the consensus.Remote that uses the routes below.
@@ -45,22 +48,33 @@ func (r remoteReplicas) fetchJSON(ctx context.Context, index int, path string, r
 	return r.Peers.Fetch(ctx, index, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(result) })
 }
 
-func (r remoteReplicas) QueryStatuses(ctx context.Context, incarnation uint64) (statuses []consensus.Status, err error) {
-	path := fmt.Sprintf(statusPath+"?"+incarnationQuery, r.Peers.Index, incarnation)
+func (r remoteReplicas) QueryStatuses(
+	ctx context.Context, recipients []ledgerapi.Replica, announcement consensus.Announcement,
+) (statuses []consensus.Status, err error) {
+	// Release 5461ec3 reads only incarnationQuery.
+	encoded, _ := json.Marshal(announcement) // No field can fail to encode.
+	path := fmt.Sprintf(statusPath+"?"+incarnationQuery, r.Peers.Index, announcement.Incarnations[r.Peers.Index]) +
+		"&" + url.Values{announcementParameter: {string(encoded)}}.Encode()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var queries sync.WaitGroup
 	var mutex sync.Mutex
-	for _, index := range r.Peers.ListOtherIndexes() {
+	for _, recipient := range recipients {
 		queries.Go(func() {
 			var status timedStatus
-			queryErr := r.fetchJSON(ctx, index, path, &status)
+			index := recipient.Index
+			queryErr := r.Peers.FetchAddress(ctx, recipient.Address, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(&status) })
+			if queryErr == nil && status.Index != index {
+				queryErr = fmt.Errorf("replica %s has index %d, expected %d", recipient.Address, status.Index, index)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			err = errors.Join(err, queryErr)
 			if queryErr == nil {
 				statuses = append(statuses, status.Status)
 				r.links[index].isDiskLow.Store(status.IsDiskLow)
+			}
+			if queryErr == nil && r.Peers.GetMembers().IsVoter(index) {
 				r.clock.recordPeerTime(index, status.TimeMs, time.Since(r.startTime))
 			}
 		})
@@ -84,12 +98,13 @@ func (r remoteReplicas) FetchTail(ctx context.Context, index int, previous store
 }
 
 func (g *Group) serveStatus(writer http.ResponseWriter, request *http.Request) {
-	var announced consensus.Incarnations
+	var announcement consensus.Announcement
+	_ = json.Unmarshal([]byte(request.URL.Query().Get(announcementParameter)), &announcement) // Release 5461ec3 sends none.
 	var index, incarnation uint64
-	if _, err := fmt.Sscanf(request.URL.RawQuery, incarnationQuery, &index, &incarnation); err == nil && index < uint64(len(announced)) {
-		announced[index] = incarnation
+	if _, err := fmt.Sscanf(request.URL.RawQuery, incarnationQuery, &index, &incarnation); err == nil && index < consensus.IndexCount {
+		announcement.Incarnations[index] = incarnation
 	}
-	if err := g.storage.SaveIncarnations(announced); err != nil {
+	if err := g.storage.ReceiveAnnouncement(announcement); err != nil {
 		httpserve.WriteError(writer, http.StatusInternalServerError, err.Error())
 		return
 	}

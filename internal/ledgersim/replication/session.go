@@ -83,7 +83,13 @@ func (s *session) runLoop(ctx context.Context) (err error) {
 		case message := <-s.inbox:
 			err = s.node.Step(message)
 		case proposed := <-s.proposals:
-			err = s.node.Propose(proposed.term, proposed.command)
+			if proposed.change != nil {
+				err = s.node.ProposeChange(proposed.term, proposed.change)
+			} else {
+				err = s.node.Propose(proposed.term, proposed.command)
+			}
+		case <-s.yieldRequests:
+			s.node.YieldLeadership()
 		case term := <-s.stepDownTerms:
 			err = s.node.StepDown(term)
 		case indexes := <-s.suggestions:
@@ -117,7 +123,7 @@ func (s *session) handleTick() error {
 func (s *session) sendKeepalives() {
 	if s.isCongested.Load() {
 		s.node.PostponeQuorumCheck()
-		for _, index := range s.Peers.ListOtherIndexes() {
+		for _, index := range s.Peers.ListOtherVoters() {
 			s.sendKeepalive(s.node.BuildKeepalive(index))
 		}
 	}

@@ -116,7 +116,7 @@ func (l *link) writeTransfer(ctx context.Context, connection *websocket.Conn, cu
 	return writeBinary(ctx, connection, frame{kind: kindTransferEnd, payloadID: current.payloadID}.encode())
 }
 
-// listRoute returns the indexes of the connected replicas, nearest first.
+// listRoute returns the indexes of the connected replicas, nearest first. Learners are last, so that no commit waits for one.
 func (l *link) listRoute() (indexes []byte) {
 	for _, other := range l.allLinks {
 		if other != nil && other.isConnected.Load() {
@@ -124,9 +124,16 @@ func (l *link) listRoute() (indexes []byte) {
 		}
 	}
 	slices.SortFunc(indexes, func(a, b byte) int {
-		return cmp.Compare(l.allLinks[a].roundTripMin.Load(), l.allLinks[b].roundTripMin.Load())
+		return cmp.Compare(l.allLinks[a].getRouteRank(), l.allLinks[b].getRouteRank())
 	})
-	return indexes
+	return indexes[:min(len(indexes), replicaCountMax)]
+}
+
+func (l *link) getRouteRank() int64 {
+	if l.isLearner.Load() {
+		return int64(pingTimeout) + l.roundTripMin.Load()
+	}
+	return l.roundTripMin.Load()
 }
 
 // observeMessage ends the current transfer if message, which comes from the link's replica, acknowledges it.

@@ -21,7 +21,7 @@ import (
 )
 
 func newConnectedLinks() []*link {
-	links := make([]*link, replicaCountMax)
+	links := make([]*link, 5)
 	for index := 1; index < len(links); index++ {
 		links[index] = newLink(nil, nil, links, index)
 		links[index].isConnected.Store(true)
@@ -60,7 +60,7 @@ func TestOnlyADatagramFromAnotherReplicaToThisOneIsAKeepalive(t *testing.T) {
 func TestSilenceIsThatOfTheLastReplicaOfAMajority(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		group := &Group{links: newConnectedLinks()}
-		group.Peers = &Peers{Membership: Membership{Addresses: make([]string, replicaCountMax)}}
+		group.Peers = &Peers{Membership: Membership{Addresses: make([]string, 5)}}
 		for index, silence := range []time.Duration{4, 3, 1, 2} {
 			group.links[1+index].timelyPongTime.Store(new(time.Now().Add(-silence)))
 		}

@@ -98,7 +98,7 @@ func (r *replica) fetchSignerClocks(ctx context.Context) {
 	fetched := &fetchedClocks{clocks: blocktime.Clocks{}, fetchTime: time.Now()}
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
-	for _, index := range r.peers.ListOtherIndexes() {
+	for _, index := range r.peers.ListOtherVoters() {
 		queries.Go(func() {
 			var clocks blocktime.Clocks
 			err := r.peers.Fetch(ctx, index, signerClocksPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&clocks) })

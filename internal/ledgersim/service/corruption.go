@@ -32,7 +32,7 @@ func (r *replica) newCorruptionHandler() func(error) {
 // it and calls open again, so that the others supply its contents. A single replica has no other copy, and fails.
 func (r *replica) openOrReplace(name string, open func() error) error {
 	err := open()
-	if r.peers.CountReplicas() == 1 || (!store.IsCorruption(err) && !errors.Is(err, errMarkedCorrupt) && !errors.Is(err, datadir.ErrDamagedManifest)) {
+	if r.peers.IsSingle() || (!store.IsCorruption(err) && !errors.Is(err, errMarkedCorrupt) && !errors.Is(err, datadir.ErrDamagedManifest)) {
 		return err
 	}
 	if err := r.renameCorrupt(name, err); err != nil {

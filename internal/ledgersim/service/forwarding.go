@@ -48,7 +48,7 @@ func newForwarder(local *replica, leaderRoutes http.Handler, admit *admission) *
 	bytesPerSecond := local.config.computeUploadRate()
 	return &forwarder{
 		replica: local, leaderRoutes: leaderRoutes, admission: admit, slots: httpapi.NewLeaderSlots(),
-		uploads: ingress.NewQueue(bytesPerSecond), uploadShares: ingress.NewShares(bytesPerSecond, local.peers.CountReplicas()),
+		uploads: ingress.NewQueue(bytesPerSecond), uploadShares: ingress.NewShares(bytesPerSecond, local.peers.CountVoters),
 	}
 }
 

@@ -66,10 +66,15 @@ func (r *replica) newMetricsHandler() http.Handler {
 	})
 	addGauge("accounts_ratio", "The ledger's accounts as a part of --accounts-max.", nil,
 		func() float64 { return float64(r.accountCount.Load()) / float64(r.config.AccountsMax) })
-	for _, index := range r.peers.ListOtherIndexes() {
-		addGauge("peer_connected", "1 while the other replica at address answers this one.",
-			prometheus.Labels{"address": r.peers.Addresses[index]}, func() float64 { return convertToGauge(r.group.IsConnected(index)) })
-	}
+	addGauge("voters", "The number of replicas that vote.", nil, func() float64 { return float64(r.peers.CountVoters()) })
+	addGauge("learners", "The number of replicas that have been added and do not vote yet.", nil,
+		func() float64 { return float64(len(r.peers.GetMembers().List) - r.peers.CountVoters()) })
+	peerConnected := prometheus.NewDesc("kaldera_replica_peer_connected", "1 while the other replica at address answers this one.", []string{"address"}, nil)
+	registry.MustRegister(prometheus.CollectorFunc(func(samples chan<- prometheus.Metric) {
+		for _, other := range r.peers.ListOthers() {
+			samples <- prometheus.MustNewConstMetric(peerConnected, prometheus.GaugeValue, convertToGauge(r.group.IsConnected(other.Index)), other.Address)
+		}
+	}))
 	for _, stage := range ledgerapi.ListBlockStages() {
 		addGauge("block_stage_seconds", "The time from the timestamp of the head's parent to stage, or 0.", prometheus.Labels{"stage": string(stage)},
 			func() float64 { return r.timings.GetStageDelay(r.feed.GetTip().GetHead().Parent, stage).Seconds() })

@@ -28,7 +28,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	isSingle := config.Membership.CountReplicas() == 1
+	isSingle := config.Membership.IsSingle()
 	checkManifest := func() (err error) {
 		if isSingle || datadir.IsInitialized(directory) {
 			_, err = datadir.LoadManifest(directory, false)
@@ -55,7 +55,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: data,
 		disk: &diskspace.Monitor{FileSystem: config.FileSystem, Directory: directory, ReserveBytes: config.DiskReserveBytes},
 	}
-	opened.egress, opened.signers = egress.NewReplicaScheduler(peers.CountReplicas() > 1), &signerKeys{replica: opened}
+	opened.egress, opened.signers = egress.NewReplicaScheduler(!isSingle), &signerKeys{replica: opened}
 	opened.state.reportPanic = opened.reportPanic
 	opened.credentials = httpapi.NewCredentialChecker(opened.signers.listCurrent)
 	opened.timings = feed.NewTimings(func() time.Time {
@@ -81,7 +81,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 
 // OpenChain loads the chain, which it first copies if it is absent. After an error the chain is closed.
 func (r *replica) openChain(ctx context.Context) error {
-	isReplicated := r.peers.CountReplicas() > 1
+	isReplicated := !r.peers.IsSingle()
 	if isReplicated && r.directory.HasEntry(corruptionMarkerPath) {
 		return errMarkedCorrupt
 	}
@@ -95,6 +95,9 @@ func (r *replica) openChain(ctx context.Context) error {
 	}
 	if err == nil {
 		err = r.loadContents()
+	}
+	if err == nil {
+		err = r.waitForMembership(ctx)
 	}
 	if err = cmp.Or(context.Cause(r.chainLifetime), err); err != nil {
 		err, r.directory.Chain = errors.Join(err, r.directory.CloseChain()), nil
@@ -153,7 +156,7 @@ func (r *replica) openGroup() error {
 func (r *replica) selectObjectionTimes() (objectionWindow, headAgeMax time.Duration) {
 	isDevelopment := r.directory.HasEntry(datadir.DevelopmentFileName)
 	switch {
-	case r.config.IsManual, isDevelopment && (r.peers.CountReplicas() == 1 || r.feed.GetTip().GetHead().Height == 0):
+	case r.config.IsManual, isDevelopment && (r.peers.IsSingle() || r.feed.GetTip().GetHead().Height == 0):
 		return 0, 0
 	case isDevelopment:
 		return consensus.DefaultObjectionWindow, 0

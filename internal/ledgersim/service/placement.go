@@ -48,12 +48,20 @@ func (r *replica) suggestLeaders(ctx context.Context) {
 	}) {
 		return
 	}
-	distances := r.fetchDistances(ctx)
+	voters := r.peers.GetMembers().ListVoters()
+	leaderPosition := slices.Index(voters, r.peers.Index)
+	if leaderPosition < 0 {
+		return
+	}
+	distances := r.fetchDistances(ctx, voters)
 	var indexes []int
 	for _, account := range slices.Backward(accounts) { // An account whose signers are gone names no replica.
-		if indexes = consensus.ListNearerReplicas(r.peers.Index, distances, account); len(indexes) > 0 {
+		if indexes = consensus.ListNearerReplicas(leaderPosition, distances, account); len(indexes) > 0 {
 			break
 		}
+	}
+	for rank, position := range indexes {
+		indexes[rank] = voters[position]
 	}
 	r.group.SuggestLeaders(indexes)
 }
@@ -62,20 +70,27 @@ func (r *replica) getDistances(*http.Request) (consensus.Distances, error) {
 	return consensus.Distances{Replicas: r.group.MeasurePaths(), Signers: r.credentials.ListRoundTrips(time.Now())}, nil
 }
 
-// fetchDistances leaves the zero value for a replica that does not answer, or that has release 5461ec3.
-func (r *replica) fetchDistances(ctx context.Context) []consensus.Distances {
+// fetchDistances numbers the replicas by their positions in voters. It leaves the zero value for one that does not answer, or that has release 5461ec3.
+func (r *replica) fetchDistances(ctx context.Context, voters []int) []consensus.Distances {
 	ctx, cancel := context.WithTimeout(ctx, placementInterval)
 	defer cancel()
-	distances := make([]consensus.Distances, r.peers.CountReplicas())
-	distances[r.peers.Index], _ = r.getDistances(nil)
+	own, _ := r.getDistances(nil)
+	distances := make([]consensus.Distances, len(voters))
 	var queries sync.WaitGroup
-	for index, path := range distances[r.peers.Index].Replicas {
-		if path.IsAnswering {
-			queries.Go(func() {
+	for position, index := range voters {
+		queries.Go(func() {
+			var measured consensus.Distances
+			if index == r.peers.Index {
+				measured = own
+			} else if own.Replicas[index].IsAnswering {
 				// A decoder stores nothing unless the whole value has arrived.
-				_ = r.peers.Fetch(ctx, index, distancesPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&distances[index]) })
-			})
-		}
+				_ = r.peers.Fetch(ctx, index, distancesPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&measured) })
+			}
+			distances[position].Signers = measured.Signers
+			for otherPosition, otherIndex := range voters {
+				distances[position].Replicas[otherPosition] = measured.Replicas[otherIndex]
+			}
+		})
 	}
 	queries.Wait()
 	return distances

@@ -50,7 +50,7 @@ func (r *replica) describeChain(tip feed.Tip) consensus.Chain {
 func (r *replica) extendTip(tail []*raftpb.Entry) (_ feed.Tip, forks []ledgerapi.Fork, _ error) {
 	tip := r.feed.GetTip()
 	for _, entry := range tail {
-		if len(entry.Data) == 0 {
+		if len(entry.Data) == 0 || entry.GetType() != raftpb.EntryNormal {
 			continue
 		}
 		logged, err := decodeCommand(entry.Data)

@@ -221,7 +221,7 @@ func (q queryRoutes) listHolds(request *http.Request) ([]ledgerapi.Hold, error) 
 
 func (q queryRoutes) getReplicaStatus(*http.Request) (ledgerapi.ReplicaStatus, error) {
 	status := ledgerapi.ReplicaStatus{
-		Index: q.peers.Index, ReplicaCount: q.peers.CountReplicas(), Height: q.feed.GetTip().GetHead().Height,
+		Index: q.peers.Index, ReplicaCount: len(q.peers.GetMembers().List), Height: q.feed.GetTip().GetHead().Height,
 		StartTimeMs: q.startTime.UnixMilli(),
 	}
 	if leadership, _ := q.group.GetLeadership(); leadership != nil {

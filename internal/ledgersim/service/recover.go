@@ -3,6 +3,7 @@ package service
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +29,8 @@ type RecoverOptions struct {
 	NodeBlocks []NodeBlock
 	// Waivers names the evidence without which the ledger may resume from this directory.
 	Waivers consensus.Waivers
+	// ResetsMembers deletes the stored membership and the Raft log, so that the next start takes the replicas from its flags.
+	ResetsMembers bool
 }
 
 // NodeBlock is a block that a node has applied.
@@ -71,6 +74,11 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	} else if err != nil {
 		return Recovery{}, err
 	}
+	if options.ResetsMembers {
+		if err := r.resetMembers(options); err != nil {
+			return Recovery{}, err
+		}
+	}
 	log, err := store.OpenRaftLog(vfs.Default, r.directory.JoinPath(datadir.RaftDirectoryName))
 	if err != nil {
 		return Recovery{}, err
@@ -84,6 +92,28 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 		return Recovery{}, err
 	}
 	return Recovery{Head: tip.GetHead().Ref()}, r.recordRecovery(log, options)
+}
+
+// resetMembers refuses a directory whose Raft log has blocks that the chain lacks, since one of them may have been published.
+func (r *replica) resetMembers(options RecoverOptions) error {
+	log, err := store.OpenRaftLog(vfs.Default, r.directory.JoinPath(datadir.RaftDirectoryName))
+	if err != nil {
+		return err
+	}
+	tip, _, tipErr := r.loadLoggedTip(log)
+	if err := errors.Join(tipErr, log.Close()); err != nil {
+		return err
+	}
+	if logged, stored := tip.GetHead(), r.feed.GetTip().GetHead(); logged.Hash != stored.Hash {
+		return fmt.Errorf("block %d is only in raft/; use a directory whose chain has it, or delete raft/ to abandon it", logged.Height)
+	}
+	if err := r.checkRecovery(tip, nil, options); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(r.directory.JoinPath(datadir.RaftDirectoryName)); err != nil {
+		return err
+	}
+	return r.directory.Chain.DeleteMembers()
 }
 
 // loadLoggedTip is extendTip for the unapplied entries of log.
@@ -149,7 +179,15 @@ func (r *replica) recordRecovery(log *store.RaftLog, options RecoverOptions) (er
 	if options.ReplicaIndex != nil {
 		config.Index = *options.ReplicaIndex
 	}
-	if config.Index < 0 || config.Index >= config.ReplicaCount || (options.ReplicaIndex == nil && config.ReplicaCount > 1) {
+	members, err := stateMachine{r}.LoadMembers()
+	if err != nil {
+		return err
+	}
+	if own, found := members.FindIndex(config.Index); found && options.ReplicaIndex != nil {
+		config.ReplicaCount, config.Address = len(members.List), own.Address
+	} else if members.IsChanged() {
+		return fmt.Errorf("the directory belongs to one of the replicas %+v; pass its --replica-index", members.List)
+	} else if config.Index < 0 || config.Index >= config.ReplicaCount || (options.ReplicaIndex == nil && config.ReplicaCount > 1) {
 		return fmt.Errorf("the directory's replica count is %d; pass its --replica-index, 0 to %d", config.ReplicaCount, config.ReplicaCount-1)
 	}
 	if options.Waivers.Watermarks && config.ReplicaCount == 1 && r.directory.HasEntry(datadir.DevelopmentFileName) {

@@ -68,26 +68,26 @@ func (r *replica) copyDirectory(ctx context.Context) error {
 // copyDirectoryFromAny tries the other replicas in the order of their answers. An empty one accepts a connection, but never answers.
 func (r *replica) copyDirectoryFromAny(ctx context.Context) (err error) {
 	type answer struct {
-		index int
-		files constantFiles
-		err   error
+		address string
+		files   constantFiles
+		err     error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	indexes := r.peers.ListOtherIndexes()
-	answers := make(chan answer, len(indexes))
-	for _, index := range indexes {
+	addresses := r.peers.ListContacts()
+	answers := make(chan answer, len(addresses))
+	for _, address := range addresses {
 		go func() {
 			var files constantFiles
-			err := r.peers.Fetch(ctx, index, filesCopyPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&files) })
-			answers <- answer{index, files, err}
+			err := r.peers.FetchAddress(ctx, address, filesCopyPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&files) })
+			answers <- answer{address, files, err}
 		}()
 	}
-	for range indexes {
+	for range addresses {
 		source := <-answers
 		if source.err == nil {
-			r.config.Logger.Info("copying the ledger", "address", r.peers.Addresses[source.index])
-			if source.err = r.copyDirectoryFrom(ctx, source.index, source.files); source.err == nil {
+			r.config.Logger.Info("copying the ledger", "address", source.address)
+			if source.err = r.copyDirectoryFrom(ctx, source.address, source.files); source.err == nil {
 				return nil
 			}
 		}
@@ -96,7 +96,7 @@ func (r *replica) copyDirectoryFromAny(ctx context.Context) (err error) {
 	return fmt.Errorf("the directory holds no ledger, and no other replica supplied one: %w", err)
 }
 
-func (r *replica) copyDirectoryFrom(ctx context.Context, index int, files constantFiles) (err error) {
+func (r *replica) copyDirectoryFrom(ctx context.Context, address string, files constantFiles) (err error) {
 	options := InitOptions{ProducerKey: r.producerKey, Attachment: files.Attachment}
 	if len(files.FaucetSeed) == len(ledger.Seed{}) {
 		options.FaucetKey = ledger.NewPrivateKey(ledger.Seed(files.FaucetSeed))
@@ -113,7 +113,7 @@ func (r *replica) copyDirectoryFrom(ctx context.Context, index int, files consta
 	// A chain that exists already may be ahead of the other replica's, and catches up like any other.
 	_, err = r.directory.Chain.LoadHeadHeight()
 	if errors.Is(err, store.ErrNotFound) {
-		err = r.peers.Fetch(ctx, index, chainCopyPath, r.directory.Chain.Import)
+		err = r.peers.FetchAddress(ctx, address, chainCopyPath, r.directory.Chain.Import)
 	}
 	if err != nil {
 		return err

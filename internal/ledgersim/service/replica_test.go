@@ -56,7 +56,7 @@ func (f *replicaFixture) useReplica(index int) { f.Server = f.Servers[index] }
 func (f *replicaFixture) waitForRoles() (leader int, followers []int) {
 	leader = f.WaitForLeader(f.indexes...)
 	f.useReplica(leader)
-	return leader, slices.Delete(slices.Clone(f.indexes), leader, leader+1)
+	return leader, slices.DeleteFunc(slices.Clone(f.indexes), func(index int) bool { return index == leader })
 }
 
 func (f *replicaFixture) expectHead(expected ledger.BlockRef, indexes ...int) {

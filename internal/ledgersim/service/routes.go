@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -36,6 +37,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	})
 
 	clientRoutes.Handle("GET /v1/replica", httpapi.HandleJSON(queries.getReplicaStatus))
+	clientRoutes.Handle("GET "+ledgerapi.ReplicasPath, httpapi.HandleJSON(p.replica.getReplicas))
 	clientRoutes.Handle("GET /v1/timings", httpapi.HandleCostlyJSON(semaphore.NewWeighted(1), p.replica.timings.ListTimings))
 	clientRoutes.Handle("GET /metrics", p.replica.newMetricsHandler())
 	clientRoutes.Handle("/v1/admin/", requireLocalAdmin(dispatcher))
@@ -53,6 +55,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	replicaRoutes.Handle(distancesPath, httpapi.HandleJSON(p.replica.getDistances))
 	replicaRoutes.Handle(mempoolPath, p.replica.acceptMempool(admit))
 	replicaRoutes.Handle(followersPath, httpapi.HandleJSON(p.replica.getFollowerStatus))
+	replicaRoutes.Handle(membersPath, httpapi.HandleJSON(func(*http.Request) (consensus.Members, error) { return p.replica.peers.GetMembers(), nil }))
 	replicaRoutes.Handle(filesCopyPath, httpapi.HandleJSON(p.replica.getConstantFiles))
 	p.replica.addResumeRoutes(clientRoutes, replicaRoutes, dispatcher)
 	replicaRoutes.Handle("/", leader.acceptForwarded())
@@ -94,6 +97,7 @@ func (p *Producer) newLeaderRoutes(queries queryRoutes, querySlots *semaphore.We
 	routes.Handle(httpapi.SubmissionPattern, admit)
 	routes.Handle(httpapi.HeadsPattern, httpapi.HandleJSON(p.replica.postHeads))
 	routes.Handle("POST "+ledgerapi.UpgradePath, httpapi.HandleJSON(p.postUpgrade))
+	routes.Handle("POST "+ledgerapi.ReplicasPath, httpapi.HandleJSON(p.replica.postReplicaChange))
 	routes.Handle(httpapi.FaucetPattern, faucet{p.replica}.newHandler())
 	routes.Handle("/v1/admin/", adminRoutes{p.blockProducer}.newHandler())
 	return routes

@@ -77,16 +77,21 @@ func (m stateMachine) replayCommand(replayed command) (update store.Update, err 
 func (m stateMachine) CopyState(ctx context.Context, index int) error {
 	return m.state.changeChain(func() error {
 		m.releaseMempool()
-		m.snapshots.waitUntilSaved()
-		if err := m.peers.Fetch(ctx, index, m.buildChainCopyPath(), m.directory.Chain.Import); err != nil {
-			return err
-		}
-		m.state.failure = m.feed.ReloadTip()
-		if m.state.failure == nil {
-			m.state.failure = m.recoverLedger()
-		}
-		return m.state.failure
+		return m.importChain(ctx, m.peers.GetURL(index).Host)
 	})
+}
+
+// importChain advances the chain to that of the replica at address. The caller excludes every other use of the ledger.
+func (r *replica) importChain(ctx context.Context, address string) error {
+	r.snapshots.waitUntilSaved()
+	if err := r.peers.FetchAddress(ctx, address, r.buildChainCopyPath(), r.directory.Chain.Import); err != nil {
+		return err
+	}
+	r.state.failure = r.feed.ReloadTip()
+	if r.state.failure == nil {
+		r.state.failure = r.recoverLedger()
+	}
+	return r.state.failure
 }
 
 func (r *replica) buildChainCopyPath() string {

@@ -47,8 +47,8 @@ func (b *blockProducer) postUpgrade(request *http.Request) (ledger.BlockRef, err
 	if head := b.replica.feed.GetTip().GetHead(); head.Version() == ledger.Version2 {
 		return head.Ref(), nil
 	}
-	for index := range b.replica.peers.CountReplicas() {
-		if err := b.replica.checkUpgradeReadiness(request.Context(), index, body.IsForced); err != nil {
+	for _, member := range b.replica.peers.GetMembers().List {
+		if err := b.replica.checkUpgradeReadiness(request.Context(), member.Index, body.IsForced); err != nil {
 			return ledger.BlockRef{}, err
 		}
 	}

@@ -73,6 +73,8 @@ type Update struct {
 	ledgersim.Extension
 	Holds    []ledgerapi.Hold
 	Position Position
+	// Members, unless nil, is the membership of the replicas, which is stored as JSON.
+	Members any
 }
 
 // SaveUpdate stores update in one synced write.
@@ -90,6 +92,9 @@ func (c *Chain) SaveUpdate(update Update) error {
 	}
 	if len(update.Holds) > 0 {
 		err = errors.Join(err, putJSON(batch, []byte{prefixHolds}, update.Holds))
+	}
+	if update.Members != nil {
+		err = errors.Join(err, putJSON(batch, []byte{prefixMembers}, update.Members))
 	}
 	if update.Position.Index > 0 {
 		err = errors.Join(err, putJSON(batch, []byte{prefixPosition}, update.Position))

@@ -53,7 +53,7 @@ type RaftState struct {
 	HasHadLeader bool `json:"has_had_leader"`
 }
 
-// RaftLog is a raft.Storage that is read from memory and written through to disk. Raft may read it at any
+// RaftLog is a raft.Storage that is read from memory and written through to disk. It names no members. Raft may read it at any
 // time; the caller serializes the other methods. After a failed write it is unusable.
 type RaftLog struct {
 	*raft.MemoryStorage
@@ -121,23 +121,8 @@ func sumDataBytes(entries []*raftpb.Entry) (sum int) {
 	return sum
 }
 
-// describeMembers returns the constant membership: the Raft id of a replica is its index plus 1.
-func (l *RaftLog) describeMembers() *raftpb.ConfState {
-	members := raftpb.EnsureConfState(nil)
-	for index := range l.State.ReplicaCount {
-		members.Voters = append(members.Voters, uint64(index)+1)
-	}
-	return members
-}
-
 func (l *RaftLog) describeSnapshot(position Position) *raftpb.SnapshotMetadata {
-	return &raftpb.SnapshotMetadata{Index: &position.Index, Term: &position.Term, ConfState: l.describeMembers()}
-}
-
-// InitialState implements raft.Storage.
-func (l *RaftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	hardState, _, err := l.MemoryStorage.InitialState()
-	return hardState, l.describeMembers(), err
+	return &raftpb.SnapshotMetadata{Index: &position.Index, Term: &position.Term, ConfState: raftpb.EnsureConfState(nil)}
 }
 
 // Snapshot implements raft.Storage. The result has no data; it tells its receiver to copy the Chain.

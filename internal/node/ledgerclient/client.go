@@ -34,7 +34,8 @@ type Client struct {
 	// switched, unless nil, is closed when a failure changes activeIndex.
 	switched atomic.Pointer[chan struct{}]
 	// wrongIndexes holds the indexes of the endpoints that failed their last identity check.
-	wrongIndexes sync.Map
+	wrongIndexes      sync.Map
+	hasDiscoveredURLs atomic.Bool
 	// headHeight is the Follower's highest signed height.
 	headHeight atomic.Uint64
 	// readerIndex, unless nil, replaces activeIndex in FollowBlocks. The first stall there sets it.

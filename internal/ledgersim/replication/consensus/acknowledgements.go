@@ -14,13 +14,13 @@ import (
 // acknowledgements holds, by replica, the last index up to which its synced log equals that of the leader of term.
 type acknowledgements struct {
 	term    uint64
-	indexes [replicaCountMax]uint64
+	indexes [IndexCount]uint64
 }
 
 // recordMessage reports whether message is an acknowledgement that a does not have yet.
 func (a *acknowledgements) recordMessage(message *raftpb.Message) (isNew bool) {
 	senderIndex := message.GetFrom() - 1
-	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || message.GetTerm() < a.term || senderIndex >= replicaCountMax {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || message.GetTerm() < a.term || senderIndex >= IndexCount {
 		return false
 	}
 	if message.GetTerm() > a.term {
@@ -31,21 +31,24 @@ func (a *acknowledgements) recordMessage(message *raftpb.Message) (isNew bool) {
 	return isNew
 }
 
-// findMajorityIndex returns the highest index that a majority of replicaCount has acknowledged.
-func (a *acknowledgements) findMajorityIndex(replicaCount int) uint64 {
-	sorted := a.indexes
-	slices.Sort(sorted[:])
-	return sorted[replicaCountMax-1-replicaCount/2]
+// findMajorityIndex returns the highest index that a majority of voters has acknowledged.
+func (a *acknowledgements) findMajorityIndex(voters []int) uint64 {
+	var sorted []uint64
+	for _, voter := range voters {
+		sorted = append(sorted, a.indexes[voter])
+	}
+	slices.Sort(sorted)
+	return sorted[(len(sorted)-1)/2]
 }
 
-// shareAcknowledgement copies response, which follows this replica's write, to the replicas that it is not addressed to.
+// shareAcknowledgement copies response, which follows this replica's write, to the voters that it is not addressed to.
 func (n *Node) shareAcknowledgement(response *raftpb.Message) {
 	config := n.storage.config
 	if !config.IsFast || !n.acknowledgements.recordMessage(response) {
 		return
 	}
-	for id := uint64(1); id <= uint64(config.ReplicaCount); id++ {
-		if id != response.GetFrom() && id != response.GetTo() {
+	for _, index := range n.members.ListVoters() {
+		if id := uint64(index) + 1; id != response.GetFrom() && id != response.GetTo() {
 			n.ready.Messages = append(n.ready.Messages, &raftpb.Message{
 				Type: raftpb.MsgAppResp.Enum(), From: new(response.GetFrom()), To: new(id), Term: new(response.GetTerm()), Index: new(response.GetIndex()),
 			})
@@ -59,10 +62,22 @@ func (n *Node) inferCommit() {
 	if !config.IsFast || status.RaftState != raft.StateFollower || status.Lead == raft.None || status.GetTerm() != n.acknowledgements.term {
 		return
 	}
-	index := min(n.acknowledgements.findMajorityIndex(config.ReplicaCount), n.acknowledgements.indexes[config.Index])
+	// The leader may count by another membership until this replica has applied every change.
+	if n.lastChangeIndex > n.applied.Index || !n.members.IsVoter(config.Index) {
+		return
+	}
+	index := min(n.acknowledgements.findMajorityIndex(n.members.ListVoters()), n.acknowledgements.indexes[config.Index])
 	if term, err := config.Log.Term(index); err == nil && term == status.GetTerm() && index > status.GetCommit() {
 		// A heartbeat is the library's only input for a commit index. Step refuses only a message from outside the membership.
 		_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &status.Lead, To: &status.ID, Term: &term, Commit: &index})
+	}
+}
+
+func (n *Node) recordChanges(appended []*raftpb.Entry) {
+	for _, entry := range appended {
+		if isChange(entry) {
+			n.lastChangeIndex = max(n.lastChangeIndex, entry.GetIndex())
+		}
 	}
 }
 

@@ -10,6 +10,9 @@
 //   - A majority of unconfirmed replicas has adopted the newest log, and the nodes' reports support a proposal of
 //     that log. They then form a new Raft group, whose blocks have a new epoch.
 //
+// The membership is part of the applied state, and changes by one replica at a time (Storage.PlanChange). A replica with an
+// old directory has an old membership too, so Join counts by the memberships of the newest log that it is shown.
+//
 // A replica belongs to at most one group, and leaves it for good when it loses its confirmation.
-// journal/ledger-restarts.md and journal/ledger-epochs.md have the arguments.
+// journal/ledger-restarts.md, journal/ledger-epochs.md and journal/ledger-membership.md have the arguments.
 package consensus

@@ -61,10 +61,10 @@ func (n *Node) recordDiskReport(answer *raftpb.Message) {
 	}
 }
 
-// isEligible reports whether the follower at index answers, lacks at most one committed entry, and reports a peak below peakTicksLimit.
+// isEligible reports whether the follower at index votes, answers, lacks at most one committed entry, and reports a peak below peakTicksLimit.
 func (n *Node) isEligible(index, peakTicksLimit int) (isEligible bool) {
 	report, found := n.diskReports[uint64(index)+1]
-	if found && n.tickCount-report.arrivalTick <= reportAgeTicksMax && report.peakTicks < peakTicksLimit {
+	if found && n.members.IsVoter(index) && n.tickCount-report.arrivalTick <= reportAgeTicksMax && report.peakTicks < peakTicksLimit {
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			isEligible = isEligible || (id == uint64(index)+1 && progress.Match+1 >= n.raft.BasicStatus().GetCommit())
 		})
@@ -80,14 +80,18 @@ func (n *Node) checkDisk() {
 	if n.disk.loadTicks < limitTicks {
 		return
 	}
+	n.handOverToNearest(limitTicks/2, "its disk is slow")
+}
+
+func (n *Node) handOverToNearest(peakTicksLimit int, reason string) {
 	nearest := -1
 	for index, path := range n.paths {
-		if n.isEligible(index, limitTicks/2) && (nearest < 0 || path.getRoundTrip() < n.paths[nearest].getRoundTrip()) {
+		if n.isEligible(index, peakTicksLimit) && (nearest < 0 || path.getRoundTrip() < n.paths[nearest].getRoundTrip()) {
 			nearest = index
 		}
 	}
 	if nearest >= 0 {
-		n.handOver(nearest, "its disk is slow")
+		n.handOver(nearest, reason)
 	}
 }
 

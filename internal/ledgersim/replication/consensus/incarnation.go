@@ -5,14 +5,12 @@ import (
 	"fmt"
 )
 
-const replicaCountMax = 5
-
 // Incarnations holds the highest known incarnation of each replica, by index. A replica's incarnation grows whenever
 // it is confirmed without its watermark. So the others can tell that a watermark on its former machine is outdated.
 //
 // A new incarnation needs the answers of a majority of its group without this replica, and an existing one those of a
-// majority with it. Any two such sets have another replica in common.
-type Incarnations [replicaCountMax]uint64
+// majority with it. Any two such sets have another replica in common. Storage.PlanChange keeps that true across memberships.
+type Incarnations [IndexCount]uint64
 
 func (i *Incarnations) raiseEntry(index int, incarnation uint64) {
 	i[index] = max(i[index], incarnation)

@@ -10,16 +10,20 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // ErrNotJoined is wrapped by the errors after which Join is called again.
 var ErrNotJoined = errors.New("the replica cannot take part yet")
 
+// ErrNotMember is wrapped by the errors of a replica that the membership lacks.
+var ErrNotMember = errors.New("this replica has been removed from the ledger; stop it, and delete its directory and backups")
+
 // Remote reaches the other replicas. Every answer is computed after the call began.
 type Remote interface {
-	// QueryStatuses returns the Status of each other replica that answers, and an error if one does not. Each first passes
-	// incarnation, as this replica's, to SaveIncarnations.
-	QueryStatuses(ctx context.Context, incarnation uint64) ([]Status, error)
+	// QueryStatuses returns the Status of each of recipients that answers, and an error if one does not. Each first passes
+	// announcement to ReceiveAnnouncement. The other methods find the replica at index with FindContact.
+	QueryStatuses(ctx context.Context, recipients []ledgerapi.Replica, announcement Announcement) ([]Status, error)
 	// CommitBarrier has the leader at index commit and apply a new, empty entry, and returns its position.
 	CommitBarrier(ctx context.Context, index int) (store.Position, error)
 	// FetchTail calls ExportTail on the replica at index.
@@ -50,15 +54,22 @@ func wrapNotJoined(causes ...error) error {
 }
 
 func (s *Storage) querySurvey(ctx context.Context, remote Remote, incarnation uint64) survey {
-	statuses, err := remote.QueryStatuses(ctx, incarnation)
+	own := s.GetStatus()
+	announcement := Announcement{Members: own.Memberships[0]}
+	announcement.Incarnations[own.Index] = incarnation
+	statuses, err := remote.QueryStatuses(ctx, s.listContacts(own), announcement)
+	s.keepContacts(statuses)
 	s.proposerIndex.Store(-1)
-	for _, status := range statuses {
+	for position, status := range statuses {
+		if len(status.Memberships) == 0 { // Release 5461ec3 knows only the membership of the first start.
+			statuses[position].Memberships = memberships{NewMembers(s.config.ReplicaCount, s.config.Addresses)}
+		}
 		if status.IsProposing {
 			s.proposerIndex.Store(int64(status.Index))
 			s.proposals.keepObjection(status.Objection)
 		}
 	}
-	return survey{statuses: append([]Status{s.GetStatus()}, statuses...), replicaCount: s.config.ReplicaCount, queryErr: err}
+	return survey{statuses: append([]Status{s.GetStatus()}, statuses...), queryErr: err}
 }
 
 // FindProposer returns the index of another replica that had an open proposal at the last query of the Join in progress.
@@ -74,6 +85,9 @@ func (s *Storage) checkGroup(ctx context.Context, remote Remote, isStarting bool
 	if err := s.checkIncarnation(answers, own.Term, own.Incarnations[own.Index]); err != nil {
 		return err
 	}
+	if err := s.copyNewerMembership(ctx, answers); err != nil {
+		return err
+	}
 	answers.statuses[0] = s.GetStatus()
 	leader, hasLeader := answers.findLeader()
 	if hasLeader && getGroup(leader.Term) != getGroup(own.Term) {
@@ -82,18 +96,38 @@ func (s *Storage) checkGroup(ctx context.Context, remote Remote, isStarting bool
 			return s.leaveGroup(fmt.Errorf("the ledger has resumed in epoch %d without this replica", GetEpoch(barrier.Term)))
 		}
 	}
-	group := answers.listGroup(own.Term)
+	group, members := answers.listGroup(own.Term), answers.getGroupMembers(own.Term)
 	switch {
 	case answers.isComplete() && !answers.hasGroupWithMajority():
 		return s.leaveGroup(errors.New("all replicas answer, and too few are confirmed to elect a leader"))
 	case !isStarting:
 		return nil
-	case !answers.isMajority(group):
-		return wrapNotJoined(fmt.Errorf("%d confirmed replicas answer, expected %d", len(group), s.config.ReplicaCount/2+1), answers.queryErr)
+	case !members.isMajority(group):
+		return wrapNotJoined(fmt.Errorf("%d confirmed replicas answer, expected %d", len(group), members.countMajority()), answers.queryErr)
 	case hasLeader:
 		return nil
 	}
 	return s.checkHead(answers, selectNewest(group))
+}
+
+// copyNewerMembership catches up with a replica of the same group that has applied a later change. Without it, this replica may ignore a
+// leader that it does not know, or need the votes of replicas that have been removed.
+func (s *Storage) copyNewerMembership(ctx context.Context, answers survey) error {
+	own := answers.getOwn()
+	group := answers.selectStatuses(func(status Status) bool { return getGroup(status.Term) == getGroup(own.Term) })
+	source := slices.MaxFunc(group, func(a, b Status) int { return a.Memberships[0].Position.Compare(b.Memberships[0].Position) })
+	if source.Memberships[0].Position.Index > own.AppliedIndex {
+		_ = s.copyState(ctx, source.Index) // After a failure the replica still votes, and the next Join copies again.
+	}
+	return s.checkMembership()
+}
+
+// checkMembership takes a replica that has applied its removal out of its group.
+func (s *Storage) checkMembership() error {
+	if !s.getApplied().includes(Status{Index: s.config.Index, Address: s.config.Address}) {
+		return s.leaveGroup(ErrNotMember)
+	}
+	return nil
 }
 
 // checkHead gives the nodes time to object to a stale head, because the whole ledger may have run on other machines and returned
@@ -176,6 +210,9 @@ func (s *Storage) joinThroughBarrier(ctx context.Context, remote Remote, leader 
 	if leader.AwaitsHeads {
 		return wrapNotJoined(cause, fmt.Errorf("the leader, replica %d of release 5461ec3, still waits for the nodes' heads", leader.Index))
 	}
+	if !leader.Memberships[0].includes(s.GetStatus()) {
+		return wrapNotJoined(ErrNotMember)
+	}
 	barrier, err := remote.CommitBarrier(ctx, leader.Index)
 	if err != nil {
 		return wrapNotJoined(cause, err)
@@ -199,7 +236,7 @@ func (s *Storage) joinThroughBarrier(ctx context.Context, remote Remote, leader 
 	}
 	if witnesses := answers.selectStatuses(func(status Status) bool {
 		return status.Index != s.config.Index && getGroup(status.Term) == getGroup(term)
-	}); !answers.isMajority(witnesses) {
+	}); !answers.getGroupMembers(term).isMajority(witnesses) {
 		return wrapNotJoined(cause, errors.New("no majority has stored this replica's new incarnation"), answers.queryErr)
 	}
 	return s.completeJoin(confirmation{votedTerm: term, hasHadLeader: true})
@@ -207,6 +244,10 @@ func (s *Storage) joinThroughBarrier(ctx context.Context, remote Remote, leader 
 
 // completeJoin ends what concerns only a replica outside Raft.
 func (s *Storage) completeJoin(confirmed confirmation) error {
+	if err := s.checkMembership(); err != nil {
+		return err
+	}
+	s.clearHints()
 	s.proposals.withdrawProposal()
 	s.proposals.clearObjection()
 	s.proposerIndex.Store(-1)
@@ -227,9 +268,5 @@ func (s *Storage) copyState(ctx context.Context, index int) error {
 	if err := s.config.StateMachine.CopyState(ctx, index); err != nil {
 		return err
 	}
-	applied, err := s.config.StateMachine.LoadPosition()
-	if err == nil {
-		s.setApplied(applied)
-	}
-	return err
+	return s.loadApplied()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // scriptedPeers is the Remote and the StateMachine of replica 0 of 3.
@@ -27,11 +28,13 @@ type scriptedPeers struct {
 	copySourceIndex               int
 }
 
-func (s *scriptedPeers) QueryStatuses(context.Context, uint64) ([]consensus.Status, error) {
+func (s *scriptedPeers) QueryStatuses(context.Context, []ledgerapi.Replica, consensus.Announcement) ([]consensus.Status, error) {
 	statuses := s.rounds[0]
 	s.rounds = s.rounds[min(1, len(s.rounds)-1):]
 	return statuses, s.queryErr
 }
+
+func (*scriptedPeers) LoadMembers() (consensus.Members, error) { return consensus.Members{}, nil }
 
 func (*scriptedPeers) ListHeads() consensus.Heads { return nil }
 

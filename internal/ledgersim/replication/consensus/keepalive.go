@@ -20,7 +20,7 @@ func (n *Node) BuildKeepalive(index int) *raftpb.Message {
 // PostponeQuorumCheck keeps a leader from stepping down although it hears no follower, for one or two election timeouts.
 // A follower assumes nothing about its leader, so that no load can delay the replacement of a dead one.
 func (n *Node) PostponeQuorumCheck() {
-	for index := range n.storage.config.ReplicaCount {
+	for _, index := range n.members.ListVoters() {
 		if sent := n.BuildKeepalive(index); sent.GetType() == raftpb.MsgHeartbeat && index != n.storage.config.Index {
 			// Step refuses only a message from outside the membership.
 			_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: sent.To, To: sent.From, Term: sent.Term})

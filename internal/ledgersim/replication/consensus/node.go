@@ -35,6 +35,8 @@ type RejoinError struct {
 	sourceID     uint64
 	isRolledBack bool
 	isLeaderless bool
+	// IsRemoved is set if the replica has applied its own removal.
+	IsRemoved bool
 }
 
 func (e *RejoinError) Error() string { return e.reason }
@@ -50,10 +52,12 @@ type Ready struct {
 // Node is one run of Raft on a confirmed Storage. It never waits for the disk or the network, so a large block
 // delays no heartbeat. It is not safe for concurrent use.
 type Node struct {
-	storage    *Storage
-	raft       *raft.RawNode
-	ready      Ready
-	applied    store.Position
+	storage *Storage
+	raft    *raft.RawNode
+	ready   Ready
+	applied store.Position
+	// members is the membership at applied.
+	members    Members
 	reads      readTracker
 	tieBreaker tieBreaker
 	appendGate appendGate
@@ -75,12 +79,15 @@ type Node struct {
 	acknowledgements acknowledgements
 	// lastIndex is that of the last entry that this Node has appended.
 	lastIndex uint64
+	// lastChangeIndex is at least the index of the last change of the membership in the log.
+	lastChangeIndex uint64
 }
 
 // NewNode must follow a successful Storage.Join. nonce differs from that of every earlier Node of the ledger.
 func NewNode(storage *Storage, nonce uint64) (*Node, error) {
+	logged := storage.GetStatus().Memberships
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: storage.config.getRaftID(), Storage: storage.config.Log, Applied: storage.applied.Index,
+		ID: storage.config.getRaftID(), Storage: configuredLog{storage.config.Log, logged}, Applied: storage.applied.Index,
 		ElectionTick: ElectionTicks, HeartbeatTick: heartbeatTicks,
 		MaxSizePerMsg: appendBytesMax, MaxInflightMsgs: inflightMessagesMax, MaxInflightBytes: inflightBytesMax,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true,
@@ -94,8 +101,8 @@ func NewNode(storage *Storage, nonce uint64) (*Node, error) {
 		jitterTicks = int(nonce % leaderlessJitterTicksMax)
 	}
 	return &Node{
-		leaderlessTicks: -jitterTicks,
-		storage:         storage, raft: node, applied: storage.applied, reads: readTracker{nonce: nonce}, diskReports: map[uint64]diskReport{},
+		leaderlessTicks: -jitterTicks, members: logged[0], lastChangeIndex: logged[len(logged)-1].Position.Index,
+		storage: storage, raft: node, applied: storage.applied, reads: readTracker{nonce: nonce}, diskReports: map[uint64]diskReport{},
 	}, err
 }
 
@@ -106,6 +113,9 @@ func (n *Node) Stop() { n.storage.role.Store(&role{term: n.storage.role.Load().t
 func (n *Node) Tick() error {
 	if n.storage.config.ReplicaCount == 1 {
 		return nil // It has no election to repeat and no heartbeat to send.
+	}
+	if _, found := n.members.FindIndex(n.storage.config.Index); !found {
+		return &RejoinError{reason: ErrNotMember.Error(), IsRemoved: true}
 	}
 	n.tieBreaker.advanceClock()
 	n.appendGate.advanceClock()
@@ -134,7 +144,10 @@ func (n *Node) Tick() error {
 // Step handles a message from another replica.
 func (n *Node) Step(message *raftpb.Message) error {
 	status := n.raft.BasicStatus()
+	_, isFromMember := n.members.FindIndex(int(message.GetFrom()) - 1)
 	switch kind := message.GetType(); {
+	case !isFromMember || message.GetTo() != status.ID:
+		return nil // If the sender is a new leader, Join finds it.
 	case message.GetTerm() != 0 && getGroup(message.GetTerm()) != getGroup(status.GetTerm()):
 		return nil // Only a forwarded read has no term.
 	case message.GetTerm() < status.GetTerm():
@@ -220,6 +233,7 @@ func (n *Node) TakeReady() Ready {
 	for n.observeLeader(); n.raft.HasReady(); n.observeLeader() {
 		output := n.raft.Ready()
 		n.coverUncommitted(output)
+		n.recordChanges(output.Entries)
 		n.reads.recordAnswers(output.ReadStates)
 		n.routeMessages(output.Messages)
 	}
@@ -257,6 +271,7 @@ func (n *Node) routeMessages(messages []*raftpb.Message) {
 			n.ready.Applies = append(n.ready.Applies, message)
 		case n.storage.config.getRaftID():
 			if message.GetType() == raftpb.MsgStorageApplyResp {
+				n.applyChanges(message.Entries)
 				n.applied, n.isCommitting = store.GetPosition(message.Entries[len(message.Entries)-1]), false
 			}
 			_ = n.raft.Step(message) // It refuses only a message from outside the membership.
@@ -273,7 +288,7 @@ func (n *Node) routeMessages(messages []*raftpb.Message) {
 func (n *Node) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgPreVote:
-		setRank(message, n.paths.computeMajorityRoundTrip(n.storage.config.ReplicaCount))
+		setRank(message, n.paths.computeMajorityRoundTrip(len(n.members.ListVoters())))
 	case raftpb.MsgHeartbeatResp:
 		n.attachDiskReport(message)
 	case raftpb.MsgSnap:
@@ -286,11 +301,11 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	}
 }
 
-// cloneEntries shares only the immutable commands. The library forbids encoding its own entries while others
+// cloneEntries shares only the immutable types and commands. The library forbids encoding its own entries while others
 // are being stored.
 func cloneEntries(entries []*raftpb.Entry) (clones []*raftpb.Entry) {
 	for _, entry := range entries {
-		clones = append(clones, &raftpb.Entry{Term: new(entry.GetTerm()), Index: new(entry.GetIndex()), Data: entry.Data})
+		clones = append(clones, &raftpb.Entry{Term: new(entry.GetTerm()), Index: new(entry.GetIndex()), Type: entry.Type, Data: entry.Data})
 	}
 	return clones
 }

@@ -16,8 +16,8 @@ type Path struct {
 	RoundTripPeak time.Duration `json:"round_trip_peak_ns"`
 }
 
-// Paths is indexed by replica. The entry of the measuring replica is zero.
-type Paths [replicaCountMax]Path
+// Paths is indexed by replica. The entries of the measuring replica and of learners are zero.
+type Paths [IndexCount]Path
 
 // SetPaths replaces the measurements. They affect only when and which replica campaigns, so no value is unsafe.
 func (n *Node) SetPaths(paths Paths) { n.paths = paths }

@@ -83,7 +83,7 @@ type suggestion struct {
 	indexes     []int
 	arrivalTick int
 	// startTicks holds, for each of indexes, the tick since which every result has named it.
-	startTicks [replicaCountMax]int
+	startTicks [IndexCount]int
 }
 
 // SuggestLeaders receives a result of ListNearerReplicas, about once a second.

@@ -135,7 +135,7 @@ func TestRegionThatFailsRepeatedlyDoesNotRegainTheLeadership(t *testing.T) {
 	failRegionA := func() {
 		c.replicas[0].cutOffRegion()
 		c.runFor(5000)
-		c.isCut = [5][5]bool{}
+		c.isCut = [consensus.IndexCount][consensus.IndexCount]bool{}
 		c.runFor(20_000)
 	}
 	failRegionA() // Its other replica has not led yet.

@@ -16,6 +16,7 @@ var (
 	lostBlockSearch = []string{"-run", "RandomFaultsReplace", "-seeds", "2000", "-check-causes=false", "-check-progress=false"}
 	causeSearch     = []string{"-run", "RandomFaultsReplace", "-seeds", "2000"}
 	joinTests       = []string{"-run", "Barrier|RoundAfter|WatermarkIsOld"}
+	changeSearch    = []string{"-run", "RandomChangesAndFaults", "-first-seed", "300", "-seeds", "500", "-check-causes=false", "-check-progress=false"}
 	restoreSearch   = []string{"-run", "RestoredMajorities", "-seeds", "500"}
 )
 
@@ -54,7 +55,7 @@ var plantedBugs = []struct {
 	{"one round of queries", replaceText("resume.go", `return wrapNotJoined(cause, fmt.Errorf("it asks the nodes to confirm block %d", proposed.chain.Head.Height))`, "open = proposed"), joinTests, "FAIL: TestProposalPassesOnly"},
 	{"a read does not wait for its entries", replaceText("reads.go", "read.commitIndex > appliedIndex", "false"), causeSearch, "stale read"},
 	{"a read omits what only a follower has committed", replaceText("acknowledgements.go", "message.Index = new(n.lastIndex)", ""), causeSearch, "stale read"},
-	{"half of the replicas commit", replaceText("acknowledgements.go", "Max-1-replicaCount/2]", "Max-replicaCount/2]"), lostBlockSearch, lostBlock},
+	{"half of the replicas commit", replaceText("acknowledgements.go", "sorted[(len(sorted)-1)/2]", "sorted[(len(sorted)+1)/2]"), lostBlockSearch, lostBlock},
 	{"reports have no nonce", replaceText("proposal.go", "report.Nonce != open.nonce", "false"), restoreSearch, "final block replaced"},
 	{"a timeout replaces the threshold", replaceText("proposal.go", "< progress.Threshold:", "< progress.Threshold && open.age < SeatTimeout:"), restoreSearch, "final block replaced"},
 	{"objections are ignored", replaceText("proposal.go", "case progress.Objection != nil:", "case false:"), []string{"-run", "OneObjection"}, "FAIL: TestOneObjection"},
@@ -63,6 +64,10 @@ var plantedBugs = []struct {
 	{"groups exchange messages", replaceText("node.go", "message.GetTerm() != 0 && getGroup", "false && getGroup"), []string{"-run", "AnotherGroup"}, "FAIL: TestMessagesOfAnotherGroup"},
 	{"a restarted member enters the group", replaceText("join.go", "resumed.Members[own.Index] == own.Nonce &&", ""), []string{"-run", "RestartedMember"}, "FAIL: TestRestartedMember"},
 	{"a bare majority resumes", replaceText("resume.go", "s.selectStatuses(Status.isRecovered)", "s.statuses"), []string{"-run", "BareMajority"}, "FAIL: TestBareMajority"},
+	{"a resume counts by the replica's own membership", replaceText("survey.go", "selectNewest(s.statuses)[0].Memberships", "s.getOwn().Memberships"), []string{"-run", "OldDiskAndTwoLagging"}, "FAIL: TestOldDiskAndTwo"},
+	{"a follower counts the acknowledgements of learners", replaceText("acknowledgements.go", "sorted[(len(sorted)-1)/2]", "slices.Sorted(slices.Values(a.indexes[:]))[IndexCount-1-len(sorted)/2]"), changeSearch, lostBlock},
+	{"a restarted replica campaigns two changes behind", replaceText("members.go", "l.memberships.getCommitted().Position.Index", "0"), []string{"-run", "TwoChangesBehind"}, "FAIL: TestReplicaTwoChanges"},
+	{"a change passes on no incarnation", replaceText("change.go", "Incarnations: s.GetStatus().Incarnations,", ""), []string{"-run", "LearnTheIncarnations"}, "FAIL: TestNewMembers"},
 	{"an orphan objects", replaceText("evidence.go", "len(heads) > ledger.FinalityDepth &&", ""), []string{"-run", "OnlyAHigherHeader"}, "orphans alone"},
 }
 

@@ -50,7 +50,7 @@ type proposal struct {
 	last  store.Position
 	chain Chain
 	// members holds the replicas that will form the new group. It is empty if the proposer is confirmed, and only checks its head.
-	members members
+	members nonces
 	waivers Waivers
 
 	age       time.Duration

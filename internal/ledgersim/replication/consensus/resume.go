@@ -9,15 +9,15 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 )
 
-// members holds a Status.Nonce for each replica of a set, by index, and 0 for the others.
-type members [replicaCountMax]uint64
+// nonces holds a Status.Nonce for each replica of a set, by index, and 0 for the others.
+type nonces [IndexCount]uint64
 
 // Resumption is a proposal that has passed. Each of Members may enter the group of Term while it has that nonce and the log that ends at Last.
 // So the group's first majority has been unconfirmed since before the reports were signed, and no other group has had a majority meanwhile.
 type Resumption struct {
 	Term    uint64         `json:"term"`
 	Last    store.Position `json:"last"`
-	Members members        `json:"members"`
+	Members nonces         `json:"members"`
 }
 
 // Waivers names the evidence without which an operator lets the ledger resume.
@@ -62,7 +62,7 @@ func (s *Storage) CheckAlone() error {
 	if cause == nil {
 		return nil
 	}
-	answers := survey{statuses: []Status{s.GetStatus()}, replicaCount: 1}
+	answers := survey{statuses: []Status{s.GetStatus()}}
 	waivers, err := answers.checkResumable()
 	if err == nil {
 		_, err = s.buildProposal(answers, waivers)
@@ -83,7 +83,7 @@ func (s survey) checkResumable() (waivers Waivers, _ error) {
 	if inferring := s.selectStatuses(func(status Status) bool { return status.InfersCommits }); s.isComplete() && len(inferring) > 0 {
 		return waivers, fmt.Errorf("replica %d has not yet noticed that its group has no majority", inferring[0].Index)
 	}
-	if !s.isComplete() && !s.isMajority(s.selectStatuses(Status.isRecovered)) {
+	if !s.isComplete() && !s.listQuorums().isMajority(s.selectStatuses(Status.isRecovered)) {
 		return waivers, errors.Join(
 			errors.New("it needs a leader that the others have elected, an answer from every replica, or kaldera ledger recover on a majority"), s.queryErr)
 	}
@@ -125,9 +125,10 @@ func (s *Storage) resumeLedger(ctx context.Context, remote Remote, answers surve
 		s.proposals.withdrawProposal()
 		return s.adoptLog(ctx, remote, newest[0])
 	}
-	candidates := slices.DeleteFunc(newest, func(status Status) bool { return status.Nonce == 0 })
-	if !answers.isMajority(candidates) {
-		return wrapNotJoined(cause, fmt.Errorf("%d unconfirmed replicas have the newest log, expected %d", len(candidates), s.config.ReplicaCount/2+1))
+	quorums := answers.listQuorums()
+	candidates := slices.DeleteFunc(newest, func(status Status) bool { return status.Nonce == 0 || !quorums.includesVoter(status) })
+	if !quorums.isMajority(candidates) {
+		return wrapNotJoined(cause, fmt.Errorf("%d unconfirmed replicas have the newest log, expected %d", len(candidates), quorums[0].countMajority()))
 	}
 	if candidates[0].Index != own.Index {
 		s.proposals.withdrawProposal()
@@ -143,7 +144,7 @@ func (s *Storage) resumeLedger(ctx context.Context, remote Remote, answers surve
 		proposed.members[status.Index] = status.Nonce
 	}
 	open := s.proposals.getOpen()
-	if open == nil || !open.isCurrent(proposed, s.config.ReplicaCount) {
+	if open == nil || !open.isCurrent(proposed, quorums, candidates) {
 		// A leader can use an acknowledgement that a replica has forgotten until it steps down. So the proposal passes only in a later
 		// round, which compares the logs after this one has shown that no such leader remains.
 		s.proposals.openProposal(proposed, s.config.GetTime())
@@ -179,11 +180,11 @@ func (s *Storage) buildProposal(answers survey, waivers Waivers) (*proposal, err
 		return proposed, nil
 	}
 	// No signer can report, so the disks are the only evidence, and one of them may be old.
-	if answers.replicaCount == 1 {
+	if s.config.ReplicaCount == 1 {
 		return nil, errors.New("a single replica that starts from an old directory would replace final blocks, and no signer can report on this one; " +
 			"make sure that it is the newest, and run kaldera ledger recover")
 	}
-	if slices.ContainsFunc(answers.statuses, func(status Status) bool { return status.HasHadLeader != own.HasHadLeader }) {
+	if slices.ContainsFunc(answers.selectStatuses(answers.listQuorums().includesVoter), func(status Status) bool { return status.HasHadLeader != own.HasHadLeader }) {
 		return nil, errors.New("some directories are empty and some are used, so a lost majority may have published more, and no signer can report; " +
 			"stop all replicas and run kaldera ledger recover on each used directory")
 	}
@@ -191,14 +192,9 @@ func (s *Storage) buildProposal(answers survey, waivers Waivers) (*proposal, err
 }
 
 // isCurrent reports whether p proposes the same as other, and a majority of its members has been unconfirmed ever since it opened.
-func (p *proposal) isCurrent(other *proposal, replicaCount int) bool {
-	remainingCount := 0
-	for index, nonce := range p.members {
-		if nonce != 0 && nonce == other.members[index] {
-			remainingCount++
-		}
-	}
-	return p.last == other.last && p.waivers == other.waivers && remainingCount > replicaCount/2
+func (p *proposal) isCurrent(other *proposal, quorums memberships, candidates []Status) bool {
+	remaining := slices.DeleteFunc(slices.Clone(candidates), func(status Status) bool { return status.Nonce != p.members[status.Index] })
+	return p.last == other.last && p.waivers == other.waivers && quorums.isMajority(remaining)
 }
 
 // selectNextEpoch exceeds epoch and those of all terms, except that a first start begins in epoch 0.

@@ -99,7 +99,8 @@ func (c *cluster) repairLedger(newest *newestDisk) {
 		r.cutPower()
 		r.replaceDisk(newDisk())
 	}
-	c.replicas[0].replaceDisk(newest.cloneSynced())
+	restoredIndex := append(newest.getMembers().ListVoters(), 0)[0]
+	c.replicas[restoredIndex].replaceDisk(newest.cloneSynced())
 	for _, repaired := range slices.DeleteFunc(slices.Clone(c.signers), func(s *signer) bool {
 		return c.head.hasAncestor(s.head.getFinal()) && !s.head.isAbove(c.head) && s.head.Height <= c.head.Height
 	}) {

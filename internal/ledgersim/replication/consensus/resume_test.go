@@ -282,7 +282,7 @@ func TestRestoredMajorityAdoptsTheBlocksOfAReachableReplica(t *testing.T) {
 			stopThird(c.replicas[2])
 			c.startAll()
 			c.findProposer()
-			c.isCut = [5][5]bool{}
+			c.isCut = [consensus.IndexCount][consensus.IndexCount]bool{}
 			c.expectStall("signers of weight 0 have confirmed") // The waiver was for another log.
 			c.setReachableSigners(signerCount)
 			c.expectProgress("all signers report")
@@ -453,7 +453,7 @@ func TestGroupWithoutAMajorityIsLeftAndTheLedgerResumesAgain(t *testing.T) {
 		return second >= 0
 	})
 	c.replicas[3-first-second].cutPower()
-	c.isCut = [5][5]bool{}
+	c.isCut = [consensus.IndexCount][consensus.IndexCount]bool{}
 	c.startAll()
 	c.expectProgress("all replicas run")
 }

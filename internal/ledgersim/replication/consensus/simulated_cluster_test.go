@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const tickMs = 50
@@ -26,6 +27,8 @@ type block struct {
 	command  string
 	// head is the ledger's head after the entry.
 	head *ledgerBlock
+	// members is the membership after the entry, or zero before the first change.
+	members consensus.Members
 }
 
 var genesisBlock = block{position: store.Position{Index: 1, Term: 1}, head: firstLedgerBlock}
@@ -57,10 +60,14 @@ type cluster struct {
 	nowMs    int
 	events   []event // The next one is last.
 	replicas []*replica
-	delayMs  [5][5]int
-	isCut    [5][5]bool
+	// initialCount is the number of replicas at the first start.
+	initialCount int
+	// goal is the change that the operator asks every leader for, or zero.
+	goal    ledgerapi.ReplicaChange
+	delayMs [consensus.IndexCount][consensus.IndexCount]int
+	isCut   [consensus.IndexCount][consensus.IndexCount]bool
 	// transferEndMs orders the appends, which have a connection of their own.
-	transferEndMs [5][5]int
+	transferEndMs [consensus.IndexCount][consensus.IndexCount]int
 
 	// published holds every block that any replica has applied, at its index less 1.
 	published    []block
@@ -84,23 +91,29 @@ type cluster struct {
 func newCluster(t *testing.T, seed uint64, replicaCount int, initial conditions) *cluster {
 	cryptotest.SetGlobalRandom(t, seed) // The Raft library draws its timeouts from crypto/rand.
 	c := &cluster{
-		conditions: initial, t: t, random: rand.New(rand.NewPCG(seed, 0)),
+		conditions: initial, initialCount: replicaCount, t: t, random: rand.New(rand.NewPCG(seed, 0)),
 		published: []block{genesisBlock}, leaderByTerm: map[uint64]int{},
 		head: firstLedgerBlock, publishedHashes: map[ledger.Hash]bool{firstLedgerBlock.Hash: true},
 	}
-	for index := range replicaCount {
-		c.replicas = append(c.replicas, &replica{cluster: c, index: index, disk: newDisk()})
-		for other := range index {
-			c.delayMs[index][other] = c.delayMsMin + c.random.IntN(c.delayMsMax-c.delayMsMin+1)
-			if c.regions != nil {
-				c.delayMs[index][other] = regionDelaysMs[c.regions[index]][c.regions[other]]
-			}
-			c.delayMs[other][index] = c.delayMs[index][other]
-		}
+	for range replicaCount {
+		c.addMachine()
 	}
 	t.Cleanup(c.killAll)
 	c.startAll()
 	return c
+}
+
+func (c *cluster) addMachine() *replica {
+	index := len(c.replicas)
+	c.replicas = append(c.replicas, &replica{cluster: c, index: index, disk: newDisk()})
+	for other := range index {
+		c.delayMs[index][other] = c.delayMsMin + c.random.IntN(c.delayMsMax-c.delayMsMin+1)
+		if c.regions != nil {
+			c.delayMs[index][other] = regionDelaysMs[c.regions[index]][c.regions[other]]
+		}
+		c.delayMs[other][index] = c.delayMs[index][other]
+	}
+	return c.replicas[index]
 }
 
 func (c *cluster) startAll() {
@@ -200,11 +213,11 @@ func (c *cluster) findLeader() *replica {
 	return nil
 }
 
-// waitForProgress reports whether every running replica applies a new block within timeoutMs.
+// waitForProgress reports whether every running member applies a new block within timeoutMs.
 func (c *cluster) waitForProgress(timeoutMs int) bool {
 	startMs := uint64(c.nowMs)
 	isBehind := func(r *replica) bool {
-		return r.process != nil && (r.process.node == nil || r.disk.getHead().TimestampMs <= startMs)
+		return r.process != nil && c.isMember(r) && (r.process.node == nil || r.disk.getHead().TimestampMs <= startMs)
 	}
 	return c.runUntil(timeoutMs, func() bool { return c.findLeader() != nil && !slices.ContainsFunc(c.replicas, isBehind) })
 }

@@ -46,6 +46,8 @@ type replica struct {
 	// writesUntilCrash, unless 0, counts down to a crash just before a write of the watermark or the chain.
 	writesUntilCrash int
 
+	// isRetired is set once the operator has switched off a removed replica.
+	isRetired bool
 	// isRolledBack is set from a loss of synced data until the replica takes part again.
 	isRolledBack bool
 	// mayResumeAlone is set if the replica has taken part, and at most its process has been killed since.
@@ -82,7 +84,8 @@ func (r *replica) openProcess() *process {
 	r.writesUntilCrash = 0
 	r.process = &process{replica: r, log: log}
 	r.process.storage = require.Value(consensus.OpenStorage(consensus.Config{
-		Index: r.index, ReplicaCount: len(r.replicas), Log: log, Watermarks: r, StateMachine: r.process, IsFirstStart: !r.disk.hasRun && len(r.published) == 1,
+		Index: r.index, Address: addresses[r.index], ReplicaCount: r.initialCount, Addresses: addresses,
+		Log: log, Watermarks: r, StateMachine: r.process, IsFirstStart: !r.disk.hasRun && len(r.published) == 1,
 		GetTime:         func() time.Time { return time.UnixMilli(int64(r.nowMs + r.clockOffsetMs)) },
 		ObjectionWindow: consensus.DefaultObjectionWindow, HeadAgeMax: consensus.DefaultObjectionWindow, IsFast: r.blockIntervalMs < 1000,
 	}))
@@ -91,7 +94,7 @@ func (r *replica) openProcess() *process {
 }
 
 func (r *replica) startProcess() {
-	if r.process != nil {
+	if r.process != nil || r.isRetired {
 		return
 	}
 	err := r.openProcess().storage.CheckConfirmed()
@@ -111,8 +114,10 @@ func (r *replica) killProcess() {
 	if p := r.process; p != nil {
 		r.logEvent("replica %d stops", r.index)
 		r.process = nil
-		if p.stopJoin != nil {
-			p.stopJoin()
+		for _, running := range []coroutine{p.joinCoroutine, p.planCoroutine} {
+			if running.stop != nil {
+				running.stop()
+			}
 		}
 		require.NoError(r.t, p.log.Close())
 	}

@@ -17,12 +17,16 @@ const readIntervalTicks = 4
 // process drives a Storage and its Nodes as package replication does.
 type process struct {
 	*replica
-	log           *store.RaftLog
-	storage       *consensus.Storage
-	node          *consensus.Node // It is nil while the process joins.
-	pausedUntilMs int
-	tickCount     int
-	joinCoroutine
+	log                          *store.RaftLog
+	storage                      *consensus.Storage
+	node                         *consensus.Node // It is nil while the process joins.
+	pausedUntilMs                int
+	tickCount                    int
+	joinCoroutine, planCoroutine coroutine
+	joinErr                      error
+	// isPlanning is set during planCoroutine, and plannedChange is its result until it is proposed.
+	isPlanning    bool
+	plannedChange *consensus.Change
 
 	appends, applies writeQueue
 	// publishedCounts holds len(published) at the time of each read request, by the read's id less 1.
@@ -66,6 +70,7 @@ func (p *process) handleTick() {
 	if p.tickCount%consensus.ElectionTicks == 0 && p.suggestLeaders != nil {
 		p.node.SuggestLeaders(p.suggestLeaders(p.replica))
 	}
+	p.pursueGoal()
 	p.proposeIfDue()
 	p.node.SetPaths(p.measurePaths())
 	p.finishStep(p.node.Tick())
@@ -74,7 +79,7 @@ func (p *process) handleTick() {
 func (r *replica) measurePaths() (paths consensus.Paths) {
 	for index, other := range r.replicas {
 		roundTrip := 2 * time.Duration(r.delayMs[r.index][index]) * time.Millisecond
-		isAnswering := other != r && other.process != nil && !r.isCut[r.index][index] && !r.isCut[index][r.index]
+		isAnswering := other != r && r.process.getMembers().IsVoter(index) && other.process != nil && !r.isCut[r.index][index] && !r.isCut[index][r.index]
 		paths[index] = consensus.Path{IsAnswering: isAnswering, RoundTripMin: roundTrip, RoundTripPeak: roundTrip}
 	}
 	return paths
@@ -108,6 +113,11 @@ func (p *process) proposeIfDue() {
 		return
 	case len(p.barrierReplies) > 0:
 		p.onApplied, p.barrierReplies = p.barrierReplies[0], p.barrierReplies[1:]
+	case p.plannedChange != nil:
+		change := p.plannedChange
+		p.proposalTerm, p.plannedChange, p.onApplied = term, nil, func(store.Position) {}
+		require.NoError(p.t, p.node.ProposeChange(term, change))
+		return
 	case p.nowMs >= p.nextBlockMs:
 		command = fmt.Append(nil, max(0, p.random.IntN(8)-5), consensus.GetEpoch(term), p.nowMs, p.index)
 		p.onApplied, p.nextBlockMs = func(store.Position) {}, p.nowMs+p.blockIntervalMs
@@ -194,13 +204,24 @@ func (p *process) LoadPosition() (store.Position, error) {
 	return p.disk.chain[len(p.disk.chain)-1].position, nil
 }
 
+func (p *process) LoadMembers() (consensus.Members, error) { return p.disk.getMembers(), nil }
+
+func (p *process) ApplyMembers(members consensus.Members) error {
+	p.logEvent("replica %d applies %+v", p.index, members)
+	return p.applyEntry(members.Position, nil, members)
+}
+
 func (p *process) ApplyCommand(position store.Position, command []byte) error {
+	return p.applyEntry(position, command, p.disk.getMembers())
+}
+
+func (p *process) applyEntry(position store.Position, command []byte, members consensus.Members) error {
 	if err := p.passCrashPoint(); err != nil {
 		return err
 	}
 	require.Equal(p.t, uint64(len(p.disk.chain)+1), position.Index)
 	parent := p.disk.getHead()
-	applied := block{position, string(command), parent.applyCommand(command)}
+	applied := block{position, string(command), parent.applyCommand(command), members}
 	p.disk.chain = append(p.disk.chain, applied)
 	p.recordPublication(p.index, applied)
 	p.applyDelayMs = p.nowMs - int(applied.head.TimestampMs)

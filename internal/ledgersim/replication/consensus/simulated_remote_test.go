@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -19,32 +20,39 @@ const (
 
 var errNoAnswer = errors.New("a replica did not answer")
 
-// joinCoroutine runs the blocking Storage.Join in steps between the simulation's events.
-type joinCoroutine struct {
-	suspendJoin func(struct{}) bool
-	resumeJoin  func() (struct{}, bool)
-	stopJoin    func()
-	joinErr     error
+// coroutine runs a blocking call in steps between the simulation's events.
+type coroutine struct {
+	suspend func(struct{}) bool
+	// resume continues the call, and handles its result once it has returned.
+	resume, stop func()
+}
+
+func (c *coroutine) start(run, finish func()) {
+	next, stop := iter.Pull(func(suspend func(struct{}) bool) {
+		c.suspend = suspend
+		run()
+	})
+	c.stop, c.resume = stop, func() {
+		if _, isSuspended := next(); !isSuspended {
+			finish()
+		}
+	}
+	c.resume()
 }
 
 func (p *process) startJoin(previous *consensus.RejoinError) {
-	p.resumeJoin, p.stopJoin = iter.Pull(func(suspend func(struct{}) bool) {
-		p.suspendJoin = suspend
+	p.joinCoroutine.start(func() {
 		for p.process == p {
 			if p.joinErr = p.storage.Join(context.Background(), p, previous); !errors.Is(p.joinErr, consensus.ErrNotJoined) {
 				return
 			}
-			p.scheduleTask(joinRetryDelayMs, p.continueJoin)
-			suspend(struct{}{})
+			p.scheduleTask(joinRetryDelayMs, p.joinCoroutine.resume)
+			p.joinCoroutine.suspend(struct{}{})
 		}
-	})
-	p.continueJoin()
+	}, p.finishJoin)
 }
 
-func (p *process) continueJoin() {
-	if _, isSuspended := p.resumeJoin(); isSuspended {
-		return
-	}
+func (p *process) finishJoin() {
 	err := p.joinErr
 	if err == nil {
 		p.logEvent("replica %d has joined: %+v", p.index, p.storage.GetStatus())
@@ -55,13 +63,13 @@ func (p *process) continueJoin() {
 }
 
 // callReplicas runs serve on each replica of indexes, and returns the answers that arrive within callTimeoutMs.
-func callReplicas[Answer any](p *process, indexes []int, serve func(remote *process, reply func(Answer))) ([]Answer, error) {
+func callReplicas[Answer any](p *process, caller *coroutine, indexes []int, serve func(remote *process, reply func(Answer))) ([]Answer, error) {
 	var answers []Answer
 	isWaiting := true
 	endWait := func() {
 		if isWaiting {
 			isWaiting = false
-			p.continueJoin()
+			caller.resume()
 		}
 	}
 	for _, index := range indexes {
@@ -75,7 +83,7 @@ func callReplicas[Answer any](p *process, indexes []int, serve func(remote *proc
 		p.sendPacket(p.index, index, 0, func(remote *process) { serve(remote, reply) })
 	}
 	p.scheduleTask(callTimeoutMs, endWait)
-	if !p.suspendJoin(struct{}{}) {
+	if !caller.suspend(struct{}{}) {
 		return nil, errNoAnswer
 	}
 	if len(answers) < len(indexes) {
@@ -84,15 +92,21 @@ func callReplicas[Answer any](p *process, indexes []int, serve func(remote *proc
 	return answers, nil
 }
 
-func (p *process) QueryStatuses(_ context.Context, incarnation uint64) ([]consensus.Status, error) {
-	var announced consensus.Incarnations
-	announced[p.index] = incarnation
-	others := slices.Delete([]int{0, 1, 2, 3, 4}[:len(p.replicas)], p.index, p.index+1)
+func (p *process) QueryStatuses(_ context.Context, recipients []ledgerapi.Replica, announcement consensus.Announcement) ([]consensus.Status, error) {
+	return p.queryStatuses(&p.joinCoroutine, recipients, announcement)
+}
+
+func (p *process) queryStatuses(caller *coroutine, recipients []ledgerapi.Replica, announcement consensus.Announcement) ([]consensus.Status, error) {
+	var others []int
+	for _, recipient := range recipients {
+		others = append(others, recipient.Index)
+	}
+	slices.Sort(others)
 	if len(others) == 0 {
 		return nil, nil
 	}
-	return callReplicas(p, others, func(remote *process, reply func(consensus.Status)) {
-		if err := remote.storage.SaveIncarnations(announced); err != nil {
+	return callReplicas(p, caller, others, func(remote *process, reply func(consensus.Status)) {
+		if err := remote.storage.ReceiveAnnouncement(announcement); err != nil {
 			remote.finishStep(err)
 			return
 		}
@@ -101,7 +115,7 @@ func (p *process) QueryStatuses(_ context.Context, incarnation uint64) ([]consen
 }
 
 func (p *process) CommitBarrier(_ context.Context, index int) (store.Position, error) {
-	positions, err := callReplicas(p, []int{index}, func(remote *process, reply func(store.Position)) {
+	positions, err := callReplicas(p, &p.joinCoroutine, []int{index}, func(remote *process, reply func(store.Position)) {
 		remote.barrierReplies = append(remote.barrierReplies, reply)
 	})
 	if err != nil {
@@ -111,7 +125,7 @@ func (p *process) CommitBarrier(_ context.Context, index int) (store.Position, e
 }
 
 func (p *process) FetchTail(_ context.Context, index int, previous store.Position) ([]*raftpb.Entry, error) {
-	tails, err := callReplicas(p, []int{index}, func(remote *process, reply func([]*raftpb.Entry)) {
+	tails, err := callReplicas(p, &p.joinCoroutine, []int{index}, func(remote *process, reply func([]*raftpb.Entry)) {
 		if tail, err := remote.storage.ExportTail(previous); err == nil {
 			reply(tail)
 		}
@@ -120,7 +134,7 @@ func (p *process) FetchTail(_ context.Context, index int, previous store.Positio
 }
 
 func (p *process) CopyState(_ context.Context, index int) error {
-	chains, err := callReplicas(p, []int{index}, func(remote *process, reply func([]block)) { reply(slices.Clone(remote.disk.chain)) })
+	chains, err := callReplicas(p, &p.joinCoroutine, []int{index}, func(remote *process, reply func([]block)) { reply(slices.Clone(remote.disk.chain)) })
 	if err != nil || len(chains[0]) < len(p.disk.chain) {
 		return errNoAnswer
 	}

@@ -25,6 +25,9 @@ type Status struct {
 	// AwaitsHeads is set by a replica of release 5461ec3 as in its Watermark. That release omits the fields below.
 	AwaitsHeads bool `json:"awaits_heads,omitempty"`
 
+	Address string `json:"address,omitempty"`
+	// Memberships holds the applied membership, and then those of the later entries up to Last.
+	Memberships memberships `json:"memberships,omitempty"`
 	// Nonce identifies the present period in which the replica is unconfirmed, and is 0 outside one.
 	Nonce    uint64   `json:"nonce,omitempty"`
 	Recovery Recovery `json:"recovery,omitzero"`
@@ -53,7 +56,8 @@ func (s *Storage) GetStatus() Status {
 		Committed: selectNewer(s.watermark.Committed, log.State.Compacted), Incarnations: s.watermark.Incarnations,
 		Nonce: s.nonce, Recovery: s.watermark.Recovery, Heads: heads, Objection: objection,
 		HasStaleHead: !s.hasJoined.Load() && s.config.isHeadStale(heads.getLast()), IsProposing: isProposing, Resumption: s.resumption,
-		InfersCommits: s.config.IsFast && s.unconfirmedCause == nil && s.hasJoined.Load(),
+		InfersCommits: s.config.IsFast && s.unconfirmedCause == nil && s.hasJoined.Load() && s.getApplied().IsVoter(s.config.Index),
+		Address:       s.config.Address, Memberships: s.listMemberships(),
 	}
 	if log.HasEntry(s.applied) {
 		status.Last = log.GetLastPosition()

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
 // StateMachine is the durable state that is replicated.
@@ -19,6 +21,10 @@ type StateMachine interface {
 	// ApplyCommand syncs the effect of a committed command together with its position. An empty command
 	// has no other effect. An error stops the replica.
 	ApplyCommand(position store.Position, command []byte) error
+	// LoadMembers returns the last argument of ApplyMembers, or the zero value.
+	LoadMembers() (Members, error)
+	// ApplyMembers is ApplyCommand for the entry at members.Position.
+	ApplyMembers(members Members) error
 	// CopyState advances the state to that of the replica at index, or leaves it unchanged.
 	CopyState(ctx context.Context, index int) error
 	// ListHeads returns the newest blocks of the state. It never waits, and may be called at any time.
@@ -29,8 +35,12 @@ type StateMachine interface {
 
 // Config holds the parts of a Storage.
 type Config struct {
-	Index        int
+	Index int
+	// Address is the ledgerapi.Replica.Address of this replica.
+	Address string
+	// ReplicaCount and Addresses are the membership until an entry changes it.
 	ReplicaCount int
+	Addresses    []string
 	Log          *store.RaftLog
 	Watermarks   WatermarkStore
 	StateMachine StateMachine
@@ -49,7 +59,7 @@ func (c Config) getRaftID() uint64 { return uint64(c.Index) + 1 }
 
 // Storage is the durable state of a replica for the lifetime of its process. SaveLog and ApplyEntries may run
 // concurrently with each other, but not with Join. GetStatus, ExportTail, SaveIncarnations and the methods
-// that concern proposals may be called at any time.
+// that concern proposals, members or contacts may be called at any time.
 type Storage struct {
 	config Config
 	// role is the Node's state in memory, which can be ahead of the log.
@@ -62,9 +72,14 @@ type Storage struct {
 	// hasJoined is set once a Join has succeeded.
 	hasJoined atomic.Bool
 	// hasLed marks each replica that a Node of this process has known as the leader. Only the present Node uses it.
-	hasLed [replicaCountMax]bool
+	hasLed [IndexCount]bool
 	// wasLeaderless is set from the end of a Node for lack of a leader until there is one. Only the present Node uses it.
 	wasLeaderless bool
+
+	// members is the membership at applied. It changes with the mutex held.
+	members   wait.Value[Members]
+	hintMutex sync.Mutex
+	hints     hints
 
 	// mutex guards the writes to config.Log and the fields below.
 	mutex     sync.Mutex
@@ -85,16 +100,22 @@ type role struct {
 // OpenStorage compares the directory with its Watermark.
 func OpenStorage(config Config) (s *Storage, err error) {
 	state := &config.Log.State
-	if state.ReplicaCount > 1 && state.ReplicaCount != config.ReplicaCount {
-		return nil, fmt.Errorf("the directory belongs to one of %d replicas, and as one of %d it could sign a second "+
-			"history; pass the same --replicas as before", state.ReplicaCount, config.ReplicaCount)
-	}
-	state.ReplicaCount = config.ReplicaCount
 	s = &Storage{config: config}
 	s.role.Store(&role{})
 	s.proposerIndex.Store(-1)
-	if s.applied, err = config.StateMachine.LoadPosition(); err != nil {
+	s.members.Store(Members{})
+	if err := s.loadApplied(); err != nil {
 		return nil, err
+	}
+	switch members := s.getApplied(); {
+	case members.IsChanged() && config.ReplicaCount == 1:
+		return nil, fmt.Errorf("the directory belongs to one of %d replicas, and alone it could sign a second history; "+
+			"pass the same --replicas or --join as before", len(members.List))
+	case state.ReplicaCount <= 1:
+		state.ReplicaCount = config.ReplicaCount
+	case state.ReplicaCount != config.ReplicaCount && !members.IsChanged():
+		return nil, fmt.Errorf("the directory belongs to one of %d replicas, and as one of %d it could sign a second "+
+			"history; pass the same --replicas as before", state.ReplicaCount, config.ReplicaCount)
 	}
 	if s.watermark, err = config.Watermarks.LoadWatermark(); err != nil {
 		return nil, err
@@ -234,18 +255,64 @@ func (s *Storage) ApplyEntries(message *raftpb.Message) (responses []*raftpb.Mes
 		err := s.saveWatermark(position)
 		s.mutex.Unlock()
 		if err == nil {
-			err = s.config.StateMachine.ApplyCommand(position, entry.Data)
+			err = s.applyEntry(entry)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("apply Raft entry %d: %w", position.Index, err)
 		}
-		s.setApplied(position)
 	}
 	return message.Responses, nil
 }
 
-func (s *Storage) setApplied(position store.Position) {
+func (s *Storage) applyEntry(entry *raftpb.Entry) (err error) {
+	position, members := store.GetPosition(entry), s.getApplied()
+	if !isChange(entry) {
+		err = s.config.StateMachine.ApplyCommand(position, entry.Data)
+	} else if _, members, err = decodeChange(entry); err == nil {
+		err = s.config.StateMachine.ApplyMembers(members)
+	}
+	if err == nil {
+		s.setApplied(position, members)
+	}
+	return err
+}
+
+func (s *Storage) loadApplied() error {
+	applied, positionErr := s.config.StateMachine.LoadPosition()
+	members, membersErr := s.config.StateMachine.LoadMembers()
+	if err := cmp.Or(positionErr, membersErr); err != nil {
+		return err
+	}
+	if !members.IsChanged() {
+		members = NewMembers(s.config.ReplicaCount, s.config.Addresses)
+	}
+	s.setApplied(applied, members)
+	return nil
+}
+
+func (s *Storage) setApplied(position store.Position, members Members) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.applied = position
+	if previous := s.getApplied(); previous.List == nil || previous.Position != members.Position {
+		s.members.Store(members)
+	}
+}
+
+// listMemberships needs the mutex.
+func (s *Storage) listMemberships() memberships {
+	listed := memberships{s.getApplied()}
+	if !s.config.Log.HasEntry(s.applied) {
+		return listed
+	}
+	tail, _ := s.config.Log.ListEntriesAfter(s.applied.Index) // The log has these entries.
+	for _, entry := range tail {
+		if !isChange(entry) {
+			continue
+		}
+		if _, members, err := decodeChange(entry); err == nil { // ApplyEntries reports the error.
+			listed = append(listed, members)
+		}
+	}
+	return listed
 }

@@ -79,6 +79,7 @@ func TestDirectoryIsConfirmedOnlyIfItHoldsItsWatermark(t *testing.T) {
 
 func TestStatusReportsTheUnappliedTail(t *testing.T) {
 	require.Equal(t, consensus.Status{
+		Memberships:  []consensus.Members{consensus.NewMembers(3, nil)},
 		AppliedIndex: appliedEntry.Index, IsConfirmed: true, HasHadLeader: true, Term: 3, Last: lastEntry, Committed: appliedEntry,
 	}, newStoredReplica(t).openStorage().GetStatus())
 }

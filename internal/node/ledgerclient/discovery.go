@@ -1,0 +1,33 @@
+package ledgerclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+const configuredURLRetryInterval = 30 * time.Second
+
+// SetDiscoveredURLs gives each endpoint urls as substitutes for its own. Each starts at another one, so that the endpoints stay independent.
+func (c *Client) SetDiscoveredURLs(urls []string) {
+	c.hasDiscoveredURLs.Store(len(urls) > 0)
+	for index, endpoint := range c.endpoints {
+		offset := index % max(1, len(urls))
+		endpoint.SetDiscoveredURLs(slices.Concat(urls[offset:], urls[:offset]))
+	}
+}
+
+// RetryConfiguredURLs returns each endpoint that uses a substitute to its own URL, if that has caught up. It runs until ctx ends.
+func (c *Client) RetryConfiguredURLs(ctx context.Context) {
+	for wait.Sleep(ctx, configuredURLRetryInterval) {
+		for _, endpoint := range c.endpoints {
+			if c.hasDiscoveredURLs.Load() && !endpoint.IsFirstURLActive() {
+				probeContext, cancel := context.WithTimeout(ctx, callTimeout)
+				endpoint.ReturnToFirstURL(probeContext, c.headHeight.Load())
+				cancel()
+			}
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package ledgerhttp_test
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
+)
+
+func TestDiscoveryBelievesOnlyTheProducersNewerList(t *testing.T) {
+	producer, stranger := ledger.NewPrivateKey(ledger.Seed{1}), ledger.NewPrivateKey(ledger.Seed{2})
+	var adopted []string
+	discovery := ledgerhttp.Discovery{
+		ChainID: "test", Producer: producer.PublicKey(), Path: filepath.Join(t.TempDir(), ledgerhttp.DiscoveryFileName),
+		Logger: slog.New(slog.DiscardHandler), HandleURLs: func(urls []string) { adopted = append(adopted, urls...) },
+	}
+	offerList := func(key *ledger.PrivateKey, index uint64, signedURL, url string) {
+		listed := ledgerapi.Replicas{Version: ledgerapi.ReplicasVersion{Index: index}, Replicas: []ledgerapi.Replica{{URL: signedURL}, {URL: "learner", IsLearner: true}}}
+		listed.Sign("test", key)
+		listed.Replicas[0].URL = url
+		require.NoError(t, os.WriteFile(discovery.Path, require.Value(json.Marshal(listed)), 0o600))
+		discovery.Load()
+	}
+	offerList(producer, 5, "first", "first")
+	offerList(stranger, 6, "forged", "forged")
+	offerList(producer, 6, "signed", "altered")
+	offerList(producer, 4, "older", "older")
+	offerList(producer, 6, "second", "second")
+	require.Equal(t, []string{"first", "second"}, adopted)
+}
+
+func TestDiscoveredURLsFollowTheBaseURLsAndAreLeftWhenRemoved(t *testing.T) {
+	statuses := []int{http.StatusServiceUnavailable, http.StatusOK, http.StatusOK}
+	var urls []string
+	for index := range statuses {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(statuses[index]) }))
+		defer server.Close()
+		urls = append(urls, server.URL)
+	}
+	client := require.Value(ledgerhttp.NewClient(urls[0]))
+	expectActive := func(index int) {
+		t.Helper()
+		require.NoError(t, client.Ping(t.Context()))
+		require.Equal(t, urls[index], client.GetActiveURL())
+	}
+	client.SetDiscoveredURLs([]string{"not a URL", urls[1], urls[2]})
+	expectActive(1)
+	client.SetDiscoveredURLs([]string{urls[2], urls[1]})
+	expectActive(1)
+	statuses[0], statuses[1] = http.StatusOK, http.StatusServiceUnavailable
+	expectActive(2)
+	statuses[2] = http.StatusServiceUnavailable
+	expectActive(0)
+	client.ReplaceURL(0, 1)
+	client.SetDiscoveredURLs(nil)
+	expectActive(0)
+}

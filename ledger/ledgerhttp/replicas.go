@@ -1,0 +1,54 @@
+package ledgerhttp
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+const (
+	changeStepDelay   = 200 * time.Millisecond
+	changeStepTimeout = 15 * time.Second
+)
+
+// GetReplicas returns the ledger's membership, which the caller verifies.
+func (c *Client) GetReplicas(ctx context.Context) (ledgerapi.Replicas, error) {
+	return getJSON[ledgerapi.Replicas](ctx, c, ledgerapi.ReplicasPath)
+}
+
+// ChangeReplicas returns once change is complete, the ledger has refused it or ctx has ended. Repeating it is harmless.
+// It calls onWait with the reason of each delay, and follows the ledger to its new replicas.
+func (c *Client) ChangeReplicas(
+	ctx context.Context, chainID ledger.ChainID, producer *ledger.PrivateKey, change ledgerapi.ReplicaChange, onWait func(reason string),
+) (ledgerapi.Replicas, error) {
+	var known ledgerapi.Replicas
+	for {
+		stepContext, cancel := context.WithTimeout(ctx, changeStepTimeout)
+		request := ledgerapi.SignReplicaChange(chainID, producer, change, known.Version)
+		progress, err := postJSON[ledgerapi.ReplicaChangeProgress](stepContext, c, ledgerapi.ReplicasPath, request)
+		cancel()
+		refusal, isRefused := errors.AsType[*StatusError](err)
+		switch {
+		case progress.IsComplete:
+			return progress.Replicas, nil
+		case isRefused && refusal.StatusCode < http.StatusInternalServerError && refusal.StatusCode != http.StatusTooManyRequests:
+			return known, err
+		case err != nil:
+			onWait(err.Error())
+		case progress.Waiting != "":
+			onWait(progress.Waiting)
+		}
+		if err == nil && progress.Replicas.Verify(chainID, producer.PublicKey()) == nil {
+			known = progress.Replicas
+			c.SetDiscoveredURLs(known.ListURLs())
+		}
+		if !wait.Sleep(ctx, changeStepDelay) {
+			return known, context.Cause(ctx)
+		}
+	}
+}
