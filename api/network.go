@@ -55,14 +55,16 @@ type Halt struct {
 // Network holds what a client needs to build transactions. It is available in every state.
 type Network struct {
 	AsOf
-	NetworkID       ledger.Hash    `json:"network_id" doc:"Compare it with the id from a trusted source before a payment."`
-	Descriptor      []byte         `json:"descriptor" doc:"The bytes whose hash is network_id: chain id, producer key, custody address and genesis catalog."`
-	ChainID         ledger.ChainID `json:"chain_id"`
-	GenesisHash     ledger.Hash    `json:"genesis_hash"`
-	StartHeight     uint64         `json:"start_height"`
-	CustodyAddress  ledger.Address `json:"custody_address"`
-	BlockIntervalMs uint64         `json:"block_interval_ms" doc:"0 if unknown, or if the ledger is stepped manually."`
-	HasFaucet       bool           `json:"has_faucet"`
+	NetworkID           ledger.Hash    `json:"network_id" doc:"Compare it with the id from a trusted source before a payment."`
+	Descriptor          []byte         `json:"descriptor" doc:"The bytes whose hash is network_id: chain id, producer key, custody address and genesis catalog."`
+	SignedHead          []byte         `json:"signed_head,omitempty" doc:"The node's newest signed header, which carries the handovers of the producer key."`
+	CurrentKeyNetworkID ledger.Hash    `json:"current_key_network_id,omitzero" doc:"After a handover, the network id that trusts no earlier producer key."`
+	ChainID             ledger.ChainID `json:"chain_id"`
+	GenesisHash         ledger.Hash    `json:"genesis_hash"`
+	StartHeight         uint64         `json:"start_height"`
+	CustodyAddress      ledger.Address `json:"custody_address"`
+	BlockIntervalMs     uint64         `json:"block_interval_ms" doc:"0 if unknown, or if the ledger is stepped manually."`
+	HasFaucet           bool           `json:"has_faucet"`
 	// Catalog grows with each listing. Its amounts are in base units, and an index is the id in an operation.
 	Catalog    protocol.Catalog  `json:"catalog"`
 	Parameters map[string]string `json:"parameters" doc:"The current integer value of each parameter, by name."`

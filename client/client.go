@@ -47,6 +47,8 @@ type Client struct {
 	caller      nodepool.Caller
 	connections *connections
 	heightMin   uint64
+	// handoverProof is the argument of WithHandoverProof.
+	handoverProof []byte
 	// networkID is zero unless the user has given it.
 	networkID   ledger.Hash
 	trustsNodes bool

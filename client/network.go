@@ -40,6 +40,27 @@ func (c *Client) WithNetworkID(id ledger.Hash) *Client {
 	return &view
 }
 
+// WithHandoverProof returns a view of c that knows the handovers of the producer key in a stored result of Trader.GetHandoverProof.
+// No node can then hide them, and pass off a retired key's receipt for a new transaction.
+func (c *Client) WithHandoverProof(signedHeader []byte) *Client {
+	view := *c
+	view.handoverProof = signedHeader
+	return &view
+}
+
+// GetHandoverProof returns a signed header that shows every final handover of the producer key that t has seen, or nil without one.
+func (t *Trader) GetHandoverProof() []byte {
+	_, signedHeader := t.sender.getHandovers()
+	return signedHeader
+}
+
+func (s *Sender) getHandovers() (_ ledger.Handovers, signedHeader []byte) {
+	if s.verifier == nil {
+		return "", nil
+	}
+	return s.verifier.GetHandovers()
+}
+
 // WithTrustedNodes returns a view of c that treats its nodes like nodes on this machine: they supply the network id, and their
 // word counts where they have no receipt, as before rules version 5. Such a node can misreport a payment and misdirect a deposit.
 func (c *Client) WithTrustedNodes() *Client {
@@ -90,7 +111,7 @@ func (c *Client) verifyNetwork(network *api.Network) (*proof.Verifier, error) {
 		return nil, nil
 	}
 	id := cmp.Or(c.networkID, network.NetworkID)
-	verifier, err := proof.OpenNetwork(id, network.Descriptor)
+	verifier, err := proof.OpenNetwork(id, network.Descriptor, c.handoverProof, network.SignedHead)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrOtherExchange, err.Error())
 	}

@@ -85,6 +85,7 @@ func (s *Sender) verifyClaim(e *entry, node int, claim submit.Verdict, claimed *
 		return claim, claimed, nil
 	}
 	query := proof.NewQuery(s.chainID, &e.transaction)
+	query.HandoverCount = e.handoverCount
 	switch result, err := s.fetchReceipt(s.lifetime, node, query, api.PartFinal, receiptWaitTime); {
 	case errors.Is(err, errNoReceipt) && (!e.needsReceipt || s.client.acceptsNodeWord()):
 		return claim, claimed, nil

@@ -158,6 +158,8 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 		s.client, s.network, s.heads = &nodes, &network, nodes.connections.getHeads(network.NetworkID, s.verifier)
 		if s.catalog = protocol.NewLatestCatalog(&network.Catalog); s.verifier != nil {
 			s.verifier = s.heads.GetVerifier()
+			s.verifier.LearnHandovers(nodes.handoverProof)
+			s.verifier.LearnHandovers(network.SignedHead)
 			s.catalog = nodes.getLatestCatalog(network.NetworkID, s.verifier)
 		}
 		nodes.caller.ObserveHead = s.heads.Observe
@@ -280,10 +282,13 @@ func (s *Sender) newRequestEntry(request Request) *entry {
 	address := request.Key.Address()
 	sender := s.accounts[address]
 	sender.key = request.Key
-	return s.newEntry(ledger.Transaction{
+	e := s.newEntry(ledger.Transaction{
 		Sender: address, Lane: request.Lane, AuthorityVersion: sender.authorityVersion, ExpiryHeight: s.salt, Operations: request.Operations,
 		Sequence: s.machine.GetNextSequence(submit.Lane{Account: address, Index: request.Lane}, sender.sequences[request.Lane]),
 	}, request.Key)
+	handovers, _ := s.getHandovers()
+	e.handoverCount = handovers.Len()
+	return e
 }
 
 func (s *Sender) startRequestEntry(e *entry, formatErr error) {

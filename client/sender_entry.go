@@ -17,8 +17,10 @@ const signatureBytesMax = 128 + ledger.ChainIDBytesMax
 
 // entry is what a Sender keeps of a transaction besides the state in its submit.Machine. The Sender's mutex guards it.
 type entry struct {
-	submission  *Submission
-	transaction ledger.Transaction
+	// handoverCount is proof.Query.HandoverCount. It is 0 for a no-op or a transaction that was signed elsewhere, which may be older.
+	handoverCount int
+	submission    *Submission
+	transaction   ledger.Transaction
 	// getSigned signs at its first call, which needs no mutex.
 	getSigned func() *ledger.SignedTransaction
 	sizeBytes int

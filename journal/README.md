@@ -101,6 +101,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [public-load.md](public-load.md): keeping the load on signers away from the ledger's leader
 - [split-forks.md](split-forks.md): forks with two visible tips
 - [ledger-epochs.md](ledger-epochs.md): resuming on the signers' reports
+- [ledger-membership.md](ledger-membership.md): changing the replicas beside restored disks
+- [producer-handover.md](producer-handover.md): headers that carry the handovers of their key
 - [ledger-fast-blocks.md](ledger-fast-blocks.md): failover, leader placement and admission with 250 ms blocks
 - [ledger-restore.md](ledger-restore.md): rebuilding a replica from a mirror
 - [block-time.md](block-time.md): bounding block time by the signers' clocks

@@ -28,7 +28,7 @@ Four things in the existing code assumed a constant membership.
 ## The simulation
 
 It now adds, moves and removes replicas among the earlier faults, and abandons some changes halfway. Removed replicas keep running, and get old disks too.
-SEEDS
+Seeds 0 to 669 with one old disk at a time, and seeds 0 to 128 with restored majorities, replaced no protected block and always resumed.
 
 | Planted bug | Found by |
 |---|---|
@@ -43,10 +43,6 @@ Wrong guesses:
 - A new replica believed the first contact that answered. That was a removed replica, whose list never changes, so the third move of a test waited for ever.
 - Two scripted tests passed with their planted bugs, because a removed replica knew more than intended, and because a join had passed the incarnation on. Both were rewritten.
 - A plant in which Raft ignores promotions stalled at seed 228 without replacing a block, and was dropped.
-
-## Cost
-
-COST
 
 ## What remains
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"reflect"
 
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -31,6 +32,8 @@ type Network struct {
 	ID ledger.Hash `json:"id"`
 	// SuppliedDescriptor is empty if the user has given ID. Otherwise a node on this machine has, and this is the descriptor.
 	SuppliedDescriptor []byte `json:"supplied_descriptor,omitempty"`
+	// HandoverProof is the signed header that shows the most handovers of the producer key, or empty.
+	HandoverProof []byte `json:"handover_proof,omitempty"`
 }
 
 // LoadNetworks returns, by chain id, the networks that the key file at keyPath has been used on.
@@ -64,11 +67,22 @@ func decodeNetworks(input io.Reader) (map[ledger.ChainID]Network, error) {
 	return contents.Networks, nil
 }
 
-// SaveNetwork adds or replaces one entry of LoadNetworks. An id that the user has given stays marked as such.
+// SaveNetwork adds or replaces one entry of LoadNetworks. An id that the user has given stays marked as such, and no handover is forgotten.
 func SaveNetwork(keyPath string, chainID ledger.ChainID, network Network) error {
 	networks, err := LoadNetworks(keyPath)
-	if stored := networks[chainID]; err != nil || (stored.ID == network.ID && len(stored.SuppliedDescriptor) <= len(network.SuppliedDescriptor)) {
+	if err != nil {
 		return err
+	}
+	if stored := networks[chainID]; stored.ID == network.ID {
+		if len(stored.SuppliedDescriptor) <= len(network.SuppliedDescriptor) {
+			network.SuppliedDescriptor = stored.SuppliedDescriptor
+		}
+		if countHandovers(stored.HandoverProof) >= countHandovers(network.HandoverProof) {
+			network.HandoverProof = stored.HandoverProof
+		}
+		if reflect.DeepEqual(stored, network) {
+			return nil
+		}
 	}
 	networks[chainID] = network
 	encoded, err := json.MarshalIndent(networksFile{Version: networksVersion, Networks: networks}, "", "  ")
@@ -76,4 +90,9 @@ func SaveNetwork(keyPath string, chainID ledger.ChainID, network Network) error 
 		return err
 	}
 	return fileio.SavePublic(keyPath+NetworksSuffix, append(encoded, '\n'))
+}
+
+func countHandovers(signedHeader []byte) int {
+	header, _ := ledger.DecodeHeader(signedHeader) // An invalid one has none.
+	return header.GetFinalHandovers().Len()
 }

@@ -12,11 +12,14 @@ const (
 	Version2 uint8 = 2
 )
 
-// originFlag marks the first byte of a version 2 header that has an Origin.
-const originFlag = 0x80
+// These flags mark the first byte of a version 2 header that has an Origin, or Handovers.
+const (
+	originFlag   = 0x80
+	handoverFlag = 0x40
+)
 
 // SignedHeaderBytesMax covers the header and the signature at the start of an encoded block.
-const SignedHeaderBytesMax = 192
+const SignedHeaderBytesMax = 192 + 1 + HandoversMax*handoverBytes
 
 // Header is the part of a block that its hash covers directly.
 type Header struct {
@@ -34,6 +37,8 @@ type Header struct {
 	// Origin is the hash of the last EVM block from which the block derives. It is set exactly on a chain whose
 	// id IsEVM, and Branch is then 0.
 	Origin Hash
+	// Handovers leads from the ledger's first key to the one that signs the block. It needs version 2 and no Origin.
+	Handovers Handovers
 }
 
 // Version returns the version of h's encoding and of its block's body. It never decreases along a chain.
@@ -58,10 +63,13 @@ func (h *Header) computeSignedDigest(chainID ChainID) Hash {
 }
 
 func (h *Header) appendTo(buffer []byte) []byte {
-	if h.Origin.IsZero() {
-		buffer = append(buffer, h.Version())
-	} else {
+	switch {
+	case !h.Origin.IsZero():
 		buffer = append(append(buffer, h.Version()|originFlag), h.Origin[:]...)
+	case h.Handovers != "":
+		buffer = h.Handovers.AppendTo(append(buffer, h.Version()|handoverFlag))
+	default:
+		buffer = append(buffer, h.Version())
 	}
 	buffer = append(codec.AppendUint(buffer, h.Height), h.Parent[:]...)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.TimestampMs), h.Branch)
@@ -78,9 +86,14 @@ func (h *Header) readFrom(reader *codec.Reader) {
 		if reader.ReadFixed(h.Origin[:]); h.Origin.IsZero() {
 			reader.Failf("origin is zero")
 		}
+	} else if version == Version2|handoverFlag {
+		version, h.Handovers = Version2, ReadHandovers(reader)
 	}
 	checkVersion(reader, "block", version)
 	h.Height = reader.ReadUint()
+	if last := h.Handovers.GetLast(); h.Height < last.Height {
+		reader.Failf("block %d precedes the handover to its key, in block %d", h.Height, last.Height)
+	}
 	reader.ReadFixed(h.Parent[:])
 	h.TimestampMs = reader.ReadUint()
 	h.Branch = reader.ReadUint()
@@ -112,8 +125,10 @@ func DecodeHeader(encoded []byte) (Header, error) {
 // EncodeHeader returns the start of b's wire form that VerifyHeader reads: the header and its signature.
 func (b *Block) EncodeHeader() []byte { return append(b.appendTo(nil), b.Signature[:]...) }
 
-// CutSignedHeader returns a short prefix of an encoded block that VerifyHeader accepts.
-func CutSignedHeader(encoded []byte) []byte { return encoded[:min(len(encoded), SignedHeaderBytesMax)] }
+// CutSignedHeader is TrimSignedHeader, and bounds the result for a malformed block too.
+func CutSignedHeader(encoded []byte) []byte {
+	return TrimSignedHeader(encoded[:min(len(encoded), SignedHeaderBytesMax)])
+}
 
 // TrimSignedHeader returns exactly the header and the signature at the start of encoded. If they are malformed or
 // incomplete, it returns encoded, which VerifyHeader rejects.
@@ -130,15 +145,20 @@ func (b *Block) readSignedHeader(reader *codec.Reader) {
 }
 
 // VerifyHeader is DecodeHeader, and also checks that producer signed the header.
-func VerifyHeader(encoded []byte, chainID ChainID, producer SignatureChecker) (Header, error) {
+func VerifyHeader(encoded []byte, chainID ChainID, producer Producer) (Header, error) {
 	var block Block
 	reader := codec.NewReader(encoded)
 	block.readSignedHeader(reader)
 	if reader.Err() != nil {
 		return Header{}, fmt.Errorf("decode block header: %w", reader.Err())
 	}
-	if block.Origin.IsZero() == chainID.IsEVM() || !producer.Verify(block.computeSignedDigest(chainID), block.Signature) {
-		return Header{}, fmt.Errorf("block %d is not signed by producer %s of chain %q", block.Height, producer, chainID)
+	key, err := producer.SelectHeaderKey(chainID, &block.Header)
+	if err != nil {
+		return Header{}, fmt.Errorf("block %d: %w", block.Height, err)
 	}
+	if block.Origin.IsZero() == chainID.IsEVM() || !key.Verify(block.computeSignedDigest(chainID), block.Signature) {
+		return Header{}, fmt.Errorf("block %d is not signed by producer %s of chain %q", block.Height, key, chainID)
+	}
+	producer.recordHeader(&block.Header, encoded)
 	return block.Header, nil
 }

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ type Query struct {
 	Slot *Slot
 	// OperationIndex selects the withdrawal or deposit whose payment the receipt may prove.
 	OperationIndex int
+	// HandoverCount is the length of Verifier.GetHandovers when the transaction was signed. No earlier key can have included it,
+	// so a receipt that such a key has signed is forged, whatever height it names.
+	HandoverCount int
 }
 
 // Slot is one sequence number of an account. A chain executes at most one transaction in each slot.
@@ -111,13 +115,27 @@ func (v *Verifier) verifyParts(ctx context.Context, query Query, receipt *api.Re
 	case receipt.Transaction != nil:
 		result.Transaction, err = v.verifyTransaction(query.ID, receipt.Transaction)
 	}
+	if included := cmp.Or(result.Transaction, result.Conflict); err == nil && included != nil && included.Header.Handovers.Len() < query.HandoverCount {
+		return nil, fmt.Errorf("block %d is signed by a key that had retired before the transaction was signed", included.Header.Height)
+	}
 	if err == nil && receipt.Outcome != nil {
 		result.Outcome, err = v.verifyOutcome(ctx, result.Transaction, receipt.Outcome)
 	}
 	if err == nil && receipt.Payment != nil {
 		result.Payment, err = v.verifyPayment(query, receipt.Payment)
 	}
+	if err == nil && result.Payment != nil {
+		err = checkKeyOrder(result.Transaction, &result.Payment.Included)
+	}
 	return result, err
+}
+
+// checkKeyOrder refuses a batch that a key before that of the transaction has signed.
+func checkKeyOrder(transaction, batch *Included) error {
+	if !batch.Header.Handovers.StartsWith(transaction.Header.Handovers) {
+		return fmt.Errorf("block %d is signed by a key that had retired at block %d", batch.Header.Height, transaction.Header.Height)
+	}
+	return nil
 }
 
 func (v *Verifier) verifyTransaction(id ledger.Hash, claim *api.InclusionProof) (*Included, error) {
@@ -162,7 +180,7 @@ func (v *Verifier) verifyOutcome(ctx context.Context, included *Included, claim 
 	for _, link := range slices.Concat([]ledger.Hash{link}, claim.Links) {
 		expected.Chain = protocol.ExtendOutcomeChain(chainID, expected.Chain, link)
 	}
-	if err := v.verifyCommitment(ctx, claim, expected); err != nil {
+	if err := v.verifyCommitment(ctx, included, claim, expected); err != nil {
 		return nil, fmt.Errorf("batch with outcome chain %s at height %d: %w", expected.Chain, expected.Height, err)
 	}
 	pageIndex, failures, err := protocol.DecodeOutcomePage(claim.Page)
@@ -176,14 +194,17 @@ func (v *Verifier) verifyOutcome(ctx context.Context, included *Included, claim 
 	return &Outcome{Failures: append([]protocol.Failure(nil), slices.DeleteFunc(failures, isForeign)...)}, nil
 }
 
-func (v *Verifier) verifyCommitment(ctx context.Context, claim *api.OutcomeProof, expected protocol.OutcomeCommitment) error {
+func (v *Verifier) verifyCommitment(ctx context.Context, included *Included, claim *api.OutcomeProof, expected protocol.OutcomeCommitment) error {
 	isExpected := func(operation ledger.Operation) bool {
 		commitment, isCommitment := protocol.DecodeOutcomeData(operation.Data)
 		return isCommitment && commitment == expected
 	}
 	if v.network.EVM == nil {
-		_, err := v.findCustodyOperation(&claim.Batch, 0, isExpected)
-		return err
+		batch, err := v.findCustodyOperation(&claim.Batch, 0, isExpected)
+		if err != nil {
+			return err
+		}
+		return checkKeyOrder(included, batch)
 	}
 	batch, err := v.loadBatch(ctx, claim.EVMBatch)
 	if err == nil && !slices.ContainsFunc(batch.Transaction.Operations, isExpected) {

@@ -86,7 +86,7 @@ func TestEveryByteOfASignedHeadIsVerified(t *testing.T) {
 
 func TestConflictNeedsTheQueriedSlot(t *testing.T) {
 	s := newReceiptScript(t)
-	verifier, loser := &Verifier{network: s.network}, s.newLoser()
+	verifier, loser := newVerifier(s.network), s.newLoser()
 	query, receipt := NewQuery(s.network.ChainID, &loser), &api.Receipt{Conflict: s.proveFinal(tradingHeight, withdrawalIndex)}
 	require.Equal(t, &s.trading[withdrawalIndex], require.Value(verifier.VerifyReceipt(query, receipt)).Conflict.Transaction)
 	_, err := verifier.VerifyReceipt(Query{ID: query.ID}, receipt)
@@ -102,7 +102,7 @@ func TestOversizedProofsAreRefusedBeforeHashing(t *testing.T) {
 	} {
 		vector := s.newVector(creditedIndex)
 		modify(&vector.Receipt)
-		_, err := vector.verifyReceipt(&Verifier{network: s.network})
+		_, err := vector.verifyReceipt(newVerifier(s.network))
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -22,31 +22,62 @@ var (
 
 // Verifier verifies proofs about one network. It is safe for concurrent use.
 type Verifier struct {
-	network *protocol.Network
+	network  *protocol.Network
+	producer *ledger.ProducerKeys
 	// loadHeight reads an EVM chain. It may be nil.
 	loadHeight heightLoader
 }
 
 // NewVerifier returns the Verifier of a valid genesis, which must come from a trusted source.
 func NewVerifier(genesis *protocol.Genesis) *Verifier {
-	return &Verifier{network: genesis.DescribeNetwork()}
+	return newVerifier(genesis.DescribeNetwork())
+}
+
+func newVerifier(network *protocol.Network) *Verifier {
+	return &Verifier{network: network, producer: ledger.NewProducerKeys(network.ProducerKey)}
 }
 
 // OpenNetwork returns the Verifier of the network with networkID, which must come from a trusted source.
-// descriptor is that of any node's api.Network.
-func OpenNetwork(networkID ledger.Hash, descriptor []byte) (*Verifier, error) {
+// descriptor is that of any node's api.Network. With that node's signed head, networkID may also be the id of a later producer key,
+// which trusts no earlier one, and the Verifier learns the handovers in that head.
+func OpenNetwork(networkID ledger.Hash, descriptor []byte, signedHeads ...[]byte) (*Verifier, error) {
 	network, err := protocol.DecodeNetwork(descriptor)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if actual := network.ComputeID(); actual != networkID {
-		return nil, fmt.Errorf("%w: the descriptor is that of network %s, expected %s", ErrInvalid, actual, networkID)
+	firstID := network.ComputeID()
+	for _, signedHead := range signedHeads {
+		head, _ := ledger.DecodeHeader(signedHead) // Only the id vouches for a key.
+		for index := 0; index < head.Handovers.Len() && network.ComputeID() != networkID; index++ {
+			network.ProducerKey = head.Handovers.Get(index).Key
+		}
 	}
-	return &Verifier{network: network}, nil
+	if network.ComputeID() != networkID {
+		return nil, fmt.Errorf("%w: the descriptor is that of network %s, expected %s", ErrInvalid, firstID, networkID)
+	}
+	verifier := newVerifier(network)
+	for _, signedHead := range signedHeads {
+		verifier.LearnHandovers(signedHead)
+	}
+	return verifier, nil
 }
 
 // Network returns the verified chain id, custody address and catalog. The caller must not modify it.
 func (v *Verifier) Network() *protocol.Network { return v.network }
+
+// GetHandovers returns the final handovers of the producer key that v has seen in any header. It refuses a retired key's header
+// unless that precedes the handover. To keep that knowledge, store signedHeader and pass it to the next Verifier's LearnHandovers.
+func (v *Verifier) GetHandovers() (handovers ledger.Handovers, signedHeader []byte) {
+	return v.producer.GetFinal()
+}
+
+// LearnHandovers verifies signedHeader if that has handovers which v does not know. It ignores an invalid one.
+func (v *Verifier) LearnHandovers(signedHeader []byte) {
+	known, _ := v.GetHandovers()
+	if header, err := ledger.DecodeHeader(signedHeader); err == nil && header.GetFinalHandovers().Len() > known.Len() {
+		_, _ = v.VerifyHead(signedHeader)
+	}
+}
 
 // VerifyHead returns the header of a block that the ledger's producer signed. The block may be old, or an orphan.
 func (v *Verifier) VerifyHead(signedHeader []byte) (ledger.Header, error) {
@@ -65,7 +96,7 @@ func (v *Verifier) verifyChain(signedHeaders [][]byte) (ledger.Header, error) {
 	}
 	var first, parent ledger.Header
 	for index, encoded := range signedHeaders {
-		header, err := ledger.VerifyHeader(encoded, v.network.ChainID, v.network.ProducerKey)
+		header, err := ledger.VerifyHeader(encoded, v.network.ChainID, v.producer)
 		switch {
 		case err != nil:
 			return ledger.Header{}, err

@@ -12,6 +12,8 @@ func InspectOperation(payload []byte) (isExit bool, payee ledger.Address) {
 	switch operation := operation.(type) {
 	case Withdraw:
 		return true, operation.To
+	case ReplaceLadder:
+		return len(operation.Bids)+len(operation.Asks) == 0, payee
 	case CancelOrder, CancelAll, ScheduleCancelAll, RevokeTradeKey, NoOp:
 		return true, payee
 	default:

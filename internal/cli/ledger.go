@@ -21,7 +21,7 @@ func newLedgerCommand() *cobra.Command {
 	}
 	command.AddCommand(newLedgerInitCommand(), newLedgerRunCommand(), newLedgerMirrorCommand(),
 		newLedgerRecoverCommand(), newLedgerRestoreCommand(), newLedgerBackupCommand(), newLedgerUpgradeCommand(),
-		newLedgerReplicasCommand(), newLedgerStepCommand(), newLedgerForkCommand())
+		newLedgerReplicasCommand(), newLedgerHandoverCommand(), newLedgerStepCommand(), newLedgerForkCommand())
 	return command
 }
 

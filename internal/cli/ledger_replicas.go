@@ -87,11 +87,7 @@ func changeReplicas(command *cobra.Command, directory string, ledgerURLs []strin
 	if err != nil {
 		return err
 	}
-	ledgerClient, err := connectLedgerAdmin(command.Context(), ledgerURLs)
-	if err != nil {
-		return err
-	}
-	info, err := ledgerClient.GetInfo(command.Context())
+	ledgerClient, info, err := fetchLedgerInfo(command, ledgerURLs)
 	if err != nil {
 		return err
 	}
@@ -100,9 +96,7 @@ func changeReplicas(command *cobra.Command, directory string, ledgerURLs []strin
 		return err
 	}
 	// The ledger takes an absent replica for a removed one, so a mistyped address would turn a move into an addition.
-	if hasAddress(current, change.Add) && !hasAddress(current, change.Remove) && change.Remove != "" {
-		fmt.Fprintf(command.ErrOrStderr(), "Replica %s is no member.\n", change.Remove)
-	} else if change.Remove != "" && !hasAddress(current, change.Remove) {
+	if change.Remove != "" && !hasAddress(current, change.Remove) && !hasAddress(current, change.Add) {
 		return addHint(fmt.Errorf("replica %.80q is no member", change.Remove), "run `kaldera ledger replicas list`")
 	}
 	var lastReason string

@@ -83,12 +83,21 @@ func connectWithNetworkID(
 			return nil, err
 		}
 	}
+	// A file that cannot be read was reported above, or has its id replaced by the flag.
+	networks, _ := keyfile.LoadNetworks(keyPath)
+	isKnown := false
+	for _, stored := range networks {
+		if keyPath != "" && stored.ID == selected.ID {
+			nodes, isKnown = nodes.WithHandoverProof(stored.HandoverProof), true
+		}
+	}
 	trader, err := connect(nodes.WithNetworkID(selected.ID))
 	if errors.Is(err, client.ErrOtherExchange) {
 		return nil, addHint(err, "the node serves another network than the one that you confirmed; use another --node or, "+
 			"if the operators have announced a relaunch, pass the id that they published as --"+networkIDFlag)
 	}
-	if err == nil && isStored {
+	if err == nil && (isStored || isKnown) {
+		selected.HandoverProof = trader.GetHandoverProof()
 		if err := keyfile.SaveNetwork(keyPath, trader.Network().ChainID, selected); err != nil {
 			printNotice(command, "warning: the network id could not be stored with the key: %v", err)
 		}

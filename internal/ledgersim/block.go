@@ -24,7 +24,7 @@ func WrapBlock(chainID ledger.ChainID, encoded []byte) (*Block, error) {
 
 // VerifyBlock decodes a block and checks its body hash and the producer's signature.
 func VerifyBlock(
-	chainID ledger.ChainID, producer ledger.PublicKey, encoded []byte,
+	chainID ledger.ChainID, producer ledger.Producer, encoded []byte,
 ) (*Block, []ledger.IncludedTransaction, error) {
 	decoded, err := ledger.DecodeBlock(encoded)
 	if err != nil {

@@ -26,6 +26,8 @@ func (l *Ledger) Fork(depth int, mode ledgerapi.ForkMode, timestampMs uint64) (l
 	case depth < 1 || depth > len(l.undoRecords):
 		return ledgerapi.Fork{}, nil, fmt.Errorf(
 			"fork depth is %d, expected at least 1 and at most the %d blocks that are not final", depth, len(l.undoRecords))
+	case !l.CanFork(depth):
+		return ledgerapi.Fork{}, nil, fmt.Errorf("a fork of depth %d would replace the handover of the producer key", depth)
 	}
 	oldHead := l.getHeadBlock()
 	pendingEntries := l.getMempool().listEntries()

@@ -122,11 +122,12 @@ func (s *state) findGenesisAccounts(ctx context.Context, firstReceipts []int, pr
 	return nil, errors.Join(ctx.Err(), ErrOtherGenesisState)
 }
 
-// NewFromBlock is New for a genesis from DecodeGenesisState, whose block 0 exists already.
+// NewFromBlock is New for a genesis from DecodeGenesisState, whose block 0 exists already. So producer may be a later key than that of the genesis.
 func NewFromBlock(genesis *Genesis, first *Block, producer *ledger.PrivateKey, options Options) (*Ledger, error) {
-	created, err := New(genesis, producer, options)
-	if err == nil {
-		first.AuthorityAccounts, created.blocks[0] = created.blocks[0].AuthorityAccounts, first
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid ledger genesis: %w", err)
 	}
-	return created, err
+	created := newAtGenesis(genesis, producer, options)
+	first.AuthorityAccounts, created.blocks[0] = created.blocks[0].AuthorityAccounts, first
+	return created, nil
 }

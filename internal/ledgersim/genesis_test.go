@@ -60,11 +60,11 @@ func FuzzDecodeSnapshot(f *testing.F) {
 	}
 	f.Add(source.EncodeSnapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		decoded, err := ledgersim.DecodeSnapshot(snapshot, nil, ledgersim.Options{})
+		decoded, err := ledgersim.DecodeSnapshot(snapshot, ledgertest.NewProducerKey(), ledgersim.Options{})
 		if err != nil {
 			return
 		}
-		again, err := ledgersim.DecodeSnapshot(decoded.EncodeSnapshot(), nil, ledgersim.Options{})
+		again, err := ledgersim.DecodeSnapshot(decoded.EncodeSnapshot(), ledgertest.NewProducerKey(), ledgersim.Options{})
 		if err != nil || again.Head() != decoded.Head() {
 			t.Errorf("a decoded snapshot does not survive a round trip: %v", err)
 		}

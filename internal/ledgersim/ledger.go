@@ -18,6 +18,8 @@ type Options struct {
 	Seed uint64
 	// Profile is that of the genesis. New sets it; a snapshot does not store it.
 	Profile ledger.Profile
+	// FirstKey is the producer key of the genesis. The default is the key that the Ledger is given.
+	FirstKey ledger.PublicKey
 	// IntervalMs is the ledger.Header.IntervalMs of new version 2 blocks. The default is that of Profile.
 	IntervalMs uint64
 	// BlockBytesMax is the byte capacity of a block, at most the ProducedBlockBytesMax of Profile.
@@ -47,7 +49,10 @@ type undoRecord struct {
 type Ledger struct {
 	options  Options
 	producer *ledger.PrivateKey
-	state    *state
+	// nextProducer is set while HandOver produces its block.
+	nextProducer *ledger.PrivateKey
+	producerKeys *ledger.ProducerKeys
+	state        *state
 	// mempool must be read through getMempool.
 	mempool *mempool
 	// blocks ends with the head and reaches back at least to the last final block.
@@ -76,6 +81,10 @@ func New(genesis *Genesis, producer *ledger.PrivateKey, options Options) (*Ledge
 	if producer.PublicKey() != genesis.ProducerKey {
 		return nil, fmt.Errorf("producer key is %s, but the genesis names %s", producer.PublicKey(), genesis.ProducerKey)
 	}
+	return newAtGenesis(genesis, producer, options), nil
+}
+
+func newAtGenesis(genesis *Genesis, producer *ledger.PrivateKey, options Options) *Ledger {
 	initial := genesis.buildState()
 	block := genesis.signBlock(initial, producer)
 	for _, listed := range genesis.Accounts {
@@ -83,8 +92,8 @@ func New(genesis *Genesis, producer *ledger.PrivateKey, options Options) (*Ledge
 			block.AuthorityAccounts = append(block.AuthorityAccounts, initial.describeAccount(listed.Address, 0))
 		}
 	}
-	options.Profile = genesis.Profile
-	return newLedger(initial, block, producer, options), nil
+	options.Profile, options.FirstKey = genesis.Profile, genesis.ProducerKey
+	return newLedger(initial, block, producer, options)
 }
 
 func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, options Options) *Ledger {
@@ -93,8 +102,10 @@ func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, option
 	options.IntervalMs = cmp.Or(options.IntervalMs, options.Profile.IntervalMs())
 	options.FreeKeysMax = cmp.Or(options.FreeKeysMax, defaultFreeKeysMax)
 	options.AccountsMax = cmp.Or(options.AccountsMax, DefaultAccountsMax)
+	options.FirstKey = cmp.Or(options.FirstKey, producer.PublicKey())
 	created := &Ledger{
-		options: options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}, headerVersion: final.Version(),
+		producerKeys: ledger.NewProducerKeys(options.FirstKey),
+		options:      options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}, headerVersion: final.Version(),
 	}
 	for index := range initial.accounts {
 		created.hasPriorityAccount = created.hasPriorityAccount || initial.accounts[index].isPriority

@@ -28,9 +28,14 @@ func (l *Ledger) produceBlock(timestampMs, branch uint64) *Block {
 		Parent:      parent.Hash,
 		TimestampMs: timestampMs,
 		Branch:      max(branch, l.branchMin),
+		Handovers:   parent.Handovers,
 	}
 	if l.headerVersion == ledger.Version2 {
 		header.IntervalMs = l.options.IntervalMs
+	}
+	if l.nextProducer != nil {
+		header.HandOver(l.state.chainID, l.producer, l.nextProducer.PublicKey())
+		l.producer, l.nextProducer = l.nextProducer, nil
 	}
 	block := signBlock(l.state.chainID, l.producer, header, record.entries)
 	l.appendBlock(block, record)

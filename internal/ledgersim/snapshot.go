@@ -52,7 +52,7 @@ func decodeSnapshotParts(snapshot []byte) (final *Block, _ *state, _ error) {
 // ReplayBlock executes a block that was signed with this ledger's producer key, in place of any blocks
 // from its height on. It empties the mempool and ends a split. After an error the Ledger is unusable.
 func (l *Ledger) ReplayBlock(encoded []byte) error {
-	block, transactions, err := VerifyBlock(l.state.chainID, l.producer.PublicKey(), encoded)
+	block, transactions, err := VerifyBlock(l.state.chainID, l.producerKeys, encoded)
 	if err != nil {
 		return err
 	}
@@ -66,6 +66,9 @@ func (l *Ledger) ReplayBlock(encoded []byte) error {
 	}
 	if parentVersion := l.getHeadBlock().Version(); block.Version() < parentVersion {
 		return fmt.Errorf("block %d has header version %d, but its parent has version %d", block.Height, block.Version(), parentVersion)
+	}
+	if err := checkHandovers(l.getHeadBlock(), block); err != nil {
+		return err
 	}
 	record := &undoRecord{accountCountBefore: len(l.state.accounts)}
 	for index, included := range transactions {

@@ -80,17 +80,18 @@ func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) e
 }
 
 // checkSnapshotEpoch refuses a snapshot that may be of lost blocks. certifying is the header of its certificate's block.
-// One from before the newest epoch is valid if the ledger has kept that block.
+// One from before the newest epoch or producer key is valid if the ledger has kept that block.
 func (r *recovery) checkSnapshotEpoch(ctx context.Context, certifying ledger.Header) error {
+	handovers, _ := r.producer.GetFinal()
 	switch epoch := certifying.GetEpoch(); {
 	case epoch < r.Config.EpochMin:
 		return fmt.Errorf("its certificate is of epoch %d, but epoch_min is %d", epoch, r.Config.EpochMin)
-	case epoch >= r.steps.follower.GetHeights().Epoch:
+	case epoch >= r.steps.follower.GetHeights().Epoch && certifying.Handovers.StartsWith(handovers):
 		return nil
 	}
 	encoded, err := r.ledger.GetBlock(ctx, certifying.Height)
 	if header, _ := ledger.DecodeHeader(encoded); header != certifying {
-		return errors.Join(fmt.Errorf("its certificate is of the earlier epoch %d, and the ledger does not serve its block %d", certifying.GetEpoch(), certifying.Height), err)
+		return errors.Join(fmt.Errorf("its certificate is of the earlier epoch %d or of a retired key, and the ledger does not serve its block %d", certifying.GetEpoch(), certifying.Height), err)
 	}
 	return nil
 }

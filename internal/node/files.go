@@ -60,7 +60,7 @@ func (p *process) loadFiles() (err error) {
 func (p *process) getHaltPath() string { return filepath.Join(p.Config.DataDirectory, "halt.json") }
 
 func (p *process) getHeadsFile() headstore.File {
-	return headstore.File{DataDirectory: p.Config.DataDirectory, ChainID: p.genesis.ChainID, ProducerKey: p.genesis.ProducerKey}
+	return headstore.File{DataDirectory: p.Config.DataDirectory, ChainID: p.genesis.ChainID, ProducerKey: p.producer}
 }
 
 // getHeightMax returns the last block that the node may apply.

@@ -106,7 +106,7 @@ func (n *node) createParts() error {
 	n.recovery = &recovery{process: n.process, steps: n.steps, status: n.status, checkpoints: n.checkpoints, lagSignal: wait.NewSignal()}
 	n.steps.replayMismatch = n.recovery.replayMismatch
 	n.status.handleHalt = (&haltHandler{n.process, n.status, n.steps.saveFrozenState}).handleHalt
-	verifier, err := replay.NewVerifier(n.genesis)
+	verifier, err := replay.NewSharedVerifier(n.genesis, n.producer)
 	if err != nil {
 		return err
 	}

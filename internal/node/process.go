@@ -20,6 +20,8 @@ type process struct {
 	Options
 	genesis     *protocol.Genesis
 	genesisHash ledger.Hash
+	// producer learns the handovers from every header that the node verifies, first from its stored heads.
+	producer *ledger.ProducerKeys
 	// keys are the signing keys, newest first.
 	keys []*ledger.PrivateKey
 	// savedHalt is the halt of an earlier run, or nil. With it the node only replays up to the halt.
@@ -43,6 +45,8 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.producer = ledger.NewProducerKeys(p.genesis.ProducerKey)
+	p.getHeadsFile().Load()
 	p.ledger, err = ledgerclient.NewClient(p.Config.Ledger.URLs, func(url string) (ledgerapi.Client, error) {
 		return p.Environment.NewLedgerClient(url, p.genesis.ChainID)
 	})
@@ -52,7 +56,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 // startDiscovery keeps the ledger reachable when its replicas move.
 func (p *process) startDiscovery() {
 	discovery := &ledgerhttp.Discovery{
-		ChainID: p.genesis.ChainID, Producer: p.genesis.ProducerKey, URLs: p.Config.Ledger.URLs,
+		ChainID: p.genesis.ChainID, Producer: p.producer, URLs: p.Config.Ledger.URLs,
 		Path: filepath.Join(p.Config.DataDirectory, ledgerhttp.DiscoveryFileName), Logger: p.Logger, HandleURLs: p.ledger.SetDiscoveredURLs,
 	}
 	discovery.Load()

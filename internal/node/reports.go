@@ -30,7 +30,7 @@ type reportRunner struct {
 }
 
 func newReportRunner(p *process, steps *stepRunner) *reportRunner {
-	config := resumption.Config{ChainID: p.genesis.ChainID, ProducerKey: p.genesis.ProducerKey, GetView: steps.getResumptionView}
+	config := resumption.Config{ChainID: p.genesis.ChainID, ProducerKey: p.producer, GetView: steps.getResumptionView}
 	if !p.Config.IsGateway {
 		config.Keys = p.keys
 	}

@@ -47,8 +47,10 @@ func (v ReplicasVersion) encode() []byte {
 
 // Replicas is the ledger's membership. The signature covers the version and the result of ListURLs.
 type Replicas struct {
-	Version   ReplicasVersion  `json:"version"`
-	Replicas  []Replica        `json:"replicas"`
+	Version  ReplicasVersion `json:"version"`
+	Replicas []Replica       `json:"replicas"`
+	// Handovers leads to the key of Signature.
+	Handovers ledger.Handovers `json:"handovers,omitempty"`
 	Signature ledger.Signature `json:"signature"`
 }
 
@@ -76,9 +78,13 @@ func (r *Replicas) Sign(chainID ledger.ChainID, producer *ledger.PrivateKey) {
 }
 
 // Verify returns an error unless producer has signed r.
-func (r Replicas) Verify(chainID ledger.ChainID, producer ledger.PublicKey) error {
-	if !producer.Verify(r.computeDigest(chainID), r.Signature) {
-		return fmt.Errorf("the list of replicas is not signed by producer %s of chain %q", producer, chainID)
+func (r Replicas) Verify(chainID ledger.ChainID, producer ledger.Producer) error {
+	key, err := producer.SelectKey(chainID, r.Handovers)
+	if err != nil {
+		return fmt.Errorf("the list of replicas: %w", err)
+	}
+	if !key.Verify(r.computeDigest(chainID), r.Signature) {
+		return fmt.Errorf("the list of replicas is not signed by producer %s of chain %q", key, chainID)
 	}
 	return nil
 }

@@ -22,7 +22,9 @@ type Proposal struct {
 	Nonce ledger.Hash     `json:"nonce"`
 	Head  ledger.BlockRef `json:"head"`
 	// TimeMs is the replica's clock when it signed this copy. It only orders the copies that peers relay.
-	TimeMs    uint64           `json:"time_ms"`
+	TimeMs uint64 `json:"time_ms"`
+	// Handovers leads to the key of Signature, for a node that has missed one.
+	Handovers ledger.Handovers `json:"handovers,omitempty"`
 	Signature ledger.Signature `json:"signature"`
 }
 
@@ -37,9 +39,13 @@ func (p *Proposal) Sign(chainID ledger.ChainID, producer *ledger.PrivateKey) {
 }
 
 // Verify returns an error unless producer has signed p.
-func (p Proposal) Verify(chainID ledger.ChainID, producer ledger.PublicKey) error {
-	if !producer.Verify(p.computeDigest(chainID), p.Signature) {
-		return fmt.Errorf("proposal %s is not signed by producer %s of chain %q", p.Nonce, producer, chainID)
+func (p Proposal) Verify(chainID ledger.ChainID, producer ledger.Producer) error {
+	key, err := producer.SelectKey(chainID, p.Handovers)
+	if err != nil {
+		return fmt.Errorf("proposal %s: %w", p.Nonce, err)
+	}
+	if !key.Verify(p.computeDigest(chainID), p.Signature) {
+		return fmt.Errorf("proposal %s is not signed by producer %s of chain %q", p.Nonce, key, chainID)
 	}
 	return nil
 }
@@ -80,7 +86,7 @@ func computeReportDigest(chainID ledger.ChainID, nonce ledger.Hash, headers []le
 }
 
 // Verify returns r's headers if they are empty or valid SignedHeads, and every one of r.Signatures is valid.
-func (r Report) Verify(chainID ledger.ChainID, producer ledger.PublicKey) (headers []ledger.Header, err error) {
+func (r Report) Verify(chainID ledger.ChainID, producer ledger.Producer) (headers []ledger.Header, err error) {
 	if len(r.Signatures) > ReportKeysMax {
 		return nil, fmt.Errorf("signatures has %d elements, the maximum is %d", len(r.Signatures), ReportKeysMax)
 	}

@@ -16,7 +16,7 @@ type SignedHeads struct {
 }
 
 // Verify returns the headers if producer has signed them and each is the parent of the next.
-func (s SignedHeads) Verify(chainID ledger.ChainID, producer ledger.PublicKey) (headers []ledger.Header, err error) {
+func (s SignedHeads) Verify(chainID ledger.ChainID, producer ledger.Producer) (headers []ledger.Header, err error) {
 	if len(s.Headers) == 0 || len(s.Headers) > SignedHeadsMax {
 		return nil, fmt.Errorf("headers has %d elements, expected 1 to %d", len(s.Headers), SignedHeadsMax)
 	}

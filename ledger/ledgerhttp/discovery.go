@@ -24,7 +24,7 @@ const (
 // Discovery follows the replicas of a ledger to their new URLs. It believes only a list that the producer has signed.
 type Discovery struct {
 	ChainID  ledger.ChainID
-	Producer ledger.PublicKey
+	Producer ledger.Producer
 	// URLs are the configured ones.
 	URLs []string
 	// Path is the file that keeps the newest list, for a start after all of URLs have gone.
@@ -80,7 +80,9 @@ func (d *Discovery) fetchLists(ctx context.Context) []ledgerapi.Replicas {
 }
 
 func (d *Discovery) adoptList(listed ledgerapi.Replicas) (isAdopted bool) {
-	if !listed.Version.IsAfter(d.known.Version) || listed.Verify(d.ChainID, d.Producer) != nil {
+	// A stored list needs the present key's signature, since the next start refuses a retired one.
+	hasNewerKey := listed.Handovers.Len() > d.known.Handovers.Len() && listed.Version == d.known.Version && len(listed.ListURLs()) > 0
+	if (!listed.Version.IsAfter(d.known.Version) && !hasNewerKey) || listed.Verify(d.ChainID, d.Producer) != nil {
 		return false
 	}
 	isChanged := !slices.Equal(listed.ListURLs(), d.known.ListURLs())

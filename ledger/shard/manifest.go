@@ -19,7 +19,7 @@ const (
 	// A node that catches up would spend longer on the round trip for such a block's shards than on the whole block.
 	FinalBlockBytesMin = 256 << 10
 	// BlockBytesMax caps an encoded block: its body, header and signature.
-	BlockBytesMax = ledger.BlockBytesMax + 256
+	BlockBytesMax = ledger.BlockBytesMax + ledger.SignedHeaderBytesMax + 64
 	// CountMax caps the shards of a block. It is the length limit of a Reed-Solomon code over GF(2^8).
 	CountMax = 256
 	// DataBytesMax caps the data of one shard.
@@ -87,11 +87,19 @@ func (m *Manifest) Equal(other *Manifest) bool {
 }
 
 // Verify checks that producer signed m and its header, and returns that header.
-func (m *Manifest) Verify(chainID ledger.ChainID, producer ledger.SignatureChecker) (ledger.Header, error) {
-	if !producer.Verify(m.computeDigest(chainID), m.Signature) {
-		return ledger.Header{}, fmt.Errorf("shard manifest with root %s is not signed by producer %s of chain %q", m.Root, producer, chainID)
+func (m *Manifest) Verify(chainID ledger.ChainID, producer ledger.Producer) (ledger.Header, error) {
+	header, err := ledger.VerifyHeader(m.SignedHeader, chainID, producer)
+	if err != nil {
+		return ledger.Header{}, err
 	}
-	return ledger.VerifyHeader(m.SignedHeader, chainID, producer)
+	key, err := producer.SelectHeaderKey(chainID, &header)
+	if err != nil {
+		return ledger.Header{}, fmt.Errorf("shard manifest with root %s: %w", m.Root, err)
+	}
+	if !key.Verify(m.computeDigest(chainID), m.Signature) {
+		return ledger.Header{}, fmt.Errorf("shard manifest with root %s is not signed by producer %s of chain %q", m.Root, key, chainID)
+	}
+	return header, nil
 }
 
 func (m *Manifest) computeDigest(chainID ledger.ChainID) ledger.Hash {

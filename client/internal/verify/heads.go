@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -41,8 +42,10 @@ func (h *Heads) Observe(signedHeader []byte) {
 	}
 }
 
+// isNewer compares the handovers first, so that no header of a retired key hides them.
 func isNewer(header, other *ledger.Header) bool {
-	return header.GetEpoch() > other.GetEpoch() || (header.GetEpoch() == other.GetEpoch() && header.Height > other.Height)
+	return cmp.Or(cmp.Compare(header.GetFinalHandovers().Len(), other.GetFinalHandovers().Len()),
+		cmp.Compare(header.GetEpoch(), other.GetEpoch()), cmp.Compare(header.Height, other.Height)) > 0
 }
 
 // GetNewest returns the newest header, which is zero unless found.

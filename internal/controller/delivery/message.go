@@ -13,7 +13,7 @@ import (
 
 const (
 	// MessageBytesMax bounds the payload of a Message: a shard with its manifest and proof.
-	MessageBytesMax = shard.DataBytesMax + 2<<10
+	MessageBytesMax = shard.DataBytesMax + 4<<10
 
 	chunkBytesMax = 128 << 10
 	// statusHeightsMax is the greatest distance from a node's final height to the last height that it accepts.

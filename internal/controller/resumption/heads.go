@@ -17,7 +17,7 @@ type Heads struct {
 }
 
 // VerifyHeads returns signed as Heads, if producer has signed its headers and they are linked.
-func VerifyHeads(signed ledgerapi.SignedHeads, chainID ledger.ChainID, producer ledger.PublicKey) (Heads, error) {
+func VerifyHeads(signed ledgerapi.SignedHeads, chainID ledger.ChainID, producer ledger.Producer) (Heads, error) {
 	decoded, err := signed.Verify(chainID, producer)
 	if err != nil {
 		return Heads{}, err

@@ -9,7 +9,7 @@ import (
 )
 
 // MessageBytesMax bounds the payload of a Message.
-const MessageBytesMax = 4 << 10
+const MessageBytesMax = 8 << 10
 
 // The first byte of a payload.
 const (
@@ -57,7 +57,11 @@ func (query) appendTo(buffer []byte) []byte { return append(buffer, kindQuery) }
 
 func (p relayedProposal) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(append(append(buffer, kindProposal), p.Nonce[:]...), p.Head.Height)
-	return append(codec.AppendUint(append(buffer, p.Head.Hash[:]...), p.TimeMs), p.Signature[:]...)
+	buffer = append(codec.AppendUint(append(buffer, p.Head.Hash[:]...), p.TimeMs), p.Signature[:]...)
+	if p.Handovers != "" {
+		buffer = p.Handovers.AppendTo(buffer)
+	}
+	return buffer
 }
 
 func readProposal(reader *codec.Reader) (p relayedProposal) {
@@ -65,7 +69,9 @@ func readProposal(reader *codec.Reader) (p relayedProposal) {
 	p.Head.Height = reader.ReadUint()
 	reader.ReadFixed(p.Head.Hash[:])
 	p.TimeMs = reader.ReadUint()
-	reader.ReadFixed(p.Signature[:])
+	if reader.ReadFixed(p.Signature[:]); reader.Len() > 0 {
+		p.Handovers = ledger.ReadHandovers(reader)
+	}
 	return p
 }
 

@@ -28,7 +28,7 @@ const (
 // Config is the fixed input of a Reporter.
 type Config struct {
 	ChainID     ledger.ChainID
-	ProducerKey ledger.PublicKey
+	ProducerKey ledger.Producer
 	// Keys sign each report. Without any, a report can only object.
 	Keys []*ledger.PrivateKey
 	// GetView returns the node's present state.

@@ -20,13 +20,17 @@ var ErrInvalidBlock = errors.New("invalid block")
 // Chain applies earlier blocks.
 type Verifier struct {
 	genesis  *protocol.Genesis
-	producer ledger.Verifier
+	producer *ledger.ProducerKeys
 }
 
 // NewVerifier returns the Verifier for the chains of genesis.
 func NewVerifier(genesis *protocol.Genesis) (*Verifier, error) {
-	producer, err := ledger.NewVerifier(genesis.ProducerKey)
-	if err != nil {
+	return NewSharedVerifier(genesis, ledger.NewProducerKeys(genesis.ProducerKey))
+}
+
+// NewSharedVerifier is NewVerifier with keys that the caller also uses, and that may know the ledger's handovers already.
+func NewSharedVerifier(genesis *protocol.Genesis, producer *ledger.ProducerKeys) (*Verifier, error) {
+	if _, err := ledger.NewVerifier(genesis.ProducerKey); err != nil {
 		return nil, fmt.Errorf("invalid genesis: producer_key %s: %w", genesis.ProducerKey, err)
 	}
 	return &Verifier{genesis, producer}, nil

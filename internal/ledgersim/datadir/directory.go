@@ -26,6 +26,9 @@ const manifestFormatVersion = 1
 // ProducerKeyFileName is the only file that a new replica's directory needs.
 const ProducerKeyFileName = "producer.key"
 
+// NextKeyFileName holds the key that a handover makes the producer key.
+const NextKeyFileName = "producer-next.key"
+
 // The other contents of a ledger directory.
 const (
 	ManifestFileName      = "ledger.json"

@@ -62,8 +62,8 @@ func (m *Mirror) copyEarlierHeaders(ctx context.Context) {
 	var delay time.Duration
 	for failureCount := 0; m.feed.Chain.GetFirstHeaderHeight() > 0 && wait.Sleep(ctx, delay); failureCount++ {
 		// A failed query of m.upstream would interrupt its stream.
-		upstream, _ := ledgerhttp.NewClient(m.config.UpstreamURLs[failureCount%len(m.config.UpstreamURLs)]) // Open has validated it.
-		if err := m.copyHeaderPages(ctx, upstream); err != nil && ctx.Err() == nil {
+		upstreams := *m.upstreams.Load()
+		if err := m.copyHeaderPages(ctx, upstreams[failureCount%len(upstreams)]); err != nil && ctx.Err() == nil {
 			m.config.Logger.Warn("copying the headers of the archived blocks failed, and will be repeated", "error", err)
 		}
 		delay = backoff.ComputeNext(delay, headerCopyDelayInitial, headerCopyDelayMax)

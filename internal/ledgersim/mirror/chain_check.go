@@ -38,7 +38,7 @@ func (m *Mirror) pollHeads(ctx context.Context, url string) {
 		if err != nil {
 			continue
 		}
-		if headers, err := heads.Verify(m.genesis.ChainID, m.genesis.ProducerKey); err == nil && m.contradictsChain(headers...) {
+		if headers, err := heads.Verify(m.genesis.ChainID, m.producer); err == nil && m.contradictsChain(headers...) {
 			m.recordContradiction(confirmationCount)
 		}
 	}

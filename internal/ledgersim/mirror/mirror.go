@@ -37,7 +37,7 @@ var errOtherChain = errors.New("the upstream's chain differs from this mirror's;
 type Config struct {
 	// UpstreamURLs lists replicas or other mirrors, which are used in turn as they fail. The first is preferred.
 	UpstreamURLs []string
-	// ProducerKey, if set, must be the key that signs the blocks. Otherwise the mirror keeps the
+	// ProducerKey, if set, must be the key that signs block 0. Otherwise the mirror keeps the
 	// key that the upstream names on the first run.
 	ProducerKey ledger.PublicKey
 	Limits      httpapi.Limits
@@ -55,6 +55,7 @@ type Mirror struct {
 	// upstreams holds a client for each URL of upstream.
 	upstreams    atomic.Pointer[[]*ledgerhttp.Client]
 	genesis      ledgerapi.Details
+	producer     *ledger.ProducerKeys
 	directory    *datadir.Directory
 	feed         *feed.Feed
 	pruner       *pruning.Pruner
@@ -123,6 +124,7 @@ func (m *Mirror) loadContents(ctx context.Context) (err error) {
 	if expected := m.config.ProducerKey; !expected.IsZero() && m.genesis.ProducerKey != expected {
 		return fmt.Errorf("the ledger's producer key is %s, expected %s", m.genesis.ProducerKey, expected)
 	}
+	m.producer = ledger.NewProducerKeys(m.genesis.ProducerKey)
 	if isNew {
 		if err := m.saveGenesis(ctx); err != nil {
 			return err
@@ -135,6 +137,9 @@ func (m *Mirror) loadContents(ctx context.Context) (err error) {
 	}
 	m.isContradicted.Store(m.directory.HasEntry(datadir.ContradictionFileName))
 	if m.feed, err = feed.Load(m.directory.Chain, m.genesis.ChainID); err != nil {
+		return err
+	}
+	if _, err := ledger.VerifyHeader(m.feed.GetTip().GetHead().Encoded, m.genesis.ChainID, m.producer); err != nil { // This teaches it the handovers.
 		return err
 	}
 	m.pruner = pruning.New(m.requests.Lifetime, m.config.Pruning, m.directory, m.genesis, m.feed, m.config.Logger)

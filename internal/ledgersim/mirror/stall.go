@@ -32,7 +32,7 @@ func (m *Mirror) detectStalls(ctx context.Context, index int) {
 		}
 		probeCtx, cancel := context.WithTimeout(ctx, failbackProbeTimeout)
 		hasMoved := m.upstream.ActivateURL(probeCtx, index, height+1, func(info ledger.Info) bool {
-			header, err := ledger.VerifyHeader(info.SignedHead, m.genesis.ChainID, m.genesis.ProducerKey)
+			header, err := ledger.VerifyHeader(info.SignedHead, m.genesis.ChainID, m.producer)
 			if err == nil && header.Height > m.feed.GetTip().GetHead().Height {
 				checkCount++
 			}

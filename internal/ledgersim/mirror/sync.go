@@ -111,7 +111,7 @@ func (m *Mirror) followUpstream(ctx context.Context) (hasConnected bool, err err
 
 // verifyBlock checks a block's encoding, body hash and signature.
 func (m *Mirror) verifyBlock(encoded []byte) (*ledgersim.Block, error) {
-	block, _, err := ledgersim.VerifyBlock(m.genesis.ChainID, m.genesis.ProducerKey, encoded)
+	block, _, err := ledgersim.VerifyBlock(m.genesis.ChainID, m.producer, encoded)
 	return block, err
 }
 
@@ -155,7 +155,7 @@ func (m *Mirror) rebuildShards(block *ledgersim.Block) (set *shard.Set, _ error)
 		if update.Manifest == nil {
 			return nil
 		}
-		if _, err = update.Manifest.Verify(m.genesis.ChainID, m.genesis.ProducerKey); err == nil {
+		if _, err = update.Manifest.Verify(m.genesis.ChainID, m.producer); err == nil {
 			set, err = update.Manifest.RecomputeSet(block.Encoded)
 		}
 		return err

@@ -22,7 +22,7 @@ func (m *Mirror) watchUpstreams(ctx context.Context) {
 	stopWatching := m.startWatching(ctx)
 	defer func() { stopWatching() }()
 	discovery := ledgerhttp.Discovery{
-		ChainID: m.genesis.ChainID, Producer: m.genesis.ProducerKey, URLs: m.config.UpstreamURLs,
+		ChainID: m.genesis.ChainID, Producer: m.producer, URLs: m.config.UpstreamURLs,
 		Path: m.directory.JoinPath(ledgerhttp.DiscoveryFileName), Logger: m.config.Logger,
 		HandleURLs: func(urls []string) {
 			stopWatching() // The watchers refer to upstreams by index.

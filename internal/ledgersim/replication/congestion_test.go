@@ -137,7 +137,7 @@ func TestOnlyFreshAuthenticDatagramsPreventAnElection(t *testing.T) {
 		runInBubble(t, func(t *testing.T) {
 			leadership, leader, followers := startEmulatedNetwork(t, 3).getRoles()
 			leader.stallConnections(time.Hour)
-			key, sequence := leader.group.Peers.datagramKey, uint64(1)
+			key, sequence := leader.group.Peers.getDatagramKey(), uint64(1)
 			if test.isForged {
 				key = datagramKey("another key")
 			}
@@ -158,7 +158,7 @@ func TestDatagramsKeepAnUnreachableLeaderOnlyForTheLongestCongestion(t *testing.
 		leadership, leader, followers := startEmulatedNetwork(t, 3).getRoles()
 		leader.stallConnections(time.Hour)
 		for sequence := range uint64((congestionDurationMax + congestionHoldTime + failoverTimeout) / TickInterval) {
-			deliverHeartbeats(leader.group.Peers.datagramKey, sequence, leadership, followers)
+			deliverHeartbeats(leader.group.Peers.getDatagramKey(), sequence, leadership, followers)
 			time.Sleep(TickInterval)
 		}
 		require.Equal(t, true, hasLeader(followers))

@@ -49,7 +49,7 @@ func (g *Group) getDatagramSequence() uint64 {
 
 // sendDatagram may lose message. It sends nothing to a replica that has never been connected.
 func (g *Group) sendDatagram(message *raftpb.Message) {
-	datagram, err := g.Peers.datagramKey.encodeDatagram(message, g.getDatagramSequence())
+	datagram, err := g.Peers.getDatagramKey().encodeDatagram(message, g.getDatagramSequence())
 	if address := g.links[message.GetTo()-1].datagramAddress.Load(); err == nil && address != nil {
 		// The deadline keeps a full send buffer from stopping Raft's loop.
 		_ = g.Peers.Datagrams.SetWriteDeadline(time.Now().Add(TickInterval / replicaCountMax))
@@ -67,7 +67,7 @@ func (g *Group) receiveDatagrams(ctx context.Context) error {
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		}
-		message, sequence, err := g.Peers.datagramKey.decodeDatagram(buffer[:length])
+		message, sequence, err := g.Peers.getDatagramKey().decodeDatagram(buffer[:length])
 		order := []uint64{message.GetTerm(), sequence}
 		switch sender := g.receiver.findLink(int(message.GetFrom()) - 1); {
 		case err != nil || sender == nil || int(message.GetTo())-1 != g.Peers.Index:

@@ -4,21 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"math/big"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
@@ -29,7 +24,6 @@ import (
 )
 
 const (
-	certificateName = "replica.kaldera.invalid"
 	// recipientHeader names the replica that the sender means to reach, which exposes differing Memberships.
 	recipientHeader = "Kaldera-Replica"
 	changedSuffix   = " of a changed membership"
@@ -52,55 +46,25 @@ const (
 // that they hold the producer key.
 type Peers struct {
 	Membership
-	tlsConfig   *tls.Config
-	transport   *http.Transport
-	dialer      *tcpsocket.Dialer
-	datagramKey datagramKey
-	payloads    payloadCache
-	adopted     consensus.Members
+	identities atomic.Pointer[[]*identity]
+	transport  *http.Transport
+	dialer     *tcpsocket.Dialer
+	payloads   payloadCache
+	adopted    consensus.Members
 	// storage is set by Open.
 	storage *consensus.Storage
 }
 
-// NewPeers does not connect. Using producerKey for TLS is safe: a block's signature covers a 32-byte digest,
-// and every message that TLS or X.509 signs is longer.
+// NewPeers does not connect.
 func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, error) {
-	seed := producerKey.Seed()
-	privateKey := ed25519.NewKeyFromSeed(seed[:])
-	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1), DNSNames: []string{certificateName},
-		NotAfter: time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC),
-	}
-	// Ed25519 is deterministic, so every replica derives the same certificate, and trusts only that one.
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := x509.ParseCertificate(encoded)
-	if err != nil {
-		return nil, err
-	}
-	trusted := x509.NewCertPool()
-	trusted.AddCert(certificate)
-	peers := &Peers{Membership: membership, transport: httpclient.NewTransport(), tlsConfig: &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}},
-		ServerName:   certificateName,
-		RootCAs:      trusted,
-		ClientCAs:    trusted,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-	}}
-	peers.transport.TLSClientConfig = peers.tlsConfig.Clone()
+	peers := &Peers{Membership: membership, transport: httpclient.NewTransport()}
 	peers.transport.Proxy = nil
 	peers.transport.MaxConnsPerHost = connectionsPerPeerMax // A dial continues after its request has taken another connection.
 	peers.transport.MaxIdleConns, peers.transport.MaxIdleConnsPerHost = connectionsPerPeerMax, connectionsPerPeerMax
 	// With a connection for each request, a payout never waits behind a large submission.
 	peers.transport.ForceAttemptHTTP2 = false
 	peers.dialer = tcpsocket.NewDialer(dialTimeout)
-	peers.transport.DialContext = peers.dialReplica
-	if membership.DialContext != nil {
-		peers.transport.DialContext = membership.DialContext
-	}
+	peers.transport.DialTLSContext = peers.dialTLS
 	if membership.CountReceivedBytes == nil {
 		peers.CountReceivedBytes = new(inboundCounter).countReceivedBytes
 	}
@@ -110,8 +74,7 @@ func NewPeers(membership Membership, producerKey *ledger.PrivateKey) (*Peers, er
 			return context.WithTimeout(ctx, timeout)
 		}
 	}
-	peers.datagramKey, err = hkdf.Key(sha256.New, seed[:], nil, "kaldera replica datagram", sha256.Size)
-	return peers, err
+	return peers, peers.SetKeys(producerKey)
 }
 
 // bindSockets opens the default Listener and Datagrams. Raft works without the latter, as it does behind a firewall for UDP.
@@ -212,7 +175,8 @@ func (p *Peers) serveReplicas(ctx context.Context, handler http.Handler) error {
 		return err
 	}
 	_ = tcpsocket.SelectCongestionControl(p.Listener) // See dialReplica.
-	return httpserve.ServeWithLimit(ctx, tls.NewListener(p.Listener, p.tlsConfig), http.HandlerFunc(checkRecipient), connectionsMax, httpserve.GetNoLimit)
+	listener := tls.NewListener(watchingListener{p.Listener}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: p.selectServerConfig})
+	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(checkRecipient), connectionsMax, httpserve.GetNoLimit)
 }
 
 // DivideConnectionCapacity returns how many connections a replica may accept from clients and from other replicas.

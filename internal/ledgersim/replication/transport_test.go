@@ -32,7 +32,7 @@ func newConnectedLinks() []*link {
 
 func TestDatagramIsBoundToItsContentAndToTheProducerKey(t *testing.T) {
 	deriveKey := func(seed byte) datagramKey {
-		return require.Value(NewPeers(Membership{}, ledger.NewPrivateKey(ledger.Seed{seed}))).datagramKey
+		return require.Value(NewPeers(Membership{}, ledger.NewPrivateKey(ledger.Seed{seed}))).getDatagramKey()
 	}
 	datagram := require.Value(deriveKey(1).encodeDatagram(&raftpb.Message{Term: new(uint64(2))}, 1))
 	_, _, err := deriveKey(2).decodeDatagram(datagram)
@@ -47,10 +47,10 @@ func TestOnlyADatagramFromAnotherReplicaToThisOneIsAKeepalive(t *testing.T) {
 		socket := &emulatedReplica{network: &emulatedNetwork{t: t}, datagrams: make(chan []byte)}
 		socket.stallConnections(0)
 		group := &Group{receiver: newReceiver(newConnectedLinks(), nil), keepalives: make(chan *raftpb.Message, 9)}
-		group.Peers = &Peers{Membership: Membership{Datagrams: socket}}
+		group.Peers = require.Value(NewPeers(Membership{Datagrams: socket}, ledger.NewPrivateKey(ledger.Seed{1})))
 		go func() { _ = group.receiveDatagrams(t.Context()) }()
 		for _, ids := range [][2]uint64{{2, 1}, {3, 2}, {0, 1}, {1, 1}, {replicaCountMax + 1, 1}} {
-			socket.datagrams <- require.Value(group.Peers.datagramKey.encodeDatagram(&raftpb.Message{From: &ids[0], To: &ids[1]}, 1))
+			socket.datagrams <- require.Value(group.Peers.getDatagramKey().encodeDatagram(&raftpb.Message{From: &ids[0], To: &ids[1]}, 1))
 		}
 		synctest.Wait()
 		require.Equal(t, 1, len(group.keepalives))

@@ -31,7 +31,7 @@ func (r *replica) newBackupHandler(serveCopy http.HandlerFunc) http.HandlerFunc 
 		timeMs, timeErr := httpapi.ParseUintParameter("time_ms", request.URL.Query().Get("time_ms"), 0)
 		err := cmp.Or(timeErr, ledger.DecodeHex("signature", signature[:], []byte(request.URL.Query().Get("signature"))))
 		if err != nil || time.Since(time.UnixMilli(int64(timeMs))).Abs() > backupRequestAgeMax ||
-			!r.producerKey.PublicKey().Verify(ledgerapi.ComputeBackupDigest(r.genesis.ChainID, timeMs), signature) {
+			!r.getProducerPublicKey().Verify(ledgerapi.ComputeBackupDigest(r.genesis.ChainID, timeMs), signature) {
 			httpapi.WriteError(writer, httpapi.NewStatusError(http.StatusForbidden, "a backup needs a signature of the producer key from the last %s", backupRequestAgeMax))
 			return
 		}

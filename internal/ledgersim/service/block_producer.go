@@ -122,6 +122,11 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 		if !isLeading(leadership) {
 			return store.Update{}, httpapi.ErrNotLeader
 		}
+		key, _, err := b.replica.getHeadKey()
+		if err != nil {
+			return store.Update{}, err
+		}
+		current.SetProducer(key)
 		current.SetBranchMin(ledger.ComputeFirstBranch(consensus.GetEpoch(leadership.Term)))
 		return build(current)
 	}

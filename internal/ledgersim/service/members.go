@@ -90,8 +90,12 @@ func (r *replica) copyOwnAddition(ctx context.Context, contacts []string) (err e
 func (r *replica) getReplicas(*http.Request) (ledgerapi.Replicas, error) {
 	members := r.peers.GetMembers()
 	listed := ledgerapi.Replicas{Version: ledgerapi.ReplicasVersion{Term: members.Position.Term, Index: members.Position.Index}, Replicas: members.List}
-	listed.Sign(r.genesis.ChainID, r.producerKey)
-	return listed, nil
+	key, handovers, err := r.getHeadKey()
+	if err == nil {
+		listed.Handovers = handovers
+		listed.Sign(r.genesis.ChainID, key)
+	}
+	return listed, err
 }
 
 // postReplicaChange takes at most one step, so the request ends quickly, and any later leader can take the next.
@@ -100,7 +104,7 @@ func (r *replica) postReplicaChange(request *http.Request) (progress ledgerapi.R
 	if err != nil {
 		return progress, err
 	}
-	if producer := r.producerKey.PublicKey(); !body.IsSignedBy(r.genesis.ChainID, producer) {
+	if producer := r.getProducerPublicKey(); !body.IsSignedBy(r.genesis.ChainID, producer) {
 		return progress, httpapi.NewStatusError(http.StatusForbidden, "the request is not signed by producer %s", producer)
 	}
 	if err := validateChange(body.ReplicaChange); err != nil {

@@ -52,7 +52,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	}
 	data.FileSystem = config.FileSystem
 	opened := &replica{
-		config: config, startTime: time.Now(), producerKey: producerKey, peers: peers, directory: data,
+		config: config, startTime: time.Now(), keys: heldKeys{current: producerKey}, peers: peers, directory: data,
 		disk: &diskspace.Monitor{FileSystem: config.FileSystem, Directory: directory, ReserveBytes: config.DiskReserveBytes},
 	}
 	opened.egress, opened.signers = egress.NewReplicaScheduler(!isSingle), &signerKeys{replica: opened}
@@ -62,7 +62,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		return opened.group.GetAgreedTime().Add(-time.Duration(opened.clockCheck.leadNs.Load()))
 	})
 	opened.encoder = blockserver.NewEncoder(opened.signers.encodeShards, func() ledger.Profile { return opened.genesis.Profile }, opened.timings, config.Logger)
-	err = cmp.Or(opened.checkDisk(), opened.openOrReplace(datadir.ManifestFileName, checkManifest))
+	err = cmp.Or(opened.checkDisk(), opened.loadNextKey(), opened.openOrReplace(datadir.ManifestFileName, checkManifest))
 	if err == nil {
 		err = opened.openOrReplace(datadir.ChainDirectoryName, func() error { return opened.openChain(ctx) })
 	}
@@ -110,9 +110,7 @@ func (r *replica) loadContents() (err error) {
 	if err != nil {
 		return err
 	}
-	if actual := r.producerKey.PublicKey(); actual != r.genesis.ProducerKey {
-		return fmt.Errorf("%s holds key %s, expected %s", datadir.ProducerKeyFileName, actual, r.genesis.ProducerKey)
-	}
+	r.producer = ledger.NewProducerKeys(r.genesis.ProducerKey)
 	if err := r.config.applyProfile(r.genesis.Profile); err != nil {
 		return err
 	}
@@ -128,7 +126,10 @@ func (r *replica) loadContents() (err error) {
 	if err != nil {
 		return err
 	}
-	return r.recoverLedger()
+	if _, _, err := r.getHeadKey(); err != nil {
+		return err
+	}
+	return cmp.Or(r.retireKey(), r.recoverLedger())
 }
 
 func (r *replica) openGroup() error {
@@ -173,10 +174,10 @@ func (r *replica) recoverLedger() error {
 		return err
 	}
 	options := ledgersim.Options{
-		Seed: r.config.Seed, Profile: r.genesis.Profile, IntervalMs: uint64(r.config.BlockInterval.Milliseconds()),
+		Seed: r.config.Seed, FirstKey: r.genesis.ProducerKey, Profile: r.genesis.Profile, IntervalMs: uint64(r.config.BlockInterval.Milliseconds()),
 		BlockBytesMax: r.config.BlockBytesMax, FindFinalHash: r.findFinalHash, AccountsMax: r.config.AccountsMax, InspectData: r.config.InspectData,
 	}
-	r.state.ledger, err = ledgersim.DecodeSnapshot(snapshot, r.producerKey, options)
+	r.state.ledger, err = ledgersim.DecodeSnapshot(snapshot, r.keys.getCurrent(), options)
 	if err != nil {
 		return err
 	}

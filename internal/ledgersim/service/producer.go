@@ -56,5 +56,6 @@ func startProducer(opened *replica) *Producer {
 	})
 	p.tasks.Go(opened.runLeaderDuties)
 	p.tasks.Go(opened.runDiskChecks)
+	p.tasks.Go(opened.runKeyRetirement)
 	return p
 }

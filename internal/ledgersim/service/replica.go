@@ -20,13 +20,15 @@ import (
 
 // replica is one Raft member's copy of the ledger, on disk and in memory. It makes no blocks and serves no client.
 type replica struct {
-	config      Config
-	startTime   time.Time
-	genesis     ledgerapi.Details
-	producerKey *ledger.PrivateKey
-	faucetKey   *ledger.PrivateKey
-	directory   *datadir.Directory
-	disk        *diskspace.Monitor
+	config    Config
+	startTime time.Time
+	genesis   ledgerapi.Details
+	keys      heldKeys
+	// producer verifies the headers that clients show. It learns each handover from the stored head.
+	producer  *ledger.ProducerKeys
+	faucetKey *ledger.PrivateKey
+	directory *datadir.Directory
+	disk      *diskspace.Monitor
 	// accountCount is ledgersim.Ledger.CountAccounts at the last update.
 	accountCount atomic.Int64
 	feed         *feed.Feed

@@ -97,7 +97,7 @@ func (r *replica) copyDirectoryFromAny(ctx context.Context) (err error) {
 }
 
 func (r *replica) copyDirectoryFrom(ctx context.Context, address string, files constantFiles) (err error) {
-	options := InitOptions{ProducerKey: r.producerKey, Attachment: files.Attachment}
+	options := InitOptions{ProducerKey: r.keys.getCurrent(), Attachment: files.Attachment}
 	if len(files.FaucetSeed) == len(ledger.Seed{}) {
 		options.FaucetKey = ledger.NewPrivateKey(ledger.Seed(files.FaucetSeed))
 	}

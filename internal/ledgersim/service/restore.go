@@ -66,10 +66,6 @@ func rebuildDirectory(ctx context.Context, directory string, options RestoreOpti
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	details := source.details
-	if actual := producerKey.PublicKey(); actual != details.ProducerKey {
-		return ledger.BlockRef{}, fmt.Errorf("%s holds key %s, but the blocks have key %s", datadir.ProducerKeyFileName, actual, details.ProducerKey)
-	}
 	files := InitOptions{ProducerKey: producerKey}
 	encodedState, err := loadRestoreFiles(ctx, source, options.BackupDirectory, &files)
 	if err != nil {
@@ -208,6 +204,9 @@ func replayChain(
 	}
 	if err != nil {
 		return ledger.BlockRef{}, err
+	}
+	if actual, expected := files.ProducerKey.PublicKey(), replayed.GetProducerKey(); actual != expected {
+		return ledger.BlockRef{}, fmt.Errorf("%s holds key %s, but the blocks have key %s", datadir.ProducerKeyFileName, actual, expected)
 	}
 	return replayed.Head(), target.SaveSnapshot(replayed.EncodeSnapshot())
 }

@@ -78,7 +78,13 @@ func (r *replica) getResumeStatus(*http.Request) (status ledgerapi.ResumeStatus,
 		Proposal:      &ledgerapi.Proposal{Nonce: progress.Nonce, Head: progress.Head, TimeMs: uint64(time.Now().UnixMilli())},
 		SupportWeight: progress.SupportWeight, Threshold: progress.Threshold, MissingKeys: progress.MissingKeys,
 	}
-	status.Proposal.Sign(r.genesis.ChainID, r.producerKey)
+	// The proposed head may be in the Raft log, after a handover that the stored head lacks. The nodes that have seen it final refuse the old key.
+	key, err := r.getProducerKey(progress.Handovers)
+	if err != nil {
+		return status, err
+	}
+	status.Proposal.Handovers = progress.Handovers
+	status.Proposal.Sign(r.genesis.ChainID, key)
 	if progress.Objection != nil {
 		status.Objection = progress.Objection.Error()
 	}
@@ -93,7 +99,7 @@ func (r *replica) postReport(request *http.Request) (none struct{}, _ error) {
 	if progress, found := r.group.GetProgress(); !found || progress.Nonce != report.Nonce { // This spares the signature checks.
 		return none, httpapi.WithStatus(consensus.ErrNoProposal, http.StatusGone)
 	}
-	headers, err := report.Verify(r.genesis.ChainID, r.genesis.ProducerKey)
+	headers, err := report.Verify(r.genesis.ChainID, r.producer)
 	if err != nil {
 		return none, httpapi.NewBadRequest(err)
 	}

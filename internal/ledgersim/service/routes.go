@@ -56,6 +56,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 	replicaRoutes.Handle(mempoolPath, p.replica.acceptMempool(admit))
 	replicaRoutes.Handle(followersPath, httpapi.HandleJSON(p.replica.getFollowerStatus))
 	replicaRoutes.Handle(membersPath, httpapi.HandleJSON(func(*http.Request) (consensus.Members, error) { return p.replica.peers.GetMembers(), nil }))
+	replicaRoutes.Handle(nextKeyPath, httpapi.HandleJSON(p.replica.getNextKey))
 	replicaRoutes.Handle(filesCopyPath, httpapi.HandleJSON(p.replica.getConstantFiles))
 	p.replica.addResumeRoutes(clientRoutes, replicaRoutes, dispatcher)
 	replicaRoutes.Handle("/", leader.acceptForwarded())
@@ -98,6 +99,7 @@ func (p *Producer) newLeaderRoutes(queries queryRoutes, querySlots *semaphore.We
 	routes.Handle(httpapi.HeadsPattern, httpapi.HandleJSON(p.replica.postHeads))
 	routes.Handle("POST "+ledgerapi.UpgradePath, httpapi.HandleJSON(p.postUpgrade))
 	routes.Handle("POST "+ledgerapi.ReplicasPath, httpapi.HandleJSON(p.replica.postReplicaChange))
+	routes.Handle("POST "+ledgerapi.HandoverPath, httpapi.HandleJSON(p.postHandover))
 	routes.Handle(httpapi.FaucetPattern, faucet{p.replica}.newHandler())
 	routes.Handle("/v1/admin/", adminRoutes{p.blockProducer}.newHandler())
 	return routes

@@ -58,7 +58,7 @@ func (b *blockProducer) produceTimedBlock(ctx context.Context) error {
 	_, err := b.extendChain(func(current *ledgersim.Ledger, timestampMs uint64) (ledgersim.Extension, error) {
 		depth := b.replica.config.drawForkDepth(current.Head().Height)
 		switch {
-		case depth == 0 || current.IsSplit():
+		case depth == 0 || current.IsSplit() || !current.CanFork(depth):
 		case b.replica.config.ForkMode != ledgerapi.ForkSplit:
 			return forkLedger(current, depth, b.replica.config.ForkMode, timestampMs)
 		default:

@@ -47,7 +47,7 @@ func (r *replica) decodeHeads(request *http.Request) (consensus.Heads, error) {
 	if err != nil {
 		return nil, err
 	}
-	headers, err := heads.Verify(r.genesis.ChainID, r.genesis.ProducerKey)
+	headers, err := heads.Verify(r.genesis.ChainID, r.producer)
 	if err != nil {
 		return nil, httpapi.NewBadRequest(err)
 	}

@@ -83,5 +83,9 @@ func (k *signerKeys) encodeShards(block *ledgersim.Block) (*shard.Set, error) {
 	for _, key := range keys[:min(len(keys), ledger.AuthorityKeysMax)] {
 		owners.Keys = append(owners.Keys, ledger.WeightedKey{Key: key, Weight: 1})
 	}
-	return shard.EncodeBlock(k.replica.genesis.ChainID, k.replica.producerKey, block.Encoded, owners)
+	key := k.replica.keys.findKey(block.Handovers.GetKey(k.replica.genesis.ProducerKey))
+	if key == nil {
+		return nil, nil // A block of a retired key travels whole.
+	}
+	return shard.EncodeBlock(k.replica.genesis.ChainID, key, block.Encoded, owners)
 }

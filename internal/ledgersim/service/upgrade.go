@@ -41,8 +41,8 @@ func (b *blockProducer) postUpgrade(request *http.Request) (ledger.BlockRef, err
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	if genesis := &b.replica.genesis; !body.IsSignedBy(genesis.ChainID, genesis.ProducerKey) {
-		return ledger.BlockRef{}, httpapi.NewStatusError(http.StatusForbidden, "the request is not signed by producer %s", genesis.ProducerKey)
+	if producer := b.replica.getProducerPublicKey(); !body.IsSignedBy(b.replica.genesis.ChainID, producer) {
+		return ledger.BlockRef{}, httpapi.NewStatusError(http.StatusForbidden, "the request is not signed by producer %s", producer)
 	}
 	if head := b.replica.feed.GetTip().GetHead(); head.Version() == ledger.Version2 {
 		return head.Ref(), nil

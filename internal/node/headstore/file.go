@@ -25,7 +25,7 @@ import (
 const (
 	fileName = "ledger-heads.json"
 	// fileBytes exceeds the JSON of ledgerapi.SignedHeadsMax headers of ledger.SignedHeaderBytesMax.
-	fileBytes = 4096
+	fileBytes = 8192
 	// syncPause bounds the syncs of a node that catches up.
 	syncPause = 50 * time.Millisecond
 )
@@ -34,7 +34,8 @@ const (
 type File struct {
 	DataDirectory string
 	ChainID       ledger.ChainID
-	ProducerKey   ledger.PublicKey
+	// ProducerKey learns the handovers in the file from Load.
+	ProducerKey ledger.Producer
 }
 
 func (f File) getPath() string { return filepath.Join(f.DataDirectory, fileName) }
@@ -107,7 +108,8 @@ func (w *Writer) Run(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// writeFile overwrites the file's only page. That needs no free space and no rename, whose sync would wait for the file system's
+// writeFile overwrites the whole file, of which only headers with many handovers use more than one page. That needs no free space and no
+// rename, whose sync would wait for the file system's
 // journal. A page that a power loss tears fails verification, and a report without headers supports no proposal.
 func (w *Writer) writeFile(heads resumption.Heads) error {
 	page := bytes.Repeat([]byte{' '}, fileBytes)

@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -101,7 +102,15 @@ func (s *Server) getNetwork(ctx context.Context, input *HeightInput) (api.Networ
 	network := api.Network{
 		AsOf: asOf, ChainID: genesis.ChainID, GenesisHash: s.genesisHash, StartHeight: genesis.Start.Height,
 		CustodyAddress: genesis.Custody.Address, Catalog: catalog, Parameters: render.FormatParameters(parameters),
-		NetworkID: s.networkID, Descriptor: s.descriptor,
+		NetworkID: s.networkID, Descriptor: s.descriptor, SignedHead: s.getSignedHead(),
+	}
+	if head, _ := ledger.DecodeHeader(network.SignedHead); head.GetFinalHandovers() != "" { // A node without a block has no head.
+		described, err := protocol.DecodeNetwork(s.descriptor)
+		if err != nil {
+			return api.Network{}, err
+		}
+		described.ProducerKey = head.GetFinalHandovers().GetLast().Key
+		network.CurrentKeyNetworkID = described.ComputeID()
 	}
 	// Clients can still read the exchange while the ledger is unreachable.
 	if details, err := s.getLedgerSettings(ctx); err == nil {

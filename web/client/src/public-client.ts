@@ -110,6 +110,7 @@ export class PublicClient {
       "networkId",
       "trustNodes",
       "custodyAddress",
+      "handoverStorage",
       "streamIdleTimeoutMs",
       "pollIntervalMs",
       "submitTimeoutMs",
@@ -483,7 +484,7 @@ export class PublicClient {
 
   async #fetchNetwork(): Promise<NetworkRules> {
     const reported = await this.api.getNetwork();
-    const verified = (this.pool.trust.network = this.pool.trust.checkNetwork(reported));
+    const verified = this.pool.trust.loadNetwork(reported);
     const claimed = { chainId: reported.chain_id, custodyAddress: reported.custody_address, catalog: reported.catalog };
     const { chainId, custodyAddress, catalog } = verified ?? claimed;
     const loaded = (this.#catalog = new Catalog(catalog));

@@ -14,13 +14,14 @@ var ErrLostBlocks = errors.New("the ledger's directory lacks published blocks")
 // Block is what the decisions need of a header that the producer has signed.
 type Block struct {
 	ledger.BlockRef
-	Epoch       uint64 `json:"epoch"`
-	TimestampMs uint64 `json:"timestamp_ms"`
+	Epoch       uint64           `json:"epoch"`
+	TimestampMs uint64           `json:"timestamp_ms"`
+	Handovers   ledger.Handovers `json:"handovers,omitempty"`
 }
 
 // NewBlock returns the Block of header, whose hash is hash.
 func NewBlock(header *ledger.Header, hash ledger.Hash) Block {
-	return Block{ledger.BlockRef{Height: header.Height, Hash: hash}, header.GetEpoch(), header.TimestampMs}
+	return Block{ledger.BlockRef{Height: header.Height, Hash: hash}, header.GetEpoch(), header.TimestampMs, header.Handovers}
 }
 
 // Heads holds the newest blocks of a node, a mirror or a replica. Each is the parent of the next, and there are at most
@@ -48,6 +49,7 @@ type Chain struct {
 //
 // A conflicting block proves nothing without ledger.FinalityDepth descendants, because anybody may have saved an orphan.
 // Nor does a block of an earlier epoch than the head: that epoch began without it, by reports or by an operator's decision.
+// Nor does a conflict by a key before the head's, whose copies may no longer be guarded.
 func (c Chain) CheckHeads(heads Heads) (isContained bool, _ error) {
 	last := heads.getLast()
 	if cmp.Or(cmp.Compare(last.Epoch, c.Head.Epoch), cmp.Compare(last.Height, c.Head.Height)) > 0 {
@@ -61,7 +63,7 @@ func (c Chain) CheckHeads(heads Heads) (isContained bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if hash != heads[0].Hash && len(heads) > ledger.FinalityDepth && last.Epoch == c.Head.Epoch {
+	if hash != heads[0].Hash && len(heads) > ledger.FinalityDepth && last.Epoch == c.Head.Epoch && last.Handovers.Len() >= c.Head.Handovers.Len() {
 		return false, fmt.Errorf("%w: another block %d is signed and final", ErrLostBlocks, heads[0].Height)
 	}
 	return hash == heads[0].Hash, nil

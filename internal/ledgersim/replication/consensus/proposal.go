@@ -36,6 +36,8 @@ type Report struct {
 type Progress struct {
 	Nonce ledger.Hash
 	Head  ledger.BlockRef
+	// Handovers are those of Head.
+	Handovers ledger.Handovers
 	// SupportWeight must reach Threshold, which is 0 if no report is needed.
 	SupportWeight, Threshold uint64
 	// MissingKeys holds the key of each awaited seat that has not reported.
@@ -109,7 +111,7 @@ func (s *Storage) GetProgress() (_ Progress, found bool) {
 }
 
 func (p *proposal) getProgress() Progress {
-	progress := Progress{Nonce: p.nonce, Head: p.chain.Head.BlockRef, Objection: p.objection}
+	progress := Progress{Nonce: p.nonce, Head: p.chain.Head.BlockRef, Handovers: p.chain.Head.Handovers, Objection: p.objection}
 	if custody := p.chain.Custody; custody != nil {
 		progress.SupportWeight, progress.Threshold = custody.Authority.SumWeight(p.supporters), custody.Authority.Threshold
 		for index, seat := range custody.Authority.Keys {

@@ -25,15 +25,18 @@ export class ClaimChecker {
   ) {}
 
   /** A node's word on an order's rejection suffices, so it does on its failure if the node has no receipt. */
-  checkFailure({ id, isPayment, ...slot }: RecordContent): Promise<void> {
+  checkFailure({ id, isPayment, handoverCount = 0, ...slot }: RecordContent): Promise<void> {
     return this.#runCheck(isPayment, async () => {
-      const { conflict } = await this.fetchReceipt({ id, slot }, "final");
+      const { conflict } = await this.fetchReceipt({ id, slot, handoverCount }, "final");
       requireProof(conflict, "another transaction with its sequence number");
     });
   }
 
   /** Checks the block of lookup, and the result, amount and payout of each operation that moves funds. */
-  checkExecution({ id, sender, operations }: RecordContent, lookup?: wire.TransactionLookup): Promise<void> {
+  checkExecution(
+    { id, sender, operations, handoverCount = 0 }: RecordContent,
+    lookup?: wire.TransactionLookup,
+  ): Promise<void> {
     return this.#runCheck(true, async (network) => {
       const outcomes = lookup?.operations ?? [];
       if (
@@ -50,7 +53,7 @@ export class ClaimChecker {
         // A payment proves its withdrawal, whose outcome no batch has yet committed to.
         let hasPayout = kind === "withdraw" && outcome?.status === "applied";
         if ((deposit || amount !== undefined) && !hasPayout) {
-          if (!receipt.failures) receipt = await this.fetchReceipt({ id }, "outcome");
+          if (!receipt.failures) receipt = await this.fetchReceipt({ id, handoverCount }, "outcome");
           const failure = requireProof(receipt.failures, "its outcome").find((entry) => entry.operationIndex === index);
           const inclusion = describeInclusion(requireProof(receipt.transaction, "the transaction"));
           expected.status = failure ? "rejected" : "applied";
@@ -67,12 +70,12 @@ export class ClaimChecker {
           }
         }
         if (hasPayout) {
-          receipt = await this.fetchReceipt({ id, operationIndex: index }, "payment");
+          receipt = await this.fetchReceipt({ id, handoverCount, operationIndex: index }, "payment");
           expected.payout = describePayment(network, computePayoutId(network.chainId, id, index), receipt.payment);
         }
         requireMatch(outcome, expected, `operation ${index}`);
       }
-      const { transaction } = receipt.transaction ? receipt : await this.fetchReceipt({ id }, "final");
+      const { transaction } = receipt.transaction ? receipt : await this.fetchReceipt({ id, handoverCount }, "final");
       requireMatch(lookup?.inclusion, describeInclusion(requireProof(transaction, "the transaction")), "inclusion");
     });
   }

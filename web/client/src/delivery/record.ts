@@ -2,6 +2,7 @@ import { base64 } from "@scure/base";
 import { KalderaError } from "../errors.js";
 import { ByteReader } from "../ledger/codec.js";
 import { readEnvelope, type TransactionSummary } from "../ledger/transaction-reader.js";
+import type { ReceiptQuery } from "../proof/receipt.js";
 import { ALL_MARKETS, type OperationSummary, summarizeOperation } from "../protocol/operation.js";
 import type { Delivery } from "./messages.js";
 import type { SubmissionRecord } from "./submission.js";
@@ -69,7 +70,7 @@ function cancelsPlacement({ id, market }: OperationSummary, placement: Operation
   return id >= firstId && id - firstId < bids.length + asks.length;
 }
 
-export type RecordContent = Content & ReturnType<typeof readEnvelope>;
+export type RecordContent = Content & ReturnType<typeof readEnvelope> & Pick<ReceiptQuery, "handoverCount">;
 
 /** Returns the record of the signed bytes in encoded, which is Base64. */
 export function createRecord(encoded: string, custodyAddress?: string): SubmissionRecord {

@@ -25,7 +25,8 @@ export interface TrackerOptions extends RetryPolicy {
   creditTimeoutMs: number;
 }
 
-export type NodeSelection = Pick<NodePool, "closeSignal" | "currentIndex" | "nodeCount">;
+export type NodeSelection = Pick<NodePool, "closeSignal" | "currentIndex" | "nodeCount"> &
+  Partial<Pick<NodePool, "trust">>;
 
 /** A call that is signed once it has credit. */
 interface WaitingCall extends Ticket {
@@ -159,6 +160,8 @@ export class SubmissionTracker {
     const { id, lane, sequence, kind, isPayment } = content;
     const known = this.#tracked.get(id);
     if (known) return known.submission;
+    // Another process may have sent the same no-op, or the same keyless transaction, before a handover.
+    if (isNew && kind !== "no_op" && this.laneFiller) content.handoverCount = this.nodes.trust?.countHandovers() ?? 0;
     const submission = new Submission(record);
     this.#tracked.set(id, {
       submission,

@@ -1,7 +1,8 @@
+import { base64 } from "@scure/base";
 import { BadRequest, InvalidProof } from "../errors.js";
 import { isEvmChainId } from "../ledger/address.js";
-import { decodeSignedHeader, type Header } from "../proof/header.js";
-import { type NetworkDescriptor, openNetwork } from "../proof/network.js";
+import { decodeSignedHeader, type Header, listClaimedHandovers } from "../proof/header.js";
+import { computeNetworkId, type NetworkDescriptor, openNetwork } from "../proof/network.js";
 import type * as wire from "../wire/index.js";
 
 /** A node could replay any older header. */
@@ -14,6 +15,16 @@ export interface TrustOptions {
   trustNodes?: boolean;
   /** If set, a node that reports another custody address is refused. */
   custodyAddress?: string;
+  /**
+   * Keeps the handovers of the ledger's producer key, so that no node can hide them after a restart. The default is
+   * the localStorage of a page.
+   */
+  handoverStorage?: HandoverStorage;
+}
+
+export interface HandoverStorage {
+  getItem(name: string): string | null | undefined;
+  setItem(name: string, value: string): void;
 }
 
 /** What the client knows of its network without believing a remote node. */
@@ -26,8 +37,12 @@ export class Trust {
   /** By URL, the last signed header. It is verified only when it is needed, which takes milliseconds. */
   readonly #unverifiedHeads = new Map<string, string>();
   #head: Header | undefined;
+  readonly #handoverStorage: HandoverStorage | undefined;
+  /** The id with the first producer key, which nodes report also if networkId names a later key. */
+  #firstNetworkId: string | undefined;
 
-  constructor(urls: readonly string[], { networkId, trustNodes, custodyAddress }: TrustOptions) {
+  constructor(urls: readonly string[], { networkId, trustNodes, custodyAddress, handoverStorage }: TrustOptions) {
+    this.#handoverStorage = handoverStorage;
     this.#networkId = networkId?.toString().toLowerCase();
     if (!/^[0-9a-f]{64}$/.test(this.#networkId ?? "0".repeat(64))) {
       throw new BadRequest("networkId is invalid, expected 64 hexadecimal digits");
@@ -47,9 +62,15 @@ export class Trust {
   }
 
   /** Returns the descriptor in a node's response. It throws InvalidProof if that contradicts the options. */
-  checkNetwork({ chain_id, network_id, descriptor, custody_address }: wire.Network): NetworkDescriptor | undefined {
+  checkNetwork({
+    chain_id,
+    network_id,
+    descriptor,
+    custody_address,
+    signed_head,
+  }: wire.Network): NetworkDescriptor | undefined {
     const networkId = this.#networkId ?? network_id;
-    const network = networkId ? openNetwork(networkId, descriptor) : undefined;
+    const network = networkId ? openNetwork(networkId, descriptor, signed_head) : undefined;
     if (isEvmChainId(network?.chainId ?? chain_id)) {
       throw new BadRequest("this client is not available on an EVM chain; only an EVM wallet can own an account there");
     }
@@ -58,8 +79,51 @@ export class Trust {
     throw new InvalidProof(`it reports custody address ${actual}, expected ${this.#custodyAddress}`);
   }
 
+  /** Sets network from a node's response, with the stored handovers and those in that response. */
+  loadNetwork(reported: wire.Network): NetworkDescriptor | undefined {
+    const network = this.checkNetwork(reported);
+    if (!network) return undefined;
+    const name = `kaldera-handovers-${this.#networkId ?? reported.network_id}`;
+    const useStorage = <T>(use: (storage: HandoverStorage) => T): T | undefined => {
+      try {
+        const storage = this.#handoverStorage ?? ("document" in globalThis ? localStorage : undefined);
+        return storage && use(storage);
+      } catch {
+        return undefined; // A browser can deny its storage.
+      }
+    };
+    network.handoverMemory = {
+      final: this.network?.chainId === network.chainId ? this.network.handoverMemory.final : [],
+      onFinal: (signedHeader) => {
+        useStorage((storage) => {
+          storage.setItem(name, signedHeader);
+        });
+      },
+    };
+    [this.network, this.#firstNetworkId] = [network, computeNetworkId(base64.decode(reported.descriptor))];
+    this.#learnHandovers(useStorage((storage) => storage.getItem(name)));
+    this.#learnHandovers(reported.signed_head);
+    return network;
+  }
+
+  /** Returns the number of final handovers, including those in the newest headers that nodes have sent. */
+  countHandovers(): number {
+    for (const encoded of this.#unverifiedHeads.values()) this.#learnHandovers(encoded);
+    return this.network?.handoverMemory.final.length ?? 0;
+  }
+
+  #learnHandovers(encoded: string | null | undefined): void {
+    const network = this.network;
+    if (!network || !encoded || listClaimedHandovers(encoded).length <= network.handoverMemory.final.length) return;
+    try {
+      decodeSignedHeader(network, encoded);
+    } catch {
+      // A forged header teaches nothing.
+    }
+  }
+
   acceptsNetworkId(networkId: string): boolean {
-    return networkId === (this.#networkId ?? networkId);
+    return networkId === (this.#networkId ?? networkId) || networkId === this.#firstNetworkId;
   }
 
   /** A node that supplied the network id could name its own custody account, and forge every receipt. */

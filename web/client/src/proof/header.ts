@@ -7,14 +7,18 @@ import { ByteReader, computeDigest, isEqualBytes } from "../ledger/codec.js";
 import { SIGNATURE_BYTES, verifySignature } from "../ledger/key.js";
 import { HASH_BYTES } from "../ledger/transaction-reader.js";
 import type { Genesis } from "./genesis.js";
+import { type Handover, type HandoverMemory, readHandovers, selectProducerKey } from "./handovers.js";
 
 /** The number of descendants that make a block final. */
 export const FINALITY_DEPTH = 2;
 const PATH_LENGTH_MAX = 32;
 const PREFIX_LEAF = 0;
 const PREFIX_NODE = 1;
+const HANDOVER_FLAG = 0x40;
+const EPOCH_SHIFT = 32n;
 
-type Producer = Pick<Genesis, "chainId" | "producerKey">;
+/** With handoverMemory, a verification learns each final handover, and refuses the keys that have retired. */
+type Producer = Pick<Genesis, "chainId" | "producerKey"> & { handoverMemory?: HandoverMemory };
 
 export interface Header {
   height: number;
@@ -24,21 +28,46 @@ export interface Header {
   intervalMs: number;
   bodyHash: Uint8Array;
   hash: Uint8Array;
+  /** They lead from the first producer key to the one that has signed the block. */
+  handovers: Handover[];
 }
 
 /** Reads from the start of reader's input, and checks the producer's signature. */
-export function readSignedHeader({ chainId, producerKey }: Producer, reader: ByteReader): Header {
+export function readSignedHeader({ chainId, producerKey, handoverMemory }: Producer, reader: ByteReader): Header {
   const version = reader.readByte();
-  if (version !== 1 && version !== 2) throw new Error(`header version is ${version}, expected 1 or 2`);
+  const hasHandovers = version === (2 | HANDOVER_FLAG);
+  if (version !== 1 && version !== 2 && !hasHandovers) throw new Error(`header version is ${version}, expected 1 or 2`);
+  const handovers = hasHandovers ? readHandovers(reader) : [];
   const [height, parent, timestampMs] = [reader.readNumber(), reader.readFixed(HASH_BYTES), reader.readNumber()];
-  reader.readUint(); // The branch.
+  const epoch = Number(reader.readUint() >> EPOCH_SHIFT);
   const intervalMs = version === 1 ? 0 : reader.readNumber();
   const bodyHash = reader.readFixed(HASH_BYTES);
   const hash = computeDigest("ledger/block", chainId, reader.input.subarray(0, reader.offset));
-  if (!verifySignature(hex.decode(producerKey), hash, reader.readFixed(SIGNATURE_BYTES))) {
-    throw new Error(`block ${height} is not signed by producer ${producerKey}`);
+  const key = selectProducerKey(chainId, producerKey, handoverMemory?.final ?? [], {
+    height,
+    epoch,
+    timestampMs,
+    handovers,
+  });
+  if (!verifySignature(hex.decode(key), hash, reader.readFixed(SIGNATURE_BYTES))) {
+    throw new Error(`block ${height} is not signed by producer ${key}`);
   }
-  return { height, parent, timestampMs, intervalMs, bodyHash, hash };
+  const final = handovers.filter((handover) => handover.height + FINALITY_DEPTH <= height);
+  if (handoverMemory && final.length > handoverMemory.final.length) {
+    handoverMemory.final = final;
+    handoverMemory.onFinal?.(base64.encode(reader.input.subarray(0, reader.offset)));
+  }
+  return { height, parent, timestampMs, intervalMs, bodyHash, hash, handovers };
+}
+
+/** Returns the handovers that a header in Base64 claims. It verifies nothing, and a malformed one has none. */
+export function listClaimedHandovers(encoded = ""): Handover[] {
+  try {
+    const reader = new ByteReader(base64.decode(encoded));
+    return reader.readByte() === (2 | HANDOVER_FLAG) ? readHandovers(reader) : [];
+  } catch {
+    return [];
+  }
 }
 
 export function decodeSignedHeader(producer: Producer, encoded: string): Header {

@@ -5,21 +5,36 @@ import { PUBLIC_KEY_BYTES } from "../ledger/key.js";
 import { HASH_BYTES, readAddress } from "../ledger/transaction-reader.js";
 import type * as wire from "../wire/index.js";
 import type { Genesis } from "./genesis.js";
+import type { HandoverMemory } from "./handovers.js";
+import { listClaimedHandovers } from "./header.js";
 
 /** The constants that a network id fixes. */
 export interface NetworkDescriptor extends Omit<Genesis, "hash" | "assets"> {
   genesisHash: string;
   /** It has the primary assets and markets, and then the listings that the client has adopted. */
   catalog: wire.Catalog;
+  handoverMemory: HandoverMemory;
 }
 
-/** Decodes a node's descriptor, in Base64. It throws InvalidProof unless networkId is its hash. */
-export function openNetwork(networkId: string, descriptor = ""): NetworkDescriptor {
+export function computeNetworkId(descriptor: Uint8Array): string {
+  return hex.encode(computeDigest("kaldera/network", "", descriptor));
+}
+
+/**
+ * Decodes a node's descriptor, in Base64. It throws InvalidProof unless networkId is its hash, or its hash with a later
+ * producer key of that node's signedHead in place of the first.
+ */
+export function openNetwork(networkId: string, descriptor = "", signedHead?: string): NetworkDescriptor {
   const reader = new ByteReader(base64.decode(descriptor));
-  const actualId = hex.encode(computeDigest("kaldera/network", "", reader.input));
-  if (actualId !== networkId) {
+  const firstId = computeNetworkId(reader.input);
+  for (const { key } of descriptor ? listClaimedHandovers(signedHead) : []) {
+    const keyOffset = 1 + (reader.input[0] ?? 0); // The key follows the chain id, whose length takes one byte.
+    if (computeNetworkId(reader.input) === networkId || keyOffset + PUBLIC_KEY_BYTES > reader.input.length) break;
+    reader.input.set(hex.decode(key), keyOffset);
+  }
+  if (computeNetworkId(reader.input) !== networkId) {
     throw new InvalidProof(
-      `it reports ${descriptor ? `network id ${actualId}` : "no network id"}, expected ${networkId}`,
+      `it reports ${descriptor ? `network id ${firstId}` : "no network id"}, expected ${networkId}`,
     );
   }
   const [chainId, producerKey] = [reader.readText(), hex.encode(reader.readFixed(PUBLIC_KEY_BYTES))];
@@ -39,5 +54,14 @@ export function openNetwork(networkId: string, descriptor = ""): NetworkDescript
   });
   const catalog = { assets, markets, bond_asset: reader.readByte() };
   const profile = reader.hasRemainder && { blockIntervalMs: reader.readNumber() };
-  return { chainId, producerKey, custodyAddress, startHeight, genesisHash, catalog, ...profile };
+  return {
+    chainId,
+    producerKey,
+    custodyAddress,
+    startHeight,
+    genesisHash,
+    catalog,
+    handoverMemory: { final: [] },
+    ...profile,
+  };
 }

@@ -25,6 +25,8 @@ export interface ReceiptQuery {
   slot?: Slot;
   /** The operation whose payout the receipt may show. */
   operationIndex?: number;
+  /** The number of final handovers that were known when the transaction was signed. No earlier key can have included it. */
+  handoverCount?: number;
 }
 
 export interface IncludedTransaction extends TransactionSummary {
@@ -51,7 +53,7 @@ export interface ProvenReceipt {
 
 /** Throws InvalidProof if any part of receipt is invalid. */
 export function verifyReceipt(network: NetworkDescriptor, query: ReceiptQuery, receipt: wire.Receipt): ProvenReceipt {
-  const { id, slot, operationIndex = 0 } = query;
+  const { id, slot, operationIndex = 0, handoverCount = 0 } = query;
   const proven: ProvenReceipt = {};
   try {
     if (receipt.transaction) {
@@ -64,6 +66,8 @@ export function verifyReceipt(network: NetworkDescriptor, query: ReceiptQuery, r
       proven.conflict = openInclusion(network, receipt.conflict).find((entry) => entry.id !== id && isInSlot(entry));
       if (!proven.conflict) throw new Error("its leaf has no other transaction with the sequence number");
     }
+    const included = proven.transaction ?? proven.conflict;
+    if (included) requireHandovers(included.header, handoverCount);
     if (receipt.outcome) {
       if (!proven.transaction) throw new Error("it has an outcome without a transaction");
       proven.failures = verifyOutcome(network, proven.transaction, receipt.outcome);
@@ -72,6 +76,7 @@ export function verifyReceipt(network: NetworkDescriptor, query: ReceiptQuery, r
       const payoutId = computePayoutId(network.chainId, id, operationIndex);
       proven.payment = findPayment(network, openInclusion(network, receipt.payment), payoutId);
       if (!proven.payment) throw new Error(`its leaf has no payment of payout ${payoutId}`);
+      requireHandovers(proven.payment.batch.header, included?.header.handovers.length ?? handoverCount);
     }
   } catch (error) {
     throw new InvalidProof(`invalid receipt: ${getErrorMessage(error)}`, { cause: error });
@@ -99,10 +104,21 @@ export function verifyListings(network: NetworkDescriptor, receipt: wire.Listing
 }
 
 /** Whether batch, which need not be final, has a data operation of custody with payload. */
-function hasCustodyPayload(network: NetworkDescriptor, batch: wire.InclusionProof, payload: Uint8Array): boolean {
-  return openInclusion(network, batch, 0)
+function hasCustodyPayload(
+  network: NetworkDescriptor,
+  batch: wire.InclusionProof,
+  payload: Uint8Array,
+  handoverCountMin = 0,
+): boolean {
+  const transactions = openInclusion(network, batch, 0);
+  for (const { header } of transactions) requireHandovers(header, handoverCountMin);
+  return transactions
     .flatMap(({ sender, operations }) => (sender === network.custodyAddress ? operations : []))
     .some((operation) => operation.kind === "data" && isEqualBytes(operation.payload, payload));
+}
+
+function requireHandovers({ handovers, height }: Header, countMin: number): void {
+  if (handovers.length < countMin) throw new Error(`block ${height} is signed by a key that had already retired`);
 }
 
 /** Returns the transfer with which one of transactions pays the payout from custody. */
@@ -165,7 +181,7 @@ function verifyOutcome(
   );
   const commitment = concatBytes(COMMITMENT_PREFIX, encodeUint(header.height + laterLinks.length), chain);
   if (!batch) throw new Error("its outcome has no batch");
-  if (!hasCustodyPayload(network, batch, commitment)) {
+  if (!hasCustodyPayload(network, batch, commitment, header.handovers.length)) {
     throw new Error(`no custody transaction commits to these outcomes of block ${header.height}`);
   }
   if (reader.readNumber() !== Math.floor(index / PAGE_TRANSACTION_COUNT)) {

@@ -651,6 +651,8 @@ export interface components {
       block_interval_ms: number;
       catalog: components["schemas"]["Catalog"];
       chain_id: string;
+      /** @description After a handover, the network id that trusts no earlier producer key. */
+      current_key_network_id?: string;
       custody_address: string;
       /** @description The bytes whose hash is network_id: chain id, producer key, custody address and genesis catalog. */
       descriptor: string;
@@ -668,6 +670,8 @@ export interface components {
       parameters: {
         [key: string]: string;
       };
+      /** @description The node's newest signed header, which carries the handovers of the producer key. */
+      signed_head?: string;
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
       start_height: number;

@@ -1,0 +1,115 @@
+package service_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+)
+
+var nextProducerKey = ledgertest.NewKey(-2)
+
+func handOverKey(f *servicetest.Fixture, producer *ledger.PrivateKey, seatKeys ...*ledger.PrivateKey) (ledger.BlockRef, error) {
+	var approvals []ledger.KeySignature
+	for _, key := range seatKeys {
+		approvals = append(approvals, ledgerapi.ApproveHandover(ledgertest.ChainID, key, nextProducerKey.PublicKey()))
+	}
+	return f.Client.HandOverKey(f.T.Context(), ledgerapi.SignHandoverRequest(ledgertest.ChainID, producer, nextProducerKey.PublicKey(), approvals))
+}
+
+func saveNextKey(t *testing.T, directory string) {
+	require.NoError(t, keyfile.Save(filepath.Join(directory, datadir.NextKeyFileName), nextProducerKey))
+}
+
+func waitForRetirement(t *testing.T, directory string) {
+	waittest.WaitUntil(t, "the next key has replaced the producer key", func() bool {
+		return require.Value(keyfile.Load(filepath.Join(directory, datadir.ProducerKeyFileName))).PublicKey() == nextProducerKey.PublicKey()
+	})
+}
+
+func TestHandoverNeedsTheProducerAndCustodysThresholdAndSurvivesForksAndARestore(t *testing.T) {
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	mirrorDirectory, producer := t.TempDir(), ledgertest.NewProducerKey()
+	running := f.StartMirror(mirrorDirectory, f.URL)
+	f.SubmitTransactions(f.Client, ledgertest.SignOperations(f.Keys[0], 0, 0, []ledger.Operation{{Authority: ledgertest.NewAuthority(2, f.Keys[:2]...)}}))
+	f.ProduceBlocks(3)
+	_, err := handOverKey(f, producer, f.Keys[0], f.Keys[1])
+	require.ErrorContains(t, err, "has no producer-next.key")
+	saveNextKey(t, f.Directory)
+	_, err = handOverKey(f, producer, f.Keys[0], f.Keys[0], f.Keys[2])
+	require.ErrorContains(t, err, "weight 1")
+	_, err = handOverKey(f, nextProducerKey, f.Keys[0], f.Keys[1])
+	servicetest.ExpectStatusCode(t, err, http.StatusForbidden)
+	otherApproval := ledgerapi.ApproveHandover(ledgertest.ChainID, f.Keys[0], f.Keys[2].PublicKey())
+	_, err = f.Client.HandOverKey(t.Context(), ledgerapi.SignHandoverRequest(ledgertest.ChainID, producer, nextProducerKey.PublicKey(), []ledger.KeySignature{otherApproval}))
+	servicetest.ExpectStatusCode(t, err, http.StatusBadRequest)
+
+	first := require.Value(handOverKey(f, producer, f.Keys[0], f.Keys[1]))
+	require.Equal(t, first, require.Value(handOverKey(f, producer)))
+	_, err = f.Fork(1, ledgerapi.ForkReorder)
+	require.ErrorContains(t, err, "would replace the handover")
+	f.RestartServer()
+	running.Stop()
+	running = f.StartMirror(mirrorDirectory, f.URL)
+	f.ProduceBlocks(1)
+	require.Value(f.Fork(1, ledgerapi.ForkReorder))
+	waitForRetirement(t, f.Directory)
+	f.RestartServer()
+	running.Stop()
+	running = f.StartMirror(mirrorDirectory, f.URL)
+	head := f.ProduceBlocks(1)
+	require.Value(f.FetchHeads(head.Height-2, head.Height-1, head.Height).Verify(ledgertest.ChainID, nextProducerKey.PublicKey()))
+
+	forged := ledger.Block{Header: ledger.Header{Height: head.Height + 1, IntervalMs: 1}}
+	forged.Sign(ledgertest.ChainID, producer)
+	require.ErrorContains(t, f.Client.ShowHeads(t.Context(), ledgerapi.SignedHeads{Headers: [][]byte{forged.EncodeHeader()}}), "retired")
+
+	running.WaitForBlock(head.Height)
+	running.Stop()
+	require.NoError(t, f.Close())
+	options, restored := service.RestoreOptions{MirrorDirectory: mirrorDirectory, BackupDirectory: f.Directory}, t.TempDir()
+	keyPath := filepath.Join(restored, datadir.ProducerKeyFileName)
+	require.NoError(t, keyfile.Save(keyPath, producer))
+	_, err = service.Restore(t.Context(), restored, options)
+	require.ErrorContains(t, err, nextProducerKey.PublicKey().String())
+	require.NoError(t, os.Remove(keyPath))
+	require.NoError(t, keyfile.Save(keyPath, nextProducerKey))
+	require.Equal(t, head, require.Value(service.Restore(t.Context(), restored, options)))
+}
+
+func TestReplicaThatSleepsThroughAHandoverRejoinsAndTheRetiredKeyDoesNot(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	leader, followers := f.waitForRoles()
+	saveNextKey(t, f.Directories[leader])
+	saveNextKey(t, f.Directories[followers[0]])
+	_, err := handOverKey(f.Fixture, ledgertest.NewProducerKey(), f.Keys[0])
+	require.ErrorContains(t, err, fmt.Sprint("replica ", followers[1], " has no"))
+	saveNextKey(t, f.Directories[followers[1]])
+	require.Value(handOverKey(f.Fixture, ledgertest.NewProducerKey(), f.Keys[0]))
+	f.Stop(followers[1])
+	f.useReplica(f.WaitForLeader(leader, followers[0]))
+	head := f.ProduceBlocks(2)
+	waitForRetirement(t, f.Directories[leader])
+	waitForRetirement(t, f.Directories[followers[0]])
+
+	membership := f.CreateConfig(followers[1]).Membership
+	retired := require.Value(replication.NewPeers(membership, ledgertest.NewProducerKey()))
+	require.ErrorContains(t, retired.Fetch(t.Context(), leader, "/replica/files", func(io.Reader) error { return nil }), "certificate")
+	f.Start(followers[1])
+	f.waitForRoles()
+	f.expectHead(head, f.indexes...)
+	waitForRetirement(t, f.Directories[followers[1]])
+}

@@ -1,0 +1,115 @@
+package service
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const retirementCheckInterval = 250 * time.Millisecond
+
+// heldKeys holds the contents of a replica's two key files.
+type heldKeys struct {
+	mutex sync.Mutex
+	// next is nil outside a handover.
+	current, next *ledger.PrivateKey
+}
+
+// findKey returns the held key that is publicKey, or nil.
+func (k *heldKeys) findKey(publicKey ledger.PublicKey) *ledger.PrivateKey {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, held := range []*ledger.PrivateKey{k.current, k.next} {
+		if held != nil && held.PublicKey() == publicKey {
+			return held
+		}
+	}
+	return nil
+}
+
+func (k *heldKeys) getCurrent() *ledger.PrivateKey {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.current
+}
+
+// getProducerKey returns the key after handovers, or an error if this replica lacks it.
+func (r *replica) getProducerKey(handovers ledger.Handovers) (*ledger.PrivateKey, error) {
+	expected := handovers.GetKey(r.genesis.ProducerKey)
+	if held := r.keys.findKey(expected); held != nil {
+		return held, nil
+	}
+	return nil, fmt.Errorf("%s holds key %s, expected %s", datadir.ProducerKeyFileName, r.keys.getCurrent().PublicKey(), expected)
+}
+
+// getProducerPublicKey returns the key of the head, which also signs the operator's requests.
+func (r *replica) getProducerPublicKey() ledger.PublicKey {
+	return r.feed.GetTip().GetHead().Handovers.GetKey(r.genesis.ProducerKey)
+}
+
+// getHeadKey returns the key of the head, and the handovers that lead to it.
+func (r *replica) getHeadKey() (*ledger.PrivateKey, ledger.Handovers, error) {
+	handovers := r.feed.GetTip().GetHead().Handovers
+	key, err := r.getProducerKey(handovers)
+	return key, handovers, err
+}
+
+// loadNextKey reads datadir.NextKeyFileName, if it exists, and lets the other replicas connect with that key too.
+func (r *replica) loadNextKey() error {
+	r.keys.mutex.Lock()
+	defer r.keys.mutex.Unlock()
+	next, err := keyfile.Load(r.directory.JoinPath(datadir.NextKeyFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// A handover that is not final yet still needs the key that was loaded for it.
+	if r.feed != nil && r.keys.next != nil && r.feed.GetTip().GetHead().Handovers.GetLast().Key == r.keys.next.PublicKey() {
+		return nil
+	}
+	r.keys.next = next
+	return r.peers.SetKeys(r.keys.current, next)
+}
+
+// runKeyRetirement returns when the replica stops.
+func (r *replica) runKeyRetirement() {
+	for wait.Sleep(r.group.Lifetime(), retirementCheckInterval) {
+		if err := r.retireKey(); err != nil {
+			r.group.Fail(fmt.Errorf("replace %s by %s: %w", datadir.ProducerKeyFileName, datadir.NextKeyFileName, err))
+		}
+	}
+}
+
+// retireKey replaces the present key by the next, once the stored chain has the final handover to that.
+func (r *replica) retireKey() error {
+	tip, _ := r.feed.StoredTip.Load()
+	head := tip.GetHead()
+	if known, _ := r.producer.GetFinal(); known != head.GetFinalHandovers() {
+		_, _ = ledger.VerifyHeader(head.Encoded, r.genesis.ChainID, r.producer) // It fails only for a chain that has lost a handover.
+	}
+	r.keys.mutex.Lock()
+	defer r.keys.mutex.Unlock()
+	if r.keys.next == nil || head.GetFinalHandovers().GetLast().Key != r.keys.next.PublicKey() {
+		return nil
+	}
+	path := r.directory.JoinPath(datadir.NextKeyFileName)
+	if stored, err := keyfile.Load(path); err != nil || stored.PublicKey() != r.keys.next.PublicKey() {
+		return errors.Join(fmt.Errorf("the file no longer holds key %s", r.keys.next.PublicKey()), err)
+	}
+	if err := errors.Join(os.Rename(path, r.directory.JoinPath(datadir.ProducerKeyFileName)), fileio.SyncDirectory(r.directory.Path)); err != nil {
+		return err
+	}
+	r.config.Logger.Info("the handover is final; destroy every copy of the retired key", "retired_key", r.keys.current.PublicKey(), "key", r.keys.next.PublicKey())
+	r.keys.current, r.keys.next = r.keys.next, nil
+	return r.peers.SetKeys(r.keys.current)
+}

@@ -1,0 +1,26 @@
+# Handing over the producer key
+
+## Problem
+
+The genesis pinned one key, which lies on every replica and in every backup. One retired disk was a permanent exposure. About twenty places verify a header, many of them a lone
+header out of order: peers' heads, shard manifests, resume reports, certificates, receipts and the audit's parallel ranges.
+
+## Decisions
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| How does a verifier learn the key? | Each header carries all handovers, 116 bytes each. So the first key still verifies any header alone. | A list beside the chain. Every verifier would need a second source and a retry, and a forgotten one would stop at the handover. |
+| When is the old key retired? | When a verifier sees a header two blocks after the handover. Before that, a resume may still lose it. | An announcement two blocks ahead, which adds a header field and has the same corner one step later. |
+| What may a retired key still sign? | Only a header below the handover in height, epoch and time. The epoch keeps it from halting nodes, and the time makes its balance proofs stale. | Nothing. Receipts in flight across the handover, and all history, would fail. |
+| What stops a forged receipt at an old height? | A client notes how many handovers it knew when it signed, and refuses any earlier key. | The height alone, which a forger chooses. |
+| Who checks custody's threshold? | The leader, on the seats' signatures, as for every transaction of custody. | A vote in the exchange's rules. A client knows neither the seats nor the votes, so it would still trust the old key alone. |
+| How does the new key reach the replicas? | The operator copies the file. | Over their TLS, which the old key can open. |
+| How do replicas switch their TLS? | Each holds both keys until the handover is final, and a client names its key in ALPN. | At the handover block, which locks out a replica that lags by one block. |
+
+A client that has never seen the handover cannot tell the old key's chain from the real one. Only a new network id helps, so the descriptor's hash with a later key is one.
+
+## What remains
+
+- A header has room for 15 handovers. A further one needs a new ledger.
+- Blocks omit the approvals, as they omit all signatures, so the audit cannot check them.
+- A retired key can still forge a receipt for a block before its handover, unless the client has the new network id or signed the transaction later.
