@@ -111,6 +111,7 @@ func TestOneFollowerForwardsALargeEntryToTheOther(t *testing.T) {
 		countSentBytes := func() int64 { return followers[0].sentBytes.Swap(0) + followers[1].sentBytes.Swap(0) }
 		countSentBytes()
 		measureReplication(t, leadership, leader, followers, 0)
+		time.Sleep(2 * TickInterval) // The leader's redundant copy can deliver the last chunk before it has been forwarded.
 		require.Equal(t, 1, countSentBytes()/commandBytes)
 	})
 }
