@@ -84,10 +84,10 @@ export class Trust {
     const network = this.checkNetwork(reported);
     if (!network) return undefined;
     const name = `kaldera-handovers-${this.#networkId ?? reported.network_id}`;
-    const useStorage = <T>(use: (storage: HandoverStorage) => T): T | undefined => {
+    const accessStorage = <T>(access: (storage: HandoverStorage) => T): T | undefined => {
       try {
         const storage = this.#handoverStorage ?? ("document" in globalThis ? localStorage : undefined);
-        return storage && use(storage);
+        return storage && access(storage);
       } catch {
         return undefined; // A browser can deny its storage.
       }
@@ -95,13 +95,13 @@ export class Trust {
     network.handoverMemory = {
       final: this.network?.chainId === network.chainId ? this.network.handoverMemory.final : [],
       onFinal: (signedHeader) => {
-        useStorage((storage) => {
+        accessStorage((storage) => {
           storage.setItem(name, signedHeader);
         });
       },
     };
     [this.network, this.#firstNetworkId] = [network, computeNetworkId(base64.decode(reported.descriptor))];
-    this.#learnHandovers(useStorage((storage) => storage.getItem(name)));
+    this.#learnHandovers(accessStorage((storage) => storage.getItem(name)));
     this.#learnHandovers(reported.signed_head);
     return network;
   }
