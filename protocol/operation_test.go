@@ -22,6 +22,13 @@ func listSampleOperations() []protocol.Operation {
 		protocol.GrantTradeKey{Key: ledger.Address{2}, Deadline: timed.Deadline}, protocol.ScheduleCancelAll{Deadline: timed.Deadline},
 		protocol.PlaceOrder{Type: protocol.StopOrder, Stop: protocol.Stop{TriggerPrice: 300}, Deadline: timed.Deadline},
 		protocol.ReplaceOrder{Order: protocol.PlaceOrder{Type: protocol.OCOOrder, Stop: protocol.Stop{TriggerPrice: 300, StopLimitPrice: 290}}},
+		protocol.ListingVote{
+			Symbol: "GEM", Token: protocol.TokenTerms{Decimals: 3, Issuer: ledger.Address{1}, SupplyMax: 9, InitialSupply: 5},
+			Markets: [protocol.PrimaryAssetsMax]protocol.MarketTerms{1: {TickSize: 1, LotSize: 2, OrderValueMin: 3, InitialPrice: 4, LimitBasisPoints: 25}}, ActivationHeight: 300,
+		},
+		protocol.DelistingVote{Market: 200, ActivationHeight: 300},
+		protocol.IssueToken{Asset: 100, Amount: 300},
+		protocol.ListedPriceFeed{Prices: []protocol.MarketPrice{{Market: 6, Price: 1}, {Market: 200, Price: 300}}},
 		protocol.Delegated{Operation: protocol.Swap{ID: 5, Asset: 1, Amount: 200, Minimum: 100, Markets: []protocol.MarketID{1, 0}}},
 		sampleLadder, protocol.Delegated{Operation: protocol.ReplaceLadder{}},
 		order, protocol.CancelOrder{ID: 3}, protocol.CancelAll{Market: protocol.AllMarkets},

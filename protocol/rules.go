@@ -189,6 +189,7 @@ func newRulesV5() Rules {
 	rules.AdmitsBidsWithoutQuorum = true
 	rules.PacesRefunds = true
 	rules.PaysOnlyHealthySigners = true
+	rules.HasListings = true
 	rules.NamesOwners = true
 	rules.HasOutcomeChain = true
 	return rules

@@ -18,6 +18,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+const marketCountUsage = "`number` of markets; those beyond the default 6 are listed, and get only idle orders"
+
 func newBenchTradersCommand() *cobra.Command {
 	var settings traderload.Config
 	var local traderload.LocalConfig
@@ -48,7 +50,7 @@ machines each take one --shard, with otherwise equal load flags and one --start.
 	flags.IntVar(&settings.ProcessCount, "processes", 0, "`number` of worker processes (default: what the file descriptor limit requires)")
 	flags.DurationVar(&settings.CallTimeout, "timeout", 10*time.Minute, "timeout of each call")
 	command.MarkFlagsRequiredTogether("gateways", "ledger")
-	for _, name := range []string{"dir", "signers", "gateway-count", "profile", "block-interval", "fork-probability", "fault", "fault-at", "fault-region", "regions", "idle-accounts", "idle-orders"} {
+	for _, name := range []string{"dir", "signers", "markets", "gateway-count", "profile", "block-interval", "fork-probability", "fault", "fault-at", "fault-region", "regions", "idle-accounts", "idle-orders"} {
 		command.MarkFlagsMutuallyExclusive("gateways", name)
 	}
 	command.RunE = func(*cobra.Command, []string) error {
@@ -99,6 +101,7 @@ func addLocalNetworkFlags(command *cobra.Command, local *traderload.LocalConfig)
 	flags.StringVar(&local.Directory, "dir", "", "new `directory` that keeps the local network's logs (default: a temporary one)")
 	flags.IntVar(&local.SignerCount, "signers", 7, "`number` of signers of the local network")
 	flags.IntVar(&local.GatewayCount, "gateway-count", 6, "`number` of gateways of the local network")
+	flags.IntVar(&local.MarketCount, "markets", 0, marketCountUsage)
 	addProfileFlag(command, &local.Profile, "of the local network")
 	addBlockIntervalFlag(command, &local.BlockInterval)
 	flags.Float64Var(&local.ForkProbability, "fork-probability", 0, "`share` of the local network's blocks that fork")
@@ -173,6 +176,7 @@ func newBenchTradersTraceCommand() *cobra.Command {
 	}
 	traderCount := command.Flags().Int("traders", 40_000, "`number` of traders")
 	signerCount := command.Flags().Int("signers", 100, "`number` of signers")
+	marketCount := command.Flags().Int("markets", 0, marketCountUsage)
 	var profile ledger.Profile
 	addProfileFlag(command, &profile, "of the network")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -181,6 +185,7 @@ func newBenchTradersTraceCommand() *cobra.Command {
 			return err
 		}
 		genesis.Profile = profile
+		traderload.SetMarketCount(&genesis, *marketCount)
 		trace := workload.Trace{Genesis: genesis, Blocks: func(func(workload.Block, error) bool) {}}
 		return trace.Encode(command.OutOrStdout())
 	}

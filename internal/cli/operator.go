@@ -25,7 +25,7 @@ wherever the owner key is, and can use any node.`,
 	}
 	command.AddCommand(newKeyProofCommand(), newSetPriceCommand(), newOperatorStatusCommand(), newOperatorListCommand())
 	command.AddCommand(newBondCommand(), newReplaceKeyCommand(), newApproveCommand(), newExpelCommand())
-	command.AddCommand(newVoteCommand(), newMarketVoteCommand(), newLeaveCommand(), newClaimFeesCommand())
+	command.AddCommand(newVoteCommand(), newMarketVoteCommand(), newListingVoteCommand(), newDelistingVoteCommand(), newLeaveCommand(), newClaimFeesCommand())
 	return command
 }
 

@@ -60,10 +60,10 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newNodeCommand(), newGatewayCommand())
 	root.AddCommand(newDevnetCommand(), newScenarioCommand())
 	root.AddCommand(newBenchCommand())
-	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand(), newClaimCommand())
+	root.AddCommand(newKeyCommand(), newFaucetCommand(), newDepositCommand(), newWithdrawCommand(), newTransferCommand(), newClaimCommand(), newIssueCommand())
 	root.AddCommand(newOrderCommand(), newSwapCommand(), newQuoteCommand(), newCancelCommand(), newOrdersCommand(), newBalanceCommand(), newLookupCommand())
 	root.AddCommand(newTradeKeyCommand(), newCancelAfterCommand(), newOfflineCommand(), newStatementCommand(), newConnectCommand())
-	root.AddCommand(newMarketsCommand(), newBookCommand(), newTradesCommand(), newLimitCommand(), newReservesCommand())
+	root.AddCommand(newMarketsCommand(), newTokensCommand(), newBookCommand(), newTradesCommand(), newLimitCommand(), newReservesCommand())
 	root.AddCommand(newGenesisCommand(), newOperatorCommand(), newVersionCommand())
 
 	root.AddCommand(newSimulateCommand())

@@ -90,7 +90,7 @@ func (n *testNetwork) newPriceFeeds(market protocol.MarketID, price uint64) (tra
 	prices[market] = price
 	for _, operator := range n.genesis.Operators {
 		transactions = append(transactions,
-			n.NewOperations(operator.Owner, protocol.PriceFeed{Prices: prices[:len(n.genesis.Markets)]}))
+			n.NewOperations(operator.Owner, protocol.PriceFeed{Prices: prices[:n.genesis.CountPrimaryMarkets()]}))
 	}
 	return transactions
 }
@@ -140,6 +140,12 @@ func (n *testNetwork) observeBlock(encoded []byte, events *event.Block) observat
 			}
 		}
 	}
+	for _, issuance := range events.Issuances {
+		observed.supplies[issuance.Asset] += issuance.Amount
+		if token := events.Catalog.Assets[issuance.Asset]; observed.supplies[issuance.Asset] > token.SupplyMax || issuance.Issuer != token.Issuer {
+			n.t.Fatalf("issuance %+v breaks the terms %+v", issuance, token)
+		}
+	}
 	n.observations = append(n.observations[:events.Height], observed)
 	return observed
 }
@@ -153,7 +159,7 @@ func (n *testNetwork) checkConservation(exposure event.Exposure, observed observ
 		var inOrders [protocol.AssetsMax]uint64
 		orders := state.ListOrders(account.Owner, protocol.AllMarkets, 0, math.MaxInt)
 		for _, order := range orders {
-			if market := n.genesis.Markets[order.Market]; order.Side == protocol.Buy {
+			if market := state.Catalog().Markets[order.Market]; order.Side == protocol.Buy {
 				inOrders[market.Coin] += order.Held
 			} else {
 				inOrders[market.Token] += order.Held
@@ -207,7 +213,7 @@ func (n *testNetwork) checkBooks() {
 	n.t.Helper()
 	state := n.chain.State()
 	fromDepth, fromOrders := map[levelKey]uint64{}, map[levelKey]uint64{}
-	for market := range protocol.MarketID(len(n.genesis.Markets)) {
+	for market := range protocol.MarketID(len(state.Catalog().Markets)) {
 		bids, asks := state.GetDepth(market, protocol.Buy, math.MaxInt), state.GetDepth(market, protocol.Sell, math.MaxInt)
 		if len(bids) > 0 && len(asks) > 0 && bids[0].Price >= asks[0].Price {
 			n.t.Fatalf("market %d is crossed: bids %v, asks %v", market, bids, asks)

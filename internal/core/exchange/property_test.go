@@ -120,6 +120,8 @@ func (g operationGenerator) drawOperation(height uint64) protocol.Operation {
 		return protocol.CancelAll{Market: drawFrom(g.T, "market", replaytest.ORECoin, protocol.AllMarkets)}
 	case 13:
 		return protocol.Withdraw{Asset: g.drawCoin(), Amount: g.amounts.Draw(g.T, "amount"), To: g.drawTrader()}
+	case 15:
+		return drawFrom[protocol.Operation](g.T, "issuance or order", g.drawOrder(height), protocol.IssueToken{Asset: replaytest.ASH, Amount: g.amounts.Draw(g.T, "amount")})
 	case 14:
 		return protocol.TransferToken{Asset: replaytest.KAL, Amount: g.amounts.Draw(g.T, "amount"), To: g.drawTrader()}
 	default:
@@ -147,6 +149,10 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 		}
 		for index := range genesis.Allocations {
 			genesis.Allocations[index].Balances = slices.Repeat([]uint64{12 * unit}, len(genesis.Assets))
+		}
+		if basisPoints := drawFrom[uint64](t, "listed basis points", 0, 0, 2_500, 700); basisPoints > 0 {
+			convertASHToListed(genesis, 60*unit, basisPoints)
+			genesis.Parameters[protocol.NoticeBlocks] = 1
 		}
 		generator := operationGenerator{
 			T:      t,
@@ -189,6 +195,7 @@ func applyRandomBlock(
 		}
 		transactions = append(transactions, network.NewOperations(sender, operation))
 	}
+	transactions = append(transactions, g.drawListingVotes(network, model)...)
 	deposited, amount := holding{g.drawTrader(), g.drawCoin()}, g.amounts.Draw(g.T, "deposit")
 	model.available[deposited] += amount
 	transactions = append(transactions, network.NewDeposit(deposited.Owner, deposited.Asset, amount, ""))

@@ -48,10 +48,15 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		held[r.genesis.Markets[market].Coin] = amounts[market]/unit + addedAmount
 		return r.sumValues(held)
 	}
+	var excess uint64
+	if !hasStop(bid) {
+		excess = r.computeExcess(bid.Market, amounts[bid.Market]/unit+amount)
+	}
 	displace := func(isSelected func(exchange.Order) bool) {
 		for _, order := range r.listOtherBids(bid) {
-			if r.computeHeldValue(r.orders) > r.getCollateral() && isSelected(order) {
+			if (excess > 0 || r.computeHeldValue(r.orders) > r.getCollateral()) && isSelected(order) {
 				r.removeOrder(order)
+				lowerExcess(&excess, order)
 				if !hasStop(order) {
 					amounts[order.Market] -= min(amounts[order.Market], order.Held*unit)
 				}
@@ -59,11 +64,20 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		}
 	}
 	placedAmount := amounts[bid.Market] - min(amounts[bid.Market], r.cohorts[1].amounts[bid.Market])
-	share := r.getCollateral() / 12
+	getShare := func(market protocol.MarketID) uint64 { return r.computeShare(market, r.getCollateral(), 2) }
+	share := getShare(bid.Market)
 	takesDistant := !r.isDistant(bid) || getValue(bid.Market, 0) < share
 	takesNear := !r.isDistant(bid) && getValue(bid.Market, amount) <= share
 	isOutbid := func(order exchange.Order) bool {
 		return order.Market == bid.Market && r.isBelowBand(order.Price, bid.Price)
+	}
+	displace(func(order exchange.Order) bool { return excess > 0 && isOutbid(order) && r.isDistant(order) })
+	if r.computeExcess(bid.Market, before.cohorts[1].amounts[bid.Market]+amount) > 0 {
+		displace(func(order exchange.Order) bool { return excess > 0 && isOutbid(order) })
+	}
+	if excess > 0 {
+		*r = before
+		return false
 	}
 	for _, order := range slices.Backward(r.selectOrders(hasStop)) {
 		if takesDistant && order.Side == protocol.Buy && r.computeHeldValue(r.orders) > r.getCollateral() {
@@ -80,10 +94,15 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		displace(isOutbid)
 	}
 	standing[from.Asset] += placedAmount
-	if r.sumValues(standing) > r.getCollateral() {
-		fullest := slices.MaxFunc([]protocol.MarketID{0, 1, 2, 3, 4, 5}, func(a, b protocol.MarketID) int {
-			return cmp.Compare(getValue(a, 0), getValue(b, 0))
-		})
+	markets := []protocol.MarketID{0, 1, 2, 3, 4, 5}
+	slices.SortStableFunc(markets, func(a, b protocol.MarketID) int {
+		return cmp.Compare(getValue(b, 0)+getShare(a), getValue(a, 0)+getShare(b))
+	})
+	for _, fullest := range markets[:1+len(markets)-r.genesis.CountPrimaryMarkets()] {
+		if r.sumValues(standing) <= r.getCollateral() {
+			break
+		}
+		share := getShare(fullest)
 		bondMarket, _ := r.genesis.FindPair(r.genesis.BondAsset, r.genesis.Markets[fullest].Coin)
 		shareAmount := divideCeil(share*r.prices[bondMarket], unit)
 		displace(func(order exchange.Order) bool {

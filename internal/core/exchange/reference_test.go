@@ -39,6 +39,7 @@ type reference struct {
 	// dueStops has the sequence numbers of the stops that have become due, and a block executes triggerCount of them.
 	dueStops     []uint64
 	triggerCount int
+	listings     referenceListings
 	// trades and limitRefunds are those of the current block.
 	trades       []referenceTrade
 	limitRefunds map[holding]uint64
@@ -54,11 +55,12 @@ type referenceTrade struct{ MakerSequence, TakerSequence, Price, Quantity, Value
 func newReference(genesis *protocol.Genesis) reference {
 	r := reference{genesis: genesis, triggerCount: exchange.TriggersPerBlockMax, available: map[holding]uint64{}, exactFees: map[holding]uint64{}}
 	for index, market := range genesis.Markets {
-		r.prices[index] = market.InitialPrice
+		r.prices[index], r.listings.basisPoints[index] = market.InitialPrice, market.LimitBasisPoints
 	}
 	for _, allocation := range genesis.Allocations {
 		for asset, amount := range allocation.Balances {
 			r.available[holding{allocation.Owner, protocol.AssetID(asset)}] = amount
+			r.listings.supplies[asset] += amount
 		}
 	}
 	return r
@@ -83,6 +85,7 @@ func (r *reference) beginBlock(timestampMs uint64) {
 	for market := range r.genesis.Markets {
 		r.standingBids[market], r.standingAsks[market] = protocol.AmountMax, 0
 	}
+	r.applyListingChanges()
 	r.cancelOrders(func(order exchange.Order) bool { return order.ExpiryTimeMs != 0 && order.ExpiryTimeMs <= timestampMs })
 }
 
@@ -120,6 +123,8 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 		isAccepted = r.cancelOrders(func(order exchange.Order) bool {
 			return order.Owner == sender && (operation.Market == protocol.AllMarkets || operation.Market == order.Market)
 		})
+	case protocol.IssueToken:
+		isAccepted = r.issueToken(sender, operation)
 	case protocol.Withdraw:
 		isAccepted = r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
 	case protocol.TransferToken:
@@ -223,6 +228,9 @@ func (r *reference) selectOrders(isSelected func(exchange.Order) bool) []exchang
 
 // placeOrder takes the filled quantity and the expiry time that an amendment keeps as Quantity and ExpiryTimeMs of kept.
 func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrder, kept exchange.Order) bool {
+	if r.listings.isClosed[request.Market] {
+		return false
+	}
 	r.lastSequence++
 	taker := exchange.Order{
 		Owner: sender, ID: request.ID, Sequence: r.lastSequence, Market: request.Market,
@@ -405,7 +413,7 @@ func (r *reference) trimOrders() {
 		closable := r.selectOrders(func(order exchange.Order) bool {
 			return len(r.selectOrders(func(other exchange.Order) bool {
 				return other.Market == order.Market && other.Side == order.Side
-			})) > ordersMax/24
+			})) > int(r.computeShare(order.Market, uint64(ordersMax), 4))
 		})
 		slices.Reverse(closable)
 		r.removeOrder(slices.MinFunc(closable, func(a, b exchange.Order) int { return cmp.Compare(computeSize(a), computeSize(b)) }))
@@ -438,10 +446,14 @@ func (r *reference) endBlock(prices [protocol.MarketsMax]uint64) {
 	}
 	slices.Reverse(bids)
 	slices.SortStableFunc(bids, func(a, b exchange.Order) int { return cmp.Compare(computeFraction(a), computeFraction(b)) })
-	for ; r.computeHeldValue(r.orders) > r.getCollateral(); bids = bids[1:] {
-		r.removeOrder(bids[0])
-		from, amount := r.computeHold(bids[0])
+	for excesses := r.computeExcesses(); r.computeHeldValue(r.orders) > r.getCollateral(); {
+		index := max(0, slices.IndexFunc(bids, func(bid exchange.Order) bool { return hasStop(bid) || excesses[bid.Market] > 0 }))
+		r.removeOrder(bids[index])
+		lowerExcess(&excesses[bids[index].Market], bids[index])
+		from, amount := r.computeHold(bids[index])
 		r.available[from] -= amount
 		r.limitRefunds[from] += amount
+		bids = slices.Delete(bids, index, index+1)
 	}
+	r.enforceMarketLimits()
 }

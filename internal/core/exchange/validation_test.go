@@ -36,7 +36,7 @@ func TestDepositOfNothingOrOfAnUnlistedCoinIsNeitherCreditedNorRefunded(t *testi
 	}
 }
 
-func TestNoOperationCreatesATokenOrAMarket(t *testing.T) {
+func TestOnlyAListingCreatesATokenOrAMarket(t *testing.T) {
 	genesis := replaytest.NewGenesis(1, 2)
 	network := newTestNetwork(t, genesis)
 	newAsset, newMarket := protocol.AssetID(len(genesis.Assets)), protocol.MarketID(len(genesis.Markets))

@@ -39,7 +39,7 @@ type recorder struct {
 	encoder *gob.Encoder
 	// sequences holds each sender's next sequence number. Every sender uses one lane.
 	sequences    map[ledger.Address]uint64
-	feedPrices   []uint64
+	priceFeeds   []protocol.Operation
 	refusedCount int
 	onBlock      func()
 	// unrecordedLineCount counts the lines that the ledger accepted since the last block.
@@ -96,9 +96,7 @@ func (r *recorder) startRecording(network *workload.Network) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, market := range network.Exchange.Markets {
-		r.feedPrices = append(r.feedPrices, market.InitialPrice)
-	}
+	r.priceFeeds = workload.NewTranslator(network).BuildPriceFeeds()
 	node := 0
 	for network.SigningKey(node).PublicKey() != network.Exchange.Operators[0].SigningKey {
 		node++
@@ -113,9 +111,6 @@ func (r *recorder) recordLines(translator *workload.Translator, lines []workload
 	var requests []workload.Request
 	for index := range lines {
 		line := &lines[index]
-		if line.IsValidPrice() {
-			r.feedPrices[line.Market] = line.Price
-		}
 		if line.Op.IsControl() {
 			continue
 		}
@@ -124,6 +119,7 @@ func (r *recorder) recordLines(translator *workload.Translator, lines []workload
 			return err
 		}
 	}
+	r.priceFeeds = translator.BuildPriceFeeds()
 	return r.produceBlock()
 }
 
@@ -199,7 +195,7 @@ func (r *recorder) submitHeartbeats(height uint64) {
 	registry, final := r.chain.State().Signers(), r.chain.Final()
 	interval := registry.Parameters()[protocol.HeartbeatIntervalBlocks]
 	operations := protocol.WrapOperations(
-		protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}, protocol.PriceFeed{Prices: r.feedPrices})
+		append([]protocol.Operation{protocol.Heartbeat{FinalHeight: final.Height, StateHash: final.StateHash}}, r.priceFeeds...)...)
 	for index, operator := range registry.Operators() {
 		isDue := (height+uint64(index))%interval == 0 || registry.AwaitsConfirmation()
 		if key := operator.SigningKey; !key.IsZero() && isDue {

@@ -205,13 +205,18 @@ func (c *Cluster) AddNodes(nodeCount int) error {
 
 // SetPrices makes every node's feed report prices. Other markets are unchanged.
 func (c *Cluster) SetPrices(prices map[protocol.MarketID]uint64) error {
+	return c.SetTracePrices(workload.NewSymbols(&c.Network.Exchange.Catalog), prices)
+}
+
+// SetTracePrices is SetPrices for a trace that may have listed further markets.
+func (c *Cluster) SetTracePrices(symbols *workload.Symbols, prices map[protocol.MarketID]uint64) error {
 	path := c.directory.joinPath(pricesFileName)
 	texts, err := config.LoadPrices(path)
 	if err != nil {
 		return err
 	}
 	for market, price := range prices {
-		texts[c.Network.Exchange.FormatMarket(market)] = workload.Amount(price).String()
+		texts[symbols.FormatMarket(market)] = workload.Amount(price).String()
 	}
 	return config.SavePrices(path, texts)
 }

@@ -52,7 +52,7 @@ func (d *directory) saveNetwork(network *workload.Network, endpoints []string) e
 func (d *directory) listInitialPrices(network *workload.Network) map[string]string {
 	prices := make(map[string]string)
 	if !d.definition.Genesis.TradeFeed {
-		for index, market := range network.Exchange.Markets {
+		for index, market := range network.Exchange.SelectPrimary().Markets {
 			prices[network.Exchange.FormatMarket(protocol.MarketID(index))] = workload.Amount(market.InitialPrice).String()
 		}
 	}

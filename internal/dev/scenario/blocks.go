@@ -99,7 +99,11 @@ func splitLines(lines []workload.Line) (trading, others []workload.Line) {
 
 func (r *runner) setPrices(height uint64) error {
 	if prices := r.plan.pricesByHeight[height]; len(prices) > 0 {
-		return r.cluster.SetPrices(prices)
+		symbols := workload.NewSymbols(&r.cluster.Network.Exchange.Catalog)
+		for _, listing := range r.plan.listings {
+			symbols.AddListing(listing)
+		}
+		return r.cluster.SetTracePrices(symbols, prices)
 	}
 	return nil
 }

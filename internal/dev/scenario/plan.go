@@ -18,6 +18,7 @@ type plan struct {
 	wrongHashNodes []int
 	// pricesByHeight holds the prices that change in each block.
 	pricesByHeight map[uint64]map[protocol.MarketID]uint64
+	listings       []*workload.Listing
 	// splitDepthByHeight holds each fork of mode split under its first block.
 	splitDepthByHeight map[uint64]int
 
@@ -56,6 +57,8 @@ func (p *plan) addLine(line *workload.Line) error {
 		p.pricesByHeight[line.Block][line.Market] = line.Price
 	case line.Op == workload.OpBond, line.Op == workload.OpReplaceKey, line.Op == workload.OpLoseKey:
 		p.lastBondHeight = line.Block
+	case line.Op == workload.OpListToken:
+		p.listings = append(p.listings, line.Listing)
 	case line.Op == workload.OpFork:
 		return cmp.Or(validateName("mode", line.Mode, forkModes), p.addLedgerLine(line))
 	case line.Op == workload.OpRestartLedger, line.Op == workload.OpDestroyLedgerLeader:

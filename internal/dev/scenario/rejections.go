@@ -5,8 +5,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// listAdmissionRejections returns the reasons for the rejected approvals and key registrations of a block.
-// The runner adds those to a bond line without knowing who signs by then, or how a fork will order them.
+// listAdmissionRejections returns the reasons for the rejected approvals, key registrations and listing votes of a block.
+// The runner sends those without knowing who signs by then, or how a fork will order them.
 // It includes what nodes send by themselves, such as a post that arrives after its signer was suspended.
 func listAdmissionRejections(events *event.Block) (reasons []protocol.Reason) {
 	for _, rejection := range events.Rejections {
@@ -16,7 +16,7 @@ func listAdmissionRejections(events *event.Block) (reasons []protocol.Reason) {
 			continue
 		}
 		switch decoded, _ := protocol.DecodeOperation(transaction.Operations[rejection.Cause.OperationIndex].Data); decoded.(type) {
-		case protocol.Approve, protocol.ApproveBond, protocol.SetSigningKey:
+		case protocol.Approve, protocol.ApproveBond, protocol.SetSigningKey, protocol.ListingVote:
 			reasons = append(reasons, rejection.Reason)
 		}
 	}

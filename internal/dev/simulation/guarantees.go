@@ -81,6 +81,8 @@ func (c *checker) checkGuarantees(changedAccounts []ledger.Account) {
 	c.checkCollateral(&previous, &current)
 	c.checkExpulsionOrder(&previous, &current)
 	c.checkHalts(&previous, &current)
+	c.checkListings(&current)
+	c.checkFees(&previous, &current)
 	c.checkDepositSlots(&previous, &c.observations[c.head.Height])
 	c.checkKeyLoss(current.registry.Sealing())
 }

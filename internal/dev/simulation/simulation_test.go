@@ -18,7 +18,7 @@ var seedCount = flag.Uint64("seeds", 2, "the number of seeds in each round of Te
 func TestSeedsKeepEveryPromise(t *testing.T) {
 	const roundsMax = 20
 	missing := []string{
-		"payouts", "rotations", "fault_fork_drop", "outage_blocks", "relayed_reports",
+		"payouts", "rotations", "fault_fork_drop", "outage_blocks", "relayed_reports", "issuances",
 		"batches_required_in_next_block", "batches_required_after_outage", "batches_required_by_posts",
 	}
 	for round := uint64(0); round < roundsMax && len(missing) > 0; round++ {

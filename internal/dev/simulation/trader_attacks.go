@@ -24,6 +24,7 @@ var traderAttacks = []fault{
 	{"ladders", 5, (*simulation).sendLadders},
 	{"deadlines", 5, (*simulation).sendDeadlines},
 	{"stops_and_swaps", 5, (*simulation).sendStopsAndSwaps},
+	{"listings", 4, (*simulation).voteListing},
 	{"ledger_clock_jump", 1, (*simulation).jumpLedgerClock},
 }
 

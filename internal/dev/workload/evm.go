@@ -38,6 +38,9 @@ func (n *Network) ConvertKeysToEVM() {
 		allocation := &n.Exchange.Allocations[index]
 		allocation.Owner = converted[allocation.Owner].Address()
 	}
+	for token := n.Exchange.CountPrimaryAssets(); token < len(n.Exchange.Assets); token++ {
+		n.Exchange.Assets[token].Issuer = n.TraderKey(0).Address()
+	}
 	for index := range n.Exchange.Operators {
 		operator := &n.Exchange.Operators[index]
 		operator.Owner, operator.SigningKey = converted[operator.Owner].Address(), converted[operator.SigningKey.Address()].PublicKey()

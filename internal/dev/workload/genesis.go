@@ -28,6 +28,10 @@ type Genesis struct {
 	Profile ledger.Profile `json:"profile,omitzero"`
 	// Deposits is the coins that each trader starts with on the exchange, and that custody holds for it.
 	Deposits map[string]Amount `json:"deposits,omitzero"`
+	// Markets, unless 0, is the number of markets. Those beyond the default catalog's belong to listed tokens, and each trader
+	// starts with ListedBalance of the one that SelectListedToken returns.
+	Markets       int    `json:"markets,omitzero"`
+	ListedBalance Amount `json:"listed_balance,omitzero"`
 	// Parameters overrides exchange parameters by name.
 	Parameters map[string]uint64 `json:"parameters,omitzero"`
 	// TradeFeed makes nodes derive their price feeds from standing quotes instead of from price lines.
@@ -58,7 +62,7 @@ func NewGenesis(traderCount int, balance Amount, nodeCount int, bond Amount) Gen
 		genesis.Balances[asset.Symbol] = balance
 	}
 	for index, market := range catalog.Markets {
-		genesis.Prices[marketSymbols[index]] = Amount(market.InitialPrice)
+		genesis.Prices[catalog.FormatMarket(protocol.MarketID(index))] = Amount(market.InitialPrice)
 	}
 	return genesis
 }
@@ -135,6 +139,9 @@ func resolveAmounts(fieldName string, amounts map[string]Amount) ([]uint64, erro
 
 func (g *Genesis) resolveCatalog() (protocol.Catalog, error) {
 	resolved := testnet.NewCatalog()
+	if err := g.addListedMarkets(&resolved); err != nil {
+		return resolved, err
+	}
 	for _, symbol := range slices.Sorted(maps.Keys(g.Prices)) {
 		market, err := resolved.FindMarket(symbol)
 		if err != nil {

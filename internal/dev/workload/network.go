@@ -76,6 +76,7 @@ func NewNetwork(genesis Genesis, seed uint64) (*Network, error) {
 		Custody: protocol.Custody{Address: n.Custody}, Catalog: resolved.catalog, Parameters: resolved.parameters,
 		Allocations: n.buildAllocations(resolved.balances, resolved.deposits),
 	}
+	n.allocateListedTokens(uint64(genesis.ListedBalance))
 	n.Exchange.SetProfile(genesis.Profile)
 	n.addOperators(genesis.Bonds)
 	n.Ledger = n.buildLedgerGenesis(resolved.balances[:coinCount], !genesis.NoCustodyPriority)

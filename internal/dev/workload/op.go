@@ -21,6 +21,7 @@ const (
 	OpBond
 	OpUnbond
 	OpReplaceKey
+	OpListToken
 
 	OpFork
 	OpKill
@@ -77,12 +78,14 @@ const (
 	fieldMinimum
 	// fieldTriggerPrice is optional for an order.
 	fieldTriggerPrice
+	fieldToken
+	fieldPrices
 )
 
 // fieldNames is indexed by bit position.
 var fieldNames = [...]string{
 	"trader", "node", "id", "asset", "market", "side", "amount", "price", "quantity", "time_in_force", "memo",
-	"delay_ms", "nodes", "sides", "depth", "metric", "count", "markets", "minimum", "trigger_price",
+	"delay_ms", "nodes", "sides", "depth", "metric", "count", "markets", "minimum", "trigger_price", "token", "prices",
 }
 
 var opSpecs = [opCount]struct {
@@ -101,6 +104,7 @@ var opSpecs = [opCount]struct {
 	OpBond:                {"bond", fieldNode | fieldAmount},
 	OpUnbond:              {"unbond", fieldNode},
 	OpReplaceKey:          {"replace_key", fieldNode},
+	OpListToken:           {"list_token", fieldToken | fieldTrader | fieldAmount | fieldPrices},
 	OpFork:                {"fork", fieldDepth},
 	OpKill:                {"kill", fieldNodes},
 	OpRestart:             {"restart", fieldNodes},

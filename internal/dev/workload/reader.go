@@ -84,6 +84,7 @@ func openTrace(name string, open func() (io.ReadCloser, error)) (*Trace, error) 
 type lineReader struct {
 	scanner    *bufio.Scanner
 	lineNumber int
+	symbols    *Symbols
 }
 
 func newLineReader(input io.Reader) *lineReader {
@@ -129,7 +130,8 @@ func (r *lineReader) readGenesis() (Genesis, error) {
 		return Genesis{}, errors.New("traders is missing")
 	}
 	first.Traders = *first.TraderCount
-	_, err = first.resolveRules()
+	resolved, err := first.resolveRules()
+	r.symbols = NewSymbols(&resolved.catalog)
 	return first.Genesis, err
 }
 
@@ -154,7 +156,7 @@ func (r *lineReader) readBlocks(yield func(Block, error) bool) error {
 		} else if err != nil {
 			return err
 		}
-		line, err := decodeLine(encoded)
+		line, err := r.symbols.decodeLine(encoded)
 		if err != nil {
 			return err
 		}

@@ -167,7 +167,7 @@ func FuzzDecodeLine(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		_, _ = DecodeTrace("fuzz", []byte(text)) // As a genesis line it must not panic either.
-		line, err := decodeLine([]byte(text))
+		line, err := NewSymbols(&catalog).decodeLine([]byte(text))
 		if err != nil {
 			return
 		}
@@ -193,7 +193,7 @@ func FuzzDecodeLine(f *testing.F) {
 func BenchmarkDecodeLine(b *testing.B) {
 	encoded := []byte(strings.Split(sampleTrace, "\n")[3])
 	for b.Loop() {
-		if _, err := decodeLine(encoded); err != nil {
+		if _, err := NewSymbols(&catalog).decodeLine(encoded); err != nil {
 			b.Fatal(err)
 		}
 	}

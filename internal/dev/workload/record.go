@@ -22,42 +22,36 @@ const (
 	unknownSymbol = "UNKNOWN"
 )
 
-// marketSymbols is indexed by MarketID. It saves formatting the symbols for each line.
-var marketSymbols = func() (symbols []string) {
-	for market := range catalog.Markets {
-		symbols = append(symbols, catalog.FormatMarket(protocol.MarketID(market)))
-	}
-	return symbols
-}()
-
 // record is the JSON form of a Line. A nil pointer is an absent field.
 type record struct {
-	Block        uint64         `json:"block"`
-	Op           string         `json:"op"`
-	Trader       *int           `json:"trader,omitzero"`
-	Node         *int           `json:"node,omitzero"`
-	ID           jsontext.Value `json:"id,omitzero"`
-	Asset        *string        `json:"asset,omitzero"`
-	Market       *string        `json:"market,omitzero"`
-	Side         *string        `json:"side,omitzero"`
-	Amount       *Amount        `json:"amount,omitzero"`
-	Price        *Amount        `json:"price,omitzero"`
-	Quantity     *Amount        `json:"quantity,omitzero"`
-	TriggerPrice *Amount        `json:"trigger_price,omitzero"`
-	Markets      *[]string      `json:"markets,omitzero"`
-	Minimum      *Amount        `json:"minimum,omitzero"`
-	TimeInForce  *string        `json:"time_in_force,omitzero"`
-	Memo         *string        `json:"memo,omitzero"`
-	DelayMs      *uint64        `json:"delay_ms,omitzero"`
-	Nodes        *[]int         `json:"nodes,omitzero"`
-	Sides        *[][]int       `json:"sides,omitzero"`
-	Depth        *int           `json:"depth,omitzero"`
-	Count        *int           `json:"count,omitzero"`
-	Metric       *string        `json:"metric,omitzero"`
-	Mode         string         `json:"mode,omitzero"`
-	FromBlock    uint64         `json:"from_block,omitzero"`
-	Min          *uint64        `json:"min,omitzero"`
-	Max          *uint64        `json:"max,omitzero"`
+	Block        uint64             `json:"block"`
+	Op           string             `json:"op"`
+	Trader       *int               `json:"trader,omitzero"`
+	Node         *int               `json:"node,omitzero"`
+	ID           jsontext.Value     `json:"id,omitzero"`
+	Asset        *string            `json:"asset,omitzero"`
+	Token        *string            `json:"token,omitzero"`
+	Prices       *map[string]Amount `json:"prices,omitzero"`
+	Market       *string            `json:"market,omitzero"`
+	Side         *string            `json:"side,omitzero"`
+	Amount       *Amount            `json:"amount,omitzero"`
+	Price        *Amount            `json:"price,omitzero"`
+	Quantity     *Amount            `json:"quantity,omitzero"`
+	TriggerPrice *Amount            `json:"trigger_price,omitzero"`
+	Markets      *[]string          `json:"markets,omitzero"`
+	Minimum      *Amount            `json:"minimum,omitzero"`
+	TimeInForce  *string            `json:"time_in_force,omitzero"`
+	Memo         *string            `json:"memo,omitzero"`
+	DelayMs      *uint64            `json:"delay_ms,omitzero"`
+	Nodes        *[]int             `json:"nodes,omitzero"`
+	Sides        *[][]int           `json:"sides,omitzero"`
+	Depth        *int               `json:"depth,omitzero"`
+	Count        *int               `json:"count,omitzero"`
+	Metric       *string            `json:"metric,omitzero"`
+	Mode         string             `json:"mode,omitzero"`
+	FromBlock    uint64             `json:"from_block,omitzero"`
+	Min          *uint64            `json:"min,omitzero"`
+	Max          *uint64            `json:"max,omitzero"`
 	// Note is a comment for readers.
 	Note jsontext.Value `json:"note,omitzero"`
 }
@@ -93,14 +87,8 @@ func readSymbol[T ~uint8](reader *fieldReader, name field, symbol *string, parse
 	return id
 }
 
-func findMarket(symbol string) (protocol.MarketID, error) {
-	if index := slices.Index(marketSymbols, symbol); index >= 0 {
-		return protocol.MarketID(index), nil
-	}
-	return catalog.FindMarket(symbol)
-}
-
-func decodeLine(encoded []byte) (Line, error) {
+// decodeLine also adds the symbols of a list_token line to s.
+func (s *Symbols) decodeLine(encoded []byte) (Line, error) {
 	var r record
 	if err := json.Unmarshal(encoded, &r, decodeOptions); err != nil {
 		if name, found := peekOp(encoded); found {
@@ -119,8 +107,8 @@ func decodeLine(encoded []byte) (Line, error) {
 		Op:          op,
 		Trader:      readField(reader, fieldTrader, r.Trader),
 		Node:        readField(reader, fieldNode, r.Node),
-		Asset:       readSymbol(reader, fieldAsset, r.Asset, catalog.FindAsset),
-		Market:      readSymbol(reader, fieldMarket, r.Market, findMarket),
+		Asset:       readSymbol(reader, fieldAsset, r.Asset, s.catalog.FindAsset),
+		Market:      readSymbol(reader, fieldMarket, r.Market, s.findMarket),
 		Side:        readSymbol(reader, fieldSide, r.Side, protocol.ParseSide),
 		TimeInForce: readSymbol(reader, fieldTimeInForce, r.TimeInForce, protocol.ParseTimeInForce),
 		Amount:      uint64(readField(reader, fieldAmount, r.Amount)),
@@ -128,7 +116,8 @@ func decodeLine(encoded []byte) (Line, error) {
 		Quantity:    uint64(readField(reader, fieldQuantity, r.Quantity)),
 		Memo:        readField(reader, fieldMemo, r.Memo),
 	}
-	r.readStopAndSwap(reader, &line)
+	r.readStopAndSwap(s, reader, &line)
+	token, prices := readField(reader, fieldToken, r.Token), readField(reader, fieldPrices, r.Prices)
 	if op.IsControl() {
 		line.Control = &Control{
 			Nodes:   readField(reader, fieldNodes, r.Nodes),
@@ -153,10 +142,16 @@ func decodeLine(encoded []byte) (Line, error) {
 			return Line{}, err
 		}
 	}
+	if op == OpListToken {
+		if line.Listing, err = s.parseListing(token, line.Amount, prices); err != nil {
+			return Line{}, err
+		}
+		s.AddListing(line.Listing)
+	}
 	return line, line.validate()
 }
 
-func (r *record) readStopAndSwap(reader *fieldReader, line *Line) {
+func (r *record) readStopAndSwap(s *Symbols, reader *fieldReader, line *Line) {
 	if r.TriggerPrice != nil && line.Op == OpOrder {
 		line.Type, line.TriggerPrice = protocol.StopOrder, uint64(*r.TriggerPrice)
 	} else if r.TriggerPrice != nil {
@@ -168,7 +163,7 @@ func (r *record) readStopAndSwap(reader *fieldReader, line *Line) {
 	}
 	line.Swap = &SwapTerms{Minimum: uint64(minimum)}
 	for _, symbol := range symbols[:min(len(symbols), protocol.SwapMarketsMax+1)] { // A longer route is malformed too.
-		line.Swap.Markets = append(line.Swap.Markets, readSymbol(reader, fieldMarkets, &symbol, findMarket))
+		line.Swap.Markets = append(line.Swap.Markets, readSymbol(reader, fieldMarkets, &symbol, s.findMarket))
 	}
 }
 
@@ -224,15 +219,16 @@ func writeField[T any](op Op, name field, value T) *T {
 	return new(value)
 }
 
-func newRecord(line *Line) record {
+// newRecord also adds the symbols of a list_token line to s.
+func (s *Symbols) newRecord(line *Line) record {
 	op := line.Op
 	r := record{
 		Block:       line.Block,
 		Op:          op.String(),
 		Trader:      writeField(op, fieldTrader, line.Trader),
 		Node:        writeField(op, fieldNode, line.Node),
-		Asset:       writeField(op, fieldAsset, formatAsset(line.Asset)),
-		Market:      writeField(op, fieldMarket, formatMarket(line.Market)),
+		Asset:       writeField(op, fieldAsset, s.formatAsset(line.Asset)),
+		Market:      writeField(op, fieldMarket, s.FormatMarket(line.Market)),
 		Side:        writeField(op, fieldSide, line.Side.String()),
 		Amount:      writeField(op, fieldAmount, Amount(line.Amount)),
 		Price:       writeField(op, fieldPrice, Amount(line.Price)),
@@ -246,10 +242,14 @@ func newRecord(line *Line) record {
 	if line.Type == protocol.StopOrder {
 		r.TriggerPrice = new(Amount(line.TriggerPrice))
 	}
+	if line.Listing != nil {
+		r.Token, r.Prices = &line.Listing.Symbol, new(line.Listing.formatPrices())
+		s.AddListing(line.Listing)
+	}
 	if line.Swap != nil {
 		r.Markets, r.Minimum = new([]string{}), new(Amount(line.Swap.Minimum))
 		for _, market := range line.Swap.Markets {
-			*r.Markets = append(*r.Markets, formatMarket(market))
+			*r.Markets = append(*r.Markets, s.FormatMarket(market))
 		}
 	}
 	if line.Control != nil {
@@ -262,18 +262,4 @@ func newRecord(line *Line) record {
 		r.Mode, r.FromBlock, r.Min, r.Max = line.Mode, line.FromBlock, line.Min, line.Max
 	}
 	return r
-}
-
-func formatAsset(asset protocol.AssetID) string {
-	if int(asset) >= len(catalog.Assets) {
-		return unknownSymbol
-	}
-	return catalog.Assets[asset].Symbol
-}
-
-func formatMarket(market protocol.MarketID) string {
-	if int(market) >= len(marketSymbols) {
-		return unknownSymbol
-	}
-	return marketSymbols[market]
 }

@@ -19,7 +19,7 @@ const (
 	DelayMsMax = 3_600_000
 )
 
-// catalog resolves the asset and market symbols of every trace.
+// catalog has the primary assets and markets of every trace.
 var catalog = protocol.NewDefaultCatalog()
 
 // Trace is a genesis and the lines that follow it.
@@ -59,6 +59,8 @@ type Line struct {
 	Memo         string
 	// Swap is set exactly for OpSwap.
 	Swap *SwapTerms
+	// Listing is set exactly for OpListToken.
+	Listing *Listing
 	// Control is set exactly when Op.IsControl. It is a pointer to keep the other lines small.
 	*Control
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/client"
@@ -28,8 +29,10 @@ type Translator struct {
 	IsNodeDown func(node int) bool
 
 	network *Network
-	// prices is what the feeds report, indexed by MarketID.
-	prices []uint64
+	// prices is what the feeds report in the primary markets, and listedPrices in the listed ones that have had a price line.
+	prices       []uint64
+	listedPrices map[protocol.MarketID]uint64
+	listings     []Line
 	// operators has an entry for every node that has ever bonded.
 	operators []*operator
 }
@@ -48,8 +51,8 @@ type operator struct {
 
 // NewTranslator returns a translator for a trace on network.
 func NewTranslator(network *Network) *Translator {
-	t := &Translator{network: network}
-	for _, market := range network.Exchange.Markets {
+	t := &Translator{network: network, listedPrices: map[protocol.MarketID]uint64{}}
+	for _, market := range network.Exchange.SelectPrimary().Markets {
 		t.prices = append(t.prices, market.InitialPrice)
 	}
 	for node := range NodesMax {
@@ -65,7 +68,7 @@ func NewTranslator(network *Network) *Translator {
 
 // IsValidPrice reports whether l is a price line that a feed can report.
 func (l *Line) IsValidPrice() bool {
-	return l.Op == OpPrice && int(l.Market) < len(catalog.Markets) && l.Price > 0 && l.Price <= protocol.AmountMax
+	return l.Op == OpPrice && l.Market < unknownID && l.Price > 0 && l.Price <= protocol.AmountMax
 }
 
 // TranslateLines returns the transactions of lines in the form that a client.Sender takes.
@@ -90,6 +93,9 @@ func (t *Translator) AppendRequests(requests []Request, line *Line) []Request {
 		return t.appendPriceFeeds(requests, line)
 	case line.Op == OpBond:
 		return t.appendBond(requests, line)
+	case line.Op == OpListToken:
+		t.listings = append(t.listings, *line)
+		return t.appendListingVotes(requests, line, line.Block)
 	case line.Op == OpUnbond:
 		if leaver := t.findOperator(line.Node); leaver != nil {
 			leaver.hasLeft = true
@@ -108,6 +114,12 @@ func (t *Translator) AppendRequests(requests []Request, line *Line) []Request {
 		for _, candidate := range t.operators {
 			if candidate.bondHeight > 0 && candidate.bondHeight+uint64(line.Depth) >= line.Block {
 				requests = t.appendApprovals(requests, candidate)
+			}
+		}
+		// It may also delay the votes on a listing until their notice is too short. The new ones allow for a further delay.
+		for index := range t.listings {
+			if listing := &t.listings[index]; listing.Block+uint64(line.Depth) >= line.Block {
+				requests, listing.Block = t.appendListingVotes(requests, listing, line.Block+ledger.FinalityDepth), line.Block
 			}
 		}
 	}
@@ -137,19 +149,36 @@ func (t *Translator) buildTraderOperations(line *Line) []ledger.Operation {
 
 // NewTransfer returns the ledger transfer of l's asset, amount and memo to recipient.
 func (l *Line) NewTransfer(recipient ledger.Address) *ledger.Transfer {
-	return &ledger.Transfer{To: recipient, Coin: formatAsset(l.Asset), Amount: l.Amount, Memo: l.Memo}
+	return &ledger.Transfer{To: recipient, Coin: defaultSymbols.formatAsset(l.Asset), Amount: l.Amount, Memo: l.Memo}
 }
 
 // appendPriceFeeds includes the operators that asked to leave, because they may still be signers.
 func (t *Translator) appendPriceFeeds(requests []Request, line *Line) []Request {
-	t.prices[line.Market] = line.Price
-	feed := protocol.WrapOperations(protocol.PriceFeed{Prices: t.prices})
+	if int(line.Market) < len(t.prices) {
+		t.prices[line.Market] = line.Price
+	} else {
+		t.listedPrices[line.Market] = line.Price
+	}
+	feed := protocol.WrapOperations(t.BuildPriceFeeds()...)
 	for _, sender := range t.operators {
 		if t.IsNodeDown == nil || !t.IsNodeDown(sender.node) {
 			requests = append(requests, newRequest(sender.owner, feed))
 		}
 	}
 	return requests
+}
+
+// BuildPriceFeeds returns the operations that report the prices of the lines so far.
+func (t *Translator) BuildPriceFeeds() []protocol.Operation {
+	feeds := []protocol.Operation{protocol.PriceFeed{Prices: t.prices}}
+	var listed protocol.ListedPriceFeed
+	for _, market := range slices.Sorted(maps.Keys(t.listedPrices)) {
+		listed.Prices = append(listed.Prices, protocol.MarketPrice{Market: market, Price: t.listedPrices[market]})
+	}
+	if len(listed.Prices) > 0 {
+		feeds = append(feeds, listed)
+	}
+	return feeds
 }
 
 // appendBond also approves the new total, and registers the key of a node that is new or that has left.

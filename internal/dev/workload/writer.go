@@ -10,6 +10,11 @@ import (
 
 // Encode writes t as JSON Lines.
 func (t *Trace) Encode(output io.Writer) error {
+	initial, err := t.Genesis.resolveCatalog()
+	if err != nil {
+		return err
+	}
+	symbols := NewSymbols(&initial)
 	buffered := bufio.NewWriterSize(output, 256<<10)
 	encoder := jsontext.NewEncoder(buffered)
 	if err := json.MarshalEncode(encoder, genesisRecord{Op: genesisOp, Genesis: t.Genesis}, json.Deterministic(true)); err != nil {
@@ -20,7 +25,7 @@ func (t *Trace) Encode(output io.Writer) error {
 			return err
 		}
 		for index := range block.Lines {
-			if err := json.MarshalEncode(encoder, new(newRecord(&block.Lines[index]))); err != nil {
+			if err := json.MarshalEncode(encoder, new(symbols.newRecord(&block.Lines[index]))); err != nil {
 				return err
 			}
 		}

@@ -35,3 +35,23 @@ func TestSuccessorStartsAtTheNewestRulesVersion(t *testing.T) {
 		require.Equal(t, expectedOrdersMax, parameters[protocol.OrdersMax])
 	}
 }
+
+func TestSuccessorKeepsListedTokensAndOmitsDelistedMarkets(t *testing.T) {
+	f := newTheftFixture(t)
+	activationHeight := f.Height() + uint64(len(f.genesis.Operators)) + f.genesis.Parameters[protocol.NoticeBlocks] + protocol.ListingDelayBlocks
+	vote := protocol.ListingVote{
+		Symbol: "GEM", Token: protocol.TokenTerms{Issuer: replaytest.TraderAddress(0), SupplyMax: 9, InitialSupply: 5}, ActivationHeight: activationHeight,
+	}
+	vote.Markets[replaytest.USD] = protocol.MarketTerms{TickSize: 1, LotSize: 1, OrderValueMin: 1, InitialPrice: 7, LimitBasisPoints: 25}
+	for _, operator := range f.genesis.Operators {
+		f.applyBlock(f.NewOperations(operator.Owner, vote, protocol.DelistingVote{Market: replaytest.ORECoin, ActivationHeight: activationHeight}))
+	}
+	for f.Height() < activationHeight {
+		f.applyBlock()
+	}
+	f.applyBlock(f.newTheft(thiefRecipient, 1))
+	successor := newSuccessorGenesis(f.frozen)
+	require.NoError(t, successor.Catalog.Validate())
+	require.Equal(t, vote.NewAsset(), successor.Assets[5])
+	require.Equal(t, []protocol.Market{vote.Markets[replaytest.USD].NewMarket(5, replaytest.USD)}, successor.Markets[5:])
+}

@@ -20,7 +20,9 @@ type LocalConfig struct {
 	// Directory must not hold a network yet.
 	Directory                 string
 	SignerCount, GatewayCount int
-	Profile                   ledger.Profile
+	// MarketCount of 0 selects the default catalog.
+	MarketCount int
+	Profile     ledger.Profile
 	// BlockInterval of 0 selects that of Profile.
 	BlockInterval   time.Duration
 	ForkProbability float64
@@ -78,6 +80,7 @@ func RunLocal(ctx context.Context, config Config, local LocalConfig, hooks Hooks
 	case faultBankRun:
 		config.WithdrawAll = true
 	}
+	SetMarketCount(&genesis, local.MarketCount)
 	genesis.Profile, genesis.LedgerReplicas = local.Profile, len(local.Topology.ReplicaRegions)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

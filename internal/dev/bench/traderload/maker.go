@@ -41,7 +41,7 @@ func (l *Load) computeLadderRate(makerIndex int) float64 {
 
 // planLadder draws a ladder that replaces every quote of the previous one in its market.
 func (t *trader) planLadder(quoteCount int) (callKey, callFunc) {
-	markets := t.Network().Catalog.Markets
+	markets := t.Catalog().SelectPrimary().Markets
 	ladder := protocol.ReplaceLadder{FirstID: t.nextOrderID + 1}
 	t.nextOrderID += uint64(quoteCount)
 	if t.random.IntN(3) == 0 {

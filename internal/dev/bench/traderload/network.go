@@ -30,3 +30,11 @@ func NewGenesis(traderCount, signerCount int) (workload.Genesis, error) {
 	}
 	return genesis, nil
 }
+
+// SetMarketCount gives genesis marketCount markets, unless that is 0. The calls of the load stay in the primary markets, and
+// the idle orders rest in all.
+func SetMarketCount(genesis *workload.Genesis, marketCount int) {
+	if marketCount != 0 {
+		genesis.Markets, genesis.ListedBalance = marketCount, exchangeBalance
+	}
+}

@@ -130,10 +130,10 @@ func (p *page) pollStatus(ctx context.Context) {
 
 func (p *page) loadNetwork(ctx context.Context) (hasLoaded bool) {
 	var network api.Network
-	if json.Unmarshal(p.readRoute(ctx, "network", "/v1/network"), &network) != nil || len(network.Catalog.Markets) == 0 {
+	if json.Unmarshal(p.readRoute(ctx, "network", "/v1/network"), &network) != nil || network.Catalog.CountPrimaryMarkets() == 0 {
 		return false
 	}
-	p.market = network.Catalog.FormatMarket(protocol.MarketID(p.marketSeed % len(network.Catalog.Markets)))
+	p.market = network.Catalog.FormatMarket(protocol.MarketID(p.marketSeed % network.Catalog.CountPrimaryMarkets()))
 	close(p.networkLoaded)
 	return true
 }

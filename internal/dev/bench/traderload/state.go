@@ -140,16 +140,28 @@ func (b *stateBuilder) addIdleAccounts(accountCount int) {
 func (b *stateBuilder) addIdleOrders(orderCount int) {
 	for traderIndex := range min(b.traderCount, orderCount) {
 		var orders []protocol.Operation
+		markets := b.listSellableMarkets(traderIndex)
 		for index := traderIndex; index < orderCount; index += b.traderCount {
-			market := (traderIndex + len(orders)) % len(b.genesis.Markets)
+			market := markets[(traderIndex+len(orders))%len(markets)]
 			price := b.genesis.Markets[market].InitialPrice
 			orders = append(orders, protocol.PlaceOrder{
-				ID: idleOrderIDMin + uint64(index), Market: protocol.MarketID(market), Side: protocol.Sell,
+				ID: idleOrderIDMin + uint64(index), Market: market, Side: protocol.Sell,
 				Price: 2*price + uint64(index)*7919%price, Quantity: quantityMin,
 			})
 		}
 		b.addOperations(traderIndex, orders...)
 	}
+}
+
+// listSellableMarkets returns the markets whose tokens a trader starts with.
+func (b *stateBuilder) listSellableMarkets(traderIndex int) (markets []protocol.MarketID) {
+	token, _ := workload.SelectListedToken(&b.genesis.Catalog, traderIndex)
+	for index := range b.genesis.Markets {
+		if market := &b.genesis.Markets[index]; !market.IsListed() || market.Token == token {
+			markets = append(markets, protocol.MarketID(index))
+		}
+	}
+	return markets
 }
 
 func (b *stateBuilder) addRefundBids(isCrash bool) error {

@@ -127,8 +127,8 @@ func (t *trader) planCall(kind callKind, load *Load) (callKey, callFunc) {
 }
 
 func (t *trader) drawOrder(asksOnly bool) client.Order {
-	catalog := &t.Network().Catalog
-	marketID := protocol.MarketID(t.random.IntN(len(catalog.Markets)))
+	catalog := t.Catalog()
+	marketID := protocol.MarketID(t.random.IntN(catalog.CountPrimaryMarkets()))
 	market := catalog.Markets[marketID]
 	t.nextOrderID++
 	order := client.Order{

@@ -49,6 +49,7 @@ function formatMarketUrl(symbol: string): string {
 function ListedMarketSelect({ markets }: { markets: MarketRules[] }): VNode {
   return (
     <select
+      class="button small"
       aria-label="Listed markets"
       value=""
       onChange={({ currentTarget }) => (location.hash = formatMarketUrl(currentTarget.value))}

@@ -1,0 +1,39 @@
+# Listing tokens and markets
+
+The catalog was fixed at the genesis, with at most 8 assets and 16 markets. Votes now extend it ([docs/listing.md](../docs/listing.md)).
+The alternatives below were rejected on paper, and not built.
+
+## Ids
+
+Ids stay one byte, so no operation, order or stored format grows. That gives 128 assets and 255 markets, and ids are never reused.
+
+An entry enters the catalog three blocks after its vote passes. The passing block is final by then, so an id has one meaning on every branch.
+Clients, streams and the history therefore only append, and need no rollback of the catalog. Adding entries at once would let a fork
+give the id in a signed order to another token.
+
+The network id keeps hashing the primary catalog. The state hash has a digest of the listed entries, so custody's checkpoint proves them.
+
+## The limit
+
+Equal shares among 200 markets would give KAL/USD a 400th of the limit, and let 194 issuers take the rest with riskless bids.
+One pool for all listed markets would let one issuer exclude the others. Each market therefore has its own part, and the parts sum to at most half.
+
+Buy stops do not count toward a part, because every near bid displaces them.
+
+Displacement used to read every market for each bid. It now keeps an index that only changed markets update.
+
+## Prices
+
+A dense feed of 200 prices from 100 signers would cost ledger space even if nothing traded. No listed price values the limit, so the listed feed is sparse:
+it names only prices that should move, and an idle market costs no bytes.
+
+## Balances
+
+Two million accounts with 100 tokens each would be 200 million balances. A cap for each account would let anyone fill a victim's slots
+with dust. One shared table would let one issuer fill it for free. So a shared table is backed by a small one for each token, with the rising fee of new accounts.
+The reference model does not cover this fee; `TestNumberOfListedBalancesIsBounded` does.
+
+## Fees
+
+A signer's health is read at each distribution, once a minute, so a signer that is healthy at that block earns the whole minute.
+Tracking each block would rehash every signer in every block.
