@@ -50,7 +50,10 @@ func NewReportTransaction(sequence uint64, report PaymentReport) ledger.Transact
 }
 
 // IsReportTransaction reports whether a deriver, and no account, is the source of transaction.
-func IsReportTransaction(transaction *ledger.Transaction) bool { return transaction.Sender.IsZero() }
+func IsReportTransaction(transaction *ledger.Transaction) bool {
+	// Comparing a whole address is a call, and every transaction is checked twice.
+	return transaction.Sender[0] == 0 && transaction.Sender.IsZero()
+}
 
 // DecodePaymentReport returns the report in transaction, or nil.
 func DecodePaymentReport(transaction *ledger.Transaction) (report PaymentReport) {

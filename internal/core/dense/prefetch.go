@@ -10,10 +10,10 @@ func Prefetch[T any](value *T) {
 	prefetchLines(unsafe.Pointer(value), unsafe.Sizeof(*value))
 }
 
-// PrefetchBoxed prefetches the first 80 bytes of the value in an interface, whose second word is its address. They hold
+// PrefetchBoxed prefetches the first 96 bytes of the value in an interface, whose second word is its address. They hold
 // a protocol.ReplaceOrder. A prefetch of an invalid address has no effect.
 func PrefetchBoxed(value any) {
-	prefetchLines((*[2]unsafe.Pointer)(unsafe.Pointer(&value))[1], 80)
+	prefetchLines((*[2]unsafe.Pointer)(unsafe.Pointer(&value))[1], 96)
 }
 
 // PrefetchSlice is Prefetch for every element of values.
