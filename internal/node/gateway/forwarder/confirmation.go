@@ -41,7 +41,7 @@ func (q *confirmationQueue) popEntry() (first *entry) {
 func (p *pool) takeUnconfirmed() *entry {
 	for !p.unconfirmed.isEmpty() {
 		first := p.unconfirmed.popEntry()
-		if first.isUnresolved() {
+		if first.confirmationEndHeight = 0; first.isUnresolved() {
 			return first
 		}
 		first.isBusy, first.isAnswerOutdated = false, false

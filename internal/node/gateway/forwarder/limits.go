@@ -24,6 +24,9 @@ type limits struct {
 	// refusalRetentionBlocks is how long, at least, a wait by id can find a refusal.
 	refusalRetentionBlocks uint64
 	gapBlocksMax           int
+	// confirmationBlocksMax bounds the wait for a status query. The transaction can no longer execute, and a client that still waits
+	// submits it again. A mass failover repeats more transactions than the queries could cover in an hour.
+	confirmationBlocksMax uint64
 	// overdueBytesPerBlockMax bounds the resubmissions from pool.overdueQueue that the ledger does not newly admit.
 	overdueBytesPerBlockMax int
 	// A silence of outageThreshold, a lost mempool or a fork leaves a backlog whose age says nothing about the ledger's
@@ -39,6 +42,7 @@ func newLimits(profile ledger.Profile) limits {
 		failureDelay:   min(200*time.Millisecond, interval/5),
 		omissionBlocks: max(2, countBlocks(1)), retryBlocksMax: countBlocks(48), refusalBlocksMax: countBlocks(18),
 		refusalRetentionBlocks: uint64(countBlocks(3)), gapBlocksMax: int(profile.CountBlocks(ledger.GapMsMax)),
+		confirmationBlocksMax:   uint64(countBlocks(15)),
 		overdueBytesPerBlockMax: 512 << 10 / countBlocks(3),
 		outageThreshold:         min(time.Second, 2*interval), catchUpDuration: max(time.Second, 2*interval),
 	}

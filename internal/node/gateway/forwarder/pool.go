@@ -42,6 +42,8 @@ type entry struct {
 	isFinal bool
 	// unconfirmedResult is the refusal that a status query is checking.
 	unconfirmedResult ledger.SubmitResult
+	// confirmationEndHeight is 0 unless the entry waits in pool.unconfirmed. The block at that height then ends its delivery.
+	confirmationEndHeight uint64
 	// isRetried is unset while a refusal must be the ledger's last word, because the client receives it as such.
 	isRetried bool
 	// wasAdmitted is set once a mempool or a block has held the id, and isAuthentic once the ledger has

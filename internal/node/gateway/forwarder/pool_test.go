@@ -319,3 +319,15 @@ func TestOnlyABacklogHasADelayAndOnlyACancelAnUrgentOne(t *testing.T) {
 	p.queue.urgentLanes.Front().Value.(*lane).readyTime = p.lastAnswerTime.Add(-time.Millisecond)
 	expectDelays(time.Second, time.Millisecond)
 }
+
+func TestTransactionWithAConsumedNumberWaitsOnlyBrieflyForItsStatusQuery(t *testing.T) {
+	p := newSteppedPool()
+	queried, waiting := p.submitOrder(0), p.submitOrder(1)
+	p.startBatch(t)(ledger.SubmitSequenceConsumed, ledger.SubmitSequenceConsumed)
+	p.takeUnconfirmed()
+	p.addBlocks(int(standard.confirmationBlocksMax) - 1)
+	require.Equal(t, api.StageQueued, waiting.GetState().Stage)
+	p.addBlocks(1)
+	require.Equal(t, []api.Stage{api.StageQueued, api.StageUnknown}, []api.Stage{queried.GetState().Stage, waiting.GetState().Stage})
+	require.Equal(t, []any{1, true}, []any{p.forwarder.GetStats().HeldCount, p.takeUnconfirmed() == nil})
+}

@@ -58,6 +58,7 @@ func (p *pool) recordResult(submitted *entry, result ledger.SubmitResult) {
 		p.setState(submitted, State{Stage: api.StageMempool, Result: result})
 	case result.Code == ledger.SubmitSequenceConsumed:
 		submitted.isBusy, submitted.unconfirmedResult = true, result
+		submitted.confirmationEndHeight = p.headHeight + p.confirmationBlocksMax
 		p.unconfirmed.pushEntry(submitted)
 	default:
 		p.recordRefusal(submitted, result)
@@ -126,6 +127,10 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 }
 
 func (p *pool) recordOmission(omitted *entry, now time.Time) {
+	if omitted.confirmationEndHeight != 0 && p.headHeight >= omitted.confirmationEndHeight {
+		p.abandonEntry(omitted)
+		return
+	}
 	if omitted.Result.Code == "" {
 		return // The ledger has yet to see it.
 	}
