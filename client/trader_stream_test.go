@@ -242,3 +242,24 @@ func TestSendOnAStreamReturnsWhileTheLedgerIsDown(t *testing.T) {
 		require.NoError(t, getError())
 	})
 }
+
+func TestConnectedTraderPlacesOrdersWithoutARequestAlsoAfterAFailover(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		placeOrder := func() {
+			getError := f.startOrder()
+			f.base.produceBlocks(1)
+			require.NoError(t, getError())
+		}
+		require.NoError(t, f.Connect(t.Context()))
+		synctest.Wait()
+		require.Equal(t, 1, f.nodes[0].connectionCount.Load())
+		requestCount := f.nodes[0].requestCount.Load()
+		placeOrder()
+		require.Equal(t, requestCount, f.nodes[0].requestCount.Load())
+
+		f.client.caller.Replace(0, 1)
+		require.Equal(t, true, f.sender.hasLiveStream())
+		placeOrder()
+		require.Equal(t, []int64{1, 0}, []int64{f.nodes[1].connectionCount.Load(), f.nodes[1].requestCount.Load()})
+	})
+}

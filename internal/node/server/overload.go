@@ -118,13 +118,17 @@ func (s *Server) chargeForgeries(sender client, receipts []forwarder.Receipt) {
 
 // admitOrderRequest is admitOrders for an HTTP request, whose wait would take one of the connections that cancels need.
 func (s *Server) admitOrderRequest(sender client, sizeBytes int) error {
-	if s.limits.lacksConnections() {
-		return newConnectionsError()
+	if err := s.makeConnectionRoom(); err != nil {
+		return err
 	}
 	return s.admitOrders(sender, sizeBytes, 0)
 }
 
-func newConnectionsError() error {
+// makeConnectionRoom returns an error if the node lacks connections, and no idle trader stream can yield one.
+func (s *Server) makeConnectionRoom() error {
+	if !s.limits.lacksConnections() || s.traders.hub.EndIdleSession() {
+		return nil
+	}
 	return render.NewError(api.CodeOverloaded, "streams and waiting requests hold too many of this node's connections; retry or use another node")
 }
 

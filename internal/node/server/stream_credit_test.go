@@ -1,8 +1,14 @@
 package server
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/kaldera-market/kaldera/internal/node/admission"
+	"github.com/kaldera-market/kaldera/internal/node/server/session"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -27,4 +33,54 @@ func TestCreditCountsAQuoteLikeAReplacement(t *testing.T) {
 	signedLadder := signSellerOperations(0, ladder)
 	creditedQuoteCount := measureCredit(signedLadder) * quoteCount / len(signedLadder.Encode())
 	require.Equal(t, 9, 10*creditedQuoteCount/(measureCredit(signSellerAsk(0))/replacementBytes)) // The signature takes the last tenth.
+}
+
+func TestLargeCreditIsRevokedByTheFirstOrderBeyondTheClientsShare(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, order := n.openSession(t), signSellerAsk(0)
+		n.server.policy.Admit(admission.ClassOrder, testClientKey, float64(n.server.policy.GetCredit(testClientKey)), 0)
+		s.submit(0, order)
+		s.expectStatements("")
+		require.Equal(t, uint64(len(order.Encode())), s.last.CreditLimitBytes)
+	})
+}
+
+func TestBusyNodeAnnouncesLongerHeartbeats(t *testing.T) {
+	for inputDelay, expectedMs := range map[time.Duration]uint64{0: 2_000, 750 * time.Millisecond: 3_000, time.Minute: 4_000} {
+		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+			s := n.openSession(t)
+			s.submit(0, signSellerAsk(0))
+			n.inputDelay.Store(int64(inputDelay))
+			time.Sleep(2 * time.Second)
+			s.readStatements()
+			require.Equal(t, expectedMs, s.last.NextUpdateMs)
+		})
+	}
+}
+
+func TestStreamThatIsIdleLongestYieldsItsConnection(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		waiting, older, newer := n.openSession(t), n.openSession(t), n.openSession(t)
+		waiting.submit(0, signSellerAsk(0))
+		n.server.limits.heldConnections.Store(httpserve.DefaultConnectionsMax)
+		require.ErrorContains(t, n.server.makeConnectionRoom(), "connections")
+		time.Sleep(2 * time.Second)
+		require.NoError(t, n.server.makeConnectionRoom())
+		synctest.Wait()
+		require.Equal(t, []bool{true, true, true}, []bool{waiting.cause == nil, errors.Is(older.cause, session.ErrIdle), newer.cause == nil})
+	})
+}
+
+func TestFastStreamIsStaleOnlyAfterALagOfThreeSeconds(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		genesis := *n.server.options.Genesis
+		genesis.BlockIntervalMs = ledger.ProfileFast.IntervalMs()
+		n.server.options.Genesis = &genesis
+		for lagBlocks, expected := range map[uint64]bool{12: false, 13: true} {
+			status := n.server.options.Backend.GetStatus()
+			status.LedgerHeight = status.Head.Height + lagBlocks
+			n.status.Store(&status)
+			require.Equal(t, expected, n.server.buildSessionView().AsOf.Stale)
+		}
+	})
 }

@@ -69,8 +69,8 @@ func (s *Server) serveTraderStream(writer http.ResponseWriter, request *http.Req
 	if err := s.shedRequest(request.Context(), false); err != nil {
 		return err
 	}
-	if s.limits.lacksConnections() {
-		return newConnectionsError()
+	if err := s.makeConnectionRoom(); err != nil {
+		return err
 	}
 	s.gateway.Activate()
 	greeting, err := s.encodeGreeting()

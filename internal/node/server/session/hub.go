@@ -1,6 +1,7 @@
 package session
 
 import (
+	"container/list"
 	"context"
 	"log/slog"
 	"maps"
@@ -26,6 +27,8 @@ const (
 	// wakeChunkSize is below the 61 goroutines after which Go's scheduler resumes one that has yielded. A larger chunk would
 	// lengthen the run queue, in which each step of an order and of a block waits.
 	wakeChunkSize = 32
+	// idleDurationMin keeps new sessions from displacing each other.
+	idleDurationMin = 2 * time.Second
 	// wakeDelayLifetime covers two short blocks. A long block's outcomes leave most of its interval to new orders.
 	wakeDelayLifetime = 500 * time.Millisecond
 )
@@ -91,6 +94,8 @@ type Hub struct {
 	mutex sync.Mutex
 	// waiting holds the sessions that have transactions. An idle one costs nothing in a block.
 	waiting map[*Session]struct{}
+	// idle holds the other sessions, as *Session, in the order of their idleTime.
+	idle list.List
 	// scheduled lists the sessions of scheduleWake.
 	scheduled []*Session
 }
@@ -161,12 +166,34 @@ func (h *Hub) GetWakeDelay() time.Duration {
 	return 0
 }
 
+// setWaiting moves session to waiting or to the end of idle. One that has ended is in neither.
 func (h *Hub) setWaiting(session *Session, isWaiting bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if isWaiting {
-		h.waiting[session] = struct{}{}
-	} else {
-		delete(h.waiting, session)
+	delete(h.waiting, session)
+	if session.idlePosition != nil {
+		h.idle.Remove(session.idlePosition)
+		session.idlePosition = nil
 	}
+	switch {
+	case session.ctx.Err() != nil:
+	case isWaiting:
+		h.waiting[session] = struct{}{}
+	default:
+		session.idlePosition, session.idleTime = h.idle.PushBack(session), time.Now()
+	}
+}
+
+// EndIdleSession ends the session that has been without transactions for longest, and reports whether that was at least idleDurationMin.
+// A client keeps its stream to a node that it has left, so after a few moves such streams would take every connection.
+func (h *Hub) EndIdleSession() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.idle.Len() == 0 || time.Since(h.idle.Front().Value.(*Session).idleTime) < idleDurationMin {
+		return false
+	}
+	oldest := h.idle.Remove(h.idle.Front()).(*Session)
+	oldest.idlePosition = nil
+	oldest.end(ErrIdle)
+	return true
 }

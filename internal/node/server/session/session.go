@@ -1,6 +1,7 @@
 package session
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ var (
 	ErrFlood    = errors.New("the client sends too many requests that have no effect")
 	ErrSyncing  = errors.New("this node is syncing")
 	ErrSlow     = errors.New("the client reads too slowly, or holds too much memory")
+	ErrIdle     = errors.New("this node needs the connection for another client")
 	errPanic    = errors.New("the session failed; the node's log has the cause")
 )
 
@@ -48,6 +50,9 @@ type Session struct {
 	changed wait.Signal
 	// isScheduled is set from scheduleWake until the Hub sends changed.
 	isScheduled atomic.Bool
+	// idlePosition, unless nil, is the session's element of Hub.idle since idleTime. The Hub's mutex guards both.
+	idlePosition *list.Element
+	idleTime     time.Time
 
 	mutex sync.Mutex
 	// waits is in the order of submission. The writer removes those that have ended.
@@ -81,6 +86,7 @@ func (h *Hub) Serve(ctx context.Context, connection Connection, client Client) e
 		limitBytes: traderstream.InitialCreditBytes, grantedBytesMax: traderstream.InitialCreditBytes,
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
+	h.setWaiting(s, false)
 	s.timer = time.AfterFunc(0, s.scheduleWake)
 	context.AfterFunc(s.ctx, func() {
 		s.changed.Send()

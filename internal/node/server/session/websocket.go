@@ -74,8 +74,8 @@ func (w *WebSocket) WriteMessage(message []byte) error {
 func (w *WebSocket) Close(cause error) {
 	status, reason := websocket.StatusGoingAway, cause.Error()
 	switch {
-	case errors.Is(cause, ErrSlow):
-		_ = w.library.CloseNow() // A close frame would wait behind the unread updates.
+	case errors.Is(cause, ErrSlow), errors.Is(cause, ErrIdle):
+		_ = w.library.CloseNow() // A close frame would wait behind the unread updates, or for a client that is gone.
 		return
 	case errors.Is(cause, ErrProtocol):
 		status = websocket.StatusProtocolError
