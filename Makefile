@@ -10,7 +10,7 @@ SCRIPTS_DIRECTORY := internal/dev/knownbugs/testdata
 GO_TEST := cpu_count=$$(nproc); go test -timeout 30m -p $$((cpu_count / 4 + 3)) -parallel $$((cpu_count < 4 ? cpu_count : 4))
 
 .PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-s3 test-ccxt test-known-bugs
-.PHONY: build-evm devnet-evm contracts check-contracts test-evm
+.PHONY: build-evm devnet-evm contracts check-contracts test-evm test-evm-web
 
 build: page
 	go build -o bin/kaldera ./cmd/kaldera
@@ -97,3 +97,7 @@ $(CONTRACT_DEPENDENCIES): evm/contracts/package-lock.json
 test-evm:
 	go -C evm tool -n geth
 	cd evm; $(GO_TEST) -vet off ./...
+
+# Runs viem, the TypeScript client and the page on geth. Needs Chromium.
+test-evm-web: build-evm
+	$(NPM) run test:evm

@@ -28,6 +28,9 @@ func (c *Client) getLatestCatalog(networkID ledger.Hash, verifier *proof.Verifie
 func (c *Client) proveListings(ctx context.Context, latest *protocol.LatestCatalog, verifier *proof.Verifier, entryCount int) {
 	view := *c
 	view.caller.BodyBytesMax = api.ReceiptBytesMax
+	if c.evmEndpoint != nil {
+		verifier = verifier.WithEVMEndpoint(c.evmEndpoint)
+	}
 	for index := 0; index < c.caller.Len() && latest.Get().CountEntries() < entryCount; index++ {
 		var receipt api.ListingReceipt
 		if view.caller.CallNode(ctx, index, nodepool.Call{Target: "/v1/listings/receipt", Response: &receipt}) == nil {

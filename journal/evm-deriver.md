@@ -82,7 +82,7 @@ By the gas schedule, exhausting the byte or the signature budget now costs over 
 
 | Part | Missing |
 |---|---|
-| Wallets | Accounts in the clients, the CLI and the page; `0x` addresses in the API; a wallet's transfers; launch and operator commands for EVM owners; a public command that deploys |
+| Wallets | Launch commands; a public command that deploys. [evm-wallets.md](evm-wallets.md) has the rest. |
 | Proofs | A deriver that starts without old receipts |
 | Fees | The two voted fees; a rising tip; refusing accounts that cannot pay; claiming refused payments; metrics and alerts of the deriver; other chains' headers and receipts, and their id |
 | Not run | Separate geth processes; 100 nodes; more than one block in a height with nodes |

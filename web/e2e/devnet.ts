@@ -23,7 +23,7 @@ import { computeDigest, encodeBytes, encodeUint } from "../client/src/ledger/cod
 import { computeTransactionId, KIND_DATA } from "../client/src/ledger/transaction.js";
 import { LANE_DATA } from "../client/src/protocol/operation.js";
 
-const EXECUTABLE = join(import.meta.dirname, "../../bin/kaldera");
+export const EXECUTABLE = join(import.meta.dirname, "../../bin/kaldera");
 
 /** With four nodes, the threshold survives the loss of one. */
 export const SIGNER_COUNT = 4;
@@ -209,8 +209,7 @@ export class Devnet {
 
   /** Returns the key of a trader to whom genesis allocates coins and tokens, as workload.DeriveKey does. */
   deriveTraderKey(index: number): PrivateKey {
-    const role = new TextEncoder().encode("trader");
-    return new PrivateKey(computeDigest("kaldera/test-key", "", encodeUint(this.#seed), role, encodeUint(index)));
+    return new PrivateKey(deriveTraderSeed(this.#seed, index));
   }
 
   /** Returns a new account with 100 COIN on the exchange and 900 COIN in its ledger wallet. */
@@ -250,6 +249,11 @@ export class Devnet {
     this.#children.push({ child, exit: once(child, "exit") });
     return child.pid;
   }
+}
+
+export function deriveTraderSeed(networkSeed: bigint, index: number): Uint8Array {
+  const role = new TextEncoder().encode("trader");
+  return computeDigest("kaldera/test-key", "", encodeUint(networkSeed), role, encodeUint(index));
 }
 
 /** Returns a port below the ephemeral range, so that no connection takes it while its server restarts. */

@@ -67,17 +67,6 @@ test("a key from the CLI survives adding and removing another key, and exports u
   expect(await app.downloadFile("Download key file")).toBe(keyFile);
 });
 
-test("the page offers no key and no deposit on an EVM chain", async () => {
-  const app = await openPage(devnet.nodeUrl);
-  await app.page.route(/\/v1\/network/, async (route) => {
-    const network = (await (await route.fetch()).json()) as object;
-    await route.fulfill({ json: { ...network, chain_id: `eip155-1337-${"ab".repeat(20)}` } });
-  });
-  await app.page.reload();
-  await app.waitForText("This page is not available on an EVM chain");
-  expect(await app.page.getByRole("button").count()).toBe(0);
-});
-
 test("the key locks when idle, and declining to unlock it signs nothing", async () => {
   const key = devnet.deriveTraderKey(0);
   const app = await openPage(devnet.nodeUrl);

@@ -40,7 +40,7 @@ import type {
   StreamEvent,
   Transaction,
 } from "./ccxt/structures.js";
-import { ClaimChecker, RECEIPT_WAIT_MS, ReceiptUnavailable } from "./delivery/claims.js";
+import { ClaimChecker, findPayoutCause, RECEIPT_WAIT_MS, ReceiptUnavailable } from "./delivery/claims.js";
 import { NodeTransport } from "./delivery/node-transport.js";
 import type { RecordContent } from "./delivery/record.js";
 import type { SubmissionRecord } from "./delivery/submission.js";
@@ -52,17 +52,21 @@ import {
   KalderaError,
   NotSupported,
   OrderNotFound,
+  PaymentRefused,
   TransactionFailed,
 } from "./errors.js";
-import { parseAddress } from "./ledger/address.js";
+import { fetchClaimableAmount } from "./evm/contract.js";
+import { isEvmChainId, normalizeAddress, parseAddress, validateAccountForm } from "./ledger/address.js";
 import type { AccountLists, AccountQuery } from "./node/api.js";
 import { ignoreHistoryUnavailable } from "./node/pool.js";
 import { computeRetryDelayMs, waitForDelay } from "./node/retry.js";
 import { describeSettlement } from "./node/status.js";
 import type { ResumeOptions, WatchOptions } from "./node/stream.js";
-import { type VerifiedBalances, verifyBalances } from "./proof/balance.js";
+import { type VerifiedBalances, verifyBalances, verifyCertifiedBalances } from "./proof/balance.js";
+import { EvmVerifier } from "./proof/evm.js";
 import { countBlocks, type Genesis } from "./proof/genesis.js";
 import { FINALITY_DEPTH } from "./proof/header.js";
+import { type Decimal, formatAmount } from "./protocol/amount.js";
 import { computePayoutId } from "./protocol/operation.js";
 import { parseOrderId } from "./protocol/order.js";
 import { requireCoin } from "./protocol/payment.js";
@@ -71,8 +75,6 @@ import type * as wire from "./wire/index.js";
 
 /** A withdrawal that a fork has dropped is included again, or has expired, within the blocks of this time. */
 const MISSING_PAYOUT_MS_MAX = 606_000;
-/** The number of operations that a transaction can have. */
-const OPERATION_COUNT_MAX = 2048;
 /** waitForWithdrawal ends once each node has made this many claims that no receipt supports. */
 const UNPROVEN_CLAIMS_MAX = 5;
 
@@ -107,7 +109,7 @@ export class AccountClient extends PublicClient {
   constructor({ address, ...options }: AccountClientOptions) {
     super(options);
     parseAddress(address);
-    this.address = address.toLowerCase();
+    this.address = normalizeAddress(address);
     this.#topic = `account:${this.address}`;
   }
 
@@ -121,15 +123,30 @@ export class AccountClient extends PublicClient {
    * and tries each until one has a valid proof.
    */
   async fetchVerifiedBalance(genesis: Genesis): Promise<Balances & { info: VerifiedBalances }> {
+    const [{ evm }, endpoint] = [genesis, this.pool.trust.evmEndpoint];
+    if (evm && !endpoint) throw new BadRequest("on an EVM chain, a proof needs the option evmProvider or wallet");
     const verified = await this.pool.readFromOneNode(async (get) => {
       const proof = await get<wire.BalanceProof>(`/v1/accounts/${this.address}/proof`);
       const certificate = await get<wire.Certificate>(
         `/v1/checkpoints/${Number(proof.checkpoint?.height)}/certificate`,
       );
-      return verifyBalances(genesis, this.address, proof, certificate, Date.now());
+      if (!evm || !endpoint) return verifyBalances(genesis, this.address, proof, certificate, Date.now());
+      const header = await new EvmVerifier({ ...genesis, evm }, endpoint).verifyCheckpoint(
+        proof.checkpoint,
+        certificate,
+      );
+      return verifyCertifiedBalances(genesis, this.address, proof, () => header, Date.now());
     });
     const info = { ...verified, final: true, final_height: verified.height };
     return { ...convertBalances(info), info };
+  }
+
+  /** On an EVM chain, returns the sum of the payments of a coin to recipient that its token has refused. It asks no node for it. */
+  async fetchClaimable(code: string, recipient = this.address): Promise<Decimal> {
+    const asset = (await this.loadNetwork()).catalog.getAsset(code);
+    const { network, endpoint } = this.pool.trust.requireEvm();
+    validateAccountForm(true, recipient);
+    return formatAmount(await fetchClaimableAmount(network, endpoint, asset.symbol, recipient), asset.decimals);
   }
 
   /** Returns the trade-only keys that have not expired, and the dead-man switch. */
@@ -226,6 +243,11 @@ export class AccountClient extends PublicClient {
     const { catalog, chainId, custodyAddress } = await this.loadNetwork();
     const asset = catalog.getAsset(code);
     requireCoin(asset);
+    if (isEvmChainId(chainId)) {
+      throw new NotSupported(
+        "on an EVM chain, a transfer carries no tag and is credited to its sender; call deposit with the account's wallet",
+      );
+    }
     await this.checkDeposit(params);
     return { currency: asset.symbol, network: chainId, address: custodyAddress, tag: `deposit ${this.address}` };
   }
@@ -261,13 +283,15 @@ export class AccountClient extends PublicClient {
 
   /**
    * Resolves once a receipt shows that a final block has paid the payout with the given id. It keeps waiting while a fork has dropped it,
-   * and throws once a final block has rejected its withdrawal, or that withdrawal must have expired.
+   * and throws once a final block has rejected its withdrawal, or that withdrawal must have expired. On an EVM chain, it throws
+   * PaymentRefused once the payment is claimable.
    */
   async waitForWithdrawal(id: string, options?: WithdrawalWaitOptions): Promise<Transaction> {
     if (typeof id !== "string") throw new BadRequest(`id has type ${typeof id}, expected a string`);
     const { signal, onWarning } = parseParams(options, ["signal", "onWarning"]);
     this.pool.trust.requireIdentity();
-    const { custodyAddress } = await this.loadNetwork();
+    const { chainId, custodyAddress } = await this.loadNetwork();
+    if (isEvmChainId(chainId)) this.pool.trust.requireEvm();
     const stopSignal = AbortSignal.any([this.pool.closeSignal, ...(signal ? [signal] : [])]);
     let previousWarning: string | undefined;
     let missingSinceHeight: number | undefined;
@@ -279,6 +303,10 @@ export class AccountClient extends PublicClient {
           await new ClaimChecker(this.pool, this.pool.currentUrl).checkPayout(id, payout);
           this.raiseHeightMin(payout.payment.height + FINALITY_DEPTH);
           return convertPayout(payout, custodyAddress);
+        }
+        if (payout?.status === "refused") {
+          await new ClaimChecker(this.pool, this.pool.currentUrl).checkPayout(id, payout);
+          throw new PaymentRefused(payout);
         }
         const height = payout ? undefined : await this.checkMissingPayout(id);
         missingSinceHeight = height === undefined ? undefined : (missingSinceHeight ?? height);
@@ -369,6 +397,10 @@ export class AccountClient extends PublicClient {
     yield* convertMessages(this.stream.resumeTopic(this.#topic, parseResumeOptions(options, extra)), (message) =>
       message.account?.fills?.filter(matchesMarket).map(convertFill),
     );
+  }
+
+  protected override checkChain(chainId: string): void {
+    validateAccountForm(isEvmChainId(chainId), this.address);
   }
 
   protected async checkDeposit(params: Optional<DepositParams>): Promise<void> {
@@ -466,13 +498,10 @@ export class AccountClient extends PublicClient {
 
   /** Lets the node hold a request until payout is paid, for some seconds. Returns false if it has no such request. */
   async #waitForReceipt({ id: payoutId, cause }: wire.Payout, signal: AbortSignal): Promise<boolean> {
-    const [{ chainId }, id] = [await this.loadNetwork(), cause.transaction_id];
-    for (let operationIndex = 0; id && operationIndex < OPERATION_COUNT_MAX; operationIndex++) {
-      if (computePayoutId(chainId, id, operationIndex) !== payoutId) continue;
-      const waiting = new ClaimChecker(this.pool, this.pool.currentUrl).fetchReceipt({ id, operationIndex }, "payment");
-      return Promise.race([waiting.then(Boolean, () => false), waitForDelay(RECEIPT_WAIT_MS, signal).then(() => true)]);
-    }
-    return false;
+    const query = findPayoutCause((await this.loadNetwork()).chainId, payoutId, cause);
+    if (!query) return false;
+    const waiting = new ClaimChecker(this.pool, this.pool.currentUrl).fetchReceipt(query, "payment");
+    return Promise.race([waiting.then(Boolean, () => false), waitForDelay(RECEIPT_WAIT_MS, signal).then(() => true)]);
   }
 
   async #fetchOrderHistory(

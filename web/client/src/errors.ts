@@ -139,6 +139,19 @@ export class ResultReverted extends KalderaError {
   }
 }
 
+/** The exchange has debited a payout, and an EVM token has refused its transfer. Do not repeat the call: claimPayment pays the recipient. */
+export class PaymentRefused extends KalderaError {
+  override name = "PaymentRefused";
+
+  constructor(readonly payout: wire.Payout) {
+    super(describeRefusal(payout));
+  }
+}
+
+export function describeRefusal({ amount, asset, to }: wire.Payout): string {
+  return `the token refused the payment of ${amount} ${asset} to ${to}, which is now claimable`;
+}
+
 /** The same call may succeed later. */
 export class OperationFailed extends KalderaError {
   override name = "OperationFailed";

@@ -1,6 +1,7 @@
 import { base64 } from "@scure/base";
 import { AccountClient, type DepositParams } from "./account-client.js";
-import { BadRequest, getErrorMessage, KalderaError, OutcomeUnknown } from "./errors.js";
+import { BadRequest, getErrorMessage, KalderaError, NotSupported, OutcomeUnknown } from "./errors.js";
+import { isEvmChainId, validateAccountForm } from "./ledger/address.js";
 import { ByteReader } from "./ledger/codec.js";
 import { encodeUnsignedTransaction } from "./ledger/transaction.js";
 import { readEnvelope, type TransactionSummary } from "./ledger/transaction-reader.js";
@@ -24,10 +25,16 @@ interface SignedFile extends TransactionSummary {
 export class OfflineClient extends AccountClient {
   readonly #tracker = this.createTracker(this.address);
 
+  protected override checkChain(chainId: string): void {
+    if (isEvmChainId(chainId)) throw new NotSupported("a transaction file is not available on an EVM chain");
+    super.checkChain(chainId);
+  }
+
   /** Returns the text of an unsigned transaction file. */
   async buildTransactionFile(...operations: Operation[]): Promise<string> {
     const { chainId, custodyAddress: custody_address } = await this.loadNetwork();
     const { trust } = this.pool;
+    for (const operation of operations) if ("to" in operation) validateAccountForm(false, operation.to);
     const wrapped = operations.map(wrapOperation);
     if (classifyOperations(wrapped).isPayment) trust.requireIdentity();
     const { catalog } = trust.network ?? (await this.api.getNetwork());

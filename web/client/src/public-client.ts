@@ -53,7 +53,8 @@ import { isSelectable } from "./node/status.js";
 import { NodeStream, type ResumeOptions, type WatchOptions } from "./node/stream.js";
 import type { TrackerOptions } from "./delivery/tracker.js";
 import type { Decimal } from "./protocol/amount.js";
-import { verifyListings } from "./proof/receipt.js";
+import { EvmVerifier } from "./proof/evm.js";
+import { openListings, verifyListings } from "./proof/receipt.js";
 import { type AssetRules, Catalog, type MarketRules } from "./protocol/catalog.js";
 import type * as wire from "./wire/index.js";
 
@@ -110,6 +111,7 @@ export class PublicClient {
       "networkId",
       "trustNodes",
       "custodyAddress",
+      "evmProvider",
       "handoverStorage",
       "streamIdleTimeoutMs",
       "pollIntervalMs",
@@ -452,9 +454,13 @@ export class PublicClient {
     const listed =
       network && needsListingReceipts
         ? await this.pool
-            .readFromOneNode(async (get) =>
-              verifyListings(network, await get<wire.ListingReceipt>("/v1/listings/receipt")),
-            )
+            .readFromOneNode(async (get) => {
+              const receipt = await get<wire.ListingReceipt>("/v1/listings/receipt");
+              if (!network.evm) return verifyListings(network, receipt);
+              const evm = this.pool.trust.requireEvm();
+              await new EvmVerifier(evm.network, evm.endpoint).verifyCheckpoint(receipt.checkpoint, receipt);
+              return openListings(network, receipt);
+            })
             .catch(() => undefined)
         : reported.catalog;
     if (!listed || !catalog.isExtendedBy(listed)) return;
@@ -482,11 +488,15 @@ export class PublicClient {
     return items;
   }
 
+  /** Throws if the client's options do not suit the network's ledger. */
+  protected checkChain?(chainId: string): void;
+
   async #fetchNetwork(): Promise<NetworkRules> {
     const reported = await this.api.getNetwork();
     const verified = this.pool.trust.loadNetwork(reported);
     const claimed = { chainId: reported.chain_id, custodyAddress: reported.custody_address, catalog: reported.catalog };
     const { chainId, custodyAddress, catalog } = verified ?? claimed;
+    this.checkChain?.(chainId);
     const loaded = (this.#catalog = new Catalog(catalog));
     await this.#adoptListings(loaded, reported);
     // A syncing node serves no markets, and must still forward a cancel. An order fetches the rules again.

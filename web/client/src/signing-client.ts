@@ -6,6 +6,9 @@ import type { Submission, SubmissionRecord } from "./delivery/submission.js";
 import { type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./delivery/tracker.js";
 import { BadRequest, KalderaError, NetworkError, NotSupported, OutcomeUnknown } from "./errors.js";
 import { PermissionDenied, ResultReverted, TransactionFailed } from "./errors.js";
+import type { EvmWallet } from "./evm/wallet.js";
+import { WalletTracker } from "./evm/wallet-tracker.js";
+import { isEvmAddress, normalizeAddress, validateAccountForm } from "./ledger/address.js";
 import type { Signer } from "./ledger/key.js";
 import { FINALITY_DEPTH } from "./proof/header.js";
 import type { Decimal } from "./protocol/amount.js";
@@ -15,21 +18,29 @@ import {
   getDeadline,
   isDelegable,
   type Operation,
+  summarizeOperation,
   wrapOperation,
 } from "./protocol/operation.js";
 import { buildDeposit, validateTokenRecipient } from "./protocol/payment.js";
 import type { NetworkRules } from "./public-client.js";
 import type * as wire from "./wire/index.js";
 
+/** A wallet's call polls at this multiple of pollIntervalMs. */
+const WALLET_POLL_FACTOR = 2;
+
 export interface TradingClientOptions extends Omit<AccountClientOptions, "address"> {
-  signer: Signer;
+  /** On an EVM chain, a trade-only key of wallet. Without one, the wallet sends each order as an EVM transaction. */
+  signer?: Signer;
+  /** The owner of an account on an EVM chain. It sends deposits, withdrawals, transfers, grants and revocations. */
+  wallet?: EvmWallet;
   /** The account that granted signer as a trade-only key, and for which the client trades. The default is signer.account. */
   account?: string;
   /** Whether a call ends once a block has applied or rejected its operation, which is the default, or once that is final. */
   confirmation?: "included" | "final";
   /** A call that has no result this long after signing throws OutcomeUnknown. By default it waits for the result. */
   callTimeoutMs?: number;
-  /** Runs before a signed transaction leaves the process, to store it for resumeSubmission. If it throws, nothing is sent. */
+  /** Runs before a signed transaction leaves the process, to store it for resumeSubmission. If it throws, nothing is sent.
+   * For a wallet's call it runs once the wallet has sent it, because the record needs its hash. */
   beforeSubmit?: (record: SubmissionRecord) => void | Promise<void>;
 }
 
@@ -44,24 +55,42 @@ export class SigningClient extends AccountClient {
   protected readonly isDelegated: boolean;
   readonly #waitsForFinality: boolean;
   readonly #callTimeoutMs: number | undefined;
-  readonly #tracker: SubmissionTracker;
-  readonly #sender: TransactionSender;
+  readonly #tracker: SubmissionTracker | undefined;
+  readonly #sender: TransactionSender | undefined;
+  readonly #walletTracker: WalletTracker | undefined;
   /** The outcomes that calls have returned before finality, until a final block has confirmed them. */
   readonly #results = new Map<Submission, { outcomes: wire.OperationOutcome[]; wasChecked: boolean }>();
   #rulesVersion = 0;
 
-  constructor({ signer, account, confirmation, callTimeoutMs, beforeSubmit, ...options }: TradingClientOptions) {
+  constructor({
+    signer,
+    wallet,
+    account,
+    confirmation,
+    callTimeoutMs,
+    beforeSubmit,
+    ...options
+  }: TradingClientOptions) {
     if ("address" in options) throw new BadRequest("option address is not supported; a trade-only key takes account");
-    super({ ...options, address: account ?? signer.account ?? signer.address });
-    if (signer.account && signer.account.toLowerCase() !== this.address) {
+    const address = account ?? wallet?.address ?? signer?.account ?? signer?.address;
+    if (!(signer ?? wallet) || address === undefined) throw new BadRequest("the option signer or wallet is required");
+    super({ ...options, ...(wallet && { evmProvider: options.evmProvider ?? wallet.provider }), address });
+    if (wallet && wallet.address !== this.address) {
+      throw new BadRequest(`option account is ${this.address}, but the wallet has address ${wallet.address}`);
+    }
+    if (signer?.account && normalizeAddress(signer.account) !== this.address) {
       throw new BadRequest(`option account is ${this.address}, but the key trades for ${signer.account}`);
     }
     if (!["included", "final"].includes(confirmation ?? "final")) {
       throw new BadRequest(`confirmation is ${String(confirmation)}, expected included or final`);
     }
     this.#waitsForFinality = confirmation === "final";
-    this.isDelegated = this.address !== signer.address.toLowerCase();
+    this.isDelegated = signer !== undefined && this.address !== signer.address.toLowerCase();
     this.#callTimeoutMs = parseDuration("callTimeoutMs", parseInteger("callTimeoutMs", callTimeoutMs, 1));
+    const pollIntervalMs = WALLET_POLL_FACTOR * this.trackerOptions.firstDelayMs;
+    this.#walletTracker =
+      wallet && new WalletTracker(wallet, this.pool, () => this.loadNetwork(), pollIntervalMs, beforeSubmit);
+    if (!signer) return;
     this.#tracker = this.createTracker(signer.address.toLowerCase());
     const senderOptions = { ...this.trackerOptions, beforeSubmit, loadTarget: () => this.#loadNetworkWithRetry() };
     this.#sender = new TransactionSender(this.api, this.pool.trust, signer, this.#tracker, senderOptions);
@@ -91,9 +120,30 @@ export class SigningClient extends AccountClient {
     return this.signDeposit(code, amount, memo, params).then((submission) => this.waitUntilSent(submission));
   }
 
-  /** Continues to track and resubmit a transaction of this signer that an earlier process signed. */
+  /** Continues to track and resubmit a transaction of this signer that an earlier process signed, or to track a wallet's call. */
   resumeSubmission(record: SubmissionRecord): Submission {
-    return this.#tracker.trackRecord(record);
+    const tracker = record.evm ? this.#walletTracker : this.#tracker;
+    if (!tracker) {
+      throw new KalderaError(`the record needs the option ${record.evm ? "wallet" : "signer"}; it may still execute`);
+    }
+    return tracker.trackRecord(record);
+  }
+
+  /**
+   * On an EVM chain, has custody repeat the payments of a coin to recipient that its token has refused. Any wallet may send
+   * it, and only recipient is paid. It does not wait for a block.
+   */
+  async submitClaim(code: string, recipient = this.address): Promise<Submission> {
+    if (!this.#walletTracker) throw new BadRequest("a claim needs the option wallet");
+    if (!/[1-9]/.test(await this.fetchClaimable(code, recipient))) {
+      throw new BadRequest(`${recipient} has no claimable payment of ${code}`);
+    }
+    return this.#walletTracker.sendClaim((await this.loadNetwork()).catalog.getAsset(code).symbol, recipient);
+  }
+
+  /** Like submitClaim. It resolves once a finalized block has the token's transfer. */
+  async claimPayment(code: string, recipient = this.address): Promise<void> {
+    await (await this.submitClaim(code, recipient)).waitUntilFinal();
   }
 
   /**
@@ -102,7 +152,8 @@ export class SigningClient extends AccountClient {
    */
   async waitUntilFinal(): Promise<void> {
     const unchecked = [...this.#results].filter(([, { wasChecked }]) => !wasChecked).map(([submission]) => submission);
-    const tracked = this.#tracker.listTracked().map(({ submission }) => submission);
+    const tracked = this.#tracker?.listTracked().map(({ submission }) => submission) ?? [];
+    tracked.push(...(this.#walletTracker?.listTracked() ?? []));
     const submissions = [...new Set([...unchecked, ...tracked])].filter(({ record }) => !record.isNoOp);
     const waits = submissions.map(async (submission) => {
       const height = await submission.waitForValue(() => {
@@ -133,7 +184,9 @@ export class SigningClient extends AccountClient {
   }
 
   protected requireOwnKey(): void {
-    if (this.isDelegated) throw new PermissionDenied("a trade-only key can only place, replace and cancel orders");
+    if (this.isDelegated && !this.#walletTracker) {
+      throw new PermissionDenied("a trade-only key can only place, replace and cancel orders");
+    }
   }
 
   protected signDeposit(
@@ -162,7 +215,25 @@ export class SigningClient extends AccountClient {
 
   /** Like buildAndSubmit, for operations of the ledger. */
   protected submitTransaction(build: Builder<TransactionRequest>): Promise<Submission> {
-    return this.#sender.sendTransaction(this.#loadNetworkWithRetry().then(build));
+    const [building, sender, walletTracker] = [
+      this.#loadNetworkWithRetry().then(build),
+      this.#sender,
+      this.#walletTracker,
+    ];
+    if (!walletTracker) return (sender as TransactionSender).sendTransaction(building);
+    // The call takes its position in the signer's queue at once, and leaves it if it turns out to be the wallet's.
+    const signing = sender?.sendTransaction(
+      building.then((request) =>
+        isDelegatedRequest(request) ? request : Promise.reject(new Error("the wallet sends it")),
+      ),
+    );
+    signing?.catch(() => undefined);
+    return building.then((request) => {
+      if (signing && isDelegatedRequest(request)) return signing;
+      const [operation, ...others] = request.operations;
+      if (operation && others.length === 0) return walletTracker.sendOperation(operation);
+      throw new BadRequest(`the call has ${request.operations.length} operations, but a wallet sends one at a time`);
+    });
   }
 
   /** Resolves to the results of the first operationCount operations once a block has applied them. */
@@ -243,9 +314,16 @@ export class SigningClient extends AccountClient {
 
   #prepareOperation(operation: Operation): Operation {
     if (!isDelegable(operation)) this.requireOwnKey();
+    if ("to" in operation) validateAccountForm(isEvmAddress(this.address), operation.to);
     if (operation.kind === "transfer_token") validateTokenRecipient(this.address, operation.to);
-    return this.isDelegated ? { kind: "delegated", account: this.address, operation } : operation;
+    return this.isDelegated && isDelegable(operation)
+      ? { kind: "delegated", account: this.address, operation }
+      : operation;
   }
+}
+
+function isDelegatedRequest({ operations }: TransactionRequest): boolean {
+  return operations.every((operation) => operation.kind === "data" && summarizeOperation(operation.payload).account);
 }
 
 function isTradingKind(kind: string): boolean {

@@ -33,7 +33,7 @@ import {
   NotSupported,
   OrderNotFound,
 } from "./errors.js";
-import { parseTradeKey } from "./ledger/address.js";
+import { isEvmChainId, parseTradeKey } from "./ledger/address.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
 import { ignoreHistoryUnavailable } from "./node/pool.js";
 import { type Decimal, parseAmount } from "./protocol/amount.js";
@@ -52,7 +52,7 @@ import {
   wrapOperation,
 } from "./protocol/operation.js";
 import { buildOrder, generateOrderId, parseOrderId } from "./protocol/order.js";
-import { buildIssuance, buildTokenTransfer, buildWithdrawal, validateRecipient } from "./protocol/payment.js";
+import { buildIssuance, buildTokenTransfer, buildWithdrawal, validateTradeKey } from "./protocol/payment.js";
 import { buildSwap, SWAP_RULES_VERSION, type SwapParams } from "./protocol/swap.js";
 import { type Builder, type OutcomeConverter, SigningClient } from "./signing-client.js";
 import type * as wire from "./wire/index.js";
@@ -330,8 +330,12 @@ export class TradingClient extends SigningClient {
     ]);
     const { chainId, custodyAddress } = await this.loadNetwork();
     // With the id of another payout, a node could make waitForWithdrawal prove that one.
-    const id = computePayoutId(chainId, submission.id, 0);
-    const payout = await this.#waitForResult(submission, (outcome) => outcome.payout && { ...outcome.payout, id });
+    // The tracker of a wallet's call has computed the id of its outcome.
+    const payout = await this.#waitForResult(
+      submission,
+      ({ payout }, lookup) =>
+        payout && { ...payout, id: computePayoutId(chainId, submission.record.evm ? lookup.id : submission.id, 0) },
+    );
     return convertPayout(payout, custodyAddress, await this.fetchSettlementWarning());
   }
 
@@ -344,7 +348,7 @@ export class TradingClient extends SigningClient {
     params?: NoParams,
   ): Promise<TransferEntry> {
     parseParams(params);
-    if (String(fromAccount).toLowerCase() !== this.address) {
+    if (String(fromAccount).toLowerCase() !== this.address.toLowerCase()) {
       throw new BadRequest(`fromAccount is ${JSON.stringify(fromAccount)}, expected ${this.address}`);
     }
     return this.#executeOperation(
@@ -376,12 +380,13 @@ export class TradingClient extends SigningClient {
   /** Reads inside the builder, so that the grant keeps its position among concurrent calls. */
   #signTradeKeyGrant(keyId: string, getExpiry: Builder<number | Deadline>): Promise<Submission> {
     const key = parseTradeKey(keyId, this.address);
-    if (key === this.address) throw new BadRequest("key is the account's own key, which needs no grant");
     return this.submitTransaction(async (network) => {
-      validateRecipient(network.custodyAddress, key);
+      validateTradeKey(network.custodyAddress, this.address, key);
       const expiry = await getExpiry(network);
       const bound = typeof expiry === "number" ? { expiryHeight: expiry } : { expiryHeight: 0, deadline: expiry };
       const operations = [wrapOperation({ kind: "grant_trade_key", key, ...bound })];
+      // Every address can send on an EVM chain. A node that denied it could have coins paid to an Ed25519 address.
+      if (isEvmChainId(network.chainId)) return { operations };
       if (!(await this.api.getLedgerAccount(key)).exists) operations.push(await this.#buildAccountCreation(key));
       return { operations };
     });

@@ -198,10 +198,10 @@ test("the chain id and the decimals come from the network id", async () => {
   expect([chainId, catalog.getAsset("COIN").decimals]).toEqual([CHAIN_ID, 3]);
 });
 
-test("a network on an EVM chain is refused, because no EVM key controls the client's address", async () => {
+test("a network on an EVM chain needs a network id, which fixes its tokens", async () => {
   const node = new LyingNode();
   Object.assign(node.network, { chain_id: `eip155-1337-${"ab".repeat(20)}`, network_id: undefined });
-  await expect(node.createClient({}).loadNetwork()).rejects.toThrow("not available on an EVM chain");
+  await expect(node.createClient({}).loadNetwork()).rejects.toThrow("an EVM chain, but no network id");
 });
 
 test("a node with another descriptor than the network id's answers nothing", async () => {

@@ -1,5 +1,6 @@
 // Converts a node's responses to CCXT's unified structures.
 
+import { describeRefusal } from "../errors.js";
 import { describeSettlement } from "../node/status.js";
 import { BASIS_POINTS_PER_UNIT, formatAmount, parseAmount } from "../protocol/amount.js";
 import { formatPayoutMemo } from "../protocol/payment.js";
@@ -168,7 +169,7 @@ export function convertPayout(
     addressTo: payout.to,
     tag: formatPayoutMemo(payout),
     status: payout.payment?.final ? "ok" : "pending",
-    warning: payout.payment ? undefined : settlementWarning,
+    warning: payout.payment ? undefined : payout.status === "refused" ? describeRefusal(payout) : settlementWarning,
     info: payout,
   };
 }

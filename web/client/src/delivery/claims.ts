@@ -1,9 +1,12 @@
 // Checks a node's claims about payments against receipts. The claims supply the wording, and the receipts the facts.
 
-import { ClientClosed, ExchangeError, InvalidProof, KalderaError } from "../errors.js";
+import { BadRequest, ClientClosed, ExchangeError, InvalidProof, KalderaError } from "../errors.js";
+import { fetchClaimableAmount } from "../evm/contract.js";
+import { formatAccount, parseAddress } from "../ledger/address.js";
 import type { NodePool } from "../node/pool.js";
+import { EvmVerifier } from "../proof/evm.js";
 import type { NetworkDescriptor } from "../proof/network.js";
-import { findPayment, type IncludedTransaction, type ProvenPayment, type ProvenReceipt } from "../proof/receipt.js";
+import { findPayment, type IncludedTransaction, type ProvenReceipt } from "../proof/receipt.js";
 import { type ReceiptQuery, verifyReceipt } from "../proof/receipt.js";
 import { formatAmount } from "../protocol/amount.js";
 import { computePayoutId, summarizeOperation } from "../protocol/operation.js";
@@ -12,9 +15,14 @@ import type { RecordContent } from "./record.js";
 
 /** A batch proves an outcome one block after that is final. */
 export const RECEIPT_WAIT_MS = 4000;
+/** The number of operations that a transaction can have. */
+const OPERATION_COUNT_MAX = 2048;
 
 /** Waiting for a receipt from this node is useless. */
 export class ReceiptUnavailable extends KalderaError {}
+
+/** A receipt lacks the part that a claim needs. It may have it later. */
+export class MissingProof extends InvalidProof {}
 
 /** One node's receipts. Each method throws unless they prove the claim, or do not exist and the node is trusted. */
 export class ClaimChecker {
@@ -26,16 +34,26 @@ export class ClaimChecker {
 
   /** A node's word on an order's rejection suffices, so it does on its failure if the node has no receipt. */
   checkFailure({ id, isPayment, handoverCount = 0, ...slot }: RecordContent): Promise<void> {
-    return this.#runCheck(isPayment, async () => {
+    return this.#runCheck(isPayment, async ({ evm }) => {
+      if (evm && !isPayment) return; // The receipt would wait for custody's next batch.
       const { conflict } = await this.fetchReceipt({ id, slot, handoverCount }, "final");
       requireProof(conflict, "another transaction with its sequence number");
     });
   }
 
-  /** Checks the block of lookup, and the result, amount and payout of each operation that moves funds. */
+  /**
+   * Checks the block of lookup, and the result, amount and payout of each operation that moves funds. walletHeight is
+   * the finalized block of a wallet's call, whose result is checked whatever it does.
+   */
   checkExecution(
-    { id, sender, operations, handoverCount = 0 }: RecordContent,
+    {
+      id,
+      sender,
+      operations,
+      handoverCount = 0,
+    }: Pick<RecordContent, "id" | "sender" | "operations" | "handoverCount">,
     lookup?: wire.TransactionLookup,
+    walletHeight?: number,
   ): Promise<void> {
     return this.#runCheck(true, async (network) => {
       const outcomes = lookup?.operations ?? [];
@@ -47,12 +65,15 @@ export class ClaimChecker {
       let receipt: ProvenReceipt = {};
       for (const [index, operation] of operations.entries()) {
         const outcome = outcomes.find((candidate) => candidate.index === index);
-        const deposit = operation.kind === "transfer" && operation.to === network.custodyAddress && operation;
+        const deposit =
+          operation.kind === "transfer" &&
+          convertAccount(network, operation.to) === network.custodyAddress &&
+          operation;
         const { kind, asset, amount, to } = operation.kind === "data" ? summarizeOperation(operation.payload) : {};
         const expected: Record<string, unknown> = { deposit: undefined, token_transfer: undefined, payout: undefined };
         // A payment proves its withdrawal, whose outcome no batch has yet committed to.
         let hasPayout = kind === "withdraw" && outcome?.status === "applied";
-        if ((deposit || amount !== undefined) && !hasPayout) {
+        if ((deposit || amount !== undefined || walletHeight) && !hasPayout) {
           if (!receipt.failures) receipt = await this.fetchReceipt({ id, handoverCount }, "outcome");
           const failure = requireProof(receipt.failures, "its outcome").find((entry) => entry.operationIndex === index);
           const inclusion = describeInclusion(requireProof(receipt.transaction, "the transaction"));
@@ -61,19 +82,30 @@ export class ClaimChecker {
             const funds = describeFunds(network, deposit.coin, deposit.amount);
             // Without a failure, the exchange has parsed the memo and run it.
             const [command, argument] = (failure ? "" : deposit.memo).toLowerCase().match(/[^\s\u0085]+/g) ?? [];
-            const parties = { from: sender, beneficiary: command === "deposit" ? (argument ?? sender) : sender };
+            const parties = {
+              from: sender,
+              beneficiary: command === "deposit" && argument ? convertAccount(network, argument) : sender,
+            };
             const status = failure?.isRefunded ? "refunded" : "credited";
             expected.deposit = { ...inclusion, ...funds, ...parties, status };
             hasPayout = failure ? failure.isRefunded : command === "withdraw";
           } else if (kind === "transfer_token" && !failure) {
-            expected.token_transfer = { ...inclusion, ...describeFunds(network, asset, amount), from: sender, to };
+            expected.token_transfer = {
+              ...inclusion,
+              ...describeFunds(network, asset, amount),
+              from: sender,
+              to: to && convertAccount(network, to),
+            };
           }
         }
         if (hasPayout) {
           receipt = await this.fetchReceipt({ id, handoverCount, operationIndex: index }, "payment");
-          expected.payout = describePayment(network, computePayoutId(network.chainId, id, index), receipt.payment);
+          expected.payout = describePayment(network, computePayoutId(network.chainId, id, index), receipt);
         }
         requireMatch(outcome, expected, `operation ${index}`);
+      }
+      if (walletHeight) {
+        return requireMatch(lookup?.inclusion, { height: walletHeight, transaction_id: id }, "inclusion");
       }
       const { transaction } = receipt.transaction ? receipt : await this.fetchReceipt({ id, handoverCount }, "final");
       requireMatch(lookup?.inclusion, describeInclusion(requireProof(transaction, "the transaction")), "inclusion");
@@ -83,9 +115,16 @@ export class ClaimChecker {
   /** Checks a payout of any kind by the receipt of the batch that has paid it. */
   checkPayout(id: string, payout: wire.Payout): Promise<void> {
     return this.#runCheck(true, async (network) => {
+      if (network.evm) {
+        return requireMatch(
+          payout,
+          describePayment(network, id, await this.#proveEvmPayout(id, payout)),
+          `payout ${id}`,
+        );
+      }
       const { transaction } = await this.fetchReceipt({ id: payout.payment?.transaction_id ?? "" }, "final");
       const payment = findPayment(network, transaction ? [transaction] : [], id);
-      requireMatch(payout, describePayment(network, id, payment), `payout ${id}`);
+      requireMatch(payout, describePayment(network, id, { payment }), `payout ${id}`);
     });
   }
 
@@ -105,7 +144,23 @@ export class ClaimChecker {
       `/v1/transactions/${encodeURIComponent(id)}/receipt?until=${until}&timeout_ms=${this.waitMs}` +
       `&operation=${operationIndex}${slot ? `&sender=${slot.sender}&lane=${slot.lane}&sequence=${slot.sequence}` : ""}`;
     const network = this.#getNetwork();
-    return verifyReceipt(network, query, await this.pool.getFromNode(this.url, path, this.waitMs));
+    const evm = network.evm && this.pool.trust.requireEvm();
+    const receipt = await this.pool.getFromNode<wire.Receipt>(this.url, path, this.waitMs);
+    if (!evm) return verifyReceipt(network, query, receipt);
+    const proven = await new EvmVerifier(evm.network, evm.endpoint).verifyReceipt(query, receipt);
+    const { refusal } = proven;
+    const isClaimed =
+      refusal && (await fetchClaimableAmount(evm.network, evm.endpoint, refusal.coin, refusal.to)) < refusal.amount;
+    return isClaimed ? { ...proven, refusal: undefined } : proven;
+  }
+
+  /** A refund of an evicted bid has no transaction, so its batch is expected in the block of its payment. */
+  async #proveEvmPayout(id: string, { cause, batch_id = "", payment }: wire.Payout): Promise<ProvenReceipt> {
+    const { network, endpoint } = this.pool.trust.requireEvm();
+    const query = findPayoutCause(network.chainId, id, cause);
+    if (query) return this.fetchReceipt(query, "payment");
+    const { height } = requireProof(payment, `the payment of payout ${id}`);
+    return new EvmVerifier(network, endpoint).verifyPayment(id, { batch: { height, batch_id }, height });
   }
 
   #getNetwork(): NetworkDescriptor {
@@ -119,8 +174,10 @@ export class ClaimChecker {
       await check(this.#getNetwork());
     } catch (error) {
       if (!(error instanceof ExchangeError) || error instanceof ClientClosed) throw error;
+      if (error instanceof BadRequest && error.status === 0) throw error;
       if (error.code !== "no_receipt") throw new InvalidProof(`the node refuses a receipt: ${error.message}`);
-      if (!isPayment || this.pool.trust.trustsNodes) return;
+      if (!isPayment || (this.pool.trust.trustsNodes && !this.pool.trust.network?.evm)) return;
+      if (this.pool.trust.network?.evm) throw new ReceiptUnavailable(`the outcome is unverified: ${error.message}`);
       throw new ReceiptUnavailable(
         `the outcome is unverified, because receipts need rules version 5 and a node that has kept the block; the option trustNodes accepts a node's word instead: ${error.message}`,
       );
@@ -134,6 +191,22 @@ export function removeFinality(lookup: wire.TransactionLookup): wire.Transaction
   return JSON.parse(text) as wire.TransactionLookup;
 }
 
+/** Returns the operation of cause whose payout has the id payoutId. */
+export function findPayoutCause(
+  chainId: string,
+  payoutId: string,
+  { transaction_id: id }: wire.Inclusion,
+): ReceiptQuery | undefined {
+  for (let operationIndex = 0; id && operationIndex < OPERATION_COUNT_MAX; operationIndex++) {
+    if (computePayoutId(chainId, id, operationIndex) === payoutId) return { id, operationIndex };
+  }
+  return undefined;
+}
+
+function convertAccount({ chainId }: NetworkDescriptor, address: string): string {
+  return formatAccount(chainId, parseAddress(address));
+}
+
 function describeInclusion({ id, header }: IncludedTransaction): wire.Inclusion {
   return { height: header.height, timestamp_ms: header.timestampMs, final: true, transaction_id: id };
 }
@@ -143,7 +216,7 @@ function describeFunds({ catalog }: NetworkDescriptor, assetKey?: string | numbe
   return { asset: asset?.symbol, amount: formatAmount(amount, asset?.decimals ?? 0) };
 }
 
-function describePayment(network: NetworkDescriptor, id: string, payment?: ProvenPayment): object {
+function describePayment(network: NetworkDescriptor, id: string, { payment, refusal }: ProvenReceipt): object {
   const {
     payoutKind: kind,
     to,
@@ -151,7 +224,7 @@ function describePayment(network: NetworkDescriptor, id: string, payment?: Prove
     amount,
     batch,
     memo: text,
-  } = requireProof(payment, `the payment of payout ${id}`);
+  } = requireProof(payment ?? refusal, `the payment of payout ${id}`);
   const memo = text.split(" ").slice(1).join(" ") || undefined;
   return {
     id,
@@ -159,13 +232,13 @@ function describePayment(network: NetworkDescriptor, id: string, payment?: Prove
     to,
     memo,
     ...describeFunds(network, coin, amount),
-    status: "paid",
-    payment: describeInclusion(batch),
+    status: payment ? "paid" : "refused",
+    payment: payment && describeInclusion(batch),
   };
 }
 
 function requireProof<T>(part: T | undefined, subject: string): T {
-  if (!part) throw new InvalidProof(`no receipt shows ${subject}`);
+  if (!part) throw new MissingProof(`no receipt shows ${subject}`);
   return part;
 }
 

@@ -1,5 +1,6 @@
 // Expands a compact outcome of the trader stream. It mirrors BuildLookup of the Go package api/traderstream.
 
+import { formatAccount, parseAddress } from "../ledger/address.js";
 import { formatAmount } from "../protocol/amount.js";
 import type { Catalog } from "../protocol/catalog.js";
 import { type OperationSummary, ORDER_TYPES, SIDES, TIMES_IN_FORCE } from "../protocol/operation.js";
@@ -20,6 +21,7 @@ const NO_COVERAGE: wire.Coverage = { complete: false, pruned: false, retained_fr
 
 /** What a compact outcome omits, because its connection knows it. */
 export interface LookupContext {
+  chainId: string;
   catalog: Catalog;
   reasons: Map<number, wire.Reason>;
 }
@@ -47,7 +49,7 @@ export function buildLookup(
       status: reason ? "rejected" : "applied",
       summary: "",
     };
-    if (account !== sender || fields) result.account = account;
+    if (account !== sender || fields) result.account = formatAccount(context.chainId, parseAddress(account));
     if (reason) result.reason = findReason(reason, context);
     if (order) result.order = buildOrder(order, inclusion, context);
     if (fields) result.order_count = ladder?.closedCount ?? 0;

@@ -107,7 +107,9 @@ export function decodeRecord(record: SubmissionRecord, sender: string): RecordCo
   return { ...envelope, ...content, kind: content.kind === "no_op" && !record.isNoOp ? "urgent" : content.kind };
 }
 
-/** Reads the signed bytes, because a node could give a payment's outcome the kind of an order. */
-export function isPaymentRecord({ encoded }: SubmissionRecord): boolean {
-  return classifyOperations(readEnvelope(new ByteReader(base64.decode(encoded))).operations).isPayment;
+/** A wallet's call is verified like a payment. It reads the signed bytes of any other, because a node could give a payment's outcome the kind of an order. */
+export function isPaymentRecord({ encoded, evm }: SubmissionRecord): boolean {
+  return (
+    evm !== undefined || classifyOperations(readEnvelope(new ByteReader(base64.decode(encoded))).operations).isPayment
+  );
 }

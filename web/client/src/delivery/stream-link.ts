@@ -201,7 +201,7 @@ class Connection implements Link {
     };
   }
 
-  #applyGreeting(message: Uint8Array, { custodyAddress, catalog }: NetworkRules): void {
+  #applyGreeting(message: Uint8Array, { chainId, custodyAddress, catalog }: NetworkRules): void {
     const greeting = decodeGreeting(message);
     if (greeting.custody_address !== custodyAddress || !this.pool.trust.acceptsNetworkId(greeting.network_id)) {
       throw new NetworkError("the node serves another exchange");
@@ -209,7 +209,7 @@ class Connection implements Link {
     // A handshake takes at least two round trips.
     const roundTripMs = Math.min((performance.now() - this.#startMs) / 2, ROUND_TRIP_MS_MAX);
     this.#responseMs = Math.min(Number(greeting.heartbeat_ms) || 0, ANNOUNCED_MS_MAX) + roundTripMs;
-    this.#context = { catalog, reasons: new Map() };
+    this.#context = { chainId, catalog, reasons: new Map() };
     this.handler.onOpen();
     for (const [tag, follow] of this.#follows) this.#submit(tag, follow);
   }

@@ -1,3 +1,5 @@
+import { PaymentRefused } from "../errors.js";
+import type { WalletRecord } from "../evm/wallet-tracker.js";
 import type * as wire from "../wire/index.js";
 
 /** A signed transaction as JSON. Store it to resume tracking after a restart; that needs no secret. */
@@ -13,6 +15,8 @@ export interface SubmissionRecord {
   custodyAddress?: string;
   /** Set if no call made the transaction, which only consumes its sequence number. */
   isNoOp?: true;
+  /** Set for the call of an EVM wallet. id is then its EVM hash, and the ledger's transaction id is that of its outcome. */
+  evm?: WalletRecord;
 }
 
 /** A fork can return an included transaction to pending. Final and failed never change, and for a payment both have a receipt. */
@@ -77,10 +81,12 @@ export class Submission {
     return this.waitForValue(() => (this.#state.status === "final" ? this.#state.height : undefined), options);
   }
 
-  /** Resolves to the outcome once blocks hold the transaction and the payment of each of its payouts. */
+  /** Resolves to the outcome once blocks hold the transaction and the payment of each of its payouts. It rejects with PaymentRefused. */
   waitUntilPaid(options?: WaitOptions): Promise<wire.TransactionLookup> {
     return this.waitForValue(() => {
       const { outcome } = this.#progress;
+      const refused = outcome?.operations.find(({ payout }) => payout?.status === "refused")?.payout;
+      if (refused && this.#state.status === "final") throw new PaymentRefused(refused);
       return outcome?.operations.every(({ payout }) => !payout || payout.status === "paid") ? outcome : undefined;
     }, options);
   }
@@ -106,7 +112,7 @@ export class Submission {
     }
   }
 
-  /** Only SubmissionTracker calls this. */
+  /** Only a tracker calls this. */
   setProgress(progress: SubmissionProgress, isUnconfirmed = false): void {
     if (this.#state.status === "final" && !progress.outcome?.inclusion?.final) return;
     // The final height of an update says nothing here: the node may not have revoked a forked outcome yet.
@@ -117,14 +123,14 @@ export class Submission {
     this.#notifyListeners();
   }
 
-  /** Only SubmissionTracker calls this. */
+  /** Only a tracker calls this. */
   setUnconfirmed(cause: string): void {
     this.#unconfirmedCause = cause;
     if (!this.#progress.outcome) this.#progress = { stage: "unknown" };
     this.#notifyListeners();
   }
 
-  /** Only SubmissionTracker calls this. It rejects every open wait. A final transaction stays final. */
+  /** Only a tracker calls this. It rejects every open wait. A final transaction stays final. */
   setFailure(error: Error): void {
     this.#endError = error;
     if (this.#state.status !== "final") this.#state = { status: "failed", error };

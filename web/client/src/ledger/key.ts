@@ -3,7 +3,7 @@ import { sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { AuthenticationError, BadRequest, getErrorMessage } from "../errors.js";
-import { deriveAddress, formatGrantId } from "./address.js";
+import { deriveAddress, formatGrantId, normalizeAddress } from "./address.js";
 
 // This enables the synchronous API, which does not depend on WebCrypto.
 ed25519.hashes.sha512 = sha512;
@@ -70,7 +70,7 @@ export class PrivateKey implements Signer {
     this.publicKey = ed25519.getPublicKey(this.#seed);
     this.address = deriveAddress(this.publicKey);
     this.grantId = account === undefined ? undefined : formatGrantId(this.address, account);
-    this.account = account?.toLowerCase();
+    this.account = account && normalizeAddress(account);
   }
 
   signDigest(digest: Uint8Array): Uint8Array {
@@ -85,7 +85,7 @@ export class PrivateKey implements Signer {
 
   /** Returns this key as a trade-only key of account, unless it already acts for account. */
   bindAccount(account: string): PrivateKey {
-    if (account.toLowerCase() === (this.account ?? this.address)) return this;
+    if (normalizeAddress(account) === (this.account ?? this.address)) return this;
     if (this.account) throw new BadRequest(`the key trades for account ${this.account}, not for ${account}`);
     return new PrivateKey(this.#seed, account);
   }

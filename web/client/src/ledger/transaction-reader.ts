@@ -1,5 +1,5 @@
 import { hex } from "@scure/base";
-import { ADDRESS_BYTES, formatAddress } from "./address.js";
+import { ADDRESS_BYTES, formatAccount } from "./address.js";
 import type { ByteReader } from "./codec.js";
 import { PUBLIC_KEY_BYTES, SIGNATURE_BYTES } from "./key.js";
 import { computeTransactionId, FLAG_ANCHOR, FLAG_EXPIRY_TIME, KIND_DATA, KIND_TRANSFER } from "./transaction.js";
@@ -28,13 +28,14 @@ export function readEnvelope(reader: ByteReader): TransactionSummary & { chainId
   return { ...summary, chainId, id: hex.encode(computeTransactionId(chainId, body)) };
 }
 
-export function readAddress(reader: ByteReader): string {
-  return formatAddress(reader.readFixed(ADDRESS_BYTES));
+/** Returns the form of an account on chainId, or without it the kal form. */
+export function readAddress(reader: ByteReader, chainId = ""): string {
+  return formatAccount(chainId, reader.readFixed(ADDRESS_BYTES));
 }
 
-/** Reads a transaction up to its signatures. It does not check the ledger's size limits. */
-export function readTransaction(reader: ByteReader): TransactionSummary {
-  const [sender, lane, sequence] = [readAddress(reader), reader.readByte(), reader.readNumber()];
+/** Reads a transaction up to its signatures. It does not check the ledger's size limits. With chainId, the sender and recipients have its form. */
+export function readTransaction(reader: ByteReader, chainId?: string): TransactionSummary {
+  const [sender, lane, sequence] = [readAddress(reader, chainId), reader.readByte(), reader.readNumber()];
   reader.readUint(); // The authority version.
   const [expiryHeight, flags] = [reader.readNumber(), reader.readByte()];
   if (flags & FLAG_ANCHOR) {
@@ -42,14 +43,14 @@ export function readTransaction(reader: ByteReader): TransactionSummary {
     reader.readFixed(HASH_BYTES);
   }
   if (flags & FLAG_EXPIRY_TIME) reader.readUint();
-  return { sender, lane, sequence, expiryHeight, operations: reader.readList(() => readOperation(reader)) };
+  return { sender, lane, sequence, expiryHeight, operations: reader.readList(() => readOperation(reader, chainId)) };
 }
 
-function readOperation(reader: ByteReader): TransactionSummary["operations"][number] {
+function readOperation(reader: ByteReader, chainId?: string): TransactionSummary["operations"][number] {
   const kind = reader.readByte();
   if (kind === KIND_DATA) return { kind: "data", payload: reader.readBytes() };
   if (kind === KIND_TRANSFER) {
-    const to = readAddress(reader);
+    const to = readAddress(reader, chainId);
     return { kind: "transfer", to, coin: reader.readText(), amount: reader.readUint(), memo: reader.readText() };
   }
   if (kind === KIND_SET_SUBSTITUTE_KEY) {

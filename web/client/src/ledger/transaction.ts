@@ -72,7 +72,10 @@ function encodeEnvelope(chainId: string, transaction: LedgerTransaction, signatu
   return concatBytes(Uint8Array.of(version), encodeBytes(chainId), encodeTransaction(transaction), signatures);
 }
 
-function encodeTransaction(transaction: LedgerTransaction): Uint8Array {
+/** Returns the body, whose digest is the id. The sequence number of a wallet's transaction may exceed 2^53. */
+export function encodeTransaction(
+  transaction: Omit<LedgerTransaction, "sequence"> & { sequence: number | bigint },
+): Uint8Array {
   const { anchor, expiryTimeMs } = transaction;
   return concatBytes(
     parseAddress(transaction.sender),

@@ -48,6 +48,8 @@ export class NodeStream {
     signal?: AbortSignal,
   ): AsyncGenerator<MarkedMessage, void> {
     this.pool.closeSignal.throwIfAborted();
+    // A node names the topic of an account in lower case, also for an address in the 0x form.
+    position = { ...position, topic: position.topic.replace(/:0x\w+/, (address) => address.toLowerCase()) };
     const connection = this.#findConnection(position.topic);
     const buffer: (MarkedMessage | Error)[] = [];
     let resolveWait = (): void => undefined;

@@ -1,6 +1,8 @@
 import { base64 } from "@scure/base";
 import { BadRequest, InvalidProof } from "../errors.js";
-import { isEvmChainId } from "../ledger/address.js";
+import type { EvmNetwork } from "../evm/contract.js";
+import { EvmEndpoint, type EvmProvider } from "../evm/endpoint.js";
+import { isEvmChainId, normalizeAddress } from "../ledger/address.js";
 import { decodeSignedHeader, type Header, listClaimedHandovers } from "../proof/header.js";
 import { computeNetworkId, type NetworkDescriptor, openNetwork } from "../proof/network.js";
 import type * as wire from "../wire/index.js";
@@ -15,6 +17,8 @@ export interface TrustOptions {
   trustNodes?: boolean;
   /** If set, a node that reports another custody address is refused. */
   custodyAddress?: string;
+  /** On an EVM chain, the provider or the JSON-RPC URL through which proofs are checked. The default is the wallet's provider. */
+  evmProvider?: EvmProvider | string;
   /**
    * Keeps the handovers of the ledger's producer key, so that no node can hide them after a restart. The default is
    * the localStorage of a page.
@@ -32,6 +36,7 @@ export class Trust {
   /** Set by loadNetwork, unless the node's release has no network id. */
   network: NetworkDescriptor | undefined;
   readonly trustsNodes: boolean;
+  readonly evmEndpoint: EvmEndpoint | undefined;
   readonly #networkId: string | undefined;
   readonly #custodyAddress: string | undefined;
   /** By URL, the last signed header. It is verified only when it is needed, which takes milliseconds. */
@@ -41,13 +46,17 @@ export class Trust {
   /** The id with the first producer key, which nodes report also if networkId names a later key. */
   #firstNetworkId: string | undefined;
 
-  constructor(urls: readonly string[], { networkId, trustNodes, custodyAddress, handoverStorage }: TrustOptions) {
+  constructor(
+    urls: readonly string[],
+    { networkId, trustNodes, custodyAddress, handoverStorage, evmProvider }: TrustOptions,
+  ) {
     this.#handoverStorage = handoverStorage;
     this.#networkId = networkId?.toString().toLowerCase();
     if (!/^[0-9a-f]{64}$/.test(this.#networkId ?? "0".repeat(64))) {
       throw new BadRequest("networkId is invalid, expected 64 hexadecimal digits");
     }
-    this.#custodyAddress = custodyAddress?.toLowerCase();
+    this.#custodyAddress = custodyAddress && normalizeAddress(custodyAddress);
+    this.evmEndpoint = evmProvider === undefined ? undefined : new EvmEndpoint(evmProvider);
     this.trustsNodes = trustNodes ?? (!this.#networkId && urls.every(isLocalUrl));
   }
 
@@ -71,9 +80,7 @@ export class Trust {
   }: wire.Network): NetworkDescriptor | undefined {
     const networkId = this.#networkId ?? network_id;
     const network = networkId ? openNetwork(networkId, descriptor, signed_head) : undefined;
-    if (isEvmChainId(network?.chainId ?? chain_id)) {
-      throw new BadRequest("this client is not available on an EVM chain; only an EVM wallet can own an account there");
-    }
+    if (!network && isEvmChainId(chain_id)) throw new InvalidProof("it reports an EVM chain, but no network id");
     const actual = network?.custodyAddress ?? custody_address;
     if (actual === (this.#custodyAddress ?? actual)) return network;
     throw new InvalidProof(`it reports custody address ${actual}, expected ${this.#custodyAddress}`);
@@ -132,6 +139,15 @@ export class Trust {
     throw new ErrorClass("a payment through a remote node needs the option networkId, which the venue publishes");
   }
 
+  /** Returns what a wallet's call and a proof need on an EVM chain. Call it after loadNetwork. */
+  requireEvm(): { network: NetworkDescriptor & EvmNetwork; endpoint: EvmEndpoint } {
+    const { network, evmEndpoint: endpoint } = this;
+    if (!network?.evm) throw new BadRequest("the network is not on an EVM chain");
+    if (!endpoint) throw new BadRequest("on an EVM chain, this call needs the option evmProvider or wallet");
+    this.requireIdentity();
+    return { network: { ...network, evm: network.evm }, endpoint };
+  }
+
   /** Whether a node's claim of rules before version 5 counts. Only a recent header of version 1 proves it. */
   acceptsOldRules(): boolean {
     if (this.trustsNodes || !this.#networkId) return true;
@@ -145,7 +161,7 @@ export class Trust {
 
   /** Returns the highest header with the producer's signature that a node has sent. It may be an orphan. */
   getHead(): Header | undefined {
-    if (!this.network) return undefined;
+    if (!this.network?.producerKey) return undefined;
     for (const encoded of this.#unverifiedHeads.values()) {
       try {
         const header = decodeSignedHeader(this.network, encoded);
@@ -158,9 +174,9 @@ export class Trust {
     return this.#head;
   }
 
-  /** Returns height, which a node has claimed, or else the highest verified height below it. */
+  /** Returns height, which a node has claimed, or else the highest verified height below it. An EVM chain has no verified header. */
   limitHeight(height: number): number {
-    if (!this.network || height <= (this.#head?.height ?? 0)) return height;
+    if (!this.network?.producerKey || height <= (this.#head?.height ?? 0)) return height;
     return Math.min(height, this.getHead()?.height ?? 0);
   }
 }

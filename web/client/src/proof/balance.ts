@@ -11,6 +11,7 @@ import { verifyCheckpoint } from "./certificate.js";
 import { countBlocks, type Genesis } from "./genesis.js";
 import { decodeHash } from "./header.js";
 import { decodeField, type Listings, openState } from "./listing.js";
+import type { BlockTime } from "./receipt.js";
 
 /** The greatest age of the block that holds a checkpoint, and the longest delay, counted in blocks, between the two. */
 const AGE_MS_MAX = 180_000;
@@ -39,12 +40,28 @@ export function verifyBalances(
   certificate: wire.Certificate,
   nowMs: number,
 ): VerifiedBalances {
+  return verifyCertifiedBalances(
+    genesis,
+    address,
+    proof,
+    () => verifyCheckpoint(genesis, proof.checkpoint, certificate),
+    nowMs,
+  );
+}
+
+/** Like verifyBalances. certify returns the block in which custody has published the checkpoint of proof, or throws. */
+export function verifyCertifiedBalances(
+  genesis: Genesis,
+  address: string,
+  proof: wire.BalanceProof,
+  certify: () => BlockTime,
+  nowMs: number,
+): VerifiedBalances {
   const owner = parseAddress(address);
   let verified: VerifiedBalances;
   try {
     const { height, block_hash, state_hash } = proof.checkpoint;
-    if (!Number.isSafeInteger(height)) throw new Error("checkpoint height is not an integer");
-    const header = verifyCheckpoint(genesis, proof.checkpoint, certificate);
+    const header = certify();
     const leaves = proof.leaves.map(decodeField);
     const fields = [
       decodeField(proof.scalars),

@@ -23,22 +23,18 @@ export function encodeCheckpoint({ height, block_hash, state_hash }: wire.Checkp
 
 /** Checks that custody published checkpoint in a final block, and returns that block's header. */
 export function verifyCheckpoint(genesis: Genesis, checkpoint: wire.Checkpoint, certificate: wire.Certificate): Header {
-  if (!certificate.block || !certificate.descendants) throw new Error("the certificate has no block");
-  const reader = new ByteReader(base64.decode(certificate.block));
+  const reader = new ByteReader(base64.decode(certificate.block ?? ""));
   const header = readSignedHeader(genesis, reader);
-  if (certificate.descendants.length !== FINALITY_DEPTH) throw new Error(`a block needs ${FINALITY_DEPTH} descendants`);
+  if (certificate.descendants?.length !== FINALITY_DEPTH) {
+    throw new Error(`a block needs ${FINALITY_DEPTH} descendants`);
+  }
   const readDescendant = (encoded: string): Header => readSignedHeader(genesis, new ByteReader(base64.decode(encoded)));
   verifyDescendants(header, certificate.descendants.map(readDescendant));
   const body = reader.readBytes();
   if (!isEqualBytes(header.intervalMs ? computeMerkleRoot(splitBody(body)) : sha256(body), header.bodyHash)) {
     throw new Error(`block ${header.height} has another body than its header names`);
   }
-  const { height } = checkpoint;
-  // Up to the start block, one key may have controlled the custody account.
-  if (height < genesis.startHeight || height >= header.height) {
-    throw new Error(`checkpoint height is ${height}, expected ${genesis.startHeight} to ${header.height - 1}`);
-  }
-  const payload = encodeCheckpoint(checkpoint);
+  const payload = encodeCertifiedCheckpoint(genesis, checkpoint, header.height);
   const bodyReader = new ByteReader(body);
   const matches = bodyReader.readList(() => {
     const { sender, operations } = readTransaction(
@@ -49,9 +45,27 @@ export function verifyCheckpoint(genesis: Genesis, checkpoint: wire.Checkpoint, 
     return sender === genesis.custodyAddress && last?.kind === "data" && isEqualBytes(last.payload, payload);
   });
   if (!matches.includes(true)) {
-    throw new Error(`no custody transaction in block ${header.height} has the checkpoint of height ${height}`);
+    throw new Error(
+      `no custody transaction in block ${header.height} has the checkpoint of height ${checkpoint.height}`,
+    );
   }
   return header;
+}
+
+/** Like encodeCheckpoint, for a batch in the block at certifiedHeight. */
+export function encodeCertifiedCheckpoint(
+  { startHeight }: Pick<Genesis, "startHeight">,
+  checkpoint: wire.Checkpoint,
+  certifiedHeight: number,
+): Uint8Array {
+  const { height } = checkpoint;
+  // Up to the start block, one key may have controlled the custody account.
+  if (!Number.isSafeInteger(height) || height < startHeight || height >= certifiedHeight) {
+    throw new Error(
+      `checkpoint height is ${height}, expected an integer from ${startHeight} to ${certifiedHeight - 1}`,
+    );
+  }
+  return encodeCheckpoint(checkpoint);
 }
 
 /** Returns the leaves of a body of version 2, whose entries each hold a transaction and its signers. */

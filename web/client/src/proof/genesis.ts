@@ -1,6 +1,6 @@
 import { hex } from "@scure/base";
 import { BadRequest, getErrorMessage } from "../errors.js";
-import { parseAddress } from "../ledger/address.js";
+import { formatAccount, formatEvmAddress, isEvmChainId, parseAddress } from "../ledger/address.js";
 import { ByteWriter, computeDigest, encodeBytes } from "../ledger/codec.js";
 import { PARAMETER_NAMES } from "../wire/generated.js";
 
@@ -9,13 +9,29 @@ export interface Genesis {
   /** In hexadecimal. Compare it with the hash that the venue has published. */
   hash: string;
   chainId: string;
-  producerKey: string;
+  /** A network has either a producer key or an EVM chain. */
+  producerKey?: string;
+  evm?: EvmParameters;
   startHeight: number;
   custodyAddress: string;
   /** The primary assets. A proof supplies the listed tokens. */
   assets: { symbol: string; decimals: number }[];
   /** The interval from which the network's periods in blocks derive. It is absent if it is STANDARD_INTERVAL_MS. */
   blockIntervalMs?: number;
+}
+
+export interface EvmParameters {
+  /** Height h ends with the EVM block h * blocksPerHeight. */
+  blocksPerHeight: number;
+  coins: EvmCoin[];
+}
+
+export interface EvmCoin {
+  symbol: string;
+  /** The address of its ERC-20 contract. */
+  token: string;
+  /** The number of the token's base units in one base unit of the ledger, as decimal text. */
+  scale: string;
 }
 
 /** The block interval of the standard profile. */
@@ -35,6 +51,10 @@ export function decodeGenesis(text: string): Genesis {
     const root = new JsonValue(JSON.parse(quoteLargeIntegers(text.trim())));
     const chainId = root.getField("chain_id").readString();
     const writer = new ByteWriter();
+    const evm = isEvmChainId(chainId) && root.getField("evm");
+    encodeInteger(root.getField("version"), writer);
+    if (evm) encodeEvmParameters(evm, writer);
+    else encodeHex(root.getField("producer_key"), writer);
     const [assets, listedTokens] = splitListed(root.getField("assets"), "supply_max");
     const [markets, listedMarkets] = splitListed(root.getField("markets"), "limit_basis_points");
     encodeGenesis(root.replaceFields({ assets, markets }), writer);
@@ -50,9 +70,9 @@ export function decodeGenesis(text: string): Genesis {
         computeDigest("kaldera/genesis", chainId, writer.copyBytes(), ...(hasListings ? [listings.copyBytes()] : [])),
       ),
       chainId,
-      producerKey: root.getField("producer_key").readString(),
+      ...(evm ? { evm: decodeEvmParameters(evm) } : { producerKey: root.getField("producer_key").readString() }),
       startHeight: Number(root.getField("start").getField("height").readInteger()),
-      custodyAddress: root.getField("custody").getField("address").readString().toLowerCase(),
+      custodyAddress: formatAccount(chainId, parseAddress(root.getField("custody").getField("address").readString())),
       assets: assets.map((asset) => ({
         symbol: asset.getField("symbol").readString(),
         decimals: Number(asset.getField("decimals").readInteger()),
@@ -67,6 +87,20 @@ export function decodeGenesis(text: string): Genesis {
 function splitListed(list: JsonValue, listedName: string): [primary: JsonValue[], listed: JsonValue[]] {
   const isListed = (item: JsonValue): boolean => (item.findField(listedName)?.readInteger() ?? 0) > 0;
   return [list.listItems().filter((item) => !isListed(item)), list.listItems().filter(isListed)];
+}
+
+function decodeEvmParameters(value: JsonValue): EvmParameters {
+  return {
+    blocksPerHeight: Number(value.getField("blocks_per_height").readInteger()),
+    coins: value
+      .getField("coins")
+      .listItems()
+      .map((coin) => ({
+        symbol: coin.getField("symbol").readString(),
+        token: formatEvmAddress(parseAddress(coin.getField("token").readString())),
+        scale: String(coin.getField("scale").readInteger()),
+      })),
+  };
 }
 
 function quoteLargeIntegers(text: string): string {
@@ -167,10 +201,13 @@ function createListEncoder(encodeItem: Encoder): Encoder {
   };
 }
 
-/** Mirrors Genesis.ComputeHash of the Go package protocol. Its single bytes are below 128, so they equal varints. */
+const encodeEvmParameters = createObjectEncoder({
+  blocks_per_height: encodeInteger,
+  coins: createListEncoder(createObjectEncoder({ symbol: encodeString, token: encodeAddress, scale: encodeInteger })),
+});
+
+/** Mirrors Genesis.ComputeHash of the Go package protocol from its start block on. Its single bytes are below 128, so they equal varints. */
 const encodeGenesis = createObjectEncoder({
-  version: encodeInteger,
-  producer_key: encodeHex,
   start: createObjectEncoder({ height: encodeInteger, hash: encodeHex }),
   custody: createObjectEncoder({ address: encodeAddress, sequence: encodeInteger, authority_version: encodeInteger }),
   assets: createListEncoder(

@@ -3,6 +3,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
+import { isEvmChainId } from "../ledger/address.js";
 import { ByteReader, computeDigest, isEqualBytes } from "../ledger/codec.js";
 import { SIGNATURE_BYTES, verifySignature } from "../ledger/key.js";
 import { HASH_BYTES } from "../ledger/transaction-reader.js";
@@ -11,6 +12,8 @@ import { type Handover, type HandoverMemory, readHandovers, selectProducerKey } 
 
 /** The number of descendants that make a block final. */
 export const FINALITY_DEPTH = 2;
+/** Version 2 with the hash of an EVM block. */
+const EVM_VERSION = 0x82;
 const PATH_LENGTH_MAX = 32;
 const PREFIX_LEAF = 0;
 const PREFIX_NODE = 1;
@@ -27,6 +30,7 @@ export interface Header {
   /** It is 0 in version 1, whose bodyHash is a plain hash and not a Merkle root. */
   intervalMs: number;
   bodyHash: Uint8Array;
+  /** The digest of the other fields. On an EVM chain, a child names the EVM block's hash instead. */
   hash: Uint8Array;
   /** They lead from the first producer key to the one that has signed the block. */
   handovers: Handover[];
@@ -34,21 +38,10 @@ export interface Header {
 
 /** Reads from the start of reader's input, and checks the producer's signature. */
 export function readSignedHeader({ chainId, producerKey, handoverMemory }: Producer, reader: ByteReader): Header {
-  const version = reader.readByte();
-  const hasHandovers = version === (2 | HANDOVER_FLAG);
-  if (version !== 1 && version !== 2 && !hasHandovers) throw new Error(`header version is ${version}, expected 1 or 2`);
-  const handovers = hasHandovers ? readHandovers(reader) : [];
-  const [height, parent, timestampMs] = [reader.readNumber(), reader.readFixed(HASH_BYTES), reader.readNumber()];
-  const epoch = Number(reader.readUint() >> EPOCH_SHIFT);
-  const intervalMs = version === 1 ? 0 : reader.readNumber();
-  const bodyHash = reader.readFixed(HASH_BYTES);
-  const hash = computeDigest("ledger/block", chainId, reader.input.subarray(0, reader.offset));
-  const key = selectProducerKey(chainId, producerKey, handoverMemory?.final ?? [], {
-    height,
-    epoch,
-    timestampMs,
-    handovers,
-  });
+  if (!producerKey) throw new Error("no key vouches for the headers of an EVM chain");
+  const { epoch, ...header } = readHeader(chainId, reader);
+  const { height, hash, handovers } = header;
+  const key = selectProducerKey(chainId, producerKey, handoverMemory?.final ?? [], { ...header, epoch });
   if (!verifySignature(hex.decode(key), hash, reader.readFixed(SIGNATURE_BYTES))) {
     throw new Error(`block ${height} is not signed by producer ${key}`);
   }
@@ -57,7 +50,23 @@ export function readSignedHeader({ chainId, producerKey, handoverMemory }: Produ
     handoverMemory.final = final;
     handoverMemory.onFinal?.(base64.encode(reader.input.subarray(0, reader.offset)));
   }
-  return { height, parent, timestampMs, intervalMs, bodyHash, hash, handovers };
+  return header;
+}
+
+/** Reads from the start of reader's input up to the signature. */
+export function readHeader(chainId: string, reader: ByteReader): Header & { epoch: number } {
+  const [version, isEvm] = [reader.readByte(), isEvmChainId(chainId)];
+  if (!(isEvm ? [EVM_VERSION] : [1, 2, 2 | HANDOVER_FLAG]).includes(version)) {
+    throw new Error(`header version is ${version}, expected ${isEvm ? EVM_VERSION : "1 or 2"}`);
+  }
+  if (isEvm) reader.readFixed(HASH_BYTES); // The hash of the EVM block.
+  const handovers = version === (2 | HANDOVER_FLAG) ? readHandovers(reader) : [];
+  const [height, parent, timestampMs] = [reader.readNumber(), reader.readFixed(HASH_BYTES), reader.readNumber()];
+  const epoch = Number(reader.readUint() >> EPOCH_SHIFT);
+  const intervalMs = version === 1 ? 0 : reader.readNumber();
+  const bodyHash = reader.readFixed(HASH_BYTES);
+  const hash = computeDigest("ledger/block", chainId, reader.input.subarray(0, reader.offset));
+  return { height, parent, timestampMs, intervalMs, bodyHash, hash, handovers, epoch };
 }
 
 /** Returns the handovers that a header in Base64 claims. It verifies nothing, and a malformed one has none. */

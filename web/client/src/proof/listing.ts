@@ -39,16 +39,16 @@ export function openState(
   if (!digest || !isEqualBytes(digest, computeDigest("kaldera/listings", "", encoded))) {
     throw new Error("the state hash commits to other listings");
   }
-  return readListings(new ByteReader(encoded));
+  return readListings(chainId, new ByteReader(encoded));
 }
 
-function readListings(reader: ByteReader): Listings {
+function readListings(chainId: string, reader: ByteReader): Listings {
   const assets = reader.readList(() => ({
     symbol: reader.readText(),
     decimals: reader.readByte(),
     is_coin: false,
     withdrawal_min: "0",
-    issuer: readAddress(reader),
+    issuer: readAddress(reader, chainId),
     supply_max: String(reader.readUint()),
   }));
   const markets = reader.readList(() => ({

@@ -1,10 +1,11 @@
 import { base64, hex } from "@scure/base";
 import { InvalidProof } from "../errors.js";
+import { isEvmChainId } from "../ledger/address.js";
 import { ByteReader, computeDigest } from "../ledger/codec.js";
 import { PUBLIC_KEY_BYTES } from "../ledger/key.js";
 import { HASH_BYTES, readAddress } from "../ledger/transaction-reader.js";
 import type * as wire from "../wire/index.js";
-import type { Genesis } from "./genesis.js";
+import type { EvmCoin, Genesis } from "./genesis.js";
 import type { HandoverMemory } from "./handovers.js";
 import { listClaimedHandovers } from "./header.js";
 
@@ -37,8 +38,16 @@ export function openNetwork(networkId: string, descriptor = "", signedHead?: str
       `it reports ${descriptor ? `network id ${firstId}` : "no network id"}, expected ${networkId}`,
     );
   }
-  const [chainId, producerKey] = [reader.readText(), hex.encode(reader.readFixed(PUBLIC_KEY_BYTES))];
-  const [custodyAddress, startHeight] = [readAddress(reader), reader.readNumber()];
+  const chainId = reader.readText();
+  const readCoin = (): EvmCoin => ({
+    symbol: reader.readText(),
+    token: readAddress(reader, chainId),
+    scale: String(reader.readUint()),
+  });
+  const ledger = isEvmChainId(chainId)
+    ? { evm: { blocksPerHeight: reader.readNumber(), coins: reader.readList(readCoin) } }
+    : { producerKey: hex.encode(reader.readFixed(PUBLIC_KEY_BYTES)) };
+  const [custodyAddress, startHeight] = [readAddress(reader, chainId), reader.readNumber()];
   const genesisHash = hex.encode(reader.readFixed(HASH_BYTES));
   const assets = reader.readList(() => ({
     symbol: reader.readText(),
@@ -56,7 +65,7 @@ export function openNetwork(networkId: string, descriptor = "", signedHead?: str
   const profile = reader.hasRemainder && { blockIntervalMs: reader.readNumber() };
   return {
     chainId,
-    producerKey,
+    ...ledger,
     custodyAddress,
     startHeight,
     genesisHash,

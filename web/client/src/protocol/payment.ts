@@ -2,7 +2,7 @@
 // checks every rule that does not depend on the exchange's state.
 
 import { BadRequest } from "../errors.js";
-import { parseAddress } from "../ledger/address.js";
+import { formatAddress, isEvmAddress, normalizeAddress, parseAddress, validateAccountForm } from "../ledger/address.js";
 import { validateTextSize } from "../ledger/codec.js";
 import { type LedgerOperation, MEMO_BYTES_MAX } from "../ledger/transaction.js";
 import { type Decimal, formatAmount, parseAmount } from "./amount.js";
@@ -65,17 +65,27 @@ export function parsePaymentAmount(asset: AssetRules, text: Decimal, amountMin =
   return amount;
 }
 
+/** address must have the form of custodyAddress, which is that of the network's ledger. */
 export function validateRecipient(custodyAddress: string, address: string): void {
+  validateAccountForm(isEvmAddress(custodyAddress), address);
   if (parseAddress(address).every((byte) => byte === 0)) {
     throw new BadRequest("the recipient is the zero address, which no key controls");
   }
-  if (address.toLowerCase() === custodyAddress) {
+  if (normalizeAddress(address) === custodyAddress) {
     throw new BadRequest("the recipient is the exchange's custody account; use a trader's address");
   }
 }
 
+/** key is a result of parseTradeKey, which has the kal form on every ledger. */
+export function validateTradeKey(custodyAddress: string, account: string, key: string): void {
+  if (key === formatAddress(parseAddress(account))) {
+    throw new BadRequest("this is the account’s own key, which needs no grant");
+  }
+  validateRecipient(formatAddress(parseAddress(custodyAddress)), key);
+}
+
 export function validateTokenRecipient(sender: string, address: string): void {
-  if (address.toLowerCase() === sender) {
+  if (normalizeAddress(address) === sender) {
     throw new BadRequest("the recipient is the sending account; use another trader's address");
   }
 }

@@ -5,6 +5,7 @@ import { QueryResult } from "../components/QueryResult";
 import { type Column, Table } from "../components/Table";
 import { formatDecimal } from "../format";
 import type { Query } from "../state/query";
+import { connectLabel } from "../wallet/connection";
 import type { Holdings } from "./portfolio";
 
 const COLUMNS: Column<wire.Balance>[] = [
@@ -30,7 +31,7 @@ export function BalancesPanel({ query, isCompact, aside }: BalancesPanelProps): 
             label="Exchange balances"
             columns={isCompact ? COLUMNS.slice(0, -1) : COLUMNS}
             rows={balances}
-            emptyText="Add a key to see your balances."
+            emptyText={`${connectLabel.value} to see your balances.`}
           />
         )}
       </QueryResult>

@@ -16,6 +16,7 @@ import { getCatalog, isLive } from "../state/node";
 import { useRetainedState } from "../state/retained";
 import { ChangePriceDialog } from "../trade/ChangePriceDialog";
 import { ChangeStopDialog } from "../trade/ChangeStopDialog";
+import { connectLabel } from "../wallet/connection";
 import { CancelAllDialog } from "./CancelAllDialog";
 import { buildClosedOrderColumns, buildOpenOrderColumns, FILL_COLUMNS } from "./order-columns";
 import { usePortfolio } from "./portfolio";
@@ -33,7 +34,7 @@ export function OrdersPanel({ address, viewedMarket }: { address?: string; viewe
   if (address) return <AccountOrders key={address} address={address} viewedMarket={viewedMarket} />;
   return (
     <Panel title="Orders" class="orders-panel">
-      <p class="placeholder">Add a key to see your orders.</p>
+      <p class="placeholder">{connectLabel.value} to see your orders.</p>
     </Panel>
   );
 }

@@ -3,6 +3,7 @@ import type { VNode } from "preact";
 import { Badge, OutcomeBadge } from "../components/Badge";
 import { capitalizeText, decodeUnits, formatInteger } from "../format";
 import { stallReason } from "../state/settlement";
+import { ClaimButton } from "../wallet/Claims";
 
 const ORDER_TONES = { open: "neutral", filled: "positive", cancelled: "neutral", rejected: "negative" } as const;
 
@@ -60,10 +61,20 @@ export function PayoutStatus({ payout }: { payout: wire.Payout }): VNode {
       </OutcomeBadge>
     );
   }
+  if (payout.status === "refused") {
+    return (
+      <span class="inline">
+        <Badge tone="warning" title="The token refused the payment. Custody keeps it for the recipient.">
+          Claimable
+        </Badge>
+        <ClaimButton asset={payout.asset} recipient={payout.to} />
+      </span>
+    );
+  }
   const position = payout.queue_position && `, position ${formatInteger(payout.queue_position)}`;
   return (
     <Badge tone={stallReason.value ? "negative" : "neutral"} title={stallReason.value}>
-      {stallReason.value ? "Stalled" : payout.status === "sealed" ? "In a batch" : "Queued"}
+      {stallReason.value ? "Stalled" : payout.status === "queued" ? "Queued" : "In a batch"}
       {position}
     </Badge>
   );

@@ -2,6 +2,7 @@ import type { VNode } from "preact";
 import { usePortfolio } from "../account/portfolio";
 import { View } from "../components/Layout";
 import { accountAddress } from "../keys/session";
+import { connectLabel } from "../wallet/connection";
 import { DeadManSwitchPanel } from "./DeadManSwitchPanel";
 import { ProofPanel } from "./ProofPanel";
 import { StatementPanel } from "./StatementPanel";
@@ -17,7 +18,7 @@ export function AccountView(): VNode {
       {address ? (
         <AccountPanels key={address} address={address} />
       ) : (
-        <p class="panel placeholder">Add a key to manage its account.</p>
+        <p class="panel placeholder">{connectLabel.value} to manage its account.</p>
       )}
     </View>
   );

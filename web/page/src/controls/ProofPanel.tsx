@@ -17,6 +17,7 @@ import { formatDateTime, formatDecimal, formatInteger } from "../format";
 import { stallReason } from "../state/settlement";
 import { getTradingClient } from "../state/traders";
 import { formatBlockDuration, getNetwork, NODE_URL, status } from "../state/node";
+import { wallet } from "../wallet/connection";
 import { useTask } from "./task";
 
 const GENESIS_BYTES_MAX = 256 * 2 ** 20;
@@ -145,6 +146,7 @@ async function verifyAccount(
   if (genesis.hash !== getNetwork().genesis_hash) {
     throw new Error(`the genesis has hash ${genesis.hash}, but this node follows ${getNetwork().genesis_hash}`);
   }
+  if (genesis.evm && !wallet.value) throw new Error("connect a wallet, through which the page reads the chain");
   try {
     const { info } = await getTradingClient(address).fetchVerifiedBalance(genesis);
     return { verified: info, genesis, isOwnGenesis: file !== undefined };

@@ -1,4 +1,4 @@
-import { BadRequest, generateKey, parseTradeKey, validateRecipient, type wire } from "@kaldera/client";
+import { generateKey, parseTradeKey, validateTradeKey, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { ConfirmDialog } from "../components/ConfirmDialog";
@@ -13,15 +13,20 @@ import { type Column, Table } from "../components/Table";
 import { FutureBlock, LookupLink } from "../components/Text";
 import { abbreviateId } from "../format";
 import { downloadKeyFile } from "../keys/key-file";
+import { submitOwnerActivity } from "../state/activity";
 import { getNetwork } from "../state/node";
 import type { Query } from "../state/query";
 import { useRetainedFields } from "../state/retained";
 import { useActivitySubmitter } from "../state/submitter";
 import { parseField } from "../validation";
+import { isEvm } from "../wallet/connection";
 import { DurationEnd, DurationFields, useDuration } from "./DurationFields";
 
 const COLUMNS: Column<wire.TradeKey>[] = [
-  { header: "Key", renderCell: ({ key }) => <LookupLink id={key} /> },
+  {
+    header: "Key",
+    renderCell: ({ key }) => (isEvm.value ? <code>{abbreviateId(key)}</code> : <LookupLink id={key} />),
+  },
   {
     header: "Expires after",
     renderCell: (grant) => (
@@ -67,13 +72,14 @@ function GrantForm({ address }: { address: string }): VNode {
   const setKeyText = (text: string): void => updateInput({ keyText: text });
   const validity = useDuration("grant validity", { text: "30", unit: "day" });
   const [isReviewing, setIsReviewing] = useState(false);
-  const { isSubmitting, submitTransaction } = useActivitySubmitter("grant", () => resetInput({ keyText: "" }));
+  const { isSubmitting, submitTransaction } = useActivitySubmitter(
+    "grant",
+    () => resetInput({ keyText: "" }),
+    submitOwnerActivity,
+  );
   const { value: key, error } = parseField(keyText, (text) => {
     const keyAddress = parseTradeKey(text, address);
-    validateRecipient(getNetwork().custody_address, keyAddress);
-    if (keyAddress === address) {
-      throw new BadRequest("this is the account’s own key; enter the address of another");
-    }
+    validateTradeKey(getNetwork().custody_address, address, keyAddress);
     return keyAddress;
   });
 
@@ -132,10 +138,12 @@ function GrantForm({ address }: { address: string }): VNode {
           <Notice tone="warning">
             Whoever holds this key can still take your whole balance, by trading with you at bad prices.
           </Notice>
-          <p class="hint">
-            A new key receives the smallest unit of a coin from your ledger wallet, which lets it send. If that wallet
-            is empty, the key receives the minimum withdrawal from your exchange balance instead.
-          </p>
+          {!isEvm.value && (
+            <p class="hint">
+              A new key receives the smallest unit of a coin from your ledger wallet, which lets it send. If that wallet
+              is empty, the key receives the minimum withdrawal from your exchange balance instead.
+            </p>
+          )}
         </ConfirmDialog>
       )}
     </>

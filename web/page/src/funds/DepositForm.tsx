@@ -8,12 +8,13 @@ import { Notice } from "../components/Notice";
 import { SignButton } from "../components/SignButton";
 import { CoverNotice } from "../custody/CoverNotice";
 import { decodeUnits, formatUnits } from "../format";
-import { isInProgress } from "../state/activity";
+import { isInProgress, submitOwnerActivity } from "../state/activity";
 import { BACKGROUND_SCHEDULE, useQuery } from "../state/query";
 import { useActivitySubmitter } from "../state/submitter";
 import { client, getCatalog, getNetwork, isCurrent } from "../state/node";
 import { useRetainedFields } from "../state/retained";
 import { isPriceStale, stallReason } from "../state/settlement";
+import { isEvm } from "../wallet/connection";
 import { AmountFields, createEmptyInput, parseAmountInput } from "./AmountFields";
 
 export function DepositForm({ address, wallet }: { address?: string; wallet?: wire.Wallet }): VNode {
@@ -21,16 +22,20 @@ export function DepositForm({ address, wallet }: { address?: string; wallet?: wi
   const [input, setInput, resetInput] = useRetainedFields(`deposit form ${address}`, createEmptyInput(coins));
   // An override holds for one deposit, and only for the risk that was shown.
   const [acceptedRisk, setAcceptedRisk] = useState<string>();
-  const { isSubmitting, submitTransaction } = useActivitySubmitter("deposit", () => {
-    setAcceptedRisk(undefined);
-    return resetInput({ text: "" });
-  });
+  const { isSubmitting, submitTransaction } = useActivitySubmitter(
+    "deposit",
+    () => {
+      setAcceptedRisk(undefined);
+      return resetInput({ text: "" });
+    },
+    submitOwnerActivity,
+  );
   const [isReviewing, setIsReviewing] = useState(false);
   const risk = describeRisk();
   const isAllowed = risk === undefined || risk === acceptedRisk;
   const available = wallet && (wallet.balances[input.asset.symbol] ?? "0");
   // The ledger shares scarce block space by wallet balance, so an empty wallet's cancel could wait behind a flood.
-  const reserve = computeScale(input.asset.decimals);
+  const reserve = isEvm.value ? 0n : computeScale(input.asset.decimals);
   const spendable = available === undefined ? 0n : decodeUnits(available) - reserve;
   const amountMax = spendable > 0n ? formatAmount(spendable, input.asset.decimals) : undefined;
   const amount = parseAmountInput(input, available);
@@ -74,12 +79,19 @@ export function DepositForm({ address, wallet }: { address?: string; wallet?: wi
           label={`Deposit ${input.asset.symbol}`}
           isEnabled={amount.value !== undefined && isAllowed && !isSubmitting}
         />
-        <p class="hint">
-          The coins move from your ledger wallet to the operators’ custody account and are credited in the same block.
-          There is no fee. Max leaves 1 {input.asset.symbol} in the wallet, which gives your cancels and withdrawals
-          priority when blocks are full.
-        </p>
-        {address && isCurrent.value && isAllowed && (
+        {isEvm.value ? (
+          <p class="hint">
+            Your wallet transfers the coins to the custody contract, and pays the gas. A deposit is credited to the
+            address that sends it, so never have another exchange or a swap pay the contract.
+          </p>
+        ) : (
+          <p class="hint">
+            The coins move from your ledger wallet to the operators’ custody account and are credited in the same block.
+            There is no fee. Max leaves 1 {input.asset.symbol} in the wallet, which gives your cancels and withdrawals
+            priority when blocks are full.
+          </p>
+        )}
+        {address && !isEvm.value && isCurrent.value && isAllowed && (
           <details open>
             <summary>Deposit from another wallet</summary>
             <div class="stack">

@@ -9,6 +9,8 @@ import { RadioGroup } from "../components/RadioGroup";
 import { accountAddress } from "../keys/session";
 import { getCatalog } from "../state/node";
 import { useRetainedState } from "../state/retained";
+import { ClaimNotices } from "../wallet/Claims";
+import { wallet as connectedWallet } from "../wallet/connection";
 import { DepositForm } from "./DepositForm";
 import { IssueForm } from "./IssueForm";
 import { PaymentForm } from "./PaymentForm";
@@ -34,6 +36,7 @@ export function FundsView(): VNode {
     >
       <div class="funds-layout">
         <div class="stack">
+          {connectedWallet.value && <ClaimNotices address={connectedWallet.value.address} />}
           <BalancesPanel query={holdings} />
           {address && <WalletPanel key={address} query={wallet} onFundsRequested={() => setAwaitsTransfer(true)} />}
         </div>

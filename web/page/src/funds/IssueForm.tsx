@@ -4,6 +4,7 @@ import { useState } from "preact/hooks";
 import { ConfirmDialog } from "../components/ConfirmDialog";
 import { SignButton } from "../components/SignButton";
 import { formatUnits } from "../format";
+import { submitOwnerActivity } from "../state/activity";
 import { useRetainedFields } from "../state/retained";
 import { useActivitySubmitter } from "../state/submitter";
 import { AmountFields, createEmptyInput, parseAmountInput } from "./AmountFields";
@@ -13,7 +14,11 @@ export function IssueForm({ address, tokens }: { address: string; tokens: AssetR
   const formName = `issue form ${address}`;
   const [input, setInput, resetInput] = useRetainedFields(formName, createEmptyInput(tokens));
   const [isReviewing, setIsReviewing] = useState(false);
-  const { isSubmitting, submitTransaction } = useActivitySubmitter(formName, () => resetInput({ text: "" }));
+  const { isSubmitting, submitTransaction } = useActivitySubmitter(
+    formName,
+    () => resetInput({ text: "" }),
+    submitOwnerActivity,
+  );
   const { value: amount, error } = parseAmountInput(input, undefined);
   const title = `Issue ${formatUnits(amount ?? 0n, input.asset)}`;
 

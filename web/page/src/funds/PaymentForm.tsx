@@ -17,12 +17,13 @@ import { Notice } from "../components/Notice";
 import { SignButton } from "../components/SignButton";
 import { UntrustedText } from "../components/Text";
 import { formatUnits } from "../format";
-import { isInProgress } from "../state/activity";
+import { isInProgress, submitOwnerActivity } from "../state/activity";
 import { getCatalog, getNetwork } from "../state/node";
 import { useRetainedFields } from "../state/retained";
 import { stallReason } from "../state/settlement";
 import { useActivitySubmitter } from "../state/submitter";
 import { parseField } from "../validation";
+import { isEvm } from "../wallet/connection";
 import { AmountFields, createEmptyInput, parseAmountInput } from "./AmountFields";
 
 interface PaymentFormProps {
@@ -40,7 +41,11 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
   const [input, setInput, resetInput] = useRetainedFields(formName, { ...createEmptyInput(assets), ...emptyFields });
   const { recipientText, memoText } = input;
   const [isReviewing, setIsReviewing] = useState(false);
-  const { isSubmitting, submitTransaction } = useActivitySubmitter(formName, () => resetInput(emptyFields));
+  const { isSubmitting, submitTransaction } = useActivitySubmitter(
+    formName,
+    () => resetInput(emptyFields),
+    submitOwnerActivity,
+  );
 
   const to = recipientText.trim();
   const memo = memoText.trim();
@@ -75,13 +80,13 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
         <AmountFields assets={assets} input={input} amountMax={available} error={amount.error} onChange={setInput} />
         <Field
           label="Recipient"
-          placeholder="kal1…"
+          placeholder={isEvm.value ? "0x…" : "kal1…"}
           value={recipientText}
           error={recipientError}
           hint={to && to === address ? "Your own address." : undefined}
           onChange={(text) => setInput({ recipientText: text })}
         />
-        {isWithdrawal && (
+        {isWithdrawal && !isEvm.value && (
           <Field
             label="Memo"
             placeholder="Optional"
@@ -105,7 +110,7 @@ export function PaymentForm({ isWithdrawal, address = "", holdings }: PaymentFor
             <Detail label="Amount">
               <strong>{formatUnits(amount.value ?? 0n, input.asset)}</strong>
             </Detail>
-            <Detail label="Fee">None</Detail>
+            <Detail label="Fee">{isEvm.value ? "Your wallet’s gas" : "None"}</Detail>
             <Detail label="Recipient">
               <code>{to}</code>
             </Detail>

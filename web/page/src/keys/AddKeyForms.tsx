@@ -1,9 +1,10 @@
-import { generateKey, parseAddress } from "@kaldera/client";
+import { generateKey, validateAccountForm } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { Field } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { client } from "../state/node";
+import { isEvm } from "../wallet/connection";
 import { downloadKeyFile, readKeyFile } from "./key-file";
 import { KeyForm } from "./KeyForm";
 import { addAccount, openKeyDialog } from "./session";
@@ -68,7 +69,7 @@ export function ImportKeyForm({ expectedAddress }: { expectedAddress?: string })
       throw new Error("this file holds a different key; select the file that you just downloaded");
     }
     if (fields.get("passphrase") !== fields.get("confirmation")) throw new Error("the two passphrases differ");
-    const account = ((fields.get("account") ?? "") as string).trim().toLowerCase();
+    const account = ((fields.get("account") ?? "") as string).trim();
     if (account) await requireGrant(account, key.address);
     await addAccount(account ? key.bindAccount(account) : key, fields.get("passphrase") as string);
   }
@@ -106,7 +107,7 @@ export function ImportKeyForm({ expectedAddress }: { expectedAddress?: string })
 }
 
 async function requireGrant(account: string, keyAddress: string): Promise<void> {
-  parseAddress(account);
+  validateAccountForm(isEvm.value, account);
   const { trade_keys: grants } = await client.api.getControls(account);
   if (!grants.some(({ key }) => key === keyAddress)) {
     throw new Error("that account has not granted this key, or the grant has ended");

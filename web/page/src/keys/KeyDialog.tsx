@@ -1,5 +1,7 @@
 import type { FunctionComponent, VNode } from "preact";
 import { Dialog } from "../components/Dialog";
+import { isEvm } from "../wallet/connection";
+import { EnableTradingForm, GRANT_TITLE, WalletMenu, WalletOptions } from "../wallet/WalletForms";
 import { ConnectOptions, CreateKeyForm, ImportKeyForm } from "./AddKeyForms";
 import { closeKeyDialog, keyDialog, type KeyDialogName, selectedAddress } from "./session";
 import { AccountMenu, ExportKeyForm, RemoveKeyForm, UnlockKeyForm } from "./StoredKeyForms";
@@ -12,11 +14,15 @@ const DIALOGS: Record<KeyDialogName, { title: string; Content: FunctionComponent
   account: { title: "Account", Content: AccountMenu },
   export: { title: "Export your key", Content: ExportKeyForm },
   remove: { title: "Remove this key", Content: RemoveKeyForm },
+  wallet: { title: "Account", Content: WalletMenu },
+  enable: { title: GRANT_TITLE, Content: EnableTradingForm },
 };
+const WALLET_DIALOG = { title: "Connect a wallet", Content: WalletOptions };
 
 export function KeyDialog(): VNode | null {
   if (!keyDialog.value) return null;
-  const { title, Content } = DIALOGS[keyDialog.value];
+  const { title, Content } =
+    keyDialog.value === "connect" && isEvm.value && isSecureContext ? WALLET_DIALOG : DIALOGS[keyDialog.value];
   return (
     <Dialog title={title} onClose={closeKeyDialog}>
       <Content address={selectedAddress.value ?? ""} />

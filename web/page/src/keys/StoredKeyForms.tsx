@@ -3,11 +3,11 @@ import { CopyField } from "../components/CopyField";
 import { Field, SelectField } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { abbreviateId } from "../format";
+import { isEvm } from "../wallet/connection";
 import { downloadKeyFile } from "./key-file";
 import { KeyForm } from "./KeyForm";
 import {
   getTradedAccount,
-  isTradeOnly,
   IDLE_LOCK_MINUTES,
   isUnlocked,
   lockKeyInAllTabs,
@@ -25,13 +25,14 @@ interface AccountProps {
 
 export function AccountMenu({ address }: AccountProps): VNode {
   const accountLabels = Object.fromEntries(storedAddresses.value.map((stored) => [stored, abbreviateId(stored)]));
+  const account = getTradedAccount(address);
   return (
     <div class="form">
       {storedAddresses.value.length > 1 && (
         <SelectField label="Selected account" options={accountLabels} value={address} onChange={selectAccount} />
       )}
-      <CopyField label={isTradeOnly.value ? "Trade-only key" : "Address"} value={address} />
-      {isTradeOnly.value && <CopyField label="Trades for" value={getTradedAccount(address)} />}
+      <CopyField label={account === address ? "Address" : "Trade-only key"} value={address} />
+      {account !== address && <CopyField label="Trades for" value={account} />}
       <p class="muted">
         {isUnlocked.value
           ? `The key is unlocked in this tab. It locks on reload and after ${IDLE_LOCK_MINUTES} idle minutes.`
@@ -51,7 +52,7 @@ export function AccountMenu({ address }: AccountProps): VNode {
           Export key file
         </button>
         <button class="button" onClick={() => openKeyDialog("connect")}>
-          Add another key
+          {isEvm.value ? "Add a wallet or key" : "Add another key"}
         </button>
         <button class="button negative" onClick={() => openKeyDialog("remove")}>
           Remove key
@@ -93,8 +94,9 @@ export function RemoveKeyForm({ address }: AccountProps): VNode {
   return (
     <KeyForm submitLabel="Remove from this browser" isDestructive onSubmit={removeKey}>
       <Notice tone="warning">
-        Afterwards only the key file can reach the funds of {abbreviateId(address)}. If you no longer have it, export it
-        first.
+        {getTradedAccount(address) === address
+          ? `Afterwards only the key file can reach the funds of ${abbreviateId(address)}. If you no longer have it, export it first.`
+          : "This does not end the key’s grant. The account’s owner can revoke it under Account."}
       </Notice>
       <Field label={`Type ${expected} to confirm`} name="confirmation" required autofocus />
     </KeyForm>

@@ -1,14 +1,17 @@
 // The selected account and its decrypted key, which exists only in this tab's memory.
 
-import type { PrivateKey, Signer } from "@kaldera/client";
-import { batch, computed, signal } from "@preact/signals";
+import { isEvmAddress, type PrivateKey, type Signer } from "@kaldera/client";
+import { batch, computed, effect, signal, untracked } from "@preact/signals";
+import { discoverWallets, isEvm, wallet } from "../wallet/connection";
+import { network } from "../state/node";
 import { deleteKey, listAddresses, loadAccount, loadKey, saveKey } from "./vault";
 
 export const IDLE_LOCK_MINUTES = 15;
 
 const SELECTED_ADDRESS_STORAGE_KEY = "kaldera.address";
 
-export type KeyDialogName = "connect" | "create" | "import" | "unlock" | "account" | "export" | "remove";
+export type KeyDialogName =
+  "connect" | "create" | "import" | "unlock" | "account" | "export" | "remove" | "wallet" | "enable";
 
 const unlockedKey = signal<PrivateKey>();
 const lockChannel = new BroadcastChannel("kaldera.lock");
@@ -17,14 +20,30 @@ let lastInputMs = Date.now();
 export const storedAddresses = signal<string[]>([]);
 /** The address of the selected key. */
 export const selectedAddress = signal<string>();
-/** The account that the page shows: that of the selected key, or the one for which a trade-only key trades. */
+/** The account that the page shows: that of the wallet or the selected key, or the one for which a trade-only key trades. */
 export const accountAddress = signal<string>();
-export const isTradeOnly = computed(() => accountAddress.value !== selectedAddress.value);
+/** Whether the page has only a trade-only key of that account. */
+export const isTradeOnly = computed(() => !wallet.value && accountAddress.value !== selectedAddress.value);
+/** The selected key, once the account is known not to have granted it. */
+export const ungrantedKey = signal<string>();
+/** Whether the wallet must send orders and cancels itself. */
+export const lacksTradeKey = computed(
+  () => wallet.value !== undefined && [undefined, ungrantedKey.value].includes(selectedAddress.value),
+);
 export const isUnlocked = computed(() => unlockedKey.value !== undefined);
 export const keyDialog = signal<KeyDialogName>();
 
 export function startSession(): void {
-  selectAccount(localStorage.getItem(SELECTED_ADDRESS_STORAGE_KEY) ?? undefined);
+  const isNetworkKnown = computed(() => network.value !== undefined);
+  effect(() => {
+    if (isEvm.value) untracked(discoverWallets);
+  });
+  effect(() => {
+    void wallet.value; // The usable keys depend on it.
+    if (isNetworkKnown.value) {
+      untracked(() => selectAccount(localStorage.getItem(SELECTED_ADDRESS_STORAGE_KEY) ?? undefined));
+    }
+  });
   addEventListener("storage", applyStorageChange);
   lockChannel.addEventListener("message", lockKey);
   setInterval(lockKeyIfIdle, 10_000);
@@ -38,14 +57,22 @@ export function startSession(): void {
 
 /** Selects address, or the first stored one if address is not stored. The account starts locked. */
 export function selectAccount(address: string | undefined): void {
-  const addresses = listAddresses(localStorage);
+  const addresses = listUsableKeys();
   batch(() => {
     lockKey();
     storedAddresses.value = addresses;
     selectedAddress.value = addresses.find((stored) => stored === address) ?? addresses[0];
-    accountAddress.value = selectedAddress.value && getTradedAccount(selectedAddress.value);
+    accountAddress.value = wallet.value?.address ?? (selectedAddress.value && getTradedAccount(selectedAddress.value));
   });
   if (selectedAddress.value) localStorage.setItem(SELECTED_ADDRESS_STORAGE_KEY, selectedAddress.value);
+}
+
+/** One origin may have served networks of both ledgers. With a wallet, only its own trade-only keys count. */
+function listUsableKeys(): string[] {
+  return listAddresses(localStorage).filter((address) => {
+    const account = getTradedAccount(address);
+    return wallet.value ? account === wallet.value.address : isEvmAddress(account) === isEvm.value;
+  });
 }
 
 export function getTradedAccount(keyAddress: string): string {
@@ -53,6 +80,16 @@ export function getTradedAccount(keyAddress: string): string {
 }
 
 export async function addAccount(key: PrivateKey, passphrase: string): Promise<void> {
+  if (isEvmAddress(key.account ?? "") !== isEvm.value) {
+    throw new Error(
+      isEvm.value
+        ? "on an EVM chain, only a trade-only key of a wallet can be added"
+        : "the key trades for a wallet on an EVM chain",
+    );
+  }
+  if (wallet.value && key.account !== wallet.value.address) {
+    throw new Error("the key trades for another wallet; disconnect this one first");
+  }
   await saveKey(localStorage, key, passphrase);
   selectAccount(key.address);
   unlockedKey.value = key;
@@ -117,7 +154,7 @@ export function createSigner(address: string): Signer {
 
 /** Drops the selected key if another tab has removed it, and locks it if another tab has changed its account. */
 function applyStorageChange(): void {
-  storedAddresses.value = listAddresses(localStorage);
+  storedAddresses.value = listUsableKeys();
   const address = selectedAddress.value;
   if (address && (!storedAddresses.value.includes(address) || getTradedAccount(address) !== accountAddress.value)) {
     selectAccount(address);

@@ -1,4 +1,4 @@
-import { BadRequest, parseAddress, parseOrderId } from "@kaldera/client";
+import { BadRequest, normalizeAddress, parseAddress, parseOrderId } from "@kaldera/client";
 
 export type LookupQuery =
   | { kind: "transaction" | "payout"; id: string; payoutId?: string }
@@ -15,7 +15,7 @@ export function parseLookupQuery(text: string, defaultOwner: string | undefined)
     if (!defaultOwner) throw new BadRequest(`an order id needs its owner: enter ADDRESS/${query}`);
     return parseLookupQuery(`${defaultOwner}/${query}`, undefined);
   }
-  const [, address, orderId] = /^(kal1\w*)(?:\/(\d+))?$/.exec(query) ?? [];
+  const [, address, orderId] = /^((?:kal1|0x)\w*)(?:\/(\d+))?$/.exec(text.startsWith("0x") ? text : query) ?? [];
   if (!address) {
     throw new BadRequest(
       "expected a transaction id (64 hexadecimal digits), a payout id (32), an order id or an address",
@@ -23,6 +23,6 @@ export function parseLookupQuery(text: string, defaultOwner: string | undefined)
   }
   parseAddress(address);
   return orderId
-    ? { kind: "order", owner: address, id: parseOrderId(orderId).toString() }
-    : { kind: "account", address };
+    ? { kind: "order", owner: normalizeAddress(address), id: parseOrderId(orderId).toString() }
+    : { kind: "account", address: normalizeAddress(address) };
 }

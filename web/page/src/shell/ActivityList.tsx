@@ -6,6 +6,8 @@ import { isCurrent, status } from "../state/node";
 import { isFinished, needsAttention } from "../state/progress";
 import { formatLookupUrl } from "../state/route";
 import { stallReason } from "../state/settlement";
+import { ClaimButton } from "../wallet/Claims";
+import { isEvm } from "../wallet/connection";
 
 const UNKNOWN_OUTCOME = {
   tone: "warning",
@@ -35,17 +37,17 @@ export function ActivityList({ children }: { children: ComponentChildren }): VNo
 
 function ActivityItem(activity: Activity): VNode {
   const { tone, label, text = activity.summary } = describeActivity(activity);
+  const payout = activity.outcome?.payout;
   return (
     <article aria-label={activity.title}>
       <Badge tone={tone}>{label}</Badge>
       <strong>{activity.title}</strong>
       <p class="hint">{text}</p>
       <div class="inline">
-        {activity.transactionId && activity.stage !== "failed" && (
-          <a href={formatLookupUrl(activity.transactionId)}>Details</a>
-        )}
+        {activity.lookupId && activity.stage !== "failed" && <a href={formatLookupUrl(activity.lookupId)}>Details</a>}
+        {payout?.status === "refused" && <ClaimButton asset={payout.asset} recipient={payout.to} />}
         {activity.outcome?.deposit?.reason?.code === "custody_cap" && <a href="#/custody">Custody cap</a>}
-        {isFinished(activity) ? (
+        {isFinished(activity) || (activity.stage === "unknown" && !activity.transactionId) ? (
           <button class="icon-button" aria-label="Dismiss" onClick={() => dismissActivity(activity.id)}>
             ×
           </button>
@@ -90,6 +92,8 @@ function describeActivity(activity: Activity): Description {
     };
   }
   switch (stage) {
+    case "wallet":
+      return { tone: "neutral", label: "Confirm in your wallet" };
     case "sending":
     case "busy":
       return { tone: "neutral", label: "Sending" };
@@ -100,6 +104,7 @@ function describeActivity(activity: Activity): Description {
     case "queued":
       return { tone: "neutral", label: "Queued", text: "Only this node has it so far. Waiting for the ledger." };
     case "mempool":
+      if (!activity.lookupId) return { tone: "neutral", label: "Sent", text: "Waiting for a finalized block." };
       return { tone: "neutral", label: "In the mempool", text: "The ledger has it. Waiting for a block." };
     case "unpaid":
       return {
@@ -115,6 +120,8 @@ function describeActivity(activity: Activity): Description {
       };
     case "final":
       if (isRejected) return { tone: "negative", label: "Rejected" };
+      if (outcome?.payout?.status === "refused") return { tone: "warning", label: "Claimable" };
+      if (!outcome && isEvm.value) return { tone: "positive", label: "Final" }; // A claim has no outcome on the exchange.
       return { tone: needsAttention(outcome) ? "warning" : "positive", label: "Final" };
     case "failed":
       return { tone: "negative", label: "Not executed" };

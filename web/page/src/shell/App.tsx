@@ -1,4 +1,3 @@
-import { isEvmChainId } from "@kaldera/client";
 import type { FunctionComponent, VNode } from "preact";
 import { useEffect, useErrorBoundary } from "preact/hooks";
 import { ClosureNotice } from "../account/ClosureNotice";
@@ -9,6 +8,7 @@ import { abbreviateId, formatError } from "../format";
 import { FundsView } from "../funds/FundsView";
 import { KeyDialog } from "../keys/KeyDialog";
 import { accountAddress, isTradeOnly, isUnlocked, openKeyDialog, selectedAddress } from "../keys/session";
+import { useGrantWatcher } from "../keys/signing";
 import { TradeKeyNotice } from "../keys/TradeKeyNotice";
 import { LookupView } from "../lookup/LookupView";
 import { OperatorsView } from "../operators/OperatorsView";
@@ -16,6 +16,7 @@ import { network, status } from "../state/node";
 import { formatViewUrl, route } from "../state/route";
 import { SwapView } from "../swap/SwapView";
 import { TradeView } from "../trade/TradeView";
+import { connectLabel, wallet } from "../wallet/connection";
 import { ActivityList } from "./ActivityList";
 import { HistoryBanner, NodeBanner, NodeIndicator, ProxyNotice } from "./NodeStatus";
 import { SettlementBanner } from "./SettlementBanner";
@@ -31,15 +32,7 @@ const VIEWS: { name: string; label: string; Content: FunctionComponent<{ argumen
 ];
 
 export function App(): VNode {
-  if (network.value && isEvmChainId(network.value.chain_id)) {
-    return (
-      <main>
-        <Notice tone="negative">
-          This page is not available on an EVM chain; only an EVM wallet can own an account there.
-        </Notice>
-      </main>
-    );
-  }
+  useGrantWatcher(wallet.value?.address);
   return (
     <>
       <header class="app-header">
@@ -100,15 +93,15 @@ function CurrentView(): VNode {
 }
 
 function AccountButton(): VNode {
-  const address = selectedAddress.value;
+  const address = wallet.value?.address ?? selectedAddress.value;
   return (
     <button
       class={address ? "button" : "button primary"}
       aria-haspopup="dialog"
-      onClick={() => openKeyDialog(address ? "account" : "connect")}
+      onClick={() => openKeyDialog(wallet.value ? "wallet" : address ? "account" : "connect")}
     >
-      {address ? <span class="identifier">{abbreviateId(address)}</span> : "Add a key"}
-      {address && !isUnlocked.value && <span class="unit">Locked</span>}
+      {address ? <span class="identifier">{abbreviateId(address)}</span> : connectLabel.value}
+      {selectedAddress.value && !isUnlocked.value && <span class="unit">Locked</span>}
     </button>
   );
 }

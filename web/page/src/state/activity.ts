@@ -6,11 +6,13 @@ import {
   type Submission,
   type SubmissionRecord,
   type TradingClient,
+  WalletOutcomeUnknown,
   type wire,
 } from "@kaldera/client";
-import { signal } from "@preact/signals";
+import { effect, signal, untracked } from "@preact/signals";
 import { decodeUnits, formatError } from "../format";
-import { getTradedAccount, requestUnlock } from "../keys/session";
+import { getTradedAccount, lacksTradeKey, requestUnlock } from "../keys/session";
+import { wallet } from "../wallet/connection";
 import { client, forkRevision, getNetwork, raiseHeightMin } from "./node";
 import { convertFailure, convertSubmission, isFinished, needsAttention, type Progress } from "./progress";
 import { getTradingClient, submitWithKey } from "./traders";
@@ -21,6 +23,8 @@ export interface Activity extends Progress {
   id: number;
   title: string;
   transactionId?: string;
+  /** The id that the nodes know. A wallet's call has none until its block is finalized. */
+  lookupId?: string;
   /** Whether a fork has removed the transaction from a block. */
   wasRolledBack?: boolean;
   /** Whether the user has hidden it until it is finished. It is still followed, and still counts as in progress. */
@@ -50,6 +54,7 @@ export async function submitActivity(
   submit: (trader: TradingClient) => Promise<Submission>,
   order?: OrderFields,
 ): Promise<boolean> {
+  if (lacksTradeKey.value) return submitOwnerActivity(title, submit);
   const address = await requestUnlock();
   if (address === undefined) return false;
   const id = addActivity(title);
@@ -70,16 +75,47 @@ export async function submitActivity(
   }
 }
 
+/** Like submitActivity, for what only the account's owner may send. On an EVM chain that is the wallet. */
+export async function submitOwnerActivity(
+  title: string,
+  submit: (trader: TradingClient) => Promise<Submission>,
+): Promise<boolean> {
+  const address = wallet.value?.address;
+  if (address === undefined) return submitActivity(title, submit);
+  const id = addActivity(title);
+  updateActivity(id, { stage: "wallet" });
+  try {
+    const submission = await submit(getTradingClient(address));
+    saveActivity({ title, address, record: submission.record });
+    followSubmission(id, address, submission);
+    return true;
+  } catch (error) {
+    const isUnknown = error instanceof WalletOutcomeUnknown;
+    updateActivity(id, { stage: isUnknown ? "unknown" : "failed", summary: formatError(error) });
+    return isUnknown;
+  }
+}
+
 /** Continues with transactions that were not final when the page was closed, which a fork may have dropped since. */
 export function resumeStoredActivities(): void {
-  for (const { title, address, record, isHidden } of loadActivities()) {
+  resumeActivities(({ record }) => !record.evm);
+  // A wallet's call is followed through that wallet's provider.
+  effect(() => {
+    const walletAddress = wallet.value?.address;
+    const isShown = (id: string): boolean => activities.value.some(({ transactionId }) => transactionId === id);
+    untracked(() => resumeActivities(({ address, record }) => address === walletAddress && !isShown(record.id)));
+  });
+}
+
+function resumeActivities(isSelected: (activity: StoredActivity) => boolean): void {
+  for (const { title, address, record, isHidden } of loadActivities().filter(isSelected)) {
     const id = addActivity(title, isHidden);
     try {
       followSubmission(id, address, getTradingClient(address).resumeSubmission(record));
     } catch (error) {
       // No reload can resume a damaged record, so it is reported once.
       localStorage.removeItem(formatStorageKey(record.id));
-      updateActivity(id, { transactionId: record.id, isHidden: false, ...convertFailure(error) });
+      updateActivity(id, { transactionId: record.id, lookupId: record.id, isHidden: false, ...convertFailure(error) });
     }
   }
 }
@@ -145,6 +181,7 @@ function followSubmission(id: number, keyAddress: string, submission: Submission
     const wasRolledBack = wasIncluded && !inclusion && !isFinished(progress);
     updateActivity(id, {
       transactionId: submission.id,
+      lookupId: submission.record.evm ? inclusion?.transaction_id : submission.id,
       outcome: undefined,
       summary: undefined,
       ...progress,
@@ -174,7 +211,8 @@ function loadActivities(): StoredActivity[] {
       const activity = JSON.parse(text) as StoredActivity;
       parseAddress(activity.address);
       if (!/^\d+$/.test(activity.order?.price ?? "")) delete activity.order;
-      return storageKey === formatStorageKey(activity.record.id) && activity.record.encoded ? [activity] : [];
+      const { id, encoded, evm } = activity.record;
+      return storageKey === formatStorageKey(id) && (evm ?? encoded) ? [activity] : [];
     } catch (error) {
       console.warn(`the stored transaction ${storageKey} is unreadable`, error);
       return [];

@@ -4,8 +4,8 @@ import { type Submission, type SubmissionProgress, TransactionFailed, type wire 
 import { decodeUnits, formatDecimal, formatError, formatInteger, localizeDecimals } from "../format";
 
 export interface Progress {
-  /** The client's stages. Unpaid: the transaction has executed, and custody owes its payout. */
-  stage: SubmissionProgress["stage"] | "unpaid" | "failed";
+  /** The client's stages. Unpaid: the transaction has executed, and custody owes its payout. Wallet: its user has not yet confirmed. */
+  stage: SubmissionProgress["stage"] | "wallet" | "unpaid" | "failed";
   /** Set while a block includes the transaction. */
   outcome?: wire.OperationOutcome;
   /** Whether the block that includes the transaction is final. Its payout may still be owed. */
@@ -62,8 +62,8 @@ export function isFinished({ stage }: Progress): boolean {
 /** Reports whether an operation did less than the user asked for. Such a notice stays until it is dismissed. */
 export function needsAttention(outcome: wire.OperationOutcome | undefined): boolean {
   if (!outcome) return true;
-  const { status, deposit, order } = outcome;
+  const { status, deposit, order, payout } = outcome;
   const isClosedByExchange =
     order?.status === "cancelled" && !["cancelled", "replaced"].includes(order.reason?.code ?? "");
-  return status === "rejected" || deposit?.status === "refunded" || isClosedByExchange;
+  return status === "rejected" || deposit?.status === "refunded" || payout?.status === "refused" || isClosedByExchange;
 }

@@ -10,7 +10,11 @@ export interface ActivitySubmitter {
  * Submits a form's transactions one at a time, so that a double click cannot sign twice. resetForm runs at once, because
  * the user may type the next input meanwhile. Its result restores the form if the transaction was not submitted.
  */
-export function useActivitySubmitter(formName: string, resetForm: () => () => void): ActivitySubmitter {
+export function useActivitySubmitter(
+  formName: string,
+  resetForm: () => () => void,
+  submit = submitActivity,
+): ActivitySubmitter {
   const isSubmitting = getRetainedSignal(`submitting ${formName}`, false);
   return {
     isSubmitting: isSubmitting.value,
@@ -18,7 +22,7 @@ export function useActivitySubmitter(formName: string, resetForm: () => () => vo
       if (isSubmitting.value) return;
       isSubmitting.value = true;
       const restoreForm = resetForm();
-      void submitActivity(...parameters).then((wasSubmitted) => {
+      void submit(...parameters).then((wasSubmitted) => {
         if (!wasSubmitted) restoreForm();
         isSubmitting.value = false;
       });

@@ -1,5 +1,12 @@
-import { type Submission, type SubmissionRecord, TradingClient, TransactionFailed } from "@kaldera/client";
+import {
+  type EvmWallet,
+  type Submission,
+  type SubmissionRecord,
+  TradingClient,
+  TransactionFailed,
+} from "@kaldera/client";
 import { createSigner, getTradedAccount } from "../keys/session";
+import { wallet } from "../wallet/connection";
 import { getNetwork, NODE_URL } from "./node";
 
 type SignatureHandler = (record: SubmissionRecord) => void;
@@ -8,11 +15,16 @@ type SignatureHandler = (record: SubmissionRecord) => void;
 const LAST_CALL_TIMEOUT_MS = 30_000;
 
 const tradingClients = new Map<string, TradingClient>();
+const walletClients = new WeakMap<EvmWallet, TradingClient>();
 let previousSigning: Promise<unknown> = Promise.resolve();
 let handleSignature: SignatureHandler | undefined;
 
-/** A client outlives the selection of its key, because it follows transactions until they are final. */
+/**
+ * keyAddress is that of a stored key or of the connected wallet. A client outlives their selection, because it follows
+ * transactions until they are final.
+ */
 export function getTradingClient(keyAddress: string): TradingClient {
+  if (keyAddress === wallet.value?.address) return getWalletClient(wallet.value);
   const account = getTradedAccount(keyAddress);
   const trader =
     tradingClients.get(keyAddress + account) ??
@@ -29,6 +41,13 @@ export function getTradingClient(keyAddress: string): TradingClient {
       beforeSubmit: (record) => (record.isNoOp ? undefined : handleSignature?.(record)),
     });
   tradingClients.set(keyAddress + account, trader);
+  return trader;
+}
+
+function getWalletClient(owner: EvmWallet): TradingClient {
+  const custodyAddress = getNetwork().custody_address;
+  const trader = walletClients.get(owner) ?? new TradingClient({ urls: [NODE_URL], wallet: owner, custodyAddress });
+  walletClients.set(owner, trader);
   return trader;
 }
 

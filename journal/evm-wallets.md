@@ -1,0 +1,42 @@
+# Wallets in the clients and the page
+
+## The problem
+
+Both clients, the CLI and the page refused an EVM network, because the prototype had paid 2 COIN to an Ed25519 address and reported success. Only raw contract calls worked.
+
+**Invariant:** the form of an address says which kind of key can spend a payment to it. A recipient must have the form of the network's ledger.
+
+## Decisions
+
+**Accounts get their form where text leaves a process.** `ledger.Address` is 20 bytes, and does not know its chain.
+
+| Option | Result |
+|---|---|
+| A process-wide form | Rejected unbuilt. Deposit memos parse the same text in the rules, and a Go program may use both ledgers. |
+| A JSON marshaler for each server | Rejected unbuilt. It misses summaries, errors and the CLI's tables, which format addresses in sentences. |
+| Rewrite the encoded text in place, since both forms have 42 characters | Built, in one function. It must skip memos, topics and keys. |
+
+My first plan converted every address. That would have shown a trade-only key in the `0x` form, as a valid recipient. Keys keep the `kal` form, and a lookup names one in `trade_key`.
+Letting `UnmarshalText` read both forms made `withdraw --to 0x…` valid on the simulator. The CLI now checks the typed text once it knows the chain.
+
+**The client computes the ledger's transaction id from its own EVM receipt.** With a counter as the sequence number, a node could have shown an earlier, equal deposit's outcome.
+The sequence number is now the log's position. A reorg changes it, so no id is reported before the block is finalized.
+
+**Only payments, grants and substitutes are EVM transactions in Go.** I first meant to send every owner operation that way, and to prove each outcome. `replace-key` would then deadlock
+after a loss of keys: its proof needs a batch, and that batch needs the new keys. A key file signs operators' operations like orders. A browser wallet cannot sign a raw digest,
+so without a trade-only key it sends orders to the contract.
+
+**A missing EVM receipt proves nothing.** A browser wallet's "speed up" replaces the hash. TypeScript searches the finalized blocks for the nonce, and compares the call.
+A key file has no such button, so Go takes three consecutive absences behind a finalized nonce as a replacement. Go adds a random amount to the fee cap, because two equal
+commands would otherwise share a hash, and both would report one execution.
+
+**A refusal needs its log and the current `claimable`.** The amount alone could belong to an earlier payout.
+
+**A node's `exists: false` is ignored.** On the simulator it makes a grant pay the key one base unit, or withdraw the minimum to it. On an EVM chain a lying node could have had those coins burned.
+
+**No EVM library.** The clients need one transaction type, eight calls and eight logs. geth checks the Go encodings in every test, and a property test compares TypeScript's with viem's.
+
+## Not built
+
+Encrypted keystores, hardware wallets in the CLI, and offline files. A deposit whose memo the deriver skips is refunded, but its call stays unconfirmed, because its id differs.
+No real browser extension and no contract account has been tried.

@@ -1,0 +1,75 @@
+// Follows a wallet's EVM transaction to a finalized block. It reads only the EVM endpoint.
+
+import { TransactionFailed } from "../errors.js";
+import type { EvmCall } from "./contract.js";
+import type { EvmEndpoint, EvmReceipt, EvmTransaction } from "./endpoint.js";
+
+/** One poll searches at most this many blocks for a replacement. */
+const SEARCH_BLOCKS_MAX = 64;
+
+/** A sent transaction, as JSON. */
+export interface SentCall extends EvmCall {
+  from: string;
+  hash: string;
+  /** The finalized block before it was sent. */
+  blockNumber: number;
+  /** It is absent until the endpoint has shown the transaction. */
+  nonce?: number;
+}
+
+/**
+ * A wallet's user can speed a transaction up or cancel it, which replaces it by one with the same nonce and another hash.
+ * So a missing receipt proves nothing. Only the finalized transaction with the nonce decides.
+ */
+export class InclusionWatcher {
+  #nextSearchNumber: number;
+
+  constructor(
+    private readonly endpoint: EvmEndpoint,
+    private readonly sent: SentCall,
+  ) {
+    this.#nextSearchNumber = sent.blockNumber;
+  }
+
+  /** Returns the receipt of the call, if a block has it. Throws TransactionFailed once it can never succeed. */
+  async poll(): Promise<{ receipt?: EvmReceipt; isFinalized?: boolean }> {
+    const receipt = (await this.#getReceipt(this.sent.hash)) ?? (await this.#findReplacement());
+    if (!receipt) return {};
+    const isFinalized = await this.endpoint.isFinalized(receipt);
+    if (Number(receipt.status) === 1) return { receipt, isFinalized };
+    if (!isFinalized) return {};
+    throw new TransactionFailed(`EVM transaction ${receipt.transactionHash} reverted`, "reverted");
+  }
+
+  /** Records the nonce in the sent call. A failure is repeated by the next poll. */
+  async loadNonce(): Promise<void> {
+    if (this.sent.nonce !== undefined) return;
+    const known = await this.endpoint.call<EvmTransaction | null>("eth_getTransactionByHash", this.sent.hash);
+    // The transaction of a contract account is another key's.
+    if (known?.from.toLowerCase() === this.sent.from.toLowerCase()) this.sent.nonce = Number(known.nonce);
+  }
+
+  #getReceipt(hash: string): Promise<EvmReceipt | null> {
+    return this.endpoint.call("eth_getTransactionReceipt", hash);
+  }
+
+  async #findReplacement(): Promise<EvmReceipt | null> {
+    await this.loadNonce();
+    const { from, nonce, to, data } = this.sent;
+    if (nonce === undefined || Number(await this.endpoint.call("eth_getTransactionCount", from, "latest")) <= nonce) {
+      return null;
+    }
+    const finalizedNumber = Number((await this.endpoint.getBlock("finalized")).number);
+    const lastNumber = Math.min(finalizedNumber, this.#nextSearchNumber + SEARCH_BLOCKS_MAX);
+    for (; this.#nextSearchNumber <= lastNumber; this.#nextSearchNumber++) {
+      const { transactions } = await this.endpoint.getBlock<EvmTransaction>(this.#nextSearchNumber, true);
+      const found = transactions.find(
+        (candidate) => candidate.from.toLowerCase() === from.toLowerCase() && Number(candidate.nonce) === nonce,
+      );
+      if (!found) continue;
+      if (found.to?.toLowerCase() === to.toLowerCase() && found.input === data) return this.#getReceipt(found.hash);
+      throw new TransactionFailed(`EVM transaction ${found.hash} has replaced the call`, "sequence_consumed");
+    }
+    return null;
+  }
+}

@@ -1,0 +1,96 @@
+// Checks the EVM verifier against the vectors that the Go package proof pins, and the address forms.
+
+import { readFileSync } from "node:fs";
+import fc from "fast-check";
+import { encodeFunctionData, getAddress, parseAbi, toHex } from "viem";
+import { expect, test } from "vitest";
+import { decodeTrailingBytes, encodeCall, encodeValues } from "../src/evm/abi.js";
+import { EvmEndpoint, type EvmLog } from "../src/evm/endpoint.js";
+import { BadRequest, EvmUnavailable, formatAddress, formatEvmAddress, InvalidProof } from "../src/index.js";
+import { openNetwork, parseAddress, type ProvenPayment, validateRecipient, type wire } from "../src/index.js";
+import { EvmVerifier } from "../src/proof/evm.js";
+import type { EvmParameters } from "../src/proof/genesis.js";
+
+interface ReceiptCase {
+  name: string;
+  id: string;
+  sender: string;
+  lane: number;
+  sequence: number;
+  operation: number;
+  receipt: wire.Receipt;
+  expected?: { failures?: { reason?: string }[] };
+}
+
+const vectors = JSON.parse(readFileSync(new URL("../../../proof/testdata/evm_receipts.json", import.meta.url), "utf8"));
+const cases: ReceiptCase[] = vectors.cases;
+const network = openNetwork(vectors.network_id, vectors.descriptor);
+
+function createVerifier({ finalizedNumber = vectors.finalized_number, chainIds = ["0x539"] }): EvmVerifier {
+  const request = async ({ method, params: [argument] }: { method: string; params: never[] }): Promise<unknown> => {
+    if (method === "eth_chainId") return chainIds.length > 1 ? chainIds.shift() : chainIds[0];
+    if (method === "eth_getBlockByNumber") return { number: argument === "finalized" ? finalizedNumber : argument };
+    const { fromBlock, toBlock } = argument as Record<string, string>;
+    const logs: EvmLog[] = vectors.logs;
+    return logs.filter(({ blockNumber }) => +fromBlock <= +blockNumber && +blockNumber <= +toBlock);
+  };
+  return new EvmVerifier({ ...network, evm: network.evm as EvmParameters }, new EvmEndpoint({ request }));
+}
+
+function describePayment(payment?: ProvenPayment): object | undefined {
+  if (!payment) return undefined;
+  const { batch, payoutKind: kind, to, coin, amount } = payment;
+  return { height: batch.header.height, kind, to: formatAddress(parseAddress(to)), coin, amount: String(amount) };
+}
+
+/** Returns the result in the form of the vectors. The client has no names for reasons. */
+async function verifyCase({ id, operation, receipt, ...slot }: ReceiptCase, options = {}): Promise<object> {
+  const proven = await createVerifier(options).verifyReceipt({ id, slot, operationIndex: operation }, receipt);
+  return {
+    height: proven.transaction?.header.height,
+    conflict_id: proven.conflict?.id,
+    failures: proven.failures?.map(({ operationIndex: operation, isRefunded }) => ({
+      operation,
+      is_refunded: isRefunded,
+    })),
+    payment: describePayment(proven.payment),
+    refusal: describePayment(proven.refusal),
+  };
+}
+
+test.each(cases)("EVM receipt: $name", async (receiptCase) => {
+  const { expected } = receiptCase;
+  if (!expected) return expect(verifyCase(receiptCase)).rejects.toThrow(InvalidProof);
+  const failures = expected.failures?.map((failure) => ({ ...failure, reason: undefined }));
+  expect(await verifyCase(receiptCase)).toEqual({ ...expected, failures });
+});
+
+test.each([{ finalizedNumber: "0x9" }, { chainIds: ["0x1"] }, { chainIds: ["0x539", "0x1"] }])(
+  "a payment is unproved, and no node's fault, with the endpoint %j",
+  (options) => expect(verifyCase(cases[0], options)).rejects.toThrow(EvmUnavailable),
+);
+
+test("addresses and calls have the encoding of viem", () => {
+  const abi = parseAbi(["function depositWithMemo(address, uint256, bytes)"]);
+  const amounts = fc.bigInt(0n, 2n ** 256n - 1n);
+  fc.assert(
+    fc.property(
+      fc.uint8Array({ minLength: 20, maxLength: 20 }),
+      amounts,
+      fc.uint8Array({ size: "large" }),
+      (bytes, amount, memo) => {
+        const address = getAddress(toHex(bytes));
+        expect([formatEvmAddress(bytes), parseAddress(address)]).toEqual([address, bytes]);
+        const expected = encodeFunctionData({ abi, args: [address, amount, toHex(memo)] });
+        expect(encodeCall("depositWithMemo(address,uint256,bytes)", [address, amount], memo)).toBe(expected);
+        expect(decodeTrailingBytes(encodeValues([amount], memo), 1)).toEqual(memo);
+      },
+    ),
+  );
+});
+
+test("a recipient needs the form of the network's ledger", () => {
+  const [custody, recipient] = [1, 2].map((byte) => new Uint8Array(20).fill(byte));
+  expect(() => validateRecipient(formatAddress(custody), formatEvmAddress(recipient))).toThrow(BadRequest);
+  expect(() => validateRecipient(formatEvmAddress(custody), formatAddress(recipient))).toThrow(BadRequest);
+});
