@@ -108,6 +108,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [block-time.md](block-time.md): bounding block time by the signers' clocks
 - [evm-contract.md](evm-contract.md): the custody contract, secp256k1 keys and gas
 - [evm-deriver.md](evm-deriver.md): deriving blocks from an EVM chain, the relay, and what remains
+- [evm-wallets.md](evm-wallets.md): wallets in the clients and the page, and the two forms of an address
 - [evm-proofs.md](evm-proofs.md): a payout's state, certificates and scenarios on an EVM chain
 - [header-upgrade.md](header-upgrade.md): switching a running ledger to header version 2
 
