@@ -1,7 +1,7 @@
 import { base64 } from "@scure/base";
 import { AccountClient, type DepositParams } from "./account-client.js";
 import { BadRequest, getErrorMessage, KalderaError, NotSupported, OutcomeUnknown } from "./errors.js";
-import { isEvmChainId, validateAccountForm } from "./ledger/address.js";
+import { isEvmChainId } from "./ledger/address.js";
 import { ByteReader } from "./ledger/codec.js";
 import { encodeUnsignedTransaction } from "./ledger/transaction.js";
 import { readEnvelope, type TransactionSummary } from "./ledger/transaction-reader.js";
@@ -9,6 +9,7 @@ import { classifyOperations, createRecord } from "./delivery/record.js";
 import { computeExpiry, fetchSenderAccount, waitUntilSent } from "./delivery/sender.js";
 import type { Submission } from "./delivery/submission.js";
 import { LANE_DATA, type Operation, wrapOperation } from "./protocol/operation.js";
+import { validateRecipientForm } from "./protocol/payment.js";
 
 const FILE_VERSION = 1;
 const FILE_LENGTH_MAX = 512 * 1024;
@@ -34,7 +35,7 @@ export class OfflineClient extends AccountClient {
   async buildTransactionFile(...operations: Operation[]): Promise<string> {
     const { chainId, custodyAddress: custody_address } = await this.loadNetwork();
     const { trust } = this.pool;
-    for (const operation of operations) if ("to" in operation) validateAccountForm(false, operation.to);
+    for (const operation of operations) validateRecipientForm(false, operation);
     const wrapped = operations.map(wrapOperation);
     if (classifyOperations(wrapped).isPayment) trust.requireIdentity();
     const { catalog } = trust.network ?? (await this.api.getNetwork());

@@ -8,7 +8,7 @@ import { BadRequest, KalderaError, NetworkError, NotSupported, OutcomeUnknown } 
 import { PermissionDenied, ResultReverted, TransactionFailed } from "./errors.js";
 import type { EvmWallet } from "./evm/wallet.js";
 import { WalletTracker } from "./evm/wallet-tracker.js";
-import { isEvmAddress, normalizeAddress, validateAccountForm } from "./ledger/address.js";
+import { isEvmAddress, normalizeAddress } from "./ledger/address.js";
 import type { Signer } from "./ledger/key.js";
 import { FINALITY_DEPTH } from "./proof/header.js";
 import type { Decimal } from "./protocol/amount.js";
@@ -21,7 +21,7 @@ import {
   summarizeOperation,
   wrapOperation,
 } from "./protocol/operation.js";
-import { buildDeposit, validateTokenRecipient } from "./protocol/payment.js";
+import { buildDeposit, validateRecipientForm, validateTokenRecipient } from "./protocol/payment.js";
 import type { NetworkRules } from "./public-client.js";
 import type * as wire from "./wire/index.js";
 
@@ -314,7 +314,7 @@ export class SigningClient extends AccountClient {
 
   #prepareOperation(operation: Operation): Operation {
     if (!isDelegable(operation)) this.requireOwnKey();
-    if ("to" in operation) validateAccountForm(isEvmAddress(this.address), operation.to);
+    validateRecipientForm(isEvmAddress(this.address), operation);
     if (operation.kind === "transfer_token") validateTokenRecipient(this.address, operation.to);
     return this.isDelegated && isDelegable(operation)
       ? { kind: "delegated", account: this.address, operation }

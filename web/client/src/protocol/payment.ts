@@ -84,6 +84,11 @@ export function validateTradeKey(custodyAddress: string, account: string, key: s
   validateRecipient(formatAddress(parseAddress(custodyAddress)), key);
 }
 
+/** The encoding takes either form of an address, so an operation that a caller has built needs this check. */
+export function validateRecipientForm(isEvm: boolean, operation: Operation): void {
+  if (operation.kind === "withdraw" || operation.kind === "transfer_token") validateAccountForm(isEvm, operation.to);
+}
+
 export function validateTokenRecipient(sender: string, address: string): void {
   if (normalizeAddress(address) === sender) {
     throw new BadRequest("the recipient is the sending account; use another trader's address");
