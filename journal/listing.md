@@ -33,6 +33,26 @@ Two million accounts with 100 tokens each would be 200 million balances. A cap f
 with dust. One shared table would let one issuer fill it for free. So a shared table is backed by a small one for each token, with the rising fee of new accounts.
 The reference model does not cover this fee; `TestNumberOfListedBalancesIsBounded` does.
 
+## Measurements
+
+`BenchmarkIdleMarkets`, medians of three runs on a busy machine:
+
+| Block | 6 markets | 200 markets |
+|---|---|---|
+| Empty | 0.044 ms | 0.064 ms |
+| 1,000 bids that displace | 1.18 ms | 1.28 ms |
+
+`bench replay --recording` of `large` with 100,000 traders and 15 blocks, nine alternating runs on the same machine, in thousand operations a second:
+
+| Build | Median | Range |
+|---|---|---|
+| Before listings, stop orders and EVM settlement | 799 | 692 to 1,316 |
+| With them, 6 markets | 722 | 543 to 1,072 |
+| With them, 200 markets | 776 | 569 to 835 |
+
+The goal was a loss of at most 5%, which these runs neither show nor exclude. Two earlier sets of runs lost 8% to 12%. A profile put the largest
+differences in prefetching, where an order grew by its stop, and in the test for payment reports, which is now shorter.
+
 ## Fees
 
 A signer's health is read at each distribution, once a minute, so a signer that is healthy at that block earns the whole minute.
