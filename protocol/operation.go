@@ -153,6 +153,14 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return ApproveBond{Owner: readAddress(reader), Bond: reader.ReadUint()}
 	case kindExpel:
 		return Expel{Owner: readAddress(reader), Revoke: reader.ReadBool()}
+	default:
+		return readMarketOrNodeFields(reader, kind)
+	}
+}
+
+// readMarketOrNodeFields is readFields for the operations that govern markets, and those that nodes send.
+func readMarketOrNodeFields(reader *codec.Reader, kind uint8) Operation {
+	switch kind {
 	case kindMarketVote:
 		return MarketVote{Market: MarketID(reader.ReadUint8()), Rules: ReadMarketRules(reader), ActivationHeight: reader.ReadUint()}
 	case kindListingVote:

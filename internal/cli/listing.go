@@ -144,10 +144,10 @@ func describeDelisting(delisting api.Delisting) string {
 }
 
 func describeMarketStatus(market api.Market) string {
-	switch {
-	case market.Status == api.MarketScheduled:
+	switch market.Status {
+	case api.MarketScheduled:
 		return fmt.Sprint("opens in block ", market.OpeningHeight)
-	case market.Status == api.MarketDelisted:
+	case api.MarketDelisted:
 		return market.Status
 	}
 	status := api.MarketOpen

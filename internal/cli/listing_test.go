@@ -76,7 +76,8 @@ func TestTokenIsListedIssuedTradedAndDelisted(t *testing.T) {
 
 // checkListingReceipt checks that a receipt proves the listing of GEM, and no other.
 func (s *traderSession) checkListingReceipt() {
-	response := require.Value(http.Get(s.Nodes()[0].URL + "/v1/listings/receipt"))
+	response, err := http.Get(s.Nodes()[0].URL + "/v1/listings/receipt")
+	require.NoError(s.t, err)
 	defer response.Body.Close()
 	var receipt api.ListingReceipt
 	require.NoError(s.t, json.NewDecoder(response.Body).Decode(&receipt))
