@@ -11,7 +11,7 @@ Raft's own change of membership is the small part. The hard part is that a resto
 |---|---|---|
 | Where is the membership stored? | In `chain/`, in one write with the applied position. So a copy of the chain carries it. | In `raft/`. A crash between a copy and that second write would leave a confirmed replica two changes behind. |
 | How does it change? | One replica at a time, with the library's learners. A move adds, promotes and removes. | Joint consensus, which makes every count of the restart rule a pair. A new Raft group for each change, which costs an election each time. |
-| By which membership does a resume count? | By those of the newest log that answers: its last one, and the one before unless somebody knows that the last is committed. | By the replica's own, which is a planted bug now. |
+| By which membership does a resume count? | By those of the newest log that answers: its last one, and the one before unless somebody knows that the last is committed. | By that of the first start, which is a planted bug now. |
 | Who drives a move? | The command. Each request takes one step from the stored membership, so any leader can take the next. | A goal in the log, which needs a way to cancel it. |
 | How do nodes find new replicas? | A list that the producer signs, as substitutes within each configured endpoint. | A growing list of endpoints, which every index in the failover code assumes to be fixed. Redirects, which end with the old machine. |
 | Is an index used again? | Only after 32 have been used in turn, and a status must match the address too. | At once. A removed replica that has not noticed would answer for the new one. |
@@ -33,7 +33,7 @@ Seeds 0 to 669 with one old disk at a time, and seeds 0 to 128 with restored maj
 | Planted bug | Found by |
 |---|---|
 | A follower counts the acknowledgements of learners | Seed 331 |
-| A resume counts by the replica's own membership | A scripted test |
+| A resume counts by the first membership | A scripted test |
 | A restarted replica campaigns two changes behind | A scripted test |
 | A change passes on no incarnation | A scripted test |
 
@@ -41,8 +41,20 @@ Wrong guesses:
 
 - Seed 72 never resumed. One replica had the newest log with the last change unapplied, so the resume also waited for a replica that had been removed and switched off.
 - A new replica believed the first contact that answered. That was a removed replica, whose list never changes, so the third move of a test waited for ever.
-- Two scripted tests passed with their planted bugs, because a removed replica knew more than intended, and because a join had passed the incarnation on. Both were rewritten.
+- One scripted test passed with its planted bug, because a join had passed the incarnation on, and was rewritten. Counting by the replica's own membership
+  was no bug that a test found, presumably because a proposer has adopted the newest log first.
 - A plant in which Raft ignores promotions stalled at seed 228 without replacing a block, and was dropped.
+
+## Cost
+
+Three replicas grew to five, and all five moved, on loopback in `fast`, beside four signers, two gateways and a mirror, at about 500 calls a second. Every other process kept its first URLs.
+
+| Run | Failed calls | One change | Longest time between two blocks at a node or the mirror |
+|---|---|---|---|
+| Ten shared cores | 0 of 7,892 | 0.8 to 2.2 s | 0.38 s |
+| Ten shared cores | 0 of 9,781 | 0.5 to 1.5 s | 0.35 s |
+| Three shared cores, then a [handover of the key](producer-handover.md) | 0 of 8,987 | 0.8 to 2.1 s | 0.41 s; 0.93 s after the handover |
+| Three cores, shared with builds and a test | 0 of 10,812 | 3 to 45 s | 13 s, with pings timing out and repeated elections |
 
 ## What remains
 

@@ -19,6 +19,11 @@ header out of order: peers' heads, shard manifests, resume reports, certificates
 
 A client that has never seen the handover cannot tell the old key's chain from the real one. Only a new network id helps, so the descriptor's hash with a later key is one.
 
+## Cost
+
+In [the run of five moved replicas](ledger-membership.md#cost), the command took 0.7 s and no call failed. The longest gap was 0.93 s, after the handover, when the replicas' links reconnect
+with the new key. A power loss afterwards ended after 12 s, as without a handover. That is one run, on loopback.
+
 ## What remains
 
 - A header has room for 15 handovers. A further one needs a new ledger.

@@ -81,12 +81,13 @@ func (h *Header) appendTo(buffer []byte) []byte {
 
 func (h *Header) readFrom(reader *codec.Reader) {
 	version := reader.ReadUint8()
-	if version == Version2|originFlag {
+	switch version {
+	case Version2 | originFlag:
 		version = Version2
 		if reader.ReadFixed(h.Origin[:]); h.Origin.IsZero() {
 			reader.Failf("origin is zero")
 		}
-	} else if version == Version2|handoverFlag {
+	case Version2 | handoverFlag:
 		version, h.Handovers = Version2, ReadHandovers(reader)
 	}
 	checkVersion(reader, "block", version)

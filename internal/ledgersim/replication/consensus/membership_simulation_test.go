@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
@@ -256,7 +257,9 @@ func TestOldDiskAndTwoLaggingReplicasOfFiveDoNotResume(t *testing.T) {
 	for _, r := range c.replicas[:3] {
 		r.startProcess()
 	}
-	require.Equal(t, false, c.runUntil(100_000, func() bool { return c.findLeader() != nil }))
+	require.Equal(t, false, c.runUntil(100_000, func() bool {
+		return slices.ContainsFunc(c.replicas[:3], func(r *replica) bool { return r.process.storage.CheckConfirmed() == nil })
+	}))
 	c.startAll()
 	c.expectProgress("the present members run")
 }
