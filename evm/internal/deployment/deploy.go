@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -14,8 +15,6 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const creationGasLimit = 8_000_000
-
 // Deployer creates contracts on a private chain, in blocks that it produces itself.
 type Deployer struct {
 	Chain  *geth.Consensus
@@ -23,7 +22,11 @@ type Deployer struct {
 }
 
 func (d Deployer) createContract(ctx context.Context, input []byte) (*types.Receipt, error) {
-	transaction, err := d.Wallet.SignCall(ctx, nil, creationGasLimit, input)
+	gasLimit, err := d.Chain.EstimateGas(ctx, ethereum.CallMsg{From: d.Wallet.Address, Data: input})
+	if err != nil {
+		return nil, err
+	}
+	transaction, err := d.Wallet.SignCall(ctx, nil, gasLimit, input)
 	if err != nil {
 		return nil, err
 	}

@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math/big"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
-	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/kaldera-market/kaldera/evm/internal/derive"
 )
@@ -61,17 +59,9 @@ func (f *Follower) fetchLogs(ctx context.Context, header *types.Header) (logs []
 	if header.ReceiptHash == types.EmptyReceiptsHash {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	receipts, err := f.endpoint.BlockReceipts(ctx, rpc.BlockNumberOrHashWithHash(header.Hash(), false))
+	receipts, err := FetchReceipts(ctx, f.endpoint, header)
 	if err != nil {
-		return nil, fmt.Errorf("fetch the receipts of block %d: %w", header.Number, err)
-	}
-	if slices.ContainsFunc(receipts, func(receipt *types.Receipt) bool { return receipt == nil || slices.Contains(receipt.Logs, nil) }) {
-		return nil, fmt.Errorf("a receipt or a log of block %d is null", header.Number)
-	}
-	if root := types.DeriveSha(types.Receipts(receipts), trie.NewStackTrie(nil)); root != header.ReceiptHash {
-		return nil, fmt.Errorf("the receipts of block %d have root %s, expected %s", header.Number, root, header.ReceiptHash)
+		return nil, err
 	}
 	var logIndex uint
 	for _, receipt := range receipts {

@@ -23,7 +23,9 @@ const DefaultFinalityLag = 2
 type Consensus struct {
 	*ethclient.Client
 	// FinalityLag is the number of descendants with which a new block finalizes its ancestor.
-	FinalityLag     uint64
+	FinalityLag uint64
+	// GetTime supplies the timestamp of a new block, which is also at least a second after its parent's.
+	GetTime         func() time.Time
 	head, finalized *types.Header
 	// logPath is empty until OpenBlockLog.
 	logPath string
@@ -35,7 +37,7 @@ func Connect(ctx context.Context, socketPath string) (*Consensus, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Consensus{Client: ethclient.NewClient(connection), FinalityLag: DefaultFinalityLag}
+	c := &Consensus{Client: ethclient.NewClient(connection), FinalityLag: DefaultFinalityLag, GetTime: time.Now}
 	if err := c.loadForkChoice(ctx); err != nil {
 		c.Close()
 		return nil, err
@@ -86,7 +88,10 @@ func (c *Consensus) ProduceBlockWith(ctx context.Context, transactions ...*types
 // appendBlock builds with testing_buildBlockV1, because engine_getPayload returns an empty block if it is called too early.
 func (c *Consensus) appendBlock(ctx context.Context, transactions *[]hexutil.Bytes) error {
 	attributes := engine.PayloadAttributes{
-		Timestamp: max(c.head.Time+1, uint64(time.Now().Unix())), Withdrawals: []*types.Withdrawal{}, BeaconRoot: new(common.Hash),
+		Timestamp: max(c.head.Time+1, uint64(c.GetTime().Unix())), Withdrawals: []*types.Withdrawal{}, BeaconRoot: new(common.Hash),
+	}
+	if c.head.SlotNumber != nil { // The chain has the Amsterdam rules.
+		attributes.SlotNumber = new(*c.head.SlotNumber + 1)
 	}
 	_, _ = rand.Read(attributes.Random[:]) // It never fails. A replacement then differs from the block that it replaces.
 	var envelope engine.ExecutionPayloadEnvelope
@@ -117,7 +122,11 @@ func (c *Consensus) appendBlock(ctx context.Context, transactions *[]hexutil.Byt
 // importBlock makes the block of record the head.
 func (c *Consensus) importBlock(ctx context.Context, record *blockRecord) error {
 	var status engine.PayloadStatusV1
-	if err := c.Client.Client().CallContext(ctx, &status, "engine_newPayloadV4", record.Payload, []common.Hash{}, common.Hash{}, record.Requests); err != nil {
+	method := "engine_newPayloadV4"
+	if record.Payload.SlotNumber != nil {
+		method = "engine_newPayloadV5"
+	}
+	if err := c.Client.Client().CallContext(ctx, &status, method, record.Payload, []common.Hash{}, common.Hash{}, record.Requests); err != nil {
 		return fmt.Errorf("import block %d: %w", record.Payload.Number, err)
 	}
 	head, headErr := c.HeaderByHash(ctx, record.Payload.BlockHash)

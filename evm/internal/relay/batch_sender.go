@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ const (
 	firstTurnFactor = 4
 	// sharedTurnCount is the number of turns after the collectors', which all other relays share.
 	sharedTurnCount = 8
+	// A resumption that pays this fraction of a batch has succeeded. A stranger's smaller ones thus delay it by as many blocks at most.
+	resumptionsMax = 8
 )
 
 // batchSender is the state that only the caller of SendBatches uses.
@@ -39,6 +42,8 @@ type batchSender struct {
 	waitingTime time.Time
 	// completeHead is the last derived block at which custody had no incomplete batch.
 	completeHead ledger.BlockRef
+	// resumeOffset is that of the contract at the previous step.
+	resumeOffset uint32
 	// proofNonce is that of the last recordBlockHash, if hasProof is set.
 	proofNonce uint64
 	hasProof   bool
@@ -57,6 +62,8 @@ type step struct {
 	head     derive.Tip
 	latest   *types.Header
 	contract contracts.View
+	// hasResumed means that an executed carrier has not failed, although its batch is still incomplete.
+	hasResumed bool
 }
 
 // SendBatches sends the calls that the next EVM block can execute and that no transaction in the mempool makes. If the
@@ -84,18 +91,21 @@ func (r *Relay) SendBatches(ctx context.Context, now time.Time) (turnDelay time.
 		return 0, err
 	}
 	r.acceptedSequence.Store(sequence)
+	resumedBytes := int(resumeOffset) - int(cmp.Or(r.sender.resumeOffset, resumeOffset))
+	r.sender.resumeOffset = resumeOffset
 	if err := s.cancelUselessCalls(ctx, sequence, resumeOffset > 0); err != nil {
 		return 0, err
 	}
 	if resumeOffset > 0 {
-		return s.resumeBatch(ctx, now, sequence-1)
+		return s.resumeBatch(ctx, now, sequence-1, resumedBytes)
 	}
 	r.sender.completeHead = s.head.BlockRef
 	return s.sendNextBatches(ctx, now, sequence)
 }
 
-// resumeBatch takes the batch from the derived chain, so that any relay can complete it.
-func (s *step) resumeBatch(ctx context.Context, now time.Time, sequence uint64) (time.Duration, error) {
+// resumeBatch takes the batch from the derived chain, so that any relay can complete it. resumedBytes of it
+// have been paid since the previous step.
+func (s *step) resumeBatch(ctx context.Context, now time.Time, sequence uint64, resumedBytes int) (time.Duration, error) {
 	if s.head.Sequence != sequence+1 {
 		return 0, nil
 	}
@@ -110,6 +120,7 @@ func (s *step) resumeBatch(ctx context.Context, now time.Time, sequence uint64) 
 	for _, included := range block.Transactions {
 		if common.Address(included.Sender) == s.custody && included.Sequence == sequence {
 			resume := call{callID{included.ComputeID(s.chainID), true}, &included.Transaction, contracts.EncodeResumeCall(&included.Transaction)}
+			s.hasResumed = resumedBytes >= len(resume.input)/resumptionsMax
 			_, turnDelay, err := s.sendCall(ctx, now, resume, true)
 			return turnDelay, err
 		}
@@ -218,7 +229,7 @@ func (s *step) checkCarriers(ctx context.Context, sequence uint64, isSelected fu
 			return true, nil
 		}
 		// A carrier that is outbid or behind another transaction is refused at once, so it has delayed nothing.
-		hasFailed := !isPending && observed.nonce <= nextNonce
+		hasFailed := !isPending && !s.hasResumed && observed.nonce <= nextNonce
 		err = s.readPools(func(view *store.View) {
 			slot.carriers = slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other == observed })
 			if hasFailed && observed.isOnChain(view) {

@@ -19,8 +19,9 @@ const (
 	poolBytesMax = 256 << 10
 	// bundleBytesMax leaves room for the encoding of the call.
 	bundleBytesMax = inputBytesMax - 128
-	// calldataByteGas is the floor of EIP-7623 for a nonzero byte, which exceeds the cost of logging it.
-	calldataByteGas = params.TxTokenPerNonZeroByte * params.TxCostFloorPerToken
+	// calldataByteGas exceeds the floor price of a byte, which is 40 gas under EIP-7623 and 64 under the Amsterdam rules. A lower
+	// gas limit makes a transaction invalid, and a higher one costs nothing.
+	calldataByteGas = 80
 	bundleBaseGas   = params.TxGas + 10_000
 )
 
