@@ -31,6 +31,14 @@ type EVMCoin struct {
 	Scale uint64 `json:"scale,string"`
 }
 
+// GetEVMCustody returns the contract that c names, or zero unless c IsEVM.
+func (c ChainID) GetEVMCustody() (custody Address) {
+	if c.IsEVM() {
+		custody, _ = ParseEVMAddress(evmAddressPrefix + string(c[len(c)-2*AddressSize:])) // IsEVM has checked the digits.
+	}
+	return custody
+}
+
 // ComputeEVMSequence returns the sequence number of the transaction that derives from a wallet's log. logIndex counts the
 // logs of the whole block. So the wallet can compute the transaction's id from its own EVM receipt.
 func ComputeEVMSequence(blockNumber, logIndex uint64) uint64 {

@@ -45,8 +45,11 @@ func (f *keyFlag) registerAccount(command *cobra.Command) {
 
 // loadKey reads a key that acts for its own address.
 func (f *keyFlag) loadKey() (*ledger.PrivateKey, error) {
-	key, err := keyfile.Load(f.path)
-	return key, addMissingKeyHint(err)
+	key, account, err := f.loadKeyWithAccount()
+	if err == nil && !account.IsZero() {
+		return nil, fmt.Errorf("key file %s: %w of account %s", f.path, keyfile.ErrTradeKey, account)
+	}
+	return key, err
 }
 
 // loadKeyWithAccount reads any key. The account is zero unless the file or --account names one.

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 
@@ -47,6 +49,12 @@ func newGenesisEntryCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := selectChain(command, proof.ChainID); err != nil {
+				return err
+			}
+			if custody = cmp.Or(custody, proof.ChainID.GetEVMCustody()); custody.IsZero() {
+				return errors.New("--custody is required, unless the key proof is for an EVM chain")
+			}
 			entry, err := launch.SaveNewJSON(outputPath, func() (*launch.Entry, error) {
 				return launch.NewEntry(proof, custody, bond, key)
 			})
@@ -62,10 +70,10 @@ func newGenesisEntryCommand() *cobra.Command {
 	}
 	ownerKey.register(command)
 	command.Flags().StringVar(&proofPath, "proof", "", proofFlagUsage)
-	addAddressFlag(command, &custody, "custody", "custody `address` that the coordinator announced")
+	addAddressFlag(command, &custody, "custody", "custody `address` that the coordinator announced; an EVM chain's id names it")
 	command.Flags().StringVar(&bond, "bond", "", "`amount` of the bond asset")
 	command.Flags().StringVar(&outputPath, "output", "entry.json", "`file` to create")
-	requireFlags(command, "proof", "custody", "bond")
+	requireFlags(command, "proof", "bond")
 	return command
 }
 
@@ -86,7 +94,8 @@ func newGenesisVerifyCommand() *cobra.Command {
 		Use:   "verify GENESIS [ENTRY...]",
 		Short: "Check a genesis against the ledger and print its hash, supplies and catalog",
 		Long: `Check that the ledger's custody account has the authority and balances that GENESIS states, and
-that GENESIS holds each ENTRY unchanged.`,
+that GENESIS holds each ENTRY unchanged. On an EVM chain it checks the coins' tokens in place of
+the account, and kaldera-evm verify checks the contract.`,
 		Example: "  kaldera genesis verify genesis.json entry.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -99,11 +108,7 @@ that GENESIS holds each ENTRY unchanged.`,
 			if err != nil {
 				return err
 			}
-			base, err := ledgerhttp.NewClient(ledgerURL)
-			if err != nil {
-				return err
-			}
-			summary, err := launch.Verify(command.Context(), base, genesis, entries)
+			summary, err := verifyGenesis(command, ledgerURL, genesis, entries)
 			if err != nil {
 				return err
 			}
@@ -111,12 +116,31 @@ that GENESIS holds each ENTRY unchanged.`,
 		},
 	}
 	addLedgerURLFlag(command, &ledgerURL)
+	addEVMEndpointFlag(command)
 	return command
+}
+
+func verifyGenesis(command *cobra.Command, ledgerURL string, genesis *protocol.Genesis, entries []*launch.Entry) (*launch.Summary, error) {
+	if err := selectChain(command, genesis.ChainID); err != nil {
+		return nil, err
+	}
+	if genesis.EVM != nil {
+		endpoint, err := requireEVMEndpoint(command)
+		if err != nil {
+			return nil, err
+		}
+		return launch.VerifyEVM(command.Context(), endpoint, genesis, entries)
+	}
+	base, err := ledgerhttp.NewClient(ledgerURL)
+	if err != nil {
+		return nil, err
+	}
+	return launch.Verify(command.Context(), base, genesis, entries)
 }
 
 func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 	if summary.Hash.IsZero() {
-		fmt.Fprintln(output, "Dry run: nothing was sent or written. The hash depends on the block of the handover.")
+		fmt.Fprintln(output, "Dry run: nothing was sent or written. The hash depends on the start block.")
 	} else {
 		fmt.Fprintf(output, "Network id    %s\nGenesis hash  %s\nStart block   %d\n", summary.NetworkID, summary.Hash, summary.StartHeight)
 	}
@@ -125,6 +149,12 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 		summary.OperatorCount, summary.Threshold, summary.TotalWeight)
 	fmt.Fprintf(output, "Limit         %s %s\nAccounts      %d\n", summary.Limit, summary.BondAsset, summary.AccountCount)
 	fmt.Fprintf(output, "Profile       %s, a block every %d ms\n", summary.Profile, summary.Profile.IntervalMs())
+	if evm := summary.EVM; evm != nil {
+		fmt.Fprintf(output, "EVM blocks    %d in each height\n", evm.BlocksPerHeight)
+		for _, coin := range evm.Coins {
+			fmt.Fprintf(output, "Coin          %s is token %s\n", coin.Symbol, coin.Token.FormatEVM())
+		}
+	}
 	for parameter := range protocol.ParameterCount {
 		if value, isChanged := summary.ChangedParameters[parameter.String()]; isChanged && parameter.IsPeriod() {
 			fmt.Fprintf(output, "Parameter     %s = %s\n", parameter, protocol.FormatPeriod(value, summary.Profile))
@@ -137,7 +167,7 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 		return []any{supply.Asset, supply.Allocated, supply.Bonded, supply.Total}
 	})
 	printCatalog(output, summary)
-	if !summary.HasCustodyPriority {
+	if !summary.HasCustodyPriority && summary.EVM == nil {
 		fmt.Fprintln(output, "\nThe ledger gives custody no priority, so deposits can delay limit refunds beyond their deadline.")
 	}
 	if report := summary.Restitution; report != nil {

@@ -28,6 +28,9 @@ coin to each holder that lacks one, at up to 500 a block. It can be repeated aft
 			if err != nil {
 				return err
 			}
+			if genesis.EVM != nil {
+				return errors.New("on an EVM chain every address already has an account")
+			}
 			options.FundingKey, err = loadOptionalKey(fundingKeyPath)
 			if err != nil {
 				return err

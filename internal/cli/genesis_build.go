@@ -44,8 +44,18 @@ func (f *launchFlags) loadOptions(command *cobra.Command, entryPaths []string) (
 	if err != nil {
 		return nil, err
 	}
+	options.Entries, err = loadEntries(entryPaths)
+	if err != nil {
+		return nil, err
+	}
+	if err := selectChain(command, options.Entries[0].ChainID); err != nil {
+		return nil, err
+	}
 	for name, text := range f.parameters {
 		parameter, value, err := parseParameterValue(name, text, func() (ledger.Profile, error) {
+			if getChainID(command).IsEVM() {
+				return ledger.ProfileStandard, nil
+			}
 			info, err := options.Ledger.GetInfo(command.Context())
 			return info.Profile, err
 		})
@@ -53,10 +63,6 @@ func (f *launchFlags) loadOptions(command *cobra.Command, entryPaths []string) (
 			return nil, err
 		}
 		options.Parameters[parameter] = value
-	}
-	options.Entries, err = loadEntries(entryPaths)
-	if err != nil {
-		return nil, err
 	}
 	options.CustodyKey, err = loadOptionalKey(f.custodyKeyPath)
 	if err != nil {
@@ -101,7 +107,7 @@ func (f *launchFlags) runLaunch(
 
 func newGenesisAssembleCommand() *cobra.Command {
 	var flags launchFlags
-	var allocationsPath, decimalSeparator, catalogPath string
+	var inputs assemblyInputs
 	command := &cobra.Command{
 		Use:   "assemble ENTRY...",
 		Short: "Build a genesis and hand custody to the operators",
@@ -110,36 +116,59 @@ account to the operators' multisig, and print the genesis hash and the supplies.
 
 The CSV file has a column "address" and one column for each token. Bonds are in addition to it.
 Every input is checked before the handover, which cannot be undone. The command can be repeated
-with the same entries, after an interruption or to correct the allocations.`,
+with the same entries, after an interruption or to correct the allocations.
+
+For entries of an EVM chain it sends nothing: kaldera-evm deploy then creates the contract.`,
 		Example: `  kaldera genesis assemble entries/*.json --allocations tokens.csv --dry-run
-  kaldera genesis assemble entries/*.json --allocations tokens.csv --custody-key custody.key --funding-key treasury.key`,
+  kaldera genesis assemble entries/*.json --allocations tokens.csv --custody-key custody.key --funding-key treasury.key
+  kaldera genesis assemble entries/*.json --allocations tokens.csv --evm-rpc URL --coin COIN=0x...,USD=0x... --blocks-per-height 2`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, entryPaths []string) (err error) {
-			catalog := new(protocol.NewDefaultCatalog())
-			if catalogPath != "" {
-				catalog, err = launch.LoadCatalog(catalogPath)
-				if err != nil {
-					return err
-				}
-			}
-			printNotice(command, "reading %s", allocationsPath)
-			tokens, err := launch.LoadAllocations(allocationsPath, catalog, decimalSeparator)
-			if err != nil {
-				return err
-			}
+		RunE: func(command *cobra.Command, entryPaths []string) error {
 			return flags.runLaunch(command, entryPaths, func(options *launch.Options) (*launch.Summary, error) {
-				return launch.Assemble(command.Context(), options, *catalog, tokens)
+				return inputs.assembleGenesis(command, options)
 			})
 		},
 	}
 	flags.register(command)
-	command.Flags().StringVar(&allocationsPath, "allocations", "", "CSV `file` of token allocations")
-	command.Flags().StringVar(&decimalSeparator, "decimal-separator", "",
+	command.Flags().StringVar(&inputs.allocationsPath, "allocations", "", "CSV `file` of token allocations")
+	command.Flags().StringVar(&inputs.decimalSeparator, "decimal-separator", "",
 		"the CSV file's decimal `separator`, . or , (default: what its numbers prove)")
-	command.Flags().StringVar(&catalogPath, "catalog", "",
+	command.Flags().StringVar(&inputs.catalogPath, "catalog", "",
 		"JSON `file` of assets and markets (default: KAL, ORE and ASH against COIN and USD)")
+	inputs.evm.register(command)
 	requireFlags(command, "allocations")
 	return command
+}
+
+// assemblyInputs are the flags that only genesis assemble has.
+type assemblyInputs struct {
+	allocationsPath, decimalSeparator, catalogPath string
+	evm                                            evmLaunchFlags
+}
+
+func (a *assemblyInputs) assembleGenesis(command *cobra.Command, options *launch.Options) (*launch.Summary, error) {
+	evm, err := a.evm.loadOptions(command, getChainID(command))
+	if err != nil {
+		return nil, err
+	}
+	catalog := new(protocol.NewDefaultCatalog())
+	if a.catalogPath != "" {
+		catalog, err = launch.LoadCatalog(a.catalogPath)
+	} else if evm != nil {
+		catalog, err = evm.NewDefaultCatalog(command.Context())
+	}
+	if err != nil {
+		return nil, err
+	}
+	printNotice(command, "reading %s", a.allocationsPath)
+	tokens, err := launch.LoadAllocations(a.allocationsPath, getChainID(command), catalog, a.decimalSeparator)
+	if err != nil {
+		return nil, err
+	}
+	if evm != nil {
+		return launch.AssembleEVM(command.Context(), options, evm, *catalog, tokens)
+	}
+	return launch.Assemble(command.Context(), options, *catalog, tokens)
 }
 
 func newGenesisExportCommand() *cobra.Command {
@@ -158,6 +187,9 @@ then the thieves' bonds, go to the traders who lost coins, in proportion to thei
 		RunE: func(command *cobra.Command, arguments []string) error {
 			halted, err := config.LoadGenesis(arguments[0])
 			if err != nil {
+				return err
+			}
+			if err := halted.ChainID.RefuseIfEVM("genesis export"); err != nil {
 				return err
 			}
 			return flags.runLaunch(command, arguments[1:], func(options *launch.Options) (*launch.Summary, error) {

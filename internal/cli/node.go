@@ -30,7 +30,7 @@ type nodeInitResult struct {
 	ConfigFile     string           `json:"config_file"`
 	KeyFile        string           `json:"key_file"`
 	SigningKey     ledger.PublicKey `json:"signing_key"`
-	SigningAddress ledger.Address   `json:"signing_address"`
+	SigningAddress string           `json:"signing_address"`
 	Endpoint       string           `json:"endpoint"`
 }
 
@@ -58,10 +58,12 @@ func newNodeInitCommand() *cobra.Command {
 			// The genesis may be copied later, and "node run" reports an invalid one.
 			if genesis, err := config.LoadGenesis(genesisFile); err == nil {
 				key = key.DeriveSigningKey(genesis.ChainID)
+			} else if settings.Ledger.ProducerKey != "" { // Only an EVM chain has that setting.
+				key = ledger.NewEVMPrivateKey(key.Seed())
 			}
 			result := nodeInitResult{
 				ConfigFile: filepath.Join(directory, config.FileName), KeyFile: filepath.Join(directory, settings.KeyFile),
-				SigningKey: key.PublicKey(), SigningAddress: key.Address(), Endpoint: settings.Peer.GetEndpoint(),
+				SigningKey: key.PublicKey(), SigningAddress: formatKeyAddress(key), Endpoint: settings.Peer.GetEndpoint(),
 			}
 			return printResult(command, result, func(output io.Writer) {
 				fmt.Fprintf(output, "Configuration    %s\nKey file         %s\n", result.ConfigFile, result.KeyFile)

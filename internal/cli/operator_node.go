@@ -15,7 +15,7 @@ import (
 )
 
 func newKeyProofCommand() *cobra.Command {
-	var directory, signingKeyPath, outputPath string
+	var directory, signingKeyPath, outputPath, chainID string
 	var owner ledger.Address
 	command := &cobra.Command{
 		Use:   "key-proof",
@@ -32,7 +32,7 @@ operator replace-key. The file holds no secret.`,
 			}
 			settings.KeyFile = cmp.Or(signingKeyPath, settings.KeyFile)
 			proof, err := launch.SaveNewJSON(outputPath, func() (*launch.KeyProof, error) {
-				proof, err := launch.ProveNodeKey(command.Context(), settings, owner)
+				proof, err := launch.ProveNodeKey(command.Context(), settings, ledger.ChainID(chainID), owner)
 				if err != nil {
 					return nil, err
 				}
@@ -51,6 +51,7 @@ operator replace-key. The file holds no secret.`,
 	addAddressFlag(command, &owner, "owner", "`address` of the owner key")
 	command.Flags().StringVar(&signingKeyPath, "signing-key", "",
 		"signing key `file` (default: key_file in "+config.FileName+")")
+	command.Flags().StringVar(&chainID, "chain-id", "", "chain `id` that the coordinator announced (default: that of the node's ledger)")
 	command.Flags().StringVar(&outputPath, "output", "key-proof.json", "`file` to create")
 	requireFlags(command, "owner")
 	return command

@@ -14,7 +14,7 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "kaldera-evm", Short: "Settle Kaldera on an EVM chain", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand(), newDevnetCommand(), newScenarioCommand())
+	root.AddCommand(newChainIDCommand(), newInitCommand(), newDeployCommand(), newVerifyCommand(), newRunCommand(), newDevnetCommand(), newScenarioCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {

@@ -18,12 +18,13 @@ const feeCapGweiMax = 1_000_000
 
 func newRunCommand() *cobra.Command {
 	var options deriver.Options
+	var getAddress func() string
 	var listenAddress, ownerText string
 	var tipGwei, feeCapGwei float64
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Derive ledger blocks from an EVM chain, serve them, and relay the nodes' transactions",
-		Long: `Run one operator's deriver. DIR holds deployment.json, producer.key, bundle.key and batch.key. The API has no
+		Long: `Run one operator's deriver. DIR holds the keys of init and the deployment.json of verify. The API has no
 authentication and its relay pays the fees, so only the operator's own nodes may reach it.`,
 		Example: "  kaldera-evm run --dir devnet-evm/nodes/0/deriver --rpc ws://127.0.0.1:8545",
 		Args:    cobra.NoArgs,
@@ -36,6 +37,7 @@ authentication and its relay pays the fees, so only the operator's own nodes may
 			}
 			options.Fees = wallet.Fees{Tip: uint64(tipGwei * params.GWei), Cap: uint64(feeCapGwei * params.GWei)}
 			options.Owner, options.Logger = ledger.Address(common.HexToAddress(ownerText)), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			options.Endpoint = getAddress()
 			if options.Listener, err = net.Listen("tcp", listenAddress); err != nil {
 				return err
 			}
@@ -44,7 +46,7 @@ authentication and its relay pays the fees, so only the operator's own nodes may
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", ".", "`directory` of the deployment, the keys and the store")
-	flags.StringVar(&options.Endpoint, "rpc", "ws://127.0.0.1:8545", "WebSocket `URL` or Unix socket of an EVM node")
+	getAddress = addEndpointFlag(command)
 	flags.StringVar(&listenAddress, "listen", "127.0.0.1:8600", "`address` of the ledger API")
 	flags.StringVar(&ownerText, "owner", "", "`address` of the seat's owner, which sets the relay's turn to send a batch")
 	flags.Float64Var(&tipGwei, "tip-gwei", 1, "least tip of a bundle, for each unit of gas; a batch offers twice as much")

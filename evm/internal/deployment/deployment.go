@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -79,6 +80,15 @@ func (d *Deployment) DescribeParameters() *ledger.EVMParameters {
 // FindCoin returns the index in d.Coins of the coin with the given symbol, or -1.
 func (d *Deployment) FindCoin(symbol string) int {
 	return slices.IndexFunc(d.Coins, func(coin Coin) bool { return coin.Symbol == symbol })
+}
+
+// Save writes d as the JSON file at path.
+func (d *Deployment) Save(path string) error {
+	encoded, err := json.MarshalIndent(d, "", "  ")
+	if err != nil {
+		return err
+	}
+	return fileio.Save(path, append(encoded, '\n'), 0o644)
 }
 
 // Load reads and validates the JSON file at path.

@@ -4,12 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,11 +15,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/event"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/kaldera-market/kaldera/evm/contracts"
+	"github.com/kaldera-market/kaldera/evm/internal/chaincheck"
 	"github.com/kaldera-market/kaldera/evm/internal/follower"
-	"github.com/kaldera-market/kaldera/evm/internal/geth"
 	"github.com/kaldera-market/kaldera/evm/internal/relay"
 	"github.com/kaldera-market/kaldera/evm/internal/server"
 	"github.com/kaldera-market/kaldera/evm/internal/store"
@@ -32,9 +29,6 @@ import (
 )
 
 const (
-	// responseBytesMax holds the receipts of a block of 500 million gas that has only logs.
-	responseBytesMax = 1 << 30
-	connectTimeout   = 30 * time.Second
 	// resubscribeDelayMax bounds the time without announcements after an outage. The follower polls meanwhile.
 	resubscribeDelayMax = 2 * time.Second
 	announcementsMax    = 256
@@ -59,10 +53,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if number := files.Deployment.ChainNumber; number != geth.ChainNumber {
-		return fmt.Errorf("chain_number is %d, but only the development chain %d is supported: the relay charges nobody for its gas", number, geth.ChainNumber)
-	}
-	endpoint, err := connectEndpoint(ctx, options.Endpoint, files.Deployment.ChainNumber)
+	endpoint, err := chaincheck.ConnectTo(ctx, options.Endpoint, 1, files.Deployment.ChainNumber)
 	if err != nil {
 		return err
 	}
@@ -99,28 +90,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	routes.Handle("/", server.NewHandler(chain, endpoint, mempool))
 	routes.Handle("GET /metrics", newMetricsHandler(chain, endpoint, files, options.Fees))
 	return httpserve.Serve(ctx, options.Listener, routes)
-}
-
-func connectEndpoint(ctx context.Context, address string, chainNumber uint64) (*ethclient.Client, error) {
-	if strings.HasPrefix(address, "http") {
-		return nil, errors.New("the EVM endpoint must be a ws:// or wss:// URL or a Unix socket, because HTTP has no subscriptions")
-	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	connection, err := rpc.DialOptions(ctx, address, rpc.WithWebsocketMessageSizeLimit(responseBytesMax))
-	if err != nil {
-		return nil, fmt.Errorf("connect to the EVM endpoint: %w", err)
-	}
-	endpoint := ethclient.NewClient(connection)
-	actual, err := endpoint.ChainID(ctx)
-	if err == nil && (!actual.IsUint64() || actual.Uint64() != chainNumber) {
-		err = fmt.Errorf("it has chain id %d, expected %d", actual, chainNumber)
-	}
-	if err != nil {
-		endpoint.Close()
-		return nil, fmt.Errorf("check the EVM endpoint: %w", err)
-	}
-	return endpoint, nil
 }
 
 // followAnnouncements calls handle with each notification of eth_subscribe until ctx ends. Some may be lost.

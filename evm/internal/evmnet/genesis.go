@@ -83,16 +83,12 @@ func (n *Network) convertGenesis() *protocol.Genesis {
 	simulated := n.Network.Exchange
 	genesis := *simulated
 	genesis.Assets, genesis.Markets, genesis.Operators, genesis.Allocations = slices.Clone(simulated.Assets), slices.Clone(simulated.Markets), nil, nil
-	for index := range genesis.Assets {
-		if asset := &genesis.Assets[index]; asset.IsCoin {
-			asset.WithdrawalMin *= n.computeUnitFactor(protocol.AssetID(index))
-			asset.Decimals = n.Deployment.Coins[n.Deployment.FindCoin(asset.Symbol)].Decimals
-		}
+	for _, coin := range n.Deployment.Coins {
+		asset, _ := genesis.FindCoin(coin.Symbol)
+		genesis.RaiseCoinDecimals(asset, coin.Decimals)
 	}
-	for index := range genesis.Markets {
-		market := &genesis.Markets[index]
-		factor := n.computeUnitFactor(market.Coin)
-		market.TickSize, market.OrderValueMin, market.InitialPrice = factor*market.TickSize, factor*market.OrderValueMin, factor*market.InitialPrice
+	for parameter, value := range n.options.Parameters {
+		genesis.Parameters[parameter] = value
 	}
 	wallets := map[ledger.Address]ledger.Address{}
 	for index, trader := range n.Network.Traders {

@@ -35,6 +35,8 @@ const (
 type Options struct {
 	devnet.RunOptions
 	Executables
+	// Parameters overrides those of a new devnet's genesis.
+	Parameters map[protocol.Parameter]uint64
 }
 
 // Executables holds the paths of kaldera-evm and geth.
@@ -151,7 +153,7 @@ func (n *Network) startGeth(ctx context.Context, genesis *core.Genesis) (err err
 				return err
 			}
 		}
-		return geth.CheckPort(ctx, n.geth.Port)
+		return geth.CheckPort(ctx, n.geth)
 	})
 	if err != nil {
 		return err

@@ -36,11 +36,12 @@ var FindGeth = sync.OnceValue(func() string {
 type Chain struct {
 	*geth.Consensus
 	// SocketPath serves every API, and subscriptions.
-	SocketPath string
-	Wallets    [WalletCount]*wallet.Wallet
-	t          testing.TB
-	options    geth.Options
-	command    *exec.Cmd
+	SocketPath  string
+	Wallets     [WalletCount]*wallet.Wallet
+	t           testing.TB
+	options     geth.Options
+	command     *exec.Cmd
+	chainNumber uint64
 }
 
 // DeriveWalletKey returns the key of the wallet at index of every Chain.
@@ -51,10 +52,16 @@ func DeriveWalletKey(index int) *ecdsa.PrivateKey {
 // StartChain returns a chain that has only its genesis block.
 func StartChain(t testing.TB, modifiers ...func(*core.Genesis)) *Chain {
 	t.Helper()
+	return StartChainWith(t, geth.Options{}, modifiers...)
+}
+
+// StartChainWith is StartChain with the ports of options.
+func StartChainWith(t testing.TB, options geth.Options, modifiers ...func(*core.Genesis)) *Chain {
+	t.Helper()
 	// The path of t.TempDir can exceed the limit of a Unix socket.
 	directory := require.Value(os.MkdirTemp("", "geth")) //nolint:usetesting // See above.
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-	options := geth.Options{Executable: FindGeth(), Directory: directory, SocketPath: filepath.Join(directory, "geth.ipc")}
+	options.Executable, options.Directory, options.SocketPath = FindGeth(), directory, filepath.Join(directory, "geth.ipc")
 	var accounts []common.Address
 	for index := range WalletCount {
 		accounts = append(accounts, crypto.PubkeyToAddress(DeriveWalletKey(index).PublicKey))
@@ -64,7 +71,7 @@ func StartChain(t testing.TB, modifiers ...func(*core.Genesis)) *Chain {
 		modify(genesis)
 	}
 	require.NoError(t, geth.Initialize(options, genesis))
-	c := &Chain{SocketPath: options.SocketPath, t: t, options: options}
+	c := &Chain{SocketPath: options.SocketPath, t: t, options: options, chainNumber: genesis.Config.ChainID.Uint64()}
 	c.startGeth()
 	return c
 }
@@ -100,9 +107,17 @@ func (c *Chain) RestartGeth(modify func(directory string)) {
 	c.startGeth()
 }
 
+// CrashGeth kills geth, which loses its mempool and may lose its last blocks, and starts it again.
+func (c *Chain) CrashGeth() {
+	c.t.Helper()
+	require.NoError(c.t, c.command.Process.Kill())
+	_ = c.command.Wait() // It reports the signal.
+	c.startGeth()
+}
+
 // NewWallet returns the wallet at index without the nonces that it has used but no block has.
 func (c *Chain) NewWallet(index int) *wallet.Wallet {
-	return wallet.New(c.Client, geth.ChainNumber, DeriveWalletKey(index), wallet.DevelopmentFees)
+	return wallet.New(c.Client, c.chainNumber, DeriveWalletKey(index), wallet.DevelopmentFees)
 }
 
 // SignCall returns a transaction of sender with the highest gas limit, and does not broadcast it.

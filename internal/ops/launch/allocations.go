@@ -14,26 +14,29 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// anyAddress matches the forms of both kinds of ledger, but not the first digits of a 0x hash.
+const anyAddress = `(?:kal1\w{38}|0x\w{40}\b)`
+
 var (
 	addressHeaderPattern = regexp.MustCompile(`(?i)^((owner|trader|wallet|account)[ _]?)?address$`)
 	// labelHeaderPattern names the columns that may hold numbers without being a token's column.
 	labelHeaderPattern = regexp.MustCompile(`(?i)^(#|no\.?|id|row|index|unnamed: 0)$`)
 	leadingZeroPattern = regexp.MustCompile(`^0\d`)
 	totalLabelPattern  = regexp.MustCompile(`(?i)^(totals?|sum|grand total):?$`)
-	addressPattern     = regexp.MustCompile(`(?i)kal1\w{38}`)
+	addressPattern     = regexp.MustCompile(`(?i)` + anyAddress)
 	// enclosedRowPattern matches an address and a number with only a cell separator between them.
-	enclosedRowPattern = regexp.MustCompile(`(?i)kal1\w{38}[,;\t|]+\d|\d[,;\t|]+kal1\w{38}`)
+	enclosedRowPattern = regexp.MustCompile(`(?i)` + anyAddress + `[,;\t|]+\d|\d[,;\t|]+` + anyAddress)
 )
 
 // LoadAllocations reads token balances from a CSV file with a column "address" and one column for
 // each token. decimalSeparator is "." or ","; if it is empty, the file's numbers must determine it.
-func LoadAllocations(path string, catalog *protocol.Catalog, decimalSeparator string) ([]protocol.Allocation, error) {
+func LoadAllocations(path string, chainID ledger.ChainID, catalog *protocol.Catalog, decimalSeparator string) ([]protocol.Allocation, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("load allocations: %w", err)
 	}
 	defer file.Close()
-	allocations, err := decodeAllocations(file, catalog, decimalSeparator)
+	allocations, err := decodeAllocations(file, chainID, catalog, decimalSeparator)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -42,6 +45,7 @@ func LoadAllocations(path string, catalog *protocol.Catalog, decimalSeparator st
 
 // allocationTable interprets the rows below one header.
 type allocationTable struct {
+	chainID       ledger.ChainID
 	catalog       *protocol.Catalog
 	header        row
 	addressColumn int
@@ -56,7 +60,7 @@ type tokenColumn struct {
 	asset protocol.AssetID
 }
 
-func decodeAllocations(input io.Reader, catalog *protocol.Catalog, decimalSeparator string) ([]protocol.Allocation, error) {
+func decodeAllocations(input io.Reader, chainID ledger.ChainID, catalog *protocol.Catalog, decimalSeparator string) ([]protocol.Allocation, error) {
 	text, header, rows, err := readSpreadsheet(input, func(cells []string) bool {
 		return len(cells) > 1 && slices.ContainsFunc(cells, addressHeaderPattern.MatchString)
 	})
@@ -71,6 +75,7 @@ func decodeAllocations(input io.Reader, catalog *protocol.Catalog, decimalSepara
 	if err != nil {
 		return nil, err
 	}
+	table.chainID = chainID
 	// Files that were joined repeat the header.
 	rows = slices.DeleteFunc(rows, func(r row) bool { return slices.EqualFunc(r.cells, header.cells, strings.EqualFold) })
 	if err := table.selectFormat(rows, decimalSeparator); err != nil {
@@ -155,13 +160,16 @@ func (t *allocationTable) parseRows(rows []row) ([]protocol.Allocation, error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", r.lineNumber, err)
 		}
-		// A spreadsheet may capitalize the first letter, and Bech32 forbids mixed case.
-		owner, err := ledger.ParseAddress(strings.ToLower(r.getCell(t.addressColumn)))
+		text := r.getCell(t.addressColumn)
+		if !t.chainID.IsEVM() { // A spreadsheet may capitalize the first letter, and Bech32 forbids mixed case.
+			text = strings.ToLower(text)
+		}
+		owner, err := t.chainID.ParseAddress(text)
 		switch {
 		case err != nil && slices.ContainsFunc(r.cells, totalLabelPattern.MatchString):
 			err = t.checkTotals(r, balances, sums)
 		case err == nil && lineNumbersByOwner[owner] != 0:
-			err = fmt.Errorf("address %s is also on line %d; merge the rows or remove one", owner, lineNumbersByOwner[owner])
+			err = fmt.Errorf("address %s is also on line %d; merge the rows or remove one", t.chainID.FormatAddress(owner), lineNumbersByOwner[owner])
 		case err == nil:
 			lineNumbersByOwner[owner] = r.lineNumber
 			t.isOwnerLine[r.cellLineNumbers[t.addressColumn]] = true

@@ -19,7 +19,7 @@ var (
 )
 
 func decodeTestFile(text, decimalSeparator string) ([]protocol.Allocation, error) {
-	return decodeAllocations(strings.NewReader(addressNames.Replace(text)), &defaultCatalog, decimalSeparator)
+	return decodeAllocations(strings.NewReader(addressNames.Replace(text)), "", &defaultCatalog, decimalSeparator)
 }
 
 var equivalentFiles = map[string]string{
@@ -149,7 +149,7 @@ func TestNumberSplitByUnquotedCommasIsRefused(t *testing.T) {
 		"100,200,300": false, "1000,0,0": false, "5000,20": false, `"1,000,000",0,0.5`: false,
 	} {
 		text := "address,KAL,ORE,ASH\n" + ledger.Address{1}.String() + "," + cells + "\n"
-		_, err := decodeAllocations(strings.NewReader(text), &catalog, "")
+		_, err := decodeAllocations(strings.NewReader(text), "", &catalog, "")
 		if (err != nil) != isSplit || isSplit && !strings.Contains(err.Error(), "line 2: ") {
 			t.Errorf("row %s gave the error %v", cells, err)
 		}

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,16 +50,20 @@ func Assemble(
 	genesis := &protocol.Genesis{Catalog: catalog, Parameters: protocol.NewParameters(info.Profile)}
 	genesis.SetProfile(info.Profile)
 	return options.completeGenesis(ctx, genesis, func(_ uint64, balances balanceSheet) (balanceSheet, error) {
-		if accountsMax := genesis.Parameters[protocol.AccountsMax]; uint64(len(tokens)) > accountsMax {
-			return nil, fmt.Errorf("the allocations have %d holders, more than accounts_max %d, which no vote can raise", len(tokens), accountsMax)
-		}
-		for _, allocation := range tokens {
-			for asset, amount := range allocation.Balances {
-				balances[asset].add(allocation.Owner, amount)
-			}
-		}
-		return balances, nil
+		return addAllocations(genesis, balances, tokens)
 	})
+}
+
+func addAllocations(genesis *protocol.Genesis, balances balanceSheet, tokens []protocol.Allocation) (balanceSheet, error) {
+	if accountsMax := genesis.Parameters[protocol.AccountsMax]; uint64(len(tokens)) > accountsMax {
+		return nil, fmt.Errorf("the allocations have %d holders, more than accounts_max %d, which no vote can raise", len(tokens), accountsMax)
+	}
+	for _, allocation := range tokens {
+		for asset, amount := range allocation.Balances {
+			balances[asset].add(allocation.Owner, amount)
+		}
+	}
+	return balances, nil
 }
 
 // completeGenesis fills in a genesis that has a catalog and parameters. The handover cannot be undone,
@@ -85,7 +90,7 @@ func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis
 		if err := o.checkGivenKeys(ctx, genesis, &custody); err != nil {
 			return nil, err
 		}
-		return summarizeGenesis(genesis, &details), nil
+		return summarizeGenesis(genesis).addLedgerDetails(&details), nil
 	}
 	genesis.Start, err = o.handOverCustody(ctx, genesis, &custody)
 	if err != nil {
@@ -107,16 +112,21 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 	if o.Profile != nil && *o.Profile != info.Profile {
 		return fmt.Errorf("the ledger has profile %s, not %s; `kaldera ledger init --profile` sets it for a new ledger", info.Profile, *o.Profile)
 	}
+	if err := o.applyChoices(genesis); err != nil {
+		return err
+	}
+	return cmp.Or(checkHeaderVersion(genesis, info), applyEntries(genesis, o.Entries), node.CompareIdentity(genesis, info))
+}
+
+// applyChoices sets the parameters and the prices of a genesis that has its profile.
+func (o *Options) applyChoices(genesis *protocol.Genesis) error {
 	for parameter, value := range o.Parameters {
-		if err := parameter.ValidateValue(value, info.Profile); err != nil {
+		if err := parameter.ValidateValue(value, genesis.Profile()); err != nil {
 			return err
 		}
 		genesis.Parameters[parameter] = value
 	}
 	if err := protocol.CheckLaunchRules(genesis.Parameters[protocol.RulesVersion]); err != nil {
-		return err
-	}
-	if err := checkHeaderVersion(genesis, info); err != nil {
 		return err
 	}
 	prices, err := config.ParsePrices(&genesis.Catalog, o.Prices)
@@ -130,10 +140,7 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 		}
 		genesis.Markets[market].InitialPrice = price
 	}
-	if err := applyEntries(genesis, o.Entries); err != nil {
-		return err
-	}
-	return node.CompareIdentity(genesis, info)
+	return nil
 }
 
 // checkHeaderVersion refuses a ledger that could not execute the handover, or the rotations, of genesis.

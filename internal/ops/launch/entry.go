@@ -34,6 +34,12 @@ func (e *Entry) Validate() error {
 	if err := e.checkSubject(e.ChainID, e.OwnerKey.Address()); err != nil {
 		return err
 	}
+	if e.OwnerKey.IsEVM() != e.ChainID.IsEVM() {
+		return fmt.Errorf("the owner key must be a wallet's (`kaldera key new --evm`) on an EVM chain and an Ed25519 key on any other, and the chain is %q", e.ChainID)
+	}
+	if e.ChainID.IsEVM() && e.Custody != e.ChainID.GetEVMCustody() {
+		return fmt.Errorf("custody is %s, but the chain id is %q", e.Custody.FormatEVM(), e.ChainID)
+	}
 	if _, err := protocol.ParseAmount(e.Bond, protocol.CountDecimals(e.Bond)); err != nil {
 		return fmt.Errorf("bond: %w", err)
 	}

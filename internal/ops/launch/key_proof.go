@@ -38,18 +38,21 @@ func NewKeyProof(
 	return proof, proof.Validate()
 }
 
-// ProveNodeKey returns the key proof for owner of the node that settings configure. It reads the chain
-// id from the first of the node's ledger endpoints that answers.
-func ProveNodeKey(ctx context.Context, settings *config.Config, owner ledger.Address) (*KeyProof, error) {
+// ProveNodeKey returns the key proof for owner of the node that settings configure. If chainID
+// is empty, it is that of the first of the node's ledger endpoints that answers.
+func ProveNodeKey(ctx context.Context, settings *config.Config, chainID ledger.ChainID, owner ledger.Address) (*KeyProof, error) {
 	signingKey, err := keyfile.Load(settings.KeyFile)
 	if err != nil {
 		return nil, err
 	}
-	_, info, err := ConnectLedger(ctx, settings.Ledger.URLs)
-	if err != nil {
-		return nil, fmt.Errorf("read the chain id from ledger.urls: %w", err)
+	if chainID == "" {
+		_, info, err := ConnectLedger(ctx, settings.Ledger.URLs)
+		if err != nil {
+			return nil, fmt.Errorf("read the chain id from ledger.urls, because --chain-id is not given: %w", err)
+		}
+		chainID = info.ChainID
 	}
-	return NewKeyProof(info.ChainID, owner, signingKey, settings.Peer.GetEndpoint())
+	return NewKeyProof(chainID, owner, signingKey, settings.Peer.GetEndpoint())
 }
 
 // Validate returns an error unless the holder of p.SigningKey made p.

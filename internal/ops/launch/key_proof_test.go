@@ -29,7 +29,7 @@ func TestKeyProofUsesTheNextLedgerURLIfTheFirstIsUnavailable(t *testing.T) {
 	settings.KeyFile, settings.Peer.Listen = filepath.Join(t.TempDir(), "signing.key"), "127.0.0.1:8900"
 	settings.Ledger.URLs = []string{unavailable.URL, silent.URL, available.URL}
 	require.NoError(t, keyfile.Save(settings.KeyFile, replaytest.SigningKey(0)))
-	proof, err := ProveNodeKey(t.Context(), &settings, replaytest.OwnerKey(0).Address())
+	proof, err := ProveNodeKey(t.Context(), &settings, "", replaytest.OwnerKey(0).Address())
 	require.NoError(t, err)
 	require.Equal(t, testChainID, proof.ChainID)
 }

@@ -32,6 +32,8 @@ type Summary struct {
 	Supplies    []Supply        `json:"supplies"`
 	Assets      []AssetSummary  `json:"assets"`
 	Markets     []MarketSummary `json:"markets"`
+	// EVM names the coins' tokens, on an EVM chain.
+	EVM *ledger.EVMParameters `json:"evm,omitempty"`
 	// ChangedParameters holds the parameters that differ from their defaults.
 	ChangedParameters map[string]uint64 `json:"changed_parameters"`
 	// HasCustodyPriority is a condition of the refund deadline: custody's transactions go first.
@@ -67,36 +69,52 @@ type MarketSummary struct {
 // Verify returns an error unless a node would accept genesis on this ledger, and genesis holds each
 // of entries as it was signed.
 func Verify(ctx context.Context, base ledgerapi.Client, genesis *protocol.Genesis, entries []*Entry) (*Summary, error) {
-	for _, entry := range entries {
-		operator, err := convertEntry(genesis, entry)
-		if err != nil {
-			return nil, err
-		}
-		if !slices.Contains(genesis.Operators, operator) {
-			return nil, fmt.Errorf("the genesis lacks operator %s with the key, bond and endpoint of its entry", entry.Owner)
-		}
+	if err := checkEntries(genesis, entries); err != nil {
+		return nil, err
 	}
 	details, err := node.CheckGenesis(ctx, base, genesis)
 	if err != nil {
 		return nil, err
 	}
-	summary := summarizeGenesis(genesis, &details)
-	network := genesis.DescribeNetwork()
-	summary.NetworkID, summary.Hash, summary.StartHeight = network.ComputeID(), network.GenesisHash, network.StartHeight
-	return summary, nil
+	return summarizeLaunch(genesis).addLedgerDetails(&details), nil
 }
 
-func summarizeGenesis(genesis *protocol.Genesis, details *ledgerapi.Details) *Summary {
+func checkEntries(genesis *protocol.Genesis, entries []*Entry) error {
+	for _, entry := range entries {
+		operator, err := convertEntry(genesis, entry)
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(genesis.Operators, operator) {
+			return fmt.Errorf("the genesis lacks operator %s with the key, bond and endpoint of its entry", entry.Owner)
+		}
+	}
+	return nil
+}
+
+func (s *Summary) addLedgerDetails(details *ledgerapi.Details) *Summary {
+	s.HasCustodyPriority = slices.Contains(details.PriorityAccounts, s.Custody)
+	return s
+}
+
+// summarizeLaunch adds the figures that depend on the start block.
+func summarizeLaunch(genesis *protocol.Genesis) *Summary {
+	summary, network := summarizeGenesis(genesis), genesis.DescribeNetwork()
+	summary.NetworkID, summary.Hash, summary.StartHeight = network.ComputeID(), network.GenesisHash, network.StartHeight
+	return summary
+}
+
+func summarizeGenesis(genesis *protocol.Genesis) *Summary {
 	set, bondAsset := registry.NewGenesisSet(genesis), genesis.BondAsset
 	summary := &Summary{
 		Genesis: genesis, ChainID: genesis.ChainID, Profile: genesis.Profile(), Custody: genesis.Custody.Address,
 		OperatorCount: len(genesis.Operators), AccountCount: len(genesis.Allocations),
-		BondAsset:          genesis.Assets[bondAsset].Symbol,
-		TotalWeight:        genesis.FormatAmount(bondAsset, set.TotalWeight),
-		Threshold:          genesis.FormatAmount(bondAsset, set.Authority.Threshold),
-		Limit:              genesis.FormatAmount(bondAsset, set.Collateral),
-		ChangedParameters:  map[string]uint64{},
-		HasCustodyPriority: slices.Contains(details.PriorityAccounts, genesis.Custody.Address),
+		BondAsset:         genesis.Assets[bondAsset].Symbol,
+		TotalWeight:       genesis.FormatAmount(bondAsset, set.TotalWeight),
+		Threshold:         genesis.FormatAmount(bondAsset, set.Authority.Threshold),
+		Limit:             genesis.FormatAmount(bondAsset, set.Collateral),
+		ChangedParameters: map[string]uint64{},
+		EVM:               genesis.EVM,
 	}
 	bonded := make([]uint64, len(genesis.Assets))
 	for _, operator := range genesis.Operators {

@@ -1,0 +1,67 @@
+package chaincheck
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+const (
+	// Periods such as the bonds' lock count heights of heightTime, so a chain's heights must last about as long.
+	heightTime    = ledger.DefaultIntervalMs * time.Millisecond
+	heightTimeMin = heightTime * 2 / 3
+	heightTimeMax = heightTime * 2
+	// finalityDelayMax bounds the age of the newest derived block, which delays every order and payment.
+	finalityDelayMax = 30 * time.Second
+	// Timestamps have whole seconds, so a mean needs many blocks.
+	measuredBlocksMin = 8
+	measuredBlocksMax = 1000
+)
+
+// Timing describes the recent blocks of a chain.
+type Timing struct{ BlockTime, FinalityDelay time.Duration }
+
+// MeasureTiming returns an error if the chain finalizes too slowly for an exchange.
+func MeasureTiming(ctx context.Context, endpoint *ethclient.Client) (timing Timing, err error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	finalized, err := fetchHeader(ctx, endpoint, rpc.FinalizedBlockNumber)
+	if err != nil {
+		return timing, err
+	}
+	latest, err := fetchHeader(ctx, endpoint, rpc.LatestBlockNumber)
+	if err != nil {
+		return timing, err
+	}
+	blockCount := min(finalized.Number.Int64()-1, measuredBlocksMax) // The timestamp of block 0 is arbitrary.
+	if blockCount < measuredBlocksMin {
+		return timing, fmt.Errorf("the finalized block is %d and the latest %d; the block time needs more than %d finalized blocks", finalized.Number, latest.Number, measuredBlocksMin)
+	}
+	first, err := fetchHeader(ctx, endpoint, rpc.BlockNumber(finalized.Number.Int64()-blockCount))
+	if err != nil {
+		return timing, err
+	}
+	timing.BlockTime = max(time.Millisecond, (time.Duration(finalized.Time-first.Time) * time.Second / time.Duration(blockCount)).Round(time.Millisecond))
+	if timing.FinalityDelay = time.Duration(latest.Time-finalized.Time) * time.Second; timing.FinalityDelay > finalityDelayMax {
+		return timing, fmt.Errorf("the finalized block is %s older than the latest, expected at most %s: every order would wait that long", timing.FinalityDelay, finalityDelayMax)
+	}
+	return timing, nil
+}
+
+// SelectBlocksPerHeight returns the fewest blocks that last at least nine tenths of a height.
+func (t Timing) SelectBlocksPerHeight() uint64 {
+	return uint64(min((heightTime*9/10+t.BlockTime-1)/t.BlockTime, ledger.EVMBlocksPerHeightMax))
+}
+
+// CheckBlocksPerHeight returns an error unless blockCount blocks last about as long as the exchange's periods assume.
+func (t Timing) CheckBlocksPerHeight(blockCount uint64) error {
+	if actual := time.Duration(blockCount) * t.BlockTime; actual < heightTimeMin || actual > heightTimeMax {
+		return fmt.Errorf("with blocks_per_height %d and a block every %s, a height lasts %s, expected %s to %s", blockCount, t.BlockTime, actual, heightTimeMin, heightTimeMax)
+	}
+	return nil
+}
