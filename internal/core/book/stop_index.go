@@ -2,7 +2,6 @@ package book
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -18,6 +17,8 @@ type stopIndex struct {
 	buysBySequence *btree.Map[uint64, Slot]
 	// changes wait until a query or FinishModifications, as the toggles of a deferredLadder do.
 	changes []stopChange
+	// count includes the changes.
+	count int
 }
 
 type stopChange struct {
@@ -47,11 +48,16 @@ func newStopEntry(market protocol.MarketID, side protocol.Side, triggerPrice uin
 	return stopEntry{group: uint32(market)<<1 | uint32(side), rank: computeRank(side.Opposite(), triggerPrice)}
 }
 
-// recordChange adds or removes order. Adding it again has no effect.
+// recordChange adds or removes order.
 func (x *stopIndex) recordChange(slot Slot, order *Order, isRemoval bool) {
 	entry := newStopEntry(order.Market, order.Side, order.TriggerPrice)
 	entry.sequence, entry.slot = order.Sequence, slot
 	x.changes = append(dense.Reserve(x.changes), stopChange{entry, isRemoval})
+	if isRemoval {
+		x.count--
+	} else {
+		x.count++
+	}
 }
 
 // flush returns x with every change applied. It writes nothing if there is none.
@@ -59,41 +65,52 @@ func (x *stopIndex) flush() *stopIndex {
 	if len(x.changes) == 0 {
 		return x
 	}
-	// In the order of a tree's keys, most steps find their nodes in the CPU cache.
-	x.visitChanges(func(entry stopEntry) (major, minor uint64) { return uint64(entry.group), entry.rank }, func(change stopChange) {
+	dense.RunTasks(len(x.changes), x.updateTriggerTree, x.updateSequenceTree)
+	x.changes = nil
+	return x
+}
+
+func (x *stopIndex) updateTriggerTree() {
+	keys := make([]dense.SortEntry, len(x.changes))
+	for index, change := range x.changes {
+		keys[index] = dense.SortEntry{Major: uint64(change.group), Minor: change.rank, Value: uint32(index)}
+	}
+	x.visitChanges(keys, func(change *stopChange) {
 		if change.isRemoval {
 			x.byTrigger.Delete(change.stopEntry)
 		} else {
 			x.byTrigger.Set(change.stopEntry)
 		}
 	})
-	x.changes = slices.DeleteFunc(x.changes, func(change stopChange) bool { return protocol.Side(change.group&1) == protocol.Sell })
-	x.visitChanges(func(entry stopEntry) (major, minor uint64) { return 0, entry.sequence }, func(change stopChange) {
+}
+
+func (x *stopIndex) updateSequenceTree() {
+	keys := make([]dense.SortEntry, 0, len(x.changes))
+	for index, change := range x.changes {
+		if protocol.Side(change.group&1) == protocol.Buy {
+			keys = append(keys, dense.SortEntry{Minor: change.sequence, Value: uint32(index)})
+		}
+	}
+	x.visitChanges(keys, func(change *stopChange) {
 		if change.isRemoval {
 			x.buysBySequence.Delete(change.sequence)
 		} else {
 			x.buysBySequence.Set(change.sequence, change.slot)
 		}
 	})
-	x.changes = nil
-	return x
 }
 
-// visitChanges calls visit in ascending order of getKey, and for equal keys in the order of recordChange.
-func (x *stopIndex) visitChanges(getKey func(stopEntry) (major, minor uint64), visit func(stopChange)) {
-	sorted := make([]dense.SortEntry, len(x.changes))
-	for index := range sorted {
-		sorted[index].Major, sorted[index].Minor = getKey(x.changes[index].stopEntry)
-		sorted[index].Value = uint32(index)
-	}
-	dense.SortEntries(sorted)
-	for _, entry := range sorted {
-		visit(x.changes[entry.Value])
-	}
+// visitChanges calls visit with the change at each Value of keys. In ascending order of keys, most steps find a tree's nodes in
+// the CPU cache. Equal keys keep the order of recordChange.
+func (x *stopIndex) visitChanges(keys []dense.SortEntry, visit func(*stopChange)) {
+	dense.SortEntries(keys)
+	dense.ProcessInStages(0, len(keys),
+		func(index int) { dense.Prefetch(&x.changes[keys[index].Value]) },
+		func(index int) { visit(&x.changes[keys[index].Value]) })
 }
 
 // CountStops returns the number of orders that wait for a trigger.
-func (b *Book) CountStops() int { return b.stops.flush().byTrigger.Len() }
+func (b *Book) CountStops() int { return b.stops.count }
 
 // HasReachedStop reports whether a quote of side at price reaches the trigger of a stop of that side.
 func (b *Book) HasReachedStop(market protocol.MarketID, side protocol.Side, price uint64) (found bool) {
