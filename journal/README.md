@@ -45,6 +45,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [displacement.md](displacement.md): displacement, and eviction that fits the refund deadline
 - [bounded-work.md](bounded-work.md): bounds on a block's work and on the state, and what exhausting them costs
 - [ladders.md](ladders.md): replacing all of a maker's quotes with one operation
+- [stop-orders.md](stop-orders.md): stops as orders without a price level, their trigger, and the bound on a block's triggers
+- [swaps.md](swaps.md): planning both legs, remainders, and the cost of failures
 - [markets-under-stress.md](markets-under-stress.md): the pause after a halt, bids without a price quorum, paced refunds, and locations
 - [bounded-book.md](bounded-book.md): a book that one block can clear, instead of void orders
 - [mass-closures.md](mass-closures.md): blocks that close a million orders, and sparse balances

@@ -137,6 +137,14 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return ScheduleCancelAll{Height: reader.ReadUint()}
 	case kindDeadline:
 		return readDeadlineOperation(reader)
+	default:
+		return readOperatorFields(reader, kind)
+	}
+}
+
+// readOperatorFields is readFields for the kinds that are not a trader's.
+func readOperatorFields(reader *codec.Reader, kind uint8) Operation {
+	switch kind {
 	case kindBond:
 		return Bond{Amount: reader.ReadUint()}
 	case kindUnbond:

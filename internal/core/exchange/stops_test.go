@@ -49,7 +49,8 @@ func (n *testNetwork) applyValid(transactions ...ledger.IncludedTransaction) {
 
 // countBlocksUntilTrigger applies up to 100 blocks with the transactions of getTransactions, and includes the triggering one.
 func (n *testNetwork) countBlocksUntilTrigger(getTransactions func() []ledger.IncludedTransaction) (count int) {
-	for count = 1; count < 100 && countClosed(n.applyBlock(getTransactions()...), protocol.ReasonTriggered) == 0; count++ {
+	for count = 1; count < 100 && countClosed(n.applyBlock(getTransactions()...), protocol.ReasonTriggered) == 0; {
+		count++
 	}
 	return count
 }

@@ -130,11 +130,12 @@ func (b *expiryBook) recordOrder(order *event.Order) {
 	if order.Reason == protocol.ReasonTriggered {
 		setOrDelete(b.triggeredTimes, orderKey{order.Owner, order.ID}, b.OrderTimes[order.Sequence])
 	}
-	if order.Status != event.OrderOpen {
+	switch {
+	case order.Status != event.OrderOpen:
 		delete(b.OrderTimes, order.Sequence)
-	} else if order.IsNew && order.Cause == event.NoCause {
+	case order.IsNew && order.Cause == event.NoCause:
 		setOrDelete(b.OrderTimes, order.Sequence, b.triggeredTimes[orderKey{order.Owner, order.ID}])
-	} else if order.IsNew {
+	case order.IsNew:
 		setOrDelete(b.OrderTimes, order.Sequence, b.newOrderTimes[order.Cause])
 	}
 }
