@@ -9,10 +9,13 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+// The values that the zero fields of a StatePolicy stand for.
 const (
-	// The values that the zero fields of a StatePolicy stand for.
 	DefaultStateInterval   = 24 * time.Hour
 	DefaultStateBlockBytes = 32 << 20
+)
+
+const (
 	// blockBytesPerStateByte keeps the states of a large exchange from outgrowing its blocks.
 	blockBytesPerStateByte = 2
 	// stateAttemptsMax bounds the files that one search for a valid state downloads.

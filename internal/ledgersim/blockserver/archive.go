@@ -17,8 +17,12 @@ import (
 // ArchivePattern is the route of ServeArchiveFile.
 const ArchivePattern = "GET " + archive.LedgerPath + "{name...}"
 
-// archiveTransferBytes is the share of downloadBytesMax that one file in transit takes. It bounds the requests to the archive.
-const archiveTransferBytes = 2 << 20
+const (
+	// archiveRequestsMax bounds the rate at which clients can make the server ask its archive, which may charge for each request.
+	archiveRequestsMax = 4
+	// archiveTransferBytes is the share of downloadBytesMax that one file in transit takes. It bounds the open downloads.
+	archiveTransferBytes = 2 << 20
+)
 
 // seriesFilePattern matches the files of every archive.Series, so that no other object of a bucket becomes public.
 var seriesFilePattern = regexp.MustCompile(`^(blocks|snapshots/[0-9a-f]{64}|audits/[0-9a-f]{64}/\d{1,6})/(latest\.json|\d{6}/(index\.json|\d{12}\.zst))$`)
@@ -43,8 +47,11 @@ func (r Routes) ServeArchiveFile(writer http.ResponseWriter, request *http.Reque
 
 // forwardArchiveFile returns an error only if it has sent nothing.
 func (r Routes) forwardArchiveFile(writer http.ResponseWriter, request *http.Request, source archive.Store, name string) error {
+	if err := r.archiveRequests.Acquire(request.Context(), 1); err != nil {
+		return err
+	}
 	input, err := archive.OpenFile(request.Context(), source, name)
-	if err != nil {
+	if r.archiveRequests.Release(1); err != nil {
 		return err
 	}
 	defer input.Close()

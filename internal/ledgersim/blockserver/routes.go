@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strconv"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
@@ -31,13 +33,15 @@ type Routes struct {
 	Downloads httpapi.ClassBudgets
 	// Public clients have their own slots, so that they cannot delay a signer or a mirror that catches up.
 	publicSlots, privilegedSlots loaderSlots
+	// archiveRequests is held from a request to an archive until its first byte.
+	archiveRequests *semaphore.Weighted
 }
 
 // NewRoutes returns the routes for the blocks of a feed.
 func NewRoutes(blocks *feed.Feed, encoder *Encoder, scheduler *egress.Scheduler) Routes {
 	return Routes{
 		feed: blocks, encoder: encoder, egress: scheduler, Downloads: httpapi.NewClassBudgets(downloadBytesMax),
-		publicSlots: newLoaderSlots(), privilegedSlots: newLoaderSlots(),
+		publicSlots: newLoaderSlots(), privilegedSlots: newLoaderSlots(), archiveRequests: semaphore.NewWeighted(archiveRequestsMax),
 	}
 }
 

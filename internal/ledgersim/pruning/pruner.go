@@ -26,8 +26,8 @@ const (
 	// A retention has roundsPerRetention rounds and generationsPerRetention generations of the index. Each exceeds it by one of them.
 	roundsPerRetention      = 16
 	generationsPerRetention = 4
-	roundIntervalMin        = 100 * time.Millisecond
-	roundIntervalMax        = 10 * time.Minute
+	shortestRoundInterval   = 100 * time.Millisecond
+	longestRoundInterval    = 10 * time.Minute
 	// stepBytesMax and stepBlocksMax bound the blocks between two deletions.
 	stepBytesMax              = 1 << 30
 	stepBlocksMax             = archive.PageHeights
@@ -93,7 +93,7 @@ func (p *Pruner) Run(ctx context.Context) {
 		p.logger.Error("the headers of the pruned blocks are damaged; empty this directory, so that it is copied again", "error", err)
 		return
 	}
-	interval := min(max(p.config.Retention/roundsPerRetention, roundIntervalMin), roundIntervalMax)
+	interval := min(max(p.config.Retention/roundsPerRetention, shortestRoundInterval), longestRoundInterval)
 	sampler := rate.Sometimes{Interval: failureLogInterval}
 	for delay := time.Duration(0); len(p.config.Archives) > 0 && wait.Sleep(ctx, delay); delay = interval {
 		err := p.PruneBlocks(ctx)

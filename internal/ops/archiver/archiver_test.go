@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -134,9 +135,7 @@ func TestInvalidSnapshotIsRefusedByNameAndAnEarlierOneIsUsed(t *testing.T) {
 	// The state of another block has a consistent checkpoint and header, but no certificate.
 	damages["false certificate"] = archivetest.Falsify(func(content []byte) []byte {
 		earlier := require.Value(series.LoadFile(t.Context(), 20, archive.FileBytesMax))
-		findCertificate := func(file []byte) []byte {
-			return file[bytes.Index(file, []byte(`{"block"`)):][:bytes.Index(file, []byte(`"]}`))-bytes.Index(file, []byte(`{"block"`))+3]
-		}
+		findCertificate := regexp.MustCompile(`\{"block".*?"\]\}`).Find
 		require.Equal(t, len(findCertificate(content)), len(findCertificate(earlier)))
 		return bytes.Replace(content, findCertificate(content), findCertificate(earlier), 1)
 	})

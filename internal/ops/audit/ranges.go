@@ -22,6 +22,9 @@ const (
 	// A worker audits up to rangesPerWorkerMax ranges, so that an interruption loses little, if each spans statesPerRangeMin states.
 	rangesPerWorkerMax = 16
 	statesPerRangeMin  = 32
+	// By default the workers share workersMemoryBytesMax. Each takes about memoryBytesPerStateByte for each byte of its saved state.
+	workersMemoryBytesMax   = 8 << 30
+	memoryBytesPerStateByte = 16
 )
 
 var (
@@ -43,8 +46,10 @@ type auditRange struct {
 // auditRanges advances n.auditor to the final height on several cores, if the archive has states from which to start.
 // By induction from n.auditor, every state that it adopts is the one that a sequential audit would have.
 func (n *networkAudit) auditRanges(ctx context.Context) error {
-	workerCount := cmp.Or(n.WorkerCount, runtime.GOMAXPROCS(0))
-	series := OpenStates(n.Archive, n.Genesis)
+	series, workerCount := OpenStates(n.Archive, n.Genesis), n.WorkerCount
+	if workerCount == 0 {
+		workerCount = n.selectWorkerCount(ctx, series)
+	}
 	ranges := n.planRanges(ctx, series, workerCount)
 	if len(ranges) == 0 {
 		return nil
@@ -80,6 +85,16 @@ func (n *networkAudit) auditRanges(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// selectWorkerCount returns the number of cores, or fewer if the archive's newest state is large.
+func (n *networkAudit) selectWorkerCount(ctx context.Context, series archive.Series) int {
+	latest, err := series.LoadLatest(ctx)
+	if runtime.GOMAXPROCS(0) == 1 || err != nil || latest.Height <= n.auditor.getHead().Height {
+		return runtime.GOMAXPROCS(0)
+	}
+	encoded, _ := series.LoadFile(ctx, latest.Height, archive.FileBytesMax) // A range that needs the file reports its failure.
+	return min(runtime.GOMAXPROCS(0), max(1, workersMemoryBytesMax/(1+memoryBytesPerStateByte*len(encoded))))
 }
 
 // adoptRange advances n.auditor, which has digest, to the end of next, and returns its new digest.

@@ -22,9 +22,10 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+const operatorCount = 4
+
+// The archiver of a Network ends a segment after SegmentBlocks blocks, and saves the states in every StateBlocks blocks.
 const (
-	operatorCount = 4
-	// The archiver of a Network ends a segment after SegmentBlocks blocks, and saves the states in every StateBlocks blocks.
 	SegmentBlocks = 5
 	StateBlocks   = 20
 )
