@@ -1,0 +1,51 @@
+# Archiving, pruning and old data
+
+**Problem.** A replica grew by 260 MB a day at two million orders a day, and nothing could free space. Old statements, audits and new mirrors
+replayed from the genesis, which extrapolates to hours after three years. [The manual](../docs/archive.md) describes the result.
+
+## Who reads the archive
+
+| Option | Result |
+|---|---|
+| A pruned server answers 410, and every reader learns the archive's location | Not built. Nodes, peers' backfills, receipts, launches and old programs would each need a second path, and a setting. |
+| The server reads the segment, checks the block against its own header, and serves it | Chosen. No reader changed. A check needs no producer key, so a handover of that key does not affect it, and it excludes signed orphans. |
+
+A block's hash does not cover its signature, so the stored header now includes the signature. Pruning completes the 128-byte records of earlier releases.
+A node compared its genesis with the start *block*, so an outage of the archive would have kept every node from starting. It now reads the header.
+
+Snapshots reach nodes the same way, through `/v1/archive/`. A URL that the ledger announces would let it direct the nodes' requests.
+
+## The index of the files
+
+Segments end by size, because a fixed count of blocks is either tiny or gigabytes. One list of all segments would grow by thousands of entries a day in `fast`.
+So a page covers 65,536 heights, and a height names its page. Empty pages are written too, so that a missing page is always an error.
+A segment's name is only its first height, so a lost page can be rebuilt without listing the store.
+
+A writer finds its end from the pages. Trusting `latest.json` would have truncated the index after the loss of that one file, and hidden the only copy of the pruned blocks.
+
+## The expired index
+
+A ledger answers `sequence_consumed` both to a repeated transaction and to a conflicting one. Gateways and direct senders told them apart by the index.
+With an expired index they would have reported an executed deposit as refused, and its sender would pay twice.
+
+| Option | Result |
+|---|---|
+| Search the archive after each miss | Not built. Most misses are new transactions, so the live path would depend on the archive. An untrusted index also proves no absence. |
+| Keep the ids of transfers forever | Not built. It is unbounded, at up to 500 a block. |
+| Mark each lane's first sequence number in each generation of the index | Chosen. A miss is conclusive if the number is unused, or a retained mark is not above it. |
+
+A fork can move a transaction from a generation's first two blocks into the generation before it, so those marks do not count in the oldest generation.
+Generations are key prefixes, so one range deletion expires one. Deleting random ids would read every block again and rewrite every table.
+
+## The parallel audit
+
+The replay is only half of an audit's time; the audit's own books are the other half, and depend on all earlier blocks. So ranges from certified snapshots alone could
+at best halve it. The archiver therefore also saves the audit's state. A range counts only if the digest of its first state equals that of the state which the earlier
+blocks produced. That trusts nothing, and gives the same report without any code that merges reports. Its costs: a release that changes the checks archives its states again, and
+an audit with declared outages has other books, so it is sequential.
+
+## What failed
+
+- The first short retention pruned nothing for minutes, because no block after the replica's own snapshot can go. That snapshot is now also due in each quarter of the retention.
+- One range for each core would have exhausted a large machine's memory, since each range holds the whole state.
+- A new node still verifies every block that its snapshot skipped, in the background. That time grows with the chain's age, and the node replays no statement meanwhile.
