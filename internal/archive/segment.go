@@ -127,6 +127,27 @@ func FindSegment(ctx context.Context, store Store, chainID ledger.ChainID, heigh
 	return segment, err
 }
 
+// FindLedgerSegment is FindSegment for a segment whose headers up to heightMax are the ledger's, because the last one is. A signature
+// alone would exclude neither an orphan nor an abandoned branch. The caller verifies the bodies.
+func FindLedgerSegment(
+	ctx context.Context, store Store, chainID ledger.ChainID, height, heightMax uint64, getHeads func(context.Context, uint64) (ledgerapi.SignedHeads, error),
+) (*Segment, error) {
+	segment, err := FindSegment(ctx, store, chainID, height)
+	if err != nil {
+		return nil, err
+	}
+	lastHeight := min(heightMax, segment.GetLastHeight())
+	heads, err := getHeads(ctx, lastHeight)
+	if err != nil {
+		return nil, err
+	}
+	if len(heads.Headers) == 0 {
+		return nil, fmt.Errorf("the ledger returned no header of block %d", lastHeight)
+	}
+	_, err = segment.VerifyBlock(lastHeight, ledger.TrimSignedHeader(heads.Headers[len(heads.Headers)-1]))
+	return segment, err
+}
+
 // checkParent returns an error unless s continues previous. Either may be the false one, so it names both.
 func (s *Segment) checkParent(previous *Segment, chainID ledger.ChainID) error {
 	parent, _ := ledger.DecodeHeader(previous.GetBlock(previous.GetLastHeight())) // decodeSegment has decoded both.

@@ -15,11 +15,13 @@ import (
 	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/archive/archivetest"
 	"github.com/kaldera-market/kaldera/internal/archive/snapshots"
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
 	"github.com/kaldera-market/kaldera/internal/node/prover"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -108,7 +110,7 @@ func (n *archivedNetwork) archiveSnapshots(t *testing.T) {
 		}
 		if block.Height%archivedInterval == 0 {
 			file = snapshots.File{Checkpoint: block.Checkpoint, Header: block.Source.EncodeHeader(), State: chain.State().EncodeSnapshot()}
-			entry = archive.Entry{Height: block.Height, LastHeight: block.Height, TimestampMs: block.Source.TimestampMs, ChainBytes: block.Height * partBlockBytes / archivedInterval}
+			entry = archive.Entry{Height: block.Height, LastHeight: block.Height, TimestampMs: block.Source.TimestampMs, ChainBytes: block.Height * responseBlockBytes / (2 * archivedInterval)}
 		}
 	}
 }
@@ -129,11 +131,45 @@ func TestPrunedStatementStartsFromTheNearestValidSnapshotAndIsSplit(t *testing.T
 	}
 	expectStatement(41, 55, 41)
 	expectStatement(39, 39, 21)
-	expectStatement(1, 65, 61) // The last of four parts.
+	for _, firstHeight := range []uint64{1, 22, 39, 40} {
+		for _, lastHeight := range []uint64{45, 105} {
+			require.Equal(t, n.exportStatement(n.complete, firstHeight, lastHeight), n.exportStatement(n.pruned, firstHeight, lastHeight))
+		}
+	}
 	n.pruned.expectError("/v1/accounts/"+buyer.String()+"/statement", http.StatusRequestEntityTooLarge, api.CodeTooLarge, "needs a long replay")
 	for _, damage := range archivetest.ListDamages() {
 		restore := archivetest.DamageFile(t, n.store, snapshots.OpenSeries(n.store, n.complete.Genesis).GetFileName(40), damage)
 		expectStatement(41, 55, 21)
+		restore()
+	}
+}
+
+func TestReplayReadsSegmentsAndContinuesFromTheLedgerAfterAnInvalidOne(t *testing.T) {
+	n := startArchivedNetwork(t)
+	writer := require.Value(archive.OpenBlocks(n.store).OpenWriter(t.Context()))
+	for blocks := range slices.Chunk(n.complete.Events[:60], 10) {
+		encoded := render.MapList(blocks, func(block *event.Block) []byte { return block.Source.Encode() })
+		require.NoError(t, writer.Append(t.Context(), archive.Entry{Height: blocks[0].Height, LastHeight: blocks[9].Height}, archive.EncodeSegment(encoded)))
+	}
+	expected := n.exportStatement(n.complete, 41, 45)
+	n.base.replayStartHeight.Store(0)
+	require.Equal(t, expected, n.exportStatement(n.pruned, 41, 45))
+	require.Equal(t, true, n.base.replayStartHeight.Load() != 41)
+	damages := archivetest.ListDamages()
+	damages["abandoned branch"] = archivetest.Falsify(func([]byte) []byte {
+		var blocks [][]byte
+		chainID, parent := n.complete.Genesis.ChainID, n.complete.Events[39].BlockHash
+		for _, replaced := range n.complete.Events[40:50] {
+			empty := ledger.Block{Header: replaced.Source.Header}
+			empty.Parent = parent
+			blocks = append(blocks, empty.Sign(chainID, replaytest.ProducerKey()))
+			parent = empty.ComputeHash(chainID)
+		}
+		return archive.EncodeSegment(blocks)
+	})
+	for _, damage := range damages {
+		restore := archivetest.DamageFile(t, n.store, writer.GetFileName(41), damage)
+		require.Equal(t, expected, n.exportStatement(n.pruned, 41, 45))
 		restore()
 	}
 }

@@ -321,11 +321,3 @@ func (w *statements) releaseReplay(finished *statementReplay) {
 		finished.pollTimer.Reset(0)
 	}
 }
-
-func (s *Server) replayStatement(ctx context.Context, period statementPeriod, observeHeight func(uint64)) (*statement.Statement, error) {
-	chain, err := s.loadChainBefore(ctx, period)
-	if err != nil {
-		return nil, render.NewError(api.CodeHistoryUnavailable, "this node cannot start a replay; retry or use another node")
-	}
-	return statement.Replay(ctx, s.wrapChain(chain), period.Request, period.finalHeight, observeHeight)
-}

@@ -3,7 +3,6 @@ package audit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 
 	"github.com/kaldera-market/kaldera/internal/archive"
@@ -29,7 +28,7 @@ func (n *networkAudit) readBlocks(ctx context.Context, verifier *replay.Verifier
 	var refusal error
 	for refusal == nil && firstHeight <= lastHeight && firstHeight < n.archivedEnd {
 		var segment *archive.Segment
-		segment, refusal = n.loadSegment(ctx, firstHeight, lastHeight)
+		segment, refusal = archive.FindLedgerSegment(ctx, n.Archive, n.Genesis.ChainID, firstHeight, lastHeight, n.ledger.GetHeads)
 		for refusal == nil && firstHeight <= min(lastHeight, segment.GetLastHeight()) {
 			verified, err := verifier.VerifyBlock(segment.GetBlock(firstHeight))
 			if refusal = segment.NewFileError(err); refusal != nil {
@@ -51,25 +50,6 @@ func (n *networkAudit) readBlocks(ctx context.Context, verifier *replay.Verifier
 		}
 		return handle(verified)
 	})
-}
-
-// loadSegment returns the segment with the block at height. Its headers up to heightMax are the ledger's, because the last one is.
-// A signature alone would not exclude an orphan.
-func (n *networkAudit) loadSegment(ctx context.Context, height, heightMax uint64) (*archive.Segment, error) {
-	segment, err := archive.FindSegment(ctx, n.Archive, n.Genesis.ChainID, height)
-	if err != nil {
-		return nil, err
-	}
-	lastHeight := min(heightMax, segment.GetLastHeight())
-	heads, err := n.ledger.GetHeads(ctx, lastHeight)
-	if err != nil {
-		return nil, err
-	}
-	if len(heads.Headers) == 0 {
-		return nil, fmt.Errorf("the ledger returned no header of block %d", lastHeight)
-	}
-	_, err = segment.VerifyBlock(lastHeight, ledger.TrimSignedHeader(heads.Headers[len(heads.Headers)-1]))
-	return segment, err
 }
 
 // reportRefusal ignores nil.
