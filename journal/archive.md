@@ -10,7 +10,7 @@ replayed from the genesis, which extrapolates to hours after three years. [The m
 | A pruned server answers 410, and every reader learns the archive's location | Not built. Nodes, peers' backfills, receipts, launches and old programs would each need a second path, and a setting. |
 | The server reads the segment, checks the block against its own header, and serves it | Chosen. No reader changed. A check needs no producer key, so a handover of that key does not affect it, and it excludes signed orphans. |
 
-A block's hash does not cover its signature, so the stored header now includes the signature. Pruning completes the 128-byte records of earlier releases.
+A block's hash does not cover its signature, so the stored header now includes the signature. Pruning completes the unsigned records of earlier releases.
 A node compared its genesis with the start *block*, so an outage of the archive would have kept every node from starting. It now reads the header.
 
 Snapshots reach nodes the same way, through `/v1/archive/`. A URL that the ledger announces would let it direct the nodes' requests.
@@ -46,6 +46,8 @@ an audit with declared outages has other books, so it is sequential.
 
 ## What failed
 
+- The first version recognized an earlier release's header record by the wrong length, so it pruned such blocks and then refused their archived copies. Its unit test shared
+  the constant. A directory written by the binary of 5461ec3 showed it.
 - The first short retention pruned nothing for minutes, because no block after the replica's own snapshot can go. That snapshot is now also due in each quarter of the retention.
 - One range for each core would have exhausted a large machine's memory, since each range holds the whole state.
 - A new node still verifies every block that its snapshot skipped, in the background. That time grows with the chain's age, and the node replays no statement meanwhile.

@@ -16,9 +16,9 @@ import (
 // prefixPruning holds the pruning record of a Chain that lacks bodies.
 const prefixPruning byte = 0x20
 
-// unsignedHeaderBytes is the size of the header records of releases up to 5461ec3, which end inside the signature.
+// unsignedHeaderBytesMax bounds the header records of releases up to 5461ec3, which end inside the signature.
 // Every signed header is longer.
-const unsignedHeaderBytes = 128
+const unsignedHeaderBytesMax = 128
 
 // ErrPruned is wrapped by the error of a lookup for something that a Chain no longer has. It is not ErrNotFound,
 // because the thing exists.
@@ -65,7 +65,7 @@ func (c *Chain) GetFirstHeaderHeight() uint64 { return c.pruning.Load().FirstHea
 // LoadSignedHeader returns ledger.TrimSignedHeader of the block at height, also if that is pruned.
 func (c *Chain) LoadSignedHeader(height uint64) ([]byte, error) {
 	record, err := c.loadHeaderRecord(height)
-	if err != nil || len(record) != unsignedHeaderBytes {
+	if err != nil || len(record) > unsignedHeaderBytesMax {
 		return record, err
 	}
 	encoded, err := c.LoadBlock(height)
@@ -161,7 +161,7 @@ func (c *Chain) completeHeaders(batch *pebble.Batch, firstHeight, endHeight uint
 	}
 	defer iterator.Close()
 	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		if len(iterator.Value()) == unsignedHeaderBytes {
+		if len(iterator.Value()) <= unsignedHeaderBytesMax {
 			var signed []byte
 			if signed, err = c.LoadSignedHeader(parseKeyNumber(iterator.Key())); err == nil {
 				err = batch.Set(iterator.Key(), signed, nil)
@@ -199,7 +199,7 @@ func (c *Chain) SaveEarlierHeaders(chainID ledger.ChainID, signedHeaders [][]byt
 	defer batch.Close()
 	for _, signed := range slices.Backward(signedHeaders) {
 		header, err := ledger.DecodeHeader(signed)
-		if err != nil || header.ComputeHash(chainID) != child.Parent || header.Height+1 != child.Height || len(signed) <= unsignedHeaderBytes {
+		if err != nil || header.ComputeHash(chainID) != child.Parent || header.Height+1 != child.Height || len(signed) <= unsignedHeaderBytesMax {
 			return fmt.Errorf("a header is not the signed parent of block %d", child.Height)
 		}
 		if child = header; header.Height > 0 {

@@ -75,7 +75,7 @@ func TestPruningCompletesTheHeadersOfEarlierReleasesAndKeepsWhatAStartReads(t *t
 	chain := openTestChain(t)
 	chain.saveEmptyBlocks(1, 9)
 	encoded := require.Value(chain.LoadBlock(3))
-	require.NoError(t, chain.database.Set(buildKey(prefixHeader, nil, 3), encoded[:unsignedHeaderBytes], nil))
+	require.NoError(t, chain.database.Set(buildKey(prefixHeader, nil, 3), encoded[:96], nil)) // This is the record of 5461ec3.
 	require.ErrorContains(t, chain.Prune(8, nil), "a start needs block 7")
 	chain.saveSnapshotAt(4)
 	require.ErrorContains(t, chain.Prune(6, nil), "a start needs block 5")
