@@ -44,6 +44,25 @@ at best halve it. The archiver therefore also saves the audit's state. A range c
 blocks produced. That trusts nothing, and gives the same report without any code that merges reports. Its costs: a release that changes the checks archives its states again, and
 an audit with declared outages has other books, so it is sequential.
 
+## Measurements
+
+Real processes ran on ten virtual cores of a busy machine. The two chains had 15,000 and 150,000 blocks (0.5 and 5.2 days) at two million orders a day,
+100 signers and 40,000 traders, with a retention of 6 hours. The longer one has 1,063 MB of blocks; its archive has 337 MB of segments, 49 MB of snapshots and 141 MB of audit states.
+
+| Median of alternating runs | 15,000 blocks | 150,000 blocks |
+|---|---|---|
+| Restart of a replica, 5 runs | 0.22 s | 0.21 s |
+| New mirror serves the head, 5 runs | 0.56 s | 0.23 s, and all headers 1.6 s later |
+| New node is live, 3 runs | 1.2 s, with 450 blocks after its snapshot | 2.2 s, with 1,000 |
+| Statement of 10 pruned hours in one replay, 2 runs | 9.4 and 10.9 s | 10.0 s |
+
+One day in one replay took 17 and 19 s, so a node with a small state now replays the parts between snapshots in parallel, from whole segments.
+The audit of the longer chain took 227 s on one core and 37 s on eight, once each, with identical reports. It peaked at 165 and 614 MiB.
+
+In `fast`, three replicas, two signers, a mirror and an archiver ran for 160 s at 27,600 signed transactions a second, with a retention of 10 s. Each server pruned about 250 times.
+`chain/` stayed at 21 to 27 MB, `index/` at 17 to 32 MB, and the mirror at 10 to 18 MB, without preallocated logs. `raft/` stopped growing only in the last sample, at 214 MB.
+Memory levelled off at 470 MiB for a replica, 350 for a signer, 160 for the archiver and 125 for the mirror.
+
 ## What failed
 
 - The first version recognized an earlier release's header record by the wrong length, so it pruned such blocks and then refused their archived copies. Its unit test shared
