@@ -66,7 +66,7 @@ The exit status is not 0 if a promise is violated or the audit cannot be complet
 			settings.network.Archive, err = location.Open(text)
 			return err
 		})
-	flags.IntVar(&settings.network.WorkerCount, "workers", 0, "`number` of ranges to audit at once, each with its own copy of the state (default: one for each core)")
+	flags.IntVar(&settings.network.WorkerCount, "workers", 0, "`number` of ranges to audit at once, each with its own copy of the state (default: one for each core, within 8 GiB)")
 	flags.BoolVar(&conditions.WaitsForFinality, "waits-for-finality", false,
 		"declare that the nodes sign only final blocks")
 	flags.Func("outage", "declare that no threshold was live for blocks `FIRST-LAST` (repeatable)",

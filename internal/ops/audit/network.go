@@ -43,7 +43,8 @@ type Network struct {
 	KeepsAllRecords bool
 	// Archive defaults to the one that the ledger passes on. It needs no trust, and only saves time.
 	Archive archive.Store
-	// WorkerCount bounds the ranges that are audited at once, each with its own copy of the state; default GOMAXPROCS.
+	// WorkerCount bounds the ranges that are audited at once, each with its own copy of the state. The default is
+	// GOMAXPROCS, or as many as fit into 8 GiB.
 	WorkerCount int
 	// OnProgress is called after each block. height counts the blocks of all ranges.
 	OnProgress func(height, finalHeight uint64)
