@@ -57,6 +57,7 @@ Real processes ran on ten virtual cores of a busy machine. The two chains had 15
 | Statement of 10 pruned hours in one replay, 2 runs | 9.4 and 10.9 s | 10.0 s |
 
 One day in one replay took 17 and 19 s, so a node with a small state now replays the parts between snapshots in parallel, from whole segments.
+It then took 5.6 and 5.1 s, and the 10 hours 2.7 to 4.6 s on both chains. The ledger's processor time fell to about a tenth. Two cores would still need over 10 s for a day.
 The audit of the longer chain took 227 s on one core and 37 s on eight, once each, with identical reports. It peaked at 165 and 614 MiB.
 
 In `fast`, three replicas, two signers, a mirror and an archiver ran for 160 s at 27,600 signed transactions a second, with a retention of 10 s. Each server pruned about 250 times.
