@@ -106,6 +106,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [ledger-membership.md](ledger-membership.md): changing the replicas beside restored disks
 - [producer-handover.md](producer-handover.md): headers that carry the handovers of their key
 - [ledger-fast-blocks.md](ledger-fast-blocks.md): failover, leader placement and admission with 250 ms blocks
+- [archive.md](archive.md): archiving, pruning, and replays from the nearest snapshot
 - [ledger-restore.md](ledger-restore.md): rebuilding a replica from a mirror
 - [block-time.md](block-time.md): bounding block time by the signers' clocks
 - [evm-contract.md](evm-contract.md): the custody contract, secp256k1 keys and gas
