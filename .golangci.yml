@@ -3,7 +3,11 @@ version: "2"
 run:
   allow-parallel-runners: true
   build-tags:
+    - ccxt
     - knownbugs
+    - nginx
+    - plantedbugs
+    - s3
 
 linters:
   default: standard
