@@ -58,3 +58,7 @@ No call had a wrong answer. Signing waits for no disk. The first load meets its 
 | The crash at the peak, without forks | The batch after 284, 430 ms | The clients' figures were lost, because the generators' replay of the earlier runs had not finished. |
 
 A follower sends each block to 25 signers and 5 others. At the peak that takes 45 to 55 ms of its link, and is the largest part of the waiting after the round trips.
+
+## Second table: 3370bb19
+
+**Question.** Do the new trimming and the gateways' overload control hold at full size, and does the crash meet its targets with regions, forks and the full state together?
