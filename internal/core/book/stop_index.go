@@ -144,21 +144,6 @@ func (b *Book) AppendStopsInRanges(stops []dense.SortEntry, market protocol.Mark
 	return stops
 }
 
-// AppendStops appends at most countMax of the orders of market that FindBest and FindWorst cannot reach.
-func (b *Book) AppendStops(slots []Slot, market protocol.MarketID, countMax int) []Slot {
-	lengthMax := len(slots) + countMax
-	b.stops.flush().byTrigger.Ascend(stopEntry{group: uint32(market) << 1}, func(entry stopEntry) bool {
-		if entry.group>>1 != uint32(market) || len(slots) >= lengthMax {
-			return false
-		}
-		if !b.Get(entry.slot).hasLevel() {
-			slots = append(slots, entry.slot)
-		}
-		return true
-	})
-	return slots
-}
-
 // ScanBuyStops iterates over the bids that wait for a trigger, newest first. The book must not be modified meanwhile.
 func (b *Book) ScanBuyStops() iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
