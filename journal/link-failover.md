@@ -40,4 +40,5 @@ With `--signers 4 --gateway-count 3 --fault pause-gateway` and no regions, the s
 | Without those of receipts, which a node holds on purpose | 1.19 | 1.15 | 0.94 | 1.18 |
 
 A trader leaves after at most 0.9 s, and then needs the next block. That is a heartbeat of 0.4 s and a margin of 0.5 s, which a loaded gateway needs.
+The interval in those timeouts later became 1.6 intervals, [for slow gateways](slow-gateways.md), which adds up to 0.3 s to a read.
 A request for a receipt was not watched at all, and waited 13 s for a paused node. The TypeScript client already left a read after 0.9 s.

@@ -1,0 +1,69 @@
+# Slow gateways with thousands of streams
+
+## Problem
+
+On separate machines, 100,000 traders offered 12 gateways 75,000 calls a second. 12,500 a second completed, 80,000 cancels failed, and the gateways stayed slow for minutes afterwards.
+The generators lacked processor time too: a call costs one 0.6 to 1 ms. Each cause below is a loop in which slowness adds work.
+
+The runs use `streamload`, whose traders never leave their gateway, and `kaldera bench traders`. The machine's load average was 30 to 250, and each figure is one run, so only large differences count.
+
+## The gateway
+
+`streamload -rate 40000 -traders 15000`, with the gateway on one core, which is about four times its capacity:
+
+| Change, in order | Calls a second | Order p50, s | Cancel p99, s |
+|---|---|---|---|
+| Before | 147 | 4.3 | 5.1 |
+| Heartbeats and credit wake 32 sessions at a time, and a busy node announces longer heartbeats | 8,094 | 9.8 | 10.0 |
+| The first order beyond a client's share revokes its credit | 6,227 | 4.4 | 2.4 |
+| The estimate of the capacity survives a backlog, and the limit stays while a crowd waits | 2,653 | 1.3 | 2.0 |
+| No heartbeat while a stream only waits for credit | 2,144, on half a core | 5.7 | 2.3 |
+
+**The last two rows are a miss.** They end the oscillation, but the first orders of 15,000 clients leave debts that take seconds to repay, and the node idles meanwhile. Forgiving those debts is the next thing to try.
+
+Go's scheduler has no priorities, so each step of an order waited behind every runnable session. Late outcomes made every session need heartbeats, which kept them late.
+The hub already yielded after 256 sessions, but the scheduler resumes it after 61, so that bounded nothing. Each idle stream also held credit for 68 orders.
+
+With 4,000 traders at three times the capacity, the limit oscillated. The verification's delay was the age of its oldest request, which keeps rising while a backlog drains, and the controller
+took that for a loss of capacity. The delay is now a forecast, and clients with a cancel get half of each batch. Together they cut the cancels' p99 from 0.98 to 0.57 s, at an equal throughput.
+
+## Makers
+
+`streamload -rate 2400000 -traders 60 -quotes 100 -warm-up 0s -duration 10s`, where blocks hold 533,000 quotes a second:
+
+| Change, in order | Quotes a second | Cancel p99, s |
+|---|---|---|
+| Before | 423,000 | 2.8 |
+| A quote costs 20 bytes of credit instead of 3.4 | 458,000 | 1.8 |
+| Windows stop doubling once a block is half full | 523,000 and 518,000 | 1.3 and 1.6 |
+
+The node converts its credit by each connection's recent ratio, so clients still count bytes. That replaced the backpressure's own count of quotes.
+
+## The clients
+
+| Loop | Change |
+|---|---|
+| A gateway that lagged by 750 ms was stale. Its traders moved, and read before every order. | A stream is stale from 3 s, and any live stream spares the read. |
+| Traders moved after each 0.9 s of silence, also if their own timer was late. | Each of the first two moves doubles the margin for 30 s, and a late timer extends it. |
+| A slow handshake meant 30 s of HTTP, at five times the cost. | Not if a stream has just worked. |
+| Each new connection had credit for 100 orders. | It has 6 until the first update. |
+| Abandoned streams took every descriptor, and new ones were refused. | The stream that is idle longest yields. |
+| Repeated transactions waited for 16 concurrent status queries, and every block visited them. | They are dropped after 15 s. |
+
+These were not timed apart. With three gateways on two cores, 6,000 traders and a step from 2,000 to 14,000 calls a second for 9 s, the first four changes left 100,899 of 144,089 calls failed, about 7,600 of them cancels.
+With all six, 17,933 failed: every one an order, and all but one refused as overloaded. Cancel p99 was 6.5 s.
+
+`Trader.Connect` takes the first read and the handshake out of a trader's first call. The benchmark now uses it, so it no longer shows 100,000 first calls within seconds. That case is not repaired.
+
+## The cost of a call
+
+At 15,000 calls a second, a profile of 87 µs has about these microseconds for a call:
+
+| Signature | Read | Write | Session and admission | Forwarder and submission | Replay, outcomes and history | Scheduler and the rest |
+|---|---|---|---|---|---|---|
+| 22 | 10 | 12 | 11 | 12 | 6 | 14 |
+
+The roofline is about 45: the signature, one read, one write and the replay. No other part is large, and none was redesigned. The cost is unchanged: 116 and 122 µs before, and 118 and 122 after, alternately on the busy machine.
+While it was quieter, the earlier code took 87 µs, 188 at 2,500 a second and 2.7 for a quote, and two cores carried 25,000 calls a second. At 2,500 a second, smaller batches, cold caches and waking idle threads double the cost.
+Two designs were rejected by reasoning. Trusting a connection's later signatures would save 22, but would let a forger spoil the ledger's batches. Polling the sockets once for each batch would save about 10,
+and much more at a low load, but needs a second WebSocket implementation for one operating system.
