@@ -27,8 +27,8 @@ const (
 	// wakeChunkSize is below the 61 goroutines after which Go's scheduler resumes one that has yielded. A larger chunk would
 	// lengthen the run queue, in which each step of an order and of a block waits.
 	wakeChunkSize = 32
-	// idleDurationMin keeps new sessions from displacing each other.
-	idleDurationMin = 2 * time.Second
+	// evictionIdleDuration keeps new sessions from displacing each other.
+	evictionIdleDuration = 2 * time.Second
 	// wakeDelayLifetime covers two short blocks. A long block's outcomes leave most of its interval to new orders.
 	wakeDelayLifetime = 500 * time.Millisecond
 )
@@ -184,12 +184,12 @@ func (h *Hub) setWaiting(session *Session, isWaiting bool) {
 	}
 }
 
-// EndIdleSession ends the session that has been without transactions for longest, and reports whether that was at least idleDurationMin.
+// EndIdleSession ends the session that has been without transactions for longest, and reports whether that was at least evictionIdleDuration.
 // A client keeps its stream to a node that it has left, so after a few moves such streams would take every connection.
 func (h *Hub) EndIdleSession() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.idle.Len() == 0 || time.Since(h.idle.Front().Value.(*Session).idleTime) < idleDurationMin {
+	if h.idle.Len() == 0 || time.Since(h.idle.Front().Value.(*Session).idleTime) < evictionIdleDuration {
 		return false
 	}
 	oldest := h.idle.Remove(h.idle.Front()).(*Session)
