@@ -125,7 +125,9 @@ func (l slowLedger) SubmitTransactions(ctx context.Context, transactions ...*led
 		return results, err
 	}
 	for range l.blockCount {
-		for head := require.Value(l.server.Step()); <-l.followedHeights < head.Height; {
+		head := require.Value(l.server.Step())
+		for followedHeight := uint64(0); followedHeight < head.Height; {
+			followedHeight = <-l.followedHeights
 		}
 	}
 	return results, err

@@ -62,3 +62,47 @@ A follower sends each block to 25 signers and 5 others. At the peak that takes 4
 ## Second table: 3370bb19
 
 **Question.** Do the new trimming and the gateways' overload control hold at full size, and does the crash meet its targets with regions, forks and the full state together?
+
+The network had 12 generators. Their traders now connect before the load, so **the cost of a trader's first call is no longer measured**. The book reaches its bound during the peak.
+
+| | Limit | 25,000 operations a second | Peak: 100,000 | 60,000 calls and 40,000 quotes | 400,000 quotes and 7,500 calls |
+|---|---|---|---|---|---|
+| Withdrawal, slowest region | 527, 652 | 630, 780 | 850, **3,650**; elsewhere at most 1,400 | 1,030, 2,160 | 980, 3,970 |
+| Order, slowest region | 277, 402 | 360, 520 | 430, **4,060**; elsewhere at most 870 | 740, 4,330 | 820, 4,080 |
+| Payouts in 1 block | | 100% | 64% | 0% | 3% |
+| The leader has committed the block | 70 | 82, 96 | 100, 157 | 110, 145 | 86, 115 |
+| Arrived at half of the signers | 42 | 82, 104 | 130, 194 | 183, 217 | 106, 154 |
+| At 90% | 77 | 111, 161 | 174, 324 | 221, 589 | 184, 564 |
+| At the last | 77 | 124, 192 | 187, 357 | 254, 1,379 | 201, 669 |
+| Signed by half | 42 | 98, 116 | 172, 228 | 235, 296 | 226, 376 |
+| By 90% | 77 | 123, 175 | 215, 367 | 288, 633 | 314, 693 |
+| By the last | 77 | 154, 208 | 272, 455 | 408, 1,993 | 2,417, 4,371 |
+| The batch is in the mempool | 82 | 139, 193 | 245, 335 | 321, 518 | 319, 553 |
+| First 90%: waiting for the commit and the block | | 82 (87%) | 135 (77%) | 191 (79%) | 116 (52%) |
+| Computing | | 12 | 41 | 51 | 109 |
+| Last 10%: the block came late | | 93%, mostly in C | 71%, mostly in C | 52% | 53% |
+| A slower machine | | 7% | 29% | 48% | 47% |
+| A signer's cores, of 4; Mbit/s sent; disk busy | | 0.13; 1; 1% | 0.30; 1; 1% | 0.43; 18; 1% | 0.60; 2; 0% |
+| A gateway's | | 0.51; 5; 1% | 1.00; 14; 1% | 1.45; 24; 3% | 1.35; 9; 1% |
+| The leader's, of 8 | | 0.93; 56; 3% | 1.37; 180; 7% | 1.74; 237; 4% | 0.97; 152; 1% |
+| Failed calls | | 0 of 231,798 | 0 of 892,340 | 4 of 1,512,476 | **7,964 ladders** of 288,414 calls |
+
+The trimming alone took a signer's replay from 72 to 39 ms at the peak, and from 167 to 106 with 400,000 quotes; no other change touched it. The gateways' changes were not separated.
+The peak's slowest region had one gateway on a slow machine, whose replay was up to 1.2 s behind. With the quotes, the generators started 3 s late, and the makers got 365,572 outcomes a second.
+
+| Case | Result |
+|---|---|
+| 120,000 calls a second | No collapse. Blocks were full at 97,000 calls a second. 6% of the calls were refused after 10 s, and no cancel failed; cancel p99 3.2 s. |
+| The crash: peak load, full state, forks in 5%, and 25% of the signers dead or slow | 106,077 bids were refunded within 47 s. The median withdrawal took 1.15 s and 3 blocks. The generators started 5.5 s late, so the run's p99 of 6 s says little. From the 12th second on, the p99 of all calls in each 3 s was 0.67 to 2.95 s. 237 ladders failed. |
+| 29 signers die* | No failed call, and payouts in at most 2 blocks |
+| The leader is killed* | The next block after 0.91 s; order p99 1.8 s; payouts in at most 2 blocks; no failed call |
+| Region A is cut off for 15 s* | The next block after 1.33 s; payouts in 2 blocks; outside A, order p99 2.4 s and no failed call |
+
+*At 25,000 operations a second, and with only 100,000 accounts, because the command that builds the state was mistyped. No run had a wrong answer.
+
+## What stands in the way
+
+- **A follower's link.** At the peak, 135 of a signer's 176 ms are waiting. Round trips explain about 55 of them. The follower then needs 45 to 50 ms to send 30 copies of a block, and its writes share the link, so all end late.
+  Passing the block on within the region would save about 35 ms (computed), which is what the peak lacks for payouts in one block. It is not built.
+- **Shards across regions.** From 768 KiB on, a block takes a second hop between regions. With 60,000 calls it arrives after 183 ms, and every payout takes 2 blocks.
+- **One core replays.** A quote costs 0.75 µs, and its profile is flat. So 400,000 a second take 106 ms of each block on a median machine, and the slowest machines fall seconds behind.
