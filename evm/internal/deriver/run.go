@@ -71,8 +71,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	newBlock := wait.NewSignal()
-	group.Go(func() { follower.New(endpoint, chain).Run(ctx, newBlock, options.Logger) })
+	newBlock, chainFollower := wait.NewSignal(), follower.New(endpoint, chain)
+	group.Go(func() { chainFollower.Run(ctx, newBlock, options.Logger) })
 	group.Go(func() { mempool.Run(ctx, options.Logger) })
 	group.Go(func() { followAnnouncements(ctx, endpoint, func(*types.Header) { newBlock.Send() }, "newHeads") })
 	group.Go(func() {
@@ -87,9 +87,23 @@ func Run(ctx context.Context, options Options) (err error) {
 		}, "newPendingTransactions", true)
 	})
 	routes := http.NewServeMux()
-	routes.Handle("/", server.NewHandler(chain, endpoint, mempool))
+	ledgerAPI := server.NewHandler(chain, endpoint, mempool)
+	routes.Handle("/", ledgerAPI)
+	routes.Handle("GET /v1/info", requireCurrent(chainFollower, ledgerAPI))
+	routes.Handle("GET /v1/details", requireCurrent(chainFollower, ledgerAPI))
 	routes.Handle("GET /metrics", newMetricsHandler(chain, endpoint, files, options.Fees))
 	return httpserve.Serve(ctx, options.Listener, routes)
+}
+
+// requireCurrent guards the routes that state the head. A node takes that head for the chain's, and would show old balances as current.
+func requireCurrent(chainFollower *follower.Follower, next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if !chainFollower.IsCurrent(time.Now()) {
+			httpserve.WriteError(writer, http.StatusServiceUnavailable, "the deriver is catching up, or its EVM endpoint fails")
+			return
+		}
+		next.ServeHTTP(writer, request)
+	}
 }
 
 // followAnnouncements calls handle with each notification of eth_subscribe until ctx ends. Some may be lost.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,17 +34,21 @@ const (
 	// The follower polls soon after each announced block, because geth moves the finalized tag only then.
 	pollDelayInitial = 10 * time.Millisecond
 	pollDelayMax     = time.Second
+	// currentTimeout outlasts a failed poll and the restart of an endpoint.
+	currentTimeout = 10 * time.Second
 )
 
 // ErrFinalConflict means that the endpoint's chain lacks a block that the store has shown as final. Either the endpoint
 // is faulty, or an earlier one was and the store must be deleted.
 var ErrFinalConflict = errors.New("the endpoint's chain conflicts with a final block of the store")
 
-// Follower is the only writer of its store. It is not thread-safe.
+// Follower is the only writer of its store. Only IsCurrent is thread-safe.
 type Follower struct {
 	endpoint Endpoint
 	store    *store.Store
 	headers  lru.BasicLRU[common.Hash, *types.Header]
+	// currentTime is that of the last step which found no further block, or nil.
+	currentTime atomic.Pointer[time.Time]
 }
 
 // New returns the follower that extends chain from endpoint.
@@ -72,8 +77,19 @@ func (f *Follower) Run(ctx context.Context, newBlock wait.Signal, logger *slog.L
 	}
 }
 
+// IsCurrent reports whether the store has had all of the endpoint's heights shortly before now.
+func (f *Follower) IsCurrent(now time.Time) bool {
+	currentTime := f.currentTime.Load()
+	return currentTime != nil && now.Sub(*currentTime) < currentTimeout
+}
+
 // ExtendChain stores up to heightsPerStepMax blocks that the chain's finality allows, and reports whether there were any.
 func (f *Follower) ExtendChain(ctx context.Context) (isExtended bool, err error) {
+	defer func() {
+		if !isExtended && err == nil {
+			f.currentTime.Store(new(time.Now()))
+		}
+	}()
 	head, _ := f.store.GetHead()
 	blocksPerHeight := f.store.Deployment.BlocksPerHeight
 	latest, err := f.fetchHeader(ctx, rpc.LatestBlockNumber)
