@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config, hooks Hooks) (*Report, error) {
 	}
 	config.NetworkID = genesis.DescribeNetwork().ComputeID()
 	if config.StartTime.IsZero() {
-		config.StartTime = time.Now().Add(computeConnectDuration(config.TraderCount) + startMargin)
+		config.StartTime = time.Now().Add(computeConnectDuration(config.TraderCount)*3/2 + startMargin)
 	}
 	config.ProcessCount = cmp.Or(config.ProcessCount, config.computeProcessCount())
 	if hooks.emulated != nil {

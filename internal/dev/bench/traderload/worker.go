@@ -101,8 +101,8 @@ func (w *worker) connectTraders(ctx context.Context) error {
 	var group errgroup.Group
 	startTime := time.Now()
 	normalDuration := computeConnectDuration(w.Config.TraderCount)
-	// After a slow setup the traders connect up to twice as fast, so that the load still starts on time.
-	duration := min(max(w.Config.StartTime.Sub(startTime)-startMargin, normalDuration/2), normalDuration)
+	// After a slow setup the traders connect up to twice as fast, so that the load still starts on time. The slowest take the last third.
+	duration := min(max((w.Config.StartTime.Sub(startTime)-startMargin)*2/3, normalDuration/2), normalDuration)
 	connections := slices.Collect(slices.Chunk(w.Config.listMakerIndexes(), 1))
 	connections = slices.AppendSeq(connections, slices.Chunk(w.Config.listTraderIndexes(), max(w.Config.TradersPerConnection, 1)))
 	for position, indexes := range connections {
