@@ -39,6 +39,17 @@ took that for a loss of capacity. The delay is now a forecast, and clients with 
 
 The node converts its credit by each connection's recent ratio, so clients still count bytes. That replaced the backpressure's own count of quotes.
 
+On separate machines, 400,000 quotes a second then still waited up to 10 s for credit, although blocks were a quarter empty. The gateways applied a block 0.26 to 0.6 s after its timestamp.
+Three rules took that lag for congestion:
+
+| Rule | Change |
+|---|---|
+| A ladder counted as omitted one block after the mempool had it, by the gateway's own head. | Only in a full block; otherwise after a second. `TestMakerGetsItsRateThroughANodeThatIsBehindTheLeader` fails with the old rule. |
+| A lag of one block slowed the busiest clients, although other gateways' clients filled the blocks. | The tolerance grows with the others' share of the block, up to a second. |
+| A window grew by an eighth for each block, and needed 5 s for a large maker's rate. | It also takes a 32nd of the room that the block left. |
+
+The machine was too busy to time these. They have not run on separate machines.
+
 ## The clients
 
 | Loop | Change |

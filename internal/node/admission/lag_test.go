@@ -32,12 +32,11 @@ func TestLagIsTheAgeOfTheOldestWaitingBlockBeyondOneInterval(t *testing.T) {
 	}
 }
 
-func TestWindowGrowsSlowlyWhileItsRecoveryIsExtended(t *testing.T) {
-	window := NewWindow(ledger.ProfileFast)
-	initialBytes := window.GetRoom(0)
-	window.ExtendRecovery(1)
-	window.RecordBlock(1, initialBytes, 0)
-	require.Equal(t, initialBytes*9/8, window.GetRoom(0))
-	window.RecordBlock(2, initialBytes, 0)
-	require.Equal(t, initialBytes*9/8*2, window.GetRoom(0))
+func TestWindowGrowsWithTheRoomThatBlocksLeave(t *testing.T) {
+	for fill, expectedPercent := range map[float64]int{0.49: 200, 0.5: 163, 0.75: 131, 1: 112} {
+		window := NewWindow(ledger.ProfileFast)
+		initialBytes := window.GetRoom(0)
+		window.RecordBlock(1, initialBytes, 0, fill)
+		require.Equal(t, expectedPercent, 100*window.GetRoom(0)/initialBytes)
+	}
 }

@@ -164,22 +164,23 @@ func TestLimitTotalCapsAnIdleNode(t *testing.T) {
 func TestWindowRecoversFromOneOmittedOrder(t *testing.T) {
 	window := NewWindow(ledger.ProfileStandard)
 	initialRoom := window.GetRoom(0)
-	window.RecordBlock(10, orderBytes, orderBytes)
+	window.RecordBlock(10, orderBytes, orderBytes, 1)
 	require.Equal(t, orderBytes/2, window.GetRoom(0))
-	window.RecordBlock(10+recoveryBlockCount, 0, 0)
+	window.RecordBlock(10+recoveryBlockCount, 0, 0, 0)
 	require.Equal(t, initialRoom, window.GetRoom(0))
 }
 
 func TestWindowKeepsFullBlocksFullAndTheMempoolShort(t *testing.T) {
 	const blockBytes, transitBlocks = 300_000, 1
 	window, mempoolBytes, includedTotal := NewWindow(ledger.ProfileFast), 0, 0
+	window.blockWorkBytes = blockBytes
 	inTransit := make([]int, transitBlocks+1)
 	for height := range 200 {
 		pendingBytes := mempoolBytes + inTransit[0] + inTransit[1]
 		mempoolBytes += inTransit[0]
 		included := min(mempoolBytes, blockBytes)
 		mempoolBytes -= included
-		window.RecordBlock(uint64(height), pendingBytes, mempoolBytes)
+		window.RecordBlock(uint64(height), pendingBytes, mempoolBytes, float64(included)/blockBytes)
 		inTransit = append(inTransit[1:], min(3*blockBytes, window.GetRoom(pendingBytes-included)))
 		if height >= 20 {
 			if includedTotal += included; mempoolBytes > blockBytes {
@@ -192,15 +193,14 @@ func TestWindowKeepsFullBlocksFullAndTheMempoolShort(t *testing.T) {
 	}
 }
 
-func TestBlockIsHalfFullByItsQuotesOrItsBytes(t *testing.T) {
+func TestBlockFillsByItsQuotesOrItsBytes(t *testing.T) {
 	ladder := protocol.ReplaceLadder{Asks: make([]protocol.Quote, 100)}
 	for index := range ladder.Asks {
 		ladder.Asks[index] = protocol.Quote{Price: uint64(1 + index), Quantity: 1}
 	}
-	for halfCount, operations := range map[int][]ledger.Operation{667: protocol.WrapOperations(ladder), 800: {{Data: make([]byte, 1000)}}} {
-		for _, count := range []int{halfCount - 1, halfCount} {
-			transactions := slices.Repeat([]ledger.IncludedTransaction{{Transaction: ledger.Transaction{Operations: operations}}}, count)
-			require.Equal(t, count == halfCount, IsHalfFull(&ledger.Block{Transactions: transactions}, ledger.ProfileFast))
-		}
+	for expectedPercent, operations := range map[int][]ledger.Operation{75: protocol.WrapOperations(ladder), 65: {{Data: make([]byte, 1000)}}} {
+		transactions := slices.Repeat([]ledger.IncludedTransaction{{Transaction: ledger.Transaction{Operations: operations}}}, 1000)
+		fill, _ := MeasureFill(&ledger.Block{Transactions: transactions}, ledger.ProfileFast)
+		require.Equal(t, expectedPercent, int(100*fill))
 	}
 }

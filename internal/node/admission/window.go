@@ -9,12 +9,17 @@ const (
 	windowBytesMax = 12 << 20
 	// recoveryBlockCount is the number of blocks after an omission in which a Window grows slowly.
 	recoveryBlockCount = 8
+	// Slow growth takes up to one of spareShareCount parts of the room that the last block had left.
+	spareShareCount = 32
+	quoteWorkBytes  = 20
 )
 
 // Window bounds the bytes of one connection's orders that no block includes yet. A cancel waits behind the orders of its
 // lane, so the Window shrinks while blocks omit them, as a congestion window does.
 type Window struct {
 	sizeBytes, initialBytes int
+	// blockWorkBytes is the work of a block that is full of quotes.
+	blockWorkBytes int
 	// recoveryHeight is the block from which the last omission no longer counts.
 	recoveryHeight uint64
 }
@@ -22,26 +27,25 @@ type Window struct {
 // NewWindow returns the Window of a new connection.
 func NewWindow(profile ledger.Profile) Window {
 	initialBytes := int(initialWindowBytesPerSecond * profile.IntervalMs() / ledger.SecondMs)
-	return Window{sizeBytes: initialBytes, initialBytes: initialBytes}
+	return Window{sizeBytes: initialBytes, initialBytes: initialBytes, blockWorkBytes: profile.BlockOperationsMax() * quoteWorkBytes}
 }
 
 // GetRoom returns the credit of a connection whose orders of pendingBytes wait for a block.
 func (w *Window) GetRoom(pendingBytes int) int { return max(0, w.sizeBytes-pendingBytes) }
 
-// ExtendRecovery keeps the growth slow in the block at height. Doubling would overshoot the capacity of a node that has just lagged,
-// or that of the blocks once IsHalfFull. The omissions would show that only two doublings later.
-func (w *Window) ExtendRecovery(height uint64) { w.recoveryHeight = max(w.recoveryHeight, height+1) }
-
 // RecordBlock follows the block at height, before which pendingBytes were waiting. omittedBytes of those were in the mempool in time,
-// but are not in the block.
-func (w *Window) RecordBlock(height uint64, pendingBytes, omittedBytes int) {
+// but are not in the block. fill is the result of MeasureFill, or 1 on a node that has just lagged.
+func (w *Window) RecordBlock(height uint64, pendingBytes, omittedBytes int, fill float64) {
+	if fill >= 0.5 { // Doubling would overshoot, which omissions would show only two doublings later.
+		w.recoveryHeight = max(w.recoveryHeight, height+1)
+	}
 	switch isTested := 2*pendingBytes >= w.sizeBytes; {
 	case omittedBytes > 0:
 		// A window of one byte still admits one transaction at a time.
 		used := min(w.sizeBytes, pendingBytes)
 		w.sizeBytes, w.recoveryHeight = max(1, used-min(omittedBytes, used)/2), height+recoveryBlockCount
 	case height < w.recoveryHeight && isTested:
-		w.sizeBytes = min(windowBytesMax, w.sizeBytes+max(w.sizeBytes/8, orderBytes))
+		w.sizeBytes = min(windowBytesMax, w.sizeBytes+max(w.sizeBytes/8, orderBytes, int((1-fill)*float64(w.blockWorkBytes)/spareShareCount)))
 	case height < w.recoveryHeight:
 	case isTested:
 		w.sizeBytes = min(windowBytesMax, max(w.initialBytes, 2*w.sizeBytes))
@@ -50,15 +54,14 @@ func (w *Window) RecordBlock(height uint64, pendingBytes, omittedBytes int) {
 	}
 }
 
-// IsHalfFull reports whether block uses half of the profile's bytes or operations.
-func IsHalfFull(block *ledger.Block, profile ledger.Profile) bool {
-	weight, sizeBytes := 0, 0
+// MeasureFill returns the larger part, at most 1, of the profile's bytes and operations that block uses, and its ledger.SumWeights.
+func MeasureFill(block *ledger.Block, profile ledger.Profile) (fill float64, weight int) {
+	var encoded []byte
+	sizeBytes := 0
 	for index := range block.Transactions {
-		operations := block.Transactions[index].Operations
-		weight += ledger.SumWeights(operations)
-		for operationIndex := range operations {
-			sizeBytes += max(len(operations[operationIndex].Data), profile.OperationBytesMin())
-		}
+		transaction := &block.Transactions[index].Transaction
+		encoded, weight = transaction.AppendTo(encoded[:0]), weight+ledger.SumWeights(transaction.Operations)
+		sizeBytes += max(len(encoded)+1+len(ledger.SignerBitmap{}), len(transaction.Operations)*profile.OperationBytesMin()) // As the producer counts.
 	}
-	return 2*weight >= profile.BlockOperationsMax() || 2*sizeBytes >= profile.BlockBytesMax()
+	return min(1, max(float64(weight)/float64(profile.BlockOperationsMax()), float64(sizeBytes)/float64(profile.BlockBytesMax()))), weight
 }

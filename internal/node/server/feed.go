@@ -56,7 +56,10 @@ func (s *Server) trackTransactions(ctx context.Context) {
 			s.gateway.Activate()
 		}
 		s.policy.ObserveBlock(update.Block.Block)
-		s.traders.isHeadHalfFull.Store(admission.IsHalfFull(update.Source, s.options.Genesis.Profile()))
+		if s.options.IsGateway || s.traders.openCount.Load() > 0 {
+			fill, weight := admission.MeasureFill(update.Source, s.options.Genesis.Profile())
+			s.traders.headLoad.Store(&blockLoad{fill, weight})
+		}
 		panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(update) })
 		s.traders.hub.WakeSessions()
 		silenceTimer.Reset(s.getSilenceMax() + viewLifetime) // The sessions then report that the node is stale.

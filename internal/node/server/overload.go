@@ -21,6 +21,8 @@ const (
 	streamWakeDelayDivisor = 2
 	// backlogDelayMax bounds what the outcomes, the verification and the accept queue count for. None gets an urgent request refused.
 	backlogDelayMax = 400 * time.Millisecond
+	// replayToleranceMax is the lag from which a node slows its clients although other nodes' clients cause most of it.
+	replayToleranceMax = time.Second
 	// signerDelayFactor multiplies the delay of a node for whose signatures payouts wait.
 	signerDelayFactor = 3
 	// signerFloodDelay is the weighted delay at which even refusing requests delays a signer's blocks and signatures.
@@ -56,15 +58,18 @@ func (s *Server) measureDelays() admission.Delays {
 	}
 }
 
-// measureReplayDelay returns by how much a block waits longer for its outcomes than one interval, within which a node keeps pace.
+// measureReplayDelay returns by how much a block waits longer for its outcomes than a tolerance of at least one interval, within which a node keeps pace.
 func (s *Server) measureReplayDelay() time.Duration {
 	status := s.options.Backend.GetStatus()
 	headHeight := cmp.Or(s.gateway.GetBranch().Head.Height, status.Head.Height)
 	if status.State != api.StateLive { // Fewer orders would not help it.
 		headHeight = status.LedgerHeight
 	}
-	interval := time.Duration(s.options.Genesis.Profile().IntervalMs()) * time.Millisecond
-	return s.replayLag.Measure(time.Now(), headHeight, status.LedgerHeight, interval)
+	// Slowing the node's own clients helps only as far as they fill the blocks.
+	tolerance := time.Duration(s.options.Genesis.Profile().IntervalMs()) * time.Millisecond
+	ownWeight := max(1, s.gateway.Forwarder.GetHeadWeight())
+	tolerance = max(tolerance, min(tolerance*time.Duration(s.traders.getHeadLoad().weight)/time.Duration(ownWeight), replayToleranceMax))
+	return s.replayLag.Measure(time.Now(), headHeight, status.LedgerHeight, tolerance)
 }
 
 // admitWork charges sender in class, or returns the error for its refusal.

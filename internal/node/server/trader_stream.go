@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,11 +31,19 @@ type traderStreams struct {
 	hub *session.Hub
 	// openCount counts the open sessions, and totalCount all so far.
 	openCount, totalCount atomic.Int64
-	isHeadHalfFull        atomic.Bool
+	headLoad              atomic.Pointer[blockLoad]
 
 	viewMutex sync.Mutex
 	view      atomic.Pointer[timedView]
 }
+
+// blockLoad is the result of admission.MeasureFill.
+type blockLoad struct {
+	fill   float64
+	weight int
+}
+
+func (t *traderStreams) getHeadLoad() blockLoad { return *cmp.Or(t.headLoad.Load(), new(blockLoad)) }
 
 type timedView struct {
 	session.View
@@ -169,7 +178,7 @@ func (s *Server) buildSessionView() session.View {
 	view.AsOf.Stale = !node.isCurrent() || s.isLedgerSilent() || s.gateway.GetBlockSilence() > s.getSilenceMax()
 	delays := s.policy.GetDelays()
 	view.Delay = max(delays.Processor, delays.Queue)
-	view.IsNearCapacity = s.traders.isHeadHalfFull.Load() || s.replayLag.HasLagged(time.Now())
+	view.Fill, view.HasLagged = s.traders.getHeadLoad().fill, s.replayLag.HasLagged(time.Now())
 	if markets := s.marketQuotes.Load(); markets != nil {
 		view.RulesDigest = markets.rulesDigest
 	}

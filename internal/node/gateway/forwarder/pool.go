@@ -99,6 +99,8 @@ type pool struct {
 	silenceStartTime  atomic.Pointer[time.Time]
 	headHeight        uint64
 	resubmissionCount uint64
+	// headWeight sums the weights of the entries that the head includes.
+	headWeight atomic.Int64
 	// hadBacklog is the result of hasBacklog at lastAnswerTime.
 	hadBacklog     bool
 	catchUpEndTime time.Time

@@ -107,6 +107,8 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 	}
 	clear(p.laneHeads)
 	clear(p.freeSequences)
+	headWeight := 0
+	defer func() { p.headWeight.Store(int64(headWeight)) }()
 	for _, held := range p.entries {
 		isReplaced := held.IncludedHeight == height || (!isContinuous && !held.isFinal && held.IncludedHeight >= firstUncertainHeight)
 		if held.Stage == api.StageIncluded && !isReplaced {
@@ -118,6 +120,7 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 		switch includedHeight := p.findHeight(held.ID, searchedHeightMin); {
 		case includedHeight != 0:
 			p.markIncluded(held, includedHeight)
+			headWeight += ledger.SumWeights(held.Signed.Transaction.Operations)
 		case isFork || isReplaced:
 			p.resubmitEntry(held, now)
 		default:
@@ -125,6 +128,9 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 		}
 	}
 }
+
+// GetHeadWeight returns the ledger.SumWeights of the Forwarder's own transactions in the last block. It takes no lock.
+func (f *Forwarder) GetHeadWeight() int { return int(f.pool.headWeight.Load()) }
 
 func (p *pool) recordOmission(omitted *entry, now time.Time) {
 	if omitted.confirmationEndHeight != 0 && p.headHeight >= omitted.confirmationEndHeight {

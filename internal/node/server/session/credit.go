@@ -88,10 +88,11 @@ func (s *Session) computeRoom(view *View, summary *waitSummary) uint64 {
 	c, options := &s.credit, &s.hub.options
 	if view.AsOf.Height > c.windowHeight {
 		c.windowHeight = view.AsOf.Height
-		if view.IsNearCapacity {
-			c.window.ExtendRecovery(c.windowHeight)
+		fill := view.Fill
+		if view.HasLagged {
+			fill = 1
 		}
-		c.window.RecordBlock(c.windowHeight, summary.pendingBytes+summary.includedBytes, summary.omittedBytes)
+		c.window.RecordBlock(c.windowHeight, summary.pendingBytes+summary.includedBytes, summary.omittedBytes, fill)
 	}
 	balance := options.Policy.GetCredit(s.client.Key)
 	if balance == 0 && !c.isAwaited.Swap(true) {

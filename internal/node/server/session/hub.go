@@ -42,8 +42,9 @@ type View struct {
 	// Status is the JSON form of a traderstream.Status.
 	Status      []byte
 	RulesDigest uint64
-	// IsNearCapacity is set if the node has lagged recently, or twice the orders of the head would not fit in a block.
-	IsNearCapacity bool
+	// Fill is the result of admission.MeasureFill for the head, and HasLagged that of admission.LagMeter.HasLagged.
+	Fill      float64
+	HasLagged bool
 	// Delay is for how long an order waits in the node.
 	Delay time.Duration
 	// IsSyncing ends every session, because the node no longer follows its transactions.

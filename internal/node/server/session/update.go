@@ -23,6 +23,10 @@ const (
 	idleHeartbeat = 15 * time.Second
 	// A heartbeat is due this part of its interval earlier than promised, since a busy node's timers are late.
 	heartbeatMarginDivisor = 16
+	// A block is full from fullBlockFill on. One with room omits only a transaction that the mempool has had for omissionMs, because
+	// the node may be some blocks behind the leader that admitted it.
+	fullBlockFill = 0.95
+	omissionMs    = 1000
 	// statementBytesMax is the size from which further outcomes wait for the next update, which follows at once.
 	statementBytesMax = 2 << 20
 )
@@ -198,7 +202,11 @@ func (b *updateBuilder) countPending(current *transactionWait, state forwarder.S
 		}
 	}
 	b.pendingBytes += current.orderBytes
-	isOmitted := state.Stage == api.StageMempool && current.mempoolHeight < b.view.AsOf.Height
+	omissionBlocks := uint64(1)
+	if b.view.Fill < fullBlockFill {
+		omissionBlocks = b.hub.options.Profile.CountBlocks(omissionMs)
+	}
+	isOmitted := state.Stage == api.StageMempool && current.mempoolHeight+omissionBlocks <= b.view.AsOf.Height
 	// A transfer may rightly wait long for the transfer cap.
 	if (isOmitted || state.Result.Code == ledger.SubmitMempoolFull) && current.transaction.Signed.Transaction.CountTransfers() == 0 {
 		b.omittedBytes += current.orderBytes
