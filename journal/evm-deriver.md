@@ -42,7 +42,7 @@ Every withdrawal was paid once, and all state hashes agreed. The two storms took
 
 I meant to simulate each call before sending it. A call at the latest block cannot read that block's hash, which is the usual anchor. The relay repeats the contract's checks instead.
 
-A wallet always offers its highest fee cap, and pays the base fee. So it needs no replacement until the tip must rise.
+[evm-relay-fees.md](evm-relay-fees.md) has the wallet's fees.
 
 ## The devnet
 
@@ -84,7 +84,7 @@ By the gas schedule, exhausting the byte or the signature budget now costs over 
 |---|---|
 | Wallets | Launch commands; a public command that deploys. [evm-wallets.md](evm-wallets.md) has the rest. |
 | Proofs | A deriver that starts without old receipts |
-| Fees | The two voted fees; a rising tip; refusing accounts that cannot pay; claiming refused payments; metrics and alerts of the deriver; other chains' headers and receipts, and their id |
+| Fees | Relays that claim refused payments; other chains' headers and receipts, and their id |
 | Not run | Separate geth processes; 100 nodes; more than one block in a height with nodes |
 
-A batch behind a rotation is refused until the rotation's block, which costs one block. Fillers can exhaust a height's budget, which has no reserve for signers. That of ladders costs under a million gas.
+A batch behind a rotation is refused until the rotation's block, which costs one block. Fillers can exhaust a height's budget, which has no reserve for signers.

@@ -7,7 +7,9 @@ import (
 )
 
 // IsBondAmount reports whether p is in base units of the bond asset. The name of any other parameter has its unit.
-func (p Parameter) IsBondAmount() bool { return p == CustodyCap || p == BondMin || p == WeightMax }
+func (p Parameter) IsBondAmount() bool {
+	return p == CustodyCap || p == BondMin || p == WeightMax || p == OperationFee || p == WithdrawalFee
+}
 
 // FormatPeriod returns blockCount with its exact duration in profile, such as "28800 blocks (1d)".
 func FormatPeriod(blockCount uint64, profile ledger.Profile) string {

@@ -81,6 +81,10 @@ const (
 	// WeightMax caps a signer's weight, in base units of the bond asset. 0 keeps the cap, which starts
 	// at twice the median bond.
 	WeightMax
+	// OperationFee is what an account pays to the relay of each of its bundled operations, and WithdrawalFee what the relay of a batch
+	// gets for each transfer. Both are in base units of the bond asset, and apply only on an EVM chain.
+	OperationFee
+	WithdrawalFee
 	// ParameterCount is the number of parameters.
 	ParameterCount
 )
@@ -120,6 +124,8 @@ var parameterSpecs = [ParameterCount]struct {
 	SnapshotIntervalOperations: {"snapshot_interval_operations", 500_000, 1, 1 << 40, notAboveGenesis},
 	CheckpointIntervalBlocks:   {"checkpoint_interval_blocks", 10, 1, blocksMax, notAboveGenesis},
 	WeightMax:                  {"weight_max", 0, 0, AmountMax, withNotice},
+	OperationFee:               {"operation_fee", 0, 0, AmountMax, noticeForLargeChange},
+	WithdrawalFee:              {"withdrawal_fee", 0, 0, AmountMax, noticeForLargeChange},
 }
 
 var parameterNames = func() (names enumNames[Parameter]) {

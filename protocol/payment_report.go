@@ -11,8 +11,8 @@ const (
 	kindClaimReport    = 67
 )
 
-// PaymentReport says what the custody contract of an EVM chain has done with the transfers of accepted batches. It is a
-// TransferReport or a ClaimReport. A deriver puts it into a block as a transaction of the zero address, which has no key.
+// PaymentReport says what was paid on an EVM chain: transfers in a TransferReport or a ClaimReport, and gas in
+// a RelayReport. A deriver puts it into a block as a transaction of the zero address, which has no key.
 type PaymentReport interface {
 	appendReport(buffer []byte) []byte
 }
@@ -69,6 +69,11 @@ func DecodePaymentReport(transaction *ledger.Transaction) (report PaymentReport)
 		claim := ClaimReport{Coin: reader.ReadString("coin", ledger.CoinBytesMax)}
 		reader.ReadFixed(claim.Recipient[:])
 		report = claim
+	case kind == kindRelayReport:
+		var relayed RelayReport
+		reader.ReadFixed(relayed.Relay[:])
+		relayed.TransactionCount = reader.ReadUint()
+		report = relayed
 	}
 	if reader.Finish() != nil {
 		return nil

@@ -12,6 +12,7 @@ var sampleReports = []protocol.PaymentReport{
 	protocol.TransferReport{Sequence: 7, EndIndex: 500},
 	protocol.TransferReport{Sequence: 7, FirstIndex: 200, EndIndex: 500, RefusedIndexes: []int{200, 499}},
 	protocol.ClaimReport{Coin: "USD", Recipient: ledger.Address{1}},
+	protocol.RelayReport{Relay: ledger.Address{1}, TransactionCount: 300},
 }
 
 func TestOnlyTheZeroAddressSendsAPaymentReport(t *testing.T) {

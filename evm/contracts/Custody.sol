@@ -67,6 +67,7 @@ contract Custody {
     bool private transient isLocked;
 
     event BatchAccepted(uint256 signerBitmap, bytes transaction);
+    event BatchRelayed(address indexed relay);
     event TransfersProcessed(uint256 sequence, uint256 firstIndex, uint256 endIndex);
     event PaymentRefused(address indexed token, address indexed recipient, uint256 amount, uint256 sequence, uint256 index);
     event PaymentClaimed(address indexed token, address indexed recipient, uint256 amount, uint256 sequence, uint256 endIndex);
@@ -127,10 +128,10 @@ contract Custody {
     /// `signatures` holds two words for each EIP-2098 signature of the transaction's id, in ascending order of their keys.
     function executeBatch(bytes memory transaction, Authority calldata authority, bytes32[] calldata signatures) external nonReentrant {
         require(resumeOffset == 0, "previous batch is incomplete");
-        uint256 initialGas = gasleft();
+        (uint256 initialGas, bytes32 id) = (gasleft(), computeDigest("ledger/transaction", transaction));
         (uint256 count, uint256 offset) = readUint(transaction, checkHeader(transaction));
-        bytes32 id = computeDigest("ledger/transaction", transaction);
         emit BatchAccepted(verifySignatures(id, authority, signatures), transaction);
+        emit BatchRelayed(msg.sender);
         (nextSequence, processedCount) = (nextSequence + 1, 0);
         require(count > 0 && count <= OPERATIONS_MAX, "operation count is out of range");
         // Only the first operation may be a rotation, so that none waits for a resumeBatch.
@@ -176,11 +177,10 @@ contract Custody {
     }
 
     /// Returns the offset of the operation count.
-    function checkHeader(bytes memory transaction) private view returns (uint256 offset) {
+    function checkHeader(bytes memory transaction) private view returns (uint256) {
         require(transaction.length <= TRANSACTION_BYTES_MAX, "transaction exceeds 256 KiB");
         require(readFixed(transaction, 0, 21) == uint256(uint160(address(this))) << 8, "sender is not lane 0 of this contract");
-        uint256 value;
-        (value, offset) = readUint(transaction, 21);
+        (uint256 value, uint256 offset) = readUint(transaction, 21);
         require(value == nextSequence, "sequence is not nextSequence");
         (value, offset) = readUint(transaction, offset);
         require(value == authorityVersion, "wrong authority version");

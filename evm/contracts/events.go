@@ -16,6 +16,8 @@ type (
 		SignerBitmap *big.Int
 		Transaction  []byte
 	}
+	// BatchRelayed follows BatchAccepted, with its indexed field.
+	BatchRelayed struct{ Relay common.Address }
 	// TransfersProcessed follows the transfers from FirstIndex to EndIndex-1 of one call.
 	TransfersProcessed struct{ Sequence, FirstIndex, EndIndex *big.Int }
 	// PaymentRefused precedes the TransfersProcessed of its call.
@@ -30,8 +32,11 @@ type (
 		Owner, Key     common.Address
 		ProofR, ProofS [32]byte
 	}
-	// BundlePosted is the log of postBundle.
-	BundlePosted struct{ Bundle []byte }
+	// BundlePosted is the log of postBundle, with its indexed field.
+	BundlePosted struct {
+		Poster common.Address
+		Bundle []byte
+	}
 	// OperationSent is the log of sendOperation.
 	OperationSent struct {
 		Sender    common.Address
@@ -64,6 +69,11 @@ func DecodeCustodyLog(entry *types.Log) any {
 	switch event.Name {
 	case "BatchAccepted":
 		decoded = new(BatchAccepted)
+	case "BatchRelayed":
+		if len(entry.Topics) != 2 {
+			return nil
+		}
+		return &BatchRelayed{Relay: common.BytesToAddress(entry.Topics[1][:])}
 	case "TransfersProcessed":
 		decoded = new(TransfersProcessed)
 	case "PaymentRefused":
@@ -76,7 +86,10 @@ func DecodeCustodyLog(entry *types.Log) any {
 	case "SubstituteNamed":
 		decoded = new(SubstituteNamed)
 	case "BundlePosted":
-		decoded = new(BundlePosted)
+		if len(entry.Topics) != 2 {
+			return nil
+		}
+		decoded = &BundlePosted{Poster: common.BytesToAddress(entry.Topics[1][:])}
 	case "OperationSent":
 		decoded = new(OperationSent)
 	case "MemoAttached":

@@ -94,8 +94,8 @@ func newVoteCommand() *cobra.Command {
 		Short: "Vote to change a parameter or the rules version",
 		Long: `Vote to set PARAMETER to the integer VALUE from a future block on. The change passes if the threshold
 casts identical votes within a day, and before that block. A large change, or one that concerns traders'
-safety, must pass notice_blocks before it. bond_min, custody_cap and weight_max are in base units of the
-bond asset: with 3 decimals, 5000000 means 5000. A parameter that counts blocks also takes a time, such as 10m.
+safety, must pass notice_blocks before it. bond_min, custody_cap, weight_max, operation_fee and withdrawal_fee are in
+base units of the bond asset: with 3 decimals, 5000000 means 5000. A parameter that counts blocks also takes a time, such as 10m.
 Without --activation-height, a vote joins the open proposal with the same PARAMETER and VALUE.`,
 		Example: `  kaldera operator vote taker_fee_basis_points 25 --activation-in 1d --key owner.key
   kaldera operator vote taker_fee_basis_points 25 --key owner.key`,

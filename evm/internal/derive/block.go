@@ -111,11 +111,17 @@ func (b *builder) applyLog(entry *types.Log) {
 	case *contracts.OperationSent:
 		b.applyWalletOperation(ledger.Address(event.Sender), event.Operation)
 	case *contracts.BundlePosted:
+		previousCount := len(b.block.Transactions)
 		b.applyBundle(event.Bundle)
+		b.includeRelayReport(event.Poster, len(b.block.Transactions)-previousCount)
 	case *contracts.SubstituteNamed:
 		b.applySubstitute(event)
 	case *contracts.BatchAccepted:
 		b.applyBatch(event)
+	case *contracts.BatchRelayed:
+		if count := len(b.block.Transactions); count > 0 && b.block.Transactions[count-1].Sender == b.custody {
+			b.includeRelayReport(event.Relay, 1)
+		}
 	case *contracts.PaymentRefused:
 		b.applyRefusal(event)
 	case *contracts.TransfersProcessed:

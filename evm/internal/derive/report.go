@@ -3,6 +3,8 @@ package derive
 import (
 	"math/big"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kaldera-market/kaldera/evm/contracts"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -34,6 +36,14 @@ func (b *builder) applyClaim(event *contracts.PaymentClaimed) {
 		if coin.Token == event.Token {
 			b.includeReport(protocol.ClaimReport{Coin: coin.Symbol, Recipient: ledger.Address(event.Recipient)})
 		}
+	}
+}
+
+// includeRelayReport uses the budget of operations, so that bundles cannot crowd out the report of a payment.
+func (b *builder) includeRelayReport(relay common.Address, transactionCount int) {
+	transaction := protocol.NewReportTransaction(b.logSequence, protocol.RelayReport{Relay: ledger.Address(relay), TransactionCount: uint64(transactionCount)})
+	if transactionCount > 0 && b.isWallet(ledger.Address(relay)) && reserveBudget(&b.operationBytes, ComputeCost(&transaction), OperationBytesMax) {
+		b.includeTransaction(transaction)
 	}
 }
 

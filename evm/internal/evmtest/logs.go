@@ -29,10 +29,11 @@ func NewLogFactory() LogFactory {
 	}}
 }
 
-// NewCustodyLog returns an event of the contract. arguments omits the indexed ones.
+// NewCustodyLog returns an event of the contract. arguments omits the indexed ones, which are zero.
 func (f LogFactory) NewCustodyLog(name string, arguments ...any) *types.Log {
 	event := contracts.Custody.ABI.Events[name]
-	return &types.Log{Address: f.Custody, Topics: []common.Hash{event.ID}, Data: require.Value(event.Inputs.NonIndexed().Pack(arguments...))}
+	topics := append([]common.Hash{event.ID}, make([]common.Hash, len(event.Inputs)-len(arguments))...)
+	return &types.Log{Address: f.Custody, Topics: topics, Data: require.Value(event.Inputs.NonIndexed().Pack(arguments...))}
 }
 
 // NewDepositLog returns the Transfer to custody of amount in the token's base units.

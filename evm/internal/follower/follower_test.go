@@ -129,10 +129,14 @@ func TestEveryCallOfTheContractDerivesToItsTransaction(t *testing.T) {
 		transaction := ledger.Transaction{Sender: ledger.Address(sender.Address), Sequence: sequences[index], Operations: []ledger.Operation{operation}}
 		expected = append(expected, ledger.IncludedTransaction{Transaction: transaction, Signers: ledger.SignerBitmap{1}})
 	}
-	expected = append(expected, ledger.IncludedTransaction{Transaction: bundled.Transaction, Signers: ledger.SignerBitmap{1}},
-		ledger.IncludedTransaction{Transaction: batch.Transaction, Signers: ledger.SignerBitmap{0b1110}})
-	report := protocol.NewReportTransaction(ledger.ComputeEVMSequence(c.Head().Number.Uint64(), 3), protocol.TransferReport{EndIndex: 2})
-	expected = append(expected, ledger.IncludedTransaction{Transaction: report, Signers: ledger.SignerBitmap{1}})
+	newReport := func(blockOffset, logIndex uint64, report protocol.PaymentReport) ledger.IncludedTransaction {
+		transaction := protocol.NewReportTransaction(ledger.ComputeEVMSequence(firstNumber+blockOffset, logIndex), report)
+		return ledger.IncludedTransaction{Transaction: transaction, Signers: ledger.SignerBitmap{1}}
+	}
+	relayed := protocol.RelayReport{Relay: ledger.Address(sender.Address), TransactionCount: 1}
+	expected = append(expected, ledger.IncludedTransaction{Transaction: bundled.Transaction, Signers: ledger.SignerBitmap{1}}, newReport(3, 0, relayed),
+		ledger.IncludedTransaction{Transaction: batch.Transaction, Signers: ledger.SignerBitmap{0b1110}}, newReport(4, 1, relayed),
+		newReport(4, 4, protocol.TransferReport{EndIndex: 2}))
 	d := newDeriver(t, c, 0)
 	require.NoError(t, d.catchUp())
 	require.Equal(t, expected, d.listTransactions())

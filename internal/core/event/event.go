@@ -23,6 +23,7 @@ type Block struct {
 	Swaps           []Swap
 	TokenTransfers  []TokenTransfer
 	AccountFees     []AccountFee
+	RelayCharges    []RelayCharge
 	OperatorChanges []OperatorChange
 	Issuances       []Issuance
 	Rejections      []Rejection
@@ -194,6 +195,16 @@ type AccountFee struct {
 	Owner  ledger.Address
 	Asset  protocol.AssetID
 	Amount uint64
+}
+
+// RelayCharge is what Payer owes to a relay of an EVM chain for one block: Count times Fee. A Payer of zero is the signers' pooled fees.
+type RelayCharge struct {
+	Payer, Relay ledger.Address
+	// Fee is protocol.OperationFee or protocol.WithdrawalFee.
+	Fee protocol.Parameter
+	// Amounts, which is indexed by AssetID, has paid PaidCount of the fees. The rest lapses.
+	Count, PaidCount uint64
+	Amounts          [protocol.PrimaryAssetsMax]uint64
 }
 
 // OperatorChange is a bond that leaves an operator's balance, or a released bond or claimed fee that enters it.

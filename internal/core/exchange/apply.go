@@ -119,6 +119,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	x.triggerStops()
 	x.matcher.endTrading()
 	x.updateStandingQuotes()
+	x.reimburseRelays()
 
 	x.registry.RecordSubstitutes(block.Source.Transactions)
 	isRotationDue := x.registry.EndBlock(x.fees[:len(x.catalog.Assets)], operatorBalances{x})

@@ -24,10 +24,10 @@ func (x *executor) applyDelegated(request *protocol.Delegated) protocol.Reason {
 	return x.applyOperation(request.Operation)
 }
 
-func (x *executor) hasTradeKey(account book.AccountID, key ledger.Address) bool {
+func (s *State) hasTradeKey(account book.AccountID, key ledger.Address) bool {
 	var buffer [protocol.TradeKeysMax]TradeKey
-	return slices.ContainsFunc(x.controls.getPacked(account).appendTradeKeys(buffer[:0]), func(granted TradeKey) bool {
-		return granted.Key == key && !granted.isExpired(x.checkpoint.Height, x.timestampMs)
+	return slices.ContainsFunc(s.controls.getPacked(account).appendTradeKeys(buffer[:0]), func(granted TradeKey) bool {
+		return granted.Key == key && !granted.isExpired(s.checkpoint.Height, s.timestampMs)
 	})
 }
 

@@ -144,6 +144,8 @@ func TestEachParameterHasItsVoteRule(t *testing.T) {
 		protocol.AccountsMax:                {nil, values{1}, values{2_000_001}},
 		protocol.OrdersMax:                  {nil, values{1}, values{3_000_001}},
 		protocol.WeightMax:                  {nil, values{1}, nil},
+		protocol.OperationFee:               {nil, values{1}, nil},
+		protocol.WithdrawalFee:              {nil, values{1}, nil},
 	} {
 		t.Run(parameter.String(), func(t *testing.T) {
 			n := newNetwork(t, 1)

@@ -80,6 +80,15 @@ func creditFees(operator *Operator, balances Balances) {
 // PooledFees returns the fees that are not yet distributed.
 func (r *Registry) PooledFees() Amounts { return r.feePool }
 
+// DebitPooledFees removes amount, which PooledFees must cover, from the pool.
+func (r *Registry) DebitPooledFees(asset protocol.AssetID, amount uint64) {
+	if amount > 0 {
+		remainders := append([]uint64{}, r.feePool...)
+		remainders[asset] -= amount
+		r.feePool = newAmounts(remainders)
+	}
+}
+
 // UnclaimedFees returns all fees that have not reached an owner's balance, indexed by AssetID.
 func (r *Registry) UnclaimedFees() (fees [protocol.AssetsMax]uint64) {
 	copy(fees[:], r.feePool)

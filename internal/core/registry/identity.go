@@ -13,6 +13,12 @@ func (r *Registry) findControlledOperator(sender ledger.Address) *Operator {
 	return operator
 }
 
+// IsOperatorAddress reports whether address is that of an operator's owner, signing key or substitute key.
+func (r *Registry) IsOperatorAddress(address ledger.Address) bool {
+	_, isSubstitute := r.FindSubstitute(address)
+	return isSubstitute || r.findControlledOperator(address) != nil
+}
+
 // indexSigningAddresses builds a new index, because earlier registries share the old one.
 func (r *Registry) indexSigningAddresses() {
 	r.ownersBySigningAddress = make(map[ledger.Address]ledger.Address, len(r.operators))

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/accounts"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/outcomes"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/relayfees"
 	"github.com/kaldera-market/kaldera/internal/util/backoff"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -38,9 +40,14 @@ type Gateway struct {
 	Accounts  accounts.Table
 	Watchers  Watchers
 
-	ledger   Ledger
-	logger   *slog.Logger
-	isActive atomic.Bool
+	// ReadChain calls read with the node's chain, which is nil until that is loaded. Only an EVM chain needs it.
+	ReadChain func(read func(*replay.Chain))
+
+	// relayFees is nil unless the ledger is an EVM chain.
+	relayFees *relayfees.Guard
+	ledger    Ledger
+	logger    *slog.Logger
+	isActive  atomic.Bool
 	// blockTime is when the last block arrived, or nil.
 	blockTime atomic.Pointer[time.Time]
 	branch    atomic.Pointer[outcomes.Branch]
@@ -53,11 +60,30 @@ func New(genesis *protocol.Genesis, base Ledger, logger *slog.Logger) *Gateway {
 	g := &Gateway{Outcomes: outcomes.NewIndex(genesis), ledger: base, logger: logger, unloaded: wait.NewSignal()}
 	g.Accounts.Profile = genesis.Profile()
 	g.branch.Store(new(outcomes.Branch))
-	g.Forwarder = forwarder.New(forwarder.Options{
+	options := forwarder.Options{
 		ChainID: genesis.ChainID, Profile: genesis.Profile(), Ledger: base, FindHeight: g.Outcomes.FindHeightFrom, GetSequence: g.Accounts.GetSequence,
 		HandleChange: g.handleStateChange, Logger: logger,
-	})
+	}
+	if genesis.EVM != nil {
+		g.relayFees, options.CheckPayment = relayfees.NewGuard(genesis.Custody.Address), g.checkPayment
+	}
+	g.Forwarder = forwarder.New(options)
 	return g
+}
+
+// checkPayment refuses no transaction whose sequence number is used: that costs no gas, and its client needs the true outcome.
+func (g *Gateway) checkPayment(submitted *forwarder.Transaction) (refusal ledger.SubmitResult) {
+	transaction := &submitted.Signed.Transaction
+	if next, isKnown := g.Accounts.GetSequence(transaction.Sender, transaction.Lane); (isKnown && transaction.Sequence < next) || g.Outcomes.FindHeight(submitted.ID) != 0 {
+		return refusal
+	}
+	g.ReadChain(func(chain *replay.Chain) {
+		if refusal = (ledger.SubmitResult{Code: ledger.SubmitMempoolFull, Message: "the node has not loaded its state"}); chain != nil {
+			refusal = g.relayFees.Admit(chain.State(), transaction)
+		}
+	})
+	refusal.ID = submitted.ID
+	return refusal
 }
 
 // handleStateChange leaves an included transaction to AddBlock. Otherwise a block would wake all of its requests at
@@ -78,6 +104,9 @@ func (g *Gateway) Activate() {
 // AddBlock must follow each block that the node applies, in order.
 func (g *Gateway) AddBlock(update chainfeed.Update) {
 	g.blockTime.Store(new(time.Now()))
+	if g.relayFees != nil {
+		g.relayFees.AddBlock(update.Block.Block)
+	}
 	if !g.isActive.Load() {
 		return
 	}

@@ -126,6 +126,18 @@ func (e extractor) extractAdjustments(records *Records) {
 		records.Adjustments = append(records.Adjustments,
 			Adjustment{e.getOrigin(fee.Cause), fee.Owner, AdjustmentAccountFee, fee.Asset, fee.Amount})
 	}
+	for _, charge := range e.RelayCharges {
+		for asset, amount := range charge.Amounts {
+			if amount > 0 && !charge.Payer.IsZero() {
+				records.Adjustments = append(records.Adjustments,
+					Adjustment{e.getOrigin(event.NoCause), charge.Payer, AdjustmentRelayFee, protocol.AssetID(asset), amount})
+			}
+			if amount > 0 {
+				records.Adjustments = append(records.Adjustments,
+					Adjustment{e.getOrigin(event.NoCause), charge.Relay, AdjustmentRelayIncome, protocol.AssetID(asset), amount})
+			}
+		}
+	}
 	for _, issuance := range e.Issuances {
 		records.Adjustments = append(records.Adjustments,
 			Adjustment{e.getOrigin(issuance.Cause), issuance.Issuer, AdjustmentIssuance, issuance.Asset, issuance.Amount})

@@ -154,13 +154,15 @@ func (t *TokenTransfer) codeFields(c *coder) {
 // AdjustmentKind says why an Adjustment changed a balance.
 type AdjustmentKind uint8
 
-// The kinds of adjustment. The first two are debits.
+// The kinds of adjustment. The first two and AdjustmentRelayFee are debits.
 const (
 	AdjustmentAccountFee AdjustmentKind = iota
 	AdjustmentBond
 	AdjustmentBondRelease
 	AdjustmentFeeClaim
 	AdjustmentIssuance
+	AdjustmentRelayFee
+	AdjustmentRelayIncome
 )
 
 // Adjustment is a change of a balance that is neither a trade nor a transfer.

@@ -174,6 +174,7 @@ func New(options Options) (*Server, error) {
 		gateway:          gateway.New(options.Genesis, options.Ledger, options.Logger),
 		ledgerProxy:      newLedgerProxy(options.IsGateway, options.Logger),
 	}
+	s.gateway.ReadChain = options.Backend.ReadChain
 	s.gatewayBlocks = s.feed.Subscribe(gatewayBacklogWeightMax)
 	// Outcomes are more urgent, and a client that finds its transaction in the history must also find its effect on the wallet.
 	s.historyBlocks = s.gatewayBlocks.Handled.Subscribe(historyBacklogWeightMax)

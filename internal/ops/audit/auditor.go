@@ -156,6 +156,7 @@ func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 		a.extendOutcomeChain(events)
 		a.auditGovernance()
 		a.auditListings(parent)
+		a.auditRelayCharges(events, parent)
 		a.auditLimit(events)
 		a.checkMarketLimits(events.Orders)
 		a.checkTrades(events.Trades)

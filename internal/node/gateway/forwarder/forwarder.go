@@ -29,6 +29,9 @@ type Options struct {
 	FindHeight func(id ledger.Hash, heightMin uint64) uint64
 	// GetSequence returns the next sequence number of a lane at the node's head, and whether the node knows it.
 	GetSequence func(address ledger.Address, lane uint8) (uint64, bool)
+	// CheckPayment, unless nil, returns the node's refusal of a new transaction with valid signatures, or the zero value.
+	// Unlike the others, it is called without the lock.
+	CheckPayment func(*Transaction) ledger.SubmitResult
 	// HandleChange is called after the State of a transaction has changed.
 	HandleChange func(id ledger.Hash, stage api.Stage)
 	Logger       *slog.Logger
@@ -124,8 +127,13 @@ func (f *Forwarder) addRequest(request Request) ([]Receipt, error) {
 		if !transaction.hasValidSignatures && f.IsHeld(transaction) {
 			continue
 		}
-		if refusal := transaction.verifySignatures(f.options.ChainID); refusal.Code != "" {
-			receipts[index].entry = &entry{Transaction: transaction, isForged: true}
+		refusal := transaction.verifySignatures(f.options.ChainID)
+		isForged := refusal.Code != ""
+		if !isForged && f.options.CheckPayment != nil && !f.IsHeld(transaction) {
+			refusal = f.options.CheckPayment(transaction)
+		}
+		if refusal.Code != "" {
+			receipts[index].entry = &entry{Transaction: transaction, isForged: isForged}
 			receipts[index].entry.publishedState.Store(&State{Stage: api.StageRefused, Result: refusal})
 		}
 	}

@@ -47,7 +47,7 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonUnreadableMemo:   "The memo is not a command that the exchange knows. Leave it empty to deposit.",
 	protocol.ReasonPriceOutOfBand:   "The price is so far through the market that it is treated as a typing error.",
 	protocol.ReasonCustodyCap:       "The deposit would raise the coins in custody above the custody cap.",
-	protocol.ReasonPayoutQueueFull:  "The payout queue is full. Try again after this account's queued payouts are paid.",
+	protocol.ReasonPayoutQueueFull:  "The payout queue is full. Try again after this account's queued payouts are paid. On an EVM chain with too many refused payouts, withdraw to the account's own address.",
 	protocol.ReasonNotOperator:      "The sender is not the owner or the signing key of a bonded operator.",
 	protocol.ReasonNotSigner:        "Only the owner of an active signer may send this operation.",
 	protocol.ReasonUnknownCandidate: "No operator with this owner address can be approved or expelled.",

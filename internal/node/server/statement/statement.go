@@ -156,6 +156,8 @@ var adjustmentEffects = map[history.AdjustmentKind]struct {
 	history.AdjustmentBondRelease: {"bond_release", false},
 	history.AdjustmentFeeClaim:    {"fee_claim", false},
 	history.AdjustmentIssuance:    {"issuance", false},
+	history.AdjustmentRelayFee:    {"relay_fee", true},
+	history.AdjustmentRelayIncome: {"relay_income", false},
 }
 
 // appendFill appends what the owner of fill paid, what it received, and the fee on that.

@@ -1934,4 +1934,6 @@ export const PARAMETER_NAMES = [
   "snapshot_interval_operations",
   "checkpoint_interval_blocks",
   "weight_max",
+  "operation_fee",
+  "withdrawal_fee",
 ];

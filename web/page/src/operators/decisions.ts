@@ -5,7 +5,7 @@ import { formatCode, formatDecimal, formatUnits } from "../format";
 import { getCatalog } from "../state/node";
 
 /** These parameters are in base units of the bond asset. The name of any other says its unit. */
-const AMOUNT_PARAMETERS = ["bond_min", "custody_cap", "weight_max"];
+const AMOUNT_PARAMETERS = ["bond_min", "custody_cap", "weight_max", "operation_fee", "withdrawal_fee"];
 
 export function describeChange(
   change: wire.ParameterChange | wire.MarketChange | wire.Listing | wire.Delisting,

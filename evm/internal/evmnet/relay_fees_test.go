@@ -1,0 +1,73 @@
+package evmnet_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/evm/internal/evmnet"
+	"github.com/kaldera-market/kaldera/evm/internal/evmtest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// submitToGateway returns the answer of a node to key's transaction with sequence.
+func (n *network) submitToGateway(nodeIndex int, key *ledger.PrivateKey, sequence uint64, operation protocol.Operation) ledger.SubmitCode {
+	request := api.SubmitRequest{Transactions: [][]byte{evmtest.SignOperations(n.Genesis.ChainID, key, sequence, operation).Encode()}}
+	response := require.Value(http.Post(n.Nodes()[nodeIndex].URL+"/v1/transactions", "application/json", bytes.NewReader(require.Value(json.Marshal(request)))))
+	var decoded api.SubmitResponse
+	require.NoError(n.t, json.NewDecoder(response.Body).Decode(&decoded))
+	require.NoError(n.t, response.Body.Close())
+	require.Equal(n.t, http.StatusOK, response.StatusCode)
+	return decoded.Results[0].Code
+}
+
+// sumRelayIncome returns the USD in the exchange accounts of all relay keys with role.
+func (n *network) sumRelayIncome(role evmnet.Role) (sum uint64) {
+	for index := range nodeCount {
+		sum += require.Value(n.Genesis.ParseAmount(usdAsset, n.getBalance(n.Nodes()[0].Client, n.DeriveAddress(role, index), usdAsset)))
+	}
+	return sum
+}
+
+func TestTradersReimburseRelaysAndEmptyAccountsDrainNoGateway(t *testing.T) {
+	t.Parallel()
+	n, tradeKey := startNetwork(t, t.TempDir()), ledger.NewPrivateKey(ledger.Seed{1})
+	node, user := n.Nodes()[0].Client, ledger.Address(n.user.Address)
+	activationHeight := n.getHeadRef().Height + 5
+	for index := range nodeCount {
+		owner := n.NewWallet(evmnet.RoleOwner, index)
+		n.sendOperation(owner, protocol.Vote{Parameter: protocol.OperationFee, Value: 10, ActivationHeight: activationHeight})
+		n.sendOperation(owner, protocol.Vote{Parameter: protocol.WithdrawalFee, Value: 30, ActivationHeight: activationHeight})
+	}
+	n.depositUSD(100 * usd)
+	n.sendOperation(n.user, protocol.GrantTradeKey{Key: tradeKey.Address(), ExpiryHeight: 10_000})
+	n.stepUntil("the fees are in force", func() bool { return require.Value(node.GetNetwork(t.Context())).Parameters["withdrawal_fee"] == "30" })
+
+	bid, codeCounts := protocol.PlaceOrder{ID: 1, Market: kalUSDMarket, Side: protocol.Buy, Price: usd / 2, Quantity: 10_000}, map[ledger.SubmitCode]int{}
+	for index := range 40 {
+		order := protocol.Delegated{Account: evmtest.DeriveAddress("empty account", index), Operation: bid}
+		codeCounts[n.submitToGateway(0, ledger.NewPrivateKey(ledger.Seed{2, byte(index)}), 0, order)]++
+	}
+	require.Equal(t, map[ledger.SubmitCode]int{ledger.SubmitAccepted: 16, ledger.SubmitInsufficientFunds: 24}, codeCounts)
+
+	// Two gateways post the same order, which executes and pays once.
+	for nodeIndex := range 2 {
+		require.Equal(t, ledger.SubmitAccepted, n.submitToGateway(nodeIndex, tradeKey, 0, protocol.Delegated{Account: user, Operation: bid}))
+	}
+	n.stepUntil("a relay is paid for the order", func() bool { return n.sumRelayIncome(evmnet.RoleBundleRelay) > 0 })
+	recipient := evmtest.DeriveAddress("recipient", 0)
+	n.sendOperation(n.user, protocol.Withdraw{Asset: usdAsset, Amount: 20 * usd, To: recipient})
+	n.stepUntil("the withdrawal is paid", func() bool { return n.loadPaidUSD(recipient) == 20*usd })
+	n.expectSettled()
+	require.Equal(t, [2]uint64{usd / 100, 3 * usd / 100}, [2]uint64{n.sumRelayIncome(evmnet.RoleBundleRelay), n.sumRelayIncome(evmnet.RoleBatchRelay)})
+	require.Equal(t, "79.960000", n.getBalance(node, n.user.Address, usdAsset))
+	n.stepUntil("the statement has both fees", func() bool {
+		return strings.Count(string(n.fetchBody(0, "/v1/accounts/"+user.String()+"/statement")), ",relay_fee,") == 2
+	})
+	n.runAudit()
+}

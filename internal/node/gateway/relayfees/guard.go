@@ -1,0 +1,221 @@
+package relayfees
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// Every count is one of fees, as in protocol.RelayedOperation.FeeCount.
+const (
+	// An account may have initialWindow fees pending, which fits the largest ladder. Each paid fee adds one, up to windowMax, and each
+	// unpaid one subtracts one.
+	initialWindow = 64
+	windowMax     = 4096
+	// noOpCountMax bounds the no-ops that a key has earned, at one for each of its paid transactions.
+	noOpCountMax = 256
+	// Everything else shares an allowance of freeCountMax, which gains one in each freeIntervalMs.
+	freeCountMax   = 16
+	freeIntervalMs = ledger.MinuteMs
+	// entriesMax bounds each table.
+	entriesMax = 1 << 16
+)
+
+// slot is a position that at most one transaction can take on the ledger.
+type slot struct {
+	sender   ledger.Address
+	lane     uint8
+	sequence uint64
+}
+
+func newSlot(transaction *ledger.Transaction) slot {
+	return slot{transaction.Sender, transaction.Lane, transaction.Sequence}
+}
+
+// admission is a transaction that no block has included yet.
+type admission struct {
+	height uint64
+	// counts has the fees of each payer.
+	counts map[ledger.Address]uint64
+}
+
+// Guard is safe for concurrent use.
+type Guard struct {
+	custody ledger.Address
+
+	mutex         sync.Mutex
+	admissions    map[slot]admission
+	pendingCounts map[ledger.Address]uint64
+	// windows is indexed by account, and noOpCounts by sender.
+	windows, noOpCounts *simplelru.LRU[ledger.Address, uint64]
+	freeCount           uint64
+}
+
+// NewGuard returns a Guard that knows no account's history.
+func NewGuard(custody ledger.Address) *Guard {
+	g := &Guard{custody: custody, admissions: map[slot]admission{}, pendingCounts: map[ledger.Address]uint64{}, freeCount: freeCountMax}
+	g.windows, _ = simplelru.NewLRU[ledger.Address, uint64](entriesMax, nil) // It fails only for a size below 1.
+	g.noOpCounts, _ = simplelru.NewLRU[ledger.Address, uint64](entriesMax, nil)
+	return g
+}
+
+// Admit returns the refusal of a transaction with a valid signature. Otherwise it counts the transaction as pending, and
+// returns the zero value.
+func (g *Guard) Admit(state *exchange.State, transaction *ledger.Transaction) ledger.SubmitResult {
+	signers := state.Signers()
+	if signers.Parameters()[protocol.OperationFee] == 0 || transaction.Sender == g.custody || signers.IsOperatorAddress(transaction.Sender) {
+		return ledger.SubmitResult{}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.admissions) >= entriesMax {
+		return newRefusal(ledger.SubmitMempoolFull, "the gateway has %d pending transactions; retry after a block", entriesMax)
+	}
+	// At most one transaction of a slot executes, so the new one replaces the fees of the earlier one.
+	position := newSlot(transaction)
+	earlier, isRepeated := g.removeAdmission(position)
+	request := describeRequest(state, transaction)
+	refusal := g.checkRequest(state, &request)
+	switch noOpCount, _ := g.noOpCounts.Get(transaction.Sender); {
+	case refusal.Code == "":
+		if g.addAdmission(position, admission{state.Checkpoint().Height, request.counts}); !isRepeated {
+			g.addNoOp(transaction.Sender)
+		}
+		return refusal
+	case request.noOpCount == request.totalCount && request.totalCount <= noOpCount:
+		g.noOpCounts.Add(transaction.Sender, noOpCount-request.totalCount)
+		refusal = ledger.SubmitResult{}
+	case refusal.Code != ledger.SubmitMempoolFull && request.totalCount <= g.freeCount:
+		g.freeCount, refusal = g.freeCount-request.totalCount, ledger.SubmitResult{}
+	}
+	if isRepeated {
+		g.addAdmission(position, earlier)
+	}
+	return refusal
+}
+
+func newRefusal(code ledger.SubmitCode, format string, arguments ...any) ledger.SubmitResult {
+	return ledger.SubmitResult{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// request sums the fees of a transaction.
+type request struct {
+	counts                map[ledger.Address]uint64
+	totalCount, noOpCount uint64
+	// hasNoPayer is set if the state machine can charge nobody for one of the operations.
+	hasNoPayer bool
+	// isCancellation is set if each operation cancels an open order, whose funds can then pay for it.
+	isCancellation bool
+}
+
+func describeRequest(state *exchange.State, transaction *ledger.Transaction) request {
+	result := request{counts: map[ledger.Address]uint64{}, isCancellation: true}
+	for _, operation := range transaction.Operations {
+		relayed, isOpen := protocol.DescribeRelayed(transaction.Sender, operation.Data), false
+		switch operation := relayed.Operation.(type) {
+		case protocol.NoOp:
+			result.noOpCount += relayed.FeeCount
+		case protocol.CancelOrder:
+			_, isOpen = state.GetOrder(relayed.Payer, operation.ID)
+		case protocol.CancelAll:
+			isKnown := operation.Market == protocol.AllMarkets || int(operation.Market) < len(state.Catalog().Markets)
+			isOpen = isKnown && state.CountAccountOrders(relayed.Payer, operation.Market) > 0
+		}
+		result.counts[relayed.Payer] += relayed.FeeCount
+		result.totalCount += relayed.FeeCount
+		result.hasNoPayer = result.hasNoPayer || !state.CanCharge(relayed.Payer, transaction.Sender)
+		result.isCancellation = result.isCancellation && isOpen
+	}
+	return result
+}
+
+func (g *Guard) checkRequest(state *exchange.State, checked *request) ledger.SubmitResult {
+	if checked.hasNoPayer {
+		return newRefusal(ledger.SubmitInsufficientFunds, "no account pays operation_fee for this transaction: deposit coins, and grant the trade key")
+	}
+	for payer, count := range checked.counts {
+		payableCount, pendingCount := state.CountPayableOperations(payer), g.pendingCounts[payer]+count
+		if checked.isCancellation {
+			payableCount += uint64(state.CountAccountOrders(payer, protocol.AllMarkets))
+		}
+		if pendingCount > payableCount {
+			return newRefusal(ledger.SubmitInsufficientFunds, "the available funds of %s cover operation_fee %d times, but its pending operations cost it %d times",
+				payer, payableCount, pendingCount)
+		}
+		if window := g.getWindow(payer); pendingCount > window {
+			return newRefusal(ledger.SubmitMempoolFull, "the pending operations of %s cost operation_fee %d times, and the maximum is %d until it has paid more; send fewer in each block",
+				payer, pendingCount, window)
+		}
+	}
+	return ledger.SubmitResult{}
+}
+
+func (g *Guard) getWindow(payer ledger.Address) uint64 {
+	if window, found := g.windows.Get(payer); found {
+		return window
+	}
+	return initialWindow
+}
+
+func (g *Guard) addNoOp(sender ledger.Address) {
+	count, _ := g.noOpCounts.Get(sender)
+	g.noOpCounts.Add(sender, min(count+1, noOpCountMax))
+}
+
+func (g *Guard) addAdmission(position slot, added admission) {
+	g.admissions[position] = added
+	for payer, count := range added.counts {
+		g.pendingCounts[payer] += count
+	}
+}
+
+func (g *Guard) removeAdmission(position slot) (removed admission, found bool) {
+	removed, found = g.admissions[position]
+	delete(g.admissions, position)
+	for payer, count := range removed.counts {
+		if g.pendingCounts[payer] -= count; g.pendingCounts[payer] == 0 {
+			delete(g.pendingCounts, payer)
+		}
+	}
+	return removed, found
+}
+
+// AddBlock must follow each block that the node applies. It counts the fees of every relay, so that an account has the same
+// window at each gateway.
+func (g *Guard) AddBlock(block *event.Block) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	includedCounts, chargedCounts, paidCounts := map[ledger.Address]uint64{}, map[ledger.Address]uint64{}, map[ledger.Address]uint64{}
+	for index := range block.Source.Transactions {
+		included, _ := g.removeAdmission(newSlot(&block.Source.Transactions[index].Transaction))
+		for payer, count := range included.counts {
+			includedCounts[payer] += count
+		}
+	}
+	for position, pending := range g.admissions {
+		if pending.height+ledger.GapBlocksMax < block.Height { // The relay has dropped it.
+			g.removeAdmission(position)
+		}
+	}
+	for _, charge := range block.RelayCharges {
+		if charge.Fee == protocol.OperationFee {
+			chargedCounts[charge.Payer] += charge.Count
+			paidCounts[charge.Payer] += charge.PaidCount
+			// The operations of a key that the block has revoked are included, but not charged.
+			includedCounts[charge.Payer] = max(includedCounts[charge.Payer], chargedCounts[charge.Payer])
+		}
+	}
+	for payer, count := range includedCounts {
+		window, unpaidCount := g.getWindow(payer)+paidCounts[payer], count-paidCounts[payer]
+		g.windows.Add(payer, min(max(1, window-min(window, unpaidCount)), windowMax))
+	}
+	if block.Height%ledger.ProfileStandard.CountBlocks(freeIntervalMs) == 0 {
+		g.freeCount = min(g.freeCount+1, freeCountMax)
+	}
+}

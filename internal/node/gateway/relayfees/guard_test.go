@@ -1,0 +1,110 @@
+package relayfees
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const operationFee = 10
+
+var owner, tradeKey = ledger.Address{0xaa}, ledger.Address{0xbb}
+
+// fixture has an account whose funds cover payableCount operations, and a Guard without a free allowance.
+type fixture struct {
+	*replaytest.Producer
+	*Guard
+	chain    *replay.Chain
+	admitted []ledger.IncludedTransaction
+}
+
+func newFixture(payableCount uint64) *fixture {
+	genesis := replaytest.NewGenesis(3, 0)
+	genesis.Parameters[protocol.OperationFee] = operationFee
+	genesis.Allocations = []protocol.Allocation{{Owner: owner, Balances: []uint64{replaytest.KAL: payableCount * operationFee, replaytest.ASH: 0}}}
+	replaytest.ConvertToEVM(genesis)
+	f := &fixture{Producer: replaytest.NewProducer(genesis), Guard: NewGuard(genesis.Custody.Address), chain: require.Value(replay.New(genesis))}
+	f.freeCount = 0
+	f.applyBlock(f.NewOperations(owner, protocol.GrantTradeKey{Key: tradeKey, ExpiryHeight: 1000}))
+	return f
+}
+
+// applyBlock includes the admitted transactions, and then direct.
+func (f *fixture) applyBlock(direct ...ledger.IncludedTransaction) {
+	report := f.NewReport(protocol.RelayReport{Relay: ledger.Address{0xee}, TransactionCount: uint64(len(f.admitted))})
+	f.AddBlock(require.Value(f.chain.Apply(f.Produce(slices.Concat(f.admitted, []ledger.IncludedTransaction{report}, direct)...))))
+	f.admitted = nil
+}
+
+// submitRepeatedly returns the number of transactions with operation that the Guard admits in a row, and its first refusal.
+func (f *fixture) submitRepeatedly(sender ledger.Address, operation protocol.Operation, countMax int) [2]any {
+	for count := range countMax {
+		transaction := f.NewOperations(sender, operation)
+		if refusal := f.Admit(f.chain.State(), &transaction.Transaction); refusal.Code != "" {
+			return [2]any{count, refusal.Code}
+		}
+		f.admitted = append(f.admitted, transaction)
+	}
+	return [2]any{countMax, ledger.SubmitAccepted}
+}
+
+func delegate(operation protocol.Operation) protocol.Operation {
+	return protocol.Delegated{Account: owner, Operation: operation}
+}
+
+var (
+	failingCancel = delegate(protocol.CancelOrder{ID: 9})
+	largeAsk      = delegate(protocol.PlaceOrder{ID: 1, Market: replaytest.KALUSD, Side: protocol.Sell, Price: 1000, Quantity: 10_000 * operationFee})
+)
+
+func TestGuardAdmitsWhatTheFundsCover(t *testing.T) {
+	f := newFixture(3)
+	require.Equal(t, [2]any{3, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 100))
+	require.Equal(t, "", f.Admit(f.chain.State(), &f.admitted[2].Transaction).Code) // A repetition costs nothing more.
+	require.Equal(t, [2]any{3, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 100))
+
+	f.admitted = nil // The relay loses them.
+	for range ledger.GapBlocksMax + 1 {
+		f.applyBlock()
+	}
+	require.Equal(t, [2]any{3, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 100))
+	f.applyBlock()
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 100))
+	require.Equal(t, [2]any{100, ledger.SubmitAccepted}, f.submitRepeatedly(replaytest.OwnerKey(0).Address(), protocol.NoOp{}, 100))
+}
+
+func TestTransactionsWithoutAPayerShareOneAllowance(t *testing.T) {
+	f := newFixture(1000)
+	f.freeCount = freeCountMax
+	require.Equal(t, [2]any{10, ledger.SubmitAccepted}, f.submitRepeatedly(ledger.Address{0xc1}, protocol.NoOp{}, 10))
+	require.Equal(t, [2]any{freeCountMax - 10, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(ledger.Address{0xc2}, failingCancel, 100))
+	for range ledger.ProfileStandard.CountBlocks(freeIntervalMs) {
+		f.applyBlock()
+	}
+	require.Equal(t, [2]any{1, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(ledger.Address{0xc3}, failingCancel, 100))
+	require.Equal(t, 1000, f.chain.State().CountPayableOperations(owner))
+}
+
+func TestWindowFollowsWhatAnAccountHasPaid(t *testing.T) {
+	f := newFixture(10_000 + initialWindow)
+	require.Equal(t, [2]any{initialWindow, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
+	f.applyBlock()
+
+	// The first order holds all funds, so no operation of its block pays. The account can still cancel it.
+	require.Equal(t, [2]any{2 * initialWindow, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, largeAsk, 1000))
+	f.applyBlock()
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
+	require.Equal(t, [2]any{1, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, delegate(protocol.CancelAll{Market: protocol.AllMarkets}), 1000))
+	f.applyBlock()
+	require.Equal(t, [2]any{2, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
+
+	// Nor do the operations of a key that their block revokes.
+	f.applyBlock(f.NewOperations(owner, protocol.RevokeTradeKey{Key: tradeKey}))
+	f.applyBlock(f.NewOperations(owner, protocol.GrantTradeKey{Key: tradeKey, ExpiryHeight: 1000}))
+	require.Equal(t, [2]any{1, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
+}

@@ -1,0 +1,38 @@
+# Who pays for gas on an EVM chain
+
+A relay paid the gas of anyone's orders, offered one fixed tip, and spent up to 37% of settlement's gas on calls that reverted.
+
+## Reimbursement
+
+| Option | Result |
+|---|---|
+| Take the fee before the operation | An order or a withdrawal of the whole balance fails, and an account whose funds are all in orders cannot cancel. |
+| Take the withdrawal fee from its amount | Clients verify that a payout has the requested amount. |
+| Reject an operation that cannot pay | The relay has already paid its gas. |
+| Store a debt | Every account's leaf and proof would change, and an abandoned account still pays nothing. |
+| Take what the block has left available | Built. It needs no state, and no client changes. |
+
+So the state machine guarantees no payment, and the gateway bounds its loss. Checking the balance is not enough: an account's first order can hold everything, and the rest then fail unpaid.
+The window of pending fees therefore starts at 64, the largest ladder, and grows only with paid fees. That is 370,000 gas for an account whose deposit and grant cost about 70,000.
+One gateway cannot know what the others have pending, which remains a known issue.
+
+The first design put the withdrawal fee into the signers' pool, because no log named a batch's submitter. An operator would then have gained by leaving its relay empty. The contract now logs the caller.
+The pool holds at most a minute of trading fees, so it covers checkpoints and rotations, but little of a refund storm.
+
+Fees follow bytes, not weight: a ladder of 200 quotes is padded to the bytes of 64 orders.
+
+## Fees and duplicates
+
+A fixed tip loses to any traffic that offers more. A relay now offers the lower quartile of the tips in a block that is 80% full, and 15% more after each height.
+
+A reverted batch still pays for its bytes, up to 2 million gas. Turns of 150 ms were shorter than the spread of the nodes, so the first turn is four times as long. A relay that finds its call
+useless replaces it with a transfer of 21,000 gas. Of two pending copies, that of the lower address stays.
+
+## Padding
+
+A few bytes could declare the weight of 510 operations, so the budget of large transactions cost under a million gas to exhaust. Requiring the bytes in the operation would have changed both clients' encoders.
+The relay appends zeros to the bundle instead. A wallet's own `sendOperation` has none.
+
+## Rotation
+
+A rotation to 100 keys costs 782,000 gas, against the prototype's 577,000. It carries each seat's owner, so the calldata floor of EIP-7623 alone is about 616,000. Assembly for the seats' loop gave 703,000, and was not kept.
