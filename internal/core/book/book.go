@@ -146,11 +146,13 @@ func (b *Book) Remove(slot Slot) {
 
 // fillSlot stores order in slot, and updates everything but the id index, the levels and the account lists.
 func (b *Book) fillSlot(slot Slot, order *Order) {
-	if order.HasStop() && b.Get(slot).isEmpty() { // The undo of a reduction fills an occupied slot.
-		b.stops.recordChange(slot, order, false)
+	if b.Get(slot).isEmpty() { // The undo of a reduction fills an occupied slot.
+		b.sideOrderCounts[order.Market][order.Side]++
+		if order.HasStop() {
+			b.stops.recordChange(slot, order, false)
+		}
 	}
 	*b.Get(slot) = *order
-	b.sideOrderCounts[order.Market][order.Side]++
 	b.updatePriorityCache(slot, order, order.Remaining)
 	b.expiries.Add(int(slot), order.ExpiryHeight)
 	b.expiryTimes.Add(int(slot), order.ExpiryTimeMs)

@@ -29,7 +29,7 @@ func listIndexes(b *Book) (orders []Order) {
 			for _, level := range b.GetDepth(market, side, b.Len()) {
 				orders = append(orders, Order{Price: level.Price, Quantity: level.Quantity, ID: uint64(level.OrderCount)})
 			}
-			orders = append(orders, Order{Quantity: b.SumBidValues(market, 1)})
+			orders = append(orders, Order{Quantity: b.SumBidValues(market, 1), ID: uint64(b.CountSideOrders(market, side))})
 		}
 	}
 	for account := range AccountID(testAccountCount) {

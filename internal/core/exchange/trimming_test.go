@@ -43,6 +43,15 @@ func TestLargerOrdersLeaveEachSideItsShare(t *testing.T) {
 	})
 }
 
+func TestForkedFillsLeaveEachSideItsShare(t *testing.T) {
+	network := newDefaultSizeNetwork(t, protocol.OrdersMax, 240)
+	network.applyAccepted(network.repeatOperations(bob, 10, newAsks(replaytest.KALCoin, 4*unit, 1_000))...)
+	network.applyAccepted(network.NewOperations(alice, protocol.PlaceOrder{Market: replaytest.KALCoin, Price: 4 * unit, Quantity: 500}))
+	network.Fork(1)
+	network.applyUnchecked(network.repeatOperations(alice, 500, newAsks(replaytest.ASHUSD, unit, 100*unit))...)
+	require.Equal(t, 10, network.chain.State().CountAccountOrders(bob, replaytest.KALCoin))
+}
+
 func TestLowerOrdersMaxTrimsABoundedNumberInEachBlock(t *testing.T) {
 	network := newDefaultSizeNetwork(t, protocol.NoticeBlocks, 1)
 	vote := protocol.Vote{Parameter: protocol.OrdersMax, Value: 1_000, ActivationHeight: 2}
