@@ -74,19 +74,33 @@ func planSwap(state *exchange.State, owner ledger.Address, request swapRequest) 
 	if best.legs == nil {
 		return best
 	}
+	best.shortfallBasisPoints = protocol.BasisPointsPerUnit - min(protocol.BasisPointsPerUnit, computeKeptBasisPoints(state, best.legs))
+	best.reason, best.bandBasisPoints = protocol.ReasonNone, state.Signers().Parameters()[protocol.PriceBandBasisPoints]
+	return best
+}
+
+// computeKeptBasisPoints returns what legs receive, as a part of what they would at the reference prices without fees.
+func computeKeptBasisPoints(state *exchange.State, legs []exchange.PlannedLeg) uint64 {
+	catalog, prices, first, last := state.Catalog(), state.Signers().Prices(), legs[0], legs[len(legs)-1]
+	isListed := func(leg exchange.PlannedLeg) bool { return catalog.Markets[leg.Market].IsListed() }
+	// No cross rate ties the prices of listed markets together, so an issuer could choose the rate that they imply between two coins.
+	if catalog.IsCoin(first.Input) && catalog.IsCoin(last.Output) && slices.ContainsFunc(legs, isListed) {
+		inputMarket, _ := catalog.FindPair(catalog.BondAsset, first.Input) // A valid catalog has one for each coin.
+		outputMarket, _ := catalog.FindPair(catalog.BondAsset, last.Output)
+		expected := protocol.MulDivFloor(first.Spent, prices[outputMarket], prices[inputMarket])
+		return protocol.MulDivFloor(protocol.BasisPointsPerUnit, last.Received, max(1, expected))
+	}
 	// Each leg counts what it spends, because a remainder is no loss.
-	catalog, keptBasisPoints := state.Catalog(), uint64(protocol.BasisPointsPerUnit)
-	for _, leg := range best.legs {
-		price, scale := state.Signers().Prices()[leg.Market], protocol.ComputeScale(catalog.Assets[catalog.Markets[leg.Market].Token].Decimals)
+	keptBasisPoints := uint64(protocol.BasisPointsPerUnit)
+	for _, leg := range legs {
+		price, scale := prices[leg.Market], protocol.ComputeScale(catalog.Assets[catalog.Markets[leg.Market].Token].Decimals)
 		expected := protocol.MulDivFloor(leg.Spent, price, scale)
 		if leg.Side == protocol.Buy {
 			expected = protocol.MulDivFloor(leg.Spent, scale, price)
 		}
 		keptBasisPoints = protocol.MulDivFloor(keptBasisPoints, leg.Received, max(1, expected))
 	}
-	best.shortfallBasisPoints = protocol.BasisPointsPerUnit - min(protocol.BasisPointsPerUnit, keptBasisPoints)
-	best.reason, best.bandBasisPoints = protocol.ReasonNone, state.Signers().Parameters()[protocol.PriceBandBasisPoints]
-	return best
+	return keptBasisPoints
 }
 
 func (s *Server) getSwapQuote(_ context.Context, input *swapQuoteInput) (api.SwapQuote, error) {
