@@ -13,8 +13,8 @@ import (
 )
 
 func newKeyCommand() *cobra.Command {
-	command := &cobra.Command{Use: "key", Short: "Create or show a key", Example: "  kaldera key new\n  kaldera key show"}
-	command.AddCommand(newKeyNewCommand(), newKeyShowCommand())
+	command := &cobra.Command{Use: "key", Short: "Create, show or recover a key", Example: "  kaldera key new\n  kaldera key show\n  kaldera key phrase"}
+	command.AddCommand(newKeyNewCommand(), newKeyShowCommand(), newKeyPhraseCommand(), newKeyRecoverCommand())
 	return command
 }
 
@@ -25,7 +25,7 @@ func newKeyNewCommand() *cobra.Command {
 		Use:   "new",
 		Short: "Create a key file",
 		Long: `Create a key file that only you can read. An existing file is never overwritten.
-Back it up: whoever has the file controls the funds, and nothing can replace it.`,
+Back up the file or its recovery phrase, which is shown on a terminal. Whoever has either controls the funds.`,
 		Example: "  kaldera key new\n  kaldera key new --key owner.key\n  kaldera key new --evm --key wallet.key",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -33,6 +33,7 @@ Back it up: whoever has the file controls the funds, and nothing can replace it.
 			if err != nil {
 				return addExistingKeyHint(err)
 			}
+			defer printNewPhrase(command, key)
 			return printKey(command, flag.path, key, ledger.Address{}, "")
 		},
 	}

@@ -113,3 +113,27 @@ test("locking or removing a key in one tab does so in the others", async () => {
   await app.findButton("Add a key to continue").waitFor();
   expect(await app.page.getByRole("dialog").count()).toBe(0);
 });
+
+test("the page and the CLI show the same phrase, and the page recovers the key from it", async () => {
+  const path = join(devnet.directory, "phrase-key.json");
+  const { address } = await runCommand("key", "new", `--key=${path}`);
+  const words = ((await runCommand("key", "phrase", `--key=${path}`)).phrase as string).split(" ");
+  const app = await openPage(devnet.nodeUrl);
+  await app.findButton("Add a key").click();
+  await app.findButton("Recover from a phrase").click();
+  await app.fillFields({ Passphrase: PASSPHRASE, "Repeat passphrase": PASSPHRASE });
+  await app.findField("Recovery phrase").fill(words.with(2, "xyzzy").join(" "));
+  await app.findButton("Recover key").click();
+  await app.waitForText('Word 3 of the recovery phrase, "xyzzy"');
+  await app.saveScreenshot("recover-key");
+  await app.findField("Recovery phrase").fill(words.map((word, index) => `${index + 1}. ${word}`).join("\n"));
+  await app.findButton("Recover key").click();
+  await app.findButton(/^kal1/).click();
+  expect(await readStorage(app)).toContain(address);
+
+  await app.findButton("Show recovery phrase").click();
+  await app.findField("Passphrase").pressSequentially(`${PASSPHRASE}\n`);
+  const items = app.page.getByRole("list", { name: "Recovery phrase" }).getByRole("listitem");
+  await expect.poll(() => items.allTextContents()).toEqual(words);
+  await app.saveScreenshot("phrase");
+});

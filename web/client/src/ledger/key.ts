@@ -4,6 +4,7 @@ import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { AuthenticationError, BadRequest, getErrorMessage } from "../errors.js";
 import { deriveAddress, formatGrantId, normalizeAddress } from "./address.js";
+import { decodeSeedPhrase, encodeSeedPhrase } from "./phrase.js";
 
 // This enables the synchronous API, which does not depend on WebCrypto.
 ed25519.hashes.sha512 = sha512;
@@ -90,6 +91,12 @@ export class PrivateKey implements Signer {
     return new PrivateKey(this.#seed, account);
   }
 
+  /** Returns the 24 BIP-39 words that encode the seed. An EVM wallet derives an unrelated key from them. */
+  encodePhrase(): string {
+    if (this.account) throw new BadRequest("a trade-only key has no recovery phrase, which would lose its account");
+    return encodeSeedPhrase(this.#seed);
+  }
+
   /** Returns the key file that the kaldera command reads. It contains the unencrypted seed. */
   encodeKeyFile(): string {
     const { address, account } = this;
@@ -104,6 +111,14 @@ export function verifySignature(publicKey: Uint8Array, digest: Uint8Array, signa
 /** Returns a new random key. With account, it is a trade-only key of that account. */
 export function generateKey(account?: string): PrivateKey {
   return new PrivateKey(randomBytes(SEED_BYTES), account);
+}
+
+/**
+ * Returns the key of a recovery phrase. It ignores case, spacing and punctuation. Words that are numbered from 1 to 24
+ * are read in that order, so a phrase may be written in columns.
+ */
+export function decodePhrase(text: string): PrivateKey {
+  return new PrivateKey(decodeSeedPhrase(text));
 }
 
 /** Decodes a key file written by "kaldera key new" or by encodeKeyFile. Errors never quote the seed. */

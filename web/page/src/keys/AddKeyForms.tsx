@@ -7,8 +7,9 @@ import { client } from "../state/node";
 import { isEvm } from "../wallet/connection";
 import { downloadKeyFile, readKeyFile } from "./key-file";
 import { KeyForm } from "./KeyForm";
+import { NewPassphraseFields, readNewPassphrase } from "./PassphraseFields";
+import { PhraseWords } from "./PhraseForms";
 import { addAccount, openKeyDialog } from "./session";
-import { PASSPHRASE_LENGTH_MIN } from "./vault";
 
 export function ConnectOptions(): VNode {
   if (!isSecureContext) {
@@ -30,6 +31,9 @@ export function ConnectOptions(): VNode {
       <button class="button large" onClick={() => openKeyDialog("import")}>
         Import a key file
       </button>
+      <button class="button large" onClick={() => openKeyDialog("recover")}>
+        Recover from a phrase
+      </button>
       <p class="hint">
         The operator of {location.host} controls the code of this page. Use a key only on a node that you run or trust.
       </p>
@@ -50,9 +54,13 @@ export function CreateKeyForm(): VNode {
       <div class="form">
         <h3>1. Save your key file</h3>
         <p class="muted">
-          Anyone who has this file controls your funds, and nobody can recover them without it. Keep a private copy away
-          from this device.
+          Anyone who has this file controls your funds, and nobody can recover them without it or its recovery phrase.
+          Keep a private copy away from this device.
         </p>
+        <details>
+          <summary>Recovery phrase</summary>
+          <PhraseWords secretKey={key} />
+        </details>
         <button class={`button large ${isDownloaded ? "" : "primary"}`} autofocus onClick={downloadKey}>
           Download key file
         </button>
@@ -68,10 +76,10 @@ export function ImportKeyForm({ expectedAddress }: { expectedAddress?: string })
     if (expectedAddress && key.address !== expectedAddress) {
       throw new Error("this file holds a different key; select the file that you just downloaded");
     }
-    if (fields.get("passphrase") !== fields.get("confirmation")) throw new Error("the two passphrases differ");
+    const passphrase = readNewPassphrase(fields);
     const account = ((fields.get("account") ?? "") as string).trim();
     if (account) await requireGrant(account, key.address);
-    await addAccount(account ? key.bindAccount(account) : key, fields.get("passphrase") as string);
+    await addAccount(account ? key.bindAccount(account) : key, passphrase);
   }
 
   return (
@@ -93,15 +101,7 @@ export function ImportKeyForm({ expectedAddress }: { expectedAddress?: string })
           hint="Only for a trade-only key whose file does not name its account."
         />
       )}
-      <Field
-        label="Passphrase"
-        name="passphrase"
-        type="password"
-        autocomplete="new-password"
-        required
-        hint={`At least ${PASSPHRASE_LENGTH_MIN} characters. It encrypts the copy in this browser.`}
-      />
-      <Field label="Repeat passphrase" name="confirmation" type="password" autocomplete="new-password" required />
+      <NewPassphraseFields />
     </KeyForm>
   );
 }

@@ -3,6 +3,7 @@ import { Dialog } from "../components/Dialog";
 import { isEvm } from "../wallet/connection";
 import { EnableTradingForm, GRANT_TITLE, WalletMenu, WalletOptions } from "../wallet/WalletForms";
 import { ConnectOptions, CreateKeyForm, ImportKeyForm } from "./AddKeyForms";
+import { RecoverKeyForm, ShowPhraseForm } from "./PhraseForms";
 import { closeKeyDialog, keyDialog, type KeyDialogName, selectedAddress } from "./session";
 import { AccountMenu, ExportKeyForm, RemoveKeyForm, UnlockKeyForm } from "./StoredKeyForms";
 
@@ -10,6 +11,8 @@ const DIALOGS: Record<KeyDialogName, { title: string; Content: FunctionComponent
   connect: { title: "Add a key", Content: ConnectOptions },
   create: { title: "Create a key", Content: CreateKeyForm },
   import: { title: "Import a key", Content: () => <ImportKeyForm /> },
+  recover: { title: "Recover a key", Content: RecoverKeyForm },
+  phrase: { title: "Your recovery phrase", Content: ShowPhraseForm },
   unlock: { title: "Unlock your key", Content: UnlockKeyForm },
   account: { title: "Account", Content: AccountMenu },
   export: { title: "Export your key", Content: ExportKeyForm },

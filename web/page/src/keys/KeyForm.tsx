@@ -7,12 +7,14 @@ import { closeKeyDialog } from "./session";
 interface KeyFormProps {
   submitLabel: string;
   isDestructive?: boolean;
+  /** Whether the dialog stays open after a success. */
+  staysOpen?: boolean;
   onSubmit: (fields: FormData) => Promise<void> | void;
   children: ComponentChildren;
 }
 
 /** A form that closes the key dialog on success and otherwise shows the error. */
-export function KeyForm({ submitLabel, isDestructive, onSubmit, children }: KeyFormProps): VNode {
+export function KeyForm({ submitLabel, isDestructive, staysOpen, onSubmit, children }: KeyFormProps): VNode {
   const [isBusy, setIsBusy] = useState(false);
   const [error, setError] = useState<string>();
 
@@ -22,7 +24,7 @@ export function KeyForm({ submitLabel, isDestructive, onSubmit, children }: KeyF
     setError(undefined);
     try {
       await onSubmit(new FormData(event.target as HTMLFormElement));
-      closeKeyDialog();
+      if (!staysOpen) closeKeyDialog();
     } catch (failure) {
       setError(formatError(failure));
       setIsBusy(false);

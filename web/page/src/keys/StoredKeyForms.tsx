@@ -6,6 +6,7 @@ import { abbreviateId } from "../format";
 import { isEvm } from "../wallet/connection";
 import { downloadKeyFile } from "./key-file";
 import { KeyForm } from "./KeyForm";
+import { PassphraseField } from "./PassphraseFields";
 import {
   getTradedAccount,
   IDLE_LOCK_MINUTES,
@@ -51,6 +52,11 @@ export function AccountMenu({ address }: AccountProps): VNode {
         <button class="button" onClick={() => openKeyDialog("export")}>
           Export key file
         </button>
+        {account === address && (
+          <button class="button" onClick={() => openKeyDialog("phrase")}>
+            Show recovery phrase
+          </button>
+        )}
         <button class="button" onClick={() => openKeyDialog("connect")}>
           {isEvm.value ? "Add a wallet or key" : "Add another key"}
         </button>
@@ -95,24 +101,10 @@ export function RemoveKeyForm({ address }: AccountProps): VNode {
     <KeyForm submitLabel="Remove from this browser" isDestructive onSubmit={removeKey}>
       <Notice tone="warning">
         {getTradedAccount(address) === address
-          ? `Afterwards only the key file can reach the funds of ${abbreviateId(address)}. If you no longer have it, export it first.`
+          ? `Afterwards only the key file or its recovery phrase can reach the funds of ${abbreviateId(address)}. If you have neither, export the file first.`
           : "This does not end the key’s grant. The account’s owner can revoke it under Account."}
       </Notice>
       <Field label={`Type ${expected} to confirm`} name="confirmation" required autofocus />
     </KeyForm>
-  );
-}
-
-function PassphraseField({ address }: AccountProps): VNode {
-  return (
-    <Field
-      label="Passphrase"
-      name="passphrase"
-      type="password"
-      autocomplete="current-password"
-      hint={`For ${abbreviateId(address)}`}
-      required
-      autofocus
-    />
   );
 }

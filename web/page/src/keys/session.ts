@@ -11,7 +11,17 @@ export const IDLE_LOCK_MINUTES = 15;
 const SELECTED_ADDRESS_STORAGE_KEY = "kaldera.address";
 
 export type KeyDialogName =
-  "connect" | "create" | "import" | "unlock" | "account" | "export" | "remove" | "wallet" | "enable";
+  | "connect"
+  | "create"
+  | "import"
+  | "recover"
+  | "phrase"
+  | "unlock"
+  | "account"
+  | "export"
+  | "remove"
+  | "wallet"
+  | "enable";
 
 const unlockedKey = signal<PrivateKey>();
 const lockChannel = new BroadcastChannel("kaldera.lock");

@@ -1,0 +1,76 @@
+import { decodePhrase, type PrivateKey } from "@kaldera/client";
+import type { VNode } from "preact";
+import { useId, useState } from "preact/hooks";
+import { Notice } from "../components/Notice";
+import { KeyForm } from "./KeyForm";
+import { NewPassphraseFields, PassphraseField, readNewPassphrase } from "./PassphraseFields";
+import { addAccount } from "./session";
+import { loadKey } from "./vault";
+
+export function PhraseWords({ secretKey }: { secretKey: PrivateKey }): VNode {
+  const words = secretKey.encodePhrase().split(" ");
+  return (
+    <>
+      {/* A browser's translation would replace the words, and upload them. */}
+      <ol class="phrase" aria-label="Recovery phrase" translate={false}>
+        {words.map((word, index) => (
+          <li key={index}>{word}</li>
+        ))}
+      </ol>
+      <Notice tone="warning">
+        Whoever has these words controls your funds. Keep them offline. They are not an EVM wallet’s phrase: such a
+        wallet derives an unrelated key from them.
+      </Notice>
+    </>
+  );
+}
+
+/** It asks for the passphrase even while the key is unlocked. */
+export function ShowPhraseForm({ address }: { address: string }): VNode {
+  const [key, setKey] = useState<PrivateKey>();
+  if (key) {
+    return (
+      <div class="form">
+        <PhraseWords secretKey={key} />
+      </div>
+    );
+  }
+  const decryptKey = async (fields: FormData): Promise<void> =>
+    setKey(await loadKey(localStorage, address, fields.get("passphrase") as string));
+  return (
+    <KeyForm submitLabel="Show the words" staysOpen onSubmit={decryptKey}>
+      <PassphraseField address={address} />
+    </KeyForm>
+  );
+}
+
+export function RecoverKeyForm(): VNode {
+  const id = useId();
+  const recoverKey = (fields: FormData): Promise<void> =>
+    addAccount(decodePhrase(fields.get("phrase") as string), readNewPassphrase(fields));
+  return (
+    <KeyForm submitLabel="Recover key" onSubmit={recoverKey}>
+      <div class="field">
+        <label class="field-label" for={id}>
+          Recovery phrase
+        </label>
+        <textarea
+          id={id}
+          class="phrase-input"
+          name="phrase"
+          rows={5}
+          autocomplete="off"
+          autocapitalize="off"
+          spellcheck={false}
+          required
+          autofocus
+        />
+        <p class="hint">
+          The 24 words from this page or from “kaldera key phrase”. Never enter an EVM wallet’s phrase: it gives an
+          unrelated, empty account.
+        </p>
+      </div>
+      <NewPassphraseFields />
+    </KeyForm>
+  );
+}
