@@ -205,6 +205,9 @@ gets a bid, and a third of the genesis prices refunds them.`,
 		Example: "  kaldera bench traders-bids --traders 40000 --ledger http://ledger:8600",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if state.Bids == "none" {
+				state.Bids = ""
+			}
 			bidCount, err := traderload.BuildState(command.Context(), ledgerURLs, load.Seed, load.TraderCount, state)
 			if err != nil {
 				return err
@@ -216,7 +219,7 @@ gets a bid, and a third of the genesis prices refunds them.`,
 	}
 	addTraderFlags(command, &load)
 	addStateFlags(command, &state)
-	command.Flags().StringVar(&state.Bids, "for", traderload.BidsForPriceDrop, "the `fault` that will refund the bids: price-drop, crash, or empty for no bids")
+	command.Flags().StringVar(&state.Bids, "for", traderload.BidsForPriceDrop, "the `fault` that will refund the bids: price-drop, crash, or none for no bids")
 	addLedgerURLsFlag(command, &ledgerURLs)
 	return command
 }

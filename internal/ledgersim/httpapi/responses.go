@@ -48,13 +48,14 @@ func NewBadRequest(err error) error {
 // WriteError answers with err and its status, which is 500 by default.
 func WriteError(writer http.ResponseWriter, err error) {
 	statusCode := http.StatusInternalServerError
-	if reported, found := errors.AsType[*statusError](err); found {
+	switch reported, found := errors.AsType[*statusError](err); {
+	case found:
 		statusCode = reported.statusCode
-	} else if errors.Is(err, store.ErrNotFound) {
+	case errors.Is(err, store.ErrNotFound):
 		statusCode = http.StatusNotFound
-	} else if errors.Is(err, store.ErrPruned) {
+	case errors.Is(err, store.ErrPruned):
 		statusCode = http.StatusGone
-	} else if IsLeadershipError(err) {
+	case IsLeadershipError(err):
 		statusCode = http.StatusServiceUnavailable
 	}
 	httpserve.WriteError(writer, statusCode, err.Error())
