@@ -42,7 +42,8 @@ func (n *network) openVerifier() *proof.Verifier {
 
 func (n *network) fetchBody(nodeIndex int, target string) []byte {
 	n.t.Helper()
-	response := require.Value(http.Get(n.Nodes()[nodeIndex].URL + target))
+	response, err := http.Get(n.Nodes()[nodeIndex].URL + target)
+	require.NoError(n.t, err)
 	body := require.Value(io.ReadAll(response.Body))
 	if require.NoError(n.t, response.Body.Close()); response.StatusCode != http.StatusOK {
 		n.t.Fatalf("%s has status %d: %s", target, response.StatusCode, body)

@@ -78,7 +78,8 @@ func TestProofsAndTheAuditNeedOnlyTheNetworkIDAndAnEndpoint(t *testing.T) {
 	var claim api.BalanceProof
 	var certificate api.Certificate
 	n.stepUntil("a checkpoint has the deposit", func() bool {
-		response := require.Value(http.Get(n.Nodes()[1].URL + "/v1/accounts/" + user.String() + "/proof"))
+		response, err := http.Get(n.Nodes()[1].URL + "/v1/accounts/" + user.String() + "/proof")
+		require.NoError(n.t, err)
 		require.NoError(t, response.Body.Close())
 		return response.StatusCode == http.StatusOK
 	})

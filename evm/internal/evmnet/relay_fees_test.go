@@ -18,7 +18,8 @@ import (
 // submitToGateway returns the answer of a node to key's transaction with sequence.
 func (n *network) submitToGateway(nodeIndex int, key *ledger.PrivateKey, sequence uint64, operation protocol.Operation) ledger.SubmitCode {
 	request := api.SubmitRequest{Transactions: [][]byte{evmtest.SignOperations(n.Genesis.ChainID, key, sequence, operation).Encode()}}
-	response := require.Value(http.Post(n.Nodes()[nodeIndex].URL+"/v1/transactions", "application/json", bytes.NewReader(require.Value(json.Marshal(request)))))
+	response, err := http.Post(n.Nodes()[nodeIndex].URL+"/v1/transactions", "application/json", bytes.NewReader(require.Value(json.Marshal(request))))
+	require.NoError(n.t, err)
 	var decoded api.SubmitResponse
 	require.NoError(n.t, json.NewDecoder(response.Body).Decode(&decoded))
 	require.NoError(n.t, response.Body.Close())

@@ -45,7 +45,8 @@ func TestDeriverExportsTheMetricsOfItsAlerts(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, t.TempDir())
 	fetchMetrics := func() string {
-		response := require.Value(http.Get(n.Derivers[1].URL + "/metrics"))
+		response, err := http.Get(n.Derivers[1].URL + "/metrics")
+		require.NoError(n.t, err)
 		defer response.Body.Close()
 		return string(require.Value(io.ReadAll(response.Body)))
 	}

@@ -199,7 +199,8 @@ func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
 		if slot := r.batches.ensureSlot(transaction.Sequence); slot.failedCall != call {
 			added := carrier{callID: call, anchor: transaction.Anchor, fees: fees, sender: sender, nonce: observed.Nonce()}
 			others := slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other.sender == sender && other.nonce == added.nonce })
-			if slot.carriers = append(others[max(0, len(others)+1-carriersMax):], added); slot.batch != nil {
+			slot.carriers = others[max(0, len(others)+1-carriersMax):]
+			if slot.carriers = append(slot.carriers, added); slot.batch != nil {
 				r.batchChange.Send() // This relay may have sent a duplicate.
 			}
 		}

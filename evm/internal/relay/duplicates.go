@@ -41,7 +41,8 @@ func (s *step) isCallUseless(ctx context.Context, id callID, sent sentCall, next
 	if err := s.store.Read(func(view *store.View) { anchorHash = view.GetBlockHash(sent.anchor.Height) }); err != nil {
 		return false, err
 	}
-	isDone := sent.sequence < nextSequence && !(id.isResume && isIncomplete && sent.sequence+1 == nextSequence)
+	isResumable := id.isResume && isIncomplete && sent.sequence+1 == nextSequence
+	isDone := sent.sequence < nextSequence && !isResumable
 	if isDone || anchorHash != sent.anchor.Hash {
 		return true, nil
 	}
