@@ -32,3 +32,14 @@ A node checks a snapshot's certificate in its own deriver's blocks, which needs 
 ## Scenarios
 
 The runner, the traces and the expectations are those of the simulator. geth's genesis holds the contracts, so that block N of a trace is EVM block N; an offset would have touched every metric.
+
+Each run had one geth, three shared cores, competing traffic and no relay fees. Every payment and deposit matched the tokens' logs. Wasted gas is that of reverted and cancelled batches.
+
+| `kaldera scenario run NAME --evm` | Flags | Reorgs | Result | Wasted gas |
+|---|---|---|---|---|
+| `steady` | `--nodes 25 --blocks 80 --block-interval 2s` | 2 | All 76 withdrawals outside forks were paid in the next block. | 0.1 of 10.8 million |
+| `refund-storm-forks` | `--nodes 10 --block-interval 2s` | 9 | 20,000 refunds took 41 blocks, one more than their deadline, because of a fork. The base fee rose from 0.8 to 223 gwei. | 1.7 of 239.9 million |
+| `lagging-nodes` | `--nodes 10 --block-interval 1s --fork-share 0.02` | 4 | All 7 expectations held. | 0.4 of 38.9 million |
+| `signer-rotation-forks` | `--nodes 25` | 5 | 3,000 withdrawals were paid once, with 2,000 in flight at the rotation. | 0.1 of 34.8 million |
+
+Before relays [cancelled their duplicates](evm-relay-fees.md), a storm with 25 nodes wasted 143 of 384 million, and `steady` with 10 nodes 1.4 of 19.3. That storm was not repeated with 25 nodes, and no run had 100.
