@@ -114,6 +114,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [evm-deriver.md](evm-deriver.md): deriving blocks from an EVM chain, the relay, and what remains
 - [evm-wallets.md](evm-wallets.md): wallets in the clients and the page, and the two forms of an address
 - [evm-proofs.md](evm-proofs.md): a payout's state, certificates and scenarios on an EVM chain
+- [evm-launch.md](evm-launch.md): a launch by separate operators, and the test of each hazard
 - [evm-relay-fees.md](evm-relay-fees.md): who pays for gas, replacement, and duplicate batches
 - [header-upgrade.md](header-upgrade.md): switching a running ledger to header version 2
 

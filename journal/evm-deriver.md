@@ -82,9 +82,9 @@ By the gas schedule, exhausting the byte or the signature budget now costs over 
 
 | Part | Missing |
 |---|---|
-| Wallets | Launch commands; a public command that deploys. [evm-wallets.md](evm-wallets.md) has the rest. |
+| Wallets | See [evm-wallets.md](evm-wallets.md). |
 | Proofs | A deriver that starts without old receipts |
-| Fees | Relays that claim refused payments; other chains' headers and receipts, and their id |
-| Not run | Separate geth processes; 100 nodes; more than one block in a height with nodes |
+| Fees | Relays that claim refused payments; headers and receipts that are not encoded as Ethereum's |
+| Not run | 100 nodes |
 
 A batch behind a rotation is refused until the rotation's block, which costs one block. Fillers can exhaust a height's budget, which has no reserve for signers.

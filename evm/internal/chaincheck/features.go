@@ -29,7 +29,7 @@ const (
 	sampledBlocksMax = 32
 )
 
-// testChainNumbers holds the chains whose gas has no value: BNB Smart Chain's testnet, two local chains, and Polygon's Amoy.
+// testChainNumbers holds the chains whose coins have no value: BNB Smart Chain's testnet, two local chains, and Polygon's Amoy.
 var testChainNumbers = []uint64{97, 1337, 31337, 80002}
 
 // Connect returns a client of the WebSocket URL or Unix socket at address, and the id of its chain. It checks the
@@ -47,7 +47,7 @@ func Connect(ctx context.Context, address string, sampleCount int) (endpoint *et
 	endpoint = ethclient.NewClient(connection)
 	number, err := endpoint.ChainID(ctx)
 	if err == nil && (!number.IsUint64() || !slices.Contains(testChainNumbers, number.Uint64())) {
-		err = fmt.Errorf("its chain id is %d, expected one of the test networks %d: nobody reimburses a relay, so free orders could drain its keys", number, testChainNumbers)
+		err = fmt.Errorf("its chain id is %d, expected one of the test networks %d: the contract has no external audit, so it must hold no coins of value", number, testChainNumbers)
 	}
 	if err == nil {
 		err = checkFeatures(ctx, endpoint, sampleCount)

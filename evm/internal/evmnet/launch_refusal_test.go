@@ -28,7 +28,7 @@ func TestLaunchRefusesWhatTheOperatorsHaveNotAgreed(t *testing.T) {
 	l.runScript(fmt.Sprintf(`
 		printf '\xef\xbb\xbfaddress,KAL\r\n%s,1000\r\n' > tokens.csv
 		printf 'address,KAL\n%s,1000\n' > kal.csv
-		assemble() { kaldera genesis assemble coordinator/entry*.json --allocations tokens.csv --parameter signers_min=4 --blocks-per-height 2 "$@"; }
+		assemble() { kaldera genesis assemble coordinator/entry*.json --allocations tokens.csv --parameter signers_min=4,operation_fee=1,withdrawal_fee=3 --blocks-per-height 2 "$@"; }
 		COINS="--coin COIN=$COIN_TOKEN,USD=$USD_TOKEN"
 		kaldera key new --evm --key other.key
 		kaldera operator key-proof --dir node0 --chain-id $CHAIN_ID --owner %s --output foreign.json
@@ -38,6 +38,7 @@ func TestLaunchRefusesWhatTheOperatorsHaveNotAgreed(t *testing.T) {
 		"assemble $COINS --dry-run --allocations kal.csv":                                                          "which an EVM chain requires",
 		"assemble $COINS --dry-run --custody-key ed25519.key":                                                      "--custody-key does not apply",
 		"assemble $COINS --dry-run --blocks-per-height 0":                                                          "blocks_per_height is 0",
+		"assemble $COINS --dry-run --parameter withdrawal_fee=0":                                                   "withdrawal_fee is 0",
 		"assemble --dry-run --coin USD=$USD_TOKEN":                                                                 "the catalog's coins are",
 		"assemble --dry-run --coin COIN=$USD_TOKEN,USD=$USD_TOKEN":                                                 "the same token",
 		"assemble --dry-run --coin COIN=${OWNERS[0]},USD=$USD_TOKEN":                                               "is no ERC-20 token",

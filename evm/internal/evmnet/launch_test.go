@@ -84,7 +84,7 @@ func TestOperatorsWithSeparateGethsLaunchAndAgree(t *testing.T) {
 	l.followPage(4, 5)
 	trader := l.loadAddress("trader/wallet.key")
 	require.Equal(t, 60*usd, l.loadUSD(trader))
-	require.Equal(t, "340.000000", l.getBalance(3, trader, usdAsset))
+	require.Equal(t, "339.996000", l.getBalance(3, trader, usdAsset))
 	deployed := require.Value(deployment.Load(filepath.Join(l.directory, "deriver0", "deployment.json")))
 
 	t.Log("a trade key's order goes through a relay, and the trader funds the account of the later withdrawals")
@@ -148,6 +148,6 @@ func TestOperatorsWithSeparateGethsLaunchAndAgree(t *testing.T) {
 		require.Equal(t, 10*usd, l.loadUSD(recipient))
 	}
 	require.Equal(t, 0, l.loadUSD(stranger))
-	require.Equal(t, "330.000000", l.getBalance(3, trader, usdAsset))
+	require.Equal(t, "329.995000", l.getBalance(3, trader, usdAsset))
 	require.Equal(t, uint64(440+100-10*len(recipients))*usd, l.loadUSD(deployed.Custody))
 }

@@ -86,13 +86,22 @@ func AssembleEVM(ctx context.Context, options *Options, evm *EVMOptions, catalog
 	if genesis.Start, err = evm.selectStart(ctx, genesis.Custody.Address); err != nil {
 		return nil, err
 	}
-	if err := genesis.Validate(); err != nil {
+	if err := cmp.Or(genesis.Validate(), checkRelayFees(genesis)); err != nil {
 		return nil, err
 	}
 	if options.IsDryRun {
 		return summarizeGenesis(genesis), nil
 	}
 	return summarizeLaunch(genesis), nil
+}
+
+func checkRelayFees(genesis *protocol.Genesis) error {
+	for _, parameter := range []protocol.Parameter{protocol.OperationFee, protocol.WithdrawalFee} {
+		if genesis.Parameters[parameter] == 0 {
+			return fmt.Errorf("%s is 0, so free requests could drain the relays' keys; set it with --parameter %[1]s=AMOUNT, in base units of the bond asset", parameter)
+		}
+	}
+	return nil
 }
 
 func (e *EVMOptions) addCoins(ctx context.Context, genesis *protocol.Genesis) error {
@@ -165,7 +174,7 @@ func readTokenNumber(ctx context.Context, endpoint *evmrpc.Client, token ledger.
 
 // VerifyEVM is Verify for an EVM chain. It checks the coins; "kaldera-evm verify" checks the contract and the start block.
 func VerifyEVM(ctx context.Context, endpoint *evmrpc.Client, genesis *protocol.Genesis, entries []*Entry) (*Summary, error) {
-	if err := checkEntries(genesis, entries); err != nil {
+	if err := cmp.Or(checkEntries(genesis, entries), checkRelayFees(genesis)); err != nil {
 		return nil, err
 	}
 	if err := endpoint.CheckChain(ctx, genesis.ChainID); err != nil {
