@@ -85,6 +85,8 @@ const (
 	// gets for each transfer. Both are in base units of the bond asset, and apply only on an EVM chain.
 	OperationFee
 	WithdrawalFee
+	// CustodyCapBasisPoints is a second CustodyCap, as a multiple of the least bonds that a theft forfeits; 0 sets no cap.
+	CustodyCapBasisPoints
 	// ParameterCount is the number of parameters.
 	ParameterCount
 )
@@ -126,6 +128,7 @@ var parameterSpecs = [ParameterCount]struct {
 	WeightMax:                  {"weight_max", 0, 0, AmountMax, withNotice},
 	OperationFee:               {"operation_fee", 0, 0, AmountMax, noticeForLargeChange},
 	WithdrawalFee:              {"withdrawal_fee", 0, 0, AmountMax, noticeForLargeChange},
+	CustodyCapBasisPoints:      {"custody_cap_basis_points", 0, 0, 1_000 * BasisPointsPerUnit, withNotice},
 }
 
 var parameterNames = func() (names enumNames[Parameter]) {

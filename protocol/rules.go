@@ -177,7 +177,7 @@ func newRulesV4() Rules {
 // newRulesV5 is not released yet.
 func newRulesV5() Rules {
 	rules := newRulesV4()
-	rules.ParameterCount = WithdrawalFee + 1
+	rules.ParameterCount = CustodyCapBasisPoints + 1
 	rules.HeaderVersionMin = 2
 	rules.HasProfiles = true
 	rules.HasDeadlines = true

@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
+
+const coverTimeout = 2 * time.Second
 
 func newFaucetCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -48,8 +52,21 @@ trader or run a command; if the exchange rejects the command, it refunds the dep
 	memo := command.Flags().String("memo", "", "deposit memo, such as 'deposit ADDRESS' or 'buy 100 ASH @ 0.25'")
 	addAllowStalledFlag(command)
 	return runTransaction(addAnnotation(command, paymentAnnotation), func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
-		return trader.Deposit(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, *memo)
+		outcome, err := trader.Deposit(ctx, client.Funds{Amount: arguments[0], Asset: arguments[1]}, *memo)
+		if err == nil {
+			printCover(ctx, command, trader.Client().WithMinHeight(outcome.Height))
+		}
+		return outcome, err
 	})
+}
+
+// printCover follows a deposit that has succeeded, so a failure to read the reserves must not fail the command.
+func printCover(ctx context.Context, command *cobra.Command, nodes *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, coverTimeout)
+	defer cancel()
+	if reserves, err := nodes.GetReserves(ctx); err == nil {
+		printNotice(command, "The bonds that a theft forfeits cover %s%% of all deposited coins.", protocol.FormatAmount(reserves.CoveredBasisPoints, 2))
+	}
 }
 
 func newWithdrawCommand() *cobra.Command {

@@ -148,6 +148,11 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 	fmt.Fprintf(output, "Operators     %d, threshold %s of weight %s\n",
 		summary.OperatorCount, summary.Threshold, summary.TotalWeight)
 	fmt.Fprintf(output, "Limit         %s %s\nAccounts      %d\n", summary.Limit, summary.BondAsset, summary.AccountCount)
+	capText := "deposits have no cap"
+	if summary.CustodyCap != "" {
+		capText = fmt.Sprintf("deposits are capped at %s %s", summary.CustodyCap, summary.BondAsset)
+	}
+	fmt.Fprintf(output, "Cover         a theft forfeits at least %s %s, and %s\n", summary.ForfeitMin, summary.BondAsset, capText)
 	fmt.Fprintf(output, "Profile       %s, a block every %d ms\n", summary.Profile, summary.Profile.IntervalMs())
 	if evm := summary.EVM; evm != nil {
 		fmt.Fprintf(output, "EVM blocks    %d in each height\n", evm.BlocksPerHeight)

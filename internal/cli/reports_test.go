@@ -11,6 +11,15 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+func TestDepositPrintsTheCoveredShare(t *testing.T) {
+	s := startTraderSession(t)
+	var notices string
+	s.StepDuring(func() { _, _, notices = runLine("deposit 100 COIN") })
+	if expected := "cover 100.00% of all deposited coins"; !strings.Contains(notices, expected) {
+		t.Fatalf("standard error is %q, expected %q in it", notices, expected)
+	}
+}
+
 func TestStatementAndReservesDescribeDeposit(t *testing.T) {
 	s := startTraderSession(t)
 	s.requireOutput(0, "deposit 100 COIN", "was credited")

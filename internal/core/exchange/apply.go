@@ -26,6 +26,8 @@ type executor struct {
 	parameters  protocol.Parameters
 	marketRules []protocol.MarketRules
 	limit       limit
+	// custodyCap is 0 without a cap.
+	custodyCap uint64
 	// heldValueMax is the held value up to which bids are admitted, and admissionLimit that value at a fresh price.
 	heldValueMax, admissionLimit uint64
 	// remainingPriorHeld is what orders held before the block, less what it has cancelled or filled of them.
@@ -148,6 +150,7 @@ func (x *executor) beginTrading(block PreparedBlock) {
 	}
 	x.matcher, x.resourceBounds = x.newMatcher(operationCount), x.newResourceBounds(operationCount)
 	x.marketRules = x.registry.ListMarketRules()
+	x.custodyCap = x.registry.ComputeCustodyCap()
 	x.isMatchingStopped = x.IsMatchingStopped()
 	x.initialOrderCount = x.book.Len()
 	x.limit = x.computeLimit()

@@ -96,14 +96,14 @@ func (x *executor) sumClaims(coin protocol.AssetID) uint64 {
 }
 
 func (x *executor) exceedsCustodyCap(deposit *event.Deposit) bool {
-	if x.parameters[protocol.CustodyCap] == 0 {
+	if x.custodyCap == 0 {
 		return false
 	}
 	unpaid := x.outbox.Unpaid()
 	value := x.limit.computeValue(func(coin protocol.AssetID) uint64 {
 		return x.sumClaims(coin) + min(unpaid[coin], protocol.AmountMax)
 	}, deposit.Asset, deposit.Amount)
-	return value > x.parameters[protocol.CustodyCap]
+	return value > x.custodyCap
 }
 
 func (x *executor) applyMemoCommand(command protocol.Operation) protocol.Reason {

@@ -144,6 +144,7 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 		genesis := replaytest.NewGenesis(3, allocatedTraderCount)
 		genesis.Parameters[protocol.BondMin], genesis.Parameters[protocol.AccountShareBasisPoints] = 1, 7_000
 		genesis.Parameters[protocol.OrdersMax] = drawFrom[uint64](t, "orders_max", 250_000, 250_000, 24, 8, 3)
+		genesis.Parameters[protocol.CustodyCapBasisPoints] = drawFrom[uint64](t, "custody_cap_basis_points", 0, 0, 0, 150_000)
 		for index := range genesis.Operators {
 			genesis.Operators[index].Bond = 2 * unit
 		}
@@ -197,7 +198,9 @@ func applyRandomBlock(
 	}
 	transactions = append(transactions, g.drawListingVotes(network, model)...)
 	deposited, amount := holding{g.drawTrader(), g.drawCoin()}, g.amounts.Draw(g.T, "deposit")
-	model.available[deposited] += amount
+	if !model.applyDeposit(deposited, amount, network.observations[network.Height()].supplies, transactions) {
+		expectedRejected = append(expectedRejected, len(transactions))
+	}
 	transactions = append(transactions, network.NewDeposit(deposited.Owner, deposited.Asset, amount, ""))
 	market := drawFrom(g.T, "feed market", replaytest.KALCoin, replaytest.KALUSD)
 	transactions = append(transactions,

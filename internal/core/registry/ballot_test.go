@@ -143,6 +143,7 @@ func TestEachParameterHasItsVoteRule(t *testing.T) {
 		protocol.MarginBasisPoints:          {nil, values{501}, values{499}},
 		protocol.AccountsMax:                {nil, values{1}, values{2_000_001}},
 		protocol.OrdersMax:                  {nil, values{1}, values{3_000_001}},
+		protocol.CustodyCapBasisPoints:      {nil, values{0, 20_000}, values{10_000_001}},
 		protocol.WeightMax:                  {nil, values{1}, nil},
 		protocol.OperationFee:               {nil, values{1}, nil},
 		protocol.WithdrawalFee:              {nil, values{1}, nil},

@@ -26,7 +26,8 @@ func (r *Registry) canVotePass(vote protocol.Vote) bool {
 	if !r.Rules().HasThresholdBallots {
 		return r.canVotePassV1(vote)
 	}
-	if vote.Parameter.ValidateVotedValue(vote.Value, r.genesisParameters, r.profile) != nil || r.lowersRulesVersion(vote) {
+	if vote.Parameter >= r.parameters.CountDefined() ||
+		vote.Parameter.ValidateVotedValue(vote.Value, r.genesisParameters, r.profile) != nil || r.lowersRulesVersion(vote) {
 		return false
 	}
 	return vote.ActivationHeight >= r.height+r.computeNoticeBlocks(vote)

@@ -56,6 +56,7 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 			}
 		}
 	}
+	a.checkCover(events, isRejected)
 }
 
 // auditDeposit checks that a transfer into custody had exactly one outcome, and books it.

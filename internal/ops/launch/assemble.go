@@ -47,7 +47,7 @@ func Assemble(
 	if err != nil {
 		return nil, err
 	}
-	genesis := &protocol.Genesis{Catalog: catalog, Parameters: protocol.NewParameters(info.Profile)}
+	genesis := &protocol.Genesis{Catalog: catalog, Parameters: options.newParameters(info.Profile)}
 	genesis.SetProfile(info.Profile)
 	return options.completeGenesis(ctx, genesis, func(_ uint64, balances balanceSheet) (balanceSheet, error) {
 		return addAllocations(genesis, balances, tokens)
@@ -118,6 +118,17 @@ func (o *Options) applyInputs(genesis *protocol.Genesis, info *ledger.Info) erro
 	return cmp.Or(checkHeaderVersion(genesis, info), applyEntries(genesis, o.Entries), node.CompareIdentity(genesis, info))
 }
 
+// checkParametersDefined refuses a choice that the chosen rules version would ignore, and resets the defaults that it lacks.
+func (o *Options) checkParametersDefined(parameters *protocol.Parameters) error {
+	parameters.ResetUndefined()
+	for parameter, value := range o.Parameters {
+		if parameters[parameter] != value {
+			return fmt.Errorf("parameter %s is unknown in rules version %d", parameter, parameters[protocol.RulesVersion])
+		}
+	}
+	return nil
+}
+
 // applyChoices sets the parameters and the prices of a genesis that has its profile.
 func (o *Options) applyChoices(genesis *protocol.Genesis) error {
 	for parameter, value := range o.Parameters {
@@ -127,6 +138,9 @@ func (o *Options) applyChoices(genesis *protocol.Genesis) error {
 		genesis.Parameters[parameter] = value
 	}
 	if err := protocol.CheckLaunchRules(genesis.Parameters[protocol.RulesVersion]); err != nil {
+		return err
+	}
+	if err := o.checkParametersDefined(&genesis.Parameters); err != nil {
 		return err
 	}
 	prices, err := config.ParsePrices(&genesis.Catalog, o.Prices)

@@ -67,7 +67,7 @@ func AssembleEVM(ctx context.Context, options *Options, evm *EVMOptions, catalog
 	}
 	genesis := &protocol.Genesis{
 		Version: protocol.GenesisFormatVersion, ChainID: options.Entries[0].ChainID, Catalog: catalog,
-		Parameters: protocol.NewParameters(ledger.ProfileStandard), EVM: &ledger.EVMParameters{BlocksPerHeight: evm.BlocksPerHeight},
+		Parameters: options.newParameters(ledger.ProfileStandard), EVM: &ledger.EVMParameters{BlocksPerHeight: evm.BlocksPerHeight},
 	}
 	if err := evm.Endpoint.CheckChain(ctx, genesis.ChainID); err != nil {
 		return nil, err

@@ -24,11 +24,13 @@ type Summary struct {
 	Custody       ledger.Address `json:"custody_address"`
 	OperatorCount int            `json:"operator_count"`
 	AccountCount  int            `json:"account_count"`
-	// BondAsset is the unit of TotalWeight, Threshold and Limit.
+	// BondAsset is the unit of TotalWeight, Threshold, Limit, ForfeitMin and CustodyCap.
 	BondAsset   string          `json:"bond_asset"`
 	TotalWeight string          `json:"total_weight"`
 	Threshold   string          `json:"threshold"`
 	Limit       string          `json:"limit"`
+	ForfeitMin  string          `json:"forfeit_min"`
+	CustodyCap  string          `json:"custody_cap,omitempty"`
 	Supplies    []Supply        `json:"supplies"`
 	Assets      []AssetSummary  `json:"assets"`
 	Markets     []MarketSummary `json:"markets"`
@@ -113,8 +115,12 @@ func summarizeGenesis(genesis *protocol.Genesis) *Summary {
 		TotalWeight:       genesis.FormatAmount(bondAsset, set.TotalWeight),
 		Threshold:         genesis.FormatAmount(bondAsset, set.Authority.Threshold),
 		Limit:             genesis.FormatAmount(bondAsset, set.Collateral),
+		ForfeitMin:        genesis.FormatAmount(bondAsset, set.ComputeForfeitMin()),
 		ChangedParameters: map[string]uint64{},
 		EVM:               genesis.EVM,
+	}
+	if custodyCap := registry.NewRegistry(genesis).ComputeCustodyCap(); custodyCap > 0 {
+		summary.CustodyCap = genesis.FormatAmount(bondAsset, custodyCap)
 	}
 	bonded := make([]uint64, len(genesis.Assets))
 	for _, operator := range genesis.Operators {

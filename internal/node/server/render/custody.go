@@ -35,7 +35,7 @@ func (r Renderer) RenderLimit(asOf api.AsOf, exposure event.Exposure, signers *r
 		AccountLimit: r.formatBond(protocol.MulDivFloor(exposure.Collateral, share, protocol.BasisPointsPerUnit)),
 		CustodyValue: r.formatBond(computeOwed(r.Catalog, exposure).OwedValue),
 	}
-	if custodyCap := signers.Parameters()[protocol.CustodyCap]; custodyCap > 0 {
+	if custodyCap := signers.ComputeCustodyCap(); custodyCap > 0 {
 		limit.CustodyCap = r.formatBond(custodyCap)
 	}
 	for index, asset := range r.Assets {

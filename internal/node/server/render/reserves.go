@@ -1,8 +1,6 @@
 package render
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
@@ -21,7 +19,7 @@ type Reserves struct {
 // ComputeReserves values the coins of exposure at its reference prices. signers is custody's authority.
 func ComputeReserves(catalog *protocol.Catalog, exposure event.Exposure, signers *registry.Set) Reserves {
 	reserves := computeOwed(catalog, exposure)
-	reserves.ForfeitMin = computeForfeitMin(signers)
+	reserves.ForfeitMin = signers.ComputeForfeitMin()
 	return reserves
 }
 
@@ -37,32 +35,6 @@ func computeOwed(catalog *protocol.Catalog, exposure event.Exposure) (reserves R
 		}
 	}
 	return reserves
-}
-
-// computeForfeitMin returns a lower bound on the bonds of any members that reach the threshold. The minimum
-// itself is a knapsack problem; the bound equals it when the bonds are equal.
-func computeForfeitMin(signers *registry.Set) uint64 {
-	holders := slices.SortedFunc(slices.Values(signers.ListKeyHolders()), func(a, b registry.Member) int {
-		return protocol.CompareRatios(a.Bond, signers.GetKeyWeight(a.Owner), b.Bond, signers.GetKeyWeight(b.Owner))
-	})
-	bonds := MapList(holders, func(member registry.Member) uint64 { return member.Bond })
-	weights := MapList(holders, func(member registry.Member) uint64 { return signers.GetKeyWeight(member.Owner) })
-	// The first holders have the most weight for each unit of bond, so no coalition is cheaper than they and a part of the next.
-	var boundByWeight uint64
-	missingWeight := signers.Authority.Threshold
-	for index, weight := range weights {
-		boundByWeight += protocol.MulDivFloor(bonds[index], min(weight, missingWeight), weight)
-		missingWeight -= min(weight, missingWeight)
-	}
-	// No coalition has fewer members than the heaviest one, or smaller bonds than the smallest.
-	slices.Sort(bonds)
-	slices.Sort(weights)
-	var boundByCount, heaviestWeight uint64
-	for index := 0; heaviestWeight < signers.Authority.Threshold; index++ {
-		heaviestWeight += weights[len(weights)-1-index]
-		boundByCount += bonds[index]
-	}
-	return max(boundByWeight, boundByCount)
 }
 
 // RenderReserves compares reserves with the ledger's custody account at the same block.

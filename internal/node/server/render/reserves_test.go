@@ -16,7 +16,7 @@ func TestNoCoalitionForfeitsLessThanTheBound(t *testing.T) {
 			members = append(members, registry.Member{Owner: ledger.Address{byte(index)}, SigningKey: ledger.PublicKey{byte(index)}, Bond: bond})
 		}
 		set := registry.NewSet(members, 7000)
-		bound := computeForfeitMin(set)
+		bound := set.ComputeForfeitMin()
 		for coalition := range 1 << len(members) {
 			var weight, bonds uint64
 			for index, member := range members {

@@ -1936,4 +1936,5 @@ export const PARAMETER_NAMES = [
   "weight_max",
   "operation_fee",
   "withdrawal_fee",
+  "custody_cap_basis_points",
 ];
