@@ -74,7 +74,8 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 	if d.marketExcess > 0 {
 		d.isWithinMarket = true
 		d.addBidsBelow(bid.Market, min(bandEdge, nearPriceMin), 0)
-		if d.computeExcess(bid.Market, earlierAmount+amount) > 0 {
+		// The earlier bids never leave room for a bid of the whole part, which could thus clear them and be cancelled.
+		if amount <= d.computeMarketAccountShare(bid.Market) && d.computeExcess(bid.Market, earlierAmount+amount) > 0 {
 			d.addBidsBelow(bid.Market, bandEdge, 0)
 		}
 		if d.isWithinMarket = false; d.marketExcess > 0 {

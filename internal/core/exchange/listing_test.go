@@ -164,6 +164,23 @@ func TestIssuerBidsStayWithinTheMarketsPart(t *testing.T) {
 	require.Equal(t, 0, network.chain.State().GetAccount(issuer).OpenOrderCount)
 }
 
+func TestCancelledBidCannotClearTheNearBidsOfAListedMarket(t *testing.T) {
+	genesis := newListingGenesis()
+	genesis.Parameters[protocol.AccountShareBasisPoints] = 2_500
+	network := startListedNetwork(t, genesis)
+	network.applyBlock(network.repeatOperations(issuer, 10, func(index uint64) protocol.Operation {
+		return protocol.PlaceOrder{ID: index, Market: gemUSD, Price: unit, Quantity: 10 * unit}
+	})...)
+	countBidsAfterCancelledBid := func(value uint64) int {
+		network.listRejectionReasons(buyer, protocol.PlaceOrder{ID: 1, Market: gemUSD, Price: 2 * unit, Quantity: value / 2}, protocol.CancelOrder{ID: 1})
+		return network.countMarketOrders(gemUSD)
+	}
+	require.Equal(t, 10, countBidsAfterCancelledBid(100*unit))
+	// As at a full limit, a bid within an account's share displaces only while the earlier bids leave it no room.
+	require.Equal(t, 7, countBidsAfterCancelledBid(25*unit))
+	require.Equal(t, 7, countBidsAfterCancelledBid(25*unit))
+}
+
 // newGenesisWithMarkets returns a genesis whose markets beyond the primary ones are listed, two for each token.
 func newGenesisWithMarkets(marketCount int) *protocol.Genesis {
 	genesis := newListingGenesis()

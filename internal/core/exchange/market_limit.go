@@ -12,9 +12,15 @@ func (s *State) isListedMarket(market protocol.MarketID) bool {
 	return int(market) >= s.registry.CountPrimaryMarkets()
 }
 
-// computeMarketLimit returns the value that the bids of a listed market may hold.
+// computeMarketLimit returns the coins that the bids of a listed market may hold.
 func (x *executor) computeMarketLimit(market protocol.MarketID) uint64 {
-	return protocol.MulDivFloor(x.limit.collateral, x.registry.GetMarketStatus(market).LimitBasisPoints, protocol.BasisPointsPerUnit)
+	value := protocol.MulDivFloor(x.limit.collateral, x.registry.GetMarketStatus(market).LimitBasisPoints, protocol.BasisPointsPerUnit)
+	return protocol.MulDivFloor(value, x.limit.indexBondPrices()[x.markets[market].Coin], x.limit.bondScale)
+}
+
+// computeMarketAccountShare returns the fraction of computeMarketLimit that an account has of the whole limit.
+func (x *executor) computeMarketAccountShare(market protocol.MarketID) uint64 {
+	return protocol.MulDivFloor(x.computeMarketLimit(market), x.parameters[protocol.AccountShareBasisPoints], protocol.BasisPointsPerUnit)
 }
 
 // computeExcess returns the coins by which bids of amount would exceed the limit of market, which is 0 for a primary one.
@@ -22,8 +28,7 @@ func (x *executor) computeExcess(market protocol.MarketID, amount uint64) uint64
 	if amount == 0 || !x.isListedMarket(market) {
 		return 0
 	}
-	amountMax := protocol.MulDivFloor(x.computeMarketLimit(market), x.limit.indexBondPrices()[x.markets[market].Coin], x.limit.bondScale)
-	return amount - min(amount, amountMax)
+	return amount - min(amount, x.computeMarketLimit(market))
 }
 
 // computeMarketExcess is computeExcess for the resting bids of market plus addedAmount.

@@ -72,7 +72,8 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		return order.Market == bid.Market && r.isBelowBand(order.Price, bid.Price)
 	}
 	displace(func(order exchange.Order) bool { return excess > 0 && isOutbid(order) && r.isDistant(order) })
-	if r.computeExcess(bid.Market, before.cohorts[1].amounts[bid.Market]+amount) > 0 {
+	isWithinAccountShare := r.computeExcess(bid.Market, divideCeil(amount*protocol.BasisPointsPerUnit, r.genesis.Parameters[protocol.AccountShareBasisPoints])) == 0
+	if isWithinAccountShare && r.computeExcess(bid.Market, before.cohorts[1].amounts[bid.Market]+amount) > 0 {
 		displace(func(order exchange.Order) bool { return excess > 0 && isOutbid(order) })
 	}
 	if excess > 0 {
