@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+	"encoding/base64"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -100,4 +103,35 @@ func TestHaltedNodeIsUnhealthyWhileItSyncs(t *testing.T) {
 	statusCode, _ := node.getResponse("/healthz")
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
 	require.Equal(t, api.StateSyncing, node.getStatus().State)
+}
+
+// pausingHandler blocks the record that a node logs between a block's status and its publication, until resumed is closed.
+type pausingHandler struct {
+	slog.Handler
+	resumed <-chan struct{}
+}
+
+func (pausingHandler) Enabled(context.Context, slog.Level) bool { return true }
+
+func (h pausingHandler) Handle(_ context.Context, record slog.Record) error {
+	if record.Message == "applied a block" {
+		<-h.resumed
+	}
+	return nil
+}
+
+func TestNodeShowsASignedHeadAsSoonAsItsStatusHasABlock(t *testing.T) {
+	t.Parallel()
+	network, resumed := newNetwork(t, 1), make(chan struct{})
+	defer close(resumed)
+	node := network.nodes[0]
+	node.logger = slog.New(pausingHandler{slog.DiscardHandler, resumed})
+	node.start()
+	require.Value(network.ledger.Step())
+	waittest.WaitUntil(t, "the status has block 1", func() bool { return node.getStatus().Height == 1 })
+	response := require.Value(http.Get("http://" + node.config.API.Listen + "/v1/status"))
+	defer response.Body.Close()
+	head, err := ledger.DecodeHeader(require.Value(base64.StdEncoding.DecodeString(response.Header.Get(api.HeadHeader))))
+	require.NoError(t, err)
+	require.Equal(t, 1, head.Height)
 }

@@ -88,6 +88,10 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	status.Signing = false
 	status.Settlement = source.GetSettlement()
 	status.Head = current.Head
+	status.SignedHead = nil
+	if heads := source.GetHeads(); len(heads.Headers) > 0 && heads.GetLast().Height == current.Head.Height {
+		status.SignedHead = heads.Headers[len(heads.Headers)-1]
+	}
 	status.Final = current.Final
 	status.Catalog = source.Chain().State().Catalog()
 	status.LedgerHeight = current.LedgerHeight

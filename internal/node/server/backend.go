@@ -34,6 +34,8 @@ type Backend interface {
 type NodeStatus struct {
 	State       api.NodeState
 	Head, Final protocol.Checkpoint
+	// SignedHead is the signed header of Head, or nil. It covers the time until the first PublishBlock, which follows the status.
+	SignedHead []byte
 	// Catalog is that of the state at Head, or nil before that is loaded.
 	Catalog      *protocol.Catalog
 	LedgerHeight uint64

@@ -151,7 +151,7 @@ func (s *Server) getSignedHead() []byte {
 	if head := s.recentBlocks.GetBranch().GetHead(); head != nil {
 		return head.SignedHeader
 	}
-	return nil
+	return s.options.Backend.GetStatus().SignedHead
 }
 
 func (s *Server) setHeadHeader(header http.Header) {
