@@ -41,7 +41,7 @@ func (c *Client) WithNetworkID(id ledger.Hash) *Client {
 }
 
 // WithHandoverProof returns a view of c that knows the handovers of the producer key in a stored result of Trader.GetHandoverProof.
-// No node can then hide them, and pass off a retired key's receipt for a new transaction.
+// No node can then hide them, and pass off a retired key's receipt for a new transaction, or its proof of a balance.
 func (c *Client) WithHandoverProof(signedHeader []byte) *Client {
 	view := *c
 	view.handoverProof = signedHeader

@@ -15,7 +15,8 @@ const certificateTimeout = time.Minute
 
 // GetVerifiedBalances returns the exchange balances of address at a recent checkpoint, which is normally 4 to 13
 // blocks old. It trusts no node: after a refusal or a bad proof it asks the next one. With WithMinHeight, the
-// checkpoint must be at least at that height. On an EVM chain it needs WithEVMEndpoint.
+// checkpoint must be at least at that height. On an EVM chain it needs WithEVMEndpoint. verifier learns the
+// handovers of WithHandoverProof.
 //
 // Its error wraps ErrUnavailable and the last node's failure, such as proof.ErrInvalid or proof.ErrStale.
 func (c *Client) GetVerifiedBalances(ctx context.Context, verifier *proof.Verifier, address ledger.Address) (*proof.Balances, error) {
@@ -25,6 +26,7 @@ func (c *Client) GetVerifiedBalances(ctx context.Context, verifier *proof.Verifi
 		}
 		verifier = verifier.WithEVMEndpoint(c.evmEndpoint)
 	}
+	verifier.LearnHandovers(c.handoverProof)
 	var lastFailure error
 	balances, err := nodepool.TryEachNode(ctx, c.caller, func(index int) (*proof.Balances, error) {
 		balances, err := c.verifyNodeBalances(ctx, index, verifier, address)

@@ -30,7 +30,7 @@ func newBalanceCommand() *cobra.Command {
 			return err
 		}
 		if verify.isEnabled {
-			return verify.printVerifiedBalances(command, nodes, address)
+			return verify.printVerifiedBalances(command, nodes, address, key.path)
 		}
 		holdings, err := nodes.GetHoldings(command.Context(), address)
 		if err != nil {

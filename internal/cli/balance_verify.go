@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/evmrpc"
 	"github.com/kaldera-market/kaldera/proof"
@@ -55,7 +56,8 @@ func (f *verifyFlags) validateFlags(command *cobra.Command) error {
 	}
 }
 
-func (f *verifyFlags) printVerifiedBalances(command *cobra.Command, nodes *client.Client, address ledger.Address) error {
+// printVerifiedBalances refuses a proof by a producer key whose handover is stored beside keyPath.
+func (f *verifyFlags) printVerifiedBalances(command *cobra.Command, nodes *client.Client, address ledger.Address, keyPath string) error {
 	genesis, err := config.LoadGenesis(f.genesisPath)
 	if err != nil {
 		return err
@@ -64,7 +66,12 @@ func (f *verifyFlags) printVerifiedBalances(command *cobra.Command, nodes *clien
 	if err != nil {
 		return err
 	}
-	balances, err := f.verifyLatestBalances(command, nodes.WithEVMEndpoint(endpoint), proof.NewVerifier(genesis), address)
+	networks, err := keyfile.LoadNetworks(keyPath)
+	if err != nil {
+		return err
+	}
+	nodes = nodes.WithEVMEndpoint(endpoint).WithHandoverProof(networks[genesis.ChainID].HandoverProof)
+	balances, err := f.verifyLatestBalances(command, nodes, proof.NewVerifier(genesis), address)
 	if errors.Is(err, client.ErrEVMEndpointRequired) {
 		return err
 	} else if err != nil {

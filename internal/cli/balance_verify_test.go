@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -35,4 +36,13 @@ func TestVerifiedBalanceIncludesANewDepositAndNoLieOfTheNode(t *testing.T) {
 	s.requireOutput(1, "balance --verify --genesis $OTHER_GENESIS", "another genesis")
 	s.requireOutput(1, "balance --verify", "needs --genesis")
 	s.requireOutput(1, "balance --genesis $GENESIS", "need --verify")
+
+	// By this header the producer key has retired at block 1, so the node's chain is that of a retired key.
+	nextKey, block := ledger.NewPrivateKey(ledger.Seed{1}), ledger.Block{Header: ledger.Header{Height: 1, IntervalMs: 1}}
+	block.HandOver(genesis.ChainID, s.Network.Network.Producer, nextKey.PublicKey())
+	block.Height += ledger.FinalityDepth
+	block.Sign(genesis.ChainID, nextKey)
+	stored := keyfile.Network{ID: s.Network.Network.Exchange.DescribeNetwork().ComputeID(), HandoverProof: block.EncodeHeader()}
+	require.NoError(t, keyfile.SaveNetwork(os.Getenv("KALDERA_KEY"), genesis.ChainID, stored))
+	s.requireOutput(1, verify, "is retired")
 }

@@ -130,7 +130,9 @@ export class AccountClient extends PublicClient {
       const certificate = await get<wire.Certificate>(
         `/v1/checkpoints/${Number(proof.checkpoint?.height)}/certificate`,
       );
-      if (!evm || !endpoint) return verifyBalances(genesis, this.address, proof, certificate, Date.now());
+      if (!evm || !endpoint) {
+        return verifyBalances(this.pool.trust.applyHandovers(genesis), this.address, proof, certificate, Date.now());
+      }
       const header = await new EvmVerifier({ ...genesis, evm }, endpoint).verifyCheckpoint(
         proof.checkpoint,
         certificate,

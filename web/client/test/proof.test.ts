@@ -97,3 +97,18 @@ test("a verified balance skips a node that lies, and fails if every node does", 
   const client = createClient([lyingNode, await startNode(validCase.proof)], options);
   expect((await client.fetchVerifiedBalance(genesis)).info.balances).toEqual(validCase.expected?.balances);
 });
+
+test("a stored handover refuses a certificate of the retired key", async () => {
+  const { network_id, descriptor, final_head, forged } = JSON.parse(
+    readFileSync(new URL("../../../proof/testdata/handovers.json", import.meta.url), "utf8"),
+  );
+  const [block, ...descendants] = forged.transaction.headers;
+  const node = await startFakeNode(({ pathname }) =>
+    pathname.endsWith("/proof") ? validCase.proof : { block, descendants },
+  );
+  Object.assign(node.network, { network_id, descriptor });
+  const handoverStorage = { getItem: () => final_head, setItem: () => undefined };
+  const client = createClient([node], { account: validCase.address, networkId: network_id, handoverStorage });
+  const { chainId, producerKey = "" } = openNetwork(network_id, descriptor);
+  await expect(client.fetchVerifiedBalance({ ...genesis, chainId, producerKey })).rejects.toThrow("retired");
+});

@@ -3,6 +3,7 @@ import { BadRequest, InvalidProof } from "../errors.js";
 import type { EvmNetwork } from "../evm/contract.js";
 import { EvmEndpoint, type EvmProvider } from "../evm/endpoint.js";
 import { isEvmChainId, normalizeAddress } from "../ledger/address.js";
+import type { Genesis } from "../proof/genesis.js";
 import { decodeSignedHeader, type Header, listClaimedHandovers } from "../proof/header.js";
 import { computeNetworkId, type NetworkDescriptor, openNetwork } from "../proof/network.js";
 import type * as wire from "../wire/index.js";
@@ -43,6 +44,8 @@ export class Trust {
   readonly #unverifiedHeads = new Map<string, string>();
   #head: Header | undefined;
   readonly #handoverStorage: HandoverStorage | undefined;
+  /** The signed header that shows the most final handovers. */
+  #handoverProof: string | undefined;
   /** The id with the first producer key, which nodes report also if networkId names a later key. */
   #firstNetworkId: string | undefined;
 
@@ -90,27 +93,42 @@ export class Trust {
   loadNetwork(reported: wire.Network): NetworkDescriptor | undefined {
     const network = this.checkNetwork(reported);
     if (!network) return undefined;
-    const name = `kaldera-handovers-${this.#networkId ?? reported.network_id}`;
-    const accessStorage = <T>(access: (storage: HandoverStorage) => T): T | undefined => {
-      try {
-        const storage = this.#handoverStorage ?? ("document" in globalThis ? localStorage : undefined);
-        return storage && access(storage);
-      } catch {
-        return undefined; // A browser can deny its storage.
-      }
-    };
+    const name = formatStorageName(this.#networkId ?? reported.network_id);
     network.handoverMemory = {
       final: this.network?.chainId === network.chainId ? this.network.handoverMemory.final : [],
       onFinal: (signedHeader) => {
-        accessStorage((storage) => {
+        this.#handoverProof = signedHeader;
+        this.#accessStorage((storage) => {
           storage.setItem(name, signedHeader);
         });
       },
     };
     [this.network, this.#firstNetworkId] = [network, computeNetworkId(base64.decode(reported.descriptor))];
-    this.#learnHandovers(accessStorage((storage) => storage.getItem(name)));
+    this.#learnHandovers(this.#accessStorage((storage) => storage.getItem(name)));
     this.#learnHandovers(reported.signed_head);
     return network;
+  }
+
+  #accessStorage<T>(access: (storage: HandoverStorage) => T): T | undefined {
+    try {
+      const storage = this.#handoverStorage ?? ("document" in globalThis ? localStorage : undefined);
+      return storage && access(storage);
+    } catch {
+      return undefined; // A browser can deny its storage.
+    }
+  }
+
+  /** Returns genesis with the known handovers. It verifies them by the key of genesis, because a node may have supplied network. */
+  applyHandovers(genesis: Genesis): Genesis {
+    this.countHandovers();
+    const [producer, networkId] = [{ ...genesis, handoverMemory: { final: [] } }, this.#networkId];
+    const stored = networkId && this.#accessStorage((storage) => storage.getItem(formatStorageName(networkId)));
+    try {
+      decodeSignedHeader(producer, this.#handoverProof ?? stored ?? "");
+    } catch {
+      // An absent or forged header teaches nothing.
+    }
+    return producer;
   }
 
   /** Returns the number of final handovers, including those in the newest headers that nodes have sent. */
@@ -179,6 +197,10 @@ export class Trust {
     if (!this.network?.producerKey || height <= (this.#head?.height ?? 0)) return height;
     return Math.min(height, this.getHead()?.height ?? 0);
   }
+}
+
+function formatStorageName(networkId: string): string {
+  return `kaldera-handovers-${networkId}`;
 }
 
 /** The node that serves a page already controls the page's code. */
