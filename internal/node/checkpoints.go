@@ -44,7 +44,7 @@ func newCheckpointRecorder(p *process, chain *chainGuard) *checkpointRecorder {
 
 // newArchiveFinder searches the archives that the ledger's endpoints pass on.
 func (p *process) newArchiveFinder() snapshots.Finder {
-	finder := snapshots.Finder{Genesis: p.genesis, Logger: p.Logger}
+	finder := snapshots.Finder{Genesis: p.genesis, GetHeads: p.ledger.GetHeads, Logger: p.Logger}
 	for _, url := range p.Config.Ledger.URLs {
 		if !p.genesis.ChainID.IsEVM() {
 			finder.Stores = append(finder.Stores, archive.NewLedgerStore(url))

@@ -27,7 +27,7 @@ type Discovery struct {
 	Producer ledger.Producer
 	// URLs are the configured ones.
 	URLs []string
-	// Path is the file that keeps the newest list, for a start after all of URLs have gone.
+	// Path is the file that keeps the newest list, for a start after all of URLs have gone. Without it, nothing is saved.
 	Path   string
 	Logger *slog.Logger
 	// HandleURLs receives the URLs of each newer list, on the goroutine of Load or Run.
@@ -51,7 +51,7 @@ func (d *Discovery) Run(ctx context.Context) {
 		for _, listed := range d.fetchLists(ctx) {
 			isSaved = !d.adoptList(listed) && isSaved
 		}
-		if !isSaved {
+		if !isSaved && d.Path != "" {
 			encoded, _ := json.Marshal(d.known) // No field can fail to encode.
 			isSaved = fileio.Save(d.Path, encoded, 0o644) == nil
 		}

@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/proof"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -64,14 +66,31 @@ type Snapshot struct {
 	*File
 }
 
-// Load returns the snapshot of entry if its certificate, its state and the entry's height and time all agree.
-func Load(ctx context.Context, series archive.Series, genesis *protocol.Genesis, entry archive.Entry) (*Snapshot, error) {
+// GetHeads is ledgerapi.Client.GetHeads.
+type GetHeads func(ctx context.Context, height uint64) (ledgerapi.SignedHeads, error)
+
+// Load returns the snapshot of entry if its certificate, its state and the entry's height and time all agree, and the ledger has
+// the certificate's block. A signature alone would exclude neither a retired producer key nor an abandoned branch.
+func Load(ctx context.Context, series archive.Series, genesis *protocol.Genesis, entry archive.Entry, getHeads GetHeads) (*Snapshot, error) {
 	encoded, err := series.LoadFile(ctx, entry.Height, archive.FileBytesMax)
 	if err != nil {
 		return nil, err
 	}
 	snapshot, err := verifyFile(encoded, genesis, entry)
-	return snapshot, series.NewFileError(entry.Height, err)
+	if err != nil {
+		return nil, series.NewFileError(entry.Height, err)
+	}
+	heads, err := getHeads(ctx, snapshot.Certifying.Height)
+	if err != nil {
+		return nil, fmt.Errorf("get header %d for the snapshot of block %d: %w", snapshot.Certifying.Height, entry.Height, err)
+	}
+	if !slices.ContainsFunc(heads.Headers, func(signedHeader []byte) bool {
+		header, err := ledger.DecodeHeader(signedHeader)
+		return err == nil && header == snapshot.Certifying
+	}) {
+		return nil, series.NewFileError(entry.Height, fmt.Errorf("block %d of its certificate is not the ledger's", snapshot.Certifying.Height))
+	}
+	return snapshot, nil
 }
 
 func verifyFile(encoded []byte, genesis *protocol.Genesis, entry archive.Entry) (*Snapshot, error) {
@@ -117,8 +136,9 @@ type Query struct {
 
 // Finder searches archives for the snapshots of one exchange.
 type Finder struct {
-	Stores  []archive.Store
-	Genesis *protocol.Genesis
+	Stores   []archive.Store
+	Genesis  *protocol.Genesis
+	GetHeads GetHeads
 	// Logger gets the name of each refused file.
 	Logger *slog.Logger
 }
@@ -134,7 +154,7 @@ func (f Finder) FindNewest(ctx context.Context, query Query) (newest *Snapshot) 
 			if entry.Height < query.HeightMin {
 				return true, nil
 			}
-			snapshot, err := Load(ctx, series, f.Genesis, entry)
+			snapshot, err := Load(ctx, series, f.Genesis, entry, f.GetHeads)
 			if err == nil && snapshot.Certifying.Height <= query.CertifyingHeightMax {
 				newest = snapshot
 			}

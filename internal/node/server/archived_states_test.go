@@ -71,7 +71,7 @@ func startArchivedNetwork(t *testing.T) *archivedNetwork {
 	n := &archivedNetwork{complete: newReceiptNode(t, network), pruned: newReceiptNode(t, network), store: archive.Directory(t.TempDir())}
 	n.base = &expiringLedger{archiveLedger: n.pruned.archive}
 	n.complete.options.Ledger, n.pruned.options.Ledger, n.pruned.options.HistoryBytesMax = n.base, n.base, 200<<10
-	n.pruned.options.Archive = snapshots.Finder{Stores: []archive.Store{n.store}, Genesis: genesis, Logger: slog.New(slog.DiscardHandler)}
+	n.pruned.options.Archive = snapshots.Finder{Stores: []archive.Store{n.store}, Genesis: genesis, GetHeads: n.base.GetHeads, Logger: slog.New(slog.DiscardHandler)}
 	n.complete.startServer()
 	n.pruned.startServer()
 	for height := 1; height <= 110; height++ {

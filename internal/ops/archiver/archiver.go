@@ -44,6 +44,8 @@ type Config struct {
 type Archiver struct {
 	Config
 	details ledgerapi.Details
+	// producer learns the handovers from the archive's last block and from the stream.
+	producer *ledger.ProducerKeys
 	// archivedEnd is the height below which the archive has every block.
 	archivedEnd wait.Value[uint64]
 	// Metrics has one series of each gauge for each task.
@@ -71,6 +73,7 @@ func New(ctx context.Context, config Config) (_ *Archiver, err error) {
 		return nil, fmt.Errorf("the genesis is for chain %q with producer %s, but the ledger is chain %q with producer %s",
 			a.Genesis.ChainID, a.Genesis.ProducerKey, a.details.ChainID, a.details.ProducerKey)
 	}
+	a.producer = ledger.NewProducerKeys(a.details.ProducerKey)
 	addGauge := func(name, help string) *prometheus.GaugeVec {
 		gauge := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "kaldera_archive_" + name, Help: help}, []string{"series"})
 		a.Metrics.MustRegister(gauge)
@@ -94,6 +97,10 @@ func (a *Archiver) fetchGenesis(ctx context.Context) (*protocol.Genesis, error) 
 // Run archives until ctx ends. It repeats every task that fails.
 func (a *Archiver) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
+	discovery := ledgerhttp.Discovery{
+		ChainID: a.details.ChainID, Producer: a.producer, URLs: a.Ledger.ListURLs(), Logger: a.Logger, HandleURLs: a.Ledger.SetDiscoveredURLs,
+	}
+	tasks.Go(func() { discovery.Run(ctx) })
 	tasks.Go(func() { a.superviseTask(ctx, "blocks", a.copyBlocks) })
 	tasks.Go(func() {
 		a.superviseTask(ctx, "snapshots", func(ctx context.Context, status *taskStatus) error {

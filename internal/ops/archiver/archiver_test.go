@@ -3,6 +3,7 @@ package archiver_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -11,13 +12,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/archive/archivetest"
 	"github.com/kaldera-market/kaldera/internal/archive/snapshots"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ops/archiver/archivertest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -78,16 +82,7 @@ func TestArchiverOverwritesNothingOfAnotherLedger(t *testing.T) {
 		defer close(stopped)
 		running.Run(ctx)
 	}()
-	waittest.WaitUntil(t, "the archiver reports a failure", func() bool {
-		for _, family := range require.Value(running.Metrics.Gather()) {
-			for _, metric := range family.GetMetric() {
-				if family.GetName() == "kaldera_archive_failing" && metric.GetGauge().GetValue() == 1 {
-					return true
-				}
-			}
-		}
-		return false
-	})
+	waittest.WaitUntil(t, "the archiver reports a failure", func() bool { return isSeriesFailing(running, "blocks") })
 	cancel()
 	<-stopped
 	require.Equal(t, expected, readFiles(t, store, "."))
@@ -123,7 +118,9 @@ func TestInvalidSnapshotIsRefusedByNameAndAnEarlierOneIsUsed(t *testing.T) {
 	network, store := createArchive(t, 50)
 	series, damages := snapshots.OpenSeries(store, network.Genesis), archivetest.ListDamages()
 	name, log := series.GetFileName(40), new(bytes.Buffer)
-	finder := snapshots.Finder{Stores: []archive.Store{store}, Genesis: network.Genesis, Logger: slog.New(slog.NewTextHandler(log, nil))}
+	finder := snapshots.Finder{
+		Stores: []archive.Store{store}, Genesis: network.Genesis, GetHeads: network.Client.GetHeads, Logger: slog.New(slog.NewTextHandler(log, nil)),
+	}
 	findHeight := func(query snapshots.Query) uint64 { return finder.FindNewest(t.Context(), query).Chain.Head().Height }
 	newest := snapshots.Query{HeightMax: math.MaxUint64, TimestampMsMax: math.MaxUint64, CertifyingHeightMax: math.MaxUint64}
 	require.Equal(t, uint64(40), findHeight(newest))
@@ -139,6 +136,12 @@ func TestInvalidSnapshotIsRefusedByNameAndAnEarlierOneIsUsed(t *testing.T) {
 		require.Equal(t, len(findCertificate(content)), len(findCertificate(earlier)))
 		return bytes.Replace(content, findCertificate(content), findCertificate(earlier), 1)
 	})
+	// The holder of a retired producer key can sign such a block for any state.
+	damages["certificate outside the chain"] = archivetest.Falsify(func([]byte) []byte {
+		file := *require.Value(snapshots.Load(t.Context(), series, network.Genesis, require.Value(series.LoadLatest(t.Context())), network.Client.GetHeads)).File
+		file.Certificate = forgeCertificate(t, network.Genesis.ChainID, file.Certificate)
+		return file.Encode()
+	})
 	for damageName, damage := range damages {
 		log.Reset()
 		restore := archivetest.DamageFile(t, store, name, damage)
@@ -152,4 +155,19 @@ func TestInvalidSnapshotIsRefusedByNameAndAnEarlierOneIsUsed(t *testing.T) {
 	entries[len(entries)-1].TimestampMs -= 5000
 	require.NoError(t, series.SavePage(t.Context(), 0, entries))
 	require.Equal(t, uint64(20), findHeight(snapshots.Query{HeightMax: 50, TimestampMsMax: network.GetTimestampMs(39), CertifyingHeightMax: 50}))
+}
+
+// forgeCertificate returns a certificate with the transactions of encoded, in signed blocks that the ledger has not produced.
+func forgeCertificate(t *testing.T, chainID ledger.ChainID, encoded []byte) []byte {
+	var certificate api.Certificate
+	require.NoError(t, json.Unmarshal(encoded, &certificate))
+	block := require.Value(ledger.DecodeBlock(certificate.Block))
+	block.Parent = ledger.Hash{1}
+	certificate.Block = block.Sign(chainID, ledgertest.NewProducerKey())
+	for index := range certificate.Descendants {
+		block.Parent, block.Height = block.ComputeHash(chainID), block.Height+1
+		block.Sign(chainID, ledgertest.NewProducerKey())
+		certificate.Descendants[index] = block.EncodeHeader()
+	}
+	return require.Value(json.Marshal(certificate))
 }

@@ -56,7 +56,8 @@ func (a *Archiver) checkHead(ctx context.Context, head *ledger.Header) error {
 	if err != nil {
 		return fmt.Errorf("compare the archive's last block %d with the ledger: %w", head.Height, err)
 	}
-	if actual, err := ledger.DecodeHeader(signed[0]); err != nil || actual.ComputeHash(a.details.ChainID) != head.ComputeHash(a.details.ChainID) {
+	actual, err := ledger.VerifyHeader(signed[0], a.details.ChainID, a.producer)
+	if err != nil || actual.ComputeHash(a.details.ChainID) != head.ComputeHash(a.details.ChainID) {
 		return fmt.Errorf("block %d of archive %s is not the ledger's; it is of another ledger or of an abandoned branch", head.Height, a.Store)
 	}
 	return nil
@@ -89,7 +90,7 @@ func (a *Archiver) saveConstantFiles(ctx context.Context) error {
 func (a *Archiver) followFinalBlocks(ctx context.Context, firstHeight uint64, handle func(encoded []byte) error) error {
 	var pending []*ledgersim.Block
 	return a.Ledger.FollowBlocks(ctx, firstHeight, func(update ledger.BlockUpdate) error {
-		block, _, err := ledgersim.VerifyBlock(a.details.ChainID, a.details.ProducerKey, update.Encoded)
+		block, _, err := ledgersim.VerifyBlock(a.details.ChainID, a.producer, update.Encoded)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ledgerhttp.ErrInvalidBlock, err)
 		}

@@ -25,7 +25,8 @@ type snapshotRecorder struct {
 }
 
 func (a *Archiver) openSnapshotRecorder(ctx context.Context, writer *archive.StateWriter) (_ recorder, err error) {
-	opened, finder := &snapshotRecorder{writer: writer}, snapshots.Finder{Stores: []archive.Store{a.Store}, Genesis: a.Genesis, Logger: a.Logger}
+	opened := &snapshotRecorder{writer: writer}
+	finder := snapshots.Finder{Stores: []archive.Store{a.Store}, Genesis: a.Genesis, GetHeads: a.Ledger.GetHeads, Logger: a.Logger}
 	newest := finder.FindNewest(ctx, snapshots.Query{HeightMax: math.MaxUint64, TimestampMsMax: math.MaxUint64, CertifyingHeightMax: math.MaxUint64})
 	if newest == nil {
 		opened.chain, err = replay.New(a.Genesis)

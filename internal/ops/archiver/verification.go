@@ -34,7 +34,7 @@ type verifier struct {
 	blocks  archive.Series
 }
 
-// Verify checks every segment against the ledger's headers, and every snapshot against its certificate. With repairs, it writes
+// Verify checks every segment and every snapshot's certificate against the ledger's headers. With repairs, it writes
 // invalid segments and pages of their index again from the ledger's blocks. No archiver may run meanwhile.
 func (a *Archiver) Verify(ctx context.Context, repairs bool) (Verification, error) {
 	v := &verifier{Archiver: a, repairs: repairs, blocks: archive.OpenBlocks(a.Store), Verification: Verification{Problems: []string{}, Repaired: []string{}}}
@@ -56,7 +56,7 @@ func (a *Archiver) Verify(ctx context.Context, repairs bool) (Verification, erro
 	entries, err := series.ListEntries(ctx, 0, math.MaxUint64)
 	v.recordProblem(err, nil)
 	for _, entry := range entries {
-		_, err := snapshots.Load(ctx, series, a.Genesis, entry)
+		_, err := snapshots.Load(ctx, series, a.Genesis, entry, a.Ledger.GetHeads)
 		v.SnapshotCount++
 		v.recordProblem(err, nil)
 	}
