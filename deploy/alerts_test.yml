@@ -84,10 +84,13 @@ tests:
       - {series: 'kaldera_pruning_read_failures_total{instance="damaged"}', values: 0x30 1x10}
       - {series: 'kaldera_pruning_archive_lag_seconds{instance="new"}', values: 600x40}
       - {series: 'kaldera_pruning_archive_lag_seconds{instance="behind"}', values: 3000+60x40}
+      - {series: 'kaldera_mirror_disk_free_ratio{instance="new"}', values: 0.5x40}
+      - {series: 'kaldera_mirror_disk_free_ratio{instance="behind"}', values: 0.5x30 0.1x10}
     promql_expr_test:
-      - expr: count by (alertname, instance) (ALERTS{alertname=~"Kaldera(Prun|Archive).*",alertstate="firing"})
+      - expr: count by (alertname, instance) (ALERTS{alertname=~"Kaldera(Prun|Archive|Mirror).*",alertstate="firing"})
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="KalderaPruningStopped",instance="damaged"}', value: 1}
           - {labels: '{alertname="KalderaPrunedBlockUnreadable",instance="damaged"}', value: 1}
           - {labels: '{alertname="KalderaArchiveBehind",instance="behind"}', value: 1}
+          - {labels: '{alertname="KalderaMirrorDiskLow",instance="behind"}', value: 1}

@@ -49,3 +49,11 @@ groups:
         annotations:
           summary: No archive has supplied a block that this server has pruned. Its last copy may be damaged.
           action: The log names the file. Run kaldera archive verify, and follow "Runbook" in docs/archive.md.
+
+      - alert: KalderaMirrorDiskLow
+        expr: kaldera_mirror_disk_free_ratio < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The mirror's disk is over 85% full. Once it is full, the mirror serves no block stream.
+          action: Free space or enlarge the disk. The mirror continues without a restart.

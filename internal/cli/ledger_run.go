@@ -199,11 +199,14 @@ func newLedgerMirrorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			running, err := mirror.Open(command.Context(), server.directory, settings)
-			if err != nil {
-				return err
-			}
-			return server.runService(command, running, settings.Logger)
+			settings.FileSystem = diskspace.NewFileSystem(vfs.Default, settings.Logger)
+			return settings.FileSystem.RunUntilStopped(command.Context(), func() error {
+				running, err := mirror.Open(command.Context(), server.directory, settings)
+				if err != nil {
+					return err
+				}
+				return server.runService(command, running, settings.Logger)
+			})
 		},
 	}
 	server.addTo(command, &settings.Limits, "127.0.0.1:8601")

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
@@ -42,6 +44,8 @@ type Config struct {
 	ProducerKey ledger.PublicKey
 	Limits      httpapi.Limits
 	Pruning     pruning.Config
+	// FileSystem holds the chain; by default it wraps the operating system's.
+	FileSystem *diskspace.FileSystem
 	// Logger is optional.
 	Logger *slog.Logger
 	// SilenceTimeout is the time after which a new mirror counts an upstream as silent; default 1 s.
@@ -82,9 +86,13 @@ func Open(ctx context.Context, directory string, config Config) (*Mirror, error)
 	if err != nil {
 		return nil, err
 	}
-	mirror.directory, err = datadir.Open(directory)
+	mirror.directory, err = datadir.Lock(directory)
 	if err != nil {
 		return nil, err
+	}
+	mirror.directory.FileSystem = mirror.config.FileSystem
+	if err := mirror.directory.OpenChain(nil); err != nil {
+		return nil, errors.Join(err, mirror.directory.Close())
 	}
 	if err := mirror.loadContents(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the mirror in %s: %w", directory, err), mirror.directory.Close())
@@ -98,6 +106,7 @@ func newMirror(config Config) (mirror *Mirror, err error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.FileSystem = cmp.Or(config.FileSystem, diskspace.NewFileSystem(vfs.Default, config.Logger))
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, defaultSilenceTimeout)
 	mirror = &Mirror{config: config, requests: httpapi.NewRequestTracker(), timings: feed.NewTimings(time.Now), headSignal: wait.NewSignal()}
 	mirror.signerKeys.Store(new([]ledger.PublicKey))
@@ -209,6 +218,7 @@ func (m *Mirror) newMetricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.pruner.RegisterMetrics(registry)
+	m.registerDiskMetrics(registry)
 	return httpapi.SerializeHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 }
 

@@ -93,7 +93,12 @@ func (m *Mirror) followUpstream(ctx context.Context) (hasConnected bool, err err
 		var block *ledgersim.Block
 		if block, blockErr = m.verifyBlock(update.Encoded); blockErr == nil {
 			m.feed.UpstreamHeight.Store(update.HeadHeight)
+			stopWatching := m.watchFullDisk(disconnect)
 			branch, blockErr = m.extendBranch(branch, block)
+			stopWatching()
+		}
+		if cause := context.Cause(connection); errors.Is(cause, errDiskFull) {
+			return cause // Subscribers are served again on the next connection.
 		}
 		if blockErr != nil {
 			return fmt.Errorf("%w: %w", ledgerhttp.ErrInvalidBlock, blockErr)

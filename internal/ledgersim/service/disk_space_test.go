@@ -1,8 +1,11 @@
 package service_test
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/mirror"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -81,4 +85,32 @@ func TestLedgerRestrictsThenWaitsThenContinuesAsItsDiskFillsAndEmpties(t *testin
 	f.ProduceBlocks(1)
 	f.RestartServer()
 	require.Equal(t, 2, require.Value(f.Client.GetAccount(t.Context(), servicetest.Recipient)).Balances[ledgertest.Coin])
+}
+
+func TestMirrorWithAFullDiskEndsItsStreamsAndContinuesOnceItHasSpace(t *testing.T) {
+	f, disk := servicetest.NewFixture(t, 3, service.Config{}), &limitedDisk{FS: vfs.Default}
+	disk.freeBytes.Store(2000)
+	running := f.StartMirrorWithConfig(t.TempDir(), mirror.Config{
+		UpstreamURLs: []string{f.URL}, SilenceTimeout: servicetest.HangTimeout, FileSystem: diskspace.NewFileSystem(disk, slog.New(slog.DiscardHandler)),
+	})
+	t.Cleanup(func() { disk.freeBytes.Store(2000) })
+	getResponse := func(request string) *httptest.ResponseRecorder {
+		return servicetest.RecordResponse(running.Mirror.Handler(), servicetest.NewLocalRequest(request, ""))
+	}
+	f.ProduceBlocks(1)
+	running.WaitForBlock(1)
+	waittest.WaitUntil(t, "block 1 is stored", func() bool { return running.RequestFirstBlock() == http.StatusOK })
+	require.Equal(t, true, strings.Contains(getResponse("GET /metrics").Body.String(), "kaldera_mirror_disk_free_ratio 0.5\n"))
+
+	disk.freeBytes.Store(0)
+	f.ProduceBlocks(3)
+	ctx, cancel := context.WithTimeout(t.Context(), servicetest.HangTimeout)
+	defer cancel()
+	waittest.WaitUntil(t, "the mirror refuses its subscribers", func() bool {
+		err := running.Client.FollowBlocks(ctx, 1, func(ledger.BlockUpdate) error { return nil })
+		require.NoError(t, ctx.Err())
+		return strings.Contains(err.Error(), "disk is full")
+	})
+	disk.freeBytes.Store(2000)
+	running.WaitForBlock(4)
 }

@@ -48,8 +48,13 @@ type RunningMirror struct {
 
 // StartMirror runs a mirror in directory until the test ends.
 func (f *Fixture) StartMirror(directory string, upstreamURLs ...string) *RunningMirror {
+	return f.StartMirrorWithConfig(directory, mirror.Config{UpstreamURLs: upstreamURLs, SilenceTimeout: HangTimeout})
+}
+
+// StartMirrorWithConfig is StartMirror with all settings.
+func (f *Fixture) StartMirrorWithConfig(directory string, config mirror.Config) *RunningMirror {
 	ctx, cancel := context.WithCancel(f.T.Context())
-	running := require.Value(mirror.Open(ctx, directory, mirror.Config{UpstreamURLs: upstreamURLs, SilenceTimeout: HangTimeout}))
+	running := require.Value(mirror.Open(ctx, directory, config))
 	server, runErrors := httptest.NewServer(running.Handler()), make(chan error, 1)
 	go func() { runErrors <- running.Run(ctx) }()
 	stop := sync.OnceFunc(func() {
