@@ -70,7 +70,7 @@ func TestRestartedArchiverRefusesTheBlocksOfARetiredKey(t *testing.T) {
 	stop()
 
 	final := require.Value(ledger.DecodeHeader(require.Value(f.Client.GetBlock(t.Context(), finalHeight))))
-	forgingURL := f.StartFaultyUpstream(map[string]http.HandlerFunc{"/v1/blocks": func(writer http.ResponseWriter, request *http.Request) {
+	forgingURL := f.StartFaultyUpstream(map[string]http.HandlerFunc{"/v1/blocks": func(writer http.ResponseWriter, _ *http.Request) {
 		block := ledger.Block{Header: final}
 		for range ledger.FinalityDepth + 1 {
 			block.Parent, block.Height, block.Handovers = block.ComputeHash(ledgertest.ChainID), block.Height+1, ""
