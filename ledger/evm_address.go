@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -31,6 +32,10 @@ func (a Address) FormatEVM() string {
 
 // ParseEVMAddress decodes the 0x form. Text with an upper-case letter must have the checksum of EIP-55.
 func ParseEVMAddress(text string) (Address, error) {
+	// This error omits text, because api.FormatAccounts would show it as a valid 0x recipient, which no EVM key controls.
+	if ledgerAddressPattern.MatchString(text) {
+		return Address{}, errors.New("address has the kal form of an Ed25519 key, expected the 0x address of a wallet, which an EVM chain requires")
+	}
 	digits, hasPrefix := strings.CutPrefix(text, evmAddressPrefix)
 	decoded, err := hex.DecodeString(digits)
 	if !hasPrefix || err != nil || len(decoded) != AddressSize {

@@ -44,7 +44,7 @@ func getChainID(command *cobra.Command) ledger.ChainID {
 // selectChain makes chainID the result of getChainID, and refuses an account in a flag that has the form of another ledger.
 func selectChain(command *cobra.Command, chainID ledger.ChainID) error {
 	command.Root().Annotations[chainIDAnnotation] = string(chainID)
-	for _, name := range []string{"to", "account", "owner"} {
+	for _, name := range []string{"to", "account", "owner", "issuer"} {
 		if text := getAddressText(command, name); text != "" {
 			if _, err := parseAccount(command, text); err != nil {
 				return fmt.Errorf("--%s: %w", name, err)

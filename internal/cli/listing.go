@@ -26,10 +26,7 @@ the limit. It passes if the threshold casts identical votes within a day, notice
 		Args: cobra.ExactArgs(1),
 	}
 	request, flags := admin.ListingRequest{Prices: map[string]string{}}, command.Flags()
-	flags.Func("issuer", "`address` that may issue the new token", func(text string) (err error) {
-		request.Issuer, err = ledger.ParseAddress(text)
-		return err
-	})
+	addAddressFlag(command, &request.Issuer, "issuer", "`address` that may issue the new token")
 	flags.StringVar(&request.SupplyMax, "supply-max", "", "largest `amount` of the new token that can ever exist")
 	flags.StringVar(&request.InitialSupply, "initial-supply", "", "`amount` that the issuer receives at the activation (default 0)")
 	decimals := flags.Uint8("decimals", admin.DefaultDecimals, "`number` of decimals of the new token")

@@ -187,6 +187,10 @@ func (n *network) checkCLIRefusals(t *testing.T) {
 	} {
 		user.expectError(test[0], test[1:]...)
 	}
+	// A user who took the 0x form from the refusal would pay an address that no EVM key controls.
+	if _, err := user.run("transfer", "1", "KAL", kalAddress); strings.Contains(err.Error(), ledger.Address{1}.FormatEVM()) {
+		t.Errorf("the refusal of %s shows its 0x form: %v", kalAddress, err)
+	}
 	walletUser{t, user.address, user.flags[:4]}.expectError("--evm-rpc", "deposit", "1", "USD")
 	require.Equal(t, 0, require.Value(n.Chain.PendingNonceAt(t.Context(), user.address)))
 
@@ -288,6 +292,9 @@ func (n *network) checkCLIOperator(t *testing.T) {
 	candidate.expectOutput("kaldera operator approve "+candidate.address.Hex(), "operator", "bond", "10", "--proof", proofPath)
 	owner.expectOutput("The approval of operator "+candidate.address.Hex(), "operator", "approve", candidate.address.Hex())
 	owner.expectOutput("The vote to set taker_fee", "operator", "vote", "taker_fee_basis_points", "15", "--activation-in", "30d")
+	listingVote := []string{"operator", "vote-listing", "GEM", "--supply-max", "1000", "--initial-supply", "600", "--price", "COIN=2", "--activation-in", "30d", "--issuer"}
+	owner.expectError("which an EVM chain requires", append(listingVote, keyfile.Generate().Address().String())...)
+	owner.expectOutput("issuer "+candidate.address.Hex(), append(listingVote, candidate.address.Hex())...)
 	candidate.expectOutput("is open", "order", "sell", "100", "KAL/COIN", "--price", "4", "--allow-far-price")
 	n.newWalletUser(t, evmnet.RoleTrader, 8).expectOutput("was filled", "deposit", "400", "COIN", "--memo", "buy 100 KAL @ 4")
 	output, err := owner.run("operator", "claim-fees")
