@@ -61,17 +61,20 @@ func printGuide(output io.Writer, manifest *devnet.Manifest, options evmnet.Opti
 	nodeURL := manifest.Nodes[0].APIURL
 	fmt.Fprintf(output, `The devnet is running on geth with %d nodes. Ctrl-C stops it.
 
-  API               %s
+  Web page and API  %s
   Deriver of node 0 %s
   EVM endpoint      %s
   Custody contract  %s
   A funded wallet   %s
   All URLs and pids %s
 
-A deposit is an ERC-20 transfer to the contract. The page does not support this network, and the CLI only reads it:
+Try this in another terminal:
 
-  %[8]s book KAL/COIN --node %[2]s
-  %[8]s balance %[9]s --node %[2]s
+  export KALDERA_NODE=%[2]s KALDERA_EVM_RPC=%[4]s KALDERA_KEY=%[6]s
+  %[8]s deposit 100 USD
+  %[8]s order buy 10 KAL/USD --market
+  %[8]s withdraw 20 USD
+  %[8]s balance
 `, len(manifest.Nodes), nodeURL, manifest.LedgerURL, manifest.EVM.RPCURL, manifest.EVM.Custody, manifest.EVM.WalletKeyFile,
-		filepath.Join(options.Directory, devnet.ManifestFileName), options.Executable, manifest.Traders[0])
+		filepath.Join(options.Directory, devnet.ManifestFileName), options.Executable)
 }
