@@ -6,6 +6,7 @@ import { encodeFunctionData, getAddress, parseAbi, toHex } from "viem";
 import { expect, test } from "vitest";
 import { decodeTrailingBytes, encodeCall, encodeValues } from "../src/evm/abi.js";
 import { EvmEndpoint, type EvmLog } from "../src/evm/endpoint.js";
+import { InclusionWatcher } from "../src/evm/inclusion.js";
 import { BadRequest, EvmUnavailable, formatAddress, formatEvmAddress, InvalidProof } from "../src/index.js";
 import { openNetwork, parseAddress, type ProvenPayment, validateRecipient, type wire } from "../src/index.js";
 import { EvmVerifier } from "../src/proof/evm.js";
@@ -93,4 +94,22 @@ test("a recipient needs the form of the network's ledger", () => {
   const [custody, recipient] = [1, 2].map((byte) => new Uint8Array(20).fill(byte));
   expect(() => validateRecipient(formatAddress(custody), formatEvmAddress(recipient))).toThrow(BadRequest);
   expect(() => validateRecipient(formatEvmAddress(custody), formatAddress(recipient))).toThrow(BadRequest);
+});
+
+test("a switch of chains during the search for a replacement skips no block", async () => {
+  const sent = { from: "0xa", to: "0xb", data: "0xc", hash: "0x1", blockNumber: 10, nonce: 0 };
+  const replacement = { from: sent.from, to: sent.to, input: sent.data, hash: "0x2", nonce: "0x0" };
+  const receipt = { transactionHash: replacement.hash, blockNumber: "0xb", blockHash: "0xd", status: "0x1" };
+  let isOnOtherChain = true;
+  const request = async ({ method, params: [argument] }: { method: string; params: string[] }): Promise<unknown> => {
+    if (method === "eth_chainId") return isOnOtherChain ? "0x1" : "0x539";
+    if (method === "eth_getTransactionCount") return "0x1";
+    if (method === "eth_getTransactionReceipt") return argument === replacement.hash ? receipt : null;
+    const transactions = !isOnOtherChain && argument === receipt.blockNumber ? [replacement] : [];
+    return { number: "0x14", hash: receipt.blockHash, transactions };
+  };
+  const watcher = new InclusionWatcher(new EvmEndpoint({ request }), network.chainId, sent);
+  await watcher.poll().catch(() => undefined);
+  isOnOtherChain = false;
+  expect(await watcher.poll()).toEqual({ receipt, isFinalized: true });
 });

@@ -155,6 +155,10 @@ test.concurrent("nothing is sent for an unsafe address, a remainder, or another 
   await expect(client.submitOperations(withdrawal)).rejects.toThrow("does not start with 0x");
   await expect(client.deposit("USD", "1", `deposit ${key.address}`)).rejects.toThrow("memo has a kal address");
   await expect(client.deposit("USD", "1", `deposit ${mistyped}`)).rejects.toThrow("checksum");
+  const coinContract = devnet.manifest.evm.coins.USD.toLowerCase();
+  for (const memo of [`deposit ${coinContract}`, `withdraw 1 USD to ${coinContract}`]) {
+    await expect(client.deposit("USD", "1", memo)).rejects.toThrow("contract of a coin");
+  }
   await expect(client.deposit("COIN", "1.0000000001")).rejects.toThrow("decimal");
   await expect(client.fetchDepositAddress("USD")).rejects.toThrow("credited to its sender");
   await expect(devnet.createClient({ signer: key }).cancelAllOrders()).rejects.toThrow("only the address of an EVM");
@@ -171,6 +175,19 @@ test.concurrent("nothing is sent for an unsafe address, a remainder, or another 
     wallet.intercept = ({ method }) => (method === "eth_sendTransaction" ? Promise.reject({ code }) : undefined);
     await expect(client.deposit("USD", "1")).rejects.toThrow(expected);
   }
+});
+
+test.concurrent("a wallet without a trade-only key places a stop and swaps", async ({ expect }) => {
+  const [maker, taker] = await Promise.all([0, 1].map(() => devnet.connectClient(devnet.takeWallet())));
+  const [stop] = await Promise.all([
+    maker.createOrder("ORE/USD", "limit", "sell", "5", "0.1", { triggerPrice: "0.2" }),
+    maker.createOrder("ASH/USD", "limit", "sell", "20", "0.25"),
+    taker.deposit("USD", "1"),
+  ]);
+  expect(stop).toMatchObject({ status: "open", triggerPrice: "0.200000" });
+  await taker.createSwap("USD", "ASH", "1", { minimum: "3.9" });
+  await Promise.all([maker.waitUntilFinal(), taker.waitUntilFinal()]);
+  expect(await taker.fetchMyTrades("ASH/USD")).toMatchObject([{ side: "buy", amount: "4.000" }]);
 });
 
 for (const isCancelled of [false, true]) {

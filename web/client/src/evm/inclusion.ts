@@ -26,6 +26,7 @@ export class InclusionWatcher {
 
   constructor(
     private readonly endpoint: EvmEndpoint,
+    private readonly chainId: string,
     private readonly sent: SentCall,
   ) {
     this.#nextSearchNumber = sent.blockNumber;
@@ -61,8 +62,8 @@ export class InclusionWatcher {
     }
     const finalizedNumber = Number((await this.endpoint.getBlock("finalized")).number);
     const lastNumber = Math.min(finalizedNumber, this.#nextSearchNumber + SEARCH_BLOCKS_MAX);
-    for (; this.#nextSearchNumber <= lastNumber; this.#nextSearchNumber++) {
-      const { transactions } = await this.endpoint.getBlock<EvmTransaction>(this.#nextSearchNumber, true);
+    for (let number = this.#nextSearchNumber; number <= lastNumber; number++) {
+      const { transactions } = await this.endpoint.getBlock<EvmTransaction>(number, true);
       const found = transactions.find(
         (candidate) => candidate.from.toLowerCase() === from.toLowerCase() && Number(candidate.nonce) === nonce,
       );
@@ -70,6 +71,8 @@ export class InclusionWatcher {
       if (found.to?.toLowerCase() === to.toLowerCase() && found.input === data) return this.#getReceipt(found.hash);
       throw new TransactionFailed(`EVM transaction ${found.hash} has replaced the call`, "sequence_consumed");
     }
+    await this.endpoint.checkChain(this.chainId); // After a switch of chains, the same block numbers must be searched again.
+    this.#nextSearchNumber = Math.max(this.#nextSearchNumber, lastNumber + 1);
     return null;
   }
 }

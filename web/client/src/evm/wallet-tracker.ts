@@ -69,15 +69,16 @@ export class WalletTracker {
   async #sendOperation(operation: LedgerOperation): Promise<Submission> {
     const [{ network, endpoint }, sender] = [this.pool.trust.requireEvm(), this.wallet.address];
     const derived = operation.kind === "data" ? operation : { ...operation, memo: convertEvmMemo(operation.memo) };
-    const { to } = operation.kind === "data" ? summarizeOperation(operation.payload) : {};
-    if (network.evm.coins.some(({ token }) => formatAddress(parseAddress(token)) === to)) {
+    // Both texts have their addresses in the kal form. A deposit's memo can name a beneficiary or a recipient.
+    const recipientText = derived.kind === "data" ? summarizeOperation(derived.payload).to : derived.memo;
+    if (network.evm.coins.some(({ token }) => recipientText?.includes(formatAddress(parseAddress(token))))) {
       throw new BadRequest("the recipient is the contract of a coin; use a wallet's address");
     }
     const approvals = await endpoint.readOnChain(network.chainId, () =>
       listApprovals(network, endpoint, sender, operation),
     );
     for (const approval of approvals) {
-      const watcher = new InclusionWatcher(endpoint, await this.#sendCall(approval));
+      const watcher = new InclusionWatcher(endpoint, network.chainId, await this.#sendCall(approval));
       while (!(await this.#pollChain(watcher)).receipt) await this.#waitForPoll();
     }
     const encoded = base64.encode(encodeDerivedTransaction(sender, 0n, derived));
@@ -110,7 +111,7 @@ export class WalletTracker {
       (await endpoint.readOnChain(network.chainId, () => endpoint.getBlock("finalized"))).number,
     );
     const sent = { ...call, from: this.wallet.address, blockNumber, hash: await this.wallet.sendCall(network, call) };
-    await new InclusionWatcher(endpoint, sent).loadNonce().catch(() => undefined); // The next poll repeats it.
+    await new InclusionWatcher(endpoint, network.chainId, sent).loadNonce().catch(() => undefined); // The next poll repeats it.
     return sent;
   }
 
@@ -151,7 +152,7 @@ export class WalletTracker {
     if (submission.record.custodyAddress !== network.custodyAddress) {
       throw new KalderaError(`the record is for another contract than ${network.custodyAddress}`);
     }
-    for (const watcher = new InclusionWatcher(endpoint, call); ; await this.#waitForPoll()) {
+    for (const watcher = new InclusionWatcher(endpoint, network.chainId, call); ; await this.#waitForPoll()) {
       const { receipt, isFinalized } = await this.#pollChain(watcher);
       if (!receipt || !isFinalized) continue;
       const log = receipt.logs.find((candidate) => matchesLog(candidate, call.log));
