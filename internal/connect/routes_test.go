@@ -140,6 +140,25 @@ func TestTriggeredStopStaysOneOrder(t *testing.T) {
 	require.Equal(t, "Duplicate order sent.", f.call(stop+"stop").selectFields("msg"))
 }
 
+func TestReplacementNeverInheritsAStop(t *testing.T) {
+	f := newFixture(t, 0)
+	const (
+		stopTerms   = "symbol=KALCOIN&side=SELL&type=STOP_LOSS_LIMIT&timeInForce=GTC&quantity=5&price=3.7"
+		replacement = "POST order/cancelReplace?cancelReplaceMode=STOP_ON_FAILURE&"
+	)
+	f.callWithBlocks("POST order?newClientOrderId=stop&stopPrice=3.9&" + stopTerms)
+	requireError(t, http.StatusBadRequest, codeOrderRejected,
+		f.callWithBlocks(replacement+"cancelOrigClientOrderId=stop&symbol=KALCOIN&side=SELL&type=LIMIT&timeInForce=GTC&quantity=5&price=3.8"))
+	f.callWithBlocks(replacement + "cancelOrigClientOrderId=stop&newClientOrderId=moved&stopPrice=3.8&" + stopTerms)
+	require.Equal(t, "moved STOP_LOSS_LIMIT 3.800", f.call("GET openOrders").selectFields("clientOrderId type stopPrice"))
+
+	// The account's owner has placed an order that rests at its price and has a stop.
+	linked := protocol.PlaceOrder{ID: 7, Side: protocol.Sell, Type: protocol.OCOOrder, Price: 4_500, Quantity: 5_000, Stop: protocol.Stop{TriggerPrice: 3_800, StopLimitPrice: 3_700}}
+	f.execute(func() (*api.TransactionLookup, error) { return f.owner.Execute(t.Context(), linked) })
+	f.StepUntil("the connector has order 7", func() bool { return f.call("GET order?symbol=KALCOIN&orderId=7").status == http.StatusOK })
+	requireError(t, http.StatusBadRequest, codeOrderRejected, f.callWithBlocks(replacement+"cancelOrderId=7&stopPrice=3.6&"+stopTerms))
+}
+
 func TestInvalidRequestsAreRefusedAndSendNothing(t *testing.T) {
 	f := newFixture(t, 0)
 	const order = "POST order?symbol=KALCOIN&side=BUY&type=LIMIT&timeInForce=GTC"

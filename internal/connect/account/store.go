@@ -1,10 +1,12 @@
 package account
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +28,12 @@ const (
 	// sequenceReservationSize is the number of transactions for each write of the bound, and so of the no-ops at a restart.
 	sequenceReservationSize = 32
 	bloomBitsPerKey         = 10
+
+	// A store takes every event with the id of a pending order for that order's, so no other program may use its ids. A new store
+	// starts at a random id from orderIDMin to twice that, above the ids of the clients and below the 2^52 of memo orders. Each
+	// process skips up to orderIDSkipMax, which separates the copies of a store. A store's ids still ascend.
+	orderIDMin     = 1 << 50
+	orderIDSkipMax = 1 << 32
 )
 
 // The first byte of each key. A market is followed by a zero byte, and numbers are big-endian.
@@ -65,6 +73,8 @@ type metadata struct {
 type Store struct {
 	database       *pebble.DB
 	recordCountMax uint64
+	// initialOrderID is below the id of each order of this process.
+	initialOrderID uint64
 	// observeChanges is called in commit order, with publicationMutex.
 	observeChanges   func([]Change)
 	publicationMutex sync.Mutex
@@ -105,6 +115,7 @@ func openStore(fileSystem vfs.FS, directory string, account, key ledger.Address)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", directory, err), database.Close())
 	}
+	s.initialOrderID = cmp.Or(s.metadata.LastOrderID, orderIDMin+rand.Uint64N(orderIDMin)) + rand.Uint64N(orderIDSkipMax)
 	return s, nil
 }
 
@@ -193,8 +204,7 @@ func (s *Store) addPendingOrder(order Order) (Order, error) {
 		if s.pendingCount >= PendingCountMax {
 			return ErrBusy
 		}
-		// The time keeps the id distinct from those of a deleted store. It stays below the 2^52 of memo orders until the year 2112.
-		u.metadata.LastOrderID = max(u.metadata.LastOrderID+1, order.CreatedMs*1000)
+		u.metadata.LastOrderID = max(u.metadata.LastOrderID, s.initialOrderID) + 1
 		order.ID, order.Status, order.Filled, order.FilledValue, order.UpdatedMs = u.metadata.LastOrderID, StatusPending, "0", "0", order.CreatedMs
 		if order.ClientID == "" {
 			order.ClientID = fmt.Sprint(order.ID)

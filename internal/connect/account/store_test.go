@@ -55,7 +55,7 @@ func TestClientIDAndSequenceBoundSurviveAPowerLoss(t *testing.T) {
 	require.Equal(t, true, errors.Is(err, ErrDuplicateClientID))
 	require.Equal(t, []Order{order}, restarted.ListLiveOrders(""))
 	require.Equal(t, true, restarted.sequenceBound > 70)
-	require.Equal(t, order.ID+1, require.Value(addOrder(restarted, "b")).ID)
+	require.Equal(t, true, require.Value(addOrder(restarted, "b")).ID > order.ID)
 
 	_, err = openStore(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "store", ledger.Address{1}, ledger.Address{3})
 	require.ErrorContains(t, err, "it belongs to key")
@@ -136,4 +136,21 @@ func TestAmendmentByAnotherProgramKeepsTheFills(t *testing.T) {
 	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 1}, events, []api.Fill{newFill(1, 1, "3.0"), newFill(2, 1, "2.0")}, nil))
 	require.Equal(t, "open 5.0 5.0 <nil>", describeOrder(store, 1))
 	require.Equal(t, []uint64{1, 2}, reportedFills)
+}
+
+// A store takes every event with the id of its pending order for its own, whichever program has placed that order.
+func TestNewAndCopiedStoresUseDistinctOrderIDs(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	original := openTestStore(t, fileSystem)
+	isUsed := map[uint64]bool{require.Value(addOrder(original, "")).ID: true}
+	require.NoError(t, original.syncWrites())
+	for name, store := range map[string]*Store{
+		"original": original, "new": openTestStore(t, vfs.NewMem()), "copied": openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})),
+	} {
+		id := require.Value(addOrder(store, "")).ID
+		if isUsed[id] || id >= 1<<52 {
+			t.Errorf("the %s store gave order id %d, expected an unused one below 2^52", name, id)
+		}
+		isUsed[id] = true
+	}
 }

@@ -20,6 +20,8 @@ const (
 	// Above this rate, the requests of a queue share transactions. Each then waits for at most 2 ms.
 	transactionsPerSecondMax = 500
 	transactionBurst         = 16
+
+	reasonStopInherited = "stop_inherited"
 )
 
 // ErrOrderNotOpen means that a cancel found its order closed.
@@ -158,9 +160,9 @@ func (a *Account) PlaceOrder(ctx context.Context, placement Placement) (Order, e
 	if err := a.WaitUntilReady(ctx); err != nil {
 		return Order{}, err
 	}
-	if placement.Replaced != nil { // A replacement could reach a block before its pending order.
-		if _, err := a.WaitUntilDecided(ctx, *placement.Replaced); err != nil {
-			return Order{}, &RejectedError{api.Reason{Code: ReasonNotExecuted, Explanation: "The outcome of the order to replace is unknown."}}
+	if placement.Replaced != nil {
+		if err := a.checkReplacement(ctx, &placement); err != nil {
+			return Order{}, err
 		}
 	}
 	order, err := a.addPendingOrder(Order{Order: placement.Terms, ClientID: placement.ClientID, CreatedMs: uint64(time.Now().UnixMilli())})
@@ -183,6 +185,22 @@ func (a *Account) PlaceOrder(ctx context.Context, placement Placement) (Order, e
 		err = &RejectedError{*order.Reason}
 	}
 	return order, err
+}
+
+// checkReplacement waits until the order to replace is decided, because a replacement could reach a block before it. It refuses
+// a placement that would inherit that order's stop (see protocol.ReplaceOrder), and so would not be the requested order.
+func (a *Account) checkReplacement(ctx context.Context, placement *Placement) error {
+	replaced, err := a.WaitUntilDecided(ctx, *placement.Replaced)
+	if err != nil {
+		return &RejectedError{api.Reason{Code: ReasonNotExecuted, Explanation: "The outcome of the order to replace is unknown."}}
+	}
+	hasStop := replaced.Type == protocol.StopOrder.String() || replaced.Type == protocol.OCOOrder.String()
+	inheritsStop := hasStop && replaced.IsLive() && replaced.Side == placement.Terms.Side && placement.Operation.Type != protocol.MarketOrder
+	if inheritsStop && replaced.Type != placement.Terms.Type {
+		return &RejectedError{api.Reason{Code: reasonStopInherited, Explanation: fmt.Sprintf(
+			"A %s order cannot replace the %s order %d. Cancel that order, and then place the new one.", placement.Terms.Type, replaced.Type, replaced.ID)}}
+	}
+	return nil
 }
 
 // WaitUntilDecided returns the order with key once it is not pending, or else ErrUnknownOutcome.
