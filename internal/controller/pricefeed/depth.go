@@ -33,6 +33,10 @@ type bookChange struct {
 	quantity         int64
 }
 
+// triggersIndex is the transactionIndex of the changes from a block's first trigger on. With that of event.NoCause, a triggered
+// order would count as the replacement of one that closed before the block's transactions, although none of them could take either.
+const triggersIndex = math.MaxInt32
+
 // blockChanges holds one block's changes.
 type blockChanges struct {
 	// bySide is indexed by market and side, and each list is in execution order.
@@ -48,22 +52,26 @@ func (c *blockChanges) loadBlock(block *event.Block) {
 			c.bySide[market][side] = c.bySide[market][side][:0]
 		}
 	}
-	trades := block.Trades
+	trades, hasTriggers := block.Trades, false
 	for index := range block.Orders {
 		order := &block.Orders[index]
+		transactionIndex := order.Cause.TransactionIndex
+		if hasTriggers = hasTriggers || order.Reason == protocol.ReasonTriggered; hasTriggers {
+			transactionIndex = triggersIndex
+		}
 		// The cause would not identify the taker: a triggered stop shares its own with the expiries at the start of the block.
 		for ; len(trades) > 0 && trades[0].Taker.OrderSequence == order.Sequence; trades = trades[1:] {
 			trade := &trades[0]
-			c.addChange(trade.Cause, trade.Market, trade.TakerSide.Opposite(), trade.Price, -int64(trade.Quantity))
+			c.addChange(transactionIndex, trade.Market, trade.TakerSide.Opposite(), trade.Price, -int64(trade.Quantity))
 		}
 		switch {
 		case order.Type == protocol.StopOrder: // Nobody can take it.
 		case order.IsNew && order.Status == event.OrderOpen:
-			c.addChange(order.Cause, order.Market, order.Side, order.Price, int64(order.Remaining))
+			c.addChange(transactionIndex, order.Market, order.Side, order.Price, int64(order.Remaining))
 		case !order.IsNew && order.Status == event.OrderCancelled:
-			c.addChange(order.Cause, order.Market, order.Side, order.Price, -int64(order.Remaining))
+			c.addChange(transactionIndex, order.Market, order.Side, order.Price, -int64(order.Remaining))
 		case order.ReducedQuantity > 0:
-			c.addChange(order.Cause, order.Market, order.Side, order.Price, -int64(order.ReducedQuantity))
+			c.addChange(transactionIndex, order.Market, order.Side, order.Price, -int64(order.ReducedQuantity))
 		}
 	}
 }
@@ -72,8 +80,8 @@ func (c *blockChanges) hasChanges(market protocol.MarketID) bool {
 	return len(c.bySide[market][protocol.Buy])+len(c.bySide[market][protocol.Sell]) > 0
 }
 
-func (c *blockChanges) addChange(cause event.Cause, market protocol.MarketID, side protocol.Side, price uint64, quantity int64) {
-	c.bySide[market][side] = append(c.bySide[market][side], bookChange{cause.TransactionIndex, computeRank(side, price), quantity})
+func (c *blockChanges) addChange(transactionIndex int32, market protocol.MarketID, side protocol.Side, price uint64, quantity int64) {
+	c.bySide[market][side] = append(c.bySide[market][side], bookChange{transactionIndex, computeRank(side, price), quantity})
 }
 
 // findStandingPrice returns the best limit price at which a taker could have traded quantity with side
