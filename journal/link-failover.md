@@ -38,6 +38,7 @@ With `--signers 4 --gateway-count 3 --fault pause-gateway` and no regions, the s
 | Before | 2.83 | 1.18 | 2.00 | 2.68 |
 | Timeouts from all response times | 1.18 | 1.19 | 1.94 | 2.18 |
 | Without those of receipts, which a node holds on purpose | 1.19 | 1.15 | 0.94 | 1.18 |
+| With the later changes for slow gateways, on a busier machine | 1.20 | 1.21 | 1.36 | 1.96 |
 
 A trader leaves after at most 0.9 s, and then needs the next block. That is a heartbeat of 0.4 s and a margin of 0.5 s, which a loaded gateway needs.
 The interval in those timeouts later became 1.6 intervals, [for slow gateways](slow-gateways.md), which adds up to 0.3 s to a read.

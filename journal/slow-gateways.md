@@ -48,7 +48,8 @@ Three rules took that lag for congestion:
 | A lag of one block slowed the busiest clients, although other gateways' clients filled the blocks. | The tolerance grows with the others' share of the block, up to a second. |
 | A window grew by an eighth for each block, and needed 5 s for a large maker's rate. | It also takes a 32nd of the room that the block left. |
 
-The machine was too busy to time these. They have not run on separate machines.
+They have not run on separate machines, and the local runs decide nothing, because the gateways lacked processor time. With emulated regions and 300,000 quotes a second offered,
+the makers got 269,000 before, and 261,000 and 300,000 after. Cancel p99 rose from 1.7 s to 3.7 and 1.9 s, which may be the price of the larger tolerance.
 
 ## The clients
 
