@@ -71,3 +71,17 @@ Memory levelled off at 470 MiB for a replica, 350 for a signer, 160 for the arch
 - The first short retention pruned nothing for minutes, because no block after the replica's own snapshot can go. That snapshot is now also due in each quarter of the retention.
 - One range for each core would have exhausted a large machine's memory, since each range holds the whole state.
 - A new node still verifies every block that its snapshot skipped, in the background. That time grows with the chain's age, and the node replays no statement meanwhile.
+
+## Independent test
+
+A model combined the archive with moves, a [handover](producer-handover.md#independent-test) and full disks, on real processes with four signers and a retention of 4 to 10 s.
+
+| Found | Fix |
+|---|---|
+| A snapshot's certificate needed only the signature of some past producer key, so an archive with a retired key could falsify a statement. | The certificate's block must be the ledger's. An endpoint that has such a key and also forges the header is still believed. |
+| The archiver accepted a retired key's blocks. | It learns the handovers from its last block and from the stream. |
+| The archiver stopped once all replicas had moved. | It follows the signed list. |
+| A mirror exited on a full disk, without an earlier alert. | It waits for space. It ends its streams meanwhile, because its keepalives would retain the subscribers. |
+
+These passed: a replica that joins after pruning; a restore from a pruned mirror and the archive, after moves and a handover; and the directories of 5461ec3, whose pruned blocks came back unchanged.
+With every disk filled during pruning, blocks continued, only orders and deposits were refused, and the archive and the audit had no error.

@@ -60,3 +60,8 @@ Three replicas grew to five, and all five moved, on loopback in `fast`, beside f
 
 If removed replicas that were a majority are all restored from backups, they can resume beside the real ledger. The signers must lack every block since those backups, as in KNOWN-4.
 A single replica has no port for peers, so it still grows offline.
+
+## Independent test
+
+A model killed the leader at each of two moves, restarted the removed replicas, and later moved all three replicas of a restored ledger. No call failed, and the audit found no violation.
+It also replaced three replicas of 5461ec3 one at a time, and killed the leader three times while the releases were mixed. An addition was refused until the last one was upgraded. `scripts/check-upgrade` passed with four nodes.

@@ -29,3 +29,13 @@ with the new key. A power loss afterwards ended after 12 s, as without a handove
 - A header has room for 15 handovers. A further one needs a new ledger.
 - Blocks omit the approvals, as they omit all signatures, so the audit cannot check them.
 - A retired key can still forge a receipt for a block before its handover, unless the client has the new network id or signed the transaction later.
+
+## Independent test
+
+A model found that only receipts used a client's stored handover. Both clients accepted a retired key's balance proof, and now refuse it. [The archive](archive.md#independent-test) had two such gaps.
+
+The leader was killed during two handovers. One completed, and the other was refused without an effect. A backup from before two moves and the handover rejoined with `producer-next.key`.
+A new signer, gateway and mirror started afterwards, and the statement and lookup of an old payment were right.
+
+An earlier audit had listed 2,490 unexplained transfer slots. One late batch counts up to 500, so those were about five blocks. A repeat in `fast` had 499: one of 139 withdrawals was a block late,
+when the replicas retired the old key. Its four changes of leader cost none, and neither did a run without changes.
