@@ -57,3 +57,15 @@ differences in prefetching, where an order grew by its stop, and in the test for
 
 A signer's health is read at each distribution, once a minute, so a signer that is healthy at that block earns the whole minute.
 Tracking each block would rehash every signer in every block.
+
+## Independent test
+
+A second author read the rules, and used them on two devnets with forks: a new `fast` one, and a chain of 5461ec3 that activated version 5. The runs had tokens of
+0 and 9 decimals with supplies of 2^60, delistings with open stops, a stopped signer, balance proofs, statements and the connector. Both audits passed.
+
+| Finding | Result |
+|---|---|
+| A bid of a market's whole part never fits beside the earlier bids. It displaced all near ones, and could be cancelled in the same transaction. | Fixed: only a bid within an account's share of the part displaces near bids. `TestCancelledBidCannotClearTheNearBidsOfAListedMarket` |
+| A fork that undid a partial fill counted the order twice on its side. That count bounds trimming, so nodes could publish different state hashes. No release has the fault. | Fixed. `TestForkedFillsLeaveEachSideItsShare` |
+| A reopened genesis market returns to its feeds' price in the block of its activation. | Documented. |
+| An issuer's free asks trim other markets, cancelled bids still clear distant ones, and health ignores signatures. | Known issues CORE-164 to CORE-166, from reading the rules. |

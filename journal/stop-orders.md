@@ -71,3 +71,11 @@ These compare be2e2760 with the same commit plus the rules of stops and swaps, o
 | `steady`, million instructions under cachegrind, with the start of the process | 1,605.5 | 1,607.4 |
 
 The second is 57 instructions for each operation. The machine was too busy for the first to resolve 2%: the new build was faster in four of the ten pairs.
+
+## Independent test
+
+The price feed took a block's expiries and its triggers for one transaction, because neither has a cause. So a trader could let one stop trigger after each block's operations,
+and its ask expire before the next block's. Nobody could take these asks, yet they lowered KAL's price from 4 to 1 in `TestTriggeredAsksThatNobodyCanTakeDoNotMoveThePrice`.
+Triggers now count as a transaction of their own. The rules' own standing quotes already had that boundary.
+
+On devnets, stops and linked orders in listed markets triggered, were amended, and closed at a delisting as documented, also through the connector.

@@ -30,3 +30,9 @@ A block of 87,381 failing swaps, in `BenchmarkFullState`, one run each on two bu
 | **250** | 293 to 602 in three runs |
 
 I expected the cost of a FOK order, but that adds quantities, and a swap divides for each order to round its value. Failed swaps share the accounting of failed FOK orders, so no account lowers another's reach.
+
+## Independent test
+
+On a devnet, `kaldera swap 800 COIN USD` received 1.993 USD without a warning, where the KAL markets implied 200. Its route led through a listed token, whose two reference prices
+no cross rate ties together, so the quote's shortfall was 0.35%. Between two coins, a route with a listed market is now measured at the rate of the KAL markets
+(`TestListedMiddleTokenCannotHideTheShortfallOfASwap`). Its remainder counts as a loss, because the issuer also sets that token's value.
