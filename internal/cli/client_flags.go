@@ -55,7 +55,22 @@ func (f *keyFlag) loadKey() (*ledger.PrivateKey, error) {
 // loadKeyWithAccount reads any key. The account is zero unless the file or --account names one.
 func (f *keyFlag) loadKeyWithAccount() (*ledger.PrivateKey, ledger.Address, error) {
 	key, account, err := keyfile.LoadWithAccount(f.path, f.account)
+	if err == nil && !account.IsZero() && f.account.IsZero() && getChainID(f.command).IsEVM() {
+		err = f.checkAccountForm()
+	}
 	return key, account, addMissingKeyHint(err)
+}
+
+// checkAccountForm refuses a key file whose account belongs to another ledger. The output would show it as a valid recipient.
+func (f *keyFlag) checkAccountForm() error {
+	text, err := keyfile.LoadAccountText(f.path)
+	if err == nil {
+		_, err = parseAccount(f.command, text)
+	}
+	if err != nil {
+		return fmt.Errorf("the account of key file %s: %w", f.path, err)
+	}
+	return nil
 }
 
 func addMissingKeyHint(err error) error {

@@ -200,6 +200,12 @@ func (n *network) checkCLIRefusals(t *testing.T) {
 	for _, arguments := range [][]string{{"faucet"}, {"balance"}, {"withdraw", "1", "USD"}, {"order", "buy", "1", "KAL/USD", "--price", "1"}} {
 		edUser.expectError("only an EVM wallet can own an account", arguments...)
 	}
+	edBot := walletUser{t: t, flags: []string{"--key", filepath.Join(t.TempDir(), "bot.key")}}
+	edBot.expectOutput(kalAddress, "trade-key", "new", "--account", kalAddress)
+	edBot.flags = append(edBot.flags, "--node", n.Nodes()[0].URL)
+	for _, command := range []string{"faucet", "balance"} { // Both would show the account as a recipient.
+		edBot.expectError("which an EVM chain requires", command)
+	}
 	emptyUser := walletUser{t: t, flags: []string{"--key", filepath.Join(t.TempDir(), "wallet.key")}}
 	created := require.Value(emptyUser.run("key", "new", "--evm"))
 	expectText(t, created, crypto.PubkeyToAddress(require.Value(crypto.LoadECDSA(emptyUser.flags[1])).PublicKey).Hex())
