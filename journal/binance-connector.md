@@ -52,3 +52,16 @@ A profile showed waits for the store's mutex, so updates are now prepared outsid
 
 The load average was about 20 in the tables' runs. At 93, the Go client's own p50 rose from about 4.4 to 15.3 ms, and the connector added 6.3 ms to it and 9.6 ms to the p99.
 Both loads of 2,000 a second still completed, with a p99 of 0.95 s and 10.6 s.
+
+## Independent test
+
+The unmodified CCXT package ran against real processes, on the simulated ledger and on geth.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| With two connectors on one account, 31 of 400 orders got a wrong answer, such as the other connector's order. | Ids came from the clock's millisecond. | A store starts at a random id, and each process skips a random distance. The same run then had none. |
+| `editOrder` from a stop to a limit order succeeded, but the new order was a stop and did not trade. | The exchange's replace keeps the old stop. | Refused. A cancel and an order in one transaction would not be atomic. |
+| After a restore of an older directory, a client order id executed twice. | Only the directory holds the ids. | None. An order id derived from the client id would survive, but ids would no longer ascend. |
+
+These gave right answers: a market without decimals that was listed, opened and delisted during the run; an IOC stop that triggered; four SIGKILLs during an order, each followed by the same client id;
+the owner's swap and transfer; and on geth a trade-only key and a wallet's key, each across a SIGKILL. Two connectors with one key refused some orders as safe to repeat. Evictions were not run.

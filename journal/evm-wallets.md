@@ -36,6 +36,18 @@ commands would otherwise share a hash, and both would report one execution.
 
 **No EVM library.** The clients need one transaction type, eight calls and eight logs. geth checks the Go encodings in every test, and a property test compares TypeScript's with viem's.
 
+## Independent test
+
+| Defect | Fix |
+|---|---|
+| `vote-listing --issuer` took only the `kal` form, so no EVM key could control a listed token's supply. | It is an account flag like `--to`. |
+| The rewrite of text also changed the refusal of a `kal` recipient, which then showed the valid `0x` form of an address that no EVM key controls. | That error omits the address. |
+| For a trade-only key file with a `kal` account, `faucet` advised a transfer to its `0x` form. | The CLI refuses the file on an EVM chain. |
+| TypeScript accepted a coin's contract as the recipient in a deposit's memo. | Refused, as in Go. |
+| A switch of chains during TypeScript's search for a replacement skipped blocks, so a sped-up call never ended. | The search advances only after a check of the chain. |
+
+A listed token's transfer and order, and a swap, worked through the CLI on geth. A stop and a swap through a wallet now have a TypeScript test. The page was not run again.
+
 ## Not built
 
 Encrypted keystores, hardware wallets in the CLI, and offline files. A deposit whose memo the deriver skips is refunded, but its call stays unconfirmed, because its id differs.
