@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/kaldera-market/kaldera/evm/internal/wallet"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -29,6 +30,8 @@ const (
 	// sendDelayMax leaves the rest of creationDelayMax to the mempool.
 	sendDelayMax         = creationDelayMax / 2
 	creationPollInterval = 250 * time.Millisecond
+	// tipDoublingCountMax bounds the tip of a replacement at about 16 times the endpoint's suggestion.
+	tipDoublingCountMax = 4
 )
 
 // Creation locates the transaction that has created a custody contract.
@@ -68,7 +71,7 @@ func (d *Deployment) getStartNumber() uint64 { return d.Start.Height * d.BlocksP
 func PredictCustody(creator common.Address) common.Address { return crypto.CreateAddress(creator, 0) }
 
 // CreateContract sends d's creation as the first transaction of key, and waits until a finalized block has that nonce. After
-// an interruption it only waits, or replaces a pending transaction if the fees have risen enough.
+// an interruption it replaces a pending transaction if the base fee or the suggested tip has risen enough, and otherwise only waits.
 func (d *Deployment) CreateContract(ctx context.Context, endpoint *ethclient.Client, key *ecdsa.PrivateKey, reportProgress func(string)) error {
 	creator := crypto.PubkeyToAddress(key.PublicKey)
 	if predicted := PredictCustody(creator); predicted != d.Custody {
@@ -96,7 +99,15 @@ func (d *Deployment) sendCreation(ctx context.Context, endpoint *ethclient.Clien
 	}
 	options := bind.NewKeyedTransactor(key, new(big.Int).SetUint64(d.ChainNumber))
 	options.Context, options.Nonce = ctx, new(big.Int)
+	if options.GasTipCap, err = endpoint.SuggestGasTipCap(ctx); err != nil {
+		return err
+	}
 	_, sent, sendErr := bind.DeployContract(options, d.EncodeCreation(), endpoint, nil)
+	// A replacement must raise the tip too, although only the base fee may have risen.
+	for count := 0; count < tipDoublingCountMax && sendErr != nil && wallet.IsUnderpricedReplacement(sendErr); count++ {
+		options.GasTipCap = new(big.Int).SetBit(new(big.Int).Lsh(options.GasTipCap, 1), 0, 1) // The lowest bit raises a tip of 0.
+		_, sent, sendErr = bind.DeployContract(options, d.EncodeCreation(), endpoint, nil)
+	}
 	if sendErr == nil {
 		reportProgress(fmt.Sprintf("waiting until transaction %s is finalized", sent.Hash()))
 		return nil

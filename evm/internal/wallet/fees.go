@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/big"
 	"slices"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -123,7 +122,7 @@ func (w *Wallet) replaceTransaction(ctx context.Context, kept *sentTransaction, 
 	}
 	// A previous process may have offered more, which the next replacements approach. After any other refusal, as for a low
 	// balance, the mempool still has the old transaction, so the fees must not rise.
-	if err := w.sendTransaction(ctx, replacement.Transaction); err != nil && !strings.Contains(err.Error(), "replacement transaction underpriced") {
+	if err := w.sendTransaction(ctx, replacement.Transaction); err != nil && !IsUnderpricedReplacement(err) {
 		return false, err
 	}
 	w.unfinalized[slices.Index(w.unfinalized, kept)] = replacement

@@ -118,6 +118,11 @@ func IsRepetition(err error) bool {
 	return strings.Contains(err.Error(), "already known") || strings.Contains(err.Error(), "nonce too low")
 }
 
+// IsUnderpricedReplacement reports whether an endpoint has kept a pending transaction with the same nonce.
+func IsUnderpricedReplacement(err error) bool {
+	return strings.Contains(err.Error(), "replacement transaction underpriced")
+}
+
 // RepeatMissing broadcasts the transactions that the endpoint has lost or refused. One of them would block all later ones.
 func (w *Wallet) RepeatMissing(ctx context.Context) error {
 	if len(w.unfinalized) == 0 {
