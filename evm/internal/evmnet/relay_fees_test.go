@@ -2,12 +2,15 @@ package evmnet_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/evm/internal/evmnet"
 	"github.com/kaldera-market/kaldera/evm/internal/evmtest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -70,5 +73,34 @@ func TestTradersReimburseRelaysAndEmptyAccountsDrainNoGateway(t *testing.T) {
 	n.stepUntil("the statement has both fees", func() bool {
 		return strings.Count(string(n.fetchBody(0, "/v1/accounts/"+user.String()+"/statement")), ",relay_fee,") == 2
 	})
+	n.runWhileStepping(map[string]func(*testing.T){"cancel behind refused orders": func(t *testing.T) { n.checkCancelBehindRefusedOrders(t, tradeKey) }})
 	n.runAudit()
+}
+
+// checkCancelBehindRefusedOrders uses the gateway whose free allowance is exhausted. Each refused order needs a no-op for its sequence number.
+func (n *network) checkCancelBehindRefusedOrders(t *testing.T, tradeKey *ledger.PrivateKey) {
+	ctx, cancel := context.WithTimeout(t.Context(), hangBlocksMax*blockInterval)
+	defer cancel()
+	node, user := n.Nodes()[0].Client, ledger.Address(n.user.Address)
+	trader := require.Value(node.NewTrader(ctx, tradeKey, client.TraderOptions{Account: user, Confirmation: client.ConfirmIncluded}))
+	defer trader.Close()
+	// The bid holds the remaining 74.96 USD.
+	bid := protocol.PlaceOrder{ID: 2, Market: kalUSDMarket, Side: protocol.Buy, Price: usd / 2, Quantity: 149_920}
+	_, err := trader.Execute(ctx, bid)
+	require.NoError(t, err)
+	for refusedCount := 0; refusedCount < 4; {
+		bid.ID++
+		_, err = trader.Execute(ctx, bid)
+		if _, isRejected := errors.AsType[*client.RejectedError](err); isRejected { // The free allowance gains one in each minute.
+			continue
+		}
+		refusedCount++
+		require.ErrorContains(t, err, "ledger refused the transaction (insufficient_funds)")
+		if _, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isUnconfirmed {
+			t.Fatalf("order %d is unconfirmed, expected a refusal: %v", bid.ID, err)
+		}
+	}
+	_, err = trader.CancelAll(ctx, "")
+	require.NoError(t, err)
+	require.Equal(t, "0.000000", require.Value(node.GetBalances(ctx, user)).Balances[usdAsset].Held)
 }

@@ -18,8 +18,12 @@ const (
 	// unpaid one subtracts one.
 	initialWindow = 64
 	windowMax     = 4096
-	// noOpCountMax bounds the no-ops that a key has earned, at one for each of its paid transactions.
-	noOpCountMax = 256
+	// A client consumes the sequence number of each refused or lost transaction with a no-op, which names no account. So an account
+	// has initialNoOpCount unpaid ones, and earns one for each paid fee, up to noOpCountMax. The last reservedNoOpCount are
+	// for those that precede a pending cancellation.
+	initialNoOpCount  = 96
+	reservedNoOpCount = 32
+	noOpCountMax      = 1024
 	// Everything else shares an allowance of freeCountMax, which gains one in each freeIntervalMs.
 	freeCountMax   = 16
 	freeIntervalMs = ledger.MinuteMs
@@ -45,6 +49,14 @@ type admission struct {
 	counts map[ledger.Address]uint64
 }
 
+// senderRecord is what the requests of a key have shown.
+type senderRecord struct {
+	// account is the latest payer for which the key was authorized.
+	account ledger.Address
+	// cancellation is the slot of the latest admitted cancellation.
+	cancellation slot
+}
+
 // Guard is safe for concurrent use.
 type Guard struct {
 	custody ledger.Address
@@ -52,8 +64,9 @@ type Guard struct {
 	mutex         sync.Mutex
 	admissions    map[slot]admission
 	pendingCounts map[ledger.Address]uint64
-	// windows is indexed by account, and noOpCounts by sender.
+	// windows and noOpCounts are indexed by account.
 	windows, noOpCounts *simplelru.LRU[ledger.Address, uint64]
+	senders             *simplelru.LRU[ledger.Address, senderRecord]
 	freeCount           uint64
 }
 
@@ -62,6 +75,7 @@ func NewGuard(custody ledger.Address) *Guard {
 	g := &Guard{custody: custody, admissions: map[slot]admission{}, pendingCounts: map[ledger.Address]uint64{}, freeCount: freeCountMax}
 	g.windows, _ = simplelru.NewLRU[ledger.Address, uint64](entriesMax, nil) // It fails only for a size below 1.
 	g.noOpCounts, _ = simplelru.NewLRU[ledger.Address, uint64](entriesMax, nil)
+	g.senders, _ = simplelru.NewLRU[ledger.Address, senderRecord](entriesMax, nil)
 	return g
 }
 
@@ -82,14 +96,12 @@ func (g *Guard) Admit(state *exchange.State, transaction *ledger.Transaction) le
 	earlier, isRepeated := g.removeAdmission(position)
 	request := describeRequest(state, transaction)
 	refusal := g.checkRequest(state, &request)
-	switch noOpCount, _ := g.noOpCounts.Get(transaction.Sender); {
+	g.recordSender(position, &request, refusal.Code == "")
+	switch {
 	case refusal.Code == "":
-		if g.addAdmission(position, admission{state.Checkpoint().Height, request.counts}); !isRepeated {
-			g.addNoOp(transaction.Sender)
-		}
+		g.addAdmission(position, admission{state.Checkpoint().Height, request.counts})
 		return refusal
-	case request.noOpCount == request.totalCount && request.totalCount <= noOpCount:
-		g.noOpCounts.Add(transaction.Sender, noOpCount-request.totalCount)
+	case request.noOpCount == request.totalCount && g.tryDebitNoOps(position, request.totalCount):
 		refusal = ledger.SubmitResult{}
 	case refusal.Code != ledger.SubmitMempoolFull && request.totalCount <= g.freeCount:
 		g.freeCount, refusal = g.freeCount-request.totalCount, ledger.SubmitResult{}
@@ -107,6 +119,7 @@ func newRefusal(code ledger.SubmitCode, format string, arguments ...any) ledger.
 // request sums the fees of a transaction.
 type request struct {
 	counts                map[ledger.Address]uint64
+	lastPayer             ledger.Address
 	totalCount, noOpCount uint64
 	// hasNoPayer is set if the state machine can charge nobody for one of the operations.
 	hasNoPayer bool
@@ -129,6 +142,7 @@ func describeRequest(state *exchange.State, transaction *ledger.Transaction) req
 		}
 		result.counts[relayed.Payer] += relayed.FeeCount
 		result.totalCount += relayed.FeeCount
+		result.lastPayer = relayed.Payer
 		result.hasNoPayer = result.hasNoPayer || !state.CanCharge(relayed.Payer, transaction.Sender)
 		result.isCancellation = result.isCancellation && isOpen
 	}
@@ -163,9 +177,36 @@ func (g *Guard) getWindow(payer ledger.Address) uint64 {
 	return initialWindow
 }
 
-func (g *Guard) addNoOp(sender ledger.Address) {
-	count, _ := g.noOpCounts.Get(sender)
-	g.noOpCounts.Add(sender, min(count+1, noOpCountMax))
+func (g *Guard) getNoOpCount(account ledger.Address) uint64 {
+	if count, found := g.noOpCounts.Get(account); found {
+		return count
+	}
+	return initialNoOpCount
+}
+
+func (g *Guard) recordSender(position slot, checked *request, isAdmitted bool) {
+	if checked.hasNoPayer {
+		return
+	}
+	record, _ := g.senders.Get(position.sender)
+	if record.account = checked.lastPayer; isAdmitted && checked.isCancellation {
+		record.cancellation = position
+	}
+	g.senders.Add(position.sender, record)
+}
+
+// tryDebitNoOps subtracts count from the no-ops of the sender's account and returns true, or changes nothing if too few remain.
+func (g *Guard) tryDebitNoOps(position slot, count uint64) bool {
+	record, found := g.senders.Get(position.sender)
+	remainingCount, requiredCount := g.getNoOpCount(record.account), count+reservedNoOpCount
+	if _, isPending := g.admissions[record.cancellation]; isPending && position.lane == record.cancellation.lane && position.sequence < record.cancellation.sequence {
+		requiredCount = count
+	}
+	if !found || remainingCount < requiredCount {
+		return false
+	}
+	g.noOpCounts.Add(record.account, remainingCount-count)
+	return true
 }
 
 func (g *Guard) addAdmission(position slot, added admission) {
@@ -207,9 +248,15 @@ func (g *Guard) AddBlock(block *event.Block) {
 		if charge.Fee == protocol.OperationFee {
 			chargedCounts[charge.Payer] += charge.Count
 			paidCounts[charge.Payer] += charge.PaidCount
-			// The operations of a key that the block has revoked are included, but not charged.
-			includedCounts[charge.Payer] = max(includedCounts[charge.Payer], chargedCounts[charge.Payer])
 		}
+	}
+	// Only the gateways that have admitted a transaction credit its fee with a no-op.
+	for payer, count := range includedCounts {
+		g.noOpCounts.Add(payer, min(g.getNoOpCount(payer)+min(count, paidCounts[payer]), noOpCountMax))
+	}
+	// The operations of a key that the block has revoked are included, but not charged.
+	for payer, count := range chargedCounts {
+		includedCounts[payer] = max(includedCounts[payer], count)
 	}
 	for payer, count := range includedCounts {
 		window, unpaidCount := g.getWindow(payer)+paidCounts[payer], count-paidCounts[payer]

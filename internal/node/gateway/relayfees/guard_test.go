@@ -66,7 +66,6 @@ func TestGuardAdmitsWhatTheFundsCover(t *testing.T) {
 	f := newFixture(3)
 	require.Equal(t, [2]any{3, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 100))
 	require.Equal(t, "", f.Admit(f.chain.State(), &f.admitted[2].Transaction).Code) // A repetition costs nothing more.
-	require.Equal(t, [2]any{3, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 100))
 
 	f.admitted = nil // The relay loses them.
 	for range ledger.GapBlocksMax + 1 {
@@ -76,6 +75,37 @@ func TestGuardAdmitsWhatTheFundsCover(t *testing.T) {
 	f.applyBlock()
 	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 100))
 	require.Equal(t, [2]any{100, ledger.SubmitAccepted}, f.submitRepeatedly(replaytest.OwnerKey(0).Address(), protocol.NoOp{}, 100))
+}
+
+// A client consumes the sequence number of each refused transaction with a no-op. Without that, no later cancel executes.
+func TestNoOpsOfRefusedTransactionsPrecedeACancel(t *testing.T) {
+	f := newFixture(10_000)
+	f.submitRepeatedly(tradeKey, largeAsk, 1)
+	f.applyBlock()
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, largeAsk, 1))
+	require.Equal(t, [2]any{initialNoOpCount - reservedNoOpCount, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 1000))
+
+	var noOps []ledger.IncludedTransaction
+	for range reservedNoOpCount + 1 {
+		noOps = append(noOps, f.NewOperations(tradeKey, protocol.NoOp{}))
+	}
+	require.Equal(t, [2]any{1, ledger.SubmitAccepted}, f.submitRepeatedly(tradeKey, delegate(protocol.CancelOrder{ID: 1}), 1))
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 1)) // It follows the cancel.
+	for index := range noOps {
+		require.Equal(t, index < reservedNoOpCount, f.Admit(f.chain.State(), &noOps[index].Transaction).Code == "")
+	}
+}
+
+func TestOnlyPaidFeesEarnNoOps(t *testing.T) {
+	f := newFixture(10)
+	f.submitRepeatedly(tradeKey, failingCancel, 3)
+	f.submitRepeatedly(tradeKey, protocol.NoOp{}, 1000)
+	f.applyBlock()
+	require.Equal(t, [2]any{3, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 1000))
+
+	// No block includes these, as behind a gap, so they cost their sender nothing.
+	require.Equal(t, [2]any{7, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 1000))
 }
 
 func TestTransactionsWithoutAPayerShareOneAllowance(t *testing.T) {
