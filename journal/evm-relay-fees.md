@@ -36,3 +36,16 @@ The relay appends zeros to the bundle instead. A wallet's own `sendOperation` ha
 ## Rotation
 
 A rotation to 100 keys costs 782,000 gas, against the prototype's 577,000. It carries each seat's owner, so the calldata floor of EIP-7623 alone is about 616,000. Assembly for the seats' loop gave 703,000, and was not kept.
+
+## Independent test
+
+| Found | Cause | Fix |
+|---|---|---|
+| Once an order held all funds, a further order's call hung, and blocked the key's lane | A client ends a refused transaction with a no-op, and only an admitted transaction earned one. | Each account starts with 96. |
+| A funded account could have no-ops relayed for ever | A transaction earned its no-op at admission, also if no block included it. | Only a paid fee earns one. |
+| A repeated `deploy` kept waiting after a rise of the base fee | geth replaces a transaction only if the tip rises too. | It doubles the tip, up to four times. |
+
+A no-op that names its account would pay for itself and need no allowance. It would change both clients and the no-op's id, and was not built.
+
+1,500 random chains with fees from 0 to the largest amount, forks, refusals, claims and a snapshot broke no invariant. On a devnet with four nodes, an order, a stop, a swap, a ladder and a withdrawal
+of the whole coin balance paid the documented fees, and the audit found no violation.
