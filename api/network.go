@@ -98,6 +98,7 @@ type LedgerAccount struct {
 	Sequences        [ledger.LaneCount]uint64 `json:"sequences" doc:"The next sequence number of each lane."`
 	PendingSequences [ledger.LaneCount]uint64 `json:"pending_sequences" doc:"The same, after the transactions in the mempool."`
 	AuthorityVersion uint64                   `json:"authority_version"`
+	Keys             []ledger.PublicKey       `json:"keys,omitempty" doc:"Only with fresh: the keys that have replaced the one from which the address derives."`
 }
 
 // The values of LedgerTransaction.Status.

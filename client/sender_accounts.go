@@ -15,6 +15,8 @@ import (
 type account struct {
 	sequences        [ledger.LaneCount]uint64
 	authorityVersion uint64
+	// checkedVersion is the last authorityVersion that has passed checkKeyInAuthority, or 0.
+	checkedVersion uint64
 	// key is nil until the first request.
 	key *ledger.PrivateKey
 	// isStale is set when a refusal shows that another process uses the key.

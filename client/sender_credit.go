@@ -40,6 +40,9 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 	if err != nil {
 		return err
 	}
+	if err := s.checkKeyInAuthority(ctx, request.Key); err != nil {
+		return err
+	}
 	call.request, call.formatErr, call.deadline = request, formatErrors[0], submit.Never
 	if call.isOrder {
 		call.deadline = time.Since(s.startTime) + orderTimeout

@@ -85,6 +85,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [client-nonce-and-paging.md](client-nonce-and-paging.md): two wrong answers of the TypeScript client
 - [offline-signing.md](offline-signing.md): the transaction file
 - [browser-keys.md](browser-keys.md): keeping keys in the browser
+- [key-rotation.md](key-rotation.md): recovery phrases, and a new key that is bound to its account
 - [page-safeguards.md](page-safeguards.md): what the page confirms, and what it may claim
 - [receipts.md](receipts.md): proofs of a payment's outcome
 - [wrong-answers.md](wrong-answers.md): edits, lists, memos, tickers and errors that misled

@@ -18,9 +18,11 @@ import (
 
 const (
 	// ownerKeyVersion is the format of a key that acts for its own address, and tradeKeyVersion that of a trade-only key.
-	ownerKeyVersion = 1
-	tradeKeyVersion = 2
-	fileBytesMax    = 4096
+	// successorKeyVersion is that of a result of GenerateSuccessor, whose Address is its account.
+	ownerKeyVersion     = 1
+	tradeKeyVersion     = 2
+	successorKeyVersion = 3
+	fileBytesMax        = 4096
 )
 
 // keyFile is the JSON form. Address detects a corrupted Seed.
@@ -40,7 +42,13 @@ func Generate() *ledger.PrivateKey {
 
 // Save writes key to a new file with mode 0600 and syncs it. It never overwrites a file.
 func Save(path string, key *ledger.PrivateKey) error {
-	return saveFile(path, encodeKey(key, ownerKeyVersion, ""))
+	if !key.IsSuccessor() {
+		return saveFile(path, encodeKey(key, ownerKeyVersion, ""))
+	}
+	if _, err := deriveAccountKey(key.Seed(), key.Address()); err != nil {
+		return fmt.Errorf("save key: %w", err)
+	}
+	return saveFile(path, encodeKey(key, successorKeyVersion, ""))
 }
 
 // SaveTradeKey is Save for a trade-only key, whose file names the account for which it acts.
@@ -49,8 +57,8 @@ func SaveTradeKey(path string, key *ledger.PrivateKey, account ledger.Address) e
 }
 
 func saveTradeKey(path string, key *ledger.PrivateKey, account ledger.Address, accountText string) error {
-	if account.IsZero() || account == key.Address() {
-		return fmt.Errorf("save key: account %s is the zero address or that of the key", account)
+	if account.IsZero() || account == key.Address() || key.IsSuccessor() {
+		return fmt.Errorf("save key: account %s is the zero address or that of the key, or the key is a successor", account)
 	}
 	return saveFile(path, encodeKey(key, tradeKeyVersion, accountText))
 }
@@ -163,8 +171,8 @@ func (f *keyFile) deriveKey() (*ledger.PrivateKey, error) {
 	switch {
 	case f.Version == 0:
 		return nil, errors.New(`field "version" is missing`)
-	case f.Version != ownerKeyVersion && f.Version != tradeKeyVersion:
-		return nil, fmt.Errorf("version %d is not supported, expected %d or %d", f.Version, ownerKeyVersion, tradeKeyVersion)
+	case f.Version < ownerKeyVersion || f.Version > successorKeyVersion:
+		return nil, fmt.Errorf("version %d is not supported, expected %d to %d", f.Version, ownerKeyVersion, successorKeyVersion)
 	case f.Address.IsZero():
 		return nil, errors.New(`field "address" is missing`)
 	case f.Seed == "":
@@ -174,8 +182,8 @@ func (f *keyFile) deriveKey() (*ledger.PrivateKey, error) {
 	if err := ledger.DecodeHex("seed", seed[:], []byte(f.Seed)); err != nil {
 		return nil, err
 	}
-	key := ledger.NewPrivateKey(seed)
-	if key.Address() != f.Address {
+	key, err := deriveAccountKey(seed, f.Address)
+	if err != nil {
 		return nil, fmt.Errorf("seed does not derive address %s; the file is corrupted", f.Address)
 	}
 	return key, nil

@@ -49,7 +49,7 @@ func TestDecodeKeyNamesTheCause(t *testing.T) {
 		strings.Replace(valid, "version", "other", 1):           `"version" is missing`,
 		strings.Replace(valid, "address", "other", 1):           `"address" is missing`,
 		strings.Replace(valid, "seed", "other", 1):              `"seed" is missing`,
-		formatKeyFile(3, strings.Repeat("0", 64)):               "version 3",
+		formatKeyFile(4, strings.Repeat("0", 64)):               "version 4",
 		formatKeyFile(2, strings.Repeat("0", 64)):               `"account" is missing`,
 		strings.Replace(valid, "{", `{"account":"savings",`, 1): "<nil>",
 		formatKeyFile(1, strings.Repeat("1", 64)):               "corrupted",

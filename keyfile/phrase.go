@@ -37,9 +37,12 @@ func EncodePhrase(key *ledger.PrivateKey) (string, error) {
 	return bip39.NewMnemonic(seed[:])
 }
 
-// DecodePhrase returns the key of a recovery phrase. It ignores case, spacing and punctuation. Words that are numbered
+// DecodePhrase returns the key of a recovery phrase, and verifies that its Address is account. That may be zero, except that
+// the phrase of a result of GenerateSuccessor then fails with ErrAccountRequired.
+//
+// It ignores case, spacing and punctuation. Words that are numbered
 // from 1 to PhraseWordCount are read in that order, so a phrase may be written in columns. An error quotes no valid word of text.
-func DecodePhrase(text string) (*ledger.PrivateKey, error) {
+func DecodePhrase(text string, account ledger.Address) (*ledger.PrivateKey, error) {
 	if len(text) > PhraseBytesMax {
 		return nil, fmt.Errorf("recovery phrase has more than %d bytes", PhraseBytesMax)
 	}
@@ -56,7 +59,7 @@ func DecodePhrase(text string) (*ledger.PrivateKey, error) {
 	if err != nil {
 		return nil, errors.New("recovery phrase has an invalid checksum: a word is wrong or out of order")
 	}
-	return ledger.NewPrivateKey(ledger.Seed(seed)), nil
+	return deriveAccountKey(ledger.Seed(seed), account)
 }
 
 // SplitPhrase returns the words that DecodePhrase reads in text, which may be incomplete.

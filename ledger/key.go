@@ -21,6 +21,8 @@ type Seed [ed25519.SeedSize]byte
 type PrivateKey struct {
 	seed   Seed
 	public PublicKey
+	// account is zero unless the key has replaced the one from which that address derives.
+	account Address
 	// Exactly one of key and evmKey is set.
 	key    ed25519.PrivateKey
 	evmKey *secp256k1.PrivateKey
@@ -38,8 +40,23 @@ func (k *PrivateKey) Seed() Seed { return k.seed }
 // PublicKey returns the key that verifies k's signatures.
 func (k *PrivateKey) PublicKey() PublicKey { return k.public }
 
-// Address returns the address of k's public key.
-func (k *PrivateKey) Address() Address { return k.PublicKey().Address() }
+// Address returns the account for which k signs: that of its public key, unless k is a result of WithAddress.
+func (k *PrivateKey) Address() Address {
+	if k.IsSuccessor() {
+		return k.account
+	}
+	return k.PublicKey().Address()
+}
+
+// WithAddress returns k as the key of account, whose authority a set_authority operation gives to k.
+func (k *PrivateKey) WithAddress(account Address) *PrivateKey {
+	successor := *k
+	successor.account = account
+	return &successor
+}
+
+// IsSuccessor reports whether k is a result of WithAddress.
+func (k *PrivateKey) IsSuccessor() bool { return !k.account.IsZero() }
 
 // Sign signs a digest made by ComputeDigest.
 func (k *PrivateKey) Sign(digest Hash) Signature {

@@ -102,6 +102,8 @@ type Rules struct {
 	HasLadders bool
 	// HasStops enables StopOrder and OCOOrder, and HasSwaps enables Swap.
 	HasStops, HasSwaps bool
+	// RotationRevokesGrants: a set_authority operation revokes every trade-only key of its sender.
+	RotationRevokesGrants bool
 	// HasLocations enables SetLocation.
 	HasLocations bool
 	// PausesAfterHalt: no order trades in the first blocks after a halt of the ledger.
@@ -185,6 +187,7 @@ func newRulesV5() Rules {
 	rules.HasLadders = true
 	rules.HasStops = true
 	rules.HasSwaps = true
+	rules.RotationRevokesGrants = true
 	rules.HasLocations = true
 	rules.PausesAfterHalt = true
 	rules.AdmitsBidsWithoutQuorum = true

@@ -13,8 +13,8 @@ import (
 )
 
 func newKeyCommand() *cobra.Command {
-	command := &cobra.Command{Use: "key", Short: "Create, show or recover a key", Example: "  kaldera key new\n  kaldera key show\n  kaldera key phrase"}
-	command.AddCommand(newKeyNewCommand(), newKeyShowCommand(), newKeyPhraseCommand(), newKeyRecoverCommand())
+	command := &cobra.Command{Use: "key", Short: "Create, show, recover or replace a key", Example: "  kaldera key new\n  kaldera key show\n  kaldera key phrase"}
+	command.AddCommand(newKeyNewCommand(), newKeyShowCommand(), newKeyPhraseCommand(), newKeyRecoverCommand(), newKeyRotateCommand())
 	return command
 }
 

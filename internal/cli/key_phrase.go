@@ -62,8 +62,10 @@ Do not enter an EVM wallet's phrase: it gives an unrelated, empty account.`,
 			if err != nil {
 				return fmt.Errorf("read recovery phrase: %w", err)
 			}
-			key, err := keyfile.DecodePhrase(text)
-			if err != nil {
+			key, err := keyfile.DecodePhrase(text, flag.account)
+			if errors.Is(err, keyfile.ErrAccountRequired) {
+				return addHint(err, "add --account ADDRESS; the address has not changed, so an earlier key file or any of its payments shows it")
+			} else if err != nil {
 				return err
 			}
 			if err := keyfile.Save(flag.path, key); err != nil {
@@ -73,6 +75,7 @@ Do not enter an EVM wallet's phrase: it gives an unrelated, empty account.`,
 		},
 	}
 	flag.register(command)
+	addAddressFlag(command, &flag.account, "account", "`address` of the key's account, which the phrase of a rotated key needs")
 	return command
 }
 
@@ -132,6 +135,9 @@ func printPhrase(output io.Writer, phrase string) {
 
 func printPhraseWarning(command *cobra.Command, key *ledger.PrivateKey) {
 	fmt.Fprintf(command.ErrOrStderr(), "This is the recovery phrase of %s.\n%s\n", key.Address(), phraseWarning)
+	if key.IsSuccessor() {
+		printNotice(command, "Write down that address too: the recovery of a rotated key asks for it.")
+	}
 }
 
 // printNewPhrase shows the phrase of a new key on a terminal. Other output may be a log, so it only names the command.

@@ -1,12 +1,18 @@
 package cli_test
 
 import (
+	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/cli"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // setStandardInput makes text the standard input of the next command.
@@ -46,5 +52,62 @@ func TestPhraseRecoversTheKeyFile(t *testing.T) {
 	}
 	if string(require.Value(os.ReadFile(path))) != string(require.Value(os.ReadFile(path+".2"))) {
 		t.Fatal("the recovered file differs from the original")
+	}
+}
+
+func TestRotationKeepsTheAccountAndDisablesTheOldKey(t *testing.T) {
+	s := startTraderSession(t)
+	owner := s.Network.Network.TraderKey(0).Address().String()
+	t.Setenv("OWNER", owner)
+	grantID := s.requireOutput(0, "trade-key new --key $NEW_KEY --account $OWNER", `Grant id +(\w+)`)[1]
+	s.requireOutput(0, "trade-key grant --expires-in 1h "+grantID, "may trade")
+	s.requireOutput(0, "order sell 5 KAL/COIN --price 4.2 --key $NEW_KEY", "is open")
+	s.requireOutput(1, "key rotate --key $NEW_KEY", "trade-only")
+
+	t.Setenv("OLD_KEY", s.requireOutput(0, "key rotate", `final\).*Address +`+owner+`.*Old key +(\S+)`)[1])
+	s.requireOutput(0, "orders --json", `"items": \[\]`)
+	s.requireOutput(1, "order sell 5 KAL/COIN --price 4.2 --key $NEW_KEY", "not_authorized")
+	s.requireOutput(0, "deposit 10 COIN", "was credited")
+	s.requireOutput(1, "order sell 5 KAL/COIN --price 4.2 --key $OLD_KEY", "unauthorized.*has replaced this key")
+	s.requireOutput(1, "withdraw 5 COIN --to $OTHER --key $OLD_KEY", "unauthorized.*has replaced this key")
+	s.requireOutput(1, "key rotate --key $OLD_KEY", "already has another key")
+	s.requireOutput(0, "withdraw 5 COIN --from $OWNER --unsigned $NEW_KEY.tx", "Signed +false")
+	s.requireOutput(0, "tx sign $NEW_KEY.tx", "Signed +true")
+	s.requireOutput(0, "tx submit $NEW_KEY.tx", "paid")
+
+	phrase := s.requireOutput(0, "key phrase", ".+")[0]
+	setStandardInput(t, phrase)
+	s.requireOutput(1, "key recover --key $NEW_KEY.2", "needs the address of its account.*--account")
+	setStandardInput(t, phrase)
+	s.requireOutput(1, "key recover --key $NEW_KEY.2 --account $OTHER", "does not belong to account")
+	setStandardInput(t, phrase)
+	s.requireOutput(0, "key recover --key $NEW_KEY.2 --account $OWNER", owner)
+	s.requireOutput(0, "withdraw 5 COIN --key $NEW_KEY.2", "paid")
+}
+
+func TestInterruptedRotationResumes(t *testing.T) {
+	s := startTraderSession(t)
+	owner := s.Network.Network.TraderKey(0).Address()
+	for _, interruption := range []string{"pending", "included", "dropped"} {
+		getAccount := func() ledger.Account { return require.Value(s.Ledger.GetAccount(t.Context(), owner)) }
+		ctx, interrupt := context.WithCancel(t.Context())
+		exitCodes := make(chan int)
+		go func() { exitCodes <- cli.RunContext(ctx, []string{"key", "rotate"}, io.Discard, io.Discard) }()
+		waittest.WaitUntil(t, "the ledger has the rotation", func() bool {
+			account := getAccount()
+			return account.PendingSequences != account.Sequences
+		})
+		interrupt()
+		require.Equal(t, 1, <-exitCodes)
+		if interruption != "pending" {
+			s.Step()
+		}
+		if interruption == "dropped" {
+			s.DropTransactions(owner, 1)
+		}
+		successor := require.Value(keyfile.Load(os.Getenv("KALDERA_KEY") + keyfile.NextSuffix)).PublicKey()
+		s.requireOutput(0, "key rotate", "Public key +"+successor.String())
+		require.Equal(t, successor, getAccount().Authority.Keys[0].Key)
+		require.Equal(t, successor, require.Value(keyfile.Load(os.Getenv("KALDERA_KEY"))).PublicKey())
 	}
 }

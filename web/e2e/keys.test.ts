@@ -137,3 +137,49 @@ test("the page and the CLI show the same phrase, and the page recovers the key f
   await expect.poll(() => items.allTextContents()).toEqual(words);
   await app.saveScreenshot("phrase");
 });
+
+test("the page replaces a key across a fork, after which only the new key signs", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const tradeKey = generateKey(key.address);
+  await devnet.stepUntilSettled(client.grantTradeKey(tradeKey.address, 3_600_000));
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/funds`, key);
+  await app.findButton(/^kal1/).click();
+  await app.findButton("Replace a leaked key").click();
+  const keyFile = await app.downloadFile("Download key file");
+  await app.selectKeyFile(keyFile);
+  await app.fillFields({ Passphrase: PASSPHRASE });
+  await app.saveScreenshot("rotate-key");
+  await app.findButton("Replace the key").click();
+  const countGrants = async (): Promise<number> => (await client.fetchControls()).trade_keys.length;
+  await devnet.stepUntil(async () => (await countGrants()) === 0);
+  await devnet.setHold(key.address, true);
+  await devnet.forkChain(1);
+  expect(await countGrants()).toBe(1);
+  await devnet.setHold(key.address, false);
+  await devnet.stepUntil(async () => (await app.page.getByText("The account has the new key").count()) === 1);
+  await app.page.keyboard.press("Escape");
+  expect(await countGrants()).toBe(0);
+  await expect(client.withdraw("COIN", "5")).rejects.toThrow("has replaced this key");
+
+  await app.submitWithdrawal("5.000");
+  await devnet.stepUntil(async () => /^Final/.test(await app.findActivity("Withdraw 5.000").innerText()));
+  const path = join(devnet.directory, "rotated-key.json");
+  await writeFile(path, keyFile, { mode: 0o600 });
+  const { phrase } = await runCommand("key", "phrase", `--key=${path}`);
+
+  await app.findButton(/^kal1/).click();
+  await app.findButton("Add another key").click();
+  await app.findButton("Recover from a phrase").click();
+  await app.fillFields({ Passphrase: PASSPHRASE, "Repeat passphrase": PASSPHRASE });
+  for (const [text, error] of [
+    [key.encodePhrase(), "This key does not control its account"],
+    [phrase as string, "needs the address of its account"],
+  ]) {
+    await app.findField("Recovery phrase").fill(text);
+    await app.findButton("Recover key").click();
+    await app.waitForText(error);
+  }
+  await app.fillFields({ "Account address": key.address });
+  await app.findButton("Recover key").click();
+  await app.page.getByRole("dialog").waitFor({ state: "detached" });
+});

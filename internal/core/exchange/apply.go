@@ -197,6 +197,10 @@ func (x *executor) applyTransactions(block PreparedBlock) {
 }
 
 func (x *executor) applyInstruction(current *instruction) {
+	if current.isKeyRotation {
+		x.applyKeyRotation(current.sender.owner)
+		return
+	}
 	if current.cause.TransactionIndex != x.cause.TransactionIndex {
 		x.updateStandingQuotes()
 	}

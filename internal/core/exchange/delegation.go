@@ -63,6 +63,16 @@ func (x *executor) revokeTradeKey(key ledger.Address) protocol.Reason {
 	return protocol.ReasonNone
 }
 
+// applyKeyRotation revokes every grant of owner, because a thief may have made one with the replaced key.
+func (x *executor) applyKeyRotation(owner ledger.Address) {
+	x.events.OperationCount-- // It is no operation of the exchange.
+	account := x.accounts.find(owner)
+	if record := x.controls.get(account); x.rules.RotationRevokesGrants && len(record.TradeKeys) > 0 {
+		record.TradeKeys = nil
+		x.controls.set(account, record)
+	}
+}
+
 // deleteTradeKey removes excluded and the expired keys from keys.
 func (x *executor) deleteTradeKey(keys []TradeKey, excluded ledger.Address) []TradeKey {
 	return slices.DeleteFunc(keys, func(granted TradeKey) bool {

@@ -24,6 +24,8 @@ type instruction struct {
 	deposit    *ledger.Transfer
 	operation  protocol.Operation
 	prediction book.Prediction
+	// isKeyRotation is set for a trader's set_authority.
+	isKeyRotation bool
 }
 
 // trader is an address and its account, or noAccount.
@@ -111,6 +113,8 @@ func decodeChunks(
 				decoded.operation, _ = protocol.DecodeOperation(operation.Data)
 			case operation.Kind() == ledger.KindTransfer && operation.Transfer.To == custody:
 				decoded.deposit = operation.Transfer
+			case operation.Kind() == ledger.KindSetAuthority && transaction.Sender != custody:
+				decoded.isKeyRotation = true
 			default:
 				continue
 			}

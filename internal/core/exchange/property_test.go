@@ -89,9 +89,11 @@ func (g operationGenerator) drawOrderID() uint64 { return rapid.Uint64Max(30).Dr
 
 // drawTransaction returns a sender and its operation for the next block of network.
 func (g operationGenerator) drawTransaction(network *testNetwork) (ledger.Address, protocol.Operation) {
-	switch kind, orders := rapid.IntRange(0, 9).Draw(g.T, "kind"), listOrdersBySequence(network.chain.State()); {
+	switch kind, orders := rapid.IntRange(0, 10).Draw(g.T, "kind"), listOrdersBySequence(network.chain.State()); {
 	case kind == 3 && len(orders) > 0:
 		return g.drawAmendment(network, orders)
+	case kind == 10:
+		return g.drawGrantTransaction(network.Height() + 1)
 	case kind == 5:
 		return g.drawLadder(orders)
 	case kind == 8:
@@ -194,7 +196,7 @@ func applyRandomBlock(
 		if !model.applyOperation(sender, operation) {
 			expectedRejected = append(expectedRejected, len(transactions))
 		}
-		transactions = append(transactions, network.NewOperations(sender, operation))
+		transactions = append(transactions, network.newModelTransaction(sender, operation))
 	}
 	transactions = append(transactions, g.drawListingVotes(network, model)...)
 	deposited, amount := holding{g.drawTrader(), g.drawCoin()}, g.amounts.Draw(g.T, "deposit")

@@ -24,6 +24,7 @@ type reference struct {
 	exactFees map[holding]uint64
 	// orders is oldest first.
 	orders       []exchange.Order
+	grants       []referenceGrant
 	lastSequence uint64
 	height       uint64
 	timestampMs  uint64
@@ -117,6 +118,8 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 	case protocol.ReplaceLadder:
 		r.replaceLadder(sender, operation)
 		isAccepted = true
+	case protocol.GrantTradeKey, protocol.Delegated, keyRotation:
+		isAccepted = r.applyGrantOperation(sender, operation)
 	case protocol.Swap:
 		isAccepted = r.applySwap(sender, operation)
 	case protocol.CancelAll:

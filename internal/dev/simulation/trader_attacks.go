@@ -23,6 +23,7 @@ var traderAttacks = []fault{
 	{"attack_switched_asks", 1, (*simulation).sendSwitchedAsks},
 	{"ladders", 5, (*simulation).sendLadders},
 	{"deadlines", 5, (*simulation).sendDeadlines},
+	{"trader_key_rotation", 2, (*simulation).rotateTraderKey},
 	{"stops_and_swaps", 5, (*simulation).sendStopsAndSwaps},
 	{"listings", 4, (*simulation).voteListing},
 	{"ledger_clock_jump", 1, (*simulation).jumpLedgerClock},

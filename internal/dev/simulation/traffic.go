@@ -104,13 +104,20 @@ func (t *traffic) addOperations(key *ledger.PrivateKey, operations ...protocol.O
 func (t *traffic) addTransaction(key *ledger.PrivateKey, operations []ledger.Operation) {
 	sender := key.Address()
 	earlier := t.transactions[sender]
+	signer, authorityVersion := key.PublicKey(), uint64(0)
 	if earlier == nil {
 		t.senders = append(t.senders, sender)
+	} else {
+		last := earlier[len(earlier)-1]
+		signer, authorityVersion = last.Signatures[0].Key, last.Transaction.AuthorityVersion
+		if authority := last.Transaction.Operations[0].Authority; authority != nil { // See rotateTraderKey.
+			signer, authorityVersion = authority.Keys[0].Key, authorityVersion+1
+		}
 	}
 	t.transactions[sender] = append(earlier, &ledger.SignedTransaction{
 		ChainID:     t.network.ChainID,
-		Transaction: ledger.Transaction{Sender: sender, Lane: workload.Lane, Sequence: uint64(len(earlier)), Operations: operations},
-		Signatures:  []ledger.KeySignature{{Key: key.PublicKey()}},
+		Transaction: ledger.Transaction{Sender: sender, Lane: workload.Lane, Sequence: uint64(len(earlier)), AuthorityVersion: authorityVersion, Operations: operations},
+		Signatures:  []ledger.KeySignature{{Key: signer}},
 	})
 }
 

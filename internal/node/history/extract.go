@@ -236,7 +236,7 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 			if isBatch && operation.Kind == ledger.KindData {
 				continue // A batch's checkpoint requests nothing.
 			}
-			if isBatch || operation.Kind == ledger.KindData || effect != (operationEffect{}) {
+			if isBatch || operation.Kind == ledger.KindData || operation.Kind == ledger.KindSetAuthority || effect != (operationEffect{}) {
 				transaction.Operations = append(transaction.Operations, operation)
 			} else if transfer := source.Operations[index].Transfer; transfer != nil {
 				transaction.WalletTransfers = append(transaction.WalletTransfers,

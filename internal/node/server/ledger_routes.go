@@ -85,7 +85,12 @@ func (s *Server) getLedgerAccount(ctx context.Context, input *ledgerAccountInput
 	if s.getNodeStatus().State == api.StateLive {
 		s.gateway.Forwarder.AdvancePendingSequences(&account)
 	}
+	var keys []ledger.PublicKey
+	if input.Fresh && account.Authority != nil { // The node's own table has no keys.
+		keys = render.MapList(account.Authority.Keys, func(seat ledger.WeightedKey) ledger.PublicKey { return seat.Key })
+	}
 	return api.LedgerAccount{
+		Keys:    keys,
 		Address: input.Address, Height: account.Height, Exists: account.Exists, Balances: s.renderWalletBalances(account),
 		Sequences: account.Sequences, PendingSequences: account.PendingSequences, AuthorityVersion: account.AuthorityVersion,
 	}, nil

@@ -48,6 +48,8 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 			source.isRejected = isRejected[cause]
 			if transfer := operation.Transfer; transfer != nil && transfer.To == a.genesis.Custody.Address {
 				a.auditDeposit(&source, transfer, outcomes[cause])
+			} else if operation.Kind() == ledger.KindSetAuthority {
+				a.auditKeyRotation(source.transaction.Sender)
 			} else if operation.Kind() == ledger.KindData && !source.isRejected && !a.hasTheft() {
 				// A payload that does not decode has no effect here, so any effect that it had fails a balance check.
 				decoded, _ := protocol.DecodeOperation(operation.Data)

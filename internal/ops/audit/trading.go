@@ -18,6 +18,13 @@ func (b tradeKeyBook) deleteExpiredGrants(height uint64) {
 	maps.DeleteFunc(b, func(_ tradeKey, expiryHeight uint64) bool { return expiryHeight < height })
 }
 
+// auditKeyRotation books a set_authority of account.
+func (a *Auditor) auditKeyRotation(account ledger.Address) {
+	if parameters := a.getRegistry().Parameters(); parameters[protocol.RulesVersion] >= protocol.KeyRotationRulesVersion {
+		maps.DeleteFunc(a.TradeKeys, func(grant tradeKey, _ uint64) bool { return grant.Account == account })
+	}
+}
+
 // checkDelegation checks the grant behind an accepted operation. Only its orders are booked, so
 // anything else that it moved fails a balance check.
 func (a *Auditor) checkDelegation(used tradeKey) {

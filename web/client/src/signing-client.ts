@@ -9,10 +9,11 @@ import { PermissionDenied, ResultReverted, TransactionFailed } from "./errors.js
 import type { EvmWallet } from "./evm/wallet.js";
 import { WalletTracker } from "./evm/wallet-tracker.js";
 import { isEvmAddress, normalizeAddress } from "./ledger/address.js";
-import type { Signer } from "./ledger/key.js";
+import type { PrivateKey, Signer } from "./ledger/key.js";
 import { FINALITY_DEPTH } from "./proof/header.js";
 import type { Decimal } from "./protocol/amount.js";
 import {
+  ALL_MARKETS,
   type Deadline,
   DEADLINE_RULES_VERSION,
   getDeadline,
@@ -27,6 +28,8 @@ import type * as wire from "./wire/index.js";
 
 /** A wallet's call polls at this multiple of pollIntervalMs. */
 const WALLET_POLL_FACTOR = 2;
+
+const KEY_ROTATION_RULES_VERSION = 5;
 
 export interface TradingClientOptions extends Omit<AccountClientOptions, "address"> {
   /** On an EVM chain, a trade-only key of wallet. Without one, the wallet sends each order as an EVM transaction. */
@@ -118,6 +121,29 @@ export class SigningClient extends AccountClient {
     params?: Optional<DepositParams>,
   ): Promise<Submission> {
     return this.signDeposit(code, amount, memo, params).then((submission) => this.waitUntilSent(submission));
+  }
+
+  /**
+   * Gives the account to successor, a result of generateSuccessorKey, without waiting for a block. The same transaction
+   * revokes every trade-only key and cancels every order. Save successor first, and keep the replaced key until the
+   * submission is final: until then either may be the only valid one.
+   */
+  async submitKeyRotation(successor: PrivateKey): Promise<Submission> {
+    const submission = await this.submitTransaction(async () => {
+      if (isEvmAddress(this.address)) {
+        throw new NotSupported("key rotation is not available on an EVM chain; withdraw to a new wallet instead");
+      }
+      this.requireOwnKey();
+      if (!successor.isSuccessor || successor.address !== this.address) {
+        throw new BadRequest(`successor is not a result of generateSuccessorKey for account ${this.address}`);
+      }
+      if (!(await this.hasRulesVersion(KEY_ROTATION_RULES_VERSION))) {
+        throw new NotSupported(`key rotation needs rules version ${KEY_ROTATION_RULES_VERSION}`);
+      }
+      const cancel = wrapOperation({ kind: "cancel_all", market: ALL_MARKETS });
+      return { operations: [cancel, { kind: "authority", publicKey: successor.publicKey }], requiresLane: true };
+    });
+    return this.waitUntilSent(submission);
   }
 
   /** Continues to track and resubmit a transaction of this signer that an earlier process signed, or to track a wallet's call. */
@@ -231,7 +257,9 @@ export class SigningClient extends AccountClient {
     return building.then((request) => {
       if (signing && isDelegatedRequest(request)) return signing;
       const [operation, ...others] = request.operations;
-      if (operation && others.length === 0) return walletTracker.sendOperation(operation);
+      if (operation && operation.kind !== "authority" && others.length === 0) {
+        return walletTracker.sendOperation(operation);
+      }
       throw new BadRequest(`the call has ${request.operations.length} operations, but a wallet sends one at a time`);
     });
   }

@@ -8,6 +8,7 @@ import { decodePhrase, generateKey } from "../src/ledger/key.js";
 interface Vector {
   name: string;
   text: string;
+  account?: string;
   seed?: string;
   error?: string;
   isCanonical?: boolean;
@@ -17,9 +18,10 @@ const vectors: Vector[] = JSON.parse(
   readFileSync(new URL("../../../keyfile/testdata/phrases.json", import.meta.url), "utf8"),
 );
 
-test.each(vectors)("phrase: $name", ({ text, seed, error, isCanonical }) => {
-  if (error) return expect(() => decodePhrase(text)).toThrow(new BadRequest(error));
-  const key = decodePhrase(text);
+test.each(vectors)("phrase: $name", ({ text, account, seed, error, isCanonical }) => {
+  if (error) return expect(() => decodePhrase(text, account)).toThrow(new BadRequest(error));
+  const key = decodePhrase(text, account);
+  if (account) expect(key.address).toBe(account);
   expect(JSON.parse(key.encodeKeyFile()).seed).toBe(seed);
   if (isCanonical) expect(key.encodePhrase()).toBe(text);
 });

@@ -1,6 +1,6 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
-import { BadRequest, TransactionFailed } from "../errors.js";
+import { AuthenticationError, BadRequest, TransactionFailed } from "../errors.js";
 import type { Signer } from "../ledger/key.js";
 import { type LedgerOperation, type LedgerTransaction, signTransaction } from "../ledger/transaction.js";
 import type { NodeApi } from "../node/api.js";
@@ -27,7 +27,7 @@ const ACCOUNT_REUSE_MS = 1000;
 type AccountReader = Pick<NodeApi, "getLedgerAccount">;
 
 export interface TransactionRequest {
-  operations: LedgerOperation[];
+  operations: LedgerTransaction["operations"];
   /** Whether it has an operation that keeps its call order only in the usual lane. */
   requiresLane?: boolean;
   /** Whether the caller needs no progress before a block has the transaction. */
@@ -48,6 +48,8 @@ export class TransactionSender implements LaneFiller {
   /** The last result of #readAccount. */
   #account: wire.LedgerAccount | undefined;
   #signatureMs = -Infinity;
+  /** The last one whose authority has included the signer, or 0. */
+  #checkedAuthorityVersion = 0;
   #accountRead: Promise<wire.LedgerAccount> | undefined;
 
   constructor(
@@ -72,7 +74,9 @@ export class TransactionSender implements LaneFiller {
       if (content.isPayment) this.trust.requireIdentity();
       const isRecent = performance.now() - this.#signatureMs < ACCOUNT_REUSE_MS;
       const reusesAccount = isRecent && !this.tracker.needsFreshAccount && this.tracker.hasPendingCall();
-      return { ...request, content, account: (reusesAccount && this.#account) || (await this.#readAccount()) };
+      const account = (reusesAccount && this.#account) || (await this.#readAccount());
+      if (account.authority_version !== this.#checkedAuthorityVersion) await this.#requireKeyInAuthority(account);
+      return { ...request, content, account };
     });
     const sign = async (): Promise<Submission> => {
       const { operations, requiresLane, awaitsBlock, content, account } = await preparation;
@@ -115,6 +119,17 @@ export class TransactionSender implements LaneFiller {
 
   async fetchSequence(lane: number): Promise<number> {
     return (await this.#readAccount()).pending_sequences[lane] ?? 0;
+  }
+
+  /** After the ledger's own refusal the outcome would be unknown, because a replaced key cannot sign a no-op either. */
+  async #requireKeyInAuthority({ authority_version: version }: wire.LedgerAccount): Promise<void> {
+    const { address } = this.signer;
+    // If the read fails, the ledger decides.
+    const keys = (await this.api.getLedgerAccount(address, { fresh: true }).catch(() => undefined))?.keys;
+    if (keys && !keys.includes(hex.encode(new Uint8Array(this.signer.publicKey)))) {
+      throw new AuthenticationError(`account ${address} has replaced this key; use its new key`, 0, "unauthorized");
+    }
+    this.#checkedAuthorityVersion = version;
   }
 
   /** The ledger orders only the transactions of one lane, so those that grant or revoke one key share theirs. */

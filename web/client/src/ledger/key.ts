@@ -3,8 +3,9 @@ import { sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { AuthenticationError, BadRequest, getErrorMessage } from "../errors.js";
-import { deriveAddress, formatGrantId, normalizeAddress } from "./address.js";
+import { deriveAddress, formatGrantId, isEvmAddress, normalizeAddress } from "./address.js";
 import { decodeSeedPhrase, encodeSeedPhrase } from "./phrase.js";
+import { buildSuccessorSeed, isSuccessorSeed, isSuccessorSeedOf } from "./successor.js";
 
 // This enables the synchronous API, which does not depend on WebCrypto.
 ed25519.hashes.sha512 = sha512;
@@ -58,7 +59,10 @@ function requireBytes(name: string, value: Uint8Array | ArrayBuffer, size: numbe
 
 /** An Ed25519 key in memory. The seed is a private field, so logs and JSON.stringify never show it. */
 export class PrivateKey implements Signer {
+  /** The ledger account for which the key signs. It derives from publicKey, unless the key is a successor. */
   readonly address: string;
+  /** Whether the key is a result of generateSuccessorKey. */
+  readonly isSuccessor: boolean;
   readonly publicKey: Uint8Array;
   readonly account: string | undefined;
   /** For a trade-only key, what its account passes to grantTradeKey. It names both addresses. */
@@ -66,10 +70,22 @@ export class PrivateKey implements Signer {
   readonly #seed: Uint8Array;
   #nodeKey: object | undefined;
 
-  constructor(seed: Uint8Array, account?: string) {
+  /** It throws unless the key belongs to address, which only a successor needs. */
+  constructor(seed: Uint8Array, account?: string, address?: string) {
     this.#seed = Uint8Array.from(requireBytes("seed", seed, SEED_BYTES));
     this.publicKey = ed25519.getPublicKey(this.#seed);
-    this.address = deriveAddress(this.publicKey);
+    this.isSuccessor = isSuccessorSeed(this.#seed);
+    if (this.isSuccessor && address === undefined) {
+      throw new BadRequest("the key has replaced another, so it needs the address of its account");
+    }
+    this.address = address?.toLowerCase() ?? deriveAddress(this.publicKey);
+    if (
+      !this.isSuccessor
+        ? this.address !== deriveAddress(this.publicKey)
+        : isEvmAddress(this.address) || !isSuccessorSeedOf(this.#seed, this.address)
+    ) {
+      throw new BadRequest(`the key does not belong to account ${address}`);
+    }
     this.grantId = account === undefined ? undefined : formatGrantId(this.address, account);
     this.account = account && normalizeAddress(account);
   }
@@ -88,6 +104,7 @@ export class PrivateKey implements Signer {
   bindAccount(account: string): PrivateKey {
     if (normalizeAddress(account) === (this.account ?? this.address)) return this;
     if (this.account) throw new BadRequest(`the key trades for account ${this.account}, not for ${account}`);
+    if (this.isSuccessor) throw new BadRequest(`the key controls account ${this.address}, not ${account}`);
     return new PrivateKey(this.#seed, account);
   }
 
@@ -100,7 +117,14 @@ export class PrivateKey implements Signer {
   /** Returns the key file that the kaldera command reads. It contains the unencrypted seed. */
   encodeKeyFile(): string {
     const { address, account } = this;
-    return JSON.stringify({ version: account ? 2 : 1, address, seed: hex.encode(this.#seed), account }) + "\n";
+    return (
+      JSON.stringify({
+        version: this.isSuccessor ? 3 : account ? 2 : 1,
+        address,
+        seed: hex.encode(this.#seed),
+        account,
+      }) + "\n"
+    );
   }
 }
 
@@ -113,27 +137,37 @@ export function generateKey(account?: string): PrivateKey {
   return new PrivateKey(randomBytes(SEED_BYTES), account);
 }
 
+/** Returns a new random key for the account at address. It can sign once submitKeyRotation has installed it. */
+export function generateSuccessorKey(address: string): PrivateKey {
+  return new PrivateKey(buildSuccessorSeed(address), undefined, address);
+}
+
 /**
  * Returns the key of a recovery phrase. It ignores case, spacing and punctuation. Words that are numbered from 1 to 24
- * are read in that order, so a phrase may be written in columns.
+ * are read in that order, so a phrase may be written in columns. It verifies that the key belongs to address, which
+ * only the phrase of a successor needs.
  */
-export function decodePhrase(text: string): PrivateKey {
-  return new PrivateKey(decodeSeedPhrase(text));
+export function decodePhrase(text: string, address?: string): PrivateKey {
+  return new PrivateKey(decodeSeedPhrase(text), undefined, address);
 }
 
 /** Decodes a key file written by "kaldera key new" or by encodeKeyFile. Errors never quote the seed. */
 export function decodeKeyFile(text: string): PrivateKey {
   const { version, address, seed, account } = parseKeyFileFields(text);
-  if (version !== 1 && version !== 2) {
+  if (version !== 1 && version !== 2 && version !== 3) {
     const found = typeof version === "number" ? version : "none";
-    throw new BadRequest(`key file has version ${found}, expected 1 or 2`);
+    throw new BadRequest(`key file has version ${found}, expected 1 to 3`);
   }
   if (typeof seed !== "string" || !/^[0-9a-f]{64}$/i.test(seed)) {
     throw new BadRequest("key file has no seed of 64 hexadecimal digits");
   }
   if (typeof address !== "string") throw new BadRequest("key file has no address");
   if (version === 2 && typeof account !== "string") throw new BadRequest("key file has version 2, but no account");
-  const key = new PrivateKey(hex.decode(seed), version === 2 ? (account as string) : undefined);
+  const key = new PrivateKey(
+    hex.decode(seed),
+    version === 2 ? (account as string) : undefined,
+    version === 3 ? address : undefined,
+  );
   if (key.address !== address.toLowerCase()) {
     throw new BadRequest("key file is corrupted: its seed does not derive its address");
   }

@@ -2,11 +2,17 @@ import { hex } from "@scure/base";
 import { ADDRESS_BYTES, formatAccount } from "./address.js";
 import type { ByteReader } from "./codec.js";
 import { PUBLIC_KEY_BYTES, SIGNATURE_BYTES } from "./key.js";
-import { computeTransactionId, FLAG_ANCHOR, FLAG_EXPIRY_TIME, KIND_DATA, KIND_TRANSFER } from "./transaction.js";
+import {
+  computeTransactionId,
+  FLAG_ANCHOR,
+  FLAG_EXPIRY_TIME,
+  KIND_DATA,
+  KIND_SET_AUTHORITY,
+  KIND_TRANSFER,
+} from "./transaction.js";
 import type { LedgerOperation, LedgerTransaction } from "./transaction.js";
 
 export const HASH_BYTES = 32;
-const KIND_SET_AUTHORITY = 3;
 const KIND_SET_SUBSTITUTE_KEY = 4;
 
 /** The ledger executes at most one transaction with these values. */

@@ -6,6 +6,7 @@ import { requestSignature, type Signer } from "./key.js";
 
 export const KIND_TRANSFER = 1;
 export const KIND_DATA = 2;
+export const KIND_SET_AUTHORITY = 3;
 export const FLAG_ANCHOR = 1;
 export const FLAG_EXPIRY_TIME = 2;
 export const MEMO_BYTES_MAX = 2048;
@@ -15,6 +16,9 @@ export type LedgerTransfer = { kind: "transfer"; to: string; coin: string; amoun
 
 /** An operation of the base ledger. */
 export type LedgerOperation = LedgerTransfer | { kind: "data"; payload: Uint8Array };
+
+/** An operation of the base ledger that gives the sender's account to one key. */
+export type KeyRotation = { kind: "authority"; publicKey: Uint8Array };
 
 /** A block that must be on the chain for a transaction to be valid. */
 export interface Anchor {
@@ -36,7 +40,7 @@ export interface LedgerTransaction {
   /** The last block time, in Unix milliseconds, that may include it. It needs headers of version 2. */
   expiryTimeMs?: number;
   anchor?: Anchor;
-  operations: LedgerOperation[];
+  operations: (LedgerOperation | KeyRotation)[];
 }
 
 export interface SignedTransaction {
@@ -91,7 +95,11 @@ export function encodeTransaction(
   );
 }
 
-function encodeLedgerOperation(operation: LedgerOperation): Uint8Array {
+function encodeLedgerOperation(operation: LedgerOperation | KeyRotation): Uint8Array {
+  if (operation.kind === "authority") {
+    const [threshold, keyCount, weight] = [encodeUint(1), encodeUint(1), encodeUint(1)];
+    return concatBytes(Uint8Array.of(KIND_SET_AUTHORITY), threshold, keyCount, operation.publicKey, weight);
+  }
   if (operation.kind === "data") {
     return concatBytes(Uint8Array.of(KIND_DATA), encodeBytes(operation.payload));
   }

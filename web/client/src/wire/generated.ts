@@ -480,6 +480,8 @@ export interface components {
       exists: boolean;
       final: boolean;
       height: number;
+      /** @description Only with fresh: the keys that have replaced the one from which the address derives. */
+      keys?: string[];
       /** @description The same, after the transactions in the mempool. */
       pending_sequences: [number, number, number, number];
       /** @description The next sequence number of each lane. */

@@ -4,6 +4,7 @@ import { isEvm } from "../wallet/connection";
 import { EnableTradingForm, GRANT_TITLE, WalletMenu, WalletOptions } from "../wallet/WalletForms";
 import { ConnectOptions, CreateKeyForm, ImportKeyForm } from "./AddKeyForms";
 import { RecoverKeyForm, ShowPhraseForm } from "./PhraseForms";
+import { RotateKeyForm } from "./RotateKeyForm";
 import { closeKeyDialog, keyDialog, type KeyDialogName, selectedAddress } from "./session";
 import { AccountMenu, ExportKeyForm, RemoveKeyForm, UnlockKeyForm } from "./StoredKeyForms";
 
@@ -13,6 +14,7 @@ const DIALOGS: Record<KeyDialogName, { title: string; Content: FunctionComponent
   import: { title: "Import a key", Content: () => <ImportKeyForm /> },
   recover: { title: "Recover a key", Content: RecoverKeyForm },
   phrase: { title: "Your recovery phrase", Content: ShowPhraseForm },
+  rotate: { title: "Replace your key", Content: RotateKeyForm },
   unlock: { title: "Unlock your key", Content: UnlockKeyForm },
   account: { title: "Account", Content: AccountMenu },
   export: { title: "Export your key", Content: ExportKeyForm },

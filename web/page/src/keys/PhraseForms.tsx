@@ -1,6 +1,8 @@
 import { decodePhrase, type PrivateKey } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useId, useState } from "preact/hooks";
+import { CopyField } from "../components/CopyField";
+import { Field } from "../components/Field";
 import { Notice } from "../components/Notice";
 import { KeyForm } from "./KeyForm";
 import { NewPassphraseFields, PassphraseField, readNewPassphrase } from "./PassphraseFields";
@@ -17,6 +19,7 @@ export function PhraseWords({ secretKey }: { secretKey: PrivateKey }): VNode {
           <li key={index}>{word}</li>
         ))}
       </ol>
+      {secretKey.isSuccessor && <CopyField label="Its recovery also needs this address" value={secretKey.address} />}
       <Notice tone="warning">
         Whoever has these words controls your funds. Keep them offline. They are not an EVM wallet’s phrase: such a
         wallet derives an unrelated key from them.
@@ -46,8 +49,10 @@ export function ShowPhraseForm({ address }: { address: string }): VNode {
 
 export function RecoverKeyForm(): VNode {
   const id = useId();
-  const recoverKey = (fields: FormData): Promise<void> =>
-    addAccount(decodePhrase(fields.get("phrase") as string), readNewPassphrase(fields));
+  const recoverKey = (fields: FormData): Promise<void> => {
+    const address = (fields.get("address") as string).trim() || undefined;
+    return addAccount(decodePhrase(fields.get("phrase") as string, address), readNewPassphrase(fields));
+  };
   return (
     <KeyForm submitLabel="Recover key" onSubmit={recoverKey}>
       <div class="field">
@@ -70,6 +75,12 @@ export function RecoverKeyForm(): VNode {
           unrelated, empty account.
         </p>
       </div>
+      <Field
+        label="Account address"
+        name="address"
+        placeholder="Optional"
+        hint="Only for a key that has replaced another."
+      />
       <NewPassphraseFields />
     </KeyForm>
   );

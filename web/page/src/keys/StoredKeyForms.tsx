@@ -53,9 +53,15 @@ export function AccountMenu({ address }: AccountProps): VNode {
           Export key file
         </button>
         {account === address && (
-          <button class="button" onClick={() => openKeyDialog("phrase")}>
-            Show recovery phrase
-          </button>
+          <>
+            {" "}
+            <button class="button" onClick={() => openKeyDialog("phrase")}>
+              Show recovery phrase
+            </button>
+            <button class="button" onClick={() => openKeyDialog("rotate")}>
+              Replace a leaked key
+            </button>
+          </>
         )}
         <button class="button" onClick={() => openKeyDialog("connect")}>
           {isEvm.value ? "Add a wallet or key" : "Add another key"}

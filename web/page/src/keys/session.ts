@@ -2,8 +2,9 @@
 
 import { isEvmAddress, type PrivateKey, type Signer } from "@kaldera/client";
 import { batch, computed, effect, signal, untracked } from "@preact/signals";
+import { hex } from "@scure/base";
 import { discoverWallets, isEvm, wallet } from "../wallet/connection";
-import { network } from "../state/node";
+import { client, network } from "../state/node";
 import { deleteKey, listAddresses, loadAccount, loadKey, saveKey } from "./vault";
 
 export const IDLE_LOCK_MINUTES = 15;
@@ -15,6 +16,7 @@ export type KeyDialogName =
   | "create"
   | "import"
   | "recover"
+  | "rotate"
   | "phrase"
   | "unlock"
   | "account"
@@ -100,7 +102,23 @@ export async function addAccount(key: PrivateKey, passphrase: string): Promise<v
   if (wallet.value && key.account !== wallet.value.address) {
     throw new Error("the key trades for another wallet; disconnect this one first");
   }
+  if (key.isSuccessor || (!key.account && listAddresses(localStorage).includes(key.address))) {
+    await requireCurrentKey(key);
+  }
+  await storeKey(key, passphrase);
+}
+
+/** All keys of an account share one storage entry, so an outdated one must not overwrite the valid one. */
+async function requireCurrentKey({ address, publicKey, isSuccessor }: PrivateKey): Promise<void> {
+  const { keys } = await client.api.getLedgerAccount(address, { fresh: true });
+  if (keys ? !keys.includes(hex.encode(publicKey)) : isSuccessor) {
+    throw new Error("this key does not control its account: it has been replaced, or its rotation has not executed");
+  }
+}
+
+export async function storeKey(key: PrivateKey, passphrase: string): Promise<void> {
   await saveKey(localStorage, key, passphrase);
+  if (key.isSuccessor) lockKeyInAllTabs(); // They may hold the replaced key.
   selectAccount(key.address);
   unlockedKey.value = key;
 }

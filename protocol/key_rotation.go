@@ -1,0 +1,4 @@
+package protocol
+
+// KeyRotationRulesVersion is the first rules version with Rules.RotationRevokesGrants.
+const KeyRotationRulesVersion = 5
