@@ -106,3 +106,7 @@ The peak's slowest region had one gateway on a slow machine, whose replay was up
   Passing the block on within the region would save about 35 ms (computed), which is what the peak lacks for payouts in one block. It is not built.
 - **Shards across regions.** From 768 KiB on, a block takes a second hop between regions. With 60,000 calls it arrives after 183 ms, and every payout takes 2 blocks.
 - **One core replays.** A quote costs 0.75 µs, and its profile is flat. So 400,000 a second take 106 ms of each block on a median machine, and the slowest machines fall seconds behind.
+
+## Third table: 8fe5458b
+
+**Question.** With 200 markets and generators that start on time, do 400,000 quotes, the crash, the bank run and a wiped signer meet their targets?
