@@ -104,9 +104,9 @@ var plantedBugs = []struct {
 		{"proof/certificate.go", "transaction.Sender == v.network.CustodyAddress &&", ""},
 	}},
 	{"feed_follows_fills", violationMovedPrice, []edit{
-		{"internal/controller/pricefeed/feed.go", "	*f.blocks.locateSample(block.Height), f.height = added",
+		{"internal/controller/pricefeed/feed.go", "\tf.height, f.blockHash = block.Height,",
 			"for _, trade := range block.Trades { added.spreads[trade.Market] = priceRange{trade.Price, trade.Price} }\n" +
-				"*f.blocks.locateSample(block.Height), f.height = added"},
+				"f.height, f.blockHash = block.Height,"},
 	}},
 }
 
