@@ -19,6 +19,8 @@ The test binaries are compiled first, on all CPUs. With fewer than 24 CPUs the j
 
 - The first shares gave the simulations 4 CPUs and the known-bug scripts 12. On a machine that was busy otherwise, they took 1,136 s and 353 s. The planted bugs alone took 662 s, because each compiles its own binary.
 - A job stopped at its first failed step, so one lint finding hid five later checks. Steps now continue.
+- Fixed shares took 13 minutes with a warm build cache, but 23 with a cold one. We infer that the cause was the four release builds and the linter, which shared two CPUs: they need about 2,200 s of processor time.
+  Jobs that only compute now run under `chrt --idle` on all CPUs, and the installations run together.
 
 ## Flaky tests that the loaded runs found
 

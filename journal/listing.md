@@ -53,6 +53,9 @@ The reference model does not cover this fee; `TestNumberOfListedBalancesIsBounde
 The goal was a loss of at most 5%, which these runs neither show nor exclude. Two earlier sets of runs lost 8% to 12%. A profile put the largest
 differences in prefetching, where an order grew by its stop, and in the test for payment reports, which is now shorter.
 
+On an otherwise idle sandbox, five alternating runs of 40 blocks compared be2e2760 with 41629d89. The median of `large` fell by 2%, from 841,000 to 822,000, and by 5% with 200 markets.
+**That of `deep` fell by 13%**, from 684,000 to 597,000. Runs of one build differed by up to 60%. Three simultaneous pairs of `deep` lost 4% to 7%, and their profiles show no single cause.
+
 ## Fees
 
 A signer's health is read at each distribution, once a minute, so a signer that is healthy at that block earns the whole minute.

@@ -100,13 +100,40 @@ The peak's slowest region had one gateway on a slow machine, whose replay was up
 
 *At 25,000 operations a second, and with only 100,000 accounts, because the command that builds the state was mistyped. No run had a wrong answer.
 
+## Third table: 8fe5458b
+
+**Question.** With 200 markets and generators that start on time, do 400,000 quotes, the crash, the bank run and a wiped signer meet their targets?
+
+These were other machines, on which the host took more time. The state has 200 markets, of which 194 have only idle orders. A signer in C was wiped during the first load.
+
+| | Limit | 25,000 operations a second | Peak: 100,000 | 400,000 quotes and 1,000 calls |
+|---|---|---|---|---|
+| Withdrawal, slowest region | 527, 652 | 660, **980**; elsewhere at most 720 | 1,040, 1,800; elsewhere at most 1,210 | 1,640, 3,270 |
+| Order, slowest region | 277, 402 | 410, **700**; elsewhere at most 490 | 560, 1,580; elsewhere at most 740 | 950, 2,260 |
+| Payouts in 1 block | | 100% | 6% | 2% |
+| Arrived at half of the signers; at 90%; at the last | 42; 77; 77 | 96; 116; 145 | 148; 183; 200 | 118; 154; 179 |
+| Signed by half; by 90%; by the last | 42; 77; 77 | 111; 135; 202 | 203; 246; 344 | 246; 400; 3,294 |
+| The batch is in the mempool | 82 | 166, 219 | 278, 340 | 351, 493 |
+| First 90%: waiting; behind an earlier block or verifying; computing | | 93; 1; 14 | 151; 2; 49 | 121; 49; 124 |
+| Last 10%: a late block; a slower machine | | 67%; 33% | 42%; 58% | 5%; 95% |
+| A signer's cores; a gateway's; the leader's | | 0.14; 0.49; 1.07 | 0.36; 1.19; 1.62 | 0.65; 1.58; 1.08 |
+| Failed calls | | 0 of 231,798 | 0 of 892,340 | 0 of 126,179 |
+
+The makers got 399,452 outcomes a second. Gateways no longer count their own lag as full blocks, but this run also had fewer single calls and a book below its bound, so it does not isolate that change.
+The first load's miss came from C, where a gateway needed 68 ms for a tenth of the blocks, against 20 elsewhere. The runs do not separate the cost of 200 markets from the slower machines.
+
+| Case | Result |
+|---|---|
+| The crash | No failed call. 106,040 bids were refunded within 48 s. **Order p99 1.9 s and withdrawal p99 2.8 s** in the slowest region. Payouts took a median of 3 blocks. The replicas had been restarted in turn a minute earlier, to enable forks, and **44 signers still followed a replica in another region**. The batch took 400 ms, against 297 in the second table. |
+| The bank run: 101,219 withdrawals in 40 s, while D is wiped | No failed call; **94.2% of the slots** were used. Deposit p99 1.8 s. D's signers were live 11 to 24 s after their restart. |
+| One wiped signer | It signed again 8 s after the wipe. |
+
 ## What stands in the way
 
 - **A follower's link.** At the peak, 135 of a signer's 176 ms are waiting. Round trips explain about 55 of them. The follower then needs 45 to 50 ms to send 30 copies of a block, and its writes share the link, so all end late.
   Passing the block on within the region would save about 35 ms (computed), which is what the peak lacks for payouts in one block. It is not built.
 - **Shards across regions.** From 768 KiB on, a block takes a second hop between regions. With 60,000 calls it arrives after 183 ms, and every payout takes 2 blocks.
 - **One core replays.** A quote costs 0.75 µs, and its profile is flat. So 400,000 a second take 106 ms of each block on a median machine, and the slowest machines fall seconds behind.
-
-## Third table: 8fe5458b
-
-**Question.** With 200 markets and generators that start on time, do 400,000 quotes, the crash, the bank run and a wiped signer meet their targets?
+- **One outstanding batch during refunds.** Other payouts are then sealed only for the next block. When a batch takes 2 blocks, a withdrawal therefore takes 3. This is from reading the rule, and it matches both crashes.
+- **A node returns slowly to its nearest replica** after several have restarted, as the last crash shows.
+- **A slow gateway keeps its traders** until it is 3 s behind. In the last two tables, one such machine made its region's p99 the worst.
