@@ -27,8 +27,8 @@ after a loss of keys: its proof needs a batch, and that batch needs the new keys
 so without a trade-only key it sends orders to the contract.
 
 **A missing EVM receipt proves nothing.** A browser wallet's "speed up" replaces the hash. TypeScript searches the finalized blocks for the nonce, and compares the call.
-A key file has no such button, so Go takes three consecutive absences behind a finalized nonce as a replacement. Go adds a random amount to the fee cap, because two equal
-commands would otherwise share a hash, and both would report one execution.
+Go first took three absences behind a finalized nonce as a failure, which was wrong if another wallet with the key had sped the call up. It now searches too, and fails only for a different call.
+Go adds a random amount to the fee cap, because two equal commands would otherwise share a hash, and both would report one execution. For that reason an equal call is not adopted: the result is unconfirmed, and names it.
 
 **A refusal needs its log and the current `claimable`.** The amount alone could belong to an earlier payout.
 

@@ -20,15 +20,13 @@ const (
 	// feeSaltRange is added to the fee cap at random. Equal calls of two processes with one key would otherwise share a hash, and
 	// both would take one execution for their own. A transaction pays the base fee, not its cap.
 	feeSaltRange = 1 << 24
-	// absenceCountMin consecutive answers must lack a transaction whose nonce is finalized. A provider's backends may lag each other.
-	absenceCountMin = 3
 
 	noncePollInterval = 20 * time.Millisecond
 	noncePollCountMax = 50
 )
 
 var (
-	// ErrReplaced means that a finalized block has given a transaction's nonce to another one.
+	// ErrReplaced means that a finalized block has given a transaction's nonce to a different call.
 	ErrReplaced = errors.New("a finalized block has given its nonce to another transaction")
 	// ErrReverted means that a transaction has had no effect besides its fee.
 	ErrReverted = errors.New("it reverted")
@@ -50,6 +48,8 @@ type Wallet struct {
 type Sent struct {
 	Hash  evmrpc.Hash
 	Nonce uint64
+	// call is nil if only Hash and Nonce are known.
+	call *Call
 	// encoded is sent again while the chain lacks the transaction. It may be empty, or the transaction's replacement.
 	encoded evmrpc.Data
 }
@@ -73,7 +73,7 @@ func (w *Wallet) Send(ctx context.Context, call Call) (*Sent, error) {
 	if unsigned.nonce, err = w.getNonce(ctx, evmrpc.TagPending); err != nil {
 		return nil, err
 	}
-	sent := &Sent{Nonce: unsigned.nonce, encoded: unsigned.sign(w.Key)}
+	sent := &Sent{Nonce: unsigned.nonce, call: &call, encoded: unsigned.sign(w.Key)}
 	sent.Hash = evmrpc.Hash(ledger.ComputeKeccak(sent.encoded))
 	if w.broadcast(ctx, sent) != nil { // No error shows that the transaction is in no mempool, so the wait decides.
 		return sent, nil
@@ -162,9 +162,9 @@ type Status struct {
 }
 
 // WaitUntilFinalized returns the receipt and the block of sent, and calls report after each poll. It ends early, without a
-// block, if report returns false. An error is ErrReplaced, ErrReverted or that of ctx.
+// block, if report returns false. After any error but ErrReplaced and ErrReverted, the call may execute or have executed.
 func (w *Wallet) WaitUntilFinalized(ctx context.Context, sent *Sent, report func(Status) bool) (*evmrpc.Receipt, *evmrpc.Header, error) {
-	for absenceCount := 0; ; {
+	for {
 		// The nonce is read first, so that the read of the receipt covers the block which has consumed it.
 		finalizedNonce, err := w.getNonce(ctx, evmrpc.TagFinalized)
 		var status Status
@@ -178,14 +178,11 @@ func (w *Wallet) WaitUntilFinalized(ctx context.Context, sent *Sent, report func
 		}
 		switch isAbsent := errors.Is(status.Err, evmrpc.ErrNotFound); {
 		case isAbsent && err == nil && finalizedNonce > sent.Nonce:
-			if absenceCount++; absenceCount >= absenceCountMin {
-				return nil, nil, ErrReplaced
+			if status.Err = w.checkReplacement(ctx, sent); errors.Is(status.Err, ErrReplaced) || errors.Is(status.Err, errUndecided) {
+				return nil, nil, status.Err
 			}
-			status.Err = nil
 		case isAbsent:
-			absenceCount, status.Err = 0, w.repeatBroadcast(ctx, sent)
-		default:
-			absenceCount = 0
+			status.Err = w.repeatBroadcast(ctx, sent)
 		}
 		if ctx.Err() == nil && !report(status) {
 			return status.Receipt, nil, nil

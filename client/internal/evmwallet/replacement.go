@@ -1,0 +1,69 @@
+package evmwallet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/evmrpc"
+)
+
+// searchBlockCountMax bounds the search for a nonce. Finality advances by 32 blocks on Ethereum.
+const searchBlockCountMax = 256
+
+// errUndecided means that a transaction's nonce is consumed, but that its call may have executed under another hash.
+var errUndecided = errors.New("its call may have executed under another hash")
+
+// includedTransaction is the part of a block's transaction that identifies its call.
+type includedTransaction struct {
+	Hash  evmrpc.Hash     `json:"hash"`
+	From  ledger.Address  `json:"from"`
+	To    ledger.Address  `json:"to"`
+	Nonce evmrpc.Quantity `json:"nonce"`
+	Input evmrpc.Data     `json:"input"`
+}
+
+// checkReplacement examines the finalized transaction that has consumed the nonce of sent. It returns nil if that is sent itself,
+// ErrReplaced if it is a different call, errUndecided if it may be the same call, or the endpoint's error.
+//
+// An equal call is not adopted: it may be a speed-up, or the request of another process that reports the execution as its own.
+func (w *Wallet) checkReplacement(ctx context.Context, sent *Sent) error {
+	found, err := w.findFinalizedTransaction(ctx, sent.Nonce)
+	if err != nil || found.Hash == sent.Hash {
+		return err
+	}
+	isCancellation := len(found.Input) == 0 // Every call of Send has an input.
+	if isCancellation || (sent.call != nil && (found.To != sent.call.To || !bytes.Equal(found.Input, sent.call.Input))) {
+		return ErrReplaced
+	}
+	return fmt.Errorf("%w: transaction %s has consumed nonce %d; if that is its speed-up, settle the id %s",
+		errUndecided, found.Hash, sent.Nonce, ledger.Hash(found.Hash))
+}
+
+// findFinalizedTransaction returns the wallet's transaction with nonce. It reads blocks, because an endpoint may lack old state.
+func (w *Wallet) findFinalizedTransaction(ctx context.Context, nonce uint64) (*includedTransaction, error) {
+	finalized, err := w.Endpoint.GetTaggedHeader(ctx, evmrpc.TagFinalized)
+	if err != nil {
+		return nil, err
+	}
+	for depth := range min(finalized.Number, searchBlockCountMax) {
+		var block *struct {
+			Transactions []includedTransaction `json:"transactions"`
+		}
+		if err := w.Endpoint.Call(ctx, &block, "eth_getBlockByNumber", finalized.Number-depth, true); err != nil {
+			return nil, err
+		}
+		if block == nil {
+			return nil, fmt.Errorf("block %d is %w", finalized.Number-depth, evmrpc.ErrNotFound)
+		}
+		for _, candidate := range block.Transactions {
+			if candidate.From == w.Key.Address() && uint64(candidate.Nonce) == nonce {
+				return &candidate, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("%w: nonce %d is consumed, but by no transaction of the last %d finalized blocks; look it up in the wallet's history",
+		errUndecided, nonce, searchBlockCountMax)
+}

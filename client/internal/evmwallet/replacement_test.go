@@ -1,0 +1,102 @@
+package evmwallet
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/evmrpc"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	testFinalizedNumber = 1000
+	testNonce           = 7
+)
+
+// startMockEndpoint serves a chain that has no receipts, and whose block blockNumber has transactions.
+func startMockEndpoint(t *testing.T, blockNumber evmrpc.Quantity, transactions ...map[string]any) *evmrpc.Client {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var call struct {
+			Method string
+			Params []any
+		}
+		_ = json.NewDecoder(request.Body).Decode(&call) // An undecoded request gets a null result.
+		var result any
+		switch call.Method {
+		case "eth_getTransactionCount":
+			if result = evmrpc.Quantity(testNonce); call.Params[1] == evmrpc.TagFinalized {
+				result = evmrpc.Quantity(testNonce + 1)
+			}
+		case "eth_getBlockByNumber":
+			block := map[string]any{"number": evmrpc.Quantity(testFinalizedNumber)}
+			if result = block; call.Params[0] == string(require.Value(blockNumber.MarshalText())) {
+				block["transactions"] = transactions
+			}
+		case "eth_chainId", "eth_maxPriorityFeePerGas", "eth_estimateGas":
+			result = "0x1"
+		case "eth_getCode", "eth_getBalance":
+			result = "0xffffffffffff"
+		case "eth_sendRawTransaction": // The refusal ends Send without polls.
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(map[string]any{"result": result}) // It fails only if the client has disconnected.
+	}))
+	t.Cleanup(server.Close)
+	return require.Value(evmrpc.New(server.URL, nil))
+}
+
+func TestConsumedNonceProvesFailureOnlyForADifferentCall(t *testing.T) {
+	key := require.Value(ledger.NewWalletKey(ledger.Seed{1}))
+	call, replacementHash := Call{To: ledger.Address{2}, Input: []byte{3}}, evmrpc.Hash{4}
+	otherInput, cancellation := Call{To: call.To, Input: []byte{5}}, Call{To: key.Address()}
+	for name, test := range map[string]struct {
+		replacement Call
+		blockDepth  evmrpc.Quantity
+		// isSettled leaves only the hash and the nonce of the transaction.
+		isSettled, isOwnHash bool
+		// expectedText is empty for ErrReplaced.
+		expectedText string
+	}{
+		"speed-up":                {replacement: call, blockDepth: 3, expectedText: replacementHash.String()},
+		"other input":             {replacement: otherInput, blockDepth: 3},
+		"other contract":          {replacement: Call{To: ledger.Address{6}, Input: call.Input}},
+		"cancellation":            {replacement: cancellation},
+		"beyond the search":       {replacement: otherInput, blockDepth: 900, expectedText: "finalized blocks"},
+		"settled speed-up":        {replacement: call, isSettled: true, expectedText: replacementHash.String()},
+		"settled cancellation":    {replacement: cancellation, isSettled: true},
+		"lagging receipt backend": {replacement: call, isOwnHash: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := &protocol.Network{ChainID: ledger.ChainID("eip155-1-" + "0000000000000000000000000000000000000001")}
+			wallet := &Wallet{Contract: Contract{Network: network, Endpoint: startMockEndpoint(t, 0)}, Key: key}
+			sent := require.Value(wallet.Send(t.Context(), call))
+			if test.isSettled {
+				sent = &Sent{Hash: sent.Hash, Nonce: sent.Nonce}
+			}
+			hash := replacementHash
+			if test.isOwnHash {
+				hash = sent.Hash
+			}
+			wallet.Endpoint = startMockEndpoint(t, testFinalizedNumber-test.blockDepth,
+				map[string]any{"hash": evmrpc.Hash{8}, "from": ledger.Address{9}.FormatEVM(), "to": nil, "nonce": evmrpc.Quantity(testNonce), "input": "0x"},
+				map[string]any{
+					"hash": hash, "from": key.Address().FormatEVM(), "to": test.replacement.To.FormatEVM(),
+					"nonce": evmrpc.Quantity(testNonce), "input": evmrpc.Data(test.replacement.Input),
+				})
+			pollCount := 0
+			_, _, err := wallet.WaitUntilFinalized(t.Context(), sent, func(Status) bool { pollCount++; return pollCount < 10 })
+			require.Equal(t, test.expectedText == "" && !test.isOwnHash, errors.Is(err, ErrReplaced))
+			if test.isOwnHash {
+				require.NoError(t, err)
+			} else if test.expectedText != "" {
+				require.ErrorContains(t, err, test.expectedText)
+			}
+		})
+	}
+}
