@@ -118,6 +118,14 @@ export function formatError(error: unknown): string {
   if (error instanceof NetworkError) {
     return error.retryAfterMs === undefined ? "The node did not answer." : "The node is busy or catching up.";
   }
+  // On an EVM chain, a gateway's refusal has the ledger's code, and names the parameter.
+  if (
+    error instanceof TransactionFailed &&
+    error.code === "insufficient_funds" &&
+    /operation_fee/.test(error.message)
+  ) {
+    return "Your available balance does not cover the relay fee. Deposit coins, or cancel an order.";
+  }
   const explanation = error instanceof TransactionFailed && FAILURE_EXPLANATIONS.get(error.code);
   if (explanation) return explanation;
   return formatSentence(getErrorMessage(error));

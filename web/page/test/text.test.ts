@@ -41,3 +41,9 @@ test.each([
 ])("the error %s is explained without its numbers", (error) => {
   expect(formatError(error)).toMatch(/^\D{20,}$/);
 });
+
+test("a gateway's refusal for the relay fee does not blame the wallet", () => {
+  const message = "the available funds cover operation_fee 0 times";
+  expect(formatError(new TransactionFailed(message, "insufficient_funds"))).toContain("relay fee");
+  expect(formatError(new TransactionFailed("the transfers exceed it", "insufficient_funds"))).toContain("wallet");
+});
