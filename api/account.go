@@ -116,7 +116,7 @@ const (
 // Payout is a ledger transfer that custody owes or has made.
 type Payout struct {
 	ID            protocol.PayoutID `json:"id"`
-	Kind          string            `json:"kind" enum:"withdrawal,deposit_refund,limit_refund"`
+	Kind          string            `json:"kind" enum:"withdrawal,deposit_refund,limit_refund,closing_payout"`
 	Owner         ledger.Address    `json:"owner"`
 	To            ledger.Address    `json:"to"`
 	Asset         string            `json:"asset"`

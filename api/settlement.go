@@ -27,6 +27,7 @@ type Settlement struct {
 	PriceStale           bool             `json:"price_stale" doc:"Too little weight reports prices, so open bids may grow to at most half of the limit."`
 	MatchingPaused       bool             `json:"matching_paused,omitempty" doc:"The ledger has resumed after a halt, and no order trades in the next block."`
 	Concentrations       []Concentration  `json:"concentrations,omitempty" doc:"The declared regions and providers whose loss would stop payouts, the heaviest first."`
+	Closing              *Closing         `json:"closing,omitempty" doc:"Present once a vote to close the exchange has passed."`
 	DeliveryLate         bool             `json:"delivery_late,omitempty" doc:"Blocks take over half an interval to reach this node, so payouts may be late."`
 }
 

@@ -228,6 +228,9 @@ func (t *Trader) checkStatus(status *api.Status, isDeposit bool) error {
 	if status.State == api.StateHalted || (isDeposit && !nodepool.IsCurrent(status)) {
 		return fmt.Errorf("the node is %s at block %d, so nothing was sent: %s", status.State, status.Height, status.Detail)
 	}
+	if closing := status.Settlement.Closing; isDeposit && closing.HasBegun() {
+		return fmt.Errorf("%w, because %s", ErrVenueClosed, closing.Describe())
+	}
 	problem := DescribeSettlement(status.Settlement)
 	if isDeposit && problem != "" && !t.options.AllowStalledDeposits {
 		return fmt.Errorf("%w, because %s", ErrSettlementStalled, problem)

@@ -137,4 +137,5 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [ci-jobs.md](ci-jobs.md): parallel jobs in CI, and tests without the race detector
 - [client-streams.md](client-streams.md): one link to each node, and a sequence number only with credit
 - [binance-connector.md](binance-connector.md): final state and at-most-once orders behind an API without rollbacks
+- [closing.md](closing.md): a cap that follows the bonds, and a closing that ends although anyone can pay into custody
 - [listing.md](listing.md): a catalog that only grows, and a part of the limit for each listed market

@@ -10,7 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/codec"
 )
 
-// ownersMarker is no valid threshold. It starts the encoding of an authority with owners.
+// ownersMarker is no valid threshold. It starts the encoding of an authority with owners, twice if that has RefusesTransfers.
 const ownersMarker = 0
 
 // WeightedKey is one seat of an Authority.
@@ -27,12 +27,17 @@ type WeightedKey struct {
 type Authority struct {
 	Threshold uint64        `json:"threshold"`
 	Keys      []WeightedKey `json:"keys"`
+	// RefusesTransfers closes the account to new transfers, except those of another custody. It needs owners.
+	RefusesTransfers bool `json:"refuses_transfers,omitzero" optional:"true"`
 }
 
 // Validate returns an error unless the ledger accepts a.
 func (a *Authority) Validate() error {
 	if len(a.Keys) == 0 || len(a.Keys) > AuthorityKeysMax {
 		return fmt.Errorf("authority has %d keys, expected 1 to %d", len(a.Keys), AuthorityKeysMax)
+	}
+	if a.RefusesTransfers && !a.HasOwners() {
+		return errors.New("authority refuses transfers, but its keys have no owners")
 	}
 	var totalWeight, carry uint64
 	isOwner := map[Address]bool{}
@@ -61,12 +66,12 @@ func (a *Authority) Validate() error {
 // HasOwners reports whether a is not nil and its seats name owners.
 func (a *Authority) HasOwners() bool { return a != nil && len(a.Keys) > 0 && !a.Keys[0].Owner.IsZero() }
 
-// Equal reports whether both authorities are nil or have the same keys, weights, owners and threshold.
+// Equal reports whether both authorities are nil or have the same keys, weights, owners, threshold and RefusesTransfers.
 func (a *Authority) Equal(other *Authority) bool {
 	if a == nil || other == nil {
 		return a == other
 	}
-	return a.Threshold == other.Threshold && slices.Equal(a.Keys, other.Keys)
+	return a.Threshold == other.Threshold && a.RefusesTransfers == other.RefusesTransfers && slices.Equal(a.Keys, other.Keys)
 }
 
 // FindKey returns the index of key in a.Keys.
@@ -99,7 +104,9 @@ func (a *Authority) SumWeight(signers SignerBitmap) uint64 {
 // AppendTo appends the encoding of a to buffer.
 func (a *Authority) AppendTo(buffer []byte) []byte {
 	if a.HasOwners() {
-		buffer = codec.AppendUint(buffer, ownersMarker)
+		if buffer = codec.AppendUint(buffer, ownersMarker); a.RefusesTransfers {
+			buffer = codec.AppendUint(buffer, ownersMarker)
+		}
 	}
 	buffer = codec.AppendUint(buffer, a.Threshold)
 	buffer = codec.AppendCount(buffer, len(a.Keys))
@@ -117,7 +124,9 @@ func ReadAuthority(reader *codec.Reader) *Authority {
 	authority := &Authority{Threshold: reader.ReadUint()}
 	hasOwners := authority.Threshold == ownersMarker
 	if hasOwners {
-		authority.Threshold = reader.ReadUint()
+		if authority.Threshold = reader.ReadUint(); authority.Threshold == ownersMarker {
+			authority.RefusesTransfers, authority.Threshold = true, reader.ReadUint()
+		}
 	}
 	authority.Keys = make([]WeightedKey, reader.ReadCount("authority keys", AuthorityKeysMax))
 	for index := range authority.Keys {

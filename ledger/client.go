@@ -106,6 +106,7 @@ const (
 	SubmitUnknownAnchor     SubmitCode = "unknown_anchor"
 	SubmitExpired           SubmitCode = "expired"
 	SubmitInsufficientFunds SubmitCode = "insufficient_funds"
+	SubmitRecipientClosed   SubmitCode = "recipient_closed"
 	SubmitMempoolFull       SubmitCode = "mempool_full"
 	SubmitLedgerFull        SubmitCode = "ledger_full"
 )

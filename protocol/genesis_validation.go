@@ -64,6 +64,9 @@ func (g *Genesis) validateParameters() error {
 			return err
 		}
 	}
+	if g.Parameters[VenueClosed] != 0 {
+		return fmt.Errorf("parameter %s is %d, expected 0 in a genesis", VenueClosed, g.Parameters[VenueClosed])
+	}
 	if profile != ledger.ProfileStandard && !g.Parameters.GetRules().HasProfiles {
 		return fmt.Errorf("block_interval_ms is %d, but %s %d supports only %d",
 			g.BlockIntervalMs, RulesVersion, g.Parameters[RulesVersion], ledger.DefaultIntervalMs)

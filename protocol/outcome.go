@@ -20,7 +20,7 @@ type Failure struct {
 	TransactionIndex int
 	OperationIndex   int
 	Reason           Reason
-	// IsRefunded is set for a deposit that custody returns. A deposit that failed without it was credited to its sender,
+	// IsRefunded is set for a deposit that custody returns. Except for ReasonDepositLost, a deposit that failed without it was credited to its sender,
 	// and only its memo had no effect.
 	IsRefunded bool
 }

@@ -87,6 +87,10 @@ const (
 	WithdrawalFee
 	// CustodyCapBasisPoints is a second CustodyCap, as a multiple of the least bonds that a theft forfeits; 0 sets no cap.
 	CustodyCapBasisPoints
+	// ClosingNoticeBlocks is the notice of a vote that sets VenueClosed.
+	ClosingNoticeBlocks
+	// VenueClosed is 0 in every genesis. Setting it to 1 closes the exchange for good.
+	VenueClosed
 	// ParameterCount is the number of parameters.
 	ParameterCount
 )
@@ -129,6 +133,8 @@ var parameterSpecs = [ParameterCount]struct {
 	OperationFee:               {"operation_fee", 0, 0, AmountMax, noticeForLargeChange},
 	WithdrawalFee:              {"withdrawal_fee", 0, 0, AmountMax, noticeForLargeChange},
 	CustodyCapBasisPoints:      {"custody_cap_basis_points", 0, 0, 1_000 * BasisPointsPerUnit, withNotice},
+	ClosingNoticeBlocks:        {"closing_notice_blocks", 864_000, 1, blocksMax, notBelowGenesis},
+	VenueClosed:                {"venue_closed", 0, 0, 1, withClosingNotice},
 }
 
 var parameterNames = func() (names enumNames[Parameter]) {

@@ -17,6 +17,7 @@ var upgradeValuesV1 = Parameters{
 	SnapshotIntervalOperations: 500_000,
 	CheckpointIntervalBlocks:   10,
 	WeightMax:                  0,
+	ClosingNoticeBlocks:        864_000,
 }
 
 // ResetUndefined gives each parameter that p's rules version does not define the value that an upgrade gives it.

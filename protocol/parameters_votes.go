@@ -27,14 +27,29 @@ const (
 	// noticeForLargeChange needs notice for a fall below half of the genesis value, or a rise above twice it.
 	noticeForLargeChange
 	withoutNotice
+	// withClosingNotice needs ClosingNoticeBlocks for a value of 1. A vote for 0 only replaces a scheduled closing.
+	withClosingNotice
 )
 
-// NeedsNotice reports whether a vote that changes the existing parameter p from its current value
-// to value must pass NoticeBlocks before it takes effect.
-func (p Parameter) NeedsNotice(value uint64, current, genesis *Parameters) bool {
+// ComputeNoticeBlocks returns by how many blocks a vote that changes the existing parameter p from its current value
+// to value must pass before it takes effect.
+func (p Parameter) ComputeNoticeBlocks(value uint64, current, genesis *Parameters) uint64 {
+	switch {
+	case !p.needsNotice(value, current, genesis):
+		return 1
+	case parameterSpecs[p].voteRule == withClosingNotice:
+		return current[ClosingNoticeBlocks]
+	default:
+		return current[NoticeBlocks]
+	}
+}
+
+func (p Parameter) needsNotice(value uint64, current, genesis *Parameters) bool {
 	switch parameterSpecs[p].voteRule {
 	case withoutNotice:
 		return false
+	case withClosingNotice:
+		return value != 0
 	case noticeForLargeRise:
 		return value > max(current[p], genesis[p]+feeRiseBasisPointsMax)
 	case noticeForLargeChange:

@@ -31,6 +31,12 @@ func ComputeLimitRefundID(chainID ledger.ChainID, height uint64, owner ledger.Ad
 	return PayoutID(digest[:payoutIDSize])
 }
 
+// ComputeClosingPayoutID returns the id of the payout of owner's whole balance of asset when the exchange of custody closes.
+func ComputeClosingPayoutID(chainID ledger.ChainID, custody, owner ledger.Address, asset AssetID) PayoutID {
+	digest := ledger.ComputeDigest("kaldera/closing-payout", chainID, custody[:], owner[:], []byte{byte(asset)})
+	return PayoutID(digest[:payoutIDSize])
+}
+
 func (id PayoutID) String() string { return hex.EncodeToString(id[:]) }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -49,9 +55,10 @@ const (
 	Withdrawal PayoutKind = iota
 	DepositRefund
 	LimitRefund
+	ClosingPayout
 )
 
-var payoutKindNames = enumNames[PayoutKind]{"withdrawal", "deposit_refund", "limit_refund"}
+var payoutKindNames = enumNames[PayoutKind]{"withdrawal", "deposit_refund", "limit_refund", "closing_payout"}
 
 func (k PayoutKind) String() string { return payoutKindNames.format(k) }
 

@@ -70,6 +70,8 @@ const (
 	ReasonTriggered
 	ReasonInvalidRoute
 	ReasonMinimumNotMet
+	ReasonVenueClosed
+	ReasonDepositLost
 )
 
 var reasonNames = enumNames[Reason]{
@@ -137,6 +139,8 @@ var reasonNames = enumNames[Reason]{
 	ReasonTriggered:           "triggered",
 	ReasonInvalidRoute:        "invalid_route",
 	ReasonMinimumNotMet:       "minimum_not_met",
+	ReasonVenueClosed:         "venue_closed",
+	ReasonDepositLost:         "deposit_lost",
 }
 
 func (r Reason) String() string { return reasonNames.format(r) }

@@ -117,6 +117,8 @@ type Rules struct {
 	PaysOnlyHealthySigners bool
 	// HasListings enables ListingVote, DelistingVote, IssueToken and ListedPriceFeed.
 	HasListings bool
+	// HasClosing: the state has the progress of a closing, and custody's authority can refuse transfers.
+	HasClosing bool
 }
 
 func newRulesV1() Rules {
@@ -179,7 +181,7 @@ func newRulesV4() Rules {
 // newRulesV5 is not released yet.
 func newRulesV5() Rules {
 	rules := newRulesV4()
-	rules.ParameterCount = CustodyCapBasisPoints + 1
+	rules.ParameterCount = VenueClosed + 1
 	rules.HeaderVersionMin = 2
 	rules.HasProfiles = true
 	rules.HasDeadlines = true
@@ -194,6 +196,7 @@ func newRulesV5() Rules {
 	rules.PacesRefunds = true
 	rules.PaysOnlyHealthySigners = true
 	rules.HasListings = true
+	rules.HasClosing = true
 	rules.NamesOwners = true
 	rules.HasOutcomeChain = true
 	return rules

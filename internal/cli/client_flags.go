@@ -128,6 +128,9 @@ func printStatusWarning(command *cobra.Command, status *api.Status) {
 	} else if problem := client.DescribeSettlement(status.Settlement); problem != "" {
 		printNotice(command, "warning: %s", problem)
 	}
+	if closing := status.Settlement.Closing; closing != nil {
+		printNotice(command, "warning: %s", closing.Describe())
+	}
 }
 
 func newNodeClient(command *cobra.Command) (*client.Client, error) {

@@ -173,6 +173,7 @@ func addResigningHint(err error) error {
 var refusalHints = map[ledger.SubmitCode]string{
 	ledger.SubmitUnknownAccount:    "any holder of coins can run `kaldera transfer AMOUNT COIN YOUR_ADDRESS`",
 	ledger.SubmitInsufficientFunds: "nothing was executed; transfers that wait for a block count against the balance too",
+	ledger.SubmitRecipientClosed:   "nothing was executed; the recipient accepts no transfer, as the custody account of a closed exchange",
 	ledger.SubmitLedgerFull:        "nothing was executed; the ledger is short of space, and still admits cancels and withdrawals to existing accounts",
 	ledger.SubmitUnauthorized:      "nothing was executed; `kaldera key rotate` has replaced this key, so use the new one, or run it again if it was interrupted",
 	ledger.SubmitSequenceConflict:  sharedKeyHint,

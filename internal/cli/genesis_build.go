@@ -175,12 +175,13 @@ func newGenesisExportCommand() *cobra.Command {
 	var flags launchFlags
 	command := &cobra.Command{
 		Use:   "export HALTED_GENESIS ENTRY...",
-		Short: "Build the successor of an exchange that a theft halted",
+		Short: "Build the successor of an exchange that has closed, or that a theft halted",
 		Long: `Replay the halted exchange from the ledger and build a genesis for a new custody account and the
 operators of the entries. Tokens carry over, and each new bond comes from its owner's tokens.
 
-Coins in the old custody account count as lost. Coins paid into the new account beforehand, and
-then the thieves' bonds, go to the traders who lost coins, in proportion to their losses.`,
+A closing has paid out every coin. After a theft, coins in the old custody account count as lost. Coins paid into
+the new account beforehand, and then the thieves' bonds, go to the traders who lost coins,
+in proportion to their losses.`,
 		Example: `  kaldera genesis export halted/genesis.json entries/*.json --dry-run
   kaldera genesis export halted/genesis.json entries/*.json --custody-key new-custody.key --funding-key treasury.key`,
 		Args: cobra.MinimumNArgs(2),

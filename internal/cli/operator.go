@@ -25,7 +25,8 @@ wherever the owner key is, and can use any node.`,
 	}
 	command.AddCommand(newKeyProofCommand(), newSetPriceCommand(), newOperatorStatusCommand(), newOperatorListCommand())
 	command.AddCommand(newBondCommand(), newReplaceKeyCommand(), newApproveCommand(), newExpelCommand())
-	command.AddCommand(newVoteCommand(), newMarketVoteCommand(), newListingVoteCommand(), newDelistingVoteCommand(), newLeaveCommand(), newClaimFeesCommand())
+	command.AddCommand(newVoteCommand(), newMarketVoteCommand(), newListingVoteCommand(), newDelistingVoteCommand(), newClosingVoteCommand())
+	command.AddCommand(newLeaveCommand(), newClaimFeesCommand())
 	return command
 }
 

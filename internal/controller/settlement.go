@@ -79,6 +79,7 @@ func (c *Controller) GetSettlement() api.Settlement {
 		PriceStale:           signers.IsPriceStale(),
 		MatchingPaused:       state.CountPausedBlocks() > 0,
 		Concentrations:       listCriticalConcentrations(signers),
+		Closing:              describeClosing(signers),
 	}
 	if batches := state.Payouts().Outstanding(); len(batches) > 0 {
 		settlement.OldestBatchAgeBlocks = c.chain.Head().Height - batches[0].Transaction.Anchor.Height
@@ -105,6 +106,21 @@ func (c *Controller) GetSettlement() api.Settlement {
 	settlement.MissingSigners = evidence.missing
 	settlement.WithholdingSigners = evidence.withholding
 	return settlement
+}
+
+var closingStageNames = map[registry.ClosingStage]string{
+	registry.StageRefunding: api.ClosingRefunding, registry.StagePaying: api.ClosingPaying, registry.StageClosed: api.ClosingClosed,
+}
+
+// describeClosing returns nil unless a vote to close has passed.
+func describeClosing(signers *registry.Registry) *api.Closing {
+	if closing := signers.Closing(); closing.Stage != registry.StageOpen {
+		return &api.Closing{Stage: closingStageNames[closing.Stage], Height: closing.Height}
+	}
+	if height, isScheduled := signers.FindScheduledClosing(); isScheduled {
+		return &api.Closing{Stage: api.ClosingScheduled, Height: height}
+	}
+	return nil
 }
 
 // listCriticalConcentrations returns the regions and the providers whose loss would stop payouts.

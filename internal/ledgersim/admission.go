@@ -143,6 +143,25 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 	case !offered.Anchor.Hash.IsZero() && !offered.isAnchoredToCompetingBranch && !l.hasStoredAnchor(offered) && !l.hasBlock(offered.Anchor):
 		return newAnchorRefusal(offered.Anchor)
 	}
+	return l.checkRecipients(offered)
+}
+
+// checkRecipients refuses a transfer to an account whose authority has RefusesTransfers. It exempts every transaction
+// that can be a custody's batch, because one refused payout would block all later ones.
+func (l *Ledger) checkRecipients(offered *entry) *refusal {
+	if offered.transferCount == 0 || (!offered.Anchor.Hash.IsZero() && l.state.accounts[offered.senderIndex].authority != nil) {
+		return nil
+	}
+	for _, operation := range offered.Operations {
+		if operation.Transfer == nil {
+			continue
+		}
+		if index, exists := l.state.indexes[operation.Transfer.To]; exists {
+			if authority := l.state.accounts[index].authority; authority != nil && authority.RefusesTransfers {
+				return newRefusal(ledger.SubmitRecipientClosed, "account %s is closed, and accepts no transfer", operation.Transfer.To)
+			}
+		}
+	}
 	return nil
 }
 
@@ -238,7 +257,8 @@ func (l *Ledger) removeCompetingEntries(first *entry) {
 // It updates pending.gaplessHeight.
 func (l *Ledger) isObsolete(pending *entry) bool {
 	headHeight := l.getHeadBlock().Height
-	if pending.isExpiredAfter(headHeight) || pending.isExpiredAt(l.getHeadBlock().TimestampMs) || !l.hasValidAuthority(pending, pending.sender) {
+	if pending.isExpiredAfter(headHeight) || pending.isExpiredAt(l.getHeadBlock().TimestampMs) || !l.hasValidAuthority(pending, pending.sender) ||
+		l.checkRecipients(pending) != nil {
 		return true
 	}
 	gapMsMax := uint64(ledger.GapMsMax)

@@ -232,7 +232,7 @@ func (e *Evidence) addFunds(built *api.OperationOutcome, request protocol.Deposi
 	catalog, sender, inclusion := &e.network.Catalog, e.included.Transaction.Sender, describeInclusion(e.included)
 	payout := api.Payout{ID: protocol.ComputePayoutID(e.network.ChainID, e.included.ID, built.Index), Owner: sender, To: sender, Status: api.PayoutQueued, Cause: inclusion}
 	if transfer := e.included.Transaction.Operations[built.Index].Transfer; transfer != nil {
-		if _, isListed := catalog.FindCoin(transfer.Coin); !isListed || transfer.Amount == 0 {
+		if _, isListed := catalog.FindCoin(transfer.Coin); !isListed || transfer.Amount == 0 || failure.Reason == protocol.ReasonDepositLost {
 			return // The exchange neither credits nor refunds it.
 		}
 		built.Deposit = &api.Deposit{

@@ -132,7 +132,7 @@ func checkShape(deployed *deployment.Deployment, transaction *ledger.Transaction
 		case ledger.KindTransfer:
 			isValid = isValid && operation.Transfer.Amount > 0 && deployed.FindCoin(operation.Transfer.Coin) >= 0
 		case ledger.KindSetAuthority:
-			isValid = isValid && index == 0 && operation.Authority.HasOwners() && operation.Authority.Validate() == nil &&
+			isValid = isValid && index == 0 && operation.Authority.HasOwners() && !operation.Authority.RefusesTransfers && operation.Authority.Validate() == nil &&
 				!slices.ContainsFunc(operation.Authority.Keys, func(seat ledger.WeightedKey) bool { return !seat.Key.IsEVM() })
 		case ledger.KindSetSubstituteKey:
 			isValid = false

@@ -27,7 +27,8 @@ type executor struct {
 	marketRules []protocol.MarketRules
 	limit       limit
 	// custodyCap is 0 without a cap.
-	custodyCap uint64
+	custodyCap   uint64
+	closingStage registry.ClosingStage
 	// heldValueMax is the held value up to which bids are admitted, and admissionLimit that value at a fresh price.
 	heldValueMax, admissionLimit uint64
 	// remainingPriorHeld is what orders held before the block, less what it has cancelled or filled of them.
@@ -114,6 +115,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 		x.closeVoidOrdersV2()
 	}
 	x.applyListingChanges()
+	x.closeAllOrders()
 	x.closeOrdersExpiredByTime()
 	x.matcher.triggerDueSwitches()
 	x.applyTransactions(block)
@@ -122,6 +124,7 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	x.matcher.endTrading()
 	x.updateStandingQuotes()
 	x.reimburseRelays()
+	x.sweepBalances()
 
 	x.registry.RecordSubstitutes(block.Source.Transactions)
 	isRotationDue := x.registry.EndBlock(x.fees[:len(x.catalog.Assets)], operatorBalances{x})
@@ -150,7 +153,7 @@ func (x *executor) beginTrading(block PreparedBlock) {
 	}
 	x.matcher, x.resourceBounds = x.newMatcher(operationCount), x.newResourceBounds(operationCount)
 	x.marketRules = x.registry.ListMarketRules()
-	x.custodyCap = x.registry.ComputeCustodyCap()
+	x.custodyCap, x.closingStage = x.registry.ComputeCustodyCap(), x.registry.Closing().Stage
 	x.isMatchingStopped = x.IsMatchingStopped()
 	x.initialOrderCount = x.book.Len()
 	x.limit = x.computeLimit()
@@ -214,9 +217,13 @@ func (x *executor) applyInstruction(current *instruction) {
 	if !x.rules.DefinesOperation(operation) {
 		operation = nil
 	}
-	if current.deposit != nil {
+	switch {
+	case current.deposit != nil:
 		reason = x.applyDeposit(current.deposit)
-	} else if operation != nil {
+	case operation == nil:
+	case x.closingStage == registry.StageClosed && !isAllowedAfterClosing(operation):
+		reason = protocol.ReasonVenueClosed
+	default:
 		reason = x.applyOperation(operation)
 	}
 	x.isReceiptAwaited = x.isReceiptAwaited || isReceiptAwaited(current, reason)

@@ -6,6 +6,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -19,11 +20,16 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 	if transfer.Amount == 0 {
 		return protocol.ReasonInvalidAmount
 	}
+	if x.closingStage >= registry.StagePaying { // Refunds would let anyone postpone the end for ever.
+		return protocol.ReasonDepositLost
+	}
 	sender := x.sender.owner
 	deposit := event.Deposit{Cause: x.cause, From: sender, Beneficiary: sender, Asset: asset, Amount: transfer.Amount}
 	isRepresentable := deposit.Amount <= protocol.AmountMax-x.sumClaims(deposit.Asset)
 	reason := protocol.ReasonCustodyCap
-	if isRepresentable {
+	if x.closingStage == registry.StageRefunding {
+		reason = protocol.ReasonVenueClosed
+	} else if isRepresentable {
 		reason = x.applyMemo(&deposit, transfer.Memo)
 	}
 	switch {

@@ -59,6 +59,9 @@ func (x *executor) creditIssuer(request *protocol.IssueToken) {
 
 // explainHalt returns why a market whose rules are halted accepts no order.
 func (s *State) explainHalt(market protocol.MarketID) protocol.Reason {
+	if s.registry.GetParameter(protocol.VenueClosed) != 0 {
+		return protocol.ReasonVenueClosed
+	}
 	if s.registry.GetMarketStatus(market).IsClosed {
 		return protocol.ReasonMarketClosed
 	}

@@ -146,6 +146,7 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 		genesis := replaytest.NewGenesis(3, allocatedTraderCount)
 		genesis.Parameters[protocol.BondMin], genesis.Parameters[protocol.AccountShareBasisPoints] = 1, 7_000
 		genesis.Parameters[protocol.OrdersMax] = drawFrom[uint64](t, "orders_max", 250_000, 250_000, 24, 8, 3)
+		genesis.Parameters[protocol.ClosingNoticeBlocks] = 1
 		genesis.Parameters[protocol.CustodyCapBasisPoints] = drawFrom[uint64](t, "custody_cap_basis_points", 0, 0, 0, 150_000)
 		for index := range genesis.Operators {
 			genesis.Operators[index].Bond = 2 * unit
@@ -178,6 +179,9 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 			models = append(models[:network.Height()], model)
 		}
 		checkOtherNodesAgree(t, network, models[0].triggerCount)
+		if drawFrom(t, "closes", false, false, true) {
+			compareClosing(t, network, &models[network.Height()])
+		}
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -27,6 +28,9 @@ func (c *relayCharges) add(payer, relay ledger.Address, fee protocol.Parameter, 
 // operation fail, and an account can always withdraw everything. A gateway limits what it relays unpaid.
 func (x *executor) reimburseRelays() {
 	if x.parameters[protocol.OperationFee]|x.parameters[protocol.WithdrawalFee] == 0 {
+		return
+	}
+	if x.closingStage >= registry.StagePaying { // The relay's account may be behind the cursor of sweepBalances.
 		return
 	}
 	prices := map[protocol.Parameter][protocol.PrimaryAssetsMax]uint64{

@@ -144,6 +144,8 @@ func TestEachParameterHasItsVoteRule(t *testing.T) {
 		protocol.AccountsMax:                {nil, values{1}, values{2_000_001}},
 		protocol.OrdersMax:                  {nil, values{1}, values{3_000_001}},
 		protocol.CustodyCapBasisPoints:      {nil, values{0, 20_000}, values{10_000_001}},
+		protocol.ClosingNoticeBlocks:        {nil, values{864_001}, values{863_999}},
+		protocol.VenueClosed:                {values{0}, nil, values{1, 2}},
 		protocol.WeightMax:                  {nil, values{1}, nil},
 		protocol.OperationFee:               {nil, values{1}, nil},
 		protocol.WithdrawalFee:              {nil, values{1}, nil},

@@ -72,6 +72,9 @@ func (r *Registry) applyUnbond(operator *Operator) protocol.Reason {
 // releaseBonds starts the unbonding period of each leaver that is in no set, and returns the bonds
 // whose period has ended. A candidate that was never approved never signed, so it does not wait.
 func (r *Registry) releaseBonds(balances Balances) {
+	if r.closing.Stage == StageClosed {
+		return
+	}
 	for index := len(r.operators) - 1; index >= 0; index-- {
 		operator := r.operators[index]
 		if !operator.IsLeaving() || r.Elected().HasMember(operator.Owner) || r.Sealing().Elected().HasMember(operator.Owner) {

@@ -27,6 +27,9 @@ func (r *Registry) IsConfirmationDue(attemptHeight, ledgerHeight uint64) bool {
 
 // selectNextSet returns the set to rotate to, or nil.
 func (r *Registry) selectNextSet() *Set {
+	if r.closing.Stage == StageClosed {
+		return nil
+	}
 	if !r.Rules().SuspendsSigners {
 		return r.selectNextSetV1()
 	}

@@ -48,6 +48,9 @@ func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byt
 	if r.Rules().NamesOwners {
 		buffer = r.appendSubstitutes(buffer)
 	}
+	if r.Rules().HasClosing {
+		buffer = r.appendClosing(buffer)
+	}
 	return buffer
 }
 
@@ -81,6 +84,9 @@ func (r *Registry) readExtension(reader *codec.Reader) {
 	r.active, r.pending = sets[0], sets[1:]
 	if r.Rules().NamesOwners {
 		r.readSubstitutes(reader)
+	}
+	if r.Rules().HasClosing {
+		r.readClosing(reader)
 	}
 	if r.Rules().HasListings {
 		r.table = r.table.readFrom(reader)

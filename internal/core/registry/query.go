@@ -24,6 +24,7 @@ const (
 	StatusAwaitingApproval    OperatorStatus = "awaiting_approval"
 	StatusCoolingDown         OperatorStatus = "cooling_down"
 	StatusAwaitingHeartbeat   OperatorStatus = "awaiting_heartbeat"
+	StatusReleased            OperatorStatus = "released"
 	// StatusEligible waits for a rotation, for the cap on new seats, or for its bond to be among the largest.
 	StatusEligible OperatorStatus = "eligible"
 )
@@ -33,6 +34,8 @@ func (r *Registry) GetStatus(operator *Operator) OperatorStatus {
 	isSeated := r.Elected().HasMember(operator.Owner)
 	isElected := r.Sealing().Elected().HasMember(operator.Owner)
 	switch {
+	case r.closing.Stage == StageClosed:
+		return StatusReleased
 	case isSeated && !isElected:
 		return StatusRotatingOut
 	case isElected && (operator.IsLeaving() || operator.ApprovedBond == 0):
@@ -122,13 +125,25 @@ func (r *Registry) Profile() ledger.Profile { return r.profile }
 // GenesisParameters returns the parameters that the chain started with.
 func (r *Registry) GenesisParameters() protocol.Parameters { return *r.genesisParameters }
 
-// GetMarketRules returns the rules of an existing market that are in force at r's height. A closed market counts as halted.
+// GetMarketRules returns the rules of an existing market that are in force at r's height. A closed market counts as halted,
+// as does every market of an exchange that closes.
 func (r *Registry) GetMarketRules(market protocol.MarketID) protocol.MarketRules {
-	return r.table.effectiveRules[market]
+	rules := r.table.effectiveRules[market]
+	rules.IsHalted = rules.IsHalted || r.closing.Stage != StageOpen
+	return rules
 }
 
 // ListMarketRules returns GetMarketRules for each market. The slice is immutable.
-func (r *Registry) ListMarketRules() []protocol.MarketRules { return r.table.effectiveRules }
+func (r *Registry) ListMarketRules() []protocol.MarketRules {
+	if r.closing.Stage == StageOpen {
+		return r.table.effectiveRules
+	}
+	rules := make([]protocol.MarketRules, len(r.table.effectiveRules))
+	for market := range rules {
+		rules[market] = r.GetMarketRules(protocol.MarketID(market))
+	}
+	return rules
+}
 
 // BuildCatalog returns Catalog with the market sizes that are in force at r's height.
 func (r *Registry) BuildCatalog() protocol.Catalog {

@@ -69,6 +69,7 @@ type Registry struct {
 	excessPayoutRunLength uint64
 	// substitutes and its index substitutesByAddress are immutable unless hasChangedSubstitutes.
 	substitutes ledger.Substitutes
+	closing     Closing
 
 	// ownersBySigningAddress is an immutable index of operators.
 	ownersBySigningAddress map[ledger.Address]ledger.Address
@@ -149,6 +150,7 @@ func (r *Registry) BeginBlock(parentStateHash ledger.Hash, headerVersion uint8) 
 	next.migrateState(r)
 	next.activateListingChanges()
 	next.activateMarketChanges()
+	next.activateClosing()
 	return &next, nil
 }
 
@@ -277,6 +279,7 @@ func (r *Registry) EndBlock(fees []uint64, balances Balances) (rotationDue bool)
 	r.accrueFees(fees)
 	r.tallyApprovals()
 	r.tallyVotes()
+	r.advanceClosing(balances)
 	r.releaseBonds(balances)
 	r.updatePrices()
 	r.verifyPosts()
@@ -289,6 +292,7 @@ func (r *Registry) EndBlock(fees []uint64, balances Balances) (rotationDue bool)
 		if r.Rules().NamesOwners {
 			next.nameOwners()
 		}
+		next.Authority.RefusesTransfers = r.refusesTransfers()
 		r.pending = append(slices.Clip(r.pending), next)
 	}
 	r.dropUnseatedKeys()

@@ -72,6 +72,7 @@ func (r *Registry) suspendLateSigners() *Set {
 		// A set that an earlier rules version sealed gets its suspended keys back, and its owners.
 		lacksKeys := retainsKeys && len(current.Suspended) > 0 && !current.hasSuspendedKeys
 		suspended, isDue = current.Suspended, lacksKeys || (r.Rules().NamesOwners && !current.Authority.HasOwners())
+		isDue = isDue || r.refusesTransfers() != current.Authority.RefusesTransfers
 	}
 	if !isDue {
 		return nil

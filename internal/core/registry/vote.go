@@ -26,7 +26,7 @@ func (r *Registry) canVotePass(vote protocol.Vote) bool {
 	if !r.Rules().HasThresholdBallots {
 		return r.canVotePassV1(vote)
 	}
-	if vote.Parameter >= r.parameters.CountDefined() ||
+	if vote.Parameter >= r.parameters.CountDefined() || (vote.Parameter == protocol.VenueClosed && r.closing.Stage != StageOpen) ||
 		vote.Parameter.ValidateVotedValue(vote.Value, r.genesisParameters, r.profile) != nil || r.lowersRulesVersion(vote) {
 		return false
 	}
@@ -35,10 +35,7 @@ func (r *Registry) canVotePass(vote protocol.Vote) bool {
 
 // computeNoticeBlocks returns by how many blocks a valid vote must pass before its activation.
 func (r *Registry) computeNoticeBlocks(vote protocol.Vote) uint64 {
-	if vote.Parameter.NeedsNotice(vote.Value, &r.parameters, r.genesisParameters) {
-		return r.parameters[protocol.NoticeBlocks]
-	}
-	return 1
+	return vote.Parameter.ComputeNoticeBlocks(vote.Value, &r.parameters, r.genesisParameters)
 }
 
 func (r *Registry) lowersRulesVersion(vote protocol.Vote) bool {

@@ -16,11 +16,11 @@ func NewCatalog() protocol.Catalog {
 	return catalog
 }
 
-// NewParameters returns the default parameters without the day that votes and new seats wait, since
+// NewParameters returns the default parameters without the days that votes and new seats wait, since
 // a test network runs for minutes.
 func NewParameters(profile ledger.Profile) protocol.Parameters {
 	parameters := protocol.NewParameters(profile)
-	parameters[protocol.NoticeBlocks] = 1
+	parameters[protocol.NoticeBlocks], parameters[protocol.ClosingNoticeBlocks] = 1, 1
 	parameters[protocol.AdmissionBasisPoints] = protocol.BasisPointsPerUnit
 	return parameters
 }

@@ -30,9 +30,12 @@ func (r *runner) playTrace(ctx context.Context, trace *workload.Trace) error {
 		}
 	}
 	for count := trace.Genesis.Profile.CountBlocks(drainMsMax); count > 0 && !r.isSettled(); count-- {
-		height := r.getHeadHeight() + 1
+		height, cursor := r.getHeadHeight()+1, r.observer.getClosing().SweptAccountCount
 		if err := r.playBlock(ctx, workload.Block{Height: height}); err != nil {
 			return fmt.Errorf("block %d: %w", height, err)
+		}
+		if r.observer.getClosing().SweptAccountCount > cursor { // The number of accounts bounds these blocks.
+			count++
 		}
 	}
 	return nil
@@ -46,7 +49,9 @@ func (r *runner) isSettled() bool {
 	// A candidate is elected after its first heartbeat, unless its node is down or the set is full.
 	electionBlocks := 3 * r.cluster.Network.Exchange.Parameters[protocol.HeartbeatIntervalBlocks]
 	isElecting := r.getHeadHeight() < r.plan.lastBondHeight+electionBlocks && r.observer.hasCandidate()
-	return !isElecting && r.observer.isIdleAndFinal()
+	drainHeight := r.plan.lastHeight + r.cluster.Network.Exchange.Profile().CountBlocks(drainMsMax)
+	closingHeight, isScheduled := r.observer.chain.State().Signers().FindScheduledClosing()
+	return !isElecting && (!isScheduled || closingHeight >= drainHeight) && r.observer.isIdleAndFinal()
 }
 
 // playBlock submits the traders' lines while the nodes handle the previous block. Faults and the

@@ -36,7 +36,7 @@ var misbehaviors = map[string]fault.Settings{
 // applyLine performs the part of a line that is neither a transaction of the trace nor a fork.
 func (r *runner) applyLine(ctx context.Context, line *workload.Line, record *blockRecord) error {
 	switch line.Op {
-	case workload.OpUnbond, workload.OpListToken, workload.OpFork:
+	case workload.OpUnbond, workload.OpListToken, workload.OpCloseVenue, workload.OpFork:
 		return nil
 	case workload.OpPrice:
 		if !line.IsValidPrice() {

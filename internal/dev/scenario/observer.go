@@ -53,7 +53,8 @@ func (o *observer) applyBlock(ctx context.Context, height uint64) ([]executedBat
 	}
 	// Each block seals a batch if any payout is queued, so no outstanding batch means no debt.
 	state := o.chain.State()
-	if (len(state.Payouts().Outstanding()) > 0 || state.Signers().AwaitsConfirmation()) && events.Theft == nil {
+	isClosing := o.getClosing().Stage == registry.StageRefunding || o.getClosing().Stage == registry.StagePaying
+	if (isClosing || len(state.Payouts().Outstanding()) > 0 || state.Signers().AwaitsConfirmation()) && events.Theft == nil {
 		o.busyHeight = height
 	}
 	o.admissionRejections = append(o.admissionRejections[:height-1], listAdmissionRejections(events))
@@ -78,6 +79,8 @@ func (o *observer) listExecutedBatches(events *event.Block) (executed []executed
 	}
 	return executed
 }
+
+func (o *observer) getClosing() registry.Closing { return o.chain.State().Signers().Closing() }
 
 // isIdleAndFinal reports whether custody will send nothing more and its last transaction is final.
 func (o *observer) isIdleAndFinal() bool { return o.chain.Final().Height > o.busyHeight }

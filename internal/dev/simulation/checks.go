@@ -98,7 +98,9 @@ func (c *checker) applyBlock(block *ledgersim.Block) {
 	}
 }
 
-func (c *checker) isDrained() bool { return c.reference.Final().Height > c.unpaidHeight }
+func (c *checker) isDrained() bool {
+	return c.reference.Final().Height > c.unpaidHeight && !c.isClosing()
+}
 
 // checkOutput checks what a node is about to do.
 func (c *checker) checkOutput(p *process, output *controller.Output) {
@@ -159,6 +161,9 @@ func (c *checker) checkEndState() {
 	c.result.Counts["parameter_changes"] += uint64(report.Evidence.G2.ParameterChangeCount)
 	if !isComplete {
 		return
+	}
+	if c.isClosing() {
+		c.reportViolation("liveness: the closing ends at %+v", c.getRegistry().Closing())
 	}
 	for _, n := range c.nodes {
 		if status := n.process.controller.GetStatus(); status.State != controller.Live || status.Head != c.reference.Head() {

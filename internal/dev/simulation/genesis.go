@@ -45,6 +45,9 @@ func (s *simulation) drawGenesis(rulesVersion uint64) workload.Genesis {
 	// One flood fills the state.
 	genesis.Parameters[protocol.OrdersMax.String()] = s.selectOrdersMax()
 	genesis.Parameters[protocol.AccountsMax.String()] = 2 * workload.NodesMax * 3 / 4
+	if protocol.GetRules(rulesVersion).HasClosing {
+		genesis.Parameters[protocol.ClosingNoticeBlocks.String()] = closingNoticeBlocks
+	}
 	if protocol.GetRules(rulesVersion).ParameterCount > protocol.CustodyCapBasisPoints && nodeCount%4 == 0 {
 		genesis.Parameters[protocol.CustodyCapBasisPoints.String()] = 3 * protocol.BasisPointsPerUnit
 	}

@@ -82,6 +82,7 @@ func (c *checker) checkGuarantees(changedAccounts []ledger.Account) {
 	c.checkExpulsionOrder(&previous, &current)
 	c.checkHalts(&previous, &current)
 	c.checkListings(&current)
+	c.checkClosing(&previous, &current)
 	c.checkFees(&previous, &current)
 	c.checkDepositSlots(&previous, &c.observations[c.head.Height])
 	c.checkKeyLoss(current.registry.Sealing())

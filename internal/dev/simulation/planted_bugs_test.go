@@ -95,7 +95,7 @@ var plantedBugs = []struct {
 		{"protocol/parameters_votes.go", "rule == notBelowGenesis && value < genesis[p]", "false"},
 	}},
 	{"no_notice", violationWeakerParameter, []edit{{
-		"internal/core/registry/vote.go", "vote.Parameter.NeedsNotice(vote.Value, &r.parameters, r.genesisParameters)", "false",
+		"internal/core/registry/vote.go", "vote.Parameter.ComputeNoticeBlocks(vote.Value, &r.parameters, r.genesisParameters)", "1",
 	}}},
 	{"suspension_lowers_collateral", violationLostCollateral, []edit{
 		{"internal/core/registry/set.go", "Collateral: s.Collateral,", "Collateral: s.Collateral - uint64(len(owners)),"},

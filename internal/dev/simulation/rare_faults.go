@@ -15,6 +15,7 @@ func (s *simulation) scheduleRareFaults() {
 	scheduleFault := func(delayBlocks uint64, kind fault) {
 		s.scheduleAfter(delayBlocks*blockIntervalMs+1, func() { s.injectFault(kind, s.nodes[0]) })
 	}
+	s.scheduleClosing()
 	if s.hasLargeBook() { // In the first phase, no fork, halt or freeze can reject the taker.
 		scheduleFault(2, fault{name: "attack_obstruct_taker", inject: (*simulation).obstructTaker})
 	}

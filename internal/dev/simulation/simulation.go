@@ -203,7 +203,7 @@ func (s *simulation) runRecoveryPhase() {
 	}
 	s.runUntil(s.nowMs + blockIntervalMs)
 	s.checker.checkEndState()
-	if !s.isAborted && s.drawPercent(10) {
+	if !s.isAborted && s.drawPercent(10) && s.getRegistry().Closing().Stage != registry.StageClosed { // Then custody has nothing to steal.
 		s.checker.checkTheftHalt(s.injectTheft())
 	}
 }

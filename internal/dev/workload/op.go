@@ -22,6 +22,7 @@ const (
 	OpUnbond
 	OpReplaceKey
 	OpListToken
+	OpCloseVenue
 
 	OpFork
 	OpKill
@@ -105,6 +106,7 @@ var opSpecs = [opCount]struct {
 	OpUnbond:              {"unbond", fieldNode},
 	OpReplaceKey:          {"replace_key", fieldNode},
 	OpListToken:           {"list_token", fieldToken | fieldTrader | fieldAmount | fieldPrices},
+	OpCloseVenue:          {"close_venue", 0},
 	OpFork:                {"fork", fieldDepth},
 	OpKill:                {"kill", fieldNodes},
 	OpRestart:             {"restart", fieldNodes},

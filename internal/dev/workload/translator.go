@@ -25,6 +25,8 @@ type Request struct {
 
 // Translator converts the lines of one trace, in order, to ledger transactions.
 type Translator struct {
+	// closingHeight is the block of the last votes of a close_venue line, or 0.
+	closingHeight uint64
 	// IsNodeDown, if set, names the nodes for which a price line reports nothing.
 	IsNodeDown func(node int) bool
 
@@ -96,6 +98,9 @@ func (t *Translator) AppendRequests(requests []Request, line *Line) []Request {
 	case line.Op == OpListToken:
 		t.listings = append(t.listings, *line)
 		return t.appendListingVotes(requests, line, line.Block)
+	case line.Op == OpCloseVenue:
+		t.closingHeight = line.Block
+		return t.appendClosingVotes(requests, line.Block)
 	case line.Op == OpUnbond:
 		if leaver := t.findOperator(line.Node); leaver != nil {
 			leaver.hasLeft = true
@@ -116,12 +121,27 @@ func (t *Translator) AppendRequests(requests []Request, line *Line) []Request {
 				requests = t.appendApprovals(requests, candidate)
 			}
 		}
-		// It may also delay the votes on a listing until their notice is too short. The new ones allow for a further delay.
+		// It may also delay the votes on a closing or a listing until their notice is too short. The new ones allow for a further delay.
+		if t.closingHeight > 0 && t.closingHeight+uint64(line.Depth) >= line.Block {
+			requests, t.closingHeight = t.appendClosingVotes(requests, line.Block+ledger.FinalityDepth), line.Block
+		}
 		for index := range t.listings {
 			if listing := &t.listings[index]; listing.Block+uint64(line.Depth) >= line.Block {
 				requests, listing.Block = t.appendListingVotes(requests, listing, line.Block+ledger.FinalityDepth), line.Block
 			}
 		}
+	}
+	return requests
+}
+
+// appendClosingVotes appends every owner's vote to close, for the earliest activation of a vote in block height.
+func (t *Translator) appendClosingVotes(requests []Request, height uint64) []Request {
+	genesis := t.network.Exchange
+	operations := protocol.WrapOperations(protocol.Vote{
+		Parameter: protocol.VenueClosed, Value: 1, ActivationHeight: genesis.Start.Height + height + genesis.Parameters[protocol.ClosingNoticeBlocks],
+	})
+	for _, sender := range t.operators {
+		requests = append(requests, newRequest(sender.owner, operations))
 	}
 	return requests
 }

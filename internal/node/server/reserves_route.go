@@ -22,7 +22,11 @@ func (s *Server) readReserves(minHeight uint64) (render.Reserves, api.AsOf, erro
 	if err != nil {
 		return render.Reserves{}, asOf, err
 	}
-	return render.ComputeReserves(&s.options.Genesis.Catalog, exposure, signers.Active()), asOf, nil
+	reserves := render.ComputeReserves(&s.options.Genesis.Catalog, exposure, signers.Active())
+	if signers.Closing().Stage == registry.StageClosed {
+		reserves.ForfeitMin = 0 // The bonds are released.
+	}
+	return reserves, asOf, nil
 }
 
 // getReserves takes the debts from the replay and custody's coins from the ledger, so that the two are independent.

@@ -187,7 +187,7 @@ func (s *Server) buildSessionView() session.View {
 		status.Detail = node.Detail
 	}
 	if status.Settlement.State == api.SettlementPaying { // The other fields change with most blocks.
-		status.Settlement = api.Settlement{State: api.SettlementPaying, PriceStale: node.Settlement.PriceStale}
+		status.Settlement = api.Settlement{State: api.SettlementPaying, PriceStale: node.Settlement.PriceStale, Closing: node.Settlement.Closing}
 	}
 	view.Status, _ = s.encodeOutput(status) // No field can fail.
 	return view

@@ -203,6 +203,8 @@ func (d *Diagnosis) examineStanding() {
 		return
 	case registry.StatusSuspended:
 		action = fmt.Sprintf("Keep the node running and on time. It returns by itself, from block %d on.", operator.ReturnHeight)
+	case registry.StatusReleased:
+		action = "`kaldera genesis export` carries the tokens to a successor."
 	case registry.StatusUnbonding:
 		action = fmt.Sprintf("Keep the node running until `kaldera operator status --until unbonding` returns. The bond returns in block %d.",
 			operator.BondReleaseHeight)

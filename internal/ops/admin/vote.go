@@ -50,10 +50,10 @@ func (g *Governance) buildVote(parameter protocol.Parameter, value uint64, activ
 			return vote, err
 		}
 	}
-	noticeBlocks := uint64(1)
-	if parameter.NeedsNotice(value, &g.parameters, &g.genesisParameters) {
-		noticeBlocks = g.parameters[protocol.NoticeBlocks]
+	if parameter == protocol.VenueClosed && g.parameters[parameter] != 0 {
+		return vote, errors.New("the exchange has begun to close, which no vote can undo")
 	}
+	noticeBlocks := parameter.ComputeNoticeBlocks(value, &g.parameters, &g.genesisParameters)
 	if err := parameter.ValidateVotedValue(value, &g.genesisParameters, g.Profile); err != nil {
 		return vote, err
 	}

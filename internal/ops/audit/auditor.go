@@ -39,6 +39,7 @@ type books struct {
 	Agreement  agreementLog
 	Governance ballotBook
 	Listings   listingBook
+	Closing    closingBook
 	TradeKeys  tradeKeyBook
 	Expiries   expiryBook
 	Stops      stopBook
@@ -157,6 +158,7 @@ func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 		a.auditGovernance()
 		a.auditListings(parent)
 		a.auditRelayCharges(events, parent)
+		a.auditClosing(events)
 		a.auditLimit(events)
 		a.checkMarketLimits(events.Orders)
 		a.checkTrades(events.Trades)

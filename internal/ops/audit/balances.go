@@ -194,7 +194,7 @@ func (a *Auditor) compareAccount(log *violationLog, expected allAmounts, account
 func (a *Auditor) checkConservation(exposure *event.Exposure) {
 	for asset := range protocol.AssetID(len(a.genesis.Assets)) {
 		claims := exposure.Idle[asset] + exposure.Held[asset] + exposure.Unpaid[asset] + exposure.Fees[asset]
-		if a.genesis.IsCoin(asset) && claims != a.Custody.Balances[asset] {
+		if a.genesis.IsCoin(asset) && claims+a.Closing.LostAmounts[asset] != a.Custody.Balances[asset] {
 			a.addViolation(PromiseDeposits, "balances, orders, payouts and fees sum to %s, but custody holds %s",
 				a.formatAmount(asset, claims), a.formatAmount(asset, a.Custody.Balances[asset]))
 		}

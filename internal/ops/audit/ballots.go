@@ -124,8 +124,8 @@ func (a *Auditor) recordRequiredNotices() {
 // computeNoticeBlocks returns the notice of a vote for value that passes in the head block.
 func (a *Auditor) computeNoticeBlocks(parameter protocol.Parameter, value uint64) uint64 {
 	parameters, bounds := a.getRegistry().Parameters(), a.getRegistry().GenesisParameters()
-	if a.getRules().hasGuarantees && parameter.NeedsNotice(value, &parameters, &bounds) {
-		return parameters[protocol.NoticeBlocks]
+	if a.getRules().hasGuarantees {
+		return parameter.ComputeNoticeBlocks(value, &parameters, &bounds)
 	}
 	return 1
 }

@@ -72,6 +72,8 @@ func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transf
 	}
 	switch {
 	case a.hasTheft():
+	case isCoin && a.Closing.HaveRefundsEnded && len(outcomes) == 0:
+		a.Closing.LostAmounts[asset] += transfer.Amount
 	case !isCoin || len(outcomes) != 1:
 		a.addViolation(PromiseDeposits, "the deposit of %d base units of %q from %s was credited or refunded %d times",
 			transfer.Amount, transfer.Coin, sender, len(outcomes))

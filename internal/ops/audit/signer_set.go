@@ -159,6 +159,9 @@ func (a *Auditor) checkAuthority(authority *ledger.Authority, set *signerSet) {
 			a.addViolation(PromiseCustody, "a rotation omits key %s of an elected signer", signer.SigningKey)
 		}
 	}
+	if expected := a.Closing.Height != 0 && a.genesis.EVM == nil; authority.RefusesTransfers != expected {
+		a.addViolation(PromiseCustody, "a rotation has refuses_transfers=%t, expected %t", authority.RefusesTransfers, expected)
+	}
 	if expected := set.computeThreshold(set.ActiveWeight); authority.Threshold != expected {
 		a.addViolation(PromiseCustody, "a rotation has threshold %d, expected %d", authority.Threshold, expected)
 	}
@@ -174,6 +177,9 @@ func (a *Auditor) getSeatOwner(signer member) ledger.Address {
 
 // checkBondsLocked checks that the bonds from which the limit derives are still at stake.
 func (a *Auditor) checkBondsLocked() {
+	if a.mayReleaseBonds() {
+		return
+	}
 	for _, set := range a.Custody.Sets {
 		for _, signer := range set.Members {
 			if operator, found := a.getRegistry().FindOperator(signer.Owner); !found || operator.Bond < signer.Bond {

@@ -14,7 +14,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// Export replays the exchange that began with halted until after the theft that froze it, and returns
+// Export replays the exchange that began with halted until after the theft or the closing that froze it, and returns
 // the genesis of its successor, after handing a new custody account to the operators of the entries.
 // See newSuccessorGenesis for its settings, and restitution for its balances.
 //
@@ -31,7 +31,9 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 			return nil, err
 		}
 		result := computeRestitution(frozen, paidIn, genesis)
-		report = result.buildReport()
+		if !frozen.isClosed() {
+			report = result.buildReport()
+		}
 		if frozen.watch != nil {
 			report.UnknownRulesHeight = frozen.chain.Head().Height + 1
 		}
@@ -66,13 +68,13 @@ func newSuccessorGenesis(frozen *frozenExchange) *protocol.Genesis {
 	if parameters := &genesis.Parameters; parameters[protocol.RulesVersion] < 3 {
 		parameters[protocol.OrdersMax] = min(parameters[protocol.OrdersMax], protocol.NewDefaultParameters()[protocol.OrdersMax])
 	}
-	genesis.Parameters[protocol.RulesVersion] = protocol.SupportedRulesVersion
+	genesis.Parameters[protocol.RulesVersion], genesis.Parameters[protocol.VenueClosed] = protocol.SupportedRulesVersion, 0
 	return genesis
 }
 
 func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesis) (*frozenExchange, error) {
 	if slices.ContainsFunc(o.Entries, func(entry *Entry) bool { return entry.Custody == halted.Custody.Address }) {
-		return nil, fmt.Errorf("an entry names the compromised custody account %s; "+
+		return nil, fmt.Errorf("an entry names the previous custody account %s; "+
 			"every operator must make one for a new account",
 			halted.Custody.Address)
 	}
@@ -88,8 +90,8 @@ func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesi
 	if err := o.replayUntil(ctx, frozen, finalHeight); err != nil {
 		return nil, err
 	}
-	if frozen.getTheft() == nil {
-		return nil, fmt.Errorf("no block up to the final height %d holds a theft, "+
+	if frozen.getTheft() == nil && !frozen.isClosed() {
+		return nil, fmt.Errorf("no block up to the final height %d holds a theft or ends a closing, "+
 			"so the exchange is not frozen and cannot be exported",
 			finalHeight)
 	}

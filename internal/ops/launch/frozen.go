@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -59,6 +60,11 @@ func (f *frozenExchange) getTheft() *event.Theft {
 	return f.chain.State().Theft()
 }
 
+// isClosed reports whether a closing has ended. The replay stops at that block, since custody then owes nothing.
+func (f *frozenExchange) isClosed() bool {
+	return f.chain.State().Signers().Closing().Stage == registry.StageClosed
+}
+
 func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
 	verified, err := f.chain.Verifier().VerifyBlock(encoded)
 	if err != nil {
@@ -69,6 +75,9 @@ func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
 		return fmt.Errorf("%w: block %d names %s, expected %s", replay.ErrUnknownParent, block.Height, block.Parent, f.head.Hash)
 	}
 	f.head = ledger.BlockRef{Height: block.Height, Hash: block.ComputeHash(f.chain.Genesis().ChainID)}
+	if f.isClosed() {
+		return nil
+	}
 	if f.watch == nil {
 		events, err := f.chain.ApplyVerified(verified)
 		if !errors.Is(err, replay.ErrUpgradeRequired) {
@@ -167,10 +176,10 @@ func (f *frozenExchange) sumHoldings() balanceSheet {
 			holdings[paid.Asset].subtract(paid.Owner, paid.Amount)
 		}
 	}
-	registry, signerWeights := state.Signers(), amounts{}
-	undistributedFees := registry.UnclaimedFees()
-	for _, operator := range registry.Operators() {
-		signerWeights.add(operator.Owner, registry.Active().GetWeight(operator.Owner))
+	signers, signerWeights := state.Signers(), amounts{}
+	undistributedFees := signers.UnclaimedFees()
+	for _, operator := range signers.Operators() {
+		signerWeights.add(operator.Owner, signers.Active().GetWeight(operator.Owner))
 		for asset := range holdings {
 			holdings[asset].add(operator.Owner, operator.Fees.Get(protocol.AssetID(asset)))
 			undistributedFees[asset] -= operator.Fees.Get(protocol.AssetID(asset))

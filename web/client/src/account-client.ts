@@ -408,7 +408,12 @@ export class AccountClient extends PublicClient {
   protected async checkDeposit(params: Optional<DepositParams>): Promise<void> {
     const allowStalled = parseFlag("allowStalled", parseParams(params, ["allowStalled"]).allowStalled);
     this.pool.trust.requireIdentity();
-    const problem = describeSettlement((await this.#requireLiveCustody()).settlement);
+    const { settlement } = await this.#requireLiveCustody();
+    if (settlement?.closing && settlement.closing.stage !== "scheduled") {
+      const message = `the deposit was not sent, because the exchange closed in block ${settlement.closing.height}`;
+      throw new TransactionFailed(message, "venue_closed");
+    }
+    const problem = describeSettlement(settlement);
     if (problem && !allowStalled) {
       const message = `the deposit was not sent, because ${problem}; params.allowStalled overrides this`;
       throw new TransactionFailed(message, "settlement_stalled");

@@ -45,7 +45,7 @@ export function convertRejection(
 ): ExchangeError {
   const code = outcome.is_unused_account ? "unused_account" : (reason?.code ?? "unknown");
   if (code === "insufficient_balance") return new InsufficientFunds(summary, code, transactionId);
-  if (["market_halted", "market_closed", "custody_frozen", "matching_paused"].includes(code)) {
+  if (["market_halted", "market_closed", "venue_closed", "custody_frozen", "matching_paused"].includes(code)) {
     return new MarketClosed(summary, code, transactionId);
   }
   const ErrorClass = ORDER_TERM_CODES.includes(code) && kind.endsWith("_order") ? InvalidOrder : CLASSES.get(code);

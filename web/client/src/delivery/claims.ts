@@ -17,6 +17,8 @@ import type { RecordContent } from "./record.js";
 export const RECEIPT_WAIT_MS = 4000;
 /** The number of operations that a transaction can have. */
 const OPERATION_COUNT_MAX = 2048;
+/** The number of deposit_lost: a closed exchange has neither credited nor refunded the transfer. */
+const REASON_DEPOSIT_LOST = 65;
 
 /** Waiting for a receipt from this node is useless. */
 export class ReceiptUnavailable extends KalderaError {}
@@ -78,7 +80,7 @@ export class ClaimChecker {
           const failure = requireProof(receipt.failures, "its outcome").find((entry) => entry.operationIndex === index);
           const inclusion = describeInclusion(requireProof(receipt.transaction, "the transaction"));
           expected.status = failure ? "rejected" : "applied";
-          if (deposit) {
+          if (deposit && failure?.reason !== REASON_DEPOSIT_LOST) {
             const funds = describeFunds(network, deposit.coin, deposit.amount);
             // Without a failure, the exchange has parsed the memo and run it.
             const [command, argument] = (failure ? "" : deposit.memo).toLowerCase().match(/[^\s\u0085]+/g) ?? [];

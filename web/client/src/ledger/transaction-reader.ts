@@ -64,7 +64,8 @@ function readOperation(reader: ByteReader, chainId?: string): TransactionSummary
   } else if (kind === KIND_SET_AUTHORITY) {
     // An authority with owners has a 0 before its threshold, and an address after each key and weight.
     const hasOwners = reader.readUint() === 0n;
-    if (hasOwners) reader.readUint();
+    // A second 0 marks one that refuses transfers.
+    if (hasOwners && reader.readUint() === 0n) reader.readUint();
     reader.readList(() => [reader.readFixed(PUBLIC_KEY_BYTES), reader.readUint(), hasOwners && readAddress(reader)]);
   } else {
     throw new RangeError(`operation kind ${kind} is unknown`);

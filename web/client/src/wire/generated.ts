@@ -170,6 +170,15 @@ export interface components {
       height: number;
       state_hash: string;
     };
+    Closing: {
+      /** @description The block that closes all orders. */
+      height: number;
+      /**
+       * @description After scheduled, send no deposit: from paying on, one that the ledger accepts is lost.
+       * @enum {string}
+       */
+      stage: "scheduled" | "refunding" | "paying" | "closed";
+    };
     Closure: {
       final: boolean;
       height: number;
@@ -186,6 +195,7 @@ export interface components {
         | "book_full"
         | "delisted"
         | "market_limit"
+        | "venue_closed"
         | "reduced"
         | "triggered";
       /** @description The payouts that return the coins of evicted bids. */
@@ -1135,7 +1145,7 @@ export interface components {
       cause: components["schemas"]["Inclusion"];
       id: string;
       /** @enum {string} */
-      kind: "withdrawal" | "deposit_refund" | "limit_refund";
+      kind: "withdrawal" | "deposit_refund" | "limit_refund" | "closing_payout";
       memo?: string;
       owner: string;
       /** @description Where the payout was paid. */
@@ -1416,6 +1426,8 @@ export interface components {
       };
     };
     Settlement: {
+      /** @description Present once a vote to close the exchange has passed. */
+      closing?: components["schemas"]["Closing"];
       /** @description The declared regions and providers whose loss would stop payouts, the heaviest first. */
       concentrations?: components["schemas"]["Concentration"][];
       /** @description Blocks take over half an interval to reach this node, so payouts may be late. */
@@ -1799,6 +1811,7 @@ export type Catalog = components["schemas"]["Catalog"];
 export type CatalogMarket = components["schemas"]["CatalogMarket"];
 export type Certificate = components["schemas"]["Certificate"];
 export type Checkpoint = components["schemas"]["Checkpoint"];
+export type Closing = components["schemas"]["Closing"];
 export type Closure = components["schemas"]["Closure"];
 export type CoinGeckoBook = components["schemas"]["CoinGeckoBook"];
 export type CoinGeckoPair = components["schemas"]["CoinGeckoPair"];
@@ -1939,4 +1952,6 @@ export const PARAMETER_NAMES = [
   "operation_fee",
   "withdrawal_fee",
   "custody_cap_basis_points",
+  "closing_notice_blocks",
+  "venue_closed",
 ];

@@ -36,6 +36,7 @@ const CLOSURE_TEXTS: Record<wire.Closure["reason"], [noun: string, participle: s
     "Each became a limit order with the same id. Your orders and fills show what it did.",
   ],
   delisted: ["order", "closed", "The operators delisted the market. The funds are back in your exchange balance."],
+  venue_closed: ["order", "closed", "The operators closed the exchange. Your coins go to your ledger wallet."],
   market_limit: [
     "bid",
     "closed",

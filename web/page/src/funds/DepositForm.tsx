@@ -13,7 +13,7 @@ import { BACKGROUND_SCHEDULE, useQuery } from "../state/query";
 import { useActivitySubmitter } from "../state/submitter";
 import { client, getCatalog, getNetwork, isCurrent } from "../state/node";
 import { useRetainedFields } from "../state/retained";
-import { isPriceStale, stallReason } from "../state/settlement";
+import { isPriceStale, isVenueClosed, stallReason } from "../state/settlement";
 import { isEvm } from "../wallet/connection";
 import { AmountFields, createEmptyInput, parseAmountInput } from "./AmountFields";
 
@@ -32,7 +32,7 @@ export function DepositForm({ address, wallet }: { address?: string; wallet?: wi
   );
   const [isReviewing, setIsReviewing] = useState(false);
   const risk = describeRisk();
-  const isAllowed = risk === undefined || risk === acceptedRisk;
+  const isAllowed = !isVenueClosed.value && (risk === undefined || risk === acceptedRisk);
   const available = wallet && (wallet.balances[input.asset.symbol] ?? "0");
   // The ledger shares scarce block space by wallet balance, so an empty wallet's cancel could wait behind a flood.
   const reserve = isEvm.value ? 0n : computeScale(input.asset.decimals);
@@ -65,7 +65,7 @@ export function DepositForm({ address, wallet }: { address?: string; wallet?: wi
           deposit={amount.value ? { symbol: input.asset.symbol, amount: amount.value } : undefined}
         />
         <AmountFields assets={coins} input={input} amountMax={amountMax} error={amount.error} onChange={setInput} />
-        {risk && (
+        {risk && !isVenueClosed.value && (
           <>
             <Notice tone="negative">{risk}</Notice>
             <Checkbox

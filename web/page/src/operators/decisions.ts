@@ -13,6 +13,7 @@ export function describeChange(
   if ("token" in change) return describeListing(change);
   if ("parameter" in change) {
     const { parameter, value } = change;
+    if (parameter === "venue_closed") return value === "0" ? "keep the exchange open" : "close the exchange";
     const text = AMOUNT_PARAMETERS.includes(parameter) ? formatUnits(BigInt(value), getCatalog().bondAsset) : value;
     return `set “${formatCode(parameter)}” to ${text}`;
   }

@@ -4,6 +4,7 @@ import { AddressList } from "../components/Text";
 import { formatSentence } from "../format";
 import { isLive, status } from "../state/node";
 import { isCustodyFrozen, isPriceStale, stallReason } from "../state/settlement";
+import { ClosingNotice } from "./ClosingNotice";
 
 export function SettlementBanner(): VNode | null {
   if (!isLive.value) return null;
@@ -11,6 +12,7 @@ export function SettlementBanner(): VNode | null {
   const missing = status.value?.settlement?.missing_signers?.filter((owner) => !withholding.includes(owner)) ?? [];
   return (
     <>
+      <ClosingNotice />
       {stallReason.value && (
         <Notice tone="negative">
           <strong>

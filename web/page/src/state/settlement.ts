@@ -12,3 +12,4 @@ export const stallReason = computed(() => {
 
 export const isCustodyFrozen = computed(() => status.value?.settlement?.state === "frozen");
 export const isPriceStale = computed(() => status.value?.settlement?.price_stale === true);
+export const isVenueClosed = computed(() => (status.value?.settlement?.closing?.stage ?? "scheduled") !== "scheduled");

@@ -1,0 +1,84 @@
+package exchange
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+const (
+	// sweptAccountsPerBlockMax bounds the work of a block among accounts without coins.
+	sweptAccountsPerBlockMax = 32_768
+	// sweepQueueLengthMax keeps every batch full, and leaves the rest of the queue to withdrawals.
+	sweepQueueLengthMax = 2 * ledger.TransfersPerBlockMax
+)
+
+// closeAllOrders precedes the operations of the block. From the first block of a closing on, every market is halted.
+func (x *executor) closeAllOrders() {
+	if x.closingStage == registry.StageOpen || x.book.Len() == 0 {
+		return
+	}
+	slots := make([]book.Slot, 0, x.book.Len())
+	for slot := range x.book.All() {
+		slots = append(slots, slot)
+	}
+	x.closeOrders(slots, protocol.ReasonVenueClosed)
+}
+
+// isAllowedAfterClosing reports whether operation leaves the balances as a successor inherits them.
+func isAllowedAfterClosing(operation protocol.Operation) bool {
+	switch operation.(type) {
+	case protocol.NoOp, protocol.Heartbeat, protocol.PostSignatures, protocol.AnnounceSupport, protocol.SetEndpoint, protocol.SetLocation,
+		protocol.PriceFeed, protocol.ListedPriceFeed, protocol.SetCrossRates:
+		return true
+	default:
+		return false
+	}
+}
+
+// sweepBalances continues to queue each account's coins, however few, for its owner.
+func (x *executor) sweepBalances() {
+	if x.closingStage != registry.StagePaying {
+		return
+	}
+	cursor, accountCount := x.registry.Closing().SweptAccountCount, uint64(x.accounts.count())
+	for end := min(accountCount, cursor+sweptAccountsPerBlockMax); cursor < end && x.sweepAccount(book.AccountID(cursor)); {
+		cursor++
+	}
+	x.registry.RecordSweep(cursor, x.areAllCoinsPaid())
+}
+
+// sweepAccount returns false if the queue has no room for all of the account's coins.
+func (x *executor) sweepAccount(account book.AccountID) bool {
+	for coin := range protocol.AssetID(x.accounts.denseAssetCount) {
+		amount := x.accounts.getBalance(account, coin).Available
+		if amount == 0 || !x.catalog.IsCoin(coin) {
+			continue
+		}
+		if uint64(x.outbox.CountQueuedOthers()) >= min(sweepQueueLengthMax, x.parameters[protocol.PayoutQueueMax]) {
+			return false
+		}
+		owner := x.accounts.getOwner(account)
+		swept := payout.Payout{
+			ID: protocol.ComputeClosingPayoutID(x.chainID, x.custody, owner, coin), Kind: protocol.ClosingPayout,
+			Owner: owner, To: owner, Asset: coin, Amount: amount, CauseHeight: x.checkpoint.Height,
+		}
+		x.accounts.subtractAvailable(account, coin, amount)
+		x.outbox.Enqueue(swept)
+		x.events.Queued = append(x.events.Queued, event.QueuedPayout{Cause: event.NoCause, Payout: swept})
+	}
+	return true
+}
+
+// areAllCoinsPaid does not wait for a payout that a token has refused, or one recipient could lock the bonds for ever.
+func (x *executor) areAllCoinsPaid() bool {
+	for coin, unpaid := range x.outbox.Unpaid() {
+		if x.catalog.IsCoin(protocol.AssetID(coin)) && unpaid+x.sumClaims(protocol.AssetID(coin)) > 0 {
+			return false
+		}
+	}
+	return x.outbox.GetStats().AcceptedCount == 0
+}

@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// closingBook is the audit's own account of a closing.
+type closingBook struct {
+	// Height is the block in which venue_closed took effect, or 0.
+	Height uint64
+	// HaveRefundsEnded is set after the last block whose deposits custody owes. LostAmounts sums the later ones.
+	HaveRefundsEnded bool
+	LostAmounts      amounts
+	// OwingHeight is the last block of the closing after which custody owed a coin.
+	OwingHeight uint64
+}
+
+// auditClosing books the closing payouts, and checks the order of a closing. checkParameters has checked its vote.
+// It must precede the booking of the block's batches.
+func (a *Auditor) auditClosing(events *event.Block) {
+	book, height, state := &a.Closing, a.getHead().Height, a.chain.State()
+	for index := range events.Queued {
+		if queued := &events.Queued[index]; queued.Kind == protocol.ClosingPayout {
+			a.bookClosingPayout(queued.Owner, queued.Asset, queued.Amount)
+		}
+	}
+	if book.Height == 0 && a.getRegistry().GetParameter(protocol.VenueClosed) != 0 {
+		book.Height = height
+	}
+	if book.Height == 0 {
+		return
+	}
+	for range state.Orders() {
+		a.addViolation(PromiseDeposits, "the exchange has an open order, although it began to close in block %d", book.Height)
+		break
+	}
+	if a.genesis.EVM != nil {
+		book.HaveRefundsEnded = book.HaveRefundsEnded || height >= book.Height+a.getRegistry().GetParameter(protocol.ClosingNoticeBlocks)/30
+	} else {
+		book.HaveRefundsEnded = book.HaveRefundsEnded || a.Custody.getAuthority().RefusesTransfers
+	}
+	for coin := range protocol.AssetID(a.genesis.CountPrimaryAssets()) {
+		if a.genesis.IsCoin(coin) && (a.Custody.Balances[coin] != book.LostAmounts[coin] || len(a.Deferrals.Accepted) > 0) {
+			book.OwingHeight = height
+		}
+	}
+}
+
+// bookClosingPayout checks that a closing pays the whole balance, once no deposit can follow.
+func (a *Auditor) bookClosingPayout(owner ledger.Address, coin protocol.AssetID, amount uint64) {
+	if remainder := a.chain.State().GetAccount(owner).SumBalances()[coin]; !a.Closing.HaveRefundsEnded || remainder != 0 {
+		a.addViolation(PromisePayouts, "a closing payout leaves %s to %s, or precedes the end of the deposits", a.formatAmount(coin, remainder), owner)
+	}
+	a.Balances.debitAccount(owner, coin, amount)
+	a.addPayout(PayoutRecord{
+		ID:   protocol.ComputeClosingPayoutID(a.genesis.ChainID, a.genesis.Custody.Address, owner, coin),
+		Kind: protocol.ClosingPayout, To: owner, Asset: coin, Amount: amount,
+	})
+}
+
+// mayReleaseBonds reports whether the exchange has closed, and custody has owed nothing since a final block.
+func (a *Auditor) mayReleaseBonds() bool {
+	return a.getRegistry().Closing().Stage == registry.StageClosed && a.Closing.HaveRefundsEnded &&
+		a.Closing.OwingHeight < ledger.ComputeFinalHeight(a.getHead().Height)
+}
