@@ -267,7 +267,8 @@ test("a page loads with two reads and one stream, and reconnects without a read"
   });
   await app.reloadWithBlockInterval(3_600_000);
   const marketTopics = ["book:KAL/COIN", "candles:KAL/COIN:1m", "overview:KAL/COIN"];
-  const expected = ["blocks", ...marketTopics, `portfolio:${key.address}`, "rules", "status"];
+  const historyTopics = ["fills", "payouts", "token_transfers"].map((list) => `history:${key.address}:${list}`);
+  const expected = ["blocks", ...marketTopics, ...historyTopics, `portfolio:${key.address}`, "rules", "status"].sort();
   const listTopics = (): string[][] => streams.map(({ topics }) => topics.toSorted());
   await expect.poll(listTopics).toEqual([expected]);
   await streams[0].close();

@@ -7,11 +7,16 @@ export interface ToneProps {
   children: ComponentChildren;
 }
 
-export function Notice({ tone, onDismiss, children }: ToneProps & { onDismiss?: () => void }): VNode {
+interface NoticeProps extends ToneProps {
+  onDismiss?: () => void;
+  dismissLabel?: string;
+}
+
+export function Notice({ tone, onDismiss, dismissLabel = "Dismiss notice", children }: NoticeProps): VNode {
   return (
     <div class="notice" data-tone={tone} role={tone === "negative" ? "alert" : "status"}>
       {onDismiss && (
-        <button class="icon-button" aria-label="Dismiss notice" onClick={onDismiss}>
+        <button class="icon-button" aria-label={dismissLabel} onClick={onDismiss}>
           ×
         </button>
       )}

@@ -1,6 +1,7 @@
 import type { FunctionComponent, VNode } from "preact";
 import { useEffect, useErrorBoundary } from "preact/hooks";
 import { ClosureNotice } from "../account/ClosureNotice";
+import { RecordNotices } from "../account/RecordNotices";
 import { Notice } from "../components/Notice";
 import { AccountView } from "../controls/AccountView";
 import { CustodyView } from "../custody/CustodyView";
@@ -66,6 +67,7 @@ export function App(): VNode {
         {network.value && accountAddress.value && (
           <ClosureNotice key={accountAddress.value} address={accountAddress.value} />
         )}
+        {network.value && accountAddress.value && <RecordNotices address={accountAddress.value} />}
       </ActivityList>
       <Footer />
       <KeyDialog />
