@@ -153,7 +153,7 @@ func (a *assemblyInputs) assembleGenesis(command *cobra.Command, options *launch
 	}
 	catalog := new(protocol.NewDefaultCatalog())
 	if a.catalogPath != "" {
-		catalog, err = launch.LoadCatalog(a.catalogPath)
+		catalog, err = launch.LoadCatalog(a.catalogPath, getChainID(command))
 	} else if evm != nil {
 		catalog, err = evm.NewDefaultCatalog(command.Context())
 	}

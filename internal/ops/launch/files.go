@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -36,12 +38,16 @@ func decodeDocument[T any, Pointer document[T]](input io.Reader) (*T, error) {
 }
 
 func loadDocument[T any, Pointer document[T]](kind, path string) (*T, error) {
+	return decodeFile(kind, path, decodeDocument[T, Pointer])
+}
+
+func decodeFile[T any](kind, path string, decode func(io.Reader) (*T, error)) (*T, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", kind, err)
 	}
 	defer file.Close()
-	content, err := decodeDocument[T, Pointer](file)
+	content, err := decode(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a valid %s: %w", path, kind, err)
 	}
@@ -54,9 +60,33 @@ func LoadKeyProof(path string) (*KeyProof, error) { return loadDocument[KeyProof
 // LoadEntry reads a genesis entry and verifies both of its signatures.
 func LoadEntry(path string) (*Entry, error) { return loadDocument[Entry]("genesis entry", path) }
 
-// LoadCatalog reads the assets and markets of a new exchange, in the form that a genesis has them.
-func LoadCatalog(path string) (*protocol.Catalog, error) {
-	return loadDocument[protocol.Catalog]("catalog", path)
+// LoadCatalog reads the assets and markets of a new exchange, in the form that a genesis has them. Each issuer must have the
+// address form of chainID, because no key of that chain controls an address in the other.
+func LoadCatalog(path string, chainID ledger.ChainID) (*protocol.Catalog, error) {
+	return decodeFile("catalog", path, func(input io.Reader) (*protocol.Catalog, error) {
+		var content bytes.Buffer
+		catalog, err := decodeDocument[protocol.Catalog](io.TeeReader(input, &content))
+		if err != nil {
+			return nil, err
+		}
+		return catalog, checkIssuerForms(fileio.DecodeText(&content), chainID)
+	})
+}
+
+// checkIssuerForms reads the issuers of a catalog as text, because a ledger.Address decodes both forms.
+func checkIssuerForms(input io.Reader, chainID ledger.ChainID) error {
+	var catalog struct {
+		Assets []struct{ Symbol, Issuer string }
+	}
+	if err := json.NewDecoder(input).Decode(&catalog); err != nil {
+		return err
+	}
+	for _, asset := range catalog.Assets {
+		if _, err := chainID.ParseAddress(asset.Issuer); err != nil && asset.Issuer != "" {
+			return fmt.Errorf("issuer of %s: %w", asset.Symbol, err)
+		}
+	}
+	return nil
 }
 
 // SaveNewJSON writes the result of build to a new file, atomically. It checks that the file can be
