@@ -80,10 +80,21 @@ func (t *Trader) checkEVMRecipient(ctx context.Context, recipient ledger.Address
 		return fmt.Errorf("recipient %s is the contract of a coin", recipient.FormatEVM())
 	}
 	controls, err := t.getRetryingClient().GetControls(ctx, t.Address())
-	if err == nil && slices.ContainsFunc(controls.TradeKeys, func(grant api.TradeKey) bool { return grant.Key == recipient }) {
+	_, isKnownKey := t.client.tradeKeys.Load(recipient)
+	if isKnownKey || (err == nil && slices.ContainsFunc(controls.TradeKeys, func(grant api.TradeKey) bool { return grant.Key == recipient })) {
 		return fmt.Errorf("the recipient is the trade-only key %s, which cannot spend a payment on an EVM chain", recipient)
 	}
 	return err
+}
+
+// recordTradeKey keeps the key that operation grants or revokes, because a node lists it only while the grant lasts.
+func (t *Trader) recordTradeKey(operation ledger.Operation) {
+	switch decoded, _ := protocol.DecodeOperation(operation.Data); decoded := decoded.(type) {
+	case protocol.GrantTradeKey:
+		t.client.tradeKeys.Store(decoded.Key, nil)
+	case protocol.RevokeTradeKey:
+		t.client.tradeKeys.Store(decoded.Key, nil)
+	}
 }
 
 // findRecipient returns the other account that operation names to receive funds, or the zero address.
@@ -128,6 +139,7 @@ func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Oper
 	if len(operations) != 1 {
 		return nil, fmt.Errorf("the request has %d operations, but a wallet sends a payment, a grant, a revocation or a substitute key alone", len(operations))
 	}
+	t.recordTradeKey(operations[0])
 	recipient, err := t.findRecipient(operations[0])
 	if err == nil && !recipient.IsZero() {
 		err = t.checkEVMRecipient(ctx, recipient)
