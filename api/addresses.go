@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -21,15 +22,23 @@ var (
 //
 // An address that follows the word "key" keeps the kal form. No EVM key controls it, and clients refuse that form as a recipient.
 func FormatAccounts(chainID ledger.ChainID, text []byte) []byte {
+	return FormatAccountsInResponse(chainID, text, "")
+}
+
+// FormatAccountsInResponse is FormatAccounts, but an address that requestText has in the kal form keeps it. It may be an Ed25519
+// key's, whose 0x form every wallet would accept as a recipient.
+func FormatAccountsInResponse(chainID ledger.ChainID, text []byte, requestText string) []byte {
 	if !chainID.IsEVM() {
 		return text
 	}
+	requestText = strings.ToLower(requestText)
 	for offset := 0; ; offset += len(addressTextPrefix) {
 		index := bytes.Index(text[offset:], addressTextPrefix)
 		if offset += index; index < 0 || len(text)-offset < addressTextLength {
 			return text
 		}
-		if address, err := ledger.ParseAddress(string(text[offset:][:addressTextLength])); err == nil && isAccountPosition(text[:offset]) {
+		addressText := string(text[offset:][:addressTextLength])
+		if address, err := ledger.ParseAddress(addressText); err == nil && isAccountPosition(text[:offset]) && !strings.Contains(requestText, addressText) {
 			copy(text[offset:], address.FormatEVM())
 		}
 	}

@@ -40,7 +40,18 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		}
 	}
 	ctx := context.WithValue(request.Context(), clientContextKey{}, s.limits.identifyClient(request))
+	if s.options.Genesis.ChainID.IsEVM() {
+		ctx = context.WithValue(ctx, targetContextKey{}, request.URL.Path+"?"+request.URL.RawQuery)
+	}
 	s.mux.ServeHTTP(writer, request.WithContext(ctx))
+}
+
+type targetContextKey struct{}
+
+// getRequestTarget returns the request's path and query on an EVM chain, and "" on another.
+func getRequestTarget(ctx context.Context) string {
+	target, _ := ctx.Value(targetContextKey{}).(string)
+	return target
 }
 
 func getClient(ctx context.Context) client { return ctx.Value(clientContextKey{}).(client) }

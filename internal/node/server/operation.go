@@ -105,7 +105,7 @@ func registerOperation[I, O any](s *Server, tag string, handle func(context.Cont
 		err := s.executeWithTimeout(ctx, timeout, route.source, cost, func(ctx context.Context) error {
 			output, err := handle(ctx, input)
 			if err == nil {
-				body, err = s.encodeOutput(output)
+				body, err = s.encodeResponse(output, getRequestTarget(ctx))
 			}
 			return err
 		})
@@ -113,7 +113,7 @@ func registerOperation[I, O any](s *Server, tag string, handle func(context.Cont
 		requestSeconds.Observe(time.Since(startTime).Seconds())
 		if err != nil {
 			header := make(http.Header)
-			return nil, huma.ErrorWithHeaders(s.recordRefusal(err, header), header)
+			return nil, huma.ErrorWithHeaders(s.recordRefusal(err, header, getRequestTarget(ctx)), header)
 		}
 		// The body is already encoded, so that a worker is free before a slow client reads.
 		return &huma.StreamResponse{Body: func(response huma.Context) {
@@ -125,12 +125,14 @@ func registerOperation[I, O any](s *Server, tag string, handle func(context.Cont
 	})
 }
 
-func (s *Server) encodeOutput(output any) ([]byte, error) {
+func (s *Server) encodeOutput(output any) ([]byte, error) { return s.encodeResponse(output, "") }
+
+func (s *Server) encodeResponse(output any, requestTarget string) ([]byte, error) {
 	if cached, isEncoded := output.(interface{ getEncoded() []byte }); isEncoded {
 		return cached.getEncoded(), nil
 	}
 	encoded, err := json.Marshal(output)
-	return api.FormatAccounts(s.options.Genesis.ChainID, encoded), err
+	return api.FormatAccountsInResponse(s.options.Genesis.ChainID, encoded, requestTarget), err
 }
 
 // executeOperation charges the client and calls attempt. While that fails with api.CodeBehind, it

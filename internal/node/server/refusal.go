@@ -37,14 +37,14 @@ func convertUploadError(err error) error {
 }
 
 func (s *Server) writeRefusal(writer http.ResponseWriter, err error) {
-	refusal := s.recordRefusal(err, writer.Header())
+	refusal := s.recordRefusal(err, writer.Header(), "")
 	writer.Header().Set("Content-Type", refusal.ContentType(""))
 	writer.WriteHeader(refusal.Status)
 	_ = json.NewEncoder(writer).Encode(refusal) // A write fails only if the client is gone.
 }
 
 // recordRefusal counts err, adds its response headers to header and returns its response body.
-func (s *Server) recordRefusal(err error, header http.Header) *api.Error {
+func (s *Server) recordRefusal(err error, header http.Header, requestTarget string) *api.Error {
 	refusal, isExpected := errors.AsType[*api.Error](err)
 	if !isExpected {
 		s.options.Logger.Error("API request failed", "error", err)
@@ -54,7 +54,7 @@ func (s *Server) recordRefusal(err error, header http.Header) *api.Error {
 		refusal.RetryAfterMs = cmp.Or(refusal.RetryAfterMs, drawRetryAfterMs())
 		header.Set("Retry-After", strconv.FormatUint((refusal.RetryAfterMs+999)/1000, 10))
 	}
-	if detail := string(api.FormatAccounts(s.options.Genesis.ChainID, []byte(refusal.Detail))); detail != refusal.Detail {
+	if detail := string(api.FormatAccountsInResponse(s.options.Genesis.ChainID, []byte(refusal.Detail), requestTarget)); detail != refusal.Detail {
 		refusal = new(*refusal)
 		refusal.Detail = detail
 	}

@@ -91,7 +91,9 @@ func (t topic) newMessage(messageType string, block ledger.BlockRef, finalHeight
 }
 
 // formatAccounts modifies and returns a message of t.
-func (t topic) formatAccounts(encoded []byte) []byte { return api.FormatAccounts(t.chainID, encoded) }
+func (t topic) formatAccounts(encoded []byte) []byte {
+	return api.FormatAccountsInResponse(t.chainID, encoded, t.name)
+}
 
 func encodeMessage(message api.StreamMessage) []byte {
 	encoded, _ := json.Marshal(message) // No field of a StreamMessage can fail to encode.
