@@ -53,6 +53,8 @@ A profile showed waits for the store's mutex, so updates are now prepared outsid
 The load average was about 20 in the tables' runs. At 93, the Go client's own p50 rose from about 4.4 to 15.3 ms, and the connector added 6.3 ms to it and 9.6 ms to the p99.
 Both loads of 2,000 a second still completed, with a p99 of 0.95 s and 10.6 s.
 
+On 14 idle cores, three runs of 86ef5dfa added 1.7, 1.9 and 1.9 ms to the p50, and at most 4.2 ms to the p99. All 30,000 orders of each load completed, with a p99 of 0.81 s and 9.4 s.
+
 ## Independent test
 
 The unmodified CCXT package ran against real processes, on the simulated ledger and on geth.
