@@ -5,12 +5,13 @@ import type { VNode } from "preact";
 import { useEffect } from "preact/hooks";
 import { Notice } from "../components/Notice";
 import { abbreviateId, formatCount, formatDateTime, formatDecimal } from "../format";
+import { accountAddress } from "../keys/session";
 import { activities } from "../state/activity";
 import { getNetwork, status } from "../state/node";
 import { formatLookupUrl } from "../state/route";
 import { useRecords } from "./records";
 import type { AccountProps } from "./RecordTable";
-import { loadSeen, markSeen } from "./seen-records";
+import { formatSeenKey, loadSeen, markSeen } from "./seen-records";
 
 const LINES_MAX = 3;
 const FILL_DISPLAY_MS = 15_000;
@@ -84,7 +85,7 @@ interface EntryNoticeProps extends AccountProps {
 
 /** A fill's notice ends by itself once it is final. The others stay until they are dismissed, also across a reload. */
 function EntryNotice({ address, noun, entries, hasOlder }: EntryNoticeProps): VNode | null {
-  const storageKey = `kaldera.seen.v1.${getNetwork().genesis_hash}.${address}.${noun}`;
+  const storageKey = formatSeenKey(getNetwork().genesis_hash, address, noun);
   const seen = loadSeen(storageKey);
   const isNew = ({ id, inclusion }: Entry): boolean =>
     seen !== undefined && inclusion.height > seen.startHeight && !seen.ids.includes(id);
@@ -99,6 +100,7 @@ function EntryNotice({ address, noun, entries, hasOlder }: EntryNoticeProps): VN
   const isExpiring = noun === "fill" && shown.length > 0 && shown.every(({ inclusion }) => inclusion.final);
 
   useEffect(() => {
+    if (address !== accountAddress.peek()) return; // Its key may have been removed since the render.
     if (!seen || ownIds) markSeen(storageKey, status.peek()?.final_height ?? 0, ownIds ? ownIds.split(" ") : []);
   });
   useEffect(() => {

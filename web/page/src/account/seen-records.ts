@@ -4,6 +4,7 @@ import { signal } from "@preact/signals";
 
 /** It exceeds the records of a list that the page holds, so an id is forgotten only after its record has left them. */
 const SEEN_IDS_MAX = 100;
+const STORAGE_PREFIX = "kaldera.seen.v1.";
 
 interface SeenRecords {
   /** The final height when this browser first showed the account. Older records never get a notice. */
@@ -15,6 +16,20 @@ const revision = signal(0);
 addEventListener("storage", () => revision.value++);
 /** It has what a full storage has refused. */
 const unsavedRecords = new Map<string, SeenRecords>();
+
+export function formatSeenKey(genesisHash: string, address: string, noun: string): string {
+  return `${STORAGE_PREFIX}${genesisHash}.${address}.${noun}`;
+}
+
+/** Deletes the entries of address, on every network. */
+export function deleteSeen(address: string): void {
+  for (const storageKey of [...Object.keys(localStorage), ...unsavedRecords.keys()]) {
+    if (storageKey.startsWith(STORAGE_PREFIX) && storageKey.includes(`.${address}.`)) {
+      localStorage.removeItem(storageKey);
+      unsavedRecords.delete(storageKey);
+    }
+  }
+}
 
 /** Returns undefined before the first markSeen. The read subscribes the caller. */
 export function loadSeen(storageKey: string): SeenRecords | undefined {

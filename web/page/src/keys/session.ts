@@ -3,6 +3,7 @@
 import { isEvmAddress, type PrivateKey, type Signer } from "@kaldera/client";
 import { batch, computed, effect, signal, untracked } from "@preact/signals";
 import { hex } from "@scure/base";
+import { deleteSeen } from "../account/seen-records";
 import { discoverWallets, isEvm, wallet } from "../wallet/connection";
 import { client, network } from "../state/node";
 import { deleteKey, listAddresses, loadAccount, loadKey, saveKey } from "./vault";
@@ -126,6 +127,7 @@ export async function storeKey(key: PrivateKey, passphrase: string): Promise<voi
 export function removeAccount(address: string): void {
   deleteKey(localStorage, address);
   selectAccount(undefined);
+  deleteSeen(address);
 }
 
 export async function unlockKey(address: string, passphrase: string): Promise<void> {
