@@ -106,10 +106,14 @@ func (r *replica) retireKey() error {
 	if stored, err := keyfile.Load(path); err != nil || stored.PublicKey() != r.keys.next.PublicKey() {
 		return errors.Join(fmt.Errorf("the file no longer holds key %s", r.keys.next.PublicKey()), err)
 	}
+	// The replaced file tells an operator that this replica already refuses the retired key.
+	if err := r.peers.SetKeys(r.keys.next); err != nil {
+		return err
+	}
 	if err := errors.Join(os.Rename(path, r.directory.JoinPath(datadir.ProducerKeyFileName)), fileio.SyncDirectory(r.directory.Path)); err != nil {
 		return err
 	}
 	r.config.Logger.Info("the handover is final; destroy every copy of the retired key", "retired_key", r.keys.current.PublicKey(), "key", r.keys.next.PublicKey())
 	r.keys.current, r.keys.next = r.keys.next, nil
-	return r.peers.SetKeys(r.keys.current)
+	return nil
 }
