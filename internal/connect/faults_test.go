@@ -82,10 +82,13 @@ func TestUnknownOrderExecutesOnceAcrossARestart(t *testing.T) {
 
 func TestOrderThatARestartCallsRejectedCanNeverExecute(t *testing.T) {
 	f := newFixture(t, 0)
-	for _, clientID := range []string{"first", "second", "third"} {
+	for index, clientID := range []string{"first", "second", "third"} {
 		requireError(t, http.StatusServiceUnavailable, codeTimeout, f.abandonOrder(clientID, "SELL", "10", "4"))
+		// An order that is still unsigned at the stop is rejected without a no-op.
+		f.waitUntil("the mempool has the order", func() bool {
+			return require.Value(f.Ledger.GetAccount(t.Context(), f.options.Key.Address())).PendingSequences[protocol.LaneData] > uint64(index)
+		})
 	}
-	f.waitForMempool(f.options.Key)
 	f.stopConnector()
 	// The nodes and the mempool lose the transactions, but the connector cannot know that no copy remains.
 	for _, node := range f.Nodes() {
