@@ -16,10 +16,19 @@ const certificateTimeout = time.Minute
 // GetVerifiedBalances returns the exchange balances of address at a recent checkpoint, which is normally 4 to 13
 // blocks old. It trusts no node: after a refusal or a bad proof it asks the next one. With WithMinHeight, the
 // checkpoint must be at least at that height. On an EVM chain it needs WithEVMEndpoint. verifier learns the
-// handovers of WithHandoverProof.
+// handovers of WithHandoverProof. If the id of WithNetworkID is that of a later producer key, no earlier key proves anything.
 //
 // Its error wraps ErrUnavailable and the last node's failure, such as proof.ErrInvalid or proof.ErrStale.
 func (c *Client) GetVerifiedBalances(ctx context.Context, verifier *proof.Verifier, address ledger.Address) (*proof.Balances, error) {
+	if described := verifier.Network(); !c.networkID.IsZero() && described.ComputeID() != c.networkID {
+		served, err := c.GetNetwork(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if verifier, err = proof.OpenNetwork(c.networkID, described.Encode(), c.handoverProof, served.SignedHead); err != nil {
+			return nil, fmt.Errorf("the network id belongs to another genesis: %w", err)
+		}
+	}
 	if verifier.Network().EVM != nil {
 		if c.evmEndpoint == nil {
 			return nil, ErrEVMEndpointRequired

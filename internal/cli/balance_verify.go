@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -40,6 +42,8 @@ func (f *verifyFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.genesisPath, "genesis", "", "with --verify, the network's genesis `file`, from a source that you trust")
 	flags.DurationVar(&f.checkpointWait, "wait", defaultCheckpointWait,
 		"with --verify, how long to wait for a checkpoint that includes the latest change of the balances")
+	flags.String(networkIDFlag, "",
+		"with --verify, the `id` that the operators have last published, which excludes retired producer keys (env "+networkIDVariable+")")
 	addEVMEndpointFlag(command)
 }
 
@@ -47,8 +51,8 @@ func (f *verifyFlags) validateFlags(command *cobra.Command) error {
 	switch {
 	case f.isEnabled && f.genesisPath == "":
 		return errors.New("--verify needs --genesis FILE")
-	case !f.isEnabled && (command.Flags().Changed("genesis") || command.Flags().Changed("wait")):
-		return errors.New("--genesis and --wait need --verify")
+	case !f.isEnabled && slices.ContainsFunc([]string{"genesis", networkIDFlag, "wait"}, command.Flags().Changed):
+		return errors.New("--genesis, --network-id and --wait need --verify")
 	case f.checkpointWait < 0:
 		return fmt.Errorf("--wait is %s, expected at least 0s", f.checkpointWait)
 	default:
@@ -56,7 +60,8 @@ func (f *verifyFlags) validateFlags(command *cobra.Command) error {
 	}
 }
 
-// printVerifiedBalances refuses a proof by a producer key whose handover is stored beside keyPath.
+// printVerifiedBalances refuses a proof by a producer key that the network id excludes, or whose handover is stored beside keyPath.
+// The id is that of --network-id, or else the one that the user has confirmed for the key.
 func (f *verifyFlags) printVerifiedBalances(command *cobra.Command, nodes *client.Client, address ledger.Address, keyPath string) error {
 	genesis, err := config.LoadGenesis(f.genesisPath)
 	if err != nil {
@@ -70,12 +75,25 @@ func (f *verifyFlags) printVerifiedBalances(command *cobra.Command, nodes *clien
 	if err != nil {
 		return err
 	}
-	nodes = nodes.WithEVMEndpoint(endpoint).WithHandoverProof(networks[genesis.ChainID].HandoverProof)
-	balances, err := f.verifyLatestBalances(command, nodes, proof.NewVerifier(genesis), address)
+	givenID, err := parseNetworkID(command)
+	if err != nil {
+		return err
+	}
+	stored, verifier := networks[genesis.ChainID], proof.NewVerifier(genesis)
+	networkID := givenID
+	if len(stored.SuppliedDescriptor) == 0 {
+		networkID = cmp.Or(givenID, stored.ID)
+	}
+	nodes = nodes.WithEVMEndpoint(endpoint).WithNetworkID(networkID).WithHandoverProof(stored.HandoverProof)
+	balances, err := f.verifyLatestBalances(command, nodes, verifier, address)
 	if errors.Is(err, client.ErrEVMEndpointRequired) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("no balance is proved: %v", err) //nolint:errorlint // The hint for an unreachable node would mislead.
+	}
+	_, handoverProof := verifier.GetHandovers()
+	if _, err := os.Stat(keyPath); err == nil && (!givenID.IsZero() || len(handoverProof) > 0) {
+		saveNetwork(command, keyPath, genesis.ChainID, keyfile.Network{ID: cmp.Or(networkID, verifier.Network().ComputeID()), HandoverProof: handoverProof})
 	}
 	return printResult(command, balances, func(output io.Writer) {
 		certifiedTime := time.UnixMilli(int64(balances.CertifiedTimestampMs)).UTC().Format(time.DateTime)

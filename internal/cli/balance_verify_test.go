@@ -42,7 +42,25 @@ func TestVerifiedBalanceIncludesANewDepositAndNoLieOfTheNode(t *testing.T) {
 	block.HandOver(genesis.ChainID, s.Network.Network.Producer, nextKey.PublicKey())
 	block.Height += ledger.FinalityDepth
 	block.Sign(genesis.ChainID, nextKey)
-	stored := keyfile.Network{ID: s.Network.Network.Exchange.DescribeNetwork().ComputeID(), HandoverProof: block.EncodeHeader()}
-	require.NoError(t, keyfile.SaveNetwork(os.Getenv("KALDERA_KEY"), genesis.ChainID, stored))
+	described := s.Network.Network.Exchange.DescribeNetwork()
+	firstID := described.ComputeID()
+	described.ProducerKey = nextKey.PublicKey()
+	t.Setenv("FIRST_ID", firstID.String())
+	t.Setenv("NEXT_ID", described.ComputeID().String())
+	t.Setenv("SHOWS_HANDOVER", startTamperingProxy(t, honestURL, tamperRoute("network", func(n *api.Network) { n.SignedHead = block.EncodeHeader() })))
+	saveNetwork := func(network keyfile.Network) {
+		require.NoError(t, keyfile.SaveNetwork(os.Getenv("KALDERA_KEY"), genesis.ChainID, network))
+	}
+
+	// HANDOVER-1: the id of the next key excludes the retired one, although no handover is stored.
+	saveNetwork(keyfile.Network{ID: described.ComputeID()})
+	s.requireOutput(1, verify, "no balance is proved.*expected "+described.ComputeID().String())
+	s.requireOutput(0, verify+"--network-id $FIRST_ID", expected)
+	require.Equal(t, firstID, require.Value(keyfile.LoadNetworks(os.Getenv("KALDERA_KEY")))[genesis.ChainID].ID)
+	s.requireOutput(1, verify+"--network-id $NEXT_ID", "no balance is proved.*expected "+described.ComputeID().String())
+	s.requireOutput(1, verify+"--network-id $NEXT_ID --node $SHOWS_HANDOVER", "is retired")
+	s.requireOutput(1, "balance --verify --genesis $OTHER_GENESIS", "id belongs to another genesis")
+
+	saveNetwork(keyfile.Network{ID: firstID, HandoverProof: block.EncodeHeader()})
 	s.requireOutput(1, verify, "is retired")
 }

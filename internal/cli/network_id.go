@@ -54,19 +54,16 @@ func connectToNetwork(
 func connectWithNetworkID(
 	command *cobra.Command, nodes *client.Client, keyPath string, connect func(*client.Client) (*client.Trader, error),
 ) (*client.Trader, error) {
-	// addNetworkFlags has defined both flags.
-	isTrusted, _ := command.Flags().GetBool(trustNodeFlag)
-	idText, _ := command.Flags().GetString(networkIDFlag)
+	isTrusted, _ := command.Flags().GetBool(trustNodeFlag) // addNetworkFlags has defined it.
 	if isTrusted {
 		nodes = nodes.WithTrustedNodes()
 	}
-	var selected keyfile.Network
-	isStored := keyPath != ""
-	if idText = cmp.Or(idText, os.Getenv(networkIDVariable)); idText != "" {
-		if err := selected.ID.UnmarshalText([]byte(idText)); err != nil || selected.ID.IsZero() {
-			return nil, fmt.Errorf("--%s is %.80q, expected 64 hexadecimal digits that are not all 0", networkIDFlag, idText)
-		}
-	} else {
+	givenID, err := parseNetworkID(command)
+	if err != nil {
+		return nil, err
+	}
+	selected, isStored := keyfile.Network{ID: givenID}, keyPath != ""
+	if givenID.IsZero() {
 		trader, err := connect(nodes)
 		if err != nil {
 			return nil, err
@@ -98,11 +95,24 @@ func connectWithNetworkID(
 	}
 	if err == nil && (isStored || isKnown) {
 		selected.HandoverProof = trader.GetHandoverProof()
-		if err := keyfile.SaveNetwork(keyPath, trader.Network().ChainID, selected); err != nil {
-			printNotice(command, "warning: the network id could not be stored with the key: %v", err)
-		}
+		saveNetwork(command, keyPath, trader.Network().ChainID, selected)
 	}
 	return trader, err
+}
+
+// parseNetworkID returns the id of --network-id or of its environment variable, or else zero.
+func parseNetworkID(command *cobra.Command) (id ledger.Hash, err error) {
+	idText, _ := command.Flags().GetString(networkIDFlag)
+	if idText = cmp.Or(idText, os.Getenv(networkIDVariable)); idText != "" && (id.UnmarshalText([]byte(idText)) != nil || id.IsZero()) {
+		return id, fmt.Errorf("--%s is %.80q, expected 64 hexadecimal digits that are not all 0", networkIDFlag, idText)
+	}
+	return id, nil
+}
+
+func saveNetwork(command *cobra.Command, keyPath string, chainID ledger.ChainID, network keyfile.Network) {
+	if err := keyfile.SaveNetwork(keyPath, chainID, network); err != nil {
+		printNotice(command, "warning: the network id could not be stored with the key: %v", err)
+	}
 }
 
 // selectNetwork returns the stored network for the chain that a node has named in served. If isLoopback is set and served has

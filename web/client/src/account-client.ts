@@ -125,6 +125,7 @@ export class AccountClient extends PublicClient {
   async fetchVerifiedBalance(genesis: Genesis): Promise<Balances & { info: VerifiedBalances }> {
     const [{ evm }, endpoint] = [genesis, this.pool.trust.evmEndpoint];
     if (evm && !endpoint) throw new BadRequest("on an EVM chain, a proof needs the option evmProvider or wallet");
+    if (!evm && this.pool.trust.isPinned) await this.loadNetwork(); // The id may be that of a later producer key.
     const verified = await this.pool.readFromOneNode(async (get) => {
       const proof = await get<wire.BalanceProof>(`/v1/accounts/${this.address}/proof`);
       const certificate = await get<wire.Certificate>(

@@ -99,7 +99,7 @@ test("a verified balance skips a node that lies, and fails if every node does", 
 });
 
 test("a stored handover refuses a certificate of the retired key", async () => {
-  const { network_id, descriptor, final_head, forged } = JSON.parse(
+  const { network_id, next_key_network_id, descriptor, pending_head, final_head, forged } = JSON.parse(
     readFileSync(new URL("../../../proof/testdata/handovers.json", import.meta.url), "utf8"),
   );
   const [block, ...descendants] = forged.transaction.headers;
@@ -111,4 +111,9 @@ test("a stored handover refuses a certificate of the retired key", async () => {
   const client = createClient([node], { account: validCase.address, networkId: network_id, handoverStorage });
   const { chainId, producerKey = "" } = openNetwork(network_id, descriptor);
   await expect(client.fetchVerifiedBalance({ ...genesis, chainId, producerKey })).rejects.toThrow("retired");
+
+  // HANDOVER-1: the id of the next key excludes the retired one, although no handover is stored or final.
+  Object.assign(node.network, { signed_head: pending_head });
+  const newClient = createClient([node], { account: validCase.address, networkId: next_key_network_id });
+  await expect(newClient.fetchVerifiedBalance({ ...genesis, chainId, producerKey })).rejects.toThrow("not signed by");
 });

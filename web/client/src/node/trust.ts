@@ -118,10 +118,14 @@ export class Trust {
     }
   }
 
-  /** Returns genesis with the known handovers. It verifies them by the key of genesis, because a node may have supplied network. */
+  /**
+   * Returns genesis with the known handovers. It verifies them by the producer key of the option networkId, or else by
+   * that of genesis, because a node may have supplied network.
+   */
   applyHandovers(genesis: Genesis): Genesis {
     this.countHandovers();
     const [producer, networkId] = [{ ...genesis, handoverMemory: { final: [] } }, this.#networkId];
+    if (networkId && this.network?.producerKey) producer.producerKey = this.network.producerKey;
     const stored = networkId && this.#accessStorage((storage) => storage.getItem(formatStorageName(networkId)));
     try {
       decodeSignedHeader(producer, this.#handoverProof ?? stored ?? "");
