@@ -54,8 +54,6 @@ type Client struct {
 	trustsNodes bool
 	// evmEndpoint is nil unless the user has given one.
 	evmEndpoint *evmrpc.Client
-	// tradeKeys is the set of the addresses that a Trader of this client has used, granted or revoked as trade-only keys on an EVM chain.
-	tradeKeys *sync.Map
 	// unconfirmedIDs holds the last transactions whose calls returned an *UnconfirmedError, and that have not failed since.
 	unconfirmedIDs *lru.Cache[ledger.Hash, struct{}]
 }
@@ -68,7 +66,7 @@ func New(nodeURLs ...string) (*Client, error) {
 	}
 	unconfirmedIDs, err := lru.New[ledger.Hash, struct{}](unconfirmedCountMax)
 	caller := nodepool.Caller{Pool: pool, HTTPClient: httpclient.New(), BodyBytesMax: nodepool.ResponseBytesMax, Timeout: nodepool.RequestTimeout}
-	return &Client{caller: caller, connections: new(connections), tradeKeys: new(sync.Map), unconfirmedIDs: unconfirmedIDs}, err
+	return &Client{caller: caller, connections: new(connections), unconfirmedIDs: unconfirmedIDs}, err
 }
 
 // WithMinHeight returns a view of c whose reads of the exchange reflect at least block height. Use

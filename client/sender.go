@@ -269,6 +269,11 @@ func (s *Sender) prepareRequests(ctx context.Context, requests []Request) ([]err
 		if request.Key == nil || request.Lane >= ledger.LaneCount || len(request.Operations) == 0 {
 			return nil, fmt.Errorf("request %d needs a key, a lane below %d and an operation", index, ledger.LaneCount)
 		}
+		if request.Key.PublicKey().IsEVM() {
+			if err := checkRequestRecipients(request); err != nil {
+				return nil, fmt.Errorf("request %d: %w", index, err)
+			}
+		}
 		addresses[index] = request.Key.Address()
 		// A node would refuse the whole message for one malformed transaction.
 		unsigned := ledger.SignedTransaction{ChainID: s.chainID, Transaction: ledger.Transaction{ExpiryHeight: s.salt, Operations: request.Operations}}

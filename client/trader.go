@@ -83,9 +83,6 @@ func (c *Client) NewTrader(ctx context.Context, key *ledger.PrivateKey, options 
 		trader.Close()
 		return nil, err
 	}
-	if trader.network.ChainID.IsEVM() && !key.PublicKey().IsEVM() {
-		c.tradeKeys.Store(key.Address(), nil)
-	}
 	if trader.key = key; key.PublicKey().IsEVM() && !trader.isDelegated() {
 		contract := evmwallet.Contract{Network: trader.sender.verifier.Network(), Endpoint: c.evmEndpoint}
 		trader.wallet = &evmwallet.Wallet{Contract: contract, Key: key, PollInterval: trader.sender.options.PollInterval}

@@ -26,6 +26,8 @@ type sendOptions struct {
 	ignoresUnknownOrder bool
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
 	precondition func() error
+	// recipient is the argument of Withdraw or Transfer.
+	recipient ledger.Recipient
 }
 
 // traderCall is the part of an entry that a Trader's call waits on. The Sender's mutex guards it.
@@ -116,7 +118,7 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 	}
 	if t.wallet != nil {
 		if slices.ContainsFunc(request.Operations, needsEVMTransaction) {
-			return t.executeWithWallet(ctx, request.Operations)
+			return t.executeWithWallet(ctx, request.Operations, options.recipient)
 		}
 		request.Lane = max(request.Lane, protocol.LaneData) // The wallet's EVM transactions take protocol.LaneTransfer.
 	}

@@ -45,15 +45,21 @@ func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (*api.Tr
 	if _, err := t.parseDepositMemo(coin, memo); err != nil {
 		return nil, err
 	}
-	return t.transferCoins(ctx, coin, ledger.Transfer{To: t.network.CustodyAddress, Amount: amount, Memo: memo})
+	return t.transferCoins(ctx, coin, ledger.Transfer{To: t.network.CustodyAddress, Amount: amount, Memo: memo}, sendOptions{})
 }
 
-// Withdraw pays coins from the exchange to recipient on the ledger, and waits for the payment. The
-// zero address stands for the Trader's own. memo is optional text for the recipient.
+// Withdraw pays coins from the exchange to recipient on the ledger, and waits for the payment. nil and
+// the zero ledger.Address stand for the Trader's own. memo is optional text for the recipient.
+//
+// On an EVM chain any other recipient is a ledger.WalletAddress, or else the error is ErrWalletAddressRequired.
 func (t *Trader) Withdraw(
-	ctx context.Context, funds Funds, recipient ledger.Address, memo string,
+	ctx context.Context, funds Funds, recipient ledger.Recipient, memo string,
 ) (*api.TransactionLookup, error) {
 	coin, amount, err := t.parseCoins(ctx, funds)
+	if err != nil {
+		return nil, err
+	}
+	address, err := t.resolveRecipient(recipient)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +67,7 @@ func (t *Trader) Withdraw(
 	case amount < amountMin:
 		return nil, fmt.Errorf("%s is below the minimum withdrawal of %s",
 			t.formatFunds(coin, amount), t.formatFunds(coin, amountMin))
-	case recipient == t.network.CustodyAddress:
+	case address == t.network.CustodyAddress:
 		return nil, errors.New("the recipient is the custody address, which cannot receive a withdrawal")
 	case len(memo) > protocol.WithdrawalMemoBytesMax:
 		return nil, fmt.Errorf("memo has %d bytes, the maximum is %d", len(memo), protocol.WithdrawalMemoBytesMax)
@@ -69,31 +75,51 @@ func (t *Trader) Withdraw(
 	if err := t.CheckAvailable(ctx, coin, amount); err != nil {
 		return nil, err
 	}
-	return t.Execute(ctx, protocol.Withdraw{Asset: coin, Amount: amount, To: cmp.Or(recipient, t.Address()), Memo: memo})
+	defer t.endPreflightReuse()
+	withdrawal := protocol.Withdraw{Asset: coin, Amount: amount, To: cmp.Or(address, t.Address()), Memo: memo}
+	return t.executeOperations(ctx, sendOptions{recipient: recipient}, withdrawal)
 }
 
 // Transfer pays another account: tokens from the balance on the exchange, and coins from the
-// balance on the ledger.
-func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Address) (*api.TransactionLookup, error) {
+// balance on the ledger. On an EVM chain recipient is a ledger.WalletAddress, as for Withdraw.
+func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Recipient) (*api.TransactionLookup, error) {
 	asset, amount, err := t.parseFunds(ctx, funds)
+	if err != nil {
+		return nil, err
+	}
+	address, err := t.resolveRecipient(recipient)
 	switch {
 	case err != nil:
 		return nil, err
-	case recipient.IsZero() || recipient == t.Address():
-		return nil, fmt.Errorf("recipient %s is the zero address or the sender", recipient)
-	case recipient == t.network.CustodyAddress:
+	case address.IsZero() || address == t.Address():
+		return nil, fmt.Errorf("recipient %s is the zero address or the sender", address)
+	case address == t.network.CustodyAddress:
 		return nil, errors.New("the recipient is the custody address, which accepts only deposits")
 	case t.Catalog().IsCoin(asset):
-		return t.transferCoins(ctx, asset, ledger.Transfer{To: recipient, Amount: amount})
+		return t.transferCoins(ctx, asset, ledger.Transfer{To: address, Amount: amount}, sendOptions{recipient: recipient})
 	}
 	if err := t.CheckAvailable(ctx, asset, amount); err != nil {
 		return nil, err
 	}
-	return t.Execute(ctx, protocol.TransferToken{Asset: asset, Amount: amount, To: recipient})
+	defer t.endPreflightReuse()
+	return t.executeOperations(ctx, sendOptions{recipient: recipient}, protocol.TransferToken{Asset: asset, Amount: amount, To: address})
+}
+
+// resolveRecipient returns the zero address for nil. A wallet could not spend a payment on the simulated ledger.
+func (t *Trader) resolveRecipient(recipient ledger.Recipient) (ledger.Address, error) {
+	if recipient == nil {
+		return ledger.Address{}, nil
+	}
+	if wallet, isWallet := recipient.(ledger.WalletAddress); isWallet && !t.network.ChainID.IsEVM() {
+		return ledger.Address{}, fmt.Errorf("recipient %s is an EVM wallet, but chain %q is no EVM chain", wallet, t.network.ChainID)
+	} else if isWallet && wallet.GetAddress().IsZero() { // It is the result of a failed ledger.ParseWalletAddress.
+		return ledger.Address{}, errors.New("the recipient is the zero address, which no key controls")
+	}
+	return recipient.GetAddress(), nil
 }
 
 func (t *Trader) transferCoins(
-	ctx context.Context, coin protocol.AssetID, transfer ledger.Transfer,
+	ctx context.Context, coin protocol.AssetID, transfer ledger.Transfer, options sendOptions,
 ) (*api.TransactionLookup, error) {
 	if err := t.checkReceiptsAvailable(ctx, []ledger.Operation{{Transfer: &transfer}}); err != nil {
 		return nil, err
@@ -117,7 +143,7 @@ func (t *Trader) transferCoins(
 		return nil, err
 	}
 	transfer.Coin = asset.Symbol
-	return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), sendOptions{})
+	return t.sendAndWait(ctx, NewTransferRequest(t.key, transfer), options)
 }
 
 // CheckAvailable returns an *InsufficientFundsError unless the available balance on the exchange is at

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,10 @@ var (
 	ErrEVMEndpointRequired = errors.New("an endpoint of the EVM chain is required, so nothing was sent or verified")
 	// ErrWalletRequired means that an Ed25519 key was used as an account on an EVM chain, where it can only be a trade-only key.
 	ErrWalletRequired = errors.New("only an EVM wallet can own an account on an EVM chain")
+	// ErrWalletAddressRequired means that a payment on an EVM chain names another account as a ledger.Address, which may be that
+	// of an Ed25519 key. Nothing was sent.
+	ErrWalletAddressRequired = errors.New("on an EVM chain, only Trader.Withdraw and Trader.Transfer pay another account, " +
+		"and recipient must be a ledger.WalletAddress, such as the result of ledger.ParseWalletAddress")
 	// ErrPaymentRefused means that the exchange has debited a payout, and that the token has refused its transfer. The outcome is
 	// returned too. Do not repeat the request: the recipient gets the amount through Trader.ClaimPayment.
 	ErrPaymentRefused = errors.New("the token refused the payment, which is now claimable")
@@ -71,53 +76,63 @@ func needsEVMTransaction(operation ledger.Operation) bool {
 	}
 }
 
-// checkEVMRecipient refuses the addresses at which a payment is known to be lost.
-func (t *Trader) checkEVMRecipient(ctx context.Context, recipient ledger.Address) error {
-	if recipient == t.Address() {
-		return nil
+// checkEVMRecipient requires that the other account which operation pays is named as an EVM address: by named, or in a deposit's
+// memo, which takes only the 0x form.
+func (t *Trader) checkEVMRecipient(ctx context.Context, operation ledger.Operation, named ledger.Recipient) error {
+	recipient, isInMemo, err := t.findRecipient(operation)
+	if err != nil || recipient.IsZero() || recipient == t.Address() {
+		return err
+	}
+	if wallet, _ := named.(ledger.WalletAddress); !isInMemo && wallet.GetAddress() != recipient {
+		return ErrWalletAddressRequired
 	}
 	if slices.ContainsFunc(t.wallet.Network.EVM.Coins, func(coin ledger.EVMCoin) bool { return coin.Token == recipient }) {
 		return fmt.Errorf("recipient %s is the contract of a coin", recipient.FormatEVM())
 	}
+	// No type protects a caller that has written the key's bytes in the 0x form.
 	controls, err := t.getRetryingClient().GetControls(ctx, t.Address())
-	_, isKnownKey := t.client.tradeKeys.Load(recipient)
-	if isKnownKey || (err == nil && slices.ContainsFunc(controls.TradeKeys, func(grant api.TradeKey) bool { return grant.Key == recipient })) {
+	if err == nil && slices.ContainsFunc(controls.TradeKeys, func(grant api.TradeKey) bool { return grant.Key == recipient }) {
 		return fmt.Errorf("the recipient is the trade-only key %s, which cannot spend a payment on an EVM chain", recipient)
 	}
 	return err
 }
 
-// recordTradeKey keeps the key that operation grants or revokes, because a node lists it only while the grant lasts.
-func (t *Trader) recordTradeKey(operation ledger.Operation) {
-	switch decoded, _ := protocol.DecodeOperation(operation.Data); decoded := decoded.(type) {
-	case protocol.GrantTradeKey:
-		t.client.tradeKeys.Store(decoded.Key, nil)
-	case protocol.RevokeTradeKey:
-		t.client.tradeKeys.Store(decoded.Key, nil)
+// findRecipient returns the other account that operation names to receive funds, or the zero address.
+func (t *Trader) findRecipient(operation ledger.Operation) (recipient ledger.Address, isInMemo bool, err error) {
+	transfer := operation.Transfer
+	if transfer == nil {
+		decoded, _ := protocol.DecodeOperation(operation.Data)
+		return getPayee(decoded), false, nil
+	}
+	coin, isListed := t.network.Catalog.FindCoin(transfer.Coin)
+	if !isListed || transfer.To != t.network.CustodyAddress {
+		return transfer.To, false, nil
+	}
+	memo, err := t.parseDepositMemo(coin, transfer.Memo)
+	return cmp.Or(getPayee(memo.Operation), memo.Beneficiary), true, err
+}
+
+// getPayee returns the zero address unless operation is a withdrawal or a transfer of tokens.
+func getPayee(operation protocol.Operation) ledger.Address {
+	switch operation := operation.(type) {
+	case protocol.Withdraw:
+		return operation.To
+	case protocol.TransferToken:
+		return operation.To
+	default:
+		return ledger.Address{}
 	}
 }
 
-// findRecipient returns the other account that operation names to receive funds, or the zero address.
-func (t *Trader) findRecipient(operation ledger.Operation) (ledger.Address, error) {
-	decoded, _ := protocol.DecodeOperation(operation.Data)
-	if transfer := operation.Transfer; transfer != nil {
-		coin, isListed := t.network.Catalog.FindCoin(transfer.Coin)
-		if !isListed || transfer.To != t.network.CustodyAddress {
-			return transfer.To, nil
-		}
-		memo, err := t.parseDepositMemo(coin, transfer.Memo)
-		if decoded = memo.Operation; err != nil || decoded == nil {
-			return memo.Beneficiary, err
+// checkRequestRecipients keeps a Sender on an EVM chain from paying another account, since a Request names it only as a ledger.Address.
+func checkRequestRecipients(request Request) error {
+	for _, operation := range request.Operations {
+		decoded, _ := protocol.DecodeOperation(operation.Data)
+		if payee := getPayee(decoded); !payee.IsZero() && payee != request.Key.Address() {
+			return ErrWalletAddressRequired
 		}
 	}
-	switch decoded := decoded.(type) {
-	case protocol.Withdraw:
-		return decoded.To, nil
-	case protocol.TransferToken:
-		return decoded.To, nil
-	default:
-		return ledger.Address{}, nil
-	}
+	return nil
 }
 
 // parseDepositMemo takes the addresses of memo in the form of the network's ledger.
@@ -131,7 +146,7 @@ func (t *Trader) parseDepositMemo(coin protocol.AssetID, memo string) (_ protoco
 }
 
 // executeWithWallet sends operations, of which one needsEVMTransaction.
-func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Operation) (*api.TransactionLookup, error) {
+func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Operation, recipient ledger.Recipient) (*api.TransactionLookup, error) {
 	wallet, err := t.getWallet()
 	if err != nil {
 		return nil, err
@@ -139,12 +154,7 @@ func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Oper
 	if len(operations) != 1 {
 		return nil, fmt.Errorf("the request has %d operations, but a wallet sends a payment, a grant, a revocation or a substitute key alone", len(operations))
 	}
-	t.recordTradeKey(operations[0])
-	recipient, err := t.findRecipient(operations[0])
-	if err == nil && !recipient.IsZero() {
-		err = t.checkEVMRecipient(ctx, recipient)
-	}
-	if err != nil {
+	if err := t.checkEVMRecipient(ctx, operations[0], recipient); err != nil {
 		return nil, err
 	}
 	calls, err := wallet.BuildCalls(ctx, t.keyAddress, operations[0])

@@ -19,6 +19,17 @@ Both clients, the CLI and the page refused an EVM network, because the prototype
 My first plan converted every address. That would have shown a trade-only key in the `0x` form, as a valid recipient. Keys keep the `kal` form, and a lookup names one in `trade_key`.
 Letting `UnmarshalText` read both forms made `withdraw --to 0x…` valid on the simulator. The CLI now checks the typed text once it knows the chain.
 
+**In Go, the type of a recipient replaces its form.** `Transfer(funds, key.Address())` paid an Ed25519 key, because a `ledger.Address` has no form. In the test, three calls lost 3 USD.
+
+| Option | Result |
+|---|---|
+| Remember the keys that the `Client` has used, granted or revoked | Built first, and deleted. It missed every key of another process. |
+| Mark the bytes of an Ed25519 address on an EVM chain | Rejected unbuilt. `key.Address()` knows no chain, so it would still return the unmarked bytes. |
+| Pay only an address with a nonce or with code | Rejected unbuilt. It refuses every new wallet. |
+| Require a `ledger.WalletAddress`, which only the `0x` form and a secp256k1 key yield | Built. `Withdraw` and `Transfer` take the interface `ledger.Recipient`, so programs for the simulator compile unchanged. A raw operation can pay only its own account. |
+
+The CLI, TypeScript and the page take text, and already refused the `kal` form. No type stops a caller that writes a key's bytes in the `0x` form, so Go still refuses the keys of the account's current grants.
+
 **The client computes the ledger's transaction id from its own EVM receipt.** With a counter as the sequence number, a node could have shown an earlier, equal deposit's outcome.
 The sequence number is now the log's position. A reorg changes it, so no id is reported before the block is finalized.
 

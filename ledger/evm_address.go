@@ -48,7 +48,7 @@ func ParseEVMAddress(text string) (Address, error) {
 	return address, nil
 }
 
-// ParseAnyAddress decodes the kal form or the 0x form. Use ChainID.ParseAddress for a recipient.
+// ParseAnyAddress decodes the kal form or the 0x form. Use ChainID.ParseRecipient for a recipient.
 func ParseAnyAddress(text string) (Address, error) {
 	if strings.HasPrefix(text, evmAddressPrefix) {
 		return ParseEVMAddress(text)

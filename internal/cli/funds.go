@@ -78,10 +78,16 @@ func newWithdrawCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listCoinSymbols)),
 	}
-	var recipient ledger.Address
-	addAddressFlag(command, &recipient, "to", "ledger `address` to pay (default: your own)")
+	addAddressFlag(command, new(ledger.Address), "to", "ledger `address` to pay (default: your own)")
 	memo := command.Flags().String("memo", "", "text for the recipient, who gets the memo 'kaldera:withdrawal:ID TEXT'")
 	return runTransaction(addAnnotation(command, paymentAnnotation), func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
+		var recipient ledger.Recipient
+		if text := getAddressText(command, "to"); text != "" {
+			var err error
+			if recipient, err = trader.Network().ChainID.ParseRecipient(text); err != nil {
+				return nil, fmt.Errorf("--to: %w", err)
+			}
+		}
 		if *memo != "" {
 			fmt.Fprintf(command.ErrOrStderr(), "The recipient will get the memo %q, with the payout id in place of ID.\n",
 				"kaldera:withdrawal:ID "+*memo)
@@ -101,7 +107,7 @@ accounts; to pay coins from your exchange balance, use withdraw --to.`,
 		ValidArgsFunction: completeArgument(1, completeFromCatalog(listAssetSymbols)),
 	}
 	return runTransaction(addAnnotation(command, paymentAnnotation), func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
-		recipient, err := parseAccount(command, arguments[2])
+		recipient, err := trader.Network().ChainID.ParseRecipient(arguments[2])
 		if err != nil {
 			return nil, fmt.Errorf("recipient: %w", err)
 		}

@@ -1,21 +1,24 @@
 package evmnet_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
-	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestEd25519AddressNeverBecomesARecipient(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, t.TempDir())
 	n.runWhileStepping(map[string]func(*testing.T){
-		"query": n.checkQueryKeepsKalForm, "granted key": n.checkPaymentToGrantedKey, "own key": n.checkPaymentToOwnKey,
+		"query": n.checkQueryKeepsKalForm, "unknown key": n.checkPaymentToUnknownKey, "wallet": n.checkPaymentToWallet,
 	})
 }
 
@@ -32,24 +35,35 @@ func (n *network) checkQueryKeepsKalForm(t *testing.T) {
 	}
 }
 
-// checkPaymentToGrantedKey uses a node that omits the grant, as every node does after its revocation.
-func (n *network) checkPaymentToGrantedKey(t *testing.T) {
-	trader, key := n.connectThroughLyingNode(t, 0, replaceInResponses(`"trade_keys"`, `"omitted"`)), keyfile.Generate()
-	_, err := trader.GrantTradeKeyFor(t.Context(), key.Address(), client.Period{Duration: 24 * time.Hour})
+// WALLET-1: no client or node has seen the key.
+func (n *network) checkPaymentToUnknownKey(t *testing.T) {
+	ctx, address := t.Context(), keyfile.Generate().Address()
+	trader, funds := n.connectWallet(t, 0, n.Nodes()[0].URL, client.TraderOptions{Confirmation: client.ConfirmIncluded}), client.Funds{Amount: "1", Asset: "USD"}
+	_, err := trader.Deposit(ctx, client.Funds{Amount: "10", Asset: "USD"}, "")
 	require.NoError(t, err)
-	expectPaymentRefusal(t, trader, key.Address())
+	sender := require.Value(client.NewSender(ctx, n.Derivers[0].Client, client.SenderOptions{}))
+	defer sender.Close()
+
+	withdrawal := protocol.Withdraw{Asset: usdAsset, Amount: usd, To: address}
+	_, transferErr := trader.Transfer(ctx, funds, address)
+	_, withdrawalErr := trader.Withdraw(ctx, funds, address, "")
+	_, executionErr := trader.Execute(ctx, withdrawal)
+	_, tokenErr := trader.Execute(ctx, protocol.TransferToken{Asset: n.Genesis.BondAsset, Amount: 1, To: address})
+	_, requestErr := trader.ExecuteRequest(ctx, protocol.LaneTransfer, ledger.Operation{Transfer: &ledger.Transfer{To: address, Coin: "USD", Amount: 1}})
+	_, sendErr := sender.Send(ctx, client.NewDataRequest(ledger.NewEVMPrivateKey(ledger.Seed{1}), withdrawal))
+	for index, err := range []error{transferErr, withdrawalErr, executionErr, tokenErr, requestErr, sendErr} {
+		if !errors.Is(err, client.ErrWalletAddressRequired) {
+			t.Errorf("payment %d returned %v, expected ErrWalletAddressRequired", index, err)
+		}
+	}
+	require.Equal(t, 0, n.loadUSD(t, common.Address(address)))
 }
 
-func (n *network) checkPaymentToOwnKey(t *testing.T) {
-	trader, key := n.connectWallet(t, 1, n.Nodes()[0].URL, client.TraderOptions{}), keyfile.Generate()
-	bot, err := trader.Client().NewTrader(t.Context(), key, client.TraderOptions{Account: trader.Address()})
+func (n *network) checkPaymentToWallet(t *testing.T) {
+	trader, key := n.connectWallet(t, 1, n.Nodes()[0].URL, client.TraderOptions{}), ledger.NewEVMPrivateKey(ledger.Seed{2})
+	_, err := trader.Transfer(t.Context(), client.Funds{Amount: "1", Asset: "USD"}, key.GetRecipient())
 	require.NoError(t, err)
-	bot.Close()
-	expectPaymentRefusal(t, trader, key.Address())
-}
-
-func expectPaymentRefusal(t *testing.T, trader *client.Trader, recipient ledger.Address) {
-	t.Helper()
-	_, err := trader.Transfer(t.Context(), client.Funds{Amount: "1", Asset: "USD"}, recipient)
-	require.ErrorContains(t, err, "trade-only key")
+	require.Equal(t, usd, n.loadUSD(t, common.Address(key.Address())))
+	_, err = trader.Transfer(t.Context(), client.Funds{Amount: "1", Asset: "USD"}, keyfile.Generate().GetRecipient())
+	require.ErrorContains(t, err, "ledger.WalletAddress")
 }
