@@ -92,7 +92,8 @@ type Follower struct {
 	isConsuming bool
 	endSession  context.CancelFunc
 	endStream   context.CancelCauseFunc
-	failback    wait.Failback
+	// failbacks is indexed like the endpoints of client, so that a rolling restart counts as one failure of each.
+	failbacks []wait.Failback
 }
 
 // NewFollower returns a Follower that Run starts.
@@ -104,8 +105,8 @@ func NewFollower(client *Client, config FollowerConfig) *Follower {
 	f := &Follower{
 		client: client, config: config, startTime: time.Now(), headKnown: make(chan struct{}),
 		blockSignal: wait.NewSignal(), heightSignal: wait.NewSignal(), fetchSignal: wait.NewSignal(), reportSignal: wait.NewSignal(),
-		distances: make([]endpointDistance, len(client.endpoints)),
-		engine:    delivery.New(engineConfig, delivery.View{}), endSession: func() {}, endStream: func(error) {},
+		distances: make([]endpointDistance, len(client.endpoints)), failbacks: make([]wait.Failback, len(client.endpoints)),
+		engine: delivery.New(engineConfig, delivery.View{}), endSession: func() {}, endStream: func(error) {},
 	}
 	f.wakeTimer = time.AfterFunc(time.Hour, func() { f.runStep(func() {}) })
 	f.wakeTimer.Stop()

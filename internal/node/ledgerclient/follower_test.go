@@ -229,7 +229,7 @@ func TestFollowerReturnsToThePreferredEndpoint(t *testing.T) {
 	consumer.waitForHead(t, origin)
 	isRepaired.Store(true)
 	follower.mutex.Lock()
-	follower.failback.RecordFailure(time.Now().Add(-wait.FailbackDelayInitial))
+	follower.failbacks[0].RecordFailure(time.Now().Add(-wait.FailbackDelayInitial))
 	follower.mutex.Unlock()
 	waittest.WaitUntil(t, "the mirror is active", func() bool { return follower.client.activeIndex.Load() == 0 })
 	stepLedger(t, origin, 1)

@@ -124,8 +124,8 @@ func (f *Follower) probeEndpoint(ctx context.Context, index int) {
 func (f *Follower) considerFailback(index int, height uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if int32(index) < f.client.activeIndex.Load() && height == f.headHeight && f.failback.IsDue(time.Now()) {
-		f.failback.RecordReturn()
+	if int32(index) < f.client.activeIndex.Load() && height == f.headHeight && f.failbacks[index].IsDue(time.Now()) {
+		f.failbacks[index].RecordReturn()
 		f.client.activeIndex.Store(int32(index))
 		f.endStream(errFailback)
 	}

@@ -170,6 +170,18 @@ func TestLeaderChangeKeepsAnEndpointOnlyAfterProgress(t *testing.T) {
 	})
 }
 
+func TestFailureOfAnotherEndpointDoesNotDelayTheReturnToThePreferredOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startScriptedFollower(t, producerKey, 3)
+		s.abandonEndpoint(0)
+		advanceClock(wait.FailbackDelayInitial - 5*time.Second)
+		s.abandonEndpoint(1)
+		require.Equal(t, 2, s.client.activeIndex.Load())
+		advanceClock(10 * time.Second)
+		require.Equal(t, 0, s.client.activeIndex.Load())
+	})
+}
+
 func TestStreamWhoseLagGrowsIsLeftOnlyForAnotherEndpointAndWithBackoff(t *testing.T) {
 	for _, test := range []struct {
 		endpointCount, checksPerBlock int

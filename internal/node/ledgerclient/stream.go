@@ -126,6 +126,6 @@ func (f *Follower) replaceEndpoint(oldIndex, newIndex int, cause error) {
 		f.client.announceSwitch()
 		f.client.StreamFailures.Add(1)
 		f.fetchOffset.Store(0)
-		f.failback.RecordFailure(time.Now())
+		f.failbacks[oldIndex].RecordFailure(time.Now())
 	}
 }
