@@ -10,8 +10,11 @@ const (
 	// pacedRefundsPerBlock leaves 100 slots to other transfers.
 	pacedRefundsPerBlock = ledger.TransfersPerBlockMax - reservedSlotsMax
 	// pacedAheadMs bounds how far ahead a reduced batch is sealed, which is the next block of 3 s. A later eviction cannot
-	// use the slots that such a batch leaves. Short blocks need several, because a batch can take longer than one to be signed.
-	pacedAheadMs = 750
+	// use the slots that such a batch leaves. Short blocks need two, because a batch can take longer than one to be signed.
+	// A block executes only one such batch, so a larger bound would turn one late batch into a permanent backlog.
+	pacedAheadMs = 500
+	// pacedOthersMin other payouts replace refunds if the reserve for deposits leaves them no slot, as in every fifth block.
+	pacedOthersMin = 20
 )
 
 // canPaceRefunds reports whether the unsealed limit refunds end within two thirds of the oldest one's deadline if each
@@ -33,17 +36,22 @@ func countBlocks(transferCount, transfersPerBlock int) uint64 {
 }
 
 // sealPacedRefunds seals at most one batch. It brings its block to pacedRefundsPerBlock transfers with limit refunds, and
-// adds the other payouts that fit beside the reserve for deposits.
+// adds the other payouts that fit beside the reserve for deposits. While the refunds wait for late batches, the other payouts do not.
 func (o *Outbox) sealPacedRefunds(request SealRequest) {
 	passedSlots := o.countPassedSlots()
 	blockIndex, usedSlots := passedSlots/ledger.TransfersPerBlockMax, passedSlots%ledger.TransfersPerBlockMax
-	if usedSlots >= pacedRefundsPerBlock {
+	lastBlockIndex := int(request.Profile.CountBlocks(pacedAheadMs)) - 1
+	if usedSlots >= pacedRefundsPerBlock && blockIndex < lastBlockIndex {
 		blockIndex, usedSlots = blockIndex+1, 0
 	}
-	if uint64(blockIndex) >= request.Profile.CountBlocks(pacedAheadMs) {
+	refundSlots := max(0, pacedRefundsPerBlock-usedSlots)
+	// The free slots of the next block remain for a later eviction, which can still fill them.
+	if blockIndex > lastBlockIndex || (refundSlots == 0 && (blockIndex == 0 || len(o.outstanding) >= outstandingBatchesMax)) {
 		return
 	}
-	refundCount := min(o.countLimitRefunds(), pacedRefundsPerBlock-usedSlots)
-	otherCount := min(o.CountQueuedOthers(), reservedSlotsMax-o.countReservedSlots(&request, blockIndex))
-	o.appendBatch(request, o.dequeuePayouts(refundCount, otherCount))
+	freeSlots := max(0, ledger.TransfersPerBlockMax-usedSlots-o.countReservedSlots(&request, blockIndex))
+	otherCount := min(o.CountQueuedOthers(), freeSlots, max(freeSlots-refundSlots, pacedOthersMin))
+	if refundCount := min(o.countLimitRefunds(), refundSlots, freeSlots-otherCount); refundCount+otherCount > 0 {
+		o.appendBatch(request, o.dequeuePayouts(refundCount, otherCount))
+	}
 }

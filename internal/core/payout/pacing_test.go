@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -32,10 +33,10 @@ func TestRefundsLeaveSlotsWhileTheyEndInTwoThirdsOfTheDeadline(t *testing.T) {
 		blockCount, withdrawalBlocks uint64
 	}{
 		"standard":             {ledger.ProfileStandard, 10_400, 0, 26, 2},
-		"standard, some full":  {ledger.ProfileStandard, 11_000, 0, 26, 7},
+		"standard, some full":  {ledger.ProfileStandard, 11_000, 0, 26, 6},
 		"standard, all full":   {ledger.ProfileStandard, 20_000, 0, 40, 0},
-		"fast":                 {ledger.ProfileFast, 40_000, 0, 100, 2},
-		"fast, slow signature": {ledger.ProfileFast, 40_000, 1, 101, 3},
+		"fast":                 {ledger.ProfileFast, 40_000, 0, 100, 1},
+		"fast, slow signature": {ledger.ProfileFast, 40_000, 1, 102, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness()
@@ -45,6 +46,26 @@ func TestRefundsLeaveSlotsWhileTheyEndInTwoThirdsOfTheDeadline(t *testing.T) {
 			require.Equal(t, []uint64{test.blockCount, test.withdrawalBlocks}, []uint64{blockCount, withdrawalBlocks})
 		})
 	}
+}
+
+func TestLateBatchLeavesNoBacklogAheadOfWithdrawals(t *testing.T) {
+	h := newHarness()
+	h.profile, h.signingBlocks = ledger.ProfileFast, 1
+	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 40_000, 0, 40_000, 5)})
+	for range 3 {
+		h.applyBlock(blockInput{isOutage: true})
+	}
+	var waitBlocks []uint64
+	for range 20 {
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 1, 0, 1, 1)})
+		for _, payout := range h.paid {
+			if payout.Kind == protocol.Withdrawal {
+				waitBlocks = append(waitBlocks, h.height-payout.CauseHeight)
+			}
+		}
+		h.paid = nil
+	}
+	require.Equal(t, slices.Repeat([]uint64{2}, 18), waitBlocks)
 }
 
 func TestPacedEvictionCostsASecondOneNoSlot(t *testing.T) {
