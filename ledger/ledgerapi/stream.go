@@ -27,6 +27,8 @@ const (
 	LeaderChangedHeight = 1<<64 - 1
 	// DifferencesParameter in the query of a stream of FormatShards allows updates with a shard.Difference.
 	DifferencesParameter = "differences"
+	// WholeDifferencesParameter in the query of a stream with a format allows FrameDifference.
+	WholeDifferencesParameter = "whole_differences"
 
 	frameHeaderBytes = 1 + 8 + 4
 )
@@ -35,7 +37,7 @@ const (
 const (
 	// FormatCompressed also allows FrameCompressedBlock.
 	FormatCompressed = "compressed"
-	// FormatShards allows every FrameKind.
+	// FormatShards also allows FrameShard.
 	FormatShards = "shards"
 )
 
@@ -50,6 +52,8 @@ const (
 	FrameCompressedBlock
 	// FrameShard has an encoded shard.Update.
 	FrameShard
+	// FrameDifference has a fork's replacement as its difference from orphans that the stream has carried whole. See StreamDecoder.
+	FrameDifference
 )
 
 // Frame is the unit of a block stream.
@@ -87,8 +91,8 @@ func DecodeFrame(input io.Reader) (Frame, error) {
 	}
 	kind, size := FrameKind(header[0]), binary.BigEndian.Uint32(header[9:])
 	switch {
-	case kind < FrameBlock || kind > FrameShard:
-		return Frame{}, fmt.Errorf("frame kind %d is not supported, expected %d to %d", kind, FrameBlock, FrameShard)
+	case kind < FrameBlock || kind > FrameDifference:
+		return Frame{}, fmt.Errorf("frame kind %d is not supported, expected %d to %d", kind, FrameBlock, FrameDifference)
 	case size > shard.UpdateBytesMax:
 		return Frame{}, fmt.Errorf("frame has %d bytes, the maximum is %d", size, shard.UpdateBytesMax)
 	}
@@ -105,6 +109,8 @@ func (f Frame) DecodeUpdate() (update shard.Update, err error) {
 	switch f.Kind {
 	case FrameShard:
 		return shard.DecodeUpdate(f.Payload)
+	case FrameDifference:
+		err = errors.New("frame has a difference, which only a StreamDecoder accepts")
 	case FrameCompressedBlock:
 		update.Block, err = compression.Decompress(f.Payload, EncodedBlockBytesMax)
 	default:

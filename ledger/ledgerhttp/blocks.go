@@ -15,8 +15,8 @@ import (
 
 // FollowBlocks implements ledger.Client. The time that handle takes does not count as idle time.
 func (c *Client) FollowBlocks(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error {
-	path := fmt.Sprintf("/v1/blocks?from=%d&format=%s", fromHeight, ledgerapi.FormatCompressed)
-	return followStream(ctx, c, path, ledgerapi.Frame.DecodeBlock, handle)
+	path := fmt.Sprintf("/v1/blocks?from=%d&format=%s&%s", fromHeight, ledgerapi.FormatCompressed, ledgerapi.WholeDifferencesParameter)
+	return followStream(ctx, c, path, new(ledgerapi.StreamDecoder).DecodeBlock, handle)
 }
 
 // FollowBlockRange is ledger.FollowBlockRange on c.
@@ -28,8 +28,8 @@ func (c *Client) FollowBlockRange(
 
 // FollowShards implements shard.Source.
 func (c *Client) FollowShards(ctx context.Context, fromHeight uint64, keys []*ledger.PrivateKey, handle func(shard.Update) error) error {
-	path := fmt.Sprintf("/v1/blocks?from=%d&format=%s&%s", fromHeight, ledgerapi.FormatShards, ledgerapi.DifferencesParameter)
-	return followStream(WithSigningKeys(ctx, keys), c, path, ledgerapi.Frame.DecodeUpdate, handle)
+	path := fmt.Sprintf("/v1/blocks?from=%d&format=%s&%s&%s", fromHeight, ledgerapi.FormatShards, ledgerapi.DifferencesParameter, ledgerapi.WholeDifferencesParameter)
+	return followStream(WithSigningKeys(ctx, keys), c, path, new(ledgerapi.StreamDecoder).DecodeUpdate, handle)
 }
 
 // FetchShards implements shard.Source.

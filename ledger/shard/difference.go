@@ -98,6 +98,19 @@ func (d *Difference) RebuildBlock(blockBytes int, bases ...[]byte) ([]byte, erro
 	return encoded, nil
 }
 
+// Encode returns d with the size of the block that it rebuilds, for a block without a Manifest.
+func (d *Difference) Encode(blockBytes int) []byte {
+	return d.appendTo(codec.AppendCount(nil, blockBytes))
+}
+
+// DecodeDifference reads the result of Encode.
+func DecodeDifference(encoded []byte) (_ *Difference, blockBytes int, _ error) {
+	reader := codec.NewReader(encoded)
+	blockBytes = readInRange(reader, "block bytes", 1, BlockBytesMax)
+	difference := readDifference(reader)
+	return difference, blockBytes, reader.Finish()
+}
+
 func (d *Difference) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, len(d.Bases))
 	for _, base := range d.Bases {

@@ -31,6 +31,8 @@ type Encodings struct {
 	// difference is the result of forkStream.computeDifference in the first stream that needed it.
 	differenceOnce sync.Once
 	difference     []byte
+	// wholeDifferences maps the hashes of the orphans that a stream has carried whole to a func() ledgerapi.Frame.
+	wholeDifferences sync.Map
 }
 
 // Encoder caches Encodings. Old blocks have their own cache, so that downloads of them

@@ -116,8 +116,13 @@ func (r Routes) ServeStream(writer http.ResponseWriter, request *http.Request) {
 	// A stream has no normal end, so the subscriber treats any end as an error and reconnects.
 	var writeErr error
 	writeUpdate := response.writeUpdate
-	if query.format == ledgerapi.FormatShards && request.URL.Query().Has(ledgerapi.DifferencesParameter) {
-		writeUpdate = (&forkStream{blockResponse: response}).writeUpdate
+	forks := &forkStream{
+		blockResponse:          response,
+		allowsShardDifferences: query.format == ledgerapi.FormatShards && request.URL.Query().Has(ledgerapi.DifferencesParameter),
+		allowsWholeDifferences: query.format != "" && request.URL.Query().Has(ledgerapi.WholeDifferencesParameter),
+	}
+	if forks.allowsShardDifferences || forks.allowsWholeDifferences {
+		writeUpdate = forks.writeUpdate
 	}
 	hasStarted := false
 	sendUpdate := func(update ledger.BlockUpdate) error {
