@@ -137,3 +137,8 @@ The first load's miss came from C, where a gateway needed 68 ms for a tenth of t
 - **One outstanding batch during refunds.** Other payouts are then sealed only for the next block. When a batch takes 2 blocks, a withdrawal therefore takes 3. This is from reading the rule, and it matches both crashes.
 - **A node returns slowly to its nearest replica** after several have restarted, as the last crash shows.
 - **A slow gateway keeps its traders** until it is 3 s behind. In the last two tables, one such machine made its region's p99 the worst.
+
+## Fourth table
+
+**Question.** Do a filler, forks, starved signers and a gateway's death meet their targets with 1 Gbit/s links and 3 million accounts, and do a fork's differences shorten the crash's tail?
+One machine has no bandwidth limit, and no memory for 100 such states.
