@@ -8,6 +8,10 @@ CCXT_DEPENDENCIES := $(CCXT_DIRECTORY)/node_modules/.package-lock.json
 SCRIPTS_DIRECTORY := internal/dev/knownbugs/testdata
 # A parallel test runs up to five replicas, whose timeouts expire if every CPU has a test of every package.
 GO_TEST := cpu_count=$$(nproc); go test -timeout 30m -p $$((cpu_count / 4 + 3)) -parallel $$((cpu_count < 4 ? cpu_count : 4))
+# These packages and their tests start no goroutine that shares data. The race tests of internal/node and
+# internal/ledgersim/service cover their use from several goroutines.
+SEQUENTIAL_PACKAGES := ./internal/controller/... ./internal/core/payout ./internal/core/registry ./internal/ledgersim \
+	./internal/ledgersim/replication/consensus
 
 .PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-s3 test-ccxt test-known-bugs
 .PHONY: build-evm devnet-evm contracts check-contracts test-evm test-evm-web
@@ -44,7 +48,7 @@ test-go:
 
 # Needs a C compiler.
 test-race:
-	$(GO_TEST) -race ./...
+	@$(GO_TEST) -race $(filter-out $(shell go list $(SEQUENTIAL_PACKAGES)),$(shell go list ./...))
 
 test-web: $(WEB_DEPENDENCIES)
 	$(NPM) test

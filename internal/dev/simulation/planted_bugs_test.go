@@ -128,14 +128,13 @@ func TestSearch(t *testing.T) {
 	searchSeeds(t, options, *expectedViolation)
 }
 
-// searchSeeds runs beside the other searches. Its batches grow, because most bugs show in the first seeds.
+// searchSeeds runs beside the other searches. Its batches grow slowly, because a match wastes the later seeds of its batch.
 func searchSeeds(t *testing.T, options Options, expected string) {
-	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	pattern := regexp.MustCompile(expected)
 	var failures []Result
-	for seedCount, batchSize := uint64(0), uint64(1); seedCount < seedsMax; seedCount, batchSize = seedCount+batchSize, 3*batchSize {
+	for seedCount, batchSize := uint64(0), uint64(1); seedCount < seedsMax; seedCount, batchSize = seedCount+batchSize, 1+(seedCount+batchSize)/3 {
 		summary, err := RunSeeds(ctx, 1+seedCount, min(batchSize, seedsMax-seedCount), options, func(result Result) {
 			if index := slices.IndexFunc(result.Violations, pattern.MatchString); index >= 0 && ctx.Err() == nil {
 				t.Logf("seed %d: %.200s", result.Seed, result.Violations[index])
@@ -151,14 +150,19 @@ func searchSeeds(t *testing.T, options Options, expected string) {
 }
 
 func TestPlantedBugsAreFound(t *testing.T) {
+	t.Parallel()
 	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) { searchWithEdits(t, bug.edits, Options{}, bug.expected) })
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			runSearch(t, compileSearch(t, bug.edits), Options{}, bug.expected)
+		})
 	}
 }
 
 // The rules that nodes only replay have real bugs, which the checks must find once nodes sign under them.
 func TestPlantedOldRulesShowTheirBugs(t *testing.T) {
-	edits := []edit{{"protocol/signed_rules.go", "SignedRulesVersionMin = 4", "SignedRulesVersionMin = 1"}}
+	t.Parallel()
+	executable := compileSearch(t, []edit{{"protocol/signed_rules.go", "SignedRulesVersionMin = 4", "SignedRulesVersionMin = 1"}})
 	for options, kinds := range map[Options][]string{
 		{RulesVersion: 1, CoalitionPercent: safePercent}: {violationMinorityControl, violationLostCollateral, violationLowStake},
 		{RulesVersion: 1, CoalitionPercent: 90}:          {violationWeakerParameter, violationUnknownRules},
@@ -168,16 +172,29 @@ func TestPlantedOldRulesShowTheirBugs(t *testing.T) {
 		{RulesVersion: 3, NodeCount: 14, LosesKeys: true}: {violationFrozenCustody},
 	} {
 		for _, kind := range kinds {
-			t.Run(fmt.Sprintf("version_%d_%s", options.RulesVersion, kind), func(t *testing.T) { searchWithEdits(t, edits, options, kind) })
+			t.Run(fmt.Sprintf("version_%d_%s", options.RulesVersion, kind), func(t *testing.T) {
+				t.Parallel()
+				runSearch(t, executable, options, kind)
+			})
 		}
 	}
 }
 
-// searchWithEdits runs TestSearch in a binary that has edits.
-func searchWithEdits(t *testing.T, edits []edit, options Options, expected string) {
-	t.Parallel()
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-v", "-vet=off", "-overlay", writeOverlay(t, edits), "-tags", "plantedbugs",
-		"-run", "^TestSearch$", ".", "-violation", expected, "-options", string(require.Value(json.Marshal(options)))).CombinedOutput()
+// compileSearch returns the path of this package's test binary with edits.
+func compileSearch(t *testing.T, edits []edit) string {
+	executable := filepath.Join(t.TempDir(), "search")
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", executable, "-ldflags=-s", "-vet=off",
+		"-overlay", writeOverlay(t, edits), "-tags", "plantedbugs").CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v:\n%s", err, output)
+	}
+	return executable
+}
+
+// runSearch runs TestSearch in executable.
+func runSearch(t *testing.T, executable string, options Options, expected string) {
+	output, err := exec.CommandContext(t.Context(), executable, "-test.v", "-test.timeout", "30m", "-test.run", "^TestSearch$",
+		"-violation", expected, "-options", string(require.Value(json.Marshal(options)))).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}

@@ -31,15 +31,22 @@ func (s survey) isComplete() bool {
 }
 
 // selectStatuses returns the statuses for which isSelected is true.
-func (s survey) selectStatuses(isSelected func(Status) bool) []Status {
-	return slices.DeleteFunc(slices.Clone(s.statuses), func(status Status) bool { return !isSelected(status) })
+func (s survey) selectStatuses(isSelected func(Status) bool) (selected []Status) {
+	for _, status := range s.statuses {
+		if isSelected(status) {
+			selected = append(selected, status)
+		}
+	}
+	return selected
 }
 
 // getGroupMembers returns the newest membership that the replicas of the group of term know to be committed, or this replica's if none answers.
 func (s survey) getGroupMembers(term uint64) Members {
 	var known []Members
-	for _, status := range s.selectStatuses(func(status Status) bool { return getGroup(status.Term) == getGroup(term) }) {
-		known = append(known, status.Memberships.getCommitted())
+	for _, status := range s.statuses {
+		if getGroup(status.Term) == getGroup(term) {
+			known = append(known, status.Memberships.getCommitted())
+		}
 	}
 	if len(known) == 0 {
 		return s.getOwn().Memberships[0]
