@@ -2,6 +2,8 @@ package connect
 
 import (
 	"net/http"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,6 +111,49 @@ func TestOrderThatARestartCallsRejectedCanNeverExecute(t *testing.T) {
 	}
 	require.Equal(t, "NEW", f.placeLimitOrder("third", "SELL", "10", "4").selectFields("status"))
 	require.Equal(t, 1, f.countOpenOrders())
+}
+
+// CONNECT-1
+func TestClientIDExecutesOnceWithANewOrRestoredDirectory(t *testing.T) {
+	f := newFixture(t, 0)
+	// The backup knows this id only as that of a rejected order.
+	requireError(t, http.StatusBadRequest, codeOrderRejected, f.callWithBlocks("%s", formatLimitOrder("retried", "SELL", "5000", "4")))
+	f.stopConnector()
+	backupDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(f.options.Directory)))
+	f.startConnector()
+	f.placeLimitOrder("retried", "SELL", "10", "4")
+	f.placeLimitOrder("open", "SELL", "10", "5")
+	f.takeOrder(protocol.Buy, "10", "4")
+	requireError(t, http.StatusServiceUnavailable, codeTimeout, f.abandonOrder("unknown", "SELL", "10", "6"))
+	f.waitForMempool(f.options.Key)
+
+	for _, directory := range []string{backupDirectory, t.TempDir()} {
+		f.stopConnector()
+		f.options.Directory = directory
+		f.startConnector()
+		for _, expected := range []string{"unknown NEW", "retried FILLED", "open NEW"} {
+			clientID, _, _ := strings.Cut(expected, " ")
+			require.Equal(t, "Duplicate order sent.", f.callWithBlocks("%s", formatLimitOrder(clientID, "SELL", "10", "7")).selectFields("msg"))
+			require.Equal(t, expected, f.callWithBlocks("GET order?symbol=KALCOIN&origClientOrderId=%s", clientID).selectFields("clientOrderId status"))
+		}
+		require.Equal(t, 2, f.countOpenOrders())
+	}
+	require.Equal(t, "NEW", f.placeLimitOrder("new", "SELL", "10", "7").selectFields("status"))
+}
+
+func TestNewDirectoryConsumesTheSequenceNumbersOfHiddenTransactions(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("first", "SELL", "10", "4")
+	restartConnector := func() (nextSequence uint64) {
+		f.stopConnector()
+		f.startConnector()
+		f.stepUntilReady()
+		return require.Value(f.Ledger.GetAccount(t.Context(), f.options.Key.Address())).Sequences[protocol.LaneData]
+	}
+	f.options.Directory = t.TempDir()
+	require.Equal(t, 1+32, restartConnector())
+	require.Equal(t, 1+32+1, restartConnector()) // The directory is current now.
 }
 
 func TestCancelsCoverAnOrderThatIsStillPending(t *testing.T) {

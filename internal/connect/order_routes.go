@@ -99,7 +99,7 @@ func (c *Connector) checkTrigger(ctx context.Context, placement *account.Placeme
 	if placement.Operation.Type != protocol.StopOrder {
 		return nil
 	}
-	if err := c.account.CheckClientID(placement.ClientID); err != nil {
+	if err := c.account.CheckClientID(ctx, placement.ClientID); err != nil {
 		return err // Any other error would say that the earlier order has failed.
 	}
 	book, err := readCurrent(ctx, func() (*api.Book, error) { return c.nodes.GetBook(ctx, placement.Terms.Market, 1) })
@@ -194,8 +194,9 @@ func (c *Connector) findOrder(ctx context.Context, values parameters, idName, cl
 		return order, found && order.Market == market.Symbol && (clientID == "" || clientID == formatClientID(&order)), err
 	}
 	order, found, err := readOrder()
-	if !found && err == nil { // The store may not have another program's order yet.
-		if err = c.account.WaitUntilCurrent(ctx); err == nil {
+	// The store may not have another program's order yet, or, if it is new or restored, an order of an earlier process.
+	if (!found || order.Status == api.OrderRejected) && err == nil {
+		if err = c.account.WaitUntilReady(ctx); err == nil {
 			order, found, err = readOrder()
 		}
 	}

@@ -87,6 +87,7 @@ func TestHistoryRoutesOfFreqtrade(t *testing.T) {
 	} {
 		require.Equal(t, expected, f.call("GET allOrders?symbol=KALCOIN&%s", filter).selectFields("clientOrderId"))
 	}
+	requireError(t, http.StatusBadRequest, codeBadParameter, f.call("GET allOrders?symbol=KALCOIN&orderId=1"))
 	// Freqtrade asks from the time 0 for a new pair.
 	require.Equal(t, "4.000", f.call("GET klines?symbol=KALCOIN&interval=5m&startTime=0&limit=1000").body.([]any)[0].([]any)[1])
 	requireError(t, http.StatusBadRequest, codeBadInterval, f.call("GET klines?symbol=KALCOIN&interval=3m"))

@@ -61,8 +61,8 @@ type State struct {
 	appliedHeight, changedHeight uint64
 	// currentTime is when a current node last sent its status, or zero.
 	currentTime time.Time
-	// isFenced is set once no transaction of an earlier process can execute.
-	isFenced bool
+	// isFenced is set once no transaction of an earlier process can execute, and isSettled once the store has all their outcomes.
+	isFenced, isSettled bool
 }
 
 // Account trades for one account, and reports only its final state. It is safe for concurrent use.
@@ -194,9 +194,9 @@ func (a *Account) WaitUntilCurrent(ctx context.Context) error {
 	return err
 }
 
-// WaitUntilReady waits until the store is current and orders are sent at once.
+// WaitUntilReady waits until the store is current, has every order of earlier processes, and orders are sent at once.
 func (a *Account) WaitUntilReady(ctx context.Context) error {
-	_, err := a.waitForState(ctx, func(state *State) bool { return state.isFenced && state.Balances != nil && state.isNodeCurrent() })
+	_, err := a.waitForState(ctx, func(state *State) bool { return state.isSettled && state.Balances != nil && state.isNodeCurrent() })
 	return err
 }
 

@@ -8,43 +8,69 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // fenceLengthMax is the number of no-ops in one attempt.
 const fenceLengthMax = 1024
 
-// settleEarlierProcess decides those of orders that an earlier process left pending. All of its sequence numbers are below bound.
-func (a *Account) settleEarlierProcess(ctx context.Context, bound uint64, orders []Order) {
-	var fenceHeight uint64
-	for bound > 0 && fenceHeight == 0 {
-		var err error
-		if fenceHeight, err = a.consumeSequences(ctx, bound); ctx.Err() != nil {
-			return
-		} else if err != nil {
-			a.logger.Warn("settling the transactions of the previous run failed, and is repeated", "error", err)
-			wait.Sleep(ctx, retryDelay)
+// settleEarlierProcess decides those of orders that an earlier process left pending. storedBound is that process's sequence bound.
+func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, orders []Order) {
+	var bound, fenceHeight uint64
+	retryUntilDone := func(attempt func() (isDone bool, err error)) {
+		for ctx.Err() == nil {
+			if isDone, err := attempt(); err == nil && isDone {
+				return
+			} else if err != nil && ctx.Err() == nil {
+				a.logger.Warn("settling the transactions of the previous run failed, and is repeated", "error", err)
+				wait.Sleep(ctx, retryDelay)
+			}
 		}
+	}
+	retryUntilDone(func() (bool, error) {
+		_, next, err := a.readNextSequence(ctx)
+		// A process whose store is lost, or newer than this one, has used the key. A node that is cut off may hold more of its transactions.
+		if bound = storedBound; next > 0 && next >= storedBound {
+			bound = next + sequenceReservationSize
+		}
+		return true, err
+	})
+	retryUntilDone(func() (_ bool, err error) {
+		if bound > 0 {
+			fenceHeight, err = a.consumeSequences(ctx, bound)
+		}
+		return bound == 0 || fenceHeight > 0, err
+	})
+	if ctx.Err() != nil {
+		return
 	}
 	a.updateState(func(state *State) { state.isFenced = true })
 	if _, err := a.waitForState(ctx, func(state *State) bool { return state.appliedHeight >= fenceHeight }); err != nil {
 		return
 	}
-	reasons := map[OrderKey]api.Reason{}
+	reasons := map[attemptKey]api.Reason{}
 	for _, order := range orders {
 		if order.Status == StatusPending {
-			reasons[order.GetKey()] = api.Reason{Code: ReasonNotExecuted, Explanation: "The connector stopped before a block accepted the order."}
+			reasons[order.getAttemptKey()] = api.Reason{Code: ReasonNotExecuted, Explanation: "The connector stopped before a block accepted the order."}
 		}
 	}
 	if err := a.rejectOrders(reasons); err != nil {
 		a.logger.Error("the orders of the previous run stay pending", "error", err)
 	}
+	a.updateState(func(state *State) { state.isSettled = true })
+}
+
+// readNextSequence returns the key's ledger account, and the first sequence number that no transaction known to the node has.
+func (a *Account) readNextSequence(ctx context.Context) (account ledger.Account, next uint64, err error) {
+	account, err = a.trader.Ledger().GetAccount(ctx, a.options.Key.Address())
+	return account, max(account.Sequences[protocol.LaneData], account.PendingSequences[protocol.LaneData]), err
 }
 
 // consumeSequences sends no-ops. It returns the final block by which all sequence numbers below bound are consumed, or 0 if more remain.
 func (a *Account) consumeSequences(ctx context.Context, bound uint64) (height uint64, err error) {
 	key := a.options.Key
-	ledgerAccount, err := a.trader.Ledger().GetAccount(ctx, key.Address())
+	ledgerAccount, next, err := a.readNextSequence(ctx)
 	if err != nil {
 		return 0, err
 	} else if !ledgerAccount.Exists {
@@ -57,8 +83,11 @@ func (a *Account) consumeSequences(ctx context.Context, bound uint64) (height ui
 	}
 	defer sender.Close()
 	sender.SetAccount(ledgerAccount)
-	next := max(ledgerAccount.Sequences[protocol.LaneData], ledgerAccount.PendingSequences[protocol.LaneData])
 	count := min(max(bound, next+1)-next, fenceLengthMax)
+	// The next process must not take these no-ops for the transactions of a lost store.
+	if err := a.raiseSequenceBound(next+count, next+count+1); err != nil {
+		return 0, err
+	}
 	submissions, err := sender.Send(ctx, slices.Repeat([]client.Request{client.NewDataRequest(key, protocol.NoOp{})}, int(count))...)
 	if err != nil {
 		return 0, err

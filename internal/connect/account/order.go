@@ -28,16 +28,26 @@ type OrderKey struct {
 type Order struct {
 	// Order has FilledValue only if the store has received every fill.
 	api.Order
-	// ClientID is empty for an order of another program.
-	ClientID  string `json:"client_id,omitempty"`
-	CreatedMs uint64 `json:"created_ms"`
-	UpdatedMs uint64 `json:"updated_ms"`
+	// ClientID is empty for an order that the store has only from the chain, until a lookup names it.
+	ClientID string `json:"client_id,omitempty"`
+	// AttemptIndex counts the earlier orders with the same client id, all of which were rejected.
+	AttemptIndex int    `json:"attempt_index,omitempty"`
+	CreatedMs    uint64 `json:"created_ms"`
+	UpdatedMs    uint64 `json:"updated_ms"`
 	// RetentionIndex is the position of a closed order in the queue of the records to delete.
 	RetentionIndex uint64 `json:"retention_index,omitempty"`
 }
 
 // GetKey returns the identity of o.
 func (o *Order) GetKey() OrderKey { return OrderKey{o.Market, o.ID} }
+
+// attemptKey tells an order from a rejected one with the same OrderKey.
+type attemptKey struct {
+	OrderKey
+	index int
+}
+
+func (o *Order) getAttemptKey() attemptKey { return attemptKey{o.GetKey(), o.AttemptIndex} }
 
 // IsLive reports whether o is pending or open.
 func (o *Order) IsLive() bool { return o.Status == StatusPending || o.Status == api.OrderOpen }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// initialRecordCount is the number of fills, and of closed orders, with which a new store starts.
+	// initialRecordCount is the number of fills, and of closed orders, with which the store of an unused key starts.
 	initialRecordCount = 10_000
 	// reloadRecordCountMax bounds each list that fills a gap, so that the store can keep both.
 	reloadRecordCountMax = RecordCountMax / 2
@@ -88,7 +88,12 @@ func readGap[T any](g gap, getHeight func(*T) uint64, list func(client.PageReque
 func (a *Account) applySnapshot(ctx context.Context, s *snapshot) error {
 	missed := gap{afterHeight: a.getBlock().Height, lastHeight: s.Height, recordCountMax: reloadRecordCountMax}
 	if missed.afterHeight == 0 {
-		missed.recordCountMax = initialRecordCount
+		// The orders of a used key stand for client ids that must not execute again.
+		if _, next, err := a.readNextSequence(ctx); err != nil {
+			return fmt.Errorf("read the key's sequence number: %w", err)
+		} else if next == 0 {
+			missed.recordCountMax = initialRecordCount
+		}
 	}
 	// A node with this height has the snapshot's block, and no other branch.
 	nodes, owner := a.nodes.WithMinHeight(s.Height+ledger.FinalityDepth), a.trader.Address()

@@ -1,19 +1,16 @@
 package account
 
 import (
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -24,16 +21,10 @@ const (
 	// PendingCountMax bounds the pending orders.
 	PendingCountMax = 65_536
 
-	storeVersion = 1
+	storeVersion = 2
 	// sequenceReservationSize is the number of transactions for each write of the bound, and so of the no-ops at a restart.
 	sequenceReservationSize = 32
 	bloomBitsPerKey         = 10
-
-	// A store takes every event with the id of a pending order for that order's, so no other program may use its ids. A new store
-	// starts at a random id from orderIDMin to twice that, above the ids of the clients and below the 2^52 of memo orders. Each
-	// process skips up to orderIDSkipMax, which separates the copies of a store. A store's ids still ascend.
-	orderIDMin     = 1 << 50
-	orderIDSkipMax = 1 << 32
 )
 
 // The first byte of each key. A market is followed by a zero byte, and numbers are big-endian.
@@ -43,27 +34,22 @@ const (
 	prefixOrder         = 'o' // market, order id: Order
 	prefixLiveOrder     = 'l' // market, order id: the order's key
 	prefixOrderByTime   = 't' // market, time, order id: the order's key
-	prefixClientID      = 'c' // client id: the order's key
+	prefixOrderID       = 'c' // result of computeOrderID: the key of the newest order with that id
 	prefixFill          = 'f' // market, trade id: api.Fill
 	prefixFillByTime    = 'u' // market, time, trade id: the fill's key
 	prefixFillByOrder   = 'g' // market, order id, trade id: the fill's key
 	prefixRetention     = 'r' // index: the key of a closed order or a fill
 )
 
-var (
-	// ErrDuplicateClientID means that an earlier order with the client id has executed, or still may.
-	ErrDuplicateClientID = errors.New("an earlier order has the same client id")
-	// ErrBusy means that too many requests are in progress. Nothing was sent.
-	ErrBusy = fmt.Errorf("%d requests already wait for a block", PendingCountMax)
-)
+// ErrBusy means that too many requests are in progress. Nothing was sent.
+var ErrBusy = fmt.Errorf("%d requests already wait for a block", PendingCountMax)
 
 type metadata struct {
 	Version int            `json:"version"`
 	Account ledger.Address `json:"account"`
 	Key     ledger.Address `json:"key"`
 	// Block is the last final block that the records reflect, or zero.
-	Block       ledger.BlockRef `json:"block"`
-	LastOrderID uint64          `json:"last_order_id"`
+	Block ledger.BlockRef `json:"block"`
 	// The retention queue has the indexes above DeletedCount, up to RetainedCount.
 	DeletedCount  uint64 `json:"deleted_count"`
 	RetainedCount uint64 `json:"retained_count"`
@@ -73,8 +59,7 @@ type metadata struct {
 type Store struct {
 	database       *pebble.DB
 	recordCountMax uint64
-	// initialOrderID is below the id of each order of this process.
-	initialOrderID uint64
+	keyAddress     ledger.Address
 	// observeChanges is called in commit order, with publicationMutex.
 	observeChanges   func([]Change)
 	publicationMutex sync.Mutex
@@ -105,7 +90,7 @@ func openStore(fileSystem vfs.FS, directory string, account, key ledger.Address)
 		return nil, fmt.Errorf("open %s, which only one connector can use at a time: %w", directory, err)
 	}
 	s := &Store{
-		database: database, recordCountMax: RecordCountMax, observeChanges: func([]Change) {},
+		database: database, recordCountMax: RecordCountMax, keyAddress: key, observeChanges: func([]Change) {},
 		metadata:   metadata{Version: storeVersion, Account: account, Key: key},
 		liveOrders: map[OrderKey]Order{}, orderSignals: map[OrderKey]chan struct{}{},
 	}
@@ -115,7 +100,6 @@ func openStore(fileSystem vfs.FS, directory string, account, key ledger.Address)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", directory, err), database.Close())
 	}
-	s.initialOrderID = cmp.Or(s.metadata.LastOrderID, orderIDMin+rand.Uint64N(orderIDMin)) + rand.Uint64N(orderIDSkipMax)
 	return s, nil
 }
 
@@ -163,14 +147,6 @@ func readRecord(reader pebble.Reader, key []byte, record any) (found bool, err e
 	return true, json.Unmarshal(value, record)
 }
 
-func readOrderByClientID(reader pebble.Reader, clientID string) (order Order, found bool, err error) {
-	key, found, err := readValue(reader, encodeKey(prefixClientID, clientID))
-	if found && err == nil {
-		found, err = readRecord(reader, key, &order)
-	}
-	return order, found, err
-}
-
 // setLiveOrder updates the memory after a commit. It needs the mutex.
 func (s *Store) setLiveOrder(order Order) {
 	key := order.GetKey()
@@ -189,49 +165,23 @@ func (s *Store) setLiveOrder(order Order) {
 	}
 }
 
-// CheckClientID returns ErrDuplicateClientID if an order with clientID has executed, or still may.
-func (s *Store) CheckClientID(clientID string) error {
-	earlier, found, err := s.FindOrderByClientID(clientID)
-	if err == nil && found && earlier.Status != api.OrderRejected {
-		return ErrDuplicateClientID
-	}
-	return err
-}
-
-// addPendingOrder gives order its id and stores it. It is durable only after syncWrites.
-func (s *Store) addPendingOrder(order Order) (Order, error) {
-	_, err := s.commitUpdate(func(u *update) error {
-		if s.pendingCount >= PendingCountMax {
-			return ErrBusy
-		}
-		u.metadata.LastOrderID = max(u.metadata.LastOrderID, s.initialOrderID) + 1
-		order.ID, order.Status, order.Filled, order.FilledValue, order.UpdatedMs = u.metadata.LastOrderID, StatusPending, "0", "0", order.CreatedMs
-		if order.ClientID == "" {
-			order.ClientID = fmt.Sprint(order.ID)
-		}
-		if err := s.CheckClientID(order.ClientID); err != nil {
-			return err
-		}
-		u.setValue(encodeKey(prefixClientID, order.ClientID), order.GetKey().encode())
-		u.saveOrder(order)
-		return nil
-	})
-	return order, err
-}
-
 func (s *Store) syncWrites() error { return s.database.LogData(nil, pebble.Sync) }
 
 // reserveSequence is a client.SenderOptions.ReserveSequence.
 func (s *Store) reserveSequence(_ ledger.Address, lane uint8, sequence uint64) error {
-	s.sequenceMutex.Lock()
-	defer s.sequenceMutex.Unlock()
 	if lane != protocol.LaneData {
 		return fmt.Errorf("the lane is %d, expected %d", lane, protocol.LaneData)
 	}
+	return s.raiseSequenceBound(sequence, sequence+sequenceReservationSize)
+}
+
+// raiseSequenceBound stores bound, unless the stored one is above sequence.
+func (s *Store) raiseSequenceBound(sequence, bound uint64) error {
+	s.sequenceMutex.Lock()
+	defer s.sequenceMutex.Unlock()
 	if sequence < s.sequenceBound {
 		return nil
 	}
-	bound := sequence + sequenceReservationSize
 	if err := s.database.Set([]byte{prefixSequenceBound}, fmt.Append(nil, bound), pebble.Sync); err != nil {
 		return err
 	}

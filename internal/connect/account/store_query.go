@@ -13,11 +13,14 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 )
 
+// ErrUnknownFirstOrder means that Query.FromID names no order of the market.
+var ErrUnknownFirstOrder = errors.New("order ids do not ascend, so a list can start only at the id of an existing order, or at a time")
+
 // Query selects records of one market. The result is oldest first. With FromID or FromMs it has the first CountMax records that
 // match, and otherwise the last.
 type Query struct {
 	Market string
-	// FromID is the least id of an order or a trade.
+	// FromID is the least id of a trade, or the id of the first order.
 	FromID *uint64
 	// FromMs and ToMs are inclusive.
 	FromMs, ToMs *uint64
@@ -46,7 +49,7 @@ func scanRecords[T any](database *pebble.DB, keys keyRange, visit func(T) bool) 
 	}
 	for isValid := start(); isValid; isValid = advance() {
 		var record T
-		if prefix := keys.lower[0]; prefix == prefixOrder || prefix == prefixFill {
+		if keys.lower[0] == prefixFill {
 			err = json.Unmarshal(iterator.Value(), &record)
 		} else {
 			_, err = readRecord(snapshot, iterator.Value(), &record)
@@ -88,18 +91,17 @@ func listRecords[T any](s *Store, query Query, keys keyRange, getTimeMs func(*T)
 	return records, err
 }
 
-func (q *Query) selectKeys(idPrefix, timePrefix byte) keyRange {
-	if q.FromID != nil {
-		return newKeyRange(idPrefix, q.Market, *q.FromID, math.MaxUint64)
-	}
+func (q *Query) selectPeriod(timePrefix byte) keyRange {
 	return newKeyRange(timePrefix, q.Market, getBound(q.FromMs, 0), getBound(q.ToMs, math.MaxUint64))
 }
 
 // ListFills returns the fills that query selects.
 func (s *Store) ListFills(query Query) ([]api.Fill, error) {
-	keys := query.selectKeys(prefixFill, prefixFillByTime)
+	keys := query.selectPeriod(prefixFillByTime)
 	if query.OrderID != nil {
 		keys = newKeyRange(prefixFillByOrder, query.Market, getBound(query.FromID, 0), math.MaxUint64, *query.OrderID)
+	} else if query.FromID != nil {
+		keys = newKeyRange(prefixFill, query.Market, *query.FromID, math.MaxUint64)
 	}
 	return listRecords(s, query, keys, func(fill *api.Fill) (uint64, bool) { return fill.TimestampMs, true })
 }
@@ -116,14 +118,26 @@ func (s *Store) ListOrderFills(order *Order, countMax int) ([]api.Fill, error) {
 	return nil, err
 }
 
-// ListOrders returns the orders that query selects by their id or their creation, except for pending and lost ones.
+// ListOrders returns the orders that query selects by their creation, except for pending and lost ones.
+// Order ids do not ascend, so a FromID other than 0 must name a stored order; otherwise the error is ErrUnknownFirstOrder.
 func (s *Store) ListOrders(query Query) ([]Order, error) {
-	return listRecords(s, query, query.selectKeys(prefixOrder, prefixOrderByTime), func(order *Order) (uint64, bool) {
+	keys := query.selectPeriod(prefixOrderByTime)
+	if firstID := getBound(query.FromID, 0); firstID != 0 {
+		first, found, err := s.FindOrder(OrderKey{query.Market, firstID})
+		if err != nil || !found {
+			return nil, cmp.Or(err, ErrUnknownFirstOrder)
+		}
+		if first.CreatedMs > getBound(query.ToMs, math.MaxUint64) {
+			return []Order{}, nil
+		}
+		keys.lower = first.encodeTimeKey()
+	}
+	return listRecords(s, query, keys, func(order *Order) (uint64, bool) {
 		return order.CreatedMs, order.Status != StatusPending && order.Status != StatusLost
 	})
 }
 
-// ListLiveOrders returns the pending and open orders of market, or of all markets if it is empty, by id.
+// ListLiveOrders returns the pending and open orders of market, or of all markets if it is empty, oldest first.
 func (s *Store) ListLiveOrders(market string) []Order {
 	s.mutex.Lock()
 	var orders []Order
@@ -133,7 +147,7 @@ func (s *Store) ListLiveOrders(market string) []Order {
 		}
 	}
 	s.mutex.Unlock()
-	slices.SortFunc(orders, func(a, b Order) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(orders, func(a, b Order) int { return cmp.Or(cmp.Compare(a.CreatedMs, b.CreatedMs), cmp.Compare(a.ID, b.ID)) })
 	return orders
 }
 
@@ -141,11 +155,6 @@ func (s *Store) ListLiveOrders(market string) []Order {
 func (s *Store) FindOrder(key OrderKey) (order Order, found bool, err error) {
 	found, err = readRecord(s.database, key.encode(), &order)
 	return order, found, err
-}
-
-// FindOrderByClientID returns the newest order with clientID.
-func (s *Store) FindOrderByClientID(clientID string) (order Order, found bool, err error) {
-	return readOrderByClientID(s.database, clientID)
 }
 
 // waitForOrder returns the order with key once it is closed or isAwaited accepts it.

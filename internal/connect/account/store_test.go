@@ -55,7 +55,6 @@ func TestClientIDAndSequenceBoundSurviveAPowerLoss(t *testing.T) {
 	require.Equal(t, true, errors.Is(err, ErrDuplicateClientID))
 	require.Equal(t, []Order{order}, restarted.ListLiveOrders(""))
 	require.Equal(t, true, restarted.sequenceBound > 70)
-	require.Equal(t, true, require.Value(addOrder(restarted, "b")).ID > order.ID)
 
 	_, err = openStore(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "store", ledger.Address{1}, ledger.Address{3})
 	require.ErrorContains(t, err, "it belongs to key")
@@ -74,7 +73,7 @@ func TestStoreKeepsOpenOrdersAndABoundedNumberOfOtherRecords(t *testing.T) {
 	}
 	// The rejected order leaves the queue long before the open one with its client id.
 	rejected := require.Value(addOrder(store, "open"))
-	require.NoError(t, store.rejectOrders(map[OrderKey]api.Reason{rejected.GetKey(): {}}))
+	require.NoError(t, store.rejectOrders(map[attemptKey]api.Reason{rejected.getAttemptKey(): {}}))
 	open := require.Value(addOrder(store, "open"))
 	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 1}, []api.Order{newEvent(open.ID, api.OrderOpen, "0.0", 1)}, nil, nil))
 	var keyCounts []int
@@ -139,18 +138,28 @@ func TestAmendmentByAnotherProgramKeepsTheFills(t *testing.T) {
 }
 
 // A store takes every event with the id of its pending order for its own, whichever program has placed that order.
-func TestNewAndCopiedStoresUseDistinctOrderIDs(t *testing.T) {
-	fileSystem := vfs.NewCrashableMem()
-	original := openTestStore(t, fileSystem)
-	isUsed := map[uint64]bool{require.Value(addOrder(original, "")).ID: true}
-	require.NoError(t, original.syncWrites())
-	for name, store := range map[string]*Store{
-		"original": original, "new": openTestStore(t, vfs.NewMem()), "copied": openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})),
+func TestConnectorsOfOneAccountUseDistinctOrderIDs(t *testing.T) {
+	first, second, copied := openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem())
+	second.keyAddress[0]++
+	isUsed := map[uint64]bool{}
+	for _, order := range []Order{
+		require.Value(addOrder(first, "a")), require.Value(addOrder(second, "a")), require.Value(addOrder(first, "")), require.Value(addOrder(copied, "")),
 	} {
-		id := require.Value(addOrder(store, "")).ID
-		if isUsed[id] || id >= 1<<52 {
-			t.Errorf("the %s store gave order id %d, expected an unused one below 2^52", name, id)
+		if isUsed[order.ID] || order.ID >= 1<<52 {
+			t.Errorf("order %q has id %d, expected an unused one below 2^52", order.ClientID, order.ID)
 		}
-		isUsed[id] = true
+		isUsed[order.ID] = true
 	}
+}
+
+func TestLateRejectionSparesTheRepetitionOfItsOrder(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	first := require.Value(addOrder(store, "a"))
+	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 1}, []api.Order{newEvent(first.ID, api.OrderRejected, "0.0", 1)}, nil, nil))
+	repeated := require.Value(store.addPendingOrder(Order{Order: first.Order, ClientID: "a", CreatedMs: 2}))
+	require.NoError(t, store.rejectOrders(map[attemptKey]api.Reason{first.getAttemptKey(): {}}))
+	require.Equal(t, "pending 0 0 <nil>", describeOrder(store, repeated.ID))
+
+	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 2}, []api.Order{newEvent(repeated.ID, api.OrderOpen, "0.0", 2)}, nil, nil))
+	require.Equal(t, 1, len(require.Value(store.ListOrders(Query{Market: testMarket, CountMax: 10}))))
 }

@@ -106,6 +106,9 @@ func (u *update) saveOrder(order Order) {
 		u.deleteKeys(liveKey)
 		order.RetentionIndex = u.retainRecord(key)
 	}
+	if orderIDMin <= order.ID && order.ID < orderIDBound && order.Status != api.OrderRejected {
+		u.setValue(encodeOrderIDKey(order.ID), key)
+	}
 	u.setRecord(key, order)
 	u.setValue(order.encodeTimeKey(), key)
 	u.orders = append(u.orders, order)
@@ -155,11 +158,11 @@ func (u *update) deleteOldestRecord() {
 	var order Order
 	_, err = readRecord(u.batch, key, &order)
 	if u.recordError(err); order.RetentionIndex != u.metadata.DeletedCount {
-		return // Another program has used the id again.
+		return // The order has been saved again since.
 	}
-	newest, found, err := readOrderByClientID(u.batch, order.ClientID)
+	newest, found, err := readOrderByID(u.batch, order.ID)
 	if u.recordError(err); found && newest.GetKey() == order.GetKey() {
-		u.deleteKeys(encodeKey(prefixClientID, order.ClientID))
+		u.deleteKeys(encodeOrderIDKey(order.ID))
 	}
 	u.deleteKeys(key, order.encodeTimeKey())
 }
@@ -263,13 +266,15 @@ func (u *update) closeOrder(order Order, status string) {
 }
 
 // rejectOrders records that the orders of reasons can never execute. It skips those that are not pending.
-func (s *Store) rejectOrders(reasons map[OrderKey]api.Reason) error {
+func (s *Store) rejectOrders(reasons map[attemptKey]api.Reason) error {
 	if len(reasons) == 0 {
 		return nil
 	}
 	return s.publishUpdate(func(u *update) {
 		for key, reason := range reasons {
-			u.rejectOrder(s.liveOrders[key], reason)
+			if order := s.liveOrders[key.OrderKey]; order.AttemptIndex == key.index {
+				u.rejectOrder(order, reason)
+			}
 		}
 	})
 }

@@ -36,7 +36,7 @@ func (e *RejectedError) Error() string { return fmt.Sprintf("%s (%s)", e.Explana
 type request struct {
 	operation protocol.Operation
 	// placedKey is the pending order that operation places, or zero.
-	placedKey OrderKey
+	placedKey attemptKey
 	// done is closed once a final block at height has applied the operation, or err is set.
 	done   chan struct{}
 	height uint64
@@ -52,7 +52,7 @@ func (r *request) wait(ctx context.Context) error {
 	}
 }
 
-func enqueueRequest(queue chan<- *request, operation protocol.Operation, placedKey OrderKey) (*request, error) {
+func enqueueRequest(queue chan<- *request, operation protocol.Operation, placedKey attemptKey) (*request, error) {
 	queued := &request{operation: operation, placedKey: placedKey, done: make(chan struct{})}
 	select {
 	case queue <- queued:
@@ -81,7 +81,7 @@ func (a *Account) sendRequests(ctx context.Context, queue chan *request) {
 			err = a.syncWrites()
 		}
 		if err != nil {
-			a.resolveRequests(requests, nil, err)
+			a.resolveRequests(ctx, requests, nil, err)
 			continue
 		}
 		a.workers.Go(func() { a.executeRequests(ctx, requests) })
@@ -94,7 +94,7 @@ func (a *Account) executeRequests(ctx context.Context, requests []*request) {
 		operations[index] = r.operation
 	}
 	outcome, err := a.execute(ctx, operations)
-	a.resolveRequests(requests, outcome, err)
+	a.resolveRequests(ctx, requests, outcome, err)
 }
 
 func (a *Account) executeOperations(ctx context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
@@ -106,9 +106,9 @@ func (a *Account) executeOperations(ctx context.Context, operations []protocol.O
 }
 
 // resolveRequests ends requests with the result of the client.Trader's call that sent them.
-func (a *Account) resolveRequests(requests []*request, outcome *api.TransactionLookup, err error) {
+func (a *Account) resolveRequests(ctx context.Context, requests []*request, outcome *api.TransactionLookup, err error) {
 	_, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err)
-	reasons := map[OrderKey]api.Reason{}
+	reasons := map[attemptKey]api.Reason{}
 	for index, r := range requests {
 		var reason *api.Reason
 		switch {
@@ -122,9 +122,15 @@ func (a *Account) resolveRequests(requests []*request, outcome *api.TransactionL
 			r.height = outcome.Inclusion.Height
 		}
 		if reason != nil {
-			if r.err = (&RejectedError{*reason}); r.placedKey != (OrderKey{}) {
+			if r.err = (&RejectedError{*reason}); r.placedKey != (attemptKey{}) {
 				reasons[r.placedKey] = *reason
 			}
+		}
+	}
+	// A repetition has the same order id, so it must not start before the store has passed this rejection's event.
+	if len(reasons) > 0 && outcome != nil {
+		if _, err := a.waitForState(ctx, func(state *State) bool { return state.appliedHeight >= outcome.Inclusion.Height }); err != nil {
+			reasons = nil // The Account is closing.
 		}
 	}
 	if err := a.rejectOrders(reasons); err != nil {
@@ -142,7 +148,7 @@ func (a *Account) waitUntilFenced(ctx context.Context) error {
 
 // Placement is a new order.
 type Placement struct {
-	// ClientID defaults to the order's id.
+	// ClientID defaults to a random one.
 	ClientID string
 	// Terms and Operation describe the same order. PlaceOrder sets their ids.
 	Terms     api.Order
@@ -153,11 +159,7 @@ type Placement struct {
 
 // PlaceOrder returns the order once a final block has accepted it. After any error but ErrUnknownOutcome, it can never execute.
 func (a *Account) PlaceOrder(ctx context.Context, placement Placement) (Order, error) {
-	// A duplicate must be reported as such even while nothing can be sent.
-	if err := a.CheckClientID(placement.ClientID); err != nil {
-		return Order{}, err
-	}
-	if err := a.WaitUntilReady(ctx); err != nil {
+	if err := a.CheckClientID(ctx, placement.ClientID); err != nil {
 		return Order{}, err
 	}
 	if placement.Replaced != nil {
@@ -178,8 +180,8 @@ func (a *Account) PlaceOrder(ctx context.Context, placement Placement) (Order, e
 	if placement.Replaced != nil {
 		operation = protocol.ReplaceOrder{ID: placement.Replaced.ID, Order: placement.Operation}
 	}
-	if _, err := enqueueRequest(a.orderQueue, operation, order.GetKey()); err != nil {
-		a.resolveRequests([]*request{{placedKey: order.GetKey(), done: make(chan struct{})}}, nil, err)
+	if _, err := enqueueRequest(a.orderQueue, operation, order.getAttemptKey()); err != nil {
+		a.resolveRequests(ctx, []*request{{placedKey: order.getAttemptKey(), done: make(chan struct{})}}, nil, err)
 	}
 	if order, err = a.WaitUntilDecided(ctx, order.GetKey()); err == nil && order.Status == api.OrderRejected {
 		err = &RejectedError{*order.Reason}
@@ -205,7 +207,16 @@ func (a *Account) checkReplacement(ctx context.Context, placement *Placement) er
 
 // WaitUntilDecided returns the order with key once it is not pending, or else ErrUnknownOutcome.
 func (a *Account) WaitUntilDecided(ctx context.Context, key OrderKey) (Order, error) {
-	return a.waitForOrder(ctx, key, func(order *Order) bool { return order.Status != StatusPending })
+	start, _ := a.state.Load()
+	order, err := a.waitForOrder(ctx, key, func(order *Order) bool { return order.Status != StatusPending })
+	if err != nil || order.Status != api.OrderRejected || start.isSettled {
+		return order, err
+	}
+	// A restored store may not have the repetition of a rejected order yet.
+	if _, err := a.waitForState(ctx, func(state *State) bool { return state.isSettled }); err != nil {
+		return order, ErrUnknownOutcome
+	}
+	return a.WaitUntilDecided(ctx, key)
 }
 
 // WaitForAbandonedOrders waits until the pending orders of market for which no PlaceOrder waits are decided. An empty market means all.
@@ -253,7 +264,7 @@ func (a *Account) cancelOrders(ctx context.Context, orders []Order) (err error) 
 	}
 	requests := make([]*request, len(orders))
 	for index, order := range orders {
-		if requests[index], err = enqueueRequest(a.cancelQueue, protocol.CancelOrder{ID: order.ID}, OrderKey{}); err != nil {
+		if requests[index], err = enqueueRequest(a.cancelQueue, protocol.CancelOrder{ID: order.ID}, attemptKey{}); err != nil {
 			return err
 		}
 	}
@@ -287,7 +298,7 @@ func (a *Account) CancelAll(ctx context.Context, market *api.Market) ([]Order, e
 		return nil, err
 	}
 	orders := a.ListLiveOrders(market.Symbol)
-	queued, err := enqueueRequest(a.cancelQueue, protocol.CancelAll{Market: protocol.MarketID(market.ID)}, OrderKey{})
+	queued, err := enqueueRequest(a.cancelQueue, protocol.CancelAll{Market: protocol.MarketID(market.ID)}, attemptKey{})
 	if err == nil {
 		err = queued.wait(ctx)
 	}

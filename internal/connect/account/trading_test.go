@@ -20,15 +20,16 @@ import (
 type sentTransaction struct {
 	operations []protocol.Operation
 	result     chan any
+	height     uint64
 }
 
 // startScriptedAccount returns a ready Account, and its transactions.
-func startScriptedAccount(t *testing.T, fileSystem vfs.FS) (*Account, <-chan sentTransaction) {
+func startScriptedAccount(t *testing.T, fileSystem vfs.FS) (*Account, <-chan *sentTransaction) {
 	a := &Account{Store: openTestStore(t, fileSystem), orderQueue: make(chan *request, 8), cancelQueue: make(chan *request, 8)}
-	a.state.Store(State{Balances: []api.Balance{}, isFenced: true, currentTime: time.Now()})
-	transactions := make(chan sentTransaction)
+	a.state.Store(State{Balances: []api.Balance{}, isFenced: true, isSettled: true, currentTime: time.Now()})
+	transactions := make(chan *sentTransaction)
 	a.execute = func(_ context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
-		sent := sentTransaction{operations, make(chan any)}
+		sent := &sentTransaction{operations: operations, result: make(chan any)}
 		transactions <- sent
 		outcome := api.OperationOutcome{Status: api.OperationApplied}
 		switch result := (<-sent.result).(type) {
@@ -39,7 +40,7 @@ func startScriptedAccount(t *testing.T, fileSystem vfs.FS) (*Account, <-chan sen
 				outcome = api.OperationOutcome{Status: api.OperationRejected, Reason: &api.Reason{Code: result.String()}}
 			}
 		}
-		return &api.TransactionLookup{Inclusion: &api.Inclusion{}, Operations: []api.OperationOutcome{outcome}}, nil
+		return &api.TransactionLookup{Inclusion: &api.Inclusion{Height: sent.height}, Operations: []api.OperationOutcome{outcome}}, nil
 	}
 	a.workers.Go(func() { a.sendRequests(t.Context(), a.orderQueue) })
 	a.workers.Go(func() { a.sendRequests(t.Context(), a.cancelQueue) })
@@ -117,4 +118,17 @@ func TestCancelThatOvertakesItsOrderIsRepeated(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepetitionDoesNotMeetTheRejectionEventOfItsPredecessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, transactions := startScriptedAccount(t, vfs.NewMem())
+		placed, sent := startOrder(t.Context(), a), <-transactions
+		sent.height = 5
+		sent.result <- protocol.ReasonWouldTrade
+		synctest.Wait()
+		require.Equal(t, true, errors.Is(a.CheckClientID(t.Context(), "a"), ErrDuplicateClientID))
+		a.updateState(func(state *State) { state.appliedHeight = 5 })
+		require.ErrorContains(t, <-placed, "would_trade")
+	})
 }
