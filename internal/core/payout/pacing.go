@@ -13,8 +13,6 @@ const (
 	// use the slots that such a batch leaves. Short blocks need two, because a batch can take longer than one to be signed.
 	// A block executes only one such batch, so a larger bound would turn one late batch into a permanent backlog.
 	pacedAheadMs = 500
-	// pacedOthersMin other payouts replace refunds if the reserve for deposits leaves them no slot, as in every fifth block.
-	pacedOthersMin = 20
 )
 
 // canPaceRefunds reports whether the unsealed limit refunds end within two thirds of the oldest one's deadline if each
@@ -44,14 +42,13 @@ func (o *Outbox) sealPacedRefunds(request SealRequest) {
 	if usedSlots >= pacedRefundsPerBlock && blockIndex < lastBlockIndex {
 		blockIndex, usedSlots = blockIndex+1, 0
 	}
-	refundSlots := max(0, pacedRefundsPerBlock-usedSlots)
+	refundCount := max(0, min(o.countLimitRefunds(), pacedRefundsPerBlock-usedSlots))
 	// The free slots of the next block remain for a later eviction, which can still fill them.
-	if blockIndex > lastBlockIndex || (refundSlots == 0 && (blockIndex == 0 || len(o.outstanding) >= outstandingBatchesMax)) {
+	if blockIndex > lastBlockIndex || (refundCount == 0 && (blockIndex == 0 || len(o.outstanding) >= outstandingBatchesMax)) {
 		return
 	}
-	freeSlots := max(0, ledger.TransfersPerBlockMax-usedSlots-o.countReservedSlots(&request, blockIndex))
-	otherCount := min(o.CountQueuedOthers(), freeSlots, max(freeSlots-refundSlots, pacedOthersMin))
-	if refundCount := min(o.countLimitRefunds(), refundSlots, freeSlots-otherCount); refundCount+otherCount > 0 {
+	otherSlots := ledger.TransfersPerBlockMax - usedSlots - refundCount - o.countReservedSlots(&request, blockIndex)
+	if otherCount := max(0, min(o.CountQueuedOthers(), otherSlots)); refundCount+otherCount > 0 {
 		o.appendBatch(request, o.dequeuePayouts(refundCount, otherCount))
 	}
 }

@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -33,10 +32,10 @@ func TestRefundsLeaveSlotsWhileTheyEndInTwoThirdsOfTheDeadline(t *testing.T) {
 		blockCount, withdrawalBlocks uint64
 	}{
 		"standard":             {ledger.ProfileStandard, 10_400, 0, 26, 2},
-		"standard, some full":  {ledger.ProfileStandard, 11_000, 0, 26, 6},
+		"standard, some full":  {ledger.ProfileStandard, 11_000, 0, 26, 7},
 		"standard, all full":   {ledger.ProfileStandard, 20_000, 0, 40, 0},
-		"fast":                 {ledger.ProfileFast, 40_000, 0, 100, 1},
-		"fast, slow signature": {ledger.ProfileFast, 40_000, 1, 102, 2},
+		"fast":                 {ledger.ProfileFast, 40_000, 0, 100, 2},
+		"fast, slow signature": {ledger.ProfileFast, 40_000, 1, 101, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness()
@@ -65,7 +64,8 @@ func TestLateBatchLeavesNoBacklogAheadOfWithdrawals(t *testing.T) {
 		}
 		h.paid = nil
 	}
-	require.Equal(t, slices.Repeat([]uint64{2}, 18), waitBlocks)
+	// The reserve for deposits takes the free slots of every fifth block.
+	require.Equal(t, []uint64{2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2}, waitBlocks)
 }
 
 func TestPacedEvictionCostsASecondOneNoSlot(t *testing.T) {
