@@ -23,6 +23,9 @@ type creditQueue struct {
 	// tickets is served in order. None has a Deadline before expiryTime.
 	tickets    []*Ticket
 	expiryTime time.Duration
+	// gaps holds the entries whose no-op a gateway on an EVM chain has refused for lack of funds. It relays only a few such no-ops
+	// ahead of a cancel, so no ticket gets a sequence number until each has ended.
+	gaps map[*entry]bool
 	// exhaustedNode has had no credit for the first ticket, if isExhausted.
 	isExhausted   bool
 	exhaustedNode int
@@ -95,7 +98,7 @@ func (m *Machine) serveTickets() {
 	}
 	if len(m.tickets) > 0 && m.getSignTime() <= m.now {
 		first := m.tickets[0]
-		if m.isExhausted, m.exhaustedNode = !m.config.HasCredit(m.Node), m.Node; !m.isExhausted {
+		if m.isExhausted, m.exhaustedNode = len(m.gaps) > 0 || !m.config.HasCredit(m.Node), m.Node; !m.isExhausted {
 			m.tickets[0], m.tickets = nil, m.tickets[1:]
 			m.emit(Output{Type: OutputSign, Ticket: first})
 		}

@@ -107,6 +107,7 @@ func New(config Config) *Machine {
 	return &Machine{
 		config: config, entries: map[ledger.Hash]*entry{}, waiting: map[*entry]bool{}, timed: map[*entry]bool{},
 		lanes: map[Lane]*lane{}, links: make([]link, config.NodeCount), sendTime: Never, reportTime: Never,
+		creditQueue: creditQueue{gaps: map[*entry]bool{}},
 	}
 }
 
@@ -257,6 +258,10 @@ func (m *Machine) removeEntry(e *entry) {
 	m.detach(e)
 	delete(m.entries, e.ID)
 	delete(m.timed, e)
+	if m.gaps[e] {
+		delete(m.gaps, e)
+		m.RetryCredit()
+	}
 	if e.lane.deleteEntry(e); e.Kind == KindNoOp {
 		m.sendTime = min(m.sendTime, m.now) // What it replaced may be due.
 	}

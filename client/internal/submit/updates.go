@@ -189,6 +189,11 @@ func (m *Machine) applyRefusal(e *entry, node int, refusal *api.Refusal, height 
 	case e.Kind == KindNoOp:
 		m.removeEntry(e)
 		m.emit(Output{Type: OutputFailed, ID: e.ID, Code: refusal.Code})
+		if refusal.Code == ledger.SubmitInsufficientFunds {
+			for _, replaced := range e.lane.listSlot(e.Sequence) {
+				m.gaps[replaced] = true
+			}
+		}
 	case !e.wasAdmitted || height-min(height, e.refusalHeight) >= m.config.RefusalBlocksMax || height < e.refusalHeight:
 		m.abandonEntry(e, refusal.Code)
 	}

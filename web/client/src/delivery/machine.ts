@@ -101,6 +101,11 @@ export class DeliveryMachine {
   readonly #waiting = new Set<Entry>();
   /** The entries whose unconfirmed time is still to come. */
   readonly #timed = new Set<Entry>();
+  /**
+   * The entries whose no-op a gateway on an EVM chain has refused for lack of funds. It relays only a few such no-ops
+   * ahead of a cancel, so no call gets a sequence number until each has ended.
+   */
+  readonly #gaps = new Set<Entry>();
   /** By lane, its entries in the order of their sequence numbers. */
   readonly #lanes = new Map<number, Entry[]>();
   readonly #links: Link[];
@@ -212,8 +217,8 @@ export class DeliveryMachine {
     for (const ticket of this.#credit.takeExpired(this.#nowMs)) this.#outputs.push({ type: "no_credit", ticket });
     if (this.#credit.takeNodeChange(this.#nowMs, this.config.nodeCount > 1)) this.#leaveNode(this.node);
     // While every node fails, nothing more is signed.
-    const ticket =
-      this.#retryMs <= this.#nowMs && this.#credit.takeFirst(this.#nowMs, this.node, this.config.hasCredit);
+    const hasCredit = (node: number): boolean => this.#gaps.size === 0 && this.config.hasCredit(node);
+    const ticket = this.#retryMs <= this.#nowMs && this.#credit.takeFirst(this.#nowMs, this.node, hasCredit);
     if (ticket) this.#outputs.push({ type: "sign", ticket });
   }
 
@@ -308,8 +313,14 @@ export class DeliveryMachine {
     // The ledger would refuse a no-op with a number that is too high as well.
     if (code === "sequence_too_high" && !entry.isKeyless) {
       this.#outputs.push({ type: "read_account", lane: entry.lane });
-    } else if (entry.kind === "no_op") this.#removeEntry(entry, { type: "failed", id: entry.id, code });
+    } else if (entry.kind === "no_op") this.#failNoOp(entry, code);
     else if (!entry.wasAdmitted || !mayBeFunded) this.#abandonEntry(entry, code);
+  }
+
+  #failNoOp(noOp: Entry, code: string): void {
+    this.#removeEntry(noOp, { type: "failed", id: noOp.id, code });
+    if (code !== "insufficient_funds") return;
+    for (const entry of this.#getLane(noOp.lane)) if (entry.sequence === noOp.sequence) this.#gaps.add(entry);
   }
 
   #applyError(link: Link, error: ErrorInput): void {
@@ -446,6 +457,7 @@ export class DeliveryMachine {
     this.#detach(entry);
     this.#entries.delete(entry.id);
     this.#timed.delete(entry);
+    if (this.#gaps.delete(entry)) this.#credit.retry();
     this.#getLane(entry.lane).splice(this.#getLane(entry.lane).indexOf(entry), 1);
   }
 
