@@ -71,10 +71,14 @@ func findInCatalog[ID any](ctx context.Context, t *Trader, find func(*protocol.C
 	if err := t.sender.refreshCatalog(ctx, t.getRetryingClient()); err != nil {
 		return id, fmt.Errorf("look up %.40q: %w", symbol, err)
 	}
-	if id, err = find(t.Catalog(), symbol); err != nil && !t.client.acceptsNodeWord() {
-		err = fmt.Errorf("%w; a new listing counts once custody's next checkpoint proves it", err)
+	switch id, err = find(t.Catalog(), symbol); {
+	case err == nil || t.client.acceptsNodeWord():
+		return id, err
+	case t.network.ChainID.IsEVM() && t.client.evmEndpoint == nil:
+		return id, fmt.Errorf("%w; a listing counts only with an EVM endpoint that proves it (WithEVMEndpoint, or --evm-rpc)", err)
+	default:
+		return id, fmt.Errorf("%w; a new listing counts once custody's next checkpoint proves it", err)
 	}
-	return id, err
 }
 
 // Issue adds funds to the supply of a listed token, and to the balance of its issuer, which the Trader must be.

@@ -158,6 +158,7 @@ func (n *network) checkCLITradeKey(t *testing.T) {
 	owner.expectOutput(fmt.Sprintf("Key %s may trade", key.Address()), "trade-key", "grant", grantID, "--expires-in", "30d")
 	bot.expectOutput(key.Address().String(), "trade-key", "list")
 	bot.expectOutput("is open", "order", "sell", "10", "KAL/USD", "--price", "1", "--allow-far-price")
+	bot.expectError("--evm-rpc", "order", "sell", "10", "GEM/USD", "--price", "1")
 	bot.expectError("a trade-only key can only", "withdraw", "1", "USD")
 	owner.expectOutput("was credited", "deposit", "10", "USD", "--wait", "included")
 	owner.expectError("trade-only key "+key.Address().String(), "withdraw", "5", "USD", "--to", key.Address().FormatEVM())

@@ -429,6 +429,10 @@ export class PublicClient {
       return find(catalog);
     } catch (error) {
       if (!(error instanceof BadSymbol)) throw error;
+      const { network, needsListingReceipts, evmEndpoint } = this.pool.trust;
+      if (network?.evm && needsListingReceipts && !evmEndpoint) {
+        throw new BadSymbol(`${error.message}; a listing counts only with the option evmProvider, which proves it`);
+      }
     }
     await this.#loadListings(catalog);
     return find(catalog);

@@ -14,6 +14,7 @@ import {
   OutcomeUnknown,
   PaymentRefused,
   PermissionDenied,
+  TradingClient,
   TransactionFailed,
   WalletOutcomeUnknown,
   type wire,
@@ -228,6 +229,13 @@ test.concurrent("a node that calls a refused payment paid is not believed, and a
   const client = await devnet.connectClient(wallet, { urls: [await startLyingNode(context, alter), devnet.nodeUrl] });
   const submission = await client.submitDeposit("USD", "5", `withdraw 5 USD to ${recipient}`);
   await context.expect(submission.waitUntilPaid()).rejects.toThrow(PaymentRefused);
+});
+
+test.concurrent("without a provider, the error for a listed market names it", async ({ expect }) => {
+  const options = { urls: [devnet.nodeUrl], networkId: devnet.manifest.network_id };
+  const client = new TradingClient({ ...options, signer: generateKey(generateAddress()) });
+  await expect(client.createOrder("GEM/USD", "limit", "buy", "1", "1")).rejects.toThrow("evmProvider");
+  await client.close();
 });
 
 test.concurrent(
