@@ -76,6 +76,9 @@ func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis
 	if err := o.applyInputs(genesis, &details.Info); err != nil {
 		return nil, err
 	}
+	if err := checkOwnerKeys(ctx, o.Ledger, o.Entries, details.Head.Height); err != nil {
+		return nil, err
+	}
 	custody, err := o.Ledger.GetAccount(ctx, genesis.Custody.Address)
 	if err != nil {
 		return nil, err

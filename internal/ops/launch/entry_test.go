@@ -46,9 +46,7 @@ func TestEntrySignaturesCoverEveryField(t *testing.T) {
 			proof, _ := NewKeyProof(e.ChainID, e.Owner, replaytest.SigningKey(1), e.Endpoint)
 			e.KeyProof = *proof
 		},
-		"another owner's signature": func(e *Entry) {
-			e.OwnerKey, e.Signature = other.OwnerKey, replaytest.OwnerKey(1).Sign(e.computeDigest())
-		},
+		"owner key": func(e *Entry) { e.OwnerKey = other.OwnerKey },
 	} {
 		entry := newTestEntry(t, 0)
 		tamper(entry)

@@ -69,13 +69,16 @@ type MarketSummary struct {
 }
 
 // Verify returns an error unless a node would accept genesis on this ledger, and genesis holds each
-// of entries as it was signed.
+// of entries as its owner signed it.
 func Verify(ctx context.Context, base ledgerapi.Client, genesis *protocol.Genesis, entries []*Entry) (*Summary, error) {
 	if err := checkEntries(genesis, entries); err != nil {
 		return nil, err
 	}
 	details, err := node.CheckGenesis(ctx, base, genesis)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkOwnerKeys(ctx, base, entries, genesis.Start.Height); err != nil {
 		return nil, err
 	}
 	return summarizeLaunch(genesis).addLedgerDetails(&details), nil
