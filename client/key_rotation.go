@@ -35,7 +35,7 @@ func (t *Trader) RotateKey(ctx context.Context, successor *ledger.PrivateKey) (*
 	}
 	authority := &ledger.Authority{Threshold: 1, Keys: []ledger.WeightedKey{{Key: successor.PublicKey(), Weight: 1}}}
 	request := NewDataRequest(t.key, protocol.CancelAll{Market: protocol.AllMarkets})
-	request.Operations = append(request.Operations, ledger.Operation{Authority: authority})
+	request.Lane, request.Operations = protocol.LaneKeyRotation, append(request.Operations, ledger.Operation{Authority: authority})
 	defer t.endPreflightReuse()
 	outcome, err := t.executeOnExchange(ctx, request, sendOptions{})
 	if rejection, isRejected := errors.AsType[*RejectedError](err); isRejected && rejection.Provisional == nil {

@@ -20,6 +20,9 @@ const (
 	LaneSignatures
 )
 
+// LaneKeyRotation carries a trader's key rotation. No trader's program uses LaneNode otherwise, so none takes its sequence number.
+const LaneKeyRotation = LaneNode
+
 // Operation is an instruction to the exchange, carried by one ledger data operation. Its sender is
 // the sender of the ledger transaction. The implementations are value types of this package.
 type Operation interface {

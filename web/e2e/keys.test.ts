@@ -1,6 +1,6 @@
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { decodeKeyFile, generateKey } from "@kaldera/client";
+import { decodeKeyFile, generateKey, generateSuccessorKey } from "@kaldera/client";
 import { expect, test } from "vitest";
 import { openPage, PASSPHRASE, openPageWithKey, TradingPage } from "./browser.js";
 import { registerDevnet, runCommand } from "./devnet.js";
@@ -182,4 +182,15 @@ test("the page replaces a key across a fork, after which only the new key signs"
   await app.fillFields({ "Account address": key.address });
   await app.findButton("Recover key").click();
   await app.page.getByRole("dialog").waitFor({ state: "detached" });
+});
+
+test("a rotation succeeds although another program takes the next sequence number of orders", async () => {
+  const { key, client: bot } = await devnet.createFundedAccount();
+  const beforeSubmit = () =>
+    devnet.submitOrder(bot, "KAL/COIN", { side: "buy", type: "limit", amount: "1", price: "3" });
+  const owner = devnet.createClient(key, undefined, { beforeSubmit });
+  const submission = await owner.submitKeyRotation(generateSuccessorKey(key.address));
+  await devnet.stepUntilSettled(submission.waitUntilFinal());
+  expect(await owner.fetchOpenOrders()).toEqual([]);
+  await expect(bot.withdraw("COIN", "5")).rejects.toThrow("has replaced this key");
 });

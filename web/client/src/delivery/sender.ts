@@ -7,7 +7,7 @@ import type { NodeApi } from "../node/api.js";
 import { retryDeclinedRead, type RetryPolicy } from "../node/retry.js";
 import type { Trust } from "../node/trust.js";
 import { countBlocks } from "../proof/genesis.js";
-import { LANE_DATA, LANE_TRANSFER, wrapOperation } from "../protocol/operation.js";
+import { LANE_DATA, LANE_KEY_ROTATION, LANE_TRANSFER, wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
 import { classifyOperations, createRecord } from "./record.js";
 import { isSent, type Submission, type SubmissionRecord } from "./submission.js";
@@ -85,7 +85,7 @@ export class TransactionSender implements LaneFiller {
       if (inFlightCount >= TRACKED_TRANSACTIONS_MAX) {
         throw new BadRequest(`${inFlightCount} transactions are not final yet; wait for them before sending another`);
       }
-      const usualLane = operations.some(({ kind }) => kind === "transfer") ? LANE_TRANSFER : LANE_DATA;
+      const usualLane = selectUsualLane(operations);
       const lane = this.#findTradeKeyLane(tradeKeys) ?? usualLane;
       if (requiresLane && lane !== usualLane) {
         throw new BadRequest(
@@ -177,6 +177,11 @@ export class TransactionSender implements LaneFiller {
     this.#signatureMs = performance.now();
     return this.tracker.trackRecord(record, true, awaitsBlock);
   }
+}
+
+function selectUsualLane(operations: LedgerTransaction["operations"]): number {
+  if (operations.some(({ kind }) => kind === "authority")) return LANE_KEY_ROTATION;
+  return operations.some(({ kind }) => kind === "transfer") ? LANE_TRANSFER : LANE_DATA;
 }
 
 /**

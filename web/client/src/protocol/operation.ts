@@ -13,6 +13,8 @@ import { encodeLadder, type LadderFields, readLadder } from "./ladder.js";
 export const LANE_TRANSFER = 0;
 /** The lane of operations, so that a waiting deposit never delays a cancel. */
 export const LANE_DATA = 1;
+/** The lane of key rotations, so that another program's orders never take their sequence number. */
+export const LANE_KEY_ROTATION = 2;
 /** The market of a cancel_all operation that selects every market. */
 export const ALL_MARKETS = 0xff;
 /** The first rules version that accepts a Deadline. */
