@@ -55,14 +55,14 @@ type Gateway struct {
 	unloaded wait.Signal
 }
 
-// New returns a Gateway that ignores blocks until Activate.
-func New(genesis *protocol.Genesis, base Ledger, logger *slog.Logger) *Gateway {
+// New returns a Gateway that ignores blocks until Activate. findFinalHeight is that of forwarder.Options.
+func New(genesis *protocol.Genesis, base Ledger, findFinalHeight func(id ledger.Hash) uint64, logger *slog.Logger) *Gateway {
 	g := &Gateway{Outcomes: outcomes.NewIndex(genesis), ledger: base, logger: logger, unloaded: wait.NewSignal()}
 	g.Accounts.Profile = genesis.Profile()
 	g.branch.Store(new(outcomes.Branch))
 	options := forwarder.Options{
 		ChainID: genesis.ChainID, Profile: genesis.Profile(), Ledger: base, FindHeight: g.Outcomes.FindHeightFrom, GetSequence: g.Accounts.GetSequence,
-		HandleChange: g.handleStateChange, Logger: logger,
+		FindFinalHeight: findFinalHeight, HandleChange: g.handleStateChange, Logger: logger,
 	}
 	if genesis.EVM != nil {
 		g.relayFees, options.CheckPayment = relayfees.NewGuard(genesis.Custody.Address), g.checkPayment

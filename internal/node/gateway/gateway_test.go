@@ -38,7 +38,7 @@ func TestAccountsAreLoadedWithBackoffAfterActivationAndAfterEachGap(t *testing.T
 	}
 	synctest.Test(t, func(t *testing.T) {
 		var branch chainfeed.Branch
-		g := New(network.Genesis, base, slog.New(slog.DiscardHandler))
+		g := New(network.Genesis, base, nil, slog.New(slog.DiscardHandler))
 		go g.Run(t.Context())
 		addBlock := func(index int, expectedCallCount int32) {
 			base.head = ledger.BlockRef{Height: blocks[index].Height, Hash: blocks[index].BlockHash}

@@ -48,7 +48,7 @@ func TestBacklogWakesEveryWatcherInOrder(t *testing.T) {
 func TestOnlySkippedBlocksWakeUnaffectedWatchers(t *testing.T) {
 	network, wakeCount := historytest.NewNetwork(t), 0
 	var branch chainfeed.Branch
-	g := New(network.Genesis, nil, slog.New(slog.DiscardHandler))
+	g := New(network.Genesis, nil, nil, slog.New(slog.DiscardHandler))
 	g.Activate()
 	addBlock := func() { g.AddBlock(branch.Advance(chainfeed.NewBlock(network.Genesis, network.ApplyBlock()))) }
 	addBlock()
@@ -63,7 +63,7 @@ func TestOnlySkippedBlocksWakeUnaffectedWatchers(t *testing.T) {
 func TestInclusionWakesAWatcherOnlyThroughTheBacklog(t *testing.T) {
 	network, wakeCount := historytest.NewNetwork(t), 0
 	var branch chainfeed.Branch
-	g := New(network.Genesis, nil, slog.New(slog.DiscardHandler))
+	g := New(network.Genesis, nil, nil, slog.New(slog.DiscardHandler))
 	g.Activate()
 	g.AddBlock(branch.Advance(chainfeed.NewBlock(network.Genesis, network.ApplyBlock())))
 	included := network.NewOperations(replaytest.TraderAddress(0), protocol.NoOp{})

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/outcomes"
+	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -59,6 +60,19 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	default:
 		return s.findProgressInHistory(ctx, current, state.IncludedHeight)
 	}
+}
+
+// findFinalHeight implements forwarder.Options.FindFinalHeight.
+func (s *Server) findFinalHeight(id ledger.Hash) (height uint64) {
+	err := s.history.Read(func(view *history.View) {
+		if transaction, found := view.FindTransaction(id); found && transaction.Height <= view.FinalHeight() {
+			height = transaction.Height
+		}
+	})
+	if err != nil {
+		return 0
+	}
+	return height
 }
 
 // isRefusalFinal reports whether a final block holds the cause of the refusal of current with code.

@@ -171,9 +171,9 @@ func New(options Options) (*Server, error) {
 		mux:              http.NewServeMux(),
 		workers:          semaphore.NewWeighted(workerCount),
 		lookupWorkers:    semaphore.NewWeighted(workerCount),
-		gateway:          gateway.New(options.Genesis, options.Ledger, options.Logger),
 		ledgerProxy:      newLedgerProxy(options.IsGateway, options.Logger),
 	}
+	s.gateway = gateway.New(options.Genesis, options.Ledger, s.findFinalHeight, options.Logger)
 	s.gateway.ReadChain = options.Backend.ReadChain
 	s.gatewayBlocks = s.feed.Subscribe(gatewayBacklogWeightMax)
 	// Outcomes are more urgent, and a client that finds its transaction in the history must also find its effect on the wallet.

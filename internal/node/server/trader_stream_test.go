@@ -231,6 +231,36 @@ func TestLostBlocksRevokeAStreamedOutcomeAndContinueInJSON(t *testing.T) {
 	})
 }
 
+func TestRepeatedOldOrderIsFinalWithoutAStatusFromTheLedger(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, order := n.openSession(t), signSellerAsk(0)
+		n.publishSigned(order)
+		for n.server.gateway.Outcomes.FindHeight(order.ComputeID()) != 0 {
+			n.publishSigned()
+		}
+		n.ledger.statuses.Store(order.ComputeID(), ledgerapi.TransactionStatus{}) // The ledger does not answer.
+		n.base.code.Store(ledger.SubmitSequenceConsumed)
+		s.submit(0, order)
+		time.Sleep(2 * ledgerRoundTrip)
+		statements := s.readStatements()
+		require.Equal(t, 1, len(statements))
+		require.Equal(t, api.StageFinal, decodeProgress(t, statements[0]).Stage)
+	})
+}
+
+func TestHistoryConfirmsOnlyAFinalInclusion(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		order := signSellerAsk(0)
+		n.publishSigned(order)
+		height := n.server.getHistoryHeight()
+		for range ledger.FinalityDepth {
+			require.Equal(t, 0, n.server.findFinalHeight(order.ComputeID()))
+			n.publishSigned()
+		}
+		require.Equal(t, height, n.server.findFinalHeight(order.ComputeID()))
+	})
+}
+
 func TestStreamResumesTheWaitOfAnotherConnection(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		s, included, pending := n.openSession(t), signSellerAsk(0), signSellerAsk(1)

@@ -19,7 +19,7 @@ type Ledger interface {
 	GetTransactionStatus(ctx context.Context, id ledger.Hash) (ledgerapi.TransactionStatus, error)
 }
 
-// Options configures a Forwarder. Its functions are called under the Forwarder's lock.
+// Options configures a Forwarder. Unless stated, its functions are called under the Forwarder's lock.
 type Options struct {
 	ChainID ledger.ChainID
 	Profile ledger.Profile
@@ -29,8 +29,11 @@ type Options struct {
 	FindHeight func(id ledger.Hash, heightMin uint64) uint64
 	// GetSequence returns the next sequence number of a lane at the node's head, and whether the node knows it.
 	GetSequence func(address ledger.Address, lane uint8) (uint64, bool)
+	// FindFinalHeight, unless nil, returns the height of a final block in the node's history that includes a transaction, or 0.
+	// It is called without the lock.
+	FindFinalHeight func(id ledger.Hash) uint64
 	// CheckPayment, unless nil, returns the node's refusal of a new transaction with valid signatures, or the zero value.
-	// Unlike the others, it is called without the lock.
+	// It is called without the lock.
 	CheckPayment func(*Transaction) ledger.SubmitResult
 	// HandleChange is called after the State of a transaction has changed.
 	HandleChange func(id ledger.Hash, stage api.Stage)

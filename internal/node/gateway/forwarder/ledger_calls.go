@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -79,8 +80,9 @@ func (f *Forwarder) submitBatch(ctx context.Context, taken *batch) ([]ledger.Sub
 	return results, nil
 }
 
-// confirmEntries asks the ledger about each entry that it refused for a consumed sequence number, since that is
-// also its answer to a transaction that it has included.
+// confirmEntries looks up each entry that the ledger refused for a consumed sequence number, since that is also its answer
+// to a transaction that it has included. It asks the ledger only about those that the node's history lacks, because
+// clients that change their node repeat thousands, and would move again before their turn.
 func (f *Forwarder) confirmEntries(ctx context.Context) {
 	var queries errgroup.Group
 	queries.SetLimit(statusQueriesMax)
@@ -88,6 +90,11 @@ func (f *Forwarder) confirmEntries(ctx context.Context) {
 		var queried *entry
 		f.updatePool(func(time.Time) { queried = f.pool.takeUnconfirmed() })
 		if queried == nil {
+			continue
+		}
+		if height := f.findFinalHeight(queried.ID); height != 0 {
+			status := ledgerapi.TransactionStatus{State: ledgerapi.StateFinal, Height: height}
+			f.updatePool(func(now time.Time) { f.pool.recordStatus(queried, status, now) })
 			continue
 		}
 		queries.Go(func() error {
@@ -102,4 +109,11 @@ func (f *Forwarder) confirmEntries(ctx context.Context) {
 		})
 	}
 	_ = queries.Wait() // No query returns an error.
+}
+
+func (f *Forwarder) findFinalHeight(id ledger.Hash) (height uint64) {
+	if f.options.FindFinalHeight != nil {
+		panics.CatchAndLog(f.options.Logger, "find a repeated transaction", func() { height = f.options.FindFinalHeight(id) })
+	}
+	return height
 }
