@@ -13,10 +13,10 @@ import (
 // The range is allocated in pieces, because Linux refuses one mapping that exceeds the machine's memory.
 const (
 	pieceBytes = 64 << 20
-	pieceCount = 48
+	pieceCount = 96
 )
 
-// AdviseHeap requests huge pages for the next 3 GiB of the heap, once for the process. It allocates that
+// AdviseHeap requests huge pages for the next 6 GiB of the heap, once for the process. It allocates that
 // range without touching it, marks it and frees it, and the runtime reuses it for later allocations.
 var AdviseHeap = sync.OnceFunc(func() {
 	if isDisabled(os.Getenv("GODEBUG")) || !hasSetting("/sys/kernel/mm/transparent_hugepage/enabled", "[madvise]") || !isAddressSpaceFree() {
