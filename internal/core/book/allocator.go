@@ -1,6 +1,10 @@
 package book
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/kaldera-market/kaldera/internal/core/dense"
+)
 
 // allocatorDepth levels of 64-bit words cover every 32-bit Slot.
 const allocatorDepth = 6
@@ -50,4 +54,9 @@ func (a *slotAllocator) markEmpty(slot Slot) {
 			return
 		}
 	}
+}
+
+// prefetchSlot loads what markEmpty reads first.
+func (a *slotAllocator) prefetchSlot(queue *dense.PrefetchQueue, slot Slot) {
+	dense.Prefetch(queue, &a.levels[0][slot/64])
 }

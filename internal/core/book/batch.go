@@ -37,8 +37,9 @@ func (b *Book) RemoveAll(slots []Slot, observers ...func(removed *RemovedOrders)
 	removed := &RemovedOrders{batch{entries: &b.undoLog.entries, first: b.undoLog.Len(), count: len(slots)}}
 	b.undoLog.entries.Grow(len(slots))
 	dense.ProcessInParallel(len(slots), slotsPerTask, func(first, end int) {
-		dense.ProcessInStages(first, end,
-			func(index int) { dense.Prefetch(b.getNode(slots[index])) },
+		var queue dense.PrefetchQueue
+		queue.ProcessInStages(first, end,
+			func(index int) { dense.Prefetch(&queue, b.getNode(slots[index])) },
 			func(index int) { removed.batch.getEntry(index).set(removal, slots[index], b.getNode(slots[index])) })
 	})
 	tasks := make([]func(), len(observers))
@@ -58,20 +59,21 @@ func (b *Book) runBatch(work batch, otherTasks ...func()) {
 
 func (b *Book) runLevelPass(work *batch) {
 	const flushedCountMin = 1024
-	dense.ProcessInStages(0, work.count,
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, work.count,
 		func(step int) {
 			entry := work.getEntry(step)
-			b.prefetchLinks(entry.slot, entry.inLevel)
+			b.prefetchLinks(&queue, entry.slot, entry.inLevel)
 			if work.isUndo {
-				b.levels.idByKey.Prefetch(entry.getLevelKey().computeHash())
+				b.levels.idByKey.Prefetch(&queue, entry.getLevelKey().computeHash())
 			}
 		},
 		func(step int) {
 			entry := work.getEntry(step)
 			if entry.kind != removal || !work.isUndo {
-				b.levels.levels.PrefetchRange(int(b.getNode(entry.slot).level), 1)
+				b.levels.levels.PrefetchRange(&queue, int(b.getNode(entry.slot).level), 1)
 			} else if id, found := b.levels.idByKey.Predict(entry.getLevelKey().computeHash()); found {
-				dense.Prefetch(b.levels.get(levelID(id)))
+				dense.Prefetch(&queue, b.levels.get(levelID(id)))
 			}
 		},
 		func(step int) { b.updateLevels(work.getEntry(step), work.isUndo) })
@@ -81,35 +83,38 @@ func (b *Book) runLevelPass(work *batch) {
 }
 
 func (b *Book) runAccountPass(work *batch) {
-	dense.ProcessInStages(0, work.count,
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, work.count,
 		func(step int) {
 			entry := work.getEntry(step)
-			b.accounts.lists.PrefetchHeaders(int(entry.Account), 1)
+			b.accounts.lists.PrefetchHeaders(&queue, int(entry.Account), 1)
 			if work.isUndo || entry.inAccount != (links{}) {
-				b.prefetchLinks(entry.slot, entry.inAccount)
+				b.prefetchLinks(&queue, entry.slot, entry.inAccount)
 			}
 		},
-		func(step int) { b.accounts.lists.PrefetchValues(int(work.getEntry(step).Account)) },
+		func(step int) { b.accounts.lists.PrefetchValues(&queue, int(work.getEntry(step).Account)) },
 		func(step int) { b.updateAccountLists(work.getEntry(step), work.isUndo) })
 }
 
-func (b *Book) prefetchLinks(slot Slot, neighbours links) {
+func (b *Book) prefetchLinks(queue *dense.PrefetchQueue, slot Slot, neighbours links) {
 	for _, linked := range [...]Slot{slot, neighbours.older, neighbours.newer} {
 		if linked != NoSlot {
-			dense.Prefetch(&b.getNode(linked).nodeLinks)
+			dense.Prefetch(queue, &b.getNode(linked).nodeLinks)
 		}
 	}
 }
 
 func (b *Book) runIDPass(work *batch) {
-	dense.ProcessInStages(0, work.count,
-		func(step int) { b.slotByID.Prefetch(work.getEntry(step).getKey().computeHash()) },
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, work.count,
+		func(step int) { b.slotByID.Prefetch(&queue, work.getEntry(step).getKey().computeHash()) },
 		func(step int) { b.updateIDIndex(work.getEntry(step), work.isUndo) })
 }
 
 func (b *Book) runSlotPass(work *batch) {
-	dense.ProcessInStages(0, work.count,
-		func(step int) { dense.Prefetch(b.Get(work.getEntry(step).slot)) },
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, work.count,
+		func(step int) { dense.Prefetch(&queue, b.Get(work.getEntry(step).slot)) },
 		func(step int) { b.updateSlots(work.getEntry(step), work.isUndo) })
 }
 

@@ -57,7 +57,7 @@ func New(marketCount int) *Book {
 	book := &Book{
 		levels:   newLevelTable(marketCount),
 		accounts: newAccountIndex(),
-		stops:    newStopIndex(),
+		stops:    stopIndex{byTrigger: newTriggerTree()},
 	}
 	book.slotByID = dense.NewIndex(func(slot uint32) orderKey { return book.Get(Slot(slot)).getKey() }, orderKey.computeHash)
 	book.expiries = book.newExpiryIndex(func(order *Order) uint64 { return order.ExpiryHeight })
@@ -112,7 +112,9 @@ func (b *Book) Insert(order *Order) {
 	b.appendToLevel(slot, order)
 	b.appendToAccount(slot, order)
 	b.fillSlot(slot, order)
-	b.nodes.PrefetchRange(int(b.allocator.lowestEmpty), 1)
+	if next := b.allocator.lowestEmpty; int(next) < b.nodes.Len() {
+		dense.PrefetchNow(b.getNode(next))
+	}
 }
 
 // Reduce subtracts quantity, which must be less than the remainder, from the order in slot.

@@ -8,7 +8,7 @@ import "github.com/kaldera-market/kaldera/internal/core/dense"
 // state is hashed, and a level that leaves and returns costs no search (journal/mass-closures.md).
 type deferredLadder struct {
 	applied ladder
-	// toggles has the rank in Minor and the id in Value. The id of a rank must not change before flush.
+	// toggles has the rank in Minor and the id in Value.
 	toggles []dense.SortEntry
 	// toggledRankMin is the lowest rank in toggles, if that is not empty.
 	toggledRankMin uint64
@@ -44,9 +44,7 @@ func (d *deferredLadder) flush() *ladder {
 func (d *deferredLadder) applyToggles() {
 	const sortedCountMin = 1024
 	if len(d.toggles) < sortedCountMin {
-		for index := range d.toggles {
-			d.applied.toggle(d.toggles[index].Minor, levelID(d.toggles[index].Value))
-		}
+		d.applied.toggleEach(d.toggles)
 		d.toggles = d.toggles[:0]
 		return
 	}
@@ -59,7 +57,7 @@ func (d *deferredLadder) applyToggles() {
 func deleteEqualPairs(sorted []dense.SortEntry) []dense.SortEntry {
 	kept := sorted[:0]
 	for _, entry := range sorted {
-		if last := len(kept) - 1; last >= 0 && kept[last].Minor == entry.Minor {
+		if last := len(kept) - 1; last >= 0 && kept[last] == entry {
 			kept = kept[:last]
 		} else {
 			kept = append(kept, entry)

@@ -9,7 +9,7 @@ import (
 // A level's id is its rank. The longest runs of toggles between two queries are sorted, and rebuild the pages.
 func TestDeferredLadderAgreesWithImmediateToggles(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, rankCount := range []uint64{3, 40, 100 * ladderPageLength} {
+	for _, rankCount := range []uint64{3, 40, 200 * ladderPageLength} {
 		var actual deferredLadder
 		var expected ladder
 		for range 300 {

@@ -2,6 +2,7 @@ package book
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/dense"
@@ -38,14 +39,29 @@ func (l *ladder) searchRank(rank uint64) (pageIndex, offset int) {
 	if rank <= l.pages[0].ranks[0] { // A sweep removes only first levels.
 		return 0, 0
 	}
-	pageIndex, isSeparator := slices.BinarySearch(l.separators, rank)
-	if isSeparator {
+	pageIndex = l.searchPage(rank)
+	page := l.pages[pageIndex]
+	return pageIndex, countBelow(page.ranks[:page.length], rank)
+}
+
+// searchPage returns the page in which rank is or belongs.
+func (l *ladder) searchPage(rank uint64) int {
+	pageIndex := countBelow(l.separators, rank)
+	if pageIndex < len(l.separators) && l.separators[pageIndex] == rank {
 		pageIndex++
 	}
-	page := l.pages[pageIndex]
-	dense.Prefetch(page)
-	offset, _ = slices.BinarySearch(page.ranks[:page.length], rank)
-	return pageIndex, offset
+	return pageIndex
+}
+
+// countBelow returns the number of elements of sorted that are less than rank. It is a binary search without the
+// unpredictable branches of package slices.
+func countBelow(sorted []uint64, rank uint64) int {
+	first := 0
+	for length := len(sorted) + 1; length > 1; length -= length / 2 {
+		_, isBelow := bits.Sub64(sorted[first+length/2-1], rank, 0)
+		first += length / 2 & -int(isBelow)
+	}
+	return first
 }
 
 func (l *ladder) insertAt(pageIndex, offset int, rank uint64, id levelID) {
@@ -131,9 +147,28 @@ func (l *ladder) toggleAt(pageIndex, offset int, rank uint64, id levelID) {
 	}
 }
 
+// toggleEach is toggle for the rank in Minor and the id in Value of each of entries, in any order.
+func (l *ladder) toggleEach(entries []dense.SortEntry) {
+	// Fewer pages stay in the CPU cache, as does the first one, from which a sweep removes one level at a time.
+	const prefetchedPageCountMin = 64
+	if len(l.pages) < prefetchedPageCountMin || (len(entries) == 1 && entries[0].Minor < l.separators[0]) {
+		for index := range entries {
+			l.toggle(entries[index].Minor, levelID(entries[index].Value))
+		}
+		return
+	}
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, len(entries), func(index int) {
+		if rank := entries[index].Minor; len(l.separators) > 0 && rank >= l.separators[0] {
+			dense.Prefetch(&queue, l.pages[l.searchPage(rank)])
+		}
+	}, func(index int) { l.toggle(entries[index].Minor, levelID(entries[index].Value)) })
+}
+
 // toggleInPlace is toggleAll without a copy. It passes each page once, and prefetches the page of a later entry.
 func (l *ladder) toggleInPlace(sorted []dense.SortEntry) {
 	const prefetchDistance = 6
+	var queue dense.PrefetchQueue
 	pageIndex, prefetchedIndex := 0, 0
 	for index, entry := range sorted {
 		if len(l.pages) == 0 {
@@ -141,12 +176,12 @@ func (l *ladder) toggleInPlace(sorted []dense.SortEntry) {
 		}
 		if later := l.seekPage(prefetchedIndex, sorted[min(index+prefetchDistance, len(sorted)-1)].Minor); later != prefetchedIndex {
 			prefetchedIndex = later
-			dense.Prefetch(l.pages[later])
+			dense.Prefetch(&queue, l.pages[later])
+			queue.Flush()
 		}
 		pageIndex = l.seekPage(pageIndex, entry.Minor)
 		page := l.pages[pageIndex]
-		offset, _ := slices.BinarySearch(page.ranks[:page.length], entry.Minor)
-		l.toggleAt(pageIndex, offset, entry.Minor, levelID(entry.Value))
+		l.toggleAt(pageIndex, countBelow(page.ranks[:page.length], entry.Minor), entry.Minor, levelID(entry.Value))
 	}
 }
 

@@ -1,8 +1,6 @@
 package book
 
 import (
-	"slices"
-
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -84,7 +82,7 @@ func (t *levelTable) allocate(key levelKey) levelID {
 	const prefetchDistance = 4
 	id := levelID(t.levels.Len())
 	if last := len(t.freeIDs) - 1; last >= 0 {
-		dense.Prefetch(t.get(t.freeIDs[max(0, last-prefetchDistance)]))
+		dense.PrefetchNow(t.get(t.freeIDs[max(0, last-prefetchDistance)]))
 		id = t.freeIDs[last]
 		t.freeIDs = t.freeIDs[:last]
 	}
@@ -124,24 +122,32 @@ func (t *levelTable) flushLadders() {
 }
 
 // CountUnfinished returns the number of levels and stops that FinishModifications would visit.
-func (b *Book) CountUnfinished() int { return len(b.levels.emptiedIDs) + len(b.stops.changes) }
+func (b *Book) CountUnfinished() int { return len(b.levels.emptiedIDs) + b.stops.changes.Len() }
 
 // FinishModifications must follow any modification before queries run concurrently, because until then a query may update
 // a ladder. It also frees the levels without orders. No result depends on it, and it may run concurrently with ComputeRoot.
 func (b *Book) FinishModifications() {
-	b.stops.flush()
-	table := b.levels
-	table.flushLadders()
-	for ids := range slices.Chunk(table.emptiedIDs, levelsPerPrefetch) {
-		table.prefetchLevels(ids)
-		for _, id := range ids {
-			level := table.get(id)
+	dense.RunTasks(b.CountUnfinished(), b.levels.flushLadders, b.levels.freeEmptyLevels,
+		func() { b.stops.flushTriggers() }, func() { b.stops.buys.flush() })
+}
+
+func (t *levelTable) freeEmptyLevels() {
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, len(t.emptiedIDs),
+		func(index int) { dense.Prefetch(&queue, t.get(t.emptiedIDs[index])) },
+		func(index int) {
+			if level := t.get(t.emptiedIDs[index]); level.orderCount == 0 {
+				t.idByKey.Prefetch(&queue, level.computeHash())
+			}
+		},
+		func(index int) {
+			id := t.emptiedIDs[index]
+			level := t.get(id)
 			level.wasEmptied = false
 			if level.orderCount == 0 {
-				table.idByKey.Delete(level.levelKey, uint32(id))
-				table.freeIDs = append(dense.Reserve(table.freeIDs), id)
+				t.idByKey.Delete(level.levelKey, uint32(id))
+				t.freeIDs = append(dense.Reserve(t.freeIDs), id)
 			}
-		}
-	}
-	table.emptiedIDs = table.emptiedIDs[:0]
+		})
+	t.emptiedIDs = t.emptiedIDs[:0]
 }

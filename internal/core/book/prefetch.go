@@ -10,7 +10,7 @@ import (
 //
 // An operation follows three dependent references into hundreds of megabytes: key to index entry,
 // entry to record, record to neighbours. PrefetchEntries, PrefetchRecords and PrefetchNeighbours each
-// start loading one of them, so the caller runs each for a batch of operations before the next.
+// queue one of them, so the caller runs each for a batch of operations, and flushes the queue before the next.
 type Prediction struct {
 	removedHash dense.KeyHash
 	removedSlot Slot
@@ -36,110 +36,100 @@ func (p *Prediction) AddInsertion(account AccountID, request *protocol.PlaceOrde
 }
 
 // PrefetchEntries loads the index entries of p.
-func (b *Book) PrefetchEntries(p *Prediction) {
+func (b *Book) PrefetchEntries(queue *dense.PrefetchQueue, p *Prediction) {
 	if p.removedHash != 0 {
-		b.slotByID.Prefetch(p.removedHash)
+		b.slotByID.Prefetch(queue, p.removedHash)
 	}
 	if p.insertedHash != 0 {
-		b.slotByID.Prefetch(p.insertedHash)
-		b.levels.idByKey.Prefetch(p.levelHash)
+		b.slotByID.Prefetch(queue, p.insertedHash)
+		b.levels.idByKey.Prefetch(queue, p.levelHash)
 	}
-	b.accounts.lists.PrefetchHeaders(int(p.account), 1)
+	b.accounts.lists.PrefetchHeaders(queue, int(p.account), 1)
 }
 
 // PrefetchRecords loads the account's lists, the removed order and the level of the inserted one.
-func (b *Book) PrefetchRecords(p *Prediction) {
-	b.PrefetchAccountLists(p.account)
+func (b *Book) PrefetchRecords(queue *dense.PrefetchQueue, p *Prediction) {
+	b.PrefetchAccountLists(queue, p.account)
 	if slot, found := b.slotByID.Predict(p.removedHash); found {
 		p.removedSlot = Slot(slot)
-		dense.Prefetch(b.getNode(p.removedSlot))
-		dense.Prefetch(&b.allocator.levels[0][slot/64])
+		dense.Prefetch(queue, b.getNode(p.removedSlot))
+		b.allocator.prefetchSlot(queue, p.removedSlot)
 	}
 	if id, found := b.levels.idByKey.Predict(p.levelHash); found {
 		p.level, p.hasLevel = levelID(id), true
-		dense.Prefetch(b.levels.get(p.level))
+		dense.Prefetch(queue, b.levels.get(p.level))
 	}
 }
 
 // PrefetchNeighbours loads the list elements that the removal and the insertion relink.
-func (b *Book) PrefetchNeighbours(p *Prediction) {
+func (b *Book) PrefetchNeighbours(queue *dense.PrefetchQueue, p *Prediction) {
 	if removed := b.getNode(p.removedSlot); !removed.isEmpty() {
-		b.prefetchLinkedNodes(removed)
-		b.prefetchLevelOf(removed)
+		b.prefetchLinkedNodes(queue, removed)
+		b.prefetchLevelOf(queue, removed)
 		if removed.ExpiryHeight != 0 && p.insertedHash != 0 { // The inserted order usually takes this slot.
-			b.expiries.Prefetch(int(p.removedSlot))
-			b.expiryTimes.Prefetch(int(p.removedSlot))
+			b.expiries.Prefetch(queue, int(p.removedSlot))
+			b.expiryTimes.Prefetch(queue, int(p.removedSlot))
 		}
 	}
 	if p.insertedHash != 0 {
-		dense.Prefetch(&b.getNode(b.FindNewest(p.account, p.market)).inAccount)
+		dense.Prefetch(queue, &b.getNode(b.FindNewest(p.account, p.market)).inAccount)
 	}
 	if p.hasLevel {
-		dense.Prefetch(&b.getNode(b.levels.get(p.level).newest).inLevel)
+		dense.Prefetch(queue, &b.getNode(b.levels.get(p.level).newest).inLevel)
 	}
 }
 
-// PrefetchCountMax is the number of orders whose cache misses one call of PrefetchRemovals overlaps.
+// PrefetchCountMax is the number of orders whose cache misses one flush of a dense.PrefetchQueue overlaps.
 const PrefetchCountMax = 32
 
-// PrefetchRemovals loads everything that removing up to PrefetchCountMax orders modifies.
-//
-// A prefetch that misses the TLB blocks the processor until the page is found, unless others follow within a few instructions.
-// So each structure has its own short loop (journal/mass-closures.md).
-func (b *Book) PrefetchRemovals(slots []Slot) {
+// PrefetchOrders is the first stage of loading what the removal of slots modifies. PrefetchIndexEntries and PrefetchAccountLists follow.
+func (b *Book) PrefetchOrders(queue *dense.PrefetchQueue, slots []Slot) {
 	for _, slot := range slots {
-		dense.Prefetch(b.getNode(slot))
-	}
-	var hashes [PrefetchCountMax]dense.KeyHash
-	for index, slot := range slots {
-		hashes[index] = b.Get(slot).getKey().computeHash()
-	}
-	for _, hash := range hashes[:len(slots)] {
-		b.slotByID.Prefetch(hash)
-	}
-	for _, slot := range slots {
-		node := b.getNode(slot)
-		b.accounts.lists.PrefetchHeaders(int(node.Account), 1)
-		b.prefetchLevelOf(node)
-	}
-	for _, slot := range slots {
-		b.prefetchLinkedNodes(b.getNode(slot))
-	}
-	for _, slot := range slots {
-		b.PrefetchAccountLists(b.Get(slot).Account)
+		dense.Prefetch(queue, b.getNode(slot))
 	}
 }
 
-func (b *Book) prefetchLevelOf(node *node) {
+// PrefetchIndexEntries loads the positions of the order in slot in the indexes.
+func (b *Book) PrefetchIndexEntries(queue *dense.PrefetchQueue, slot Slot) {
+	node := b.getNode(slot)
+	b.slotByID.Prefetch(queue, node.getKey().computeHash())
+	b.accounts.lists.PrefetchHeaders(queue, int(node.Account), 1)
+	b.prefetchLevelOf(queue, node)
+	b.prefetchLinkedNodes(queue, node)
+	b.allocator.prefetchSlot(queue, slot)
+}
+
+func (b *Book) prefetchLevelOf(queue *dense.PrefetchQueue, node *node) {
 	if node.hasLevel() {
-		dense.Prefetch(b.levels.get(node.level))
+		dense.Prefetch(queue, b.levels.get(node.level))
 	}
 }
 
-func (b *Book) prefetchLinkedNodes(node *node) {
+func (b *Book) prefetchLinkedNodes(queue *dense.PrefetchQueue, node *node) {
 	for _, neighbour := range [...]Slot{node.inLevel.older, node.inLevel.newer, node.inAccount.older, node.inAccount.newer} {
 		if neighbour != NoSlot {
-			dense.Prefetch(&b.getNode(neighbour).nodeLinks)
+			dense.Prefetch(queue, &b.getNode(neighbour).nodeLinks)
 		}
 	}
 }
 
 // PrefetchAccountLists loads the ends of the lists of account's orders.
-func (b *Book) PrefetchAccountLists(account AccountID) { b.accounts.lists.PrefetchValues(int(account)) }
+func (b *Book) PrefetchAccountLists(queue *dense.PrefetchQueue, account AccountID) {
+	b.accounts.lists.PrefetchValues(queue, int(account))
+}
 
-// AppendBest appends the orders of one side in priority order, until slots is full or has PrefetchCountMax more.
-func (b *Book) AppendBest(slots []Slot, market protocol.MarketID, side protocol.Side) []Slot {
+// AppendBest appends the orders of one side in priority order, until slots is full or has PrefetchCountMax more. It flushes queue.
+func (b *Book) AppendBest(queue *dense.PrefetchQueue, slots []Slot, market protocol.MarketID, side protocol.Side) []Slot {
 	countMax := min(PrefetchCountMax, cap(slots)-len(slots))
 	ids := b.levels.ladders[market][side].flush().appendFirst(make([]levelID, 0, PrefetchCountMax), countMax)
-	for _, id := range ids {
-		dense.Prefetch(b.levels.get(id))
-	}
+	b.levels.prefetchLevels(queue, ids)
 	orderCount := 0
 	for index := 0; index < len(ids) && orderCount < countMax; index++ {
 		level := b.levels.get(ids[index])
-		dense.Prefetch(b.getNode(level.oldest))
+		dense.Prefetch(queue, b.getNode(level.oldest))
 		orderCount += int(level.orderCount)
 	}
+	queue.Flush()
 	for _, id := range ids {
 		for slot := b.levels.get(id).oldest; slot != NoSlot; slot = b.getNode(slot).inLevel.newer {
 			if slots, countMax = append(slots, slot), countMax-1; countMax == 0 {
@@ -152,26 +142,18 @@ func (b *Book) AppendBest(slots []Slot, market protocol.MarketID, side protocol.
 
 // prefetchNewest loads the newest order of each of ids.
 func (b *Book) prefetchNewest(ids []levelID) {
+	var queue dense.PrefetchQueue
+	b.levels.prefetchLevels(&queue, ids)
 	for _, id := range ids {
-		dense.Prefetch(b.levels.get(id))
+		dense.Prefetch(&queue, b.getNode(b.levels.get(id).newest))
 	}
-	for _, id := range ids {
-		dense.Prefetch(b.getNode(b.levels.get(id).newest))
-	}
+	queue.Flush()
 }
 
-// prefetchLevels loads what FinishModifications reads for each of ids.
-func (t *levelTable) prefetchLevels(ids []levelID) {
+// prefetchLevels loads ids, and flushes queue.
+func (t *levelTable) prefetchLevels(queue *dense.PrefetchQueue, ids []levelID) {
 	for _, id := range ids {
-		dense.Prefetch(t.get(id))
+		dense.Prefetch(queue, t.get(id))
 	}
-	hashes := make([]dense.KeyHash, 0, levelsPerPrefetch)
-	for _, id := range ids {
-		if level := t.get(id); level.orderCount == 0 {
-			hashes = append(hashes, level.computeHash())
-		}
-	}
-	for _, hash := range hashes {
-		t.idByKey.Prefetch(hash)
-	}
+	queue.Flush()
 }

@@ -109,11 +109,10 @@ func (b *Book) GetDepth(market protocol.MarketID, side protocol.Side, levelCount
 func (b *Book) ReadDepth(buffer []Level, market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
 	pages := b.levels.ladders[market][side].flush().pages
 	depth := slices.Grow(buffer[:0], max(0, min(levelCountMax, len(pages)*ladderPageLength)))
+	var queue dense.PrefetchQueue
 	for index := 0; index < len(pages) && len(depth) < levelCountMax; index++ {
 		ids := pages[index].ids[:min(pages[index].length, levelCountMax-len(depth))]
-		for _, id := range ids {
-			dense.Prefetch(b.levels.get(id))
-		}
+		b.levels.prefetchLevels(&queue, ids)
 		for _, id := range ids {
 			level := b.levels.get(id)
 			depth = append(depth, Level{Price: level.price, Quantity: level.quantity.saturate(), OrderCount: int(level.orderCount)})

@@ -70,23 +70,32 @@ func Read(reader *codec.Reader, accountCount, marketCount int) *Book {
 
 // buildIndexes indexes the slots in bySequence. It returns an order that repeats a sequence number or an id, or NoSlot.
 func (b *Book) buildIndexes(bySequence []dense.SortEntry) (repeated Slot) {
-	runPass := func(prefetch func(order *Order), add func(index int, slot Slot, order *Order)) {
-		dense.ProcessInStages(0, len(bySequence),
-			func(index int) { dense.Prefetch(b.getNode(Slot(bySequence[index].Value))) },
-			func(index int) { prefetch(b.Get(Slot(bySequence[index].Value))) },
+	runPass := func(prefetch func(*dense.PrefetchQueue, *Order), add func(index int, slot Slot, order *Order)) {
+		var queue dense.PrefetchQueue
+		queue.ProcessInStages(0, len(bySequence),
+			func(index int) { dense.Prefetch(&queue, b.getNode(Slot(bySequence[index].Value))) },
+			func(index int) { prefetch(&queue, b.Get(Slot(bySequence[index].Value))) },
 			func(index int) { add(index, Slot(bySequence[index].Value), b.Get(Slot(bySequence[index].Value))) })
 	}
 	dense.RunTasks(len(bySequence), func() {
-		runPass(func(order *Order) { b.levels.idByKey.Prefetch(order.getLevelKey().computeHash()) },
+		runPass(func(queue *dense.PrefetchQueue, order *Order) {
+			b.levels.idByKey.Prefetch(queue, order.getLevelKey().computeHash())
+		},
 			func(_ int, slot Slot, order *Order) { b.appendToLevel(slot, order) })
 		b.levels.flushLadders()
-		b.stops.flush()
 	}, func() {
-		runPass(func(order *Order) { b.accounts.lists.PrefetchHeaders(int(order.Account), 1) },
+		b.stops.flushTriggers()
+		b.stops.buys.flush()
+	}, func() {
+		runPass(func(queue *dense.PrefetchQueue, order *Order) {
+			b.accounts.lists.PrefetchHeaders(queue, int(order.Account), 1)
+		},
 			func(_ int, slot Slot, order *Order) { b.appendToAccount(slot, order) })
 	}, func() {
 		b.slotByID.Reserve(len(bySequence))
-		runPass(func(order *Order) { b.slotByID.Prefetch(order.getKey().computeHash()) },
+		runPass(func(queue *dense.PrefetchQueue, order *Order) {
+			b.slotByID.Prefetch(queue, order.getKey().computeHash())
+		},
 			func(index int, slot Slot, order *Order) {
 				if (index > 0 && order.Sequence == bySequence[index-1].Minor) || b.Find(order.Account, order.ID) != NoSlot {
 					repeated = slot

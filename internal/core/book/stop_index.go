@@ -2,6 +2,8 @@ package book
 
 import (
 	"iter"
+	"math"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -13,10 +15,11 @@ import (
 type stopIndex struct {
 	// byTrigger sorts the stops of each market and side from the one that a moving price reaches first.
 	byTrigger *btree.BTreeG[stopEntry]
-	// buysBySequence has the buy stops of all markets.
-	buysBySequence *btree.Map[uint64, Slot]
-	// changes wait until a query or FinishModifications, as the toggles of a deferredLadder do.
-	changes []stopChange
+	// changes wait until a query of byTrigger or FinishModifications. No operation makes such a query, so each block applies them in
+	// a few large batches.
+	changes dense.Log[stopChange]
+	// buys has the buy stops of all markets, newest first. A rank is the complement of a sequence, and an id is a Slot.
+	buys deferredLadder
 	// count includes the changes.
 	count int
 }
@@ -33,14 +36,15 @@ type stopEntry struct {
 	slot  Slot
 }
 
-func newStopIndex() stopIndex {
-	isLess := func(a, b stopEntry) bool {
-		if a.group != b.group {
-			return a.group < b.group
-		}
-		return a.rank < b.rank || (a.rank == b.rank && a.sequence < b.sequence)
+func isStopBefore(a, b stopEntry) bool {
+	if a.group != b.group {
+		return a.group < b.group
 	}
-	return stopIndex{byTrigger: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), buysBySequence: new(btree.Map[uint64, Slot])}
+	return a.rank < b.rank || (a.rank == b.rank && a.sequence < b.sequence)
+}
+
+func newTriggerTree() *btree.BTreeG[stopEntry] {
+	return btree.NewBTreeGOptions(isStopBefore, btree.Options{NoLocks: true})
 }
 
 // newStopEntry returns the position before every stop with these terms.
@@ -50,9 +54,12 @@ func newStopEntry(market protocol.MarketID, side protocol.Side, triggerPrice uin
 
 // recordChange adds or removes order.
 func (x *stopIndex) recordChange(slot Slot, order *Order, isRemoval bool) {
-	entry := newStopEntry(order.Market, order.Side, order.TriggerPrice)
-	entry.sequence, entry.slot = order.Sequence, slot
-	x.changes = append(dense.Reserve(x.changes), stopChange{entry, isRemoval})
+	change, position := x.changes.Append(), newStopEntry(order.Market, order.Side, order.TriggerPrice)
+	change.group, change.rank, change.sequence = position.group, position.rank, order.Sequence
+	change.slot, change.isRemoval = slot, isRemoval
+	if order.Side == protocol.Buy {
+		x.buys.toggle(^order.Sequence, levelID(slot))
+	}
 	if isRemoval {
 		x.count--
 	} else {
@@ -60,53 +67,72 @@ func (x *stopIndex) recordChange(slot Slot, order *Order, isRemoval bool) {
 	}
 }
 
-// flush returns x with every change applied. It writes nothing if there is none.
-func (x *stopIndex) flush() *stopIndex {
-	if len(x.changes) == 0 {
-		return x
+// flushTriggers returns byTrigger with every change applied. It writes nothing if there is none.
+func (x *stopIndex) flushTriggers() *btree.BTreeG[stopEntry] {
+	// Copying this many entries to a new tree costs about as much as one deletion.
+	const copiesPerChange = 4
+	switch count := x.changes.Len(); {
+	case count == 0:
+		return x.byTrigger
+	case count*copiesPerChange > x.byTrigger.Len():
+		x.rebuildTriggerTree()
+	default:
+		x.updateTriggerTree()
 	}
-	dense.RunTasks(len(x.changes), x.updateTriggerTree, x.updateSequenceTree)
-	x.changes = nil
-	return x
+	x.changes.Reset()
+	return x.byTrigger
 }
 
+func (x *stopIndex) newSortKey(changeIndex int) dense.SortEntry {
+	change := x.changes.At(changeIndex)
+	return dense.SortEntry{Major: uint64(change.group), Minor: change.rank, Value: uint32(changeIndex)}
+}
+
+// updateTriggerTree applies the changes in ascending order, in which most steps find the tree's nodes in the CPU cache.
 func (x *stopIndex) updateTriggerTree() {
-	keys := make([]dense.SortEntry, len(x.changes))
-	for index, change := range x.changes {
-		keys[index] = dense.SortEntry{Major: uint64(change.group), Minor: change.rank, Value: uint32(index)}
+	keys := make([]dense.SortEntry, x.changes.Len())
+	for index := range keys {
+		keys[index] = x.newSortKey(index)
 	}
-	x.visitChanges(keys, func(change *stopChange) {
-		if change.isRemoval {
+	dense.SortEntries(keys)
+	for _, key := range keys {
+		if change := x.changes.At(int(key.Value)); change.isRemoval {
 			x.byTrigger.Delete(change.stopEntry)
 		} else {
 			x.byTrigger.Set(change.stopEntry)
 		}
-	})
+	}
 }
 
-func (x *stopIndex) updateSequenceTree() {
-	keys := make([]dense.SortEntry, 0, len(x.changes))
-	for index, change := range x.changes {
-		if protocol.Side(change.group&1) == protocol.Buy {
-			keys = append(keys, dense.SortEntry{Minor: change.sequence, Value: uint32(index)})
+// rebuildTriggerTree has the result of updateTriggerTree, and neither sorts nor searches for a removal. Only the last change of
+// each slot counts.
+func (x *stopIndex) rebuildTriggerTree() {
+	var changedSlots dense.Bitmap
+	var insertions []dense.SortEntry
+	for index := x.changes.Len() - 1; index >= 0; index-- {
+		if change := x.changes.At(index); !changedSlots.Has(int(change.slot)) {
+			if changedSlots.Add(int(change.slot)); !change.isRemoval {
+				insertions = append(dense.Reserve(insertions), x.newSortKey(index))
+			}
 		}
 	}
-	x.visitChanges(keys, func(change *stopChange) {
-		if change.isRemoval {
-			x.buysBySequence.Delete(change.sequence)
-		} else {
-			x.buysBySequence.Set(change.sequence, change.slot)
+	slices.Reverse(insertions)
+	dense.SortEntries(insertions)
+	rebuilt := newTriggerTree()
+	loadInsertionsBefore := func(end stopEntry) {
+		for ; len(insertions) > 0 && isStopBefore(x.changes.At(int(insertions[0].Value)).stopEntry, end); insertions = insertions[1:] {
+			rebuilt.Load(x.changes.At(int(insertions[0].Value)).stopEntry)
 		}
+	}
+	x.byTrigger.Scan(func(entry stopEntry) bool {
+		if !changedSlots.Has(int(entry.slot)) {
+			loadInsertionsBefore(entry)
+			rebuilt.Load(entry) // Load also accepts an entry that is out of order, as those of one trigger price can be.
+		}
+		return true
 	})
-}
-
-// visitChanges calls visit with the change at each Value of keys. In ascending order of keys, most steps find a tree's nodes in
-// the CPU cache. Equal keys keep the order of recordChange.
-func (x *stopIndex) visitChanges(keys []dense.SortEntry, visit func(*stopChange)) {
-	dense.SortEntries(keys)
-	dense.ProcessInStages(0, len(keys),
-		func(index int) { dense.Prefetch(&x.changes[keys[index].Value]) },
-		func(index int) { visit(&x.changes[keys[index].Value]) })
+	loadInsertionsBefore(stopEntry{group: math.MaxUint32})
+	x.byTrigger = rebuilt
 }
 
 // CountStops returns the number of orders that wait for a trigger.
@@ -115,7 +141,7 @@ func (b *Book) CountStops() int { return b.stops.count }
 // HasReachedStop reports whether a quote of side at price reaches the trigger of a stop of that side.
 func (b *Book) HasReachedStop(market protocol.MarketID, side protocol.Side, price uint64) (found bool) {
 	last := newStopEntry(market, side, price)
-	b.stops.flush().byTrigger.Ascend(stopEntry{group: last.group}, func(first stopEntry) bool {
+	b.stops.flushTriggers().Ascend(stopEntry{group: last.group}, func(first stopEntry) bool {
 		found = first.group == last.group && first.rank <= last.rank
 		return false
 	})
@@ -129,7 +155,7 @@ type StopRange struct{ Price, SequenceMax uint64 }
 // must be in ascending order of SequenceMax.
 func (b *Book) AppendStopsInRanges(stops []dense.SortEntry, market protocol.MarketID, side protocol.Side, ranges []StopRange) []dense.SortEntry {
 	group := newStopEntry(market, side, 0).group
-	b.stops.flush().byTrigger.Ascend(stopEntry{group: group}, func(entry stopEntry) bool {
+	b.stops.flushTriggers().Ascend(stopEntry{group: group}, func(entry stopEntry) bool {
 		for len(ranges) > 0 && entry.rank > computeRank(side.Opposite(), ranges[len(ranges)-1].Price) {
 			ranges = ranges[:len(ranges)-1]
 		}
@@ -147,6 +173,10 @@ func (b *Book) AppendStopsInRanges(stops []dense.SortEntry, market protocol.Mark
 // ScanBuyStops iterates over the bids that wait for a trigger, newest first. The book must not be modified meanwhile.
 func (b *Book) ScanBuyStops() iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
-		b.stops.flush().buysBySequence.Reverse(func(_ uint64, slot Slot) bool { return yield(slot) })
+		for id := range b.stops.buys.flush().all() {
+			if !yield(Slot(id)) {
+				return
+			}
+		}
 	}
 }

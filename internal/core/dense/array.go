@@ -46,14 +46,18 @@ func Reserve[List ~[]T, T any](list List) List {
 	return list
 }
 
-// Grow returns a copy of list with capacity for addedCount more elements. It multiplies the capacity by 8 up to
-// likelyLengthMax, and by 1.25 beyond, so all copies together move few elements and little stays unused.
+// Grow returns a copy of list with capacity for addedCount more elements. It multiplies the capacity by 8 up to a quarter of
+// likelyLengthMax, then takes that length, and multiplies by 1.25 beyond. So all copies together move few elements.
 //
 // Every core writes a part of the new memory, because its page faults can take longer than computing the elements.
 func Grow[T any](list []T, addedCount, likelyLengthMax int) []T {
 	const elementsPerTask = 1 << 14
 	length := len(list)
-	grown := make([]T, max(length+addedCount, length+length/4, min(8*length, likelyLengthMax)))
+	capacity := 8 * length
+	if 4*capacity > likelyLengthMax {
+		capacity = likelyLengthMax
+	}
+	grown := make([]T, max(length+addedCount, length+length/4, capacity))
 	ProcessInParallel(len(grown), elementsPerTask, func(first, end int) {
 		copiedCount := copy(grown[first:end], list[min(first, length):])
 		clear(grown[first+copiedCount : end])
@@ -72,7 +76,7 @@ func AppendElement[List ~[]T, T any](list *List) *T {
 		*list = Reserve(*list)
 	}
 	if elements := (*list)[:cap(*list)]; index+prefetchDistance < len(elements) {
-		Prefetch(&elements[index+prefetchDistance])
+		PrefetchNow(&elements[index+prefetchDistance])
 	}
 	*list = (*list)[:index+1]
 	return &(*list)[index]

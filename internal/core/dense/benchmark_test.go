@@ -23,7 +23,7 @@ func BenchmarkCacheMiss(b *testing.B) {
 	})
 	b.Run("prefetched", func(b *testing.B) {
 		for position, line := 0, order[0]; b.Loop(); position++ {
-			Prefetch(&lines[order[(position+64)%lineCount]])
+			PrefetchNow(&lines[order[(position+64)%lineCount]])
 			line = lines[line][0]
 		}
 	})

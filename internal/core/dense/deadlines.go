@@ -39,10 +39,10 @@ func (d *Deadlines) Add(index int, deadline uint64) {
 	}
 }
 
-// Prefetch starts loading what Add reads first.
-func (d *Deadlines) Prefetch(index int) {
+// Prefetch adds to queue what Add reads first.
+func (d *Deadlines) Prefetch(queue *PrefetchQueue, index int) {
 	if group := index / deadlineFanOut; group < len(d.levels[0]) {
-		Prefetch(&d.levels[0][group])
+		Prefetch(queue, &d.levels[0][group])
 	}
 }
 

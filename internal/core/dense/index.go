@@ -1,6 +1,9 @@
 package dense
 
-import "math/bits"
+import (
+	"math/bits"
+	"unsafe"
+)
 
 const indexLengthMin = 16
 
@@ -95,8 +98,10 @@ func (x *Index[Key]) Delete(key Key, position uint32) {
 	x.count--
 }
 
-// Prefetch starts loading the entry of the key with hash.
-func (x *Index[Key]) Prefetch(hash KeyHash) { Prefetch(x.getEntry(hash)) }
+// Prefetch adds to queue the entry of the key with hash, and the next two, which a collision or a deletion reads.
+func (x *Index[Key]) Prefetch(queue *PrefetchQueue, hash KeyHash) {
+	queue.add(unsafe.Pointer(x.getEntry(hash)), 3*unsafe.Sizeof(indexEntry{}))
+}
 
 // Predict is Find without reading the record, so that the caller can prefetch it. With a
 // probability of about Len in 2^31 the position is that of another key.

@@ -138,12 +138,14 @@ func (l *Lists[Header, T]) replaceHandle(owner int, handle listHandle) {
 }
 
 // PrefetchHeaders loads the headers of count owners from first on, and is the first stage of loading their lists.
-func (l *Lists[Header, T]) PrefetchHeaders(first, count int) { l.records.PrefetchRange(first, count) }
+func (l *Lists[Header, T]) PrefetchHeaders(queue *PrefetchQueue, first, count int) {
+	l.records.PrefetchRange(queue, first, count)
+}
 
 // PrefetchValues is the second stage of loading the list of owner. It skips all but the start of a long list.
-func (l *Lists[Header, T]) PrefetchValues(owner int) {
+func (l *Lists[Header, T]) PrefetchValues(queue *PrefetchQueue, owner int) {
 	const prefetchedCountMax = 16
 	if values := l.Get(owner); len(values) > 0 {
-		PrefetchSlice(values[:min(len(values), prefetchedCountMax)])
+		PrefetchSlice(queue, values[:min(len(values), prefetchedCountMax)])
 	}
 }

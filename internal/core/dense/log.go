@@ -30,7 +30,7 @@ func (l *Log[T]) Append() *T {
 	}
 	// As in AppendElement, a store that misses the cache would delay the caller's next loads.
 	const prefetchDistance = 16
-	Prefetch(l.At(min(l.length+prefetchDistance, len(l.chunks)*logChunkLength-1)))
+	PrefetchNow(l.At(min(l.length+prefetchDistance, len(l.chunks)*logChunkLength-1)))
 	l.length++
 	return l.At(l.length - 1)
 }

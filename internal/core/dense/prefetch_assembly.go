@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func prefetchLines(start unsafe.Pointer, size uintptr)
+
+// prefetchRanges is prefetchLines for each element of an array, into the second-level cache on amd64. count must be positive.
+//
+//go:noescape
+func prefetchRanges(ranges *memoryRange, count uint)

@@ -5,3 +5,5 @@ package dense
 import "unsafe"
 
 func prefetchLines(unsafe.Pointer, uintptr) {}
+
+func prefetchRanges(*memoryRange, uint) {}

@@ -135,8 +135,9 @@ func (t *accountTable) readFrom(reader *codec.Reader, format accountFormat) {
 func (t *accountTable) indexOwners() (duplicate book.AccountID) {
 	duplicate = noAccount
 	t.idByOwner.Reserve(t.count())
-	dense.ProcessInStages(0, t.count(),
-		func(index int) { t.idByOwner.Prefetch(dense.ComputeHash(*t.balances.GetHeader(index))) },
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, t.count(),
+		func(index int) { t.idByOwner.Prefetch(&queue, dense.ComputeHash(*t.balances.GetHeader(index))) },
 		func(index int) {
 			if owner := *t.balances.GetHeader(index); t.find(owner) == noAccount {
 				t.idByOwner.Insert(owner, uint32(index))

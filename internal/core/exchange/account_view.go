@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 )
 
 // accountView is a dense.View of an accountTable: it encodes the accounts as they were at its creation, without a copy.
@@ -34,7 +35,6 @@ func (v *accountView) recordPrevious(entry *balanceLogEntry) {
 
 // appendPart reads the live owners, since an account's owner never changes.
 func (v *accountView) appendPart(buffer []byte, part int) []byte {
-	const prefetchDistance = 8
 	first := part * recordsPerPart
 	var restored [recordsPerPart][]storedBalance
 	for _, entry := range slices.Backward(v.overwritten[part]) {
@@ -48,14 +48,15 @@ func (v *accountView) appendPart(buffer []byte, part int) []byte {
 			*balances = slices.Insert(*balances, offset, entry.previous)
 		}
 	}
-	for index := first; index < min(first+recordsPerPart, v.accountCount); index++ {
-		v.table.balances.PrefetchValues(index + prefetchDistance)
+	var queue dense.PrefetchQueue
+	prefetchBalances := func(index int) { v.table.balances.PrefetchValues(&queue, index) }
+	queue.ProcessInStages(first, min(first+recordsPerPart, v.accountCount), prefetchBalances, func(index int) {
 		balances := v.table.balances.Get(index)
 		if restored[index-first] != nil {
 			balances = slices.DeleteFunc(restored[index-first], func(balance storedBalance) bool { return balance.isEmpty() })
 		}
 		owner := v.table.getOwner(book.AccountID(index))
 		buffer = v.format.appendBalances(append(buffer, owner[:]...), balances)
-	}
+	})
 	return buffer
 }

@@ -41,7 +41,7 @@ type accountTable struct {
 func newAccountTable(denseAssetCount int) *accountTable {
 	table := &accountTable{denseAssetCount: denseAssetCount}
 	table.idByOwner = dense.NewIndex(func(account uint32) ledger.Address { return table.getOwner(book.AccountID(account)) }, dense.ComputeHash)
-	table.tree.PrefetchLeaves, table.tree.PrefetchReferents = table.prefetchAccounts, table.prefetchBalances
+	table.tree.PrefetchLeaves, table.tree.PrefetchReferents = table.balances.PrefetchHeaders, table.prefetchBalances
 	return table
 }
 

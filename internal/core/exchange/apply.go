@@ -53,6 +53,8 @@ type executor struct {
 	expectedEventCount int
 	// cancelledSlots is a buffer for cancelAccountOrders.
 	cancelledSlots []book.Slot
+	// prefetches is for the goroutine that applies the operations.
+	prefetches dense.PrefetchQueue
 	// makerPrefetches is indexed by market and side.
 	makerPrefetches [protocol.MarketsMax][2]makerPrefetch
 	// fees sums this block's trading fees by asset, until the registry takes them.

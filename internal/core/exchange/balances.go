@@ -181,9 +181,10 @@ func (t *accountTable) markSavepoint() int {
 // first accountCount.
 func (t *accountTable) revert(log *balanceLog, length, accountCount int) {
 	getEntry := func(step int) *balanceLogEntry { return log.At(log.Len() - 1 - step) }
-	dense.ProcessInStages(0, log.Len()-length,
-		func(step int) { t.balances.PrefetchHeaders(int(getEntry(step).account), 1) },
-		func(step int) { t.balances.PrefetchValues(int(getEntry(step).account)) },
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, log.Len()-length,
+		func(step int) { t.balances.PrefetchHeaders(&queue, int(getEntry(step).account), 1) },
+		func(step int) { t.balances.PrefetchValues(&queue, int(getEntry(step).account)) },
 		func(step int) { t.store(getEntry(step).account, getEntry(step).previous) })
 	log.Truncate(length)
 	t.truncate(accountCount)

@@ -44,8 +44,9 @@ func (x *executor) listOrdersOfAccounts(accounts []book.AccountID) []book.Slot {
 	parts := make([][]book.Slot, len(accounts)/accountsPerTask+1)
 	dense.ProcessInParallel(len(accounts), accountsPerTask, func(first, end int) {
 		slots := make([]book.Slot, 0, end-first)
-		dense.ProcessInStages(first, end,
-			func(index int) { x.book.PrefetchAccountLists(accounts[index]) },
+		var queue dense.PrefetchQueue
+		queue.ProcessInStages(first, end,
+			func(index int) { x.book.PrefetchAccountLists(&queue, accounts[index]) },
 			func(index int) { slots = x.book.AppendByAccount(slots, accounts[index], protocol.AllMarkets) })
 		parts[first/accountsPerTask] = slots
 	})

@@ -110,8 +110,9 @@ func (t *controlTable) startUndoLog(log *controlLog) {
 
 func (t *controlTable) revert(log *controlLog) {
 	getEntry := func(step int) *controlLogEntry { return log.At(log.Len() - 1 - step) }
-	dense.ProcessInStages(0, log.Len(),
-		func(step int) { t.records.PrefetchRange(int(getEntry(step).account), 1) },
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, log.Len(),
+		func(step int) { t.records.PrefetchRange(&queue, int(getEntry(step).account), 1) },
 		func(step int) { t.load(getEntry(step).account, getEntry(step).previous) })
 }
 

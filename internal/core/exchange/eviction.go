@@ -29,9 +29,10 @@ func (x *executor) evictBids() {
 	refunds = slices.DeleteFunc(refunds, func(refund holding) bool { return refund.amount == 0 })
 	dense.RunTasks(len(refunds), func() { x.queueLimitRefunds(refunds) }, func() {
 		x.closeOrders(slots, protocol.ReasonEvicted)
-		dense.ProcessInStages(0, len(refunds),
-			func(index int) { x.accounts.balances.PrefetchHeaders(int(refunds[index].account), 1) },
-			func(index int) { x.accounts.balances.PrefetchValues(int(refunds[index].account)) },
+		var queue dense.PrefetchQueue
+		queue.ProcessInStages(0, len(refunds),
+			func(index int) { x.accounts.balances.PrefetchHeaders(&queue, int(refunds[index].account), 1) },
+			func(index int) { x.accounts.balances.PrefetchValues(&queue, int(refunds[index].account)) },
 			func(index int) {
 				x.accounts.subtractAvailable(refunds[index].account, protocol.AssetID(refunds[index].coin), refunds[index].amount)
 			})
@@ -45,8 +46,9 @@ func (x *executor) queueLimitRefunds(refunds []holding) {
 	queued := x.events.Queued[queuedCount:]
 	height := x.checkpoint.Height
 	dense.ProcessInParallel(len(refunds), refundsPerTask, func(first, end int) {
-		prefetchOwner := func(index int) { x.accounts.balances.PrefetchHeaders(int(refunds[index].account), 1) }
-		dense.ProcessInStages(first, end, prefetchOwner, func(index int) {
+		var queue dense.PrefetchQueue
+		prefetchOwner := func(index int) { x.accounts.balances.PrefetchHeaders(&queue, int(refunds[index].account), 1) }
+		queue.ProcessInStages(first, end, prefetchOwner, func(index int) {
 			owner, coin := x.accounts.getOwner(refunds[index].account), protocol.AssetID(refunds[index].coin)
 			queued[index] = event.QueuedPayout{Cause: event.NoCause, Payout: payout.Payout{
 				ID:   protocol.ComputeLimitRefundID(x.chainID, height, owner, coin),

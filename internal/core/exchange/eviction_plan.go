@@ -111,8 +111,9 @@ func (p *evictionPlan) addCandidates(held *coinAmounts, valueMax uint64) {
 			held[coin] -= amount
 		}
 		for _, key := range keys {
-			p.holdingIndexes.Prefetch(dense.ComputeHash(key))
+			p.holdingIndexes.Prefetch(&p.prefetches, dense.ComputeHash(key))
 		}
+		p.prefetches.Flush()
 		for offset, key := range keys {
 			p.addToHolding(&p.candidates[len(p.candidates)-len(keys)+offset], key)
 		}

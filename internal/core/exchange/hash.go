@@ -18,7 +18,7 @@ func (s *State) computeHash() ledger.Hash {
 func (s *State) listHashFields() [][]byte {
 	var accountsRoot, ordersRoot, controlsRoot, outboxHash, registryHash ledger.Hash
 	// Each tree uses every core for its wide levels, and the others fill the cores during its narrow ones.
-	dense.RunTasks(s.accounts.tree.CountDirtyWords(),
+	dense.RunTasks(s.accounts.tree.EstimateDirtyCount(),
 		func() { accountsRoot = s.accounts.computeRoot(s.HasCheckpoints()) },
 		func() { ordersRoot = s.book.ComputeRoot() },
 		func() { controlsRoot = s.controls.computeRoot() },

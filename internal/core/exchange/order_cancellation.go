@@ -34,14 +34,16 @@ func (x *executor) closeOrders(slots []book.Slot, cancelReason protocol.Reason) 
 		emitted := x.events.Orders[len(x.events.Orders):][:removed.Len()]
 		x.events.Orders = x.events.Orders[:len(x.events.Orders)+len(emitted)]
 		dense.ProcessInParallel(len(emitted), eventsPerTask, func(first, end int) {
-			dense.ProcessInStages(first, end,
-				func(index int) { x.accounts.balances.PrefetchHeaders(int(removed.At(index).Account), 1) },
+			var queue dense.PrefetchQueue
+			queue.ProcessInStages(first, end,
+				func(index int) { x.accounts.balances.PrefetchHeaders(&queue, int(removed.At(index).Account), 1) },
 				func(index int) { x.describeOrderEvent(&emitted[index], removed.At(index), cancelReason) })
 		})
 	}, func(removed *book.RemovedOrders) {
-		dense.ProcessInStages(0, removed.Len(),
-			func(index int) { x.accounts.balances.PrefetchHeaders(int(removed.At(index).Account), 1) },
-			func(index int) { x.accounts.balances.PrefetchValues(int(removed.At(index).Account)) },
+		var queue dense.PrefetchQueue
+		queue.ProcessInStages(0, removed.Len(),
+			func(index int) { x.accounts.balances.PrefetchHeaders(&queue, int(removed.At(index).Account), 1) },
+			func(index int) { x.accounts.balances.PrefetchValues(&queue, int(removed.At(index).Account)) },
 			func(index int) { x.releaseRemainder(removed.At(index)) })
 	})
 }

@@ -12,22 +12,27 @@ const instructionsPerPrefetch = 32
 // prefetchInstructions runs each stage of book.Prediction for all of batch, so that their cache misses overlap. It
 // modifies no state.
 func (x *executor) prefetchInstructions(batch []instruction) {
-	dense.PrefetchSlice(batch) // Another core wrote it.
+	queue := &x.prefetches
+	dense.PrefetchSlice(queue, batch) // Another core wrote it.
+	queue.Flush()
 	for index := range batch {
-		dense.PrefetchBoxed(batch[index].operation)
-		x.book.PrefetchEntries(&batch[index].prediction)
-		x.accounts.balances.PrefetchHeaders(int(batch[index].sender.account), 1)
+		dense.PrefetchBoxed(queue, batch[index].operation)
+		x.book.PrefetchEntries(queue, &batch[index].prediction)
+		x.accounts.balances.PrefetchHeaders(queue, int(batch[index].sender.account), 1)
 		if x.hasDueSwitches {
-			x.controls.records.PrefetchRange(int(batch[index].sender.account), 1)
+			x.controls.records.PrefetchRange(queue, int(batch[index].sender.account), 1)
 		}
 	}
+	queue.Flush()
 	for index := range batch {
-		x.book.PrefetchRecords(&batch[index].prediction)
-		x.accounts.balances.PrefetchValues(int(batch[index].sender.account))
+		x.book.PrefetchRecords(queue, &batch[index].prediction)
+		x.accounts.balances.PrefetchValues(queue, int(batch[index].sender.account))
 	}
+	queue.Flush()
 	for index := range batch {
-		x.book.PrefetchNeighbours(&batch[index].prediction)
+		x.book.PrefetchNeighbours(queue, &batch[index].prediction)
 	}
+	queue.Flush()
 }
 
 // prefetchQuotes loads what placing a batch of the quotes of request, from first on, modifies.
@@ -48,21 +53,19 @@ func (x *executor) prefetchInsertions(orders []book.Order) {
 	for index := range orders {
 		order := &orders[index]
 		predictions[index].AddInsertion(order.Account, &protocol.PlaceOrder{ID: order.ID, Market: order.Market, Side: order.Side, Price: order.Price})
-		x.accounts.balances.PrefetchHeaders(int(order.Account), 1)
+		x.accounts.balances.PrefetchHeaders(&x.prefetches, int(order.Account), 1)
 	}
 	x.prefetchPredictions(predictions)
 	for index := range orders {
-		x.accounts.balances.PrefetchValues(int(orders[index].Account))
+		x.accounts.balances.PrefetchValues(&x.prefetches, int(orders[index].Account))
 	}
+	x.prefetches.Flush()
 }
 
 func (x *executor) prefetchPredictions(predictions []book.Prediction) {
-	for index := range predictions {
-		x.book.PrefetchEntries(&predictions[index])
-	}
-	for index := range predictions {
-		x.book.PrefetchRecords(&predictions[index])
-	}
+	x.prefetches.ProcessInStages(0, len(predictions),
+		func(index int) { x.book.PrefetchEntries(&x.prefetches, &predictions[index]) },
+		func(index int) { x.book.PrefetchRecords(&x.prefetches, &predictions[index]) })
 }
 
 // makerPrefetch is the progress of prefetchMakers on one side of a market, in one block.
@@ -76,51 +79,54 @@ func (x *executor) prefetchMakers(market protocol.MarketID, side protocol.Side) 
 		var buffer [book.PrefetchCountMax]book.Slot
 		progress.nextCount = min(max(1, 2*progress.nextCount), book.PrefetchCountMax)
 		progress.loadedCount = progress.nextCount
-		x.prefetchRemovals(x.book.AppendBest(buffer[:0:progress.nextCount], market, side))
+		x.prefetchRemovals(x.book.AppendBest(&x.prefetches, buffer[:0:progress.nextCount], market, side))
 	}
 	progress.loadedCount--
 }
 
 // prefetchRemovals overlaps the cache misses of closing up to book.PrefetchCountMax orders.
-func (s *State) prefetchRemovals(slots []book.Slot) {
-	s.book.PrefetchRemovals(slots)
+func (x *executor) prefetchRemovals(slots []book.Slot) {
+	queue := &x.prefetches
+	x.book.PrefetchOrders(queue, slots)
+	queue.Flush()
 	for _, slot := range slots {
-		s.accounts.balances.PrefetchHeaders(int(s.book.Get(slot).Account), 1)
+		x.book.PrefetchIndexEntries(queue, slot)
+		x.accounts.balances.PrefetchHeaders(queue, int(x.book.Get(slot).Account), 1)
 	}
+	queue.Flush()
 	for _, slot := range slots {
-		s.accounts.balances.PrefetchValues(int(s.book.Get(slot).Account))
+		account := x.book.Get(slot).Account
+		x.book.PrefetchAccountLists(queue, account)
+		x.accounts.balances.PrefetchValues(queue, int(account))
 	}
+	queue.Flush()
 }
 
 // prefetchSections loads the trade keys of count accounts, whose records must be loaded.
-func (t *controlTable) prefetchSections(first, count int) {
+func (t *controlTable) prefetchSections(queue *dense.PrefetchQueue, first, count int) {
 	for account := first; account < first+count; account++ {
 		if sections := t.getPacked(book.AccountID(account)).sections; sections != nil {
-			dense.PrefetchSlice(sections)
+			dense.PrefetchSlice(queue, sections)
 		}
 	}
 }
 
-// prefetchAccounts and prefetchBalances are the two stages of loading count accounts.
-func (t *accountTable) prefetchAccounts(first, count int) {
-	t.balances.PrefetchHeaders(first, count)
-}
-
-func (t *accountTable) prefetchBalances(first, count int) {
+// prefetchBalances loads the balances of count accounts, whose headers must be loaded.
+func (t *accountTable) prefetchBalances(queue *dense.PrefetchQueue, first, count int) {
 	for account := first; account < first+count; account++ {
-		t.balances.PrefetchValues(account)
+		t.balances.PrefetchValues(queue, account)
 	}
 }
 
 // prefetchSenders loads what find reads for each sender in chunk.
 func (t *accountTable) prefetchSenders(chunk []instruction) {
 	var hashes [instructionsPerChunk]dense.KeyHash
-	for index := range chunk {
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, len(chunk), func(index int) {
 		hashes[index] = dense.ComputeHash(chunk[index].sender.owner)
-		t.idByOwner.Prefetch(hashes[index])
-	}
-	for _, hash := range hashes[:len(chunk)] {
-		account, _ := t.idByOwner.Predict(hash)
-		t.balances.PrefetchHeaders(int(account), 1)
-	}
+		t.idByOwner.Prefetch(&queue, hashes[index])
+	}, func(index int) {
+		account, _ := t.idByOwner.Predict(hashes[index])
+		t.balances.PrefetchHeaders(&queue, int(account), 1)
+	})
 }

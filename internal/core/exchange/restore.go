@@ -60,9 +60,10 @@ func Restore(genesis *protocol.Genesis, encoded []byte) (*State, error) {
 // restoreHolds adds each order's hold to the held balance of its account.
 func (s *State) restoreHolds() {
 	getOrder := func(slot int) *book.Order { return s.book.Get(book.Slot(slot)) }
-	dense.ProcessInStages(0, s.book.CountSlots(),
-		func(slot int) { s.accounts.balances.PrefetchHeaders(int(getOrder(slot).Account), 1) },
-		func(slot int) { s.accounts.balances.PrefetchValues(int(getOrder(slot).Account)) },
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, s.book.CountSlots(),
+		func(slot int) { s.accounts.balances.PrefetchHeaders(&queue, int(getOrder(slot).Account), 1) },
+		func(slot int) { s.accounts.balances.PrefetchValues(&queue, int(getOrder(slot).Account)) },
 		func(slot int) {
 			if order := getOrder(slot); order.Remaining > 0 {
 				asset, amount := s.computeOrderHold(order)

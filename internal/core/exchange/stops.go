@@ -50,8 +50,9 @@ func (x *executor) triggerStops() {
 	x.advanceStopWatches()
 	due := x.takeDueStops()
 	slots, orders := make([]book.Slot, len(due)), make([]book.Order, len(due))
-	dense.ProcessInStages(0, len(due),
-		func(index int) { dense.Prefetch(x.book.Get(book.Slot(due[index].Value))) },
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, len(due),
+		func(index int) { dense.Prefetch(&queue, x.book.Get(book.Slot(due[index].Value))) },
 		func(index int) {
 			slots[index], orders[index] = book.Slot(due[index].Value), *x.book.Get(book.Slot(due[index].Value))
 		})

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
@@ -15,10 +16,10 @@ const (
 	// into one node of the next level. Both are part of the state hash; see journal/state-hash.md.
 	leavesPerBucket = 4
 	childrenPerNode = 4
-	// prefetchDistance is the number of hashes that take about as long as one cache miss.
-	prefetchDistance = 3
 	// hashesPerTask is the number of hashes that take about as long as waking another core.
 	hashesPerTask = 192
+	// markedBucketsMax exceeds the marks of an ordinary block.
+	markedBucketsMax = 1 << 17
 )
 
 // The first byte of each preimage separates the three kinds of hash.
@@ -36,36 +37,54 @@ type AppendLeaf = func(buffer []byte, index int) []byte
 type Tree struct {
 	// PrefetchLeaves, if set, is called shortly before count slots from first on are encoded. Some of
 	// them may be beyond the end of the array. It must be safe for concurrent calls.
-	PrefetchLeaves func(first, count int)
+	PrefetchLeaves func(queue *dense.PrefetchQueue, first, count int)
 	// PrefetchReferents, if set, is called likewise a little later, for the memory to which those slots refer.
-	PrefetchReferents func(first, count int)
+	PrefetchReferents func(queue *dense.PrefetchQueue, first, count int)
 
 	// levels[0] holds the buckets, and the last level holds one node. The hash of a subtree
 	// without a non-empty slot is zero.
 	levels []level
+	// markedBuckets has the latest arguments of MarkDirty. A busy block evicts the bitmap of level 0 from the CPU cache, so
+	// setting each bit at once would wait for main memory.
+	markedBuckets []uint32
 	// dirty is a buffer for the dirty nodes of one level.
 	dirty []uint32
 }
 
 // MarkDirty records that slot index has changed since the last call of ComputeRoot.
 func (t *Tree) MarkDirty(index int) {
-	if len(t.levels) == 0 {
-		t.levels = make([]level, 1)
+	bucket, count := uint32(uint(index)/leavesPerBucket), len(t.markedBuckets)
+	if count > 0 && t.markedBuckets[count-1] == bucket {
+		return
 	}
-	t.levels[0].markDirty(uint(index) / leavesPerBucket)
+	if count == markedBucketsMax {
+		t.flushMarks()
+	}
+	t.markedBuckets = append(t.markedBuckets, bucket)
 }
 
-// CountDirtyWords returns a lower bound of the number of buckets that ComputeRoot will rehash.
-func (t *Tree) CountDirtyWords() int {
-	if len(t.levels) == 0 {
-		return 0
+func (t *Tree) flushMarks() {
+	if len(t.levels) == 0 && len(t.markedBuckets) > 0 {
+		t.levels = make([]level, 1)
 	}
-	return len(t.levels[0].dirtyWords)
+	for _, bucket := range t.markedBuckets {
+		t.levels[0].markDirty(uint(bucket))
+	}
+	t.markedBuckets = t.markedBuckets[:0]
+}
+
+// EstimateDirtyCount returns a rough measure of the number of buckets that ComputeRoot will rehash.
+func (t *Tree) EstimateDirtyCount() int {
+	if len(t.levels) == 0 {
+		return len(t.markedBuckets)
+	}
+	return len(t.markedBuckets) + len(t.levels[0].dirtyWords)
 }
 
 // ComputeRoot rehashes the dirty slots and returns the root, which is zero if every slot is empty.
 // Slots at or above leafCount are empty.
 func (t *Tree) ComputeRoot(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
+	t.flushMarks()
 	for depth := 0; depth < len(t.levels); depth++ {
 		if depth == len(t.levels)-1 && len(t.levels[depth].hashes) > 1 {
 			t.levels = append(t.levels, level{})
@@ -88,16 +107,29 @@ func (t *Tree) ComputeRoot(leafCount int, appendLeaf AppendLeaf) ledger.Hash {
 	return t.hashRoot()
 }
 
+// bucketBuffers is the memory of one call of hashBuckets, which would otherwise escape to the heap.
+type bucketBuffers struct {
+	queue    dense.PrefetchQueue
+	preimage []byte
+}
+
+var bucketBufferPool = sync.Pool{New: func() any { return new(bucketBuffers) }}
+
 func (t *Tree) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLeaf) {
-	preimage := make([]byte, 0, 512)
-	for position, bucket := range buckets {
-		if ahead := position + 2*prefetchDistance; ahead < len(buckets) && t.PrefetchLeaves != nil {
-			t.PrefetchLeaves(int(buckets[ahead])*leavesPerBucket, leavesPerBucket)
-			dense.Prefetch(&t.levels[0].hashes[buckets[ahead]])
+	buffers := bucketBufferPool.Get().(*bucketBuffers)
+	defer bucketBufferPool.Put(buffers)
+	queue, preimage := &buffers.queue, buffers.preimage
+	queue.ProcessInStages(0, len(buckets), func(position int) {
+		dense.Prefetch(queue, &t.levels[0].hashes[buckets[position]])
+		if t.PrefetchLeaves != nil {
+			t.PrefetchLeaves(queue, int(buckets[position])*leavesPerBucket, leavesPerBucket)
 		}
-		if ahead := position + prefetchDistance; ahead < len(buckets) && t.PrefetchReferents != nil {
-			t.PrefetchReferents(int(buckets[ahead])*leavesPerBucket, leavesPerBucket)
+	}, func(position int) {
+		if t.PrefetchReferents != nil {
+			t.PrefetchReferents(queue, int(buckets[position])*leavesPerBucket, leavesPerBucket)
 		}
+	}, func(position int) {
+		bucket := buckets[position]
 		preimage = append(preimage[:0], prefixBucket)
 		preimage = appendLeaves(preimage, int(bucket)*leavesPerBucket, leavesPerBucket, leafCount, appendLeaf)
 		var hash ledger.Hash
@@ -105,7 +137,8 @@ func (t *Tree) hashBuckets(buckets []uint32, leafCount int, appendLeaf AppendLea
 			hash = sha256.Sum256(preimage)
 		}
 		t.levels[0].hashes[bucket] = hash
-	}
+	})
+	buffers.preimage = preimage
 }
 
 // appendLeaves appends count slots from first on, each after its length.
@@ -132,11 +165,12 @@ func setLeafLength(preimage []byte, start int) []byte {
 
 func (t *Tree) hashNodes(nodes []uint32, depth int) {
 	below := &t.levels[depth-1]
-	for position, node := range nodes {
-		if ahead := position + prefetchDistance; ahead < len(nodes) {
-			dense.PrefetchSlice(below.getChildren(nodes[ahead]))
-			dense.Prefetch(&t.levels[depth].hashes[nodes[ahead]])
-		}
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, len(nodes), func(position int) {
+		dense.PrefetchSlice(&queue, below.getChildren(nodes[position]))
+		dense.Prefetch(&queue, &t.levels[depth].hashes[nodes[position]])
+	}, func(position int) {
+		node := nodes[position]
 		var hash ledger.Hash
 		if children := below.getChildren(node); !areAllZero(children) {
 			preimage := [1 + childrenPerNode*sha256.Size]byte{prefixNode}
@@ -146,7 +180,7 @@ func (t *Tree) hashNodes(nodes []uint32, depth int) {
 			hash = sha256.Sum256(preimage[:])
 		}
 		t.levels[depth].hashes[node] = hash
-	}
+	})
 }
 
 // findRootDepth returns the depth of the lowest first node that covers every non-empty slot. Levels above it

@@ -85,3 +85,22 @@ func TestParallelHashingEqualsHashingOneSlotAtATime(t *testing.T) {
 		t.Errorf("root is %s, expected %s", actual, root)
 	}
 }
+
+func TestMarksBeyondTheBufferAreAllHashed(t *testing.T) {
+	const leafCount = leavesPerBucket * (markedBucketsMax + 1)
+	appendLeaf := func(buffer []byte, index int) []byte {
+		if index == 0 || index == leafCount-1 {
+			return append(buffer, 1)
+		}
+		return buffer
+	}
+	var actual, expected Tree
+	for index := range leafCount {
+		actual.MarkDirty(index)
+	}
+	expected.MarkDirty(0)
+	expected.MarkDirty(leafCount - 1)
+	if actual.ComputeRoot(leafCount, appendLeaf) != expected.ComputeRoot(leafCount, appendLeaf) {
+		t.Error("the root depends on the marks of empty leaves")
+	}
+}

@@ -122,8 +122,9 @@ func sortRefunds(count int, getRefund func(index int) *Payout) []Payout {
 	dense.SortEntries(entries)
 	sorted := make([]Payout, count)
 	dense.ProcessInParallel(count, refundsPerTask, func(first, end int) {
-		dense.ProcessInStages(first, end,
-			func(index int) { dense.Prefetch(getRefund(int(entries[index].Value))) },
+		var queue dense.PrefetchQueue
+		queue.ProcessInStages(first, end,
+			func(index int) { dense.Prefetch(&queue, getRefund(int(entries[index].Value))) },
 			func(index int) { sorted[index] = *getRefund(int(entries[index].Value)) })
 	})
 	for first, end := 0, 0; first < len(entries); first = end {

@@ -203,6 +203,9 @@ func (c *fullChain) listBlockKinds() []blockKind {
 		ask.Quantity = 1
 		return ask
 	}
+	withdraw := sendFromOthers(func(id int) protocol.Operation {
+		return protocol.Withdraw{Amount: 1<<35 + newAsk(id).Price, To: computeTraderAddress(id)}
+	})
 	sweptCount := uint64(c.orderCount/countBlockOperations() + 1)
 	var bestID int
 	for id := range c.orderCount {
@@ -264,9 +267,14 @@ func (c *fullChain) listBlockKinds() []blockKind {
 		{"open_account", sendFromOthers(func(id int) protocol.Operation {
 			return protocol.TransferToken{Asset: replaytest.ASH, Amount: 1, To: computeTraderAddress(2*c.accountCount + id)}
 		})},
-		{"withdraw", sendFromOthers(func(id int) protocol.Operation {
-			return protocol.Withdraw{Amount: 1<<35 + newAsk(id).Price, To: computeTraderAddress(id)}
-		})},
+		{"withdraw", withdraw},
+		// The last operation takes every bid.
+		{"withdraw_and_sweep", func(index int) (int, protocol.Operation) {
+			if index == countBlockOperations()-1 {
+				return 0, newTaker(protocol.ImmediateOrCancel, uint64(c.orderCount))
+			}
+			return withdraw(index)
+		}},
 		{"bond", sendFromOwners(func(id int) protocol.Operation { return protocol.Bond{Amount: newAsk(id).Price} })},
 		{"operator_vote", func(index int) (int, protocol.Operation) {
 			return 0, protocol.Vote{Parameter: protocol.CustodyCap, Value: uint64(index), ActivationHeight: 2 * c.height}
