@@ -401,7 +401,8 @@ func (r *reference) sumValues(held [protocol.AssetsMax]uint64) uint64 {
 		divideCeil(held[replaytest.USD]*unit, r.prices[replaytest.KALUSD])
 }
 
-// trimOrders closes the smallest order of a side above its share, until at most orders_max rest.
+// trimOrders closes the smallest order of a side above its share, until at most orders_max rest. Asks of listed markets
+// above twice their share go first.
 func (r *reference) trimOrders() {
 	ordersMax := int(r.genesis.Parameters[protocol.OrdersMax])
 	computeSize := func(order exchange.Order) float64 {
@@ -412,12 +413,19 @@ func (r *reference) trimOrders() {
 		bondMarket, _ := r.genesis.FindPair(replaytest.KAL, r.genesis.Markets[order.Market].Coin)
 		return float64(coinAmount) / float64(r.prices[bondMarket])
 	}
+	countSideOrders := func(order exchange.Order) int {
+		return len(r.selectOrders(func(other exchange.Order) bool { return other.Market == order.Market && other.Side == order.Side }))
+	}
 	for len(r.orders) > ordersMax {
 		closable := r.selectOrders(func(order exchange.Order) bool {
-			return len(r.selectOrders(func(other exchange.Order) bool {
-				return other.Market == order.Market && other.Side == order.Side
-			})) > int(r.computeShare(order.Market, uint64(ordersMax), 4))
+			return countSideOrders(order) > int(r.computeShare(order.Market, uint64(ordersMax), 4))
 		})
+		if surplusAsks := r.selectOrders(func(order exchange.Order) bool {
+			return order.Side == protocol.Sell && r.genesis.Markets[order.Market].IsListed() &&
+				countSideOrders(order) > 2*int(r.computeShare(order.Market, uint64(ordersMax), 4))
+		}); len(surplusAsks) > 0 {
+			closable = surplusAsks
+		}
 		slices.Reverse(closable)
 		r.removeOrder(slices.MinFunc(closable, func(a, b exchange.Order) int { return cmp.Compare(computeSize(a), computeSize(b)) }))
 	}

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"math"
+
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -10,23 +12,40 @@ import (
 //
 // Half of orders_max is divided equally among the sides of the markets, and no side is trimmed below that share.
 // Otherwise whoever moves the reference price of one thin market could clear the others.
+//
+// An issuer's asks cost it nothing at any size, so a listed market's asks above twice their share close before all other orders.
 func (x *executor) trimOrders() {
 	ordersMax := int(x.parameters[protocol.OrdersMax])
-	excessCount := x.book.Len() - max(ordersMax, x.initialOrderCount-x.workLimits.trimCount)
-	if excessCount <= 0 {
+	keptCount := max(ordersMax, x.initialOrderCount-x.workLimits.trimCount)
+	x.trimSides(keptCount, func(market protocol.MarketID, side protocol.Side) int {
+		if side == protocol.Sell && x.isListedMarket(market) {
+			return 2 * x.countProtectedOrders(market, ordersMax)
+		}
+		return math.MaxInt
+	})
+	x.trimSides(keptCount, func(market protocol.MarketID, _ protocol.Side) int { return x.countProtectedOrders(market, ordersMax) })
+}
+
+// trimSides closes the smallest orders until keptCount rest, or until no side has more than countKeptOrders.
+func (x *executor) trimSides(keptCount int, countKeptOrders func(protocol.MarketID, protocol.Side) int) {
+	if x.book.Len() <= keptCount {
 		return
 	}
 	selector := trimSelector{book: x.book, markets: make([]trimMarket, len(x.markets))}
 	referencePrices, bondPrices := x.registry.Prices(), x.limit.indexBondPrices()
-	for index := range x.markets {
-		shareCount := x.countProtectedOrders(protocol.MarketID(index), ordersMax)
-		market := trimMarket{market: &x.markets[index], referencePrice: referencePrices[index], bondPrice: bondPrices[x.markets[index].Coin]}
-		for side := range market.closableCounts {
-			market.closableCounts[side] = max(0, x.book.CountSideOrders(protocol.MarketID(index), protocol.Side(side))-shareCount)
+	closableCount := 0
+	for id := range protocol.MarketID(len(x.markets)) {
+		market := trimMarket{market: &x.markets[id], referencePrice: referencePrices[id], bondPrice: bondPrices[x.markets[id].Coin]}
+		for side := range protocol.Sell + 1 {
+			market.closableCounts[side] = max(0, x.book.CountSideOrders(id, side)-countKeptOrders(id, side))
+			closableCount += market.closableCounts[side]
 		}
-		selector.markets[index] = market
+		selector.markets[id] = market
 	}
-	closed := selector.selectSmallest(excessCount)
+	if closableCount == 0 {
+		return
+	}
+	closed := selector.selectSmallest(min(closableCount, x.book.Len()-keptCount))
 	slots := make([]book.Slot, len(closed))
 	for index := range closed {
 		slots[index] = closed[index].slot

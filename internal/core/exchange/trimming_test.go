@@ -52,6 +52,22 @@ func TestForkedFillsLeaveEachSideItsShare(t *testing.T) {
 	require.Equal(t, 10, network.chain.State().CountAccountOrders(bob, replaytest.KALCoin))
 }
 
+// GEM/USD has a tenth of the limit, so 6 orders of each side are protected.
+func TestIssuersAsksAreTrimmedBeforeOtherMarketsOrders(t *testing.T) {
+	genesis := newListingGenesis()
+	genesis.Parameters[protocol.OrdersMax] = 240
+	network := startListedNetwork(t, genesis)
+	requireOrderCounts := func(expected ...int) {
+		state := network.chain.State()
+		require.Equal(t, expected, []int{state.CountAccountOrders(buyer, protocol.AllMarkets), state.CountAccountOrders(issuer, gemUSD)})
+	}
+	network.applyBlock(network.repeatOperations(buyer, 200, newAsks(replaytest.KALCoin, 4*unit, 250))...)
+	network.applyBlock(network.repeatOperations(issuer, 250, newAsks(gemUSD, unit, 2*unit))...)
+	requireOrderCounts(200, 40)
+	network.applyBlock(network.repeatOperations(buyer, 100, newAsks(replaytest.ORECoin, 2*unit, 500))...)
+	requireOrderCounts(228, 12)
+}
+
 func TestLowerOrdersMaxTrimsABoundedNumberInEachBlock(t *testing.T) {
 	network := newDefaultSizeNetwork(t, protocol.NoticeBlocks, 1)
 	vote := protocol.Vote{Parameter: protocol.OrdersMax, Value: 1_000, ActivationHeight: 2}
@@ -71,6 +87,9 @@ func TestTrimmingAgreesWithTheReference(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		genesis := newFundedGenesis(1, replaytest.TraderAddress)
 		genesis.Parameters[protocol.OrdersMax] = 72
+		if basisPoints := drawFrom[uint64](t, "basis points of ASH", 0, 1_000, 2_500); basisPoints > 0 {
+			convertASHToListed(genesis, protocol.AmountMax, basisPoints)
+		}
 		network, model := newTestNetwork(t, genesis), newReference(genesis)
 		for _, orderCount := range []int{73, 2, 20} {
 			model.beginBlock(network.NextTimestampMs())
