@@ -184,7 +184,7 @@ func FuzzDecodeResponse(f *testing.F) {
 		if outcome.Inclusion != nil {
 			verify.MaskFinality(&outcome)
 		}
-		if interpreted, err := interpretOutcome(UnconfirmedError{}, &outcome, true); interpreted == nil && err == nil {
+		if interpreted, err := interpretOutcome(UnconfirmedError{}, &outcome, sendOptions{ignoresUnknownOrder: true}); interpreted == nil && err == nil {
 			t.Fatalf("outcome %+v has neither a result nor an error", outcome)
 		}
 	})

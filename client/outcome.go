@@ -82,8 +82,7 @@ func newPendingOutcome(id ledger.Hash, stage api.Stage, asOf api.AsOf) *api.Tran
 }
 
 // interpretOutcome returns a copy of the outcome of the transaction that identity names, and the error that it means for a caller.
-// With ignoresUnknownOrder, a cancel-all that found no order is a success.
-func interpretOutcome(identity UnconfirmedError, original *api.TransactionLookup, ignoresUnknownOrder bool) (*api.TransactionLookup, error) {
+func interpretOutcome(identity UnconfirmedError, original *api.TransactionLookup, options sendOptions) (*api.TransactionLookup, error) {
 	outcome := *original
 	outcome.Operations = slices.Clone(outcome.Operations)
 	index := slices.IndexFunc(outcome.Operations, func(operation api.OperationOutcome) bool { return operation.Status == api.OperationRejected })
@@ -102,15 +101,18 @@ func interpretOutcome(identity UnconfirmedError, original *api.TransactionLookup
 			identity.Cause, rejection.Provisional = fmt.Errorf("block %d is not final", outcome.Inclusion.Height), &identity
 		}
 		if rejected.IsUnusedAccount {
-			return &outcome, fmt.Errorf("%w; account %s: %w", rejection, rejected.Account, ErrUnusedAccount)
+			return &outcome, fmt.Errorf("%w; %w: %s has never held funds on the exchange", rejection, ErrUnusedAccount, rejected.Account)
 		}
-		if !ignoresUnknownOrder || len(outcome.Operations) > 1 || rejected.Kind != api.KindCancelAll || rejection.Reason.Code != protocol.ReasonUnknownOrder.String() {
+		if !options.ignoresUnknownOrder || len(outcome.Operations) > 1 || rejected.Kind != api.KindCancelAll || rejection.Reason.Code != protocol.ReasonUnknownOrder.String() {
 			return &outcome, rejection
 		}
 		outcome.Summary = fmt.Sprintf("No order was open in account %s.", cmp.Or(rejected.Account, identity.Sender))
 		rejected.Summary = outcome.Summary
 	}
 	for _, operation := range outcome.Operations {
+		if !operation.TradedAccount.IsZero() && !options.namesAccount {
+			return &outcome, fmt.Errorf("%w: key %s has last traded for account %s", ErrUnusedAccount, identity.Sender, operation.TradedAccount)
+		}
 		if payout := operation.Payout; payout != nil && payout.Status == api.PayoutRefused && outcome.Inclusion.Final {
 			return &outcome, fmt.Errorf("%w: %s %s to %s", ErrPaymentRefused, payout.Amount, payout.Asset, payout.To.FormatEVM())
 		}

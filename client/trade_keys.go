@@ -15,8 +15,9 @@ import (
 var ErrTradeOnlyKey = errors.New("a trade-only key can only place, replace and cancel orders")
 
 // ErrUnusedAccount means that a cancel-all or a dead-man switch concerned an address that has never held funds on the
-// exchange. The usual cause is a trade-only key without TraderOptions.Account.
-var ErrUnusedAccount = errors.New("the address has never held funds on the exchange")
+// exchange, or that of a key which last traded for another account. The usual cause is a trade-only key without
+// TraderOptions.Account. A key that does mean its own address can name it there.
+var ErrUnusedAccount = errors.New("the call covers no order, because the address is unused")
 
 func (t *Trader) isDelegated() bool { return t.Address() != t.keyAddress }
 

@@ -24,6 +24,8 @@ type sendOptions struct {
 	placedIDs, replacedIDs []uint64
 	// ignoresUnknownOrder makes that rejection of a cancel_all count as a success.
 	ignoresUnknownOrder bool
+	// namesAccount is set if TraderOptions.Account is, even to the key's own address.
+	namesAccount bool
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
 	precondition func() error
 	// recipient is the argument of Withdraw or Transfer.
@@ -48,9 +50,9 @@ type traderCall struct {
 	changed      wait.Signal
 	progress     Progress
 	finalOutcome *api.TransactionLookup
-	// hasReturnedEarly is set if the call has returned a success before finality, or else earlyRejection.
+	// hasReturnedEarly is set if the call has returned before finality. rejectedOutcome is its result, if that came with an error.
 	hasReturnedEarly bool
-	earlyRejection   error
+	rejectedOutcome  *api.TransactionLookup
 }
 
 // Progress is the state of a transaction whose outcome is not yet settled.
@@ -109,6 +111,7 @@ func (e *entry) publishSettlement(settlement api.Settlement) {
 
 func (t *Trader) newCall(options sendOptions) *traderCall {
 	awaitsMempool := t.options.Confirmation == ConfirmSubmitted || t.options.OnProgress != nil
+	options.namesAccount = !t.options.Account.IsZero()
 	return &traderCall{sendOptions: options, awaitsMempool: awaitsMempool, changed: wait.NewSignal()}
 }
 
@@ -192,16 +195,18 @@ func (s *Sender) evaluateCall(e *entry, confirmation Confirmation) (*api.Transac
 	case err != nil:
 		return nil, err
 	case e.submission.isDone():
-		return interpretOutcome(*s.explainUnconfirmed(e, nil), call.finalOutcome, call.ignoresUnknownOrder)
+		return interpretOutcome(*s.explainUnconfirmed(e, nil), call.finalOutcome, call.sendOptions)
 	case !call.progress.hasReached(confirmation):
 		return nil, nil
 	}
-	outcome, err := interpretOutcome(*s.explainUnconfirmed(e, nil), call.progress.Outcome, call.ignoresUnknownOrder)
+	outcome, err := interpretOutcome(*s.explainUnconfirmed(e, nil), call.progress.Outcome, call.sendOptions)
 	// After a fork the same transaction may succeed, which only a trading program can take into account.
 	if err != nil && (outcome == nil || slices.ContainsFunc(e.transaction.Operations, isNotTrading)) {
 		return nil, nil
 	}
-	call.hasReturnedEarly, call.earlyRejection = true, err
+	if call.hasReturnedEarly = true; err != nil {
+		call.rejectedOutcome = outcome
+	}
 	return outcome, err
 }
 
@@ -217,17 +222,28 @@ const lateFailuresMax = 10_000
 // ErrExecutedAfterRejection is what WaitAllFinal reports for a transaction that a fork executed after its provisional rejection.
 var ErrExecutedAfterRejection = errors.New("it executed after a fork, although its call had returned a provisional rejection")
 
+// compareRejectedOutcome returns nil if each operation has ended as in early. final is nil if the transaction can never execute.
+func compareRejectedOutcome(early, final *api.TransactionLookup, finalErr error) (err error) {
+	for index, operation := range early.Operations {
+		wasApplied := operation.Status != api.OperationRejected
+		isApplied := final != nil && index < len(final.Operations) && final.Operations[index].Status != api.OperationRejected
+		if isApplied && !wasApplied {
+			return errors.Join(fmt.Errorf("operation %d: %w", index, ErrExecutedAfterRejection), finalErr)
+		} else if wasApplied && !isApplied {
+			err = errors.Join(fmt.Errorf("a fork has undone operation %d", index), finalErr)
+		}
+	}
+	return err
+}
+
 // recordLateFailure notes if the resolved entry e has not ended as its call had reported.
 func (s *Sender) recordLateFailure(e *entry) {
 	if !e.call.hasReturnedEarly {
 		return
 	}
-	_, err := s.evaluateCall(e, ConfirmFinal)
-	if _, isUnconfirmed := errors.AsType[*UnconfirmedError](err); e.call.earlyRejection != nil && !isUnconfirmed {
-		if err != nil {
-			return
-		}
-		err = ErrExecutedAfterRejection
+	final, err := s.evaluateCall(e, ConfirmFinal)
+	if _, isUnconfirmed := errors.AsType[*UnconfirmedError](err); e.call.rejectedOutcome != nil && !isUnconfirmed {
+		err = compareRejectedOutcome(e.call.rejectedOutcome, final, err)
 	}
 	switch {
 	case err == nil:

@@ -225,7 +225,7 @@ func (t *Trader) CancelOrder(ctx context.Context, id uint64) (*api.TransactionLo
 
 // CancelAll cancels the open orders in market, or in all markets if market is empty. The exchange
 // rejects the operation if no order is open, which is no error here: none is open afterwards. It returns
-// ErrUnusedAccount for an address that has never held funds. The outcome names the account and the number of orders.
+// ErrUnusedAccount if the key seems to lack its account. The outcome names the account and the number of orders.
 func (t *Trader) CancelAll(ctx context.Context, market string) (_ *api.TransactionLookup, err error) {
 	operation := protocol.CancelAll{Market: protocol.AllMarkets}
 	if market != "" {

@@ -47,7 +47,7 @@ func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *Unconfirmed
 	}
 	outcome.Height = t.observeHeight(outcome.Height)
 	identity.IsWalletTransfer = len(outcome.Operations) == 0 && (identity.IsWalletTransfer || len(outcome.WalletTransfers) > 0)
-	return interpretOutcome(identity, outcome, true)
+	return interpretOutcome(identity, outcome, sendOptions{ignoresUnknownOrder: true, namesAccount: !t.options.Account.IsZero()})
 }
 
 // settlement is the state of one SettleTransaction.

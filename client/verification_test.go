@@ -207,6 +207,34 @@ func TestRejectionOfAnOrderIsReturnedAtTheChosenLevel(t *testing.T) {
 	})
 }
 
+func TestWaitAllFinalComparesEachOperationOfAProvisionalRejection(t *testing.T) {
+	for _, test := range []struct {
+		final    []api.OperationOutcome
+		expected string
+	}{
+		{[]api.OperationOutcome{rejectedOutcome, appliedOutcome}, ""},
+		{[]api.OperationOutcome{appliedOutcome, rejectedOutcome}, ErrExecutedAfterRejection.Error()},
+		{[]api.OperationOutcome{rejectedOutcome, rejectedOutcome}, "undone operation 1"},
+	} {
+		runWithScriptedNodes(t, 1, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, s *scriptedNodes) {
+			getError := s.startCall(func() (*api.TransactionLookup, error) {
+				return s.Execute(t.Context(), protocol.CancelOrder{ID: 1}, protocol.CancelOrder{ID: 2})
+			})
+			request, early, final := s.takeRequest(0), newExecuted(api.StageIncluded, false, rejectedOutcome), newExecuted(api.StageFinal, true, appliedOutcome)
+			early.Outcome.Operations, final.Outcome.Operations = []api.OperationOutcome{rejectedOutcome, appliedOutcome}, test.final
+			request.reportProgress(1, early)
+			require.ErrorContains(t, getError(), "not yet final")
+			getLateErrors := s.startWaitAllFinal()
+			request.reportProgress(4, final)
+			if test.expected == "" {
+				require.NoError(t, getLateErrors())
+			} else {
+				require.ErrorContains(t, getLateErrors(), test.expected)
+			}
+		})
+	}
+}
+
 func TestPaymentSkipsASequenceNumberThatAnotherProgramUsedLongAgo(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 		for range 2 {

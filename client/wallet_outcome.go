@@ -60,7 +60,7 @@ func (t *Trader) waitForWalletOutcome(ctx context.Context, sent *evmwallet.Sent,
 		return nil, call.newUnconfirmedError(fmt.Errorf("a finalized block includes it, but no receipt proves its outcome yet: %w", err))
 	}
 	outcome.Height = t.observeHeight(outcome.Height)
-	return interpretOutcome(call.identity, outcome, false)
+	return interpretOutcome(call.identity, outcome, sendOptions{})
 }
 
 func (c *walletCall) publishProgress(progress Progress) {

@@ -87,6 +87,9 @@ func classifyError(err error) errorReport {
 			Code: cause.Reason.Code, TransactionID: cause.TransactionID, Hint: rejectionHints[cause.Reason.Code],
 		}
 	}
+	if errors.Is(err, client.ErrUnusedAccount) {
+		return errorReport{Code: unusedAccountCode, Hint: unusedAccountHint + "; if it means its own address, name that"}
+	}
 	if cause, found := errors.AsType[*client.RefusedError](err); found {
 		return errorReport{Code: string(cause.Code), Hint: cmp.Or(refusalHints[cause.Code], "nothing was executed")}
 	}

@@ -7,7 +7,8 @@ import (
 
 func TestTradeOnlyKeyTradesUntilItIsRevoked(t *testing.T) {
 	s := startTraderSession(t)
-	t.Setenv("OWNER", s.Network.Network.TraderKey(0).Address().String())
+	owner := s.Network.Network.TraderKey(0).Address().String()
+	t.Setenv("OWNER", owner)
 	tradeKey := s.requireOutput(0, "key new --key $NEW_KEY", `kal1\w+`)[0]
 	const delegation = " --key $NEW_KEY --account $OWNER"
 
@@ -28,8 +29,10 @@ func TestTradeOnlyKeyTradesUntilItIsRevoked(t *testing.T) {
 		t.Fatalf("cancel-after printed %s, expected the code unused_account", stdout)
 	}
 	s.requireOutput(0, "transfer 1 KAL "+tradeKey, "was transferred")
-	s.requireOutput(0, "cancel --all --key $NEW_KEY", "No order was open in account "+tradeKey)
-	s.requireOutput(0, "cancel-after 5m --key $NEW_KEY", "covers 0 orders of account "+tradeKey)
+	// LEADS-7: funds do not hide that the key trades for another account.
+	s.requireOutput(1, "cancel --all --key $NEW_KEY", "last traded for account "+owner)
+	s.requireOutput(1, "cancel-after 5m --key $NEW_KEY --wait included", "last traded for account "+owner+".*add --account")
+	s.requireOutput(0, "cancel --all --key $NEW_KEY --account "+tradeKey, "No order was open in account "+tradeKey)
 	s.requireOutput(0, "orders"+delegation, "7 +KAL/COIN +sell +4.100")
 	s.requireOutput(0, "orders", "7 +KAL/COIN +sell +4.100")
 	s.requireOutput(1, "withdraw 5 COIN"+delegation, "unknown flag: --account")

@@ -122,7 +122,12 @@ func (b *indexBuilder) addTransactions(e extractor, records *Records) {
 		transfersTokens[transfer.Cause.TransactionIndex] = true
 	}
 	movesCoins := func(operation Operation) bool { return operation.Deposit != nil || operation.Payout != nil }
+	hasDelegated := map[ledger.Address]bool{}
 	e.extractTransactions(records, func(index int, transaction *Transaction) {
+		if found, isDelegated := transaction.findDelegation(); isDelegated && !e.omitsTrading && !hasDelegated[transaction.Sender] {
+			hasDelegated[transaction.Sender] = true
+			b.addEntry(tableDelegationsByKey, transaction.Sender[:], records.getPosition(index), new(found))
+		}
 		t := tableOtherTransactionsByID
 		if transfersTokens[index] || slices.ContainsFunc(transaction.Operations, movesCoins) {
 			t = tableFundsTransactionsByID

@@ -64,6 +64,7 @@ const (
 	tableReductionsByOwner     table = 0x34
 	tableFailures              table = 0x35
 	tableOrderGroups           table = 0x36
+	tableDelegationsByKey      table = 0x37
 )
 
 func (t table) getClass() Class { return Class(t >> 4) }

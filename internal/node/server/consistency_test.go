@@ -253,10 +253,12 @@ func TestCancelAllAndSwitchNameTheirAccountAndOrderCount(t *testing.T) {
 	delegate := func(operation protocol.Operation) protocol.Operation {
 		return protocol.Delegated{Account: seller, Operation: operation}
 	}
+	var none ledger.Address
 	type coverage struct {
-		Account    ledger.Address
-		OrderCount int
-		IsUnused   bool
+		Account       ledger.Address
+		OrderCount    int
+		IsUnused      bool
+		TradedAccount ledger.Address
 	}
 	for _, step := range []struct {
 		sender           ledger.Address
@@ -264,13 +266,16 @@ func TestCancelAllAndSwitchNameTheirAccountAndOrderCount(t *testing.T) {
 		operation        protocol.Operation
 		expected         coverage
 	}{
-		{fundedKey, 3, cancelAll, coverage{fundedKey, 0, false}},
-		{fundedKey, 0, arm, coverage{fundedKey, 0, false}},
-		{unfundedKey, 0, cancelAll, coverage{unfundedKey, 0, true}},
-		{unfundedKey, 0, arm, coverage{unfundedKey, 0, true}},
-		{unfundedKey, 0, delegate(arm), coverage{seller, 3, false}},
-		{fundedKey, 0, delegate(cancelAll), coverage{seller, 3, false}},
-		{seller, 1, cancelAll, coverage{seller, 1, false}},
+		{fundedKey, 3, cancelAll, coverage{fundedKey, 0, false, none}},
+		{fundedKey, 0, arm, coverage{fundedKey, 0, false, none}},
+		{unfundedKey, 0, cancelAll, coverage{unfundedKey, 0, true, none}},
+		{unfundedKey, 0, arm, coverage{unfundedKey, 0, true, none}},
+		{unfundedKey, 0, delegate(arm), coverage{seller, 3, false, none}},
+		{fundedKey, 0, delegate(cancelAll), coverage{seller, 3, false, none}},
+		// LEADS-7: what the key itself has signed does count.
+		{fundedKey, 0, cancelAll, coverage{fundedKey, 0, false, seller}},
+		{fundedKey, 0, arm, coverage{fundedKey, 0, false, seller}},
+		{seller, 1, cancelAll, coverage{seller, 1, false, none}},
 	} {
 		for index := range step.placedOrderCount {
 			n.publishBlock(n.NewOperations(seller, newOrder(uint64(100+index), protocol.Sell, 4100, 1000)))
@@ -279,12 +284,20 @@ func TestCancelAllAndSwitchNameTheirAccountAndOrderCount(t *testing.T) {
 		n.publishBlock(transaction)
 		n.waitForCompleteHistory()
 		outcome := getJSON[api.TransactionLookup](n, "/v1/transactions/%s", computeID(transaction)).Operations[0]
-		require.Equal(t, step.expected, coverage{outcome.Account, *outcome.OrderCount, outcome.IsUnusedAccount})
+		require.Equal(t, step.expected, coverage{outcome.Account, *outcome.OrderCount, outcome.IsUnusedAccount, outcome.TradedAccount})
 		if !strings.Contains(outcome.Summary, fmt.Sprintf("covers %d order", step.expected.OrderCount)) ||
 			!strings.Contains(outcome.Summary, step.expected.Account.String()) {
 			t.Errorf("summary is %q, expected it to name %+v", outcome.Summary, step.expected)
 		}
 		require.Equal(t, step.expected.IsUnused, getJSON[api.Controls](n, "/v1/accounts/%s/controls?usage=true", step.expected.Account).IsUnused)
+	}
+	// An order of its own makes the key an account again, while it is open and afterwards.
+	n.publishBlock(n.NewOperations(fundedKey, newOrder(1, protocol.Buy, 3000, 1000)))
+	for _, operation := range []protocol.Operation{arm, cancelAll, cancelAll} {
+		transaction := n.NewOperations(fundedKey, operation)
+		n.publishBlock(transaction)
+		n.waitForCompleteHistory()
+		require.Equal(t, none, getJSON[api.TransactionLookup](n, "/v1/transactions/%s", computeID(transaction)).Operations[0].TradedAccount)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -28,12 +29,31 @@ func (s *Server) getControls(_ context.Context, input *controlsInput) (api.Contr
 	}, err
 }
 
-// readAccountUsage implements render.UsageResolver.
-func (s *Server) readAccountUsage(account ledger.Address) *render.AccountUsage {
-	usage, _, _ := readState(s, 0, func(state *exchange.State) *render.AccountUsage {
-		return &render.AccountUsage{Exists: state.HasAccount(account), OpenOrderCount: state.CountAccountOrders(account, protocol.AllMarkets)}
-	})
-	return usage
+// newUsageResolver returns the resolver for one transaction. It calls findTradedAccount at most once.
+func (s *Server) newUsageResolver(findTradedAccount func() ledger.Address) render.UsageResolver {
+	var tradedAccount *ledger.Address
+	return func(account ledger.Address) *render.AccountUsage {
+		usage, _, _ := readState(s, 0, func(state *exchange.State) *render.AccountUsage {
+			return &render.AccountUsage{
+				Exists: state.HasAccount(account), OpenOrderCount: state.CountAccountOrders(account, protocol.AllMarkets),
+				FindTradedAccount: func() ledger.Address {
+					if tradedAccount == nil {
+						tradedAccount = new(findTradedAccount())
+					}
+					return *tradedAccount
+				},
+			}
+		})
+		return usage
+	}
+}
+
+// readTradedAccount returns zero if the history cannot be read.
+func (s *Server) readTradedAccount(key ledger.Address) (account ledger.Address) {
+	if err := s.history.Read(func(view *history.View) { account = view.FindTradedAccount(key) }); err != nil {
+		return ledger.Address{}
+	}
+	return account
 }
 
 func renderTradeKeys(controls exchange.Controls) []api.TradeKey {

@@ -302,7 +302,8 @@ func (s *Server) renderOutcome(id ledger.Hash, outcome *outcomes.Outcome) *api.T
 	asOf := api.AsOf{Height: outcome.Head.Height, BlockHash: outcome.Head.BlockHash, FinalHeight: outcome.FinalHeight}
 	renderer := s.newRenderer(asOf)
 	lookup := &api.TransactionLookup{Lookup: api.Lookup{AsOf: asOf, History: s.history.GetCoverage()}, ID: id}
-	renderer.RenderTransaction(lookup, &outcome.Transaction, s.readAccountUsage, func(index int, _ ledger.Address) (order *api.Order, owed *api.Payout) {
+	resolveUsage := s.newUsageResolver(func() ledger.Address { return s.readTradedAccount(outcome.Sender) })
+	renderer.RenderTransaction(lookup, &outcome.Transaction, resolveUsage, func(index int, _ ledger.Address) (order *api.Order, owed *api.Payout) {
 		effect, paid := outcome.Effects[index], outcome.Operations[index].Payout
 		if effect.Order != nil {
 			order = new(renderer.RenderOrder(*effect.Order))

@@ -56,6 +56,8 @@ export type OutcomeConverter<T> = (outcome: wire.OperationOutcome, lookup: wire.
 /** Adds signing, submission and tracking. A node reports on each transaction until it is final. */
 export class SigningClient extends AccountClient {
   protected readonly isDelegated: boolean;
+  /** Whether the option account is set, even to the address of the key. */
+  protected readonly namesAccount: boolean;
   readonly #waitsForFinality: boolean;
   readonly #callTimeoutMs: number | undefined;
   readonly #tracker: SubmissionTracker | undefined;
@@ -88,6 +90,7 @@ export class SigningClient extends AccountClient {
       throw new BadRequest(`confirmation is ${String(confirmation)}, expected included or final`);
     }
     this.#waitsForFinality = confirmation === "final";
+    this.namesAccount = account !== undefined;
     this.isDelegated = signer !== undefined && this.address !== signer.address.toLowerCase();
     this.#callTimeoutMs = parseDuration("callTimeoutMs", parseInteger("callTimeoutMs", callTimeoutMs, 1));
     const pollIntervalMs = WALLET_POLL_FACTOR * this.trackerOptions.firstDelayMs;

@@ -392,8 +392,15 @@ export class TradingClient extends SigningClient {
     });
   }
 
-  readonly #extractCancellation: OutcomeConverter<Cancellation> = ({ order_count: orderCount }, { inclusion }) =>
-    inclusion && { ...inclusion, account: this.address, orderCount };
+  readonly #extractCancellation: OutcomeConverter<Cancellation> = (outcome, { id, inclusion }) => {
+    if (outcome.traded_account && !this.namesAccount) {
+      const summary =
+        `The call covers no order, because it acted for the key's own address ${this.address}. ` +
+        `That key last traded for ${outcome.traded_account}; name either address in the option account.`;
+      throw convertRejection({ kind: outcome.kind, summary, is_unused_account: true }, id);
+    }
+    return inclusion && { ...inclusion, account: this.address, orderCount: outcome.order_count };
+  };
 
   /** Returns the operation that sends a coin to address, from this account's wallet or else from the exchange. */
   async #buildAccountCreation(address: string): Promise<LedgerOperation> {

@@ -157,6 +157,12 @@ test.each<[string, Call]>([
   outcome.operations = [{ ...rejection, kind, reason: { code: "unknown_order" }, is_unused_account: true }];
   await expect(call(client)).rejects.toMatchObject({ name: "PermissionDenied", code: "unused_account" });
   expect(node.requests.filter(({ pathname }) => pathname.startsWith("/v1/accounts/"))).toEqual([]);
+
+  // LEADS-7
+  const signer = generateKey();
+  outcome.operations = [{ kind, status: "applied", order_count: 0, traded_account: account }];
+  await expect(call(createClient([node], { signer }))).rejects.toMatchObject({ code: "unused_account" });
+  expect(await call(createClient([node], { signer, account: signer.address }))).toMatchObject({ orderCount: 0 });
 });
 
 test("the option account cannot contradict a trade-only key", async () => {

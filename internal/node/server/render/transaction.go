@@ -18,6 +18,8 @@ type EffectResolver func(index int, account ledger.Address) (*api.Order, *api.Pa
 type AccountUsage struct {
 	Exists         bool
 	OpenOrderCount int
+	// FindTradedAccount is history.View.FindTradedAccount for the transaction's sender.
+	FindTradedAccount func() ledger.Address
 }
 
 // UsageResolver returns the AccountUsage of account, or nil while the node has no state.
@@ -70,7 +72,7 @@ func (r Renderer) renderOperation(
 	}
 	if outcome.Kind == api.KindCancelAll || outcome.Kind == api.KindScheduleCancelAll {
 		outcome.Account = account
-		setOrderCount(&outcome, operation, resolveUsage)
+		setOrderCount(&outcome, operation, transaction.Sender, resolveUsage)
 	}
 	if ladder, isLadder := decoded.(protocol.ReplaceLadder); isLadder {
 		outcome.Account, outcome.OrderCount = account, new(0)
@@ -87,7 +89,7 @@ func (r Renderer) renderOperation(
 }
 
 // setOrderCount says how many orders a cancel-all or a dead-man switch covers, so that its sender notices a wrong account.
-func setOrderCount(outcome *api.OperationOutcome, operation *history.Operation, resolveUsage UsageResolver) {
+func setOrderCount(outcome *api.OperationOutcome, operation *history.Operation, sender ledger.Address, resolveUsage UsageResolver) {
 	isRejected := outcome.Status == api.OperationRejected
 	if outcome.Kind == api.KindCancelAll && !isRejected {
 		if operation.HasOrder || operation.CancelledCount > 0 {
@@ -98,9 +100,16 @@ func setOrderCount(outcome *api.OperationOutcome, operation *history.Operation, 
 	if isRejected {
 		outcome.OrderCount = new(0)
 	}
-	if usage := resolveUsage(outcome.Account); usage != nil && isRejected {
+	usage := resolveUsage(outcome.Account)
+	if usage == nil {
+		return
+	}
+	if isRejected {
 		outcome.IsUnusedAccount = !usage.Exists
-	} else if usage != nil {
+	} else {
 		outcome.OrderCount = &usage.OpenOrderCount
+	}
+	if outcome.Account == sender && usage.Exists && usage.OpenOrderCount == 0 {
+		outcome.TradedAccount = usage.FindTradedAccount()
 	}
 }

@@ -709,6 +709,8 @@ export interface components {
       summary: string;
       swap?: components["schemas"]["SwapOutcome"];
       token_transfer?: components["schemas"]["TokenTransfer"];
+      /** @description A cancel_all or a schedule_cancel_all named no account and covered no order, and its key has last acted for this account, which it probably meant. */
+      traded_account?: string;
     };
     Operator: {
       /** @description How long it has not been healthy. */
