@@ -20,6 +20,9 @@ const (
 	// After recoveryMs of punctual batches, or recoveryBlocksMin, the limit is e times higher. The exponent grows with the
 	// square of that time, so the limit stays near the signers' capacity for a while, but ends soon after its cause.
 	recoveryMs, recoveryBlocksMin = 5 * ledger.SecondMs, 6
+	// While clients wait for credit, their orders accumulate and would all arrive at once. So the exponent then grows
+	// by at most waitingExponentMax in the recovery time, and the limit stays although the clients' debts leave it unused.
+	waitingExponentMax = 1.5
 	// unusedLimitFactor times the admitted rate is a limit that restricts nobody.
 	unusedLimitFactor = 4
 	// Signers that execute no batch for outageMs are absent, and fewer orders would not help them.
@@ -62,7 +65,7 @@ func (b *Backpressure) RecordOrders(sizeBytes float64) { b.admittedBytes += size
 func (b *Backpressure) GetLimit() float64 { return b.limit }
 
 // ObserveBlock updates the limit for a new head. Forks and gaps are allowed.
-func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time) {
+func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time, hasWaitingClients bool) {
 	b.admittedSeconds += now.Sub(b.blockTime).Seconds()
 	admittedRate := b.admittedBytes / max(b.admittedSeconds, time.Millisecond.Seconds())
 	b.admittedBytes, b.admittedSeconds, b.blockTime = rateDecay*b.admittedBytes, rateDecay*b.admittedSeconds, now
@@ -75,9 +78,11 @@ func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time) {
 	if b.punctualBlocks++; lag >= lateBlocksMin-1 {
 		b.punctualBlocks = 0
 	}
-	switch {
+	switch exponent := float64(2*b.punctualBlocks+1) / (b.recoveryBlocks * b.recoveryBlocks); {
+	case lag < lateBlocksMin && hasWaitingClients && max(b.punctualBlocks, b.idleBlocks) <= b.outageBlocks:
+		b.limit *= math.Exp(min(exponent, waitingExponentMax/b.recoveryBlocks))
 	case lag < lateBlocksMin:
-		b.limit *= math.Exp(float64(2*b.punctualBlocks+1) / (b.recoveryBlocks * b.recoveryBlocks))
+		b.limit *= math.Exp(exponent)
 		if b.limit > unusedLimitFactor*max(admittedRate, orderBytesPerSecondMin) {
 			b.limit = math.Inf(1)
 		}

@@ -31,7 +31,7 @@ func newSignerModel(profile ledger.Profile) *signerModel {
 
 func (m *signerModel) observeBlock(executed []*payout.Batch) {
 	block := &event.Block{Checkpoint: protocol.Checkpoint{Height: m.height}, Executed: executed, Outstanding: m.outstanding}
-	m.ObserveBlock(block, time.Time{}.Add(time.Duration(m.height)*m.interval))
+	m.ObserveBlock(block, time.Time{}.Add(time.Duration(m.height)*m.interval), m.GetLimit() < peakBytesPerSecond)
 }
 
 // produceBlocks gives the signers the part speed of the time that the peak needs. A tenth of that is for cancels, which no
@@ -71,6 +71,20 @@ func TestBackpressureBoundsTheLagOfSlowSignersAndThenEnds(t *testing.T) {
 			m.produceBlocks(3*int(m.recoveryBlocks), 2)
 			require.Equal(t, math.Inf(1), m.GetLimit())
 		}
+	}
+}
+
+func TestLimitStaysWhileWaitingClientsRepayTheirDebts(t *testing.T) {
+	m := newSignerModel(ledger.ProfileFast)
+	m.produceBlocks(20, 2)
+	m.produceBlocks(100, 0)
+	m.outstanding = nil
+	for range 2 * int(m.recoveryBlocks) { // No order is admitted.
+		m.height++
+		m.observeBlock(nil)
+	}
+	if limit := m.GetLimit(); limit > peakBytesPerSecond/4 {
+		t.Errorf("the limit is %.0f, expected at most a quarter of the peak", limit)
 	}
 }
 

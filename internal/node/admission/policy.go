@@ -192,7 +192,7 @@ func (p *Policy) ObserveBlock(block *event.Block) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	previousLimit := p.backpressure.GetLimit()
-	if p.backpressure.ObserveBlock(block, time.Now()); p.backpressure.GetLimit() != previousLimit {
+	if p.backpressure.ObserveBlock(block, time.Now(), p.shares[ClassOrder].GetAdmittedShare() < 1); p.backpressure.GetLimit() != previousLimit {
 		p.shares[ClassOrder].LimitTotal(p.backpressure.GetLimit())
 	}
 }
