@@ -100,6 +100,9 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 	}
 }
 
+// outcomeReadsMax bounds the attempts to read a final transaction's outcome from the nodes.
+const outcomeReadsMax = 4
+
 // unprovenOutcomeError means that a transaction is final, but that no node can prove its outcome.
 type unprovenOutcomeError struct{ error }
 
@@ -123,7 +126,11 @@ func (s *settlement) askNode(ctx context.Context, index int) (*api.TransactionLo
 	case result.Transaction == nil:
 		return nil, nil
 	}
-	claimed, _ := s.readFinalOutcome(ctx) // Without it, the receipts supply every result.
+	// Without a node's outcome, the receipts supply every result, but not the state of an order.
+	claimed, _ := s.readFinalOutcome(ctx)
+	for attempt := 1; claimed == nil && attempt < outcomeReadsMax && wait.Sleep(ctx, s.sender.options.PollInterval); attempt++ {
+		claimed, _ = s.readFinalOutcome(ctx)
+	}
 	outcome, err := s.sender.proveOutcome(ctx, index, s.query, result, claimed, nil)
 	if err != nil {
 		return nil, unprovenOutcomeError{fmt.Errorf("a final block includes it, but no receipt proves its outcome: %w", err)}
@@ -192,6 +199,10 @@ func (s *settlement) offerNoOp(ctx context.Context) error {
 	s.noOpID = s.noOp.ComputeID(s.network.ChainID)
 	s.sender.SetAccount(ledger.Account{Address: s.keyAddress, AuthorityVersion: account.AuthorityVersion, PendingSequences: account.PendingSequences})
 	s.sender.update(func() {
+		if s.sender.isClosed {
+			err = ErrClosed
+			return
+		}
 		s.sender.accounts[s.keyAddress].key = s.key
 		isDelivered := slices.ContainsFunc(s.listPending(lane.Index), func(e *entry) bool { return e.transaction.Sequence == sequence && !e.isKeyless })
 		if !isDelivered && account.PendingSequences[lane.Index] <= sequence {
@@ -199,5 +210,5 @@ func (s *settlement) offerNoOp(ctx context.Context) error {
 			s.sender.machine.FillGaps(lane, account.PendingSequences[lane.Index])
 		}
 	})
-	return nil
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"path"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -136,6 +137,36 @@ func TestSettlementFillsAGapAndIsRefusedOnceItsNoOpIsFinal(t *testing.T) {
 			f.requireExecuted("NoOp", "NoOp", "NoOp")
 		})
 	}
+}
+
+func TestSettlementThroughAClosedTraderEndsWithoutABlock(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.Close()
+		err := f.startSettlement(lostTransactionID, 0)()
+		requireUnconfirmed(t, err)
+		require.ErrorContains(t, err, ErrClosed.Error())
+	})
+}
+
+func TestSettlementRepeatsAReadThatLacksTheFinalOutcome(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		transaction := ledger.Transaction{Sender: f.keyAddress, Operations: protocol.WrapOperations(protocol.CancelOrder{ID: 1})}
+		id := transaction.ComputeID(testChainID)
+		f.base.moveToHead(0, ledger.SignTransaction(testChainID, transaction, f.key))
+		f.base.produceBlocks(finalBlocks)
+		var readCount atomic.Int32
+		f.reportedResources = func(request *http.Request) any {
+			if path.Base(request.URL.Path) != id.String() {
+				return nil
+			} else if readCount.Add(1) == 1 {
+				return newExecuted(api.StageIncluded, false, appliedOutcome).Outcome // The node lags.
+			}
+			final := newExecuted(api.StageFinal, true, api.OperationOutcome{Kind: "cancel_order", Status: api.OperationApplied, Order: &api.Order{ID: 1}})
+			return final.Outcome
+		}
+		outcome := require.Value(f.SettleTransaction(t.Context(), &UnconfirmedError{ChainID: testChainID, TransactionID: id, Sender: f.keyAddress}))
+		require.Equal(t, &api.Order{ID: 1}, outcome.Operations[0].Order)
+	})
 }
 
 func TestSettlementOfAnOldConflictNeedsItsOwnNoOpOrATrustedNode(t *testing.T) {
