@@ -27,6 +27,26 @@ An order is synced to disk before it is sent. The hard part is to say, after a c
 
 These were decided by reasoning, and only the chosen designs were built.
 
+## A lost directory
+
+Only the directory held the client ids, so a repeated order executed again after its loss or a restore (CONNECT-1). These were also decided by reasoning.
+
+| Option | Why not |
+|---|---|
+| Refuse client ids once the key's sequence number shows that the directory is behind | It would never accept one again, so a container without a volume would need a new key at each start. |
+| An ascending id with 16 bits of the client id's hash | With 10,000 earlier orders, 14% of the new ids would be called duplicates. |
+| Ask a node for each order | One more request for each order, within a rate limit of 200 a second. |
+| **The order id is a hash of the key and the client id** | Chosen. The store already loads the account's orders from the history, and now recognizes them. It takes no order before it has all outcomes of earlier processes. |
+
+Order ids no longer ascend, so `allOrders` starts at the creation of the order that `orderId` names, and refuses an unknown one. With 51.6 bits and a million stored orders,
+one new id in three billion is wrongly called a duplicate. An id is remembered as long as its order: in a new directory, the last 500,000 closed orders that the nodes retain.
+
+A rejected order's repetition now has the same order id, which brought two races. The rejection's event could close the repetition, so a rejection now waits until the store has
+passed its block. The client's late result could too, so it names its attempt.
+
+A lost directory also loses the bound on the sequence numbers. A connector that finds the key at or above its bound consumes 32 more. That leaves CONNECT-2. Closing it
+needs a fixed window of unconfirmed transactions, which would make orders wait for blocks under load, and no-ops at a key's first start. Neither was built.
+
 ## Measurements
 
 `go test -run - -bench . ./internal/connect` has both benchmarks. Two nodes, the ledger, the connector and the load shared 10 CPUs of a busy machine.
@@ -61,9 +81,9 @@ The unmodified CCXT package ran against real processes, on the simulated ledger 
 
 | Defect | Cause | Fix |
 |---|---|---|
-| With two connectors on one account, 31 of 400 orders got a wrong answer, such as the other connector's order. | Ids came from the clock's millisecond. | A store starts at a random id, and each process skips a random distance. The same run then had none. |
+| With two connectors on one account, 31 of 400 orders got a wrong answer, such as the other connector's order. | Ids came from the clock's millisecond. | Random ids, with which the same run had none. They are now hashes that include the key. |
 | `editOrder` from a stop to a limit order succeeded, but the new order was a stop and did not trade. | The exchange's replace keeps the old stop. | Refused. A cancel and an order in one transaction would not be atomic. |
-| After a restore of an older directory, a client order id executed twice. | Only the directory holds the ids. | None. An order id derived from the client id would survive, but ids would no longer ascend. |
+| After a restore of an older directory, a client order id executed twice. | Only the directory holds the ids. | [Order ids are hashes of the client ids](#a-lost-directory). |
 
 These gave right answers: a market without decimals that was listed, opened and delisted during the run; an IOC stop that triggered; four SIGKILLs during an order, each followed by the same client id;
 the owner's swap and transfer; and on geth a trade-only key and a wallet's key, each across a SIGKILL. Two connectors with one key refused some orders as safe to repeat. Evictions were not run.

@@ -48,6 +48,6 @@ The total includes receipts and the network id, about 620 lines, and unrelated f
 
 ## Still open
 
-- A key from `key new` that has funds and forgets `--account` acts for its own address (LEADS-7). The result names that address and 0 orders.
+- A key from `key new` that has funds, has [never traded](trade-keys.md#a-key-file-without-an-account) and forgets `--account` acts for its own address. The result names that address and 0 orders.
 - A payment whose sequence number another transaction took long ago can be settled only by a trusted node.
 - Reads keep their own failover in `nodepool`. They share only the selected node with the machine.

@@ -34,6 +34,8 @@ with the new key. A power loss afterwards ended after 12 s, as without a handove
 
 A model found that only receipts used a client's stored handover. Both clients accepted a retired key's balance proof, and now refuse it. [The archive](archive.md#independent-test) had two such gaps.
 
+A balance proof also ignored the new network id, in both clients and the CLI (HANDOVER-1). It now starts from that id's key, and `balance --verify` stores the id and the handovers that it sees.
+
 The leader was killed during two handovers. One completed, and the other was refused without an effect. A backup from before two moves and the handover rejoined with `producer-next.key`.
 A new signer, gateway and mirror started afterwards, and the statement and lookup of an old payment were right.
 

@@ -20,9 +20,25 @@ A rejection is attributed to the account only if the key was valid. Otherwise an
 With the CLI and TypeScript on real nodes, no command acted for the wrong account. A grant id of another account, a contradicting `--account` and a withdrawal are refused
 before anything is sent. A key of release 5461ec3 trades and amends with `--account`. Without it, its cancel-all and its switch fail and name the unused address.
 
-## The case that no node can decide
+## A key file without an account
 
-A key file without an account, whose address has received funds, cancels for its own address and reports 0 orders (LEADS-7). Release 5461ec3 failed that call if
-any account had granted the key. We considered restoring the state's half of that scan, and a filter of granted keys to make it cheap. Both bring back NODE-181, which
-was also a wrong answer: anyone can grant any address, so a stranger could make a new trader's dead-man switch report a failure. The chain is the same in both cases: an
-account with funds, no order, and a grant to its key. Only the key's holder knows which was meant, so the key file has to say it, and the result names the account and the count.
+Such a key, once its address had received funds, cancelled for that address and reported 0 orders (LEADS-7). Release 5461ec3 failed the call if any account had granted
+the key. That was also a wrong answer (NODE-181): anyone can grant any address, so a stranger could make a new trader's dead-man switch report a failure.
+
+We first concluded that the chain is the same in both cases. It is not, once the key has been used: a trade key signs delegated operations, and no stranger can sign those for it.
+
+| Option | Result |
+|---|---|
+| Scan the grants | NODE-181 |
+| New key files say that they are an account's own | `key new` also creates the keys that owners grant by address, so it cannot know. |
+| The CLI notes each use of `--account` beside the key | A TypeScript program gets only the file's text. |
+| **The history records for which account a key has acted** | Built. If the key's own address has had no order since, its cancel-all or switch carries `traded_account`, and fails in both clients and the CLI unless the caller names an account. |
+
+An earlier attempt at this was dropped, because the scan also caught a key that had never been used. The scan is gone, and a file from `trade-key new` covers that key.
+Without such a file, a key whose delegated operations are pruned, were stored by 5461ec3 or never existed still acts for its own address, and the result names it.
+The history gains one entry for each delegating key in a block.
+
+## Cost
+
+"Let a trade key's file name its account" added 395 lines of source and deleted 283. It added 134 lines of tests and deleted 225. A call needs no further block or request,
+and a switch no longer needs a read afterwards. Its latency was not measured by itself.

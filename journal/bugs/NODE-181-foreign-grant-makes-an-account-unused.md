@@ -1,4 +1,6 @@
-# NODE-181: another account's grant makes an account without orders look unused (open)
+# NODE-181: another account's grant makes an account without orders look unused
+
+Fixed: no grant counts any more, only [what the key has signed](../trade-keys.md#a-key-file-without-an-account). The rest describes release 5461ec3.
 
 - **Found by:** a model that tested the clients on real processes.
 - **How it showed:** Another account granted the address for 5 blocks. Its `cancel-after` and empty `cancel --all` then failed with `unused_account` while it had no accepted order
