@@ -17,4 +17,5 @@ type TradeKey struct {
 	Key          ledger.Address `json:"key"`
 	ExpiryHeight uint64         `json:"expiry_height" doc:"The last block in which the key may trade."`
 	ExpiryTimeMs uint64         `json:"expiry_time_ms,omitempty" doc:"The key may not trade in a block with this timestamp or a later one."`
+	FeeAllowance uint32         `json:"fee_allowance,omitempty" doc:"On an EVM chain, how often the account still pays operation_fee for the key. Without it, a gateway relays only the key's cancels."`
 }

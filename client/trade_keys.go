@@ -45,7 +45,15 @@ func (t *Trader) GrantTradeKey(ctx context.Context, key ledger.Address, blockCou
 // A key can send only from a ledger account, so the same transaction creates a missing one with one base unit
 // of a coin. If all of the owner's coins are on the exchange, that transaction withdraws the minimum to the key instead.
 func (t *Trader) GrantTradeKeyFor(ctx context.Context, key ledger.Address, period Period) (*api.TransactionLookup, error) {
+	return t.GrantTradeKeyWithAllowance(ctx, key, period, 0)
+}
+
+// GrantTradeKeyWithAllowance is GrantTradeKeyFor with the number of relay fees that the key may cost the account on an EVM chain.
+// A thief of the key can collect that many. 0 stands for protocol.DefaultFeeAllowance, and each grant replaces what remains.
+func (t *Trader) GrantTradeKeyWithAllowance(ctx context.Context, key ledger.Address, period Period, feeAllowance uint32) (*api.TransactionLookup, error) {
 	switch {
+	case feeAllowance != 0 && !t.network.ChainID.IsEVM():
+		return nil, fmt.Errorf("the fee allowance is %d, but only an EVM chain has relay fees", feeAllowance)
 	case t.isDelegated():
 		return nil, ErrTradeOnlyKey
 	case key.IsZero() || key == t.Address() || key == t.network.CustodyAddress:
@@ -63,7 +71,7 @@ func (t *Trader) GrantTradeKeyFor(ctx context.Context, key ledger.Address, perio
 	if len(creation) > 0 && creation[0].Transfer != nil {
 		lane = protocol.LaneTransfer // A transfer may wait for the ledger's transfer cap, and must not delay the owner's cancels.
 	}
-	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: expiry.Height, Deadline: expiry.Deadline}
+	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: expiry.Height, Deadline: expiry.Deadline, FeeAllowance: feeAllowance}
 	request := Request{Key: t.key, Lane: t.selectTradeKeyLane(key, lane), Operations: append(protocol.WrapOperations(grant), creation...)}
 	defer t.endPreflightReuse()
 	return t.executeOnExchange(ctx, request, sendOptions{})

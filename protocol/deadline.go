@@ -86,8 +86,8 @@ func readDeadlineOperation(reader *codec.Reader) Operation {
 		return ReplaceOrder{ID: reader.ReadUint(), Order: readPlaceOrder(reader, deadline)}
 	case kindAmendOrder:
 		return readAmendment(reader, deadline)
-	case kindGrantTradeKey:
-		return GrantTradeKey{Key: readAddress(reader), ExpiryHeight: reader.ReadUint(), Deadline: deadline}
+	case kindGrantTradeKey, kindGrantWithFees:
+		return readGrant(reader, kind, deadline)
 	case kindScheduleCancelAll:
 		return ScheduleCancelAll{Height: reader.ReadUint(), Deadline: deadline}
 	default:

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math"
+
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -8,13 +10,19 @@ import (
 // TradeKeysMax is the number of trade-only keys that an account can have at once.
 const TradeKeysMax = 8
 
+// DefaultFeeAllowance is the GrantTradeKey.FeeAllowance of a grant that states none. It has the price of about 100 million gas.
+const DefaultFeeAllowance = 10_000
+
 // GrantTradeKey lets the ledger account Key send Delegated operations for the sender, until Deadline. Granting a
-// key again sets its expiry.
+// key again sets its expiry and its FeeAllowance.
 type GrantTradeKey struct {
 	Key ledger.Address
 	// ExpiryHeight is the last block in which the key may trade. With a Deadline, 0 sets no such block.
 	ExpiryHeight uint64
 	Deadline     Deadline
+	// FeeAllowance is how often the account pays OperationFee for the key's operations on an EVM chain. Anyone may relay those, so it
+	// bounds what a thief of the key collects. 0 stands for DefaultFeeAllowance.
+	FeeAllowance uint32
 }
 
 // RevokeTradeKey ends a grant of the sender at once. The account's open orders stay.
@@ -45,7 +53,25 @@ func IsDelegable(operation Operation) bool {
 }
 
 func (o GrantTradeKey) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(append(append(o.Deadline.appendPrefix(buffer), kindGrantTradeKey), o.Key[:]...), o.ExpiryHeight)
+	kind := byte(kindGrantTradeKey)
+	if o.FeeAllowance != 0 {
+		kind = kindGrantWithFees
+	}
+	if buffer = codec.AppendUint(append(append(o.Deadline.appendPrefix(buffer), kind), o.Key[:]...), o.ExpiryHeight); o.FeeAllowance == 0 {
+		return buffer
+	}
+	return codec.AppendUint(buffer, uint64(o.FeeAllowance))
+}
+
+func readGrant(reader *codec.Reader, kind uint8, deadline Deadline) GrantTradeKey {
+	grant := GrantTradeKey{Key: readAddress(reader), ExpiryHeight: reader.ReadUint(), Deadline: deadline}
+	if kind == kindGrantWithFees {
+		allowance := reader.ReadUint()
+		if grant.FeeAllowance = uint32(allowance); allowance == 0 || allowance > math.MaxUint32 {
+			reader.Failf("fee allowance is %d, expected 1 to %d", allowance, uint32(math.MaxUint32))
+		}
+	}
+	return grant
 }
 
 func (o RevokeTradeKey) appendTo(buffer []byte) []byte {

@@ -68,6 +68,7 @@ const (
 	kindSetLocation       = 38
 	kindListedPriceFeed   = 39
 	kindSwap              = 40
+	kindGrantWithFees     = 41
 )
 
 // EncodeOperation returns the payload of the ledger data operation that carries operation.
@@ -132,8 +133,8 @@ func readFields(reader *codec.Reader, kind uint8) Operation {
 		return NoOp{}
 	case kindNonce:
 		return readNonce(reader)
-	case kindGrantTradeKey:
-		return GrantTradeKey{Key: readAddress(reader), ExpiryHeight: reader.ReadUint()}
+	case kindGrantTradeKey, kindGrantWithFees:
+		return readGrant(reader, kind, Deadline{})
 	case kindRevokeTradeKey:
 		return RevokeTradeKey{Key: readAddress(reader)}
 	case kindScheduleCancelAll:

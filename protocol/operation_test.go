@@ -20,6 +20,7 @@ func listSampleOperations() []protocol.Operation {
 	return []protocol.Operation{
 		timed, protocol.Delegated{Account: ledger.Address{1}, Operation: protocol.ReplaceOrder{ID: 4, Order: timed}},
 		protocol.GrantTradeKey{Key: ledger.Address{2}, Deadline: timed.Deadline}, protocol.ScheduleCancelAll{Deadline: timed.Deadline},
+		protocol.GrantTradeKey{Key: ledger.Address{2}, Deadline: timed.Deadline, FeeAllowance: 1}, protocol.GrantTradeKey{FeeAllowance: 1<<32 - 1},
 		protocol.PlaceOrder{Type: protocol.StopOrder, Stop: protocol.Stop{TriggerPrice: 300}, Deadline: timed.Deadline},
 		protocol.ReplaceOrder{Order: protocol.PlaceOrder{Type: protocol.OCOOrder, Stop: protocol.Stop{TriggerPrice: 300, StopLimitPrice: 290}}},
 		protocol.ListingVote{

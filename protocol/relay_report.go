@@ -40,6 +40,8 @@ func ListRelayed(transactions []ledger.IncludedTransaction, index int) (ledger.A
 type RelayedOperation struct {
 	// Payer is the account that a delegated operation names, and otherwise the sender.
 	Payer ledger.Address
+	// TradeKey is the sender if that is not Payer, and otherwise zero.
+	TradeKey ledger.Address
 	// FeeCount is the number of times that the operation costs OperationFee. It follows the gas: 1 for an order.
 	FeeCount uint64
 	// Operation is without its delegation, and nil if it is malformed.
@@ -53,6 +55,9 @@ func DescribeRelayed(sender ledger.Address, payload []byte) RelayedOperation {
 	relayed.Operation, _ = DecodeOperation(payload)
 	if delegated, isDelegated := relayed.Operation.(Delegated); isDelegated {
 		relayed.Payer, relayed.Operation = delegated.Account, delegated.Operation
+	}
+	if relayed.Payer != sender {
+		relayed.TradeKey = sender
 	}
 	return relayed
 }

@@ -102,6 +102,8 @@ type Rules struct {
 	HasLadders bool
 	// HasStops enables StopOrder and OCOOrder, and HasSwaps enables Swap.
 	HasStops, HasSwaps bool
+	// HasFeeAllowances enables GrantTradeKey.FeeAllowance.
+	HasFeeAllowances bool
 	// RotationRevokesGrants: a set_authority operation revokes every trade-only key of its sender.
 	RotationRevokesGrants bool
 	// HasLocations enables SetLocation.
@@ -189,6 +191,7 @@ func newRulesV5() Rules {
 	rules.HasLadders = true
 	rules.HasStops = true
 	rules.HasSwaps = true
+	rules.HasFeeAllowances = true
 	rules.RotationRevokesGrants = true
 	rules.HasLocations = true
 	rules.PausesAfterHalt = true
@@ -227,7 +230,9 @@ func (r *Rules) DefinesOperation(operation Operation) bool {
 	switch operation := operation.(type) {
 	case Delegated:
 		return r.HasControls && r.DefinesOperation(operation.Operation)
-	case GrantTradeKey, RevokeTradeKey, ScheduleCancelAll:
+	case GrantTradeKey:
+		return r.HasControls && (r.HasFeeAllowances || operation.FeeAllowance == 0)
+	case RevokeTradeKey, ScheduleCancelAll:
 		return r.HasControls
 	case PlaceOrder:
 		return r.HasStops || !operation.Type.HasStop()

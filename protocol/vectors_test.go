@@ -150,6 +150,8 @@ func buildOperationVectors(to ledger.Address) (vectors []vector) {
 		vector{"kind": "transfer_token", "asset": 2, "amount": "1", "to": to})
 	appendVector(protocol.GrantTradeKey{Key: to, ExpiryHeight: 900},
 		vector{"kind": "grant_trade_key", "key": to, "expiryHeight": 900})
+	appendVector(protocol.GrantTradeKey{Key: to, ExpiryHeight: 900, FeeAllowance: 300},
+		vector{"kind": "grant_trade_key", "key": to, "expiryHeight": 900, "feeAllowance": 300})
 	appendVector(protocol.RevokeTradeKey{Key: to}, vector{"kind": "revoke_trade_key", "key": to})
 	appendVector(protocol.Delegated{Account: to, Operation: protocol.ScheduleCancelAll{Height: 300}},
 		vector{"kind": "delegated", "account": to, "operation": vector{"kind": "schedule_cancel_all", "height": 300}})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func newTradeKeyCommand() *cobra.Command {
@@ -78,6 +80,8 @@ unit of a coin to create one, or the minimum withdrawal if all your coins are on
 		Args:    cobra.ExactArgs(1),
 	}
 	periodText := command.Flags().String("expires-in", "", "`period` of the grant: "+periodSyntax)
+	feeAllowance := command.Flags().Uint32("fee-allowance", 0,
+		fmt.Sprintf("on an EVM chain, the `number` of relay fees that the key may cost (default %d)", protocol.DefaultFeeAllowance))
 	requireFlags(command, "expires-in")
 	return runTransaction(command, func(ctx context.Context, trader *client.Trader, arguments []string) (*receipt, error) {
 		key, err := parseTradeKey(arguments[0], trader)
@@ -88,7 +92,10 @@ unit of a coin to create one, or the minimum withdrawal if all your coins are on
 		if err != nil {
 			return nil, fmt.Errorf("--expires-in: %w", err)
 		}
-		return trader.GrantTradeKeyFor(ctx, key, period)
+		if *feeAllowance == 0 && command.Flags().Changed("fee-allowance") {
+			return nil, errors.New("--fee-allowance is 0, expected at least 1")
+		}
+		return trader.GrantTradeKeyWithAllowance(ctx, key, period, *feeAllowance)
 	})
 }
 
@@ -134,11 +141,19 @@ func newListTradeKeysCommand() *cobra.Command {
 
 func printControls(output io.Writer, chainID ledger.ChainID, controls *api.Controls) {
 	fmt.Fprintf(output, "%s at block %d\n", chainID.FormatAddress(controls.Address), controls.Height)
-	printTable(output, "TRADE KEY\tLAST BLOCK\tENDS BY", controls.TradeKeys, func(grant api.TradeKey) []any {
-		if grant.ExpiryTimeMs == 0 {
-			return []any{grant.Key, grant.ExpiryHeight, "-"}
+	header := "TRADE KEY\tLAST BLOCK\tENDS BY"
+	if chainID.IsEVM() {
+		header += "\tFEE ALLOWANCE"
+	}
+	printTable(output, header, controls.TradeKeys, func(grant api.TradeKey) []any {
+		row := []any{grant.Key, grant.ExpiryHeight, "-"}
+		if grant.ExpiryTimeMs != 0 {
+			row[2] = api.FormatTimeMs(grant.ExpiryTimeMs)
 		}
-		return []any{grant.Key, grant.ExpiryHeight, api.FormatTimeMs(grant.ExpiryTimeMs)}
+		if chainID.IsEVM() {
+			row = append(row, grant.FeeAllowance)
+		}
+		return row
 	})
 	switch {
 	case controls.CancelAllHeight == 0:

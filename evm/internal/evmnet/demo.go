@@ -3,6 +3,7 @@ package evmnet
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/kaldera-market/kaldera/client"
@@ -53,7 +54,7 @@ func (n *Network) sendDemoTraffic(ctx context.Context) error {
 		d.wallets = append(d.wallets, n.NewWallet(RoleTrader, index))
 		// The generator does not know the orders of a previous run.
 		err := errors.Join(n.SendOperation(ctx, d.wallets[index], protocol.CancelAll{Market: protocol.AllMarkets}),
-			n.SendOperation(ctx, d.wallets[index], protocol.GrantTradeKey{Key: n.Network.Traders[index], ExpiryHeight: height + grantBlocks}))
+			n.SendOperation(ctx, d.wallets[index], protocol.GrantTradeKey{Key: n.Network.Traders[index], ExpiryHeight: height + grantBlocks, FeeAllowance: math.MaxUint32}))
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/evm/contracts"
 	"github.com/kaldera-market/kaldera/evm/internal/evmnet"
 	"github.com/kaldera-market/kaldera/evm/internal/evmtest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -74,7 +75,24 @@ func TestTradersReimburseRelaysAndEmptyAccountsDrainNoGateway(t *testing.T) {
 		return strings.Count(string(n.fetchBody(0, "/v1/accounts/"+user.String()+"/statement")), ",relay_fee,") == 2
 	})
 	n.runWhileStepping(map[string]func(*testing.T){"cancel behind refused orders": func(t *testing.T) { n.checkCancelBehindRefusedOrders(t, tradeKey) }})
+	n.checkStolenKeyCollectsItsAllowance()
 	n.runAudit()
+}
+
+// EVM-6: the thief posts the key's operations in a bundle of its own.
+func (n *network) checkStolenKeyCollectsItsAllowance() {
+	node, stolenKey, thief := n.Nodes()[0].Client, ledger.NewPrivateKey(ledger.Seed{3}), n.NewWallet(evmnet.RoleTrader, 0)
+	n.sendOperation(n.user, protocol.GrantTradeKey{Key: stolenKey.Address(), ExpiryHeight: 10_000, FeeAllowance: 3})
+	n.stepBlock()
+	var bundle []byte
+	for sequence := range uint64(20) {
+		cancel := protocol.Delegated{Account: ledger.Address(n.user.Address), Operation: protocol.CancelOrder{ID: 99}}
+		bundle = contracts.AppendToBundle(bundle, evmtest.SignOperations(n.Genesis.ChainID, stolenKey, sequence, cancel))
+	}
+	_, err := thief.SendCall(n.t.Context(), &n.Deployment.Custody, 500_000, contracts.Custody.EncodeCall("postBundle", bundle))
+	require.NoError(n.t, err)
+	n.stepUntil("the thief is paid", func() bool { return n.getBalance(node, thief.Address, usdAsset) != "0.000000" })
+	require.Equal(n.t, "0.030000", n.getBalance(node, thief.Address, usdAsset))
 }
 
 // checkCancelBehindRefusedOrders uses the gateway whose free allowance is exhausted. Each refused order needs a no-op for its sequence number.

@@ -155,8 +155,9 @@ func (n *network) checkCLITradeKey(t *testing.T) {
 	// The bot has no EVM endpoint, and no gas.
 	bot := walletUser{t, owner.address, []string{"--key", keyPath, "--node", n.Nodes()[1].URL}}
 	grantID := keyfile.GrantID{Key: key.Address(), Account: ledger.Address(owner.address)}.String()
-	owner.expectOutput(fmt.Sprintf("Key %s may trade", key.Address()), "trade-key", "grant", grantID, "--expires-in", "30d")
+	owner.expectOutput(fmt.Sprintf("Key %s may trade", key.Address()), "trade-key", "grant", grantID, "--expires-in", "30d", "--fee-allowance", "7654321")
 	bot.expectOutput(key.Address().String(), "trade-key", "list")
+	bot.expectOutput("7654321", "trade-key", "list")
 	bot.expectOutput("is open", "order", "sell", "10", "KAL/USD", "--price", "1", "--allow-far-price")
 	bot.expectError("--evm-rpc", "order", "sell", "10", "GEM/USD", "--price", "1")
 	bot.expectError("a trade-only key can only", "withdraw", "1", "USD")

@@ -3,6 +3,7 @@ package evmscenario
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/dev/scenario"
@@ -79,7 +80,7 @@ func (s *sender) ensureTradeKey(ownerKey *ledger.PrivateKey, relay *client.Sende
 	tradeKey := ledger.NewPrivateKey(ownerKey.Seed())
 	s.tradeKeys[ownerKey.Address()] = tradeKey
 	relay.SetAccount(ledger.Account{Address: tradeKey.Address(), Exists: true})
-	return s.addOperation(ownerKey, protocol.WrapOperations(protocol.GrantTradeKey{Key: tradeKey.Address(), ExpiryHeight: grantBlocks})[0])
+	return s.addOperation(ownerKey, protocol.WrapOperations(protocol.GrantTradeKey{Key: tradeKey.Address(), ExpiryHeight: grantBlocks, FeeAllowance: math.MaxUint32})[0])
 }
 
 func (s *sender) GetStats() client.SenderStats {

@@ -200,6 +200,8 @@ type AccountFee struct {
 // RelayCharge is what Payer owes to a relay of an EVM chain for one block: Count times Fee. A Payer of zero is the signers' pooled fees.
 type RelayCharge struct {
 	Payer, Relay ledger.Address
+	// TradeKey has sent the operations, and its allowance bounds PaidCount. It is zero for Payer's own, and for a batch.
+	TradeKey ledger.Address
 	// Fee is protocol.OperationFee or protocol.WithdrawalFee.
 	Fee protocol.Parameter
 	// Amounts, which is indexed by AssetID, has paid PaidCount of the fees. The rest lapses.

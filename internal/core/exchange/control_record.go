@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -14,6 +15,8 @@ type TradeKey struct {
 	ExpiryHeight uint64
 	// ExpiryTimeMs, unless 0, ends the grant before the operations of the first block with that timestamp or a later one.
 	ExpiryTimeMs uint64
+	// FeeAllowance is what remains of protocol.GrantTradeKey.FeeAllowance. It is 0 unless the ledger is an EVM chain.
+	FeeAllowance uint32
 }
 
 // Controls are an account's trade-only keys and its dead-man switch.
@@ -37,14 +40,15 @@ type controlRecord struct {
 type packedControls struct {
 	cancelAllHeight, cancelAllTimeMs uint64
 	// sections is immutable, and nil without a trade key or a deferred cancel. Otherwise it is a header and three parts of
-	// the record's encoding: the keys with their heights, the keys' times, and the controlRecordV2.
+	// the record's encoding: the keys with their heights and allowances, the keys' times, and the controlRecordV2.
 	sections []byte
 }
 
 // The offsets in the header of packedControls.sections.
 const (
-	// countAndFlagOffset has the number of keys, with timesFlag if one of them has a time.
+	// countAndFlagOffset has the number of keys, with timesFlag if one of them has a time, and allowancesFlag.
 	countAndFlagOffset = iota
+	// keysLengthOffset has the length of the keys without their allowances.
 	keysLengthOffset
 	timesLengthOffset
 	sectionsHeaderLength
@@ -54,8 +58,15 @@ const (
 // the encoding, and so the hash, that it had before the rules had deadlines.
 const timesFlag = 0x40
 
+// allowancesFlag is set in that count if one of the keys has a FeeAllowance. Each key's then follows the keys, in allowanceSize bytes.
+const (
+	allowancesFlag = 0x20
+	allowanceSize  = 4
+	keyCountMask   = allowancesFlag - 1
+)
+
 // sectionsCapacity bytes of the stack hold the sections of any record without a deferred cancel.
-const sectionsCapacity = 384
+const sectionsCapacity = 416
 
 // emptySections stands in for nil sections.
 var emptySections = make([]byte, sectionsHeaderLength+1)
@@ -69,21 +80,37 @@ func (r *controlRecord) pack() packedControls {
 	for index := range r.TradeKeys {
 		sections = codec.AppendUint(append(sections, r.TradeKeys[index].Key[:]...), r.TradeKeys[index].ExpiryHeight)
 	}
+	sections[countAndFlagOffset] = byte(len(r.TradeKeys))
+	if slices.ContainsFunc(r.TradeKeys, func(key TradeKey) bool { return key.FeeAllowance != 0 }) {
+		sections[countAndFlagOffset] |= allowancesFlag
+		for _, key := range r.TradeKeys {
+			sections = binary.BigEndian.AppendUint32(sections, key.FeeAllowance)
+		}
+	}
 	keysEnd, hasKeyTime := len(sections), false
 	for _, key := range r.TradeKeys {
 		sections, hasKeyTime = codec.AppendUint(sections, key.ExpiryTimeMs), hasKeyTime || key.ExpiryTimeMs != 0
 	}
-	packed.sections = finishSections(sections, len(r.TradeKeys), keysEnd, hasKeyTime, &r.controlRecordV2)
+	packed.sections = finishSections(sections, keysEnd, hasKeyTime, &r.controlRecordV2)
 	return packed
 }
 
-// finishSections returns a copy of sections, which ends with the keys' times, with its header and with recordV2.
-func finishSections(sections []byte, keyCount, keysEnd int, hasKeyTime bool, recordV2 *controlRecordV2) []byte {
+func computeAllowancesLength(countAndFlag byte) int {
+	if countAndFlag&allowancesFlag == 0 {
+		return 0
+	}
+	return int(countAndFlag&keyCountMask) * allowanceSize
+}
+
+// finishSections returns a copy of sections with its whole header and with recordV2. sections has the count of keys with
+// allowancesFlag, and ends with the keys' times.
+func finishSections(sections []byte, keysEnd int, hasKeyTime bool, recordV2 *controlRecordV2) []byte {
 	const _ = uint8(protocol.TradeKeysMax * (ledger.AddressSize + binary.MaxVarintLen64)) // Each length has one byte.
-	if sections[countAndFlagOffset] = byte(keyCount); hasKeyTime {
+	if hasKeyTime {
 		sections[countAndFlagOffset] |= timesFlag
 	}
-	sections[keysLengthOffset], sections[timesLengthOffset] = byte(keysEnd-sectionsHeaderLength), byte(len(sections)-keysEnd)
+	sections[keysLengthOffset] = byte(keysEnd - sectionsHeaderLength - computeAllowancesLength(sections[countAndFlagOffset]))
+	sections[timesLengthOffset] = byte(len(sections) - keysEnd)
 	sections = recordV2.appendTo(sections)
 	return append(make([]byte, 0, len(sections)), sections...)
 }
@@ -99,7 +126,7 @@ func (p *packedControls) splitSections() (countAndFlag byte, keys, times, record
 	if sections == nil {
 		sections = emptySections
 	}
-	keysEnd := sectionsHeaderLength + int(sections[keysLengthOffset])
+	keysEnd := sectionsHeaderLength + int(sections[keysLengthOffset]) + computeAllowancesLength(sections[countAndFlagOffset])
 	timesEnd := keysEnd + int(sections[timesLengthOffset])
 	return sections[countAndFlagOffset], sections[sectionsHeaderLength:keysEnd], sections[keysEnd:timesEnd], sections[timesEnd:]
 }
@@ -107,10 +134,14 @@ func (p *packedControls) splitSections() (countAndFlag byte, keys, times, record
 func (p *packedControls) appendTradeKeys(tradeKeys []TradeKey) []TradeKey {
 	countAndFlag, keys, times, _ := p.splitSections()
 	keyReader, timeReader := codec.NewReader(keys), codec.NewReader(times)
-	for range countAndFlag &^ timesFlag {
+	allowances := keys[len(keys)-computeAllowancesLength(countAndFlag):]
+	for index := range int(countAndFlag & keyCountMask) {
 		var key TradeKey
 		keyReader.ReadFixed(key.Key[:])
 		key.ExpiryHeight, key.ExpiryTimeMs = keyReader.ReadUint(), timeReader.ReadUint()
+		if len(allowances) > 0 {
+			key.FeeAllowance = binary.BigEndian.Uint32(allowances[index*allowanceSize:])
+		}
 		tradeKeys = append(tradeKeys, key)
 	}
 	return tradeKeys
@@ -146,7 +177,7 @@ func (p *packedControls) appendTo(buffer []byte) []byte {
 func readControls(reader *codec.Reader, marketCount int) packedControls {
 	packed := packedControls{cancelAllHeight: reader.ReadUint()}
 	countAndFlag := reader.ReadUint8()
-	keyCount := countAndFlag &^ timesFlag
+	keyCount := countAndFlag &^ (timesFlag | allowancesFlag)
 	if keyCount > protocol.TradeKeysMax {
 		reader.Failf("control record has %d trade keys, the maximum is %d", keyCount, protocol.TradeKeysMax)
 		return packedControls{}
@@ -156,7 +187,14 @@ func readControls(reader *codec.Reader, marketCount int) packedControls {
 		reader.ReadFixed(new(ledger.Address)[:])
 		reader.ReadUint()
 	}
+	if countAndFlag&allowancesFlag != 0 {
+		allowances := make([]byte, computeAllowancesLength(countAndFlag))
+		if reader.ReadFixed(allowances); !slices.ContainsFunc(allowances, func(value byte) bool { return value != 0 }) {
+			reader.Failf("control record has the flag of fee allowances, and every allowance is 0")
+		}
+	}
 	sections = appendConsumed(sections, &start, reader)
+	sections[countAndFlagOffset] = countAndFlag &^ timesFlag
 	keysEnd, hasKeyTime := len(sections), false
 	if countAndFlag&timesFlag == 0 {
 		sections = append(sections, make([]byte, keyCount)...)
@@ -171,7 +209,7 @@ func readControls(reader *codec.Reader, marketCount int) packedControls {
 		}
 	}
 	if recordV2 := readControlRecordV2(reader, marketCount); keyCount > 0 || !recordV2.isEmpty() {
-		packed.sections = finishSections(sections, int(keyCount), keysEnd, hasKeyTime, &recordV2)
+		packed.sections = finishSections(sections, keysEnd, hasKeyTime, &recordV2)
 	}
 	return packed
 }

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
@@ -25,10 +26,18 @@ func (x *executor) applyDelegated(request *protocol.Delegated) protocol.Reason {
 }
 
 func (s *State) hasTradeKey(account book.AccountID, key ledger.Address) bool {
+	_, found := s.findTradeKey(account, key)
+	return found
+}
+
+func (s *State) findTradeKey(account book.AccountID, key ledger.Address) (_ TradeKey, found bool) {
 	var buffer [protocol.TradeKeysMax]TradeKey
-	return slices.ContainsFunc(s.controls.getPacked(account).appendTradeKeys(buffer[:0]), func(granted TradeKey) bool {
-		return granted.Key == key && !granted.isExpired(s.checkpoint.Height, s.timestampMs)
-	})
+	for _, granted := range s.controls.getPacked(account).appendTradeKeys(buffer[:0]) {
+		if granted.Key == key && !granted.isExpired(s.checkpoint.Height, s.timestampMs) {
+			return granted, true
+		}
+	}
+	return TradeKey{}, false
 }
 
 func (x *executor) grantTradeKey(request *protocol.GrantTradeKey) protocol.Reason {
@@ -44,6 +53,9 @@ func (x *executor) grantTradeKey(request *protocol.GrantTradeKey) protocol.Reaso
 	}
 	grant := TradeKey{Key: request.Key}
 	grant.ExpiryHeight, grant.ExpiryTimeMs = x.resolveExpiry(request.Deadline, request.ExpiryHeight)
+	if x.chainID.IsEVM() {
+		grant.FeeAllowance = cmp.Or(request.FeeAllowance, protocol.DefaultFeeAllowance)
+	}
 	record := x.controls.get(x.sender.account)
 	record.TradeKeys = append(x.deleteTradeKey(record.TradeKeys, grant.Key), grant)
 	if len(record.TradeKeys) > protocol.TradeKeysMax {

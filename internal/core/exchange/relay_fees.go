@@ -1,6 +1,9 @@
 package exchange
 
 import (
+	"math"
+	"slices"
+
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
@@ -9,14 +12,13 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// relayCharges sums what one block owes to relays, with one element for each payer, relay and fee.
+// relayCharges sums what one block owes to relays, with one element for each payer, trade key, relay and fee.
 type relayCharges struct {
 	charges []event.RelayCharge
 	indexes map[event.RelayCharge]int
 }
 
-func (c *relayCharges) add(payer, relay ledger.Address, fee protocol.Parameter, count uint64) {
-	key := event.RelayCharge{Payer: payer, Relay: relay, Fee: fee}
+func (c *relayCharges) add(key event.RelayCharge, count uint64) {
 	index, found := c.indexes[key]
 	if !found {
 		index, c.indexes[key], c.charges = len(c.charges), len(c.charges), append(c.charges, key)
@@ -40,11 +42,13 @@ func (x *executor) reimburseRelays() {
 		if x.parameters[charge.Fee] == 0 || charge.Payer == charge.Relay {
 			continue
 		}
+		countMax := min(charge.Count, x.GetFeeAllowance(charge.Payer, charge.TradeKey))
 		for asset, price := range prices[charge.Fee] {
 			if price > 0 {
-				x.payRelay(&charge, protocol.AssetID(asset), price)
+				x.payRelay(&charge, countMax, protocol.AssetID(asset), price)
 			}
 		}
+		x.debitFeeAllowance(&charge)
 		x.events.RelayCharges = append(x.events.RelayCharges, charge)
 	}
 }
@@ -63,7 +67,7 @@ func (x *executor) listRelayCharges() []event.RelayCharge {
 			}
 			for _, operation := range transaction.Operations {
 				if relayed := protocol.DescribeRelayed(transaction.Sender, operation.Data); x.CanCharge(relayed.Payer, transaction.Sender) {
-					owed.add(relayed.Payer, relay, protocol.OperationFee, relayed.FeeCount)
+					owed.add(event.RelayCharge{Payer: relayed.Payer, Relay: relay, TradeKey: relayed.TradeKey, Fee: protocol.OperationFee}, relayed.FeeCount)
 				}
 			}
 		}
@@ -72,23 +76,24 @@ func (x *executor) listRelayCharges() []event.RelayCharge {
 }
 
 func (c *relayCharges) addBatch(relay ledger.Address, batch *payout.Batch) {
-	c.add(ledger.Address{}, relay, protocol.WithdrawalFee, protocol.CountBatchFees(len(batch.Authority.Keys), batch.IsRotation()))
+	pooled := event.RelayCharge{Relay: relay, Fee: protocol.WithdrawalFee}
+	c.add(pooled, protocol.CountBatchFees(len(batch.Authority.Keys), batch.IsRotation()))
 	for _, paid := range batch.Payouts {
+		charge := pooled
 		if paid.Kind == protocol.Withdrawal {
-			c.add(paid.Owner, relay, protocol.WithdrawalFee, 1)
-		} else {
-			c.add(ledger.Address{}, relay, protocol.WithdrawalFee, 1)
+			charge.Payer = paid.Owner
 		}
+		c.add(charge, 1)
 	}
 }
 
-// payRelay pays as many of charge's unpaid fees as the payer's funds in asset cover, at price each.
-func (x *executor) payRelay(charge *event.RelayCharge, asset protocol.AssetID, price uint64) {
+// payRelay raises charge.PaidCount to countMax, as far as the payer's funds in asset cover price for each fee.
+func (x *executor) payRelay(charge *event.RelayCharge, countMax uint64, asset protocol.AssetID, price uint64) {
 	account, funds := x.accounts.find(charge.Payer), x.fees[asset]+x.registry.PooledFees().Get(asset)
 	if !charge.Payer.IsZero() {
 		funds = x.getAvailable(account, asset)
 	}
-	count := min(charge.Count-charge.PaidCount, funds/price)
+	count := min(countMax-charge.PaidCount, funds/price)
 	// A relay gets no account for free while the table of accounts is nearly full.
 	if count == 0 || x.computeOpeningFee(charge.Relay, asset) > 0 {
 		return
@@ -103,6 +108,27 @@ func (x *executor) payRelay(charge *event.RelayCharge, asset protocol.AssetID, p
 	}
 	x.accounts.creditOwner(charge.Relay, asset, amount)
 	charge.PaidCount, charge.Amounts[asset] = charge.PaidCount+count, amount
+}
+
+// GetFeeAllowance returns how often payer still pays protocol.OperationFee for the operations of tradeKey. The zero address stands
+// for payer's own key, which has no limit.
+func (s *State) GetFeeAllowance(payer, tradeKey ledger.Address) uint64 {
+	if tradeKey.IsZero() {
+		return math.MaxUint64
+	}
+	grant, _ := s.findTradeKey(s.accounts.find(payer), tradeKey)
+	return uint64(grant.FeeAllowance)
+}
+
+func (x *executor) debitFeeAllowance(charge *event.RelayCharge) {
+	if charge.TradeKey.IsZero() || charge.PaidCount == 0 {
+		return
+	}
+	account := x.accounts.find(charge.Payer)
+	record := x.controls.get(account)
+	index := slices.IndexFunc(record.TradeKeys, func(granted TradeKey) bool { return granted.Key == charge.TradeKey })
+	record.TradeKeys[index].FeeAllowance -= uint32(charge.PaidCount)
+	x.controls.set(account, record)
 }
 
 func (s *State) getAvailable(account book.AccountID, asset protocol.AssetID) uint64 {

@@ -1,6 +1,7 @@
 package exchange_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -55,7 +56,13 @@ func TestRelayFeesAndRefusalsSurviveForksAndSnapshots(t *testing.T) {
 				transactions = g.drawBatchReports(network, relay)
 			}
 			transactions = append(transactions, network.NewDeposit(g.drawTrader(), g.drawCoin(), g.amounts.Draw(t, "deposit"), drawFrom(t, "memo", "", "", "invoice")))
-			for range 15 {
+			account, key := g.drawTrader(), drawFrom(t, "trade key", relayedKey, ledger.Address{0xcc})
+			if rapid.Bool().Draw(t, "has a grant") {
+				transactions = append(transactions, network.NewOperations(account,
+					protocol.GrantTradeKey{Key: key, ExpiryHeight: network.Height() + 4, FeeAllowance: drawFrom[uint32](t, "allowance", 0, 1, 2, math.MaxUint32)}))
+			}
+			transactions = append(transactions, network.NewOperations(key, protocol.Delegated{Account: account, Operation: protocol.CancelOrder{ID: 1}}))
+			for range 14 {
 				transactions = append(transactions, network.NewOperations(g.drawTransaction(network)))
 			}
 			network.applyBlock(slices.Concat(transactions, []ledger.IncludedTransaction{network.NewReport(protocol.RelayReport{Relay: relay, TransactionCount: 15})},

@@ -1,9 +1,11 @@
 package exchange_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -50,6 +52,35 @@ func TestBundledOperationsPayTheirRelayAsFarAsTheFundsCover(t *testing.T) {
 	require.Equal(t, [2]uint64{5, 3}, [2]uint64{charge.Count, charge.PaidCount})
 	require.Equal(t, [3]uint64{0, 5, 10}, n.getRelayedFunds(owner))
 	require.Equal(t, [3]uint64{0, 20, 40}, n.getRelayedFunds(relayAddress))
+}
+
+// EVM-6: the thief of relayedKey is relayAddress.
+func TestTradeKeyCostsAtMostItsFeeAllowance(t *testing.T) {
+	n, owner, otherKey := newRelayedNetwork(t), newNumberedAddress(1), ledger.Address{0xcc}
+	relayOperations := func(key ledger.Address, count int) {
+		rejected := []protocol.Operation{protocol.Delegated{Account: owner, Operation: protocol.CancelOrder{ID: 1}}}
+		n.applyRelayed(slices.Repeat([]ledger.IncludedTransaction{n.NewOperations(key, rejected...)}, count)...)
+	}
+	n.applyBlock(n.NewOperations(owner, protocol.GrantTradeKey{Key: relayedKey, ExpiryHeight: 100, FeeAllowance: 5}, protocol.GrantTradeKey{Key: otherKey, ExpiryHeight: 100}))
+	for range 3 {
+		relayOperations(relayedKey, 3)
+	}
+	require.Equal(t, [3]uint64{0, 5 * 10, 0}, n.getRelayedFunds(relayAddress))
+	require.Equal(t, []exchange.TradeKey{{Key: relayedKey, ExpiryHeight: 100}, {Key: otherKey, ExpiryHeight: 100, FeeAllowance: protocol.DefaultFeeAllowance}},
+		n.chain.State().GetControls(owner).TradeKeys)
+
+	// Only the account's own key raises an allowance.
+	renewal := protocol.GrantTradeKey{Key: relayedKey, ExpiryHeight: 100, FeeAllowance: 2}
+	requireRejections(t, n.applyRelayed(n.NewOperations(relayedKey, protocol.Delegated{Account: owner, Operation: renewal})), protocol.ReasonNotAuthorized, 1)
+	n.applyBlock(n.NewOperations(owner, renewal))
+	relayOperations(relayedKey, 3)
+	require.Equal(t, [3]uint64{0, 7 * 10, 0}, n.getRelayedFunds(relayAddress))
+
+	n.applyBlock(n.NewDeposit(owner, replaytest.USD, 1000*unit, ""))
+	for range 3 {
+		relayOperations(otherKey, protocol.DefaultFeeAllowance/2)
+	}
+	require.Equal(t, [3]uint64{protocol.DefaultFeeAllowance * 10, 7 * 10, 0}, n.getRelayedFunds(relayAddress))
 }
 
 func TestOperationFeeNeverRejectsAnOrderOrACancel(t *testing.T) {

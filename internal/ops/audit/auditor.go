@@ -41,10 +41,12 @@ type books struct {
 	Listings   listingBook
 	Closing    closingBook
 	TradeKeys  tradeKeyBook
-	Expiries   expiryBook
-	Stops      stopBook
-	Prices     bondPrices
-	Pause      matchingPause
+	// FeeAllowances holds the relay fees that each grant on an EVM chain may still cost.
+	FeeAllowances map[tradeKey]uint64
+	Expiries      expiryBook
+	Stops         stopBook
+	Prices        bondPrices
+	Pause         matchingPause
 	// OutcomeChains holds the outcome chain's value after the head's parent and after the head.
 	OutcomeChains [ledger.FinalityDepth]ledger.Hash
 	// Parameters holds the parameters of the latest audited block.
@@ -61,18 +63,19 @@ type books struct {
 
 func newEmptyBooks() books {
 	return books{
-		Log:        newViolationLog(),
-		Balances:   balanceSheet{Accounts: map[ledger.Address]*traderAccount{}},
-		Bids:       bidBook{HeldBySequence: map[uint64]uint64{}},
-		Payouts:    payoutRegister{byID: map[protocol.PayoutID]*PayoutRecord{}},
-		Agreement:  newAgreementLog(),
-		TradeKeys:  tradeKeyBook{},
-		Expiries:   newExpiryBook(),
-		Stops:      newStopBook(),
-		Governance: newBallotBook(),
-		Listings:   newListingBook(),
-		Rejections: map[string]int{},
-		Compacted:  newTotals(),
+		Log:           newViolationLog(),
+		Balances:      balanceSheet{Accounts: map[ledger.Address]*traderAccount{}},
+		Bids:          bidBook{HeldBySequence: map[uint64]uint64{}},
+		Payouts:       payoutRegister{byID: map[protocol.PayoutID]*PayoutRecord{}},
+		Agreement:     newAgreementLog(),
+		TradeKeys:     tradeKeyBook{},
+		FeeAllowances: map[tradeKey]uint64{},
+		Expiries:      newExpiryBook(),
+		Stops:         newStopBook(),
+		Governance:    newBallotBook(),
+		Listings:      newListingBook(),
+		Rejections:    map[string]int{},
+		Compacted:     newTotals(),
 	}
 }
 

@@ -113,6 +113,7 @@ func (a *Auditor) applyOperation(source *operationContext, operation protocol.Op
 		a.recordListingBallot(sender, operation)
 	case protocol.GrantTradeKey:
 		a.TradeKeys[tradeKey{sender, operation.Key}] = a.Expiries.computeLastHeight(operation)
+		a.recordFeeAllowance(sender, operation)
 	case protocol.RevokeTradeKey:
 		delete(a.TradeKeys, tradeKey{sender, operation.Key})
 	case protocol.Delegated:

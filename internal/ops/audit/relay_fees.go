@@ -1,6 +1,9 @@
 package audit
 
 import (
+	"cmp"
+	"maps"
+
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -9,8 +12,8 @@ import (
 
 // relayDebt identifies the fees of one kind that a payer owes to a relay. The payer of the pooled fees is zero.
 type relayDebt struct {
-	payer, relay ledger.Address
-	fee          protocol.Parameter
+	payer, relay, tradeKey ledger.Address
+	fee                    protocol.Parameter
 }
 
 // auditRelayCharges books the reimbursement of relays, and checks that nobody pays more than the block's transactions
@@ -21,7 +24,7 @@ func (a *Auditor) auditRelayCharges(events *event.Block, parent *registry.Regist
 	}
 	owedCounts := a.countRelayDebts(events)
 	for _, charge := range events.RelayCharges {
-		debt, value := relayDebt{charge.Payer, charge.Relay, charge.Fee}, a.getRegistry().Parameters()[charge.Fee]
+		debt, value := relayDebt{charge.Payer, charge.Relay, charge.TradeKey, charge.Fee}, a.getRegistry().Parameters()[charge.Fee]
 		for index, amount := range charge.Amounts {
 			if amount == 0 {
 				continue
@@ -33,6 +36,7 @@ func (a *Auditor) auditRelayCharges(events *event.Block, parent *registry.Regist
 					charge.Payer, a.formatAmount(asset, amount), charge.Fee, charge.Relay, owedCounts[debt], a.formatAmount(asset, price))
 			} else {
 				owedCounts[debt] -= amount / price
+				a.debitFeeAllowance(tradeKey{charge.Payer, charge.TradeKey}, amount/price)
 			}
 			if a.Balances.creditAccount(charge.Relay, asset, amount); charge.Payer.IsZero() {
 				a.Balances.addOperatorFunds(asset, -amount)
@@ -41,6 +45,27 @@ func (a *Auditor) auditRelayCharges(events *event.Block, parent *registry.Regist
 			}
 		}
 	}
+}
+
+func (a *Auditor) recordFeeAllowance(account ledger.Address, grant protocol.GrantTradeKey) {
+	if a.genesis.EVM != nil {
+		a.FeeAllowances[tradeKey{account, grant.Key}] = uint64(cmp.Or(grant.FeeAllowance, protocol.DefaultFeeAllowance))
+	}
+}
+
+func (a *Auditor) debitFeeAllowance(grant tradeKey, count uint64) {
+	if grant.Key.IsZero() {
+		return
+	}
+	allowance := a.FeeAllowances[grant]
+	if count > allowance {
+		a.addViolation(PromiseDeposits, "%s paid operation_fee %d times for key %s, whose allowance is %d", grant.Account, count, grant.Key, allowance)
+	}
+	a.FeeAllowances[grant] = allowance - min(count, allowance)
+}
+
+func (a *Auditor) deleteUnusedFeeAllowances() {
+	maps.DeleteFunc(a.FeeAllowances, func(grant tradeKey, _ uint64) bool { return a.TradeKeys[grant] == 0 })
 }
 
 // convertBondValue returns the amount of asset that has value at the reference prices of signers, or 0 if asset has no market.
@@ -71,7 +96,7 @@ func (a *Auditor) countRelayDebts(events *event.Block) map[relayDebt]uint64 {
 			for _, operation := range transaction.Operations {
 				relayed := protocol.DescribeRelayed(transaction.Sender, operation.Data)
 				if relayed.Payer == transaction.Sender || a.TradeKeys[tradeKey{relayed.Payer, transaction.Sender}] >= events.Height {
-					counts[relayDebt{relayed.Payer, relay, protocol.OperationFee}] += relayed.FeeCount
+					counts[relayDebt{relayed.Payer, relay, relayed.TradeKey, protocol.OperationFee}] += relayed.FeeCount
 				}
 			}
 		}

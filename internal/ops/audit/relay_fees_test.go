@@ -38,3 +38,26 @@ func TestRelayFeeThatNoTransactionCostsIsAViolation(t *testing.T) {
 		t.Errorf("violations are %v, expected one for the fourth fee", violations)
 	}
 }
+
+func TestRelayFeeBeyondTheAllowanceIsAViolation(t *testing.T) {
+	genesis, key := replaytest.NewGenesis(operatorCount, 2), ledger.Address{0xdd}
+	genesis.Parameters[protocol.OperationFee] = 10
+	replaytest.ConvertToEVM(genesis)
+	f := newFixtureAt(t, genesis)
+	produceRelayed := func() {
+		cancel := protocol.Delegated{Account: alice, Operation: protocol.CancelOrder{ID: 1}}
+		f.produceBlock(f.NewOperations(key, cancel, cancel), f.NewReport(protocol.RelayReport{Relay: ledger.Address{0xee}, TransactionCount: 1}))
+	}
+	f.produceBlock(f.NewOperations(alice, protocol.GrantTradeKey{Key: key, ExpiryHeight: 100, FeeAllowance: 3}))
+	produceRelayed()
+	produceRelayed()
+	f.expectViolations(Conditions{})
+
+	f.modifyEvents = func(events *event.Block) { events.RelayCharges[0].Amounts[replaytest.KAL] = 10 }
+	produceRelayed()
+	if violations := f.BuildReport(Conditions{}).Violations; !slices.ContainsFunc(violations, func(violation Violation) bool {
+		return strings.Contains(violation.Message, "whose allowance is 0")
+	}) {
+		t.Errorf("violations are %v, expected one for the fourth fee", violations)
+	}
+}

@@ -101,6 +101,7 @@ func (a *Auditor) compactHistory(conditions Conditions) {
 
 	a.Payouts.deleteRecordsUpTo(lastHeight)
 	a.TradeKeys.deleteExpiredGrants(headHeight)
+	a.deleteUnusedFeeAllowances()
 	a.Agreement.deleteHeartbeatsBefore(lastHeight)
 	for height := range a.pinnedCheckpoints {
 		if block := a.findBlock(height); block != nil {

@@ -52,13 +52,27 @@ import {
   wrapOperation,
 } from "./protocol/operation.js";
 import { buildOrder, generateOrderId, parseOrderId } from "./protocol/order.js";
-import { buildIssuance, buildTokenTransfer, buildWithdrawal, validateTradeKey } from "./protocol/payment.js";
+import {
+  buildIssuance,
+  buildTokenTransfer,
+  buildWithdrawal,
+  validateFeeAllowance,
+  validateTradeKey,
+} from "./protocol/payment.js";
 import { buildSwap, SWAP_RULES_VERSION, type SwapParams } from "./protocol/swap.js";
 import { type Builder, type OutcomeConverter, SigningClient } from "./signing-client.js";
 import type * as wire from "./wire/index.js";
 
 /** A vote on a market can cause these rejections. */
 const RULE_REASONS = ["invalid_price", "invalid_quantity", "below_minimum", "market_halted", "market_closed"];
+
+export interface GrantOptions {
+  /**
+   * On an EVM chain, the number of relay fees that the key may cost the account, and that a thief of it can collect.
+   * The default is DEFAULT_FEE_ALLOWANCE. Each grant replaces what remains.
+   */
+  feeAllowance?: number;
+}
 
 /** The arguments of createOrder, for createOrders. */
 export interface OrderArguments {
@@ -272,10 +286,10 @@ export class TradingClient extends SigningClient {
    * only from a ledger account, so the same transaction creates a missing one with one base unit of a coin. If all
    * of the owner's coins are on the exchange, it withdraws the minimum to the key instead, and the call waits for that payment.
    */
-  async grantTradeKey(key: string, durationMs: number): Promise<Finality> {
+  async grantTradeKey(key: string, durationMs: number, options: GrantOptions = {}): Promise<Finality> {
     this.requireOwnKey();
     requireInteger("durationMs", durationMs, 1);
-    const submission = await this.#signTradeKeyGrant(key, () => this.createDeadline(durationMs));
+    const submission = await this.#signTradeKeyGrant(key, () => this.createDeadline(durationMs), options);
     return this.#waitForResult(submission, (_outcome, lookup) => {
       const withdrawal = lookup.operations.find(({ kind }) => kind === "withdraw");
       if (withdrawal?.status === "rejected" && lookup.inclusion?.final) {
@@ -286,10 +300,10 @@ export class TradingClient extends SigningClient {
   }
 
   /** Like grantTradeKey, without waiting for a block. expiry is the grant's last height, or a result of createDeadline. */
-  async submitTradeKeyGrant(key: string, expiry: number | Deadline): Promise<Submission> {
+  async submitTradeKeyGrant(key: string, expiry: number | Deadline, options: GrantOptions = {}): Promise<Submission> {
     this.requireOwnKey();
     if (!(expiry as Deadline | undefined)?.timeMs) requireInteger("expiry", expiry as number, 1);
-    return this.waitUntilSent(await this.#signTradeKeyGrant(key, () => expiry));
+    return this.waitUntilSent(await this.#signTradeKeyGrant(key, () => expiry, options));
   }
 
   /** Ends the grant to the key with the given grant id or address. The account's open orders stay. */
@@ -378,15 +392,17 @@ export class TradingClient extends SigningClient {
   }
 
   /** Reads inside the builder, so that the grant keeps its position among concurrent calls. */
-  #signTradeKeyGrant(keyId: string, getExpiry: Builder<number | Deadline>): Promise<Submission> {
-    const key = parseTradeKey(keyId, this.address);
+  #signTradeKeyGrant(keyId: string, getExpiry: Builder<number | Deadline>, options: GrantOptions): Promise<Submission> {
+    const [key, feeAllowance] = [parseTradeKey(keyId, this.address), options?.feeAllowance];
+    if (feeAllowance !== undefined) validateFeeAllowance(feeAllowance);
     return this.submitTransaction(async (network) => {
       validateTradeKey(network.custodyAddress, this.address, key);
       const expiry = await getExpiry(network);
       const bound = typeof expiry === "number" ? { expiryHeight: expiry } : { expiryHeight: 0, deadline: expiry };
-      const operations = [wrapOperation({ kind: "grant_trade_key", key, ...bound })];
+      const operations = [wrapOperation({ kind: "grant_trade_key", key, feeAllowance, ...bound })];
       // Every address can send on an EVM chain. A node that denied it could have coins paid to an Ed25519 address.
       if (isEvmChainId(network.chainId)) return { operations };
+      if (feeAllowance) throw new BadRequest(`feeAllowance is ${feeAllowance}, but only an EVM chain has relay fees`);
       if (!(await this.api.getLedgerAccount(key)).exists) operations.push(await this.#buildAccountCreation(key));
       return { operations };
     });

@@ -91,7 +91,11 @@ test.concurrent(
     const signer = generateKey(wallet.address.toLowerCase());
     const client = await devnet.connectClient(wallet, { signer });
     const events = client.watchOrders();
-    const [deposit] = await Promise.all([client.deposit("USD", "50"), client.grantTradeKey(signer.address, DAY_MS)]);
+    const [deposit] = await Promise.all([
+      client.deposit("USD", "50"),
+      client.grantTradeKey(signer.address, DAY_MS, { feeAllowance: 300 }),
+    ]);
+    expect((await client.api.getControls(wallet.address)).trade_keys).toMatchObject([{ fee_allowance: 300 }]);
     expect(deposit).toMatchObject({ status: "pending", beneficiary: wallet.address });
 
     const [promptCount, firstEvent] = [wallet.prompts.length, events.next()];

@@ -90,6 +90,17 @@ test("a wallet deposits, enables trading, trades without a prompt, withdraws and
   expect(await devnet.readUsd(wallet, wallet.address)).toBe(initialUsd - 60_000_000n);
 
   await app.openView("Account");
+  await app.page.getByRole("cell", { name: "10,000", exact: true }).waitFor();
+  await app.fillFields({ "Grant id or key address": generateKey().address, "Fee allowance": "250" });
+  await app.findButton("Review grant").click();
+  await app.findButton("Let this key trade").click();
+  await app.page.getByRole("cell", { name: "250", exact: true }).waitFor();
+  await app.saveScreenshot("evm-trade-keys");
+  await app
+    .findButton(/^Revoke/)
+    .last()
+    .click();
+  await app.page.getByRole("cell", { name: "250", exact: true }).waitFor({ state: "detached" });
   await app.findButton(/^Revoke/).click();
   await app.waitForText("No other key can trade for this account.");
   await app.findButton("Verify balances").click();

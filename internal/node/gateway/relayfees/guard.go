@@ -42,14 +42,17 @@ func newSlot(transaction *ledger.Transaction) slot {
 	return slot{transaction.Sender, transaction.Lane, transaction.Sequence}
 }
 
+// grant is a payer with the trade key that has sent its operations, or with the zero address for its own key.
+type grant struct{ payer, tradeKey ledger.Address }
+
 // admission is a transaction that no block has included yet.
 type admission struct {
 	height uint64
-	// counts has the fees of each payer.
-	counts map[ledger.Address]uint64
+	// counts has the fees of each grant.
+	counts map[grant]uint64
 }
 
-// senderRecord is what the requests of a key have shown.
+// senderRecord is what the requests of a key, and the blocks, have shown.
 type senderRecord struct {
 	// account is the latest payer for which the key was authorized.
 	account ledger.Address
@@ -61,9 +64,11 @@ type senderRecord struct {
 type Guard struct {
 	custody ledger.Address
 
-	mutex         sync.Mutex
-	admissions    map[slot]admission
-	pendingCounts map[ledger.Address]uint64
+	mutex      sync.Mutex
+	admissions map[slot]admission
+	// pendingCounts sums the admissions for each payer, and pendingGrantCounts for each grant.
+	pendingCounts      map[ledger.Address]uint64
+	pendingGrantCounts map[grant]uint64
 	// windows and noOpCounts are indexed by account.
 	windows, noOpCounts *simplelru.LRU[ledger.Address, uint64]
 	senders             *simplelru.LRU[ledger.Address, senderRecord]
@@ -72,7 +77,10 @@ type Guard struct {
 
 // NewGuard returns a Guard that knows no account's history.
 func NewGuard(custody ledger.Address) *Guard {
-	g := &Guard{custody: custody, admissions: map[slot]admission{}, pendingCounts: map[ledger.Address]uint64{}, freeCount: freeCountMax}
+	g := &Guard{
+		custody: custody, admissions: map[slot]admission{}, freeCount: freeCountMax,
+		pendingCounts: map[ledger.Address]uint64{}, pendingGrantCounts: map[grant]uint64{},
+	}
 	g.windows, _ = simplelru.NewLRU[ledger.Address, uint64](entriesMax, nil) // It fails only for a size below 1.
 	g.noOpCounts, _ = simplelru.NewLRU[ledger.Address, uint64](entriesMax, nil)
 	g.senders, _ = simplelru.NewLRU[ledger.Address, senderRecord](entriesMax, nil)
@@ -118,7 +126,7 @@ func newRefusal(code ledger.SubmitCode, format string, arguments ...any) ledger.
 
 // request sums the fees of a transaction.
 type request struct {
-	counts                map[ledger.Address]uint64
+	counts                map[grant]uint64
 	lastPayer             ledger.Address
 	totalCount, noOpCount uint64
 	// hasNoPayer is set if the state machine can charge nobody for one of the operations.
@@ -128,7 +136,7 @@ type request struct {
 }
 
 func describeRequest(state *exchange.State, transaction *ledger.Transaction) request {
-	result := request{counts: map[ledger.Address]uint64{}, isCancellation: true}
+	result := request{counts: map[grant]uint64{}, isCancellation: true}
 	for _, operation := range transaction.Operations {
 		relayed, isOpen := protocol.DescribeRelayed(transaction.Sender, operation.Data), false
 		switch operation := relayed.Operation.(type) {
@@ -137,10 +145,11 @@ func describeRequest(state *exchange.State, transaction *ledger.Transaction) req
 		case protocol.CancelOrder:
 			_, isOpen = state.GetOrder(relayed.Payer, operation.ID)
 		case protocol.CancelAll:
-			isKnown := operation.Market == protocol.AllMarkets || int(operation.Market) < len(state.Catalog().Markets)
-			isOpen = isKnown && state.CountAccountOrders(relayed.Payer, operation.Market) > 0
+			isOpen = hasOrders(state, relayed.Payer, operation.Market)
+		case protocol.ReplaceLadder:
+			isOpen = operation.CountQuotes() == 0 && operation.Market != protocol.AllMarkets && hasOrders(state, relayed.Payer, operation.Market)
 		}
-		result.counts[relayed.Payer] += relayed.FeeCount
+		result.counts[grant{relayed.Payer, relayed.TradeKey}] += relayed.FeeCount
 		result.totalCount += relayed.FeeCount
 		result.lastPayer = relayed.Payer
 		result.hasNoPayer = result.hasNoPayer || !state.CanCharge(relayed.Payer, transaction.Sender)
@@ -149,15 +158,27 @@ func describeRequest(state *exchange.State, transaction *ledger.Transaction) req
 	return result
 }
 
+func hasOrders(state *exchange.State, owner ledger.Address, market protocol.MarketID) bool {
+	isKnown := market == protocol.AllMarkets || int(market) < len(state.Catalog().Markets)
+	return isKnown && state.CountAccountOrders(owner, market) > 0
+}
+
 func (g *Guard) checkRequest(state *exchange.State, checked *request) ledger.SubmitResult {
 	if checked.hasNoPayer {
 		return newRefusal(ledger.SubmitInsufficientFunds, "no account pays operation_fee for this transaction: deposit coins, and grant the trade key")
 	}
-	for payer, count := range checked.counts {
-		payableCount, pendingCount := state.CountPayableOperations(payer), g.pendingCounts[payer]+count
+	for used, count := range checked.counts {
+		payer, orderCount := used.payer, uint64(0)
 		if checked.isCancellation {
-			payableCount += uint64(state.CountAccountOrders(payer, protocol.AllMarkets))
+			orderCount = uint64(state.CountAccountOrders(payer, protocol.AllMarkets))
 		}
+		allowance, grantCount := state.GetFeeAllowance(payer, used.tradeKey), g.pendingGrantCounts[used]+count
+		if grantCount-min(grantCount, orderCount) > allowance {
+			return newRefusal(ledger.SubmitInsufficientFunds,
+				"the fee allowance of key %s covers operation_fee %d times, but its pending operations cost it %d times; grant the key again",
+				used.tradeKey, allowance, grantCount)
+		}
+		payableCount, pendingCount := state.CountPayableOperations(payer)+orderCount, g.pendingCounts[payer]+count
 		if pendingCount > payableCount {
 			return newRefusal(ledger.SubmitInsufficientFunds, "the available funds of %s cover operation_fee %d times, but its pending operations cost it %d times",
 				payer, payableCount, pendingCount)
@@ -211,20 +232,26 @@ func (g *Guard) tryDebitNoOps(position slot, count uint64) bool {
 
 func (g *Guard) addAdmission(position slot, added admission) {
 	g.admissions[position] = added
-	for payer, count := range added.counts {
-		g.pendingCounts[payer] += count
+	for used, count := range added.counts {
+		g.pendingCounts[used.payer] += count
+		g.pendingGrantCounts[used] += count
 	}
 }
 
 func (g *Guard) removeAdmission(position slot) (removed admission, found bool) {
 	removed, found = g.admissions[position]
 	delete(g.admissions, position)
-	for payer, count := range removed.counts {
-		if g.pendingCounts[payer] -= count; g.pendingCounts[payer] == 0 {
-			delete(g.pendingCounts, payer)
-		}
+	for used, count := range removed.counts {
+		subtractCount(g.pendingCounts, used.payer, count)
+		subtractCount(g.pendingGrantCounts, used, count)
 	}
 	return removed, found
+}
+
+func subtractCount[Key comparable](counts map[Key]uint64, key Key, count uint64) {
+	if counts[key] -= count; counts[key] == 0 {
+		delete(counts, key)
+	}
 }
 
 // AddBlock must follow each block that the node applies. It counts the fees of every relay, so that an account has the same
@@ -235,8 +262,8 @@ func (g *Guard) AddBlock(block *event.Block) {
 	includedCounts, chargedCounts, paidCounts := map[ledger.Address]uint64{}, map[ledger.Address]uint64{}, map[ledger.Address]uint64{}
 	for index := range block.Source.Transactions {
 		included, _ := g.removeAdmission(newSlot(&block.Source.Transactions[index].Transaction))
-		for payer, count := range included.counts {
-			includedCounts[payer] += count
+		for used, count := range included.counts {
+			includedCounts[used.payer] += count
 		}
 	}
 	for position, pending := range g.admissions {
@@ -248,6 +275,11 @@ func (g *Guard) AddBlock(block *event.Block) {
 		if charge.Fee == protocol.OperationFee {
 			chargedCounts[charge.Payer] += charge.Count
 			paidCounts[charge.Payer] += charge.PaidCount
+		}
+		if !charge.TradeKey.IsZero() { // After a failover, the key's first request may be a no-op.
+			record, _ := g.senders.Get(charge.TradeKey)
+			record.account = charge.Payer
+			g.senders.Add(charge.TradeKey, record)
 		}
 	}
 	// Only the gateways that have admitted a transaction credit its fee with a no-op.

@@ -77,6 +77,16 @@ func TestGuardAdmitsWhatTheFundsCover(t *testing.T) {
 	require.Equal(t, [2]any{100, ledger.SubmitAccepted}, f.submitRepeatedly(replaytest.OwnerKey(0).Address(), protocol.NoOp{}, 100))
 }
 
+func TestGuardAdmitsOnlyCancelsBeyondTheFeeAllowance(t *testing.T) {
+	f, otherKey := newFixture(20_000), ledger.Address{0xbc}
+	f.applyBlock(f.NewOperations(owner, protocol.GrantTradeKey{Key: otherKey, ExpiryHeight: 1000, FeeAllowance: 3}))
+	f.submitRepeatedly(tradeKey, failingCancel, 10) // Each key has its own allowance.
+	require.Equal(t, [2]any{3, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(otherKey, largeAsk, 100))
+	f.applyBlock()
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(otherKey, failingCancel, 100))
+	require.Equal(t, [2]any{1, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(otherKey, delegate(protocol.CancelOrder{ID: 1}), 100))
+}
+
 // A client consumes the sequence number of each refused transaction with a no-op. Without that, no later cancel executes.
 func TestNoOpsOfRefusedTransactionsPrecedeACancel(t *testing.T) {
 	f := newFixture(10_000)
@@ -94,6 +104,28 @@ func TestNoOpsOfRefusedTransactionsPrecedeACancel(t *testing.T) {
 	for index := range noOps {
 		require.Equal(t, index < reservedNoOpCount, f.Admit(f.chain.State(), &noOps[index].Transaction).Code == "")
 	}
+}
+
+// EVM-4: another gateway has relayed the key's operations.
+func TestBlocksNameTheAccountOfAKeysNoOps(t *testing.T) {
+	f := newFixture(10)
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 1))
+	f.admitted = append(f.admitted, f.NewOperations(tradeKey, failingCancel))
+	f.applyBlock()
+	require.Equal(t, [2]any{initialNoOpCount - reservedNoOpCount, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 1000))
+}
+
+// EVM-5: a maker's funds are all in its ladder.
+func TestEmptyLadderIsACancellation(t *testing.T) {
+	f, ladder := newFixture(10_000), protocol.ReplaceLadder{Market: replaytest.KALUSD, FirstID: 1}
+	quoted := ladder
+	quoted.Asks = []protocol.Quote{{Price: 1000, Quantity: 10_000 * operationFee}}
+	f.submitRepeatedly(tradeKey, delegate(quoted), 1)
+	f.applyBlock()
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, delegate(quoted), 1))
+	require.Equal(t, [2]any{1, ledger.SubmitAccepted}, f.submitRepeatedly(tradeKey, delegate(ladder), 1))
+	f.applyBlock()
+	require.Equal(t, 10_000-1, f.chain.State().CountPayableOperations(owner))
 }
 
 func TestOnlyPaidFeesEarnNoOps(t *testing.T) {

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -51,6 +52,13 @@ func describeCoverage(outcome api.OperationOutcome) string {
 	}
 }
 
+func (r Renderer) describeFeeAllowance(grant protocol.GrantTradeKey) string {
+	if !r.ChainID.IsEVM() {
+		return ""
+	}
+	return fmt.Sprintf(", with an allowance of %d relay fees", cmp.Or(grant.FeeAllowance, protocol.DefaultFeeAllowance))
+}
+
 // describeApplied describes an applied operation that created no order, transfer or payout.
 func (r Renderer) describeApplied(kind string, operation protocol.Operation) string {
 	switch operation := operation.(type) {
@@ -60,7 +68,8 @@ func (r Renderer) describeApplied(kind string, operation protocol.Operation) str
 		}
 		return fmt.Sprintf("All open orders in %s were cancelled.", r.FormatMarket(operation.Market))
 	case protocol.GrantTradeKey:
-		return fmt.Sprintf("Key %s may trade for the account until %s.", operation.Key, api.DescribeDeadline(operation.Deadline, operation.ExpiryHeight))
+		return fmt.Sprintf("Key %s may trade for the account until %s%s.",
+			operation.Key, api.DescribeDeadline(operation.Deadline, operation.ExpiryHeight), r.describeFeeAllowance(operation))
 	case protocol.RevokeTradeKey:
 		return fmt.Sprintf("Key %s may no longer trade for the account.", operation.Key)
 	case protocol.ScheduleCancelAll:

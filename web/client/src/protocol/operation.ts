@@ -32,6 +32,11 @@ const [TYPE_STOP, TYPE_OCO] = [2, 3];
 
 /** The kind byte of a replace_order that has kept terms. */
 const KIND_AMENDMENT = 14;
+/** The kind byte of a grant_trade_key that has a feeAllowance. */
+const KIND_GRANT_WITH_FEES = 41;
+/** The number of relay fees that a key may cost on an EVM chain if its grant states none. */
+export const DEFAULT_FEE_ALLOWANCE = 10_000;
+export const FEE_ALLOWANCE_MAX = 2 ** 32 - 1;
 const FORMAT_VERSION = 1;
 const PAYOUT_ID_BYTES = 16;
 /** This kind, a time and a duration precede the kind of an operation that has a deadline. */
@@ -112,7 +117,7 @@ export type Operation =
   | { kind: "transfer_token"; asset: number; amount: bigint; to: string }
   | { kind: "issue_token"; asset: number; amount: bigint }
   /** The key may trade for the sender until deadline, or up to and including block expiryHeight. */
-  | { kind: "grant_trade_key"; key: string; expiryHeight: number; deadline?: Deadline }
+  | { kind: "grant_trade_key"; key: string; expiryHeight: number; deadline?: Deadline; feeAllowance?: number }
   | { kind: "revoke_trade_key"; key: string }
   /** The dead-man switch cancels all orders at deadline, or before the operations of block height. Neither turns it off. */
   | { kind: "schedule_cancel_all"; height: number; deadline?: Deadline }
@@ -177,6 +182,7 @@ export function summarizeOperation(payload: Uint8Array): OperationSummary {
 function readSummary(reader: ByteReader, value: number): OperationSummary {
   if (value === KIND_DEADLINE) [, , value] = [reader.readUint(), reader.readUint(), reader.readByte()];
   if (value === KIND_AMENDMENT) value = KINDS.replace_order;
+  if (value === KIND_GRANT_WITH_FEES) value = KINDS.grant_trade_key;
   const kind = (Object.keys(KINDS) as Operation["kind"][]).find((name) => KINDS[name] === value);
   if (kind === "replace_ladder") {
     const ladder = readLadder(reader);
@@ -197,6 +203,7 @@ export function computePayoutId(chainId: string, transactionId: string, operatio
 }
 
 function encodeKind(operation: Operation): number[] {
+  if (operation.kind === "grant_trade_key" && operation.feeAllowance) return [KIND_GRANT_WITH_FEES];
   return operation.kind === "replace_order" && operation.keeps
     ? [KIND_AMENDMENT, operation.keeps]
     : [KINDS[operation.kind]];
@@ -225,8 +232,10 @@ function encodeFields(operation: Operation): Uint8Array[] {
       return encodePayment(operation);
     case "issue_token":
       return [Uint8Array.of(operation.asset), encodeUint(operation.amount)];
-    case "grant_trade_key":
-      return [parseAddress(operation.key), encodeUint(operation.expiryHeight)];
+    case "grant_trade_key": {
+      const { key, expiryHeight, feeAllowance } = operation;
+      return [parseAddress(key), ...(feeAllowance ? [expiryHeight, feeAllowance] : [expiryHeight]).map(encodeUint)];
+    }
     case "revoke_trade_key":
       return [parseAddress(operation.key)];
     case "schedule_cancel_all":

@@ -7,7 +7,7 @@ import { validateTextSize } from "../ledger/codec.js";
 import { type LedgerOperation, MEMO_BYTES_MAX } from "../ledger/transaction.js";
 import { type Decimal, formatAmount, parseAmount } from "./amount.js";
 import type { AssetRules } from "./catalog.js";
-import type { Operation } from "./operation.js";
+import { FEE_ALLOWANCE_MAX, type Operation } from "./operation.js";
 
 const WITHDRAWAL_MEMO_BYTES_MAX = 128;
 
@@ -82,6 +82,12 @@ export function validateTradeKey(custodyAddress: string, account: string, key: s
     throw new BadRequest("this is the account’s own key, which needs no grant");
   }
   validateRecipient(formatAddress(parseAddress(custodyAddress)), key);
+}
+
+export function validateFeeAllowance(count: number): void {
+  if (!Number.isInteger(count) || count < 1 || count > FEE_ALLOWANCE_MAX) {
+    throw new BadRequest(`feeAllowance is ${count}, expected an integer from 1 to ${FEE_ALLOWANCE_MAX}`);
+  }
 }
 
 /** The encoding takes either form of an address, so an operation that a caller has built needs this check. */

@@ -1729,6 +1729,8 @@ export interface components {
       expiry_height: number;
       /** @description The key may not trade in a block with this timestamp or a later one. */
       expiry_time_ms?: number;
+      /** @description On an EVM chain, how often the account still pays operation_fee for the key. Without it, a gateway relays only the key's cancels. */
+      fee_allowance?: number;
       key: string;
     };
     TransactionLookup: {

@@ -1,4 +1,11 @@
-import { generateKey, parseTradeKey, validateTradeKey, type wire } from "@kaldera/client";
+import {
+  DEFAULT_FEE_ALLOWANCE,
+  FEE_ALLOWANCE_MAX,
+  generateKey,
+  parseTradeKey,
+  validateTradeKey,
+  type wire,
+} from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { ConfirmDialog } from "../components/ConfirmDialog";
@@ -11,14 +18,14 @@ import { QueryResult } from "../components/QueryResult";
 import { SignButton } from "../components/SignButton";
 import { type Column, Table } from "../components/Table";
 import { FutureBlock, LookupLink } from "../components/Text";
-import { abbreviateId } from "../format";
+import { abbreviateId, formatInteger } from "../format";
 import { downloadKeyFile } from "../keys/key-file";
 import { submitOwnerActivity } from "../state/activity";
 import { getNetwork } from "../state/node";
 import type { Query } from "../state/query";
 import { useRetainedFields } from "../state/retained";
 import { useActivitySubmitter } from "../state/submitter";
-import { parseField } from "../validation";
+import { parseCount, parseField } from "../validation";
 import { isEvm } from "../wallet/connection";
 import { DurationEnd, DurationFields, useDuration } from "./DurationFields";
 
@@ -48,6 +55,12 @@ const COLUMNS: Column<wire.TradeKey>[] = [
   },
 ];
 
+const EVM_COLUMNS = COLUMNS.toSpliced(-1, 0, {
+  header: "Fee allowance",
+  isNumeric: true,
+  renderCell: (grant) => formatInteger(grant.fee_allowance ?? 0),
+});
+
 export function TradeKeysPanel({ address, query }: { address: string; query: Query<wire.Portfolio> }): VNode {
   return (
     <Panel title="Trade-only keys">
@@ -55,7 +68,7 @@ export function TradeKeysPanel({ address, query }: { address: string; query: Que
         {(controls) => (
           <Table
             label="Trade-only keys"
-            columns={COLUMNS}
+            columns={isEvm.value ? EVM_COLUMNS : COLUMNS}
             rows={controls.trade_keys}
             getRowKey={({ key }) => key}
             emptyText="No other key can trade for this account."
@@ -71,6 +84,8 @@ function GrantForm({ address }: { address: string }): VNode {
   const [{ keyText }, updateInput, resetInput] = useRetainedFields(`grant form ${address}`, { keyText: "" });
   const setKeyText = (text: string): void => updateInput({ keyText: text });
   const validity = useDuration("grant validity", { text: "30", unit: "day" });
+  const [allowanceText, setAllowanceText] = useState(String(DEFAULT_FEE_ALLOWANCE));
+  const allowance = parseField(allowanceText, (text) => parseCount(text, FEE_ALLOWANCE_MAX, "fees"));
   const [isReviewing, setIsReviewing] = useState(false);
   const { isSubmitting, submitTransaction } = useActivitySubmitter(
     "grant",
@@ -111,9 +126,20 @@ function GrantForm({ address }: { address: string }): VNode {
           onChange={setKeyText}
         />
         <DurationFields label="Validity" duration={validity} />
+        {isEvm.value && (
+          <Field
+            label="Fee allowance"
+            hint="How many relay fees the key may cost you. After that it can only cancel, until you grant it again."
+            value={allowanceText}
+            error={allowance.error}
+            onChange={setAllowanceText}
+          />
+        )}
         <SignButton
           label="Review grant"
-          isEnabled={key !== undefined && validity.count.value !== undefined && !isSubmitting}
+          isEnabled={
+            key !== undefined && validity.count.value !== undefined && allowance.value !== undefined && !isSubmitting
+          }
         />
       </form>
       {isReviewing && key && (
@@ -122,7 +148,11 @@ function GrantForm({ address }: { address: string }): VNode {
           confirmLabel="Let this key trade"
           onConfirm={() =>
             submitTransaction(`Let ${abbreviateId(key)} trade`, async (trader) =>
-              trader.submitTradeKeyGrant(key, await validity.fetchEnd(trader)),
+              trader.submitTradeKeyGrant(
+                key,
+                await validity.fetchEnd(trader),
+                isEvm.value ? { feeAllowance: allowance.value } : {},
+              ),
             )
           }
           onClose={() => setIsReviewing(false)}
@@ -134,6 +164,7 @@ function GrantForm({ address }: { address: string }): VNode {
             <Detail label="Expires after">
               <DurationEnd duration={validity} />
             </Detail>
+            {isEvm.value && <Detail label="Fee allowance">{formatInteger(allowance.value ?? 0)}</Detail>}
           </dl>
           <Notice tone="warning">
             Whoever holds this key can still take your whole balance, by trading with you at bad prices.
