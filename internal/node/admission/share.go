@@ -17,6 +17,8 @@ const (
 	bucketsMax = 1 << 17
 	// demandMin is the part of Limits.TotalPerSecondMin below which a client's demand is neglected.
 	demandMin = 1e-4
+	// Share.fillRate grows by at most fillStepMax in a period, because credit takes two periods to become work.
+	fillStepMax = 1.5
 )
 
 // Limits configures a Share. Costs have the unit of their class.
@@ -47,9 +49,12 @@ type Share struct {
 	random   *rand.Rand
 	// totalPerSecondMax is the argument of LimitTotal.
 	totalPerSecondMax float64
-	// level is what each bucket has been offered so far, and rate its current increase in one second.
+	// level is what each bucket has been offered so far, and rate its fair increase in one second.
 	level, rate float64
-	buckets     *simplelru.LRU[string, *bucket]
+	// fillRate is the actual increase. It exceeds rate while a crowd waits and leaves the total unused, because its debts can take
+	// minutes to repay at its fair rate, and many belong to clients that have left.
+	fillRate float64
+	buckets  *simplelru.LRU[string, *bucket]
 	// exhausted holds the buckets whose balance is not positive.
 	exhausted bucketHeap
 	// active holds the buckets that were charged recently, and periodCost is the sum of the current period's charges.
@@ -65,7 +70,7 @@ type Share struct {
 func NewShare(limits Limits, now time.Time) *Share {
 	s := &Share{
 		limits: limits, capacity: capacity{spareSeconds: spareDurationMax.Seconds()}, totalPerSecondMax: math.Inf(1),
-		random: rand.New(rand.NewPCG(0, 0)), rate: limits.ClientPerSecondMax, advanceTime: now, periodTime: now,
+		random: rand.New(rand.NewPCG(0, 0)), rate: limits.ClientPerSecondMax, fillRate: limits.ClientPerSecondMax, advanceTime: now, periodTime: now,
 	}
 	s.buckets, _ = simplelru.NewLRU(bucketsMax, func(_ string, forgotten *bucket) { // It fails only for a size below 1.
 		if forgotten.heapIndex >= 0 {
@@ -86,14 +91,15 @@ func (s *Share) Advance(now time.Time, delay time.Duration) {
 		s.updateRate(elapsed)
 		s.periodTime, s.delaySum, s.delayCount = now, 0, 0
 	}
-	s.level, s.advanceTime = s.level+s.rate*now.Sub(s.advanceTime).Seconds(), now
+	s.level, s.advanceTime = s.level+s.fillRate*now.Sub(s.advanceTime).Seconds(), now
 	for len(s.exhausted) > 0 && s.exhausted[0].emptyLevel < s.level {
 		heap.Pop(&s.exhausted).(*bucket).wakeWaiters()
 	}
 }
 
 func (s *Share) updateRate(elapsed time.Duration) {
-	total := min(s.totalPerSecondMax, s.capacity.update(&s.limits, elapsed, s.delaySum/time.Duration(s.delayCount), s.periodCost, len(s.exhausted) >= crowdClientCount))
+	delay, hasCrowd := s.delaySum/time.Duration(s.delayCount), len(s.exhausted) >= crowdClientCount
+	total := min(s.totalPerSecondMax, s.capacity.update(&s.limits, elapsed, delay, s.periodCost, hasCrowd))
 	rate := s.limits.ClientPerSecondMax
 	if total < rate*float64(len(s.active)+len(s.exhausted)+1) {
 		demands, unboundedCount := make([]float64, 0, len(s.active)), len(s.exhausted)
@@ -116,7 +122,11 @@ func (s *Share) updateRate(elapsed time.Duration) {
 		}
 		return active.demand == 0
 	})
-	s.rate, s.periodCost = rate, 0
+	s.fillRate *= min(math.Sqrt(total*elapsed.Seconds()/max(1, s.periodCost)), fillStepMax)
+	if !hasCrowd || s.fillRate < rate {
+		s.fillRate = rate
+	}
+	s.rate, s.fillRate, s.periodCost = rate, min(s.fillRate, s.limits.ClientPerSecondMax), 0
 }
 
 // GetFraction returns the part of ClientPerSecondMax that each client gets now.
@@ -150,10 +160,10 @@ func (s *Share) EstimateWait(client string, waitMax time.Duration) time.Duration
 	switch {
 	case debt < 0:
 		return 0
-	case debt >= s.rate*waitMax.Seconds():
+	case debt >= s.fillRate*waitMax.Seconds():
 		return waitMax
 	default:
-		return time.Duration(debt/s.rate*float64(time.Second)) + time.Millisecond
+		return time.Duration(debt/s.fillRate*float64(time.Second)) + time.Millisecond
 	}
 }
 

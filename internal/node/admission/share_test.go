@@ -126,6 +126,32 @@ func TestOverloadSlowsOnlyTheBusiestClientsAndEndsWithItsCause(t *testing.T) {
 	require.Equal(t, 1, m.GetFraction())
 }
 
+func TestDebtsOfACrowdDoNotLeaveTheNodeIdle(t *testing.T) {
+	const capacityBytes = 400_000
+	for _, lagSteps := range []int{1, 15} {
+		m := newNodeModel(capacityBytes/20, lagSteps)
+		m.addClients(1000, 7.5, orderBytes)
+		m.addClients(2000, 0, orderBytes) // They have moved to another node.
+		for clients := range slices.Chunk(m.clients, 30) {
+			for _, client := range clients {
+				m.Charge(client.key, 3*orderBytes) // Repeated transactions need no credit.
+			}
+			m.queuedBytes = m.bytesPerSecond
+			m.run(controlPeriod)
+		}
+		for range 30 {
+			m.queuedBytes = m.bytesPerSecond // Connections and heartbeats take the processor.
+			m.run(controlPeriod)
+		}
+		m.bytesPerSecond = capacityBytes
+		_, firstDelay := m.run(5 * time.Second)
+		utilization, delay := m.run(5 * time.Second)
+		if delay = max(delay, firstDelay); utilization < 0.95 || delay > 500*time.Millisecond {
+			t.Errorf("with a lag of %d steps, utilization is %.3f and the delay %s, expected 0.95 and 500ms", lagSteps, utilization, delay)
+		}
+	}
+}
+
 func TestShortStallSlowsNoClient(t *testing.T) {
 	m := newNodeModel(400_000, 1)
 	m.addClients(1000, 1.5, 160)
