@@ -80,7 +80,9 @@ type memoryNode struct {
 	requestCount, submissionCount atomic.Int64
 	// connectionCount counts its trader streams. Each may send creditBytes, if that is not 0.
 	connectionCount, creditBytes atomic.Int64
-	lastTransaction              atomic.Pointer[[]byte]
+	// busyHeartbeatMs is the HeartbeatMs of its streams' status.
+	busyHeartbeatMs atomic.Uint64
+	lastTransaction atomic.Pointer[[]byte]
 }
 
 // memoryNodes is an http.RoundTripper whose host names are indexes of nodes.

@@ -83,6 +83,21 @@ func TestNodeThatIsCutOffIsLeftWithinASecond(t *testing.T) {
 	}
 }
 
+func TestBusyNodeIsLeftOnlyAfterTheHeartbeatOfItsStatus(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		f.nodes[0].busyHeartbeatMs.Store(2000)
+		require.NoError(t, f.startOrder()())
+		f.base.produceBlocks(1)
+		f.setBehaviors(silent)
+		waitForCancel := f.startCancel()
+		time.Sleep(2400 * time.Millisecond)
+		require.Equal(t, 0, f.nodes[1].connectionCount.Load())
+		time.Sleep(200 * time.Millisecond)
+		require.Equal(t, 1, f.nodes[1].connectionCount.Load())
+		require.NoError(t, waitForCancel())
+	})
+}
+
 func TestOrdersWaitForCreditWithoutDelayingACancel(t *testing.T) {
 	runWithStreams(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
 		f.nodes[0].creditBytes.Store(1)

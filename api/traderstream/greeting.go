@@ -58,10 +58,12 @@ func readMessageKind(reader *codec.Reader, expected uint8) {
 	}
 }
 
-// Status is the JSON form of Update.Status. Its fields are those of api.Preflight.
+// Status is the JSON form of Update.Status. Its fields other than HeartbeatMs are those of api.Preflight.
 type Status struct {
 	State      api.NodeState  `json:"state"`
 	Detail     string         `json:"detail,omitempty"`
 	Halt       *api.Halt      `json:"halt,omitempty"`
 	Settlement api.Settlement `json:"settlement,omitzero"`
+	// HeartbeatMs replaces that of the Greeting while the node is busy, and is otherwise 0.
+	HeartbeatMs uint64 `json:"heartbeat_ms,omitempty"`
 }

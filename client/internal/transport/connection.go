@@ -57,8 +57,8 @@ type connection struct {
 	cancel context.CancelCauseFunc
 	// watchdog ends a connection that has become silent.
 	watchdog *time.Timer
-	// responseTime is the time within which an update follows a request.
-	responseTime time.Duration
+	// responseTime is the time within which an update follows a request. It is roundTripTime and heartbeat, or the status's heartbeat if that is longer.
+	responseTime, roundTripTime, heartbeat time.Duration
 
 	lastTag uint64
 	follows map[uint64]*follow
@@ -199,7 +199,8 @@ func (c *connection) open(ctx context.Context) (*websocket.Conn, error) {
 	c.stream.mutex.Lock()
 	defer c.stream.mutex.Unlock()
 	// A handshake takes at least two round trips, unless it reuses an idle connection.
-	c.responseTime, c.stream.upgradeTime = convertAnnouncedTime(greeting.HeartbeatMs)+min(time.Since(startTime)/2, roundTripTimeMax), time.Time{}
+	c.roundTripTime, c.heartbeat = min(time.Since(startTime)/2, roundTripTimeMax), convertAnnouncedTime(greeting.HeartbeatMs)
+	c.responseTime, c.stream.upgradeTime = c.roundTripTime+c.heartbeat, time.Time{}
 	return socket, nil
 }
 

@@ -80,6 +80,7 @@ func (r *updateReader) applyUpdate(update *traderstream.Update) error {
 		}
 		r.stream.mutex.Lock()
 		r.status, r.broadcastTime = status, time.Time{}
+		r.responseTime = r.roundTripTime + max(r.heartbeat, convertAnnouncedTime(status.HeartbeatMs))
 		r.stream.mutex.Unlock()
 	}
 	r.stream.caller.ObserveHead(update.SignedHead)

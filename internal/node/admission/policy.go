@@ -211,6 +211,13 @@ func (p *Policy) GetAdmittedShare() float64 {
 	return p.shares[ClassOrder].GetAdmittedShare()
 }
 
+// HasCrowd reports whether at least crowdClientCount clients wait for credit.
+func (p *Policy) HasCrowd() bool {
+	p.lock()
+	defer p.mutex.Unlock()
+	return p.shares[ClassOrder].CountExhausted() >= crowdClientCount
+}
+
 // GetDelays returns the latest result of Options.GetDelays.
 func (p *Policy) GetDelays() Delays {
 	p.lock()

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"encoding/json"
 	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/internal/node/admission"
 	"github.com/kaldera-market/kaldera/internal/node/server/session"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
@@ -46,17 +48,26 @@ func TestLargeCreditIsRevokedByTheFirstOrderBeyondTheClientsShare(t *testing.T) 
 	})
 }
 
-func TestBusyNodeAnnouncesLongerHeartbeats(t *testing.T) {
-	for inputDelay, expectedMs := range map[time.Duration]uint64{0: 2_000, 750 * time.Millisecond: 3_000, time.Minute: 4_000} {
-		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
-			s := n.openSession(t)
-			s.submit(0, signSellerAsk(0))
-			n.inputDelay.Store(int64(inputDelay))
-			time.Sleep(2 * time.Second)
-			s.readStatements()
-			require.Equal(t, expectedMs, s.last.NextUpdateMs)
-		})
-	}
+func TestBusyNodeAnnouncesALongerHeartbeatAtOnceAndUntilItHasRecovered(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s := n.openSession(t)
+		expectHeartbeats := func(statusMs, nextUpdateMs uint64) {
+			t.Helper()
+			var status traderstream.Status
+			require.NoError(t, json.Unmarshal(s.last.Status, &status))
+			require.Equal(t, []uint64{statusMs, nextUpdateMs}, []uint64{status.HeartbeatMs, s.last.NextUpdateMs})
+		}
+		n.inputDelay.Store(int64(time.Second))
+		time.Sleep(viewLifetime)
+		s.submit(0, signSellerOperation(0, protocol.CancelOrder{ID: 1}))
+		s.expectUpdateAfter(0)
+		expectHeartbeats(4000, 4000)
+		n.inputDelay.Store(0)
+		s.expectUpdateAfter(3750 * time.Millisecond)
+		require.Equal(t, 4000, s.last.NextUpdateMs)
+		s.expectUpdateAfter(3750 * time.Millisecond)
+		expectHeartbeats(0, 2000)
+	})
 }
 
 func TestStreamThatIsIdleLongestYieldsItsConnection(t *testing.T) {

@@ -24,6 +24,12 @@ const (
 	viewLifetime = 25 * time.Millisecond
 	// streamLagMsMax is the lag up to which a stream is not stale, even if that exceeds lagBlocksMax.
 	streamLagMsMax = 3000
+	// A node is busy for busyMemory after work has waited for over a busyDelayDivisor-th of a heartbeat. Its heartbeat is then busyHeartbeatFactor
+	// times as long, up to busyHeartbeatMax. Late heartbeats would move its clients, whose handshakes and repetitions overload every node.
+	busyMemory          = 5 * time.Second
+	busyDelayDivisor    = 3
+	busyHeartbeatFactor = 8
+	busyHeartbeatMax    = 4 * time.Second
 )
 
 // traderStreams is the state of the route traderstream.Path.
@@ -31,7 +37,9 @@ type traderStreams struct {
 	hub *session.Hub
 	// openCount counts the open sessions, and totalCount all so far.
 	openCount, totalCount atomic.Int64
-	headLoad              atomic.Pointer[blockLoad]
+	// busyTime, unless nil, is when computeBusyHeartbeat last found the node overloaded.
+	busyTime atomic.Pointer[time.Time]
+	headLoad atomic.Pointer[blockLoad]
 
 	viewMutex sync.Mutex
 	view      atomic.Pointer[timedView]
@@ -164,6 +172,18 @@ func (s *Server) getSessionView() *session.View {
 	return &view.View
 }
 
+// computeBusyHeartbeat returns 0 unless the node is busy.
+func (s *Server) computeBusyHeartbeat() time.Duration {
+	heartbeat, delays := s.traders.hub.GetHeartbeat(), s.policy.GetDelays()
+	if max(delays.Processor, delays.Queue) > heartbeat/busyDelayDivisor || s.policy.HasCrowd() {
+		s.traders.busyTime.Store(new(time.Now()))
+	}
+	if busyTime := s.traders.busyTime.Load(); busyTime == nil || time.Since(*busyTime) >= busyMemory {
+		return 0
+	}
+	return min(busyHeartbeatFactor*heartbeat, busyHeartbeatMax)
+}
+
 func (s *Server) buildSessionView() session.View {
 	node, branch := s.getNodeStatus(), s.gateway.GetBranch()
 	view := session.View{Branch: branch, SignedHead: s.getSignedHead(), IsSyncing: node.State == api.StateSyncing}
@@ -176,13 +196,12 @@ func (s *Server) buildSessionView() session.View {
 		node.LedgerHeight, node.isCatchingUp = node.Head.Height, false
 	}
 	view.AsOf.Stale = !node.isCurrent() || s.isLedgerSilent() || s.gateway.GetBlockSilence() > s.getSilenceMax()
-	delays := s.policy.GetDelays()
-	view.Delay = max(delays.Processor, delays.Queue)
+	view.BusyHeartbeat = s.computeBusyHeartbeat()
 	view.Fill, view.HasLagged = s.traders.getHeadLoad().fill, s.replayLag.HasLagged(time.Now())
 	if markets := s.marketQuotes.Load(); markets != nil {
 		view.RulesDigest = markets.rulesDigest
 	}
-	status := traderstream.Status{State: node.State, Halt: node.Halt, Settlement: node.Settlement}
+	status := traderstream.Status{State: node.State, Halt: node.Halt, Settlement: node.Settlement, HeartbeatMs: uint64(view.BusyHeartbeat.Milliseconds())}
 	if node.State != api.StateLive {
 		status.Detail = node.Detail
 	}

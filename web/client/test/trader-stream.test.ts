@@ -31,6 +31,8 @@ class FakeSocket {
   /** The tag of each submission. */
   readonly tags: number[] = [];
   isClosed = false;
+  /** The JSON in each update, or an empty string. */
+  status = "";
 
   constructor(readonly url: string) {}
 
@@ -51,11 +53,12 @@ class FakeSocket {
 
   /** Each statement is a list of integers. The update announces the silence of an idle connection. */
   sendUpdate(height: number, creditLimitBytes: number, ...statements: number[][]): void {
-    const fields = [15_000, creditLimitBytes, 0, 0, 0, 0, statements.length, ...statements.flat()];
     this.#deliver(
       ...[2, 0, height, Math.max(0, height - 2)].map(encodeUint),
       new Uint8Array(32),
-      ...fields.map(encodeUint),
+      ...[15_000, creditLimitBytes, 0, 0].map(encodeUint),
+      encodeBytes(this.status),
+      ...[0, statements.length, ...statements.flat()].map(encodeUint),
     );
   }
 
@@ -161,6 +164,21 @@ test("the final height makes an inclusion final unless the same update revokes i
   expect(fixture.submissions[1].state).toEqual({ status: "final", height: 9 });
   await vi.advanceTimersByTimeAsync(4000);
   expect([socket.isClosed, postedUrls, vi.getTimerCount()]).toEqual([true, [], 0]);
+});
+
+test("a node is left only after the heartbeat of its status, while that has one", async () => {
+  const fixture = new Fixture();
+  const socket = await fixture.connect();
+  socket.status = JSON.stringify({ state: "live", heartbeat_ms: 2000 });
+  socket.sendUpdate(8, 1e6, createInclusion(1, 6));
+  await fixture.startCall("cancel");
+  await vi.advanceTimersByTimeAsync(2400);
+  expect(sockets).toHaveLength(1);
+  socket.status = JSON.stringify({ state: "live" });
+  socket.sendUpdate(9, 1e6);
+  await fixture.startCall("cancel");
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(sockets).toHaveLength(2);
 });
 
 test("an order waits for credit without a sequence number, and a cancel overtakes it", async () => {

@@ -45,8 +45,8 @@ type View struct {
 	// Fill is the result of admission.MeasureFill for the head, and HasLagged that of admission.LagMeter.HasLagged.
 	Fill      float64
 	HasLagged bool
-	// Delay is for how long an order waits in the node.
-	Delay time.Duration
+	// BusyHeartbeat is the HeartbeatMs of Status.
+	BusyHeartbeat time.Duration
 	// IsSyncing ends every session, because the node no longer follows its transactions.
 	IsSyncing bool
 }

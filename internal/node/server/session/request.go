@@ -104,6 +104,7 @@ func (s *Session) chargeUnadmitted(request traderstream.Request) error {
 }
 
 func (s *Session) addWait(added *transactionWait) error {
+	busyHeartbeat := s.hub.options.GetView().BusyHeartbeat
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.waits) >= waitsMax {
@@ -115,10 +116,10 @@ func (s *Session) addWait(added *transactionWait) error {
 	}
 	s.waits, s.waitsByTag[added.tag] = append(s.waits, added), added
 	s.addMemory(added.memoryBytes)
-	if now := time.Now(); s.promiseTime.Sub(now) > s.hub.heartbeat {
-		s.promiseUpdate(now, s.hub.heartbeat)
+	if now := time.Now(); s.promiseTime.Sub(now) > s.sent.heartbeat {
+		s.promiseUpdate(now, s.sent.heartbeat)
 	}
-	if s.credit.isRunningLow() || (s.credit.isRevocable() && s.hub.options.Policy.GetCredit(s.client.Key) == 0) {
+	if busyHeartbeat > s.sent.heartbeat || s.credit.isRunningLow() || (s.credit.isRevocable() && s.hub.options.Policy.GetCredit(s.client.Key) == 0) {
 		s.changed.Send()
 	}
 	return nil

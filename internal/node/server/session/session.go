@@ -70,8 +70,10 @@ type Session struct {
 
 // sentState is what the client knows besides its transactions.
 type sentState struct {
-	status  []byte
-	isStale bool
+	status []byte
+	// heartbeat is the time within which the client expects an update after a submission.
+	heartbeat time.Duration
+	isStale   bool
 	// lacksFinality is set if a wait has ended at a final height that the client has yet to get.
 	lacksFinality bool
 	// reasons has one bit for each protocol.Reason that has been defined.
@@ -85,6 +87,7 @@ func (h *Hub) Serve(ctx context.Context, connection Connection, client Client) e
 		window:     admission.NewWindow(h.options.Profile),
 		limitBytes: traderstream.InitialCreditBytes, grantedBytesMax: traderstream.InitialCreditBytes,
 	}
+	s.sent.heartbeat = h.heartbeat
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	h.setWaiting(s, false)
 	s.timer = time.AfterFunc(0, s.scheduleWake)

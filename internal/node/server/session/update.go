@@ -15,10 +15,6 @@ const (
 	// finalityHeartbeatFactor lengthens the heartbeat while only finality is awaited. An overloaded node
 	// has thousands of such sessions.
 	finalityHeartbeatFactor = 4
-	// The heartbeat is at least heartbeatDelayFactor times View.Delay, up to busyHeartbeatMax. While outcomes are late, every session
-	// needs heartbeats, and at the usual rate those alone could keep a node from catching up.
-	heartbeatDelayFactor = 4
-	busyHeartbeatMax     = 4 * time.Second
 	// idleHeartbeat keeps proxies from closing the connection.
 	idleHeartbeat = 15 * time.Second
 	// A heartbeat is due this part of its interval earlier than promised, since a busy node's timers are late.
@@ -85,11 +81,11 @@ func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.
 		b.addStatement(admitted, traderstream.Statement{Kind: traderstream.StatementMempool})
 	}
 	s.credit.grant(roomBytes)
-	interval, heartbeat := idleHeartbeat, max(s.hub.heartbeat, min(heartbeatDelayFactor*view.Delay, busyHeartbeatMax))
+	interval, heartbeat := idleHeartbeat, max(s.hub.heartbeat, view.BusyHeartbeat)
 	if b.hasUnsettled {
 		interval = heartbeat
 	} else if len(s.waits) > 0 {
-		interval = min(finalityHeartbeatFactor*heartbeat, 2*busyHeartbeatMax)
+		interval = max(finalityHeartbeatFactor*s.hub.heartbeat, heartbeat)
 	}
 	s.promiseUpdate(now, interval)
 	update.IsStale, update.Height, update.FinalHeight, update.BlockHash = view.AsOf.Stale, view.AsOf.Height, view.AsOf.FinalHeight, view.AsOf.BlockHash
@@ -100,7 +96,7 @@ func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.
 	if hasNewStatus {
 		update.Status = view.Status
 	}
-	s.sent.status, s.sent.isStale, s.sent.lacksFinality = view.Status, view.AsOf.Stale, false
+	s.sent.status, s.sent.heartbeat, s.sent.isStale, s.sent.lacksFinality = view.Status, heartbeat, view.AsOf.Stale, false
 	return true
 }
 

@@ -75,6 +75,8 @@ export type StreamStatement = { tag: number } & (
 export interface StreamUpdate {
   asOf: wire.AsOf;
   nextUpdateMs: number;
+  /** The heartbeat_ms of a changed status, or 0 if that has none. */
+  busyHeartbeatMs?: number;
   creditLimitBytes: number;
   signedHead: Uint8Array;
   reasons: [number, wire.Reason][];
@@ -104,13 +106,16 @@ export function decodeUpdate(message: Uint8Array): StreamUpdate {
   const block = { height, block_hash: hex.encode(reader.readFixed(HASH_BYTES)) };
   const asOf = { ...block, final_height: finalHeight, final: height <= finalHeight, ...(stale && { stale }) };
   const [nextUpdateMs, creditLimitBytes] = [reader.readNumber(), reader.readNumber(), reader.readUint()];
-  const [signedHead] = [reader.readBytes(), reader.readBytes()]; // The digest of the rules and the status are unused.
+  const [signedHead, status] = [reader.readBytes(), reader.readText()]; // The digest of the rules is unused.
+  const busyHeartbeatMs = status
+    ? Number((JSON.parse(status) as Partial<Greeting> | null)?.heartbeat_ms) || 0
+    : undefined;
   const reasons = reader.readList((): [number, wire.Reason] => [
     reader.readByte(),
     { code: reader.readText(), explanation: reader.readText() },
   ]);
   const statements = reader.readList(() => readStatement(reader));
-  return { asOf, nextUpdateMs, creditLimitBytes, signedHead, reasons, statements };
+  return { asOf, nextUpdateMs, busyHeartbeatMs, creditLimitBytes, signedHead, reasons, statements };
 }
 
 export function getEnumName<T>(field: string, names: readonly (T | undefined)[], value: number): T {

@@ -108,6 +108,8 @@ class Connection implements Link {
   #usedCreditBytes = 0;
   #creditLimitBytes = INITIAL_CREDIT_BYTES;
   #responseMs = CONNECT_MS;
+  #roundTripMs = 0;
+  #heartbeatMs = 0;
   #lastWriteMs = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #hasEnded = false;
@@ -207,11 +209,16 @@ class Connection implements Link {
       throw new NetworkError("the node serves another exchange");
     }
     // A handshake takes at least two round trips.
-    const roundTripMs = Math.min((performance.now() - this.#startMs) / 2, ROUND_TRIP_MS_MAX);
-    this.#responseMs = Math.min(Number(greeting.heartbeat_ms) || 0, ANNOUNCED_MS_MAX) + roundTripMs;
+    this.#roundTripMs = Math.min((performance.now() - this.#startMs) / 2, ROUND_TRIP_MS_MAX);
+    this.#heartbeatMs = Number(greeting.heartbeat_ms) || 0;
+    this.#updateResponseMs(0);
     this.#context = { chainId, catalog, reasons: new Map() };
     this.handler.onOpen();
     for (const [tag, follow] of this.#follows) this.#submit(tag, follow);
+  }
+
+  #updateResponseMs(busyHeartbeatMs: number): void {
+    this.#responseMs = Math.min(Math.max(this.#heartbeatMs, busyHeartbeatMs), ANNOUNCED_MS_MAX) + this.#roundTripMs;
   }
 
   /** It changes no follow before the whole update has proved valid, so that an error fails them all. */
@@ -219,6 +226,7 @@ class Connection implements Link {
     const { asOf, signedHead, statements } = update;
     if (signedHead.length > 0) this.pool.trust.recordHead(this.url, base64.encode(signedHead));
     for (const [number, reason] of update.reasons) context.reasons.set(number, reason);
+    if (update.busyHeartbeatMs !== undefined) this.#updateResponseMs(update.busyHeartbeatMs);
     const latest = new Map<number, StreamStatement>();
     const nowMs = performance.now();
     for (const [tag, { outcome, writeMs = nowMs }] of this.#follows) {
