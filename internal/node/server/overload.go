@@ -53,7 +53,7 @@ func (s *Server) measureDelays() admission.Delays {
 	backlogDelay := factor * max(s.gateway.Watchers.GetWakeDelay()/wakeDelayDivisor, s.listener.getAcceptDelay(), verificationDelay)
 	orderDelay := max(queueDelay, verificationDelay, s.measureReplayDelay()) + s.traders.hub.GetWakeDelay()/streamWakeDelayDivisor
 	return admission.Delays{
-		Processor: max(factor*s.options.getInputDelay(), min(backlogDelay, backlogDelayMax)),
+		Processor: max(factor*max(s.options.getInputDelay(), s.traders.poller.GetDelay()), min(backlogDelay, backlogDelayMax)),
 		Queue:     orderDelay, UrgentQueue: max(urgentQueueDelay, verificationDelay/2),
 	}
 }

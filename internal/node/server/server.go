@@ -186,6 +186,7 @@ func New(options Options) (*Server, error) {
 	}
 	s.policy = s.newAdmissionPolicy()
 	s.traders.hub = s.newSessionHub()
+	s.traders.poller.Interval, s.traders.poller.RunPass = s.gateway.Forwarder.GetCollectionInterval(), s.gateway.Forwarder.CollectRequests
 	s.getStartCheckpoint = sync.OnceValues(s.computeStartCheckpoint)
 	s.books, _ = lru.New[bookKey, encodedBook](cachedBooksMax) // It fails only for a size below 1.
 	s.pendingTransactions, _ = lru.New[pendingKey, struct{}](pendingTransactionsMax)

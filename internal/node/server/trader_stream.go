@@ -16,6 +16,8 @@ import (
 	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
 	"github.com/kaldera-market/kaldera/internal/node/server/session"
+	"github.com/kaldera-market/kaldera/internal/util/batchpoll"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 )
 
@@ -34,7 +36,8 @@ const (
 
 // traderStreams is the state of the route traderstream.Path.
 type traderStreams struct {
-	hub *session.Hub
+	hub    *session.Hub
+	poller batchpoll.Poller
 	// openCount counts the open sessions, and totalCount all so far.
 	openCount, totalCount atomic.Int64
 	// busyTime, unless nil, is when computeBusyHeartbeat last found the node overloaded.
@@ -99,6 +102,7 @@ func (s *Server) serveTraderStream(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return nil //nolint:nilerr // Accept has answered.
 	}
+	_ = httpserve.ReplaceSocket(request, s.traders.poller.Adopt) // A failure leaves the socket as it was, or closed.
 	// Returning frees the stack, the buffers and the headers of the request.
 	go panics.CatchAndLog(s.options.Logger, "serve a trader stream", func() {
 		defer s.limits.holdConnection()()

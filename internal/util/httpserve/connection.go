@@ -24,6 +24,22 @@ func AssignConnection(request *http.Request, clientKey string) {
 	}
 }
 
+// ReplaceSocket makes the hijacked connection of request use the result of replace, unless that fails. No read or write may be in
+// progress. It does nothing outside Serve.
+func ReplaceSocket(request *http.Request, replace func(socket net.Conn) (net.Conn, error)) error {
+	connection, found := request.Context().Value(connectionKey{}).(*budgetedConnection)
+	if !found {
+		return nil
+	}
+	connection.socketMutex.Lock()
+	defer connection.socketMutex.Unlock()
+	replacement, err := replace(connection.Conn)
+	if err == nil {
+		connection.Conn = replacement
+	}
+	return err
+}
+
 // GetRoundTripMin is tcpsocket.GetRoundTripMin on request's connection. It finds nothing outside Serve on TCP.
 func GetRoundTripMin(request *http.Request) (roundTrip time.Duration, found bool) {
 	if connection, found := request.Context().Value(connectionKey{}).(*budgetedConnection); found {

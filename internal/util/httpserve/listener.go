@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -55,9 +56,11 @@ func (l *budgetedListener) Accept() (net.Conn, error) {
 		}
 		remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // Clients without an IP address count as one.
 		address := remote.Addr().Unmap()
-		reservation := l.connections.TryReserve(formatClientKey(address), l.getLimit(address), func() { l.evictConnection(socket) })
-		if reservation != nil {
-			return l.newConnection(socket, reservation), nil
+		connection := &budgetedConnection{Conn: socket}
+		connection.reservation = l.connections.TryReserve(formatClientKey(address), l.getLimit(address), func() { l.evictConnection(connection) })
+		if connection.reservation != nil {
+			l.addShutdownHook(connection)
+			return connection, nil
 		}
 		_ = socket.Close() // Nothing was written.
 	}
@@ -65,27 +68,27 @@ func (l *budgetedListener) Accept() (net.Conn, error) {
 
 // evictConnection does not wait for Close, which returns only once the connection's goroutine has run. On a busy server,
 // new connections and every request would wait that long for the Budget.
-func (l *budgetedListener) evictConnection(socket net.Conn) {
+func (l *budgetedListener) evictConnection(connection *budgetedConnection) {
 	l.closingCount.Add(1)
 	go func() {
 		defer l.closingCount.Add(-1)
-		_ = socket.Close() // The client repeats what it lacks.
+		_ = connection.closeSocket() // The client repeats what it lacks.
 	}()
 }
 
-func (l *budgetedListener) newConnection(socket net.Conn, reservation *Reservation) net.Conn {
-	connection := &budgetedConnection{Conn: socket, reservation: reservation}
+func (l *budgetedListener) addShutdownHook(connection *budgetedConnection) {
 	// http.Server.Shutdown would wait for a connection that a client has dialed and never used.
 	connection.cancelShutdownHook = context.AfterFunc(l.ctx, func() {
 		if !connection.hasHeaders.Load() {
-			_ = socket.Close()
+			_ = connection.closeSocket()
 		}
 	})
-	return connection
 }
 
 type budgetedConnection struct {
 	net.Conn
+	// socketMutex keeps closeSocket from missing the result of ReplaceSocket.
+	socketMutex        sync.Mutex
 	reservation        *Reservation
 	cancelShutdownHook func() bool
 	// hasHeaders is set from the end of a request's headers to the end of its response.
@@ -113,6 +116,12 @@ func (c *budgetedConnection) setHeaderBytes(count int64) {
 func (c *budgetedConnection) Close() error {
 	c.cancelShutdownHook()
 	c.reservation.Release()
+	return c.closeSocket()
+}
+
+func (c *budgetedConnection) closeSocket() error {
+	c.socketMutex.Lock()
+	defer c.socketMutex.Unlock()
 	return c.Conn.Close()
 }
 

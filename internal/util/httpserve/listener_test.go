@@ -47,6 +47,20 @@ func TestConnectionsBeyondClientLimitAreClosed(t *testing.T) {
 	})
 }
 
+func TestEvictionClosesAReplacedSocket(t *testing.T) {
+	mayClose := make(chan struct{})
+	close(mayClose)
+	listener := &budgetedListener{
+		Listener: slowlyClosingConnection{mayClose: mayClose}, connections: NewBudget(1), getLimit: func(netip.Addr) int { return 2 }, ctx: t.Context(),
+	}
+	request := new(http.Request).WithContext(attachConnection(t.Context(), require.Value(listener.Accept())))
+	replacement, peer := net.Pipe()
+	require.NoError(t, ReplaceSocket(request, func(net.Conn) (net.Conn, error) { return replacement, nil }))
+	require.Value(listener.Accept())
+	_, err := peer.Read(make([]byte, 1))
+	require.Equal(t, true, errors.Is(err, io.EOF))
+}
+
 // slowlyClosingConnection is a connection whose Close waits for mayClose, and the listener that accepts it again and again.
 type slowlyClosingConnection struct {
 	net.Conn

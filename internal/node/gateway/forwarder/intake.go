@@ -39,6 +39,8 @@ type intake struct {
 	// arrivals lists clients by their first request, and urgentArrivals by their first urgent one. Both may still list some that were taken.
 	arrivals, urgentArrivals []*clientRequests
 	signatureCount           int
+	// isCollecting is set during CollectRequests.
+	isCollecting bool
 	// drained is nil unless a call of Enqueue waits for takeRequests to close it.
 	drained chan struct{}
 	// servedCount over servedSeconds is the recent rate of signatures while any waited.
@@ -99,8 +101,28 @@ func (i *intake) tryAdd(added pendingRequest) <-chan struct{} {
 		client.signatureCount += transaction.CountSignatures()
 		i.signatureCount += transaction.CountSignatures()
 	}
-	i.added.Send()
+	if !i.isCollecting || i.signatureCount >= verificationBatchSize {
+		i.added.Send()
+	}
 	return nil
+}
+
+// CollectRequests calls collect, and puts the requests that arrive meanwhile into one batch, as far as they fit. Calls must not overlap.
+func (f *Forwarder) CollectRequests(collect func()) {
+	f.intake.setCollecting(true)
+	defer f.intake.setCollecting(false)
+	collect()
+}
+
+// GetCollectionInterval returns the time between two calls of CollectRequests at which the end of each finds the verification idle.
+func (f *Forwarder) GetCollectionInterval() time.Duration { return f.pool.batchInterval * 9 / 8 }
+
+func (i *intake) setCollecting(isCollecting bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.isCollecting = isCollecting; !isCollecting && i.signatureCount > 0 {
+		i.added.Send()
+	}
 }
 
 // takeRequests appends requests to taken until they have signatureCountMax signatures. The clients with an urgent request get

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,26 @@ func TestVerificationWaitsOnlyAfterARecentOne(t *testing.T) {
 		_, backlogDelay := f.enqueueEach(transactions[4:])
 		require.Equal(f.t, []time.Duration{0, standard.batchInterval, standard.batchInterval}, []time.Duration{firstDelay, secondDelay, backlogDelay})
 		require.Equal(f.t, -1, slices.IndexFunc(transactions, func(verified *Transaction) bool { return !verified.hasValidSignatures }))
+	})
+}
+
+func TestCollectedRequestsWaitForTheEndOfTheCollectionOrAFullBatch(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		transactions := f.decodeOrders(2 + verificationBatchSize)
+		var handledCount atomic.Int64
+		enqueue := func(enqueued []*Transaction) {
+			require.NoError(f.t, f.Enqueue(context.Background(), Request{Transactions: enqueued}, func([]Receipt, error) { handledCount.Add(1) }))
+			time.Sleep(2 * standard.batchInterval)
+		}
+		f.CollectRequests(func() {
+			enqueue(transactions[:1])
+			require.Equal(f.t, 0, handledCount.Load())
+			enqueue(transactions[1 : 1+verificationBatchSize])
+			enqueue(transactions[1+verificationBatchSize:])
+			require.Equal(f.t, 2, handledCount.Load())
+		})
+		synctest.Wait()
+		require.Equal(f.t, 3, handledCount.Load())
 	})
 }
 
