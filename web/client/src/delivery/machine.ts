@@ -415,6 +415,8 @@ export class DeliveryMachine {
     entry.claimingNode = entry.inclusionHead = undefined;
     this.#startUnconfirmedTimer(entry, "unproven").reason = "unproven";
     this.#retryEntry(entry, claimingNode);
+    // No receipt proves a key rotation, and the sequence number is still unused. The new key can sign a no-op for it.
+    if (cause === "wrong_authority_version") this.#abandonEntry(entry, cause);
   }
 
   /** An unused number blocks the later ones of its lane. A no-op consumes it, because no request is signed twice. */
