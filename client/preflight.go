@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -213,13 +215,31 @@ func (t *Trader) checkExchange(ctx context.Context, operations []ledger.Operatio
 	isKnownLive := time.Since(t.liveTime) < liveStatusTime
 	t.mutex.Unlock()
 	if !isDeposit && (isKnownLive || t.sender.hasLiveStream()) {
-		return nil
+		return t.checkNotClosed(operations)
 	}
 	current, err := t.readPreflight(ctx, preflightRequest{needsCurrent: isDeposit})
 	if err != nil {
 		return err
 	}
-	return t.checkStatus(current.getStatus(), isDeposit)
+	return cmp.Or(t.checkStatus(current.getStatus(), isDeposit), t.checkNotClosed(operations))
+}
+
+// checkNotClosed refuses the exchange's operations if the last preflight shows that a closing has ended. An operation names no
+// exchange, so a successor on the same ledger would execute what this one reports as rejected. A key rotation is meant for both.
+func (t *Trader) checkNotClosed(operations []ledger.Operation) error {
+	t.mutex.Lock()
+	last := t.lastPreflight.Preflight
+	t.mutex.Unlock()
+	if last == nil || last.Settlement.Closing == nil || last.Settlement.Closing.Stage != api.ClosingClosed {
+		return nil
+	}
+	hasKind := func(kind ledger.OperationKind) bool {
+		return slices.ContainsFunc(operations, func(operation ledger.Operation) bool { return operation.Kind() == kind })
+	}
+	if !hasKind(ledger.KindData) || hasKind(ledger.KindSetAuthority) {
+		return nil
+	}
+	return fmt.Errorf("%w, because %s", ErrVenueClosed, last.Settlement.Closing.Describe())
 }
 
 func (t *Trader) checkStatus(status *api.Status, isDeposit bool) error {

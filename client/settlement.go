@@ -13,8 +13,9 @@ import (
 // its collateral is stale. TraderOptions.AllowStalledDeposits overrides it.
 var ErrSettlementStalled = errors.New("the deposit was not sent")
 
-// ErrVenueClosed means that a deposit was not sent, because the exchange has begun to close. No option overrides it.
-var ErrVenueClosed = errors.New("the deposit was not sent")
+// ErrVenueClosed means that a deposit was not sent because the exchange has begun to close, or an operation because that has ended.
+// No option overrides it.
+var ErrVenueClosed = errors.New("the request was not sent")
 
 // DescribeSettlement says what is wrong with settlement and why. It returns "" if nothing is.
 func DescribeSettlement(settlement api.Settlement) string {

@@ -40,6 +40,9 @@ func TestExchangeClosesByVoteAcrossAForkAndARestart(t *testing.T) {
 	s.requireOutput(0, "lookup 7", "closed the exchange")
 	s.requireOutput(0, "statement --from 2020-01-01 --to 2999-12-31", `closing_payout,COIN,-100.000,.*closing_balance,COIN,,0.000,`)
 	s.requireOutput(1, "deposit 1 COIN --allow-stalled", "not sent, because the exchange closed")
-	s.requireOutput(1, "transfer 1 KAL $OTHER", "venue_closed")
+	s.requireOutput(1, "transfer 1 KAL $OTHER", "not sent, because the exchange closed")
+	s.requireOutput(1, "cancel --all", "not sent, because the exchange closed")
+	s.requireOutput(0, "transfer 1 COIN $OTHER", "transferred on the ledger")
+	s.requireOutput(0, "key rotate", "has a new key")
 	s.requireOutput(1, "operator vote-closing --cancel --activation-in 30 --key $KEY0", "no vote can undo")
 }
