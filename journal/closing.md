@@ -50,4 +50,32 @@ of depth 2 across the activation, another during the sweep, and a killed and res
 | Audit | No violation |
 
 The simulation votes to close in every eighth seed. Of the first 50 such seeds, 47 closed, and all passed. Not measured: the block that closes `orders_max` orders, which
-uses the code of a delisting, and the `fast` profile.
+uses the code of a delisting.
+
+## Traders who have traded
+
+Two more `scenario run --lockstep` had 4 nodes on 3 cores. Each trader deposited two random amounts, got one fill, and left two limit orders and a stop. Withdrawals and deposits
+arrived at the activation, which a fork of depth 2 replaced. A wiped node, a dropping fork, a replaced signing key and restarts of the ledger and of a node followed.
+A separate matcher replayed the orders of the ledger's blocks by the documented rules. Its balances were compared with the ledger's accounts.
+
+| | `standard` | `fast` |
+|---|---|---|
+| Traders, fills | 40,000, 20,000 | 4,000, 2,000 |
+| Open orders and stops at the closing | 80,000 and 40,000 | 8,000 and 4,000 |
+| Custody's ledger balances at the end | 0 and 0 | 0 and 0 |
+| Traders whose coins differ from the matcher's | 0 | 0 |
+| Audit | No violation | No violation |
+
+In `standard`, all those faults fell into the sweep, and the operators received exactly the fees: 135.800 COIN and 30.940 USD. `genesis export` then replayed 3,905 blocks and handed
+custody over in 5 s, with 300 ms blocks. Every trader's tokens in the successor's genesis equalled the matcher's, and its 4 nodes credited a deposit and paid a withdrawal.
+
+## A launch, its closing and its successor
+
+A network in `fast` was launched with the commands of docs/launch.md and a cap of 15,000 KAL. It credited deposits up to exactly the cap and refunded one more base unit. The cap followed a
+halved and a doubled price. It then closed with a listed token, an unbonding operator, an open stop, rotated keys, a dropping fork each second, and continuous deposits, withdrawals and token
+transfers. Every coin was returned, and the successor traded the listed token. Two faults appeared:
+
+| Fault | Cause and fix |
+|---|---|
+| An owner with a rotated key could not sign an entry, and the replaced key could. | An entry's key was compared with the owner's address. It is now compared with the account's authority on the ledger. |
+| A token transfer through a node of the closed exchange was reported as rejected, and executed on the successor. | An operation names no exchange. After a theft the nodes halt, but after a closing they stay live. The clients now check the stage. |

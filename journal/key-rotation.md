@@ -31,3 +31,12 @@ it sends a rotation from that key to itself, whose finality implies that of the 
 
 Two guesses were wrong. The ledger's refusal of an old key ended as `unconfirmed`, because that key cannot sign the no-op that settles a refusal, so the clients now compare the key
 with the account's before they sign. And the cancel-all in the same transaction is rejected when no order is open, which at first reported an executed rotation as failed.
+
+## Beside another user of the key
+
+The rotation first used the lane of orders. While another program sent 20 transactions a second with the old key, `key rotate` lost the sequence number in all 10 attempts over a
+60 ms round trip, and failed after 11 s. The page makes one attempt. A rotation now uses lane 2, which no trader's program does, and took 1.3 s against 200 transactions a second.
+A thief can occupy any lane on purpose, but can then rotate the key as well.
+
+A rotation can overtake a pending payment of the old key. A node calls that refusal final, but no receipt proves it, so the page showed **Unknown** for ever, and the unused sequence number
+blocked the new key's next withdrawal. The TypeScript client now signs a no-op, which settles it once the new key is unlocked. The CLI ends with `unconfirmed`, and `tx settle` with the new key decides it.
