@@ -29,4 +29,14 @@ test("an open page and a running client follow a closing", async () => {
   await expect(trader.deposit("USD", "1", null, { allowStalled: true })).rejects.toThrow(
     "the exchange closed in block",
   );
+  const recipient = devnet.deriveTraderKey(1).address;
+  await expect(devnet.stepUntilSettled(trader.transfer("KAL", "1", key.address, recipient))).rejects.toThrow(
+    "not sent, because the exchange closed",
+  );
+  await app.openView("Funds");
+  await app.selectOption("Send tokens");
+  await app.fillFields({ Amount: "1", Recipient: recipient });
+  await app.findButton("Review transfer").click();
+  await app.findButton("Send 1.000 KAL").click();
+  await app.waitForText("not sent, because the exchange closed");
 });

@@ -235,11 +235,20 @@ export class SigningClient extends AccountClient {
       const operations = await build(network);
       const wrapped = operations.map((operation) => wrapOperation(this.#prepareOperation(operation)));
       if (operations.some(getDeadline)) await this.#requireDeadlineRules();
+      if (operations.some(({ kind }) => kind === "transfer_token")) await this.#requireNotClosed();
       const requiresLane = operations.some(
         ({ kind }) => !["grant_trade_key", "revoke_trade_key", "nonce"].includes(kind),
       );
       return { operations: wrapped, requiresLane, awaitsBlock };
     });
+  }
+
+  /** An operation names no exchange, so a successor on the same ledger would execute what a closed one reports as rejected. */
+  async #requireNotClosed(): Promise<void> {
+    const closing = (await this.api.getStatus()).settlement?.closing;
+    if (closing?.stage !== "closed") return;
+    const message = `the transfer was not sent, because the exchange closed in block ${closing.height}`;
+    throw new TransactionFailed(message, "venue_closed");
   }
 
   /** Like buildAndSubmit, for operations of the ledger. */
