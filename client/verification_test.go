@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"path"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -154,11 +153,11 @@ func TestSettlementRepeatsAReadThatLacksTheFinalOutcome(t *testing.T) {
 		id := transaction.ComputeID(testChainID)
 		f.base.moveToHead(0, ledger.SignTransaction(testChainID, transaction, f.key))
 		f.base.produceBlocks(finalBlocks)
-		var readCount atomic.Int32
+		startTime := time.Now()
 		f.reportedResources = func(request *http.Request) any {
 			if path.Base(request.URL.Path) != id.String() {
 				return nil
-			} else if readCount.Add(1) == 1 {
+			} else if time.Since(startTime) == 0 {
 				return newExecuted(api.StageIncluded, false, appliedOutcome).Outcome // The node lags.
 			}
 			final := newExecuted(api.StageFinal, true, api.OperationOutcome{Kind: "cancel_order", Status: api.OperationApplied, Order: &api.Order{ID: 1}})
