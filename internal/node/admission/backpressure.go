@@ -11,7 +11,7 @@ import (
 
 // journal/backpressure.md has the measurements behind these values.
 const (
-	// lateBlocksMin missed blocks make a batch late. A fork, posted signatures or waiting for finality cost fewer.
+	// lateBlocksMin missed blocks make a batch late. Replaying a fork, posted signatures or waiting for finality cost fewer.
 	lateBlocksMin = 4
 	// The limit falls by lagDecrease in each block that raises the lag, and by backlogDecrease while a long lag only lasts.
 	lagDecrease, backlogDecrease = 0.75, 0.95
@@ -42,6 +42,8 @@ type Backpressure struct {
 
 	// missedHeights lists the blocks that had room for the oldest outstanding batch, and follow the block that sealed it.
 	missedHeights []uint64
+	// forkHeadHeight is the head of the last fork, which was produced together with the replacements below it.
+	headHeight, forkHeadHeight uint64
 	// idleBlocks counts the blocks since a batch executed or none was outstanding, and punctualBlocks those since one was nearly late.
 	idleBlocks, punctualBlocks int
 	// admittedBytes over admittedSeconds is the recent rate of orders.
@@ -94,8 +96,12 @@ func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time, hasWaitin
 }
 
 // updateLag returns the number of blocks that the oldest outstanding batch has missed. A block whose transfer slots custody has
-// filled does not count, because a backlog of payouts says nothing about the signers.
+// filled does not count, because a backlog of payouts says nothing about the signers. Nor do the blocks of a fork, which appear at once.
 func (b *Backpressure) updateLag(block *event.Block) int {
+	if block.Height <= b.headHeight {
+		b.forkHeadHeight = b.headHeight + 1
+	}
+	b.headHeight = block.Height
 	if b.idleBlocks++; len(block.Executed) > 0 || len(block.Outstanding) == 0 {
 		b.idleBlocks = 0
 	}
@@ -109,7 +115,7 @@ func (b *Backpressure) updateLag(block *event.Block) int {
 		transferCount += len(executed.Payouts)
 	}
 	b.missedHeights = slices.DeleteFunc(b.missedHeights, func(height uint64) bool { return height <= sealedHeight || height >= block.Height })
-	if sealedHeight < block.Height && transferCount <= ledger.TransfersPerBlockMax {
+	if max(sealedHeight, b.forkHeadHeight) < block.Height && transferCount <= ledger.TransfersPerBlockMax {
 		b.missedHeights = append(b.missedHeights[max(0, len(b.missedHeights)+1-missedHeightsMax):], block.Height)
 	}
 	return len(b.missedHeights)
