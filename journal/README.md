@@ -104,6 +104,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [ledger-congestion.md](ledger-congestion.md): pacing the block fan-out on a busy link
 - [public-load.md](public-load.md): keeping the load on signers away from the ledger's leader
 - [split-forks.md](split-forks.md): forks with two visible tips
+- [fork-differences.md](fork-differences.md): forks on a replica's link
 - [ledger-epochs.md](ledger-epochs.md): resuming on the signers' reports
 - [ledger-membership.md](ledger-membership.md): changing the replicas beside restored disks
 - [producer-handover.md](producer-handover.md): headers that carry the handovers of their key

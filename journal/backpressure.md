@@ -44,3 +44,14 @@ The floor counted bytes, and a quote has 3.4. So it admitted 19,000 quotes a sec
 are about the floor of two gateways. The floor now falls with the share of quotes among the admitted bytes, to 3,200 a second, as many as replacements (`TestFloorAdmitsAsManyQuotesAsReplacements`). The benchmark was not repeated.
 
 Charging each quote to the client's credit would also make the clients' shares fair by work. It was not built, because both clients count their credit in bytes.
+
+## On separate machines
+
+With 100 signers and 100,000 traders, two faults showed that the model and the small runs had hidden. [time-breakdown.md](time-breakdown.md) has the runs.
+
+| Fault | Cause | Change |
+|---|---|---|
+| The limit ended while the signers were still starved, and the next blocks were full. | Each of 8,000 clients on a gateway had a debt. The rising limit repaid debts and admitted nothing, so it looked unused. The orders of ten seconds were waiting. | While clients wait for credit, the limit stays, and rises by at most 7.5% in a block of `fast`. |
+| A healthy crash had an order p99 of 3 to 4 s after each fork of two blocks. | A batch of the first replacement "missed" the second and the new head, which were produced with it. With two blocks for signing, that made it late. | The blocks of a fork do not count. |
+
+I had blamed the crash's tail on the links and on slow machines. The sizes of the blocks showed the cause: they shrank by a quarter after each fork, and then grew beyond the load.

@@ -32,7 +32,7 @@ Withdrawals waited behind every limit refund: 121 blocks in `scenario run crash 
 |---|---|
 | Seal all batches of 400 at once | Not built. A second eviction cannot use their free slots, and takes 44 blocks. |
 | Seal a batch of 400 only for the next block | Chosen for `standard`. In `fast`, signing can take two blocks, which halves the rate until the slack is gone; then everything is sealed at once. |
-| Seal one batch a block, up to 750 ms ahead | Chosen. That is one block in `standard` and three in `fast`, where a second eviction can lose one block of 480. |
+| Seal one batch a block, up to 750 ms ahead | Chosen, and [later shortened](#withdrawals-behind-paced-refunds). That is one block in `standard` and three in `fast`, where a second eviction can lose one block of 480. |
 
 Full batches are sealed only until the rest can be paced, so 11,000 refunds take 26 blocks and hold a withdrawal for 7, instead of 22.
 
@@ -70,3 +70,12 @@ after the leave, one of nine signers exceeds the suspension budget. There it pas
 
 - Moving the slow-signer storm to version 4 also moved CI's run of 20,000 refunds, so five of its six phases no longer ran under version 5. They do again, within the same limits. A paced storm of 10,000 has its own test.
 - `all-failures` allowed 480 blocks in `fast`, and one transfer with the dead signer's signature. It took 43 and 44 blocks, with 425 transfers, and now allows 50 and requires 400.
+
+## Withdrawals behind paced refunds
+
+In the crash on separate machines, the median withdrawal took 3 blocks although signing took 2. A block executes one batch of 400 and seals one, so a single late batch left a backlog up to the bound of three, for good.
+
+| Option | Judgement |
+|---|---|
+| Seal refunds only 500 ms ahead, and the other payouts alone while the refunds wait | Chosen. The median fell to 2 blocks, and the refunds took 54 s instead of 48. If signing takes 3 blocks, refunds run at two thirds of the rate until their slack is gone. |
+| Also let 20 other payouts replace refunds in every fifth block, whose free slots are reserved for deposits (0c8b4e84) | Reverted. A fifth of the withdrawals gained a block, but 20,000 refunds took 51 blocks instead of 50. |

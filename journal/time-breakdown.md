@@ -128,6 +128,27 @@ The first load's miss came from C, where a gateway needed 68 ms for a tenth of t
 | The bank run: 101,219 withdrawals in 40 s, while D is wiped | No failed call; **94.2% of the slots** were used. Deposit p99 1.8 s. D's signers were live 11 to 24 s after their restart. |
 | One wiped signer | It signed again 8 s after the wipe. |
 
+## Fourth table: 14349e31
+
+**Question.** Do a filler, forks, starved signers and a gateway's death meet their targets with 1 Gbit/s links and 3 million accounts, and do a fork's differences shorten the crash's tail?
+One machine has no bandwidth limit, and no memory for 100 such states.
+
+`accounts_max` was 4 million, so that 3 million accounts cost no fee. The runs followed each other on one chain, and the ten signers that the second suspended stayed so.
+**The first three had a wrong set-up:** the round trips were added after the replicas had connected. A replica keeps a connection's shortest round trip, so the leader stayed in D,
+on a machine that lost half of its time to the host, and each replica paced its link as if it had a queue. A route that becomes longer would do the same (LEDGER-280).
+
+| Case | Result |
+|---|---|
+| A gateway dies at the peak | No failed call. Order p99 was 3.4 s in its region, whose other two gateways needed up to 0.8 s for a block, and 1.2 s elsewhere. |
+| 45 signers get half of the processor time that they need at the peak | The lag peaked at 2.9 s and was gone after 13 s. Then the limit ended at once, the waiting orders filled six blocks, and **withdrawal p99 was 7.0 s**. See [backpressure.md](backpressure.md#on-separate-machines). |
+| A filler, at 25,000 operations a second | Payouts in at most 2 blocks, no failed call and no election |
+| Forks in 5%, after a rolling restart of the replicas | Payouts in at most 3 blocks; order p99 0.85 s and withdrawal p99 1.33 s. Every follower served its own region again. |
+| The crash | The median withdrawal took 2 blocks instead of 3. **Order p99 4.6 s and withdrawal p99 6.6 s**, for two reasons. Each fork of two blocks started the backpressure, and orders then waited up to 4 s. In the last 6 s the host took 5 to 6 of the leader's 8 cores, and an election followed. |
+
+With [differences](fork-differences.md), a fork's head left the replicas 290 to 320 ms after its timestamp, against 490 to 510 before.
+
+Building the state took 77 s for each 20,000 senders once the round trips existed. A `Sender` reads 16 accounts at a time, and a replica confirms each read with a majority, which explains that by computation.
+
 ## What stands in the way
 
 - **A follower's link.** At the peak, 135 of a signer's 176 ms are waiting. Round trips explain about 55 of them. The follower then needs 45 to 50 ms to send 30 copies of a block, and its writes share the link, so all end late.
@@ -137,8 +158,3 @@ The first load's miss came from C, where a gateway needed 68 ms for a tenth of t
 - **One outstanding batch during refunds.** Other payouts are then sealed only for the next block. When a batch takes 2 blocks, a withdrawal therefore takes 3. This is from reading the rule, and it matches both crashes.
 - **A node returns slowly to its nearest replica** after several have restarted, as the last crash shows.
 - **A slow gateway keeps its traders** until it is 3 s behind. In the last two tables, one such machine made its region's p99 the worst.
-
-## Fourth table
-
-**Question.** Do a filler, forks, starved signers and a gateway's death meet their targets with 1 Gbit/s links and 3 million accounts, and do a fork's differences shorten the crash's tail?
-One machine has no bandwidth limit, and no memory for 100 such states.
