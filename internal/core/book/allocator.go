@@ -16,7 +16,11 @@ type slotAllocator struct {
 	lowestEmpty Slot
 }
 
+// searchLowestEmpty follows the occupation of lowestEmpty.
 func (a *slotAllocator) searchLowestEmpty() Slot {
+	if wordIndex := a.lowestEmpty / 64; ^a.levels[0][wordIndex] != 0 { // Every lower word is full.
+		return wordIndex*64 + Slot(bits.TrailingZeros64(^a.levels[0][wordIndex]))
+	}
 	index := 0
 	for depth := allocatorDepth - 1; depth >= 0; depth-- {
 		offset := 0

@@ -79,10 +79,11 @@ func (t *levelTable) findOrCreate(order *Order) levelID {
 }
 
 func (t *levelTable) allocate(key levelKey) levelID {
-	const prefetchDistance = 4
 	id := levelID(t.levels.Len())
 	if last := len(t.freeIDs) - 1; last >= 0 {
-		dense.PrefetchNow(t.get(t.freeIDs[max(0, last-prefetchDistance)]))
+		if last%levelsPerPrefetch == 0 {
+			t.prefetchFreeLevels(last)
+		}
 		id = t.freeIDs[last]
 		t.freeIDs = t.freeIDs[:last]
 	}
@@ -90,6 +91,11 @@ func (t *levelTable) allocate(key levelKey) levelID {
 	*t.get(id) = level{levelKey: key}
 	t.idByKey.Insert(key, uint32(id))
 	return id
+}
+
+// prefetchFreeLevels loads the levels that allocate takes after the one at position in freeIDs.
+func (t *levelTable) prefetchFreeLevels(position int) {
+	t.prefetchLevels(new(dense.PrefetchQueue), t.freeIDs[max(0, position-levelsPerPrefetch):position])
 }
 
 // adjustQuantity changes the total quantity of the level of order.

@@ -105,19 +105,32 @@ func (b *Book) GetDepth(market protocol.MarketID, side protocol.Side, levelCount
 	return b.ReadDepth([]Level{}, market, side, levelCountMax)
 }
 
-// ReadDepth is GetDepth into the memory of buffer.
+// ReadDepth is GetDepth into the memory of buffer. It reads many levels on every core.
 func (b *Book) ReadDepth(buffer []Level, market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
+	const pagesPerTask = 64
 	pages := b.levels.ladders[market][side].flush().pages
-	depth := slices.Grow(buffer[:0], max(0, min(levelCountMax, len(pages)*ladderPageLength)))
-	var queue dense.PrefetchQueue
-	for index := 0; index < len(pages) && len(depth) < levelCountMax; index++ {
-		ids := pages[index].ids[:min(pages[index].length, levelCountMax-len(depth))]
-		b.levels.prefetchLevels(&queue, ids)
-		for _, id := range ids {
-			level := b.levels.get(id)
-			depth = append(depth, Level{Price: level.price, Quantity: level.quantity.saturate(), OrderCount: int(level.orderCount)})
-		}
+	// pageEnds has the number of levels that are read up to the end of each page.
+	pageEnds, levelCount := make([]int, 0, pagesPerTask), 0
+	for index := 0; index < len(pages) && levelCount < levelCountMax; index++ {
+		levelCount = min(levelCountMax, levelCount+pages[index].length)
+		pageEnds = append(pageEnds, levelCount)
 	}
+	depth := slices.Grow(buffer[:0], levelCount)[:levelCount]
+	dense.ProcessInParallel(len(pageEnds), pagesPerTask, func(first, end int) {
+		var queue dense.PrefetchQueue
+		for index := first; index < end; index++ {
+			offset := 0
+			if index > 0 {
+				offset = pageEnds[index-1]
+			}
+			ids := pages[index].ids[:pageEnds[index]-offset]
+			b.levels.prefetchLevels(&queue, ids)
+			for position, id := range ids {
+				level := b.levels.get(id)
+				depth[offset+position] = Level{Price: level.price, Quantity: level.quantity.saturate(), OrderCount: int(level.orderCount)}
+			}
+		}
+	})
 	return depth
 }
 

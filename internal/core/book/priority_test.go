@@ -2,6 +2,7 @@ package book
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -43,4 +44,21 @@ func TestEmptiedLevelsDoNotAccumulate(t *testing.T) {
 		b.FinishModifications()
 	}
 	require.Equal(t, 1, b.levels.levels.Len())
+}
+
+func TestDepthOfManyPagesIsInPriorityOrder(t *testing.T) {
+	const levelCount = 200 * ladderPageLength
+	b := New(1)
+	b.StartUndoLog(new(UndoLog))
+	expected := make([]Level, levelCount)
+	for sequence := uint64(1); sequence <= levelCount; sequence++ {
+		price := 1 + sequence*7_919%levelCount
+		b.Insert(&Order{ID: sequence, Sequence: sequence, Side: protocol.Sell, Price: price, Remaining: sequence})
+		expected[price-1] = Level{Price: price, Quantity: sequence, OrderCount: 1}
+	}
+	for _, countMax := range []int{0, 1, levelCount - 1, levelCount + 1} {
+		if actual := b.GetDepth(0, protocol.Sell, countMax); !slices.Equal(actual, expected[:min(countMax, levelCount)]) {
+			t.Errorf("the %d levels for levelCountMax %d differ from the inserted ones", len(actual), countMax)
+		}
+	}
 }

@@ -88,15 +88,25 @@ func (x *stopIndex) newSortKey(changeIndex int) dense.SortEntry {
 	return dense.SortEntry{Major: uint64(change.group), Minor: change.rank, Value: uint32(changeIndex)}
 }
 
+// listSortedChanges returns the changes that keys refer to, in ascending order. Equal keys keep their order.
+func (x *stopIndex) listSortedChanges(keys []dense.SortEntry) []stopChange {
+	dense.SortEntries(keys)
+	sorted := make([]stopChange, len(keys))
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, len(keys),
+		func(index int) { dense.Prefetch(&queue, x.changes.At(int(keys[index].Value))) },
+		func(index int) { sorted[index] = *x.changes.At(int(keys[index].Value)) })
+	return sorted
+}
+
 // updateTriggerTree applies the changes in ascending order, in which most steps find the tree's nodes in the CPU cache.
 func (x *stopIndex) updateTriggerTree() {
 	keys := make([]dense.SortEntry, x.changes.Len())
 	for index := range keys {
 		keys[index] = x.newSortKey(index)
 	}
-	dense.SortEntries(keys)
-	for _, key := range keys {
-		if change := x.changes.At(int(key.Value)); change.isRemoval {
+	for _, change := range x.listSortedChanges(keys) {
+		if change.isRemoval {
 			x.byTrigger.Delete(change.stopEntry)
 		} else {
 			x.byTrigger.Set(change.stopEntry)
@@ -108,20 +118,19 @@ func (x *stopIndex) updateTriggerTree() {
 // each slot counts.
 func (x *stopIndex) rebuildTriggerTree() {
 	var changedSlots dense.Bitmap
-	var insertions []dense.SortEntry
+	var keys []dense.SortEntry
 	for index := x.changes.Len() - 1; index >= 0; index-- {
 		if change := x.changes.At(index); !changedSlots.Has(int(change.slot)) {
 			if changedSlots.Add(int(change.slot)); !change.isRemoval {
-				insertions = append(dense.Reserve(insertions), x.newSortKey(index))
+				keys = append(dense.Reserve(keys), x.newSortKey(index))
 			}
 		}
 	}
-	slices.Reverse(insertions)
-	dense.SortEntries(insertions)
-	rebuilt := newTriggerTree()
+	slices.Reverse(keys)
+	insertions, rebuilt := x.listSortedChanges(keys), newTriggerTree()
 	loadInsertionsBefore := func(end stopEntry) {
-		for ; len(insertions) > 0 && isStopBefore(x.changes.At(int(insertions[0].Value)).stopEntry, end); insertions = insertions[1:] {
-			rebuilt.Load(x.changes.At(int(insertions[0].Value)).stopEntry)
+		for ; len(insertions) > 0 && isStopBefore(insertions[0].stopEntry, end); insertions = insertions[1:] {
+			rebuilt.Load(insertions[0].stopEntry)
 		}
 	}
 	x.byTrigger.Scan(func(entry stopEntry) bool {

@@ -128,12 +128,12 @@ func (x *executor) executeBlock(block PreparedBlock) {
 	x.reimburseRelays()
 	x.sweepBalances()
 
-	x.registry.RecordSubstitutes(block.Source.Transactions)
+	x.registry.RecordSubstitutes(block.nonDataTransactions)
 	isRotationDue := x.registry.EndBlock(x.fees[:len(x.catalog.Assets)], operatorBalances{x})
 	x.limit = x.computeLimit()
 	x.evictBids()
 	x.enforceMarketLimits()
-	x.sealBatches(isRotationDue)
+	x.sealBatches(isRotationDue, block.nonDataTransactions)
 }
 
 // beginTrading reads the conditions that stay fixed while the block's operations are applied.
@@ -182,7 +182,7 @@ func (x *executor) clearCause() {
 
 func (x *executor) applyTransactions(block PreparedBlock) {
 	decoder := instructionDecoder{
-		block: block, custody: x.custody, accounts: x.accounts,
+		block: block, custody: x.custody, accounts: x.accounts, rules: x.rules,
 		accountCount: book.AccountID(x.accounts.count()),
 	}
 	decoder.decodeConcurrently(func(chunk []instruction) {
@@ -216,7 +216,7 @@ func (x *executor) applyInstruction(current *instruction) {
 	}
 	x.matcher.beginOperation()
 	operation, reason := current.operation, protocol.ReasonMalformedOperation
-	if !x.rules.DefinesOperation(operation) {
+	if !current.isDefined {
 		operation = nil
 	}
 	switch {

@@ -50,7 +50,7 @@ func (s *State) applyTransactionsAt(height uint64, transactions ...ledger.Includ
 func TestDecoderResolvesNoAccountOfTheCurrentBlock(t *testing.T) {
 	accounts := newAccountTable(1)
 	accounts.create(ledger.Address{1})
-	chunk := instructionDecoder{accounts: accounts}.resolveSenders([]instruction{{sender: trader{owner: ledger.Address{1}}}})
+	chunk := instructionDecoder{accounts: accounts, rules: protocol.GetRules(1)}.resolveSenders([]instruction{{sender: trader{owner: ledger.Address{1}}}})
 	require.Equal(t, noAccount, chunk[0].sender.account)
 	accounts.revert(new(balanceLog), 0, 0)
 	require.Equal(t, 0, accounts.idByOwner.Len())

@@ -26,6 +26,8 @@ type instruction struct {
 	prediction book.Prediction
 	// isKeyRotation is set for a trader's set_authority.
 	isKeyRotation bool
+	// isDefined is the result of protocol.Rules.DefinesOperation.
+	isDefined bool
 }
 
 // trader is an address and its account, or noAccount.
@@ -41,6 +43,8 @@ type PreparedBlock struct {
 	operationCount int
 	// weight is operationCount with each quote of a ladder as one operation.
 	weight int
+	// nonDataTransactions has the few transactions with a transfer or a change of keys, so that Apply need not search for them.
+	nonDataTransactions []ledger.IncludedTransaction
 	// instructions is nil for a large block, which Apply decodes on another core while it matches.
 	instructions []instruction
 }
@@ -50,7 +54,14 @@ type PreparedBlock struct {
 func PrepareBlock(block *ledger.Block, custody ledger.Address) PreparedBlock {
 	prepared := PreparedBlock{Source: block, operationCount: block.CountOperations()}
 	for index := range block.Transactions {
-		prepared.weight += protocol.SumWeights(block.Transactions[index].Operations)
+		operations := block.Transactions[index].Operations
+		prepared.weight += protocol.SumWeights(operations)
+		for position := range operations {
+			if operations[position].Kind() != ledger.KindData {
+				prepared.nonDataTransactions = append(prepared.nonDataTransactions, block.Transactions[index])
+				break
+			}
+		}
 	}
 	if prepared.operationCount < instructionsPerChunk {
 		prepared.instructions = decodeChunks(block, custody, make([]instruction, 0, prepared.operationCount), nil)
@@ -68,6 +79,7 @@ type instructionDecoder struct {
 	block    PreparedBlock
 	custody  ledger.Address
 	accounts *accountTable
+	rules    *protocol.Rules
 	// accountCount is the number of accounts before the block. Only those are resolved, so that the
 	// result does not depend on the progress of matching.
 	accountCount book.AccountID
@@ -127,13 +139,14 @@ func decodeChunks(
 	return chunk
 }
 
-// resolveSenders sets the account and the prediction of each instruction in chunk, and returns chunk.
+// resolveSenders sets the account, the prediction and isDefined of each instruction in chunk, and returns chunk.
 func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
 	d.accounts.ownersMutex.RLock()
 	defer d.accounts.ownersMutex.RUnlock()
 	d.accounts.prefetchSenders(chunk)
 	for index := range chunk {
 		chunk[index].prediction = book.Prediction{} // Another state may have applied the same prepared block.
+		chunk[index].isDefined = d.rules.DefinesOperation(chunk[index].operation)
 		sender := &chunk[index].sender
 		sender.account = d.accounts.find(sender.owner)
 		if sender.account >= d.accountCount {

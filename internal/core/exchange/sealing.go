@@ -7,10 +7,10 @@ import (
 // outcomeBatchIntervalMs spaces the batches that only carry outcomes. Anyone can make one due, and every signer must sign it.
 const outcomeBatchIntervalMs = 3 * ledger.SecondMs
 
-func (x *executor) sealBatches(isRotationDue bool) {
+func (x *executor) sealBatches(isRotationDue bool, nonDataTransactions []ledger.IncludedTransaction) {
 	request := x.registry.NewSealRequest(isRotationDue)
 	request.Anchor = ledger.BlockRef{Height: x.checkpoint.Height, Hash: x.checkpoint.BlockHash}
-	request.AnchorTransactions = x.events.Source.Transactions
+	request.AnchorTransactions = nonDataTransactions
 	request.Checkpoint, request.IsCheckpointDue = x.getParentCheckpoint()
 	if x.rules.HasOutcomeChain {
 		request.Outcomes = x.extendOutcomeChain()

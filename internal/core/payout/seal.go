@@ -22,7 +22,8 @@ type SealRequest struct {
 	Rules   *protocol.Rules
 	Profile ledger.Profile
 	// Anchor is the block being applied.
-	Anchor             ledger.BlockRef
+	Anchor ledger.BlockRef
+	// AnchorTransactions has at least those of its transactions that have a transfer.
 	AnchorTransactions []ledger.IncludedTransaction
 	// MinPayoutRunLength counts the consecutive blocks, up to Anchor, that executed at least BusyBlockPayoutsMin payouts.
 	MinPayoutRunLength int

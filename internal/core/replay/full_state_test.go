@@ -322,6 +322,13 @@ func measureStep(b *testing.B, prefix string, run func()) {
 	b.ReportMetric(0, "ns/op")
 }
 
+func measureLiveMiB() float64 {
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return float64(memory.HeapAlloc >> 20)
+}
+
 func readProcessorTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -336,6 +343,7 @@ func (c *fullChain) timeBlock(b *testing.B, depth int, produce func() []byte) {
 		encoded := produce()
 		var events *event.Block
 		measureStep(b, "", func() { events = c.applyBlock(b, encoded) })
+		b.ReportMetric(measureLiveMiB(), "live-MiB") // With the block's events and its undo record.
 		b.ReportMetric(float64(len(events.Rejections)), "rejections")
 		b.ReportMetric(float64(len(events.Orders)), "order-events")
 		checksum := binary.BigEndian.Uint64(events.StateHash[:])
@@ -368,11 +376,9 @@ func BenchmarkFullState(b *testing.B) {
 
 func (c *fullChain) timeEveryBlock(b *testing.B) {
 	b.Run("snapshot", func(b *testing.B) {
-		runtime.GC()
-		var memory runtime.MemStats
-		runtime.ReadMemStats(&memory)
+		liveMiB := measureLiveMiB()
 		c.timeSnapshot(b)
-		b.ReportMetric(float64(memory.HeapAlloc>>20), "live-MiB")
+		b.ReportMetric(liveMiB, "live-MiB")
 	})
 	for _, kind := range append([]blockKind{{name: "empty"}}, c.listBlockKinds()...) {
 		timeVariant := func(variant string, depth int, clockOffsetMs int64, feeds ...ledger.IncludedTransaction) {
