@@ -186,9 +186,9 @@ func (x *executor) applyTransactions(block PreparedBlock) {
 		accountCount: book.AccountID(x.accounts.count()),
 	}
 	decoder.decodeConcurrently(func(chunk []instruction) {
-		for first := -prefetchStageCount * instructionsPerPrefetch; first < len(chunk); first += instructionsPerPrefetch {
-			x.prefetchInstructions(chunk, first)
-			batch := selectBatch(chunk, first)
+		for first := 0; first < len(chunk); first += instructionsPerPrefetch {
+			batch := chunk[first:min(first+instructionsPerPrefetch, len(chunk))]
+			x.prefetchInstructions(batch)
 			for index := range batch {
 				x.applyInstruction(&batch[index])
 			}

@@ -6,31 +6,15 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// The memory of a batch of instructionsPerPrefetch instructions is loaded in prefetchStageCount dependent stages.
-const (
-	instructionsPerPrefetch = 8
-	prefetchStageCount      = 4
-)
+// instructionsPerPrefetch instructions modify about as many cache lines as the first-level cache holds.
+const instructionsPerPrefetch = 32
 
-// selectBatch returns the part of chunk that is within the batch from first on, which may be negative.
-func selectBatch(chunk []instruction, first int) []instruction {
-	return chunk[min(max(0, first), len(chunk)):min(max(0, first+instructionsPerPrefetch), len(chunk))]
-}
-
-// prefetchInstructions precedes the batch of chunk from first on. It runs one stage of book.Prediction for each of the later
-// batches, whose memory then arrives while that batch is applied. It modifies no state.
-func (x *executor) prefetchInstructions(chunk []instruction, first int) {
+// prefetchInstructions runs each stage of book.Prediction for all of batch, so that their cache misses overlap. It
+// modifies no state.
+func (x *executor) prefetchInstructions(batch []instruction) {
 	queue := &x.prefetches
-	batch := selectBatch(chunk, first+instructionsPerPrefetch)
-	for index := range batch {
-		x.book.PrefetchNeighbours(queue, &batch[index].prediction)
-	}
-	batch = selectBatch(chunk, first+2*instructionsPerPrefetch)
-	for index := range batch {
-		x.book.PrefetchRecords(queue, &batch[index].prediction)
-		x.accounts.balances.PrefetchValues(queue, int(batch[index].sender.account))
-	}
-	batch = selectBatch(chunk, first+3*instructionsPerPrefetch)
+	dense.PrefetchSlice(queue, batch) // Another core wrote it.
+	queue.Flush()
 	for index := range batch {
 		dense.PrefetchBoxed(queue, batch[index].operation)
 		x.book.PrefetchEntries(queue, &batch[index].prediction)
@@ -39,8 +23,14 @@ func (x *executor) prefetchInstructions(chunk []instruction, first int) {
 			x.controls.records.PrefetchRange(queue, int(batch[index].sender.account), 1)
 		}
 	}
-	if batch = selectBatch(chunk, first+4*instructionsPerPrefetch); len(batch) > 0 {
-		dense.PrefetchSlice(queue, batch) // Another core wrote it.
+	queue.Flush()
+	for index := range batch {
+		x.book.PrefetchRecords(queue, &batch[index].prediction)
+		x.accounts.balances.PrefetchValues(queue, int(batch[index].sender.account))
+	}
+	queue.Flush()
+	for index := range batch {
+		x.book.PrefetchNeighbours(queue, &batch[index].prediction)
 	}
 	queue.Flush()
 }
