@@ -223,7 +223,7 @@ func TestSubmittedOrSettledCancelAllWithoutOrdersAgreesWithTheOnlineCommand(t *t
 	requireOfflineResult(1, "cancel --all", "never held funds.*add --account")
 	requireOfflineResult(1, "cancel 7 --account "+owner, "unknown_order")
 	s.requireOutput(0, "transfer 10 KAL "+tradeKey, "")
-	requireOfflineResult(0, "cancel --all", "No order was open in account "+tradeKey)
+	requireOfflineResult(1, "cancel --all", "last traded for account "+owner)
 }
 
 func TestMarketsOfABackfillingNodeAreMarked(t *testing.T) {
