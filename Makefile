@@ -43,6 +43,9 @@ lint-scripts:
 
 test: test-go test-web
 
+# Most tests have a small heap, which by default is collected almost continuously.
+test-go test-race: export GOGC := 400
+
 test-go:
 	$(GO_TEST) ./...
 

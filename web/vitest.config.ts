@@ -17,7 +17,10 @@ export default defineConfig({
   test: {
     projects: [
       // The timeout only guards against a hang. On a busy machine, a property test computes for over 20 s.
-      { extends: true, test: { name: "unit", include: ["{client,page}/test/*.test.ts"], testTimeout: 180_000 } },
+      {
+        extends: true,
+        test: { name: "unit", include: ["{client,page}/test/*.test.ts"], pool: "threads", testTimeout: 180_000 },
+      },
       { extends: true, test: { name: "bench", include: ["e2e/*.bench.ts"], testTimeout: 600_000 } },
       { extends: true, test: { name: "e2e", include: ["e2e/*.test.ts"], ...DEVNET_OPTIONS } },
       // These tests mostly wait for blocks.

@@ -124,15 +124,6 @@ func WriteFrame(output io.Writer, update ledger.BlockUpdate) error {
 	return Frame{Kind: FrameBlock, HeadHeight: update.HeadHeight, Payload: update.Encoded}.Encode(output)
 }
 
-// ReadFrame reads a Frame of a stream of whole blocks.
-func ReadFrame(input io.Reader) (ledger.BlockUpdate, error) {
-	frame, err := DecodeFrame(input)
-	if err != nil {
-		return ledger.BlockUpdate{}, err
-	}
-	return frame.DecodeBlock()
-}
-
 // DecodeBlock is DecodeUpdate for a client that has asked for no shards.
 func (f Frame) DecodeBlock() (ledger.BlockUpdate, error) {
 	if f.Kind == FrameShard {

@@ -18,6 +18,10 @@ func RunMain(m *testing.M) {
 	if err := os.Setenv("GORACE", "halt_on_error=1"); err != nil {
 		panic(err)
 	}
+	// The Makefile sets GOGC for the tests, and a node in a child process must keep its own policy.
+	if err := os.Unsetenv("GOGC"); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/fileio/fileiotest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
@@ -61,7 +62,7 @@ func NewReplicaSet(t testing.TB, directory string, count int, config service.Con
 	}
 	for index := range count {
 		set.Directories[index] = directory
-		set.WatermarkDirectories = append(set.WatermarkDirectories, t.TempDir())
+		set.WatermarkDirectories = append(set.WatermarkDirectories, fileiotest.NewMemoryDirectory(t))
 		if index > 0 {
 			set.ReplaceDisk(index)
 		}
@@ -74,7 +75,7 @@ func NewReplicaSet(t testing.TB, directory string, count int, config service.Con
 func (s *ReplicaSet) AddMachine(sourceIndex int) (index int) {
 	index = len(s.Servers)
 	s.Servers, s.Directories = append(s.Servers, nil), append(s.Directories, s.Directories[sourceIndex])
-	s.WatermarkDirectories = append(s.WatermarkDirectories, s.t.TempDir())
+	s.WatermarkDirectories = append(s.WatermarkDirectories, fileiotest.NewMemoryDirectory(s.t))
 	s.ReplaceDisk(index)
 	return index
 }
@@ -140,7 +141,7 @@ func (s *ReplicaSet) SendTick(index int) { s.ticks[index] <- time.Now() }
 // Reboot clears the memory-backed storage of the given stopped replicas.
 func (s *ReplicaSet) Reboot(indexes ...int) {
 	for _, index := range indexes {
-		s.WatermarkDirectories[index] = s.t.TempDir()
+		s.WatermarkDirectories[index] = fileiotest.NewMemoryDirectory(s.t)
 	}
 }
 
@@ -157,11 +158,6 @@ func (s *ReplicaSet) Stop(indexes ...int) {
 func (s *ReplicaSet) SetIsolated(index int, isIsolated bool) {
 	s.isClockStopped.Store(false)
 	s.isIsolated[index].Store(isIsolated)
-}
-
-// Pause cuts a replica off without starting Raft's clock, so that it notices nothing, like a paused process.
-func (s *ReplicaSet) Pause(index int) {
-	s.isIsolated[index].Store(true)
 }
 
 // WaitForLeader returns the leader once it is among the given replicas and all of them follow it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/fileio/fileiotest"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
@@ -28,7 +29,9 @@ func Start(t testing.TB, genesis *ledgersim.Genesis, options service.InitOptions
 	if err := service.Init(directory, genesis, options); err != nil {
 		t.Fatal(err)
 	}
-	return Open(t, directory, service.Config{IsManual: true, EnableAdmin: true, StepGapMax: StepGapMax})
+	return Open(t, directory, service.Config{
+		IsManual: true, EnableAdmin: true, StepGapMax: StepGapMax, WatermarkDirectory: fileiotest.NewMemoryDirectory(t),
+	})
 }
 
 // GetWatermarkDirectory returns the default of Open, which is deleted together with a directory from TempDir.

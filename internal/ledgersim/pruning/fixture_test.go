@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/pruning"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
+	"github.com/kaldera-market/kaldera/internal/util/fileio/fileiotest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -35,7 +36,8 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{Fixture: servicetest.NewFixture(t, 3, service.Config{IsManual: true}), store: archive.Directory(t.TempDir())}
+	config := service.Config{IsManual: true, WatermarkDirectory: fileiotest.NewMemoryDirectory(t)}
+	f := &fixture{Fixture: servicetest.NewFixture(t, 3, config), store: archive.Directory(t.TempDir())}
 	f.payments = f.SignPayments(4)
 	for _, payment := range f.payments[:3] {
 		f.SubmitTransactions(f.Client, payment)

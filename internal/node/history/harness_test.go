@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/fileio/fileiotest"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -39,7 +40,7 @@ func newHarness(t *testing.T, seed uint64) *harness {
 	h := &harness{Network: historytest.NewNetwork(t), t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	h.backfillMutex = make(channelMutex, 1)
 	h.options = Options{
-		Directory: historytest.NewDirectory(t), Genesis: h.Genesis, FollowBlocks: h.FollowBlocks,
+		Directory: fileiotest.NewMemoryDirectory(t), Genesis: h.Genesis, FollowBlocks: h.FollowBlocks,
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		LoadChain: func(context.Context, uint64) (*replay.Chain, error) {
 			h.backfillMutex.Lock()

@@ -1,6 +1,7 @@
 package require
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
@@ -10,6 +11,9 @@ import (
 // Equal requires expected and actual to be deeply equal.
 func Equal[T any](t testing.TB, expected, actual T) {
 	t.Helper()
+	if reflect.DeepEqual(expected, actual) { // cmp allocates for each element, also of a slice of bytes.
+		return
+	}
 	if difference := cmp.Diff(expected, actual); difference != "" {
 		t.Fatalf("-expected +actual:\n%s", difference)
 	}

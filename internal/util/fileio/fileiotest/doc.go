@@ -1,0 +1,2 @@
+// Package fileiotest gives tests temporary directories in memory.
+package fileiotest
