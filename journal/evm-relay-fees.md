@@ -21,6 +21,30 @@ The pool holds at most a minute of trading fees, so it covers checkpoints and ro
 
 Fees follow bytes, not weight: a ladder of 200 quotes is padded to the bytes of 64 orders.
 
+## A stolen trade-only key
+
+Anyone may relay, so the key's thief could post rejected cancels and collect one fee for each, until the account was empty. That needs no counterparty and no market.
+
+**Invariant:** an account pays for a key's operations at most as often as its own key has allowed in the grant.
+
+| Option | Result |
+|---|---|
+| Pay only relays that an operator has registered | Rejected unbuilt. An independent gateway would earn nothing, and the thief could still spend the balance through an operator's gateway. |
+| Pay delegated operations' fees to the signers' pool | Rejected unbuilt. It has the second flaw too, and a gateway gains by relaying nothing. |
+| Cap the fees of one block | Rejected unbuilt. It needs no state, but only slows the loss, and limits a maker. |
+| An allowance in each grant, counted in fees | Built. On geth, a thief's bundle of 20 operations collects the 3 fees of its grant. |
+
+The allowance counts fees, not coins, so one default fits every network: 10,000 have the price of about 100 million gas, or 2.5 native coins at 25 gwei. A maker sets more, and risks that much.
+Only a paid fee counts against it. A grant on the simulated ledger stores none, so its state hashes are unchanged. A key without an allowance is treated like an account without available funds: it can still cancel.
+
+## Cancels behind refused orders
+
+A bot whose funds were all in one order kept sending more. Each refusal left a sequence number for a no-op, and beyond the free ones, a cancel waited a minute for each.
+
+No rule of the gateway can fix that. Whatever it relays ahead of a cancel, a sender can take for free, by posting another transaction with the cancel's number. So the client bounds the gap: once a no-op is refused
+for lack of funds, it signs no further order until that number is consumed. On geth, after 250 refused orders at four a block, `CancelAll` took 2 blocks. Without the rule it had not executed after 120.
+A burst can still leave more than the 32 reserved no-ops. A gateway also learns a key's account from the blocks, so that the key's first request after a failover may be a no-op.
+
 ## Fees and duplicates
 
 A fixed tip loses to any traffic that offers more. A relay now offers the lower quartile of the tips in a block that is 80% full, and 15% more after each height.
@@ -36,6 +60,7 @@ The relay appends zeros to the bundle instead. A wallet's own `sendOperation` ha
 ## Rotation
 
 A rotation to 100 keys costs 782,000 gas, against the prototype's 577,000. It carries each seat's owner, so the calldata floor of EIP-7623 alone is about 616,000. Assembly for the seats' loop gave 703,000, and was not kept.
+Even that exceeds 664,000, which is 15% above the prototype. The owners cannot be omitted, because they decide which substitutes count. The excess is the gas of 20 orders for each rotation, so it stays.
 
 ## Independent test
 
