@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/fileio/fileiotest"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -41,7 +42,10 @@ func startTestNetwork(t *testing.T, hasAttachment bool) *testNetwork {
 	if hasAttachment {
 		options.Attachment = require.Value(json.Marshal(genesis))
 	}
-	server, chain := ledgertest.Start(t, ledgerGenesis, options), require.Value(replay.New(genesis))
+	directory := fileiotest.NewMemoryDirectory(t) + "/ledger" // One test syncs thousands of blocks.
+	require.NoError(t, service.Init(directory, ledgerGenesis, options))
+	server := ledgertest.Open(t, directory, service.Config{IsManual: true, StepGapMax: ledgertest.StepGapMax})
+	chain := require.Value(replay.New(genesis))
 
 	transfer := &ledger.Transfer{To: genesis.Custody.Address, Coin: ledgertest.Coin, Amount: 1_500, Memo: "two\nlines"}
 	deposit := ledgertest.SignOperations(keys[1], 0, 0, []ledger.Operation{{Transfer: transfer}})
