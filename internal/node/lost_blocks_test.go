@@ -20,6 +20,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
@@ -155,12 +156,27 @@ func TestHaltedNodeAndNodeWithoutALedgerLinkReport(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t, 2)
 	network.produceBlocks(5)
+	halted, relayed := network.nodes[0], network.nodes[1]
+	halt := haltFile{haltFormatVersion, network.genesis.ComputeHash(), 0, api.Halt{Cause: "final_fork"}}
+	require.NoError(t, halt.saveFile(filepath.Join(halted.config.DataDirectory, "halt.json")))
+	relayed.setFaults(fault.Settings{LedgerDisconnected: true})
+	requireReports(t, network, replaytest.ProducerKey(), 5)
+}
+
+func TestNodesUnderOldRulesReport(t *testing.T) {
+	t.Parallel()
+	network := openStoredNetwork(t)
+	requireReports(t, network, workload.DeriveKey(storedSeed, workload.RoleProducer, 0), storedHeight)
+}
+
+// requireReports starts the nodes with the saved headers up to headHeight, and waits until each has answered a proposal for that block.
+func requireReports(t *testing.T, network *testNetwork, producerKey *ledger.PrivateKey, headHeight uint64) {
 	var heads ledgerapi.SignedHeads
-	for _, height := range []uint64{3, 4, 5} {
+	for _, height := range []uint64{headHeight - 2, headHeight - 1, headHeight} {
 		heads.Headers = append(heads.Headers, ledger.CutSignedHeader(require.Value(network.ledger.Client.GetBlock(t.Context(), height))))
 	}
-	proposal := ledgerapi.Proposal{Nonce: ledger.Hash{1}, Head: ledger.BlockRef{Height: 5}}
-	proposal.Sign(network.genesis.ChainID, replaytest.ProducerKey())
+	proposal := ledgerapi.Proposal{Nonce: ledger.Hash{1}, Head: ledger.BlockRef{Height: headHeight}}
+	proposal.Sign(network.genesis.ChainID, producerKey)
 	var reportedHeights sync.Map
 	ledgerURL := network.startProxy(map[string]http.HandlerFunc{
 		"GET " + ledgerapi.ResumePath: func(writer http.ResponseWriter, _ *http.Request) {
@@ -175,10 +191,6 @@ func TestHaltedNodeAndNodeWithoutALedgerLinkReport(t *testing.T) {
 			httpserve.WriteJSON(writer, http.StatusOK, struct{}{})
 		},
 	})
-	halted, relayed := network.nodes[0], network.nodes[1]
-	halt := haltFile{haltFormatVersion, network.genesis.ComputeHash(), 0, api.Halt{Cause: "final_fork"}}
-	require.NoError(t, halt.saveFile(filepath.Join(halted.config.DataDirectory, "halt.json")))
-	relayed.setFaults(fault.Settings{LedgerDisconnected: true})
 	for _, node := range network.nodes {
 		require.NoError(t, os.MkdirAll(node.config.DataDirectory, 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(node.config.DataDirectory, "ledger-heads.json"), require.Value(json.Marshal(heads)), 0o600))
@@ -188,7 +200,7 @@ func TestHaltedNodeAndNodeWithoutALedgerLinkReport(t *testing.T) {
 	for _, operator := range network.genesis.Operators {
 		waittest.WaitUntil(t, "the ledger has the report", func() bool {
 			height, _ := reportedHeights.Load(operator.SigningKey)
-			return height == uint64(5)
+			return height == headHeight
 		})
 	}
 }
