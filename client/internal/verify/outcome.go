@@ -98,7 +98,12 @@ func (e *Evidence) needsOutcome(index int) bool {
 	if delegated, isDelegated := request.(protocol.Delegated); isDelegated {
 		request = delegated.Operation
 	}
-	return e.provesAll || isPaymentOperation(operation) || e.claims[index].Kind != api.FormatOperationKind(request)
+	return e.provesAll || isPaymentOperation(operation) || !describesKind(e.claims[index], api.FormatOperationKind(request))
+}
+
+// describesKind reports whether claim can be the outcome of an operation of kind. Rules that lack the kind reject it as malformed.
+func describesKind(claim api.OperationOutcome, kind string) bool {
+	return claim.Kind == kind || (claim.Kind == api.FormatOperationKind(nil) && claim.Status == api.OperationRejected)
 }
 
 // HasPayment reports whether operations deposit, withdraw or transfer. A last transfer of one base unit after other requests is no
@@ -206,7 +211,7 @@ func (e *Evidence) buildOperation(index int, claim api.OperationOutcome) api.Ope
 		}
 	}
 	agrees := claim.Status == built.Status && claimedReason.Code == cmp.Or(built.Reason, new(api.Reason)).Code
-	if !isPaymentOperation(operation) && claim.Kind == built.Kind && (agrees || e.outcome == nil) {
+	if !isPaymentOperation(operation) && describesKind(claim, built.Kind) && (agrees || e.outcome == nil) {
 		return claim
 	}
 	if _, isWithdrawal := request.Operation.(protocol.Withdraw); agrees && request.Operation != nil && !isWithdrawal {
