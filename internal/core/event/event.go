@@ -21,6 +21,7 @@ type Block struct {
 	Trades          []Trade
 	Ladders         []Ladder
 	Swaps           []Swap
+	Switches        []Switch
 	TokenTransfers  []TokenTransfer
 	AccountFees     []AccountFee
 	RelayCharges    []RelayCharge

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -19,6 +20,8 @@ func (x *executor) scheduleCancelAll(request *protocol.ScheduleCancelAll) protoc
 	}
 	height, timeMs := x.resolveDeadline(request.Deadline, request.Height)
 	x.controls.setSwitch(x.sender.account, height, timeMs)
+	x.events.Switches = append(dense.Reserve(x.events.Switches),
+		event.Switch{Cause: x.cause, OrderCount: x.book.CountInMarket(x.sender.account, protocol.AllMarkets)})
 	return protocol.ReasonNone
 }
 

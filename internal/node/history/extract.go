@@ -225,6 +225,8 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 				operation.Ladder = new(ladder.LadderResult) // A copy does not keep the block's other ladders alive.
 			} else if swap := getNumbered(e.Swaps, effect.swapNumber); swap != nil {
 				operation.Swap = new(swap.SwapResult)
+			} else if scheduled := getNumbered(e.Switches, effect.switchNumber); scheduled != nil {
+				operation.CoveredCount = new(scheduled.OrderCount)
 			} else if order := getNumbered(e.Orders, effect.orderNumber); order != nil {
 				operation.HasOrder, operation.OrderID, operation.OrderSequence = true, order.ID, order.Sequence
 			} else {
@@ -251,9 +253,9 @@ func (e extractor) extractTransactions(records *Records, visit func(index int, t
 
 // operationEffect names the events of one ledger operation by index plus one; 0 stands for none.
 type operationEffect struct {
-	orderNumber, ladderNumber, swapNumber, depositNumber, payoutNumber int32
-	cancelledCount                                                     int32
-	reason                                                             protocol.Reason
+	orderNumber, ladderNumber, swapNumber, switchNumber, depositNumber, payoutNumber int32
+	cancelledCount                                                                   int32
+	reason                                                                           protocol.Reason
 }
 
 func getNumbered[T any](list []T, number int32) *T {
@@ -296,6 +298,9 @@ func (e extractor) indexEffects() [][]operationEffect {
 	}
 	for index := range e.Swaps {
 		getEffect(e.Swaps[index].Cause).swapNumber = int32(index + 1)
+	}
+	for index, scheduled := range e.Switches {
+		getEffect(scheduled.Cause).switchNumber = int32(index + 1)
 	}
 	for index, deposit := range e.Deposits {
 		getEffect(deposit.Cause).depositNumber = int32(index + 1)

@@ -286,6 +286,8 @@ type Operation struct {
 	OrderSequence uint64
 	// CancelledCount is the number of orders that the operation cancelled, if that exceeds one. Releases up to 5461ec3 stored none.
 	CancelledCount int
+	// CoveredCount is event.Switch.OrderCount for an accepted dead-man switch. Releases up to 5461ec3 stored none. It is immutable.
+	CoveredCount *int
 	// Ladder is set for an accepted protocol.ReplaceLadder. It is immutable.
 	Ladder *event.LadderResult
 	// Swap is set for an accepted protocol.Swap. It is immutable.
@@ -302,6 +304,7 @@ const (
 	orderTagCount
 	orderTagLadder
 	orderTagSwap
+	orderTagSwitch
 )
 
 func (o *Operation) codeFields(c *coder) {
@@ -317,6 +320,8 @@ func (o *Operation) codeFields(c *coder) {
 		tag = orderTagLadder
 	case o.Swap != nil:
 		tag = orderTagSwap
+	case o.CoveredCount != nil:
+		tag = orderTagSwitch
 	}
 	switch c.codeUint8s(&tag); tag {
 	case orderTagNone:
@@ -334,8 +339,13 @@ func (o *Operation) codeFields(c *coder) {
 			o.Swap = new(event.SwapResult)
 		}
 		c.codeUints(&o.Swap.Spent, &o.Swap.Received, &o.Swap.Remainder)
+	case orderTagSwitch:
+		if c.reader != nil {
+			o.CoveredCount = new(int)
+		}
+		c.codeCounts(o.CoveredCount)
 	default:
-		c.reader.Failf("order tag is %d, expected at most %d", tag, orderTagSwap)
+		c.reader.Failf("order tag is %d, expected at most %d", tag, orderTagSwitch)
 	}
 	codeOptional(c, &o.Deposit)
 	codeOptional(c, &o.Payout)

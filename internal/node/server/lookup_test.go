@@ -274,3 +274,14 @@ func (l truncatedLedger) FollowBlocks(ctx context.Context, fromHeight uint64, ha
 	<-ctx.Done()
 	return ctx.Err()
 }
+
+func TestSwitchKeepsTheOrderCountOfItsOwnOperation(t *testing.T) {
+	n := startTestNode(t)
+	newSwitch := func() ledger.IncludedTransaction {
+		return n.NewOperations(seller, protocol.ScheduleCancelAll{Height: 100})
+	}
+	firstSwitch, firstOrder, secondSwitch := newSwitch(), n.NewOperations(seller, newOrder(1, protocol.Sell, 5_000, 1_000)), newSwitch()
+	n.publishBlock(firstSwitch, firstOrder, secondSwitch)
+	n.publishBlock(n.NewOperations(seller, newOrder(2, protocol.Sell, 5_100, 1_000)))
+	require.Equal(t, []int{0, 1}, []int{*n.getOutcomes(firstSwitch)[0].OrderCount, *n.getOutcomes(secondSwitch)[0].OrderCount})
+}

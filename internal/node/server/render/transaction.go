@@ -99,16 +99,16 @@ func setOrderCount(outcome *api.OperationOutcome, operation *history.Operation, 
 	}
 	if isRejected {
 		outcome.OrderCount = new(0)
+	} else if operation.CoveredCount != nil {
+		if outcome.OrderCount = new(*operation.CoveredCount); *outcome.OrderCount > 0 {
+			return
+		}
 	}
 	usage := resolveUsage(outcome.Account)
 	if usage == nil {
 		return
 	}
-	if isRejected {
-		outcome.IsUnusedAccount = !usage.Exists
-	} else {
-		outcome.OrderCount = &usage.OpenOrderCount
-	}
+	outcome.IsUnusedAccount = isRejected && !usage.Exists
 	if outcome.Account == sender && usage.Exists && usage.OpenOrderCount == 0 {
 		outcome.TradedAccount = usage.FindTradedAccount()
 	}

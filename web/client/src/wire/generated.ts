@@ -698,7 +698,7 @@ export interface components {
       /** @example place_order */
       kind: string;
       order?: components["schemas"]["Order"];
-      /** @description The orders that a cancel_all or a replace_ladder cancelled, or the account's open orders after a schedule_cancel_all. 0 if the operation was rejected. */
+      /** @description The orders that a cancel_all or a replace_ladder cancelled, or the account's open orders when a schedule_cancel_all was applied. 0 if the operation was rejected. */
       order_count?: number;
       payout?: components["schemas"]["Payout"];
       /** @description What a replace_ladder did with each quote, bids first. */
