@@ -42,4 +42,16 @@ Each run had one geth, three shared cores, competing traffic and no relay fees. 
 | `lagging-nodes` | `--nodes 10 --block-interval 1s --fork-share 0.02` | 4 | All 7 expectations held. | 0.4 of 38.9 million |
 | `signer-rotation-forks` | `--nodes 25` | 5 | 3,000 withdrawals were paid once, with 2,000 in flight at the rotation. | 0.1 of 34.8 million |
 
-Before relays [cancelled their duplicates](evm-relay-fees.md), a storm with 25 nodes wasted 143 of 384 million, and `steady` with 10 nodes 1.4 of 19.3. That storm was not repeated with 25 nodes, and no run had 100.
+Before relays [cancelled their duplicates](evm-relay-fees.md), a storm with 25 nodes wasted 143 of 384 million, and `steady` with 10 nodes 1.4 of 19.3.
+
+These runs had `operation_fee=1` and `withdrawal_fee=3` in the trace's genesis, on three busy cores. Every payment and deposit matched the tokens' logs, and the audit accepted every fee. No run had 100 nodes.
+
+| Trace | Flags | Reorgs | Base fee, gwei | Result | Wasted gas |
+|---|---|---|---|---|---|
+| `steady` | `--nodes 25 --blocks 80 --block-interval 2s` | 2 | 0.9 to 218 | All 76 withdrawals outside forks were paid in the next block. | 0.1 of 10.7 million |
+| `refund-storm-forks` | `--nodes 25` | 9 | 0.8 to 223 | 20,000 refunds took 41 blocks, one more than their deadline, because of a fork. Blocks were 5.2 s apart. | 3.6 of 244.7 million |
+| `signer-rotation-forks` | `--nodes 25` | 5 | 0.8 to 12 | 3,000 withdrawals were paid once, with 2,000 in flight at the rotation. | 0.1 of 34.8 million |
+| `lagging-nodes` | `--nodes 10 --block-interval 1s --fork-share 0.02` | 4 | 0.9 to 225 | **Failed** one of 7 expectations: two consecutive blocks paid nothing, and one is allowed. | 0.3 of 38.9 million |
+
+In that failure, the slow signers missed block 90, as expected. Block 91 executed the rotation that suspended one of them, and block 92 paid the four batches behind it. A relay sends one authority's batches in a block,
+so a rotation costs a block that it does not cost on the simulator. The earlier run passed with the same relay. Sending a batch together with its rotation was not built.
