@@ -429,13 +429,20 @@ export class PublicClient {
       return find(catalog);
     } catch (error) {
       if (!(error instanceof BadSymbol)) throw error;
-      const { network, needsListingReceipts, evmEndpoint } = this.pool.trust;
-      if (network?.evm && needsListingReceipts && !evmEndpoint) {
-        throw new BadSymbol(`${error.message}; a listing counts only with the option evmProvider, which proves it`);
-      }
     }
     await this.#loadListings(catalog);
-    return find(catalog);
+    return this.findInRefreshedCatalog(catalog, find);
+  }
+
+  /** Calls find, and adds to a BadSymbol why catalog cannot have any listing. */
+  protected findInRefreshedCatalog<T>(catalog: Catalog, find: (catalog: Catalog) => T): T {
+    try {
+      return find(catalog);
+    } catch (error) {
+      const { network, needsListingReceipts, evmEndpoint } = this.pool.trust;
+      if (!(error instanceof BadSymbol && network?.evm && needsListingReceipts && !evmEndpoint)) throw error;
+      throw new BadSymbol(`${error.message}; a listing counts only with the option evmProvider, which proves it`);
+    }
   }
 
   /** Concurrent calls share their requests. */

@@ -444,7 +444,7 @@ export class TradingClient extends SigningClient {
     }
     await this.refreshCatalog();
     this.#mayHaveOutdatedRules = false;
-    return parse(catalog);
+    return this.findInRefreshedCatalog(catalog, parse);
   }
 
   protected override waitForOutcomes<T>(
