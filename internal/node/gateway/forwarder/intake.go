@@ -32,7 +32,9 @@ const (
 type intake struct {
 	// added wakes verifyRequests.
 	added wait.Signal
-	keys  *cache.Verifier
+	// collected ends its pause after each CollectRequests.
+	collected wait.Signal
+	keys      *cache.Verifier
 
 	mutex   sync.Mutex
 	clients map[string]*clientRequests
@@ -48,7 +50,10 @@ type intake struct {
 }
 
 func newIntake() intake {
-	return intake{added: wait.NewSignal(), keys: cache.NewVerifier(cache.NewLRUCache(expandedKeysMax)), clients: make(map[string]*clientRequests)}
+	return intake{
+		added: wait.NewSignal(), collected: wait.NewSignal(), keys: cache.NewVerifier(cache.NewLRUCache(expandedKeysMax)),
+		clients: make(map[string]*clientRequests),
+	}
 }
 
 // clientRequests is taken as a whole, so that a cancel reaches the ledger with the earlier orders of its lane.
@@ -114,13 +119,14 @@ func (f *Forwarder) CollectRequests(collect func()) {
 	collect()
 }
 
-// GetCollectionInterval returns the time between two calls of CollectRequests at which the end of each finds the verification idle.
-func (f *Forwarder) GetCollectionInterval() time.Duration { return f.pool.batchInterval * 9 / 8 }
+// GetCollectionInterval returns the least time between the starts of two calls of CollectRequests.
+func (f *Forwarder) GetCollectionInterval() time.Duration { return f.pool.batchInterval }
 
 func (i *intake) setCollecting(isCollecting bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.isCollecting = isCollecting; !isCollecting && i.signatureCount > 0 {
+		i.collected.Send()
 		i.added.Send()
 	}
 }
@@ -184,8 +190,13 @@ func (f *Forwarder) verifyRequests(ctx context.Context) {
 	// One forgery fails its whole equation, so the clients that have sent one share a separate equation.
 	forgers, _ := simplelru.NewLRU[string, struct{}](forgersMax, nil) // It fails only for a size below 1.
 	var buffer []pendingRequest
-	for f.intake.added.Receive(ctx) {
+	for wasCollected := false; f.intake.added.Receive(ctx); {
 		startTime := time.Now()
+		select {
+		case <-f.intake.collected:
+			wasCollected = true
+		default:
+		}
 		requests, signatureCount, hasBacklog := f.intake.takeRequests(buffer[:0], workerCount*verificationBatchSize)
 		var trusted, suspect []*Transaction
 		for _, request := range requests {
@@ -211,9 +222,25 @@ func (f *Forwarder) verifyRequests(ctx context.Context) {
 		buffer = requests
 		clear(buffer)
 		if !hasBacklog && len(requests) > 0 {
-			wait.Sleep(ctx, f.pool.batchInterval-time.Since(startTime))
+			wasCollected = f.waitForNextBatch(ctx, startTime, wasCollected)
 		}
 	}
+}
+
+// waitForNextBatch follows a batch that started at startTime, and reports whether CollectRequests has ended the pause. After a collected
+// batch it awaits the next collection. Otherwise one late request would start a batch just before that, which would then wait a whole pause.
+func (f *Forwarder) waitForNextBatch(ctx context.Context, startTime time.Time, wasCollected bool) (isCollected bool) {
+	pause := f.pool.batchInterval
+	if wasCollected {
+		pause *= 2
+	}
+	select {
+	case <-f.intake.collected:
+		return true
+	case <-time.After(pause - time.Since(startTime)):
+	case <-ctx.Done():
+	}
+	return false
 }
 
 func (f *Forwarder) removeHeld(transactions []*Transaction) []*Transaction {

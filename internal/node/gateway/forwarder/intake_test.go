@@ -70,6 +70,24 @@ func TestCollectedRequestsWaitForTheEndOfTheCollectionOrAFullBatch(t *testing.T)
 	})
 }
 
+func TestRequestBetweenTwoCollectionsDoesNotDelayTheSecond(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		transactions := f.decodeOrders(3)
+		var handledCount atomic.Int64
+		enqueue := func(index int) {
+			require.NoError(f.t, f.Enqueue(context.Background(), Request{Transactions: transactions[index : index+1]}, func([]Receipt, error) { handledCount.Add(1) }))
+		}
+		f.CollectRequests(func() { enqueue(0) })
+		synctest.Wait()
+		enqueue(1)
+		time.Sleep(f.GetCollectionInterval() + time.Millisecond)
+		require.Equal(f.t, 1, handledCount.Load())
+		f.CollectRequests(func() { enqueue(2) })
+		synctest.Wait()
+		require.Equal(f.t, 3, handledCount.Load())
+	})
+}
+
 func TestBurstOfOneClientDelaysAnotherByOneBatch(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
 		transactions := f.decodeOrders(2 + 3*verificationBatchSize)
