@@ -55,9 +55,6 @@ type follow struct {
 type connection struct {
 	stream *stream
 	cancel context.CancelCauseFunc
-	// endHandshake closes handshakeEnded after the first update, or at the end of the connection.
-	handshakeEnded <-chan struct{}
-	endHandshake   context.CancelFunc
 	// watchdog ends a connection that has become silent.
 	watchdog *time.Timer
 	// responseTime is the time within which an update follows a request. It is roundTripTime and heartbeat, or the status's heartbeat if that is longer.
@@ -90,9 +87,7 @@ type connection struct {
 
 func startConnection(s *stream) *connection {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	handshake, endHandshake := context.WithCancel(context.Background())
 	c := &connection{
-		handshakeEnded: handshake.Done(), endHandshake: endHandshake,
 		stream: s, cancel: cancel, responseTime: s.computeConnectTime(), follows: map[uint64]*follow{}, activeLinks: map[*streamLink]bool{},
 		hasRequests: wait.NewSignal(), creditLimitBytes: traderstream.InitialCreditBytes,
 		watchdog: time.AfterFunc(handshakeTimeout, func() { cancel(errSilentConnection) }),
@@ -160,7 +155,6 @@ func (c *connection) setIncluded(f *follow, isIncluded bool) {
 }
 
 func (c *connection) run(ctx context.Context) {
-	defer c.endHandshake()
 	socket, err := c.open(ctx)
 	isOpen := err == nil
 	if isOpen {
