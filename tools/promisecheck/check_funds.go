@@ -35,7 +35,7 @@ func (c *checker) collectBalanceChanges() map[holding][]balanceChange {
 	}
 	for _, allocation := range c.Genesis.Allocations {
 		for asset, amount := range allocation.Balances {
-			addChange(0, allocation.Owner, c.Genesis.Assets[asset].Symbol, int64(amount))
+			addChange(c.Genesis.Start.Height, allocation.Owner, c.Genesis.Assets[asset].Symbol, int64(amount))
 		}
 	}
 	for _, final := range c.transactions {
@@ -152,6 +152,9 @@ func (c *checker) checkLimit(r *result) {
 	for height := range c.lastHeight + 1 {
 		for owner, events := range c.accountEvents[height] {
 			for _, order := range events.Orders {
+				if order.Status == api.OrderRejected { // An open order may have the same id.
+					continue
+				}
 				delete(openBids, orderKey{owner, order.ID})
 				if order.Status == api.OrderOpen && order.Side == protocol.Buy.String() {
 					openBids[orderKey{owner, order.ID}] = order
@@ -229,12 +232,16 @@ func (c *checker) collectOrders() map[orderKey]protocol.PlaceOrder {
 	orders := map[orderKey]protocol.PlaceOrder{}
 	for _, sent := range c.requests {
 		for _, operation := range sent.Operations {
-			switch decoded, _ := protocol.DecodeOperation(operation.Data); decoded := decoded.(type) {
+			switch owner, decoded := decodeForOwner(sent.Sender, operation); decoded := decoded.(type) {
 			case protocol.PlaceOrder:
-				orders[orderKey{sent.Sender, decoded.ID}] = decoded
+				orders[orderKey{owner, decoded.ID}] = decoded
+			case protocol.ReplaceLadder:
+				for index := range decoded.CountQuotes() {
+					orders[orderKey{owner, decoded.FirstID + uint64(index)}] = decoded.GetOrder(index)
+				}
 			case protocol.ReplaceOrder:
 				if decoded.Keeps == 0 { // An amendment stays within the terms of its order.
-					orders[orderKey{sent.Sender, decoded.Order.ID}] = decoded.Order
+					orders[orderKey{owner, decoded.Order.ID}] = decoded.Order
 				}
 			}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	refundDeadlineBlocks = 40
+	refundDeadlineMs = 120_000
 	// partitionDetectionMs exceeds the 10 s for which a node still counts a silent peer.
 	partitionDetectionMs = 12_000
 )
@@ -121,8 +121,8 @@ func (c *checker) checkOverduePayouts(r *result, ageBlocks uint64, mustPay map[u
 		}
 		r.evidence["unfilled_blocks"]++
 		r.require(c.isMisalignedByFault(height),
-			"block %d paid %d payouts and left %d, with a threshold signing",
-			height, c.paymentCounts[height], skippedCounts[height])
+			"block %d paid %d payouts and left %d, with a threshold signing %s",
+			height, c.paymentCounts[height], skippedCounts[height], c.describeLoad(height))
 	}
 }
 
@@ -145,7 +145,7 @@ func (c *checker) isMisalignedByFault(height uint64) bool {
 	return false
 }
 
-// checkRefundDeadline allows 40 blocks whatever failed meanwhile, which is stricter than P2. Keep
+// checkRefundDeadline allows 40 blocks, or 480 in the fast profile, whatever failed meanwhile, which is stricter than P2. Keep
 // outages during an eviction shorter than that.
 func (c *checker) checkRefundDeadline(r *result) {
 	refundCounts := map[uint64]int{}
@@ -158,7 +158,7 @@ func (c *checker) checkRefundDeadline(r *result) {
 		if r.require(len(c.payments[id]) > 0, "refund %s of block %d was never paid", id, owed.height) {
 			latency := int(c.payments[id][0].height - owed.height)
 			r.recordMax("blocks_max", latency)
-			r.require(latency <= refundDeadlineBlocks, "refund %s of block %d took %d blocks", id, owed.height, latency)
+			r.require(latency <= int(c.getProfile().CountBlocks(refundDeadlineMs)), "refund %s of block %d took %d blocks", id, owed.height, latency)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // checkPublications requires that only an announced fork replaces a published block, and never a final one.
 // A block that a crash lost would be produced again on the same branch.
 func (c *checker) checkPublications(r *result) {
-	for height := uint64(1); height <= c.lastHeight; height++ {
+	for height := c.Genesis.Start.Height + 1; height <= c.lastHeight; height++ {
 		r.require(c.blocks[height].Parent == c.hashes[height-1], "block %d is not the child of block %d", height, height-1)
 		checkHeader(r, c.blocks[height], c.blocks[height-1])
 	}
@@ -57,7 +57,7 @@ func (c *checker) checkBlockStream(r *result, stream []*publication) {
 		}
 		if c.isOrphan(block.Height, block.Hash) {
 			r.evidence["orphaned_blocks"]++
-			r.require(c.isForked(block.Height) && c.blocks[block.Height].Branch > block.Branch,
+			r.require(c.EVM != nil || c.isForked(block.Height) && c.blocks[block.Height].Branch > block.Branch,
 				"published block %d (%s) was lost without a fork", block.Height, block.Hash)
 		}
 		latest[block.Height] = block
@@ -105,9 +105,9 @@ func (c *checker) checkRequests(r *result) {
 		r.require(!isConfirmed[id], "transaction %s confirmed two requests", id)
 		isConfirmed[id] = true
 		final, found := c.transactions[id]
-		r.require(found && final.height == height && reflect.DeepEqual(final.Operations, sent.Operations),
+		r.require(found && final.height == height && final.Sender == sent.Sender && reflect.DeepEqual(final.Operations, c.deriveOperations(sent)),
 			"transaction %s was confirmed in block %d, which lacks the request", id, height)
-		r.require(len(sent.Outcome.Operations) == len(sent.Operations), "transaction %s has %d outcomes for %d operations",
+		r.require(sent.hasOutcomes(), "transaction %s has %d outcomes for %d operations",
 			id, len(sent.Outcome.Operations), len(sent.Operations))
 	}
 	for id, final := range c.transactions {
@@ -115,5 +115,30 @@ func (c *checker) checkRequests(r *result) {
 		isNoOp := reflect.DeepEqual(final.Operations, protocol.WrapOperations(protocol.NoOp{}))
 		r.require(!isTrader[final.Sender] || isConfirmed[id] || isNoOp,
 			"transaction %s executed in block %d, but the client did not confirm it", id, final.height)
+	}
+}
+
+// hasOutcomes reports whether r is final with one outcome for each operation. A rotation of the sender's key, which is last, has none.
+func (r *request) hasOutcomes() bool {
+	count := len(r.Operations)
+	return r.Outcome != nil && (len(r.Outcome.Operations) == count || r.Operations[count-1].Authority != nil && len(r.Outcome.Operations) == count-1)
+}
+
+// checkEarlyOutcomes requires an error of WaitAllFinal for each call that returned another result than the final one.
+func (c *checker) checkEarlyOutcomes(r *result) {
+	for _, sent := range c.requests {
+		if sent.EarlyStatuses == nil {
+			continue
+		}
+		r.evidence["calls"]++
+		var finalStatuses []string
+		if sent.Outcome != nil {
+			finalStatuses = listStatuses(sent.Outcome)
+		}
+		if !slices.Equal(sent.EarlyStatuses, finalStatuses) {
+			r.evidence["changed_by_forks"]++
+			r.require(sent.LateError != "", "the call of %s at %d ms returned %q and ended as %q, and WaitAllFinal returned no error",
+				sent.Sender, sent.StartMs, sent.EarlyStatuses, finalStatuses)
+		}
 	}
 }

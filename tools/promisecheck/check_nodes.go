@@ -89,6 +89,9 @@ func (c *checker) checkReportedPayments(r *result, lookup *api.TransactionLookup
 func formatOutcome(lookup *api.TransactionLookup) string {
 	parts := []string{fmt.Sprint(lookup.Inclusion)}
 	for _, operation := range lookup.Operations {
+		if operation.Reason != nil && operation.Reason.Code == protocol.ReasonMalformedOperation.String() {
+			operation.Kind = "" // Before an upgrade, the client names the operation that it signed, and a node says "malformed".
+		}
 		parts = append(parts, operation.Kind, operation.Status, fmt.Sprint(operation.Reason))
 	}
 	return strings.Join(parts, " ")

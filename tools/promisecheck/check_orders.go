@@ -29,7 +29,7 @@ func (c *checker) collectStops() (triggered map[orderKey]api.Order, isLinked map
 // that a rejected swap has none.
 func (c *checker) checkSwaps(r *result) {
 	for _, sent := range c.requests {
-		if sent.Outcome == nil || len(sent.Outcome.Operations) != len(sent.Operations) || sent.Outcome.Inclusion.Height > c.lastHeight {
+		if !sent.hasOutcomes() || sent.Outcome.Inclusion.Height > c.lastHeight {
 			continue
 		}
 		for index, outcome := range sent.Outcome.Operations {

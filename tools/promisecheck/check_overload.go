@@ -7,18 +7,16 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-const (
-	blockBytesMax     = 4 << 20
-	fullBlockBytesMin = blockBytesMax * 3 / 4
-	// recoveryMs is how long a stopped signer or replica excuses a delay, a suspension or an election.
-	recoveryMs = 15_000
-)
+// recoveryMs is how long a stopped signer or replica excuses a delay, a suspension or an election.
+const recoveryMs = 15_000
 
 // checkFullBlocks requires that a block stays within the default cap, and that a full one delays no payout beyond two
 // blocks, suspends nobody and causes no election. Unlike the other latency checks, it does not excuse a signer that lags
 // or does not answer, because the overload may be the cause. It excuses only forks and processes that stopped
 // before the overload, which therefore cannot have crashed them.
 func (c *checker) checkFullBlocks(r *result) {
+	blockBytesMax := c.getProfile().BlockBytesMax()
+	fullBlockBytesMin := blockBytesMax * 3 / 4
 	publishedMs, lossTimesMs, stopTimesMs := c.findPublicationTimes(), c.findLeaderLosses(), c.findProcessStops()
 	for height, encoded := range c.EncodedBlocks {
 		if fullMs := publishedMs[uint64(height)]; len(encoded) >= fullBlockBytesMin {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
@@ -59,7 +60,7 @@ func TestOnlyARestartBeforeTheOverloadExcusesAnElectionAtAFullBlock(t *testing.T
 			t.Parallel()
 			edited := loadFixture(t, upgradeFixture)
 			silenceMs := findSilenceStart(edited)
-			resizeBlocks(blockBytesMax, test.silence.replaceStatuses)(edited)
+			resizeBlocks(ledger.DefaultBlockBytesMax, test.silence.replaceStatuses)(edited)
 			for _, block := range edited.publications {
 				if !test.isFullBefore && block.ReceivedMs <= silenceMs {
 					edited.EncodedBlocks[block.Height] = nil

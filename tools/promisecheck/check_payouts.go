@@ -26,7 +26,7 @@ func (c *checker) collectDebts() map[protocol.PayoutID]debt {
 		debts[id] = owed
 	}
 	for _, sent := range c.requests {
-		if sent.Outcome == nil || len(sent.Outcome.Operations) != len(sent.Operations) {
+		if !sent.hasOutcomes() {
 			continue
 		}
 		for index, outcome := range sent.Outcome.Operations {

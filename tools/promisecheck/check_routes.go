@@ -10,8 +10,11 @@ import (
 
 const (
 	postedLatencyBlocksMax = 2
-	progressBlocksMax      = 10
-	stallReportBlocksMax   = 3
+	// fastPostedLatencyBlocksMax is the bound of docs/signature-exchange.md for the fast profile.
+	fastPostedLatencyBlocksMax = 4
+	// A node may make no progress for progressBlocksMin blocks, or for progressMsMax if that is longer.
+	progressBlocksMin, progressMsMax = 10, 10_000
+	stallReportBlocksMax             = 3
 )
 
 // checkPostedSignatures requires valid posts, and payment within two blocks at which a threshold was signing,
@@ -30,9 +33,15 @@ func (c *checker) checkPostedSignatures(r *result) {
 	}
 	hasThreshold := c.findPayingHeights(func(*api.Status) bool { return true })
 	hasDirectThreshold := c.findPayingHeights(func(status *api.Status) bool { return !status.Stale })
-	mustPay := map[uint64]bool{}
+	mustPay, latencyBlocksMax := map[uint64]bool{}, uint64(postedLatencyBlocksMax)
+	if c.getProfile() == ledger.ProfileFast {
+		latencyBlocksMax = fastPostedLatencyBlocksMax
+	}
 	for height := range hasThreshold {
-		mustPay[height] = height >= r.firstHeight+postedLatencyBlocksMax && hasThreshold[height-1] && hasThreshold[height]
+		mustPay[height] = height >= r.firstHeight+latencyBlocksMax
+		for age := range latencyBlocksMax {
+			mustPay[height] = mustPay[height] && hasThreshold[height-age]
+		}
 		if mustPay[height] && !hasDirectThreshold[height] {
 			r.evidence["relayed_payouts"] += c.paymentCounts[height]
 		}
@@ -41,11 +50,11 @@ func (c *checker) checkPostedSignatures(r *result) {
 			r.evidence["partitioned_payouts"] += c.paymentCounts[height]
 		}
 	}
-	c.checkOverduePayouts(r, postedLatencyBlocksMax, mustPay)
+	c.checkOverduePayouts(r, latencyBlocksMax, mustPay)
 }
 
 // checkProgress requires that a node connected to every operator does not stay at one block, or unable to sign as a
-// member of the authority, while its peers advance by progressBlocksMax. The latency checks would take it for failed.
+// member of the authority, while its peers advance. The latency checks would take it for failed.
 // A member that is live must sign at once.
 func (c *checker) checkProgress(r *result) {
 	for received, status := range decodeResponses[api.Status](c.record, statusPath) {
@@ -57,7 +66,8 @@ func (c *checker) checkProgress(r *result) {
 	}
 	type progress struct{ height, networkHeight uint64 }
 	var networkHeight uint64
-	lastProgress := map[int]progress{}
+	progressBlocksMax := max(progressBlocksMin, c.getProfile().CountBlocks(progressMsMax))
+	lastProgress, streams := map[int]progress{}, c.splitPublications()
 	for _, received := range c.responses {
 		if received.Path != statusPath {
 			continue
@@ -67,7 +77,14 @@ func (c *checker) checkProgress(r *result) {
 			delete(lastProgress, received.NodeIndex)
 			continue
 		}
-		networkHeight = max(networkHeight, status.Height)
+		if networkHeight = max(networkHeight, status.Height); c.EVM != nil { // A node takes blocks only from its own deriver.
+			networkHeight = 0
+			for _, block := range streams[received.NodeIndex] {
+				if !block.IsDisconnect && block.ReceivedMs < received.ReceivedMs {
+					networkHeight = max(networkHeight, block.Height)
+				}
+			}
+		}
 		wasPaused := networkHeight > received.LedgerHeight+1
 		_, isMember := c.authorities[min(status.Height, c.lastHeight)].FindKey(status.SigningKey)
 		last, found := lastProgress[received.NodeIndex]

@@ -27,7 +27,9 @@ func (c *checker) checkStages(r *result) {
 		if report.Stage != api.StageFinal && (report.Height > c.lastHeight || c.isOrphan(report.Height, report.BlockHash) && report.Stage != "") {
 			continue
 		}
-		r.evidence[string(report.Stage)]++
+		if r.evidence[string(report.Stage)]++; report.IsStreamed {
+			r.evidence["streamed"]++
+		}
 		final, found := c.transactions[report.ID]
 		switch report.Stage {
 		case api.StageUnknown, api.StageQueued, api.StageMempool, api.StageRefused:

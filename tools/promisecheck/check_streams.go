@@ -30,7 +30,7 @@ func (c *checker) collectAccountEvents() []map[ledger.Address]*api.AccountEvents
 		events[height] = map[ledger.Address]*api.AccountEvents{}
 	}
 	for topic, updates := range c.collectUpdates() {
-		if owner, err := ledger.ParseAddress(strings.TrimPrefix(topic, api.TopicAccountPrefix)); err == nil {
+		if owner, err := ledger.ParseAnyAddress(strings.TrimPrefix(topic, api.TopicAccountPrefix)); err == nil {
 			for _, update := range updates {
 				events[update.Height][owner] = update.Account
 			}

@@ -18,45 +18,64 @@ import (
 
 const printedViolationsMax = 8
 
+type traits uint8
+
+const (
+	// needsSimulator marks a promise that depends on the simulated ledger's priority, caps or replicas.
+	needsSimulator traits = 1 << iota
+	needsEVM
+	// hasDeadline marks a check that a machine without spare processor time can fail.
+	hasDeadline
+)
+
 type check struct {
 	name string
 	// rulesVersion is the first version that makes the promise. The check applies from the block that activates it.
 	rulesVersion uint64
+	traits       traits
 	run          func(*checker, *result)
 }
 
 var allChecks = []check{
-	{"ledger-durability", 1, (*checker).checkPublications},
-	{"client-outcomes", 1, (*checker).checkRequests},
-	{"submission-stages", 1, (*checker).checkStages},
-	{"P1-limit", 1, (*checker).checkLimit},
-	{"P2-refund-deadline", 1, (*checker).checkRefundDeadline},
-	{"P3-deposits", 1, (*checker).checkDeposits},
-	{"P4-authorization", 1, (*checker).checkAuthorization},
-	{"P5-state-hashes", 1, (*checker).checkStateHashes},
-	{"P6-paid-once", 1, (*checker).checkPayments},
-	{"payout-latency", 1, (*checker).checkLatency},
-	{"balances", 1, (*checker).checkBalances},
-	{"trades", 1, (*checker).checkTrades},
-	{"final-lookups", 1, (*checker).checkLookups},
-	{"equal-responses", 1, (*checker).checkEqualResponses},
-	{"syncing", 1, (*checker).checkSyncing},
-	{"restart", 1, (*checker).checkRestarts},
-	{"streams", 1, (*checker).checkStreams},
-	{"book-streams", 1, (*checker).checkBookStreams},
-	{"node-progress", 1, (*checker).checkProgress},
-	{"ledger-replicas", 1, (*checker).checkReplicas},
-	{"ledger-failover", 1, (*checker).checkFailover},
-	{"rules-upgrade", 1, (*checker).checkUpgrade},
-	{"suspension", 2, (*checker).checkSuspension},
-	{"posted-signatures", 2, (*checker).checkPostedSignatures},
-	{"stall-reports", 2, (*checker).checkStallReports},
-	{"checkpoints", 2, (*checker).checkCheckpoints},
-	{"balance-proofs", 2, (*checker).checkProofs},
-	{"snapshot-sources", 2, (*checker).checkSnapshotTrials},
-	{"G7-full-blocks", 2, (*checker).checkFullBlocks},
-	{"G5-quotes", 3, (*checker).checkQuotes},
-	{"deposit-slots", 3, (*checker).checkDepositSlots},
+	{"ledger-durability", 1, 0, (*checker).checkPublications},
+	{"client-outcomes", 1, 0, (*checker).checkRequests},
+	{"submission-stages", 1, 0, (*checker).checkStages},
+	{"P1-limit", 1, 0, (*checker).checkLimit},
+	{"P2-refund-deadline", 1, hasDeadline, (*checker).checkRefundDeadline},
+	{"P3-deposits", 1, 0, (*checker).checkDeposits},
+	{"P4-authorization", 1, 0, (*checker).checkAuthorization},
+	{"P5-state-hashes", 1, 0, (*checker).checkStateHashes},
+	{"P6-paid-once", 1, 0, (*checker).checkPayments},
+	{"payout-latency", 1, needsSimulator | hasDeadline, (*checker).checkLatency},
+	{"balances", 1, 0, (*checker).checkBalances},
+	{"trades", 1, 0, (*checker).checkTrades},
+	{"final-lookups", 1, 0, (*checker).checkLookups},
+	{"equal-responses", 1, 0, (*checker).checkEqualResponses},
+	{"syncing", 1, 0, (*checker).checkSyncing},
+	{"restart", 1, 0, (*checker).checkRestarts},
+	{"streams", 1, 0, (*checker).checkStreams},
+	{"book-streams", 1, 0, (*checker).checkBookStreams},
+	{"node-progress", 1, hasDeadline, (*checker).checkProgress},
+	{"ledger-replicas", 1, 0, (*checker).checkReplicas},
+	{"ledger-failover", 1, needsSimulator | hasDeadline, (*checker).checkFailover},
+	{"rules-upgrade", 1, 0, (*checker).checkUpgrade},
+	{"suspension", 2, 0, (*checker).checkSuspension},
+	{"posted-signatures", 2, needsSimulator | hasDeadline, (*checker).checkPostedSignatures},
+	{"stall-reports", 2, needsSimulator, (*checker).checkStallReports},
+	{"checkpoints", 2, 0, (*checker).checkCheckpoints},
+	{"balance-proofs", 2, 0, (*checker).checkProofs},
+	{"snapshot-sources", 2, needsSimulator, (*checker).checkSnapshotTrials},
+	{"G7-full-blocks", 2, needsSimulator | hasDeadline, (*checker).checkFullBlocks},
+	{"G5-quotes", 3, 0, (*checker).checkQuotes},
+	{"deposit-slots", 3, needsSimulator, (*checker).checkDepositSlots},
+	{"open-orders", 1, 0, (*checker).checkOpenOrders},
+	{"statements", 1, 0, (*checker).checkStatements},
+	{"early-outcomes", 1, 0, (*checker).checkEarlyOutcomes},
+	{"ladders", 5, 0, (*checker).checkLadders},
+	{"deadlines", 5, 0, (*checker).checkDeadlines},
+	{"keys", 5, 0, (*checker).checkKeys},
+	{"matching-pause", 5, 0, (*checker).checkMatchingPause},
+	{"token-logs", 5, needsEVM, (*checker).checkTokenLogs},
 }
 
 // checker holds a record and what several checks derive from it.
@@ -78,6 +97,7 @@ type result struct {
 	name string
 	// firstHeight is the first block to which the check applies.
 	firstHeight uint64
+	hasDeadline bool
 	evidence    map[string]int
 	violations  []string
 }
@@ -93,14 +113,20 @@ func (r *result) recordMax(name string, value int) { r.evidence[name] = max(r.ev
 
 func runChecks(source *record, checks []check) (results []*result) {
 	c := &checker{record: source, finalChain: indexChain(source)}
+	if c.EVM != nil {
+		c.Forks = c.inferForks()
+	}
 	c.activationHeights = c.findActivationHeights()
 	c.accountEvents = c.collectAccountEvents()
 	c.debts = c.collectDebts()
 	c.mustPay = c.findPayingHeights(c.hasThresholdOfPeers)
 	c.departures = c.collectDepartures()
 	for _, check := range checks {
+		if check.traits&needsSimulator != 0 && c.EVM != nil || check.traits&needsEVM != 0 && c.EVM == nil {
+			continue
+		}
 		firstHeight, isActivated := c.activationHeights[check.rulesVersion]
-		outcome := &result{name: check.name, firstHeight: firstHeight, evidence: map[string]int{}}
+		outcome := &result{name: check.name, firstHeight: firstHeight, hasDeadline: check.traits&hasDeadline != 0, evidence: map[string]int{}}
 		if isActivated {
 			check.run(c, outcome)
 		}
@@ -114,7 +140,9 @@ func writeResults(output io.Writer, results []*result) error {
 	violationCount := 0
 	for _, outcome := range results {
 		verdict := "ok"
-		if len(outcome.violations) > 0 {
+		if len(outcome.violations) > 0 && outcome.hasDeadline {
+			verdict = fmt.Sprint("LATE ", len(outcome.violations))
+		} else if len(outcome.violations) > 0 {
 			verdict = fmt.Sprint("FAIL ", len(outcome.violations))
 		} else if len(outcome.evidence) == 0 {
 			verdict = "untested"
@@ -125,7 +153,7 @@ func writeResults(output io.Writer, results []*result) error {
 		}
 		fmt.Fprintln(output)
 		for _, violation := range outcome.violations[:min(len(outcome.violations), printedViolationsMax)] {
-			fmt.Fprintln(output, "   ", violation)
+			fmt.Fprintf(output, "    %.600s\n", violation)
 		}
 		violationCount += len(outcome.violations)
 	}
@@ -172,4 +200,19 @@ func divideCeil(dividend, divisor int64) int64 { return (dividend + divisor - 1)
 // String names the response in a violation.
 func (r *response) String() string {
 	return fmt.Sprintf("node %d, GET %s at %d ms", r.NodeIndex, r.Path, r.ReceivedMs)
+}
+
+// getProfile relies on the validation of the genesis.
+func (c *checker) getProfile() ledger.Profile {
+	profile, _ := ledger.FindProfile(c.Genesis.BlockIntervalMs)
+	return profile
+}
+
+// describeLoad returns the longest delay of the recorder's timer from the second before the parent of block height until that block.
+func (c *checker) describeLoad(height uint64) string {
+	publishedMs, delayMs := c.findPublicationTimes(), int64(0)
+	for second := publishedMs[height-1]/1000 - 1; second <= publishedMs[height]/1000; second++ {
+		delayMs = max(delayMs, c.TimerDelaysMs[second])
+	}
+	return fmt.Sprintf("(at %d ms; the recorder's timer was up to %d ms late)", publishedMs[height], delayMs)
 }

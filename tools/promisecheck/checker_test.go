@@ -125,7 +125,7 @@ func listVersion1Corruptions() []corruption {
 		{"client-outcomes", "never became final", func(f *record) { f.requests = append(f.requests, &request{IsUnconfirmed: true}) }},
 		{"P1-limit", "above limit", editResponses(limitPath, func(_ *response, l *api.Limit) { l.Prices["KAL/USD"] = "0.001" })},
 		{"P1-limit", "exceeds collateral", editResponses(limitPath, func(_ *response, l *api.Limit) { l.Limit = "1" + l.Limit })},
-		{"P2-refund-deadline", "took 4", delayBatches(refundDeadlineBlocks)},
+		{"P2-refund-deadline", "took 4", delayBatches(40)},
 		{"P3-deposits", "has 2 refunds", editPayment(protocol.DepositRefund, duplicatePayment)},
 		{"P3-deposits", "has 0 refunds", editPayment(protocol.DepositRefund, func(p *ledger.Transfer, _ *batch) { p.Memo = "" })},
 		{"P4-authorization", "no cause", editPayment(protocol.Withdrawal, func(p *ledger.Transfer, _ *batch) { p.Memo = "theft" })},

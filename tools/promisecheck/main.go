@@ -20,15 +20,16 @@ func newRecordCommand() *cobra.Command {
 	var options recordOptions
 	command := &cobra.Command{
 		Use:   "record FILE",
-		Short: "Trade on an unused network from `kaldera scenario prepare`, and write the record to FILE",
+		Short: "Trade on an unused network from `kaldera scenario prepare` or `kaldera devnet --evm`, and write the record to FILE",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return recordNetwork(command.Context(), options, arguments[0])
 		},
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&options.ledgerURLs, "ledger", nil, "URL of every ledger replica")
+	flags.StringSliceVar(&options.ledgerURLs, "ledger", nil, "URL of every ledger replica or deriver")
 	flags.StringVar(&options.kalderaPath, "kaldera", "", "kaldera binary for the snapshot trials; without it they are skipped")
+	flags.StringVar(&options.evmURL, "evm-rpc", "", "URL of the EVM endpoint, if the network settles on an EVM chain")
 	flags.StringSliceVar(&options.nodeURLs, "nodes", nil, "API URL of every node, including the gateways")
 	flags.StringSliceVar(&options.gatewayURLs, "gateways", nil, "API URLs through which the traders send requests and subscribe")
 	flags.Uint64Var(&options.burstHeight, "burst-height", 40, "block after which the traders request 5,000 withdrawals at once")

@@ -36,10 +36,15 @@ const (
 
 func (r *recorder) startObservers(ctx context.Context) *sync.WaitGroup {
 	observers := new(sync.WaitGroup)
-	observers.Go(func() { r.probeMempool(ctx) })
+	if r.evm == nil { // Each deriver has its own mempool.
+		observers.Go(func() { r.probeMempool(ctx) })
+	}
+	observers.Go(func() { r.measureTimerDelays(ctx) })
 	for index := range r.replicas {
 		observers.Go(func() { r.followReplica(ctx, index) })
-		observers.Go(func() { r.pollReplica(ctx, index) })
+		if r.evm == nil {
+			observers.Go(func() { r.pollReplica(ctx, index) })
+		}
 	}
 	for index, nodeURL := range r.nodeURLs {
 		observers.Go(func() { r.pollNode(ctx, index, nodeURL) })
@@ -50,7 +55,7 @@ func (r *recorder) startObservers(ctx context.Context) *sync.WaitGroup {
 		topics = append(topics, api.TopicBookPrefix+r.genesis.FormatMarket(protocol.MarketID(market)))
 	}
 	for _, key := range r.keys {
-		topics = append(topics, api.TopicAccountPrefix+key.Address().String())
+		topics = append(topics, api.TopicAccountPrefix+r.genesis.ChainID.FormatAddress(key.Address()))
 	}
 	for index, group := range slices.Collect(slices.Chunk(topics, topicsPerConnection)) {
 		observers.Go(func() { r.followTopics(ctx, r.clients[index%len(r.clients)], group) })
@@ -74,17 +79,18 @@ func (r *recorder) followTopics(ctx context.Context, nodes *client.Client, topic
 	}
 }
 
-// pollNode reads the status several times a block and the state once, whatever the status says.
+// pollNode reads the status several times a block and the state once a block, or at most once a second, whatever the status says.
 func (r *recorder) pollNode(ctx context.Context, nodeIndex int, nodeURL string) {
 	var polledHeight uint64
+	strideBlocks := uint64(max(1, time.Second/r.blockInterval))
 	for r.waitForPoll(ctx) {
 		height := r.ledgerHeight.Load()
-		if !r.recordResponse(ctx, nodeIndex, nodeURL, statusPath) || height == polledHeight {
+		if !r.recordResponse(ctx, nodeIndex, nodeURL, statusPath) || height/strideBlocks == polledHeight/strideBlocks {
 			continue
 		}
 		polledHeight = height
 		paths := r.selectPaths(height)
-		if (height+uint64(nodeIndex))%sampleIntervalBlocks == 0 {
+		if (height/strideBlocks+uint64(nodeIndex))%sampleIntervalBlocks == 0 {
 			paths = append(paths, signersPath, networkPath)
 		}
 		for _, path := range append(paths, statusPath) {
@@ -101,20 +107,25 @@ func (r *recorder) selectPaths(height uint64) []string {
 	paths := []string{
 		limitPath,
 		fmt.Sprint(blockPathPrefix, ledger.ComputeFinalHeight(height)),
-		fmt.Sprint(blockPathPrefix, random.Uint64N(height)),
+		fmt.Sprint(blockPathPrefix, height-random.Uint64N(1+height-r.genesis.Start.Height)),
 	}
 	market := r.genesis.FormatMarket(protocol.MarketID(random.IntN(len(r.genesis.Markets))))
 	marketPath := "/v1/markets/" + strings.ReplaceAll(market, "/", "-")
 	paths = append(paths, marketPath+"/book",
 		selectOne(random, marketPath+"/trades?limit=20", marketPath+"/candles?interval=1m", "/v1/tickers", "/v1/queue"))
-	list := selectOne(random, "orders", "orders?status=closed", "fills", "deposits", "payouts", "transfers", "rejections")
-	for _, resource := range []string{"balances", "balances", list} {
-		paths = append(paths, fmt.Sprintf("/v1/accounts/%s/%s", selectOne(random, r.keys...).Address(), resource))
+	list := selectOne(random, "orders?status=closed", "fills", "deposits", "payouts", "transfers", "rejections")
+	for _, resource := range []string{"balances", "balances", "orders", list} {
+		paths = append(paths, fmt.Sprintf("/v1/accounts/%s/%s", r.genesis.ChainID.FormatAddress(r.selectAccount(random)), resource))
 	}
 	if id, found := r.finalTransactions.Load(random.Uint64N(height)); found {
 		paths = append(paths, fmt.Sprint(lookupPathPrefix, id))
 	}
 	return paths
+}
+
+// selectAccount prefers the first traders, which are the busiest.
+func (r *recorder) selectAccount(random *rand.Rand) ledger.Address {
+	return r.keys[random.IntN(1+random.IntN(len(r.keys)))].Address()
 }
 
 // recordResponse reports whether the node answered.

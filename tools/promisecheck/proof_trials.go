@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -21,7 +22,7 @@ type proofTrial struct {
 	Verified *proof.Balances `json:"verified,omitempty"`
 	Error    string          `json:"error,omitempty"`
 	IsStale  bool            `json:"is_stale,omitempty"`
-	// IsAccepted has an entry for each name in proofAlterations.
+	// IsAccepted has an entry for each alteration.
 	IsAccepted map[string]bool `json:"is_accepted,omitempty"`
 }
 
@@ -31,22 +32,28 @@ type proofInput struct {
 	Claim       api.BalanceProof
 	Certificate api.Certificate
 	Now         time.Time
+	// ClockError bounds the difference between Now and the time of the certificate.
+	ClockError time.Duration
 }
 
 // proofAlterations each invalidate a valid input.
 var proofAlterations = map[string]func(*proofInput){
-	"leaf":                 func(p *proofInput) { flipRandomBit(p.Claim.Leaves...) },
-	"scalars":              func(p *proofInput) { flipRandomBit(p.Claim.Scalars) },
-	"trailing_field":       func(p *proofInput) { flipRandomBit(p.Claim.TrailingFields...) },
-	"bucket_index":         func(p *proofInput) { p.Claim.BucketIndex++ },
-	"state_hash":           func(p *proofInput) { flipRandomBit(p.Claim.Checkpoint.StateHash[:]) },
-	"height":               func(p *proofInput) { p.Claim.Checkpoint.Height++ },
-	"owner":                func(p *proofInput) { flipRandomBit(p.Owner[:]) },
+	"leaf":           func(p *proofInput) { flipRandomBit(p.Claim.Leaves...) },
+	"scalars":        func(p *proofInput) { flipRandomBit(p.Claim.Scalars) },
+	"trailing_field": func(p *proofInput) { flipRandomBit(p.Claim.TrailingFields...) },
+	"bucket_index":   func(p *proofInput) { p.Claim.BucketIndex++ },
+	"state_hash":     func(p *proofInput) { flipRandomBit(p.Claim.Checkpoint.StateHash[:]) },
+	"height":         func(p *proofInput) { p.Claim.Checkpoint.Height++ },
+	"owner":          func(p *proofInput) { flipRandomBit(p.Owner[:]) },
+	"expired":        func(p *proofInput) { p.Now = p.Now.Add(proof.AgeMax + p.ClockError + time.Second) },
+}
+
+// certificateAlterations apply only on the simulated ledger.
+var certificateAlterations = map[string]func(*proofInput){
 	"block":                func(p *proofInput) { flipRandomBit(p.Certificate.Block) },
 	"descendant":           func(p *proofInput) { flipRandomBit(p.Certificate.Descendants...) },
 	"missing_descendant":   func(p *proofInput) { p.Certificate.Descendants = p.Certificate.Descendants[:1] },
 	"duplicate_descendant": func(p *proofInput) { p.Certificate.Descendants[1] = p.Certificate.Descendants[0] },
-	"expired":              func(p *proofInput) { p.Now = p.Now.Add(proof.AgeMax + time.Second) },
 }
 
 // flipRandomBit changes one bit of the concatenation of buffers, which must not be empty.
@@ -67,7 +74,10 @@ func flipRandomBit(buffers ...[]byte) {
 
 func (r *recorder) runProofTrials(ctx context.Context, nodeIndex int) {
 	verifier := proof.NewVerifier(r.genesis)
-	for wait.Sleep(ctx, rand.N(2*sampleIntervalBlocks*r.blockInterval)) {
+	if r.evm != nil {
+		verifier = verifier.WithEVMEndpoint(r.evm)
+	}
+	for wait.Sleep(ctx, rand.N(2*sampleIntervalBlocks*max(r.blockInterval, time.Second))) {
 		input := fetchProof(ctx, r.nodeURLs[nodeIndex], r.keys[rand.IntN(len(r.keys))].Address())
 		if input != nil {
 			trial := runProofTrial(verifier, input)
@@ -85,7 +95,9 @@ func fetchProof(ctx context.Context, nodeURL string, owner ledger.Address) *proo
 		return nil
 	}
 	header, _ := ledger.DecodeHeader(input.Certificate.Block) // The verifier reports an undecodable block.
-	input.Now = time.UnixMilli(int64(header.TimestampMs))
+	if input.Now = time.UnixMilli(int64(header.TimestampMs)); input.Certificate.EVM != nil {
+		input.Now, input.ClockError = time.Now(), proof.AgeMax
+	}
 	return input
 }
 
@@ -99,7 +111,11 @@ func runProofTrial(verifier *proof.Verifier, input *proofInput) *proofTrial {
 		return &proofTrial{Error: err.Error()}
 	}
 	trial := &proofTrial{Verified: verified, IsAccepted: map[string]bool{}}
-	for name, alterInput := range proofAlterations {
+	alterations := maps.Clone(proofAlterations)
+	if input.Certificate.EVM == nil {
+		maps.Copy(alterations, certificateAlterations)
+	}
+	for name, alterInput := range alterations {
 		var altered proofInput
 		if err := json.Unmarshal(encoded, &altered); err != nil {
 			return &proofTrial{Error: err.Error()}

@@ -27,6 +27,7 @@ type entry struct {
 	Proof       *proofTrial        `json:"proof,omitempty"`
 	Snapshot    *snapshotTrial     `json:"snapshot,omitempty"`
 	Stage       *stageReport       `json:"stage,omitempty"`
+	Statement   *statementTrial    `json:"statement,omitempty"`
 	Trailer     *trailer           `json:"trailer,omitempty"`
 }
 
@@ -42,7 +43,15 @@ type request struct {
 	IsUnconfirmed bool                   `json:"is_unconfirmed,omitempty"`
 	RefusalCode   string                 `json:"refusal_code,omitempty"`
 	// WasSettled is set if the call ended as unconfirmed, so that the result is that of SettleTransaction.
-	WasSettled bool `json:"was_settled,omitempty"`
+	WasSettled       bool   `json:"was_settled,omitempty"`
+	UnconfirmedError string `json:"unconfirmed_error,omitempty"`
+	// EarlyStatuses has each operation's status if the call returned before finality. LateError is then that of WaitAllFinal.
+	EarlyStatuses []string `json:"early_statuses,omitempty"`
+	LateError     string   `json:"late_error,omitempty"`
+	// HasReplacedKey is set if the rotation of the signing key was final before the call.
+	HasReplacedKey bool  `json:"has_replaced_key,omitempty"`
+	StartMs        int64 `json:"start_ms,omitempty"`
+	EndMs          int64 `json:"end_ms,omitempty"`
 	// HasTopUp is set if the sender's wallet received the missing funds after the call had returned.
 	HasTopUp bool `json:"has_top_up,omitempty"`
 }
@@ -78,7 +87,11 @@ type trailer struct {
 	BlockIntervalMs int64             `json:"block_interval_ms,omitempty"`
 	// ReplicaHashes holds each replica's hash of the last final block, or zero if it served none.
 	ReplicaHashes []ledger.Hash `json:"replica_hashes,omitempty"`
-	// EncodedBlocks holds the final blocks from height 0.
+	// EVM is what the EVM endpoint served. It is nil on the simulated ledger.
+	EVM *evmRecord `json:"evm,omitempty"`
+	// TimerDelaysMs maps a second of the run to the longest delay of the recorder's own timer, which measures the machine's load.
+	TimerDelaysMs map[int64]int64 `json:"timer_delays_ms,omitempty"`
+	// EncodedBlocks holds the final blocks from height 0. On an EVM chain, those up to the genesis are nil.
 	EncodedBlocks [][]byte `json:"encoded_blocks"`
 }
 
@@ -95,6 +108,7 @@ type record struct {
 	proofTrials      []*proofTrial
 	snapshotTrials   []*snapshotTrial
 	stageReports     []*stageReport
+	statementTrials  []*statementTrial
 	// rebootCount is how often a majority of the replicas lost their watermarks, which no response shows.
 	rebootCount int
 }
@@ -161,6 +175,8 @@ func decodeRecord(lines io.Reader) (*record, error) {
 			decoded.snapshotTrials = append(decoded.snapshotTrials, line.Snapshot)
 		case line.Stage != nil:
 			decoded.stageReports = append(decoded.stageReports, line.Stage)
+		case line.Statement != nil:
+			decoded.statementTrials = append(decoded.statementTrials, line.Statement)
 		case line.Trailer != nil:
 			decoded.trailer = *line.Trailer
 			return decoded, decoded.decodeTrailer()
@@ -176,6 +192,10 @@ func (r *record) decodeTrailer() error {
 		return errors.New("the record's trailer lacks genesis, authority or encoded_blocks")
 	}
 	for height, encoded := range r.EncodedBlocks {
+		if r.EVM != nil && uint64(height) <= r.Genesis.Start.Height {
+			r.blocks = append(r.blocks, &ledger.Block{Header: ledger.Header{Height: uint64(height), Origin: r.Genesis.Start.Hash}})
+			continue
+		}
 		block, err := ledger.DecodeBlock(encoded)
 		if err != nil {
 			return fmt.Errorf("decode block %d: %w", height, err)

@@ -18,15 +18,17 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/evmrpc"
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// trailingBlockCount is how long recording continues after the last request, so that every stream passes it.
+// trailingBlockCount is how many blocks the record has after the last request, for its payouts, and how long recording
+// then continues, so that every stream passes them.
 const trailingBlockCount = 10
 
 type recordOptions struct {
-	kalderaPath            string
+	kalderaPath, evmURL    string
 	ledgerURLs             []string
 	nodeURLs, gatewayURLs  []string
 	burstHeight            uint64
@@ -40,8 +42,10 @@ type recorder struct {
 	*recordWriter
 	ledger   *ledgerhttp.Client
 	replicas []*ledgerhttp.Client
-	genesis  *protocol.Genesis
-	keys     []*ledger.PrivateKey
+	// evm is nil on the simulated ledger.
+	evm     *evmrpc.Client
+	genesis *protocol.Genesis
+	keys    []*ledger.PrivateKey
 	// fundingKey is the last of keys. It tops up wallets instead of trading.
 	fundingKey    *ledger.PrivateKey
 	blockInterval time.Duration
@@ -50,18 +54,20 @@ type recorder struct {
 	ledgerHeight  atomic.Uint64
 	// isDraining is set after the duration or the first SIGINT. No request starts afterwards.
 	isDraining atomic.Bool
-	// clients[i] prefers gateway i and fails over to the others.
+	// clients[i] prefers gateway i and fails over to the others. The last one has no trader streams.
 	clients []*client.Client
 	// finalTransactions maps a height to the id of one trader's transaction in that final block.
 	finalTransactions sync.Map
 	// mempoolReports passes a report to probeMempool if that is idle.
 	mempoolReports chan stageReport
+	// timerDelaysMs belongs to measureTimerDelays until the observers have stopped.
+	timerDelaysMs map[int64]int64
 }
 
 func recordNetwork(ctx context.Context, options recordOptions, path string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, options.duration+2*options.drainTimeout)
 	defer cancel()
-	r := &recorder{recordOptions: options, startTime: time.Now(), mempoolReports: make(chan stageReport)}
+	r := &recorder{recordOptions: options, startTime: time.Now(), mempoolReports: make(chan stageReport), timerDelaysMs: map[int64]int64{}}
 	if err := r.connect(ctx); err != nil {
 		return err
 	}
@@ -83,13 +89,17 @@ func (r *recorder) connect(ctx context.Context) (err error) {
 	if len(r.nodeURLs) == 0 || len(r.gatewayURLs) == 0 || len(r.ledgerURLs) == 0 || r.traderCount < 2 {
 		return errors.New("--nodes, --gateways and --ledger need at least one URL, and --traders must be at least 2")
 	}
-	httpClient := r.newTraderHTTPClient()
-	for index := range r.gatewayURLs {
+	if r.evmURL != "" {
+		if r.evm, err = evmrpc.New(r.evmURL, nil); err != nil {
+			return err
+		}
+	}
+	for index := range len(r.gatewayURLs) + 1 {
 		nodes, err := client.New(slices.Concat(r.gatewayURLs[index:], r.gatewayURLs[:index])...)
 		if err != nil {
 			return err
 		}
-		r.clients = append(r.clients, nodes.WithHTTPClient(httpClient))
+		r.clients = append(r.clients, nodes.WithHTTPClient(r.newTraderHTTPClient(index == len(r.gatewayURLs))).WithEVMEndpoint(r.evm))
 	}
 	for _, ledgerURL := range r.ledgerURLs {
 		replica, err := ledgerhttp.NewClient(ledgerURL)
@@ -115,16 +125,22 @@ func (r *recorder) connect(ctx context.Context) (err error) {
 	if r.genesis, err = r.clients[0].GetGenesis(ctx); err != nil {
 		return err
 	}
+	if r.genesis.ChainID.IsEVM() != (r.evm != nil) {
+		return fmt.Errorf("the chain is %q and --evm-rpc is %q, expected an endpoint exactly on an EVM chain", r.genesis.ChainID, r.evmURL)
+	}
 	for index, nodes := range r.clients {
 		r.clients[index] = nodes.WithNetworkID(r.genesis.DescribeNetwork().ComputeID())
 	}
 	return nil
 }
 
-// deriveKeys computes the keys to which `kaldera scenario prepare` allocates coins and tokens.
+// deriveKeys computes the keys to which `kaldera scenario prepare` or `kaldera devnet` allocates coins and tokens.
 func (r *recorder) deriveKeys() error {
 	for index := range r.traderCount {
 		key := r.deriveKey("trader", index)
+		if r.evm != nil {
+			key = ledger.NewEVMPrivateKey(key.Seed())
+		}
 		if index >= len(r.genesis.Allocations) || r.genesis.Allocations[index].Owner != key.Address() {
 			return fmt.Errorf("the genesis has no trader %d of seed %d; check --traders and --seed", index, r.seed)
 		}
@@ -155,14 +171,17 @@ func (r *recorder) recordTraffic(ctx context.Context) (lastHeight uint64, err er
 	for index := range len(r.keys) - 1 {
 		traders.Go(func() error { return r.runTrader(traderCtx, index) })
 	}
-	traders.Go(func() error { return r.runRefusalTrials(traderCtx) })
+	if r.evm == nil {
+		traders.Go(func() error { return r.runRefusalTrials(traderCtx) })
+	}
+	traders.Go(func() error { r.runStatementTrials(traderCtx); return nil })
 	if r.kalderaPath != "" {
 		traders.Go(func() error { return r.runSnapshotTrials(traderCtx) })
 	}
 	if err := traders.Wait(); err != nil {
 		return 0, err
 	}
-	lastHeight = r.ledgerHeight.Load()
+	lastHeight = r.ledgerHeight.Load() + trailingBlockCount
 	slog.Info("traders finished", "height", lastHeight)
 	for r.ledgerHeight.Load() < lastHeight+trailingBlockCount {
 		if !r.waitForPoll(ctx) {
@@ -173,18 +192,23 @@ func (r *recorder) recordTraffic(ctx context.Context) (lastHeight uint64, err er
 }
 
 func (r *recorder) writeTrailer(ctx context.Context, lastHeight uint64) error {
-	custody, err := r.ledger.GetAccountAt(ctx, r.genesis.Custody.Address, 0)
+	custody, err := r.ledger.GetAccountAt(ctx, r.genesis.Custody.Address, r.genesis.Start.Height)
 	if err != nil {
 		return err
 	}
 	last := &trailer{Version: recordFormatVersion, Genesis: r.genesis, Authority: custody.Authority}
-	last.BlockIntervalMs = r.blockInterval.Milliseconds()
+	last.BlockIntervalMs, last.TimerDelaysMs = r.blockInterval.Milliseconds(), r.timerDelaysMs
 	last.ReplicaHashes = r.fetchReplicaHashes(ctx, lastHeight)
-	last.Forks, err = r.ledger.ListForks(ctx)
+	if r.evm != nil {
+		last.EncodedBlocks = make([][]byte, r.genesis.Start.Height+1)
+		last.EVM, err = r.fetchEVMRecord(ctx, lastHeight)
+	} else {
+		last.Forks, err = r.ledger.ListForks(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	for height := range lastHeight + 1 {
+	for height := uint64(len(last.EncodedBlocks)); height <= lastHeight; height++ {
 		encoded, err := r.ledger.GetBlock(ctx, height)
 		if err != nil {
 			return err
@@ -202,4 +226,12 @@ func (r *recorder) getPollInterval() time.Duration { return r.blockInterval / 4 
 
 func (r *recorder) waitForPoll(ctx context.Context) bool {
 	return wait.Sleep(ctx, r.getPollInterval())
+}
+
+// measureTimerDelays shows whether the machine had processor time to spare when a deadline was missed.
+func (r *recorder) measureTimerDelays(ctx context.Context) {
+	const intervalMs = 10
+	for startMs := r.getElapsedMs(); wait.Sleep(ctx, intervalMs*time.Millisecond); startMs = r.getElapsedMs() {
+		r.timerDelaysMs[startMs/1000] = max(r.timerDelaysMs[startMs/1000], r.getElapsedMs()-startMs-intervalMs)
+	}
 }

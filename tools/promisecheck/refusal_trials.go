@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/codec"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -29,7 +31,7 @@ func (r *recorder) runRefusalTrials(ctx context.Context) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	for workerIndex := range concurrentRefusalTrialCount {
 		workers.Go(func() error {
-			for index := workerIndex; !r.isDraining.Load() && r.waitForPoll(ctx); index += concurrentRefusalTrialCount {
+			for index := workerIndex; !r.isDraining.Load() && wait.Sleep(ctx, time.Second); index += concurrentRefusalTrialCount {
 				if err := r.runRefusalTrial(ctx, sender, index); err != nil {
 					return fmt.Errorf("refusal trial %d: %w", index, err)
 				}
@@ -58,13 +60,13 @@ func (r *recorder) runRefusalTrial(ctx context.Context, sender *client.Sender, i
 			return err
 		}
 	}
-	trader, err := r.clients[index%len(r.clients)].NewTrader(ctx, key, client.TraderOptions{AllowStalledDeposits: true})
+	trader, err := r.openSession(ctx, index, key, client.TraderOptions{AllowStalledDeposits: true})
 	if err != nil {
 		return err
 	}
 	defer trader.Close()
 	deposit := &ledger.Transfer{To: r.genesis.Custody.Address, Coin: coin, Amount: refusedDepositAmount}
-	r.executeRequest(ctx, trader, protocol.LaneTransfer, &request{Operations: []ledger.Operation{{Transfer: deposit}}, HasTopUp: true})
+	trader.executeRequest(ctx, protocol.LaneTransfer, &request{Operations: []ledger.Operation{{Transfer: deposit}}, HasTopUp: true})
 	return fundWallet(refusedDepositAmount)
 }
 

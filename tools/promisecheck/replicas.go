@@ -23,6 +23,9 @@ func (r *recorder) followReplica(ctx context.Context, replicaIndex int) {
 	var lastBlock ledger.BlockRef
 	handleBlock := func(update ledger.BlockUpdate) error {
 		header, err := ledger.VerifyHeader(update.Encoded, r.genesis.ChainID, r.genesis.ProducerKey)
+		if r.evm != nil { // Each deriver has its own key, and checkTokenLogs compares the hashes with the EVM chain.
+			header, err = ledger.DecodeHeader(update.Encoded)
+		}
 		if err != nil {
 			return err
 		}
@@ -39,7 +42,7 @@ func (r *recorder) followReplica(ctx context.Context, replicaIndex int) {
 		// The stream resumes as a node's does.
 		streamContext := ledgerhttp.WithKnownBlock(ctx, lastBlock, func() { isConnected = true })
 		// FollowBlocks always ends with an error, and the next entry records that.
-		_ = r.replicas[replicaIndex].FollowBlocks(streamContext, ledger.ComputeFinalHeight(headHeight), handleBlock)
+		_ = r.replicas[replicaIndex].FollowBlocks(streamContext, max(ledger.ComputeFinalHeight(headHeight), r.genesis.Start.Height), handleBlock)
 		if isConnected {
 			r.writeEntry(entry{Publication: &publication{
 				BlockRef:     ledger.BlockRef{Height: r.ledgerHeight.Load()},

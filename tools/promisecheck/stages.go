@@ -10,12 +10,13 @@ import (
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// stageReport is what one line of a submission's response told a trader about one transaction.
+// stageReport is what one line of a submission's response, or one statement of a trader stream, told a trader about one transaction.
 type stageReport struct {
 	api.AsOf
 	Host            string      `json:"host"`
@@ -23,27 +24,39 @@ type stageReport struct {
 	ID              ledger.Hash `json:"id"`
 	Stage           api.Stage   `json:"stage"`
 	InclusionHeight uint64      `json:"inclusion_height,omitempty"`
+	IsStreamed      bool        `json:"is_streamed,omitempty"`
 	// LedgerState is set in the copy that probeMempool records.
 	LedgerState ledgerapi.TransactionState `json:"ledger_state,omitempty"`
 }
 
-// stageTransport records the responses to submissions as the client reads them.
+// stageTransport records the responses to submissions, and the trader streams, as the client reads them.
 type stageTransport struct {
 	http.Transport
 	recorder *recorder
+	// refusesStreams imitates a proxy without WebSockets, so that the client submits over HTTP.
+	refusesStreams bool
 }
 
-func (r *recorder) newTraderHTTPClient() *http.Client {
-	return &http.Client{Transport: &stageTransport{http.Transport{MaxIdleConnsPerHost: r.traderCount}, r}}
+func (r *recorder) newTraderHTTPClient(refusesStreams bool) *http.Client {
+	return &http.Client{Transport: &stageTransport{http.Transport{MaxIdleConnsPerHost: r.traderCount}, r, refusesStreams}}
 }
 
 // RoundTrip implements http.RoundTripper.
 func (t *stageTransport) RoundTrip(httpRequest *http.Request) (*http.Response, error) {
+	isStream := httpRequest.URL.Path == traderstream.Path
+	if isStream && t.refusesStreams {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Request: httpRequest}, nil
+	}
 	httpResponse, err := t.Transport.RoundTrip(httpRequest)
-	if err == nil && httpResponse.StatusCode == http.StatusOK && strings.HasPrefix(httpRequest.URL.Path, api.SubmissionsPath) {
+	if err != nil {
+		return nil, err
+	}
+	if connection, isUpgraded := httpResponse.Body.(io.ReadWriteCloser); isStream && isUpgraded {
+		httpResponse.Body = &streamObserver{ReadWriteCloser: connection, recorder: t.recorder, host: httpRequest.URL.Host, inclusionHeights: map[uint64]uint64{}}
+	} else if httpResponse.StatusCode == http.StatusOK && strings.HasPrefix(httpRequest.URL.Path, api.SubmissionsPath) {
 		httpResponse.Body = &stageReader{ReadCloser: httpResponse.Body, recorder: t.recorder, host: httpRequest.URL.Host}
 	}
-	return httpResponse, err
+	return httpResponse, nil
 }
 
 type stageReader struct {
@@ -58,7 +71,7 @@ func (s *stageReader) Read(buffer []byte) (int, error) {
 	for part := range bytes.Lines(buffer[:byteCount]) {
 		s.partialLine = append(s.partialLine, part...)
 		if part[len(part)-1] == '\n' {
-			s.recordStages(s.partialLine)
+			s.recorder.recordLine(stageReport{Host: s.host}, s.partialLine)
 			s.partialLine = nil
 		}
 	}
@@ -76,19 +89,25 @@ func decodeUpdate(line []byte) (update api.SubmissionUpdate) {
 	return update
 }
 
-func (s *stageReader) recordStages(line []byte) {
-	r, update := s.recorder, decodeUpdate(line)
+// recordLine records a copy of report for each transaction of one line of a submission.
+func (r *recorder) recordLine(report stageReport, line []byte) {
+	update := decodeUpdate(line)
 	for _, progress := range update.Transactions {
-		report := stageReport{AsOf: update.AsOf, Host: s.host, ReceivedMs: r.getElapsedMs(), ID: progress.ID, Stage: progress.Stage}
+		report.AsOf, report.ID, report.Stage, report.InclusionHeight = update.AsOf, progress.ID, progress.Stage, 0
 		if progress.Outcome != nil {
 			report.InclusionHeight = progress.Outcome.Inclusion.Height
 		}
-		r.writeEntry(entry{Stage: &report})
-		if report.Stage == api.StageMempool {
-			select {
-			case r.mempoolReports <- report:
-			default:
-			}
+		r.recordStage(report)
+	}
+}
+
+func (r *recorder) recordStage(report stageReport) {
+	report.ReceivedMs = r.getElapsedMs()
+	r.writeEntry(entry{Stage: &report})
+	if report.Stage == api.StageMempool {
+		select {
+		case r.mempoolReports <- report:
+		default:
 		}
 	}
 }

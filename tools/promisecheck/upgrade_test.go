@@ -87,10 +87,10 @@ func listUpgradeCorruptions() []corruption {
 		{"submission-stages", "does not know", editStages(api.StageMempool, func(s *stageReport) { s.LedgerState = ledgerapi.StateUnknown })},
 		{"G5-quotes", "crossed", editResponses("/book", func(_ *response, b *api.Book) { b.Asks = b.Bids })},
 		{"G5-quotes", "stale price", editResponses(limitPath, func(_ *response, l *api.Limit) { l.PriceStale = true })},
-		{"G7-full-blocks", "bytes, expected", resizeBlocks(blockBytesMax + 1)},
-		{"G7-full-blocks", "and left", resizeBlocks(blockBytesMax, delayBatches(postedLatencyBlocksMax), func(f *record) { f.responses = nil })},
-		{"G7-full-blocks", "leader changed", resizeBlocks(blockBytesMax, addElection)},
-		{"G7-full-blocks", "was suspended", resizeBlocks(blockBytesMax, removeSigner)},
+		{"G7-full-blocks", "bytes, expected", resizeBlocks(ledger.DefaultBlockBytesMax + 1)},
+		{"G7-full-blocks", "and left", resizeBlocks(ledger.DefaultBlockBytesMax, delayBatches(postedLatencyBlocksMax), func(f *record) { f.responses = nil })},
+		{"G7-full-blocks", "leader changed", resizeBlocks(ledger.DefaultBlockBytesMax, addElection)},
+		{"G7-full-blocks", "was suspended", resizeBlocks(ledger.DefaultBlockBytesMax, removeSigner)},
 		{"deposit-slots", "6 consecutive blocks", fillTransferSlots(depositWaitBlocksMax + 1)},
 	}
 }
