@@ -14,8 +14,12 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// One call in interruptedCallRatio has a timeout of at most three blocks, after which SettleTransaction decides it.
-const interruptedCallRatio = 20
+const (
+	// One call in interruptedCallRatio has a timeout of at most three blocks, after which SettleTransaction decides it.
+	interruptedCallRatio = 20
+	// After settlementTimeout, the next attempt uses the current Trader, because only the current key can settle.
+	settlementTimeout = 15 * time.Second
+)
 
 // session is one key's use of the Go client.
 type session struct {
@@ -83,7 +87,9 @@ func (s *session) recordCall(ctx context.Context, sent *request, send call) {
 			break
 		}
 		sent.WasSettled, sent.UnconfirmedError = true, cmp.Or(sent.UnconfirmedError, err.Error())
-		outcome, err = s.trader.Load().SettleTransaction(ctx, unconfirmed)
+		attemptCtx, cancel := context.WithTimeout(ctx, settlementTimeout)
+		outcome, err = s.trader.Load().SettleTransaction(attemptCtx, unconfirmed)
+		cancel()
 	}
 	sent.Sender, sent.Outcome, sent.EndMs = s.address, outcome, s.getElapsedMs()
 	if outcome != nil {

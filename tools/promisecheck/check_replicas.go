@@ -88,6 +88,9 @@ func (c *checker) checkFailover(r *result) {
 // findObjectionStart reports whether a majority of the replicas started between startMs and endMs. It then returns the
 // time at which that majority was down, or at which its first leader was lost during the wait. No further loss counts.
 func (c *checker) findObjectionStart(startMs, endMs int64, lossTimesMs []int64) (timeMs int64, found bool) {
+	if endMs-startMs+replicaSilenceMs < objectionMs { // No such time could be objectionMs before endMs.
+		return 0, false
+	}
 	startTimesMs, restartsMs := map[int]int64{}, map[int]int64{}
 	for _, received := range c.replicaResponses {
 		var status ledgerapi.ReplicaStatus

@@ -14,7 +14,8 @@ const (
 	fastPostedLatencyBlocksMax = 4
 	// A node may make no progress for progressBlocksMin blocks, or for progressMsMax if that is longer.
 	progressBlocksMin, progressMsMax = 10, 10_000
-	stallReportBlocksMax             = 3
+	// stallMs is the period of missed blocks from which a node reports a stall: 2 blocks in the standard profile.
+	stallMs = 6000
 )
 
 // checkPostedSignatures requires valid posts, and payment within two blocks at which a threshold was signing,
@@ -125,7 +126,7 @@ func (c *checker) checkStallReports(r *result) {
 		if status.Height >= c.lastHeight+trailingBlockCount-1 {
 			r.require(settlement.State == api.SettlementPaying, "%s: settlement is %q after every payout was paid", received, settlement.State)
 		}
-		if missedCounts[status.Height] < stallReportBlocksMax || !c.hasBlock(status.Height, status.BlockHash) {
+		if missedCounts[status.Height] <= int(c.getProfile().CountBlocks(stallMs)) || !c.hasBlock(status.Height, status.BlockHash) {
 			continue
 		}
 		r.evidence["statuses_in_stalls"]++

@@ -24,10 +24,11 @@ import (
 )
 
 const (
-	snapshotFetchTimeout = 10 * time.Second
-	catchUpTimeout       = time.Minute
-	trialPollInterval    = 50 * time.Millisecond
-	trialLogBytesMax     = 4 << 10
+	snapshotFetchTimeout  = 10 * time.Second
+	snapshotTrialInterval = 5 * time.Second
+	catchUpTimeout        = time.Minute
+	trialPollInterval     = 50 * time.Millisecond
+	trialLogBytesMax      = 4 << 10
 )
 
 var (
@@ -48,7 +49,7 @@ type snapshotTrial struct {
 
 func (r *recorder) runSnapshotTrials(ctx context.Context) error {
 	trialCount := 0
-	for !r.isDraining.Load() && r.waitForPoll(ctx) {
+	for wait.Sleep(ctx, snapshotTrialInterval) && !r.isDraining.Load() {
 		sources := fetchSnapshots(ctx, r.nodeURLs[rand.IntN(len(r.nodeURLs))])
 		if sources == nil {
 			continue
@@ -116,6 +117,10 @@ func newLedgerProxy(target *url.URL, released <-chan struct{}) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
 		if httpRequest.URL.Path == "/v1/blocks" {
 			<-released
+		}
+		if strings.HasPrefix(httpRequest.URL.Path, "/v1/archive/") { // The archive would be a second source of snapshots.
+			http.NotFound(writer, httpRequest)
+			return
 		}
 		proxy.ServeHTTP(writer, httpRequest)
 	})
