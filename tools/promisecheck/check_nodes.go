@@ -63,6 +63,11 @@ func (c *checker) checkLookups(r *result) {
 			r.evidence["repeated_lookups"]++
 			r.require(formatOutcome(lookup) == formatOutcome(expected), "%s: the final outcome changed from %q to %q",
 				received, formatOutcome(expected), formatOutcome(lookup))
+			for index, operation := range lookup.Operations[:min(len(lookup.Operations), len(expected.Operations))] {
+				if actual, first := operation.OrderCount, expected.Operations[index].OrderCount; actual != nil && first != nil {
+					r.require(*actual == *first, "%s: the final order count changed from %d to %d", received, *first, *actual)
+				}
+			}
 			c.checkReportedPayments(r, lookup)
 		}
 	}
