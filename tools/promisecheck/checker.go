@@ -140,11 +140,12 @@ func writeResults(output io.Writer, results []*result) error {
 	violationCount := 0
 	for _, outcome := range results {
 		verdict := "ok"
-		if len(outcome.violations) > 0 && outcome.hasDeadline {
+		switch {
+		case len(outcome.violations) > 0 && outcome.hasDeadline:
 			verdict = fmt.Sprint("LATE ", len(outcome.violations))
-		} else if len(outcome.violations) > 0 {
+		case len(outcome.violations) > 0:
 			verdict = fmt.Sprint("FAIL ", len(outcome.violations))
-		} else if len(outcome.evidence) == 0 {
+		case len(outcome.evidence) == 0:
 			verdict = "untested"
 		}
 		fmt.Fprintf(output, "%-9s %-19s", verdict, outcome.name)

@@ -95,7 +95,7 @@ func editFills(edit func(*api.Fill)) func(*record) {
 }
 
 func TestRecordOfCorrectNetworkPasses(t *testing.T) {
-	for _, path := range []string{version1Fixture, version2Fixture, upgradeFixture} {
+	for _, path := range []string{version1Fixture, version2Fixture, upgradeFixture, evmFixture} {
 		loaded := loadFixture(t, path)
 		if err := writeResults(t.Output(), runChecks(loaded, allChecks)); err != nil {
 			t.Error(path, err)
@@ -160,6 +160,7 @@ func TestEachCheckFailsOnACorruptedRecord(t *testing.T) {
 		version1Fixture: listVersion1Corruptions(),
 		version2Fixture: listVersion2Corruptions(),
 		upgradeFixture:  listUpgradeCorruptions(),
+		evmFixture:      listEVMCorruptions(),
 	} {
 		for _, test := range corruptions {
 			isTested[test.check] = true
