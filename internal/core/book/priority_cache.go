@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -14,8 +15,8 @@ const priorityCacheSpareCount = 512
 // priorityCache copies the best orders of one side into an array, which is much faster to scan than the linked nodes. It exists from
 // the first ListOffers of a block to the next StartUndoLog. The zero value is empty, and no result depends on its length.
 type priorityCache struct {
-	// entries is a prefix of ScanByPriority.
-	entries []Offer
+	// entries is a prefix of ScanByPriority. It starts in buffer, and leaves the start of that as the best orders are removed.
+	entries, buffer []Offer
 	// isComplete is set if entries holds the whole side.
 	isComplete bool
 	lengthMax  int
@@ -34,7 +35,9 @@ func (b *Book) ListOffers(market protocol.MarketID, side protocol.Side, countMax
 	cache := &b.priorityCaches[market][side]
 	if !cache.isComplete && len(cache.entries) < countMax {
 		b.hasPriorityCache = true
-		*cache = priorityCache{entries: cache.entries[:0], lengthMax: countMax + priorityCacheSpareCount}
+		lengthMax := countMax + priorityCacheSpareCount
+		buffer := slices.Grow(cache.buffer, lengthMax)
+		*cache = priorityCache{entries: buffer, buffer: buffer, lengthMax: lengthMax}
 		b.fillPriorityCache(cache, b.levels.ladders[market][side].flush())
 	}
 	return cache.entries[:min(len(cache.entries), countMax)]
@@ -61,12 +64,22 @@ func (b *Book) FindFillingOrder(taker *Order, visitedCountMax int) (slot Slot, u
 }
 
 func (b *Book) fillPriorityCache(cache *priorityCache, levels *ladder) {
-	for id := range levels.all() {
-		for slot := b.levels.get(id).oldest; slot != NoSlot; slot = b.getNode(slot).inLevel.newer {
-			if len(cache.entries) == cache.lengthMax {
-				return
+	var queue dense.PrefetchQueue
+	for _, page := range levels.pages {
+		ids := page.ids[:page.length]
+		b.levels.prefetchLevels(&queue, ids)
+		for _, id := range ids {
+			dense.Prefetch(&queue, b.getNode(b.levels.get(id).oldest))
+		}
+		queue.Flush()
+		for _, id := range ids {
+			for slot := b.levels.get(id).oldest; slot != NoSlot; slot = b.getNode(slot).inLevel.newer {
+				if len(cache.entries) == cache.lengthMax {
+					return
+				}
+				order := b.Get(slot)
+				cache.entries = append(cache.entries, Offer{order.Price, order.Remaining, order.Account, slot})
 			}
-			cache.entries = append(cache.entries, Offer{b.Get(slot).Price, b.Get(slot).Remaining, b.Get(slot).Account, slot})
 		}
 	}
 	cache.isComplete = true
@@ -78,12 +91,11 @@ func (b *Book) updatePriorityCache(slot Slot, order *Order, remaining uint64) {
 	if cache.lengthMax == 0 || !order.hasLevel() {
 		return
 	}
-	rank := computeRank(order.Side, order.Price)
-	index, found := sort.Find(len(cache.entries), func(index int) int {
-		cached := b.Get(cache.entries[index].slot)
-		return cmp.Or(cmp.Compare(rank, computeRank(order.Side, cached.Price)), cmp.Compare(order.Sequence, cached.Sequence))
-	})
+	index, found := b.searchOffers(cache.entries, slot, order)
 	switch {
+	case found && remaining == 0 && index < len(cache.entries)/2: // A sweep moves no entry.
+		copy(cache.entries[1:], cache.entries[:index])
+		cache.entries = cache.entries[1:]
 	case found && remaining == 0:
 		cache.entries = slices.Delete(cache.entries, index, index+1)
 	case found:
@@ -94,4 +106,18 @@ func (b *Book) updatePriorityCache(slot Slot, order *Order, remaining uint64) {
 			cache.entries, cache.isComplete = cache.entries[:cache.lengthMax], false
 		}
 	}
+}
+
+// searchOffers returns where order, which is in slot, is or belongs in offers.
+func (b *Book) searchOffers(offers []Offer, slot Slot, order *Order) (index int, found bool) {
+	if len(offers) > 0 && offers[0].slot == slot {
+		return 0, true
+	}
+	rank := computeRank(order.Side, order.Price)
+	return sort.Find(len(offers), func(index int) int {
+		if offer := &offers[index]; offer.Price != order.Price {
+			return cmp.Compare(rank, computeRank(order.Side, offer.Price))
+		}
+		return cmp.Compare(order.Sequence, b.Get(offers[index].slot).Sequence)
+	})
 }

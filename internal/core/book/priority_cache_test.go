@@ -36,7 +36,7 @@ func TestFindFillingOrderMatchesAScanAfterModificationsAndReverts(t *testing.T) 
 			}
 			switch random.IntN(20) {
 			case 0:
-				b.Revert(log, max(0, log.Len()-random.IntN(300)))
+				b.Revert(log, max(0, log.Len()-random.IntN(1<<random.IntN(11))))
 			case 1:
 				for range random.IntN(2 * priorityCacheSpareCount) {
 					if best := b.FindBest(taker.Market, taker.Side.Opposite()); best != NoSlot {

@@ -48,6 +48,10 @@ func (l *UndoLog) Len() int { return l.entries.Len() }
 func (b *Book) StartUndoLog(log *UndoLog) {
 	log.entries.Reset()
 	b.undoLog = log
+	b.clearPriorityCaches()
+}
+
+func (b *Book) clearPriorityCaches() {
 	if b.hasPriorityCache {
 		clear(b.priorityCaches[:])
 		b.hasPriorityCache = false
@@ -57,6 +61,9 @@ func (b *Book) StartUndoLog(log *UndoLog) {
 // Revert undoes the modifications in log after the first length. Every newer log must already be reverted.
 func (b *Book) Revert(log *UndoLog, length int) {
 	if count := log.Len() - length; count > 1 {
+		if count > priorityCacheSpareCount { // Refilling a cache is then faster than inserting into it.
+			b.clearPriorityCaches()
+		}
 		b.runBatch(batch{entries: &log.entries, first: length, count: count, isUndo: true})
 	} else if count == 1 { // A failed replace, for which a batch would cost more than its work.
 		entry := log.entries.At(length)
