@@ -39,18 +39,9 @@ func (l *ladder) searchRank(rank uint64) (pageIndex, offset int) {
 	if rank <= l.pages[0].ranks[0] { // A sweep removes only first levels.
 		return 0, 0
 	}
-	pageIndex = l.searchPage(rank)
+	pageIndex = l.seekPage(countBelow(l.separators, rank), rank)
 	page := l.pages[pageIndex]
 	return pageIndex, countBelow(page.ranks[:page.length], rank)
-}
-
-// searchPage returns the page in which rank is or belongs.
-func (l *ladder) searchPage(rank uint64) int {
-	pageIndex := countBelow(l.separators, rank)
-	if pageIndex < len(l.separators) && l.separators[pageIndex] == rank {
-		pageIndex++
-	}
-	return pageIndex
 }
 
 // countBelow returns the number of elements of sorted that are less than rank. It is a binary search without the
@@ -58,10 +49,15 @@ func (l *ladder) searchPage(rank uint64) int {
 func countBelow(sorted []uint64, rank uint64) int {
 	first := 0
 	for length := len(sorted) + 1; length > 1; length -= length / 2 {
-		_, isBelow := bits.Sub64(sorted[first+length/2-1], rank, 0)
-		first += length / 2 & -int(isBelow)
+		first = narrowSearch(sorted, first, length, rank)
 	}
 	return first
+}
+
+// narrowSearch is one step of countBelow, whose result is one of the length values from first on. It returns the next first.
+func narrowSearch(sorted []uint64, first, length int, rank uint64) int {
+	_, isBelow := bits.Sub64(sorted[first+length/2-1], rank, 0)
+	return first + length/2&-int(isBelow)
 }
 
 func (l *ladder) insertAt(pageIndex, offset int, rank uint64, id levelID) {
@@ -158,11 +154,35 @@ func (l *ladder) toggleEach(entries []dense.SortEntry) {
 		return
 	}
 	var queue dense.PrefetchQueue
-	queue.ProcessInStages(0, len(entries), func(index int) {
-		if rank := entries[index].Minor; len(l.separators) > 0 && rank >= l.separators[0] {
-			dense.Prefetch(&queue, l.pages[l.searchPage(rank)])
+	for batch := range slices.Chunk(entries, PrefetchCountMax) {
+		// The binary searches advance together, so that their cache misses overlap.
+		var pageIndexes [PrefetchCountMax]int
+		for length := len(l.separators) + 1; length > 1; length -= length / 2 {
+			for index := range batch {
+				pageIndexes[index] = narrowSearch(l.separators, pageIndexes[index], length, batch[index].Minor)
+			}
 		}
-	}, func(index int) { l.toggle(entries[index].Minor, levelID(entries[index].Value)) })
+		for _, pageIndex := range pageIndexes[:len(batch)] {
+			if pageIndex > 0 {
+				dense.Prefetch(&queue, l.pages[pageIndex])
+			}
+		}
+		queue.Flush()
+		for index := range batch {
+			l.toggleNear(pageIndexes[index], &batch[index])
+		}
+	}
+}
+
+// toggleNear is toggle in time proportional to the distance of its page from pageIndex. It returns that page.
+func (l *ladder) toggleNear(pageIndex int, entry *dense.SortEntry) int {
+	if len(l.pages) == 0 {
+		l.pages = append(l.pages, new(ladderPage))
+	}
+	pageIndex = l.seekPage(pageIndex, entry.Minor)
+	page := l.pages[pageIndex]
+	l.toggleAt(pageIndex, countBelow(page.ranks[:page.length], entry.Minor), entry.Minor, levelID(entry.Value))
+	return pageIndex
 }
 
 // toggleInPlace is toggleAll without a copy. It passes each page once, and prefetches the page of a later entry.
@@ -170,18 +190,13 @@ func (l *ladder) toggleInPlace(sorted []dense.SortEntry) {
 	const prefetchDistance = 6
 	var queue dense.PrefetchQueue
 	pageIndex, prefetchedIndex := 0, 0
-	for index, entry := range sorted {
-		if len(l.pages) == 0 {
-			l.pages = append(l.pages, new(ladderPage))
-		}
-		if later := l.seekPage(prefetchedIndex, sorted[min(index+prefetchDistance, len(sorted)-1)].Minor); later != prefetchedIndex {
+	for index := range sorted {
+		if later := l.seekPage(prefetchedIndex, sorted[min(index+prefetchDistance, len(sorted)-1)].Minor); later != prefetchedIndex && later < len(l.pages) {
 			prefetchedIndex = later
 			dense.Prefetch(&queue, l.pages[later])
 			queue.Flush()
 		}
-		pageIndex = l.seekPage(pageIndex, entry.Minor)
-		page := l.pages[pageIndex]
-		l.toggleAt(pageIndex, countBelow(page.ranks[:page.length], entry.Minor), entry.Minor, levelID(entry.Value))
+		pageIndex = l.toggleNear(pageIndex, &sorted[index])
 	}
 }
 

@@ -83,3 +83,20 @@ func TestToggleAllAgreesWithSingleToggles(t *testing.T) {
 		}
 	}
 }
+
+// The first pass inserts every rank, and the second removes them all.
+func TestToggleEachAgreesWithSingleTogglesAcrossManyPages(t *testing.T) {
+	const rankCount = 200 * ladderPageLength
+	random := rand.New(rand.NewPCG(1, 2))
+	var actual, expected ladder
+	for ranks := range slices.Chunk(slices.Concat(random.Perm(rankCount), random.Perm(rankCount)), 1_000) {
+		var toggles []dense.SortEntry
+		for _, rank := range ranks {
+			toggles = append(toggles, dense.SortEntry{Minor: uint64(rank), Value: uint32(rank)})
+			expected.toggle(uint64(rank), levelID(rank))
+		}
+		actual.toggleEach(toggles)
+		checkLadder(t, &actual, slices.Collect(expected.all()))
+	}
+	checkLadder(t, &actual, nil)
+}
