@@ -51,6 +51,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [markets-under-stress.md](markets-under-stress.md): the pause after a halt, bids without a price quorum, paced refunds, and locations
 - [bounded-book.md](bounded-book.md): a book that one block can clear, instead of void orders
 - [mass-closures.md](mass-closures.md): blocks that close a million orders, and sparse balances
+- [prefetch-queue.md](prefetch-queue.md): prefetches that were lost, and the most expensive blocks with stop orders
 - [rounding.md](rounding.md): rounding, fees, and operations that cost nothing to send
 - [trade-keys.md](trade-keys.md): what a stolen trade-only key can do
 - [replay-pipeline.md](replay-pipeline.md): replay speed and its roofline
