@@ -160,22 +160,31 @@ const LedgerPath = "/v1/archive/"
 
 // webStore is a read-only Store behind any web server.
 type webStore struct {
-	baseURL string
-	client  *http.Client
+	getURL func() string
+	// basePath follows that URL, and ends with a slash.
+	basePath string
+	client   *http.Client
 }
 
 // NewWebStore returns the read-only Store whose files are under baseURL.
 func NewWebStore(baseURL string) Store {
-	return webStore{strings.TrimRight(baseURL, "/") + "/", httpclient.New()}
+	return webStore{func() string { return baseURL }, "/", httpclient.New()}
 }
 
 // NewLedgerStore returns the archive of the replica or mirror at ledgerURL. It is empty if that has none.
 func NewLedgerStore(ledgerURL string) Store {
-	return NewWebStore(strings.TrimRight(ledgerURL, "/") + LedgerPath)
+	return NewDynamicLedgerStore(func() string { return ledgerURL })
 }
 
+// NewDynamicLedgerStore is NewLedgerStore for a URL that changes when the replicas move. It calls getLedgerURL for each file.
+func NewDynamicLedgerStore(getLedgerURL func() string) Store {
+	return webStore{getLedgerURL, LedgerPath, httpclient.New()}
+}
+
+func (w webStore) getBaseURL() string { return strings.TrimRight(w.getURL(), "/") + w.basePath }
+
 func (w webStore) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.baseURL+name, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.getBaseURL()+name, nil)
 	if err != nil {
 		return nil, httpclient.RedactError(err)
 	}
@@ -198,4 +207,4 @@ func (webStore) Save(context.Context, string, []byte) error {
 	return errors.New("a web server is read-only; name the directory or the S3 bucket behind it")
 }
 
-func (w webStore) String() string { return httpclient.RedactURL(w.baseURL) }
+func (w webStore) String() string { return httpclient.RedactURL(w.getBaseURL()) }

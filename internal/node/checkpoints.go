@@ -42,12 +42,12 @@ func newCheckpointRecorder(p *process, chain *chainGuard) *checkpointRecorder {
 	}
 }
 
-// newArchiveFinder searches the archives that the ledger's endpoints pass on.
+// newArchiveFinder searches the archives that the ledger's endpoints pass on, starting with the active endpoint.
 func (p *process) newArchiveFinder() snapshots.Finder {
 	finder := snapshots.Finder{Genesis: p.genesis, GetHeads: p.ledger.GetHeads, Logger: p.Logger}
-	for _, url := range p.Config.Ledger.URLs {
+	for offset := range p.Config.Ledger.URLs {
 		if !p.genesis.ChainID.IsEVM() {
-			finder.Stores = append(finder.Stores, archive.NewLedgerStore(url))
+			finder.Stores = append(finder.Stores, archive.NewDynamicLedgerStore(func() string { return p.ledger.GetEndpointURL(offset) }))
 		}
 	}
 	return finder

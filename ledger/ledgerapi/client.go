@@ -16,6 +16,8 @@ type Client interface {
 	Ping(ctx context.Context) error
 	// SetDiscoveredURLs names replicas that the client may use in place of its own URL, for as long as that fails.
 	SetDiscoveredURLs(urls []string)
+	// GetActiveURL returns the client's own URL, or the one that it uses in its place.
+	GetActiveURL() string
 	// IsFirstURLActive reports whether the client uses its own URL.
 	IsFirstURLActive() bool
 	// ReturnToFirstURL reports whether the client has returned to its own URL, which must have the block at heightMin.

@@ -19,6 +19,11 @@ func (c *Client) SetDiscoveredURLs(urls []string) {
 	}
 }
 
+// GetEndpointURL returns the URL in use at the endpoint that follows the active one by offset. It may be a discovered one.
+func (c *Client) GetEndpointURL(offset int) string {
+	return c.endpoints[(int(c.activeIndex.Load())+offset)%len(c.endpoints)].GetActiveURL()
+}
+
 // RetryConfiguredURLs returns each endpoint that uses a substitute to its own URL, if that has caught up. It runs until ctx ends.
 func (c *Client) RetryConfiguredURLs(ctx context.Context) {
 	for wait.Sleep(ctx, configuredURLRetryInterval) {
