@@ -25,6 +25,7 @@ func (n *node) createServer() (*server.Server, error) {
 		Archive:              n.checkpoints.archive,
 		IsGateway:            n.Config.IsGateway,
 		IsVerifyingSnapshot:  n.recovery.isVerifyingSnapshot,
+		GetSnapshotBytes:     n.checkpoints.store.GetStateBytesMax,
 		Gate:                 &n.gate,
 		Page:                 n.Page,
 		Metrics:              promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}),

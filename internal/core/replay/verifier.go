@@ -69,6 +69,11 @@ func (v *Verifier) VerifyBlock(encoded []byte) (*VerifiedBlock, error) {
 	if _, err := v.VerifyHeader(encoded); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
+	return v.prepareBlock(encoded)
+}
+
+// prepareBlock checks the body against the header, which the caller has authenticated.
+func (v *Verifier) prepareBlock(encoded []byte) (*VerifiedBlock, error) {
 	block, err := ledger.DecodeBlock(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)

@@ -27,6 +27,8 @@ type Replayer struct {
 	Chain *replay.Chain
 	// FollowBlocks is the method of ledger.Client.
 	FollowBlocks func(ctx context.Context, fromHeight uint64, handle func(ledger.BlockUpdate) error) error
+	// Ancestry, unless nil, saves the signature checks of its blocks. FollowBlocks may replace it between two blocks.
+	Ancestry *replay.Ancestry
 	// Gate pauses the replay in favour of settlement. It may be nil.
 	Gate   *priority.Gate
 	Logger *slog.Logger
@@ -94,7 +96,15 @@ func (r *Replayer) applyBlock(ctx context.Context, encoded []byte) (finalized []
 	if err := r.Gate.Wait(ctx); err != nil {
 		return nil, err
 	}
-	block, err := r.Chain.Apply(encoded)
+	verifyBlock := r.Chain.Verifier().VerifyBlock
+	if r.Ancestry != nil {
+		verifyBlock = r.Ancestry.VerifyBlock
+	}
+	verified, err := verifyBlock(encoded)
+	if err != nil {
+		return nil, err
+	}
+	block, err := r.Chain.ApplyVerified(verified)
 	if errors.Is(err, replay.ErrKnownBlock) {
 		return nil, nil
 	} else if err != nil {

@@ -41,9 +41,24 @@ func ExtractRecords(genesis *protocol.Genesis, block *event.Block) *Records {
 	return newExtractor(genesis, block).extractRecords()
 }
 
+// ExtractBalanceRecords is ExtractRecords without the records that cannot change the balances of owner: orders, rejections, payments
+// and the trades of others. Most transactions then need no id.
+func ExtractBalanceRecords(genesis *protocol.Genesis, block *event.Block, owner ledger.Address) *Records {
+	filtered := *block
+	filtered.Orders, filtered.Rejections, filtered.Payments, filtered.Trades = nil, nil, nil, nil
+	for index := range block.Trades {
+		if trade := &block.Trades[index]; trade.Maker.Owner == owner || trade.Taker.Owner == owner {
+			filtered.Trades = append(filtered.Trades, *trade)
+		}
+	}
+	return extractor{Block: &filtered, chainID: genesis.ChainID, marketCount: len(block.Catalog.Markets)}.extractRecords()
+}
+
 // extractor derives the records of one block.
 type extractor struct {
 	*event.Block
+	chainID ledger.ChainID
+	// transactionIDs is nil if each id is computed when a record needs it.
 	transactionIDs []ledger.Hash
 	marketCount    int
 	// omitsTrading is Options.OmitsTrading.
@@ -60,8 +75,13 @@ func newExtractor(genesis *protocol.Genesis, block *event.Block) extractor {
 
 func (e extractor) getOrigin(cause event.Cause) Origin {
 	origin := Origin{Height: e.Height, TimestampMs: e.Source.TimestampMs}
-	if cause != event.NoCause {
-		origin.TransactionID, origin.OperationIndex = e.transactionIDs[cause.TransactionIndex], int(cause.OperationIndex)
+	if cause == event.NoCause {
+		return origin
+	}
+	if origin.OperationIndex = int(cause.OperationIndex); e.transactionIDs != nil {
+		origin.TransactionID = e.transactionIDs[cause.TransactionIndex]
+	} else {
+		origin.TransactionID = e.Source.Transactions[cause.TransactionIndex].ComputeID(e.chainID)
 	}
 	return origin
 }

@@ -38,12 +38,14 @@ func (s *Server) loadNearestChain(ctx context.Context, heightMax uint64) (*repla
 
 // wrapChain returns a replay of old blocks from chain.
 func (s *Server) wrapChain(chain *replay.Chain) *background.Replayer {
-	return &background.Replayer{Chain: chain, FollowBlocks: s.newArchiveFollower(), Gate: s.options.Gate, Logger: s.options.Logger}
+	replayer := &background.Replayer{Chain: chain, Gate: s.options.Gate, Logger: s.options.Logger}
+	replayer.FollowBlocks = s.newArchiveFollower(replayer)
+	return replayer
 }
 
-// newArchiveFollower returns the FollowBlocks of one replay. It reads whole segments, which costs the ledger no processor time, until
+// newArchiveFollower returns the FollowBlocks of replayer. It reads whole segments, which costs the ledger no processor time, until
 // the first archive ends or fails. From then on it reads the ledger's stream.
-func (s *Server) newArchiveFollower() func(context.Context, uint64, func(ledger.BlockUpdate) error) error {
+func (s *Server) newArchiveFollower(replayer *background.Replayer) func(context.Context, uint64, func(ledger.BlockUpdate) error) error {
 	stores := s.options.Archive.Stores
 	return func(ctx context.Context, height uint64, handle func(ledger.BlockUpdate) error) error {
 		if len(stores) == 0 {
@@ -54,6 +56,10 @@ func (s *Server) newArchiveFollower() func(context.Context, uint64, func(ledger.
 		latest, latestErr := archive.OpenBlocks(store).LoadLatest(ctx)
 		for latestErr == nil && height <= latest.LastHeight {
 			segment, err := archive.FindLedgerSegment(ctx, store, s.options.Genesis.ChainID, height, math.MaxUint64, s.options.Ledger.GetHeads)
+			if err == nil {
+				replayer.Ancestry, err = replayer.Chain.Verifier().VerifyAncestry(segment.Blocks)
+				err = segment.NewFileError(err)
+			}
 			for ; err == nil && height <= segment.GetLastHeight(); height++ {
 				err = segment.NewFileError(handle(ledger.BlockUpdate{HeadHeight: latest.LastHeight, Encoded: segment.GetBlock(height)}))
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -203,4 +204,36 @@ func TestExpiredTransactionIsFoundByTheHistoryOrByItsHeightAndIsNeverDenied(t *t
 	n.pruned.waitForIndexedHead()
 	response := n.pruned.sendRequest(http.MethodGet, path, "")
 	n.pruned.expectRefusal(response, response.statusCode, api.CodeNoReceipt, "this or another transaction")
+}
+
+func TestStatementIsReplayedDuringAVerificationIfTheStateIsSmallAndArchived(t *testing.T) {
+	n := startArchivedNetwork(t)
+	var snapshotBytes atomic.Uint64
+	joiner := newReceiptNode(t, n.complete.Network)
+	joiner.options.Ledger, joiner.options.Archive = n.base, n.pruned.options.Archive
+	joiner.options.IsVerifyingSnapshot, joiner.options.GetSnapshotBytes = func() bool { return true }, snapshotBytes.Load
+	joiner.startServer()
+	for range ledger.FinalityDepth + 1 {
+		joiner.server.PublishBlock(n.complete.publishBlock())
+	}
+	joiner.waitForIndexedHead()
+	path := fmt.Sprintf("/v1/accounts/%s/statement?from_ms=%d&to_ms=%d", buyer, n.complete.Events[40].Source.TimestampMs, n.complete.Events[54].Source.TimestampMs)
+	for _, refusedBytes := range []uint64{0, smallStateBytesMax + 1} {
+		snapshotBytes.Store(refusedBytes)
+		joiner.expectError(path, http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "lacks a part of the period")
+	}
+	snapshotBytes.Store(smallStateBytesMax)
+	require.Equal(t, true, joiner.server.mayReplayDuringVerification(t.Context()))
+	for _, firstHeight := range []uint64{1, 41} {
+		require.Equal(t, n.exportStatement(n.complete, firstHeight, 105), n.exportStatement(joiner, firstHeight, 105))
+	}
+	require.NoError(t, os.RemoveAll(string(n.store)))
+	joiner.expectError(path, http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "lacks a part of the period")
+}
+
+func TestOnlyAGatewayWithTwoCoresReplaysAStatementOnAllOfThem(t *testing.T) {
+	for coreCount, expected := range map[int][2]int{1: {1, 1}, 2: {1, 2}, 4: {3, 3}, 64: {concurrentPartsMax, concurrentPartsMax}} {
+		signer, gateway := &Server{}, &Server{options: Options{IsGateway: true}}
+		require.Equal(t, expected, [2]int{signer.countStatementWorkers(coreCount), gateway.countStatementWorkers(coreCount)})
+	}
 }

@@ -70,6 +70,8 @@ type Options struct {
 	IsGateway bool
 	// IsVerifyingSnapshot reports a replay of skipped blocks, which passes them to AddReplayedBlock.
 	IsVerifyingSnapshot func() bool
+	// GetSnapshotBytes returns the size of the node's largest snapshot, or 0 if it has none. It requires IsVerifyingSnapshot, and may be nil.
+	GetSnapshotBytes func() uint64
 	// Gate says when settlement needs the processor. Run runs it. The default never closes.
 	Gate *priority.Gate
 	// Metrics serves /metrics, and Registerer receives the server's own metrics.

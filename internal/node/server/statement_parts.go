@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -78,6 +79,47 @@ func (s *Server) loadChainBefore(ctx context.Context, period statementPeriod) (_
 	return chain, false, nil
 }
 
+// countStatementWorkers leaves one of coreCount cores to the node's other work, except on a gateway with two.
+func (s *Server) countStatementWorkers(coreCount int) int {
+	if s.options.IsGateway && coreCount == 2 {
+		return coreCount
+	}
+	return max(1, min(coreCount-1, concurrentPartsMax))
+}
+
+// mayReplayDuringVerification reports whether a statement need not wait for the verification of a fetched snapshot, which takes as
+// long as a replay of the whole chain. That needs memory for further copies of the state, and archived snapshots to start from.
+func (s *Server) mayReplayDuringVerification(ctx context.Context) bool {
+	if s.options.GetSnapshotBytes == nil || !s.options.IsVerifyingSnapshot() {
+		return false
+	}
+	if snapshotBytes := s.options.GetSnapshotBytes(); snapshotBytes == 0 || snapshotBytes > smallStateBytesMax {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
+	defer cancel()
+	return slices.ContainsFunc(s.options.Archive.Stores, func(store archive.Store) bool {
+		_, err := snapshots.OpenSeries(store, s.options.Genesis).LoadLatest(ctx)
+		return err == nil
+	})
+}
+
+// runStatementReplay is replayStatement in replaySlot, or beside a verification, which reserves that slot.
+func (s *Server) runStatementReplay(ctx context.Context, period statementPeriod, observeHeight func(uint64)) (result *statement.Statement, err error) {
+	run := func(ctx context.Context) error {
+		return panics.Catch(func() (err error) {
+			result, err = s.replayStatement(ctx, period, observeHeight)
+			return err
+		})
+	}
+	if s.mayReplayDuringVerification(ctx) {
+		err = run(ctx)
+	} else {
+		err = s.replaySlot.RunLowPriorityReplay(ctx, run)
+	}
+	return result, err
+}
+
 // replayStatement replays the parts between the archived snapshots on several cores. The movements of all parts must add up to the
 // last one's balances. observeHeight counts the blocks of all parts.
 func (s *Server) replayStatement(ctx context.Context, period statementPeriod, observeHeight func(uint64)) (*statement.Statement, error) {
@@ -85,8 +127,7 @@ func (s *Server) replayStatement(ctx context.Context, period statementPeriod, ob
 	if err != nil {
 		return nil, err
 	}
-	// One core is left to the node's other work.
-	workerCount, parts := min(runtime.GOMAXPROCS(0)-1, concurrentPartsMax), []statementPeriod{period}
+	workerCount, parts := s.countStatementWorkers(runtime.GOMAXPROCS(0)), []statementPeriod{period}
 	if isSmall && workerCount > 1 {
 		timesMs, _ := s.listSnapshotTimes(ctx, period)
 		for index, timeMs := range timesMs {
@@ -98,7 +139,7 @@ func (s *Server) replayStatement(ctx context.Context, period statementPeriod, ob
 	height.Store(firstChain.Head().Height)
 	results := make([]*statement.Statement, len(parts))
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(max(1, workerCount))
+	workers.SetLimit(workerCount)
 	for index, part := range parts {
 		chain := firstChain
 		firstChain = nil

@@ -21,7 +21,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
 	"github.com/kaldera-market/kaldera/internal/node/server/statement"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
-	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -145,14 +144,15 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 	}
 	encoded, err := s.readStatement(ctx, work, period, nil)
 	timeout := time.After(s.options.waitTimeout)
-	if errors.Is(err, statement.ErrPruned) && !work.isReplaying(input.getRequest()) {
+	needsReplay := errors.Is(err, statement.ErrPruned) || (errors.Is(err, statement.ErrUnavailable) && s.mayReplayDuringVerification(ctx))
+	if needsReplay && !work.isReplaying(input.getRequest()) {
 		splitCtx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
 		defer cancel()
 		if err := s.splitReplay(splitCtx, period); err != nil {
 			return err
 		}
 	}
-	for needsReplay, isRepeat := errors.Is(err, statement.ErrPruned), false; needsReplay; isRepeat = true {
+	for isRepeat := false; needsReplay; isRepeat = true {
 		replay, startErr := s.joinReplay(work, getClient(ctx).key, input.getRequest(), period, isRepeat)
 		if startErr != nil {
 			return startErr
@@ -292,12 +292,7 @@ func (s *Server) joinReplay(
 		}
 		work.replay = replay
 		go func() {
-			replay.err = s.replaySlot.RunLowPriorityReplay(ctx, func(ctx context.Context) error {
-				return panics.Catch(func() (err error) {
-					replay.result, err = s.replayStatement(ctx, period, replay.height.Store)
-					return err
-				})
-			})
+			replay.result, replay.err = s.runStatementReplay(ctx, period, replay.height.Store)
 			close(replay.finished)
 			<-ctx.Done()
 			work.releaseReplay(replay)

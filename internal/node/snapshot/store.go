@@ -123,6 +123,14 @@ func (s *Store) listSnapshots() []api.Snapshot {
 	return slices.SortedFunc(maps.Values(s.snapshots), compareNewestFirst)
 }
 
+// GetStateBytesMax returns the size of the largest stored state, or 0 if there is none.
+func (s *Store) GetStateBytesMax() (stateBytesMax uint64) {
+	for _, stored := range s.listSnapshots() {
+		stateBytesMax = max(stateBytesMax, stored.StateBytes)
+	}
+	return stateBytesMax
+}
+
 func compareNewestFirst(a, b api.Snapshot) int { return cmp.Compare(b.Height, a.Height) }
 
 func (s *Store) saveSnapshot(checkpoint protocol.Checkpoint, encode func(io.Writer) error) (stateBytes uint64, err error) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"runtime"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/node/background"
@@ -25,21 +25,25 @@ func Replay(
 	readTotals := func() Totals { return chain.State().GetAccount(request.Owner).SumBalances() }
 	s := &Statement{Request: request}
 	s.setOpening(chain.Head().Height, readTotals())
-	// totalsByHeight passes the totals from the goroutine that applies the blocks. A fork overwrites them.
-	var totalsByHeight sync.Map
-	replayer.ObserveHead = func(block *event.Block) { totalsByHeight.Store(block.Height, readTotals()) }
+	// totalsByHeight holds the totals after each block that is not final yet. A fork overwrites them.
+	totalsByHeight := map[uint64]Totals{}
+	replayer.ObserveHead = func(block *event.Block) { totalsByHeight[block.Height] = readTotals() }
 	firstBlock := history.Origin{Height: genesis.Start.Height + 1}
-	err := replayer.Run(ctx, func(block *event.Block) error {
-		if block.Height == firstBlock.Height {
-			firstBlock.TimestampMs = block.Source.TimestampMs
+	err := replayer.ApplyBlocks(ctx, func(finalized []*event.Block) error {
+		runtime.Gosched() // Concurrent replays may occupy every core, and a request would wait for a whole time slice.
+		for _, block := range finalized {
+			if block.Height == firstBlock.Height {
+				firstBlock.TimestampMs = block.Source.TimestampMs
+			}
+			observeHeight(block.Height)
+			if err := s.addBlock(genesis, block, totalsByHeight[block.Height]); err != nil {
+				return err
+			}
+			if delete(totalsByHeight, block.Height); block.Height >= finalHeight {
+				return errPeriodEnded
+			}
 		}
-		observeHeight(block.Height)
-		totals, _ := totalsByHeight.LoadAndDelete(block.Height)
-		err := s.addBlock(genesis, block, totals.(Totals))
-		if err == nil && block.Height >= finalHeight {
-			return errPeriodEnded
-		}
-		return err
+		return nil
 	})
 	if !errors.Is(err, errPeriodEnded) {
 		return nil, err
@@ -64,7 +68,7 @@ func (s *Statement) addBlock(genesis *protocol.Genesis, block *event.Block, tota
 		return nil
 	}
 	s.closingHeight = block.Height
-	for _, moved := range listMovements(block.Catalog, s.Owner, history.ExtractRecords(genesis, block)) {
+	for _, moved := range listMovements(block.Catalog, s.Owner, history.ExtractBalanceRecords(genesis, block, s.Owner)) {
 		s.closing[moved.asset] += moved.getChange()
 		s.movements = append(s.movements, moved)
 	}
