@@ -7,7 +7,7 @@ CCXT_DIRECTORY := internal/connect/testdata/ccxt
 CCXT_DEPENDENCIES := $(CCXT_DIRECTORY)/node_modules/.package-lock.json
 SCRIPTS_DIRECTORY := internal/dev/knownbugs/testdata
 # A parallel test runs up to five replicas, whose timeouts expire if every CPU has a test of every package.
-GO_TEST := cpu_count=$$(nproc); go test -timeout 30m -p $$((cpu_count / 4 + 3)) -parallel $$((cpu_count < 4 ? cpu_count : 4))
+GO_TEST := cpu_count=$$(nproc); go test -timeout 30m -p $$((cpu_count < 4 ? 4 : cpu_count / 4 + 3)) -parallel $$((cpu_count < 4 ? cpu_count : 4))
 # These packages and their tests start no goroutine that shares data. The race tests of internal/node and
 # internal/ledgersim/service cover their use from several goroutines.
 SEQUENTIAL_PACKAGES := ./internal/controller/... ./internal/core/payout ./internal/core/registry ./internal/ledgersim \
@@ -41,7 +41,9 @@ lint-scripts:
 		mypy --disallow-untyped-defs --disallow-any-generics --cache-dir /dev/null $(SCRIPTS_DIRECTORY)/*.py $$directory*.py || exit 1; \
 	done
 
-test: test-go test-web
+# The Go tests with real processes mostly wait, so the web tests run beside them.
+test:
+	$(MAKE) -j 2 test-go test-web
 
 # Most tests have a small heap, which by default is collected almost continuously.
 test-go test-race: export GOGC := 400
