@@ -149,6 +149,10 @@ With [differences](fork-differences.md), a fork's head left the replicas 290 to 
 
 Building the state took 77 s for each 20,000 senders once the round trips existed. A `Sender` reads 16 accounts at a time, and a replica confirms each read with a majority, which explains that by computation.
 
+## Fifth table
+
+**Question.** With the repaired backpressure, the gateways' batched reads and a correct set-up, which targets of `fast` does the finished code meet on separate machines?
+
 ## What stands in the way
 
 - **A follower's link.** At the peak, 135 of a signer's 176 ms are waiting. Round trips explain about 55 of them. The follower then needs 45 to 50 ms to send 30 copies of a block, and its writes share the link, so all end late.
