@@ -51,7 +51,7 @@ type Share struct {
 	totalPerSecondMax float64
 	// level is what each bucket has been offered so far, and rate its fair increase in one second.
 	level, rate float64
-	// fillRate is the actual increase. It exceeds rate while a crowd waits and leaves the total unused, because its debts can take
+	// fillRate is the actual increase. It exceeds rate while no work waits and a crowd leaves the total unused, because its debts can take
 	// minutes to repay at its fair rate, and many belong to clients that have left.
 	fillRate float64
 	buckets  *simplelru.LRU[string, *bucket]
@@ -123,7 +123,7 @@ func (s *Share) updateRate(elapsed time.Duration) {
 		return active.demand == 0
 	})
 	s.fillRate *= min(math.Sqrt(total*elapsed.Seconds()/max(1, s.periodCost)), fillStepMax)
-	if !hasCrowd || s.fillRate < rate {
+	if !hasCrowd || delay > s.limits.DelayTarget || s.fillRate < rate {
 		s.fillRate = rate
 	}
 	s.rate, s.fillRate, s.periodCost = rate, min(s.fillRate, s.limits.ClientPerSecondMax), 0
