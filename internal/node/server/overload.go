@@ -51,7 +51,7 @@ func (s *Server) measureDelays() admission.Delays {
 	verificationDelay, queueDelay, urgentQueueDelay := s.gateway.Forwarder.GetDelays()
 	// A flooded signer paces its accept queue, so that queue alone must not make it count as flooded.
 	backlogDelay := factor * max(s.gateway.Watchers.GetWakeDelay()/wakeDelayDivisor, s.listener.getAcceptDelay(), verificationDelay)
-	orderDelay := max(queueDelay, verificationDelay, s.measureReplayDelay()) + s.traders.hub.GetWakeDelay()/streamWakeDelayDivisor
+	orderDelay := max(queueDelay, verificationDelay, s.measureReplayDelay()) + s.traders.poller.GetDelay() + s.traders.hub.GetWakeDelay()/streamWakeDelayDivisor
 	return admission.Delays{
 		Processor: max(factor*max(s.options.getInputDelay(), s.traders.poller.GetDelay()), min(backlogDelay, backlogDelayMax)),
 		Queue:     orderDelay, UrgentQueue: max(urgentQueueDelay, verificationDelay/2),
