@@ -36,6 +36,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [node-epochs.md](node-epochs.md): a node's reports, and its order of epochs
 - [fast-signers.md](fast-signers.md): timeouts, collectors, delivery and catch-up at 250 ms
 - [link-failover.md](link-failover.md): leaving a silent replica or gateway at 250 ms
+- [batched-reads.md](batched-reads.md): waking the trader streams' readers together, and the roofline of a call
 - [slow-gateways.md](slow-gateways.md): the loops that collapsed gateways with thousands of streams, and the cost of a call
 - [fast-promises.md](fast-promises.md): five promises that the fast profile seemed to weaken
 - [saved-heads.md](saved-heads.md): when a node writes and syncs its newest headers

@@ -79,3 +79,42 @@ The roofline is about 45: the signature, one read, one write and the replay. No 
 While it was quieter, the earlier code took 87 µs, 188 at 2,500 a second and 2.7 for a quote, and two cores carried 25,000 calls a second. At 2,500 a second, smaller batches, cold caches and waking idle threads double the cost.
 Two designs were rejected by reasoning. Trusting a connection's later signatures would save 22, but would let a forger spoil the ledger's batches. Polling the sockets once for each batch would save about 10,
 and much more at a low load, but needs a second WebSocket implementation for one operating system.
+
+## Independent test
+
+Three gateways shared one core with two busy loops, and 3,000 traders used the real Go client:
+
+`kaldera bench traders --profile fast --signers 3 --gateway-count 3 --traders 3000 --rate 800 --burst-rate 7500 --burst-at 3s --burst-duration 9s --duration 21s --timeout 20s`
+
+The burst is two to three times their capacity. **The gateways collapsed without any fault, and had not recovered 45 s after the burst.** No run had a wrong answer.
+`streamload` cannot show this, because its traders never move. Counting the client machine's outputs showed three loops:
+
+| Loop | Change |
+|---|---|
+| A repeated transaction that the outcome index had dropped waited for one of 16 status queries. Its client moved again meanwhile. | The node's own history confirms it. |
+| After each submission, clients expected an update within the greeting's heartbeat, whatever the node had announced. Soon every trader had a stream to every gateway. | The status carries a busy node's heartbeat, which replaces the longer announcements. |
+| Repetitions left debts of minutes at the fair rate. The limit follows the admitted rate, so it stayed at its floor on idle gateways. | While no work waits and a crowd leaves the total unused, the buckets fill faster. |
+
+The capacity varied by about half between runs with the machine's other load, and each row is one run unless it lists several.
+
+| Build | Calls a second | Failed cancels | Cancel p99, s |
+|---|---|---|---|
+| Before | 620 | 1,770 | 17.5 |
+| With the history | 1,858; 859 on a busier machine | 0; 2,093 | 13.3; 19.0 |
+| With the history and the faster refill | 3,025 | 0 | 8.3 |
+| With the history and the heartbeat, on a quieter machine | 3,705 | 0 | 2.1 |
+| With all three | 3,185; 3,396 | 0; 0 | 3.1; 3.3 |
+| Before, with forks in a tenth of the blocks and a killed leader, at a timeout of 40 s | 535 | 878 | 39.6 |
+| With all three, and the same faults | 3,312 | 0 | 2.7 |
+| Before, with a killed gateway, at a timeout of 40 s | 1,491 | 1,690 | 38.7 |
+| With all three, and the same fault | 2,888 | 0 | 4.4 |
+| With all three, and two replicas paused for 8 s | 2,485 | 0 | 5.6 |
+
+With all three, only orders failed, each unsigned and as overloaded. The runs do not show what the refill adds to the heartbeat. In the model of `TestDebtsOfACrowdDoNotLeaveTheNodeIdle` it raises the used capacity from 72 to 100%.
+Its first form multiplied the fair rate, which itself rises as clients leave the crowd, and queued 1.5 s. The price of the heartbeat is that a busy gateway which freezes is left after 3.7 s instead of 0.9.
+
+We first blamed the limit on costly reads, which does not apply to these lookups. Following a transaction at both nodes during a move was not built, because the HTTP link depends on its release.
+
+**First calls are not repaired.** Without `Trader.Connect`, 6,000 traders at 4,000 calls a second on one free core had one refusal and an order p99 of 1.5 s. With two busy loops on that core and 2,500 a second, 97% of the calls failed,
+at 3.5 requests each. "Share one read and handshake among a trader's first orders" lowered that only to 93% and 2.6, and was reverted. The generator was a limit in both runs.
+One suspect remains: a handshake that times out moves a new trader to HTTP for 30 s.
