@@ -29,7 +29,9 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	}
 	c.upgradeError = nil
 	c.unsampledBlock = block
-	startsBranch := block.Source.Branch != c.appliedHeads.GetLast().Branch
+	// On an EVM chain every header has branch 0, so only a rollback shows a reorg.
+	previous := c.appliedHeads.GetLast()
+	startsBranch := block.Source.Branch != previous.Branch || block.Height <= previous.Height
 	c.recordHeads(block.Source)
 	c.ObserveLedgerHead(max(c.ledgerEpoch, block.Source.GetEpoch()), block.Height)
 	c.checkpoints[block.Height] = block.Checkpoint
