@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -59,8 +60,31 @@ func (s *session) Close() { s.trader.Load().Close() }
 
 func (s *session) executeRequest(ctx context.Context, lane uint8, sent *request) {
 	s.recordCall(ctx, sent, interruptRandomly(s.blockInterval, func(ctx context.Context, trader *client.Trader) (*api.TransactionLookup, error) {
-		return trader.ExecuteRequest(ctx, lane, sent.Operations...)
+		if s.evm == nil {
+			return trader.ExecuteRequest(ctx, lane, sent.Operations...)
+		}
+		switch decoded, _ := protocol.DecodeOperation(sent.Operations[0].Data); decoded := decoded.(type) {
+		case protocol.Withdraw:
+			return trader.Withdraw(ctx, s.formatFunds(decoded.Asset, decoded.Amount), s.convertRecipient(decoded.To), decoded.Memo)
+		case protocol.TransferToken:
+			return trader.Transfer(ctx, s.formatFunds(decoded.Asset, decoded.Amount), s.convertRecipient(decoded.To))
+		default:
+			return trader.ExecuteRequest(ctx, lane, sent.Operations...)
+		}
 	}))
+}
+
+func (r *recorder) formatFunds(asset protocol.AssetID, amount uint64) client.Funds {
+	return client.Funds{Amount: r.genesis.FormatAmount(asset, amount), Asset: r.genesis.Assets[asset].Symbol}
+}
+
+// convertRecipient takes the address of a trader, which on an EVM chain is a wallet's.
+func (r *recorder) convertRecipient(address ledger.Address) ledger.Recipient {
+	if r.evm == nil {
+		return address
+	}
+	wallet, _ := ledger.ParseWalletAddress(address.FormatEVM()) // FormatEVM yields a valid checksum.
+	return wallet
 }
 
 func interruptRandomly(blockInterval time.Duration, send call) call {

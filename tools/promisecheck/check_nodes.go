@@ -49,6 +49,8 @@ func (c *checker) checkStateHashes(r *result) {
 	}
 }
 
+var namedBlock = regexp.MustCompile(`as of block (\d+)`)
+
 // checkLookups requires that a final outcome names the real payment, and that no node later contradicts or forgets it.
 func (c *checker) checkLookups(r *result) {
 	outcomes := map[string]*api.TransactionLookup{}
@@ -72,8 +74,12 @@ func (c *checker) checkLookups(r *result) {
 		}
 	}
 	for _, received := range c.responses {
-		r.require(received.StatusCode != http.StatusNotFound || outcomes[received.Path] == nil,
-			"%s: a final transaction was not found", received)
+		if expected := outcomes[received.Path]; received.StatusCode == http.StatusNotFound && expected != nil {
+			// On an EVM chain a node can ask only its own deriver, which may lag. Its answer must then name an earlier block.
+			named := namedBlock.FindSubmatch(received.Body)
+			r.require(c.EVM != nil && named != nil && uint64(parseUnits(string(named[1]))) < expected.Inclusion.Height,
+				"%s: a final transaction was not found", received)
+		}
 	}
 }
 
@@ -125,6 +131,9 @@ func (c *checker) checkEqualResponses(r *result) {
 		default:
 			r.evidence["comparisons"]++
 			actualText, expectedText := string(received.Body), string(expected.Body)
+			if c.EVM != nil && received.Path == queuePath {
+				actualText, expectedText = removeSettlement(received.Body), removeSettlement(expected.Body)
+			}
 			r.require(actualText == expectedText ||
 				nodeLocalFields.ReplaceAllString(actualText, "") == nodeLocalFields.ReplaceAllString(expectedText, ""),
 				"%s: differs from node %d at block %d", received, expected.NodeIndex, body.Height)
@@ -133,6 +142,17 @@ func (c *checker) checkEqualResponses(r *result) {
 	for _, received := range c.responses {
 		r.require(received.StatusCode != http.StatusInternalServerError, "%s: %s", received, received.Body)
 	}
+}
+
+// removeSettlement returns the queue in body without its settlement. On an EVM chain that depends on the reorgs that the node has seen.
+func removeSettlement(body []byte) string {
+	var queue api.Queue
+	if json.Unmarshal(body, &queue) != nil {
+		return string(body)
+	}
+	queue.Settlement = api.Settlement{}
+	encoded, _ := json.Marshal(queue) // A decoded value encodes.
+	return string(encoded)
 }
 
 // checkSyncing requires that a node serves no state between two statuses that say syncing, and does not sign.

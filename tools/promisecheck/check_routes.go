@@ -14,6 +14,8 @@ const (
 	fastPostedLatencyBlocksMax = 4
 	// A node may make no progress for progressBlocksMin blocks, or for progressMsMax if that is longer.
 	progressBlocksMin, progressMsMax = 10, 10_000
+	// catchUpMsMax is the time for the blocks that a deriver publishes at once after an outage.
+	catchUpMsMax = 3000
 	// stallMs is the period of missed blocks from which a node reports a stall: 2 blocks in the standard profile.
 	stallMs = 6000
 )
@@ -79,9 +81,9 @@ func (c *checker) checkProgress(r *result) {
 			continue
 		}
 		if networkHeight = max(networkHeight, status.Height); c.EVM != nil { // A node takes blocks only from its own deriver.
-			networkHeight = 0
+			networkHeight = status.Height
 			for _, block := range streams[received.NodeIndex] {
-				if !block.IsDisconnect && block.ReceivedMs < received.ReceivedMs {
+				if !block.IsDisconnect && block.ReceivedMs+catchUpMsMax < received.ReceivedMs {
 					networkHeight = max(networkHeight, block.Height)
 				}
 			}

@@ -64,7 +64,10 @@ func (c *checker) listSuspendedWeights(authority *ledger.Authority, height uint6
 	}
 	for _, operator := range c.Genesis.Operators {
 		index, hasKey := authority.FindKey(operator.SigningKey)
-		if (hasKey && c.hasReducedWeight(authority.Keys[index])) || (!hasKey && height < c.departures[operator.Owner].unseatedHeight) {
+		exit := c.departures[operator.Owner]
+		// From rules version 4 on a suspended key stays in the authority, so the ledger itself shows when a leaver is unseated.
+		hasLeft := height >= exit.unseatedHeight || (c.getRulesVersion(height) >= 4 && height > exit.requestHeight)
+		if (hasKey && c.hasReducedWeight(authority.Keys[index])) || (!hasKey && !hasLeft) {
 			weights = append(weights, operator.Bond)
 		}
 	}

@@ -26,6 +26,7 @@ const (
 	statusPath          = "/v1/status"
 	networkPath         = "/v1/network"
 	limitPath           = "/v1/limit"
+	queuePath           = "/v1/queue"
 	signersPath         = "/v1/signers"
 	blockPathPrefix     = "/v1/blocks/"
 	lookupPathPrefix    = "/v1/transactions/"
@@ -112,7 +113,7 @@ func (r *recorder) selectPaths(height uint64) []string {
 	market := r.genesis.FormatMarket(protocol.MarketID(random.IntN(len(r.genesis.Markets))))
 	marketPath := "/v1/markets/" + strings.ReplaceAll(market, "/", "-")
 	paths = append(paths, marketPath+"/book",
-		selectOne(random, marketPath+"/trades?limit=20", marketPath+"/candles?interval=1m", "/v1/tickers", "/v1/queue"))
+		selectOne(random, marketPath+"/trades?limit=20", marketPath+"/candles?interval=1m", "/v1/tickers", queuePath))
 	list := selectOne(random, "orders?status=closed", "fills", "deposits", "payouts", "transfers", "rejections")
 	for _, resource := range []string{"balances", "balances", "orders", list} {
 		paths = append(paths, fmt.Sprintf("/v1/accounts/%s/%s", r.genesis.ChainID.FormatAddress(r.selectAccount(random)), resource))

@@ -96,10 +96,9 @@ func (s *session) withdrawConcurrently(ctx context.Context, source *generator) {
 }
 
 func (s *session) withdraw(ctx context.Context, sent *request, withdrawal protocol.Withdraw) {
-	funds := client.Funds{Amount: s.genesis.FormatAmount(withdrawal.Asset, withdrawal.Amount), Asset: s.genesis.Assets[withdrawal.Asset].Symbol}
 	sent.Operations = protocol.WrapOperations(withdrawal)
 	s.recordCall(ctx, sent, interruptRandomly(s.blockInterval, func(ctx context.Context, trader *client.Trader) (*api.TransactionLookup, error) {
-		return trader.Withdraw(ctx, funds, withdrawal.To, "")
+		return trader.Withdraw(ctx, s.formatFunds(withdrawal.Asset, withdrawal.Amount), s.convertRecipient(withdrawal.To), "")
 	}))
 }
 
