@@ -62,6 +62,8 @@ type link struct {
 	// connectionTime is when isConnected was last set.
 	connectionTime atomic.Pointer[time.Time]
 	echoes         echoRecord
+	// inboundControls is the connection on which the replica last sent a control message, such as an acknowledgement.
+	inboundControls atomic.Pointer[websocket.Conn]
 	// spareKeepalives is unbuffered, so only an idle spare connection takes one. spareLimiter spaces them.
 	spareKeepalives chan *raftpb.Message
 	spareLimiter    *rate.Limiter
@@ -104,8 +106,10 @@ func (l *link) sendMessage(message *raftpb.Message) {
 func (l *link) maintainConnections(ctx context.Context, logger *slog.Logger) {
 	logSampler := rate.Sometimes{Interval: logInterval}
 	for {
+		// An established connection is replaced at once, because the retirement of a key closes those of all replicas.
+		redialTime := time.Now().Add(redialDelay)
 		err := l.runConnections(ctx)
-		if !wait.Sleep(ctx, redialDelay) {
+		if !wait.Sleep(ctx, time.Until(redialTime)) {
 			return
 		}
 		if member, found := l.peers.GetMembers().FindIndex(l.index); found {
@@ -141,7 +145,7 @@ func (l *link) runConnections(ctx context.Context) error {
 	tasks.Go(func() error { return writeQueued(ctx, appends, l.forwardedChunks, l.writeForwardedChunk) })
 	tasks.Go(func() error { return l.probeConnection(ctx, appends) })
 	tasks.Go(func() error { return l.writePadding(ctx, appends) })
-	tasks.Go(func() error { return writeQueued(ctx, appends, l.appends, skipRepetitions(l.writeAppend)) })
+	tasks.Go(func() error { return writeQueued(ctx, appends, l.appends, l.skipRepetitions(l.writeAppend)) })
 	tasks.Go(func() error { return writeQueued(ctx, controls, l.controls, l.writeMessage) })
 	l.sendPings(ctx, controls, tasks)
 	return cmp.Or(tasks.Wait(), net.ErrClosed)
@@ -216,15 +220,19 @@ func writeQueued[T any](ctx context.Context, connection *websocket.Conn, queue <
 type writeFunc[T any] func(context.Context, *websocket.Conn, T) error
 
 // skipRepetitions limits retransmissions. While Raft probes a follower, it sends the same entries again
-// after every heartbeat, and the copies of a large block would saturate the link.
-func skipRepetitions(write writeFunc[*raftpb.Message]) writeFunc[*raftpb.Message] {
+// after every heartbeat, and the copies of a large block would saturate the link. It repeats them at once
+// if the follower has reconnected, because the acknowledgement may have been lost then.
+func (l *link) skipRepetitions(write writeFunc[*raftpb.Message]) writeFunc[*raftpb.Message] {
 	var term, previousIndex uint64
 	var writeTime time.Time
+	var inboundControls *websocket.Conn
 	return func(ctx context.Context, connection *websocket.Conn, message *raftpb.Message) error {
 		if len(message.Entries) > 0 {
-			if message.GetTerm() == term && message.GetIndex() == previousIndex && time.Since(writeTime) < retransmissionDelay {
+			isRepetition := message.GetTerm() == term && message.GetIndex() == previousIndex
+			if isRepetition && time.Since(writeTime) < retransmissionDelay && l.inboundControls.Load() == inboundControls {
 				return nil
 			}
+			inboundControls = l.inboundControls.Load()
 			defer func() { term, previousIndex, writeTime = message.GetTerm(), message.GetIndex(), time.Now() }()
 		}
 		return write(ctx, connection, message)

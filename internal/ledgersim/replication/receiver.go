@@ -83,6 +83,9 @@ func (r *receiver) handleEncoded(connection *websocket.Conn, encoded []byte) err
 		sender.observeMessage(message)
 	}
 	if connection.Subprotocol() != keepaliveProtocol {
+		if sender != nil {
+			sender.inboundControls.Store(connection)
+		}
 		offerValue(r.inbox, message)
 	} else if sender != nil {
 		offerValue(r.keepalives, message)

@@ -132,7 +132,7 @@ func TestOnlyAnAcknowledgementOfItsLastEntryEndsATransfer(t *testing.T) {
 
 func TestOnlyARecentRepetitionOfTheSameEntriesIsSkipped(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		write := skipRepetitions(func(context.Context, *websocket.Conn, *raftpb.Message) error { return io.EOF })
+		write := new(link).skipRepetitions(func(context.Context, *websocket.Conn, *raftpb.Message) error { return io.EOF })
 		isWritten := func(term, index uint64, entryCount int) bool {
 			return write(t.Context(), nil, &raftpb.Message{Term: &term, Index: &index, Entries: make([]*raftpb.Entry, entryCount)}) != nil
 		}
