@@ -1,6 +1,13 @@
 package api
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// SubmitVenueClosed is a node's refusal, at ClosingClosed, of an operation that a successor on the same ledger would execute.
+const SubmitVenueClosed ledger.SubmitCode = "venue_closed"
 
 // The values of Closing.Stage.
 const (

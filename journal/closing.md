@@ -79,3 +79,8 @@ transfers. Every coin was returned, and the successor traded the listed token. T
 |---|---|
 | An owner with a rotated key could not sign an entry, and the replaced key could. | An entry's key was compared with the owner's address. It is now compared with the account's authority on the ledger. |
 | A token transfer through a node of the closed exchange was reported as rejected, and executed on the successor. | An operation names no exchange. After a theft the nodes halt, but after a closing they stay live. The clients now check the stage. |
+
+## Independent test
+
+The clients' check left a running Go client and most TypeScript calls (VENUE-1): a `Trader` that had read nothing since the closing got `rejected` for a token transfer that had reached the ledger.
+The gateway now refuses what its own exchange would reject, for every client and for raw requests. A no-op then consumes the sequence number, as after any refusal. The clients keep their check, which saves those blocks.

@@ -223,7 +223,7 @@ func (x *executor) applyInstruction(current *instruction) {
 	case current.deposit != nil:
 		reason = x.applyDeposit(current.deposit)
 	case operation == nil:
-	case x.closingStage == registry.StageClosed && !isAllowedAfterClosing(operation):
+	case x.closingStage == registry.StageClosed && !IsAllowedAfterClosing(operation):
 		reason = protocol.ReasonVenueClosed
 	default:
 		reason = x.applyOperation(operation)

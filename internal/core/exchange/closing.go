@@ -28,8 +28,8 @@ func (x *executor) closeAllOrders() {
 	x.closeOrders(slots, protocol.ReasonVenueClosed)
 }
 
-// isAllowedAfterClosing reports whether operation leaves the balances as a successor inherits them.
-func isAllowedAfterClosing(operation protocol.Operation) bool {
+// IsAllowedAfterClosing reports whether operation leaves the balances as a successor inherits them.
+func IsAllowedAfterClosing(operation protocol.Operation) bool {
 	switch operation.(type) {
 	case protocol.NoOp, protocol.Heartbeat, protocol.PostSignatures, protocol.AnnounceSupport, protocol.SetEndpoint, protocol.SetLocation,
 		protocol.PriceFeed, protocol.ListedPriceFeed, protocol.SetCrossRates:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/gateway/accounts"
@@ -42,6 +43,8 @@ type Gateway struct {
 
 	// ReadChain calls read with the node's chain, which is nil until that is loaded. Only an EVM chain needs it.
 	ReadChain func(read func(*replay.Chain))
+	// GetClosing returns that of the node's status, which may be nil. It is called for every transaction.
+	GetClosing func() *api.Closing
 
 	// relayFees is nil unless the ledger is an EVM chain.
 	relayFees *relayfees.Guard
@@ -58,24 +61,32 @@ type Gateway struct {
 // New returns a Gateway that ignores blocks until Activate. findFinalHeight is that of forwarder.Options.
 func New(genesis *protocol.Genesis, base Ledger, findFinalHeight func(id ledger.Hash) uint64, logger *slog.Logger) *Gateway {
 	g := &Gateway{Outcomes: outcomes.NewIndex(genesis), ledger: base, logger: logger, unloaded: wait.NewSignal()}
+	g.GetClosing = func() *api.Closing { return nil }
 	g.Accounts.Profile = genesis.Profile()
 	g.branch.Store(new(outcomes.Branch))
 	options := forwarder.Options{
 		ChainID: genesis.ChainID, Profile: genesis.Profile(), Ledger: base, FindHeight: g.Outcomes.FindHeightFrom, GetSequence: g.Accounts.GetSequence,
-		FindFinalHeight: findFinalHeight, HandleChange: g.handleStateChange, Logger: logger,
+		FindFinalHeight: findFinalHeight, CheckTransaction: g.checkTransaction, HandleChange: g.handleStateChange, Logger: logger,
 	}
 	if genesis.EVM != nil {
-		g.relayFees, options.CheckPayment = relayfees.NewGuard(genesis.Custody.Address), g.checkPayment
+		g.relayFees = relayfees.NewGuard(genesis.Custody.Address)
 	}
 	g.Forwarder = forwarder.New(options)
 	return g
 }
 
-// checkPayment refuses no transaction whose sequence number is used: that costs no gas, and its client needs the true outcome.
-func (g *Gateway) checkPayment(submitted *forwarder.Transaction) (refusal ledger.SubmitResult) {
-	transaction := &submitted.Signed.Transaction
+// checkTransaction refuses no transaction whose sequence number is used: that cannot execute, and its client needs the true outcome.
+func (g *Gateway) checkTransaction(submitted *forwarder.Transaction) (refusal ledger.SubmitResult) {
+	transaction, closing := &submitted.Signed.Transaction, g.GetClosing()
+	isForSuccessor := closing != nil && closing.Stage == api.ClosingClosed && isRejectedAfterClosing(transaction.Operations)
+	if !isForSuccessor && g.relayFees == nil {
+		return refusal
+	}
 	if next, isKnown := g.Accounts.GetSequence(transaction.Sender, transaction.Lane); (isKnown && transaction.Sequence < next) || g.Outcomes.FindHeight(submitted.ID) != 0 {
 		return refusal
+	}
+	if isForSuccessor {
+		return ledger.SubmitResult{ID: submitted.ID, Code: api.SubmitVenueClosed, Message: "the operation was not sent, because " + closing.Describe()}
 	}
 	g.ReadChain(func(chain *replay.Chain) {
 		if refusal = (ledger.SubmitResult{Code: ledger.SubmitMempoolFull, Message: "the node has not loaded its state"}); chain != nil {
@@ -84,6 +95,19 @@ func (g *Gateway) checkPayment(submitted *forwarder.Transaction) (refusal ledger
 	})
 	refusal.ID = submitted.ID
 	return refusal
+}
+
+// isRejectedAfterClosing reports whether a closed exchange rejects one of operations. An operation names no exchange, so a
+// successor on the same ledger would execute it. The cancel in a key rotation is meant for both.
+func isRejectedAfterClosing(operations []ledger.Operation) (isRejected bool) {
+	for _, operation := range operations {
+		if operation.Kind() == ledger.KindSetAuthority {
+			return false
+		}
+		decoded, err := protocol.DecodeOperation(operation.Data)
+		isRejected = isRejected || (err == nil && decoded != nil && !exchange.IsAllowedAfterClosing(decoded))
+	}
+	return isRejected
 }
 
 // handleStateChange leaves an included transaction to AddBlock. Otherwise a block would wake all of its requests at

@@ -177,6 +177,7 @@ func New(options Options) (*Server, error) {
 	}
 	s.gateway = gateway.New(options.Genesis, options.Ledger, s.findFinalHeight, options.Logger)
 	s.gateway.ReadChain = options.Backend.ReadChain
+	s.gateway.GetClosing = func() *api.Closing { return options.Backend.GetStatus().Settlement.Closing }
 	s.gatewayBlocks = s.feed.Subscribe(gatewayBacklogWeightMax)
 	// Outcomes are more urgent, and a client that finds its transaction in the history must also find its effect on the wallet.
 	s.historyBlocks = s.gatewayBlocks.Handled.Subscribe(historyBacklogWeightMax)

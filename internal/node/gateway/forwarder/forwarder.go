@@ -32,9 +32,9 @@ type Options struct {
 	// FindFinalHeight, unless nil, returns the height of a final block in the node's history that includes a transaction, or 0.
 	// It is called without the lock.
 	FindFinalHeight func(id ledger.Hash) uint64
-	// CheckPayment, unless nil, returns the node's refusal of a new transaction with valid signatures, or the zero value.
+	// CheckTransaction, unless nil, returns the node's refusal of a new transaction with valid signatures, or the zero value.
 	// It is called without the lock.
-	CheckPayment func(*Transaction) ledger.SubmitResult
+	CheckTransaction func(*Transaction) ledger.SubmitResult
 	// HandleChange is called after the State of a transaction has changed.
 	HandleChange func(id ledger.Hash, stage api.Stage)
 	Logger       *slog.Logger
@@ -132,8 +132,8 @@ func (f *Forwarder) addRequest(request Request) ([]Receipt, error) {
 		}
 		refusal := transaction.verifySignatures(f.options.ChainID)
 		isForged := refusal.Code != ""
-		if !isForged && f.options.CheckPayment != nil && !f.IsHeld(transaction) {
-			refusal = f.options.CheckPayment(transaction)
+		if !isForged && f.options.CheckTransaction != nil && !f.IsHeld(transaction) {
+			refusal = f.options.CheckTransaction(transaction)
 		}
 		if refusal.Code != "" {
 			receipts[index].entry = &entry{Transaction: transaction, isForged: isForged}
