@@ -65,9 +65,10 @@ type SenderOptions struct {
 	// off because each call then waits for finality and for custody's next batch, up to ten blocks more. Turn it on if the nodes are
 	// not yours and a false order would cost you. See journal/client-verification.md.
 	RequireReceipts bool
-	// ReserveSequence, if set, is called before a request is sent with that sequence number. A program that stores a bound
-	// there knows after a crash which numbers may still execute. An error fails the request unsent. It must not call the Sender.
-	ReserveSequence func(sender ledger.Address, lane uint8, sequence uint64) error
+	// ReserveSequence, if set, is called before a request is sent as transaction. finalSequence follows the last number of its lane
+	// that the Sender has seen become final, or is 0. A program that bounds the numbers there knows after a crash which may still
+	// execute. An error fails the request unsent. It must not call the Sender or modify transaction.
+	ReserveSequence func(transaction *ledger.Transaction, finalSequence uint64) error
 	// ConfirmOnSecondNode is the former name of RequireReceipts.
 	ConfirmOnSecondNode bool
 }
@@ -299,7 +300,7 @@ func (s *Sender) newRequestEntry(request Request) *entry {
 func (s *Sender) startRequestEntry(e *entry, formatErr error) {
 	var reservationErr error
 	if reserve := s.options.ReserveSequence; reserve != nil {
-		reservationErr = reserve(e.transaction.Sender, e.transaction.Lane, e.transaction.Sequence)
+		reservationErr = reserve(&e.transaction, s.machine.GetFinalSequence(e.getLane()))
 	}
 	switch s.stats.PendingCount++; {
 	case formatErr != nil:

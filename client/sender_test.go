@@ -248,8 +248,8 @@ func TestSendBlocksAtPendingMax(t *testing.T) {
 
 func TestRequestIsSentOnlyAfterItsSequenceNumberIsReserved(t *testing.T) {
 	errDiskFull, reserved := errors.New("the disk is full"), []uint64{}
-	reserve := func(_ ledger.Address, _ uint8, sequence uint64) error {
-		if reserved = append(reserved, sequence); len(reserved) == 2 {
+	reserve := func(transaction *ledger.Transaction, _ uint64) error {
+		if reserved = append(reserved, transaction.Sequence); len(reserved) == 2 {
 			return errDiskFull
 		}
 		return nil

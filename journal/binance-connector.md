@@ -23,7 +23,7 @@ An order is synced to disk before it is sent. The hard part is to say, after a c
 | A deadline on the order | It also ends the order once it rests. |
 | Store each transaction's id, and call `SettleTransaction` | One more sync for each transaction, under the Sender's mutex, and a remote node then needs the network id. |
 | One no-op after the restart | It takes the first free sequence number, and so lets the held transactions behind it execute. |
-| **Store a bound on the sequence numbers** | Chosen. One sync for 32 transactions. A restart consumes every number below the bound, and then decides all pending orders at once. |
+| **Store a bound on the sequence numbers** | Chosen first, and since [replaced by a window](#orders-that-no-reachable-node-knows). One sync for 32 transactions. A restart consumes every number below the bound, and then decides all pending orders at once. |
 
 These were decided by reasoning, and only the chosen designs were built.
 
@@ -44,8 +44,22 @@ one new id in three billion is wrongly called a duplicate. An id is remembered a
 A rejected order's repetition now has the same order id, which brought two races. The rejection's event could close the repetition, so a rejection now waits until the store has
 passed its block. The client's late result could too, so it names its attempt.
 
-A lost directory also loses the bound on the sequence numbers. A connector that finds the key at or above its bound consumes 32 more. That leaves CONNECT-2. Closing it
-needs a fixed window of unconfirmed transactions, which would make orders wait for blocks under load, and no-ops at a key's first start. Neither was built.
+## Orders that no reachable node knows
+
+A lost directory also lost the bound on the sequence numbers, and 32 more no-ops only covered the common case (CONNECT-2). A copy of a running connector's directory looks exactly like a crash, so no bound that
+is written while the process runs can be trusted. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Raise the key's authority version, which voids all its transactions at once | An EVM chain has no such version. |
+| A rule that refuses a used order id | The state would keep every id for ever. |
+| Let each transaction expire, and wait that long at a start | A short expiry fails orders under load, and a long one delays every start after a crash. |
+| **A fixed window above the final sequence numbers** | Chosen. The chain alone then bounds what an earlier process can have signed. |
+
+A start sends one no-op, whose number no lagging node can understate, and then consumes the window: 1,024 numbers, or 32 on an EVM chain. Two cases need no second round. The no-op was the key's first
+transaction, which no order can be. Or it is below the bound that the last clean stop saved, which any later process would have consumed. That deleted the sync for every 32 transactions.
+
+The price is a lower rate of transactions, so that the window does not fill. By computation, a request under load waits up to 23 ms for others in `standard`, and 2 ms in `fast` as before.
 
 ## Measurements
 

@@ -17,7 +17,8 @@ func TestRotationSucceedsWhileAnotherProgramTakesEverySequenceNumberOfOrders(t *
 	key, options := s.Network.Network.TraderKey(0), client.TraderOptions{}
 	nodes := require.Value(client.New(s.Nodes()[0].URL))
 	chainID := require.Value(s.Ledger.GetInfo(t.Context())).ChainID
-	options.ReserveSequence = func(sender ledger.Address, _ uint8, _ uint64) error {
+	options.ReserveSequence = func(transaction *ledger.Transaction, _ uint64) error {
+		sender := transaction.Sender
 		account := require.Value(s.Ledger.GetAccount(t.Context(), sender))
 		_, err := s.Ledger.SubmitTransactions(t.Context(), ledger.SignTransaction(chainID, ledger.Transaction{
 			Sender: sender, Lane: protocol.LaneData, Sequence: account.PendingSequences[protocol.LaneData], Operations: protocol.WrapOperations(protocol.NoOp{}),

@@ -3,6 +3,7 @@ package connect
 import (
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -142,18 +143,46 @@ func TestClientIDExecutesOnceWithANewOrRestoredDirectory(t *testing.T) {
 	require.Equal(t, "NEW", f.placeLimitOrder("new", "SELL", "10", "7").selectFields("status"))
 }
 
-func TestNewDirectoryConsumesTheSequenceNumbersOfHiddenTransactions(t *testing.T) {
+// CONNECT-2: an unreachable node may hold any transaction that an earlier process could sign.
+func TestStartConsumesTheSequenceNumbersOfHiddenOrders(t *testing.T) {
+	const windowSize = 1024
 	f := newFixture(t, 0)
-	f.placeLimitOrder("first", "SELL", "10", "4")
-	restartConnector := func() (nextSequence uint64) {
-		f.stopConnector()
-		f.startConnector()
-		f.stepUntilReady()
+	getNextSequence := func() uint64 {
 		return require.Value(f.Ledger.GetAccount(t.Context(), f.options.Key.Address())).Sequences[protocol.LaneData]
 	}
-	f.options.Directory = t.TempDir()
-	require.Equal(t, 1+32, restartConnector())
-	require.Equal(t, 1+32+1, restartConnector()) // The directory is current now.
+	countNoOpsOfRestart := func(directory string) uint64 {
+		f.stopConnector()
+		firstSequence := getNextSequence()
+		f.options.Directory = directory
+		f.startConnector()
+		f.stepUntilReady()
+		return getNextSequence() - firstSequence
+	}
+	require.Equal(t, 1, getNextSequence()) // No order is the key's first transaction.
+	f.placeLimitOrder("first", "SELL", "10", "4")
+	require.Equal(t, 1, countNoOpsOfRestart(f.options.Directory))
+
+	copiedDirectory := t.TempDir()
+	f.stopConnector()
+	require.NoError(t, os.CopyFS(copiedDirectory, os.DirFS(f.options.Directory)))
+	f.startConnector()
+	f.stepUntilReady()
+	require.Equal(t, windowSize, countNoOpsOfRestart(copiedDirectory))
+	require.Equal(t, windowSize, countNoOpsOfRestart(t.TempDir()))
+	require.Equal(t, 1, countNoOpsOfRestart(f.options.Directory))
+}
+
+func TestOrderWaitsUntilItsSequenceNumberIsNearAFinalOne(t *testing.T) {
+	const windowSize = 1024
+	f := newFixture(t, 0)
+	otherProgram := require.Value(client.NewSender(t.Context(), f.Ledger, client.SenderOptions{}))
+	defer otherProgram.Close()
+	require.Value(otherProgram.Send(t.Context(), slices.Repeat([]client.Request{client.NewDataRequest(f.options.Key, protocol.NoOp{})}, windowSize)...))
+	f.execute(func() (*api.TransactionLookup, error) { return nil, otherProgram.WaitAllFinal(t.Context()) })
+
+	// The connector has seen none of those become final, so a transaction without an order comes first.
+	f.placeLimitOrder("first", "SELL", "10", "4")
+	require.Equal(t, 1+windowSize+2, require.Value(f.Ledger.GetAccount(t.Context(), f.options.Key.Address())).Sequences[protocol.LaneData])
 }
 
 func TestCancelsCoverAnOrderThatIsStillPending(t *testing.T) {

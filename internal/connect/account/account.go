@@ -74,6 +74,7 @@ type Account struct {
 	trader  *client.Trader
 	// execute is executeOperations, except in tests.
 	execute func(context.Context, []protocol.Operation) (*api.TransactionLookup, error)
+	window  sequenceWindow
 	// Cancels have their own queue, because a transaction without orders needs no credit.
 	orderQueue, cancelQueue chan *request
 	// awaitedOrders has the OrderKey of each PlaceOrder in progress.
@@ -96,9 +97,7 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Accoun
 	}
 	traderOptions := client.TraderOptions{Account: options.Account}
 	traderOptions.IsKeyShared = true
-	traderOptions.ReserveSequence = func(sender ledger.Address, lane uint8, sequence uint64) error {
-		return a.reserveSequence(sender, lane, sequence)
-	}
+	traderOptions.ReserveSequence = a.window.reserveSequence
 	if a.trader, err = nodes.NewTrader(ctx, options.Key, traderOptions); err != nil {
 		return nil, err
 	}
@@ -115,6 +114,7 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Accoun
 		return nil, err
 	}
 	a.observeChanges, a.execute = options.ObserveChanges, a.executeOperations
+	a.window.configure(a.trader.Network())
 	a.state.Store(State{Markets: markets.Items})
 	earlierOrders, earlierBound := a.ListLiveOrders(""), a.sequenceBound
 	a.hasOrdered.Store(slices.ContainsFunc(earlierOrders, func(order Order) bool { return order.ClientID != "" }))
@@ -146,7 +146,11 @@ func (a *Account) Close() error {
 	a.stop()
 	a.trader.Close()
 	a.workers.Wait()
-	return a.database.Close()
+	var err error
+	if state, _ := a.state.Load(); state.isFenced {
+		err = a.saveSequenceBound(a.window.unusedSequence.Load() + 1)
+	}
+	return errors.Join(err, a.database.Close())
 }
 
 // Address returns the address of the account.

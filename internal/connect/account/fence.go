@@ -12,39 +12,27 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// fenceLengthMax is the number of no-ops in one attempt.
-const fenceLengthMax = 1024
-
-// settleEarlierProcess decides those of orders that an earlier process left pending. storedBound is that process's sequence bound.
+// settleEarlierProcess decides those of orders that an earlier process left pending. storedBound is from the last Close.
 func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, orders []Order) {
-	var bound, fenceHeight uint64
-	retryUntilDone := func(attempt func() (isDone bool, err error)) {
-		for ctx.Err() == nil {
-			if isDone, err := attempt(); err == nil && isDone {
-				return
-			} else if err != nil && ctx.Err() == nil {
+	var bound, end, fenceHeight uint64
+	for (bound == 0 || end < bound) && ctx.Err() == nil {
+		consumedEnd, height, err := a.consumeSequences(ctx, bound)
+		if err != nil {
+			if ctx.Err() == nil {
 				a.logger.Warn("settling the transactions of the previous run failed, and is repeated", "error", err)
 				wait.Sleep(ctx, retryDelay)
 			}
+			continue
+		}
+		// The first round is one no-op. No earlier process can have seen a later sequence number become final.
+		if end, fenceHeight = consumedEnd, height; bound == 0 {
+			bound = a.window.computeEarlierBound(end-1, storedBound)
 		}
 	}
-	retryUntilDone(func() (bool, error) {
-		_, next, err := a.readNextSequence(ctx)
-		// A process whose store is lost, or newer than this one, has used the key. A node that is cut off may hold more of its transactions.
-		if bound = storedBound; next > 0 && next >= storedBound {
-			bound = next + sequenceReservationSize
-		}
-		return true, err
-	})
-	retryUntilDone(func() (_ bool, err error) {
-		if bound > 0 {
-			fenceHeight, err = a.consumeSequences(ctx, bound)
-		}
-		return bound == 0 || fenceHeight > 0, err
-	})
 	if ctx.Err() != nil {
 		return
 	}
+	a.window.open(end)
 	a.updateState(func(state *State) { state.isFenced = true })
 	if _, err := a.waitForState(ctx, func(state *State) bool { return state.appliedHeight >= fenceHeight }); err != nil {
 		return
@@ -67,36 +55,30 @@ func (a *Account) readNextSequence(ctx context.Context) (account ledger.Account,
 	return account, max(account.Sequences[protocol.LaneData], account.PendingSequences[protocol.LaneData]), err
 }
 
-// consumeSequences sends no-ops. It returns the final block by which all sequence numbers below bound are consumed, or 0 if more remain.
-func (a *Account) consumeSequences(ctx context.Context, bound uint64) (height uint64, err error) {
+// consumeSequences sends at least one no-op, toward bound. It returns the final block by which all sequence numbers below end are consumed.
+func (a *Account) consumeSequences(ctx context.Context, bound uint64) (end, height uint64, err error) {
 	key := a.options.Key
 	ledgerAccount, next, err := a.readNextSequence(ctx)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	} else if !ledgerAccount.Exists {
-		return 0, fmt.Errorf("%s has no ledger account; transfer any amount of a coin to it", key.Address())
+		return 0, 0, fmt.Errorf("%s has no ledger account; transfer any amount of a coin to it", key.Address())
 	}
 	// A new Sender numbers its requests consecutively from the account that it is given.
 	sender, err := client.NewSender(ctx, a.trader.Ledger(), client.SenderOptions{})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer sender.Close()
 	sender.SetAccount(ledgerAccount)
-	count := min(max(bound, next+1)-next, fenceLengthMax)
-	// The next process must not take these no-ops for the transactions of a lost store.
-	if err := a.raiseSequenceBound(next+count, next+count+1); err != nil {
-		return 0, err
-	}
+	count := min(max(bound, next+1)-next, a.window.size)
 	submissions, err := sender.Send(ctx, slices.Repeat([]client.Request{client.NewDataRequest(key, protocol.NoOp{})}, int(count))...)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	// A lane executes in order, so it does not matter which transactions take the other numbers.
 	if height, err = submissions[count-1].WaitFinal(ctx); err != nil {
-		return 0, fmt.Errorf("no-op with sequence number %d: %w", next+count-1, err)
-	} else if next+count < bound {
-		return 0, nil
+		return 0, 0, fmt.Errorf("no-op with sequence number %d: %w", next+count-1, err)
 	}
-	return height, nil
+	return next + count, height, nil
 }

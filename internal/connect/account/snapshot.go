@@ -91,7 +91,7 @@ func (a *Account) applySnapshot(ctx context.Context, s *snapshot) error {
 		// The orders of a used key stand for client ids that must not execute again.
 		if _, next, err := a.readNextSequence(ctx); err != nil {
 			return fmt.Errorf("read the key's sequence number: %w", err)
-		} else if next == 0 {
+		} else if next <= 1 { // A key's first transaction is a no-op.
 			missed.recordCountMax = initialRecordCount
 		}
 	}

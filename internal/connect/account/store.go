@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -21,10 +20,8 @@ const (
 	// PendingCountMax bounds the pending orders.
 	PendingCountMax = 65_536
 
-	storeVersion = 2
-	// sequenceReservationSize is the number of transactions for each write of the bound, and so of the no-ops at a restart.
-	sequenceReservationSize = 32
-	bloomBitsPerKey         = 10
+	storeVersion    = 2
+	bloomBitsPerKey = 10
 )
 
 // The first byte of each key. A market is followed by a zero byte, and numbers are big-endian.
@@ -74,7 +71,7 @@ type Store struct {
 	// orderSignals has a channel, which the order's next change closes, for each live order that a caller waits for.
 	orderSignals map[OrderKey]chan struct{}
 
-	sequenceMutex sync.Mutex
+	// sequenceBound is that of the last saveSequenceBound before the store was opened, or 0.
 	sequenceBound uint64
 }
 
@@ -167,26 +164,9 @@ func (s *Store) setLiveOrder(order Order) {
 
 func (s *Store) syncWrites() error { return s.database.LogData(nil, pebble.Sync) }
 
-// reserveSequence is a client.SenderOptions.ReserveSequence.
-func (s *Store) reserveSequence(_ ledger.Address, lane uint8, sequence uint64) error {
-	if lane != protocol.LaneData {
-		return fmt.Errorf("the lane is %d, expected %d", lane, protocol.LaneData)
-	}
-	return s.raiseSequenceBound(sequence, sequence+sequenceReservationSize)
-}
-
-// raiseSequenceBound stores bound, unless the stored one is above sequence.
-func (s *Store) raiseSequenceBound(sequence, bound uint64) error {
-	s.sequenceMutex.Lock()
-	defer s.sequenceMutex.Unlock()
-	if sequence < s.sequenceBound {
-		return nil
-	}
-	if err := s.database.Set([]byte{prefixSequenceBound}, fmt.Append(nil, bound), pebble.Sync); err != nil {
-		return err
-	}
-	s.sequenceBound = bound
-	return nil
+// saveSequenceBound records that the process signs no more, and that its sequence numbers are all below bound-1.
+func (s *Store) saveSequenceBound(bound uint64) error {
+	return s.database.Set([]byte{prefixSequenceBound}, fmt.Append(nil, bound), pebble.Sync)
 }
 
 func (s *Store) getBlock() ledger.BlockRef {

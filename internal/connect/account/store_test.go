@@ -46,7 +46,7 @@ func describeOrder(store *Store, id uint64) string {
 func TestClientIDAndSequenceBoundSurviveAPowerLoss(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	store := openTestStore(t, fileSystem)
-	require.NoError(t, store.reserveSequence(ledger.Address{}, protocol.LaneData, 70))
+	require.NoError(t, store.saveSequenceBound(70))
 	order := require.Value(addOrder(store, "a"))
 	require.NoError(t, store.syncWrites())
 
@@ -54,7 +54,7 @@ func TestClientIDAndSequenceBoundSurviveAPowerLoss(t *testing.T) {
 	_, err := addOrder(restarted, "a")
 	require.Equal(t, true, errors.Is(err, ErrDuplicateClientID))
 	require.Equal(t, []Order{order}, restarted.ListLiveOrders(""))
-	require.Equal(t, true, restarted.sequenceBound > 70)
+	require.Equal(t, 70, restarted.sequenceBound)
 
 	_, err = openStore(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "store", ledger.Address{1}, ledger.Address{3})
 	require.ErrorContains(t, err, "it belongs to key")

@@ -17,8 +17,6 @@ import (
 
 const (
 	transactionOperationsMax = 512
-	// Above this rate, the requests of a queue share transactions. Each then waits for at most 2 ms.
-	transactionsPerSecondMax = 500
 	transactionBurst         = 16
 
 	reasonStopInherited = "stop_inherited"
@@ -64,7 +62,7 @@ func enqueueRequest(queue chan<- *request, operation protocol.Operation, placedK
 
 // sendRequests puts the requests that wait in queue into one transaction, until ctx ends.
 func (a *Account) sendRequests(ctx context.Context, queue chan *request) {
-	limiter := rate.NewLimiter(transactionsPerSecondMax, transactionBurst)
+	limiter := rate.NewLimiter(a.window.transactionRate, transactionBurst)
 	for limiter.Wait(ctx) == nil {
 		var requests []*request
 		select {
@@ -99,6 +97,12 @@ func (a *Account) executeRequests(ctx context.Context, requests []*request) {
 
 func (a *Account) executeOperations(ctx context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
 	outcome, err := a.trader.Execute(ctx, operations...)
+	for errors.Is(err, errWindowFull) {
+		if err := a.advanceWindow(ctx); err != nil {
+			return nil, err
+		}
+		outcome, err = a.trader.Execute(ctx, operations...)
+	}
 	if unconfirmed, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isUnconfirmed && ctx.Err() == nil {
 		return a.trader.SettleTransaction(ctx, unconfirmed)
 	}

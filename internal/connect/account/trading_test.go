@@ -26,6 +26,7 @@ type sentTransaction struct {
 // startScriptedAccount returns a ready Account, and its transactions.
 func startScriptedAccount(t *testing.T, fileSystem vfs.FS) (*Account, <-chan *sentTransaction) {
 	a := &Account{Store: openTestStore(t, fileSystem), orderQueue: make(chan *request, 8), cancelQueue: make(chan *request, 8)}
+	a.window.configure(new(api.Network))
 	a.state.Store(State{Balances: []api.Balance{}, isFenced: true, isSettled: true, currentTime: time.Now()})
 	transactions := make(chan *sentTransaction)
 	a.execute = func(_ context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
