@@ -79,3 +79,18 @@ Reaching 1 s needs the makers' balances, id entries and account lists to be upda
 - **A software pipeline**, in which each stage works one batch of 8 or 4 operations ahead of the next, took 6% and 10% more samples than whole batches of 32. It is in "Try a software pipeline for the prefetch stages".
 - **Prefetching a ladder page's neighbours** only moved the miss to the table of pages.
 - **Not built: a lazy `FindWorst`.** It would take the ladder out of the benchmark's displacements, but a trader can force the same flush with a FOK order.
+
+## Independent test
+
+A second author found no divergence. Random traces had books of up to 50,000 orders, and single blocks with up to 16,689 triggered stops, 11,823 trimmed orders and 8,793 displacements.
+One state replayed each trace directly, one first applied and undid one or two shuffled blocks at every height, and one was restored from a snapshot of that at every second height.
+A third of the last two's blocks ran on one core. That harness is not in the repository. It failed in block 20 when the earlier miscount of a side's orders was planted.
+
+| Check | Result |
+|---|---|
+| Hashes, order events, trades and depth of the three states | Equal, and one trace also under the race detector |
+| Blocks that 5461ec3 built under rules versions 1 to 4, and bd576128 under version 5 in both profiles, without listed markets | The same hash after every block |
+| arm64 under qemu-user 7.2 | The same hashes, and the tests of `dense`, `book` and `merkle` pass. |
+| An issuer with up to 9,007 asks, and an `orders_max` of 50,000 | No other market lost an order until the issuer was down to its 62. |
+| Five node processes with that flood, 25 forks in 92 blocks, a killed node, and a wiped one that fetched a snapshot | All 460 attestations agree, and the audit passes. |
+| The CLI on six nodes: fees of a stopped signer, listing, delisting, stops, swaps, key rotation and cover | Each worked across a fork of depth 2 and a SIGKILL of every node. Both audits pass. |
