@@ -13,7 +13,32 @@
 | `make test` without the detector, `make test-race` as its own job | Chosen. CI runs both, so it loses no check. |
 
 Five jobs run on disjoint CPUs. Four of them also get their own network namespace and `/dev/shm`, because tests pick free ports and replicas keep watermarks there.
-The test binaries are compiled first, on all CPUs. With fewer than 24 CPUs the jobs run in sequence.
+Each job compiles what only it needs. With fewer than 24 CPUs the jobs run in sequence.
+
+## Removing repeated work
+
+With a cold cache the run had grown to 17 to 19 minutes and about 21,000 s of processor time. Each figure below is one run on a shared 32-core machine
+with a load average of 40 to 250, so a processor time is uncertain by about a third.
+
+| Change | Before | After |
+|---|---|---|
+| Start the jobs once `kaldera` is built, instead of linking and discarding every test binary twice | 322 s until the first job | 93 s |
+| Compile with `GOGC=400 GOMAXPROCS=1`; the release also without DWARF | Release check: 2,061 s of processor time | 929 s |
+| No race detector for packages without goroutines, no second `vet`, and `GOGC=400` | 4,333 s | 2,160 s |
+| Planted bugs: one binary for the old rules, and batches of seeds that grow by a third instead of threefold | 4,377 s | 2,083 s |
+| Consensus simulation: one thread and rare collections in each process, eight processes, and its planted bugs as a separate job | 1,671 s | 606 s |
+| Watermarks and the audit's ledger in memory | `ops/audit`: 64 s of wall time | 10 s |
+
+The whole run then took 15 minutes 37 s and about 12,000 s of processor time under that load. After it, the release's platforms were built together and geth only once;
+no whole run has measured those two changes. `make test` took 6 minutes 23 s and 632 s of processor time on two cores of the loaded machine, before its web tests ran beside the Go tests.
+Linking the 106 test binaries is about a quarter of that.
+
+| Rejected | Result |
+|---|---|
+| `-gcflags=all=-dwarf=false` for the whole run | It saves about 15% of a compilation, but `go tool` ignores it, so geth would compile 600 shared packages again. |
+| Every temporary directory in memory | The system time of `ledgersim/service` rose from 33 s to 51 s, because tmpfs zeroes each log file that Pebble preallocates. |
+| vitest without isolation | Tests failed. |
+| Internal linking | It saves about a tenth of a link. |
 
 ## Wrong guesses
 
