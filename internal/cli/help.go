@@ -12,9 +12,9 @@ var commandGroups = []struct {
 	title string
 	names []string
 }{
-	{"Account", []string{"key", "faucet", "deposit", "withdraw", "transfer", "claim", "balance", "lookup", "statement", "tx"}},
-	{"Trading", []string{"order", "cancel", "cancel-after", "trade-key", "connect", "orders", "markets", "book", "trades", "limit", "reserves"}},
-	{"Operating", []string{"node", "gateway", "operator", "genesis", "audit"}},
+	{"Account", []string{"key", "faucet", "deposit", "withdraw", "transfer", "issue", "claim", "balance", "lookup", "statement", "tx"}},
+	{"Trading", []string{"order", "swap", "quote", "cancel", "cancel-after", "trade-key", "connect", "orders", "markets", "tokens", "book", "trades", "limit", "reserves"}},
+	{"Operating", []string{"node", "gateway", "operator", "genesis", "archive", "audit"}},
 	{"Development", []string{"devnet", "ledger", "scenario", "simulate", "bench"}},
 }
 

@@ -8,6 +8,14 @@ import (
 	"github.com/spf13/cobra"
 )
 
+func TestEveryCommandExceptVersionHasAGroup(t *testing.T) {
+	for _, command := range newRootCommand().Commands() {
+		if command.GroupID == "" && !command.Hidden && command.Name() != "version" {
+			t.Errorf("commandGroups lacks %s", command.Name())
+		}
+	}
+}
+
 // TestEveryCommandHasExamplesWithItsOwnFlags keeps the examples true when a command or flag is renamed.
 func TestEveryCommandHasExamplesWithItsOwnFlags(t *testing.T) {
 	var visit func(*cobra.Command)
