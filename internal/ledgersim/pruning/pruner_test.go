@@ -250,4 +250,12 @@ func TestArchiveMirrorAndOnlineBackupEachRestoreTheLedger(t *testing.T) {
 		require.ErrorContains(t, err, secondSegment)
 		undo()
 	}
+	for _, name := range []string{"missing", "truncated"} {
+		archivetest.DamageFile(t, f.store, "blocks/latest.json", archivetest.ListDamages()[name])
+		_, restoredHead, err := restore(service.RestoreOptions{MirrorDirectory: mirrorDirectory, Archive: f.store})
+		require.NoError(t, err)
+		require.Equal(t, head, restoredHead)
+	}
+	_, _, err = restore(service.RestoreOptions{Archive: archive.Directory(t.TempDir())})
+	require.ErrorContains(t, err, "blocks/latest.json")
 }

@@ -30,7 +30,7 @@ type restoreSource struct {
 func openSource(ctx context.Context, options RestoreOptions) (source *restoreSource, err error) {
 	source = &restoreSource{archive: options.Archive}
 	if options.Archive != nil {
-		if source.archived, err = archive.OpenBlocks(options.Archive).LoadLatest(ctx); err != nil {
+		if source.archived, err = loadLastSegment(ctx, options.Archive); err != nil {
 			return source, err
 		}
 	}
@@ -46,6 +46,20 @@ func openSource(ctx context.Context, options RestoreOptions) (source *restoreSou
 	}
 	source.details.ChainID, source.details.ProducerKey = description.ChainID, description.ProducerKey
 	return source, archive.ReadBlocks(ctx, options.Archive, description.ChainID, 0, 0, source.setFirstBlock)
+}
+
+// loadLastSegment rebuilds a missing or damaged latest.json from the index, which no archiver can do while the ledger is lost.
+func loadLastSegment(ctx context.Context, store archive.Store) (archive.Entry, error) {
+	blocks := archive.OpenBlocks(store)
+	latest, err := blocks.LoadLatest(ctx)
+	if err == nil {
+		return latest, nil
+	}
+	writer, repairErr := blocks.OpenWriter(ctx)
+	if repairErr != nil || writer.Latest == nil {
+		return latest, errors.Join(err, repairErr)
+	}
+	return *writer.Latest, nil
 }
 
 func (s *restoreSource) openMirror(path string) (err error) {
