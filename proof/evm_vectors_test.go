@@ -182,7 +182,7 @@ func buildEVMVectors(t testing.TB) *evmVectorFile {
 }
 
 // openVerifier serves the logs of f as the chain with chainNumber.
-func (f *evmVectorFile) openVerifier(t *testing.T, chainNumber evmrpc.Quantity) *Verifier {
+func (f *evmVectorFile) openVerifier(t testing.TB, chainNumber evmrpc.Quantity) *Verifier {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var call struct {
 			Method string
@@ -214,6 +214,26 @@ func TestEVMReceiptVectors(t *testing.T) {
 	vectors := buildEVMVectors(t)
 	compareVectorFile(t, evmVectorsPath, vectors)
 	checkReceiptVectors(t, vectors.openVerifier(t, 1337), vectors.Cases)
+}
+
+func FuzzVerifyEVMReceipt(f *testing.F) {
+	s, vectors := newEVMScript(f), buildEVMVectors(f)
+	verifier := vectors.openVerifier(f, 1337)
+	for _, vector := range vectors.Cases {
+		f.Add(require.Value(json.Marshal(vector.Receipt)))
+	}
+	query := NewQuery(s.network.ChainID, &s.requests[unclaimedIndex])
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var receipt api.Receipt
+		if json.Unmarshal(encoded, &receipt) != nil {
+			return
+		}
+		// The queried withdrawal was accepted, and no finalized log pays it.
+		result, err := verifier.VerifyReceipt(query, &receipt)
+		if err == nil && (result.Payment != nil || result.Conflict != nil || (result.Outcome != nil && len(result.Outcome.Failures) > 0)) {
+			t.Errorf("the receipt proves %+v", result)
+		}
+	})
 }
 
 func TestEVMCheckpointNeedsItsLogInAFinalizedBlockOfTheNetworksChain(t *testing.T) {
