@@ -385,3 +385,63 @@ that pause. The script now waits 8 s.
 
 With 10 signers, 150 traders and 1 s blocks on four shared cores, the extended check also found that a replica with a damaged `faucet.key` never rejoined, and that it lacked
 version 4's 100 free slots in a batch for a later block. Two of four complete runs missed one payout block under the filler, when signers received a full block about 1 s or more after its timestamp.
+
+## Streams, the fast profile and geth
+
+A model that had written none of the product or of the tool extended the check. Since the client had moved to trader streams, `submission-stages` had silently become
+`untested`. The recorder now decodes the WebSocket frames itself. On geth, `token-logs` ties the derived blocks to the tokens' logs, so the other checks need no second implementation.
+
+| Promises | State |
+|---|---|
+| P1 to P6, X12, A1, A7, A12, A13, C1, C2, C8, N1 to N4, O10 | Checked on all three networks, except damaged disks and altered snapshots on geth |
+| G4, G8, L3, N11, O12, failover, payout latency, reads of pruned blocks | Simulated ledger only |
+| G7, X14, the upgrade from rules version 4 | `standard` only. `FILLER_S` turns the filler on in `fast`, which was not tried. |
+| New: ladders, deadlines as times, the dead-man switch (X6), grants (X7), the pause after a halt (X8), statements (O11), open orders, `WaitAllFinal` | Checked on all three; key rotation on the simulated ledger |
+| X4, X9, X10 (priorities), when a stop triggers, the default feed, G1, G2, G6, listing, closing, substitutes, handovers, changes of replicas, relay fees, refused EVM payments, a killed geth, TypeScript, the page, the CLI, the connector | Not checked |
+
+### Findings
+
+None lost, duplicated or misdirected a coin. All but the last two rows are fixed, with regression tests.
+
+| Two ordinary events | Result |
+|---|---|
+| A transaction with a rejected operation, and a fork | `WaitAllFinal` compared only whether anything was rejected. It missed 4 of 6 changed outcomes in one run. Found by reading, then by `early-outcomes`. |
+| A dead-man switch, and later orders | Its `order_count` came from the node's current state, so two nodes gave 38 and 32 for one final transaction at one block. |
+| A block that misses a batch, and an EVM reorg | Derived headers have no branch, so nodes reported that 0% of the weight signs, and clients refused deposits. |
+| A timeout, and a key rotation | `SettleTransaction` through the closed `Trader` waited for 264 s, until its context ended. |
+| A timeout, and a failed read | A settled ladder had no quotes. |
+| A timeout, and a ladder under rules version 4 | The client asked for a receipt that cannot exist, so 16 calls stayed unconfirmed. |
+| An EVM reorg that a node never saw | It can still report a stall (EVM-20). |
+| An archiver's start, and a ledger that is down | It exits, and relies on its unit's `Restart=always`. The schedule therefore leaves it out of reboots. |
+
+### Runs
+
+Each full run had 10 signers and 3 gateways on three shared cores, with 100 traders, or 60 on geth.
+
+| Network | Seed | Confirmed requests | Payouts | Result |
+|---|---|---|---|---|
+| `fast` | 555394931 | 29,816 | 13,396 | Findings 1, 2, 4 and 5 |
+| `standard` | 1936716355 | 9,877 | 5,783 | Finding 6 |
+| geth | 1769418993 | 5,568 | 649 | Finding 3 |
+| `fast` | 3438283636 | 31,662 | 13,762 | One block `LATE` in `payout-latency`; the rest passes |
+| `standard` | 1583285874 | 11,118 | 7,427 | Pass, with all 38 checks exercised |
+| geth | 358898690 | 4,319 | 928 | Pass, after two corrections of the checker below |
+| `fast` | 97869143 | 26,780 | 12,416 | Pass, beside the run on geth. Three checks were not exercised. |
+
+The late block was the second after all replicas had been paused for 16 s. One replica delivered the first 350 ms after another, and the recorder's timer was at most 43 ms late.
+So the likely cause is the reconnection, which outlasts a 250 ms block, and not the machine's load. The check excuses only the first block, and was left as it is.
+
+### Checks that were wrong
+
+Each was changed after it had failed, and no second model has reviewed these changes.
+
+| Check | Change |
+|---|---|
+| `final-lookups` | It ignores the kind of an operation that is rejected as malformed. On geth, it accepts a 404 that names a block before the inclusion, because a node can ask only its own deriver. |
+| `equal-responses` | On geth it ignores the queue's `settlement`, because of EVM-20. |
+| `submission-stages` | No mempool probes on geth, where each deriver has its own mempool. |
+| `node-progress` | On geth a node is compared with what its own deriver had published 3 s before, and not with its peers. |
+| `suspension` | A leaver counts as unseated once the ledger's authority lacks its key, and not from a sampled response. The exit of a small bond raises the collateral only after its rotation. |
+| `stall-reports` | The period is 6 s, so 24 blocks in `fast`. |
+| `deadlines` | An order expires at the end of its last block if the next height reaches its deadline. |
+| `snapshot-sources` | The trial hides the archive, from which its node had loaded a correct snapshot. |

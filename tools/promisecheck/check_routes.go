@@ -81,7 +81,7 @@ func (c *checker) checkProgress(r *result) {
 			continue
 		}
 		if networkHeight = max(networkHeight, status.Height); c.EVM != nil { // A node takes blocks only from its own deriver.
-			networkHeight = status.Height
+			networkHeight = 0
 			for _, block := range streams[received.NodeIndex] {
 				if !block.IsDisconnect && block.ReceivedMs+catchUpMsMax < received.ReceivedMs {
 					networkHeight = max(networkHeight, block.Height)
@@ -92,7 +92,7 @@ func (c *checker) checkProgress(r *result) {
 		_, isMember := c.authorities[min(status.Height, c.lastHeight)].FindKey(status.SigningKey)
 		last, found := lastProgress[received.NodeIndex]
 		if !found || (status.Height != last.height && (status.Signing || !isMember)) || wasPaused {
-			lastProgress[received.NodeIndex] = progress{status.Height, networkHeight}
+			lastProgress[received.NodeIndex] = progress{status.Height, max(networkHeight, status.Height)}
 			continue
 		}
 		r.evidence["statuses"]++

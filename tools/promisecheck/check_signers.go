@@ -175,7 +175,8 @@ func (c *checker) checkSeatsAndLimit(r *result) {
 		if len(c.listSuspendedWeights(c.authorities[height], height)) > 0 {
 			r.evidence["limits_while_suspended"]++
 		}
-		r.require(parseUnits(limit.Limit) >= computeCollateral(bonds), "block %d: the limit fell to %q, expected %d units",
-			height, limit.Limit, computeCollateral(bonds))
+		// The exit of a small bond raises the collateral, but only once its rotation has executed.
+		expected := min(computeCollateral(bonds), computeCollateral(c.listElectedWeights(height)))
+		r.require(parseUnits(limit.Limit) >= expected, "block %d: the limit fell to %q, expected %d units", height, limit.Limit, expected)
 	}
 }
