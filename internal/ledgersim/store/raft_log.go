@@ -231,7 +231,11 @@ func (l *RaftLog) deleteEntries(batch *pebble.Batch, replacedIndex, appliedIndex
 	if err != nil || l.State.Compacted == previous {
 		return err
 	}
-	return l.Compact(l.State.Compacted.Index)
+	// Pebble drops the tables under a range deletion at once. Those under point deletions stay until a compaction reaches them.
+	if l.State.Compacted.Index/retainedEntriesMax != previous.Index/retainedEntriesMax {
+		err = batch.DeleteRange([]byte{prefixRaftEntry}, buildKey(prefixRaftEntry, nil, l.State.Compacted.Index+1), nil)
+	}
+	return errors.Join(err, l.Compact(l.State.Compacted.Index))
 }
 
 func (l *RaftLog) commitBatch(batch *pebble.Batch) error {

@@ -80,3 +80,18 @@ func TestLogWithAGapIsNotOpened(t *testing.T) {
 	require.ErrorContains(t, err, "found entry 3, expected entry 2")
 	require.Equal(t, true, IsCorruption(err))
 }
+
+// Point deletions alone let the directory grow slowly for hours.
+func TestDiscardedEntriesAreAlsoDeletedAsOneRange(t *testing.T) {
+	const lastIndex = 2 * retainedEntriesMax
+	log, firstKey := openTestLog(t), buildKey(prefixRaftEntry, nil, 1)
+	require.NoError(t, log.SaveEntries(newEntries(1, 1, lastIndex-1, nil), 0))
+	require.NoError(t, log.SaveEntries(newEntries(1, lastIndex, lastIndex, nil), lastIndex-1))
+	require.Equal(t, retainedEntriesMax-1, log.State.Compacted.Index)
+	require.NoError(t, log.database.Set(firstKey, nil, nil)) // No further point deletion covers it.
+	require.NoError(t, log.SaveEntries(newEntries(1, lastIndex+1, lastIndex+1, nil), lastIndex))
+	_, err := loadBytes(log.database, firstKey)
+	require.Equal(t, true, errors.Is(err, ErrNotFound))
+	require.NoError(t, log.loadContents())
+	require.Equal(t, retainedEntriesMax+1, len(require.Value(log.ListEntriesAfter(retainedEntriesMax))))
+}
