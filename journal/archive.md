@@ -13,7 +13,8 @@ replayed from the genesis, which extrapolates to hours after three years. [The m
 A block's hash does not cover its signature, so the stored header now includes the signature. Pruning completes the unsigned records of earlier releases.
 A node compared its genesis with the start *block*, so an outage of the archive would have kept every node from starting. It now reads the header.
 
-Snapshots reach nodes the same way, through `/v1/archive/`. A URL that the ledger announces would let it direct the nodes' requests.
+Snapshots reach nodes the same way, through `/v1/archive/`. A URL that the ledger announces would let it direct the nodes' requests. A node reads them from the URL that each endpoint uses, because
+its configured ones end when the replicas move (ARCHIVE-1).
 
 ## The index of the files
 
@@ -64,13 +65,51 @@ In `fast`, three replicas, two signers, a mirror and an archiver ran for 160 s a
 `chain/` stayed at 21 to 27 MB, `index/` at 17 to 32 MB, and the mirror at 10 to 18 MB, without preallocated logs. `raft/` stopped growing only in the last sample, at 214 MB.
 Memory levelled off at 470 MiB for a replica, 350 for a signer, 160 for the archiver and 125 for the mirror.
 
+## Two ages and two cores
+
+The first chains were too short for a day's statement on both, and their heads had different distances from a snapshot. The second pair had 30,100 and 301,100 blocks (1.0 and 10.5 days)
+at the same load, each 100 blocks after a node's snapshot. The machine had 32 cores and a load average of 55 to 190, so the processor time is the better figure.
+
+| Medians of alternating runs: wall time, processor time, bytes read | 30,100 blocks | 301,100 blocks |
+|---|---|---|
+| Restart of a replica, 15 runs | 0.14 s, 0.14 s, 5.2 MB | 0.12 s, 0.13 s, 3.8 MB |
+| Restart of a node, 15 runs | 0.32 s, 0.45 s, 24 MB | 0.35 s, 0.48 s, 25 MB |
+| New mirror serves the head, 15 runs | 0.27 s, 0.24 s, 3.8 MB | 0.30 s, 0.25 s, 4.7 MB |
+| New node is live from another's snapshot, 15 runs | 0.37 s, 0.48 s, 7.3 MB | 0.34 s, 0.46 s, 7.6 MB |
+| A day's statement from a new gateway, which also verifies meanwhile, 3 runs | 22 s, 28 s, 105 MB | 24 s, 29 s, 116 MB |
+
+An earlier series of five runs, at the highest load, had 0.30 and 0.38 s for the mirror, and 0.44 and 0.52 s for the node. The new node was not elected, so it signed nothing.
+From the archive alone, a node replays up to 4,700 blocks at any age: 4,000 took 6.3 s, and 1,720 took 2.3 s.
+
+Two background tasks still grow with the age. A mirror has all headers 0.1 and 2.3 s after the head. A node replays every skipped block, which is what ends its trust in the snapshot, so it stays.
+But a new node also refused old statements until then, which is hours after three years. The reason was memory, and not trust: the node already answers from a snapshot of the same threshold.
+So a node whose snapshots have at most 8 MiB now replays statements beside the verification. A larger state still waits, and so does the lookup of an old transaction by its height.
+
+A day's statement of 57,214 lines took 18 s on a gateway with two cores, because it left one idle.
+
+| Change | Gain by itself |
+|---|---|
+| A gateway with two cores replays on both, and yields after each block | It uses up to 1.5 of two shared cores, in place of 1.15. The median status request takes 3 to 6 ms meanwhile, in place of 1.5. A signer still leaves one core free. |
+| One signature for each segment, whose hashes link the other headers | 10% of the profile |
+| Records and transaction ids only for the account | From 9% of the profile to 2% |
+| No queue between the replay and the statement | About 3% of the profile |
+
+In three alternating runs, the old version took 17.8 to 19.0 s with 19.9 to 21.2 s of processor time, and the new one 10.5, 14.5 and 14.8 s with 15.8 to 17.8 s. The files were identical.
+Three later runs took 9.5, 13.1 and 13.6 s. **That misses 10 s.** Other programs shared both cores. Two free ones would need at least half of the processor time, which is 7.2 to 8.9 s; that was not measured.
+A period that starts just before a snapshot adds up to 15%. Of the remaining time, 79% is the exchange's own replay. Its state hash (27%) cannot be skipped, because heartbeats are compared with it.
+
+A longer run in `fast` had 29,900 operations a second for 400 s, with up to 50 in a transaction, and each server pruned over 630 times. In the last 150 s, a replica stayed at 276 to 316 MiB, a signer at 339 to 351,
+the archiver at 146 to 167 and the mirror at 90 to 104. `chain/` stayed at 14 to 18 MB, `index/` at 7 to 8 and a signer's directory at 68 to 70.
+`raft/` stayed at 212 MB for the last 70 s, but still held tables from five minutes earlier. So the log alone was given 80,000 entries of 135 kB, which are 5.6 hours of such blocks.
+It grew from 340 to about 650 MB, because point deletions free nothing until a compaction reaches them. With a range deletion after every 256 entries, it stayed between 177 and 303 MB.
+
 ## What failed
 
 - The first version recognized an earlier release's header record by the wrong length, so it pruned such blocks and then refused their archived copies. Its unit test shared
   the constant. A directory written by the binary of 5461ec3 showed it.
 - The first short retention pruned nothing for minutes, because no block after the replica's own snapshot can go. That snapshot is now also due in each quarter of the retention.
 - One range for each core would have exhausted a large machine's memory, since each range holds the whole state.
-- A new node still verifies every block that its snapshot skipped, in the background. That time grows with the chain's age, and the node replays no statement meanwhile.
+- A new node verifies every block that its snapshot skipped, and at first replayed no statement meanwhile. [The second measurement](#two-ages-and-two-cores) ended that for small states.
 
 ## Independent test
 

@@ -41,3 +41,17 @@ A new signer, gateway and mirror started afterwards, and the statement and looku
 
 An earlier audit had listed 2,490 unexplained transfer slots. One late batch counts up to 500, so those were about five blocks. A repeat in `fast` had 499: one of 139 withdrawals was a block late,
 when the replicas retired the old key. Its four changes of leader cost none, and neither did a run without changes.
+
+## The late block
+
+The retirement closes every link between the replicas (HANDOVER-2). An emulated network with three replicas and a round trip of 8 ms retired the key at 84 combinations of offsets, with a commit every 250 ms.
+
+| Version | Longest commit |
+|---|---|
+| Before | 1,230 ms; 8 combinations above 250 ms |
+| A link that had been established dials at once, in place of after 100 ms | 1,198 ms; 2 above 250 ms |
+| Also, the leader repeats a probe at once if the follower has reconnected | 188 ms |
+
+The second was the guard against copies of a large block. It suppressed a repetition for a second, although the acknowledgement had been lost with the follower's link.
+The run of five moved replicas then had no failed call among 9,655, and each of the 119 payouts took one block. Its longest gap was 0.49 s during a move, and 0.29 s after the handover. That is one run.
+A reconnection still takes several round trips, so distant replicas can delay a block. Avoiding that needs the new links before the old ones close.
