@@ -25,9 +25,14 @@ func (c *Client) GetVerifiedBalances(ctx context.Context, verifier *proof.Verifi
 		if err != nil {
 			return nil, err
 		}
+		callerVerifier := verifier
 		if verifier, err = proof.OpenNetwork(c.networkID, described.Encode(), c.handoverProof, served.SignedHead); err != nil {
 			return nil, fmt.Errorf("the network id belongs to another genesis: %w", err)
 		}
+		defer func() {
+			_, signedHeader := verifier.GetHandovers()
+			callerVerifier.LearnHandovers(signedHeader)
+		}()
 	}
 	if verifier.Network().EVM != nil {
 		if c.evmEndpoint == nil {

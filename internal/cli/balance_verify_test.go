@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/proof"
 )
 
 func TestVerifiedBalanceIncludesANewDepositAndNoLieOfTheNode(t *testing.T) {
@@ -60,6 +62,13 @@ func TestVerifiedBalanceIncludesANewDepositAndNoLieOfTheNode(t *testing.T) {
 	s.requireOutput(1, verify+"--network-id $NEXT_ID", "no balance is proved.*expected "+described.ComputeID().String())
 	s.requireOutput(1, verify+"--network-id $NEXT_ID --node $SHOWS_HANDOVER", "is retired")
 	s.requireOutput(1, "balance --verify --genesis $OTHER_GENESIS", "id belongs to another genesis")
+
+	// The command stores what its verifier has learned, which must not depend on the id.
+	verifier := proof.NewVerifier(s.Network.Network.Exchange)
+	_, err := require.Value(client.New(os.Getenv("SHOWS_HANDOVER"))).WithNetworkID(described.ComputeID()).GetVerifiedBalances(t.Context(), verifier, s.Network.Network.TraderKey(0).Address())
+	require.ErrorContains(t, err, "is retired")
+	handovers, _ := verifier.GetHandovers()
+	require.Equal(t, 1, handovers.Len())
 
 	saveNetwork(keyfile.Network{ID: firstID, HandoverProof: block.EncodeHeader()})
 	s.requireOutput(1, verify, "is retired")
