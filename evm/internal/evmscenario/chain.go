@@ -122,13 +122,13 @@ func (c *chain) IsBatchPending(ctx context.Context, batch *payout.Batch) (bool, 
 	return false, nil
 }
 
-// WaitForBatches waits for what a relay sends for one block: one authority's batches, with at most one block's transfers.
+// WaitForBatches waits for what a relay sends for one block: the batches with at most one block's transfers.
 func (c *chain) WaitForBatches(ctx context.Context, batches []*payout.Batch) error {
 	wait.Sleep(ctx, time.Duration(c.Deployment.IntervalMs)*time.Millisecond/bundleWaitsPerHeight)
 	transferCount := 0
 	for _, batch := range batches {
 		transferCount += len(batch.Payouts)
-		if transferCount > ledger.TransfersPerBlockMax || batch.Transaction.AuthorityVersion != batches[0].Transaction.AuthorityVersion {
+		if transferCount > ledger.TransfersPerBlockMax {
 			break
 		}
 		if err := scenario.PollUntil(ctx, func() (bool, error) { return c.isInMempool(ctx, batch) }); err != nil {

@@ -40,6 +40,8 @@ type carrier struct {
 	fees   wallet.Fees
 	sender common.Address
 	nonce  uint64
+	// nextAuthority is nil unless the call executes a rotation.
+	nextAuthority *ledger.Authority
 }
 
 func (c *carrier) isOnChain(view *store.View) bool {
@@ -51,11 +53,33 @@ type batchSlot struct {
 	// batch is nil unless a node has submitted one. It is immutable.
 	batch *ledger.SignedTransaction
 	id    ledger.Hash
+	// authority is the one that has signed batch.
+	authority *ledger.Authority
 	// carriers holds other relays' transactions.
 	carriers []carrier
 	// failedCall is the last call of the own chain whose carrier has vanished or reverted. No other carrier of it is awaited,
 	// so a stranger who sends and then cancels a copy delays a batch by one block at most.
 	failedCall callID
+}
+
+// findNextAuthority returns the authority that the slot's batch or one of its carriers installs, or nil.
+func (s *batchSlot) findNextAuthority(view *store.View) *ledger.Authority {
+	if s.batch != nil {
+		return getNextAuthority(&s.batch.Transaction)
+	}
+	for _, observed := range s.carriers {
+		if observed.nextAuthority != nil && observed.isOnChain(view) {
+			return observed.nextAuthority
+		}
+	}
+	return nil
+}
+
+func getNextAuthority(transaction *ledger.Transaction) *ledger.Authority {
+	if len(transaction.Operations) == 0 {
+		return nil
+	}
+	return transaction.Operations[0].Authority
 }
 
 type batchPool struct {
@@ -86,41 +110,59 @@ func (p *batchPool) findPendingSequence(view *store.View) uint64 {
 }
 
 func (p *batchPool) pruneEntries(view *store.View) {
-	for sequence, slot := range p.slots {
-		if sequence+1 < view.Head.Sequence {
+	for _, sequence := range slices.Sorted(maps.Keys(p.slots)) { // A batch depends on the rotations before it.
+		if slot := p.slots[sequence]; sequence+1 < view.Head.Sequence {
 			delete(p.slots, sequence)
-		} else if slot.batch != nil && checkBatch(view, slot.batch) != nil {
-			slot.batch = nil
+		} else if slot.batch != nil {
+			if authority, refusal := p.checkBatch(view, slot.batch); refusal == nil {
+				slot.authority = authority
+			} else {
+				slot.batch = nil
+			}
 		}
 	}
 }
 
-// checkBatch applies the contract's checks that depend on its state, given that every signature is valid.
-func checkBatch(view *store.View, signed *ledger.SignedTransaction) *derive.Refusal {
+// checkBatch applies the contract's checks that depend on its state, given that every signature is valid. It returns the
+// authority that has signed.
+func (p *batchPool) checkBatch(view *store.View, signed *ledger.SignedTransaction) (*ledger.Authority, *derive.Refusal) {
 	transaction, head := &signed.Transaction, &view.Head
 	switch {
 	case transaction.Sequence < head.Sequence:
-		return derive.NewRefusal(ledger.SubmitSequenceConsumed, "sequence is %d, but custody is at %d", transaction.Sequence, head.Sequence)
+		return nil, derive.NewRefusal(ledger.SubmitSequenceConsumed, "sequence is %d, but custody is at %d", transaction.Sequence, head.Sequence)
 	case transaction.Sequence-head.Sequence >= cosign.BatchesMax:
-		return derive.NewRefusal(ledger.SubmitSequenceTooHigh, "sequence is %d, expected less than %d", transaction.Sequence, head.Sequence+cosign.BatchesMax)
+		return nil, derive.NewRefusal(ledger.SubmitSequenceTooHigh, "sequence is %d, expected less than %d", transaction.Sequence, head.Sequence+cosign.BatchesMax)
 	case transaction.Anchor.Hash.IsZero() || view.GetBlockHash(transaction.Anchor.Height) != transaction.Anchor.Hash:
-		return derive.NewRefusal(ledger.SubmitUnknownAnchor, "block %d is not %s", transaction.Anchor.Height, transaction.Anchor.Hash)
+		return nil, derive.NewRefusal(ledger.SubmitUnknownAnchor, "block %d is not %s", transaction.Anchor.Height, transaction.Anchor.Hash)
 	}
-	return checkWeight(head, signed)
+	return p.checkWeight(view, signed)
 }
 
-func checkWeight(head *derive.Tip, signed *ledger.SignedTransaction) *derive.Refusal {
-	if version := signed.Transaction.AuthorityVersion; version != head.AuthorityVersion {
-		return derive.NewRefusal(ledger.SubmitWrongAuthority, "authority version is %d, expected %d; a batch behind a rotation waits for its block", version, head.AuthorityVersion)
+// checkWeight returns the authority that has signed: custody's, or one that a pending predecessor installs. The head's substitutes
+// count for both, because the contract ends a substitute only after the height of the rotation.
+// signed.Transaction.Sequence must be below view.Head.Sequence + cosign.BatchesMax.
+func (p *batchPool) checkWeight(view *store.View, signed *ledger.SignedTransaction) (*ledger.Authority, *derive.Refusal) {
+	transaction, head := &signed.Transaction, &view.Head
+	authority, version := head.Keys.Authority, head.AuthorityVersion
+	for sequence := head.Sequence; sequence < transaction.Sequence && version < transaction.AuthorityVersion; sequence++ {
+		if slot := p.slots[sequence]; slot != nil {
+			if next := slot.findNextAuthority(view); next != nil {
+				authority, version = next, version+1
+			}
+		}
 	}
-	keys, authority := make([]ledger.PublicKey, len(signed.Signatures)), head.Keys.Authority
+	if version != transaction.AuthorityVersion {
+		return nil, derive.NewRefusal(ledger.SubmitWrongAuthority,
+			"authority version is %d, expected %d or one that a pending predecessor sets", transaction.AuthorityVersion, head.AuthorityVersion)
+	}
+	keys := make([]ledger.PublicKey, len(signed.Signatures))
 	for index, signature := range signed.Signatures {
 		keys[index] = signature.Key
 	}
 	if weight := authority.SumWeight(contracts.CountSigners(authority, head.Keys.Substitutes, keys)); weight < authority.Threshold {
-		return derive.NewRefusal(ledger.SubmitUnauthorized, "signatures have weight %d, the threshold is %d", weight, authority.Threshold)
+		return nil, derive.NewRefusal(ledger.SubmitUnauthorized, "signatures have weight %d, the threshold is %d", weight, authority.Threshold)
 	}
-	return nil
+	return authority, nil
 }
 
 // checkShape applies the contract's checks that depend on the batch alone, so that the relay pays for no call that must revert.
@@ -151,10 +193,11 @@ func (p *batchPool) addBatch(view *store.View, deployed *deployment.Deployment, 
 	if refusal := checkShape(deployed, &signed.Transaction); refusal != nil {
 		return refusal
 	}
-	if refusal := checkBatch(view, signed); refusal != nil {
+	authority, refusal := p.checkBatch(view, signed)
+	if refusal != nil {
 		return refusal
 	}
-	slot, keys := p.ensureSlot(signed.Transaction.Sequence), view.Head.Keys
+	slot := p.ensureSlot(signed.Transaction.Sequence)
 	merged := *signed
 	var result *derive.Refusal
 	if slot.batch != nil {
@@ -165,15 +208,15 @@ func (p *batchPool) addBatch(view *store.View, deployed *deployment.Deployment, 
 	}
 	isListed := map[ledger.PublicKey]bool{}
 	merged.Signatures = slices.DeleteFunc(slices.Clone(merged.Signatures), func(signature ledger.KeySignature) bool {
-		_, counts := keys.Authority.FindSeat(signature.Key, keys.Substitutes)
+		_, counts := authority.FindSeat(signature.Key, view.Head.Keys.Substitutes)
 		isRepeated := isListed[signature.Key]
 		isListed[signature.Key] = true
 		return isRepeated || !counts
 	})
-	if size := len(contracts.EncodeBatchCall(&merged, keys.Authority)); size > inputBytesMax {
+	if size := len(contracts.EncodeBatchCall(&merged, authority)); size > inputBytesMax {
 		return derive.NewRefusal(ledger.SubmitMalformed, "the call of the batch has %d bytes, the maximum is %d", size, inputBytesMax)
 	}
-	slot.batch, slot.id = &merged, id
+	slot.batch, slot.id, slot.authority = &merged, id, authority
 	return result
 }
 
@@ -187,17 +230,24 @@ func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
 		return nil
 	}
 	sender, err := types.Sender(types.LatestSignerForChainID(new(big.Int).SetUint64(r.store.Deployment.ChainNumber)), observed)
-	head, _ := r.store.GetHead()
-	transaction, call := r.decodeCall(&head, observed.Data())
-	if err != nil || sender == r.sender.wallet.Address || transaction == nil {
+	signed, call := r.decodeCall(observed.Data())
+	if err != nil || sender == r.sender.wallet.Address || signed == nil {
 		return nil
 	}
 	return r.readPools(func(view *store.View) {
+		transaction := &signed.Transaction
 		if transaction.Sequence+1-view.Head.Sequence > cosign.BatchesMax {
 			return
 		}
+		added := carrier{callID: call, anchor: transaction.Anchor, fees: fees, sender: sender, nonce: observed.Nonce()}
+		if !call.isResume { // A resumption has no signatures, so it proves no authority.
+			authority, refusal := r.batches.checkWeight(view, signed)
+			if refusal != nil || !bytes.Equal(observed.Data(), contracts.EncodeBatchCall(signed, authority)) {
+				return
+			}
+			added.nextAuthority = getNextAuthority(transaction)
+		}
 		if slot := r.batches.ensureSlot(transaction.Sequence); slot.failedCall != call {
-			added := carrier{callID: call, anchor: transaction.Anchor, fees: fees, sender: sender, nonce: observed.Nonce()}
 			others := slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other.sender == sender && other.nonce == added.nonce })
 			slot.carriers = others[max(0, len(others)+1-carriersMax):]
 			if slot.carriers = append(slot.carriers, added); slot.batch != nil {
@@ -207,8 +257,8 @@ func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
 	})
 }
 
-// decodeCall returns the batch of an input that this relay could have sent itself, or nil.
-func (r *Relay) decodeCall(head *derive.Tip, input []byte) (*ledger.Transaction, callID) {
+// decodeCall returns custody's batch in input with the keys that have signed it, or nil.
+func (r *Relay) decodeCall(input []byte) (*ledger.SignedTransaction, callID) {
 	encoded, signatures, err := contracts.DecodeBatchCall(input)
 	if err != nil {
 		return nil, callID{}
@@ -226,8 +276,5 @@ func (r *Relay) decodeCall(head *derive.Tip, input []byte) (*ledger.Transaction,
 		}
 		signed.Signatures = append(signed.Signatures, ledger.KeySignature{Key: key, Signature: signature})
 	}
-	if call.isResume || (checkWeight(head, signed) == nil && bytes.Equal(input, contracts.EncodeBatchCall(signed, head.Keys.Authority))) {
-		return transaction, call
-	}
-	return nil, callID{}
+	return signed, call
 }

@@ -53,7 +53,9 @@ type batchSender struct {
 type call struct {
 	callID
 	transaction *ledger.Transaction
-	input       []byte
+	// authority has the seats whose order decides the turns.
+	authority *ledger.Authority
+	input     []byte
 }
 
 // step is one run of SendBatches, which reads the contract at one EVM block.
@@ -119,7 +121,7 @@ func (s *step) resumeBatch(ctx context.Context, now time.Time, sequence uint64, 
 	}
 	for _, included := range block.Transactions {
 		if common.Address(included.Sender) == s.custody && included.Sequence == sequence {
-			resume := call{callID{included.ComputeID(s.chainID), true}, &included.Transaction, contracts.EncodeResumeCall(&included.Transaction)}
+			resume := call{callID{included.ComputeID(s.chainID), true}, &included.Transaction, s.head.Keys.Authority, contracts.EncodeResumeCall(&included.Transaction)}
 			s.hasResumed = resumedBytes >= len(resume.input)/resumptionsMax
 			_, turnDelay, err := s.sendCall(ctx, now, resume, true)
 			return turnDelay, err
@@ -148,10 +150,10 @@ func (s *step) sendNextBatches(ctx context.Context, now time.Time, firstSequence
 			continue
 		}
 		transaction := &slot.batch.Transaction
-		if transferCount += transaction.CountTransfers(); transferCount > ledger.TransfersPerBlockMax || transaction.AuthorityVersion != s.head.AuthorityVersion {
+		if transferCount += transaction.CountTransfers(); transferCount > ledger.TransfersPerBlockMax {
 			return 0, nil
 		}
-		next := call{callID{batchID: slot.id}, transaction, contracts.EncodeBatchCall(slot.batch, s.head.Keys.Authority)}
+		next := call{callID{batchID: slot.id}, transaction, slot.authority, contracts.EncodeBatchCall(slot.batch, slot.authority)}
 		if isCarried, turnDelay, err := s.sendCall(ctx, now, next, sequence == firstSequence); !isCarried {
 			return turnDelay, err
 		}
@@ -168,14 +170,16 @@ func (s *step) sendCall(ctx context.Context, now time.Time, next call, isFirst b
 	}
 	isSameCall := func(observed carrier) bool { return observed.callID == next.callID }
 	if isCarried, err := s.checkCarriers(ctx, next.transaction.Sequence, isSameCall, isFirst); isCarried || err != nil {
-		sender.waitingCall = callID{}
+		if sender.waitingCall == next.callID { // A later call keeps its waitingTime.
+			sender.waitingCall = callID{}
+		}
 		return isCarried, 0, err
 	}
 	if sender.waitingCall != next.callID {
 		sender.waitingCall, sender.waitingTime = next.callID, now
 	}
 	turnDuration := time.Duration(s.store.Deployment.IntervalMs) * time.Millisecond / turnsPerHeight
-	turn := s.computeTurn(next.transaction)
+	turn := s.computeTurn(next.transaction, next.authority)
 	if turnDelay := sender.waitingTime.Add(time.Duration(turn+min(turn, 1)*(firstTurnFactor-1)) * turnDuration).Sub(now); turnDelay > 0 {
 		return false, turnDelay, nil
 	}
@@ -244,8 +248,7 @@ func (s *step) checkCarriers(ctx context.Context, sequence uint64, isSelected fu
 }
 
 // computeTurn orders the collectors of the sealing block first, and then those of the latest recovery round.
-func (s *step) computeTurn(transaction *ledger.Transaction) (turn int) {
-	authority := s.head.Keys.Authority
+func (s *step) computeTurn(transaction *ledger.Transaction, authority *ledger.Authority) (turn int) {
 	ownSeat, isSeated := authority.FindOwner(s.owner)
 	for _, hash := range []ledger.Hash{transaction.Anchor.Hash, s.head.Hash} {
 		collectors := cosign.SelectCollectors(authority, hash)

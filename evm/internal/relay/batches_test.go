@@ -187,7 +187,6 @@ func TestWithdrawnSubstituteRemovesOnlyItsOwnWeight(t *testing.T) {
 	next.Authority.Keys[3].Owner = ledger.Address(owner.Address)
 	rotation, behind := f.SealRotation(next), f.sealPayouts(1)
 	f.expectCode(0, rotation.Sign(), ledger.SubmitAccepted)
-	f.expectCode(0, behind.Sign(), ledger.SubmitWrongAuthority)
 	nameSubstitute := func(seed byte) *ledger.PrivateKey {
 		key := ledger.NewEVMPrivateKey(ledger.Seed{seed})
 		input := contracts.EncodeSubstituteCall(ledger.NewSetSubstituteKey(f.GetChainID(), ledger.Address(f.Custody.Custody), ledger.Address(owner.Address), key))
@@ -242,4 +241,15 @@ func TestOrphanedCopyDoesNotEndTheTurnsOfItsReplacement(t *testing.T) {
 	}
 	f.runTurns(1, 2, 3)
 	require.Equal(t, 1, f.minePending())
+}
+
+func TestTurnOfALaterBatchComesWhileAnotherRelayCarriesTheEarlierOne(t *testing.T) {
+	f := newFixture(t)
+	earlier, later := f.sealPayouts(1), f.sealPayouts(1)
+	f.expectCode(0, earlier.Sign(), ledger.SubmitAccepted)
+	f.expectCode(1, earlier.Sign(), ledger.SubmitAccepted)
+	f.expectCode(1, later.Sign(), ledger.SubmitAccepted)
+	f.runTurns(0, 1)
+	require.Equal(t, 2, f.minePending())
+	f.expectPaid(0, 2)
 }
