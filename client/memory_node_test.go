@@ -72,6 +72,8 @@ const (
 	claimsMempool
 	claimsFinality
 	reportsFrozenHeight
+	// refusesUnpaid is a gateway on an EVM chain that has no fee allowance and no free no-op for the sender.
+	refusesUnpaid
 )
 
 // memoryNode serves the submission API from a memoryLedger. It resubmits only while a request is open.
@@ -320,6 +322,9 @@ func (m *memoryNodes) getProgress(
 	switch {
 	case behavior == claimsRefusal:
 		status, result.Code = ledgerapi.TransactionStatus{}, ledger.SubmitInsufficientFunds
+	case behavior == refusesUnpaid:
+		progress.Stage, progress.Refusal = api.StageRefused, &api.Refusal{Code: ledger.SubmitInsufficientFunds, Message: "grant the key again"}
+		return progress, nil
 	case behavior == claimsFinality:
 		status.State, status.Height = ledgerapi.StateFinal, 1
 	case behavior >= silent:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -93,6 +94,27 @@ func TestCancelWaitsOnlyOnceForANodeThatPausesEveryRequest(t *testing.T) {
 		f.setBehaviors(pausesEveryRequest)
 		getError := f.startOperation(protocol.CancelOrder{ID: 1})
 		time.Sleep(20*time.Second + time.Millisecond) // The preflight and the submission each wait once.
+		require.NoError(t, getError())
+	})
+}
+
+func TestOrdersNameAnUnpaidRelayFeeAndResumeOnceItIsPaid(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(refusesUnpaid, refusesUnpaid, refusesUnpaid)
+		ctx, cancel := context.WithTimeout(t.Context(), orderTimeout)
+		defer cancel()
+		_, err := f.Execute(ctx, protocol.PlaceOrder{ID: 1})
+		require.ErrorContains(t, err, "grant the key again")
+		if _, isRefused := errors.AsType[*RefusedError](err); isRefused {
+			t.Fatalf("err is a refusal, but the order can still execute: %v", err)
+		}
+		getError := f.startOrder()
+		time.Sleep(orderTimeout + 1)
+		require.ErrorContains(t, getError(), "operation_fee")
+
+		f.setBehaviors(honest, honest, honest)
+		getError = f.startOrder()
+		f.base.produceBlocks(2 * finalBlocks)
 		require.NoError(t, getError())
 	})
 }

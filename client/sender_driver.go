@@ -96,7 +96,11 @@ func (s *Sender) applyOutputs() {
 			case submit.OutputSign:
 				s.startCall(output.Ticket.Call.(*traderCall))
 			case submit.OutputNoCredit:
-				s.failCall(output.Ticket.Call.(*traderCall), newOverloadError(fmt.Errorf("no node had capacity for it within %s", orderTimeout)))
+				cause := fmt.Errorf("no node had capacity for it within %s", orderTimeout)
+				if s.machine.HasUnpaidGap() {
+					cause = errors.New("nobody pays operation_fee for an earlier transaction; deposit coins, or grant the key a new fee allowance")
+				}
+				s.failCall(output.Ticket.Call.(*traderCall), newOverloadError(cause))
 			case submit.OutputSend:
 				s.sendEntries(output.Node, output.IDs)
 			case submit.OutputRelease:

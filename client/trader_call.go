@@ -165,7 +165,11 @@ func (t *Trader) waitForOutcome(ctx context.Context, call *traderCall) (*api.Tra
 		}
 		outcome, err := t.sender.evaluateCall(sent, t.options.Confirmation)
 		if outcome == nil && err == nil && ctx.Err() != nil {
-			err = t.sender.explainUnconfirmed(sent, progress.explainDelay(nodepool.GetContextError(ctx)))
+			cause := progress.explainDelay(nodepool.GetContextError(ctx))
+			if message := sent.refusals[ledger.SubmitInsufficientFunds]; message != "" && sent.claimed == nil {
+				cause = fmt.Errorf("%w; a node has refused it: %s", cause, message)
+			}
+			err = t.sender.explainUnconfirmed(sent, cause)
 		}
 		if _, isUnconfirmed := errors.AsType[*UnconfirmedError](err); isUnconfirmed && !sent.hasFailed {
 			t.client.unconfirmedIDs.Add(sent.submission.id, struct{}{})

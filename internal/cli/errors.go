@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -91,6 +92,9 @@ func classifyError(err error) errorReport {
 		return errorReport{Code: unusedAccountCode, Hint: unusedAccountHint + "; if it means its own address, name that"}
 	}
 	if cause, found := errors.AsType[*client.RefusedError](err); found {
+		if strings.Contains(cause.Message, protocol.OperationFee.String()) { // A gateway on an EVM chain uses the ledger's code.
+			return errorReport{Code: string(cause.Code), Hint: relayFeeHint}
+		}
 		return errorReport{Code: string(cause.Code), Hint: cmp.Or(refusalHints[cause.Code], "nothing was executed")}
 	}
 	if cause, found := errors.AsType[*client.InsufficientFundsError](err); found {
@@ -172,6 +176,9 @@ func addResigningHint(err error) error {
 	}
 	return err
 }
+
+const relayFeeHint = "nothing was executed; the relay fee needs an available balance and, for a trade-only key, " +
+	"the allowance that `kaldera trade-key list` shows; `kaldera cancel --all` still works"
 
 var refusalHints = map[ledger.SubmitCode]string{
 	ledger.SubmitUnknownAccount:    "any holder of coins can run `kaldera transfer AMOUNT COIN YOUR_ADDRESS`",

@@ -75,7 +75,8 @@ func newGrantTradeKeyCommand() *cobra.Command {
 		Use:   "grant (GRANT_ID | ADDRESS) --expires-in PERIOD",
 		Short: "Grant a trade-only key, or change its expiry",
 		Long: `Let a key trade for your account. If it has no ledger account, you pay it one base
-unit of a coin to create one, or the minimum withdrawal if all your coins are on the exchange.`,
+unit of a coin to create one, or the minimum withdrawal if all your coins are on the exchange.
+On an EVM chain you pay it nothing, and each grant replaces the key's remaining fee allowance.`,
 		Example: "  kaldera trade-key grant $(kaldera key show --key bot.key --grant-id) --expires-in 30d",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -49,6 +49,9 @@ func (m *Machine) RemoveTickets(isRemoved func(*Ticket) bool) {
 	m.RetryCredit()
 }
 
+// HasUnpaidGap reports whether the tickets wait for a no-op that a gateway has refused for lack of funds.
+func (m *Machine) HasUnpaidGap() bool { return len(m.gaps) > 0 }
+
 // RetryCredit says that a node may have more credit.
 func (m *Machine) RetryCredit() { m.isExhausted = false }
 
@@ -98,7 +101,7 @@ func (m *Machine) serveTickets() {
 	}
 	if len(m.tickets) > 0 && m.getSignTime() <= m.now {
 		first := m.tickets[0]
-		if m.isExhausted, m.exhaustedNode = len(m.gaps) > 0 || !m.config.HasCredit(m.Node), m.Node; !m.isExhausted {
+		if m.isExhausted, m.exhaustedNode = m.HasUnpaidGap() || !m.config.HasCredit(m.Node), m.Node; !m.isExhausted {
 			m.tickets[0], m.tickets = nil, m.tickets[1:]
 			m.emit(Output{Type: OutputSign, Ticket: first})
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/evm/internal/evmnet"
 	"github.com/kaldera-market/kaldera/evm/internal/evmtest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -93,6 +95,18 @@ func (n *network) checkStolenKeyCollectsItsAllowance() {
 	require.NoError(n.t, err)
 	n.stepUntil("the thief is paid", func() bool { return n.getBalance(node, thief.Address, usdAsset) != "0.000000" })
 	require.Equal(n.t, "0.030000", n.getBalance(node, thief.Address, usdAsset))
+
+	keyPath := filepath.Join(n.t.TempDir(), "bot.key")
+	require.NoError(n.t, keyfile.SaveEVMTradeKey(keyPath, stolenKey, ledger.Address(n.user.Address)))
+	n.runWhileStepping(map[string]func(*testing.T){"the CLI names the used allowance": func(t *testing.T) {
+		bot := walletUser{t, n.user.Address, []string{"--key", keyPath, "--node", n.Nodes()[0].URL}}
+		var err error
+		for err == nil { // The gateway's free allowance gains one in each minute.
+			_, err = bot.run("order", "buy", "10", "KAL/USD", "--price", "0.9")
+		}
+		require.ErrorContains(t, err, "the fee allowance of key "+stolenKey.Address().String())
+		require.ErrorContains(t, err, "`kaldera trade-key list`")
+	}})
 }
 
 // checkCancelBehindRefusedOrders uses the gateway whose free allowance is exhausted. Each refused order needs a no-op for its sequence number.

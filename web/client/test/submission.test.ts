@@ -114,6 +114,21 @@ test("an order without credit fails unsigned: at its timeout, or at once if a ca
   expect([failures, fixture.records.length]).toEqual([["2 overloaded", "1 overloaded"], 2]);
 });
 
+test("an order behind a refused no-op names the relay fee, and later ones execute once it is paid", async () => {
+  const fixture = new Fixture();
+  fixture.ledger.findRefusal = () => "insufficient_funds";
+  await fixture.sendTransaction();
+  await fixture.advanceBlocks(3);
+  const failure = expect(fixture.signTransaction()).rejects.toThrow("operation_fee");
+  await vi.advanceTimersByTimeAsync(OPTIONS.creditTimeoutMs + 100);
+  await failure;
+  fixture.ledger.findRefusal = undefined;
+  await fixture.advanceBlocks(10);
+  const next = await fixture.sendTransaction();
+  await fixture.advanceBlocks(3);
+  expect(next.state.status).toBe("final");
+});
+
 test("calls that wait only for a slow signer do not time out, and keep their order with a cancel", async () => {
   const fixture = new Fixture();
   fixture.signatureDelayMs = OPTIONS.creditTimeoutMs;

@@ -119,11 +119,13 @@ export function formatError(error: unknown): string {
     return error.retryAfterMs === undefined ? "The node did not answer." : "The node is busy or catching up.";
   }
   // On an EVM chain, a gateway's refusal has the ledger's code, and names the parameter.
-  if (
-    error instanceof TransactionFailed &&
-    error.code === "insufficient_funds" &&
-    /operation_fee/.test(error.message)
-  ) {
+  if (error instanceof TransactionFailed && /operation_fee/.test(error.message)) {
+    if (error.code === "overloaded") {
+      return "An earlier request waits for its relay fee. Deposit coins, or grant this trade-only key again.";
+    }
+    if (/fee allowance/.test(error.message)) {
+      return "This trade-only key has used its allowance of relay fees, so it can only cancel. Grant it again.";
+    }
     return "Your available balance does not cover the relay fee. Deposit coins, or cancel an order.";
   }
   const explanation = error instanceof TransactionFailed && FAILURE_EXPLANATIONS.get(error.code);

@@ -47,3 +47,13 @@ test("a gateway's refusal for the relay fee does not blame the wallet", () => {
   expect(formatError(new TransactionFailed(message, "insufficient_funds"))).toContain("relay fee");
   expect(formatError(new TransactionFailed("the transfers exceed it", "insufficient_funds"))).toContain("wallet");
 });
+
+test("a used fee allowance asks for a grant, and not for a deposit", () => {
+  const message = "the fee allowance of key kal1 covers operation_fee 0 times";
+  expect(formatError(new TransactionFailed(message, "insufficient_funds"))).toContain("Grant it again");
+});
+
+test("an order behind an unpaid transaction does not blame the node", () => {
+  const message = "nobody pays operation_fee for an earlier transaction";
+  expect(formatError(new TransactionFailed(message, "overloaded"))).toContain("relay fee");
+});

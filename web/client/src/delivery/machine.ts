@@ -131,6 +131,11 @@ export class DeliveryMachine {
     }));
   }
 
+  /** Whether the calls wait for a no-op that a gateway has refused for lack of funds. */
+  get hasUnpaidGap(): boolean {
+    return this.#gaps.size > 0;
+  }
+
   /** Only a tick sends or signs. */
   step(nowMs: number, input: Input): Output[] {
     [this.#nowMs, this.#outputs] = [nowMs, []];
@@ -217,7 +222,7 @@ export class DeliveryMachine {
     for (const ticket of this.#credit.takeExpired(this.#nowMs)) this.#outputs.push({ type: "no_credit", ticket });
     if (this.#credit.takeNodeChange(this.#nowMs, this.config.nodeCount > 1)) this.#leaveNode(this.node);
     // While every node fails, nothing more is signed.
-    const hasCredit = (node: number): boolean => this.#gaps.size === 0 && this.config.hasCredit(node);
+    const hasCredit = (node: number): boolean => !this.hasUnpaidGap && this.config.hasCredit(node);
     const ticket = this.#retryMs <= this.#nowMs && this.#credit.takeFirst(this.#nowMs, this.node, hasCredit);
     if (ticket) this.#outputs.push({ type: "sign", ticket });
   }

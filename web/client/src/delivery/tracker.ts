@@ -247,7 +247,9 @@ export class SubmissionTracker {
   #applyOutput(output: Output): void {
     if ("ticket" in output) {
       const call = output.ticket as WaitingCall;
-      const message = "no node had capacity for the call in time, so nothing was sent";
+      const message = this.machine.hasUnpaidGap
+        ? "nobody pays operation_fee for an earlier transaction, so nothing was sent; deposit coins, or grant the key again"
+        : "no node had capacity for the call in time, so nothing was sent";
       if (output.type === "no_credit") return this.#failCall(call, new TransactionFailed(message, "overloaded"));
       this.#waitingCalls.delete(call);
       this.#ticket = undefined;
