@@ -1,6 +1,10 @@
 package api
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
 
 // Lookup holds the fields that every answer to "where is my money?" has.
 type Lookup struct {
@@ -32,10 +36,23 @@ type TransactionLookup struct {
 	Status          string             `json:"status" enum:"pending,included"`
 	Inclusion       *Inclusion         `json:"inclusion,omitempty"`
 	Sender          ledger.Address     `json:"sender,omitzero"`
-	TradeKey        ledger.Address     `json:"trade_key,omitzero" doc:"Replaces sender on an EVM chain if a trade-only key sent the transaction."`
+	TradeKey        ledger.Address     `json:"trade_key,omitzero" doc:"Replaces sender on an EVM chain if a trade-only key may have sent the transaction, as for a no-op."`
 	Operations      []OperationOutcome `json:"operations"`
 	WalletTransfers []WalletTransfer   `json:"wallet_transfers,omitempty" doc:"Its transfers to accounts other than custody."`
 	Theft           *Theft             `json:"theft,omitempty" doc:"Present if the transaction is a theft from custody, or if the exchange ignored it because of one."`
+}
+
+// SetSender sets Sender or TradeKey, and needs Operations. FormatAccounts gives Sender the form of a recipient, so on an EVM chain it
+// takes only an address that an operation shows to be a wallet's. An Ed25519 key can send delegated and malformed operations, and no-ops.
+func (l *TransactionLookup) SetSender(chainID ledger.ChainID, sender ledger.Address) {
+	needsWallet := func(operation OperationOutcome) bool {
+		return (operation.Account.IsZero() || operation.Account == sender) && operation.Kind != "no_op" && operation.Kind != "malformed"
+	}
+	if chainID.IsEVM() && sender != chainID.GetEVMCustody() && len(l.Operations) > 0 && !slices.ContainsFunc(l.Operations, needsWallet) {
+		l.TradeKey = sender
+	} else {
+		l.Sender = sender
+	}
 }
 
 // WalletTransfer is a ledger transfer that did not reach the exchange.

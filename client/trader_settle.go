@@ -86,6 +86,9 @@ func (t *Trader) findFinalOutcome(ctx context.Context, unconfirmed *UnconfirmedE
 		}
 		exhaustedNodes[index] = errors.Is(err, errNoReceipt) && attempt > 0
 		if !slices.Contains(slices.Collect(maps.Values(exhaustedNodes)), false) && len(exhaustedNodes) == len(t.sender.nodes) {
+			if t.network.ChainID.IsEVM() && t.client.evmEndpoint == nil {
+				err = errors.New("a receipt needs an endpoint of the EVM chain (WithEVMEndpoint, or --evm-rpc)")
+			}
 			return nil, fmt.Errorf("%w; only a trusted node's word can settle it", err)
 		}
 		if time.Since(problemTime) > traderRetryBudget {

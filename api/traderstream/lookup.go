@@ -29,6 +29,7 @@ func (r Reasons) AddDefinitions(update *Update) {
 
 // LookupContext is what an Outcome omits, because its recipient knows it.
 type LookupContext struct {
+	ChainID ledger.ChainID
 	Catalog *protocol.Catalog
 	Reasons Reasons
 	// AsOf is that of the latest Update.
@@ -52,7 +53,7 @@ func BuildLookup(outcome *Outcome, context LookupContext) (*api.TransactionLooku
 		return nil, fmt.Errorf("the outcome of transaction %s has %d operations, expected %d", context.ID, len(outcome.Operations), len(operations))
 	}
 	lookup := &api.TransactionLookup{
-		Lookup: api.Lookup{AsOf: context.AsOf}, ID: context.ID, Status: api.TransactionIncluded, Sender: context.Transaction.Sender,
+		Lookup: api.Lookup{AsOf: context.AsOf}, ID: context.ID, Status: api.TransactionIncluded,
 		Inclusion: &api.Inclusion{
 			Height: outcome.Height, TimestampMs: outcome.TimestampMs, Final: outcome.Height <= context.AsOf.FinalHeight, TransactionID: context.ID,
 		},
@@ -64,6 +65,7 @@ func BuildLookup(outcome *Outcome, context LookupContext) (*api.TransactionLooku
 			return nil, fmt.Errorf("the outcome of operation %d of transaction %s: %w", index, context.ID, err)
 		}
 	}
+	lookup.SetSender(context.ChainID, context.Transaction.Sender)
 	lookup.Summary = api.SummarizeTransaction(*lookup)
 	return lookup, nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -36,13 +37,17 @@ func computeSettleChecksum(unconfirmed *client.UnconfirmedError) string {
 }
 
 func formatSettleArguments(unconfirmed *client.UnconfirmedError) string {
-	return fmt.Sprintf("tx settle %s --from %s --lane %d --sequence %d --checksum %s",
-		unconfirmed.TransactionID, unconfirmed.Sender, unconfirmed.Lane, unconfirmed.Sequence, computeSettleChecksum(unconfirmed))
+	fromFlag := " --from " + unconfirmed.Sender.String()
+	if unconfirmed.ChainID.IsEVM() { // api.FormatAccounts would give a trade-only key the form of a recipient.
+		fromFlag = ""
+	}
+	return fmt.Sprintf("tx settle %s%s --lane %d --sequence %d --checksum %s",
+		unconfirmed.TransactionID, fromFlag, unconfirmed.Lane, unconfirmed.Sequence, computeSettleChecksum(unconfirmed))
 }
 
 func newSettleTransactionCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "settle TRANSACTION_ID --from ADDRESS --lane LANE --sequence NUMBER --checksum CHECKSUM",
+		Use:   "settle TRANSACTION_ID [--from ADDRESS] --lane LANE --sequence NUMBER --checksum CHECKSUM",
 		Short: "Decide a transaction whose command ended as unconfirmed",
 		Long: `Offer the ledger a no-op with the sequence number of an unconfirmed transaction, and wait until a
 final block holds one of the two. The hint of the unconfirmed command has the arguments. Add that
@@ -58,11 +63,12 @@ Every other failure has the code unconfirmed.`,
 	var key keyFlag
 	var unconfirmed client.UnconfirmedError
 	key.register(command)
-	addAddressFlag(command, &unconfirmed.Sender, "from", "`address` that sent the transaction, and whose key --key names")
+	key.registerAccount(command)
+	addAddressFlag(command, &unconfirmed.Sender, "from", "`address` that sent the transaction, and whose key --key names (default: that of --key)")
 	lane := command.Flags().Uint64("lane", 0, "the transaction's `lane`")
 	command.Flags().Uint64Var(&unconfirmed.Sequence, "sequence", 0, "the transaction's sequence `number`")
 	checksum := command.Flags().String("checksum", "", "the hint's `checksum` of the other arguments")
-	requireFlags(command, "from", "lane", "sequence", "checksum")
+	requireFlags(command, "lane", "sequence", "checksum")
 	waiting := waitFlags{confirmationName: "final"}
 	waiting.registerTimeout(command)
 	return waiting.runWithOptions(command, func(ctx context.Context, nodes *client.Client, options client.TraderOptions, arguments []string) error {
@@ -73,10 +79,11 @@ Every other failure has the code unconfirmed.`,
 			return fmt.Errorf("--lane is %d, expected less than %d", *lane, ledger.LaneCount)
 		}
 		unconfirmed.Lane = uint8(*lane)
-		privateKey, _, err := key.loadKeyWithAccount()
+		privateKey, account, err := key.loadKeyWithAccount()
 		if err != nil {
 			return err
 		}
+		options.Account = account
 		trader, err := connectToNetwork(command, nodes, key.path, func(nodes *client.Client) (*client.Trader, error) {
 			return nodes.NewTrader(ctx, privateKey, options)
 		})
@@ -84,11 +91,11 @@ Every other failure has the code unconfirmed.`,
 			return addHint(err, "the transaction may still execute; run this command again with a live --node of its network")
 		}
 		defer trader.Close()
-		unconfirmed.ChainID = trader.Network().ChainID
+		unconfirmed.ChainID, unconfirmed.Sender = trader.Network().ChainID, cmp.Or(unconfirmed.Sender, privateKey.Address())
 		unconfirmed.IsWalletTransfer = *checksum != computeSettleChecksum(&unconfirmed)
 		if *checksum != computeSettleChecksum(&unconfirmed) {
-			return fmt.Errorf("--checksum does not match TRANSACTION_ID, --from, --lane, --sequence and the node's chain %q; "+
-				"copy the arguments from the hint, and add the --node of the unconfirmed command", unconfirmed.ChainID)
+			return fmt.Errorf("--checksum does not match TRANSACTION_ID, --from or --key, --lane, --sequence and the node's chain %q; "+
+				"copy the arguments from the hint, and add the --key and --node of the unconfirmed command", unconfirmed.ChainID)
 		}
 		outcome, err := trader.SettleTransaction(ctx, &unconfirmed)
 		if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused {

@@ -173,7 +173,7 @@ func (r *updateReader) reportOutcome(f *follow, outcome *traderstream.Outcome, u
 		delete(r.outcomes, f)
 	}
 	known := traderstream.LookupContext{
-		Catalog: r.stream.catalog.Get(), Reasons: r.reasons, AsOf: update.GetAsOf(), ID: f.ID, Transaction: &f.Sign().Transaction,
+		ChainID: f.Sign().ChainID, Catalog: r.stream.catalog.Get(), Reasons: r.reasons, AsOf: update.GetAsOf(), ID: f.ID, Transaction: &f.Sign().Transaction,
 	}
 	if progress.Outcome, err = traderstream.BuildLookup(outcome, known); errors.Is(err, traderstream.ErrUnknownMarket) {
 		if known.Catalog, err = r.refreshCatalog(); err == nil {

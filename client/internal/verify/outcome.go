@@ -168,7 +168,7 @@ func (e *Evidence) BuildOutcome() *api.TransactionLookup {
 	inclusion := describeInclusion(e.included)
 	outcome := &api.TransactionLookup{
 		Lookup: api.Lookup{AsOf: e.claimed.AsOf, History: e.claimed.History}, ID: e.included.ID, Status: api.TransactionIncluded,
-		Inclusion: &inclusion, Sender: e.included.Transaction.Sender, Operations: []api.OperationOutcome{},
+		Inclusion: &inclusion, Operations: []api.OperationOutcome{},
 	}
 	outcome.FinalHeight = inclusion.Height
 	for index, operation := range e.included.Transaction.Operations {
@@ -186,6 +186,7 @@ func (e *Evidence) BuildOutcome() *api.TransactionLookup {
 	if height := outcome.FinalHeight + ledger.FinalityDepth; outcome.Height != height {
 		outcome.Height, outcome.BlockHash = height, ledger.Hash{}
 	}
+	outcome.SetSender(e.network.ChainID, e.included.Transaction.Sender)
 	outcome.Summary = e.formatAccounts(api.SummarizeTransaction(*outcome))
 	return outcome
 }

@@ -164,6 +164,7 @@ func (n *network) checkCLITradeKey(t *testing.T) {
 	owner.expectOutput("was credited", "deposit", "10", "USD", "--wait", "included")
 	owner.expectError("trade-only key "+key.Address().String(), "withdraw", "5", "USD", "--to", key.Address().FormatEVM())
 	owner.expectOutput("1 order of account "+owner.address.Hex(), "cancel", "--all")
+	n.checkKeyNeverHasWalletForm(t, bot, key)
 	owner.expectOutput("may no longer trade", "trade-key", "revoke", grantID, "--wait", "included")
 	bot.expectError(protocol.ReasonNotAuthorized.String(), "order", "sell", "10", "KAL/USD", "--price", "1", "--allow-far-price")
 }

@@ -29,16 +29,13 @@ type UsageResolver func(account ledger.Address) *AccountUsage
 func (r Renderer) RenderTransaction(
 	lookup *api.TransactionLookup, transaction *history.Transaction, resolveUsage UsageResolver, resolveEffect EffectResolver,
 ) {
-	lookup.Status, lookup.Sender = api.TransactionIncluded, transaction.Sender
+	lookup.Status = api.TransactionIncluded
 	lookup.Inclusion = new(r.RenderInclusion(transaction.GetOrigin(lookup.ID, 0)))
 	lookup.Operations = make([]api.OperationOutcome, len(transaction.Operations))
 	for index := range transaction.Operations {
 		lookup.Operations[index] = r.renderOperation(lookup.ID, transaction, index, resolveUsage, resolveEffect)
-		// api.FormatAccounts would give a sender the form of a recipient.
-		if account := lookup.Operations[index].Account; !account.IsZero() && account != transaction.Sender && r.ChainID.IsEVM() {
-			lookup.Sender, lookup.TradeKey = ledger.Address{}, transaction.Sender
-		}
 	}
+	lookup.SetSender(r.ChainID, transaction.Sender)
 	lookup.WalletTransfers = MapList(transaction.WalletTransfers, r.RenderWalletTransfer)
 	lookup.Summary = api.SummarizeTransaction(*lookup)
 }

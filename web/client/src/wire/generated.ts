@@ -1754,7 +1754,7 @@ export interface components {
       summary: string;
       /** @description Present if the transaction is a theft from custody, or if the exchange ignored it because of one. */
       theft?: components["schemas"]["Theft"];
-      /** @description Replaces sender on an EVM chain if a trade-only key sent the transaction. */
+      /** @description Replaces sender on an EVM chain if a trade-only key may have sent the transaction, as for a no-op. */
       trade_key?: string;
       /** @description Its transfers to accounts other than custody. */
       wallet_transfers?: components["schemas"]["WalletTransfer"][];
