@@ -95,7 +95,7 @@ Every other failure has the code unconfirmed.`,
 		unconfirmed.IsWalletTransfer = *checksum != computeSettleChecksum(&unconfirmed)
 		if *checksum != computeSettleChecksum(&unconfirmed) {
 			return fmt.Errorf("--checksum does not match TRANSACTION_ID, --from or --key, --lane, --sequence and the node's chain %q; "+
-				"copy the arguments from the hint, and add the --key and --node of the unconfirmed command", unconfirmed.ChainID)
+				"copy the arguments from the hint, and add the --node and --key of the unconfirmed command", unconfirmed.ChainID)
 		}
 		outcome, err := trader.SettleTransaction(ctx, &unconfirmed)
 		if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused {

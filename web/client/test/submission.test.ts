@@ -117,6 +117,7 @@ test("an order without credit fails unsigned: at its timeout, or at once if a ca
 test("an order behind a refused no-op names the relay fee, and later ones execute once it is paid", async () => {
   const fixture = new Fixture();
   fixture.ledger.findRefusal = () => "insufficient_funds";
+  fixture.ledger.refusesNoOps = true;
   await fixture.sendTransaction();
   await fixture.advanceBlocks(3);
   const failure = expect(fixture.signTransaction()).rejects.toThrow("operation_fee");
