@@ -87,4 +87,4 @@ By the gas schedule, exhausting the byte or the signature budget now costs over 
 | Fees | Relays that claim refused payments; headers and receipts that are not encoded as Ethereum's |
 | Not run | 100 nodes |
 
-A batch behind a rotation is refused until the rotation's block, which costs one block. Fillers can exhaust a height's budget, which has no reserve for signers.
+Fillers can exhaust a height's budget, which has no reserve for signers.

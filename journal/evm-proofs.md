@@ -53,5 +53,18 @@ These runs had `operation_fee=1` and `withdrawal_fee=3` in the trace's genesis, 
 | `signer-rotation-forks` | `--nodes 25` | 5 | 0.8 to 12 | 3,000 withdrawals were paid once, with 2,000 in flight at the rotation. | 0.1 of 34.8 million |
 | `lagging-nodes` | `--nodes 10 --block-interval 1s --fork-share 0.02` | 4 | 0.9 to 225 | **Failed** one of 7 expectations: two consecutive blocks paid nothing, and one is allowed. | 0.3 of 38.9 million |
 
-In that failure, the slow signers missed block 90, as expected. Block 91 executed the rotation that suspended one of them, and block 92 paid the four batches behind it. A relay sends one authority's batches in a block,
-so a rotation costs a block that it does not cost on the simulator. The earlier run passed with the same relay. Sending a batch together with its rotation was not built.
+In that failure, the slow signers missed block 90, as expected. Block 91 executed the rotation that suspended one of them, and block 92 paid the four batches behind it. A relay sent one authority's batches in a block,
+so a rotation cost a block that it does not cost on the simulator.
+
+### Independent test
+
+A relay now takes a batch's authority from the pending rotations before it, its own or another relay's signed copy. The contract needed no change.
+The test of that found a second delay: a relay restarted its wait for a later batch whenever it saw the earlier one in the mempool, so only a first collector ever sent the later one.
+
+| Trace | Flags | Relay fees | Reorgs | Result | Wasted gas |
+|---|---|---|---|---|---|
+| `lagging-nodes` | `--nodes 10 --block-interval 1s --fork-share 0.02` | Yes | 4 | All 7 expectations held. | 0.3 of 38.9 million |
+| `lagging-nodes` | `--nodes 25 --block-interval 2s --fork-share 0.02` | No | 4 | All 7 held, through 3 rotations. No withdrawal took over 2 blocks. | 0.5 of 51.0 million |
+| `signer-rotation-forks` | `--nodes 25` | No | 5 | 3,000 withdrawals were paid once, with 2,000 in flight at the rotation. | 0.1 of 34.9 million |
+
+Each ran once, on three shared cores. The old relay had also passed one of two runs, so the evidence for the fix is `TestBatchesBehindRotationsExecuteInTheSameBlock`.

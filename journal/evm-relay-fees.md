@@ -74,3 +74,15 @@ A no-op that names its account would pay for itself and need no allowance. It wo
 
 1,500 random chains with fees from 0 to the largest amount, forks, refusals, claims and a snapshot broke no invariant. On a devnet with four nodes, an order, a stop, a swap, a ladder and a withdrawal
 of the whole coin balance paid the documented fees, and the audit found no violation.
+
+### Allowances and gaps
+
+On geth with four nodes, a key with an allowance of 3 paid 3 fees, and then sent 100 orders at three a block. Its `CancelAll` took 2 blocks, behind 28 unresolved orders, of the 32 that may be.
+After a second grant, the same client's next order took 1 block. A reorg of two blocks restored two fees of the allowance, and a killed node returned with the others' state hash. The audit accepted every fee.
+
+| Found | Fix |
+|---|---|
+| For a used allowance, the page advised a deposit, and the CLI's hint blamed waiting transfers. | Both name the allowance. |
+| Behind a refused no-op, both clients blamed the nodes' capacity, and Go's waiting calls reported only their timeout. | The errors name `operation_fee`, or quote the refusal. |
+
+The reference model and the simulation have no relay fees, and so no allowances. The audit and `TestRelayFeesAndRefusalsSurviveForksAndSnapshots` check them.

@@ -59,6 +59,14 @@ Go adds a random amount to the fee cap, because two equal commands would otherwi
 
 A listed token's transfer and order, and a swap, worked through the CLI on geth. A stop and a swap through a wallet now have a TypeScript test. The page was not run again.
 
+A later test paid no Ed25519 address through the CLI. But it searched the CLI's and the API's output for a trade-only key's `0x` form, which any wallet would pay:
+
+| Defect | Fix |
+|---|---|
+| An order's `--json` outcome and a no-op's lookup had that form as `sender`. The node applied its rule only to delegated operations, and Go built its own outcomes without it. | One function, `SetSender`, serves all three. A wallet's no-op is now listed under `trade_key` too. |
+| The hint of `tx settle` had that form after `--from`. | On an EVM chain the hint omits the flag, which defaults to the key's address. |
+| `tx settle` dropped the account of the key file, so it refused every trade-only key. | It passes the account, and names a missing `--evm-rpc`. |
+
 ## Not built
 
 Encrypted keystores, hardware wallets in the CLI, and offline files. A deposit whose memo the deriver skips is refunded, but its call stays unconfirmed, because its id differs.
