@@ -33,6 +33,9 @@ test("an open page and a running client follow a closing", async () => {
   await expect(devnet.stepUntilSettled(trader.transfer("KAL", "1", key.address, recipient))).rejects.toThrow(
     "not sent, because the exchange closed",
   );
+  await expect(devnet.stepUntilSettled(trader.cancelAllOrders())).rejects.toThrow(
+    "not sent, because the exchange closed",
+  );
   await app.openView("Funds");
   await app.selectOption("Send tokens");
   await app.fillFields({ Amount: "1", Recipient: recipient });
