@@ -101,3 +101,9 @@ The unmodified CCXT package ran against real processes, on the simulated ledger 
 
 These gave right answers: a market without decimals that was listed, opened and delisted during the run; an IOC stop that triggered; four SIGKILLs during an order, each followed by the same client id;
 the owner's swap and transfer; and on geth a trade-only key and a wallet's key, each across a SIGKILL. Two connectors with one key refused some orders as safe to repeat. Evictions were not run.
+
+A second test used CCXT on devnets of both profiles, with forks in 15% of the blocks. In `fast`, a connector without its directory refused the repetitions of all 2,500 orders. In single runs, the process's start and its
+first order took 2.1 s after a clean stop and 2.7 s after a SIGKILL, and 20 s and 27 s in `standard`. On geth without relay fees they took 7 s and 9 s.
+
+Pages by `orderId` listed every order. CCXT's `paginate` continues a millisecond beyond each page, so with pages of 500 it missed 29 of 2,501 orders, and 115 of 2,504 once a new directory
+had given them their blocks' times (CONNECT-3). A shorter page would end other clients' loops early, CCXT cuts a longer one, and distinct times would be false.

@@ -16,3 +16,8 @@ Streams now share a difference only if they have the same orphans.
 
 In one run each on separate machines, the replicas had sent a fork's head after 290 to 320 ms instead of 490 to 510. The machines differed, and the earlier leader needed 130 ms to build the fork instead of 45,
 so about 110 ms of that gain is this change's.
+
+## Independent test
+
+A randomized run made 197 forks, often consecutive, and 24 splits, with blocks on both sides of the thresholds for compression and for shards. 18 streams of a replica and of two chained mirrors, half of which
+were slow and kept resuming, read 11,352 blocks. Each equalled one of the ledger's, and no stream failed. On real processes, mirrors of this release and of 5461ec3 followed each other through forks and the ledger's upgrade.

@@ -135,3 +135,7 @@ For a block of 69 operations we found nothing comparable: in the benchmark, flus
 We suspected that a backfill delays signing on two cores. A node with 1,000,000 orders and `GOGC=40` restored 78 blocks from genesis in 24 s
 while it followed blocks of 30,000 operations. Applying and signing one took 81 and 67 ms meanwhile and 52 and 59 ms afterwards; its memory peaked
 at 1,304 MiB and fell to 869. That costs no block, so nothing was changed.
+
+## Independent test
+
+A devnet of 5461ec3 was upgraded after a dead-man switch had been set. Its lookup named the account and no order count, and the next switch had its count, also for the old CLI.

@@ -71,6 +71,9 @@ after the leave, one of nine signers exceeds the suspension budget. There it pas
 - Moving the slow-signer storm to version 4 also moved CI's run of 20,000 refunds, so five of its six phases no longer ran under version 5. They do again, within the same limits. A paced storm of 10,000 has its own test.
 - `all-failures` allowed 480 blocks in `fast`, and one transfer with the dead signer's signature. It took 43 and 44 blocks, with 425 transfers, and now allows 50 and requires 400.
 
+The final pacing was compared with unpaced refunds in 600 random runs of the outbox, with one or two evictions, withdrawals, deposits, rotations and slow signatures. No batch exceeded a block. One run missed the deadline only with pacing,
+at 42 blocks instead of 40, while a tenth of its blocks executed no batch.
+
 ## Withdrawals behind paced refunds
 
 In the crash on separate machines, the median withdrawal took 3 blocks although signing took 2. A block executes one batch of 400 and seals one, so a single late batch left a backlog up to the bound of three, for good.

@@ -42,6 +42,8 @@ A new signer, gateway and mirror started afterwards, and the statement and looku
 An earlier audit had listed 2,490 unexplained transfer slots. One late batch counts up to 500, so those were about five blocks. A repeat in `fast` had 499: one of 139 withdrawals was a block late,
 when the replicas retired the old key. Its four changes of leader cost none, and neither did a run without changes.
 
+With the id of a later producer key, `GetVerifiedBalances` used a verifier of its own. The caller's learned nothing, so `balance --verify` stored no handover after a leak. It now passes them on.
+
 ## The late block
 
 The retirement closes every link between the replicas (HANDOVER-2). An emulated network with three replicas and a round trip of 8 ms retired the key at 84 combinations of offsets, with a commit every 250 ms.
