@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -26,8 +27,9 @@ const (
 type WebSocket struct {
 	library *websocket.Conn
 	message bytes.Buffer
-	// writeTimer closes the connection during a write that takes writeTimeout.
-	writeTimer *time.Timer
+	// writeTimer sets hasTimedOut and closes the connection during a write that takes writeTimeout.
+	writeTimer  *time.Timer
+	hasTimedOut atomic.Bool
 }
 
 // Accept upgrades request to a WebSocket, or answers it and returns an error. The result does not refer to the request.
@@ -41,11 +43,24 @@ func Accept(writer http.ResponseWriter, request *http.Request, allowPing func() 
 		return nil, err
 	}
 	library.SetReadLimit(traderstream.RequestMessageBytesMax)
-	return &WebSocket{library: library, writeTimer: time.AfterFunc(writeTimeout, func() { _ = library.CloseNow() })}, nil
+	accepted := &WebSocket{library: library}
+	accepted.writeTimer = time.AfterFunc(writeTimeout, func() {
+		accepted.hasTimedOut.Store(true)
+		_ = library.CloseNow()
+	})
+	return accepted, nil
 }
 
 // ReadMessage implements Connection.
 func (w *WebSocket) ReadMessage() ([]byte, error) {
+	message, err := w.readBinaryMessage()
+	if err != nil && w.hasTimedOut.Load() {
+		return nil, ErrSlow
+	}
+	return message, err
+}
+
+func (w *WebSocket) readBinaryMessage() ([]byte, error) {
 	if w.message.Reset(); w.message.Cap() > keptReadBytesMax {
 		w.message = bytes.Buffer{}
 	}
