@@ -39,3 +39,10 @@ Both targets are still missed. The rest of the profile is flat: no function outs
 
 Not built, with the gain estimated from the profile: no wakeup of a session that only awaits finality (2%), no separate update for finality (3%), and forwarding the received bytes without encoding them again (2%).
 Batches of 20 ms would save about a tenth at 2,500 calls a second, but add 5 ms to every order.
+
+## Independent test
+
+A gateway process took 9,155 connections in 20 s, 24 at a time. They sent partial frames, frames within the handshake's packet, frames around the size of the read buffer and frames of 1 MiB, or ended with a half-close or a reset.
+Every expected answer arrived, and no descriptor or goroutine leaked. With 200 open streams, SIGTERM ended the process in 0.2 s. The nginx tests passed. The code passes `go vet` for macOS, but was not run there.
+
+One fault appeared, in a metric. Two clients that had stopped reading were disconnected, but `kaldera_stream_slow_subscribers_total` stayed at 0, because the reader's error preceded the writer's. Both now report the timeout.

@@ -118,3 +118,12 @@ We first blamed the limit on costly reads, which does not apply to these lookups
 **First calls are not repaired.** Without `Trader.Connect`, 6,000 traders at 4,000 calls a second on one free core had one refusal and an order p99 of 1.5 s. With two busy loops on that core and 2,500 a second, 97% of the calls failed,
 at 3.5 requests each. "Share one read and handshake among a trader's first orders" lowered that only to 93% and 2.6, and was reverted. The generator was a limit in both runs.
 One suspect remains: a handshake that times out moves a new trader to HTTP for 30 s.
+
+## Independent test of the history and the heartbeat
+
+On devnets with forks, we repeated 60 old deposits, orders, cancels and wallet transfers, and sent 60 other transactions with the same sequence numbers. Every repetition that got a height got the ledger's, and every other transaction
+was refused as final. That held on a signer, a restarted gateway, and a gateway that started from a snapshot. During its backfill, that gateway declined 15 repetitions with `ledger_unavailable`. A node with
+`api.trading_history = false` declined all but the deposits. A pruned history and an EVM chain were not run.
+
+`kaldera bench traders --profile fast --signers 3 --gateway-count 3 --traders 200 --rate 150 --fork-probability 0.1` had no violation and no failed call with `kill-gateway`, `pause-gateway` or `kill-leader`.
+Neither had 600 traders with a gateway paused during a burst of 5,000 calls a second. The slowest cancel then took 5.1 s, with the generator as a limit, and p99 was back at 0.34 s within 6 s of the burst's end.
