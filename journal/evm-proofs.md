@@ -66,5 +66,6 @@ The test of that found a second delay: a relay restarted its wait for a later ba
 | `lagging-nodes` | `--nodes 10 --block-interval 1s --fork-share 0.02` | Yes | 4 | All 7 expectations held. | 0.3 of 38.9 million |
 | `lagging-nodes` | `--nodes 25 --block-interval 2s --fork-share 0.02` | No | 4 | All 7 held, through 3 rotations. No withdrawal took over 2 blocks. | 0.5 of 51.0 million |
 | `signer-rotation-forks` | `--nodes 25` | No | 5 | 3,000 withdrawals were paid once, with 2,000 in flight at the rotation. | 0.1 of 34.9 million |
+| `refund-storm-forks` | `--nodes 25` | No | 9 | 20,000 refunds took 40 blocks, within their deadline. Blocks were 5 s apart. | 2.0 of 243.0 million |
 
 Each ran once, on three shared cores. The old relay had also passed one of two runs, so the evidence for the fix is `TestBatchesBehindRotationsExecuteInTheSameBlock`.
