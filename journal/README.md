@@ -135,6 +135,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [release-comparisons.md](release-comparisons.md): measurements of earlier releases against each other
 - [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
 - [independent-check.md](independent-check.md): the black-box check of the promises, and its runs
+- [release-check.md](release-check.md): fuzzing the new decoders, installing, and following the operator's guide
 - [correctness-round.md](correctness-round.md): the regressions that fixes caused, and the checks that changed with them
 - [profiles.md](profiles.md): periods that last equally long at 3 s and at 250 ms
 - [ci-jobs.md](ci-jobs.md): parallel jobs in CI, and tests without the race detector
