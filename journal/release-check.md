@@ -49,8 +49,8 @@ These 12 are older targets of the operations, the state and the requests:
 | `proof` | `FuzzVerifyBalances` 11,603 |
 | `protocol` | `FuzzDecodeOperation` 252,639; `FuzzDecodeGenesis` 10,607 |
 
-A search by function name found three more new decoders without a target of their own, apart from parsers of flags and query parameters. `DecodeGenesisState` and the listings of a `ListingReceipt` are compared with a verified hash before they are decoded.
-The third reads the deriver's own database.
+A search by function name, which is not exhaustive, found more new decoders without a target of their own. `DecodeGenesisState` and the listings of a `ListingReceipt` are compared with a verified hash before they are decoded.
+The others read flags, query parameters, local files and databases, or the membership in a Raft entry from an authenticated replica.
 
 ## Installation
 
