@@ -7,12 +7,16 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // headAgeMax is how old a header may be whose height or block interval a period relies on. A node could replay any older one.
 const headAgeMax = 5 * time.Minute
+
+const firstBlockPollInterval = 200 * time.Millisecond
 
 // Period is how long an order, a grant or the dead-man switch lasts. Exactly one of its fields is set.
 type Period struct {
@@ -98,19 +102,38 @@ func (t *Trader) GetBlockIntervalMs(ctx context.Context, _ bool) (uint64, error)
 }
 
 func (t *Trader) readCurrentHead(ctx context.Context) (ledger.Header, error) {
-	current, err := t.readPreflight(ctx, preflightRequest{needsCurrent: true})
-	if err == nil {
-		err = t.checkStatus(current.getStatus(), false)
-	}
-	if err != nil {
-		return ledger.Header{}, err
-	}
-	head, err := t.getHead(current.Height)
+	head, err := t.waitForHead(ctx, func() (uint64, error) {
+		current, err := t.readPreflight(ctx, preflightRequest{needsCurrent: true})
+		if err != nil {
+			return 0, err
+		}
+		return current.Height, t.checkStatus(current.getStatus(), false)
+	})
 	if err == nil && !t.client.acceptsNodeWord() && !isRecent(&head) {
 		return ledger.Header{}, fmt.Errorf("the newest signed block is from %s, but this machine's clock shows %s; correct the clock, "+
 			"or use a node that has newer blocks", api.FormatTimeMs(head.TimestampMs), api.FormatTimeMs(uint64(time.Now().UnixMilli())))
 	}
 	return head, err
+}
+
+// waitForHead returns getHead for the height that readHeight gets from a node. No node has a signed header before block 1, so it
+// repeats readHeight until then, for at most traderRetryBudget. A response's header can be older than its body, so only a read
+// that follows a height above 0 must have one.
+func (t *Trader) waitForHead(ctx context.Context, readHeight func() (uint64, error)) (ledger.Header, error) {
+	deadline, previousHeight := time.Now().Add(traderRetryBudget), uint64(0)
+	for {
+		height, err := readHeight()
+		if err != nil {
+			return ledger.Header{}, err
+		}
+		head, err := t.getHead(height)
+		if err == nil || previousHeight > 0 || time.Now().After(deadline) {
+			return head, err
+		}
+		if previousHeight = height; !wait.Sleep(ctx, firstBlockPollInterval) {
+			return head, nodepool.GetContextError(ctx)
+		}
+	}
 }
 
 // getHead returns the newest signed header. If no node has sent one, trusted nodes supply claimedHeight.

@@ -127,3 +127,33 @@ func TestOnlyAPeriodInBlocksWaitsForACurrentNode(t *testing.T) {
 		}
 	})
 }
+
+func TestCallThatNeedsASignedHeadWaitsForBlock1(t *testing.T) {
+	for name, call := range map[string]func(*testing.T, *traderFixture) error{
+		"period in blocks": func(t *testing.T, f *traderFixture) error {
+			_, err := f.ResolvePeriod(t.Context(), Period{BlockCount: 20})
+			return err
+		},
+		"unsigned transaction": func(t *testing.T, f *traderFixture) error {
+			offline := require.Value(f.client.NewOfflineTrader(t.Context(), f.keyAddress, TraderOptions{}))
+			defer offline.Close()
+			_, err := offline.Execute(t.Context(), protocol.NoOp{})
+			if _, isRequired := errors.AsType[*SignatureRequiredError](err); isRequired {
+				return nil
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+				f.omitsBlock0 = true
+				require.ErrorContains(t, call(t, f), "that shows a signed header of its head")
+				result := make(chan error, 1)
+				go func() { result <- call(t, f) }()
+				time.Sleep(30 * time.Second)
+				f.base.produceBlocks(1)
+				require.NoError(t, <-result)
+			})
+		})
+	}
+}

@@ -96,6 +96,8 @@ type memoryNodes struct {
 	hasStreams bool
 	// headLagBlocks makes every node show an older signed head.
 	headLagBlocks uint64
+	// omitsBlock0 makes the nodes show no head before block 1, like real ones.
+	omitsBlock0 bool
 	// alterResource, if set, replaces the answer to each read.
 	alterResource func(request *http.Request, resource any) any
 	// reportedResources, if set, answers each read for which it does not return nil.
@@ -149,6 +151,9 @@ func (m *memoryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 func (m *memoryNodes) getSignedHead() []byte {
 	m.base.mutex.Lock()
 	defer m.base.mutex.Unlock()
+	if m.omitsBlock0 && m.base.simulator.Head().Height == 0 {
+		return nil
+	}
 	return m.base.getSignedHeader(m.base.simulator.Head().Height - min(m.headLagBlocks, m.base.simulator.Head().Height))
 }
 

@@ -84,14 +84,16 @@ func (t *Trader) readFreshAccount(ctx context.Context, address ledger.Address) (
 
 // requestSignature returns the *SignatureRequiredError of request, or the error that prevents building it.
 func (t *Trader) requestSignature(ctx context.Context, request Request) error {
-	account, err := t.readFreshAccount(ctx, t.keyAddress)
-	if err != nil {
-		return err
-	}
-	if !account.Exists {
-		return t.newUnknownAccountError()
-	}
-	head, err := t.getHead(account.Height)
+	var account *api.LedgerAccount
+	head, err := t.waitForHead(ctx, func() (_ uint64, err error) {
+		if account, err = t.readFreshAccount(ctx, t.keyAddress); err != nil {
+			return 0, err
+		}
+		if !account.Exists {
+			return 0, t.newUnknownAccountError()
+		}
+		return account.Height, nil
+	})
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,6 @@ import (
 func TestOfflineKeyDepositsAndWithdraws(t *testing.T) {
 	s := startTraderSession(t)
 	owner := s.Network.Network.TraderKey(0).Address()
-	s.Step() // A node has no signed head before block 1, and the first command needs one.
 	t.Chdir(t.TempDir())
 	t.Setenv("OWNER", owner.String())
 	t.Setenv("OWNER_KEY", os.Getenv("KALDERA_KEY"))
