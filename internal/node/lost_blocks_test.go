@@ -160,17 +160,18 @@ func TestHaltedNodeAndNodeWithoutALedgerLinkReport(t *testing.T) {
 	halt := haltFile{haltFormatVersion, network.genesis.ComputeHash(), 0, api.Halt{Cause: "final_fork"}}
 	require.NoError(t, halt.saveFile(filepath.Join(halted.config.DataDirectory, "halt.json")))
 	relayed.setFaults(fault.Settings{LedgerDisconnected: true})
-	requireReports(t, network, replaytest.ProducerKey(), 5)
+	requireReports(t, network, replaytest.ProducerKey())
 }
 
 func TestNodesUnderOldRulesReport(t *testing.T) {
 	t.Parallel()
 	network := openStoredNetwork(t)
-	requireReports(t, network, workload.DeriveKey(storedSeed, workload.RoleProducer, 0), storedHeight)
+	requireReports(t, network, workload.DeriveKey(storedSeed, workload.RoleProducer, 0))
 }
 
-// requireReports starts the nodes with the saved headers up to headHeight, and waits until each has answered a proposal for that block.
-func requireReports(t *testing.T, network *testNetwork, producerKey *ledger.PrivateKey, headHeight uint64) {
+// requireReports starts the nodes with the saved headers up to the ledger's head, and waits until each has answered a proposal for that block.
+func requireReports(t *testing.T, network *testNetwork, producerKey *ledger.PrivateKey) {
+	headHeight := require.Value(network.ledger.Client.GetInfo(t.Context())).Head.Height
 	var heads ledgerapi.SignedHeads
 	for _, height := range []uint64{headHeight - 2, headHeight - 1, headHeight} {
 		heads.Headers = append(heads.Headers, ledger.CutSignedHeader(require.Value(network.ledger.Client.GetBlock(t.Context(), height))))
