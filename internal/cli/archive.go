@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -62,7 +63,9 @@ func (f *archiverFlags) addTo(command *cobra.Command) {
 	requireFlags(command, "archive")
 }
 
-func (f *archiverFlags) openArchiver(command *cobra.Command) (_ *archiver.Archiver, err error) {
+func (f *archiverFlags) openArchiver(
+	command *cobra.Command, create func(context.Context, archiver.Config) (*archiver.Archiver, error),
+) (_ *archiver.Archiver, err error) {
 	if f.config.Ledger, err = ledgerhttp.NewFailoverClient(f.ledgerURLs...); err != nil {
 		return nil, err
 	}
@@ -72,7 +75,7 @@ func (f *archiverFlags) openArchiver(command *cobra.Command) (_ *archiver.Archiv
 		}
 	}
 	f.config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-	return archiver.New(command.Context(), f.config)
+	return create(command.Context(), f.config)
 }
 
 func newArchiveRunCommand() *cobra.Command {
@@ -88,7 +91,10 @@ A directory must exist. S3 credentials come from AWS_ACCESS_KEY_ID and AWS_SECRE
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			defer ignoreBrokenPipes()()
-			running, err := settings.openArchiver(command)
+			running, err := settings.openArchiver(command, archiver.NewAfterOutage)
+			if command.Context().Err() != nil {
+				return nil // A stop during the wait for the ledger is as clean as a later one.
+			}
 			if err != nil {
 				return err
 			}
@@ -126,7 +132,7 @@ The exit status is not 0 if a file is missing or invalid.`,
 		Example: "  kaldera archive verify --archive /srv/archive --genesis genesis.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			opened, err := settings.openArchiver(command)
+			opened, err := settings.openArchiver(command, archiver.New)
 			if err != nil {
 				return err
 			}

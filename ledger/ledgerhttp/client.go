@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -45,6 +46,13 @@ func (e *StatusError) Error() string {
 // Is reports whether target is ErrNotFound and the status is 404, or ledgerapi.ErrPruned and the status is 410.
 func (e *StatusError) Is(target error) bool {
 	return (target == ErrNotFound && e.StatusCode == http.StatusNotFound) || (target == ledgerapi.ErrPruned && e.StatusCode == http.StatusGone)
+}
+
+// IsOutage reports whether err means that the ledger is unreachable, silent or unavailable, so that a later request may succeed.
+func IsOutage(err error) bool {
+	_, isUnreachable := errors.AsType[net.Error](err)
+	refusal, isRefused := errors.AsType[*StatusError](err)
+	return isUnreachable || (isRefused && refusal.StatusCode >= http.StatusInternalServerError)
 }
 
 // Client reaches a ledger. It is safe for concurrent use and never sends a request twice to one endpoint.

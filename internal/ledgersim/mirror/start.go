@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"time"
 
@@ -76,8 +75,7 @@ func probeUpstreams(ctx context.Context, upstreams []*ledgerhttp.Client, timeout
 		if err == nil {
 			return nil
 		}
-		_, isUnreachable := errors.AsType[net.Error](err)
-		if refusal, isRefused := errors.AsType[*ledgerhttp.StatusError](err); isUnreachable || (isRefused && refusal.StatusCode >= http.StatusInternalServerError) {
+		if ledgerhttp.IsOutage(err) {
 			outage = errors.Join(outage, err)
 		}
 	}

@@ -25,6 +25,7 @@ import (
 const (
 	retryDelayInitial = 100 * time.Millisecond
 	retryDelayMax     = time.Minute
+	startDelayMax     = 2 * time.Second
 )
 
 // Config names a ledger, its exchange and an archive.
@@ -84,6 +85,22 @@ func New(ctx context.Context, config Config) (_ *Archiver, err error) {
 	a.failures = addGauge("failing", "1 from a failure of the series' task until it has processed a new block.")
 	a.archivedEnd.Store(0)
 	return a, nil
+}
+
+// NewAfterOutage is New, which it repeats while the ledger is down, until ctx ends.
+func NewAfterOutage(ctx context.Context, config Config) (*Archiver, error) {
+	for delay := retryDelayInitial; ; delay = backoff.ComputeNext(delay, retryDelayInitial, startDelayMax) {
+		archiver, err := New(ctx, config)
+		if !ledgerhttp.IsOutage(err) {
+			return archiver, err
+		}
+		if config.Logger != nil && delay == retryDelayInitial {
+			config.Logger.Warn("the archiver waits for the ledger", "error", err)
+		}
+		if !wait.Sleep(ctx, delay) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (a *Archiver) fetchGenesis(ctx context.Context) (*protocol.Genesis, error) {
