@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/gob"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -108,4 +110,12 @@ func TestReplayRefusesAnInvalidRecording(t *testing.T) {
 			t.Errorf("error is %v, expected one that contains %q", err, expected)
 		}
 	}
+}
+
+// The fixture has a deposit, a withdrawal and a rejected cancel. The expected values are those that release 5461ec3 prints.
+func TestReplayOpensTheRecordingOfARelease(t *testing.T) {
+	recording := require.Value(os.ReadFile("testdata/5461ec3.recording"))
+	result := require.Value(Replay(t.Context(), bytes.NewReader(recording)))
+	require.Equal(t, []any{5, 3, uint64(1), "1779fa59bd3b6336ae231781999c852f9a6c91f0e2badbb5a764e117051e5f66"},
+		[]any{result.BlockCount, result.OperationCount, result.SignedBatchCount, result.StateHash.String()})
 }

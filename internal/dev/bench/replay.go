@@ -45,8 +45,11 @@ type ReplayResult struct {
 // and the attestation. As in a node, later blocks are verified while one is applied.
 // A state hash that differs from the recorded one is an error.
 func Replay(ctx context.Context, recording io.Reader) (ReplayResult, error) {
-	decoder := gob.NewDecoder(recording)
-	node, err := startController(decoder)
+	decoder, header, err := decodeHeader(recording)
+	if err != nil {
+		return ReplayResult{}, fmt.Errorf("input is not a recording made by kaldera bench record: %w", err)
+	}
+	node, err := startController(header)
 	if err != nil {
 		return ReplayResult{}, err
 	}
@@ -116,14 +119,7 @@ func (r *replayRun) applyBlock(block queuedBlock) error {
 	return nil
 }
 
-func startController(decoder *gob.Decoder) (*controller.Controller, error) {
-	var header recordingHeader
-	if err := decoder.Decode(&header); err != nil {
-		return nil, fmt.Errorf("input is not a recording made by kaldera bench record: %w", err)
-	}
-	if header.Genesis != nil {
-		header.Exchange = header.Genesis.convert()
-	}
+func startController(header recordingHeader) (*controller.Controller, error) {
 	if header.Version != recordingFormatVersion || header.Exchange == nil {
 		return nil, fmt.Errorf("recording has no genesis or has format version %d, expected %d",
 			header.Version, recordingFormatVersion)

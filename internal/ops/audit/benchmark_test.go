@@ -48,7 +48,7 @@ func recordDay(b *testing.B) (*protocol.Genesis, [][]byte) {
 	var recording bytes.Buffer
 	require.Value(bench.Record(b.Context(), workload.GenerateTrading(workload.NewDayShape(), 1), &recording, func() {}))
 	decoder := gob.NewDecoder(&recording)
-	var header struct{ Genesis *protocol.Genesis }
+	var header struct{ Exchange *protocol.Genesis }
 	require.Value(0, decoder.Decode(&header))
 	var blocks [][]byte
 	for recording.Len() > 0 {
@@ -56,7 +56,7 @@ func recordDay(b *testing.B) (*protocol.Genesis, [][]byte) {
 		require.Value(0, decoder.Decode(&block))
 		blocks = append(blocks, block.Encoded)
 	}
-	return header.Genesis, blocks
+	return header.Exchange, blocks
 }
 
 // BenchmarkDay compares the audit of a whole day with one that resumes an hour before its end.
