@@ -132,7 +132,7 @@ func (c *checker) checkEqualResponses(r *result) {
 			r.evidence["comparisons"]++
 			actualText, expectedText := string(received.Body), string(expected.Body)
 			if c.EVM != nil && received.Path == queuePath {
-				actualText, expectedText = removeSettlement(received.Body), removeSettlement(expected.Body)
+				actualText, expectedText = removeStall(received.Body), removeStall(expected.Body)
 			}
 			r.require(actualText == expectedText ||
 				nodeLocalFields.ReplaceAllString(actualText, "") == nodeLocalFields.ReplaceAllString(expectedText, ""),
@@ -144,13 +144,18 @@ func (c *checker) checkEqualResponses(r *result) {
 	}
 }
 
-// removeSettlement returns the queue in body without its settlement. On an EVM chain that depends on the reorgs that the node has seen.
-func removeSettlement(body []byte) string {
+// removeStall returns the queue in body without the fields that follow from the node's count of missed blocks.
+// On an EVM chain that count depends on the reorgs that the node has seen (EVM-20).
+func removeStall(body []byte) string {
 	var queue api.Queue
 	if json.Unmarshal(body, &queue) != nil {
 		return string(body)
 	}
-	queue.Settlement = api.Settlement{}
+	settlement := &queue.Settlement
+	if settlement.State == api.SettlementStalled {
+		settlement.State = api.SettlementPaying
+	}
+	settlement.Detail, settlement.SignedBasisPoints, settlement.MissingSigners, settlement.WithholdingSigners = "", 0, nil, nil
 	encoded, _ := json.Marshal(queue) // A decoded value encodes.
 	return string(encoded)
 }

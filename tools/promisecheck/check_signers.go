@@ -166,17 +166,19 @@ func (c *checker) checkSeatsAndLimit(r *result) {
 		if height < r.firstHeight {
 			continue
 		}
-		var bonds []uint64
+		var bonds, leavingBonds []uint64
 		for _, operator := range c.Genesis.Operators {
 			if height < c.departures[operator.Owner].requestHeight {
 				bonds = append(bonds, operator.Bond)
+			} else if _, hasKey := c.authorities[height].FindKey(operator.SigningKey); hasKey {
+				leavingBonds = append(leavingBonds, operator.Bond)
 			}
 		}
 		if len(c.listSuspendedWeights(c.authorities[height], height)) > 0 {
 			r.evidence["limits_while_suspended"]++
 		}
 		// The exit of a small bond raises the collateral, but only once its rotation has executed.
-		expected := min(computeCollateral(bonds), computeCollateral(c.listElectedWeights(height)))
+		expected := min(computeCollateral(bonds), computeCollateral(slices.Concat(bonds, leavingBonds)))
 		r.require(parseUnits(limit.Limit) >= expected, "block %d: the limit fell to %q, expected %d units", height, limit.Limit, expected)
 	}
 }

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"encoding/json"
+	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -63,6 +66,12 @@ func listEVMCorruptions() []corruption {
 		{"token-logs", "times more", editPayment(protocol.Withdrawal, func(p *ledger.Transfer, _ *ledger.IncludedTransaction) { p.To[0]++ })},
 		{"token-logs", "custody holds", func(f *record) { f.EVM.CustodyBalances["USD"].SetInt64(1) }},
 		{"token-logs", "not the EVM chain's block", func(f *record) { f.blocks[20].Origin[0]++ }},
+		{"equal-responses", "differs", func(f *record) {
+			for _, isStale := range []bool{false, true} {
+				body := require.Value(json.Marshal(api.Queue{History: api.Coverage{Complete: true}, Settlement: api.Settlement{PriceStale: isStale}}))
+				f.responses = append(f.responses, &response{Path: queuePath, StatusCode: http.StatusOK, Body: body})
+			}
+		}},
 		{"open-orders", "orders, expected", editResponses("/orders", func(_ *response, page *api.Page[api.Order]) { page.Items = nil })},
 		{"open-orders", "was streamed as", dropMessages(api.MessageUpdate, api.TopicAccountPrefix, 2)},
 		{"statements", "expected a balance", editStatements(",deposit,USD,", ",deposit,USD,1")},

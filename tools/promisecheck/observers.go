@@ -37,9 +37,7 @@ const (
 
 func (r *recorder) startObservers(ctx context.Context) *sync.WaitGroup {
 	observers := new(sync.WaitGroup)
-	if r.evm == nil { // Each deriver has its own mempool.
-		observers.Go(func() { r.probeMempool(ctx) })
-	}
+	observers.Go(func() { r.probeMempool(ctx) })
 	observers.Go(func() { r.measureTimerDelays(ctx) })
 	for index := range r.replicas {
 		observers.Go(func() { r.followReplica(ctx, index) })

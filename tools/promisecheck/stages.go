@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -118,10 +119,27 @@ func (r *recorder) probeMempool(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case report := <-r.mempoolReports:
-			if status, err := r.ledger.GetTransactionStatus(ctx, report.ID); err == nil {
-				report.LedgerState, report.ReceivedMs = status.State, r.getElapsedMs()
+			if state, err := r.fetchLedgerState(ctx, report.ID); err == nil {
+				report.LedgerState, report.ReceivedMs = state, r.getElapsedMs()
 				r.writeEntry(entry{Stage: &report})
 			}
 		}
 	}
+}
+
+// fetchLedgerState returns the ledger's state of transaction id. On an EVM chain each deriver has its own mempool, so the
+// transaction is unknown only if every deriver says so.
+func (r *recorder) fetchLedgerState(ctx context.Context, id ledger.Hash) (_ ledgerapi.TransactionState, failure error) {
+	if r.evm == nil {
+		status, err := r.ledger.GetTransactionStatus(ctx, id)
+		return status.State, err
+	}
+	for _, deriver := range r.replicas {
+		status, err := deriver.GetTransactionStatus(ctx, id)
+		if err == nil && status.State != ledgerapi.StateUnknown {
+			return status.State, nil
+		}
+		failure = errors.Join(failure, err)
+	}
+	return ledgerapi.StateUnknown, failure
 }

@@ -70,6 +70,18 @@ func listVersion2Corruptions() []corruption {
 		{"suspension", "sets threshold", editAuthorities(func(a *ledger.Authority) { a.Threshold-- })},
 		{"suspension", "the owner", editAuthorities(func(a *ledger.Authority) { a.Keys[0].Owner = ledger.Address{1} })},
 		{"suspension", "the limit fell", editResponses(limitPath, func(_ *response, l *api.Limit) { l.Limit = "149.999" })},
+		{"suspension", "the limit fell", func(f *record) { // An authority that understates the weights is no excuse.
+			editAuthorities(func(a *ledger.Authority) {
+				for index := range a.Keys {
+					a.Keys[index].Weight = 1
+				}
+			})(f)
+			editResponses(limitPath, func(_ *response, l *api.Limit) {
+				if c := indexChain(f); c.authorities[min(l.Height, c.lastHeight)].Keys[0].Weight == 1 {
+					l.Limit = "149.999"
+				}
+			})(f)
+		}},
 		{"suspension", "unseated", editResponses(signersPath, func(_ *response, s *api.Signers) { s.Operators[0].ElectedWeight = "0" })},
 		{"posted-signatures", "with a threshold signing", delayPartitionedBatches},
 		{"posted-signatures", "invalid signature", func(f *record) { f.Genesis.Operators[5].SigningKey[0]++ }},
