@@ -219,6 +219,9 @@ func (s *Server) completeFromLedger(ctx context.Context, input *transactionInput
 			return render.NewError(api.CodeNotFound, "transaction %s is not in blocks %d to %d; to find an older one, name its block with query.height",
 				lookup.ID, status.SearchedFrom, lookup.Height)
 		}
+		if s.options.Genesis.ChainID.IsEVM() { // The ledger is the node's own deriver, which is behind whenever the node is.
+			return newLocalAbsenceError("transaction "+lookup.ID.String(), lookup.Lookup)
+		}
 		return newAbsenceError("transaction "+lookup.ID.String(), lookup.Lookup)
 	case status.Status == api.TransactionPending:
 		lookup.Status, lookup.Summary = api.TransactionPending, s.summarizePending(lookup.ID)

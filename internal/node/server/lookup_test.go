@@ -237,6 +237,21 @@ func TestStaleNodeReportsNoOrderOrPayoutAsAbsent(t *testing.T) {
 	n.expectError("/v1/transactions/"+ledger.Hash{1}.String(), http.StatusNotFound, api.CodeNotFound, "does not exist")
 }
 
+func TestStaleNodeOnAnEVMChainReportsNoTransactionAsAbsent(t *testing.T) {
+	n := startTestNode(t, func(options *Options) {
+		options.Genesis = new(*options.Genesis)
+		options.Genesis.ChainID = "eip155-1337-0000000000000000000000000000000000000001"
+	})
+	n.publishBlock()
+	n.waitForCompleteHistory()
+	path := "/v1/transactions/" + ledger.Hash{1}.String()
+	n.expectError(path, http.StatusNotFound, api.CodeNotFound, "does not exist")
+	stale := n.GetStatus()
+	stale.IsLedgerUnreachable = true
+	n.status.Store(&stale)
+	n.expectError(path, http.StatusServiceUnavailable, api.CodeHistoryUnavailable, "is stale")
+}
+
 func TestBackfillingNodeReportsNoClosedOrderThatAMissingBlockMaySupersede(t *testing.T) {
 	source := startTestNode(t)
 	source.publishBlock(source.NewOperations(seller, newOrder(7, protocol.Sell, 4_100, 1_000), protocol.CancelOrder{ID: 7}))
