@@ -401,7 +401,7 @@ A model that had written none of the product or of the tool extended the check. 
 
 ### Findings
 
-None lost, duplicated or misdirected a coin. All but the last two rows are fixed, with regression tests.
+None lost, duplicated or misdirected a coin. All but EVM-20 are fixed, with regression tests.
 
 | Two ordinary events | Result |
 |---|---|
@@ -412,7 +412,7 @@ None lost, duplicated or misdirected a coin. All but the last two rows are fixed
 | A timeout, and a failed read | A settled ladder had no quotes. |
 | A timeout, and a ladder under rules version 4 | The client asked for a receipt that cannot exist, so 16 calls stayed unconfirmed. |
 | An EVM reorg that a node never saw | It can still report a stall (EVM-20). |
-| An archiver's start, and a ledger that is down | It exits, and relies on its unit's `Restart=always`. The schedule therefore leaves it out of reboots. |
+| An archiver's start, and a ledger that is down | It exited, and relied on its unit's `Restart=always`. It now waits, and the schedule reboots it again. |
 
 ### Runs
 
@@ -433,7 +433,7 @@ So the likely cause is the reconnection, which outlasts a 250 ms block, and not 
 
 ### Checks that were wrong
 
-Each was changed after it had failed, and no second model has reviewed these changes.
+Each was changed after it had failed.
 
 | Check | Change |
 |---|---|
@@ -445,3 +445,22 @@ Each was changed after it had failed, and no second model has reviewed these cha
 | `stall-reports` | The period is 6 s, so 24 blocks in `fast`. |
 | `deadlines` | An order expires at the end of its last block if the next height reaches its deadline. |
 | `snapshot-sources` | The trial hides the archive, from which its node had loaded a correct snapshot. |
+
+### Review of those changes
+
+A model that wrote neither the checks nor these changes compared each with its promise and the product's code. Three had become weaker than necessary, and one hid a fault.
+
+| Check | Verdict |
+|---|---|
+| `final-lookups`, the kind | As strict: the status and the reason must still be equal, and a node cannot know the kind of what it does not decode. |
+| `final-lookups`, the 404 | It hid a fault. A node that knew that it was stale answered 404, because it took its own deriver for the ledger's confirmation. It now answers 503, as for orders and payouts. The excuse stays, because a node is stale only after 10 s without its endpoint, and the named block is true. |
+| `equal-responses` | Weaker, and fixed. EVM-20 changes only `stalled`, the detail and the signers' evidence. `frozen`, the batch's age, the threshold, the stale price, the pause and the closing are compared again. EVM-20 itself stays excused, and is a known issue. |
+| `submission-stages` | Weaker, and fixed. The probe asks every deriver, and the check fails if none knows the transaction. |
+| `node-progress` | Right for the node, which takes blocks from no other source. A deriver that stays behind fails `ledger-replicas` at the end of the run. No check bounds a deriver's temporary lag. |
+| `suspension`, the leaver | As strict: from version 4 on, the check fails for every removed key whose owner has not asked to leave. |
+| `suspension`, the limit | Weaker, and fixed. The bound came from the weights in the ledger's authority, so a rotation with too small weights lowered it, and a record with that corruption passed. It now uses the genesis bonds of those who stay, and of leavers whose keys are still seated. |
+| `stall-reports` | Unchanged in `standard`, for which O12 promises 2 blocks. In `fast`, signers post only after 3 s, so 2 blocks would report stalls that repair themselves. The runbook now has both numbers. |
+| `deadlines` | As strict. It allows only the last block of the height bound, as the rules state. An earlier expiry, a later one and a fill after the deadline still fail. |
+| `snapshot-sources` | As strict: the archive was a second, correct source, which the check took for the altered one. It never alters an archived snapshot. |
+
+With the three fixed checks, a run on geth passed (seed 3453566224, 7 signers, 20 traders, 200 s), with 403 mempool probes and one leaver. It preceded the fix of the 404.
