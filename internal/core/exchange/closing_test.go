@@ -127,3 +127,20 @@ func checkRestartsAgree(t *testing.T, network *testNetwork) {
 	}
 	require.Equal(t, network.chain.Head(), chain.Head())
 }
+
+// VENUE-4: a successor inherits the state of the block that ends the closing.
+func TestListingLapsesIfItsActivationFollowsTheClosing(t *testing.T) {
+	network := newTestNetwork(t, newClosingGenesis())
+	vote := network.newListingVote("GEM", 1_000)
+	vote.ActivationHeight += 30
+	network.passVotes(vote, network.newClosingVote())
+	network.settleUntil(registry.StageClosed)
+	require.Equal(t, 1, len(network.chain.State().Signers().ScheduledListings()))
+	for network.Height() < vote.ActivationHeight {
+		require.Equal(t, 0, len(network.applyBlock().Issuances))
+	}
+	signers := network.chain.State().Signers()
+	require.Equal(t, 0, len(signers.ScheduledListings()))
+	require.Equal(t, true, signers.GetMarketStatus(gemUSD).IsClosed)
+	checkRestartsAgree(t, network)
+}

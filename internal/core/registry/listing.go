@@ -138,7 +138,7 @@ func (r *Registry) activateListingChanges() {
 			}
 			table.catalog = new(table.passed.Truncate(int(listing.assetCount), int(listing.marketCount)))
 		}
-		if isActivated(listing) {
+		if isActivated(listing) && r.closing.Stage != StageClosed { // Otherwise it lapses, because a successor would lack it.
 			r.activateListing(table, &listing.Vote)
 		}
 	}

@@ -41,3 +41,21 @@ func TestBrokenClosingRuleIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestListingThatLapsesAfterTheClosingIsNoViolation(t *testing.T) {
+	genesis := replaytest.NewGenesis(operatorCount, 2)
+	genesis.Parameters[protocol.ClosingNoticeBlocks], genesis.Parameters[protocol.NoticeBlocks] = 3, 1
+	f := newFixtureAt(t, genesis)
+	vote := protocol.ListingVote{Symbol: "GEM", Token: protocol.TokenTerms{Decimals: 3, Issuer: bob, SupplyMax: 9_000, InitialSupply: 5_000}, ActivationHeight: 25}
+	vote.Markets[replaytest.USD] = protocol.MarketTerms{TickSize: 1, LotSize: 1, OrderValueMin: 1, InitialPrice: 1_000, LimitBasisPoints: 25}
+	f.sendAsOwners(operatorCount, protocol.Vote{Parameter: protocol.VenueClosed, Value: 1, ActivationHeight: 4})
+	f.sendAsOwners(operatorCount, vote)
+	for f.Height() < vote.ActivationHeight-1 {
+		f.produceBlock(f.signBatches()...)
+	}
+	if signers := f.getRegistry(); signers.Closing().Stage != registry.StageClosed || len(signers.ScheduledListings()) != 1 {
+		t.Fatalf("the closing is at %+v with the listings %v, expected its end and one listing", signers.Closing(), signers.ScheduledListings())
+	}
+	f.produceBlock()
+	f.expectViolations(Conditions{})
+}

@@ -78,7 +78,7 @@ func (a *Auditor) auditListings(parent *registry.Registry) {
 	}
 	var activated []*protocol.ListingVote
 	for listings, index := parent.ScheduledListings(), 0; index < len(listings); index++ {
-		if vote := &listings[index].Vote; vote.ActivationHeight == height {
+		if vote := &listings[index].Vote; vote.ActivationHeight == height && parent.Closing().Stage != registry.StageClosed {
 			if activated = append(activated, vote); vote.Token.InitialSupply > 0 {
 				token, _ := vote.LocateToken(a.getCatalog())
 				a.applyIssuance(vote.Token.Issuer, protocol.IssueToken{Asset: token, Amount: vote.Token.InitialSupply})
