@@ -23,7 +23,8 @@ func (t *Trader) CheckKeyRotation(ctx context.Context) error {
 }
 
 // RotateKey gives the account to successor, a result of keyfile.GenerateSuccessor. The same transaction revokes every trade-only
-// key, and cancels every order, because a thief may have placed some. Afterwards only a Trader of successor can send.
+// key, ends the dead-man switch and cancels every order, because a thief may have set them. Afterwards only a Trader of successor
+// can send, and a bot must set its switch again.
 //
 // Save successor first, and keep the replaced key until the outcome is final: until then either may be the only valid one.
 func (t *Trader) RotateKey(ctx context.Context, successor *ledger.PrivateKey) (*api.TransactionLookup, error) {
@@ -34,7 +35,8 @@ func (t *Trader) RotateKey(ctx context.Context, successor *ledger.PrivateKey) (*
 		return nil, errors.New("successor is not a result of keyfile.GenerateSuccessor for account " + t.Address().String())
 	}
 	authority := &ledger.Authority{Threshold: 1, Keys: []ledger.WeightedKey{{Key: successor.PublicKey(), Weight: 1}}}
-	request := NewDataRequest(t.key, protocol.CancelAll{Market: protocol.AllMarkets})
+	// The switch comes first: behind the cancel it would cover no order, which can yield ErrUnusedAccount.
+	request := NewDataRequest(t.key, protocol.ScheduleCancelAll{}, protocol.CancelAll{Market: protocol.AllMarkets})
 	request.Lane, request.Operations = protocol.LaneKeyRotation, append(request.Operations, ledger.Operation{Authority: authority})
 	defer t.endPreflightReuse()
 	outcome, err := t.executeOnExchange(ctx, request, sendOptions{})

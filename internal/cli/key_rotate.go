@@ -24,8 +24,9 @@ func newKeyRotateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rotate",
 		Short: "Replace a leaked key, and keep the account",
-		Long: `Give the account to a new key. The same transaction revokes every trade-only key and cancels every
-order. The address and the balances stay, and the old key and its phrase can no longer sign.
+		Long: `Give the account to a new key. The same transaction revokes every trade-only key, ends the
+dead-man switch and cancels every order. The address and the balances stay, and the old key and its
+phrase can no longer sign.
 
 The new key waits in KEY_FILE` + keyfile.NextSuffix + ` until the change is final, and then replaces the key file. The old
 file is kept beside it. If the command fails or is interrupted, run it again: it resumes.`,
@@ -89,7 +90,7 @@ func rotateKeyFile(ctx context.Context, command *cobra.Command, flag *keyFlag, c
 		"address": successor.Address(), "public_key": successor.PublicKey(), "key_file": flag.path, "replaced_key_file": replacedPath, "transaction": outcome,
 	}
 	printSuccess(command, outcome.ID, result, func(output io.Writer) {
-		fmt.Fprintf(output, "The account has a new key, no trade-only key and no open order.\nTransaction %s %s\n", outcome.ID, formatInclusion(outcome.Inclusion))
+		fmt.Fprintf(output, "The account has a new key, no trade-only key, no dead-man switch and no open order.\nTransaction %s %s\n", outcome.ID, formatInclusion(outcome.Inclusion))
 		fmt.Fprintf(output, "Address     %s\nPublic key  %s\nKey file    %s\nOld key     %s\n", successor.Address(), successor.PublicKey(), flag.path, replacedPath)
 	})
 	printNewPhrase(command, successor)

@@ -62,10 +62,13 @@ func TestRotationKeepsTheAccountAndDisablesTheOldKey(t *testing.T) {
 	grantID := s.requireOutput(0, "trade-key new --key $NEW_KEY --account $OWNER", `Grant id +(\w+)`)[1]
 	s.requireOutput(0, "trade-key grant --expires-in 1h "+grantID, "may trade")
 	s.requireOutput(0, "order sell 5 KAL/COIN --price 4.2 --key $NEW_KEY", "is open")
+	s.requireOutput(0, "cancel-after 1h --key $NEW_KEY", "was scheduled")
 	s.requireOutput(1, "key rotate --key $NEW_KEY", "trade-only")
 
 	t.Setenv("OLD_KEY", s.requireOutput(0, "key rotate", `final\).*Address +`+owner+`.*Old key +(\S+)`)[1])
 	s.requireOutput(0, "orders --json", `"items": \[\]`)
+	controls := s.requireOutput(0, "trade-key list --json", "(?s).+")[0]
+	require.Equal(t, false, strings.Contains(controls, "cancel_all_height"))
 	s.requireOutput(1, "order sell 5 KAL/COIN --price 4.2 --key $NEW_KEY", "not_authorized")
 	s.requireOutput(0, "deposit 10 COIN", "was credited")
 	s.requireOutput(1, "order sell 5 KAL/COIN --price 4.2 --key $OLD_KEY", "unauthorized.*has replaced this key")

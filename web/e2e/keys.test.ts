@@ -184,6 +184,16 @@ test("the page replaces a key across a fork, after which only the new key signs"
   await app.page.getByRole("dialog").waitFor({ state: "detached" });
 });
 
+test("a rotation ends the dead-man switch", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  await devnet.stepUntilSettled(client.cancelAllOrdersAfter(3_600_000));
+  const fetchSwitchHeight = async () => (await client.api.getControls(key.address)).cancel_all_height;
+  expect(await fetchSwitchHeight()).toBeGreaterThan(0);
+  const submission = await client.submitKeyRotation(generateSuccessorKey(key.address));
+  await devnet.stepUntilSettled(submission.waitUntilFinal());
+  expect(await fetchSwitchHeight()).toBeUndefined();
+});
+
 test("a rotation succeeds although another program takes the next sequence number of orders", async () => {
   const { key, client: bot } = await devnet.createFundedAccount();
   const beforeSubmit = () =>

@@ -128,8 +128,8 @@ export class SigningClient extends AccountClient {
 
   /**
    * Gives the account to successor, a result of generateSuccessorKey, without waiting for a block. The same transaction
-   * revokes every trade-only key and cancels every order. Save successor first, and keep the replaced key until the
-   * submission is final: until then either may be the only valid one.
+   * revokes every trade-only key, ends the dead-man switch and cancels every order. Save successor first, and keep the
+   * replaced key until the submission is final: until then either may be the only valid one.
    */
   async submitKeyRotation(successor: PrivateKey): Promise<Submission> {
     const submission = await this.submitTransaction(async () => {
@@ -144,7 +144,9 @@ export class SigningClient extends AccountClient {
         throw new NotSupported(`key rotation needs rules version ${KEY_ROTATION_RULES_VERSION}`);
       }
       const cancel = wrapOperation({ kind: "cancel_all", market: ALL_MARKETS });
-      return { operations: [cancel, { kind: "authority", publicKey: successor.publicKey }], requiresLane: true };
+      const switchRemoval = wrapOperation({ kind: "schedule_cancel_all", height: 0 });
+      const rotation = { kind: "authority", publicKey: successor.publicKey } as const;
+      return { operations: [switchRemoval, cancel, rotation], requiresLane: true };
     });
     return this.waitUntilSent(submission);
   }

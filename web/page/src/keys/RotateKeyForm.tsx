@@ -51,7 +51,7 @@ export function RotateKeyForm({ address }: { address: string }): VNode {
       <div class="form">
         <p>
           If your key has leaked, give the account to a new one. The address and the balances stay. Every trade-only key
-          is revoked, and every order is cancelled.
+          is revoked, the dead-man switch ends, and every order is cancelled.
         </p>
         <h3>1. Save the new key file</h3>
         <details>
