@@ -38,3 +38,29 @@ test("the page announces another device's withdrawal, transfer and fill, and fol
   await devnet.stepUntil(async () => (await readNotices()).includes("Transfer of 1.000 KAL"));
   await app.saveScreenshot("record-notices");
 });
+
+test.each([
+  [30, /Transfer of 7.000 KAL/],
+  [530, /Only the newest 500 transfers were checked/],
+])("a page that was closed looks behind %i incoming transfers", async (incomingCount, expected) => {
+  const { key, client } = await devnet.createFundedAccount();
+  const sender = devnet.createClient(devnet.deriveTraderKey(0));
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/funds`, key);
+  const notices = app.page.getByRole("complementary", { name: "Your transactions" }).getByRole("status");
+  const readNotices = async (): Promise<string> => (await notices.allInnerTexts()).join("\n");
+  const hasStartHeight = (): boolean => Object.keys(localStorage).some((name) => name.endsWith(".transfer"));
+  await app.page.waitForFunction(hasStartHeight);
+  await app.page.goto("about:blank");
+
+  await devnet.stepUntilSettled(sender.transfer("KAL", "7", sender.address, client.address));
+  await devnet.stepUntilSettled(client.transfer("KAL", "7", client.address, sender.address));
+  const sendTransfer = () => sender.transfer("KAL", "0.001", sender.address, client.address);
+  for (let sentCount = 0; sentCount < incomingCount; sentCount += 30) {
+    await devnet.stepUntilSettled(Promise.all(Array.from({ length: 30 }, sendTransfer)));
+  }
+  await devnet.stepUntilSettled(sender.waitUntilFinal());
+  await app.page.goto(`${devnet.nodeUrl}/#/funds`);
+  await expect.poll(readNotices).toMatch(expected);
+  await app.findButton("Close transfer notice").click();
+  await expect.poll(readNotices).toBe("");
+});

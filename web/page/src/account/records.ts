@@ -11,7 +11,7 @@ import { usePortfolio } from "./portfolio";
 const PAGE_SIZE = 25;
 
 export type RecordFilter = Pick<AccountQuery, "status" | "market" | "role">;
-type RecordPage<Item> = Pick<wire.Page<Item>, "items" | "next_cursor" | "total_count" | "history">;
+export type RecordPage<Item> = Pick<wire.Page<Item>, "items" | "next_cursor" | "total_count" | "history">;
 
 export function useRecords<List extends keyof AccountLists>(
   address: string,

@@ -3,11 +3,11 @@
 import { signal } from "@preact/signals";
 
 /** It exceeds the records of a list that the page holds, so an id is forgotten only after its record has left them. */
-const SEEN_IDS_MAX = 100;
+const SEEN_IDS_MAX = 1000;
 const STORAGE_PREFIX = "kaldera.seen.v1.";
 
 interface SeenRecords {
-  /** The final height when this browser first showed the account. Older records never get a notice. */
+  /** No record up to this height needs a notice. It starts at the final height when this browser first shows the account. */
   startHeight: number;
   ids: string[];
 }
@@ -43,9 +43,18 @@ export function loadSeen(storageKey: string): SeenRecords | undefined {
 /** Only the first call uses finalHeight. An id has no space. */
 export function markSeen(storageKey: string, finalHeight: number, ids: string[]): void {
   const { startHeight, ids: earlierIds } = loadSeen(storageKey) ?? { startHeight: finalHeight, ids: [] };
-  const seen = { startHeight, ids: [...new Set([...ids, ...earlierIds])].slice(0, SEEN_IDS_MAX) };
+  saveSeen(storageKey, { startHeight, ids: [...new Set([...ids, ...earlierIds])].slice(0, SEEN_IDS_MAX) });
+}
+
+/** Marks every record up to height. It has no effect before the first markSeen. */
+export function markSeenUpTo(storageKey: string, height: number): void {
+  const seen = loadSeen(storageKey);
+  if (seen && seen.startHeight < height) saveSeen(storageKey, { ...seen, startHeight: height });
+}
+
+function saveSeen(storageKey: string, seen: SeenRecords): void {
   try {
-    localStorage.setItem(storageKey, [startHeight, ...seen.ids].join(" "));
+    localStorage.setItem(storageKey, [seen.startHeight, ...seen.ids].join(" "));
     unsavedRecords.delete(storageKey);
   } catch {
     unsavedRecords.set(storageKey, seen);
