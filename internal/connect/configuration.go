@@ -55,6 +55,8 @@ func buildURLs(address string) object {
 // The programs read the secret from secretPath.
 func (c *Connector) BuildConfiguration(address, secretPath string) (*Configuration, error) {
 	maker, taker := c.getFees()
+	// CCXT's option paginate skips the rest of each page's last millisecond, and cuts a page at this limit.
+	pagination := object{"maxEntriesPerRequest": extendedListSizeMax}
 	settings := object{
 		"apiKey": c.options.APIKey, "timeout": (c.options.RequestTimeout + timeoutMargin).Milliseconds(), "enableRateLimit": false,
 		"urls": object{"api": buildURLs(address)},
@@ -62,6 +64,7 @@ func (c *Connector) BuildConfiguration(address, secretPath string) (*Configurati
 		"options": object{
 			"fetchMarkets": object{"types": []string{"spot"}}, "fetchCurrencies": false, "fetchMargins": false,
 			"createOrder": object{"quoteOrderQty": false}, "fetchOpenOrders": object{"warnWithoutSymbol": false},
+			"fetchOrders": pagination, "fetchMyTrades": pagination,
 		},
 	}
 	settingsText, err := json.Marshal(settings)

@@ -37,6 +37,9 @@ func (c *Connector) parseQuery(values parameters, idName string) (query account.
 	query.FromMs, startErr = values.parseInteger("startTime")
 	query.ToMs, endErr = values.parseInteger("endTime")
 	query.CountMax, limitErr = values.parseLimit(listSizeDefault)
+	if limit, err := values.parseInteger("limit"); err == nil && limit != nil {
+		query.ExtendedCountMax = int(min(*limit, extendedListSizeMax))
+	}
 	return query, cmp.Or(idErr, startErr, endErr, limitErr)
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	listSizeDefault = 500
 	listSizeMax     = 1000
+	// extendedListSizeMax bounds a page of orders or fills whose limit above listSizeMax lets it end with a whole millisecond.
+	extendedListSizeMax = 100_000
 )
 
 // parameters holds a request's parameters as text. An empty one counts as absent.

@@ -27,6 +27,8 @@ type Query struct {
 	// OrderID selects the fills of one order.
 	OrderID  *uint64
 	CountMax int
+	// ExtendedCountMax lets the result exceed CountMax, up to this number, by the remaining records of its last millisecond.
+	ExtendedCountMax int
 }
 
 type keyRange struct {
@@ -79,11 +81,16 @@ func listRecords[T any](s *Store, query Query, keys keyRange, getTimeMs func(*T)
 		return records, nil
 	}
 	keys.isReversed = query.FromID == nil && query.FromMs == nil
+	var lastMs uint64
 	err := scanRecords(s.database, keys, func(record T) bool {
-		if timeMs, isListed := getTimeMs(&record); isListed && fromMs <= timeMs && timeMs <= toMs {
-			records = append(records, record)
+		timeMs, isListed := getTimeMs(&record)
+		if len(records) >= query.CountMax && timeMs != lastMs {
+			return false
 		}
-		return len(records) < query.CountMax
+		if isListed && fromMs <= timeMs && timeMs <= toMs {
+			records, lastMs = append(records, record), timeMs
+		}
+		return len(records) < max(query.CountMax, query.ExtendedCountMax)
 	})
 	if keys.isReversed {
 		slices.Reverse(records)

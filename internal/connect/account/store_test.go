@@ -91,6 +91,26 @@ func TestStoreKeepsOpenOrdersAndABoundedNumberOfOtherRecords(t *testing.T) {
 	}
 }
 
+// CONNECT-3: CCXT's option paginate continues a millisecond beyond each page.
+func TestExtendedPageEndsWithAWholeMillisecond(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	var events []api.Order
+	var fills []api.Fill
+	for id := uint64(1); id <= 9; id++ {
+		timeMs := (id + 2) / 3
+		events, fills = append(events, newEvent(id, api.OrderFilled, "10.0", timeMs)), append(fills, newFill(id, id, "10.0"))
+		fills[id-1].TimestampMs = timeMs
+	}
+	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 3}, events, fills, nil))
+	for extendedCountMax, expectedCount := range map[int]int{0: 4, 5: 5, 100: 6} {
+		for _, fromMs := range []*uint64{nil, new(uint64)} {
+			query := Query{Market: testMarket, FromMs: fromMs, CountMax: 4, ExtendedCountMax: extendedCountMax}
+			require.Equal(t, expectedCount, len(require.Value(store.ListOrders(query))))
+			require.Equal(t, expectedCount, len(require.Value(store.ListFills(query))))
+		}
+	}
+}
+
 func TestOrderWhoseHistoryIsPrunedStaysUnknown(t *testing.T) {
 	for hasAllOrders, expectedPending := range map[bool]string{true: "pending 0 0 <nil>", false: "lost 0 0 <nil>"} {
 		store := openTestStore(t, vfs.NewMem())

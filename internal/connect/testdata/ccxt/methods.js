@@ -77,6 +77,12 @@ for (const ticker of [await exchange.fetchTicker(SYMBOL), (await exchange.fetchT
 }
 assert.deepEqual((await exchange.fetchOrders(SYMBOL, 0)).map((order) => order.status), ["canceled", "canceled", "closed"]);
 
+const paginated = await exchange.fetchOrders(SYMBOL, undefined, undefined, { paginate: true });
+assert.equal(paginated.length, 3);
+assert.match(exchange.last_request_url, /limit=100000/);
+assert.equal((await exchange.fetchMyTrades(SYMBOL, undefined, undefined, { paginate: true })).length, 1);
+assert.match(exchange.last_request_url, /limit=100000/);
+
 // This is Freqtrade's stoploss on the exchange.
 const stop = await exchange.createOrder(SYMBOL, "stop_loss_limit", "sell", 2, 3.4, { stopPrice: 3.5 });
 assertFields(await exchange.fetchOrder(stop.id, SYMBOL), { status: "open", triggerPrice: 3.5, price: 3.4 });
