@@ -11,6 +11,8 @@ type Request struct {
 	// Lane selects a sequence number. The requests of one account and lane execute in order.
 	Lane       uint8
 	Operations []ledger.Operation
+	// recipient is sendOptions.recipient.
+	recipient ledger.Recipient
 }
 
 // NewDataRequest returns the request that sends operations to the exchange.

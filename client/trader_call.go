@@ -28,7 +28,7 @@ type sendOptions struct {
 	namesAccount bool
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
 	precondition func() error
-	// recipient is the argument of Withdraw or Transfer.
+	// recipient is the argument of Withdraw, Transfer or VoteListing.
 	recipient ledger.Recipient
 }
 
@@ -124,6 +124,7 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 			return t.executeWithWallet(ctx, request.Operations, options.recipient)
 		}
 		request.Lane = max(request.Lane, protocol.LaneData) // The wallet's EVM transactions take protocol.LaneTransfer.
+		request.recipient = options.recipient
 	}
 	call := t.newCall(options)
 	if err := t.sender.sendCall(ctx, call, request); err != nil {

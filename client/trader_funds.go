@@ -105,6 +105,16 @@ func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Rec
 	return t.executeOperations(ctx, sendOptions{recipient: recipient}, protocol.TransferToken{Asset: asset, Amount: amount, To: address})
 }
 
+// VoteListing sends an operator's vote, with issuer as vote.Token.Issuer. issuer is nil unless the token is new. On an EVM chain
+// it is a ledger.WalletAddress, as for Withdraw.
+func (t *Trader) VoteListing(ctx context.Context, vote protocol.ListingVote, issuer ledger.Recipient) (_ *api.TransactionLookup, err error) {
+	if vote.Token.Issuer, err = t.resolveRecipient(issuer); err != nil {
+		return nil, err
+	}
+	defer t.endPreflightReuse()
+	return t.executeOperations(ctx, sendOptions{recipient: issuer}, vote)
+}
+
 // resolveRecipient returns the zero address for nil. A wallet could not spend a payment on the simulated ledger.
 func (t *Trader) resolveRecipient(recipient ledger.Recipient) (ledger.Address, error) {
 	if recipient == nil {

@@ -22,10 +22,10 @@ var (
 	ErrEVMEndpointRequired = errors.New("an endpoint of the EVM chain is required, so nothing was sent or verified")
 	// ErrWalletRequired means that an Ed25519 key was used as an account on an EVM chain, where it can only be a trade-only key.
 	ErrWalletRequired = errors.New("only an EVM wallet can own an account on an EVM chain")
-	// ErrWalletAddressRequired means that a payment on an EVM chain names another account as a ledger.Address, which may be that
-	// of an Ed25519 key. Nothing was sent.
-	ErrWalletAddressRequired = errors.New("on an EVM chain, only Trader.Withdraw and Trader.Transfer pay another account, " +
-		"and recipient must be a ledger.WalletAddress, such as the result of ledger.ParseWalletAddress")
+	// ErrWalletAddressRequired means that a payment or a listing vote on an EVM chain names another account as a ledger.Address,
+	// which may be that of an Ed25519 key. Nothing was sent.
+	ErrWalletAddressRequired = errors.New("on an EVM chain, only Trader.Withdraw, Trader.Transfer and Trader.VoteListing name another account, " +
+		"and recipient or issuer must be a ledger.WalletAddress, such as the result of ledger.ParseWalletAddress")
 	// ErrPaymentRefused means that the exchange has debited a payout, and that the token has refused its transfer. The outcome is
 	// returned too. Do not repeat the request: the recipient gets the amount through Trader.ClaimPayment.
 	ErrPaymentRefused = errors.New("the token refused the payment, which is now claimable")
@@ -112,23 +112,26 @@ func (t *Trader) findRecipient(operation ledger.Operation) (recipient ledger.Add
 	return cmp.Or(getPayee(memo.Operation), memo.Beneficiary), true, err
 }
 
-// getPayee returns the zero address unless operation is a withdrawal or a transfer of tokens.
+// getPayee returns the zero address unless operation is a withdrawal, a transfer of tokens or a vote to list a new token.
 func getPayee(operation protocol.Operation) ledger.Address {
 	switch operation := operation.(type) {
 	case protocol.Withdraw:
 		return operation.To
 	case protocol.TransferToken:
 		return operation.To
+	case protocol.ListingVote:
+		return operation.Token.Issuer
 	default:
 		return ledger.Address{}
 	}
 }
 
-// checkRequestRecipients keeps a Sender on an EVM chain from paying another account, since a Request names it only as a ledger.Address.
+// checkRequestRecipients keeps a Sender on an EVM chain from paying another account, unless request.recipient names it as a wallet.
 func checkRequestRecipients(request Request) error {
+	wallet, _ := request.recipient.(ledger.WalletAddress)
 	for _, operation := range request.Operations {
 		decoded, _ := protocol.DecodeOperation(operation.Data)
-		if payee := getPayee(decoded); !payee.IsZero() && payee != request.Key.Address() {
+		if payee := getPayee(decoded); !payee.IsZero() && payee != request.Key.Address() && payee != wallet.GetAddress() {
 			return ErrWalletAddressRequired
 		}
 	}

@@ -26,7 +26,7 @@ the limit. It passes if the threshold casts identical votes within a day, notice
 		Args: cobra.ExactArgs(1),
 	}
 	request, flags := admin.ListingRequest{Prices: map[string]string{}}, command.Flags()
-	addAddressFlag(command, &request.Issuer, "issuer", "`address` that may issue the new token")
+	addAddressFlag(command, new(ledger.Address), "issuer", "`address` that may issue the new token")
 	flags.StringVar(&request.SupplyMax, "supply-max", "", "largest `amount` of the new token that can ever exist")
 	flags.StringVar(&request.InitialSupply, "initial-supply", "", "`amount` that the issuer receives at the activation (default 0)")
 	decimals := flags.Uint8("decimals", admin.DefaultDecimals, "`number` of decimals of the new token")
@@ -47,6 +47,12 @@ the limit. It passes if the threshold casts identical votes within a day, notice
 	return runVote(command, func(ctx context.Context, owner *client.Trader, arguments []string) (*receipt, error) {
 		if request.Symbol = arguments[0]; flags.Changed("decimals") {
 			request.Decimals = decimals
+		}
+		if text := getAddressText(command, "issuer"); text != "" {
+			var err error
+			if request.Issuer, err = owner.Network().ChainID.ParseRecipient(text); err != nil {
+				return nil, fmt.Errorf("--issuer: %w", err)
+			}
 		}
 		return admin.CastListingVote(ctx, owner, request, *activation)
 	})

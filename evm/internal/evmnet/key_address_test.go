@@ -51,7 +51,11 @@ func (n *network) checkPaymentToUnknownKey(t *testing.T) {
 	_, tokenErr := trader.Execute(ctx, protocol.TransferToken{Asset: n.Genesis.BondAsset, Amount: 1, To: address})
 	_, requestErr := trader.ExecuteRequest(ctx, protocol.LaneTransfer, ledger.Operation{Transfer: &ledger.Transfer{To: address, Coin: "USD", Amount: 1}})
 	_, sendErr := sender.Send(ctx, client.NewDataRequest(ledger.NewEVMPrivateKey(ledger.Seed{1}), withdrawal))
-	for index, err := range []error{transferErr, withdrawalErr, executionErr, tokenErr, requestErr, sendErr} {
+	vote := protocol.ListingVote{Symbol: "GEM", Token: protocol.TokenTerms{Issuer: address, SupplyMax: 1}}
+	_, voteErr := trader.Execute(ctx, vote)
+	_, issuerErr := trader.VoteListing(ctx, vote, address)
+	_, sentVoteErr := sender.Send(ctx, client.NewDataRequest(ledger.NewEVMPrivateKey(ledger.Seed{1}), vote))
+	for index, err := range []error{transferErr, withdrawalErr, executionErr, tokenErr, requestErr, sendErr, voteErr, issuerErr, sentVoteErr} {
 		if !errors.Is(err, client.ErrWalletAddressRequired) {
 			t.Errorf("payment %d returned %v, expected ErrWalletAddressRequired", index, err)
 		}

@@ -28,7 +28,7 @@ const (
 type ListingRequest struct {
 	Symbol string
 	// Issuer, SupplyMax, InitialSupply and Decimals apply only to a new token.
-	Issuer                   ledger.Address
+	Issuer                   ledger.Recipient
 	SupplyMax, InitialSupply string
 	Decimals                 *uint8
 	// Prices has the initial price of each market, by the symbol of its coin.
@@ -39,14 +39,19 @@ type ListingRequest struct {
 
 // CastListingVote sends owner's vote for request, unless the vote cannot pass.
 func CastListingVote(ctx context.Context, owner *client.Trader, request ListingRequest, activation Activation) (*api.TransactionLookup, error) {
-	return sendBallots(ctx, owner, func(g *Governance) ([]protocol.Operation, error) {
-		markets, err := owner.Client().WithMinHeight(g.Height).ListMarkets(ctx)
-		if err != nil {
-			return nil, err
-		}
-		vote, err := g.buildListingVote(markets.Items, request, activation)
-		return []protocol.Operation{vote}, err
-	})
+	governance, err := getVotingGovernance(ctx, owner)
+	if err != nil {
+		return nil, err
+	}
+	markets, err := owner.Client().WithMinHeight(governance.Height).ListMarkets(ctx)
+	if err != nil {
+		return nil, err
+	}
+	vote, err := governance.buildListingVote(markets.Items, request, activation)
+	if err != nil {
+		return nil, err
+	}
+	return owner.VoteListing(ctx, vote, request.Issuer)
 }
 
 func (g *Governance) checkListingRules() error {
@@ -108,15 +113,16 @@ func (g *Governance) buildListingVote(markets []api.Market, request ListingReque
 // parseToken sets the new token of vote and of listing, and returns the token's decimals.
 func (g *Governance) parseToken(request ListingRequest, vote *protocol.ListingVote, listing *api.Listing) (decimals uint8, err error) {
 	if token, exists := vote.LocateToken(g.catalog); exists {
-		if !request.Issuer.IsZero() || request.SupplyMax+request.InitialSupply != "" || request.Decimals != nil {
+		if request.Issuer != nil || request.SupplyMax+request.InitialSupply != "" || request.Decimals != nil {
 			return 0, fmt.Errorf("%s exists, and its issuer, decimals and supplies cannot change; name only its markets", vote.Symbol)
 		}
 		return g.catalog.Assets[token].Decimals, nil
 	}
-	terms := &vote.Token
-	if terms.Issuer, terms.Decimals = request.Issuer, *cmp.Or(request.Decimals, new(uint8(DefaultDecimals))); terms.Issuer.IsZero() || request.SupplyMax == "" {
+	if request.Issuer == nil || request.SupplyMax == "" {
 		return 0, fmt.Errorf("%.40s is a new token, so it needs an issuer and a maximum supply", vote.Symbol)
 	}
+	terms := &vote.Token
+	terms.Issuer, terms.Decimals = request.Issuer.GetAddress(), *cmp.Or(request.Decimals, new(uint8(DefaultDecimals)))
 	if terms.SupplyMax, err = protocol.ParseAmount(request.SupplyMax, terms.Decimals); err != nil {
 		return 0, fmt.Errorf("maximum supply: %w", err)
 	}

@@ -74,11 +74,8 @@ func SendBallots(ctx context.Context, owner *client.Trader, operations ...protoc
 func sendBallots(
 	ctx context.Context, owner *client.Trader, buildOperations func(*Governance) ([]protocol.Operation, error),
 ) (*api.TransactionLookup, error) {
-	governance, err := GetGovernance(ctx, owner.Client())
+	governance, err := getVotingGovernance(ctx, owner)
 	if err != nil {
-		return nil, err
-	}
-	if err := protocol.CheckSignedRules(governance.parameters[protocol.RulesVersion]); err != nil {
 		return nil, err
 	}
 	operations, err := buildOperations(governance)
@@ -86,4 +83,13 @@ func sendBallots(
 		return nil, err
 	}
 	return owner.Execute(ctx, operations...)
+}
+
+// getVotingGovernance is GetGovernance for rules under which this release may sign.
+func getVotingGovernance(ctx context.Context, owner *client.Trader) (*Governance, error) {
+	governance, err := GetGovernance(ctx, owner.Client())
+	if err != nil {
+		return nil, err
+	}
+	return governance, protocol.CheckSignedRules(governance.parameters[protocol.RulesVersion])
 }
