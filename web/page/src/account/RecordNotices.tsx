@@ -145,8 +145,9 @@ function EntryNotice({ address, noun, storageKey, page, checkedPage }: EntryNoti
   const mayHaveMore = (checkedPage ?? page).hasOlder && entries.every(isNew);
   const dismissNotice = (): void => {
     if (shownIds) markSeen(storageKey, 0, shownIds.split(" "));
-    if (isTruncated)
+    if (isTruncated) {
       markSeenUpTo(storageKey, Math.max(findFinalHeight(checked), checked.at(-1)?.inclusion.height ?? 0));
+    }
   };
   return (
     <Notice
