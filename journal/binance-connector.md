@@ -106,4 +106,6 @@ A second test used CCXT on devnets of both profiles, with forks in 15% of the bl
 first order took 2.1 s after a clean stop and 2.7 s after a SIGKILL, and 20 s and 27 s in `standard`. On geth without relay fees they took 7 s and 9 s.
 
 Pages by `orderId` listed every order. CCXT's `paginate` continues a millisecond beyond each page, so with pages of 500 it missed 29 of 2,501 orders, and 115 of 2,504 once a new directory
-had given them their blocks' times (CONNECT-3). A shorter page would end other clients' loops early, CCXT cuts a longer one, and distinct times would be false.
+had given them their blocks' times (CONNECT-3). A shorter page would end other clients' loops early, CCXT cuts a longer one, and distinct times would be false. So the printed
+configuration raises the limit at which CCXT cuts, and a limit above Binance's maximum lets a page of orders or fills end with a whole millisecond. Other clients' pages are unchanged.
+The burst was not repeated. Public trades keep Binance's page sizes, so `paginate` can skip some of those.

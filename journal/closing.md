@@ -84,3 +84,5 @@ transfers. Every coin was returned, and the successor traded the listed token. T
 
 The clients' check left a running Go client and most TypeScript calls (VENUE-1): a `Trader` that had read nothing since the closing got `rejected` for a token transfer that had reached the ledger.
 The gateway now refuses what its own exchange would reject, for every client and for raw requests. A no-op then consumes the sequence number, as after any refusal. The clients keep their check, which saves those blocks.
+
+A listing that activated after `closed` showed a supply that the successor lacked (VENUE-4). It now lapses. Its token still enters the catalog, without a supply, because ids are assigned when a vote passes.

@@ -52,6 +52,7 @@ Go adds a random amount to the fee cap, because two equal commands would otherwi
 | Defect | Fix |
 |---|---|
 | `vote-listing --issuer` took only the `kal` form, so no EVM key could control a listed token's supply. | It is an account flag like `--to`. |
+| A raw `protocol.ListingVote` could name an Ed25519 address as the issuer (WALLET-30). | The Go client treats an issuer as a recipient, and `Trader.VoteListing` takes a wallet's address. |
 | The rewrite of text also changed the refusal of a `kal` recipient, which then showed the valid `0x` form of an address that no EVM key controls. | That error omits the address. |
 | For a trade-only key file with a `kal` account, `faucet` advised a transfer to its `0x` form. | The CLI refuses the file on an EVM chain. |
 | TypeScript accepted a coin's contract as the recipient in a deposit's memo. | Refused, as in Go. |

@@ -40,3 +40,8 @@ A thief can occupy any lane on purpose, but can then rotate the key as well.
 
 A rotation can overtake a pending payment of the old key. A node calls that refusal final, but no receipt proves it, so the page showed **Unknown** for ever, and the unused sequence number
 blocked the new key's next withdrawal. The TypeScript client now signs a no-op, which settles it once the new key is unlocked. The CLI ends with `unconfirmed`, and `tx settle` with the new key decides it.
+
+## The dead-man switch
+
+A switch that a thief had set outlived the rotation (VENUE-3). A rule could end it, but would leave the orders of a bare `set_authority` open and unprotected.
+So both clients remove the switch in the transaction that cancels every order.

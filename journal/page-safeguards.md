@@ -86,3 +86,8 @@ node, for 20 blocks a run, on a heavily loaded machine (`npm --prefix web run be
 
 The guess that parsing the orders was the cost was wrong; number formatting was. The page still takes 1.4 times the CPU of the
 first one. An account with a fill in every block reloads its orders in every block.
+
+## Notices behind a full page
+
+The stream has 25 records of a list, and anyone can add refunds and incoming transfers (VENUE-2). If all 25 are newer than the last checked height, the page reads 500, and says so if those are all newer too.
+That height rises whenever no notice is open, so an active account does not repeat the read.
