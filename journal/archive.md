@@ -124,3 +124,13 @@ A model combined the archive with moves, a [handover](producer-handover.md#indep
 
 These passed: a replica that joins after pruning; a restore from a pruned mirror and the archive, after moves and a handover; and the directories of 5461ec3, whose pruned blocks came back unchanged.
 With every disk filled during pruning, blocks continued, only orders and deposits were refused, and the archive and the audit had no error.
+
+A second test covered the changes of [the second measurement](#two-ages-and-two-cores), with three replicas, two signers and a retention of 10 s in `fast`. It found no loss and no wrong answer.
+
+- **Raft log.** It kept every retained entry and the vote through 3,000 simulated power losses; a range that was one entry too long failed that test. On real processes, SIGKILL of the leader or of all replicas, and a follower 500 blocks behind, changed none of seven sampled blocks, and the audit had no violation.
+- **Statements.** A proxy stalled a new gateway's verification. Its replayed statements equalled those of a complete history, and those equalled the files of bd576128. The five accounts had maker and taker fills, ladders, a stop, swaps, transfers, refunds, a trade key and a key rotation.
+  The periods included a handover, the snapshots' own times and an open end. The result was the same after a SIGKILL, and when the verification ended meanwhile. That gateway's peak was 127 MiB, with a snapshot of 0.1 MB.
+- **Damage.** The log named a segment that was missing, empty, truncated, shortened, signed by another key, or had a false body or last signature. A false signature of an earlier block is ignored, because the hashes authenticate that block.
+- **Moves.** After all three replicas had moved, a gateway with only its list of replicas started from an archived snapshot.
+
+Reading the code found ARCHIVE-2, and that gateway's log showed ARCHIVE-3.

@@ -57,3 +57,5 @@ The retirement closes every link between the replicas (HANDOVER-2). An emulated 
 The second was the guard against copies of a large block. It suppressed a repetition for a second, although the acknowledgement had been lost with the follower's link.
 The run of five moved replicas then had no failed call among 9,655, and each of the 119 payouts took one block. Its longest gap was 0.49 s during a move, and 0.29 s after the handover. That is one run.
 A reconnection still takes several round trips, so distant replicas can delay a block. Avoiding that needs the new links before the old ones close.
+
+In an independent test, a follower was killed as the handover began. It had replaced the old key's file about 4 s after its restart, and all three replicas resumed with the new key after a SIGKILL.
