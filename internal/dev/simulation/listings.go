@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -115,7 +116,7 @@ func (c *checker) checkListingNotice(current *observation, market protocol.Marke
 	}
 }
 
-// checkFees checks that a signer that was unhealthy before and after the block earned nothing in it.
+// checkFees checks that a signer that was unhealthy before and after the block, and at each of its rotations, earned nothing in it.
 func (c *checker) checkFees(previous, current *observation) {
 	for _, operator := range current.registry.Operators() {
 		before, found := previous.registry.FindOperator(operator.Owner)
@@ -127,6 +128,13 @@ func (c *checker) checkFees(previous, current *observation) {
 		}
 		isUnhealthy := previous.registry.GetSeatHealth(before, previous.registry.Active()) != registry.Healthy &&
 			current.registry.GetSeatHealth(operator, current.registry.Active()) != registry.Healthy
+		// A rotation distributes the pool at the new height, before the block's heartbeats and with the set that it ends.
+		if rotationCount := current.registry.Active().Version - previous.registry.Active().Version; isUnhealthy && rotationCount > 0 {
+			opening, _ := previous.registry.BeginBlock(ledger.Hash{}, ledger.Version2) // The replay has made the same call.
+			isUnhealthy = !slices.ContainsFunc(previous.registry.Sets()[:rotationCount], func(set *registry.Set) bool {
+				return opening.GetSeatHealth(before, set) == registry.Healthy
+			})
+		}
 		if isUnhealthy && !slices.Equal(before.EarnedFees, operator.EarnedFees) {
 			c.reportBrokenGuarantee(violationUnearnedFees, "the fees of the unhealthy signer %s rose from %v to %v", operator.Owner, before.EarnedFees, operator.EarnedFees)
 		}
