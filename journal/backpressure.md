@@ -54,4 +54,8 @@ With 100 signers and 100,000 traders, two faults showed that the model and the s
 | The limit ended while the signers were still starved, and the next blocks were full. | Each of 8,000 clients on a gateway had a debt. The rising limit repaid debts and admitted nothing, so it looked unused. The orders of ten seconds were waiting. | While clients wait for credit, the limit stays, and rises by at most 7.5% in a block of `fast`. |
 | A healthy crash had an order p99 of 3 to 4 s after each fork of two blocks. | A batch of the first replacement "missed" the second and the new head, which were produced with it. With two blocks for signing, that made it late. | The blocks of a fork do not count. |
 
+The second change removed the crash's tail of 4 s. The first removed the full blocks, but **the next run with starved signers was worse: withdrawal p99 11.7 s.** It lasted 50 s instead of 36, and its signers had 0.13 cores each.
+Their lag fell from 3.4 to 1.1 s, and then rose to 11 s although the blocks kept shrinking. Some had just caught up, and began a deferred snapshot or a backfill of the history. Others had not, and a garbage collection of their
+1.5 GB heap is the suspect. Under such a quota, one second of any other work costs 8 s, which no smaller block can win back. A signer that stays starved for a while after it has caught up is the next thing to try.
+
 I had blamed the crash's tail on the links and on slow machines. The sizes of the blocks showed the cause: they shrank by a quarter after each fork, and then grew beyond the load.

@@ -66,3 +66,16 @@ once its oldest batch was 2 s old, so each next batch reset the count. Lowering 
 | Count every missed block, and reset at a punctual batch | 48 blocks | Chosen. `standard` has no such batch, so it is unchanged. `TestPunctualBatchEndsAShortfall` covers the brief delays. |
 
 The scenario then passed in one run. It fails while other work shares the cores, because the blocks then take so long that the slow nodes keep up.
+
+## Every scenario in `fast`
+
+All scenarios but `day`, `large` and `deep` ran with `--profile fast --nodes 25`, on a machine with a load of 40 to 250, at 14349e31 or just before. 34 of the 37 passed in the end.
+`steady`, `crash` and `bank-run` ran only with `--lockstep`, at 98e579bf. So did a second run of each failure. Four refund storms had missed their bounds because signing took two blocks, and passed that way.
+
+| Scenario | Miss | What is known |
+|---|---|---|
+| `lagging-nodes` | 16 consecutive blocks paid nothing, and 26 in lockstep; the bound is 12 | The load is stretched to one batch in 12 blocks, which nodes at two thirds of the speed sign in 18. So the bound is probably scaled wrongly. It was not changed. |
+| `quorum-loss`, with 10 nodes | After the outage, 2 blocks were not filled, in both runs | The cause is unknown. |
+| `all-failures` | Refunds took 51 blocks in lockstep, and the bound is 50. In a third run, ten withdrawals were late too. | It passes with 20 nodes. With 25, bd576128 also fails. |
+
+No audit found a broken promise.

@@ -91,3 +91,142 @@ The blocks are the [slots for deposits](../docs/settlement.md#slots-for-deposits
 
 While polling clients of 4d932fe sent 3,000 calls a second to the signers beside 5,000 through gateways, no call failed, and p99 was 4.1 s for an order and 6.8 s for a withdrawal.
 With 25 signers of 4d932fe, 15 blocks of 9,000 operations each paid in 1 block. A call took 0.88 HTTP requests in the 5-minute run of c6e7c95.
+
+## 5461ec3 against df91b7d8
+
+Both ran alternately, three times, on a machine with 32 cores that ran nothing else. [Performance](../docs/performance.md#against-release-040) has the p99 values.
+In `standard`, the slowest cancel fell from about 10 s to 3.4 s, but the slowest order rose from 3.9 to 4.6 s to 5.6 to 5.8 s. That was not investigated.
+An earlier series of five replays at 2f42a52a had medians of 968,000 and 908,000 operations a second for `large`, and 766,000 and 681,000 for `deep`.
+So replay is probably 4 to 11% slower than in 5461ec3, although the ranges overlap. Against be2e2760, before the venue's features, [simultaneous runs](prefetch-queue.md) show no loss.
+
+## The standard profile on separate machines, at c6e7c95
+
+These runs were not repeated on later code. **Bold** marks a missed target.
+
+### The reference network
+
+100 two-core signers and three 8-core ledger replicas run on separate machines with 100 Mbit/s links. Three regions hold 36, 35 and
+29 signers, with round trips of 80, 150 and 220 ms. Each region has one replica and one mirror. Ten two-core gateways follow the
+mirrors, and both have 1 Gbit/s links. The links are software tunnels that use the machines' own cores, with an MTU of 60,000 bytes.
+Each row below is one run; [the journal](full-load.md) has their commits and the runs that failed.
+
+```sh
+kaldera bench traders-trace --traders 40000 --signers 100 > traders.jsonl
+kaldera scenario prepare traders.jsonl --dir net --hosts HOSTS --ledger URLS --mirrors NEAREST_URLS
+kaldera scenario node --dir net/nodes/INDEX    # faults come from its faults.json
+kaldera bench traders --gateways URLS --ledger MIRROR --rate 10000 --duration 5m --shards 6 --shard INDEX --start TIME
+kaldera bench filler --ledger URLS             # needs filler_accounts in the trace's genesis
+curl URL/v1/timings                            # the stages of each block
+```
+
+### What a trader sees
+
+Seconds from the call until the trader learns of the inclusion, or for a withdrawal of its payment. The block interval alone makes the
+worst case 3 s for an order and 6 s for a withdrawal. [The benchmark](../docs/trader-benchmark.md) checks every outcome against the final chain.
+
+| Load | Failed calls | Order p99 | Withdrawal | Target |
+|---|---|---|---|---|
+| Light | None | 3.6 | p99 6.4 | 3.8 and 6.8 |
+| 40,000 traders send 10,000 operations a second for 5 minutes | None of 3,015,709 | 4.1 | p99 6.8 | 5.5 and 8.5 |
+| Light, while a filler fills every block | None | 5.6 | p99 8.6 | |
+| 5,000 a second, and a gateway is killed | None | 3.8 | Slowest 7.0 | Slowest 13 |
+| 5,000 a second, and the ledger's leader is killed | None | 7.0 | Slowest 11.0 | Slowest 13 |
+| 5,000 a second, and the leader's region is cut off with three gateways | None | 5.9 | Slowest 10.6 | Slowest 13 |
+| The same at 10,000 a second | 77 of 1,416,115 refused | 5.5 | Slowest 10.7 | |
+| 10,000 a second with `split` forks | 444 of 452,581 refused | 5.3 | Slowest 10.0 | |
+
+| 40,000 traders withdraw within a minute through six gateways | Result | Target |
+|---|---|---|
+| With no other load, on one machine with four signers | No failed call, 82 blocks, each told within 0.44 s | No error, 82 blocks, 1.5 s |
+| The same on the reference network, but **only 33,334 traders**, because a generator was lost | No failed call, 68 blocks, each told within 0.66 s, 2.4 requests a call | No error, 1.5 s, 10 requests |
+| During 20,000 refunds, with every trader's page open | No failed call, read or stream; refunds in 40 blocks; cancel p99 3.7 s | No error, 40 blocks, 5 s |
+
+### Payouts under load
+
+| Load and fault | Blocks of load | Slowest payout, blocks | Target |
+|---|---|---|---|
+| 30,000 operations a block | 100 | 1 | 1 |
+| Every block at the cap with orders (3.2 MB, since an operation counts as 48 bytes) | 46 | 1 | 1 |
+| Filler, incompressible or of orders, from one account or from 100,000 | 44 or 45 each | 1, with no suspension or election | 2 |
+| 30,000 operations while 29 signers withhold shards, then send false ones, then die | 40 each | 1 | 2, then 1 |
+| 30,000 operations, and the smallest region is cut off with the leader | 41 after the cut | 1, and the next block came after 3.6 s | 2, then 1; 6 s |
+| 30,000 operations and 20,000 refunds | 44 | 40 | 40 |
+| 30,000 operations, and 50 strangers download the chain from the replicas | 48 | 1 | 1 |
+| Peer links are down for 20 blocks of filler | 47 | 19, and 1 again 6 blocks after they return | 1 within 20 |
+| 30,000 operations while 35 signers run for 2% of each second | 46 | 2 | |
+| 25 signers whose bonds differ 80-fold, 1% packet loss and filler | 21 | 1 | |
+| 25 signers and filler with an MTU of 1,500 bytes | 44 | 1 | |
+| 30,000 operations with `split` forks up to 2 deep | 15 | 3 | 3 |
+
+Under three of those fillers, 20 traders kept at most 1 COIN on the ledger. Each of their cancels, withdrawals and deposits was included within
+2 blocks. During the outage of the peers and the 10 blocks after it, no node downloaded over 1.4 times the blocks' bytes; the target is 2.5.
+
+A fork that replaces two full blocks sends three at once. With ten signers that took 3.2 to 3.4 s, so its payouts took one more block.
+
+#### The critical path of a full block
+
+Median milliseconds for 4.09 MB of incompressible filler, with the leader in the largest region. The interval allows 3,000.
+
+| Stage | Measured | Computed limit |
+|---|---|---|
+| Select and build the block | 13 | |
+| Commit | 517 | 407 for one copy and a round trip |
+| First shard at the 71st signer | 147 | 40 for the news of the commit to reach a follower |
+| Last needed shard at the 71st signer | 530 | 490 |
+| Rebuild and verify | 29 | 11 to 20 in a benchmark |
+| Apply and sign | 4, or about 75 for a block of orders | |
+| Collect the signatures and submit the batch | 55 | 40 for one trip to the leader |
+| Total | 1,295 | About 1,000 |
+| Total with the leader in the most distant region | 1,469 | About 1,200 |
+
+Orders compress, so a block at the cap with orders takes 904 ms. These runs raised `--block-bytes-max`, each for about 20 blocks of filler:
+
+| Links | Every payout takes 1 block | Some take 2 |
+|---|---|---|
+| 100 Mbit/s | 4 MiB | 6 MiB; most at 8 MiB |
+| 1 Gbit/s | 12 MiB | 18 to 22 MiB |
+
+### Payouts under faults
+
+These are the built-in scenarios at ordinary load, played with `kaldera scenario play`. Thirteen networks shared the machines.
+
+| Fault | Slowest payout, blocks | Target |
+|---|---|---|
+| 30 or 36 nodes, or 8 of 25, need 1.5 intervals a block | 3 | 4 |
+| 30 need 3 intervals | 8 | 10 |
+| 30 need 10 intervals | 29 | 32 |
+| 30 restart while slow | 6 | 10 |
+| Healthy nodes leave while 29 lag | 1 | 1 |
+| Peer links are split or all down, or a joiner has no peers | 2 | 2 |
+| Nodes reach the ledger only through their peers | 1 | 2 |
+| Nodes see different tips of forks up to 2 deep | 3 | 3 |
+| 20,000 refunds while 30 nodes become slow | 41, which the audit reports as a miss of P2 | 42 |
+| The same once they are suspended | 40 | 40 |
+
+### Interfaces
+
+On a busy 32-core machine, with a million traders unless stated. `scripts/bench-api`, `scripts/bench-proofs` and
+`npm --prefix web run bench` set up the networks. The rows with an asterisk were measured at release 4d932fe.
+
+| Request | Time |
+|---|---|
+| 24 common routes and proofs, median | 0.8 to 4.8 ms |
+| Routes for controls, reserves and statements, median* | At most 5.6 ms |
+| Reading and offline commands* | 26 to 203 ms |
+| Sending commands, until included* | 0.6 to 3.9 s |
+| `balance --verify`, mostly loading the genesis | 2.0 to 2.2 s |
+| Decoding that genesis in TypeScript, once | 5.3 to 7.1 s, or about 11 s if it has a 16-digit integer |
+| A trader's empty node becomes live | 10 s |
+| Page with 600 open orders on a devnet: first load | 368 to 592 ms |
+| The same: from a block's message to the last change | 19 to 54 ms |
+| Audit of a day at Kaldera's load, two cores* | 11.0 to 12.4 s |
+| Resuming it for the last hour* | 0.63 to 0.75 s |
+
+`npm --prefix web run bench -- trader` makes six calls of each kind on a loopback devnet. The client and the page each ran once.
+
+| Call | Median, s | Slowest, s | HTTP requests |
+|---|---|---|---|
+| TypeScript order, until included | 1.8 | 2.8 | 2 |
+| TypeScript withdrawal, until its payment is final | 11.2 | 12.1 | 12 |
+| Page order, until included | 1.8 | 2.8 | 2 |
+| Page withdrawal, until paid | 4.8 | 5.8 | 3 |

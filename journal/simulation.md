@@ -278,3 +278,11 @@ Abandoning a source after an empty reply would make every node leave its only co
 away from one with a ledger connection. The simulation has no such topology.
 
 At b62538e, the simulation still found all 21 planted bugs. The scenarios `ledger-cut-off`, `peer-partition` and `signer-rotation-lost-key` passed once each with 10 node processes and 1 s blocks.
+
+## 10,000 seeds
+
+Seeds 1,000 to 9,249 ran at 98e579bf, and the rest up to 10,999 at a6da7966; 750 of them in `fast`. One failed. In seed 8055 the check of fees saw a signer that lagged before and after a block, and yet earned in it.
+Its old key had gone silent at the new height, so its healthy substitute held the seat when a rotation distributed the pool. The audit, which models that moment, agreed with the product.
+The check now also looks at each rotation. With the rule removed from the product, it still reports the fees.
+
+250 seeds in `fast` on 32 cores ran out of memory at 93 GB, because each takes up to 3 GB. They were repeated eight at a time.

@@ -153,12 +153,38 @@ Building the state took 77 s for each 20,000 senders once the round trips existe
 
 **Question.** With the repaired backpressure, the gateways' batched reads and a correct set-up, which targets of `fast` does the finished code meet on separate machines?
 
+The first chain ran 31b1f218. One gateway's machine needed 2.4 times the processor time of the other eleven, and was then replaced. The later chains ran 98e579bf.
+[Performance](../docs/performance.md#the-fast-profile) has the results of every case. The fork row there is the fourth table's; the filler, the 29 signers, the leader and the region ran on the first chain.
+
+| | Limit | 25,000 operations a second | Peak: 100,000 | The crash | 400,000 quotes |
+|---|---|---|---|---|---|
+| Withdrawal, slowest region | 527, 652 | 600, 720 | 930, 1,420 | 1,110, **2,920** | 1,080, 2,460 |
+| Order, slowest region | 277, 402 | 350, 480 | 540, 990 | 540, **1,850** | 560, 1,770 |
+| Payouts in 1 block | | 100% | 45% | 0% | 2% |
+| The leader has built the block | 0 | 2, 4 | 6, 14 | 8, 83 | 2, 4 |
+| It has committed it | 70 | 80, 91 | 98, 118 | 99, 201 | 97, 109 |
+| Arrived at half of the signers | 42 | 85, 105 | 133, 159 | 121, 759 | 98, 136 |
+| At 90% | 77 | 111, 164 | 170, 220 | 155, 807 | 128, 181 |
+| At the last | 77 | 124, 176 | 188, 364 | 178, 825 | 147, 484 |
+| Signed by half | 42 | 99, 118 | 192, 219 | 192, 993 | 227, 405 |
+| By 90% | 77 | 124, 179 | 234, 283 | | 444, 1,372 |
+| By the last | 77 | 139, 201 | 298, 464 | | 1,494, 3,745 |
+| The batch is in the mempool | 82 | 136, 190 | 262, 294 | 309, 808 | 334, 651 |
+| First 90%: waiting; verifying or behind; computing | | 83; 1; 12 | 130; 2; 57 | | 98; 31; 129 |
+| Last 10%: a late block; a slower machine | | 98%; 2% | 71%; 29% | 36%; 64% | 4%; 96% |
+| A signer's cores; a gateway's; the leader's | | 0.14; 0.43; 1.00 | 0.43; 1.11; 1.61 | 0.45; 1.21; 2.25 | 0.69; 1.41; 1.26 |
+| The leader's Mbit/s sent; its disk busy | | 50; 1% | 158; 2% | 186; 4% | 132; 1% |
+| Failed calls | | 0 of 231,798 | 0 of 892,340 | 0 of 1,159,311 | 0 of 101,202 |
+
+The first column is the second of three runs. A replacement of a fork keeps its orphan's timestamp, which adds up to 500 ms to the crash's slowest stages.
+The ordinary load is within 1.1 to 1.4 times its limit. The crash's seconds without a fork have a p99 of 0.7 to 0.9 s for all calls, so forks are its whole miss.
+
 ## What stands in the way
 
-- **A follower's link.** At the peak, 135 of a signer's 176 ms are waiting. Round trips explain about 55 of them. The follower then needs 45 to 50 ms to send 30 copies of a block, and its writes share the link, so all end late.
-  Passing the block on within the region would save about 35 ms (computed), which is what the peak lacks for payouts in one block. It is not built.
-- **Shards across regions.** From 768 KiB on, a block takes a second hop between regions. With 60,000 calls it arrives after 183 ms, and every payout takes 2 blocks.
-- **One core replays.** A quote costs 0.75 µs, and its profile is flat. So 400,000 a second take 106 ms of each block on a median machine, and the slowest machines fall seconds behind.
-- **One outstanding batch during refunds.** Other payouts are then sealed only for the next block. When a batch takes 2 blocks, a withdrawal therefore takes 3. This is from reading the rule, and it matches both crashes.
-- **A node returns slowly to its nearest replica** after several have restarted, as the last crash shows.
-- **A slow gateway keeps its traders** until it is 3 s behind. In the last two tables, one such machine made its region's p99 the worst.
+- **A gateway replays a fork on one core.** It undoes two blocks and applies three, at 75 to 150 ms each, so the new head's results leave 0.8 to 0.9 s after its timestamp. It then needs four blocks to catch up.
+- **A follower's link.** At the peak, 130 of a signer's 190 ms are waiting, and round trips explain about 55. Passing the block on within the region would save about 35 ms (computed), and the peak lacks 12 for payouts in one block. It is not built.
+- **Shards across regions.** From 768 KiB on, a block takes a second hop between regions. Under a filler it arrives after 225 ms, and payouts take 2 blocks.
+- **One core replays.** A quote costs 0.75 µs, and its profile is flat. So 400,000 a second take half of each interval, and the slowest machines fall seconds behind.
+- **Without region A** the remaining signers are needed almost without exception, across a round trip of 220 ms. The median batch takes 300 to 350 ms, and the slowest tenth over 450.
+- **A slow gateway keeps its traders** until it is 3 s behind. In three of the five tables, one such machine decided its region's p99.
+- **The reserve for deposits** takes 100 slots of every fifth block, so a bank run can use at most 95.5%.
