@@ -60,3 +60,5 @@ All three were races in the product, and no test changed.
 ## Not done
 
 The replica tests of `ledgersim/service` and the tests of `internal/node` still use the real clock and real sockets.
+
+At db017e3d, `make test` passed on two cores of a loaded machine in 7 min 36 s, with 890 s of processor time. **The target of 5 minutes is missed.**
