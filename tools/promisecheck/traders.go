@@ -157,7 +157,8 @@ func (s *session) manageKeys(ctx context.Context, source *generator, botKey ledg
 func (s *session) rotateKey(ctx context.Context) error {
 	successor := keyfile.GenerateSuccessor(s.address)
 	authority := &ledger.Authority{Threshold: 1, Keys: []ledger.WeightedKey{{Key: successor.PublicKey(), Weight: 1}}}
-	sent := &request{Operations: append(protocol.WrapOperations(protocol.CancelAll{Market: protocol.AllMarkets}), ledger.Operation{Authority: authority})}
+	cancels := protocol.WrapOperations(protocol.ScheduleCancelAll{}, protocol.CancelAll{Market: protocol.AllMarkets})
+	sent := &request{Operations: append(cancels, ledger.Operation{Authority: authority})}
 	s.recordCall(ctx, sent, func(ctx context.Context, trader *client.Trader) (*api.TransactionLookup, error) {
 		return trader.RotateKey(ctx, successor)
 	})
