@@ -473,16 +473,16 @@ A model that had written none of the product ran each of these once on 01f4919a,
 |---|---|---|
 | `run-local standard` | 2029510494 | **Failed** `client-outcomes` and `keys`, with 241 violations. The other 36 checks pass. |
 | `run-local fast` | 3119788339 | **Failed** the same two, with 442. 34 pass, and two were not exercised. |
-| `run-evm` | 4184979337 | **Failed** `submission-stages`, with 4. The other 29 pass. |
+| `run-evm` | 4184979337 | **Failed** `submission-stages`, with 4. The other 31 pass. |
 | `scenario verify`, with 100 nodes on 18 cores | 1 | Pass |
 | The README's `make devnet` and trader's commands, in a fresh clone | | Pass |
 | The changelog's upgrade from 5461ec3 to rules version 5, with 25 signers, 3 replicas and a gateway at 1 s blocks | | Pass. 212 withdrawals, 210 of them by the old CLI, were each paid once, and none failed. The audit found no violation, and every withdrawal outside a fork took 1 block. |
 
 The first two failures are the recorder's: a key rotation had begun to remove the dead-man switch, and it did not list that operation. It now does.
-With the operation inserted into the saved requests, the unchanged checker passes both records.
+With the operation inserted into the saved requests, the unchanged checker passes both records. A new `fast` run with the same seed passed too.
 
 The third is the product's, and is open (STREAM-6). A reorg included four transactions again, and a bid of each was now evicted, which needs a JSON statement.
-The stream first revoked each inclusion with `queued`, which the Go client reports as a stage although the block held the transaction. The right outcomes followed.
+The stream first revoked each inclusion with `queued`, which the Go client reports as a stage although the block held the transaction. That breaks A7 briefly. The right outcomes followed.
 
 The same model reviewed a6da7966. The simulation's fee check is looser only for a seat that was healthy when a rotation divided the fees, which the rule allows, so it hides no fault.
 A build that paid unhealthy signers during rotations still failed it in 3 of 16 seeds.
