@@ -14,6 +14,8 @@ type Producer interface {
 	SelectKey(chainID ChainID, handovers Handovers) (SignatureChecker, error)
 	// SelectHeaderKey is SelectKey for the handovers of header, and for what belongs to its block.
 	SelectHeaderKey(chainID ChainID, header *Header) (SignatureChecker, error)
+	// GetFirstKey returns the key from which the handovers start. As a Producer, it also accepts retired keys.
+	GetFirstKey() PublicKey
 	// recordHeader follows the verification of header, which starts encoded.
 	recordHeader(header *Header, encoded []byte)
 }
@@ -38,6 +40,9 @@ func (k PublicKey) SelectKey(chainID ChainID, handovers Handovers) (SignatureChe
 func (k PublicKey) SelectHeaderKey(chainID ChainID, header *Header) (SignatureChecker, error) {
 	return k.SelectKey(chainID, header.Handovers)
 }
+
+// GetFirstKey implements Producer.
+func (k PublicKey) GetFirstKey() PublicKey { return k }
 
 func (PublicKey) recordHeader(*Header, []byte) {}
 
@@ -68,6 +73,9 @@ func NewProducerKeys(firstKey PublicKey) *ProducerKeys {
 	keys.final.Store(new(finalHandovers))
 	return keys
 }
+
+// GetFirstKey implements Producer.
+func (p *ProducerKeys) GetFirstKey() PublicKey { return p.firstKey }
 
 // GetFinal returns the final handovers that p has seen, and a signed header that teaches them to another ProducerKeys.
 // The caller must not modify proof.

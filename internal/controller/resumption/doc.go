@@ -3,6 +3,7 @@
 //
 // Such a ledger signs a proposal, and waits for reports: the proposal's nonce and a node's newest signed headers, signed with
 // the node's keys. The ledger judges them, so a node reports for any proposal that the producer signed.
+// It signs no report for a retired key's proposal.
 //
 // Invariant: a report has no header below those that the node had when it received the proposal.
 //

@@ -84,6 +84,8 @@ type offer struct {
 	// source is the peer that has relayed it, or zero for an own endpoint.
 	source     ledger.PublicKey
 	expiryTick uint64
+	// isRetired is set if the node has seen the proposal's key retire.
+	isRetired bool
 }
 
 // New returns a Reporter that the first Tick starts.
@@ -159,14 +161,19 @@ func (r *Reporter) TakeOutput() Output {
 func (r *Reporter) hasOffer() bool { return r.tickCount < r.offer.expiryTick }
 
 // answerProposal reports for every proposal, so that an old one from a faulty source hides no other.
+// A retired key signs the proposals of a ledger that has lost a handover. It may also have leaked, so its proposal gets an
+// unsigned report, which can only object.
 func (r *Reporter) answerProposal(source ledger.PublicKey, proposal ledgerapi.Proposal) error {
-	if err := proposal.Verify(r.config.ChainID, r.config.ProducerKey); err != nil {
-		return err
+	isRetired := proposal.Verify(r.config.ChainID, r.config.ProducerKey) != nil
+	if isRetired {
+		if err := proposal.Verify(r.config.ChainID, r.config.ProducerKey.GetFirstKey()); err != nil {
+			return err
+		}
 	}
-	r.updateOffer(source, proposal)
+	r.updateOffer(offer{proposal, source, r.tickCount + proposalLifetimeTicks, isRetired})
 	view, keys := r.config.GetView(), r.config.Keys
 	// The headers would support a head below a snapshot's final block, for which the node has no header.
-	if view.ChainHeight > max(view.Heads.GetLast().Height, proposal.Head.Height) {
+	if isRetired || view.ChainHeight > max(view.Heads.GetLast().Height, proposal.Head.Height) {
 		keys = nil
 	}
 	report, err := ledgerapi.SignReport(r.config.ChainID, proposal.Nonce, view.Heads.SignedHeads, keys)
@@ -178,19 +185,22 @@ func (r *Reporter) answerProposal(source ledger.PublicKey, proposal ledgerapi.Pr
 
 // updateOffer keeps the newest copy. A repeated one renews nothing, so a proposal that has ended expires on every node.
 // An own endpoint is the shortest route, and remains the source of its proposal for as long as it shows that.
-func (r *Reporter) updateOffer(source ledger.PublicKey, proposal ledgerapi.Proposal) {
-	isSameNonce, isNewer := proposal.Nonce == r.offer.Nonce, proposal.TimeMs > r.offer.TimeMs
+// A retired key's proposal never displaces one of the present key, whatever its TimeMs.
+func (r *Reporter) updateOffer(received offer) {
+	isSameNonce, isNewer := received.Nonce == r.offer.Nonce, received.TimeMs > r.offer.TimeMs
 	var isAdopted bool
 	switch {
+	case received.isRetired != r.offer.isRetired:
+		isAdopted = !received.isRetired || !r.hasOffer()
 	case !isSameNonce:
 		isAdopted = isNewer || !r.hasOffer()
-	case source.IsZero():
+	case received.source.IsZero():
 		isAdopted = true
 	default:
 		isAdopted = isNewer && (!r.offer.source.IsZero() || !r.hasOffer())
 	}
 	if isAdopted {
-		r.offer = offer{proposal, source, r.tickCount + proposalLifetimeTicks}
+		r.offer = received
 	}
 }
 

@@ -25,7 +25,8 @@ type testNetwork struct {
 	nodes []*testNode
 	nowMs uint64
 	// reports holds the last report of each key for the ledger's proposal.
-	reports map[ledger.PublicKey]ledgerapi.Report
+	reports         map[ledger.PublicKey]ledgerapi.Report
+	unsignedReports []ledgerapi.Report
 }
 
 var testNonce = ledger.Hash{7}
@@ -79,7 +80,11 @@ func (n *testNetwork) dispatchOutput(node *testNode) {
 	for _, report := range output.Reports {
 		require.Value(report.Verify(testChainID, producerKey.PublicKey()))
 		if report.Nonce == testNonce && !node.dropsReports {
-			n.reports[report.Signatures[0].Key] = report
+			if len(report.Signatures) == 0 {
+				n.unsignedReports = append(n.unsignedReports, report)
+			} else {
+				n.reports[report.Signatures[0].Key] = report
+			}
 		}
 	}
 	for _, sent := range output.Messages {
@@ -128,6 +133,49 @@ func TestLyingEndpointHidesNoProposal(t *testing.T) {
 	}
 	n.runTicks(3)
 	require.Equal(t, len(n.nodes), len(n.reports))
+}
+
+// retireProducerKey shows each node a final handover, in a header whose height is 20 plus the node's index.
+func (n *testNetwork) retireProducerKey() (nextKey *ledger.PrivateKey, handovers ledger.Handovers) {
+	nextKey = ledger.NewPrivateKey(ledger.Seed{4})
+	block := ledger.Block{Header: ledger.Header{Height: 11, IntervalMs: 1}}
+	block.HandOver(testChainID, producerKey, nextKey.PublicKey())
+	for index, node := range n.nodes {
+		block.Height, node.config.ProducerKey = 20+uint64(index), ledger.NewProducerKeys(producerKey.PublicKey())
+		block.Sign(testChainID, nextKey)
+		node.view.Heads = require.Value(VerifyHeads(ledgerapi.SignedHeads{Headers: [][]byte{block.EncodeHeader()}}, testChainID, node.config.ProducerKey))
+	}
+	return nextKey, block.Handovers
+}
+
+func TestProposalOfARetiredKeyGetsEachNodesHeadsAndNoSignature(t *testing.T) {
+	n := newTestNetwork(t, 4, func(lower, higher int) bool { return higher == lower+1 })
+	n.retireProducerKey()
+	n.nodes[0].queryEndpoint = n.queryLedger
+	n.runTicks(5)
+	require.Equal(t, 0, len(n.reports))
+	for _, node := range n.nodes {
+		require.Equal(t, true, slices.ContainsFunc(n.unsignedReports, func(report ledgerapi.Report) bool {
+			return bytes.Equal(report.Headers[0], node.view.Heads.Headers[0])
+		}))
+	}
+}
+
+func TestLeakedKeyHidesNoProposalOfThePresentKey(t *testing.T) {
+	for _, forgedNonce := range []ledger.Hash{{1}, testNonce} {
+		n := newTestNetwork(t, 4, func(lower, higher int) bool { return higher == lower+1 })
+		nextKey, handovers := n.retireProducerKey()
+		n.nodes[1].queryEndpoint = func() *ledgerapi.Proposal { return signProposal(forgedNonce, 30, 1<<50+n.nowMs) }
+		n.nodes[1].dropsReports = true
+		n.runTicks(3)
+		n.nodes[0].queryEndpoint = func() *ledgerapi.Proposal {
+			proposal := &ledgerapi.Proposal{Nonce: testNonce, Head: ledger.BlockRef{Height: 30}, TimeMs: n.nowMs, Handovers: handovers}
+			proposal.Sign(testChainID, nextKey)
+			return proposal
+		}
+		n.runTicks(5)
+		require.Equal(t, len(n.nodes), len(n.reports))
+	}
 }
 
 func TestProposalThatHasEndedStopsCirculating(t *testing.T) {
