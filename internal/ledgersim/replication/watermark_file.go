@@ -67,6 +67,15 @@ func (f *WatermarkFile) LoadWatermark() (consensus.Watermark, error) {
 	return content.Watermark, err
 }
 
+// IsOfOtherDirectory reports whether the replica that last saved f ran in another ledger directory, or f is absent.
+func (f *WatermarkFile) IsOfOtherDirectory() (bool, error) {
+	content, err := loadWatermarkContent(f.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	return content.LedgerDirectory != f.ledgerDirectory, err
+}
+
 func loadWatermarkContent(path string) (content watermarkContent, err error) {
 	encoded, err := os.ReadFile(path)
 	if err == nil {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -74,46 +75,78 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	} else if err != nil {
 		return Recovery{}, err
 	}
+	var recovery Recovery
+	if err := r.useRaftLog(func(log *store.RaftLog) (err error) {
+		recovery.Head, err = r.checkDirectory(log, options)
+		return err
+	}); err != nil {
+		return Recovery{}, err
+	}
 	if options.ResetsMembers {
-		if err := r.resetMembers(options); err != nil {
+		if err := os.RemoveAll(r.directory.JoinPath(datadir.RaftDirectoryName)); err != nil {
+			return Recovery{}, err
+		}
+		if err := r.directory.Chain.DeleteMembers(); err != nil {
 			return Recovery{}, err
 		}
 	}
-	log, err := store.OpenRaftLog(vfs.Default, r.directory.JoinPath(datadir.RaftDirectoryName))
-	if err != nil {
-		return Recovery{}, err
-	}
-	defer func() { err = errors.Join(err, log.Close()) }()
-	tip, forks, err := r.loadLoggedTip(log)
-	if err != nil {
-		return Recovery{}, err
-	}
-	if err := r.checkRecovery(tip, forks, options); err != nil {
-		return Recovery{}, err
-	}
-	return Recovery{Head: tip.GetHead().Ref()}, r.recordRecovery(log, options)
+	return recovery, r.useRaftLog(func(log *store.RaftLog) error { return r.recordRecovery(log, options) })
 }
 
-// resetMembers refuses a directory whose Raft log has blocks that the chain lacks, since one of them may have been published.
-func (r *replica) resetMembers(options RecoverOptions) error {
+func (r *replica) useRaftLog(use func(*store.RaftLog) error) error {
 	log, err := store.OpenRaftLog(vfs.Default, r.directory.JoinPath(datadir.RaftDirectoryName))
 	if err != nil {
 		return err
 	}
-	tip, _, tipErr := r.loadLoggedTip(log)
-	if err := errors.Join(tipErr, log.Close()); err != nil {
+	return errors.Join(use(log), log.Close())
+}
+
+// checkDirectory returns the head from which the ledger would resume, unless that loses a block that options do not waive. It changes nothing.
+func (r *replica) checkDirectory(log *store.RaftLog, options RecoverOptions) (head ledger.BlockRef, _ error) {
+	tip, forks, err := r.loadLoggedTip(log)
+	if err != nil {
+		return head, err
+	}
+	// A reset deletes the log, one of whose blocks may have been published.
+	if logged, stored := tip.GetHead(), r.feed.GetTip().GetHead(); options.ResetsMembers && logged.Hash != stored.Hash {
+		return head, fmt.Errorf("block %d is only in raft/; use a directory whose chain has it, or delete raft/ to abandon it", logged.Height)
+	}
+	if err := r.checkRecovery(tip, forks, options); err != nil {
+		return head, err
+	}
+	if !options.Waivers.Watermarks {
+		err = r.checkWatermarks(log, options)
+	}
+	return tip.GetHead().Ref(), err
+}
+
+// checkWatermarks compares the directory with each watermark of this ledger on the machine. With options.ReplicaIndex it omits those of
+// other replicas that run in directories of their own, because they take part in the resume.
+func (r *replica) checkWatermarks(log *store.RaftLog, options RecoverOptions) error {
+	last, err := r.directory.Chain.LoadPosition()
+	if err != nil {
 		return err
 	}
-	if logged, stored := tip.GetHead(), r.feed.GetTip().GetHead(); logged.Hash != stored.Hash {
-		return fmt.Errorf("block %d is only in raft/; use a directory whose chain has it, or delete raft/ to abandon it", logged.Height)
+	if log.HasEntry(last) && !options.ResetsMembers {
+		last = log.GetLastPosition()
 	}
-	if err := r.checkRecovery(tip, nil, options); err != nil {
-		return err
+	ownIndex := *cmp.Or(options.ReplicaIndex, new(0))
+	statuses := []consensus.Status{{Index: ownIndex, Committed: log.State.Compacted}}
+	for index := range consensus.IndexCount {
+		file, err := r.locateWatermark(index)
+		if err != nil {
+			return err
+		}
+		watermark, loadErr := file.LoadWatermark()
+		isOfOtherDirectory, ownerErr := file.IsOfOtherDirectory()
+		if err := cmp.Or(loadErr, ownerErr); err != nil {
+			return err
+		}
+		if options.ReplicaIndex == nil || index == ownIndex || !isOfOtherDirectory {
+			statuses = append(statuses, consensus.Status{Index: index, Committed: watermark.Committed})
+		}
 	}
-	if err := os.RemoveAll(r.directory.JoinPath(datadir.RaftDirectoryName)); err != nil {
-		return err
-	}
-	return r.directory.Chain.DeleteMembers()
+	return consensus.CheckWatermarks(statuses, last)
 }
 
 // loadLoggedTip is extendTip for the unapplied entries of log.

@@ -213,3 +213,23 @@ func TestMetricsShowADeadReplicaAndCoverTheAlertRules(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryChecksTheWatermarkOfEachIndexBeforeItChangesTheDirectory(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	f.Stop(1)
+	backup := copyDirectory(t, f.Directories[1])
+	f.Start(1)
+	f.waitForRoles()
+	f.expectHead(f.ProduceBlocks(5), 1)
+	f.Stop(f.indexes...)
+	require.NoError(t, os.RemoveAll(f.Directories[1]))
+	require.NoError(t, os.Rename(backup, f.Directories[1]))
+	for _, options := range []service.RecoverOptions{{ResetsMembers: true}, {ReplicaIndex: new(2)}, {ReplicaIndex: new(1)}} {
+		options.WatermarkDirectory = f.WatermarkDirectories[1]
+		_, err := service.Recover(f.Directories[1], options)
+		require.ErrorContains(t, err, "replica 1 has published Raft entry")
+	}
+	_, err := service.Recover(f.Directories[1], service.RecoverOptions{WatermarkDirectory: t.TempDir()})
+	require.ErrorContains(t, err, "replica count is 3") // The refused reset has kept raft/.
+}

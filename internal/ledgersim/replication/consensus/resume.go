@@ -47,7 +47,7 @@ func (s Status) isRecovered() bool { return s.Recovery != Recovery{} && !s.Recov
 // Recover takes a stopped replica out of its group, and records a Recovery.
 func (s *Storage) Recover(waivers Waivers) error {
 	own := s.GetStatus()
-	if err := checkWatermarks([]Status{own}, own.Last); err != nil && !waivers.Watermarks {
+	if err := CheckWatermarks([]Status{own}, own.Last); err != nil && !waivers.Watermarks {
 		return err
 	}
 	s.mutex.Lock()
@@ -95,11 +95,11 @@ func (s survey) checkResumable() (waivers Waivers, _ error) {
 	if waivers.Watermarks {
 		return waivers, nil
 	}
-	return waivers, checkWatermarks(s.statuses, last)
+	return waivers, CheckWatermarks(s.statuses, last)
 }
 
-// checkWatermarks returns an error if one of statuses has published an entry that the log which ends at last lacks.
-func checkWatermarks(statuses []Status, last store.Position) error {
+// CheckWatermarks returns an error if one of statuses has published an entry that the log which ends at last lacks.
+func CheckWatermarks(statuses []Status, last store.Position) error {
 	for _, status := range statuses {
 		if status.Committed.Compare(last) > 0 {
 			return fmt.Errorf("replica %d has published Raft entry %d, but the newest directory ends at %d; restore a newer one, or accept "+
