@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
@@ -176,15 +177,33 @@ func (r *replica) checkRecovery(tip feed.Tip, loggedForks []ledgerapi.Fork, opti
 			blocks = append(blocks, NodeBlock{ref, header.TimestampMs, headers[len(headers)-1].Height})
 		}
 	}
+	var refusal error
 	if height := tip.GetHead().Height; height < heightMin {
-		return fmt.Errorf("%w: a node has block %d, and the chain ends at %d", consensus.ErrLostBlocks, heightMin, height)
+		refusal = fmt.Errorf("%w: a node has block %d, and the chain ends at %d", consensus.ErrLostBlocks, heightMin, height)
 	}
+	blocksByHead := map[uint64][]ledger.BlockRef{}
 	for _, block := range blocks {
-		if err := r.checkNodeBlock(tip, loggedForks, block); err != nil {
-			return err
+		blocksByHead[block.HeadHeight] = append(blocksByHead[block.HeadHeight], block.BlockRef)
+		if refusal == nil {
+			refusal = r.checkNodeBlock(tip, loggedForks, block)
 		}
 	}
-	return nil
+	if !errors.Is(refusal, consensus.ErrLostBlocks) {
+		return refusal
+	}
+	if blocksByHead[heightMin] == nil {
+		blocksByHead[heightMin] = []ledger.BlockRef{} // Only the height of this head is known.
+	}
+	largest := consensus.Loss{IsExact: true}
+	for _, headHeight := range slices.Sorted(maps.Keys(blocksByHead)) {
+		loss, err := r.describeChain(tip).ComputeLoss(headHeight, blocksByHead[headHeight])
+		if err != nil {
+			return errors.Join(refusal, err)
+		} else if loss.IsAbove(largest) {
+			largest = loss
+		}
+	}
+	return fmt.Errorf("%w; %s", refusal, largest)
 }
 
 // checkNodeBlock requires that block is on the chain that ends with tip, or that a fork or a split explains the difference.

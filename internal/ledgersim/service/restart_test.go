@@ -65,7 +65,7 @@ func TestSingleReplicaRefusesAnOldCopyAndNeedsRecoveryAfterAReboot(t *testing.T)
 
 	f.Config.WatermarkDirectory = t.TempDir()
 	expectOpenError(f, "kaldera ledger recover")
-	require.ErrorContains(t, recoverDirectory(f, withHeads), "a node has block 7, and the chain ends at 2")
+	require.ErrorContains(t, recoverDirectory(f, withHeads), "a node has block 7, and the chain ends at 2; abandoning the missing blocks loses at least 3 of the final ones")
 	require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{HeightMin: 3}), "a node has block 3")
 	f.Directory = newest
 	expectOpenError(f, "kaldera ledger recover")

@@ -184,6 +184,23 @@ func TestAnybodyBlocksARestoredReplicaUntilAnOperatorAbandonsTheBlocks(t *testin
 	})
 }
 
+func TestLaggingMirrorDoesNotHideTheLargerLossOfANode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSignedLedger(t)
+		backup := l.createBackup()
+		time.Sleep(time.Minute)
+		lost, lagging := l.fetchHeads(), fetchJSON[ledgerapi.SignedHeads](l, "/v1/heads?height=4")
+		l.rebootMachine()
+		l.directory = backup
+		l.startProducer()
+		require.Equal(t, http.StatusConflict, l.postJSON("/v1/heads", lagging))
+		require.Equal(t, true, strings.Contains(l.fetchStatus().Objection, "is only a fork"))
+		require.Equal(t, http.StatusConflict, l.postJSON("/v1/heads", lost))
+		require.Equal(t, http.StatusConflict, l.postJSON("/v1/heads", lagging))
+		require.Equal(t, true, strings.Contains(l.fetchStatus().Objection, "loses at least"))
+	})
+}
+
 func TestNodeStopsASingleReplicaOnItsFormerMachine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startSignedLedger(t)

@@ -53,8 +53,8 @@ type Chain struct {
 func (c Chain) CheckHeads(heads Heads) (isContained bool, _ error) {
 	last := heads.getLast()
 	if cmp.Or(cmp.Compare(last.Epoch, c.Head.Epoch), cmp.Compare(last.Height, c.Head.Height)) > 0 {
-		return false, fmt.Errorf("%w: block %d of epoch %d is signed, and the chain ends at block %d of epoch %d",
-			ErrLostBlocks, last.Height, last.Epoch, c.Head.Height, c.Head.Epoch)
+		return false, c.buildObjection(heads, fmt.Sprintf("block %d of epoch %d is signed, and the chain ends at block %d of epoch %d",
+			last.Height, last.Epoch, c.Head.Height, c.Head.Epoch))
 	}
 	if len(heads) == 0 || last.Height > c.Head.Height {
 		return false, nil
@@ -64,7 +64,17 @@ func (c Chain) CheckHeads(heads Heads) (isContained bool, _ error) {
 		return false, err
 	}
 	if hash != heads[0].Hash && len(heads) > ledger.FinalityDepth && last.Epoch == c.Head.Epoch && last.Handovers.Len() >= c.Head.Handovers.Len() {
-		return false, fmt.Errorf("%w: another block %d is signed and final", ErrLostBlocks, heads[0].Height)
+		return false, c.buildObjection(heads, fmt.Sprintf("another block %d is signed and final", heads[0].Height))
 	}
 	return hash == heads[0].Hash, nil
+}
+
+// buildObjection wraps a *lossError, also if the chain is unreadable.
+func (c Chain) buildObjection(heads Heads, evidence string) error {
+	var blocks []ledger.BlockRef
+	for _, block := range heads {
+		blocks = append(blocks, block.BlockRef)
+	}
+	loss, err := c.ComputeLoss(heads.getLast().Height, blocks)
+	return errors.Join(&lossError{evidence, loss}, err)
 }

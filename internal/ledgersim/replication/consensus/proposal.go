@@ -59,7 +59,9 @@ type proposal struct {
 	roundTime time.Time
 	// supporters is a subset of reporters. Both index the seats of chain.Custody.
 	supporters, reporters ledger.SignerBitmap
-	objection             error
+	// objection is the one with the largest loss.
+	objection error
+	loss      Loss
 	// epoch is the highest one in the chain and the evidence.
 	epoch uint64
 }
@@ -84,8 +86,9 @@ func (s *Storage) SubmitReport(report Report) error {
 	}
 	isContained, err := open.chain.CheckHeads(report.Heads)
 	open.epoch = max(open.epoch, report.Heads.getLast().Epoch)
-	if errors.Is(err, ErrLostBlocks) && !open.waivers.Objections {
-		open.objection, slot.objection = err, report.Heads
+	// The operator decides by the objection, so a lagging mirror must not hide the larger loss of a node.
+	if lost, found := errors.AsType[*lossError](err); found && !open.waivers.Objections && (open.objection == nil || !open.loss.IsAbove(lost.loss)) {
+		open.objection, open.loss, slot.objection = err, lost.loss, report.Heads
 	}
 	if custody := open.chain.Custody; custody != nil && err == nil {
 		for _, key := range report.Keys {

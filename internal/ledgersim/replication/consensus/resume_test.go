@@ -270,6 +270,36 @@ func TestOnlyAHigherHeaderOrAConflictingFinalOneObjects(t *testing.T) {
 	}
 }
 
+func TestObjectionComparesHashesAndCountsTheFinalBlocksThatItWouldLose(t *testing.T) {
+	head := firstLedgerBlock
+	for height := range uint64(20) {
+		head = head.buildChild(0, height, "")
+	}
+	chain := consensus.Chain{Head: head.Block, FindHash: func(height uint64) (ledger.Hash, error) { return head.findAncestor(height).Hash, nil }}
+	buildHeads := func(forkDepth, blockCount uint64) consensus.Heads {
+		block := head.findAncestor(head.Height - forkDepth)
+		for range blockCount {
+			block = block.buildChild(0, 0, "other")
+		}
+		return block.listHeads()
+	}
+	for _, test := range []struct {
+		heads    consensus.Heads
+		expected string
+	}{
+		{buildHeads(0, 1), "is only a fork"},
+		{buildHeads(0, 2), "is only a fork"},
+		{buildHeads(1, 2), "is only a fork"},
+		{buildHeads(0, 2)[1:], "may lose final ones"},
+		{buildHeads(0, 7), "loses at least 5 of the final ones"},
+		{buildHeads(2, 3), "block 19 conflicts with a final one, and abandoning the missing blocks loses at least 1 of"},
+		{buildHeads(1, 3), "block 20 conflicts with a final one"},
+	} {
+		_, err := chain.CheckHeads(test.heads)
+		require.ErrorContains(t, err, test.expected)
+	}
+}
+
 func TestRestoredMajorityAdoptsTheBlocksOfAReachableReplica(t *testing.T) {
 	for name, stopThird := range map[string]func(*replica){"running": func(*replica) {}, "rebooted": (*replica).cutPower} {
 		t.Run(name, func(t *testing.T) {
