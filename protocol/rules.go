@@ -180,7 +180,6 @@ func newRulesV4() Rules {
 	return rules
 }
 
-// newRulesV5 is not released yet.
 func newRulesV5() Rules {
 	rules := newRulesV4()
 	rules.ParameterCount = VenueClosed + 1

@@ -17,7 +17,7 @@ import (
 type fixture string
 
 func TestStoredFilesOfEveryVersionOpen(t *testing.T) {
-	for _, directory := range []fixture{"testdata/v1", "testdata/v2", "testdata/v3", "testdata/v4"} {
+	for _, directory := range []fixture{"testdata/v1", "testdata/v2", "testdata/v3", "testdata/v4", "testdata/v5"} {
 		t.Run(string(directory)+"/chain", directory.checkChain)
 		t.Run(string(directory)+"/snapshot", directory.checkSnapshot)
 		t.Run(string(directory)+"/key", directory.checkKeyFile)

@@ -28,10 +28,12 @@ type chainGeneratorV4 struct {
 	*chainGenerator
 	// keys holds every signing key that a node has had.
 	keys map[ledger.PublicKey]*ledger.PrivateKey
+	// addExtraActions, if set, ends each block.
+	addExtraActions func()
 }
 
 func newChainGeneratorV4(seed int) *chainGeneratorV4 {
-	g := &chainGeneratorV4{newChainGenerator(1 + seed), map[ledger.PublicKey]*ledger.PrivateKey{}}
+	g := &chainGeneratorV4{chainGenerator: newChainGenerator(1 + seed), keys: map[ledger.PublicKey]*ledger.PrivateKey{}}
 	parameters := &g.genesis.Parameters
 	parameters[protocol.RulesVersion] = []uint64{4, 4, 1, 4, 4, 2, 4, 4, 3}[seed%9]
 	if parameters[protocol.RulesVersion] > 1 {
@@ -68,6 +70,9 @@ func (g *chainGeneratorV4) produceBlock() []byte {
 	}
 	for range min(g.bondUnit-1, 8) {
 		g.addTraderAction(replaytest.TraderAddress(g.drawBelow(generatedTraderCount + 1)))
+	}
+	if g.addExtraActions != nil {
+		g.addExtraActions()
 	}
 	return g.producer.Produce(g.transactions...)
 }
@@ -141,10 +146,10 @@ func (g *chainGeneratorV4) addLaterAction(node *generatedNode) {
 	}
 }
 
-// computeChainDigestV4 hashes the checkpoints, rejections, order states and snapshots of the chain of seed. It continues
-// from a stored snapshot where there is one.
-func computeChainDigestV4(seed int) string {
-	generator, digest := newChainGeneratorV4(seed), sha256.New()
+// computeChainDigest hashes the checkpoints, rejections, order states and snapshots of the chain of seed. It continues
+// from a snapshot of f where there is one.
+func (f fixture) computeChainDigest(generator *chainGeneratorV4, seed int) string {
+	digest := sha256.New()
 	for height := 1; height <= generatedBlockCountV4; height++ {
 		block := require.Value(generator.chain.Apply(generator.produceBlock()))
 		record := block.StateHash[:]
@@ -158,7 +163,7 @@ func computeChainDigestV4(seed int) string {
 			snapshot := generator.chain.State().EncodeSnapshot()
 			record = append(record, snapshot...)
 			if height == storedSnapshotHeightV4 && seed%6 == 4 {
-				path := fmt.Sprintf("testdata/v4/generated/snapshot-%d.bin", seed)
+				path := fmt.Sprintf("%s/generated/snapshot-%d.bin", f, seed)
 				snapshot = require.Value(os.ReadFile(path))
 			}
 			generator.chain = require.Value(replay.Restore(generator.genesis, snapshot))
@@ -171,10 +176,14 @@ func computeChainDigestV4(seed int) string {
 // Release 5461ec3 computed the expected digests with the same generator, one line for each seed from 0, and wrote the snapshots.
 func TestGeneratedVersion4ChainsMatchTheirRelease(t *testing.T) {
 	t.Parallel()
-	digests := strings.Fields(string(require.Value(os.ReadFile("testdata/v4/generated/digests.txt"))))
+	fixture("testdata/v4").checkGeneratedChains(t, newChainGeneratorV4)
+}
+
+func (f fixture) checkGeneratedChains(t *testing.T, newGenerator func(seed int) *chainGeneratorV4) {
+	digests := strings.Fields(string(f.loadFile(t, "generated/digests.txt")))
 	require.Equal(t, generatedChainCountV4, len(digests))
 	for seed, expected := range digests {
-		if actual := computeChainDigestV4(seed); actual != expected {
+		if actual := f.computeChainDigest(newGenerator(seed), seed); actual != expected {
 			t.Fatalf("the chain of seed %d has digest %s, expected %s", seed, actual, expected)
 		}
 	}
