@@ -70,15 +70,24 @@ func (d Deadline) appendPrefix(buffer []byte) []byte {
 	if d.IsZero() {
 		return buffer
 	}
-	return codec.AppendUint(codec.AppendUint(append(buffer, kindDeadline), d.TimeMs), d.DurationMs)
+	return d.appendFields(append(buffer, kindDeadline))
 }
 
-// readDeadlineOperation reads a Deadline and the operation that carries it.
-func readDeadlineOperation(reader *codec.Reader) Operation {
+func (d Deadline) appendFields(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, d.TimeMs), d.DurationMs)
+}
+
+func readDeadline(reader *codec.Reader) Deadline {
 	deadline := Deadline{TimeMs: reader.ReadUint(), DurationMs: reader.ReadUint()}
 	if min(deadline.TimeMs, deadline.DurationMs) == 0 || max(deadline.TimeMs, deadline.DurationMs) > DeadlineMsMax {
 		reader.Failf("deadline has time_ms %d and duration_ms %d, expected 1 to %d", deadline.TimeMs, deadline.DurationMs, uint64(DeadlineMsMax))
 	}
+	return deadline
+}
+
+// readDeadlineOperation reads a Deadline and the operation that carries it.
+func readDeadlineOperation(reader *codec.Reader) Operation {
+	deadline := readDeadline(reader)
 	switch kind := reader.ReadUint8(); kind {
 	case kindPlaceOrder:
 		return readPlaceOrder(reader, deadline)

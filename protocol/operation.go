@@ -86,15 +86,10 @@ func WrapOperations(operations ...Operation) []ledger.Operation {
 }
 
 // DecodeOperation decodes the result of EncodeOperation. It checks the syntax; the state machine
-// checks the values.
+// checks the values. It drops any Conditions.
 func DecodeOperation(payload []byte) (Operation, error) {
-	reader := codec.NewReader(payload)
-	reader.ReadVersion("operation", OperationFormatVersion)
-	operation := readOperation(reader)
-	if err := reader.Finish(); err != nil {
-		return nil, err // Wrapping would format the message.
-	}
-	return operation, nil
+	operation, _, err := DecodeWithConditions(payload)
+	return operation, err
 }
 
 func readOperation(reader *codec.Reader) Operation {

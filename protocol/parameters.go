@@ -91,6 +91,8 @@ const (
 	ClosingNoticeBlocks
 	// VenueClosed is 0 in every genesis. Setting it to 1 closes the exchange for good.
 	VenueClosed
+	// ExchangeIDRequired is 1 if every operation must have Conditions.ExchangeID, as on the successor of another exchange.
+	ExchangeIDRequired
 	// ParameterCount is the number of parameters.
 	ParameterCount
 )
@@ -135,6 +137,7 @@ var parameterSpecs = [ParameterCount]struct {
 	CustodyCapBasisPoints:      {"custody_cap_basis_points", 0, 0, 1_000 * BasisPointsPerUnit, withNotice},
 	ClosingNoticeBlocks:        {"closing_notice_blocks", 864_000, 1, blocksMax, notBelowGenesis},
 	VenueClosed:                {"venue_closed", 0, 0, 1, withClosingNotice},
+	ExchangeIDRequired:         {"exchange_id_required", 0, 0, 1, notBelowGenesis},
 }
 
 var parameterNames = func() (names enumNames[Parameter]) {

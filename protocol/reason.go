@@ -72,6 +72,9 @@ const (
 	ReasonMinimumNotMet
 	ReasonVenueClosed
 	ReasonDepositLost
+	ReasonPlacementLate
+	ReasonSwitchNotSet
+	ReasonWrongExchange
 )
 
 var reasonNames = enumNames[Reason]{
@@ -141,6 +144,14 @@ var reasonNames = enumNames[Reason]{
 	ReasonMinimumNotMet:       "minimum_not_met",
 	ReasonVenueClosed:         "venue_closed",
 	ReasonDepositLost:         "deposit_lost",
+	ReasonPlacementLate:       "placement_late",
+	ReasonSwitchNotSet:        "switch_not_set",
+	ReasonWrongExchange:       "wrong_exchange",
+}
+
+// ConcernsDeadline reports whether r can result from the comparison of a signed time with a block's.
+func (r Reason) ConcernsDeadline() bool {
+	return r == ReasonExpired || r == ReasonClockAhead || r == ReasonPlacementLate
 }
 
 func (r Reason) String() string { return reasonNames.format(r) }

@@ -48,11 +48,18 @@ type RelayedOperation struct {
 	Operation Operation
 }
 
-// DescribeRelayed does not check that sender is a trade key of the payer.
+// DescribeRelayed is Rules.DescribeRelayed under the newest rules.
 func DescribeRelayed(sender ledger.Address, payload []byte) RelayedOperation {
+	return GetRules(SupportedRulesVersion).DescribeRelayed(sender, payload)
+}
+
+// DescribeRelayed does not check that sender is a trade key of the payer.
+func (r *Rules) DescribeRelayed(sender ledger.Address, payload []byte) RelayedOperation {
 	paidBytes := max(len(payload), ComputeWeight(payload)*ledger.OperationBytesMin)
 	relayed := RelayedOperation{Payer: sender, FeeCount: uint64(paidBytes+relayUnitBytes-1) / relayUnitBytes}
-	relayed.Operation, _ = DecodeOperation(payload)
+	if operation, conditions, _ := DecodeWithConditions(payload); r.HasConditions || conditions.IsZero() {
+		relayed.Operation = operation
+	}
 	if delegated, isDelegated := relayed.Operation.(Delegated); isDelegated {
 		relayed.Payer, relayed.Operation = delegated.Account, delegated.Operation
 	}

@@ -1,7 +1,7 @@
 package protocol
 
 // SupportedRulesVersion is the newest rules version that this software implements.
-const SupportedRulesVersion = 5
+const SupportedRulesVersion = 6
 
 // Rules describes one rules version. It is the only thing by which the state machine tells versions apart: code
 // tests a field, never a version number.
@@ -121,6 +121,9 @@ type Rules struct {
 	HasListings bool
 	// HasClosing: the state has the progress of a closing, and custody's authority can refuse transfers.
 	HasClosing bool
+
+	// HasConditions: an operation may have Conditions.
+	HasConditions bool
 }
 
 func newRulesV1() Rules {
@@ -204,8 +207,16 @@ func newRulesV5() Rules {
 	return rules
 }
 
+// newRulesV6 is not released yet.
+func newRulesV6() Rules {
+	rules := newRulesV5()
+	rules.ParameterCount = ExchangeIDRequired + 1
+	rules.HasConditions = true
+	return rules
+}
+
 var rulesByVersion = [SupportedRulesVersion + 1]Rules{
-	1: newRulesV1(), 2: newRulesV2(), 3: newRulesV3(), 4: newRulesV4(), 5: newRulesV5(),
+	1: newRulesV1(), 2: newRulesV2(), 3: newRulesV3(), 4: newRulesV4(), 5: newRulesV5(), 6: newRulesV6(),
 }
 
 // GetRules returns the rules of version, which the caller must not modify. For a version that this software does not

@@ -41,6 +41,7 @@ func TestSharedVectors(t *testing.T) {
 		"addresses":    buildAddressVectors(key.Address().String()),
 		"amounts":      buildAmountVectors(),
 		"operations":   buildOperationVectors(key.Address()),
+		"conditions":   buildConditionVectors(),
 		"ladders":      buildLadderVectors(),
 		"transactions": buildTransactionVectors(key),
 	}, "", "  ")

@@ -71,12 +71,16 @@ func (c *Controller) submitOperations(
 }
 
 func (c *Controller) signOperations(key *ledger.PrivateKey, account *ledger.Account, lane uint8, operations ...protocol.Operation) *ledger.SignedTransaction {
+	var conditions protocol.Conditions
+	if c.getRegistry().Rules().HasConditions {
+		conditions.ExchangeID = protocol.ComputeExchangeID(c.config.Genesis.Custody.Address)
+	}
 	return ledger.SignTransaction(c.config.Genesis.ChainID, ledger.Transaction{
 		Sender:           key.Address(),
 		Lane:             lane,
 		Sequence:         account.PendingSequences[lane],
 		AuthorityVersion: account.AuthorityVersion,
 		ExpiryHeight:     c.ledgerHeight + c.countBlocks(operationExpiryMs),
-		Operations:       protocol.WrapOperations(operations...),
+		Operations:       conditions.Attach(protocol.WrapOperations(operations...)),
 	}, key)
 }

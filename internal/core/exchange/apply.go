@@ -20,8 +20,9 @@ type executor struct {
 	events *event.Block
 	undo   *undoRecord
 	parent parentReader
-	// cause is the ledger operation being applied, and sender the trader for whom it acts.
+	// cause is the ledger operation being applied, conditions are its own, and sender is the trader for whom it acts.
 	cause       event.Cause
+	conditions  protocol.Conditions
 	sender      trader
 	parameters  protocol.Parameters
 	marketRules []protocol.MarketRules
@@ -176,7 +177,7 @@ func (x *executor) endTrading() {
 }
 
 func (x *executor) clearCause() {
-	x.cause = event.NoCause
+	x.cause, x.conditions = event.NoCause, protocol.Conditions{}
 	x.sender = trader{account: noAccount}
 }
 
@@ -209,7 +210,7 @@ func (x *executor) applyInstruction(current *instruction) {
 	if current.cause.TransactionIndex != x.cause.TransactionIndex {
 		x.updateStandingQuotes()
 	}
-	x.cause = current.cause
+	x.cause, x.conditions = current.cause, current.conditions
 	x.sender = current.sender
 	if x.sender.account == noAccount {
 		x.sender.account = x.accounts.find(x.sender.owner)
@@ -223,12 +224,14 @@ func (x *executor) applyInstruction(current *instruction) {
 	case current.deposit != nil:
 		reason = x.applyDeposit(current.deposit)
 	case operation == nil:
+	case !x.isForThisExchange(operation):
+		reason = protocol.ReasonWrongExchange
 	case x.closingStage == registry.StageClosed && !IsAllowedAfterClosing(operation):
 		reason = protocol.ReasonVenueClosed
 	default:
 		reason = x.applyOperation(operation)
 	}
-	x.isReceiptAwaited = x.isReceiptAwaited || isReceiptAwaited(current, reason)
+	x.isReceiptAwaited = x.isReceiptAwaited || current.deposit != nil || isReceiptAwaited(operation, reason)
 	if reason != protocol.ReasonNone {
 		x.events.Rejections = append(dense.Reserve(x.events.Rejections),
 			event.Rejection{Cause: x.cause, Account: x.sender.owner, Reason: reason, IsOrderIDOpen: x.isOrderIDOpen(operation)})
@@ -254,7 +257,7 @@ func (x *executor) beginOperation() {
 	x.triggerSwitchIfDue(x.sender.account)
 }
 
-// applyOperation executes operation. Unless it returns ReasonNone, nothing has changed.
+// applyOperation executes operation. Unless it returns ReasonNone, nothing has changed, except as replaceOrder says.
 func (x *executor) applyOperation(operation protocol.Operation) protocol.Reason {
 	switch operation := operation.(type) {
 	case protocol.PlaceOrder:

@@ -212,5 +212,5 @@ func TestVoteForVersion5LapsesUnderHeaderVersion1(t *testing.T) {
 	t.Log("a fork gives the activation block header version 2")
 	n.Fork(2)
 	n.applyBlock()
-	require.Equal(t, 5, getVersion())
+	require.Equal(t, protocol.SupportedRulesVersion, getVersion())
 }

@@ -23,10 +23,11 @@ type instruction struct {
 	// deposit is set for a transfer into custody, and operation for a data operation that is well formed.
 	deposit    *ledger.Transfer
 	operation  protocol.Operation
+	conditions protocol.Conditions
 	prediction book.Prediction
 	// isKeyRotation is set for a trader's set_authority.
 	isKeyRotation bool
-	// isDefined is the result of protocol.Rules.DefinesOperation.
+	// isDefined is set if the rules define operation and its conditions.
 	isDefined bool
 }
 
@@ -122,7 +123,7 @@ func decodeChunks(
 			decoded.cause = event.Cause{TransactionIndex: int32(transactionIndex), OperationIndex: int32(operationIndex)}
 			switch operation := &transaction.Operations[operationIndex]; {
 			case operation.Kind() == ledger.KindData && transaction.Sender != custody: // Custody's data is a checkpoint.
-				decoded.operation, _ = protocol.DecodeOperation(operation.Data)
+				decoded.operation, decoded.conditions, _ = protocol.DecodeWithConditions(operation.Data)
 			case operation.Kind() == ledger.KindTransfer && operation.Transfer.To == custody:
 				decoded.deposit = operation.Transfer
 			case operation.Kind() == ledger.KindSetAuthority && transaction.Sender != custody:
@@ -146,7 +147,7 @@ func (d instructionDecoder) resolveSenders(chunk []instruction) []instruction {
 	d.accounts.prefetchSenders(chunk)
 	for index := range chunk {
 		chunk[index].prediction = book.Prediction{} // Another state may have applied the same prepared block.
-		chunk[index].isDefined = d.rules.DefinesOperation(chunk[index].operation)
+		chunk[index].isDefined = d.rules.DefinesOperation(chunk[index].operation) && (d.rules.HasConditions || chunk[index].conditions.IsZero())
 		sender := &chunk[index].sender
 		sender.account = d.accounts.find(sender.owner)
 		if sender.account >= d.accountCount {

@@ -26,6 +26,9 @@ type sizeExemptions struct{ fromLotSize, fromMinimum bool }
 
 // placeOrder matches request against the book and rests or cancels its remainder.
 func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedTerms) protocol.Reason {
+	if reason := x.checkPlacementConditions(); reason != protocol.ReasonNone {
+		return reason
+	}
 	exemptions := inherited.exemptions
 	if reason := x.validateOrder(request, exemptions); reason != protocol.ReasonNone {
 		return reason

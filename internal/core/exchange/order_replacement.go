@@ -15,7 +15,8 @@ type inheritedTerms struct {
 	expiryTimeMs   uint64
 }
 
-// replaceOrder closes one order and places another, or does neither.
+// replaceOrder closes one order and places another, or does neither. One that is too late to place only closes, because its
+// sender no longer wanted the replaced order.
 func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason {
 	slot := x.matcher.findReplacedOrder(request.ID)
 	if slot == book.NoSlot {
@@ -42,6 +43,10 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 	}
 	if request.Keeps.Has(protocol.KeepTimePriority) {
 		return protocol.ReasonInvalidQuantity
+	}
+	if reason = x.checkPlacementConditions(); reason == protocol.ReasonPlacementLate || reason == protocol.ReasonSwitchNotSet {
+		x.closeOrder(slot, reason)
+		return reason
 	}
 	reason = x.runAtomically(func() protocol.Reason {
 		x.closeOrder(slot, protocol.ReasonReplaced)

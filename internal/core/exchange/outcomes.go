@@ -40,16 +40,16 @@ func (c *outcomeChain) readFrom(reader *codec.Reader) {
 	c.isBatchDue = reader.ReadBool()
 }
 
-// isReceiptAwaited reports whether only the outcome chain can prove the result of a payment: a deposit, a token transfer
-// or a rejected withdrawal. The proof of an accepted withdrawal is its payout.
-func isReceiptAwaited(current *instruction, reason protocol.Reason) bool {
-	switch current.operation.(type) {
+// isReceiptAwaited reports whether only the outcome chain can prove the result of operation, like that of a deposit: a token
+// transfer or a rejected withdrawal. The proof of an accepted withdrawal is its payout.
+func isReceiptAwaited(operation protocol.Operation, reason protocol.Reason) bool {
+	switch operation.(type) {
 	case protocol.TransferToken:
 		return true
 	case protocol.Withdraw:
 		return reason != protocol.ReasonNone
 	default:
-		return current.deposit != nil
+		return false
 	}
 }
 

@@ -196,7 +196,7 @@ func applyRandomBlock(
 	model.beginBlock(network.NextTimestampMs())
 	var rejected, expectedRejected []int
 	for range rapid.IntRange(10, 25).Draw(g.T, "operation count") {
-		sender, operation := g.drawTransaction(network)
+		sender, operation := g.drawConditionalTransaction(network)
 		if !model.applyOperation(sender, operation) {
 			expectedRejected = append(expectedRejected, len(transactions))
 		}

@@ -20,8 +20,6 @@ func (r *reference) applyGrantOperation(sender ledger.Address, operation protoco
 	case protocol.GrantTradeKey:
 		r.grants = append(slices.Clone(r.grants), referenceGrant{sender, operation.Key})
 		return operation.Key != sender
-	case protocol.Delegated:
-		return slices.Contains(r.grants, referenceGrant{operation.Account, sender}) && r.applyOperation(operation.Account, operation.Operation)
 	default:
 		r.grants = slices.DeleteFunc(slices.Clone(r.grants), func(grant referenceGrant) bool { return grant.account == sender })
 		return true
@@ -43,6 +41,9 @@ func (g operationGenerator) drawGrantTransaction(height uint64) (ledger.Address,
 
 // newModelTransaction returns the transaction of an operation that the reference applies.
 func (n *testNetwork) newModelTransaction(sender ledger.Address, operation protocol.Operation) ledger.IncludedTransaction {
+	if conditional, hasConditions := operation.(conditionalOperation); hasConditions {
+		return n.newConditionalOperations(sender, conditional.conditions, conditional.Operation)
+	}
 	if _, isRotation := operation.(keyRotation); !isRotation {
 		return n.NewOperations(sender, operation)
 	}

@@ -41,6 +41,9 @@ type reference struct {
 	dueStops     []uint64
 	triggerCount int
 	listings     referenceListings
+	hasSwitch    map[ledger.Address]bool
+	// conditions are those of the current operation.
+	conditions protocol.Conditions
 	// trades and limitRefunds are those of the current block.
 	trades       []referenceTrade
 	limitRefunds map[holding]uint64
@@ -109,19 +112,28 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 	r.recordBoundary()
 	before := r.clone()
 	switch operation := operation.(type) {
+	case conditionalOperation:
+		return r.applyConditionalOperation(sender, operation)
+	case protocol.Delegated:
+		return slices.Contains(r.grants, referenceGrant{operation.Account, sender}) && r.applyOperation(operation.Account, operation.Operation)
+	case protocol.ScheduleCancelAll:
+		isAccepted = r.setSwitch(sender, operation)
 	case protocol.PlaceOrder:
 		isAccepted = r.placeOrder(sender, operation, exchange.Order{})
 	case protocol.CancelOrder:
 		isAccepted = r.cancelOrders(func(order exchange.Order) bool { return order.Owner == sender && order.ID == operation.ID })
 	case protocol.ReplaceOrder:
-		isAccepted = r.replaceOrder(sender, operation)
+		var hasEffect bool
+		if isAccepted, hasEffect = r.replaceOrder(sender, operation); hasEffect {
+			return isAccepted
+		}
 	case protocol.ReplaceLadder:
 		r.replaceLadder(sender, operation)
 		isAccepted = true
-	case protocol.GrantTradeKey, protocol.Delegated, keyRotation:
+	case protocol.GrantTradeKey, keyRotation:
 		isAccepted = r.applyGrantOperation(sender, operation)
 	case protocol.Swap:
-		isAccepted = r.applySwap(sender, operation)
+		isAccepted = !r.isTooLate(sender) && !r.isClockAhead() && r.applySwap(sender, operation)
 	case protocol.CancelAll:
 		isAccepted = r.cancelOrders(func(order exchange.Order) bool {
 			return order.Owner == sender && (operation.Market == protocol.AllMarkets || operation.Market == order.Market)
@@ -140,10 +152,10 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 	return isAccepted
 }
 
-func (r *reference) replaceOrder(sender ledger.Address, request protocol.ReplaceOrder) bool {
+func (r *reference) replaceOrder(sender ledger.Address, request protocol.ReplaceOrder) (isAccepted, hasEffect bool) {
 	index := slices.IndexFunc(r.orders, func(order exchange.Order) bool { return order.Owner == sender && order.ID == request.ID })
 	if index < 0 {
-		return false
+		return false, false
 	}
 	replaced, order := r.orders[index], request.Order
 	var kept exchange.Order
@@ -163,7 +175,10 @@ func (r *reference) replaceOrder(sender ledger.Address, request protocol.Replace
 			keepStop(&order, replaced)
 		}
 	} else if request.Keeps != 0 {
-		return false
+		return false, false
+	}
+	if order.Quantity <= kept.Quantity && kept.Quantity > 0 {
+		return false, false
 	}
 	order.Quantity -= min(order.Quantity, kept.Quantity)
 	resting := protocol.PlaceOrder{
@@ -173,13 +188,13 @@ func (r *reference) replaceOrder(sender ledger.Address, request protocol.Replace
 	keepStop(&resting, replaced)
 	if request.Keeps.Has(protocol.KeepFills) && order == resting && kept.ExpiryTimeMs == replaced.ExpiryTimeMs {
 		r.shrinkOrder(replaced, order.Quantity)
-		return min(order.Price, cmp.Or(order.StopLimitPrice, order.Price))*order.Quantity >= unit
+		return min(order.Price, cmp.Or(order.StopLimitPrice, order.Price))*order.Quantity >= unit, false
 	}
 	if request.Keeps.Has(protocol.KeepTimePriority) {
-		return false
+		return false, false
 	}
 	r.removeOrder(replaced)
-	return r.placeOrder(sender, order, kept)
+	return r.placeOrder(sender, order, kept), r.isTooLate(sender)
 }
 
 func (r *reference) debitBalance(from holding, amount uint64) bool {
@@ -231,7 +246,7 @@ func (r *reference) selectOrders(isSelected func(exchange.Order) bool) []exchang
 
 // placeOrder takes the filled quantity and the expiry time that an amendment keeps as Quantity and ExpiryTimeMs of kept.
 func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrder, kept exchange.Order) bool {
-	if r.listings.isClosed[request.Market] {
+	if r.listings.isClosed[request.Market] || r.isTooLate(sender) || r.isClockAhead() {
 		return false
 	}
 	r.lastSequence++

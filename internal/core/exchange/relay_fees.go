@@ -66,7 +66,7 @@ func (x *executor) listRelayCharges() []event.RelayCharge {
 				continue
 			}
 			for _, operation := range transaction.Operations {
-				if relayed := protocol.DescribeRelayed(transaction.Sender, operation.Data); x.CanCharge(relayed.Payer, transaction.Sender) {
+				if relayed := x.rules.DescribeRelayed(transaction.Sender, operation.Data); x.CanCharge(relayed.Payer, transaction.Sender) {
 					owed.add(event.RelayCharge{Payer: relayed.Payer, Relay: relay, TradeKey: relayed.TradeKey, Fee: protocol.OperationFee}, relayed.FeeCount)
 				}
 			}

@@ -40,6 +40,9 @@ func (x *executor) applySwap(request *protocol.Swap) protocol.Reason {
 }
 
 func (x *executor) validateSwap(request *protocol.Swap) protocol.Reason {
+	if reason := x.checkPlacementConditions(); reason != protocol.ReasonNone {
+		return reason
+	}
 	if !isValidAmount(request.Amount) || !isValidAmount(request.Minimum) {
 		return protocol.ReasonInvalidAmount
 	}

@@ -11,7 +11,7 @@ import (
 
 // In gob, the length of the parameter array is part of its type. A new parameter stops this line from compiling,
 // because the recordings of the last release then need a type like genesisV2.
-var _ [33]uint64 = protocol.Parameters{}
+var _ [34]uint64 = protocol.Parameters{}
 
 // genesisV1 is protocol.Genesis as the release of rules version 1 recorded it.
 type genesisV1 struct {
@@ -24,6 +24,15 @@ type genesisV2 struct {
 	protocol.Genesis
 	Parameters [28]uint64
 }
+
+// genesisV5 is protocol.Genesis as the release of rules version 5 recorded it.
+type genesisV5 struct {
+	protocol.Genesis
+	Parameters [33]uint64
+}
+
+func (g genesisV2) convert() *protocol.Genesis { return convertGenesis(&g.Genesis, g.Parameters[:]) }
+func (g genesisV5) convert() *protocol.Genesis { return convertGenesis(&g.Genesis, g.Parameters[:]) }
 
 func convertGenesis(genesis *protocol.Genesis, parameters []uint64) *protocol.Genesis {
 	copy(genesis.Parameters[:], parameters)
@@ -45,15 +54,25 @@ func decodeHeader(recording io.Reader) (*gob.Decoder, recordingHeader, error) {
 		}
 		return decoder, header, nil
 	}
+	for _, decodeOld := range []func(*gob.Decoder) (recordingHeader, bool){decodeOldHeader[genesisV5], decodeOldHeader[genesisV2]} {
+		copies.Writer = &consumed
+		decoder = gob.NewDecoder(io.MultiReader(bytes.NewReader(consumed.Bytes()), io.TeeReader(recording, &copies)))
+		if old, isDecoded := decodeOld(decoder); isDecoded {
+			copies.Writer = io.Discard
+			return decoder, old, nil
+		}
+	}
+	return nil, header, err
+}
+
+func decodeOldHeader[G interface{ convert() *protocol.Genesis }](decoder *gob.Decoder) (_ recordingHeader, isDecoded bool) {
 	var old struct {
 		Version     int
-		Exchange    *genesisV2
+		Exchange    *G
 		SigningSeed ledger.Seed
 	}
-	decoder = gob.NewDecoder(io.MultiReader(&consumed, recording))
 	if decoder.Decode(&old) != nil || old.Exchange == nil {
-		return nil, header, err
+		return recordingHeader{}, false
 	}
-	exchange := convertGenesis(&old.Exchange.Genesis, old.Exchange.Parameters[:])
-	return decoder, recordingHeader{Version: old.Version, Exchange: exchange, SigningSeed: old.SigningSeed}, nil
+	return recordingHeader{Version: old.Version, Exchange: (*old.Exchange).convert(), SigningSeed: old.SigningSeed}, true
 }

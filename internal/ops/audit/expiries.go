@@ -21,6 +21,7 @@ type expiryBook struct {
 	header        ledger.Header
 	newOrderTimes map[event.Cause]uint64
 	newSwitches   map[ledger.Address]timedSwitch
+	conditions    map[event.Cause]protocol.Conditions
 	// keepsExpiry marks the amendments whose order takes the time of the one that they close.
 	keepsExpiry map[event.Cause]bool
 	// triggeredTimes holds the times that the block's triggers pass on to their orders.
@@ -36,7 +37,7 @@ func newExpiryBook() expiryBook {
 
 func (b *expiryBook) startBlock(header ledger.Header) {
 	b.header, b.newOrderTimes, b.newSwitches = header, map[event.Cause]uint64{}, map[ledger.Address]timedSwitch{}
-	b.keepsExpiry, b.triggeredTimes = map[event.Cause]bool{}, map[orderKey]uint64{}
+	b.keepsExpiry, b.triggeredTimes, b.conditions = map[event.Cause]bool{}, map[orderKey]uint64{}, map[event.Cause]protocol.Conditions{}
 }
 
 // computeEndTime returns the time at which a deadline of the block under audit passes, or 0 if there is none.
@@ -109,6 +110,9 @@ func (a *Auditor) auditExpiries(events *event.Block) {
 		order := &events.Orders[index]
 		if order.Reason == protocol.ReasonTriggered && (book.hasPassed(book.OrderTimes[order.Sequence]) || book.hasPassed(book.Switches[order.Owner].TimeMs)) {
 			a.addViolation(PromiseDeposits, "stop %d of %s triggered at time_ms %d, after its deadline", order.ID, order.Owner, book.header.TimestampMs)
+		}
+		if order.IsNew {
+			a.checkPlacement(order)
 		}
 		book.recordOrder(order)
 	}

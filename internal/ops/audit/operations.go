@@ -52,7 +52,9 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 				a.auditKeyRotation(source.transaction.Sender)
 			} else if operation.Kind() == ledger.KindData && !source.isRejected && !a.hasTheft() {
 				// A payload that does not decode has no effect here, so any effect that it had fails a balance check.
-				decoded, _ := protocol.DecodeOperation(operation.Data)
+				decoded, conditions, _ := protocol.DecodeWithConditions(operation.Data)
+				a.checkExchangeID(&source, decoded, conditions.ExchangeID)
+				a.Expiries.recordConditions(cause, conditions)
 				a.applyOperation(&source, decoded)
 				a.Expiries.recordOperation(cause, source.transaction.Sender, decoded)
 			}

@@ -94,7 +94,7 @@ func (a *Auditor) countRelayDebts(events *event.Block) map[relayDebt]uint64 {
 				continue
 			}
 			for _, operation := range transaction.Operations {
-				relayed := protocol.DescribeRelayed(transaction.Sender, operation.Data)
+				relayed := a.getRegistry().Rules().DescribeRelayed(transaction.Sender, operation.Data)
 				if relayed.Payer == transaction.Sender || a.TradeKeys[tradeKey{relayed.Payer, transaction.Sender}] >= events.Height {
 					counts[relayDebt{relayed.Payer, relay, relayed.TradeKey, protocol.OperationFee}] += relayed.FeeCount
 				}

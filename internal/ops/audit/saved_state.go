@@ -16,10 +16,10 @@ import (
 
 // stateHeader starts a saved state. Its version must change with the fields of books or with any check,
 // because a resumed audit does not check the earlier blocks again.
-const stateHeader = "kaldera audit state 4\n"
+const stateHeader = "kaldera audit state 5\n"
 
-// earlierStateHeaders start a state of 4d932fe or c6e7c95, and one of 5461ec3.
-var earlierStateHeaders = []string{"kaldera audit state 2\n", "kaldera audit state 3\n"}
+// earlierStateHeaders start a state of 4d932fe or c6e7c95, one of 5461ec3, and one of 699c950e.
+var earlierStateHeaders = []string{"kaldera audit state 2\n", "kaldera audit state 3\n", "kaldera audit state 4\n"}
 
 // errOutdatedState means that other checks judged a state's blocks. All of a state derives from the ledger, so a replay migrates it.
 var errOutdatedState = errors.New("the audit state is from an earlier release")

@@ -143,9 +143,10 @@ func (r Renderer) RenderRejection(rejection history.Rejection) api.Rejection {
 // explainRejection names the sender's time and the block's if a deadline caused rejection.
 func explainRejection(rejection *history.Rejection) *api.Reason {
 	reason := ExplainReason(rejection.Reason)
-	if rejection.Reason == protocol.ReasonExpired || rejection.Reason == protocol.ReasonClockAhead {
-		operation, _ := rejection.DecodeOperation(rejection.Sender)
-		explanation := cmp.Or(api.ExplainDeadline(protocol.GetDeadline(operation), rejection.TimestampMs), reason.Explanation)
+	if rejection.Reason.ConcernsDeadline() {
+		operation, conditions, _ := protocol.DecodeWithConditions(rejection.Payload)
+		explanation := cmp.Or(api.ExplainPlacementDeadline(conditions, rejection.TimestampMs),
+			api.ExplainDeadline(protocol.GetDeadline(operation), rejection.TimestampMs), reason.Explanation)
 		return &api.Reason{Code: reason.Code, Explanation: explanation}
 	}
 	return reason

@@ -79,11 +79,15 @@ var reasonExplanations = map[protocol.Reason]string{
 	protocol.ReasonWorkLimit:        "The block had no capacity left to match the rest of the order. Send it again.",
 	protocol.ReasonStateFull:        "The exchange is nearly full, and the amount is too small for a new order or account.",
 	protocol.ReasonBookFull:         "The order book was full, and this was one of its smallest orders. The funds are back in the balance.",
-	protocol.ReasonClockAhead:       "The sender's clock is more than five minutes ahead of the ledger's.",
-	protocol.ReasonTriggered:        "The price reached the trigger, and a limit order with the same id took over.",
-	protocol.ReasonInvalidRoute:     "A swap needs one or two different markets, each of which trades the asset that reaches it.",
-	protocol.ReasonMinimumNotMet:    "The swap would have received less than its minimum, so nothing was traded.",
-	protocol.ReasonScheduledCancel:  "The account's dead-man switch was not renewed in time.",
+	protocol.ReasonClockAhead:       "The sender's clock is ahead of the ledger's, by over a minute for an order or five for a deadline. Set the clock.",
+	protocol.ReasonPlacementLate: "The request reached the ledger after its signed deadline, so it placed no order, and an order that it replaces is cancelled. " +
+		"If this repeats without an outage, the sender's clock is behind.",
+	protocol.ReasonSwitchNotSet:    "The dead-man switch that was to cover the order has triggered or is not set, so no order was placed, and an order that it replaces is cancelled.",
+	protocol.ReasonWrongExchange:   "The operation was signed for another exchange on this ledger, or names none although this one requires that. Use a current client and network id.",
+	protocol.ReasonTriggered:       "The price reached the trigger, and a limit order with the same id took over.",
+	protocol.ReasonInvalidRoute:    "A swap needs one or two different markets, each of which trades the asset that reaches it.",
+	protocol.ReasonMinimumNotMet:   "The swap would have received less than its minimum, so nothing was traded.",
+	protocol.ReasonScheduledCancel: "The account's dead-man switch was not renewed in time.",
 }
 
 var standingExplanations = map[registry.OperatorStatus]string{

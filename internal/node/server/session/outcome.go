@@ -52,7 +52,7 @@ func (b *updateBuilder) convertOutcome(outcome *outcomes.Outcome, transaction *f
 	for index := range outcome.Operations {
 		operation, effect, converted := &outcome.Operations[index], &outcome.Effects[index], &compact.Operations[index]
 		// A refund has payments to follow, and the explanation of a deadline names two times.
-		if effect.Queued != nil || operation.Reason == protocol.ReasonExpired || operation.Reason == protocol.ReasonClockAhead {
+		if effect.Queued != nil || operation.Reason.ConcernsDeadline() {
 			return traderstream.Outcome{}, false
 		}
 		if effect.Order != nil && effect.Order.TriggerPrice != 0 { // A cancel or a replacement names only its id.

@@ -1958,4 +1958,5 @@ export const PARAMETER_NAMES = [
   "custody_cap_basis_points",
   "closing_notice_blocks",
   "venue_closed",
+  "exchange_id_required",
 ];

@@ -1,0 +1,33 @@
+package audit
+
+import (
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// checkExchangeID checks that an accepted operation was signed for this exchange.
+func (a *Auditor) checkExchangeID(source *operationContext, operation protocol.Operation, id protocol.ExchangeID) {
+	isRequired := a.getRegistry().Parameters()[protocol.ExchangeIDRequired] != 0 && a.genesis.EVM == nil &&
+		protocol.NeedsExchangeID(operation, source.transaction.Operations)
+	if id != protocol.ComputeExchangeID(a.genesis.Custody.Address) && (isRequired || !id.IsZero()) {
+		a.addViolation(PromiseDeposits, "an operation of %s with the exchange id %x was accepted", source.transaction.Sender, id)
+	}
+}
+
+// recordConditions keeps the conditions of an accepted operation that concern its orders.
+func (b *expiryBook) recordConditions(cause event.Cause, conditions protocol.Conditions) {
+	conditions.ExchangeID = protocol.ExchangeID{}
+	setOrDelete(b.conditions, cause, conditions)
+}
+
+// checkPlacement checks that the conditions of its operation allowed a new order.
+func (a *Auditor) checkPlacement(order *event.Order) {
+	book := &a.Expiries
+	conditions := book.conditions[order.Cause]
+	if timeMs := conditions.PlacementDeadline.TimeMs; book.hasPassed(timeMs) {
+		a.addViolation(PromiseDeposits, "order %d of %s was placed at time_ms %d, after its placement deadline %d", order.ID, order.Owner, book.header.TimestampMs, timeMs)
+	}
+	if _, isRenewed := book.newSwitches[order.Owner]; conditions.NeedsSwitch && !isRenewed && book.hasPassed(book.Switches[order.Owner].TimeMs) {
+		a.addViolation(PromiseDeposits, "order %d of %s was placed after the switch that it needs had triggered", order.ID, order.Owner)
+	}
+}
