@@ -46,7 +46,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 		return nil, err
 	}
 	p.producer = ledger.NewProducerKeys(p.genesis.ProducerKey)
-	p.getHeadsFile().Load()
+	_, _ = p.getHeadsFile().Load() // It teaches p.producer the handovers. The headstore.Writer logs a failure, and retries.
 	p.ledger, err = ledgerclient.NewClient(p.Config.Ledger.URLs, func(url string) (ledgerapi.Client, error) {
 		return p.Environment.NewLedgerClient(url, p.genesis.ChainID)
 	})

@@ -102,6 +102,7 @@ func TestHaltForAForkedFinalBlockLastsUntilItsFileIsRemoved(t *testing.T) {
 		node.stop()
 		// The saved heads would stop the other ledger, possibly before it has served its branch.
 		require.NoError(t, os.RemoveAll(node.config.DataDirectory+"/ledger-heads.json"))
+		require.NoError(t, os.RemoveAll(node.config.DataDirectory+"/ledger-heads.slots"))
 		node.config.Ledger.URLs = []string{ledgerURL}
 		node.start()
 		if node.waitForHalt().Cause != "final_fork" {

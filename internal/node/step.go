@@ -61,10 +61,11 @@ type stepRunner struct {
 
 // startController creates the controller on chain. It precedes every step.
 func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
+	savedHeads, _ := r.headsWriter.LoadHeads() // headsWriter.Run logs a failure, and retries.
 	settings := controller.Config{
 		Genesis: r.genesis, Keys: r.keys, Endpoint: r.Config.Peer.GetEndpoint(), WaitForFinality: r.Config.WaitForFinality,
 		Location:   protocol.Location{Region: r.Config.Region, Provider: r.Config.Provider},
-		SavedHeads: r.getHeadsFile().Load(), EpochMin: r.Config.EpochMin,
+		SavedHeads: savedHeads, EpochMin: r.Config.EpochMin,
 	}
 	if r.savedHalt != nil {
 		settings.Keys = nil
@@ -164,7 +165,7 @@ func (r *stepRunner) getDeliveryView() delivery.View {
 func (r *stepRunner) getResumptionView() resumption.View {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.controller.GetResumptionView()
+	return r.headsWriter.CompleteView(r.controller.GetResumptionView())
 }
 
 func (r *stepRunner) getHeads() resumption.Heads {

@@ -38,6 +38,8 @@ type Config struct {
 // View is what a Reporter needs of the node.
 type View struct {
 	Heads Heads
+	// HasUnreadHeads is set while the node cannot read its saved heads, which may be above Heads.
+	HasUnreadHeads bool
 	// ChainHeight is the head of the node's state. It is above Heads after the load of a snapshot.
 	ChainHeight uint64
 	// LedgerHeight changes with each new block of the ledger.
@@ -173,7 +175,7 @@ func (r *Reporter) answerProposal(source ledger.PublicKey, proposal ledgerapi.Pr
 	r.updateOffer(offer{proposal, source, r.tickCount + proposalLifetimeTicks, isRetired})
 	view, keys := r.config.GetView(), r.config.Keys
 	// The headers would support a head below a snapshot's final block, for which the node has no header.
-	if isRetired || view.ChainHeight > max(view.Heads.GetLast().Height, proposal.Head.Height) {
+	if isRetired || view.HasUnreadHeads || view.ChainHeight > max(view.Heads.GetLast().Height, proposal.Head.Height) {
 		keys = nil
 	}
 	report, err := ledgerapi.SignReport(r.config.ChainID, proposal.Nonce, view.Heads.SignedHeads, keys)

@@ -207,6 +207,13 @@ func TestNodeSignsNoReportBelowASnapshotWithoutHeaders(t *testing.T) {
 	}
 }
 
+func TestNodeSignsNoReportWhileItsSavedHeadsAreUnreadable(t *testing.T) {
+	node := newTestNetwork(t, 1, isAnyLink).nodes[0]
+	node.view.HasUnreadHeads = true
+	require.NoError(t, node.HandleProposal(*signProposal(testNonce, 10, 1)))
+	require.Equal(t, 0, len(node.TakeOutput().Reports[0].Signatures))
+}
+
 func TestForgedMessagesAreRefused(t *testing.T) {
 	n := newTestNetwork(t, 2, isAnyLink)
 	node, peerKey := n.nodes[0], n.nodes[1].key

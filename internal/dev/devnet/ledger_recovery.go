@@ -29,7 +29,9 @@ func (c *Cluster) recoverLedger() error {
 	options := service.RecoverOptions{Waivers: consensus.Waivers{Reports: true, Watermarks: true}}
 	for _, node := range c.nodes {
 		file := headstore.File{DataDirectory: node.getDataPath(), ChainID: c.Network.Exchange.ChainID, ProducerKey: c.Network.Producer.PublicKey()}
-		if heads := file.Load(); len(heads.Headers) > 0 {
+		if heads, err := file.Load(); err != nil {
+			return err
+		} else if len(heads.Headers) > 0 {
 			options.Heads = append(options.Heads, heads.SignedHeads)
 		}
 	}

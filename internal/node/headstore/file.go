@@ -2,35 +2,26 @@ package headstore
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/controller/resumption"
-	"github.com/kaldera-market/kaldera/internal/util/fileio"
-	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
 	fileName = "ledger-heads.json"
+	// slotsFileName holds two more copies of fileBytes each. One is overwritten only while the other is synced.
+	slotsFileName = "ledger-heads.slots"
 	// fileBytes exceeds the JSON of ledgerapi.SignedHeadsMax headers of ledger.SignedHeaderBytesMax.
 	fileBytes = 8192
-	// syncPause bounds the syncs of a node that catches up.
-	syncPause = 50 * time.Millisecond
 )
 
-// File is the headers' file in a node's data directory.
+// File is the headers' file in a node's data directory, with its copies.
 type File struct {
 	DataDirectory string
 	ChainID       ledger.ChainID
@@ -40,98 +31,66 @@ type File struct {
 
 func (f File) getPath() string { return filepath.Join(f.DataDirectory, fileName) }
 
-// Load returns no header if the file is absent, damaged or from another ledger.
-func (f File) Load() resumption.Heads {
+func (f File) getSlotsPath() string { return filepath.Join(f.DataDirectory, slotsFileName) }
+
+// copies holds the contents of a File. A copy that is absent, damaged or from another ledger has no header.
+type copies struct {
+	primary resumption.Heads
+	slots   [2]resumption.Heads
+	// isDamaged is set if the primary copy was read, and has failed verification.
+	isDamaged bool
+}
+
+func (c copies) getHighest() resumption.Heads {
+	return selectHigher(c.primary, selectHigher(c.slots[0], c.slots[1]))
+}
+
+func selectHigher(a, b resumption.Heads) resumption.Heads {
+	if b.IsAbove(a) {
+		return b
+	}
+	return a
+}
+
+// Load returns the highest heads of any intact copy. After an error, an unreadable copy may have higher ones.
+func (f File) Load() (resumption.Heads, error) {
+	loaded, err := f.loadCopies()
+	return loaded.getHighest(), err
+}
+
+func (f File) loadCopies() (loaded copies, _ error) {
+	primary, primaryErr := readOptionalFile(f.getPath())
+	slots, slotsErr := readOptionalFile(f.getSlotsPath())
+	loaded.primary = f.decodeHeads(primary)
+	loaded.isDamaged = primaryErr == nil && len(primary) > 0 && len(loaded.primary.Headers) == 0
+	for index := range loaded.slots {
+		loaded.slots[index] = f.decodeHeads(slots[min(len(slots), index*fileBytes):min(len(slots), (index+1)*fileBytes)])
+	}
+	return loaded, errors.Join(primaryErr, slotsErr)
+}
+
+func readOptionalFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
+
+func (f File) decodeHeads(encoded []byte) resumption.Heads {
 	var signed ledgerapi.SignedHeads
-	encoded, err := os.ReadFile(f.getPath())
-	if err != nil || json.Unmarshal(encoded, &signed) != nil {
+	if json.Unmarshal(encoded, &signed) != nil {
 		return resumption.Heads{}
 	}
-	heads, _ := resumption.VerifyHeads(signed, f.ChainID, f.ProducerKey)
+	heads, _ := resumption.VerifyHeads(signed, f.ChainID, f.ProducerKey) // A failure returns no header.
 	return heads
 }
 
-// Writer keeps a File at the heads that it was last given. It is safe for concurrent use.
-type Writer struct {
-	file                    File
-	fileSystem              vfs.FS
-	heads                   atomic.Pointer[resumption.Heads]
-	writeSignal, syncSignal wait.Signal
-}
-
-// NewWriter returns a Writer that Run starts.
-func NewWriter(file File, fileSystem vfs.FS) *Writer {
-	w := &Writer{file: file, fileSystem: fileSystem, writeSignal: wait.NewSignal(), syncSignal: wait.NewSignal()}
-	w.heads.Store(new(resumption.Heads))
-	return w
-}
-
-// SetHeads does not wait for the disk.
-func (w *Writer) SetHeads(heads resumption.Heads) {
-	w.heads.Store(&heads)
-	w.writeSignal.Send()
-}
-
-// Run saves the heads whenever they are above the file's. It returns when ctx ends, after a last save.
-func (w *Writer) Run(ctx context.Context, logger *slog.Logger) {
-	warning := rate.Sometimes{Interval: time.Hour}
-	logFailure := func(err error) {
-		if err != nil {
-			warning.Do(func() { logger.Warn("saving the ledger's signed heads failed", "error", err) })
-		}
-	}
-	var syncs sync.WaitGroup
-	syncs.Go(func() {
-		for isNameDurable := false; w.syncSignal.Receive(ctx); wait.Sleep(ctx, syncPause) {
-			err := w.syncFile(isNameDurable)
-			isNameDurable = isNameDurable || err == nil
-			logFailure(err)
-		}
-	})
-	saved := w.file.Load()
-	if len(saved.Headers) == 0 { // A damaged file may be longer than fileBytes.
-		_ = w.fileSystem.Remove(w.file.getPath())
-	}
-	for isRunning := true; isRunning; {
-		isRunning = w.writeSignal.Receive(ctx)
-		if heads := *w.heads.Load(); heads.IsAbove(saved) {
-			err := w.writeFile(heads)
-			if logFailure(err); err == nil {
-				saved = heads
-				w.syncSignal.Send()
-			}
-		}
-	}
-	syncs.Wait()
-	if len(saved.Headers) > 0 {
-		logFailure(w.syncFile(false))
-	}
-}
-
-// writeFile overwrites the whole file, of which only headers with many handovers use more than one page. That needs no free space and no
-// rename, whose sync would wait for the file system's
-// journal. A page that a power loss tears fails verification, and a report without headers supports no proposal.
-func (w *Writer) writeFile(heads resumption.Heads) error {
-	page := bytes.Repeat([]byte{' '}, fileBytes)
+// encodeHeads returns fileBytes, so that a copy is overwritten in place. That needs no free space and no rename, whose sync would
+// wait for the file system's journal.
+func encodeHeads(heads resumption.Heads) []byte {
+	padded := bytes.Repeat([]byte{' '}, fileBytes)
 	encoded, _ := json.Marshal(heads.SignedHeads) // No field can fail to encode.
-	copy(page, encoded)
-	return w.useFile(func(file vfs.File) error {
-		_, err := file.WriteAt(page, 0)
-		return err
-	})
-}
-
-func (w *Writer) syncFile(isNameDurable bool) error {
-	if err := w.useFile(vfs.File.SyncData); err != nil || isNameDurable {
-		return err
-	}
-	return fileio.SyncDirectory(w.file.DataDirectory)
-}
-
-func (w *Writer) useFile(use func(vfs.File) error) error {
-	file, err := w.fileSystem.OpenReadWrite(w.file.getPath(), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(use(file), file.Close())
+	copy(padded, encoded)
+	return padded
 }

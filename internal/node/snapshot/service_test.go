@@ -238,3 +238,14 @@ func writeFile(t *testing.T, path string, content []byte) {
 		t.Fatal(err)
 	}
 }
+
+func TestUnreadableSnapshotIsSkippedAndKept(t *testing.T) {
+	node := openNode(t, t.TempDir())
+	node.applyBlocks(produceBlocks(replaytest.NewProducer(testGenesis), 22, 1), 0)
+	path := node.store.getPath(20)
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Symlink(path, path)) // Each read fails with ELOOP.
+	require.Equal(t, 10, require.Value(node.store.LoadChain(20)).Head().Height)
+	openNode(t, node.store.directory).expectHeights(10)
+	require.Value(os.Lstat(path))
+}

@@ -53,13 +53,21 @@ func OpenStore(directory string, genesis *protocol.Genesis, logger *slog.Logger)
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())
-		if err := s.indexFile(path); err != nil {
+		if err := s.indexFile(path); isAccessError(err) {
+			logger.Warn("skipping an unreadable file", "path", path, "error", err)
+		} else if err != nil {
 			logger.Warn("removing an invalid or obsolete file", "path", path, "error", err)
 			s.removeFile(path)
 		}
 	}
 	s.resumeVerification()
 	return s
+}
+
+// isAccessError reports whether the system has refused to read a file that exists, which may be intact.
+func isAccessError(err error) bool {
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && !errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *Store) indexFile(path string) error {
@@ -101,6 +109,10 @@ func (s *Store) loadFirstValid(snapshots []api.Snapshot, heightMax uint64) (*rep
 		chain, err := LoadFile(s.getPath(stored.Height), s.genesis)
 		if err == nil {
 			return chain, nil
+		}
+		if isAccessError(err) {
+			s.logger.Warn("skipping an unreadable snapshot", "height", stored.Height, "error", err)
+			continue
 		}
 		s.logger.Warn("removing an invalid snapshot", "height", stored.Height, "error", err)
 		s.removeSnapshot(stored.Height)
