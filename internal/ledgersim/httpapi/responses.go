@@ -12,11 +12,17 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
-	// JSONRequestBytesMax fits a ledgerapi.Report with all its signatures.
-	JSONRequestBytesMax    = 8 << 10
+	// keySignatureBytesMax exceeds the JSON of a ledger.KeySignature, and fixedFieldsBytesMax that of a request's other fields.
+	keySignatureBytesMax = 256
+	fixedFieldsBytesMax  = 1 << 10
+	// JSONRequestBytesMax fits a ledgerapi.HandoverRequest with an approval of each seat, and the largest ledgerapi.Report, whose headers are in base64.
+	JSONRequestBytesMax = fixedFieldsBytesMax + max(ledger.AuthorityKeysMax*keySignatureBytesMax,
+		ledgerapi.ReportKeysMax*keySignatureBytesMax+ledgerapi.SignedHeadsMax*ledger.SignedHeaderBytesMax*4/3)
 	costlyResponseBytesMax = 64 << 20
 )
 

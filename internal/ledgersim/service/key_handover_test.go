@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
@@ -112,4 +113,20 @@ func TestReplicaThatSleepsThroughAHandoverRejoinsAndTheRetiredKeyDoesNot(t *test
 	f.waitForRoles()
 	f.expectHead(head, f.indexes...)
 	waitForRetirement(t, f.Directories[followers[1]])
+}
+
+func TestLargestAuthorityApprovesAHandoverAndTheLargestReportIsRead(t *testing.T) {
+	f := servicetest.NewFixture(t, ledger.AuthorityKeysMax, service.Config{})
+	authority := ledgertest.NewAuthority(ledger.AuthorityKeysMax, f.Keys...)
+	f.SubmitTransactions(f.Client, ledgertest.SignOperations(f.Keys[0], 0, 0, []ledger.Operation{{Authority: authority}}))
+	f.ProduceBlocks(3)
+	saveNextKey(t, f.Directory)
+	_, err := handOverKey(f, ledgertest.NewProducerKey(), f.Keys[1:]...)
+	require.ErrorContains(t, err, "weight 127")
+	require.Value(handOverKey(f, ledgertest.NewProducerKey(), f.Keys...))
+	largest := ledgerapi.Report{
+		Headers:    slices.Repeat([][]byte{make([]byte, ledger.SignedHeaderBytesMax)}, ledgerapi.SignedHeadsMax),
+		Signatures: make([]ledger.KeySignature, ledgerapi.ReportKeysMax),
+	}
+	servicetest.ExpectStatusCode(t, f.Client.SendReport(t.Context(), largest), http.StatusGone)
 }
