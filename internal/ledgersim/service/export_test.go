@@ -70,3 +70,9 @@ func (p *Producer) AdvanceUptime(duration time.Duration) {
 }
 
 func (p *Producer) SuggestLeader(index int) { p.replica.group.SuggestLeaders([]int{index}) }
+
+// GetLedger returns the ledger in memory, which each replay from the snapshot replaces.
+func (p *Producer) GetLedger() (current *ledgersim.Ledger) {
+	_ = p.replica.state.useLedger(func() error { current = p.replica.state.ledger; return nil }) // A failure returns nil.
+	return current
+}

@@ -181,7 +181,14 @@ func (r *replica) recoverLedger() error {
 	if err != nil {
 		return err
 	}
-	for height := r.state.ledger.Head().Height + 1; height <= r.feed.GetTip().GetHead().Height; height++ {
+	r.snapshots.resetCounts()
+	return r.replayChain(r.state.ledger.Head().Height + 1)
+}
+
+// replayChain applies the stored blocks from firstHeight on, and the stored holds, to the ledger in memory.
+func (r *replica) replayChain(firstHeight uint64) error {
+	chain := r.directory.Chain
+	for height := firstHeight; height <= r.feed.GetTip().GetHead().Height; height++ {
 		encoded, err := chain.LoadBlock(height)
 		if err != nil {
 			return err

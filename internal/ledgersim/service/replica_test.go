@@ -232,6 +232,7 @@ func checkFollowerCopiesTheChain(t *testing.T, waitsForTimeout bool) {
 		return require.Value(f.Servers[isolated].Client.GetReplicaStatus(t.Context()))
 	}
 	require.Value(f.Servers[isolated].Client.Step(t.Context()))
+	loaded := f.Servers[isolated].GetLedger()
 	f.SetIsolated(isolated, true)
 	if waitsForTimeout {
 		waittest.WaitUntil(t, "the isolated follower stops serving", func() bool { return !getStatus().IsServing })
@@ -244,6 +245,8 @@ func checkFollowerCopiesTheChain(t *testing.T, waitsForTimeout bool) {
 	waittest.WaitUntil(t, "the follower has the leader's head", func() bool { return getStatus().Height == published.Height })
 	f.waitForRoles()
 	f.expectHead(published, isolated)
+	// Under full blocks, a replay from the snapshot after each copy would take longer than the leader retains its entries.
+	require.Equal(t, true, loaded != nil && loaded == f.Servers[isolated].GetLedger())
 	f.useReplica(isolated)
 	f.expectHead(require.Value(f.Client.Step(t.Context())), isolated)
 	servicetest.SubscribeToBlocks(t, f.Client, 1).ExpectBlocks(1, 273, 1, 2, 3)

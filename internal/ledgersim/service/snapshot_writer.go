@@ -35,6 +35,8 @@ func (w *snapshotWriter) countBlock(encoded []byte) {
 	w.blockBytes += len(encoded)
 }
 
+func (w *snapshotWriter) resetCounts() { w.blockCount, w.blockBytes = 0, 0 }
+
 func (w *snapshotWriter) saveIfDue(source *ledgersim.Ledger) {
 	intervalBytes := int(w.profile.CountBlocks(snapshotIntervalMsMin)) * w.profile.BlockBytesMax()
 	intervalMs := min(snapshotIntervalMs, cmp.Or(w.generationMs, snapshotIntervalMs))
@@ -42,7 +44,7 @@ func (w *snapshotWriter) saveIfDue(source *ledgersim.Ledger) {
 		return
 	}
 	w.waitUntilSaved()
-	w.blockCount, w.blockBytes = 0, 0
+	w.resetCounts()
 	snapshot := source.EncodeSnapshot()
 	w.saving.Go(func() {
 		if err := w.chain.SaveSnapshot(snapshot); err != nil {

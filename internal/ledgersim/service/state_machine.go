@@ -10,6 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // errReplayFailed is the only sign of a divergence if both branches have equal terms.
@@ -89,9 +90,54 @@ func (r *replica) importChain(ctx context.Context, address string) error {
 	}
 	r.state.failure = r.feed.ReloadTip()
 	if r.state.failure == nil {
-		r.state.failure = r.recoverLedger()
+		r.state.failure = r.advanceLedger()
 	}
 	return r.state.failure
+}
+
+// advanceLedger brings the ledger in memory to the imported head. It replays only the imported blocks, so each copy of a replica that
+// catches up is shorter than the last. It starts from the snapshot instead if that is newer.
+func (r *replica) advanceLedger() error {
+	snapshot, err := r.directory.Chain.LoadSnapshot()
+	if err != nil {
+		return err
+	}
+	snapshotHeight, err := ledgersim.DecodeSnapshotHeight(snapshot)
+	if err != nil {
+		return err
+	}
+	sharedHeight, found, err := r.findSharedHeight()
+	if err != nil {
+		return err
+	}
+	if found && snapshotHeight <= sharedHeight {
+		err = r.replayChain(sharedHeight + 1)
+	} else {
+		err = r.recoverLedger()
+	}
+	if err == nil {
+		r.snapshots.saveIfDue(r.state.ledger)
+	}
+	return err
+}
+
+// findSharedHeight returns the highest block that the stored chain shares with the ledger in memory, if a replay can continue there.
+func (r *replica) findSharedHeight() (height uint64, found bool, _ error) {
+	tip, headHeight := r.feed.GetTip(), r.state.ledger.Head().Height
+	if tip.GetHead().Height < headHeight {
+		return 0, false, nil
+	}
+	for depth := range min(headHeight, ledger.FinalityDepth) + 1 {
+		block, isKept := r.state.ledger.GetBlock(headHeight - depth)
+		if !isKept {
+			break
+		}
+		stored, err := r.feed.LoadHeader(tip, block.Height)
+		if err != nil || stored.ComputeHash(r.genesis.ChainID) == block.Hash {
+			return block.Height, true, err
+		}
+	}
+	return 0, false, nil
 }
 
 func (r *replica) buildChainCopyPath() string {
