@@ -48,7 +48,7 @@ func TestInvalidRequestGetsAnErrorThatNamesTheCause(t *testing.T) {
 		{"POST /v1/transactions", "\x01\x01\x01", 200, "malformed"},
 		{"POST /v1/transactions", "\x01" + strings.Repeat("\x00", 100), 400, "100 transactions in 101 bytes"},
 		{"POST /v1/faucet", "{}", 400, "address is missing"},
-		{"POST /v1/faucet", strings.Repeat("[", 9000), 413, "exceeds 8192 bytes"},
+		{"POST /v1/faucet", strings.Repeat(" ", 34_000), 413, "exceeds 33792 bytes"},
 		{"POST /v1/admin/fork", `{"depth":1,"mode":"reorder"}`, 400, "not final"},
 		{"POST /v1/admin/fork", `{"height":1}`, 400, "unknown field"},
 		{"POST /v1/admin/hold", `{"is_held":true}`, 400, "does not exist"},

@@ -246,6 +246,6 @@ func TestUnreadableSnapshotIsSkippedAndKept(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.Symlink(path, path)) // Each read fails with ELOOP.
 	require.Equal(t, 10, require.Value(node.store.LoadChain(20)).Head().Height)
-	openNode(t, node.store.directory).expectHeights(10)
+	require.Equal(t, 10, openNode(t, node.store.directory).chain.Head().Height)
 	require.Value(os.Lstat(path))
 }
