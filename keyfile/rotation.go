@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -59,17 +60,52 @@ func deriveAccountKey(seed ledger.Seed, expectedAccount ledger.Address) (*ledger
 
 // PrepareSuccessor returns the successor for account that is stored beside the key file at path. It first creates a
 // missing one, so the key is on the disk before any transaction names it, and an interrupted rotation resumes with the same key.
+// It refuses a key file that InstallSuccessor could not replace. Calls for one path must not overlap.
 func PrepareSuccessor(path string, account ledger.Address) (*ledger.PrivateKey, error) {
+	if err := checkNotMountPoint(path); err != nil {
+		return nil, err
+	}
+	if info, err := os.Lstat(path + NextSuffix); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		if err := os.Remove(path + NextSuffix); err != nil { // Its creation was interrupted, so no transaction names its key.
+			return nil, err
+		}
+	}
 	if _, err := os.Lstat(path + NextSuffix); errors.Is(err, os.ErrNotExist) {
 		if err := Save(path+NextSuffix, GenerateSuccessor(account)); err != nil {
 			return nil, err
 		}
 	}
 	successor, err := Load(path + NextSuffix)
-	if err == nil && (successor.Address() != account || !successor.IsSuccessor()) {
+	if err != nil {
+		return nil, err
+	}
+	if successor.Address() != account || !successor.IsSuccessor() {
 		return nil, fmt.Errorf("%s holds no successor key of account %s; move it away", path+NextSuffix, account)
 	}
-	return successor, err
+	file, err := os.Open(path + NextSuffix)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// An interrupted attempt may have left the file unsynced.
+	if err := errors.Join(fileio.CopyOwner(file, path), file.Sync(), fileio.SyncDirectory(filepath.Dir(path))); err != nil {
+		return nil, err
+	}
+	return successor, nil
+}
+
+// checkNotMountPoint refuses a file that is mounted by itself, as in a container. No rename can replace it, and the files beside
+// it may vanish with the container. A hard link shows that without touching the file, because none can cross a mount.
+func checkNotMountPoint(path string) error {
+	linkPath := path + ".link-test"
+	_ = os.Remove(linkPath) // It exists only after an interruption.
+	err := os.Link(path, linkPath)
+	if err == nil {
+		return os.Remove(linkPath)
+	} else if errors.Is(err, syscall.EXDEV) {
+		return fmt.Errorf("key file %s is a mount point, which a new key cannot replace; mount its directory instead. Nothing was sent", path)
+	}
+	return nil // Some file systems have no hard links.
 }
 
 // InstallSuccessor moves the successor of PrepareSuccessor to path. It first copies the replaced key to replacedPath,
@@ -84,7 +120,10 @@ func InstallSuccessor(path string) (replacedPath string, err error) {
 		return "", err
 	}
 	replacedPath = fmt.Sprintf("%s.replaced-%.16s", path, replaced.PublicKey())
-	if err := fileio.Save(replacedPath, contents, 0o600); err != nil {
+	if err := fileio.SaveFile(replacedPath, 0o600, func(file *os.File) error {
+		_, err := file.Write(contents)
+		return errors.Join(err, fileio.CopyOwner(file, path))
+	}); err != nil {
 		return "", err
 	}
 	directory, err := os.Open(filepath.Dir(path))

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -32,7 +34,7 @@ func newKeyPhraseCommand() *cobra.Command {
 				return err
 			}
 			phrase, err := keyfile.EncodePhrase(key)
-			if err != nil {
+			if err = cmp.Or(err, checkNoPendingRotation(flag.path)); err != nil {
 				return err
 			}
 			result := map[string]any{"address": key.Address(), "phrase": phrase}
@@ -45,6 +47,19 @@ func newKeyPhraseCommand() *cobra.Command {
 	}
 	flag.register(command)
 	return command
+}
+
+// checkNoPendingRotation keeps a key that may have been replaced from being offered as a backup.
+func checkNoPendingRotation(path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return nil //nolint:nilerr // The key has come from a pipe, which no rotation accepts.
+	}
+	if _, err := os.Lstat(path + keyfile.NextSuffix); err == nil {
+		return addHint(fmt.Errorf("%s holds an unfinished rotation, which may have replaced this key", path+keyfile.NextSuffix),
+			"run `kaldera key rotate` to finish it, and back up both files until then")
+	}
+	return nil
 }
 
 func newKeyRecoverCommand() *cobra.Command {

@@ -34,12 +34,15 @@ func TestPhraseRecoversTheKeyFile(t *testing.T) {
 	}
 	runLine("key new --evm --key $KALDERA_KEY.wallet")
 	runLine("trade-key new --key $KALDERA_KEY.trade --account " + strings.Fields(created)[1])
+	runLine("key new --key $KALDERA_KEY.rotating")
+	require.NoError(t, os.WriteFile(path+".rotating"+keyfile.NextSuffix, nil, 0o600))
 	savedPhrase := "\ufeff" + strings.ToUpper(strings.ReplaceAll(phrase, "\n", "\r\n"))
 	for line, expectedError := range map[string]string{
-		"key recover":                          "file exists",
-		"key recover abandon ability":          "standard input",
-		"key phrase --key $KALDERA_KEY.wallet": "EVM wallet",
-		"key phrase --key $KALDERA_KEY.trade":  "trade-only",
+		"key phrase --key $KALDERA_KEY.rotating": "unfinished rotation",
+		"key recover":                            "file exists",
+		"key recover abandon ability":            "standard input",
+		"key phrase --key $KALDERA_KEY.wallet":   "EVM wallet",
+		"key phrase --key $KALDERA_KEY.trade":    "trade-only",
 	} {
 		setStandardInput(t, savedPhrase)
 		if exitCode, _, stderr := runLine(line); exitCode != 1 || !strings.Contains(stderr, expectedError) || strings.Contains(stderr, "abandon") {

@@ -5,12 +5,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
 
 // Save replaces the file at path with content. After a crash the path holds the old or the new content,
-// and once Save has returned nil it holds the new content.
+// and once Save has returned nil it holds the new content. An existing file keeps its mode and, as by CopyOwner, its owner.
 func Save(path string, content []byte, permissions os.FileMode) error {
 	return SaveStream(path, permissions, func(output io.Writer) error {
 		_, err := output.Write(content)
@@ -45,10 +46,31 @@ func SaveFile(path string, permissions os.FileMode, write func(file *os.File) er
 	if err := write(file.File); err != nil {
 		return err
 	}
+	if err := CopyOwner(file.File, path); err != nil {
+		return err
+	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	return SyncDirectory(directory)
+}
+
+// CopyOwner gives file the user and the group of the file at sourcePath, if that exists and this process may. Only root may give
+// a file away, and only root could have read another user's private file.
+func CopyOwner(file *os.File, sourcePath string) error {
+	source, err := os.Stat(sourcePath)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	owner := source.Sys().(*syscall.Stat_t)
+	err = file.Chown(int(owner.Uid), int(owner.Gid))
+	// EINVAL names an id that this user namespace does not map.
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
 }
 
 // SyncDirectory makes the entries of directory durable. Syncing a file does not cover its name.
