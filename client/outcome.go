@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,10 @@ const (
 func (c Confirmation) getStage() api.Stage {
 	return [...]api.Stage{ConfirmFinal: api.StageFinal, ConfirmIncluded: api.StagePaid, ConfirmSubmitted: api.StageMempool}[c]
 }
+
+// ErrPartiallyExecuted means that a call has missed its goal, but has moved funds or placed an order. The usual cause is a deposit
+// whose memo was rejected, and whose coins were not refunded. The outcome is returned too. Do not repeat the call.
+var ErrPartiallyExecuted = errors.New("the call was partially executed")
 
 // RejectedError means that the exchange rejected an operation, which then had no effect, or refunded
 // a deposit. The other operations of the transaction are independent of it.
@@ -85,37 +90,74 @@ func newPendingOutcome(id ledger.Hash, stage api.Stage, asOf api.AsOf) *api.Tran
 func interpretOutcome(identity UnconfirmedError, original *api.TransactionLookup, options sendOptions) (*api.TransactionLookup, error) {
 	outcome := *original
 	outcome.Operations = slices.Clone(outcome.Operations)
-	index := slices.IndexFunc(outcome.Operations, func(operation api.OperationOutcome) bool { return operation.Status == api.OperationRejected })
 	switch {
 	case outcome.Inclusion == nil:
+		return &outcome, nil
 	case identity.IsWalletTransfer:
 		outcome.Summary = walletTransferSummary
+		return &outcome, nil
 	case len(outcome.Operations) == 0:
 		identity.Cause = fmt.Errorf("block %d includes it, but the node has no result: the exchange is frozen and did not execute it, "+
 			"or the node has deleted the outcome", outcome.Inclusion.Height)
 		return nil, &identity
-	case index >= 0:
-		rejected := &outcome.Operations[index]
-		rejection := &RejectedError{TransactionID: outcome.ID, Kind: rejected.Kind, Reason: *cmp.Or(rejected.Reason, new(api.Reason))}
-		if !outcome.Inclusion.Final {
-			identity.Cause, rejection.Provisional = fmt.Errorf("block %d is not final", outcome.Inclusion.Height), &identity
-		}
-		if rejected.IsUnusedAccount {
-			return &outcome, fmt.Errorf("%w; %w: %s has never held funds on the exchange", rejection, ErrUnusedAccount, rejected.Account)
-		}
-		if !options.ignoresUnknownOrder || len(outcome.Operations) > 1 || rejected.Kind != api.KindCancelAll || rejection.Reason.Code != protocol.ReasonUnknownOrder.String() {
-			return &outcome, rejection
-		}
-		outcome.Summary = fmt.Sprintf("No order was open in account %s.", cmp.Or(rejected.Account, identity.Sender))
-		rejected.Summary = outcome.Summary
 	}
+	if err := checkMovedFunds(&outcome); err != nil {
+		return &outcome, err
+	}
+	err := checkRejection(identity, &outcome, options)
 	for _, operation := range outcome.Operations {
-		if !operation.TradedAccount.IsZero() && !options.namesAccount {
-			return &outcome, fmt.Errorf("%w: key %s has last traded for account %s", ErrUnusedAccount, identity.Sender, operation.TradedAccount)
-		}
-		if payout := operation.Payout; payout != nil && payout.Status == api.PayoutRefused && outcome.Inclusion.Final {
-			return &outcome, fmt.Errorf("%w: %s %s to %s", ErrPaymentRefused, payout.Amount, payout.Asset, payout.To.FormatEVM())
+		if err == nil && !operation.TradedAccount.IsZero() && !options.namesAccount {
+			err = fmt.Errorf("%w: key %s has last traded for account %s", ErrUnusedAccount, identity.Sender, operation.TradedAccount)
 		}
 	}
-	return &outcome, nil
+	if errors.Is(err, ErrUnusedAccount) && slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
+		return operation.Status == api.OperationApplied && (operation.Order != nil || operation.Quotes != nil || operation.Swap != nil ||
+			operation.Payout != nil || operation.TokenTransfer != nil || operation.Deposit != nil)
+	}) {
+		err = fmt.Errorf("%w: %w", ErrPartiallyExecuted, err)
+	}
+	return &outcome, err
+}
+
+// checkMovedFunds returns the error of an operation that has taken funds without reaching its goal. It wraps no *RejectedError,
+// which would invite a repetition.
+func checkMovedFunds(outcome *api.TransactionLookup) error {
+	for _, operation := range outcome.Operations {
+		reason, cause := cmp.Or(operation.Reason, new(api.Reason)), ""
+		isRejected := operation.Status == api.OperationRejected
+		if isRejected {
+			cause = fmt.Sprintf("; %s was rejected (%s): %s", operation.Kind, reason.Code, reason.Explanation)
+		}
+		switch payout, deposit := operation.Payout, operation.Deposit; {
+		case payout != nil && payout.Status == api.PayoutRefused && outcome.Inclusion.Final:
+			return fmt.Errorf("%w: %s %s to %s%s", ErrPaymentRefused, payout.Amount, payout.Asset, payout.To.FormatEVM(), cause)
+		case isRejected && deposit != nil && deposit.Status == api.DepositCredited:
+			return fmt.Errorf("%w: %s %s were credited on the exchange instead of being refunded%s", ErrPartiallyExecuted, deposit.Amount, deposit.Asset, cause)
+		case isRejected && reason.Code == protocol.ReasonDepositLost.String():
+			return fmt.Errorf("%w: the coins have left the wallet%s", ErrPartiallyExecuted, cause)
+		}
+	}
+	return nil
+}
+
+// checkRejection returns the error of the first rejected operation of outcome, or rewords a rejection that options ignores.
+func checkRejection(identity UnconfirmedError, outcome *api.TransactionLookup, options sendOptions) error {
+	index := slices.IndexFunc(outcome.Operations, func(operation api.OperationOutcome) bool { return operation.Status == api.OperationRejected })
+	if index < 0 {
+		return nil
+	}
+	rejected := &outcome.Operations[index]
+	rejection := &RejectedError{TransactionID: outcome.ID, Kind: rejected.Kind, Reason: *cmp.Or(rejected.Reason, new(api.Reason))}
+	if !outcome.Inclusion.Final {
+		identity.Cause, rejection.Provisional = fmt.Errorf("block %d is not final", outcome.Inclusion.Height), &identity
+	}
+	if rejected.IsUnusedAccount {
+		return fmt.Errorf("%w; %w: %s has never held funds on the exchange", rejection, ErrUnusedAccount, rejected.Account)
+	}
+	if !options.ignoresUnknownOrder || len(outcome.Operations) > 1 || rejected.Kind != api.KindCancelAll || rejection.Reason.Code != protocol.ReasonUnknownOrder.String() {
+		return rejection
+	}
+	outcome.Summary = fmt.Sprintf("No order was open in account %s.", cmp.Or(rejected.Account, identity.Sender))
+	rejected.Summary = outcome.Summary
+	return nil
 }

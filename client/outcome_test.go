@@ -192,3 +192,31 @@ func TestWaitAllFinalReportsARejectionAfterConfirmSubmitted(t *testing.T) {
 		require.ErrorContains(t, getError(), "was rejected")
 	})
 }
+
+func TestDepositWhoseCoinsAreNotBackIsNotSafeToRepeat(t *testing.T) {
+	refunded, credited := &api.Deposit{Status: api.DepositRefunded}, &api.Deposit{Status: api.DepositCredited}
+	for name, step := range map[string]struct {
+		operation     api.OperationOutcome
+		expectedError error
+	}{
+		"refunded":       {api.OperationOutcome{Deposit: refunded, Payout: &api.Payout{Status: api.PayoutPaid}}, nil},
+		"refused refund": {api.OperationOutcome{Deposit: refunded, Payout: &api.Payout{Status: api.PayoutRefused}}, ErrPaymentRefused},
+		"credited":       {api.OperationOutcome{Deposit: credited}, ErrPartiallyExecuted},
+		"lost":           {api.OperationOutcome{Reason: &api.Reason{Code: protocol.ReasonDepositLost.String()}}, ErrPartiallyExecuted},
+	} {
+		step.operation.Status = api.OperationRejected
+		original := &api.TransactionLookup{Inclusion: &api.Inclusion{Final: true}, Operations: []api.OperationOutcome{step.operation}}
+		outcome, err := interpretOutcome(UnconfirmedError{}, original, sendOptions{})
+		isRejected := errors.As(err, new(*RejectedError))
+		if outcome == nil || isRejected != (step.expectedError == nil) || (!isRejected && !errors.Is(err, step.expectedError)) {
+			t.Errorf("%s: the error is %v, expected %v", name, err, step.expectedError)
+		}
+	}
+}
+
+func TestUnusedAccountBesideAPlacedOrderIsNotSafeToRepeat(t *testing.T) {
+	_, err := interpretOutcome(UnconfirmedError{}, &api.TransactionLookup{Inclusion: &api.Inclusion{Final: true}, Operations: []api.OperationOutcome{
+		{Status: api.OperationApplied, TradedAccount: ledger.Address{1}}, {Status: api.OperationApplied, Order: new(api.Order)},
+	}}, sendOptions{})
+	require.Equal(t, true, errors.Is(err, ErrUnusedAccount) && errors.Is(err, ErrPartiallyExecuted))
+}

@@ -19,7 +19,10 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-const unconfirmedCode = "unconfirmed"
+const (
+	unconfirmedCode       = "unconfirmed"
+	partiallyExecutedCode = "partially_executed"
+)
 
 // hintedError is an error together with what the user should do next.
 type hintedError struct {
@@ -37,6 +40,14 @@ func addHint(err error, hint string) error {
 	return &hintedError{err, hint}
 }
 
+// outcomeError is the error of a call that has also returned its outcome, so a block holds its transaction.
+type outcomeError struct {
+	error
+	transactionID ledger.Hash
+}
+
+func (e *outcomeError) Unwrap() error { return e.error }
+
 // errorReport is the JSON form of a failed command.
 type errorReport struct {
 	Message       string      `json:"message"`
@@ -52,6 +63,9 @@ type errorReport struct {
 func printError(command *cobra.Command, err error) {
 	report := classifyError(err)
 	report.Message = err.Error()
+	if executed, hasOutcome := errors.AsType[*outcomeError](err); hasOutcome && report.TransactionID.IsZero() {
+		report.TransactionID = executed.transactionID
+	}
 	if hinted, hasHint := errors.AsType[*hintedError](err); hasHint {
 		report.Hint = hinted.hint
 	}
@@ -72,6 +86,9 @@ func classifyError(err error) errorReport {
 	if cause, found := errors.AsType[*client.UnconfirmedError](err); found {
 		return errorReport{Code: unconfirmedCode, TransactionID: cause.TransactionID, Hint: fmt.Sprintf(
 			"the transaction may still execute; before you repeat the command, run `kaldera %s` with the same --key and --node", formatSettleArguments(cause))}
+	}
+	if errors.Is(err, client.ErrPartiallyExecuted) {
+		return errorReport{Code: partiallyExecutedCode, Hint: "do not repeat the command; `kaldera balance` shows where your coins are"}
 	}
 	if cause, found := errors.AsType[*client.RejectedError](err); found {
 		if cause.Provisional != nil {
@@ -116,7 +133,7 @@ var sentinelErrors = []struct {
 	code, hint string
 }{
 	{launch.ErrKeyInUse, protocol.ReasonKeyInUse.String(), "nothing was bonded; make a proof of another key"},
-	{launch.ErrBondedWithoutKey, "partially_executed", "do not repeat the bond; register a key with `kaldera operator replace-key`"},
+	{launch.ErrBondedWithoutKey, partiallyExecutedCode, "do not repeat the bond; register a key with `kaldera operator replace-key`"},
 	{client.ErrFarPrice, protocol.ReasonPriceOutOfBand.String(), "correct the price or the amount, or add --allow-far-price if it is intended"},
 	{client.ErrNoSwapRoute, protocol.ReasonNotFilled.String(), "nothing was sent; `kaldera quote` and `kaldera book` show what the markets offer"},
 	{client.ErrSettlementStalled, "settlement_stalled", "you may be unable to withdraw; wait, or add --" + allowStalledFlag},

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/internal/ops/launch"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -19,9 +18,7 @@ const settlesAnnotation = "settles"
 
 // isDecided reports whether err, the failure of tx settle, is a final outcome of the transaction.
 func isDecided(err error) bool {
-	_, isRefused := errors.AsType[*client.RefusedError](err)
-	_, isRejected := errors.AsType[*client.RejectedError](err)
-	return isRefused || isRejected || errors.Is(err, launch.ErrBondedWithoutKey)
+	return errors.As(err, new(*client.RefusedError)) || errors.As(err, new(*outcomeError))
 }
 
 // computeSettleChecksum binds the arguments of tx settle to each other and to the chain. No node can, because none may know
@@ -55,7 +52,7 @@ command's --key and --node.
 
 This succeeds if the transaction executed. It fails with sequence_consumed if the transaction can never
 execute, and with the exchange's reason if that rejected it. Only then is the first command safe to repeat.
-Every other failure has the code unconfirmed.`,
+After partially_executed or payment_refused, funds have moved. Every other failure has the code unconfirmed.`,
 		Example: "  kaldera tx settle TRANSACTION_ID --from ADDRESS --lane 1 --sequence 17 --checksum 5f1c0a9e",
 		Args:    cobra.ExactArgs(1),
 	}

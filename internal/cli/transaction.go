@@ -180,12 +180,14 @@ func runTransaction(command *cobra.Command, send sendAction) *cobra.Command {
 
 // printReceipt prints the result of a Trader's call, and returns its error.
 func printReceipt(command *cobra.Command, outcome *receipt, err error) error {
-	if err != nil {
+	if err != nil && outcome == nil {
+		return err
+	} else if err != nil {
 		printPartialEffects(command, outcome)
 		if rejected, isRejected := errors.AsType[*client.RejectedError](err); isRejected && hasAppliedBond(outcome) {
-			return fmt.Errorf("%w: %s", launch.ErrBondedWithoutKey, rejected.Error())
+			err = fmt.Errorf("%w: %s", launch.ErrBondedWithoutKey, rejected.Error())
 		}
-		return err
+		return &outcomeError{err, outcome.ID}
 	}
 	printSuccess(command, outcome.ID, outcome, func(output io.Writer) { printOutcome(output, outcome) })
 	return nil
@@ -211,7 +213,7 @@ func printPartialEffects(command *cobra.Command, outcome *api.TransactionLookup)
 		return
 	}
 	for _, operation := range outcome.Operations {
-		if operation.Status == api.OperationApplied || operation.Payout != nil {
+		if operation.Status == api.OperationApplied || operation.Payout != nil || operation.Deposit != nil {
 			printNotice(command, "%s", operation.Summary)
 		}
 	}
