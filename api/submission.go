@@ -15,6 +15,11 @@ const (
 	SubmissionContentType = "application/x-ndjson"
 	// FirstUpdateMsMax is the time within which a node sends the first SubmissionUpdate, or an Error.
 	FirstUpdateMsMax = 1000
+	// GenesisHeader names the optional request header with the genesis hash, in hexadecimal, of the exchange for which a
+	// SubmissionRequest is meant. A node of another exchange submits nothing, and answers with CodeOtherExchange.
+	GenesisHeader = "Kaldera-Genesis-Hash"
+	// CodeOtherExchange is the Error.Code for a GenesisHeader that differs from the node's genesis hash.
+	CodeOtherExchange = "other_exchange"
 )
 
 // Stage says how far a transaction has come. A fork or a ledger failover can move a transaction back from any

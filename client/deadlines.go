@@ -160,11 +160,14 @@ func (t *Trader) CancelAllAfter(ctx context.Context, blockCount uint32) (*api.Tr
 // CancelAllAfterPeriod sets the dead-man switch: unless it is set again, the exchange cancels all of the account's orders after
 // period. The zero Period turns the switch off. The outcome names the account and the number of its open orders.
 func (t *Trader) CancelAllAfterPeriod(ctx context.Context, period Period) (_ *api.TransactionLookup, err error) {
+	ctx, registration := t.sender.registerOperation(ctx, protocol.ScheduleCancelAll{})
+	defer registration.finish(&err)
 	var expiry Expiry
 	if period != (Period{}) {
 		if expiry, err = t.ResolvePeriod(ctx, period); err != nil {
 			return nil, err
 		}
 	}
-	return t.Execute(ctx, expiry.NewSwitch())
+	defer t.endPreflightReuse()
+	return t.executeOperations(ctx, sendOptions{registration: registration}, expiry.NewSwitch())
 }

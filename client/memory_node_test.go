@@ -94,6 +94,9 @@ type memoryNodes struct {
 	responseDelay time.Duration
 	// hasStreams is set unless the nodes refuse the trader stream, like those of 5461ec3.
 	hasStreams bool
+	// genesisHash is that of the nodes' greetings and statuses. ignoresGenesisHeader makes them behave like those of 699c950e.
+	genesisHash          ledger.Hash
+	ignoresGenesisHeader bool
 	// headLagBlocks makes every node show an older signed head.
 	headLagBlocks uint64
 	// omitsBlock0 makes the nodes show no head before block 1, like real ones.
@@ -105,7 +108,7 @@ type memoryNodes struct {
 }
 
 func newMemoryNodes(base *memoryLedger, behaviors ...nodeBehavior) *memoryNodes {
-	network := &memoryNodes{base: base, nodes: make([]memoryNode, len(behaviors))}
+	network := &memoryNodes{base: base, nodes: make([]memoryNode, len(behaviors)), genesisHash: testGenesisHash}
 	network.setBehaviors(behaviors...)
 	return network
 }
@@ -124,11 +127,15 @@ func (m *memoryNodes) newClient() *Client {
 	return require.Value(New(urls...)).WithHTTPClient(&http.Client{Transport: m}).WithNetworkID(newTestNetwork().NetworkID)
 }
 
-var testCustody = ledger.Address{0xc}
+var (
+	testCustody     = ledger.Address{0xc}
+	testGenesisHash = ledger.Hash{0x9}
+)
 
 func newTestNetwork() *api.Network {
 	described := protocol.Network{
 		ChainID: testChainID, ProducerKey: newTestKey(producerIndex).PublicKey(), CustodyAddress: testCustody, Catalog: protocol.NewDefaultCatalog(),
+		GenesisHash: testGenesisHash,
 	}
 	return &api.Network{
 		NetworkID: described.ComputeID(), Descriptor: described.Encode(), ChainID: testChainID, BlockIntervalMs: testBlockIntervalMs,
@@ -188,6 +195,9 @@ func (m *memoryNodes) serve(request *http.Request) (*http.Response, error) {
 	case request.Method == http.MethodGet:
 		return newJSONResponse(http.StatusOK, m.readResource(request, behavior))
 	}
+	if expected := request.Header.Get(api.GenesisHeader); expected != "" && expected != m.genesisHash.String() && !m.ignoresGenesisHeader {
+		return newJSONResponse(http.StatusConflict, api.Error{Code: api.CodeOtherExchange})
+	}
 	var body api.SubmissionRequest
 	require.NoError(m.base.t, json.NewDecoder(request.Body).Decode(&body))
 	var transactions []*ledger.SignedTransaction
@@ -242,7 +252,8 @@ func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior)
 			}
 		}
 		return &api.LedgerAccount{Exists: account.Exists, Height: account.Height, Sequences: account.Sequences, PendingSequences: account.PendingSequences,
-			Balances: map[string]string{testCoin: protocol.FormatAmount(account.Balances[testCoin], 3)}}
+			AuthorityVersion: account.AuthorityVersion,
+			Balances:         map[string]string{testCoin: protocol.FormatAmount(account.Balances[testCoin], 3)}}
 	}
 	var id ledger.Hash
 	if id.UnmarshalText([]byte(path.Base(request.URL.Path))) == nil {
@@ -261,7 +272,7 @@ func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior)
 	case "network":
 		return newTestNetwork()
 	case "status":
-		return api.Status{State: api.StateLive, AsOf: api.AsOf{Height: require.Value(m.base.GetInfo(request.Context())).Head.Height}}
+		return api.Status{State: api.StateLive, GenesisHash: m.genesisHash, AsOf: api.AsOf{Height: require.Value(m.base.GetInfo(request.Context())).Head.Height}}
 	case "preflight":
 		market := api.Market{TickSize: "0.001", LotSize: "0.001", OrderValueMin: "1", ReferencePrice: "4"}
 		return api.Preflight{

@@ -83,7 +83,7 @@ func (s *memoryStream) run() {
 			}
 		}
 	}()
-	message := require.Value((&traderstream.Greeting{Version: traderstream.Version, HeartbeatMs: testStreamHeartbeatMs}).Encode())
+	message := require.Value((&traderstream.Greeting{Version: traderstream.Version, GenesisHash: s.genesisHash, HeartbeatMs: testStreamHeartbeatMs}).Encode())
 	for err := s.socket.Write(ctx, websocket.MessageBinary, message); err == nil; err = cmp.Or(err, ctx.Err()) {
 		s.base.mutex.Lock()
 		changed, height := s.base.changed, s.base.simulator.Head().Height

@@ -25,7 +25,7 @@ const (
 	remainderOrder
 )
 
-// buildOrder sets options.needsPriceGuard if it has checked the price only against an old preflight.
+// buildOrder sets options.checkPrice if it has checked the price only against an old preflight.
 func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpose, options *sendOptions) (operation protocol.PlaceOrder, err error) {
 	marketID, err := t.FindMarket(ctx, order.Market)
 	if err != nil {
@@ -39,7 +39,15 @@ func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpo
 	symbol, needsPrices := t.Catalog().FormatMarket(marketID), !order.AllowFarPrice
 	if old := t.combinePreflights(symbol); old.Preflight != nil && purpose == newOrder && t.sender.hasLiveStream() &&
 		check(old) == nil && t.canReusePreflight(old, operation, streamPreflightTime) {
-		options.needsPriceGuard = needsPrices
+		if built := operation; needsPrices {
+			options.checkPrice = func(ctx context.Context) error {
+				current, err := t.joinPreflight(ctx, symbol)
+				if err != nil {
+					return err
+				}
+				return t.checkPrice(built, current.Market, current.Market.PriceBandBasisPoints)
+			}
+		}
 		return operation, nil
 	}
 	err = t.checkOrder(ctx, symbol, func(old preflight) bool { return !needsPrices && t.canReusePreflight(old, operation, liveStatusTime) }, check)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
@@ -114,6 +115,8 @@ type Sender struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
+	// accountReads shares one read among the transactions that a key rotation has outdated.
+	accountReads singleflight.Group
 
 	mutex sync.Mutex
 	driver

@@ -118,6 +118,23 @@ func (s *Sender) acceptsNodeAccount(address ledger.Address) bool {
 	return s.accounts[address] == nil && !s.options.IsKeyShared
 }
 
+// startNoOpAfterRead is addNoOp with the authority version that the ledger has now. It needs the mutex.
+func (s *Sender) startNoOpAfterRead(lane submit.Lane, sequence uint64) {
+	if sender := s.accounts[lane.Account]; sender != nil {
+		sender.isStale = true
+	}
+	s.workers.Go(func() {
+		_, _, _ = s.accountReads.Do(lane.Account.String(), func() (any, error) { // After an error, the next refusal repeats the read.
+			return nil, s.loadAccounts(s.lifetime, []ledger.Address{lane.Account})
+		})
+		s.update(func() {
+			if !s.isClosed {
+				s.addNoOp(lane, sequence)
+			}
+		})
+	})
+}
+
 // startGapChecks answers submit.OutputReadAccount for those of lanes in which a no-op could help. It needs the mutex.
 func (s *Sender) startGapChecks(lanes []submit.Lane) {
 	isListed := map[submit.Lane]bool{}
@@ -137,6 +154,7 @@ func (s *Sender) startGapChecks(lanes []submit.Lane) {
 			if err == nil {
 				s.update(func() {
 					s.accounts[lane.Account].sequences[lane.Index] = state.PendingSequences[lane.Index] // A node may have overstated it.
+					s.accounts[lane.Account].authorityVersion = state.AuthorityVersion
 					s.machine.FillGaps(lane, state.PendingSequences[lane.Index])
 				})
 			}

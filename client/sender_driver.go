@@ -35,6 +35,9 @@ type driver struct {
 
 	entries  map[ledger.Hash]*entry
 	accounts map[ledger.Address]*account
+	// preparingCalls holds the calls that have neither a ticket nor a sequence number yet. callCount is the last ordinal of a call.
+	preparingCalls map[*callRegistration]bool
+	callCount      uint64
 	// isCheckingExchange is set while startExchangeCheck runs.
 	isCheckingExchange bool
 	// failureCount counts the failures since the last answer.
@@ -47,7 +50,7 @@ type driver struct {
 func newDriver(config submit.Config) driver {
 	return driver{
 		machine: submit.New(config), nodes: make([]nodeState, config.NodeCount), startTime: time.Now(), timerTime: submit.Never,
-		entries: map[ledger.Hash]*entry{}, accounts: map[ledger.Address]*account{},
+		entries: map[ledger.Hash]*entry{}, accounts: map[ledger.Address]*account{}, preparingCalls: map[*callRegistration]bool{},
 	}
 }
 
@@ -106,9 +109,12 @@ func (s *Sender) applyOutputs() {
 			case submit.OutputRelease:
 				s.getLink(output.Node).Release(output.IDs)
 			case submit.OutputSignNoOp:
-				if e != nil && slices.Contains(senderCodes, output.Code) {
+				switch {
+				case e != nil && slices.Contains(senderCodes, output.Code):
 					s.endEntry(e, nil, s.explainUnconfirmed(e, e.describeUnconfirmed(submit.ReasonUnresolved)))
-				} else {
+				case output.Code == ledger.SubmitWrongAuthority && s.client != nil:
+					s.startNoOpAfterRead(output.Lane, output.Sequence)
+				default:
 					s.addNoOp(output.Lane, output.Sequence)
 				}
 			case submit.OutputReadAccount:

@@ -51,7 +51,15 @@ func (h linkHandler) HandleUpdate(update *api.SubmissionUpdate) {
 }
 
 func (h linkHandler) HandleFailure(ids []ledger.Hash, err error) {
-	h.sender.update(func() { h.sender.applyFailure(h.node, ids, transport.Classify(err), err) })
+	h.sender.update(func() {
+		if errors.Is(err, transport.ErrNoPriceGuard) {
+			h.sender.startPriceChecks(h.node, ids)
+			return
+		}
+		if h.sender.applyFailure(h.node, ids, transport.Classify(err), err); errors.Is(err, transport.ErrOtherGenesis) {
+			h.sender.startExchangeCheck(h.node)
+		}
+	})
 }
 
 func (h linkHandler) HandleCredit() { h.sender.update(h.sender.machine.RetryCredit) }
@@ -87,7 +95,7 @@ func (s *Sender) sendEntries(node int, ids []ledger.Hash) {
 		if e.attempts != nil || (e.call != nil && e.call.awaitsMempool) {
 			transaction.Flags |= traderstream.FlagMempool
 		}
-		if e.call != nil && e.call.needsPriceGuard {
+		if e.call != nil && e.call.checkPrice != nil {
 			transaction.Flags |= traderstream.FlagPriceGuard
 		}
 		e.node, e.wasSent = node, true
@@ -114,6 +122,48 @@ func (s *Sender) sendOldDeposit(node int, e *entry, transaction *transport.Trans
 			}
 		}
 	})
+}
+
+// startPriceChecks stands in for the price guard of node, which the entries with ids can reach only over HTTP.
+func (s *Sender) startPriceChecks(node int, ids []ledger.Hash) {
+	for _, id := range ids {
+		if e := s.entries[id]; e != nil && e.node == node && e.call != nil && e.call.checkPrice != nil {
+			checkPrice := e.call.checkPrice
+			s.workers.Go(func() { s.sendAfterPriceCheck(node, e, checkPrice) })
+		}
+	}
+}
+
+func (s *Sender) sendAfterPriceCheck(node int, e *entry, checkPrice func(context.Context) error) {
+	ids, err := []ledger.Hash{e.submission.id}, checkPrice(s.lifetime)
+	if errors.Is(err, ErrFarPrice) { // Another node may have taken the order before the market moved, and its outcome is then due.
+		if known, lookupErr := s.client.GetLedgerTransaction(s.lifetime, ids[0]); lookupErr == nil && known.Status != api.TransactionUnknown {
+			err = nil
+		}
+	}
+	s.update(func() {
+		switch {
+		case s.entries[ids[0]] != e || e.call.checkPrice == nil:
+		case err == nil:
+			if e.call.checkPrice = nil; e.node == node {
+				s.sendEntries(node, ids)
+			}
+		case errors.Is(err, ErrFarPrice):
+			s.abandonEntry(e, node, traderstream.CodeFarPrice, err)
+		case errors.Is(err, ErrOverloaded): // A cancel behind it must not wait for the read.
+			s.abandonEntry(e, node, api.CodeOverloaded, err)
+		default:
+			if s.applyFailure(node, ids, submit.Failure{Kind: submit.FailurePostponed}, err); errors.Is(err, ErrOtherExchange) {
+				s.startExchangeCheck(node)
+			}
+		}
+	})
+}
+
+// abandonEntry replaces e, which cause has kept from node, with a no-op. code is a key of declineErrors.
+func (s *Sender) abandonEntry(e *entry, node int, code ledger.SubmitCode, cause error) {
+	s.recordRefusal(e, &api.Refusal{Code: code, Message: cause.Error()})
+	s.machine.Abandon(e.submission.id, node, code)
 }
 
 func (s *Sender) applyUpdate(node int, update *api.SubmissionUpdate) {
@@ -176,11 +226,10 @@ func (s *Sender) applyFailure(node int, ids []ledger.Hash, failure submit.Failur
 	if failure.Code == traderstream.CodeFarPrice {
 		ids = slices.DeleteFunc(ids, func(id ledger.Hash) bool {
 			e := s.entries[id]
-			if e == nil || e.call == nil || !e.call.needsPriceGuard {
+			if e == nil || e.call == nil || e.call.checkPrice == nil {
 				return false
 			}
-			s.recordRefusal(e, &api.Refusal{Code: traderstream.CodeFarPrice, Message: err.Error()})
-			s.machine.Abandon(id, node, traderstream.CodeFarPrice)
+			s.abandonEntry(e, node, traderstream.CodeFarPrice, err)
 			return true
 		})
 		if len(ids) == 0 {
@@ -215,7 +264,7 @@ func (s *Sender) applyFailure(node int, ids []ledger.Hash, failure submit.Failur
 
 // startExchangeCheck ends the calls that wait for an exchange which has ended, according to node and to every other that answers.
 func (s *Sender) startExchangeCheck(node int) {
-	if s.isCheckingExchange || len(s.entries) == 0 {
+	if s.isClosed || s.isCheckingExchange || len(s.entries) == 0 {
 		return
 	}
 	s.isCheckingExchange = true
@@ -231,7 +280,8 @@ func (s *Sender) startExchangeCheck(node int) {
 				return
 			}
 			for _, e := range s.entries {
-				if !e.isNoOp && concernsExchange(s.network, e.transaction.Operations) {
+				// A halted node still forwards the others. One of another exchange gets nothing.
+				if errors.Is(err, transport.ErrOtherGenesis) || (!e.isNoOp && concernsExchange(s.network, e.transaction.Operations)) {
 					s.endEntry(e, nil, s.explainUnconfirmed(e, err))
 				}
 			}
@@ -246,10 +296,10 @@ func (s *Sender) checkNode(node int) error {
 	switch status, err := s.client.caller.FetchStatus(ctx, node); {
 	case err != nil:
 		return err
+	case !status.GenesisHash.IsZero() && status.GenesisHash != s.network.GenesisHash:
+		return fmt.Errorf("%w: %w: it has genesis %s, expected %s", errExchangeEnded, transport.ErrOtherGenesis, status.GenesisHash, s.network.GenesisHash)
 	case nodepool.HasSeenTheft(status):
 		return fmt.Errorf("%w: it is frozen since a theft in block %d", errExchangeEnded, status.Halt.Height)
-	case !status.GenesisHash.IsZero() && status.GenesisHash != s.network.GenesisHash:
-		return fmt.Errorf("%w: the node now has genesis %s, expected %s", errExchangeEnded, status.GenesisHash, s.network.GenesisHash)
 	case !nodepool.IsCurrent(status):
 		return nodepool.ErrStale
 	default:

@@ -50,7 +50,9 @@ func (t *Trader) GrantTradeKeyFor(ctx context.Context, key ledger.Address, perio
 
 // GrantTradeKeyWithAllowance is GrantTradeKeyFor with the number of relay fees that the key may cost the account on an EVM chain.
 // A thief of the key can collect that many. 0 stands for protocol.DefaultFeeAllowance, and each grant replaces what remains.
-func (t *Trader) GrantTradeKeyWithAllowance(ctx context.Context, key ledger.Address, period Period, feeAllowance uint32) (*api.TransactionLookup, error) {
+func (t *Trader) GrantTradeKeyWithAllowance(ctx context.Context, key ledger.Address, period Period, feeAllowance uint32) (_ *api.TransactionLookup, err error) {
+	ctx, registration := t.sender.registerOperation(ctx, protocol.GrantTradeKey{Key: key})
+	defer registration.finish(&err)
 	switch {
 	case feeAllowance != 0 && !t.network.ChainID.IsEVM():
 		return nil, fmt.Errorf("the fee allowance is %d, but only an EVM chain has relay fees", feeAllowance)
@@ -74,7 +76,7 @@ func (t *Trader) GrantTradeKeyWithAllowance(ctx context.Context, key ledger.Addr
 	grant := protocol.GrantTradeKey{Key: key, ExpiryHeight: expiry.Height, Deadline: expiry.Deadline, FeeAllowance: feeAllowance}
 	request := Request{Key: t.key, Lane: t.selectTradeKeyLane(key, lane), Operations: append(protocol.WrapOperations(grant), creation...)}
 	defer t.endPreflightReuse()
-	return t.executeOnExchange(ctx, request, sendOptions{})
+	return t.executeOnExchange(ctx, request, sendOptions{registration: registration})
 }
 
 // buildAccountCreation returns the operation that creates the ledger account of address, or nothing if it exists.

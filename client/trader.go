@@ -37,6 +37,7 @@ type TraderOptions struct {
 //
 //   - *RejectedError: the exchange rejected an operation, for good unless Provisional is set. The outcome is returned too.
 //   - ErrPaymentRefused: the payout is claimable. The outcome is returned too.
+//   - ErrPartiallyExecuted: funds have moved although the call has missed its goal. The outcome is returned too.
 //   - *UnconfirmedError: the transaction may still execute.
 //   - any other error, such as *RefusedError or ErrOverloaded: nothing was executed.
 type Trader struct {
@@ -156,6 +157,8 @@ func (t *Trader) executeOperations(ctx context.Context, options sendOptions, ope
 	hasWithdrawal, hasQuotes := false, false
 	for _, operation := range operations {
 		switch operation := operation.(type) {
+		case protocol.CancelOrder, protocol.CancelAll, protocol.ScheduleCancelAll:
+			options.undoesCalls = true
 		case protocol.PlaceOrder:
 			options.placedIDs = append(options.placedIDs, operation.ID)
 		case protocol.ReplaceOrder:
@@ -164,7 +167,7 @@ func (t *Trader) executeOperations(ctx context.Context, options sendOptions, ope
 				options.placedIDs = append(options.placedIDs, operation.Order.ID)
 			}
 		case protocol.ReplaceLadder:
-			hasQuotes = hasQuotes || operation.CountQuotes() > 0
+			hasQuotes, options.undoesCalls = hasQuotes || operation.CountQuotes() > 0, true
 		case protocol.Swap:
 			options.placedIDs = append(options.placedIDs, operation.ID)
 		case protocol.Withdraw:
@@ -190,7 +193,11 @@ func (t *Trader) ExecuteRequest(
 	return t.executeOnExchange(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, sendOptions{})
 }
 
-func (t *Trader) executeOnExchange(ctx context.Context, request Request, options sendOptions) (*api.TransactionLookup, error) {
+func (t *Trader) executeOnExchange(ctx context.Context, request Request, options sendOptions) (_ *api.TransactionLookup, err error) {
+	if options.registration == nil {
+		ctx, options.registration = t.sender.registerRequest(ctx, request.Operations)
+		defer options.registration.finish(&err)
+	}
 	if err := t.checkReceiptsAvailable(ctx, request.Operations); err != nil {
 		return nil, err
 	}

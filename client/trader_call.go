@@ -18,8 +18,13 @@ import (
 type sendOptions struct {
 	// isOrder is set if the call fails with ErrOverloaded once it has waited orderTimeout for capacity.
 	isOrder bool
-	// needsPriceGuard asks the node to compare the price with its own, because the Trader has only old ones.
-	needsPriceGuard bool
+	// checkPrice is set while the order's price has been compared only with old ones. A node compares it with its own on a
+	// stream. Before an HTTP request, checkPrice does so with a new preflight.
+	checkPrice func(context.Context) error
+	// registration is set if the method has called registerCall before its first read.
+	registration *callRegistration
+	// undoesCalls is set if an operation cancels orders or replaces the dead-man switch.
+	undoesCalls bool
 	// placedIDs and replacedIDs list the ids of the transaction's orders.
 	placedIDs, replacedIDs []uint64
 	// ignoresUnknownOrder makes that rejection of a cancel_all count as a success.
@@ -36,8 +41,6 @@ type sendOptions struct {
 type traderCall struct {
 	sendOptions
 	request Request
-	// operations is nil until isSupersededBy has decoded those of request.
-	operations []protocol.Operation
 	// awaitsMempool is set if the caller must hear of the admission to the mempool.
 	awaitsMempool bool
 	// formatErr says why the ledger would find request malformed, and deadline ends the wait of an order for capacity.
@@ -121,7 +124,8 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 	}
 	if t.wallet != nil {
 		if slices.ContainsFunc(request.Operations, needsEVMTransaction) {
-			return t.executeWithWallet(ctx, request.Operations, options.recipient)
+			t.sender.update(func() { t.sender.failSupersededCalls(options.registration) })
+			return t.executeWithWallet(ctx, request.Operations, options)
 		}
 		request.Lane = max(request.Lane, protocol.LaneData) // The wallet's EVM transactions take protocol.LaneTransfer.
 		request.recipient = options.recipient

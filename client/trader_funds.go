@@ -37,7 +37,9 @@ func (e *InsufficientFundsError) Error() string {
 
 // Deposit moves coins from the ledger to the exchange. memo is empty or a deposit memo, such as
 // "buy 100 KAL @ 0.25". While payouts stall or the price is stale, it returns ErrSettlementStalled.
-func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (*api.TransactionLookup, error) {
+func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (_ *api.TransactionLookup, err error) {
+	ctx, registration := t.sender.registerCall(ctx, func() []protocol.Operation { return []protocol.Operation{t.sender.decodeMemo(funds.Asset, memo)} })
+	defer registration.finish(&err)
 	coin, amount, err := t.parseCoins(ctx, funds)
 	if err != nil {
 		return nil, err
@@ -45,7 +47,7 @@ func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (*api.Tr
 	if _, err := t.parseDepositMemo(coin, memo); err != nil {
 		return nil, err
 	}
-	return t.transferCoins(ctx, coin, ledger.Transfer{To: t.network.CustodyAddress, Amount: amount, Memo: memo}, sendOptions{})
+	return t.transferCoins(ctx, coin, ledger.Transfer{To: t.network.CustodyAddress, Amount: amount, Memo: memo}, sendOptions{registration: registration})
 }
 
 // Withdraw pays coins from the exchange to recipient on the ledger, and waits for the payment. nil and
@@ -82,7 +84,7 @@ func (t *Trader) Withdraw(
 
 // Transfer pays another account: tokens from the balance on the exchange, and coins from the
 // balance on the ledger. On an EVM chain recipient is a ledger.WalletAddress, as for Withdraw.
-func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Recipient) (*api.TransactionLookup, error) {
+func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Recipient) (_ *api.TransactionLookup, err error) {
 	asset, amount, err := t.parseFunds(ctx, funds)
 	if err != nil {
 		return nil, err
@@ -96,7 +98,9 @@ func (t *Trader) Transfer(ctx context.Context, funds Funds, recipient ledger.Rec
 	case address == t.network.CustodyAddress:
 		return nil, errors.New("the recipient is the custody address, which accepts only deposits")
 	case t.Catalog().IsCoin(asset):
-		return t.transferCoins(ctx, asset, ledger.Transfer{To: address, Amount: amount}, sendOptions{recipient: recipient})
+		ctx, registration := t.sender.registerOperation(ctx, nil)
+		defer registration.finish(&err)
+		return t.transferCoins(ctx, asset, ledger.Transfer{To: address, Amount: amount}, sendOptions{recipient: recipient, registration: registration})
 	}
 	if err := t.CheckAvailable(ctx, asset, amount); err != nil {
 		return nil, err

@@ -35,7 +35,15 @@ type Ladder struct {
 //
 // The outcome has one operation for each ladder, whose quotes are the bids and then the asks, each from the best price on.
 // The exchange accepts or rejects each quote by itself, and a rejected quote is no error. Calls need not wait for each other.
-func (t *Trader) ReplaceLadder(ctx context.Context, ladders ...Ladder) (*api.TransactionLookup, error) {
+func (t *Trader) ReplaceLadder(ctx context.Context, ladders ...Ladder) (_ *api.TransactionLookup, err error) {
+	ctx, registration := t.sender.registerCall(ctx, func() []protocol.Operation {
+		operations := make([]protocol.Operation, len(ladders))
+		for index, ladder := range ladders {
+			operations[index] = protocol.ReplaceLadder{Market: t.findKnownMarket(ladder.Market), Bids: make([]protocol.Quote, min(1, len(ladder.Bids)+len(ladder.Asks)))}
+		}
+		return operations
+	})
+	defer registration.finish(&err)
 	if err := t.checkRulesVersion(ctx, protocol.LadderRulesVersion, "a ladder"); err != nil {
 		return nil, err
 	}
@@ -47,7 +55,8 @@ func (t *Trader) ReplaceLadder(ctx context.Context, ladders ...Ladder) (*api.Tra
 		}
 		operations[index] = operation
 	}
-	return t.Execute(ctx, operations...)
+	defer t.endPreflightReuse()
+	return t.executeOperations(ctx, sendOptions{registration: registration}, operations...)
 }
 
 // ReserveOrderIDs returns the first of count consecutive ids, which the Trader never returns again. It is a protocol.ReplaceLadder's FirstID.

@@ -62,14 +62,18 @@ type OrderChange struct {
 }
 
 // PlaceOrder checks order against the market's rules, its prices and the balance, and places it.
-func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionLookup, error) {
+func (t *Trader) PlaceOrder(ctx context.Context, order Order) (_ *api.TransactionLookup, err error) {
 	order.ID = cmp.Or(order.ID, generatedOrderIDMin+rand.Uint64N(9*generatedOrderIDMin))
+	ctx, registration := t.sender.registerCall(ctx, func() []protocol.Operation {
+		return []protocol.Operation{protocol.PlaceOrder{ID: order.ID, Market: t.findKnownMarket(order.Market)}}
+	})
+	defer registration.finish(&err)
 	if order.TriggerPrice != "" {
 		if err := t.checkRulesVersion(ctx, protocol.StopRulesVersion, "a stop order"); err != nil {
 			return nil, err
 		}
 	}
-	var options sendOptions
+	options := sendOptions{registration: registration}
 	operation, err := t.buildOrder(ctx, order, newOrder, &options)
 	if err == nil && order.ExpiresIn != (Period{}) {
 		var expiry Expiry
@@ -82,7 +86,8 @@ func (t *Trader) PlaceOrder(ctx context.Context, order Order) (*api.TransactionL
 		return nil, err
 	}
 	if order.Type == protocol.MarketOrder {
-		return t.Execute(ctx, operation)
+		defer t.endPreflightReuse()
+		return t.executeOperations(ctx, options, operation)
 	}
 	t.addOrderFunds(&t.orderedAmounts, operation)
 	outcome, err := t.executeOperations(ctx, options, operation)

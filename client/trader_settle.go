@@ -175,7 +175,7 @@ func (s *settlement) isNoOpFinallyRefused(ctx context.Context) (isRefused bool) 
 	ctx, cancel := context.WithTimeout(ctx, nodepool.RequestTimeout)
 	defer cancel()
 	body := api.SubmissionRequest{Until: api.StageFinal, Transactions: [][]byte{ledger.SignTransaction(s.network.ChainID, s.noOp, s.key).Encode()}}
-	request := nodepool.Call{Target: api.SubmissionsPath, Body: body}
+	request := nodepool.Call{Target: api.SubmissionsPath, Body: body, GenesisHash: s.network.GenesisHash}
 	_ = transport.ReadUpdates(ctx, s.client.caller, s.client.caller.GetSelected(), request, func(update *api.SubmissionUpdate) { // An error refuses nothing.
 		cancel()
 		isRefused = slices.ContainsFunc(update.Transactions, func(progress api.TransactionProgress) bool {

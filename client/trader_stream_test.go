@@ -118,7 +118,7 @@ func TestUrgentCallFailsTheWaitingCallThatWouldOutliveIt(t *testing.T) {
 		waiting           []protocol.Operation
 		unrelated, urgent protocol.Operation
 	}{
-		{[]protocol.Operation{ladder}, protocol.CancelOrder{ID: 12}, protocol.CancelOrder{ID: 11}},
+		{[]protocol.Operation{ladder}, protocol.CancelAll{Market: 1}, protocol.CancelOrder{ID: 99}},
 		{[]protocol.Operation{protocol.GrantTradeKey{Key: ledger.Address{1}, ExpiryHeight: 99}}, protocol.RevokeTradeKey{Key: ledger.Address{2}}, protocol.RevokeTradeKey{Key: ledger.Address{1}}},
 		{[]protocol.Operation{ladder, protocol.ScheduleCancelAll{}}, protocol.CancelAll{Market: 1}, protocol.ScheduleCancelAll{}},
 	} {

@@ -149,7 +149,7 @@ func (t *Trader) parseDepositMemo(coin protocol.AssetID, memo string) (_ protoco
 }
 
 // executeWithWallet sends operations, of which one needsEVMTransaction.
-func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Operation, recipient ledger.Recipient) (*api.TransactionLookup, error) {
+func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Operation, options sendOptions) (*api.TransactionLookup, error) {
 	wallet, err := t.getWallet()
 	if err != nil {
 		return nil, err
@@ -157,7 +157,7 @@ func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Oper
 	if len(operations) != 1 {
 		return nil, fmt.Errorf("the request has %d operations, but a wallet sends a payment, a grant, a revocation or a substitute key alone", len(operations))
 	}
-	if err := t.checkEVMRecipient(ctx, operations[0], recipient); err != nil {
+	if err := t.checkEVMRecipient(ctx, operations[0], options.recipient); err != nil {
 		return nil, err
 	}
 	calls, err := wallet.BuildCalls(ctx, t.keyAddress, operations[0])
@@ -173,14 +173,11 @@ func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Oper
 			return nil, fmt.Errorf("approve the deposit, which was not sent: %w", err)
 		}
 	}
-	return t.sendWalletCall(ctx, calls[len(calls)-1])
-}
-
-func (t *Trader) sendWalletCall(ctx context.Context, call evmwallet.Call) (*api.TransactionLookup, error) {
-	sent, err := t.wallet.Send(ctx, call)
+	sent, err := wallet.Send(ctx, calls[len(calls)-1])
 	if err != nil {
 		return nil, err
 	}
+	t.sender.update(options.registration.endPreparation)
 	return t.waitForWalletOutcome(ctx, sent, true)
 }
 
@@ -217,5 +214,9 @@ func (t *Trader) ClaimPayment(ctx context.Context, coin string, recipient ledger
 	if err != nil {
 		return nil, err
 	}
-	return t.sendWalletCall(ctx, call)
+	sent, err := t.wallet.Send(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	return t.waitForWalletOutcome(ctx, sent, true)
 }

@@ -16,6 +16,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -53,6 +54,8 @@ type Caller struct {
 type Call struct {
 	Target         string
 	Body, Response any
+	// GenesisHash, unless zero, is sent as api.GenesisHeader.
+	GenesisHash ledger.Hash
 }
 
 // RawBody is a Call.Response for content that need not be JSON.
@@ -112,6 +115,9 @@ func (c Caller) Open(ctx context.Context, index int, request Call) (*http.Respon
 		return nil, err
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
+	if !request.GenesisHash.IsZero() {
+		httpRequest.Header.Set(api.GenesisHeader, request.GenesisHash.String())
+	}
 	response, err := c.HTTPClient.Do(httpRequest)
 	if err != nil {
 		return nil, errors.Unwrap(err) // Do returns a *url.Error, which would repeat the URL.

@@ -202,6 +202,10 @@ func (m *Machine) ApplyVerdict(id ledger.Hash, verdict Verdict) {
 		m.startUnconfirmedTimer(e, ReasonUnproven)
 		m.retryEntry(e, e.claimingNode)
 		e.claimingNode, e.isIncluded, e.unconfirmedReason = noNode, false, ReasonUnproven
+		// No receipt proves a key rotation, and the sequence number is still unused. The new key can sign a no-op for it.
+		if e.cause == ledger.SubmitWrongAuthority {
+			m.abandonEntry(e, e.cause)
+		}
 	}
 }
 

@@ -169,7 +169,36 @@ func (c *connection) run(ctx context.Context) {
 	isNodeFailure := Classify(err).Kind == submit.FailureDeclined || (isAnswer && answer.Status >= http.StatusInternalServerError) ||
 		(isConnectionFailure(ctx, err) && c.stream.wasRecentlyLive())
 	lacksCapacity := isAnswer && (answer.Code == api.CodeOverloaded || answer.Code == api.CodeRateLimited)
-	c.end(context.Cause(ctx), !isOpen && (lacksCapacity || !isNodeFailure))
+	usesHTTP := !isOpen && (lacksCapacity || !isNodeFailure) && !errors.Is(err, ErrOtherGenesis)
+	if err = context.Cause(ctx); usesHTTP && c.stream.hasSeenOtherGenesis.Load() {
+		statusErr := c.stream.checkStatusGenesis(context.WithoutCancel(ctx))
+		usesHTTP, err = statusErr == nil, cmp.Or(statusErr, err)
+	}
+	c.end(err, usesHTTP)
+}
+
+// checkStatusGenesis stands in for a greeting, because a node of 699c950e ignores api.GenesisHeader.
+func (s *stream) checkStatusGenesis(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	status, err := s.caller.FetchStatus(ctx, s.node)
+	if err != nil {
+		return err
+	}
+	return s.checkGenesis(status.GenesisHash)
+}
+
+// checkGenesis ends the use of HTTP unless the node's genesisHash is that of the network.
+func (s *stream) checkGenesis(genesisHash ledger.Hash) error {
+	if genesisHash == s.network.GenesisHash {
+		return nil
+	}
+	s.hasSeenOtherGenesis.Store(true)
+	s.liveTime.Store(nil)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.upgradeTime = time.Time{}
+	return fmt.Errorf("%w: it has genesis %s, expected %s", ErrOtherGenesis, genesisHash, s.network.GenesisHash)
 }
 
 // isConnectionFailure reports whether the handshake that ended with err got no answer.
@@ -193,8 +222,8 @@ func (c *connection) open(ctx context.Context) (*websocket.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if greeting.GenesisHash != c.stream.network.GenesisHash { // Its compact outcomes would refer to another catalog.
-		return nil, fmt.Errorf("the node has genesis %s, expected %s", greeting.GenesisHash, c.stream.network.GenesisHash)
+	if err := c.stream.checkGenesis(greeting.GenesisHash); err != nil {
+		return nil, err
 	}
 	c.stream.mutex.Lock()
 	defer c.stream.mutex.Unlock()
@@ -223,7 +252,7 @@ func (c *connection) end(err error, usesHTTP bool) {
 			}
 		}
 		if clear(link.follows); usesHTTP {
-			link.getFallback().Send(transactions)
+			link.sendOverHTTP(transactions)
 		}
 	}
 	waitingLinks := c.creditQueue

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -25,13 +26,17 @@ const (
 )
 
 // newHTTPLink returns the Link through api.SubmissionsPath of one node. The node resubmits transactions and reports each change.
-func newHTTPLink(caller nodepool.Caller, node int, blockInterval time.Duration, handler Handler) Link {
+func newHTTPLink(caller nodepool.Caller, node int, genesisHash ledger.Hash, blockInterval time.Duration, handler Handler) Link {
 	return newRequestLink(func(ctx context.Context, transactions []*Transaction, handle func(*api.SubmissionUpdate)) error {
 		body := api.SubmissionRequest{Until: api.StageFinal}
 		for _, transaction := range transactions {
 			body.Transactions = append(body.Transactions, transaction.Sign().Encode())
 		}
-		return cmp.Or(ReadUpdates(ctx, caller, node, nodepool.Call{Target: api.SubmissionsPath, Body: body}, handle), io.ErrUnexpectedEOF)
+		err := ReadUpdates(ctx, caller, node, nodepool.Call{Target: api.SubmissionsPath, Body: body, GenesisHash: genesisHash}, handle)
+		if nodepool.HasCode(err, api.CodeOtherExchange) {
+			return fmt.Errorf("%w: %s", ErrOtherGenesis, err.Error())
+		}
+		return cmp.Or(err, io.ErrUnexpectedEOF)
 	}, requestLimits{
 		lengthMax: api.SubmitTransactionsMax, bytesMax: requestBytesMax, openCountMax: OpenRequestsMax, creditCount: RequestCredit,
 		linger: blockInterval / lingersPerBlock, hasPriorities: true,

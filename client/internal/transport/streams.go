@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -24,8 +25,16 @@ const (
 type Streams struct {
 	mutex   sync.Mutex
 	streams map[streamKey]*stream
-	// liveTimes holds, by network id, the stream.liveTime that all of its streams share.
-	liveTimes map[ledger.Hash]*atomic.Pointer[time.Time]
+	// networks holds the state of each network id.
+	networks map[ledger.Hash]*networkState
+}
+
+// networkState is what the streams of one network share.
+type networkState struct {
+	// liveTime is when any node last said on a stream that it is live and current, or nil.
+	liveTime atomic.Pointer[time.Time]
+	// hasSeenOtherGenesis is set once a node has greeted as another exchange. The others may have been relaunched too.
+	hasSeenOtherGenesis atomic.Bool
 }
 
 type streamKey struct {
@@ -41,8 +50,7 @@ type stream struct {
 	network *api.Network
 	// catalog only names the markets of outcomes, which are the node's word anyway.
 	catalog *protocol.LatestCatalog
-	// liveTime is when any node of network last said on a stream that it is live and current, or nil.
-	liveTime *atomic.Pointer[time.Time]
+	*networkState
 	// linkCount is guarded by the mutex of Streams.
 	linkCount int
 
@@ -85,20 +93,20 @@ func (s *Streams) NewLink(caller nodepool.Caller, node int, network *api.Network
 	defer s.mutex.Unlock()
 	key := streamKey{caller.GetURL(node), network.NetworkID}
 	if s.streams == nil {
-		s.streams, s.liveTimes = map[streamKey]*stream{}, map[ledger.Hash]*atomic.Pointer[time.Time]{}
+		s.streams, s.networks = map[streamKey]*stream{}, map[ledger.Hash]*networkState{}
 	}
-	if s.liveTimes[key.networkID] == nil {
-		s.liveTimes[key.networkID] = new(atomic.Pointer[time.Time])
+	if s.networks[key.networkID] == nil {
+		s.networks[key.networkID] = new(networkState)
 	}
 	if s.streams[key] == nil {
 		s.streams[key] = &stream{
-			caller: caller, node: node, network: network, catalog: protocol.NewLatestCatalog(&network.Catalog), liveTime: s.liveTimes[key.networkID],
+			caller: caller, node: node, network: network, catalog: protocol.NewLatestCatalog(&network.Catalog), networkState: s.networks[key.networkID],
 		}
 	}
 	s.streams[key].linkCount++
 	return &streamLink{
 		stream: s.streams[key], owner: s, handler: handler, follows: map[ledger.Hash]*follow{},
-		newFallback: func() Link { return newHTTPLink(caller, node, blockInterval, handler) },
+		newFallback: func() Link { return newHTTPLink(caller, node, network.GenesisHash, blockInterval, handler) },
 	}
 }
 
@@ -109,6 +117,22 @@ func (l *streamLink) getFallback() Link {
 		l.fallback = l.newFallback()
 	}
 	return l.fallback
+}
+
+// sendOverHTTP fails the transactions that need the price guard with ErrNoPriceGuard.
+func (l *streamLink) sendOverHTTP(transactions []*Transaction) {
+	var unguarded []*Transaction
+	var guardedIDs []ledger.Hash
+	for _, transaction := range transactions {
+		if transaction.Flags&traderstream.FlagPriceGuard != 0 {
+			guardedIDs = append(guardedIDs, transaction.ID)
+		} else {
+			unguarded = append(unguarded, transaction)
+		}
+	}
+	if l.getFallback().Send(unguarded); len(guardedIDs) > 0 {
+		go l.handler.HandleFailure(guardedIDs, ErrNoPriceGuard)
+	}
 }
 
 func (l *streamLink) Connect() {
@@ -130,7 +154,7 @@ func (l *streamLink) Send(transactions []*Transaction) {
 		return
 	}
 	if l.connect(); l.usesHTTP() {
-		l.getFallback().Send(transactions)
+		l.sendOverHTTP(transactions)
 		return
 	}
 	for _, transaction := range transactions {

@@ -13,6 +13,13 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+var (
+	// ErrNoPriceGuard is the failure of a transaction with traderstream.FlagPriceGuard on a Link that uses HTTP. It was not sent.
+	ErrNoPriceGuard = errors.New("an HTTP request cannot ask for the price guard")
+	// ErrOtherGenesis is the failure of a transaction whose node serves another exchange. That node has not taken it.
+	ErrOtherGenesis = errors.New("the node serves another exchange")
+)
+
 // Link is one sender's way to one node, or to the ledger. Its methods neither block nor call its Handler.
 type Link interface {
 	// Send offers transactions in order, and reports on each until it is final, refused, failed or released.
@@ -47,7 +54,7 @@ type Transaction struct {
 	SizeBytes int
 	// IsUrgent is set if it needs no credit.
 	IsUrgent bool
-	// Flags apply on a stream.
+	// Flags apply on a stream. See ErrNoPriceGuard.
 	Flags traderstream.SubmitFlags
 	// IsRepeated is set if it was sent before, and MayBeHeld if a node may then have taken it.
 	IsRepeated, MayBeHeld bool
@@ -62,6 +69,8 @@ func Classify(err error) submit.Failure {
 	}
 	networkError, isNetworkError := errors.AsType[*net.OpError](err)
 	switch {
+	case errors.Is(err, ErrOtherGenesis):
+		failure.Kind = submit.FailurePostponed
 	case isNetworkError && networkError.Op == "dial",
 		isAnswer && (answer.Status == http.StatusTooManyRequests || answer.Status == http.StatusServiceUnavailable):
 		failure.Kind = submit.FailureDeclined

@@ -125,7 +125,7 @@ func TestPreflightAllowsSubmissionFromAnyOrigin(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, response.statusCode)
 	require.Equal(t,
 
-		"* Content-Type", response.header.Get("Access-Control-Allow-Origin")+" "+response.header.Get("Access-Control-Allow-Headers"))
+		"* Content-Type, "+api.GenesisHeader, response.header.Get("Access-Control-Allow-Origin")+" "+response.header.Get("Access-Control-Allow-Headers"))
 
 }
 

@@ -33,7 +33,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		header.Set("Cache-Control", "no-store")
 		s.setHeadHeader(header)
 		if request.Method == http.MethodOptions {
-			header.Set("Access-Control-Allow-Headers", "Content-Type")
+			header.Set("Access-Control-Allow-Headers", "Content-Type, "+api.GenesisHeader)
 			header.Set("Access-Control-Max-Age", "86400")
 			writer.WriteHeader(http.StatusNoContent)
 			return

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/go-json-experiment/json"
@@ -84,6 +85,9 @@ func validateUntil(location string, until api.Stage) error {
 }
 
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) error {
+	if expected := request.Header.Get(api.GenesisHeader); expected != "" && !strings.EqualFold(expected, s.genesisHash.String()) {
+		return render.NewError(api.CodeOtherExchange, "header %s is %.64q, but this node has genesis %s; nothing was submitted", api.GenesisHeader, expected, s.genesisHash)
+	}
 	body, err := s.readSubmissionRequest(writer, request)
 	if err != nil {
 		return err

@@ -127,3 +127,12 @@ func TestHeightFallsOnlyInStaleResponses(t *testing.T) {
 	n.publishBlock()
 	expectAsOf(2, false)
 }
+
+func TestSubmissionForAnotherExchangeIsRefused(t *testing.T) {
+	n := startTestNode(t)
+	for genesisHash, expectedCode := range map[ledger.Hash]string{{1}: api.CodeOtherExchange, n.server.genesisHash: api.CodeInvalidRequest} {
+		response := n.sendRequest(http.MethodPost, api.SubmissionsPath, "{}", api.GenesisHeader, genesisHash.String())
+		statusCode := map[string]int{api.CodeOtherExchange: http.StatusConflict, api.CodeInvalidRequest: http.StatusBadRequest}[expectedCode]
+		n.expectRefusal(response, statusCode, expectedCode, "")
+	}
+}

@@ -12,6 +12,7 @@ import (
 var statusByCode = map[string]int{
 	api.CodeInvalidRequest:     http.StatusBadRequest,
 	api.CodeNotFound:           http.StatusNotFound,
+	api.CodeOtherExchange:      http.StatusConflict,
 	api.CodeNoReceipt:          http.StatusConflict,
 	api.CodeMethodNotAllowed:   http.StatusMethodNotAllowed,
 	api.CodeCursorExpired:      http.StatusGone,

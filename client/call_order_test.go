@@ -1,0 +1,100 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"path"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// blockNextPreflight holds the answer to the next preflight until release is called.
+func (f *traderFixture) blockNextPreflight() (release func()) {
+	var isUsed atomic.Bool
+	released := make(chan struct{})
+	f.alterResource = func(request *http.Request, resource any) any {
+		if path.Base(request.URL.Path) == "preflight" && !isUsed.Swap(true) {
+			select {
+			case <-released:
+			case <-request.Context().Done():
+			}
+		}
+		return resource
+	}
+	return func() {
+		close(released)
+		synctest.Wait()
+	}
+}
+
+func TestCancelFailsOnlyTheEarlierCallThatItWouldHaveUndoneDuringItsRead(t *testing.T) {
+	type call = func(f *traderFixture) (*api.TransactionLookup, error)
+	placeOrder := func(f *traderFixture) (*api.TransactionLookup, error) {
+		return f.PlaceOrder(f.t.Context(), Order{ID: 7, Market: "kal-coin", Side: protocol.Sell, Price: "4", Quantity: "1"})
+	}
+	replaceLadder := func(f *traderFixture) (*api.TransactionLookup, error) {
+		return f.ReplaceLadder(f.t.Context(), Ladder{Market: "KAL/COIN", Asks: []Quote{{"4", "1"}}})
+	}
+	deposit := func(f *traderFixture) (*api.TransactionLookup, error) {
+		return f.Deposit(f.t.Context(), Funds{"0.5", "COIN"}, "buy 1 KAL @ 0.25")
+	}
+	setSwitch := func(f *traderFixture) (*api.TransactionLookup, error) { return f.CancelAllAfter(f.t.Context(), 20) }
+	for name, step := range map[string]struct {
+		earlier           call
+		unrelated, urgent protocol.Operation
+	}{
+		"order by market":  {placeOrder, protocol.CancelAll{Market: 1}, protocol.CancelAll{}},
+		"order by id":      {placeOrder, protocol.CancelOrder{ID: 8}, protocol.CancelOrder{ID: 7}},
+		"order by ladder":  {placeOrder, protocol.ScheduleCancelAll{}, protocol.ReplaceLadder{FirstID: 1}},
+		"ladder by market": {replaceLadder, protocol.CancelAll{Market: 1}, protocol.CancelAll{Market: protocol.AllMarkets}},
+		"kept order":       {replaceLadder, protocol.CancelAll{Market: 1}, protocol.CancelOrder{ID: 7}},
+		"memo":             {deposit, protocol.CancelAll{Market: 1}, protocol.CancelAll{}},
+		"switch":           {setSwitch, protocol.CancelAll{}, protocol.ScheduleCancelAll{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+				f.base.produceBlocks(1)
+				release := f.blockNextPreflight()
+				getError := f.startCall(func() (*api.TransactionLookup, error) { return step.earlier(f) })
+				require.NoError(t, f.startOperation(step.unrelated)())
+				requirePending(t, getError)
+				require.NoError(t, f.startOperation(step.urgent)())
+				require.Equal(t, errOvertaken, getError())
+				release()
+				f.base.produceBlocks(1)
+				require.Equal(t, 2, len(f.base.executed))
+				require.Equal(t, 0, len(f.sender.preparingCalls))
+			})
+		})
+	}
+}
+
+func TestCancelDoesNotFailALaterOrder(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		releaseCancel := f.blockNextPreflight()
+		getCancelError := f.startOperation(protocol.CancelAll{})
+		releaseOrder := f.blockNextPreflight()
+		getOrderError := f.startOrder()
+		releaseCancel()
+		releaseOrder()
+		require.NoError(t, errors.Join(getCancelError(), getOrderError()))
+		f.base.produceBlocks(1)
+		f.requireExecuted("CancelAll", "PlaceOrder")
+	})
+}
+
+func TestLadderWithQuotesKeepsTheCallOrder(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		release := f.blockNextPreflight()
+		calls := []func() error{f.startOrder(), f.startOperation(protocol.ReplaceLadder{FirstID: 1, Asks: []protocol.Quote{{Price: 1, Quantity: 1}}})}
+		release()
+		require.NoError(t, errors.Join(calls[0](), calls[1]()))
+		f.base.produceBlocks(1)
+		f.requireExecuted("PlaceOrder", "ReplaceLadder")
+	})
+}
