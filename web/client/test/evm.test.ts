@@ -3,10 +3,10 @@
 import { readFileSync } from "node:fs";
 import fc from "fast-check";
 import { encodeFunctionData, getAddress, parseAbi, toHex } from "viem";
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { decodeTrailingBytes, encodeCall, encodeValues } from "../src/evm/abi.js";
 import { EvmEndpoint, type EvmLog } from "../src/evm/endpoint.js";
-import { InclusionWatcher } from "../src/evm/inclusion.js";
+import { addTag, InclusionWatcher } from "../src/evm/inclusion.js";
 import { BadRequest, EvmUnavailable, formatAddress, formatEvmAddress, InvalidProof } from "../src/index.js";
 import { openNetwork, parseAddress, type ProvenPayment, validateRecipient, type wire } from "../src/index.js";
 import { EvmVerifier } from "../src/proof/evm.js";
@@ -30,6 +30,7 @@ const network = openNetwork(vectors.network_id, vectors.descriptor);
 function createVerifier({ finalizedNumber = vectors.finalized_number, chainIds = ["0x539"] }): EvmVerifier {
   const request = async ({ method, params: [argument] }: { method: string; params: never[] }): Promise<unknown> => {
     if (method === "eth_chainId") return chainIds.length > 1 ? chainIds.shift() : chainIds[0];
+    if (method === "eth_blockNumber") return finalizedNumber;
     if (method === "eth_getBlockByNumber") return { number: argument === "finalized" ? finalizedNumber : argument };
     const { fromBlock, toBlock } = argument as Record<string, string>;
     const logs: EvmLog[] = vectors.logs;
@@ -112,4 +113,58 @@ test("a switch of chains during the search for a replacement skips no block", as
   await watcher.poll().catch(() => undefined);
   isOnOtherChain = false;
   expect(await watcher.poll()).toEqual({ receipt, isFinalized: true });
+});
+
+const CALL = { to: "0xb", data: "0xabcdef" };
+const CALL_LOG = { address: "0xb", topics: ["0x7"], data: "0x8" };
+
+test.each<[string, (data: string) => Partial<{ to: string; input: string }>, boolean, string]>([
+  ["a speed-up", () => ({}), true, "adopted"],
+  ["a speed-up with a suffix", (data) => ({ input: `${data}80218021` }), true, "adopted"],
+  ["a speed-up in a wrapper", (data) => ({ to: "0xa", input: `0x1234${data.slice(2)}0000` }), true, "adopted"],
+  ["a cancellation", () => ({ to: "0xa", input: "0x" }), false, "TransactionFailed"],
+  ["another call with equal arguments", () => ({ input: addTag(CALL).data }), true, "TransactionFailed"],
+  ["an equal call without a tag", () => ({ input: CALL.data }), true, "WalletOutcomeUnknown"],
+  ["another input with the same effect", () => ({ to: "0xa", input: "0x1234" }), true, "WalletOutcomeUnknown"],
+])("the call's nonce is consumed by %s", async (_description, replace, hasLog, expected) => {
+  const sent = { ...addTag(CALL), from: "0xa", hash: "0x1", blockNumber: 10, nonce: 0, log: CALL_LOG };
+  const found = { from: sent.from, to: sent.to, input: sent.data, hash: "0x2", nonce: "0x0", ...replace(sent.data) };
+  const receipt = { blockNumber: "0xa", blockHash: "0xd", status: "0x1", logs: hasLog ? [CALL_LOG] : [] };
+  const request = async ({ method, params: [argument] }: { method: string; params: string[] }): Promise<unknown> => {
+    if (method === "eth_getTransactionCount") return "0x1";
+    if (method === "eth_getTransactionReceipt") return argument === found.hash ? receipt : null;
+    return { number: "0x14", hash: receipt.blockHash, transactions: [found] };
+  };
+  const ending = await new InclusionWatcher(new EvmEndpoint({ request }), network.chainId, sent).poll().then(
+    (result) => result.receipt && "adopted",
+    (error: Error) => error.name,
+  );
+  expect(ending).toBe(expected);
+});
+
+test("the finalized block advances behind a cache that only eth_blockNumber evicts", async () => {
+  let finalizedNumber = 1;
+  let cachedBlock: object | undefined;
+  const request = async ({ method }: { method: string }): Promise<unknown> =>
+    method === "eth_blockNumber" ? (cachedBlock = undefined) : (cachedBlock ??= { number: toHex(finalizedNumber) });
+  const endpoint = new EvmEndpoint({ request });
+  await endpoint.getBlock("finalized");
+  finalizedNumber = 2;
+  expect(await endpoint.getBlock("finalized")).toEqual({ number: "0x2" });
+});
+
+test("the credentials in an endpoint's URL are sent in a header, and no error quotes them", async () => {
+  const requests: Request[] = [];
+  vi.stubGlobal("fetch", async (url: URL, init: RequestInit) => {
+    requests.push(new Request(url, init));
+    return Response.json({ result: "0x1" });
+  });
+  onTestFinished(() => void vi.unstubAllGlobals());
+  expect(await new EvmEndpoint("http://user:p%40ss@127.0.0.1:1/key").call("eth_chainId")).toBe("0x1");
+  expect(requests.map(({ url, headers }) => [url, headers.get("Authorization")])).toEqual([
+    ["http://127.0.0.1:1/key", `Basic ${btoa("user:p@ss")}`],
+  ]);
+  for (const url of ["http://user:secret@[/key", "http://user:secret%@127.0.0.1:1"]) {
+    expect(() => new EvmEndpoint(url)).toThrow(/^(?!.*secret).*evmProvider/);
+  }
 });

@@ -208,7 +208,7 @@ for (const isCancelled of [false, true]) {
       return wallet.viem.sendTransaction({ to, data, gas: 100_000n, maxFeePerGas: 1n, maxPriorityFeePerGas: 1n });
     };
     const submission = await client.submitDeposit("USD", "5");
-    await wallet.viem.sendTransaction({ ...call, nonce: 0 });
+    await wallet.viem.sendTransaction({ to: call.to, data: `${call.data}8021`, nonce: 0 });
     if (isCancelled) await expect(submission.waitUntilFinal()).rejects.toThrow(TransactionFailed);
     else expect((await submission.waitUntilPaid()).operations[0].deposit?.status).toBe("credited");
   });
@@ -253,3 +253,18 @@ test.concurrent(
     context.expect(wallet.prompts.filter((method) => method === "eth_sendTransaction")).toHaveLength(2);
   },
 );
+
+test.concurrent("of two equal deposits with one nonce, only the one that executes succeeds", async ({ expect }) => {
+  const wallet = devnet.takeWallet();
+  const client = await devnet.connectClient(wallet);
+  // The first fee is below the base fee, so the second transaction replaces the first. The wallet appends a suffix.
+  const fees = [{ maxFeePerGas: 1n, maxPriorityFeePerGas: 1n }, {}];
+  wallet.intercept = ({ method, params = [] }) => {
+    if (method !== "eth_sendTransaction") return undefined;
+    const { to, data } = params[0] as { to: Address; data: Hex };
+    return wallet.viem.sendTransaction({ to, data: `${data}8021`, gas: 100_000n, nonce: 0, ...fees.shift() });
+  };
+  const [first, second] = [await client.submitDeposit("USD", "5"), await client.submitDeposit("USD", "5")];
+  await expect(first.waitUntilFinal()).rejects.toThrow(TransactionFailed);
+  expect((await second.waitUntilPaid()).operations[0].deposit?.status).toBe("credited");
+});

@@ -1,5 +1,7 @@
 // Reads of the EVM chain. The client believes this endpoint, so it is always the user's choice and never a node's.
 
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { base64 } from "@scure/base";
 import { BadRequest, getErrorMessage, NetworkError } from "../errors.js";
 import { getEvmChainNumber } from "../ledger/address.js";
 
@@ -55,12 +57,20 @@ export function formatQuantity(value: number): string {
 
 /** Returns a provider that sends each request to the JSON-RPC endpoint at url. */
 function createHttpProvider(url: string): EvmProvider {
-  if (!/^https?:\/\//.test(url)) throw new BadRequest("evmProvider is invalid, expected an http or https URL");
+  // No error may quote url, which often holds an API key. fetch does so for one that is invalid or has credentials.
+  if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
+    throw new BadRequest("evmProvider is invalid, expected an http or https URL");
+  }
+  const [target, headers] = [new URL(url), new Headers({ "Content-Type": "application/json" })];
+  if (target.username || target.password) {
+    headers.set("Authorization", `Basic ${encodeCredentials(target)}`);
+    target.username = target.password = "";
+  }
   return {
     async request(request: object): Promise<unknown> {
-      const response = await fetch(url, {
+      const response = await fetch(target, {
         method: "POST",
-        headers: { "Content-Type": "application/json" },
+        headers,
         body: JSON.stringify({ jsonrpc: "2.0", id: 1, ...request }),
         signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
       });
@@ -69,6 +79,14 @@ function createHttpProvider(url: string): EvmProvider {
       return result;
     },
   };
+}
+
+function encodeCredentials({ username, password }: URL): string {
+  try {
+    return base64.encode(utf8ToBytes(decodeURIComponent(`${username}:${password}`)));
+  } catch {
+    throw new BadRequest("the user or the password in evmProvider has an invalid percent escape; write % as %25");
+  }
 }
 
 /** A wallet's provider rejects with a plain object. */
@@ -113,6 +131,8 @@ export class EvmEndpoint {
     block: number | "latest" | "finalized",
     hasTransactions = false,
   ): Promise<EvmBlock<Transaction>> {
+    // MetaMask caches this tag until a request for the latest block has seen a new one.
+    if (block === "finalized") await this.call("eth_blockNumber");
     const tag = typeof block === "number" ? formatQuantity(block) : block;
     const found = await this.call<EvmBlock<Transaction> | null>("eth_getBlockByNumber", tag, hasTransactions);
     if (!found) throw new EvmUnavailable(`the EVM endpoint has no block ${block}`);

@@ -1,11 +1,26 @@
 // Follows a wallet's EVM transaction to a finalized block. It reads only the EVM endpoint.
 
+import { randomBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
 import { TransactionFailed } from "../errors.js";
-import type { EvmCall } from "./contract.js";
+import { type EvmCall, type ExpectedLog, matchesLog } from "./contract.js";
 import type { EvmEndpoint, EvmReceipt, EvmTransaction } from "./endpoint.js";
+import { WalletOutcomeUnknown } from "./wallet.js";
 
 /** One poll searches at most this many blocks for a replacement. */
 const SEARCH_BLOCKS_MAX = 64;
+/** A tag is "kldr" in ASCII, and then TAG_RANDOM_BYTES. */
+const TAG_PREFIX = "6b6c6472";
+const TAG_RANDOM_BYTES = 8;
+
+/**
+ * Appends a unique tag to the input of call, which a contract ignores. A wallet keeps it when it speeds the call up,
+ * extends it or wraps it, so it tells a replacement from another call with equal arguments.
+ */
+export function addTag({ to, data }: EvmCall): EvmCall & { tag: string } {
+  const tag = TAG_PREFIX + hex.encode(randomBytes(TAG_RANDOM_BYTES));
+  return { to, data: data + tag, tag };
+}
 
 /** A sent transaction, as JSON. */
 export interface SentCall extends EvmCall {
@@ -15,6 +30,10 @@ export interface SentCall extends EvmCall {
   blockNumber: number;
   /** It is absent until the endpoint has shown the transaction. */
   nonce?: number;
+  /** The end of data, from addTag. */
+  tag?: string;
+  /** The log of its effect. An approval has none, because any equal one serves its purpose. */
+  log?: ExpectedLog;
 }
 
 /**
@@ -56,7 +75,7 @@ export class InclusionWatcher {
 
   async #findReplacement(): Promise<EvmReceipt | null> {
     await this.loadNonce();
-    const { from, nonce, to, data } = this.sent;
+    const { from, nonce } = this.sent;
     if (nonce === undefined || Number(await this.endpoint.call("eth_getTransactionCount", from, "latest")) <= nonce) {
       return null;
     }
@@ -67,12 +86,27 @@ export class InclusionWatcher {
       const found = transactions.find(
         (candidate) => candidate.from.toLowerCase() === from.toLowerCase() && Number(candidate.nonce) === nonce,
       );
-      if (!found) continue;
-      if (found.to?.toLowerCase() === to.toLowerCase() && found.input === data) return this.#getReceipt(found.hash);
-      throw new TransactionFailed(`EVM transaction ${found.hash} has replaced the call`, "sequence_consumed");
+      if (found) return this.#adoptReplacement(found);
     }
     await this.endpoint.checkChain(this.chainId); // After a switch of chains, the same block numbers must be searched again.
     this.#nextSearchNumber = Math.max(this.#nextSearchNumber, lastNumber + 1);
     return null;
+  }
+
+  /** Returns the receipt of the finalized transaction with the call's nonce, and throws unless that is the call. */
+  async #adoptReplacement({ hash, input }: EvmTransaction): Promise<EvmReceipt | null> {
+    const { data, tag, log } = this.sent;
+    const hasInput = (digits: string): boolean => input.toLowerCase().includes(digits);
+    const argumentDigits = data.slice("0x".length, data.length - (tag?.length ?? 0));
+    const receipt = await this.#getReceipt(hash);
+    const isSameCall = hash === this.sent.hash || (log ? tag !== undefined && hasInput(tag) : hasInput(argumentDigits));
+    if (!receipt || isSameCall) return receipt;
+    const isOtherCall = hasInput(argumentDigits + TAG_PREFIX);
+    if (isOtherCall || !log || !receipt.logs.some((candidate) => matchesLog(candidate, log))) {
+      throw new TransactionFailed(`EVM transaction ${hash} has replaced the call`, "sequence_consumed");
+    }
+    throw new WalletOutcomeUnknown(
+      `EVM transaction ${hash} has replaced the call with the same effect, but may belong to another call; check the wallet's activity before you repeat it`,
+    );
   }
 }

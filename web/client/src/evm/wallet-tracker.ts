@@ -16,8 +16,8 @@ import type * as wire from "../wire/index.js";
 import { buildClaimCall, buildOperationCall, convertEvmMemo, type EvmCall, type ExpectedLog } from "./contract.js";
 import { listApprovals, matchesLog } from "./contract.js";
 import { type EvmLog, EvmUnavailable } from "./endpoint.js";
-import { InclusionWatcher, type SentCall } from "./inclusion.js";
-import type { EvmWallet } from "./wallet.js";
+import { addTag, InclusionWatcher, type SentCall } from "./inclusion.js";
+import { type EvmWallet, WalletOutcomeUnknown } from "./wallet.js";
 
 /** Each one polls the endpoint or a node. */
 const TRACKED_CALLS_MAX = 64;
@@ -116,8 +116,18 @@ export class WalletTracker {
   }
 
   async #sendAndTrack({ call, log }: { call: EvmCall; log: ExpectedLog }, encoded: string): Promise<Submission> {
-    const evm = { ...(await this.#sendCall(call)), log };
     const { custodyAddress } = this.pool.trust.requireEvm().network;
+    const sent = await this.#sendCall(addTag(call)).catch((error: unknown) => {
+      // A few tokens require an input of exactly the size of its arguments. The estimate then fails, and nothing is sent.
+      const hasReverted = error instanceof TransactionFailed && error.code === "reverted";
+      if (!hasReverted || call.to === custodyAddress) throw error;
+      return this.#sendCall(call);
+    });
+    if (this.#submissions.has(sent.hash)) {
+      const message = `the wallet has repeated EVM transaction ${sent.hash} of an earlier call, and sent no new one`;
+      throw new TransactionFailed(message, "sequence_consumed");
+    }
+    const evm = { ...sent, log };
     const slot = { lane: LANE_TRANSFER, sequence: 0, expiryHeight: Number.MAX_SAFE_INTEGER };
     const record: SubmissionRecord = { version: 1, id: evm.hash, ...slot, encoded, custodyAddress, evm };
     try {
@@ -156,6 +166,11 @@ export class WalletTracker {
       const { receipt, isFinalized } = await this.#pollChain(watcher);
       if (!receipt || !isFinalized) continue;
       const log = receipt.logs.find((candidate) => matchesLog(candidate, call.log));
+      if (!log && receipt.logs.some((candidate) => matchesLog(candidate, { ...call.log, data: undefined }))) {
+        throw new WalletOutcomeUnknown(
+          `EVM transaction ${receipt.transactionHash} has executed with other arguments than the call; check the wallet's activity before you repeat it`,
+        );
+      }
       // A token may return false in place of reverting, and a contract account may catch a revert.
       if (!log) throw new TransactionFailed(`EVM transaction ${receipt.transactionHash} had no effect`, "reverted");
       const height = Math.ceil(Number(log.blockNumber) / network.evm.blocksPerHeight);

@@ -62,7 +62,7 @@ export class EvmWallet {
   }
 }
 
-/** A wallet's provider has failed without a transaction hash. It may still have sent the transaction. */
+/** A wallet's call may have executed, but the client cannot tell which transaction is its own, or what that has moved. */
 export class WalletOutcomeUnknown extends KalderaError {
   override name = "WalletOutcomeUnknown";
 }
