@@ -5,6 +5,7 @@ import { isEvmChainId } from "./ledger/address.js";
 import { ByteReader } from "./ledger/codec.js";
 import { encodeUnsignedTransaction } from "./ledger/transaction.js";
 import { readEnvelope, type TransactionSummary } from "./ledger/transaction-reader.js";
+import { ClaimChecker } from "./delivery/claims.js";
 import { classifyOperations, createRecord } from "./delivery/record.js";
 import { computeExpiry, fetchSenderAccount, waitUntilSent } from "./delivery/sender.js";
 import type { Submission } from "./delivery/submission.js";
@@ -62,13 +63,21 @@ export class OfflineClient extends AccountClient {
     const { isPayment, isDeposit } = classifyOperations(operations, custodyAddress);
     if (isPayment) this.pool.trust.requireIdentity();
     if (isDeposit) await this.checkDeposit(params);
-    if ((await this.api.getLedgerTransaction(id)).status !== "unknown") {
+    if (await this.#isIncluded(id, isPayment)) {
       throw new KalderaError(`transaction ${id} was already submitted, and executes only once; look it up`);
     }
     const submission = await waitUntilSent(this.#tracker.trackRecord(createRecord(encoded, custodyAddress), true));
     // Without the key, this client cannot consume the sequence number of a refused file.
     if (submission.unconfirmedCause) throw new OutcomeUnknown(submission);
     return submission;
+  }
+
+  /** One node's word must not keep a payment from being sent. Sending it again is safe, so any doubt gives false. */
+  async #isIncluded(id: string, isPayment: boolean): Promise<boolean> {
+    if ((await this.api.getLedgerTransaction(id)).status !== "included") return false;
+    if (!isPayment || this.pool.trust.trustsNodes) return true;
+    const reading = new ClaimChecker(this.pool, this.pool.currentUrl).fetchReceipt({ id }, "final");
+    return (await reading.catch(() => undefined))?.transaction !== undefined;
   }
 }
 

@@ -1,6 +1,7 @@
 import { AccountClient, type AccountClientOptions, type DepositParams } from "./account-client.js";
 import { type Optional, parseDuration, parseInteger, requireInteger } from "./ccxt/arguments.js";
 import { isPaymentRecord } from "./delivery/record.js";
+import { findReversal, type ReportedResult } from "./delivery/reversal.js";
 import { type TransactionRequest, TransactionSender, waitUntilSent } from "./delivery/sender.js";
 import type { Submission, SubmissionRecord } from "./delivery/submission.js";
 import { type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./delivery/tracker.js";
@@ -10,6 +11,7 @@ import type { EvmWallet } from "./evm/wallet.js";
 import { WalletTracker } from "./evm/wallet-tracker.js";
 import { isEvmAddress, normalizeAddress } from "./ledger/address.js";
 import type { PrivateKey, Signer } from "./ledger/key.js";
+import { waitWithTimeout } from "./node/retry.js";
 import { FINALITY_DEPTH } from "./proof/header.js";
 import type { Decimal } from "./protocol/amount.js";
 import {
@@ -64,8 +66,12 @@ export class SigningClient extends AccountClient {
   readonly #sender: TransactionSender | undefined;
   readonly #walletTracker: WalletTracker | undefined;
   /** The outcomes that calls have returned before finality, until a final block has confirmed them. */
-  readonly #results = new Map<Submission, { outcomes: wire.OperationOutcome[]; wasChecked: boolean }>();
+  readonly #results = new Map<Submission, ReportedResult & { wasChecked: boolean }>();
   #rulesVersion = 0;
+  /** With a wallet: it ends once every call so far has its position in a queue, or has failed. */
+  #previousRouting: Promise<unknown> = Promise.resolve();
+  /** With a wallet: it ends once every call of the signer so far is in a block, or has failed. */
+  #previousInclusion: Promise<unknown> = Promise.resolve();
 
   constructor({
     signer,
@@ -196,7 +202,7 @@ export class SigningClient extends AccountClient {
     });
     await Promise.allSettled(waits);
     const ended = [...this.#results].filter(([submission, { wasChecked }]) => !wasChecked && hasEnded(submission));
-    const reverted = ended.filter(([submission, { outcomes }]) => findReversal(submission, outcomes) !== undefined);
+    const reverted = ended.filter(([submission, result]) => findReversal(submission, result) !== undefined);
     for (const [, result] of reverted.length > 0 ? reverted : ended) result.wasChecked = true;
     throwReversals(reverted);
     await Promise.all(waits);
@@ -204,13 +210,13 @@ export class SigningClient extends AccountClient {
 
   protected override async checkMissingPayout(id: string): Promise<number | undefined> {
     const results = [...this.#results].filter(([, { outcomes }]) => outcomes.some(({ payout }) => payout?.id === id));
-    throwReversals(results.filter(([submission, { outcomes }]) => findReversal(submission, outcomes) !== undefined));
+    throwReversals(results.filter(([submission, result]) => findReversal(submission, result) !== undefined));
     return super.checkMissingPayout(id);
   }
 
   /** Ends a call that does not wait for a block. waitUntilFinal reports a later failure of its transaction. */
   protected async waitUntilSent(submission: Submission): Promise<Submission> {
-    this.#recordResult(await waitUntilSent(submission), []);
+    this.#recordResult(await waitUntilSent(submission), { outcomes: [], height: 0 });
     return submission;
   }
 
@@ -267,15 +273,24 @@ export class SigningClient extends AccountClient {
         isDelegatedRequest(request) ? request : Promise.reject(new Error("the wallet sends it")),
       ),
     );
-    signing?.catch(() => undefined);
-    return building.then((request) => {
-      if (signing && isDelegatedRequest(request)) return signing;
+    const [previousRouting, previousInclusion] = [this.#previousRouting, this.#previousInclusion];
+    const inclusion = signing?.then((submission) => submission.waitUntilIncluded());
+    this.#previousInclusion = Promise.allSettled([previousInclusion, inclusion]).then(() => undefined);
+    // The object keeps the promise of the submission from delaying later calls.
+    const routing = building.then(async (request) => {
+      if (signing && isDelegatedRequest(request)) return { sending: signing };
       const [operation, ...others] = request.operations;
-      if (operation && operation.kind !== "authority" && others.length === 0) {
-        return walletTracker.sendOperation(operation);
+      if (!operation || operation.kind === "authority" || others.length > 0) {
+        throw new BadRequest(`the call has ${request.operations.length} operations, but a wallet sends one at a time`);
       }
-      throw new BadRequest(`the call has ${request.operations.length} operations, but a wallet sends one at a time`);
+      await previousRouting;
+      // A relay posts the signer's calls later than the wallet sends its own. No node may hold the wallet back for good.
+      const isPlainDeposit = operation.kind === "transfer" && !operation.memo;
+      if (!isPlainDeposit) await waitWithTimeout(previousInclusion, this.trackerOptions.submitTimeoutMs);
+      return { sending: walletTracker.sendOperation(operation) };
     });
+    this.#previousRouting = Promise.allSettled([previousRouting, routing]).then(() => undefined);
+    return routing.then(({ sending }) => sending);
   }
 
   /** Resolves to the results of the first operationCount operations once a block has applied them. */
@@ -295,7 +310,7 @@ export class SigningClient extends AccountClient {
         ({ kind, status }) => status !== "applied" && (!isTradingKind(kind) || isPaymentRecord(submission.record)),
       );
       if (!isFinal && (this.#waitsForFinality || hasOtherRejection)) return undefined;
-      if (!isFinal) this.#recordResult(submission, lookup.operations);
+      if (!isFinal) this.#recordResult(submission, { outcomes: lookup.operations, height: lookup.inclusion.height });
       const results = outcomes
         .map((outcome) => convertOutcome(outcome, lookup))
         .filter((result) => result !== undefined);
@@ -317,16 +332,17 @@ export class SigningClient extends AccountClient {
     }
   }
 
-  #recordResult(submission: Submission, outcomes: wire.OperationOutcome[]): void {
+  #recordResult(submission: Submission, reported: ReportedResult): void {
     if (submission.state.status === "final") return;
-    this.#results.set(submission, { outcomes, wasChecked: false });
+    const result = { ...reported, wasChecked: false };
+    this.#results.set(submission, result);
     const [oldest] = this.#results.keys();
     if (oldest && this.#results.size > 3 * TRACKED_TRANSACTIONS_MAX) this.#results.delete(oldest);
     const unsubscribe = submission.subscribe(() => {
       if (!hasEnded(submission)) return;
       unsubscribe();
-      const isConfirmed = submission.state.status === "final" && findReversal(submission, outcomes) === undefined;
-      if (isConfirmed && this.#results.get(submission)?.outcomes === outcomes) this.#results.delete(submission);
+      const isConfirmed = submission.state.status === "final" && findReversal(submission, result) === undefined;
+      if (isConfirmed && this.#results.get(submission) === result) this.#results.delete(submission);
     });
   }
 
@@ -376,33 +392,12 @@ function hasEnded({ state }: Submission): boolean {
   return state.status === "final" || state.status === "failed";
 }
 
-/** Says how the end of submission contradicts the outcomes that its call has reported, if it does. */
-function findReversal({ state, progress }: Submission, reported: wire.OperationOutcome[]): string | undefined {
-  if (state.status === "failed") return state.error instanceof TransactionFailed ? state.error.message : undefined;
-  if (state.status !== "final" || !progress.outcome) return undefined;
-  const { operations, history, summary } = progress.outcome;
-  const changed = operations.find((final, index) => reported[index] && hasChanged(reported[index], final));
-  // The block of a theft applies no operation. A pruned outcome is also empty, but no block after a theft prunes one.
-  const isLost = operations.length < reported.length && state.height >= (history?.retained_from ?? 0);
-  return changed ? (changed.summary ?? "") : isLost ? (summary ?? "") : undefined;
-}
-
-function hasChanged(reported: wire.OperationOutcome, final: wire.OperationOutcome): boolean {
-  // A cancel_all has met its goal whether or not it has found an order.
-  if (final.kind === "cancel_all" && (final.reason?.code ?? "unknown_order") === "unknown_order") return false;
-  if (reported.status !== final.status || reported.deposit?.status !== final.deposit?.status) return true;
-  // The fills of a resting order also change without a fork.
-  const { order } = reported;
-  const isComplete = order && (order.status === "filled" || ["IOC", "FOK"].includes(order.time_in_force));
-  return isComplete === true && final.order !== undefined && order.filled !== final.order.filled;
-}
-
-function throwReversals(results: [Submission, { outcomes: wire.OperationOutcome[] }][]): void {
+function throwReversals(results: [Submission, ReportedResult][]): void {
   if (!results[0]) return;
-  const [first, { outcomes }] = results[0];
+  const [first, result] = results[0];
   const others = results.length > 1 ? ` (and of ${results.length - 1} more)` : "";
   throw new ResultReverted(
-    `the result of transaction ${first.id}${others} changed after its call returned: ${findReversal(first, outcomes)}`,
+    `the result of transaction ${first.id}${others} changed after its call returned: ${findReversal(first, result)}`,
     results.map(([submission]) => submission),
   );
 }

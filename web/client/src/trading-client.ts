@@ -32,6 +32,7 @@ import {
   MarketClosed,
   NotSupported,
   OrderNotFound,
+  PaymentRefused,
 } from "./errors.js";
 import { isEvmChainId, parseTradeKey } from "./ledger/address.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
@@ -466,6 +467,7 @@ export class TradingClient extends SigningClient {
 
   async #waitForResult<T>(submission: Submission, convertOutcome: OutcomeConverter<T>): Promise<T> {
     const [result] = await this.waitForOutcomes(submission, 1, (outcome, lookup) => {
+      if (lookup.inclusion?.final) requireFundsUsable(outcome, lookup);
       if (outcome.status !== "rejected" || isRejectionResult(outcome)) return convertOutcome(outcome, lookup);
       if (lookup.inclusion?.final) throw convertRejection(outcome, submission.id);
       const summary = `${outcome.summary} This is not final yet.`;
@@ -505,6 +507,15 @@ function requireMarket(market: string, order?: wire.Order): void {
   if (order?.status === "open" && order.market !== market) {
     throw new OrderNotFound(`order ${order.id} is in market ${order.market}, not in ${market}; nothing was cancelled`);
   }
+}
+
+/** Throws for the endings in which coins have moved without the call's effect. No ExchangeError fits, because none is safe to repeat. */
+function requireFundsUsable({ payout, reason }: wire.OperationOutcome, { id }: wire.TransactionLookup): void {
+  if (payout?.status === "refused" && payout.kind !== "limit_refund") throw new PaymentRefused(payout);
+  if (reason?.code !== "deposit_lost") return;
+  throw new KalderaError(
+    `transaction ${id} has moved the coins to custody, so do not repeat it: ${reason.explanation}`,
+  );
 }
 
 /** A deposit with a rejected memo has still moved coins, and a cancel_all without orders has met its goal. */

@@ -1,4 +1,5 @@
 import { expect, onTestFinished, test, vi } from "vitest";
+import { generateKey } from "../src/index.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { Fixture } from "./submission-fixture.js";
 
@@ -219,4 +220,38 @@ test("under overload a cancel executes at once behind more declined transactions
   fixture.gateways.exemptTransactions.add(cancel.record.encoded);
   await fixture.advanceBlocks(1);
   expect(cancel.state.status).toBe("included");
+});
+
+test("a transaction outlasts a fork that drops its funding for some blocks", async () => {
+  const fixture = new Fixture();
+  const submission = await fixture.sendPayment();
+  fixture.ledger.produceBlocks(1);
+  fixture.ledger.findRefusal = () => "insufficient_funds";
+  fixture.ledger.forkChain(1);
+  await fixture.advanceBlocks(3);
+  fixture.ledger.findRefusal = undefined;
+  await fixture.advanceBlocks(5);
+  expect(submission.state.status).toBe("final");
+});
+
+test("a refused transaction fails although one gateway keeps calling it admitted", async () => {
+  const fixture = new Fixture(new FakeLedger(), 3);
+  fixture.gateways.faults[0] = "withholding";
+  fixture.ledger.findRefusal = () => "insufficient_funds";
+  const submission = await fixture.sendPayment();
+  await fixture.advanceBlocks(40);
+  expect(submission.state).toMatchObject({ error: { code: "insufficient_funds" } });
+});
+
+test("a halt leaves a transfer between wallets confirmable, unlike an operation", async () => {
+  const fixture = new Fixture();
+  fixture.exchange.isHalted = async () => true;
+  fixture.gateways.faults[0] = "stale";
+  const transfer = { kind: "transfer", to: generateKey().address, coin: "COIN", amount: 1n, memo: "" } as const;
+  const submissions = [await fixture.signLedgerOperation(transfer), await fixture.signPayment()];
+  await fixture.advanceBlocks(1);
+  expect(submissions.map(({ unconfirmedCause }) => unconfirmedCause)).toEqual([
+    undefined,
+    expect.stringContaining("theft"),
+  ]);
 });

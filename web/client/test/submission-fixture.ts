@@ -9,6 +9,7 @@ import {
 } from "../src/index.js";
 import { TransactionSender } from "../src/delivery/sender.js";
 import { SubmissionTracker } from "../src/delivery/tracker.js";
+import type { LedgerOperation } from "../src/ledger/transaction.js";
 import { waitForDelay } from "../src/node/retry.js";
 import { Trust } from "../src/node/trust.js";
 import { FakeGateways, OPEN_REQUESTS_MAX } from "./fake-gateways.js";
@@ -21,6 +22,7 @@ export const OPTIONS = {
   creditTimeoutMs: 10_000,
   openRequestsMax: OPEN_REQUESTS_MAX,
 };
+const CUSTODY_ADDRESS = new PrivateKey(new Uint8Array(32).fill(1)).address;
 const key = new PrivateKey(new Uint8Array(32));
 
 async function advanceUntilSent(signing: Promise<Submission>): Promise<Submission> {
@@ -36,6 +38,7 @@ export class Fixture {
   /** Every record that beforeSubmit got. */
   readonly records: SubmissionRecord[] = [];
   signatureDelayMs = 0;
+  readonly exchange = { checkRecord: async () => undefined, isHalted: async () => false };
   readonly gateways: FakeGateways;
   readonly tracker: SubmissionTracker;
   readonly #sender: TransactionSender;
@@ -45,11 +48,10 @@ export class Fixture {
     nodeCount = 1,
   ) {
     this.gateways = new FakeGateways(ledger, nodeCount);
-    const exchange = { checkRecord: async () => undefined, isHalted: async () => false };
-    this.tracker = new SubmissionTracker(key.address, this.gateways, this.gateways, exchange, OPTIONS);
+    this.tracker = new SubmissionTracker(key.address, this.gateways, this.gateways, this.exchange, OPTIONS);
     this.#sender = new TransactionSender(ledger, new Trust([], {}), key, this.tracker, {
       ...OPTIONS,
-      loadTarget: async () => ({ chainId: CHAIN_ID }),
+      loadTarget: async () => ({ chainId: CHAIN_ID, custodyAddress: CUSTODY_ADDRESS }),
       beforeSubmit: async (record) => {
         if (this.signatureDelayMs) await waitForDelay(this.signatureDelayMs);
         this.records.push(record);
@@ -72,7 +74,11 @@ export class Fixture {
   }
 
   signOperation(operation: Operation): Promise<Submission> {
-    return this.#sender.sendTransaction(Promise.resolve({ operations: [wrapOperation(operation)] }));
+    return this.signLedgerOperation(wrapOperation(operation));
+  }
+
+  signLedgerOperation(operation: LedgerOperation): Promise<Submission> {
+    return this.#sender.sendTransaction(Promise.resolve({ operations: [operation] }));
   }
 
   signPayment(): Promise<Submission> {

@@ -8,7 +8,7 @@ import { decodeGreeting, decodeUpdate, encodeRequests } from "../src/delivery/st
 import { PrivateKey, type Submission, TradingClient } from "../src/index.js";
 import { ByteReader, encodeBytes, encodeUint } from "../src/ledger/codec.js";
 import { CHAIN_ID, FakeLedger } from "./fake-ledger.js";
-import { CATALOG, CUSTODY_ADDRESS, MARKET } from "./fake-node.js";
+import { CATALOG, createErrorBody, CUSTODY_ADDRESS, MARKET } from "./fake-node.js";
 
 const HEARTBEAT_MS = 400;
 const [QUEUED, MEMPOOL, INCLUDED, DECLINED] = [1, 2, 3, 5];
@@ -207,12 +207,47 @@ test.each<[string, (socket: FakeSocket) => unknown]>([
   expect([sockets[1].url, sockets[1].tags]).toEqual(["ws://b/v1/trader-stream", [1]]);
 });
 
-test.each<[string, (socket: FakeSocket) => unknown]>([
-  ["is refused", (socket) => socket.onclose?.()],
-  ["names another exchange", (socket) => socket.sendGreeting("kal1other")],
-])("a transaction uses HTTP on the same node if the stream %s", async (_description, fail) => {
+test("a transaction uses HTTP on the same node if the stream is refused", async () => {
   await new Fixture().startCall("order");
-  fail(sockets[0]);
+  sockets[0].onclose?.();
   await vi.advanceTimersByTimeAsync(10);
   expect([postedUrls, sockets[0].tags]).toEqual([["http://a/v1/submissions"], []]);
 });
+
+test("nothing is sent to nodes whose streams name another exchange, and the call ends as unconfirmed", async () => {
+  const fixture = new Fixture();
+  await fixture.startCall("order");
+  for (let index = 0; index < 4; index++) {
+    expect(fixture.submissions[0].unconfirmedCause === undefined).toBe(index < 3);
+    sockets[index].sendGreeting("kal1other");
+    await vi.advanceTimersByTimeAsync(1000);
+  }
+  expect([postedUrls, sockets.flatMap(({ tags }) => tags)]).toEqual([[], []]);
+  expect(fixture.submissions[0].unconfirmedCause).toContain("another exchange");
+});
+
+test.each([undefined, { origin: "http://page" }])(
+  "over HTTP, a relaunched exchange gets no transaction from the location %j",
+  async (location) => {
+    if (location) vi.stubGlobal("location", location);
+    onTestFinished(() => void vi.unstubAllGlobals());
+    const [fetchFromNode, network] = [fetch, { genesis_hash: "aa" }];
+    vi.stubGlobal("fetch", async (url: string, init?: RequestInit) => {
+      const expected = new Headers(init?.headers).get("Kaldera-Genesis-Hash") ?? network.genesis_hash;
+      if (expected !== network.genesis_hash)
+        return Response.json(createErrorBody(409, "other_exchange"), { status: 409 });
+      return Response.json({ ...(await (await fetchFromNode(url, init)).json()), ...network });
+    });
+    const fixture = new Fixture();
+    await fixture.startCall("order");
+    network.genesis_hash = "bb";
+    for (let count = 0; count < 20; count++) {
+      sockets.at(-1)?.onclose?.();
+      await vi.advanceTimersByTimeAsync(100);
+    }
+    expect([postedUrls, fixture.submissions[0].unconfirmedCause]).toEqual([
+      [],
+      expect.stringContaining("another exchange"),
+    ]);
+  },
+);

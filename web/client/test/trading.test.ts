@@ -1,5 +1,5 @@
 import { base64 } from "@scure/base";
-import { expect, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import {
   BaseError,
   summarizeOperation,
@@ -442,4 +442,69 @@ test("the precision helpers round like CCXT", async () => {
   expect(() => client.amountToPrecision("KAL/COIN", 0.09)).toThrow(InvalidOrder);
   for (const price of [NaN, -1, "1,5", ""])
     expect(() => client.priceToPrecision("KAL/COIN", price)).toThrow("not a number");
+});
+
+const order = { id: "7", status: "cancelled", time_in_force: "GTC", filled: "0.00", closed: { height: 1 } };
+const openOrder = { ...order, status: "open", filled: "2.00", closed: undefined };
+const quote = { order_id: "7", status: "placed" };
+const swap = { spent: "5.000", received: "1.20" };
+
+test.each<[string, object, object, boolean]>([
+  ["a cancel's fills", { order }, { order: { ...order, filled: "6.00" } }, true],
+  ["a cancel's height", { order }, { order: { ...order, closed: { height: 2 } } }, false],
+  ["an open order's fills downwards", { order: openOrder }, { order: { ...openOrder, filled: "1.00" } }, true],
+  ["an open order's fills upwards", { order: openOrder }, { order: { ...openOrder, filled: "10.00" } }, false],
+  ["only what a later block did", { order: { ...order, closed: { height: 2 } } }, { order: openOrder }, false],
+  ["a quote's status", { order, quotes: [quote] }, { order, quotes: [{ ...quote, status: "rejected" }] }, true],
+  ["a swap's amount", { order, swap }, { order, swap: { ...swap, received: "1.10" } }, true],
+  [
+    "the count of a cancel_all",
+    { order, kind: "cancel_all", order_count: 2 },
+    { order, kind: "cancel_all", order_count: 1 },
+    true,
+  ],
+])("waitUntilFinal compares a final outcome that changes %s", async (_description, reported, final, isReverted) => {
+  let forkChain: (value?: unknown) => void = () => undefined;
+  const delay = new Promise((resolve) => (forkChain = resolve));
+  const node = await startIncludingNode([
+    { inclusion: { final: false }, operations: [{ status: "applied", ...reported }] },
+    { inclusion: { final: true }, operations: [{ status: "applied", ...final }], delay },
+  ]);
+  const client = createClient([node]);
+  await client.cancelOrder("7");
+  forkChain();
+  const errorName = await client.waitUntilFinal().catch((error: Error) => error.name);
+  expect(errorName).toBe(isReverted ? "ResultReverted" : undefined);
+});
+
+test.each([
+  ["is lost", { reason: { code: "deposit_lost" } }, "KalderaError"],
+  ["has a refused refund", { deposit: { status: "refunded" }, payout: { status: "refused" } }, "PaymentRefused"],
+])("a deposit that %s does not end as safe to repeat", async (_description, fields, name) => {
+  const outcomes = [{ inclusion: { final: true }, operations: [{ ...rejection, ...fields }] }];
+  const client = createClient([await startIncludingNode(outcomes, undefined, { state: "live" })]);
+  await expect(client.deposit("COIN", "5")).rejects.toMatchObject({ name });
+});
+
+test("a deposit's outcome omits the refund of its evicted bid, which no receipt of it proves", async () => {
+  const operations = [{ status: "applied", deposit: { status: "credited" }, payout: { kind: "limit_refund" } }];
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations }], undefined, { state: "live" });
+  const submission = await createClient([node]).submitDeposit("COIN", "5", "buy 1 KAL @ 4");
+  await submission.waitUntilFinal();
+  expect(submission.progress.outcome?.operations).toEqual([{ ...operations[0], payout: undefined }]);
+});
+
+test("a signed file is sent although a node calls it pending", async () => {
+  const { record } = await createClient([await startIncludingNode([{}])]).submitOperations({
+    kind: "cancel_order",
+    id: 1n,
+  });
+  const ledger = new FakeLedger();
+  const node = await startIncludingNode([{}], ledger, { status: "pending" });
+  const offline = new OfflineClient({ urls: [node.url], address: createClient([node]).address });
+  onTestFinished(() => offline.close());
+  await offline.submitTransactionFile(
+    JSON.stringify({ version: 1, transaction: record.encoded, custody_address: CUSTODY_ADDRESS }),
+  );
+  expect(ledger.submitted).toEqual([record.encoded]);
 });

@@ -1,7 +1,7 @@
 import { expect, test, vi } from "vitest";
-import { classifyOperations, type Content, supersedesCall } from "../src/delivery/record.js";
+import { classifyOperations, type Content, decodeRecord, supersedesCall } from "../src/delivery/record.js";
 import { generateKey, type SubmissionRecord, type TradingClient } from "../src/index.js";
-import { type Operation, wrapOperation } from "../src/protocol/operation.js";
+import { ALL_MARKETS, KEPT_TERMS, type Operation, type OrderFields, wrapOperation } from "../src/protocol/operation.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { createClient, createErrorBody, startFakeNode } from "./fake-node.js";
 
@@ -56,10 +56,20 @@ const LADDER: Operation = {
   bids: [{ price: 1n, quantity: 1n }],
   asks: [{ price: 2n, quantity: 1n }],
 };
+const ORDER: OrderFields = {
+  ...{ id: 2n, market: 0, side: "buy", type: "limit", timeInForce: "GTC" },
+  ...{ price: 1n, quantity: 1n, expiryHeight: 0 },
+};
 const SWITCH: Operation = { kind: "schedule_cancel_all", height: 5 };
 
 test.each<[Operation[], Operation, Operation]>([
-  [[LADDER], { kind: "cancel_order", id: 12n }, { kind: "cancel_order", id: 11n }],
+  [[LADDER], { kind: "cancel_all", market: 1 }, { kind: "cancel_order", id: 11n }],
+  [[LADDER], SWITCH, { kind: "cancel_order", id: 3n }],
+  ...[0, KEPT_TERMS.marketAndSide].map((keeps): [Operation[], Operation, Operation] => [
+    [{ kind: "replace_order", id: 1n, order: ORDER, keeps }],
+    { kind: "cancel_order", id: 1n },
+    { kind: "cancel_order", id: ORDER.id },
+  ]),
   [
     [{ kind: "grant_trade_key", key: OTHER_ADDRESS, expiryHeight: 99 }],
     { kind: "revoke_trade_key", key: generateKey().address },
@@ -72,4 +82,34 @@ test.each<[Operation[], Operation, Operation]>([
     false,
     true,
   ]);
+});
+
+test("a cancel of all orders supersedes a waiting deposit only if its memo places an order", () => {
+  const cancel = classifyOperations([wrapOperation({ kind: "cancel_all", market: ALL_MARKETS })]);
+  const deposits = ["", " Buy 2 KAL @ 3.9"].map((memo) =>
+    classifyOperations([{ kind: "transfer", to: OTHER_ADDRESS, coin: "COIN", amount: 1n, memo }]),
+  );
+  expect(deposits.map((deposit) => supersedesCall(cancel, deposit))).toEqual([false, true]);
+});
+
+test("a cancel overtakes a call whose read hangs, and fails only the later calls that it would have undone", async () => {
+  let endRead: (value?: unknown) => void = () => undefined;
+  const read = new Promise((resolve) => (endRead = resolve));
+  const node = await startFakeNode(async ({ pathname }, body) => {
+    if (pathname.includes("/orders/")) return read.then(() => createErrorBody(404, "not_found"));
+    return body ? new Promise(() => undefined) : new FakeLedger().getLedgerAccount("");
+  });
+  const ids: unknown[] = [];
+  const client: TradingClient = createClient([node], {
+    beforeSubmit: (record) => void ids.push(decodeRecord(record, client.address).summaries[0].id),
+  });
+  const calls = [
+    client.cancelOrder("9", "KAL/COIN"),
+    ...["1", "2"].map((clientOrderId) => client.createOrder("KAL/COIN", "limit", "buy", "1", "4", { clientOrderId })),
+    client.cancelOrder("1"),
+  ].map((call) => call.catch((error: Error) => error.name));
+  await vi.waitFor(() => expect(ids).toEqual([1n]), WAIT_OPTIONS);
+  endRead();
+  expect(await calls[1]).toBe("TransactionFailed");
+  await vi.waitFor(() => expect(ids).toEqual([1n, 9n, 2n]), WAIT_OPTIONS);
 });

@@ -268,3 +268,23 @@ test.concurrent("of two equal deposits with one nonce, only the one that execute
   await expect(first.waitUntilFinal()).rejects.toThrow(TransactionFailed);
   expect((await second.waitUntilPaid()).operations[0].deposit?.status).toBe("credited");
 });
+
+test.concurrent("a wallet's calls follow the earlier calls of its trade-only key", async ({ expect }) => {
+  const wallet = devnet.takeWallet();
+  const signer = generateKey(wallet.address);
+  const client = await devnet.connectClient(wallet, { signer });
+  await Promise.all([client.deposit("USD", "10"), client.grantTradeKey(signer.address, DAY_MS)]);
+  await client.createOrder("KAL/USD", "limit", "buy", "20", "0.4");
+  const [cancellation] = await Promise.all([
+    client.cancelAllOrders(),
+    client.revokeTradeKey(signer.address),
+    client.withdraw("USD", "9"),
+  ]);
+  expect(cancellation.orderCount).toBe(1);
+});
+
+test.concurrent("concurrent deposits with a memo each get their own allowance", async ({ expect }) => {
+  const client = await devnet.connectClient(devnet.takeWallet());
+  const deposits = await Promise.all([0, 1].map(() => client.deposit("USD", "5", "deposit")));
+  expect(deposits.map(({ info }) => info.status)).toEqual(["credited", "credited"]);
+});

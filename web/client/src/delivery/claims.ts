@@ -193,6 +193,14 @@ export function removeFinality(lookup: wire.TransactionLookup): wire.Transaction
   return JSON.parse(text) as wire.TransactionLookup;
 }
 
+/** A node attaches the refund of an evicted bid to the operation that placed it. No receipt of that transaction shows it. */
+export function removeLimitRefunds(lookup: wire.TransactionLookup): wire.TransactionLookup {
+  const operations = lookup.operations.map((outcome) =>
+    outcome.payout?.kind === "limit_refund" ? { ...outcome, payout: undefined } : outcome,
+  );
+  return { ...lookup, operations };
+}
+
 /** Returns the operation of cause whose payout has the id payoutId. */
 export function findPayoutCause(
   chainId: string,

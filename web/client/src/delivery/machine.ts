@@ -49,7 +49,7 @@ interface Entry extends Delivery {
   failureCount: number;
   /** Whether a node has admitted it, or has left it unanswered. */
   mayBeHeld: boolean;
-  /** Whether the ledger has had it, and the head at the first refusal since then. */
+  /** Whether the ledger has had it, and the head at the first refusal since then. No claim of a node restarts that count. */
   wasAdmitted?: boolean;
   refusalHeight?: number;
   hasWaitedForPause?: boolean;
@@ -269,7 +269,7 @@ export class DeliveryMachine {
     entry.mayBeHeld = true;
     if (isIncluded) this.#failureCount = 0;
     if (isIncluded || stage === "mempool") {
-      [entry.wasAdmitted, entry.refusalHeight] = [true, undefined];
+      entry.wasAdmitted = true;
       if (entry.unconfirmed?.reason !== "unproven" && entry.unconfirmed) {
         entry.unconfirmed = undefined;
         this.#timed.delete(entry);
@@ -312,9 +312,10 @@ export class DeliveryMachine {
     }
     this.#retryEntry(entry, node);
     if (code === "mempool_full") return;
-    entry.refusalHeight ??= height;
+    if (entry.wasAdmitted) entry.refusalHeight ??= height;
     if (++entry.refusalCount < Math.min(2, this.config.nodeCount)) return;
-    const mayBeFunded = height >= entry.refusalHeight && height - entry.refusalHeight < this.config.refusalBlocksMax;
+    const refusedBlockCount = height - (entry.refusalHeight ?? height);
+    const mayBeFunded = refusedBlockCount >= 0 && refusedBlockCount < this.config.refusalBlocksMax;
     // The ledger would refuse a no-op with a number that is too high as well.
     if (code === "sequence_too_high" && !entry.isKeyless) {
       this.#outputs.push({ type: "read_account", lane: entry.lane });
@@ -418,6 +419,7 @@ export class DeliveryMachine {
     if (verdict === "executed") return this.#endEntry(entry, { type: "final", id });
     if (verdict === "failed") return this.#endEntry(entry, { type: "failed", id, code: cause });
     entry.claimingNode = entry.inclusionHead = undefined;
+    entry.wasAdmitted = false; // The node may have invented that too.
     this.#startUnconfirmedTimer(entry, "unproven").reason = "unproven";
     this.#retryEntry(entry, claimingNode);
     // No receipt proves a key rotation, and the sequence number is still unused. The new key can sign a no-op for it.

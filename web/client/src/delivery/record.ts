@@ -1,5 +1,5 @@
 import { base64 } from "@scure/base";
-import { KalderaError } from "../errors.js";
+import { KalderaError, TransactionFailed } from "../errors.js";
 import { ByteReader } from "../ledger/codec.js";
 import { readEnvelope, type TransactionSummary } from "../ledger/transaction-reader.js";
 import type { ReceiptQuery } from "../proof/receipt.js";
@@ -7,15 +7,19 @@ import { ALL_MARKETS, type OperationSummary, summarizeOperation } from "../proto
 import type { Delivery } from "./messages.js";
 import type { SubmissionRecord } from "./submission.js";
 
+const CANCEL_KINDS = ["cancel_order", "cancel_all", "schedule_cancel_all"];
 /** These only reduce a trader's risk, so their transaction never expires. */
-const PROTECTIVE_KINDS = ["cancel_order", "cancel_all", "schedule_cancel_all", "revoke_trade_key"];
+const PROTECTIVE_KINDS = [...CANCEL_KINDS, "revoke_trade_key"];
 /** Under overload, a node serves these before orders. */
 const URGENT_KINDS = [...PROTECTIVE_KINDS, "withdraw"];
 const PAYMENT_KINDS = ["transfer", "withdraw", "transfer_token"];
+const ORDER_MEMO_PATTERN = /^[\s\u0085]*(buy|sell)[\s\u0085]/i;
 
 /** What the operations of a transaction do. */
 export interface Content extends Pick<Delivery, "kind" | "isPayment"> {
   isProtective: boolean;
+  /** Whether it only cancels or sets the dead-man switch. */
+  isCancel: boolean;
   /** Whether it transfers coins to custody. Without a custody address, any transfer counts. */
   isDeposit: boolean;
   /** The key of each grant and revocation. */
@@ -24,7 +28,7 @@ export interface Content extends Pick<Delivery, "kind" | "isPayment"> {
   summaries: OperationSummary[];
   /** The number of operations, where a ladder counts its quotes. */
   weight: number;
-  /** The operations that place orders, and those that cancel them. */
+  /** The operations that place orders, and those that cancel them. The order in a deposit's memo has no id and no market. */
   placements: OperationSummary[];
   cancels: OperationSummary[];
 }
@@ -40,15 +44,20 @@ export function classifyOperations(operations: TransactionSummary["operations"],
     summaries.filter((_, index) => names.includes(allKinds[index] as string));
   const kinds = allKinds.filter((kind) => kind !== "nonce");
   const hasOnly = (names: string[]): boolean => kinds.every((kind) => names.includes(kind));
+  const depositMemos = operations.flatMap((entry) =>
+    entry.kind === "transfer" && entry.to === (custodyAddress ?? entry.to) ? [entry.memo] : [],
+  );
+  const memoOrders = depositMemos.filter((memo) => ORDER_MEMO_PATTERN.test(memo)).map(() => ({}));
   return {
     kind: hasOnly([]) ? "no_op" : hasOnly(URGENT_KINDS) ? "urgent" : "other",
     isPayment: kinds.some((kind) => PAYMENT_KINDS.includes(kind)),
     isProtective: hasOnly(PROTECTIVE_KINDS),
-    isDeposit: operations.some((entry) => entry.kind === "transfer" && entry.to === (custodyAddress ?? entry.to)),
+    isCancel: hasOnly(CANCEL_KINDS),
+    isDeposit: depositMemos.length > 0,
     tradeKeys: summaries.flatMap(({ key }) => key ?? []),
     summaries,
     weight: quoteCounts.reduce<number>((sum, count) => sum + (count || 1), 0),
-    placements: selectKinds("place_order", "replace_ladder"),
+    placements: [...selectKinds("place_order", "replace_order", "replace_ladder"), ...memoOrders],
     cancels: selectKinds("cancel_order", "cancel_all"),
   };
 }
@@ -64,10 +73,17 @@ export function supersedesCall(later: Content, earlier: Content): boolean {
 }
 
 function cancelsPlacement({ id, market }: OperationSummary, placement: OperationSummary): boolean {
+  // A replacement is rejected once the old order is cancelled, so only a cancel of its new id can miss it.
+  if (placement.kind === "replace_order") return id === placement.id && id !== placement.replacedId;
   if (id === undefined) return market === ALL_MARKETS || market === placement.market;
-  if (!placement.ladder) return id === placement.id;
-  const { firstId, bids, asks } = placement.ladder;
-  return id >= firstId && id - firstId < bids.length + asks.length;
+  // A ladder may keep any open order. After that order's cancel, it would place the level again under a new id.
+  return placement.ladder !== undefined || id === placement.id;
+}
+
+/** Returns the error of a call that supersedesCall has matched before it was signed. */
+export function createSupersededError(): TransactionFailed {
+  const message = "a later call cancelled it while it waited for capacity, so nothing was sent";
+  return new TransactionFailed(message, "overloaded");
 }
 
 export type RecordContent = Content & ReturnType<typeof readEnvelope> & Pick<ReceiptQuery, "handoverCount">;

@@ -4,12 +4,12 @@ import { AuthenticationError, BadRequest, TransactionFailed } from "../errors.js
 import type { Signer } from "../ledger/key.js";
 import { type LedgerOperation, type LedgerTransaction, signTransaction } from "../ledger/transaction.js";
 import type { NodeApi } from "../node/api.js";
-import { retryDeclinedRead, type RetryPolicy } from "../node/retry.js";
+import { retryDeclinedRead, type RetryPolicy, waitWithTimeout } from "../node/retry.js";
 import type { Trust } from "../node/trust.js";
 import { countBlocks } from "../proof/genesis.js";
 import { LANE_DATA, LANE_KEY_ROTATION, LANE_TRANSFER, wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
-import { classifyOperations, createRecord } from "./record.js";
+import { classifyOperations, type Content, createRecord, createSupersededError, supersedesCall } from "./record.js";
 import { isSent, type Submission, type SubmissionRecord } from "./submission.js";
 import { type LaneFiller, type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./tracker.js";
 
@@ -23,6 +23,8 @@ const NONCE_BYTES = 7;
  * other call reads, because another process may have used the key since the previous call returned.
  */
 const ACCOUNT_REUSE_MS = 1000;
+/** A cancel keeps the call order if the reads of earlier calls end within this time, and overtakes them otherwise. */
+const CANCEL_DELAY_MS_MAX = 1000;
 
 type AccountReader = Pick<NodeApi, "getLedgerAccount">;
 
@@ -44,6 +46,8 @@ export interface SenderOptions extends RetryPolicy {
 export class TransactionSender implements LaneFiller {
   /** It ends once the last call is signed, or has its position in the queue for credit. */
   #previousCall: Promise<unknown> = Promise.resolve();
+  /** For each call that has not reached the tracker, in call order, the later cancels that have overtaken it. */
+  readonly #overtakingCancels = new Set<Content[]>();
   #previousNoOp: Promise<unknown> = Promise.resolve();
   /** The last result of #readAccount. */
   #account: wire.LedgerAccount | undefined;
@@ -63,7 +67,7 @@ export class TransactionSender implements LaneFiller {
   }
 
   /** Resolves once the transaction is signed. Calls get sequence numbers in call order, whichever resolves first, except
-   * that an urgent one overtakes those that wait for credit. */
+   * that an urgent one overtakes those that wait for credit, and a cancel also those whose reads are slow. */
   sendTransaction(pendingRequest: Promise<TransactionRequest>): Promise<Submission> {
     const preparation = pendingRequest.then(async (request) => {
       const content = classifyOperations(request.operations);
@@ -96,13 +100,22 @@ export class TransactionSender implements LaneFiller {
       const expiry = isProtective ? { expiryHeight: 0 } : computeExpiry(this.trust, account, VALIDITY_MS);
       return this.#signAndTrack({ lane, sequence, operations, ...expiry }, account, awaitsBlock);
     };
+    const [previousCall, cancels] = [this.#previousCall, [] as Content[]];
+    this.#overtakingCancels.add(cancels);
     // The object keeps the promise of the signature from delaying later calls.
-    const queueing = Promise.allSettled([this.#previousCall, preparation]).then(async () => {
-      const { content } = await preparation;
-      if (content.kind === "other") return { signing: this.tracker.signWithCredit(content, sign) };
-      return { signing: await this.tracker.signUrgently(content, sign) };
-    });
-    this.#previousCall = queueing;
+    const queueing = preparation
+      .then(async ({ content }) => {
+        await (content.isCancel ? waitWithTimeout(previousCall, CANCEL_DELAY_MS_MAX) : previousCall);
+        if (cancels.some((cancel) => supersedesCall(cancel, content))) throw createSupersededError();
+        for (const earlier of this.#overtakingCancels) {
+          if (earlier === cancels) break;
+          earlier.push(content);
+        }
+        if (content.kind === "other") return { signing: this.tracker.signWithCredit(content, sign) };
+        return { signing: await this.tracker.signUrgently(content, sign) };
+      })
+      .finally(() => this.#overtakingCancels.delete(cancels));
+    this.#previousCall = Promise.allSettled([previousCall, queueing]).then(() => undefined);
     return queueing.then(({ signing }) => signing);
   }
 

@@ -1,7 +1,7 @@
 import { base64 } from "@scure/base";
 import { WebSocket } from "isows";
 import { ExchangeError, NetworkError } from "../errors.js";
-import type { NodePool } from "../node/pool.js";
+import { isOtherExchange, type NodePool } from "../node/pool.js";
 import type { NetworkRules } from "../public-client.js";
 import type * as wire from "../wire/index.js";
 import { buildLookup, type LookupContext } from "./compact-lookup.js";
@@ -78,13 +78,14 @@ export class StreamLink implements Link {
       this.#connection = undefined;
       if (this.pool.closeSignal.aborted) return;
       // A browser does not say why a handshake has failed, so HTTP must show whether the node works.
-      if (wasOpen) {
-        this.handler.handleFailure(
-          transactions.map(({ content }) => content.id),
-          error,
-        );
-      } else this.#upgradeMs = performance.now() + UPGRADE_RETRY_MS;
-      if (!wasOpen) this.fallback.send(transactions);
+      if (wasOpen || isOtherExchange(error)) {
+        this.#upgradeMs = undefined;
+        const ids = transactions.map(({ content }) => content.id);
+        this.handler.handleFailure(ids, error);
+      } else {
+        this.#upgradeMs = performance.now() + UPGRADE_RETRY_MS;
+        this.fallback.send(transactions);
+      }
       this.handler.handleCredit();
     };
     return new Connection(this.pool, this.url, this.loadNetwork(), { ...this.handler, onOpen, onEnd });
@@ -206,7 +207,7 @@ class Connection implements Link {
   #applyGreeting(message: Uint8Array, { chainId, custodyAddress, catalog }: NetworkRules): void {
     const greeting = decodeGreeting(message);
     if (greeting.custody_address !== custodyAddress || !this.pool.trust.acceptsNetworkId(greeting.network_id)) {
-      throw new NetworkError("the node serves another exchange");
+      return this.end(this.pool.reportOtherExchange(this.url));
     }
     // A handshake takes at least two round trips.
     this.#roundTripMs = Math.min((performance.now() - this.#startMs) / 2, ROUND_TRIP_MS_MAX);

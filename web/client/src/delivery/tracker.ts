@@ -1,12 +1,12 @@
 import { ExchangeError, getErrorMessage, KalderaError, NetworkError, TransactionFailed } from "../errors.js";
-import type { NodePool } from "../node/pool.js";
+import { isOtherExchange, type NodePool } from "../node/pool.js";
 import { addJitter, type RetryPolicy } from "../node/retry.js";
 import type * as wire from "../wire/index.js";
-import { ReceiptUnavailable, removeFinality } from "./claims.js";
+import { ReceiptUnavailable, removeFinality, removeLimitRefunds } from "./claims.js";
 import type { Link, Transport } from "./link.js";
 import { DeliveryMachine, SEQUENCE_TAKEN_CODES } from "./machine.js";
 import type { ErrorInput, Input, Output, Ticket, Verdict } from "./messages.js";
-import { supersedesCall, type Content, decodeRecord, type RecordContent } from "./record.js";
+import { supersedesCall, type Content, createSupersededError, decodeRecord, type RecordContent } from "./record.js";
 import { isSent, Submission, type SubmissionProgress, type SubmissionRecord } from "./submission.js";
 
 /** The sender signs nothing beyond this number in flight. As many again may wait for their payouts or receipts. */
@@ -14,6 +14,8 @@ export const TRACKED_TRANSACTIONS_MAX = 1000;
 /** A node may keep a transaction out of this many blocks, and out of as many as come within INCLUSION_MS_MIN. */
 const INCLUSION_BLOCKS_MIN = 3;
 const INCLUSION_MS_MIN = 1500;
+/** The sender of a funding transfer that a fork has dropped needs this multiple of those blocks to resubmit it. */
+const REFUSAL_FACTOR = 2;
 const LATE_TIMER_MS = 50;
 /** While updates are stale, the tracker checks at most this often whether the exchange has halted. */
 const HALT_CHECK_INTERVAL_MS = 5000;
@@ -59,6 +61,8 @@ interface Tracked {
   claim?: SubmissionProgress;
   /** By code, what nodes have said against the transaction. */
   refusals: Map<string, string>;
+  /** The nodes that have shown another exchange since the last statement about the transaction. */
+  otherExchangeNodes: Set<number>;
   verificationError?: string;
   /** The number of consecutive verifications for which the node had no receipt. */
   unavailableCount: number;
@@ -92,7 +96,10 @@ export class SubmissionTracker {
     const retryDelayMs = options.firstDelayMs;
     const hasCredit = (node: number): boolean => !this.#signing && this.#getLink(node).hasCredit();
     const getResponseMs = (node: number): number => this.#getLink(node).getResponseMs();
-    const limits = { inclusionBlocksMax: INCLUSION_BLOCKS_MIN, refusalBlocksMax: 0 };
+    const limits = {
+      inclusionBlocksMax: INCLUSION_BLOCKS_MIN,
+      refusalBlocksMax: REFUSAL_FACTOR * INCLUSION_BLOCKS_MIN,
+    };
     this.machine = new DeliveryMachine({
       ...limits,
       nodeCount: nodes.nodeCount,
@@ -112,6 +119,7 @@ export class SubmissionTracker {
       INCLUSION_BLOCKS_MIN,
       Math.floor(INCLUSION_MS_MIN / (intervalMs || Infinity)),
     );
+    this.machine.config.refusalBlocksMax = REFUSAL_FACTOR * this.machine.config.inclusionBlocksMax;
   }
 
   /** Calls sign, which passes a transaction to trackRecord, after the earlier calls and once a node has credit. */
@@ -127,10 +135,9 @@ export class SubmissionTracker {
   /** Calls sign after the earlier calls that have credit, and before the others. It fails those that would outlive its cancels. */
   async signUrgently<T>(content: Content, sign: () => Promise<T>): Promise<T> {
     while (this.#signing) await this.#signing;
-    const message = "a later call cancelled it while it waited for capacity, so nothing was sent";
     const signing = this.#startSigning(sign);
     for (const call of this.#waitingCalls) {
-      if (supersedesCall(content, call.content)) this.#failCall(call, new TransactionFailed(message, "overloaded"));
+      if (supersedesCall(content, call.content)) this.#failCall(call, createSupersededError());
     }
     return signing;
   }
@@ -170,6 +177,7 @@ export class SubmissionTracker {
       awaitsMempool: !awaitsBlock,
       sendCount: 0,
       refusals: new Map(),
+      otherExchangeNodes: new Set(),
       unavailableCount: 0,
     });
     const flags = { isPayment, isResumed: !isNew, isKeyless: !this.laneFiller };
@@ -272,7 +280,9 @@ export class SubmissionTracker {
     if (output.type === "verify") {
       void this.#verifyClaim(tracked, output.node, output.claim);
     } else if (output.type === "progress") {
-      const { stage, outcome } = (tracked.claim = { stage: output.stage, outcome: output.outcome });
+      const { stage } = output;
+      const outcome = content.isPayment && output.outcome ? removeLimitRefunds(output.outcome) : output.outcome;
+      tracked.claim = { stage, outcome };
       const isPaid = outcome?.operations.some(({ payout }) => payout);
       const unverified: SubmissionProgress = {
         stage: stage !== "final" ? stage : isPaid ? "paid" : "included",
@@ -349,12 +359,23 @@ export class SubmissionTracker {
       this.#tracked.get(id)?.refusals.set(code, `no node accepted the transaction: ${getErrorMessage(error)}`);
     }
     this.#step({ type: "error", node, ids, ...failure });
+    if (isOtherExchange(error)) for (const id of ids) this.#recordOtherExchange(node, id);
+  }
+
+  /** The machine returns to a node only after a round of the others, so a repetition shows that none has answered. */
+  #recordOtherExchange(node: number, id: string): void {
+    const tracked = this.#tracked.get(id);
+    if (tracked?.otherExchangeNodes.has(node)) {
+      tracked.submission.setUnconfirmed("every node that answers serves another exchange, as after a relaunch");
+    }
+    tracked?.otherExchangeNodes.add(node);
   }
 
   #applyUpdate(node: number, update: wire.SubmissionUpdate): void {
     const { height, stale: isStale, next_update_ms: nextUpdateMs, pause_orders_ms: pauseMs } = update;
     const statements = update.transactions ?? [];
     for (const { id, refusal } of statements) {
+      this.#tracked.get(id)?.otherExchangeNodes.clear();
       if (!refusal) continue;
       const { code, message } = refusal;
       this.#tracked.get(id)?.refusals.set(code, `the ledger refused the transaction: ${message || code}`);
@@ -390,7 +411,13 @@ export class SubmissionTracker {
     const isHalted = await this.exchange.isHalted().catch(() => false);
     this.#nextHaltCheckMs = isHalted ? 0 : performance.now() + HALT_CHECK_INTERVAL_MS;
     if (!isHalted) return;
-    for (const { submission } of this.#tracked.values()) submission.setUnconfirmed("a theft has halted the exchange");
+    for (const { submission, content } of this.#tracked.values()) {
+      // The ledger still executes a transfer between wallets.
+      const hasOperation = content.operations.some(
+        ({ kind }, index) => kind === "data" && content.summaries[index]?.kind !== "nonce",
+      );
+      if (hasOperation || content.isDeposit) submission.setUnconfirmed("a theft has halted the exchange");
+    }
   }
 
   #endTracking(id: string, error: Error): void {

@@ -65,20 +65,27 @@ export function buildOperationCall(
   };
 }
 
-/** Returns the approvals that must be in a block before the call of operation. Only a deposit with a memo has any. */
+/**
+ * Returns the approvals that must be in a block before the call of operation. Only a deposit with a memo has any.
+ * The allowance that the deposits among pendingCalls may still use does not count.
+ */
 export async function listApprovals(
   network: EvmNetwork,
   endpoint: EvmEndpoint,
   sender: string,
   operation: LedgerOperation,
+  pendingCalls: (EvmCall & { log: ExpectedLog })[],
 ): Promise<EvmCall[]> {
   if (operation.kind === "data" || !operation.memo) return [];
   const [{ token, scale }, custody] = [findEvmCoin(network, operation.coin), network.custodyAddress];
   const amount = operation.amount * BigInt(scale);
   const output = await endpoint.callContract(token, encodeCall("allowance(address,address)", [sender, custody]));
   const allowance = decodeWord(output, 0);
+  const reservedAmount = pendingCalls
+    .filter(({ to, log }) => to === custody && log.address === token.toLowerCase())
+    .reduce((sum, { log }) => sum + BigInt(log.data ?? 0), 0n);
   // Some tokens refuse to change a nonzero allowance to another.
-  const values = allowance >= amount ? [] : allowance > 0n ? [0n, amount] : [amount];
+  const values = allowance >= reservedAmount + amount ? [] : allowance > 0n ? [0n, amount] : [amount];
   return values.map((value) => ({ to: token, data: encodeCall("approve(address,uint256)", [custody, value]) }));
 }
 

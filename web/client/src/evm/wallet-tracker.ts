@@ -2,7 +2,7 @@
 // receipts prove its outcome. The ledger's transaction id depends on that block, so nothing is reported earlier.
 
 import { base64, hex } from "@scure/base";
-import { ClaimChecker, MissingProof, removeFinality } from "../delivery/claims.js";
+import { ClaimChecker, MissingProof, removeFinality, removeLimitRefunds } from "../delivery/claims.js";
 import { Submission, type SubmissionRecord } from "../delivery/submission.js";
 import { BadRequest, getErrorMessage, InvalidProof, KalderaError, TransactionFailed } from "../errors.js";
 import { formatAddress, parseAddress } from "../ledger/address.js";
@@ -74,8 +74,9 @@ export class WalletTracker {
     if (network.evm.coins.some(({ token }) => recipientText?.includes(formatAddress(parseAddress(token))))) {
       throw new BadRequest("the recipient is the contract of a coin; use a wallet's address");
     }
+    const pendingCalls = this.listTracked().flatMap(({ record }) => record.evm ?? []);
     const approvals = await endpoint.readOnChain(network.chainId, () =>
-      listApprovals(network, endpoint, sender, operation),
+      listApprovals(network, endpoint, sender, operation, pendingCalls),
     );
     for (const approval of approvals) {
       const watcher = new InclusionWatcher(endpoint, network.chainId, await this.#sendCall(approval));
@@ -190,7 +191,7 @@ export class WalletTracker {
       try {
         const claim = await this.pool.getFromNode<wire.TransactionLookup>(url, `/v1/transactions/${id}`);
         if (!claim.inclusion) throw new MissingProof("the node has not applied its block");
-        const outcome = { ...claim, id };
+        const outcome = { ...removeLimitRefunds(claim), id };
         const isPaid = outcome.operations.every(({ payout }) => !payout || isSettled(payout));
         submission.setProgress({ stage: "included", outcome: maskOutcome(outcome) }, true);
         if (!outcome.inclusion?.final || !isPaid) throw new MissingProof("its outcome is not final");

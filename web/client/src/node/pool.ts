@@ -26,7 +26,10 @@ const PROBED_NODES_MAX = 8;
 /** No node can make the client wait for longer than this. */
 const RETRY_AFTER_MS_MAX = 10_000;
 const HEAD_HEADER = "Kaldera-Head";
+/** A node refuses a submission with the code other_exchange unless this is the hash of its genesis. */
+const GENESIS_HEADER = "Kaldera-Genesis-Hash";
 const NETWORK_PATH = "/v1/network";
+const OTHER_EXCHANGE_MESSAGE = "it serves another exchange";
 
 export interface PoolOptions extends TrustOptions {
   /** The base URLs of nodes of one network, in order of preference. */
@@ -54,6 +57,11 @@ export function ignoreHistoryUnavailable(error: unknown): undefined {
   if (!isHistoryUnavailable(error)) throw error;
 }
 
+/** Reports whether a node has failed because it serves another exchange than the client's. */
+export function isOtherExchange(error: unknown): boolean {
+  return error instanceof NetworkError && error.cause instanceof InvalidProof;
+}
+
 /** Sends HTTP requests to one of several nodes. It uses a node until that node fails. */
 export class NodePool {
   readonly urls: readonly string[];
@@ -62,8 +70,8 @@ export class NodePool {
   currentIndex = 0;
   readonly #timeoutMs: number;
   readonly #closeController = new AbortController();
-  /** The nodes that have reported the pinned network since they were last unreachable. */
-  readonly #verifiedUrls = new Set<string>();
+  /** The nodes that have reported the pinned network since they were last unreachable, each with its genesis hash. */
+  readonly #verifiedUrls = new Map<string, string>();
 
   constructor({ urls, timeoutMs, ...options }: PoolOptions) {
     if (!Array.isArray(urls)) throw new BadRequest(`urls has type ${typeof urls}, expected an array`);
@@ -143,7 +151,8 @@ export class NodePool {
   async *readUpdates(url: string, body: object, signal: AbortSignal): AsyncGenerator<wire.SubmissionUpdate, void> {
     try {
       await this.#verifyNode(url, signal);
-      const response = await this.#fetchResponse(url, "/v1/submissions", { ...buildPost(body), signal });
+      const request = buildPost(body, await this.#requireGenesis(url, signal));
+      const response = await this.#fetchResponse(url, "/v1/submissions", { ...request, signal });
       for await (const line of readLines(response.body ?? new ReadableStream())) {
         const update = JSON.parse(line) as wire.SubmissionUpdate;
         if (!Number.isSafeInteger(update.height)) throw new Error("a line of the response has no height");
@@ -176,6 +185,11 @@ export class NodePool {
       return error instanceof InvalidProof ? "other_exchange" : "unavailable";
     }
     return needsProbe ? this.#replaceFailedNode(url, false) : "current";
+  }
+
+  /** Records that the node at url serves another exchange, and returns the error of its requests. */
+  reportOtherExchange(url: string): Error {
+    return this.#recordFailure(url, new InvalidProof(OTHER_EXCHANGE_MESSAGE));
   }
 
   close(): void {
@@ -217,8 +231,22 @@ export class NodePool {
     if (!this.trust.isPinned || this.#verifiedUrls.has(url)) return undefined;
     const network = (await (await this.#fetchResponse(url, NETWORK_PATH, { signal })).json()) as wire.Network;
     this.trust.checkNetwork(network);
-    this.#verifiedUrls.add(url);
+    this.#verifiedUrls.set(url, network.genesis_hash);
     return network;
+  }
+
+  /**
+   * Returns the headers with which a node refuses a submission if it has restarted with another exchange since its check.
+   * An earlier release would fail a browser's preflight for them, so a page of another origin reads the network instead.
+   */
+  async #requireGenesis(url: string, signal: AbortSignal): Promise<Record<string, string>> {
+    const genesisHash = this.#verifiedUrls.get(url) ?? this.trust.reportedGenesisHash;
+    if (!genesisHash) return {};
+    const isCrossOrigin = "location" in globalThis && location.origin !== new URL(url).origin;
+    if (!isCrossOrigin) return { [GENESIS_HEADER]: genesisHash };
+    const network = (await (await this.#fetchResponse(url, NETWORK_PATH, { signal })).json()) as wire.Network;
+    if (network.genesis_hash !== genesisHash) throw new InvalidProof(OTHER_EXCHANGE_MESSAGE);
+    return {};
   }
 
   /** Returns an ExchangeError, which every node would repeat, unchanged. Any other failure is that of the node. */
@@ -262,7 +290,7 @@ export class NodePool {
 
 /** Throws BadRequest if every node has failed because it contradicts the options networkId or custodyAddress. */
 function rejectOtherExchange(failures: unknown[]): void {
-  if (failures.every((error) => error instanceof NetworkError && error.cause instanceof InvalidProof)) {
+  if (failures.every(isOtherExchange)) {
     throw new BadRequest(failures.map(getErrorMessage).join("; "));
   }
 }
@@ -293,6 +321,7 @@ function normalizeUrl(url: string, index: number): string {
 async function decodeError(response: Response): Promise<Error> {
   const body = (await response.json().catch(() => undefined)) as Partial<wire.Error> | undefined;
   if (!body?.code || !body.detail) return new Error(body?.detail ?? `HTTP status ${response.status}`);
+  if (body.code === "other_exchange") return new InvalidProof(OTHER_EXCHANGE_MESSAGE);
   const refusal = convertRefusal({ ...(body as wire.Error), status: response.status });
   if (!isRetryableStatus(response.status)) return refusal;
   const retryAfterMs = [429, 503].includes(response.status)
@@ -301,6 +330,6 @@ async function decodeError(response: Response): Promise<Error> {
   return new NetworkError(body.detail, { cause: refusal, retryAfterMs, pausesOrders: body.pause_orders });
 }
 
-function buildPost(body: object): RequestInit {
-  return { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) };
+function buildPost(body: object, headers?: Record<string, string>): RequestInit {
+  return { method: "POST", headers: { "Content-Type": "application/json", ...headers }, body: JSON.stringify(body) };
 }

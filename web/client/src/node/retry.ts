@@ -52,3 +52,10 @@ export function waitForDelay(delayMs: number, signal?: AbortSignal): Promise<voi
     signal?.addEventListener("abort", endWait);
   });
 }
+
+/** Resolves once promise has settled, or after timeoutMs. */
+export async function waitWithTimeout(promise: Promise<unknown>, timeoutMs: number): Promise<void> {
+  const controller = new AbortController();
+  await Promise.race([Promise.allSettled([promise]), waitForDelay(timeoutMs, controller.signal)]);
+  controller.abort();
+}

@@ -161,6 +161,8 @@ export interface OperationSummary {
   to?: string;
   /** Of a new order, or of what a cancel selects. */
   id?: bigint;
+  /** Of the order that a replacement or an amendment changes. */
+  replacedId?: bigint;
   market?: number;
   ladder?: ReturnType<typeof readLadder>;
   /** The account that a trade-only key names. */
@@ -181,7 +183,7 @@ export function summarizeOperation(payload: Uint8Array): OperationSummary {
 
 function readSummary(reader: ByteReader, value: number): OperationSummary {
   if (value === KIND_DEADLINE) [, , value] = [reader.readUint(), reader.readUint(), reader.readByte()];
-  if (value === KIND_AMENDMENT) value = KINDS.replace_order;
+  if (value === KIND_AMENDMENT) [value] = [KINDS.replace_order, reader.readUint()];
   if (value === KIND_GRANT_WITH_FEES) value = KINDS.grant_trade_key;
   const kind = (Object.keys(KINDS) as Operation["kind"][]).find((name) => KINDS[name] === value);
   if (kind === "replace_ladder") {
@@ -190,6 +192,7 @@ function readSummary(reader: ByteReader, value: number): OperationSummary {
   }
   if (kind === "grant_trade_key" || kind === "revoke_trade_key") return { kind, key: readAddress(reader) };
   if (kind === "place_order") return { kind, id: reader.readUint(), market: reader.readByte() };
+  if (kind === "replace_order") return { kind, replacedId: reader.readUint(), id: reader.readUint() };
   if (kind === "cancel_order") return { kind, id: reader.readUint() };
   if (kind === "cancel_all") return { kind, market: reader.readByte() };
   if (kind !== "withdraw" && kind !== "transfer_token") return { kind };
