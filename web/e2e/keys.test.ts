@@ -11,6 +11,22 @@ function readStorage(app: TradingPage): Promise<string> {
   return app.page.evaluate(() => JSON.stringify({ ...localStorage, ...sessionStorage }));
 }
 
+/** Opens a dialog of the account menu, and enters the passphrase. */
+async function openProtectedDialog(app: TradingPage, buttonName: string): Promise<void> {
+  await app.findButton(/^kal1/).click();
+  await app.findButton(buttonName).click();
+  await app.findField("Passphrase").pressSequentially(`${PASSPHRASE}\n`);
+}
+
+/** Takes the dialog of a rotation up to its last button, and returns the new key file. */
+async function prepareRotation(app: TradingPage, buttonName = "Replace a leaked key"): Promise<string> {
+  await openProtectedDialog(app, buttonName);
+  await app.waitForText("Save the new key file");
+  const keyFile = await app.downloadFile("Download key file");
+  await app.selectKeyFile(keyFile);
+  return keyFile;
+}
+
 test("a new key is stored only after its file is read back, and the CLI reads that file", async () => {
   const app = await openPage(devnet.nodeUrl);
   await app.findButton("Add a key").click();
@@ -143,11 +159,7 @@ test("the page replaces a key across a fork, after which only the new key signs"
   const tradeKey = generateKey(key.address);
   await devnet.stepUntilSettled(client.grantTradeKey(tradeKey.address, 3_600_000));
   const app = await openPageWithKey(`${devnet.nodeUrl}/#/funds`, key);
-  await app.findButton(/^kal1/).click();
-  await app.findButton("Replace a leaked key").click();
-  const keyFile = await app.downloadFile("Download key file");
-  await app.selectKeyFile(keyFile);
-  await app.fillFields({ Passphrase: PASSPHRASE });
+  const keyFile = await prepareRotation(app);
   await app.saveScreenshot("rotate-key");
   await app.findButton("Replace the key").click();
   const countGrants = async (): Promise<number> => (await client.fetchControls()).trade_keys.length;
@@ -182,6 +194,83 @@ test("the page replaces a key across a fork, after which only the new key signs"
   await app.fillFields({ "Account address": key.address });
   await app.findButton("Recover key").click();
   await app.page.getByRole("dialog").waitFor({ state: "detached" });
+});
+
+test.each(["before it is sent", "in the mempool", "in a block that is not final"])(
+  "a rotation that is reloaded %s and repeated installs the first new key",
+  async (step) => {
+    const { key, client } = await devnet.createFundedAccount();
+    const app = await openPageWithKey(`${devnet.nodeUrl}/#/funds`, key);
+    const keyFile = await prepareRotation(app);
+    // Every call reads the network's status or rules before it signs.
+    const blockedRead = /\/v1\/network$/;
+    if (step === "before it is sent") await app.page.route(blockedRead, () => undefined);
+    await app.findButton("Replace the key").click();
+    await app.waitForText(step === "before it is sent" ? "is not finished" : "The replacement is sent");
+    const fetchVersion = async () =>
+      (await client.api.getLedgerAccount(key.address, { fresh: true })).authority_version;
+    const firstVersion = await fetchVersion();
+    if (step === "in a block that is not final")
+      await devnet.stepUntil(async () => (await fetchVersion()) > firstVersion);
+    await app.page.goto("about:blank");
+    await app.page.unroute(blockedRead);
+    await app.page.goto(`${devnet.nodeUrl}/#/funds`);
+
+    await app.waitForText("The replacement of your key is not finished");
+    await app.findButton(/^kal1/).click();
+    expect(await app.readDialog()).not.toMatch(/Export key file|Show recovery phrase/);
+    await app.page.keyboard.press("Escape");
+    expect(await prepareRotation(app, "Finish replacing the key")).toBe(keyFile);
+    await app.findButton("Replace the key").click();
+    await app.waitForText("The replacement is sent");
+    await app.page.reload();
+    await devnet.stepUntil(async () => (await app.page.getByText("Your key has been replaced").count()) === 1);
+    expect(await fetchVersion()).toBe(firstVersion + 1);
+
+    await app.findButton(/^kal1/).click();
+    await app.findButton("Replace a leaked key").click();
+    await app.waitForText("Your last replacement succeeded");
+    await app.page.keyboard.press("Escape");
+    await app.findButton(/^kal1/).click();
+    await app.findButton("Export key file").click();
+    await app.fillFields({ Passphrase: PASSPHRASE });
+    expect(await app.downloadFile("Download key file")).toBe(keyFile);
+    await devnet.stepUntilSettled(devnet.createClient(decodeKeyFile(keyFile)).withdraw("COIN", "5"));
+  },
+);
+
+test("of two tabs that replace a key, the later one withdraws its new key", async () => {
+  const { key } = await devnet.createFundedAccount();
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  const otherTab = new TradingPage(await app.page.context().newPage());
+  await otherTab.page.goto(devnet.nodeUrl);
+  await prepareRotation(otherTab);
+  await prepareRotation(app);
+  await app.findButton("Replace the key").click();
+  await otherTab.waitForText("will never control the account");
+  await devnet.stepUntil(async () => (await app.page.getByText("The account has the new key").count()) === 1);
+  expect(await otherTab.readDialog()).toContain("will never control the account");
+});
+
+test("a key that another device has replaced is neither offered nor accepted as a backup", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  await devnet.stepUntilSettled((await client.submitKeyRotation(generateSuccessorKey(key.address))).waitUntilFinal());
+  for (const buttonName of ["Export key file", "Show recovery phrase", "Replace a leaked key"]) {
+    await openProtectedDialog(app, buttonName);
+    await app.waitForText("This key does not control its account");
+    await app.page.keyboard.press("Escape");
+  }
+  const newBrowser = await openPage(devnet.nodeUrl);
+  await newBrowser.findButton("Add a key").click();
+  await newBrowser.findButton("Recover from a phrase").click();
+  await newBrowser.fillFields({
+    "Recovery phrase": key.encodePhrase(),
+    Passphrase: PASSPHRASE,
+    "Repeat passphrase": PASSPHRASE,
+  });
+  await newBrowser.findButton("Recover key").click();
+  await newBrowser.waitForText("This key does not control its account");
 });
 
 test("a rotation ends the dead-man switch", async () => {

@@ -4,12 +4,13 @@ import { useId, useState } from "preact/hooks";
 import { CopyField } from "../components/CopyField";
 import { Field } from "../components/Field";
 import { Notice } from "../components/Notice";
+import { isDisconnected } from "../state/node";
 import { KeyForm } from "./KeyForm";
 import { NewPassphraseFields, PassphraseField, readNewPassphrase } from "./PassphraseFields";
-import { addAccount } from "./session";
-import { loadKey } from "./vault";
+import { addAccount, loadBackupKey } from "./session";
 
-export function PhraseWords({ secretKey }: { secretKey: PrivateKey }): VNode {
+/** isPending marks a key that has not yet replaced that of its account. */
+export function PhraseWords({ secretKey, isPending }: { secretKey: PrivateKey; isPending?: boolean }): VNode {
   const words = secretKey.encodePhrase().split(" ");
   return (
     <>
@@ -21,11 +22,16 @@ export function PhraseWords({ secretKey }: { secretKey: PrivateKey }): VNode {
       </ol>
       {secretKey.isSuccessor && <CopyField label="Its recovery also needs this address" value={secretKey.address} />}
       <Notice tone="warning">
-        Whoever has these words controls your funds. Keep them offline. They are not an EVM wallet’s phrase: such a
-        wallet derives an unrelated key from them.
+        {isPending ? "After the replacement, whoever" : "Whoever"} has these words controls your funds. Keep them
+        offline. They are not an EVM wallet’s phrase: such a wallet derives an unrelated key from them.
       </Notice>
     </>
   );
+}
+
+export function UncheckedBackupNotice(): VNode | null {
+  if (!isDisconnected.value) return null;
+  return <Notice tone="warning">Without its node, the page cannot check whether this key has been replaced.</Notice>;
 }
 
 /** It asks for the passphrase even while the key is unlocked. */
@@ -39,9 +45,10 @@ export function ShowPhraseForm({ address }: { address: string }): VNode {
     );
   }
   const decryptKey = async (fields: FormData): Promise<void> =>
-    setKey(await loadKey(localStorage, address, fields.get("passphrase") as string));
+    setKey(await loadBackupKey(address, fields.get("passphrase") as string));
   return (
     <KeyForm submitLabel="Show the words" staysOpen onSubmit={decryptKey}>
+      <UncheckedBackupNotice />
       <PassphraseField address={address} />
     </KeyForm>
   );

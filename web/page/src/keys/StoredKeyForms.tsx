@@ -7,18 +7,20 @@ import { isEvm } from "../wallet/connection";
 import { downloadKeyFile } from "./key-file";
 import { KeyForm } from "./KeyForm";
 import { PassphraseField } from "./PassphraseFields";
+import { UncheckedBackupNotice } from "./PhraseForms";
 import {
   getTradedAccount,
   IDLE_LOCK_MINUTES,
   isUnlocked,
+  loadBackupKey,
   lockKeyInAllTabs,
   openKeyDialog,
   removeAccount,
   selectAccount,
+  selectedRotation,
   storedAddresses,
   unlockKey,
 } from "./session";
-import { loadKey } from "./vault";
 
 interface AccountProps {
   address: string;
@@ -26,7 +28,7 @@ interface AccountProps {
 
 export function AccountMenu({ address }: AccountProps): VNode {
   const accountLabels = Object.fromEntries(storedAddresses.value.map((stored) => [stored, abbreviateId(stored)]));
-  const account = getTradedAccount(address);
+  const [account, isRotating] = [getTradedAccount(address), selectedRotation.value?.record !== undefined];
   return (
     <div class="form">
       {storedAddresses.value.length > 1 && (
@@ -49,10 +51,16 @@ export function AccountMenu({ address }: AccountProps): VNode {
             Unlock
           </button>
         )}
-        <button class="button" onClick={() => openKeyDialog("export")}>
-          Export key file
-        </button>
-        {account === address && (
+        {isRotating ? (
+          <button class="button primary" onClick={() => openKeyDialog("rotate")}>
+            Finish replacing the key
+          </button>
+        ) : (
+          <button class="button" onClick={() => openKeyDialog("export")}>
+            Export key file
+          </button>
+        )}
+        {account === address && !isRotating && (
           <>
             {" "}
             <button class="button" onClick={() => openKeyDialog("phrase")}>
@@ -85,13 +93,14 @@ export function UnlockKeyForm({ address }: AccountProps): VNode {
 /** Exporting asks for the passphrase even while the key is unlocked. */
 export function ExportKeyForm({ address }: AccountProps): VNode {
   const exportKey = async (fields: FormData): Promise<void> =>
-    downloadKeyFile(await loadKey(localStorage, address, fields.get("passphrase") as string));
+    downloadKeyFile(await loadBackupKey(address, fields.get("passphrase") as string));
   return (
     <KeyForm submitLabel="Download key file" onSubmit={exportKey}>
       <Notice tone="warning">
         The file is not encrypted: anyone who has it controls your funds. Run chmod 600 on it to use it with the kaldera
         command.
       </Notice>
+      <UncheckedBackupNotice />
       <PassphraseField address={address} />
     </KeyForm>
   );
@@ -110,6 +119,9 @@ export function RemoveKeyForm({ address }: AccountProps): VNode {
           ? `Afterwards only the key file or its recovery phrase can reach the funds of ${abbreviateId(address)}. If you have neither, export the file first.`
           : "This does not end the key’s grant. The account’s owner can revoke it under Account."}
       </Notice>
+      {selectedRotation.value?.record && (
+        <Notice tone="negative">This also removes the new key of your unfinished replacement. Keep both files.</Notice>
+      )}
       <Field label={`Type ${expected} to confirm`} name="confirmation" required autofocus />
     </KeyForm>
   );

@@ -1,12 +1,21 @@
 // The selected account and its decrypted key, which exists only in this tab's memory.
 
-import { isEvmAddress, type PrivateKey, type Signer } from "@kaldera/client";
+import { isEvmAddress, NetworkError, type PrivateKey, type Signer } from "@kaldera/client";
 import { batch, computed, effect, signal, untracked } from "@preact/signals";
 import { hex } from "@scure/base";
 import { deleteSeen } from "../account/seen-records";
 import { discoverWallets, isEvm, wallet } from "../wallet/connection";
 import { client, network } from "../state/node";
-import { deleteKey, listAddresses, loadAccount, loadKey, saveKey } from "./vault";
+import {
+  deleteKey,
+  deleteRotation,
+  listAddresses,
+  loadAccount,
+  loadKey,
+  loadRotation,
+  saveKey,
+  type StoredRotation,
+} from "./vault";
 
 export const IDLE_LOCK_MINUTES = 15;
 
@@ -33,6 +42,8 @@ let lastInputMs = Date.now();
 export const storedAddresses = signal<string[]>([]);
 /** The address of the selected key. */
 export const selectedAddress = signal<string>();
+/** The replacement of the selected key, while it is unfinished or the user has not dismissed its notice. */
+export const selectedRotation = signal<StoredRotation>();
 /** The account that the page shows: that of the wallet or the selected key, or the one for which a trade-only key trades. */
 export const accountAddress = signal<string>();
 /** Whether the page has only a trade-only key of that account. */
@@ -76,6 +87,7 @@ export function selectAccount(address: string | undefined): void {
     storedAddresses.value = addresses;
     selectedAddress.value = addresses.find((stored) => stored === address) ?? addresses[0];
     accountAddress.value = wallet.value?.address ?? (selectedAddress.value && getTradedAccount(selectedAddress.value));
+    reloadRotation();
   });
   if (selectedAddress.value) localStorage.setItem(SELECTED_ADDRESS_STORAGE_KEY, selectedAddress.value);
 }
@@ -103,25 +115,49 @@ export async function addAccount(key: PrivateKey, passphrase: string): Promise<v
   if (wallet.value && key.account !== wallet.value.address) {
     throw new Error("the key trades for another wallet; disconnect this one first");
   }
-  if (key.isSuccessor || (!key.account && listAddresses(localStorage).includes(key.address))) {
-    await requireCurrentKey(key);
+  // All keys of an account share one storage entry, so an outdated one must not overwrite the valid one.
+  await requireCurrentKey(key);
+  const stored = loadRotation(localStorage, key.address);
+  if (stored?.record && stored.publicKey !== hex.encode(key.publicKey)) {
+    throw new Error(
+      "this browser is replacing the account's key; finish that, or remove the key from this browser first",
+    );
   }
-  await storeKey(key, passphrase);
+  await saveKey(localStorage, key, passphrase);
+  deleteRotation(localStorage, key.address);
+  if (key.isSuccessor) lockKeyInAllTabs(); // They may hold the replaced key.
+  selectAccount(key.address);
+  unlockedKey.value = key;
 }
 
-/** All keys of an account share one storage entry, so an outdated one must not overwrite the valid one. */
-async function requireCurrentKey({ address, publicKey, isSuccessor }: PrivateKey): Promise<void> {
+/** Throws unless the ledger's head lets key sign for its address. Nobody replaces a trade-only key. */
+export async function requireCurrentKey({ address, account, publicKey, isSuccessor }: PrivateKey): Promise<void> {
+  if (account) return;
   const { keys } = await client.api.getLedgerAccount(address, { fresh: true });
   if (keys ? !keys.includes(hex.encode(publicKey)) : isSuccessor) {
     throw new Error("this key does not control its account: it has been replaced, or its rotation has not executed");
   }
 }
 
-export async function storeKey(key: PrivateKey, passphrase: string): Promise<void> {
-  await saveKey(localStorage, key, passphrase);
-  if (key.isSuccessor) lockKeyInAllTabs(); // They may hold the replaced key.
-  selectAccount(key.address);
-  unlockedKey.value = key;
+/** Decrypts the stored key for a backup, and throws if it has been replaced. A node's outage must not prevent a backup. */
+export async function loadBackupKey(address: string, passphrase: string): Promise<PrivateKey> {
+  const key = await loadKey(localStorage, address, passphrase);
+  if (loadRotation(localStorage, address)?.record) throw new Error("this key is being replaced; finish that first");
+  await requireCurrentKey(key).catch((error: unknown) => {
+    if (!(error instanceof NetworkError)) throw error;
+  });
+  return key;
+}
+
+/** Unlocks the selected account with key, which is decrypted already. */
+export function setUnlockedKey(key: PrivateKey): void {
+  if (selectedAddress.value === key.address) unlockedKey.value = key;
+}
+
+/** Updates selectedRotation after a change of the storage. */
+export function reloadRotation(): void {
+  const stored = selectedAddress.peek() ? loadRotation(localStorage, selectedAddress.peek() ?? "") : undefined;
+  if (JSON.stringify(stored) !== JSON.stringify(selectedRotation.peek())) selectedRotation.value = stored;
 }
 
 export function removeAccount(address: string): void {
@@ -185,6 +221,7 @@ export function createSigner(address: string): Signer {
 /** Drops the selected key if another tab has removed it, and locks it if another tab has changed its account. */
 function applyStorageChange(): void {
   storedAddresses.value = listUsableKeys();
+  reloadRotation();
   const address = selectedAddress.value;
   if (address && (!storedAddresses.value.includes(address) || getTradedAccount(address) !== accountAddress.value)) {
     selectAccount(address);

@@ -3,13 +3,15 @@
 
 import { decodeKeyFile, type PrivateKey } from "@kaldera/client";
 import { scryptAsync } from "@noble/hashes/scrypt.js";
-import { base64 } from "@scure/base";
+import { base64, hex } from "@scure/base";
 
 export const PASSPHRASE_LENGTH_MIN = 10;
 
 const STORAGE_PREFIX = "kaldera.key.";
 /** The address of a trade-only key follows. The entry holds its account, which the page shows while the key is locked. */
 const ACCOUNT_STORAGE_PREFIX = "kaldera.account.";
+/** The address of an account follows. The entry holds a StoredRotation as JSON. */
+const ROTATION_STORAGE_PREFIX = "kaldera.rotation.";
 /** A record is scrypt with SCRYPT_OPTIONS, then AES-256-GCM with the address as associated data. */
 const RECORD_VERSION = 2;
 /** Each passphrase guess needs 128 MiB. WebCrypto has no memory-hard derivation (journal/browser-keys.md). */
@@ -25,6 +27,16 @@ interface EncryptedKey {
   ciphertext: Bytes;
 }
 
+/** The replacement of an account's key. */
+export interface StoredRotation {
+  /** That of the new key, in hexadecimal. */
+  publicKey: string;
+  /** The encrypted new key. It is absent once it has become the stored key of the account. */
+  record?: string;
+  /** The last transaction that was sent to install it. */
+  transactionId?: string;
+}
+
 /** Lists the stored addresses, including those whose record is unreadable. */
 export function listAddresses(storage: Storage): string[] {
   return Array.from({ length: storage.length }, (_, index) => storage.key(index) ?? "")
@@ -35,6 +47,63 @@ export function listAddresses(storage: Storage): string[] {
 
 /** Stores key under passphrase. Saving a stored key again changes its passphrase. */
 export async function saveKey(storage: Storage, key: PrivateKey, passphrase: string): Promise<void> {
+  const record = await encryptKey(key, passphrase);
+  if (key.account) writeEntry(storage, ACCOUNT_STORAGE_PREFIX + key.address, key.account);
+  writeEntry(storage, STORAGE_PREFIX + key.address, record);
+  if (!key.account) storage.removeItem(ACCOUNT_STORAGE_PREFIX + key.address);
+}
+
+/** Stores successor beside the key that it will replace. It never overwrites another, whose rotation may still execute. */
+export async function saveSuccessor(storage: Storage, successor: PrivateKey, passphrase: string): Promise<void> {
+  const [record, publicKey] = [await encryptKey(successor, passphrase), hex.encode(successor.publicKey)];
+  const stored = loadRotation(storage, successor.address);
+  if (!stored?.record) return saveRotation(storage, successor.address, { publicKey, record });
+  if (stored.publicKey !== publicKey) throw new Error("another tab has started a replacement with a different key");
+}
+
+/** Returns the new key of an unfinished rotation, if there is one. */
+export async function loadSuccessor(
+  storage: Storage,
+  address: string,
+  passphrase: string,
+): Promise<PrivateKey | undefined> {
+  const record = loadRotation(storage, address)?.record;
+  return record === undefined ? undefined : decryptKey(record, address, passphrase);
+}
+
+/** Makes the successor with publicKey the stored key. It needs no passphrase, and a repetition completes an interrupted call. */
+export function installSuccessor(storage: Storage, address: string, publicKey: string): void {
+  const stored = loadRotation(storage, address);
+  if (!stored?.record || stored.publicKey !== publicKey) return;
+  writeEntry(storage, STORAGE_PREFIX + address, stored.record);
+  saveRotation(storage, address, { publicKey });
+}
+
+export function loadRotation(storage: Storage, address: string): StoredRotation | undefined {
+  try {
+    return (JSON.parse(storage.getItem(ROTATION_STORAGE_PREFIX + address) ?? "") as StoredRotation | null) ?? undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+export function saveRotation(storage: Storage, address: string, rotation: StoredRotation): void {
+  writeEntry(storage, ROTATION_STORAGE_PREFIX + address, JSON.stringify(rotation));
+}
+
+export function deleteRotation(storage: Storage, address: string): void {
+  storage.removeItem(ROTATION_STORAGE_PREFIX + address);
+}
+
+function writeEntry(storage: Storage, name: string, value: string): void {
+  try {
+    storage.setItem(name, value);
+  } catch (cause) {
+    throw new Error("the browser refused to store the key; free some site storage and try again", { cause });
+  }
+}
+
+async function encryptKey(key: PrivateKey, passphrase: string): Promise<string> {
   if (passphrase.length < PASSPHRASE_LENGTH_MIN) {
     throw new Error(`the passphrase has ${passphrase.length} characters, expected at least ${PASSPHRASE_LENGTH_MIN}`);
   }
@@ -46,23 +115,20 @@ export async function saveKey(storage: Storage, key: PrivateKey, passphrase: str
     cipherKey,
     encodeText(key.encodeKeyFile()),
   );
-  const record = encodeRecord({ salt, nonce, ciphertext: new Uint8Array(ciphertext) });
-  try {
-    if (key.account) storage.setItem(ACCOUNT_STORAGE_PREFIX + key.address, key.account);
-    storage.setItem(STORAGE_PREFIX + key.address, record);
-    if (!key.account) storage.removeItem(ACCOUNT_STORAGE_PREFIX + key.address);
-  } catch (cause) {
-    throw new Error("the browser refused to store the key; free some site storage and try again", { cause });
-  }
+  return encodeRecord({ salt, nonce, ciphertext: new Uint8Array(ciphertext) });
 }
 
-export async function loadKey(storage: Storage, address: string, passphrase: string): Promise<PrivateKey> {
-  const { salt, nonce, ciphertext } = decodeRecord(storage.getItem(STORAGE_PREFIX + address) ?? "");
+async function decryptKey(record: string, address: string, passphrase: string): Promise<PrivateKey> {
+  const { salt, nonce, ciphertext } = decodeRecord(record);
   const cipherKey = await deriveCipherKey(passphrase, salt);
   const plaintext = await crypto.subtle.decrypt(buildCipher(nonce, address), cipherKey, ciphertext).catch(() => {
     throw new Error("the passphrase is incorrect; if you forgot it, import your key file again");
   });
-  const key = decodeKeyFile(new TextDecoder().decode(plaintext));
+  return decodeKeyFile(new TextDecoder().decode(plaintext));
+}
+
+export async function loadKey(storage: Storage, address: string, passphrase: string): Promise<PrivateKey> {
+  const key = await decryptKey(storage.getItem(STORAGE_PREFIX + address) ?? "", address, passphrase);
   // Earlier releases stored the account only beside the record.
   if (!key.account) return key.bindAccount(loadAccount(storage, address));
   storage.setItem(ACCOUNT_STORAGE_PREFIX + address, key.account);
@@ -75,6 +141,7 @@ export function loadAccount(storage: Storage, address: string): string {
 }
 
 export function deleteKey(storage: Storage, address: string): void {
+  deleteRotation(storage, address);
   storage.removeItem(STORAGE_PREFIX + address);
   storage.removeItem(ACCOUNT_STORAGE_PREFIX + address);
 }

@@ -8,7 +8,15 @@ import { CustodyView } from "../custody/CustodyView";
 import { abbreviateId, formatError } from "../format";
 import { FundsView } from "../funds/FundsView";
 import { KeyDialog } from "../keys/KeyDialog";
-import { accountAddress, isTradeOnly, isUnlocked, openKeyDialog, selectedAddress } from "../keys/session";
+import { RotationNotice } from "../keys/RotationNotice";
+import {
+  accountAddress,
+  isTradeOnly,
+  isUnlocked,
+  openKeyDialog,
+  selectedAddress,
+  selectedRotation,
+} from "../keys/session";
 import { useGrantWatcher } from "../keys/signing";
 import { TradeKeyNotice } from "../keys/TradeKeyNotice";
 import { LookupView } from "../lookup/LookupView";
@@ -60,6 +68,9 @@ export function App(): VNode {
         <ProxyNotice />
         {network.value && isTradeOnly.value && (
           <TradeKeyNotice keyAddress={selectedAddress.value ?? ""} account={accountAddress.value ?? ""} />
+        )}
+        {network.value && selectedRotation.value && (
+          <RotationNotice address={selectedAddress.value ?? ""} rotation={selectedRotation.value} />
         )}
         <CurrentView key={route.value.view} />
       </main>
