@@ -55,7 +55,7 @@ type Order struct {
 	Placed       *Inclusion `json:"placed,omitempty" doc:"The block that accepted or rejected the order."`
 	LastFill     *Inclusion `json:"last_fill,omitempty" doc:"The newest fill. An open order in the lookup of a transaction also has it."`
 	FilledValue  string     `json:"filled_value,omitempty" doc:"The coins of all fills, before fees."`
-	AveragePrice string     `json:"average_price,omitempty" doc:"filled_value over filled, rounded to the coin's decimals."`
+	AveragePrice string     `json:"average_price,omitempty" doc:"The mean of the fills' prices, weighted by quantity and rounded to the coin's decimals."`
 	Fee          string     `json:"fee,omitempty"`
 	FeeAsset     string     `json:"fee_asset,omitempty"`
 }

@@ -46,7 +46,7 @@ const ClosureReduced = "reduced"
 // Closure counts the orders of an account that one block closed for one reason, without a request from their owner.
 type Closure struct {
 	Inclusion
-	Reason     string              `json:"reason" enum:"evicted,displaced,scheduled_cancel,book_full,delisted,market_limit,venue_closed,reduced,triggered" doc:"A reduced bid stays open. A triggered stop continues as a limit order with the same id."`
+	Reason     string              `json:"reason" enum:"evicted,displaced,scheduled_cancel,book_full,delisted,market_limit,venue_closed,reduced,triggered,self_trade" doc:"A reduced bid stays open. A triggered stop continues as a limit order with the same id."`
 	OrderCount int                 `json:"order_count"`
 	Markets    []string            `json:"markets"`
 	RefundIDs  []protocol.PayoutID `json:"refund_ids,omitempty" doc:"The payouts that return the coins of evicted bids."`

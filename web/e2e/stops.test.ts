@@ -1,6 +1,6 @@
 import { InvalidOrder, OrderNotFillable } from "@kaldera/client";
 import { expect, test } from "vitest";
-import { openPageWithKey, PHONE_OPTIONS } from "./browser.js";
+import { openPage, openPageWithKey, PHONE_OPTIONS } from "./browser.js";
 import { registerDevnet } from "./devnet.js";
 
 const devnet = registerDevnet();
@@ -116,6 +116,7 @@ test("a swap shows its quote, and executes once across a fork", async () => {
   await app.waitForText(/This swap receives .* less than at the reference prices/);
   await app.fillFields({ Amount: "5" });
   await app.waitForText("9.930");
+  await app.page.getByText("cannot fully check").waitFor({ state: "detached" });
   await app.saveScreenshot("swap");
   await app.findButton("Swap ORE for ASH").click();
   await app.waitForSubmission("Swap 5.000 ORE for at least 9.881 ASH");
@@ -126,4 +127,78 @@ test("a swap shows its quote, and executes once across a fork", async () => {
   expect(await client.fetchMyTrades()).toHaveLength(4);
   await app.page.setViewportSize(PHONE_OPTIONS.viewport);
   await app.saveScreenshot("swap-phone");
+});
+
+test("a swap or a stop that reaches an own bid needs a confirmation, and the cancelled bid has a notice", async () => {
+  const [key, maker] = [devnet.deriveTraderKey(5), devnet.createClient(devnet.deriveTraderKey(6))];
+  for (const [client, price] of [
+    [maker, "0.99"],
+    [devnet.createClient(key), "1"],
+  ] as const) {
+    await devnet.stepUntilSettled(client.deposit("USD", "50", null, { allowStalled: true }));
+    await devnet.stepUntilSettled(client.createOrder("KAL/USD", "limit", "buy", "20", price));
+  }
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  await app.openMarket("KAL/USD");
+  await app.selectOption("Sell");
+  await app.selectOption("Stop");
+  await app.fillFields({ "Trigger price": "1", "Stop limit price": "0.98", Amount: "2" });
+  await app.waitForText("After its trigger, this order may cross 1 order of your own");
+
+  await app.openView("Swap");
+  await app.findField("Asset").selectOption("KAL");
+  await app.findField("Receive").selectOption("USD");
+  await app.fillFields({ Amount: "0.1" });
+  await app.waitForText(/minimum value: 1.0+ USD/);
+  await app.fillFields({ Amount: "5", Slippage: "" });
+  await app.waitForText("Enter a slippage");
+  await app.fillFields({ Slippage: "1" });
+  await app.waitForText("crosses 1 order of your own");
+  await app.findButton("Swap KAL for USD").click();
+  await app.findButton(/^Swap 5.000 KAL/).click();
+  await devnet.stepUntil(async () => (await app.page.getByText("1 order cancelled in KAL/USD").count()) === 1);
+  await app.waitForText("never trades with itself");
+});
+
+test("a swap needs a confirmation while the page lacks current data", async () => {
+  const maker = devnet.createClient(devnet.deriveTraderKey(7));
+  await devnet.stepUntilSettled(maker.deposit("USD", "50", null, { allowStalled: true }));
+  await devnet.stepUntilSettled(maker.createOrder("KAL/USD", "limit", "buy", "20", "0.99"));
+  const app = await openPage(`${devnet.nodeUrl}/#/swap`);
+  await app.reloadWithEditedStream(({ status }) => status && Object.assign(status, { stale: true }));
+  await app.importKey(devnet.deriveTraderKey(8));
+  await app.findField("Asset").selectOption("KAL");
+  await app.findField("Receive").selectOption("USD");
+  await app.fillFields({ Amount: "5" });
+  await app.findButton("Swap KAL for USD").click();
+  await expect.poll(() => app.readDialog()).toContain("cannot fully check");
+});
+
+test("the dialog of a stop names the order, and refuses a change once the stop has triggered", async () => {
+  const key = devnet.deriveTraderKey(9);
+  const client = devnet.createClient(key);
+  await devnet.stepUntilSettled(client.createOrder("ASH/USD", "limit", "sell", "20", "0.3", { triggerPrice: "0.3" }));
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/trade/ASH/USD`, key);
+  await app.findButton(/^Change order/).click();
+  await expect.poll(() => app.readDialog()).toMatch(/ASH\/USD\s+Sell 20.000 ASH/);
+  await devnet.submitOrder(devnet.createClient(devnet.deriveTraderKey(10)), "ASH/USD", {
+    side: "sell",
+    type: "limit",
+    amount: "20",
+    price: "0.29",
+  });
+  await devnet.stepUntil(async () => (await app.findButton("This stop has triggered").count()) === 1);
+  expect(await app.findButton("This stop has triggered").isDisabled()).toBe(true);
+});
+
+test("an average price stays within the limit although the fill's value is rounded up", async () => {
+  const [maker, taker] = [11, 12].map((index) => devnet.createClient(devnet.deriveTraderKey(index)));
+  await devnet.stepUntilSettled(taker.deposit("COIN", "10", null, { allowStalled: true }));
+  await devnet.stepUntilSettled(maker.createOrder("KAL/COIN", "limit", "sell", "1", "3.637"));
+  const { id } = await devnet.stepUntilSettled(taker.createOrder("KAL/COIN", "limit", "buy", "0.279", "3.637"));
+  expect(await taker.fetchOrder(id)).toMatchObject({ cost: "1.015", average: "3.637000" });
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/lookup/${id}`, devnet.deriveTraderKey(11));
+  await app.waitForText("no order with this id in your account");
+  await app.page.goto(`${devnet.nodeUrl}/#/lookup/${taker.address}/${id}`);
+  await expect.poll(() => app.page.getByRole("main").innerText()).toMatch(/Average price\s+3.637/);
 });

@@ -40,16 +40,16 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 		rendered.Placed = new(r.RenderInclusion(history.Origin{Height: block.Height, TimestampMs: block.TimestampMs}))
 	}
 	rendered.LastFill = r.findLastFill(order)
-	var quantity, value, fee uint64
+	var totals render.FillTotals
 	filled := order.Quantity - order.Remaining
 	sequenceMax := order.Sequence
 	addFills := func(fromHeight, lastHeight uint64, listFills func(history.PageQuery) history.Page[history.Fill]) {
 		next := &history.Position{Height: lastHeight + 1}
-		for next != nil && quantity < filled && r.detailFillCount < detailFillsMax && r.rateErr == nil {
+		for next != nil && totals.Quantity < filled && r.detailFillCount < detailFillsMax && r.rateErr == nil {
 			page := listFills(history.PageQuery{From: history.Position{Height: fromHeight}, Before: *next, CountMax: 1000})
 			for _, fill := range page.Records {
-				if quantity < filled && fill.OrderID == order.ID && fill.OrderSequence <= sequenceMax {
-					quantity, value, fee = quantity+fill.Quantity, value+fill.Value, fee+fill.Fee
+				if totals.Quantity < filled && fill.OrderID == order.ID && fill.OrderSequence <= sequenceMax {
+					totals.AddFill(fill)
 				}
 			}
 			r.detailFillCount += len(page.Records)
@@ -69,8 +69,8 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 			return r.view.ListFills(order.Owner, order.Market, query)
 		})
 	}
-	if filled > 0 && quantity == filled {
-		r.AddFillTotals(&rendered, order, value, fee)
+	if filled > 0 && totals.Quantity == filled {
+		r.AddFillTotals(&rendered, order, totals)
 	}
 	return rendered
 }

@@ -21,7 +21,7 @@ const (
 
 var closureReasons = []protocol.Reason{
 	protocol.ReasonEvicted, protocol.ReasonDisplaced, protocol.ReasonScheduledCancel, protocol.ReasonBookFull, protocol.ReasonTriggered,
-	protocol.ReasonDelisted, protocol.ReasonMarketLimit, protocol.ReasonVenueClosed,
+	protocol.ReasonDelisted, protocol.ReasonMarketLimit, protocol.ReasonVenueClosed, protocol.ReasonSelfTrade,
 }
 
 type portfolioInput struct {

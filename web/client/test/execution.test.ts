@@ -7,11 +7,11 @@ const MARKET = { token: { symbol: "KAL", decimals: 2 }, coin: { symbol: "COIN", 
 
 /** Newest first. The fills in blocks 12 and 5 belong to a later and an earlier order with the same id. */
 const FILLS = [
-  { height: 12, order_id: "7", quantity: "3", value: "30", fee: "1" },
-  { height: 9, order_id: "7", quantity: "1", value: "5", fee: "0.01" },
-  { height: 9, order_id: "8", quantity: "2", value: "20", fee: "1" },
-  { height: 8, order_id: "7", quantity: "2", value: "8", fee: "0.02" },
-  { height: 5, order_id: "7", quantity: "2", value: "20", fee: "1" },
+  { height: 12, order_id: "7", price: "10", quantity: "3", value: "30", fee: "1" },
+  { height: 9, order_id: "7", price: "5", quantity: "1", value: "5", fee: "0.01" },
+  { height: 9, order_id: "8", price: "10", quantity: "2", value: "20", fee: "1" },
+  { height: 8, order_id: "7", price: "4", quantity: "2", value: "8", fee: "0.02" },
+  { height: 5, order_id: "7", price: "10", quantity: "2", value: "20", fee: "1" },
 ];
 
 function sumTestFills(filled: string, missing: wire.HeightRange[] = []): Promise<Execution> {

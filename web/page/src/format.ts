@@ -100,8 +100,9 @@ export function abbreviateId(id: string): string {
   return id.length > 20 ? `${id.slice(0, 8)}…${id.slice(-6)}` : id;
 }
 
+/** An address keeps its case, which is part of it. */
 export function capitalizeText(text: string): string {
-  return text.charAt(0).toUpperCase() + text.slice(1);
+  return text.startsWith("kal1") ? text : text.charAt(0).toUpperCase() + text.slice(1);
 }
 
 /** Converts a code such as "limit_refund" to "Limit refund". */

@@ -74,7 +74,8 @@ test.each<[string, keyof ParsedOrder, Partial<OrderInput>]>([
   ["is ambiguous", "quantity", { amountText: "1,000" }],
   ["no order to trade against", "quantity", MARKET_ORDER],
   ["not a positive multiple", "price", { priceText: "0" }],
-  ["Expected 1 to", "lifetime", { lifetimeText: "1e3" }],
+  ["Expected 1 to", "lifetime", { lifetimeText: "1e3 blocks" }],
+  ["with a unit", "lifetime", { lifetimeText: "5" }],
 ])("an order is refused with the error: %s", (error, field, input) => {
   expect(parseInput({ priceText: "4", amountText: "1", ...input }, { book: { bids: [], asks: [] } })).toMatchObject({
     isValid: false,
@@ -85,7 +86,7 @@ test.each<[string, keyof ParsedOrder, Partial<OrderInput>]>([
 test.each([
   ["15m", { durationMs: 900_000 }],
   ["7 d", { durationMs: 604_800_000 }],
-  ["40", { blockCount: 40 }],
+  ["40 blocks", { blockCount: 40 }],
 ])("the expiry %s is a time or a number of blocks", (lifetimeText, value) => {
   expect(parseInput({ amountText: "1", lifetimeText }).lifetime).toEqual({ value });
 });

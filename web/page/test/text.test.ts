@@ -57,3 +57,14 @@ test("an order behind an unpaid transaction does not blame the node", () => {
   const message = "nobody pays operation_fee for an earlier transaction";
   expect(formatError(new TransactionFailed(message, "overloaded"))).toContain("relay fee");
 });
+
+test("a payment's memo is looked up as its payout", () => {
+  const id = "ab".repeat(16);
+  for (const memo of [`kaldera:withdrawal:${id}`, `kaldera:refund:${id} rent`]) {
+    expect(parseLookupQuery(memo, undefined)).toEqual({ kind: "payout", id });
+  }
+});
+
+test("an error that starts with an address keeps its case", () => {
+  expect(formatError(new Error("kal1abc has no account"))).toBe("kal1abc has no account.");
+});

@@ -1,6 +1,8 @@
 package render
 
 import (
+	"math/bits"
+
 	"cmp"
 	"strconv"
 
@@ -75,13 +77,32 @@ func (r Renderer) RenderOrder(order history.Order) api.Order {
 	return rendered
 }
 
-// AddFillTotals adds the value and the fee of all of order's fills, of which it has at least one, to rendered.
-func (r Renderer) AddFillTotals(rendered *api.Order, order history.Order, value, fee uint64) {
-	tokenScale := protocol.ComputeScale(r.Assets[r.Markets[order.Market].Token].Decimals)
-	rendered.FilledValue = r.FormatPrice(order.Market, value)
-	rendered.AveragePrice = r.FormatPrice(order.Market, (protocol.MulDivFloor(value, 2*tokenScale, order.Quantity-order.Remaining)+1)/2)
+// FillTotals sums the fills of one order.
+type FillTotals struct {
+	Quantity   uint64
+	value, fee uint64
+	// The 128-bit sum of price times quantity. Each fill's value is rounded, so their average could exceed the order's limit.
+	productHigh, productLow uint64
+}
+
+// AddFill adds fill to the totals.
+func (t *FillTotals) AddFill(fill history.Fill) {
+	t.Quantity, t.value, t.fee = t.Quantity+fill.Quantity, t.value+fill.Value, t.fee+fill.Fee
+	high, low := bits.Mul64(fill.Price, fill.Quantity)
+	low, carry := bits.Add64(t.productLow, low, 0)
+	t.productHigh, t.productLow = t.productHigh+high+carry, low
+}
+
+// AddFillTotals adds the totals of all of order's fills, of which it has at least one, to rendered.
+func (r Renderer) AddFillTotals(rendered *api.Order, order history.Order, totals FillTotals) {
+	// The quotient is at most the highest price, so it cannot overflow.
+	average, remainder := bits.Div64(totals.productHigh, totals.productLow, totals.Quantity)
+	if remainder >= totals.Quantity-remainder {
+		average++
+	}
+	rendered.FilledValue, rendered.AveragePrice = r.FormatPrice(order.Market, totals.value), r.FormatPrice(order.Market, average)
 	feeAsset := r.getFeeAsset(order.Market, order.Side)
-	rendered.Fee, rendered.FeeAsset = r.FormatAmount(feeAsset, fee), r.Assets[feeAsset].Symbol
+	rendered.Fee, rendered.FeeAsset = r.FormatAmount(feeAsset, totals.fee), r.Assets[feeAsset].Symbol
 }
 
 func (r Renderer) getFeeAsset(market protocol.MarketID, side protocol.Side) protocol.AssetID {

@@ -21,15 +21,17 @@ export async function sumFills(
   const filled = parseAmount(order.filled, token.decimals);
   if (filled === 0n) return { cost: formatAmount(0n, coin.decimals) };
   const feeAsset = order.side === "buy" ? token : coin;
-  let [quantity, cost, fee, scannedCount] = [0n, 0n, 0n, 0];
+  let [quantity, cost, priceProduct, fee, scannedCount] = [0n, 0n, 0n, 0n, 0];
   for await (const page of iteratePages(fetchFills, FIRST_PAGE_SIZE)) {
     for (const fill of page.items.filter((item) => item.order_id === order.id && item.height <= height)) {
       if (page.history?.missing?.some((range) => range.to >= fill.height && range.from <= height)) return {};
       quantity += parseAmount(fill.quantity, token.decimals);
       cost += parseAmount(fill.value, coin.decimals);
+      priceProduct += parseAmount(fill.price, coin.decimals) * parseAmount(fill.quantity, token.decimals);
       fee += parseAmount(fill.fee, feeAsset.decimals);
       if (quantity !== filled) continue;
-      const average = (cost * computeScale(token.decimals + AVERAGE_EXTRA_DECIMALS)) / filled;
+      // Each fill's value is rounded, so cost over filled could exceed the order's limit.
+      const average = (priceProduct * computeScale(AVERAGE_EXTRA_DECIMALS)) / filled;
       return {
         cost: formatAmount(cost, coin.decimals),
         average: formatAmount(average, coin.decimals + AVERAGE_EXTRA_DECIMALS),

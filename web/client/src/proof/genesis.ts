@@ -79,7 +79,9 @@ export function decodeGenesis(text: string): Genesis {
       })),
     };
   } catch (error) {
-    throw new BadRequest(`genesis: ${getErrorMessage(error)}`);
+    const problem =
+      error instanceof SyntaxError ? "the file is not JSON; expected genesis.json" : getErrorMessage(error);
+    throw new BadRequest(`genesis: ${problem}`);
   }
 }
 

@@ -197,7 +197,8 @@ export interface components {
         | "market_limit"
         | "venue_closed"
         | "reduced"
-        | "triggered";
+        | "triggered"
+        | "self_trade";
       /** @description The payouts that return the coins of evicted bids. */
       refund_ids?: string[];
       timestamp_ms: number;
@@ -803,7 +804,7 @@ export interface components {
       stale?: boolean;
     };
     Order: {
-      /** @description filled_value over filled, rounded to the coin's decimals. */
+      /** @description The mean of the fills' prices, weighted by quantity and rounded to the coin's decimals. */
       average_price?: string;
       /** @description Where the order was filled, cancelled or rejected. */
       closed?: components["schemas"]["Inclusion"];

@@ -35,6 +35,11 @@ const CLOSURE_TEXTS: Record<wire.Closure["reason"], [noun: string, participle: s
     "triggered",
     "Each became a limit order with the same id. Your orders and fills show what it did.",
   ],
+  self_trade: [
+    "order",
+    "cancelled",
+    "An order, a swap or a stop of yours reached it, and an account never trades with itself. The funds are back in your exchange balance.",
+  ],
   delisted: ["order", "closed", "The operators delisted the market. The funds are back in your exchange balance."],
   venue_closed: ["order", "closed", "The operators closed the exchange. Your coins go to your ledger wallet."],
   market_limit: [

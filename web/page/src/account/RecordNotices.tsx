@@ -5,11 +5,12 @@ import type { VNode } from "preact";
 import { useEffect } from "preact/hooks";
 import { Notice } from "../components/Notice";
 import { abbreviateId, formatCount, formatDateTime, formatDecimal } from "../format";
-import { accountAddress } from "../keys/session";
+import { accountAddress, isTradeOnly, openKeyDialog } from "../keys/session";
 import { activities } from "../state/activity";
 import { client, getNetwork, status } from "../state/node";
 import { FOREGROUND_SCHEDULE, useQuery } from "../state/query";
 import { formatLookupUrl } from "../state/route";
+import { wallet } from "../wallet/connection";
 import { type RecordPage, useRecords } from "./records";
 import type { AccountProps } from "./RecordTable";
 import { formatSeenKey, loadSeen, markSeen, markSeenUpTo } from "./seen-records";
@@ -178,7 +179,14 @@ function EntryNotice({ address, noun, storageKey, page, checkedPage }: EntryNoti
         </p>
       )}
       {noun !== "fill" && shown.length > 0 && (
-        <p>If you did not request this, your key has leaked. Secure the account at once.</p>
+        <p>
+          If you did not request this, your key has leaked. Secure the account at once.{" "}
+          {!wallet.value && !isTradeOnly.value && (
+            <button class="link-button" onClick={() => openKeyDialog("rotate")}>
+              Replace your key
+            </button>
+          )}
+        </p>
       )}
     </Notice>
   );

@@ -3,7 +3,7 @@ import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { Panel } from "../components/Panel";
 import { CoverageNotice, QueryResult } from "../components/QueryResult";
-import { formatInteger, localizeDecimals } from "../format";
+import { abbreviateId, formatInteger, localizeDecimals } from "../format";
 import { accountAddress } from "../keys/session";
 import { TheftNotice } from "../operators/TheftNotice";
 import { client, status } from "../state/node";
@@ -39,7 +39,7 @@ export function LookupResult({ kind, id, owner, payoutId }: LookupResultProps): 
             <p class="lookup-summary">
               {lookup
                 ? localizeDecimals(lookup.summary)
-                : `This node knows no ${kind} with this id. The answer is refreshed as blocks arrive.`}
+                : `${describeAbsence(kind, owner)} The answer is refreshed as blocks arrive.`}
             </p>
             {payoutId && (
               <p class="panel-note">
@@ -52,6 +52,13 @@ export function LookupResult({ kind, id, owner, payoutId }: LookupResultProps): 
       )}
     </QueryResult>
   );
+}
+
+/** An order's id is unique only in its account. */
+function describeAbsence(kind: LookupResultProps["kind"], owner = ""): string {
+  if (kind !== "order") return `This node knows no ${kind} with this id.`;
+  const account = owner === accountAddress.value ? "your account" : `account ${abbreviateId(owner)}`;
+  return `This node knows no order with this id in ${account}. For an order of another account, enter ADDRESS/ORDER_ID.`;
 }
 
 function LookupDetails({ lookup }: { lookup: RecordLookup }): VNode {

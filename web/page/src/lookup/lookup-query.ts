@@ -10,7 +10,9 @@ export function parseLookupQuery(text: string, defaultOwner: string | undefined)
   const query = text.toLowerCase();
   const [, transactionId, payoutId] = /^([0-9a-f]{64})(?:\/([0-9a-f]{32}))?$/.exec(query) ?? [];
   if (transactionId) return { kind: "transaction", id: transactionId, payoutId };
-  if (/^[0-9a-f]{32}$/.test(query)) return { kind: "payout", id: query };
+  // The memo of a payment names its payout, and may end with the sender's own text.
+  const [, id = query] = /^kaldera:\w+:([0-9a-f]{32})(?:\s|$)/.exec(query) ?? [];
+  if (/^[0-9a-f]{32}$/.test(id)) return { kind: "payout", id };
   if (/^\d{1,20}$/.test(query)) {
     if (!defaultOwner) throw new BadRequest(`an order id needs its owner: enter ADDRESS/${query}`);
     return parseLookupQuery(`${defaultOwner}/${query}`, undefined);

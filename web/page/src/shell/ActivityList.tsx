@@ -83,7 +83,9 @@ function describeUnreported({ stage, isFinal }: Activity): Description {
 function describeActivity(activity: Activity): Description {
   const { stage, outcome, wasRolledBack } = activity;
   const isRejected = outcome?.status === "rejected";
-  if (!isFinished(activity) && !isCurrent.value) return describeUnreported(activity);
+  // A summary in this stage is the error that has ended the tracking.
+  const isFollowed = !activity.isUnsigned && !(stage === "unknown" && activity.summary);
+  if (isFollowed && !isFinished(activity) && !isCurrent.value) return describeUnreported(activity);
   if (wasRolledBack) {
     return {
       tone: "warning",
@@ -119,8 +121,10 @@ function describeActivity(activity: Activity): Description {
         label: `${isRejected ? "Rejected" : stage === "paid" ? "Paid" : "Included"}, not yet final`,
       };
     case "final":
-      if (isRejected) return { tone: "negative", label: "Rejected" };
       if (outcome?.payout?.status === "refused") return { tone: "warning", label: "Claimable" };
+      if (isRejected && outcome.deposit?.status === "credited") return { tone: "warning", label: "Credited only" };
+      if (outcome?.reason?.code === "deposit_lost") return { tone: "negative", label: "Sent, not credited" };
+      if (isRejected) return { tone: "negative", label: "Rejected" };
       if (!outcome && isEvm.value) return { tone: "positive", label: "Final" }; // A claim has no outcome on the exchange.
       return { tone: needsAttention(outcome) ? "warning" : "positive", label: "Final" };
     case "failed":

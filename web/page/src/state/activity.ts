@@ -25,6 +25,8 @@ export interface Activity extends Progress {
   transactionId?: string;
   /** The id that the nodes know. A wallet's call has none until its block is finalized. */
   lookupId?: string;
+  /** Whether the page is still preparing it. Nothing is signed yet, and nothing continues after a failure. */
+  isUnsigned?: boolean;
   /** Whether a fork has removed the transaction from a block. */
   wasRolledBack?: boolean;
   /** Whether the user has hidden it until it is finished. It is still followed, and still counts as in progress. */
@@ -59,10 +61,12 @@ export async function submitActivity(
   if (address === undefined) return false;
   const id = addActivity(title);
   let transactionId = "";
+  updateActivity(id, { isUnsigned: true });
   try {
     // The record is stored first, so that a tab that closes while it sends still leaves a trace.
     const submission = await submitWithKey(address, submit, (record) => {
       transactionId = record.id;
+      updateActivity(id, { isUnsigned: false });
       saveActivity({ title, address, record, order: order && convertPendingOrder(getTradedAccount(address), order) });
     });
     followSubmission(id, address, submission);

@@ -26,6 +26,7 @@ import { useRetainedFields } from "../state/retained";
 import { useActivitySubmitter } from "../state/submitter";
 import { LOSS_PERCENT_MAX } from "../trade/order-risks";
 import { formatDecimalField, parseDecimalField } from "../validation";
+import { useLegRisks } from "./leg-risks";
 
 /** A quote waits this long for the next keystroke, and is renewed at this interval. */
 const TYPING_DELAY_MS = 250;
@@ -36,7 +37,7 @@ const SLIPPAGE_BASIS_POINTS_MAX = 5000n;
 interface SwapDraft {
   operation: SwapOperation;
   title: string;
-  risk?: string;
+  risks: string[];
 }
 
 export function SwapForm({ address, holdings }: { address?: string; holdings?: Holdings }): VNode {
@@ -59,7 +60,8 @@ export function SwapForm({ address, holdings }: { address?: string; holdings?: H
   const amountText = quotedUnits === undefined ? "" : formatAmount(quotedUnits, from.decimals);
   const quote = useSwapQuote(from.symbol, to.symbol, amountText, address);
   const request = { from, to, amount: amountText, slippageBasisPoints: slippage.value, allowFarPrice: true };
-  const { draft, error } = quote.data && slippage.value !== undefined ? buildDraft(request, quote.data) : {};
+  const legRisks = [...useLegRisks(quote.data?.legs[0], address), ...useLegRisks(quote.data?.legs[1], address)];
+  const { draft, error } = quote.data && slippage.value !== undefined ? buildDraft(request, quote.data, legRisks) : {};
   const isValid = draft !== undefined && amount.value !== undefined && !quote.error;
   const submitDraft = ({ title, operation }: SwapDraft): void =>
     submitTransaction(title, (trader) => trader.submitOperations(operation));
@@ -67,7 +69,7 @@ export function SwapForm({ address, holdings }: { address?: string; holdings?: H
   function submitForm(event: SubmitEvent): void {
     event.preventDefault();
     if (!isValid) return;
-    if (draft.risk) setReviewedDraft(draft);
+    if (draft.risks.length > 0) setReviewedDraft(draft);
     else submitDraft(draft);
   }
 
@@ -87,7 +89,7 @@ export function SwapForm({ address, holdings }: { address?: string; holdings?: H
             inputMode="decimal"
             unit="%"
             value={input.slippageText}
-            error={slippage.error}
+            error={input.slippageText.trim() ? slippage.error : "Enter a slippage, or 0 for none."}
             onChange={(slippageText) => setInput({ slippageText })}
           />
         </div>
@@ -97,7 +99,7 @@ export function SwapForm({ address, holdings }: { address?: string; holdings?: H
           asset={to.symbol}
         />
         <SignButton label={`Swap ${from.symbol} for ${to.symbol}`} isDelegable isEnabled={isValid && !isSubmitting} />
-        <WarningList warnings={[quote.error, error, draft?.risk]} />
+        <WarningList warnings={[quote.error, error, ...(draft?.risks ?? [])]} />
       </form>
       {reviewedDraft && (
         <ConfirmDialog
@@ -107,7 +109,7 @@ export function SwapForm({ address, holdings }: { address?: string; holdings?: H
           onConfirm={() => submitDraft(reviewedDraft)}
           onClose={() => setReviewedDraft(undefined)}
         >
-          <WarningList warnings={[reviewedDraft.risk]} />
+          <WarningList warnings={reviewedDraft.risks} />
         </ConfirmDialog>
       )}
     </>
@@ -142,20 +144,33 @@ function parseSlippage(text: string): number {
   return Number(basisPoints);
 }
 
-function buildDraft(request: SwapRequest, quote: wire.SwapQuote): { draft?: SwapDraft; error?: string } {
+function buildDraft(
+  request: SwapRequest,
+  quote: wire.SwapQuote,
+  legRisks: string[],
+): { draft?: SwapDraft; error?: string } {
   try {
     const operation = buildSwap(getCatalog(), request, quote);
     const title = `Swap ${formatUnits(operation.amount, request.from)} for at least ${formatUnits(operation.minimum, request.to)}`;
     const shortfall = BigInt(quote.shortfall_basis_points);
-    const risk =
-      shortfall > LOSS_PERCENT_MAX * 100n
-        ? `This swap receives ${formatBasisPoints(shortfall)} less than at the reference prices.`
-        : undefined;
-    return { draft: { operation, title, risk } };
+    const risks = [...new Set(legRisks)];
+    if (shortfall > LOSS_PERCENT_MAX * 100n) {
+      risks.unshift(`This swap receives ${formatBasisPoints(shortfall)} less than at the reference prices.`);
+    }
+    return { draft: { operation, title, risks } };
   } catch (error) {
     if (!(error instanceof KalderaError)) throw error;
-    return { error: formatError(error) };
+    return { error: quote.reason?.code === "below_minimum" ? describeMinimum(request) : formatError(error) };
   }
+}
+
+/** A refused quote has no route, so this names the minimum of each coin in which the swap could trade. */
+function describeMinimum({ from, to }: SwapRequest): string {
+  const minimums = getCatalog()
+    .markets.filter(({ token, coin }) => [from.id, to.id].some((id) => id === token.id || id === coin.id))
+    .filter(({ coin }) => (!from.isCoin && !to.isCoin) || coin.id === from.id || coin.id === to.id)
+    .map(({ orderValueMin, coin }) => formatUnits(orderValueMin, coin));
+  return `This amount is too small. Each leg of a swap must reach its market’s minimum value: ${[...new Set(minimums)].join(" or ")}.`;
 }
 
 function QuoteSummary({ quote, minimum, asset }: { quote?: wire.SwapQuote; minimum?: string; asset: string }): VNode {

@@ -1,11 +1,14 @@
-import { KEPT_TERMS, type OrderFields, type wire } from "@kaldera/client";
+import { KEPT_TERMS, type OrderFields, OrderNotFound, type wire } from "@kaldera/client";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { ConfirmDialog } from "../components/ConfirmDialog";
 import { Checkbox } from "../components/Field";
+import { Detail } from "../components/Layout";
 import { WarningList } from "../components/Notice";
+import { Amount, SideLabel } from "../components/Text";
 import { submitActivity } from "../state/activity";
-import { getCatalog } from "../state/node";
+import { client, getCatalog } from "../state/node";
+import { useQuery } from "../state/query";
 import { formatDecimalField } from "../validation";
 import { buildPreviewContext, useMarketData, useOverview } from "./market-data";
 import { listStopRisks, parseStopInput, type StopInput } from "./stop-input";
@@ -28,6 +31,8 @@ export function ChangeStopDialog({ address, order, onClose }: ChangeStopDialogPr
     triggerText: formatDecimalField(order.trigger_price ?? ""),
     stopLimitText: formatDecimalField(order.stop_limit_price ?? order.price),
   });
+  const current = useQuery(() => fetchCurrentStop(address, order), [address, order], { account: address }).data;
+  const refusal = market.isHalted ? "This market is halted" : current?.refusal;
   const [acceptedInput, setAcceptedInput] = useState<StopInput>();
   const parsed = parseStopInput(input, market);
   const risks = parsed.prices ? listStopRisks(order.side, parsed.prices, context) : [];
@@ -40,19 +45,28 @@ export function ChangeStopDialog({ address, order, onClose }: ChangeStopDialogPr
     // The quantity 0 keeps the remainder.
     const kept = { type: "limit", timeInForce: "GTC", quantity: 0n, expiryHeight: 0 } as const;
     const amended: OrderFields = { ...kept, ...parsed.prices, id, market: market.id, side: order.side };
-    void submitActivity(`Change the stop of order ${id}`, (trader) =>
-      trader.submitOperations({ kind: "replace_order", id, order: amended, keeps }),
-    );
+    void submitActivity(`Change the stop of order ${id}`, async (trader) => {
+      // The exchange would make a triggered order a stop again, and unlocking the key may have taken long.
+      const { refusal: lateRefusal } = await fetchCurrentStop(address, order);
+      if (lateRefusal) throw new OrderNotFound(`${lateRefusal}, so nothing was changed`);
+      return trader.submitOperations({ kind: "replace_order", id, order: amended, keeps });
+    });
   }
 
   return (
     <ConfirmDialog
       title="Change stop"
-      confirmLabel={market.isHalted ? "This market is halted" : "Change stop"}
-      isEnabled={parsed.prices !== undefined && !market.isHalted && (risks.length === 0 || acceptedInput === input)}
+      confirmLabel={refusal ?? "Change stop"}
+      isEnabled={parsed.prices !== undefined && !refusal && (risks.length === 0 || acceptedInput === input)}
       onConfirm={amendOrder}
       onClose={onClose}
     >
+      <dl class="order-summary">
+        <Detail label={market.symbol}>
+          <SideLabel side={order.side} />{" "}
+          <Amount value={current?.remaining ?? order.remaining} asset={market.token.symbol} />
+        </Detail>
+      </dl>
       <StopFields
         input={input}
         parsed={parsed}
@@ -70,4 +84,13 @@ export function ChangeStopDialog({ address, order, onClose }: ChangeStopDialogPr
       )}
     </ConfirmDialog>
   );
+}
+
+/** Returns what remains of stop, and why it cannot be changed any more, if so. */
+async function fetchCurrentStop(address: string, stop: wire.Order): Promise<{ remaining?: string; refusal?: string }> {
+  const order = (await client.api.findOrder(address, stop.id))?.order;
+  if (order?.status !== "open" || order.market !== stop.market || order.side !== stop.side) {
+    return { refusal: "This order is no longer open" };
+  }
+  return { remaining: order.remaining, refusal: order.type === stop.type ? undefined : "This stop has triggered" };
 }

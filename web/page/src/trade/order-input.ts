@@ -98,12 +98,13 @@ export function parseOrderInput(input: OrderInput, context: PreviewContext): Par
   return { price, quantity, lifetime, preview, risks, isValid };
 }
 
-/** Accepts a time such as "15m", "12h" or "30d", or a number of blocks. */
+/** Accepts a time such as "15m", "12h" or "30d", or a count such as "40 blocks". A number alone is ambiguous. */
 export function parseLifetime(text: string): Lifetime {
-  const [, countText, symbol] = /^(.*\d) ?([mhd])$/.exec(text) ?? [];
+  const [, countText, symbol] = /^(.*\d) ?([mhd]|blocks?)$/.exec(text) ?? [];
   if (countText === undefined) {
-    return { blockCount: parseCount(text, LIFETIME_COUNT_MAX, "blocks, or a time such as 15m, 12h or 30d") };
+    throw new BadRequest("expected a number with a unit, such as 15m, 12h, 30d or 40 blocks");
   }
+  if (symbol?.startsWith("block")) return { blockCount: parseCount(countText, LIFETIME_COUNT_MAX, "blocks") };
   const unit = LIFETIME_UNITS[symbol as keyof typeof LIFETIME_UNITS];
   return { durationMs: parseCount(countText, LIFETIME_COUNT_MAX, `${unit}s`) * UNIT_DURATIONS_MS[unit] };
 }

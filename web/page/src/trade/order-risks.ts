@@ -11,6 +11,9 @@ const PRICE_FACTOR_MAX = 5n;
 /** With fewer trades, a stray one could be the median. */
 const RECENT_TRADE_COUNT_MIN = 5;
 
+export const INCOMPLETE_DATA_RISK =
+  "The page lacks the current book, trades or your orders, so it cannot fully check this order.";
+
 type OrderKind = Pick<OrderTerms, "side" | "type">;
 
 /** Returns the prices that do not depend on the book. The reference price lags, so it only stands in for trades. */
@@ -32,14 +35,14 @@ export function listBenchmarks(
 
 /** Returns one sentence for each risk. */
 export function listRisks(order: OrderKind, preview: OrderPreview, context: PreviewContext): string[] {
-  const risks = [
-    describePriceDistance(order, preview, context),
-    describeSelfTrade(preview, context),
-    describePendingSelfTrade(order, preview, context),
-  ];
-  if (!context.isComplete) {
-    risks.push("The page lacks the current book, trades or your orders, so it cannot fully check this order.");
-  }
+  const distance = describePriceDistance(order, preview, context);
+  return [...(distance ? [distance] : []), ...listSelfTradeRisks(order, preview, context)];
+}
+
+/** Like listRisks, without those of the price. */
+export function listSelfTradeRisks(order: OrderKind, preview: OrderPreview, context: PreviewContext): string[] {
+  const risks = [describeSelfTrade(preview, context), describePendingSelfTrade(order, preview, context)];
+  if (!context.isComplete) risks.push(INCOMPLETE_DATA_RISK);
   return risks.filter((risk) => risk !== undefined);
 }
 

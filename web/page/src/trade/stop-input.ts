@@ -10,11 +10,11 @@ import {
   type Side,
   validateLinkedPrice,
 } from "@kaldera/client";
-import { computePercentage, decodeUnits, formatDecimal, formatUnits } from "../format";
+import { computePercentage, decodeUnits, formatCount, formatDecimal, formatUnits } from "../format";
 import { type Parsed, parseDecimalField } from "../validation";
 import type { OrderInput } from "./order-input";
 import { acceptsPrice, type PreviewContext } from "./order-preview";
-import { LOSS_PERCENT_MAX } from "./order-risks";
+import { INCOMPLETE_DATA_RISK, LOSS_PERCENT_MAX } from "./order-risks";
 
 export type StopInput = Pick<OrderInput, "side" | "stopType" | "priceText" | "triggerText" | "stopLimitText">;
 export type StopPrices = Pick<OrderFields, "price" | "stopLimitPrice"> & { triggerPrice: bigint };
@@ -60,7 +60,8 @@ export function computeStopHold(
 }
 
 /** Returns one sentence for each reason for which the order needs a confirmation. */
-export function listStopRisks(side: Side, prices: StopPrices, { market, book }: PreviewContext): string[] {
+export function listStopRisks(side: Side, prices: StopPrices, context: PreviewContext): string[] {
+  const { market, book, ownOrders } = context;
   const { price, triggerPrice, stopLimitPrice } = prices;
   const limitPrice = stopLimitPrice ?? price;
   const [best, opposite] = (side === "sell" ? [book.asks, book.bids] : [book.bids, book.asks]).map(
@@ -83,5 +84,14 @@ export function listStopRisks(side: Side, prices: StopPrices, { market, book }: 
   if (stopLimitPrice && opposite && acceptsPrice(side, price, opposite)) {
     risks.push("The price crosses the book, so the order would be rejected.");
   }
+  const { length } = ownOrders.filter(
+    (own) => own.side !== side && acceptsPrice(side, limitPrice, decodeUnits(own.price)),
+  );
+  if (length > 0) {
+    risks.push(
+      `After its trigger, this order may cross ${formatCount(length, "order")} of your own. The exchange cancels each one that it reaches.`,
+    );
+  }
+  if (!context.isComplete) risks.push(INCOMPLETE_DATA_RISK);
   return risks;
 }
