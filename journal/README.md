@@ -87,6 +87,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [client-nonce-and-paging.md](client-nonce-and-paging.md): two wrong answers of the TypeScript client
 - [offline-signing.md](offline-signing.md): the transaction file
 - [browser-keys.md](browser-keys.md): keeping keys in the browser
+- [page-key-rotation.md](page-key-rotation.md): a key rotation on the page that survives a reload
 - [key-rotation.md](key-rotation.md): recovery phrases, and a new key that is bound to its account
 - [page-safeguards.md](page-safeguards.md): what the page confirms, and what it may claim
 - [receipts.md](receipts.md): proofs of a payment's outcome
@@ -117,6 +118,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [evm-contract.md](evm-contract.md): the custody contract, secp256k1 keys and gas
 - [evm-deriver.md](evm-deriver.md): deriving blocks from an EVM chain, the relay, and what remains
 - [evm-wallets.md](evm-wallets.md): wallets in the clients and the page, and the two forms of an address
+- [wallet-call-tag.md](wallet-call-tag.md): recognizing a wallet's call after a speed-up
 - [evm-proofs.md](evm-proofs.md): a payout's state, certificates and scenarios on an EVM chain
 - [evm-launch.md](evm-launch.md): a launch by separate operators, and the test of each hazard
 - [evm-relay-fees.md](evm-relay-fees.md): who pays for gas, replacement, and duplicate batches

@@ -96,7 +96,7 @@ test.each([
   { chain: ["11", "fork 10"], expected: { name: "NetworkError" } },
 ])("fetchOrder sums fills that are not final only on one chain: $chain", async ({ chain, expected }) => {
   const order = { id: "7", market: "KAL/COIN", side: "buy", status: "open", quantity: "3.00", filled: "2.00" };
-  const items = [{ height: 9, order_id: "7", quantity: "1.00", value: "1.000", fee: "0.00" }];
+  const items = [{ height: 9, order_id: "7", price: "1.000", quantity: "1.00", value: "1.000", fee: "0.00" }];
   const node = await startFakeNode(({ pathname, searchParams }) => {
     if (pathname === "/v1/blocks") return { items: chain.map((block_hash) => ({ block_hash })) };
     if (!pathname.endsWith("/fills")) return { height: 10, order: { ...order, remaining: "1.00" } };
