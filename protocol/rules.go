@@ -124,6 +124,10 @@ type Rules struct {
 
 	// HasConditions: an operation may have Conditions.
 	HasConditions bool
+	// FillsPacedBatches: paced refunds take the slots that other transfers do not need.
+	FillsPacedBatches bool
+	// EvictsWithSlack: an eviction prefers large holdings among the distant bids, until its refunds fit half of their deadline.
+	EvictsWithSlack bool
 }
 
 func newRulesV1() Rules {
@@ -212,6 +216,8 @@ func newRulesV6() Rules {
 	rules := newRulesV5()
 	rules.ParameterCount = ExchangeIDRequired + 1
 	rules.HasConditions = true
+	rules.FillsPacedBatches = true
+	rules.EvictsWithSlack = true
 	return rules
 }
 

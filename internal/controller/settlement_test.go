@@ -81,7 +81,7 @@ func TestQueueDrainsAfterAnOutageLongerThanAnyTimeout(t *testing.T) {
 
 func TestBatchesOfOneEvictionDrainAtOneABlockThroughRestarts(t *testing.T) {
 	t.Parallel()
-	const batchCount, batchLength = 6, 400 // So few refunds leave 100 slots a block.
+	const batchCount, batchLength = 6, 500
 	const traderCount = batchCount * batchLength
 	n := startTestNetwork(t, workload.NewGenesis(traderCount, 1_000*workload.Unit, 4, 5_000*workload.Unit))
 	for trader := range traderCount {
@@ -93,10 +93,12 @@ func TestBatchesOfOneEvictionDrainAtOneABlockThroughRestarts(t *testing.T) {
 	}
 	n.produceBlocks(2)
 	paidCount := n.countPayouts(1)
-	for index := range batchCount - paidCount/batchLength {
+	for index := 0; paidCount < traderCount; index++ {
 		n.restartLedger()
 		n.restartNodes(n.nodes[index%len(n.nodes)])
+		batchLength := len(n.getLastState().Payouts().Outstanding()[0].Payouts)
 		n.requirePayouts(batchLength)
+		paidCount += batchLength
 	}
 	n.requirePayouts(0)
 	if n.countPayouts(1) != traderCount {

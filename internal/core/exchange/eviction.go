@@ -17,7 +17,11 @@ func (x *executor) evictBids() {
 		return
 	}
 	plan := x.newEvictionPlan()
-	bids := plan.chooseBids(x.refundTransfersMax - x.outbox.CountSlotsBeforeNewRefund())
+	transfersMax, slackCount := x.refundTransfersMax-x.outbox.CountSlotsBeforeNewRefund(), 0
+	if x.rules.EvictsWithSlack {
+		slackCount = x.refundTransfersMax / 2 // Six forks of two blocks can cost 18 of 40 blocks.
+	}
+	bids := plan.chooseBids(transfersMax, slackCount)
 	slots, refunds := make([]book.Slot, len(bids)), plan.holdings
 	for index := range refunds {
 		refunds[index].amount = 0

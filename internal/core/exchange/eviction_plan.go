@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -73,24 +74,70 @@ func (x *executor) computeEvictionBase(market protocol.MarketID) uint64 {
 	return max(price, standing[protocol.Buy])
 }
 
-// chooseBids returns the first bids in eviction order that restore the limit. If those need more than
-// transfersMax refunds, it spares the smallest holdings until they do not. If even the transfersMax largest
-// holdings are too small then no choice fits, and it uses the fewest refunds possible.
-func (p *evictionPlan) chooseBids(transfersMax int) []candidateBid {
+// chooseBids returns the first bids in eviction order that restore the limit, or others if those need more than transfersMax
+// refunds. It tries to leave slackCount of those unused, but closes no further near bid for that.
+func (p *evictionPlan) chooseBids(transfersMax, slackCount int) []candidateBid {
 	held := p.accounts.sumHeld()
 	p.addCandidates(&held, p.limit.collateral)
-	if len(p.holdings) <= transfersMax {
-		return p.candidates
+	chosen, refundCount := p.candidates, len(p.holdings)
+	if refundCount <= transfersMax-slackCount {
+		return chosen
 	}
 	p.addCandidates(&held, 0)
+	if refundCount > transfersMax {
+		chosen, refundCount = p.spareSmallestHoldings(transfersMax)
+	}
+	if slackCount == 0 {
+		return chosen
+	}
+	p.dropNearCandidates(chosen)
+	// A choice that saves no block is no reason to leave the eviction order.
+	countBlocks := func(refundCount int) int {
+		return (refundCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax
+	}
+	if fewer, count := p.spareSmallestHoldings(transfersMax - slackCount); countBlocks(count) < countBlocks(refundCount) {
+		return fewer
+	}
+	return chosen
+}
+
+// dropNearCandidates removes the near bids from the candidates, except those of kept, which is a subsequence of them.
+func (p *evictionPlan) dropNearCandidates(kept []candidateBid) {
+	nearPriceMins := make([]uint64, len(p.markets))
+	for market := range nearPriceMins {
+		nearPriceMins[market] = p.computeNearPriceMin(protocol.MarketID(market))
+	}
+	for index := range p.holdings {
+		p.holdings[index].amount = 0
+	}
+	candidates := make([]candidateBid, 0, len(p.candidates))
+	for _, bid := range p.candidates {
+		if len(kept) > 0 && kept[0].slot == bid.slot {
+			kept = kept[1:]
+		} else if order := p.book.Get(bid.slot); order.Price >= nearPriceMins[order.Market] && order.Type != protocol.StopOrder {
+			continue
+		}
+		if bid.newHoldingCount = 0; p.holdings[bid.holdingIndex].amount == 0 {
+			bid.newHoldingCount = 1
+		}
+		p.holdings[bid.holdingIndex].amount += bid.amount
+		candidates = append(candidates, bid)
+	}
+	p.candidates = candidates
+}
+
+// spareSmallestHoldings returns the first candidates that restore the limit without the smallest holdings, of which it spares as
+// few as transfersMax allows. If even the transfersMax largest holdings are too small, it uses the fewest refunds possible.
+func (p *evictionPlan) spareSmallestHoldings(transfersMax int) (_ []candidateBid, refundCount int) {
 	transfersMax = max(transfersMax, p.rankHoldings())
 	// The search ends at a count that fits, although fitting is not monotonic in the count.
 	addedCount := sort.Search(len(p.holdings)-transfersMax, func(offset int) bool {
 		_, refundCount := p.findSufficientPrefix(transfersMax + offset + 1)
 		return refundCount > transfersMax
 	})
-	length, _ := p.findSufficientPrefix(transfersMax + addedCount)
-	return slices.DeleteFunc(p.candidates[:length], func(bid candidateBid) bool { return int(bid.holdingRank) >= transfersMax+addedCount })
+	length, refundCount := p.findSufficientPrefix(transfersMax + addedCount)
+	isSpared := func(bid candidateBid) bool { return int(bid.holdingRank) >= transfersMax+addedCount }
+	return slices.DeleteFunc(slices.Clone(p.candidates[:length]), isSpared), refundCount
 }
 
 // addCandidates moves bids from held to the candidates until held is worth at most valueMax.

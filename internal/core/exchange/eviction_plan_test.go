@@ -26,7 +26,7 @@ func TestEvictionSparesTheSmallestHoldingsOnlyUntilItsRefundsFit(t *testing.T) {
 		x.rules, x.matcher = state.getRules(), x
 		x.limit.collateral = state.GetExposure().HeldValue - test.excess
 		var slots []book.Slot
-		for _, bid := range x.newEvictionPlan().chooseBids(test.transfersMax) {
+		for _, bid := range x.newEvictionPlan().chooseBids(test.transfersMax, 0) {
 			slots = append(slots, bid.slot)
 		}
 		require.Equal(t, test.expected, slots)

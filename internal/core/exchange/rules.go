@@ -5,7 +5,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
-	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -36,7 +35,7 @@ func (x *executor) newResourceBounds(operationCount int) resourceBounds {
 		failedVisits:       x.workLimits.newVisitBudget(operationCount),
 		accountCapacity:    newCapacity(x.parameters[protocol.AccountsMax]),
 		payoutCapacity:     newPayoutCapacity(x.parameters[protocol.PayoutQueueMax]),
-		refundTransfersMax: int(x.registry.Profile().CountBlocks(payout.RefundDeadlineMs)) * ledger.TransfersPerBlockMax,
+		refundTransfersMax: payout.CountDeadlineSlots(x.registry.Profile()),
 	}
 }
 

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // outcomeBatchIntervalMs spaces the batches that only carry outcomes. Anyone can make one due, and every signer must sign it.
@@ -11,6 +12,10 @@ func (x *executor) sealBatches(isRotationDue bool, nonDataTransactions []ledger.
 	request := x.registry.NewSealRequest(isRotationDue)
 	request.Anchor = ledger.BlockRef{Height: x.checkpoint.Height, Hash: x.checkpoint.BlockHash}
 	request.AnchorTransactions = nonDataTransactions
+	request.BidCount = x.book.CountStops()
+	for market := range protocol.MarketID(len(x.markets)) {
+		request.BidCount += x.book.CountSideOrders(market, protocol.Buy)
+	}
 	request.Checkpoint, request.IsCheckpointDue = x.getParentCheckpoint()
 	if x.rules.HasOutcomeChain {
 		request.Outcomes = x.extendOutcomeChain()

@@ -28,9 +28,10 @@ type harness struct {
 	minPayoutRunLength    int
 	excessPayoutRunLength int
 	paid                  []Payout
-	// isVersion3 selects rules version 3 instead of the newest.
-	isVersion3 bool
-	profile    ledger.Profile
+	// isVersion3 and isVersion5 select that rules version instead of the newest.
+	isVersion3, isVersion5 bool
+	bidCount               int
+	profile                ledger.Profile
 	// isUnpaced seals limit refunds as the newest rules do once their deadline is near.
 	isUnpaced bool
 	// signingBlocks is the number of blocks that every batch misses.
@@ -66,6 +67,9 @@ func (h *harness) getRules() *protocol.Rules {
 	if h.isVersion3 {
 		return protocol.GetRules(3)
 	}
+	if h.isVersion5 {
+		return protocol.GetRules(5)
+	}
 	rules := *protocol.GetRules(protocol.SupportedRulesVersion)
 	rules.PacesRefunds = !h.isUnpaced
 	return &rules
@@ -89,7 +93,7 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 		}
 	}
 	h.enqueueRefunds(refunds)
-	request := SealRequest{Anchor: ledger.BlockRef{Height: h.height, Hash: ledger.Hash{1}}, Authority: testAuthority, Profile: h.profile}
+	request := SealRequest{Anchor: ledger.BlockRef{Height: h.height, Hash: ledger.Hash{1}}, Authority: testAuthority, Profile: h.profile, BidCount: h.bidCount}
 	if h.minPayoutRunLength++; paidCount < BusyBlockPayoutsMin {
 		h.minPayoutRunLength = 0
 	}

@@ -3,16 +3,15 @@ package payout
 import "github.com/kaldera-market/kaldera/ledger"
 
 // A large eviction would take every transfer slot for up to the whole deadline, just when traders withdraw. So its
-// batches are reduced for as long as it still ends well before the deadline (journal/markets-under-stress.md).
+// batches yield slots to other transfers for as long as it still ends well before the deadline (journal/refund-slack.md).
 const (
 	// RefundDeadlineMs is the time within which an excess over the limit is to be refunded.
 	RefundDeadlineMs = 120 * ledger.SecondMs
 	// pacedRefundsPerBlock leaves 100 slots to other transfers.
 	pacedRefundsPerBlock = ledger.TransfersPerBlockMax - reservedSlotsMax
-	// pacedAheadMs bounds how far ahead a reduced batch is sealed, which is the next block of 3 s. A later eviction cannot
-	// use the slots that such a batch leaves. Short blocks need two, because a batch can take longer than one to be signed.
-	// A block executes only one such batch, so a larger bound would turn one late batch into a permanent backlog.
-	pacedAheadMs = 500
+	// pacedBlocksMax is the number of blocks for which paced batches are sealed, because a batch can take longer than one to be
+	// signed. A block executes only one, so a larger bound would turn one late batch into a permanent backlog ahead of withdrawals.
+	pacedBlocksMax = 2
 )
 
 // canPaceRefunds reports whether the unsealed limit refunds end within two thirds of the oldest one's deadline if each
@@ -33,22 +32,43 @@ func countBlocks(transferCount, transfersPerBlock int) uint64 {
 	return uint64((transferCount + transfersPerBlock - 1) / transfersPerBlock)
 }
 
-// sealPacedRefunds seals at most one batch. It brings its block to pacedRefundsPerBlock transfers with limit refunds, and
-// adds the other payouts that fit beside the reserve for deposits. While the refunds wait for late batches, the other payouts do not.
+// sealPacedRefunds seals at most one batch, which fills its block. Up to reservedSlotsMax slots go to deposits and to the other
+// payouts, and limit refunds take all that those do not need, because an empty slot would delay a later eviction.
 func (o *Outbox) sealPacedRefunds(request SealRequest) {
 	passedSlots := o.countPassedSlots()
 	blockIndex, usedSlots := passedSlots/ledger.TransfersPerBlockMax, passedSlots%ledger.TransfersPerBlockMax
-	lastBlockIndex := int(request.Profile.CountBlocks(pacedAheadMs)) - 1
-	if usedSlots >= pacedRefundsPerBlock && blockIndex < lastBlockIndex {
+	if usedSlots >= pacedRefundsPerBlock { // The rest is that block's reserve.
 		blockIndex, usedSlots = blockIndex+1, 0
 	}
-	refundCount := max(0, min(o.countLimitRefunds(), pacedRefundsPerBlock-usedSlots))
-	// The free slots of the next block remain for a later eviction, which can still fill them.
-	if blockIndex > lastBlockIndex || (refundCount == 0 && (blockIndex == 0 || len(o.outstanding) >= outstandingBatchesMax)) {
+	if blockIndex >= pacedBlocksMax {
 		return
 	}
-	otherSlots := ledger.TransfersPerBlockMax - usedSlots - refundCount - o.countReservedSlots(&request, blockIndex)
-	if otherCount := max(0, min(o.CountQueuedOthers(), otherSlots)); refundCount+otherCount > 0 {
-		o.appendBatch(request, o.dequeuePayouts(refundCount, otherCount))
+	reservedSlots := o.countPacedReserve(&request, blockIndex)
+	freeSlots, otherCount := ledger.TransfersPerBlockMax-usedSlots-reservedSlots, min(o.CountQueuedOthers(), reservedSlotsMax-reservedSlots)
+	refundCount := min(o.countLimitRefunds(), freeSlots-otherCount)
+	o.appendBatch(request, o.dequeuePayouts(refundCount, min(o.CountQueuedOthers(), freeSlots-refundCount)))
+}
+
+// countPacedReserve is countReservedSlots for a paced batch. Deposits that find no slot show no demand, so every fifth block
+// leaves some: the maximum if an eviction of all open bids would still end in time, and otherwise the minimum.
+func (o *Outbox) countPacedReserve(request *SealRequest, blockIndex int) int {
+	owedSlots := o.countPassedSlots() + o.countLimitRefunds() + request.BidCount
+	if owedSlots+reservedSlotsMax <= CountDeadlineSlots(request.Profile) &&
+		o.projectExcessPayoutRun(request.ExcessPayoutRunLength, blockIndex) >= PayoutRunLengthMax {
+		return reservedSlotsMax
 	}
+	demandSlotsMax := reservedSlotsMax - min(o.CountQueuedOthers(), reservedSlotsMax/2)
+	switch totalCount, otherCount := o.countAnchorTransfers(request); {
+	case otherCount > 0 && totalCount == ledger.TransfersPerBlockMax:
+		return demandSlotsMax
+	case otherCount > 0 || (request.Anchor.Height+uint64(blockIndex))%(PayoutRunLengthMax+1) == 0:
+		return min(demandSlotsMax, reservedSlotsMin+otherCount)
+	default:
+		return 0
+	}
+}
+
+// CountDeadlineSlots returns the number of transfers that fit in RefundDeadlineMs.
+func CountDeadlineSlots(profile ledger.Profile) int {
+	return int(profile.CountBlocks(RefundDeadlineMs)) * ledger.TransfersPerBlockMax
 }

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -28,18 +29,25 @@ func TestRefundsLeaveSlotsWhileTheyEndInTwoThirdsOfTheDeadline(t *testing.T) {
 	for name, test := range map[string]struct {
 		profile                      ledger.Profile
 		refundCount                  int
+		isVersion5                   bool
 		signingBlocks                uint64
 		blockCount, withdrawalBlocks uint64
 	}{
-		"standard":             {ledger.ProfileStandard, 10_400, 0, 26, 2},
-		"standard, some full":  {ledger.ProfileStandard, 11_000, 0, 26, 7},
-		"standard, all full":   {ledger.ProfileStandard, 20_000, 0, 40, 0},
-		"fast":                 {ledger.ProfileFast, 40_000, 0, 100, 2},
-		"fast, slow signature": {ledger.ProfileFast, 40_000, 1, 101, 3},
+		"standard":                        {ledger.ProfileStandard, 10_400, false, 0, 22, 2},
+		"standard, slow signature":        {ledger.ProfileStandard, 10_400, false, 1, 23, 6},
+		"standard, some full":             {ledger.ProfileStandard, 11_000, false, 0, 23, 7},
+		"standard, all full":              {ledger.ProfileStandard, 20_000, false, 0, 40, 0},
+		"fast":                            {ledger.ProfileFast, 40_000, false, 0, 84, 2},
+		"fast, slow signature":            {ledger.ProfileFast, 40_000, false, 1, 85, 3},
+		"version 5":                       {ledger.ProfileStandard, 10_400, true, 0, 26, 2},
+		"version 5, some full":            {ledger.ProfileStandard, 11_000, true, 0, 26, 7},
+		"version 5, all full":             {ledger.ProfileStandard, 20_000, true, 0, 40, 0},
+		"version 5, fast":                 {ledger.ProfileFast, 40_000, true, 0, 100, 2},
+		"version 5, fast, slow signature": {ledger.ProfileFast, 40_000, true, 1, 101, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness()
-			h.profile, h.signingBlocks = test.profile, test.signingBlocks
+			h.profile, h.signingBlocks, h.isVersion5 = test.profile, test.signingBlocks, test.isVersion5
 			h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, test.refundCount, 0, test.refundCount, 5)})
 			blockCount, withdrawalBlocks := h.payRefunds()
 			require.Equal(t, []uint64{test.blockCount, test.withdrawalBlocks}, []uint64{blockCount, withdrawalBlocks})
@@ -48,13 +56,19 @@ func TestRefundsLeaveSlotsWhileTheyEndInTwoThirdsOfTheDeadline(t *testing.T) {
 }
 
 func TestLateBatchLeavesNoBacklogAheadOfWithdrawals(t *testing.T) {
-	h := newHarness()
-	h.profile, h.signingBlocks = ledger.ProfileFast, 1
+	// The reserve for deposits takes the free slots of every fifth block.
+	require.Equal(t, []uint64{2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2}, listWaitsAfterOutage(&harness{isVersion5: true}))
+	require.Equal(t, []uint64{2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2, 2}, listWaitsAfterOutage(&harness{}))
+	require.Equal(t, slices.Repeat([]uint64{2}, 18), listWaitsAfterOutage(&harness{bidCount: 500_000}))
+}
+
+// listWaitsAfterOutage returns the blocks that each withdrawal takes during a large eviction in the fast profile.
+func listWaitsAfterOutage(h *harness) (waitBlocks []uint64) {
+	h.Outbox, h.profile, h.signingBlocks = NewOutbox(testGenesis), ledger.ProfileFast, 1
 	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 40_000, 0, 40_000, 5)})
 	for range 3 {
 		h.applyBlock(blockInput{isOutage: true})
 	}
-	var waitBlocks []uint64
 	for range 20 {
 		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.Withdrawal, 1, 0, 1, 1)})
 		for _, payout := range h.paid {
@@ -64,26 +78,64 @@ func TestLateBatchLeavesNoBacklogAheadOfWithdrawals(t *testing.T) {
 		}
 		h.paid = nil
 	}
-	// The reserve for deposits takes the free slots of every fifth block.
-	require.Equal(t, []uint64{2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2}, waitBlocks)
+	return waitBlocks
 }
 
+// RULES-1: the blocks between two evictions can pay the first.
 func TestPacedEvictionCostsASecondOneNoSlot(t *testing.T) {
+	for isVersion5, expected := range map[bool]uint64{true: 42, false: 40} {
+		h := newHarness()
+		h.isVersion5, h.bidCount = isVersion5, 19_950
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 5_000, 0, 5_000, 5)})
+		for range 9 {
+			h.applyBlock(blockInput{})
+		}
+		h.bidCount = 0
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 19_950, 0, 19_950, 5)})
+		blockCount, _ := h.payRefunds()
+		require.Equal(t, expected, blockCount)
+	}
+}
+
+func TestOutageDuringAPacedEvictionCostsASecondOneNoSlot(t *testing.T) {
 	for _, outageBlocks := range []int{0, 3} {
 		h := newHarness()
-		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 8_400, 0, 8_400, 5)})
+		h.bidCount = 12_000
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 8_500, 0, 8_500, 5)})
 		for range outageBlocks {
 			h.applyBlock(blockInput{isOutage: true})
 		}
-		// This block pays 400, so 20,000 are owed after it.
+		// This block pays 500, so 20,000 are owed after it.
 		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 12_000, 0, 12_000, 5)})
 		blockCount, _ := h.payRefunds()
 		require.Equal(t, 40, blockCount)
 	}
 }
 
+func TestDepositsAndWithdrawalsKeepTheirSlotsDuringPacedRefunds(t *testing.T) {
+	for _, bidCount := range []int{0, 50_000} {
+		for firstIndex := range 6 {
+			h := newHarness()
+			h.bidCount = bidCount
+			h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 10_000, 0, 10_000, 5)})
+			for range firstIndex {
+				h.applyBlock(blockInput{})
+			}
+			h.Enqueue(h.newPayouts(protocol.Withdrawal, 1, 0, 1, 1)[0])
+			var freeCounts []int
+			for range 12 {
+				_, paidCount := h.applyBlock(blockInput{depositCount: 500, payouts: h.newPayouts(protocol.Withdrawal, 60, 0, 60, 1)})
+				freeCounts = append(freeCounts, ledger.TransfersPerBlockMax-paidCount)
+			}
+			if slices.Max(freeCounts[:5]) == 0 || slices.Min(freeCounts[6:]) < 50 || h.CountQueuedOthers() > 12*60-8*50 {
+				t.Errorf("with %d bids, the blocks from %d left %v slots to deposits, and %d withdrawals wait", bidCount, firstIndex, freeCounts, h.CountQueuedOthers())
+			}
+		}
+	}
+}
+
 func TestOnlyARotationToLessCollateralWaitsForEveryRefund(t *testing.T) {
-	for keepsCollateral, expected := range map[bool][]int{false: {500, 500, 500, 500, 0}, true: {0, 400}} {
+	for keepsCollateral, expected := range map[bool][]int{false: {500, 500, 500, 500, 0}, true: {0, 500}} {
 		h := newHarness()
 		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 2_000, 0, 2_000, 5), rotate: true, keepsCollateral: keepsCollateral})
 		var counts []int

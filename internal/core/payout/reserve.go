@@ -27,15 +27,7 @@ func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 	if request.Rules.CountsPayoutBacklog && o.projectExcessPayoutRun(request.ExcessPayoutRunLength, blockIndex) >= PayoutRunLengthMax {
 		return reservedSlotsMax
 	}
-	totalCount, otherCount := 0, 0
-	for index := range request.AnchorTransactions {
-		transaction := &request.AnchorTransactions[index]
-		count := transaction.CountTransfers()
-		totalCount += count
-		if transaction.Sender != o.custody {
-			otherCount += count
-		}
-	}
+	totalCount, otherCount := o.countAnchorTransfers(request)
 	isForLaterBlock := blockIndex > 0 && request.Rules.CountsPayoutBacklog
 	if (otherCount > 0 || isForLaterBlock) && totalCount == ledger.TransfersPerBlockMax {
 		return reservedSlotsMax
@@ -44,6 +36,19 @@ func (o *Outbox) countReservedSlots(request *SealRequest, blockIndex int) int {
 		otherCount *= 2
 	}
 	return min(reservedSlotsMax, reservedSlotsMin+otherCount)
+}
+
+// countAnchorTransfers returns the number of the anchor's transfers, and of those that other accounts than custody sent.
+func (o *Outbox) countAnchorTransfers(request *SealRequest) (totalCount, otherCount int) {
+	for index := range request.AnchorTransactions {
+		transaction := &request.AnchorTransactions[index]
+		count := transaction.CountTransfers()
+		totalCount += count
+		if transaction.Sender != o.custody {
+			otherCount += count
+		}
+	}
+	return totalCount, otherCount
 }
 
 // projectExcessPayoutRun returns the value of SealRequest.ExcessPayoutRunLength, now runLength, once the outstanding batches have filled blockCount blocks.

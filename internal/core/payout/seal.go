@@ -29,6 +29,8 @@ type SealRequest struct {
 	MinPayoutRunLength int
 	// ExcessPayoutRunLength counts the consecutive blocks, up to Anchor, that executed more than BusyBlockPayoutsMin payouts.
 	ExcessPayoutRunLength int
+	// BidCount is at least the number of open bids.
+	BidCount int
 	// AuthorityVersion and Authority are in force once every outstanding batch has executed.
 	AuthorityVersion uint64
 	Authority        *ledger.Authority
@@ -68,8 +70,10 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 	}
 	o.queueNewRefunds()
 	switch {
-	case o.countLimitRefunds() >= o.countFreeSlots():
+	case o.countLimitRefunds() >= o.countFreeSlots() && request.Rules.FillsPacedBatches:
 		o.sealPacedRefunds(request)
+	case o.countLimitRefunds() >= o.countFreeSlots():
+		o.sealPacedRefundsV5(request)
 	case request.Rules.ReservesDepositSlots:
 		o.sealQueuedPayouts(request)
 	default:

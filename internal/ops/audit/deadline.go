@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -61,8 +62,9 @@ func (d *delayAnalysis) checkRefundDeadline(log *violationLog, evicted eviction,
 		Height: evicted.height, RefundCount: evicted.refundCount, LatencyBlocks: evicted.lastPaidHeight - evicted.height,
 		DeadlineBlocks: d.countDeadlineBlocks(), LateBlocksByCause: map[DelayCause]int{},
 	}
-	for _, cause := range causes[:min(len(causes), lateBlocks)] {
-		missed.LateBlocksByCause[cause]++
+	missed.ExcusedBlocks = slices.Clip(causes[:min(len(causes), lateBlocks)])
+	for _, excused := range missed.ExcusedBlocks {
+		missed.LateBlocksByCause[excused.Cause]++
 	}
 	if len(causes) < lateBlocks {
 		missed.LateBlocksByCause[CauseUnexplained] = lateBlocks - len(causes)
@@ -87,15 +89,17 @@ func (d *delayAnalysis) describeBlocks(heights []uint64) []string {
 	return descriptions
 }
 
-// listLostBlocks returns one cause for each block by which evicted's deadline moves. Transfers move
-// it only as far as they exceed the deadline's own slots. It also returns the blocks that wasted slots for no reason.
-func (d *delayAnalysis) listLostBlocks(evicted eviction) (causes []DelayCause, unexplainedHeights []uint64) {
-	var conditionCauses []DelayCause
-	earlierSlots := 0
+// listLostBlocks returns each block by which evicted's deadline moves. Transfers move it only as far as they
+// exceed the deadline's own slots. It also returns the blocks that wasted slots for no reason.
+func (d *delayAnalysis) listLostBlocks(evicted eviction) (lost []ExcusedBlock, unexplainedHeights []uint64) {
+	var conditionBlocks []ExcusedBlock
+	earlierSlots, oldestHeight := 0, evicted.height
 	for height := evicted.height + 1; height <= min(evicted.lastPaidHeight, d.getHead().Height); height++ {
 		block := d.findBlock(height)
 		earlierCount := countEarlierPayouts(block, evicted.height)
-		earlierSlots += earlierCount
+		if earlierSlots += earlierCount; earlierCount > 0 {
+			oldestHeight = min(oldestHeight, slices.Min(block.PaidPriorityHeights))
+		}
 		if block.PayoutCount == ledger.TransfersPerBlockMax || height == evicted.lastPaidHeight {
 			continue
 		}
@@ -108,18 +112,27 @@ func (d *delayAnalysis) listLostBlocks(evicted eviction) (causes []DelayCause, u
 				earlierSlots += ledger.TransfersPerBlockMax - block.PayoutCount
 			}
 		default:
-			conditionCauses = append(conditionCauses, cause)
+			conditionBlocks = append(conditionBlocks, ExcusedBlock{height, cause})
+		}
+	}
+	// Earlier refunds are no excuse as far as the slots that their own batches left empty could have paid them.
+	for height := max(oldestHeight, d.Blocks[0].Height) + 1; height <= evicted.height; height++ {
+		if block := d.findBlock(height); block.WaitingCount == 0 && block.TransferCount < ledger.TransfersPerBlockMax {
+			earlierSlots = max(0, earlierSlots-ledger.TransfersPerBlockMax+block.TransferCount)
+			unexplainedHeights = append(unexplainedHeights, height)
 		}
 	}
 	const slotsPerBlock = ledger.TransfersPerBlockMax
+	earlierHeight := evicted.height
 	for slot := d.countDeadlineBlocks() * slotsPerBlock; slot < evicted.refundCount+earlierSlots; slot += slotsPerBlock {
 		if slot < evicted.refundCount {
-			causes = append(causes, CauseVolume)
+			lost = append(lost, ExcusedBlock{evicted.height + 1 + uint64(slot/slotsPerBlock), CauseVolume})
 		} else {
-			causes = append(causes, CauseEarlierTransfers)
+			earlierHeight++
+			lost = append(lost, ExcusedBlock{earlierHeight, CauseEarlierTransfers})
 		}
 	}
-	return append(causes, conditionCauses...), unexplainedHeights
+	return append(lost, conditionBlocks...), unexplainedHeights
 }
 
 // countEarlierPayouts counts the payouts that rightly go before the refunds of the eviction at evictionHeight.

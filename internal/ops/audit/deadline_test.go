@@ -136,13 +136,39 @@ func TestExcusedDelayIsReportedAsAMissedDeadline(t *testing.T) {
 	f.produceEmptyBlocks(50)
 	f.drainBatches()
 	report := f.expectViolations(Conditions{})
+	var excused []ExcusedBlock
+	for offset := range uint64(11) {
+		excused = append(excused, ExcusedBlock{3 + offset, CauseOutage})
+	}
 	require.Equal(t, []MissedDeadline{
-		{Height: 2, RefundCount: 1, LatencyBlocks: 51, DeadlineBlocks: 40, LateBlocksByCause: map[DelayCause]int{CauseOutage: 11}},
+		{Height: 2, RefundCount: 1, LatencyBlocks: 51, DeadlineBlocks: 40, LateBlocksByCause: map[DelayCause]int{CauseOutage: 11}, ExcusedBlocks: excused},
 	}, report.MissedDeadlines)
 	var text strings.Builder
 	report.WriteText(&text)
 	if matched := regexp.MustCompile(`(?s)P2 refund deadline +MISSED.*51 blocks instead of 40.*outage`).MatchString(text.String()); !matched ||
 		strings.Contains(text.String(), "No violations") {
 		t.Errorf("the report does not call the deadline missed:\n%s", &text)
+	}
+}
+
+// RULES-1: version 5 leaves 100 slots of each paced block empty.
+func TestEmptySlotsOfAnEarlierEvictionExcuseNoLaterOne(t *testing.T) {
+	for rulesVersion, expected := range map[uint64][]string{5: {lateViolation}, protocol.SupportedRulesVersion: nil} {
+		genesis := replaytest.NewGenesis(operatorCount, 2)
+		genesis.Parameters[protocol.RulesVersion] = rulesVersion
+		f := newFixtureAt(t, genesis)
+		var transactions []ledger.IncludedTransaction
+		for index := range 25_000 {
+			trader, bid := ledger.Address{1, byte(index), byte(index >> 8)}, protocol.PlaceOrder{Market: replaytest.KALUSD, Price: 1_000, Quantity: 250}
+			transactions = append(transactions, f.NewDeposit(trader, replaytest.USD, 250, ""), f.NewOperations(trader, bid))
+		}
+		f.produceBlock(transactions...)
+		f.produceBlock(f.newPriceFeeds(500)...)
+		for range 9 {
+			f.produceBlock(f.signBatches()...)
+		}
+		f.produceBlock(append(f.signBatches(), f.newPriceFeeds(1)...)...)
+		f.drainBatches()
+		require.Equal(t, 19_960, f.expectViolations(Conditions{}, expected...).Evidence.P2.RefundsPerEvictionMax)
 	}
 }

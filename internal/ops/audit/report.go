@@ -58,6 +58,14 @@ type MissedDeadline struct {
 	DeadlineBlocks int    `json:"deadline_blocks"`
 	// LateBlocksByCause attributes each block past the deadline.
 	LateBlocksByCause map[DelayCause]int `json:"late_blocks_by_cause"`
+	// ExcusedBlocks names the blocks that LateBlocksByCause explains.
+	ExcusedBlocks []ExcusedBlock `json:"excused_blocks,omitempty"`
+}
+
+// ExcusedBlock is a block that could not pay an eviction's refunds in time.
+type ExcusedBlock struct {
+	Height uint64     `json:"height"`
+	Cause  DelayCause `json:"cause"`
 }
 
 // Latency summarizes the blocks from cause to payment of Count paid payouts, by nearest rank.

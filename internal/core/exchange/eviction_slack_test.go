@@ -1,0 +1,43 @@
+package exchange_test
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// 18,000 traders bid 1 USD each at the lowest price, and 4,000 bid 4 USD each at largePrice. The limit then falls by 18,000 USD.
+func TestEvictionLeavesSlackOnlyAtTheCostOfDistantBids(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		rulesVersion, largePrice uint64
+		smallCount, largeCount   int
+	}{
+		"distant":   {6, 200, 7_333, 2_667},
+		"near":      {6, 500, 18_000, 0},
+		"version 5": {5, 200, 18_000, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			genesis := setCollateral(newFundedGenesis(22_000, newNumberedAddress), 40_000*unit)
+			genesis.Parameters[protocol.RulesVersion] = test.rulesVersion
+			n := newTestNetwork(t, genesis)
+			var bids []ledger.IncludedTransaction
+			for trader := range 22_000 {
+				if trader < 18_000 {
+					bids = append(bids, n.newBid(trader, replaytest.OREUSD, 100, unit))
+				} else {
+					bids = append(bids, n.newBid(trader, replaytest.OREUSD, test.largePrice, 4*unit))
+				}
+			}
+			n.applyAccepted(bids...)
+			counts := map[uint64]int{}
+			for _, refund := range n.applyAccepted(n.newPriceFeeds(replaytest.KALUSD, 400)...).Queued {
+				counts[refund.Amount]++
+			}
+			require.Equal(t, []int{test.smallCount, test.largeCount}, []int{counts[unit], counts[4*unit]})
+		})
+	}
+}
