@@ -91,6 +91,9 @@ type Controller struct {
 	unsampledBlock *event.Block
 	// priceStepHeight is the head at which the price feed's latest step is due.
 	priceStepHeight uint64
+	// isPriceStepNear is set if a step is due before the next regular check.
+	isPriceStepNear  bool
+	priceSourceState PriceSourceState
 
 	pool        *cosign.Pool
 	relay       *relay.Relay

@@ -50,10 +50,9 @@ func (c *Controller) findOwnOperator() (*registry.Operator, *ledger.PrivateKey) 
 }
 
 // startHeartbeat queries the sender's account if a heartbeat is due, at most once for each ledger height.
-// It waits for a post in progress, because a heartbeat without the post is evidence of withholding.
 func (c *Controller) startHeartbeat() {
 	sender := &c.heartbeat
-	if sender.isInProgress || c.poster.key != nil || (sender.key != nil && sender.attemptHeight == c.ledgerHeight) {
+	if sender.isInProgress || c.poster.delaysHeartbeats() || (sender.key != nil && sender.attemptHeight == c.ledgerHeight) {
 		return
 	}
 	operator, key := c.findOwnOperator()

@@ -63,6 +63,9 @@ type testNode struct {
 	// nextBlock is the block that is being applied.
 	nextBlock      *delivery.Block
 	engineWakeAtMs uint64
+	// defersCalls keeps each call to the ledger in deferredCalls, for the test to carry out.
+	defersCalls   bool
+	deferredCalls []controller.Output
 }
 
 type linkState uint8
@@ -299,7 +302,9 @@ func (n *testNetwork) dispatchOutput(node *testNode) bool {
 	output := faulty.FilterOutput(node.mode, node.Controller, node.TakeOutput())
 	n.deliverMessages(node, output.Messages, (*controller.Controller).HandleMessage)
 	n.deliverMessages(node, output.RelayMessages, (*controller.Controller).HandleRelayMessage)
-	if node.ledgerLink != linkSilent {
+	if node.defersCalls {
+		node.deferredCalls = append(node.deferredCalls, output)
+	} else if node.ledgerLink != linkSilent {
 		n.callLedger(node, output)
 	}
 	if output.ReplayRequired {

@@ -68,6 +68,7 @@ func (c *Controller) outputLedgerCalls() {
 	c.startPost()
 	c.startHeartbeat()
 	c.startReplacedKeyHeartbeats()
+	c.poster.hasFinished = false
 	c.scheduleWake(c.pool.GetRetryTimeMs(c.nowMs), c.poster.checkAtMs, c.poster.retryAtMs)
 }
 

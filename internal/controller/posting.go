@@ -33,10 +33,16 @@ type poster struct {
 	acceptedSequence uint64
 
 	// key is the sender, from its account query to the result of the submission.
-	key          *ledger.PrivateKey
+	key *ledger.PrivateKey
+	// hasFinished is set from the end of a post to the next output.
+	hasFinished  bool
 	retryDelayMs uint64
 	retryAtMs    uint64
 }
+
+// delaysHeartbeats reports whether a heartbeat must wait, because one without the post is evidence of withholding. It waits for
+// only one post: at a short interval, the next may always start at once.
+func (p *poster) delaysHeartbeats() bool { return p.key != nil && !p.hasFinished }
 
 // scheduleMempoolCheck follows each block. A lagging node keeps an earlier deadline, which its
 // back-to-back blocks would otherwise postpone forever. So does a Syncing node, because the head at which it
@@ -141,7 +147,7 @@ func (c *Controller) submitPost(account *ledger.Account) {
 
 func (c *Controller) finishPost(isSuccessful bool) {
 	key := c.poster.key
-	c.poster.key = nil
+	c.poster.key, c.poster.hasFinished = nil, true
 	if isSuccessful {
 		// One post covers all batches that are sealed meanwhile, so a short interval causes no more posts than the round trips allow.
 		if c.poster.retryDelayMs, c.poster.retryAtMs = 0, c.nowMs; !c.poster.isPartitioned {

@@ -17,7 +17,7 @@ func (c *Controller) startReplacedKeyHeartbeats() {
 	signers := c.getRegistry()
 	for index, key := range c.config.Keys {
 		operator, found := signers.FindOperatorByKey(key.PublicKey())
-		if !found || !operator.HasReplacedKey(key.PublicKey()) || c.poster.key != nil || c.isHeartbeatDeferred() {
+		if !found || !operator.HasReplacedKey(key.PublicKey()) || c.poster.delaysHeartbeats() || c.isHeartbeatDeferred() {
 			continue
 		}
 		if c.replacedKeySenders == nil {

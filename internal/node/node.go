@@ -156,7 +156,7 @@ func (n *node) startParts(peerListener net.Listener) error {
 	}
 	loadedHeight := chain.Head().Height
 	n.Logger.Info("loaded the state", "height", loadedHeight, "duration", time.Since(n.startTime))
-	n.steps.startController(chain, n.prices.mergePrices())
+	n.steps.startController(chain, n.prices)
 	for _, block := range frozen.blocks {
 		if err := n.steps.handleBlock(n.ctx, block, n.savedHalt.HeadHeight); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
@@ -21,7 +22,7 @@ import (
 const (
 	pricePollInterval     = 10 * time.Second
 	priceResponseBytesMax = 64 << 10
-	// pricePollFailuresMax is the number of failed polls in a row that the last answer outlives.
+	// pricePollFailuresMax is the number of failed polls in a row that a market's last price outlives.
 	pricePollFailuresMax = 5
 )
 
@@ -40,31 +41,48 @@ type priceSources struct {
 	failureCount atomic.Uint64
 	warning      rate.Sometimes
 
-	mutex             sync.Mutex
-	fromFile, fromURL marketPrices
+	mutex     sync.Mutex
+	fromFile  marketPrices
+	fromURL   map[protocol.MarketID]polledPrice
+	pollCount int
+}
+
+// polledPrice is a market's last valid price, and the number of the poll that gave it.
+type polledPrice struct {
+	price     uint64
+	pollCount int
 }
 
 // newPriceSources fails if the price file is invalid. Later, an invalid file keeps the previous prices.
 func newPriceSources(settings config.Price, getCatalog func() (*protocol.Catalog, bool), logger *slog.Logger) (*priceSources, error) {
 	s := &priceSources{
 		config: settings, getCatalog: getCatalog, logger: logger, httpClient: httpclient.New(),
-		reloadSignal: wait.NewSignal(), warning: rate.Sometimes{Interval: time.Minute},
+		reloadSignal: wait.NewSignal(), warning: rate.Sometimes{Interval: time.Minute}, fromURL: map[protocol.MarketID]polledPrice{},
 	}
 	return s, s.loadFile()
 }
 
-// mergePrices returns the file's price for each market, or else the URL's.
-func (s *priceSources) mergePrices() marketPrices {
+// mergePrices returns the file's price for each market, or else the URL's, and the state of the URL.
+func (s *priceSources) mergePrices() (marketPrices, controller.PriceSourceState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	merged := marketPrices{}
-	maps.Copy(merged, s.fromURL)
+	for market, polled := range s.fromURL {
+		merged[market] = polled.price
+	}
 	maps.Copy(merged, s.fromFile)
-	return merged
+	switch {
+	case s.config.URL == "" || s.pollCount > pricePollFailuresMax:
+		return merged, controller.PriceSourceSettled
+	case len(s.fromURL) > 0:
+		return merged, controller.PriceSourceStarting
+	default:
+		return merged, controller.PriceSourceUnanswered
+	}
 }
 
 // watchFile calls setPrices after each reloadSignal, until ctx ends.
-func (s *priceSources) watchFile(ctx context.Context, setPrices func(marketPrices)) {
+func (s *priceSources) watchFile(ctx context.Context, setPrices func(marketPrices, controller.PriceSourceState)) {
 	for s.reloadSignal.Receive(ctx) {
 		if err := s.loadFile(); err != nil {
 			s.reportFailure(err)
@@ -95,31 +113,30 @@ func (s *priceSources) loadFile() error {
 
 // pollURL queries the configured URL, if there is one, until ctx ends.
 func (s *priceSources) pollURL(ctx context.Context) {
-	for failureCount := 0; s.config.URL != ""; {
-		failureCount = s.updateFromURL(ctx, failureCount)
+	for s.config.URL != "" {
+		s.updateFromURL(ctx)
 		if !wait.Sleep(ctx, pricePollInterval) {
 			return
 		}
 	}
 }
 
-// updateFromURL polls once and returns the new number of failed polls in a row.
-func (s *priceSources) updateFromURL(ctx context.Context, failureCount int) int {
+// updateFromURL polls once. A market's price outlives the same number of polls whether they fail, omit it or have an invalid value for it.
+func (s *priceSources) updateFromURL(ctx context.Context) {
 	prices, err := s.queryURL(ctx)
-	failureCount++
-	if err == nil || len(prices) > 0 {
-		failureCount = 0
-	}
 	if err != nil && ctx.Err() == nil {
 		s.reportFailure(fmt.Errorf("price.url: %w", err))
 	}
-	if failureCount == 0 || failureCount > pricePollFailuresMax {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.fromURL = prices
-		s.reloadSignal.Send()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pollCount++
+	for market, price := range prices {
+		s.fromURL[market] = polledPrice{price: price, pollCount: s.pollCount}
 	}
-	return failureCount
+	maps.DeleteFunc(s.fromURL, func(_ protocol.MarketID, polled polledPrice) bool {
+		return s.pollCount-polled.pollCount > pricePollFailuresMax
+	})
+	s.reloadSignal.Send()
 }
 
 func (s *priceSources) queryURL(ctx context.Context) (marketPrices, error) {

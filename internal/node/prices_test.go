@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/config"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -49,12 +50,13 @@ func TestFileOverridesURLAndAFailingURLExpires(t *testing.T) {
 	sources, err := newPriceSources(settings, func() (*protocol.Catalog, bool) { return &testCatalog, true }, slog.New(slog.NewTextHandler(&log, nil)))
 	require.NoError(t, err)
 	expected := marketPrices{replaytest.KALCoin: 3_000, replaytest.KALUSD: 1_005}
-	for failureCount := 0; failureCount <= pricePollFailuresMax; isFailing.Store(true) {
-		failureCount = sources.updateFromURL(t.Context(), failureCount)
+	for failureCount := range pricePollFailuresMax + 2 {
+		sources.updateFromURL(t.Context())
+		isFailing.Store(true)
 		if failureCount > pricePollFailuresMax {
 			delete(expected, replaytest.KALUSD)
 		}
-		if actual := sources.mergePrices(); !maps.Equal(actual, expected) {
+		if actual, _ := sources.mergePrices(); !maps.Equal(actual, expected) {
 			t.Fatalf("prices after %d failures are %v, expected %v", failureCount, actual, expected)
 		}
 	}
@@ -66,9 +68,33 @@ func TestFileOverridesURLAndAFailingURLExpires(t *testing.T) {
 		{"KAL/COIN": "3,5"}, {"KAL/COIN": "1.0005"}, {"KAL/EUR": "1"}, {"KAL/COIN": "1", "kal/coin": "2"},
 	} {
 		require.NoError(t, config.SavePrices(settings.File, invalid))
-		if err := sources.loadFile(); err == nil || !maps.Equal(sources.mergePrices(), expected) {
-			t.Errorf("file %v gave %v and prices %v, expected an error and %v", invalid, err, sources.mergePrices(), expected)
+		err := sources.loadFile()
+		if actual, _ := sources.mergePrices(); err == nil || !maps.Equal(actual, expected) {
+			t.Errorf("file %v gave %v and prices %v, expected an error and %v", invalid, err, actual, expected)
 		}
+	}
+}
+
+// SIGNER-6 and SIGNER-7.
+func TestPriceOutlivesFiveAnswersWithoutIt(t *testing.T) {
+	for _, faultyBody := range []string{`{"KAL/COIN": null, "KAL/USD": "1"}`, `{"KAL/USD": "1"}`, `{}`, `null`} {
+		var body atomic.Pointer[string]
+		source := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, *body.Load()) }))
+		defer source.Close()
+		settings := config.Price{URL: source.URL, File: filepath.Join(t.TempDir(), "prices.toml")}
+		sources := require.Value(newPriceSources(settings, func() (*protocol.Catalog, bool) { return &testCatalog, true }, slog.New(slog.DiscardHandler)))
+		var prices []uint64
+		var states []controller.PriceSourceState
+		body.Store(new(`{"KAL/COIN": "4"}`))
+		for range 8 {
+			merged, state := sources.mergePrices()
+			prices, states = append(prices, merged[replaytest.KALCoin]), append(states, state)
+			sources.updateFromURL(t.Context())
+			body.Store(&faultyBody)
+		}
+		require.Equal(t, []uint64{0, 4_000, 4_000, 4_000, 4_000, 4_000, 4_000, 0}, prices)
+		require.Equal(t, []controller.PriceSourceState{controller.PriceSourceUnanswered, controller.PriceSourceStarting, controller.PriceSourceSettled},
+			[]controller.PriceSourceState{states[0], states[5], states[6]})
 	}
 }
 

@@ -60,7 +60,7 @@ type stepRunner struct {
 }
 
 // startController creates the controller on chain. It precedes every step.
-func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
+func (r *stepRunner) startController(chain *replay.Chain, sources *priceSources) {
 	savedHeads, _ := r.headsWriter.LoadHeads() // headsWriter.Run logs a failure, and retries.
 	settings := controller.Config{
 		Genesis: r.genesis, Keys: r.keys, Endpoint: r.Config.Peer.GetEndpoint(), WaitForFinality: r.Config.WaitForFinality,
@@ -74,15 +74,20 @@ func (r *stepRunner) startController(chain *replay.Chain, prices marketPrices) {
 	r.controller.OpenStartHeight()
 	r.chain.setChain(chain)
 	r.runStep(func() {
-		r.controller.SetPrices(prices)
+		r.applyPrices(sources.mergePrices())
 		r.updatePeers()
 	})
 }
 
 func (r *stepRunner) awaitLivePeer() { r.runStep(r.controller.AwaitLivePeer) }
 
-func (r *stepRunner) setPrices(prices marketPrices) {
-	r.runStep(func() { r.controller.SetPrices(prices) })
+func (r *stepRunner) setPrices(prices marketPrices, state controller.PriceSourceState) {
+	r.runStep(func() { r.applyPrices(prices, state) })
+}
+
+func (r *stepRunner) applyPrices(prices marketPrices, state controller.PriceSourceState) {
+	r.controller.SetPrices(prices)
+	r.controller.SetPriceSourceState(state)
 }
 
 // runStep gives the controller one input and starts the work that results. After the node has stopped it

@@ -144,10 +144,10 @@ func (f *Feed) ComputePrices(rates *CrossRates, references marketPrices, reportH
 	return f.computeBoundedPrices(rates, references, reportHeight, f.stepBlocks)
 }
 
-// IsStepDue reports whether a price is bounded by a sample that no longer counts once the next block is added. Every node
+// IsStepDue reports whether a price is bounded by a sample that no longer counts once aheadBlocks more are added. Every node
 // then reports at that height. Reports at their staggered heights would delay each step by part of a heartbeat interval.
-func (f *Feed) IsStepDue(rates *CrossRates, references marketPrices, configuredPrices map[protocol.MarketID]uint64) bool {
-	nextPrices := f.computeBoundedPrices(rates, references, f.height, f.stepBlocks-1)
+func (f *Feed) IsStepDue(rates *CrossRates, references marketPrices, configuredPrices map[protocol.MarketID]uint64, aheadBlocks uint64) bool {
+	nextPrices := f.computeBoundedPrices(rates, references, f.height, f.stepBlocks-aheadBlocks)
 	for market, price := range f.ComputePrices(rates, references, f.height) {
 		if _, isConfigured := configuredPrices[protocol.MarketID(market)]; !isConfigured && price != nextPrices[market] {
 			return true

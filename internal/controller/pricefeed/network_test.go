@@ -110,7 +110,7 @@ func (n *testNetwork) produceBlocks(count int) {
 			n.pending = append(n.pending, n.NewOperations(operators[index].SigningKey.Address(), operations...))
 		}
 		_, rates := n.computeCrossRates(0)
-		n.isStepDue = n.feed.IsStepDue(&rates, n.chain.State().GetExposure().Prices, n.configuredPrices)
+		n.isStepDue = n.feed.IsStepDue(&rates, n.chain.State().GetExposure().Prices, n.configuredPrices, 1)
 		// An unpaid batch of a deposit's receipt would freeze custody.
 		if outstanding := n.chain.State().Payouts().Outstanding(); len(outstanding) > 0 && outstanding[0].IsCheckpointOnly() {
 			n.pending = append(n.pending, replaytest.IncludeBatch(outstanding[0]))

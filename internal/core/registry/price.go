@@ -115,11 +115,16 @@ func (r *Registry) computeFreshBlocks() uint64 {
 	return max(r.parameters[protocol.FeedFreshBlocks], r.computeLiveWindow())
 }
 
+// HasFreshFeed reports whether the last report of operator is recent enough to count.
+func (r *Registry) HasFreshFeed(operator *Operator) bool {
+	return len(operator.Feed) > 0 && r.height-operator.FeedHeight < r.computeFreshBlocks()
+}
+
 func (r *Registry) collectFreshFeeds() []weightedFeed {
-	elected, freshBlocks := r.Elected(), r.computeFreshBlocks()
+	elected := r.Elected()
 	feeds := make([]weightedFeed, 0, len(elected.Members))
 	for _, operator := range r.operators {
-		if len(operator.Feed) == 0 || r.height-operator.FeedHeight >= freshBlocks {
+		if !r.HasFreshFeed(operator) {
 			continue
 		}
 		if weight := elected.GetWeight(operator.Owner); weight > 0 {

@@ -80,11 +80,16 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peerState, key ledger.Pu
 func (t *Transport) recordEndpointKey(peer *peerState, expectedKey, actualKey ledger.PublicKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if actualKey == expectedKey {
+	// A known key is no successor. It may be the predecessor, which must stop being a peer when it loses its seat.
+	if _, isKnown := t.endpoints[actualKey]; isKnown || actualKey == expectedKey || peer.connection != nil {
 		actualKey = ledger.PublicKey{}
 	}
-	if peer.successorKey != actualKey {
-		peer.successorKey = actualKey
+	t.setSuccessorKey(peer, actualKey)
+}
+
+func (t *Transport) setSuccessorKey(peer *peerState, key ledger.PublicKey) {
+	if peer.successorKey != key {
+		peer.successorKey = key
 		t.updatePeers()
 	}
 }

@@ -198,6 +198,7 @@ func (t *Transport) adoptConnection(c *connection) {
 		existing.close(errReplaced)
 	}
 	peer.connection = c
+	t.setSuccessorKey(peer, ledger.PublicKey{}) // No further dial would clear it.
 	t.goroutines.Go(func() { c.close(c.writeMessages()) })
 	t.goroutines.Go(func() { t.serveConnection(peer, c) })
 }

@@ -243,6 +243,30 @@ func TestRemovedPeerIsDisconnectedAndNewKeyConnects(t *testing.T) {
 	waittest.WaitUntil(t, "the new key is connected", func() bool { return acceptor.GetProtocolVersion(deriveKey(2).PublicKey()) != 0 })
 }
 
+// SIGNER-5.
+func TestKeyAtAnEndpointIsAPeerOnlyAsAnUnknownSuccessor(t *testing.T) {
+	t.Parallel()
+	local, remote := startNode(t, 0), startNode(t, 1)
+	otherKey := deriveKey(2).PublicKey()
+	findOtherKey := func() {
+		local.mutex.Lock()
+		peer := local.peers[remote.key]
+		local.mutex.Unlock()
+		local.recordEndpointKey(peer, remote.key, otherKey)
+	}
+	local.SetPeers(map[ledger.PublicKey]string{remote.key: "", otherKey: ""})
+	findOtherKey()
+	local.SetPeers(map[ledger.PublicKey]string{remote.key: ""})
+	if local.isPeer(otherKey) {
+		t.Fatal("the retired key is still a peer")
+	}
+	if findOtherKey(); !local.isPeer(otherKey) {
+		t.Fatal("the successor is no peer")
+	}
+	remote.SetPeers(map[ledger.PublicKey]string{local.key: local.endpoint})
+	waittest.WaitUntil(t, "the expected key's connection has ended the other key's access", func() bool { return !local.isPeer(otherKey) })
+}
+
 func TestSilentPeerGetsKeepAlivesAndThenTimesOut(t *testing.T) {
 	t.Parallel()
 	acceptor, local := startNode(t, 0), createCredentials(t, 1, ledger.Hash{})

@@ -1,0 +1,86 @@
+package controller_test
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func (n *testNetwork) getBondPrice() uint64 { return n.getLastState().Signers().Prices()[0] }
+
+// placeLowAsk lets the default feed fall from 4 to 0.1.
+func (n *testNetwork) placeLowAsk() {
+	n.submitLine(workload.Line{Op: workload.OpOrder, ID: 1, Side: protocol.Sell, Price: 100, Quantity: 500 * workload.Unit})
+}
+
+// SIGNER-1: the node has no peer, and each of its calls to the ledger takes a block.
+func TestNodeThatPostsInEveryBlockSendsHeartbeats(t *testing.T) {
+	n := newTestNetwork(t, 5)
+	n.cutLinks(linkRefusing, func(a, _ int) bool { return a == 0 })
+	busy := n.nodes[0]
+	busy.defersCalls = true
+	sentCount := busy.GetCounters().HeartbeatsSent
+	for range 60 {
+		n.sealWithdrawals(1)
+		calls := busy.deferredCalls
+		busy.deferredCalls = nil
+		for _, output := range calls {
+			n.callLedger(busy, output)
+		}
+		n.deliverBlocks()
+	}
+	if sentCount = busy.GetCounters().HeartbeatsSent - sentCount; sentCount < 5 {
+		t.Errorf("the node sent %d heartbeats in six heartbeat intervals", sentCount)
+	}
+}
+
+// SIGNER-6.
+func TestRestartedNodeReportsNoOtherPriceUntilItsSourceAnswers(t *testing.T) {
+	for _, downBlocks := range []int{0, 50} {
+		n := startTestNetwork(t, workload.NewGenesis(2, 1_000*workload.Unit, 4, 5_000*workload.Unit))
+		for _, node := range n.nodes {
+			node.SetPrices(map[protocol.MarketID]uint64{0: 4_000})
+		}
+		n.placeLowAsk()
+		n.produceBlocks(50)
+		n.stopNodes(n.nodes[:3]...)
+		n.produceBlocks(downBlocks)
+		for _, node := range n.nodes[:3] {
+			n.connectNode(node, n.Exchange)
+			node.SetPriceSourceState(controller.PriceSourceUnanswered)
+		}
+		for range 25 {
+			n.produceBlocks(1)
+			require.Equal(t, 4_000, n.getBondPrice())
+		}
+		require.Equal(t, downBlocks > 0, n.getLastState().Signers().IsPriceStale())
+		for _, node := range n.nodes[:3] {
+			node.SetPriceSourceState(controller.PriceSourceSettled)
+		}
+		if n.produceBlocks(12); n.getBondPrice() >= 4_000 {
+			t.Errorf("the price is %d although the source is settled without one", n.getBondPrice())
+		}
+	}
+}
+
+// SIGNER-2.
+func TestPriceStepsArePunctualInTheFastProfile(t *testing.T) {
+	t.Parallel()
+	genesis := workload.NewGenesis(2, 1_000*workload.Unit, 4, 5_000*workload.Unit)
+	genesis.Profile = ledger.ProfileFast
+	n := startTestNetwork(t, genesis)
+	n.placeLowAsk()
+	var stepHeights []uint64
+	for price := n.getBondPrice(); len(stepHeights) < 4; price = n.getBondPrice() {
+		if n.produceBlocks(1); n.getBondPrice() != price {
+			stepHeights = append(stepHeights, n.ledger.Head().Height)
+		}
+	}
+	for index := range stepHeights[1:] {
+		require.Equal(t, 120, stepHeights[index+1]-stepHeights[index])
+	}
+}
