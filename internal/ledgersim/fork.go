@@ -23,11 +23,9 @@ func (l *Ledger) Fork(depth int, mode ledgerapi.ForkMode, timestampMs uint64) (l
 		return ledgerapi.Fork{}, nil, fmt.Errorf("a fork of mode %q spans several blocks; start it as a split", mode)
 	case l.IsSplit():
 		return ledgerapi.Fork{}, nil, errSplitInProgress
-	case depth < 1 || depth > len(l.undoRecords):
-		return ledgerapi.Fork{}, nil, fmt.Errorf(
-			"fork depth is %d, expected at least 1 and at most the %d blocks that are not final", depth, len(l.undoRecords))
-	case !l.CanFork(depth):
-		return ledgerapi.Fork{}, nil, fmt.Errorf("a fork of depth %d would replace the handover of the producer key", depth)
+	}
+	if err := l.checkForkDepth(depth); err != nil {
+		return ledgerapi.Fork{}, nil, err
 	}
 	oldHead := l.getHeadBlock()
 	pendingEntries := l.getMempool().listEntries()
@@ -52,6 +50,22 @@ func (l *Ledger) Fork(depth int, mode ledgerapi.ForkMode, timestampMs uint64) (l
 		l.readmitEntry(pending)
 	}
 	return fork, append(branch, l.produceBlock(timestampMs, oldHead.Branch+1)), nil
+}
+
+// CanFork reports whether Fork may replace the top depth blocks.
+func (l *Ledger) CanFork(depth int) bool { return l.checkForkDepth(depth) == nil }
+
+func (l *Ledger) checkForkDepth(depth int) error {
+	if depth < 1 || depth > len(l.undoRecords) {
+		return fmt.Errorf("fork depth is %d, expected at least 1 and at most the %d blocks that are not final", depth, len(l.undoRecords))
+	}
+	switch first, handovers := l.blocks[len(l.blocks)-depth], l.getHeadBlock().Handovers; {
+	case handovers.Len() > 0 && handovers.GetLast().Height >= first.Height: // The ledger no longer signs with the key before.
+		return fmt.Errorf("a fork of depth %d would replace the handover of the producer key", depth)
+	case first.GetEpoch() < l.epoch: // A resume can lose the descendants that made this block final.
+		return fmt.Errorf("a fork of depth %d would replace block %d, which precedes the ledger's resume and may be final", depth, first.Height)
+	}
+	return nil
 }
 
 // revertBlocks rolls back the top count blocks and returns them with their undo records, oldest first.

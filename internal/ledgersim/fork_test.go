@@ -55,6 +55,22 @@ func TestForkReordersAccountsButNotTheirTransactions(t *testing.T) {
 	f.expectBalance(recipient, 40)
 }
 
+func TestForkReplacesNoBlockOfAnEarlierEpoch(t *testing.T) {
+	f := newFixture(t, 1, ledgersim.Options{})
+	f.ProduceBlock(0)
+	kept := f.ProduceBlock(0)
+	f.SetEpoch(1)
+	for depth := 1; depth <= ledger.FinalityDepth; depth++ {
+		if _, _, err := f.Fork(depth, ledgerapi.ForkReorder, 0); err == nil || f.CanFork(depth) {
+			t.Fatalf("a fork of depth %d may replace block %d of epoch 0", depth, kept.Height)
+		}
+		f.ProduceBlock(0)
+	}
+	if _, branch := f.forkChain(ledger.FinalityDepth, ledgerapi.ForkReorder); branch[0].Parent != kept.Hash {
+		t.Errorf("the fork does not continue block %d", kept.Height)
+	}
+}
+
 func TestForkIsDeterminedBySeed(t *testing.T) {
 	computeHead := func(seed uint64) ledger.BlockRef {
 		f := newFixture(t, 10, ledgersim.Options{Seed: seed})

@@ -32,12 +32,6 @@ func (l *Ledger) HandOver(next *ledger.PrivateKey, timestampMs uint64) (*Block, 
 	return l.ProduceBlock(timestampMs), nil
 }
 
-// CanFork reports whether a fork of depth would keep the first block of the present key. The ledger no longer signs with the one before.
-func (l *Ledger) CanFork(depth int) bool {
-	head := l.getHeadBlock()
-	return head.Handovers.Len() == 0 || head.Handovers.GetLast().Height+uint64(depth) <= head.Height
-}
-
 // checkHandovers returns an error unless block has the handovers of its parent, and at most one more, which starts with block.
 func checkHandovers(parent, block *Block) error {
 	addedCount := block.Handovers.Len() - parent.Handovers.Len()

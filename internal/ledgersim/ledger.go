@@ -63,7 +63,7 @@ type Ledger struct {
 	reserveHolders     reserveHolders
 	hasPriorityAccount bool
 	split              split
-	branchMin          uint64
+	branchMin, epoch   uint64
 	isRestricted       bool
 	signerAccounts     signerAccounts
 	// headerVersion is that of the next block. It never decreases, so a fork that replaces the first version 2 block keeps the switch.

@@ -12,6 +12,12 @@ func (l *Ledger) ProduceBlock(timestampMs uint64) *Block {
 // SetBranchMin sets the least ledger.Header.Branch of the blocks that l produces.
 func (l *Ledger) SetBranchMin(branchMin uint64) { l.branchMin = branchMin }
 
+// SetEpoch puts the blocks that l produces in epoch, and keeps forks from replacing a block of an earlier one.
+func (l *Ledger) SetEpoch(epoch uint64) {
+	l.epoch = epoch
+	l.SetBranchMin(ledger.ComputeFirstBranch(epoch))
+}
+
 // UpgradeHeaders gives every block that l produces from now on header version 2. Only the chain records the switch:
 // a Ledger that is restored without such a block produces version 1 again.
 func (l *Ledger) UpgradeHeaders() { l.headerVersion = ledger.Version2 }

@@ -127,7 +127,7 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 			return store.Update{}, err
 		}
 		current.SetProducer(key)
-		current.SetBranchMin(ledger.ComputeFirstBranch(consensus.GetEpoch(leadership.Term)))
+		current.SetEpoch(consensus.GetEpoch(leadership.Term))
 		return build(current)
 	}
 	commitUpdate := func(update store.Update) error {

@@ -282,6 +282,9 @@ func TestVersion1DirectoryBecomesAReplica(t *testing.T) {
 	set.Stop(0)
 	client := set.Servers[set.WaitForLeader(1, 2)].Client
 	require.Equal(t, "d6e76c28d61353908b19a89c3af7827a3098c7ad28b89cc18c592ef3fe0a3238", require.Value(client.GetInfo(t.Context())).Head.Hash.String())
+	for range 2 { // A fork replaces only blocks of the new epoch.
+		require.Value(client.Step(t.Context()))
+	}
 	require.Value(client.Fork(t.Context(), 2, ledgerapi.ForkReorder))
 	require.Equal(t, 2, len(require.Value(client.ListForks(t.Context()))))
 	funded := require.Value(ledger.ParseAddress("kal1kurmddkl22ezqa5ksw0fxk5hpudyl2jcn966je"))

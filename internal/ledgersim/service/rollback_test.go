@@ -70,23 +70,25 @@ func TestReplicaOnItsFormerMachineDoesNotElectALaggingOne(t *testing.T) {
 
 func TestRecoveryAcceptsADifferentBlockOnlyAfterAFork(t *testing.T) {
 	f, backup := newBackedUpFixture(t)
-	orphaned, published := f.FetchHeads(5, 6, 7), f.FetchHeads(1, 2, 3)
+	orphaned, published := f.FetchHeads(5, 6, 7), f.FetchHeads(2, 3, 4)
 	header := require.Value(ledger.DecodeHeader(published.Headers[2]))
 	require.Value(f.Fork(2, ledgerapi.ForkReorder))
 	require.NoError(t, recoverDirectory(f, service.RecoverOptions{Heads: []ledgerapi.SignedHeads{orphaned}}))
 
-	reported := service.NodeBlock{BlockRef: ledger.BlockRef{Height: 3, Hash: header.ComputeHash(ledgertest.ChainID)}, TimestampMs: header.TimestampMs, HeadHeight: 3}
+	reported := service.NodeBlock{BlockRef: ledger.BlockRef{Height: 4, Hash: header.ComputeHash(ledgertest.ChainID)}, TimestampMs: header.TimestampMs, HeadHeight: 4}
 	for _, isForked := range []bool{false, true} {
 		f.Directory = copyDirectory(t, backup)
 		require.NoError(t, recoverDirectory(f, service.RecoverOptions{Waivers: discardedWatermark}))
 		f.RestartServer()
-		if isForked {
+		_, err := f.Fork(1, ledgerapi.ForkReorder)
+		require.ErrorContains(t, err, "precedes the ledger's resume")
+		if f.ProduceBlocks(1); isForked {
 			require.Value(f.Fork(1, ledgerapi.ForkReorder))
 		} else {
 			f.ProduceBlocks(1)
 		}
 		require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{Heads: []ledgerapi.SignedHeads{published}}), "a node has another block")
-		require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{NodeBlocks: []service.NodeBlock{reported}}), "a node has another block 3")
+		require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{NodeBlocks: []service.NodeBlock{reported}}), "a node has another block 4")
 	}
 }
 
