@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 
+	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -29,7 +31,28 @@ func LoadDescription(ctx context.Context, store Store) (description Description,
 	if err != nil {
 		return description, err
 	}
-	return description, NewFileError(store, descriptionName, json.Unmarshal(encoded, &description))
+	return description, NewFileError(store, descriptionName, strictjson.Decode(encoded, &description))
+}
+
+// NewMismatchError names the file of d in err, which is the failure to verify block 0 by d. Either may be the damaged one.
+func (d Description) NewMismatchError(store Store, err error) error {
+	return NewFileError(store, descriptionName, fmt.Errorf("it names chain %q and producer %s, with which block 0 fails: %w", d.ChainID, d.ProducerKey, err))
+}
+
+// VerifyDescription returns an error unless store has the Description of the ledger of details, and the attachment that it names.
+func VerifyDescription(ctx context.Context, store Store, details ledgerapi.Details) error {
+	description, err := LoadDescription(ctx, store)
+	switch {
+	case err != nil:
+		return err
+	case description.ChainID != details.ChainID || description.ProducerKey != details.ProducerKey:
+		return NewFileError(store, descriptionName, fmt.Errorf("it names chain %q and producer %s, expected %q and %s",
+			description.ChainID, description.ProducerKey, details.ChainID, details.ProducerKey))
+	case details.HasAttachment && description.AttachmentHash.IsZero():
+		return NewFileError(store, descriptionName, errors.New("it lacks the hash of the ledger's attachment"))
+	}
+	_, err = description.LoadAttachment(ctx, store)
+	return err
 }
 
 // LoadAttachment returns nil if the ledger has none.

@@ -32,16 +32,52 @@ func OpenSegmentWriter(ctx context.Context, store Store, chainID ledger.ChainID,
 		return nil, err
 	}
 	writer := &SegmentWriter{series: series, chainID: chainID, durationMs: uint64(duration.Milliseconds())}
-	if series.Latest == nil {
-		return writer, nil
+	var last *Segment
+	if series.Latest != nil {
+		if last, err = FindSegment(ctx, store, chainID, series.Latest.LastHeight); err != nil {
+			return nil, err
+		}
 	}
-	segment, err := FindSegment(ctx, store, chainID, series.Latest.LastHeight)
-	if err != nil {
-		return nil, err
+	// An outdated index can lack segments that hold the only copy of pruned blocks. They are listed again, and never replaced.
+	for {
+		if last != nil {
+			head, _ := ledger.DecodeHeader(last.GetBlock(last.GetLastHeight())) // decodeSegment has decoded it.
+			writer.Head = &head
+		}
+		exists, err := series.hasFile(ctx, writer.GetNextHeight())
+		if !exists {
+			return writer, err
+		}
+		next, err := LoadSegment(ctx, store, chainID, writer.GetNextHeight())
+		if err == nil && last != nil {
+			err = next.checkParent(last, chainID)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w; run kaldera archive verify --repair", err)
+		}
+		if err := series.Append(ctx, DescribeSegment(next.Blocks, series.Latest), EncodeSegment(next.Blocks)); err != nil {
+			return nil, err
+		}
+		last = next
 	}
-	head, err := ledger.DecodeHeader(segment.GetBlock(segment.GetLastHeight()))
-	writer.Head = &head
-	return writer, err
+}
+
+// IsSegmentFull reports whether a segment must end after blockCount blocks of blockBytes bytes.
+func IsSegmentFull(blockCount, blockBytes int) bool {
+	return blockCount == segmentBlocksMax || blockBytes >= segmentBytesTarget
+}
+
+// DescribeSegment returns the entry of blocks, which are linked and not empty. previous is nil for the first segment.
+func DescribeSegment(blocks [][]byte, previous *Entry) Entry {
+	last, _ := ledger.DecodeHeader(blocks[len(blocks)-1]) // The check of the links has decoded it.
+	entry := Entry{Height: last.Height + 1 - uint64(len(blocks)), LastHeight: last.Height, TimestampMs: last.TimestampMs}
+	if previous != nil {
+		entry.ChainBytes = previous.ChainBytes
+	}
+	for _, block := range blocks {
+		entry.ChainBytes += uint64(len(block))
+	}
+	return entry
 }
 
 // GetLatest returns the newest saved segment, or nil.
@@ -69,8 +105,10 @@ func (w *SegmentWriter) AddBlock(ctx context.Context, encoded []byte) error {
 		w.pendingFirstTimestampMs = header.TimestampMs
 	}
 	w.Head, w.pending, w.pendingBytes = &header, append(w.pending, encoded), w.pendingBytes+len(encoded)
-	isFull := w.pendingBytes >= segmentBytesTarget || len(w.pending) == segmentBlocksMax || (header.Height+1)%PageHeights == 0
-	if !isFull && header.TimestampMs-w.pendingFirstTimestampMs < w.durationMs {
+	isFull := IsSegmentFull(len(w.pending), w.pendingBytes) || (header.Height+1)%PageHeights == 0
+	// The retired key is about to be destroyed, and a restore with the new one needs this block.
+	isHandover := header.Handovers.Len() > 0 && header.Handovers.GetLast().Height == header.Height
+	if !isFull && !isHandover && header.TimestampMs-w.pendingFirstTimestampMs < w.durationMs {
 		return nil
 	}
 	return w.Flush(ctx)
@@ -81,13 +119,7 @@ func (w *SegmentWriter) Flush(ctx context.Context) error {
 	if len(w.pending) == 0 {
 		return nil
 	}
-	entry := Entry{
-		Height: w.Head.Height + 1 - uint64(len(w.pending)), LastHeight: w.Head.Height, TimestampMs: w.Head.TimestampMs, ChainBytes: uint64(w.pendingBytes),
-	}
-	if w.series.Latest != nil {
-		entry.ChainBytes += w.series.Latest.ChainBytes
-	}
-	content := EncodeSegment(w.pending)
+	entry, content := DescribeSegment(w.pending, w.series.Latest), EncodeSegment(w.pending)
 	w.pending, w.pendingBytes = nil, 0
 	return w.series.Append(ctx, entry, content)
 }

@@ -33,7 +33,7 @@ type Entry struct {
 
 // Series is a directory of compressed files in ascending order of height, with an index.
 //
-//	latest.json              the newest Entry
+//	latest.json              the newest Entry, or null
 //	PAGE/index.json          the entries of one page. Every page up to that of the newest entry exists.
 //	PAGE/HEIGHT.zst          a file
 //
@@ -53,7 +53,8 @@ func (s Series) GetPageName(page uint64) string {
 	return fmt.Sprintf("%s/%06d/index.json", s.Directory, page)
 }
 
-func (s Series) getLatestName() string { return s.Directory + "/latest.json" }
+// GetLatestName returns the name of the file that holds the newest entry.
+func (s Series) GetLatestName() string { return s.Directory + "/latest.json" }
 
 // NewFileError blames err on the file at height. It returns nil if err is nil.
 func (s Series) NewFileError(height uint64, err error) error {
@@ -67,14 +68,16 @@ func (s Series) LoadFile(ctx context.Context, height uint64, bytesMax int) ([]by
 
 // LoadLatest returns the newest entry. The error for an empty series wraps fs.ErrNotExist.
 func (s Series) LoadLatest(ctx context.Context) (latest Entry, err error) {
-	encoded, err := LoadFile(ctx, s.Store, s.getLatestName(), entryBytesMax)
+	encoded, err := LoadFile(ctx, s.Store, s.GetLatestName(), entryBytesMax)
 	if err != nil {
 		return latest, err
 	}
-	if err = json.Unmarshal(encoded, &latest); err == nil {
+	if string(encoded) == "null" { // A Store cannot delete a file.
+		err = fs.ErrNotExist
+	} else if err = json.Unmarshal(encoded, &latest); err == nil {
 		err = checkEntries([]Entry{latest}, latest.Height/PageHeights)
 	}
-	return latest, NewFileError(s.Store, s.getLatestName(), err)
+	return latest, NewFileError(s.Store, s.GetLatestName(), err)
 }
 
 // LoadPage returns the entries of a page in ascending order.
@@ -109,6 +112,12 @@ func checkEntries(entries []Entry, page uint64) error {
 func (s Series) SavePage(ctx context.Context, page uint64, entries []Entry) error {
 	encoded, _ := json.Marshal(append([]Entry{}, entries...)) // No field can fail to encode.
 	return SaveFile(ctx, s.Store, s.GetPageName(page), encoded)
+}
+
+// SaveLatest replaces the newest entry. It is nil for an empty series.
+func (s Series) SaveLatest(ctx context.Context, latest *Entry) error {
+	encoded, _ := json.Marshal(latest) // No field can fail to encode.
+	return SaveFile(ctx, s.Store, s.GetLatestName(), encoded)
 }
 
 // SaveFile compresses and replaces the file at height, and leaves the index unchanged.

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,7 +38,7 @@ func (s Series) OpenWriter(ctx context.Context) (*SeriesWriter, error) {
 	case hintErr == nil && (writer.Latest == nil || writer.Latest.Height < hint.Height):
 		return nil, NewFileError(s.Store, s.GetPageName(hint.Height/PageHeights), fmt.Errorf("it lacks the entry for height %d", hint.Height))
 	case writer.Latest != nil && (hintErr != nil || *writer.Latest != hint):
-		return writer, writer.saveLatest(ctx)
+		return writer, s.SaveLatest(ctx, writer.Latest)
 	}
 	return writer, nil
 }
@@ -73,10 +72,5 @@ func (w *SeriesWriter) Append(ctx context.Context, entry Entry, content []byte) 
 		}
 	}
 	w.Latest = &entry
-	return w.saveLatest(ctx)
-}
-
-func (w *SeriesWriter) saveLatest(ctx context.Context) error {
-	encoded, _ := json.Marshal(w.Latest) // No field can fail to encode.
-	return SaveFile(ctx, w.Store, w.getLatestName(), encoded)
+	return w.SaveLatest(ctx, w.Latest)
 }

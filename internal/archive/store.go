@@ -200,6 +200,10 @@ func (w webStore) Open(ctx context.Context, name string) (io.ReadCloser, error) 
 	if response.StatusCode == http.StatusNotFound {
 		return nil, fs.ErrNotExist
 	}
+	if response.StatusCode == http.StatusForbidden {
+		return nil, fmt.Errorf("response has status %d, expected %d, or %d for a missing file, for which a public S3 bucket must allow s3:ListBucket",
+			response.StatusCode, http.StatusOK, http.StatusNotFound)
+	}
 	return nil, fmt.Errorf("response has status %d, expected %d", response.StatusCode, http.StatusOK)
 }
 

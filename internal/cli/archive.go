@@ -38,13 +38,17 @@ func addArchiveFlag(command *cobra.Command, store *archive.Store) {
 	})
 }
 
-// addPruningFlags adds the flags that a replica and a mirror share.
-func addPruningFlags(command *cobra.Command, settings *pruning.Config) {
-	command.Flags().Func("archive", "`location` of an archive, which turns pruning on: "+location.Syntax+" (repeatable)", func(text string) error {
+func addArchivesFlag(command *cobra.Command, stores *[]archive.Store, usage string) {
+	command.Flags().Func("archive", usage+": "+location.Syntax+" (repeatable)", func(text string) error {
 		store, err := location.Open(text)
-		settings.Archives = append(settings.Archives, store)
+		*stores = append(*stores, store)
 		return err
 	})
+}
+
+// addPruningFlags adds the flags that a replica and a mirror share.
+func addPruningFlags(command *cobra.Command, settings *pruning.Config) {
+	addArchivesFlag(command, &settings.Archives, "`location` of an archive, which turns pruning on")
 	command.Flags().DurationVar(&settings.Retention, "retention", 0,
 		fmt.Sprintf("ledger time for which archived blocks and their index stay on this disk (default %.0fh)", pruning.DefaultRetention.Hours()))
 }
@@ -127,8 +131,8 @@ func newArchiveVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Check every block and snapshot of an archive",
-		Long: `Check every block of an archive against the ledger's headers, and every snapshot against its certificate.
-The exit status is not 0 if a file is missing or invalid.`,
+		Long: `Check every block of an archive against the ledger's headers, every snapshot against its certificate, and every index.
+The exit status is not 0 if a file is missing or invalid, or if the archive lacks a block that the ledger has pruned.`,
 		Example: "  kaldera archive verify --archive /srv/archive --genesis genesis.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -147,7 +151,8 @@ The exit status is not 0 if a file is missing or invalid.`,
 				for _, problem := range result.Problems {
 					fmt.Fprintln(output, "Invalid:", problem)
 				}
-				fmt.Fprintf(output, "Checked blocks 0 to %d in %d segments, and %d snapshots.\n", result.LastHeight, result.SegmentCount, result.SnapshotCount)
+				fmt.Fprintf(output, "Checked blocks 0 to %d in %d segments, %d snapshots and %d audit states. The ledger's last final block is %d.\n",
+					result.LastHeight, result.SegmentCount, result.SnapshotCount, result.AuditStateCount, result.FinalHeight)
 			})
 			if err != nil || len(result.Problems) == 0 {
 				return err
@@ -156,6 +161,6 @@ The exit status is not 0 if a file is missing or invalid.`,
 		},
 	}
 	settings.addTo(command)
-	command.Flags().BoolVar(&repairs, "repair", false, "write invalid segments and their index again from the ledger; stop the archiver first")
+	command.Flags().BoolVar(&repairs, "repair", false, "write invalid segments and indexes again, and unlist invalid states; stop the archiver first")
 	return command
 }

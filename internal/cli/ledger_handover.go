@@ -126,8 +126,9 @@ func handOverKey(command *cobra.Command, directory string, ledgerURLs, approvalP
 		if index, isFinal := head.GetFinalHandovers().FindKey(next.PublicKey()); isFinal {
 			height := head.Handovers.Get(index).Height
 			return printResult(command, map[string]any{"height": height, "producer_key": next.PublicKey()}, func(output io.Writer) {
-				fmt.Fprintf(output, "Key %s signs block %d and all later ones.\nBack it up, and destroy every copy of key %s.\n",
-					next.PublicKey(), height, producerKey.PublicKey())
+				fmt.Fprintf(output, "Key %s signs block %d and all later ones.\nBack it up, and take new backups. Keep a copy of key %s until `kaldera archive verify`\n"+
+					"shows block %d in every archive, because a restore of earlier blocks needs it. Then destroy every copy.\n",
+					next.PublicKey(), height, producerKey.PublicKey(), height)
 			})
 		}
 	}

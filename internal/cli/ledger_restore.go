@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -12,18 +13,23 @@ import (
 
 func newLedgerRestoreCommand() *cobra.Command {
 	var directory string
+	var lastHeight uint64
 	var options service.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore",
 		Short: "Rebuild a replica from a mirror or an archive, after every replica is lost",
 		Long: `Rebuild a replica from a mirror or an archive, after every replica is lost.
-Name both if you have both: the mirror has the newest blocks, and the archive those that the mirror has pruned.
+Name every source that you have. Each block comes from whichever has it intact.
 
 The directory must hold only the ledger's producer.key, and the mirror must be stopped. Afterwards,
 start this replica, the other replicas with only producer.key, and the mirror.`,
 		Example: "  kaldera ledger restore --dir ledger --from mirror --archive /srv/archive",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("last-height") {
+				options.LastHeight = &lastHeight
+			}
+			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			head, err := service.Restore(command.Context(), directory, options)
 			if err != nil {
 				return err
@@ -37,10 +43,11 @@ start this replica, the other replicas with only producer.key, and the mirror.`,
 	addLedgerDirectoryFlag(command, &directory)
 	addWatermarkDirectoryFlag(command, &options.WatermarkDirectory)
 	command.Flags().StringVar(&options.MirrorDirectory, "from", "", "`directory` of a stopped mirror")
-	addArchiveFlag(command, &options.Archive)
+	addArchivesFlag(command, &options.Archives, "`location` of an archive")
+	command.Flags().Uint64Var(&lastHeight, "last-height", 0, "give up the blocks above this `height`, if no source has an intact copy of the next one")
 	command.Flags().DurationVar(&options.Retention, "retention", pruning.DefaultRetention, "ledger time for which the archive's blocks are also stored in the directory")
 	command.Flags().StringVar(&options.BackupDirectory, "backup", "",
-		"a replica's `directory` of any age, for a mirror that lacks the file genesis-state")
+		"a replica's `directory` of any age, as one more source, and for the faucet's key")
 	command.MarkFlagsOneRequired("from", "archive")
 	cobra.CheckErr(command.MarkFlagDirname("from"))
 	return command

@@ -44,6 +44,8 @@ const HeaderPageLengthMax = 4096
 type HeaderPage struct {
 	// Headers holds the signed headers of consecutive final blocks, oldest first.
 	Headers [][]byte `json:"headers"`
+	// FirstStoredHeight is the height below which the replica has pruned the blocks' bodies.
+	FirstStoredHeight uint64 `json:"first_stored_height,omitempty"`
 }
 
 // BackupPath is the route from which the holder of the producer key copies a replica's chain.

@@ -16,3 +16,9 @@ func (c *Client) ListHeaders(ctx context.Context, firstHeight uint64, count int)
 	}
 	return page.Headers, err
 }
+
+// GetFirstStoredHeight returns the height below which the replica that answers has pruned the blocks' bodies.
+func (c *Client) GetFirstStoredHeight(ctx context.Context) (uint64, error) {
+	page, err := getJSON[ledgerapi.HeaderPage](ctx, c, "/v1/headers?from=0&count=1")
+	return page.FirstStoredHeight, err
+}

@@ -56,8 +56,11 @@ func openBucket(rawURL string) (archive.Store, error) {
 
 func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
 		return nil, fs.ErrNotExist
+	case minio.AccessDenied: // The object may exist, so a writer must not take this for an empty archive.
+		return nil, fmt.Errorf("%w; the credentials need s3:GetObject, and s3:ListBucket, without which S3 also denies a missing object", err)
 	}
 	return body, err
 }
@@ -68,6 +71,9 @@ func (b bucket) Save(ctx context.Context, name string, content []byte) error {
 	defer cancel()
 	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(content), int64(len(content)),
 		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+	if minio.ToErrorResponse(err).Code == minio.AccessDenied {
+		return fmt.Errorf("%w; the credentials need s3:PutObject", err)
+	}
 	return err
 }
 

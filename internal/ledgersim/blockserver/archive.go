@@ -80,6 +80,7 @@ func (r Routes) ListHeaders(request *http.Request) (page ledgerapi.HeaderPage, _
 	case firstHeight > finalHeight || count-1 > finalHeight-firstHeight:
 		return page, httpapi.NewStatusError(http.StatusNotFound, "the last final block is %d: %w", finalHeight, store.ErrNotFound)
 	}
+	page.FirstStoredHeight = r.feed.Chain.GetFirstHeight()
 	for height := firstHeight; height < firstHeight+count; height++ {
 		signed, err := r.feed.Chain.LoadSignedHeader(height)
 		if err != nil {

@@ -46,13 +46,29 @@ func (d *Directory) EnsureGenesisState(ctx context.Context, details ledgerapi.De
 		}
 		return nil, fmt.Errorf("the chain is pruned, and no archive has supplied the genesis state: %w", err)
 	}
+	if encoded, err = d.deriveGenesisState(ctx, details); err != nil {
+		return nil, err
+	}
+	return encoded, d.SaveFile(GenesisStateFileName, encoded)
+}
+
+// LoadOrDeriveGenesisState is EnsureGenesisState without archives and without a write.
+func (d *Directory) LoadOrDeriveGenesisState(ctx context.Context, details ledgerapi.Details) ([]byte, error) {
+	encoded, err := d.LoadGenesisState(details)
+	if err == nil || d.Chain.GetFirstHeight() > 0 {
+		return encoded, err
+	}
+	return d.deriveGenesisState(ctx, details)
+}
+
+func (d *Directory) deriveGenesisState(ctx context.Context, details ledgerapi.Details) ([]byte, error) {
 	snapshot, err := d.Chain.LoadSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	encoded, err = ledgersim.DeriveGenesisState(ctx, snapshot, details.ProducerKey, details.GenesisAuthorities, d.Chain.LoadBlock)
+	encoded, err := ledgersim.DeriveGenesisState(ctx, snapshot, details.ProducerKey, details.GenesisAuthorities, d.Chain.LoadBlock)
 	if err != nil {
 		return nil, fmt.Errorf("derive the genesis state: %w", err)
 	}
-	return encoded, d.SaveFile(GenesisStateFileName, encoded)
+	return encoded, nil
 }

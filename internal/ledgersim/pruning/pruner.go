@@ -197,12 +197,15 @@ func (p *Pruner) verifyArchive(ctx context.Context, source archive.Store, firstH
 	return verifiedEnd, nil
 }
 
-// verifyConstantFiles checks that an archive has the genesis state, which cannot be derived from a pruned chain.
+// verifyConstantFiles checks that an archive has what a restore needs besides the blocks. A pruned chain cannot supply that.
 func (p *Pruner) verifyConstantFiles(ctx context.Context, archiveIndex int) error {
 	if time.Since(p.constantFileChecks[archiveIndex]) < constantFileCheckInterval {
 		return nil
 	}
 	_, err := p.directory.LoadArchivedGenesisState(ctx, p.genesis, p.config.Archives[archiveIndex])
+	if err == nil {
+		err = archive.VerifyDescription(ctx, p.config.Archives[archiveIndex], p.genesis)
+	}
 	if err == nil {
 		p.constantFileChecks[archiveIndex] = time.Now()
 	}

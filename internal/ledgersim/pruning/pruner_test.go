@@ -69,7 +69,7 @@ func TestNoBlockIsPrunedWithoutAnIntactCopyInEveryArchive(t *testing.T) {
 		return err
 	}
 	require.NoError(t, pruneBlocks(pruning.Config{Archives: []archive.Store{f.store}, Retention: time.Hour}, 0))
-	for _, name := range []string{archive.GenesisStateName, "blocks/latest.json", "blocks/000000/index.json"} {
+	for _, name := range []string{"archive.json", archive.AttachmentName, archive.GenesisStateName, "blocks/latest.json", "blocks/000000/index.json"} {
 		for _, damage := range []string{"missing", "truncated"} {
 			restore := archivetest.DamageFile(t, f.store, name, damages[damage])
 			require.ErrorContains(t, pruneBlocks(newConfig(intact, f.store), 0), "file "+name)
@@ -239,23 +239,23 @@ func TestArchiveMirrorAndOnlineBackupEachRestoreTheLedger(t *testing.T) {
 	_, _, err = restore(service.RestoreOptions{MirrorDirectory: mirrorDirectory})
 	require.ErrorContains(t, err, "add --archive")
 	for expectedHeight, mirrorPath := range map[uint64]string{archivedEnd - 1: "", head.Height: mirrorDirectory} {
-		directory, restoredHead, err := restore(service.RestoreOptions{MirrorDirectory: mirrorPath, Archive: f.store})
+		directory, restoredHead, err := restore(service.RestoreOptions{MirrorDirectory: mirrorPath, Archives: []archive.Store{f.store}})
 		require.NoError(t, err)
 		require.Equal(t, expectedHeight, restoredHead.Height)
 		expectLedger(directory)
 	}
 	for _, damage := range f.listDamages() {
 		undo := archivetest.DamageFile(t, f.store, secondSegment, damage)
-		_, _, err := restore(service.RestoreOptions{Archive: f.store})
+		_, _, err := restore(service.RestoreOptions{Archives: []archive.Store{f.store}})
 		require.ErrorContains(t, err, secondSegment)
 		undo()
 	}
 	for _, name := range []string{"missing", "truncated"} {
 		archivetest.DamageFile(t, f.store, "blocks/latest.json", archivetest.ListDamages()[name])
-		_, restoredHead, err := restore(service.RestoreOptions{MirrorDirectory: mirrorDirectory, Archive: f.store})
+		_, restoredHead, err := restore(service.RestoreOptions{MirrorDirectory: mirrorDirectory, Archives: []archive.Store{f.store}})
 		require.NoError(t, err)
 		require.Equal(t, head, restoredHead)
 	}
-	_, _, err = restore(service.RestoreOptions{Archive: archive.Directory(t.TempDir())})
-	require.ErrorContains(t, err, "blocks/latest.json")
+	_, _, err = restore(service.RestoreOptions{Archives: []archive.Store{archive.Directory(t.TempDir())}})
+	require.ErrorContains(t, err, "archive.json")
 }

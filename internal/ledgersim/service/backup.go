@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
@@ -70,14 +72,18 @@ func Backup(ctx context.Context, directory, target string, client *ledgerhttp.Cl
 	if err != nil {
 		return head, err
 	}
+	var headKey ledger.PublicKey
 	err = client.DownloadChain(ctx, manifest.Genesis.ChainID, producerKey, copied.Chain.Import)
 	if err == nil {
-		head, err = verifyBackup(copied, manifest.Genesis)
+		err = copyRegularFiles(directory, partial)
+	}
+	if err == nil {
+		head, headKey, err = verifyBackup(ctx, copied, manifest.Genesis)
 	}
 	if err := errors.Join(err, copied.Close()); err != nil {
 		return head, err
 	}
-	if err := copyRegularFiles(directory, partial); err != nil {
+	if err := completeKeys(partial, producerKey, headKey); err != nil {
 		return head, err
 	}
 	if err := os.Rename(partial, target); err != nil {
@@ -86,29 +92,67 @@ func Backup(ctx context.Context, directory, target string, client *ledgerhttp.Cl
 	return head, fileio.SyncDirectory(filepath.Dir(target))
 }
 
-func verifyBackup(copied *datadir.Directory, genesis ledgerapi.Details) (head ledger.BlockRef, err error) {
+// verifyBackup checks what a start or a restore needs of copied, and returns its head and the key that has signed it.
+func verifyBackup(ctx context.Context, copied *datadir.Directory, genesis ledgerapi.Details) (_ ledger.BlockRef, _ ledger.PublicKey, err error) {
 	first, err := copied.Chain.LoadHeader(0)
 	if err == nil && first.ComputeHash(genesis.ChainID) != genesis.Head.Hash {
 		err = errors.New("the server has another block 0 than the directory; check --ledger")
 	}
 	if err == nil {
-		err = copied.Chain.VerifyHeaders(genesis.ChainID)
+		err = cmp.Or(copied.Chain.VerifyPrunedHeaders(ctx, genesis.ChainID), copied.Chain.VerifyHeaders(genesis.ChainID))
 	}
-	if err == nil {
-		head.Height, err = copied.Chain.LoadHeadHeight()
+	if err == nil && genesis.HasAttachment {
+		_, err = copied.LoadAttachment()
 	}
 	if err != nil {
-		return head, err
+		return ledger.BlockRef{}, ledger.PublicKey{}, err
 	}
-	last, err := copied.Chain.LoadHeader(head.Height)
-	return ledger.BlockRef{Height: head.Height, Hash: last.ComputeHash(genesis.ChainID)}, err
+	blocks := newBlockMerger(genesis.ChainID, genesis.ProducerKey, []blockSource{&chainSource{Chain: copied.Chain, name: "the copy"}}, nil)
+	if firstHeight := copied.Chain.GetFirstHeight(); firstHeight > 0 {
+		parent, err := copied.Chain.LoadHeader(firstHeight - 1)
+		if err != nil {
+			return ledger.BlockRef{}, ledger.PublicKey{}, err
+		}
+		blocks.head = &ledgersim.Block{Header: parent, Hash: parent.ComputeHash(genesis.ChainID)}
+	}
+	for err == nil {
+		_, err = blocks.readBlock(ctx)
+	}
+	if !errors.Is(err, errChainEnded) {
+		return ledger.BlockRef{}, ledger.PublicKey{}, err
+	}
+	return blocks.head.Ref(), blocks.head.Handovers.GetKey(genesis.ProducerKey), nil
+}
+
+// completeKeys makes the copy in directory hold headKey. A handover during the download can have replaced requestKey, which signed
+// the request. The copy then gets both keys, as the replica had them before.
+func completeKeys(directory string, requestKey *ledger.PrivateKey, headKey ledger.PublicKey) error {
+	path, nextPath := filepath.Join(directory, datadir.ProducerKeyFileName), filepath.Join(directory, datadir.NextKeyFileName)
+	copied, err := keyfile.Load(path)
+	if err != nil || copied.PublicKey() == headKey {
+		return err
+	}
+	if requestKey.PublicKey() == headKey {
+		if err := os.Rename(path, nextPath); err != nil {
+			return err
+		}
+		return keyfile.Save(path, requestKey)
+	}
+	if next, err := keyfile.Load(nextPath); err != nil || next.PublicKey() != headKey {
+		return errors.Join(fmt.Errorf("the copied chain needs key %s, which the directory does not hold; repeat the backup", headKey), err)
+	}
+	return nil
 }
 
 // copyRegularFiles copies the keys and the other files beside the databases. Each of them is only ever replaced as a whole.
 func copyRegularFiles(directory, target string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if info, statErr := os.Stat(filepath.Join(directory, entry.Name())); statErr != nil || !info.Mode().IsRegular() {
+		info, statErr := os.Stat(filepath.Join(directory, entry.Name()))
+		if statErr != nil && !errors.Is(statErr, fs.ErrNotExist) {
+			return statErr
+		}
+		if statErr != nil || !info.Mode().IsRegular() {
 			continue
 		}
 		err = errors.Join(err, fileio.SaveStream(filepath.Join(target, entry.Name()), 0o600, func(output io.Writer) error {

@@ -113,7 +113,7 @@ func (r *replica) retireKey() error {
 	if err := errors.Join(os.Rename(path, r.directory.JoinPath(datadir.ProducerKeyFileName)), fileio.SyncDirectory(r.directory.Path)); err != nil {
 		return err
 	}
-	r.config.Logger.Info("the handover is final; destroy every copy of the retired key", "retired_key", r.keys.current.PublicKey(), "key", r.keys.next.PublicKey())
+	r.config.Logger.Info("the handover is final; destroy every copy of the retired key once every archive has the handover", "retired_key", r.keys.current.PublicKey(), "key", r.keys.next.PublicKey())
 	r.keys.current, r.keys.next = r.keys.next, nil
 	return nil
 }

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +19,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -34,15 +33,19 @@ const (
 
 // RestoreOptions names the sources of Restore. No process may use them.
 type RestoreOptions struct {
-	// One of MirrorDirectory and Archive may be absent.
+	// One of MirrorDirectory and Archives may be empty.
 	MirrorDirectory string
-	Archive         archive.Store
+	Archives        []archive.Store
 	// Retention is as in pruning.Config.
 	Retention time.Duration
-	// BackupDirectory, if set, is a replica's directory of any age. It supplies the genesis state, the attachment and the faucet's key.
+	// BackupDirectory, if set, is a replica's directory of any age. It is one more source, and the only one of the faucet's key.
 	BackupDirectory string
 	// WatermarkDirectory is as in Config.
 	WatermarkDirectory string
+	// LastHeight, if set, gives up the blocks above it.
+	LastHeight *uint64
+	// Logger, which is optional, receives the damage that other sources have made up for.
+	Logger *slog.Logger
 }
 
 // Restore is rebuildDirectory and Recover, without which a single replica of a ledger without signers could not resume.
@@ -67,13 +70,13 @@ func rebuildDirectory(ctx context.Context, directory string, options RestoreOpti
 		return ledger.BlockRef{}, err
 	}
 	files := InitOptions{ProducerKey: producerKey}
-	encodedState, err := loadRestoreFiles(ctx, source, options.BackupDirectory, &files)
+	encodedState, err := source.loadConstantFiles(ctx, &files)
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
 	genesis, err := source.decodeGenesisState(encodedState)
 	if err != nil {
-		return ledger.BlockRef{}, fmt.Errorf("the backup and the blocks belong to different ledgers: %w", err)
+		return ledger.BlockRef{}, err
 	}
 	target, err := datadir.Open(directory)
 	if err != nil {
@@ -99,41 +102,6 @@ func rebuildDirectory(ctx context.Context, directory string, options RestoreOpti
 		return ledger.BlockRef{}, err
 	}
 	return head, os.Remove(target.JoinPath(restoreMarkerName))
-}
-
-func openRestoreSource(path string, isMirror bool) (*datadir.Directory, ledgerapi.Details, error) {
-	if !datadir.IsInitialized(path) {
-		return nil, ledgerapi.Details{}, fmt.Errorf("cannot restore from %s, which has no %s", path, datadir.ManifestFileName)
-	}
-	manifest, err := datadir.LoadManifest(path, isMirror)
-	if err != nil {
-		return nil, manifest.Genesis, err
-	}
-	opened, err := datadir.Open(path)
-	return opened, manifest.Genesis, err
-}
-
-// loadRestoreFiles returns the genesis state, and sets the attachment and the faucet's key of files.
-func loadRestoreFiles(ctx context.Context, source *restoreSource, backupPath string, files *InitOptions) (encodedState []byte, err error) {
-	if backupPath == "" {
-		encodedState, files.Attachment, err = source.loadConstantFiles(ctx)
-		return encodedState, err
-	}
-	backup, details, err := openRestoreSource(backupPath, false)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, backup.Close()) }()
-	if details.HasAttachment {
-		files.Attachment, err = backup.LoadAttachment()
-	}
-	if err == nil && details.HasFaucet {
-		files.FaucetKey, err = keyfile.Load(backup.JoinPath(datadir.FaucetKeyFileName))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return backup.EnsureGenesisState(ctx, details)
 }
 
 // replaceChain closes the directory's unused chain, and replaces it by the one that fill writes.
@@ -169,6 +137,7 @@ func replayChain(
 		return ledger.BlockRef{}, err
 	}
 	priorityAccounts := describeGenesis(genesis, source.first.Ref(), files).PriorityAccounts
+	archivedTimestampMs := source.loadArchivedTimestampMs(ctx)
 	batch, batchBytes := []*ledgersim.Block{source.first}, 0
 	saveBatch := func() error {
 		if err := target.SaveUpdate(store.Update{Extension: ledgersim.Extension{Branch: batch}}); err != nil {
@@ -176,37 +145,34 @@ func replayChain(
 		}
 		last := batch[len(batch)-1]
 		batch, batchBytes = nil, 0
-		if last.TimestampMs+uint64(retention.Milliseconds()) > source.archived.TimestampMs {
+		if last.TimestampMs+uint64(retention.Milliseconds()) > archivedTimestampMs {
 			return nil
 		}
-		return target.Prune(min(ledger.ComputeFinalHeight(last.Height), source.getArchivedEnd()), priorityAccounts)
+		return target.Prune(min(ledger.ComputeFinalHeight(last.Height), source.getPrunableEnd()), priorityAccounts)
 	}
-	var saveErr error
-	err = source.readBlocks(ctx, func(encoded []byte) error {
-		if batchBytes >= restoreBatchBytes || len(batch) == restoreBatchBlocks {
-			if saveErr = saveBatch(); saveErr != nil {
-				return saveErr
-			}
+	for {
+		next, err := source.readBlock(ctx)
+		if errors.Is(err, errChainEnded) {
+			break
 		}
-		height := replayed.Head().Height + 1
-		if err := replayed.ReplayBlock(slices.Clone(encoded)); err != nil {
-			return fmt.Errorf("restore block %d: %w", height, err)
+		if err == nil && (batchBytes >= restoreBatchBytes || len(batch) == restoreBatchBlocks) {
+			err = saveBatch()
 		}
-		block, found := replayed.GetBlock(height)
-		if !found {
-			return fmt.Errorf("the source's block %d has height %d", height, replayed.Head().Height)
+		if err != nil {
+			return ledger.BlockRef{}, err
 		}
-		batch, batchBytes = append(batch, block), batchBytes+len(encoded)
-		return nil
-	})
-	if err = cmp.Or(saveErr, err); err == nil { // The archive is not to blame for the own disk.
-		err = saveBatch()
+		if err := replayed.ReplayBlock(next.Encoded); err != nil {
+			return ledger.BlockRef{}, fmt.Errorf("restore block %d: %w", next.Height, err)
+		}
+		executed, _ := replayed.GetBlock(next.Height) // It is the head.
+		batch, batchBytes = append(batch, executed), batchBytes+len(next.Encoded)
 	}
-	if err != nil {
+	if err := saveBatch(); err != nil {
 		return ledger.BlockRef{}, err
 	}
 	if actual, expected := files.ProducerKey.PublicKey(), replayed.GetProducerKey(); actual != expected {
-		return ledger.BlockRef{}, fmt.Errorf("%s holds key %s, but the blocks have key %s", datadir.ProducerKeyFileName, actual, expected)
+		return ledger.BlockRef{}, fmt.Errorf("%s holds key %s, but the blocks have key %s at their end, block %d; "+
+			"if a handover followed, add a mirror, an archive or a backup that has it", datadir.ProducerKeyFileName, actual, expected, replayed.Head().Height)
 	}
 	return replayed.Head(), target.SaveSnapshot(replayed.EncodeSnapshot())
 }

@@ -1,156 +1,258 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// restoreSource is a mirror, an archive, or both.
+// restoreSource is the mirror, the archives and the backup of one restore.
 type restoreSource struct {
-	// mirror and archive may be nil.
-	mirror  *datadir.Directory
-	archive archive.Store
-	// details has at least the chain id and the producer key.
-	details ledgerapi.Details
+	options RestoreOptions
+	logger  *slog.Logger
+	// mirror and backup may be nil.
+	mirror, backup *sourceDirectory
+	chainID        ledger.ChainID
+	firstKey       ledger.PublicKey
+	blocks         *blockMerger
 	// first is block 0, verified.
 	first *ledgersim.Block
-	// archived is the archive's last segment, or zero.
-	archived archive.Entry
+}
+
+// sourceDirectory is a locked directory whose chain is read-only.
+type sourceDirectory struct {
+	*datadir.Directory
+	details ledgerapi.Details
 }
 
 // openSource opens the sources of options. The caller must close the result, also after an error.
-func openSource(ctx context.Context, options RestoreOptions) (source *restoreSource, err error) {
-	source = &restoreSource{archive: options.Archive}
-	if options.Archive != nil {
-		if source.archived, err = loadLastSegment(ctx, options.Archive); err != nil {
-			return source, err
+func openSource(ctx context.Context, options RestoreOptions) (*restoreSource, error) {
+	s := &restoreSource{options: options, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler))}
+	if options.MirrorDirectory == "" && len(options.Archives) == 0 {
+		return s, errors.New("a restore needs --from, --archive or both")
+	}
+	if err := s.openDirectories(); err != nil {
+		return s, err
+	}
+	if s.mirror != nil {
+		return s, s.readFirstBlock(ctx, s.mirror.details.ChainID, s.mirror.details.ProducerKey)
+	}
+	var failures error
+	for _, source := range options.Archives {
+		description, err := archive.LoadDescription(ctx, source)
+		if err == nil {
+			if err = s.readFirstBlock(ctx, description.ChainID, description.ProducerKey); err == nil {
+				return s, nil
+			}
+			err = description.NewMismatchError(source, err)
 		}
+		failures = errors.Join(failures, err)
 	}
-	switch {
-	case options.MirrorDirectory != "":
-		return source, source.openMirror(options.MirrorDirectory)
-	case options.Archive == nil:
-		return source, errors.New("a restore needs --from, --archive or both")
+	if s.backup != nil && s.readFirstBlock(ctx, s.backup.details.ChainID, s.backup.details.ProducerKey) == nil {
+		s.reportDamage(failures)
+		return s, nil
 	}
-	description, err := archive.LoadDescription(ctx, options.Archive)
-	if err != nil {
-		return source, err
-	}
-	source.details.ChainID, source.details.ProducerKey = description.ChainID, description.ProducerKey
-	return source, archive.ReadBlocks(ctx, options.Archive, description.ChainID, 0, 0, source.setFirstBlock)
+	return s, failures
 }
 
-// loadLastSegment rebuilds a missing or damaged latest.json from the index, which no archiver can do while the ledger is lost.
-func loadLastSegment(ctx context.Context, store archive.Store) (archive.Entry, error) {
-	blocks := archive.OpenBlocks(store)
-	latest, err := blocks.LoadLatest(ctx)
-	if err == nil {
-		return latest, nil
+func (s *restoreSource) openDirectories() (err error) {
+	if s.mirror, err = openSourceDirectory(s.options.MirrorDirectory, true); err != nil {
+		return err
 	}
-	writer, repairErr := blocks.OpenWriter(ctx)
-	if repairErr != nil || writer.Latest == nil {
-		return latest, errors.Join(err, repairErr)
-	}
-	return *writer.Latest, nil
-}
-
-func (s *restoreSource) openMirror(path string) (err error) {
-	if s.mirror, s.details, err = openRestoreSource(path, true); err != nil {
+	if s.backup, err = openSourceDirectory(s.options.BackupDirectory, false); err != nil || s.mirror == nil {
 		return err
 	}
 	if s.mirror.HasEntry(datadir.ContradictionFileName) {
-		return fmt.Errorf("the ledger has abandoned blocks of the mirror in %s; use another mirror", path)
+		return fmt.Errorf("the ledger has abandoned blocks of the mirror in %s; use another mirror", s.mirror.Path)
 	}
-	if firstHeight := s.mirror.Chain.GetFirstHeight(); firstHeight > 0 && s.archive == nil {
-		return fmt.Errorf("the mirror in %s lacks the blocks below %d; add --archive", path, firstHeight)
+	if firstHeight := s.mirror.Chain.GetFirstHeight(); firstHeight > 0 && len(s.options.Archives) == 0 && s.backup == nil {
+		return fmt.Errorf("the mirror in %s lacks the blocks below %d; add --archive", s.mirror.Path, firstHeight)
 	}
-	encoded, err := s.mirror.Chain.LoadBlock(0)
-	if err != nil {
-		return err
-	}
-	return s.setFirstBlock(encoded)
+	return nil
 }
 
-func (s *restoreSource) setFirstBlock(encoded []byte) (err error) {
-	s.first, _, err = ledgersim.VerifyBlock(s.details.ChainID, s.details.ProducerKey, encoded)
+// openSourceDirectory returns nil if path is empty.
+func openSourceDirectory(path string, isMirror bool) (*sourceDirectory, error) {
+	if path == "" {
+		return nil, nil
+	}
+	if !datadir.IsInitialized(path) {
+		return nil, fmt.Errorf("cannot restore from %s, which has no %s", path, datadir.ManifestFileName)
+	}
+	manifest, err := datadir.LoadManifest(path, isMirror)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := datadir.Lock(path)
+	if err != nil {
+		return nil, err
+	}
+	if opened.Chain, err = store.OpenReadOnlyChain(vfs.Default, opened.JoinPath(datadir.ChainDirectoryName)); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return &sourceDirectory{opened, manifest.Genesis}, nil
+}
+
+// readFirstBlock starts s.blocks as the chain with the given identity.
+func (s *restoreSource) readFirstBlock(ctx context.Context, chainID ledger.ChainID, firstKey ledger.PublicKey) (err error) {
+	var sources []blockSource
+	for _, source := range s.options.Archives {
+		sources = append(sources, &archiveSource{Store: source, chainID: chainID})
+	}
+	if s.mirror != nil {
+		sources = append(sources, &chainSource{Chain: s.mirror.Chain, name: "mirror " + s.mirror.Path})
+	}
+	if s.backup != nil {
+		sources = append(sources, &chainSource{Chain: s.backup.Chain, name: "backup " + s.backup.Path, isBackup: true})
+	}
+	s.chainID, s.firstKey, s.blocks = chainID, firstKey, newBlockMerger(chainID, firstKey, sources, s.reportDamage)
+	s.first, err = s.blocks.readBlock(ctx)
+	for _, source := range sources { // A volume that is not mounted must not pass for an archive that adds nothing.
+		if archived, ok := source.(*archiveSource); ok && archived.hasEnded {
+			return fmt.Errorf("%s has no blocks; check its location, or omit it", source)
+		}
+	}
 	return err
 }
 
-func (s *restoreSource) Close() error {
-	if s.mirror == nil {
-		return nil
-	}
-	return s.mirror.Close()
+func (s *restoreSource) reportDamage(err error) {
+	s.logger.Warn("a source is damaged, and the restore uses another copy", "error", err)
 }
 
-// loadConstantFiles returns the genesis state and the attachment, from the mirror if it has them.
-func (s *restoreSource) loadConstantFiles(ctx context.Context) (encodedState, attachment []byte, err error) {
-	if s.mirror != nil {
-		if encodedState, err = s.mirror.LoadGenesisState(s.details); err == nil && s.details.HasAttachment {
-			attachment, err = s.mirror.ReadOptionalFile(datadir.AttachmentFileName)
-			if attachment == nil {
-				err = errors.Join(err, fmt.Errorf("the mirror's file %s: %w", datadir.AttachmentFileName, fs.ErrNotExist))
+func (s *restoreSource) Close() (err error) {
+	for _, directory := range []*sourceDirectory{s.mirror, s.backup} {
+		if directory != nil {
+			err = errors.Join(err, directory.Close())
+		}
+	}
+	return err
+}
+
+// loadConstantFiles returns the genesis state, and sets the attachment and the faucet's key of files.
+func (s *restoreSource) loadConstantFiles(ctx context.Context, files *InitOptions) (encodedState []byte, err error) {
+	var stateLoaders, attachmentLoaders []func() ([]byte, error)
+	for _, source := range s.options.Archives {
+		stateLoaders = append(stateLoaders, func() ([]byte, error) {
+			encoded, err := archive.LoadFile(ctx, source, archive.GenesisStateName, ledgerapi.TableBytesMax)
+			if err == nil {
+				_, err = s.decodeGenesisState(encoded)
+				err = archive.NewFileError(source, archive.GenesisStateName, err)
+			}
+			return encoded, err
+		})
+		attachmentLoaders = append(attachmentLoaders, func() ([]byte, error) {
+			description, err := archive.LoadDescription(ctx, source)
+			if err != nil {
+				return nil, err
+			}
+			return description.LoadAttachment(ctx, source)
+		})
+	}
+	if backup := s.backup; backup != nil {
+		if backup.details.Head.Hash != s.first.Hash {
+			return nil, errors.New("the backup and the blocks belong to different ledgers")
+		}
+		if backup.details.HasFaucet {
+			if files.FaucetKey, err = keyfile.Load(backup.JoinPath(datadir.FaucetKeyFileName)); err != nil {
+				return nil, err
 			}
 		}
-		if err == nil {
-			return encodedState, attachment, nil
-		}
-		if s.archive == nil {
-			return nil, nil, fmt.Errorf("the mirror lacks the genesis state; pass --backup with a replica's directory of any age: %w", err)
+		if backup.details.HasAttachment {
+			attachmentLoaders = append(attachmentLoaders, backup.LoadAttachment)
 		}
 	}
-	description, err := archive.LoadDescription(ctx, s.archive)
-	if err == nil {
-		attachment, err = description.LoadAttachment(ctx, s.archive)
+	if mirror := s.mirror; mirror != nil {
+		stateLoaders = append(stateLoaders, func() ([]byte, error) {
+			encoded, err := os.ReadFile(mirror.JoinPath(datadir.GenesisStateFileName))
+			if err == nil {
+				_, err = s.decodeGenesisState(encoded)
+			}
+			return encoded, err
+		})
+		if mirror.details.HasAttachment { // It comes last, because it has no checksum.
+			attachmentLoaders = append(attachmentLoaders, func() ([]byte, error) { return os.ReadFile(mirror.JoinPath(datadir.AttachmentFileName)) })
+		}
 	}
-	if err == nil {
-		encodedState, err = archive.LoadFile(ctx, s.archive, archive.GenesisStateName, ledgerapi.TableBytesMax)
+	if s.backup != nil { // It comes last, because it may have to derive the state.
+		stateLoaders = append(stateLoaders, func() ([]byte, error) { return s.backup.LoadOrDeriveGenesisState(ctx, s.backup.details) })
+	}
+	if encodedState, err = s.loadIntactCopy(stateLoaders); err == nil {
+		files.Attachment, err = s.loadIntactCopy(attachmentLoaders)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, fmt.Errorf("no source has an intact genesis state and attachment; pass --backup with a replica's directory of any age: %w", err)
 	}
-	_, err = s.decodeGenesisState(encodedState)
-	return encodedState, attachment, archive.NewFileError(s.archive, archive.GenesisStateName, err)
+	return encodedState, nil
+}
+
+// loadIntactCopy returns the result of the first loader that succeeds, or nil if there is no loader.
+func (s *restoreSource) loadIntactCopy(loaders []func() ([]byte, error)) (_ []byte, failures error) {
+	for _, load := range loaders {
+		content, err := load()
+		if err == nil {
+			if failures != nil {
+				s.reportDamage(failures)
+			}
+			return content, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
 }
 
 func (s *restoreSource) decodeGenesisState(encoded []byte) (*ledgersim.Genesis, error) {
-	return ledgersim.DecodeGenesisState(encoded, s.details.ChainID, s.details.ProducerKey, s.first.Header)
+	return ledgersim.DecodeGenesisState(encoded, s.chainID, s.firstKey, s.first.Header)
 }
 
-// getArchivedEnd returns the height below which readBlocks takes the blocks from the archive.
-func (s *restoreSource) getArchivedEnd() uint64 {
-	if s.mirror == nil {
-		return s.archived.LastHeight + 1
+// readBlock returns the next block from height 1 on, or errChainEnded.
+func (s *restoreSource) readBlock(ctx context.Context) (*ledgersim.Block, error) {
+	height := s.blocks.head.Height
+	if lastHeight := s.options.LastHeight; lastHeight != nil && height == *lastHeight {
+		return nil, errChainEnded
 	}
-	return max(1, s.mirror.Chain.GetFirstHeight())
+	block, err := s.blocks.readBlock(ctx)
+	if errors.Is(err, errNoIntactCopy) {
+		return nil, fmt.Errorf("%w; add a source that has it, or give up every later block with --last-height %d", err, height)
+	}
+	return block, err
 }
 
-// readBlocks calls handle with each block from height 1 to the highest that a source has.
-func (s *restoreSource) readBlocks(ctx context.Context, handle func(encoded []byte) error) error {
-	nextHeight := s.getArchivedEnd()
-	if err := archive.ReadBlocks(ctx, s.archive, s.details.ChainID, 1, nextHeight-1, handle); err != nil || s.mirror == nil {
-		return err
+// getPrunableEnd returns the height below which the blocks that were read are in an archive, and not in the mirror.
+func (s *restoreSource) getPrunableEnd() uint64 {
+	mirroredHeight := uint64(math.MaxUint64)
+	if s.mirror != nil {
+		mirroredHeight = s.mirror.Chain.GetFirstHeight()
 	}
-	lastHeight, err := s.mirror.Chain.LoadHeadHeight()
-	if finalHeight := ledger.ComputeFinalHeight(lastHeight); s.archived.LastHeight >= lastHeight {
-		lastHeight = finalHeight // The mirror stopped early, and its last blocks may be orphans.
-	}
-	for ; err == nil && nextHeight <= lastHeight; nextHeight++ {
-		var encoded []byte
-		if encoded, err = s.mirror.Chain.LoadBlock(nextHeight); err == nil {
-			err = errors.Join(handle(encoded), ctx.Err())
+	return min(s.blocks.archivedEnd, mirroredHeight)
+}
+
+// loadArchivedTimestampMs returns the newest time that an archive's index names, or 0. It only decides what the restore prunes.
+// It writes a missing or damaged latest.json again, which no archiver can do while the ledger is lost.
+func (s *restoreSource) loadArchivedTimestampMs(ctx context.Context) (timestampMs uint64) {
+	for _, source := range s.options.Archives {
+		latest, err := archive.OpenBlocks(source).LoadLatest(ctx)
+		if err != nil {
+			writer, repairErr := archive.OpenBlocks(source).OpenWriter(ctx)
+			if writer != nil && writer.Latest != nil {
+				latest = *writer.Latest
+			}
+			s.logger.Warn("an archive's index is damaged; run kaldera archive verify --repair once the ledger runs", "error", errors.Join(err, repairErr))
 		}
+		timestampMs = max(timestampMs, latest.TimestampMs)
 	}
-	if err != nil {
-		return err
-	}
-	return archive.ReadBlocks(ctx, s.archive, s.details.ChainID, nextHeight, s.archived.LastHeight, handle)
+	return timestampMs
 }

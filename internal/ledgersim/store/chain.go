@@ -46,10 +46,8 @@ type Chain struct {
 // OpenChain opens or creates the chain in directory. A write that a crash interrupted is absent as a whole.
 // A read that finds corrupt data calls onCorruption and fails. If onCorruption is nil, it ends the process.
 func OpenChain(fileSystem vfs.FS, directory string, onCorruption func(error)) (*Chain, error) {
-	if verifyManifest(fileSystem, directory) != nil {
-		if err := verifyPartialManifest(fileSystem, directory); err != nil {
-			return nil, fmt.Errorf("the manifest of %s is invalid: %w", directory, err)
-		}
+	if err := verifyChainManifest(fileSystem, directory); err != nil {
+		return nil, err
 	}
 	database, err := openDatabase(fileSystem, directory, onCorruption)
 	if err != nil {
@@ -62,6 +60,36 @@ func OpenChain(fileSystem vfs.FS, directory string, onCorruption func(error)) (*
 	}
 	chain.pruning.Store(pruned)
 	return chain, nil
+}
+
+// OpenReadOnlyChain opens an existing chain without a compaction, so corrupt data fails only the reads that need it.
+func OpenReadOnlyChain(fileSystem vfs.FS, directory string) (*Chain, error) {
+	if err := cmp.Or(verifyManifestMarker(fileSystem, directory), verifyChainManifest(fileSystem, directory)); err != nil {
+		return nil, err
+	}
+	database, err := openReadOnlyDatabase(fileSystem, directory)
+	if err != nil {
+		return nil, err
+	}
+	pruned, err := loadPruning(database)
+	if IsCorruption(err) { // A pruned block then counts as damaged.
+		pruned, err = new(pruning), nil
+	}
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	chain := &Chain{database: database}
+	chain.pruning.Store(pruned)
+	return chain, nil
+}
+
+func verifyChainManifest(fileSystem vfs.FS, directory string) error {
+	if verifyManifest(fileSystem, directory) != nil {
+		if err := verifyPartialManifest(fileSystem, directory); err != nil {
+			return fmt.Errorf("the manifest of %s is invalid: %w", directory, err)
+		}
+	}
+	return nil
 }
 
 // Close releases the database.

@@ -42,6 +42,13 @@ func openDatabase(fileSystem vfs.FS, directory string, onCorruption func(error))
 	return openWithOptions(directory, newOptions(fileSystem, onCorruption))
 }
 
+// openReadOnlyDatabase returns a database whose reads of corrupt data return an error.
+func openReadOnlyDatabase(fileSystem vfs.FS, directory string) (*pebble.DB, error) {
+	options := newOptions(fileSystem, func(error) {})
+	options.ReadOnly = true
+	return openWithOptions(directory, options)
+}
+
 func openWithOptions(directory string, options *pebble.Options) (*pebble.DB, error) {
 	database, err := pebble.Open(directory, options)
 	// Pebble has no error value for most of the damage that it finds, such as a truncated table. So every error is

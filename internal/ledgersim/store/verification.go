@@ -81,9 +81,7 @@ func verifyManifest(fileSystem vfs.FS, directory string) error {
 // loses nothing. If a block is missing, no file changes. Otherwise the unlisted tables are renamed, because they may
 // hold the only copy of the newest blocks.
 func verifyPartialManifest(fileSystem vfs.FS, directory string) error {
-	options := newOptions(fileSystem, func(error) {})
-	options.ReadOnly = true
-	database, err := openWithOptions(directory, options)
+	database, err := openReadOnlyDatabase(fileSystem, directory)
 	if err != nil {
 		return err
 	}

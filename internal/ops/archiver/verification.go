@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"io/fs"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/archive/snapshots"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ops/audit"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // listedProblemsMax bounds a Verification. The search ends there.
@@ -18,9 +20,12 @@ const listedProblemsMax = 1000
 
 // Verification is the result of Verify.
 type Verification struct {
-	LastHeight    uint64 `json:"last_height"`
-	SegmentCount  int    `json:"segment_count"`
-	SnapshotCount int    `json:"snapshot_count"`
+	// LastHeight is the archive's last block, and FinalHeight the ledger's last final one.
+	LastHeight      uint64 `json:"last_height"`
+	FinalHeight     uint64 `json:"final_height"`
+	SegmentCount    int    `json:"segment_count"`
+	SnapshotCount   int    `json:"snapshot_count"`
+	AuditStateCount int    `json:"audit_state_count"`
 	// Problems names each file that is still missing or invalid, and Repaired each that was written again.
 	Problems []string `json:"problems"`
 	Repaired []string `json:"repaired"`
@@ -32,34 +37,37 @@ type verifier struct {
 	Verification
 	repairs bool
 	blocks  archive.Series
+	// firstStoredHeight is the height below which the ledger has pruned blocks.
+	firstStoredHeight uint64
 }
 
-// Verify checks every segment and every snapshot's certificate against the ledger's headers. With repairs, it writes
-// invalid segments and pages of their index again from the ledger's blocks. No archiver may run meanwhile.
+// Verify checks every file that a restore, a node or an audit would read: the segments and the snapshots' certificates against the
+// ledger's headers, and the indexes against the files. With repairs, it writes invalid segments and indexes again, and no archiver may run.
 func (a *Archiver) Verify(ctx context.Context, repairs bool) (Verification, error) {
 	v := &verifier{Archiver: a, repairs: repairs, blocks: archive.OpenBlocks(a.Store), Verification: Verification{Problems: []string{}, Repaired: []string{}}}
-	latest, err := v.blocks.LoadLatest(ctx)
+	info, err := a.Ledger.GetInfo(ctx)
 	if err != nil {
-		return v.Verification, fmt.Errorf("%w; kaldera archive run writes that file again", err)
+		return v.Verification, err
 	}
-	v.LastHeight = latest.LastHeight
+	v.FinalHeight = ledger.ComputeFinalHeight(info.Head.Height)
+	if v.firstStoredHeight, err = a.Ledger.GetFirstStoredHeight(ctx); err != nil {
+		return v.Verification, err
+	}
 	if err := v.verifyConstantFiles(ctx); err != nil {
 		return v.Verification, err
 	}
-	var chainBytes uint64
-	for page := uint64(0); page <= latest.LastHeight/archive.PageHeights && len(v.Problems) < listedProblemsMax; page++ {
-		if chainBytes, err = v.verifyPage(ctx, page, chainBytes); err != nil {
-			return v.Verification, err
-		}
+	if err := v.verifyBlocks(ctx); err != nil {
+		return v.Verification, err
 	}
-	series := snapshots.OpenSeries(a.Store, a.Genesis)
-	entries, err := series.ListEntries(ctx, 0, math.MaxUint64)
-	v.recordProblem(err, nil)
-	for _, entry := range entries {
-		_, err := snapshots.Load(ctx, series, a.Genesis, entry, a.Ledger.GetHeads)
-		v.SnapshotCount++
-		v.recordProblem(err, nil)
-	}
+	snapshotSeries, auditSeries := snapshots.OpenSeries(a.Store, a.Genesis), audit.OpenStates(a.Store, a.Genesis)
+	v.SnapshotCount = v.verifyStates(ctx, snapshotSeries, func(entry archive.Entry) error {
+		_, err := snapshots.Load(ctx, snapshotSeries, a.Genesis, entry, a.Ledger.GetHeads)
+		return err
+	})
+	v.AuditStateCount = v.verifyStates(ctx, auditSeries, func(entry archive.Entry) error { // Only an audit can check the content.
+		_, err := auditSeries.LoadFile(ctx, entry.Height, archive.FileBytesMax)
+		return err
+	})
 	return v.Verification, ctx.Err()
 }
 
@@ -89,96 +97,41 @@ func (v *verifier) verifyConstantFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	description, descriptionErr := archive.LoadDescription(ctx, v.Store)
-	if descriptionErr == nil {
-		_, descriptionErr = description.LoadAttachment(ctx, v.Store)
-	}
-	encoded, stateErr := archive.LoadFile(ctx, v.Store, archive.GenesisStateName, archive.FileBytesMax)
+	descriptionErr := archive.VerifyDescription(ctx, v.Store, v.details)
+	encoded, stateErr := archive.LoadFile(ctx, v.Store, archive.GenesisStateName, ledgerapi.TableBytesMax)
 	if stateErr == nil {
 		_, stateErr = ledgersim.DecodeGenesisState(encoded, v.details.ChainID, v.details.ProducerKey, first)
 	}
 	if stateErr != nil {
 		stateErr = archive.NewFileError(v.Store, archive.GenesisStateName, stateErr)
-		if _, _, problem := v.verifySegment(ctx, 0); problem != nil {
-			return fmt.Errorf("the archive is of another ledger, or both of its proofs of block 0 are damaged: %w", errors.Join(stateErr, problem))
+		if span, _, err := v.loadSpan(ctx, 0); err != nil {
+			return err
+		} else if span.Segment == nil {
+			return fmt.Errorf("the archive is empty or of another ledger, or both of its proofs of block 0 are damaged: %w", errors.Join(stateErr, span.Err))
 		}
 	}
 	v.recordProblem(errors.Join(descriptionErr, stateErr), func() error { return v.saveConstantFiles(ctx) })
 	return nil
 }
 
-// verifyPage follows the segments of a page from one to the next, so it needs the index only where a segment is invalid.
-// chainBytes is the size of the earlier blocks, and the result includes the page's.
-func (v *verifier) verifyPage(ctx context.Context, page, chainBytes uint64) (uint64, error) {
-	listed, pageProblem := v.blocks.LoadPage(ctx, page)
-	var actual []archive.Entry
-	for height := page * archive.PageHeights; height/archive.PageHeights == page && height <= v.LastHeight; {
-		entry, ledgerErr, problem := v.verifySegment(ctx, height)
-		if err := errors.Join(ledgerErr, ctx.Err()); err != nil {
-			return 0, err
-		}
-		index := slices.IndexFunc(listed, func(other archive.Entry) bool { return other.Height == height })
-		if problem != nil && index < 0 {
-			v.recordProblem(errors.Join(problem, pageProblem), nil)
-			return chainBytes, nil
-		}
-		if entry.ChainBytes += chainBytes; problem != nil {
-			entry = listed[index]
-			v.recordProblem(problem, func() error { return v.repairSegment(ctx, entry) })
-		}
-		v.SegmentCount++
-		actual, chainBytes, height = append(actual, entry), entry.ChainBytes, entry.LastHeight+1
+// verifyLatest checks that the series' latest.json names last, or required, which precedes it. Either is nil for an empty series.
+func (v *verifier) verifyLatest(ctx context.Context, series archive.Series, required, last *archive.Entry) {
+	latest, problem := series.LoadLatest(ctx)
+	if errors.Is(problem, fs.ErrNotExist) && required == nil {
+		return
 	}
-	hasSameHeights := func(a, b archive.Entry) bool { return a.Height == b.Height && a.LastHeight == b.LastHeight }
-	// A running archiver may have added entries.
-	if pageProblem == nil && !slices.EqualFunc(actual, listed[:min(len(listed), len(actual))], hasSameHeights) {
-		pageProblem = archive.NewFileError(v.Store, v.blocks.GetPageName(page), errors.New("it does not list the segments"))
+	if problem == nil {
+		isNamed := func(entry *archive.Entry) bool { return entry != nil && isSameFile(*entry, latest) }
+		listed, _ := series.LoadPage(ctx, latest.Height/archive.PageHeights) // A page that fails lists nothing.
+		isAdded := (last == nil || latest.Height > last.LastHeight) && slices.Contains(listed, latest)
+		if !isNamed(last) && !isNamed(required) && !isAdded {
+			problem = archive.NewFileError(v.Store, series.GetLatestName(), errors.New("it does not name the newest file"))
+		}
 	}
-	v.recordProblem(pageProblem, func() error { return v.blocks.SavePage(ctx, page, actual) })
-	return chainBytes, nil
+	v.recordProblem(problem, func() error { return series.SaveLatest(ctx, last) })
 }
 
-// verifySegment returns the entry of the segment at firstHeight, with only its own blocks in ChainBytes.
-func (v *verifier) verifySegment(ctx context.Context, firstHeight uint64) (_ archive.Entry, ledgerErr, problem error) {
-	segment, err := archive.LoadSegment(ctx, v.Store, v.details.ChainID, firstHeight)
-	if err != nil {
-		return archive.Entry{}, nil, err
-	}
-	entry := archive.Entry{Height: firstHeight, LastHeight: segment.GetLastHeight()}
-	signedHeaders, err := v.Ledger.ListHeaders(ctx, firstHeight, len(segment.Blocks))
-	if errors.Is(err, ledger.ErrNotFound) {
-		return entry, nil, segment.NewFileError(fmt.Errorf("the ledger lacks its block %d", entry.LastHeight))
-	}
-	for index, signed := range signedHeaders {
-		encoded, problem := segment.VerifyBlock(firstHeight+uint64(index), signed)
-		if problem != nil {
-			return entry, nil, problem
-		}
-		header, _ := ledger.DecodeHeader(encoded) // VerifyBlock has decoded it.
-		entry.TimestampMs, entry.ChainBytes = header.TimestampMs, entry.ChainBytes+uint64(len(encoded))
-	}
-	return entry, err, nil
-}
-
-// repairSegment replaces a segment by the ledger's blocks, which may come from another archive.
-func (v *verifier) repairSegment(ctx context.Context, entry archive.Entry) error {
-	if _, err := v.Ledger.ListHeaders(ctx, entry.LastHeight, 1); err != nil { // The stream would wait for a block that is not final.
-		return err
-	}
-	var blocks [][]byte
-	errComplete := errors.New("the segment is complete")
-	err := v.followFinalBlocks(ctx, entry.Height, func(encoded []byte) error {
-		if blocks = append(blocks, encoded); entry.Height+uint64(len(blocks)) > entry.LastHeight {
-			return errComplete
-		}
-		return nil
-	})
-	if !errors.Is(err, errComplete) {
-		return err
-	}
-	if err := v.blocks.SaveFile(ctx, entry.Height, archive.EncodeSegment(blocks)); err != nil {
-		return err
-	}
-	_, ledgerErr, problem := v.verifySegment(ctx, entry.Height)
-	return errors.Join(ledgerErr, problem)
+// isSameFile ignores ChainBytes, which is an estimate of work.
+func isSameFile(a, b archive.Entry) bool {
+	return a.Height == b.Height && a.LastHeight == b.LastHeight && a.TimestampMs == b.TimestampMs
 }
