@@ -34,7 +34,9 @@ function collectStream<T>(stream: AsyncIterable<T>): T[] {
 
 /** Makes clients submit over HTTP until the test ends, so that a test can intercept their requests. */
 function refuseStreams(): void {
-  const spy = vi.spyOn(Trust.prototype, "acceptsNetworkId").mockReturnValue(false);
+  const spy = vi.spyOn(Trust.prototype, "acceptsNetworkId").mockImplementation(() => {
+    throw new Error("the handshake has failed");
+  });
   onTestFinished(() => spy.mockRestore());
 }
 

@@ -126,7 +126,7 @@ test("an order is validated, placed with a locked key and cancelled, by keyboard
   }
   await app.saveScreenshot("invalid-order");
   await keyboard.press("Backspace");
-  for (const text of ["Post", "500"]) {
+  for (const text of ["Post", "500 blocks"]) {
     await keyboard.press("Tab");
     await keyboard.type(text);
   }

@@ -9,7 +9,8 @@ import { ClaimChecker } from "./delivery/claims.js";
 import { classifyOperations, createRecord } from "./delivery/record.js";
 import { computeExpiry, fetchSenderAccount, waitUntilSent } from "./delivery/sender.js";
 import type { Submission } from "./delivery/submission.js";
-import { LANE_DATA, type Operation, wrapOperation } from "./protocol/operation.js";
+import { appendConditions, computeExchangeId, CONDITIONS_RULES_VERSION } from "./protocol/conditions.js";
+import { encodeOperation, LANE_DATA, type Operation } from "./protocol/operation.js";
 import { validateRecipientForm } from "./protocol/payment.js";
 
 const FILE_VERSION = 1;
@@ -37,9 +38,15 @@ export class OfflineClient extends AccountClient {
     const { chainId, custodyAddress: custody_address } = await this.loadNetwork();
     const { trust } = this.pool;
     for (const operation of operations) validateRecipientForm(false, operation);
-    const wrapped = operations.map(wrapOperation);
+    // A file keeps its day of validity, so it gets no placement deadline.
+    const network = await this.api.getNetwork();
+    const hasConditions = Number(network.parameters?.rules_version) >= CONDITIONS_RULES_VERSION;
+    const conditions = hasConditions ? { exchangeId: computeExchangeId(custody_address) } : {};
+    const wrapped = operations.map(
+      (operation) => ({ kind: "data", payload: appendConditions(encodeOperation(operation), conditions) }) as const,
+    );
     if (classifyOperations(wrapped).isPayment) trust.requireIdentity();
-    const { catalog } = trust.network ?? (await this.api.getNetwork());
+    const { catalog } = trust.network ?? network;
     const account = await fetchSenderAccount(this.api, this.address, true);
     const encoded = encodeUnsignedTransaction(chainId, {
       sender: this.address,

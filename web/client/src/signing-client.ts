@@ -1,5 +1,6 @@
 import { AccountClient, type AccountClientOptions, type DepositParams } from "./account-client.js";
 import { type Optional, parseDuration, parseInteger, requireInteger } from "./ccxt/arguments.js";
+import { ConditionPolicy } from "./delivery/condition-policy.js";
 import { isPaymentRecord } from "./delivery/record.js";
 import { findReversal, type ReportedResult } from "./delivery/reversal.js";
 import { type TransactionRequest, TransactionSender, waitUntilSent } from "./delivery/sender.js";
@@ -11,6 +12,7 @@ import type { EvmWallet } from "./evm/wallet.js";
 import { WalletTracker } from "./evm/wallet-tracker.js";
 import { isEvmAddress, normalizeAddress } from "./ledger/address.js";
 import type { PrivateKey, Signer } from "./ledger/key.js";
+import type { LedgerOperation } from "./ledger/transaction.js";
 import { waitWithTimeout } from "./node/retry.js";
 import { FINALITY_DEPTH } from "./proof/header.js";
 import type { Decimal } from "./protocol/amount.js";
@@ -30,6 +32,9 @@ import type * as wire from "./wire/index.js";
 
 /** A wallet's call polls at this multiple of pollIntervalMs. */
 const WALLET_POLL_FACTOR = 2;
+
+/** For how long an order that a wallet sends may be placed. It includes the time for which the wallet prompts its user. */
+const WALLET_PLACEMENT_MS = 600_000;
 
 const KEY_ROTATION_RULES_VERSION = 5;
 
@@ -62,6 +67,7 @@ export class SigningClient extends AccountClient {
   protected readonly namesAccount: boolean;
   readonly #waitsForFinality: boolean;
   readonly #callTimeoutMs: number | undefined;
+  readonly #conditions = new ConditionPolicy(this.api, this.pool.trust, this.address);
   readonly #tracker: SubmissionTracker | undefined;
   readonly #sender: TransactionSender | undefined;
   readonly #walletTracker: WalletTracker | undefined;
@@ -104,7 +110,12 @@ export class SigningClient extends AccountClient {
       wallet && new WalletTracker(wallet, this.pool, () => this.loadNetwork(), pollIntervalMs, beforeSubmit);
     if (!signer) return;
     this.#tracker = this.createTracker(signer.address.toLowerCase());
-    const senderOptions = { ...this.trackerOptions, beforeSubmit, loadTarget: () => this.#loadNetworkWithRetry() };
+    const senderOptions = {
+      ...this.trackerOptions,
+      beforeSubmit,
+      conditions: this.#conditions,
+      loadTarget: () => this.#loadNetworkWithRetry(),
+    };
     this.#sender = new TransactionSender(this.api, this.pool.trust, signer, this.#tracker, senderOptions);
   }
 
@@ -261,11 +272,12 @@ export class SigningClient extends AccountClient {
 
   /** Like buildAndSubmit, for operations of the ledger. */
   protected submitTransaction(build: Builder<TransactionRequest>): Promise<Submission> {
-    const [building, sender, walletTracker] = [
-      this.#loadNetworkWithRetry().then(build),
-      this.#sender,
-      this.#walletTracker,
-    ];
+    const building = this.#loadNetworkWithRetry().then(async (network) => {
+      const request = await build(network);
+      await this.#conditions.refreshRules(request.operations);
+      return request;
+    });
+    const [sender, walletTracker] = [this.#sender, this.#walletTracker];
     if (!walletTracker) return (sender as TransactionSender).sendTransaction(building);
     // The call takes its position in the signer's queue at once, and leaves it if it turns out to be the wallet's.
     const signing = sender?.sendTransaction(
@@ -287,7 +299,11 @@ export class SigningClient extends AccountClient {
       // A relay posts the signer's calls later than the wallet sends its own. No node may hold the wallet back for good.
       const isPlainDeposit = operation.kind === "transfer" && !operation.memo;
       if (!isPlainDeposit) await waitWithTimeout(previousInclusion, this.trackerOptions.submitTimeoutMs);
-      return { sending: walletTracker.sendOperation(operation) };
+      const { custodyAddress } = await this.loadNetwork();
+      const context = { custodyAddress, height: this.api.heightMin, durationMs: WALLET_PLACEMENT_MS };
+      const send = ([sent]: TransactionRequest["operations"]): Promise<Submission> =>
+        walletTracker.sendOperation(sent as LedgerOperation);
+      return { sending: this.#conditions.sendOperations([operation], context, send) };
     });
     this.#previousRouting = Promise.allSettled([previousRouting, routing]).then(() => undefined);
     return routing.then(({ sending }) => sending);

@@ -10,7 +10,14 @@ import { ByteReader } from "../src/ledger/codec.js";
 import { decodeKeyFile } from "../src/ledger/key.js";
 import { type LedgerTransaction, signTransaction } from "../src/ledger/transaction.js";
 import { formatAmount, parseAmount } from "../src/protocol/amount.js";
-import { computePayoutId, encodeOperation, type Operation, summarizeOperation } from "../src/protocol/operation.js";
+import { appendConditions } from "../src/protocol/conditions.js";
+import {
+  computePayoutId,
+  type Deadline,
+  encodeOperation,
+  type Operation,
+  summarizeOperation,
+} from "../src/protocol/operation.js";
 
 interface Vectors {
   chainId: string;
@@ -18,6 +25,7 @@ interface Vectors {
   addresses: { text: string; bytes?: string }[];
   amounts: { text: string; decimals: number; units?: string; formatted?: string }[];
   operations: { operation: object; encoded: string }[];
+  conditions: (Deadline & { payload: string; encoded: string; exchangeId: string; needsSwitch: boolean })[];
   ladders: { firstId: string; encoded: string; encodedOutcomes: string; outcomes: Record<string, string>[] }[];
   transactions: { transaction: object; id: string; encoded: string; payoutIdOfLast: string }[];
 }
@@ -86,4 +94,13 @@ test.each(vectors.transactions)("transaction $id", async (vector) => {
   expect(signed.id).toBe(vector.id);
   expect(hex.encode(signed.encoded)).toBe(vector.encoded);
   expect(computePayoutId(vectors.chainId, signed.id, transaction.operations.length - 1)).toBe(vector.payoutIdOfLast);
+});
+
+test.each(vectors.conditions)("conditions $encoded", ({ payload, encoded, exchangeId, needsSwitch, ...deadline }) => {
+  const conditions = {
+    exchangeId: /[^0]/.test(exchangeId) ? hex.decode(exchangeId) : undefined,
+    placementDeadline: deadline.timeMs > 0 ? deadline : undefined,
+    needsSwitch,
+  };
+  expect(hex.encode(appendConditions(hex.decode(payload), conditions))).toBe(encoded);
 });

@@ -9,6 +9,7 @@ import type { Trust } from "../node/trust.js";
 import { countBlocks } from "../proof/genesis.js";
 import { LANE_DATA, LANE_KEY_ROTATION, LANE_TRANSFER, wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
+import type { ConditionPolicy } from "./condition-policy.js";
 import { classifyOperations, type Content, createRecord, createSupersededError, supersedesCall } from "./record.js";
 import { isSent, type Submission, type SubmissionRecord } from "./submission.js";
 import { type LaneFiller, type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./tracker.js";
@@ -39,6 +40,7 @@ export interface TransactionRequest {
 export interface SenderOptions extends RetryPolicy {
   /** Returns the ledger and the exchange for which transactions are signed. */
   loadTarget: () => Promise<{ chainId: string; custodyAddress?: string }>;
+  conditions?: ConditionPolicy;
   beforeSubmit?: (record: SubmissionRecord) => void | Promise<void>;
 }
 
@@ -98,7 +100,12 @@ export class TransactionSender implements LaneFiller {
       }
       const sequence = this.tracker.machine.getNextSequence(lane, account.pending_sequences[lane] ?? 0);
       const expiry = isProtective ? { expiryHeight: 0 } : computeExpiry(this.trust, account, VALIDITY_MS);
-      return this.#signAndTrack({ lane, sequence, operations, ...expiry }, account, awaitsBlock);
+      const send = (sent: typeof operations): Promise<Submission> =>
+        this.#signAndTrack({ lane, sequence, operations: sent, ...expiry }, account, awaitsBlock);
+      const { custodyAddress } = await this.options.loadTarget();
+      if (!custodyAddress || !this.options.conditions) return send(operations);
+      const height = (this.trust.getHead() ?? account).height;
+      return this.options.conditions.sendOperations(operations, { custodyAddress, height }, send);
     };
     const [previousCall, cancels] = [this.#previousCall, [] as Content[]];
     this.#overtakingCancels.add(cancels);

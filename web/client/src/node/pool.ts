@@ -240,7 +240,7 @@ export class NodePool {
    * An earlier release would fail a browser's preflight for them, so a page of another origin reads the network instead.
    */
   async #requireGenesis(url: string, signal: AbortSignal): Promise<Record<string, string>> {
-    const genesisHash = this.#verifiedUrls.get(url) ?? this.trust.reportedGenesisHash;
+    const genesisHash = this.#verifiedUrls.get(url) ?? this.trust.reportedNetwork?.genesis_hash;
     if (!genesisHash) return {};
     const isCrossOrigin = "location" in globalThis && location.origin !== new URL(url).origin;
     if (!isCrossOrigin) return { [GENESIS_HEADER]: genesisHash };

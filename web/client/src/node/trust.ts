@@ -36,8 +36,9 @@ export interface HandoverStorage {
 export class Trust {
   /** Set by loadNetwork, unless the node's release has no network id. */
   network: NetworkDescriptor | undefined;
-  /** Set by loadNetwork. It is one node's word, so it identifies the exchange only if no option does. */
-  reportedGenesisHash: string | undefined;
+  /** What loadNetwork got, and when. It is one node's word, so it identifies the exchange only if no option does. */
+  reportedNetwork: wire.Network | undefined;
+  reportedTimeMs = 0;
   readonly trustsNodes: boolean;
   readonly evmEndpoint: EvmEndpoint | undefined;
   readonly #networkId: string | undefined;
@@ -94,7 +95,7 @@ export class Trust {
   /** Sets network from a node's response, with the stored handovers and those in that response. */
   loadNetwork(reported: wire.Network): NetworkDescriptor | undefined {
     const network = this.checkNetwork(reported);
-    this.reportedGenesisHash = reported.genesis_hash;
+    [this.reportedNetwork, this.reportedTimeMs] = [reported, performance.now()];
     if (!network) return undefined;
     const name = formatStorageName(this.#networkId ?? reported.network_id);
     network.handoverMemory = {

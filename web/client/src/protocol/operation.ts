@@ -165,6 +165,8 @@ export interface OperationSummary {
   replacedId?: bigint;
   market?: number;
   ladder?: ReturnType<typeof readLadder>;
+  /** When a dead-man switch triggers. Both fields are 0 for its removal. */
+  switchEnd?: { height: number; timeMs: number };
   /** The account that a trade-only key names. */
   account?: string;
 }
@@ -182,7 +184,8 @@ export function summarizeOperation(payload: Uint8Array): OperationSummary {
 }
 
 function readSummary(reader: ByteReader, value: number): OperationSummary {
-  if (value === KIND_DEADLINE) [, , value] = [reader.readUint(), reader.readUint(), reader.readByte()];
+  let timeMs = 0n;
+  if (value === KIND_DEADLINE) [timeMs, , value] = [reader.readUint(), reader.readUint(), reader.readByte()];
   if (value === KIND_AMENDMENT) [value] = [KINDS.replace_order, reader.readUint()];
   if (value === KIND_GRANT_WITH_FEES) value = KINDS.grant_trade_key;
   const kind = (Object.keys(KINDS) as Operation["kind"][]).find((name) => KINDS[name] === value);
@@ -194,6 +197,9 @@ function readSummary(reader: ByteReader, value: number): OperationSummary {
   if (kind === "place_order") return { kind, id: reader.readUint(), market: reader.readByte() };
   if (kind === "replace_order") return { kind, replacedId: reader.readUint(), id: reader.readUint() };
   if (kind === "cancel_order") return { kind, id: reader.readUint() };
+  if (kind === "schedule_cancel_all") {
+    return { kind, switchEnd: { height: Number(reader.readUint()), timeMs: Number(timeMs) } };
+  }
   if (kind === "cancel_all") return { kind, market: reader.readByte() };
   if (kind !== "withdraw" && kind !== "transfer_token") return { kind };
   return { kind, asset: reader.readByte(), amount: reader.readUint(), to: readAddress(reader) };

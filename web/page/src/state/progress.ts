@@ -29,7 +29,10 @@ export function convertSubmission(
   if (outcome?.order && outcome.status === "applied") {
     return { ...included, summary: summarizeOrder(outcome.order, lookup.inclusion.height, averagePrice) };
   }
-  return { ...included, summary: localizeDecimals((outcome ?? lookup).summary) };
+  // Only this tab remembers the switch, which another may have turned off.
+  const advice =
+    outcome?.reason?.code === "switch_not_set" ? " Set the switch again, or reload to trade without it." : "";
+  return { ...included, summary: localizeDecimals((outcome ?? lookup).summary) + advice };
 }
 
 /** Converts the error that ended the tracking of a signed transaction. Only TransactionFailed proves that it had no effect. */

@@ -1,0 +1,157 @@
+// Gives a client's operations the conditions of rules version 6: each names its exchange, and an order executes soon
+// after its signature or never, and never without the dead-man switch that was meant to cover it.
+
+import { formatAddress, parseAddress } from "../ledger/address.js";
+import type { LedgerTransaction } from "../ledger/transaction.js";
+import type { NodeApi } from "../node/api.js";
+import { waitWithTimeout } from "../node/retry.js";
+import type { Trust } from "../node/trust.js";
+import { STANDARD_INTERVAL_MS } from "../proof/genesis.js";
+import { appendConditions, canPlaceOrder, computeExchangeId } from "../protocol/conditions.js";
+import { computePlacementDurationMs, CONDITIONS_RULES_VERSION } from "../protocol/conditions.js";
+import { type OperationSummary, summarizeOperation } from "../protocol/operation.js";
+import type * as wire from "../wire/index.js";
+import type { Submission } from "./submission.js";
+
+/** While the rules lack conditions, a call reads them again once the last read is this old. */
+const RULES_AGE_MS_MAX = 30_000;
+/** An order waits this long for that read. No other call waits. */
+const RULES_WAIT_MS = 1000;
+/** Without a signed header the interval is a node's word, which must not lengthen a deadline without a bound. */
+const REPORTED_INTERVAL_MS_MAX = 15_000;
+/** These rejections show that the client may be wrong about the rules. */
+const RULES_REASONS = ["malformed_operation", "wrong_exchange"];
+
+type Operations = LedgerTransaction["operations"];
+
+/** An operation that sets or removes a dead-man switch. */
+interface SwitchRequest {
+  end: NonNullable<OperationSummary["switchEnd"]>;
+  operationIndex: number;
+  /** It is absent while the operation is being sent. */
+  submission?: Submission;
+  isUnsent?: boolean;
+}
+
+export interface SendContext {
+  custodyAddress: string;
+  /** The ledger's head, as far as it is known. */
+  height: number;
+  /** Replaces the default duration of a placement. */
+  durationMs?: number;
+}
+
+export class ConditionPolicy {
+  /** By account in the kal form, the requests that may decide its switch, in the order in which they were sent. */
+  readonly #switchRequests = new Map<string, SwitchRequest[]>();
+  readonly #account: string;
+  /** The last read since the one that has loaded the network. */
+  #network: wire.Network | undefined;
+  #readTimeMs: number | undefined;
+  #read: Promise<unknown> | undefined;
+
+  constructor(
+    private readonly api: Pick<NodeApi, "getNetwork">,
+    private readonly trust: Trust,
+    account: string,
+  ) {
+    this.#account = formatAddress(parseAddress(account));
+  }
+
+  /** Notices the activation of conditions. Call it for each call, before its turn to be signed. */
+  async refreshRules(operations: Operations): Promise<void> {
+    const readTimeMs = this.#readTimeMs ?? this.trust.reportedTimeMs;
+    if (!this.#hasConditions() && performance.now() - readTimeMs >= RULES_AGE_MS_MAX) this.#readRules();
+    if (
+      this.#read &&
+      operations.some((entry) => entry.kind === "data" && canPlaceOrder(summarizeOperation(entry.payload)))
+    ) {
+      await waitWithTimeout(this.#read, RULES_WAIT_MS);
+    }
+  }
+
+  /** Passes operations with their conditions to send. Call it in the order in which they will execute. */
+  async sendOperations(
+    operations: Operations,
+    { custodyAddress, height, durationMs = this.#computeDurationMs() }: SendContext,
+    send: (operations: Operations) => Promise<Submission>,
+  ): Promise<Submission> {
+    // The cancels of a key rotation are meant for every exchange.
+    const isRotation = operations.some(({ kind }) => kind === "authority");
+    const exchangeId = isRotation ? undefined : computeExchangeId(custodyAddress);
+    const placementDeadline = { timeMs: Date.now() + durationMs, durationMs };
+    const requests: SwitchRequest[] = [];
+    const conditional = operations.map((operation, operationIndex): Operations[number] => {
+      if (operation.kind !== "data") return operation;
+      const { account = this.#account, switchEnd: end } = summarizeOperation(operation.payload);
+      if (end) requests.push(this.#addSwitchRequest(account, { end, operationIndex }));
+      if (!this.#hasConditions()) return operation;
+      const needsSwitch = this.#isSwitchRunning(account, height);
+      return {
+        kind: "data",
+        payload: appendConditions(operation.payload, { exchangeId, placementDeadline, needsSwitch }),
+      };
+    });
+    try {
+      const submission = await send(conditional);
+      for (const request of requests) request.submission = submission;
+      this.#watchRejections(submission);
+      return submission;
+    } catch (error) {
+      for (const request of requests) request.isUnsent = true;
+      throw error;
+    }
+  }
+
+  #getNetwork(): wire.Network | undefined {
+    return this.#network ?? this.trust.reportedNetwork;
+  }
+
+  #hasConditions(): boolean {
+    return Number(this.#getNetwork()?.parameters?.rules_version) >= CONDITIONS_RULES_VERSION;
+  }
+
+  #computeDurationMs(): number {
+    const reportedMs = Math.min(this.#getNetwork()?.block_interval_ms ?? 0, REPORTED_INTERVAL_MS_MAX);
+    const profileMs = this.trust.network?.blockIntervalMs ?? STANDARD_INTERVAL_MS;
+    return computePlacementDurationMs(this.trust.getHead()?.intervalMs || reportedMs || profileMs);
+  }
+
+  /** After a failure, a later call repeats the read. */
+  #readRules(): void {
+    this.#readTimeMs = performance.now();
+    this.#read ??= this.api
+      .getNetwork()
+      .then((network) => (this.#network = network.stale ? this.#network : network), String)
+      .finally(() => (this.#read = undefined));
+  }
+
+  #watchRejections(submission: Submission): void {
+    const unsubscribe = submission.subscribe(() => {
+      const { outcome } = submission.progress;
+      if (!outcome) return;
+      unsubscribe();
+      if (outcome.operations.some(({ reason }) => RULES_REASONS.includes(reason?.code ?? ""))) this.#readRules();
+    });
+  }
+
+  /** It forgets the requests that have failed for good, and those before one that has succeeded for good. */
+  #addSwitchRequest(account: string, request: SwitchRequest): SwitchRequest {
+    const hasEnded = ({ submission, isUnsent }: SwitchRequest): boolean =>
+      isUnsent === true || ["final", "failed"].includes(submission?.state.status ?? "");
+    const live = (this.#switchRequests.get(account) ?? []).filter((other) => !(hasEnded(other) && hasFailed(other)));
+    this.#switchRequests.set(account, [...live.slice(Math.max(0, live.findLastIndex(hasEnded))), request]);
+    return request;
+  }
+
+  /** Reports whether the last switch that this client has asked for should still be running, even if no block has it yet. */
+  #isSwitchRunning(account: string, height: number): boolean {
+    const end = this.#switchRequests.get(account)?.findLast((request) => !hasFailed(request))?.end;
+    return end !== undefined && (end.timeMs > 0 ? Date.now() < end.timeMs : height < end.height);
+  }
+}
+
+function hasFailed({ submission, operationIndex, isUnsent }: SwitchRequest): boolean {
+  const outcome = submission?.progress.outcome?.operations[operationIndex];
+  return isUnsent === true || submission?.state.status === "failed" || outcome?.status === "rejected";
+}

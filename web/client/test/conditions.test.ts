@@ -1,0 +1,73 @@
+import { hex } from "@scure/base";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { decodeRecord } from "../src/delivery/record.js";
+import { buildOrder, encodeOperation, type Operation, type SubmissionRecord } from "../src/index.js";
+import { appendConditions, computeExchangeId, type Conditions } from "../src/protocol/conditions.js";
+import { FakeLedger } from "./fake-ledger.js";
+import { createClient, CUSTODY_ADDRESS, startFakeNode } from "./fake-node.js";
+
+const NOW_MS = 1_800_000_000_000;
+const exchangeId = computeExchangeId(CUSTODY_ADDRESS);
+const CANCEL: Operation = { kind: "cancel_order", id: 1n };
+
+function buildSwitch(durationMs: number): Operation {
+  return { kind: "schedule_cancel_all", height: 0, deadline: { timeMs: Date.now() + durationMs, durationMs } };
+}
+
+function buildPlacement(needsSwitch = false): Conditions {
+  return { exchangeId, placementDeadline: { timeMs: Date.now() + 24_000, durationMs: 24_000 }, needsSwitch };
+}
+
+/** Starts a client of a node that admits everything. The clocks stand still until a test advances them. */
+async function startClient(rulesVersion: number) {
+  vi.useFakeTimers({ toFake: ["Date"], now: NOW_MS });
+  onTestFinished(() => void (vi.useRealTimers(), vi.restoreAllMocks()));
+  const [ledger, parameters] = [new FakeLedger(), { rules_version: String(rulesVersion) }];
+  const node = await startFakeNode((_url, body) =>
+    body ? ledger.submitAndWait((body as { transactions: string[] }).transactions) : ledger.getLedgerAccount(""),
+  );
+  Object.assign(node.network, { parameters, block_interval_ms: 3000 });
+  const beforeSubmit = vi.fn<(record: SubmissionRecord) => void>();
+  const client = createClient([node], { beforeSubmit });
+  const market = (await client.loadNetwork()).catalog.getMarket("KAL/COIN");
+  const order: Operation = {
+    kind: "place_order",
+    order: buildOrder(market, { side: "buy", type: "limit", amount: "1", price: "4" }),
+  };
+  const expectConditions = async (operation: Operation, conditions: Conditions): Promise<void> => {
+    const [sent] = decodeRecord((await client.submitOperations(operation)).record, client.address).operations;
+    const expected = appendConditions(encodeOperation(operation), conditions);
+    expect(sent.kind === "data" && hex.encode(sent.payload)).toBe(hex.encode(expected));
+  };
+  return { client, parameters, beforeSubmit, order, expectConditions };
+}
+
+test("operations get their conditions once the client has noticed rules version 6", async () => {
+  const { parameters, order, expectConditions } = await startClient(5);
+  await expectConditions(order, {});
+  parameters.rules_version = "6";
+  const readClock = performance.now.bind(performance);
+  vi.spyOn(performance, "now").mockImplementation(() => readClock() + 30_000);
+  // The order waits only briefly for the read, so on a busy machine a later one is the first to have them.
+  await vi.waitFor(() => expectConditions(order, buildPlacement()), { timeout: 20_000 });
+  await expectConditions(CANCEL, { exchangeId });
+});
+
+test("an order needs the dead-man switch while the last one that was sent should be running", async () => {
+  const { client, beforeSubmit, order, expectConditions } = await startClient(6);
+  const removal: Operation = { kind: "schedule_cancel_all", height: 0 };
+  await expectConditions(order, buildPlacement(false));
+  await client.submitOperations(buildSwitch(60_000));
+  await expectConditions(order, buildPlacement(true));
+
+  beforeSubmit.mockRejectedValueOnce(new Error("disk is full"));
+  await expect(client.submitOperations(removal)).rejects.toThrow("disk is full");
+  await expectConditions(order, buildPlacement(true));
+  vi.setSystemTime(NOW_MS + 60_000);
+  await expectConditions(order, buildPlacement(false));
+
+  await client.submitOperations({ kind: "schedule_cancel_all", height: 1000 });
+  await expectConditions(order, buildPlacement(true));
+  await client.submitOperations(removal);
+  await expectConditions(order, buildPlacement(false));
+});
