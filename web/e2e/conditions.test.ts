@@ -42,5 +42,5 @@ test("late orders of the client and the page are rejected, and the cancel behind
   await devnet.produceBlock(Date.now() + 25_000);
   expect([await waitForOutcome(order), await waitForOutcome(cancel)]).toEqual(["placement_late", "applied"]);
   expect(await client.fetchOpenOrders()).toEqual([]);
-  await app.waitForText("reached the ledger after its signed deadline");
+  await app.waitForText("The transaction was delayed");
 });

@@ -148,8 +148,8 @@ test("a swap or a stop that reaches an own bid needs a confirmation, and the can
   await app.openView("Swap");
   await app.findField("Asset").selectOption("KAL");
   await app.findField("Receive").selectOption("USD");
-  await app.fillFields({ Amount: "0.1" });
-  await app.waitForText(/minimum value: 1.0+ USD/);
+  await app.fillFields({ Amount: "0.001" });
+  await app.waitForText("minimum value: 0.001 USD");
   await app.fillFields({ Amount: "5", Slippage: "" });
   await app.waitForText("Enter a slippage");
   await app.fillFields({ Slippage: "1" });
