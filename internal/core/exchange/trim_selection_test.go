@@ -64,6 +64,24 @@ func TestSelectionOfTheSmallestOrdersDoesNotDependOnTheSample(t *testing.T) {
 	}
 }
 
+// LIMIT-1: a trader who could predict the sample would put large orders there, so that the scan collects the whole book.
+func TestNoPlacementOfLargeOrdersMisleadsTheSample(t *testing.T) {
+	const orderCount = 100_000
+	for offset := range 2 {
+		selector := newTrimSelector(orderCount, 1, func(slot int) uint64 {
+			if slot%trimSampleStride == offset {
+				return 1_000_000
+			}
+			return uint64(1 + slot*7919%orderCount)
+		})
+		sample := selector.listUpTo(noTrimThreshold, trimSampleStride)
+		slices.SortFunc(sample, compareTrimCandidates)
+		if count := len(selector.listUpTo(sample[trimSampleMargin], 1)); count > orderCount/4 {
+			t.Errorf("the scan for one order collects %d of %d", count, orderCount)
+		}
+	}
+}
+
 func BenchmarkSelectSmallestOfAMillionOrders(b *testing.B) {
 	for _, marketCount := range []int{6, min(200, protocol.MarketsMax)} {
 		selector := newTrimSelector(1_000_000, marketCount, func(int) uint64 { return 12 })
