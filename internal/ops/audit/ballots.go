@@ -96,8 +96,9 @@ func (a *Auditor) tallyBallots() {
 	a.Governance.deleteExpiredBallots(a.getHead().Height, a.genesis.Profile())
 	for subject := range a.Governance.Ballots {
 		if a.Governance.changedMotions[subject] || a.getHead().IsRotation {
-			a.deleteClosedVotes(subject)
+			a.deleteLateVotes(subject)
 			a.Governance.tallyMotion(subject, a.Custody.getActiveSet(), a.getHead().Height)
+			a.Governance.deleteDecidedVotes(subject)
 		}
 	}
 	clear(a.Governance.changedMotions)
@@ -130,17 +131,24 @@ func (a *Auditor) computeNoticeBlocks(parameter protocol.Parameter, value uint64
 	return 1
 }
 
-// deleteClosedVotes drops the votes that must not replace subject's last decision, whatever weight a rotation
-// gives them: those that passed it, and, while it is scheduled, those that are too late for their activation.
-func (a *Auditor) deleteClosedVotes(subject motion) {
+// deleteLateVotes drops the votes that are too late for their activation while subject's last decision is scheduled. They must
+// not replace it, whatever weight a rotation gives them.
+func (a *Auditor) deleteLateVotes(subject motion) {
 	if subject.Kind != motionParameter {
 		return
 	}
 	height, decided := a.getHead().Height, a.Governance.Decisions[subject].Ballot
 	maps.DeleteFunc(a.Governance.Ballots[subject], func(_ ledger.Address, cast castBallot) bool {
 		noticeBlocks := a.computeNoticeBlocks(subject.Parameter, cast.Ballot.Value)
-		return cast.Ballot == decided || (decided.ActivationHeight > height && cast.Ballot.ActivationHeight < height+noticeBlocks)
+		return decided.ActivationHeight > height && cast.Ballot.ActivationHeight < height+noticeBlocks
 	})
+}
+
+// deleteDecidedVotes follows the tally, as in the rules: a vote for a decision that its own block replaces stays open.
+func (b *ballotBook) deleteDecidedVotes(subject motion) {
+	if subject.Kind == motionParameter {
+		maps.DeleteFunc(b.Ballots[subject], func(_ ledger.Address, cast castBallot) bool { return cast.Ballot == b.Decisions[subject].Ballot })
+	}
 }
 
 func (b *ballotBook) tallyMotion(subject motion, set *signerSet, height uint64) {

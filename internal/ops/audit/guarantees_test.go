@@ -131,6 +131,24 @@ func TestParameterChangeWithoutAThresholdIsReported(t *testing.T) {
 	f.expectViolations(Conditions{}, "G2 without the votes of a threshold")
 }
 
+// RULES-5.
+func TestLateVoteForAReplacedDecisionStillCounts(t *testing.T) {
+	f := newFixture(t)
+	first := protocol.Vote{Parameter: protocol.TakerFeeBasisPoints, Value: 21, ActivationHeight: 20}
+	second := protocol.Vote{Parameter: protocol.TakerFeeBasisPoints, Value: 22, ActivationHeight: 20}
+	newVote := func(owner int, vote protocol.Vote) ledger.IncludedTransaction {
+		return f.NewOperations(replaytest.OwnerKey(owner).Address(), vote)
+	}
+	f.sendAsOwners(3, first)
+	f.produceBlock(newVote(0, second), newVote(1, second), newVote(2, second), newVote(3, first))
+	f.sendAsOwners(2, first)
+	f.settleBlocks(20)
+	f.expectViolations(Conditions{})
+	if fee := f.getRegistry().GetParameter(protocol.TakerFeeBasisPoints); fee != first.Value {
+		t.Errorf("the fee is %d, expected %d", fee, first.Value)
+	}
+}
+
 func TestApprovalBetweenTheVotesOnAParameterVoidsNone(t *testing.T) {
 	f := newFixture(t)
 	f.raiseFirstBond()
