@@ -128,6 +128,14 @@ type Rules struct {
 	FillsPacedBatches bool
 	// EvictsWithSlack: an eviction prefers large holdings among the distant bids, until its refunds fit half of their deadline.
 	EvictsWithSlack bool
+	// ExemptsKeptTerms: a changed tick does not apply to a price that an order keeps, nor a changed lot or minimum to the
+	// reduction of an order that already misses it.
+	ExemptsKeptTerms bool
+	// MarketBuysSpendBalance: a market buy trades within the band until its balance ends, not only up to the price at which that pays for all.
+	MarketBuysSpendBalance bool
+	// CountsOnlyRemainingBids: to displace near bids, the bids that the same displacement closes do not count, and the new bid
+	// counts as at most a tenth of the limit.
+	CountsOnlyRemainingBids bool
 }
 
 func newRulesV1() Rules {
@@ -218,6 +226,9 @@ func newRulesV6() Rules {
 	rules.HasConditions = true
 	rules.FillsPacedBatches = true
 	rules.EvictsWithSlack = true
+	rules.ExemptsKeptTerms = true
+	rules.MarketBuysSpendBalance = true
+	rules.CountsOnlyRemainingBids = true
 	return rules
 }
 

@@ -17,23 +17,25 @@ func (n *testNetwork) placeLowAsk() {
 	n.submitLine(workload.Line{Op: workload.OpOrder, ID: 1, Side: protocol.Sell, Price: 100, Quantity: 500 * workload.Unit})
 }
 
-// SIGNER-1: the node has no peer, and each of its calls to the ledger takes a block.
+// SIGNER-1: no node has a peer, and each call to the ledger takes a block.
 func TestNodeThatPostsInEveryBlockSendsHeartbeats(t *testing.T) {
-	n := newTestNetwork(t, 5)
-	n.cutLinks(linkRefusing, func(a, _ int) bool { return a == 0 })
-	busy := n.nodes[0]
-	busy.defersCalls = true
-	sentCount := busy.GetCounters().HeartbeatsSent
+	n := newTestNetwork(t, 4)
+	n.cutLinks(linkRefusing, func(a, b int) bool { return a != b })
+	for _, node := range n.nodes {
+		node.defersCalls = true
+	}
+	sentCount := n.nodes[0].GetCounters().HeartbeatsSent
 	for range 60 {
 		n.sealWithdrawals(1)
-		calls := busy.deferredCalls
-		busy.deferredCalls = nil
-		for _, output := range calls {
-			n.callLedger(busy, output)
+		for _, node := range n.nodes {
+			for _, output := range node.deferredCalls {
+				n.callLedger(node, output)
+			}
+			node.deferredCalls = nil
 		}
 		n.deliverBlocks()
 	}
-	if sentCount = busy.GetCounters().HeartbeatsSent - sentCount; sentCount < 5 {
+	if sentCount = n.nodes[0].GetCounters().HeartbeatsSent - sentCount; sentCount < 5 {
 		t.Errorf("the node sent %d heartbeats in six heartbeat intervals", sentCount)
 	}
 }

@@ -16,6 +16,8 @@ type displacement struct {
 	reductions []bidReduction
 	// held is what bids would hold with the new bid and without those in slots.
 	held coinAmounts
+	// releasedPriorHeld is the part of remainingPriorHeld that slots and reductions release.
+	releasedPriorHeld coinAmounts
 	// marketExcess is the coins by which the new bid's market would exceed its own limit.
 	marketExcess uint64
 	// isWithinMarket is set while only marketExcess counts.
@@ -96,11 +98,12 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 	}
 	// Bids of this block may be cancelled before anyone can take them. If they counted, one transaction
 	// could fill the limit and clear every near bid at no risk.
+	// Within its share, a market's bids of this block count as one bid, so the first does not exclude the others.
+	takesSurplus := isNear && staysWithinShare && !d.fitsWithStandingBids(bid.Market, placedAmount+amount)
 	if !d.fitsWithStandingBids(bid.Market, amount) {
 		d.addBidsBelow(bid.Market, bandEdge, 0)
 	}
-	// Within its share, a market's bids of this block count as one bid, so the first does not exclude the others.
-	if isNear && staysWithinShare && !d.fitsWithStandingBids(bid.Market, placedAmount+amount) {
+	if takesSurplus {
 		d.addSurplusBids()
 	}
 }
@@ -130,8 +133,14 @@ func (d *displacement) addBuyStops() {
 	}
 }
 
+// fitsWithStandingBids reports whether the bids of earlier blocks leave room for amount. Nobody may get to take the new
+// bids either, so they count as at most a tenth of the limit, and the other nine tenths must be at risk.
 func (d *displacement) fitsWithStandingBids(market protocol.MarketID, amount uint64) bool {
-	getStanding := func(coin protocol.AssetID) uint64 { return d.remainingPriorHeld[coin] }
+	const newBidDivisor = 10
+	getStanding := func(coin protocol.AssetID) uint64 { return d.remainingPriorHeld[coin] - d.releasedPriorHeld[coin] }
+	if d.rules.CountsOnlyRemainingBids {
+		amount = min(amount, d.limit.convertToCoin(d.markets[market].Coin, d.heldValueMax/newBidDivisor+1))
+	}
 	return d.limit.computeValue(getStanding, d.markets[market].Coin, amount) <= d.heldValueMax
 }
 
@@ -203,6 +212,9 @@ func (d *displacement) tryAddBid(slot book.Slot, quantity uint64) bool {
 func (d *displacement) recordRelease(bid *book.Order, quantity uint64) {
 	coin, released := d.computePartialRelease(bid, quantity)
 	d.held[coin] -= released
+	if d.rules.CountsOnlyRemainingBids && !d.isOfThisBlock(bid) {
+		d.releasedPriorHeld[coin] += released
+	}
 	if entry := &d.bidIndex.entries[bid.Market]; d.agedBids.containsOrder(bid) {
 		entry.agedAmount -= min(entry.agedAmount, released)
 	}

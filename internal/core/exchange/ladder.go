@@ -62,7 +62,7 @@ func (x *executor) tryKeepQuote(slot book.Slot, request *protocol.ReplaceLadder,
 	switch quote := request.GetOrder(index); {
 	case quote.Quantity == order.Remaining:
 		outcomes[index] = protocol.QuoteOutcome{OrderID: order.ID, Status: protocol.QuoteKept}
-	case quote.Quantity < order.Remaining && x.validateOrder(&quote, sizeExemptions{}) == protocol.ReasonNone:
+	case quote.Quantity < order.Remaining && x.validateOrder(&quote, x.listExemptions(&quote, order)) == protocol.ReasonNone:
 		outcomes[index] = protocol.QuoteOutcome{OrderID: order.ID, Status: protocol.QuoteReduced}
 		x.reduceOrder(slot, order.Remaining-quote.Quantity).IsAmendedInPlace = true
 	default:

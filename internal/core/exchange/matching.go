@@ -19,6 +19,29 @@ func (x *executor) matchOrder(taker *book.Order) protocol.Reason {
 	return x.restRemainder(taker)
 }
 
+// matchMarketBuy is matchOrder up to the edge of the price band, or until the balance of taker ends. Its last fill then
+// rounds as if it completed taker.
+func (x *executor) matchMarketBuy(taker *book.Order) protocol.Reason {
+	market := &x.markets[taker.Market]
+	taker.Price = x.computeBandEdge(protocol.Buy, x.findMarketPrice(taker.Market, protocol.Buy))
+	for slot := x.findMaker(taker); slot != book.NoSlot && taker.Remaining > 0; slot = x.findMaker(taker) {
+		maker := x.book.Get(slot)
+		affordable := protocol.MulDivFloor(x.accounts.getBalance(taker.Account, market.Coin).Available, market.tokenScale, maker.Price)
+		if maker.Account != taker.Account && affordable < min(taker.Remaining, maker.Remaining) {
+			unaffordable := taker.Remaining - (affordable - affordable%x.marketRules[taker.Market].LotSize)
+			if taker.Remaining -= unaffordable; taker.Remaining > 0 {
+				x.tryMatchMaker(taker, slot)
+			}
+			taker.Remaining += unaffordable
+			return protocol.ReasonInsufficientBalance
+		}
+		if !x.tryMatchMaker(taker, slot) {
+			break
+		}
+	}
+	return x.restRemainder(taker)
+}
+
 // tryMatchMaker trades taker with the order in slot, or closes that order if both have the same account.
 //
 // It returns false if the remainder of an ask is worth nothing at the best bid. The ask is then worth

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
@@ -22,7 +23,16 @@ const (
 
 // sizeExemptions let a replace keep a remainder that a vote or a fill has made invalid for a new order. Only an order
 // that is already below the minimum is exempt from it, so that a replace cannot create dust.
-type sizeExemptions struct{ fromLotSize, fromMinimum bool }
+type sizeExemptions struct {
+	fromLotSize, fromMinimum bool
+	// keptPrices are the prices of the replaced order, which are exempt from the tick size.
+	keptPrices [3]uint64
+}
+
+// isValidPrice reports whether an order in market may have price.
+func (x *executor) isValidPrice(market protocol.MarketID, price uint64, exemptions sizeExemptions) bool {
+	return isValidAmount(price) && (price%x.marketRules[market].TickSize == 0 || slices.Contains(exemptions.keptPrices[:], price))
+}
 
 // placeOrder matches request against the book and rests or cancels its remainder.
 func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedTerms) protocol.Reason {
@@ -62,7 +72,12 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedT
 	}
 
 	eventCount := len(x.events.Orders)
-	cancelReason := x.matcher.matchOrder(order)
+	var cancelReason protocol.Reason
+	if request.Type == protocol.MarketOrder && order.Side == protocol.Buy && x.rules.MarketBuysSpendBalance {
+		cancelReason = x.matchMarketBuy(order)
+	} else {
+		cancelReason = x.matcher.matchOrder(order)
+	}
 	if hasEffect := len(x.events.Orders) > eventCount; !hasEffect && isRefusal(cancelReason) {
 		return cancelReason
 	}
@@ -98,7 +113,7 @@ func (x *executor) validateOrder(request *protocol.PlaceOrder, exemptions sizeEx
 		return protocol.ReasonInvalidTimeInForce
 	case isMarketOrder && request.Price == 0:
 		return protocol.ReasonNone
-	case isMarketOrder || !isValidAmount(request.Price) || request.Price%market.TickSize != 0:
+	case isMarketOrder || !x.isValidPrice(request.Market, request.Price, exemptions):
 		return protocol.ReasonInvalidPrice
 	case request.Type.HasStop():
 		return x.validateStop(request, exemptions)

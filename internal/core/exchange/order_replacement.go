@@ -102,9 +102,20 @@ func (x *executor) inheritTerms(order *protocol.PlaceOrder, replaced *book.Order
 	if order.Quantity == protocol.RemainingQuantity {
 		order.Quantity = replaced.Remaining
 	}
-	keepsRemainder := order.Quantity == replaced.Remaining
-	isBelowMinimum := x.markets[order.Market].computeValueFloor(replaced.Price, replaced.Remaining) < x.marketRules[order.Market].OrderValueMin
-	return sizeExemptions{fromLotSize: keepsRemainder, fromMinimum: keepsRemainder && isBelowMinimum && x.rules.ReplaceKeepsSmallRemainder}
+	return x.listExemptions(order, replaced)
+}
+
+// listExemptions returns the exemptions of order, which continues replaced.
+func (x *executor) listExemptions(order *protocol.PlaceOrder, replaced *book.Order) (exemptions sizeExemptions) {
+	rules, keepsSize := &x.marketRules[replaced.Market], order.Quantity == replaced.Remaining
+	if x.rules.ExemptsKeptTerms {
+		keepsSize = keepsSize || (order.Quantity < replaced.Remaining && order.Price == replaced.Price)
+		exemptions.keptPrices = [...]uint64{replaced.Price, replaced.TriggerPrice, replaced.StopLimitPrice}
+	}
+	exemptions.fromLotSize = keepsSize && replaced.Remaining%rules.LotSize != 0
+	exemptions.fromMinimum = keepsSize && x.rules.ReplaceKeepsSmallRemainder &&
+		x.markets[replaced.Market].computeValueFloor(replaced.Price, replaced.Remaining) < rules.OrderValueMin
+	return exemptions
 }
 
 // applyKeptTerms converts the order of an amendment to the one that is placed, whose quantity excludes earlier fills.

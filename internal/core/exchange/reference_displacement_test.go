@@ -89,12 +89,14 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 	displace(func(order exchange.Order) bool {
 		return takesDistant && order.Market != bid.Market && r.isDistant(order)
 	})
-	standing := before.standing
-	standing[from.Asset] += amount
+	standing := r.standing
+	ownBondMarket, _ := r.genesis.FindPair(r.genesis.BondAsset, from.Asset)
+	tenth := divideCeil((r.getCollateral()/10+1)*r.prices[ownBondMarket], unit)
+	standing[from.Asset] += min(amount, tenth)
 	if r.sumValues(standing) > r.getCollateral() {
 		displace(isOutbid)
 	}
-	standing[from.Asset] += placedAmount
+	standing[from.Asset] += min(placedAmount+amount, tenth) - min(amount, tenth)
 	markets := []protocol.MarketID{0, 1, 2, 3, 4, 5}
 	slices.SortStableFunc(markets, func(a, b protocol.MarketID) int {
 		return cmp.Compare(getValue(b, 0)+getShare(a), getValue(a, 0)+getShare(b))

@@ -290,6 +290,10 @@ func (r *reference) placeOrder(sender ledger.Address, request protocol.PlaceOrde
 	if hasStop(taker) {
 		return r.placeStop(taker, makers)
 	}
+	if request.Type == protocol.MarketOrder && taker.Side == protocol.Buy && taker.TimeInForce != protocol.FillOrKill {
+		r.matchMarketBuy(taker, valuationPrice)
+		return true
+	}
 	r.matchOrder(&taker, makers)
 	switch {
 	case taker.TimeInForce == protocol.PostOnly &&
@@ -340,6 +344,17 @@ func (r *reference) computeMarketOrderPrice(taker exchange.Order, bestPrice uint
 		}
 	}
 	return taker.Price
+}
+
+func (r *reference) matchMarketBuy(taker exchange.Order, bestPrice uint64) {
+	taker.Price = bestPrice + bestPrice*r.genesis.Parameters[protocol.PriceBandBasisPoints]/protocol.BasisPointsPerUnit
+	coins, _ := r.computeHold(taker)
+	for _, maker := range selectWithinPrice(r.listMakers(taker), taker) {
+		if affordable := r.available[coins] * unit / maker.Price; maker.Owner != taker.Owner && affordable < min(taker.Remaining, maker.Remaining) {
+			taker.Remaining = affordable
+		}
+		r.matchOrder(&taker, []exchange.Order{maker})
+	}
 }
 
 func (r *reference) matchOrder(taker *exchange.Order, makers []exchange.Order) {

@@ -10,9 +10,7 @@ import (
 
 // validateStop completes validateOrder for an order with a stop. A trigger repeats none of these checks.
 func (x *executor) validateStop(request *protocol.PlaceOrder, exemptions sizeExemptions) protocol.Reason {
-	isValidPrice := func(price uint64) bool {
-		return isValidAmount(price) && price%x.marketRules[request.Market].TickSize == 0
-	}
+	isValidPrice := func(price uint64) bool { return x.isValidPrice(request.Market, price, exemptions) }
 	switch {
 	case request.TimeInForce != protocol.GoodTillCancelled && request.TimeInForce != protocol.ImmediateOrCancel:
 		return protocol.ReasonInvalidTimeInForce

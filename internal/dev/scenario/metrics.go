@@ -217,6 +217,12 @@ func computeReserveMax(earlier []finalBlock) (slotCount int) {
 			slotCount = max(slotCount, min(slotsMax, slotsMin+otherCount))
 		}
 	}
+	// A full block that left sealed batches waiting has sealed for a later block, whose demand it could not know.
+	if slices.ContainsFunc(earlier[len(earlier)-busyBlocks:], func(block finalBlock) bool {
+		return block.rulesVersion > 3 && block.TransferCount == ledger.TransfersPerBlockMax && block.WaitingCount > 0
+	}) {
+		return slotsMax
+	}
 	if !slices.ContainsFunc(earlier[len(earlier)-busyBlocks:], func(block finalBlock) bool {
 		return block.PayoutCount == ledger.TransfersPerBlockMax-slotsMax
 	}) {
