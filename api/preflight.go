@@ -11,6 +11,7 @@ type Preflight struct {
 	Settlement Settlement `json:"settlement,omitzero" doc:"As in the status."`
 	// CustodyAddress is zero from a node of an earlier release.
 	CustodyAddress ledger.Address `json:"custody_address,omitzero" doc:"As in the network. A relaunch changes it."`
+	RulesVersion   uint64         `json:"rules_version,omitempty" doc:"The parameter of that name. Absent from a node of 0.5.0 or earlier."`
 
 	Available     map[string]string `json:"available" doc:"The available exchange balances, by asset symbol."`
 	Market        *MarketQuote      `json:"market,omitempty" doc:"Set if the request names a market."`

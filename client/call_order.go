@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -19,7 +20,8 @@ var errOvertaken = newOverloadError(errors.New("a later call cancelled it before
 type callRegistration struct {
 	sender *Sender
 	// ordinal orders the calls as they were made.
-	ordinal uint64
+	ordinal   uint64
+	startTime time.Time
 	// listOperations returns the fields of the call's operations that supersedes reads. It is called with the Sender's mutex.
 	listOperations func() []protocol.Operation
 	// cancel ends the call's reads.
@@ -32,7 +34,7 @@ type callRegistration struct {
 
 // registerCall must precede every read of a call, and the call must defer finish. The returned context ends if a later call fails it.
 func (s *Sender) registerCall(ctx context.Context, listOperations func() []protocol.Operation) (context.Context, *callRegistration) {
-	registration := &callRegistration{sender: s, listOperations: listOperations, done: make(chan struct{})}
+	registration := &callRegistration{sender: s, startTime: time.Now(), listOperations: listOperations, done: make(chan struct{})}
 	ctx, registration.cancel = context.WithCancelCause(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

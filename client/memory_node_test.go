@@ -97,6 +97,8 @@ type memoryNodes struct {
 	// genesisHash is that of the nodes' greetings and statuses. ignoresGenesisHeader makes them behave like those of 699c950e.
 	genesisHash          ledger.Hash
 	ignoresGenesisHeader bool
+	// rulesVersion is that of the nodes' preflights and streams.
+	rulesVersion atomic.Uint64
 	// headLagBlocks makes every node show an older signed head.
 	headLagBlocks uint64
 	// omitsBlock0 makes the nodes show no head before block 1, like real ones.
@@ -278,7 +280,7 @@ func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior)
 		return api.Preflight{
 			AsOf:  api.AsOf{Height: require.Value(m.base.GetInfo(request.Context())).Head.Height},
 			State: api.StateLive, Available: map[string]string{"KAL": "1000"}, Market: &api.MarketQuote{Market: market},
-			LedgerAccount: readAccount(path.Dir(request.URL.Path)),
+			LedgerAccount: readAccount(path.Dir(request.URL.Path)), RulesVersion: m.rulesVersion.Load(),
 		}
 	default:
 		return readAccount(request.URL.Path)

@@ -126,7 +126,7 @@ func (s *memoryStream) buildUpdate(ctx context.Context, behavior nodeBehavior, h
 	update := &traderstream.Update{
 		IsStale: behavior == stale, Height: height, FinalHeight: ledger.ComputeFinalHeight(height), NextUpdateMs: 15_000, SignedHead: s.getSignedHead(),
 		CreditLimitBytes: uint64(cmp.Or(s.node.creditBytes.Load(), 1<<30)),
-		Status:           require.Value(json.Marshal(traderstream.Status{State: api.StateLive, HeartbeatMs: s.node.busyHeartbeatMs.Load()})),
+		Status:           require.Value(json.Marshal(traderstream.Status{State: api.StateLive, RulesVersion: s.rulesVersion.Load(), HeartbeatMs: s.node.busyHeartbeatMs.Load()})),
 	}
 	for tag, w := range s.waits {
 		if behavior == hasMovedPrices && w.flags&traderstream.FlagPriceGuard != 0 {

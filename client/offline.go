@@ -103,7 +103,7 @@ func (t *Trader) requestSignature(ctx context.Context, request Request) error {
 	}
 	transaction := ledger.Transaction{
 		Sender: t.keyAddress, Lane: request.Lane, Sequence: account.PendingSequences[request.Lane],
-		AuthorityVersion: account.AuthorityVersion, Operations: request.Operations,
+		AuthorityVersion: account.AuthorityVersion, Operations: t.sender.attachExchangeID(request.Operations),
 		ExpiryHeight: head.Height + profile.CountBlocks(uint64(OfflineValidity.Milliseconds())),
 	}
 	if head.Version() >= ledger.Version2 {

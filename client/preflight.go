@@ -82,6 +82,7 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 			Address: t.keyAddress, AuthorityVersion: account.AuthorityVersion, PendingSequences: account.PendingSequences,
 		})
 	}
+	t.sender.rulesVersion.Observe(result.RulesVersion, result.Stale)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.preflightsByMarket[request.market] = result; !result.requestTime.Before(t.lastPreflight.requestTime) {

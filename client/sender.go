@@ -107,6 +107,8 @@ type Sender struct {
 	catalog  *protocol.LatestCatalog
 	verifier *proof.Verifier
 	heads    *verify.Heads
+	// rulesVersion is nil if direct is set.
+	rulesVersion *transport.RulesVersion
 	// salt is the ExpiryHeight of every request. Without it, equal requests that two processes send with one key would
 	// share an id, and both would take one execution for their own.
 	salt     uint64
@@ -166,6 +168,8 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 			s.verifier.LearnHandovers(network.SignedHead)
 			s.catalog = nodes.getLatestCatalog(network.NetworkID, s.verifier)
 		}
+		s.rulesVersion = nodes.connections.streams.GetRulesVersion(network.NetworkID)
+		s.rulesVersion.Observe(getRulesVersion(&network), network.Stale)
 		nodes.caller.ObserveHead = s.heads.Observe
 		config.NodeCount = nodes.caller.Len()
 	case transport.Ledger:
@@ -213,15 +217,22 @@ func (s *Sender) GetStats() SenderStats {
 // Send assigns sequence numbers to requests in order, signs them and makes the first attempt to
 // submit them. It returns one Submission for each, which reports a refusal; an attempt that cannot
 // reach the ledger is repeated in the background. After an error, nothing was sent.
+//
+// Through nodes, it adds the exchange's id to the operations that have no protocol.Conditions. It adds no placement deadline.
 func (s *Sender) Send(ctx context.Context, requests ...Request) ([]*Submission, error) {
 	if s.client != nil && slices.ContainsFunc(requests, func(request Request) bool { return s.needsReceipt(request.Operations) }) {
 		if err := s.client.checkNetworkIDKnown(s.network); err != nil {
 			return nil, err
 		}
 	}
-	formatErrors, err := s.prepareRequests(ctx, requests)
+	err := s.prepareRequests(ctx, requests)
 	if err != nil || len(requests) == 0 {
 		return nil, err
+	}
+	requests, formatErrors := slices.Clone(requests), make([]error, len(requests))
+	for index := range requests {
+		requests[index].Operations = s.attachExchangeID(requests[index].Operations)
+		formatErrors[index] = s.checkFormat(requests[index].Operations)
 	}
 	attempts := &attemptCounter{remainingCount: len(requests), done: make(chan struct{})}
 	submissions := make([]*Submission, len(requests))
@@ -263,27 +274,31 @@ func (s *Sender) WaitAllFinal(ctx context.Context) error {
 	return nil
 }
 
-// prepareRequests reads what the signatures of requests need, and returns for each why the ledger would find it malformed, or nil.
-func (s *Sender) prepareRequests(ctx context.Context, requests []Request) ([]error, error) {
+// prepareRequests reads what the signatures of requests need.
+func (s *Sender) prepareRequests(ctx context.Context, requests []Request) error {
 	if len(requests) > s.options.PendingMax {
-		return nil, fmt.Errorf("%d requests exceed PendingMax %d", len(requests), s.options.PendingMax)
+		return fmt.Errorf("%d requests exceed PendingMax %d", len(requests), s.options.PendingMax)
 	}
-	addresses, formatErrors := make([]ledger.Address, len(requests)), make([]error, len(requests))
+	addresses := make([]ledger.Address, len(requests))
 	for index, request := range requests {
 		if request.Key == nil || request.Lane >= ledger.LaneCount || len(request.Operations) == 0 {
-			return nil, fmt.Errorf("request %d needs a key, a lane below %d and an operation", index, ledger.LaneCount)
+			return fmt.Errorf("request %d needs a key, a lane below %d and an operation", index, ledger.LaneCount)
 		}
 		if request.Key.PublicKey().IsEVM() {
 			if err := checkRequestRecipients(request); err != nil {
-				return nil, fmt.Errorf("request %d: %w", index, err)
+				return fmt.Errorf("request %d: %w", index, err)
 			}
 		}
 		addresses[index] = request.Key.Address()
-		// A node would refuse the whole message for one malformed transaction.
-		unsigned := ledger.SignedTransaction{ChainID: s.chainID, Transaction: ledger.Transaction{ExpiryHeight: s.salt, Operations: request.Operations}}
-		_, formatErrors[index] = ledger.DecodeSignedTransaction(unsigned.Encode())
 	}
-	return formatErrors, s.loadAccounts(ctx, addresses)
+	return s.loadAccounts(ctx, addresses)
+}
+
+// checkFormat returns why the ledger would find a transaction malformed. A node would refuse the whole message for it.
+func (s *Sender) checkFormat(operations []ledger.Operation) error {
+	unsigned := ledger.SignedTransaction{ChainID: s.chainID, Transaction: ledger.Transaction{ExpiryHeight: s.salt, Operations: operations}}
+	_, err := ledger.DecodeSignedTransaction(unsigned.Encode())
+	return err
 }
 
 // newRequestEntry gives request its sequence number. startRequestEntry must follow before the mutex is released.

@@ -31,8 +31,7 @@ func explainOverload(readErr error) error {
 
 // sendCall starts the delivery of an urgent request, and lets any other wait for credit without a sequence number.
 func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request) error {
-	formatErrors, err := s.prepareRequests(ctx, []Request{request})
-	if err != nil {
+	if err := s.prepareRequests(ctx, []Request{request}); err != nil {
 		return err
 	}
 	if err := s.checkKeyInAuthority(ctx, request.Key); err != nil {
@@ -43,7 +42,7 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 			return err
 		}
 	}
-	call.request, call.formatErr, call.deadline = request, formatErrors[0], submit.Never
+	call.request, call.deadline = request, submit.Never
 	if call.isOrder {
 		call.deadline = time.Since(s.startTime) + orderTimeout
 	}
@@ -70,9 +69,13 @@ func (s *Sender) startCall(call *traderCall) {
 			return
 		}
 	}
+	var switchRequests []switchRequest
+	call.request.Operations, switchRequests = s.attachCallConditions(call)
 	call.entry = s.newRequestEntry(call.request)
 	call.entry.call = call
-	s.startRequestEntry(call.entry, call.formatErr)
+	if s.startRequestEntry(call.entry, s.checkFormat(call.request.Operations)); !call.entry.submission.isDone() {
+		s.recordSwitchRequests(switchRequests)
+	}
 }
 
 // failCall ends a call that has no sequence number. It needs the mutex.

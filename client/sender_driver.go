@@ -38,6 +38,8 @@ type driver struct {
 	// preparingCalls holds the calls that have neither a ticket nor a sequence number yet. callCount is the last ordinal of a call.
 	preparingCalls map[*callRegistration]bool
 	callCount      uint64
+	// switchRequests lists, in the order of their lane, the last request that is final and the later ones.
+	switchRequests []switchRequest
 	// isCheckingExchange is set while startExchangeCheck runs.
 	isCheckingExchange bool
 	// failureCount counts the failures since the last answer.

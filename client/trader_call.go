@@ -43,9 +43,8 @@ type traderCall struct {
 	request Request
 	// awaitsMempool is set if the caller must hear of the admission to the mempool.
 	awaitsMempool bool
-	// formatErr says why the ledger would find request malformed, and deadline ends the wait of an order for capacity.
-	formatErr error
-	deadline  time.Duration
+	// deadline ends the wait of an order for capacity.
+	deadline time.Duration
 	// entry is nil while the call waits for credit, and if it has failed with unsentErr.
 	entry     *entry
 	unsentErr error

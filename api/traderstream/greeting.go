@@ -64,6 +64,8 @@ type Status struct {
 	Detail     string         `json:"detail,omitempty"`
 	Halt       *api.Halt      `json:"halt,omitempty"`
 	Settlement api.Settlement `json:"settlement,omitzero"`
+	// RulesVersion is 0 from a node of 0.5.0.
+	RulesVersion uint64 `json:"rules_version,omitempty"`
 	// HeartbeatMs replaces that of the Greeting while the node is busy, and is otherwise 0.
 	HeartbeatMs uint64 `json:"heartbeat_ms,omitempty"`
 }

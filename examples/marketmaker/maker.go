@@ -70,11 +70,11 @@ func (m *maker) followBlocks(ctx context.Context) error {
 
 func (m *maker) updateQuotes(ctx context.Context) error {
 	nodes := m.trader.Client().WithMinHeight(m.height)
-	operations, err := m.listRenewal(ctx, nodes)
+	ladder, err := m.prepareLadder(ctx, nodes)
 	if err != nil {
 		return err
 	}
-	ladder, err := m.prepareLadder(ctx, nodes)
+	operations, err := m.listRenewal(ctx)
 	if err != nil {
 		return err
 	}
@@ -90,12 +90,11 @@ func (m *maker) convertToPeriod(blockCount uint64) client.Period {
 	return client.Period{Duration: time.Duration(blockCount) * m.blockInterval}
 }
 
-// listRenewal returns the operation that sets the dead-man switch, unless over half of its period remains. The operation holds
-// a signed time, so a node that lies about its height can only make the switch fire early.
-func (m *maker) listRenewal(ctx context.Context, nodes *client.Client) ([]protocol.Operation, error) {
-	controls, err := nodes.GetControls(ctx, m.trader.Address())
-	if err != nil || m.cancelAfterBlocks == 0 || controls.CancelAllHeight > controls.Height+m.cancelAfterBlocks/2 {
-		return nil, err
+// listRenewal returns the operation that sets the dead-man switch, if the maker has one. A ladder that follows it in one transaction
+// places quotes only while the switch is set, however late it arrives. The operation holds a signed time, which no node can move.
+func (m *maker) listRenewal(ctx context.Context) ([]protocol.Operation, error) {
+	if m.cancelAfterBlocks == 0 {
+		return nil, nil
 	}
 	expiry, err := m.trader.ResolvePeriod(ctx, m.convertToPeriod(m.cancelAfterBlocks))
 	return []protocol.Operation{expiry.NewSwitch()}, err

@@ -234,6 +234,9 @@ var rejectionHints = func() map[string]string {
 	add("`kaldera trade-key list ACCOUNT` shows the keys that have not expired",
 		protocol.ReasonNotAuthorized, protocol.ReasonTradeKeysFull, protocol.ReasonUnknownTradeKey)
 	add("check this machine's clock, or use a longer period, such as a larger --expires-in", protocol.ReasonExpired)
+	add("nothing was placed, and an order to replace is cancelled; check this machine's clock, and run the command again", protocol.ReasonPlacementLate)
+	add("nothing was placed; `kaldera cancel-after` sets the dead-man switch", protocol.ReasonSwitchNotSet)
+	add("the transaction was built for another exchange, or by an older release; build a new one", protocol.ReasonWrongExchange)
 	add("correct this machine's clock", protocol.ReasonClockAhead)
 	add("check that --key names the owner key; `kaldera operator list` shows every operator",
 		protocol.ReasonNotOperator, protocol.ReasonNotSigner)

@@ -35,6 +35,37 @@ type networkState struct {
 	liveTime atomic.Pointer[time.Time]
 	// hasSeenOtherGenesis is set once a node has greeted as another exchange. The others may have been relaunched too.
 	hasSeenOtherGenesis atomic.Bool
+	rulesVersion        RulesVersion
+}
+
+// RulesVersion is the rules version that a current node has reported last. No proof supports it, so a later node can correct it.
+type RulesVersion struct{ version atomic.Uint64 }
+
+// Observe records a node's statement, which is 0 from a node that knows no later version than 5. A stale node can only raise it.
+func (r *RulesVersion) Observe(version uint64, isStale bool) {
+	if !isStale || version > r.Get() {
+		r.version.Store(version)
+	}
+}
+
+// Get returns the version, or 0.
+func (r *RulesVersion) Get() uint64 { return r.version.Load() }
+
+// GetRulesVersion returns the RulesVersion that the streams of a network update.
+func (s *Streams) GetRulesVersion(networkID ledger.Hash) *RulesVersion {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &s.getNetworkState(networkID).rulesVersion
+}
+
+func (s *Streams) getNetworkState(networkID ledger.Hash) *networkState {
+	if s.streams == nil {
+		s.streams, s.networks = map[streamKey]*stream{}, map[ledger.Hash]*networkState{}
+	}
+	if s.networks[networkID] == nil {
+		s.networks[networkID] = new(networkState)
+	}
+	return s.networks[networkID]
 }
 
 type streamKey struct {
@@ -92,15 +123,10 @@ func (s *Streams) NewLink(caller nodepool.Caller, node int, network *api.Network
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key := streamKey{caller.GetURL(node), network.NetworkID}
-	if s.streams == nil {
-		s.streams, s.networks = map[streamKey]*stream{}, map[ledger.Hash]*networkState{}
-	}
-	if s.networks[key.networkID] == nil {
-		s.networks[key.networkID] = new(networkState)
-	}
+	state := s.getNetworkState(key.networkID)
 	if s.streams[key] == nil {
 		s.streams[key] = &stream{
-			caller: caller, node: node, network: network, catalog: protocol.NewLatestCatalog(&network.Catalog), networkState: s.networks[key.networkID],
+			caller: caller, node: node, network: network, catalog: protocol.NewLatestCatalog(&network.Catalog), networkState: state,
 		}
 	}
 	s.streams[key].linkCount++

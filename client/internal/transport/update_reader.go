@@ -78,6 +78,7 @@ func (r *updateReader) applyUpdate(update *traderstream.Update) error {
 		if err := json.Unmarshal(update.Status, status); err != nil {
 			return fmt.Errorf("decode status: %w", err)
 		}
+		r.stream.rulesVersion.Observe(status.RulesVersion, update.IsStale)
 		r.stream.mutex.Lock()
 		r.status, r.broadcastTime = status, time.Time{}
 		r.responseTime = r.roundTripTime + max(r.heartbeat, convertAnnouncedTime(status.HeartbeatMs))

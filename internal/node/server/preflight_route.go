@@ -5,6 +5,8 @@ import (
 	"context"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const preflightOperationID = "get-preflight"
@@ -37,6 +39,9 @@ func (s *Server) getPreflight(ctx context.Context, input *preflightInput) (api.P
 		if err == nil && preflight.Market == nil {
 			return s.getPreflight(ctx, input)
 		}
+	}
+	if err == nil {
+		preflight.RulesVersion, _, err = readState(s, 0, func(state *exchange.State) uint64 { return state.Signers().Parameters()[protocol.RulesVersion] })
 	}
 	if err == nil && input.HasLedgerAccount {
 		preflight.LedgerAccount = new(api.LedgerAccount)

@@ -202,10 +202,10 @@ func (s *Server) buildSessionView() session.View {
 	view.AsOf.Stale = !node.isCurrent() || s.isLedgerSilent() || s.gateway.GetBlockSilence() > s.getSilenceMax()
 	view.BusyHeartbeat = s.computeBusyHeartbeat()
 	view.Fill, view.HasLagged = s.traders.getHeadLoad().fill, s.replayLag.HasLagged(time.Now())
-	if markets := s.marketQuotes.Load(); markets != nil {
-		view.RulesDigest = markets.rulesDigest
-	}
 	status := traderstream.Status{State: node.State, Halt: node.Halt, Settlement: node.Settlement, HeartbeatMs: uint64(view.BusyHeartbeat.Milliseconds())}
+	if markets := s.marketQuotes.Load(); markets != nil {
+		view.RulesDigest, status.RulesVersion = markets.rulesDigest, markets.rulesVersion
+	}
 	if node.State != api.StateLive {
 		status.Detail = node.Detail
 	}

@@ -69,6 +69,7 @@ func newSuccessorGenesis(frozen *frozenExchange) *protocol.Genesis {
 		parameters[protocol.OrdersMax] = min(parameters[protocol.OrdersMax], protocol.NewDefaultParameters()[protocol.OrdersMax])
 	}
 	genesis.Parameters[protocol.RulesVersion], genesis.Parameters[protocol.VenueClosed] = protocol.SupportedRulesVersion, 0
+	genesis.Parameters[protocol.ExchangeIDRequired] = 1 // Otherwise it would execute what was signed for its predecessor.
 	return genesis
 }
 

@@ -1254,6 +1254,8 @@ export interface components {
       ledger_account?: components["schemas"]["LedgerAccount"];
       /** @description Set if the request names a market. */
       market?: components["schemas"]["MarketQuote"];
+      /** @description The parameter of that name. Absent from a node of 0.5.0 or earlier. */
+      rules_version?: number;
       /** @description As in the status. */
       settlement?: components["schemas"]["Settlement"];
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// switchRequest is an operation with which a Trader has set or removed the dead-man switch.
+type switchRequest struct {
+	protocol.ScheduleCancelAll
+	call           *traderCall
+	operationIndex int
+}
+
+// hasFailed reports whether r is known to have left the switch as it was. A fork can still execute a rejected operation, and the
+// switch is then set anyway.
+func (r switchRequest) hasFailed() bool {
+	e := r.call.entry
+	if e.hasFailed {
+		return true
+	}
+	return e.claimed != nil && r.operationIndex < len(e.claimed.Operations) && e.claimed.Operations[r.operationIndex].Status == api.OperationRejected
+}
+
+func (r switchRequest) isRemoval() bool { return r.ScheduleCancelAll == protocol.ScheduleCancelAll{} }
+
+// acceptsConditions reports whether the network's rules have protocol.Conditions, according to the last current node.
+func (s *Sender) acceptsConditions() bool {
+	return s.client != nil && s.rulesVersion.Get() >= protocol.ConditionsRulesVersion
+}
+
+// getExchangeConditions returns the conditions that keep a successor from executing operations. An EVM chain's id names the
+// exchange already, and a key rotation is meant for every exchange.
+func (s *Sender) getExchangeConditions(operations []ledger.Operation) protocol.Conditions {
+	if !s.acceptsConditions() || s.chainID.IsEVM() || slices.ContainsFunc(operations, func(operation ledger.Operation) bool { return operation.Authority != nil }) {
+		return protocol.Conditions{}
+	}
+	return protocol.Conditions{ExchangeID: protocol.ComputeExchangeID(s.network.CustodyAddress)}
+}
+
+// attachExchangeID returns operations with getExchangeConditions.
+func (s *Sender) attachExchangeID(operations []ledger.Operation) []ledger.Operation {
+	return s.getExchangeConditions(operations).Attach(operations)
+}
+
+// attachCallConditions returns the operations of call, which is about to get its sequence number, with all conditions. It also
+// returns its requests for the dead-man switch. It needs the mutex.
+func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Operation, requests []switchRequest) {
+	operations = slices.Clone(call.request.Operations)
+	conditions, acceptsConditions := s.getExchangeConditions(operations), s.acceptsConditions()
+	head, _ := s.heads.GetNewest()
+	if head.IntervalMs == 0 && s.verifier != nil { // No client can verify a header on an EVM chain.
+		head.IntervalMs = s.verifier.Network().Profile.IntervalMs()
+	}
+	nowMs, isDataLane := s.heads.GetTimeMs(time.Now()), call.request.Lane == protocol.LaneData
+	conditions.PlacementDeadline = protocol.NewPlacementDeadline(nowMs, head.IntervalMs)
+	// The ledger orders transactions only within a lane. A switch that ends while the call waits was still meant to cover it.
+	conditions.NeedsSwitch = isDataLane && s.expectsSwitch(nowMs-min(nowMs, uint64(time.Since(call.registration.startTime).Milliseconds())), head.Height)
+	for index := range operations {
+		operation, existing, err := protocol.DecodeWithConditions(operations[index].Data)
+		if err != nil {
+			continue
+		}
+		if acceptsConditions && existing.IsZero() {
+			operations[index].Data = conditions.EncodeOperation(operation)
+		}
+		if delegated, isDelegated := operation.(protocol.Delegated); isDelegated {
+			operation = delegated.Operation
+		}
+		if schedule, isSwitch := operation.(protocol.ScheduleCancelAll); isSwitch {
+			request := switchRequest{schedule, call, index}
+			if conditions.NeedsSwitch = !request.isRemoval(); isDataLane {
+				requests = append(requests, request)
+			}
+		}
+	}
+	return operations, requests
+}
+
+// expectsSwitch reports whether the switch that the Trader has asked for last should run at timeMs and after the block at height.
+func (s *Sender) expectsSwitch(timeMs, height uint64) bool {
+	for _, request := range slices.Backward(s.switchRequests) {
+		if request.hasFailed() {
+			continue
+		}
+		for _, node := range s.nodes {
+			height = max(height, node.height)
+		}
+		return request.Deadline.TimeMs > timeMs || request.Height > height
+	}
+	return false
+}
+
+// recordSwitchRequests appends added, and forgets the requests that can no longer count. It needs the mutex.
+func (s *Sender) recordSwitchRequests(added []switchRequest) {
+	if len(added) == 0 {
+		return
+	}
+	var kept []switchRequest
+	for _, request := range s.switchRequests {
+		switch isDone := request.call.entry.submission.isDone(); {
+		case isDone && request.hasFailed():
+		case isDone:
+			kept = append(kept[:0], request)
+		default:
+			kept = append(kept, request)
+		}
+	}
+	s.switchRequests = append(kept, added...)
+}

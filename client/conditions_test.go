@@ -1,0 +1,87 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// readConditions executes operations, and returns the conditions with which the ledger has included the last.
+func (f *traderFixture) readConditions(operations ...protocol.Operation) protocol.Conditions {
+	f.t.Helper()
+	f.startCall(func() (*api.TransactionLookup, error) { return f.Execute(f.t.Context(), operations...) })
+	f.base.produceBlocks(1)
+	return f.getLastConditions()
+}
+
+func (f *traderFixture) getLastConditions() protocol.Conditions {
+	operations := f.base.executed[len(f.base.executed)-1].Operations
+	_, conditions, err := protocol.DecodeWithConditions(operations[len(operations)-1].Data)
+	require.NoError(f.t, err)
+	return conditions
+}
+
+func TestRunningTraderAttachesConditionsAfterTheirActivation(t *testing.T) {
+	for _, hasStreams := range []bool{true, false} {
+		runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+			f.hasStreams = hasStreams
+			require.Equal(t, protocol.Conditions{}, f.readConditions(protocol.PlaceOrder{}))
+			f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
+			time.Sleep(liveStatusTime)
+			exchangeID := protocol.ComputeExchangeID(testCustody)
+			deadline := protocol.NewPlacementDeadline(uint64(time.Now().UnixMilli()), testBlockIntervalMs)
+			require.Equal(t, protocol.Conditions{ExchangeID: exchangeID, PlacementDeadline: deadline}, f.readConditions(protocol.PlaceOrder{}))
+			require.Equal(t, protocol.Conditions{ExchangeID: exchangeID}, f.readConditions(protocol.CancelOrder{ID: 1}))
+
+			require.Value(f.sender.Send(t.Context(), NewDataRequest(f.key, protocol.PlaceOrder{})))
+			f.base.produceBlocks(1)
+			require.Equal(t, protocol.Conditions{ExchangeID: exchangeID}, f.getLastConditions())
+		})
+	}
+}
+
+func newTestSwitch(duration time.Duration) protocol.ScheduleCancelAll {
+	return protocol.ScheduleCancelAll{Deadline: protocol.NewDeadline(uint64(time.Now().UnixMilli()), uint64(duration.Milliseconds()))}
+}
+
+func TestOrderNeedsTheSwitchWhileThatShouldRun(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
+		needsSwitch := func(preceding ...protocol.Operation) bool {
+			return f.readConditions(append(preceding, protocol.PlaceOrder{})...).NeedsSwitch
+		}
+		require.Equal(t, false, needsSwitch())
+		f.startOperation(newTestSwitch(time.Minute))
+		require.Equal(t, true, needsSwitch())
+		require.Equal(t, false, needsSwitch(protocol.ScheduleCancelAll{}))
+		require.Equal(t, false, needsSwitch())
+
+		outdated := newTestSwitch(time.Second)
+		f.base.produceBlocks(finalBlocks)
+		require.Equal(t, true, needsSwitch(outdated))
+		require.Equal(t, false, needsSwitch())
+
+		f.base.produceBlocks(finalBlocks)
+		f.setBehaviors(reportsRejections)
+		f.readConditions(newTestSwitch(time.Minute))
+		require.Equal(t, false, needsSwitch())
+		require.Equal(t, 2, len(f.sender.switchRequests))
+	})
+}
+
+func TestOrderThatWaitsPastTheEndOfItsSwitchStillNeedsIt(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
+		f.readConditions(newTestSwitch(2 * time.Second))
+		release := f.blockNextPreflight()
+		f.startOrder()
+		time.Sleep(700 * time.Millisecond)
+		release()
+		f.base.produceBlocks(1)
+		f.requireExecuted("ScheduleCancelAll", "PlaceOrder")
+		require.Equal(t, true, f.getLastConditions().NeedsSwitch)
+	})
+}
