@@ -68,13 +68,13 @@ func CheckGenesis(ctx context.Context, endpoint ledgerapi.Client, genesis *proto
 		return details, err
 	}
 	custody, err := endpoint.GetAccountAt(ctx, genesis.Custody.Address, genesis.Start.Height)
-	if errors.Is(err, ledgerapi.ErrPruned) { // A ledger keeps only the records of priority accounts. This check passed at the launch.
+	if errors.Is(err, ledgerapi.ErrPruned) { // A ledger keeps only the records of priority accounts. `kaldera genesis verify` reads the blocks instead.
 		return details, nil
 	}
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) { // An account without an authority is not found.
 		return details, err
 	}
-	return details, compareCustody(genesis, &custody)
+	return details, CompareCustody(genesis, &custody)
 }
 
 // fetchStartHeader reads no body from a ledger that prunes, so that an outage of its archive keeps no node from starting.
@@ -120,7 +120,8 @@ func CompareIdentity(genesis *protocol.Genesis, info *ledger.Info) error {
 	)
 }
 
-func compareCustody(genesis *protocol.Genesis, custody *ledger.Account) error {
+// CompareCustody returns an error unless custody is the account that genesis describes.
+func CompareCustody(genesis *protocol.Genesis, custody *ledger.Account) error {
 	expected := &registry.NewGenesisSet(genesis).Authority
 	if custody.Authority == nil || !custody.Authority.Equal(expected) {
 		return fmt.Errorf("%w: the authority of custody account %s at height %d is not the %d operators' keys with threshold %d",

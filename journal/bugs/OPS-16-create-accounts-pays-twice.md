@@ -15,7 +15,7 @@ The command now sends each transaction once the ledger has the previous one. At 
 
 A third model showed a regression of 4ca7b2a0: one transfer of the funding key during each listing made all 10 attempts fail. The error could also deny that accounts had been created.
 After a refusal the command now lists and pays a quarter as many holders, at least 80, and doubles that number after a success. The error has no count, and its hint says that accounts may exist.
-`TestCreateAccountsListsFewerHoldersIfTheFundingKeySendsATransferDuringEachLongListing` fails without that change. A version with 240 holders once took over 20 s under the race detector, for an unknown reason; 120 runs of this one took at most 2.6 s. [OPS-260](OPS-260-create-accounts-with-a-busy-funding-key.md) is the rest.
+`TestCreateAccountsListsFewerHoldersIfTheFundingKeySendsATransferDuringEachLongListing` fails without that change. A version with 240 holders once took over 20 s under the race detector, for an unknown reason; 120 runs of this one took at most 2.6 s. [OPS-260](OPS-260-create-accounts-with-a-busy-funding-key.md) is the rest, and its fix later replaced these batches and their test.
 
 **Cost.** Each batch waits for finality. A transfer during each of 10 consecutive listings still ends the command, which can be repeated. Two round trips for every 5 holders. By calculation, the command fills the blocks only up to a round-trip time of 15 ms.
 A transaction in transit still pays its one base unit to a holder whose account somebody else has created since.

@@ -3,7 +3,6 @@ package launch
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -336,37 +335,31 @@ func TestRepeatedCreateAccountsPaysNoHolderTwiceAfterAnotherTransferOfTheFunding
 	}
 }
 
-func TestCreateAccountsListsFewerHoldersIfTheFundingKeySendsATransferDuringEachLongListing(t *testing.T) {
+// busyFundingLedger lets the funding key send a transfer whenever the account of holder is read.
+type busyFundingLedger struct {
+	ledgerapi.Client
+	holder       ledger.Address
+	sendTransfer func()
+}
+
+func (l busyFundingLedger) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
+	if address == l.holder {
+		l.sendTransfer()
+	}
+	return l.Client.GetAccount(ctx, address)
+}
+
+func TestCreateAccountsPaysEachHolderOnceIfTheFundingKeySendsATransferDuringEveryListing(t *testing.T) {
 	f := newLaunchFixture(t)
-	for index := range byte(batchSizeMin + 1) {
+	for index := range byte(3 * transfersPerTransaction) {
 		f.tokens = append(f.tokens, protocol.Allocation{Owner: ledger.Address{9, index}, Balances: f.tokens[0].Balances})
 	}
 	genesis := require.Value(f.assemble()).Genesis
 	f.options.FundingKey = replaytest.TraderKey(1)
-	f.options.ReportProgress = func(message string) {
-		if strings.HasPrefix(message, fmt.Sprintf("creating %d ", batchSizeMin+1)) {
-			f.submitPayment(bob, alice, f.options.FundingKey)
-		}
-	}
+	f.options.Ledger = busyFundingLedger{f.Client, f.tokens[1].Owner, func() { f.submitPayment(bob, alice, f.options.FundingKey) }}
 	require.NoError(t, f.createHolderAccounts(genesis))
 	for _, allocation := range f.tokens[1:] {
 		require.Equal(t, 1, require.Value(f.Client.GetAccount(t.Context(), allocation.Owner)).Balances["COIN"])
-	}
-}
-
-// This is the expected failure of OPS-260.
-func TestCreateAccountsIsExpectedToFailIfTheFundingKeySendsATransferDuringEveryListing(t *testing.T) {
-	f := newLaunchFixture(t)
-	f.tokens[0].Owner = carol
-	genesis := require.Value(f.assemble()).Genesis
-	f.options.FundingKey = replaytest.TraderKey(1)
-	f.options.ReportProgress = func(message string) {
-		if strings.HasPrefix(message, "creating") {
-			f.submitPayment(bob, alice, f.options.FundingKey)
-		}
-	}
-	if err := f.createHolderAccounts(genesis); !isSequenceTaken(err) {
-		t.Fatalf("the error is %v, but OPS-260 is marked as expected to fail with a taken sequence number", err)
 	}
 }
 

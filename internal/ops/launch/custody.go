@@ -1,9 +1,11 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
@@ -21,15 +23,16 @@ var (
 // sumPaidIn returns the coins that each address has sent to custody up to custody.Height. The address
 // is public before the launch, so refusing a non-empty account would let anyone block it with dust.
 func (o *Options) sumPaidIn(ctx context.Context, catalog *protocol.Catalog, custody *ledger.Account) (balanceSheet, error) {
+	transfers, searchedFrom, err := o.listIndexedTransfers(ctx, custody.Address)
+	if err != nil {
+		return nil, err
+	}
 	paidIn := newBalanceSheet(catalog)
-	for cursor, hasMore := "", true; hasMore; hasMore = cursor != "" {
-		page, err := o.Ledger.ListTransfers(ctx, custody.Address, cursor, ledgerapi.PageLengthMax)
-		if err != nil {
-			return nil, err
-		}
-		for _, transfer := range page.Transfers {
-			if transfer.From == custody.Address {
-				return nil, fmt.Errorf("custody account %s made a payment in block %d; "+
+	var paymentErr error
+	addTransfers := func(transfers []ledgerapi.Transfer) {
+		for _, transfer := range transfers {
+			if transfer.From == custody.Address && paymentErr == nil {
+				paymentErr = fmt.Errorf("custody account %s made a payment in block %d; "+
 					"a launch needs an account that has made none",
 					custody.Address, transfer.Height)
 			}
@@ -37,16 +40,48 @@ func (o *Options) sumPaidIn(ctx context.Context, catalog *protocol.Catalog, cust
 				paidIn[coin].add(transfer.From, transfer.Amount)
 			}
 		}
-		cursor = page.NextCursor
 	}
+	addTransfers(transfers)
+	var sentCount uint64
+	for _, sequence := range custody.Sequences {
+		sentCount += sequence
+	}
+	// A transaction other than a handover may be a payment, which only the whole chain rules out.
+	isDone := func() bool {
+		return paymentErr != nil || (sentCount <= custody.AuthorityVersion && checkExplained(catalog, custody, paidIn) == nil)
+	}
+	if searchedFrom > 0 && !isDone() {
+		o.ReportProgress(fmt.Sprintf("searching the blocks below %d for transfers to custody", searchedFrom))
+		err = scanBackward(ctx, o.Ledger, custody.Address, searchedFrom-1, func(transaction custodyTransaction) bool {
+			addTransfers(transaction.listTransfers(custody.Address))
+			return isDone()
+		})
+	}
+	return paidIn, cmp.Or(err, paymentErr, checkExplained(catalog, custody, paidIn))
+}
+
+// listIndexedTransfers returns every transfer of address from block searchedFrom on, below which the ledger's index has expired.
+func (o *Options) listIndexedTransfers(ctx context.Context, address ledger.Address) (transfers []ledgerapi.Transfer, searchedFrom uint64, _ error) {
+	for cursor, hasMore := "", true; hasMore; hasMore = cursor != "" {
+		page, err := o.Ledger.ListTransfers(ctx, address, cursor, ledgerapi.PageLengthMax)
+		if err != nil {
+			return nil, 0, err
+		}
+		transfers, cursor, searchedFrom = append(transfers, page.Transfers...), page.NextCursor, page.SearchedFrom
+	}
+	// More of the index can expire between two pages.
+	return slices.DeleteFunc(transfers, func(transfer ledgerapi.Transfer) bool { return transfer.Height < searchedFrom }), searchedFrom, nil
+}
+
+func checkExplained(catalog *protocol.Catalog, custody *ledger.Account, paidIn balanceSheet) error {
 	for index, asset := range catalog.Assets {
 		if balance, explained := custody.Balances[asset.Symbol], paidIn[index].sum(); asset.IsCoin && balance != explained {
-			return nil, fmt.Errorf("custody account %s holds %d base units of %s, but transfers explain %d; "+
+			return fmt.Errorf("custody account %s holds %d base units of %s, but transfers explain %d; "+
 				"a launch needs an account that started empty",
 				custody.Address, balance, asset.Symbol, explained)
 		}
 	}
-	return paidIn, nil
+	return nil
 }
 
 // checkNotStarted refuses a second genesis for an exchange whose nodes have run since the handover. Both would be valid

@@ -8,8 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kaldera-market/kaldera/internal/core/event"
-	"github.com/kaldera-market/kaldera/internal/node"
+	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -37,30 +36,28 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 		if frozen.watch != nil {
 			report.UnknownRulesHeight = frozen.chain.Head().Height + 1
 		}
-		return result.balances, result.debitBonds(genesis.Operators)
+		return selectActivated(frozen, result.balances), result.debitBonds(genesis.Operators)
 	}
 	summary, err := options.completeGenesis(ctx, genesis, allocate)
 	if err != nil {
 		return nil, err
 	}
 	summary.Restitution = report
-	return summary, checkTokensConserved(halted, frozen.chain.State().GetExposure(), genesis)
+	return summary, checkTokensConserved(halted, frozen.chain.State(), genesis)
 }
 
-// newSuccessorGenesis returns the frozen catalog without its closed markets, the parameters, the median prices of the primary
-// markets, and the newest rules, since earlier rules have known faults.
+// newSuccessorGenesis returns the frozen catalog without its closed markets and the tokens of lapsed listings, the parameters, the
+// median prices, and the newest rules, since earlier rules have known faults.
 func newSuccessorGenesis(frozen *frozenExchange) *protocol.Genesis {
 	registry := frozen.chain.State().Signers()
 	genesis := &protocol.Genesis{Catalog: registry.BuildCatalog(), Parameters: registry.Parameters()}
 	genesis.SetProfile(registry.Profile())
-	markets := genesis.Markets
-	genesis.Markets = nil
+	assets, markets := genesis.Assets, genesis.Markets
+	genesis.Assets, genesis.Markets = selectActivated(frozen, assets), nil
 	for index, market := range markets {
-		status := registry.GetMarketStatus(protocol.MarketID(index))
-		if market.InitialPrice, market.LimitBasisPoints = registry.Prices()[index], status.LimitBasisPoints; !market.IsListed() && !status.IsClosed {
-			market.InitialPrice = frozen.prices.computeMedian(index)
-		}
-		if !status.IsClosed {
+		if status := registry.GetMarketStatus(protocol.MarketID(index)); !status.IsClosed {
+			market.Token, _ = genesis.FindAsset(assets[market.Token].Symbol) // The token of an open market is activated.
+			market.InitialPrice, market.LimitBasisPoints = frozen.prices.computeMedian(index), status.LimitBasisPoints
 			genesis.Markets = append(genesis.Markets, market)
 		}
 	}
@@ -79,7 +76,7 @@ func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesi
 			"every operator must make one for a new account",
 			halted.Custody.Address)
 	}
-	details, err := node.CheckGenesis(ctx, o.Ledger, halted)
+	details, err := checkGenesis(ctx, o.Ledger, halted)
 	if err != nil {
 		return nil, err
 	}
@@ -108,16 +105,18 @@ func (o *Options) replayUntil(ctx context.Context, frozen *frozenExchange, final
 	})
 }
 
-func checkTokensConserved(halted *protocol.Genesis, frozen event.Exposure, successor *protocol.Genesis) error {
-	before, after := make([]uint64, len(successor.Assets)), successor.ComputeSupplies()
-	copy(before, halted.ComputeSupplies())
-	for index, asset := range successor.Assets {
-		if asset.IsListed() {
-			before[index] = frozen.Idle[index] + frozen.Held[index] + frozen.Fees[index]
+func checkTokensConserved(halted *protocol.Genesis, frozen *exchange.State, successor *protocol.Genesis) error {
+	initialSupplies, successorSupplies, exposure := halted.ComputeSupplies(), successor.ComputeSupplies(), frozen.GetExposure()
+	for index, asset := range frozen.Catalog().Assets {
+		before, after := exposure.Idle[index]+exposure.Held[index]+exposure.Fees[index], uint64(0)
+		if !asset.IsListed() {
+			before = initialSupplies[index]
 		}
-		if !asset.IsCoin && before[index] != after[index] {
-			return fmt.Errorf("the export changes the supply of %s from %d to %d base units",
-				asset.Symbol, before[index], after[index])
+		if successorIndex, err := successor.FindAsset(asset.Symbol); err == nil {
+			after = successorSupplies[successorIndex]
+		}
+		if !asset.IsCoin && before != after {
+			return fmt.Errorf("the export changes the supply of %s from %d to %d base units", asset.Symbol, before, after)
 		}
 	}
 	return nil

@@ -55,3 +55,53 @@ func TestSuccessorKeepsListedTokensAndOmitsDelistedMarkets(t *testing.T) {
 	require.Equal(t, vote.NewAsset(), successor.Assets[5])
 	require.Equal(t, []protocol.Market{vote.Markets[replaytest.USD].NewMarket(5, replaytest.USD)}, successor.Markets[5:])
 }
+
+// listToken lets every operator vote for a token, and returns the vote. Its activation comes extraBlocks after the earliest one.
+func (f *theftFixture) listToken(symbol string, extraBlocks uint64) protocol.ListingVote {
+	vote := protocol.ListingVote{
+		Symbol: symbol, Token: protocol.TokenTerms{Issuer: alice, SupplyMax: 9, InitialSupply: 5},
+		ActivationHeight: f.Height() + uint64(len(f.genesis.Operators)) + f.genesis.Parameters[protocol.NoticeBlocks] + protocol.ListingDelayBlocks + extraBlocks,
+	}
+	vote.Markets[replaytest.USD] = protocol.MarketTerms{TickSize: 1, LotSize: 1, OrderValueMin: 1, InitialPrice: 700, LimitBasisPoints: 25}
+	for _, operator := range f.genesis.Operators {
+		f.applyBlock(f.NewOperations(operator.Owner, vote))
+	}
+	return vote
+}
+
+func TestSuccessorOmitsATokenWhoseListingWasNotActivated(t *testing.T) {
+	for _, extraBlocks := range []uint64{0, 1} {
+		f := newTheftFixture(t)
+		lapsed, vote := f.listToken("OLD", 10), f.listToken("GEM", 0)
+		for f.Height()+1+extraBlocks < lapsed.ActivationHeight {
+			f.applyBlock()
+		}
+		f.applyBlock(f.newTheft(thiefRecipient, 1))
+		for range 3 {
+			f.applyBlock()
+		}
+		successor := newSuccessorGenesis(f.frozen)
+		require.NoError(t, successor.Catalog.Validate())
+		f.export(0)
+		require.Equal(t, []protocol.Asset{vote.NewAsset()}, successor.Assets[5:])
+		require.Equal(t, []protocol.Market{vote.Markets[replaytest.USD].NewMarket(5, replaytest.USD)}, successor.Markets[6:])
+	}
+}
+
+func TestSuccessorIgnoresTheThievesLastPriceOfAListedMarket(t *testing.T) {
+	const market = 6
+	f := newTheftFixture(t)
+	for activationHeight := f.listToken("GEM", 0).ActivationHeight; f.Height() < activationHeight; {
+		f.applyBlock()
+	}
+	for _, operator := range f.genesis.Operators[1:] {
+		f.applyBlock(f.NewOperations(operator.Owner, protocol.PriceFeed{Prices: make([]uint64, market)},
+			protocol.ListedPriceFeed{Prices: []protocol.MarketPrice{{Market: market, Price: 1}}}))
+	}
+	for range 50 {
+		f.applyBlock()
+	}
+	require.Equal(t, 1, f.frozen.chain.State().Signers().Prices()[market])
+	f.applyBlock(f.newTheft(thiefRecipient, 1))
+	require.Equal(t, 700, newSuccessorGenesis(f.frozen).Markets[market].InitialPrice)
+}

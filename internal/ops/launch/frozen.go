@@ -29,6 +29,8 @@ type frozenExchange struct {
 	lateBatches []*payout.Batch
 	// prices ends with the last block before the exchange froze.
 	prices *priceHistory
+	// isActivated marks, by AssetID, the assets of the genesis and the tokens whose listing has been activated.
+	isActivated [protocol.AssetsMax]bool
 	// stolenCoins holds what each address has of the unsealed payments. Every transfer moves such coins first.
 	stolenCoins balanceSheet
 	// Since the exchange froze, each address has sent custody the stolen coins of recycledDeposits and the other coins of lateDeposits.
@@ -45,11 +47,15 @@ func newFrozenExchange(genesis *protocol.Genesis) (*frozenExchange, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &frozenExchange{
+	frozen := &frozenExchange{
 		chain: chain, head: genesis.Start, prices: newPriceHistory(genesis),
 		lateDeposits: newBalanceSheet(&genesis.Catalog), unsealedPayments: newBalanceSheet(&genesis.Catalog),
 		stolenCoins: newBalanceSheet(&genesis.Catalog), recycledDeposits: newBalanceSheet(&genesis.Catalog),
-	}, nil
+	}
+	for asset := range genesis.Assets {
+		frozen.isActivated[asset] = true
+	}
+	return frozen, nil
 }
 
 // getTheft returns nil until custody sends a transaction that the replay has not sealed.
@@ -79,8 +85,12 @@ func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
 		return nil
 	}
 	if f.watch == nil {
+		scheduled := f.chain.State().Signers().ScheduledListings()
 		events, err := f.chain.ApplyVerified(verified)
 		if !errors.Is(err, replay.ErrUpgradeRequired) {
+			if err == nil {
+				f.recordMarketChanges(block.Height, scheduled)
+			}
 			if err == nil && events.Theft != nil {
 				f.recordTransfers(block, events.Executed)
 			} else if err == nil {
@@ -93,6 +103,44 @@ func (f *frozenExchange) applyFinalBlock(encoded []byte) error {
 	f.watch.ObserveFinalBlock(block)
 	f.recordTransfers(block, nil)
 	return nil
+}
+
+// recordMarketChanges follows the block at height. scheduled holds the listings that were waiting before it.
+func (f *frozenExchange) recordMarketChanges(height uint64, scheduled []registry.ScheduledListing) {
+	signers := f.chain.State().Signers()
+	catalog := signers.Catalog()
+	for index := range scheduled {
+		vote := &scheduled[index].Vote
+		if vote.ActivationHeight != height {
+			continue
+		}
+		token, exists := vote.LocateToken(catalog)
+		// A listing lapses in a block that freezes or closes the exchange. A delisting can close its market in the same block.
+		if exposure := f.chain.State().GetExposure(); exists && exposure.Idle[token]+exposure.Held[token] > 0 {
+			f.isActivated[token] = true
+		}
+		for coin, terms := range vote.Markets {
+			if market, found := catalog.FindPair(token, protocol.AssetID(coin)); found && !terms.IsZero() && !signers.GetMarketStatus(market).IsClosed {
+				f.isActivated[token] = true
+				f.prices.openMarket(int(market), terms.InitialPrice)
+			}
+		}
+	}
+	for market := range catalog.Markets {
+		if signers.GetMarketStatus(protocol.MarketID(market)).IsClosed {
+			f.prices.closeMarket(market)
+		}
+	}
+}
+
+// selectActivated returns the elements of values, which are indexed by AssetID, for the assets that a successor has.
+func selectActivated[T any](f *frozenExchange, values []T) (selected []T) {
+	for asset, value := range values {
+		if f.isActivated[asset] {
+			selected = append(selected, value)
+		}
+	}
+	return selected
 }
 
 // recordTransfers takes the batches of block that the state has marked as paid in executed.

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldera-market/kaldera/client"
-	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -24,8 +24,6 @@ const (
 	concurrentReadsMax = 16
 	// fundingAttemptsMax bounds the consecutive attempts that create no account while other transactions of the funding key take the sequence numbers.
 	fundingAttemptsMax = 10
-	// batchSizeMin is the lower bound of the addresses that an attempt lists after a refusal.
-	batchSizeMin = 5 * concurrentReadsMax
 )
 
 // HolderAccounts is the result of CreateHolderAccounts.
@@ -40,7 +38,7 @@ type HolderAccounts struct {
 // operation without one. It uses Ledger, FundingKey, IsDryRun and ReportProgress of options, and can be repeated.
 func CreateHolderAccounts(ctx context.Context, options *Options, genesis *protocol.Genesis) (HolderAccounts, error) {
 	result := HolderAccounts{HolderCount: len(genesis.Allocations)}
-	if _, err := node.CheckGenesis(ctx, options.Ledger, genesis); err != nil {
+	if _, err := checkGenesis(ctx, options.Ledger, genesis); err != nil {
 		return result, err
 	}
 	for allocations := range slices.Chunk(genesis.Allocations, accountsPerRound) {
@@ -77,35 +75,58 @@ func (o *Options) createOperatorAccounts(ctx context.Context, genesis *protocol.
 // createMissingAccounts returns how many of addresses had no account, and creates those unless IsDryRun is set.
 //
 // A transaction of an interrupted run can reach the ledger at any time. So the transfers take the sequence numbers
-// from before the listing: only one of two transactions that pay the same addresses can execute.
-func (o *Options) createMissingAccounts(ctx context.Context, genesis *protocol.Genesis, addresses []ledger.Address) (missingCount int, err error) {
-	for attempt, batchSize := 1, len(addresses); len(addresses) > 0; attempt++ {
-		funder, err := o.waitForPendingFunding(ctx)
-		if err != nil {
+// from before the listing: only one of two transactions that pay the same addresses can execute. If another transaction has
+// taken them, the few blocks since then bring the listing up to date.
+func (o *Options) createMissingAccounts(ctx context.Context, genesis *protocol.Genesis, addresses []ledger.Address) (missingCount int, _ error) {
+	funder, err := o.waitForPendingFunding(ctx)
+	if err != nil {
+		return 0, err
+	}
+	missing, err := o.listMissingAccounts(ctx, addresses)
+	if missingCount = len(missing); err != nil || o.IsDryRun || missingCount == 0 {
+		return missingCount, err
+	}
+	coin, err := o.selectFundingCoin(ctx, genesis, missing)
+	if err != nil {
+		return missingCount, err
+	}
+	o.ReportProgress(fmt.Sprintf("creating %d ledger accounts with one base unit of %s each", missingCount, coin))
+	for attempt := 1; ; attempt++ {
+		if err := o.createAccounts(ctx, coin, missing, funder); !isSequenceTaken(err) || attempt == fundingAttemptsMax {
 			return missingCount, err
 		}
-		batch := addresses[:min(batchSize, len(addresses))]
-		missing, err := o.listMissingAccounts(ctx, batch)
-		missingCount = max(missingCount, len(missing)) // The first batch has all addresses.
-		if err != nil || o.IsDryRun {
+		firstHeight, previousCount := ledger.ComputeFinalHeight(funder.Height)+1, len(missing)
+		if funder, err = o.waitForPendingFunding(ctx); err != nil {
 			return missingCount, err
 		}
-		if len(missing) < len(batch) {
-			attempt = 1
-		}
-		addresses = addresses[len(batch):]
-		funder.PendingSequences = funder.Sequences
-		switch err := o.createAccounts(ctx, genesis, missing, funder); {
-		case err == nil:
-			attempt, batchSize = 0, 2*batchSize
-		case isSequenceTaken(err) && attempt < fundingAttemptsMax:
-			// A shorter listing leaves less time for another transaction to take the sequence number.
-			addresses, batchSize = slices.Concat(missing, addresses), max(len(batch)/4, batchSizeMin)
-		default:
+		if missing, err = o.removeRecipients(ctx, missing, firstHeight, funder.Height); err != nil {
 			return missingCount, err
+		}
+		if len(missing) < previousCount {
+			attempt = 0
 		}
 	}
-	return missingCount, nil
+}
+
+// removeRecipients returns addresses without those that a block from firstHeight to lastHeight pays.
+func (o *Options) removeRecipients(ctx context.Context, addresses []ledger.Address, firstHeight, lastHeight uint64) ([]ledger.Address, error) {
+	paidHeights := map[ledger.Address]uint64{}
+	err := ledger.FollowBlockRange(ctx, o.Ledger, firstHeight, lastHeight, func(header *ledger.Header, encoded []byte) error {
+		block, err := ledger.DecodeBlock(encoded)
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(paidHeights, func(_ ledger.Address, height uint64) bool { return height >= header.Height }) // A fork has replaced them.
+		for index := range block.Transactions {
+			for _, operation := range block.Transactions[index].Operations {
+				if transfer := operation.Transfer; transfer != nil && paidHeights[transfer.To] == 0 {
+					paidHeights[transfer.To] = header.Height
+				}
+			}
+		}
+		return nil
+	})
+	return slices.DeleteFunc(addresses, func(address ledger.Address) bool { return paidHeights[address] > 0 }), err
 }
 
 func isSequenceTaken(err error) bool {
@@ -154,25 +175,21 @@ func (o *Options) listMissingAccounts(ctx context.Context, addresses []ledger.Ad
 	return missing, nil
 }
 
-// createAccounts pays one base unit to each of missing, from the sequence numbers of funder on, and waits until that is final.
-func (o *Options) createAccounts(ctx context.Context, genesis *protocol.Genesis, missing []ledger.Address, funder ledger.Account) error {
+// createAccounts pays one base unit of coin to each of missing, from the sequence numbers of funder on, and waits until that is final.
+func (o *Options) createAccounts(ctx context.Context, coin string, missing []ledger.Address, funder ledger.Account) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	coin, err := o.selectFundingCoin(ctx, genesis, missing)
-	if err != nil {
-		return err
-	}
+	funder.PendingSequences = funder.Sequences
 	transfers := make([]ledger.Transfer, len(missing))
 	for index, address := range missing {
 		transfers[index] = ledger.Transfer{To: address, Coin: coin, Amount: 1}
 	}
-	o.ReportProgress(fmt.Sprintf("creating %d ledger accounts with one base unit of %s each", len(missing), coin))
 	var requests []client.Request
 	for chunk := range slices.Chunk(transfers, transfersPerTransaction) {
 		requests = append(requests, client.NewTransferRequest(o.FundingKey, chunk...))
 	}
-	_, err = o.sendUntilFinal(ctx, &funder, requests...)
+	_, err := o.sendUntilFinal(ctx, &funder, requests...)
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -74,8 +73,8 @@ func (f *theftFixture) export(coinsPaidIn uint64) *restitution {
 	paidIn[replaytest.Coin].add(insurer, coinsPaidIn)
 	result := computeRestitution(f.frozen, paidIn, successor)
 	err := result.debitBonds(successor.Operators)
-	successor.Allocations = result.balances.listAllocations()
-	err = errors.Join(err, checkTokensConserved(f.genesis, event.Exposure{}, successor))
+	successor.Allocations = balanceSheet(selectActivated(f.frozen, result.balances)).listAllocations()
+	err = errors.Join(err, checkTokensConserved(f.genesis, f.frozen.chain.State(), successor))
 	if err != nil {
 		f.t.Fatal(err)
 	}

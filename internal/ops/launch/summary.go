@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/registry"
-	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -74,7 +73,7 @@ func Verify(ctx context.Context, base ledgerapi.Client, genesis *protocol.Genesi
 	if err := checkEntries(genesis, entries); err != nil {
 		return nil, err
 	}
-	details, err := node.CheckGenesis(ctx, base, genesis)
+	details, err := checkGenesis(ctx, base, genesis)
 	if err != nil {
 		return nil, err
 	}
