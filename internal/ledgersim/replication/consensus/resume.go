@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,7 @@ func (s *Storage) Recover(waivers Waivers) error {
 		return err
 	}
 	s.mutex.Lock()
-	s.watermark.Recovery = Recovery{Last: own.Last, Waivers: waivers}
+	s.watermark.Recovery, s.watermark.AdoptedLast = Recovery{Last: own.Last, Waivers: waivers}, store.Position{}
 	s.mutex.Unlock()
 	return s.revokeConfirmation(errRecovered)
 }
@@ -123,7 +124,8 @@ func (s *Storage) resumeLedger(ctx context.Context, remote Remote, answers surve
 	newest := selectNewest(answers.statuses)
 	if own.Last != newest[0].Last {
 		s.proposals.withdrawProposal()
-		return s.adoptLog(ctx, remote, newest[0])
+		adoptionErr := s.adoptLog(ctx, remote, newest[0])
+		return cmp.Or(s.saveAdoptedLast(), adoptionErr)
 	}
 	quorums := answers.listQuorums()
 	candidates := slices.DeleteFunc(newest, func(status Status) bool { return status.Nonce == 0 || !quorums.includesVoter(status) })
@@ -230,6 +232,18 @@ func (s *Storage) adoptLog(ctx context.Context, remote Remote, newest Status) er
 		}
 	}
 	return wrapNotJoined(s.unconfirmedCause, fmt.Errorf("it copies the newer log of replica %d", newest.Index))
+}
+
+// saveAdoptedLast keeps a Recovery valid through a restart of the process, after adoptLog has changed the log.
+func (s *Storage) saveAdoptedLast() error {
+	last := s.GetStatus().Last
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.watermark.Recovery == (Recovery{}) {
+		return nil
+	}
+	s.watermark.AdoptedLast = last
+	return s.config.Watermarks.SaveWatermark(s.watermark)
 }
 
 // enterGroup confirms a member of resumed.

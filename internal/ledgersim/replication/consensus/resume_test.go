@@ -578,3 +578,22 @@ func TestObjectionNamesTheReplicaThatHasTheBlocks(t *testing.T) {
 	c.expectNextBlock(objectionWindowMs)
 	c.expectFinalBlock(lost)
 }
+
+func TestRecoveryOutlastsARestartAfterTheCopyOfANewerLog(t *testing.T) {
+	c := newSignedCluster(t, 3)
+	c.restoreBackups(c.replicas[1])
+	c.cutAllPower()
+	final, recovered := c.head.getFinal(), c.replicas[:2]
+	c.setReachableSigners(0)
+	c.recoverReplicas(consensus.Waivers{}, recovered...)
+	c.startReplicas(recovered...)
+	c.expectStallOfRunning("start their nodes")
+	c.replicas[1].killProcess()
+	c.startReplicas(c.replicas[1])
+	c.runFor(stallMs)
+	c.setReachableSigners(signerCount)
+	head := c.head
+	c.runFor(stallMs)
+	require.Equal(t, true, c.head.Height > head.Height)
+	c.expectFinalBlock(final)
+}

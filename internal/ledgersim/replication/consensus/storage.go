@@ -121,8 +121,8 @@ func OpenStorage(config Config) (s *Storage, err error) {
 		return nil, err
 	}
 	last := s.GetStatus().Last
-	if s.watermark.Recovery.Last != last {
-		s.watermark.Recovery = Recovery{} // The operator decided about another directory.
+	if adopted := s.watermark.AdoptedLast; s.watermark.Recovery.Last != last && (adopted != last || adopted == store.Position{}) {
+		s.watermark.Recovery, s.watermark.AdoptedLast = Recovery{}, store.Position{} // The operator decided about another directory.
 	}
 	isNewLedger := config.IsFirstStart && s.watermark == (Watermark{})
 	if isNewLedger && config.ReplicaCount == 1 {
