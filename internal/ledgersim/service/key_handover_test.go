@@ -130,3 +130,12 @@ func TestLargestAuthorityApprovesAHandoverAndTheLargestReportIsRead(t *testing.T
 	}
 	servicetest.ExpectStatusCode(t, f.Client.SendReport(t.Context(), largest), http.StatusGone)
 }
+
+func TestHandoverIsRefusedOnceTheLoadedNextKeyIsDeleted(t *testing.T) {
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	saveNextKey(t, f.Directory)
+	f.RestartServer()
+	require.NoError(t, os.Remove(filepath.Join(f.Directory, datadir.NextKeyFileName)))
+	_, err := handOverKey(f, ledgertest.NewProducerKey(), f.Keys[0])
+	require.ErrorContains(t, err, "has no producer-next.key")
+}

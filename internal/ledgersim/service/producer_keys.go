@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -67,18 +68,36 @@ func (r *replica) getHeadKey() (*ledger.PrivateKey, ledger.Handovers, error) {
 func (r *replica) loadNextKey() error {
 	r.keys.mutex.Lock()
 	defer r.keys.mutex.Unlock()
-	next, err := keyfile.Load(r.directory.JoinPath(datadir.NextKeyFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	path := r.directory.JoinPath(datadir.NextKeyFileName)
+	next, err := keyfile.Load(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	// A handover that is not final yet still needs the key that was loaded for it.
 	if r.feed != nil && r.keys.next != nil && r.feed.GetTip().GetHead().Handovers.GetLast().Key == r.keys.next.PublicKey() {
 		return nil
 	}
+	if err != nil {
+		if r.keys.next == nil {
+			return nil
+		}
+		r.keys.next = nil
+		return r.peers.SetKeys(r.keys.current)
+	}
+	// The operator's copy may be only in the page cache, and no replica can start without it after a handover.
+	if err := syncFile(path); err != nil {
+		return err
+	}
 	r.keys.next = next
 	return r.peers.SetKeys(r.keys.current, next)
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), fileio.SyncDirectory(filepath.Dir(path)))
 }
 
 // runKeyRetirement returns when the replica stops.
