@@ -26,6 +26,9 @@ const (
 	retainedBytesMax   = 64 << 20
 )
 
+// raftCorruptionMarkerName tells the next start about damage among discarded entries, which only a compaction reads.
+const raftCorruptionMarkerName = "corrupt"
+
 // Position identifies an entry of the Raft log.
 type Position struct {
 	Index uint64 `json:"index"`
@@ -65,8 +68,13 @@ type RaftLog struct {
 
 // OpenRaftLog opens or creates the log in directory.
 func OpenRaftLog(fileSystem vfs.FS, directory string) (*RaftLog, error) {
+	markerPath := fileSystem.PathJoin(directory, raftCorruptionMarkerName)
+	if _, err := fileSystem.Stat(markerPath); err == nil {
+		return nil, fmt.Errorf("%w: an earlier run has left %s; remove it if the damaged file was restored", errCorrupt, markerPath)
+	}
 	var isLoaded atomic.Bool // Until then, the failed read is returned.
 	database, err := openDatabase(fileSystem, directory, func(err error) {
+		err = errors.Join(err, createMarker(fileSystem, markerPath))
 		if isLoaded.Load() {
 			pebble.DefaultLogger.Fatalf("%v", err)
 		}
@@ -80,6 +88,15 @@ func OpenRaftLog(fileSystem vfs.FS, directory string) (*RaftLog, error) {
 	}
 	isLoaded.Store(true)
 	return log, nil
+}
+
+// createMarker does not sync: after a power loss, a compaction finds the damage again.
+func createMarker(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // Close releases the database.

@@ -1,9 +1,13 @@
 package store
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -94,4 +98,29 @@ func TestDiscardedEntriesAreAlsoDeletedAsOneRange(t *testing.T) {
 	require.Equal(t, true, errors.Is(err, ErrNotFound))
 	require.NoError(t, log.loadContents())
 	require.Equal(t, retainedEntriesMax+1, len(require.Value(log.ListEntriesAfter(retainedEntriesMax))))
+}
+
+// The first start runs in a child process, because the compaction ends it.
+func TestDamageAmongDiscardedEntriesFailsTheNextStart(t *testing.T) {
+	const variable = "KALDERA_TEST_RAFT_DIRECTORY"
+	if directory := os.Getenv(variable); directory != "" {
+		log := require.Value(OpenRaftLog(vfs.Default, directory))
+		_ = log.database.Compact(t.Context(), []byte{0}, []byte{0xFF}, false) // The parent checks the exit code.
+		return
+	}
+	directory, data := t.TempDir(), make([]byte, 64<<10)
+	rand.Read(data)
+	log := require.Value(OpenRaftLog(vfs.Default, directory))
+	require.NoError(t, errors.Join(log.SaveEntries(newEntries(1, 1, 8, data), 0), log.SaveEntries(newEntries(1, 9, 9, nil), 0), log.database.Flush()))
+	require.NoError(t, errors.Join(log.ResumeAt(Position{Index: 8, Term: 1}, newEntries(1, 9, 9, nil)), log.Close()))
+	path := require.Value(filepath.Glob(filepath.Join(directory, "*.sst")))[0]
+	content := require.Value(os.ReadFile(path))
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), variable+"="+directory)
+	require.ErrorContains(t, child.Run(), "exit status")
+	_, err := OpenRaftLog(vfs.Default, directory)
+	require.ErrorContains(t, err, "an earlier run has left")
+	require.Equal(t, true, IsCorruption(err))
 }
