@@ -37,11 +37,11 @@ type Discovery struct {
 	clients map[string]*Client
 }
 
-// Load precedes Run. It ignores a file that is absent, damaged or from another ledger.
+// Load precedes Run. It ignores a file that is absent, damaged or from another ledger. It accepts a key that has retired since the list was saved.
 func (d *Discovery) Load() {
 	var saved ledgerapi.Replicas
 	if encoded, err := fileio.ReadText(d.Path); err == nil && json.Unmarshal(encoded, &saved) == nil {
-		d.adoptList(saved)
+		d.adoptList(saved, d.Producer.GetFirstKey())
 	}
 }
 
@@ -49,7 +49,7 @@ func (d *Discovery) Load() {
 func (d *Discovery) Run(ctx context.Context) {
 	for isSaved := true; wait.Sleep(ctx, discoveryInterval); {
 		for _, listed := range d.fetchLists(ctx) {
-			isSaved = !d.adoptList(listed) && isSaved
+			isSaved = !d.adoptList(listed, d.Producer) && isSaved
 		}
 		if !isSaved && d.Path != "" {
 			encoded, _ := json.Marshal(d.known) // No field can fail to encode.
@@ -79,10 +79,11 @@ func (d *Discovery) fetchLists(ctx context.Context) []ledgerapi.Replicas {
 	return lists
 }
 
-func (d *Discovery) adoptList(listed ledgerapi.Replicas) (isAdopted bool) {
-	// A stored list needs the present key's signature, since the next start refuses a retired one.
+func (d *Discovery) adoptList(listed ledgerapi.Replicas, producer ledger.Producer) (isAdopted bool) {
+	// A retired key may have leaked and signed any version, so its list lasts only until the present key signs one.
+	isKnownRetired := d.known.Version != (ledgerapi.ReplicasVersion{}) && d.known.Verify(d.ChainID, d.Producer) != nil
 	hasNewerKey := listed.Handovers.Len() > d.known.Handovers.Len() && listed.Version == d.known.Version && len(listed.ListURLs()) > 0
-	if (!listed.Version.IsAfter(d.known.Version) && !hasNewerKey) || listed.Verify(d.ChainID, d.Producer) != nil {
+	if (!listed.Version.IsAfter(d.known.Version) && !hasNewerKey && !isKnownRetired) || listed.Verify(d.ChainID, producer) != nil {
 		return false
 	}
 	isChanged := !slices.Equal(listed.ListURLs(), d.known.ListURLs())

@@ -1,6 +1,7 @@
 package ledgerhttp_test
 
 import (
+	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -62,4 +64,38 @@ func TestDiscoveredURLsFollowTheBaseURLsAndAreLeftWhenRemoved(t *testing.T) {
 	client.ReplaceURL(0, 1)
 	client.SetDiscoveredURLs(nil)
 	expectActive(0)
+}
+
+func TestSavedListOutlastsAHandoverAndYieldsToThePresentKey(t *testing.T) {
+	retired, present := ledger.NewPrivateKey(ledger.Seed{1}), ledger.NewPrivateKey(ledger.Seed{2})
+	block, producer := ledger.Block{Header: ledger.Header{Height: 1, IntervalMs: 1}}, ledger.NewProducerKeys(retired.PublicKey())
+	block.HandOver("test", retired, present.PublicKey())
+	block.Height += ledger.FinalityDepth
+	require.Value(ledger.VerifyHeader(block.Sign("test", present), "test", producer))
+	encodeList := func(key *ledger.PrivateKey, handovers ledger.Handovers, index uint64, url string) []byte {
+		listed := ledgerapi.Replicas{Version: ledgerapi.ReplicasVersion{Index: index}, Replicas: []ledgerapi.Replica{{URL: url}}, Handovers: handovers}
+		listed.Sign("test", key)
+		return require.Value(json.Marshal(listed))
+	}
+	serveList := func(encoded []byte) string {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(encoded) }))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var adopted []string
+	discovery := ledgerhttp.Discovery{
+		ChainID: "test", Producer: producer, Path: filepath.Join(t.TempDir(), ledgerhttp.DiscoveryFileName), Logger: slog.New(slog.DiscardHandler),
+		URLs: []string{serveList(encodeList(retired, "", 2000, "forged")), serveList(encodeList(present, block.Handovers, 5, "present"))},
+		HandleURLs: func(urls []string) {
+			if adopted = append(adopted, urls...); urls[0] != "saved" {
+				cancel()
+			}
+		},
+	}
+	require.NoError(t, os.WriteFile(discovery.Path, encodeList(retired, "", 1000, "saved"), 0o600))
+	discovery.Load()
+	discovery.Run(ctx)
+	require.Equal(t, []string{"saved", "present"}, adopted)
 }
