@@ -27,6 +27,15 @@ func (c *Client) ChangeReplicas(
 	ctx context.Context, chainID ledger.ChainID, producer *ledger.PrivateKey, change ledgerapi.ReplicaChange, onWait func(reason string),
 ) (ledgerapi.Replicas, error) {
 	var known ledgerapi.Replicas
+	fetchList := func() (_ ledgerapi.Replicas, isVerified bool) {
+		ctx, cancel := context.WithTimeout(ctx, changeStepTimeout)
+		defer cancel()
+		listed, err := c.GetReplicas(ctx)
+		return listed, err == nil && listed.Verify(chainID, producer.PublicKey()) == nil
+	}
+	// pending is a list that lacks the change. Only a later one proves it, because an old list also lacks a replica that was added since.
+	pending, isPending := fetchList()
+	isPending = isPending && !isFulfilled(change, pending)
 	for {
 		stepContext, cancel := context.WithTimeout(ctx, changeStepTimeout)
 		request := ledgerapi.SignReplicaChange(chainID, producer, change, known.Version)
@@ -39,6 +48,15 @@ func (c *Client) ChangeReplicas(
 		case isRefused && refusal.StatusCode < http.StatusInternalServerError && refusal.StatusCode != http.StatusTooManyRequests:
 			return known, err
 		case err != nil:
+			// A replica that the change has removed serves only its list, which may have no URL of another.
+			if listed, isVerified := fetchList(); isVerified {
+				if isPending && listed.Version.IsAfter(pending.Version) && isFulfilled(change, listed) {
+					return listed, nil
+				}
+				if listed.Version.IsAfter(known.Version) {
+					c.SetDiscoveredURLs(listed.ListURLs())
+				}
+			}
 			onWait(err.Error())
 		case progress.Waiting != "":
 			onWait(progress.Waiting)
@@ -46,9 +64,23 @@ func (c *Client) ChangeReplicas(
 		if err == nil && progress.Replicas.Verify(chainID, producer.PublicKey()) == nil {
 			known = progress.Replicas
 			c.SetDiscoveredURLs(known.ListURLs())
+			if !isFulfilled(change, known) {
+				pending, isPending = known, true
+			}
 		}
 		if !wait.Sleep(ctx, changeStepDelay) {
 			return known, context.Cause(ctx)
 		}
 	}
+}
+
+func isFulfilled(change ledgerapi.ReplicaChange, listed ledgerapi.Replicas) bool {
+	isAdded := change.Add == ""
+	for _, replica := range listed.Replicas {
+		if change.Remove != "" && replica.Address == change.Remove {
+			return false
+		}
+		isAdded = isAdded || (replica.Address == change.Add && !replica.IsLearner)
+	}
+	return isAdded
 }

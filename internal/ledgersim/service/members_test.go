@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -106,4 +107,15 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 	_, err := f.changeReplicas(f.Keys[0], ledgerapi.ReplicaChange{Add: "delta.invalid:1", URL: "http://delta.invalid"}, f.indexes...)
 	servicetest.ExpectStatusCode(t, err, http.StatusForbidden)
 	require.Equal(t, ledgerapi.ReplicasVersion{}, require.Value(f.Client.GetReplicas(t.Context())).Version)
+}
+
+func TestRemovalCompletesThroughTheRemovedReplica(t *testing.T) {
+	f := startReplicas(t, 5, refusingConfig)
+	_, followers := f.waitForRoles()
+	ctx, cancel := context.WithTimeout(t.Context(), servicetest.HangTimeout)
+	defer cancel()
+	change := ledgerapi.ReplicaChange{Remove: f.GetAddress(followers[0])}
+	listed, err := f.Servers[followers[0]].Client.ChangeReplicas(ctx, ledgertest.ChainID, ledgertest.NewProducerKey(), change, func(string) {})
+	require.NoError(t, err)
+	require.Equal(t, 4, len(listed.Replicas))
 }
