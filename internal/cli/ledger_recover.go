@@ -46,6 +46,7 @@ The command refuses a directory that lacks a block that a given node has.`,
 			if err := collectNodeHeads(command.Context(), &options, headsPaths, nodeURLs); err != nil {
 				return err
 			}
+			fmt.Fprintln(command.ErrOrStderr(), "Reading every block of the chain.")
 			recovery, err := service.Recover(directory, options)
 			if err != nil {
 				return fmt.Errorf("recover %s: %w", directory, err)

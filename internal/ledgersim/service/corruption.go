@@ -81,13 +81,14 @@ func (r *replica) renameCorrupt(name string, cause error) error {
 	return errors.Join(os.Rename(path, renamedPath), fileio.SyncDirectory(r.directory.Path))
 }
 
-// clearCorruptionMarker removes the marker, if there is one, once the whole chain is readable again.
-func clearCorruptionMarker(d *datadir.Directory) error {
-	if !d.HasEntry(corruptionMarkerPath) {
-		return nil
+// verifyChain reads every record, because a start reads only the newest, and the operator discards the other copies after a recovery.
+func verifyChain(d *datadir.Directory) error {
+	err := d.Chain.VerifyRecords()
+	if err != nil && d.HasEntry(corruptionMarkerPath) {
+		err = fmt.Errorf("%w: %w", errMarkedCorrupt, err)
 	}
-	if err := d.Chain.VerifyRecords(); err != nil {
-		return fmt.Errorf("%w; restore the damaged file, or use a copy of an undamaged directory: %w", errMarkedCorrupt, err)
+	if err != nil {
+		return fmt.Errorf("the chain is damaged; restore the damaged file, or use a copy of an undamaged directory: %w", err)
 	}
-	return os.Remove(d.JoinPath(corruptionMarkerPath))
+	return os.RemoveAll(d.JoinPath(corruptionMarkerPath))
 }

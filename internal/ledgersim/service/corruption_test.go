@@ -211,3 +211,19 @@ func TestDamagedAttachmentIsNotServed(t *testing.T) {
 	_, err := f.Client.GetAttachment(t.Context())
 	require.ErrorContains(t, err, "damaged")
 }
+
+func TestRecoveryRefusesADamagedBlockThatNoStartReads(t *testing.T) {
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	for sequence := range uint64(12) {
+		f.SubmitLargeTransaction(sequence)
+		f.ProduceBlocks(1)
+	}
+	f.ProduceBlocks(300)
+	f.RestartServer() // Opening a database moves its log into a table.
+	require.NoError(t, f.Close())
+	damageFiles(t, slices.Max(require.Value(filepath.Glob(filepath.Join(f.Directory, "chain", "*.sst")))), func(content []byte) []byte {
+		content[len(content)/2] ^= 1
+		return content
+	})
+	require.ErrorContains(t, recoverDirectory(f, service.RecoverOptions{}), "the chain is damaged")
+}

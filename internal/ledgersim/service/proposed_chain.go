@@ -64,7 +64,7 @@ func (r *replica) extendTip(tail []*raftpb.Entry) (_ feed.Tip, forks []ledgerapi
 		if len(branch) > 0 {
 			if !slices.ContainsFunc(tip, func(block *ledgersim.Block) bool { return block.Hash == branch[0].Parent }) {
 				return nil, nil, fmt.Errorf("block %d in Raft entry %d belongs to another branch than the directory's chain; to keep that chain, "+
-					"delete raft/ and recover without --replica-index", branch[0].Height, entry.GetIndex())
+					"delete raft/ and recover again", branch[0].Height, entry.GetIndex())
 			}
 			tip = slices.Concat(tip[:branch[0].Height-tip[0].Height], branch) // The store lacks these blocks, so all are kept.
 		}
@@ -89,6 +89,9 @@ func (r *replica) loadCustody() (custody *ledger.Account, _ error) {
 			continue
 		} else if err != nil {
 			return nil, err
+		}
+		if len(addresses) == 1 { // Pruning keeps the history of priority accounts only, and a witness may be none.
+			return &account, nil
 		}
 		sendingHeight, err := r.findLastSendingHeight(account)
 		if err != nil {

@@ -65,7 +65,7 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	if err := r.directory.OpenChain(func(error) {}); err != nil { // The failed read returns the error.
 		return Recovery{}, err
 	}
-	if err := clearCorruptionMarker(r.directory); err != nil {
+	if err := verifyChain(r.directory); err != nil {
 		return Recovery{}, err
 	}
 	if r.feed, err = feed.Load(r.directory.Chain, r.genesis.ChainID); err != nil {
@@ -235,14 +235,19 @@ func (r *replica) recordRecovery(log *store.RaftLog, options RecoverOptions) (er
 	if err != nil {
 		return err
 	}
+	// A log that has never had a term has no count yet, and the next start takes it from --replicas.
+	indexCount := config.ReplicaCount
+	if log.State.Term == 0 && indexCount == 1 {
+		indexCount = consensus.MembersMax
+	}
 	if own, found := members.FindIndex(config.Index); found && options.ReplicaIndex != nil {
 		config.ReplicaCount, config.Address = len(members.List), own.Address
 	} else if members.IsChanged() {
 		return fmt.Errorf("the directory belongs to one of the replicas %+v; pass its --replica-index", members.List)
-	} else if config.Index < 0 || config.Index >= config.ReplicaCount || (options.ReplicaIndex == nil && config.ReplicaCount > 1) {
-		return fmt.Errorf("the directory's replica count is %d; pass its --replica-index, 0 to %d", config.ReplicaCount, config.ReplicaCount-1)
+	} else if config.Index < 0 || config.Index >= indexCount || (options.ReplicaIndex == nil && config.ReplicaCount > 1) {
+		return fmt.Errorf("the directory's replica count is at most %d; pass its --replica-index, 0 to %d", indexCount, indexCount-1)
 	}
-	if options.Waivers.Watermarks && config.ReplicaCount == 1 && r.directory.HasEntry(datadir.DevelopmentFileName) {
+	if options.Waivers.Watermarks && config.ReplicaCount == 1 && config.Index == 0 && r.directory.HasEntry(datadir.DevelopmentFileName) {
 		if err := r.detachDevelopmentLedger(); err != nil {
 			return err
 		}

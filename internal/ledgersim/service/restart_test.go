@@ -231,5 +231,22 @@ func TestRecoveryChecksTheWatermarkOfEachIndexBeforeItChangesTheDirectory(t *tes
 		require.ErrorContains(t, err, "replica 1 has published Raft entry")
 	}
 	_, err := service.Recover(f.Directories[1], service.RecoverOptions{WatermarkDirectory: t.TempDir()})
-	require.ErrorContains(t, err, "replica count is 3") // The refused reset has kept raft/.
+	require.ErrorContains(t, err, "replica count is at most 3") // The refused reset has kept raft/.
+}
+
+func TestReplicasOfAnyIndexRecoverWithoutTheirRaftLogs(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	head := f.ProduceBlocks(3)
+	f.expectHead(head, f.indexes...)
+	f.Stop(f.indexes...)
+	f.Reboot(f.indexes...)
+	for _, index := range []int{1, 2} {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.Directories[index], "raft")))
+		require.Value(f.recoverReplica(index))
+		require.Value(f.recoverReplica(index))
+	}
+	f.Start(1, 2)
+	f.WaitForLeader(1, 2)
+	f.expectHead(head, 1, 2)
 }
