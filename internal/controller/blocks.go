@@ -22,6 +22,9 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	case c.isChainObsolete:
 		return nil, ErrReplayRequired
 	}
+	if c.checkSavedHeads(verified.Source()); c.state == Halted {
+		return nil, ErrHalted
+	}
 	c.updateFeed()
 	block, err := c.chain.ApplyVerified(verified)
 	if err != nil {

@@ -61,8 +61,24 @@ func (c *Controller) checkLostBlocks() {
 	if c.state == Halted || proof.Height > c.chain.Final().Height || !c.highestHeads.IsLossProvedBy(&proof.Header) {
 		return
 	}
+	c.haltForLoss(&proof.Header, proof.Signed)
+}
+
+// checkSavedHeads halts before block is applied if that would replace a block that was final in an earlier run. The chain of a
+// restarted node can be below the loss, and recordHeads would then overwrite the only evidence.
+func (c *Controller) checkSavedHeads(block *ledger.Block) {
+	if block.Height > c.highestHeads.GetLast().Height {
+		return
+	}
+	// A ledger that knew nothing of the lost blocks can reuse their epoch, or stay below it.
+	if c.highestHeads.IsLossProvedBy(&block.Header) || c.highestHeads.IsContradictedBy(c.appliedHeads.Extend(c.config.Genesis.ChainID, block)) {
+		c.haltForLoss(&block.Header, block.EncodeHeader())
+	}
+}
+
+func (c *Controller) haltForLoss(proof *ledger.Header, signedProof []byte) {
 	c.setHalt(&Halt{
-		Reason: HaltFinalFork, Height: c.chain.Final().Height, Headers: append(slices.Clone(c.highestHeads.Headers), proof.Signed),
+		Reason: HaltFinalFork, Height: c.chain.Final().Height, Headers: append(slices.Clone(c.highestHeads.Headers), signedProof),
 		Message: fmt.Sprintf("the ledger has lost final blocks: it signed block %d in epoch %d, but this node has block %d of epoch %d; "+
 			"to follow the ledger, set epoch_min = %d and empty the data directory",
 			proof.Height, proof.GetEpoch(), c.highestHeads.GetLast().Height, c.highestHeads.GetLast().GetEpoch(), proof.GetEpoch()),

@@ -124,9 +124,9 @@ func TestEpochMinKeepsANodeWithoutALedgerFromAPeerOnLostBlocks(t *testing.T) {
 	}
 }
 
-func TestRestartedNodeHaltsOnlyIfItsSnapshotHasALostBlock(t *testing.T) {
+func TestRestartedNodeHaltsWhetherItsSnapshotOrOnlyItsSavedHeadsHaveALostBlock(t *testing.T) {
 	const keptHeight = 5
-	for _, snapshotHeight := range []uint64{keptHeight, keptHeight + 1} {
+	for _, snapshotHeight := range []uint64{keptHeight - 2, keptHeight, keptHeight + 1} {
 		t.Run(fmt.Sprint("snapshot of block ", snapshotHeight), func(t *testing.T) {
 			n := newTestNetwork(t, 1)
 			n.produceBlocks(20)
@@ -141,12 +141,28 @@ func TestRestartedNodeHaltsOnlyIfItsSnapshotHasALostBlock(t *testing.T) {
 			node.engine.Restart(node.GetDeliveryView())
 			node.nextHeight = snapshotHeight + 1
 			n.deliverBlocks()
-			if snapshotHeight == keptHeight {
-				n.requireAtLedgerHead(node)
-				require.Equal(t, 1, node.GetHeads().GetLast().GetEpoch())
-			} else {
-				n.requireLossHalt(node)
+			n.requireLossHalt(node)
+			require.Equal(t, node.config.SavedHeads.Headers, node.GetHeads().Headers)
+		})
+	}
+}
+
+func TestRestartedNodeHaltsOnlyIfItsSavedFinalBlockDiffersInTheSameEpoch(t *testing.T) {
+	for replacedCount, expected := range map[uint64]controller.State{ledger.FinalityDepth: controller.Live, ledger.FinalityDepth + 1: controller.Halted} {
+		t.Run(fmt.Sprint(replacedCount, " blocks replaced"), func(t *testing.T) {
+			n := newTestNetwork(t, 1)
+			n.produceBlocks(20)
+			node := n.nodes[0]
+			node.config.SavedHeads = node.GetHeads()
+			n.blocks = n.blocks[:n.ledger.Head().Height-replacedCount+1]
+			n.restartLedger()
+			n.ledger.SetBranchMin(1)
+			for range 5 {
+				n.blocks = append(n.blocks, n.ledger.ProduceBlock(n.nowMs))
 			}
+			n.restartNodes(node)
+			n.produceBlocks(1)
+			require.Equal(t, expected, node.GetStatus().State)
 		})
 	}
 }

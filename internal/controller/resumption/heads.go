@@ -57,3 +57,11 @@ func (h Heads) IsLossProvedBy(header *ledger.Header) bool {
 	last := h.GetLast()
 	return header.GetEpoch() > last.GetEpoch() && header.Height <= ledger.ComputeFinalHeight(last.Height)
 }
+
+// IsContradictedBy reports whether the blocks of h and other differ at a height that is final for both.
+func (h Heads) IsContradictedBy(other Heads) bool {
+	if len(h.decoded) < ledgerapi.SignedHeadsMax || len(other.decoded) < ledgerapi.SignedHeadsMax {
+		return false
+	}
+	return h.decoded[0].Height == other.decoded[0].Height && h.decoded[1].Parent != other.decoded[1].Parent
+}
