@@ -84,6 +84,24 @@ func TestKeyRetiresOnlyOnceItsHandoverIsFinal(t *testing.T) {
 	}
 }
 
+func TestOnlyThePresentKeyCanRepeatItsHandover(t *testing.T) {
+	keys := ledger.NewProducerKeys(newProducerKey(0).PublicKey())
+	require.NoError(t, verifyHeader(signHeader(newHandedOverHeader(1), 12, 1), keys))
+	before := ledger.Header{IntervalMs: 1, Branch: ledger.ComputeFirstBranch(2), Height: 6, TimestampMs: 5000}
+	repeated := before
+	repeated.HandOver(handoverChainID, newProducerKey(0), newProducerKey(1).PublicKey())
+	handedBack := repeated
+	handedBack.HandOver(handoverChainID, newProducerKey(0), newProducerKey(0).PublicKey())
+	require.ErrorContains(t, verifyHeader(signHeader(repeated, 20, 0), keys), "is not signed")
+	require.ErrorContains(t, verifyHeader(signHeader(handedBack, 20, 0), keys), "handover to key")
+	require.ErrorContains(t, verifyHeader(signHeader(before, 5, 0), keys), "retired or unknown")
+
+	require.NoError(t, verifyHeader(signHeader(repeated, 8, 1), keys))
+	require.NoError(t, verifyHeader(signHeader(newHandedOverHeader(1), 12, 1), keys)) // The abandoned headers are public.
+	require.NoError(t, verifyHeader(signHeader(before, 5, 0), keys))
+	require.ErrorContains(t, verifyHeader(signHeader(before, 6, 0), keys), "retired or unknown")
+}
+
 func FuzzHeaderWithHandovers(f *testing.F) {
 	f.Add(signHeader(newHandedOverHeader(2), 22, 2))
 	f.Fuzz(func(t *testing.T, encoded []byte) {

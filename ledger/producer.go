@@ -84,11 +84,18 @@ func (p *ProducerKeys) GetFinal() (handovers Handovers, proof []byte) {
 	return final.handovers, final.proof
 }
 
-// SelectKey implements Producer. It refuses handovers that end at a retired key.
+// SelectKey implements Producer. It refuses handovers that end at a retired key. It accepts another sequence of them through
+// the present key: a ledger that has abandoned its handover to that key repeats it.
 func (p *ProducerKeys) SelectKey(chainID ChainID, handovers Handovers) (SignatureChecker, error) {
 	if final, _ := p.GetFinal(); !handovers.StartsWith(final) {
 		last := final.GetLast()
-		return nil, fmt.Errorf("key %s is retired or unknown: key %s has produced since block %d", handovers.GetKey(p.firstKey), last.Key, last.Height)
+		if _, found := handovers.FindKey(last.Key); !found {
+			return nil, fmt.Errorf("key %s is retired or unknown: key %s has produced since block %d", handovers.GetKey(p.firstKey), last.Key, last.Height)
+		}
+		// verifyHandovers lets p.firstKey vouch for all handovers up to one to itself, and that key may have leaked.
+		if _, err := last.Key.SelectKey(chainID, handovers); err != nil {
+			return nil, err
+		}
 	}
 	return p.verifyHandovers(chainID, handovers)
 }
@@ -122,12 +129,22 @@ func (p *ProducerKeys) verifyHandovers(chainID ChainID, handovers Handovers) (Si
 
 func (p *ProducerKeys) recordHeader(header *Header, encoded []byte) {
 	shown := header.GetFinalHandovers()
-	if final, _ := p.GetFinal(); shown.Len() <= final.Len() {
+	if final, _ := p.GetFinal(); !supersedesHandovers(shown, final) {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if final, _ := p.GetFinal(); shown.StartsWith(final) {
+	if final, _ := p.GetFinal(); supersedesHandovers(shown, final) {
 		p.final.Store(&finalHandovers{shown, slices.Clone(TrimSignedHeader(encoded))})
 	}
+}
+
+// supersedesHandovers reports whether the verified handovers shown continue past the last key of known, or repeat the handover to it.
+func supersedesHandovers(shown, known Handovers) bool {
+	if shown == known || known == "" {
+		return shown != known
+	}
+	last := known.GetLast()
+	index, found := shown.FindKey(last.Key)
+	return found && (index+1 < shown.Len() || shown.Get(index).TimestampMs > last.TimestampMs)
 }

@@ -74,7 +74,9 @@ func (r *reportRunner) queryProposal(ctx context.Context, endpoint ledgerapi.Cli
 	ctx = ledgerhttp.WithSigningKeys(ctx, r.keys)
 	status, err := endpoint.GetResumeStatus(ctx)
 	// A ledger of release 5461ec3 lacks the route, and waits for each signer's heads instead.
-	if _, isRefused := errors.AsType[*ledgerhttp.StatusError](err); isRefused {
+	_, isRefused := errors.AsType[*ledgerhttp.StatusError](err)
+	// A ledger that runs while the node gets no block may have abandoned a handover. It repeats one that it is shown.
+	if handovers, _ := r.producer.GetFinal(); isRefused || (err == nil && status.Proposal == nil && handovers.Len() > 0) {
 		if heads := r.steps.getHeads(); len(heads.Headers) > 0 {
 			r.logConflict(endpoint.ShowHeads(ctx, heads.SignedHeads))
 		}

@@ -32,16 +32,29 @@ func (m *Mirror) pollHeads(ctx context.Context, url string) {
 		if m.answerProposal(ctx, upstream) {
 			continue
 		}
-		queryCtx, cancel := context.WithTimeout(ctx, headsPollTimeout)
-		heads, err := upstream.GetHeads(queryCtx, m.feed.GetTip().GetHead().Height)
-		cancel()
-		if err != nil {
-			continue
-		}
-		if headers, err := heads.Verify(m.genesis.ChainID, m.producer); err == nil && m.contradictsChain(headers...) {
+		if headers, err := m.fetchHeaders(ctx, upstream); err == nil && m.contradictsChain(headers...) {
 			m.recordContradiction(confirmationCount)
 		}
 	}
+}
+
+// fetchHeaders returns upstream's verified headers up to the mirror's height.
+func (m *Mirror) fetchHeaders(ctx context.Context, upstream *ledgerhttp.Client) ([]ledger.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, headsPollTimeout)
+	defer cancel()
+	heads, err := upstream.GetHeads(ctx, m.feed.GetTip().GetHead().Height)
+	if err != nil {
+		return nil, err
+	}
+	headers, err := heads.Verify(m.genesis.ChainID, m.producer)
+	if _, proof := m.producer.GetFinal(); err != nil && proof != nil {
+		// The ledger may have abandoned a handover. It repeats one that it is shown, and its head then vouches for the earlier headers.
+		_ = upstream.ShowHeads(ctx, ledgerapi.SignedHeads{Headers: [][]byte{proof}}) // The next poll repeats both requests.
+		if info, infoErr := upstream.GetInfo(ctx); infoErr == nil {
+			_, _ = ledger.VerifyHeader(info.SignedHead, m.genesis.ChainID, m.producer)
+		}
+	}
+	return headers, err
 }
 
 // answerProposal reports whether upstream has an open proposal. It then sends the mirror's heads, which object if the proposal lacks them.

@@ -5,10 +5,14 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -44,13 +48,45 @@ func (b *blockProducer) postHandover(request *http.Request) (ledger.BlockRef, er
 	if err := r.checkApprovals(body); err != nil {
 		return ledger.BlockRef{}, err
 	}
+	block, err := b.handOver(request.Context(), producer, body.NextKey)
+	if err == nil {
+		r.config.Logger.Info("handed the producer key over", "height", block.Height, "key", body.NextKey, "approval_count", len(body.Approvals))
+	}
+	return block, err
+}
+
+// runLostHandoverChecks repeats a final handover that the chain has abandoned, until the replica stops. Nodes and mirrors that have
+// seen it refuse every block of the retired key, so only a header by the later key can show them the loss.
+// The signers have approved that key, and a header that it has signed is the evidence.
+func (b *blockProducer) runLostHandoverChecks() {
+	r, logSampler := b.replica, rate.Sometimes{Interval: time.Minute}
+	for wait.Sleep(r.group.Lifetime(), retirementCheckInterval) {
+		shown, _ := r.producer.GetFinal()
+		head, nextKey := r.feed.GetTip().GetHead(), shown.GetLast().Key
+		leadership, _ := r.group.GetLeadership()
+		if _, found := head.Handovers.FindKey(nextKey); found || shown.Len() == 0 || leadership == nil || !isLeading(leadership) {
+			continue
+		}
+		if block, err := b.handOver(leadership.Lifetime, head.Handovers.GetKey(r.genesis.ProducerKey), nextKey); err == nil {
+			r.config.Logger.Warn("repeated an abandoned handover", "height", block.Height, "key", nextKey)
+		} else {
+			logSampler.Do(func() {
+				r.config.Logger.Error("the chain lacks a final handover, so nodes that have seen it refuse every block", "key", nextKey, "error", err)
+			})
+		}
+	}
+}
+
+// handOver passes the production from producer to nextKey, if every replica holds that.
+func (b *blockProducer) handOver(ctx context.Context, producer, nextKey ledger.PublicKey) (ledger.BlockRef, error) {
+	r := b.replica
 	for _, member := range r.peers.GetMembers().List {
-		if err := r.checkNextKey(request.Context(), member, body.NextKey); err != nil {
+		if err := r.checkNextKey(ctx, member, nextKey); err != nil {
 			return ledger.BlockRef{}, err
 		}
 	}
 	extension, err := b.extendChain(func(current *ledgersim.Ledger, timestampMs uint64) (ledgersim.Extension, error) {
-		next := r.keys.findKey(body.NextKey)
+		next := r.keys.findKey(nextKey)
 		if next == nil || current.GetProducerKey() != producer {
 			return ledgersim.Extension{}, httpapi.NewStatusError(http.StatusConflict, "the keys have changed during the request; repeat it")
 		}
@@ -63,7 +99,6 @@ func (b *blockProducer) postHandover(request *http.Request) (ledger.BlockRef, er
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	r.config.Logger.Info("handed the producer key over", "height", extension.Branch[0].Height, "key", body.NextKey, "approval_count", len(body.Approvals))
 	return extension.Branch[0].Ref(), nil
 }
 

@@ -8,10 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -138,4 +140,31 @@ func TestHandoverIsRefusedOnceTheLoadedNextKeyIsDeleted(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(f.Directory, datadir.NextKeyFileName)))
 	_, err := handOverKey(f, ledgertest.NewProducerKey(), f.Keys[0])
 	require.ErrorContains(t, err, "has no producer-next.key")
+}
+
+// The restored ledger passes the mirror's height before it learns of the handover, so the mirror can verify none of the headers that it compares.
+func TestAbandonedHandoverIsRepeatedAndTheMirrorRefusesItsBlocks(t *testing.T) {
+	f := servicetest.NewFixture(t, 3, service.Config{})
+	f.ProduceBlocks(3)
+	require.NoError(t, f.Close())
+	backup, mirrorDirectory := copyDirectory(t, f.Directory), t.TempDir()
+	f.RestartServer()
+	saveNextKey(t, f.Directory)
+	require.Value(handOverKey(f, ledgertest.NewProducerKey(), f.Keys[0]))
+	running := f.StartMirror(mirrorDirectory, f.URL)
+	running.WaitForBlock(f.ProduceBlocks(3).Height)
+	running.Stop()
+
+	f.Directory, f.Config.WatermarkDirectory = backup, t.TempDir()
+	saveNextKey(t, backup)
+	require.NoError(t, recoverDirectory(f, service.RecoverOptions{Waivers: consensus.Waivers{Reports: true, Watermarks: true, Objections: true}}))
+	f.RestartServer()
+	f.ProduceBlocksAt(10, time.Now().Add(time.Second))
+	running = f.StartMirror(mirrorDirectory, f.URL)
+	waittest.WaitUntil(t, "the next key signs", func() bool {
+		return require.Value(ledger.DecodeHeader(require.Value(f.Client.GetInfo(t.Context())).SignedHead)).Handovers.Len() == 1
+	})
+	f.ProduceBlocks(ledger.FinalityDepth)
+	waitForRetirement(t, backup)
+	running.WaitForRefusal()
 }

@@ -57,5 +57,6 @@ func startProducer(opened *replica) *Producer {
 	p.tasks.Go(opened.runLeaderDuties)
 	p.tasks.Go(opened.runDiskChecks)
 	p.tasks.Go(opened.runKeyRetirement)
+	p.tasks.Go(p.runLostHandoverChecks)
 	return p
 }
