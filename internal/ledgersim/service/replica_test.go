@@ -66,6 +66,14 @@ func (f *replicaFixture) expectHead(expected ledger.BlockRef, indexes ...int) {
 	}
 }
 
+// waitForHead is expectHead for followers that may not have applied the commit yet.
+func (f *replicaFixture) waitForHead(expected ledger.BlockRef, indexes ...int) {
+	f.T.Helper()
+	for _, index := range indexes {
+		waittest.WaitUntil(f.T, "the replica has the head", func() bool { return require.Value(f.Servers[index].Client.GetInfo(f.T.Context())).Head == expected })
+	}
+}
+
 // expectNoService needs refusingConfig. The simulation of package consensus shows that a refusal lasts.
 func (f *replicaFixture) expectNoService(indexes ...int) {
 	f.T.Helper()

@@ -221,7 +221,7 @@ func TestRecoveryChecksTheWatermarkOfEachIndexBeforeItChangesTheDirectory(t *tes
 	backup := copyDirectory(t, f.Directories[1])
 	f.Start(1)
 	f.waitForRoles()
-	f.expectHead(f.ProduceBlocks(5), 1)
+	f.waitForHead(f.ProduceBlocks(5), 1)
 	f.Stop(f.indexes...)
 	require.NoError(t, os.RemoveAll(f.Directories[1]))
 	require.NoError(t, os.Rename(backup, f.Directories[1]))
@@ -238,7 +238,7 @@ func TestReplicasOfAnyIndexRecoverWithoutTheirRaftLogs(t *testing.T) {
 	f := startReplicas(t, 3, service.Config{})
 	f.waitForRoles()
 	head := f.ProduceBlocks(3)
-	f.expectHead(head, f.indexes...)
+	f.waitForHead(head, f.indexes...)
 	f.Stop(f.indexes...)
 	f.Reboot(f.indexes...)
 	for _, index := range []int{1, 2} {
