@@ -76,8 +76,12 @@ func (v *Verifier) fetchLogs(ctx context.Context, endpoint *evmrpc.Client, heigh
 		batches: map[ledger.Hash]*ledger.Transaction{},
 	}
 	topics := []evmrpc.Hash{topicBatchAccepted, topicTransfersProcessed, topicPaymentRefused, topicPaymentClaimed}
-	if loaded.logs, err = endpoint.ListLogs(ctx, v.network.CustodyAddress, firstNumber, lastNumber, topics); err != nil {
-		return nil, err
+	for number := firstNumber; number <= lastNumber; number++ {
+		logs, err := endpoint.ListBlockLogs(ctx, v.network.CustodyAddress, number, topics)
+		if err != nil {
+			return nil, err
+		}
+		loaded.logs = append(loaded.logs, logs...)
 	}
 	for _, entry := range loaded.logs {
 		// The words are the signers' bitmap, the offset of the transaction, and its length.

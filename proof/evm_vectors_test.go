@@ -44,6 +44,8 @@ type evmVectorFile struct {
 	FinalizedNumber evmrpc.Quantity `json:"finalized_number"`
 	Logs            []logVector     `json:"logs"`
 	Cases           []receiptVector `json:"cases"`
+	// logLag is the number of blocks by which the backend for eth_getLogs is below FinalizedNumber.
+	logLag evmrpc.Quantity
 }
 
 // logVector has the form of JSON-RPC.
@@ -196,13 +198,16 @@ func (f *evmVectorFile) openVerifier(t testing.TB, chainNumber evmrpc.Quantity) 
 			if json.Unmarshal(call.Params[0], &number) != nil {
 				number = f.FinalizedNumber
 			}
-			result = evmrpc.Header{Number: number, Timestamp: 2 * number}
+			result = evmrpc.Header{Number: number, Hash: evmrpc.Hash{byte(number)}, Timestamp: 2 * number}
 		case "eth_getLogs":
-			var filter struct{ FromBlock, ToBlock evmrpc.Quantity }
+			var filter struct{ BlockHash evmrpc.Hash }
 			require.NoError(t, json.Unmarshal(call.Params[0], &filter))
-			result = slices.DeleteFunc(slices.Clone(f.Logs), func(entry logVector) bool {
-				return entry.BlockNumber < filter.FromBlock || entry.BlockNumber > filter.ToBlock
-			})
+			number := evmrpc.Quantity(filter.BlockHash[0])
+			if number > f.FinalizedNumber-f.logLag {
+				require.NoError(t, json.NewEncoder(writer).Encode(map[string]any{"error": evmrpc.Error{Message: "unknown block"}}))
+				return
+			}
+			result = slices.DeleteFunc(slices.Clone(f.Logs), func(entry logVector) bool { return entry.BlockNumber != number })
 		}
 		require.NoError(t, json.NewEncoder(writer).Encode(map[string]any{"result": result}))
 	}))
@@ -253,6 +258,16 @@ func TestEVMCheckpointNeedsItsLogInAFinalizedBlockOfTheNetworksChain(t *testing.
 	expectError(ErrUnavailable, vectors.openVerifier(t, 1), checkpoint, certificate)
 	vectors.FinalizedNumber = 2*acceptHeight - 1
 	expectError(ErrUnavailable, vectors.openVerifier(t, 1337), checkpoint, certificate)
+}
+
+func TestLaggingBackendMakesAProofUnavailableAndNotInvalid(t *testing.T) {
+	s, vectors := newEVMScript(t), buildEVMVectors(t)
+	verifier, checkpoint, certificate := vectors.openVerifier(t, 1337), protocol.Checkpoint{Height: 3}, &api.Certificate{EVM: s.getCertificate()}
+	vectors.logLag = vectors.FinalizedNumber - 2*(acceptHeight-1)
+	_, err := verifier.VerifyCheckpoint(checkpoint, certificate)
+	require.Equal(t, []bool{true, false}, []bool{errors.Is(err, ErrUnavailable), errors.Is(err, ErrInvalid)})
+	vectors.logLag = 0
+	require.Value(verifier.VerifyCheckpoint(checkpoint, certificate))
 }
 
 func TestNoHeadVerifiesOnAnEVMChain(t *testing.T) {

@@ -30,8 +30,9 @@ func (e *Error) Error() string { return fmt.Sprintf("%.500q (code %d)", e.Messag
 
 // Client calls one endpoint. It is safe for concurrent use.
 type Client struct {
-	url        string
-	httpClient *http.Client
+	url               string
+	httpClient        *http.Client
+	retryDelayInitial time.Duration
 }
 
 // New returns the client of the endpoint at rawURL. httpClient may be nil. It performs no I/O.
@@ -39,7 +40,7 @@ func New(rawURL string, httpClient *http.Client) (*Client, error) {
 	if parsed, err := url.Parse(rawURL); err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 		return nil, fmt.Errorf("the EVM endpoint is %s, expected an http or https URL", httpclient.RedactURL(rawURL))
 	}
-	return &Client{url: rawURL, httpClient: cmp.Or(httpClient, httpclient.New())}, nil
+	return &Client{url: rawURL, httpClient: cmp.Or(httpClient, httpclient.New()), retryDelayInitial: retryDelayInitial}, nil
 }
 
 // Call decodes the answer to one request into result, which may be nil. A refusal wraps an *Error.

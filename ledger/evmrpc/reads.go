@@ -76,14 +76,6 @@ func (c *Client) GetFinalizedReceipt(ctx context.Context, hash Hash) (*Receipt, 
 	return nil, nil, fmt.Errorf("transaction %s is %w", hash, ErrNotFinalized)
 }
 
-// ListLogs returns the logs of contract in the blocks from firstNumber to lastNumber. Each element of topics lists
-// the accepted values of one topic, and nil accepts all.
-func (c *Client) ListLogs(ctx context.Context, contract ledger.Address, firstNumber, lastNumber uint64, topics ...[]Hash) (logs []Log, err error) {
-	filter := map[string]any{"address": Data(contract[:]), "fromBlock": Quantity(firstNumber), "toBlock": Quantity(lastNumber), "topics": append([][]Hash{}, topics...)}
-	err = c.Call(ctx, &logs, "eth_getLogs", filter)
-	return logs, err
-}
-
 // CallContract runs input on contract in the state of the block with tag, and returns the output.
 func (c *Client) CallContract(ctx context.Context, contract ledger.Address, input []byte, tag string) (output Data, err error) {
 	err = c.Call(ctx, &output, "eth_call", map[string]Data{"to": contract[:], "data": input}, tag)

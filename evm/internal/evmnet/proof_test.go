@@ -59,6 +59,21 @@ func (n *network) openAlteredEndpoint(original, replacement string) *evmrpc.Clie
 	return require.Value(evmrpc.New(server.URL, &http.Client{Transport: &http.Transport{DisableCompression: true}}))
 }
 
+// openTruncatingEndpoint returns a load balancer that passes each request for a range of logs to a backend without any block.
+func (n *network) openTruncatingEndpoint() *evmrpc.Client {
+	proxy := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(n.GetRPCURL())))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("fromBlock")) {
+			_, _ = io.WriteString(writer, `{"result":[]}`)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	n.t.Cleanup(server.Close)
+	return require.Value(evmrpc.New(server.URL, nil))
+}
+
 func TestProofsAndTheAuditNeedOnlyTheNetworkIDAndAnEndpoint(t *testing.T) {
 	t.Parallel()
 	const creditedAmount = 0x7735940 // 125 USD
@@ -89,6 +104,8 @@ func TestProofsAndTheAuditNeedOnlyTheNetworkIDAndAnEndpoint(t *testing.T) {
 	require.Equal(t, "125.000000", balances.Balances[usdAsset].Total)
 
 	require.Equal(t, 3, n.runAudit().Evidence.P4.TokenLogCount)
+	truncated := require.Value(audit.AuditNetwork(t.Context(), audit.Network{LedgerURL: n.Derivers[0].URL, Genesis: n.Genesis, EVMEndpoint: n.openTruncatingEndpoint()}))
+	require.Equal(t, []int{0, 3}, []int{len(truncated.Violations), truncated.Evidence.P4.TokenLogCount})
 	altered := audit.Network{LedgerURL: n.Derivers[0].URL, Genesis: n.Genesis, EVMEndpoint: n.openAlteredEndpoint(`07735940"`, `07735941"`)}
 	violations := require.Value(audit.AuditNetwork(t.Context(), altered)).Violations
 	if len(violations) != 1 || !strings.Contains(violations[0].Message, "show 125000001 base units of USD from "+n.user.Address.Hex()) {

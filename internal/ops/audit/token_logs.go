@@ -13,7 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/evmrpc"
 )
 
-// tokenLogBlocksMax is the range of one request for logs, which providers limit.
+// tokenLogBlocksMax is the longest range of one request for logs.
 const tokenLogBlocksMax = 500
 
 var transferTopic = evmrpc.ComputeTopic("Transfer(address,address,uint256)")
@@ -82,14 +82,49 @@ func (c *tokenLogCheck) compareLogs(ctx context.Context) error {
 	head := c.getHead()
 	firstNumber, _ := c.genesis.EVM.GetBlockRange(c.checkedHeight + 1)
 	_, lastNumber := c.genesis.EVM.GetBlockRange(head.Height)
-	header, err := c.endpoint.GetHeader(ctx, lastNumber)
+	var header *evmrpc.Header
+	err := c.endpoint.Retry(ctx, func() (err error) {
+		header, err = c.endpoint.GetHeader(ctx, lastNumber)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	if ledger.Hash(header.Hash) != head.Checkpoint.BlockHash {
 		return fmt.Errorf("the EVM endpoint has block %d with hash %s, but the deriver has %s: one of them is on a false branch", lastNumber, header.Hash, head.Checkpoint.BlockHash)
 	}
-	logged := map[tokenTransfer]uint64{}
+	logged := loggedTransfers{}
+	if err := c.readLogs(ctx, logged, firstNumber, lastNumber); err != nil {
+		return err
+	}
+	// A lagging backend can shorten the reply for a range, but not that for a single block.
+	differingHeights := map[uint64]bool{}
+	for _, transfer := range c.listDifferences(logged) {
+		differingHeights[transfer.Height] = true
+	}
+	maps.DeleteFunc(logged, func(transfer tokenTransfer, _ loggedSum) bool { return differingHeights[transfer.Height] })
+	for height := range differingHeights {
+		for number, endNumber := c.genesis.EVM.GetBlockRange(height); number <= endNumber; number++ {
+			if err := c.readLogs(ctx, logged, number, number); err != nil {
+				return err
+			}
+		}
+	}
+	c.reportDifferences(logged)
+	clear(c.tokenTransfers)
+	c.checkedHeight = head.Height
+	return nil
+}
+
+// loggedSum sums the logs of one tokenTransfer.
+type loggedSum struct {
+	amount   uint64
+	logCount int
+}
+
+type loggedTransfers map[tokenTransfer]loggedSum
+
+func (c *tokenLogCheck) readLogs(ctx context.Context, logged loggedTransfers, firstNumber, lastNumber uint64) error {
 	custody := evmrpc.ConvertAddressToTopic(c.genesis.Custody.Address)
 	for _, coin := range c.genesis.EVM.Coins {
 		for _, topics := range [][][]evmrpc.Hash{{{transferTopic}, {custody}}, {{transferTopic}, nil, {custody}}} {
@@ -102,14 +137,11 @@ func (c *tokenLogCheck) compareLogs(ctx context.Context) error {
 			}
 		}
 	}
-	c.reportDifferences(logged)
-	clear(c.tokenTransfers)
-	c.checkedHeight = head.Height
 	return nil
 }
 
 // addLog omits a mint, a transfer from custody to itself and a remainder below one base unit, none of which is a deposit.
-func (c *tokenLogCheck) addLog(logged map[tokenTransfer]uint64, coin ledger.EVMCoin, entry evmrpc.Log) {
+func (c *tokenLogCheck) addLog(logged loggedTransfers, coin ledger.EVMCoin, entry evmrpc.Log) {
 	if len(entry.Topics) != 3 {
 		return
 	}
@@ -120,23 +152,27 @@ func (c *tokenLogCheck) addLog(logged map[tokenTransfer]uint64, coin ledger.EVMC
 	}
 	amount := new(big.Int).Div(new(big.Int).SetBytes(entry.Data), new(big.Int).SetUint64(coin.Scale))
 	if sender != recipient && !sender.IsZero() && amount.Sign() > 0 {
-		logged[transfer] += amount.Uint64()
-		c.Evidence.P4.TokenLogCount++
+		logged[transfer] = loggedSum{logged[transfer].amount + amount.Uint64(), logged[transfer].logCount + 1}
 	}
 }
 
-func (c *tokenLogCheck) reportDifferences(logged map[tokenTransfer]uint64) {
-	for transfer := range c.tokenTransfers {
-		logged[transfer] += 0
+func (c *tokenLogCheck) listDifferences(logged loggedTransfers) []tokenTransfer {
+	transfers := slices.AppendSeq(slices.Collect(maps.Keys(logged)), maps.Keys(c.tokenTransfers))
+	transfers = slices.DeleteFunc(transfers, func(transfer tokenTransfer) bool { return c.tokenTransfers[transfer] == logged[transfer].amount })
+	slices.SortFunc(transfers, func(a, b tokenTransfer) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	return slices.Compact(transfers)
+}
+
+func (c *tokenLogCheck) reportDifferences(logged loggedTransfers) {
+	for _, sum := range logged {
+		c.Evidence.P4.TokenLogCount += sum.logCount
 	}
-	maps.DeleteFunc(logged, func(transfer tokenTransfer, amount uint64) bool { return c.tokenTransfers[transfer] == amount })
-	compareTransfers := func(a, b tokenTransfer) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) }
-	for _, transfer := range slices.SortedFunc(maps.Keys(logged), compareTransfers) {
+	for _, transfer := range c.listDifferences(logged) {
 		promise, direction := PromiseCustody, "to"
 		if transfer.IsDeposit {
 			promise, direction = PromiseDeposits, "from"
 		}
 		c.Log.addViolation(promise, transfer.Height, "the token's logs show %d base units of %s %s %s, expected %d",
-			logged[transfer], transfer.Coin, direction, transfer.Wallet.FormatEVM(), c.tokenTransfers[transfer])
+			logged[transfer].amount, transfer.Coin, direction, transfer.Wallet.FormatEVM(), c.tokenTransfers[transfer])
 	}
 }

@@ -1,0 +1,13 @@
+# EXTERN-5: a lagging backend caused false violations and invalid receipts
+
+**Found by:** A model that tested 699c950e.
+
+**How it showed:** Behind a load balancer with an old backend, the audit reported P3 and P4, and a valid receipt was called invalid.
+
+**Cause:** Such a backend ends a range of `eth_getLogs` at its head, without an error.
+
+**Fix:** The verifier names each block by its hash. The audit waits until the endpoint has a range's last block, and reads each differing height again by hashes.
+
+**Cost:** The verifier makes two requests for each block of a height. If a deriver omits a deposit, and a load balancer passes just that range to a lagging backend, the audit misses it.
+
+**Test:** `TestLaggingBackendMakesAProofUnavailableAndNotInvalid`, `TestListLogsFailsForABackendThatStaysBehind` and `TestProofsAndTheAuditNeedOnlyTheNetworkIDAndAnEndpoint`.
