@@ -15,7 +15,7 @@ import (
 // Every count is one of fees, as in protocol.RelayedOperation.FeeCount.
 const (
 	// An account may have initialWindow fees pending, which fits the largest ladder. Each paid fee adds one, up to windowMax, and each
-	// unpaid one subtracts one.
+	// unpaid one subtracts one, down to initialWindow: a new account would have that too.
 	initialWindow = 64
 	windowMax     = 4096
 	// A client consumes the sequence number of each refused or lost transaction with a no-op, which names no account. So an account
@@ -24,6 +24,13 @@ const (
 	initialNoOpCount  = 96
 	reservedNoOpCount = 32
 	noOpCountMax      = 1024
+	// A cancellation that finds an order may also name missingCountMax closed ones without paying.
+	missingCountMax = 32
+	// An account has initialSwitchCount unpaid dead-man switches while it has orders, and earns them like no-ops. Once they are
+	// used, its last switch cancels the orders.
+	initialSwitchCount = 64
+	// Each address of a seat has seatCountMax unpaid fees in each freeIntervalMs.
+	seatCountMax = 64
 	// Everything else shares an allowance of freeCountMax, which gains one in each freeIntervalMs.
 	freeCountMax   = 16
 	freeIntervalMs = ledger.MinuteMs
@@ -50,6 +57,9 @@ type admission struct {
 	height uint64
 	// counts has the fees of each grant.
 	counts map[grant]uint64
+	// orderCounts is request.orderCounts.
+	orderCounts  map[ledger.Address]uint64
+	isFreeSwitch bool
 }
 
 // senderRecord is what the requests of a key, and the blocks, have shown.
@@ -69,10 +79,16 @@ type Guard struct {
 	// pendingCounts sums the admissions for each payer, and pendingGrantCounts for each grant.
 	pendingCounts      map[ledger.Address]uint64
 	pendingGrantCounts map[grant]uint64
-	// windows and noOpCounts are indexed by account.
-	windows, noOpCounts *simplelru.LRU[ledger.Address, uint64]
-	senders             *simplelru.LRU[ledger.Address, senderRecord]
-	freeCount           uint64
+	// pendingOrderCounts sums the admissions' orders for each payer.
+	pendingOrderCounts map[ledger.Address]uint64
+	// windows, noOpCounts and switchCounts are indexed by account.
+	windows, noOpCounts, switchCounts *simplelru.LRU[ledger.Address, uint64]
+	// seatCounts has the unpaid fees of the current freeIntervalMs.
+	seatCounts map[ledger.Address]uint64
+	// countedHeight is the highest block whose fees have been counted.
+	countedHeight uint64
+	senders       *simplelru.LRU[ledger.Address, senderRecord]
+	freeCount     uint64
 }
 
 // NewGuard returns a Guard that knows no account's history.
@@ -80,9 +96,11 @@ func NewGuard(custody ledger.Address) *Guard {
 	g := &Guard{
 		custody: custody, admissions: map[slot]admission{}, freeCount: freeCountMax,
 		pendingCounts: map[ledger.Address]uint64{}, pendingGrantCounts: map[grant]uint64{},
+		pendingOrderCounts: map[ledger.Address]uint64{}, seatCounts: map[ledger.Address]uint64{},
 	}
 	g.windows, _ = simplelru.NewLRU[ledger.Address, uint64](entriesMax, nil) // It fails only for a size below 1.
 	g.noOpCounts, _ = simplelru.NewLRU[ledger.Address, uint64](entriesMax, nil)
+	g.switchCounts, _ = simplelru.NewLRU[ledger.Address, uint64](entriesMax, nil)
 	g.senders, _ = simplelru.NewLRU[ledger.Address, senderRecord](entriesMax, nil)
 	return g
 }
@@ -91,7 +109,7 @@ func NewGuard(custody ledger.Address) *Guard {
 // returns the zero value.
 func (g *Guard) Admit(state *exchange.State, transaction *ledger.Transaction) ledger.SubmitResult {
 	signers := state.Signers()
-	if signers.Parameters()[protocol.OperationFee] == 0 || transaction.Sender == g.custody || signers.IsOperatorAddress(transaction.Sender) {
+	if signers.Parameters()[protocol.OperationFee] == 0 || transaction.Sender == g.custody {
 		return ledger.SubmitResult{}
 	}
 	g.mutex.Lock()
@@ -102,13 +120,20 @@ func (g *Guard) Admit(state *exchange.State, transaction *ledger.Transaction) le
 	// At most one transaction of a slot executes, so the new one replaces the fees of the earlier one.
 	position := newSlot(transaction)
 	earlier, isRepeated := g.removeAdmission(position)
-	request := describeRequest(state, transaction)
+	request := g.describeRequest(state, transaction)
 	refusal := g.checkRequest(state, &request)
 	g.recordSender(position, &request, refusal.Code == "")
 	switch {
 	case refusal.Code == "":
-		g.addAdmission(position, admission{state.Checkpoint().Height, request.counts})
+		g.addAdmission(position, admission{height: state.Checkpoint().Height, counts: request.counts, orderCounts: request.orderCounts})
 		return refusal
+	case request.switchCount == request.totalCount && !request.hasNoPayer && len(request.counts) == 1 &&
+		((earlier.isFreeSwitch && request.totalCount == 1) || g.tryDebitSwitches(request.lastPayer, request.totalCount)):
+		g.addAdmission(position, admission{height: state.Checkpoint().Height, isFreeSwitch: true})
+		return ledger.SubmitResult{}
+	case hasSeat(signers, transaction.Sender) && g.seatCounts[transaction.Sender]+request.totalCount <= seatCountMax:
+		g.seatCounts[transaction.Sender] += request.totalCount
+		refusal = ledger.SubmitResult{}
 	case request.noOpCount == request.totalCount && g.tryDebitNoOps(position, request.totalCount):
 		refusal = ledger.SubmitResult{}
 	case refusal.Code != ledger.SubmitMempoolFull && request.totalCount <= g.freeCount:
@@ -124,53 +149,17 @@ func newRefusal(code ledger.SubmitCode, format string, arguments ...any) ledger.
 	return ledger.SubmitResult{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// request sums the fees of a transaction.
-type request struct {
-	counts                map[grant]uint64
-	lastPayer             ledger.Address
-	totalCount, noOpCount uint64
-	// hasNoPayer is set if the state machine can charge nobody for one of the operations.
-	hasNoPayer bool
-	// isCancellation is set if each operation cancels an open order, whose funds can then pay for it.
-	isCancellation bool
-}
-
-func describeRequest(state *exchange.State, transaction *ledger.Transaction) request {
-	result := request{counts: map[grant]uint64{}, isCancellation: true}
-	for _, operation := range transaction.Operations {
-		relayed, isOpen := protocol.DescribeRelayed(transaction.Sender, operation.Data), false
-		switch operation := relayed.Operation.(type) {
-		case protocol.NoOp:
-			result.noOpCount += relayed.FeeCount
-		case protocol.CancelOrder:
-			_, isOpen = state.GetOrder(relayed.Payer, operation.ID)
-		case protocol.CancelAll:
-			isOpen = hasOrders(state, relayed.Payer, operation.Market)
-		case protocol.ReplaceLadder:
-			isOpen = operation.CountQuotes() == 0 && operation.Market != protocol.AllMarkets && hasOrders(state, relayed.Payer, operation.Market)
-		}
-		result.counts[grant{relayed.Payer, relayed.TradeKey}] += relayed.FeeCount
-		result.totalCount += relayed.FeeCount
-		result.lastPayer = relayed.Payer
-		result.hasNoPayer = result.hasNoPayer || !state.CanCharge(relayed.Payer, transaction.Sender)
-		result.isCancellation = result.isCancellation && isOpen
-	}
-	return result
-}
-
-func hasOrders(state *exchange.State, owner ledger.Address, market protocol.MarketID) bool {
-	isKnown := market == protocol.AllMarkets || int(market) < len(state.Catalog().Markets)
-	return isKnown && state.CountAccountOrders(owner, market) > 0
-}
-
 func (g *Guard) checkRequest(state *exchange.State, checked *request) ledger.SubmitResult {
 	if checked.hasNoPayer {
 		return newRefusal(ledger.SubmitInsufficientFunds, "no account pays operation_fee for this transaction: deposit coins, and grant the trade key")
 	}
 	for used, count := range checked.counts {
 		payer, orderCount := used.payer, uint64(0)
-		if checked.isCancellation {
-			orderCount = uint64(state.CountAccountOrders(payer, protocol.AllMarkets))
+		if checked.isCancellation() {
+			orderCount = uint64(state.CountAccountOrders(payer, protocol.AllMarkets)) + g.pendingOrderCounts[payer]
+		}
+		if orderCount > 0 {
+			orderCount += min(checked.missingCount, missingCountMax)
 		}
 		allowance, grantCount := state.GetFeeAllowance(payer, used.tradeKey), g.pendingGrantCounts[used]+count
 		if grantCount-min(grantCount, orderCount) > allowance {
@@ -183,7 +172,7 @@ func (g *Guard) checkRequest(state *exchange.State, checked *request) ledger.Sub
 			return newRefusal(ledger.SubmitInsufficientFunds, "the available funds of %s cover operation_fee %d times, but its pending operations cost it %d times",
 				payer, payableCount, pendingCount)
 		}
-		if window := g.getWindow(payer); pendingCount > window {
+		if window := getCount(g.windows, payer, initialWindow); pendingCount > window+orderCount {
 			return newRefusal(ledger.SubmitMempoolFull, "the pending operations of %s cost operation_fee %d times, and the maximum is %d until it has paid more; send fewer in each block",
 				payer, pendingCount, window)
 		}
@@ -191,18 +180,21 @@ func (g *Guard) checkRequest(state *exchange.State, checked *request) ledger.Sub
 	return ledger.SubmitResult{}
 }
 
-func (g *Guard) getWindow(payer ledger.Address) uint64 {
-	if window, found := g.windows.Get(payer); found {
-		return window
-	}
-	return initialWindow
-}
-
-func (g *Guard) getNoOpCount(account ledger.Address) uint64 {
-	if count, found := g.noOpCounts.Get(account); found {
+func getCount(counts *simplelru.LRU[ledger.Address, uint64], account ledger.Address, initialCount uint64) uint64 {
+	if count, found := counts.Get(account); found {
 		return count
 	}
-	return initialNoOpCount
+	return initialCount
+}
+
+// tryDebitSwitches subtracts count from the unpaid switches of account and returns true, or changes nothing if too few remain.
+func (g *Guard) tryDebitSwitches(account ledger.Address, count uint64) bool {
+	remainingCount := getCount(g.switchCounts, account, initialSwitchCount)
+	if remainingCount < count {
+		return false
+	}
+	g.switchCounts.Add(account, remainingCount-count)
+	return true
 }
 
 func (g *Guard) recordSender(position slot, checked *request, isAdmitted bool) {
@@ -210,7 +202,7 @@ func (g *Guard) recordSender(position slot, checked *request, isAdmitted bool) {
 		return
 	}
 	record, _ := g.senders.Get(position.sender)
-	if record.account = checked.lastPayer; isAdmitted && checked.isCancellation {
+	if record.account = checked.lastPayer; isAdmitted && checked.isCancellation() {
 		record.cancellation = position
 	}
 	g.senders.Add(position.sender, record)
@@ -219,7 +211,7 @@ func (g *Guard) recordSender(position slot, checked *request, isAdmitted bool) {
 // tryDebitNoOps subtracts count from the no-ops of the sender's account and returns true, or changes nothing if too few remain.
 func (g *Guard) tryDebitNoOps(position slot, count uint64) bool {
 	record, found := g.senders.Get(position.sender)
-	remainingCount, requiredCount := g.getNoOpCount(record.account), count+reservedNoOpCount
+	remainingCount, requiredCount := getCount(g.noOpCounts, record.account, initialNoOpCount), count+reservedNoOpCount
 	if _, isPending := g.admissions[record.cancellation]; isPending && position.lane == record.cancellation.lane && position.sequence < record.cancellation.sequence {
 		requiredCount = count
 	}
@@ -236,6 +228,9 @@ func (g *Guard) addAdmission(position slot, added admission) {
 		g.pendingCounts[used.payer] += count
 		g.pendingGrantCounts[used] += count
 	}
+	for payer, count := range added.orderCounts {
+		g.pendingOrderCounts[payer] += count
+	}
 }
 
 func (g *Guard) removeAdmission(position slot) (removed admission, found bool) {
@@ -244,6 +239,9 @@ func (g *Guard) removeAdmission(position slot) (removed admission, found bool) {
 	for used, count := range removed.counts {
 		subtractCount(g.pendingCounts, used.payer, count)
 		subtractCount(g.pendingGrantCounts, used, count)
+	}
+	for payer, count := range removed.orderCounts {
+		subtractCount(g.pendingOrderCounts, payer, count)
 	}
 	return removed, found
 }
@@ -282,19 +280,25 @@ func (g *Guard) AddBlock(block *event.Block) {
 			g.senders.Add(charge.TradeKey, record)
 		}
 	}
-	// Only the gateways that have admitted a transaction credit its fee with a no-op.
+	if block.Height <= g.countedHeight { // A fork's blocks mostly repeat the fees of those that they replace.
+		return
+	}
+	g.countedHeight = block.Height
+	// Only the gateways that have admitted a transaction credit its fee with a no-op and a switch.
 	for payer, count := range includedCounts {
-		g.noOpCounts.Add(payer, min(g.getNoOpCount(payer)+min(count, paidCounts[payer]), noOpCountMax))
+		g.switchCounts.Add(payer, min(getCount(g.switchCounts, payer, initialSwitchCount)+min(count, paidCounts[payer]), noOpCountMax))
+		g.noOpCounts.Add(payer, min(getCount(g.noOpCounts, payer, initialNoOpCount)+min(count, paidCounts[payer]), noOpCountMax))
 	}
 	// The operations of a key that the block has revoked are included, but not charged.
 	for payer, count := range chargedCounts {
 		includedCounts[payer] = max(includedCounts[payer], count)
 	}
 	for payer, count := range includedCounts {
-		window, unpaidCount := g.getWindow(payer)+paidCounts[payer], count-paidCounts[payer]
-		g.windows.Add(payer, min(max(1, window-min(window, unpaidCount)), windowMax))
+		window, unpaidCount := getCount(g.windows, payer, initialWindow)+paidCounts[payer], count-paidCounts[payer]
+		g.windows.Add(payer, min(max(initialWindow, window-min(window, unpaidCount)), windowMax))
 	}
 	if block.Height%ledger.ProfileStandard.CountBlocks(freeIntervalMs) == 0 {
 		g.freeCount = min(g.freeCount+1, freeCountMax)
+		clear(g.seatCounts)
 	}
 }

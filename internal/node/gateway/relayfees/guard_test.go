@@ -74,7 +74,6 @@ func TestGuardAdmitsWhatTheFundsCover(t *testing.T) {
 	require.Equal(t, [2]any{3, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 100))
 	f.applyBlock()
 	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 100))
-	require.Equal(t, [2]any{100, ledger.SubmitAccepted}, f.submitRepeatedly(replaytest.OwnerKey(0).Address(), protocol.NoOp{}, 100))
 }
 
 func TestGuardAdmitsOnlyCancelsBeyondTheFeeAllowance(t *testing.T) {
@@ -163,10 +162,89 @@ func TestWindowFollowsWhatAnAccountHasPaid(t *testing.T) {
 	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
 	require.Equal(t, [2]any{1, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, delegate(protocol.CancelAll{Market: protocol.AllMarkets}), 1000))
 	f.applyBlock()
-	require.Equal(t, [2]any{2, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
+	require.Equal(t, [2]any{initialWindow + 1, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
 
 	// Nor do the operations of a key that their block revokes.
 	f.applyBlock(f.NewOperations(owner, protocol.RevokeTradeKey{Key: tradeKey}))
 	f.applyBlock(f.NewOperations(owner, protocol.GrantTradeKey{Key: tradeKey, ExpiryHeight: 1000}))
-	require.Equal(t, [2]any{1, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
+	require.Equal(t, [2]any{initialWindow, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
+}
+
+func (f *fixture) submitTogether(operations ...protocol.Operation) ledger.SubmitCode {
+	transaction := f.NewOperations(tradeKey, operations...)
+	return f.Admit(f.chain.State(), &transaction.Transaction).Code
+}
+
+func TestOnlySeatsHaveAnAllowanceOfTheirOwn(t *testing.T) {
+	f, seatOwner := newFixture(100_000_000), replaytest.OwnerKey(0).Address()
+	candidate, bondMin := ledger.Address{0xcc}, f.chain.State().Signers().Parameters()[protocol.BondMin]
+	f.applyBlock(f.NewOperations(owner, protocol.TransferToken{Asset: replaytest.KAL, Amount: bondMin, To: candidate}), f.NewOperations(candidate, protocol.Bond{Amount: bondMin}))
+	require.Equal(t, true, f.chain.State().Signers().IsOperatorAddress(candidate))
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(candidate, protocol.CancelOrder{ID: 9}, 1000))
+	for range 2 {
+		require.Equal(t, [2]any{seatCountMax, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(seatOwner, protocol.CancelOrder{ID: 9}, 1000))
+		for range ledger.ProfileStandard.CountBlocks(freeIntervalMs) {
+			f.applyBlock()
+		}
+		f.freeCount = 0
+	}
+}
+
+func TestLadderWhoseFeesLapseLeavesRoomForTheNext(t *testing.T) {
+	f, ladder := newFixture(200_000), protocol.ReplaceLadder{Market: replaytest.KALUSD, FirstID: 1}
+	for index := range uint64(200) {
+		ladder.Asks = append(ladder.Asks, protocol.Quote{Price: 1000 + index, Quantity: 1000 * operationFee})
+	}
+	require.Equal(t, [2]any{1, ledger.SubmitAccepted}, f.submitRepeatedly(tradeKey, delegate(ladder), 1))
+	f.applyBlock()
+	require.Equal(t, 0, f.chain.State().CountPayableOperations(owner))
+	f.applyBlock(f.NewOperations(owner, protocol.CancelAll{Market: protocol.AllMarkets}))
+	require.Equal(t, [2]any{1, ledger.SubmitAccepted}, f.submitRepeatedly(tradeKey, delegate(ladder), 1))
+}
+
+func TestCancelOfAPendingOrderNeedsNeitherFundsNorRoomInTheWindow(t *testing.T) {
+	for _, payableCount := range []uint64{1, initialWindow + 10} {
+		f := newFixture(payableCount)
+		f.submitRepeatedly(tradeKey, largeAsk, 1)
+		f.submitRepeatedly(tradeKey, delegate(protocol.ScheduleCancelAll{}), 1000)
+		require.Equal(t, "", f.submitTogether(delegate(protocol.CancelOrder{ID: 1})))
+	}
+}
+
+func TestCancellationMayAlsoNameClosedOrders(t *testing.T) {
+	f, openCancel := newFixture(10_000), delegate(protocol.CancelOrder{ID: 1})
+	f.submitRepeatedly(tradeKey, largeAsk, 1)
+	f.applyBlock()
+	missingCancels := slices.Repeat([]protocol.Operation{failingCancel}, missingCountMax)
+	require.Equal(t, ledger.SubmitInsufficientFunds, f.submitTogether(failingCancel, failingCancel))
+	require.Equal(t, ledger.SubmitInsufficientFunds, f.submitTogether(openCancel, largeAsk))
+	require.Equal(t, ledger.SubmitInsufficientFunds, f.submitTogether(append(missingCancels, failingCancel, openCancel)...))
+	require.Equal(t, "", f.submitTogether(append(missingCancels, openCancel)...))
+	require.Equal(t, ledger.SubmitInsufficientFunds, f.submitTogether(failingCancel, openCancel))
+}
+
+func TestSwitchThatProtectsAnOrderHasBoundedFreeRenewals(t *testing.T) {
+	renewal := delegate(protocol.ScheduleCancelAll{Height: 900})
+	f := newFixture(1)
+	f.submitRepeatedly(tradeKey, failingCancel, 1)
+	f.applyBlock()
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, renewal, 1))
+
+	f = newFixture(10_000)
+	f.submitRepeatedly(tradeKey, largeAsk, 1)
+	f.applyBlock()
+	f.submitRepeatedly(tradeKey, renewal, 1)
+	require.Equal(t, "", f.Admit(f.chain.State(), &f.admitted[0].Transaction).Code) // A repetition costs nothing more.
+	require.Equal(t, [2]any{initialSwitchCount - 1, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, renewal, 1000))
+	require.Equal(t, "", f.submitTogether(delegate(protocol.CancelOrder{ID: 1})))
+}
+
+func TestRepeatedHeightGrowsNoWindowTwice(t *testing.T) {
+	f := newFixture(10_000)
+	f.submitRepeatedly(tradeKey, failingCancel, 10)
+	report := f.NewReport(protocol.RelayReport{Relay: ledger.Address{0xee}, TransactionCount: 10})
+	block := require.Value(f.chain.Apply(f.Produce(append(f.admitted, report)...)))
+	f.AddBlock(block)
+	f.AddBlock(block)
+	require.Equal(t, [2]any{initialWindow + 10, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
 }
