@@ -124,6 +124,9 @@ type Rules struct {
 
 	// HasConditions: an operation may have Conditions.
 	HasConditions bool
+	// RelaysDepositRefundsUnpaid: the trading fees pay no WithdrawalFee for the refund of a deposit. Anyone can cause one for less
+	// gas than that fee covers, and relay it.
+	RelaysDepositRefundsUnpaid bool
 	// FillsPacedBatches: paced refunds take the slots that other transfers do not need.
 	FillsPacedBatches bool
 	// EvictsWithSlack: an eviction prefers large holdings among the distant bids, until its refunds fit half of their deadline.
@@ -224,6 +227,7 @@ func newRulesV6() Rules {
 	rules := newRulesV5()
 	rules.ParameterCount = ExchangeIDRequired + 1
 	rules.HasConditions = true
+	rules.RelaysDepositRefundsUnpaid = true
 	rules.FillsPacedBatches = true
 	rules.EvictsWithSlack = true
 	rules.ExemptsKeptTerms = true

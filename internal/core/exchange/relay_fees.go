@@ -62,7 +62,7 @@ func (x *executor) listRelayCharges() []event.RelayCharge {
 		}
 		for _, transaction := range transactions {
 			if transaction.Sender == x.custody { // It is sealed, because a theft stops the block.
-				owed.addBatch(relay, executed[transaction.Sequence-executed[0].Transaction.Sequence])
+				owed.addBatch(x.rules, relay, executed[transaction.Sequence-executed[0].Transaction.Sequence])
 				continue
 			}
 			for _, operation := range transaction.Operations {
@@ -75,10 +75,13 @@ func (x *executor) listRelayCharges() []event.RelayCharge {
 	return owed.charges
 }
 
-func (c *relayCharges) addBatch(relay ledger.Address, batch *payout.Batch) {
+func (c *relayCharges) addBatch(rules *protocol.Rules, relay ledger.Address, batch *payout.Batch) {
 	pooled := event.RelayCharge{Relay: relay, Fee: protocol.WithdrawalFee}
 	c.add(pooled, protocol.CountBatchFees(len(batch.Authority.Keys), batch.IsRotation()))
 	for _, paid := range batch.Payouts {
+		if paid.Kind == protocol.DepositRefund && rules.RelaysDepositRefundsUnpaid {
+			continue
+		}
 		charge := pooled
 		if paid.Kind == protocol.Withdrawal {
 			charge.Payer = paid.Owner

@@ -22,7 +22,12 @@ var (
 )
 
 func newRelayedNetwork(t *testing.T) *testNetwork {
+	return newRelayedNetworkWithRules(t, protocol.SupportedRulesVersion)
+}
+
+func newRelayedNetworkWithRules(t *testing.T, rulesVersion uint64) *testNetwork {
 	genesis := newFundedGenesis(0, nil)
+	genesis.Parameters[protocol.RulesVersion] = rulesVersion
 	genesis.Allocations = relayedAccounts
 	genesis.Parameters[protocol.OperationFee], genesis.Parameters[protocol.WithdrawalFee] = 10, 30
 	replaytest.ConvertToEVM(genesis)
@@ -92,7 +97,13 @@ func TestOperationFeeNeverRejectsAnOrderOrACancel(t *testing.T) {
 }
 
 func TestWithdrawalsAndTradingFeesPayTheRelayOfABatch(t *testing.T) {
-	n, seller, buyer, leaver := newRelayedNetwork(t), newNumberedAddress(1), newNumberedAddress(2), newNumberedAddress(3)
+	for rulesVersion, refundFee := range map[uint64]uint64{5: 30, 6: 0} {
+		checkBatchFees(t, newRelayedNetworkWithRules(t, rulesVersion), refundFee)
+	}
+}
+
+func checkBatchFees(t *testing.T, n *testNetwork, refundFee uint64) {
+	seller, buyer, leaver := newNumberedAddress(1), newNumberedAddress(2), newNumberedAddress(3)
 	order := protocol.PlaceOrder{ID: 1, Market: replaytest.KALUSD, Side: protocol.Sell, Price: unit, Quantity: 100 * unit}
 	bid := order
 	bid.Side = protocol.Buy
@@ -103,10 +114,10 @@ func TestWithdrawalsAndTradingFeesPayTheRelayOfABatch(t *testing.T) {
 	pooled := n.chain.State().Signers().PooledFees()
 	require.Equal(t, [2]uint64{100, 200}, [2]uint64{pooled.Get(replaytest.USD), pooled.Get(replaytest.KAL)})
 
-	// The pool pays for the batch twice, and once for the refund. The account that has withdrawn everything pays nothing.
+	// The pool pays for the batch twice, and refundFee for the refund of the deposit. The account that has withdrawn everything pays nothing.
 	paid := n.applyRelayed(n.includeOutstandingBatches()...)
 	require.Equal(t, 3, len(paid.Executed[0].Payouts))
 	require.Equal(t, 5*unit-30, n.getRelayedFunds(buyer)[0])
-	require.Equal(t, [3]uint64{4 * 30, 0, 0}, n.getRelayedFunds(relayAddress))
-	require.Equal(t, 10, n.chain.State().Signers().PooledFees().Get(replaytest.USD))
+	require.Equal(t, [3]uint64{3*30 + refundFee, 0, 0}, n.getRelayedFunds(relayAddress))
+	require.Equal(t, 40-refundFee, n.chain.State().Signers().PooledFees().Get(replaytest.USD))
 }

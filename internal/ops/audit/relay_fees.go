@@ -90,7 +90,7 @@ func (a *Auditor) countRelayDebts(events *event.Block) map[relayDebt]uint64 {
 		relay, transactions := protocol.ListRelayed(events.Source.Transactions, index)
 		for _, transaction := range transactions {
 			if transaction.Sender == a.genesis.Custody.Address {
-				countBatchDebts(counts, relay, events, transaction.Sequence)
+				a.countBatchDebts(counts, relay, events, transaction.Sequence)
 				continue
 			}
 			for _, operation := range transaction.Operations {
@@ -104,7 +104,7 @@ func (a *Auditor) countRelayDebts(events *event.Block) map[relayDebt]uint64 {
 	return counts
 }
 
-func countBatchDebts(counts map[relayDebt]uint64, relay ledger.Address, events *event.Block, sequence uint64) {
+func (a *Auditor) countBatchDebts(counts map[relayDebt]uint64, relay ledger.Address, events *event.Block, sequence uint64) {
 	pooled := relayDebt{relay: relay, fee: protocol.WithdrawalFee}
 	for _, batch := range events.Executed {
 		if batch.Transaction.Sequence != sequence {
@@ -112,6 +112,9 @@ func countBatchDebts(counts map[relayDebt]uint64, relay ledger.Address, events *
 		}
 		counts[pooled] += protocol.CountBatchFees(len(batch.Authority.Keys), batch.IsRotation())
 		for _, paid := range batch.Payouts {
+			if paid.Kind == protocol.DepositRefund && a.getRegistry().Rules().RelaysDepositRefundsUnpaid {
+				continue
+			}
 			debt := pooled
 			if paid.Kind == protocol.Withdrawal {
 				debt.payer = paid.Owner
