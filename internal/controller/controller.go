@@ -75,6 +75,9 @@ type Controller struct {
 	// missedBlocks the number of blocks after it.
 	excusedHeight uint64
 	missedBlocks  uint64
+	// headAtMs is when the head block was applied. mayFollowReorg is set if that was at once after its parent, on an EVM chain.
+	headAtMs       uint64
+	mayFollowReorg bool
 
 	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
 	suspectedHalt *Halt

@@ -44,13 +44,18 @@ func (c *Controller) updateMissedBlocks(head *event.Block, startsBranch bool) {
 	}
 	c.excusedHeight = max(c.excusedHeight, excusedHeight)
 	c.missedBlocks = head.Height - min(head.Height, c.excusedHeight)
+	c.mayFollowReorg, c.headAtMs = c.config.Genesis.ChainID.IsEVM() && c.nowMs < c.headAtMs+c.getIntervalMs()/2, c.nowMs
 }
 
 // isBatchOverdue reports whether blocks have missed the oldest batch for stallMs. On an EVM chain whose finality lags, the
-// contract accepts a batch several heights before a derived block shows that.
+// contract accepts a batch several heights before a derived block shows that. A derived header names no branch either, so
+// blocks that arrive at once may be those of a reorg whose orphans this node has not seen.
 func (c *Controller) isBatchOverdue() bool {
-	batches := c.listSignableBatches()
-	return c.missedBlocks >= c.countBlocks(stallMs) && (len(batches) == 0 || batches[0].Transaction.Sequence >= c.poster.acceptedSequence)
+	batches, missedBlocksMin := c.listSignableBatches(), c.countBlocks(stallMs)
+	if c.mayFollowReorg {
+		missedBlocksMin += ledger.FinalityDepth
+	}
+	return c.missedBlocks >= missedBlocksMin && (len(batches) == 0 || batches[0].Transaction.Sequence >= c.poster.acceptedSequence)
 }
 
 // GetHaltedSettlement is GetSettlement for a node that has halted, also in an earlier run.

@@ -1,0 +1,13 @@
+# EVM-20: a node that missed a reorg reported stalled payouts
+
+**Found by:** It was a known issue of 699c950e.
+
+**How it showed:** A node that never saw the orphaned blocks counted the new branch's blocks as missed, and clients refused a deposit.
+
+**Cause:** A derived header has no branch number.
+
+**Fix:** On an EVM chain, a block that arrives within half an interval of its parent may be a reorg's, so a stall then needs two more missed blocks.
+
+**Cost:** A node that has just caught up can report a new stall one block late.
+
+**Test:** `TestReorgIsNoStallButTwoMissedBlocksAre`, which replaces the test that expected the bug.
