@@ -121,6 +121,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [wallet-call-tag.md](wallet-call-tag.md): recognizing a wallet's call after a speed-up
 - [evm-proofs.md](evm-proofs.md): a payout's state, certificates and scenarios on an EVM chain
 - [evm-launch.md](evm-launch.md): a launch by separate operators, and the test of each hazard
+- [evm-relay-certificates.md](evm-relay-certificates.md): which pending copies of a batch a relay believes, and what the others cost
 - [evm-relay-fees.md](evm-relay-fees.md): who pays for gas, replacement, and duplicate batches
 - [header-upgrade.md](header-upgrade.md): switching a running ledger to header version 2
 

@@ -29,6 +29,7 @@ An explicit recipient in an operation is 20 bytes, and nothing can tell who cont
 ## The relay
 
 Eight collectors submit each batch. Their relays take turns, and wait for a copy in the EVM mempool that has valid signatures, enough gas and the same fees.
+[evm-relay-certificates.md](evm-relay-certificates.md) restricts that to the copies of operators.
 
 | Run, on 3 shared cores with one geth | Batches executed | Reverted |
 |---|---|---|

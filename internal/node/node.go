@@ -168,6 +168,7 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(n.recovery.fetchSnapshots)
 	n.startTask(func(ctx context.Context) { n.recovery.verifySkippedBlocks(ctx, n.server) })
 	n.startTask(n.prices.pollURL)
+	n.startTask(n.certifyRelays)
 	n.startTask(n.reports.runTicks)
 	n.startTask(func(ctx context.Context) { n.steps.headsWriter.Run(ctx, n.Logger) })
 	n.startTask(func(ctx context.Context) { n.prices.watchFile(ctx, n.steps.setPrices) })

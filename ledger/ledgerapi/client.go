@@ -46,6 +46,8 @@ type Client interface {
 	SendReport(ctx context.Context, report Report) error
 	// ShowHeads sends headers that the ledger compares with its chain.
 	ShowHeads(ctx context.Context, heads SignedHeads) error
+	// CertifyRelay gives the relay of an EVM chain's deriver the certificates of keys.
+	CertifyRelay(ctx context.Context, chainID ledger.ChainID, keys []*ledger.PrivateKey) error
 	// RequestFunds asks a development ledger's faucet for coins.
 	RequestFunds(ctx context.Context, address ledger.Address) (ledger.SubmitResult, error)
 }

@@ -42,7 +42,7 @@ func newChainIDCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "chain-id",
 		Short:   "Check an EVM chain, and print the chain id of an exchange on it",
-		Long:    "The id names the contract that the custody key will create. The command sends nothing.",
+		Long:    "The id names the contract that the custody key will create. The command spends nothing.",
 		Example: "  kaldera-evm chain-id --custody-key custody.key --rpc ws://127.0.0.1:8546",
 		Args:    cobra.NoArgs,
 	}
@@ -63,7 +63,9 @@ func newChainIDCommand() *cobra.Command {
 			return err
 		}
 		nonce, err := endpoint.PendingNonceAt(ctx, creator)
-		if err := cmp.Or(err, timing.CheckBlocksPerHeight(timing.SelectBlocksPerHeight())); err != nil {
+		blocksPerHeight, lagBlocksMax := timing.SelectBlocksPerHeight(), protocol.NewDefaultParameters()[protocol.LagBlocksMax]
+		err = cmp.Or(err, timing.CheckBlocksPerHeight(blocksPerHeight), timing.CheckFinality(blocksPerHeight, lagBlocksMax), chaincheck.CheckFeeLimit(ctx, endpoint, chainNumber))
+		if err != nil {
 			return err
 		}
 		if nonce > 0 {
@@ -71,7 +73,7 @@ func newChainIDCommand() *cobra.Command {
 		}
 		custody := deployment.PredictCustody(creator)
 		fmt.Fprintf(command.ErrOrStderr(), "Chain %d has a block every %s and finality after %s: use --blocks-per-height %d.\nFund %s, which will create the contract %s.\n",
-			chainNumber, timing.BlockTime, timing.FinalityDelay, timing.SelectBlocksPerHeight(), creator, custody)
+			chainNumber, timing.BlockTime, timing.FinalityDelay, blocksPerHeight, creator, custody)
 		fmt.Fprintln(command.OutOrStdout(), ledger.FormatEVMChainID(chainNumber, ledger.Address(custody)))
 		return nil
 	}
@@ -105,6 +107,7 @@ type launchSession struct {
 	genesis  *protocol.Genesis
 	deployed *deployment.Deployment
 	endpoint *ethclient.Client
+	timing   chaincheck.Timing
 }
 
 func runWithGenesis(ctx context.Context, genesisPath, address string, run func(launchSession) error) (err error) {
@@ -119,8 +122,9 @@ func runWithGenesis(ctx context.Context, genesisPath, address string, run func(l
 		return err
 	}
 	defer s.endpoint.Close()
-	timing, err := chaincheck.MeasureTiming(ctx, s.endpoint)
-	if err := cmp.Or(err, timing.CheckBlocksPerHeight(s.genesis.EVM.BlocksPerHeight)); err != nil {
+	s.timing, err = chaincheck.MeasureTiming(ctx, s.endpoint)
+	err = cmp.Or(err, s.timing.CheckBlocksPerHeight(s.genesis.EVM.BlocksPerHeight), chaincheck.CheckFeeLimit(ctx, s.endpoint, s.genesis.ChainID.GetEVMChainNumber()))
+	if err != nil {
 		return err
 	}
 	if s.deployed, err = deployment.Describe(ctx, s.endpoint, s.genesis); err != nil {
@@ -164,6 +168,11 @@ authority over it. The command can be repeated after an interruption.`,
 			return err
 		}
 		return runWithGenesis(command.Context(), arguments[0], getAddress(), func(s launchSession) error {
+			// verify omits these checks, so that an operator can join any running exchange.
+			finalityErr := s.timing.CheckFinality(s.genesis.EVM.BlocksPerHeight, s.genesis.Parameters[protocol.LagBlocksMax])
+			if err := cmp.Or(finalityErr, s.deployed.CheckTokens(command.Context(), s.endpoint)); err != nil {
+				return err
+			}
 			reportProgress := func(step string) { fmt.Fprintln(command.ErrOrStderr(), step) }
 			if err := s.deployed.CreateContract(command.Context(), s.endpoint, key, reportProgress); err != nil {
 				return err

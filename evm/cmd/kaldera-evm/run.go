@@ -4,17 +4,23 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/spf13/cobra"
 
 	"github.com/kaldera-market/kaldera/evm/internal/deriver"
+	"github.com/kaldera-market/kaldera/evm/internal/follower"
 	"github.com/kaldera-market/kaldera/evm/internal/wallet"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-const feeCapGweiMax = 1_000_000
+const (
+	feeCapGweiMax = 1_000_000
+	// shortestBlockAge exceeds the 5 s by which a deriver warns its nodes early, and one height.
+	shortestBlockAge = 10 * time.Second
+)
 
 func newRunCommand() *cobra.Command {
 	var options deriver.Options
@@ -35,6 +41,9 @@ authentication and its relay pays the fees, so only the operator's own nodes may
 			if !(tipGwei*params.GWei >= 1 && 4*tipGwei <= feeCapGwei && feeCapGwei <= feeCapGweiMax) {
 				return fmt.Errorf("--tip-gwei is %g and --fee-cap-gwei %g, expected a tip of at least 1 wei, and a cap from 4 tips to %d", tipGwei, feeCapGwei, feeCapGweiMax)
 			}
+			if options.BlockAgeMax != 0 && options.BlockAgeMax < shortestBlockAge {
+				return fmt.Errorf("--block-age-max is %s, expected 0 or at least %s", options.BlockAgeMax, shortestBlockAge)
+			}
 			options.Fees = wallet.Fees{Tip: uint64(tipGwei * params.GWei), Cap: uint64(feeCapGwei * params.GWei)}
 			options.Owner, options.Logger = ledger.Address(common.HexToAddress(ownerText)), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			options.Endpoint = getAddress()
@@ -51,5 +60,6 @@ authentication and its relay pays the fees, so only the operator's own nodes may
 	flags.StringVar(&ownerText, "owner", "", "`address` of the seat's owner, which sets the relay's turn to send a batch")
 	flags.Float64Var(&tipGwei, "tip-gwei", 1, "least tip of a bundle, for each unit of gas; a batch offers twice as much")
 	flags.Float64Var(&feeCapGwei, "fee-cap-gwei", 1000, "most that the relay pays for a unit of gas, base fee and tip together")
+	flags.DurationVar(&options.BlockAgeMax, "block-age-max", follower.DefaultBlockAgeMax, "age of the latest EVM block at which the nodes are stale; 0 for a local chain that produces blocks on demand")
 	return command
 }

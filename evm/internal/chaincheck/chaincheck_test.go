@@ -14,6 +14,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/evm/internal/chaincheck"
 	"github.com/kaldera-market/kaldera/evm/internal/evmtest"
+	"github.com/kaldera-market/kaldera/evm/internal/geth"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
@@ -97,7 +98,7 @@ func TestTimingSelectsHeightsOfAboutThreeSeconds(t *testing.T) {
 	_, err := chaincheck.MeasureTiming(t.Context(), chain.Client)
 	require.ErrorContains(t, err, "needs more than 8 finalized blocks")
 	chain.MineEmptyBlocks(12)
-	require.Equal(t, chaincheck.Timing{BlockTime: 2 * time.Second, FinalityDelay: 4 * time.Second}, require.Value(chaincheck.MeasureTiming(t.Context(), chain.Client)))
+	require.Equal(t, chaincheck.Timing{BlockTime: 2 * time.Second, FinalityDelay: 4 * time.Second, FinalityBlocks: 2}, require.Value(chaincheck.MeasureTiming(t.Context(), chain.Client)))
 	chain.FinalityLag = 100
 	chain.MineEmptyBlocks(14)
 	_, err = chaincheck.MeasureTiming(t.Context(), chain.Client)
@@ -109,4 +110,19 @@ func TestTimingSelectsHeightsOfAboutThreeSeconds(t *testing.T) {
 		require.NoError(t, timing.CheckBlocksPerHeight(expected))
 	}
 	require.ErrorContains(t, chaincheck.Timing{BlockTime: 12 * time.Second}.CheckBlocksPerHeight(1), "a height lasts 12s")
+}
+
+func TestLaunchRefusesAFinalityDelayThatMakesEverySignerLag(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []struct{ blocksPerHeight, lagBlocksMax, finalityBlocks uint64 }{{1, 3, 4}, {3, 3, 12}, {3, 2, 9}, {2, 12, 14}} {
+		require.NoError(t, chaincheck.Timing{FinalityBlocks: limit.finalityBlocks}.CheckFinality(limit.blocksPerHeight, limit.lagBlocksMax))
+		require.ErrorContains(t, chaincheck.Timing{FinalityBlocks: limit.finalityBlocks + 1}.CheckFinality(limit.blocksPerHeight, limit.lagBlocksMax), "would count as lagging")
+	}
+}
+
+func TestLaunchRefusesAnEndpointWhoseFeeLimitExcludesABatch(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, chaincheck.CheckFeeLimit(t.Context(), evmtest.StartChain(t).Client, geth.ChainNumber))
+	limited := evmtest.StartChainWith(t, geth.Options{Flags: []string{"--rpc.txfeecap", "0.01"}})
+	require.ErrorContains(t, chaincheck.CheckFeeLimit(t.Context(), limited.Client, geth.ChainNumber), "raise its --rpc.txfeecap")
 }

@@ -18,13 +18,20 @@ const (
 	heightTimeMax = heightTime * 2
 	// finalityDelayMax bounds the age of the newest derived block, which delays every order and payment.
 	finalityDelayMax = 30 * time.Second
+	// finalityHeightsMax keeps a transaction's inclusion within the ledger.GapBlocksMax blocks for which a relay holds it, and
+	// within a heartbeat's expiry. Both count from the derived head.
+	finalityHeightsMax = ledger.GapBlocksMax - 1
 	// Timestamps have whole seconds, so a mean needs many blocks.
 	measuredBlocksMin = 8
 	measuredBlocksMax = 1000
 )
 
 // Timing describes the recent blocks of a chain.
-type Timing struct{ BlockTime, FinalityDelay time.Duration }
+type Timing struct {
+	BlockTime, FinalityDelay time.Duration
+	// FinalityBlocks is the distance from the finalized block to the latest.
+	FinalityBlocks uint64
+}
 
 // MeasureTiming returns an error if the chain finalizes too slowly for an exchange.
 func MeasureTiming(ctx context.Context, endpoint *ethclient.Client) (timing Timing, err error) {
@@ -47,6 +54,7 @@ func MeasureTiming(ctx context.Context, endpoint *ethclient.Client) (timing Timi
 		return timing, err
 	}
 	timing.BlockTime = max(time.Millisecond, (time.Duration(finalized.Time-first.Time) * time.Second / time.Duration(blockCount)).Round(time.Millisecond))
+	timing.FinalityBlocks = max(latest.Number.Uint64(), finalized.Number.Uint64()) - finalized.Number.Uint64()
 	if timing.FinalityDelay = time.Duration(latest.Time-finalized.Time) * time.Second; timing.FinalityDelay > finalityDelayMax {
 		return timing, fmt.Errorf("the finalized block is %s older than the latest, expected at most %s: every order would wait that long", timing.FinalityDelay, finalityDelayMax)
 	}
@@ -62,6 +70,17 @@ func (t Timing) SelectBlocksPerHeight() uint64 {
 func (t Timing) CheckBlocksPerHeight(blockCount uint64) error {
 	if actual := time.Duration(blockCount) * t.BlockTime; actual < heightTimeMin || actual > heightTimeMax {
 		return fmt.Errorf("with blocks_per_height %d and a block every %s, a height lasts %s, expected %s to %s", blockCount, t.BlockTime, actual, heightTimeMin, heightTimeMax)
+	}
+	return nil
+}
+
+// CheckFinality returns an error unless the signers of a new exchange can be healthy. A node reports its final height, so the
+// heights of the finality delay beyond ledger.FinalityDepth count as its lag. One more height allows for a late heartbeat.
+func (t Timing) CheckFinality(blocksPerHeight, lagBlocksMax uint64) error {
+	heightsMax := min(lagBlocksMax+ledger.FinalityDepth-1, finalityHeightsMax)
+	if t.FinalityBlocks > heightsMax*blocksPerHeight {
+		return fmt.Errorf("the finalized block is %d blocks below the latest, expected at most %d with blocks_per_height %d and lag_blocks_max %d: every signer would count as lagging",
+			t.FinalityBlocks, heightsMax*blocksPerHeight, blocksPerHeight, lagBlocksMax)
 	}
 	return nil
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/event"
 
-	"github.com/kaldera-market/kaldera/evm/contracts"
 	"github.com/kaldera-market/kaldera/evm/internal/chaincheck"
 	"github.com/kaldera-market/kaldera/evm/internal/follower"
 	"github.com/kaldera-market/kaldera/evm/internal/relay"
@@ -26,12 +25,15 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
 	// resubscribeDelayMax bounds the time without announcements after an outage. The follower polls meanwhile.
 	resubscribeDelayMax = 2 * time.Second
 	announcementsMax    = 256
+	// nodeProbeTimeout is the time for which a node tolerates failures of /v1/info before it reports that it is stale.
+	nodeProbeTimeout = 5 * time.Second
 )
 
 // Options configures Run.
@@ -40,10 +42,12 @@ type Options struct {
 	// Endpoint is a WebSocket URL or the path of a Unix socket, because the relay needs subscriptions.
 	Endpoint string
 	// Owner is relay.Options.Owner.
-	Owner    ledger.Address
-	Fees     wallet.Fees
-	Listener net.Listener
-	Logger   *slog.Logger
+	Owner ledger.Address
+	Fees  wallet.Fees
+	// BlockAgeMax is follower.Follower.BlockAgeMax.
+	BlockAgeMax time.Duration
+	Listener    net.Listener
+	Logger      *slog.Logger
 }
 
 // Run derives and serves the chain until ctx ends. It closes options.Listener.
@@ -72,38 +76,41 @@ func Run(ctx context.Context, options Options) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	newBlock, chainFollower := wait.NewSignal(), follower.New(endpoint, chain)
+	chainFollower.BlockAgeMax = options.BlockAgeMax
 	group.Go(func() { chainFollower.Run(ctx, newBlock, options.Logger) })
 	group.Go(func() { mempool.Run(ctx, options.Logger) })
 	group.Go(func() { followAnnouncements(ctx, endpoint, func(*types.Header) { newBlock.Send() }, "newHeads") })
 	group.Go(func() {
 		followAnnouncements(ctx, endpoint, func(announced *json.RawMessage) {
-			observed := new(types.Transaction)
-			if !contracts.MayCallBatch(*announced) || observed.UnmarshalJSON(*announced) != nil {
-				return
-			}
-			if err := mempool.ObserveTransaction(observed); err != nil {
+			if err := mempool.ObserveAnnouncement(*announced); err != nil {
 				options.Logger.Error("reading the store failed", "error", err)
 			}
 		}, "newPendingTransactions", true)
 	})
-	routes := http.NewServeMux()
-	ledgerAPI := server.NewHandler(chain, endpoint, mempool)
-	routes.Handle("/", ledgerAPI)
-	routes.Handle("GET /v1/info", requireCurrent(chainFollower, ledgerAPI))
-	routes.Handle("GET /v1/details", requireCurrent(chainFollower, ledgerAPI))
+	routes := newRoutes(server.NewHandler(chain, endpoint, mempool), chainFollower.CheckCurrent)
 	routes.Handle("GET /metrics", newMetricsHandler(chain, endpoint, files, options.Fees))
 	return httpserve.Serve(ctx, options.Listener, routes)
 }
 
-// requireCurrent guards the routes that state the head. A node takes that head for the chain's, and would show old balances as current.
-func requireCurrent(chainFollower *follower.Follower, next http.Handler) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		if !chainFollower.IsCurrent(time.Now()) {
-			httpserve.WriteError(writer, http.StatusServiceUnavailable, "the deriver is catching up, or its EVM endpoint fails")
-			return
+// newRoutes returns ledgerAPI with the answer 503 while checkCurrent fails, because a node takes the derived head for the
+// chain's. Only the routes whose answers hold at any head are exempt.
+func newRoutes(ledgerAPI http.Handler, checkCurrent func(now time.Time) error) *http.ServeMux {
+	requireCurrent := func(lead time.Duration) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			if err := checkCurrent(time.Now().Add(lead)); err != nil {
+				httpserve.WriteError(writer, http.StatusServiceUnavailable, err.Error())
+				return
+			}
+			ledgerAPI.ServeHTTP(writer, request)
 		}
-		next.ServeHTTP(writer, request)
 	}
+	routes := http.NewServeMux()
+	routes.Handle("/", requireCurrent(0))
+	routes.Handle("GET /v1/info", requireCurrent(nodeProbeTimeout))
+	for _, pattern := range []string{"GET /v1/blocks", "GET /v1/blocks/{height}", "GET /v1/accounts/{address}/at/{height}", ledgerapi.RelayPath, ledgerapi.ResumePath} {
+		routes.Handle(pattern, ledgerAPI)
+	}
+	return routes
 }
 
 // followAnnouncements calls handle with each notification of eth_subscribe until ctx ends. Some may be lost.

@@ -70,7 +70,7 @@ func startLaunch(t *testing.T, gethCount int, modifiers ...func(*core.Genesis)) 
 		t: t, host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(250), rand.IntN(250)), directory: t.TempDir(), honestCount: gethCount, fundedPaths: map[string]bool{},
 	}
 	modifiers = append([]func(*core.Genesis){func(genesis *core.Genesis) {
-		genesis.Config.ChainID, genesis.Timestamp = big.NewInt(launchChainNumber), uint64(time.Now().Add(-2*time.Minute).Unix())
+		genesis.Config.ChainID, genesis.Timestamp = big.NewInt(launchChainNumber), uint64(time.Now().Unix())
 	}}, modifiers...)
 	var shared *core.Genesis
 	var endpoints []string

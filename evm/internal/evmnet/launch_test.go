@@ -22,7 +22,7 @@ import (
 
 const processFunctions = `
 stop() { for name in "$@"; do kill -9 $(cat $name/pid); wait $(cat $name/pid) || true; done; }
-start_deriver() { kaldera-evm run --dir deriver$1 --rpc ${ENDPOINTS[${2:-$1}]} --listen 127.0.0.1:860$1 --owner ${OWNERS[$1]} 2>> deriver$1/log & echo $! > deriver$1/pid; }
+start_deriver() { kaldera-evm run --block-age-max 0 --dir deriver$1 --rpc ${ENDPOINTS[${2:-$1}]} --listen 127.0.0.1:860$1 --owner ${OWNERS[$1]} 2>> deriver$1/log & echo $! > deriver$1/pid; }
 start_node() { kaldera node run --dir node$1 2>> node$1/log & echo $! > node$1/pid; }`
 
 // loadUSD reads the token in the state of the first geth.

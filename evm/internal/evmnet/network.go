@@ -129,13 +129,13 @@ func (n *Network) startDerivers(ctx context.Context) error {
 }
 
 // startGeth uses genesis only for a new network.
-func (n *Network) startGeth(ctx context.Context, genesis *core.Genesis) (err error) {
+func (n *Network) startGeth(ctx context.Context, genesis *core.Genesis, flags ...string) (err error) {
 	// A path in the devnet's directory could exceed the limit of a Unix socket.
 	socketDirectory, err := os.MkdirTemp("", "kaldera-geth")
 	if err != nil {
 		return err
 	}
-	n.geth = geth.Options{Executable: n.options.GethExecutable, Directory: n.JoinLedgerPath(), SocketPath: filepath.Join(socketDirectory, "geth.ipc"), GasLimit: genesis.GasLimit}
+	n.geth = geth.Options{Executable: n.options.GethExecutable, Directory: n.JoinLedgerPath(), SocketPath: filepath.Join(socketDirectory, "geth.ipc"), GasLimit: genesis.GasLimit, Flags: flags}
 	if n.geth.Port, err = n.ClaimPort(preferredRPCPort); err != nil {
 		return err
 	}
@@ -202,7 +202,8 @@ func (n *Network) addDeriver(index int) (err error) {
 func (n *Network) startDeriver(index int) (err error) {
 	started := n.Derivers[index]
 	command := exec.Command(n.options.DeriverExecutable, "run", "--dir", started.Directory, "--listen", started.address,
-		"--rpc", fmt.Sprint("ws://127.0.0.1:", n.geth.Port), "--owner", n.DeriveAddress(RoleOwner, index).Hex())
+		"--rpc", fmt.Sprint("ws://127.0.0.1:", n.geth.Port), "--owner", n.DeriveAddress(RoleOwner, index).Hex(),
+		"--block-age-max", "0") // The chain has no blocks until the nodes are live, and all derivers share one geth.
 	// With a process for each operator, more threads only add wakeups.
 	command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
 	started.Process, err = n.StartProcess(fmt.Sprint("deriver ", index), filepath.Join(started.Directory, "deriver.log"), command)

@@ -1,10 +1,12 @@
 package evmnet_test
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -57,4 +60,23 @@ func TestDeriverExportsTheMetricsOfItsAlerts(t *testing.T) {
 	require.Equal(t, true, strings.Contains(metrics, `balance_wei{address="`+n.DeriveAddress(evmnet.RoleBatchRelay, 1).Hex()+`",key="batch"} 1.2676506`))
 	n.Geth.Kill()
 	require.Equal(t, true, strings.Contains(fetchMetrics(), "\nkaldera_evm_endpoint_up 0\n"))
+}
+
+func TestNodeCertifiesItsRelayAgainAfterARestartOfTheDeriver(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, t.TempDir())
+	signingKey := n.Genesis.Operators[slices.IndexFunc(n.Genesis.Operators, func(operator protocol.GenesisOperator) bool {
+		return operator.Owner == ledger.Address(n.DeriveAddress(evmnet.RoleOwner, 1))
+	})].SigningKey
+	for range 2 {
+		waittest.WaitUntil(t, "the relay has its node's certificate", func() bool {
+			response, err := http.Get(n.Derivers[1].URL + ledgerapi.RelayPath)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			var status ledgerapi.RelayStatus
+			require.NoError(t, json.NewDecoder(response.Body).Decode(&status))
+			return slices.Contains(status.CertifiedKeys, signingKey)
+		})
+		require.NoError(t, n.RestartDeriver(t.Context(), 1))
+	}
 }

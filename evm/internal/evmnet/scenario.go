@@ -45,7 +45,8 @@ func (n *Network) startScenarioLedger(ctx context.Context, trace workload.Genesi
 	if err != nil {
 		return err
 	}
-	if err := n.startGeth(ctx, chainGenesis); err != nil {
+	// A scenario's traffic raises the base fee to 200 gwei. A full batch then costs 3 ether, three times geth's default limit.
+	if err := n.startGeth(ctx, chainGenesis, "--rpc.txfeecap", "0"); err != nil {
 		return err
 	}
 	n.Deployment.Start, n.Deployment.StartTimeMs = ledger.BlockRef{Hash: ledger.Hash(n.Chain.Head().Hash())}, n.Chain.Head().Time*ledger.SecondMs

@@ -36,24 +36,43 @@ const (
 	pollDelayMax     = time.Second
 	// currentTimeout outlasts a failed poll and the restart of an endpoint.
 	currentTimeout = 10 * time.Second
+	// finalityDelayMax is twice the longest delay with which any exchange was launched.
+	finalityDelayMax = time.Minute
 )
+
+// DefaultBlockAgeMax outlasts one missed block of the slowest accepted chain.
+const DefaultBlockAgeMax = 20 * time.Second
 
 // ErrFinalConflict means that the endpoint's chain lacks a block that the store has shown as final. Either the endpoint
 // is faulty, or an earlier one was and the store must be deleted.
 var ErrFinalConflict = errors.New("the endpoint's chain conflicts with a final block of the store")
 
-// Follower is the only writer of its store. Only IsCurrent is thread-safe.
+// Follower is the only writer of its store. Only CheckCurrent is thread-safe.
 type Follower struct {
+	// BlockAgeMax is the age of the endpoint's latest block from which the store is not current. 0 suits a chain that produces
+	// blocks on demand.
+	BlockAgeMax time.Duration
+
 	endpoint Endpoint
 	store    *store.Store
 	headers  lru.BasicLRU[common.Hash, *types.Header]
-	// currentTime is that of the last step which found no further block, or nil.
-	currentTime atomic.Pointer[time.Time]
+	// latestNumber is the highest block that the endpoint has shown, first at latestSeenTime.
+	latestNumber   uint64
+	latestSeenTime time.Time
+	// progress is nil until the store has had all heights.
+	progress atomic.Pointer[progress]
+}
+
+// progress describes the last step after which the store had every height that the endpoint allowed.
+type progress struct {
+	stepTime, blockTime time.Time
+	// finalityDelay is 0 unless finality has held back a height.
+	finalityDelay time.Duration
 }
 
 // New returns the follower that extends chain from endpoint.
 func New(endpoint Endpoint, chain *store.Store) *Follower {
-	return &Follower{endpoint: endpoint, store: chain, headers: lru.NewBasicLRU[common.Hash, *types.Header](cachedHeaderCount)}
+	return &Follower{BlockAgeMax: DefaultBlockAgeMax, endpoint: endpoint, store: chain, headers: lru.NewBasicLRU[common.Hash, *types.Header](cachedHeaderCount)}
 }
 
 // Run extends the store until ctx ends. newBlock signals that the endpoint may have more. A failure only delays it.
@@ -61,6 +80,9 @@ func (f *Follower) Run(ctx context.Context, newBlock wait.Signal, logger *slog.L
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	for delay := time.Duration(0); ctx.Err() == nil; {
 		isExtended, err := f.ExtendChain(ctx)
+		if err == nil && !isExtended {
+			err = f.CheckCurrent(time.Now())
+		}
 		if err != nil && ctx.Err() == nil {
 			failureLog.Do(func() { logger.Error("deriving the next block failed", "error", err) })
 		}
@@ -77,34 +99,64 @@ func (f *Follower) Run(ctx context.Context, newBlock wait.Signal, logger *slog.L
 	}
 }
 
-// IsCurrent reports whether the store has had all of the endpoint's heights shortly before now.
-func (f *Follower) IsCurrent(now time.Time) bool {
-	currentTime := f.currentTime.Load()
-	return currentTime != nil && now.Sub(*currentTime) < currentTimeout
+// CheckCurrent returns the reason for which the chain may have heights that the store lacks at the time now, or nil.
+func (f *Follower) CheckCurrent(now time.Time) error {
+	switch last := f.progress.Load(); {
+	case last == nil || now.Sub(last.stepTime) >= currentTimeout:
+		return errors.New("the deriver is catching up, or its EVM endpoint fails")
+	case f.BlockAgeMax > 0 && now.Sub(last.blockTime) >= f.BlockAgeMax:
+		return fmt.Errorf("the EVM endpoint's latest block is from %s: the endpoint lags, the chain has stopped, or this machine's clock is wrong", last.blockTime.UTC().Format(time.RFC3339))
+	case last.finalityDelay > finalityDelayMax:
+		return fmt.Errorf("the EVM endpoint's finalized block is %s older than its latest, expected at most %s", last.finalityDelay, finalityDelayMax)
+	default:
+		return nil
+	}
+}
+
+func convertTimestamp(header *types.Header) time.Time {
+	return time.Unix(int64(min(header.Time, math.MaxInt64/1000)), 0)
+}
+
+// recordProgress dates latest by its first appearance if that precedes its timestamp, as on a chain that runs ahead of the clock.
+func (f *Follower) recordProgress(latest *types.Header, finalityDelay time.Duration) {
+	now := time.Now()
+	if number := latest.Number.Uint64(); number > f.latestNumber || f.latestSeenTime.IsZero() {
+		f.latestNumber, f.latestSeenTime = number, now
+	}
+	blockTime := convertTimestamp(latest)
+	if f.latestSeenTime.Before(blockTime) {
+		blockTime = f.latestSeenTime
+	}
+	f.progress.Store(&progress{stepTime: now, blockTime: blockTime, finalityDelay: finalityDelay})
 }
 
 // ExtendChain stores up to heightsPerStepMax blocks that the chain's finality allows, and reports whether there were any.
 func (f *Follower) ExtendChain(ctx context.Context) (isExtended bool, err error) {
-	defer func() {
-		if !isExtended && err == nil {
-			f.currentTime.Store(new(time.Now()))
-		}
-	}()
 	head, _ := f.store.GetHead()
 	blocksPerHeight := f.store.Deployment.BlocksPerHeight
 	latest, err := f.fetchHeader(ctx, rpc.LatestBlockNumber)
-	if err != nil || latest.Number.Uint64()/blocksPerHeight <= head.Height {
+	if err != nil {
 		return false, err
+	}
+	latestHeight := latest.Number.Uint64() / blocksPerHeight
+	if latestHeight <= head.Height {
+		f.recordProgress(latest, 0)
+		return false, nil
 	}
 	finalized, err := f.fetchHeader(ctx, rpc.FinalizedBlockNumber)
 	if err != nil {
 		return false, err
 	}
 	finalizedNumber := finalized.Number.Uint64()
-	targetHeight := min(latest.Number.Uint64()/blocksPerHeight, finalizedNumber/blocksPerHeight+ledger.FinalityDepth, head.Height+heightsPerStepMax)
-	if targetHeight <= head.Height {
+	allowedHeight, finalityDelay := min(latestHeight, finalizedNumber/blocksPerHeight+ledger.FinalityDepth), time.Duration(0)
+	if allowedHeight < latestHeight {
+		finalityDelay = convertTimestamp(latest).Sub(convertTimestamp(finalized))
+	}
+	if allowedHeight <= head.Height {
+		f.recordProgress(latest, finalityDelay)
 		return false, nil
 	}
+	targetHeight := min(allowedHeight, head.Height+heightsPerStepMax)
 	// The branch reaches up to the finalized block, so that it shows that block's ancestors.
 	top, lastNumber := latest, targetHeight*blocksPerHeight
 	if topNumber := max(lastNumber, min(finalizedNumber, lastNumber+trustedDepth)); topNumber != latest.Number.Uint64() {
@@ -120,7 +172,10 @@ func (f *Follower) ExtendChain(ctx context.Context) (isExtended bool, err error)
 	if header, isCovered := branch[finalizedNumber]; isCovered && header.Hash() != finalized.Hash() {
 		return false, fmt.Errorf("block %d does not descend from the finalized block %d", top.Number, finalizedNumber)
 	}
-	err = f.storeBranch(ctx, branch, finalHeight, targetHeight)
+	// A slow endpoint has another height at every step. After a longer step, the chain may be far ahead again.
+	if err = f.storeBranch(ctx, branch, finalHeight, targetHeight); err == nil && allowedHeight <= head.Height+ledger.FinalityDepth {
+		f.recordProgress(latest, finalityDelay)
+	}
 	return err == nil, err
 }
 

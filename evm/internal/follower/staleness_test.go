@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kaldera-market/kaldera/evm/internal/evmtest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
@@ -12,9 +13,46 @@ func TestFollowerIsCurrentOnlyOnceItHasCaughtUp(t *testing.T) {
 	c := deployCustody(t, 1)
 	c.MineEmptyBlocks(40)
 	d, startTime := newDeriver(t, c, 0), time.Now()
+	d.follower.BlockAgeMax = 0
 	require.Equal(t, true, require.Value(d.follower.ExtendChain(t.Context())))
-	require.Equal(t, false, d.follower.IsCurrent(startTime))
+	require.ErrorContains(t, d.follower.CheckCurrent(startTime), "catching up")
 	require.NoError(t, d.catchUp())
-	require.Equal(t, true, d.follower.IsCurrent(startTime))
-	require.Equal(t, false, d.follower.IsCurrent(time.Now().Add(time.Minute)))
+	require.NoError(t, d.follower.CheckCurrent(startTime))
+	require.ErrorContains(t, d.follower.CheckCurrent(time.Now().Add(time.Minute)), "endpoint fails")
+}
+
+func TestFollowerIsNotCurrentWhileItsEndpointImportsNoBlocks(t *testing.T) {
+	t.Parallel()
+	for name, clockOffset := range map[string]time.Duration{"old timestamps": -time.Hour, "timestamps ahead of the clock": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			chain := evmtest.StartChain(t)
+			chain.GetTime = func() time.Time { return time.Now().Add(clockOffset) }
+			d := newDeriver(t, chain.DeployCustody(evmtest.NewSignerSet(0, 4), 1), 0)
+			require.NoError(t, d.catchUp())
+			firstTime := time.Now()
+			if clockOffset > 0 {
+				d.follower.BlockAgeMax = time.Nanosecond
+			}
+			require.NoError(t, d.catchUp())
+			require.ErrorContains(t, d.follower.CheckCurrent(firstTime.Add(time.Nanosecond)), "latest block is from")
+			chain.GetTime = time.Now
+			chain.MineEmptyBlocks(3)
+			require.NoError(t, d.catchUp())
+			require.NoError(t, d.follower.CheckCurrent(firstTime))
+		})
+	}
+}
+
+func TestFollowerIsNotCurrentWhileTheFinalizedTagIsFrozen(t *testing.T) {
+	t.Parallel()
+	c := deployCustody(t, 1)
+	d, startTime := newDeriver(t, c, 0), time.Now()
+	c.FinalityLag = 1000
+	c.MineEmptyBlocks(70)
+	require.NoError(t, d.catchUp())
+	require.ErrorContains(t, d.follower.CheckCurrent(startTime), "older than its latest")
+	c.FinalityLag = 8
+	c.MineEmptyBlocks(1)
+	require.NoError(t, d.catchUp())
+	require.NoError(t, d.follower.CheckCurrent(startTime))
 }

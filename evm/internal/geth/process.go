@@ -42,6 +42,8 @@ type Options struct {
 	Host string
 	// GasLimit, unless 0, is the value toward which each block moves its gas limit.
 	GasLimit uint64
+	// Flags changes geth's default limits.
+	Flags []string
 }
 
 func (o Options) getHost() string { return cmp.Or(o.Host, "127.0.0.1") }
@@ -96,7 +98,8 @@ func BuildCommand(options Options) *exec.Cmd {
 		"--gcmode", "archive", "--state.scheme", "hash", "--history.logs.disable",
 		"--nodiscover", "--netrestrict", "127.0.0.0/8", "--nat", "none",
 		"--ipcpath", options.SocketPath, "--authrpc.addr", "127.0.0.1", "--authrpc.port", "0",
-		"--rpc.txfeecap", "0", "--datadir.minfreedisk", "0", "--verbosity", "2")
+		"--datadir.minfreedisk", "0", "--verbosity", "2")
+	command.Args = append(command.Args, options.Flags...)
 	if options.GasLimit != 0 {
 		command.Args = append(command.Args, "--miner.gaslimit", strconv.FormatUint(options.GasLimit, 10))
 	}

@@ -1,20 +1,15 @@
 package relay
 
 import (
-	"bytes"
 	"maps"
-	"math/big"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kaldera-market/kaldera/evm/contracts"
 	"github.com/kaldera-market/kaldera/evm/internal/deployment"
 	"github.com/kaldera-market/kaldera/evm/internal/derive"
 	"github.com/kaldera-market/kaldera/evm/internal/store"
-	"github.com/kaldera-market/kaldera/evm/internal/wallet"
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -24,28 +19,10 @@ import (
 // contract leaves a batch incomplete only for a caller that offers about half of this.
 const batchGas = params.MaxTxGas
 
-// carriersMax bounds the observed copies of one sequence number.
-const carriersMax = 4
-
 // callID names one call that custody needs: the executeBatch or a resumeBatch of the batch with that id.
 type callID struct {
 	batchID  ledger.Hash
 	isResume bool
-}
-
-// carrier is a valid EVM transaction that makes a call.
-type carrier struct {
-	callID
-	anchor ledger.BlockRef
-	fees   wallet.Fees
-	sender common.Address
-	nonce  uint64
-	// nextAuthority is nil unless the call executes a rotation.
-	nextAuthority *ledger.Authority
-}
-
-func (c *carrier) isOnChain(view *store.View) bool {
-	return view.GetBlockHash(c.anchor.Height) == c.anchor.Hash
 }
 
 // batchSlot is what the pool knows about one of custody's sequence numbers.
@@ -55,11 +32,10 @@ type batchSlot struct {
 	id    ledger.Hash
 	// authority is the one that has signed batch.
 	authority *ledger.Authority
-	// carriers holds other relays' transactions.
+	// carriers holds at most one executeBatch and one resumeBatch for each certifier.
 	carriers []carrier
-	// failedCall is the last call of the own chain whose carrier has vanished or reverted. No other carrier of it is awaited,
-	// so a stranger who sends and then cancels a copy delays a batch by one block at most.
-	failedCall callID
+	// overdueCall is the last executeBatch that a height has omitted. No later carrier of it makes the batch pending again.
+	overdueCall callID
 }
 
 // findNextAuthority returns the authority that the slot's batch or one of its carriers installs, or nil.
@@ -101,9 +77,9 @@ func (p *batchPool) hasBatch(id ledger.Hash) bool {
 }
 
 func (p *batchPool) findPendingSequence(view *store.View) uint64 {
-	isOnChain := func(observed carrier) bool { return observed.isOnChain(view) }
+	carriesBatch := func(observed carrier) bool { return !observed.isResume && observed.isOnChain(view) }
 	sequence := view.Head.Sequence
-	for slot := p.slots[sequence]; slot != nil && (slot.batch != nil || slices.ContainsFunc(slot.carriers, isOnChain)); slot = p.slots[sequence] {
+	for slot := p.slots[sequence]; slot != nil && (slot.batch != nil || slices.ContainsFunc(slot.carriers, carriesBatch)); slot = p.slots[sequence] {
 		sequence++
 	}
 	return sequence
@@ -218,63 +194,4 @@ func (p *batchPool) addBatch(view *store.View, deployed *deployment.Deployment, 
 	}
 	slot.batch, slot.id, slot.authority = &merged, id, authority
 	return result
-}
-
-// ObserveTransaction takes a transaction that has entered the endpoint's mempool. It counts as another relay's copy of
-// a call only if it is as likely to succeed as the own one would be.
-func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
-	fees := wallet.GetFees(observed)
-	// A blob's fee could keep the transaction in the mempool, and an access list could consume its gas.
-	if observed.Type() != types.DynamicFeeTxType || len(observed.AccessList()) > 0 || observed.Gas() < batchGas ||
-		observed.To() == nil || *observed.To() != r.custody || observed.Value().Sign() != 0 || fees.Tip < r.sender.wallet.Fees.Tip {
-		return nil
-	}
-	sender, err := types.Sender(types.LatestSignerForChainID(new(big.Int).SetUint64(r.store.Deployment.ChainNumber)), observed)
-	signed, call := r.decodeCall(observed.Data())
-	if err != nil || sender == r.sender.wallet.Address || signed == nil {
-		return nil
-	}
-	return r.readPools(func(view *store.View) {
-		transaction := &signed.Transaction
-		if transaction.Sequence+1-view.Head.Sequence > cosign.BatchesMax {
-			return
-		}
-		added := carrier{callID: call, anchor: transaction.Anchor, fees: fees, sender: sender, nonce: observed.Nonce()}
-		if !call.isResume { // A resumption has no signatures, so it proves no authority.
-			authority, refusal := r.batches.checkWeight(view, signed)
-			if refusal != nil || !bytes.Equal(observed.Data(), contracts.EncodeBatchCall(signed, authority)) {
-				return
-			}
-			added.nextAuthority = getNextAuthority(transaction)
-		}
-		if slot := r.batches.ensureSlot(transaction.Sequence); slot.failedCall != call {
-			others := slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other.sender == sender && other.nonce == added.nonce })
-			slot.carriers = others[max(0, len(others)+1-carriersMax):]
-			if slot.carriers = append(slot.carriers, added); slot.batch != nil {
-				r.batchChange.Send() // This relay may have sent a duplicate.
-			}
-		}
-	})
-}
-
-// decodeCall returns custody's batch in input with the keys that have signed it, or nil.
-func (r *Relay) decodeCall(input []byte) (*ledger.SignedTransaction, callID) {
-	encoded, signatures, err := contracts.DecodeBatchCall(input)
-	if err != nil {
-		return nil, callID{}
-	}
-	transaction, err := ledger.DecodeTransaction(encoded)
-	if err != nil || common.Address(transaction.Sender) != r.custody || len(signatures) > 2*ledger.AuthorityKeysMax {
-		return nil, callID{}
-	}
-	signed := &ledger.SignedTransaction{ChainID: r.chainID, Transaction: *transaction}
-	call := callID{batchID: signed.ComputeID(), isResume: bytes.Equal(input, contracts.EncodeResumeCall(transaction))}
-	for _, signature := range signatures {
-		key, isValid := ledger.RecoverEVMKey(call.batchID, signature)
-		if !isValid {
-			return nil, callID{}
-		}
-		signed.Signatures = append(signed.Signatures, ledger.KeySignature{Key: key, Signature: signature})
-	}
-	return signed, call
 }

@@ -1,13 +1,11 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/big"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -28,7 +26,7 @@ const (
 	firstTurnFactor = 4
 	// sharedTurnCount is the number of turns after the collectors', which all other relays share.
 	sharedTurnCount = 8
-	// A resumption that pays this fraction of a batch has succeeded. A stranger's smaller ones thus delay it by as many blocks at most.
+	// A resumption that pays this fraction of a batch has succeeded. A faulty operator's smaller ones thus delay it by as many heights at most.
 	resumptionsMax = 8
 )
 
@@ -37,16 +35,33 @@ type batchSender struct {
 	wallet *wallet.Wallet
 	// sentCalls holds the own transaction of each call, until it is cancelled or a finalized block has consumed its nonce.
 	sentCalls map[callID]sentCall
+	// waits holds the calls for which the relay has yielded, until the contract has executed them.
+	waits map[callID]carrierWait
 	// waitingCall has been ready to send since waitingTime.
 	waitingCall callID
 	waitingTime time.Time
 	// completeHead is the last derived block at which custody had no incomplete batch.
 	completeHead ledger.BlockRef
-	// resumeOffset is that of the contract at the previous step.
-	resumeOffset uint32
+	// incomplete is the contract's latest batch at the previous step.
+	incomplete batchProgress
 	// proofNonce is that of the last recordBlockHash, if hasProof is set.
 	proofNonce uint64
 	hasProof   bool
+}
+
+// carrierWait is the period in which the relay yields to the carriers of one call.
+type carrierWait struct {
+	sequence uint64
+	// endNumber is the EVM block that must have executed the call.
+	endNumber uint64
+}
+
+// batchProgress holds the contract's nextSequence and resumeOffset.
+type batchProgress struct {
+	nextSequence uint64
+	resumeOffset uint32
+	// firstOffset is the resumeOffset that the relay has first seen with nextSequence.
+	firstOffset uint32
 }
 
 // call is one transaction that custody needs.
@@ -64,8 +79,6 @@ type step struct {
 	head     derive.Tip
 	latest   *types.Header
 	contract contracts.View
-	// hasResumed means that an executed carrier has not failed, although its batch is still incomplete.
-	hasResumed bool
 }
 
 // SendBatches sends the calls that the next EVM block can execute and that no transaction in the mempool makes. If the
@@ -93,46 +106,74 @@ func (r *Relay) SendBatches(ctx context.Context, now time.Time) (turnDelay time.
 		return 0, err
 	}
 	r.acceptedSequence.Store(sequence)
-	resumedBytes := int(resumeOffset) - int(cmp.Or(r.sender.resumeOffset, resumeOffset))
-	r.sender.resumeOffset = resumeOffset
+	previous := r.sender.incomplete
+	if previous.nextSequence != sequence || previous.resumeOffset == 0 {
+		previous = batchProgress{sequence, resumeOffset, resumeOffset}
+	}
+	r.sender.incomplete = batchProgress{sequence, resumeOffset, previous.firstOffset}
+	maps.DeleteFunc(r.sender.waits, func(id callID, wait carrierWait) bool {
+		return isCallDone(id, wait.sequence, sequence, resumeOffset > 0)
+	})
 	if err := s.cancelUselessCalls(ctx, sequence, resumeOffset > 0); err != nil {
 		return 0, err
 	}
 	if resumeOffset > 0 {
-		return s.resumeBatch(ctx, now, sequence-1, resumedBytes)
+		return s.resumeBatch(ctx, now, sequence-1, int(resumeOffset)-int(previous.resumeOffset))
 	}
 	r.sender.completeHead = s.head.BlockRef
-	return s.sendNextBatches(ctx, now, sequence)
+	return s.sendNextBatches(ctx, now, sequence, true)
 }
 
-// resumeBatch takes the batch from the derived chain, so that any relay can complete it. resumedBytes of it
-// have been paid since the previous step.
+// resumeBatch continues the incomplete batch with sequence, of which resumedBytes have been paid since the previous step.
 func (s *step) resumeBatch(ctx context.Context, now time.Time, sequence uint64, resumedBytes int) (time.Duration, error) {
-	if s.head.Sequence != sequence+1 {
-		return 0, nil
-	}
-	var encoded []byte
-	if err := s.store.Read(func(view *store.View) { encoded = view.GetBlock(s.head.BatchHeight) }); err != nil {
+	transaction, err := s.findAcceptedBatch(sequence)
+	if transaction == nil {
 		return 0, err
+	}
+	resume := call{callID{transaction.ComputeID(s.chainID), true}, transaction, s.head.Keys.Authority, contracts.EncodeResumeCall(transaction)}
+	if resumedBytes >= len(resume.input)/resumptionsMax {
+		delete(s.sender.waits, resume.callID)
+	}
+	isCarried, turnDelay, err := s.sendCall(ctx, now, resume, true)
+	// Anyone can execute a batch with half of batchGas. A resumption then pays twice as much as that call has, so the next
+	// batch can follow in the same block. Otherwise a stranger could halve the rate of payouts.
+	progress := s.sender.incomplete
+	if !isCarried || progress.resumeOffset != progress.firstOffset || len(resume.input) > 3*int(progress.firstOffset) {
+		return turnDelay, err
+	}
+	return s.sendNextBatches(ctx, now, sequence+1, false)
+}
+
+// findAcceptedBatch returns the contract's latest batch, or nil. Any relay finds it in the derived chain. Until finality allows
+// that block, the relays that were given the batch have it.
+func (s *step) findAcceptedBatch(sequence uint64) (*ledger.Transaction, error) {
+	var encoded []byte
+	var pending *ledger.Transaction
+	err := s.readPools(func(view *store.View) {
+		if view.Head.Sequence == sequence+1 {
+			encoded = view.GetBlock(view.Head.BatchHeight)
+		} else if slot := s.batches.slots[sequence]; slot != nil && slot.batch != nil {
+			pending = &slot.batch.Transaction
+		}
+	})
+	if encoded == nil {
+		return pending, err
 	}
 	block, err := ledger.DecodeBlock(encoded)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	for _, included := range block.Transactions {
 		if common.Address(included.Sender) == s.custody && included.Sequence == sequence {
-			resume := call{callID{included.ComputeID(s.chainID), true}, &included.Transaction, s.head.Keys.Authority, contracts.EncodeResumeCall(&included.Transaction)}
-			s.hasResumed = resumedBytes >= len(resume.input)/resumptionsMax
-			_, turnDelay, err := s.sendCall(ctx, now, resume, true)
-			return turnDelay, err
+			return &included.Transaction, nil
 		}
 	}
-	return 0, nil
+	return nil, nil
 }
 
 // sendNextBatches sends as many transfers as a block of the simulated ledger holds. That is about the gas of one EVM
-// transaction, so a later batch could find its predecessor incomplete.
-func (s *step) sendNextBatches(ctx context.Context, now time.Time, firstSequence uint64) (time.Duration, error) {
+// transaction, so a later batch could find its predecessor incomplete. isFirst is false if a pending call must precede them.
+func (s *step) sendNextBatches(ctx context.Context, now time.Time, firstSequence uint64, isFirst bool) (time.Duration, error) {
 	transferCount := 0
 	for sequence := firstSequence; ; sequence++ {
 		s.mutex.Lock()
@@ -143,7 +184,7 @@ func (s *step) sendNextBatches(ctx context.Context, now time.Time, firstSequence
 		s.mutex.Unlock()
 		if slot.batch == nil {
 			// Nodes take an observed copy for pending, so one that has failed must be forgotten.
-			isCarried, err := s.checkCarriers(ctx, sequence, func(observed carrier) bool { return !observed.isResume }, sequence == firstSequence)
+			isCarried, err := s.checkCarriers(ctx, sequence, func(observed carrier) bool { return !observed.isResume }, isFirst && sequence == firstSequence)
 			if !isCarried {
 				return 0, err
 			}
@@ -154,7 +195,7 @@ func (s *step) sendNextBatches(ctx context.Context, now time.Time, firstSequence
 			return 0, nil
 		}
 		next := call{callID{batchID: slot.id}, transaction, slot.authority, contracts.EncodeBatchCall(slot.batch, slot.authority)}
-		if isCarried, turnDelay, err := s.sendCall(ctx, now, next, sequence == firstSequence); !isCarried {
+		if isCarried, turnDelay, err := s.sendCall(ctx, now, next, isFirst && sequence == firstSequence); !isCarried {
 			return turnDelay, err
 		}
 	}
@@ -188,12 +229,16 @@ func (s *step) sendCall(ctx context.Context, now time.Time, next call, isFirst b
 			return false, 0, err
 		}
 	}
+	input, err := s.appendCertificate(next.input)
+	if err != nil {
+		return false, 0, err
+	}
 	// A block that has arrived during this step may have executed the call, and taken its copy out of the mempool.
 	if latest, err := s.endpoint.HeaderByNumber(ctx, nil); err != nil || latest.Hash() != s.latest.Hash() {
 		s.batchChange.Send()
 		return false, 0, err
 	}
-	sent, err := sender.wallet.SendCall(ctx, &s.custody, batchGas, next.input)
+	sent, err := sender.wallet.SendCall(ctx, &s.custody, batchGas, input)
 	if sent != nil {
 		sender.sentCalls[next.callID], sender.waitingCall = sentCall{sent.Nonce(), next.transaction.Sequence, next.transaction.Anchor}, callID{}
 	}
@@ -206,45 +251,6 @@ func (s *step) isOwnNoncePending(ctx context.Context, nonce uint64) (bool, error
 		return false, fmt.Errorf("fetch the nonce of %s: %w", s.sender.wallet.Address, err)
 	}
 	return nonce >= nextNonce, nil
-}
-
-// checkCarriers reports whether one of the selected carriers of sequence can still execute, and forgets those that cannot.
-// The carrier of the contract's next call must not wait behind another transaction of its sender, which may never execute.
-func (s *step) checkCarriers(ctx context.Context, sequence uint64, isSelected func(carrier) bool, isFirst bool) (isCarried bool, err error) {
-	s.mutex.Lock()
-	slot := s.batches.slots[sequence]
-	var carriers []carrier
-	if slot != nil {
-		carriers = slices.DeleteFunc(slices.Clone(slot.carriers), func(observed carrier) bool { return !isSelected(observed) })
-	}
-	s.mutex.Unlock()
-	for _, observed := range carriers {
-		nextNonce, err := s.endpoint.NonceAtHash(ctx, observed.sender, s.latest.Hash())
-		if err != nil {
-			return false, fmt.Errorf("fetch the nonce of %s: %w", observed.sender, err)
-		}
-		// The nonce outlasts a replacement with higher fees. If a block after s.latest has it, the next step sees the result.
-		pendingNonce, err := s.endpoint.PendingNonceAt(ctx, observed.sender)
-		if err != nil {
-			return false, fmt.Errorf("fetch the pending nonce of %s: %w", observed.sender, err)
-		}
-		isPending := nextNonce <= observed.nonce && observed.nonce < pendingNonce
-		if isPending && (observed.nonce == nextNonce || !isFirst) && s.sender.wallet.IsCompetitive(observed.fees) {
-			return true, nil
-		}
-		// A carrier that is outbid or behind another transaction is refused at once, so it has delayed nothing.
-		hasFailed := !isPending && !s.hasResumed && observed.nonce <= nextNonce
-		err = s.readPools(func(view *store.View) {
-			slot.carriers = slices.DeleteFunc(slices.Clone(slot.carriers), func(other carrier) bool { return other == observed })
-			if hasFailed && observed.isOnChain(view) {
-				slot.failedCall = observed.callID
-			}
-		})
-		if err != nil {
-			return false, err
-		}
-	}
-	return false, nil
 }
 
 // computeTurn orders the collectors of the sealing block first, and then those of the latest recovery round.

@@ -74,11 +74,11 @@ func TestRelayRefusesABatchThatWouldRevert(t *testing.T) {
 	require.Equal(t, 0, f.findPendingSequence(0, f.getCustodyLane()))
 }
 
-func TestStrangerCannotHoldABatchBack(t *testing.T) {
+func TestCertifiedCopyThatCannotExecuteHoldsNoBatchBack(t *testing.T) {
 	f := newFixture(t)
 	var stranger *wallet.Wallet
 	signCopy := func(gasLimit uint64, input []byte) *types.Transaction {
-		return require.Value(stranger.SignCall(t.Context(), &f.Custody.Custody, gasLimit, input))
+		return require.Value(stranger.SignCall(t.Context(), &f.Custody.Custody, gasLimit, f.certifyInput(input, f.Signers.Keys[3], stranger)))
 	}
 	for name, signBadCopy := range map[string]func(*evmtest.Batch) *types.Transaction{
 		"too little weight": func(b *evmtest.Batch) *types.Transaction {
@@ -87,9 +87,6 @@ func TestStrangerCannotHoldABatchBack(t *testing.T) {
 		"too little gas": func(b *evmtest.Batch) *types.Transaction { return signCopy(300_000, b.EncodeCall()) },
 		"other authority": func(b *evmtest.Batch) *types.Transaction {
 			return signCopy(params.MaxTxGas, contracts.EncodeBatchCall(b.Sign(), evmtest.NewSignerSet(0, seatCount+1).Authority))
-		},
-		"low tip": func(b *evmtest.Batch) *types.Transaction {
-			return f.SignCall(f.Wallets[2], f.Custody.Custody, b.EncodeCall())
 		},
 		// It can stay in the mempool for good, while it appears to outbid the relays.
 		"blob without a fee": func(b *evmtest.Batch) *types.Transaction {
@@ -104,7 +101,7 @@ func TestStrangerCannotHoldABatchBack(t *testing.T) {
 			return signCopy(params.MaxTxGas, b.EncodeCall())
 		},
 	} {
-		stranger, f.Wallets[2] = f.NewWallet(1), f.NewWallet(2)
+		stranger = f.NewWallet(1)
 		stranger.Fees.Tip *= 2
 		batch := f.sealPayouts(1)
 		f.broadcastTransaction(signBadCopy(batch))
@@ -115,7 +112,7 @@ func TestStrangerCannotHoldABatchBack(t *testing.T) {
 		}
 	}
 
-	// A valid copy is awaited once. After it has vanished, no other is.
+	// A valid copy is awaited for one height. After that, no other is.
 	stranger = f.NewWallet(1)
 	stranger.Fees.Tip *= 2
 	batch := f.sealPayouts(1)
@@ -125,15 +122,17 @@ func TestStrangerCannotHoldABatchBack(t *testing.T) {
 	f.runTurns(0, 2)
 	require.Equal(t, 1, len(f.pending))
 	f.pending = nil
+	f.minePending()
 	for _, index := range []int{0, 2} {
 		require.Value(f.relays[index].SendBatches(t.Context(), f.now))
 	}
 	require.Equal(t, batch.Sequence, f.findPendingSequence(0, f.getCustodyLane()))
 	f.broadcastTransaction(valid)
+	require.Equal(t, batch.Sequence, f.findPendingSequence(0, f.getCustodyLane()))
 	f.runTurns(2)
 	f.pending = f.pending[1:]
 	require.Equal(t, 1, f.minePending())
-	f.expectPaid(0, 7)
+	f.expectPaid(0, 6)
 }
 
 func TestRelayRepeatsATransactionThatWasRefusedDroppedOrOrphaned(t *testing.T) {
@@ -171,10 +170,10 @@ func TestAnyRelayCompletesAnIncompleteBatchOnce(t *testing.T) {
 	f.expectPaid(0, 1)
 	f.expectPaid(399, 0)
 	f.runTurns(1, 2, 3)
-	require.Equal(t, contracts.EncodeResumeCall(&batch.Transaction), f.pending[0].Data())
-	require.Equal(t, 1, f.minePending())
+	require.Equal(t, f.certifyInput(contracts.EncodeResumeCall(&batch.Transaction), f.Signers.Keys[1], f.Wallets[21]), f.pending[0].Data())
+	require.Equal(t, 2, f.minePending())
 	f.runTurns(1, 2, 3)
-	require.Equal(t, 1, f.minePending())
+	require.Equal(t, 0, f.minePending())
 	f.expectPaid(0, 2)
 	f.expectPaid(399, 1)
 }

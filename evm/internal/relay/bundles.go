@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/evm/contracts"
 	"github.com/kaldera-market/kaldera/evm/internal/derive"
 	"github.com/kaldera-market/kaldera/evm/internal/store"
@@ -17,6 +18,8 @@ import (
 const (
 	// poolBytesMax bounds the pending transactions of each class, and so what the relay pays for in a height: 10 million gas.
 	poolBytesMax = 256 << 10
+	// urgentBytesMax more are open only to cancels, withdrawals and no-ops.
+	urgentBytesMax = 32 << 10
 	// bundleBytesMax leaves room for the encoding of the call.
 	bundleBytesMax = inputBytesMax - 128
 	// calldataByteGas exceeds the floor price of a byte, which is 40 gas under EIP-7623 and 64 under the Amsterdam rules. A lower
@@ -47,15 +50,17 @@ type bundleEntry struct {
 // bundlePool holds each transaction until a block includes it, or for ledger.GapBlocksMax blocks.
 type bundlePool struct {
 	// head is the block for which the pool was last pruned.
-	head           ledger.BlockRef
-	lanes          map[derive.Lane]map[uint64]*bundleEntry
-	ids            map[ledger.Hash]bool
+	head  ledger.BlockRef
+	lanes map[derive.Lane]map[uint64]*bundleEntry
+	ids   map[ledger.Hash]bool
+	// gapped holds the entries whose predecessor is neither executed nor pending.
+	gapped         map[*bundleEntry]bool
 	classBytes     [classCount]int
 	admissionCount uint64
 }
 
 func newBundlePool() bundlePool {
-	return bundlePool{lanes: map[derive.Lane]map[uint64]*bundleEntry{}, ids: map[ledger.Hash]bool{}}
+	return bundlePool{lanes: map[derive.Lane]map[uint64]*bundleEntry{}, ids: map[ledger.Hash]bool{}, gapped: map[*bundleEntry]bool{}}
 }
 
 func checkNextBlock(view *store.View, signed *ledger.SignedTransaction) *derive.Refusal {
@@ -83,10 +88,11 @@ func (p *bundlePool) addTransaction(view *store.View, signed *ledger.SignedTrans
 	if _, isSigner := view.Head.Keys.Authority.FindSeat(signed.Signatures[0].Key, view.Head.Keys.Substitutes); isSigner {
 		entry.class = classSigner
 	}
+	isBehindGap := sequence > view.GetSequence(lane) && (p.lanes[lane][sequence-1] == nil || p.gapped[p.lanes[lane][sequence-1]])
 	switch {
 	case entry.paddedBytes > bundleBytesMax:
 		return derive.NewRefusal(ledger.SubmitMalformed, "transaction needs %d bytes, but a bundle holds %d", entry.paddedBytes, bundleBytesMax)
-	case p.classBytes[entry.class]+entry.paddedBytes > poolBytesMax:
+	case !p.makeRoom(entry, isBehindGap):
 		return derive.NewRefusal(ledger.SubmitMempoolFull, "the relay's pending transactions exceed %d bytes; retry after a block", poolBytesMax)
 	case p.lanes[lane] == nil:
 		p.lanes[lane] = map[uint64]*bundleEntry{}
@@ -94,7 +100,53 @@ func (p *bundlePool) addTransaction(view *store.View, signed *ledger.SignedTrans
 	p.lanes[lane][sequence], p.ids[id] = entry, true
 	p.classBytes[entry.class] += entry.paddedBytes
 	p.admissionCount++
+	if isBehindGap {
+		p.gapped[entry] = true
+	}
+	for sequence++; !isBehindGap && p.gapped[p.lanes[lane][sequence]]; sequence++ {
+		delete(p.gapped, p.lanes[lane][sequence])
+	}
 	return nil
+}
+
+// makeRoom reports whether added fits its class. An entry behind a gap is not posted, and so costs its sender nothing. It
+// therefore yields to one that can execute, and to any smaller one.
+func (p *bundlePool) makeRoom(added *bundleEntry, isBehindGap bool) bool {
+	excessBytes := p.classBytes[added.class] + added.paddedBytes - poolBytesMax
+	if excessBytes > 0 && !isBehindGap && api.IsUrgent(added.signed.Transaction.Operations) {
+		excessBytes -= urgentBytesMax
+	}
+	if excessBytes <= 0 {
+		return true
+	}
+	var evictable []*bundleEntry
+	for entry := range p.gapped {
+		if entry.class == added.class && (!isBehindGap || entry.paddedBytes > added.paddedBytes) {
+			evictable = append(evictable, entry)
+		}
+	}
+	slices.SortFunc(evictable, func(a, b *bundleEntry) int {
+		return cmp.Or(cmp.Compare(b.paddedBytes, a.paddedBytes), cmp.Compare(b.signed.Transaction.Sequence, a.signed.Transaction.Sequence))
+	})
+	for index, entry := range evictable {
+		if excessBytes -= entry.paddedBytes; excessBytes <= 0 {
+			for _, evicted := range evictable[:index+1] {
+				p.removeEntry(evicted)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (p *bundlePool) removeEntry(entry *bundleEntry) {
+	lane := derive.Lane{Address: entry.signed.Transaction.Sender, Index: entry.signed.Transaction.Lane}
+	if delete(p.lanes[lane], entry.signed.Transaction.Sequence); len(p.lanes[lane]) == 0 {
+		delete(p.lanes, lane)
+	}
+	delete(p.ids, entry.id)
+	delete(p.gapped, entry)
+	p.classBytes[entry.class] -= entry.paddedBytes
 }
 
 func (p *bundlePool) findPendingSequence(view *store.View, lane derive.Lane) uint64 {
@@ -111,18 +163,16 @@ func (p *bundlePool) pruneEntries(view *store.View) {
 		next := view.GetSequence(lane)
 		for sequence, entry := range entries {
 			if sequence < next || view.Head.Height >= entry.admissionHeight+ledger.GapBlocksMax || checkNextBlock(view, entry.signed) != nil {
-				delete(entries, sequence)
-				delete(p.ids, entry.id)
-				p.classBytes[entry.class] -= entry.paddedBytes
+				p.removeEntry(entry)
 			}
 		}
 		// Derivation skips a transaction behind a gap, so it must be posted again once the gap is filled.
 		gap := p.findPendingSequence(view, lane)
 		for sequence, entry := range entries {
 			entry.isPosted = entry.isPosted && sequence < gap
-		}
-		if len(entries) == 0 {
-			delete(p.lanes, lane)
+			if delete(p.gapped, entry); sequence > gap {
+				p.gapped[entry] = true
+			}
 		}
 	}
 }

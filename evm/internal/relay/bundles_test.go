@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/evm/internal/derive"
@@ -128,4 +129,40 @@ func TestRestartedRelayFillsTheNonceOfALostTransaction(t *testing.T) {
 	require.Equal(t, 2, len(f.pending))
 	require.Equal(t, 2, f.mineBundles())
 	require.Equal(t, 1, f.getSequence(tradeLane))
+}
+
+// fillPool submits orders of a new key from firstSequence on, in falling sizes, until not even a single one fits.
+func (f *fixture) fillPool(firstSequence uint64) {
+	key, sequence := ledger.NewPrivateKey(ledger.Seed{8}), firstSequence
+	order := protocol.Delegated{Account: ledger.Address{1}, Operation: protocol.PlaceOrder{ID: 1, Side: protocol.Buy, Price: 1, Quantity: 1}}
+	for _, count := range []int{200, 10, 1} {
+		for range 300 {
+			signed := evmtest.SignOperations(f.GetChainID(), key, sequence, slices.Repeat([]protocol.Operation{order}, count)...)
+			if !require.Value(f.relays[0].SubmitTransaction(signed)).IsPending() {
+				break
+			}
+			sequence++
+		}
+	}
+}
+
+func (f *fixture) signRepeated(sequence uint64, operation protocol.Operation) *ledger.SignedTransaction {
+	return evmtest.SignOperations(f.GetChainID(), tradeKey, sequence, slices.Repeat([]protocol.Operation{protocol.Delegated{Account: ledger.Address{2}, Operation: operation}}, 300)...)
+}
+
+func TestTransactionsBehindAGapYieldToOneThatCanExecute(t *testing.T) {
+	f := newFixture(t)
+	f.fillPool(100)
+	order := protocol.PlaceOrder{ID: 1, Side: protocol.Buy, Price: 1, Quantity: 1}
+	f.expectCode(0, f.signRepeated(5, order), ledger.SubmitMempoolFull)
+	f.expectCode(0, f.signRepeated(0, order), ledger.SubmitAccepted)
+	require.Equal(t, 1, f.mineBundles())
+	require.Equal(t, 1, f.getSequence(tradeLane))
+}
+
+func TestOrdersLeaveRoomForCancels(t *testing.T) {
+	f := newFixture(t)
+	f.fillPool(0)
+	f.expectCode(0, f.signRepeated(0, protocol.PlaceOrder{ID: 1, Side: protocol.Buy, Price: 1, Quantity: 1}), ledger.SubmitMempoolFull)
+	f.expectCode(0, f.signRepeated(0, protocol.CancelOrder{ID: 1}), ledger.SubmitAccepted)
 }

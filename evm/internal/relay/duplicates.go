@@ -15,7 +15,7 @@ type sentCall struct {
 	anchor          ledger.BlockRef
 }
 
-// cancelUselessCalls replaces each pending call that would revert, or that another relay makes too. A revert pays for the
+// cancelUselessCalls replaces each pending call that would revert, or that a certified relay makes too. A revert pays for the
 // batch's bytes, which is up to 2 million gas, and a cancellation pays 21,000.
 func (s *step) cancelUselessCalls(ctx context.Context, nextSequence uint64, isIncomplete bool) error {
 	for id, sent := range s.sender.sentCalls {
@@ -36,19 +36,23 @@ func (s *step) cancelUselessCalls(ctx context.Context, nextSequence uint64, isIn
 	return nil
 }
 
+// isCallDone reports whether the contract, at nextSequence, no longer needs a call for the batch with sequence.
+func isCallDone(id callID, sequence, nextSequence uint64, isIncomplete bool) bool {
+	isResumable := id.isResume && isIncomplete && sequence+1 == nextSequence
+	return sequence < nextSequence && !isResumable
+}
+
 func (s *step) isCallUseless(ctx context.Context, id callID, sent sentCall, nextSequence uint64, isIncomplete bool) (bool, error) {
 	var anchorHash ledger.Hash
 	if err := s.store.Read(func(view *store.View) { anchorHash = view.GetBlockHash(sent.anchor.Height) }); err != nil {
 		return false, err
 	}
-	isResumable := id.isResume && isIncomplete && sent.sequence+1 == nextSequence
-	isDone := sent.sequence < nextSequence && !isResumable
-	if isDone || anchorHash != sent.anchor.Hash {
+	if isCallDone(id, sent.sequence, nextSequence, isIncomplete) || anchorHash != sent.anchor.Hash {
 		return true, nil
 	}
 	// Of two relays that have sent at once, both keep the copy of the lower address.
 	isPreferred := func(observed carrier) bool {
 		return observed.callID == id && common.Address.Cmp(observed.sender, s.sender.wallet.Address) < 0
 	}
-	return s.checkCarriers(ctx, sent.sequence, isPreferred, sent.sequence <= nextSequence)
+	return s.checkCarriers(ctx, sent.sequence, isPreferred, sent.sequence < nextSequence || (sent.sequence == nextSequence && !isIncomplete))
 }

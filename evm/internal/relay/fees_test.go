@@ -44,9 +44,9 @@ func (f *fixture) listTipsGwei() (tips []float64) {
 	return tips
 }
 
-func TestOutbidRelayRaisesItsFeesWhileTheOthersWait(t *testing.T) {
+func TestOutbidRelayRaisesItsFees(t *testing.T) {
 	f := newFixture(t)
-	f.submitToAll(f.sealPayouts(1))
+	f.expectCode(0, f.sealPayouts(1).Sign(), ledger.SubmitAccepted)
 	f.expectCode(0, evmtest.SignOperations(f.GetChainID(), ledger.NewPrivateKey(ledger.Seed{1}), 0, protocol.NoOp{}), ledger.SubmitAccepted)
 	expectTips := func(batchTip, bundleTip float64) {
 		t.Helper()

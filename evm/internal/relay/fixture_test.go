@@ -20,6 +20,7 @@ import (
 	"github.com/kaldera-market/kaldera/evm/internal/wallet"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -34,7 +35,7 @@ const (
 // the test passes, so nothing depends on the timing of geth's mempool.
 type fixture struct {
 	*evmtest.Custody
-	t        *testing.T
+	t        testing.TB
 	store    *store.Store
 	follower *follower.Follower
 	relays   []*relay.Relay
@@ -53,6 +54,10 @@ type endpoint struct {
 
 func newFixture(t *testing.T, modifiers ...func(*core.Genesis)) *fixture {
 	t.Parallel()
+	return startFixture(t, modifiers...)
+}
+
+func startFixture(t testing.TB, modifiers ...func(*core.Genesis)) *fixture {
 	f := &fixture{t: t, Custody: evmtest.StartChain(t, modifiers...).DeployCustody(evmtest.NewSignerSet(0, seatCount), 1)}
 	f.MintCoins(f.Custody.Custody, 1e12)
 	f.store = require.Value(store.Open(vfs.NewMem(), "store", f.Deployment, ledger.NewPrivateKey(ledger.Seed{1})))
@@ -66,9 +71,21 @@ func newFixture(t *testing.T, modifiers ...func(*core.Genesis)) *fixture {
 }
 
 func (f *fixture) newRelay(index int) *relay.Relay {
-	return relay.New(f.store, endpoint{f.Client, f}, relay.Options{
+	created := relay.New(f.store, endpoint{f.Client, f}, relay.Options{
 		Owner: f.Authority.Keys[index].Owner, BundleKey: evmtest.DeriveWalletKey(10 + index), BatchKey: evmtest.DeriveWalletKey(20 + index), Fees: wallet.DevelopmentFees,
 	})
+	require.NoError(f.t, created.AddCertificates([]ledger.Signature{f.signCertificate(f.Signers.Keys[index], f.Wallets[20+index])}))
+	return created
+}
+
+func (f *fixture) signCertificate(key *ledger.PrivateKey, sender *wallet.Wallet) ledger.Signature {
+	return key.Sign(ledgerapi.ComputeRelayDigest(f.GetChainID(), ledger.Address(sender.Address)))
+}
+
+// certifyInput returns input as the relay with the wallet sender would send it for the operator of key.
+func (f *fixture) certifyInput(input []byte, key *ledger.PrivateKey, sender *wallet.Wallet) []byte {
+	certificate := f.signCertificate(key, sender)
+	return slices.Concat(input, certificate[:])
 }
 
 func getSender(transaction *types.Transaction) common.Address {

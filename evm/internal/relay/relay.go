@@ -29,7 +29,7 @@ const (
 	bundlesPerHeight = 6
 	// batchTipFactor lets a batch outbid the bundles, which can fill a block.
 	batchTipFactor = 2
-	// inputBytesMax keeps an EVM transaction below the 128 KiB that geth's mempool accepts.
+	// inputBytesMax keeps an EVM transaction, with its certificate, below the 128 KiB that geth's mempool accepts.
 	inputBytesMax = 127 << 10
 )
 
@@ -63,10 +63,12 @@ type Relay struct {
 	// acceptedSequence is the contract's next sequence number at the latest EVM block that SendBatches has read.
 	acceptedSequence atomic.Uint64
 
-	// mutex guards the pools. It follows the lock of store.Read.
+	// mutex guards the pools and the certificates. It follows the lock of store.Read.
 	mutex   sync.Mutex
 	bundles bundlePool
 	batches batchPool
+	// certificates holds the signatures with which the own nodes have certified the batch key, oldest first.
+	certificates []ledger.KeySignature
 }
 
 // New returns a relay with an empty mempool.
@@ -77,7 +79,7 @@ func New(chain *store.Store, endpoint Endpoint, options Options) *Relay {
 	return &Relay{
 		store: chain, endpoint: endpoint, chainID: deployed.GetChainID(), custody: deployed.Custody, owner: options.Owner,
 		batchChange: wait.NewSignal(), bundleWallet: wallet.New(endpoint, deployed.ChainNumber, options.BundleKey, options.Fees),
-		sender:  batchSender{wallet: batchWallet, sentCalls: map[callID]sentCall{}},
+		sender:  batchSender{wallet: batchWallet, sentCalls: map[callID]sentCall{}, waits: map[callID]carrierWait{}},
 		bundles: newBundlePool(), batches: newBatchPool(),
 	}
 }
@@ -133,7 +135,7 @@ func checkSignatures(signed *ledger.SignedTransaction, id ledger.Hash, chainID l
 }
 
 // FindPendingSequence returns the first sequence number of lane that is neither executed in view nor pending. A batch is
-// also pending while another relay's copy is in the EVM mempool, so that no node posts its signature needlessly.
+// also pending while a certified relay's copy is in the EVM mempool, so that no node posts its signature needlessly.
 func (r *Relay) FindPendingSequence(view *store.View, lane derive.Lane) uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -183,6 +185,9 @@ func (r *Relay) Run(ctx context.Context, logger *slog.Logger) {
 			turnDelay, err := r.SendBatches(ctx, time.Now())
 			if turnDelay > 0 {
 				delay = min(delay, turnDelay)
+			}
+			if err == nil && !r.sender.wallet.IsIdle() {
+				return r.sender.wallet.CheckPrice(batchGas)
 			}
 			return err
 		})

@@ -37,11 +37,12 @@ func TestBatchesBehindRotationsExecuteInTheSameBlock(t *testing.T) {
 
 func TestBatchIsNotSentWithoutTheRotationBeforeIt(t *testing.T) {
 	f := newFixture(t)
+	certifier := f.Signers.Keys[3]
 	rotation, behind := f.SealRotation(evmtest.NewSignerSet(10, seatCount)), f.sealPayouts(1)
 	stranger := f.NewWallet(1)
 	stranger.Fees.Tip *= 2
 	broadcastCall := func(input []byte) {
-		f.broadcastTransaction(require.Value(stranger.SignCall(t.Context(), &f.Custody.Custody, params.MaxTxGas, input)))
+		f.broadcastTransaction(require.Value(stranger.SignCall(t.Context(), &f.Custody.Custody, params.MaxTxGas, f.certifyInput(input, certifier, stranger))))
 	}
 	broadcastCall(rotation.EncodeCall())
 	f.expectCode(0, behind.Sign(), ledger.SubmitAccepted)

@@ -26,6 +26,9 @@ type Mempool interface {
 	IsPending(id ledger.Hash) bool
 	// GetAcceptedSequence returns the value of ledger.Account.AcceptedSequence.
 	GetAcceptedSequence() uint64
+	GetRelayStatus() ledgerapi.RelayStatus
+	// AddCertificates fails only for an invalid argument.
+	AddCertificates(signatures []ledger.Signature) error
 }
 
 type server struct {
@@ -51,6 +54,8 @@ func NewHandler(chain *store.Store, caller contracts.Caller, mempool Mempool) ht
 	routes.Handle("GET /v1/sequences", handleJSON(s.listSequences))
 	routes.Handle("GET /v1/transactions/{id}", handleJSON(s.getTransactionStatus))
 	routes.Handle("POST /v1/transactions", s.handleBytes(s.postTransactions))
+	routes.Handle("GET "+ledgerapi.RelayPath, handleJSON(func(*http.Request) (ledgerapi.RelayStatus, error) { return mempool.GetRelayStatus(), nil }))
+	routes.Handle("POST "+ledgerapi.RelayPath, handleJSON(s.postCertificates))
 	// A deriver never proposes to resume: the EVM chain has every block.
 	routes.Handle("GET "+ledgerapi.ResumePath, handleJSON(func(*http.Request) (ledgerapi.ResumeStatus, error) { return ledgerapi.ResumeStatus{}, nil }))
 	routes.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {

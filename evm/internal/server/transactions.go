@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,6 +34,18 @@ func (s *server) postTransactions(request *http.Request) ([]byte, error) {
 		return ledgerapi.EncodeCompactResults(results), nil
 	}
 	return ledgerapi.EncodeResults(results), nil
+}
+
+func (s *server) postCertificates(request *http.Request) (status ledgerapi.RelayStatus, err error) {
+	const bodyBytesMax = 16 << 10
+	var signatures []ledger.Signature
+	if err = json.NewDecoder(http.MaxBytesReader(nil, request.Body, bodyBytesMax)).Decode(&signatures); err == nil {
+		err = s.mempool.AddCertificates(signatures)
+	}
+	if err != nil {
+		return status, newBadRequest(fmt.Errorf("read a list of certificates: %w", err))
+	}
+	return s.mempool.GetRelayStatus(), nil
 }
 
 func (s *server) getTransactionStatus(request *http.Request) (ledgerapi.TransactionStatus, error) {

@@ -44,20 +44,21 @@ func convertPrice(price *big.Int) uint64 {
 	return min(price.Uint64(), priceMax)
 }
 
-// getOffer returns the fees of a new transaction. Until UpdateFees, the wallet offers its whole cap and never replaces.
-func (w *Wallet) getOffer() Fees {
+// getOffer returns the fees of a new transaction with gasLimit. Until UpdateFees, the wallet offers its whole cap and never replaces.
+func (w *Wallet) getOffer(gasLimit uint64) Fees {
+	priceMax, tipMin := w.getPriceMax(gasLimit), max(w.Fees.Tip, w.limits.tipMin)
 	if w.market == nil {
-		return w.Fees
+		return Fees{Tip: min(tipMin, priceMax), Cap: priceMax}
 	}
-	// One replacement or cancellation remains possible.
-	capMax := w.Fees.Cap / raisePercent * 100
-	tip := min(capMax, max(w.Fees.Tip, w.market.marginalTip*raisePercent/100*max(1, w.TipFactor)))
+	// One replacement or cancellation remains possible, unless the endpoint's least tip needs that margin.
+	capMax := min(priceMax, max(priceMax/raisePercent*100, w.limits.tipMin))
+	tip := min(capMax, max(tipMin, w.market.marginalTip*raisePercent/100*max(1, w.TipFactor)))
 	return Fees{Tip: tip, Cap: min(capMax, baseFeeFactor*w.market.baseFee+tip)}
 }
 
-// IsCompetitive reports whether fees pay the market's price, or as much as this wallet offers.
-func (w *Wallet) IsCompetitive(fees Fees) bool {
-	offer := w.getOffer()
+// IsCompetitive reports whether fees pay the market's price, or as much as this wallet offers with gasLimit.
+func (w *Wallet) IsCompetitive(fees Fees, gasLimit uint64) bool {
+	offer := w.getOffer(gasLimit)
 	return fees.Tip >= min(offer.Tip, w.market.marginalTip) && fees.Cap >= min(offer.Cap, w.market.baseFee+w.market.marginalTip)
 }
 
@@ -80,6 +81,9 @@ func (w *Wallet) UpdateFees(ctx context.Context, blockCount uint64) error {
 	w.market = &market{number: convertPrice(history.OldestBlock), baseFee: convertPrice(history.BaseFee[1])}
 	if history.GasUsedRatio[0] >= congestedRatioMin {
 		w.market.marginalTip = convertPrice(history.Reward[0][0])
+	}
+	if w.market.number >= w.limits.number+limitsLifetime {
+		w.limits = endpointLimits{}
 	}
 	if len(w.unfinalized) == 0 || (previous != nil && previous.number == w.market.number) {
 		return nil
@@ -108,9 +112,9 @@ func (w *Wallet) CancelCall(ctx context.Context, nonce uint64) (isReplaced bool,
 
 // replaceTransaction gives the nonce of kept to the call of model.
 func (w *Wallet) replaceTransaction(ctx context.Context, kept *sentTransaction, model *types.Transaction) (isReplaced bool, err error) {
-	old, offer := GetFees(kept.Transaction), w.getOffer()
-	raised := Fees{Tip: max(old.Tip*raisePercent/100+1, offer.Tip), Cap: min(w.Fees.Cap, max(old.Cap*raisePercent/100+1, offer.Cap))}
-	if raised.Cap*replacementPercentMin/100 > w.Fees.Cap { // No later replacement is possible, so this one offers all.
+	old, offer, priceMax := GetFees(kept.Transaction), w.getOffer(model.Gas()), w.getPriceMax(model.Gas())
+	raised := Fees{Tip: max(old.Tip*raisePercent/100+1, offer.Tip), Cap: min(priceMax, max(old.Cap*raisePercent/100+1, offer.Cap))}
+	if raised.Cap*replacementPercentMin/100 > priceMax { // No later replacement is possible, so this one offers all.
 		raised.Tip = raised.Cap
 	}
 	if raised.Tip = min(raised.Tip, raised.Cap); raised.Cap*100 < old.Cap*replacementPercentMin || raised.Tip*100 < old.Tip*replacementPercentMin {
@@ -122,8 +126,11 @@ func (w *Wallet) replaceTransaction(ctx context.Context, kept *sentTransaction, 
 	}
 	// A previous process may have offered more, which the next replacements approach. After any other refusal, as for a low
 	// balance, the mempool still has the old transaction, so the fees must not rise.
-	if err := w.sendTransaction(ctx, replacement.Transaction); err != nil && !IsUnderpricedReplacement(err) {
-		return false, err
+	if refusal := w.sendTransaction(ctx, replacement.Transaction); refusal != nil && !IsUnderpricedReplacement(refusal) {
+		if isAdapted, err := w.adaptLimits(ctx, replacement.Transaction, refusal); isAdapted || err != nil {
+			return false, err // The next block's replacement respects the limit.
+		}
+		return false, refusal
 	}
 	w.unfinalized[slices.Index(w.unfinalized, kept)] = replacement
 	return true, nil

@@ -29,6 +29,7 @@ type Endpoint interface {
 	NonceAt(ctx context.Context, account common.Address, number *big.Int) (uint64, error)
 	PendingNonceAt(ctx context.Context, account common.Address) (uint64, error)
 	FeeHistory(ctx context.Context, blockCount uint64, lastBlock *big.Int, percentiles []float64) (*ethereum.FeeHistory, error)
+	SuggestGasTipCap(ctx context.Context) (*big.Int, error)
 	SendTransaction(ctx context.Context, transaction *types.Transaction) error
 }
 
@@ -48,6 +49,7 @@ type Wallet struct {
 	unfinalized []*sentTransaction
 	// market is nil until UpdateFees.
 	market *market
+	limits endpointLimits
 }
 
 type sentTransaction struct {
@@ -75,7 +77,7 @@ func (w *Wallet) SignCall(ctx context.Context, recipient *common.Address, gasLim
 	if len(w.unfinalized) >= unfinalizedCountMax {
 		return nil, ErrFull
 	}
-	transaction, err := w.signTransaction(w.nextNonce, w.getOffer(), recipient, gasLimit, input)
+	transaction, err := w.signTransaction(w.nextNonce, w.getOffer(gasLimit), recipient, gasLimit, input)
 	if err != nil {
 		return nil, err
 	}
@@ -98,11 +100,10 @@ func (w *Wallet) signTransaction(nonce uint64, fees Fees, recipient *common.Addr
 // SendCall is SignCall, and broadcasts the result. If it returns both a transaction and an error, the transaction may
 // still execute, and RepeatMissing sends it again.
 func (w *Wallet) SendCall(ctx context.Context, recipient *common.Address, gasLimit uint64, input []byte) (*types.Transaction, error) {
-	transaction, err := w.SignCall(ctx, recipient, gasLimit, input)
-	if err != nil {
+	if _, err := w.SignCall(ctx, recipient, gasLimit, input); err != nil {
 		return nil, err
 	}
-	return transaction, w.sendTransaction(ctx, transaction)
+	return w.broadcastTransaction(ctx, w.unfinalized[len(w.unfinalized)-1])
 }
 
 func (w *Wallet) sendTransaction(ctx context.Context, transaction *types.Transaction) error {
@@ -138,7 +139,7 @@ func (w *Wallet) RepeatMissing(ctx context.Context) error {
 	for nonce := pendingNonce; nonce < w.nextNonce && err == nil; nonce++ {
 		var kept *sentTransaction
 		if kept, err = w.restoreTransaction(nonce); err == nil {
-			err = w.sendTransaction(ctx, kept.Transaction)
+			_, err = w.broadcastTransaction(ctx, kept)
 		}
 	}
 	return err
@@ -149,7 +150,7 @@ func (w *Wallet) RepeatMissing(ctx context.Context) error {
 func (w *Wallet) restoreTransaction(nonce uint64) (*sentTransaction, error) {
 	index, found := slices.BinarySearchFunc(w.unfinalized, nonce, func(sent *sentTransaction, nonce uint64) int { return cmp.Compare(sent.Nonce(), nonce) })
 	if !found {
-		empty, err := w.signTransaction(nonce, w.getOffer(), &w.Address, params.TxGas, nil)
+		empty, err := w.signTransaction(nonce, w.getOffer(params.TxGas), &w.Address, params.TxGas, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,104 @@
+package wallet
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+const (
+	// limitsLifetime is the number of blocks after which the wallet tries its own offer again, in case the endpoint has changed.
+	limitsLifetime = 64
+	// Each refusal moves a limit by an eighth, so adaptationsMax of them cover a factor of over 1,000.
+	limitStepDivisor, adaptationsMax = 8, 64
+)
+
+// endpointLimits holds what the endpoint's refusals have shown. JSON-RPC has no method that states either limit.
+type endpointLimits struct {
+	// feeMax, unless 0, bounds the gas limit times the fee cap, in wei. geth's --rpc.txfeecap is 1 ether by default.
+	feeMax float64
+	tipMin uint64
+	// number is that of the latest block at the last refusal.
+	number uint64
+}
+
+// IsAboveFeeLimit reports whether an endpoint has refused a transaction for its gas limit times its fee cap.
+func IsAboveFeeLimit(err error) bool {
+	return strings.Contains(err.Error(), "exceeds the configured cap")
+}
+
+// isBelowTipLimit knows the messages of geth since 1.15, and of its earlier versions and their forks.
+func isBelowTipLimit(err error) bool {
+	return strings.Contains(err.Error(), "gas price below minimum") || (strings.Contains(err.Error(), "underpriced") && !IsUnderpricedReplacement(err))
+}
+
+// getPriceMax returns the highest fee cap of a transaction with gasLimit.
+func (w *Wallet) getPriceMax(gasLimit uint64) uint64 {
+	if w.limits.feeMax == 0 {
+		return w.Fees.Cap
+	}
+	return uint64(math.Min(float64(w.Fees.Cap), w.limits.feeMax/float64(gasLimit)))
+}
+
+// adaptLimits reports whether refusal has shown a limit of the endpoint.
+func (w *Wallet) adaptLimits(ctx context.Context, refused *types.Transaction, refusal error) (isAdapted bool, err error) {
+	switch fees := GetFees(refused); {
+	case IsAboveFeeLimit(refusal):
+		w.limits.feeMax = float64(fees.Cap-fees.Cap/limitStepDivisor) * float64(refused.Gas())
+	case isBelowTipLimit(refusal):
+		suggested, err := w.endpoint.SuggestGasTipCap(ctx)
+		if err != nil {
+			return false, fmt.Errorf("fetch the suggested tip: %w", err)
+		}
+		w.limits.tipMin = max(fees.Tip+fees.Tip/limitStepDivisor+1, convertPrice(suggested))
+	default:
+		return false, nil
+	}
+	if w.market != nil {
+		w.limits.number = w.market.number
+	}
+	return true, nil
+}
+
+// broadcastTransaction sends kept, which the endpoint's mempool lacks. After any refusal of its fees it signs the call again with
+// the current offer, which may be lower. It returns the transaction that the wallet keeps.
+func (w *Wallet) broadcastTransaction(ctx context.Context, kept *sentTransaction) (*types.Transaction, error) {
+	for attempt := 0; ; attempt++ {
+		refusal := w.sendTransaction(ctx, kept.Transaction)
+		if refusal == nil || attempt == adaptationsMax {
+			return kept.Transaction, refusal
+		}
+		isAdapted, err := w.adaptLimits(ctx, kept.Transaction, refusal)
+		if err != nil {
+			return kept.Transaction, err
+		}
+		offer := w.getOffer(kept.Gas())
+		if offer == GetFees(kept.Transaction) || (!isAdapted && !strings.Contains(refusal.Error(), "insufficient funds")) {
+			return kept.Transaction, refusal
+		}
+		signed, err := w.signTransaction(kept.Nonce(), offer, kept.To(), kept.Gas(), kept.Data())
+		if err != nil {
+			return kept.Transaction, err
+		}
+		*kept = *signed
+	}
+}
+
+// CheckPrice returns an error if no block can include a transaction with gasLimit at the present base fee.
+func (w *Wallet) CheckPrice(gasLimit uint64) error {
+	if w.market == nil {
+		return nil
+	}
+	cause := "--fee-cap-gwei"
+	price, priceMax := w.market.baseFee+w.limits.tipMin, w.getPriceMax(gasLimit)
+	if priceMax < w.Fees.Cap {
+		cause = "the endpoint's --rpc.txfeecap"
+	}
+	if price > priceMax {
+		return fmt.Errorf("the base fee and the endpoint's least tip are %d wei, but %s allows %d for a gas limit of %d", price, cause, priceMax, gasLimit)
+	}
+	return nil
+}

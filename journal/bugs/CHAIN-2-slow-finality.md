@@ -1,0 +1,13 @@
+# CHAIN-2: on an accepted chain with slow finality, no signer was healthy
+
+**Found by:** A model that tested 699c950e.
+
+**How it showed:** With finality after 21 s, all nodes were `lagging`, and no rotation followed (E25).
+
+**Cause:** A heartbeat reports the node's final height, which trails the chain by the finality delay. The launch accepted 30 s, and `lag_blocks_max` allows 3 heights beyond the usual 2.
+
+**Fix:** `chain-id` and `deploy` refuse a delay above `lag_blocks_max` + 1 heights, and above 7, which the relay's pool and a heartbeat's expiry allow. `verify` keeps 30 s, so that an operator can join a running exchange. The rules cannot subtract the delay: no block states it, and a node could claim any.
+
+**Cost:** The launch accepts about 12 s instead of 30 s. An exchange that already runs on a slower chain must vote for a higher `lag_blocks_max`; that was not run.
+
+**Test:** `TestLaunchRefusesAFinalityDelayThatMakesEverySignerLag`.

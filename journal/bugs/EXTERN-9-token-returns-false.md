@@ -1,0 +1,13 @@
+# EXTERN-9: a token that returns false after a transfer
+
+**Found by:** A model that tested 699c950e.
+
+**How it showed:** By reading: each payout of such a token would move it, but show `payment_refused`.
+
+**Cause:** The contract takes `false` for a refusal, as ERC-20 says.
+
+**Fix:** `deploy` simulates a transfer of 0, and refuses a token that returns anything but `true` or nothing. Reverting in the contract would make every payout of that token fail, and could not reach a deployed one.
+
+**Cost:** A token that returns `false` only for 0 is refused too. One that reverts for 0, or changes after the launch, is not detected.
+
+**Test:** `TestLaunchRefusesATokenWhoseTransferReturnsFalse`.
