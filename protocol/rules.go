@@ -139,6 +139,8 @@ type Rules struct {
 	// CountsOnlyRemainingBids: to displace near bids, the bids that the same displacement closes do not count, and the new bid
 	// counts as at most a tenth of the limit.
 	CountsOnlyRemainingBids bool
+	// KeepsTriggeredOrders: no amendment turns the order that a trigger has placed into a stop again.
+	KeepsTriggeredOrders bool
 }
 
 func newRulesV1() Rules {
@@ -233,6 +235,7 @@ func newRulesV6() Rules {
 	rules.ExemptsKeptTerms = true
 	rules.MarketBuysSpendBalance = true
 	rules.CountsOnlyRemainingBids = true
+	rules.KeepsTriggeredOrders = true
 	return rules
 }
 

@@ -28,6 +28,9 @@ func (x *executor) replaceOrder(request *protocol.ReplaceOrder) protocol.Reason 
 	if !isSameSide && request.Keeps.Has(protocol.KeepMarketAndSide) {
 		return protocol.ReasonUnknownOrder
 	}
+	if request.Keeps != 0 && order.Type.HasStop() && !replaced.HasStop() && replaced.TriggerPrice != 0 && x.rules.KeepsTriggeredOrders {
+		return protocol.ReasonTriggered // Its sender may not know of the trigger.
+	}
 	inherited, reason := applyKeptTerms(request, replaced)
 	if reason != protocol.ReasonNone {
 		return reason

@@ -158,6 +158,9 @@ func (r *reference) replaceOrder(sender ledger.Address, request protocol.Replace
 		return false, false
 	}
 	replaced, order := r.orders[index], request.Order
+	if request.Keeps != 0 && order.Type.HasStop() && !hasStop(replaced) && replaced.TriggerPrice != 0 {
+		return false, false
+	}
 	var kept exchange.Order
 	if request.Keeps.Has(protocol.KeepFills) {
 		kept.Quantity = replaced.Quantity - replaced.Remaining

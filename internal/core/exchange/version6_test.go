@@ -86,3 +86,17 @@ func TestDisplacingNearBidsTakesNineTenthsOfTheLimitInTakeableBids(t *testing.T)
 		})
 	}
 }
+
+// PAGE-8: the amendment of a stop's trigger price arrives after the trigger.
+func TestAmendmentDoesNotTurnATriggeredOrderIntoAStop(t *testing.T) {
+	compareWithVersion5(t, protocol.StopOrder, protocol.LimitOrder, func(n *testNetwork) protocol.OrderType {
+		owner, stop := newNumberedAddress(0), newAsk(1, 3_700, unit)
+		stop.Type, stop.TriggerPrice = protocol.StopOrder, 3_800
+		n.applyAccepted(n.NewOperations(owner, stop), n.NewOperations(newNumberedAddress(1), newAsk(1, 3_800, unit)))
+		require.Equal(t, 1, countClosed(n.applyUnchecked(), protocol.ReasonTriggered))
+		stop.TriggerPrice = 3_500
+		n.applyUnchecked(n.NewOperations(owner, protocol.ReplaceOrder{ID: 1, Order: stop, Keeps: protocol.KeepAllTerms}))
+		order, _ := n.chain.State().GetOrder(owner, 1)
+		return order.Type
+	})
+}
