@@ -21,6 +21,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [settlement.md](settlement.md): signing at the head or at finality
 - [batch-packing.md](batch-packing.md): batch sizes and the order of the withdrawal queue
 - [deposit-slots.md](deposit-slots.md): leaving transfer slots to deposits behind a withdrawal queue
+- [refund-slack.md](refund-slack.md): refunds that waste no slot, and evictions that leave slack for forks
+- [late-orders.md](late-orders.md): placement deadlines, orders that need the switch, and the exchange's id
 - [signature-exchange.md](signature-exchange.md): all-to-all against collectors
 - [signature-routes.md](signature-routes.md): paying through partitions and lag, and a fixed 64% threshold as the alternative
 - [three-regions.md](three-regions.md): lag, partitions and the breaking load on 100 machines

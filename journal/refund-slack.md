@@ -1,0 +1,44 @@
+# Refunds that waste no slot, and evictions that leave slack
+
+## Problem
+
+The brief allows 40 blocks for a refund, and 20,000 refunds need all of them. Version 5 missed that in two ways.
+
+- Paced batches left 100 slots empty. 5,000 refunds and, 10 blocks later, 19,950 took 42 blocks without a fault (RULES-1).
+- An eviction planned all 20,000 transfers although larger bids would have needed fewer. Six forks then made it 48 blocks (KNOWN-3).
+
+## Who gets the 100 slots
+
+Queued withdrawals are in the state, so their demand is known. Deposits wait in the ledger's mempool behind custody's priority, and a block that custody fills shows nothing of them.
+
+| Option | Judgement |
+|---|---|
+| Leave slots only after a block that had deposits | One block without a deposit ends that, and later deposits wait for the whole eviction, up to 26 blocks. |
+| Leave 100 in every fifth block, as for withdrawals | By arithmetic, RULES-1's first eviction loses 200 slots, and only 50 are spare: 41 blocks. |
+| Leave 5 in every fifth block | Single deposits show their demand within 5 blocks. A transaction of 6 to 100 never does. |
+| 100 if the unpaid refunds and all open bids together fit the deadline, and otherwise 5 | Chosen. A later eviction cannot have more refunds than there are bids, so the 100 slots then cost it nothing. |
+
+Once deposits have shown, they and the withdrawals each get at least half of the 100 slots. In version 5, steady deposits took all of them.
+
+A full batch that is sealed early costs a later eviction nothing, because older refunds go first anyway. So both profiles now seal for two blocks ahead, and signers that need two blocks no longer halve the rate.
+
+| Blocks in the outbox's test, with a withdrawal in each | Version 5 | Version 6 |
+|---|---|---|
+| 10,400 refunds | 26 | 22 |
+| 40,000 in `fast` | 100 | 84 |
+| 19,950, 10 blocks after 5,000 | 42 | 40 |
+| Withdrawals in `fast` that take 3 blocks instead of 2, with 500,000 bids | 3 of 18 | 0 of 18 |
+
+## How much slack
+
+A fork of two blocks that drops a batch costs three blocks, so six can cost 18. Planning 32 blocks would cover only their average, which was 8. Version 6 aims at half of the deadline.
+
+It first makes version 5's choice. If that needs more than half, it repeats the same search among those bids and the distant ones, and takes the result if that saves a block. So slack closes no near bid that version 5 keeps.
+The cost is that large distant bids close before small ones that are further from the price, and a second search in an eviction of over 10,000 refunds.
+
+## What remains
+
+- If n refunds are unavoidable, they need n / 500 blocks that each execute a full batch. A block that a fork empties, or that precedes a threshold's signatures, is in the final chain without one, and no later block has more than 500 slots.
+  So they take at least ceil(n / 500) blocks plus the number of such blocks, under any rule. For 20,000, every such block is a miss.
+- Five slots in every fifth block, at most 25 in one eviction, can make a later one a block late. That needs an unavoidable number of refunds within those slots of the deadline. The alternative is to shut deposits out for up to 80 s in every large eviction.
+- Bids that are placed after a block has left 100 slots can have the same effect, if they bring the total to within those slots of 20,000.
