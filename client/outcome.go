@@ -65,7 +65,10 @@ type UnconfirmedError struct {
 	Sequence uint64
 	// IsWalletTransfer is set if the transaction does not concern the exchange, so that its inclusion is its success.
 	IsWalletTransfer bool
-	Cause            error
+	// ReplacementID, unless zero, is the EVM transaction that has consumed the nonce. If that is a speed-up of this call, settle
+	// the error with it as TransactionID.
+	ReplacementID ledger.Hash
+	Cause         error
 }
 
 func (e *UnconfirmedError) Error() string {

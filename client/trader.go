@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -86,7 +87,7 @@ func (c *Client) NewTrader(ctx context.Context, key *ledger.PrivateKey, options 
 	}
 	if trader.key = key; key.PublicKey().IsEVM() && !trader.isDelegated() {
 		contract := evmwallet.Contract{Network: trader.sender.verifier.Network(), Endpoint: c.evmEndpoint}
-		trader.wallet = &evmwallet.Wallet{Contract: contract, Key: key, PollInterval: trader.sender.options.PollInterval}
+		trader.wallet = &evmwallet.Wallet{Contract: contract, Key: key, PollInterval: trader.sender.options.PollInterval, AllowanceLock: semaphore.NewWeighted(1)}
 	}
 	return trader, nil
 }
@@ -96,6 +97,7 @@ func (t *Trader) Close() { t.sender.Close() }
 
 // WaitAllFinal waits until every transaction sent so far is final or has failed. It returns, joined and only once, the
 // error of each call that returned before finality and whose transaction then ended differently, as after a fork.
+// That covers every status, fill and amount that the call returned as settled, and no height.
 func (t *Trader) WaitAllFinal(ctx context.Context) error {
 	if err := t.sender.WaitAllFinal(ctx); err != nil {
 		return err

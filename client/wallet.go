@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/evmwallet"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/evmrpc"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -160,14 +161,30 @@ func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Oper
 	if err := t.checkEVMRecipient(ctx, operations[0], options.recipient); err != nil {
 		return nil, err
 	}
-	calls, err := wallet.BuildCalls(ctx, t.keyAddress, operations[0])
+	sent, err := sendWalletOperation(ctx, wallet, operations[0], func() { t.sender.update(options.registration.endPreparation) })
+	if err != nil {
+		return nil, err
+	}
+	return t.waitForWalletOutcome(ctx, sent, true)
+}
+
+// sendWalletOperation calls reportSent once operation has its nonce. After an error, at most an approval was sent.
+func sendWalletOperation(ctx context.Context, wallet *evmwallet.Wallet, operation ledger.Operation, reportSent func()) (*evmwallet.Sent, error) {
+	usesAllowance := operation.Transfer != nil && operation.Transfer.Memo != ""
+	if usesAllowance {
+		if wallet.AllowanceLock.Acquire(ctx, 1) != nil {
+			return nil, nodepool.GetContextError(ctx)
+		}
+		defer wallet.AllowanceLock.Release(1)
+	}
+	calls, err := wallet.BuildCalls(ctx, wallet.Key.Address(), operation)
 	if err != nil {
 		return nil, err
 	}
 	for _, approval := range calls[:len(calls)-1] {
 		sent, err := wallet.Send(ctx, approval)
 		if err == nil { // The next call's gas estimate needs the approval in a block.
-			_, _, err = wallet.WaitUntilFinalized(ctx, sent, func(status evmwallet.Status) bool { return status.Receipt == nil })
+			err = waitForReceipt(ctx, wallet, sent)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("approve the deposit, which was not sent: %w", err)
@@ -177,8 +194,15 @@ func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Oper
 	if err != nil {
 		return nil, err
 	}
-	t.sender.update(options.registration.endPreparation)
-	return t.waitForWalletOutcome(ctx, sent, true)
+	if reportSent(); usesAllowance {
+		_ = waitForReceipt(ctx, wallet, sent) // The wait for its outcome meets the same error.
+	}
+	return sent, nil
+}
+
+func waitForReceipt(ctx context.Context, wallet *evmwallet.Wallet, sent *evmwallet.Sent) error {
+	_, _, err := wallet.WaitUntilFinalized(ctx, sent, func(status evmwallet.Status) bool { return status.Receipt == nil })
+	return err
 }
 
 // GetClaimable returns the base units of coin that the token has refused to pay to recipient, by the Trader's EVM endpoint.

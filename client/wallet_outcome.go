@@ -72,6 +72,9 @@ func (c *walletCall) publishProgress(progress Progress) {
 
 func (c *walletCall) newUnconfirmedError(cause error) error {
 	unconfirmed := c.identity
+	if replacement, isReplaced := errors.AsType[*evmwallet.ReplacementError](cause); isReplaced {
+		unconfirmed.ReplacementID = ledger.Hash(replacement.Hash)
+	}
 	unconfirmed.Cause = c.progress.explainDelay(cause)
 	return &unconfirmed
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -30,4 +31,9 @@ func TestSettledOutcomeKeepsItsCode(t *testing.T) {
 		require.Equal(t, expectedCode, printed.Error.Code)
 		require.Equal(t, ledger.Hash{1}, printed.Error.TransactionID)
 	}
+}
+
+func TestHintOfAReplacedCallSettlesItsReplacement(t *testing.T) {
+	report := classifyError(&client.UnconfirmedError{TransactionID: ledger.Hash{1}, ReplacementID: ledger.Hash{2}, Sequence: 7})
+	require.Equal(t, true, strings.Contains(report.Hint, formatSettleArguments(&client.UnconfirmedError{TransactionID: ledger.Hash{2}, Sequence: 7})))
 }

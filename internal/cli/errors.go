@@ -83,7 +83,13 @@ func printError(command *cobra.Command, err error) {
 }
 
 func classifyError(err error) errorReport {
-	if cause, found := errors.AsType[*client.UnconfirmedError](err); found {
+	if cause, found := errors.AsType[*client.UnconfirmedError](err); found && !cause.ReplacementID.IsZero() {
+		replacement := *cause
+		replacement.TransactionID = cause.ReplacementID
+		return errorReport{Code: unconfirmedCode, TransactionID: cause.TransactionID, Hint: fmt.Sprintf(
+			"if the other transaction is a speed-up of this one, run `kaldera %s` with the same --key and --node; otherwise this one can never execute",
+			formatSettleArguments(&replacement))}
+	} else if found {
 		return errorReport{Code: unconfirmedCode, TransactionID: cause.TransactionID, Hint: fmt.Sprintf(
 			"the transaction may still execute; before you repeat the command, run `kaldera %s` with the same --key and --node", formatSettleArguments(cause))}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/evmrpc"
@@ -15,6 +16,18 @@ const searchBlockCountMax = 256
 
 // errUndecided means that a transaction's nonce is consumed, but that its call may have executed under another hash.
 var errUndecided = errors.New("its call may have executed under another hash")
+
+// ReplacementError is errUndecided with the transaction that has consumed the nonce.
+type ReplacementError struct {
+	Hash  evmrpc.Hash
+	Nonce uint64
+}
+
+func (e *ReplacementError) Error() string {
+	return fmt.Sprintf("%v: transaction %s has consumed nonce %d", errUndecided, e.Hash, e.Nonce)
+}
+
+func (e *ReplacementError) Unwrap() error { return errUndecided }
 
 // includedTransaction is the part of a block's transaction that identifies its call.
 type includedTransaction struct {
@@ -35,11 +48,24 @@ func (w *Wallet) checkReplacement(ctx context.Context, sent *Sent) error {
 		return err
 	}
 	isCancellation := len(found.Input) == 0 // Every call of Send has an input.
-	if isCancellation || (sent.call != nil && (found.To != sent.call.To || !bytes.Equal(found.Input, sent.call.Input))) {
+	// A wallet may append to a call, or wrap it in one to another contract. Only the logs show what a wrapper has done.
+	isOtherCall := sent.call != nil && w.isExchangeContract(found.To) && (found.To != sent.call.To || !bytes.Contains(found.Input, sent.call.Input))
+	if isCancellation || isOtherCall {
 		return ErrReplaced
 	}
-	return fmt.Errorf("%w: transaction %s has consumed nonce %d; if that is its speed-up, settle the id %s",
-		errUndecided, found.Hash, sent.Nonce, ledger.Hash(found.Hash))
+	receipt, err := w.Endpoint.GetReceipt(ctx, found.Hash)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(receipt.Logs, func(entry evmrpc.Log) bool { return w.isExchangeContract(entry.Address) }) {
+		return ErrReplaced
+	}
+	return &ReplacementError{found.Hash, sent.Nonce}
+}
+
+// isExchangeContract reports whether address is custody or a coin. Every call of Send that has an effect makes one of them log it.
+func (c Contract) isExchangeContract(address ledger.Address) bool {
+	return address == c.Network.CustodyAddress || slices.ContainsFunc(c.Network.EVM.Coins, func(coin ledger.EVMCoin) bool { return coin.Token == address })
 }
 
 // findFinalizedTransaction returns the wallet's transaction with nonce. It reads blocks, because an endpoint may lack old state.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/evmrpc"
@@ -39,6 +41,8 @@ type Wallet struct {
 	Contract
 	Key          *ledger.PrivateKey
 	PollInterval time.Duration
+	// AllowanceLock is held from the read of a token's allowance until a block holds the deposit that uses it.
+	AllowanceLock *semaphore.Weighted
 
 	// nonceMutex is held from the read of a nonce until the endpoint reports the next.
 	nonceMutex sync.Mutex

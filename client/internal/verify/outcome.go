@@ -64,6 +64,7 @@ func (e *Evidence) SetClaim(claimed *api.TransactionLookup) {
 func (e *Evidence) Add(operationIndex int, result *proof.Result) {
 	e.outcome, e.payments[operationIndex] = cmp.Or(e.outcome, result.Outcome), cmp.Or(e.payments[operationIndex], result.Payment)
 	e.refusals[operationIndex] = result.Refusal
+	e.included = cmp.Or(result.Transaction, e.included) // A wallet knows only its own EVM block, and not the time of its height.
 }
 
 // FindNeed returns what must still be proved. Without includesPayouts, an accepted withdrawal or a refund may be unpaid,

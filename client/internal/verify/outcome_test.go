@@ -27,3 +27,12 @@ func TestRejectionAsMalformedNeedsAReceiptOnlyForAPayment(t *testing.T) {
 	require.Equal(t, true, needsReceipt(newEvidence(protocol.ReplaceLadder{}, api.OperationApplied)))
 	require.Equal(t, true, needsReceipt(newEvidence(protocol.TransferToken{Amount: 1}, api.OperationRejected)))
 }
+
+func TestOutcomeHasTheTimeOfItsReceipt(t *testing.T) {
+	newResult := func(timestampMs uint64) *proof.Result {
+		return &proof.Result{Transaction: &proof.Included{Header: ledger.Header{TimestampMs: timestampMs}, Transaction: new(ledger.Transaction)}}
+	}
+	evidence := NewEvidence(new(protocol.Network), newResult(1000), nil, true)
+	evidence.Add(0, newResult(3000))
+	require.Equal(t, 3000, evidence.BuildOutcome().Inclusion.TimestampMs)
+}
