@@ -31,7 +31,7 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	}
 	current.isPolled = false
 	// This precedes the search of the index, which shows whether the transaction itself has consumed its number since the refusal.
-	isRefusalFinal := state.Stage == api.StageRefused && s.isRefusalFinal(current, state.Result.Code)
+	isRefusalFinal := state.Stage == api.StageRefused && s.isRefusalFinal(ctx, current, state.Result.Code)
 	if state.Stage != api.StageRefused && s.isTransferOnHaltedNode(current) {
 		current.isPolled = true
 		if progress := s.pollProgressOnLedger(ctx, current, state.Stage); progress == nil || progress.Stage != api.StageQueued {
@@ -76,16 +76,38 @@ func (s *Server) findFinalHeight(id ledger.Hash) (height uint64) {
 }
 
 // isRefusalFinal reports whether a final block holds the cause of the refusal of current with code.
-func (s *Server) isRefusalFinal(current *transactionWait, code ledger.SubmitCode) bool {
+func (s *Server) isRefusalFinal(ctx context.Context, current *transactionWait, code ledger.SubmitCode) bool {
 	if current.receipt == nil || (code != ledger.SubmitSequenceConsumed && code != ledger.SubmitWrongAuthority) {
 		return false
 	}
 	transaction := &current.receipt.GetTransaction().Signed.Transaction
 	sequence, authorityVersion := s.gateway.Accounts.GetFinalCounters(transaction.Sender, transaction.Lane)
 	if code == ledger.SubmitSequenceConsumed {
-		return sequence > transaction.Sequence
+		_, isInTable := s.gateway.Accounts.GetAccount(transaction.Sender)
+		return sequence > transaction.Sequence || (!isInTable && s.isSequenceFinal(ctx, transaction))
 	}
 	return sequence <= transaction.Sequence && authorityVersion > transaction.AuthorityVersion
+}
+
+// sequenceReadTimeout lets the first update of a wait be in time. A client repeats a transaction whose refusal is not final.
+const sequenceReadTimeout = api.FirstUpdateMsMax * time.Millisecond / 2
+
+// isSequenceFinal reports whether a final block has consumed the sequence number of transaction. It needs no account table,
+// which lacks the accounts of an EVM chain and those beyond its capacity.
+func (s *Server) isSequenceFinal(ctx context.Context, transaction *ledger.Transaction) bool {
+	branch := s.recentBlocks.GetBranch()
+	if consumer, height := branch.FindSequence(transaction.Sender, transaction.Lane, transaction.Sequence); consumer != nil {
+		return branch.GetBlock(height+ledger.FinalityDepth) != nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sequenceReadTimeout)
+	defer cancel()
+	account, err := s.readLedgerAccount(ctx, &ledgerAccountInput{AddressInput: AddressInput{Address: transaction.Sender}})
+	branch = s.recentBlocks.GetBranch()
+	if block := branch.GetBlock(account.Height); err != nil || block == nil || block.Hash != account.BlockHash || len(branch) < ledger.FinalityDepth {
+		return false
+	}
+	consumer, _ := branch[len(branch)-ledger.FinalityDepth:].FindSequence(transaction.Sender, transaction.Lane, transaction.Sequence)
+	return consumer == nil && account.Sequences[transaction.Lane] > transaction.Sequence
 }
 
 // findQueuedProgress is findProgress for a queued transaction, which may repeat one of a block that the index lacks.

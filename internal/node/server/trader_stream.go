@@ -190,7 +190,7 @@ func (s *Server) computeBusyHeartbeat() time.Duration {
 
 func (s *Server) buildSessionView() session.View {
 	node, branch := s.getNodeStatus(), s.gateway.GetBranch()
-	view := session.View{Branch: branch, SignedHead: s.getSignedHead(), IsSyncing: node.State == api.StateSyncing}
+	view := session.View{Branch: branch, SignedHead: s.getSignedHead(), IsSyncing: node.State == api.StateSyncing, ReplacesHeld: node.State != api.StateLive}
 	if view.AsOf = node.newAsOf(node.Head, node.Final.Height); !branch.Head.IsZero() {
 		view.AsOf = node.newAsOf(branch.Head, branch.FinalHeight)
 	}

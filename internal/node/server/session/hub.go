@@ -49,6 +49,8 @@ type View struct {
 	BusyHeartbeat time.Duration
 	// IsSyncing ends every session, because the node no longer follows its transactions.
 	IsSyncing bool
+	// ReplacesHeld is the value of forwarder.Request.ReplacesHeld.
+	ReplacesHeld bool
 }
 
 // Options configures a Hub.

@@ -62,6 +62,7 @@ func (s *Session) handleRequest(request traderstream.Request) error {
 	}
 	return s.hub.options.Forwarder.Enqueue(s.ctx, forwarder.Request{
 		ClientKey: s.client.Key, Transactions: []*forwarder.Transaction{added.transaction}, WaitsForMempool: true, HasWindow: true,
+		ReplacesHeld: s.hub.options.GetView().ReplacesHeld,
 		HandleChange: func(state forwarder.State) {
 			if isNewsBetweenBlocks(state, added.reportsMempool) {
 				s.changed.Send()

@@ -1,0 +1,41 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/node/gateway/forwarder"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestConflictIsFinalWithoutTheAccountTable(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		refused := require.Value(forwarder.DecodeTransaction(signSellerOperation(0, protocol.CancelOrder{ID: 2}).Encode()))
+		current := &newReceiptWaits(require.Value(n.server.gateway.Forwarder.Submit(forwarder.Request{Transactions: []*forwarder.Transaction{refused}})))[0]
+		_, isInTable := n.server.gateway.Accounts.GetAccount(refused.Signed.Transaction.Sender)
+		require.Equal(t, false, isInTable)
+		n.publishSigned(signSellerOperation(0, protocol.CancelOrder{ID: 1}))
+		for range ledger.FinalityDepth {
+			require.Equal(t, false, n.server.isRefusalFinal(t.Context(), current, ledger.SubmitSequenceConsumed))
+			n.publishSigned()
+		}
+		require.Equal(t, true, n.server.isRefusalFinal(t.Context(), current, ledger.SubmitSequenceConsumed))
+	})
+}
+
+func TestHaltedNodeResendsATransactionThatIsRepeatedOnAStream(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, signed := n.openSession(t), signSellerAsk(0)
+		s.submit(0, signed)
+		time.Sleep(time.Second)
+		n.status.Store(&NodeStatus{State: api.StateHalted})
+		time.Sleep(time.Second)
+		n.base.code.Store(ledger.SubmitCode(""))
+		s.submit(0, signed)
+		time.Sleep(ledgerRoundTrip / 2)
+		require.Equal(t, api.StageQueued, n.server.gateway.Forwarder.FindState(signed.ComputeID()).Stage)
+	})
+}
