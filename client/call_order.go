@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -102,6 +104,29 @@ func (s *Sender) failSupersededCalls(urgent *callRegistration) {
 		}
 	}
 	s.failWaitingCalls(errOvertaken, func(waiting *traderCall) bool { return waiting.registration.isSupersededBy(urgent) })
+}
+
+// hasSupersededDeposit reports whether call would undo the memo of an earlier call that is signed, and in no block. The ledger orders
+// transactions only within a lane, so call may execute first. It needs the mutex.
+func (s *Sender) hasSupersededDeposit(call *traderCall) bool {
+	lane := submit.Lane{Account: call.request.Key.Address(), Index: protocol.LaneTransfer}
+	return call.request.Lane != lane.Index && slices.ContainsFunc(s.machine.ListLane(lane), func(id ledger.Hash) bool {
+		e := s.entries[id]
+		return e != nil && e.claimed == nil && e.call != nil && e.call.registration != nil && e.call.registration.isSupersededBy(call.registration)
+	})
+}
+
+// repeatBehindDeposit sends the cancels of request again in the transfer lane. It returns their outcome unless they have found no
+// order there, and otherwise firstOutcome and firstErr.
+func (t *Trader) repeatBehindDeposit(
+	ctx context.Context, request Request, options sendOptions, firstOutcome *api.TransactionLookup, firstErr error,
+) (*api.TransactionLookup, error) {
+	request.Lane = protocol.LaneTransfer
+	outcome, err := t.sendAndWait(ctx, request, options)
+	if outcome != nil && outcome.Inclusion != nil && !slices.ContainsFunc(listResults(outcome), func(result operationResult) bool { return result.isApplied }) {
+		return firstOutcome, firstErr
+	}
+	return outcome, err
 }
 
 // waitForSupersededCalls returns once the calls that later would undo have ended their reads, so that they wait for credit ahead of it.

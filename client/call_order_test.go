@@ -98,3 +98,14 @@ func TestLadderWithQuotesKeepsTheCallOrder(t *testing.T) {
 		f.requireExecuted("PlaceOrder", "ReplaceLadder")
 	})
 }
+
+func TestCancelFollowsASignedDepositWhoseOrderItMayOvertake(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		require.Value(f.Deposit(t.Context(), Funds{"0.5", "COIN"}, "buy 1 KAL @ 0.25"))
+		require.Value(f.CancelAll(t.Context(), "KAL/USD"))
+		require.Equal(t, 2, f.sender.GetStats().PendingCount)
+		require.Value(f.CancelAll(t.Context(), ""))
+		require.Equal(t, 4, f.sender.GetStats().PendingCount)
+		f.sender.update(func() { require.Equal(t, 2, len(f.listPending(protocol.LaneTransfer))) })
+	})
+}

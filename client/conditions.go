@@ -110,5 +110,5 @@ func (s *Sender) recordSwitchRequests(added []switchRequest) {
 			kept = append(kept, request)
 		}
 	}
-	s.switchRequests = append(kept, added...)
+	s.switchRequests = slices.Concat(kept, added)
 }

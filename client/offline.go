@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/proof"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -149,13 +150,15 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 	if err := t.checkReceiptsAvailable(ctx, signed.Transaction.Operations); err != nil {
 		return nil, err
 	}
-	if err := t.checkSubmittable(ctx, signed); err != nil {
-		return nil, err
+	isKnown, err := t.checkSubmittable(ctx, signed)
+	if err == nil && concernsExchange(t.network, signed.Transaction.Operations) {
+		err = t.checkExchange(ctx, signed.Transaction.Operations)
 	}
-	if concernsExchange(t.network, signed.Transaction.Operations) {
-		if err := t.checkExchange(ctx, signed.Transaction.Operations); err != nil {
-			return nil, err
-		}
+	if err != nil && isKnown {
+		return nil, t.sender.newUnconfirmedError(signed.ComputeID(), &signed.Transaction,
+			fmt.Errorf("a node says that the ledger has it, but this call cannot deliver it: %s", err.Error()))
+	} else if err != nil {
+		return nil, err
 	}
 	call := t.newCall(sendOptions{ignoresUnknownOrder: true})
 	if err := t.sender.sendSigned(ctx, call, signed); err != nil {
@@ -165,38 +168,50 @@ func (t *Trader) submitSigned(ctx context.Context, signed *ledger.SignedTransact
 	return t.waitForOutcome(ctx, call)
 }
 
-func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTransaction) error {
+// checkSubmittable sets isKnown if only a node's word says that the ledger has signed. Delivering it again is safe, and decides that.
+func (t *Trader) checkSubmittable(ctx context.Context, signed *ledger.SignedTransaction) (isKnown bool, _ error) {
 	transaction := &signed.Transaction
 	switch {
 	case len(signed.Signatures) == 0:
-		return fmt.Errorf("the transaction has no signature; sign it with the key of %s", transaction.Sender)
+		return false, fmt.Errorf("the transaction has no signature; sign it with the key of %s", transaction.Sender)
 	case signed.ChainID != t.network.ChainID:
-		return fmt.Errorf("the transaction is for chain %q, but the node serves chain %q", signed.ChainID, t.network.ChainID)
+		return false, fmt.Errorf("the transaction is for chain %q, but the node serves chain %q", signed.ChainID, t.network.ChainID)
 	case transaction.Lane >= ledger.LaneCount:
-		return fmt.Errorf("lane is %d, expected less than %d", transaction.Lane, ledger.LaneCount)
+		return false, fmt.Errorf("lane is %d, expected less than %d", transaction.Lane, ledger.LaneCount)
 	}
 	// The account is read first, so that it cannot reflect a transaction whose status is still unknown.
 	account, err := t.readFreshAccount(ctx, transaction.Sender)
 	if err != nil {
-		return err
+		return false, err
 	}
 	known, err := t.getRetryingClient().GetLedgerTransaction(ctx, signed.ComputeID())
 	if err != nil {
-		return err
+		return false, err
 	}
-	if known.Status != api.TransactionUnknown {
-		return fmt.Errorf("%w; its id is %s", ErrAlreadySubmitted, known.ID)
+	if known.Status == api.TransactionIncluded && t.confirmInclusion(ctx, transaction) {
+		return false, fmt.Errorf("%w; its id is %s", ErrAlreadySubmitted, signed.ComputeID())
+	} else if known.Status != api.TransactionUnknown {
+		return true, nil
 	}
 	// Without the key nothing can fill the gap, so the transaction would wait in the mempool.
 	if next := account.PendingSequences[transaction.Lane]; transaction.Sequence > next {
-		return fmt.Errorf("the transaction has sequence number %d; submit the one with %d first", transaction.Sequence, next)
+		return false, fmt.Errorf("the transaction has sequence number %d; submit the one with %d first", transaction.Sequence, next)
 	}
 	err = t.checkAdmissible(transaction, account)
 	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused {
-		return t.sender.newUnconfirmedError(signed.ComputeID(), transaction,
+		return false, t.sender.newUnconfirmedError(signed.ComputeID(), transaction,
 			fmt.Errorf("this call did not send it, but an earlier copy can execute once this cause ends: %s", refusal.Error()))
 	}
-	return err
+	return false, err
+}
+
+// confirmInclusion reports whether a node's statement that a block holds transaction suffices. For a payment, that needs its receipt.
+func (t *Trader) confirmInclusion(ctx context.Context, transaction *ledger.Transaction) bool {
+	if !t.sender.needsReceipt(transaction.Operations) {
+		return true
+	}
+	result, err := t.sender.fetchReceipt(ctx, t.client.caller.GetSelected(), proof.NewQuery(t.network.ChainID, transaction), api.PartFinal, receiptWaitTime)
+	return (err == nil && result.Transaction != nil) || (errors.Is(err, errNoReceipt) && t.client.acceptsNodeWord())
 }
 
 // checkAdmissible returns a refusal of the ledger that a later transfer can end. Once sent, a transaction can be revoked

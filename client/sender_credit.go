@@ -56,6 +56,7 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 			return nil
 		}
 		s.failSupersededCalls(call.registration)
+		call.missesEarlierCall = call.undoesCalls && s.hasSupersededDeposit(call)
 		s.startCall(call)
 		return nil
 	})

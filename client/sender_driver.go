@@ -18,6 +18,9 @@ import (
 // senderCodes lists the refusals that a no-op of the same sender would get too.
 var senderCodes = []ledger.SubmitCode{ledger.SubmitUnknownAccount, ledger.SubmitUnauthorized, ledger.SubmitWrongChain}
 
+// sharedKeyCodes lists the refusals which show that another process uses the key.
+var sharedKeyCodes = []ledger.SubmitCode{ledger.SubmitSequenceConsumed, ledger.SubmitSequenceConflict, ledger.SubmitWrongAuthority}
+
 // declineErrors holds the error of a call whose transaction was abandoned because nodes declined it with that code.
 var declineErrors = map[ledger.SubmitCode]error{api.CodeOverloaded: ErrOverloaded, traderstream.CodeFarPrice: ErrFarPrice}
 
@@ -150,7 +153,7 @@ func (s *Sender) applyEntryOutput(e *entry, output submit.Output) {
 		err := s.explainUnconfirmed(e, e.describeUnconfirmed(output.Reason))
 		if output.Reason == submit.ReasonUnproven {
 			s.resolveEntry(e, nil, err) // Another node may still deliver it.
-		} else if _, hasOldAuthority := e.refusals[ledger.SubmitWrongAuthority]; output.Reason == submit.ReasonGap || e.isKeyless || hasOldAuthority {
+		} else if output.Reason == submit.ReasonGap || e.isKeyless || e.hasRefusal(ledger.SubmitWrongAuthority) {
 			s.endEntry(e, nil, err) // Otherwise only an outage delays its no-op, and a call outlasts that.
 		}
 	}

@@ -44,6 +44,8 @@ type entry struct {
 	// refusals holds the last message of the ledger or of a node for each code. problem is the last failure of a verification.
 	refusals map[ledger.SubmitCode]string
 	problem  error
+	// consumedHeight is a node's head at the first refusal with ledger.SubmitSequenceConsumed, or 0.
+	consumedHeight uint64
 	// hasFailed is set once it can never execute.
 	hasFailed bool
 }
@@ -60,6 +62,11 @@ func (e *entry) markAttempted() {
 			close(attempts.done)
 		}
 	}
+}
+
+func (e *entry) hasRefusal(code ledger.SubmitCode) bool {
+	_, found := e.refusals[code]
+	return found
 }
 
 func (e *entry) getLane() submit.Lane {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,7 +177,9 @@ func (s *Sender) applyUpdate(node int, update *api.SubmissionUpdate) {
 		case e == nil:
 		case statement.Refusal != nil:
 			s.recordRefusal(e, statement.Refusal)
-			e.markAttempted()
+			if e.markAttempted(); statement.Refusal.Code == ledger.SubmitSequenceConsumed && !statement.Refusal.Final && !update.Stale {
+				s.endIfUndecidable(e, update.Height)
+			}
 		case e.call == nil && statement.Stage != api.StageFinal && statement.Outcome != nil && statement.Outcome.Inclusion.Final:
 			statement.Stage = api.StageFinal // Only a Trader waits for payouts.
 			s.getLink(node).Release([]ledger.Hash{statement.ID})
@@ -204,16 +207,26 @@ func (s *Sender) applyUpdate(node int, update *api.SubmissionUpdate) {
 	state.height, state.settlement = update.Height, settlement
 }
 
+// endIfUndecidable follows a refusal at height which says that the sequence number of e is consumed, but not that this is final.
+// No no-op can decide that, and a node of 699c950e may never call it final. Blocks are counted too, so that an outage ends no call.
+func (s *Sender) endIfUndecidable(e *entry, height uint64) {
+	const waitFactor = 4
+	e.consumedHeight = cmp.Or(e.consumedHeight, height)
+	if !e.isNoOp && height >= e.consumedHeight+waitFactor*s.droppedBlockCount && time.Since(e.startTime) >= submit.UnconfirmedTimeout {
+		s.endEntry(e, nil, s.explainUnconfirmed(e, e.describeUnconfirmed(submit.ReasonUnresolved)))
+	}
+}
+
 func (s *Sender) recordRefusal(e *entry, refusal *api.Refusal) {
 	if e.refusals == nil {
 		e.refusals = map[ledger.SubmitCode]string{}
 	}
 	const refusalCodesMax = 16
-	_, isRepeated := e.refusals[refusal.Code]
+	isRepeated := e.hasRefusal(refusal.Code)
 	if len(e.refusals) < refusalCodesMax {
 		e.refusals[refusal.Code] = refusal.Message
 	}
-	isKeyShared := slices.Contains([]ledger.SubmitCode{ledger.SubmitSequenceConsumed, ledger.SubmitSequenceConflict, ledger.SubmitWrongAuthority}, refusal.Code)
+	isKeyShared := slices.Contains(sharedKeyCodes, refusal.Code)
 	if sender := s.accounts[e.transaction.Sender]; sender != nil && isKeyShared && !isRepeated {
 		sender.isStale = true
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -52,9 +53,12 @@ type traderCall struct {
 	changed      wait.Signal
 	progress     Progress
 	finalOutcome *api.TransactionLookup
-	// hasReturnedEarly is set if the call has returned before finality. rejectedOutcome is its result, if that came with an error.
-	hasReturnedEarly bool
-	rejectedOutcome  *api.TransactionLookup
+	// hasReturnedEarly is set if the call has returned before finality. returnedResults is what it has reported as settled, and
+	// hasReturnedError says that this came with an error.
+	hasReturnedEarly, hasReturnedError bool
+	returnedResults                    []operationResult
+	// missesEarlierCall is set if it would undo an earlier call in the transfer lane, which no block held when it was signed.
+	missesEarlierCall bool
 }
 
 // Progress is the state of a transaction whose outcome is not yet settled.
@@ -137,6 +141,9 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Code == ledger.SubmitUnknownAccount {
 		return nil, t.newUnknownAccountError()
 	}
+	if outcome != nil && call.missesEarlierCall && !verify.HasPayment(request.Operations) {
+		return t.repeatBehindDeposit(ctx, request, options, outcome, err)
+	}
 	return outcome, err
 }
 
@@ -212,9 +219,7 @@ func (s *Sender) evaluateCall(e *entry, confirmation Confirmation) (*api.Transac
 	if err != nil && (outcome == nil || slices.ContainsFunc(e.transaction.Operations, isNotTrading)) {
 		return nil, nil
 	}
-	if call.hasReturnedEarly = true; err != nil {
-		call.rejectedOutcome = outcome
-	}
+	call.hasReturnedEarly, call.hasReturnedError, call.returnedResults = true, err != nil, listResults(outcome)
 	return outcome, err
 }
 
@@ -222,42 +227,4 @@ func isNotTrading(operation ledger.Operation) bool {
 	decoded, _ := protocol.DecodeOperation(operation.Data)
 	_, isDelegated := decoded.(protocol.Delegated)
 	return !isDelegated && !protocol.IsDelegable(decoded)
-}
-
-// lateFailuresMax bounds the failures that a Trader keeps for WaitAllFinal.
-const lateFailuresMax = 10_000
-
-// ErrExecutedAfterRejection is what WaitAllFinal reports for a transaction that a fork executed after its provisional rejection.
-var ErrExecutedAfterRejection = errors.New("it executed after a fork, although its call had returned a provisional rejection")
-
-// compareRejectedOutcome returns nil if each operation has ended as in early. final is nil if the transaction can never execute.
-func compareRejectedOutcome(early, final *api.TransactionLookup, finalErr error) (err error) {
-	for index, operation := range early.Operations {
-		wasApplied := operation.Status != api.OperationRejected
-		isApplied := final != nil && index < len(final.Operations) && final.Operations[index].Status != api.OperationRejected
-		if isApplied && !wasApplied {
-			return errors.Join(fmt.Errorf("operation %d: %w", index, ErrExecutedAfterRejection), finalErr)
-		} else if wasApplied && !isApplied {
-			err = errors.Join(fmt.Errorf("a fork has undone operation %d", index), finalErr)
-		}
-	}
-	return err
-}
-
-// recordLateFailure notes if the resolved entry e has not ended as its call had reported.
-func (s *Sender) recordLateFailure(e *entry) {
-	if !e.call.hasReturnedEarly {
-		return
-	}
-	final, err := s.evaluateCall(e, ConfirmFinal)
-	if _, isUnconfirmed := errors.AsType[*UnconfirmedError](err); e.call.rejectedOutcome != nil && !isUnconfirmed {
-		err = compareRejectedOutcome(e.call.rejectedOutcome, final, err)
-	}
-	switch {
-	case err == nil:
-	case len(s.lateFailures) < lateFailuresMax:
-		s.lateFailures = append(s.lateFailures, fmt.Errorf("transaction %s did not end as its call reported: %w", e.submission.id, err))
-	case len(s.lateFailures) == lateFailuresMax:
-		s.lateFailures = append(s.lateFailures, fmt.Errorf("more than %d transactions failed; the others are not listed", lateFailuresMax))
-	}
 }

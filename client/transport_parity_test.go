@@ -93,3 +93,25 @@ func TestTransactionWithAnOutdatedAuthorityVersionDoesNotBlockItsLane(t *testing
 		require.NoError(t, getSecondError())
 	})
 }
+
+func TestNodeCannotMakeAnUnsentPaymentAlreadySubmitted(t *testing.T) {
+	for _, status := range []string{api.TransactionPending, api.TransactionIncluded} {
+		runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+			f.alterResource = func(_ *http.Request, resource any) any {
+				if _, isStatus := resource.(api.LedgerTransaction); isStatus {
+					return api.LedgerTransaction{Status: status}
+				}
+				return resource
+			}
+			withdrawal := ledger.Transaction{Sender: f.keyAddress, Lane: protocol.LaneData, Operations: protocol.WrapOperations(protocol.Withdraw{Amount: 1})}
+			signed := ledger.SignTransaction(testChainID, withdrawal, f.key)
+			require.Value(f.Submit(t.Context(), signed))
+			f.base.produceBlocks(finalBlocks)
+			f.requireExecuted("Withdraw")
+			if status == api.TransactionIncluded {
+				_, err := f.Submit(t.Context(), signed)
+				require.Equal(t, true, errors.Is(err, ErrAlreadySubmitted))
+			}
+		})
+	}
+}
