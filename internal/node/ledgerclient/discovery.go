@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 )
 
@@ -22,6 +23,14 @@ func (c *Client) SetDiscoveredURLs(urls []string) {
 // GetEndpointURL returns the URL in use at the endpoint that follows the active one by offset. It may be a discovered one.
 func (c *Client) GetEndpointURL(offset int) string {
 	return c.endpoints[(int(c.activeIndex.Load())+offset)%len(c.endpoints)].GetActiveURL()
+}
+
+// describeEndpoint names the URL in use at the endpoint at index, without its credentials.
+func (c *Client) describeEndpoint(index int) string {
+	if !c.hasDiscoveredURLs.Load() {
+		return c.hosts[index]
+	}
+	return httpclient.RedactURL(c.endpoints[index].GetActiveURL())
 }
 
 // RetryConfiguredURLs returns each endpoint that uses a substitute to its own URL, if that has caught up. It runs until ctx ends.

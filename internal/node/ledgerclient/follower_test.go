@@ -66,6 +66,8 @@ func startMirror(t *testing.T, origin *ledgertest.Server, pattern string, handle
 type consumer struct {
 	headHeight, connectCount atomic.Uint64
 	isDisconnected           atomic.Bool
+	// loggedURL is the last value of the attribute ledger in the log.
+	loggedURL atomic.Value
 	// mutex guards hashes. A test holds it to make the consumer lag.
 	mutex  sync.Mutex
 	hashes []ledger.Hash
@@ -88,7 +90,7 @@ func startConsumer(t *testing.T, urls ...string) (*consumer, *Follower) {
 	genesisHeader := require.Value(ledger.DecodeHeader(require.Value(startLedger(t, producerKey, 0).Client.GetBlock(t.Context(), 0))))
 	follower := NewFollower(client, FollowerConfig{
 		Verifier: verifier, ProbeInterval: 20 * time.Millisecond,
-		Logger:  slog.New(slog.DiscardHandler),
+		Logger:  slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: c.recordURL})),
 		ChainID: testChainID, Keys: []*ledger.PrivateKey{senderKey},
 		GetView: func() delivery.View {
 			return delivery.View{Final: ledger.BlockRef{Hash: genesisHeader.ComputeHash(testChainID)}, TimeoutMs: 100}
@@ -114,6 +116,13 @@ func (c *consumer) applyBlock(_ context.Context, verified *replay.VerifiedBlock,
 	}
 	c.hashes = append(c.hashes[:block.Height-1], block.ComputeHash(testChainID))
 	return nil
+}
+
+func (c *consumer) recordURL(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == "ledger" {
+		c.loggedURL.Store(attribute.Value.String())
+	}
+	return attribute
 }
 
 func (c *consumer) getHead() ledger.BlockRef {
@@ -312,4 +321,13 @@ func TestReconnectionIsReportedWithoutDownloadingABlockAgain(t *testing.T) {
 	require.Equal(t, expectedBytes, follower.GetCounters().StreamBytes)
 	stepLedger(t, origin, 1)
 	consumer.waitForHead(t, origin)
+}
+
+func TestLogNamesTheDiscoveredURLInUse(t *testing.T) {
+	origin, removed := startLedger(t, producerKey, 3), httptest.NewServer(http.HandlerFunc(failRequest))
+	t.Cleanup(removed.Close)
+	c, follower := startConsumer(t, removed.URL)
+	follower.client.SetDiscoveredURLs([]string{origin.URL})
+	c.waitForHead(t, origin)
+	waittest.WaitUntil(t, "the log names the discovered URL", func() bool { return c.loggedURL.Load() == origin.URL })
 }

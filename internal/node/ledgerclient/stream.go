@@ -58,7 +58,7 @@ func (f *Follower) receiveStream(ctx context.Context, index int) (hadConnected b
 	f.mutex.Unlock()
 	markConnected := sync.OnceFunc(func() {
 		hadConnected = true
-		f.config.Logger.Info("following the ledger", "ledger", f.client.hosts[index], "height", f.GetHeights().Stream)
+		f.config.Logger.Info("following the ledger", "ledger", f.client.describeEndpoint(index), "height", f.GetHeights().Stream)
 		f.config.HandleConnect()
 	})
 	ctx = ledgerhttp.WithKnownBlock(ctx, known, markConnected)
