@@ -14,6 +14,7 @@ could report a head below a block that had been final for it, and so support a l
 | Overwrite one page after each block, and sync its data on another goroutine | Built |
 
 The page cache keeps the write if only the process dies, however long a sync takes. A torn page fails verification, and a report without headers supports nothing.
+SIGNER-4 later added two synced copies, and REPLICA-15 lets such a report count once every seat has reported.
 
 ## What remains
 

@@ -59,6 +59,8 @@ type proposal struct {
 	roundTime time.Time
 	// supporters is a subset of reporters. Both index the seats of chain.Custody.
 	supporters, reporters ledger.SignerBitmap
+	// emptySeats is true for each of reporters whose last report had no header.
+	emptySeats map[int]bool
 	// objection is the one with the largest loss.
 	objection error
 	loss      Loss
@@ -94,6 +96,7 @@ func (s *Storage) SubmitReport(report Report) error {
 		for _, key := range report.Keys {
 			if seatIndex, found := custody.Authority.FindSeat(key, custody.Substitutes); found {
 				open.reporters.Add(seatIndex)
+				open.emptySeats[seatIndex] = len(report.Heads) == 0
 				if isContained {
 					open.supporters.Add(seatIndex)
 				}
@@ -117,10 +120,17 @@ func (p *proposal) getProgress() Progress {
 	progress := Progress{Nonce: p.nonce, Head: p.chain.Head.BlockRef, Handovers: p.chain.Head.Handovers, Objection: p.objection}
 	if custody := p.chain.Custody; custody != nil {
 		progress.SupportWeight, progress.Threshold = custody.Authority.SumWeight(p.supporters), custody.Authority.Threshold
+		withEmptySeats := p.supporters
 		for index, seat := range custody.Authority.Keys {
 			if !p.reporters.Has(index) {
 				progress.MissingKeys = append(progress.MissingKeys, seat.Key)
+			} else if p.emptySeats[index] {
+				withEmptySeats.Add(index)
 			}
+		}
+		// A seat without headers knows nothing, so it counts only once no absent seat can have a later block, and another seat vouches for the chain.
+		if len(progress.MissingKeys) == 0 && progress.SupportWeight > 0 {
+			progress.SupportWeight = custody.Authority.SumWeight(withEmptySeats)
 		}
 	}
 	return progress
@@ -142,7 +152,7 @@ func (s *proposalSlot) describe() (isProposing bool, objection Heads) {
 // openProposal replaces the open proposal, and with it every report.
 func (s *proposalSlot) openProposal(opened *proposal, now time.Time) {
 	rand.Read(opened.nonce[:])
-	opened.roundTime, opened.epoch = now, opened.chain.Head.Epoch
+	opened.roundTime, opened.epoch, opened.emptySeats = now, opened.chain.Head.Epoch, map[int]bool{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.open = opened

@@ -198,8 +198,10 @@ func TestSignerWithoutHeadersAbstainsButEndsTheWait(t *testing.T) {
 	c := newSignedCluster(t, 3)
 	c.signers[0].head, c.signers[1].head = nil, nil
 	c.cutAllPower()
-	c.expectStall("signers of weight 3 have confirmed")
+	c.setReachableSigners(signerCount - 1)
+	c.expectStall("signers of weight 2 have confirmed")
 	c.signers[1].head = c.head
+	c.setReachableSigners(signerCount)
 	c.expectNextBlock(0)
 }
 
@@ -595,5 +597,22 @@ func TestRecoveryOutlastsARestartAfterTheCopyOfANewerLog(t *testing.T) {
 	head := c.head
 	c.runFor(stallMs)
 	require.Equal(t, true, c.head.Height > head.Height)
+	c.expectFinalBlock(final)
+}
+
+func TestSignersWithoutHeadersCountOnlyOnceEverySeatHasReportedAndOneSupports(t *testing.T) {
+	c := newSignedCluster(t, 3)
+	c.cutAllPower()
+	final, savedHead := c.head.getFinal(), c.signers[0].head
+	for _, emptied := range c.signers {
+		emptied.head = nil
+	}
+	c.expectStall("signers of weight 0")
+	c.killAll()
+	c.signers[0].head = savedHead
+	c.setReachableSigners(signerCount - 1)
+	c.expectStall("signers of weight 1")
+	c.setReachableSigners(signerCount)
+	c.expectNextBlock(0)
 	c.expectFinalBlock(final)
 }
