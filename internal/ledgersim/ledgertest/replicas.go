@@ -96,8 +96,8 @@ func (s *ReplicaSet) Start(indexes ...int) {
 	for _, index := range indexes {
 		config := s.CreateConfig(index)
 		config.Membership.Listener, config.Membership.Ticks = require.Value(net.Listen("tcp", "127.0.0.1:0")), s.startTicker(index)
-		s.Servers[index] = Open(s.t, s.Directories[index], config)
 		s.listenAddresses[index].Store(new(config.Membership.Listener.Addr().String()))
+		s.Servers[index] = Open(s.t, s.Directories[index], config)
 		s.t.Cleanup(func() { s.listenAddresses[index].Store(nil) })
 	}
 }

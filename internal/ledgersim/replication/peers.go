@@ -26,8 +26,10 @@ import (
 const (
 	// recipientHeader names the replica that the sender means to reach, which exposes differing Memberships.
 	recipientHeader = "Kaldera-Replica"
-	changedSuffix   = " of a changed membership"
-	dialTimeout     = 2 * time.Second
+	// senderHeader has the sender's own address, for a recipient that has lost the membership with its disk.
+	senderHeader  = "Kaldera-Replica-Sender"
+	changedSuffix = " of a changed membership"
+	dialTimeout   = 2 * time.Second
 	// responseIdleTimeout is the longest pause in a response of any length.
 	responseIdleTimeout = 10 * time.Second
 	errorBytesMax       = 1 << 10
@@ -120,6 +122,7 @@ func (p *Peers) dialReplica(ctx context.Context, network, address string) (net.C
 func (p *Peers) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set(recipientHeader, p.describeRecipient(request.URL.Host))
+	request.Header.Set(senderHeader, p.GetAddress())
 	return p.transport.RoundTrip(request)
 }
 
@@ -158,6 +161,11 @@ func (p *Peers) FetchAddress(ctx context.Context, address, path string, read fun
 
 // serveReplicas serves handler to the other replicas until ctx ends.
 func (p *Peers) serveReplicas(ctx context.Context, handler http.Handler) error {
+	return p.serveListener(ctx, p.Listener, handler)
+}
+
+// serveListener closes socket when it returns.
+func (p *Peers) serveListener(ctx context.Context, socket net.Listener, handler http.Handler) error {
 	checkRecipient := func(writer http.ResponseWriter, request *http.Request) {
 		expected, actual := request.Header.Get(recipientHeader), p.describeRecipient(p.GetAddress())
 		isChanged := strings.HasSuffix(expected, changedSuffix) || strings.HasSuffix(actual, changedSuffix)
@@ -174,8 +182,8 @@ func (p *Peers) serveReplicas(ctx context.Context, handler http.Handler) error {
 	if err != nil {
 		return err
 	}
-	_ = tcpsocket.SelectCongestionControl(p.Listener) // See dialReplica.
-	listener := tls.NewListener(watchingListener{p.Listener}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: p.selectServerConfig})
+	_ = tcpsocket.SelectCongestionControl(socket) // See dialReplica.
+	listener := tls.NewListener(watchingListener{socket}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: p.selectServerConfig})
 	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(checkRecipient), connectionsMax, httpserve.GetNoLimit)
 }
 

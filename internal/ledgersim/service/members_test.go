@@ -119,3 +119,17 @@ func TestRemovalCompletesThroughTheRemovedReplica(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 4, len(listed.Replicas))
 }
+
+func TestEmptiedReplicaRejoinsAfterAllThatItsFlagsNameHaveMoved(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	head := f.ProduceBlocks(3)
+	f.moveReplica(0)
+	f.moveReplica(1)
+	f.Stop(0, 1, 2)
+	f.ReplaceDisk(2)
+	f.Start(2)
+	f.indexes = []int{2, 3, 4}
+	f.waitForRoles()
+	f.waitForHead(head, 2)
+}

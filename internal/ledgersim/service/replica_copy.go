@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
@@ -51,9 +53,19 @@ func (r *replica) copyDirectory(ctx context.Context) error {
 	if err := r.renameCorruptFiles(); err != nil {
 		return err
 	}
+	var senders replication.Senders
+	var collection sync.WaitGroup
+	defer collection.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	collection.Go(func() {
+		if err := r.peers.CollectSenders(ctx, &senders); err != nil {
+			r.config.Logger.Warn("cannot learn the addresses of replicas that have moved", "error", err)
+		}
+	})
 	var delay time.Duration
 	for {
-		err := r.copyDirectoryFromAny(ctx)
+		err := r.copyDirectoryFromAny(ctx, slices.Compact(slices.Sorted(slices.Values(append(senders.ListAddresses(), r.peers.ListContacts()...)))))
 		if err == nil {
 			return nil
 		}
@@ -65,8 +77,8 @@ func (r *replica) copyDirectory(ctx context.Context) error {
 	}
 }
 
-// copyDirectoryFromAny tries the other replicas in the order of their answers. An empty one accepts a connection, but never answers.
-func (r *replica) copyDirectoryFromAny(ctx context.Context) (err error) {
+// copyDirectoryFromAny tries addresses in the order of their answers. One that is loading its chain accepts a connection, but does not answer.
+func (r *replica) copyDirectoryFromAny(ctx context.Context, addresses []string) (err error) {
 	type answer struct {
 		address string
 		files   constantFiles
@@ -74,7 +86,6 @@ func (r *replica) copyDirectoryFromAny(ctx context.Context) (err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	addresses := r.peers.ListContacts()
 	answers := make(chan answer, len(addresses))
 	for _, address := range addresses {
 		go func() {
