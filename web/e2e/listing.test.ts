@@ -20,6 +20,8 @@ test("an open page and a running client follow a listing and a delisting through
   const buyer = devnet.createClient(devnet.deriveTraderKey(1));
   await devnet.stepUntilSettled(buyer.deposit("USD", "100", null, { allowStalled: true }));
   await buyer.loadMarkets();
+  const issuer = devnet.createClient(issuerKey);
+  const listedAsset = (await issuer.loadNetwork()).catalog.assets.length;
   const app = await openPageWithKey(devnet.nodeUrl, issuerKey);
   const stepUntilText = (text: string): Promise<void> =>
     devnet.stepUntil(() => app.page.getByText(text).first().isVisible());
@@ -62,6 +64,15 @@ test("an open page and a running client follow a listing and a delisting through
   await app.findButton("Issue 100.000 GEM").click();
   await stepUntilText("690.000");
   await app.saveScreenshot("issued-token");
+
+  // This client's catalog is older than the token, and the check of the receipt needs its symbol.
+  const transfer = await issuer.submitOperations({
+    kind: "transfer_token",
+    asset: listedAsset,
+    amount: 1n,
+    to: buyer.address,
+  });
+  await devnet.stepUntilSettled(transfer.waitUntilFinal());
 
   await app.openView("Operators");
   await stepUntilText("1 token");

@@ -202,3 +202,20 @@ test("an average price stays within the limit although the fill's value is round
   await app.page.goto(`${devnet.nodeUrl}/#/lookup/${taker.address}/${id}`);
   await expect.poll(() => app.page.getByRole("main").innerText()).toMatch(/Average price\s+3.637/);
 });
+
+test("a swap far below the best bid needs a confirmation although it gets the reference price", async () => {
+  const maker = devnet.createClient(devnet.deriveTraderKey(13));
+  await devnet.stepUntilSettled(maker.deposit("USD", "50", null, { allowStalled: true }));
+  const bids: [string, string][] = [
+    ["1.25", "1"],
+    ["1", "20"],
+  ];
+  await devnet.stepUntilSettled(maker.replaceLadder("KAL/USD", bids, []));
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/swap`, devnet.deriveTraderKey(14));
+  await app.findField("Asset").selectOption("KAL");
+  await app.findField("Receive").selectOption("USD");
+  await app.fillFields({ Amount: "10" });
+  await app.waitForText("20% below the best bid");
+  await app.findButton("Swap KAL for USD").click();
+  expect(await app.readDialog()).not.toContain("reference prices");
+});

@@ -43,7 +43,7 @@ import type {
 import { ClaimChecker, findPayoutCause, RECEIPT_WAIT_MS, ReceiptUnavailable } from "./delivery/claims.js";
 import { NodeTransport } from "./delivery/node-transport.js";
 import type { RecordContent } from "./delivery/record.js";
-import type { SubmissionRecord } from "./delivery/submission.js";
+import type { Submission, SubmissionRecord } from "./delivery/submission.js";
 import { SubmissionTracker } from "./delivery/tracker.js";
 import {
   BadRequest,
@@ -193,7 +193,7 @@ export class AccountClient extends PublicClient {
       );
     }
     const market = await this.loadMarketRules(lookup.order.market);
-    const fetchPage = this.#createFetcher("fills");
+    const fetchPage = this.retryLaterPages(this.#createFetcher("fills"));
     const fetchFills = createChainFetcher({ fetchPage, locateItem: (fill) => fill }, this.fetchBlocks);
     return { ...convertOrder(lookup.order, lookup), ...(await sumFills(lookup, market, fetchFills)) };
   }
@@ -212,7 +212,7 @@ export class AccountClient extends PublicClient {
     const countMax = parseInteger("limit", limit, 1) ?? Infinity;
     const fetchPage = this.#createFetcher("orders", { status: "open", market: await this.resolveSymbol(symbol) });
     const orders = new Map<string, Order>();
-    const pages = await collectOpenOrderPages(fetchPage, this.fetchBlocks, countMax);
+    const pages = await collectOpenOrderPages(this.retryLaterPages(fetchPage), this.fetchBlocks, countMax);
     for (const page of pages) {
       for (const order of page.items) if (!orders.has(order.id)) orders.set(order.id, convertOrder(order, page));
     }
@@ -431,6 +431,12 @@ export class AccountClient extends PublicClient {
       `the request is for custody account ${custodyAddress}, but the node's exchange uses ${current}, ` +
         "as after a relaunch; this client does not send it there",
     );
+  }
+
+  /** Makes later reads reflect the block of submission, whichever wait has shown that block to the caller. */
+  protected followInclusion(submission: Submission): Submission {
+    submission.subscribe(() => this.raiseHeightMin(submission.progress.outcome?.inclusion?.height ?? 0));
+    return submission;
   }
 
   protected createTracker(sender: string): SubmissionTracker {

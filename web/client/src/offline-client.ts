@@ -73,7 +73,8 @@ export class OfflineClient extends AccountClient {
     if (await this.#isIncluded(id, isPayment)) {
       throw new KalderaError(`transaction ${id} was already submitted, and executes only once; look it up`);
     }
-    const submission = await waitUntilSent(this.#tracker.trackRecord(createRecord(encoded, custodyAddress), true));
+    const tracked = this.#tracker.trackRecord(createRecord(encoded, custodyAddress), true);
+    const submission = await waitUntilSent(this.followInclusion(tracked));
     // Without the key, this client cannot consume the sequence number of a refused file.
     if (submission.unconfirmedCause) throw new OutcomeUnknown(submission);
     return submission;

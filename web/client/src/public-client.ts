@@ -24,7 +24,13 @@ import {
   convertTrade,
   convertTradingFee,
 } from "./ccxt/convert.js";
-import { type BlockFetcher, collectHistory, createChainFetcher, type HistorySource } from "./ccxt/paging.js";
+import {
+  type BlockFetcher,
+  collectHistory,
+  createChainFetcher,
+  type HistorySource,
+  type PageFetcher,
+} from "./ccxt/paging.js";
 import { roundToStep } from "./ccxt/precision.js";
 import type {
   ExchangeStatus,
@@ -405,13 +411,18 @@ export class PublicClient {
   protected readonly fetchBlocks: BlockFetcher = (heightMin, count) =>
     this.pool.get(`/v1/blocks?limit=${count}&min_height=${heightMin}`);
 
+  /** A long list exceeds a node's rate limit. Starting it again would too, so a declined page is repeated by itself. */
+  protected retryLaterPages<T>(fetchPage: PageFetcher<T>): PageFetcher<T> {
+    return (query) => (query.cursor ? this.retryDeclinedRead(() => fetchPage(query)) : fetchPage(query));
+  }
+
   protected async fetchHistory<T>(source: HistorySource<T>, range: HistoryRange): Promise<MarkedList<T>> {
     if ((range.until ?? Infinity) < (range.since ?? 0)) return [];
     // to_ms only saves pages: collectHistory applies until itself.
     const to_ms = range.until === undefined ? undefined : range.until + 1;
     for (let attemptCount = 1; ; attemptCount++) {
       const url = this.pool.currentUrl;
-      const fetchPage = createChainFetcher(source, this.fetchBlocks);
+      const fetchPage = this.retryLaterPages(createChainFetcher(source, this.fetchBlocks));
       try {
         return await collectHistory({ ...source, fetchPage: (query) => fetchPage({ ...query, to_ms }) }, range);
       } catch (error) {

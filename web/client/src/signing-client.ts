@@ -174,7 +174,7 @@ export class SigningClient extends AccountClient {
     if (!tracker) {
       throw new KalderaError(`the record needs the option ${record.evm ? "wallet" : "signer"}; it may still execute`);
     }
-    return tracker.trackRecord(record);
+    return this.followInclusion(tracker.trackRecord(record));
   }
 
   /**
@@ -271,7 +271,11 @@ export class SigningClient extends AccountClient {
   }
 
   /** Like buildAndSubmit, for operations of the ledger. */
-  protected submitTransaction(build: Builder<TransactionRequest>): Promise<Submission> {
+  protected async submitTransaction(build: Builder<TransactionRequest>): Promise<Submission> {
+    return this.followInclusion(await this.#routeTransaction(build));
+  }
+
+  #routeTransaction(build: Builder<TransactionRequest>): Promise<Submission> {
     const building = this.#loadNetworkWithRetry().then(async (network) => {
       const request = await build(network);
       await this.#conditions.refreshRules(request.operations);

@@ -67,6 +67,9 @@ import type * as wire from "./wire/index.js";
 /** A vote on a market can cause these rejections. */
 const RULE_REASONS = ["invalid_price", "invalid_quantity", "below_minimum", "market_halted", "market_closed"];
 
+/** The markets of more orders than this are read from the list of all open orders, which may have many pages. */
+const ORDER_LOOKUPS_MAX = 32;
+
 export interface GrantOptions {
   /**
    * On an EVM chain, the number of relay fees that the key may cost the account, and that a thief of it can collect.
@@ -238,12 +241,7 @@ export class TradingClient extends SigningClient {
     parseParams(params);
     return this.#executeOperation(async () => {
       const market = await this.resolveSymbol(symbol);
-      if (market) {
-        const lookup = await this.retryDeclinedRead(() =>
-          this.api.findOrder(this.address, parseOrderId(id).toString()).catch(ignoreHistoryUnavailable),
-        );
-        requireMarket(market, lookup?.order);
-      }
+      if (market) await this.#checkMarkets(market, [parseOrderId(id)]);
       return { kind: "cancel_order", id: parseOrderId(id) };
     }, extractOrder);
   }
@@ -254,11 +252,7 @@ export class TradingClient extends SigningClient {
     const submission = await this.buildAndSubmit(async () => {
       const parsedIds = requireList("ids", ids).map(parseOrderId);
       const market = await this.resolveSymbol(symbol);
-      if (market) {
-        const orders = await this.retryDeclinedRead(() => this.fetchOpenOrders());
-        const openOrders = new Map(orders.map(({ id, info }) => [BigInt(id), info]));
-        for (const id of parsedIds) requireMarket(market, openOrders.get(id));
-      }
+      if (market) await this.#checkMarkets(market, parsedIds);
       return parsedIds.map((id) => ({ kind: "cancel_order", id }));
     });
     return this.#waitForBatch(submission, ids);
@@ -380,6 +374,19 @@ export class TradingClient extends SigningClient {
       async () => buildIssuance(this.address, await this.loadAssetRules(code), amount),
       (outcome) => outcome,
     );
+  }
+
+  /** Throws if one of ids is an open order of another market. */
+  async #checkMarkets(market: string, ids: bigint[]): Promise<void> {
+    if (ids.length <= ORDER_LOOKUPS_MAX) {
+      const findOrder = (id: bigint): Promise<wire.OrderLookup | undefined> =>
+        this.retryDeclinedRead(() => this.api.findOrder(this.address, id.toString()).catch(ignoreHistoryUnavailable));
+      for (const lookup of await Promise.all(ids.map(findOrder))) requireMarket(market, lookup?.order);
+      return;
+    }
+    const orders = await this.retryDeclinedRead(() => this.fetchOpenOrders());
+    const openOrders = new Map(orders.map(({ id, info }) => [BigInt(id), info]));
+    for (const id of ids) requireMarket(market, openOrders.get(id));
   }
 
   async #requireRules(version: number, methodName: string): Promise<void> {

@@ -46,12 +46,13 @@ export class Fixture {
   constructor(
     readonly ledger = new FakeLedger(),
     nodeCount = 1,
+    chainId = CHAIN_ID,
   ) {
     this.gateways = new FakeGateways(ledger, nodeCount);
     this.tracker = new SubmissionTracker(key.address, this.gateways, this.gateways, this.exchange, OPTIONS);
     this.#sender = new TransactionSender(ledger, new Trust([], {}), key, this.tracker, {
       ...OPTIONS,
-      loadTarget: async () => ({ chainId: CHAIN_ID, custodyAddress: CUSTODY_ADDRESS }),
+      loadTarget: async () => ({ chainId, custodyAddress: CUSTODY_ADDRESS }),
       beforeSubmit: async (record) => {
         if (this.signatureDelayMs) await waitForDelay(this.signatureDelayMs);
         this.records.push(record);

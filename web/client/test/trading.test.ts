@@ -19,12 +19,14 @@ import {
   type TradingClient,
 } from "../src/index.js";
 import { ByteReader } from "../src/ledger/codec.js";
-import { readTransaction } from "../src/ledger/transaction-reader.js";
+import { readEnvelope, readTransaction } from "../src/ledger/transaction-reader.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { createClient, createErrorBody, CUSTODY_ADDRESS, type FakeNode, startFakeNode } from "./fake-node.js";
+import { Fixture } from "./submission-fixture.js";
 
 const rejection = { status: "rejected", reason: { code: "insufficient_balance" }, summary: "Rejected." };
 const success = { status: "applied", order: { id: "7", status: "filled", time_in_force: "POST_ONLY" } };
+const EVM_CHAIN_ID = `eip155-1337-${"ab".repeat(20)}`;
 const CONTROLS_NETWORK = { parameters: { rules_version: "5" }, height: 100, block_interval_ms: 3000 };
 
 /** Returns the payload of the record's first operation. */
@@ -507,4 +509,34 @@ test("a signed file is sent although a node calls it pending", async () => {
     JSON.stringify({ version: 1, transaction: record.encoded, custody_address: CUSTODY_ADDRESS }),
   );
   expect(ledger.submitted).toEqual([record.encoded]);
+});
+
+test("reads reflect the block that a submission's own wait has shown", async () => {
+  const node = await startIncludingNode([{ inclusion: { final: true }, operations: [success] }]);
+  const client = createClient([node]);
+  await (await client.submitOperations({ kind: "cancel_order", id: 1n })).waitUntilFinal();
+  await client.fetchControls();
+  expect(node.requests.at(-1)?.search).toBe("?min_height=1");
+});
+
+test("cancelOrders checks the market of a few orders without the list of all", async () => {
+  const order = { id: "7", status: "open", market: "ORE/COIN" };
+  const node = await startIncludingNode([], undefined, { order });
+  await expect(createClient([node]).cancelOrders(["7"], "KAL/COIN")).rejects.toThrow("is in market ORE/COIN");
+  expect(node.requests.map(({ pathname }) => pathname.split("/").slice(-2).join("/"))).toEqual(["orders/7"]);
+});
+
+test("a list repeats a later page that the rate limit has declined", async () => {
+  const trade = { timestamp_ms: 5, height: 1, market: "KAL/COIN" };
+  const page = { height: 9, final_height: 7, items: [trade] };
+  const responses = [{ ...page, next_cursor: "a" }, createErrorBody(429, "rate_limited"), page];
+  const node = await startFakeNode(() => responses.shift() ?? {});
+  expect(await createClient([node]).fetchTrades("KAL/COIN", 1)).toHaveLength(2);
+});
+
+test("a trade-only key on an EVM chain makes its transactions unique without an operation", async () => {
+  const fixture = new Fixture(new FakeLedger(), 1, EVM_CHAIN_ID);
+  const [first, second] = [await fixture.signTransaction(true), await fixture.signTransaction(true)];
+  expect(readEnvelope(new ByteReader(base64.decode(first.record.encoded))).operations).toHaveLength(1);
+  expect(first.record.expiryHeight).not.toBe(second.record.expiryHeight);
 });

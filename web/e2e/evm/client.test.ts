@@ -72,7 +72,7 @@ test.concurrent("viem alone deposits, grants a key and withdraws", async ({ expe
     .poll(() => bot.api.findTransaction(cancellation.id))
     .toMatchObject({
       trade_key: key.address,
-      operations: [{ account: wallet.address }, {}],
+      operations: [{ account: wallet.address }], // A nonce would have no payer of its fee.
     });
   await expect(bot.withdraw("USD", "1")).rejects.toThrow(PermissionDenied);
 

@@ -6,6 +6,7 @@ import { groupLevels } from "../src/trade/book-levels";
 import { EMPTY_ORDER_INPUT, type OrderInput, type ParsedOrder, parseOrderInput } from "../src/trade/order-input";
 import { computeQuantityMax, type PreviewContext, previewOrder } from "../src/trade/order-preview";
 import { listBenchmarks } from "../src/trade/order-risks";
+import { listStopRisks } from "../src/trade/stop-input";
 
 // COIN has 3 decimals and KAL has 2, so that confusing them fails.
 const context: PreviewContext = {
@@ -175,3 +176,11 @@ test.each([
     expect(parseInput({ priceText: "3.95", amountText: "1" }, changes).risks).toHaveLength(riskCount);
   },
 );
+
+test("a stop needs a confirmation while the page lacks current data", () => {
+  const prices = { price: 3000n, triggerPrice: 3000n };
+  expect([true, false].map((isComplete) => listStopRisks("sell", prices, { ...context, isComplete }))).toEqual([
+    [],
+    [expect.stringContaining("cannot fully check")],
+  ]);
+});

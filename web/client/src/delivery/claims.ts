@@ -10,6 +10,7 @@ import { findPayment, type IncludedTransaction, type ProvenReceipt } from "../pr
 import { type ReceiptQuery, verifyReceipt } from "../proof/receipt.js";
 import { formatAmount } from "../protocol/amount.js";
 import { computePayoutId, summarizeOperation } from "../protocol/operation.js";
+import type { NetworkRules } from "../public-client.js";
 import type * as wire from "../wire/index.js";
 import type { RecordContent } from "./record.js";
 
@@ -19,6 +20,9 @@ export const RECEIPT_WAIT_MS = 4000;
 const OPERATION_COUNT_MAX = 2048;
 /** The number of deposit_lost: a closed exchange has neither credited nor refunded the transfer. */
 const REASON_DEPOSIT_LOST = 65;
+
+/** A refusal is searched up to this many blocks after its batch. */
+const RESUMPTION_BLOCKS_MAX = 64;
 
 /** Waiting for a receipt from this node is useless. */
 export class ReceiptUnavailable extends KalderaError {}
@@ -150,19 +154,35 @@ export class ClaimChecker {
     const receipt = await this.pool.getFromNode<wire.Receipt>(this.url, path, this.waitMs);
     if (!evm) return verifyReceipt(network, query, receipt);
     const proven = await new EvmVerifier(evm.network, evm.endpoint).verifyReceipt(query, receipt);
-    const { refusal } = proven;
+    return this.#removeClaimedRefusal(proven);
+  }
+
+  /** The log of a refusal stays after its recipient has claimed the payment. */
+  async #removeClaimedRefusal(proven: ProvenReceipt): Promise<ProvenReceipt> {
+    const [{ refusal }, { network, endpoint }] = [proven, this.pool.trust.requireEvm()];
     const isClaimed =
-      refusal && (await fetchClaimableAmount(evm.network, evm.endpoint, refusal.coin, refusal.to)) < refusal.amount;
+      refusal && (await fetchClaimableAmount(network, endpoint, refusal.coin, refusal.to)) < refusal.amount;
     return isClaimed ? { ...proven, refusal: undefined } : proven;
   }
 
-  /** A refund of an evicted bid has no transaction, so its batch is expected in the block of its payment. */
+  /** A limit refund and a closing payout have no transaction, and so no receipt. The node only says where their logs are. */
   async #proveEvmPayout(id: string, { cause, batch_id = "", payment }: wire.Payout): Promise<ProvenReceipt> {
     const { network, endpoint } = this.pool.trust.requireEvm();
     const query = findPayoutCause(network.chainId, id, cause);
     if (query) return this.fetchReceipt(query, "payment");
-    const { height } = requireProof(payment, `the payment of payout ${id}`);
-    return new EvmVerifier(network, endpoint).verifyPayment(id, { batch: { height, batch_id }, height });
+    const path = `/v1/transactions/${encodeURIComponent(batch_id)}?payout_id=${encodeURIComponent(id)}`;
+    const { inclusion } = await this.pool.getFromNode<wire.TransactionLookup>(this.url, path);
+    const batch = { batch_id, height: requireProof(inclusion, `the batch of payout ${id}`).height };
+    const verifier = new EvmVerifier(network, endpoint);
+    if (payment) return this.#removeClaimedRefusal(await verifier.verifyPayment(id, { batch, height: payment.height }));
+    // A batch that ran out of gas refuses the payment in a later block.
+    for (let height = batch.height; ; height++) {
+      try {
+        return await this.#removeClaimedRefusal(await verifier.verifyPayment(id, { batch, height }));
+      } catch (error) {
+        if (!(error instanceof InvalidProof) || height >= batch.height + RESUMPTION_BLOCKS_MAX) throw error;
+      }
+    }
   }
 
   #getNetwork(): NetworkDescriptor {
@@ -185,6 +205,17 @@ export class ClaimChecker {
       );
     }
   }
+}
+
+/** Loads the listings if operations name a token that was listed since the client read its catalog. */
+export async function loadListedAssets(
+  { catalog, loadListings }: NetworkRules,
+  operations: RecordContent["operations"],
+): Promise<void> {
+  const isUnknown = operations.some(
+    (entry) => entry.kind === "data" && (summarizeOperation(entry.payload).asset ?? 0) >= catalog.assets.length,
+  );
+  if (isUnknown) await loadListings();
 }
 
 /** Returns lookup as it may be reported before it is verified. */

@@ -2,7 +2,7 @@ import type { NodePool } from "../node/pool.js";
 import { waitForDelay } from "../node/retry.js";
 import type { NetworkRules } from "../public-client.js";
 import type * as wire from "../wire/index.js";
-import { ClaimChecker } from "./claims.js";
+import { ClaimChecker, loadListedAssets } from "./claims.js";
 import type { Link, LinkHandler, Transport } from "./link.js";
 import type { RecordContent } from "./record.js";
 import { RequestLink } from "./request-link.js";
@@ -40,6 +40,7 @@ export class NodeTransport implements Transport {
     const [url, controller] = [this.pool.urls[node] as string, new AbortController()];
     const queueIndex = this.#checkCount++ % Math.min(CHECKS_MAX, this.openRequestsMax);
     const check = Promise.allSettled([this.#checks[queueIndex]]).then(async () => {
+      if (!hasFailed) await loadListedAssets(await this.loadNetwork(), content.operations);
       const checker = new ClaimChecker(
         this.pool,
         url,

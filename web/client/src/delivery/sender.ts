@@ -1,6 +1,7 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { AuthenticationError, BadRequest, TransactionFailed } from "../errors.js";
+import { isEvmChainId } from "../ledger/address.js";
 import type { Signer } from "../ledger/key.js";
 import { type LedgerOperation, type LedgerTransaction, signTransaction } from "../ledger/transaction.js";
 import type { NodeApi } from "../node/api.js";
@@ -19,6 +20,9 @@ const VALIDITY_MS = 600_000;
 /** The ledger allows 2,048, and one is the nonce. */
 const OPERATIONS_MAX = 2047;
 const NONCE_BYTES = 7;
+/** No chain reaches this height, so a random expiry above it serves like a nonce. */
+const SALT_HEIGHT_MIN = 2 ** 40;
+const SALT_HEIGHT_BYTES = 6;
 /**
  * A call that overlaps another, and follows a signature within this time, reuses the last read of the account. Every
  * other call reads, because another process may have used the key since the previous call returned.
@@ -188,8 +192,12 @@ export class TransactionSender implements LaneFiller {
   ): Promise<Submission> {
     const { chainId, custodyAddress } = await this.options.loadTarget();
     this.tracker.setBlockInterval(this.trust.getHead()?.intervalMs ?? 0);
-    const operations = [...fields.operations, generateNonce()];
-    const transaction = { ...fields, sender: this.signer.address, authorityVersion, operations };
+    // On an EVM chain each operation pays a fee, and no account pays for the nonce of a trade-only key.
+    const salt =
+      isEvmChainId(chainId) && fields.operations.length > 0
+        ? { expiryHeight: SALT_HEIGHT_MIN + Number(generateInteger(SALT_HEIGHT_BYTES)) }
+        : { operations: [...fields.operations, generateNonce()] };
+    const transaction = { ...fields, ...salt, sender: this.signer.address, authorityVersion };
     const { encoded } = await signTransaction(chainId, transaction, this.signer);
     const record = createRecord(base64.encode(encoded), custodyAddress);
     if (fields.operations.length === 0) record.isNoOp = true;
@@ -223,7 +231,11 @@ export function computeExpiry(
 
 /** Without it, equal calls of two clients with one key would share an id, and both would report one execution. */
 function generateNonce(): LedgerOperation {
-  return wrapOperation({ kind: "nonce", nonce: BigInt(`0x${hex.encode(randomBytes(NONCE_BYTES))}`) + 1n });
+  return wrapOperation({ kind: "nonce", nonce: generateInteger(NONCE_BYTES) + 1n });
+}
+
+function generateInteger(byteCount: number): bigint {
+  return BigInt(`0x${hex.encode(randomBytes(byteCount))}`);
 }
 
 /** Resolves once a node has taken the transaction, or may have. It rejects only if the transaction has failed. */

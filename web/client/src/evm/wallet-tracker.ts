@@ -2,7 +2,13 @@
 // receipts prove its outcome. The ledger's transaction id depends on that block, so nothing is reported earlier.
 
 import { base64, hex } from "@scure/base";
-import { ClaimChecker, MissingProof, removeFinality, removeLimitRefunds } from "../delivery/claims.js";
+import {
+  ClaimChecker,
+  loadListedAssets,
+  MissingProof,
+  removeFinality,
+  removeLimitRefunds,
+} from "../delivery/claims.js";
 import { Submission, type SubmissionRecord } from "../delivery/submission.js";
 import { BadRequest, getErrorMessage, InvalidProof, KalderaError, TransactionFailed } from "../errors.js";
 import { formatAddress, parseAddress } from "../ledger/address.js";
@@ -12,6 +18,7 @@ import { readTransaction } from "../ledger/transaction-reader.js";
 import type { NodePool } from "../node/pool.js";
 import { waitForDelay } from "../node/retry.js";
 import { LANE_TRANSFER, summarizeOperation } from "../protocol/operation.js";
+import type { NetworkRules } from "../public-client.js";
 import type * as wire from "../wire/index.js";
 import { buildClaimCall, buildOperationCall, convertEvmMemo, type EvmCall, type ExpectedLog } from "./contract.js";
 import { listApprovals, matchesLog } from "./contract.js";
@@ -39,7 +46,7 @@ export class WalletTracker {
   constructor(
     private readonly wallet: EvmWallet,
     private readonly pool: NodePool,
-    private readonly loadNetwork: () => Promise<unknown>,
+    private readonly loadNetwork: () => Promise<NetworkRules>,
     private readonly pollIntervalMs: number,
     private readonly onSent?: (record: SubmissionRecord) => void | Promise<void>,
   ) {}
@@ -195,6 +202,7 @@ export class WalletTracker {
         const isPaid = outcome.operations.every(({ payout }) => !payout || isSettled(payout));
         submission.setProgress({ stage: "included", outcome: maskOutcome(outcome) }, true);
         if (!outcome.inclusion?.final || !isPaid) throw new MissingProof("its outcome is not final");
+        await loadListedAssets(await this.loadNetwork(), operations);
         await new ClaimChecker(this.pool, url, 0).checkExecution({ id, sender, operations }, outcome, height);
         return submission.setProgress({ stage: "final", outcome });
       } catch (error) {

@@ -4,7 +4,7 @@ import { decodeUnits } from "../format";
 import { getCatalog } from "../state/node";
 import { buildPreviewContext, useMarketData, useOverview } from "../trade/market-data";
 import { previewOrder } from "../trade/order-preview";
-import { listSelfTradeRisks } from "../trade/order-risks";
+import { listRisks } from "../trade/order-risks";
 
 /** Returns the risks of the market order that a leg of a swap becomes. */
 export function useLegRisks(leg: wire.SwapLeg | undefined, address: string | undefined): string[] {
@@ -17,5 +17,5 @@ export function useLegRisks(leg: wire.SwapLeg | undefined, address: string | und
   const context = buildPreviewContext(useMarketData(market, address, useOverview(market.symbol), quantity));
   if (!leg) return [];
   const order = { side: leg.side, type: "market", timeInForce: "IOC", price: 0n, quantity } as const;
-  return listSelfTradeRisks(order, previewOrder(order, context), context);
+  return listRisks(order, previewOrder(order, context), context);
 }

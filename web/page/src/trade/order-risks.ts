@@ -35,13 +35,11 @@ export function listBenchmarks(
 
 /** Returns one sentence for each risk. */
 export function listRisks(order: OrderKind, preview: OrderPreview, context: PreviewContext): string[] {
-  const distance = describePriceDistance(order, preview, context);
-  return [...(distance ? [distance] : []), ...listSelfTradeRisks(order, preview, context)];
-}
-
-/** Like listRisks, without those of the price. */
-export function listSelfTradeRisks(order: OrderKind, preview: OrderPreview, context: PreviewContext): string[] {
-  const risks = [describeSelfTrade(preview, context), describePendingSelfTrade(order, preview, context)];
+  const risks = [
+    describePriceDistance(order, preview, context),
+    describeSelfTrade(preview, context),
+    describePendingSelfTrade(order, preview, context),
+  ];
   if (!context.isComplete) risks.push(INCOMPLETE_DATA_RISK);
   return risks.filter((risk) => risk !== undefined);
 }
