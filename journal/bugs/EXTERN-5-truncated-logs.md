@@ -11,3 +11,5 @@
 **Cost:** The verifier makes two requests for each block of a height. If a deriver omits a deposit, and a load balancer passes just that range to a lagging backend, the audit misses it.
 
 **Test:** `TestLaggingBackendMakesAProofUnavailableAndNotInvalid`, `TestListLogsFailsForABackendThatStaysBehind` and `TestProofsAndTheAuditNeedOnlyTheNetworkIDAndAnEndpoint`.
+
+The TypeScript verifier also reads each block's logs by its hash. Its test is the case `logsHeadNumber` in `web/client/test/evm.test.ts`.

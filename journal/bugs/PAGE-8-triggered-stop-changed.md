@@ -8,6 +8,6 @@
 
 **Fix:** The dialog follows the order, names its market, side and remainder, and refuses once it has triggered or closed. It reads the order again just before signing.
 
-**Cost:** One read. A stop that triggers between that read and the amendment's block is still changed, because no operation can require that an order has not triggered.
+**Cost:** One read. Before rules version 6, which rejects such an amendment, a stop that triggers between that read and the amendment's block is still changed.
 
 **Test:** "the dialog of a stop names the order ..." in `web/e2e/stops.test.ts`.

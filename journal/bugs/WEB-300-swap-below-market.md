@@ -6,7 +6,7 @@
 
 **Cause:** The swap form compared only with the reference prices.
 
-**Fix:** Each leg gets all the checks of the order form.
+**Fix:** Each leg gets all the checks of the order form. The first attempt previewed a market order, whose price band hid the worst fills, because a leg has no band.
 
 **Cost:** That of PAGE-7.
 

@@ -289,6 +289,7 @@ export class SigningClient extends AccountClient {
         isDelegatedRequest(request) ? request : Promise.reject(new Error("the wallet sends it")),
       ),
     );
+    const [callTimeMs, callHeight] = [Date.now(), this.api.heightMin];
     const [previousRouting, previousInclusion] = [this.#previousRouting, this.#previousInclusion];
     const inclusion = signing?.then((submission) => submission.waitUntilIncluded());
     this.#previousInclusion = Promise.allSettled([previousInclusion, inclusion]).then(() => undefined);
@@ -304,7 +305,7 @@ export class SigningClient extends AccountClient {
       const isPlainDeposit = operation.kind === "transfer" && !operation.memo;
       if (!isPlainDeposit) await waitWithTimeout(previousInclusion, this.trackerOptions.submitTimeoutMs);
       const { custodyAddress } = await this.loadNetwork();
-      const context = { custodyAddress, height: this.api.heightMin, durationMs: WALLET_PLACEMENT_MS };
+      const context = { custodyAddress, callTimeMs, callHeight, durationMs: WALLET_PLACEMENT_MS };
       const send = ([sent]: TransactionRequest["operations"]): Promise<Submission> =>
         walletTracker.sendOperation(sent as LedgerOperation);
       return { sending: this.#conditions.sendOperations([operation], context, send) };

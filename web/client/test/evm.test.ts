@@ -27,14 +27,24 @@ const vectors = JSON.parse(readFileSync(new URL("../../../proof/testdata/evm_rec
 const cases: ReceiptCase[] = vectors.cases;
 const network = openNetwork(vectors.network_id, vectors.descriptor);
 
-function createVerifier({ finalizedNumber = vectors.finalized_number, chainIds = ["0x539"] }): EvmVerifier {
+function createVerifier({
+  finalizedNumber = vectors.finalized_number,
+  chainIds = ["0x539"],
+  logsHeadNumber = Infinity,
+}): EvmVerifier {
   const request = async ({ method, params: [argument] }: { method: string; params: never[] }): Promise<unknown> => {
     if (method === "eth_chainId") return chainIds.length > 1 ? chainIds.shift() : chainIds[0];
     if (method === "eth_blockNumber") return finalizedNumber;
-    if (method === "eth_getBlockByNumber") return { number: argument === "finalized" ? finalizedNumber : argument };
-    const { fromBlock, toBlock } = argument as Record<string, string>;
+    if (method === "eth_getBlockByNumber") {
+      return { number: argument === "finalized" ? finalizedNumber : argument, hash: argument };
+    }
+    // The hash of a block is its number here. The backend for logs may lag.
+    const { blockHash, fromBlock = blockHash, toBlock = blockHash } = argument as Record<string, string>;
+    if (+blockHash > logsHeadNumber) throw new Error("unknown block");
     const logs: EvmLog[] = vectors.logs;
-    return logs.filter(({ blockNumber }) => +fromBlock <= +blockNumber && +blockNumber <= +toBlock);
+    return logs.filter(
+      ({ blockNumber }) => +fromBlock <= +blockNumber && +blockNumber <= Math.min(+toBlock, logsHeadNumber),
+    );
   };
   return new EvmVerifier({ ...network, evm: network.evm as EvmParameters }, new EvmEndpoint({ request }));
 }
@@ -67,7 +77,7 @@ test.each(cases)("EVM receipt: $name", async (receiptCase) => {
   expect(await verifyCase(receiptCase)).toEqual({ ...expected, failures });
 });
 
-test.each([{ finalizedNumber: "0x9" }, { chainIds: ["0x1"] }, { chainIds: ["0x539", "0x1"] }])(
+test.each([{ finalizedNumber: "0x9" }, { chainIds: ["0x1"] }, { chainIds: ["0x539", "0x1"] }, { logsHeadNumber: 0 }])(
   "a payment is unproved, and no node's fault, with the endpoint %j",
   (options) => expect(verifyCase(cases[0], options)).rejects.toThrow(EvmUnavailable),
 );

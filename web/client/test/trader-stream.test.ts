@@ -7,6 +7,7 @@ import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { decodeGreeting, decodeUpdate, encodeRequests } from "../src/delivery/stream-codec.js";
 import { PrivateKey, type Submission, TradingClient } from "../src/index.js";
 import { ByteReader, encodeBytes, encodeUint } from "../src/ledger/codec.js";
+import { computeExchangeId } from "../src/protocol/conditions.js";
 import { CHAIN_ID, FakeLedger } from "./fake-ledger.js";
 import { CATALOG, createErrorBody, CUSTODY_ADDRESS, MARKET } from "./fake-node.js";
 
@@ -251,3 +252,15 @@ test.each([undefined, { origin: "http://page" }])(
     ]);
   },
 );
+
+test("the status of a live stream activates the conditions of rules version 6", async () => {
+  const fixture = new Fixture();
+  const socket = await fixture.connect();
+  await fixture.startCall("cancel");
+  socket.status = JSON.stringify({ state: "live", rules_version: 6 });
+  socket.sendUpdate(6, 1e6);
+  await fixture.startCall("cancel");
+  const exchangeId = hex.encode(computeExchangeId(CUSTODY_ADDRESS) as Uint8Array);
+  const cancels = fixture.submissions.slice(1).map(({ record }) => hex.encode(base64.decode(record.encoded)));
+  expect(cancels.map((encoded) => encoded.includes(exchangeId))).toEqual([false, true]);
+});

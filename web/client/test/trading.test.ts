@@ -2,6 +2,7 @@ import { base64 } from "@scure/base";
 import { expect, onTestFinished, test, vi } from "vitest";
 import {
   BaseError,
+  buildSwap,
   summarizeOperation,
   ExchangeError,
   InsufficientFunds,
@@ -17,6 +18,7 @@ import {
   type OrderParams,
   type SubmissionRecord,
   type TradingClient,
+  type wire,
 } from "../src/index.js";
 import { ByteReader } from "../src/ledger/codec.js";
 import { readEnvelope, readTransaction } from "../src/ledger/transaction-reader.js";
@@ -539,4 +541,12 @@ test("a trade-only key on an EVM chain makes its transactions unique without an 
   const [first, second] = [await fixture.signTransaction(true), await fixture.signTransaction(true)];
   expect(readEnvelope(new ByteReader(base64.decode(first.record.encoded))).operations).toHaveLength(1);
   expect(first.record.expiryHeight).not.toBe(second.record.expiryHeight);
+});
+
+test("a swap refuses a route that omits its middle asset", async () => {
+  const { catalog } = await createClient([await startFakeNode()]).loadNetwork();
+  const request = { from: catalog.getAsset("KAL"), to: catalog.getAsset("COIN"), amount: "1" };
+  const quote = { legs: [{ market: "KAL/COIN" }], received: "4.000" } as wire.SwapQuote;
+  expect(buildSwap(catalog, request, quote).markets).toEqual([0]);
+  expect(() => buildSwap(catalog, { ...request, via: "USD" }, quote)).toThrow("does not lead through USD");
 });

@@ -10,7 +10,6 @@ import { STANDARD_INTERVAL_MS } from "../proof/genesis.js";
 import { appendConditions, canPlaceOrder, computeExchangeId } from "../protocol/conditions.js";
 import { computePlacementDurationMs, CONDITIONS_RULES_VERSION } from "../protocol/conditions.js";
 import { type OperationSummary, summarizeOperation } from "../protocol/operation.js";
-import type * as wire from "../wire/index.js";
 import type { Submission } from "./submission.js";
 
 /** While the rules lack conditions, a call reads them again once the last read is this old. */
@@ -35,8 +34,9 @@ interface SwitchRequest {
 
 export interface SendContext {
   custodyAddress: string;
-  /** The ledger's head, as far as it is known. */
-  height: number;
+  /** The time and the ledger's known head when the call was made. A switch that was to run then covers its orders. */
+  callTimeMs: number;
+  callHeight: number;
   /** Replaces the default duration of a placement. */
   durationMs?: number;
 }
@@ -45,9 +45,7 @@ export class ConditionPolicy {
   /** By account in the kal form, the requests that may decide its switch, in the order in which they were sent. */
   readonly #switchRequests = new Map<string, SwitchRequest[]>();
   readonly #account: string;
-  /** The last read since the one that has loaded the network. */
-  #network: wire.Network | undefined;
-  #readTimeMs: number | undefined;
+  #readTimeMs = -Infinity;
   #read: Promise<unknown> | undefined;
 
   constructor(
@@ -60,7 +58,7 @@ export class ConditionPolicy {
 
   /** Notices the activation of conditions. Call it for each call, before its turn to be signed. */
   async refreshRules(operations: Operations): Promise<void> {
-    const readTimeMs = this.#readTimeMs ?? this.trust.reportedTimeMs;
+    const readTimeMs = Math.max(this.#readTimeMs, this.trust.reportedRules.timeMs);
     if (!this.#hasConditions() && performance.now() - readTimeMs >= RULES_AGE_MS_MAX) this.#readRules();
     if (
       this.#read &&
@@ -73,7 +71,7 @@ export class ConditionPolicy {
   /** Passes operations with their conditions to send. Call it in the order in which they will execute. */
   async sendOperations(
     operations: Operations,
-    { custodyAddress, height, durationMs = this.#computeDurationMs() }: SendContext,
+    { custodyAddress, callTimeMs, callHeight, durationMs = this.#computeDurationMs() }: SendContext,
     send: (operations: Operations) => Promise<Submission>,
   ): Promise<Submission> {
     // The cancels of a key rotation are meant for every exchange.
@@ -86,7 +84,7 @@ export class ConditionPolicy {
       const { account = this.#account, switchEnd: end } = summarizeOperation(operation.payload);
       if (end) requests.push(this.#addSwitchRequest(account, { end, operationIndex }));
       if (!this.#hasConditions()) return operation;
-      const needsSwitch = this.#isSwitchRunning(account, height);
+      const needsSwitch = this.#isSwitchRunning(account, callTimeMs, callHeight);
       return {
         kind: "data",
         payload: appendConditions(operation.payload, { exchangeId, placementDeadline, needsSwitch }),
@@ -103,16 +101,12 @@ export class ConditionPolicy {
     }
   }
 
-  #getNetwork(): wire.Network | undefined {
-    return this.#network ?? this.trust.reportedNetwork;
-  }
-
   #hasConditions(): boolean {
-    return Number(this.#getNetwork()?.parameters?.rules_version) >= CONDITIONS_RULES_VERSION;
+    return this.trust.reportedRules.version >= CONDITIONS_RULES_VERSION;
   }
 
   #computeDurationMs(): number {
-    const reportedMs = Math.min(this.#getNetwork()?.block_interval_ms ?? 0, REPORTED_INTERVAL_MS_MAX);
+    const reportedMs = Math.min(this.trust.reportedNetwork?.block_interval_ms ?? 0, REPORTED_INTERVAL_MS_MAX);
     const profileMs = this.trust.network?.blockIntervalMs ?? STANDARD_INTERVAL_MS;
     return computePlacementDurationMs(this.trust.getHead()?.intervalMs || reportedMs || profileMs);
   }
@@ -122,7 +116,10 @@ export class ConditionPolicy {
     this.#readTimeMs = performance.now();
     this.#read ??= this.api
       .getNetwork()
-      .then((network) => (this.#network = network.stale ? this.#network : network), String)
+      .then(
+        ({ stale, parameters }) => stale ?? this.trust.recordRulesVersion(Number(parameters?.rules_version)),
+        String,
+      )
       .finally(() => (this.#read = undefined));
   }
 
@@ -144,10 +141,10 @@ export class ConditionPolicy {
     return request;
   }
 
-  /** Reports whether the last switch that this client has asked for should still be running, even if no block has it yet. */
-  #isSwitchRunning(account: string, height: number): boolean {
+  /** Reports whether the last switch that this client has asked for should be running at timeMs or height, even if no block has it yet. */
+  #isSwitchRunning(account: string, timeMs: number, height: number): boolean {
     const end = this.#switchRequests.get(account)?.findLast((request) => !hasFailed(request))?.end;
-    return end !== undefined && (end.timeMs > 0 ? Date.now() < end.timeMs : height < end.height);
+    return end !== undefined && (end.timeMs > 0 ? timeMs < end.timeMs : height < end.height);
   }
 }
 

@@ -75,6 +75,7 @@ export class TransactionSender implements LaneFiller {
   /** Resolves once the transaction is signed. Calls get sequence numbers in call order, whichever resolves first, except
    * that an urgent one overtakes those that wait for credit, and a cancel also those whose reads are slow. */
   sendTransaction(pendingRequest: Promise<TransactionRequest>): Promise<Submission> {
+    const [callTimeMs, headHeight] = [Date.now(), this.trust.getHead()?.height];
     const preparation = pendingRequest.then(async (request) => {
       const content = classifyOperations(request.operations);
       const length = content.weight;
@@ -108,8 +109,9 @@ export class TransactionSender implements LaneFiller {
         this.#signAndTrack({ lane, sequence, operations: sent, ...expiry }, account, awaitsBlock);
       const { custodyAddress } = await this.options.loadTarget();
       if (!custodyAddress || !this.options.conditions) return send(operations);
-      const height = (this.trust.getHead() ?? account).height;
-      return this.options.conditions.sendOperations(operations, { custodyAddress, height }, send);
+      // The head of an idle client is old, and then the account has just been read.
+      const context = { custodyAddress, callTimeMs, callHeight: Math.max(headHeight ?? 0, account.height) };
+      return this.options.conditions.sendOperations(operations, context, send);
     };
     const [previousCall, cancels] = [this.#previousCall, [] as Content[]];
     this.#overtakingCancels.add(cancels);

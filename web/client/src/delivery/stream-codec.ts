@@ -33,6 +33,12 @@ export interface Greeting {
   heartbeat_ms: number;
 }
 
+interface StreamStatus {
+  state?: string;
+  heartbeat_ms?: number;
+  rules_version?: number;
+}
+
 /** Markets and reasons are numbers, and amounts are in base units. */
 export interface CompactOrder {
   id: bigint;
@@ -77,6 +83,8 @@ export interface StreamUpdate {
   nextUpdateMs: number;
   /** The heartbeat_ms of a changed status, or 0 if that has none. */
   busyHeartbeatMs?: number;
+  /** That of a changed status, if the node is live. A node of release 0.5.0 sends none. */
+  rulesVersion?: number;
   creditLimitBytes: number;
   signedHead: Uint8Array;
   reasons: [number, wire.Reason][];
@@ -107,15 +115,15 @@ export function decodeUpdate(message: Uint8Array): StreamUpdate {
   const asOf = { ...block, final_height: finalHeight, final: height <= finalHeight, ...(stale && { stale }) };
   const [nextUpdateMs, creditLimitBytes] = [reader.readNumber(), reader.readNumber(), reader.readUint()];
   const [signedHead, status] = [reader.readBytes(), reader.readText()]; // The digest of the rules is unused.
-  const busyHeartbeatMs = status
-    ? Number((JSON.parse(status) as Partial<Greeting> | null)?.heartbeat_ms) || 0
-    : undefined;
+  const changed = status ? ((JSON.parse(status) as StreamStatus | null) ?? {}) : undefined;
+  const busyHeartbeatMs = changed && (Number(changed.heartbeat_ms) || 0);
+  const rulesVersion = changed?.state === "live" && !stale ? Number(changed.rules_version) || undefined : undefined;
   const reasons = reader.readList((): [number, wire.Reason] => [
     reader.readByte(),
     { code: reader.readText(), explanation: reader.readText() },
   ]);
   const statements = reader.readList(() => readStatement(reader));
-  return { asOf, nextUpdateMs, busyHeartbeatMs, creditLimitBytes, signedHead, reasons, statements };
+  return { asOf, nextUpdateMs, busyHeartbeatMs, rulesVersion, creditLimitBytes, signedHead, reasons, statements };
 }
 
 export function getEnumName<T>(field: string, names: readonly (T | undefined)[], value: number): T {

@@ -226,6 +226,7 @@ class Connection implements Link {
   #applyUpdate(update: StreamUpdate, context: LookupContext): void {
     const { asOf, signedHead, statements } = update;
     if (signedHead.length > 0) this.pool.trust.recordHead(this.url, base64.encode(signedHead));
+    if (update.rulesVersion) this.pool.trust.recordRulesVersion(update.rulesVersion);
     for (const [number, reason] of update.reasons) context.reasons.set(number, reason);
     if (update.busyHeartbeatMs !== undefined) this.#updateResponseMs(update.busyHeartbeatMs);
     const latest = new Map<number, StreamStatement>();

@@ -36,9 +36,10 @@ export interface HandoverStorage {
 export class Trust {
   /** Set by loadNetwork, unless the node's release has no network id. */
   network: NetworkDescriptor | undefined;
-  /** What loadNetwork got, and when. It is one node's word, so it identifies the exchange only if no option does. */
+  /** What loadNetwork got. It is one node's word, so it identifies the exchange only if no option does. */
   reportedNetwork: wire.Network | undefined;
-  reportedTimeMs = 0;
+  /** The last rules version that a node has reported, and when. With the highest, one false claim would last. */
+  reportedRules = { version: 0, timeMs: 0 };
   readonly trustsNodes: boolean;
   readonly evmEndpoint: EvmEndpoint | undefined;
   readonly #networkId: string | undefined;
@@ -95,7 +96,8 @@ export class Trust {
   /** Sets network from a node's response, with the stored handovers and those in that response. */
   loadNetwork(reported: wire.Network): NetworkDescriptor | undefined {
     const network = this.checkNetwork(reported);
-    [this.reportedNetwork, this.reportedTimeMs] = [reported, performance.now()];
+    this.reportedNetwork = reported;
+    this.recordRulesVersion(Number(reported.parameters?.rules_version));
     if (!network) return undefined;
     const name = formatStorageName(this.#networkId ?? reported.network_id);
     network.handoverMemory = {
@@ -179,6 +181,10 @@ export class Trust {
     if (this.trustsNodes || !this.#networkId) return true;
     const head = this.getHead();
     return head?.intervalMs === 0 && head.timestampMs >= Date.now() - HEAD_AGE_MS_MAX;
+  }
+
+  recordRulesVersion(version: number): void {
+    this.reportedRules = { version: version || 0, timeMs: performance.now() };
   }
 
   recordHead(url: string, encoded: string | null | undefined): void {

@@ -5,7 +5,7 @@ import { base64, hex } from "@scure/base";
 import { getErrorMessage, InvalidProof } from "../errors.js";
 import { computeTopic, decodeTrailingBytes, decodeWord, encodeValues } from "../evm/abi.js";
 import { type EvmNetwork, findEvmCoin } from "../evm/contract.js";
-import { type EvmEndpoint, type EvmLog, EvmUnavailable, formatQuantity } from "../evm/endpoint.js";
+import { type EvmEndpoint, type EvmLog, EvmUnavailable } from "../evm/endpoint.js";
 import { ByteReader } from "../ledger/codec.js";
 import { computeTransactionId } from "../ledger/transaction.js";
 import { readTransaction } from "../ledger/transaction-reader.js";
@@ -142,13 +142,21 @@ export class EvmVerifier {
     if (lastNumber > Number((await this.endpoint.getBlock("finalized")).number)) {
       throw new EvmUnavailable(`the EVM endpoint has not finalized height ${height}`);
     }
-    const timestampMs = 1000 * Number((await this.endpoint.getBlock(lastNumber)).timestamp);
-    const logs = await this.endpoint.call<EvmLog[]>("eth_getLogs", {
-      address: custodyAddress,
-      fromBlock: formatQuantity(lastNumber - evm.blocksPerHeight + 1),
-      toBlock: formatQuantity(lastNumber),
-      topics: [[BATCH_ACCEPTED, TRANSFERS_PROCESSED, PAYMENT_REFUSED, PAYMENT_CLAIMED]],
-    });
+    const logs: EvmLog[] = [];
+    let timestampMs = 0;
+    for (let number = lastNumber - evm.blocksPerHeight + 1; number <= lastNumber; number++) {
+      // A backend that lags behind the others truncates a range of numbers silently, but refuses an unknown hash.
+      const { hash: blockHash, timestamp } = await this.endpoint.getBlock(number);
+      const topics = [[BATCH_ACCEPTED, TRANSFERS_PROCESSED, PAYMENT_REFUSED, PAYMENT_CLAIMED]];
+      const blockLogs = await this.endpoint.call<EvmLog[] | null>("eth_getLogs", {
+        address: custodyAddress,
+        blockHash,
+        topics,
+      });
+      if (!blockLogs) throw new EvmUnavailable(`the EVM endpoint has no logs of block ${number}`);
+      logs.push(...blockLogs);
+      timestampMs = 1000 * Number(timestamp);
+    }
     return { header: { height, timestampMs }, logs };
   }
 }

@@ -43,6 +43,10 @@ export function buildSwap(catalog: Catalog, request: SwapRequest, quote: wire.Sw
   if (output?.id !== to.id || markets.length > MARKET_COUNT_MAX) {
     throw new BadResponse(`the node's route does not lead from ${from.symbol} to ${to.symbol}`);
   }
+  const middle = markets.length > 1 && [markets[0]?.token, markets[0]?.coin].find((asset) => asset?.id !== from.id);
+  if (request.via && (!middle || middle.id !== catalog.getAsset(request.via).id)) {
+    throw new BadResponse(`the node's route does not lead through ${request.via}`);
+  }
   const minimum = computeMinimum(request, quote);
   return { kind: "swap", id: generateOrderId(), asset: from.id, amount, minimum, markets: markets.map(({ id }) => id) };
 }

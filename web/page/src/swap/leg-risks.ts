@@ -4,7 +4,9 @@ import { decodeUnits } from "../format";
 import { getCatalog } from "../state/node";
 import { buildPreviewContext, useMarketData, useOverview } from "../trade/market-data";
 import { previewOrder } from "../trade/order-preview";
-import { listRisks } from "../trade/order-risks";
+import { INCOMPLETE_DATA_RISK, listRisks } from "../trade/order-risks";
+
+const PRICE_MAX = 2n ** 60n;
 
 /** Returns the risks of the market order that a leg of a swap becomes. */
 export function useLegRisks(leg: wire.SwapLeg | undefined, address: string | undefined): string[] {
@@ -16,6 +18,14 @@ export function useLegRisks(leg: wire.SwapLeg | undefined, address: string | und
   const quantity = amounts.reduce((sum, amount) => sum + decodeUnits(amount), 0n);
   const context = buildPreviewContext(useMarketData(market, address, useOverview(market.symbol), quantity));
   if (!leg) return [];
-  const order = { side: leg.side, type: "market", timeInForce: "IOC", price: 0n, quantity } as const;
-  return listRisks(order, previewOrder(order, context), context);
+  // Unlike a market order, a leg ignores the price band.
+  const price = leg.side === "sell" ? 1n : PRICE_MAX;
+  const preview = previewOrder({ side: leg.side, type: "limit", timeInForce: "IOC", price, quantity }, context);
+  const risks = listRisks(
+    { side: leg.side, type: "limit" },
+    { ...preview, limitPrice: preview.lastFillPrice ?? price },
+    context,
+  );
+  // A book that lacks the quote's fills is not the one that the node has quoted.
+  return preview.lastFillPrice === undefined ? [INCOMPLETE_DATA_RISK] : risks;
 }
