@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -68,6 +69,8 @@ func (t *Trader) validateOrder(order Order, marketID protocol.MarketID, purpose 
 	}
 	if purpose == remainderOrder {
 		rules.LotSize, rules.OrderValueMin = 1, 0
+	} else if purpose == replacementOrder {
+		rules = t.relaxRulesForReduction(order, marketID, rules)
 	}
 	operation, err = t.parseOrder(order, marketID, rules)
 	if err == nil {
@@ -125,7 +128,7 @@ func (t *Trader) parseOrder(
 		operation.TimeInForce = cmp.Or(order.TimeInForce, protocol.ImmediateOrCancel)
 		return operation, nil
 	}
-	operation.Price, err = t.parseMultiple(market.Coin, order.Price, rules.TickSize)
+	operation.Price, err = t.parsePrice(market.Coin, order.Price, rules.TickSize, order.replaced)
 	if err != nil {
 		return operation, fmt.Errorf("price: %w", err)
 	}
@@ -134,6 +137,36 @@ func (t *Trader) parseOrder(
 			t.formatFunds(market.Coin, value), t.formatFunds(market.Coin, rules.OrderValueMin))
 	}
 	return operation, nil
+}
+
+// relaxRulesForReduction removes from rules the lot size and the minimum that order.replaced misses, if order only lowers its quantity.
+func (t *Trader) relaxRulesForReduction(order Order, marketID protocol.MarketID, rules protocol.MarketRules) protocol.MarketRules {
+	parseTerms := func(price, quantity string) (protocol.PlaceOrder, error) {
+		return t.parseOrder(Order{Price: price, Quantity: quantity}, marketID, protocol.MarketRules{TickSize: 1, LotSize: 1})
+	}
+	changed, changedErr := parseTerms(order.Price, order.Quantity)
+	replaced, replacedErr := parseTerms(order.replaced.Price, order.replaced.Remaining)
+	if changedErr != nil || replacedErr != nil || changed.Price != replaced.Price || changed.Quantity > replaced.Quantity {
+		return rules
+	}
+	if replaced.Quantity%rules.LotSize != 0 {
+		rules.LotSize = 1
+	}
+	if t.computeValue(replaced) < rules.OrderValueMin {
+		rules.OrderValueMin = 0
+	}
+	return rules
+}
+
+// parsePrice leaves it to the exchange whether tickSize applies to a price that replaced, which may be nil, already has.
+func (t *Trader) parsePrice(coin protocol.AssetID, text string, tickSize uint64, replaced *api.Order) (uint64, error) {
+	if replaced != nil {
+		price, err := t.parseMultiple(coin, text, 1)
+		if err == nil && slices.Contains([]string{replaced.Price, replaced.TriggerPrice, replaced.StopLimitPrice}, t.Catalog().FormatAmount(coin, price)) {
+			return price, nil
+		}
+	}
+	return t.parseMultiple(coin, text, tickSize)
 }
 
 func (t *Trader) parseMultiple(asset protocol.AssetID, text string, increment uint64) (uint64, error) {

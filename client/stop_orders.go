@@ -23,13 +23,13 @@ func (t *Trader) parseStop(order Order, operation *protocol.PlaceOrder, rules pr
 	}
 	coin := t.Catalog().Markets[operation.Market].Coin
 	operation.Type = protocol.StopOrder
-	if operation.TriggerPrice, err = t.parseMultiple(coin, order.TriggerPrice, rules.TickSize); err != nil {
+	if operation.TriggerPrice, err = t.parsePrice(coin, order.TriggerPrice, rules.TickSize, order.replaced); err != nil {
 		return fmt.Errorf("trigger price: %w", err)
 	}
 	if order.StopLimitPrice == "" {
 		return nil
 	}
-	triggered, err := t.parseOrder(Order{Price: order.StopLimitPrice, Quantity: order.Quantity}, operation.Market, rules)
+	triggered, err := t.parseOrder(Order{Price: order.StopLimitPrice, Quantity: order.Quantity, replaced: order.replaced}, operation.Market, rules)
 	if err != nil {
 		return fmt.Errorf("stop limit %w", err)
 	}

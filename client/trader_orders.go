@@ -47,6 +47,8 @@ type Order struct {
 	ExpiresIn Period
 	// AllowFarPrice skips the check that returns ErrFarPrice.
 	AllowFarPrice bool
+	// replaced is nil for a new order.
+	replaced *api.Order
 }
 
 // OrderChange describes a replacement. An empty field keeps the order's. Quantity includes what the order
@@ -155,7 +157,7 @@ func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderCha
 	}
 	changed := Order{
 		ID: id, Market: current.Market, Side: side, TimeInForce: timeInForce, ExpiryHeight: current.ExpiryHeight,
-		Price: cmp.Or(change.Price, current.Price), Quantity: openQuantity,
+		Price: cmp.Or(change.Price, current.Price), Quantity: openQuantity, replaced: current,
 		AllowFarPrice: change.AllowFarPrice || change.Price+change.TriggerPrice+change.StopLimitPrice == "",
 	}
 	if err := changed.applyStopChange(current, change); err != nil {

@@ -86,10 +86,12 @@ func TestTransactionWithAnOutdatedAuthorityVersionDoesNotBlockItsLane(t *testing
 		rotation := ledger.Transaction{Sender: f.keyAddress, Lane: protocol.LaneKeyRotation, Operations: []ledger.Operation{{Authority: authority}}}
 		require.Value(f.base.SubmitTransactions(t.Context(), ledger.SignTransaction(testChainID, rotation, f.key)))
 		f.base.produceBlocks(finalBlocks)
-		getFirstError, getSecondError := f.startOrder(), f.startCancel()
+		getFirstError := f.startOrder()
 		f.base.produceBlocks(4 * finalBlocks)
 		require.ErrorContains(t, getFirstError(), string(ledger.SubmitWrongAuthority))
 		require.Equal(t, true, errors.As(getFirstError(), new(*RefusedError)))
+		getSecondError := f.startCancel()
+		f.base.produceBlocks(finalBlocks)
 		require.NoError(t, getSecondError())
 	})
 }

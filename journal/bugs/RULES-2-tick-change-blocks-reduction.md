@@ -8,4 +8,4 @@
 
 **Fix:** In version 6, each price that a replacement keeps is exempt from the tick. A reduction at the same price is exempt from a lot or a minimum that the order already misses. An order that meets the present lot must still be reduced by whole lots, because the state does not record the lot under which it was placed.
 
-**Tests:** `TestChangedSizesKeepOpenOrdersReducible` runs both versions. My first version exempted every smaller quantity, also at a new price; the scenario `market_rules` showed that.
+**Tests:** `TestChangedMarketRulesApplyOnlyToTheTermsThatAReplacementChanges` covers the Go client. `TestChangedSizesKeepOpenOrdersReducible` runs both versions. My first version exempted every smaller quantity, also at a new price; the scenario `market_rules` showed that.
