@@ -16,6 +16,12 @@ could report a head below a block that had been final for it, and so support a l
 The page cache keeps the write if only the process dies, however long a sync takes. A torn page fails verification, and a report without headers supports nothing.
 SIGNER-4 later added two synced copies, and REPLICA-15 lets such a report count once every seat has reported.
 
+## Power losses that drop unsynced writes
+
+A model put three replicas and four signers' `data/` on ext4 images, in `fast`. It killed all processes, copied each mounted image, and started from the copies without watermarks.
+An unsynced control file was lost on all seven disks in each round. In six rounds, three of them as `handover run` returned, the saved heads were two blocks above each node's last
+observed final height, the ledger resumed by itself, and the highest final block was unchanged. A copy tears no write, so only unit tests cover that.
+
 ## What remains
 
 A final block can still be lost if the ledger's disks lose it, no running node or mirror has it, and a threshold of the signers lose power while their syncs are two intervals late.

@@ -11,3 +11,4 @@
 **Cost:** The holder of a leaked key can read a node's heads, which are public. A peer of release 0.5.0 counts such a relayed proposal as malformed.
 
 **Test:** `TestProposalOfARetiredKeyGetsEachNodesHeadsAndNoSignature`, and `TestLeakedKeyHidesNoProposalOfThePresentKey` for the hazard.
+`TestRandomRecoveryLosesAFinalBlockOnlyAfterSayingSo` finds it too, in seeded histories of forks, handovers and backups.
