@@ -13,3 +13,5 @@
 **Test:** `TestAbandonedHandoverIsRepeatedAndTheMirrorRefusesItsBlocks`, and `TestOnlyThePresentKeyCanRepeatItsHandover` for the hazard.
 
 **Rejected:** Refusing the recovery leaves no way to restart the ledger. Handing over whenever `producer-next.key` exists would use a key that the signers have not approved. Accepting any sequence that contains the present key was unsafe: the first key could append a handover back to itself, which vouches for all before it.
+
+**Also found, by reading:** An upstream with a leaked key could make a mirror refuse its blocks, by forging a header below the handover. Such headers now count only after the present key has repeated its handover (`TestRetiredKeyCannotContradictAMirror`).

@@ -81,6 +81,12 @@ func (m *Mirror) contradictsChain(headers ...ledger.Header) bool {
 	if headers[len(headers)-1].Height > tip.GetHead().Height {
 		return false
 	}
+	// A retired key may have leaked. Its headers count only once the present key has signed other handovers than the mirror's.
+	if known, _ := m.producer.GetFinal(); known.Len() > 0 && tip.GetHead().Handovers.StartsWith(known) {
+		if _, found := headers[len(headers)-1].Handovers.FindKey(known.GetLast().Key); !found {
+			return false
+		}
+	}
 	return slices.ContainsFunc(headers, func(header ledger.Header) bool {
 		own, err := m.feed.LoadHeader(tip, header.Height)
 		isFinal := header.Height+ledger.FinalityDepth <= headers[len(headers)-1].Height

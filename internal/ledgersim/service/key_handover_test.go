@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/keyfile"
@@ -167,4 +169,28 @@ func TestAbandonedHandoverIsRepeatedAndTheMirrorRefusesItsBlocks(t *testing.T) {
 	f.ProduceBlocks(ledger.FinalityDepth)
 	waitForRetirement(t, backup)
 	running.WaitForRefusal()
+}
+
+func TestRetiredKeyCannotContradictAMirror(t *testing.T) {
+	t.Parallel()
+	f, directory := servicetest.NewFixture(t, 3, service.Config{}), t.TempDir()
+	f.ProduceBlocks(3)
+	saveNextKey(t, f.Directory)
+	require.Value(handOverKey(f, ledgertest.NewProducerKey(), f.Keys[0]))
+	running := f.StartMirror(directory, f.URL)
+	running.WaitForBlock(f.ProduceBlocks(3).Height)
+	running.Stop()
+	forged := (&ledger.Block{Header: ledger.Header{Height: 2, TimestampMs: 1, IntervalMs: 1}}).Sign(ledgertest.ChainID, ledgertest.NewProducerKey())
+	var queryCount atomic.Int64
+	running = f.StartMirror(directory, f.StartFaultyUpstream(map[string]http.HandlerFunc{
+		"/v1/blocks": http.NotFound,
+		"/v1/heads": func(writer http.ResponseWriter, _ *http.Request) {
+			queryCount.Add(1)
+			httpserve.WriteJSON(writer, http.StatusOK, ledgerapi.SignedHeads{Headers: [][]byte{ledger.TrimSignedHeader(forged)}})
+		},
+	}))
+	waittest.WaitUntil(t, "the mirror has judged the first answer", func() bool {
+		return queryCount.Load() > 1 || running.RequestFirstBlock() != http.StatusOK
+	})
+	require.Equal(t, http.StatusOK, running.RequestFirstBlock())
 }
