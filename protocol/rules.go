@@ -127,6 +127,9 @@ type Rules struct {
 	// RelaysDepositRefundsUnpaid: the trading fees pay no WithdrawalFee for the refund of a deposit. Anyone can cause one for less
 	// gas than that fee covers, and relay it.
 	RelaysDepositRefundsUnpaid bool
+	// DerivesWithReserves: on an EVM chain, each seat has a reserve in a height's budgets. A deriver knows no vote, so only the
+	// rules of the genesis count.
+	DerivesWithReserves bool
 	// FillsPacedBatches: paced refunds take the slots that other transfers do not need.
 	FillsPacedBatches bool
 	// EvictsWithSlack: an eviction prefers large holdings among the distant bids, until its refunds fit half of their deadline.
@@ -230,6 +233,7 @@ func newRulesV6() Rules {
 	rules.ParameterCount = ExchangeIDRequired + 1
 	rules.HasConditions = true
 	rules.RelaysDepositRefundsUnpaid = true
+	rules.DerivesWithReserves = true
 	rules.FillsPacedBatches = true
 	rules.EvictsWithSlack = true
 	rules.ExemptsKeptTerms = true

@@ -43,7 +43,7 @@ type Creation struct {
 // Describe returns the deployment that the genesis of an EVM chain implies, so that no operator needs another file.
 func Describe(ctx context.Context, endpoint *ethclient.Client, genesis *protocol.Genesis) (*Deployment, error) {
 	d := &Deployment{
-		Version: FormatVersion, ChainNumber: genesis.ChainID.GetEVMChainNumber(), Custody: common.Address(genesis.Custody.Address),
+		Version: SelectVersion(genesis), ChainNumber: genesis.ChainID.GetEVMChainNumber(), Custody: common.Address(genesis.Custody.Address),
 		BlocksPerHeight: genesis.EVM.BlocksPerHeight, IntervalMs: genesis.Profile().IntervalMs(), Start: genesis.Start,
 		Authority: registry.NewGenesisSet(genesis).Authority,
 	}

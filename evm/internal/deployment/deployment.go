@@ -14,10 +14,19 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// FormatVersion is the value of Deployment.Version.
-const FormatVersion = 1
+// FormatVersion is the newest value of Deployment.Version. Version 2 derives blocks with a reserve for each seat.
+const FormatVersion = 2
+
+// SelectVersion returns the Deployment.Version of the exchange with genesis, which never changes.
+func SelectVersion(genesis *protocol.Genesis) uint64 {
+	if genesis.Parameters.GetRules().DerivesWithReserves {
+		return 2
+	}
+	return 1
+}
 
 // CoinCount is the number of tokens that a custody contract holds.
 const CoinCount = ledger.EVMCoinCount
@@ -62,6 +71,9 @@ func (c *Coin) ConvertAmount(amount *big.Int) uint64 {
 	}
 	return math.MaxUint64
 }
+
+// HasReserves reports whether each seat has a reserve in the budgets of a height.
+func (d *Deployment) HasReserves() bool { return d.Version >= 2 }
 
 // GetChainID returns the id of the derived ledger.
 func (d *Deployment) GetChainID() ledger.ChainID {
@@ -115,8 +127,8 @@ func Decode(encoded []byte) (*Deployment, error) {
 
 func (d *Deployment) validate() error {
 	switch {
-	case d.Version != FormatVersion:
-		return fmt.Errorf("version %d is not supported, expected %d", d.Version, FormatVersion)
+	case d.Version == 0 || d.Version > FormatVersion:
+		return fmt.Errorf("version %d is not supported, expected 1 to %d", d.Version, FormatVersion)
 	case !d.GetChainID().IsEVM():
 		return fmt.Errorf("chain_number is %d, expected a positive number of at most 15 digits", d.ChainNumber)
 	case d.IntervalMs == 0 || d.IntervalMs > math.MaxInt32:

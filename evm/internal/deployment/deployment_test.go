@@ -7,11 +7,12 @@ import (
 	"github.com/kaldera-market/kaldera/evm/internal/deployment"
 	"github.com/kaldera-market/kaldera/evm/internal/evmtest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestDecodeNamesTheInvalidField(t *testing.T) {
 	for expected, modify := range map[string]func(*deployment.Deployment){
-		"version 2":              func(d *deployment.Deployment) { d.Version = 2 },
+		"version 3":              func(d *deployment.Deployment) { d.Version = 3 },
 		"chain_number is 0":      func(d *deployment.Deployment) { d.ChainNumber = 0 },
 		"blocks_per_height is 0": func(d *deployment.Deployment) { d.BlocksPerHeight = 0 },
 		"interval_ms is 0":       func(d *deployment.Deployment) { d.IntervalMs = 0 },
@@ -26,6 +27,15 @@ func TestDecodeNamesTheInvalidField(t *testing.T) {
 		modify(modified)
 		_, err := deployment.Decode(require.Value(json.Marshal(modified)))
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestExchangeKeepsTheDerivationOfItsGenesis(t *testing.T) {
+	for rulesVersion, expected := range map[uint64]uint64{5: 1, 6: 2} {
+		genesis := &protocol.Genesis{Parameters: protocol.Parameters{protocol.RulesVersion: rulesVersion}}
+		deployed := evmtest.NewLogFactory().Deployment
+		deployed.Version = deployment.SelectVersion(genesis)
+		require.Equal(t, expected, require.Value(deployment.Decode(require.Value(json.Marshal(deployed)))).Version)
 	}
 }
 

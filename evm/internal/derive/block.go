@@ -71,6 +71,7 @@ type builder struct {
 	logSequence uint64
 	// hasKeyChange is set by any log that may have changed tip.Keys.
 	hasKeyChange bool
+	reserves     seatReserves
 	// The rest counts toward the limits.
 	operationBytes, unpaidBytes, signatureCount, batchBytes, batchCount, depositCount, substituteCount, reportBytes int
 }
@@ -81,6 +82,9 @@ func BuildBlock(deployed *deployment.Deployment, tables Tables, parent Tip, inpu
 	b.tip.Height, b.tip.Hash, b.tip.TimestampMs = parent.Height+1, input.Origin, max(parent.TimestampMs, input.TimestampMs)
 	b.block.Header = ledger.Header{
 		Height: b.tip.Height, Parent: parent.Hash, Origin: input.Origin, TimestampMs: b.tip.TimestampMs, IntervalMs: deployed.IntervalMs,
+	}
+	if seatCount := len(parent.Keys.Authority.Keys); deployed.HasReserves() {
+		b.reserves, b.operationBytes = seatReserves{parent.Keys, make([]int, seatCount)}, seatCount*seatReserveBytes
 	}
 	for _, logs := range input.Receipts {
 		b.lastDeposit, b.refusedIndexes = nil, nil
@@ -166,6 +170,12 @@ func (b *builder) reserveOperations(transaction *ledger.Transaction, paddingByte
 	}
 	return b.operationBytes+cost-unpaidCost <= OperationBytesMax && reserveBudget(&b.unpaidBytes, unpaidCost, unpaidBytesMax) &&
 		reserveBudget(&b.operationBytes, cost-unpaidCost, OperationBytesMax)
+}
+
+// canReserveOperations returns the result of reserveOperations, and changes nothing.
+func (b *builder) canReserveOperations(transaction *ledger.Transaction, paddingBytes int) bool {
+	budgets := builder{operationBytes: b.operationBytes, unpaidBytes: b.unpaidBytes}
+	return budgets.reserveOperations(transaction, &paddingBytes)
 }
 
 // ComputePadding returns the part of transaction's cost that its own length does not pay for. A bundle that ends with as many

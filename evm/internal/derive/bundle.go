@@ -79,20 +79,25 @@ func checkOperation(operation *ledger.Operation, key ledger.PublicKey) *Refusal 
 // bundle: no relay posts one, and a forger then pays for a whole log for each signature of the budget.
 func (b *builder) applyBundle(bundle []byte) {
 	paddingBytes := len(bundle) - len(bytes.TrimRight(bundle, "\x00"))
+	applyBundled := b.applyBundledV1
+	if b.HasReserves() {
+		applyBundled = b.applyBundled
+	}
 	for signed := range contracts.DecodeBundle(b.chainID, bundle) {
 		transaction := &signed.Transaction
 		if !b.isWallet(transaction.Sender) || transaction.Sequence != b.tables.GetSequence(Lane{transaction.Sender, transaction.Lane}) ||
 			CheckBundled(signed, b.tables, b.tip.Height, b.tip.TimestampMs) != nil {
 			continue
 		}
-		if !reserveBudget(&b.signatureCount, 1, SignaturesMax) || !VerifySignature(signed.ComputeID(), signed.Signatures[0]) {
+		if !applyBundled(signed, &paddingBytes) {
 			return
 		}
-		if b.reserveOperations(transaction, &paddingBytes) {
-			b.tables.SetSequence(Lane{transaction.Sender, transaction.Lane}, transaction.Sequence+1)
-			b.includeTransaction(*transaction)
-		}
 	}
+}
+
+func (b *builder) includeBundled(transaction *ledger.Transaction) {
+	b.tables.SetSequence(Lane{transaction.Sender, transaction.Lane}, transaction.Sequence+1)
+	b.includeTransaction(*transaction)
 }
 
 // VerifySignature is ledger.PublicKey.Verify. For a secp256k1 key it uses the C library of the EVM's ecrecover, which is

@@ -219,7 +219,13 @@ func TestEd25519KeyNeverActsAsAnOwner(t *testing.T) {
 
 func TestLimitsSkipOperationsButNoDepositBatchOrSubstitute(t *testing.T) {
 	t.Parallel()
+	checkLimits(t, 1, derive.OperationBytesMax)
+	checkLimits(t, 2, derive.OperationBytesMax-3*8<<10) // The rest is reserved for the three seats.
+}
+
+func checkLimits(t *testing.T, version uint64, publicBytes int) {
 	c := newChain(t)
+	c.Version = version
 	filler := slices.Repeat([]*types.Log{c.NewCustodyLog("OperationSent", attacker, make([]byte, ledger.DataBytesMax))}, 1100)
 	filler = append(filler, slices.Repeat([]*types.Log{c.NewCustodyLog("OperationSent", attacker, []byte{})}, 100)...)
 	late := []*types.Log{
@@ -232,14 +238,14 @@ func TestLimitsSkipOperationsButNoDepositBatchOrSubstitute(t *testing.T) {
 		require.Equal(t, ledger.Address(attacker), transactions[index].Sender)
 		sizeBytes += derive.ComputeCost(&transactions[index].Transaction)
 	}
-	if sizeBytes > derive.OperationBytesMax || sizeBytes < derive.OperationBytesMax-100 {
-		t.Fatalf("operations have %d bytes, expected just under %d", sizeBytes, derive.OperationBytesMax)
+	if sizeBytes > publicBytes || sizeBytes < publicBytes-100 {
+		t.Fatalf("operations have %d bytes, expected just under %d", sizeBytes, publicBytes)
 	}
 	require.Equal(t, []ledger.Transfer{{To: ledger.Address(c.Custody), Coin: "USD", Amount: 9, Memo: derive.UnreadableMemo}}, listTransfers(transactions))
 	require.Equal(t, 1, c.tip.Sequence)
 
 	// Invalid signatures cost as much as valid ones. The budget starts anew in the next height.
-	forged, valid := evmtest.SignOperations(c.GetChainID(), c.Signers.Keys[0], 0, protocol.NoOp{}), late[0]
+	forged, valid := evmtest.SignOperations(c.GetChainID(), ledger.NewEVMPrivateKey(ledger.Seed{3}), 0, protocol.NoOp{}), late[0]
 	forged.Signatures[0].Signature = ledger.Signature{}
 	forgeries := slices.Repeat([]*types.Log{c.NewBundleLog(forged)}, derive.SignaturesMax)
 	require.Equal(t, 0, len(c.deriveReceipts(forgeries, []*types.Log{valid})))

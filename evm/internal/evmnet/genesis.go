@@ -131,6 +131,7 @@ func (n *Network) deployNetwork(ctx context.Context) (err error) {
 // saveOperatorFiles makes genesis name n.Deployment.
 func (n *Network) saveOperatorFiles(genesis *protocol.Genesis) error {
 	genesis.ChainID, genesis.Start, genesis.Custody = n.Deployment.GetChainID(), n.Deployment.Start, protocol.Custody{Address: ledger.Address(n.Deployment.Custody)}
+	n.Deployment.Version = deployment.SelectVersion(genesis)
 	genesis.ProducerKey, genesis.EVM = ledger.PublicKey{}, n.Deployment.DescribeParameters()
 	for index := range n.Nodes() {
 		files := deriver.Files{

@@ -34,14 +34,9 @@ func (f *fixture) newPreferredWallet() *wallet.Wallet {
 
 func requireReturn(t *testing.T, call func() error) {
 	t.Helper()
-	result := make(chan error, 1)
-	go func() { result <- call() }()
-	select {
-	case err := <-result:
-		require.NoError(t, err)
-	case <-time.After(hangTimeout):
-		panic("the relay hangs") // The call holds the store's lock, so the test's cleanup would hang too.
-	}
+	// A call that hangs holds the store's lock, so only a panic outside the test's goroutine gets past its cleanup.
+	defer time.AfterFunc(hangTimeout, func() { panic("the relay hangs") }).Stop()
+	require.NoError(t, call())
 }
 
 func TestCopyWithTheHighestSequenceIsIgnored(t *testing.T) {
