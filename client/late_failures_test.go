@@ -65,3 +65,35 @@ func TestCallWhoseConflictNeverBecomesFinalEndsAsUnconfirmed(t *testing.T) {
 		require.Equal(t, true, errors.As(getError(), new(*UnconfirmedError)))
 	})
 }
+
+func TestReadsAfterWaitAllFinalReflectTheCalls(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		require.NoError(t, f.startCancel()())
+		f.base.produceBlocks(finalBlocks)
+		require.NoError(t, f.WaitAllFinal(t.Context()))
+		require.Equal(t, 1, f.Client().heightMin)
+	})
+}
+
+func TestOutcomeNeverHasTheHashOfAnotherHeight(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		outcome := new(api.TransactionLookup)
+		outcome.Height, outcome.BlockHash = 99, ledger.Hash{1}
+		f.observeOutcome(outcome)
+		require.Equal(t, api.AsOf{}, outcome.AsOf)
+	})
+}
+
+func TestFarOrderWhoseNumberIsTakenEnds(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.startOrder()
+		f.base.produceBlocks(1)
+		other := ledger.Transaction{Sender: f.keyAddress, Lane: protocol.LaneData, Sequence: 1, Operations: protocol.WrapOperations(protocol.CancelOrder{ID: 1})}
+		require.Value(f.base.SubmitTransactions(t.Context(), ledger.SignTransaction(testChainID, other, f.key)))
+		f.base.produceBlocks(finalBlocks)
+		f.setBehaviors(hasMovedPrices, hasMovedPrices, hasMovedPrices)
+		getError := f.startOrder()
+		f.base.produceBlocks(30)
+		require.Equal(t, true, errors.As(getError(), new(*UnconfirmedError)))
+	})
+}

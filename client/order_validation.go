@@ -67,9 +67,10 @@ func (t *Trader) validateOrder(order Order, marketID protocol.MarketID, purpose 
 			return operation, err
 		}
 	}
-	if purpose == remainderOrder {
+	switch purpose {
+	case remainderOrder:
 		rules.LotSize, rules.OrderValueMin = 1, 0
-	} else if purpose == replacementOrder {
+	case replacementOrder:
 		rules = t.relaxRulesForReduction(order, marketID, rules)
 	}
 	operation, err = t.parseOrder(order, marketID, rules)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestChangedMarketRulesApplyOnlyToTheTermsThatAReplacementChanges(t *testing.T) {
@@ -22,4 +23,13 @@ func TestChangedMarketRulesApplyOnlyToTheTermsThatAReplacementChanges(t *testing
 		require.ErrorContains(t, validate("4.105", "", "8", "30"), "minimum order value")
 		require.ErrorContains(t, validate("4.11", "", "8", "10"), "minimum order value")
 	})
+}
+
+func TestSwapRouteMustLeadThroughItsMiddleAsset(t *testing.T) {
+	catalog, quote := new(protocol.NewDefaultCatalog()), &api.SwapQuote{Legs: make([]api.SwapLeg, 2)}
+	quote.Legs[0].Market, quote.Legs[1].Market = "ORE/COIN", "ASH/COIN"
+	from, to := require.Value(catalog.FindAsset("ORE")), require.Value(catalog.FindAsset("ASH"))
+	require.Value(parseRoute(catalog, quote, from, to, "coin"))
+	_, err := parseRoute(catalog, quote, from, to, "USD")
+	require.ErrorContains(t, err, `do not lead through "USD"`)
 }

@@ -50,6 +50,8 @@ type driver struct {
 	stats        SenderStats
 	// lateFailures holds the errors of transactions that did not end as their calls had reported.
 	lateFailures []error
+	// finalHeight is the highest block that holds a final transaction.
+	finalHeight uint64
 }
 
 func newDriver(config submit.Config) driver {
@@ -153,7 +155,7 @@ func (s *Sender) applyEntryOutput(e *entry, output submit.Output) {
 		err := s.explainUnconfirmed(e, e.describeUnconfirmed(output.Reason))
 		if output.Reason == submit.ReasonUnproven {
 			s.resolveEntry(e, nil, err) // Another node may still deliver it.
-		} else if output.Reason == submit.ReasonGap || e.isKeyless || e.hasRefusal(ledger.SubmitWrongAuthority) {
+		} else if output.Reason == submit.ReasonGap || e.isKeyless || e.hasRefusal(ledger.SubmitWrongAuthority) || e.hasRefusal(traderstream.CodeFarPrice) {
 			s.endEntry(e, nil, err) // Otherwise only an outage delays its no-op, and a call outlasts that.
 		}
 	}

@@ -144,6 +144,7 @@ func (s *Sender) resolveEntry(e *entry, outcome *api.TransactionLookup, err erro
 	if s.stats.PendingCount--; err == nil {
 		s.stats.FinalCount++
 		e.submission.markIncluded(outcome.Inclusion.Height)
+		s.finalHeight = max(s.finalHeight, outcome.Inclusion.Height)
 	} else {
 		s.stats.FailedCount++
 	}

@@ -102,6 +102,10 @@ func (t *Trader) WaitAllFinal(ctx context.Context) error {
 	if err := t.sender.WaitAllFinal(ctx); err != nil {
 		return err
 	}
+	t.sender.mutex.Lock()
+	finalHeight := t.sender.finalHeight
+	t.sender.mutex.Unlock()
+	t.observeHeight(finalHeight)
 	return t.sender.takeLateFailures()
 }
 
@@ -132,6 +136,13 @@ func (t *Trader) observeHeight(height uint64) uint64 {
 	defer t.mutex.Unlock()
 	t.observedHeight = max(t.observedHeight, height)
 	return height
+}
+
+// observeOutcome is observeHeight for outcome, whose Height it lowers to the result.
+func (t *Trader) observeOutcome(outcome *api.TransactionLookup) {
+	if height := t.observeHeight(outcome.Height); height != outcome.Height {
+		outcome.Height, outcome.BlockHash = height, ledger.Hash{}
+	}
 }
 
 // getRetryingClient is Client for the reads of the Trader's own calls, which wait while no node can answer.

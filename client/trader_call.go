@@ -188,7 +188,7 @@ func (t *Trader) waitForOutcome(ctx context.Context, call *traderCall) (*api.Tra
 		t.sender.mutex.Unlock()
 		switch {
 		case outcome != nil:
-			outcome.Height = t.observeHeight(outcome.Height)
+			t.observeOutcome(outcome)
 			return outcome, err
 		case errors.Is(err, errExchangeEnded):
 			t.forgetPreflights()

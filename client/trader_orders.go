@@ -125,8 +125,10 @@ func (t *Trader) ReduceOrder(ctx context.Context, id uint64, quantity string) (*
 	return t.ReplaceOrder(ctx, id, OrderChange{Quantity: quantity, isReduction: true})
 }
 
-func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderChange) (*api.TransactionLookup, error) {
-	var options sendOptions
+func (t *Trader) tryReplaceOrder(ctx context.Context, id uint64, change OrderChange) (_ *api.TransactionLookup, err error) {
+	ctx, registration := t.sender.registerOperation(ctx, protocol.ReplaceOrder{ID: id, Order: protocol.PlaceOrder{ID: id}})
+	defer registration.finish(&err)
+	options := sendOptions{registration: registration}
 	nodes := t.getRetryingClient()
 	nodes.caller.RefusesStale = true
 	// The operation repeats every field but the quantity, so the read must reflect whatever changes them before it.

@@ -45,7 +45,7 @@ func (t *Trader) SettleTransaction(ctx context.Context, unconfirmed *Unconfirmed
 		message := fmt.Sprintf("a final block has given sequence number %d to another transaction", identity.Sequence)
 		return nil, &RefusedError{Code: ledger.SubmitSequenceConsumed, Message: message}
 	}
-	outcome.Height = t.observeHeight(outcome.Height)
+	t.observeOutcome(outcome)
 	identity.IsWalletTransfer = len(outcome.Operations) == 0 && (identity.IsWalletTransfer || len(outcome.WalletTransfers) > 0)
 	return interpretOutcome(identity, outcome, sendOptions{ignoresUnknownOrder: true, namesAccount: !t.options.Account.IsZero()})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -38,7 +39,9 @@ func (c *Client) GetSwapQuote(ctx context.Context, owner ledger.Address, swap Sw
 }
 
 // Swap executes every leg of swap for at least its minimum, or none. The outcome's operation has the amounts in Swap.
-func (t *Trader) Swap(ctx context.Context, swap Swap) (*api.TransactionLookup, error) {
+func (t *Trader) Swap(ctx context.Context, swap Swap) (_ *api.TransactionLookup, err error) {
+	ctx, registration := t.sender.registerOperation(ctx, protocol.Swap{})
+	defer registration.finish(&err)
 	if err := t.checkRulesVersion(ctx, protocol.SwapRulesVersion, "a swap"); err != nil {
 		return nil, err
 	}
@@ -47,7 +50,7 @@ func (t *Trader) Swap(ctx context.Context, swap Swap) (*api.TransactionLookup, e
 		return nil, err
 	}
 	defer t.endPreflightReuse()
-	return t.executeOperations(ctx, sendOptions{}, operation)
+	return t.executeOperations(ctx, sendOptions{registration: registration}, operation)
 }
 
 func (t *Trader) buildSwap(ctx context.Context, swap Swap) (operation protocol.Swap, err error) {
@@ -74,15 +77,15 @@ func (t *Trader) buildSwap(ctx context.Context, swap Swap) (operation protocol.S
 	if quote.Reason != nil {
 		return operation, fmt.Errorf("%w (%s): %s", ErrNoSwapRoute, quote.Reason.Code, quote.Reason.Explanation)
 	}
-	if operation.Markets, err = parseRoute(t.Catalog(), quote, from, to); err != nil {
+	if operation.Markets, err = parseRoute(t.Catalog(), quote, from, to, swap.Via); err != nil {
 		return operation, err
 	}
 	operation.Minimum, err = t.computeSwapMinimum(swap, quote, to)
 	return operation, err
 }
 
-// parseRoute checks the end of the node's route, because the signed minimum names no asset.
-func parseRoute(catalog *protocol.Catalog, quote *api.SwapQuote, from, to protocol.AssetID) (markets []protocol.MarketID, _ error) {
+// parseRoute checks the end of the node's route, because the signed minimum names no asset, and its middle asset unless via is empty.
+func parseRoute(catalog *protocol.Catalog, quote *api.SwapQuote, from, to protocol.AssetID, via string) (markets []protocol.MarketID, _ error) {
 	for _, leg := range quote.Legs {
 		market, err := catalog.FindMarket(leg.Market)
 		if err != nil {
@@ -90,8 +93,12 @@ func parseRoute(catalog *protocol.Catalog, quote *api.SwapQuote, from, to protoc
 		}
 		markets = append(markets, market)
 	}
-	if legs, reason := catalog.ResolveRoute(nil, from, markets); reason != protocol.ReasonNone || legs[len(legs)-1].Output != to {
+	legs, reason := catalog.ResolveRoute(nil, from, markets)
+	if reason != protocol.ReasonNone || legs[len(legs)-1].Output != to {
 		return nil, fmt.Errorf("node returned markets %v, which do not lead from %s to %s", markets, catalog.Assets[from].Symbol, catalog.Assets[to].Symbol)
+	}
+	if via != "" && (len(legs) == 1 || !strings.EqualFold(catalog.Assets[legs[0].Output].Symbol, via)) {
+		return nil, fmt.Errorf("node returned markets %v, which do not lead through %.40q", markets, via)
 	}
 	return markets, nil
 }

@@ -42,6 +42,12 @@ func (f *TransactionFile) VerifyExchange(chainID ledger.ChainID, custody ledger.
 	case f.CustodyAddress != custody:
 		return fmt.Errorf("%w: its custody address is %s, expected %s", ErrOtherExchange, f.CustodyAddress, custody)
 	}
+	for index, operation := range f.Transaction.Operations {
+		_, conditions, _ := protocol.DecodeWithConditions(operation.Data) // A malformed operation has none.
+		if id := conditions.ExchangeID; !id.IsZero() && id != protocol.ComputeExchangeID(custody) {
+			return fmt.Errorf("%w: operation %d names the exchange %x, expected %x", ErrOtherExchange, index, id, protocol.ComputeExchangeID(custody))
+		}
+	}
 	common := f.Catalog.Truncate(min(len(f.Catalog.Assets), len(catalog.Assets)), min(len(f.Catalog.Markets), len(catalog.Markets)))
 	if !catalog.Extends(&common) || f.Catalog.CountPrimaryAssets() != catalog.CountPrimaryAssets() || f.Catalog.CountPrimaryMarkets() != catalog.CountPrimaryMarkets() {
 		return fmt.Errorf("%w: its catalog differs", ErrOtherExchange)

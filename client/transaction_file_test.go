@@ -119,3 +119,9 @@ func TestKeyProofIsDescribedInHexadecimal(t *testing.T) {
 	file.Transaction.Operations = protocol.WrapOperations(protocol.SetSigningKey{Proof: ledger.Signature{0xff}})
 	require.Equal(t, true, strings.Contains(file.DescribeOperations()[0], "proof ff00"))
 }
+
+func TestFileWhoseOperationNamesAnotherExchangeIsRefused(t *testing.T) {
+	file := newSignedFile(t)
+	file.Transaction.Operations = protocol.Conditions{ExchangeID: protocol.ExchangeID{7}}.Attach(file.Transaction.Operations)
+	require.ErrorContains(t, file.VerifyExchange("test", ledger.Address{}, new(protocol.NewDefaultCatalog())), "operation 0 names the exchange")
+}

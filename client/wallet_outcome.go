@@ -59,7 +59,7 @@ func (t *Trader) waitForWalletOutcome(ctx context.Context, sent *evmwallet.Sent,
 	if err != nil {
 		return nil, call.newUnconfirmedError(fmt.Errorf("a finalized block includes it, but no receipt proves its outcome yet: %w", err))
 	}
-	outcome.Height = t.observeHeight(outcome.Height)
+	t.observeOutcome(outcome)
 	return interpretOutcome(call.identity, outcome, sendOptions{})
 }
 

@@ -11,3 +11,5 @@
 **Cost:** About 140 bytes for each operation, and a copy of the quotes, until finality.
 
 **Test:** `TestWaitAllFinalReportsEverySettledResultThatHasChanged`, `TestCancelFollowsASignedDepositWhoseOrderItMayOvertake`.
+
+**Nearby, by reading:** Reads after `WaitAllFinal` now reflect the final calls. An outcome whose height the client lowers loses its block hash. A swap's route must lead through `Via`. An order that is declined as far, and whose number another process has used, ends as unconfirmed. Each has a test beside these or in `order_validation_test.go`.
