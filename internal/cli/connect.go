@@ -108,6 +108,14 @@ func (f *connectFlags) openConnector(command *cobra.Command, nodes *client.Clien
 		return nil, err
 	}
 	probe.Close()
+	nodeURLs, _ := command.Flags().GetStringSlice("node") // runWithClient has defined it.
+	for _, nodeURL := range nodeURLs {
+		node, err := client.New(nodeURL)
+		if err != nil {
+			return nil, err
+		}
+		f.options.HistoryNodes = append(f.options.HistoryNodes, node.WithSharedConnections(nodes))
+	}
 	return connect.Open(command.Context(), nodes, f.options)
 }
 

@@ -1,15 +1,22 @@
 package connect
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strconv"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/connect/account"
 )
 
-func (c *Connector) getAccount(ctx context.Context, _ parameters) (any, error) {
+func (c *Connector) getAccount(ctx context.Context, values parameters) (any, error) {
+	omitsZero, err := strconv.ParseBool(cmp.Or(values["omitZeroBalances"], "false"))
+	if err != nil {
+		return nil, newError(codeBadParameter, "Parameter 'omitZeroBalances' is %.40q, expected true or false.", values["omitZeroBalances"])
+	}
 	balances, err := c.account.GetBalances(ctx)
+	balances = slices.DeleteFunc(slices.Clone(balances), func(balance api.Balance) bool { return omitsZero && isZero(balance.Total) })
 	maker, taker := c.getFees()
 	return object{
 		"accountType": "SPOT", "permissions": []string{"SPOT"}, "canTrade": true, "canWithdraw": false, "canDeposit": false, "updateTime": getTimeMs(),
@@ -17,6 +24,10 @@ func (c *Connector) getAccount(ctx context.Context, _ parameters) (any, error) {
 		"commissionRates": object{"maker": formatFeeRate(maker), "taker": formatFeeRate(taker), "buyer": "0", "seller": "0"},
 		"balances": mapList(balances, func(balance *api.Balance) object {
 			return object{"asset": balance.Asset, "free": balance.Available, "locked": balance.Held}
+		}),
+		// CCXT's fetchBalanceWs reads only this list, which Binance has for futures.
+		"assets": mapList(balances, func(balance *api.Balance) object {
+			return object{"asset": balance.Asset, "availableBalance": balance.Available, "initialMargin": balance.Held, "balance": balance.Total}
 		}),
 	}, err
 }
@@ -27,7 +38,7 @@ func (c *Connector) listFills(ctx context.Context, values parameters) (any, erro
 		query.OrderID, err = values.parseInteger("orderId")
 	}
 	if err == nil {
-		err = c.account.WaitUntilCurrent(ctx)
+		err = c.account.WaitUntilReady(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -39,7 +50,7 @@ func (c *Connector) listFills(ctx context.Context, values parameters) (any, erro
 func (c *Connector) getOrder(ctx context.Context, values parameters) (any, error) {
 	order, err := c.findOrder(ctx, values, "orderId", "origClientOrderId", errNoSuchOrder)
 	if err == nil && order.Status == api.OrderOpen {
-		err = c.account.WaitUntilCurrent(ctx)
+		err = c.account.WaitUntilReady(ctx)
 	}
 	if err == nil {
 		order, err = c.account.WaitUntilDecided(ctx, order.GetKey())
@@ -72,12 +83,12 @@ func (c *Connector) listAllOrders(ctx context.Context, values parameters) (any, 
 	if err != nil {
 		return nil, err
 	}
-	orders, err := c.account.ListOrders(query)
+	orders, err := c.account.ListOrdersWithoutGaps(ctx, query)
 	return mapList(orders, formatOrder), err
 }
 
 func (c *Connector) waitForPendingOrders(ctx context.Context, market string) error {
-	if err := c.account.WaitUntilCurrent(ctx); err != nil {
+	if err := c.account.WaitUntilReady(ctx); err != nil {
 		return err
 	}
 	return c.account.WaitForAbandonedOrders(ctx, market)

@@ -92,6 +92,18 @@ func TestCCXTMethods(t *testing.T) {
 	require.Equal(t, "refused a connection to "+f.address+", expected only", strings.TrimSpace(string(output)))
 }
 
+func TestCCXTMethodsDoWhatIsAskedOrThrow(t *testing.T) {
+	f := newProcessFixture(t, 2)
+	for side, price := range map[protocol.Side]string{protocol.Sell: "4.1", protocol.Buy: "3.9"} {
+		f.execute(func() (*api.TransactionLookup, error) {
+			return f.taker.PlaceOrder(t.Context(), client.Order{Market: testMarket, Side: side, Quantity: "50", Price: price})
+		})
+	}
+	f.execute(func() (*api.TransactionLookup, error) {
+		return nil, f.newProgram("offered_methods.js", f.address).Run()
+	})
+}
+
 // makerReport is a line of maker.js. Only the last one has the totals and the counts of its fills and orders.
 type makerReport struct {
 	StreamedFillCount int               `json:"streamed_fill_count"`

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/kaldera-market/kaldera/internal/connect/account"
 )
 
 // timeoutMargin lets the connector's answer arrive before CCXT gives up.
@@ -55,16 +57,18 @@ func buildURLs(address string) object {
 // The programs read the secret from secretPath.
 func (c *Connector) BuildConfiguration(address, secretPath string) (*Configuration, error) {
 	maker, taker := c.getFees()
-	// CCXT's option paginate skips the rest of each page's last millisecond, and cuts a page at this limit.
-	pagination := object{"maxEntriesPerRequest": extendedListSizeMax}
+	// CCXT's option paginate skips the rest of each page's last millisecond, and cuts a page at this limit. It also ends, without an
+	// error, after paginationCalls pages.
+	pagination := object{"maxEntriesPerRequest": extendedListSizeMax, "paginationCalls": 2 * account.RecordCountMax / listSizeMax}
 	settings := object{
 		"apiKey": c.options.APIKey, "timeout": (c.options.RequestTimeout + timeoutMargin).Milliseconds(), "enableRateLimit": false,
+		"has":  object{"fetchCurrencies": false, "fetchCurrenciesWs": false}, // CCXT would answer without asking the connector.
 		"urls": object{"api": buildURLs(address)},
 		"fees": object{"trading": object{"maker": json.Number(formatFeeRate(maker)), "taker": json.Number(formatFeeRate(taker))}},
 		"options": object{
 			"fetchMarkets": object{"types": []string{"spot"}}, "fetchCurrencies": false, "fetchMargins": false,
-			"createOrder": object{"quoteOrderQty": false}, "fetchOpenOrders": object{"warnWithoutSymbol": false},
-			"fetchOrders": pagination, "fetchMyTrades": pagination,
+			"fetchOpenOrders": object{"warnWithoutSymbol": false},
+			"fetchOrders":     pagination, "fetchMyTrades": pagination, "fetchTrades": object{"maxEntriesPerRequest": extendedListSizeMax},
 		},
 	}
 	settingsText, err := json.Marshal(settings)
@@ -86,12 +90,26 @@ func (c *Connector) BuildConfiguration(address, secretPath string) (*Configurati
 	}, nil
 }
 
+// CCXT turns a market order with a price into one by cost, which the connector refuses, so the modules drop that price. CCXT's option
+// quoteOrderQty would do so too, but it sends the cost of createMarketBuyOrderWithCost as the quantity.
 const javaScriptTemplate = `import { readFileSync } from "node:fs";
 import ccxt from "ccxt";
 
 const settings = %s;
 const secret = readFileSync(%s, "utf8").trim();
-export const exchange = new ccxt.pro.binance({ ...settings, secret });
+
+// A market order has a quantity, and no price or cost.
+const selectPrice = (type, price) => (type?.toLowerCase() === "market" ? undefined : price);
+class Exchange extends ccxt.pro.binance {
+  createOrderRequest(symbol, type, side, amount, price, params) {
+    return super.createOrderRequest(symbol, type, side, amount, selectPrice(type, price), params);
+  }
+  editSpotOrderRequest(id, symbol, type, side, amount, price, params) {
+    return super.editSpotOrderRequest(id, symbol, type, side, amount, selectPrice(type, price), params);
+  }
+}
+
+export const exchange = new Exchange({ ...settings, secret });
 await exchange.loadHttpProxyAgent(); // Node.js needs it for ws:// URLs.
 `
 
@@ -102,5 +120,17 @@ import ccxt  # For the watch methods, import ccxt.pro and use ccxt.pro.binance.
 
 settings = json.loads(%s)
 secret = pathlib.Path(%s).read_text("utf-8-sig").strip()
-exchange = ccxt.binance({**settings, "secret": secret})
+
+
+class Exchange(ccxt.binance):
+    """A market order has a quantity, and no price or cost."""
+
+    def create_order_request(self, symbol, type, side, amount, price=None, params={}):
+        return super().create_order_request(symbol, type, side, amount, None if type.lower() == "market" else price, params)
+
+    def edit_spot_order_request(self, id, symbol, type, side, amount, price=None, params={}):
+        return super().edit_spot_order_request(id, symbol, type, side, amount, None if type.lower() == "market" else price, params)
+
+
+exchange = Exchange({**settings, "secret": secret})
 `

@@ -26,11 +26,12 @@ const (
 // Options configures a Connector.
 type Options struct {
 	Credentials
-	// Directory, Key, Account and CancelAfter are as in account.Options.
-	Directory   string
-	Key         *ledger.PrivateKey
-	Account     ledger.Address
-	CancelAfter time.Duration
+	// Directory, Key, Account, CancelAfter and HistoryNodes are as in account.Options.
+	Directory    string
+	Key          *ledger.PrivateKey
+	Account      ledger.Address
+	CancelAfter  time.Duration
+	HistoryNodes []*client.Client
 	// RequestTimeout is how long a request waits for a final block.
 	RequestTimeout time.Duration
 	Logger         *slog.Logger
@@ -58,6 +59,7 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Connec
 	c.account, err = account.Open(ctx, nodes, account.Options{
 		Directory: options.Directory, Key: options.Key, Account: options.Account, CancelAfter: options.CancelAfter,
 		ObserveChanges: c.publishChanges, ObserveBalances: c.publishBalances, Logger: options.Logger,
+		HistoryNodes: options.HistoryNodes, ObserveGap: func() { c.streams.disconnectSubscribers(userStream) },
 	})
 	if err != nil {
 		return nil, err
@@ -157,6 +159,12 @@ func (c *Connector) authenticate(required access, apiKey, payload string, values
 }
 
 func (c *Connector) callRoute(ctx context.Context, selected route, values parameters) (any, error) {
+	if err := values.removeUnifiedNames(); err != nil {
+		return nil, err
+	}
+	if err := values.checkNames(strings.Fields(selected.parameterNames)); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
 	defer cancel()
 	return selected.handle(c, ctx, values)

@@ -36,6 +36,7 @@ const (
 	codeCancelRejected   = -2011
 	codeNoSuchOrder      = -2013
 	codeBadAPIKey        = -2014
+	codePartialFailure   = -2021
 )
 
 // apiError is the body of a response with a status of 400 or more.
@@ -63,14 +64,15 @@ func (e *apiError) withDetail(detail string) *apiError {
 
 // CCXT or Hummingbot compares these messages.
 var (
-	errUnknownOutcome = newError(codeTimeout, "Unknown error, please check your request or try again later.").withStatus(http.StatusServiceUnavailable)
-	errUnknownOrder   = newError(codeCancelRejected, "Unknown order sent.")
-	errNoSuchOrder    = newError(codeNoSuchOrder, "Order does not exist.")
-	errMarketClosed   = newError(codeFilterFailure, "Market is closed.")
-	errPriceFilter    = newError(codeFilterFailure, "Filter failure: PRICE_FILTER")
-	errLotFilter      = newError(codeFilterFailure, "Filter failure: LOT_SIZE")
-	errNotionalFilter = newError(codeFilterFailure, "Filter failure: NOTIONAL")
-	errUnsupported    = newError(codeUnsupported, "This operation is not supported.").withStatus(http.StatusNotFound)
+	errUnknownOutcome  = newError(codeTimeout, "Unknown error, please check your request or try again later.").withStatus(http.StatusServiceUnavailable)
+	errUnknownOrder    = newError(codeCancelRejected, "Unknown order sent.")
+	errNoSuchOrder     = newError(codeNoSuchOrder, "Order does not exist.")
+	errMarketClosed    = newError(codeFilterFailure, "Market is closed.")
+	errPriceFilter     = newError(codeFilterFailure, "Filter failure: PRICE_FILTER")
+	errLotFilter       = newError(codeFilterFailure, "Filter failure: LOT_SIZE")
+	errNotionalFilter  = newError(codeFilterFailure, "Filter failure: NOTIONAL")
+	errUnsupported     = newError(codeUnsupported, "This operation is not supported.").withStatus(http.StatusNotFound)
+	errReplacementLate = newError(codePartialFailure, "Order cancel-replace partially failed.").withStatus(http.StatusConflict)
 	// Binance's statuses from 500 on mean an unknown outcome, which this is not.
 	errNotExecuted = newError(codeDisconnected, "The request was not executed, and is safe to repeat.")
 
@@ -83,6 +85,8 @@ var (
 		protocol.ReasonInvalidPrice.String():        errPriceFilter,
 		protocol.ReasonInvalidQuantity.String():     errLotFilter,
 		protocol.ReasonBelowMinimum.String():        errNotionalFilter,
+		protocol.ReasonPlacementLate.String():       errNotExecuted,
+		protocol.ReasonSwitchNotSet.String():        errNotExecuted,
 		account.ReasonNotExecuted:                   errNotExecuted,
 	}
 )

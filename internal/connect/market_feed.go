@@ -18,8 +18,10 @@ const (
 	// feedCountMax leaves room within the 100 stream connections that a node allows a client.
 	feedCountMax = 80
 	// feedIdleTimeout keeps a feed for a bot that polls the book.
-	feedIdleTimeout   = time.Minute
-	feedRetryDelay    = time.Second
+	feedIdleTimeout = time.Minute
+	feedRetryDelay  = time.Second
+	// feedSilenceMax is how long a feed without a current node keeps its subscribers. A node repeats its status twice in that time.
+	feedSilenceMax    = 2 * api.StatusIntervalMax
 	depthLimitDefault = 100
 	klinePrefix       = "kline_"
 )
@@ -48,8 +50,19 @@ type marketFeed struct {
 	mutex   sync.Mutex
 	book    book
 	hasBook bool
-	ticker  *api.Ticker
-	candles map[string]api.Candle
+	// currentTime is when a current node last sent a message, or when the feed started. isCurrent is cleared by a stale one, and by silence.
+	currentTime time.Time
+	isCurrent   bool
+	ticker      *api.Ticker
+	candles     map[string]api.Candle
+
+	// Only the goroutine of followMarket uses the other fields.
+	chain  account.Chain
+	trades account.Buffer
+	// tradesHeight is the last block whose trades are published.
+	tradesHeight uint64
+	// boundaries has the last change of each interval's open time.
+	boundaries map[string]candleBoundary
 }
 
 // acquireFeed returns the running feed of market. The caller must call release.
@@ -62,14 +75,15 @@ func (c *Connector) acquireFeed(market *api.Market) (feed *marketFeed, release f
 		}
 		// The time keeps the update ids rising across a restart.
 		feed = &marketFeed{market: market.Symbol, symbol: formatSymbol(market.Symbol), streams: &c.streams, book: book{updateID: getTimeMs()}}
-		feed.currentBook.Store(nil)
+		feed.currentTime = time.Now()
+		feed.resetState()
 		c.feeds[market.Symbol] = feed
 		ctx, cancel := context.WithCancel(c.lifetime)
 		c.workers.Go(func() { c.followMarket(ctx, feed) })
 		c.workers.Go(func() {
 			defer cancel()
-			for wait.Sleep(ctx, feedIdleTimeout) && !c.removeIdleFeed(feed, cancel) {
-				continue
+			for wait.Sleep(ctx, feedRetryDelay) && !c.removeIdleFeed(feed, cancel) {
+				feed.checkSilence(time.Now())
 			}
 		})
 	}
@@ -94,8 +108,6 @@ func (c *Connector) removeIdleFeed(feed *marketFeed, stop context.CancelFunc) (i
 func (c *Connector) followMarket(ctx context.Context, feed *marketFeed) {
 	topics := []string{api.TopicStatus, api.TopicBlocks, api.TopicBookPrefix + feed.market, api.TopicTradesPrefix + feed.market, api.TopicOverviewPrefix + feed.market}
 	for ctx.Err() == nil {
-		var chain account.Chain
-		var trades account.Buffer
 		for message, err := range c.nodes.Subscribe(ctx, mapList(topics, func(topic *string) client.Subscription { return client.Subscription{Topic: *topic} })...) {
 			if ctx.Err() != nil {
 				return
@@ -103,21 +115,63 @@ func (c *Connector) followMarket(ctx context.Context, feed *marketFeed) {
 				c.options.Logger.Warn("following a market failed", "market", feed.market, "error", err)
 				break
 			}
-			if message.Topic == api.TopicBlocks {
-				chain.Observe(message)
-			} else if strings.HasPrefix(message.Topic, api.TopicTradesPrefix) {
-				trades.Observe(message)
-			}
-			feed.applyMessage(message)
-			for _, final := range trades.TakeFinal(&chain) {
-				feed.publishTrades(final.Trades)
-			}
+			feed.handleMessage(ctx, c.nodes.WithMinHeight(message.Height), message)
 		}
-		feed.mutex.Lock()
-		feed.hasBook = false
-		feed.currentBook.Store(nil)
-		feed.mutex.Unlock()
+		feed.resetState()
 		wait.Sleep(ctx, feedRetryDelay)
+	}
+}
+
+// listStreamKinds returns what follows the @ in the name of each stream of a market.
+func listStreamKinds() []string {
+	kinds := slices.Concat(depthStreams, bookStreams, tickerStreams, tradeStreams)
+	for interval := range intervalsMs {
+		kinds = append(kinds, klinePrefix+interval)
+	}
+	return kinds
+}
+
+func (f *marketFeed) disconnectSubscribers(kinds ...string) {
+	for _, kind := range kinds {
+		f.streams.disconnectSubscribers(f.formatStreamName(kind))
+	}
+}
+
+// resetState prepares a subscription that starts at the node's head. The subscribers would miss the blocks before that.
+func (f *marketFeed) resetState() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.hasBook, f.isCurrent, f.ticker, f.candles = false, false, nil, nil
+	f.chain, f.trades, f.boundaries = account.Chain{}, account.Buffer{}, map[string]candleBoundary{}
+	f.currentBook.Store(nil)
+	f.disconnectSubscribers(listStreamKinds()...)
+}
+
+// checkSilence ends the sockets of a feed that has had no current node for feedSilenceMax, so that no bot keeps an outdated value.
+func (f *marketFeed) checkSilence(now time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if now.Sub(f.currentTime) > feedSilenceMax {
+		f.isCurrent = false
+		f.currentBook.Store(nil)
+		f.disconnectSubscribers(listStreamKinds()...)
+	}
+}
+
+func (f *marketFeed) handleMessage(ctx context.Context, candles candleLister, message *api.StreamMessage) {
+	if message.Topic == api.TopicBlocks {
+		f.chain.Observe(message)
+	} else if strings.HasPrefix(message.Topic, api.TopicTradesPrefix) {
+		f.trades.Observe(message)
+	}
+	f.completeCandles(ctx, candles, message)
+	f.applyMessage(message)
+	for _, final := range f.trades.TakeFinal(&f.chain) {
+		// After a reconnection, a node can roll the topic back to its own final height, which is below that of the chain.
+		if final.Height > f.tradesHeight {
+			f.tradesHeight = final.Height
+			f.publishTrades(final.Trades)
+		}
 	}
 }
 
@@ -132,13 +186,22 @@ func (f *marketFeed) publishEvents(kind string, events ...any) {
 func (f *marketFeed) applyMessage(message *api.StreamMessage) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	// A node that has just become current changes every value from unknown, so they are published together below.
+	wasCurrent := f.isCurrent
+	f.isCurrent = wasCurrent && !message.Stale
 	if message.Book != nil {
 		f.applyBook(message)
 	}
 	if message.Overview != nil {
 		f.applyOverview(message.Overview)
 	}
-	if f.hasBook && !message.Stale {
+	if f.isCurrent = !message.Stale; f.isCurrent {
+		f.currentTime = time.Now()
+	}
+	if f.isCurrent && !wasCurrent {
+		f.publishValues(listStreamKinds()...)
+	}
+	if f.hasBook && f.isCurrent {
 		f.currentBook.Store(new(f.book))
 	} else {
 		f.currentBook.Store(nil)
@@ -179,17 +242,15 @@ func (f *marketFeed) publishValues(kinds ...string) {
 	}
 }
 
-// formatValue returns the current event of a stream that repeats a whole value, and none for any other.
+// formatValue returns the current event of a stream that repeats a whole value. It returns none for any other, or without a current node.
 func (f *marketFeed) formatValue(kind string) []any {
 	interval, isKline := strings.CutPrefix(kind, klinePrefix)
 	candle, hasCandle := f.candles[interval]
 	switch ticker := f.ticker; {
+	case !f.isCurrent:
+		return nil
 	case isKline && hasCandle:
-		closeMs := candle.OpenTimeMs + intervalsMs[interval] - 1
-		return []any{object{"e": "kline", "E": getTimeMs(), "s": f.symbol, "k": object{
-			"t": candle.OpenTimeMs, "T": closeMs, "s": f.symbol, "i": interval, "o": candle.Open, "h": candle.High, "l": candle.Low, "c": candle.Close,
-			"v": candle.Volume, "q": candle.CoinVolume, "n": candle.TradeCount, "x": false,
-		}}}
+		return []any{f.formatKline(interval, &candle)}
 	case slices.Contains(tickerStreams, kind) && ticker != nil:
 		event := object{
 			"e": "24hrMiniTicker", "E": getTimeMs(), "s": f.symbol, "c": formatPrice(ticker.Last), "o": formatPrice(ticker.Open),
@@ -231,9 +292,7 @@ func (f *marketFeed) publishTrades(trades []api.Trade) {
 // subscribeToMarket adds target to a stream such as "kalcoin@trade". The caller must call release after it has removed target.
 func (c *Connector) subscribeToMarket(name string, target *subscriber) (release func(), err error) {
 	symbol, kind, _ := strings.Cut(name, "@")
-	interval, isKline := strings.CutPrefix(kind, klinePrefix)
-	isServed := (isKline && intervalsMs[interval] != 0) || slices.Contains(slices.Concat(depthStreams, bookStreams, tickerStreams, tradeStreams), kind)
-	if !isServed || symbol != strings.ToLower(symbol) {
+	if !slices.Contains(listStreamKinds(), kind) || symbol != strings.ToLower(symbol) {
 		return nil, newError(codeUnsupported, "The stream %.80q is not served.", name)
 	}
 	market, err := c.findMarket(strings.ToUpper(symbol))

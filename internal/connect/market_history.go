@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
@@ -59,17 +60,25 @@ func readHistory[T any](ctx context.Context, read func() (*api.Page[T], error)) 
 	})
 }
 
-func (c *Connector) readTradePage(ctx context.Context, market string, request client.PageRequest) (*api.Page[api.Trade], error) {
-	return readHistory(ctx, func() (*api.Page[api.Trade], error) { return c.nodes.ListTrades(ctx, market, request) })
+// selectHistory returns the client for query. One with a bound may reach records that only some nodes retain.
+func (c *Connector) selectHistory(ctx context.Context, query account.Query) *client.Client {
+	if cmp.Or(query.FromID, query.FromMs, query.ToMs) == nil {
+		return c.nodes
+	}
+	return c.account.SelectHistory(ctx, 0)
+}
+
+func readTradePage(ctx context.Context, nodes *client.Client, market string, request client.PageRequest) (*api.Page[api.Trade], error) {
+	return readHistory(ctx, func() (*api.Page[api.Trade], error) { return nodes.ListTrades(ctx, market, request) })
 }
 
 // findTradeTime returns the last time up to which all trades of market have a lower id than id. A node lists trades only by time, so
 // this is a bisection.
-func (c *Connector) findTradeTime(ctx context.Context, market string, id uint64) (uint64, error) {
+func findTradeTime(ctx context.Context, nodes *client.Client, market string, id uint64) (uint64, error) {
 	// The result is from lowMs to highMs.
 	lowMs, highMs := uint64(0), uint64(timeMsMax)
 	for middleMs := highMs; lowMs < highMs; middleMs = highMs - (highMs-lowMs)/2 {
-		page, err := c.readTradePage(ctx, market, client.PageRequest{Limit: 1, ToMs: middleMs})
+		page, err := readTradePage(ctx, nodes, market, client.PageRequest{Limit: 1, ToMs: middleMs})
 		switch {
 		case err != nil:
 			return 0, err
@@ -90,30 +99,38 @@ func (c *Connector) readFinalTrades(ctx context.Context, values parameters) ([]a
 	}
 	request := client.PageRequest{Limit: query.CountMax, IsOldestFirst: query.FromID != nil || query.FromMs != nil}
 	request.FromMs, request.ToMs = getPeriod(query)
+	nodes := c.selectHistory(ctx, query)
 	if query.FromID != nil {
-		timeMs, err := c.findTradeTime(ctx, query.Market, *query.FromID)
+		timeMs, err := findTradeTime(ctx, nodes, query.Market, *query.FromID)
 		if err != nil {
 			return nil, err
 		}
 		request.FromMs = max(request.FromMs, timeMs+1)
 	}
-	return c.collectFinalTrades(ctx, query, request)
+	return collectFinalTrades(ctx, nodes, query, request)
 }
 
-func (c *Connector) collectFinalTrades(ctx context.Context, query account.Query, request client.PageRequest) (trades []api.Trade, err error) {
+func collectFinalTrades(ctx context.Context, nodes *client.Client, query account.Query, request client.PageRequest) (trades []api.Trade, err error) {
 	fromID, finalHeight := *cmp.Or(query.FromID, new(uint64)), uint64(0)
-	for pageCount := 0; len(trades) < query.CountMax && request.FromMs <= request.ToMs; pageCount++ {
+	isFull := func(next *api.Trade) bool {
+		isSameTime := len(trades) > 0 && (next == nil || next.TimestampMs == trades[len(trades)-1].TimestampMs)
+		return len(trades) >= query.CountMax && (!isSameTime || len(trades) >= query.ExtendedCountMax)
+	}
+	for pageCount := 0; !isFull(nil) && request.FromMs <= request.ToMs; pageCount++ {
 		if pageCount == tradePagesMax {
 			return nil, errors.New("the market's blocks have too many trades to reach the selected ones")
 		}
-		page, err := c.readTradePage(ctx, query.Market, request)
+		page, err := readTradePage(ctx, nodes, query.Market, request)
 		if err != nil {
 			return nil, err
 		}
 		// One bound for all pages leaves no gap where a block becomes final between two of them.
 		finalHeight = cmp.Or(finalHeight, page.FinalHeight)
 		for _, trade := range page.Items {
-			if trade.Height <= finalHeight && trade.ID >= fromID && len(trades) < query.CountMax {
+			if isFull(&trade) {
+				page.NextCursor = ""
+				break
+			} else if trade.Height <= finalHeight && trade.ID >= fromID {
 				trades = append(trades, trade)
 			}
 		}
@@ -161,9 +178,13 @@ func (c *Connector) listKlines(ctx context.Context, values parameters) (any, err
 	if !isKnown {
 		return nil, newError(codeBadInterval, "Invalid interval.").withDetail("expected 1m, 5m, 15m, 1h, 4h or 1d")
 	}
+	if timeZone := values["timeZone"]; strings.Trim(timeZone, "+-0:") != "" {
+		return nil, newError(codeBadParameter, "Parameter 'timeZone' is %.40q, expected 0.", timeZone)
+	}
+	nodes := c.selectHistory(ctx, query)
 	readCandles := func(request client.PageRequest) (*api.Page[api.Candle], error) {
 		return readHistory(ctx, func() (*api.Page[api.Candle], error) {
-			return c.nodes.ListCandles(ctx, query.Market, values["interval"], request)
+			return nodes.ListCandles(ctx, query.Market, values["interval"], request)
 		})
 	}
 	fromMs, toMs := getPeriod(query)

@@ -141,6 +141,9 @@ func formatExecutionReport(change *account.Change, eventMs uint64) object {
 	if order.FilledValue != "" {
 		report["Z"] = order.FilledValue
 	}
+	if order.Reason != "" {
+		report["reason"] = order.Reason
+	}
 	switch fill := change.Fill; {
 	case change.Kind == account.ChangeAccepted:
 		report["x"] = statusNew

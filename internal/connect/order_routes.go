@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"regexp"
@@ -12,14 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-var (
-	clientIDPattern = regexp.MustCompile(`^[a-zA-Z0-9._:/-]{1,36}$`)
-
-	placementNames = []string{
-		"symbol", "side", "type", "timeInForce", "quantity", "price", "stopPrice", "newClientOrderId", "newOrderRespType", "selfTradePreventionMode",
-	}
-	replacementNames = []string{"cancelReplaceMode", "cancelOrderId", "cancelOrigClientOrderId", "cancelNewClientOrderId"}
-)
+var clientIDPattern = regexp.MustCompile(`^[a-zA-Z0-9._:/-]{1,36}$`)
 
 // parseType returns the order's side, type and time in force.
 func parseType(values parameters) (operation protocol.PlaceOrder, err error) {
@@ -59,6 +53,9 @@ func parsePlacement(market *api.Market, values parameters) (placement account.Pl
 	operation, err := parseType(values)
 	if err != nil {
 		return placement, err
+	}
+	if values["quoteOrderQty"] != "" {
+		return placement, newError(codeUnknownParameter, "Parameter 'quoteOrderQty' is not supported: an order has a quantity, and no cost.")
 	}
 	if clientID := values["newClientOrderId"]; clientID != "" && !clientIDPattern.MatchString(clientID) {
 		return placement, newError(codeIllegalCharacter, "Parameter 'newClientOrderId' is %.40q, expected %s.", clientID, clientIDPattern)
@@ -120,17 +117,17 @@ func (c *Connector) checkTrigger(ctx context.Context, placement *account.Placeme
 	return err
 }
 
-func (c *Connector) parseOrder(ctx context.Context, values parameters, otherNames ...string) (account.Placement, error) {
+func (c *Connector) parseOrder(ctx context.Context, values parameters) (account.Placement, error) {
 	market, err := c.findMarket(values["symbol"])
 	if err != nil {
 		return account.Placement{}, err
 	}
 	placement, err := parsePlacement(market, values)
-	if isTypeError := err != nil && convertError(err).Code == codeBadOrderType; !isTypeError {
-		err = errors.Join(values.checkNames(placementNames, otherNames), err)
-	}
-	if err == nil {
+	if clientID := values["newClientOrderId"]; err == nil {
 		err = c.checkTrigger(ctx, &placement)
+	} else if clientID != "" && convertError(err).Code == codeFilterFailure {
+		// A vote may have changed the filters since an earlier order with this id, which the error must not call a failure.
+		err = cmp.Or(c.account.CheckClientID(ctx, clientID), err)
 	}
 	return placement, err
 }
@@ -184,12 +181,12 @@ func (c *Connector) findOrder(ctx context.Context, values parameters, idName, cl
 		return account.Order{}, err
 	}
 	readOrder := func() (order account.Order, found bool, err error) {
-		if id != nil {
-			order, found, err = c.account.FindOrder(account.OrderKey{Market: market.Symbol, ID: *id})
-		} else if order, found, err = c.account.FindOrderByClientID(clientID); !found && err == nil {
-			if foreignID, parseErr := values.parseInteger(clientIDName); parseErr == nil {
-				order, found, err = c.account.FindOrder(account.OrderKey{Market: market.Symbol, ID: *foreignID})
-			}
+		if clientID != "" { // This also names an order that the store has only from the chain.
+			order, found, err = c.account.FindOrderByClientID(clientID)
+		}
+		foreignID, _ := values.parseInteger(clientIDName) // See formatClientID.
+		if orderID := cmp.Or(id, foreignID); err == nil && orderID != nil && (id != nil || !found) {
+			order, found, err = c.account.FindOrder(account.OrderKey{Market: market.Symbol, ID: *orderID})
 		}
 		return order, found && order.Market == market.Symbol && (clientID == "" || clientID == formatClientID(&order)), err
 	}
@@ -206,8 +203,13 @@ func (c *Connector) findOrder(ctx context.Context, values parameters, idName, cl
 	return order, err
 }
 
+// isLateReason reports whether a replacement that is rejected with code has still cancelled its old order.
+func isLateReason(code string) bool {
+	return code == protocol.ReasonPlacementLate.String() || code == protocol.ReasonSwitchNotSet.String()
+}
+
 func (c *Connector) replaceOrder(ctx context.Context, values parameters) (any, error) {
-	placement, err := c.parseOrder(ctx, values, replacementNames...)
+	placement, err := c.parseOrder(ctx, values)
 	if err != nil {
 		return nil, err
 	}
@@ -220,30 +222,33 @@ func (c *Connector) replaceOrder(ctx context.Context, values parameters) (any, e
 	}
 	placement.Replaced = new(replaced.GetKey())
 	order, err := c.account.PlaceOrder(ctx, placement)
-	if err != nil {
+	if rejected, isRejected := errors.AsType[*account.RejectedError](err); isRejected && isLateReason(rejected.Code) {
+		return nil, errReplacementLate.withDetail("The old order is cancelled, and the new one was not placed: " + rejected.Error())
+	} else if err != nil {
 		return nil, err
 	}
 	if replaced, err = c.account.WaitUntilClosed(ctx, replaced.GetKey()); err != nil {
 		return nil, err
 	}
 	placed, err := c.formatPlacement(&order)
-	return object{"cancelResult": "SUCCESS", "newOrderResult": "SUCCESS", "cancelResponse": formatCancellation(&replaced), "newOrderResponse": placed}, err
+	cancellation := formatCancellation(&replaced)
+	cancellation.ClientOrderID = cmp.Or(values["cancelNewClientOrderId"], cancellation.ClientOrderID)
+	return object{"cancelResult": "SUCCESS", "newOrderResult": "SUCCESS", "cancelResponse": cancellation, "newOrderResponse": placed}, err
 }
 
 func (c *Connector) cancelOrder(ctx context.Context, values parameters) (any, error) {
-	if err := values.checkNames([]string{"symbol", "orderId", "origClientOrderId", "newClientOrderId"}); err != nil {
-		return nil, err
-	}
 	order, err := c.findOrder(ctx, values, "orderId", "origClientOrderId", errUnknownOrder)
 	if err == nil {
 		order, err = c.account.CancelOrder(ctx, order)
 	}
-	return formatCancellation(&order), err
+	cancellation := formatCancellation(&order)
+	cancellation.ClientOrderID = cmp.Or(values["newClientOrderId"], cancellation.ClientOrderID)
+	return cancellation, err
 }
 
 func (c *Connector) cancelAllOrders(ctx context.Context, values parameters) (any, error) {
 	market, err := c.findMarket(values["symbol"])
-	if err = errors.Join(err, values.checkNames([]string{"symbol"})); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	orders, err := c.account.CancelAll(ctx, market)

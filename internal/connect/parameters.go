@@ -2,11 +2,13 @@ package connect
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"maps"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -14,7 +16,7 @@ import (
 const (
 	listSizeDefault = 500
 	listSizeMax     = 1000
-	// extendedListSizeMax bounds a page of orders or fills whose limit above listSizeMax lets it end with a whole millisecond.
+	// extendedListSizeMax bounds a page of orders, fills or trades whose limit above listSizeMax lets it end with a whole millisecond.
 	extendedListSizeMax = 100_000
 )
 
@@ -55,9 +57,38 @@ func decodeObject(text json.RawMessage) (parameters, error) {
 	return decoded, nil
 }
 
-// checkNames refuses a parameter that is not in any of nameLists, because ignoring it could change what an order does.
-func (p parameters) checkNames(nameLists ...[]string) error {
-	supported := slices.Concat(append(nameLists, []string{"apiKey", "timestamp", "recvWindow", "signature", "returnRateLimits"})...)
+// removeUnifiedNames removes the parameters of CCXT's unified API that agree with their translations, beside which its WebSocket
+// methods send them. One that disagrees is an error, and checkNames refuses one that has no translation.
+func (p parameters) removeUnifiedNames() error {
+	isPostOnly := p["type"] == typeLimitMaker
+	if isPostOnly && p["timeInForce"] == "PO" {
+		delete(p, "timeInForce")
+	}
+	for name, translation := range map[string]string{
+		"clientOrderId": cmp.Or(p["origClientOrderId"], p["newClientOrderId"]), "postOnly": strconv.FormatBool(isPostOnly),
+		"triggerPrice": p["stopPrice"], "stopLossPrice": p["stopPrice"],
+	} {
+		if p[name] == "" || translation == "" {
+			continue
+		}
+		if isPrice := strings.HasSuffix(name, "Price"); p[name] != translation && (!isPrice || !areAmountsEqual(p[name], translation)) {
+			return newError(codeBadParameter, "Parameter '%s' is %.40q, but the other parameters imply %.40q.", name, p[name], translation)
+		}
+		delete(p, name)
+	}
+	return nil
+}
+
+func areAmountsEqual(first, second string) bool {
+	decimals := max(protocol.CountDecimals(first), protocol.CountDecimals(second))
+	firstUnits, firstErr := protocol.ParseAmount(first, decimals)
+	secondUnits, secondErr := protocol.ParseAmount(second, decimals)
+	return firstErr == nil && secondErr == nil && firstUnits == secondUnits
+}
+
+// checkNames refuses a parameter that is not in names, because ignoring it could change what an order does or what an answer means.
+func (p parameters) checkNames(names []string) error {
+	supported := append([]string{"apiKey", "timestamp", "recvWindow", "signature", "returnRateLimits"}, names...)
 	for _, name := range slices.Sorted(maps.Keys(p)) {
 		if !slices.Contains(supported, name) {
 			return newError(codeUnknownParameter, "Parameter %.40q is not supported.", name)

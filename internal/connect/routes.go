@@ -23,37 +23,47 @@ type route struct {
 	method string
 	access access
 	handle func(*Connector, context.Context, parameters) (any, error)
+	// parameterNames lists, separated by spaces, the parameters that handle honours. Any other is refused.
+	parameterNames string
 }
 
+const (
+	symbolNames      = "symbol symbols"
+	listNames        = "symbol startTime endTime limit"
+	orderNames       = "symbol orderId origClientOrderId"
+	placementNames   = "symbol side type timeInForce quantity quoteOrderQty price stopPrice newClientOrderId newOrderRespType selfTradePreventionMode"
+	replacementNames = placementNames + " cancelReplaceMode cancelOrderId cancelOrigClientOrderId cancelNewClientOrderId"
+)
+
 var routes = []route{
-	{"GET /api/v3/ping", "ping", accessPublic, (*Connector).getEmptyObject},
-	{"GET /api/v3/time", "time", accessPublic, (*Connector).getTime},
-	{"GET /api/v3/exchangeInfo", "exchangeInfo", accessPublic, (*Connector).getExchangeInfo},
-	{"GET /api/v3/depth", "depth", accessPublic, (*Connector).getDepth},
-	{"GET /api/v3/trades", "trades.recent", accessPublic, (*Connector).listTrades},
-	{"GET /api/v3/historicalTrades", "trades.historical", accessPublic, (*Connector).listTrades},
-	{"GET /api/v3/aggTrades", "trades.aggregate", accessPublic, (*Connector).listAggregateTrades},
-	{"GET /api/v3/klines", "klines", accessPublic, (*Connector).listKlines},
-	{"GET /api/v3/ticker/24hr", "ticker.24hr", accessPublic, (*Connector).listDayTickers},
-	{"GET /api/v3/ticker/price", "ticker.price", accessPublic, (*Connector).listPriceTickers},
-	{"GET /api/v3/ticker/bookTicker", "ticker.book", accessPublic, (*Connector).listBookTickers},
+	{"GET /api/v3/ping", "ping", accessPublic, (*Connector).getEmptyObject, ""},
+	{"GET /api/v3/time", "time", accessPublic, (*Connector).getTime, ""},
+	{"GET /api/v3/exchangeInfo", "exchangeInfo", accessPublic, (*Connector).getExchangeInfo, symbolNames},
+	{"GET /api/v3/depth", "depth", accessPublic, (*Connector).getDepth, "symbol limit"},
+	{"GET /api/v3/trades", "trades.recent", accessPublic, (*Connector).listTrades, listNames + " fromId"},
+	{"GET /api/v3/historicalTrades", "trades.historical", accessPublic, (*Connector).listTrades, listNames + " fromId"},
+	{"GET /api/v3/aggTrades", "trades.aggregate", accessPublic, (*Connector).listAggregateTrades, listNames + " fromId"},
+	{"GET /api/v3/klines", "klines", accessPublic, (*Connector).listKlines, listNames + " interval timeZone"},
+	{"GET /api/v3/ticker/24hr", "ticker.24hr", accessPublic, (*Connector).listDayTickers, symbolNames},
+	{"GET /api/v3/ticker/price", "ticker.price", accessPublic, (*Connector).listPriceTickers, symbolNames},
+	{"GET /api/v3/ticker/bookTicker", "ticker.book", accessPublic, (*Connector).listBookTickers, symbolNames},
 
-	{"GET /api/v3/account", "account.status", accessSigned, (*Connector).getAccount},
-	{"GET /api/v3/myTrades", "myTrades", accessSigned, (*Connector).listFills},
-	{"GET /api/v3/order", "order.status", accessSigned, (*Connector).getOrder},
-	{"GET /api/v3/openOrders", "openOrders.status", accessSigned, (*Connector).listOpenOrders},
-	{"GET /api/v3/allOrders", "allOrders", accessSigned, (*Connector).listAllOrders},
-	{"GET /sapi/v1/asset/tradeFee", "", accessSigned, (*Connector).listTradeFees},
+	{"GET /api/v3/account", "account.status", accessSigned, (*Connector).getAccount, "omitZeroBalances"},
+	{"GET /api/v3/myTrades", "myTrades", accessSigned, (*Connector).listFills, listNames + " fromId orderId"},
+	{"GET /api/v3/order", "order.status", accessSigned, (*Connector).getOrder, orderNames},
+	{"GET /api/v3/openOrders", "openOrders.status", accessSigned, (*Connector).listOpenOrders, "symbol"},
+	{"GET /api/v3/allOrders", "allOrders", accessSigned, (*Connector).listAllOrders, listNames + " orderId"},
+	{"GET /sapi/v1/asset/tradeFee", "", accessSigned, (*Connector).listTradeFees, symbolNames},
 
-	{"POST /api/v3/order", "order.place", accessSigned, (*Connector).placeOrder},
-	{"POST /api/v3/order/test", "order.test", accessSigned, (*Connector).testOrder},
-	{"POST /api/v3/order/cancelReplace", "order.cancelReplace", accessSigned, (*Connector).replaceOrder},
-	{"DELETE /api/v3/order", "order.cancel", accessSigned, (*Connector).cancelOrder},
-	{"DELETE /api/v3/openOrders", "openOrders.cancelAll", accessSigned, (*Connector).cancelAllOrders},
+	{"POST /api/v3/order", "order.place", accessSigned, (*Connector).placeOrder, placementNames},
+	{"POST /api/v3/order/test", "order.test", accessSigned, (*Connector).testOrder, placementNames},
+	{"POST /api/v3/order/cancelReplace", "order.cancelReplace", accessSigned, (*Connector).replaceOrder, replacementNames},
+	{"DELETE /api/v3/order", "order.cancel", accessSigned, (*Connector).cancelOrder, orderNames + " newClientOrderId"},
+	{"DELETE /api/v3/openOrders", "openOrders.cancelAll", accessSigned, (*Connector).cancelAllOrders, "symbol"},
 
-	{"POST /api/v3/userDataStream", "", accessAPIKey, (*Connector).createListenKey},
-	{"PUT /api/v3/userDataStream", "", accessAPIKey, (*Connector).checkListenKey},
-	{"DELETE /api/v3/userDataStream", "", accessAPIKey, (*Connector).checkListenKey},
+	{"POST /api/v3/userDataStream", "", accessAPIKey, (*Connector).createListenKey, ""},
+	{"PUT /api/v3/userDataStream", "", accessAPIKey, (*Connector).checkListenKey, "listenKey"},
+	{"DELETE /api/v3/userDataStream", "", accessAPIKey, (*Connector).checkListenKey, "listenKey"},
 }
 
 var routesByPattern, routesByMethod = indexRoutes()

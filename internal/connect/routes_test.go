@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/connect/account"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -179,6 +180,11 @@ func TestInvalidRequestsAreRefusedAndSendNothing(t *testing.T) {
 		"POST order?symbol=KALCOIN&side=SELL&type=STOP_LOSS&quantity=1&stopPrice=3": codeBadOrderType,
 		"POST order?symbol=BTCUSDT&side=BUY&type=MARKET&quantity=1":                 codeBadSymbol,
 		"DELETE openOrders": codeMissingParameter,
+		"GET klines?symbol=KALCOIN&interval=1d&timeZone=8":               codeBadParameter,
+		"GET exchangeInfo?symbolStatus=HALT":                             codeUnknownParameter,
+		order + "&price=3&quantity=1&postOnly=true":                      codeBadParameter,
+		order + "&price=3&quantity=1&triggerPrice=3":                     codeUnknownParameter,
+		order + "&price=3&quantity=1&newClientOrderId=a&clientOrderId=b": codeBadParameter,
 	} {
 		requireError(t, http.StatusBadRequest, expectedCode, f.call("%s", target))
 	}
@@ -273,4 +279,39 @@ func FuzzDecodeOrder(f *testing.F) {
 			require.Equal(t, true, order.Quantity > 0 && order.Quantity%10 == 0 && order.Price%5 == 0 && (order.Price == 0) == (order.Type == protocol.MarketOrder))
 		}
 	})
+}
+
+func TestUnifiedParametersThatAgreeWithTheirTranslationsAreAccepted(t *testing.T) {
+	f := newFixture(t, 0)
+	const order = "POST order?symbol=KALCOIN&side=SELL&quantity=1&price=5"
+	require.Equal(t, "a LIMIT_MAKER",
+		f.callWithBlocks(order+"&type=LIMIT_MAKER&postOnly=true&timeInForce=PO&newClientOrderId=a&clientOrderId=a").selectFields("clientOrderId type"))
+	require.Equal(t, "3.500", f.callWithBlocks(order+"&type=STOP_LOSS_LIMIT&timeInForce=GTC&stopPrice=3.50&triggerPrice=3.5").selectFields("stopPrice"))
+}
+
+func TestRepetitionIsADuplicateAlthoughItFailsAFilter(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "5")
+	require.Equal(t, "Duplicate order sent.", f.call("%s", formatLimitOrder("a", "SELL", "0.001", "0.001")).selectFields("msg"))
+	requireError(t, http.StatusBadRequest, codeFilterFailure, f.call("%s", formatLimitOrder("b", "SELL", "0.001", "0.001")))
+}
+
+func TestExtendedPageOfPublicTradesEndsWithAWholeMillisecond(t *testing.T) {
+	f := newFixture(t, 0)
+	asks := make([]protocol.Operation, 3)
+	for index := range asks {
+		asks[index] = protocol.PlaceOrder{ID: uint64(1 + index), Side: protocol.Sell, Price: 4_000, Quantity: 1_000}
+	}
+	for range 2 {
+		f.execute(func() (*api.TransactionLookup, error) { return f.owner.Execute(t.Context(), asks...) })
+		f.takeOrder(protocol.Buy, "3", "4")
+	}
+	f.StepUntil("the trades are final", func() bool { return f.call("GET aggTrades?symbol=KALCOIN").selectFields("a") == "1, 2, 3, 4, 5, 6" })
+	for extendedCountMax, expectedCount := range map[int]int{0: 1, 2: 2, 100: 3} {
+		for _, isOldestFirst := range []bool{false, true} {
+			query := account.Query{Market: testMarket, CountMax: 1, ExtendedCountMax: extendedCountMax}
+			request := client.PageRequest{Limit: 1, ToMs: timeMsMax, IsOldestFirst: isOldestFirst}
+			require.Equal(t, expectedCount, len(require.Value(collectFinalTrades(t.Context(), f.NewClient(), query, request))))
+		}
+	}
 }

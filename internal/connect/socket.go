@@ -73,7 +73,7 @@ func (c *Connector) serveSocket(ctx context.Context, writer http.ResponseWriter,
 	}()
 	names, err := parseSocketPath(request)
 	if err == nil {
-		err = s.subscribe(names)
+		err = s.subscribe(ctx, names)
 	}
 	if err != nil {
 		writeResponse(writer, nil, err)
@@ -98,7 +98,7 @@ func (c *Connector) serveSocket(ctx context.Context, writer http.ResponseWriter,
 		case s.isAPI:
 			s.handleCall(ctx, decoded)
 		default:
-			s.handleSubscription(decoded)
+			s.handleSubscription(ctx, decoded)
 		}
 	}
 }
@@ -175,13 +175,14 @@ func (s *socket) handleCall(ctx context.Context, request socketRequest) {
 	method := strings.TrimPrefix(request.Method, "v3/")
 	switch selected, found := routesByMethod[method]; {
 	case method == "userDataStream.subscribe.signature":
-		if _, err := s.authenticateCall(accessSigned, request); err != nil {
-			s.respond(request.ID, nil, err)
-			return
+		_, err := s.authenticateCall(accessSigned, request)
+		if err == nil {
+			// Hummingbot takes the next message for the response, so no event may precede it.
+			err = s.subscribeToUser(ctx, func() { s.respond(request.ID, object{"subscriptionId": userSubscriptionID}, nil) })
 		}
-		// Hummingbot takes the next message for the response, so no event may precede it.
-		s.streams.addSubscriberAfter(userStream, &s.subscriber, func() { s.respond(request.ID, object{"subscriptionId": userSubscriptionID}, nil) })
-		s.subscriptions[userStream] = func() {}
+		if err != nil {
+			s.respond(request.ID, nil, err)
+		}
 	case method == "userDataStream.unsubscribe":
 		s.unsubscribe(userStream)
 		s.respond(request.ID, object{}, nil)
@@ -203,7 +204,7 @@ func (s *socket) handleCall(ctx context.Context, request socketRequest) {
 	}
 }
 
-func (s *socket) handleSubscription(request socketRequest) {
+func (s *socket) handleSubscription(ctx context.Context, request socketRequest) {
 	var names []string
 	switch {
 	case request.Method == "LIST_SUBSCRIPTIONS":
@@ -213,7 +214,7 @@ func (s *socket) handleSubscription(request socketRequest) {
 	case json.Unmarshal(request.Params, &names) != nil:
 		s.respond(request.ID, nil, newError(codeMissingParameter, "params is not a list of stream names."))
 	case request.Method == "SUBSCRIBE":
-		s.respond(request.ID, nil, s.subscribe(names))
+		s.respond(request.ID, nil, s.subscribe(ctx, names))
 	default:
 		s.unsubscribe(mapList(names, func(name *string) string { return s.resolveStream(*name) })...)
 		s.respond(request.ID, nil, nil)
@@ -232,13 +233,14 @@ func (s *socket) resolveStream(name string) string {
 	}
 }
 
-func (s *socket) subscribe(names []string) error {
+func (s *socket) subscribe(ctx context.Context, names []string) error {
 	for _, name := range names {
 		switch name = s.resolveStream(name); {
 		case s.subscriptions[name] != nil:
 		case name == userStream:
-			s.streams.addSubscriberAfter(name, &s.subscriber, func() {})
-			s.subscriptions[name] = func() {}
+			if err := s.subscribeToUser(ctx, func() {}); err != nil {
+				return err
+			}
 		default:
 			release, err := s.subscribeToMarket(name, &s.subscriber)
 			if err != nil {
@@ -247,6 +249,18 @@ func (s *socket) subscribe(names []string) error {
 			s.subscriptions[name] = release
 		}
 	}
+	return nil
+}
+
+// subscribeToUser waits until the start has loaded the account's earlier blocks, whose events an earlier process may have sent.
+func (s *socket) subscribeToUser(ctx context.Context, sendFirst func()) error {
+	ctx, cancel := context.WithTimeout(ctx, s.options.RequestTimeout)
+	defer cancel()
+	if err := s.account.WaitUntilSettled(ctx); err != nil {
+		return err
+	}
+	s.streams.addSubscriberAfter(userStream, &s.subscriber, sendFirst)
+	s.subscriptions[userStream] = func() {}
 	return nil
 }
 

@@ -84,6 +84,22 @@ func (s *streams) hasSubscriber(stream string, candidate *subscriber) bool {
 	return found
 }
 
+func (s *streams) hasSubscribers(stream string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.subscribers[stream]) > 0
+}
+
+// disconnectSubscribers ends the sockets of stream, which has missed an event.
+func (s *streams) disconnectSubscribers(stream string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for target := range s.subscribers[stream] {
+		target.disconnect()
+	}
+	delete(s.subscribers, stream)
+}
+
 // publishEvents never blocks. Nothing may modify events afterwards.
 func (s *streams) publishEvents(stream string, events ...any) {
 	s.mutex.Lock()

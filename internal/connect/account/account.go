@@ -42,12 +42,16 @@ type Options struct {
 	Key       *ledger.PrivateKey
 	// Account is zero if Key trades for its own address.
 	Account ledger.Address
-	// CancelAfter is the period of the dead-man switch. Zero leaves the switch alone.
+	// CancelAfter is the period of the dead-man switch. With zero, a switch that would cancel the key's orders is removed once.
 	CancelAfter time.Duration
+	// HistoryNodes has a client of each single node, because their histories can differ in length.
+	HistoryNodes []*client.Client
 	// ObserveChanges and ObserveBalances receive what has become final, in order. They must not block or call the Account.
 	ObserveChanges  func([]Change)
 	ObserveBalances func([]api.Balance)
-	Logger          *slog.Logger
+	// ObserveGap is called if some changes will never reach ObserveChanges.
+	ObserveGap func()
+	Logger     *slog.Logger
 }
 
 // State is what an Account knows besides its Store.
@@ -72,7 +76,8 @@ type Account struct {
 	logger  *slog.Logger
 	nodes   *client.Client
 	trader  *client.Trader
-	// execute is executeOperations, except in tests.
+	// execute is executeOperations, and settle the trader's SettleTransaction, except in tests.
+	settle  func(context.Context, *client.UnconfirmedError) (*api.TransactionLookup, error)
 	execute func(context.Context, []protocol.Operation) (*api.TransactionLookup, error)
 	window  sequenceWindow
 	// Cancels have their own queue, because a transaction without orders needs no credit.
@@ -80,10 +85,11 @@ type Account struct {
 	// awaitedOrders has the OrderKey of each PlaceOrder in progress.
 	awaitedOrders sync.Map
 	// activity is sent for each sign of the bot. hasOrdered is set once the dead-man switch has an order to protect.
-	activity   wait.Signal
-	hasOrdered atomic.Bool
-	stop       context.CancelFunc
-	workers    sync.WaitGroup
+	activity      wait.Signal
+	hasOrdered    atomic.Bool
+	deadManSwitch switchState
+	stop          context.CancelFunc
+	workers       sync.WaitGroup
 
 	stateMutex sync.Mutex
 	state      wait.Value[State]
@@ -113,7 +119,7 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Accoun
 		a.trader.Close()
 		return nil, err
 	}
-	a.observeChanges, a.execute = options.ObserveChanges, a.executeOperations
+	a.observeChanges, a.execute, a.settle = options.ObserveChanges, a.executeOperations, a.trader.SettleTransaction
 	a.window.configure(a.trader.Network())
 	a.state.Store(State{Markets: markets.Items})
 	earlierOrders, earlierBound := a.ListLiveOrders(""), a.sequenceBound
@@ -148,7 +154,7 @@ func (a *Account) Close() error {
 	a.workers.Wait()
 	var err error
 	if state, _ := a.state.Load(); state.isFenced {
-		err = a.saveSequenceBound(a.window.unusedSequence.Load() + 1)
+		err = errors.Join(a.saveHadOrdered(a.hasOrdered.Load() || !state.isSettled), a.saveSequenceBound(a.window.unusedSequence.Load()+1))
 	}
 	return errors.Join(err, a.database.Close())
 }
@@ -192,9 +198,9 @@ func (a *Account) WaitUntilNodeCurrent(ctx context.Context) error {
 	return err
 }
 
-// WaitUntilCurrent waits until the store follows a current node.
-func (a *Account) WaitUntilCurrent(ctx context.Context) error {
-	_, err := a.waitForState(ctx, func(state *State) bool { return state.Balances != nil && state.isNodeCurrent() })
+// WaitUntilSettled waits until the store has every outcome of earlier processes. No later Change can have been reported by one of them.
+func (a *Account) WaitUntilSettled(ctx context.Context) error {
+	_, err := a.waitForState(ctx, func(state *State) bool { return state.isSettled })
 	return err
 }
 
@@ -206,7 +212,10 @@ func (a *Account) WaitUntilReady(ctx context.Context) error {
 
 // GetBalances returns final balances that reflect everything that the store had when the call began.
 func (a *Account) GetBalances(ctx context.Context) ([]api.Balance, error) {
-	start, _ := a.state.Load()
+	start, err := a.waitForState(ctx, func(state *State) bool { return state.isSettled })
+	if err != nil {
+		return nil, err
+	}
 	state, err := a.waitForState(ctx, func(state *State) bool {
 		return state.Balances != nil && state.balanceHeight >= start.changedHeight && state.isNodeCurrent()
 	})

@@ -29,6 +29,8 @@ func (s *Store) computeOrderID(clientID string) uint64 {
 	return orderIDMin + binary.BigEndian.Uint64(digest[:])%(orderIDBound-orderIDMin)
 }
 
+func isConnectorOrderID(id uint64) bool { return orderIDMin <= id && id < orderIDBound }
+
 func encodeOrderIDKey(orderID uint64) []byte { return encodeKey(prefixOrderID, "", orderID) }
 
 // readOrderByID returns the newest order with the result orderID of computeOrderID, in any market.

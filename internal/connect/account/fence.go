@@ -15,6 +15,8 @@ import (
 // settleEarlierProcess decides those of orders that an earlier process left pending. storedBound is from the last Close.
 func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, orders []Order) {
 	var bound, end, fenceHeight uint64
+	// isStoreComplete is set if the key is unused, or if the last process has closed this store.
+	var isStoreComplete bool
 	for (bound == 0 || end < bound) && ctx.Err() == nil {
 		consumedEnd, height, err := a.consumeSequences(ctx, bound)
 		if err != nil {
@@ -26,7 +28,7 @@ func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, 
 		}
 		// The first round is one no-op. No earlier process can have seen a later sequence number become final.
 		if end, fenceHeight = consumedEnd, height; bound == 0 {
-			bound = a.window.computeEarlierBound(end-1, storedBound)
+			bound, isStoreComplete = a.window.computeEarlierBound(end-1, storedBound), end-1 < max(storedBound, 1)
 		}
 	}
 	if ctx.Err() != nil {
@@ -45,6 +47,15 @@ func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, 
 	}
 	if err := a.rejectOrders(reasons); err != nil {
 		a.logger.Error("the orders of the previous run stay pending", "error", err)
+	}
+	for {
+		err := a.adoptEarlierSwitch(ctx, fenceHeight, isStoreComplete)
+		if err == nil {
+			break
+		} else if !wait.Sleep(ctx, retryDelay) {
+			return
+		}
+		a.logger.Warn("settling the previous run failed, and is repeated", "error", err)
 	}
 	a.updateState(func(state *State) { state.isSettled = true })
 }

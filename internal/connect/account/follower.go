@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // follower applies the final blocks of one subscription to the store.
@@ -163,11 +164,27 @@ func (a *Account) publishBalances(final *api.Balances) {
 		if final.Height < state.balanceHeight {
 			return
 		}
-		if !slices.Equal(final.Balances, state.Balances) {
-			a.options.ObserveBalances(final.Balances)
+		balances := addZeroBalances(final.Balances, state.Markets)
+		if !slices.Equal(balances, state.Balances) {
+			a.options.ObserveBalances(balances)
 		}
-		state.Balances, state.balanceHeight = final.Balances, final.Height
+		state.Balances, state.balanceHeight = balances, final.Height
 	})
+}
+
+// addZeroBalances adds each token of markets that balances lacks. A node omits a listed token whose balance is zero.
+func addZeroBalances(balances []api.Balance, markets []api.Market) []api.Balance {
+	balances, isListed := slices.Clone(balances), map[string]bool{}
+	for _, balance := range balances {
+		isListed[balance.Asset] = true
+	}
+	for _, market := range markets {
+		if !isListed[market.Token] {
+			zero := protocol.FormatAmount(0, protocol.CountDecimals(market.LotSize))
+			balances, isListed[market.Token] = append(balances, api.Balance{Asset: market.Token, Available: zero, Held: zero, Total: zero}), true
+		}
+	}
+	return balances
 }
 
 // followVenue keeps the markets current, and notes when a current node last answered.

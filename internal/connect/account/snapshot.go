@@ -35,7 +35,9 @@ func (s *snapshot) getBlock() ledger.BlockRef {
 func (a *Account) readSnapshot(ctx context.Context) (*snapshot, error) {
 	result, nodes := new(snapshot), a.nodes.WithMinHeight(a.getBlock().Height)
 	orders, err := client.CollectPages(math.MaxInt, func(request client.PageRequest) (*api.Page[api.Order], error) {
-		page, err := nodes.ListOrders(ctx, a.trader.Address(), client.OrderFilter{}, request)
+		page, err := readPageWithRetries(ctx, func() (*api.Page[api.Order], error) {
+			return nodes.ListOrders(ctx, a.trader.Address(), client.OrderFilter{}, request)
+		})
 		if err == nil {
 			result.AsOf = page.AsOf // The pages of the result are on one chain, so the finality of the last implies that of all.
 		}
@@ -56,18 +58,20 @@ type gap struct {
 }
 
 // readGap returns the records of a history list that are in g, oldest first. isComplete is false if older ones may be missing.
-func readGap[T any](g gap, getHeight func(*T) uint64, list func(client.PageRequest) (*api.Page[T], error)) (records []T, isComplete bool, err error) {
+func readGap[T any](
+	ctx context.Context, g gap, getHeight func(*T) uint64, list func(client.PageRequest) (*api.Page[T], error),
+) (records []T, isComplete bool, err error) {
 	for request, hasMore := (client.PageRequest{Limit: pageSize}), true; hasMore; {
-		page, err := list(request)
+		page, err := readPageWithRetries(ctx, func() (*api.Page[T], error) { return list(request) })
 		if err != nil {
 			return nil, false, err
 		}
 		coverage := cmp.Or(page.History, new(api.Coverage))
-		if slices.ContainsFunc(coverage.Missing, func(r api.HeightRange) bool { return r.To > g.afterHeight && r.From <= g.lastHeight }) {
+		if isRestoring(coverage, g) {
 			return nil, false, fmt.Errorf("the node is still restoring its history of blocks %d to %d", g.afterHeight+1, g.lastHeight)
 		}
 		request.Cursor, hasMore = page.NextCursor, page.NextCursor != ""
-		isComplete = !coverage.Pruned || coverage.RetainedFrom <= g.afterHeight+1
+		isComplete = isRetained(coverage, g.afterHeight)
 		for index := range page.Items {
 			switch height := getHeight(&page.Items[index]); {
 			case height <= g.afterHeight:
@@ -96,23 +100,25 @@ func (a *Account) applySnapshot(ctx context.Context, s *snapshot) error {
 		}
 	}
 	// A node with this height has the snapshot's block, and no other branch.
-	nodes, owner := a.nodes.WithMinHeight(s.Height+ledger.FinalityDepth), a.trader.Address()
-	fills, hasAllFills, err := readGap(missed, func(fill *api.Fill) uint64 { return fill.Height },
+	nodes, owner := a.SelectHistory(ctx, missed.afterHeight).WithMinHeight(s.Height+ledger.FinalityDepth), a.trader.Address()
+	fills, hasAllFills, err := readGap(ctx, missed, func(fill *api.Fill) uint64 { return fill.Height },
 		func(request client.PageRequest) (*api.Page[api.Fill], error) {
 			return nodes.ListFills(ctx, owner, request)
 		})
 	if err != nil {
 		return fmt.Errorf("read the fills: %w", err)
 	}
-	closedOrders, hasAllOrders, err := readGap(missed, func(order *api.Order) uint64 { return cmp.Or(order.Closed, new(api.Inclusion)).Height },
+	closedOrders, hasAllOrders, err := readGap(ctx, missed, func(order *api.Order) uint64 { return cmp.Or(order.Closed, new(api.Inclusion)).Height },
 		func(request client.PageRequest) (*api.Page[api.Order], error) {
 			return nodes.ListOrders(ctx, owner, client.OrderFilter{IsClosed: true}, request)
 		})
 	if err != nil {
 		return fmt.Errorf("read the closed orders: %w", err)
 	}
-	if missed.afterHeight > 0 && (!hasAllFills || !hasAllOrders) {
-		a.logger.Warn("the history lacks some fills or orders; a statement has all fills", "after_height", missed.afterHeight, "last_height", s.Height)
+	if isKeyUsed := missed.recordCountMax == reloadRecordCountMax; isKeyUsed && (!hasAllFills || !hasAllOrders) {
+		a.logger.Warn("the history lacks some fills or orders, whose client ids could execute again; a statement has all fills",
+			"after_height", missed.afterHeight, "last_height", s.Height)
+		a.options.ObserveGap()
 	}
 	a.updateState(func(state *State) { state.changedHeight = s.Height })
 	return a.applyHistory(s, closedOrders, fills, hasAllOrders)

@@ -28,6 +28,7 @@ const (
 const (
 	prefixMetadata      = 'm'
 	prefixSequenceBound = 's'
+	prefixHadOrdered    = 'h'
 	prefixOrder         = 'o' // market, order id: Order
 	prefixLiveOrder     = 'l' // market, order id: the order's key
 	prefixOrderByTime   = 't' // market, time, order id: the order's key
@@ -68,11 +69,15 @@ type Store struct {
 	metadata     metadata
 	liveOrders   map[OrderKey]Order
 	pendingCount int
+	// decidedMs is the greatest Order.CreatedMs that this process has saved for an order that is not pending.
+	decidedMs uint64
 	// orderSignals has a channel, which the order's next change closes, for each live order that a caller waits for.
 	orderSignals map[OrderKey]chan struct{}
 
 	// sequenceBound is that of the last saveSequenceBound before the store was opened, or 0.
 	sequenceBound uint64
+	// hadOrdered is that of the last saveHadOrdered before the store was opened.
+	hadOrdered bool
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -103,7 +108,8 @@ func openStore(fileSystem vfs.FS, directory string, account, key ledger.Address)
 func (s *Store) load() error {
 	_, metadataErr := readRecord(s.database, []byte{prefixMetadata}, &s.metadata)
 	_, boundErr := readRecord(s.database, []byte{prefixSequenceBound}, &s.sequenceBound)
-	if err := errors.Join(metadataErr, boundErr); err != nil {
+	_, flagErr := readRecord(s.database, []byte{prefixHadOrdered}, &s.hadOrdered)
+	if err := errors.Join(metadataErr, boundErr, flagErr); err != nil {
 		return err
 	}
 	if s.metadata.Version != storeVersion {
@@ -152,6 +158,8 @@ func (s *Store) setLiveOrder(order Order) {
 	}
 	if order.Status == StatusPending {
 		s.pendingCount++
+	} else {
+		s.decidedMs = max(s.decidedMs, order.CreatedMs)
 	}
 	if s.liveOrders[key] = order; !order.IsLive() {
 		delete(s.liveOrders, key)
@@ -167,6 +175,11 @@ func (s *Store) syncWrites() error { return s.database.LogData(nil, pebble.Sync)
 // saveSequenceBound records that the process signs no more, and that its sequence numbers are all below bound-1.
 func (s *Store) saveSequenceBound(bound uint64) error {
 	return s.database.Set([]byte{prefixSequenceBound}, fmt.Append(nil, bound), pebble.Sync)
+}
+
+// saveHadOrdered records whether the key may have open orders that lack their client ids. The next saveSequenceBound makes it durable.
+func (s *Store) saveHadOrdered(hadOrdered bool) error {
+	return s.database.Set([]byte{prefixHadOrdered}, fmt.Append(nil, hadOrdered), pebble.NoSync)
 }
 
 func (s *Store) getBlock() ledger.BlockRef {

@@ -170,8 +170,13 @@ func (s *Store) waitForOrder(ctx context.Context, key OrderKey, isAwaited func(*
 		s.mutex.Lock()
 		order, isLive := s.liveOrders[key]
 		if !isLive || isAwaited(&order) {
+			// With the mutex, no repetition of a rejected order can replace the record before it is read.
+			order, found, err := s.FindOrder(key)
 			s.mutex.Unlock()
-			break
+			if err != nil || !found || order.Status == StatusLost {
+				return order, errors.Join(ErrUnknownOutcome, err)
+			}
+			return order, nil
 		}
 		if s.orderSignals[key] == nil {
 			s.orderSignals[key] = make(chan struct{})
@@ -184,9 +189,27 @@ func (s *Store) waitForOrder(ctx context.Context, key OrderKey, isAwaited func(*
 			return order, ErrUnknownOutcome
 		}
 	}
-	order, found, err := s.FindOrder(key)
-	if err != nil || !found || order.Status == StatusLost {
-		return order, errors.Join(ErrUnknownOutcome, err)
+}
+
+// ListOrdersWithoutGaps is ListOrders, except that no order can later appear before the last one of its result. It waits for
+// the pending orders that would.
+func (s *Store) ListOrdersWithoutGaps(ctx context.Context, query Query) ([]Order, error) {
+	liveOrders := s.ListLiveOrders(query.Market)
+	orders, err := s.ListOrders(query)
+	if err != nil || len(orders) == 0 {
+		return orders, err
 	}
-	return order, nil
+	lastMs := orders[len(orders)-1].CreatedMs
+	earlier := slices.DeleteFunc(liveOrders, func(order Order) bool { return order.Status != StatusPending || order.CreatedMs > lastMs })
+	if len(earlier) == 0 {
+		return orders, nil
+	}
+	for _, pending := range earlier {
+		order, err := s.waitForOrder(ctx, pending.GetKey(), func(order *Order) bool { return order.Status != StatusPending })
+		if err != nil && order.Status != StatusLost {
+			return nil, err
+		}
+	}
+	query.ToMs = &lastMs
+	return s.ListOrders(query)
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -182,4 +185,78 @@ func TestLateRejectionSparesTheRepetitionOfItsOrder(t *testing.T) {
 
 	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 2}, []api.Order{newEvent(repeated.ID, api.OrderOpen, "0.0", 2)}, nil, nil))
 	require.Equal(t, 1, len(require.Value(store.ListOrders(Query{Market: testMarket, CountMax: 10}))))
+}
+
+func TestLookupNeverReturnsThePendingRepetitionOfARejectedOrder(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	ctx, cancel := context.WithCancel(t.Context())
+	key := OrderKey{testMarket, store.computeOrderID("a")}
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				order, err := store.waitForOrder(ctx, key, func(order *Order) bool { return order.Status != StatusPending })
+				if err == nil && order.Status == StatusPending {
+					t.Error("waitForOrder returned a pending order")
+					cancel()
+				}
+			}
+		})
+	}
+	for attemptIndex := 0; attemptIndex < 5000 && ctx.Err() == nil; attemptIndex++ {
+		order := require.Value(addOrder(store, "a"))
+		require.NoError(t, store.rejectOrders(map[attemptKey]api.Reason{order.getAttemptKey(): {}}))
+	}
+	cancel()
+	readers.Wait()
+}
+
+func TestListOfOrdersNeverPassesOneThatAppearsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, query := openTestStore(t, vfs.NewMem()), Query{Market: testMarket, FromMs: new(uint64), CountMax: 10}
+		pending := require.Value(addOrder(store, "a"))
+		require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 1}, []api.Order{newEvent(7, api.OrderOpen, "0.0", 1)}, nil, nil))
+		var orders []Order
+		listed := startCall(func() (err error) {
+			orders, err = store.ListOrdersWithoutGaps(t.Context(), query)
+			return err
+		})
+		synctest.Wait()
+		require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 2}, []api.Order{newEvent(pending.ID, api.OrderOpen, "0.0", 2)}, nil, nil))
+		require.NoError(t, <-listed)
+		require.Equal(t, 2, len(orders))
+
+		// The block of another program's order has an earlier time than the last listed order.
+		require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 3}, []api.Order{newEvent(8, api.OrderCancelled, "0.0", 3)}, nil, nil))
+		query.FromMs = &orders[1].CreatedMs
+		require.Equal(t, 2, len(require.Value(store.ListOrdersWithoutGaps(t.Context(), query))))
+	})
+}
+
+func TestSoldListedTokenHasAZeroBalance(t *testing.T) {
+	var published []api.Balance
+	a := &Account{options: Options{ObserveBalances: func(balances []api.Balance) { published = balances }}}
+	a.state.Store(State{Markets: []api.Market{{Token: "KAL"}, {Token: "GEM", LotSize: "0.01"}, {Token: "GEM", LotSize: "0.01"}}})
+	a.publishBalances(&api.Balances{Balances: []api.Balance{{Asset: "KAL", Total: "1"}}})
+	require.Equal(t, []api.Balance{{Asset: "KAL", Total: "1"}, {Asset: "GEM", Available: "0.00", Held: "0.00", Total: "0.00"}}, published)
+}
+
+func TestRefusedPageKeepsTheEarlierOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cursors []string
+		heights, _, err := readGap(t.Context(), gap{lastHeight: 9, recordCountMax: 10}, func(height *uint64) uint64 { return *height },
+			func(request client.PageRequest) (*api.Page[uint64], error) {
+				switch cursors = append(cursors, request.Cursor); len(cursors) {
+				case 1:
+					return &api.Page[uint64]{Items: []uint64{2}, NextCursor: "next"}, nil
+				case 2:
+					return nil, client.ErrUnavailable
+				default:
+					return &api.Page[uint64]{Items: []uint64{1}}, nil
+				}
+			})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{1, 2}, heights)
+		require.Equal(t, []string{"", "next", "next"}, cursors)
+	})
 }

@@ -18,7 +18,8 @@ import (
 type update struct {
 	batch    *pebble.Batch
 	metadata metadata
-	nowMs    uint64
+	// decidedMs is that of the Store.
+	nowMs, decidedMs uint64
 	// orders has the saved orders, oldest first.
 	orders  []Order
 	changes []Change
@@ -30,7 +31,7 @@ type update struct {
 func (s *Store) commitUpdate(modify func(*update) error) ([]Change, error) {
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
-	u := &update{batch: s.database.NewIndexedBatch(), metadata: s.metadata, nowMs: uint64(time.Now().UnixMilli())}
+	u := &update{batch: s.database.NewIndexedBatch(), metadata: s.metadata, decidedMs: s.decidedMs, nowMs: uint64(time.Now().UnixMilli())}
 	defer u.batch.Close()
 	if err := modify(u); err != nil {
 		return nil, err
@@ -106,7 +107,7 @@ func (u *update) saveOrder(order Order) {
 		u.deleteKeys(liveKey)
 		order.RetentionIndex = u.retainRecord(key)
 	}
-	if orderIDMin <= order.ID && order.ID < orderIDBound && order.Status != api.OrderRejected {
+	if isConnectorOrderID(order.ID) && order.Status != api.OrderRejected {
 		u.setValue(encodeOrderIDKey(order.ID), key)
 	}
 	u.setRecord(key, order)
@@ -245,6 +246,9 @@ func (u *update) acceptOrder(previous Order, event api.Order, fills []*api.Fill)
 		order.CreatedMs = event.Closed.TimestampMs
 	default:
 		order.CreatedMs = u.nowMs
+	}
+	if previous.CreatedMs == 0 { // A poller may have passed the time of every order that is decided.
+		order.CreatedMs = max(order.CreatedMs, u.decidedMs)
 	}
 	order.UpdatedMs = order.CreatedMs
 	u.changes = append(u.changes, Change{Kind: ChangeAccepted, Order: order})

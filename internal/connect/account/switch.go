@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -16,9 +21,20 @@ const (
 	intervalsPerPeriodMin = 2 * RenewalsPerPeriod
 )
 
+// switchState is what this process knows of the dead-man switch.
+//
+// Invariant: an order's transaction starts with the request for the switch, unless a final block has applied a recent one. Either way
+// the client.Trader adds protocol.Conditions.NeedsSwitch to the order.
+type switchState struct {
+	// deadlineMs is that of the last request that a final block has applied, or 0. activityMs is the time of the bot's last sign.
+	deadlineMs, activityMs atomic.Int64
+	// needsRemoval is set while the switch of an earlier run is set, although Options.CancelAfter is 0.
+	needsRemoval atomic.Bool
+}
+
 // RecordActivity notes a sign that the bot is running.
 func (a *Account) RecordActivity() {
-	if a.hasOrdered.Load() {
+	if a.deadManSwitch.activityMs.Store(time.Now().UnixMilli()); a.hasOrdered.Load() {
 		a.activity.Send()
 	}
 }
@@ -37,17 +53,102 @@ func (a *Account) checkSwitchPeriod(ctx context.Context) error {
 	return nil
 }
 
-// renewSwitch renews the dead-man switch after each sign of the bot, at most RenewalsPerPeriod times a period.
+// adoptEarlierSwitch takes over a switch that is set in the block at height or a later one, if it covers an order of the key.
+// The store must have that block. A connector without orders leaves the switch to the account's other programs. All connectors share one
+// range of ids, so an order without a client id counts as the key's unless isStoreComplete says that the store knows better.
+func (a *Account) adoptEarlierSwitch(ctx context.Context, height uint64, isStoreComplete bool) error {
+	controls, err := a.nodes.WithMinHeight(height).GetControls(ctx, a.trader.Address())
+	if err != nil {
+		return fmt.Errorf("read the dead-man switch: %w", err)
+	}
+	isSet := controls.CancelAllHeight != 0
+	a.deadManSwitch.needsRemoval.Store(isSet && a.options.CancelAfter == 0)
+	hasConnectorOrder := slices.ContainsFunc(a.ListLiveOrders(""), func(order Order) bool { return isConnectorOrderID(order.ID) })
+	if isSet && hasConnectorOrder && (!isStoreComplete || a.hadOrdered) {
+		a.hasOrdered.Store(true)
+	}
+	if a.hasOrdered.Load() && (a.deadManSwitch.needsRemoval.Load() || a.deadManSwitch.activityMs.Load() != 0) {
+		a.activity.Send()
+	}
+	return nil
+}
+
+// needsSwitchRequest reports whether the switch may differ from Options.CancelAfter when a new order reaches a block.
+func (a *Account) needsSwitchRequest() bool {
+	if period := a.options.CancelAfter; period > 0 {
+		return time.Until(time.UnixMilli(a.deadManSwitch.deadlineMs.Load())) < period/RenewalsPerPeriod
+	}
+	return a.deadManSwitch.needsRemoval.Load()
+}
+
+// executeWithSwitch sends operations behind the request that sets or removes the switch. The outcome lists only operations.
+func (a *Account) executeWithSwitch(ctx context.Context, operations []protocol.Operation) (outcome *api.TransactionLookup, isApplied bool, err error) {
+	period, startTime := a.options.CancelAfter, time.Now()
+	var expiry client.Expiry
+	if period > 0 {
+		if expiry, err = a.trader.ResolvePeriod(ctx, client.Period{Duration: period}); err != nil {
+			return nil, false, err
+		}
+	}
+	outcome, err = a.execute(ctx, slices.Concat([]protocol.Operation{expiry.NewSwitch()}, operations))
+	if outcome == nil || outcome.Inclusion == nil || len(outcome.Operations) != 1+len(operations) {
+		return outcome, false, err
+	}
+	if isApplied = outcome.Operations[0].Status != api.OperationRejected; isApplied {
+		a.deadManSwitch.deadlineMs.Store(startTime.Add(period).UnixMilli())
+		a.deadManSwitch.needsRemoval.Store(false)
+	}
+	outcome.Operations = outcome.Operations[1:]
+	return outcome, isApplied, err
+}
+
+// executeCoveredOrders sends operations that place orders, and keeps the invariant of switchState.
+func (a *Account) executeCoveredOrders(ctx context.Context, operations []protocol.Operation) (outcome *api.TransactionLookup, err error) {
+	if a.needsSwitchRequest() {
+		outcome, _, err = a.executeWithSwitch(ctx, operations)
+	} else {
+		outcome, err = a.execute(ctx, operations)
+	}
+	if outcome != nil && slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
+		return operation.Reason != nil && operation.Reason.Code == protocol.ReasonSwitchNotSet.String()
+	}) {
+		a.deadManSwitch.deadlineMs.Store(0) // Another program may have removed it.
+	}
+	// Before protocol.ConditionsRulesVersion, a delayed order rests although its switch has fired.
+	if outcome != nil && a.needsSwitchRequest() && slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
+		return operation.Status != api.OperationRejected
+	}) {
+		a.activity.Send()
+	}
+	return outcome, err
+}
+
+// renewSwitch renews the dead-man switch after each sign of the bot, at most RenewalsPerPeriod times a period. Without a period,
+// it removes the switch of an earlier run.
 func (a *Account) renewSwitch(ctx context.Context) {
 	period := a.options.CancelAfter
-	for period > 0 && a.activity.Receive(ctx) && a.waitUntilFenced(ctx) == nil {
-		// The client goes on delivering a renewal after its call has timed out.
-		renewalCtx, cancel := context.WithTimeout(ctx, period/RenewalsPerPeriod)
-		_, err := a.trader.CancelAllAfterPeriod(renewalCtx, client.Period{Duration: period})
-		if _, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); err != nil && !isUnconfirmed && ctx.Err() == nil {
-			a.logger.Warn("renewing the dead-man switch failed", "error", err)
+	for a.activity.Receive(ctx) && a.waitUntilFenced(ctx) == nil {
+		if period > 0 {
+			a.workers.Go(func() { a.requestSwitch(ctx, period) })
+			wait.Sleep(ctx, period/RenewalsPerPeriod)
+		} else if a.needsSwitchRequest() {
+			a.requestSwitch(ctx, time.Minute)
+			wait.Sleep(ctx, retryDelay)
 		}
-		<-renewalCtx.Done()
-		cancel()
+	}
+}
+
+// requestSwitch makes renewSwitch repeat a failed request, unless the bot has been inactive for timeout.
+// The client goes on delivering a request after its call has timed out.
+func (a *Account) requestSwitch(ctx context.Context, timeout time.Duration) {
+	requestCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	outcome, isApplied, err := a.executeWithSwitch(requestCtx, nil)
+	if _, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isApplied || isUnconfirmed || ctx.Err() != nil {
+		return
+	}
+	a.logger.Warn("updating the dead-man switch failed", "error", err)
+	if isUnsentRemoval := outcome == nil && a.options.CancelAfter == 0; isUnsentRemoval || time.Since(time.UnixMilli(a.deadManSwitch.activityMs.Load())) < timeout {
+		a.activity.Send()
 	}
 }

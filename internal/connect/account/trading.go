@@ -12,18 +12,23 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
-	transactionOperationsMax = 512
-	transactionBurst         = 16
+	transactionBurst = 16
+
+	// settlementTimeout bounds how long a cancel of all orders waits for a starting store, so that its answer lists them.
+	settlementTimeout = 2 * time.Second
 
 	reasonStopInherited = "stop_inherited"
 )
 
 // ErrOrderNotOpen means that a cancel found its order closed.
 var ErrOrderNotOpen = errors.New("the order is not open")
+
+var errRequestExpired = errors.New("the request timed out before its order could be signed")
 
 // RejectedError means that an operation has had no effect and never will.
 type RejectedError struct{ api.Reason }
@@ -35,6 +40,8 @@ type request struct {
 	operation protocol.Operation
 	// placedKey is the pending order that operation places, or zero.
 	placedKey attemptKey
+	// deadline, unless zero, is when the order's caller stops waiting. The order is not signed after it.
+	deadline time.Time
 	// done is closed once a final block at height has applied the operation, or err is set.
 	done   chan struct{}
 	height uint64
@@ -50,8 +57,10 @@ func (r *request) wait(ctx context.Context) error {
 	}
 }
 
-func enqueueRequest(queue chan<- *request, operation protocol.Operation, placedKey attemptKey) (*request, error) {
-	queued := &request{operation: operation, placedKey: placedKey, done: make(chan struct{})}
+func (r *request) isExpired() bool { return !r.deadline.IsZero() && time.Now().After(r.deadline) }
+
+func enqueueRequest(queue chan<- *request, queued *request) (*request, error) {
+	queued.done = make(chan struct{})
 	select {
 	case queue <- queued:
 		return queued, nil
@@ -71,7 +80,7 @@ func (a *Account) sendRequests(ctx context.Context, queue chan *request) {
 		case <-ctx.Done():
 			return
 		}
-		for len(queue) > 0 && len(requests) < transactionOperationsMax {
+		for len(queue) > 0 && len(requests) < a.window.operationsMax {
 			requests = append(requests, <-queue)
 		}
 		var err error
@@ -91,20 +100,47 @@ func (a *Account) executeRequests(ctx context.Context, requests []*request) {
 	for index, r := range requests {
 		operations[index] = r.operation
 	}
-	outcome, err := a.execute(ctx, operations)
+	execute := a.execute
+	if requests[0].placedKey != (attemptKey{}) {
+		execute = a.executeCoveredOrders
+	}
+	var outcome *api.TransactionLookup
+	err := errRequestExpired
+	for !slices.ContainsFunc(requests, (*request).isExpired) {
+		if outcome, err = execute(ctx, operations); !errors.Is(err, errWindowFull) {
+			break
+		}
+		if advanceErr := a.advanceWindow(ctx); advanceErr != nil {
+			err = advanceErr
+			break
+		}
+	}
+	// Only a settlement decides an order that never executes, and the lists of orders wait for that.
+	for isUnsettled(outcome, err) && slices.ContainsFunc(requests, a.isOrderPending) && wait.Sleep(ctx, retryDelay) {
+		unconfirmed, _ := errors.AsType[*client.UnconfirmedError](err)
+		if outcome, err = a.settle(ctx, unconfirmed); outcome != nil && len(outcome.Operations) == 1+len(requests) {
+			outcome.Operations = outcome.Operations[1:] // The request for the dead-man switch
+		}
+	}
 	a.resolveRequests(ctx, requests, outcome, err)
+}
+
+func isUnsettled(outcome *api.TransactionLookup, err error) bool {
+	_, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err)
+	return outcome == nil && isUnconfirmed
+}
+
+func (a *Account) isOrderPending(r *request) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	order := a.liveOrders[r.placedKey.OrderKey]
+	return order.Status == StatusPending && order.getAttemptKey() == r.placedKey
 }
 
 func (a *Account) executeOperations(ctx context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
 	outcome, err := a.trader.Execute(ctx, operations...)
-	for errors.Is(err, errWindowFull) {
-		if err := a.advanceWindow(ctx); err != nil {
-			return nil, err
-		}
-		outcome, err = a.trader.Execute(ctx, operations...)
-	}
 	if unconfirmed, isUnconfirmed := errors.AsType[*client.UnconfirmedError](err); isUnconfirmed && ctx.Err() == nil {
-		return a.trader.SettleTransaction(ctx, unconfirmed)
+		return a.settle(ctx, unconfirmed)
 	}
 	return outcome, err
 }
@@ -184,8 +220,10 @@ func (a *Account) PlaceOrder(ctx context.Context, placement Placement) (Order, e
 	if placement.Replaced != nil {
 		operation = protocol.ReplaceOrder{ID: placement.Replaced.ID, Order: placement.Operation}
 	}
-	if _, err := enqueueRequest(a.orderQueue, operation, order.getAttemptKey()); err != nil {
-		a.resolveRequests(ctx, []*request{{placedKey: order.getAttemptKey(), done: make(chan struct{})}}, nil, err)
+	queued := &request{operation: operation, placedKey: order.getAttemptKey()}
+	queued.deadline, _ = ctx.Deadline()
+	if _, err := enqueueRequest(a.orderQueue, queued); err != nil {
+		a.resolveRequests(ctx, []*request{queued}, nil, err)
 	}
 	if order, err = a.WaitUntilDecided(ctx, order.GetKey()); err == nil && order.Status == api.OrderRejected {
 		err = &RejectedError{*order.Reason}
@@ -235,16 +273,17 @@ func (a *Account) WaitForAbandonedOrders(ctx context.Context, market string) err
 	return nil
 }
 
-// CancelOrder returns the order once a final block has cancelled it. If it has closed otherwise, the error is ErrOrderNotOpen.
+// CancelOrder returns the order once a final block has applied this cancel. If it has closed otherwise, the error is ErrOrderNotOpen.
 func (a *Account) CancelOrder(ctx context.Context, order Order) (Order, error) {
 	if !order.IsLive() {
 		return order, ErrOrderNotOpen
 	}
-	if err := a.cancelOrders(ctx, []Order{order}); err != nil {
+	isApplied, err := a.cancelOrders(ctx, []Order{order})
+	if err != nil {
 		return order, err
 	}
-	order, err := a.WaitUntilClosed(ctx, order.GetKey())
-	if err == nil && order.Status != api.OrderCancelled {
+	order, err = a.WaitUntilClosed(ctx, order.GetKey())
+	if err == nil && (!isApplied || order.Status != api.OrderCancelled) {
 		err = ErrOrderNotOpen
 	}
 	return order, err
@@ -261,48 +300,56 @@ func isOrderUnknown(err error) bool {
 	return isRejected && rejected.Code == protocol.ReasonUnknownOrder.String()
 }
 
-// cancelOrders returns nil once each of orders is closed in a final block, which the store may not have yet.
-func (a *Account) cancelOrders(ctx context.Context, orders []Order) (err error) {
+// cancelOrders returns no error once each of orders is closed in a final block, which the store may not have yet.
+// isApplied is false if something else has closed them all.
+func (a *Account) cancelOrders(ctx context.Context, orders []Order) (isApplied bool, err error) {
 	if err := a.waitUntilFenced(ctx); err != nil {
-		return err
+		return false, err
 	}
 	requests := make([]*request, len(orders))
 	for index, order := range orders {
-		if requests[index], err = enqueueRequest(a.cancelQueue, protocol.CancelOrder{ID: order.ID}, attemptKey{}); err != nil {
-			return err
+		if requests[index], err = enqueueRequest(a.cancelQueue, &request{operation: protocol.CancelOrder{ID: order.ID}}); err != nil {
+			return false, err
 		}
 	}
 	var overtaken []Order
 	for index, r := range requests {
-		if err := r.wait(ctx); !isOrderUnknown(err) && err != nil {
-			return err
-		} else if err != nil && orders[index].Status == StatusPending {
+		switch err := r.wait(ctx); {
+		case err == nil:
+			isApplied = true
+		case !isOrderUnknown(err):
+			return false, err
+		case orders[index].Status == StatusPending:
 			overtaken = append(overtaken, orders[index])
 		}
 	}
-	return a.cancelOvertakenOrders(ctx, overtaken)
+	isRepetitionApplied, err := a.cancelOvertakenOrders(ctx, overtaken)
+	return isApplied || isRepetitionApplied, err
 }
 
 // cancelOvertakenOrders cancels those of orders that are open once they are decided. A cancel can reach a block before its pending order.
-func (a *Account) cancelOvertakenOrders(ctx context.Context, orders []Order) (err error) {
+func (a *Account) cancelOvertakenOrders(ctx context.Context, orders []Order) (isApplied bool, err error) {
 	for index := range orders {
 		if orders[index], err = a.WaitUntilDecided(ctx, orders[index].GetKey()); err != nil {
-			return err
+			return false, err
 		}
 	}
 	if orders = slices.DeleteFunc(orders, func(order Order) bool { return !order.IsLive() }); len(orders) == 0 {
-		return nil
+		return false, nil
 	}
 	return a.cancelOrders(ctx, orders)
 }
 
-// CancelAll closes the account's orders in market, pending ones included, and returns those that it knew and that are now cancelled.
+// CancelAll closes the account's orders in market, pending ones included, and returns those that it knew and that a cancel has closed.
 func (a *Account) CancelAll(ctx context.Context, market *api.Market) ([]Order, error) {
 	if err := a.waitUntilFenced(ctx); err != nil {
 		return nil, err
 	}
+	settlementCtx, cancel := context.WithTimeout(ctx, settlementTimeout)
+	defer cancel()
+	settlementErr := a.WaitUntilSettled(settlementCtx)
 	orders := a.ListLiveOrders(market.Symbol)
-	queued, err := enqueueRequest(a.cancelQueue, protocol.CancelAll{Market: protocol.MarketID(market.ID)}, attemptKey{})
+	queued, err := enqueueRequest(a.cancelQueue, &request{operation: protocol.CancelAll{Market: protocol.MarketID(market.ID)}})
 	if err == nil {
 		err = queued.wait(ctx)
 	}
@@ -314,13 +361,15 @@ func (a *Account) CancelAll(ctx context.Context, market *api.Market) ([]Order, e
 		return nil, ErrUnknownOutcome
 	}
 	pending := slices.DeleteFunc(slices.Clone(orders), func(order Order) bool { return order.Status != StatusPending })
-	if err := a.cancelOvertakenOrders(ctx, pending); err != nil {
-		return nil, errors.Join(ErrUnknownOutcome, err)
+	if _, err := a.cancelOvertakenOrders(ctx, pending); err != nil || settlementErr != nil {
+		return nil, errors.Join(ErrUnknownOutcome, err, settlementErr)
 	}
 	for index := range orders {
 		if orders[index], err = a.WaitUntilClosed(ctx, orders[index].GetKey()); err != nil {
 			return nil, err
 		}
 	}
-	return slices.DeleteFunc(orders, func(order Order) bool { return order.Status != api.OrderCancelled }), nil
+	return slices.DeleteFunc(orders, func(order Order) bool {
+		return order.Status != api.OrderCancelled || order.Reason == nil || order.Reason.Code != protocol.ReasonCancelled.String()
+	}), nil
 }

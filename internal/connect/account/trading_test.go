@@ -3,6 +3,7 @@ package account
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,9 @@ func startScriptedAccount(t *testing.T, fileSystem vfs.FS) (*Account, <-chan *se
 			}
 		}
 		return &api.TransactionLookup{Inclusion: &api.Inclusion{Height: sent.height}, Operations: []api.OperationOutcome{outcome}}, nil
+	}
+	a.settle = func(_ context.Context, unconfirmed *client.UnconfirmedError) (*api.TransactionLookup, error) {
+		return nil, unconfirmed
 	}
 	a.workers.Go(func() { a.sendRequests(t.Context(), a.orderQueue) })
 	a.workers.Go(func() { a.sendRequests(t.Context(), a.cancelQueue) })
@@ -131,5 +135,55 @@ func TestRepetitionDoesNotMeetTheRejectionEventOfItsPredecessor(t *testing.T) {
 		require.Equal(t, true, errors.Is(a.CheckClientID(t.Context(), "a"), ErrDuplicateClientID))
 		a.updateState(func(state *State) { state.appliedHeight = 5 })
 		require.ErrorContains(t, <-placed, "would_trade")
+	})
+}
+
+func TestFailedSettlementIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, transactions := startScriptedAccount(t, vfs.NewMem())
+		a.settle = func(context.Context, *client.UnconfirmedError) (*api.TransactionLookup, error) {
+			return nil, &client.RefusedError{Code: ledger.SubmitSequenceConsumed}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		placed := startOrder(ctx, a)
+		(<-transactions).result <- &client.UnconfirmedError{Cause: client.ErrUnavailable}
+		require.ErrorContains(t, <-placed, ReasonNotExecuted)
+	})
+}
+
+func TestOrderIsNotSignedAfterItsRequestHasTimedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, _ := startScriptedAccount(t, vfs.NewMem())
+		a.execute = func(context.Context, []protocol.Operation) (*api.TransactionLookup, error) {
+			t.Error("the order was sent")
+			return nil, client.ErrOverloaded
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), -time.Second)
+		defer cancel()
+		require.Equal(t, true, <-startOrder(ctx, a) != nil)
+		require.Equal(t, ReasonNotExecuted, require.Value(a.WaitUntilDecided(t.Context(), OrderKey{testMarket, a.computeOrderID("a")})).Reason.Code)
+	})
+}
+
+func TestTransactionOnAnEVMChainFitsANewAccountsFeeWindow(t *testing.T) {
+	const gatewayWindowSize, requestCount = 64, 200
+	synctest.Test(t, func(t *testing.T) {
+		a := &Account{Store: openTestStore(t, vfs.NewMem()), cancelQueue: make(chan *request, requestCount)}
+		a.window.configure(&api.Network{ChainID: ledger.FormatEVMChainID(1337, ledger.Address{1})})
+		var sentCount atomic.Int64
+		a.execute = func(_ context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
+			if sentCount.Add(int64(len(operations))); len(operations) >= gatewayWindowSize {
+				t.Errorf("a transaction has %d operations, expected fewer than %d", len(operations), gatewayWindowSize)
+			}
+			return nil, client.ErrOverloaded
+		}
+		for range requestCount {
+			require.Value(enqueueRequest(a.cancelQueue, &request{operation: protocol.CancelOrder{}}))
+		}
+		a.workers.Go(func() { a.sendRequests(t.Context(), a.cancelQueue) })
+		t.Cleanup(a.workers.Wait)
+		synctest.Wait()
+		require.Equal(t, requestCount, sentCount.Load())
 	})
 }

@@ -19,6 +19,8 @@ const (
 	// No release may lower a window's size, because an earlier process may have filled it. No-ops cost gas on an EVM chain.
 	windowSize    = 1024
 	evmWindowSize = 32
+	// A gateway never relays a transaction with more than 64 fees for a new account. One operation may be the dead-man switch.
+	transactionOperationsMax, evmTransactionOperationsMax = 512, 63
 	// transactionsPerSecondMax makes a request wait for at most 2 ms.
 	transactionsPerSecondMax = 500
 	// Each of queueCount queues fills at most its part of the window in finalityIntervalCount block intervals.
@@ -34,6 +36,8 @@ var errWindowFull = errors.New("the order's sequence number is too far above the
 // that an unreachable node may hold.
 type sequenceWindow struct {
 	size uint64
+	// operationsMax bounds the requests of one transaction.
+	operationsMax int
 	// Above transactionRate, the requests of a queue share transactions.
 	transactionRate rate.Limit
 	// The sequence numbers below firstSequence were final before the first request. None from unusedSequence on has been signed.
@@ -42,8 +46,8 @@ type sequenceWindow struct {
 }
 
 func (w *sequenceWindow) configure(network *api.Network) {
-	if w.size = windowSize; network.ChainID.IsEVM() {
-		w.size = evmWindowSize
+	if w.size, w.operationsMax = windowSize, transactionOperationsMax; network.ChainID.IsEVM() {
+		w.size, w.operationsMax = evmWindowSize, evmTransactionOperationsMax
 	}
 	interval := time.Duration(network.BlockIntervalMs) * time.Millisecond
 	w.transactionRate = min(transactionsPerSecondMax, rate.Every(queueCount*finalityIntervalCount*interval/time.Duration(w.size)))

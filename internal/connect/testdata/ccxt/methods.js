@@ -56,7 +56,7 @@ assertFields(await exchange.fetchOrder(bid.id, SYMBOL), { status: "canceled" });
 assert.deepEqual((await exchange.fetchOpenOrders()).map((order) => [order.id, order.price]), [[edited.id, 3.6]]);
 assertFields(await exchange.cancelOrder(edited.id, SYMBOL), { status: "canceled", amount: 3 });
 
-// Freqtrade passes a price with a market order.
+// The module drops the price of a market order, which CCXT would turn into a cost.
 const taken = await exchange.createOrder(SYMBOL, "market", "buy", 2, 4.1);
 assertFields(taken, { status: "closed", filled: 2, cost: 8.2, average: 4.1, fee: { currency: "KAL", cost: 0.004 } });
 const [orders, [fill], balance, [trade], [candle]] = await watched;
