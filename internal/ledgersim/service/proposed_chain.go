@@ -32,6 +32,7 @@ func (m stateMachine) LoadChain(tail []*raftpb.Entry) (consensus.Chain, error) {
 	}
 	chain := m.describeChain(tip)
 	if !m.directory.HasEntry(datadir.DevelopmentFileName) { // A devnet starts its nodes only after its ledger.
+		chain.ExpectsCustody = len(m.genesis.PriorityAccounts) > 0 || m.config.Witness != ledger.Address{}
 		chain.Custody, err = m.loadCustody()
 	}
 	return chain, err

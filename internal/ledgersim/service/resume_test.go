@@ -15,6 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -242,5 +243,19 @@ func TestOnlyThePriorityAccountThatSentLastReports(t *testing.T) {
 		l.config.Witness = l.keys[0].Address()
 		l.startProducer()
 		require.Equal(t, len(l.keys), len(l.fetchStatus().MissingKeys))
+	})
+}
+
+func TestReplicasWithAPriorityAccountButNoSignersDoNotResumeByThemselves(t *testing.T) {
+	genesis, _ := ledgertest.NewGenesis(1)
+	directory := t.TempDir()
+	// The first start is permitted on another machine, so this directory could be a copy from before the launch.
+	require.NoError(t, service.Init(directory, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey(), WatermarkDirectory: t.TempDir()}))
+	set := ledgertest.NewReplicaSet(t, directory, 3, service.Config{IsManual: true})
+	set.Start(0, 1, 2)
+	waittest.WaitUntil(t, "the replica waits for the nodes or an operator", func() bool {
+		status := require.Value(set.Servers[0].Client.GetReplicaStatus(t.Context()))
+		require.Equal(t, false, status.IsServing)
+		return strings.Contains(status.Waiting, "may be older than the launch")
 	})
 }

@@ -147,7 +147,7 @@ func (s *Storage) checkHead(answers survey, newest []Status) error {
 		if err != nil {
 			return err
 		}
-		chain.Custody = nil
+		chain.waiveReports()
 		s.proposals.openProposal(&proposal{last: own.Last, chain: chain}, s.config.GetTime())
 	}
 	_, err := s.countEvidence(answers)

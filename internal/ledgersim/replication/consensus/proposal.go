@@ -189,6 +189,9 @@ func (s *proposalSlot) decideProposal(now time.Time, objectionWindow time.Durati
 	switch progress := open.getProgress(); {
 	case progress.Objection != nil:
 		return 0, progress.Objection
+	case open.chain.ExpectsCustody && open.chain.Custody == nil:
+		return 0, fmt.Errorf("custody has no signers at block %d, so the directories may be older than the launch; start the nodes if the "+
+			"exchange was launched, and otherwise run kaldera ledger recover --without-nodes here", progress.Head.Height)
 	case progress.SupportWeight < progress.Threshold:
 		return 0, fmt.Errorf("signers of weight %d have confirmed block %d, expected %d; start their nodes, or if they cannot report, "+
 			"run kaldera ledger recover --without-nodes here", progress.SupportWeight, progress.Head.Height, progress.Threshold)

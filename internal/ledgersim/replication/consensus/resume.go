@@ -176,9 +176,10 @@ func (s *Storage) buildProposal(answers survey, waivers Waivers) (*proposal, err
 		return nil, err
 	}
 	if waivers.Reports {
-		proposed.chain.Custody = nil
+		proposed.chain.waiveReports()
 	}
 	if proposed.chain.Custody != nil || slices.ContainsFunc(answers.statuses, func(status Status) bool { return status.Recovery.Last == own.Last }) {
+		proposed.chain.ExpectsCustody = false // Without Custody, the operator has stated that the directory is the newest.
 		return proposed, nil
 	}
 	// No signer can report, so the disks are the only evidence, and one of them may be old.

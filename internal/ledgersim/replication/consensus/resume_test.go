@@ -616,3 +616,27 @@ func TestSignersWithoutHeadersCountOnlyOnceEverySeatHasReportedAndOneSupports(t 
 	c.expectNextBlock(0)
 	c.expectFinalBlock(final)
 }
+
+func TestBackupsFromBeforeTheLaunchWaitForAnObjectionOrAnOperator(t *testing.T) {
+	c := newSignedCluster(t, 3)
+	c.restoreBackups(c.replicas...)
+	c.custody, c.expectsCustody = nil, true
+	c.setReachableSigners(0)
+	c.expectStall("may be older than the launch")
+	c.setReachableSigners(1)
+	c.expectStallOfRunning("lacks published blocks")
+}
+
+func TestLedgerBeforeItsLaunchResumesAfterARecovery(t *testing.T) {
+	for _, waivers := range []consensus.Waivers{{}, {Reports: true}} {
+		c := newSignedCluster(t, 3)
+		c.cutAllPower()
+		c.custody, c.expectsCustody = nil, true
+		c.setReachableSigners(0)
+		c.expectStall("may be older than the launch")
+		c.killAll()
+		c.recoverReplicas(waivers, c.replicas...)
+		c.startAll()
+		c.expectNextBlock(int(consensus.DefaultObjectionWindow.Milliseconds()))
+	}
+}

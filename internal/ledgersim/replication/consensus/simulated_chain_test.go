@@ -76,5 +76,5 @@ func (p *process) LoadChain(tail []*raftpb.Entry) (consensus.Chain, error) {
 		head = head.applyCommand(entry.Data)
 	}
 	findHash := func(height uint64) (ledger.Hash, error) { return head.findAncestor(height).Hash, nil }
-	return consensus.Chain{Head: head.Block, FindHash: findHash, Custody: p.custody}, nil
+	return consensus.Chain{Head: head.Block, FindHash: findHash, Custody: p.custody, ExpectsCustody: p.expectsCustody}, nil
 }

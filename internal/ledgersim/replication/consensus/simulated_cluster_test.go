@@ -80,6 +80,7 @@ type cluster struct {
 	lastPublisher   *replica
 	publishedHashes map[ledger.Hash]bool
 	custody         *ledger.Account
+	expectsCustody  bool
 	signers         []*signer
 	savedReports    []consensus.Report
 	// isLossAccepted is set once an operator has waived evidence.
