@@ -10,4 +10,4 @@
 
 **Cost:** The launch accepts about 12 s instead of 30 s. An exchange that already runs on a slower chain must vote for a higher `lag_blocks_max`; that was not run.
 
-**Test:** `TestLaunchRefusesAFinalityDelayThatMakesEverySignerLag`.
+**Test:** `TestLaunchRefusesAFinalityDelayThatMakesEverySignerLag`. The original script now ends at the refusal, so a copy ran five operators at the bound of four heights, with 2 and with 3 blocks a height. All were healthy, the set rotated, and six withdrawals were paid.
