@@ -36,6 +36,8 @@ const (
 	launchBlocksPerHeight = 2
 	// launchStepDelay lets the relays act between two heights.
 	launchStepDelay = 400 * time.Millisecond
+	// clockLeadMax leaves an order half of the 24 s until its deadline.
+	clockLeadMax = 12 * time.Second
 	// launchHeightsMax only ends a wait that would hang.
 	launchHeightsMax = 600
 	// heightsPerReorg is odd and prime, so the reorgs meet every phase of a payout.
@@ -56,6 +58,8 @@ type launch struct {
 	isStopped [nodeCount]bool
 	// Unless followsClock is set, each block follows its parent by a second, so the launch measures the same chain on a busy machine.
 	followsClock bool
+	// placesOrders keeps the chain near the clock, from which a client counts the deadline of an order. A block adds at least a second.
+	placesOrders bool
 	stepCount    int
 	fundedPaths  map[string]bool
 
@@ -70,7 +74,7 @@ func startLaunch(t *testing.T, gethCount int, modifiers ...func(*core.Genesis)) 
 		t: t, host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(250), rand.IntN(250)), directory: t.TempDir(), honestCount: gethCount, fundedPaths: map[string]bool{},
 	}
 	modifiers = append([]func(*core.Genesis){func(genesis *core.Genesis) {
-		genesis.Config.ChainID, genesis.Timestamp = big.NewInt(launchChainNumber), uint64(time.Now().Unix())
+		genesis.Config.ChainID, genesis.Timestamp = big.NewInt(launchChainNumber), uint64(time.Now().Add(-2*time.Minute).Unix())
 	}}, modifiers...)
 	var shared *core.Genesis
 	var endpoints []string
@@ -93,6 +97,8 @@ func startLaunch(t *testing.T, gethCount int, modifiers ...func(*core.Genesis)) 
 	first.MineEmptyBlocks(11)
 	l.spreadChain(first)
 	l.openShell()
+	// The blocks are stepped manually, and start behind the clock. A deriver runs in the background.
+	l.runScript(`kaldera-evm() { if [ $1 = run ] && [ $BASHPID != $$ ]; then exec kaldera-evm "$@" --block-age-max 0; fi; command kaldera-evm "$@"; }`)
 	l.runScript(fmt.Sprintf("ENDPOINTS=(%s); export KALDERA_EVM_WS=%s KALDERA_EVM_RPC=http://127.0.0.1:8540 KALDERA_NODE=http://127.0.0.1:8700; COIN_TOKEN=%s USD_TOKEN=%s",
 		strings.Join(endpoints, " "), endpoints[0], l.coins[0].Token, l.coins[1].Token))
 	return l
@@ -242,6 +248,9 @@ func (l *launch) produceHeight() {
 	l.t.Helper()
 	l.stepCount++
 	builder := l.geths[l.stepCount%l.honestCount]
+	if l.placesOrders {
+		time.Sleep(time.Until(time.Unix(int64(builder.Head().Time), 0)) - clockLeadMax)
+	}
 	height := builder.Head().Number.Uint64()/launchBlocksPerHeight + 1
 	if l.stepCount%heightsPerReorg == 0 {
 		require.NoError(l.t, builder.RemoveBlocks(l.t.Context(), builder.CountUnfinalized()))

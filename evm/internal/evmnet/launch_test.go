@@ -22,7 +22,7 @@ import (
 
 const processFunctions = `
 stop() { for name in "$@"; do kill -9 $(cat $name/pid); wait $(cat $name/pid) || true; done; }
-start_deriver() { kaldera-evm run --block-age-max 0 --dir deriver$1 --rpc ${ENDPOINTS[${2:-$1}]} --listen 127.0.0.1:860$1 --owner ${OWNERS[$1]} 2>> deriver$1/log & echo $! > deriver$1/pid; }
+start_deriver() { kaldera-evm run --dir deriver$1 --rpc ${ENDPOINTS[${2:-$1}]} --listen 127.0.0.1:860$1 --owner ${OWNERS[$1]} 2>> deriver$1/log & echo $! > deriver$1/pid; }
 start_node() { kaldera node run --dir node$1 2>> node$1/log & echo $! > node$1/pid; }`
 
 // loadUSD reads the token in the state of the first geth.
@@ -80,7 +80,7 @@ func TestOperatorsWithSeparateGethsLaunchAndAgree(t *testing.T) {
 	t.Parallel()
 	l := startLaunch(t, nodeCount)
 	l.followPage(0, 4)
-	l.followsClock = true
+	l.followsClock, l.placesOrders = true, true
 	l.followPage(4, 5)
 	trader := l.loadAddress("trader/wallet.key")
 	require.Equal(t, 60*usd, l.loadUSD(trader))
@@ -92,6 +92,7 @@ func TestOperatorsWithSeparateGethsLaunchAndAgree(t *testing.T) {
 		kaldera trade-key new --key bot/key.json --account %s
 		kaldera trade-key grant $(kaldera key show --key bot/key.json --grant-id) --expires-in 1d --key trader/wallet.key --wait included
 		kaldera order buy 10 KAL/USD --price 1 --key bot/key.json --node http://127.0.0.1:8702 --wait included`, trader))
+	l.placesOrders = false
 	first := l.geths[0]
 	payer := first.NewWallet(2)
 	first.MineCall(payer, l.coins[1].Token, l.coins[1].EncodeMint(payer.Address, 100*usd))
