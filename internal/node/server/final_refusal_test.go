@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -37,5 +38,37 @@ func TestHaltedNodeResendsATransactionThatIsRepeatedOnAStream(t *testing.T) {
 		s.submit(0, signed)
 		time.Sleep(ledgerRoundTrip / 2)
 		require.Equal(t, api.StageQueued, n.server.gateway.Forwarder.FindState(signed.ComputeID()).Stage)
+	})
+}
+
+// fixedAccountLedger answers every read of an account with account.
+type fixedAccountLedger struct {
+	*steppedLedger
+	account ledger.Account
+}
+
+func (l *fixedAccountLedger) GetAccount(context.Context, ledger.Address) (ledger.Account, error) {
+	return l.account, nil
+}
+
+func (l *fixedAccountLedger) GetCommittedAccount(context.Context, ledger.Address) (ledger.Account, error) {
+	return l.account, nil
+}
+
+func TestConflictBeforeTheRecentBlocksIsFinalOnlyOnTheNodesBranch(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.publishSigned()
+		head, transaction := n.server.recentBlocks.GetBranch().GetHead(), &signSellerAsk(7).Transaction
+		base := &fixedAccountLedger{n.base, ledger.Account{Height: head.Height, BlockHash: head.Hash}}
+		n.server.options.Ledger = base
+		isFinal := func(nextSequence uint64) bool {
+			base.account.Sequences[transaction.Lane] = nextSequence
+			return n.server.isSequenceFinal(newClientContext(t, "client"), transaction)
+		}
+		require.Equal(t, []bool{false, true}, []bool{isFinal(7), isFinal(8)})
+		base.account.BlockHash[0]++
+		require.Equal(t, false, isFinal(8))
+		base.account.Height++
+		require.Equal(t, false, isFinal(8))
 	})
 }
