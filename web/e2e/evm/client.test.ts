@@ -257,12 +257,12 @@ test.concurrent(
 test.concurrent("of two equal deposits with one nonce, only the one that executes succeeds", async ({ expect }) => {
   const wallet = devnet.takeWallet();
   const client = await devnet.connectClient(wallet);
-  // The first fee is below the base fee, so the second transaction replaces the first. The wallet appends a suffix.
+  // The first fee is below the base fee, so the second transaction replaces the first.
   const fees = [{ maxFeePerGas: 1n, maxPriorityFeePerGas: 1n }, {}];
   wallet.intercept = ({ method, params = [] }) => {
     if (method !== "eth_sendTransaction") return undefined;
     const { to, data } = params[0] as { to: Address; data: Hex };
-    return wallet.viem.sendTransaction({ to, data: `${data}8021`, gas: 100_000n, nonce: 0, ...fees.shift() });
+    return wallet.viem.sendTransaction({ to, data, gas: 100_000n, nonce: 0, ...fees.shift() });
   };
   const [first, second] = [await client.submitDeposit("USD", "5"), await client.submitDeposit("USD", "5")];
   await expect(first.waitUntilFinal()).rejects.toThrow(TransactionFailed);
@@ -275,12 +275,16 @@ test.concurrent("a wallet's calls follow the earlier calls of its trade-only key
   const client = await devnet.connectClient(wallet, { signer });
   await Promise.all([client.deposit("USD", "10"), client.grantTradeKey(signer.address, DAY_MS)]);
   await client.createOrder("KAL/USD", "limit", "buy", "20", "0.4");
+  const openOrderCounts: number[] = [];
+  wallet.intercept = async ({ method }) => {
+    if (method === "eth_sendTransaction") openOrderCounts.push((await client.fetchOpenOrders()).length);
+  };
   const [cancellation] = await Promise.all([
     client.cancelAllOrders(),
     client.revokeTradeKey(signer.address),
     client.withdraw("USD", "9"),
   ]);
-  expect(cancellation.orderCount).toBe(1);
+  expect([cancellation.orderCount, openOrderCounts]).toEqual([1, [0, 0]]);
 });
 
 test.concurrent("concurrent deposits with a memo each get their own allowance", async ({ expect }) => {
