@@ -102,6 +102,18 @@ func TestOnlyThePresentKeyCanRepeatItsHandover(t *testing.T) {
 	require.ErrorContains(t, verifyHeader(signHeader(before, 6, 0), keys), "retired or unknown")
 }
 
+func TestRetiredKeyCannotAppendAHandoverToItself(t *testing.T) {
+	for retiredIndex := range 2 {
+		keys := ledger.NewProducerKeys(newProducerKey(retiredIndex).PublicKey())
+		forged := newHandedOverHeader(2)
+		forged.Height = 30
+		forged.HandOver(handoverChainID, newProducerKey(retiredIndex), newProducerKey(retiredIndex).PublicKey())
+		require.NoError(t, verifyHeader(signHeader(newHandedOverHeader(2), 22, 2), keys))
+		require.ErrorContains(t, verifyHeader(signHeader(forged, 40, retiredIndex), keys), "handover to key")
+		require.NoError(t, verifyHeader(signHeader(newHandedOverHeader(3), 40, 3), keys))
+	}
+}
+
 func FuzzHeaderWithHandovers(f *testing.F) {
 	f.Add(signHeader(newHandedOverHeader(2), 22, 2))
 	f.Fuzz(func(t *testing.T, encoded []byte) {

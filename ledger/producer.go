@@ -87,7 +87,7 @@ func (p *ProducerKeys) GetFinal() (handovers Handovers, proof []byte) {
 // SelectKey implements Producer. It refuses handovers that end at a retired key. It accepts another sequence of them through
 // the present key: a ledger that has abandoned its handover to that key repeats it.
 func (p *ProducerKeys) SelectKey(chainID ChainID, handovers Handovers) (SignatureChecker, error) {
-	if final, _ := p.GetFinal(); !handovers.StartsWith(final) {
+	if final, _ := p.GetFinal(); final.Len() > 0 {
 		last := final.GetLast()
 		if _, found := handovers.FindKey(last.Key); !found {
 			return nil, fmt.Errorf("key %s is retired or unknown: key %s has produced since block %d", handovers.GetKey(p.firstKey), last.Key, last.Height)

@@ -1,9 +1,13 @@
 // Checks the handovers of the producer key against the vectors that the Go package proof pins.
 
 import { readFileSync } from "node:fs";
+import { hex } from "@scure/base";
 import { expect, test } from "vitest";
 import { InvalidProof, verifyReceipt, type wire } from "../src/index.js";
+import { computeDigest } from "../src/ledger/codec.js";
+import { PrivateKey } from "../src/ledger/key.js";
 import { type HandoverStorage, Trust } from "../src/node/trust.js";
+import { type Handover, selectProducerKey } from "../src/proof/handovers.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../proof/testdata/handovers.json", import.meta.url), "utf8"));
 
@@ -51,4 +55,38 @@ test("the network id of the next key trusts no earlier one", () => {
   expect(listValid(open)).toEqual([false, false, false, true]);
   expect(open().acceptsNetworkId(vectors.network_id)).toBe(true);
   expect(() => openTrust(vectors.next_key_network_id, vectors.forged.transaction.headers[0])).toThrow(InvalidProof);
+});
+
+const CHAIN_ID = "handover";
+const createKey = (keyIndex: number): PrivateKey => new PrivateKey(new Uint8Array(32).fill(keyIndex + 1));
+const getPublicKey = (keyIndex: number): string => hex.encode(createKey(keyIndex).publicKey);
+
+function signHandover(signerIndex: number, nextIndex: number, height: number): Handover {
+  const key = getPublicKey(nextIndex);
+  const signedFields = height.toString(16).padStart(16, "0") + "00".repeat(12) + key;
+  const digest = computeDigest("ledger/handover", CHAIN_ID, hex.decode(signedFields));
+  const signature = hex.encode(createKey(signerIndex).signDigest(digest));
+  return { height, epoch: 0, timestampMs: 0, key, signedFields, signature };
+}
+
+function selectKey(trustedIndex: number, final: Handover[], height: number, handovers: Handover[]): string {
+  const header = { height, epoch: 0, timestampMs: 0, handovers };
+  return selectProducerKey(CHAIN_ID, getPublicKey(trustedIndex), final, header);
+}
+
+test.each([0, 1])("retired key %i cannot append a handover to itself", (retiredIndex) => {
+  const final = [signHandover(0, 1, 10), signHandover(1, 2, 20)];
+  const forged = [...final, signHandover(retiredIndex, retiredIndex, 30)];
+  expect(() => selectKey(retiredIndex, final, 40, forged)).toThrow("is not signed by producer");
+  expect(selectKey(retiredIndex, final, 40, [...final, signHandover(2, 3, 30)])).toBe(getPublicKey(3));
+  expect(selectKey(retiredIndex, final, 15, final.slice(0, 1))).toBe(getPublicKey(1));
+});
+
+test("the network id of the third key does not trust the second", () => {
+  const handovers = [signHandover(0, 1, 10), signHandover(1, 2, 20)];
+  for (const finalCount of [0, 1, 2]) {
+    const final = handovers.slice(0, finalCount);
+    expect(() => selectKey(2, final, 15, handovers.slice(0, 1))).toThrow("is not signed by producer");
+    expect(selectKey(2, final, 40, handovers)).toBe(getPublicKey(2));
+  }
 });

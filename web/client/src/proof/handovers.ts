@@ -72,10 +72,12 @@ export function selectProducerKey(
   const firstIndex = handovers.findIndex(({ key }) => key === trustedKey) + 1;
   let key = trustedKey;
   for (const [index, handover] of handovers.entries()) {
-    if (index < firstIndex) continue;
+    // trustedKey vouches for the handovers up to its own, but not after a final one, which may have retired it.
+    const isVouchedFor = index < firstIndex && (final.length === 0 || index < final.length);
+    // A verified header has had the final ones. Only the first shows whether they start at trustedKey or precede it.
+    const isKnown = index > 0 && index < final.length;
     const digest = computeDigest("ledger/handover", chainId, hex.decode(handover.signedFields));
-    // A verified header has had the final ones.
-    if (index >= final.length && !verifySignature(hex.decode(key), digest, hex.decode(handover.signature))) {
+    if (!isVouchedFor && !isKnown && !verifySignature(hex.decode(key), digest, hex.decode(handover.signature))) {
       throw new Error(`the handover to key ${handover.key} is not signed by producer ${key}`);
     }
     key = handover.key;
