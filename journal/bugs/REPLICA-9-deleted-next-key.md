@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `TestHandoverIsRefusedOnceTheLoadedNextKeyIsDeleted`. No test shows the sync.
+**Test:** `TestHandoverIsRefusedOnceTheLoadedNextKeyIsDeleted`. OPS-303 has the test of the sync.

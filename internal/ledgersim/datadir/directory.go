@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -80,7 +81,7 @@ type Directory struct {
 	Path  string
 	lock  *flock.Flock
 	Chain *store.Chain
-	// FileSystem holds the databases. It may be replaced before OpenChain.
+	// FileSystem holds the databases, and serves SyncFile. It may be replaced before OpenChain.
 	FileSystem vfs.FS
 }
 
@@ -250,7 +251,19 @@ func (d *Directory) CheckUnused() error {
 // SaveKey accepts a file that already holds key, so that an interrupted Init can be repeated.
 func (d *Directory) SaveKey(name string, key *ledger.PrivateKey) error {
 	if saved, err := keyfile.Load(d.JoinPath(name)); err == nil && saved.PublicKey() == key.PublicKey() {
-		return nil
+		return d.SyncFile(name)
 	}
 	return keyfile.Save(d.JoinPath(name), key)
+}
+
+// SyncFile makes a file durable that an operator has copied into the directory, and that may be only in the page cache.
+func (d *Directory) SyncFile(name string) error {
+	file, err := d.FileSystem.Open(d.JoinPath(name))
+	if err != nil {
+		return err
+	}
+	if err = file.Sync(); errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+		err = nil // The file is a link into a read-only or memory-backed store of secrets.
+	}
+	return errors.Join(err, file.Close(), fileio.SyncDirectory(d.Path))
 }

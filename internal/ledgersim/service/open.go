@@ -62,7 +62,8 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		return opened.group.GetAgreedTime().Add(-time.Duration(opened.clockCheck.leadNs.Load()))
 	})
 	opened.encoder = blockserver.NewEncoder(opened.signers.encodeShards, func() ledger.Profile { return opened.genesis.Profile }, opened.timings, config.Logger)
-	err = cmp.Or(opened.checkDisk(), opened.loadNextKey(), opened.openOrReplace(datadir.ManifestFileName, checkManifest))
+	err = cmp.Or(opened.checkDisk(), data.SyncFile(datadir.ProducerKeyFileName), opened.loadNextKey(),
+		opened.openOrReplace(datadir.ManifestFileName, checkManifest))
 	if err == nil {
 		err = opened.openOrReplace(datadir.ChainDirectoryName, func() error { return opened.openChain(ctx) })
 	}

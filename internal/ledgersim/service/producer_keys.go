@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -68,8 +67,7 @@ func (r *replica) getHeadKey() (*ledger.PrivateKey, ledger.Handovers, error) {
 func (r *replica) loadNextKey() error {
 	r.keys.mutex.Lock()
 	defer r.keys.mutex.Unlock()
-	path := r.directory.JoinPath(datadir.NextKeyFileName)
-	next, err := keyfile.Load(path)
+	next, err := keyfile.Load(r.directory.JoinPath(datadir.NextKeyFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -84,20 +82,12 @@ func (r *replica) loadNextKey() error {
 		r.keys.next = nil
 		return r.peers.SetKeys(r.keys.current)
 	}
-	// The operator's copy may be only in the page cache, and no replica can start without it after a handover.
-	if err := syncFile(path); err != nil {
+	// No replica can start without this file after a handover.
+	if err := r.directory.SyncFile(datadir.NextKeyFileName); err != nil {
 		return err
 	}
 	r.keys.next = next
 	return r.peers.SetKeys(r.keys.current, next)
-}
-
-func syncFile(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close(), fileio.SyncDirectory(filepath.Dir(path)))
 }
 
 // runKeyRetirement returns when the replica stops.
