@@ -19,7 +19,8 @@ func (c *Connector) getAccount(ctx context.Context, values parameters) (any, err
 	balances = slices.DeleteFunc(slices.Clone(balances), func(balance api.Balance) bool { return omitsZero && isZero(balance.Total) })
 	maker, taker := c.getFees()
 	return object{
-		"accountType": "SPOT", "permissions": []string{"SPOT"}, "canTrade": true, "canWithdraw": false, "canDeposit": false, "updateTime": getTimeMs(),
+		"accountType": "SPOT", "permissions": []string{"SPOT"}, "updateTime": getTimeMs(),
+		"canTrade": c.account.CanTrade(), "canWithdraw": false, "canDeposit": false,
 		"makerCommission": maker, "takerCommission": taker, "buyerCommission": 0, "sellerCommission": 0,
 		"commissionRates": object{"maker": formatFeeRate(maker), "taker": formatFeeRate(taker), "buyer": "0", "seller": "0"},
 		"balances": mapList(balances, func(balance *api.Balance) object {

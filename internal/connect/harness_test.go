@@ -45,7 +45,12 @@ func newAccountFixture(t testing.TB, nodeCount int) *fixture {
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
 	}
-	f := &fixture{Network: devnettest.Start(t, nodeCount), t: t}
+	return newFixtureOnNetwork(t, devnettest.Start(t, nodeCount))
+}
+
+// newFixtureOnNetwork starts no connector.
+func newFixtureOnNetwork(t testing.TB, network *devnettest.Network) *fixture {
+	f := &fixture{Network: network, t: t}
 	f.owner, f.taker = f.NewTrader(0, client.TraderOptions{}), f.NewTrader(1, client.TraderOptions{Confirmation: client.ConfirmIncluded})
 	f.options = Options{
 		Credentials: testCredentials, Directory: t.TempDir(), Key: keyfile.Generate(), Account: f.owner.Address(),

@@ -15,6 +15,8 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/dev/devnet/devnettest"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -133,7 +135,31 @@ func TestConnectorWithoutOrdersLeavesTheSwitchUntilItsFirstOrder(t *testing.T) {
 	require.Equal(t, 0, f.getSwitchTimeMs())
 }
 
-// The first order must not depend on a renewal that is sent beside it.
+// A renewal that is sent beside it could reach a block later.
+func TestFirstOrderCarriesTheSwitch(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	f.callWithBlocks("POST order?symbol=KALCOIN&type=LIMIT&timeInForce=IOC&side=SELL&quantity=1&price=5")
+	closed := require.Value(f.NewClient().ListOrders(t.Context(), f.owner.Address(), client.OrderFilter{IsClosed: true}, client.PageRequest{})).Items
+	require.Equal(t, 2, len(require.Value(f.NewClient().LookupTransaction(t.Context(), closed[0].Closed.TransactionID)).Operations))
+}
+
+func TestDelayedOrderGetsANewSwitchUnderRulesWithoutConditions(t *testing.T) {
+	t.Parallel()
+	const period = 2 * time.Second
+	genesis := workload.NewGenesis(devnettest.TraderCount, 1_000_000, 2, 5_000_000)
+	genesis.Parameters = map[string]uint64{protocol.RulesVersion.String(): protocol.ConditionsRulesVersion - 1}
+	f := newFixtureOnNetwork(t, devnettest.StartWithGenesis(t, genesis))
+	f.options.CancelAfter = period
+	f.startConnector()
+	t.Cleanup(f.stopConnector)
+	f.stepUntilReady()
+	f.abandonOrder("late", "SELL", "1", "5")
+	f.waitForMempool(f.options.Key)
+	time.Sleep(3 * period) // Every request for the switch expires before the next block, and is too old to be repeated.
+	f.StepUntil("the order is open", func() bool { return f.countOpenOrders() == 1 })
+	f.StepUntil("a switch has cancelled it", func() bool { return f.countOpenOrders() == 0 })
+}
+
 func TestDelayedOrderDoesNotRestWithoutTheSwitch(t *testing.T) {
 	const period = 2 * time.Second
 	f := newFixture(t, period)

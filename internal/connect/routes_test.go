@@ -121,6 +121,7 @@ func TestOrderTypesAndRejections(t *testing.T) {
 		return f.owner.RevokeTradeKey(t.Context(), f.options.Key.Address())
 	})
 	require.Equal(t, "This account may not place or cancel orders.", placeOrder("type=LIMIT_MAKER&quantity=1&price=3").selectFields("msg"))
+	f.StepUntil("canTrade is false", func() bool { return f.callWithTimeout("GET account").selectFields("canTrade") == "false" })
 	_, err := Open(t.Context(), f.NewClient(), f.options)
 	require.ErrorContains(t, err, "has not granted")
 }

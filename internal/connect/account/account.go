@@ -17,13 +17,14 @@ import (
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
 	retryDelay = time.Second
 	// statusAgeMax is how long a node's status counts. A node repeats it every api.StatusIntervalMax.
 	statusAgeMax = 2 * api.StatusIntervalMax
+	// grantReadBlocks is the number of blocks between two reads of the key's grant.
+	grantReadBlocks = 8
 	// networkIDDigitCount is the length of the prefix that names a network's directory.
 	networkIDDigitCount = 16
 )
@@ -77,9 +78,10 @@ type Account struct {
 	nodes   *client.Client
 	trader  *client.Trader
 	// execute is executeOperations, and settle the trader's SettleTransaction, except in tests.
-	settle  func(context.Context, *client.UnconfirmedError) (*api.TransactionLookup, error)
-	execute func(context.Context, []protocol.Operation) (*api.TransactionLookup, error)
-	window  sequenceWindow
+	settle     func(context.Context, *client.UnconfirmedError) (*api.TransactionLookup, error)
+	execute    executeFunction
+	window     sequenceWindow
+	orderLimit orderLimit
 	// Cancels have their own queue, because a transaction without orders needs no credit.
 	orderQueue, cancelQueue chan *request
 	// awaitedOrders has the OrderKey of each PlaceOrder in progress.
@@ -91,6 +93,7 @@ type Account struct {
 	stop          context.CancelFunc
 	workers       sync.WaitGroup
 
+	lacksGrant atomic.Bool
 	stateMutex sync.Mutex
 	state      wait.Value[State]
 }
@@ -121,6 +124,7 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Accoun
 	}
 	a.observeChanges, a.execute, a.settle = options.ObserveChanges, a.executeOperations, a.trader.SettleTransaction
 	a.window.configure(a.trader.Network())
+	a.orderLimit.configure(a.trader.Network().ChainID.IsEVM())
 	a.state.Store(State{Markets: markets.Items})
 	earlierOrders, earlierBound := a.ListLiveOrders(""), a.sequenceBound
 	a.hasOrdered.Store(slices.ContainsFunc(earlierOrders, func(order Order) bool { return order.ClientID != "" }))
@@ -135,17 +139,29 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Accoun
 }
 
 func (a *Account) checkOptions(ctx context.Context) error {
-	if keyAddress := a.options.Key.Address(); a.trader.Address() != keyAddress {
-		controls, err := a.nodes.GetControls(ctx, a.trader.Address())
-		if err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(controls.TradeKeys, func(granted api.TradeKey) bool { return granted.Key == keyAddress }) {
-			return fmt.Errorf("account %s has not granted the key %s, or the grant has ended; see `kaldera trade-key grant`", a.trader.Address(), keyAddress)
-		}
+	if err := a.readGrant(ctx); err != nil {
+		return err
+	} else if !a.CanTrade() {
+		return fmt.Errorf("account %s has not granted the key %s, or the grant has ended; see `kaldera trade-key grant`", a.trader.Address(), a.options.Key.Address())
 	}
 	return a.checkSwitchPeriod(ctx)
 }
+
+// readGrant updates the result of CanTrade.
+func (a *Account) readGrant(ctx context.Context) error {
+	keyAddress := a.options.Key.Address()
+	if a.trader.Address() == keyAddress {
+		return nil
+	}
+	controls, err := a.nodes.GetControls(ctx, a.trader.Address())
+	if err == nil {
+		a.lacksGrant.Store(!slices.ContainsFunc(controls.TradeKeys, func(granted api.TradeKey) bool { return granted.Key == keyAddress }))
+	}
+	return err
+}
+
+// CanTrade reports whether the key could trade for the account within the last grantReadBlocks blocks.
+func (a *Account) CanTrade() bool { return !a.lacksGrant.Load() }
 
 // Close stops at once. The next Open settles the orders that are pending.
 func (a *Account) Close() error {

@@ -128,8 +128,9 @@ func (f *follower) applyFinalMessages() error {
 	return nil
 }
 
-// readBalances reads the balances of each block, because a node serves only those of its head.
+// readBalances reads the balances of each block, because a node serves only those of its head. It also follows the key's grant.
 func (f *follower) readBalances(ctx context.Context) {
+	var grantHeight uint64
 	for f.blockAdded.Receive(ctx) {
 		f.mutex.Lock()
 		height := f.headHeight
@@ -144,6 +145,9 @@ func (f *follower) readBalances(ctx context.Context) {
 		}
 		f.publishFinalBalances()
 		f.mutex.Unlock()
+		if height >= grantHeight+grantReadBlocks && f.readGrant(ctx) == nil {
+			grantHeight = height
+		}
 	}
 }
 

@@ -105,13 +105,14 @@ func (a *Account) executeWithSwitch(ctx context.Context, operations []protocol.O
 // executeCoveredOrders sends operations that place orders, and keeps the invariant of switchState.
 func (a *Account) executeCoveredOrders(ctx context.Context, operations []protocol.Operation) (outcome *api.TransactionLookup, err error) {
 	if a.needsSwitchRequest() {
-		outcome, _, err = a.executeWithSwitch(ctx, operations)
+		// A concurrent renewal fails the earlier requests that are still unsigned, with their orders. The next one is much later.
+		if outcome, _, err = a.executeWithSwitch(ctx, operations); errors.Is(err, client.ErrOverloaded) && !isUnsettled(outcome, err) && outcome == nil {
+			outcome, _, err = a.executeWithSwitch(ctx, operations)
+		}
 	} else {
 		outcome, err = a.execute(ctx, operations)
 	}
-	if outcome != nil && slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
-		return operation.Reason != nil && operation.Reason.Code == protocol.ReasonSwitchNotSet.String()
-	}) {
+	if outcome != nil && hasReason(outcome, protocol.ReasonSwitchNotSet) {
 		a.deadManSwitch.deadlineMs.Store(0) // Another program may have removed it.
 	}
 	// Before protocol.ConditionsRulesVersion, a delayed order rests although its switch has fired.

@@ -80,7 +80,13 @@ func (a *Account) sendRequests(ctx context.Context, queue chan *request) {
 		case <-ctx.Done():
 			return
 		}
-		for len(queue) > 0 && len(requests) < a.window.operationsMax {
+		countMax := a.window.operationsMax
+		if queue == a.orderQueue {
+			if countMax = min(countMax, a.orderLimit.waitForCapacity(ctx)); countMax == 0 {
+				return
+			}
+		}
+		for len(queue) > 0 && len(requests) < countMax {
 			requests = append(requests, <-queue)
 		}
 		var err error
@@ -91,18 +97,32 @@ func (a *Account) sendRequests(ctx context.Context, queue chan *request) {
 			a.resolveRequests(ctx, requests, nil, err)
 			continue
 		}
-		a.workers.Go(func() { a.executeRequests(ctx, requests) })
+		if queue != a.orderQueue {
+			a.workers.Go(func() { a.executeRequests(ctx, requests, a.execute) })
+			continue
+		}
+		a.orderLimit.addOrders(len(requests))
+		a.workers.Go(func() {
+			outcome := a.executeRequests(ctx, requests, a.executeCoveredOrders)
+			a.orderLimit.releaseOrders(len(requests), outcome != nil && !hasReason(outcome, protocol.ReasonPlacementLate))
+		})
 	}
 }
 
-func (a *Account) executeRequests(ctx context.Context, requests []*request) {
+func hasReason(outcome *api.TransactionLookup, reason protocol.Reason) bool {
+	return slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
+		return operation.Reason != nil && operation.Reason.Code == reason.String()
+	})
+}
+
+// executeFunction sends operations in one transaction, and returns its final outcome.
+type executeFunction func(ctx context.Context, operations []protocol.Operation) (*api.TransactionLookup, error)
+
+// executeRequests resolves requests, and returns the outcome of their transaction or nil.
+func (a *Account) executeRequests(ctx context.Context, requests []*request, execute executeFunction) *api.TransactionLookup {
 	operations := make([]protocol.Operation, len(requests))
 	for index, r := range requests {
 		operations[index] = r.operation
-	}
-	execute := a.execute
-	if requests[0].placedKey != (attemptKey{}) {
-		execute = a.executeCoveredOrders
 	}
 	var outcome *api.TransactionLookup
 	err := errRequestExpired
@@ -123,6 +143,7 @@ func (a *Account) executeRequests(ctx context.Context, requests []*request) {
 		}
 	}
 	a.resolveRequests(ctx, requests, outcome, err)
+	return outcome
 }
 
 func isUnsettled(outcome *api.TransactionLookup, err error) bool {

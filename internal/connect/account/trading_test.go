@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -28,6 +29,7 @@ type sentTransaction struct {
 func startScriptedAccount(t *testing.T, fileSystem vfs.FS) (*Account, <-chan *sentTransaction) {
 	a := &Account{Store: openTestStore(t, fileSystem), orderQueue: make(chan *request, 8), cancelQueue: make(chan *request, 8)}
 	a.window.configure(new(api.Network))
+	a.orderLimit.configure(false)
 	a.state.Store(State{Balances: []api.Balance{}, isFenced: true, isSettled: true, currentTime: time.Now()})
 	transactions := make(chan *sentTransaction)
 	a.execute = func(_ context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
@@ -185,5 +187,44 @@ func TestTransactionOnAnEVMChainFitsANewAccountsFeeWindow(t *testing.T) {
 		t.Cleanup(a.workers.Wait)
 		synctest.Wait()
 		require.Equal(t, requestCount, sentCount.Load())
+	})
+}
+
+func TestOrdersOnAnEVMChainWaitUnsignedUntilEarlierOnesArePaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &Account{Store: openTestStore(t, vfs.NewMem()), orderQueue: make(chan *request, 1000)}
+		a.window.configure(new(api.Network))
+		a.orderLimit.configure(true)
+		var sentCount atomic.Int64
+		a.execute = func(ctx context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
+			sentCount.Add(int64(len(operations)))
+			wait.Sleep(ctx, time.Minute)
+			return &api.TransactionLookup{Inclusion: new(api.Inclusion), Operations: make([]api.OperationOutcome, len(operations))}, nil
+		}
+		for range cap(a.orderQueue) {
+			require.Value(enqueueRequest(a.orderQueue, &request{operation: protocol.PlaceOrder{}}))
+		}
+		a.workers.Go(func() { a.sendRequests(t.Context(), a.orderQueue) })
+		t.Cleanup(a.workers.Wait)
+		time.Sleep(time.Second)
+		for _, expectedCount := range []int64{63, 63 + 126, 63 + 126 + 252} {
+			require.Equal(t, expectedCount, sentCount.Load())
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestOrderThatARenewalOvertakesIsSentAgainWithTheSwitch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, transactions := startScriptedAccount(t, vfs.NewMem())
+		a.deadManSwitch.needsRemoval.Store(true)
+		placed := startOrder(t.Context(), a)
+		for range 2 {
+			sent := <-transactions
+			sent.result <- client.ErrOverloaded
+			require.Equal(t, 2, len(sent.operations))
+			require.Equal(t, protocol.Operation(protocol.ScheduleCancelAll{}), sent.operations[0])
+		}
+		require.ErrorContains(t, <-placed, ReasonNotExecuted)
 	})
 }

@@ -19,8 +19,8 @@ const (
 	// No release may lower a window's size, because an earlier process may have filled it. No-ops cost gas on an EVM chain.
 	windowSize    = 1024
 	evmWindowSize = 32
-	// A gateway never relays a transaction with more than 64 fees for a new account. One operation may be the dead-man switch.
-	transactionOperationsMax, evmTransactionOperationsMax = 512, 63
+	// A gateway never relays a transaction with more fees than the account may have pending.
+	transactionOperationsMax, evmTransactionOperationsMax = 512, evmOrderCountInitial
 	// transactionsPerSecondMax makes a request wait for at most 2 ms.
 	transactionsPerSecondMax = 500
 	// Each of queueCount queues fills at most its part of the window in finalityIntervalCount block intervals.
