@@ -76,7 +76,7 @@ const (
 	KindScheduleCancelAll = "schedule_cancel_all"
 )
 
-// OperationOutcome is the result of one operation, with the current state of what it created.
+// OperationOutcome is the result of one operation, with the state of what it created as of the lookup's block.
 // Operations that do not concern the exchange, such as transfers between wallets, have none.
 type OperationOutcome struct {
 	Index int `json:"index"`

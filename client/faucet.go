@@ -66,6 +66,6 @@ func (t *Trader) waitForFaucet(ctx context.Context, index int, id ledger.Hash) (
 	case err != nil || !progress.Done || progress.Outcome == nil:
 		return nil, cmp.Or(err, io.ErrUnexpectedEOF)
 	}
-	t.observeHeight(progress.Outcome.Height)
+	t.observeOutcome(new(*progress.Outcome))
 	return progress.Outcome, nil
 }

@@ -71,7 +71,7 @@ func TestReadsAfterWaitAllFinalReflectTheCalls(t *testing.T) {
 		require.NoError(t, f.startCancel()())
 		f.base.produceBlocks(finalBlocks)
 		require.NoError(t, f.WaitAllFinal(t.Context()))
-		require.Equal(t, 1, f.Client().heightMin)
+		require.Equal(t, 1+ledger.FinalityDepth, f.Client().heightMin)
 	})
 }
 

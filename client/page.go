@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -61,7 +62,7 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 		return nil, fmt.Errorf("the item limit is %d, expected at least 1", itemCountMax)
 	}
 	collected := &api.Page[T]{Items: []T{}}
-	interruptionCount := 0
+	interruptionCount, forkCount := 0, 0
 	// newestCursor follows the item that was the newest before the last restart.
 	var newestCursor string
 	for len(collected.Items) < itemCountMax {
@@ -69,6 +70,9 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 			Limit: min(itemCountMax-len(collected.Items), pageSizeMax), Cursor: collected.NextCursor, ancestor: getRequiredAncestor(collected),
 		})
 		switch {
+		case errors.Is(err, errListChanges) && collected.TotalCount != nil && max(forkCount, interruptionCount) < listRestartsMax:
+			collected, forkCount = &api.Page[T]{Items: []T{}}, forkCount+1
+			continue
 		case err != nil:
 			return nil, err
 		case collected.NextCursor == "":
@@ -89,7 +93,8 @@ func CollectPages[T any](itemCountMax int, list func(PageRequest) (*api.Page[T],
 		default:
 			collected.Stale = collected.Stale || page.Stale
 			page.AsOf = collected.AsOf
-			if collected.History != nil && !collected.History.Complete {
+			if earlier := collected.History; earlier != nil &&
+				(!earlier.Complete || (earlier.Pruned && page.History != nil && page.History.Complete && !page.History.Pruned)) {
 				page.History = collected.History
 			}
 		}

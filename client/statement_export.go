@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"regexp"
-	"slices"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -81,28 +79,4 @@ func checkStatementHeader(content []byte) error {
 		return errors.New("the response is not a statement; the server may not be a Kaldera node")
 	}
 	return nil
-}
-
-// statementOpening matches the header and the opening balances, which no memo can precede.
-var statementOpening = regexp.MustCompile(`\A.*\n(?:[^,\n]*,\d+,opening_balance,.*\n)+`)
-
-// appendStatement appends later to earlier, which may be nil, without the balances between them. Those must agree.
-func appendStatement(earlier, later []byte) ([]byte, error) {
-	if earlier == nil {
-		return later, nil
-	}
-	opening := statementOpening.Find(later)
-	rows := slices.Collect(bytes.Lines(opening))
-	if len(rows) == 0 {
-		return nil, errors.New("a part of the statement has no opening balances")
-	}
-	for _, row := range slices.Backward(rows[1:]) {
-		// The rows differ only in their time and type.
-		_, expected, _ := bytes.Cut(bytes.Replace(row, []byte("opening_"), []byte("closing_"), 1), []byte(","))
-		if !bytes.HasSuffix(earlier, append([]byte(","), expected...)) {
-			return nil, errors.New("a part of the statement does not open with the closing balances of the part before it")
-		}
-		earlier = earlier[:bytes.LastIndexByte(earlier[:len(earlier)-1], '\n')+1]
-	}
-	return append(earlier, later[len(opening):]...), nil
 }

@@ -105,7 +105,7 @@ func (t *Trader) WaitAllFinal(ctx context.Context) error {
 	t.sender.mutex.Lock()
 	finalHeight := t.sender.finalHeight
 	t.sender.mutex.Unlock()
-	t.observeHeight(finalHeight)
+	t.observeFinalHeight(finalHeight)
 	return t.sender.takeLateFailures()
 }
 
@@ -132,15 +132,32 @@ func (t *Trader) observeHeight(height uint64) uint64 {
 	if head, _ := t.sender.heads.GetNewest(); t.sender.verifier != nil && !t.network.ChainID.IsEVM() {
 		height = min(height, head.Height)
 	}
+	return t.raiseObservedHeight(height)
+}
+
+func (t *Trader) raiseObservedHeight(height uint64) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.observedHeight = max(t.observedHeight, height)
 	return height
 }
 
+// observeFinalHeight is observeHeight for a final block. A replaced branch can have another block at that height, but ends less
+// than ledger.FinalityDepth above it, so reads must reach that depth. A stream sends no header with the finality of an outcome.
+func (t *Trader) observeFinalHeight(height uint64) uint64 {
+	if adopted := t.observeHeight(height); adopted < height || height == 0 {
+		return adopted
+	}
+	return t.raiseObservedHeight(height + ledger.FinalityDepth)
+}
+
 // observeOutcome is observeHeight for outcome, whose Height it lowers to the result.
 func (t *Trader) observeOutcome(outcome *api.TransactionLookup) {
-	if height := t.observeHeight(outcome.Height); height != outcome.Height {
+	height := t.observeHeight(outcome.Height)
+	if outcome.Inclusion != nil && outcome.Inclusion.Final {
+		height = max(height, t.observeFinalHeight(outcome.Inclusion.Height))
+	}
+	if height < outcome.Height {
 		outcome.Height, outcome.BlockHash = height, ledger.Hash{}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -33,9 +34,11 @@ type LookupContext struct {
 	Catalog *protocol.Catalog
 	Reasons Reasons
 	// AsOf is that of the latest Update.
-	AsOf        api.AsOf
-	ID          ledger.Hash
-	Transaction *ledger.Transaction
+	AsOf api.AsOf
+	// IncludingHash is the hash of the block at Outcome.Height, or zero if the recipient does not know it.
+	IncludingHash ledger.Hash
+	ID            ledger.Hash
+	Transaction   *ledger.Transaction
 }
 
 // ErrUnknownMarket means that an outcome needs a later catalog than LookupContext.Catalog.
@@ -65,9 +68,18 @@ func BuildLookup(outcome *Outcome, context LookupContext) (*api.TransactionLooku
 			return nil, fmt.Errorf("the outcome of operation %d of transaction %s: %w", index, context.ID, err)
 		}
 	}
+	// An open order is as its including block left it, so the lookup must not name a later one.
+	if outcome.Height < lookup.Height && slices.ContainsFunc(outcome.Operations, hasOpenOrder) {
+		lookup.Height, lookup.BlockHash = outcome.Height, context.IncludingHash
+		lookup.FinalHeight, lookup.Final = min(lookup.FinalHeight, outcome.Height), lookup.Inclusion.Final
+	}
 	lookup.SetSender(context.ChainID, context.Transaction.Sender)
 	lookup.Summary = api.SummarizeTransaction(*lookup)
 	return lookup, nil
+}
+
+func hasOpenOrder(outcome OperationOutcome) bool {
+	return outcome.Form == FormOrder && outcome.Order.Status == OrderOpen
 }
 
 func (c *LookupContext) fillOperation(result *api.OperationOutcome, outcome *OperationOutcome, inclusion *api.Inclusion) (err error) {

@@ -28,7 +28,7 @@ type updateReader struct {
 	*connection
 	reasons traderstream.Reasons
 	// outcomes holds the compact outcomes that are not final. A follow may have been released since.
-	outcomes map[*follow]traderstream.Outcome
+	outcomes map[*follow]includedOutcome
 	// broadcast is what every active link has last received, at broadcastTime.
 	broadcast     api.SubmissionUpdate
 	broadcastTime time.Time
@@ -45,7 +45,7 @@ type linkFailure struct {
 
 func newUpdateReader(c *connection) *updateReader {
 	return &updateReader{
-		connection: c, reasons: traderstream.Reasons{}, outcomes: map[*follow]traderstream.Outcome{}, progress: map[*streamLink][]api.TransactionProgress{},
+		connection: c, reasons: traderstream.Reasons{}, outcomes: map[*follow]includedOutcome{}, progress: map[*streamLink][]api.TransactionProgress{},
 	}
 }
 
@@ -121,8 +121,12 @@ func (r *updateReader) applyStatement(statement *traderstream.Statement, update 
 	case traderstream.StatementMempool:
 		r.report(f, api.TransactionProgress{ID: f.ID, Stage: api.StageMempool})
 	case traderstream.StatementIncluded:
-		if r.outcomes[f] = statement.Outcome; statement.Outcome.Height > update.FinalHeight {
-			return r.reportOutcome(f, &statement.Outcome, update)
+		outcome := includedOutcome{Outcome: statement.Outcome}
+		if outcome.Height == update.Height {
+			outcome.blockHash = update.BlockHash
+		}
+		if r.outcomes[f] = outcome; outcome.Height > update.FinalHeight {
+			return r.reportOutcome(f, &outcome, update)
 		}
 	case traderstream.StatementDeclined:
 		r.reportFailure(f, convertDecline(statement.Decline))
@@ -167,7 +171,13 @@ func convertDecline(decline traderstream.Decline) *api.Error {
 	return answer
 }
 
-func (r *updateReader) reportOutcome(f *follow, outcome *traderstream.Outcome, update *traderstream.Update) (err error) {
+// includedOutcome is an outcome with the hash of its block, which is zero if no update has named that block.
+type includedOutcome struct {
+	traderstream.Outcome
+	blockHash ledger.Hash
+}
+
+func (r *updateReader) reportOutcome(f *follow, outcome *includedOutcome, update *traderstream.Update) (err error) {
 	progress := api.TransactionProgress{ID: f.ID, Stage: api.StageIncluded}
 	if outcome.Height <= update.FinalHeight {
 		progress.Stage = api.StageFinal
@@ -175,10 +185,11 @@ func (r *updateReader) reportOutcome(f *follow, outcome *traderstream.Outcome, u
 	}
 	known := traderstream.LookupContext{
 		ChainID: f.Sign().ChainID, Catalog: r.stream.catalog.Get(), Reasons: r.reasons, AsOf: update.GetAsOf(), ID: f.ID, Transaction: &f.Sign().Transaction,
+		IncludingHash: outcome.blockHash,
 	}
-	if progress.Outcome, err = traderstream.BuildLookup(outcome, known); errors.Is(err, traderstream.ErrUnknownMarket) {
+	if progress.Outcome, err = traderstream.BuildLookup(&outcome.Outcome, known); errors.Is(err, traderstream.ErrUnknownMarket) {
 		if known.Catalog, err = r.refreshCatalog(); err == nil {
-			progress.Outcome, err = traderstream.BuildLookup(outcome, known)
+			progress.Outcome, err = traderstream.BuildLookup(&outcome.Outcome, known)
 		}
 	}
 	if err == nil {

@@ -183,8 +183,12 @@ func (e *Evidence) BuildOutcome() *api.TransactionLookup {
 			outcome.FinalHeight = max(outcome.FinalHeight, payment.Header.Height)
 		}
 	}
-	// The receipt's headers reach this block, and a node's higher one is unproved.
-	if height := outcome.FinalHeight + ledger.FinalityDepth; outcome.Height != height {
+	// The receipt's headers reach this block, and a node's higher one is unproved. An open order is as of the node's block.
+	hasOpenOrder := slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
+		return operation.Order != nil && operation.Order.Status == api.OrderOpen
+	})
+	height := outcome.FinalHeight + ledger.FinalityDepth
+	if outcome.Height > height || (outcome.Height < height && (!hasOpenOrder || outcome.Height < outcome.FinalHeight)) {
 		outcome.Height, outcome.BlockHash = height, ledger.Hash{}
 	}
 	outcome.SetSender(e.network.ChainID, e.included.Transaction.Sender)

@@ -217,6 +217,8 @@ type OperatorChange struct {
 	Asset   protocol.AssetID
 	Amount  uint64
 	IsDebit bool
+	// IsFee is set for a credit of fees, and not for one of a bond.
+	IsFee bool
 }
 
 // Rejection is a data operation or a deposit's memo that had no effect.

@@ -15,6 +15,11 @@ func (b operatorBalances) Credit(owner ledger.Address, asset protocol.AssetID, a
 		event.OperatorChange{Cause: b.cause, Owner: owner, Asset: asset, Amount: amount})
 }
 
+func (b operatorBalances) CreditFees(owner ledger.Address, asset protocol.AssetID, amount uint64) {
+	b.Credit(owner, asset, amount)
+	b.events.OperatorChanges[len(b.events.OperatorChanges)-1].IsFee = true
+}
+
 func (b operatorBalances) Debit(owner ledger.Address, asset protocol.AssetID, amount uint64) bool {
 	isDebited := b.accounts.tryDebit(b.accounts.find(owner), asset, amount)
 	if isDebited {

@@ -72,7 +72,7 @@ func (r *Registry) applyClaimFees(operator *Operator, balances Balances) protoco
 func creditFees(operator *Operator, balances Balances) {
 	for asset, amount := range operator.Fees {
 		if amount > 0 {
-			balances.Credit(operator.Owner, protocol.AssetID(asset), amount)
+			balances.CreditFees(operator.Owner, protocol.AssetID(asset), amount)
 		}
 	}
 }

@@ -18,6 +18,8 @@ type Balances interface {
 	// Debit subtracts amount and returns true, or changes nothing if the balance is smaller.
 	Debit(owner ledger.Address, asset protocol.AssetID, amount uint64) bool
 	Credit(owner ledger.Address, asset protocol.AssetID, amount uint64)
+	// CreditFees is Credit for an operator's fees.
+	CreditFees(owner ledger.Address, asset protocol.AssetID, amount uint64)
 }
 
 // Registry is the operators' state at one height.

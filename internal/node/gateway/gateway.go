@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,8 @@ type Gateway struct {
 	ReadChain func(read func(*replay.Chain))
 	// GetClosing returns that of the node's status, which may be nil. It is called for every transaction.
 	GetClosing func() *api.Closing
+	// IsSyncing reports that the node cannot tell yet whether the exchange has closed.
+	IsSyncing func() bool
 
 	// relayFees is nil unless the ledger is an EVM chain.
 	relayFees *relayfees.Guard
@@ -61,7 +64,7 @@ type Gateway struct {
 // New returns a Gateway that ignores blocks until Activate. findFinalHeight is that of forwarder.Options.
 func New(genesis *protocol.Genesis, base Ledger, findFinalHeight func(id ledger.Hash) uint64, logger *slog.Logger) *Gateway {
 	g := &Gateway{Outcomes: outcomes.NewIndex(genesis), ledger: base, logger: logger, unloaded: wait.NewSignal()}
-	g.GetClosing = func() *api.Closing { return nil }
+	g.GetClosing, g.IsSyncing = func() *api.Closing { return nil }, func() bool { return false }
 	g.Accounts.Profile = genesis.Profile()
 	g.branch.Store(new(outcomes.Branch))
 	options := forwarder.Options{
@@ -77,13 +80,19 @@ func New(genesis *protocol.Genesis, base Ledger, findFinalHeight func(id ledger.
 
 // checkTransaction refuses no transaction whose sequence number is used: that cannot execute, and its client needs the true outcome.
 func (g *Gateway) checkTransaction(submitted *forwarder.Transaction) (refusal ledger.SubmitResult) {
+	isSyncing := g.IsSyncing()
 	transaction, closing := &submitted.Signed.Transaction, g.GetClosing()
-	isForSuccessor := closing != nil && closing.Stage == api.ClosingClosed && isRejectedAfterClosing(transaction.Operations)
+	isClosed := closing != nil && closing.Stage == api.ClosingClosed
+	isForSuccessor := (isClosed || (isSyncing && !isHarmless(submitted))) && isRejectedAfterClosing(transaction.Operations)
 	if !isForSuccessor && g.relayFees == nil {
 		return refusal
 	}
 	if next, isKnown := g.Accounts.GetSequence(transaction.Sender, transaction.Lane); (isKnown && transaction.Sequence < next) || g.Outcomes.FindHeight(submitted.ID) != 0 {
 		return refusal
+	}
+	if isForSuccessor && !isClosed {
+		message := "the node is syncing, so it cannot tell whether the exchange has closed; retry or use another node"
+		return ledger.SubmitResult{ID: submitted.ID, Code: ledger.SubmitMempoolFull, Message: message}
 	}
 	if isForSuccessor {
 		return ledger.SubmitResult{ID: submitted.ID, Code: api.SubmitVenueClosed, Message: "the operation was not sent, because " + closing.Describe()}
@@ -95,6 +104,15 @@ func (g *Gateway) checkTransaction(submitted *forwarder.Transaction) (refusal le
 	})
 	refusal.ID = submitted.ID
 	return refusal
+}
+
+// isHarmless reports whether submitted only cancels or revokes, so that a syncing node may send it to whichever exchange runs.
+func isHarmless(submitted *forwarder.Transaction) bool {
+	return submitted.IsUrgent && !slices.ContainsFunc(submitted.Signed.Transaction.Operations, func(operation ledger.Operation) bool {
+		decoded, _ := protocol.DecodeOperation(operation.Data)
+		_, isWithdrawal := decoded.(protocol.Withdraw)
+		return isWithdrawal
+	})
 }
 
 // isRejectedAfterClosing reports whether a closed exchange rejects one of operations. An operation names no exchange, so a

@@ -28,6 +28,8 @@ type Records struct {
 	Deferrals   []payout.Deferral
 	Rejections  []Rejection
 	Adjustments []Adjustment
+	// ChangesQueue is set if the block queues, seals, pays or defers a payout. It is not stored.
+	ChangesQueue bool
 }
 
 // Count returns the number of records, the block's own included.
@@ -107,6 +109,7 @@ func (e extractor) extractRecords() *Records {
 			records.Paid = append(records.Paid, Payout{Origin{e.Height, e.Source.TimestampMs, payment.BatchID, payment.FirstIndex + offset}, paid})
 		}
 	}
+	records.ChangesQueue = len(e.Queued)+len(e.Sealed)+len(e.Executed)+len(e.Payments)+len(e.Deferrals) > 0
 	records.Block = Block{
 		Checkpoint: e.Checkpoint, TimestampMs: e.Source.TimestampMs,
 		OperationCount: e.OperationCount, TradeCount: len(e.Trades), PaidCount: len(records.Paid),
@@ -166,7 +169,7 @@ func (e extractor) extractAdjustments(records *Records) {
 		kind := AdjustmentFeeClaim
 		if change.IsDebit {
 			kind = AdjustmentBond
-		} else if change.Cause == event.NoCause {
+		} else if !change.IsFee {
 			kind = AdjustmentBondRelease
 		}
 		records.Adjustments = append(records.Adjustments,

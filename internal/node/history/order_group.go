@@ -47,22 +47,27 @@ func (g *orderGroup) codeFields(c *coder) {
 		if c.reader != nil {
 			*order = *previous
 		}
-		isSell, isFilled := order.Side == protocol.Sell, order.Remaining != order.Quantity
-		c.codeFlags(&isSell, &isFilled)
-		c.codeDifference(&order.ID, previous.ID)
-		c.codeDifference(&order.Sequence, previous.Sequence)
-		c.codeDifference(&order.Price, previous.Price)
-		c.codeUints(&order.Quantity)
-		if c.reader != nil {
-			order.Side, order.Remaining = protocol.Buy, order.Quantity
-			if isSell {
-				order.Side = protocol.Sell
-			}
-		}
-		if isFilled {
-			c.codeUints(&order.Remaining)
-		}
+		order.codeGroupMember(c, previous)
 		previous = order
+	}
+}
+
+// codeGroupMember codes the fields in which o may differ from previous, the member before it.
+func (o *Order) codeGroupMember(c *coder, previous *Order) {
+	isSell, isFilled := o.Side == protocol.Sell, o.Remaining != o.Quantity
+	c.codeFlags(&isSell, &isFilled)
+	c.codeDifference(&o.ID, previous.ID)
+	c.codeDifference(&o.Sequence, previous.Sequence)
+	c.codeDifference(&o.Price, previous.Price)
+	c.codeUints(&o.Quantity)
+	if c.reader != nil {
+		o.Side, o.Remaining = protocol.Buy, o.Quantity
+		if isSell {
+			o.Side = protocol.Sell
+		}
+	}
+	if isFilled {
+		c.codeUints(&o.Remaining)
 	}
 }
 
@@ -101,15 +106,27 @@ func (e *entry) getLastPosition() Position {
 	return last
 }
 
+// lacksOrderID reports whether encoded is a valid orderGroup without id. It allocates no list.
+func lacksOrderID(encoded []byte, id uint64) bool {
+	decoder := coder{reader: codec.NewReader(encoded)}
+	length := decoder.reader.ReadCount("list", orderGroupLengthMax)
+	var order Order
+	order.codeFields(&decoder)
+	for index := 1; index < length && order.ID != id; index++ {
+		order.codeGroupMember(&decoder, &order)
+	}
+	return order.ID != id && decoder.reader.Finish() == nil
+}
+
 // yieldGroup passes the selected orders of a group's entry to s.yield.
 func (s scanner) yieldGroup(stored *entry) bool {
+	id, hasID := s.getOrderID()
+	if hasID && lacksOrderID(stored.value, id) {
+		return s.countSkippedOrders(skippedGroupWeight)
+	}
 	var group orderGroup
 	if !s.decodeValue(stored.value, &group) {
 		return false
-	}
-	id, hasID := s.getOrderID()
-	if hasID && !slices.ContainsFunc(group, func(order Order) bool { return order.ID == id }) {
-		return s.countSkippedOrders(len(group))
 	}
 	var encoder coder
 	for offset, order := range iterateInOrder(group, s.isAscending) {

@@ -1,8 +1,6 @@
 package history
 
 import (
-	"errors"
-
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -95,6 +93,13 @@ func (v *View) ListClosedOrders(owner ledger.Address, market protocol.MarketID, 
 	})
 }
 
+// ListClosures is ListClosedOrders for all markets, but includes an order whose fills its trigger has carried over.
+func (v *View) ListClosures(owner ledger.Address, query PageQuery) Page[Order] {
+	return listPage(v, tableOrdersByOwner, owner[:], query, func(order *Order) bool {
+		return !order.HasFillsCarriedOver || order.Reason == protocol.ReasonTriggered
+	})
+}
+
 // ListReducedOrders returns a bid of owner for each displacement that left it open.
 func (v *View) ListReducedOrders(owner ledger.Address, query PageQuery) Page[Order] {
 	return listPage[Order](v, tableReductionsByOwner, owner[:], query, nil)
@@ -159,59 +164,4 @@ func (v *View) FindTransaction(id ledger.Hash) (Transaction, bool) {
 	}
 	selected.table = tableOtherTransactionsByID
 	return findFirst[Transaction](v, selected)
-}
-
-// FindLastClosedOrder returns the order of owner with that id that closed last. Traders may reuse ids.
-func (v *View) FindLastClosedOrder(owner ledger.Address, id uint64) (Order, bool) {
-	return findFirst[Order](v, span{table: tableOrdersByOwner, subject: encodeOrderSubject(owner, id), upper: Newest})
-}
-
-// skippedOrdersMax bounds the orders that searches by id skip in one view. It exceeds the orders of 12 full blocks.
-const skippedOrdersMax = 1 << 20
-
-var errSkippedOrdersMax = errors.New("too many closed orders share the order id or lie close to it")
-
-// countSkippedOrders reports whether the view may read on.
-func (v *View) countSkippedOrders(orderCount int) bool {
-	v.skippedOrderCount += orderCount
-	return v.skippedOrderCount <= skippedOrdersMax || v.checkRead(errSkippedOrdersMax)
-}
-
-type orderSearch struct {
-	owner            ledger.Address
-	id, placedHeight uint64
-}
-
-// orderCursor says that no accepted order before position has a sequence number of at least sequence.
-type orderCursor struct {
-	position Position
-	sequence uint64
-}
-
-// FindClosedOrder returns the order that owner placed at placedHeight with that id and sequence number. A search for a
-// higher sequence number resumes the previous one, so a transaction that reuses an id costs one scan.
-func (v *View) FindClosedOrder(owner ledger.Address, id, sequence, placedHeight uint64) (order Order, found bool) {
-	search := orderSearch{owner, id, placedHeight}
-	start, end := Position{Height: placedHeight}, Newest
-	if cursor, isKnown := v.orderCursors[search]; isKnown && cursor.sequence <= sequence {
-		start = cursor.position
-	}
-	for position, value := range v.scanSpan(span{
-		table: tableOrdersByOwner, subject: encodeOrderSubject(owner, id), lower: start, upper: Newest, isAscending: true,
-	}) {
-		// Orders with one id are open one at a time, so they close in the order of their sequence numbers.
-		var closed Order
-		if v.decodeValue(value, &closed) && !closed.IsRejected && closed.Sequence >= sequence {
-			order, found, end = closed, closed.Sequence == sequence, position
-			break
-		}
-		if !v.countSkippedOrders(1) {
-			break
-		}
-	}
-	if v.orderCursors == nil {
-		v.orderCursors = make(map[orderSearch]orderCursor)
-	}
-	v.orderCursors[search] = orderCursor{end, sequence}
-	return order, found
 }

@@ -12,6 +12,10 @@ import (
 // View is the history as of one block. After a read fails, reads find nothing and Store.Read returns
 // the error, so a caller checks once. A View is not safe for concurrent use.
 type View struct {
+	// ChargeSearch, unless nil, is called for each SkippedOrdersPerCharge orders that searches by id skip. If it returns
+	// false, the view fails.
+	ChargeSearch func() bool
+
 	options  *Options
 	recent   *recentBlocks
 	manifest *manifest
@@ -21,6 +25,8 @@ type View struct {
 	// orderCursors and skippedOrderCount belong to the searches for a closed order.
 	orderCursors      map[orderSearch]orderCursor
 	skippedOrderCount int
+	// skippedOrderLimit, unless 0, is the skippedOrderCount at which the running search ends without an error.
+	skippedOrderLimit int
 }
 
 // Read calls read with a view that is valid until it returns. If Read fails, whatever read found
@@ -31,7 +37,7 @@ func (s *Store) Read(read func(view *View)) error {
 	view := s.newView()
 	defer view.closeFiles()
 	read(view)
-	if view.err != nil && !errors.Is(view.err, errSkippedOrdersMax) && !isEnvironmentError(view.err) {
+	if view.err != nil && !errors.Is(view.err, errSkippedOrdersMax) && !errors.Is(view.err, errSearchRefused) && !isEnvironmentError(view.err) {
 		s.reportFailure(view.err)
 	}
 	return view.err

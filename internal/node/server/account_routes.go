@@ -75,29 +75,36 @@ func (s *Server) listOrders(ctx context.Context, input *ordersInput) (api.Page[a
 		return api.Page[api.Order]{}, err
 	}
 	if input.Status == api.OrderOpen {
-		return s.listOpenOrders(getClient(ctx), input, market)
+		return s.listOpenOrders(ctx, input, market)
 	}
-	return readHistoryPage(s, &input.ListInput, func(r *historyReader) (api.Page[api.Order], error) {
-		r.sender = new(getClient(ctx))
+	return readHistoryPage(s, &input.PageInput, func(r *historyReader) (api.Page[api.Order], error) {
+		r.chargeSearchesTo(ctx)
 		page := r.view.ListClosedOrders(input.Address, market, input.buildQuery(r.view, history.ClassOrders))
 		items := render.MapList(page.Records, func(order history.Order) api.Order { return r.renderOrder(order, input.DetailsInput) })
 		return newHistoryPage(r, history.ClassOrders, items, page.Next), nil
 	})
 }
 
-func (s *Server) listOpenOrders(sender client, input *ordersInput, market protocol.MarketID) (api.Page[api.Order], error) {
+func (s *Server) listOpenOrders(ctx context.Context, input *ordersInput, market protocol.MarketID) (api.Page[api.Order], error) {
 	if input.FromMs > 0 || input.ToMs < timeMsMax || input.isAscending() {
 		return api.Page[api.Order]{}, render.NewError(api.CodeInvalidRequest, "from_ms, to_ms and sort=oldest need status=closed")
 	}
 	var totalCount int
+	var newest []exchange.Order
 	orders, asOf, err := readAccounts(s, input.MinHeight, func(state exchange.AccountReader) []exchange.Order {
 		totalCount = state.CountAccountOrders(input.Address, market)
+		if input.Details {
+			newest = state.ListOrders(input.Address, market, 0, 1)
+		}
 		return state.ListOrders(input.Address, market, input.Cursor.key, input.Limit+1)
 	})
+	if err == nil {
+		err = s.checkStateCursor(input.Cursor, asOf)
+	}
 	page := api.Page[api.Order]{AsOf: asOf, TotalCount: &totalCount}
 	if len(orders) > input.Limit {
 		orders = orders[:input.Limit]
-		page.NextCursor = formatCursor(orders[input.Limit-1].Sequence, 0)
+		page.NextCursor = formatHeadCursor(orders[input.Limit-1].Sequence, asOf)
 	}
 	if err != nil || !input.Details {
 		page.Items = render.MapList(orders, s.newRenderer(asOf).RenderOpenOrder)
@@ -107,7 +114,10 @@ func (s *Server) listOpenOrders(sender client, input *ordersInput, market protoc
 		if r.asOf.BlockHash != asOf.BlockHash {
 			return page, newBehindError(asOf.Height, r.asOf.Height)
 		}
-		r.sender = &sender
+		r.chargeSearchesTo(ctx)
+		if page.NextCursor != "" {
+			page.NextCursor = r.formatOrderCursor(input.Address, orders[len(orders)-1].Sequence, newest[0].Sequence)
+		}
 		page.Items, page.History = render.MapList(orders, r.renderOpenOrderDetails), r.getIncompleteCoverage()
 		return page, nil
 	})
@@ -163,7 +173,7 @@ type payoutsInput struct {
 }
 
 func (s *Server) listPayouts(_ context.Context, input *payoutsInput) (api.Page[api.Payout], error) {
-	return readHistoryPage(s, &input.ListInput, func(r *historyReader) (api.Page[api.Payout], error) {
+	return readHistoryPage(s, &input.PageInput, func(r *historyReader) (api.Page[api.Payout], error) {
 		list := r.view.ListQueuedPayouts
 		if input.Role == "recipient" {
 			list = r.view.ListReceivedPayouts

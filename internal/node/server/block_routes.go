@@ -102,7 +102,7 @@ func (a *attestationsInput) getExtraCost() int { return a.Limit / signaturesPerC
 
 func (s *Server) listAttestations(_ context.Context, input *attestationsInput) (api.Page[protocol.Attestation], error) {
 	var blocks []history.Block
-	page, err := readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[protocol.Attestation], error) {
+	page, err := readHistoryPage(s, &input.PageInput, func(r *historyReader) (api.Page[protocol.Attestation], error) {
 		found := r.view.ListBlocks(history.PageQuery{
 			From:   history.Position{Height: max(input.FromHeight, input.Cursor.key)},
 			Before: history.Position{Height: r.asOf.FinalHeight + 1}, IsAscending: true, CountMax: input.Limit,

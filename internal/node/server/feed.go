@@ -29,6 +29,10 @@ const (
 func (s *Server) PublishBlock(block *event.Block) {
 	s.hub.Catalog.Observe(block.Catalog)
 	s.reportedHeight.raise(block.Height)
+	if len(block.Executed) > 0 || s.publishedHeight == 0 || block.Height > s.publishedHeight+1 { // A skipped block may have had a batch.
+		s.batchHeight.raise(block.Height)
+	}
+	s.publishedHeight = block.Height
 	s.hub.SetNodeHeight(block.Height)
 	s.recentBlocks.AddBlock(block.Source, block.BlockHash)
 	s.feed.Publish(chainfeed.NewBlock(s.options.Genesis, block))

@@ -1,11 +1,6 @@
 package server
 
 import (
-	"encoding/hex"
-	"fmt"
-	"strconv"
-	"strings"
-
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/kaldera-market/kaldera/internal/node/history"
@@ -69,38 +64,6 @@ func (l *ListInput) buildQuery(view *history.View, class history.Class) history.
 		query.Advance(history.Position{Height: l.Cursor.key, Index: l.Cursor.index})
 	}
 	return query
-}
-
-// Cursor is a position in a list. Its text form is "KEY.INDEX" or "KEY.INDEX.BRANCH", which clients treat as opaque.
-type Cursor struct {
-	isSet bool
-	// key is what orders the list: a height, an order's sequence number or a candle's open time.
-	key   uint64
-	index uint32
-	// branch, unless empty, is formatBranch of the block at the height key.
-	branch string
-}
-
-func formatCursor(key uint64, index uint32) string { return fmt.Sprintf("%d.%d", key, index) }
-
-const cursorBranchBytes = 8
-
-// formatBranch returns the prefix of blockHash that a cursor carries.
-func formatBranch(blockHash ledger.Hash) string {
-	return hex.EncodeToString(blockHash[:cursorBranchBytes])
-}
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (c *Cursor) UnmarshalText(text []byte) error {
-	keyText, indexText, _ := strings.Cut(string(text), ".")
-	indexText, branch, hasBranch := strings.Cut(indexText, ".")
-	key, keyErr := strconv.ParseUint(keyText, 10, 63)
-	index, indexErr := strconv.ParseUint(indexText, 10, 32)
-	if keyErr != nil || indexErr != nil || (hasBranch && len(branch) != hex.EncodedLen(cursorBranchBytes)) {
-		return fmt.Errorf("cursor %.40q is not the next_cursor of a page", text)
-	}
-	*c = Cursor{isSet: true, key: key, index: uint32(index), branch: branch}
-	return nil
 }
 
 // AddressInput names an account.

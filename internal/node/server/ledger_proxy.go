@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -30,9 +29,9 @@ const (
 
 // ledgerProxy bounds the rare questions of clients that only the ledger can answer.
 type ledgerProxy struct {
-	slots *semaphore.Weighted
+	slots *workerPool
 	// replicaSlots is for the wallet reads that a replica answers itself, so that they do not wait behind calls to the leader.
-	replicaSlots *semaphore.Weighted
+	replicaSlots *workerPool
 	rate         *rate.Limiter
 	logger       *slog.Logger
 	// limitedTime is when the ledger last refused a call for its rate.
@@ -41,13 +40,13 @@ type ledgerProxy struct {
 }
 
 func newLedgerProxy(isGateway bool, logger *slog.Logger) *ledgerProxy {
-	slotCount := int64(concurrentSignerProxyCallsMax)
+	slotCount := concurrentSignerProxyCallsMax
 	if isGateway {
 		slotCount = concurrentProxyCallsMax
 	}
 	return &ledgerProxy{
-		slots:        semaphore.NewWeighted(slotCount),
-		replicaSlots: semaphore.NewWeighted(slotCount),
+		slots:        newWorkerPool(slotCount),
+		replicaSlots: newWorkerPool(slotCount),
 		rate:         rate.NewLimiter(proxyCallsPerSecondMax, proxyCallsPerSecondMax),
 		logger:       logger,
 	}
@@ -66,11 +65,16 @@ func callLedger[T any](ctx context.Context, proxy *ledgerProxy, call func() (T, 
 	return callLedgerWithSlot(ctx, proxy, proxy.slots, call)
 }
 
-func callLedgerWithSlot[T any](ctx context.Context, proxy *ledgerProxy, slots *semaphore.Weighted, call func() (T, error)) (result T, err error) {
-	if proxy.rate.Wait(ctx) != nil || slots.Acquire(ctx, 1) != nil {
+func callLedgerWithSlot[T any](ctx context.Context, proxy *ledgerProxy, slots *workerPool, call func() (T, error)) (result T, err error) {
+	// The slot comes first, so that clients also take turns for the rate. The node's own calls have no client.
+	sender, _ := ctx.Value(clientContextKey{}).(client)
+	if !slots.acquireWorker(ctx, sender.key) {
 		return result, newProxyOverloadError()
 	}
-	defer slots.Release(1)
+	defer slots.releaseWorker()
+	if proxy.rate.Wait(ctx) != nil {
+		return result, newProxyOverloadError()
+	}
 	if limitedTime := proxy.limitedTime.Load(); limitedTime != nil && time.Since(*limitedTime) < proxyPause {
 		return result, newProxyOverloadError()
 	}

@@ -45,7 +45,9 @@ func TestWalletReadWithoutTheTableAsksTheLeaderOnlyIfTheReplicaCannotAnswer(t *t
 			})
 			n.publishBlock()
 			if test.expectedHeight != leaderHeight {
-				require.Equal(t, true, n.server.ledgerProxy.slots.TryAcquire(concurrentSignerProxyCallsMax)) // As if polls waited for the leader.
+				for range concurrentSignerProxyCallsMax { // As if polls waited for the leader.
+					require.Equal(t, true, n.server.ledgerProxy.slots.acquireWorker(t.Context(), "other"))
+				}
 			}
 			require.Equal(t, test.expectedHeight, getJSON[api.LedgerAccount](n, "/v1/ledger/accounts/%s?fresh=%t", buyer, test.isFresh).Height)
 		})

@@ -73,17 +73,17 @@ func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.Or
 		}
 	} else if err == nil {
 		err = s.runOnWorker(ctx, s.workers, func(context.Context) error {
-			lookup, err = s.getOrderFromHistory(getClient(ctx), input)
+			lookup, err = s.getOrderFromHistory(ctx, input)
 			return err
 		})
 	}
 	return lookup, err
 }
 
-func (s *Server) getOrderFromHistory(sender client, input *orderInput) (api.OrderLookup, error) {
+func (s *Server) getOrderFromHistory(ctx context.Context, input *orderInput) (api.OrderLookup, error) {
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.OrderLookup, error) {
 		lookup := api.OrderLookup{Lookup: api.Lookup{AsOf: r.asOf, History: r.view.GetCoverage(history.ClassOrders)}}
-		r.sender = &sender
+		r.chargeSearchesTo(ctx)
 		order, found := r.findLastOrder(input.Address, input.ID)
 		if !found {
 			return lookup, newLocalAbsenceError(fmt.Sprintf("order %d of %s", input.ID, input.Address), lookup.Lookup)
@@ -151,6 +151,7 @@ func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (a
 func (s *Server) readTransaction(ctx context.Context, input *transactionInput) (lookup api.TransactionLookup, err error) {
 	err = s.runOnWorker(ctx, s.lookupWorkers, func(ctx context.Context) error {
 		lookup, err = readHistory(s, input.MinHeight, func(r *historyReader) (api.TransactionLookup, error) {
+			r.chargeSearchesTo(ctx)
 			return r.findTransaction(getClient(ctx), input.ID, input.PayoutID)
 		})
 		return err

@@ -72,10 +72,13 @@ func (s *Server) listCandles(_ context.Context, input *candlesInput) (api.Page[a
 		query.BeforeMs = min(query.BeforeMs, input.Cursor.key+1)
 	}
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Candle], error) {
+		if err := r.checkCursor(input.Cursor, uint64(input.Cursor.index)); err != nil {
+			return api.Page[api.Candle]{}, err
+		}
 		candles := r.view.ListCandles(query)
 		page := api.Page[api.Candle]{AsOf: r.asOf, History: new(r.view.GetCoverage())}
 		if len(candles) > input.Limit {
-			page.NextCursor, candles = formatCursor(candles[input.Limit].OpenTimeMs, 0), candles[:input.Limit]
+			page.NextCursor, candles = r.formatCandleCursor(candles[input.Limit].OpenTimeMs, query.Interval), candles[:input.Limit]
 		} else {
 			// Only the last page can be short because of retention, and finding its height takes a search.
 			page.History = new(r.view.GetCandleCoverage(history.Intervals[input.Interval]))

@@ -11,7 +11,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
@@ -30,8 +29,9 @@ const (
 	costStatement = 50
 	costMax       = 200
 
-	itemsPerCost     = 50
-	bodyBytesPerCost = 4 << 10
+	itemsPerCost          = 50
+	resumedRecordsPerCost = 1000
+	bodyBytesPerCost      = 4 << 10
 	// inlineCostMax is the cost above which a read of the state needs a worker.
 	inlineCostMax = costState + 100/itemsPerCost
 
@@ -167,17 +167,17 @@ func (s *Server) executeWithTimeout(ctx context.Context, timeout time.Duration, 
 	}
 }
 
-func (s *Server) runOnWorker(ctx context.Context, workers *semaphore.Weighted, work func(context.Context) error) error {
+func (s *Server) runOnWorker(ctx context.Context, workers *workerPool, work func(context.Context) error) error {
 	if err := s.shedRequest(ctx, true); err != nil {
 		return err
 	}
 	queueTimeout := s.options.waitTimeout / workerTimeoutDivisor
 	queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
-	if !workers.TryAcquire(1) && workers.Acquire(queueCtx, 1) != nil {
+	if !workers.acquireWorker(queueCtx, getClient(ctx).key) {
 		return render.NewError(api.CodeOverloaded, "no worker became free within %s; retry or use another node", queueTimeout)
 	}
-	defer workers.Release(1)
+	defer workers.releaseWorker()
 	if workers == s.workers {
 		if err := s.admitCostlyRead(queueCtx); err != nil {
 			return err

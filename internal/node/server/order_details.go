@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -14,10 +15,12 @@ import (
 const (
 	// detailsPerCost prices the details of an order, which take a search for its block and one for its fills.
 	detailsPerCost = 5
-	// detailFillsMax bounds the fills that the details of one response read.
+	// detailFillsMax bounds the records that the details of one response read.
 	detailFillsMax = 20_000
 	// detailFillsPerCost makes detailFillsMax cost half of costMax.
 	detailFillsPerCost = 200
+	// predecessorsMax bounds the search for the amendments of one order.
+	predecessorsMax = 150
 )
 
 // DetailsInput asks for the fields of an order that come from the history of other blocks.
@@ -39,35 +42,13 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 	if found {
 		rendered.Placed = new(r.RenderInclusion(history.Origin{Height: block.Height, TimestampMs: block.TimestampMs}))
 	}
-	rendered.LastFill = r.findLastFill(order)
 	var totals render.FillTotals
 	filled := order.Quantity - order.Remaining
-	sequenceMax := order.Sequence
-	addFills := func(fromHeight, lastHeight uint64, listFills func(history.PageQuery) history.Page[history.Fill]) {
-		next := &history.Position{Height: lastHeight + 1}
-		for next != nil && totals.Quantity < filled && r.detailFillCount < detailFillsMax && r.rateErr == nil {
-			page := listFills(history.PageQuery{From: history.Position{Height: fromHeight}, Before: *next, CountMax: 1000})
-			for _, fill := range page.Records {
-				if totals.Quantity < filled && fill.OrderID == order.ID && fill.OrderSequence <= sequenceMax {
-					totals.AddFill(fill)
-				}
-			}
-			r.detailFillCount += len(page.Records)
-			if cost := len(page.Records) / detailFillsPerCost; cost > 0 && r.sender != nil {
-				r.rateErr = r.server.limits.chargeClient(*r.sender, cost)
-			}
-			next = page.Next
+	for fill := range r.iterateFills(order, block.Height, 1000) {
+		if totals.Quantity == 0 {
+			rendered.LastFill = r.renderLastFill(order, fill)
 		}
-	}
-	addFills(block.Height, cmp.Or(order.Height, r.asOf.Height), func(query history.PageQuery) history.Page[history.Fill] {
-		return r.view.ListOrderFills(order.Owner, order.Sequence, query)
-	})
-	// An amendment carries over the newest fills of the earlier orders with its id. After a gap, older ones would pass for them.
-	if coverage := r.view.GetCoverage(history.ClassTrades); found && coverage.Complete && coverage.RetainedFrom <= block.Height {
-		sequenceMax--
-		addFills(0, block.Height, func(query history.PageQuery) history.Page[history.Fill] {
-			return r.view.ListFills(order.Owner, order.Market, query)
-		})
+		totals.AddFill(fill)
 	}
 	if filled > 0 && totals.Quantity == filled {
 		r.AddFillTotals(&rendered, order, totals)
@@ -79,19 +60,83 @@ func (r *historyReader) renderOpenOrderDetails(order exchange.Order) api.Order {
 	return r.renderOrder(render.ConvertOpenOrder(order), DetailsInput{Details: true})
 }
 
+// iterateFills yields the fills that order counts, newest first, until detailFillsMax or the client's rate limit ends the search.
+// placedHeight is the block that accepted order, or 0 if that is unknown.
+func (r *historyReader) iterateFills(order history.Order, placedHeight uint64, pageSize int) iter.Seq[history.Fill] {
+	return func(yield func(history.Fill) bool) {
+		unread, sequenceMax, lastHeight := order.Quantity-order.Remaining, order.Sequence, cmp.Or(order.Height, r.asOf.Height)
+		mayRead := func() bool { return unread > 0 && r.detailFillCount < detailFillsMax && r.rateErr == nil }
+		readFills := func(query history.PageQuery, list func(history.PageQuery) history.Page[history.Fill]) {
+			for next := (&history.Position{Height: lastHeight + 1}); next != nil && mayRead(); {
+				query.Before = *next
+				page := list(query)
+				r.countDetailRecords(len(page.Records))
+				for _, fill := range page.Records {
+					if unread > 0 && fill.OrderID == order.ID && fill.Market == order.Market && fill.OrderSequence <= sequenceMax {
+						if unread -= min(unread, fill.Quantity); !yield(fill) {
+							unread = 0
+						}
+					}
+				}
+				next = page.Next
+			}
+		}
+		readOwnFills := func(fromHeight uint64) {
+			readFills(history.PageQuery{From: history.Position{Height: fromHeight}, CountMax: pageSize}, func(query history.PageQuery) history.Page[history.Fill] {
+				return r.view.ListOrderFills(order.Owner, sequenceMax, query)
+			})
+		}
+		if readOwnFills(placedHeight); !mayRead() {
+			return
+		}
+		// An amendment carries over the newest fills of the earlier orders with its id. After a gap, older ones would pass for them.
+		placement, found := r.view.FindPlacementBlock(order.Sequence)
+		if coverage := r.view.GetCoverage(history.ClassTrades); !found || !coverage.Complete || coverage.RetainedFrom > placement.Height {
+			return
+		}
+		sequenceMax, lastHeight = order.Sequence-1, placement.Height
+		predecessors, scannedCount := r.view.ListPredecessors(&order, placement.Height, predecessorsMax)
+		r.detailFillCount += scannedCount // The view has charged for them.
+		for index, predecessor := range predecessors {
+			var earlier history.Order
+			if index+1 < len(predecessors) {
+				earlier = predecessors[index+1]
+			}
+			if sequenceMax, lastHeight = predecessor.Sequence, predecessor.Height; earlier.Quantity-earlier.Remaining < unread {
+				readOwnFills(earlier.Height)
+			}
+			sequenceMax--
+		}
+		// Only a scan of the account's fills finds those of pruned predecessors, and of any beyond predecessorsMax.
+		readFills(history.PageQuery{CountMax: detailFillsPerCost}, func(query history.PageQuery) history.Page[history.Fill] {
+			return r.view.ListFills(order.Owner, protocol.AllMarkets, query)
+		})
+	}
+}
+
+// countDetailRecords charges for each detailFillsPerCost records that the details of the response have read.
+func (r *historyReader) countDetailRecords(recordCount int) {
+	paidCost := r.detailFillCount / detailFillsPerCost
+	r.detailFillCount += recordCount
+	r.chargeSearch(r.detailFillCount/detailFillsPerCost - paidCost)
+}
+
 // findLastFill returns nil if order has no fill, or if history lacks its fills or a block that may hold a later one.
 func (r *historyReader) findLastFill(order history.Order) *api.Inclusion {
-	if order.Quantity == order.Remaining {
-		return nil
+	for fill := range r.iterateFills(order, 0, 1) {
+		return r.renderLastFill(order, fill)
 	}
-	newest := history.PageQuery{Before: history.Position{Height: cmp.Or(order.Height, r.asOf.Height) + 1}, CountMax: 1}
-	fills := r.view.ListOrderFills(order.Owner, order.Sequence, newest).Records
-	if len(fills) == 0 || slices.ContainsFunc(r.view.GetCoverage(history.ClassTrades).Missing, func(missing api.HeightRange) bool {
-		return missing.To > fills[0].Height && max(missing.From, fills[0].Height+1) < newest.Before.Height
+	return nil
+}
+
+// renderLastFill returns the block of fill, the newest that history has of order, unless a missing block may hold a later one.
+func (r *historyReader) renderLastFill(order history.Order, fill history.Fill) *api.Inclusion {
+	if slices.ContainsFunc(r.view.GetCoverage(history.ClassTrades).Missing, func(missing api.HeightRange) bool {
+		return missing.To > fill.Height && max(missing.From, fill.Height+1) <= cmp.Or(order.Height, r.asOf.Height)
 	}) {
 		return nil
 	}
-	return new(r.RenderInclusion(fills[0].Origin))
+	return new(r.RenderInclusion(fill.Origin))
 }
 
 // findEviction returns the limit before and after the block that caused a limit refund, and nil for any other payout.

@@ -33,7 +33,7 @@ func (*portfolioInput) getExtraCost() int { return costResume - costHistory }
 
 func (s *Server) getPortfolio(ctx context.Context, input *portfolioInput) (api.PortfolioResponse, error) {
 	return readHistory(s, input.MinHeight, func(r *historyReader) (api.PortfolioResponse, error) {
-		r.sender = new(getClient(ctx))
+		r.chargeSearchesTo(ctx)
 		return api.PortfolioResponse{AsOf: r.asOf, Portfolio: r.readPortfolio(input.Address, new(closureCache))}, nil
 	})
 }
@@ -61,7 +61,7 @@ func (r *historyReader) readPortfolio(owner ledger.Address, cache *closureCache)
 	portfolio.TradeKeys = renderTradeKeys(controls)
 	portfolio.OpenOrders = render.MapList(orders, r.renderOpenOrderDetails)
 	if len(orders) == api.RecordCountMax && portfolio.OpenOrderCount > len(orders) {
-		portfolio.NextCursor = formatCursor(orders[len(orders)-1].Sequence, 0)
+		portfolio.NextCursor = r.formatOrderCursor(owner, orders[len(orders)-1].Sequence, orders[0].Sequence)
 	}
 	if isWalletKnown && wallet.BlockHash == r.asOf.BlockHash {
 		portfolio.Wallet = &api.Wallet{Exists: wallet.Exists, Balances: r.server.renderWalletBalances(wallet)}
@@ -75,7 +75,7 @@ func (r *historyReader) readPortfolio(owner ledger.Address, cache *closureCache)
 func (r *historyReader) listClosures(owner ledger.Address, cache *closureCache) []api.Closure {
 	query := history.PageQuery{From: history.Position{Height: cache.height + 1}, Before: history.Newest, CountMax: scannedOrdersMax}
 	closures := []api.Closure{}
-	for _, order := range r.view.ListClosedOrders(owner, protocol.AllMarkets, query).Records {
+	for _, order := range r.view.ListClosures(owner, query).Records {
 		if !order.IsRejected && slices.Contains(closureReasons, order.Reason) {
 			closures = r.addToClosure(closures, order, order.Reason.String())
 		}

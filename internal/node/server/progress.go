@@ -43,10 +43,10 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 		return postponeOutcome(current), nil
 	}
 	if outcome, found := s.gateway.Outcomes.Find(current.id); found {
-		if genesis := s.options.Genesis; genesis.EVM != nil && outcome.Sender == genesis.Custody.Address {
-			return s.findProgressInHistory(ctx, current, outcome.Height) // The index does not follow a batch's deferred payments.
+		if progress := s.renderIndexedProgress(current.id, &outcome); progress != nil {
+			return progress, nil
 		}
-		return newIncludedProgress(s.renderOutcome(current.id, &outcome)), nil
+		return s.findProgressInHistory(ctx, current, outcome.Height)
 	}
 	progress := &api.TransactionProgress{ID: current.id, Stage: state.Stage}
 	switch state.Stage {
@@ -60,6 +60,37 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	default:
 		return s.findProgressInHistory(ctx, current, state.IncludedHeight)
 	}
+}
+
+// renderIndexedProgress returns nil if only the history can describe outcome as of one block.
+func (s *Server) renderIndexedProgress(id ledger.Hash, outcome *outcomes.Outcome) *api.TransactionProgress {
+	if genesis := s.options.Genesis; genesis.EVM != nil && outcome.Sender == genesis.Custody.Address {
+		return nil // The index does not follow a batch's deferred payments.
+	}
+	if outcome.IsOrderOutdated() {
+		if outcome.HasPayout() {
+			return nil
+		}
+		outcome.Head, outcome.FinalHeight = outcome.Including, min(outcome.FinalHeight, outcome.Height)
+	}
+	return newIncludedProgress(s.renderOutcome(id, outcome))
+}
+
+// findOutcomeLine implements session.Client.FindOutcome.
+func (s *Server) findOutcomeLine(id ledger.Hash) *api.SubmissionUpdate {
+	outcome, found := s.gateway.Outcomes.Find(id)
+	if !found {
+		return nil
+	}
+	status := s.getNodeStatus()
+	line := &api.SubmissionUpdate{AsOf: status.newAsOf(outcome.Head, outcome.FinalHeight), Head: s.getSignedHead()}
+	progress := s.renderIndexedProgress(id, &outcome)
+	if progress == nil {
+		return nil
+	}
+	progress.Done = hasReached(progress, api.StageFinal)
+	line.Transactions = []api.TransactionProgress{*progress}
+	return line
 }
 
 // findFinalHeight implements forwarder.Options.FindFinalHeight.
@@ -177,6 +208,9 @@ func postponeOutcome(current *transactionWait) *api.TransactionProgress {
 	return &api.TransactionProgress{ID: current.id, Stage: api.StageMempool}
 }
 
+// historyOutcomeCost is what an outcome from the history takes from clientLimits.waitOutcomeRate, in operations.
+const historyOutcomeCost = 5
+
 // findProgressInHistory is findProgress for a transaction that is neither being delivered nor in the index.
 // includedHeight is where the ledger has it, or 0 if that is unknown.
 func (s *Server) findProgressInHistory(ctx context.Context, current *transactionWait, includedHeight uint64) (*api.TransactionProgress, error) {
@@ -191,7 +225,12 @@ func (s *Server) findProgressInHistory(ctx context.Context, current *transaction
 		read = s.getTransaction
 	}
 	var lookup api.TransactionLookup
-	err := s.executeOperation(ctx, fromLedger, costHistory, func(ctx context.Context) (err error) {
+	cost := costHistory
+	// A client that reconnects repeats thousands of final transactions. Their outcomes must not exhaust its request rate.
+	if current.receipt != nil && includedHeight != 0 && s.limits.waitOutcomeRate.tryCharge(getClient(ctx), historyOutcomeCost) && s.findFinalHeight(current.id) != 0 {
+		cost = costAdmission
+	}
+	err := s.executeOperation(ctx, fromLedger, cost, func(ctx context.Context) (err error) {
 		lookup, err = read(ctx, &transactionInput{ID: current.id})
 		return err
 	})
@@ -322,6 +361,7 @@ func newIncludedProgress(lookup *api.TransactionLookup) *api.TransactionProgress
 
 func (s *Server) renderOutcome(id ledger.Hash, outcome *outcomes.Outcome) *api.TransactionLookup {
 	asOf := api.AsOf{Height: outcome.Head.Height, BlockHash: outcome.Head.BlockHash, FinalHeight: outcome.FinalHeight}
+	asOf.Final = asOf.Height <= asOf.FinalHeight
 	renderer := s.newRenderer(asOf)
 	lookup := &api.TransactionLookup{Lookup: api.Lookup{AsOf: asOf, History: s.history.GetCoverage()}, ID: id}
 	resolveUsage := s.newUsageResolver(func() ledger.Address { return s.readTradedAccount(outcome.Sender) })

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -78,11 +79,31 @@ type historyReader struct {
 	server *Server
 	// stateErr is set once the state has been at another block than the view.
 	stateErr error
-	// detailFillCount counts the fills that the details of orders have read.
+	// detailFillCount counts the records that the details of orders have read.
 	detailFillCount int
-	// sender, unless nil, pays for those fills. rateErr is set once it has exceeded its rate limit.
-	sender  *client
+	// charge, unless nil, bills the request's client for a search. rateErr is its first error.
+	charge  func(cost int) error
 	rateErr error
+}
+
+// chargeSearchesTo makes the client of ctx pay for the records that searches for orders and their fills read.
+// They end once it has exceeded its rate limit, or ctx has ended.
+func (r *historyReader) chargeSearchesTo(ctx context.Context) {
+	r.charge = func(cost int) error {
+		if ctx.Err() != nil {
+			return render.NewError(api.CodeOverloaded, "the search of the history did not end within the request's timeout; retry or use another node")
+		}
+		return r.server.limits.chargeClient(getClient(ctx), cost)
+	}
+	r.view.ChargeSearch = func() bool { return r.chargeSearch(1) }
+}
+
+// chargeSearch reports whether a search may read on.
+func (r *historyReader) chargeSearch(cost int) bool {
+	if r.charge != nil && r.rateErr == nil && cost > 0 {
+		r.rateErr = r.charge(cost)
+	}
+	return r.rateErr == nil
 }
 
 // listViews returns the views in which to search for a record.
@@ -101,6 +122,7 @@ func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (
 		return result, err
 	}
 	minHeight = max(minHeight, status.Head.Height)
+	var rateErr error
 	storeErr := s.history.Read(func(view *history.View) {
 		asOf := status.newAsOf(view.Head().Checkpoint, view.FinalHeight())
 		isOtherBranch := asOf.Height == status.Head.Height && asOf.BlockHash != status.Head.BlockHash
@@ -110,8 +132,11 @@ func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (
 		}
 		reader := &historyReader{Renderer: s.newRenderer(asOf), view: view, asOf: asOf, server: s}
 		result, err = read(reader)
-		err = cmp.Or(reader.stateErr, reader.rateErr, err)
+		err, rateErr = cmp.Or(reader.stateErr, err), reader.rateErr
 	})
+	if rateErr != nil {
+		return result, rateErr
+	}
 	if storeErr != nil {
 		return result, render.NewError(api.CodeHistoryUnavailable,
 			"this node cannot read its history; retry or use another node")
@@ -149,38 +174,12 @@ func newHistoryPage[T any](r *historyReader, class history.Class, items []T, nex
 	return page
 }
 
-// formatHistoryCursor names the block of position unless it is final.
-func (r *historyReader) formatHistoryCursor(position history.Position) string {
-	cursor := formatCursor(position.Height, position.Index)
-	if position.Height > r.asOf.FinalHeight {
-		if block, found := r.view.FindBlock(position.Height); found {
-			cursor += "." + formatBranch(block.BlockHash)
-		}
-	}
-	return cursor
-}
-
-// readHistoryPage is readHistory on a chain that has the block of input.Cursor. On any other, the page would repeat or omit records.
-// The coverage of the page reports a block that the history lacks.
-func readHistoryPage[T any](s *Server, input *ListInput, read func(*historyReader) (api.Page[T], error)) (api.Page[T], error) {
-	cursor := input.Cursor
-	return readHistory(s, max(input.MinHeight, cursor.key), func(r *historyReader) (api.Page[T], error) {
-		if cursor.branch != "" {
-			if block, found := r.view.FindBlock(cursor.key); found && formatBranch(block.BlockHash) != cursor.branch {
-				return api.Page[T]{}, render.NewError(api.CodeCursorExpired,
-					"the cursor is in block %d of another branch, as after a fork; read the list again without a cursor", cursor.key)
-			}
-		}
-		return read(r)
-	})
-}
-
 // listHistory answers with one page of records of class.
 func listHistory[T, R any](
 	s *Server, input *ListInput, class history.Class, convert func(render.Renderer, T) R,
 	list func(*history.View, history.PageQuery) history.Page[T],
 ) (api.Page[R], error) {
-	return readHistoryPage(s, input, func(r *historyReader) (api.Page[R], error) {
+	return readHistoryPage(s, &input.PageInput, func(r *historyReader) (api.Page[R], error) {
 		page := list(r.view, input.buildQuery(r.view, class))
 		items := render.MapList(page.Records, func(record T) R { return convert(r.Renderer, record) })
 		return newHistoryPage(r, class, items, page.Next), nil

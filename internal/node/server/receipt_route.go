@@ -37,25 +37,30 @@ func (i *receiptInput) getTimeout() time.Duration {
 	return time.Duration(i.TimeoutMs) * time.Millisecond
 }
 
-// getReceipt searches after each block, which is cheap, and builds the proofs once.
+// getReceipt searches after each block that can bring the awaited part, and builds the proofs once.
 func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Receipt, error) {
 	if input.Sender.IsZero() && (input.Lane != 0 || input.Sequence != 0) {
 		return api.Receipt{}, render.NewError(api.CodeInvalidRequest, "lane and sequence require sender")
 	}
 	deadline := time.After(input.getTimeout())
-	search := new(receiptSearch)
+	search := &receiptSearch{Server: s}
 	for isLast := input.TimeoutMs == 0; ; {
 		_, headReplaced := s.history.GetHead()
 		status, err := s.getServingStatus()
 		if err != nil {
 			return api.Receipt{}, err
 		}
-		search = &receiptSearch{Server: s, input: input, status: status, isUnknownToLedger: search.isUnknownToLedger, searchedFrom: search.searchedFrom}
-		err = search.findParts(ctx)
-		if _, isPending := errors.AsType[pendingError](err); err == nil || (isPending && isLast) {
-			return search.buildReceipt(ctx, err)
-		} else if !isPending {
-			return api.Receipt{}, err
+		if isLast || !status.isCurrent() || !search.awaitsBatch() {
+			search = &receiptSearch{
+				Server: s, input: input, status: status,
+				isUnknownToLedger: search.isUnknownToLedger, searchedFrom: search.searchedFrom, transaction: search.transaction,
+			}
+			err = search.findParts(ctx)
+			if _, isPending := errors.AsType[pendingError](err); err == nil || (isPending && isLast) {
+				return search.buildReceipt(ctx, err)
+			} else if !isPending {
+				return api.Receipt{}, err
+			}
 		}
 		var poll <-chan time.Time
 		if !status.isCurrent() {

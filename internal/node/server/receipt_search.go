@@ -42,6 +42,14 @@ type receiptSearch struct {
 	// outcomes is that of the transaction's block or, on an EVM chain, of the conflict's.
 	outcomes   *prover.CommittedOutcomes
 	evmPayment *api.EVMPayment
+	// searchedFinalHeight is the final height of the history that findParts has searched, or 0.
+	searchedFinalHeight uint64
+}
+
+// awaitsBatch reports whether a search that was pending would be so again, because only a later batch can bring its part.
+func (r *receiptSearch) awaitsBatch() bool {
+	batchHeight := r.batchHeight.Load()
+	return r.options.Genesis.EVM == nil && r.transaction != nil && batchHeight != 0 && max(r.transaction.Height, batchHeight) <= r.searchedFinalHeight
 }
 
 // findParts returns why the requested part is absent. That is a pendingError if a later block can bring it.
@@ -60,7 +68,9 @@ func (r *receiptSearch) findParts(ctx context.Context) error {
 	}
 	var outcomeErr, paymentErr error
 	err = r.runOnWorker(ctx, r.lookupWorkers, func(ctx context.Context) error {
-		if source.Read(func(view *history.View) { paymentErr, outcomeErr = r.findPayment(view), r.findOutcomes(ctx, view) }) != nil {
+		if source.Read(func(view *history.View) {
+			r.searchedFinalHeight, paymentErr, outcomeErr = view.FinalHeight(), r.findPayment(view), r.findOutcomes(ctx, view)
+		}) != nil {
 			r.payment, r.evmPayment, r.outcomes = nil, nil, nil
 			return render.NewError(api.CodeHistoryUnavailable, "this node cannot read its history; retry or use another node")
 		}
@@ -100,6 +110,13 @@ func convertPendingInPast(err error) error {
 }
 
 func (r *receiptSearch) findTransaction(ctx context.Context) error {
+	if r.transaction != nil {
+		return nil
+	}
+	if height := r.findFinalHeight(r.input.ID); height != 0 {
+		r.transaction = &prover.Location{Height: height, ID: r.input.ID}
+		return nil
+	}
 	// The account comes first: if its sequence number is consumed, a later answer of the ledger includes the consumer.
 	var account ledger.Account
 	var accountErr error
@@ -233,6 +250,9 @@ func (r *receiptSearch) findCommitment(view *history.View, height uint64) (*prov
 	lastHeight := view.Head().Height
 	if r.options.Genesis.EVM != nil { // A verifier reads only finalized logs.
 		lastHeight = view.FinalHeight()
+	}
+	if batchHeight := r.batchHeight.Load(); batchHeight != 0 && lastHeight < height+api.OutcomeLinksMax {
+		lastHeight = min(lastHeight, batchHeight)
 	}
 	for next := height + 1; next <= lastHeight; next++ {
 		if len(links) == api.OutcomeLinksMax {

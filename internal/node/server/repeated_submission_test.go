@@ -38,8 +38,8 @@ func TestFinalInclusionIsNotRevokedByAFailedHistorySearch(t *testing.T) {
 		current.recordProgress(require.Value(n.server.findProgress(ctx, current)))
 		current.sentState = current.waitState
 		require.Equal(t, api.StageIncluded, current.stage)
-		for isAcquired := true; isAcquired; {
-			isAcquired = n.server.lookupWorkers.TryAcquire(1)
+		for n.server.lookupWorkers.idleCount > 0 {
+			n.server.lookupWorkers.acquireWorker(ctx, "other")
 		}
 		require.Equal(t, nil, require.Value(n.server.findProgress(ctx, current)))
 	})

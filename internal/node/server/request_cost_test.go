@@ -59,8 +59,8 @@ func TestOrderDetailsAreChargedForTheirFills(t *testing.T) {
 		input := &orderInput{AddressInput: AddressInput{Address: seller}, DetailsInput: DetailsInput{Details: true}, ID: 1}
 		sender := client{key: "client"}
 		n.server.limits.requestRate.tryCharge(sender, burstSeconds*DefaultRequestsPerSecondMax-1)
-		require.Value(n.server.getOrderFromHistory(sender, input))
-		_, err := n.server.getOrderFromHistory(sender, input)
+		require.Value(n.server.getOrderFromHistory(context.WithValue(t.Context(), clientContextKey{}, sender), input))
+		_, err := n.server.getOrderFromHistory(context.WithValue(t.Context(), clientContextKey{}, sender), input)
 		require.Equal(t, true, hasCode(err, api.CodeRateLimited))
 
 		ctx := context.WithValue(t.Context(), clientContextKey{}, sender)

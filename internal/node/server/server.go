@@ -16,7 +16,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -127,7 +126,7 @@ type Server struct {
 	verificationSlot *background.Slot
 	// workers bounds the costly reads that run at once. Lookups of transactions have lookupWorkers, so that
 	// readers of lists do not delay a confirmation.
-	workers, lookupWorkers *semaphore.Weighted
+	workers, lookupWorkers *workerPool
 
 	// lifetime ends when Run returns.
 	lifetime    context.Context
@@ -137,6 +136,9 @@ type Server struct {
 	resumed             wait.Signal
 	confirmedPauseCount atomic.Uint64
 	reportedHeight      monotonicHeight
+	// batchHeight, unless 0, is at least the height of every block that has executed a batch. publishedHeight belongs to PublishBlock.
+	batchHeight     monotonicHeight
+	publishedHeight uint64
 
 	marketQuotes            atomic.Pointer[marketQuotes]
 	reserves                atomic.Pointer[api.Reserves]
@@ -158,7 +160,7 @@ func New(options Options) (*Server, error) {
 	if options.getTime == nil {
 		options.getTime = time.Now
 	}
-	workerCount := int64(max(1, runtime.GOMAXPROCS(0)/2))
+	workerCount := max(1, runtime.GOMAXPROCS(0)/2)
 	network := options.Genesis.DescribeNetwork()
 	s := &Server{
 		starvedRate:      rate.NewLimiter(starvedRequestsPerSecondMax, costMax),
@@ -171,13 +173,14 @@ func New(options Options) (*Server, error) {
 		networkID:        network.ComputeID(),
 		limits:           newClientLimits(options, options.Genesis.Profile()),
 		mux:              http.NewServeMux(),
-		workers:          semaphore.NewWeighted(workerCount),
-		lookupWorkers:    semaphore.NewWeighted(workerCount),
+		workers:          newWorkerPool(workerCount),
+		lookupWorkers:    newWorkerPool(workerCount),
 		ledgerProxy:      newLedgerProxy(options.IsGateway, options.Logger),
 	}
 	s.gateway = gateway.New(options.Genesis, options.Ledger, s.findFinalHeight, options.Logger)
 	s.gateway.ReadChain = options.Backend.ReadChain
 	s.gateway.GetClosing = func() *api.Closing { return options.Backend.GetStatus().Settlement.Closing }
+	s.gateway.IsSyncing = func() bool { return options.Backend.GetStatus().State == api.StateSyncing }
 	s.gatewayBlocks = s.feed.Subscribe(gatewayBacklogWeightMax)
 	// Outcomes are more urgent, and a client that finds its transaction in the history must also find its effect on the wallet.
 	s.historyBlocks = s.gatewayBlocks.Handled.Subscribe(historyBacklogWeightMax)

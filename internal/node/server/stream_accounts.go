@@ -33,6 +33,7 @@ func (s *Server) newAccountValueReader(subject stream.Subject) stream.ValueReade
 				}
 				return stream.Value{
 					Content: content, AsOf: r.asOf, ExpiryHeight: r.computeExpiryHeight(&content), ExpiryTimeMs: findExpiryTime(content.Portfolio),
+					FollowsQueue: hasUnpaidPayout(content.History),
 				}, nil
 			})
 			return err
@@ -58,12 +59,18 @@ func findExpiryTime(portfolio *api.Portfolio) (timeMs uint64) {
 	return timeMs
 }
 
+// hasUnpaidPayout reports whether list, which may be nil, has a payout with a queue position.
+func hasUnpaidPayout(list *api.AccountHistory) bool {
+	return list != nil && slices.ContainsFunc(list.Payouts, func(owed api.Payout) bool {
+		return owed.Status != api.PayoutPaid && owed.Status != api.PayoutRefused
+	})
+}
+
 // computeExpiryHeight returns the stream.Value.ExpiryHeight of content.
 func (r *historyReader) computeExpiryHeight(content *api.StreamMessage) uint64 {
 	var heights []uint64
-	isUnpaid := func(owed api.Payout) bool { return owed.Status != api.PayoutPaid && owed.Status != api.PayoutRefused }
 	isComplete := r.view.GetCoverage(history.ClassBlocks, history.ClassFunds, history.ClassTrades, history.ClassOrders).Complete
-	if !isComplete || (content.History != nil && slices.ContainsFunc(content.History.Payouts, isUnpaid)) {
+	if !isComplete || hasUnpaidPayout(content.History) {
 		heights = append(heights, r.asOf.Height+r.server.options.Genesis.Profile().CountBlocks(refreshIntervalMs))
 	}
 	if portfolio := content.Portfolio; portfolio != nil {

@@ -151,6 +151,7 @@ func (s *Server) newSessionClient(sender client) session.Client {
 		ChargeForgeries:  func(receipts []forwarder.Receipt) { s.chargeForgeries(flow, receipts) },
 		ChargeUnadmitted: func(cost int) bool { return s.limits.waitOutcomeRate.tryCharge(sender, cost) },
 		ReserveWait:      func() (func(), error) { return s.limits.admitWait(sender) },
+		FindOutcome:      s.findOutcomeLine,
 		Wait: func(ctx context.Context, receipt forwarder.Receipt, send func(*api.SubmissionUpdate) error) error {
 			w := waiter{server: s, waits: newReceiptWaits([]forwarder.Receipt{receipt}), until: api.StageFinal}
 			return w.run(ctx, send)

@@ -65,7 +65,6 @@ import type { ResumeOptions, WatchOptions } from "./node/stream.js";
 import { type VerifiedBalances, verifyBalances, verifyCertifiedBalances } from "./proof/balance.js";
 import { EvmVerifier } from "./proof/evm.js";
 import { countBlocks, type Genesis } from "./proof/genesis.js";
-import { FINALITY_DEPTH } from "./proof/header.js";
 import { type Decimal, formatAmount } from "./protocol/amount.js";
 import { computePayoutId } from "./protocol/operation.js";
 import { parseOrderId } from "./protocol/order.js";
@@ -304,7 +303,7 @@ export class AccountClient extends PublicClient {
         const payout = (await this.api.findPayout(id).catch(ignoreHistoryUnavailable))?.payout;
         if (payout?.payment?.final) {
           await new ClaimChecker(this.pool, this.pool.currentUrl).checkPayout(id, payout);
-          this.raiseHeightMin(payout.payment.height + FINALITY_DEPTH);
+          this.observeInclusion({ height: payout.payment.height, final: true });
           return convertPayout(payout, custodyAddress);
         }
         if (payout?.status === "refused") {
@@ -435,7 +434,9 @@ export class AccountClient extends PublicClient {
 
   /** Makes later reads reflect the block of submission, whichever wait has shown that block to the caller. */
   protected followInclusion(submission: Submission): Submission {
-    submission.subscribe(() => this.raiseHeightMin(submission.progress.outcome?.inclusion?.height ?? 0));
+    submission.subscribe(() =>
+      this.observeInclusion(submission.progress.outcome?.inclusion ?? { height: 0, final: false }),
+    );
     return submission;
   }
 

@@ -1,3 +1,4 @@
+import { FINALITY_DEPTH } from "./proof/header.js";
 import type { HistoryArguments, HistoryRange, NoParams, Optional } from "./ccxt/arguments.js";
 import {
   isPresent,
@@ -339,6 +340,12 @@ export class PublicClient {
   /** Makes later reads reflect block height, even if they fail over to a node that lags. */
   protected raiseHeightMin(height: number): void {
     this.api.heightMin = Math.max(this.api.heightMin, height);
+  }
+
+  /** Makes later reads reflect the block at height. If it is final, no read comes from a branch that it has replaced. */
+  protected observeInclusion({ height, final }: Pick<wire.Inclusion, "height" | "final">): void {
+    if (final) this.api.finalCallHeight = Math.max(this.api.finalCallHeight, height);
+    this.raiseHeightMin(final ? height + FINALITY_DEPTH : height);
   }
 
   /** Repeats a read on which a transaction depends while nodes decline it, for up to submitTimeoutMs. */

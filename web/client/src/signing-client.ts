@@ -14,7 +14,6 @@ import { isEvmAddress, normalizeAddress } from "./ledger/address.js";
 import type { PrivateKey, Signer } from "./ledger/key.js";
 import type { LedgerOperation } from "./ledger/transaction.js";
 import { waitWithTimeout } from "./node/retry.js";
-import { FINALITY_DEPTH } from "./proof/header.js";
 import type { Decimal } from "./protocol/amount.js";
 import {
   ALL_MARKETS,
@@ -209,7 +208,7 @@ export class SigningClient extends AccountClient {
         if (state.status !== "final" && unconfirmedCause) throw new OutcomeUnknown(submission);
         return state.status === "final" ? state.height : undefined;
       });
-      this.raiseHeightMin(height + FINALITY_DEPTH);
+      this.observeInclusion({ height, final: true });
     });
     await Promise.allSettled(waits);
     const ended = [...this.#results].filter(([submission, { wasChecked }]) => !wasChecked && hasEnded(submission));
@@ -323,7 +322,7 @@ export class SigningClient extends AccountClient {
     const selectResults = (): T[] | undefined => {
       const lookup = submission.progress.outcome;
       if (!lookup?.inclusion) return undefined;
-      this.raiseHeightMin(lookup.inclusion.height);
+      this.observeInclusion(lookup.inclusion);
       const isFinal = submission.state.status === "final";
       const outcomes = lookup.operations.slice(0, operationCount);
       // A fork can turn a rejection into a success. A trader needs to hear of an order's or a cancel's at once.

@@ -1,6 +1,8 @@
 import { expect, test } from "vitest";
-import { NetworkError, type TradingClient } from "../src/index.js";
-import { createClient, startFakeNode } from "./fake-node.js";
+import { collectOpenOrderPages, type PageFetcher } from "../src/ccxt/paging.js";
+import type * as wire from "../src/wire/index.js";
+import { convertRefusal, NetworkError, type TradingClient } from "../src/index.js";
+import { createClient, createErrorBody, startFakeNode } from "./fake-node.js";
 
 const ORDER_COUNT = 1200;
 /** Three passes read one later page each. */
@@ -105,4 +107,15 @@ test.each([
   });
   const client = createClient([node]);
   expect(await client.fetchOrder("7").catch((error: unknown) => error)).toMatchObject(expected);
+});
+
+test("the list of open orders starts again if a fork has expired its cursor", async () => {
+  let requestCount = 0;
+  const fetchPage: PageFetcher<wire.Order> = async ({ cursor }) => {
+    if (cursor) throw convertRefusal(createErrorBody(410, "cursor_expired"));
+    const asOf = { height: 1, block_hash: String(++requestCount), final_height: 0, final: false };
+    return { ...asOf, items: [], ...(requestCount === 1 && { next_cursor: "1" }) };
+  };
+  const pages = await collectOpenOrderPages(fetchPage, () => Promise.reject(new Error("unexpected")), 10);
+  expect(pages.map((page) => page.block_hash)).toEqual(["2"]);
 });

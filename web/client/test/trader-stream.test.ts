@@ -167,6 +167,19 @@ test("the final height makes an inclusion final unless the same update revokes i
   expect([socket.isClosed, postedUrls, vi.getTimerCount()]).toEqual([true, [], 0]);
 });
 
+test("a final outcome with an open order names the block that left the order open", async () => {
+  const fixture = new Fixture();
+  const socket = await fixture.connect();
+  const openOrder = [1, 1, 0, 0, 0, 0, 0, 0, 0, 4, 1, 1, 0, 0, 0];
+  socket.sendUpdate(6, 1e6, [1, INCLUDED, 6, 0, 2, 0, ...openOrder, 0, 0]);
+  const { block_hash } = fixture.submissions[0].progress.outcome ?? {};
+  socket.sendUpdate(8, 1e6);
+  expect(fixture.submissions[0].progress).toMatchObject({
+    stage: "final",
+    outcome: { height: 6, final_height: 6, final: true, block_hash, operations: [{ order: { status: "open" } }, {}] },
+  });
+});
+
 test("a node is left only after the heartbeat of its status, while that has one", async () => {
   const fixture = new Fixture();
   const socket = await fixture.connect();

@@ -199,7 +199,7 @@ test("a final rejection is thrown, and later reads require the including block",
   const client = createClient([node]);
   await expect(client.withdraw("COIN", "5")).rejects.toThrow(InsufficientFunds);
   await client.fetchControls();
-  expect(node.requests.at(-1)?.search).toBe("?min_height=1");
+  expect(node.requests.at(-1)?.search).toBe("?min_height=3");
 });
 
 test.each([
@@ -518,7 +518,7 @@ test("reads reflect the block that a submission's own wait has shown", async () 
   const client = createClient([node]);
   await (await client.submitOperations({ kind: "cancel_order", id: 1n })).waitUntilFinal();
   await client.fetchControls();
-  expect(node.requests.at(-1)?.search).toBe("?min_height=1");
+  expect(node.requests.at(-1)?.search).toBe("?min_height=3");
 });
 
 test("cancelOrders checks the market of a few orders without the list of all", async () => {

@@ -32,6 +32,7 @@ function signHeader(height: number, timestampMs = NOW_MS, intervalMs = 3000, key
 
 /** Answers every request of the test in place of fetch. It claims height 1e9, and includes each transaction in it. */
 class LyingNode {
+  inclusionHeight = 1e9;
   head: string | undefined = signHeader(100);
   /** The head on the lines of a submission. */
   lineHead: string | undefined;
@@ -89,7 +90,7 @@ class LyingNode {
     const [{ id }] = (await new FakeLedger().submitAndWait(transactions).next()).value.transactions;
     const payout = { id: "aa", cause: { timestamp_ms: 1 }, status: "paid", payment: { final: true } };
     const operations = [{ index: 0, status: "applied", order: { id: "1" }, payout, ...this.operation }];
-    const outcome = { inclusion: { height: 1e9, final: true }, operations };
+    const outcome = { inclusion: { height: this.inclusionHeight, final: true }, operations };
     return { height: 1e9, head: this.lineHead, transactions: [{ id, stage: "final", done: true, outcome }] };
   }
 }
@@ -182,6 +183,15 @@ test.each([
   await placeOrder(client);
   await client.fetchControls();
   expect(node.readHeights).toEqual([expected]);
+});
+
+test("after a final call, min_height is above every branch that its block has replaced", async () => {
+  const node = new LyingNode();
+  [node.lineHead, node.inclusionHeight] = [signHeader(101), 101];
+  const client = node.createClient();
+  await placeOrder(client);
+  await client.fetchControls();
+  expect(node.readHeights).toEqual([103]);
 });
 
 test("a read is repeated if its response proves a claimed height that its content lacks", async () => {

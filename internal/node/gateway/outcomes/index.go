@@ -64,7 +64,7 @@ func (x *Index) Find(id ledger.Hash) (outcome Outcome, found bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if retained := x.retained[id]; retained != nil {
-		outcome = Outcome{Transaction: retained.Transaction, Effects: slices.Clone(retained.Effects)}
+		outcome = Outcome{Transaction: retained.Transaction, Including: retained.Including, Effects: slices.Clone(retained.Effects)}
 	} else {
 		including, transaction := x.findInBlocks(id, 0)
 		// The payments of a transaction that exceeded retainedOperationsMax are not tracked.

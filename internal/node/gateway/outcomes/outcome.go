@@ -15,9 +15,21 @@ import (
 type Outcome struct {
 	history.Transaction
 	// Effects has one entry for each of Operations.
-	Effects     []Effect
-	Head        protocol.Checkpoint
-	FinalHeight uint64
+	Effects []Effect
+	// Including is the block that includes the transaction.
+	Including, Head protocol.Checkpoint
+	FinalHeight     uint64
+}
+
+// IsOrderOutdated reports whether a block up to Head may have changed an order of o, which is as the including block left it.
+func (o *Outcome) IsOrderOutdated() bool {
+	return o.Height < o.Head.Height &&
+		slices.ContainsFunc(o.Effects, func(effect Effect) bool { return effect.Order != nil && effect.Order.Status == event.OrderOpen })
+}
+
+// HasPayout reports whether the transaction queued a payout.
+func (o *Outcome) HasPayout() bool {
+	return slices.ContainsFunc(o.Effects, func(effect Effect) bool { return effect.Queued != nil })
 }
 
 // HasLastFill reports whether the operation at index left an open order whose newest fill is in the same block.
@@ -145,7 +157,7 @@ func (b *block) hasQueuedPayout(genesis *protocol.Genesis, transaction *history.
 }
 
 func (b *block) buildOutcome(genesis *protocol.Genesis, transaction *history.Transaction) Outcome {
-	outcome := Outcome{Transaction: *transaction, Effects: make([]Effect, len(transaction.Operations))}
+	outcome := Outcome{Transaction: *transaction, Including: b.Block.Checkpoint, Effects: make([]Effect, len(transaction.Operations))}
 	for index := range transaction.Operations {
 		outcome.Effects[index] = b.getEffect(genesis, transaction.Sender, &transaction.Operations[index])
 	}

@@ -82,6 +82,8 @@ type Client struct {
 	ReserveWait func() (release func(), err error)
 	// Wait passes each line of a wait for the finality of receipt to send.
 	Wait func(ctx context.Context, receipt forwarder.Receipt, send func(*api.SubmissionUpdate) error) error
+	// FindOutcome returns the line that Wait would send now for an included transaction, or nil if that takes a search.
+	FindOutcome func(id ledger.Hash) *api.SubmissionUpdate
 }
 
 // Hub holds what the sessions of a node share. It is safe for concurrent use.

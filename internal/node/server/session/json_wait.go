@@ -47,11 +47,10 @@ func (s *Session) recordLine(current *transactionWait, line *api.SubmissionUpdat
 	if len(line.Transactions) == 0 {
 		return nil // The session has its own heartbeat.
 	}
-	encoded, err := json.Marshal(line)
+	encoded, err := s.encodeLine(line)
 	if err != nil {
 		return err
 	}
-	encoded = api.FormatAccounts(s.hub.options.ChainID, encoded)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !current.hasEnded {
@@ -77,4 +76,27 @@ func (b *updateBuilder) takeJSON(current *transactionWait) {
 	if b.setJSON(current.json, nil); current.json.isLast {
 		b.endWait(current)
 	}
+}
+
+func (s *Session) encodeLine(line *api.SubmissionUpdate) ([]byte, error) {
+	encoded, err := json.Marshal(line)
+	return api.FormatAccounts(s.hub.options.ChainID, encoded), err
+}
+
+// replaceInclusion reports whether it has added the outcome that a transaction has after a fork. The old inclusion cannot
+// stand until the jsonWait's first line, and its revocation would call an included transaction queued.
+func (b *updateBuilder) replaceInclusion(current *transactionWait) bool {
+	if !b.hasRoom() {
+		return false
+	}
+	line := b.client.FindOutcome(current.transaction.ID)
+	if line == nil {
+		return false
+	}
+	encoded, err := b.encodeLine(line)
+	if err == nil {
+		b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementJSON, JSON: encoded})
+		b.statementBytes += len(encoded)
+	}
+	return err == nil
 }

@@ -178,6 +178,7 @@ func (b *updateBuilder) refreshUnsettled(current *transactionWait, state forward
 		b.startJSONWait(current)
 	}
 	switch isInMempool := state.Stage == api.StageMempool && !current.needsJSON; {
+	case current.sentKind == traderstream.StatementIncluded && current.needsJSON && b.replaceInclusion(current):
 	case current.sentKind == traderstream.StatementIncluded,
 		current.sentKind == traderstream.StatementMempool && state.Stage == api.StageQueued:
 		b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementQueued})

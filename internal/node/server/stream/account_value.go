@@ -76,6 +76,7 @@ func (h *Hub) PublishAccountValues(ctx context.Context, source ValueSource) {
 			h.markCurrent(c, snapshot, isChanged)
 		}
 		c.expiryHeight, c.expiryTimeMs = value.ExpiryHeight, value.ExpiryTimeMs
+		c.readBlock, c.followsQueue = ledger.BlockRef{Height: value.AsOf.Height, Hash: value.AsOf.BlockHash}, value.FollowsQueue
 		if err != nil || h.hasExpired(c) {
 			h.outdateAccountValue(c)
 		}
@@ -166,7 +167,15 @@ func (h *Hub) takeOutdatedValue() (_ *channel, indexed <-chan struct{}) {
 	return nil, nil
 }
 
+// hasExpired reports whether the value of c may differ although no block concerned its account.
 func (h *Hub) hasExpired(c *channel) bool {
+	// The next_cursor of a value may name the block at which it was read.
+	if current, found := h.window.findRef(c.readBlock.Height); found && !c.readBlock.Hash.IsZero() && current != c.readBlock {
+		return true
+	}
+	if c.followsQueue && c.readBlock.Height < min(h.queueChangeHeight, h.window.getHead().Height) {
+		return true
+	}
 	if blocks := h.window.blocks; c.expiryTimeMs != 0 && len(blocks) > 0 && c.expiryTimeMs <= blocks[len(blocks)-1].Block.TimestampMs {
 		return true
 	}

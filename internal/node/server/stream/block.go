@@ -8,12 +8,12 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// block encodes the updates of one block on demand, for live and for resuming subscribers alike.
+// block selects the updates of one block on demand, for live and for resuming subscribers alike. Hub.mutex guards it.
 type block struct {
 	*history.Records
 	renderer render.Renderer
-	// updates holds the messages of the update by topic name, or nil if the block does not change the topic.
-	updates map[string][][]byte
+	// updates holds the update by topic name, or nil if the block does not change the topic.
+	updates map[string]*update
 	// accounts is nil until an account topic needs it.
 	accounts *accountIndex
 	// visitParties is nil once the block is final.
@@ -24,52 +24,32 @@ func (b *block) getRef() ledger.BlockRef {
 	return ledger.BlockRef{Height: b.Block.Height, Hash: b.Block.BlockHash}
 }
 
-// getResumedUpdate is getUpdate for a client that knows finalHeight, which the update's cursor must keep.
-func (b *block) getResumedUpdate(t topic, finalHeight uint64) [][]byte {
-	update := b.getUpdate(t)
-	if update == nil || finalHeight <= b.renderer.FinalHeight {
-		return update
+// getUpdate returns the update of a topic other than a book, or nil if there is none. It renders nothing.
+func (b *block) getUpdate(t topic) *update {
+	if cached, found := b.updates[t.name]; found {
+		return cached
 	}
-	uncached := *b
-	uncached.renderer.FinalHeight, uncached.updates = finalHeight, make(map[string][][]byte)
-	return uncached.getUpdate(t)
-}
-
-// getUpdate returns the messages that hold the update of a topic other than a book, or nil if there is none.
-func (b *block) getUpdate(t topic) [][]byte {
-	if update, found := b.updates[t.name]; found {
-		return update
-	}
-	var content api.StreamMessage
+	selected := &history.Records{Block: b.Block}
 	switch t.Prefix {
 	case api.TopicBlocks:
-		content.Block = new(b.renderer.RenderBlock(b.Block))
 	case api.TopicTradesPrefix:
-		content.Trades = b.renderTrades(t)
-		if content.Trades == nil {
+		for index := range b.Trades {
+			if b.Trades[index].Market == t.Market {
+				selected.Trades = append(selected.Trades, b.Trades[index])
+			}
+		}
+		if selected.Trades == nil {
 			b.updates[t.name] = nil
 			return nil
 		}
 	default:
 		// A miss is not cached: subscribers choose the addresses, so their number has no bound.
-		content.Account = b.renderAccountEvents(t.Owner)
-		if content.Account == nil {
+		if b.selectAccountRecords(t.Owner, selected); countSelectedRecords(selected) == 0 {
 			return nil
 		}
 	}
-	message := t.newMessage(api.MessageUpdate, b.getRef(), b.renderer.FinalHeight)
-	message.Block, message.Trades, message.Account = content.Block, content.Trades, content.Account
-	b.updates[t.name] = render.MapList(encodeUpdate(message), t.formatAccounts)
+	b.updates[t.name] = newUpdate(t, b.renderer, selected)
 	return b.updates[t.name]
-}
-
-func (b *block) renderTrades(t topic) (trades []api.Trade) {
-	for index := range b.Trades {
-		if b.Trades[index].Market == t.Market {
-			trades = append(trades, b.renderer.RenderTrade(b.Trades[index]))
-		}
-	}
-	return trades
 }
 
 // ownerIndex holds, for each address, the indexes of its records in one list.
@@ -107,32 +87,21 @@ func newAccountIndex(records *history.Records) *accountIndex {
 	}
 }
 
-func renderSelected[T, R any](records []T, indexes []int32, convert func(T) R) []R {
-	return render.MapList(indexes, func(index int32) R { return convert(records[index]) })
+func selectRecords[T any](records []T, indexes []int32) []T {
+	return render.MapList(indexes, func(index int32) T { return records[index] })
 }
 
-// renderAccountEvents returns nil if the block has no record of owner.
-func (b *block) renderAccountEvents(owner ledger.Address) *api.AccountEvents {
+// selectAccountRecords copies the records of owner to selected, so that an unsent update does not keep its whole block alive.
+func (b *block) selectAccountRecords(owner ledger.Address, selected *history.Records) {
 	if b.accounts == nil {
 		b.accounts = newAccountIndex(b.Records)
 	}
-	paid := renderSelected(b.Paid, b.accounts.paid[owner], func(paid history.Payout) api.Payout {
-		return b.renderer.RenderPaidPayout(render.AttachCauseHeight(paid.Payout), &paid.Origin)
-	})
-	deferred := renderSelected(b.Deferrals, b.accounts.deferrals[owner], func(deferral payout.Deferral) api.Payout {
-		return b.renderer.RenderDeferredPayout(render.AttachCauseHeight(deferral.Payout), &deferral)
-	})
-	queued := renderSelected(b.Queued, b.accounts.queued[owner], b.renderer.RenderQueuedPayout)
-	events := api.AccountEvents{
-		Orders:         renderSelected(b.Orders, b.accounts.orders[owner], b.renderer.RenderOrder),
-		Fills:          renderSelected(b.Fills, b.accounts.fills[owner], b.renderer.RenderFill),
-		Deposits:       renderSelected(b.Deposits, b.accounts.deposits[owner], b.renderer.RenderDeposit),
-		TokenTransfers: renderSelected(b.TokenTransfers, b.accounts.transfers[owner], b.renderer.RenderTokenTransfer),
-		Payouts:        append(append(deferred, paid...), queued...), // A block can refuse a payout and then pay its claim.
-		Rejections:     renderSelected(b.Rejections, b.accounts.rejections[owner], b.renderer.RenderRejection),
-	}
-	if countRecords(&api.StreamMessage{Account: &events}) == 0 {
-		return nil
-	}
-	return new(events)
+	selected.Orders = selectRecords(b.Orders, b.accounts.orders[owner])
+	selected.Fills = selectRecords(b.Fills, b.accounts.fills[owner])
+	selected.Deposits = selectRecords(b.Deposits, b.accounts.deposits[owner])
+	selected.TokenTransfers = selectRecords(b.TokenTransfers, b.accounts.transfers[owner])
+	selected.Paid = selectRecords(b.Paid, b.accounts.paid[owner])
+	selected.Deferrals = selectRecords(b.Deferrals, b.accounts.deferrals[owner])
+	selected.Queued = selectRecords(b.Queued, b.accounts.queued[owner])
+	selected.Rejections = selectRecords(b.Rejections, b.accounts.rejections[owner])
 }

@@ -31,6 +31,17 @@ type outgoingMessage struct {
 	text []byte
 	// shared is nil unless the message is of a topic that belongs to no account.
 	shared *sharedMessage
+	// update, unless nil, stands for its parts, with a final height of at least finalHeight. The message then has no text.
+	update      *update
+	finalHeight uint64
+}
+
+// getSize returns the size of the text in bytes, or an estimate for an update.
+func (m outgoingMessage) getSize() int {
+	if m.update != nil {
+		return m.update.recordCount * renderedRecordBytes
+	}
+	return len(m.text)
 }
 
 // sharedMessage encodes each form of a message at most once, for all its recipients.

@@ -27,6 +27,9 @@ var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, w
 // Connection is an accepted WebSocket. The library reads it and writes its control frames. Its messages bypass the
 // library, which would make a system call for each and compress it again for each connection (journal/streams.md).
 type Connection struct {
+	// ChargeRecords charges the client for the records that a cursor has missed, or returns an error. It must not block.
+	ChargeRecords func(recordCount int) error
+
 	library            *websocket.Conn
 	socket             *lockedSocket
 	clientKey          string
@@ -56,7 +59,7 @@ func Accept(
 	acceptsCompression := strings.HasPrefix(writer.Header().Get("Sec-WebSocket-Extensions"), "permessage-deflate")
 	return &Connection{
 		library: library, socket: socket, clientKey: clientKey, acceptsCompression: acceptsCompression,
-		allowRequest: allowRequest, allowRead: allowRead, lastIDsByTopic: map[string]uint64{},
+		allowRequest: allowRequest, allowRead: allowRead, lastIDsByTopic: map[string]uint64{}, ChargeRecords: func(int) error { return nil },
 	}, nil
 }
 

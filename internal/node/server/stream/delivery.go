@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 )
 
 const (
@@ -72,7 +73,7 @@ func (h *Hub) scheduleDelivery(s *subscriber) {
 func (s *subscriber) takeMessages() []outgoingMessage {
 	byteCount := 0
 	for index, message := range s.queue {
-		if byteCount += len(message.text); index > 0 && byteCount > api.StreamUpdateBytesMax {
+		if byteCount += message.getSize(); index > 0 && byteCount > api.StreamUpdateBytesMax {
 			messages := slices.Clone(s.queue[:index])
 			clear(s.queue[:index])
 			s.queue = s.queue[index:]
@@ -98,10 +99,7 @@ func (h *Hub) deliverNext() {
 	if hasNext {
 		go h.deliverNext()
 	}
-	timeout := time.AfterFunc(writeTimeout, func() { s.disconnect(ErrSlowSubscriber) })
-	err := s.writeMessages(messages)
-	timeout.Stop()
-	s.hasWritten.Store(true)
+	err := panics.Catch(func() error { return h.renderAndWrite(s, messages) })
 	if err != nil {
 		s.disconnect(err)
 		return
@@ -117,4 +115,38 @@ func (h *Hub) deliverNext() {
 	if len(s.queue) > 0 {
 		h.scheduleDelivery(s)
 	}
+}
+
+// renderAndWrite replaces each update among messages with its parts, and keeps the bound of takeMessages on each write.
+func (h *Hub) renderAndWrite(s *subscriber, messages []outgoingMessage) (err error) {
+	batch, byteCount := make([]outgoingMessage, 0, len(messages)), 0
+	addMessage := func(message outgoingMessage) {
+		if byteCount += len(message.text); len(batch) > 0 && byteCount > api.StreamUpdateBytesMax {
+			s.hasBacklog.Store(true)
+			err = s.writeWithTimeout(batch)
+			batch, byteCount = nil, len(message.text)
+		}
+		batch = append(batch, message)
+	}
+	for _, message := range messages {
+		if message.update == nil {
+			addMessage(message)
+		} else {
+			parts := h.getRenderedParts(message.update)
+			for index := 0; index < len(parts) && err == nil; index++ {
+				addMessage(message.update.raiseFinalHeight(parts[index], index == len(parts)-1, message.finalHeight))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.writeWithTimeout(batch)
+}
+
+func (s *subscriber) writeWithTimeout(messages []outgoingMessage) error {
+	timeout := time.AfterFunc(writeTimeout, func() { s.disconnect(ErrSlowSubscriber) })
+	defer timeout.Stop()
+	defer s.hasWritten.Store(true)
+	return s.writeMessages(messages)
 }

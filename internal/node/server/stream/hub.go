@@ -38,6 +38,8 @@ type Hub struct {
 	// nodeHeight is the node's head, which the hub lacks while streams wait for the processor.
 	nodeHeight atomic.Uint64
 	memory     *httpserve.Budget
+	// largeUpdateSlot has an element while a delivery renders a large update.
+	largeUpdateSlot chan struct{}
 
 	mutex    sync.Mutex
 	renderer render.Renderer
@@ -65,6 +67,8 @@ type Hub struct {
 	// The node had block awaitedHeight at awaitedTime. delayCheckTime is when checkDelays last ran.
 	awaitedHeight               uint64
 	awaitedTime, delayCheckTime time.Time
+	// queueChangeHeight is the last block that changed the payout queue.
+	queueChangeHeight uint64
 	// isPublishingBlock is set during PublishRecords.
 	isPublishingBlock bool
 }
@@ -85,6 +89,9 @@ type channel struct {
 	value                      valueState
 	snapshot                   outgoingMessage
 	expiryHeight, expiryTimeMs uint64
+	// readBlock is the block at which an account's value was last read, and followsQueue is Value.FollowsQueue.
+	readBlock    ledger.BlockRef
+	followsQueue bool
 	// newSubscribers holds the subscribers of the status or of an account's value that wait for their first snapshot.
 	newSubscribers map[*subscriber]struct{}
 	// outdatedElement is nil unless the topic is in Hub.outdatedValues.
@@ -113,6 +120,7 @@ func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *
 		sharedValues:  make(map[*channel]struct{}),
 		accountValues: make(map[ledger.Address][]*channel),
 
+		largeUpdateSlot:      make(chan struct{}, 1),
 		sharedValuesOutdated: wait.NewSignal(),
 		sharedValueAdded:     wait.NewSignal(),
 		accountValueOutdated: wait.NewSignal(),
@@ -134,8 +142,11 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 	defer func() { h.isPublishingBlock = false }()
 	h.rewindTo(ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent})
 	h.renderer.FinalHeight = max(h.renderer.FinalHeight, ledger.ComputeFinalHeight(records.Block.Height))
-	head := &block{Records: records, renderer: h.getRenderer(), updates: make(map[string][][]byte), visitParties: visitParties}
+	head := &block{Records: records, renderer: h.getRenderer(), updates: make(map[string]*update), visitParties: visitParties}
 	h.window.addBlock(head)
+	if records.ChangesQueue {
+		h.queueChangeHeight = records.Block.Height
+	}
 	for _, channels := range h.accountValues {
 		for _, c := range channels {
 			h.checkAccountValue(c)
@@ -156,9 +167,7 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 		if channel.Prefix == api.TopicBookPrefix {
 			h.refreshBook(channel)
 		} else {
-			for _, part := range head.getUpdate(channel.topic) {
-				h.broadcastMessage(channel, part)
-			}
+			h.broadcastUpdate(channel, head.getUpdate(channel.topic))
 		}
 		if channel.idleBlockCount >= progressIntervalBlocks && !h.isAheadOfWindow(channel) {
 			h.broadcastProgress(channel, head.getRef())
@@ -201,10 +210,16 @@ func (h *Hub) rewindTo(parent ledger.BlockRef) {
 		return
 	}
 	// The node skipped blocks or replays old ones. Going on would lose or repeat updates silently.
-	gap := render.NewError(api.CodeCursorExpired,
-		"this node cannot continue the stream after block %d; resume on another node, or reload and subscribe without a cursor",
-		h.window.getHead().Height)
+	// A new subscription restores the skipped blocks, and a value needs none of them.
+	gap := render.NewError(api.CodeBehind,
+		"this node has skipped blocks after block %d; subscribe again with the last cursor", h.window.getHead().Height)
 	for _, channel := range h.channels {
+		if channel.isValue() {
+			if channel.IsAccountValue() {
+				h.outdateAccountValue(channel)
+			}
+			continue
+		}
 		message := encodeMessage(api.StreamMessage{Type: api.MessageError, Topic: channel.name, Error: gap})
 		for subscriber := range channel.subscribers {
 			h.queueMessage(subscriber, message)

@@ -221,7 +221,7 @@ func TestSkippedBlockEndsSubscriptions(t *testing.T) {
 		client := newTestClient(t, hub).subscribeTo("blocks", "")
 		publishEmptyBlocks(hub, 1, 1)
 		publishEmptyBlocks(hub, 3, 4)
-		client.expectMessages(t, "subscribed 0", "update 1", api.CodeCursorExpired)
+		client.expectMessages(t, "subscribed 0", "update 1", api.CodeBehind)
 	})
 }
 

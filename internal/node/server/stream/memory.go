@@ -26,10 +26,10 @@ func (s Subject) getMemoryBytes() int {
 
 // getMemoryBytes is 0 for a message that all subscribers of a shared topic refer to.
 func (m outgoingMessage) getMemoryBytes() int {
-	if m.shared != nil {
+	if m.shared != nil || (m.update != nil && m.update.Prefix != api.TopicAccountPrefix && m.finalHeight == 0) {
 		return 0
 	}
-	return len(m.text)
+	return m.getSize()
 }
 
 // reserveMemory must precede the first request of s. Beyond memoryBytesMax, the client that holds most loses a connection.

@@ -59,7 +59,7 @@ func (h *Hub) restoreWindow(parentHeight, baseHeight uint64) {
 		}
 		finalHeight := h.computeFinalHeight(records.Block.Height)
 		renderer := render.Renderer{Catalog: h.Catalog.Get(), ChainID: h.renderer.ChainID, FinalHeight: finalHeight}
-		past.addBlock(&block{Records: records, renderer: renderer, updates: make(map[string][][]byte)})
+		past.addBlock(&block{Records: records, renderer: renderer, updates: make(map[string]*update)})
 	})
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -34,6 +34,7 @@ type subscriber struct {
 	disconnect         context.CancelCauseFunc
 	watchTransaction   TransactionWatcher
 	allowRead          func() bool
+	chargeRecords      func(recordCount int) error
 	acceptsDifferences *atomic.Bool
 	reservation        *httpserve.Reservation
 	// hasWritten is set by each delivery, and cleared when a ping is due.
@@ -59,7 +60,8 @@ type subscriber struct {
 func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([]outgoingMessage) error) *subscriber {
 	return &subscriber{
 		writeMessages: writeMessages, disconnect: disconnect, allowRead: func() bool { return true }, acceptsDifferences: new(atomic.Bool),
-		channels: make(map[string]*channel), watches: make(map[string]context.CancelFunc),
+		chargeRecords: func(int) error { return nil },
+		channels:      make(map[string]*channel), watches: make(map[string]context.CancelFunc),
 	}
 }
 
@@ -75,6 +77,7 @@ func (h *Hub) ServeConnection(ctx context.Context, connection *Connection, watch
 	ctx, disconnect := context.WithCancelCause(ctx)
 	s := newSubscriber(disconnect, connection.writeMessages)
 	s.watchTransaction, s.allowRead, s.acceptsDifferences = watchTransaction, connection.allowRead, &connection.acceptsDifferences
+	s.chargeRecords = connection.ChargeRecords
 	h.reserveMemory(s, connection.clientKey)
 	defer s.reservation.Release()
 	defer h.removeSubscriber(s)

@@ -45,6 +45,16 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursorText 
 	if err != nil {
 		return err
 	}
+	var missed []*update
+	recordCount := 0
+	for _, later := range h.window.getBlocksAbove(start.Height) {
+		if update := later.getUpdate(t); update != nil {
+			missed, recordCount = append(missed, update), recordCount+update.recordCount
+		}
+	}
+	if err := s.chargeRecords(recordCount); err != nil {
+		return err
+	}
 	// The cached updates that follow have the final heights of their own time, so a later one would not last.
 	finalHeight := min(h.renderer.FinalHeight, ledger.ComputeFinalHeight(start.Height))
 	if seen != nil {
@@ -55,10 +65,8 @@ func (h *Hub) subscribe(ctx context.Context, s *subscriber, t topic, cursorText 
 		}
 	}
 	h.queueMessage(s, encodeMessage(t.newMessage(api.MessageSubscribed, start, finalHeight)))
-	for _, missed := range h.window.getBlocksAbove(start.Height) {
-		for _, part := range missed.getResumedUpdate(t, finalHeight) {
-			h.queueMessage(s, part)
-		}
+	for _, update := range missed {
+		h.queueOutgoing(s, outgoingMessage{update: update, finalHeight: finalHeight})
 	}
 	h.addSubscription(s, t)
 	return nil

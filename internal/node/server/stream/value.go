@@ -28,6 +28,8 @@ type Value struct {
 	ExpiryHeight uint64
 	// ExpiryTimeMs, unless 0, is the block timestamp from which the same holds.
 	ExpiryTimeMs uint64
+	// FollowsQueue is set if the same holds after each block that changes the payout queue.
+	FollowsQueue bool
 }
 
 // ValueReader reads one value topic. It is never called concurrently.

@@ -25,16 +25,22 @@ export interface HistorySource<T> {
   matchesItem?: (item: T) => boolean;
 }
 
+function isExpiredCursor(error: unknown): boolean {
+  return error instanceof ExchangeError && error.code === "cursor_expired";
+}
+
+function throwPageError(error: unknown): never {
+  if (!isExpiredCursor(error)) throw error;
+  throw new NetworkError("a fork changed the list between two of its pages; retry", { cause: error });
+}
+
 export async function* iteratePages<T>(
   fetchPage: PageFetcher<T>,
   firstPageSize = PAGE_ITEMS_MAX,
 ): AsyncGenerator<wire.Page<T>> {
   let query: PageQuery = { limit: Math.min(firstPageSize, PAGE_ITEMS_MAX) };
   for (let pageCount = 0; pageCount < PAGES_MAX; pageCount++) {
-    const page = await fetchPage(query).catch((error: unknown) => {
-      const isReplaced = error instanceof ExchangeError && error.code === "cursor_expired";
-      throw isReplaced ? new NetworkError("a fork changed the list between two of its pages; retry") : error;
-    });
+    const page = await fetchPage(query).catch(throwPageError);
     yield page;
     if (!page.next_cursor) return;
     query = { limit: PAGE_ITEMS_MAX, cursor: page.next_cursor };
@@ -52,8 +58,11 @@ export async function collectOpenOrderPages(
   countMax: number,
 ): Promise<wire.Page<wire.Order>[]> {
   for (let passCount = 0; passCount < PASSES_MAX; passCount++) {
-    const pages = await collectPages(fetchPage, countMax, countMax);
-    if (pages.every((page) => page.block_hash === pages[0]?.block_hash)) return pages;
+    const pages = await collectPages(fetchPage, countMax, countMax).catch((error: unknown) => {
+      if (error instanceof NetworkError && isExpiredCursor(error.cause)) return undefined;
+      throw error;
+    });
+    if (pages?.every((page) => page.block_hash === pages[0]?.block_hash)) return pages;
   }
   return collectMovingPages(fetchPage, fetchBlocks, countMax);
 }
@@ -72,7 +81,7 @@ async function collectMovingPages(
   if (!newest.next_cursor) return [newest];
   // An order after the first cursor has not moved since that cursor was issued.
   const cursor = pages[0]?.next_cursor;
-  const unmoved = cursor ? await fetchPage({ limit: 1, cursor }) : undefined;
+  const unmoved = cursor ? await fetchPage({ limit: 1, cursor }).catch(throwPageError) : undefined;
   if (!unmoved || !newest.items.some(({ id }) => id === unmoved.items[0]?.id)) {
     throw new NetworkError("the open orders change faster than their pages can be read; retry, or pass a symbol");
   }

@@ -17,6 +17,7 @@ const KIND_NOUNS: Record<string, string> = {
   no_op: "no op operation",
 };
 
+const UNKNOWN_HASH = "0".repeat(64);
 const NO_COVERAGE: wire.Coverage = { complete: false, pruned: false, retained_from: 0 };
 
 /** What a compact outcome omits, because its connection knows it. */
@@ -32,6 +33,7 @@ export function buildLookup(
   content: RecordContent,
   asOf: wire.AsOf,
   context: LookupContext,
+  includingHash = UNKNOWN_HASH,
 ): wire.TransactionLookup {
   const { id, sender, summaries } = content;
   if (outcome.operations.length !== summaries.length) {
@@ -58,7 +60,26 @@ export function buildLookup(
     return result;
   });
   const summary = summarizeTransaction(operations, inclusion);
-  return { ...asOf, summary, history: NO_COVERAGE, id, status: "included", inclusion, sender, operations };
+  // An open order is as its including block left it, so the lookup must not name a later one.
+  const isOutdated = height < asOf.height && operations.some(({ order }) => order?.status === "open");
+  const finalHeight = Math.min(asOf.final_height, height);
+  const including = isOutdated && {
+    height,
+    block_hash: includingHash,
+    final_height: finalHeight,
+    final: inclusion.final,
+  };
+  return {
+    ...asOf,
+    ...including,
+    summary,
+    history: NO_COVERAGE,
+    id,
+    status: "included",
+    inclusion,
+    sender,
+    operations,
+  };
 }
 
 function findReason(number: number, { reasons }: LookupContext): wire.Reason {

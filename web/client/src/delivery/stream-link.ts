@@ -31,6 +31,8 @@ interface Follow extends LinkTransaction {
   isIncluded?: boolean;
   /** Set while a compact outcome waits for finality. */
   outcome?: CompactOutcome;
+  /** The hash of the block of outcome, if an update has named it. */
+  includingHash?: string | undefined;
 }
 
 /** The link on a node's trader stream. It uses fallback, the link through HTTP, while the stream is unavailable. */
@@ -253,6 +255,8 @@ class Connection implements Link {
           !!result.outcome,
           statement.kind === "included" ? statement.outcome : undefined,
         ];
+        follow.includingHash =
+          follow.outcome?.height === result.outcome?.height ? result.outcome?.block_hash : undefined;
         follow.writeMs = undefined;
         transactions.push(result);
       }
@@ -277,10 +281,12 @@ class Connection implements Link {
     asOf: wire.AsOf,
     context: LookupContext,
   ): wire.TransactionProgress | Error {
-    const { content } = this.#follows.get(statement.tag) as Follow;
+    const follow = this.#follows.get(statement.tag) as Follow;
+    const { content } = follow;
     const { id } = content;
     if (statement.kind === "included") {
-      const outcome = buildLookup(statement.outcome, content, asOf, context);
+      const includingHash = statement.outcome === follow.outcome ? follow.includingHash : undefined;
+      const outcome = buildLookup(statement.outcome, content, asOf, context, includingHash);
       return { id, stage: outcome.inclusion?.final ? "final" : "included", outcome };
     }
     if (statement.kind === "declined") {

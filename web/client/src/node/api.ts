@@ -1,3 +1,4 @@
+import { FINALITY_DEPTH } from "../proof/header.js";
 import { ExchangeError, NetworkError } from "../errors.js";
 import type * as wire from "../wire/index.js";
 import type { NodePool } from "./pool.js";
@@ -42,6 +43,8 @@ export interface AccountLists {
 export class NodeApi {
   /** Reads of the exchange's state and history reflect at least this block, whichever node answers, once a signed header proves it. */
   heightMin = 0;
+  /** The highest block in which a call of this client has become final. */
+  finalCallHeight = 0;
   readonly #pool: NodePool;
 
   constructor(pool: NodePool) {
@@ -126,7 +129,7 @@ export class NodeApi {
   async findPrunedOrder(address: string, id: string): Promise<{ lookup?: wire.OrderLookup; retainedFrom?: number }> {
     const status = await this.getStatus().catch(() => undefined);
     if (status && !status.history?.pruned) return {};
-    const path = `${formatPath("accounts", address, "orders", id)}?min_height=${this.#pool.trust.limitHeight(this.heightMin)}`;
+    const path = `${formatPath("accounts", address, "orders", id)}?min_height=${this.#limitHeight(this.heightMin)}`;
     const otherUrls = this.#pool.urls.filter((url) => url !== this.#pool.currentUrl);
     const lookups = otherUrls.map(async (url) => {
       const lookup = await this.#pool.getFromNode<wire.OrderLookup>(url, path);
@@ -190,20 +193,30 @@ export class NodeApi {
     return this.#pool.post("/v1/ledger/faucet", { address });
   }
 
-  /** One node's false height would fail the reads of every node, so min_height never exceeds a verified header. */
+  /**
+   * One node's false height would fail the reads of every node, so min_height exceeds a verified header only by the depth
+   * of a final call, for which a stream sends no header. No replaced branch reaches that depth.
+   */
+  #limitHeight(height: number): number {
+    const { trust } = this.#pool;
+    const isProven = this.finalCallHeight > 0 && trust.limitHeight(this.finalCallHeight) === this.finalCallHeight;
+    const finalDepthHeight = isProven ? this.finalCallHeight + FINALITY_DEPTH : 0;
+    return Math.max(trust.limitHeight(height), Math.min(height, finalDepthHeight));
+  }
+
   async #read<T>(path: string, query: object = {}, timeoutMs?: number): Promise<T> {
     const readAtHeight = (height: number): Promise<T & { height?: number }> => {
       const entries = Object.entries({ ...query, min_height: height }).filter(([, value]) => value !== undefined);
       const search = new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
       return this.#pool.get(`${path}?${search.toString()}`, timeoutMs);
     };
-    const [{ heightMin }, { trust }] = [this, this.#pool];
-    const provenHeight = trust.limitHeight(heightMin);
+    const { heightMin } = this;
+    const provenHeight = this.#limitHeight(heightMin);
     const reading = readAtHeight(provenHeight);
     const { height = 0 } = await reading.catch(() => ({ height: 0 }));
     // The response, or the refusal, may have brought the header that was missing.
-    const isOutdated = height < heightMin && trust.limitHeight(heightMin) > Math.max(height, provenHeight);
-    return isOutdated ? readAtHeight(trust.limitHeight(heightMin)) : reading;
+    const isOutdated = height < heightMin && this.#limitHeight(heightMin) > Math.max(height, provenHeight);
+    return isOutdated ? readAtHeight(this.#limitHeight(heightMin)) : reading;
   }
 
   async #find<T>(path: string, query?: object): Promise<T | undefined> {

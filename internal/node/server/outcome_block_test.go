@@ -1,0 +1,66 @@
+package server
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestOutcomeWithAnOpenOrderNamesItsIncludingBlock(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, ask := n.openSession(t), signSellerOperations(0, newOrder(1, protocol.Sell, 4_000, 1_000))
+		s.submit(0, ask)
+		time.Sleep(time.Second)
+		n.publishSigned(ask)
+		compact, including := s.expectStatements("0:included")[0].Outcome, s.last.GetAsOf()
+		require.Equal(t, 1, len(n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 9_000, ""), n.NewOperations(buyer, newOrder(1, protocol.Buy, 4_000, 1_000))).Trades))
+		n.publishSigned()
+		s.readStatements()
+		expected := api.AsOf{Height: including.Height, BlockHash: including.BlockHash, FinalHeight: including.Height, Final: true}
+		progress := readNext[api.SubmissionUpdate](n.startSubmission(api.StageFinal, ask)).Transactions[0]
+		require.Equal(t, []any{api.StageFinal, api.OrderOpen, expected}, []any{progress.Stage, progress.Outcome.Operations[0].Order.Status, progress.Outcome.AsOf})
+		require.Equal(t, expected, require.Value(traderstream.BuildLookup(&compact, traderstream.LookupContext{
+			Catalog: &n.Genesis.Catalog, AsOf: s.last.GetAsOf(), IncludingHash: including.BlockHash, ID: ask.ComputeID(), Transaction: &ask.Transaction,
+		})).AsOf)
+	})
+}
+
+func TestStreamNeverCallsATransactionQueuedThatAForkIncludesAgain(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, bid := n.openSession(t), signSellerOperations(0, newOrder(1, protocol.Buy, 4_000, 1_000_000))
+		n.publishBlock(n.NewDeposit(seller, replaytest.Coin, 4_000_000, ""))
+		s.submit(0, bid)
+		time.Sleep(time.Second)
+		n.publishSigned(bid)
+		s.expectStatements("0:included")
+		n.Fork(1)
+		// An eviction in the bid's own block has no compact outcome.
+		transactions := []ledger.IncludedTransaction{{Transaction: bid.Transaction}}
+		for operator := range historytest.OperatorCount {
+			transactions = append(transactions, n.NewOperations(replaytest.OwnerKey(operator).Address(), protocol.PriceFeed{Prices: []uint64{100, 0, 0, 0, 0, 0}}))
+		}
+		n.publishBlock(transactions...)
+		synctest.Wait()
+		first := require.Value(traderstream.DecodeUpdate(<-s.updates)).Statements[0]
+		require.Equal(t, traderstream.StatementJSON, first.Kind)
+		require.Equal(t, "evicted", decodeProgress(t, first).Outcome.Operations[0].Order.Reason.Code)
+	})
+}
+
+func TestSyncingNodeSendsNoOperationThatASuccessorCouldMistakeForItsOwn(t *testing.T) {
+	n := startTestNode(t, withRealLedger(t, nil))
+	n.status.Store(&NodeStatus{State: api.StateSyncing})
+	for _, signed := range []*ledger.SignedTransaction{signSellerAsk(0), signSellerOperation(0, sellerWithdrawal)} {
+		response := n.postJSON("/v1/transactions", api.SubmitRequest{Transactions: [][]byte{signed.Encode()}})
+		requireSubstring(t, decodeResponse[api.SubmitResponse](n, response, http.StatusOK).Results[0].Message, "the node is syncing")
+	}
+}

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func TestWaitingReceiptDoesNothingUntilABatchExecutes(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		withdrawal := signSellerOperation(0, sellerWithdrawal)
+		n.publishSigned(withdrawal)
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		response := n.startRequest(fmt.Sprintf("/v1/transactions/%s/receipt?until=payment&timeout_ms=30000", withdrawal.ComputeID()), nil)
+		workers := n.server.lookupWorkers
+		workerCount := workers.idleCount
+		for range workerCount {
+			workers.acquireWorker(t.Context(), "other")
+		}
+		n.publishSigned()
+		require.Equal(t, 0, len(workers.queues))
+		n.publishBatches(1)
+		synctest.Wait()
+		require.Equal(t, 1, len(workers.queues))
+		for range workerCount {
+			workers.releaseWorker()
+		}
+		synctest.Wait()
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		<-response.flushed
+	})
+}
+
+func TestReceiptOfAFinalTransactionAsksTheHistoryAndNotTheLedger(t *testing.T) {
+	n := startReceiptNode(t)
+	deposit := n.NewDeposit(buyer, replaytest.Coin, 9_000, "")
+	n.publishBlock(deposit)
+	n.publishBatches(40)
+	n.waitForIndexedHead()
+	require.Equal(t, true, getJSON[api.Receipt](n.testNode, "/v1/transactions/%s/receipt", computeID(deposit)).Transaction != nil)
+	require.Equal(t, 0, n.archive.lookupCount.Load())
+}
+
+func TestOutcomesOfRepeatedFinalOrdersLeaveTheRequestRate(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		var orders []*ledger.SignedTransaction
+		for sequence := range uint64(burstSeconds * DefaultRequestsPerSecondMax) {
+			orders = append(orders, signSellerAsk(sequence))
+		}
+		s := n.openSession(t)
+		n.publishSigned(orders...)
+		for n.server.gateway.Outcomes.FindHeight(orders[0].ComputeID()) != 0 {
+			n.publishSigned()
+		}
+		n.base.code.Store(ledger.SubmitSequenceConsumed)
+		s.submit(0, orders...)
+		finalCount := 0
+		for range 10 {
+			time.Sleep(ledgerRoundTrip)
+			for _, statement := range s.readStatements() {
+				if statement.JSON != nil && decodeProgress(t, statement).Stage == api.StageFinal {
+					finalCount++
+				}
+			}
+		}
+		require.Equal(t, len(orders), finalCount)
+	})
+}
