@@ -45,6 +45,8 @@ start this replica, the other replicas with only producer.key, and the mirror.`,
 	command.Flags().StringVar(&options.MirrorDirectory, "from", "", "`directory` of a stopped mirror")
 	addArchivesFlag(command, &options.Archives, "`location` of an archive")
 	command.Flags().Uint64Var(&lastHeight, "last-height", 0, "give up the blocks above this `height`, if no source has an intact copy of the next one")
+	command.Flags().BoolVar(&options.AbandonsLostBlocks, "abandon-lost-blocks", false,
+		"where the sources have different final blocks, keep those of the later epoch, which a recovery has started")
 	command.Flags().DurationVar(&options.Retention, "retention", pruning.DefaultRetention, "ledger time for which the archive's blocks are also stored in the directory")
 	command.Flags().StringVar(&options.BackupDirectory, "backup", "",
 		"a replica's `directory` of any age, as one more source, and for the faucet's key")

@@ -75,7 +75,7 @@ func Backup(ctx context.Context, directory, target string, client *ledgerhttp.Cl
 	var headKey ledger.PublicKey
 	err = client.DownloadChain(ctx, manifest.Genesis.ChainID, producerKey, copied.Chain.Import)
 	if err == nil {
-		err = copyRegularFiles(directory, partial)
+		err = cmp.Or(copied.Chain.Flush(), copyRegularFiles(directory, partial))
 	}
 	if err == nil {
 		head, headKey, err = verifyBackup(ctx, copied, manifest.Genesis)

@@ -44,6 +44,8 @@ type RestoreOptions struct {
 	WatermarkDirectory string
 	// LastHeight, if set, gives up the blocks above it.
 	LastHeight *uint64
+	// AbandonsLostBlocks gives up a source's final blocks if another source has those of a later epoch at their heights.
+	AbandonsLostBlocks bool
 	// Logger, which is optional, receives the damage that other sources have made up for.
 	Logger *slog.Logger
 }

@@ -76,7 +76,10 @@ type chainSource struct {
 func (c *chainSource) loadBlock(_ context.Context, height uint64) ([]byte, error) {
 	encoded, err := c.LoadBlock(height)
 	if errors.Is(err, store.ErrNotFound) {
-		if headHeight, headErr := c.LoadHeadHeight(); headErr != nil || headHeight < height { // The lookup itself has succeeded.
+		headHeight, headErr := c.LoadHeadHeight()
+		if errors.Is(headErr, store.ErrNotFound) { // Every initialized directory has stored a block.
+			err = errors.New("its chain has lost every block")
+		} else if headErr != nil || headHeight < height { // The lookup itself has succeeded.
 			return nil, errChainEnded
 		}
 	}
@@ -107,6 +110,8 @@ type blockMerger struct {
 	otherParentErr error
 	// archivedEnd is the height below which each block was intact in an archive.
 	archivedEnd uint64
+	// prefersLaterEpoch lets every source hold blocks that a later epoch has abandoned, and not only a backup.
+	prefersLaterEpoch bool
 	// reportDamage receives the first error of each run of blocks that another source has supplied.
 	reportDamage func(error)
 }
@@ -195,8 +200,8 @@ func isPreferred(source, other *mergedSource) bool {
 	return source.block.Branch > other.block.Branch
 }
 
-// checkFinalBlocks returns an error if a source has a final block that selected, which may be nil, would give up. Only a backup,
-// which may have any age, may hold blocks that a later epoch has abandoned.
+// checkFinalBlocks returns an error if a source has a final block that selected, which may be nil, would give up. Without
+// m.prefersLaterEpoch, only a backup, which may have any age, may hold blocks that a later epoch has abandoned.
 func (m *blockMerger) checkFinalBlocks(selected *mergedSource) error {
 	for _, source := range m.sources {
 		if source.err != nil || (selected != nil && source.block.Hash == selected.block.Hash) {
@@ -207,13 +212,16 @@ func (m *blockMerger) checkFinalBlocks(selected *mergedSource) error {
 		if m.isChild(block) {
 			kept, height = selected.block, block.Height
 		}
-		if chain, ok := source.blockSource.(*chainSource); !source.isFinal(height) || (ok && chain.isBackup && block.GetEpoch() < kept.GetEpoch()) {
+		chain, isChain := source.blockSource.(*chainSource)
+		mayBeAbandoned := m.prefersLaterEpoch || (isChain && chain.isBackup)
+		if !source.isFinal(height) || (mayBeAbandoned && block.GetEpoch() < kept.GetEpoch()) {
 			continue
 		}
 		if !m.isChild(block) {
 			return fmt.Errorf("a source is false or of an abandoned branch: %w: %w", source.describeError(fmt.Errorf("block %d", block.Height)), m.otherParentErr)
 		}
-		return fmt.Errorf("the sources have different final blocks %d, of epoch %d in %s; omit the source of an abandoned branch: %w",
+		return fmt.Errorf("the sources have different final blocks %d, of epoch %d in %s; omit the source of an abandoned branch, "+
+			"or keep the later epoch with --abandon-lost-blocks: %w",
 			height, kept.GetEpoch(), selected, source.describeError(fmt.Errorf("its block has epoch %d", block.GetEpoch())))
 	}
 	return nil

@@ -201,3 +201,50 @@ func TestRestoreKeepsEveryFinalBlockOfSourcesThatStoppedAtRandomTimes(t *testing
 		})
 	}
 }
+
+func TestRestoreOfALedgerWithoutAnAttachmentNeedsNoDescriptionBesideADirectory(t *testing.T) {
+	c := newCopiedLedger(t)
+	head := c.ProduceBlocks(6)
+	store, backup := c.createArchive(""), c.createBackup()
+	manifest := require.Value(datadir.LoadManifest(backup, false))
+	manifest.Genesis.HasAttachment = false
+	directory := require.Value(datadir.Lock(backup))
+	require.NoError(t, errors.Join(directory.WriteManifest(manifest), directory.Close()))
+	archivetest.DamageFile(t, store, "archive.json", archivetest.ListDamages()["truncated"])
+	require.Equal(t, head, require.Value(restoreLedger(t, service.RestoreOptions{BackupDirectory: backup}, store)))
+}
+
+func TestRestoreTakesTheOlderBlocksFromAnArchiveOfAnAbandonedBranch(t *testing.T) {
+	c := newCopiedLedger(t)
+	c.ProduceBlocks(3)
+	resumed := c.createBackup()
+	c.ProduceBlocks(12)
+	abandoned := c.createArchive("")
+	require.NoError(t, c.Close())
+	c.Directory = resumed
+	require.NoError(t, recoverDirectory(c.Fixture, service.RecoverOptions{Waivers: discardedWatermark}))
+	c.RestartServer()
+	head := c.ProduceBlocks(6)
+	options := service.RestoreOptions{MirrorDirectory: c.createMirror()}
+	mirror := require.Value(datadir.Open(options.MirrorDirectory))
+	require.NoError(t, errors.Join(mirror.Chain.Prune(4, nil), mirror.Close()))
+	_, err := restoreLedger(t, options, abandoned)
+	require.ErrorContains(t, err, "--abandon-lost-blocks")
+	options.AbandonsLostBlocks = true
+	require.Equal(t, head, require.Value(restoreLedger(t, options, abandoned)))
+}
+
+func TestRestoreTakesNoDamagedBackupForAShortOne(t *testing.T) {
+	c := newCopiedLedger(t)
+	c.ProduceBlocks(6)
+	store, head := c.createArchive(""), c.ProduceBlocks(6)
+	options := service.RestoreOptions{BackupDirectory: c.createBackup()}
+	damageFiles(t, filepath.Join(options.BackupDirectory, "chain", "*.log"), func(content []byte) []byte { return content[:len(content)/2] })
+	require.Equal(t, head, require.Value(restoreLedger(t, options, store)))
+
+	// That damage empties the backup of an earlier release.
+	require.NoError(t, os.RemoveAll(filepath.Join(options.BackupDirectory, "chain")))
+	require.NoError(t, require.Value(datadir.Open(options.BackupDirectory)).Close())
+	_, err := restoreLedger(t, options, store)
+	require.ErrorContains(t, err, "lost every block")
+}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +39,8 @@ type sourceDirectory struct {
 	*datadir.Directory
 	details ledgerapi.Details
 }
+
+func (d *sourceDirectory) hasAttachment() bool { return d.details.HasAttachment }
 
 // openSource opens the sources of options. The caller must close the result, also after an error.
 func openSource(ctx context.Context, options RestoreOptions) (*restoreSource, error) {
@@ -120,6 +123,7 @@ func (s *restoreSource) readFirstBlock(ctx context.Context, chainID ledger.Chain
 		sources = append(sources, &chainSource{Chain: s.backup.Chain, name: "backup " + s.backup.Path, isBackup: true})
 	}
 	s.chainID, s.firstKey, s.blocks = chainID, firstKey, newBlockMerger(chainID, firstKey, sources, s.reportDamage)
+	s.blocks.prefersLaterEpoch = s.options.AbandonsLostBlocks
 	s.first, err = s.blocks.readBlock(ctx)
 	for _, source := range sources { // A volume that is not mounted must not pass for an archive that adds nothing.
 		if archived, ok := source.(*archiveSource); ok && archived.hasEnded {
@@ -133,11 +137,14 @@ func (s *restoreSource) reportDamage(err error) {
 	s.logger.Warn("a source is damaged, and the restore uses another copy", "error", err)
 }
 
+// listDirectories returns those of the mirror and the backup that the restore has.
+func (s *restoreSource) listDirectories() []*sourceDirectory {
+	return slices.DeleteFunc([]*sourceDirectory{s.mirror, s.backup}, func(directory *sourceDirectory) bool { return directory == nil })
+}
+
 func (s *restoreSource) Close() (err error) {
-	for _, directory := range []*sourceDirectory{s.mirror, s.backup} {
-		if directory != nil {
-			err = errors.Join(err, directory.Close())
-		}
+	for _, directory := range s.listDirectories() {
+		err = errors.Join(err, directory.Close())
 	}
 	return err
 }
@@ -186,6 +193,9 @@ func (s *restoreSource) loadConstantFiles(ctx context.Context, files *InitOption
 		if mirror.details.HasAttachment { // It comes last, because it has no checksum.
 			attachmentLoaders = append(attachmentLoaders, func() ([]byte, error) { return os.ReadFile(mirror.JoinPath(datadir.AttachmentFileName)) })
 		}
+	}
+	if directories := s.listDirectories(); len(directories) > 0 && !slices.ContainsFunc(directories, (*sourceDirectory).hasAttachment) {
+		attachmentLoaders = append(attachmentLoaders, func() ([]byte, error) { return nil, nil }) // The manifests show that the ledger has none.
 	}
 	if s.backup != nil { // It comes last, because it may have to derive the state.
 		stateLoaders = append(stateLoaders, func() ([]byte, error) { return s.backup.LoadOrDeriveGenesisState(ctx, s.backup.details) })

@@ -92,6 +92,9 @@ func verifyChainManifest(fileSystem vfs.FS, directory string) error {
 	return nil
 }
 
+// Flush moves every record from the log into tables. Pebble reports a damaged table, but takes a damaged end of its log for an interrupted write.
+func (c *Chain) Flush() error { return c.database.Flush() }
+
 // Close releases the database.
 func (c *Chain) Close() error { return c.database.Close() }
 
