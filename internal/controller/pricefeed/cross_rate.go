@@ -112,6 +112,9 @@ func (f *Feed) ComputeCrossRates(signers *registry.Registry, operator *registry.
 			}
 			applyConfiguration(rate, isConfigured, previous[market].PricePair, current, target)
 		}
+		if f.isReopening[market] || f.isReopening[f.findSourceMarket(market)] { // The first report after the activation estimates the rate again.
+			rate.PricePair, rate.Quoted, rate.IsClearing = protocol.PricePair{}, protocol.PricePair{}, false
+		}
 		rate.IsConfigured = isConfigured
 	}
 	return rates

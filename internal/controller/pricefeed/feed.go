@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -47,6 +48,9 @@ type Feed struct {
 	catalog, allMarkets *protocol.Catalog
 	// listedQuotes has the last measurement of each listed market, at the index of its id.
 	listedQuotes []listedQuote
+	// isReopening marks the closed primary markets that a scheduled listing opens. Reports omit their prices and cross rates,
+	// which would replace the listing's price.
+	isReopening [protocol.PrimaryMarketsMax]bool
 	// stepBlocks is stepMs in blocks.
 	stepBlocks uint64
 	// height and blockHash are those of the latest block.
@@ -73,7 +77,7 @@ func (f *Feed) CountWindowBlocks() uint64 { return (WindowSamples+1)*f.window.bl
 // AddBlock samples block, which must be the latest block of state.
 func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
 	f.changes.loadBlock(block)
-	f.allMarkets = block.Catalog
+	f.allMarkets, f.isReopening = block.Catalog, f.findReopeningMarkets(state.Signers())
 	added := f.blocks.locateSample(block.Height)
 	added.height, added.referencePrices = block.Height, block.Exposure.Prices
 	for market := range protocol.MarketID(len(f.catalog.Markets)) {
@@ -84,6 +88,20 @@ func (f *Feed) AddBlock(block *event.Block, state *exchange.State) {
 	if blockCount := f.window.blocksPerSample; block.Height%blockCount == 0 {
 		*f.window.locateSample(block.Height) = f.blocks.mergeSamples(block.Height, blockCount, len(f.allMarkets.Markets))
 	}
+}
+
+func (f *Feed) findReopeningMarkets(signers *registry.Registry) (isReopening [protocol.PrimaryMarketsMax]bool) {
+	listings := signers.ScheduledListings()
+	for index := range listings {
+		vote := &listings[index].Vote
+		token, isPrimary := vote.LocateToken(f.catalog)
+		for market, entry := range f.catalog.Markets {
+			if isPrimary && entry.Token == token && !vote.Markets[entry.Coin].IsZero() {
+				isReopening[market] = signers.GetMarketStatus(protocol.MarketID(market)).IsClosed
+			}
+		}
+	}
+	return isReopening
 }
 
 // depths holds the quantity that must stand on each side of a market, indexed by side. It is zero if the market does not match.
@@ -136,7 +154,7 @@ func (f *Feed) computeScale(asset protocol.AssetID) uint64 {
 }
 
 // ComputePrices returns one price for each primary market, given the result of ComputeCrossRates, the current reference prices and
-// the block of the node's previous report.
+// the block of the node's previous report. The price is 0, which abstains, for a market that a listing is about to reopen.
 //
 // Each token has one value: its source market's reference price, clamped to the quotes of all its markets. No other
 // reference price enters that value, so markets cannot copy each other in a cycle, even if the nodes' cross rates differ.
@@ -165,6 +183,9 @@ func (f *Feed) computeBoundedPrices(rates *CrossRates, references marketPrices, 
 	sourcePrices := f.computeSourcePrices(rates, references, &spreads)
 	prices := make([]uint64, len(f.catalog.Markets))
 	for market := range prices {
+		if f.isReopening[market] {
+			continue
+		}
 		price := f.selectRatio(rates, market, &references).convertFromSource(sourcePrices[f.findSourceMarket(market)])
 		if rates[market].IsClearing {
 			price = references[market]

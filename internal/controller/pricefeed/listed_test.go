@@ -29,3 +29,32 @@ func TestListedMarketIsReportedOnlyWhileQuotesOfItsScaledDepthMoveIt(t *testing.
 	n.sendTransaction(0, protocol.CancelAll{Market: 6})
 	require.Equal(t, nil, computeReport())
 }
+
+func TestReopenedPrimaryMarketKeepsTheListingsPriceAndMovesNoOther(t *testing.T) {
+	for _, market := range []protocol.MarketID{replaytest.ORECoin, replaytest.OREUSD} {
+		n := startFundedNetwork(t)
+		genesis := n.chain.Genesis()
+		passVote := func(newVote func(activationHeight uint64) protocol.Operation) {
+			activationHeight := n.Height() + n.chain.State().Signers().ComputeListingNoticeBlocks() + 2*stepBlocks
+			for _, operator := range genesis.Operators {
+				n.pending = append(n.pending, n.NewOperations(operator.Owner, newVote(activationHeight)))
+			}
+			n.produceBlocks(int(activationHeight - n.Height()))
+		}
+		passVote(func(height uint64) protocol.Operation {
+			return protocol.DelistingVote{Market: market, ActivationHeight: height}
+		})
+		expected := n.head.Exposure.Prices
+		expected[market] = 7_000
+		passVote(func(height uint64) protocol.Operation {
+			vote := protocol.ListingVote{Symbol: "ORE", ActivationHeight: height}
+			vote.Markets[genesis.Markets[market].Coin] = protocol.MarketTerms{TickSize: 1, LotSize: 1, OrderValueMin: 1, InitialPrice: expected[market]}
+			return vote
+		})
+		require.Equal(t, false, n.chain.State().Signers().GetMarketStatus(market).IsClosed)
+		for range 2 * WindowSamples {
+			require.Equal(t, expected[:len(genesis.Markets)], n.head.Exposure.Prices[:len(genesis.Markets)])
+			n.produceBlocks(1)
+		}
+	}
+}
