@@ -182,15 +182,22 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 
 func printCatalog(output io.Writer, summary *launch.Summary) {
 	fmt.Fprintln(output)
-	printTable(output, "ASSET\tKIND\tDECIMALS\tMINIMUM WITHDRAWAL", summary.Assets, func(asset launch.AssetSummary) []any {
+	printTable(output, "ASSET\tKIND\tDECIMALS\tMINIMUM WITHDRAWAL\tMAXIMUM SUPPLY\tISSUER", summary.Assets, func(asset launch.AssetSummary) []any {
 		if asset.IsCoin {
-			return []any{asset.Symbol, "coin", asset.Decimals, asset.WithdrawalMin}
+			return []any{asset.Symbol, "coin", asset.Decimals, asset.WithdrawalMin, "-", "-"}
 		}
-		return []any{asset.Symbol, "token", asset.Decimals, "-"}
+		if asset.SupplyMax == "" {
+			return []any{asset.Symbol, "token", asset.Decimals, "-", "fixed", "-"}
+		}
+		return []any{asset.Symbol, "token", asset.Decimals, "-", asset.SupplyMax, asset.Issuer}
 	})
 	fmt.Fprintln(output)
-	printTable(output, "MARKET\tINITIAL PRICE\tTICK\tLOT\tMINIMUM ORDER", summary.Markets, func(market launch.MarketSummary) []any {
-		return []any{market.Symbol, market.InitialPrice, market.TickSize, market.LotSize, market.OrderValueMin}
+	printTable(output, "MARKET\tINITIAL PRICE\tTICK\tLOT\tMINIMUM ORDER\tPART OF THE LIMIT", summary.Markets, func(market launch.MarketSummary) []any {
+		limitPart := "-"
+		if market.LimitBasisPoints > 0 {
+			limitPart = fmt.Sprintf("%d basis points", market.LimitBasisPoints)
+		}
+		return []any{market.Symbol, market.InitialPrice, market.TickSize, market.LotSize, market.OrderValueMin, limitPart}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -361,6 +362,50 @@ func TestCreateAccountsPaysEachHolderOnceIfTheFundingKeySendsATransferDuringEver
 	for _, allocation := range f.tokens[1:] {
 		require.Equal(t, 1, require.Value(f.Client.GetAccount(t.Context(), allocation.Owner)).Balances["COIN"])
 	}
+}
+
+// forkingLedger calls fork once, after it has read the account of holder.
+type forkingLedger struct {
+	ledgerapi.Client
+	holder ledger.Address
+	fork   func()
+}
+
+func (l forkingLedger) GetAccount(ctx context.Context, address ledger.Address) (ledger.Account, error) {
+	if address == l.holder {
+		defer l.fork()
+	}
+	return l.Client.GetAccount(ctx, address)
+}
+
+func TestCreateAccountsPaysAHolderWhoseAccountAForkRemoves(t *testing.T) {
+	f := newLaunchFixture(t)
+	f.tokens[0].Owner = carol
+	genesis := require.Value(f.assemble()).Genesis
+	// The anchor makes the transfer invalid once a fork has replaced that block.
+	require.Value(f.Client.SubmitTransactions(t.Context(), ledger.SignTransaction(testChainID, ledger.Transaction{
+		Sender: bob, Anchor: require.Value(f.Step()), Operations: []ledger.Operation{{Transfer: &ledger.Transfer{To: carol, Coin: "COIN", Amount: 3}}},
+	}, replaytest.TraderKey(1))))
+	require.Value(f.Step())
+	var hasForked, isDone atomic.Bool
+	f.options.FundingKey = replaytest.TraderKey(1)
+	f.options.Ledger = forkingLedger{f.Client, carol, sync.OnceFunc(func() {
+		require.Value(f.Fork(ledger.FinalityDepth, ledgerapi.ForkReorder))
+		hasForked.Store(true)
+	})}
+	var err error
+	go func() {
+		defer isDone.Store(true)
+		_, err = CreateHolderAccounts(t.Context(), &f.options, genesis)
+	}()
+	waittest.WaitUntil(t, "CreateHolderAccounts returns", func() bool {
+		if hasForked.Load() {
+			require.Value(f.Step())
+		}
+		return isDone.Load()
+	})
+	require.NoError(t, err)
+	require.Equal(t, 1, require.Value(f.Client.GetAccount(t.Context(), carol)).Balances["COIN"])
 }
 
 func (f *launchFixture) createHolderAccounts(genesis *protocol.Genesis) (err error) {

@@ -156,7 +156,7 @@ func (o *Options) checkGivenKeys(ctx context.Context, genesis *protocol.Genesis,
 	if o.FundingKey == nil {
 		return nil
 	}
-	missing, err := o.listMissingAccounts(ctx, listOperatorAddresses(genesis))
+	missing, _, err := o.listMissingAccounts(ctx, listOperatorAddresses(genesis))
 	if err == nil && len(missing) > 0 {
 		_, err = o.selectFundingCoin(ctx, genesis, missing)
 	}
@@ -223,12 +223,16 @@ func (o *Options) sendSequentially(ctx context.Context, sender *client.Sender, r
 }
 
 func (o *Options) waitFinalBlock(ctx context.Context, chainID ledger.ChainID, height uint64) (ledger.BlockRef, error) {
-	block := ledger.BlockRef{Height: height}
+	header, err := o.waitFinalHeader(ctx, height)
+	return ledger.BlockRef{Height: height, Hash: header.ComputeHash(chainID)}, err
+}
+
+func (o *Options) waitFinalHeader(ctx context.Context, height uint64) (final ledger.Header, _ error) {
 	err := ledger.FollowBlockRange(ctx, o.Ledger, height, height+ledger.FinalityDepth, func(header *ledger.Header, _ []byte) error {
 		if header.Height == height {
-			block.Hash = header.ComputeHash(chainID)
+			final = *header
 		}
 		return nil
 	})
-	return block, err
+	return final, err
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// keylessIssuer is an address for which nobody can find a key.
+var keylessIssuer = ledger.Address{19: 1}
+
 // Export replays the exchange that began with halted until after the theft or the closing that froze it, and returns
 // the genesis of its successor, after handing a new custody account to the operators of the entries.
 // See newSuccessorGenesis for its settings, and restitution for its balances.
@@ -24,6 +27,7 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 		return nil, err
 	}
 	genesis := newSuccessorGenesis(frozen)
+	options.replaceCustodyAsIssuer(&genesis.Catalog)
 	var report *RestitutionReport
 	allocate := func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, error) {
 		if err := options.replayUntil(ctx, frozen, finalHeight); err != nil {
@@ -68,6 +72,16 @@ func newSuccessorGenesis(frozen *frozenExchange) *protocol.Genesis {
 	genesis.Parameters[protocol.RulesVersion], genesis.Parameters[protocol.VenueClosed] = protocol.SupportedRulesVersion, 0
 	genesis.Parameters[protocol.ExchangeIDRequired] = 1 // Otherwise it would execute what was signed for its predecessor.
 	return genesis
+}
+
+// replaceCustodyAsIssuer keeps a listing from blocking the export: a spare custody address is public, so a vote can have made it a token's
+// issuer. A genesis cannot name custody there, and nobody could issue through it.
+func (o *Options) replaceCustodyAsIssuer(successor *protocol.Catalog) {
+	for index := range successor.Assets {
+		if asset := &successor.Assets[index]; asset.IsListed() && len(o.Entries) > 0 && asset.Issuer == o.Entries[0].Custody {
+			asset.Issuer = keylessIssuer
+		}
+	}
 }
 
 func (o *Options) replayUntilFrozen(ctx context.Context, halted *protocol.Genesis) (*frozenExchange, error) {

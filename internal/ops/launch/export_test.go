@@ -5,6 +5,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -104,4 +105,21 @@ func TestSuccessorIgnoresTheThievesLastPriceOfAListedMarket(t *testing.T) {
 	require.Equal(t, 1, f.frozen.chain.State().Signers().Prices()[market])
 	f.applyBlock(f.newTheft(thiefRecipient, 1))
 	require.Equal(t, 700, newSuccessorGenesis(f.frozen).Markets[market].InitialPrice)
+}
+
+func TestSuccessorReplacesItsCustodyAddressAsAnIssuerAndTheSummaryNamesEachIssuer(t *testing.T) {
+	f := newTheftFixture(t)
+	for activationHeight := f.listToken("GEM", 0).ActivationHeight; f.Height() < activationHeight; {
+		f.applyBlock()
+	}
+	f.applyBlock(f.newTheft(thiefRecipient, 1))
+	for custody, expectedIssuer := range map[ledger.Address]ledger.Address{successorCustody: alice, alice: keylessIssuer} {
+		catalog, summary := newSuccessorGenesis(f.frozen).Catalog, Summary{}
+		(&Options{Entries: []*Entry{{Custody: custody}}}).replaceCustodyAsIssuer(&catalog)
+		require.NoError(t, catalog.Validate())
+		summary.addCatalog(&catalog)
+		require.Equal(t, AssetSummary{Symbol: "GEM", WithdrawalMin: "0", Issuer: expectedIssuer, SupplyMax: "9"}, summary.Assets[5])
+		require.Equal(t, 25, summary.Markets[6].LimitBasisPoints)
+	}
+	require.Equal(t, alice, f.frozen.chain.State().Catalog().Assets[5].Issuer)
 }

@@ -22,6 +22,8 @@ const (
 	// accountsPerRound bounds the transfers that wait in the mempool. They fill 20 blocks.
 	accountsPerRound   = 10_000
 	concurrentReadsMax = 16
+	// accountsPerHeadRead bounds the accounts that one fork during a listing makes the command read again.
+	accountsPerHeadRead = 32 * concurrentReadsMax
 	// fundingAttemptsMax bounds the consecutive attempts that create no account while other transactions of the funding key take the sequence numbers.
 	fundingAttemptsMax = 10
 )
@@ -72,61 +74,116 @@ func (o *Options) createOperatorAccounts(ctx context.Context, genesis *protocol.
 	return err
 }
 
-// createMissingAccounts returns how many of addresses had no account, and creates those unless IsDryRun is set.
-//
-// A transaction of an interrupted run can reach the ledger at any time. So the transfers take the sequence numbers
-// from before the listing: only one of two transactions that pay the same addresses can execute. If another transaction has
-// taken them, the few blocks since then bring the listing up to date.
+// blockPosition names a block that may not be final. Any block that replaces it has a higher branch.
+type blockPosition struct{ height, branch uint64 }
+
+// accountEvidence maps a block to the addresses that have an account in it.
+type accountEvidence map[blockPosition][]ledger.Address
+
+// createMissingAccounts returns how many of addresses had no account, and creates those unless IsDryRun is set. A fork can drop the
+// transfers of an interrupted run, so it repeats that for each address whose account was seen only in an orphaned block.
 func (o *Options) createMissingAccounts(ctx context.Context, genesis *protocol.Genesis, addresses []ledger.Address) (missingCount int, _ error) {
-	funder, err := o.waitForPendingFunding(ctx)
-	if err != nil {
-		return 0, err
+	wasMissing := map[ledger.Address]bool{}
+	for len(addresses) > 0 {
+		funder, err := o.waitForPendingFunding(ctx)
+		if err != nil {
+			return len(wasMissing), err
+		}
+		missing, evidence, err := o.listMissingAccounts(ctx, addresses)
+		for _, address := range missing {
+			wasMissing[address] = true
+		}
+		if err != nil || o.IsDryRun {
+			return len(wasMissing), err
+		}
+		if err := o.fundMissingAccounts(ctx, genesis, missing, funder, evidence); err != nil {
+			return len(wasMissing), err
+		}
+		if addresses, err = o.listOrphanedAccounts(ctx, evidence); err != nil {
+			return len(wasMissing), err
+		}
 	}
-	missing, err := o.listMissingAccounts(ctx, addresses)
-	if missingCount = len(missing); err != nil || o.IsDryRun || missingCount == 0 {
-		return missingCount, err
+	return len(wasMissing), nil
+}
+
+// listOrphanedAccounts waits until the heights of evidence are final, and returns the addresses of the blocks that a fork has replaced.
+func (o *Options) listOrphanedAccounts(ctx context.Context, evidence accountEvidence) (orphaned []ledger.Address, _ error) {
+	for block, addresses := range evidence {
+		final, err := o.waitFinalHeader(ctx, block.height)
+		if err != nil {
+			return nil, err
+		}
+		if final.Branch > block.branch {
+			orphaned = append(orphaned, addresses...)
+		}
+	}
+	slices.SortFunc(orphaned, ledger.Address.Compare)
+	return orphaned, nil
+}
+
+// fundMissingAccounts creates the accounts of missing, and adds those that another transaction creates meanwhile to evidence.
+// funder was read before missing was listed.
+//
+// A transaction of an interrupted run can reach the ledger at any time. So each attempt reads the sequence number,
+// and brings missing up to date with the few blocks until then: only one of two transactions that pay the same addresses can execute.
+func (o *Options) fundMissingAccounts(
+	ctx context.Context, genesis *protocol.Genesis, missing []ledger.Address, funder ledger.Account, evidence accountEvidence,
+) error {
+	if len(missing) == 0 {
+		return nil
 	}
 	coin, err := o.selectFundingCoin(ctx, genesis, missing)
 	if err != nil {
-		return missingCount, err
+		return err
 	}
-	o.ReportProgress(fmt.Sprintf("creating %d ledger accounts with one base unit of %s each", missingCount, coin))
-	for attempt := 1; ; attempt++ {
-		if err := o.createAccounts(ctx, coin, missing, funder); !isSequenceTaken(err) || attempt == fundingAttemptsMax {
-			return missingCount, err
-		}
+	for attempt, isFirst := 1, true; ; attempt, isFirst = attempt+1, false {
 		firstHeight, previousCount := ledger.ComputeFinalHeight(funder.Height)+1, len(missing)
 		if funder, err = o.waitForPendingFunding(ctx); err != nil {
-			return missingCount, err
+			return err
 		}
-		if missing, err = o.removeRecipients(ctx, missing, firstHeight, funder.Height); err != nil {
-			return missingCount, err
+		payingBlocks, err := o.findRecipients(ctx, firstHeight, funder.Height)
+		if err != nil {
+			return err
 		}
+		missing = slices.DeleteFunc(missing, func(address ledger.Address) bool {
+			block, isPaid := payingBlocks[address]
+			if isPaid {
+				evidence[block] = append(evidence[block], address)
+			}
+			return isPaid
+		})
 		if len(missing) < previousCount {
-			attempt = 0
+			attempt = 1
+		}
+		if isFirst {
+			o.ReportProgress(fmt.Sprintf("creating %d ledger accounts with one base unit of %s each", len(missing), coin))
+		}
+		if err := o.createAccounts(ctx, coin, missing, funder); !isSequenceTaken(err) || attempt == fundingAttemptsMax {
+			return err
 		}
 	}
 }
 
-// removeRecipients returns addresses without those that a block from firstHeight to lastHeight pays.
-func (o *Options) removeRecipients(ctx context.Context, addresses []ledger.Address, firstHeight, lastHeight uint64) ([]ledger.Address, error) {
-	paidHeights := map[ledger.Address]uint64{}
+// findRecipients returns, for each address that a block from firstHeight to lastHeight pays, the first such block.
+func (o *Options) findRecipients(ctx context.Context, firstHeight, lastHeight uint64) (map[ledger.Address]blockPosition, error) {
+	payingBlocks := map[ledger.Address]blockPosition{}
 	err := ledger.FollowBlockRange(ctx, o.Ledger, firstHeight, lastHeight, func(header *ledger.Header, encoded []byte) error {
 		block, err := ledger.DecodeBlock(encoded)
 		if err != nil {
 			return err
 		}
-		maps.DeleteFunc(paidHeights, func(_ ledger.Address, height uint64) bool { return height >= header.Height }) // A fork has replaced them.
+		// A fork has replaced these blocks.
+		maps.DeleteFunc(payingBlocks, func(_ ledger.Address, paying blockPosition) bool { return paying.height >= header.Height })
 		for index := range block.Transactions {
 			for _, operation := range block.Transactions[index].Operations {
-				if transfer := operation.Transfer; transfer != nil && paidHeights[transfer.To] == 0 {
-					paidHeights[transfer.To] = header.Height
+				if transfer := operation.Transfer; transfer != nil {
+					payingBlocks[transfer.To] = cmp.Or(payingBlocks[transfer.To], blockPosition{header.Height, header.Branch})
 				}
 			}
 		}
 		return nil
 	})
-	return slices.DeleteFunc(addresses, func(address ledger.Address) bool { return paidHeights[address] > 0 }), err
+	return payingBlocks, err
 }
 
 func isSequenceTaken(err error) bool {
@@ -153,26 +210,45 @@ func (o *Options) waitForPendingFunding(ctx context.Context) (ledger.Account, er
 	return ledger.Account{}, nil
 }
 
-func (o *Options) listMissingAccounts(ctx context.Context, addresses []ledger.Address) (missing []ledger.Address, err error) {
-	exists := make([]bool, len(addresses))
+// listMissingAccounts returns those of addresses that have no account, and the evidence for the others.
+func (o *Options) listMissingAccounts(ctx context.Context, addresses []ledger.Address) (missing []ledger.Address, _ accountEvidence, _ error) {
+	evidence := accountEvidence{}
+	for chunk := range slices.Chunk(addresses, accountsPerHeadRead) {
+		accounts, branch, err := o.readAccounts(ctx, chunk)
+		if err != nil {
+			return nil, nil, err
+		}
+		for index, account := range accounts {
+			if block := (blockPosition{account.Height, branch}); account.Exists {
+				evidence[block] = append(evidence[block], chunk[index])
+			} else {
+				missing = append(missing, chunk[index])
+			}
+		}
+	}
+	return missing, evidence, nil
+}
+
+// readAccounts also returns the head's branch from before the reads, because an account names only the height of its block.
+func (o *Options) readAccounts(ctx context.Context, addresses []ledger.Address) (_ []ledger.Account, branch uint64, _ error) {
+	info, err := o.Ledger.GetInfo(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	head, err := ledger.DecodeHeader(info.SignedHead)
+	if err != nil {
+		return nil, 0, fmt.Errorf("read the ledger's head: %w", err)
+	}
+	accounts := make([]ledger.Account, len(addresses))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentReadsMax)
 	for index, address := range addresses {
-		group.Go(func() error {
-			account, err := o.Ledger.GetAccount(ctx, address)
-			exists[index] = account.Exists
+		group.Go(func() (err error) {
+			accounts[index], err = o.Ledger.GetAccount(ctx, address)
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	for index, address := range addresses {
-		if !exists[index] {
-			missing = append(missing, address)
-		}
-	}
-	return missing, nil
+	return accounts, head.Branch, group.Wait()
 }
 
 // createAccounts pays one base unit of coin to each of missing, from the sequence numbers of funder on, and waits until that is final.

@@ -80,10 +80,10 @@ func checkGenesis(ctx context.Context, base ledgerapi.Client, genesis *protocol.
 	return details, node.CompareCustody(genesis, &custody)
 }
 
-// reconstructCustody returns custody's authority, transfer sequence and coins at the start block. It reads back to the handover, and
-// to the transfers that cover the coins of genesis, so custody may have held more.
+// reconstructCustody returns custody's authority, transfer sequence and coins at the start block. It reads every earlier block,
+// because any of them can hold a transfer that genesis omits.
 func reconstructCustody(ctx context.Context, base ledgerapi.Client, genesis *protocol.Genesis, details *ledgerapi.Details) (ledger.Account, error) {
-	address, supplies := genesis.Custody.Address, genesis.ComputeSupplies()
+	address := genesis.Custody.Address
 	custody, paidOut := ledger.Account{Balances: map[string]uint64{}}, map[string]uint64{}
 	sequence := &custody.Sequences[protocol.LaneTransfer]
 	err := scanBackward(ctx, base, address, genesis.Start.Height, func(transaction custodyTransaction) bool {
@@ -103,12 +103,7 @@ func reconstructCustody(ctx context.Context, base ledgerapi.Client, genesis *pro
 				paidOut[transfer.Coin] += transfer.Amount
 			}
 		}
-		for index, asset := range genesis.Assets {
-			if asset.IsCoin && custody.Balances[asset.Symbol] < supplies[index]+paidOut[asset.Symbol] {
-				return false
-			}
-		}
-		return custody.Authority != nil && *sequence > 0
+		return false
 	})
 	for coin, amount := range paidOut {
 		custody.Balances[coin] -= min(custody.Balances[coin], amount)

@@ -74,3 +74,15 @@ func TestVerifyChecksCustodyAfterTheStartBlockIsPruned(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestVerifyRefusesAGenesisThatOmitsAPrunedTransfer(t *testing.T) {
+	f := newLaunchFixture(t)
+	f.submitPayment(bob, custodyKey.Address(), replaytest.TraderKey(1))
+	require.Value(f.Step())
+	genesis := require.Value(f.assemble()).Genesis
+	f.pruneLedger()
+	require.Value(Verify(t.Context(), f.options.Ledger, genesis, nil))
+	genesis.Allocations[0].Balances[replaytest.Coin] = 0
+	_, err := Verify(t.Context(), f.options.Ledger, genesis, nil)
+	require.ErrorContains(t, err, "custody's balance")
+}

@@ -56,6 +56,9 @@ type AssetSummary struct {
 	IsCoin        bool   `json:"is_coin"`
 	Decimals      uint8  `json:"decimals"`
 	WithdrawalMin string `json:"withdrawal_min"`
+	// Issuer can raise the supply of a listed token up to SupplyMax. A primary asset has neither.
+	Issuer    ledger.Address `json:"issuer,omitzero"`
+	SupplyMax string         `json:"supply_max,omitempty"`
 }
 
 // MarketSummary is a market of the catalog. The initial prices of the bond asset value the first limit.
@@ -65,6 +68,8 @@ type MarketSummary struct {
 	TickSize      string `json:"tick_size"`
 	LotSize       string `json:"lot_size"`
 	OrderValueMin string `json:"order_value_min"`
+	// LimitBasisPoints is the part of the limit that a listed market has. It is 0 for a primary market.
+	LimitBasisPoints uint64 `json:"limit_basis_points,omitzero"`
 }
 
 // Verify returns an error unless a node would accept genesis on this ledger, and genesis holds each
@@ -146,16 +151,20 @@ func summarizeGenesis(genesis *protocol.Genesis) *Summary {
 
 func (s *Summary) addCatalog(catalog *protocol.Catalog) {
 	for index, asset := range catalog.Assets {
-		s.Assets = append(s.Assets, AssetSummary{
+		summary := AssetSummary{
 			Symbol: asset.Symbol, IsCoin: asset.IsCoin, Decimals: asset.Decimals,
 			WithdrawalMin: catalog.FormatAmount(protocol.AssetID(index), asset.WithdrawalMin),
-		})
+		}
+		if asset.IsListed() {
+			summary.Issuer, summary.SupplyMax = asset.Issuer, catalog.FormatAmount(protocol.AssetID(index), asset.SupplyMax)
+		}
+		s.Assets = append(s.Assets, summary)
 	}
 	for index, market := range catalog.Markets {
 		s.Markets = append(s.Markets, MarketSummary{
 			Symbol: catalog.FormatMarket(protocol.MarketID(index)), InitialPrice: catalog.FormatAmount(market.Coin, market.InitialPrice),
 			TickSize: catalog.FormatAmount(market.Coin, market.TickSize), LotSize: catalog.FormatAmount(market.Token, market.LotSize),
-			OrderValueMin: catalog.FormatAmount(market.Coin, market.OrderValueMin),
+			OrderValueMin: catalog.FormatAmount(market.Coin, market.OrderValueMin), LimitBasisPoints: market.LimitBasisPoints,
 		})
 	}
 }
