@@ -151,3 +151,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [listing.md](listing.md): a catalog that only grows, and a part of the limit for each listed market
 - [restore-sources.md](restore-sources.md): one reader for restore, verify and backup, in which no index decides
 - [call-order.md](call-order.md): a cancel fails the earlier calls that are still reading, and a ladder waits for them
+- [review-restore-and-launch.md](review-restore-and-launch.md): an independent test of the fixes of restores, archives and launches
