@@ -9,6 +9,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// devnetChainNumber is the EVM chain id of `kaldera devnet --evm`.
+const devnetChainNumber = 1337
+
 // switchRequest is an operation with which a Trader has set or removed the dead-man switch.
 type switchRequest struct {
 	protocol.ScheduleCancelAll
@@ -47,6 +50,12 @@ func (s *Sender) attachExchangeID(operations []ledger.Operation) []ledger.Operat
 	return s.getExchangeConditions(operations).Attach(operations)
 }
 
+// outrunsClock reports whether the ledger's time gains on every clock, so that each placement deadline would soon be in its past.
+// An EVM block's timestamp exceeds its parent's by at least a second. intervalMs is a node's word, so it counts only for a devnet.
+func outrunsClock(chainID ledger.ChainID, intervalMs uint64) bool {
+	return chainID.GetEVMChainNumber() == devnetChainNumber && intervalMs > 0 && intervalMs < ledger.SecondMs
+}
+
 // attachCallConditions returns the operations of call, which is about to get its sequence number, with all conditions. It also
 // returns its requests for the dead-man switch. It needs the mutex.
 func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Operation, requests []switchRequest) {
@@ -57,7 +66,9 @@ func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Ope
 		head.IntervalMs = s.verifier.Network().Profile.IntervalMs()
 	}
 	nowMs, isDataLane := s.heads.GetTimeMs(time.Now()), call.request.Lane == protocol.LaneData
-	conditions.PlacementDeadline = protocol.NewPlacementDeadline(nowMs, head.IntervalMs)
+	if acceptsConditions && !outrunsClock(s.chainID, s.network.BlockIntervalMs) {
+		conditions.PlacementDeadline = protocol.NewPlacementDeadline(nowMs, head.IntervalMs)
+	}
 	// The ledger orders transactions only within a lane. A switch that ends while the call waits was still meant to cover it.
 	conditions.NeedsSwitch = isDataLane && s.expectsSwitch(nowMs-min(nowMs, uint64(time.Since(call.registration.startTime).Milliseconds())), head.Height)
 	for index := range operations {

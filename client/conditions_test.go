@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -41,6 +42,14 @@ func TestRunningTraderAttachesConditionsAfterTheirActivation(t *testing.T) {
 			require.Equal(t, protocol.Conditions{ExchangeID: exchangeID}, f.getLastConditions())
 		})
 	}
+}
+
+func TestOnlyAnEVMDevnetWithSubsecondBlocksOutrunsTheClock(t *testing.T) {
+	for intervalMs, expected := range map[uint64]bool{0: false, 250: true, 999: true, 1000: false} {
+		require.Equal(t, expected, outrunsClock(ledger.FormatEVMChainID(devnetChainNumber, testCustody), intervalMs))
+	}
+	require.Equal(t, false, outrunsClock(ledger.FormatEVMChainID(80002, testCustody), 250))
+	require.Equal(t, false, outrunsClock("kaldera-devnet", 250))
 }
 
 func newTestSwitch(duration time.Duration) protocol.ScheduleCancelAll {

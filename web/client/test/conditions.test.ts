@@ -1,5 +1,6 @@
 import { hex } from "@scure/base";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { outrunsClock } from "../src/delivery/condition-policy.js";
 import { decodeRecord } from "../src/delivery/record.js";
 import { buildOrder, encodeOperation, type Operation, type SubmissionRecord } from "../src/index.js";
 import { appendConditions, computeExchangeId, type Conditions } from "../src/protocol/conditions.js";
@@ -70,4 +71,11 @@ test("an order needs the dead-man switch while the last one that was sent should
   await expectConditions(order, buildPlacement(true));
   await client.submitOperations(removal);
   await expectConditions(order, buildPlacement(false));
+});
+
+test("only an EVM devnet with blocks under a second outruns the clock", () => {
+  const check = (chainNumber: number, intervalMs: number): boolean =>
+    outrunsClock(`eip155-${chainNumber}-${"c".repeat(40)}`, intervalMs);
+  expect([0, 250, 999, 1000].map((intervalMs) => check(1337, intervalMs))).toEqual([false, true, true, false]);
+  expect([check(80002, 250), check(13370, 250), outrunsClock()]).toEqual([false, false, false]);
 });

@@ -18,6 +18,8 @@ const RULES_AGE_MS_MAX = 30_000;
 const RULES_WAIT_MS = 1000;
 /** Without a signed header the interval is a node's word, which must not lengthen a deadline without a bound. */
 const REPORTED_INTERVAL_MS_MAX = 15_000;
+/** The chain id of `kaldera devnet --evm` starts with it. */
+const DEVNET_CHAIN_ID_PREFIX = "eip155-1337-";
 /** These rejections show that the client may be wrong about the rules. */
 const RULES_REASONS = ["malformed_operation", "wrong_exchange"];
 
@@ -77,7 +79,9 @@ export class ConditionPolicy {
     // The cancels of a key rotation are meant for every exchange.
     const isRotation = operations.some(({ kind }) => kind === "authority");
     const exchangeId = isRotation ? undefined : computeExchangeId(custodyAddress);
-    const placementDeadline = { timeMs: Date.now() + durationMs, durationMs };
+    const placementDeadline = outrunsClock(this.trust.network?.chainId, this.trust.reportedNetwork?.block_interval_ms)
+      ? undefined
+      : { timeMs: Date.now() + durationMs, durationMs };
     const requests: SwitchRequest[] = [];
     const conditional = operations.map((operation, operationIndex): Operations[number] => {
       if (operation.kind !== "data") return operation;
@@ -146,6 +150,12 @@ export class ConditionPolicy {
     const end = this.#switchRequests.get(account)?.findLast((request) => !hasFailed(request))?.end;
     return end !== undefined && (end.timeMs > 0 ? timeMs < end.timeMs : height < end.height);
   }
+}
+
+/** Reports whether the ledger's time gains on every clock, so that each placement deadline would soon be in its past. An EVM
+ * block's timestamp exceeds its parent's by at least a second. The interval is a node's word, so it counts only for a devnet. */
+export function outrunsClock(chainId = "", intervalMs = 0): boolean {
+  return chainId.startsWith(DEVNET_CHAIN_ID_PREFIX) && intervalMs > 0 && intervalMs < 1000;
 }
 
 function hasFailed({ submission, operationIndex, isUnsent }: SwitchRequest): boolean {
