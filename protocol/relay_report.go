@@ -46,6 +46,8 @@ type RelayedOperation struct {
 	FeeCount uint64
 	// Operation is without its delegation, and nil if it is malformed.
 	Operation Operation
+	// ExchangeID is that of the operation's conditions.
+	ExchangeID ExchangeID
 }
 
 // DescribeRelayed is Rules.DescribeRelayed under the newest rules.
@@ -58,7 +60,7 @@ func (r *Rules) DescribeRelayed(sender ledger.Address, payload []byte) RelayedOp
 	paidBytes := max(len(payload), ComputeWeight(payload)*ledger.OperationBytesMin)
 	relayed := RelayedOperation{Payer: sender, FeeCount: uint64(paidBytes+relayUnitBytes-1) / relayUnitBytes}
 	if operation, conditions, _ := DecodeWithConditions(payload); r.HasConditions || conditions.IsZero() {
-		relayed.Operation = operation
+		relayed.Operation, relayed.ExchangeID = operation, conditions.ExchangeID
 	}
 	if delegated, isDelegated := relayed.Operation.(Delegated); isDelegated {
 		relayed.Payer, relayed.Operation = delegated.Account, delegated.Operation

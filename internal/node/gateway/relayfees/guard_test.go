@@ -24,8 +24,12 @@ type fixture struct {
 }
 
 func newFixture(payableCount uint64) *fixture {
+	return newFixtureWithRules(payableCount, protocol.SupportedRulesVersion)
+}
+
+func newFixtureWithRules(payableCount, rulesVersion uint64) *fixture {
 	genesis := replaytest.NewGenesis(3, 0)
-	genesis.Parameters[protocol.OperationFee] = operationFee
+	genesis.Parameters[protocol.OperationFee], genesis.Parameters[protocol.RulesVersion] = operationFee, rulesVersion
 	genesis.Allocations = []protocol.Allocation{{Owner: owner, Balances: []uint64{replaytest.KAL: payableCount * operationFee, replaytest.ASH: 0}}}
 	replaytest.ConvertToEVM(genesis)
 	f := &fixture{Producer: replaytest.NewProducer(genesis), Guard: NewGuard(genesis.Custody.Address), chain: require.Value(replay.New(genesis))}
@@ -247,4 +251,19 @@ func TestRepeatedHeightGrowsNoWindowTwice(t *testing.T) {
 	f.AddBlock(block)
 	f.AddBlock(block)
 	require.Equal(t, [2]any{initialWindow + 10, ledger.SubmitMempoolFull}, f.submitRepeatedly(tradeKey, failingCancel, 1000))
+}
+
+func TestCancelThatTheExchangeRejectsForItsConditionsMustBePaid(t *testing.T) {
+	for _, rulesVersion := range []uint64{protocol.ConditionsRulesVersion - 1, protocol.ConditionsRulesVersion} {
+		f := newFixtureWithRules(10_000, rulesVersion)
+		submitCancel := func(id protocol.ExchangeID) ledger.SubmitCode {
+			operations := protocol.WrapOperations(delegate(protocol.CancelOrder{ID: 1}))
+			transaction := f.NewTransaction(tradeKey, protocol.Conditions{ExchangeID: id}.Attach(operations)...)
+			return f.Admit(f.chain.State(), &transaction.Transaction).Code
+		}
+		f.submitRepeatedly(tradeKey, largeAsk, 1)
+		f.applyBlock()
+		require.Equal(t, ledger.SubmitInsufficientFunds, submitCancel(protocol.ExchangeID{7}))
+		require.Equal(t, rulesVersion == protocol.ConditionsRulesVersion, submitCancel(protocol.ComputeExchangeID(f.custody)) == "")
+	}
 }

@@ -31,7 +31,10 @@ func (r *request) isCancellation() bool {
 func (g *Guard) describeRequest(state *exchange.State, transaction *ledger.Transaction) request {
 	result := request{counts: map[grant]uint64{}, orderCounts: map[ledger.Address]uint64{}}
 	for _, operation := range transaction.Operations {
-		relayed := protocol.DescribeRelayed(transaction.Sender, operation.Data)
+		relayed := state.Signers().Rules().DescribeRelayed(transaction.Sender, operation.Data)
+		if id := relayed.ExchangeID; !id.IsZero() && id != protocol.ComputeExchangeID(g.custody) {
+			relayed.Operation = nil // The exchange rejects it, so it closes and places no order.
+		}
 		hasPendingOrders := g.pendingOrderCounts[relayed.Payer] > 0
 		addCancel := func(isOpen bool) {
 			if isOpen || hasPendingOrders {
