@@ -126,3 +126,13 @@ func TestLaunchRefusesAnEndpointWhoseFeeLimitExcludesABatch(t *testing.T) {
 	limited := evmtest.StartChainWith(t, geth.Options{Flags: []string{"--rpc.txfeecap", "0.01"}})
 	require.ErrorContains(t, chaincheck.CheckFeeLimit(t.Context(), limited.Client, geth.ChainNumber), "raise its --rpc.txfeecap")
 }
+
+func TestLaunchAcceptsAnEndpointWhoseSuggestedTipExceedsItsFeeLimit(t *testing.T) {
+	t.Parallel()
+	chain := evmtest.StartChain(t)
+	chain.RaiseSuggestedTip(200 * params.GWei)
+	require.NoError(t, chaincheck.CheckFeeLimit(t.Context(), chain.Client, geth.ChainNumber))
+
+	strict := evmtest.StartChainWith(t, geth.Options{Flags: []string{"--txpool.pricelimit", "70000000000", "--miner.gasprice", "70000000000"}})
+	require.ErrorContains(t, chaincheck.CheckFeeLimit(t.Context(), strict.Client, geth.ChainNumber), "raise its --rpc.txfeecap")
+}

@@ -154,3 +154,12 @@ func (c *Chain) ReplaceBlocks(depth int) {
 	require.NoError(c.t, c.RemoveBlocks(c.t.Context(), uint64(depth)))
 	c.MineEmptyBlocks(depth + 1)
 }
+
+// RaiseSuggestedTip mines calls that pay tip wei, until eth_maxPriorityFeePerGas suggests that.
+func (c *Chain) RaiseSuggestedTip(tip uint64) {
+	payer := c.NewWallet(2)
+	payer.Fees = wallet.Fees{Tip: tip, Cap: 2 * tip}
+	for require.Value(c.SuggestGasTipCap(c.t.Context())).Uint64() < tip {
+		c.MineTransactions(require.Value(payer.SignCall(c.t.Context(), &payer.Address, params.TxGas, nil)))
+	}
+}

@@ -53,7 +53,8 @@ func (w *Wallet) adaptLimits(ctx context.Context, refused *types.Transaction, re
 		if err != nil {
 			return false, fmt.Errorf("fetch the suggested tip: %w", err)
 		}
-		w.limits.tipMin = max(fees.Tip+fees.Tip/limitStepDivisor+1, convertPrice(suggested))
+		// The suggestion follows the tips of recent blocks, which anyone can raise, so it only shortens the search.
+		w.limits.tipMin = max(fees.Tip+fees.Tip/limitStepDivisor+1, min(convertPrice(suggested), 2*fees.Tip))
 	default:
 		return false, nil
 	}

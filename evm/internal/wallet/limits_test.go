@@ -119,3 +119,12 @@ func TestBaseFeeAboveTheFeeLimitIsReportedWithItsCause(t *testing.T) {
 	require.Value(f.sendBatch())
 	require.ErrorContains(t, f.sender.CheckPrice(params.MaxTxGas), "--rpc.txfeecap allows")
 }
+
+func TestSuggestedTipAtMostDoublesTheEndpointsLeastTip(t *testing.T) {
+	f := newFixture(t, 5, 1)
+	f.RaiseSuggestedTip(200 * params.GWei)
+	if tip := wallet.GetFees(require.Value(f.sendBatch())).Tip; tip > 10*params.GWei {
+		t.Fatalf("the tip is %d wei, expected at most twice the endpoint's least tip of 5 gwei", tip)
+	}
+	f.expectInclusion()
+}
