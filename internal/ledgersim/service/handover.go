@@ -5,14 +5,10 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
-	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -53,28 +49,6 @@ func (b *blockProducer) postHandover(request *http.Request) (ledger.BlockRef, er
 		r.config.Logger.Info("handed the producer key over", "height", block.Height, "key", body.NextKey, "approval_count", len(body.Approvals))
 	}
 	return block, err
-}
-
-// runLostHandoverChecks repeats a final handover that the chain has abandoned, until the replica stops. Nodes and mirrors that have
-// seen it refuse every block of the retired key, so only a header by the later key can show them the loss.
-// The signers have approved that key, and a header that it has signed is the evidence.
-func (b *blockProducer) runLostHandoverChecks() {
-	r, logSampler := b.replica, rate.Sometimes{Interval: time.Minute}
-	for wait.Sleep(r.group.Lifetime(), retirementCheckInterval) {
-		shown, _ := r.producer.GetFinal()
-		head, nextKey := r.feed.GetTip().GetHead(), shown.GetLast().Key
-		leadership, _ := r.group.GetLeadership()
-		if _, found := head.Handovers.FindKey(nextKey); found || shown.Len() == 0 || leadership == nil || !isLeading(leadership) {
-			continue
-		}
-		if block, err := b.handOver(leadership.Lifetime, head.Handovers.GetKey(r.genesis.ProducerKey), nextKey); err == nil {
-			r.config.Logger.Warn("repeated an abandoned handover", "height", block.Height, "key", nextKey)
-		} else {
-			logSampler.Do(func() {
-				r.config.Logger.Error("the chain lacks a final handover, so nodes that have seen it refuse every block", "key", nextKey, "error", err)
-			})
-		}
-	}
 }
 
 // handOver passes the production from producer to nextKey, if every replica holds that.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
@@ -169,6 +170,59 @@ func TestAbandonedHandoverIsRepeatedAndTheMirrorRefusesItsBlocks(t *testing.T) {
 	f.ProduceBlocks(ledger.FinalityDepth)
 	waitForRetirement(t, backup)
 	running.WaitForRefusal()
+}
+
+// signFinalHandover returns the header by signer of a block at which a handover from the first key to nextKeys[0] is final.
+// The handovers to the other keys are not final. The first key signs all of them.
+func signFinalHandover(signer *ledger.PrivateKey, nextKeys ...*ledger.PrivateKey) ledgerapi.SignedHeads {
+	header := ledger.Header{Height: 1, IntervalMs: 1}
+	for _, next := range nextKeys {
+		header.HandOver(ledgertest.ChainID, ledgertest.NewProducerKey(), next.PublicKey())
+		header.Height = 1 + ledger.FinalityDepth
+	}
+	return ledgerapi.SignedHeads{Headers: [][]byte{ledger.TrimSignedHeader((&ledger.Block{Header: header}).Sign(ledgertest.ChainID, signer))}}
+}
+
+func TestRivalHandoverOfALeakedKeyHidesNoObjectionAndPreventsNoRepetition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, rivalKey := startSignedLedger(t), ledgertest.NewKey(-3)
+		l.rebootMachine()
+		saveNextKey(t, l.directory)
+		l.recoverDirectory(consensus.Waivers{Reports: true})
+		l.startProducer()
+		forged := signFinalHandover(rivalKey, rivalKey)
+		header := require.Value(ledger.DecodeHeader(signFinalHandover(nextProducerKey, nextProducerKey).Headers[0]))
+		header.Height = 100
+		lost := ledgerapi.SignedHeads{Headers: [][]byte{ledger.TrimSignedHeader((&ledger.Block{Header: header}).Sign(ledgertest.ChainID, nextProducerKey))}}
+		require.Equal(t, http.StatusOK, l.postJSON("/v1/heads", forged))
+		require.Equal(t, http.StatusConflict, l.postJSON(ledgerapi.ReportsPath, l.signReport(lost)))
+		require.Equal(t, http.StatusConflict, l.postJSON("/v1/heads", lost))
+
+		_ = l.stop() // Run reports the Close.
+		l.recoverDirectory(abandonment)
+		l.startProducer()
+		time.Sleep(resumeDuration)
+		for _, shown := range []ledgerapi.SignedHeads{forged, lost, forged} {
+			l.postJSON("/v1/heads", shown)
+		}
+		time.Sleep(5 * time.Second)
+		require.Equal(t, nextProducerKey.PublicKey(), l.fetchHandovers().GetLast().Key)
+	})
+}
+
+func TestOnlyAHeaderOfTheNextKeyStartsAHandoverWithoutApprovals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, producer := startSignedLedger(t), ledgertest.NewProducerKey()
+		saveNextKey(t, l.directory)
+		require.Equal(t, http.StatusOK, l.postJSON("/v1/heads", signFinalHandover(producer, nextProducerKey, producer)))
+		time.Sleep(5 * time.Second)
+		require.Equal(t, 0, l.fetchHandovers().Len())
+	})
+}
+
+func (l *signedLedger) fetchHandovers() ledger.Handovers {
+	headers := l.fetchHeads().Headers
+	return require.Value(ledger.DecodeHeader(headers[len(headers)-1])).Handovers
 }
 
 func TestRetiredKeyCannotContradictAMirror(t *testing.T) {

@@ -111,7 +111,6 @@ func (r *replica) loadContents() (err error) {
 	if err != nil {
 		return err
 	}
-	r.producer = ledger.NewProducerKeys(r.genesis.ProducerKey)
 	if err := r.config.applyProfile(r.genesis.Profile); err != nil {
 		return err
 	}

@@ -36,6 +36,12 @@ func (k *heldKeys) findKey(publicKey ledger.PublicKey) *ledger.PrivateKey {
 	return nil
 }
 
+func (k *heldKeys) isNext(publicKey ledger.PublicKey) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.next != nil && k.next.PublicKey() == publicKey
+}
+
 func (k *heldKeys) getCurrent() *ledger.PrivateKey {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -103,9 +109,6 @@ func (r *replica) runKeyRetirement() {
 func (r *replica) retireKey() error {
 	tip, _ := r.feed.StoredTip.Load()
 	head := tip.GetHead()
-	if known, _ := r.producer.GetFinal(); known != head.GetFinalHandovers() {
-		_, _ = ledger.VerifyHeader(head.Encoded, r.genesis.ChainID, r.producer) // It fails only for a chain that has lost a handover.
-	}
 	r.keys.mutex.Lock()
 	defer r.keys.mutex.Unlock()
 	if r.keys.next == nil || head.GetFinalHandovers().GetLast().Key != r.keys.next.PublicKey() {

@@ -24,8 +24,7 @@ type replica struct {
 	startTime time.Time
 	genesis   ledgerapi.Details
 	keys      heldKeys
-	// producer verifies the headers that clients show. It learns each handover from the stored head.
-	producer  *ledger.ProducerKeys
+	lostKeys  lostKeys
 	faucetKey *ledger.PrivateKey
 	directory *datadir.Directory
 	disk      *diskspace.Monitor

@@ -99,11 +99,11 @@ func (r *replica) postReport(request *http.Request) (none struct{}, _ error) {
 	if progress, found := r.group.GetProgress(); !found || progress.Nonce != report.Nonce { // This spares the signature checks.
 		return none, httpapi.WithStatus(consensus.ErrNoProposal, http.StatusGone)
 	}
-	headers, err := report.Verify(r.genesis.ChainID, r.producer)
+	heads, err := r.verifyShownHeaders(report.Verify)
 	if err != nil {
-		return none, httpapi.NewBadRequest(err)
+		return none, err
 	}
-	verified := consensus.Report{Nonce: report.Nonce, Heads: r.convertHeaders(headers)}
+	verified := consensus.Report{Nonce: report.Nonce, Heads: heads}
 	for _, signature := range report.Signatures {
 		verified.Keys = append(verified.Keys, signature.Key)
 	}

@@ -35,11 +35,24 @@ func (r *replica) getHeads(request *http.Request) (heads ledgerapi.SignedHeads, 
 	return r.feed.LoadHeads(tip, min(lastHeight, tip.GetHead().Height))
 }
 
-func (r *replica) convertHeaders(headers []ledger.Header) (heads consensus.Heads) {
+// verifyShownHeaders refuses only the keys that this replica's own chain has retired. That chain may have lost a handover, and a rival
+// one by the leaked key must not decide whose headers count in later requests.
+func (r *replica) verifyShownHeaders(verify func(ledger.ChainID, ledger.Producer) ([]ledger.Header, error)) (heads consensus.Heads, _ error) {
+	producer := ledger.NewProducerKeys(r.genesis.ProducerKey)
+	if head := r.feed.GetTip().GetHead(); head.Handovers.Len() > 0 {
+		if _, err := ledger.VerifyHeader(head.Encoded, r.genesis.ChainID, producer); err != nil {
+			return nil, err
+		}
+	}
+	headers, err := verify(r.genesis.ChainID, producer)
+	if err != nil {
+		return nil, httpapi.NewBadRequest(err)
+	}
 	for _, header := range headers {
+		r.recordLostKey(&header)
 		heads = append(heads, consensus.NewBlock(&header, header.ComputeHash(r.genesis.ChainID)))
 	}
-	return heads
+	return heads, nil
 }
 
 func (r *replica) decodeHeads(request *http.Request) (consensus.Heads, error) {
@@ -47,14 +60,10 @@ func (r *replica) decodeHeads(request *http.Request) (consensus.Heads, error) {
 	if err != nil {
 		return nil, err
 	}
-	headers, err := heads.Verify(r.genesis.ChainID, r.producer)
-	if err != nil {
-		return nil, httpapi.NewBadRequest(err)
-	}
-	return r.convertHeaders(headers), nil
+	return r.verifyShownHeaders(heads.Verify)
 }
 
-// postHeads tells a node whether the leader's chain has its final block. It changes nothing, because the headers of abandoned blocks are public.
+// postHeads tells a node whether the leader's chain has its final block. It stops nothing, because the headers of abandoned blocks are public.
 func (r *replica) postHeads(request *http.Request) (none struct{}, err error) {
 	heads, err := r.decodeHeads(request)
 	if err != nil {
