@@ -6,10 +6,10 @@
 
 **Cause:** Updates were rendered under the hub's mutex, on the goroutine that indexes the history. A cursor with a higher final height made the hub render the block again.
 
-**Fix:** The hub only copies a topic's records and queues them. The first delivery renders them for all recipients, one large update at a time. A higher final height replaces the fields before the records. A resume pays one unit for each 1,000 events. Unsent updates count toward the memory budget, which ends the connection of the client that holds most.
+**Fix:** The hub only copies a topic's records and queues them. The first delivery renders them for all recipients, one large update at a time. A higher final height replaces the fields before the records. A resume pays one unit for each 1,000 events. Unsent updates count toward the memory budget, which ends the connection of the client that holds most. A list from the history needs the head at which its request started, not a new one at each retry.
 
 **Cost:** Large updates share one core, so makers' topics can fall behind and lose their connections. A large update of trades is no difference from the previous one.
 
 **Rejected:** A separate goroutine for the whole hub: the history would keep up, but every stream would wait behind the costliest topic.
 
-**Test:** `TestLargeUpdateDelaysOnlyItsSubscribers`, `TestResumedUpdateIsChargedAndNotRenderedAgain`.
+**Test:** `TestLargeUpdateDelaysOnlyItsSubscribers`, `TestResumedUpdateIsChargedAndNotRenderedAgain`, `TestHistoryThatStaysOneBlockBehindAnswersAList`.

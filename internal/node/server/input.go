@@ -21,7 +21,11 @@ type PageInput struct {
 	HeightInput
 	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 	Cursor Cursor `query:"cursor" doc:"The next_cursor of the previous page, from any node."`
+	// startStatus is the node's status when the request arrived, or nil.
+	startStatus *NodeStatus
 }
+
+func (p *PageInput) setStartStatus(status NodeStatus) { p.startStatus = &status }
 
 func (p *PageInput) getExtraCost() int { return p.Limit / itemsPerCost }
 

@@ -71,7 +71,7 @@ func (s *Server) listCandles(_ context.Context, input *candlesInput) (api.Page[a
 	} else if input.Cursor.isSet {
 		query.BeforeMs = min(query.BeforeMs, input.Cursor.key+1)
 	}
-	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Page[api.Candle], error) {
+	return readHistorySince(s, input.startStatus, input.MinHeight, func(r *historyReader) (api.Page[api.Candle], error) {
 		if err := r.checkCursor(input.Cursor, uint64(input.Cursor.index)); err != nil {
 			return api.Page[api.Candle]{}, err
 		}

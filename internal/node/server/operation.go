@@ -97,6 +97,9 @@ func registerOperation[I, O any](s *Server, tag string, handle func(context.Cont
 		if sized, isSized := any(input).(sizedInput); isSized {
 			cost += sized.getExtraCost()
 		}
+		if page, isPage := any(input).(interface{ setStartStatus(NodeStatus) }); isPage {
+			page.setStartStatus(s.getNodeStatus())
+		}
 		timeout := s.options.waitTimeout
 		if waiting, isWaiting := any(input).(waitingInput); isWaiting {
 			timeout += waiting.getTimeout()

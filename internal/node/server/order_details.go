@@ -65,7 +65,12 @@ func (r *historyReader) renderOpenOrderDetails(order exchange.Order) api.Order {
 func (r *historyReader) iterateFills(order history.Order, placedHeight uint64, pageSize int) iter.Seq[history.Fill] {
 	return func(yield func(history.Fill) bool) {
 		unread, sequenceMax, lastHeight := order.Quantity-order.Remaining, order.Sequence, cmp.Or(order.Height, r.asOf.Height)
-		mayRead := func() bool { return unread > 0 && r.detailFillCount < detailFillsMax && r.rateErr == nil }
+		// The newest fill of the order itself takes one search, which detailFillsMax does not cover.
+		countMax := max(detailFillsMax, r.detailFillCount+1)
+		if r.detailFillCount >= detailFillsMax {
+			pageSize = 1
+		}
+		mayRead := func() bool { return unread > 0 && r.detailFillCount < countMax && r.rateErr == nil }
 		readFills := func(query history.PageQuery, list func(history.PageQuery) history.Page[history.Fill]) {
 			for next := (&history.Position{Height: lastHeight + 1}); next != nil && mayRead(); {
 				query.Before = *next
@@ -86,7 +91,8 @@ func (r *historyReader) iterateFills(order history.Order, placedHeight uint64, p
 				return r.view.ListOrderFills(order.Owner, sequenceMax, query)
 			})
 		}
-		if readOwnFills(placedHeight); !mayRead() {
+		readOwnFills(placedHeight)
+		if countMax = detailFillsMax; !mayRead() {
 			return
 		}
 		// An amendment carries over the newest fills of the earlier orders with its id. After a gap, older ones would pass for them.

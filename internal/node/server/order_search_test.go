@@ -107,3 +107,18 @@ func TestPortfolioListsTheTriggerOfAPartlyFilledOrder(t *testing.T) {
 	require.Equal(t, "3.400", portfolio.OpenOrders[0].Price)
 	require.Equal(t, []string{"triggered"}, render.MapList(portfolio.Closures, func(closure api.Closure) string { return closure.Reason }))
 }
+
+func TestOrderBeyondTheBoundOfItsResponseKeepsItsLastFill(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		bid := newOrder(1, protocol.Buy, 4_000, 1_000)
+		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 90_000, ""), n.NewOperations(seller, newOrder(1, protocol.Sell, 4_000, 5_000)), n.NewOperations(buyer, bid, bid))
+		synctest.Wait()
+		require.Value(readHistory(n.server, 0, func(r *historyReader) (api.Order, error) {
+			found, _ := r.findLastOrder(seller, 1)
+			r.detailFillCount = detailFillsMax
+			order := r.renderOrder(found, DetailsInput{Details: true})
+			require.Equal(t, []any{true, "", detailFillsMax + 1}, []any{order.LastFill != nil, order.FilledValue, r.detailFillCount})
+			return order, nil
+		}))
+	})
+}

@@ -116,10 +116,19 @@ func (r *historyReader) listViews() []*history.View {
 
 // readHistory calls read once the history has reached minHeight and the node's head, so that it
 // never answers from before a height that /v1/status has already reported.
-func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (T, error)) (result T, err error) {
+func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (T, error)) (T, error) {
+	return readHistorySince(s, nil, minHeight, read)
+}
+
+// readHistorySince is readHistory for a read that needs no state, with the head of startStatus unless that is nil. A history
+// that stays one block behind never reaches the current head, but does reach the one at which a request started.
+func readHistorySince[T any](s *Server, startStatus *NodeStatus, minHeight uint64, read func(*historyReader) (T, error)) (result T, err error) {
 	status, err := s.getServingStatus()
 	if err != nil {
 		return result, err
+	}
+	if startStatus != nil && startStatus.State == api.StateLive && startStatus.Head.Height < status.Head.Height {
+		status.Head, status.reportedHeight = startStatus.Head, startStatus.reportedHeight
 	}
 	minHeight = max(minHeight, status.Head.Height)
 	var rateErr error

@@ -76,3 +76,14 @@ func TestOutcomesOfRepeatedFinalOrdersLeaveTheRequestRate(t *testing.T) {
 		require.Equal(t, len(orders), finalCount)
 	})
 }
+
+func TestHistoryThatStaysOneBlockBehindAnswersAList(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		head := n.ApplyBlock()
+		response := n.startRequest("/v1/blocks?limit=1", nil)
+		n.ApplyBlock()
+		n.server.PublishBlock(head)
+		page := readNext[api.Page[api.Block]](response)
+		require.Equal(t, []any{head.Height, false}, []any{page.Height, page.Stale})
+	})
+}
