@@ -144,8 +144,8 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.IntVar(&settings.Membership.Index, "replica-index", 0, "`index` of this replica in --replicas, from 0")
 	flags.StringVar(&replicaListenAddress, "replica-listen", "",
 		"`host:port` to bind for the other replicas (default: this replica's own address)")
-	flags.Func("witness", "`address` of the account whose signers must confirm the ledger's head after a power loss "+
-		"(default: the priority account with an authority that has sent last)", func(text string) error { return settings.Witness.UnmarshalText([]byte(text)) })
+	flags.Func("witness", "`address` of the custody account, which has priority and whose signers confirm the ledger's head after a power loss "+
+		"(default: the priority account that was handed to operators last)", func(text string) error { return settings.Witness.UnmarshalText([]byte(text)) })
 	flags.StringSliceVar(&settings.Membership.Contacts, "join", nil, "`host:port` of one or more replicas of a running ledger, to which this one is added")
 	flags.StringVar(&settings.Membership.Address, "replica-address", "", "with --join, the `host:port` at which this replica accepts the others")
 	command.MarkFlagsRequiredTogether("replicas", "replica-index")

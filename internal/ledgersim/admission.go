@@ -24,7 +24,7 @@ func (l *Ledger) ScreenCandidates(candidates []Candidate) {
 	for index := range candidates {
 		if candidate := &candidates[index]; candidate.refusal == nil {
 			candidate.refusal = l.screenCandidate(candidate.entry)
-			candidate.isPriority = candidate.refusal == nil && l.state.accounts[candidate.entry.senderIndex].isPriority
+			candidate.isPriority = candidate.refusal == nil && l.isCustody(candidate.entry.senderIndex)
 			if candidate.isPriority {
 				candidate.priorityProof = l.state.findOwnSignature(&l.state.accounts[candidate.entry.senderIndex], candidate.signatures)
 			}
@@ -105,7 +105,7 @@ func (l *Ledger) getPendingSender(accountIndex int) *pendingSender {
 	if sender := l.getMempool().senders[accountIndex]; sender != nil {
 		return sender
 	}
-	return &pendingSender{accountIndex: accountIndex, isPriority: l.state.accounts[accountIndex].isPriority}
+	return &pendingSender{accountIndex: accountIndex, isPriority: l.isCustody(accountIndex)}
 }
 
 // screenEntry checks the rules that earlier submissions cannot turn in offered's favour, and sets
@@ -149,7 +149,7 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 // checkRecipients refuses a transfer to an account whose authority has RefusesTransfers. It exempts every transaction
 // that can be a custody's batch, because one refused payout would block all later ones.
 func (l *Ledger) checkRecipients(offered *entry) *refusal {
-	if offered.transferCount == 0 || (!offered.Anchor.Hash.IsZero() && l.state.accounts[offered.senderIndex].authority != nil) {
+	if offered.transferCount == 0 || l.state.resemblesBatch(offered) {
 		return nil
 	}
 	for _, operation := range offered.Operations {

@@ -45,7 +45,7 @@ type GenesisAccount struct {
 	Balances []uint64
 	// Authority, if set, controls the account in place of the key that Address derives from.
 	Authority *ledger.Authority
-	// IsPriority puts the account's transactions first in each block.
+	// IsPriority lets the account become custody, whose transactions go first in each block. See Ledger.SetCustody.
 	IsPriority bool
 }
 
@@ -123,7 +123,7 @@ func (g *Genesis) buildState() *state {
 	for _, listed := range g.Accounts {
 		index := built.ensureAccount(listed.Address)
 		created := &built.accounts[index]
-		created.authority, created.isPriority = listed.Authority, listed.IsPriority
+		created.authority, created.isListed = listed.Authority, listed.IsPriority
 		copy(created.balances[:], listed.Balances)
 	}
 	return built

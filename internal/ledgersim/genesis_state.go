@@ -39,7 +39,7 @@ func DecodeGenesisState(encoded []byte, chainID ledger.ChainID, producer ledger.
 	}
 	for _, stored := range initial.accounts {
 		genesis.Accounts = append(genesis.Accounts, GenesisAccount{
-			Address: stored.address, Balances: stored.balances[:len(initial.coins)], Authority: stored.authority, IsPriority: stored.isPriority,
+			Address: stored.address, Balances: stored.balances[:len(initial.coins)], Authority: stored.authority, IsPriority: stored.isListed,
 		})
 	}
 	return genesis, nil
@@ -58,7 +58,7 @@ func DeriveGenesisState(
 	initial := newState(later.chainID, later.coins, len(later.accounts))
 	for _, stored := range later.accounts {
 		initial.accounts = append(initial.accounts, account{
-			address: stored.address, isPriority: stored.isPriority, balances: stored.balances, authority: authorities[stored.address],
+			address: stored.address, isListed: stored.isListed, balances: stored.balances, authority: authorities[stored.address],
 		})
 	}
 	initial.indexes = later.indexes

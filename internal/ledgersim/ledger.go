@@ -30,7 +30,7 @@ type Options struct {
 	MempoolBytesMax int
 	// FreeKeysMax is the number of authority keys in the state, beyond one for each account, from which each block adds few.
 	FreeKeysMax int
-	// AccountsMax is the result of CountAccounts from which only priority accounts enlarge the state. The default is DefaultAccountsMax.
+	// AccountsMax is the result of CountAccounts from which only custody enlarges the state. The default is DefaultAccountsMax.
 	AccountsMax int
 	// InspectData is optional. Without it, no data operation is an exit.
 	InspectData InspectData
@@ -58,14 +58,17 @@ type Ledger struct {
 	// blocks ends with the head and reaches back at least to the last final block.
 	blocks []*Block
 	// undoRecords has one record for each block that is not final, oldest first.
-	undoRecords        []*undoRecord
-	holds              []ledgerapi.Hold
-	reserveHolders     reserveHolders
-	hasPriorityAccount bool
-	split              split
-	branchMin, epoch   uint64
-	isRestricted       bool
-	signerAccounts     signerAccounts
+	undoRecords      []*undoRecord
+	holds            []ledgerapi.Hold
+	reserveHolders   reserveHolders
+	split            split
+	branchMin, epoch uint64
+	isRestricted     bool
+	signerAccounts   signerAccounts
+	// custody is the account that has priority, or zero. custodySendingHeight is the last block with a transaction of it, or the
+	// head at which it got priority.
+	custody              ledger.Address
+	custodySendingHeight uint64
 	// headerVersion is that of the next block. It never decreases, so a fork that replaces the first version 2 block keeps the switch.
 	headerVersion uint8
 	slotRound     slotRound
@@ -108,10 +111,9 @@ func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, option
 		options:      options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}, headerVersion: final.Version(),
 	}
 	for index := range initial.accounts {
-		created.hasPriorityAccount = created.hasPriorityAccount || initial.accounts[index].isPriority
 		initial.additionalKeyCount += countAdditionalKeys(initial.accounts[index].authority)
-		created.reserveHolders.addKeysOf(initial, index, initial.accounts[index].authority)
 	}
+	created.SetCustody(initial.findFirstListedAddress())
 	return created
 }
 
@@ -178,8 +180,9 @@ func (l *Ledger) DiscardMempool() { l.mempool = newMempool() }
 func (l *Ledger) appendBlock(block *Block, record *undoRecord) {
 	block.AuthorityAccounts = l.state.describeAuthorityAccounts(record.entries, block.Height)
 	for _, executed := range record.entries {
-		if executed.nextAuthority != nil {
-			l.reserveHolders.addKeysOf(l.state, executed.senderIndex, executed.nextAuthority)
+		if executed.Sender == l.custody {
+			l.custodySendingHeight = block.Height
+			l.reserveHolders.addKeysOf(executed.nextAuthority)
 		}
 	}
 	l.undoRecords = keepLast(append(l.undoRecords, record), ledger.FinalityDepth)

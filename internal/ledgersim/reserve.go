@@ -6,7 +6,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// The keys that control a priority account coordinate through the ledger, and their own accounts may be new and
+// The keys that control custody coordinate through the ledger, and their own accounts may be new and
 // nearly empty. So those accounts have a reserve.
 const (
 	// reserveBytesMax is the most that such an account gets of a congested block's reserve. A full mempool
@@ -17,22 +17,21 @@ const (
 )
 
 type reserveHolder struct {
-	key             ledger.PublicKey
-	address         ledger.Address
-	controlledIndex int
+	key     ledger.PublicKey
+	address ledger.Address
 }
 
-// reserveHolders lists the keys that controlled a priority account most recently, oldest first.
+// reserveHolders lists the keys that controlled custody most recently, oldest first.
 // It is mempool policy and not state: a restart keeps only the keys since the snapshot.
 type reserveHolders []reserveHolder
 
-// addKeysOf records the keys of authority, if the account at controlledIndex has priority.
-func (h *reserveHolders) addKeysOf(current *state, controlledIndex int, authority *ledger.Authority) {
-	if !current.accounts[controlledIndex].isPriority || authority == nil {
+// addKeysOf records the keys of authority, which may be nil.
+func (h *reserveHolders) addKeysOf(authority *ledger.Authority) {
+	if authority == nil {
 		return
 	}
 	for _, weighted := range authority.Keys {
-		added := reserveHolder{weighted.Key, weighted.Key.Address(), controlledIndex}
+		added := reserveHolder{weighted.Key, weighted.Key.Address()}
 		others := slices.DeleteFunc(*h, func(holder reserveHolder) bool { return holder == added })
 		*h = keepLast(append(others, added), reserveHoldersMax)
 	}
@@ -47,22 +46,19 @@ func (l *Ledger) listReserveAccounts() (groups []map[int]bool, owners map[int]bo
 			group[accountIndex] = true
 		}
 	}
-	isListed := map[int]bool{}
+	authority := l.getCustodyAuthority()
 	for _, holder := range l.reserveHolders {
-		controlled := &l.state.accounts[holder.controlledIndex]
-		if _, isCurrent := findSeat(controlled.address, controlled.authority, nil, holder.key); isCurrent {
+		if _, isCurrent := findSeat(l.custody, authority, nil, holder.key); isCurrent {
 			addAccount(current, holder.address)
 		} else {
 			addAccount(others, holder.address)
 		}
-		if isListed[holder.controlledIndex] || !controlled.authority.HasOwners() {
-			continue
-		}
-		isListed[holder.controlledIndex] = true
-		for _, key := range l.state.listSubstitutes(controlled.address, controlled.authority) {
+	}
+	if authority.HasOwners() {
+		for _, key := range l.state.listSubstitutes(l.custody, authority) {
 			addAccount(current, key.Address())
 		}
-		for _, seat := range controlled.authority.Keys {
+		for _, seat := range authority.Keys {
 			addAccount(others, seat.Owner)
 			addAccount(owners, seat.Owner)
 		}

@@ -14,9 +14,9 @@ type schedule struct {
 	// items starts with a selected sentinel, which stands for no dependency.
 	items   []scheduleItem
 	senders []scheduleSender
-	// priority and ordinary hold the ascending indexes of the items of each kind of account.
-	priority, ordinary []uint32
-	ordinarySize       capacity
+	// handovers, priority and ordinary hold the ascending indexes of the items of each kind, and execute in that order.
+	handovers, priority, ordinary []uint32
+	ordinarySize                  capacity
 }
 
 type scheduleItem struct {
@@ -78,7 +78,7 @@ func (l *Ledger) buildSchedule(timestampMs uint64) *schedule {
 			built.senders = append(built.senders,
 				scheduleSender{accountIndex: pending.senderIndex, weight: l.state.computeWeight(pending.senderIndex)})
 		}
-		for built.appendIfExecutable(pending, cursor) && cursor.hasSkipped {
+		for built.appendIfExecutable(l.state, pending, cursor) && cursor.hasSkipped {
 			pending = l.getMempool().bySlot[slot{pending.senderIndex, pending.Lane, pending.Sequence + 1}]
 			if pending == nil || pending.arrivalIndex > arrivalIndex {
 				break
@@ -88,7 +88,7 @@ func (l *Ledger) buildSchedule(timestampMs uint64) *schedule {
 	return built
 }
 
-func (s *schedule) appendIfExecutable(pending *entry, cursor *scheduleCursor) bool {
+func (s *schedule) appendIfExecutable(current *state, pending *entry, cursor *scheduleCursor) bool {
 	if cursor.isHeld || pending.isAnchoredToCompetingBranch || pending.Sequence != cursor.sequences[pending.Lane] ||
 		pending.AuthorityVersion != cursor.authorityVersion || pending.isExpiredAt(s.timestampMs) || !pending.isSignedUnder(cursor.authority) {
 		cursor.hasSkipped = true
@@ -99,15 +99,20 @@ func (s *schedule) appendIfExecutable(pending *entry, cursor *scheduleCursor) bo
 		entry: pending, size: size, sender: cursor.sender,
 		lanePredecessor: cursor.lastInLane[pending.Lane], authorityChange: cursor.authorityChange,
 	})
-	if pending.sender.isPriority {
+	// A handover precedes the other transactions, so it must be its sender's first.
+	isHandover := pending.nextAuthority != nil && cursor.lastInLane == [ledger.LaneCount]uint32{} && current.isHandover(pending)
+	switch {
+	case pending.sender.isPriority:
 		s.priority = append(s.priority, index)
-	} else {
+	case isHandover:
+		s.handovers = append(s.handovers, index)
+	default:
 		s.ordinary, s.ordinarySize = append(s.ordinary, index), s.ordinarySize.add(size)
 	}
 	cursor.sequences[pending.Lane]++
 	cursor.lastInLane[pending.Lane] = index
 	if pending.nextAuthority != nil {
-		if !pending.sender.isPriority {
+		if !pending.sender.isPriority && !isHandover {
 			s.items[index].addedKeyCount = uint8(max(0, countAdditionalKeys(pending.nextAuthority)-countAdditionalKeys(cursor.authority)))
 		}
 		cursor.authority, cursor.authorityChange = pending.nextAuthority, index

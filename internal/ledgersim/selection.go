@@ -55,13 +55,14 @@ type selection struct {
 	round             *slotRound
 }
 
-// selectEntries returns the transactions of a next block with timestampMs: those of priority accounts, then the others,
+// selectEntries returns the transactions of a next block with timestampMs: handovers, those of custody, then the others,
 // each in arrival order.
 func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 	s := selection{
 		schedule: l.buildSchedule(timestampMs), state: l.state, round: &l.slotRound, operationBytesMin: l.options.Profile.OperationBytesMin(),
 		remaining: newShare(l.getBlockBytesMax()-binary.MaxVarintLen32, ledger.TransfersPerBlockMax),
 	}
+	s.selectInOrder(s.handovers, unlimitedShare, capacity{})
 	s.selectInOrder(s.priority, unlimitedShare, capacity{})
 	isUncongested := s.remaining.canHold(s.ordinarySize)
 	l.limitAddedKeys(&s, isUncongested)
@@ -74,8 +75,10 @@ func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 		reserveAccounts, owners := l.listReserveAccounts()
 		s.selectSubstitutions(owners)
 		s.selectReserves(reserveAccounts, l.getBlockBytesMax()/blockFractionDivisor)
-		if !l.hasPriorityAccount {
-			s.selectEarliestTransfers()
+		if l.custody.IsZero() {
+			s.selectEarliestTransfers(func(*entry) bool { return true })
+		} else if l.isCustodyInactive() {
+			s.selectEarliestTransfers(l.state.resemblesBatch)
 		}
 		laneUseMax := math.MaxInt32
 		if (l.Head().Height+1)%arrivalOrderInterval == 0 {
@@ -84,7 +87,7 @@ func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 		s.selectByBalanceAndAge(l.getBlockBytesMax()/ledger.TransfersPerBlockMax, laneUseMax)
 	}
 	var entries []*entry
-	for _, index := range slices.Concat(s.priority, s.ordinary) {
+	for _, index := range slices.Concat(s.handovers, s.priority, s.ordinary) {
 		if s.items[index].isSelected {
 			entries = append(entries, s.items[index].entry)
 		}
@@ -133,10 +136,11 @@ func (s *selection) selectReserves(groups []map[int]bool, reserveBytes int) {
 	}
 }
 
-// selectEarliestTransfers selects the first transaction with transfers in arrival order. Without it, a full batch of
+// selectEarliestTransfers selects the first eligible transaction with transfers in arrival order. Without it, a full batch of
 // a custody account that lacks priority would wait for a block without any deposit.
-func (s *selection) selectEarliestTransfers() {
-	if first := slices.IndexFunc(s.ordinary, func(index uint32) bool { return s.items[index].size.transfers > 0 }); first >= 0 {
+func (s *selection) selectEarliestTransfers(isEligible func(*entry) bool) {
+	first := slices.IndexFunc(s.ordinary, func(index uint32) bool { return s.items[index].size.transfers > 0 && isEligible(s.items[index].entry) })
+	if first >= 0 {
 		s.selectInOrder(s.ordinary[first:first+1], unlimitedShare, capacity{})
 	}
 }

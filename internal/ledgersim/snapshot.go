@@ -99,7 +99,7 @@ func (s *state) appendTo(buffer []byte) []byte {
 	buffer = slices.Grow(codec.AppendCount(buffer, len(s.accounts)), typicalAccountBytes*len(s.accounts))
 	for index := range s.accounts {
 		stored := &s.accounts[index]
-		buffer = codec.AppendBool(append(buffer, stored.address[:]...), stored.isPriority)
+		buffer = codec.AppendBool(append(buffer, stored.address[:]...), stored.isListed)
 		buffer = codec.AppendUints(codec.AppendUints(buffer, stored.balances[:len(s.coins)]), stored.sequences[:])
 		buffer = codec.AppendBool(codec.AppendUint(buffer, stored.authorityVersion), stored.authority != nil)
 		if stored.authority != nil {
@@ -125,7 +125,7 @@ func readState(reader *codec.Reader) *state {
 			break
 		}
 		stored := &decoded.accounts[index]
-		stored.isPriority = reader.ReadBool()
+		stored.isListed = reader.ReadBool()
 		copy(stored.balances[:], reader.ReadUints("balances", len(coins)))
 		copy(stored.sequences[:], reader.ReadUints("sequences", ledger.LaneCount))
 		stored.authorityVersion = reader.ReadUint()

@@ -14,10 +14,11 @@ type account struct {
 	sequences        [ledger.LaneCount]uint64
 	authorityVersion uint64
 	// authority is nil while the key that address derives from controls the account. It is immutable.
-	authority  *ledger.Authority
-	isPriority bool
-	address    ledger.Address
-	balances   amounts
+	authority *ledger.Authority
+	// isListed is GenesisAccount.IsPriority.
+	isListed bool
+	address  ledger.Address
+	balances amounts
 }
 
 // state is the accounts after one block. They are stored in order of creation, so a rollback

@@ -16,10 +16,10 @@ const (
 )
 
 // InspectData tells the ledger what a data operation does in the application above it. An exit reduces what its sender has at risk.
-// payee, unless zero, is an address that a priority account will pay because of the operation.
+// payee, unless zero, is an address that custody will pay because of the operation.
 type InspectData func(data []byte) (isExit bool, payee ledger.Address)
 
-// SetRestricted starts or ends the admission of only priority accounts, their signers and exits, in smaller blocks.
+// SetRestricted starts or ends the admission of only custody, its signers and exits, in smaller blocks.
 func (l *Ledger) SetRestricted(isRestricted bool) { l.isRestricted = isRestricted }
 
 // CountAccounts returns the size of the state in the unit of Options.AccountsMax.
@@ -37,7 +37,7 @@ func (l *Ledger) getBlockBytesMax() int {
 // checkStorageLimits is mempool policy, so no replay depends on it. offered has passed screenEntry.
 func (l *Ledger) checkStorageLimits(offered *entry) *refusal {
 	isStateFull, sender := l.CountAccounts() >= l.options.AccountsMax, &l.state.accounts[offered.senderIndex]
-	if (!l.isRestricted && !isStateFull) || sender.isPriority {
+	if (!l.isRestricted && !isStateFull) || l.isCustody(offered.senderIndex) || l.state.isHandover(offered) {
 		return nil
 	}
 	hasOnlyExits, enlargesState := true, countAdditionalKeys(offered.nextAuthority) > countAdditionalKeys(sender.authority)

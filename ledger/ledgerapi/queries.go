@@ -1,6 +1,10 @@
 package ledgerapi
 
-import "github.com/kaldera-market/kaldera/ledger"
+import (
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
 
 const (
 	// PageLengthMax caps the transfers or forks in one response.
@@ -14,12 +18,28 @@ const (
 // Details is ledger.Info and what the simulated ledger adds to it.
 type Details struct {
 	ledger.Info
+	// PriorityAccounts are those that the genesis allows to become custody.
 	PriorityAccounts []ledger.Address `json:"priority_accounts"`
+	// Custody is the account that has priority at the head. A ledger of release 0.5.0 or older omits it.
+	Custody ledger.Address `json:"custody,omitzero"`
 	// GenesisAuthorities holds authority version 0 of each account for which genesis names one.
 	GenesisAuthorities map[ledger.Address]*ledger.Authority `json:"genesis_authorities"`
 	HasFaucet          bool                                 `json:"has_faucet"`
 	HasAdmin           bool                                 `json:"has_admin"`
 	HasAttachment      bool                                 `json:"has_attachment"`
+}
+
+// ListPrioritized returns the accounts whose transactions go first at the head.
+func (d *Details) ListPrioritized() []ledger.Address {
+	if d.Custody.IsZero() {
+		return d.PriorityAccounts
+	}
+	return []ledger.Address{d.Custody}
+}
+
+// IsCustodyCandidate reports whether address has priority, or may have it at another height.
+func (d *Details) IsCustodyCandidate(address ledger.Address) bool {
+	return address == d.Custody || slices.Contains(d.PriorityAccounts, address)
 }
 
 // AccountSequences is the part of a ledger.Account that the signer of its next transaction needs.

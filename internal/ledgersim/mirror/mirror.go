@@ -75,7 +75,7 @@ type Mirror struct {
 	isContradicted     atomic.Bool
 	contradictionMutex sync.Mutex
 	confirmationCount  atomic.Uint64
-	// signerKeys are the keys of the priority accounts. headSignal makes refreshSignerKeys read them again.
+	// signerKeys are custody's keys. headSignal makes refreshSignerKeys read them again.
 	signerKeys atomic.Pointer[[]ledger.PublicKey]
 	headSignal wait.Signal
 }
@@ -124,6 +124,7 @@ func (m *Mirror) loadContents(ctx context.Context) (err error) {
 	if isNew {
 		m.activateResponsiveUpstream(ctx)
 		m.genesis, err = m.upstream.GetDetails(ctx)
+		m.genesis.Custody = ledger.Address{} // It can change, so the manifest does not store it.
 	} else {
 		m.genesis, err = m.directory.LoadGenesis(true)
 	}

@@ -113,7 +113,7 @@ func (a *admission) verifySubmission(ctx context.Context, client httpapi.ClientI
 	}
 	_ = a.useCandidates(ctx, client, transactions, func(ctx context.Context, candidates []ledgersim.Candidate) error { // The leader reports any error.
 		hasPriority := slices.ContainsFunc(candidates, func(candidate ledgersim.Candidate) bool {
-			return slices.Contains(a.replica.genesis.PriorityAccounts, candidate.Sender())
+			return slices.Contains(a.replica.listCustodyCandidates(), candidate.Sender())
 		})
 		isVerified = !hasPriority && a.verifier.verifyCandidates(ctx, candidates) == nil &&
 			!slices.ContainsFunc(candidates, func(candidate ledgersim.Candidate) bool { return candidate.IsRefused() })

@@ -126,6 +126,9 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 		if err != nil {
 			return store.Update{}, err
 		}
+		if err := b.replica.updatePriority(current); err != nil {
+			return store.Update{}, err
+		}
 		current.SetProducer(key)
 		current.SetEpoch(consensus.GetEpoch(leadership.Term))
 		return build(current)

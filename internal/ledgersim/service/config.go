@@ -61,7 +61,7 @@ type Config struct {
 	Membership replication.Membership
 	// WatermarkDirectory must be cleared by a reboot; default replication.GetDefaultWatermarkDirectory.
 	WatermarkDirectory string
-	// Witness is the account whose seats report on a proposal; default the priority account with an explicit authority that has sent last.
+	// Witness names the custody account, which need not be a priority account of the genesis. See loadCustodyAt for the default.
 	Witness ledger.Address
 	// FileSystem holds the databases; by default it wraps the operating system's.
 	FileSystem *diskspace.FileSystem

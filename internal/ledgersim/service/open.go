@@ -188,6 +188,9 @@ func (r *replica) recoverLedger() error {
 // replayChain applies the stored blocks from firstHeight on, and the stored holds, to the ledger in memory.
 func (r *replica) replayChain(firstHeight uint64) error {
 	chain := r.directory.Chain
+	if err := r.updatePriority(r.state.ledger); err != nil {
+		return err
+	}
 	for height := firstHeight; height <= r.feed.GetTip().GetHead().Height; height++ {
 		encoded, err := chain.LoadBlock(height)
 		if err != nil {

@@ -1,10 +1,8 @@
 package service
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"sort"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -12,7 +10,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
-	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
@@ -32,7 +29,7 @@ func (m stateMachine) LoadChain(tail []*raftpb.Entry) (consensus.Chain, error) {
 	}
 	chain := m.describeChain(tip)
 	if !m.directory.HasEntry(datadir.DevelopmentFileName) { // A devnet starts its nodes only after its ledger.
-		chain.ExpectsCustody = len(m.genesis.PriorityAccounts) > 0 || m.config.Witness != ledger.Address{}
+		chain.ExpectsCustody = len(m.listCustodyCandidates()) > 0
 		chain.Custody, err = m.loadCustody()
 	}
 	return chain, err
@@ -74,45 +71,4 @@ func (r *replica) extendTip(tail []*raftpb.Entry) (_ feed.Tip, forks []ledgerapi
 		}
 	}
 	return tip, forks, nil
-}
-
-// loadCustody returns the account whose seats report on a proposal, at the stored head, or nil. Unless Config.Witness names it, it is
-// the priority account with an explicit authority that has sent a transaction last. So a relaunch leaves the old account's keys behind.
-func (r *replica) loadCustody() (custody *ledger.Account, _ error) {
-	addresses, headHeight := r.genesis.PriorityAccounts, r.feed.GetTip().GetHead().Height
-	if r.config.Witness != (ledger.Address{}) {
-		addresses = []ledger.Address{r.config.Witness}
-	}
-	var custodyHeight uint64
-	for _, address := range addresses {
-		account, err := r.directory.Chain.LoadAccountAt(address, headHeight)
-		if errors.Is(err, store.ErrNotFound) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if len(addresses) == 1 { // Pruning keeps the history of priority accounts only, and a witness may be none.
-			return &account, nil
-		}
-		sendingHeight, err := r.findLastSendingHeight(account)
-		if err != nil {
-			return nil, err
-		}
-		if custody == nil || sendingHeight > custodyHeight {
-			custody, custodyHeight = &account, sendingHeight
-		}
-	}
-	return custody, nil
-}
-
-// findLastSendingHeight returns the first height at which the account has its present sequence numbers. Anybody can change its balance.
-func (r *replica) findLastSendingHeight(account ledger.Account) (_ uint64, err error) {
-	height := sort.Search(int(account.Height), func(height int) bool {
-		earlier, loadErr := r.directory.Chain.LoadAccountAt(account.Address, uint64(height))
-		if !errors.Is(loadErr, store.ErrNotFound) {
-			err = errors.Join(err, loadErr)
-		}
-		return loadErr == nil && earlier.Sequences == account.Sequences
-	})
-	return uint64(height), err
 }

@@ -26,11 +26,17 @@ type queryRoutes struct {
 }
 
 func (q queryRoutes) getInfo(request *http.Request) (ledger.Info, error) {
-	details, err := q.getDetails(request)
-	return details.Info, err
+	return q.describeHead(request).Info, nil
 }
 
-func (q queryRoutes) getDetails(request *http.Request) (ledgerapi.Details, error) {
+func (q queryRoutes) getDetails(request *http.Request) (details ledgerapi.Details, err error) {
+	details = q.describeHead(request)
+	details.Custody, err = q.loadCustodyAddress()
+	return details, err
+}
+
+// describeHead returns the details without Custody, which needs the disk.
+func (q queryRoutes) describeHead(request *http.Request) ledgerapi.Details {
 	details := q.genesis
 	head := q.feed.GetStreamTips()[0].GetHead()
 	details.Head = head.Ref()
@@ -38,7 +44,7 @@ func (q queryRoutes) getDetails(request *http.Request) (ledgerapi.Details, error
 	details.BlockIntervalMs, details.HasAdmin = uint64(q.config.BlockInterval.Milliseconds()), q.config.EnableAdmin
 	leadership, _ := q.group.GetLeadership()
 	details.IsLeader = leadership != nil && leadership.IsLocal && request.Header.Get("Via") == "" // A mirror sets that header.
-	return details, nil
+	return details
 }
 
 func parseAddressParameter(request *http.Request) (ledger.Address, error) {

@@ -44,7 +44,7 @@ func startSignedLedger(t *testing.T) *signedLedger {
 	}
 	genesis.TimestampMs, genesis.Accounts[0].Authority = uint64(time.Now().UnixMilli()), ledgertest.NewAuthority(2, keys...)
 	genesis.Accounts = append(genesis.Accounts, ledgersim.GenesisAccount{
-		Address: l.spareKey.Address(), Balances: []uint64{1}, IsPriority: true, Authority: ledgertest.NewAuthority(1, l.spareKey),
+		Address: l.spareKey.Address(), Balances: []uint64{ledgertest.InitialBalance}, IsPriority: true,
 	})
 	options := service.InitOptions{ProducerKey: ledgertest.NewProducerKey(), WatermarkDirectory: l.config.WatermarkDirectory}
 	require.NoError(t, service.Init(l.directory, genesis, options))
@@ -219,30 +219,6 @@ func TestNodeStopsASingleReplicaOnItsFormerMachine(t *testing.T) {
 		time.Sleep(consensus.DefaultObjectionWindow - time.Second)
 		require.Equal(t, http.StatusConflict, l.postJSON("/v1/heads", published))
 		l.expectStall("kaldera_replica_proposal_blocked 1")
-	})
-}
-
-// LEDGER-232: after a relaunch, the ledger also waited for the old custody account's keys.
-func TestOnlyThePriorityAccountThatSentLastReports(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := startSignedLedger(t)
-		// A transfer to the old account does not make it custody again.
-		for _, sent := range []*ledger.SignedTransaction{
-			ledgertest.SignOperations(l.spareKey, 0, 0, ledgertest.NewData("checkpoint")),
-			ledgertest.SignOperations(l.keys[1], 0, 0, ledgertest.NewTransfers(1, l.keys[0].Address(), 1)),
-		} {
-			body := string(ledgerapi.AppendToSubmission(nil, sent.Encode()))
-			require.Equal(t, http.StatusOK, servicetest.RecordResponse(l.Handler(), servicetest.NewLocalRequest("POST /v1/transactions", body)).Code)
-			time.Sleep(2 * time.Second)
-		}
-		l.rebootMachine()
-		l.startProducer()
-		require.Equal(t, []ledger.PublicKey{l.spareKey.PublicKey()}, l.fetchStatus().MissingKeys)
-
-		l.rebootMachine()
-		l.config.Witness = l.keys[0].Address()
-		l.startProducer()
-		require.Equal(t, len(l.keys), len(l.fetchStatus().MissingKeys))
 	})
 }
 

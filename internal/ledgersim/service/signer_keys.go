@@ -1,17 +1,15 @@
 package service
 
 import (
-	"errors"
 	"slices"
 	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
-	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
-// signerKeys finds the keys that control the priority accounts. They own the shards, and go first on the link.
+// signerKeys finds the keys that control custody. They own the shards, and go first on the link.
 // It is safe for concurrent use.
 type signerKeys struct {
 	replica *replica
@@ -38,7 +36,7 @@ func (k *signerKeys) getCurrent() signerSet {
 	if k.headHash != head.Hash {
 		loaded, err := k.loadSigners(max(head.Height, 1)-1, head.Height)
 		if err != nil {
-			k.replica.config.Logger.Error("cannot load the priority accounts' keys", "height", head.Height, "error", err)
+			k.replica.config.Logger.Error("cannot load custody's keys", "height", head.Height, "error", err)
 			loaded = k.current
 		}
 		k.headHash, k.current = head.Hash, loaded
@@ -46,18 +44,16 @@ func (k *signerKeys) getCurrent() signerSet {
 	return k.current
 }
 
-// loadSigners returns the priority accounts' signers after the blocks at heights.
+// loadSigners returns custody's signers after the blocks at heights.
 func (k *signerKeys) loadSigners(heights ...uint64) (loaded signerSet, _ error) {
-	for _, address := range k.replica.genesis.PriorityAccounts {
-		for _, height := range heights {
-			account, err := k.replica.directory.Chain.LoadAccountAt(address, height)
-			if errors.Is(err, store.ErrNotFound) {
-				continue // The account has no explicit authority yet.
-			} else if err != nil {
-				return signerSet{}, err
-			}
-			loaded.accounts = append(loaded.accounts, account)
-			loaded.keys = append(loaded.keys, account.ListKeys()...)
+	for _, height := range heights {
+		custody, err := k.replica.loadCustodyAt(height)
+		if err != nil {
+			return signerSet{}, err
+		}
+		if custody != nil {
+			loaded.accounts = append(loaded.accounts, *custody)
+			loaded.keys = append(loaded.keys, custody.ListKeys()...)
 		}
 	}
 	slices.SortFunc(loaded.keys, ledger.PublicKey.Compare)
@@ -67,21 +63,13 @@ func (k *signerKeys) loadSigners(heights ...uint64) (loaded signerSet, _ error) 
 
 // encodeShards returns the shards of block, or nil if no key could own them.
 func (k *signerKeys) encodeShards(block *ledgersim.Block) (*shard.Set, error) {
-	signers, err := k.loadSigners(block.Height - 1)
-	var keys []ledger.PublicKey
-	for _, account := range signers.accounts {
-		for _, seat := range account.Authority.Keys { // A substitute must not change the owners.
-			keys = append(keys, seat.Key)
-		}
-	}
-	slices.SortFunc(keys, ledger.PublicKey.Compare)
-	keys = slices.Compact(keys)
-	if len(keys) == 0 {
+	custody, err := k.replica.loadCustodyAt(block.Height - 1)
+	if custody == nil {
 		return nil, err
 	}
 	owners := &ledger.Authority{Threshold: 1}
-	for _, key := range keys[:min(len(keys), ledger.AuthorityKeysMax)] {
-		owners.Keys = append(owners.Keys, ledger.WeightedKey{Key: key, Weight: 1})
+	for _, seat := range custody.Authority.Keys { // A substitute must not change the owners.
+		owners.Keys = append(owners.Keys, ledger.WeightedKey{Key: seat.Key, Weight: 1})
 	}
 	key := k.replica.keys.findKey(block.Handovers.GetKey(k.replica.genesis.ProducerKey))
 	if key == nil {

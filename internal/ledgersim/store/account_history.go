@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -86,16 +87,30 @@ func (c *Chain) LoadAccountAt(address ledger.Address, height uint64) (ledger.Acc
 	return record.Account, nil
 }
 
+// LoadFirstAuthorityHeight returns the block that gave a retained account its first explicit authority.
+func (c *Chain) LoadFirstAuthorityHeight(address ledger.Address) (uint64, error) {
+	record, err := c.findCurrentRecord(address, math.MaxUint64, (*pebble.Iterator).First, (*pebble.Iterator).Next)
+	if err != nil {
+		return 0, fmt.Errorf("first explicit authority of account %s: %w", address, err)
+	}
+	return record.Account.Height, nil
+}
+
 func (c *Chain) findAccountRecord(address ledger.Address, height uint64) (*accountRecord, error) {
+	return c.findCurrentRecord(address, height+1, (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
+}
+
+// findCurrentRecord returns the first record below endHeight, in the order of start and advance, that no fork has replaced.
+func (c *Chain) findCurrentRecord(address ledger.Address, endHeight uint64, start, advance func(*pebble.Iterator) bool) (*accountRecord, error) {
 	iterator, err := c.database.NewIter(&pebble.IterOptions{
 		LowerBound: buildKey(prefixAccount, address[:], 0),
-		UpperBound: buildKey(prefixAccount, address[:], height+1),
+		UpperBound: buildKey(prefixAccount, address[:], endHeight),
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer iterator.Close()
-	for iterator.Last(); iterator.Valid(); iterator.Prev() {
+	for start(iterator); iterator.Valid(); advance(iterator) {
 		record := new(accountRecord)
 		if err := json.Unmarshal(iterator.Value(), record); err != nil {
 			return nil, err

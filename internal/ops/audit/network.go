@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/kaldera-market/kaldera/client"
@@ -280,7 +279,7 @@ func (n *networkAudit) checkCustodyAccount(ctx context.Context) error {
 }
 
 func (n *networkAudit) fetchConditions(ctx context.Context) (err error) {
-	n.Conditions.LacksCustodyPriority = !slices.Contains(n.details.PriorityAccounts, n.Genesis.Custody.Address)
+	n.Conditions.LacksCustodyPriority = !n.details.IsCustodyCandidate(n.Genesis.Custody.Address)
 	if n.Genesis.EVM != nil { // Observers see different reorgs, so a deriver lists none.
 		return nil
 	}

@@ -43,12 +43,17 @@ type allocateFunc func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, e
 func Assemble(
 	ctx context.Context, options *Options, catalog protocol.Catalog, tokens []protocol.Allocation,
 ) (*Summary, error) {
-	info, err := options.Ledger.GetInfo(ctx)
+	details, err := options.Ledger.GetDetails(ctx)
 	if err != nil {
 		return nil, err
 	}
-	genesis := &protocol.Genesis{Catalog: catalog, Parameters: options.newParameters(info.Profile)}
-	genesis.SetProfile(info.Profile)
+	if len(options.Entries) > 0 { // completeGenesis requires entries, with one custody address.
+		if err := options.checkNoOpenPredecessor(ctx, &details, options.Entries[0].Custody); err != nil {
+			return nil, err
+		}
+	}
+	genesis := &protocol.Genesis{Catalog: catalog, Parameters: options.newParameters(details.Profile)}
+	genesis.SetProfile(details.Profile)
 	return options.completeGenesis(ctx, genesis, func(_ uint64, balances balanceSheet) (balanceSheet, error) {
 		return addAllocations(genesis, balances, tokens)
 	})
@@ -95,7 +100,7 @@ func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis
 		}
 		return summarizeGenesis(genesis).addLedgerDetails(&details), nil
 	}
-	genesis.Start, err = o.handOverCustody(ctx, genesis, &custody)
+	genesis.Start, err = o.handOverCustody(ctx, genesis, &custody, takesPriority(&details, custody.Address))
 	if err != nil {
 		return nil, err
 	}

@@ -42,13 +42,9 @@ func (o *Options) sumPaidIn(ctx context.Context, catalog *protocol.Catalog, cust
 		}
 	}
 	addTransfers(transfers)
-	var sentCount uint64
-	for _, sequence := range custody.Sequences {
-		sentCount += sequence
-	}
 	// A transaction other than a handover may be a payment, which only the whole chain rules out.
 	isDone := func() bool {
-		return paymentErr != nil || (sentCount <= custody.AuthorityVersion && checkExplained(catalog, custody, paidIn) == nil)
+		return paymentErr != nil || (countSent(custody) <= custody.AuthorityVersion && checkExplained(catalog, custody, paidIn) == nil)
 	}
 	if searchedFrom > 0 && !isDone() {
 		o.ReportProgress(fmt.Sprintf("searching the blocks below %d for transfers to custody", searchedFrom))
@@ -126,15 +122,21 @@ func (o *Options) checkNotStarted(ctx context.Context, genesis *protocol.Genesis
 }
 
 // handOverCustody creates the operators' ledger accounts and makes their multisig the authority of
-// custody, unless that is already done. It returns a final block in which both hold.
+// custody, unless that is already done. It returns a final block in which they control custody.
+//
+// With isSuccessor, the accounts come last: until the handover, thieves of the former custody can take every transfer slot.
 func (o *Options) handOverCustody(
-	ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account,
+	ctx context.Context, genesis *protocol.Genesis, custody *ledger.Account, isSuccessor bool,
 ) (ledger.BlockRef, error) {
 	handover, err := o.planHandover(genesis, custody)
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	if err := o.createOperatorAccounts(ctx, genesis); err != nil {
+	prepareAccounts := o.createOperatorAccounts
+	if isSuccessor {
+		prepareAccounts = o.checkOperatorFunding
+	}
+	if err := prepareAccounts(ctx, genesis); err != nil {
 		return ledger.BlockRef{}, err
 	}
 	startHeight := custody.Height
@@ -143,6 +145,11 @@ func (o *Options) handOverCustody(
 		startHeight, err = o.sendUntilFinal(ctx, nil, *handover)
 		if err != nil {
 			return ledger.BlockRef{}, fmt.Errorf("hand over custody: %w", err)
+		}
+	}
+	if isSuccessor {
+		if err := o.createOperatorAccounts(ctx, genesis); err != nil {
+			return ledger.BlockRef{}, err
 		}
 	}
 	return o.waitFinalBlock(ctx, genesis.ChainID, startHeight)
@@ -156,6 +163,11 @@ func (o *Options) checkGivenKeys(ctx context.Context, genesis *protocol.Genesis,
 	if o.FundingKey == nil {
 		return nil
 	}
+	return o.checkOperatorFunding(ctx, genesis)
+}
+
+// checkOperatorFunding returns an error unless FundingKey can create the operators' missing accounts.
+func (o *Options) checkOperatorFunding(ctx context.Context, genesis *protocol.Genesis) error {
 	missing, _, err := o.listMissingAccounts(ctx, listOperatorAddresses(genesis))
 	if err == nil && len(missing) > 0 {
 		_, err = o.selectFundingCoin(ctx, genesis, missing)

@@ -102,7 +102,8 @@ func checkEntries(genesis *protocol.Genesis, entries []*Entry) error {
 }
 
 func (s *Summary) addLedgerDetails(details *ledgerapi.Details) *Summary {
-	s.HasCustodyPriority = slices.Contains(details.PriorityAccounts, s.Custody)
+	isDryRun := s.Hash.IsZero()
+	s.HasCustodyPriority = slices.Contains(details.ListPrioritized(), s.Custody) || (isDryRun && details.IsCustodyCandidate(s.Custody))
 	return s
 }
 

@@ -1,0 +1,70 @@
+package ledgersim
+
+import (
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// The genesis lists the accounts that may become custody, and one account at a time has priority. That is mempool policy,
+// so no replay depends on it. See journal/ledger-custody-succession.md.
+
+// custodyIdleMsMax is four checkpoint intervals of an exchange with the default parameters.
+const custodyIdleMsMax = 120_000
+
+// SetCustody gives priority to address alone, also for its pending transactions. The zero address gives it to none.
+// A new Ledger gives it to the first listed account.
+func (l *Ledger) SetCustody(address ledger.Address) {
+	if address == l.custody {
+		return
+	}
+	l.custody, l.custodySendingHeight = address, l.Head().Height
+	l.reserveHolders, l.signerAccounts = nil, signerAccounts{}
+	l.reserveHolders.addKeysOf(l.getCustodyAuthority())
+	pool := l.getMempool()
+	pool.ordinaryBytes, pool.evictionIndex = 0, nil
+	for _, sender := range pool.senders {
+		sender.isPriority, sender.eviction = l.isCustody(sender.accountIndex), evictionState{}
+		if !sender.isPriority {
+			pool.ordinaryBytes += sender.mempoolBytes
+		}
+	}
+}
+
+func (s *state) findFirstListedAddress() ledger.Address {
+	for index := range s.accounts {
+		if s.accounts[index].isListed {
+			return s.accounts[index].address
+		}
+	}
+	return ledger.Address{}
+}
+
+func (l *Ledger) isCustody(accountIndex int) bool {
+	return l.state.accounts[accountIndex].address == l.custody
+}
+
+// getCustodyAuthority returns nil if there is no custody account, or if it has no explicit authority.
+func (l *Ledger) getCustodyAuthority() *ledger.Authority {
+	if index, exists := l.state.indexes[l.custody]; exists && !l.custody.IsZero() {
+		return l.state.accounts[index].authority
+	}
+	return nil
+}
+
+// isCustodyInactive reports whether the custody account belongs to no exchange that takes deposits. One without priority may then run.
+func (l *Ledger) isCustodyInactive() bool {
+	authority := l.getCustodyAuthority()
+	return authority == nil || authority.RefusesTransfers ||
+		l.Head().Height > l.custodySendingHeight+l.options.Profile.CountBlocks(custodyIdleMsMax)
+}
+
+// isHandover reports whether offered only sets the first explicit authority of a listed account. That happens once for each,
+// and must not depend on the present custody, whose keys may belong to thieves.
+func (s *state) isHandover(offered *entry) bool {
+	sender := &s.accounts[offered.senderIndex]
+	return offered.nextAuthority != nil && len(offered.Operations) == 1 && sender.isListed && sender.authority == nil && offered.AuthorityVersion == 0
+}
+
+// resemblesBatch reports whether offered can be the batch of an exchange's custody.
+func (s *state) resemblesBatch(offered *entry) bool {
+	return !offered.Anchor.Hash.IsZero() && s.accounts[offered.senderIndex].authority != nil
+}

@@ -1,0 +1,99 @@
+package service_test
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
+)
+
+// executeTransactions submits transactions and waits for one block.
+func (l *signedLedger) executeTransactions(transactions ...*ledger.SignedTransaction) {
+	var body []byte
+	for _, signed := range transactions {
+		body = ledgerapi.AppendToSubmission(body, signed.Encode())
+	}
+	require.Equal(l.t, http.StatusOK, servicetest.RecordResponse(l.Handler(), servicetest.NewLocalRequest("POST /v1/transactions", string(body))).Code)
+	time.Sleep(l.config.BlockInterval)
+}
+
+// signAsAccount signs the next transaction in lane 0 of sender.
+func (l *signedLedger) signAsAccount(sender ledger.Address, operations []ledger.Operation, keys ...*ledger.PrivateKey) *ledger.SignedTransaction {
+	account := l.fetchAccount(sender)
+	return ledger.SignTransaction(ledgertest.ChainID, ledger.Transaction{
+		Sender: sender, Sequence: account.Sequences[0], AuthorityVersion: account.AuthorityVersion, Operations: operations,
+	}, keys...)
+}
+
+func (l *signedLedger) fetchAccount(address ledger.Address) ledger.Account {
+	return fetchJSON[ledger.Account](l, "/v1/accounts/"+address.String())
+}
+
+// expectWitnessKeys reboots the machine, and checks whose reports the resume needs.
+func (l *signedLedger) expectWitnessKeys(expected ...*ledger.PrivateKey) {
+	l.t.Helper()
+	l.rebootMachine()
+	l.startProducer()
+	var expectedKeys []ledger.PublicKey
+	for _, seat := range ledgertest.NewAuthority(1, expected...).Keys {
+		expectedKeys = append(expectedKeys, seat.Key)
+	}
+	require.Equal(l.t, expectedKeys, l.fetchStatus().MissingKeys)
+}
+
+func TestRotatedSpareKeyDoesNotBecomeCustody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSignedLedger(t)
+		spare := l.spareKey.Address()
+		l.executeTransactions(l.signAsAccount(spare, []ledger.Operation{{Authority: ledgertest.NewAuthority(1, l.spareKey)}}, l.spareKey))
+		require.Equal(t, 1, l.fetchAccount(spare).AuthorityVersion)
+		l.expectWitnessKeys(l.keys...)
+	})
+}
+
+func TestFormerCustodyCannotReturnUnlessItIsTheWitness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSignedLedger(t)
+		former, successor := l.keys[0].Address(), l.spareKey.Address()
+		signers := []*ledger.PrivateKey{ledgertest.NewKey(10), ledgertest.NewKey(11)}
+		l.executeTransactions(l.signAsAccount(successor, []ledger.Operation{{Authority: ledgertest.NewAuthority(2, signers...)}}, l.spareKey))
+		l.executeTransactions(l.signAsAccount(former, []ledger.Operation{{Authority: ledgertest.NewAuthority(3, l.keys...)}}, l.keys...))
+		require.Equal(t, 1, l.fetchAccount(former).AuthorityVersion)
+
+		transfers := ledgertest.NewTransfers(ledger.TransfersPerBlockMax, ledger.Address{0xAA}, 1)
+		l.executeTransactions(l.signAsAccount(former, transfers, l.keys...), l.signAsAccount(successor, transfers, signers...))
+		require.Equal(t, []uint64{1, 2}, []uint64{l.fetchAccount(former).Sequences[0], l.fetchAccount(successor).Sequences[0]})
+		time.Sleep(l.config.BlockInterval)
+		require.Equal(t, 2, l.fetchAccount(former).Sequences[0])
+		require.Equal(t, successor, fetchJSON[ledgerapi.Details](l, "/v1/details").Custody)
+		l.expectWitnessKeys(signers...)
+
+		l.config.Witness = former
+		l.expectWitnessKeys(l.keys...)
+	})
+}
+
+func TestOnlyTheAccountThatWasHandedOverLastOwnsShards(t *testing.T) {
+	genesis, keys := ledgertest.NewGenesis(4)
+	genesis.Accounts[1].IsPriority, genesis.Accounts[3].IsPriority = true, true
+	server := ledgertest.Start(t, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()})
+	f := &servicetest.Fixture{Server: server, T: t, Keys: keys}
+	var authority *ledger.Authority
+	for _, index := range []int{3, 0, 1} {
+		authority = ledgertest.NewAuthority(2, ledgertest.NewKey(10+index), ledgertest.NewKey(20+index))
+		f.SubmitTransactions(f.Client, ledgertest.SignOperations(keys[index], 0, 0, []ledger.Operation{{Authority: authority}}))
+		f.ProduceBlocks(1)
+		require.Equal(t, keys[index].Address(), require.Value(f.Client.GetDetails(t.Context())).Custody)
+	}
+	f.SubmitLargeTransaction(0)
+	update := readShardStream(t, f.Client, f.ProduceBlocks(1).Height, ledgertest.NewKey(11), 1)[0]
+	require.Equal(t, []shard.OwnerID{shard.ComputeOwnerID(authority.Keys[0].Key), shard.ComputeOwnerID(authority.Keys[1].Key)}, update.Manifest.Owners)
+}

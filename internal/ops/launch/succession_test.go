@@ -1,0 +1,56 @@
+package launch
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// newSpareFixture returns a fixture whose custodyKey is the spare priority key. Bob's account is custody, and has sent sentCount transactions.
+func newSpareFixture(t *testing.T, sentCount int) *launchFixture {
+	keys := []*ledger.PrivateKey{ledgertest.NewKey(1), ledgertest.NewKey(2)}
+	server := ledgertest.Start(t, &ledgersim.Genesis{
+		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),
+		Coins: []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
+		Accounts: []ledgersim.GenesisAccount{
+			{Address: alice, Balances: []uint64{0, 100}},
+			{Address: bob, Balances: []uint64{100}, IsPriority: true, Authority: ledgertest.NewAuthority(2, keys...)},
+			{Address: custodyKey.Address(), IsPriority: true},
+		},
+	}, service.InitOptions{ProducerKey: replaytest.ProducerKey()})
+	f := (&launchFixture{Server: server}).resetInputs(t)
+	for range sentCount {
+		require.Equal(t, ledger.SubmitAccepted, f.submitPayment(bob, alice, keys...))
+	}
+	require.Value(f.Step())
+	return f
+}
+
+func TestAssembleDoesNotTakeThePriorityOfARunningExchange(t *testing.T) {
+	f := newSpareFixture(t, 2)
+	_, err := f.assemble()
+	require.ErrorContains(t, err, "would take the ledger's priority")
+	require.Equal(t, bob, require.Value(f.Client.GetDetails(t.Context())).Custody)
+}
+
+func TestSuccessorTakesPriorityBeforeItNeedsTransferSlots(t *testing.T) {
+	f := newSpareFixture(t, 1)
+	fundingKey := f.options.FundingKey
+	f.options.FundingKey = nil
+	_, err := f.assemble()
+	require.ErrorContains(t, err, ErrFundingKeyRequired.Error())
+	require.Equal(t, bob, require.Value(f.Client.GetDetails(t.Context())).Custody)
+
+	var steps []string
+	f.options.FundingKey = fundingKey
+	f.options.ReportProgress = func(step string) { steps = append(steps, strings.Fields(step)[0]) }
+	require.Equal(t, true, require.Value(f.assemble()).HasCustodyPriority)
+	require.Equal(t, []string{"building", "handing", "creating", "building"}, slices.Compact(steps))
+}
