@@ -19,6 +19,7 @@ Queued withdrawals are in the state, so their demand is known. Deposits wait in 
 | 100 if the unpaid refunds and all open bids together fit the deadline, and otherwise 5 | Chosen. A later eviction cannot have more refunds than there are bids, so the 100 slots then cost it nothing. |
 
 Once deposits have shown, they and the withdrawals each get at least half of the 100 slots. In version 5, steady deposits took all of them.
+After a probe of 5, the deposits' part is first 20: going to 100 at once let six deposits leave 99 slots empty ([RULES-31](bugs/RULES-31-few-deposits-leave-empty-slots.md)).
 
 A full batch that is sealed early costs a later eviction nothing, because older refunds go first anyway. So both profiles now seal for two blocks ahead, and signers that need two blocks no longer halve the rate.
 
@@ -40,5 +41,8 @@ The cost is that large distant bids close before small ones that are further fro
 
 - If n refunds are unavoidable, they need n / 500 blocks that each execute a full batch. A block that a fork empties, or that precedes a threshold's signatures, is in the final chain without one, and no later block has more than 500 slots.
   So they take at least ceil(n / 500) blocks plus the number of such blocks, under any rule. For 20,000, every such block is a miss.
-- Five slots in every fifth block, at most 25 in one eviction, can make a later one a block late. That needs an unavoidable number of refunds within those slots of the deadline. The alternative is to shut deposits out for up to 80 s in every large eviction.
+- Slots that are left for deposits and stay empty can make a later eviction late. Without deposits those are five in every fifth block, at most 25 in one eviction of `standard`. Each deposit can add up to six.
+  That needs an unavoidable number of refunds within those slots of the deadline. The alternative is to shut deposits out for up to 80 s in every large eviction.
+- In a book whose bids exceed the deadline, a transaction of more than 5 deposits waits although refunds are paced: 12 blocks in a test with 25,000 bids, against 1 under version 5 (RULES-30).
+  Its demand is invisible, so any slot that is left for it can be the empty one above.
 - Bids that are placed after a block has left 100 slots can have the same effect, if they bring the total to within those slots of 20,000.

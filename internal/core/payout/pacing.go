@@ -12,6 +12,8 @@ const (
 	// pacedBlocksMax is the number of blocks for which paced batches are sealed, because a batch can take longer than one to be
 	// signed. A block executes only one, so a larger bound would turn one late batch into a permanent backlog ahead of withdrawals.
 	pacedBlocksMax = 2
+	// reserveGrowthFactor takes a reserve from reservedSlotsMin to the deposits' half of reservedSlotsMax in two blocks.
+	reserveGrowthFactor = 4
 )
 
 // canPaceRefunds reports whether the unsealed limit refunds end within two thirds of the oldest one's deadline if each
@@ -50,17 +52,20 @@ func (o *Outbox) sealPacedRefunds(request SealRequest) {
 }
 
 // countPacedReserve is countReservedSlots for a paced batch. Deposits that find no slot show no demand, so every fifth block
-// leaves some: the maximum if an eviction of all open bids would still end in time, and otherwise the minimum.
+// leaves some: the maximum if an eviction of all open bids would still end in time, and otherwise the minimum. In that case
+// the reserve also grows only by reserveGrowthFactor in a block, so a few deposits leave only a few slots empty.
 func (o *Outbox) countPacedReserve(request *SealRequest, blockIndex int) int {
 	owedSlots := o.countPassedSlots() + o.countLimitRefunds() + request.BidCount
-	if owedSlots+reservedSlotsMax <= CountDeadlineSlots(request.Profile) &&
-		o.projectExcessPayoutRun(request.ExcessPayoutRunLength, blockIndex) >= PayoutRunLengthMax {
+	hasSpareSlots := owedSlots+reservedSlotsMax <= CountDeadlineSlots(request.Profile)
+	if hasSpareSlots && o.projectExcessPayoutRun(request.ExcessPayoutRunLength, blockIndex) >= PayoutRunLengthMax {
 		return reservedSlotsMax
 	}
 	demandSlotsMax := reservedSlotsMax - min(o.CountQueuedOthers(), reservedSlotsMax/2)
 	switch totalCount, otherCount := o.countAnchorTransfers(request); {
-	case otherCount > 0 && totalCount == ledger.TransfersPerBlockMax:
+	case otherCount > 0 && totalCount == ledger.TransfersPerBlockMax && hasSpareSlots:
 		return demandSlotsMax
+	case otherCount > 0 && totalCount == ledger.TransfersPerBlockMax:
+		return min(demandSlotsMax, reserveGrowthFactor*max(otherCount, reservedSlotsMin))
 	case otherCount > 0 || (request.Anchor.Height+uint64(blockIndex))%(PayoutRunLengthMax+1) == 0:
 		return min(demandSlotsMax, reservedSlotsMin+otherCount)
 	default:

@@ -97,6 +97,22 @@ func TestPacedEvictionCostsASecondOneNoSlot(t *testing.T) {
 	}
 }
 
+// RULES-31: the deposits that fill a probe of five slots may be the only ones.
+func TestFewDepositsDuringAPacedEvictionLeaveFewSlotsEmpty(t *testing.T) {
+	h := newHarness()
+	h.bidCount = 19_950
+	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 5_000, 0, 5_000, 5)})
+	waitingCount := 6
+	for range 9 {
+		_, paidCount := h.applyBlock(blockInput{depositCount: waitingCount})
+		waitingCount -= min(waitingCount, ledger.TransfersPerBlockMax-paidCount)
+	}
+	h.bidCount = 0
+	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 19_950, 0, 19_950, 5)})
+	blockCount, _ := h.payRefunds()
+	require.Equal(t, []int{0, 40}, []int{waitingCount, int(blockCount)})
+}
+
 func TestOutageDuringAPacedEvictionCostsASecondOneNoSlot(t *testing.T) {
 	for _, outageBlocks := range []int{0, 3} {
 		h := newHarness()
