@@ -58,7 +58,7 @@ func FilterSubmission(mode Mode, key *ledger.PrivateKey, submission []*ledger.Si
 	}
 	transaction := submission[0].Transaction
 	isBatch := transaction.Lane == protocol.LaneTransfer && !transaction.Anchor.Hash.IsZero()
-	operation, _ := protocol.DecodeOperation(transaction.Operations[0].Data)
+	operation, conditions, _ := protocol.DecodeWithConditions(transaction.Operations[0].Data)
 	post, isPost := operation.(protocol.PostSignatures)
 	switch {
 	case isBatch || (isPost && mode == Silent):
@@ -67,7 +67,7 @@ func FilterSubmission(mode Mode, key *ledger.PrivateKey, submission []*ledger.Si
 		for index := range post.Signatures {
 			corruptSignature(&post.Signatures[index].Signature)
 		}
-		transaction.Operations = protocol.WrapOperations(post)
+		transaction.Operations = conditions.Attach(protocol.WrapOperations(post))
 		return []*ledger.SignedTransaction{ledger.SignTransaction(submission[0].ChainID, transaction, key)}
 	default:
 		return submission

@@ -61,6 +61,8 @@ func (c *checker) checkDeadlines() {
 	}
 	c.countQuotes()
 	c.countStopsAndSwaps()
+	c.checkConditions()
+	c.checkMarketBuys()
 	timestampMs := c.head.Source.TimestampMs
 	for index := range c.head.Orders {
 		order := &c.head.Orders[index]

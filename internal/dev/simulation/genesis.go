@@ -51,6 +51,9 @@ func (s *simulation) drawGenesis(rulesVersion uint64) workload.Genesis {
 	if protocol.GetRules(rulesVersion).ParameterCount > protocol.CustodyCapBasisPoints && nodeCount%4 == 0 {
 		genesis.Parameters[protocol.CustodyCapBasisPoints.String()] = 3 * protocol.BasisPointsPerUnit
 	}
+	if protocol.GetRules(rulesVersion).HasConditions && s.result.Seed%successorPeriod == 0 {
+		genesis.Parameters[protocol.ExchangeIDRequired.String()] = 1
+	}
 	return genesis
 }
 

@@ -103,6 +103,11 @@ var plantedBugs = []struct {
 	{"checkpoint_from_any_sender", `P[45]: node|suspects theft`, []edit{
 		{"proof/certificate.go", "transaction.Sender == v.network.CustodyAddress &&", ""},
 	}},
+	{"exchange_id_is_optional", `exchange id`, []edit{
+		{"internal/core/exchange/conditions.go", "x.parameters[protocol.ExchangeIDRequired] == 0", "true"},
+	}},
+	{"orders_need_no_switch", `switch that it needs`, []edit{{"internal/core/exchange/conditions.go", "x.conditions.NeedsSwitch &&", "false &&"}}},
+	{"late_replacement_keeps_its_order", `late replacement`, []edit{{"internal/core/exchange/order_replacement.go", "x.closeOrder(slot, reason)", ""}}},
 	{"feed_follows_fills", violationMovedPrice, []edit{
 		{"internal/controller/pricefeed/feed.go", "\tf.height, f.blockHash = block.Height,",
 			"for _, trade := range block.Trades { added.spreads[trade.Market] = priceRange{trade.Price, trade.Price} }\n" +

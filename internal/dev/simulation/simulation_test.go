@@ -20,6 +20,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	missing := []string{
 		"payouts", "rotations", "fault_fork_drop", "outage_blocks", "relayed_reports", "issuances",
 		"batches_required_in_next_block", "batches_required_after_outage", "batches_required_by_posts",
+		"late_replacements", "orders_placed_under_a_switch", "rejected_switch_not_set", "rejected_without_exchange_id", "market_buys_that_exhaust_a_balance",
 	}
 	for round := uint64(0); round < roundsMax && len(missing) > 0; round++ {
 		summary := requireValue(RunSeeds(t.Context(), 1+round*(*seedCount), *seedCount, Options{NodeCount: 6}, func(Result) {}))

@@ -37,7 +37,8 @@ func (s *simulation) sendStopsAndSwaps(*node) {
 				s.traffic.sendFundedBid(ladderAttacker, bid)
 				s.traffic.sendAsAttacker(ladderAttacker, ask)
 				s.traffic.sendFundedBid(stopAttacker, drawStop(market))
-				s.traffic.sendAsAttacker(stopAttacker, protocol.ReplaceOrder{ID: s.random.Uint64N(16), Order: drawStop(market)})
+				replacement := protocol.ReplaceOrder{ID: s.random.Uint64N(16), Order: drawStop(market), Keeps: drawElement(s, 0, protocol.KeepMarketAndSide)}
+				s.traffic.sendAsAttacker(stopAttacker, replacement)
 			}
 			swap := drawElement(s, protocol.Swap{Asset: coin, Markets: markets}, protocol.Swap{Asset: usd, Markets: []protocol.MarketID{markets[1], markets[0]}})
 			swap.ID, swap.Amount, swap.Minimum = s.random.Uint64(), 1+s.random.Uint64N(quantity), 1+s.random.Uint64N(quantity/2)
@@ -49,6 +50,11 @@ func (s *simulation) sendStopsAndSwaps(*node) {
 // countStopsAndSwaps counts those that the head has executed.
 func (c *checker) countStopsAndSwaps() {
 	c.result.Counts["swaps"] += uint64(len(c.head.Swaps))
+	for _, rejection := range c.head.Rejections {
+		if rejection.Reason == protocol.ReasonTriggered {
+			c.result.Counts["amendments_after_a_trigger"]++
+		}
+	}
 	for index := range c.head.Orders {
 		if order := &c.head.Orders[index]; order.Reason == protocol.ReasonTriggered {
 			c.result.Counts["triggered_"+order.Type.String()+"_orders"]++

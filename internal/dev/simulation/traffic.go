@@ -100,8 +100,16 @@ func (t *traffic) addOperations(key *ledger.PrivateKey, operations ...protocol.O
 	}
 }
 
-// addTransaction names the signing key but computes no signature: only custody's signatures are under test.
+// addTransaction adds the exchange id to operations if the genesis requires it.
 func (t *traffic) addTransaction(key *ledger.PrivateKey, operations []ledger.Operation) {
+	if t.network.Exchange.Parameters[protocol.ExchangeIDRequired] != 0 {
+		operations = protocol.Conditions{ExchangeID: protocol.ComputeExchangeID(t.network.Custody)}.Attach(operations)
+	}
+	t.addExactTransaction(key, operations)
+}
+
+// addExactTransaction names the signing key but computes no signature: only custody's signatures are under test.
+func (t *traffic) addExactTransaction(key *ledger.PrivateKey, operations []ledger.Operation) {
 	sender := key.Address()
 	earlier := t.transactions[sender]
 	signer, authorityVersion := key.PublicKey(), uint64(0)
