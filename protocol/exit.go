@@ -20,3 +20,24 @@ func InspectOperation(payload []byte) (isExit bool, payee ledger.Address) {
 		return false, payee
 	}
 }
+
+// InspectMemo is InspectOperation for the memo of a deposit. A ledger has no catalog, so the amount and the asset are not checked.
+func InspectMemo(memo string) (isExit bool, payee ledger.Address) {
+	words, _ := splitMemo(ledger.NormalizeAddressesV1(memo)) // A malformed memo has no words.
+	if len(words) < 2 {
+		return false, payee
+	}
+	switch command, arguments := words[0], words[1:]; command {
+	case "cancel":
+		_, err := parseMemoCancel(arguments)
+		return err == nil, payee
+	case "withdraw":
+		if lastIndex := len(words) - 1; words[lastIndex-1] == "to" {
+			address, err := parseMemoAddress(words[lastIndex])
+			return err == nil, address
+		}
+		return true, payee
+	default:
+		return false, payee
+	}
+}

@@ -109,7 +109,8 @@ func newLedgerRunCommand() *cobra.Command {
 			if err := bindReplicaAddress(command, &settings.Membership, replicaListenAddress); err != nil {
 				return err
 			}
-			settings.FileSystem, settings.InspectData = diskspace.NewFileSystem(vfs.Default, settings.Logger), protocol.InspectOperation
+			settings.FileSystem = diskspace.NewFileSystem(vfs.Default, settings.Logger)
+			settings.InspectData, settings.InspectMemo = protocol.InspectOperation, protocol.InspectMemo
 			return settings.FileSystem.RunUntilStopped(command.Context(), func() error {
 				producer, err := service.Open(command.Context(), server.directory, settings)
 				if err != nil {

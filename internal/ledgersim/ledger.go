@@ -32,8 +32,9 @@ type Options struct {
 	FreeKeysMax int
 	// AccountsMax is the result of CountAccounts from which only custody enlarges the state. The default is DefaultAccountsMax.
 	AccountsMax int
-	// InspectData is optional. Without it, no data operation is an exit.
+	// InspectData and InspectMemo are optional. Without them, no operation is an exit.
 	InspectData InspectData
+	InspectMemo InspectMemo
 	// FindFinalHash, if set, returns the hash of a final block that the caller has stored. The
 	// Ledger then discards old blocks, so its memory does not grow with the chain.
 	FindFinalHash func(height uint64) (hash ledger.Hash, found bool)

@@ -19,6 +19,9 @@ const (
 // payee, unless zero, is an address that custody will pay because of the operation.
 type InspectData func(data []byte) (isExit bool, payee ledger.Address)
 
+// InspectMemo is InspectData for the memo of a deposit.
+type InspectMemo func(memo string) (isExit bool, payee ledger.Address)
+
 // SetRestricted starts or ends the admission of only custody, its signers and exits, in smaller blocks.
 func (l *Ledger) SetRestricted(isRestricted bool) { l.isRestricted = isRestricted }
 
@@ -42,15 +45,7 @@ func (l *Ledger) checkStorageLimits(offered *entry) *refusal {
 	}
 	hasOnlyExits, enlargesState := true, countAdditionalKeys(offered.nextAuthority) > countAdditionalKeys(sender.authority)
 	for _, operation := range offered.Operations {
-		var isExit bool
-		var payee ledger.Address
-		if operation.Transfer != nil {
-			payee = operation.Transfer.To
-		} else if operation.Kind() == ledger.KindData && l.options.InspectData != nil {
-			isExit, payee = l.options.InspectData(operation.Data)
-		}
-		_, exists := l.state.indexes[payee]
-		isNew := !exists && (operation.Transfer != nil || !payee.IsZero())
+		isExit, isNew := l.inspectOperation(operation)
 		hasOnlyExits, enlargesState = hasOnlyExits && isExit, enlargesState || isNew
 	}
 	switch isSigner := l.isSignerAccount(offered.senderIndex); {
@@ -61,6 +56,25 @@ func (l *Ledger) checkStorageLimits(offered *entry) *refusal {
 			"the ledger has its maximum of %d accounts, so it admits no new address and no larger authority", l.options.AccountsMax)
 	}
 	return nil
+}
+
+// inspectOperation reports whether operation is an exit, and whether it or the payout that it requests creates an account.
+func (l *Ledger) inspectOperation(operation ledger.Operation) (isExit, createsAccount bool) {
+	var payee ledger.Address
+	if transfer := operation.Transfer; transfer != nil {
+		index, exists := l.state.indexes[transfer.To]
+		if !exists {
+			return false, true
+		}
+		// An account with owners may be the custody of an exchange without priority.
+		if l.options.InspectMemo != nil && (l.isCustody(index) || l.state.accounts[index].authority.HasOwners()) {
+			isExit, payee = l.options.InspectMemo(transfer.Memo)
+		}
+	} else if operation.Kind() == ledger.KindData && l.options.InspectData != nil {
+		isExit, payee = l.options.InspectData(operation.Data)
+	}
+	_, exists := l.state.indexes[payee]
+	return isExit, !exists && !payee.IsZero()
 }
 
 // signerAccounts caches the groups of listReserveAccounts at the block with headHash.

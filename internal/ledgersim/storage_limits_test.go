@@ -1,6 +1,7 @@
 package ledgersim_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
@@ -79,4 +80,34 @@ func TestOnlyCustodyEnlargesAFullStateWhichStillReplays(t *testing.T) {
 	}
 	require.Equal(t, f.Head(), replayed.Head())
 	require.Equal(t, 1, replayed.GetAccount(recipient).Balances[ledgertest.Coin])
+}
+
+func TestStorageLimitsApplyToTheMemoOfADeposit(t *testing.T) {
+	f := newFixture(t, 3, ledgersim.Options{AccountsMax: 3, InspectMemo: protocol.InspectMemo})
+	custody, wallet := f.keys[0].Address(), f.keys[2].Address()
+	sequence := uint64(0)
+	expectTransferCode := func(expected ledger.SubmitCode, to ledger.Address, memo string) {
+		t.Helper()
+		operations := newTransfers(1, to, 1)
+		operations[0].Transfer.Memo = memo
+		f.expectCode(expected, signOperations(f.keys[1], 0, sequence, operations))
+		if expected == ledger.SubmitAccepted {
+			sequence++
+		}
+	}
+	newWithdrawal := "withdraw 1 COIN to " + recipient.String()
+	for _, memo := range []string{newWithdrawal, strings.ToUpper(newWithdrawal), " withdraw\u00a01COIN\tto " + recipient.String() + "\n"} {
+		expectTransferCode(ledger.SubmitLedgerFull, custody, memo)
+	}
+	expectTransferCode(ledger.SubmitAccepted, wallet, newWithdrawal)
+	expectTransferCode(ledger.SubmitAccepted, custody, "")
+
+	f.SetRestricted(true)
+	for _, memo := range []string{"withdraw 1 COIN", "withdraw 1 COIN to " + wallet.String(), "cancel 7", "cancel all"} {
+		expectTransferCode(ledger.SubmitAccepted, custody, memo)
+		expectTransferCode(ledger.SubmitLedgerFull, wallet, memo)
+	}
+	for _, memo := range []string{"", "withdraw", "withdraw 1 COIN to nobody", "cancel some", "buy 1 KAL @ 4", newWithdrawal} {
+		expectTransferCode(ledger.SubmitLedgerFull, custody, memo)
+	}
 }

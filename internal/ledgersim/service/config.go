@@ -67,9 +67,10 @@ type Config struct {
 	FileSystem *diskspace.FileSystem
 	// DiskReserveBytes is diskspace.Monitor.ReserveBytes.
 	DiskReserveBytes uint64
-	// AccountsMax and InspectData are as in ledgersim.Options.
+	// AccountsMax, InspectData and InspectMemo are as in ledgersim.Options.
 	AccountsMax int
 	InspectData ledgersim.InspectData
+	InspectMemo ledgersim.InspectMemo
 	// Logger is optional.
 	Logger *slog.Logger
 }

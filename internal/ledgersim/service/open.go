@@ -175,7 +175,8 @@ func (r *replica) recoverLedger() error {
 	}
 	options := ledgersim.Options{
 		Seed: r.config.Seed, FirstKey: r.genesis.ProducerKey, Profile: r.genesis.Profile, IntervalMs: uint64(r.config.BlockInterval.Milliseconds()),
-		BlockBytesMax: r.config.BlockBytesMax, FindFinalHash: r.findFinalHash, AccountsMax: r.config.AccountsMax, InspectData: r.config.InspectData,
+		BlockBytesMax: r.config.BlockBytesMax, FindFinalHash: r.findFinalHash, AccountsMax: r.config.AccountsMax,
+		InspectData: r.config.InspectData, InspectMemo: r.config.InspectMemo,
 	}
 	r.state.ledger, err = ledgersim.DecodeSnapshot(snapshot, r.keys.getCurrent(), options)
 	if err != nil {
