@@ -267,7 +267,7 @@ func TestStreamResumesTheWaitOfAnotherConnection(t *testing.T) {
 		n.publishSigned(included)
 		s.submit(traderstream.FlagMempool, included, pending)
 		s.expectStatements("0:included")
-		time.Sleep(ledgerRoundTrip)
+		time.Sleep(2 * ledgerRoundTrip) // The forwarder may send pending in a later batch than included.
 		s.expectStatements("1:mempool")
 		s.requests <- traderstream.AppendRequests(nil, []traderstream.Request{{Kind: traderstream.RequestRelease, Tag: 1}})
 		second := n.openSession(t)
