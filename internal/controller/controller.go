@@ -97,6 +97,8 @@ type Controller struct {
 	// isPriceStepNear is set if a step is due before the next regular check.
 	isPriceStepNear  bool
 	priceSourceState PriceSourceState
+	// wasPriceConfigured marks the configured markets of an expired report. The report that abstains in them removes their marks from the state.
+	wasPriceConfigured [protocol.PrimaryMarketsMax]bool
 
 	pool        *cosign.Pool
 	relay       *relay.Relay

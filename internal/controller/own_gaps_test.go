@@ -69,6 +69,26 @@ func TestRestartedNodeReportsNoOtherPriceUntilItsSourceAnswers(t *testing.T) {
 	}
 }
 
+// SIGNER-30: a report that abstains marks no price as configured.
+func TestNodeThatHasAbstainedRemembersItsConfiguredMarkets(t *testing.T) {
+	n := startTestNetwork(t, workload.NewGenesis(2, 1_000*workload.Unit, 4, 5_000*workload.Unit))
+	for _, node := range n.nodes {
+		node.SetPrices(map[protocol.MarketID]uint64{0: 4_000})
+	}
+	n.placeLowAsk()
+	n.produceBlocks(50)
+	n.stopNodes(n.nodes[:3]...)
+	n.produceBlocks(50)
+	for _, node := range n.nodes[:3] {
+		n.connectNode(node, n.Exchange)
+		node.SetPriceSourceState(controller.PriceSourceStarting)
+	}
+	for range 25 {
+		n.produceBlocks(1)
+		require.Equal(t, 4_000, n.getBondPrice())
+	}
+}
+
 // SIGNER-2.
 func TestPriceStepsArePunctualInTheFastProfile(t *testing.T) {
 	t.Parallel()

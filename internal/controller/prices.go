@@ -61,7 +61,8 @@ func (c *Controller) listConfiguredPrices(operator *registry.Operator) map[proto
 	}
 	prices, isFresh := map[protocol.MarketID]uint64{}, c.getRegistry().HasFreshFeed(operator)
 	for market := range c.getRegistry().CountPrimaryMarkets() {
-		wasConfigured := market < len(operator.CrossRates) && operator.CrossRates[market].IsConfigured
+		wasConfigured := c.wasPriceConfigured[market] || (market < len(operator.CrossRates) && operator.CrossRates[market].IsConfigured)
+		c.wasPriceConfigured[market] = c.wasPriceConfigured[market] || (wasConfigured && !isFresh)
 		switch {
 		case isFresh && (wasConfigured || (operator.Feed[market] == 0 && c.priceSourceState == PriceSourceUnanswered)):
 			prices[protocol.MarketID(market)] = operator.Feed[market]
