@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/controller/cosign"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
@@ -96,9 +97,12 @@ func TestBatchesOfOneEvictionDrainAtOneABlockThroughRestarts(t *testing.T) {
 	for index := 0; paidCount < traderCount; index++ {
 		n.restartLedger()
 		n.restartNodes(n.nodes[index%len(n.nodes)])
-		batchLength := len(n.getLastState().Payouts().Outstanding()[0].Payouts)
-		n.requirePayouts(batchLength)
-		paidCount += batchLength
+		sealedCount := len(n.getLastState().Payouts().Outstanding()[0].Payouts)
+		if countMin := min(payout.BusyBlockPayoutsMin, traderCount-paidCount); sealedCount < countMin {
+			t.Fatalf("the batch after %d refunds has %d, expected at least %d", paidCount, sealedCount, countMin)
+		}
+		n.requirePayouts(sealedCount)
+		paidCount += sealedCount
 	}
 	n.requirePayouts(0)
 	if n.countPayouts(1) != traderCount {

@@ -80,3 +80,17 @@ func TestOnlyVersion3MayReserveTwiceTheDeposits(t *testing.T) {
 		}
 	}
 }
+
+// SIGNER-3: only a full block that leaves sealed batches waiting excuses a second reserve of 100 slots within four blocks.
+func TestBatchForALaterBlockMayReserveTheMaximum(t *testing.T) {
+	for waitingCount, expected := range map[int]int{0: 5, 400: 100} {
+		var blocks []finalBlock
+		for _, record := range []audit.BlockRecord{{PayoutCount: 500}, {PayoutCount: 500}, {PayoutCount: 500, WaitingCount: waitingCount}, {PayoutCount: 400}} {
+			record.TransferCount = record.PayoutCount
+			blocks = append(blocks, finalBlock{record, blockRecord{rulesVersion: protocol.SupportedRulesVersion}})
+		}
+		if slotCount := computeReserveMax(blocks); slotCount != expected {
+			t.Errorf("with %d waiting payouts the reserve is at most %d, expected %d", waitingCount, slotCount, expected)
+		}
+	}
+}
