@@ -19,7 +19,7 @@ const (
 
 // Closing is the progress of a vote to close the exchange that has passed.
 type Closing struct {
-	Stage  string `json:"stage" enum:"scheduled,refunding,paying,closed" doc:"After scheduled, send no deposit: from paying on, one that the ledger accepts is lost."`
+	Stage  string `json:"stage" enum:"scheduled,refunding,paying,closed" doc:"After scheduled, send no deposit: from paying on, one that the ledger accepts is refunded only while the signers still run, and never before rules version 6."`
 	Height uint64 `json:"height" doc:"The block that closes all orders."`
 }
 

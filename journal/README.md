@@ -148,6 +148,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [client-streams.md](client-streams.md): one link to each node, and a sequence number only with credit
 - [binance-connector.md](binance-connector.md): final state and at-most-once orders behind an API without rollbacks
 - [closing.md](closing.md): a cap that follows the bonds, and a closing that ends although anyone can pay into custody
+- [late-refunds.md](late-refunds.md): refunding deposits after a closing without delaying the bonds
 - [listing.md](listing.md): a catalog that only grows, and a part of the limit for each listed market
 - [restore-sources.md](restore-sources.md): one reader for restore, verify and backup, in which no index decides
 - [call-order.md](call-order.md): a cancel fails the earlier calls that are still reading, and a ladder waits for them

@@ -144,6 +144,14 @@ type Rules struct {
 	CountsOnlyRemainingBids bool
 	// KeepsTriggeredOrders: no amendment turns the order that a trigger has placed into a stop again.
 	KeepsTriggeredOrders bool
+	// RefundsLateDeposits: a deposit that arrives once a closing pays is refunded after every other payout.
+	RefundsLateDeposits bool
+	// SweepsBesideWithdrawals: queued withdrawals do not keep a closing from queuing its payouts.
+	SweepsBesideWithdrawals bool
+	// ReplacesScheduledListings: a listing vote replaces the scheduled listing of its token.
+	ReplacesScheduledListings bool
+	// SuspendsOnlyRepeatedlyLateSigners: a suspension by posts needs each signer to be late throughout the shortfall.
+	SuspendsOnlyRepeatedlyLateSigners bool
 }
 
 func newRulesV1() Rules {
@@ -240,6 +248,10 @@ func newRulesV6() Rules {
 	rules.MarketBuysSpendBalance = true
 	rules.CountsOnlyRemainingBids = true
 	rules.KeepsTriggeredOrders = true
+	rules.RefundsLateDeposits = true
+	rules.SweepsBesideWithdrawals = true
+	rules.ReplacesScheduledListings = true
+	rules.SuspendsOnlyRepeatedlyLateSigners = true
 	return rules
 }
 

@@ -14,6 +14,8 @@ const (
 	sweptAccountsPerBlockMax = 32_768
 	// sweepQueueLengthMax keeps every batch full, and leaves the rest of the queue to withdrawals.
 	sweepQueueLengthMax = 2 * ledger.TransfersPerBlockMax
+	// lateRefundIntervalMs spaces the batches of late refunds. Each costs the operators gas, or a successor one of its blocks.
+	lateRefundIntervalMs = 30 * ledger.SecondMs
 )
 
 // closeAllOrders precedes the operations of the block. From the first block of a closing on, every market is halted.
@@ -53,12 +55,16 @@ func (x *executor) sweepBalances() {
 
 // sweepAccount returns false if the queue has no room for all of the account's coins.
 func (x *executor) sweepAccount(account book.AccountID) bool {
+	countQueued, enqueue := x.outbox.CountQueuedOthers, x.outbox.Enqueue
+	if x.rules.SweepsBesideWithdrawals {
+		countQueued, enqueue = x.outbox.CountClosingPayouts, x.outbox.EnqueueClosingPayout
+	}
 	for coin := range protocol.AssetID(x.accounts.denseAssetCount) {
 		amount := x.accounts.getBalance(account, coin).Available
 		if amount == 0 || !x.catalog.IsCoin(coin) {
 			continue
 		}
-		if uint64(x.outbox.CountQueuedOthers()) >= min(sweepQueueLengthMax, x.parameters[protocol.PayoutQueueMax]) {
+		if uint64(countQueued()) >= min(sweepQueueLengthMax, x.parameters[protocol.PayoutQueueMax]) {
 			return false
 		}
 		owner := x.accounts.getOwner(account)
@@ -67,18 +73,34 @@ func (x *executor) sweepAccount(account book.AccountID) bool {
 			Owner: owner, To: owner, Asset: coin, Amount: amount, CauseHeight: x.checkpoint.Height,
 		}
 		x.accounts.subtractAvailable(account, coin, amount)
-		x.outbox.Enqueue(swept)
+		enqueue(swept)
 		x.events.Queued = append(x.events.Queued, event.QueuedPayout{Cause: event.NoCause, Payout: swept})
 	}
 	return true
 }
 
-// areAllCoinsPaid does not wait for a payout that a token has refused, or one recipient could lock the bonds for ever.
+// areAllCoinsPaid does not wait for a late refund or for a payout that a token has refused, or one account could lock the bonds for ever.
 func (x *executor) areAllCoinsPaid() bool {
+	lateAmounts := x.outbox.SumLateRefunds()
 	for coin, unpaid := range x.outbox.Unpaid() {
-		if x.catalog.IsCoin(protocol.AssetID(coin)) && unpaid+x.sumClaims(protocol.AssetID(coin)) > 0 {
+		if x.catalog.IsCoin(protocol.AssetID(coin)) && unpaid-lateAmounts[coin]+x.sumClaims(protocol.AssetID(coin)) > 0 {
 			return false
 		}
 	}
 	return x.outbox.GetStats().AcceptedCount == 0
+}
+
+// canRefundLateDeposit reports whether a deposit of coin from StagePaying on is refunded. The refund of another exchange is not,
+// because that exchange would refund it again, without end.
+func (x *executor) canRefundLateDeposit(transfer *ledger.Transfer, coin protocol.AssetID) bool {
+	if memo, err := protocol.ParsePayoutMemo(transfer.Memo); !x.rules.RefundsLateDeposits || (err == nil && memo.Kind == protocol.DepositRefund) {
+		return false
+	}
+	return transfer.Amount >= x.payoutCapacity.computePrice(x.outbox.CountLateRefunds(), x.catalog.Assets[coin].WithdrawalMin)
+}
+
+// areLateRefundsDue holds first in the block of the last other payment, so that the refunds can execute before operators stop their nodes.
+func (x *executor) areLateRefundsDue() bool {
+	paidHeight := x.registry.Closing().PaidHeight
+	return paidHeight != 0 && (x.checkpoint.Height-paidHeight)%x.registry.Profile().CountBlocks(lateRefundIntervalMs) == 0
 }

@@ -72,9 +72,8 @@ func TestClosingEndsEveryOrderAndRefundsDepositsUntilTheLedgerRefusesThem(t *tes
 	last := network.applyBlock(append(network.includeOutstandingBatches(), network.NewDeposit(buyer, replaytest.USD, 7, ""))...)
 	require.Equal(t, protocol.ReasonVenueClosed, last.Deposits[0].RefundReason)
 	require.Equal(t, registry.StagePaying, network.getClosing().Stage)
-	lost := network.applyUnchecked(network.NewDeposit(buyer, replaytest.USD, 7, ""))
-	require.Equal(t, 0, len(lost.Deposits))
-	require.Equal(t, protocol.ReasonDepositLost, lost.Rejections[0].Reason)
+	late := network.applyBlock(network.NewDeposit(buyer, replaytest.USD, 7, ""))
+	require.Equal(t, protocol.ReasonVenueClosed, late.Deposits[0].RefundReason)
 }
 
 func TestClosingPaysDustAndFeesWithinTheQueueBoundBeforeItReleasesTheBonds(t *testing.T) {

@@ -20,21 +20,22 @@ func (x *executor) applyDeposit(transfer *ledger.Transfer) protocol.Reason {
 	if transfer.Amount == 0 {
 		return protocol.ReasonInvalidAmount
 	}
-	if x.closingStage >= registry.StagePaying { // Refunds would let anyone postpone the end for ever.
+	isLate := x.closingStage >= registry.StagePaying
+	if isLate && !x.canRefundLateDeposit(transfer, asset) {
 		return protocol.ReasonDepositLost
 	}
 	sender := x.sender.owner
 	deposit := event.Deposit{Cause: x.cause, From: sender, Beneficiary: sender, Asset: asset, Amount: transfer.Amount}
 	isRepresentable := deposit.Amount <= protocol.AmountMax-x.sumClaims(deposit.Asset)
 	reason := protocol.ReasonCustodyCap
-	if x.closingStage == registry.StageRefunding {
+	if x.closingStage != registry.StageOpen {
 		reason = protocol.ReasonVenueClosed
 	} else if isRepresentable {
 		reason = x.applyMemo(&deposit, transfer.Memo)
 	}
 	switch {
 	case reason == protocol.ReasonNone:
-	case isRepresentable && !x.hasPayoutCapacity(sender, asset, deposit.Amount) && x.canCreditSender(&deposit):
+	case !isLate && isRepresentable && !x.hasPayoutCapacity(sender, asset, deposit.Amount) && x.canCreditSender(&deposit):
 		// The queue is bounded, and the sender can withdraw a credit later.
 		fee := x.computeOpeningFee(sender, asset)
 		x.accounts.creditOwner(sender, asset, deposit.Amount-fee)

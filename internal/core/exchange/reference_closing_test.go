@@ -5,9 +5,11 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -33,9 +35,9 @@ func compareClosing(t *rapid.T, network *testNetwork, model *reference) {
 	model.endBlock(events.Exposure.Prices)
 	expectedCoins, expectedTokens := model.computeClosing()
 	coins := map[holding]uint64{}
-	for _, block := range network.settleUntil(registry.StageClosed) {
+	for _, block := range settleWithLateDeposits(t, network) {
 		for _, queued := range block.Queued {
-			if _, isOperator := network.chain.State().Signers().FindOperator(queued.To); !isOperator {
+			if _, isOperator := network.chain.State().Signers().FindOperator(queued.To); !isOperator && queued.Kind != protocol.DepositRefund {
 				coins[holding{queued.To, queued.Asset}] += queued.Amount
 			}
 		}
@@ -51,4 +53,29 @@ func compareClosing(t *rapid.T, network *testNetwork, model *reference) {
 	if supplies := network.observations[network.Height()].supplies; supplies[replaytest.Coin]+supplies[replaytest.USD] > 0 {
 		t.Fatalf("custody has %v after the closing", supplies[:2])
 	}
+}
+
+// settleWithLateDeposits closes network, and returns the blocks. It checks that each deposit from StagePaying on returns to its sender.
+func settleWithLateDeposits(t *rapid.T, network *testNetwork) []*event.Block {
+	blocks, sender := network.settleUntil(registry.StagePaying), replaytest.TraderAddress(99)
+	refunds, expectedAmount := map[holding]uint64{}, uint64(0)
+	applyBlock := func(deposits ...ledger.IncludedTransaction) {
+		blocks = append(blocks, network.applyBlock(append(network.includeOutstandingBatches(), deposits...)...))
+		addPayments(refunds, protocol.DepositRefund, blocks[len(blocks)-1])
+	}
+	if network.chain.State().Signers().Rules().RefundsLateDeposits {
+		for range rapid.IntRange(0, 8).Draw(t, "late deposit count") {
+			amount := rapid.Uint64Range(unit, 9*unit).Draw(t, "late deposit amount")
+			applyBlock(network.NewDeposit(sender, replaytest.USD, amount, ""))
+			expectedAmount += amount
+		}
+	}
+	for range 40 + network.genesis.Profile().CountBlocks(30*ledger.SecondMs) {
+		if network.getClosing().Stage == registry.StageClosed && refunds[holding{sender, replaytest.USD}] == expectedAmount {
+			return blocks
+		}
+		applyBlock()
+	}
+	t.Fatalf("the closing is at %+v with the refunds %v, expected its end and %d", network.getClosing(), refunds, expectedAmount)
+	return nil
 }

@@ -23,6 +23,7 @@ func (x *executor) sealBatches(isRotationDue bool, nonDataTransactions []ledger.
 		request.AreOutcomesDue = x.outcomes.isBatchDue && x.checkpoint.Height%x.registry.Profile().CountBlocks(outcomeBatchIntervalMs) == 0 &&
 			!x.chainID.IsEVM()
 	}
+	request.AreLateRefundsDue = x.areLateRefundsDue()
 	x.events.Sealed = x.outbox.Seal(request)
 	x.events.Outstanding = x.outbox.Outstanding()
 	if len(x.events.Sealed) > 0 {

@@ -4,6 +4,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -81,6 +82,10 @@ func (x *executor) isValidRecipient(address ledger.Address) bool {
 func (x *executor) queuePayout(queued payout.Payout) {
 	queued.ID = protocol.ComputePayoutID(x.chainID, x.computeTransactionID(), int(x.cause.OperationIndex))
 	queued.CauseHeight = x.checkpoint.Height
-	x.outbox.Enqueue(queued)
+	if queued.Kind == protocol.DepositRefund && x.closingStage >= registry.StagePaying {
+		x.outbox.EnqueueLateRefund(queued)
+	} else {
+		x.outbox.Enqueue(queued)
+	}
 	x.events.Queued = append(dense.Reserve(x.events.Queued), event.QueuedPayout{Cause: x.cause, Payout: queued})
 }

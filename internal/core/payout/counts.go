@@ -19,7 +19,7 @@ func (o *Outbox) SumRefundsBeforeRotation() (amounts [protocol.PrimaryAssetsMax]
 	return amounts
 }
 
-// CountQueuedOthers returns Stats.QueuedOthers in constant time.
+// CountQueuedOthers returns Stats.QueuedOthers without the late refunds, in constant time.
 func (o *Outbox) CountQueuedOthers() int { return o.queue.byRound.Len() }
 
 // CountSlotsBeforeNewRefund returns the number of the ledger's transfer slots that pass before a new limit

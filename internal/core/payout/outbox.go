@@ -89,9 +89,11 @@ func (o *Outbox) HasCapacity(owner ledger.Address, queueMax uint64) bool {
 // Enqueue queues a withdrawal or a deposit refund. Each owner has one payout in a round, and a new
 // payout never joins the round in progress, so every round ends and no payout starves.
 func (o *Outbox) Enqueue(payout Payout) {
-	o.insertEntry(&entry{
-		Payout: payout, sequence: o.nextEntrySequence, round: max(o.round, o.queue.findLastRound(payout.Owner)) + 1,
-	})
+	o.enqueueInRound(payout, max(o.round, o.queue.findLastRound(payout.Owner))+1)
+}
+
+func (o *Outbox) enqueueInRound(payout Payout, round uint64) {
+	o.insertEntry(&entry{Payout: payout, sequence: o.nextEntrySequence, round: round})
 	o.nextEntrySequence++
 	o.unpaid[payout.Asset] += payout.Amount
 }
@@ -146,6 +148,12 @@ func (o *Outbox) queueNewRefunds() {
 func (o *Outbox) insertEntry(e *entry) {
 	o.queue.insert(e)
 	o.undo.inserted = append(o.undo.inserted, e)
+}
+
+func (o *Outbox) removeEntry(e *entry) Payout {
+	o.queue.remove(e)
+	o.undo.removed = append(o.undo.removed, e)
+	return e.Payout
 }
 
 // MatchExecuted removes and returns the batch that the ledger executed as transactionID. The ledger

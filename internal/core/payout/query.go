@@ -47,7 +47,7 @@ func (o *Outbox) Unpaid() [protocol.PrimaryAssetsMax]uint64 { return o.unpaid }
 func (o *Outbox) GetStats() Stats {
 	stats := Stats{
 		QueuedLimitRefunds:   o.queue.limitRefunds.Len(),
-		QueuedOthers:         o.queue.byRound.Len(),
+		QueuedOthers:         o.queue.byRound.Len() + o.CountLateRefunds(),
 		OutstandingBatches:   len(o.outstanding),
 		OutstandingTransfers: o.countOutstandingTransfers(),
 		AcceptedCount:        len(o.incomplete.Payouts),

@@ -26,9 +26,11 @@ type entry struct {
 	Payout
 	// sequence numbers all payouts in the order in which they were queued.
 	sequence uint64
-	// round is the entry's turn in the round robin between owners; 0 for a limit refund.
+	// round is the entry's turn in the round robin between owners; 0 for a limit refund and a late refund.
 	round uint64
 }
+
+func (e *entry) isLateRefund() bool { return e.Kind == protocol.DepositRefund && e.round == 0 }
 
 // entryIndex orders entries by a key, then oldest first.
 type entryIndex struct {
@@ -71,8 +73,12 @@ type queue struct {
 	byID   map[protocol.PayoutID]*entry
 
 	limitRefunds *entryIndex
-	// Withdrawals and deposit refunds are in each of these.
+	// Withdrawals, closing payouts and the deposit refunds that are not late are in each of these.
 	byRound, byAmount, byOwner *entryIndex
+	// Late refunds are in each of these, and lateAmounts sums them by asset.
+	lateByAge, lateByAmount *entryIndex
+	lateAmounts             [protocol.PrimaryAssetsMax]uint64
+	closingPayoutCount      int
 }
 
 func newQueue() *queue {
@@ -82,6 +88,8 @@ func newQueue() *queue {
 		byRound:      newEntryIndex(func(e *entry) indexKey { return indexKey{e.round} }),
 		byAmount:     newEntryIndex(func(e *entry) indexKey { return indexKey{^e.Amount} }),
 		byOwner:      newEntryIndex(func(e *entry) indexKey { return computeOwnerKey(&e.Owner) }),
+		lateByAge:    newEntryIndex(func(*entry) indexKey { return indexKey{} }),
+		lateByAmount: newEntryIndex(func(e *entry) indexKey { return indexKey{^e.Amount} }),
 	}
 }
 
@@ -92,6 +100,11 @@ func (q *queue) insert(e *entry) {
 	for _, index := range q.selectIndexes(e) {
 		index.Set(index.newItem(e))
 	}
+	if e.isLateRefund() {
+		q.lateAmounts[e.Asset] += e.Amount
+	} else if e.Kind == protocol.ClosingPayout {
+		q.closingPayoutCount++
+	}
 }
 
 func (q *queue) remove(e *entry) {
@@ -101,12 +114,20 @@ func (q *queue) remove(e *entry) {
 	for _, index := range q.selectIndexes(e) {
 		index.Delete(index.newItem(e))
 	}
+	if e.isLateRefund() {
+		q.lateAmounts[e.Asset] -= e.Amount
+	} else if e.Kind == protocol.ClosingPayout {
+		q.closingPayoutCount--
+	}
 }
 
 // selectIndexes returns the indexes that hold e. The first defines its position in the queue.
 func (q *queue) selectIndexes(e *entry) []*entryIndex {
 	if e.Kind == protocol.LimitRefund {
 		return []*entryIndex{q.limitRefunds}
+	}
+	if e.isLateRefund() {
+		return []*entryIndex{q.lateByAge, q.lateByAmount}
 	}
 	return []*entryIndex{q.byRound, q.byAmount, q.byOwner}
 }
@@ -136,7 +157,7 @@ func (q *queue) findLastRound(owner ledger.Address) (round uint64) {
 	return round
 }
 
-// countAhead returns the number of entries that precede e: limit refunds, then the round robin.
+// countAhead returns the number of entries that precede e: limit refunds, then the round robin, then late refunds.
 func (q *queue) countAhead(e *entry) int {
 	index := q.selectIndexes(e)[0]
 	count := sort.Search(index.Len(), func(position int) bool {
@@ -146,8 +167,14 @@ func (q *queue) countAhead(e *entry) int {
 	if index != q.limitRefunds {
 		count += q.limitRefunds.Len()
 	}
+	if index == q.lateByAge {
+		count += q.byRound.Len()
+	}
 	return count
 }
+
+// countWithoutLateRefunds returns the number of entries that any batch may take.
+func (q *queue) countWithoutLateRefunds() int { return len(q.byID) - q.lateByAge.Len() }
 
 func (q *queue) computeRoot() ledger.Hash {
 	return q.tree.ComputeRoot(leafCount, func(buffer []byte, leafIndex int) []byte {
@@ -161,7 +188,7 @@ func (q *queue) computeRoot() ledger.Hash {
 // scanEntries calls visit with each entry in queue order, until visit returns false.
 func (q *queue) scanEntries(visit func(*entry) bool) {
 	proceed := true
-	for _, index := range []*entryIndex{q.limitRefunds, q.byRound} {
+	for _, index := range []*entryIndex{q.limitRefunds, q.byRound, q.lateByAge} {
 		index.Scan(func(item indexItem) bool {
 			proceed = proceed && visit(item.entry)
 			return proceed

@@ -46,6 +46,8 @@ type SealRequest struct {
 	Outcomes protocol.OutcomeCommitment
 	// AreOutcomesDue also asks for a batch, but leaves room for that of the next due checkpoint.
 	AreOutcomesDue bool
+	// AreLateRefundsDue permits one batch of late refunds.
+	AreLateRefundsDue bool
 }
 
 // Seal seals one block's batches and returns them: a rotation if one is due; every full batch of
@@ -79,6 +81,9 @@ func (o *Outbox) Seal(request SealRequest) []*Batch {
 	default:
 		o.sealQueuedPayoutsV2(request)
 	}
+	if request.AreLateRefundsDue {
+		o.sealLateRefunds(request)
+	}
 	if len(o.outstanding) == firstIndex && o.needsCheckpointBatch(&request) {
 		o.appendBatch(request, nil)
 	}
@@ -96,7 +101,7 @@ func (o *Outbox) needsCheckpointBatch(request *SealRequest) bool {
 // sealQueuedPayouts seals at most one block's worth of transfers. Only the limit refunds, which are fewer
 // than the free slots, may use a block's reserve.
 func (o *Outbox) sealQueuedPayouts(request SealRequest) {
-	for sealedCount := 0; len(o.queue.byID) > 0; {
+	for sealedCount := 0; o.queue.countWithoutLateRefunds() > 0; {
 		blockIndex, freeSlots := o.countPassedSlots()/ledger.TransfersPerBlockMax, o.countFreeSlots()
 		refundCount, countMin := o.countLimitRefunds(), 1
 		reservedSlots := o.countReservedSlots(&request, blockIndex)
@@ -108,7 +113,7 @@ func (o *Outbox) sealQueuedPayouts(request SealRequest) {
 			}
 		}
 		fullCount := freeSlots - reservedSlots
-		count := max(refundCount, min(fullCount, len(o.queue.byID), ledger.TransfersPerBlockMax-reservedSlots-sealedCount))
+		count := max(refundCount, min(fullCount, o.queue.countWithoutLateRefunds(), ledger.TransfersPerBlockMax-reservedSlots-sealedCount))
 		if blockIndex > 0 && request.Rules.CountsPayoutBacklog && (refundCount > 0 || o.hasOutstandingRefunds()) {
 			// Other payouts that were sealed ahead of time would keep the eviction's backlog for as long as their queue lasts.
 			count = refundCount
@@ -155,9 +160,7 @@ func (o *Outbox) dequeuePayouts(refundCount, otherCount int) []Payout {
 		default:
 			next, _ = o.queue.byAmount.Min()
 		}
-		o.queue.remove(next.entry)
-		o.undo.removed = append(o.undo.removed, next.entry)
-		payouts[index] = next.entry.Payout
+		payouts[index] = o.removeEntry(next.entry)
 	}
 	return payouts
 }

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -11,10 +13,12 @@ import (
 type closingBook struct {
 	// Height is the block in which venue_closed took effect, or 0.
 	Height uint64
-	// HaveRefundsEnded is set after the last block whose deposits custody owes. LostAmounts sums the later ones.
-	HaveRefundsEnded bool
-	LostAmounts      amounts
-	// OwingHeight is the last block of the closing after which custody owed a coin.
+	// HaveRefundsEnded is set after the last block whose deposits the bonds wait for. Of the later ones, LostAmounts sums
+	// those without a refund, and LateAmounts the LateCount refunds that no batch has executed.
+	HaveRefundsEnded         bool
+	LostAmounts, LateAmounts amounts
+	LateCount                uint64
+	// OwingHeight is the last block of the closing after which custody owed a coin, apart from late refunds.
 	OwingHeight uint64
 }
 
@@ -42,10 +46,34 @@ func (a *Auditor) auditClosing(events *event.Block) {
 	} else {
 		book.HaveRefundsEnded = book.HaveRefundsEnded || a.Custody.getAuthority().RefusesTransfers
 	}
+	hasAcceptedPayouts := slices.ContainsFunc(a.Deferrals.Accepted, func(id protocol.PayoutID) bool {
+		record := a.Payouts.byID[id]
+		return record == nil || !record.IsLateRefund
+	})
 	for coin := range protocol.AssetID(a.genesis.CountPrimaryAssets()) {
-		if a.genesis.IsCoin(coin) && (a.Custody.Balances[coin] != book.LostAmounts[coin] || len(a.Deferrals.Accepted) > 0) {
+		if a.genesis.IsCoin(coin) && (a.Custody.Balances[coin] != book.LostAmounts[coin]+book.LateAmounts[coin] || hasAcceptedPayouts) {
 			book.OwingHeight = height
 		}
+	}
+}
+
+// bookLostDeposit checks that the rules excuse a transfer of coin from sender that was neither credited nor refunded.
+func (a *Auditor) bookLostDeposit(sender ledger.Address, coin protocol.AssetID, transfer *ledger.Transfer) {
+	a.Closing.LostAmounts[coin] += transfer.Amount
+	memo, err := protocol.ParsePayoutMemo(transfer.Memo)
+	isRefund, isQueueFull := err == nil && memo.Kind == protocol.DepositRefund, a.Closing.LateCount >= a.getRegistry().GetParameter(protocol.PayoutQueueMax)
+	if a.getRegistry().Rules().RefundsLateDeposits && !isRefund && !isQueueFull {
+		a.addViolation(PromiseDeposits, "the deposit of %s from %s was not refunded, although only %d late refunds are unpaid",
+			a.formatAmount(coin, transfer.Amount), sender, a.Closing.LateCount)
+	}
+}
+
+// bookLateRefundPayment checks that custody had paid everything else before the block that pays refund.
+func (a *Auditor) bookLateRefundPayment(refund *PayoutRecord) {
+	a.Closing.LateAmounts[refund.Asset] -= refund.Amount
+	a.Closing.LateCount--
+	if a.Closing.OwingHeight+1 >= a.getHead().Height {
+		a.addViolation(PromisePayouts, "late refund %s was paid ahead of the closing's other payouts", refund.ID)
 	}
 }
 

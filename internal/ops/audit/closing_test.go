@@ -6,6 +6,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -14,6 +15,13 @@ func TestBrokenClosingRuleIsReported(t *testing.T) {
 		"": func(f *fixture) { f.produceBlock(f.NewDeposit(bob, replaytest.USD, 5, "")) },
 		"P6 precedes the end of the deposits": func(f *fixture) {
 			f.modifyEvents = func(*event.Block) { f.Closing.HaveRefundsEnded = false }
+		},
+		"P3 was not refunded": func(f *fixture) {
+			f.bookLostDeposit(bob, replaytest.USD, &ledger.Transfer{})
+		},
+		"P6 ahead of the closing's other payouts": func(f *fixture) {
+			f.Closing.LateCount++
+			f.bookLateRefundPayment(&PayoutRecord{})
 		},
 		"P1 no longer has the bond": func(f *fixture) {
 			f.afterBlock = func(f *fixture) { f.Closing.OwingHeight = f.Height() }

@@ -75,7 +75,7 @@ func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transf
 	switch {
 	case a.hasTheft():
 	case isCoin && a.Closing.HaveRefundsEnded && len(outcomes) == 0:
-		a.Closing.LostAmounts[asset] += transfer.Amount
+		a.bookLostDeposit(sender, asset, transfer)
 	case !isCoin || len(outcomes) != 1:
 		a.addViolation(PromiseDeposits, "the deposit of %d base units of %q from %s was credited or refunded %d times",
 			transfer.Amount, transfer.Coin, sender, len(outcomes))
@@ -83,7 +83,12 @@ func (a *Auditor) auditDeposit(source *operationContext, transfer *ledger.Transf
 		a.Evidence.P3.RefundedCount++
 		a.addPayout(PayoutRecord{
 			ID: a.computePayoutID(source), Kind: protocol.DepositRefund, To: sender, Asset: asset, Amount: transfer.Amount,
+			IsLateRefund: a.Closing.HaveRefundsEnded,
 		})
+		if a.Closing.HaveRefundsEnded {
+			a.Closing.LateAmounts[asset] += transfer.Amount
+			a.Closing.LateCount++
+		}
 	default:
 		a.Evidence.P3.CreditedCount++
 		memo, err := a.getRules().parseMemo(a.getCatalog(), asset, transfer.Memo)

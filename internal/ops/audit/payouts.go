@@ -102,6 +102,9 @@ func (a *Auditor) auditPayment(transfer *ledger.Transfer) *PayoutRecord {
 	default:
 		head.PaidPriorityHeights = append(head.PaidPriorityHeights, record.getPriorityHeight())
 		a.Payouts.UnpaidCoveredValue -= record.CoveredValue
+		if record.IsLateRefund {
+			a.bookLateRefundPayment(record)
+		}
 		return record
 	}
 	return nil

@@ -89,6 +89,8 @@ type PayoutRecord struct {
 	PaidHeight   uint64
 	// IsRefused means that PaidHeight is the block in which the token refused the transfer, and made it claimable.
 	IsRefused bool
+	// IsLateRefund marks the refund of a deposit that arrived after a closing began to pay.
+	IsLateRefund bool
 	// CoveredValue is what G2 covers: the value, in the bond asset, of a limit refund that no price change caused.
 	CoveredValue uint64
 	// IsForkAffected means that a block after the cause, up to the payment, is in a replacement branch.

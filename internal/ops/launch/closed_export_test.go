@@ -24,7 +24,7 @@ func TestSuccessorOfAClosedExchangeHasItsTokensAndBonds(t *testing.T) {
 		for _, batch := range f.frozen.chain.State().Payouts().Outstanding() {
 			batches = append(batches, replaytest.IncludeBatch(batch))
 		}
-		f.applyBlock(batches...)
+		f.applyBlock(append(batches, f.NewDeposit(trader, replaytest.Coin, 7, ""))...)
 	}
 	require.Equal(t, true, f.frozen.isClosed())
 	f.applyBlock(f.newTheft(thiefRecipient, 1)) // The former signers may return a late transfer, which forfeits nothing.
@@ -32,6 +32,7 @@ func TestSuccessorOfAClosedExchangeHasItsTokensAndBonds(t *testing.T) {
 	require.Equal(t, 0, newSuccessorGenesis(f.frozen).Parameters[protocol.VenueClosed])
 	balances := f.export(5).balances
 	require.Equal(t, replaytest.TokenBalance, balances[replaytest.KAL][trader])
+	require.Equal(t, 0, balances[replaytest.Coin][trader]) // The closed exchange refunds its late deposits.
 	require.Equal(t, 5, balances[replaytest.Coin][insurer])
 	for _, operator := range f.genesis.Operators {
 		if operator.Owner != honestOwner {

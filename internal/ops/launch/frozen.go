@@ -66,7 +66,7 @@ func (f *frozenExchange) getTheft() *event.Theft {
 	return f.chain.State().Theft()
 }
 
-// isClosed reports whether a closing has ended. The replay stops at that block, since custody then owes nothing.
+// isClosed reports whether a closing has ended. The replay stops at that block, since no balance changes after it.
 func (f *frozenExchange) isClosed() bool {
 	return f.chain.State().Signers().Closing().Stage == registry.StageClosed
 }
@@ -217,7 +217,9 @@ func (f *frozenExchange) sumHoldings() balanceSheet {
 		}
 	}
 	for unpaid := range state.Payouts().All() {
-		holdings[unpaid.Asset].add(unpaid.Owner, unpaid.Amount)
+		if !f.isClosed() { // A closed exchange has only late refunds, which it still pays itself.
+			holdings[unpaid.Asset].add(unpaid.Owner, unpaid.Amount)
+		}
 	}
 	for _, batch := range f.lateBatches {
 		for _, paid := range batch.Payouts {

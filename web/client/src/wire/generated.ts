@@ -174,7 +174,7 @@ export interface components {
       /** @description The block that closes all orders. */
       height: number;
       /**
-       * @description After scheduled, send no deposit: from paying on, one that the ledger accepts is lost.
+       * @description After scheduled, send no deposit: from paying on, one that the ledger accepts is refunded only while the signers still run, and never before rules version 6.
        * @enum {string}
        */
       stage: "scheduled" | "refunding" | "paying" | "closed";
