@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"slices"
@@ -30,7 +31,17 @@ type callRegistration struct {
 	cancel context.CancelCauseFunc
 	// done is closed when it leaves driver.preparingCalls.
 	done chan struct{}
-	// isOvertaken is set if a later call has failed it. The Sender's mutex guards it.
+
+	// The Sender's mutex guards the following fields.
+
+	// element is its position in driver.preparingCalls, or nil once it has left.
+	element *list.Element
+	// orderIDs lists its keys in callIndex.byOrderID.
+	orderIDs []uint64
+	// marketChecks has a channel for each startMarketCheck that it has yet to await. checkedIDCount counts the ids of all.
+	marketChecks   []chan struct{}
+	checkedIDCount int
+	// isOvertaken is set if a later call has failed it.
 	isOvertaken bool
 }
 
@@ -41,7 +52,8 @@ func (s *Sender) registerCall(ctx context.Context, listOperations func() []proto
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.callCount++
-	registration.ordinal, s.preparingCalls[registration] = s.callCount, true
+	registration.ordinal, registration.element = s.callCount, s.preparingCalls.PushBack(registration)
+	s.unsignedCalls.addCall(registration)
 	return ctx, registration
 }
 
@@ -66,10 +78,17 @@ func (t *Trader) findKnownMarket(symbol string) protocol.MarketID {
 
 // endPreparation needs the mutex.
 func (r *callRegistration) endPreparation() {
-	if r.sender.preparingCalls[r] {
-		delete(r.sender.preparingCalls, r)
+	if r.element != nil {
+		r.sender.preparingCalls.Remove(r.element)
+		r.element = nil
 		close(r.done)
 	}
+}
+
+// endRegistration follows the signature or the failure of the call, which no later one can then fail. It needs the mutex.
+func (r *callRegistration) endRegistration() {
+	r.endPreparation()
+	r.sender.unsignedCalls.removeCall(r)
 }
 
 // finish replaces *err with errOvertaken if a later call has ended the reads of this one.
@@ -77,7 +96,7 @@ func (r *callRegistration) finish(err *error) {
 	r.cancel(nil)
 	r.sender.mutex.Lock()
 	defer r.sender.mutex.Unlock()
-	if r.endPreparation(); r.isOvertaken && errors.Is(*err, context.Canceled) && !errors.As(*err, new(*UnconfirmedError)) {
+	if r.endRegistration(); r.isOvertaken && errors.Is(*err, context.Canceled) && !errors.As(*err, new(*UnconfirmedError)) {
 		*err = errOvertaken
 	}
 }
@@ -95,15 +114,25 @@ func (r *callRegistration) isSupersededBy(later *callRegistration) bool {
 
 // failSupersededCalls fails the unsigned calls that urgent would have undone. A cancel or a revocation would find nothing, and the
 // order or the grant would then outlive it. It needs the mutex.
-func (s *Sender) failSupersededCalls(urgent *callRegistration) {
-	for earlier := range s.preparingCalls {
-		if earlier.isSupersededBy(urgent) {
-			earlier.isOvertaken = true
-			earlier.endPreparation()
-			earlier.cancel(errOvertaken)
+func (s *Sender) failSupersededCalls(urgent *callRegistration, findMarket marketFinder) {
+	superseded := s.unsignedCalls.listSupersededCalls(urgent)
+	s.failUnsignedCalls(s.startMarketCheck(urgent, superseded, findMarket))
+}
+
+// failUnsignedCalls needs the mutex.
+func (s *Sender) failUnsignedCalls(calls []*callRegistration) {
+	hasTicket := false
+	for _, call := range calls {
+		if call.isOvertaken = true; call.element == nil {
+			hasTicket = true
+		} else {
+			call.cancel(errOvertaken)
 		}
+		call.endRegistration()
 	}
-	s.failWaitingCalls(errOvertaken, func(waiting *traderCall) bool { return waiting.registration.isSupersededBy(urgent) })
+	if hasTicket {
+		s.failWaitingCalls(errOvertaken, func(waiting *traderCall) bool { return waiting.registration.isOvertaken })
+	}
 }
 
 // hasSupersededDeposit reports whether call would undo the memo of an earlier call that is signed, and in no block. The ledger orders
@@ -131,19 +160,36 @@ func (t *Trader) repeatBehindDeposit(
 
 // waitForSupersededCalls returns once the calls that later would undo have ended their reads, so that they wait for credit ahead of it.
 func (s *Sender) waitForSupersededCalls(ctx context.Context, later *callRegistration) error {
-	var superseded []*callRegistration
-	s.mutex.Lock()
-	for earlier := range s.preparingCalls {
-		if earlier.isSupersededBy(later) {
-			superseded = append(superseded, earlier)
+	for {
+		earlier := s.findLastSupersededCall(later)
+		if earlier == nil {
+			return nil
+		}
+		if err := waitForSignals(ctx, earlier.done); err != nil {
+			return err
 		}
 	}
-	s.mutex.Unlock()
-	for _, earlier := range superseded {
+}
+
+// waitForSignals returns once each of signals is closed.
+func waitForSignals(ctx context.Context, signals ...chan struct{}) error {
+	for _, signal := range signals {
 		select {
-		case <-earlier.done:
+		case <-signal:
 		case <-ctx.Done():
 			return nodepool.GetContextError(ctx)
+		}
+	}
+	return nil
+}
+
+// findLastSupersededCall returns the last preparing call that later would undo, or nil. Each of a burst of ladders finds its predecessor at once.
+func (s *Sender) findLastSupersededCall(later *callRegistration) *callRegistration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for element := later.element; element != nil; element = element.Prev() {
+		if earlier := element.Value.(*callRegistration); earlier.isSupersededBy(later) {
+			return earlier
 		}
 	}
 	return nil

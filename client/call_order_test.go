@@ -68,10 +68,54 @@ func TestCancelFailsOnlyTheEarlierCallThatItWouldHaveUndoneDuringItsRead(t *test
 				release()
 				f.base.produceBlocks(1)
 				require.Equal(t, 2, len(f.base.executed))
-				require.Equal(t, 0, len(f.sender.preparingCalls))
+				calls := f.sender.unsignedCalls
+				require.Equal(t, 0, f.sender.preparingCalls.Len()+len(calls.unindexed)+len(calls.byOrderID)+len(calls.others))
 			})
 		})
 	}
+}
+
+func TestCancelByIDFailsAReadingLadderOnlyInTheMarketOfItsOrder(t *testing.T) {
+	for orderMarket, expectedErr := range map[string]error{"KAL/COIN": errOvertaken, "KAL/USD": nil} {
+		runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+			releasePreflight, lookupGate := f.blockNextPreflight(), make(chan struct{})
+			alterPreflight := f.alterResource
+			f.alterResource = func(request *http.Request, resource any) any {
+				if path.Base(request.URL.Path) != "7" {
+					return alterPreflight(request, resource)
+				}
+				<-lookupGate
+				return api.OrderLookup{Order: api.Order{Market: orderMarket}}
+			}
+			getError := f.startCall(func() (*api.TransactionLookup, error) {
+				return f.ReplaceLadder(t.Context(), Ladder{Market: "KAL/COIN", Asks: []Quote{{"4", "1"}}})
+			})
+			require.NoError(t, f.startOperation(protocol.CancelOrder{ID: 7})())
+			releasePreflight()
+			requirePending(t, getError)
+			close(lookupGate)
+			synctest.Wait()
+			require.Equal(t, expectedErr, getError())
+		})
+	}
+}
+
+func TestCancelsBesideABurstOfOrdersReadOnlyTheirOwnOrders(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+		const orderCount = 100
+		readCount := 0
+		for id := range uint64(orderCount) {
+			f.sender.registerCall(t.Context(), func() []protocol.Operation {
+				readCount++
+				return []protocol.Operation{protocol.PlaceOrder{ID: id}}
+			})
+		}
+		for id := range uint64(orderCount) {
+			require.Value(f.CancelOrder(t.Context(), 2*id))
+		}
+		require.Equal(t, orderCount/2, f.sender.preparingCalls.Len())
+		require.Equal(t, orderCount+orderCount/2, readCount)
+	})
 }
 
 func TestCancelDoesNotFailALaterOrder(t *testing.T) {

@@ -283,6 +283,9 @@ func (m *memoryNodes) readResource(request *http.Request, behavior nodeBehavior)
 			LedgerAccount: readAccount(path.Dir(request.URL.Path)), RulesVersion: m.rulesVersion.Load(),
 		}
 	default:
+		if path.Base(path.Dir(request.URL.Path)) == "orders" {
+			return api.OrderLookup{Order: api.Order{Market: "KAL/COIN"}}
+		}
 		return readAccount(request.URL.Path)
 	}
 }

@@ -30,7 +30,7 @@ func explainOverload(readErr error) error {
 }
 
 // sendCall starts the delivery of an urgent request, and lets any other wait for credit without a sequence number.
-func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request) error {
+func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request, findMarket marketFinder) error {
 	if err := s.prepareRequests(ctx, []Request{request}); err != nil {
 		return err
 	}
@@ -47,23 +47,36 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 		call.deadline = time.Since(s.startTime) + orderTimeout
 	}
 	isUrgent := !call.isOrder && api.IsUrgent(request.Operations)
-	return s.updateWithCapacity(ctx, 1, func() error {
-		if call.registration.isOvertaken {
-			return errOvertaken
-		}
-		if call.registration.endPreparation(); !isUrgent {
-			s.machine.RequestCredit(&submit.Ticket{Deadline: call.deadline, Call: call})
+	for {
+		var checks []chan struct{}
+		err := s.updateWithCapacity(ctx, 1, func() error {
+			if call.registration.isOvertaken {
+				return errOvertaken
+			}
+			if checks, call.registration.marketChecks = call.registration.marketChecks, nil; len(checks) > 0 {
+				return errMarketUnchecked
+			}
+			if call.registration.endPreparation(); !isUrgent {
+				s.machine.RequestCredit(&submit.Ticket{Deadline: call.deadline, Call: call})
+				return nil
+			}
+			s.failSupersededCalls(call.registration, findMarket)
+			call.missesEarlierCall = call.undoesCalls && s.hasSupersededDeposit(call)
+			s.startCall(call)
 			return nil
+		})
+		if !errors.Is(err, errMarketUnchecked) {
+			return err
 		}
-		s.failSupersededCalls(call.registration)
-		call.missesEarlierCall = call.undoesCalls && s.hasSupersededDeposit(call)
-		s.startCall(call)
-		return nil
-	})
+		if err := waitForSignals(ctx, checks...); err != nil {
+			return err
+		}
+	}
 }
 
 // startCall gives call its sequence number. It needs the mutex.
 func (s *Sender) startCall(call *traderCall) {
+	call.registration.endRegistration()
 	if call.precondition != nil {
 		if err := call.precondition(); err != nil {
 			s.failCall(call, err)

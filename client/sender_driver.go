@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"container/list"
 	"errors"
 	"fmt"
 	"maps"
@@ -38,8 +39,10 @@ type driver struct {
 
 	entries  map[ledger.Hash]*entry
 	accounts map[ledger.Address]*account
-	// preparingCalls holds the calls that have neither a ticket nor a sequence number yet. callCount is the last ordinal of a call.
-	preparingCalls map[*callRegistration]bool
+	// preparingCalls holds, by ordinal, the calls that have neither a ticket nor a sequence number yet. unsignedCalls also
+	// holds those with a ticket. callCount is the last ordinal of a call.
+	preparingCalls *list.List
+	unsignedCalls  callIndex
 	callCount      uint64
 	// switchRequests lists, in the order of their lane, the last request that is final and the later ones.
 	switchRequests []switchRequest
@@ -57,7 +60,7 @@ type driver struct {
 func newDriver(config submit.Config) driver {
 	return driver{
 		machine: submit.New(config), nodes: make([]nodeState, config.NodeCount), startTime: time.Now(), timerTime: submit.Never,
-		entries: map[ledger.Hash]*entry{}, accounts: map[ledger.Address]*account{}, preparingCalls: map[*callRegistration]bool{},
+		entries: map[ledger.Hash]*entry{}, accounts: map[ledger.Address]*account{}, preparingCalls: list.New(), unsignedCalls: newCallIndex(),
 	}
 }
 

@@ -127,14 +127,14 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 	}
 	if t.wallet != nil {
 		if slices.ContainsFunc(request.Operations, needsEVMTransaction) {
-			t.sender.update(func() { t.sender.failSupersededCalls(options.registration) })
+			t.sender.update(func() { t.sender.failSupersededCalls(options.registration, t.findOrderMarket) })
 			return t.executeWithWallet(ctx, request.Operations, options)
 		}
 		request.Lane = max(request.Lane, protocol.LaneData) // The wallet's EVM transactions take protocol.LaneTransfer.
 		request.recipient = options.recipient
 	}
 	call := t.newCall(options)
-	if err := t.sender.sendCall(ctx, call, request); err != nil {
+	if err := t.sender.sendCall(ctx, call, request, t.findOrderMarket); err != nil {
 		return nil, err
 	}
 	outcome, err = t.waitForOutcome(ctx, call)

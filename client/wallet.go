@@ -161,7 +161,7 @@ func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Oper
 	if err := t.checkEVMRecipient(ctx, operations[0], options.recipient); err != nil {
 		return nil, err
 	}
-	sent, err := sendWalletOperation(ctx, wallet, operations[0], func() { t.sender.update(options.registration.endPreparation) })
+	sent, err := sendWalletOperation(ctx, wallet, operations[0], func() { t.sender.update(options.registration.endRegistration) })
 	if err != nil {
 		return nil, err
 	}
