@@ -105,7 +105,7 @@ func (c *checker) checkRequests(r *result) {
 		r.require(!isConfirmed[id], "transaction %s confirmed two requests", id)
 		isConfirmed[id] = true
 		final, found := c.transactions[id]
-		r.require(found && final.height == height && final.Sender == sent.Sender && reflect.DeepEqual(final.Operations, c.deriveOperations(sent)),
+		r.require(found && final.height == height && final.Sender == sent.Sender && reflect.DeepEqual(c.removeConditions(r, id, final), c.deriveOperations(sent)),
 			"transaction %s was confirmed in block %d, which lacks the request", id, height)
 		r.require(sent.hasOutcomes(), "transaction %s has %d outcomes for %d operations",
 			id, len(sent.Outcome.Operations), len(sent.Operations))
@@ -116,6 +116,22 @@ func (c *checker) checkRequests(r *result) {
 		r.require(!isTrader[final.Sender] || isConfirmed[id] || isNoOp,
 			"transaction %s executed in block %d, but the client did not confirm it", id, final.height)
 	}
+}
+
+// removeConditions returns the operations of final without the conditions that the client has attached. These must name no other exchange.
+func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransaction) []ledger.Operation {
+	operations := slices.Clone(final.Operations)
+	for index := range operations {
+		operation, conditions, err := protocol.DecodeWithConditions(operations[index].Data)
+		if err != nil || conditions.IsZero() {
+			continue
+		}
+		r.evidence["operations_with_conditions"]++
+		r.require(conditions.ExchangeID.IsZero() || conditions.ExchangeID == protocol.ComputeExchangeID(c.Genesis.Custody.Address),
+			"operation %d of transaction %s names the exchange %x", index, id, conditions.ExchangeID)
+		operations[index].Data = protocol.EncodeOperation(operation)
+	}
+	return operations
 }
 
 // hasOutcomes reports whether r is final with one outcome for each operation. A rotation of the sender's key, which is last, has none.

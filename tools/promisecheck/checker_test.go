@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -99,6 +100,24 @@ func TestRecordOfCorrectNetworkPasses(t *testing.T) {
 		loaded := loadFixture(t, path)
 		if err := writeResults(t.Output(), runChecks(loaded, allChecks)); err != nil {
 			t.Error(path, err)
+		}
+	}
+}
+
+func TestRequestMatchesItsTransactionWithTheClientsConditions(t *testing.T) {
+	for exchangeID, expectedViolation := range map[protocol.ExchangeID]string{{}: "", {1}: "names the exchange"} {
+		checked := loadFixture(t, version1Fixture)
+		conditions := protocol.Conditions{
+			ExchangeID: cmp.Or(exchangeID, protocol.ComputeExchangeID(checked.Genesis.Custody.Address)), PlacementDeadline: protocol.NewPlacementDeadline(1, 1), NeedsSwitch: true,
+		}
+		c, r := &checker{record: checked, finalChain: indexChain(checked)}, &result{evidence: map[string]int{}}
+		for _, final := range c.transactions {
+			final.Operations = conditions.Attach(final.Operations)
+		}
+		c.checkRequests(r)
+		violations := strings.Join(r.violations, "\n")
+		if r.evidence["operations_with_conditions"] == 0 || (violations == "") != (expectedViolation == "") || !strings.Contains(violations, expectedViolation) {
+			t.Errorf("exchange id %x gave the evidence %v and the violations %.300q, expected %q", exchangeID, r.evidence, violations, expectedViolation)
 		}
 	}
 }
