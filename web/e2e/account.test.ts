@@ -1,6 +1,6 @@
 import { join } from "node:path";
 import { decodeKeyFile, generateKey, type Operation, PermissionDenied } from "@kaldera/client";
-import { assert, expect, onTestFinished, test, vi } from "vitest";
+import { assert, expect, test } from "vitest";
 import { openPage, openPageWithKey, PHONE_OPTIONS } from "./browser.js";
 import { registerDevnet } from "./devnet.js";
 
@@ -191,10 +191,8 @@ test("midnight separates dates and statements, and a trade leaves the statistics
   const monthAndDay = previousDay.toLocaleDateString("en-US", { month: "short", day: "numeric", timeZone: "UTC" });
   const { key, client } = await devnet.createFundedAccount();
   const maker = devnet.createClient(devnet.deriveTraderKey(0));
-  onTestFinished(() => void vi.useRealTimers());
   const tradeAt = async (timestampMs: number, amount: string, price: string): Promise<void> => {
     await devnet.produceBlock(timestampMs);
-    vi.setSystemTime(timestampMs); // An order's deadline counts from the clock of its client.
     await devnet.produceBlocks(7); // No order trades in the blocks after a halt.
     await devnet.stepUntilSettled(maker.createOrder("ORE/COIN", "limit", "sell", amount, price));
     await devnet.stepUntilSettled(

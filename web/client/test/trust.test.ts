@@ -125,6 +125,22 @@ test.each<Call>([(client) => client.cancelOrder("1"), (client) => client.cancelA
   },
 );
 
+test.each<[string, () => string, number]>([
+  ["is a day ahead", () => signHeader(100, NOW_MS + DAY_MS), NOW_MS + DAY_MS + 5000],
+  ["is old", () => signHeader(1, NOW_MS - DAY_MS), NOW_MS],
+  ["is forged", () => signHeader(100, NOW_MS + DAY_MS, 3000, signer), NOW_MS],
+])("a placement counts from the later of the clock and a signed head that %s", async (_name, getHead, startMs) => {
+  const [node, readClock] = [new LyingNode(), vi.spyOn(performance, "now").mockReturnValue(0)];
+  onTestFinished(() => readClock.mockRestore());
+  [node.head, node.network.parameters.rules_version, node.network.block_interval_ms] = [getHead(), "6", 3000];
+  const client = node.createClient();
+  await placeOrder(client);
+  readClock.mockReturnValue(5000);
+  await placeOrder(client);
+  const suffix = concatBytes(encodeUint(startMs + 24_000), encodeUint(24_000));
+  expect(hex.encode(node.decodeSubmitted().payload.slice(-suffix.length))).toBe(hex.encode(suffix));
+});
+
 const DEADLINE_CALLS: [string, Call][] = [
   ["switch", (client) => client.cancelAllOrdersAfter(60_000)],
   ["grant", (client) => client.grantTradeKey(producer.address, 60_000)],

@@ -81,7 +81,7 @@ export class ConditionPolicy {
     const exchangeId = isRotation ? undefined : computeExchangeId(custodyAddress);
     const placementDeadline = outrunsClock(this.trust.network?.chainId, this.trust.reportedNetwork?.block_interval_ms)
       ? undefined
-      : { timeMs: Date.now() + durationMs, durationMs };
+      : { timeMs: this.trust.getTimeMs() + durationMs, durationMs };
     const requests: SwitchRequest[] = [];
     const conditional = operations.map((operation, operationIndex): Operations[number] => {
       if (operation.kind !== "data") return operation;

@@ -75,7 +75,7 @@ export class TransactionSender implements LaneFiller {
   /** Resolves once the transaction is signed. Calls get sequence numbers in call order, whichever resolves first, except
    * that an urgent one overtakes those that wait for credit, and a cancel also those whose reads are slow. */
   sendTransaction(pendingRequest: Promise<TransactionRequest>): Promise<Submission> {
-    const [callTimeMs, headHeight] = [Date.now(), this.trust.getHead()?.height];
+    const [callTimeMs, headHeight] = [this.trust.getTimeMs(), this.trust.getHead()?.height];
     const preparation = pendingRequest.then(async (request) => {
       const content = classifyOperations(request.operations);
       const length = content.weight;

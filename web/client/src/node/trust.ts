@@ -45,8 +45,10 @@ export class Trust {
   readonly #networkId: string | undefined;
   readonly #custodyAddress: string | undefined;
   /** By URL, the last signed header. It is verified only when it is needed, which takes milliseconds. */
-  readonly #unverifiedHeads = new Map<string, string>();
+  readonly #unverifiedHeads = new Map<string, { encoded: string; receiptTimeMs: number }>();
   #head: Header | undefined;
+  /** The value of performance.now() at the receipt of #head. */
+  #headReceiptTimeMs = 0;
   readonly #handoverStorage: HandoverStorage | undefined;
   /** The signed header that shows the most final handovers. */
   #handoverProof: string | undefined;
@@ -143,7 +145,7 @@ export class Trust {
 
   /** Returns the number of final handovers, including those in the newest headers that nodes have sent. */
   countHandovers(): number {
-    for (const encoded of this.#unverifiedHeads.values()) this.#learnHandovers(encoded);
+    for (const { encoded } of this.#unverifiedHeads.values()) this.#learnHandovers(encoded);
     return this.network?.handoverMemory.final.length ?? 0;
   }
 
@@ -188,22 +190,28 @@ export class Trust {
   }
 
   recordHead(url: string, encoded: string | null | undefined): void {
-    if (encoded) this.#unverifiedHeads.set(url, encoded);
+    if (encoded) this.#unverifiedHeads.set(url, { encoded, receiptTimeMs: performance.now() });
   }
 
   /** Returns the highest header with the producer's signature that a node has sent. It may be an orphan. */
   getHead(): Header | undefined {
     if (!this.network?.producerKey) return undefined;
-    for (const encoded of this.#unverifiedHeads.values()) {
+    for (const { encoded, receiptTimeMs } of this.#unverifiedHeads.values()) {
       try {
         const header = decodeSignedHeader(this.network, encoded);
-        if (header.height > (this.#head?.height ?? -1)) this.#head = header;
+        if (header.height > (this.#head?.height ?? -1)) [this.#head, this.#headReceiptTimeMs] = [header, receiptTimeMs];
       } catch {
         // A forged header counts as none.
       }
     }
     this.#unverifiedHeads.clear();
     return this.#head;
+  }
+
+  /** Returns the Unix time from which a placement counts: that of the clock, unless a signed header shows that the clock is behind. */
+  getTimeMs(): number {
+    const head = this.getHead();
+    return Math.max(Date.now(), head ? head.timestampMs + Math.floor(performance.now() - this.#headReceiptTimeMs) : 0);
   }
 
   /** Returns height, which a node has claimed, or else the highest verified height below it. An EVM chain has no verified header. */
