@@ -177,6 +177,7 @@ func TestSilentNodesGetFewRequestsAndNoOldOrdersAfterwards(t *testing.T) {
 	})
 }
 
+// This is the expected failure of CLIENT-400.
 func TestDefaultClientBelievesOneNodesReportOfSuccess(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 		f.setBehaviors(claimsFinality)

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// This is the expected failure of KNOWN-25.
 func TestNoKeyOrVoteReplacesThirtyPercentOfSeatsWithoutTheirOwners(t *testing.T) {
 	n := newWarmNetwork(t, 10)
 	// The key that created custody, the owners' keys, and the remaining and new signing keys.

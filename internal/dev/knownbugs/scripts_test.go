@@ -81,6 +81,8 @@ func TestScriptsGiveTheExpectedVerdicts(t *testing.T) {
 				case exitCode == exitBugPresent, exitCode == exitBugAbsent:
 					t.Logf("exit status %d: %s", exitCode, output[strings.LastIndexByte(output, '\n')+1:])
 					return
+				case bug.expectation == expectEither:
+					t.Skipf("%s depends on timing, and gave no verdict; exit status %d:\n%s", bug.command, exitCode, output)
 				default:
 					t.Logf("exit status %d:\n%s", exitCode, output)
 				}

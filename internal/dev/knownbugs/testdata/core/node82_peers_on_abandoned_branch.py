@@ -2,7 +2,7 @@
 """NODE-82 (N2): a node with an empty data/ must reach the recovered branch, also while its peers are live on the abandoned one.
 
 After a recovery that abandons blocks, node 0 is emptied and started three times. --control stops the other nodes first.
---moved-ledger gives the recovered ledger an address that only node 0 knows.
+--moved-ledger gives the recovered ledger an address that only node 0 knows. --before-ledger starts node 0 once, before the ledger.
 """
 import os
 import shutil
@@ -54,6 +54,19 @@ if "--moved-ledger" in sys.argv:
         settings = file.read()
     with open(cluster.join_path("node0", "node.toml"), "w") as file:
         file.write(settings.replace(previous_url, cluster.ledger_url))
+if "--before-ledger" in sys.argv:
+    abandoned_height = cluster.get_status()["final_height"]
+    for index in (0, 1, 2, 3) if IS_CONTROL else (0,):
+        cluster.stop_process(f"node{index}")
+    shutil.rmtree(cluster.join_path("node0", "data"))
+    cluster.start_node(0)
+    wait_until(lambda: cluster.get_status().get("height", 0) >= abandoned_height, 60)
+    start_ledger("1s")
+    assert wait_until(get_ledger_height, 60), "the recovered ledger did not start"
+    wait_until(lambda: cluster.get_status().get("state") == "halted" or 0 < cluster.get_status().get("height", 0) <= get_ledger_height(), 60, 0.5)
+    status = cluster.get_status()
+    exit_with_verdict(status["state"] == "halted" or status["height"] > get_ledger_height(),
+                      f"the emptied node is {status['state']} at {status['height']}, and the ledger is at {get_ledger_height()}")
 start_ledger("1s")
 recovered_height = wait_until(get_ledger_height, 60) or 0
 assert recovered_height and wait_until(lambda: get_ledger_height() >= recovered_height + 2, 60), "the recovered ledger produced no 2 blocks"

@@ -1,0 +1,17 @@
+package registry
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+)
+
+// A heartbeat names the node's final height, which trails an EVM chain by its finality delay. So every signer lags equally.
+func TestExpectedFailureSignersAreHealthyOnAChainWithSlowFinality(t *testing.T) {
+	n := newNetwork(t, 5)
+	setLag(n.nodes, 5)
+	n.advanceBlocks(2 * feeIntervalBlocks)
+	n.fees[0] = 1_000
+	n.advanceBlocks(feeIntervalBlocks)
+	require.ExpectedFailure(t, "CHAIN-2", n.PooledFees().Get(0) == 1_000)
+}
