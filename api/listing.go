@@ -17,7 +17,7 @@ const (
 type Listing struct {
 	Token            string          `json:"token" example:"GEM"`
 	NewToken         *TokenTerms     `json:"new_token,omitempty" doc:"Absent if the token was listed before."`
-	Markets          []ListingMarket `json:"markets" doc:"Each opens, or gets these sizes and this part of the limit if it is open."`
+	Markets          []ListingMarket `json:"markets" doc:"Each opens, or gets this part of the limit if it is open. Before rules version 6, an open one also gets these sizes."`
 	ActivationHeight uint64          `json:"activation_height"`
 }
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -174,6 +175,29 @@ func (c *Catalog) ValidateListing(vote *ListingVote) error {
 	return nil
 }
 
+// ValidateReplacement is ValidateListing for a vote that replaces the scheduled listing of a new token with the terms scheduled.
+// c may have that token already. Clients keep the entries of a proved catalog, so of those terms only the initial supply can change.
+func (c *Catalog) ValidateReplacement(vote ListingVote, scheduled TokenTerms) error {
+	if scheduled.InitialSupply = vote.Token.InitialSupply; vote.Token != scheduled {
+		return fmt.Errorf("a listing of %s has passed, so the vote must repeat its issuer, decimals and maximum supply", vote.Symbol)
+	}
+	if _, exists := vote.LocateToken(c); !exists {
+		return c.ValidateListing(&vote)
+	}
+	if err := vote.Token.validateInitialSupply(); err != nil || vote.Markets == [PrimaryAssetsMax]MarketTerms{} {
+		return err
+	}
+	vote.Token = TokenTerms{}
+	return c.ValidateListing(&vote)
+}
+
+func (t *TokenTerms) validateInitialSupply() error {
+	if t.InitialSupply > t.SupplyMax {
+		return fmt.Errorf("the initial supply of %d base units exceeds the maximum supply of %d", t.InitialSupply, t.SupplyMax)
+	}
+	return nil
+}
+
 func (c *Catalog) validateListedToken(vote *ListingVote, token AssetID, exists bool) error {
 	switch {
 	case exists && (token == c.BondAsset || c.IsCoin(token)):
@@ -186,12 +210,7 @@ func (c *Catalog) validateListedToken(vote *ListingVote, token AssetID, exists b
 		return nil
 	case len(c.Assets) == AssetsMax:
 		return fmt.Errorf("the catalog would exceed the maximum of %d assets", AssetsMax)
-	case vote.Token.InitialSupply > vote.Token.SupplyMax:
-		return fmt.Errorf("the initial supply of %d base units exceeds the maximum supply of %d", vote.Token.InitialSupply, vote.Token.SupplyMax)
 	}
 	asset := vote.NewAsset()
-	if err := asset.validateSymbolAndDecimals(); err != nil {
-		return err
-	}
-	return asset.validateListing()
+	return cmp.Or(vote.Token.validateInitialSupply(), asset.validateSymbolAndDecimals(), asset.validateListing())
 }

@@ -150,7 +150,9 @@ type Rules struct {
 	SweepsBesideWithdrawals bool
 	// ReplacesScheduledListings: a listing vote replaces the scheduled listing of its token.
 	ReplacesScheduledListings bool
-	// SuspendsOnlyRepeatedlyLateSigners: a suspension by posts needs each signer to be late throughout the shortfall.
+	// ListingKeepsOpenSizes: a listing changes no size of a market that is open at its activation.
+	ListingKeepsOpenSizes bool
+	// SuspendsOnlyRepeatedlyLateSigners: a suspension by posts takes only signers whose post the shortfall's previous block also lacked.
 	SuspendsOnlyRepeatedlyLateSigners bool
 }
 
@@ -251,6 +253,7 @@ func newRulesV6() Rules {
 	rules.RefundsLateDeposits = true
 	rules.SweepsBesideWithdrawals = true
 	rules.ReplacesScheduledListings = true
+	rules.ListingKeepsOpenSizes = true
 	rules.SuspendsOnlyRepeatedlyLateSigners = true
 	return rules
 }

@@ -368,3 +368,40 @@ func BenchmarkIdleMarkets(b *testing.B) {
 		}
 	}
 }
+
+func TestVoteReplacesAScheduledListingExceptItsCatalogEntry(t *testing.T) {
+	for _, delayBlocks := range []int{0, protocol.ListingDelayBlocks} { // The catalog gets the token in between.
+		network := newTestNetwork(t, newListingGenesis())
+		owner, first := network.genesis.Operators[0].Owner, network.newListingVote("GEM", 4_000)
+		first.ActivationHeight = 30
+		network.applyBlock(network.newVotes(first)...)
+		for range delayBlocks {
+			network.applyBlock()
+		}
+		otherIssuer, otherDecimals, otherMaximum, noToken, excessSupply := first, first, first, first, first
+		otherIssuer.Token.Issuer, otherDecimals.Token.Decimals, otherMaximum.Token.SupplyMax = buyer, 2, 999*unit
+		noToken.Token, excessSupply.Token.InitialSupply = protocol.TokenTerms{}, first.Token.SupplyMax+1
+		second := network.newListingVote("GEM", 4_500)
+		second.Token.InitialSupply, second.Markets[replaytest.Coin], second.Markets[replaytest.USD] = unit, second.Markets[replaytest.USD], protocol.MarketTerms{}
+		transactions := append(network.newVotes(second), network.NewOperations(owner, first, otherIssuer, otherDecimals, otherMaximum, noToken, excessSupply))
+		require.Equal(t, 6, len(network.applyBlock(transactions...).Rejections))
+		for network.Height() <= first.ActivationHeight {
+			network.applyBlock()
+			require.Equal(t, network.Height() < second.ActivationHeight, network.chain.State().GetAccount(issuer).Balances[gem].Available == 0)
+		}
+		signers := network.chain.State().Signers()
+		require.Equal(t, unit, network.chain.State().GetAccount(issuer).Balances[gem].Available)
+		require.Equal(t, []bool{true, false}, []bool{signers.GetMarketStatus(gemUSD).IsClosed, signers.GetMarketStatus(gemUSD + 1).IsClosed})
+		require.Equal(t, 4_500, signers.SumCommittedBasisPoints())
+		checkRestartsAgree(t, network)
+	}
+}
+
+func TestListingKeepsTheVotedSizesOfAnOpenMarket(t *testing.T) {
+	network := startListedNetwork(t, newListingGenesis())
+	listing, sizes := network.newListingVote("GEM", 100), protocol.MarketRules{TickSize: 100, LotSize: 10, OrderValueMin: 5}
+	listing.Token = protocol.TokenTerms{}
+	network.passVotes(listing, protocol.MarketVote{Market: gemUSD, Rules: sizes, ActivationHeight: listing.ActivationHeight - 1})
+	require.Equal(t, 100, network.chain.State().Signers().GetMarketStatus(gemUSD).LimitBasisPoints)
+	require.Equal(t, sizes, network.chain.State().Signers().GetMarketRules(gemUSD))
+}

@@ -33,6 +33,9 @@ func (r *Registry) appendExtension(buffer []byte) []byte {
 
 func (r *Registry) appendExtensionWith(buffer []byte, appendSet func(*Set, []byte) []byte) []byte {
 	buffer = appendFields(codec.AppendUint(buffer, r.dueHeight), r.listSettlementCounters())
+	if r.hasUnpostedOwners() {
+		buffer = appendAddresses(buffer, r.unpostedOwners)
+	}
 	buffer = codec.AppendUints(codec.AppendBool(buffer, r.isPriceStale), r.admissionHeights)
 	buffer = r.table.appendPrimaryRules(buffer)
 	buffer = codec.AppendCount(appendMarketVotes(buffer, r.scheduledMarkets), len(r.pending))
@@ -60,7 +63,9 @@ func (r *Registry) readExtension(reader *codec.Reader) {
 		return
 	}
 	r.dueHeight = reader.ReadUint()
-	readFields(reader, r.listSettlementCounters())
+	if readFields(reader, r.listSettlementCounters()); r.hasUnpostedOwners() {
+		r.unpostedOwners = readAddresses(reader, "signers without a post")
+	}
 	r.isPriceStale = reader.ReadBool()
 	r.admissionHeights = reader.ReadUints("admission heights", protocol.SignersMax)
 	r.table = r.table.readPrimaryRules(reader)

@@ -52,23 +52,31 @@ func (r *Registry) canDelistingPass(vote protocol.DelistingVote) bool {
 // validateListing returns why vote cannot follow the listings that have passed.
 func (r *Registry) validateListing(vote *protocol.ListingVote) error {
 	table := r.table
-	if err := table.passed.ValidateListing(vote); err != nil {
+	var replaced protocol.ListingVote
+	if index := table.findListing(vote.Symbol); index >= 0 {
+		if replaced = table.listings[index].Vote; !r.Rules().ReplacesScheduledListings || replaced == *vote {
+			return errors.New("a listing of the token is scheduled")
+		}
+	}
+	err := table.passed.ValidateListing(vote)
+	if !replaced.Token.IsZero() {
+		err = table.passed.ValidateReplacement(*vote, replaced.Token)
+	}
+	if err != nil {
 		return err
 	}
 	if vote.Token.Issuer == r.custody && !vote.Token.IsZero() {
 		return errors.New("the issuer is the custody address")
 	}
-	for index := range table.listings {
-		if table.listings[index].Vote.Symbol == vote.Symbol {
-			return errors.New("a listing of the token is scheduled")
-		}
-	}
 	sum := table.committedSum
+	table.visitMarkets(&replaced, func(market protocol.MarketID, _ protocol.MarketTerms) {
+		sum -= table.committedBasisPoints[market] - table.markets[market].LimitBasisPoints
+	})
 	for _, terms := range vote.Markets {
 		sum += terms.LimitBasisPoints
 	}
 	table.visitMarkets(vote, func(market protocol.MarketID, terms protocol.MarketTerms) {
-		sum -= min(table.committedBasisPoints[market], terms.LimitBasisPoints)
+		sum -= min(table.markets[market].LimitBasisPoints, terms.LimitBasisPoints)
 	})
 	if sum > protocol.ListedBasisPointsMax {
 		return fmt.Errorf("the listed markets would have %d basis points of the limit", sum)
@@ -115,6 +123,9 @@ func (r *Registry) scheduleListing(vote protocol.ListingVote) {
 			table.markets = append(table.markets, MarketStatus{rules: newMarketStatus(market).rules, IsClosed: true})
 		}
 	}
+	if index := table.findListing(vote.Symbol); index >= 0 {
+		table.listings = slices.Delete(table.listings, index, index+1)
+	}
 	table.listings = append(table.listings,
 		ScheduledListing{Vote: vote, Height: r.height, assetCount: uint64(len(table.passed.Assets)), marketCount: uint64(len(table.passed.Markets))})
 	r.table = table.seal()
@@ -158,8 +169,10 @@ func (r *Registry) activateListing(table *marketTable, vote *protocol.ListingVot
 		if market.IsClosed {
 			r.setPrice(int(id), terms.InitialPrice)
 		}
+		if market.IsClosed || !r.Rules().ListingKeepsOpenSizes {
+			market.rules.TickSize, market.rules.LotSize, market.rules.OrderValueMin = terms.TickSize, terms.LotSize, terms.OrderValueMin
+		}
 		market.IsClosed, market.LimitBasisPoints = false, terms.LimitBasisPoints
-		market.rules.TickSize, market.rules.LotSize, market.rules.OrderValueMin = terms.TickSize, terms.LotSize, terms.OrderValueMin
 	})
 	if token, _ := vote.LocateToken(table.catalog); vote.Token.InitialSupply > 0 {
 		r.initialSupplies = append(r.initialSupplies, protocol.IssueToken{Asset: token, Amount: vote.Token.InitialSupply})

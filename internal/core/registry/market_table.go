@@ -97,6 +97,11 @@ func (t *marketTable) seal() *marketTable {
 	return t
 }
 
+// findListing returns the index of the scheduled listing of the token with symbol, or -1.
+func (t *marketTable) findListing(symbol string) int {
+	return slices.IndexFunc(t.listings, func(listing ScheduledListing) bool { return listing.Vote.Symbol == symbol })
+}
+
 // visitMarkets calls visit for each market that vote names and t.passed has.
 func (t *marketTable) visitMarkets(vote *protocol.ListingVote, visit func(protocol.MarketID, protocol.MarketTerms)) {
 	token, _ := vote.LocateToken(&t.passed)

@@ -65,6 +65,8 @@ type Registry struct {
 	// shortfallBlocks counts the consecutive blocks that missed a batch whose posts were below the threshold.
 	// A block without room for the oldest batch leaves it unchanged, and a punctual batch resets it.
 	shortfallBlocks uint64
+	// unpostedOwners lists the signers without a post in the last of those blocks. The slice is immutable.
+	unpostedOwners []ledger.Address
 	// minPayoutRunLength is payout.SealRequest.MinPayoutRunLength, up to payout.PayoutRunLengthMax.
 	minPayoutRunLength uint64
 	// excessPayoutRunLength is payout.SealRequest.ExcessPayoutRunLength, up to payout.PayoutRunLengthMax. It is 0 before rules version 4.
@@ -88,6 +90,8 @@ type blockScope struct {
 	outstanding []*payout.Batch
 	// paidCount is the number of payouts that this block executed.
 	paidCount int
+	// previousUnpostedOwners is unpostedOwners before this block.
+	previousUnpostedOwners []ledger.Address
 	// parentSet was in force before the block.
 	parentSet             *Set
 	hasChangedSubstitutes bool
@@ -143,7 +147,7 @@ func (r *Registry) BeginBlock(parentStateHash ledger.Hash, headerVersion uint8) 
 	next.recentHashes = slices.Clone(r.recentHashes)
 	*next.locateRecentHash(r.height) = parentStateHash
 	next.operators = slices.Clone(r.operators)
-	next.blockScope = blockScope{parentSet: r.active}
+	next.blockScope = blockScope{parentSet: r.active, previousUnpostedOwners: r.unpostedOwners}
 	next.activateParameterChanges(headerVersion)
 	if version := next.parameters[protocol.RulesVersion]; version > protocol.SupportedRulesVersion {
 		return nil, fmt.Errorf("%w: block %d uses rules version %d, and this software implements up to %d",

@@ -106,8 +106,12 @@ func (r *Registry) planSuspensionByPosts() (suspended []ledger.Address, isDue bo
 func (r *Registry) updateSettlementCounters() {
 	if r.hasShortfall() {
 		r.shortfallBlocks++
+		r.unpostedOwners = r.listUnpostedOwners()
 	} else if lacksRoom := len(r.outstanding) > 0 && r.missedBlocks == 0; !lacksRoom || !r.Rules().ReservesDepositSlots {
 		r.shortfallBlocks = 0
+	}
+	if !r.hasUnpostedOwners() {
+		r.unpostedOwners = nil
 	}
 	if r.paidCount >= payout.BusyBlockPayoutsMin && r.Rules().ReservesDepositSlots {
 		r.minPayoutRunLength = min(r.minPayoutRunLength+1, payout.PayoutRunLengthMax)
@@ -119,6 +123,20 @@ func (r *Registry) updateSettlementCounters() {
 	} else {
 		r.excessPayoutRunLength = 0
 	}
+}
+
+// hasUnpostedOwners reports whether unpostedOwners is state.
+func (r *Registry) hasUnpostedOwners() bool {
+	return r.Rules().SuspendsOnlyRepeatedlyLateSigners && r.shortfallBlocks > 0
+}
+
+func (r *Registry) listUnpostedOwners() (owners []ledger.Address) {
+	for _, operator := range r.operators {
+		if r.active.GetKeyWeight(operator.Owner) > 0 && !operator.hasPostedBy(r.height) {
+			owners = append(owners, operator.Owner)
+		}
+	}
+	return owners
 }
 
 // listSettlementCounters returns the counters that are state.
@@ -153,6 +171,8 @@ func (r *Registry) newPostClassifier(deadlineHeight uint64) func(*Operator) time
 			return onTime
 		case operator.hasPostedBy(r.height):
 			return undecided
+		case r.Rules().SuspendsOnlyRepeatedlyLateSigners && !slices.Contains(r.previousUnpostedOwners, operator.Owner):
+			return undecided // Other signers caused the earlier part of the shortfall.
 		default:
 			return late
 		}

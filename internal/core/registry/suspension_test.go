@@ -284,3 +284,16 @@ func TestLeaversDoNotHandCustodyToDivergedSigners(t *testing.T) {
 	}
 	n.expectStatus(n.nodes[29], StatusUnbonding)
 }
+
+func TestShortfallAcrossBatchesSuspendsOnlySignersThatMissedBoth(t *testing.T) {
+	for firstLateIndex, expectedSignerCount := range map[int]int{0: 9, 3: 10} {
+		n := newNetwork(t, 10)
+		n.postSignatures(slices.Delete(slices.Clone(n.nodes), firstLateIndex, firstLateIndex+3), n.sealUnpaidBatch(1))
+		second := n.sealUnpaidBatch(1)
+		n.RecordSettlement(n.unpaid[:1], n.unpaid[1:])
+		n.unpaid = n.unpaid[1:]
+		n.postSignatures(n.nodes[3:], second)
+		n.restoreSnapshot()
+		n.expectSignerCount(expectedSignerCount)
+	}
+}

@@ -25,7 +25,8 @@ const (
 // the owners may delist a market meanwhile.
 func (s *simulation) voteListing(*node) {
 	vote := protocol.ListingVote{Symbol: fmt.Sprint("GEM", s.random.IntN(3)), ActivationHeight: s.drawListingHeight()}
-	if _, exists := vote.LocateToken(s.getRegistry().PassedCatalog()); !exists {
+	// A vote that replaces the scheduled listing of a new token repeats its terms.
+	if token, exists := vote.LocateToken(s.getRegistry().PassedCatalog()); !exists || s.isTokenScheduled(token) {
 		issuer := s.network.TraderKey(traderCount + issuerAttacker).Address()
 		vote.Token = protocol.TokenTerms{Decimals: workload.Decimals, Issuer: issuer, SupplyMax: listedSupply, InitialSupply: listedSupply / 2}
 	}
@@ -49,6 +50,10 @@ func (s *simulation) voteListing(*node) {
 			s.tradeListedToken(market, token, coin)
 		})
 	}
+}
+
+func (s *simulation) isTokenScheduled(token protocol.AssetID) bool {
+	return int(token) >= len(s.getRegistry().Catalog().Assets) || s.getRegistry().IsAwaitingActivation(token)
 }
 
 // drawListingHeight returns an activation height that sometimes has too little notice.

@@ -67,16 +67,22 @@ func (g *Governance) computeListingNotice() uint64 {
 
 func (g *Governance) buildListingVote(markets []api.Market, request ListingRequest, activation Activation) (vote protocol.ListingVote, err error) {
 	vote.Symbol = strings.ToUpper(request.Symbol)
+	var replaced api.Listing
 	if index := slices.IndexFunc(g.ScheduledListings, func(other api.Listing) bool { return other.Token == vote.Symbol }); index >= 0 {
-		return vote, fmt.Errorf("a listing of %s has passed, and needs no more votes; another can follow its activation in block %d",
-			vote.Symbol, g.ScheduledListings[index].ActivationHeight)
+		if replaced = g.ScheduledListings[index]; !g.parameters.GetRules().ReplacesScheduledListings {
+			return vote, fmt.Errorf("a listing of %s has passed, and needs no more votes; another can follow its activation in block %d",
+				vote.Symbol, replaced.ActivationHeight)
+		}
 	}
 	listing := api.Listing{Token: vote.Symbol, Markets: []api.ListingMarket{}}
-	decimals, err := g.parseToken(request, &vote, &listing)
+	decimals, err := g.parseToken(request, replaced.NewToken, &vote, &listing)
 	if err = cmp.Or(g.checkListingRules(), err); err != nil {
 		return vote, err
 	}
 	basisPointSum := g.ListedBasisPoints
+	for _, terms := range replaced.Markets {
+		basisPointSum -= terms.LimitBasisPoints - min(terms.LimitBasisPoints, findOpenBasisPoints(markets, vote.Symbol, terms.Coin))
+	}
 	for _, coinSymbol := range slices.Sorted(maps.Keys(request.Prices)) {
 		coin, err := g.catalog.FindAsset(coinSymbol)
 		if err != nil || !g.catalog.IsCoin(coin) || !vote.Markets[coin].IsZero() {
@@ -86,11 +92,13 @@ func (g *Governance) buildListingVote(markets []api.Market, request ListingReque
 		if vote.Markets[coin], err = g.parseMarketTerms(request, request.Prices[coinSymbol], coin, decimals, present); err != nil {
 			return vote, fmt.Errorf("market %s/%s: %w", vote.Symbol, g.catalog.Assets[coin].Symbol, err)
 		}
-		if basisPointSum += vote.Markets[coin].LimitBasisPoints; present.Status == api.MarketOpen || present.Status == api.MarketHalted {
-			basisPointSum -= min(vote.Markets[coin].LimitBasisPoints, present.LimitBasisPoints)
-		}
+		basisPoints := vote.Markets[coin].LimitBasisPoints
+		basisPointSum += basisPoints - min(basisPoints, findOpenBasisPoints(markets, vote.Symbol, g.catalog.Assets[coin].Symbol))
 	}
-	if err := g.catalog.ValidateListing(&vote); err != nil {
+	if err = g.catalog.ValidateListing(&vote); replaced.NewToken != nil {
+		err = g.catalog.ValidateReplacement(vote, vote.Token) // parseToken has compared the token's terms.
+	}
+	if err != nil {
 		return vote, err
 	}
 	if basisPointSum > protocol.ListedBasisPointsMax {
@@ -106,13 +114,33 @@ func (g *Governance) buildListingVote(markets []api.Market, request ListingReque
 			}
 		}
 	}
+	listing.ActivationHeight = cmp.Or(activation.Height, replaced.ActivationHeight)
+	isRepetition := activation.Height != 0 || (len(heights) == 0 && activation.Delay == (client.Period{}))
+	if isRepetition && reflect.DeepEqual(replaced, listing) {
+		return vote, fmt.Errorf("this listing of %s has passed, and needs no more votes; it activates in block %d", vote.Symbol, replaced.ActivationHeight)
+	}
 	vote.ActivationHeight, err = g.resolveActivation(activation, heights, g.computeListingNotice())
 	return vote, err
 }
 
-// parseToken sets the new token of vote and of listing, and returns the token's decimals.
-func (g *Governance) parseToken(request ListingRequest, vote *protocol.ListingVote, listing *api.Listing) (decimals uint8, err error) {
-	if token, exists := vote.LocateToken(g.catalog); exists {
+func isOpen(market api.Market) bool {
+	return market.Status == api.MarketOpen || market.Status == api.MarketHalted
+}
+
+// findOpenBasisPoints returns the part of the limit of the market of token in coin, or 0 unless that is open.
+func findOpenBasisPoints(markets []api.Market, token, coin string) uint64 {
+	for _, market := range markets {
+		if market.Token == token && market.Coin == coin && isOpen(market) {
+			return market.LimitBasisPoints
+		}
+	}
+	return 0
+}
+
+// parseToken sets the new token of vote and of listing, and returns the token's decimals. scheduled is the new token of the
+// listing that vote replaces, or nil.
+func (g *Governance) parseToken(request ListingRequest, scheduled *api.TokenTerms, vote *protocol.ListingVote, listing *api.Listing) (decimals uint8, err error) {
+	if token, exists := vote.LocateToken(g.catalog); exists && scheduled == nil {
 		if request.Issuer != nil || request.SupplyMax+request.InitialSupply != "" || request.Decimals != nil {
 			return 0, fmt.Errorf("%s exists, and its issuer, decimals and supplies cannot change; name only its markets", vote.Symbol)
 		}
@@ -130,6 +158,11 @@ func (g *Governance) parseToken(request ListingRequest, vote *protocol.ListingVo
 		return 0, fmt.Errorf("initial supply: %w", err)
 	}
 	listing.NewToken = api.DescribeTokenTerms(*terms)
+	if scheduled != nil && (scheduled.Issuer != terms.Issuer || scheduled.Decimals != terms.Decimals || scheduled.SupplyMax != listing.NewToken.SupplyMax) {
+		return 0, fmt.Errorf("a listing of %s has passed with issuer %s, %d decimals and a maximum supply of %s, which cannot change; "+
+			"to withhold the token, repeat them with an initial supply of 0 and a distant activation, and list another symbol",
+			vote.Symbol, scheduled.Issuer, scheduled.Decimals, scheduled.SupplyMax)
+	}
 	return terms.Decimals, nil
 }
 
@@ -169,6 +202,11 @@ func (g *Governance) parseMarketTerms(request ListingRequest, price string, coin
 		LotSize:          parseSize("lot size", cmp.Or(request.LotSize, present.LotSize), decimals),
 		OrderValueMin:    parseSize("minimum order value", cmp.Or(request.OrderValueMin, present.OrderValueMin), coinDecimals),
 		LimitBasisPoints: cmp.Or(request.LimitBasisPoints, present.LimitBasisPoints),
+	}
+	if len(errs) == 0 && isOpen(present) && g.parameters.GetRules().ListingKeepsOpenSizes &&
+		(terms.TickSize != parseSize("tick size", present.TickSize, coinDecimals) || terms.LotSize != parseSize("lot size", present.LotSize, decimals) ||
+			terms.OrderValueMin != parseSize("minimum order value", present.OrderValueMin, coinDecimals)) && present.DelistingHeight == 0 {
+		return terms, errors.New("a listing does not change the sizes of an open market; use `kaldera operator vote-market`")
 	}
 	return terms, errors.Join(errs...)
 }

@@ -160,6 +160,7 @@ func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 		a.extendOutcomeChain(events)
 		a.auditGovernance()
 		a.auditListings(parent)
+		a.checkSuspensions(parent)
 		a.auditRelayCharges(events, parent)
 		a.auditClosing(events)
 		a.auditLimit(events)

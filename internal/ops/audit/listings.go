@@ -78,6 +78,7 @@ func (a *Auditor) auditListings(parent *registry.Registry) {
 	}
 	var activated []*protocol.ListingVote
 	for listings, index := parent.ScheduledListings(), 0; index < len(listings); index++ {
+		a.checkListingRetained(&listings[index].Vote)
 		if vote := &listings[index].Vote; vote.ActivationHeight == height && parent.Closing().Stage != registry.StageClosed {
 			if activated = append(activated, vote); vote.Token.InitialSupply > 0 {
 				token, _ := vote.LocateToken(a.getCatalog())
@@ -87,6 +88,30 @@ func (a *Auditor) auditListings(parent *registry.Registry) {
 	}
 	for market := range protocol.MarketID(len(a.getCatalog().Markets)) {
 		a.checkMarketStatus(market, parent, activated)
+	}
+}
+
+// checkListingRetained checks that a listing that was scheduled before the block is due, unchanged, or replaced by a decision
+// that keeps its token's catalog entry.
+func (a *Auditor) checkListingRetained(vote *protocol.ListingVote) {
+	current, height := a.getRegistry(), a.getHead().Height
+	isRetained := func(listing registry.ScheduledListing) bool {
+		return listing.Vote == *vote || (current.Rules().ReplacesScheduledListings && listing.Height == height && listing.Vote.NewAsset() == vote.NewAsset())
+	}
+	if vote.ActivationHeight != height && !slices.ContainsFunc(current.ScheduledListings(), isRetained) {
+		a.addViolation(GuaranteeStake, "the scheduled listing of %s was removed, or its token changed", vote.Symbol)
+	}
+}
+
+// checkOpenSizes checks that only a vote on its sizes has changed those of a market that was open before the block.
+func (a *Auditor) checkOpenSizes(market protocol.MarketID, parent *registry.Registry) {
+	before, after := parent.GetMarketRules(market), a.getRegistry().GetMarketRules(market)
+	before.IsHalted = after.IsHalted
+	isDue := func(vote protocol.MarketVote) bool {
+		return vote.Market == market && vote.ActivationHeight == a.getHead().Height
+	}
+	if before != after && !slices.ContainsFunc(parent.ScheduledMarketChanges(), isDue) {
+		a.addViolation(GuaranteeStake, "the sizes of market %s changed without a vote on them", a.getCatalog().FormatMarket(market))
 	}
 }
 
@@ -112,6 +137,9 @@ func (a *Auditor) checkMarketStatus(market protocol.MarketID, parent *registry.R
 	catalog, isClosed, basisPoints := a.getCatalog(), true, uint64(0)
 	if int(market) < len(parent.Catalog().Markets) {
 		isClosed, basisPoints = parent.GetMarketStatus(market).IsClosed, parent.GetMarketStatus(market).LimitBasisPoints
+	}
+	if !isClosed && a.getRegistry().Rules().ListingKeepsOpenSizes {
+		a.checkOpenSizes(market, parent)
 	}
 	entry := &catalog.Markets[market]
 	for _, vote := range activated {

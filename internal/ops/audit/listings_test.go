@@ -15,6 +15,11 @@ func TestBrokenListingRuleIsReported(t *testing.T) {
 			f.sendAsOwners(operatorCount, protocol.DelistingVote{Market: market, ActivationHeight: f.Height() + 4})
 			f.produceEmptyBlocks(3)
 		},
+		"G2 changed without a vote on them": func(f *fixture) {
+			f.modifyEvents = func(*event.Block) { f.chain.State().Signers().ListMarketRules()[market].TickSize++ }
+			f.sendAsOwners(operatorCount, protocol.DelistingVote{Market: market, ActivationHeight: 100})
+		},
+		"G2 was removed, or its token changed": func(f *fixture) { f.checkListingRetained(&protocol.ListingVote{Symbol: "NEW"}) },
 		"G2 but the votes give": func(f *fixture) {
 			f.modifyEvents = func(*event.Block) {
 				f.chain.State().Signers().GetMarketStatus(market).LimitBasisPoints++

@@ -52,3 +52,19 @@ func (b *outstandingBatch) sumPostedWeight(authority *ledger.Authority, substitu
 	}
 	return authority.SumWeight(seats)
 }
+
+// checkSuspensions checks that the block suspends no healthy signer that had posted its signature of the batch that the parent block missed.
+func (a *Auditor) checkSuspensions(parent *registry.Registry) {
+	current := a.getRegistry()
+	if !current.Rules().SuspendsOnlyRepeatedlyLateSigners {
+		return
+	}
+	for _, owner := range current.Sealing().Suspended {
+		if slices.Contains(parent.Sealing().Suspended, owner) || !parent.HasPosted(owner) {
+			continue
+		}
+		if operator, _ := current.FindOperator(owner); current.GetKeyHealth(operator.GetSeatRecord(current.Sealing())) == registry.Healthy {
+			a.addViolation(GuaranteeControl, "signer %s was suspended, although it is healthy and its signature was late for only one block", owner)
+		}
+	}
+}

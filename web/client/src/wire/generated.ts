@@ -562,7 +562,7 @@ export interface components {
     };
     Listing: {
       activation_height: number;
-      /** @description Each opens, or gets these sizes and this part of the limit if it is open. */
+      /** @description Each opens, or gets this part of the limit if it is open. Before rules version 6, an open one also gets these sizes. */
       markets: components["schemas"]["ListingMarket"][];
       /** @description Absent if the token was listed before. */
       new_token?: components["schemas"]["TokenTerms"];
