@@ -155,3 +155,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-restore-and-launch.md](review-restore-and-launch.md): an independent test of the fixes of restores, archives and launches
 - [ledger-custody-succession.md](ledger-custody-succession.md): one custody account at a time, and why the ledger must trust the spare key or its operator
 - [review-replicas.md](review-replicas.md): an independent test of the fixes of replicas, resuming, handovers and saved heads
+- [review-evm-relay.md](review-evm-relay.md): an independent test of the fixes for EVM chains
