@@ -1,32 +1,37 @@
-//go:build ccxt
-
 package connect
 
 import (
-	"encoding/json"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/require"
-	"github.com/kaldera-market/kaldera/protocol"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
-func TestExpectedFailureCCXTKeepsEveryTriggerPriceAndPaginatedFill(t *testing.T) {
-	f := newProcessFixture(t, 2)
-	for range 3 {
-		f.execute(func() (*api.TransactionLookup, error) {
-			return f.taker.PlaceOrder(t.Context(), client.Order{Market: testMarket, Side: protocol.Sell, Quantity: "1", Price: "4.1"})
-		})
+func TestExpectedFailureConnectorWithoutOrdersKeepsTheSwitchOfAnother(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "5")
+	f.callWithBlocks("DELETE order?symbol=KALCOIN&origClientOrderId=a")
+	require.Equal(t, 0, f.countOpenOrders())
+	idleKey := f.options.Key
+	restartConnector := func(key *ledger.PrivateKey, cancelAfter time.Duration) {
+		f.stopConnector()
+		f.options.Key, f.options.Directory, f.options.CancelAfter = key, t.TempDir(), cancelAfter
+		f.startConnector()
+		f.callWithBlocks("GET account")
 	}
-	var hasBug map[string]bool
+	otherKey := keyfile.Generate()
 	f.execute(func() (*api.TransactionLookup, error) {
-		output, err := f.newProgram("known_bugs.js", f.address).Output()
-		if err != nil {
-			return nil, err
-		}
-		return nil, json.Unmarshal(output, &hasBug)
+		return f.owner.GrantTradeKey(t.Context(), otherKey.Address(), 100_000)
 	})
-	require.ExpectedFailure(t, "REPORT-1", hasBug["REPORT-1"])
-	require.ExpectedFailure(t, "CONNECT-4", hasBug["CONNECT-4"])
+	restartConnector(otherKey, time.Hour)
+	f.placeLimitOrder("b", "SELL", "1", "5")
+	require.Equal(t, true, f.getSwitchTimeMs() > 0)
+
+	// A new directory, like a crash, leaves no record that the key has no order.
+	restartConnector(idleKey, 0)
+	f.StepUntil("the switch is removed, because CONNECT-401 is marked as expected to fail", func() bool { return f.getSwitchTimeMs() == 0 })
+	require.ExpectedFailure(t, "CONNECT-401", f.countOpenOrders() == 1)
 }

@@ -107,6 +107,7 @@ func TestDataOfTheFirstReleaseStartsWithoutAReplayAndRebuildsItsHistory(t *testi
 	node.waitForResponse(fmt.Sprintf("/v1/accounts/%s/fills", trader), `"quantity":"10.000"`)
 }
 
+// This is also the expected failure of OPS-401.
 func TestStoredNetworkUnderOldRulesServesReadsAndSignsNothing(t *testing.T) {
 	t.Parallel()
 	network := openStoredNetwork(t)

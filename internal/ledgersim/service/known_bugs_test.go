@@ -7,9 +7,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 func TestExpectedFailureRestoreReportsDamageAtTheEndOfAMirrorsLog(t *testing.T) {
@@ -30,4 +33,27 @@ func TestExpectedFailureHolderOfBothProducerKeysNeedsApprovalsForAHandover(t *te
 		time.Sleep(5 * time.Second)
 		require.ExpectedFailure(t, "REPLICA-33", l.fetchHandovers().Len() == 1)
 	})
+}
+
+func TestExpectedFailureSpareKeyCannotTakeTheCustodyRole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSignedLedger(t)
+		spare, authority := l.spareKey.Address(), ledgertest.NewAuthority(1, l.spareKey, ledgertest.NewKey(10))
+		require.Equal(t, l.keys[0].Address(), fetchJSON[ledgerapi.Details](l, "/v1/details").Custody)
+		l.executeTransactions(l.signAsAccount(spare, []ledger.Operation{{Authority: authority}}, l.spareKey))
+		time.Sleep(5 * l.config.BlockInterval)
+		require.ExpectedFailure(t, "OPS-302", fetchJSON[ledgerapi.Details](l, "/v1/details").Custody == spare)
+	})
+}
+
+func TestExpectedFailureSuccessorOnAnUnlistedAddressGetsTheCustodyRole(t *testing.T) {
+	genesis, keys := ledgertest.NewGenesis(2)
+	f := &servicetest.Fixture{Server: ledgertest.Start(t, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}), T: t, Keys: keys}
+	for index, key := range keys {
+		authority := ledgertest.NewAuthority(2, ledgertest.NewKey(10+index), ledgertest.NewKey(20+index))
+		f.SubmitTransactions(f.Client, ledgertest.SignOperations(key, 0, 0, []ledger.Operation{{Authority: authority}}))
+		f.ProduceBlocks(50) // The first exchange sends nothing, as after its closing.
+	}
+	require.Equal(t, 1, require.Value(f.Client.GetAccount(t.Context(), keys[1].Address())).AuthorityVersion)
+	require.ExpectedFailure(t, "OPS-300", require.Value(f.Client.GetDetails(t.Context())).Custody == keys[0].Address())
 }

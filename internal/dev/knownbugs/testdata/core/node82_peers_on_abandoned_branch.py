@@ -60,7 +60,7 @@ if "--before-ledger" in sys.argv:
         cluster.stop_process(f"node{index}")
     shutil.rmtree(cluster.join_path("node0", "data"))
     cluster.start_node(0)
-    wait_until(lambda: cluster.get_status().get("height", 0) >= abandoned_height, 60)
+    assert IS_CONTROL or wait_until(lambda: cluster.get_status().get("height", 0) >= abandoned_height, 120), "node 0 did not copy its peers' blocks"
     start_ledger("1s")
     assert wait_until(get_ledger_height, 60), "the recovered ledger did not start"
     wait_until(lambda: cluster.get_status().get("state") == "halted" or 0 < cluster.get_status().get("height", 0) <= get_ledger_height(), 60, 0.5)
