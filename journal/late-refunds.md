@@ -16,3 +16,8 @@ A transfer on an EVM chain has no memo. An open exchange credits it, but two clo
 ## Cost
 
 Operators pay the gas of at most one more batch every 30 s. A full queue of 200,000 refunds takes 400 batches, or 3 hours and 20 minutes. No encoding grows.
+
+## On geth
+
+Four nodes closed an exchange on a local geth, while one wallet sent eight raw transfers during `paying` and one after `closed`. All nine were refunded, within 10 blocks, and the audit
+found no violation. With 699c950e, custody kept all nine.

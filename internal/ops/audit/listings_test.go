@@ -52,3 +52,18 @@ func TestBrokenListingRuleIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedListingIsNoViolation(t *testing.T) {
+	genesis := replaytest.NewGenesis(operatorCount, 2)
+	genesis.Parameters[protocol.NoticeBlocks] = 1
+	f := newFixtureAt(t, genesis)
+	vote := protocol.ListingVote{Symbol: "GEM", Token: protocol.TokenTerms{Decimals: 3, Issuer: bob, SupplyMax: 9_000, InitialSupply: 5_000}, ActivationHeight: 8}
+	f.sendAsOwners(operatorCount, vote)
+	vote.Token.InitialSupply, vote.ActivationHeight = 1_000, 6
+	f.sendAsOwners(operatorCount, vote)
+	f.produceEmptyBlocks(8)
+	if supply := f.Listings.Supplies[len(genesis.Assets)]; supply != vote.Token.InitialSupply {
+		t.Fatalf("the supply is %d, expected %d", supply, vote.Token.InitialSupply)
+	}
+	f.expectViolations(Conditions{})
+}
