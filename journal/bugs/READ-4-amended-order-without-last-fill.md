@@ -11,3 +11,5 @@
 **Cost:** An outcome from a gateway's recent blocks still has no `last_fill` for an amendment. Lookups and lists have it.
 
 **Test:** `TestDetailsOfAnAmendedOrderCountTheRecordsThatTheyScan`.
+
+**A changed browser test:** `orders.test.ts` expected no mark on a fill that was not yet final, because the amended order had lost its `last_fill`. It now expects the mark, and the same row two blocks later.

@@ -116,6 +116,8 @@ test("changing a price keeps the fills, and partial fills show their average pri
   await app.findButton("Change price").click();
   await app.waitForSubmission("Change order");
   await devnet.produceBlock();
+  await app.waitForText("Fill, not yet final");
+  await devnet.produceBlocks(2);
   await expect
     .poll(() => app.readRows("Open orders"))
     .toEqual([expect.stringMatching(/Sell \| 2.100 \| 10.000 \| 5.000 \| 2.000 \| 0.010 COIN \| Block 9,000/)]);
