@@ -273,6 +273,15 @@ test("a key that another device has replaced is neither offered nor accepted as 
   await newBrowser.waitForText("This key does not control its account");
 });
 
+test("a backup that the ledger cannot confirm is offered only after a warning", async () => {
+  const key = generateKey();
+  const app = await openPageWithKey(devnet.nodeUrl, key);
+  await app.page.route(/\/v1\/ledger\/accounts\//, (route) => route.fulfill({ status: 502 }));
+  await openProtectedDialog(app, "Export key file");
+  await app.waitForText("cannot check whether this key has been replaced");
+  expect(await app.downloadFile("Download key file")).toBe(key.encodeKeyFile());
+});
+
 test("a rotation ends the dead-man switch", async () => {
   const { key, client } = await devnet.createFundedAccount();
   await devnet.stepUntilSettled(client.cancelAllOrdersAfter(3_600_000));

@@ -1,5 +1,5 @@
-import { decodePhrase, type PrivateKey } from "@kaldera/client";
-import type { VNode } from "preact";
+import { decodePhrase, NetworkError, type PrivateKey } from "@kaldera/client";
+import type { ComponentChildren, VNode } from "preact";
 import { useId, useState } from "preact/hooks";
 import { CopyField } from "../components/CopyField";
 import { Field } from "../components/Field";
@@ -29,9 +29,36 @@ export function PhraseWords({ secretKey, isPending }: { secretKey: PrivateKey; i
   );
 }
 
-export function UncheckedBackupNotice(): VNode | null {
-  if (!isDisconnected.value) return null;
-  return <Notice tone="warning">Without its node, the page cannot check whether this key has been replaced.</Notice>;
+interface BackupFormProps {
+  address: string;
+  submitLabel: string;
+  staysOpen?: boolean;
+  onKey: (key: PrivateKey) => void;
+  children?: ComponentChildren;
+}
+
+/** Decrypts the stored key for a backup. If the ledger cannot confirm that key, onKey gets it only after a warning. */
+export function BackupForm({ address, onKey, children, ...formProps }: BackupFormProps): VNode {
+  const [hasFailedCheck, setHasFailedCheck] = useState(false);
+  const isUnchecked = hasFailedCheck || isDisconnected.value;
+  async function decryptKey(fields: FormData): Promise<void> {
+    try {
+      onKey(await loadBackupKey(address, fields.get("passphrase") as string, isUnchecked));
+    } catch (error) {
+      if (!(error instanceof NetworkError)) throw error;
+      setHasFailedCheck(true);
+      throw new Error("the check has failed; submit again to continue without it", { cause: error });
+    }
+  }
+  return (
+    <KeyForm {...formProps} onSubmit={decryptKey}>
+      {children}
+      {isUnchecked && (
+        <Notice tone="warning">Without the ledger, the page cannot check whether this key has been replaced.</Notice>
+      )}
+      <PassphraseField address={address} />
+    </KeyForm>
+  );
 }
 
 /** It asks for the passphrase even while the key is unlocked. */
@@ -44,14 +71,7 @@ export function ShowPhraseForm({ address }: { address: string }): VNode {
       </div>
     );
   }
-  const decryptKey = async (fields: FormData): Promise<void> =>
-    setKey(await loadBackupKey(address, fields.get("passphrase") as string));
-  return (
-    <KeyForm submitLabel="Show the words" staysOpen onSubmit={decryptKey}>
-      <UncheckedBackupNotice />
-      <PassphraseField address={address} />
-    </KeyForm>
-  );
+  return <BackupForm address={address} submitLabel="Show the words" staysOpen onKey={setKey} />;
 }
 
 export function RecoverKeyForm(): VNode {

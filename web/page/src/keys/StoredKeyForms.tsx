@@ -7,12 +7,11 @@ import { isEvm } from "../wallet/connection";
 import { downloadKeyFile } from "./key-file";
 import { KeyForm } from "./KeyForm";
 import { PassphraseField } from "./PassphraseFields";
-import { UncheckedBackupNotice } from "./PhraseForms";
+import { BackupForm } from "./PhraseForms";
 import {
   getTradedAccount,
   IDLE_LOCK_MINUTES,
   isUnlocked,
-  loadBackupKey,
   lockKeyInAllTabs,
   openKeyDialog,
   removeAccount,
@@ -92,17 +91,13 @@ export function UnlockKeyForm({ address }: AccountProps): VNode {
 
 /** Exporting asks for the passphrase even while the key is unlocked. */
 export function ExportKeyForm({ address }: AccountProps): VNode {
-  const exportKey = async (fields: FormData): Promise<void> =>
-    downloadKeyFile(await loadBackupKey(address, fields.get("passphrase") as string));
   return (
-    <KeyForm submitLabel="Download key file" onSubmit={exportKey}>
+    <BackupForm address={address} submitLabel="Download key file" onKey={downloadKeyFile}>
       <Notice tone="warning">
         The file is not encrypted: anyone who has it controls your funds. Run chmod 600 on it to use it with the kaldera
         command.
       </Notice>
-      <UncheckedBackupNotice />
-      <PassphraseField address={address} />
-    </KeyForm>
+    </BackupForm>
   );
 }
 

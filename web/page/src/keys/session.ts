@@ -139,12 +139,16 @@ export async function requireCurrentKey({ address, account, publicKey, isSuccess
   }
 }
 
-/** Decrypts the stored key for a backup, and throws if it has been replaced. A node's outage must not prevent a backup. */
-export async function loadBackupKey(address: string, passphrase: string): Promise<PrivateKey> {
+/** Decrypts the stored key for a backup, and throws if it has been replaced. With allowsUnchecked, a NetworkError prevents no backup. */
+export async function loadBackupKey(
+  address: string,
+  passphrase: string,
+  allowsUnchecked: boolean,
+): Promise<PrivateKey> {
   const key = await loadKey(localStorage, address, passphrase);
   if (loadRotation(localStorage, address)?.record) throw new Error("this key is being replaced; finish that first");
   await requireCurrentKey(key).catch((error: unknown) => {
-    if (!(error instanceof NetworkError)) throw error;
+    if (!allowsUnchecked || !(error instanceof NetworkError)) throw error;
   });
   return key;
 }
