@@ -82,3 +82,26 @@ func TestBatchWithoutPriorityPassesDepositsOnlyWhileCustodyIsInactive(t *testing
 		})
 	}
 }
+
+func TestImitatedBatchesTakeTheTransferSlotsOfAtMostEverySecondBlock(t *testing.T) {
+	const blockCount = 6
+	f := newFixture(t, 3, ledgersim.Options{})
+	filler, depositor := f.keys[1], f.keys[2]
+	f.expectAccepted(signOperations(filler, 0, 0, newAuthorityChange(1, filler)))
+	f.ProduceBlock(0)
+	for index := range uint64(blockCount) {
+		f.expectAccepted(ledger.SignTransaction(ledgertest.ChainID, ledger.Transaction{
+			Sender: filler.Address(), Sequence: index + 1, AuthorityVersion: 1, Anchor: f.Head(),
+			Operations: newTransfers(ledger.TransfersPerBlockMax, recipient, 1),
+		}, filler))
+	}
+	var hasDeposit []bool
+	for sequence := range uint64(blockCount) {
+		deposit := signOperations(depositor, 0, sequence, newTransfers(1, f.keys[0].Address(), 1))
+		f.expectAccepted(deposit)
+		f.ProduceBlock(0)
+		hasDeposit = append(hasDeposit, !f.IsPending(deposit.ComputeID()))
+	}
+	require.Equal(t, []bool{false, true, false, true, false, true}, hasDeposit)
+	require.Equal(t, 1+blockCount/2, f.GetAccount(filler.Address()).Sequences[0])
+}

@@ -70,6 +70,9 @@ type Ledger struct {
 	// head at which it got priority.
 	custody              ledger.Address
 	custodySendingHeight uint64
+	// fairShareHeight follows the last block that selected a batch without priority first, and selects none first.
+	// Any sender can imitate a batch, and would otherwise take every transfer slot of every block.
+	fairShareHeight uint64
 	// headerVersion is that of the next block. It never decreases, so a fork that replaces the first version 2 block keeps the switch.
 	headerVersion uint8
 	slotRound     slotRound

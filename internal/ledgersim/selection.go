@@ -77,8 +77,8 @@ func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 		s.selectReserves(reserveAccounts, l.getBlockBytesMax()/blockFractionDivisor)
 		if l.custody.IsZero() {
 			s.selectEarliestTransfers(func(*entry) bool { return true })
-		} else if l.isCustodyInactive() {
-			s.selectEarliestTransfers(l.state.resemblesBatch)
+		} else if height := l.Head().Height + 1; l.isCustodyInactive() && height != l.fairShareHeight && s.selectEarliestTransfers(l.state.resemblesBatch) {
+			l.fairShareHeight = height + 1
 		}
 		laneUseMax := math.MaxInt32
 		if (l.Head().Height+1)%arrivalOrderInterval == 0 {
@@ -137,12 +137,13 @@ func (s *selection) selectReserves(groups []map[int]bool, reserveBytes int) {
 }
 
 // selectEarliestTransfers selects the first eligible transaction with transfers in arrival order. Without it, a full batch of
-// a custody account that lacks priority would wait for a block without any deposit.
-func (s *selection) selectEarliestTransfers(isEligible func(*entry) bool) {
+// a custody account that lacks priority would wait for a block without any deposit. It reports whether one was eligible.
+func (s *selection) selectEarliestTransfers(isEligible func(*entry) bool) bool {
 	first := slices.IndexFunc(s.ordinary, func(index uint32) bool { return s.items[index].size.transfers > 0 && isEligible(s.items[index].entry) })
 	if first >= 0 {
 		s.selectInOrder(s.ordinary[first:first+1], unlimitedShare, capacity{})
 	}
+	return first >= 0
 }
 
 // selectByBalanceAndAge fills a congested block. Accounts are free, so equal shares would reward whoever creates

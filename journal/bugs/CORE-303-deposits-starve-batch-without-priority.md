@@ -8,7 +8,7 @@
 
 **Fix:** While the account with priority has no authority, refuses transfers or has sent nothing for 2 minutes, the earliest anchored transaction with transfers of an account with an authority goes before other transfers.
 
-**Cost:** Anyone can send such a transaction. So if an exchange votes for checkpoints over 2 minutes apart, one sender can delay its deposits from then until custody's next transaction.
+**Cost:** Anyone can send such a transaction, so it goes first in at most every second block ([LEDGER-300](LEDGER-300-imitated-batches-exclude-transfers.md)).
 
 **Tests:** `TestBatchWithoutPriorityPassesDepositsOnlyWhileCustodyIsInactive`.
 
