@@ -43,18 +43,13 @@ type allocateFunc func(finalHeight uint64, paidIn balanceSheet) (balanceSheet, e
 func Assemble(
 	ctx context.Context, options *Options, catalog protocol.Catalog, tokens []protocol.Allocation,
 ) (*Summary, error) {
-	details, err := options.Ledger.GetDetails(ctx)
+	info, err := options.Ledger.GetInfo(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(options.Entries) > 0 { // completeGenesis requires entries, with one custody address.
-		if err := options.checkNoOpenPredecessor(ctx, &details, options.Entries[0].Custody); err != nil {
-			return nil, err
-		}
-	}
-	genesis := &protocol.Genesis{Catalog: catalog, Parameters: options.newParameters(details.Profile)}
-	genesis.SetProfile(details.Profile)
-	return options.completeGenesis(ctx, genesis, func(_ uint64, balances balanceSheet) (balanceSheet, error) {
+	genesis := &protocol.Genesis{Catalog: catalog, Parameters: options.newParameters(info.Profile)}
+	genesis.SetProfile(info.Profile)
+	return options.completeGenesis(ctx, genesis, ledger.Address{}, func(_ uint64, balances balanceSheet) (balanceSheet, error) {
 		return addAllocations(genesis, balances, tokens)
 	})
 }
@@ -73,12 +68,16 @@ func addAllocations(genesis *protocol.Genesis, balances balanceSheet, tokens []p
 
 // completeGenesis fills in a genesis that has a catalog and parameters. The handover cannot be undone,
 // so a provisional genesis is built and validated first, and then built again at the handover's block.
-func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis, allocate allocateFunc) (*Summary, error) {
+// frozenCustody, unless zero, is the custody account of the exchange that an export has found robbed or closed.
+func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis, frozenCustody ledger.Address, allocate allocateFunc) (*Summary, error) {
 	details, err := o.Ledger.GetDetails(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if err := o.applyInputs(genesis, &details.Info); err != nil {
+		return nil, err
+	}
+	if err := o.checkNoOpenPredecessor(ctx, &details, genesis.Custody.Address, frozenCustody); err != nil {
 		return nil, err
 	}
 	if err := checkOwnerKeys(ctx, o.Ledger, o.Entries, details.Head.Height); err != nil {

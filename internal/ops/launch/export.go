@@ -42,7 +42,7 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 		}
 		return selectActivated(frozen, result.balances), result.debitBonds(genesis.Operators)
 	}
-	summary, err := options.completeGenesis(ctx, genesis, allocate)
+	summary, err := options.completeGenesis(ctx, genesis, halted.Custody.Address, allocate)
 	if err != nil {
 		return nil, err
 	}

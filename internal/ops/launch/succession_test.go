@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // newSpareFixture returns a fixture whose custodyKey is the spare priority key. Bob's account is custody, and has sent sentCount transactions.
@@ -38,6 +39,20 @@ func TestAssembleDoesNotTakeThePriorityOfARunningExchange(t *testing.T) {
 	_, err := f.assemble()
 	require.ErrorContains(t, err, "would take the ledger's priority")
 	require.Equal(t, bob, require.Value(f.Client.GetDetails(t.Context())).Custody)
+}
+
+func TestExportTakesPriorityOnlyFromTheExportedExchange(t *testing.T) {
+	f := newSpareFixture(t, 2)
+	f.options.IsDryRun = true
+	completeExport := func(frozenCustody ledger.Address) error {
+		genesis := &protocol.Genesis{Catalog: f.catalog, Parameters: f.options.newParameters(ledger.ProfileStandard)}
+		_, err := f.options.completeGenesis(t.Context(), genesis, frozenCustody, func(_ uint64, paidIn balanceSheet) (balanceSheet, error) {
+			return addAllocations(genesis, paidIn, f.tokens)
+		})
+		return err
+	}
+	require.ErrorContains(t, completeExport(alice), "would take the ledger's priority")
+	require.NoError(t, completeExport(bob))
 }
 
 func TestSuccessorTakesPriorityBeforeItNeedsTransferSlots(t *testing.T) {
