@@ -37,7 +37,7 @@ func (p *process) waitForLedger(handleFailure func()) error {
 			})
 		switch {
 		case err == nil:
-			p.metrics.custodyPriority.Set(convertBool(slices.Contains(details.ListPrioritized(), p.genesis.Custody.Address)))
+			p.recordCustodyPriority(&details)
 			return nil
 		case int(mismatchCount.Load()) == len(p.Config.Ledger.URLs):
 			return fmt.Errorf("%w; check genesis_file and ledger.urls", err)

@@ -177,5 +177,6 @@ func (n *node) startParts(peerListener net.Listener) error {
 		return err
 	}
 	n.startTask(n.steps.follower.MonitorEndpoints)
+	n.startTask(func(ctx context.Context) { n.watchCustodyPriority(ctx, n.ledger.GetDetails) })
 	return nil
 }
