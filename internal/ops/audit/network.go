@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/kaldera-market/kaldera/client"
@@ -279,7 +280,8 @@ func (n *networkAudit) checkCustodyAccount(ctx context.Context) error {
 }
 
 func (n *networkAudit) fetchConditions(ctx context.Context) (err error) {
-	n.Conditions.LacksCustodyPriority = !n.details.IsCustodyCandidate(n.Genesis.Custody.Address)
+	// details.Custody applies only to the head: --witness may have given the priority after the audited blocks.
+	n.Conditions.LacksCustodyPriority = !slices.Contains(n.details.PriorityAccounts, n.Genesis.Custody.Address)
 	if n.Genesis.EVM != nil { // Observers see different reorgs, so a deriver lists none.
 		return nil
 	}
