@@ -86,6 +86,10 @@ type Account struct {
 	orderQueue, cancelQueue chan *request
 	// awaitedOrders has the OrderKey of each PlaceOrder in progress.
 	awaitedOrders sync.Map
+	// unsignedRequests maps the id of the last order of each call in progress to the call's []*request.
+	unsignedRequests sync.Map
+	// verifiedNodes has each of Options.HistoryNodes that serves the trader's network.
+	verifiedNodes sync.Map
 	// activity is sent for each sign of the bot. hasOrdered is set once the dead-man switch has an order to protect.
 	activity      wait.Signal
 	hasOrdered    atomic.Bool
@@ -106,7 +110,7 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Accoun
 	}
 	traderOptions := client.TraderOptions{Account: options.Account}
 	traderOptions.IsKeyShared = true
-	traderOptions.ReserveSequence = a.window.reserveSequence
+	traderOptions.ReserveSequence = a.reserveSequence
 	if a.trader, err = nodes.NewTrader(ctx, options.Key, traderOptions); err != nil {
 		return nil, err
 	}

@@ -15,8 +15,8 @@ import (
 // settleEarlierProcess decides those of orders that an earlier process left pending. storedBound is from the last Close.
 func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, orders []Order) {
 	var bound, end, fenceHeight uint64
-	// isStoreComplete is set if the key is unused, or if the last process has closed this store.
-	var isStoreComplete bool
+	// mayHaveOrders is set if the key may have open orders that the store has without their client ids.
+	var mayHaveOrders bool
 	for (bound == 0 || end < bound) && ctx.Err() == nil {
 		consumedEnd, height, err := a.consumeSequences(ctx, bound)
 		if err != nil {
@@ -28,7 +28,8 @@ func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, 
 		}
 		// The first round is one no-op. No earlier process can have seen a later sequence number become final.
 		if end, fenceHeight = consumedEnd, height; bound == 0 {
-			bound, isStoreComplete = a.window.computeEarlierBound(end-1, storedBound), end-1 < max(storedBound, 1)
+			isIdle, wasClosed := end-1 == a.idleSequence, end-1 < storedBound
+			bound, mayHaveOrders = a.window.computeEarlierBound(end-1, storedBound), !isIdle && (!wasClosed || a.hadOrdered)
 		}
 	}
 	if ctx.Err() != nil {
@@ -49,13 +50,18 @@ func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, 
 		a.logger.Error("the orders of the previous run stay pending", "error", err)
 	}
 	for {
-		err := a.adoptEarlierSwitch(ctx, fenceHeight, isStoreComplete)
+		err := a.adoptEarlierSwitch(ctx, fenceHeight, mayHaveOrders)
 		if err == nil {
 			break
 		} else if !wait.Sleep(ctx, retryDelay) {
 			return
 		}
 		a.logger.Warn("settling the previous run failed, and is repeated", "error", err)
+	}
+	if !a.hasOrdered.Load() {
+		if err := a.saveIdleSequence(end); err != nil {
+			a.logger.Error("after a crash, the next start may adopt another connector's dead-man switch", "error", err)
+		}
 	}
 	a.updateState(func(state *State) { state.isSettled = true })
 }

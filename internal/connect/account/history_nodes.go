@@ -19,7 +19,7 @@ const (
 )
 
 // readPageWithRetries repeats read while no node answers it, so that a rate limit does not discard a list's earlier pages.
-func readPageWithRetries[T any](ctx context.Context, read func() (*api.Page[T], error)) (*api.Page[T], error) {
+func readPageWithRetries[T any](ctx context.Context, read func() (*T, error)) (*T, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		page, err := read()
 		if !errors.Is(err, client.ErrUnavailable) || attemptCount == pageAttemptsMax || !wait.Sleep(ctx, retryDelay) {
@@ -28,9 +28,39 @@ func readPageWithRetries[T any](ctx context.Context, read func() (*api.Page[T], 
 	}
 }
 
-// SelectHistory returns a client of a current node that has the records of every block after afterHeight, or else of the one that has
-// pruned the fewest. If no node's history qualifies, or there is no choice, it returns the client of all nodes.
+// pageReader reads a page of one of a node's history lists.
+type pageReader[T any] func(context.Context, *client.Client, client.PageRequest) (*api.Page[T], error)
+
+func (a *Account) readFillPage(ctx context.Context, nodes *client.Client, request client.PageRequest) (*api.Page[api.Fill], error) {
+	return nodes.ListFills(ctx, a.trader.Address(), request)
+}
+
+func (a *Account) readClosedOrderPage(ctx context.Context, nodes *client.Client, request client.PageRequest) (*api.Page[api.Order], error) {
+	return nodes.ListOrders(ctx, a.trader.Address(), client.OrderFilter{IsClosed: true}, request)
+}
+
+// SelectHistory returns a client for trades, which a node prunes with the fills. See selectListHistory.
 func (a *Account) SelectHistory(ctx context.Context, afterHeight uint64) *client.Client {
+	return selectListHistory(ctx, a, afterHeight, a.readFillPage)
+}
+
+// servesNetwork reports whether node is known to serve the Account's network. A page does not name its network.
+func (a *Account) servesNetwork(ctx context.Context, node *client.Client) bool {
+	if _, isVerified := a.verifiedNodes.Load(node); isVerified {
+		return true
+	}
+	network, err := readPageWithRetries(ctx, func() (*api.Network, error) { return node.GetNetwork(ctx) })
+	if err != nil || network.NetworkID != a.trader.Network().NetworkID {
+		return false
+	}
+	a.verifiedNodes.Store(node, nil)
+	return true
+}
+
+// selectListHistory returns a client of a current node that has the list's records of every block after afterHeight, or else of the one
+// that has pruned the fewest. If no node's history qualifies, or there is no choice, it returns the client of all nodes.
+// A node prunes closed orders long before fills, so each list needs its own selection.
+func selectListHistory[T any](ctx context.Context, a *Account, afterHeight uint64, readPage pageReader[T]) *client.Client {
 	if len(a.options.HistoryNodes) < 2 {
 		return a.nodes
 	}
@@ -43,9 +73,11 @@ func (a *Account) SelectHistory(ctx context.Context, afterHeight uint64) *client
 	candidates := make(chan candidate, len(a.options.HistoryNodes))
 	for _, node := range a.options.HistoryNodes {
 		go func() {
-			page, err := readPageWithRetries(ctx, func() (*api.Page[api.Fill], error) {
-				return node.ListFills(ctx, a.trader.Address(), client.PageRequest{Limit: 1})
-			})
+			if !a.servesNetwork(ctx, node) {
+				candidates <- candidate{}
+				return
+			}
+			page, err := readPageWithRetries(ctx, func() (*api.Page[T], error) { return readPage(ctx, node, client.PageRequest{Limit: 1}) })
 			if err != nil || page.Stale || page.History == nil || isRestoring(page.History, gap{afterHeight: afterHeight, lastHeight: page.Height}) {
 				candidates <- candidate{}
 			} else {

@@ -88,6 +88,13 @@ func readGap[T any](
 	return records, isComplete, nil
 }
 
+// readLongestGap is readGap at the node that retains most of the list.
+func readLongestGap[T any](ctx context.Context, a *Account, g gap, getHeight func(*T) uint64, readPage pageReader[T]) (records []T, isComplete bool, err error) {
+	// A node with this height has the gap's last block, and no other branch.
+	nodes := selectListHistory(ctx, a, g.afterHeight, readPage).WithMinHeight(g.lastHeight + ledger.FinalityDepth)
+	return readGap(ctx, g, getHeight, func(request client.PageRequest) (*api.Page[T], error) { return readPage(ctx, nodes, request) })
+}
+
 // applySnapshot advances the store to the block of s, which is final, through the node's history.
 func (a *Account) applySnapshot(ctx context.Context, s *snapshot) error {
 	missed := gap{afterHeight: a.getBlock().Height, lastHeight: s.Height, recordCountMax: reloadRecordCountMax}
@@ -99,19 +106,12 @@ func (a *Account) applySnapshot(ctx context.Context, s *snapshot) error {
 			missed.recordCountMax = initialRecordCount
 		}
 	}
-	// A node with this height has the snapshot's block, and no other branch.
-	nodes, owner := a.SelectHistory(ctx, missed.afterHeight).WithMinHeight(s.Height+ledger.FinalityDepth), a.trader.Address()
-	fills, hasAllFills, err := readGap(ctx, missed, func(fill *api.Fill) uint64 { return fill.Height },
-		func(request client.PageRequest) (*api.Page[api.Fill], error) {
-			return nodes.ListFills(ctx, owner, request)
-		})
+	fills, hasAllFills, err := readLongestGap(ctx, a, missed, func(fill *api.Fill) uint64 { return fill.Height }, a.readFillPage)
 	if err != nil {
 		return fmt.Errorf("read the fills: %w", err)
 	}
-	closedOrders, hasAllOrders, err := readGap(ctx, missed, func(order *api.Order) uint64 { return cmp.Or(order.Closed, new(api.Inclusion)).Height },
-		func(request client.PageRequest) (*api.Page[api.Order], error) {
-			return nodes.ListOrders(ctx, owner, client.OrderFilter{IsClosed: true}, request)
-		})
+	getClosureHeight := func(order *api.Order) uint64 { return cmp.Or(order.Closed, new(api.Inclusion)).Height }
+	closedOrders, hasAllOrders, err := readLongestGap(ctx, a, missed, getClosureHeight, a.readClosedOrderPage)
 	if err != nil {
 		return fmt.Errorf("read the closed orders: %w", err)
 	}

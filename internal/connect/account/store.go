@@ -29,6 +29,7 @@ const (
 	prefixMetadata      = 'm'
 	prefixSequenceBound = 's'
 	prefixHadOrdered    = 'h'
+	prefixIdleSequence  = 'n'
 	prefixOrder         = 'o' // market, order id: Order
 	prefixLiveOrder     = 'l' // market, order id: the order's key
 	prefixOrderByTime   = 't' // market, time, order id: the order's key
@@ -78,6 +79,8 @@ type Store struct {
 	sequenceBound uint64
 	// hadOrdered is that of the last saveHadOrdered before the store was opened.
 	hadOrdered bool
+	// idleSequence is that of the last saveIdleSequence before the store was opened, or 0.
+	idleSequence uint64
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -109,7 +112,8 @@ func (s *Store) load() error {
 	_, metadataErr := readRecord(s.database, []byte{prefixMetadata}, &s.metadata)
 	_, boundErr := readRecord(s.database, []byte{prefixSequenceBound}, &s.sequenceBound)
 	_, flagErr := readRecord(s.database, []byte{prefixHadOrdered}, &s.hadOrdered)
-	if err := errors.Join(metadataErr, boundErr, flagErr); err != nil {
+	_, idleErr := readRecord(s.database, []byte{prefixIdleSequence}, &s.idleSequence)
+	if err := errors.Join(metadataErr, boundErr, flagErr, idleErr); err != nil {
 		return err
 	}
 	if s.metadata.Version != storeVersion {
@@ -180,6 +184,11 @@ func (s *Store) saveSequenceBound(bound uint64) error {
 // saveHadOrdered records whether the key may have open orders that lack their client ids. The next saveSequenceBound makes it durable.
 func (s *Store) saveHadOrdered(hadOrdered bool) error {
 	return s.database.Set([]byte{prefixHadOrdered}, fmt.Append(nil, hadOrdered), pebble.NoSync)
+}
+
+// saveIdleSequence durably records that the key has no order while sequence is its next sequence number.
+func (s *Store) saveIdleSequence(sequence uint64) error {
+	return s.database.Set([]byte{prefixIdleSequence}, fmt.Append(nil, sequence), pebble.Sync)
 }
 
 func (s *Store) getBlock() ledger.BlockRef {

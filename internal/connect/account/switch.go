@@ -55,17 +55,25 @@ func (a *Account) checkSwitchPeriod(ctx context.Context) error {
 
 // adoptEarlierSwitch takes over a switch that is set in the block at height or a later one, if it covers an order of the key.
 // The store must have that block. A connector without orders leaves the switch to the account's other programs. All connectors share one
-// range of ids, so an order without a client id counts as the key's unless isStoreComplete says that the store knows better.
-func (a *Account) adoptEarlierSwitch(ctx context.Context, height uint64, isStoreComplete bool) error {
+// range of ids, so an order without a client id counts as the key's if mayHaveOrders is set.
+func (a *Account) adoptEarlierSwitch(ctx context.Context, height uint64, mayHaveOrders bool) error {
 	controls, err := a.nodes.WithMinHeight(height).GetControls(ctx, a.trader.Address())
 	if err != nil {
 		return fmt.Errorf("read the dead-man switch: %w", err)
 	}
 	isSet := controls.CancelAllHeight != 0
 	a.deadManSwitch.needsRemoval.Store(isSet && a.options.CancelAfter == 0)
-	hasConnectorOrder := slices.ContainsFunc(a.ListLiveOrders(""), func(order Order) bool { return isConnectorOrderID(order.ID) })
-	if isSet && hasConnectorOrder && (!isStoreComplete || a.hadOrdered) {
+	orders := a.ListLiveOrders("")
+	hasOwnOrder := slices.ContainsFunc(orders, func(order Order) bool { return order.ClientID != "" })
+	mayHaveOwnOrder := mayHaveOrders && slices.ContainsFunc(orders, func(order Order) bool { return isConnectorOrderID(order.ID) })
+	switch needsSwitch := !isSet && a.options.CancelAfter > 0; {
+	case isSet && mayHaveOwnOrder:
 		a.hasOrdered.Store(true)
+	case needsSwitch && hasOwnOrder: // Before protocol.ConditionsRulesVersion, a delayed order rests although its switch has fired.
+		a.hasOrdered.Store(true)
+		a.RecordActivity()
+	case needsSwitch && mayHaveOwnOrder:
+		a.logger.Warn("the account has open orders that may be this key's, and no dead-man switch until the next order")
 	}
 	if a.hasOrdered.Load() && (a.deadManSwitch.needsRemoval.Load() || a.deadManSwitch.activityMs.Load() != 0) {
 		a.activity.Send()

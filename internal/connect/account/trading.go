@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -103,9 +104,40 @@ func (a *Account) sendRequests(ctx context.Context, queue chan *request) {
 		}
 		a.orderLimit.addOrders(len(requests))
 		a.workers.Go(func() {
-			outcome := a.executeRequests(ctx, requests, a.executeCoveredOrders)
+			outcome := a.executeRequests(ctx, requests, func(ctx context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
+				lastOrderID := requests[len(requests)-1].placedKey.ID
+				a.unsignedRequests.Store(lastOrderID, requests)
+				defer a.unsignedRequests.Delete(lastOrderID)
+				return a.executeCoveredOrders(ctx, operations)
+			})
 			a.orderLimit.releaseOrders(len(requests), outcome != nil && !hasReason(outcome, protocol.ReasonPlacementLate))
 		})
+	}
+}
+
+// reserveSequence is a client.SenderOptions.ReserveSequence. It refuses an order whose request has expired while its call waited for
+// a node or for credit, because the placement deadline starts only now.
+func (a *Account) reserveSequence(transaction *ledger.Transaction, finalSequence uint64) error {
+	requests, isOrder := a.unsignedRequests.Load(decodeLastOrderID(transaction))
+	if isOrder && slices.ContainsFunc(requests.([]*request), (*request).isExpired) {
+		return errRequestExpired
+	}
+	return a.window.reserveSequence(transaction, finalSequence)
+}
+
+// decodeLastOrderID returns the id of the order that the last operation of transaction places, or 0.
+func decodeLastOrderID(transaction *ledger.Transaction) uint64 {
+	operation, _, _ := protocol.DecodeWithConditions(transaction.Operations[len(transaction.Operations)-1].Data)
+	if delegated, isDelegated := operation.(protocol.Delegated); isDelegated {
+		operation = delegated.Operation
+	}
+	switch operation := operation.(type) {
+	case protocol.PlaceOrder:
+		return operation.ID
+	case protocol.ReplaceOrder:
+		return operation.Order.ID
+	default:
+		return 0
 	}
 }
 

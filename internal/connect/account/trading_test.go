@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -227,4 +228,29 @@ func TestOrderThatARenewalOvertakesIsSentAgainWithTheSwitch(t *testing.T) {
 		}
 		require.ErrorContains(t, <-placed, ReasonNotExecuted)
 	})
+}
+
+func TestOrderThatExpiresWhileItsCallWaitsIsNotSigned(t *testing.T) {
+	for name, replaced := range map[string]*OrderKey{"placement": nil, "replacement": {testMarket, 1}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a, _ := startScriptedAccount(t, vfs.NewMem())
+				require.NoError(t, a.applyBlocks(ledger.BlockRef{Height: 1}, []api.Order{newEvent(1, api.OrderOpen, "0.0", 1)}, nil, nil))
+				a.execute = func(_ context.Context, operations []protocol.Operation) (*api.TransactionLookup, error) {
+					data := protocol.Conditions{NeedsSwitch: true}.EncodeOperation(protocol.Delegated{Account: ledger.Address{1}, Operation: operations[0]})
+					transaction := &ledger.Transaction{Lane: protocol.LaneData, Operations: []ledger.Operation{{Data: data}}}
+					require.NoError(t, a.reserveSequence(transaction, 0))
+					time.Sleep(2 * time.Second)
+					return nil, cmp.Or(a.reserveSequence(transaction, 0), errors.New("the order was signed"))
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				order, err := a.PlaceOrder(ctx, Placement{
+					Terms: api.Order{Market: testMarket, Quantity: "10.0"}, Operation: protocol.PlaceOrder{Side: protocol.Sell, Price: 1, Quantity: 1}, Replaced: replaced,
+				})
+				require.Equal(t, true, errors.Is(err, ErrUnknownOutcome))
+				require.Equal(t, errRequestExpired.Error(), require.Value(a.WaitUntilDecided(t.Context(), order.GetKey())).Reason.Explanation)
+			})
+		})
+	}
 }

@@ -1,0 +1,62 @@
+package connect
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/client"
+	"github.com/kaldera-market/kaldera/internal/dev/devnet/devnettest"
+	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// startProxy returns the URL of a server that passes each request to serve, with a handler that forwards it to nodeURL.
+func (f *fixture) startProxy(nodeURL string, serve func(http.ResponseWriter, *http.Request, http.Handler)) string {
+	proxy := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(nodeURL)))
+	proxy.FlushInterval = -1
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { serve(writer, request, proxy) }))
+	f.t.Cleanup(func() { require.NoError(f.t, server.Config.Close()) })
+	return server.URL
+}
+
+func newNodeClients(nodeURLs ...string) []*client.Client {
+	return mapList(nodeURLs, func(nodeURL *string) *client.Client { return require.Value(client.New(*nodeURL)) })
+}
+
+func TestClosedOrdersAreLoadedFromANodeThatRetainsThem(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "4")
+	f.takeOrder(protocol.Buy, "1", "4")
+	f.StepUntil("the fill is final", func() bool { return f.call("GET myTrades?symbol=KALCOIN").selectFields("id") == "1" })
+	f.stopConnector()
+	// One node has only the fills, and the other only the closed orders.
+	prunedNode := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(f.startPrunedNode())))
+	startPartialNode := func(hasFills bool) string {
+		return f.startProxy(f.Nodes()[1].URL, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+			if strings.HasSuffix(request.URL.Path, "/fills") != hasFills {
+				node = prunedNode
+			}
+			node.ServeHTTP(writer, request)
+		})
+	}
+	f.options.Directory, f.options.HistoryNodes = t.TempDir(), newNodeClients(startPartialNode(true), startPartialNode(false))
+	f.startConnector()
+	require.Equal(t, "Duplicate order sent.", f.callWithBlocks("%s", formatLimitOrder("a", "SELL", "1", "4")).selectFields("msg"))
+	require.Equal(t, "1", f.call("GET myTrades?symbol=KALCOIN").selectFields("id"))
+}
+
+func TestNodeOfAnotherNetworkSuppliesNoHistory(t *testing.T) {
+	f := newAccountFixture(t, 2)
+	other := devnettest.StartWithGenesis(t, workload.NewGenesis(devnettest.TraderCount, 2_000_000, 1, 5_000_000))
+	f.options.HistoryNodes = newNodeClients(f.startPrunedNode(), other.Nodes()[0].URL)
+	f.startConnector()
+	t.Cleanup(f.stopConnector)
+	selected := require.Value(f.connector.account.SelectHistory(t.Context(), 0).GetNetwork(t.Context()))
+	require.Equal(t, f.owner.Network().NetworkID, selected.NetworkID)
+	require.Equal(t, true, selected.NetworkID != require.Value(other.NewClient().GetNetwork(t.Context())).NetworkID)
+}

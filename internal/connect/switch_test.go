@@ -1,0 +1,44 @@
+package connect
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func TestConnectorWithoutOrdersLeavesTheSwitchAfterACrash(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	f.placeLimitOrder("a", "SELL", "1", "5")
+	f.stopConnector()
+	f.options.Key, f.options.Directory, f.options.CancelAfter = keyfile.Generate(), t.TempDir(), 0
+	f.execute(func() (*api.TransactionLookup, error) {
+		return f.owner.GrantTradeKey(t.Context(), f.options.Key.Address(), 100_000)
+	})
+	f.startConnector()
+	f.stepUntilReady()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(f.options.Directory))) // A crash would leave these files.
+	f.stopConnector()
+	f.options.Directory = directory
+	f.startConnector()
+	f.stepUntilReady()
+	// These transactions follow any removal that the start has requested, in the same lane.
+	for range ledger.FinalityDepth {
+		f.callWithBlocks("DELETE openOrders?symbol=ORECOIN")
+	}
+	require.Equal(t, true, f.getSwitchTimeMs() > 0)
+}
+
+func TestStartSetsTheMissingSwitchOfAnOpenOrder(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "5")
+	f.stopConnector()
+	f.options.CancelAfter = time.Hour
+	f.startConnector()
+	f.StepUntil("the switch is set", func() bool { return f.getSwitchTimeMs() > 0 })
+}

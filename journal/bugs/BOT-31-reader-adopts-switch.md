@@ -1,0 +1,13 @@
+# BOT-31: a connector that only read removed a dead bot's switch
+
+**Found by:** A model that tested the connector's fixes before their release.
+
+**How it showed:** Two connectors on one account were killed, and only the one without orders restarted. With `--cancel-after 0` it removed the switch, and with a period its reads renewed it. The other bot's order stayed open. 699c950e cancelled it.
+
+**Cause:** The fix of BOT-2 and BOT-4 took every connector's order for the key's own after any crash.
+
+**Fix:** A start that finds no order of the key saves the key's next sequence number. If the next start finds the same number, the key has sent nothing since, and the switch is another's.
+
+**Cost:** One synced write at a start, under a key that 0.5.0 ignores. A connector that has sent a cancel, or has lost its directory, still cannot tell (CONNECT-401): no node names the key that placed an open order.
+
+**Test:** `TestConnectorWithoutOrdersLeavesTheSwitchAfterACrash`, and an expected failure for the lost directory.
