@@ -118,6 +118,11 @@ func (s *session) recordCall(ctx context.Context, sent *request, send call) {
 	sent.Sender, sent.Outcome, sent.EndMs = s.address, outcome, s.getElapsedMs()
 	if outcome != nil {
 		s.finalTransactions.LoadOrStore(outcome.Inclusion.Height, outcome.ID)
+		for _, operation := range outcome.Operations {
+			if operation.Payout != nil {
+				s.finalPayouts.LoadOrStore(outcome.Inclusion.Height, operation.Payout.ID)
+			}
+		}
 	} else {
 		sent.Error = err.Error()
 		_, sent.IsUnconfirmed = errors.AsType[*client.UnconfirmedError](err)

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
-	"path"
 	"slices"
-	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -25,7 +23,9 @@ type executedOperation struct {
 	decoded       protocol.Operation
 	sender, owner ledger.Address
 	isRotation    bool
-	outcome       api.OperationOutcome
+	// conditions are those on the ledger, so they include the client's.
+	conditions protocol.Conditions
+	outcome    api.OperationOutcome
 }
 
 func (o *executedOperation) isApplied() bool { return o.outcome.Status == api.OperationApplied }
@@ -56,6 +56,9 @@ func (c *checker) iterateExecutedOperations() iter.Seq2[*ledger.Block, []execute
 					executed := executedOperation{sender: sent.Sender, isRotation: sent.Operations[index].Authority != nil}
 					if executed.owner, executed.decoded = decodeForOwner(sent.Sender, sent.Operations[index]); !executed.isRotation {
 						executed.outcome = sent.Outcome.Operations[index]
+					}
+					if included := block.Transactions[transactionIndex].Operations; index < len(included) {
+						_, executed.conditions, _ = protocol.DecodeWithConditions(included[index].Data) // A transfer has none.
 					}
 					operations = append(operations, executed)
 				}
@@ -119,41 +122,23 @@ func (c *checker) checkKeys(r *result) {
 	}
 }
 
-// openOrders holds what the account streams have said, by owner and id.
-type openOrders map[ledger.Address]map[uint64]api.Order
-
-func (o openOrders) applyEvents(accounts map[ledger.Address]*api.AccountEvents) {
-	for owner, events := range accounts {
-		if o[owner] == nil {
-			o[owner] = map[uint64]api.Order{}
-		}
-		for _, order := range events.Orders {
-			if order.Status == api.OrderOpen {
-				o[owner][order.ID] = order
-			} else if order.Status != api.OrderRejected {
-				delete(o[owner], order.ID)
-			}
-		}
-	}
-}
-
 // checkDeadlines requires that an order's deadline and the dead-man switch take effect before the operations of the first block
 // that has reached them, and that neither closes an order earlier.
 func (c *checker) checkDeadlines(r *result) {
-	open, switches, deadlines := openOrders{}, map[ledger.Address]storedDeadline{}, map[orderKey]storedDeadline{}
+	before, switches, deadlines := c.states[0], map[ledger.Address]storedDeadline{}, map[orderKey]storedDeadline{}
 	for block, operations := range c.iterateExecutedOperations() {
 		isDue, events := map[orderKey]bool{}, c.accountEvents[block.Height]
 		for owner, deadline := range switches {
 			if deadline.isReached(block) {
 				r.evidence["switches"]++
 				delete(switches, owner)
-				for id := range open[owner] {
+				for id := range before.accounts[owner].open {
 					isDue[orderKey{owner, id}] = true
 				}
 			}
 		}
 		for key, deadline := range deadlines {
-			if _, isOpen := open[key.owner][key.id]; !isOpen {
+			if before.accounts[key.owner].open[key.id] == nil {
 				delete(deadlines, key)
 			} else if deadline.isReached(block) {
 				r.evidence["expired_orders"]++
@@ -174,10 +159,9 @@ func (c *checker) checkDeadlines(r *result) {
 				r.require(!isEnded || isDue[key], "block %d closes order %d of %s before its deadline", block.Height, order.ID, owner)
 			}
 		}
-		open.applyEvents(events)
+		before = c.states[block.Height]
 		for key := range isDue {
-			_, isOpen := open[key.owner][key.id]
-			r.require(!isOpen, "block %d leaves order %d of %s open after its deadline", block.Height, key.id, key.owner)
+			r.require(c.states[block.Height].accounts[key.owner].open[key.id] == nil, "block %d leaves order %d of %s open after its deadline", block.Height, key.id, key.owner)
 		}
 		for _, operation := range operations {
 			if !operation.isApplied() {
@@ -202,9 +186,7 @@ func (c *checker) checkLadders(r *result) {
 		owner  ledger.Address
 		market protocol.MarketID
 	}
-	open := openOrders{}
 	for block, operations := range c.iterateExecutedOperations() {
-		open.applyEvents(c.accountEvents[block.Height])
 		lastLadders := map[book]executedOperation{}
 		for _, operation := range operations {
 			if ladder, isLadder := operation.decoded.(protocol.ReplaceLadder); isLadder && operation.isApplied() {
@@ -216,7 +198,7 @@ func (c *checker) checkLadders(r *result) {
 		}
 		for key, operation := range lastLadders {
 			r.evidence["ladders"]++
-			ladder, unlisted := operation.decoded.(protocol.ReplaceLadder), maps.Clone(open[key.owner])
+			ladder, unlisted := operation.decoded.(protocol.ReplaceLadder), maps.Clone(c.states[block.Height].accounts[key.owner].open)
 			if !r.require(len(operation.outcome.Quotes) == ladder.CountQuotes(), "ladder %d of %s lacks an outcome for a quote", ladder.FirstID, key.owner) {
 				continue
 			}
@@ -242,42 +224,24 @@ func (c *checker) checkLadders(r *result) {
 	}
 }
 
-// checkOpenOrders requires that a served list of open orders equals what the account's stream had said by that block.
-func (c *checker) checkOpenOrders(r *result) {
-	type page struct {
-		received *response
-		*api.Page[api.Order]
-	}
-	pages, open := map[uint64][]page{}, openOrders{}
-	for received, body := range decodeResponses[api.Page[api.Order]](c.record, "/orders") {
-		if strings.HasSuffix(received.Path, "/orders") && c.hasBlock(body.Height, body.BlockHash) {
-			pages[body.Height] = append(pages[body.Height], page{received, body})
-		}
-	}
-	for height := range c.lastHeight + 1 {
-		open.applyEvents(c.accountEvents[height])
-		for _, served := range pages[height] {
-			r.evidence["lists"]++
-			owner, _ := ledger.ParseAnyAddress(path.Base(path.Dir(served.received.Path))) // The zero address has no order.
-			r.require(len(served.Items) == len(open[owner]) || served.NextCursor != "", "%s: %d orders, expected %d", served.received, len(served.Items), len(open[owner]))
-			for _, order := range served.Items {
-				streamed := open[owner][order.ID]
-				r.require(order.Price == streamed.Price && order.Remaining == streamed.Remaining && order.Type == streamed.Type,
-					"%s: order %+v was streamed as %+v", served.received, order, streamed)
-			}
-		}
-	}
+func (c *checker) countPauseBlocks() uint64 {
+	return max(pauseBlocksMin, c.getProfile().CountBlocks(pauseMsMin))
+}
+
+// followsHalt reports whether block height starts a pause of matching.
+func (c *checker) followsHalt(height uint64) bool {
+	block := c.blocks[height]
+	return height >= c.Genesis.Start.Height+2 && block.TimestampMs >= c.blocks[height-1].TimestampMs+max(haltMsMin, haltIntervalsMin*block.IntervalMs)
 }
 
 // checkMatchingPause requires that nothing trades in the blocks after a halt of the ledger.
 func (c *checker) checkMatchingPause(r *result) {
-	pauseBlocks := max(pauseBlocksMin, c.getProfile().CountBlocks(pauseMsMin))
-	for height := max(r.firstHeight, c.Genesis.Start.Height+2); height <= c.lastHeight; height++ {
-		if block := c.blocks[height]; block.TimestampMs < c.blocks[height-1].TimestampMs+max(haltMsMin, haltIntervalsMin*block.IntervalMs) {
+	for height := r.firstHeight; height <= c.lastHeight; height++ {
+		if !c.followsHalt(height) {
 			continue
 		}
 		r.evidence["halts"]++
-		for pausedHeight := height; pausedHeight <= min(height+pauseBlocks, c.lastHeight); pausedHeight++ {
+		for pausedHeight := height; pausedHeight <= min(height+c.countPauseBlocks(), c.lastHeight); pausedHeight++ {
 			for owner, events := range c.accountEvents[pausedHeight] {
 				r.require(len(events.Fills) == 0, "%s trades in block %d, after the halt before block %d", owner, pausedHeight, height)
 			}

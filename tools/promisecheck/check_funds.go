@@ -56,6 +56,12 @@ func (c *checker) collectBalanceChanges() map[holding][]balanceChange {
 	for _, owed := range c.debts {
 		addChange(owed.height, owed.owner, owed.Coin, -int64(owed.Amount))
 	}
+	c.visitStreamedChanges(addChange)
+	return changes
+}
+
+// visitStreamedChanges passes the balance changes of all fills and token transfers to addChange.
+func (c *checker) visitStreamedChanges(addChange func(height uint64, owner ledger.Address, asset string, amount int64)) {
 	for height := range c.lastHeight + 1 {
 		for owner, events := range c.accountEvents[height] {
 			for _, fill := range events.Fills {
@@ -72,7 +78,6 @@ func (c *checker) collectBalanceChanges() map[holding][]balanceChange {
 			}
 		}
 	}
-	return changes
 }
 
 // getDirection returns 1 for a purchase and -1 for a sale.
@@ -86,7 +91,7 @@ func getDirection(fill api.Fill) int64 {
 // checkBalances compares every balance that a node served for a final block with the sum of its
 // changes, and each asset's total likewise, which covers the accounts that nobody read.
 func (c *checker) checkBalances(r *result) {
-	changes, totalChanges := c.collectBalanceChanges(), map[string]map[uint64]int64{}
+	changes, totalChanges := c.balanceChanges, map[string]map[uint64]int64{}
 	for key, list := range changes {
 		if totalChanges[key.asset] == nil {
 			totalChanges[key.asset] = map[uint64]int64{}
@@ -146,40 +151,31 @@ func (c *checker) computeHeld(bid api.Order) (coin string, amount int64) {
 	return coin, divideCeil(parseUnits(bid.Remaining)*max(parseUnits(bid.Price), parseUnits(bid.StopLimitPrice)), c.getScale(token))
 }
 
+// convertToBondAsset values amount of coin at the prices of limit.
+func (c *checker) convertToBondAsset(limit *api.Limit, coin string, amount int64) int64 {
+	return divideCeil(amount*c.getScale(limit.BondAsset), max(parseUnits(limit.Prices[limit.BondAsset+"/"+coin]), 1))
+}
+
 // checkLimit values the open bids that the traders saw, and compares them with the collateral of the elected set.
 func (c *checker) checkLimit(r *result) {
-	limits, openBids := c.collectLimits(), map[orderKey]api.Order{}
-	for height := range c.lastHeight + 1 {
-		for owner, events := range c.accountEvents[height] {
-			for _, order := range events.Orders {
-				if order.Status == api.OrderRejected { // An open order may have the same id.
-					continue
-				}
-				delete(openBids, orderKey{owner, order.ID})
-				if order.Status == api.OrderOpen && order.Side == protocol.Buy.String() {
-					openBids[orderKey{owner, order.ID}] = order
-				}
-			}
-		}
-		limit := limits[height]
-		if limit == nil {
-			continue
-		}
+	for height, limit := range c.collectLimits() {
 		collateral := computeCollateral(c.listElectedWeights(height))
 		held, heldValue := map[string]int64{}, int64(0)
-		for _, bid := range openBids {
-			coin, amount := c.computeHeld(bid)
-			held[coin] += amount
+		for order := range c.states[height].iterateOpenOrders() {
+			if coin, amount := c.computeHeld(order.Order); order.isBid() {
+				held[coin] += amount
+			}
 		}
 		for _, asset := range limit.Assets {
-			if price := parseUnits(limit.Prices[limit.BondAsset+"/"+asset.Asset]); asset.IsCoin {
-				heldValue += divideCeil(held[asset.Asset]*c.getScale(limit.BondAsset), max(price, 1))
+			if asset.IsCoin {
+				heldValue += c.convertToBondAsset(limit, asset.Asset, held[asset.Asset])
 				r.require(parseUnits(asset.Held) == held[asset.Asset],
 					"block %d: held %q is %q, but open bids hold %d units",
 					height, asset.Asset, asset.Held, held[asset.Asset])
 			}
 		}
 		r.evidence["blocks"]++
+		r.require(heldValue == parseUnits(limit.HeldValue), "block %d: held value is %q, but open bids hold %d units", height, limit.HeldValue, heldValue)
 		r.recordMax("held_percent_max", int(100*heldValue/max(collateral, 1)))
 		r.require(heldValue <= parseUnits(limit.Limit), "block %d: bids hold %d units, above limit %q",
 			height, heldValue, limit.Limit)

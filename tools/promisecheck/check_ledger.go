@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 
@@ -105,7 +106,7 @@ func (c *checker) checkRequests(r *result) {
 		r.require(!isConfirmed[id], "transaction %s confirmed two requests", id)
 		isConfirmed[id] = true
 		final, found := c.transactions[id]
-		r.require(found && final.height == height && final.Sender == sent.Sender && reflect.DeepEqual(c.removeConditions(r, id, final), c.deriveOperations(sent)),
+		r.require(found && final.height == height && final.Sender == sent.Sender && reflect.DeepEqual(c.removeConditions(r, id, final, sent), c.deriveOperations(sent)),
 			"transaction %s was confirmed in block %d, which lacks the request", id, height)
 		r.require(sent.hasOutcomes(), "transaction %s has %d outcomes for %d operations",
 			id, len(sent.Outcome.Operations), len(sent.Operations))
@@ -118,12 +119,12 @@ func (c *checker) checkRequests(r *result) {
 	}
 }
 
-// removeConditions returns the operations of final without the conditions that the client has attached. These must name no other exchange.
-func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransaction) []ledger.Operation {
+// removeConditions returns the operations of final without the conditions that the client has attached to sent. These must name no other exchange.
+func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransaction, sent *request) []ledger.Operation {
 	operations := slices.Clone(final.Operations)
 	for index := range operations {
 		operation, conditions, err := protocol.DecodeWithConditions(operations[index].Data)
-		if err != nil || conditions.IsZero() {
+		if err != nil || conditions.IsZero() || index < len(sent.Operations) && bytes.Equal(operations[index].Data, sent.Operations[index].Data) {
 			continue
 		}
 		r.evidence["operations_with_conditions"]++

@@ -131,33 +131,11 @@ func (c *checker) checkEqualResponses(r *result) {
 		default:
 			r.evidence["comparisons"]++
 			actualText, expectedText := string(received.Body), string(expected.Body)
-			if c.EVM != nil && received.Path == queuePath {
-				actualText, expectedText = removeStall(received.Body), removeStall(expected.Body)
-			}
 			r.require(actualText == expectedText ||
 				nodeLocalFields.ReplaceAllString(actualText, "") == nodeLocalFields.ReplaceAllString(expectedText, ""),
 				"%s: differs from node %d at block %d", received, expected.NodeIndex, body.Height)
 		}
 	}
-	for _, received := range c.responses {
-		r.require(received.StatusCode != http.StatusInternalServerError, "%s: %s", received, received.Body)
-	}
-}
-
-// removeStall returns the queue in body without the fields that follow from the node's count of missed blocks.
-// On an EVM chain that count depends on the reorgs that the node has seen (EVM-20).
-func removeStall(body []byte) string {
-	var queue api.Queue
-	if json.Unmarshal(body, &queue) != nil {
-		return string(body)
-	}
-	settlement := &queue.Settlement
-	if settlement.State == api.SettlementStalled {
-		settlement.State = api.SettlementPaying
-	}
-	settlement.Detail, settlement.SignedBasisPoints, settlement.MissingSigners, settlement.WithholdingSigners = "", 0, nil, nil
-	encoded, _ := json.Marshal(queue) // A decoded value encodes.
-	return string(encoded)
 }
 
 // checkSyncing requires that a node serves no state between two statuses that say syncing, and does not sign.

@@ -68,13 +68,21 @@ var allChecks = []check{
 	{"G7-full-blocks", 2, needsSimulator | hasDeadline, (*checker).checkFullBlocks},
 	{"G5-quotes", 3, 0, (*checker).checkQuotes},
 	{"deposit-slots", 3, needsSimulator, (*checker).checkDepositSlots},
-	{"open-orders", 1, 0, (*checker).checkOpenOrders},
+	{"account-events", 1, 0, (*checker).checkAccountEvents},
+	{"reads", 1, 0, (*checker).checkReads},
+	{"pages", 1, 0, (*checker).checkPages},
+	{"subscriptions", 1, 0, (*checker).checkSubscriptions},
+	{"value-delays", 1, hasDeadline, (*checker).checkValueDelays},
+	{"priority", 1, 0, (*checker).checkPriority},
+	{"evictions", 5, 0, (*checker).checkEvictions},
+	{"stops", 5, 0, (*checker).checkStops},
 	{"statements", 1, 0, (*checker).checkStatements},
 	{"early-outcomes", 1, 0, (*checker).checkEarlyOutcomes},
 	{"ladders", 5, 0, (*checker).checkLadders},
 	{"deadlines", 5, 0, (*checker).checkDeadlines},
 	{"keys", 5, 0, (*checker).checkKeys},
 	{"matching-pause", 5, 0, (*checker).checkMatchingPause},
+	{"conditions", 6, 0, (*checker).checkConditions},
 	{"token-logs", 5, needsEVM, (*checker).checkTokenLogs},
 }
 
@@ -84,7 +92,9 @@ type checker struct {
 	finalChain
 	// accountEvents[h] holds the streamed events of block h that no rollback revoked.
 	accountEvents []map[ledger.Address]*api.AccountEvents
-	debts         map[protocol.PayoutID]debt
+	*streamModel
+	balanceChanges map[holding][]balanceChange
+	debts          map[protocol.PayoutID]debt
 	// mustPay holds the heights at which the conditions for a payment were observed.
 	mustPay    map[uint64]bool
 	departures map[ledger.Address]departure
@@ -119,6 +129,7 @@ func runChecks(source *record, checks []check) (results []*result) {
 	c.activationHeights = c.findActivationHeights()
 	c.accountEvents = c.collectAccountEvents()
 	c.debts = c.collectDebts()
+	c.streamModel, c.balanceChanges = buildStreamModel(c.blocks, c.accountEvents), c.collectBalanceChanges()
 	c.mustPay = c.findPayingHeights(c.hasThresholdOfPeers)
 	c.departures = c.collectDepartures()
 	for _, check := range checks {

@@ -96,7 +96,7 @@ func editFills(edit func(*api.Fill)) func(*record) {
 }
 
 func TestRecordOfCorrectNetworkPasses(t *testing.T) {
-	for _, path := range []string{version1Fixture, version2Fixture, upgradeFixture, evmFixture} {
+	for _, path := range []string{version1Fixture, version2Fixture, upgradeFixture, evmFixture, version6Fixture} {
 		loaded := loadFixture(t, path)
 		if err := writeResults(t.Output(), runChecks(loaded, allChecks)); err != nil {
 			t.Error(path, err)
@@ -180,6 +180,7 @@ func TestEachCheckFailsOnACorruptedRecord(t *testing.T) {
 		version2Fixture: listVersion2Corruptions(),
 		upgradeFixture:  listUpgradeCorruptions(),
 		evmFixture:      listEVMCorruptions(),
+		version6Fixture: slices.Concat(listConditionCorruptions(), listMatchingCorruptions(), listReadCorruptions(), listSubscriptionCorruptions()),
 	} {
 		for _, test := range corruptions {
 			isTested[test.check] = true

@@ -67,13 +67,13 @@ func listEVMCorruptions() []corruption {
 		{"token-logs", "custody holds", func(f *record) { f.EVM.CustodyBalances["USD"].SetInt64(1) }},
 		{"token-logs", "not the EVM chain's block", func(f *record) { f.blocks[20].Origin[0]++ }},
 		{"equal-responses", "differs", func(f *record) {
-			for _, isStale := range []bool{false, true} {
-				body := require.Value(json.Marshal(api.Queue{History: api.Coverage{Complete: true}, Settlement: api.Settlement{PriceStale: isStale}}))
+			for _, state := range []api.SettlementState{api.SettlementPaying, api.SettlementStalled} {
+				body := require.Value(json.Marshal(api.Queue{History: api.Coverage{Complete: true}, Settlement: api.Settlement{State: state}}))
 				f.responses = append(f.responses, &response{Path: queuePath, StatusCode: http.StatusOK, Body: body})
 			}
 		}},
-		{"open-orders", "orders, expected", editResponses("/orders", func(_ *response, page *api.Page[api.Order]) { page.Items = nil })},
-		{"open-orders", "was streamed as", dropMessages(api.MessageUpdate, api.TopicAccountPrefix, 2)},
+		{"reads", "wrong open_orders", editResponses("/orders", func(_ *response, page *api.Page[api.Order]) { page.Items = nil })},
+		{"reads", "wrong open_orders", dropMessages(api.MessageUpdate, api.TopicAccountPrefix, 2)},
 		{"statements", "expected a balance", editStatements(",deposit,USD,", ",deposit,USD,1")},
 		{"statements", "has a surplus", func(f *record) {
 			for _, trial := range f.statementTrials {

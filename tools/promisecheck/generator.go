@@ -22,6 +22,8 @@ const (
 	// Limit prices are within priceSpreadPercent of the genesis price, and cross it by at most crossingPercent.
 	priceSpreadPercent = 20
 	crossingPercent    = 4
+	// One operation in explicitConditionsRatio has conditions from generateConditions.
+	explicitConditionsRatio = 8
 )
 
 // generator produces the requests of one lane of one trader. Some are invalid on purpose.
@@ -75,7 +77,31 @@ func (g *generator) generateOperations() *request {
 			}
 		}
 	}
-	return &request{Operations: protocol.WrapOperations(operations...)}
+	sent := &request{Operations: protocol.WrapOperations(operations...)}
+	for index, operation := range operations {
+		if g.random.IntN(explicitConditionsRatio) == 0 {
+			sent.Operations[index].Data = g.generateConditions().EncodeOperation(operation)
+		}
+	}
+	return sent
+}
+
+// generateConditions returns conditions that often fail. The client keeps them instead of adding its own.
+func (g *generator) generateConditions() protocol.Conditions {
+	const durationMs = 10 * ledger.SecondMs
+	conditions, nowMs := protocol.Conditions{ExchangeID: protocol.ComputeExchangeID(g.genesis.Custody.Address)}, uint64(time.Now().UnixMilli())
+	switch g.random.IntN(8) {
+	case 0:
+		conditions.ExchangeID[g.random.IntN(len(conditions.ExchangeID))]++
+	case 1:
+		conditions.PlacementDeadline = protocol.NewDeadline(nowMs+protocol.PlacementClockAheadMsMax+g.random.Uint64N(durationMs), durationMs)
+	case 2, 3, 4: // The deadline is close to the time of the next block, on either side.
+		intervalMs := g.genesis.Profile().IntervalMs()
+		conditions.PlacementDeadline = protocol.NewDeadline(nowMs-durationMs-2*intervalMs+g.random.Uint64N(4*intervalMs), durationMs)
+	default:
+		conditions.NeedsSwitch = true
+	}
+	return conditions
 }
 
 // generateBurst returns one trader's share of burstWithdrawalCount, but at most a block of withdrawals.

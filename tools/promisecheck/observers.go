@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -48,6 +47,8 @@ func (r *recorder) startObservers(ctx context.Context) *sync.WaitGroup {
 	for index, nodeURL := range r.nodeURLs {
 		observers.Go(func() { r.pollNode(ctx, index, nodeURL) })
 		observers.Go(func() { r.runProofTrials(ctx, index) })
+		observers.Go(func() { r.runReadTrials(ctx, index) })
+		observers.Go(func() { r.runSubscriptionTrials(ctx, index) })
 	}
 	topics := []string{api.TopicBlocks}
 	for market := range r.genesis.Markets {
@@ -73,6 +74,9 @@ func (r *recorder) followTopics(ctx context.Context, nodes *client.Client, topic
 		}
 		if err != nil {
 			message = &api.StreamMessage{Type: api.MessageError, Topic: topics[0], Error: &api.Error{Detail: err.Error()}}
+		}
+		if message.Block != nil {
+			r.streamCursors.LoadOrStore(message.Height, message.Cursor)
 		}
 		r.writeEntry(entry{Message: message})
 	}
@@ -109,12 +113,12 @@ func (r *recorder) selectPaths(height uint64) []string {
 		fmt.Sprint(blockPathPrefix, height-random.Uint64N(1+height-r.genesis.Start.Height)),
 	}
 	market := r.genesis.FormatMarket(protocol.MarketID(random.IntN(len(r.genesis.Markets))))
-	marketPath := "/v1/markets/" + strings.ReplaceAll(market, "/", "-")
+	marketPath := formatMarketPath(market)
 	paths = append(paths, marketPath+"/book",
 		selectOne(random, marketPath+"/trades?limit=20", marketPath+"/candles?interval=1m", "/v1/tickers", queuePath))
 	list := selectOne(random, "orders?status=closed", "fills", "deposits", "payouts", "transfers", "rejections")
 	for _, resource := range []string{"balances", "balances", "orders", list} {
-		paths = append(paths, fmt.Sprintf("/v1/accounts/%s/%s", r.genesis.ChainID.FormatAddress(r.selectAccount(random)), resource))
+		paths = append(paths, fmt.Sprintf("/v1/accounts/%s/%s", r.selectAccountName(random), resource))
 	}
 	if id, found := r.finalTransactions.Load(random.Uint64N(height)); found {
 		paths = append(paths, fmt.Sprint(lookupPathPrefix, id))
@@ -129,13 +133,18 @@ func (r *recorder) selectAccount(random *rand.Rand) ledger.Address {
 
 // recordResponse reports whether the node answered.
 func (r *recorder) recordResponse(ctx context.Context, nodeIndex int, nodeURL, path string) bool {
+	result := r.fetchResponse(ctx, nodeIndex, nodeURL, path)
+	r.writeEntry(entry{Response: result})
+	return result.StatusCode != 0
+}
+
+func (r *recorder) fetchResponse(ctx context.Context, nodeIndex int, nodeURL, path string) *response {
 	result := &response{NodeIndex: nodeIndex, Path: path, LedgerHeight: r.ledgerHeight.Load()}
 	var err error
 	result.StatusCode, result.Body, err = getJSON(ctx, nodeURL+path)
 	result.ReceivedMs = r.getElapsedMs()
 	result.IsRefused = errors.Is(err, syscall.ECONNREFUSED)
-	r.writeEntry(entry{Response: result})
-	return err == nil
+	return result
 }
 
 func getJSON(ctx context.Context, url string) (statusCode int, body json.RawMessage, err error) {

@@ -19,16 +19,18 @@ const recordFormatVersion = 1
 
 // entry is one line of a record file, which is gzip-compressed JSON Lines. Exactly one field is set.
 type entry struct {
-	Request     *request           `json:"request,omitempty"`
-	Response    *response          `json:"response,omitempty"`
-	Message     *api.StreamMessage `json:"message,omitempty"`
-	Publication *publication       `json:"publication,omitempty"`
-	Replica     *response          `json:"replica,omitempty"`
-	Proof       *proofTrial        `json:"proof,omitempty"`
-	Snapshot    *snapshotTrial     `json:"snapshot,omitempty"`
-	Stage       *stageReport       `json:"stage,omitempty"`
-	Statement   *statementTrial    `json:"statement,omitempty"`
-	Trailer     *trailer           `json:"trailer,omitempty"`
+	Request      *request           `json:"request,omitempty"`
+	Response     *response          `json:"response,omitempty"`
+	Message      *api.StreamMessage `json:"message,omitempty"`
+	Publication  *publication       `json:"publication,omitempty"`
+	Replica      *response          `json:"replica,omitempty"`
+	Proof        *proofTrial        `json:"proof,omitempty"`
+	Snapshot     *snapshotTrial     `json:"snapshot,omitempty"`
+	Stage        *stageReport       `json:"stage,omitempty"`
+	Statement    *statementTrial    `json:"statement,omitempty"`
+	Subscription *subscriptionTrial `json:"subscription,omitempty"`
+	Pages        []*response        `json:"pages,omitempty"`
+	Trailer      *trailer           `json:"trailer,omitempty"`
 }
 
 // request is one transaction of a trader and the result that the Go client returned.
@@ -56,7 +58,7 @@ type request struct {
 	HasTopUp bool `json:"has_top_up,omitempty"`
 }
 
-// response is the result of one GET from one node. The responses of a node do not overlap in time.
+// response is the result of one GET from one node. In record.responses, those of a node do not overlap in time.
 type response struct {
 	NodeIndex int    `json:"node_index"`
 	Path      string `json:"path"`
@@ -104,11 +106,14 @@ type record struct {
 	messages     []*api.StreamMessage
 	publications []*publication
 	// In replicaResponses, NodeIndex is the index of a ledger replica.
-	replicaResponses []*response
-	proofTrials      []*proofTrial
-	snapshotTrials   []*snapshotTrial
-	stageReports     []*stageReport
-	statementTrials  []*statementTrial
+	replicaResponses   []*response
+	proofTrials        []*proofTrial
+	snapshotTrials     []*snapshotTrial
+	stageReports       []*stageReport
+	statementTrials    []*statementTrial
+	subscriptionTrials []*subscriptionTrial
+	// Each of readTrials is a single response, or consecutive pages of one list.
+	readTrials [][]*response
 	// rebootCount is how often a majority of the replicas lost their watermarks, which no response shows.
 	rebootCount int
 }
@@ -177,6 +182,10 @@ func decodeRecord(lines io.Reader) (*record, error) {
 			decoded.stageReports = append(decoded.stageReports, line.Stage)
 		case line.Statement != nil:
 			decoded.statementTrials = append(decoded.statementTrials, line.Statement)
+		case line.Subscription != nil:
+			decoded.subscriptionTrials = append(decoded.subscriptionTrials, line.Subscription)
+		case len(line.Pages) > 0:
+			decoded.readTrials = append(decoded.readTrials, line.Pages)
 		case line.Trailer != nil:
 			decoded.trailer = *line.Trailer
 			return decoded, decoded.decodeTrailer()

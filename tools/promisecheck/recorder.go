@@ -56,8 +56,14 @@ type recorder struct {
 	isDraining atomic.Bool
 	// clients[i] prefers gateway i and fails over to the others. The last one has no trader streams.
 	clients []*client.Client
+	// nodeClients[i] uses only node i.
+	nodeClients []*client.Client
 	// finalTransactions maps a height to the id of one trader's transaction in that final block.
 	finalTransactions sync.Map
+	// finalPayouts maps a height to the id of one payout that this final block queued.
+	finalPayouts sync.Map
+	// streamCursors maps a height to the first cursor that the topic blocks had for it.
+	streamCursors sync.Map
 	// mempoolReports passes a report to probeMempool if that is idle.
 	mempoolReports chan stageReport
 	// timerDelaysMs belongs to measureTimerDelays until the observers have stopped.
@@ -100,6 +106,13 @@ func (r *recorder) connect(ctx context.Context) (err error) {
 			return err
 		}
 		r.clients = append(r.clients, nodes.WithHTTPClient(r.newTraderHTTPClient(index == len(r.gatewayURLs))).WithEVMEndpoint(r.evm))
+	}
+	for _, nodeURL := range r.nodeURLs {
+		node, err := client.New(nodeURL)
+		if err != nil {
+			return err
+		}
+		r.nodeClients = append(r.nodeClients, node)
 	}
 	for _, ledgerURL := range r.ledgerURLs {
 		replica, err := ledgerhttp.NewClient(ledgerURL)

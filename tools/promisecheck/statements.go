@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -23,23 +24,26 @@ type statementTrial struct {
 	CSV     string         `json:"csv"`
 }
 
-// runStatementTrials asks for periods that are at least 10 s old, whose blocks are therefore final unless the ledger has stopped.
 func (r *recorder) runStatementTrials(ctx context.Context) {
 	random := rand.New(rand.NewPCG(r.seed, 0))
 	for wait.Sleep(ctx, statementInterval) && !r.isDraining.Load() {
-		elapsed := time.Since(r.startTime)
-		end := time.Now().Add(-10*time.Second - rand.N(elapsed/2)).Truncate(time.Millisecond)
-		start, account := end.Add(-time.Second-rand.N(elapsed)).Truncate(time.Millisecond), r.selectAccount(random)
-		if content, err := selectOne(random, r.clients...).ExportStatement(ctx, account, start, end, nil); err == nil {
-			r.writeEntry(entry{Statement: &statementTrial{account, uint64(start.UnixMilli()), uint64(end.UnixMilli()), string(content)}})
-		}
+		r.recordStatement(ctx, random, selectOne(random, r.clients...))
+	}
+}
+
+// recordStatement asks for a period that is at least 10 s old, whose blocks are therefore final unless the ledger has stopped.
+func (r *recorder) recordStatement(ctx context.Context, random *rand.Rand, nodes *client.Client) {
+	elapsed := time.Since(r.startTime)
+	end := time.Now().Add(-10*time.Second - rand.N(elapsed/2)).Truncate(time.Millisecond)
+	start, account := end.Add(-time.Second-rand.N(elapsed)).Truncate(time.Millisecond), r.selectAccount(random)
+	if content, err := nodes.ExportStatement(ctx, account, start, end, nil); err == nil {
+		r.writeEntry(entry{Statement: &statementTrial{account, uint64(start.UnixMilli()), uint64(end.UnixMilli()), string(content)}})
 	}
 }
 
 // checkStatements requires the record's balances at both ends of the period, and in each block rows that sum to the record's changes.
 func (c *checker) checkStatements(r *result) {
 	const heightColumn, typeColumn, assetColumn, amountColumn, balanceColumn = 1, 2, 3, 4, 5
-	changes := c.collectBalanceChanges()
 	countBlocksBefore := func(timeMs uint64) uint64 {
 		return uint64(sort.Search(len(c.blocks), func(height int) bool { return c.blocks[height].TimestampMs >= timeMs }))
 	}
@@ -53,7 +57,7 @@ func (c *checker) checkStatements(r *result) {
 		r.evidence["statements"]++
 		r.evidence["rows"] += len(rows)
 		for _, asset := range c.Genesis.Assets {
-			expectedChanges, surpluses := changes[holding{trial.Account, asset.Symbol}], map[uint64]int64{}
+			expectedChanges, surpluses := c.balanceChanges[holding{trial.Account, asset.Symbol}], map[uint64]int64{}
 			balance := sumChanges(expectedChanges, firstHeight-1)
 			for _, row := range rows[1:] {
 				if height, _ := strconv.ParseUint(row[heightColumn], 10, 64); row[assetColumn] == asset.Symbol {
