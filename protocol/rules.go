@@ -152,7 +152,7 @@ type Rules struct {
 	ReplacesScheduledListings bool
 	// ListingKeepsOpenSizes: a listing changes no size of a market that is open at its activation.
 	ListingKeepsOpenSizes bool
-	// SuspendsOnlyRepeatedlyLateSigners: a suspension by posts takes only signers whose post the shortfall's previous block also lacked.
+	// SuspendsOnlyRepeatedlyLateSigners: a suspension by posts takes only signers whose post an earlier block of the shortfall also lacked.
 	SuspendsOnlyRepeatedlyLateSigners bool
 }
 

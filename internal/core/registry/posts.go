@@ -62,7 +62,7 @@ func (r *Registry) RecordSettlement(executed, outstanding []*payout.Batch) {
 		newest := &executed[len(executed)-1].Transaction
 		r.dropPostsThrough(newest.Sequence)
 		if r.height-newest.Anchor.Height < r.profile.CountBlocks(lateBatchMs) { // Never in the standard profile.
-			r.shortfallBlocks = 0
+			r.shortfallBlocks, r.unpostedOwners = 0, nil
 		}
 	}
 	// Other senders' transfers do not reduce the room: custody has priority, and anyone can send them.

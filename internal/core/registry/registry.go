@@ -65,7 +65,7 @@ type Registry struct {
 	// shortfallBlocks counts the consecutive blocks that missed a batch whose posts were below the threshold.
 	// A block without room for the oldest batch leaves it unchanged, and a punctual batch resets it.
 	shortfallBlocks uint64
-	// unpostedOwners lists the signers without a post in the last of those blocks. The slice is immutable.
+	// unpostedOwners lists the signers without a post in any of those blocks. The slice is immutable.
 	unpostedOwners []ledger.Address
 	// minPayoutRunLength is payout.SealRequest.MinPayoutRunLength, up to payout.PayoutRunLengthMax.
 	minPayoutRunLength uint64

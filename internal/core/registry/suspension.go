@@ -130,9 +130,10 @@ func (r *Registry) hasUnpostedOwners() bool {
 	return r.Rules().SuspendsOnlyRepeatedlyLateSigners && r.shortfallBlocks > 0
 }
 
+// listUnpostedOwners returns the signers without a post in this block or in an earlier one of the shortfall.
 func (r *Registry) listUnpostedOwners() (owners []ledger.Address) {
 	for _, operator := range r.operators {
-		if r.active.GetKeyWeight(operator.Owner) > 0 && !operator.hasPostedBy(r.height) {
+		if r.active.GetKeyWeight(operator.Owner) > 0 && (!operator.hasPostedBy(r.height) || slices.Contains(r.unpostedOwners, operator.Owner)) {
 			owners = append(owners, operator.Owner)
 		}
 	}

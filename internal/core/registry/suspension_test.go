@@ -297,3 +297,17 @@ func TestShortfallAcrossBatchesSuspendsOnlySignersThatMissedBoth(t *testing.T) {
 		n.expectSignerCount(expectedSignerCount)
 	}
 }
+
+func TestShortfallSuspendsSignersThatMissEveryOtherBatch(t *testing.T) {
+	n := newNetwork(t, 10)
+	n.postSignatures(n.nodes[3:], n.sealUnpaidBatch(1))
+	for index, posters := range [][]*testNode{n.nodes[:7], n.nodes[3:]} {
+		batch := n.sealUnpaidBatch(1)
+		n.expectSignerCount(10)
+		n.RecordSettlement(n.unpaid[index:index+1], n.unpaid[index+1:])
+		n.postSignatures(posters, batch)
+	}
+	n.restoreSnapshot()
+	n.expectSignerCount(9)
+	require.Equal(t, true, slices.ContainsFunc(listOwners(n.nodes[:3]), n.IsSuspended))
+}

@@ -33,6 +33,8 @@ type custodyAccount struct {
 	Sets []*signerSet
 	// Outstanding is in order of sequence.
 	Outstanding []outstandingBatch
+	// UnpostedOwners lists the signers without a post in a block that missed a batch, since the last block that executed all batches.
+	UnpostedOwners []ledger.Address
 }
 
 func newCustodyAccount(genesis *protocol.Genesis) custodyAccount {

@@ -53,18 +53,33 @@ func (b *outstandingBatch) sumPostedWeight(authority *ledger.Authority, substitu
 	return authority.SumWeight(seats)
 }
 
-// checkSuspensions checks that the block suspends no healthy signer that had posted its signature of the batch that the parent block missed.
+// recordUnpostedSigners adds the parent block to Custody.UnpostedOwners.
+func (a *Auditor) recordUnpostedSigners(parent *registry.Registry) {
+	switch {
+	case a.findBlock(a.getHead().Height-1).NextBatch.SealedHeight == 0:
+		a.Custody.UnpostedOwners = nil
+	case parent.CountMissedBlocks() > 0:
+		for _, member := range parent.Elected().Members {
+			if !parent.HasPosted(member.Owner) && !slices.Contains(a.Custody.UnpostedOwners, member.Owner) {
+				a.Custody.UnpostedOwners = append(a.Custody.UnpostedOwners, member.Owner)
+			}
+		}
+	}
+}
+
+// checkSuspensions checks that each healthy signer that the block suspends is in Custody.UnpostedOwners.
 func (a *Auditor) checkSuspensions(parent *registry.Registry) {
+	a.recordUnpostedSigners(parent)
 	current := a.getRegistry()
 	if !current.Rules().SuspendsOnlyRepeatedlyLateSigners {
 		return
 	}
 	for _, owner := range current.Sealing().Suspended {
-		if slices.Contains(parent.Sealing().Suspended, owner) || !parent.HasPosted(owner) {
+		if slices.Contains(parent.Sealing().Suspended, owner) || slices.Contains(a.Custody.UnpostedOwners, owner) {
 			continue
 		}
 		if operator, _ := current.FindOperator(owner); current.GetKeyHealth(operator.GetSeatRecord(current.Sealing())) == registry.Healthy {
-			a.addViolation(GuaranteeControl, "signer %s was suspended, although it is healthy and its signature was late for only one block", owner)
+			a.addViolation(GuaranteeControl, "signer %s was suspended, although it is healthy and its signature was late for at most one block", owner)
 		}
 	}
 }
