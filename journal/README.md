@@ -157,3 +157,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-replicas.md](review-replicas.md): an independent test of the fixes of replicas, resuming, handovers and saved heads
 - [review-evm-relay.md](review-evm-relay.md): an independent test of the fixes for EVM chains
 - [review-custody-succession.md](review-custody-succession.md): an independent test of the custody succession, and of the fixes that two reviews made
+- [review-connector.md](review-connector.md): an independent test of the fixes of the CCXT connector
