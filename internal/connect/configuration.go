@@ -100,12 +100,19 @@ const secret = readFileSync(%s, "utf8").trim();
 
 // A market order has a quantity, and no price or cost.
 const selectPrice = (type, price) => (type?.toLowerCase() === "market" ? undefined : price);
+// CCXT drops the trigger price of a post-only order.
+function checkTrigger(request, params) {
+  if (!request.stopPrice && ["triggerPrice", "stopPrice", "stopLossPrice", "takeProfitPrice"].some((name) => params?.[name])) {
+    throw new ccxt.InvalidOrder("A " + request.type + " order cannot have this trigger price.");
+  }
+  return request;
+}
 class Exchange extends ccxt.pro.binance {
   createOrderRequest(symbol, type, side, amount, price, params) {
-    return super.createOrderRequest(symbol, type, side, amount, selectPrice(type, price), params);
+    return checkTrigger(super.createOrderRequest(symbol, type, side, amount, selectPrice(type, price), params), params);
   }
   editSpotOrderRequest(id, symbol, type, side, amount, price, params) {
-    return super.editSpotOrderRequest(id, symbol, type, side, amount, selectPrice(type, price), params);
+    return checkTrigger(super.editSpotOrderRequest(id, symbol, type, side, amount, selectPrice(type, price), params), params);
   }
 }
 
@@ -122,14 +129,21 @@ settings = json.loads(%s)
 secret = pathlib.Path(%s).read_text("utf-8-sig").strip()
 
 
+def check_trigger(request, params):
+    """CCXT drops the trigger price of a post-only order."""
+    if "stopPrice" not in request and any(map(params.get, ["triggerPrice", "stopPrice", "stopLossPrice", "takeProfitPrice"])):
+        raise ccxt.InvalidOrder("A " + request["type"] + " order cannot have this trigger price.")
+    return request
+
+
 class Exchange(ccxt.binance):
     """A market order has a quantity, and no price or cost."""
 
     def create_order_request(self, symbol, type, side, amount, price=None, params={}):
-        return super().create_order_request(symbol, type, side, amount, None if type.lower() == "market" else price, params)
+        return check_trigger(super().create_order_request(symbol, type, side, amount, None if type.lower() == "market" else price, params), params)
 
     def edit_spot_order_request(self, id, symbol, type, side, amount, price=None, params={}):
-        return super().edit_spot_order_request(id, symbol, type, side, amount, None if type.lower() == "market" else price, params)
+        return check_trigger(super().edit_spot_order_request(id, symbol, type, side, amount, None if type.lower() == "market" else price, params), params)
 
 
 exchange = Exchange({**settings, "secret": secret})

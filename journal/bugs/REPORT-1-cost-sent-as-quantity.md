@@ -15,3 +15,5 @@
 **Rejected:** Keeping the option and refusing a cost in the subclass, which leaves the loss to every user of the bare settings.
 
 **What remains:** CCXT's `createOrder` itself drops `triggerPrice` if `postOnly` is set too, as it does for Binance.
+
+**Also:** CCXT dropped the trigger price of a post-only order, which then rested at once. The printed modules now throw, which `offered_methods.js` checks for JavaScript.

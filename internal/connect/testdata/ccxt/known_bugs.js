@@ -5,6 +5,8 @@ import assert from "node:assert/strict";
 const { exchange } = await import(process.env.CONFIGURATION_MODULE);
 const SYMBOL = "KAL/COIN";
 
+// Without the module's override, the class is that of the field ccxt alone.
+delete Object.getPrototypeOf(exchange).createOrderRequest;
 const stop = await exchange.createOrder(SYMBOL, "limit", "sell", 1, 5, { postOnly: true, triggerPrice: 3 }).catch(() => undefined);
 
 // The three fills share a block, and so a millisecond.

@@ -54,6 +54,7 @@ const [asks] = await Promise.all([
     assertResult({ ...ask, clientOrderId: name }, name, SYMBOL, "limit", "sell", 1, 5, { clientOrderId: name }),
     ...[{ postOnly: true }, { timeInForce: "PO" }].map((unified) => assertResult({ postOnly: true }, name, SYMBOL, "limit", "sell", 1, 5, unified)),
     ...["triggerPrice", "stopLossPrice"].map((field) => assertResult(stop, name, SYMBOL, "limit", "sell", 1, 3.4, { [field]: 3.5 })),
+    assert.rejects(exchange[name](SYMBOL, "limit", "sell", 1, 5, { postOnly: true, triggerPrice: 3.5 }), ccxt.InvalidOrder),
     assertResult({ status: "expired" }, name, SYMBOL, "limit", "sell", 1, 5, { timeInForce: "IOC" }),
     assertResult(sale, name, SYMBOL, "market", "sell", 1, 4),
     ...[{ cost: 30 }, { quoteOrderQty: 30 }].map((cost) => assert.rejects(exchange[name](SYMBOL, "market", "buy", 30, undefined, cost), ccxt.BadRequest)),
@@ -67,6 +68,7 @@ await Promise.all([
   assertResult({ price: 6, postOnly: true }, "editOrderWs", asks[1].id, SYMBOL, "limit", "sell", 1, 6, { postOnly: true, clientOrderId: "b" }),
   assertResult(sale, "editOrder", asks[2].id, SYMBOL, "market", "sell", 1, 4),
   assert.rejects(exchange.editOrder(asks[3].id, SYMBOL, "market", "sell", 30, undefined, { cost: 30 }), ccxt.BadRequest),
+  assert.rejects(exchange.editOrder(asks[3].id, SYMBOL, "limit", "sell", 1, 6, { postOnly: true, stopPrice: 3.5 }), ccxt.InvalidOrder),
   assertResult({ id: asks[4].id, status: "canceled" }, "cancelOrder", asks[4].id, SYMBOL),
   assertResult({ status: "canceled" }, "cancelOrderWs", undefined, SYMBOL, { clientOrderId: "createOrderWs" }),
 ]);
