@@ -37,6 +37,6 @@ It keeps the check of `--witness`, and adds the priority and an attempt to retur
 ## Not tried
 
 - A lost page cache (OPS-303), TypeScript (REPLICA-31), memos below `--disk-reserve`, and a mirror's choice of keys were only read.
-- By reading, `genesis assemble` can take the role from an exchange that refuses transfers but has not finished its closing payouts.
+- By reading, `genesis assemble` can take the role from an exchange that refuses transfers but has not finished its closing payouts. That was later shown and fixed as [LEDGER-304](bugs/LEDGER-304-assemble-displaces-closing-exchange.md).
 - By reading, a spare address that was handed over under 699c950e but never started takes the role when the ledger is upgraded, unless `--witness` names the running exchange.
 - The run with mixed replicas did not measure whether the nodes used shards.

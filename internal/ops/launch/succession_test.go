@@ -16,13 +16,22 @@ import (
 
 // newSpareFixture returns a fixture whose custodyKey is the spare priority key. Bob's account is custody, and has sent sentCount transactions.
 func newSpareFixture(t *testing.T, sentCount int) *launchFixture {
+	return newSpareFixtureWithCustody(t, sentCount, 100, false)
+}
+
+// newSpareFixtureWithCustody starts Bob's account with balance, of which each sent transaction pays 3.
+func newSpareFixtureWithCustody(t *testing.T, sentCount int, balance uint64, refusesTransfers bool) *launchFixture {
 	keys := []*ledger.PrivateKey{ledgertest.NewKey(1), ledgertest.NewKey(2)}
+	authority := ledgertest.NewAuthority(2, keys...)
+	if refusesTransfers {
+		authority.RefusesTransfers, authority.Keys[0].Owner, authority.Keys[1].Owner = true, alice, carol
+	}
 	server := ledgertest.Start(t, &ledgersim.Genesis{
 		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),
 		Coins: []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
 		Accounts: []ledgersim.GenesisAccount{
 			{Address: alice, Balances: []uint64{0, 100}},
-			{Address: bob, Balances: []uint64{100}, IsPriority: true, Authority: ledgertest.NewAuthority(2, keys...)},
+			{Address: bob, Balances: []uint64{balance}, IsPriority: true, Authority: authority},
 			{Address: custodyKey.Address(), IsPriority: true},
 		},
 	}, service.InitOptions{ProducerKey: replaytest.ProducerKey()})
@@ -39,6 +48,17 @@ func TestAssembleDoesNotTakeThePriorityOfARunningExchange(t *testing.T) {
 	_, err := f.assemble()
 	require.ErrorContains(t, err, "would take the ledger's priority")
 	require.Equal(t, bob, require.Value(f.Client.GetDetails(t.Context())).Custody)
+}
+
+func TestAssembleWaitsForTheLastClosingPayout(t *testing.T) {
+	f := newSpareFixtureWithCustody(t, 2, 7, true)
+	_, err := f.assemble()
+	require.ErrorContains(t, err, "is closing and still holds coins")
+	require.Equal(t, bob, require.Value(f.Client.GetDetails(t.Context())).Custody)
+
+	_, err = newSpareFixtureWithCustody(t, 2, 6, false).assemble()
+	require.ErrorContains(t, err, "which has not closed")
+	require.Equal(t, true, require.Value(newSpareFixtureWithCustody(t, 2, 6, true).assemble()).HasCustodyPriority)
 }
 
 func TestExportTakesPriorityOnlyFromTheExportedExchange(t *testing.T) {
