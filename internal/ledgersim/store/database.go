@@ -64,7 +64,7 @@ func openWithOptions(directory string, options *pebble.Options) (*pebble.DB, err
 
 func newOptions(fileSystem vfs.FS, onCorruption func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS: fileSystem,
+		FS: verifyingFileSystem{fileSystem},
 		// From this format on, recovery tells a torn tail of the log from corruption of synced data.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize:       memTableBytes,
