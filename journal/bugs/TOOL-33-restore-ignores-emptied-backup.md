@@ -4,5 +4,27 @@
 - **How it showed:** The restore ended at the archive's block 18, with status 0 and no warning, although the backup had been taken at block 50.
 - **Cause:** The backup left its blocks in Pebble's log, whose damaged end counts as an interrupted write. The restore took the empty chain for one that had ended.
 - **Fix:** A backup moves its records into tables, where damage is an error. A directory without any block counts as damaged.
-- **Cost:** A restore that names an emptied directory needs `--last-height`. Damage at the end of the log of a mirror, a replica or an earlier backup still shortens that source silently; nodes that have the blocks then object.
+- **Cost:** A restore that names an emptied directory needs `--last-height`.
 - **Test:** `TestRestoreTakesNoDamagedBackupForAShortOne`.
+
+## The log of a mirror, a replica or an earlier backup
+
+One flipped bit in the middle of a mirror's log cut a restore from block 30 to block 14, with status 0 and no message. The restore now reads what follows the last valid record.
+Each row is one run of separate processes.
+
+| Mirror | Damage | What follows that record | Result |
+|---|---|---|---|
+| Stopped | None | The trailer | Block 30 |
+| Stopped | A flipped bit | Invalid bytes, then the trailer | An error that names block 14 and `--last-height` |
+| Killed | A flipped bit | Invalid bytes, then an intact record | The same error |
+| Killed | None | No trailer | Block 30, and a warning with the heights and the block's time |
+| Stopped | Truncated | No trailer | Block 14, and that warning |
+
+- **What cannot be told apart:** The log only grows, and no other file changes with a write. So a log cut to n bytes is exactly the file that a power loss leaves when n bytes have reached the disk.
+  A damaged last record without a trailer is likewise a write of which only some sectors arrived. A refusal would refuse every killed source, which is the usual one, so these cases stay open.
+- **Failed attempts:** Pebble's chunks carry a synced offset, which should prove that an earlier record was durable. By reading, Pebble 2.1.7 omits full 32 KiB blocks from that count, so it was dropped.
+  The next attempt knew only the chunks with that field, and missed the killed mirror's flipped bit: a new database writes its first log in the older format.
+- **Not tried:** A flush when a mirror stops would leave no block in its log, but could block the stop on a full disk. A deleted newest log is not detected if an older, closed one remains.
+- **Cost:** A damaged log needs `--last-height` even if another source is longer. So does a killed source whose two unsynced records reached the disk out of order, or whose unread bytes imitate the trailer. The check depends on Pebble's log format.
+- **Tests:** `TestInspectLogTailTellsDamageFromAnInterruptedWrite`, `TestStaleRecordsOfAReusedLogAreNoDamage`, `TestRestoreFailsForADamagedRecordOfAMirrorsLog` and `TestRestoreNamesTheLastBlockOfAnUnclosedLog`.
+  `TestExpectedFailureRestoreFailsForAMirrorsTruncatedLog` shows what remains.

@@ -92,11 +92,15 @@ func IsInitialized(directory string) bool {
 }
 
 // Open locks the directory at path, which it creates if necessary, and opens its chain.
-func Open(path string) (*Directory, error) {
+func Open(path string) (*Directory, error) { return OpenWithFileSystem(vfs.Default, path) }
+
+// OpenWithFileSystem is Open with the databases on fileSystem.
+func OpenWithFileSystem(fileSystem vfs.FS, path string) (*Directory, error) {
 	directory, err := Lock(path)
 	if err != nil {
 		return nil, err
 	}
+	directory.FileSystem = fileSystem
 	if err := directory.OpenChain(nil); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}

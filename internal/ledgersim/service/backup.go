@@ -12,8 +12,11 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/keyfile"
@@ -68,23 +71,26 @@ func Backup(ctx context.Context, directory, target string, client *ledgerhttp.Cl
 		return head, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(partial)) }()
-	copied, err := datadir.Open(partial)
+	head, err = diskspace.RunUntilFull(vfs.Default, func(fileSystem vfs.FS) (copiedHead ledger.BlockRef, _ error) {
+		copied, err := datadir.OpenWithFileSystem(fileSystem, partial)
+		if err != nil {
+			return copiedHead, err
+		}
+		var headKey ledger.PublicKey
+		err = client.DownloadChain(ctx, manifest.Genesis.ChainID, producerKey, copied.Chain.Import)
+		if err == nil {
+			err = cmp.Or(copied.Chain.Flush(), copyRegularFiles(directory, partial))
+		}
+		if err == nil {
+			copiedHead, headKey, err = verifyBackup(ctx, copied, manifest.Genesis)
+		}
+		if err := errors.Join(err, copied.Close()); err != nil {
+			return copiedHead, err
+		}
+		return copiedHead, completeKeys(partial, producerKey, headKey)
+	})
 	if err != nil {
-		return head, err
-	}
-	var headKey ledger.PublicKey
-	err = client.DownloadChain(ctx, manifest.Genesis.ChainID, producerKey, copied.Chain.Import)
-	if err == nil {
-		err = cmp.Or(copied.Chain.Flush(), copyRegularFiles(directory, partial))
-	}
-	if err == nil {
-		head, headKey, err = verifyBackup(ctx, copied, manifest.Genesis)
-	}
-	if err := errors.Join(err, copied.Close()); err != nil {
-		return head, err
-	}
-	if err := completeKeys(partial, producerKey, headKey); err != nil {
-		return head, err
+		return head, fmt.Errorf("back up to %s: %w", target, err)
 	}
 	if err := os.Rename(partial, target); err != nil {
 		return head, err

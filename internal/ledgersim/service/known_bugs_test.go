@@ -15,7 +15,7 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-func TestExpectedFailureRestoreReportsDamageAtTheEndOfAMirrorsLog(t *testing.T) {
+func TestExpectedFailureRestoreFailsForAMirrorsTruncatedLog(t *testing.T) {
 	c := newCopiedLedger(t)
 	c.ProduceBlocks(6)
 	store, head := c.createArchive(""), c.ProduceBlocks(60)

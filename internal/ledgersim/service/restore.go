@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/pruning"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/keyfile"
@@ -52,7 +54,12 @@ type RestoreOptions struct {
 
 // Restore is rebuildDirectory and Recover, without which a single replica of a ledger without signers could not resume.
 func Restore(ctx context.Context, directory string, options RestoreOptions) (ledger.BlockRef, error) {
-	head, err := rebuildDirectory(ctx, directory, options)
+	head, err := diskspace.RunUntilFull(vfs.Default, func(fileSystem vfs.FS) (ledger.BlockRef, error) {
+		return rebuildDirectory(ctx, fileSystem, directory, options)
+	})
+	if errors.Is(err, syscall.ENOSPC) {
+		return head, errors.Join(fmt.Errorf("restore to %s: %w", directory, err), os.RemoveAll(filepath.Join(directory, restoredChainName)))
+	}
 	if err == nil {
 		_, err = Recover(directory, RecoverOptions{WatermarkDirectory: options.WatermarkDirectory})
 	}
@@ -61,7 +68,7 @@ func Restore(ctx context.Context, directory string, options RestoreOptions) (led
 
 // rebuildDirectory makes directory, which holds only the producer key, a replica with every block of its sources, and returns its head.
 // It verifies and executes each block. The replica is unconfirmed, so the ledger resumes only as after a power loss.
-func rebuildDirectory(ctx context.Context, directory string, options RestoreOptions) (_ ledger.BlockRef, err error) {
+func rebuildDirectory(ctx context.Context, fileSystem vfs.FS, directory string, options RestoreOptions) (_ ledger.BlockRef, err error) {
 	producerKey, err := keyfile.Load(filepath.Join(directory, datadir.ProducerKeyFileName))
 	if err != nil {
 		return ledger.BlockRef{}, fmt.Errorf("the directory needs a copy of the ledger's %s: %w", datadir.ProducerKeyFileName, err)
@@ -80,7 +87,7 @@ func rebuildDirectory(ctx context.Context, directory string, options RestoreOpti
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
-	target, err := datadir.Open(directory)
+	target, err := datadir.OpenWithFileSystem(fileSystem, directory)
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
@@ -103,6 +110,7 @@ func rebuildDirectory(ctx context.Context, directory string, options RestoreOpti
 	if err := target.SaveManifest(describeGenesis(genesis, source.first.Ref(), files), false); err != nil {
 		return ledger.BlockRef{}, err
 	}
+	source.reportUnclosedLogs()
 	return head, os.Remove(target.JoinPath(restoreMarkerName))
 }
 
@@ -113,11 +121,14 @@ func replaceChain(d *datadir.Directory, fill func(*store.Chain) (ledger.BlockRef
 	if d.Chain = nil; err != nil {
 		return ledger.BlockRef{}, err
 	}
-	chain, err := store.OpenChain(vfs.Default, restoredPath, nil)
+	chain, err := store.OpenChain(d.FileSystem, restoredPath, nil)
 	if err != nil {
 		return ledger.BlockRef{}, err
 	}
 	head, err := fill(chain)
+	if err == nil {
+		err = chain.Flush() // Otherwise the next open needs the space, when the restore can no longer be repeated.
+	}
 	if err := errors.Join(err, chain.Close()); err != nil {
 		return ledger.BlockRef{}, errors.Join(err, os.RemoveAll(restoredPath))
 	}

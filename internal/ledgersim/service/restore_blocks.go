@@ -71,15 +71,19 @@ type chainSource struct {
 	*store.Chain
 	name     string
 	isBackup bool
+	logTail  store.LogTail
 }
 
 func (c *chainSource) loadBlock(_ context.Context, height uint64) ([]byte, error) {
 	encoded, err := c.LoadBlock(height)
 	if errors.Is(err, store.ErrNotFound) {
 		headHeight, headErr := c.LoadHeadHeight()
-		if errors.Is(headErr, store.ErrNotFound) { // Every initialized directory has stored a block.
+		switch {
+		case errors.Is(headErr, store.ErrNotFound): // Every initialized directory has stored a block.
 			err = errors.New("its chain has lost every block")
-		} else if headErr != nil || headHeight < height { // The lookup itself has succeeded.
+		case c.logTail == store.LogTailDamaged && headHeight < height:
+			err = fmt.Errorf("its log is damaged after block %d", headHeight)
+		case headErr != nil || headHeight < height: // The lookup itself has succeeded.
 			return nil, errChainEnded
 		}
 	}

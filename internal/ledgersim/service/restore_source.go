@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +39,7 @@ type restoreSource struct {
 type sourceDirectory struct {
 	*datadir.Directory
 	details ledgerapi.Details
+	logTail store.LogTail
 }
 
 func (d *sourceDirectory) hasAttachment() bool { return d.details.HasAttachment }
@@ -107,7 +109,11 @@ func openSourceDirectory(path string, isMirror bool) (*sourceDirectory, error) {
 	if opened.Chain, err = store.OpenReadOnlyChain(vfs.Default, opened.JoinPath(datadir.ChainDirectoryName)); err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
-	return &sourceDirectory{opened, manifest.Genesis}, nil
+	logTail, err := store.InspectLogTail(vfs.Default, opened.JoinPath(datadir.ChainDirectoryName))
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("read the log of %s: %w", path, err), opened.Close())
+	}
+	return &sourceDirectory{opened, manifest.Genesis, logTail}, nil
 }
 
 // readFirstBlock starts s.blocks as the chain with the given identity.
@@ -117,10 +123,10 @@ func (s *restoreSource) readFirstBlock(ctx context.Context, chainID ledger.Chain
 		sources = append(sources, &archiveSource{Store: source, chainID: chainID})
 	}
 	if s.mirror != nil {
-		sources = append(sources, &chainSource{Chain: s.mirror.Chain, name: "mirror " + s.mirror.Path})
+		sources = append(sources, &chainSource{Chain: s.mirror.Chain, name: "mirror " + s.mirror.Path, logTail: s.mirror.logTail})
 	}
 	if s.backup != nil {
-		sources = append(sources, &chainSource{Chain: s.backup.Chain, name: "backup " + s.backup.Path, isBackup: true})
+		sources = append(sources, &chainSource{Chain: s.backup.Chain, name: "backup " + s.backup.Path, isBackup: true, logTail: s.backup.logTail})
 	}
 	s.chainID, s.firstKey, s.blocks = chainID, firstKey, newBlockMerger(chainID, firstKey, sources, s.reportDamage)
 	s.blocks.prefersLaterEpoch = s.options.AbandonsLostBlocks
@@ -135,6 +141,17 @@ func (s *restoreSource) readFirstBlock(ctx context.Context, chainID ledger.Chain
 
 func (s *restoreSource) reportDamage(err error) {
 	s.logger.Warn("a source is damaged, and the restore uses another copy", "error", err)
+}
+
+// reportUnclosedLogs names each directory that may have held blocks above the restored head.
+func (s *restoreSource) reportUnclosedLogs() {
+	for _, directory := range s.listDirectories() {
+		if lastHeight, err := directory.Chain.LoadHeadHeight(); err == nil && directory.logTail == store.LogTailUnclosed {
+			s.logger.Warn("a source's log was not closed: either its process was killed, or the log has lost its end and the source had later blocks",
+				"directory", directory.Path, "last_height", lastHeight,
+				"restored_height", s.blocks.head.Height, "restored_time", time.UnixMilli(int64(s.blocks.head.TimestampMs)).UTC())
+		}
+	}
 }
 
 // listDirectories returns those of the mirror and the backup that the restore has.

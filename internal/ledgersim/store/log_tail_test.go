@@ -1,0 +1,70 @@
+package store
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+)
+
+func TestInspectLogTailTellsDamageFromAnInterruptedWrite(t *testing.T) {
+	for index, valueBytes := range []int{100, 100, 40_000, 40_000} {
+		directory, value := t.TempDir(), make([]byte, valueBytes)
+		require.Value(rand.NewChaCha8([32]byte{}).Read(value))
+		database := require.Value(openDatabase(vfs.Default, directory, nil))
+		if index%2 == 1 { // Only the first log has short headers.
+			require.NoError(t, database.Close())
+			database = require.Value(openDatabase(vfs.Default, directory, nil))
+		}
+		for key := range byte(4) {
+			require.NoError(t, database.Set([]byte{key}, value, pebble.Sync))
+		}
+		path := slices.Max(require.Value(filepath.Glob(filepath.Join(directory, "*.log"))))
+		killed := require.Value(os.ReadFile(path))
+		require.NoError(t, database.Close())
+		closed := require.Value(os.ReadFile(path))
+		flipBit := func(content []byte, offset int) []byte {
+			content = bytes.Clone(content)
+			content[offset] ^= 1
+			return content
+		}
+		inLastRecord := len(killed) - 50
+		for name, test := range map[string]struct {
+			content  []byte
+			expected LogTail
+		}{
+			"closed":                       {closed, LogTailClosed},
+			"killed":                       {killed, LogTailUnclosed},
+			"torn":                         {killed[:inLastRecord], LogTailUnclosed},
+			"torn before zeros":            {slices.Concat(killed[:inLastRecord], make([]byte, 100_000)), LogTailUnclosed},
+			"killed, last record damaged":  {flipBit(killed, inLastRecord), LogTailUnclosed},
+			"killed, third record damaged": {flipBit(killed, len(killed)*5/8), LogTailDamaged},
+			"closed, last record damaged":  {flipBit(closed, inLastRecord), LogTailDamaged},
+		} {
+			require.NoError(t, os.WriteFile(path, test.content, 0o600))
+			if actual, err := InspectLogTail(vfs.Default, directory); actual != test.expected || err != nil {
+				t.Errorf("log %d, %s: the state is %d with error %v, expected %d", index, name, actual, err, test.expected)
+			}
+		}
+	}
+}
+
+func TestStaleRecordsOfAReusedLogAreNoDamage(t *testing.T) {
+	directory := t.TempDir()
+	database := require.Value(openDatabase(vfs.Default, directory, nil))
+	defer func() { require.NoError(t, database.Close()) }()
+	for recordCount := byte(50); recordCount > 0; recordCount -= 10 {
+		for key := range recordCount {
+			require.NoError(t, database.Set([]byte{key}, make([]byte, 1000), pebble.Sync))
+		}
+		require.Equal(t, LogTailUnclosed, require.Value(InspectLogTail(vfs.Default, directory)))
+		require.NoError(t, database.Flush())
+	}
+}
