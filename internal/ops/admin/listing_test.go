@@ -40,3 +40,13 @@ func TestListingVoteRefusesNewSizesForAnOpenMarket(t *testing.T) {
 	_, err := g.buildListingVote(markets, request, Activation{Height: 90_000})
 	require.ErrorContains(t, err, "vote-market")
 }
+
+func TestVoteOnSizesMustNotPrecedeTheOpeningOfItsMarket(t *testing.T) {
+	g := newTestGovernance(0)
+	markets := []api.Market{{Symbol: "KAL/COIN", Status: api.MarketScheduled, OpeningHeight: 500, LotSize: "1", OrderValueMin: "1"}}
+	sizes := MarketChange{Market: "KAL/COIN", TickSize: "0.1"}
+	_, err := g.buildMarketVotes(markets, sizes, Activation{Height: 499})
+	require.ErrorContains(t, err, "opens in block 500")
+	require.Value(g.buildMarketVotes(markets, sizes, Activation{Height: 500}))
+	require.Value(g.buildMarketVotes(markets, MarketChange{Market: "KAL/COIN", IsHalted: new(true)}, Activation{Height: 499}))
+}

@@ -182,6 +182,10 @@ func (g *Governance) buildMarketVotes(markets []api.Market, change MarketChange,
 		if err != nil {
 			return nil, err
 		}
+		if market := &markets[id]; ballot.Subject != api.MarketSubjectHalt && vote.ActivationHeight < market.OpeningHeight {
+			return nil, fmt.Errorf("%s opens in block %d with the sizes of its listing, so a vote on its sizes in block %d would have no effect",
+				market.Symbol, market.OpeningHeight, vote.ActivationHeight)
+		}
 		votes = append(votes, vote)
 	}
 	return votes, nil
