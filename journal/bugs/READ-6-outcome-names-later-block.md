@@ -6,7 +6,7 @@
 
 **Cause:** The index of outcomes and a compact outcome hold the order as its including block left it. The node and both clients labelled that with the head.
 
-**Fix:** An outcome with an open order names the including block. One that also has a payout comes from the history, which has both at the head.
+**Fix:** An outcome with an open order names the including block. One that also has a payout names the head, and has its orders as of that block; see [READ-30](READ-30-outcome-with-payout-and-open-order.md).
 
 **Cost:** A client that saw no update of the including block reports a zero hash.
 

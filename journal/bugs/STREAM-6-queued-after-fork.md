@@ -8,6 +8,6 @@
 
 **Fix:** That update now carries the JSON outcome, from the index.
 
-**Cost:** `queued` still precedes the outcome if the update already holds 2 MiB, or if only the history can describe the outcome.
+**Cost:** `queued` still precedes the outcome if the update already holds 2 MiB.
 
 **Test:** `TestStreamNeverCallsATransactionQueuedThatAForkIncludesAgain`.

@@ -56,6 +56,68 @@ func TestStreamNeverCallsATransactionQueuedThatAForkIncludesAgain(t *testing.T) 
 	})
 }
 
+func TestOutcomeWithAPayoutFollowsItsOpenOrder(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		signed := signSellerOperations(0, newOrder(1, protocol.Sell, 4_000, 2_000), sellerWithdrawal)
+		n.server.gateway.Activate()
+		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 90_000, ""))
+		n.publishSigned(signed)
+		// The index alone must answer, because a history may lag or omit the closed orders.
+		expectOrder := func(status, filled string) {
+			t.Helper()
+			synctest.Wait()
+			line := n.server.findOutcomeLine(signed.ComputeID())
+			require.Equal(t, true, line != nil)
+			outcome, lookup := line.Transactions[0].Outcome, readNext[api.TransactionLookup](n.startRequest("/v1/transactions/"+signed.ComputeID().String(), nil))
+			order := outcome.Operations[0].Order
+			require.Equal(t, []any{lookup.BlockHash, status, filled}, []any{outcome.BlockHash, order.Status, order.Filled})
+			require.Equal(t, lookup.Operations[0].Order, order)
+		}
+		bid := newOrder(1, protocol.Buy, 4_000, 1_000)
+		n.publishBlock(n.NewOperations(buyer, bid))
+		expectOrder("open", "1.000")
+		n.publishBlock(n.NewOperations(buyer, bid))
+		expectOrder("filled", "2.000")
+		n.Fork(1)
+		for range 2 * ledger.FinalityDepth {
+			n.publishBlock()
+			expectOrder("open", "1.000")
+		}
+		n.publishBlock(n.NewOperations(seller, protocol.CancelOrder{ID: 1}))
+		for range 2 * ledger.FinalityDepth {
+			expectOrder("cancelled", "1.000")
+			n.publishBlock()
+		}
+	})
+}
+
+func TestFinalOutcomeThatReplacesAnInclusionEndsItsTag(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		order := newOrder(1, protocol.Sell, 4_000, 1_000)
+		order.Deadline = protocol.NewDeadline(n.publishBlock().Source.TimestampMs, n.IntervalMs*3/2)
+		s, ask := n.openSession(t), signSellerOperations(0, order)
+		s.submit(0, ask)
+		time.Sleep(time.Second)
+		n.publishSigned(ask)
+		s.expectStatements("0:included")
+		// The write of a heartbeat blocks, so one update has both the fork and the finality of the missed deadline.
+		for range cap(s.updates) {
+			s.updates <- s.last.AppendTo(nil)
+		}
+		time.Sleep(10 * time.Second)
+		n.Fork(1)
+		n.publishSigned()
+		n.publishSigned(ask)
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		for range cap(s.updates) {
+			<-s.updates
+		}
+		s.expectStatements("0:json-final")
+	})
+}
+
 func TestSyncingNodeSendsNoOperationThatASuccessorCouldMistakeForItsOwn(t *testing.T) {
 	n := startTestNode(t, withRealLedger(t, nil))
 	n.status.Store(&NodeStatus{State: api.StateSyncing})

@@ -68,9 +68,6 @@ func (s *Server) renderIndexedProgress(id ledger.Hash, outcome *outcomes.Outcome
 		return nil // The index does not follow a batch's deferred payments.
 	}
 	if outcome.IsOrderOutdated() {
-		if outcome.HasPayout() {
-			return nil
-		}
 		outcome.Head, outcome.FinalHeight = outcome.Including, min(outcome.FinalHeight, outcome.Height)
 	}
 	return newIncludedProgress(s.renderOutcome(id, outcome))
@@ -369,8 +366,8 @@ func (s *Server) renderOutcome(id ledger.Hash, outcome *outcomes.Outcome) *api.T
 		effect, paid := outcome.Effects[index], outcome.Operations[index].Payout
 		if effect.Order != nil {
 			order = new(renderer.RenderOrder(*effect.Order))
-			if outcome.HasLastFill(index) {
-				order.LastFill = new(renderer.RenderInclusion(effect.Order.Origin))
+			if effect.LastFill != nil {
+				order.LastFill = new(renderer.RenderInclusion(*effect.LastFill))
 			}
 		}
 		switch {

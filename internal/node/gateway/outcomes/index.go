@@ -40,6 +40,8 @@ type Index struct {
 	// causes holds, for each payout of a retained transaction, the operations that queued it. A limit refund
 	// can have several.
 	causes map[protocol.PayoutID][]cause
+	// withOpenOrders holds the retained transactions that have an open order in the final block or their own.
+	withOpenOrders []*retainedOutcome
 }
 
 type retainedOutcome struct {
@@ -47,6 +49,8 @@ type retainedOutcome struct {
 	id ledger.Hash
 	// causeCount counts its entries in Index.causes.
 	causeCount int
+	// orderChanges holds the events that Effects lacks because a fork may revert them, oldest first.
+	orderChanges []orderChange
 }
 
 type cause struct {
@@ -65,6 +69,7 @@ func (x *Index) Find(id ledger.Hash) (outcome Outcome, found bool) {
 	defer x.mutex.RUnlock()
 	if retained := x.retained[id]; retained != nil {
 		outcome = Outcome{Transaction: retained.Transaction, Including: retained.Including, Effects: slices.Clone(retained.Effects)}
+		outcome.applyOrderChanges(retained.orderChanges)
 	} else {
 		including, transaction := x.findInBlocks(id, 0)
 		// The payments of a transaction that exceeded retainedOperationsMax are not tracked.
@@ -136,7 +141,8 @@ func (x *Index) findInBlocks(id ledger.Hash, heightMin uint64) (*block, *history
 // AddBlock makes a block the head, and returns the transactions whose outcome or finality may have changed, inclusions before finalities.
 // If the index lacks the block's parent, it forgets everything else, and isContinuous is false.
 func (x *Index) AddBlock(update chainfeed.Update) (changedIDs []ledger.Hash, isContinuous bool) {
-	added := newBlock(update.Extract())
+	extraction := update.Extract()
+	added := newBlock(extraction)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	// The index may have started, or failed, later than the feed.
@@ -153,6 +159,7 @@ func (x *Index) AddBlock(update chainfeed.Update) (changedIDs []ledger.Hash, isC
 		x.forgetPayouts(replaced.Queued)
 	}
 	x.blocks = append(slices.Delete(x.blocks, keptCount, len(x.blocks)), added)
+	x.recordOrderChanges(added, extraction.Orders)
 	x.retainTransactions(added)
 	x.setPayments(added, true)
 	finalHeight := update.FinalHeight
@@ -197,6 +204,9 @@ func (x *Index) retainTransactions(b *block) {
 				x.causes[effect.Queued.ID] = append(x.causes[effect.Queued.ID], cause{retained, effectIndex})
 				retained.causeCount++
 			}
+		}
+		if slices.ContainsFunc(retained.Effects, Effect.hasOpenOrder) {
+			x.withOpenOrders = append(x.withOpenOrders, retained)
 		}
 		x.retained[retained.id] = retained
 		x.retainedOperationCount += len(retained.Operations)

@@ -22,14 +22,10 @@ type Outcome struct {
 }
 
 // IsOrderOutdated reports whether a block up to Head may have changed an order of o, which is as the including block left it.
+// The orders of a transaction with a payout are as of Head.
 func (o *Outcome) IsOrderOutdated() bool {
-	return o.Height < o.Head.Height &&
-		slices.ContainsFunc(o.Effects, func(effect Effect) bool { return effect.Order != nil && effect.Order.Status == event.OrderOpen })
-}
-
-// HasPayout reports whether the transaction queued a payout.
-func (o *Outcome) HasPayout() bool {
-	return slices.ContainsFunc(o.Effects, func(effect Effect) bool { return effect.Queued != nil })
+	return o.Height < o.Head.Height && slices.ContainsFunc(o.Effects, Effect.hasOpenOrder) &&
+		!slices.ContainsFunc(o.Effects, func(effect Effect) bool { return effect.Queued != nil })
 }
 
 // HasLastFill reports whether the operation at index left an open order whose newest fill is in the same block.
@@ -46,8 +42,10 @@ func (o *Outcome) HasLastFill(index int) bool {
 
 // Effect is what one operation created.
 type Effect struct {
-	// Order is the order that the operation placed or cancelled, as the including block left it, or nil.
+	// Order is the order that the operation placed or cancelled, or nil. See Outcome.IsOrderOutdated for its block.
 	Order *history.Order
+	// LastFill is the newest fill of an open Order, or nil if that is unknown.
+	LastFill *history.Origin
 	// Queued is the payout that the operation queued, or the refund of an Order that its own block evicted, or nil.
 	Queued *history.Payout
 	// Payment is nil until a block pays Queued.
@@ -160,6 +158,9 @@ func (b *block) buildOutcome(genesis *protocol.Genesis, transaction *history.Tra
 	outcome := Outcome{Transaction: *transaction, Including: b.Block.Checkpoint, Effects: make([]Effect, len(transaction.Operations))}
 	for index := range transaction.Operations {
 		outcome.Effects[index] = b.getEffect(genesis, transaction.Sender, &transaction.Operations[index])
+		if outcome.HasLastFill(index) {
+			outcome.Effects[index].LastFill = new(outcome.Effects[index].Order.Origin)
+		}
 	}
 	return outcome
 }

@@ -96,7 +96,9 @@ func (b *updateBuilder) replaceInclusion(current *transactionWait) bool {
 	encoded, err := b.encodeLine(line)
 	if err == nil {
 		b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementJSON, JSON: encoded})
-		b.statementBytes += len(encoded)
+		if b.statementBytes += len(encoded); line.Transactions[0].Done {
+			b.endWait(current)
+		}
 	}
 	return err == nil
 }
