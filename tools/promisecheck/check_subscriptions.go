@@ -3,14 +3,21 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// valueDelayMsMax exceeds the 5 s after which a node sends the message delayed.
-const valueDelayMsMax = 8000
+const (
+	// valueDelayMsMax exceeds the 5 s after which a node sends the message delayed.
+	valueDelayMsMax = 8000
+	// A node resumes from the last 256 blocks unless they hold over 200,000 events. The margins are for blocks and events that the recorder lacks.
+	resumableBlocksMin, resumableEventsMin = 245, 190_000
+)
+
+var expiredCursorPattern = regexp.MustCompile(`the cursor is at block (\d+) and this node resumes from`)
 
 // String names the message in a violation.
 func (m receivedMessage) String() string {
@@ -27,9 +34,8 @@ func (c *checker) findMessageState(message receivedMessage) *streamedState {
 func (c *checker) checkSubscriptions(r *result) {
 	for _, trial := range c.subscriptionTrials {
 		if trial.Error != "" {
-			// A node that started from a snapshot has no older blocks to resume from.
-			r.evidence["expired_cursors"]++
-			r.require(strings.Contains(trial.Error, "this node resumes from block"), "a subscription on node %d ended: %s", trial.NodeIndex, trial.Error)
+			r.evidence["ended"]++
+			r.require(c.hasExpiredCursor(trial), "a subscription on node %d ended at block %d: %s", trial.NodeIndex, trial.EndHeight, trial.Error)
 		}
 		topics := map[string][]receivedMessage{}
 		for _, message := range trial.Messages {
@@ -46,6 +52,21 @@ func (c *checker) checkSubscriptions(r *result) {
 			}
 		}
 	}
+}
+
+// hasExpiredCursor reports whether trial ended with a cursor from which a node need not resume.
+func (c *checker) hasExpiredCursor(trial *subscriptionTrial) bool {
+	match := expiredCursorPattern.FindStringSubmatch(trial.Error)
+	if match == nil {
+		return false
+	}
+	cursorHeight, eventCount := uint64(parseUnits(match[1])), 0
+	for height := cursorHeight; height <= min(trial.EndHeight, c.lastHeight); height++ {
+		for _, events := range c.accountEvents[height] {
+			eventCount += len(events.Orders) + len(events.Fills) + len(events.Deposits) + len(events.TokenTransfers) + len(events.Payouts) + len(events.Rejections)
+		}
+	}
+	return trial.EndHeight > cursorHeight+resumableBlocksMin || eventCount > resumableEventsMin
 }
 
 // getExpectedUpdate returns what block height changed in an event topic, or nil.
@@ -174,7 +195,7 @@ func (c *checker) describeValue(topic string, state *streamedState) string {
 	return encodeContent([]any{history, orders})
 }
 
-// checkValueDelays requires a snapshot or the message delayed soon after the same connection's topic blocks has shown that an account's value changed.
+// checkValueDelays requires a snapshot or the message delayed soon after the same subscription's topic blocks has shown that an account's value changed.
 // Each block counts for at most one block interval, so that neither a pause of the node nor a burst of old blocks counts as a delay.
 func (c *checker) checkValueDelays(r *result) {
 	for _, trial := range c.subscriptionTrials {

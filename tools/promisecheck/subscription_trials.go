@@ -22,8 +22,9 @@ type subscriptionTrial struct {
 	// Cursor, if set, is where the event topics resume. A fork may have replaced its block.
 	Cursor   string            `json:"cursor,omitempty"`
 	Messages []receivedMessage `json:"messages"`
-	// Error is set if the subscription ended before the recorder cancelled it.
-	Error string `json:"error,omitempty"`
+	// Error is set if the subscription ended before the recorder cancelled it. EndHeight is the newest block at that time.
+	Error     string `json:"error,omitempty"`
+	EndHeight uint64 `json:"end_height,omitempty"`
 }
 
 type receivedMessage struct {
@@ -54,7 +55,7 @@ func (r *recorder) runSubscriptionTrials(ctx context.Context, nodeIndex int) {
 			if err == nil {
 				trial.Messages = append(trial.Messages, receivedMessage{message, r.getElapsedMs()})
 			} else if trialCtx.Err() == nil {
-				trial.Error = err.Error()
+				trial.Error, trial.EndHeight = err.Error(), r.ledgerHeight.Load()
 			}
 		}
 		cancel()

@@ -261,6 +261,9 @@ func listSubscriptionCorruptions() []corruption {
 		{"subscriptions", "wrong trades", replaceInSubscriptions(api.TopicOverviewPrefix, quantity, raised)},
 		{"subscriptions", "wrong candles", replaceInSubscriptions(api.TopicCandlesPrefix, `("volume":")`, raised)},
 		{"subscriptions", "ended", func(f *record) { f.subscriptionTrials[0].Error = "internal error" }},
+		{"subscriptions", "ended at block 200", func(f *record) {
+			f.subscriptionTrials[0].Error, f.subscriptionTrials[0].EndHeight = "the cursor is at block 9 and this node resumes from block 10", 200
+		}},
 		{"value-delays", "outdated for", dropLaterSnapshots},
 	}
 }
