@@ -159,3 +159,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-custody-succession.md](review-custody-succession.md): an independent test of the custody succession, and of the fixes that two reviews made
 - [review-connector.md](review-connector.md): an independent test of the fixes of the CCXT connector
 - [review-rules-and-signers.md](review-rules-and-signers.md): an independent test of rules version 6, the upgrade to it, and the fixes of the signers
+- [review-clients.md](review-clients.md): an independent test of the fixes of the clients, the CLI and the page
