@@ -43,3 +43,13 @@ It is 8 bytes of custody's address, which every client knows and no successor sh
 
 The id takes 9 bytes of an operation. With the deadline, a placement takes 17 in `fast` and 18 in `standard`; a ladder pays that once. The audit's saved states of 0.5.0 have one parameter fewer, so an audit replays from the start once.
 While ledger time is ahead of real time, as after a misdated block, every default order is rejected as late. Before, only orders with a deadline were.
+
+The conditions and the other fixes up to 784d0c75 were compared with 699c950e on one quiet 32-core machine, alternately and three times each.
+
+| Measure | 699c950e | 784d0c75 |
+|---|---|---|
+| `bench replay` of `large` (seed 11, 15 blocks), operations a second | 745,000, 994,000, 1,059,000 | 958,000, 932,000, 1,053,000 |
+| `bench traders` in `fast` with regions, 12 signers, 15,000 calls and 71,000 quotes a second: withdrawal p99 in ms | 940, 730, 740 | 800, 780, 810 |
+| The same: order p99 in ms | 570, 500, 490 | 520, 510, 520 |
+
+The ranges overlap, but the old code's first run was an outlier. Without it, withdrawals became about 60 ms slower and orders 20 ms. The cause was not isolated. The replayed trace has no conditions.
