@@ -1,4 +1,4 @@
-import { applyBookUpdate, type MarketRules, type wire } from "@kaldera/client";
+import { applyBookUpdate, ExchangeError, type MarketRules, type wire } from "@kaldera/client";
 import { useMemo } from "preact/hooks";
 import { usePortfolio } from "../account/portfolio";
 import { decodeUnits } from "../format";
@@ -102,15 +102,18 @@ function isListInterrupted(orders: OrderPage | undefined): boolean {
 }
 
 /** Joins up to ORDER_PAGE_COUNT_MAX pages of one block's open orders. The result has the cursor of the last page. */
-async function listOrders(address: string, market: string, passCount = 1): Promise<OrderPage> {
+export async function listOrders(address: string, market: string, passCount = 1): Promise<OrderPage> {
   const joined: OrderPage = { items: [] };
   let blockHash: string | undefined;
   for (let pageCount = 0; pageCount < ORDER_PAGE_COUNT_MAX; pageCount++) {
     const query = { market, limit: ORDER_PAGE_SIZE, cursor: joined.next_cursor };
-    const page = await client.api.listAccountRecords(address, "orders", query);
-    blockHash ??= page.block_hash;
+    const page = await client.api.listAccountRecords(address, "orders", query).catch((error: unknown) => {
+      if (error instanceof ExchangeError && error.code === "cursor_expired") return undefined;
+      throw error;
+    });
+    blockHash ??= page?.block_hash;
     // A replacement moves an order to the first page, so the pages of two blocks may omit it.
-    if (page.block_hash !== blockHash) {
+    if (!page || page.block_hash !== blockHash) {
       if (passCount < ORDER_PASS_COUNT_MAX) return listOrders(address, market, passCount + 1);
       return { ...joined, isInterrupted: true };
     }
