@@ -19,10 +19,13 @@ const (
 )
 
 // readPageWithRetries repeats read while no node answers it, so that a rate limit does not discard a list's earlier pages.
+// No repetition restores a cursor that a fork has expired.
 func readPageWithRetries[T any](ctx context.Context, read func() (*T, error)) (*T, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		page, err := read()
-		if !errors.Is(err, client.ErrUnavailable) || attemptCount == pageAttemptsMax || !wait.Sleep(ctx, retryDelay) {
+		refusal, _ := errors.AsType[*api.Error](err)
+		isExpired := refusal != nil && refusal.Code == api.CodeCursorExpired
+		if isExpired || !errors.Is(err, client.ErrUnavailable) || attemptCount == pageAttemptsMax || !wait.Sleep(ctx, retryDelay) {
 			return page, err
 		}
 	}
