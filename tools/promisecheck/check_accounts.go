@@ -184,7 +184,7 @@ func (a answer) compareHistory(owner ledger.Address, list string, actual api.Acc
 	a.compareValues("histories", actual, expected)
 }
 
-// compareOutcomes requires that each rejection of lookup was streamed, and that each of its orders was so at some block up to the answer's.
+// compareOutcomes requires that each rejection of lookup was streamed, and that each of its orders was so at some block up to the one that it names.
 func (a answer) compareOutcomes(sender ledger.Address, lookup *api.TransactionLookup) {
 	formatOrder := func(order api.Order) string {
 		return fmt.Sprintln(order.Market, order.Side, order.Type, order.Price, order.Quantity, order.Filled, order.Remaining, order.Status, cmp.Or(order.Reason, new(api.Reason)).Code)
@@ -211,7 +211,7 @@ func (a answer) compareOutcomes(sender ledger.Address, lookup *api.TransactionLo
 		isRejected := outcome.Status == api.OperationRejected
 		a.require(isRejected == (streamed.Code != "") && (!isRejected || outcome.Reason != nil && outcome.Reason.Code == streamed.Code),
 			"%s: operation %d is %s with %v, and its streamed rejection is %q", a.source, outcome.Index, outcome.Status, outcome.Reason, streamed.Code)
-		if isRejected || outcome.Order == nil {
+		if isRejected || outcome.Order == nil || lookup.BlockHash.IsZero() {
 			continue
 		}
 		account := a.state.accounts[owner]

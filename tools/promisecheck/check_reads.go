@@ -63,7 +63,11 @@ func (c *checker) checkReads(r *result) {
 		if sent.Outcome == nil {
 			continue
 		}
-		if state := c.findState(sent.Outcome.Height, sent.Outcome.BlockHash); state != nil {
+		state := c.findState(sent.Outcome.Height, sent.Outcome.BlockHash)
+		if sent.Outcome.BlockHash.IsZero() { // The client has built it from a receipt.
+			state = c.states[c.lastHeight]
+		}
+		if state != nil {
 			answer{c, r, state, sent.Outcome.ID}.compareOutcomes(sent.Sender, sent.Outcome)
 		}
 	}

@@ -229,6 +229,11 @@ func listReadCorruptions() []corruption {
 		{"reads", "although final block", denyLookups(orders + "/*")},
 		{"reads", "although final block", denyLookups("payouts/*")},
 		{"reads", "streamed rejection", editAccountEvents(func(events *api.AccountEvents) { events.Rejections = nil })},
+		{"reads", "streamed rejection", editConfirmedRequests(func(sent *request) {
+			if sent.Outcome.BlockHash.IsZero() {
+				sent.Outcome.Operations[0].Status = api.OperationRejected
+			}
+		})},
 		{"reads", "never streamed", raiseField("transactions/*", "quantity")},
 
 		{"pages", "wrong trades", raiseField("markets/*/trades", "price")},
