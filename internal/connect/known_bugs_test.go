@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestExpectedFailureConnectorWithoutOrdersKeepsTheSwitchOfAnother(t *testing.T) {
@@ -34,4 +36,19 @@ func TestExpectedFailureConnectorWithoutOrdersKeepsTheSwitchOfAnother(t *testing
 	restartConnector(idleKey, 0)
 	f.StepUntil("the switch is removed, because CONNECT-401 is marked as expected to fail", func() bool { return f.getSwitchTimeMs() == 0 })
 	require.ExpectedFailure(t, "CONNECT-401", f.countOpenOrders() == 1)
+}
+
+func TestExpectedFailureClientIDExecutesOnceAlthoughEveryNodeHasPrunedItsOrder(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "4")
+	f.takeOrder(protocol.Buy, "1", "4")
+	f.StepUntil("the fill is final", func() bool { return f.call("GET myTrades?symbol=KALCOIN").selectFields("id") == "1" })
+	repetition := formatLimitOrder("a", "SELL", "1", "4")
+	require.Equal(t, "Duplicate order sent.", f.callWithBlocks("%s", repetition).selectFields("msg"))
+	f.stopConnector()
+	f.options.Directory, f.options.HistoryNodes = t.TempDir(), newNodeClients(f.startPrunedNode())
+	f.connector = require.Value(Open(t.Context(), f.options.HistoryNodes[0], f.options))
+	f.server = httptest.NewServer(f.connector)
+	f.stepUntilReady()
+	require.ExpectedFailure(t, "CONNECT-400", f.callWithBlocks("%s", repetition).selectFields("status") == "NEW")
 }

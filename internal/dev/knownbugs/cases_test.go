@@ -62,7 +62,7 @@ func loadIssues() (issues []issue) {
 	return issues
 }
 
-// listExpectedFailures returns the ids of the scripts and Go tests that show a bug.
+// listExpectedFailures returns the ids of the scripts and tests that show a bug.
 func listExpectedFailures(t *testing.T) (ids []string) {
 	for _, bug := range loadCases(t) {
 		if bug.expectation != expectPass {
@@ -76,7 +76,7 @@ func listExpectedFailures(t *testing.T) (ids []string) {
 			return err
 		case slices.Contains([]string{".git", "bin", "dist", "node_modules"}, entry.Name()) && entry.IsDir():
 			return fs.SkipDir
-		case strings.HasSuffix(path, "_test.go"):
+		case strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.ts"):
 			for _, match := range markerPattern.FindAllSubmatch(require.Value(os.ReadFile(path)), -1) {
 				ids = append(ids, string(match[1]))
 			}
