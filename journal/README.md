@@ -161,3 +161,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-rules-and-signers.md](review-rules-and-signers.md): an independent test of rules version 6, the upgrade to it, and the fixes of the signers
 - [review-clients.md](review-clients.md): an independent test of the fixes of the clients, the CLI and the page
 - [review-reads.md](review-reads.md): an independent test of the fixes of reads and streams
+- [review-storage.md](review-storage.md): an independent test of the fixes of damaged storage and of the custody succession

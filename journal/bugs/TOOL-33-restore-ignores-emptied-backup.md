@@ -25,6 +25,6 @@ Each row is one run of separate processes.
 - **Failed attempts:** Pebble's chunks carry a synced offset, which should prove that an earlier record was durable. By reading, Pebble 2.1.7 omits full 32 KiB blocks from that count, so it was dropped.
   The next attempt knew only the chunks with that field, and missed the killed mirror's flipped bit: a new database writes its first log in the older format.
 - **Not tried:** A flush when a mirror stops would leave no block in its log, but could block the stop on a full disk. A deleted newest log is not detected if an older, closed one remains.
-- **Cost:** A damaged log needs `--last-height` even if another source is longer. So does a killed source whose two unsynced records reached the disk out of order, or whose unread bytes imitate the trailer. The check depends on Pebble's log format.
+- **Cost:** A damaged log needs `--last-height` even if another source is longer. So does a killed source whose two unsynced records reached the disk out of order. [TOOL-50](TOOL-50-imitated-log-trailer.md) covers bytes that imitate the trailer. The check depends on Pebble's log format.
 - **Tests:** `TestInspectLogTailTellsDamageFromAnInterruptedWrite`, `TestStaleRecordsOfAReusedLogAreNoDamage`, `TestRestoreFailsForADamagedRecordOfAMirrorsLog` and `TestRestoreNamesTheLastBlockOfAnUnclosedLog`.
   `TestExpectedFailureRestoreFailsForAMirrorsTruncatedLog` shows what remains.

@@ -25,7 +25,7 @@ const (
 )
 
 // A chunk of the log starts with a checksum (4 bytes), a length (2), a type (1) and the log's number (4). Except in a database's
-// first log, a synced offset (8) follows. The trailer is a short header with the next log's number.
+// first log, a synced offset (8) follows. The trailer is a short header with the next log's number. No chunk crosses a block's end.
 const (
 	chunkLengthOffset = 4
 	chunkTypeOffset   = 6
@@ -33,10 +33,16 @@ const (
 	shortHeaderBytes  = 11
 	longHeaderBytes   = 19
 	chunkTypeTrailer  = 5
+	logBlockBytes     = 32 << 10
 )
 
-// firstChunkHeaderBytes maps each type of chunk that starts a record to the size of its header.
-var firstChunkHeaderBytes = [256]int{5: shortHeaderBytes, 6: shortHeaderBytes, 9: longHeaderBytes, 10: longHeaderBytes}
+var (
+	headerBytesByType = [256]int{
+		5: shortHeaderBytes, 6: shortHeaderBytes, 7: shortHeaderBytes, 8: shortHeaderBytes,
+		9: longHeaderBytes, 10: longHeaderBytes, 11: longHeaderBytes, 12: longHeaderBytes,
+	}
+	startsRecordByType = [256]bool{5: true, 6: true, 9: true, 10: true}
+)
 
 // InspectLogTail examines the database in directory, which no process may write.
 func InspectLogTail(fileSystem vfs.FS, directory string) (LogTail, error) {
@@ -64,30 +70,60 @@ func InspectLogTail(fileSystem vfs.FS, directory string) (LogTail, error) {
 	if err != nil {
 		return LogTailDamaged, err
 	}
-	unread, logNumber := content[min(end.Physical, int64(len(content))):], uint32(newest.Num)
-	hasTrailer := bytes.Contains(unread, binary.LittleEndian.AppendUint32([]byte{chunkTypeOffset: chunkTypeTrailer}, logNumber+1))
+	hasTrailer, hasLaterRecord := scanUnreadChunks(content, int(end.Physical), uint32(newest.Num))
 	switch {
 	case hasTrailer && errors.Is(readErr, io.EOF):
 		return LogTailClosed, nil
-	case hasTrailer, hasLaterRecord(unread, logNumber):
+	case hasTrailer, hasLaterRecord:
 		return LogTailDamaged, nil
 	}
 	return LogTailUnclosed, nil
 }
 
-// hasLaterRecord reports whether an intact chunk starts a record after the first one of unread, which less than longHeaderBytes
-// of padding can precede. The stale records of a reused file have another logNumber.
-func hasLaterRecord(unread []byte, logNumber uint32) bool {
-	for start := longHeaderBytes; start+shortHeaderBytes <= len(unread); start++ {
-		chunk := unread[start:]
-		headerBytes := firstChunkHeaderBytes[chunk[chunkTypeOffset]]
-		if headerBytes == 0 || binary.LittleEndian.Uint32(chunk[chunkNumberOffset:]) != logNumber {
-			continue
+// scanUnreadChunks looks for the trailer of log logNumber, and for an intact chunk that starts a record after the one at offset start,
+// which less than longHeaderBytes of padding can precede. A transaction can hold the bytes of either, so the scan omits
+// the payloads of intact chunks and the stale data of a reused file.
+func scanUnreadChunks(content []byte, start int, logNumber uint32) (hasTrailer, hasLaterRecord bool) {
+	trailer := binary.LittleEndian.AppendUint32([]byte{chunkTypeOffset: chunkTypeTrailer}, logNumber+1)
+	damagedBlockEnd := 0
+	for offset := start; offset < len(content); {
+		blockEnd := min(offset-offset%logBlockBytes+logBlockBytes, len(content))
+		chunk := content[offset:blockEnd]
+		if bytes.HasPrefix(chunk, trailer) {
+			return true, hasLaterRecord
 		}
-		end := headerBytes + int(binary.LittleEndian.Uint16(chunk[chunkLengthOffset:]))
-		if end <= len(chunk) && computeChecksum(chunk[chunkTypeOffset:end]) == binary.LittleEndian.Uint32(chunk) {
-			return true
+		chunkBytes, isCurrent := measureIntactChunk(chunk), hasLogNumber(chunk, logNumber)
+		switch {
+		case chunkBytes > 0:
+			hasLaterRecord = hasLaterRecord || (isCurrent && startsRecordByType[chunk[chunkTypeOffset]] && offset >= start+longHeaderBytes)
+			offset += chunkBytes
+		case !isCurrent && blockEnd != damagedBlockEnd && startsWithStaleChunk(content[blockEnd:], logNumber):
+			offset = blockEnd // The log has overwritten the header of a stale chunk, and this is the rest of its payload.
+		default:
+			damagedBlockEnd = blockEnd
+			offset++
 		}
 	}
-	return false
+	return false, hasLaterRecord
+}
+
+func hasLogNumber(chunk []byte, logNumber uint32) bool {
+	return len(chunk) >= shortHeaderBytes && binary.LittleEndian.Uint32(chunk[chunkNumberOffset:]) == logNumber
+}
+
+func startsWithStaleChunk(content []byte, logNumber uint32) bool {
+	return !hasLogNumber(content, logNumber) && measureIntactChunk(content) > 0
+}
+
+// measureIntactChunk returns the size of the chunk at the start of content, or 0 if it is incomplete or its checksum is wrong.
+func measureIntactChunk(content []byte) int {
+	if len(content) < shortHeaderBytes {
+		return 0
+	}
+	headerBytes := headerBytesByType[content[chunkTypeOffset]]
+	end := headerBytes + int(binary.LittleEndian.Uint16(content[chunkLengthOffset:]))
+	if headerBytes == 0 || end > len(content) || computeChecksum(content[chunkTypeOffset:end]) != binary.LittleEndian.Uint32(content) {
+		return 0
+	}
+	return end
 }

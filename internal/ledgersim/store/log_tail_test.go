@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,6 +14,12 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
+
+func flipBit(content []byte, offset int) []byte {
+	content = bytes.Clone(content)
+	content[offset] ^= 1
+	return content
+}
 
 func TestInspectLogTailTellsDamageFromAnInterruptedWrite(t *testing.T) {
 	for index, valueBytes := range []int{100, 100, 40_000, 40_000} {
@@ -30,11 +37,6 @@ func TestInspectLogTailTellsDamageFromAnInterruptedWrite(t *testing.T) {
 		killed := require.Value(os.ReadFile(path))
 		require.NoError(t, database.Close())
 		closed := require.Value(os.ReadFile(path))
-		flipBit := func(content []byte, offset int) []byte {
-			content = bytes.Clone(content)
-			content[offset] ^= 1
-			return content
-		}
 		inLastRecord := len(killed) - 50
 		for name, test := range map[string]struct {
 			content  []byte
@@ -66,5 +68,43 @@ func TestStaleRecordsOfAReusedLogAreNoDamage(t *testing.T) {
 		}
 		require.Equal(t, LogTailUnclosed, require.Value(InspectLogTail(vfs.Default, directory)))
 		require.NoError(t, database.Flush())
+	}
+}
+
+func TestImitatedTrailersInValuesAreNoDamage(t *testing.T) {
+	directory := t.TempDir()
+	var trailers []byte
+	for logNumber := range uint32(50) {
+		trailers = binary.LittleEndian.AppendUint32(append(trailers, 0, 0, 0, 0, 0, 0, chunkTypeTrailer), logNumber)
+	}
+	value := bytes.Repeat(trailers, 10)
+	database := require.Value(openDatabase(vfs.Default, directory, nil))
+	var path string
+	for _, recordCount := range []byte{30, 30, 3} {
+		require.NoError(t, database.Flush())
+		for key := range recordCount {
+			require.NoError(t, database.Set([]byte{key}, value, pebble.Sync))
+		}
+		path = slices.Max(require.Value(filepath.Glob(filepath.Join(directory, "*.log"))))
+	}
+	killed := require.Value(os.ReadFile(path))
+	require.NoError(t, database.Close())
+	closed := require.Value(os.ReadFile(path))
+	if len(killed) < 30*len(value) {
+		t.Fatalf("the log has %d bytes, expected a reused file of at least %d", len(killed), 30*len(value))
+	}
+	for name, test := range map[string]struct {
+		content  []byte
+		expected LogTail
+	}{
+		"closed":                        {closed, LogTailClosed},
+		"killed":                        {killed, LogTailUnclosed},
+		"killed, second record damaged": {flipBit(killed, len(value)*3/2), LogTailDamaged},
+		"closed, last record damaged":   {flipBit(closed, len(value)*5/2), LogTailDamaged},
+	} {
+		require.NoError(t, os.WriteFile(path, test.content, 0o600))
+		if actual, err := InspectLogTail(vfs.Default, directory); actual != test.expected || err != nil {
+			t.Errorf("%s: the state is %d with error %v, expected %d", name, actual, err, test.expected)
+		}
 	}
 }
