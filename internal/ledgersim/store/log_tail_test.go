@@ -108,3 +108,11 @@ func TestImitatedTrailersInValuesAreNoDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestExpectedFailureImitatedTrailerInATornChunkIsNoDamage(t *testing.T) {
+	const logNumber = 7
+	header := binary.LittleEndian.AppendUint32([]byte{chunkLengthOffset: 100, chunkTypeOffset: 5}, logNumber)
+	torn := binary.LittleEndian.AppendUint32(append(header, 0, 0, 0, 0, 0, 0, chunkTypeTrailer), logNumber+1)
+	hasTrailer, _ := scanUnreadChunks(torn, 0, logNumber)
+	require.ExpectedFailure(t, "TOOL-50", hasTrailer)
+}
