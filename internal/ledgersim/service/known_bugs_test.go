@@ -82,3 +82,27 @@ func TestExpectedFailureRestoredLedgerListsEarlierForks(t *testing.T) {
 	c.ProduceBlocks(1)
 	require.ExpectedFailure(t, "OPS-400", len(require.Value(c.Client.ListForks(t.Context()))) == 0)
 }
+
+func TestExpectedFailureLedgerRepeatsAnAbandonedHandover(t *testing.T) {
+	for name, hasNextKey := range map[string]bool{"with the next key": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := startSignedLedger(t)
+				l.rebootMachine()
+				if hasNextKey {
+					saveNextKey(t, l.directory)
+				}
+				l.recoverDirectory(abandonment)
+				l.startProducer()
+				time.Sleep(resumeDuration)
+				l.postJSON("/v1/heads", signFinalHandover(nextProducerKey, nextProducerKey))
+				time.Sleep(time.Minute)
+				if hasNextKey {
+					require.Equal(t, 1, l.fetchHandovers().Len())
+				} else {
+					require.ExpectedFailure(t, "REPLICA-6", l.fetchHandovers().Len() == 0)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+func TestExpectedFailureTransactionThatLostItsSequenceNumberLongAgoIsSettled(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		competitor := ledger.Transaction{Sender: f.keyAddress, Operations: protocol.WrapOperations(protocol.ClaimFees{})}
+		f.base.moveToHead(0, ledger.SignTransaction(testChainID, competitor, f.key))
+		f.base.produceBlocks(finalBlocks)
+		f.client.trustsNodes = false
+		// A node proves the competitor by its id, but no longer finds it as the conflict of another transaction.
+		f.replaceReceipts(func(request *http.Request) any {
+			if strings.Contains(request.URL.Path, competitor.ComputeID(testChainID).String()) {
+				return nil
+			}
+			return denyReceipt(request)
+		})
+		getError := f.startSettlement(lostTransactionID, 0)
+		f.base.produceBlocks(finalBlocks)
+		_, isUnconfirmed := errors.AsType[*UnconfirmedError](getError())
+		require.ExpectedFailure(t, "CLIENT-60", isUnconfirmed)
+	})
+}
