@@ -42,3 +42,27 @@ func TestStartSetsTheMissingSwitchOfAnOpenOrder(t *testing.T) {
 	f.startConnector()
 	f.StepUntil("the switch is set", func() bool { return f.getSwitchTimeMs() > 0 })
 }
+
+func TestConnectorWhoseOrdersHaveClosedLeavesTheSwitchOfAnother(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "5")
+	f.callWithBlocks("DELETE order?symbol=KALCOIN&origClientOrderId=a")
+	f.stopConnector()
+	idleOptions := f.options
+	f.options.Key, f.options.Directory, f.options.CancelAfter = keyfile.Generate(), t.TempDir(), time.Hour
+	f.execute(func() (*api.TransactionLookup, error) {
+		return f.owner.GrantTradeKey(t.Context(), f.options.Key.Address(), 100_000)
+	})
+	f.startConnector()
+	f.stepUntilReady()
+	f.placeLimitOrder("b", "SELL", "1", "5")
+	f.stopConnector()
+	f.options = idleOptions
+	f.startConnector()
+	f.stepUntilReady()
+	// These transactions follow any removal that the start has requested, in the same lane.
+	for range ledger.FinalityDepth {
+		f.callWithBlocks("DELETE openOrders?symbol=ORECOIN")
+	}
+	require.Equal(t, true, f.getSwitchTimeMs() > 0)
+}

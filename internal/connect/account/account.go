@@ -88,6 +88,8 @@ type Account struct {
 	awaitedOrders sync.Map
 	// unsignedRequests maps the id of the last order of each call in progress to the call's []*request.
 	unsignedRequests sync.Map
+	// sequenceReserved is sent after each reservation in window.
+	sequenceReserved wait.Signal
 	// verifiedNodes has each of Options.HistoryNodes that serves the trader's network.
 	verifiedNodes sync.Map
 	// activity is sent for each sign of the bot. hasOrdered is set once the dead-man switch has an order to protect.
@@ -105,7 +107,7 @@ type Account struct {
 // Open loads the account's store and starts to follow the exchange. ctx bounds only the connection; call Close to stop.
 func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Account, err error) {
 	a := &Account{
-		options: options, logger: options.Logger, nodes: nodes, activity: wait.NewSignal(),
+		options: options, logger: options.Logger, nodes: nodes, activity: wait.NewSignal(), sequenceReserved: wait.NewSignal(),
 		orderQueue: make(chan *request, PendingCountMax), cancelQueue: make(chan *request, PendingCountMax),
 	}
 	traderOptions := client.TraderOptions{Account: options.Account}

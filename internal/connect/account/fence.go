@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
@@ -12,7 +13,11 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// sequenceRecordDelay bounds the rate of recordUnusedSequence, which syncs the store.
+const sequenceRecordDelay = 100 * time.Millisecond
+
 // settleEarlierProcess decides those of orders that an earlier process left pending. storedBound is from the last Close.
+// If the store has every open order of the key, it then records the signed sequence numbers for the next process, until ctx ends.
 func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, orders []Order) {
 	var bound, end, fenceHeight uint64
 	// mayHaveOrders is set if the key may have open orders that the store has without their client ids.
@@ -28,7 +33,7 @@ func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, 
 		}
 		// The first round is one no-op. No earlier process can have seen a later sequence number become final.
 		if end, fenceHeight = consumedEnd, height; bound == 0 {
-			isIdle, wasClosed := end-1 == a.idleSequence, end-1 < storedBound
+			isIdle, wasClosed := end-1 <= a.idleSequence, end-1 < storedBound
 			bound, mayHaveOrders = a.window.computeEarlierBound(end-1, storedBound), !isIdle && (!wasClosed || a.hadOrdered)
 		}
 	}
@@ -49,6 +54,10 @@ func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, 
 	if err := a.rejectOrders(reasons); err != nil {
 		a.logger.Error("the orders of the previous run stay pending", "error", err)
 	}
+	// An order without a client id may be the key's only if the store has missed a transaction of the key.
+	isStoreComplete := !mayHaveOrders || !slices.ContainsFunc(a.ListLiveOrders(""), func(order Order) bool {
+		return order.ClientID == "" && isConnectorOrderID(order.ID)
+	})
 	for {
 		err := a.adoptEarlierSwitch(ctx, fenceHeight, mayHaveOrders)
 		if err == nil {
@@ -58,12 +67,21 @@ func (a *Account) settleEarlierProcess(ctx context.Context, storedBound uint64, 
 		}
 		a.logger.Warn("settling the previous run failed, and is repeated", "error", err)
 	}
-	if !a.hasOrdered.Load() {
-		if err := a.saveIdleSequence(end); err != nil {
-			a.logger.Error("after a crash, the next start may adopt another connector's dead-man switch", "error", err)
-		}
+	if isStoreComplete || !a.hasOrdered.Load() {
+		a.recordUnusedSequence()
 	}
 	a.updateState(func(state *State) { state.isSettled = true })
+	for isRunning := isStoreComplete; isRunning; a.recordUnusedSequence() {
+		isRunning = a.sequenceReserved.Receive(ctx) && wait.Sleep(ctx, sequenceRecordDelay)
+	}
+}
+
+// recordUnusedSequence saves the bound of the signed sequence numbers. An order is durable before it gets its number, so the store has
+// every order below that bound.
+func (a *Account) recordUnusedSequence() {
+	if err := a.saveIdleSequence(a.window.unusedSequence.Load()); err != nil {
+		a.logger.Error("the next start may adopt another connector's dead-man switch", "error", err)
+	}
 }
 
 // readNextSequence returns the key's ledger account, and the first sequence number that no transaction known to the node has.

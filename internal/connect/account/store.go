@@ -186,7 +186,7 @@ func (s *Store) saveHadOrdered(hadOrdered bool) error {
 	return s.database.Set([]byte{prefixHadOrdered}, fmt.Append(nil, hadOrdered), pebble.NoSync)
 }
 
-// saveIdleSequence durably records that the key has no order while sequence is its next sequence number.
+// saveIdleSequence durably records that each open order of the key has its client id here, while the key's next sequence number is at most sequence.
 func (s *Store) saveIdleSequence(sequence uint64) error {
 	return s.database.Set([]byte{prefixIdleSequence}, fmt.Append(nil, sequence), pebble.Sync)
 }

@@ -122,6 +122,7 @@ func (a *Account) reserveSequence(transaction *ledger.Transaction, finalSequence
 	if isOrder && slices.ContainsFunc(requests.([]*request), (*request).isExpired) {
 		return errRequestExpired
 	}
+	defer a.sequenceReserved.Send()
 	return a.window.reserveSequence(transaction, finalSequence)
 }
 
